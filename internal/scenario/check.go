@@ -27,6 +27,7 @@ const (
 	maxSpanS     = 1e9
 	maxPriority  = 1000
 	maxUserBytes = 128
+	maxPoints    = 100 // of a speed curve or a shape
 	maxProblems  = 10
 )
 
@@ -38,7 +39,7 @@ func defaults() *Scenario {
 		Seed: 1, DurationS: missing,
 		Site: Site{CapW: missing, Controllers: 3, Feeders: 1},
 		Accelerator: Accelerator{
-			PeakW: 2000, FloorW: 600, IdleW: 300, ActuationMS: 50, SensorLagMS: 50, SensorNoise: 0.01,
+			PeakW: 2000, FloorW: 600, IdleW: 300, ActuationMS: 50, SensorLagMS: 50, SensorNoise: 0.01, Ballast: true,
 			SpeedCurve: Curve{{0, 0}, {0.3, 0.34}, {0.5, 0.71}, {0.6, 0.84}, {0.7, 0.91}, {0.8, 0.95}, {1, 1}},
 		},
 		Network: Network{DelayMS: 0.5, JitterMS: 0.2, TelemetryLagMS: 100, ClockDriftPPM: 200},
@@ -113,6 +114,30 @@ func (c *checker) optional(field string, value *float64, high float64) {
 	}
 }
 
+func (c *checker) curve(curve Curve) {
+	c.need(len(curve) >= 2 && len(curve) <= maxPoints, "speed_curve", "needs from 2 to %d points", maxPoints)
+	last := [2]float64{-1, 0}
+	for i, point := range curve {
+		field := fmt.Sprintf("speed_curve[%d]", i)
+		c.need(min(point[0], point[1]) >= 0 && max(point[0], point[1]) <= 1, field, "both figures must be from 0 to 1, not %v", point)
+		c.need(point[0] > last[0] && point[1] >= last[1], field, "the ratio must rise and the speed must not fall")
+		last = point
+	}
+}
+
+func (c *checker) shape(shape Shape) {
+	c.need(len(shape) <= maxPoints, "shape", "has more than the limit of %d parts", maxPoints)
+	sum := 0.0
+	for i, part := range shape {
+		field := fmt.Sprintf("shape[%d]", i)
+		c.need(part[0] > 0, field, "the share of the length must be over 0, not %g", part[0])
+		c.need(part[1] >= 0 && part[1] <= 10, field, "the part of compute_w must be from 0 to 10, not %g", part[1])
+		sum += part[0]
+	}
+	// Shares that a person or a script has rounded are scaled to add up exactly.
+	c.need(math.Abs(sum-1) <= 0.01, "shape", "the shares must add up to 1, not %.6g", sum)
+}
+
 // Check reports what is wrong with a scenario, a line for each field.
 func (s *Scenario) Check() error {
 	c := &checker{}
@@ -139,6 +164,11 @@ func (s *Scenario) checkFields(c *checker) {
 	c.within("controllers", float64(s.Site.Controllers), 1, MaxControllers)
 	c.within("feeders", float64(s.Site.Feeders), 1, float64(min(MaxFeeders, max(1, s.Site.Nodes))))
 	c.within("feeder_cap_w", s.Site.FeederCapW, 0, maxWatts)
+	c.within("swing_w", s.Site.SwingW, 0, maxWatts)
+	if surge := s.Site.Surge; surge != nil {
+		c.need(surge.Ratio > 1 && surge.Ratio <= 10, "surge.ratio", "must be over 1 and at most 10, not %g", surge.Ratio)
+		c.need(surge.Seconds > 0 && surge.Seconds <= MaxDurationS, "surge.seconds", "must be over 0 and at most %d, not %g", MaxDurationS, surge.Seconds)
+	}
 
 	a := &s.Accelerator
 	c.prefix = "accelerator."
@@ -150,14 +180,11 @@ func (s *Scenario) checkFields(c *checker) {
 	c.within("sensor_lag_ms", a.SensorLagMS, 0, MaxLagMS)
 	c.within("sensor_average_ms", a.SensorAverageMS, 0, MaxLagMS)
 	c.within("sensor_noise", a.SensorNoise, 0, 1)
-	c.need(len(a.SpeedCurve) >= 2 && len(a.SpeedCurve) <= 100, "speed_curve", "needs from 2 to 100 points")
-	last := [2]float64{-1, 0}
-	for i, point := range a.SpeedCurve {
-		field := fmt.Sprintf("speed_curve[%d]", i)
-		c.need(min(point[0], point[1]) >= 0 && max(point[0], point[1]) <= 1, field, "both figures must be from 0 to 1, not %v", point)
-		c.need(point[0] > last[0] && point[1] >= last[1], field, "the ratio must rise and the speed must not fall")
-		last = point
-	}
+	c.within("sensor_error", a.SensorError, 0, 0.5)
+	c.curve(a.SpeedCurve)
+
+	c.prefix = "actual."
+	s.Actual.check(c)
 
 	c.prefix = "network."
 	c.within("delay_ms", s.Network.DelayMS, 0, MaxLagMS)
@@ -196,6 +223,12 @@ func (s *Scenario) checkGroups(c *checker) {
 		c.within("jitter", g.Jitter, 0, 1)
 		c.within("compute_w", g.ComputeW, 1, maxDeviceW)
 		c.within("exchange_w", g.ExchangeW, 0, maxDeviceW)
+		if g.Shape != nil {
+			c.shape(g.Shape)
+		}
+		if g.SpeedCurve != nil {
+			c.curve(g.SpeedCurve)
+		}
 		c.span("work_s", g.WorkS, 0.001, maxSpanS)
 		c.span("submit_s", g.SubmitS, 0, maxSpanS)
 		if pause := g.LongPause; pause != nil {
@@ -220,7 +253,7 @@ func (s *Scenario) checkGroups(c *checker) {
 // takes lists the fields that each action reads.
 var takes = map[Action][]string{
 	SetCap: {"cap_w"}, SetTelemetryLag: {"lag_ms"}, SetNetwork: {"delay_ms", "jitter_ms", "loss"},
-	Cancel: {"group"}, Lock: {"group", "clusters"}, Isolate: {"target", "one_way"},
+	Cancel: {"group"}, Stall: {"group"}, Lock: {"group", "clusters"}, Isolate: {"target", "one_way"},
 	Kill: {"target"}, Pause: {"target"}, StallDisk: {"target"}, Wipe: {"target"}, Rollback: {"target"},
 	PowerOff: {"target"}, BadSensor: {"target"}, ResetLimits: {"target"},
 }
@@ -240,7 +273,7 @@ func (s *Scenario) checkEvents(c *checker) {
 			name            string
 			given, required bool
 		}{
-			{"cap_w", e.CapW != 0, true}, {"lag_ms", e.LagMS != nil, true}, {"group", e.Group != "", true},
+			{"cap_w", e.CapW != 0, true}, {"lag_ms", e.LagMS != nil, true}, {"group", e.Group != "", e.Do != Stall},
 			{"target", e.Target != Target{}, true}, {"clusters", e.Clusters != 0, false}, {"one_way", e.OneWay, false},
 			{"delay_ms", e.DelayMS != nil, false}, {"jitter_ms", e.JitterMS != nil, false}, {"loss", e.Loss != nil, false},
 		} {
@@ -248,6 +281,7 @@ func (s *Scenario) checkEvents(c *checker) {
 			c.need(taken || !field.given, field.name, "%s takes no such field", e.Do)
 			c.need(!taken || field.given || !field.required, field.name, "required by %s", e.Do)
 		}
+		c.need(e.Do != Stall || e.ForS > 0, "for_s", "required by %s", e.Do)
 		c.within("cap_w", e.CapW, 0, maxWatts)
 		c.optional("lag_ms", e.LagMS, MaxLagMS)
 		c.optional("delay_ms", e.DelayMS, MaxLagMS)

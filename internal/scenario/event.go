@@ -16,6 +16,7 @@ const (
 	SetNetwork      Action = "set_network"
 	Cancel          Action = "cancel"
 	Lock            Action = "lock"
+	Stall           Action = "stall"
 	Kill            Action = "kill"
 	Pause           Action = "pause"
 	Isolate         Action = "isolate"

@@ -53,6 +53,7 @@ func Parse(data []byte) (*Scenario, error) {
 		json.UnmarshalFromFunc(readWhole[int64]),
 		json.UnmarshalFromFunc(keepOnNull[float64]),
 		json.UnmarshalFromFunc(keepOnNull[string]),
+		json.UnmarshalFromFunc(keepOnNull[bool]),
 		json.UnmarshalFromFunc(keepOnNull[Range]),
 		json.UnmarshalFromFunc(keepOnNull[Curve]),
 		json.UnmarshalFromFunc(keepOnNull[Accelerator]),

@@ -20,6 +20,7 @@ type Scenario struct {
 	SettleS     float64     `json:"settle_s"`
 	Site        Site        `json:"site"`
 	Accelerator Accelerator `json:"accelerator"`
+	Actual      Actual      `json:"actual,omitzero"`
 	Network     Network     `json:"network"`
 	Groups      []Group     `json:"jobs"`
 	Events      []Event     `json:"events"`
@@ -34,9 +35,18 @@ type Site struct {
 	Controllers         int     `json:"controllers"`
 	Feeders             int     `json:"feeders"`
 	FeederCapW          float64 `json:"feeder_cap_w,omitzero"` // 0: none
+	Surge               *Surge  `json:"surge,omitzero"`        // nil: the draw may never pass the grants
+	SwingW              float64 `json:"swing_w,omitzero"`      // 0: the swing is bounded by 3 U
 }
 
-// Accelerator describes every accelerator of the site.
+// Surge is the feed's short-time rating: it may carry Ratio times its cap for
+// Seconds, or a smaller excess for longer in proportion.
+type Surge struct {
+	Ratio   float64 `json:"ratio"`
+	Seconds float64 `json:"seconds"`
+}
+
+// Accelerator is what the operator believes of the accelerators.
 type Accelerator struct {
 	PeakW           float64 `json:"peak_w"`
 	FloorW          float64 `json:"floor_w"`
@@ -47,6 +57,8 @@ type Accelerator struct {
 	SensorLagMS     float64 `json:"sensor_lag_ms"`
 	SensorAverageMS float64 `json:"sensor_average_ms"`
 	SensorNoise     float64 `json:"sensor_noise"`
+	SensorError     float64 `json:"sensor_error"`
+	Ballast         bool    `json:"ballast"`
 }
 
 // Network describes every link, and the processes' clocks.
@@ -70,12 +82,18 @@ type Group struct {
 	Jitter       float64    `json:"jitter"`
 	ComputeW     float64    `json:"compute_w"`
 	ExchangeW    float64    `json:"exchange_w"`
+	Shape        Shape      `json:"shape,omitzero"`       // nil: level
+	SpeedCurve   Curve      `json:"speed_curve,omitzero"` // nil: the accelerator's
 	LongPause    *LongPause `json:"long_pause,omitzero"`
 	Hook         bool       `json:"hook"`
 	WorkS        *Range     `json:"work_s,omitzero"`   // nil: for ever
 	Start        Start      `json:"start,omitzero"`    // for jobs running at time 0
 	SubmitS      *Range     `json:"submit_s,omitzero"` // nil: running at time 0
 }
+
+// Shape is a compute phase as a run of parts. Each is a share of the phase's
+// length, and the part of Group.ComputeW that is drawn in it.
+type Shape [][2]float64
 
 // LongPause makes every n-th exchange longer.
 type LongPause struct {
@@ -143,5 +161,7 @@ func (s *Scenario) Hardware() site.Hardware {
 		SensorLag:     Millis(a.SensorLagMS),
 		SensorAverage: Millis(a.SensorAverageMS),
 		SensorNoise:   a.SensorNoise,
+		SensorError:   a.SensorError,
+		Ballast:       a.Ballast,
 	}
 }

@@ -37,7 +37,7 @@ func TestDefaults(t *testing.T) {
 	s := parse(t, edited(`"jobs"`, `"accelerator": {"peak_w": 2500, "overshoot": 0.02}, "jobs"`))
 	want := DefaultGroup(2500)
 	want.Name, want.Count, want.Accelerators = "résnet", 4, 2
-	if s.Groups[0] != want || s.Seed != 1 || s.Site.Controllers != 3 || s.Accelerator.FloorW != 600 || s.Network.TelemetryLagMS != 100 {
+	if !reflect.DeepEqual(s.Groups[0], want) || s.Seed != 1 || s.Site.Controllers != 3 || s.Accelerator.FloorW != 600 || s.Network.TelemetryLagMS != 100 {
 		t.Errorf("got %+v", s)
 	}
 	if got := s.Floors(); got != 8*8*612 {

@@ -20,6 +20,14 @@ type Hardware struct {
 	SensorLag     time.Duration // a reading is this old
 	SensorAverage time.Duration // the watts read are a mean over this long
 	SensorNoise   float64       // relative standard deviation of a reading
+
+	// The fields below are left out of what is stored while they are zero, so
+	// that a release which does not know them can still read it.
+
+	// SensorError is the part by which all readings may be wrong in one direction.
+	SensorError float64 `cbor:",omitempty" json:",omitzero"`
+	// Ballast is true if the accelerators take a least draw.
+	Ballast bool `cbor:",omitempty" json:",omitzero"`
 }
 
 // NodeFloor is the allocation reserved for the node whether or not it has a lease.
