@@ -24,6 +24,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"splay/internal/bounded"
 	"splay/internal/durable"
 	"splay/internal/site"
 )
@@ -123,7 +124,7 @@ func Create(dir string) (*Cluster, error) {
 // Load reads the KeyFile in dir, which alone holds the whole of a Cluster.
 func Load(dir string) (*Cluster, error) {
 	path := filepath.Join(dir, KeyFile)
-	rest, err := os.ReadFile(path)
+	rest, err := bounded.ReadFile(path, bounded.Small)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"splay/internal/bounded"
 	"splay/internal/cli/remote"
 	"splay/internal/daemon/agentd"
 	"splay/internal/daemon/controllerd"
@@ -21,9 +21,6 @@ import (
 	"splay/internal/state"
 	"splay/internal/yamlfile"
 )
-
-// maxConfigBytes is the size of the largest configuration file that is read.
-const maxConfigBytes = 1 << 20
 
 // configFile is a daemon's --config, and the flags that override its fields.
 type configFile struct {
@@ -40,7 +37,7 @@ func newConfigFile(flags *pflag.FlagSet, path string) *configFile {
 // load fills config from the file. The default file need not exist. Each of paths
 // that the file sets is taken relative to the file; override then applies the flags.
 func (f *configFile) load(config interface{ Complete() error }, override func(), paths ...*string) error {
-	file, err := os.Open(f.path)
+	data, err := bounded.ReadFile(f.path, bounded.Small)
 	source := f.path
 	switch {
 	case errors.Is(err, os.ErrNotExist) && !f.flags.Changed("config"):
@@ -48,15 +45,7 @@ func (f *configFile) load(config interface{ Complete() error }, override func(),
 	case err != nil:
 		return badInput(fmt.Errorf("--config: %w", err))
 	default:
-		defer file.Close()
-		data, err := io.ReadAll(io.LimitReader(file, maxConfigBytes+1))
-		if err == nil && len(data) > maxConfigBytes {
-			err = errors.New("larger than the limit of 1 MiB")
-		}
-		if err == nil {
-			err = yamlfile.Decode(data, config)
-		}
-		if err != nil {
+		if err := yamlfile.Decode(data, config); err != nil {
 			return badInput(fmt.Errorf("%s: %w", f.path, err))
 		}
 	}
@@ -161,7 +150,7 @@ Every controller of the old cluster must be stopped for good first. What happene
 the backup is forgotten, and nodes enrolled since then have no floor reserved.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			backup, err := os.ReadFile(args[0])
+			backup, err := bounded.ReadFile(args[0], bounded.Snapshot)
 			if err != nil {
 				return badInput(err)
 			}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"splay/internal/auth"
+	"splay/internal/bounded"
 )
 
 // notice is a locked file that holds the path of a running cluster's profile.
@@ -79,7 +80,7 @@ func readNotice(name string) (path string, at time.Time) {
 	if err != nil || !errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
 		return "", at
 	}
-	text, _ := io.ReadAll(file)
+	text, _ := bounded.Read(name, file, bounded.Small)
 	return string(text), info.ModTime()
 }
 

@@ -12,6 +12,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"splay/internal/auth"
+	"splay/internal/bounded"
 	"splay/internal/yamlfile"
 )
 
@@ -30,7 +31,7 @@ const ProfileFile = "client.yaml"
 // ReadProfile reads a Profile.
 func ReadProfile(path string) (Profile, error) {
 	var p Profile
-	data, err := os.ReadFile(path)
+	data, err := bounded.ReadFile(path, bounded.Small)
 	if err != nil {
 		return p, err
 	}
@@ -70,11 +71,11 @@ func (p Profile) Over(base Profile) Profile {
 func (p Profile) Config() (Config, error) {
 	config := Config{Controllers: p.Controllers, Token: p.Token}
 	var err error
-	if config.CA, err = os.ReadFile(p.CAFile); err != nil {
+	if config.CA, err = bounded.ReadFile(p.CAFile, bounded.Small); err != nil {
 		return config, fmt.Errorf("ca_file: %w", err)
 	}
 	if p.Token == "" {
-		token, err := os.ReadFile(p.TokenFile)
+		token, err := bounded.ReadFile(p.TokenFile, bounded.Small)
 		if err != nil {
 			return config, fmt.Errorf("token_file: %w", err)
 		}

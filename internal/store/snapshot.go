@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"splay/internal/bounded"
 	"splay/internal/consensus"
 	"splay/internal/durable"
 )
@@ -65,7 +66,13 @@ func (d *Disk) stage(s *consensus.Snapshot) (snapshotRecord, error) {
 }
 
 func (d *Disk) readSnapshot(record snapshotRecord) (*consensus.Snapshot, error) {
-	data, err := os.ReadFile(filepath.Join(d.dir, filepath.Base(record.File)))
+	// Whatever a controller has written it must be able to read, so the file's own length is the limit.
+	var data []byte
+	path := filepath.Join(d.dir, filepath.Base(record.File))
+	info, err := os.Stat(path)
+	if err == nil {
+		data, err = bounded.ReadFile(path, info.Size())
+	}
 	if errors.Is(err, fs.ErrNotExist) || err == nil && crc32.Checksum(data, castagnoli) != record.Checksum {
 		err = fmt.Errorf("%s is missing or %w", record.File, ErrDamaged)
 	}

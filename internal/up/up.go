@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"splay/internal/auth"
+	"splay/internal/bounded"
 	"splay/internal/client"
 	"splay/internal/dashboard"
 	"splay/internal/scenario"
@@ -156,12 +157,15 @@ func claim(dir string) (*os.File, error) {
 	return lock, nil
 }
 
+// maxPlanBytes leaves room for the largest scenario, which a plan contains.
+const maxPlanBytes = 4 * scenario.MaxFileBytes
+
 // configure reads the plan of the cluster in dir, or makes one.
 func configure(dir string, options Options) (testbed.Config, error) {
 	config := testbed.Config{Dir: dir, Credentials: dir, Demo: true}
 	path := filepath.Join(dir, planFile)
 	var p plan
-	data, err := os.ReadFile(path)
+	data, err := bounded.ReadFile(path, maxPlanBytes)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		p, err = newPlan(dir, options)

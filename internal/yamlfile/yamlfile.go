@@ -22,9 +22,16 @@ func Decode(data []byte, into any) error {
 	if json.Valid(data) {
 		data = jsonEscape.ReplaceAllFunc(data, joinSurrogates)
 	}
-	err := yaml.Load(data, into, yaml.WithKnownFields())
 	var document yaml.Node
-	if many, ok := errors.AsType[*yaml.LoadErrors](err); ok && yaml.Load(data, &document) == nil {
+	err := yaml.Load(data, &document)
+	parsed := err == nil
+	if parsed {
+		if err := checkSize(&document); err != nil {
+			return err
+		}
+		err = yaml.Load(data, into, yaml.WithKnownFields())
+	}
+	if many, ok := errors.AsType[*yaml.LoadErrors](err); ok && parsed {
 		first := many.Errors[0]
 		if field := fieldAt(&document, first.Mark); field != nil {
 			return fmt.Errorf("line %d: %s: %s", first.Mark.Line, strings.Join(field, "."), explain(first.Message))

@@ -1,6 +1,9 @@
 package yamlfile
 
 import (
+	"fmt"
+	"runtime"
+	"strings"
 	"testing"
 
 	"splay/internal/site"
@@ -33,5 +36,40 @@ func TestEveryEscapeOfJSON(t *testing.T) {
 	var into struct{ A string }
 	if err := Decode([]byte(`{"a": "\u00e9 \ud83d\ude80 \/ \\ud83d\\ude80 \" \n"}`), &into); err != nil || into.A != "é 🚀 / \\ud83d\\ude80 \" \n" {
 		t.Errorf("got %q, %v", into.A, err)
+	}
+}
+
+type job struct {
+	Command     []string
+	Env, Labels map[string]string
+}
+
+func TestAliasesAndMergesWork(t *testing.T) {
+	var into job
+	err := Decode([]byte("env: &e {A: &a x}\nlabels: {<<: *e, B: *a}\ncommand: [*a, *a]"), &into)
+	if got := fmt.Sprint(into); err != nil || got != "{[x x] map[A:x] map[A:x B:x]}" {
+		t.Errorf("got %s, %v", got, err)
+	}
+}
+
+func TestASmallFileCannotStandForALargeOne(t *testing.T) {
+	merges := "env: &m0 {A: x}\nlabels:\n  <<:\n"
+	for i := range 60 {
+		merges += fmt.Sprintf("  - &m%d {<<: [*m%d, *m%[2]d]}\n", i+1, i)
+	}
+	for name, test := range map[string]struct{ text, want string }{
+		"a long text":    {"command: [&a " + strings.Repeat("x", 500_000) + strings.Repeat(", *a", 900) + "]", "over 1 MiB"},
+		"nested merges":  {merges, "over 1 MiB"},
+		"a cycle":        {"command: &a [*a]", "inside its own anchor"},
+		"a repeated key": {"env:\n" + strings.Repeat(" a:\n", 4000), `line 3: "a" is already given on line 2`},
+		"many keys":      {"env:\n" + strings.Repeat(" a:\n", 50_000), "over the limit of 4096"},
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		err := Decode([]byte(test.text), new(job))
+		runtime.ReadMemStats(&after)
+		if used := after.TotalAlloc - before.TotalAlloc; err == nil || !strings.Contains(err.Error(), test.want) || used > 200<<20 {
+			t.Errorf("%s: got %.200v, with %d MiB of memory", name, err, used>>20)
+		}
 	}
 }

@@ -12,10 +12,9 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"splay/internal/api/pb"
+	"splay/internal/bounded"
 	"splay/internal/yamlfile"
 )
-
-const maxJobFile = 1 << 20
 
 // jobFile is a job as a person writes it, in YAML or JSON or as flags.
 type jobFile struct {
@@ -61,23 +60,19 @@ func (c *command) UnmarshalYAML(node *yaml.Node) error {
 // readJobFile reads the file at path, or stdin if that is "-". A relative dir
 // in a file is relative to the file.
 func readJobFile(path string, stdin io.Reader) (job jobFile, err error) {
-	name := "standard input"
-	if path != "-" {
-		file, err := os.Open(path)
-		if errors.Is(err, os.ErrNotExist) {
-			return job, fmt.Errorf("%s: no such job file; to run a command, put it after --", path)
-		} else if err != nil {
-			return job, err
-		}
-		defer file.Close()
-		name, stdin = path, file
+	var data []byte
+	name := path
+	if path == "-" {
+		name = "standard input"
+		data, err = bounded.Read(name, stdin, bounded.Small)
+	} else {
+		data, err = bounded.ReadFile(path, bounded.Small)
 	}
-	data, err := io.ReadAll(io.LimitReader(stdin, maxJobFile+1))
 	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return job, fmt.Errorf("%s: no such job file; to run a command, put it after --", path)
 	case err != nil:
 		return job, err
-	case len(data) > maxJobFile:
-		return job, fmt.Errorf("%s: is over the limit of 1 MiB", name)
 	case bytes.HasPrefix(data, []byte("#!")):
 		return job, fmt.Errorf("%s: is a script, not a job file; to run it, put it after --gpus N --", name)
 	}

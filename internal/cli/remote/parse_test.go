@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"splay/internal/api/pb"
+	"splay/internal/bounded"
 )
 
 func TestParseWatts(t *testing.T) {
@@ -105,7 +106,7 @@ func TestABadJobFileNamesTheField(t *testing.T) {
 		"gpus: 1\ncommand: [a]\n---\ngpus: 2": "document",
 		"#!/bin/sh\n#SBATCH --gpus 8":         "script",
 		"":                                    "empty",
-		strings.Repeat("#", maxJobFile+1):     "limit",
+		strings.Repeat("#", bounded.Small+1):  "limit",
 	} {
 		if got, err := read(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.40q: got %v, %v; want an error about %s", text, got, err, want)

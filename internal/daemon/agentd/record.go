@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"splay/internal/auth"
+	"splay/internal/bounded"
 	"splay/internal/daemon/datagram"
 	"splay/internal/site"
 )
@@ -54,7 +55,7 @@ func openRecord(dir string) (*record, error) {
 		return nil, errors.Join(fmt.Errorf("another agent is using %s", dir), lock.Close())
 	}
 	r := &record{Version: recordVersion, path: filepath.Join(dir, recordFile), lock: lock}
-	data, err := os.ReadFile(r.path)
+	data, err := bounded.ReadFile(r.path, bounded.Small)
 	if errors.Is(err, fs.ErrNotExist) {
 		return r, nil
 	}

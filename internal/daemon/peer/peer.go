@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"splay/internal/auth"
+	"splay/internal/bounded"
 	"splay/internal/site"
 )
 
@@ -44,7 +45,7 @@ const (
 var backlog = [lanes]int{Consensus: 4096, Telemetry: 256, Snapshots: 1}
 
 const (
-	maxFrame = 1 << 30
+	maxFrame = bounded.Snapshot
 	// patience is how long a dial may take, or sent bytes go unacknowledged,
 	// before the connection is given up. It bounds TCP's back-off after a partition.
 	patience = 2 * time.Second
