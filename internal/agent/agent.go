@@ -26,6 +26,7 @@ type Agent struct {
 	tasks    []task
 	claims   []level.Claim // by task
 	sensors  sensors
+	usual    usual
 
 	offer  level.Offer
 	leased mono.Time // since when the node has had a lease; 0 if it has none
@@ -58,6 +59,7 @@ func New(now mono.Time, config Config, ports Ports) *Agent {
 			Lead:        config.Hardware.Actuation + guard.Margin,
 		}),
 		sensors: newSensors(config.Hardware.Accelerators),
+		usual:   newUsual(&config.Hardware),
 		// The guard shares the clock, and no agent orders once a nanosecond.
 		order:   guard.Order{Seq: uint64(now), Limits: make([]site.Watts, config.Hardware.Accelerators)},
 		request: wire.Request{Node: config.Node},
@@ -178,7 +180,7 @@ func (a *Agent) ask(now mono.Time) {
 	trip := a.holder.RoundTrip()
 	r := &a.request
 	r.Lease, r.Assigned, r.RoundTrip = ask, a.running, trip
-	r.BadSensors, r.BadLimits = a.sensors.bad, a.status.Bad
+	r.BadSensors, r.BadLimits = a.sensors.bad, a.status.Bad|a.sensors.disobedient
 	r.Tasks = a.ports.Ended(r.Tasks[:0])
 	r.Demand = level.Demand{
 		Claims:  a.claims,

@@ -14,9 +14,22 @@ type sensors struct {
 	slots []sensor
 	// bad are the accelerators whose latest reading could not be believed.
 	bad site.Slots
+	// disobedient are those that are slower to act, or draw further over their
+	// limits, than the configured bounds allow.
+	disobedient site.Slots
 	// excess is what accelerators draw beyond what their limits cover.
 	excess site.Watts
 }
+
+// usual is how long the node's accelerators have been seen to take, from an
+// order until a higher or a lower limit acts. Hardware.Actuation only bounds it.
+type usual struct{ Up, Down time.Duration }
+
+func newUsual(hw *site.Hardware) usual { return usual{hw.Actuation, hw.Actuation} }
+
+// weight is the factor by which an accelerator's limit should differ from its
+// job's, for the gang's members to run at one speed.
+func (t *task) weight(int) float64 { return 1 }
 
 type sensor struct {
 	watts  float64

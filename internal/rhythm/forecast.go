@@ -24,7 +24,7 @@ type guess struct{ at, variance float64 }
 
 // Forecast predicts the edges, were the task to compute under limit from now on.
 func (e *Estimator) Forecast(now mono.Time, limit site.Watts) Forecast {
-	f := Forecast{Need: e.hw.Peak}
+	f := Forecast{Need: e.hw.Peak, Duty: 1}
 	if need := e.levels.need; need > 0 && (e.average == 0 || e.computeLength() > 1.2*e.average) {
 		f.Need = e.headroom(need)
 	}
@@ -40,6 +40,7 @@ func (e *Estimator) Forecast(now mono.Time, limit site.Watts) Forecast {
 		witness.predict(now, limit, &f)
 		f.Known = witness.resolves() && e.sureEnough()
 		f.Rough = !f.Known
+		f.Duty = float64(f.End-f.Start) / float64(f.Next-f.Start)
 	}
 	return f
 }
@@ -104,6 +105,9 @@ func (e *Estimator) Speed(limit site.Watts) float64 {
 	witness, _ := e.witness()
 	return witness.work.worth(paceAt(e.allowed(limit) / witness.natural))
 }
+
+// MeanDraw is one accelerator's mean draw while the task computes under limit.
+func (e *Estimator) MeanDraw(limit site.Watts) float64 { return min(e.allowed(limit), e.natural) }
 
 // headroom returns the lowest limit that a phase of that draw does not touch.
 func (e *Estimator) headroom(draw float64) site.Watts {

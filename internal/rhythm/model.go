@@ -71,4 +71,11 @@ type Forecast struct {
 	// while that is not known. Rest is the same for the exchange, and RestDraw
 	// is what the exchange draws.
 	Need, Rest, RestDraw site.Watts
+
+	// Duty is the share of its time that the job spends computing under the limit.
+	// It is set whether or not the edges are known.
+	Duty float64
+	// Probe is a signed part of peak to add to the limit, so that the speed curve
+	// can be learned. It is 0 once the curve is known.
+	Probe float64
 }
