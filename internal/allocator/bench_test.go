@@ -43,7 +43,7 @@ func newLone(tb testing.TB, nodes, feeders int) *lone {
 	hw := site.Hardware{Accelerators: 8, Peak: 2000, Floor: 600, Idle: 300}
 	update := Update{Ready: true, Role: &Role{1, 1}}
 	l.book.SetVoters([]site.ControllerID{1})
-	if err := l.book.SetCap(site.Watts(nodes) * 12_000); err != nil {
+	if err := l.book.SetCap(site.Watts(nodes)*12_000, site.Surge{}); err != nil {
 		tb.Fatal(err)
 	}
 	for i := range nodes {

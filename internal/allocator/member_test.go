@@ -16,6 +16,7 @@ type member struct {
 	w       *world
 	id      site.NodeID
 	feeder  site.FeederID
+	ticket  uint64
 	clock   localClock
 	holder  *lease.Holder // nil while the agent is dead
 	boot    uint64
@@ -35,6 +36,7 @@ type member struct {
 	grant  site.Watts
 	expiry time.Duration
 	leased bool
+	rating lease.Rating
 
 	tasks    []wire.TaskStatus
 	assigned uint64
@@ -136,6 +138,7 @@ func (m *member) record(now mono.Time) {
 		return // The last agent's grant is still running.
 	}
 	m.grant, m.expiry = held, m.clock.when(expiry)-4
+	m.rating = lease.Rating{Surge: m.holder.Surge(), FloorShare: m.holder.FloorShare()}
 	if term := m.expiry - m.clock.when(m.ask.Sent); expiry > now && term > lease.Term {
 		w.fail("node %d has a lease until %v after it last asked", m.id, term)
 	}

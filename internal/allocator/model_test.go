@@ -89,9 +89,9 @@ func (w *world) misfortune() {
 		w.delay, w.jitter = pick(w, 0, ms, 25*ms, 60*ms), pick(w, 0, 5*ms, 80*ms)
 		w.loss, w.repeats, w.late = pick(w, 0, 0.01, 0.3), pick(w, 0, 0.2), pick(w, 0, 0.1)
 	case 9:
-		_ = w.book.SetCap(pick[site.Watts](w, 500, 1500, 2600, 4000)) // It may be refused.
+		_ = w.book.SetCap(pick[site.Watts](w, 500, 1500, 2600, 4000), w.anySurge()) // It may be refused.
 	case 10:
-		_ = w.book.SetFeederCap(m.feeder, pick[site.Watts](w, 0, 300, 1200))
+		_ = w.book.SetFeederCap(m.feeder, pick[site.Watts](w, 0, 300, 1200), w.anySurge())
 	case 11:
 		_ = w.enrol(m.feeder)
 	case 12:
@@ -104,6 +104,10 @@ func (w *world) misfortune() {
 		w.changeVoters(p)
 	}
 	w.must(w.book.Check())
+}
+
+func (w *world) anySurge() site.Surge {
+	return pick(w, site.Surge{}, site.Surge{Ratio: 1.25, Duration: 10 * time.Second}, site.Surge{Ratio: 1.5, Duration: time.Second})
 }
 
 func (w *world) cutFor(link [2]int, lasting time.Duration) {
@@ -162,7 +166,7 @@ func TestOneControllersFailureCostsNoLease(t *testing.T) {
 		w.run(w.upTo(time.Second))
 		w.lapses = 0
 		if w.chance(0.5) { // It may strike at any point of a recount.
-			w.must(w.book.SetCap(3400))
+			w.must(w.book.SetCap(3400, site.Surge{}))
 			w.run(w.upTo(time.Second))
 		}
 

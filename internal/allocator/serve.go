@@ -134,7 +134,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 // give lets the leveller propose, within what the ledger and the node can do.
 func (h *Host) give(now mono.Time, n *node, demand *level.Demand, reply *wire.Reply) {
 	ledger := n.feeder.ledger
-	books := level.Books{Held: n.session.Held(), Share: ledger.Page().Share}
+	books := level.Books{Held: n.session.Held(), Share: ledger.Page().Share, Surge: ledger.Page().Rating.Surge}
 	if ledger.Overdue() {
 		// Limits are rounded, and nodes put off slight changes. Aimed at the share
 		// itself, they could keep the last few watts, and a lower cap waiting, for ever.

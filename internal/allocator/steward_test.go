@@ -74,7 +74,7 @@ func TestSharesFollowDemand(t *testing.T) {
 	demand(500, 100) // What nobody wants goes by size.
 	w.expectShares(2800, 1200)
 
-	w.must(w.book.SetFeederCap(0, 1900))
+	w.must(w.book.SetFeederCap(0, 1900, site.Surge{}))
 	w.settle()
 	w.expectShares(1500, 2500)
 	w.expectNoLapse()
@@ -86,7 +86,7 @@ func TestALowerCapIsInForceWithinTwoSeconds(t *testing.T) {
 	w := calm(t, s)
 	w.fleet[1].holder = nil // So the primary has to wait for a node that never confirms.
 	w.run(1200 * ms)        // And a recount is under way already.
-	w.must(w.book.SetCap(3800))
+	w.must(w.book.SetCap(3800, site.Surge{}))
 	t.Log(w.until(2*time.Second, "the cap is in force", func() bool { return w.book.InForce == 3800 }))
 }
 
@@ -144,7 +144,7 @@ func TestAControllerWithAStalledDiskLosesItsFeeders(t *testing.T) {
 	w := calm(t, s)
 	stalled := w.hosts[w.leader]
 	stalled.stalled = true
-	w.must(w.book.SetCap(3800))
+	w.must(w.book.SetCap(3800, site.Surge{}))
 	w.until(6*time.Second, "it serves no feeder", func() bool {
 		return w.settled() && stalled.host.count(0).Primaries == 0
 	})
@@ -225,7 +225,7 @@ func TestRunningNodesFindASiteRestoredFromABackup(t *testing.T) {
 	for _, outage := range []time.Duration{0, time.Second} { // The second time, epochs recur.
 		w.makeSteady()
 		for range 3 {
-			w.must(w.book.SetCap(w.book.Cap + 2))
+			w.must(w.book.SetCap(w.book.Cap+2, site.Surge{}))
 			w.settle()
 		}
 		for _, p := range w.hosts[1:] {
@@ -234,7 +234,7 @@ func TestRunningNodesFindASiteRestoredFromABackup(t *testing.T) {
 		w.run(outage)
 		charges := w.book.Charges()
 		w.book = backup.Clone()
-		w.must(w.book.SetCap(w.book.Floors() + charges))
+		w.must(w.book.SetCap(w.book.Floors()+charges, site.Surge{}))
 		for i := range w.book.Feeders { // The old leases run on, and are not what is tested.
 			w.book.Feeders[i].Charge = charges / 2
 		}

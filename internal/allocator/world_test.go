@@ -82,7 +82,7 @@ func newWorld(t testing.TB, s setup) *world {
 		hosts: []*process{nil}, fleet: []*member{nil},
 		cut: map[[2]int]bool{}, alive: map[site.NodeID]bool{}, answers: map[uint64]func(Answer){},
 	}
-	w.must(w.book.SetCap(s.cap))
+	w.must(w.book.SetCap(s.cap, site.Surge{}))
 	for range s.controllers {
 		w.book.SetVoters(append(slices.Clone(w.book.Voters), w.addHost().id))
 	}
@@ -130,6 +130,7 @@ func (w *world) run(d time.Duration) {
 		w.now, w.events = e.at, w.events[:len(w.events)-1]
 		e.do()
 		w.checkCap()
+		w.checkRatings()
 		if w.check != nil {
 			w.check()
 		}
@@ -158,6 +159,28 @@ func (w *world) checkCap() {
 	for i, f := range w.book.Feeders {
 		if out[i] > f.Charge {
 			w.fail("the nodes of feeder %d hold %v, over its charge of %v", i, out[i], f.Charge)
+		}
+	}
+}
+
+// checkRatings checks what the Book reports in force against the ratings that the nodes use.
+func (w *world) checkRatings() {
+	var parts [8]float64 // of the cap, by feeder
+	var total float64
+	for _, m := range w.fleet[1:] {
+		f, surge := &w.book.Feeders[m.feeder], m.rating.Surge
+		if w.now >= m.expiry || !surge.Rated() {
+			continue
+		}
+		if !surge.Within(w.book.SurgeInForce()) || f.InForce != 0 && !surge.Within(f.SurgeInForce()) {
+			w.fail("node %d uses a rating of %v, which is no longer in force: %+v", m.id, surge, w.book)
+		}
+		if m.ticket <= w.book.Covered {
+			part := m.rating.FloorShare * float64(hardware.NodeFloor())
+			parts[m.feeder], total = parts[m.feeder]+part, total+part
+		}
+		if total > float64(w.book.InForce) || f.InForce != 0 && parts[m.feeder] > float64(f.InForce) {
+			w.fail("the nodes' parts of the cap add up to %v: %+v", parts, w.book)
 		}
 	}
 }
@@ -247,10 +270,11 @@ func (w *world) commit(change lease.Change) {
 }
 
 func (w *world) enrol(feeder site.FeederID) error {
-	if _, err := w.book.Enrol(feeder, hardware.NodeFloor()); err != nil {
+	ticket, err := w.book.Enrol(feeder, hardware.NodeFloor())
+	if err != nil {
 		return err
 	}
-	m := &member{w: w, id: site.NodeID(len(w.fleet)), feeder: feeder, clock: w.newClock(), most: 1000, actuation: w.actuation}
+	m := &member{w: w, id: site.NodeID(len(w.fleet)), feeder: feeder, ticket: ticket, clock: w.newClock(), most: 1000, actuation: w.actuation}
 	w.fleet = append(w.fleet, m)
 	for _, p := range w.hosts[1:] {
 		p.update(Update{Nodes: []Node{m.node()}})
@@ -265,6 +289,9 @@ func (w *world) settled() bool {
 	room := false
 	for _, f := range w.book.Feeders {
 		if f.Epoch == 0 || f.Counting() || f.Cap != f.InForce {
+			return false
+		}
+		if ordered := w.book.Surge; f.Loosest.Surge != ordered && (f.Cap == 0 || f.Loosest.Surge != ordered.Min(f.Surge)) {
 			return false
 		}
 		room = room || f.Cap == 0 || f.Floors+f.Charge < f.Cap

@@ -29,6 +29,7 @@ func (m machine) Restore(index uint64, snapshot []byte) {
 	}
 	m.state, m.frozen, m.applied, m.lead = restored, nil, index, nil
 	m.admitter, m.ramp = admit.New(restored), ramp.New()
+	m.setPolicy()
 	for job := range restored.Jobs(state.Running, state.Stopping) {
 		if whole(job) {
 			m.ramp.Started(job.Started, m.rampJob(job, job.Placement))
@@ -48,6 +49,7 @@ func (m machine) Apply(index uint64, data []byte) {
 	result, changes := m.state.Apply(command)
 	m.frozen, m.applied = nil, index
 	m.admitter.Follow(changes)
+	m.setPolicy()
 	for _, node := range changes.Nodes {
 		m.host.touch(node.ID)
 	}
@@ -105,6 +107,11 @@ func (m machine) Led(id site.ControllerID, term uint64) {
 		m.lead = newLeader(m.Controller)
 	}
 	m.resendProposals()
+}
+
+func (c *Controller) setPolicy() {
+	swing := c.state.Swing()
+	c.ramp.SetPolicy(swing.Budget, !swing.NoBallast)
 }
 
 func (c *Controller) halt(err error) {

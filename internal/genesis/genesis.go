@@ -22,6 +22,9 @@ type Site struct {
 	Cap site.Watts
 	// FeederCap, if not 0, is the cap of each feeder that has one of Nodes.
 	FeederCap site.Watts
+	// Surge is the rating of all those caps.
+	Surge site.Surge
+	Swing state.Swing
 	// Least is the least level, as a part of peak. 0 means state.DefaultLeast.
 	Least float64
 	// Nodes[i] is enrolled with id i+1.
@@ -57,10 +60,11 @@ func Build(g Site) (*state.State, error) {
 	if err := admit.Fill(s, since); err != nil {
 		return nil, err
 	}
-	apply(g.At, state.Command{SetCap: &state.SetCap{Watts: g.Cap}})
+	apply(g.At, state.Command{SetCap: &state.SetCap{Watts: g.Cap, Surge: g.Surge}})
+	apply(g.At, state.Command{SetSwing: &state.SetSwing{Budget: &g.Swing.Budget, Ballast: new(!g.Swing.NoBallast)}})
 	for i := range s.Feeders() {
 		if g.FeederCap != 0 {
-			apply(g.At, state.Command{SetCap: &state.SetCap{Watts: g.FeederCap, Feeder: new(site.FeederID(i))}})
+			apply(g.At, state.Command{SetCap: &state.SetCap{Watts: g.FeederCap, Surge: g.Surge, Feeder: new(site.FeederID(i))}})
 		}
 	}
 	if refusal != nil {

@@ -38,6 +38,8 @@ type Book struct {
 	// VotersSince is the Version at which Voters last changed.
 	VotersSince uint64
 	Feeders     []Feeder
+	// Surge is the rating that was ordered with Cap.
+	Surge site.Surge `cbor:",omitzero"`
 }
 
 // Feeder is one power domain's page of the Book.
@@ -54,6 +56,12 @@ type Feeder struct {
 	// Share is what Epoch is to hold. Charge is the most that may be out, which
 	// is the highest share from Minted on.
 	Share, Charge site.Watts
+
+	// Surge is the rating that was ordered with Cap.
+	Surge site.Surge `cbor:",omitzero"`
+	// Rating is Epoch's. Loosest is the most that may be in use, which covers
+	// every epoch's from Minted on.
+	Rating, Loosest Rating `cbor:",omitzero"`
 }
 
 // Counting reports whether a recount is under way.
@@ -103,18 +111,19 @@ func (b *Book) sum(of func(*Feeder) site.Watts) (total site.Watts) {
 	return total
 }
 
-// SetCap orders the site's cap. It is in force once InForce equals it.
-func (b *Book) SetCap(watts site.Watts) error {
+// SetCap orders the site's cap and its rating. They are in force once InForce and
+// SurgeInForce equal them.
+func (b *Book) SetCap(watts site.Watts, surge site.Surge) error {
 	if floors := b.Floors(); watts < floors {
 		return fmt.Errorf("%w: %v is under %v", ErrBelowFloors, watts, floors)
 	}
-	b.Cap, b.InForce = watts, max(b.InForce, watts)
+	b.Cap, b.InForce, b.Surge = watts, max(b.InForce, watts), surge
 	b.settle()
 	return nil
 }
 
-// SetFeederCap orders a feeder's cap, or with 0 removes it.
-func (b *Book) SetFeederCap(id site.FeederID, watts site.Watts) error {
+// SetFeederCap orders a feeder's cap and its rating, or with 0 removes them.
+func (b *Book) SetFeederCap(id site.FeederID, watts site.Watts, surge site.Surge) error {
 	f, err := b.page(id)
 	if err != nil {
 		return err
@@ -122,7 +131,7 @@ func (b *Book) SetFeederCap(id site.FeederID, watts site.Watts) error {
 	if watts != 0 && watts < f.Floors {
 		return fmt.Errorf("%w: on feeder %d, %v is under %v", ErrBelowFloors, id, watts, f.Floors)
 	}
-	f.Cap = watts
+	f.Cap, f.Surge = watts, surge
 	if watts == 0 || f.InForce != 0 && watts > f.InForce {
 		f.InForce = watts
 	}
@@ -190,10 +199,12 @@ func (b *Book) Apply(c Change) error {
 			return fmt.Errorf("%w: feeder %d cannot have %v", ErrOverCap, c.Feeder, c.Share)
 		}
 		f.Epoch, f.Primary, f.Share, f.Charge = c.Epoch, c.Primary, c.Share, max(f.Charge, c.Share)
+		f.Rating = b.nextRating(&f)
+		f.Loosest = f.Loosest.max(f.Rating)
 	case c.Step == Close && c.Epoch == f.Epoch && f.Oldest < f.Epoch:
 		f.Oldest = f.Epoch
 	case c.Step == Done && c.Epoch == f.Epoch && f.Oldest == f.Epoch && f.Counting():
-		f.Minted, f.Charge = f.Epoch, f.Share
+		f.Minted, f.Charge, f.Loosest = f.Epoch, f.Share, f.Rating
 	default:
 		return ErrSuperseded
 	}
@@ -203,6 +214,9 @@ func (b *Book) Apply(c Change) error {
 
 // room returns how far a feeder's charge may rise under the caps as ordered.
 func (b *Book) room(f *Feeder) site.Watts {
+	if b.derating() {
+		return 0 // A higher cap must not meet the rating of the one before it.
+	}
 	room := b.Cap - b.Floors() - b.Charges()
 	if f.Cap != 0 {
 		room = min(room, f.Cap-f.Floors-f.Charge)
@@ -232,12 +246,16 @@ func (b *Book) write(id site.FeederID, f Feeder) {
 // settle ends every change: it puts in force the caps and floors that now fit.
 func (b *Book) settle() {
 	b.Version++
-	fits := b.Floors()+b.Charges() <= b.Cap
+	floors := b.Floors()
+	fits := floors+b.Charges() <= b.Cap
+	for i := range b.Feeders {
+		fits = fits && b.allows(&b.Feeders[i], b.Feeders[i].Loosest, floors)
+	}
 	if fits {
 		b.InForce = b.Cap
 	}
 	for i := range b.Feeders {
-		if f := &b.Feeders[i]; f.Floors+f.Charge <= f.Cap {
+		if f := &b.Feeders[i]; f.Floors+f.Charge <= f.Cap && b.allows(f, f.Loosest, floors) {
 			f.InForce = f.Cap
 		} else if f.Cap != 0 {
 			fits = false

@@ -20,7 +20,7 @@ func TestTheBookKeepsItsInvariantAndARefusalChangesNothing(t *testing.T) {
 			ticket uint64
 		}
 		var nodes []node
-		_ = book.SetCap(1000)
+		_ = book.SetCap(1000, site.Surge{})
 		for range 200 {
 			before := book.Clone()
 			id := site.FeederID(rapid.IntRange(0, 2).Draw(t, "feeder"))
@@ -35,9 +35,9 @@ func TestTheBookKeepsItsInvariantAndARefusalChangesNothing(t *testing.T) {
 				}
 				err = book.Apply(change)
 			case 4:
-				err = book.SetCap(watts)
+				err = book.SetCap(watts, site.Surge{})
 			case 5:
-				err = book.SetFeederCap(id, watts)
+				err = book.SetFeederCap(id, watts, site.Surge{})
 			case 6:
 				n := node{feeder: id, floor: watts / 4}
 				if n.ticket, err = book.Enrol(id, n.floor); err == nil {

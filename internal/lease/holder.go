@@ -41,6 +41,7 @@ type Holder struct {
 	given   site.Watts
 	epoch   Epoch
 	expiry  mono.Time
+	leased  bool // as of the latest call
 	charged site.Watts
 
 	opened  uint64    // Seq of the session's first ask
@@ -190,6 +191,7 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 	// A lease that has ended is not begun again by one who does not know its epoch.
 	if h.epoch != 0 && h.epoch >= grant.Oldest && (now < h.expiry || h.epoch <= grant.Route.Epoch) {
 		h.expiry = max(h.expiry, grant.Sent.Add(min(grant.For, Term-Drift)))
+		h.leased = now < h.expiry
 	}
 	if grant.Serial.Seq >= h.opened {
 		h.follow(now, sender, &grant.Route)
@@ -264,7 +266,7 @@ func (h *Holder) move(now mono.Time, server Incarnation, epoch Epoch) {
 
 // lapse returns everything if the lease has ended.
 func (h *Holder) lapse(now mono.Time) {
-	if now < h.expiry {
+	if h.leased = now < h.expiry; h.leased {
 		return
 	}
 	h.ask.Returned = h.given
@@ -289,6 +291,27 @@ func (h *Holder) Return(watts site.Watts) {
 // Charged records the most that the devices can cost above the floor. Return
 // never goes below it, and whatever exceeds the lease is reported as overdrawn.
 func (h *Holder) Charged(watts site.Watts) { h.charged = max(watts, 0) }
+
+// Surge returns the rating that the node may use until the expiry that the latest
+// Held gave, which is none without a lease. Any Receive may lower it, and the
+// devices must then follow within the lead.
+//
+// It is that of an epoch no older than the lease's, so a recount that has ended
+// the older leases has ended the older ratings too.
+func (h *Holder) Surge() site.Surge {
+	if !h.leased {
+		return site.Surge{}
+	}
+	return h.route.Rating.Surge
+}
+
+// FloorShare returns the [Rating.FloorShare] that goes with Surge, which is at least 1.
+func (h *Holder) FloorShare() float64 {
+	if !h.leased {
+		return 1
+	}
+	return max(h.route.Rating.FloorShare, 1)
+}
 
 // RoundTrip returns the smoothed time that replies take.
 func (h *Holder) RoundTrip() time.Duration { return h.roundTrip }

@@ -106,4 +106,6 @@ type Route struct {
 	// Standby is where to go without the primary, so that a feeder's nodes all
 	// meet in one pool.
 	Standby Incarnation
+	// Rating is Epoch's.
+	Rating Rating
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"splay/internal/site"
 )
 
 // Each test here is a schedule in which a tempting simplification breaks the cap.
@@ -74,7 +76,7 @@ func TestARestartedPrimaryHasNoWatts(t *testing.T) {
 func TestAPrimaryMintsOnce(t *testing.T) {
 	r := newRig(t)
 	r.join(r.a, 1000)
-	r.must(r.book.SetCap(1100))
+	r.must(r.book.SetCap(1100, site.Surge{}))
 	r.learn(r.a)
 	r.expect(r.join(r.a, 1000), 0)
 }

@@ -34,7 +34,7 @@ type host struct {
 // newRig returns a site whose 1,000 W are in a's pool, in epoch 1.
 func newRig(t *testing.T) *rig {
 	r := &rig{T: t, now: mono.Time(time.Hour)}
-	r.must(r.book.SetCap(1100))
+	r.must(r.book.SetCap(1100, site.Surge{}))
 	_, err := r.book.Enrol(0, 100)
 	r.must(err)
 	r.book.SetVoters([]site.ControllerID{1, 2, 3})

@@ -132,12 +132,14 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	for i, share := range shares {
 		total, off = total+share, max(off, share-s.goals[i], s.goals[i]-share)
 	}
-	settled := s.enrolledAt == 0 || now.Sub(s.enrolledAt) > enrolling
 	drifted := float64(off)*float64(len(shares)) > deadband*float64(total) && now >= s.reshareAt
-	if over || aimed > spare || drifted || total > aimed && (settled || aimed == 0) {
+	if over || aimed > spare || drifted || total > aimed && (s.settled(now) || aimed == 0) {
 		s.goals, s.reshareAt = shares, now.Add(reshareEvery)
 	}
 }
+
+// settled reports whether nodes have stopped enrolling.
+func (s *Steward) settled(now mono.Time) bool { return !within(now, s.enrolledAt, enrolling) }
 
 // lessRoom returns spare less room for twice the pending floors, but at least half.
 func lessRoom(spare, pending site.Watts) site.Watts { return max(spare-2*pending, spare/2) }
@@ -160,10 +162,13 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 	case change.Primary != page.Primary:
 		return change, true
 	case page.Counting():
-		// Only a lower cap is worth starting over for.
+		// Only a lower cap or rating is worth starting over for.
 		cut := book.Cap < book.InForce || page.Cap != page.InForce
-		return change, cut && change.Share < page.Share || lasted(now, w.opened, stuck)
+		derated := !page.Rating.Surge.Within(book.surge(page))
+		return change, cut && change.Share < page.Share || derated || lasted(now, w.opened, stuck)
 	case change.Share < page.Share:
+		return change, true
+	case page.Rating != book.nextRating(page) && (s.settled(now) || !book.allows(page, page.Rating, book.Floors())):
 		return change, true
 	case change.Share > page.Share && (change.Share == s.goals[id] || !s.freeing(book)):
 		return change, true

@@ -194,7 +194,7 @@ func (v *Voucher) Route(feeder site.FeederID) Route {
 	}
 	page := &v.book.Feeders[feeder]
 	heard, up := v.Hears(page.Primary.ID)
-	route := Route{Epoch: page.Epoch, Primary: page.Primary, Up: up && heard == page.Primary}
+	route := Route{Epoch: page.Epoch, Primary: page.Primary, Up: up && heard == page.Primary, Rating: page.Rating}
 
 	// The feeder picks where the search starts, which spreads a primary's feeders.
 	n := len(v.voters)

@@ -54,6 +54,8 @@ type Books struct {
 	// Share is the most that the feeder's nodes should hold together. It falls
 	// as soon as a lower share is ordered, before the ledger enforces that.
 	Share site.Watts
+	// Surge is the rating that the feeder's nodes are told. It too changes with the order.
+	Surge site.Surge
 }
 
 // Summary is an allocator's account of one feeder.

@@ -49,6 +49,9 @@ type Governor struct {
 	spaced     site.Time // the same, of all starts
 	newcomer   bool      // the last minute's draw was another leader's to see
 	refused    site.Time // when a job last did not fit
+
+	swing   site.Watts // the operator's budget; 0 is 3 U
+	ballast bool       // whether power may be burnt to hold the draw up
 }
 
 // Job is what the governor knows of a running job.
@@ -74,6 +77,9 @@ func (s size) plus(t size, sign float64) size {
 
 // New returns a Governor of an empty site.
 func New() *Governor { return &Governor{jobs: map[site.JobID]size{}} }
+
+// SetPolicy takes the operator's swing budget, of which 0 means 3 U, and whether ballast is allowed.
+func (g *Governor) SetPolicy(swing site.Watts, ballast bool) { g.swing, g.ballast = swing, ballast }
 
 // Started records a job that the replicated state shows running since at.
 // Recording one again changes nothing, so the leader may do it as it proposes.

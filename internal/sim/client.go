@@ -201,7 +201,7 @@ func (w *World) putInForce(watts site.Watts) {
 
 func (w *World) sendCap() {
 	c := &w.clients
-	w.Propose(state.Command{By: "operator", SetCap: &state.SetCap{Watts: c.caps[0], Key: fmt.Sprint("order-", c.orders-len(c.caps))}}, func(state.Result) {
+	w.Propose(state.Command{By: "operator", SetCap: &state.SetCap{Watts: c.caps[0], Surge: w.scenario.Rating(), Key: fmt.Sprint("order-", c.orders-len(c.caps))}}, func(state.Result) {
 		if c.caps = c.caps[1:]; len(c.caps) > 0 {
 			w.sendCap()
 		} else {

@@ -19,7 +19,10 @@ var ErrRefused = errors.New("the controllers refuse the scenario")
 // found starts the controllers of a new cluster, and returns its first state.
 func (w *World) found() (*state.State, error) {
 	s := w.scenario
-	plan := genesis.Site{At: epoch.Add(w.now), Cap: site.Watts(s.Site.CapW), FeederCap: site.Watts(s.Site.FeederCapW)}
+	plan := genesis.Site{
+		At: epoch.Add(w.now), Cap: site.Watts(s.Site.CapW), FeederCap: site.Watts(s.Site.FeederCapW),
+		Surge: s.Rating(), Swing: state.Swing{Budget: site.Watts(s.Site.SwingW), NoBallast: !s.Accelerator.Ballast},
+	}
 	for i := range s.Site.Nodes {
 		plan.Nodes = append(plan.Nodes, state.NodeSpec{Name: fmt.Sprint("node-", i), Feeder: s.Feeder(i), Hardware: w.hardware})
 	}

@@ -57,6 +57,8 @@ func (s *State) dispatch(c *Command) Result {
 		return s.removeNode(c.At, c.RemoveNode.Node)
 	case c.SetCap != nil:
 		return s.setCap(c.At, c.By, c.SetCap)
+	case c.SetSwing != nil:
+		return s.setSwing(c.SetSwing)
 	case c.IssueToken != nil:
 		return s.issueToken(c.At, c.By, *c.IssueToken)
 	case c.RevokeToken != nil:

@@ -31,6 +31,7 @@ type Command struct {
 	SetCap      *SetCap      `cbor:"30,keyasint,omitempty"`
 	IssueToken  *Token       `cbor:"31,keyasint,omitempty"`
 	RevokeToken *RevokeToken `cbor:"32,keyasint,omitempty"`
+	SetSwing    *SetSwing    `cbor:"33,keyasint,omitempty"`
 
 	// The rest are proposed by the controllers themselves.
 	Starts   []Start        `cbor:"40,keyasint,omitempty"`
@@ -96,6 +97,14 @@ type SetCap struct {
 	// Key, if set, makes a repeat of this order by the same person a Duplicate,
 	// so that a retry cannot undo a later order.
 	Key string `cbor:"4,keyasint,omitempty"`
+	// Surge is this cap's rating. An order that states none leaves none.
+	Surge site.Surge `cbor:"5,keyasint,omitzero"`
+}
+
+// SetSwing changes those parts of the [Swing] that it sets.
+type SetSwing struct {
+	Budget  *site.Watts `cbor:"1,keyasint,omitempty"`
+	Ballast *bool       `cbor:"2,keyasint,omitempty"`
 }
 
 // RevokeToken withdraws a token, even one that the State never saw issued.

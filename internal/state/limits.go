@@ -56,6 +56,10 @@ func (c *Command) Check() *Refusal {
 		own = checkText("reason", c.Drain.Reason, MaxTextBytes)
 	case c.SetCap != nil:
 		own = c.SetCap.check()
+	case c.SetSwing != nil:
+		if budget := c.SetSwing.Budget; budget != nil && (*budget < 0 || *budget >= NoCap) {
+			own = refuse(Invalid, "swing: %v is not between 0 and 10 TW", *budget)
+		}
 	case c.IssueToken != nil:
 		t := c.IssueToken
 		own = first(checkName("id", t.ID), checkName("role", t.Role), checkText("name", t.Name, MaxNameBytes))
@@ -131,6 +135,11 @@ func (c *SetCap) check() *Refusal {
 		return refuse(Invalid, "cap: %v is not between 1 W and 10 TW", c.Watts)
 	case c.Feeder != nil && *c.Feeder >= MaxFeeders:
 		return refuse(Invalid, "feeder: %d is not under %d", *c.Feeder, MaxFeeders)
+	case c.Watts == 0 && c.Surge.Rated():
+		return refuse(Invalid, "surge: a rating needs a cap to apply to")
+	}
+	if err := c.Surge.Check(); err != nil {
+		return refuse(Invalid, "surge: %v", err)
 	}
 	return first(checkText("reason", c.Reason, MaxTextBytes), checkText("key", c.Key, MaxNameBytes))
 }

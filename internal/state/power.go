@@ -74,32 +74,47 @@ func (s *State) neverFits(size int) *Refusal {
 	return nil
 }
 
+// Swing returns the operator's policy on the swing.
+func (s *State) Swing() Swing { return s.head.Swing }
+
+func (s *State) setSwing(c *SetSwing) Result {
+	old := s.head.Swing
+	if c.Budget != nil {
+		s.head.Swing.Budget = *c.Budget
+	}
+	if c.Ballast != nil {
+		s.head.Swing.NoBallast = !*c.Ballast
+	}
+	return Result{Duplicate: s.head.Swing == old}
+}
+
 func (s *State) setCap(at site.Time, by string, c *SetCap) Result {
 	book := &s.head.Book
-	change := CapChange{At: at, By: by, Feeder: c.Feeder, New: c.Watts, Reason: c.Reason, Key: c.Key}
+	change := CapChange{At: at, By: by, Feeder: c.Feeder, New: c.Watts, Reason: c.Reason, Key: c.Key, Surge: c.Surge}
 	for _, known := range s.head.CapChanges {
 		switch {
 		case c.Key == "" || known.Key != c.Key || known.By != by:
-		case known.New == c.Watts && reflect.DeepEqual(known.Feeder, c.Feeder):
+		case known.New == c.Watts && known.Surge == c.Surge && reflect.DeepEqual(known.Feeder, c.Feeder):
 			return Result{Duplicate: true}
 		default:
 			return refused(Conflict, "key %q already names a different change of cap", c.Key)
 		}
 	}
 	var err error
+	oldSurge := book.Surge
 	if c.Feeder == nil {
 		change.Old = book.Cap % NoCap // a first cap replaces none
-		err = book.SetCap(c.Watts)
+		err = book.SetCap(c.Watts, c.Surge)
 	} else {
 		if int(*c.Feeder) < len(book.Feeders) {
-			change.Old = book.Feeders[*c.Feeder].Cap
+			change.Old, oldSurge = book.Feeders[*c.Feeder].Cap, book.Feeders[*c.Feeder].Surge
 		}
-		err = book.SetFeederCap(*c.Feeder, c.Watts)
+		err = book.SetFeederCap(*c.Feeder, c.Watts, c.Surge)
 	}
 	switch {
 	case err != nil:
 		return refused(NeverFits, "%v", err)
-	case change.Old == change.New && c.Key == "":
+	case change.Old == change.New && (oldSurge == c.Surge || c.Watts == 0) && c.Key == "":
 		return Result{Duplicate: true}
 	}
 	s.head.CapChanges = appendLatest(s.head.CapChanges, change, KeepCapChanges)

@@ -25,6 +25,17 @@ type CapChange struct {
 	New    site.Watts     `cbor:"5,keyasint"`
 	Reason string         `cbor:"6,keyasint,omitempty"`
 	Key    string         `cbor:"7,keyasint,omitempty"`
+	// Surge is the rating that came with New.
+	Surge site.Surge `cbor:"8,keyasint,omitzero"`
+}
+
+// Swing is the operator's policy on how far the site's draw may move in a minute.
+type Swing struct {
+	// Budget is that distance. 0 stands for three times the swing that the jobs
+	// would have if their phases were independent.
+	Budget site.Watts `cbor:"1,keyasint,omitempty"`
+	// NoBallast forbids burning power to hold the draw up.
+	NoBallast bool `cbor:"2,keyasint,omitempty"`
 }
 
 // User totals one user's jobs.

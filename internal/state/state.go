@@ -65,7 +65,8 @@ type head struct {
 	// Book alone is changed in place.
 	Book lease.Book `cbor:"10,keyasint"`
 	// Era names the latest restore, and is 0 if there has been none.
-	Era uint64 `cbor:"11,keyasint,omitempty"`
+	Era   uint64 `cbor:"11,keyasint,omitempty"`
+	Swing Swing  `cbor:"12,keyasint,omitzero"`
 }
 
 // Spread counts, over every start so far, the nodes that the jobs took and the

@@ -144,7 +144,10 @@ func Start(ctx context.Context, config Config) (_ *Site, err error) {
 
 func (s *Site) genesis() (*state.State, error) {
 	sc := s.config.Scenario
-	plan := genesis.Site{At: site.Time(time.Now().UnixNano()), Cap: site.Watts(sc.Site.CapW), FeederCap: site.Watts(sc.Site.FeederCapW)}
+	plan := genesis.Site{
+		At: site.Time(time.Now().UnixNano()), Cap: site.Watts(sc.Site.CapW), FeederCap: site.Watts(sc.Site.FeederCapW),
+		Surge: sc.Rating(), Swing: state.Swing{Budget: site.Watts(sc.Site.SwingW), NoBallast: !sc.Accelerator.Ballast},
+	}
 	for node := range sc.Site.Nodes {
 		plan.Nodes = append(plan.Nodes, state.NodeSpec{
 			Name: Name{Agent, node}.String(), Feeder: sc.Feeder(node), Hardware: sc.Hardware(), Proof: api.Proof(s.secret(node)),
