@@ -23,6 +23,7 @@ type Agent struct {
 	assigned wire.Assignment
 	running  uint64
 	since    uint64 // as in Config
+	boot     uint64 // as in Config
 	tasks    []task
 	claims   []level.Claim // by task
 	sensors  sensors
@@ -52,6 +53,7 @@ func New(now mono.Time, config Config, ports Ports) *Agent {
 		hw:    config.Hardware,
 		ports: ports,
 		since: config.Since,
+		boot:  config.Boot,
 		holder: lease.NewHolder(now, lease.HolderConfig{
 			Controllers: config.Controllers,
 			Boot:        config.Boot,
@@ -195,13 +197,14 @@ func (a *Agent) ask(now mono.Time) {
 	if a.leased != 0 {
 		r.Demand.Leased = now.Sub(a.leased) + 1
 	}
-	r.Reports = r.Reports[:0]
+	r.Reports, r.Meters = r.Reports[:0], r.Meters[:0]
 	r.Draw = a.hw.Base + site.Watts(a.hw.Accelerators)*a.hw.Idle
 	for i := range a.tasks {
 		t := &a.tasks[i]
 		t.date(&a.claims[i], now.Add(trip/2))
 		r.Draw += site.Watts(a.claims[i].Accelerators) * (site.Watts(t.watts) - a.hw.Idle)
 		r.Reports = t.report(r.Reports, now, &a.clock)
+		r.Meters = a.appendMeter(r.Meters, now, t, r.Tasks)
 	}
 	for _, controller := range controllers {
 		a.ports.Send(controller, r)

@@ -55,7 +55,7 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	if !t.plain && !a.offer.Free && now >= t.probed {
 		claim.Need = min(claim.Need, max(a.hw.Afford(site.Watts(clip*float64(a.hw.Peak))), a.hw.Floor))
 	}
-	t.started = forecast.Started
+	t.started, t.predicted = forecast.Started, forecast.Known
 	t.due = now.Add(2 * lease.Renewal)
 	claim.Probing = now < t.probed
 

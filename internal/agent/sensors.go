@@ -116,6 +116,7 @@ func (a *Agent) read(now mono.Time, t *task) {
 	}
 	believable := reading.Watts > 0 && reading.Watts < 2*float64(a.hw.Peak) &&
 		(a.hw.SensorNoise == 0 || now.Sub(sensor.since) < frozen)
+	t.countEnergy(now, reading.Watts, believable)
 	if !believable {
 		a.sensors.bad |= 1 << t.slot
 		t.doubts = min(t.doubts+2, 4*blindAt)

@@ -22,6 +22,7 @@ type task struct {
 	// is when it is expected to draw them.
 	hold, compute stretch
 	started       bool // the forecast's phase was seen to begin
+	predicted     bool // the plan rests on a forecast of its edges
 
 	// probed is when its first moments at full power end, and highest is the most
 	// that one of its accelerators was ever seen to draw.
@@ -39,6 +40,7 @@ type task struct {
 	observed
 	delay
 	account
+	meter meter
 }
 
 // stretch is a span of the node's own clock.
@@ -72,7 +74,7 @@ func (a *Agent) assign(now mono.Time) {
 		if at := slices.IndexFunc(old, same); at >= 0 {
 			*t, a.claims[i] = old[at], oldClaims[at]
 		} else {
-			*t = task{rhythm: rhythm.New(now, &a.hw, int(assigned.Nodes)), limit: a.hw.Floor, observed: newObserved(&a.hw)}
+			*t = task{rhythm: rhythm.New(now, &a.hw, int(assigned.Nodes)), limit: a.hw.Floor, observed: newObserved(&a.hw), meter: newMeter(now, assigned.Slots)}
 			if now != a.leased { // it is new, not one whose power is returning
 				t.probed = now.Add(a.hw.Actuation + a.hw.SensorAverage + probe)
 			}
@@ -115,6 +117,8 @@ func (t *task) report(reports []wire.Report, now mono.Time, clock *site.Clock) [
 		Draw:    site.Watts(t.energy / t.seconds),
 		Limit:   t.limit,
 		Trail:   t.rhythm.Trail(now),
+
+		Predicted: t.predicted,
 	}
 	if t.computing > 0 {
 		report.Limit = site.Watts(t.limits / t.computing)

@@ -66,6 +66,7 @@ type feeder struct {
 	route   lease.Route
 	nodes   []*node
 	reports []wire.Report
+	meters  []wire.Meter
 	visited bool // a node has been served since the last survey
 
 	empty   bool          // no node is being served

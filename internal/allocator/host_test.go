@@ -188,7 +188,7 @@ func TestAssignmentsGoDownAndStatusesUp(t *testing.T) {
 	w.primaryOf(m.feeder).update(Update{Nodes: []Node{node}})
 	m.tasks = []wire.TaskStatus{{Job: 4, State: wire.TaskDone}}
 	w.run(150 * ms)
-	if m.assigned != 7 || !slices.Contains(w.ended, Ended{m.id, m.tasks[0]}) {
+	if m.assigned != 7 || !slices.Contains(w.ended, Ended{Node: m.id, Status: m.tasks[0]}) {
 		t.Errorf("the node has version %d, and the leader was told of %v", m.assigned, w.ended)
 	}
 }

@@ -98,6 +98,8 @@ const Silence = 2 * time.Second
 type Ended struct {
 	Node   site.NodeID
 	Status wire.TaskStatus
+	// Meter is the task's final count. Telemetry would bring it only after the job has ended.
+	Meter wire.Meter
 }
 
 // MaxRead is the most nodes that one Read may name.

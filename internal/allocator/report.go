@@ -78,12 +78,14 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 		From: h.self.ID, Feeder: f.id, At: h.clock.Site(now),
 		Nodes: total.Nodes, Draw: total.Draw, Granted: total.Granted, Level: summary,
 	}
-	for rest, more := f.reports, h.role.Leader != 0; more; more = len(rest) > 0 {
-		n := min(len(rest), perMessage)
-		telemetry.Reports, rest = rest[:n], rest[n:]
+	reports, meters := f.reports, f.meters
+	for more := h.role.Leader != 0; more; more = len(reports)+len(meters) > 0 {
+		r, m := min(len(reports), perMessage), min(len(meters), perMessage)
+		telemetry.Reports, reports = reports[:r], reports[r:]
+		telemetry.Meters, meters = meters[:m], meters[m:]
 		h.ports.Telemetry(h.role.Leader, &telemetry)
 	}
-	f.reports = f.reports[:0]
+	f.reports, f.meters = f.reports[:0], f.meters[:0]
 	return load
 }
 

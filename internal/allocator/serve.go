@@ -163,9 +163,12 @@ func (h *Host) listen(now mono.Time, n *node, request *wire.Request) {
 	if f := n.feeder; len(f.reports) < maxReports {
 		f.reports = n.vetReports(f.reports, request.Reports, h.clock.Site(now))
 	}
+	if f := n.feeder; len(f.meters) < maxReports {
+		f.meters = n.vetMeters(f.meters, request.Meters)
+	}
 	for _, status := range request.Tasks[:min(len(request.Tasks), site.MaxAccelerators)] {
 		if len(h.ended) < maxEnded {
-			h.ended = append(h.ended, Ended{n.ID, status})
+			h.ended = append(h.ended, Ended{n.ID, status, n.finalMeter(request.Meters, status)})
 		}
 	}
 }

@@ -21,6 +21,8 @@ const (
 	slowest = 10 * time.Second
 	// largest bounds the accelerators of one job.
 	largest = 1 << 24
+	// longestRunSeconds bounds the time that one meter has counted.
+	longestRunSeconds = 366 * 24 * 3600
 )
 
 // confine brings a value within bounds. NaN becomes low.
@@ -77,4 +79,25 @@ func (n *node) vetReports(into, said []wire.Report, now site.Time) []wire.Report
 		into = append(into, r)
 	}
 	return into
+}
+
+// vetMeters appends, within bounds, the meters of the node's own tasks.
+func (n *node) vetMeters(into, said []wire.Meter) []wire.Meter {
+	for _, m := range said[:min(len(said), site.MaxAccelerators)] {
+		own := func(t wire.Task) bool { return t.Job == m.Job && t.Attempt == m.Attempt && t.Rank == m.Rank }
+		if slices.ContainsFunc(n.Assignment.Tasks, own) && m.Joules >= 0 && m.Joules <= int64(n.mostDraw())*longestRunSeconds {
+			into = append(into, m)
+		}
+	}
+	return into
+}
+
+// finalMeter returns the meter of a task that has ended, or the zero Meter if the node sent none.
+func (n *node) finalMeter(said []wire.Meter, ended wire.TaskStatus) wire.Meter {
+	for _, m := range n.vetMeters(nil, said) {
+		if m.Job == ended.Job && m.Attempt == ended.Attempt {
+			return m
+		}
+	}
+	return wire.Meter{}
 }

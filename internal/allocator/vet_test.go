@@ -10,7 +10,6 @@ import (
 
 	"splay/internal/lease"
 	"splay/internal/level"
-	"splay/internal/site"
 	"splay/internal/wire"
 )
 
@@ -95,6 +94,29 @@ func TestANodeReportsOnlyOnTheJobsThatItLeads(t *testing.T) {
 	}
 }
 
+func TestANodeBillsOnlyItsOwnTasks(t *testing.T) {
+	l := newLone(t, 2, 1)
+	node := l.host.node(1).Node
+	node.Assignment = wire.Assignment{Version: 2, Tasks: []wire.Task{{Job: 1, Attempt: 1, Rank: 3}}}
+	l.host.Update(l.now, Update{Nodes: []Node{node}})
+	var got []wire.Meter
+	l.telemetry = func(told *wire.Telemetry) { got = append(got, told.Meters...) }
+
+	own := wire.Meter{Job: 1, Attempt: 1, Rank: 3, Joules: 500}
+	l.requests[0].Meters = []wire.Meter{{Job: 1, Attempt: 1, Rank: 3, Joules: 1 << 62}, {Job: 1, Attempt: 1, Joules: 9}, {Job: 2, Joules: 9}, own}
+	l.requests[0].Tasks = []wire.TaskStatus{{Job: 1, Attempt: 1, State: wire.TaskDone}}
+	l.requests[0].Lease.Serial.Seq++
+	l.host.Serve(l.now, &l.requests[0])
+	if ended := l.host.ended; len(ended) != 1 || ended[0].Meter != own {
+		t.Errorf("the task's end is passed on as %+v", ended)
+	}
+	l.requests[0].Meters = nil
+	l.run(time.Second)
+	if !slices.Equal(got, []wire.Meter{own}) {
+		t.Errorf("the leader got %+v, want %+v", got, own)
+	}
+}
+
 func TestOneNodesStatusesLeaveRoomForTheOthers(t *testing.T) {
 	l := newLone(t, 2, 1)
 	l.requests[0].Tasks = make([]wire.TaskStatus, maxEnded)
@@ -103,7 +125,7 @@ func TestOneNodesStatusesLeaveRoomForTheOthers(t *testing.T) {
 		l.requests[i].Lease.Serial.Seq++
 		l.host.Serve(l.now, &l.requests[i])
 	}
-	if !slices.Contains(l.host.ended, Ended{site.NodeID(2), l.requests[1].Tasks[0]}) {
+	if !slices.Contains(l.host.ended, Ended{Node: 2, Status: l.requests[1].Tasks[0]}) {
 		t.Error("the second node's status was crowded out")
 	}
 }

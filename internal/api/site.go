@@ -140,7 +140,7 @@ func (s *service) GetCoherence(ctx context.Context, q *pb.GetCoherenceRequest) (
 		Loops: each(c.Loops, func(l scatter.Loop) *pb.Loop {
 			return &pb.Loop{
 				Name: l.Name, LagS: l.Lag.Seconds(), PeriodS: l.Period.Seconds(), AttractiveS: each(l.Attractive[:], time.Duration.Seconds),
-				Compensated: l.Compensated, BackedOff: l.BackedOff,
+				LagSource: string(l.Source), Corrected: l.Corrected, Compensated: l.Corrected > 0.5, BackedOff: l.BackedOff,
 			}
 		}),
 	}, nil

@@ -220,28 +220,6 @@ func TestATimeLimitOutlivesItsLeader(t *testing.T) {
 	c.await(id, state.Failed)
 }
 
-func TestEnergyIsWrittenWhileAJobRunsAndAtItsEnd(t *testing.T) {
-	c := newCluster(t, 1, testSite(1))
-	id := c.do(submit("", 8)).Job
-	c.await(id, state.Running)
-	m := c.leader()
-	for range 101 {
-		at := m.Time(c.now)
-		m.Telemetry(c.now, &wire.Telemetry{From: 1, At: at, Reports: []wire.Report{{Job: id, Size: 8, At: at, Draw: 1500}}})
-		c.run(time.Second)
-	}
-	const want = 100 * 8 * 1500
-	if written := m.State().Job(id).Joules; written == 0 || written+m.JobNews(id).Joules != want {
-		t.Errorf("%d J are written and %d J pending, want %d in all", written, m.JobNews(id).Joules, want)
-	}
-	c.endAll(wire.TaskDone)
-	c.run(time.Second)
-	s := c.follower().State()
-	if got := s.Job(id).Joules; got/(8*1500) != 101 || s.User("ada").Joules != got {
-		t.Errorf("the job has %d J and its user %d J, want 101 s of 12 kW", got, s.User("ada").Joules)
-	}
-}
-
 func TestAControllerIsReplaced(t *testing.T) {
 	c := newCluster(t, 1, testSite(1))
 	id := c.do(submit("", 8)).Job

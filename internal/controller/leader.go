@@ -21,8 +21,7 @@ const (
 	// crowd jobs onto the first few.
 	rollCall   = 200 * time.Millisecond
 	steerEvery = 400 * time.Millisecond
-	// energyEvery is how often each running job's energy is written down. A
-	// change of leader loses at most that much of the count.
+	// energyEvery is how often each running job's energy is written down.
 	energyEvery = time.Minute
 	// maxBatch bounds the items of one of the leader's commands.
 	maxBatch = 1024
@@ -65,14 +64,15 @@ func newLeader(c *Controller) *leader {
 	c.admitter.TakeOver()
 	c.ramp.TakeOver()
 	for job := range c.state.Jobs(state.Running, state.Stopping) {
-		l.track(job)
+		l.track(job, job.Joules)
 	}
 	return l
 }
 
-func (l *leader) track(job *state.Job) {
+// track begins to follow a placed job. Earlier leaders have stored up to written joules of this attempt.
+func (l *leader) track(job *state.Job, written int64) {
 	l.planner.Track(job.ID, job.Offset)
-	l.site.Track(job.ID, l.Time(l.now))
+	l.site.Track(l.Time(l.now), telemetry.Attempt{Job: job.ID, Number: job.Attempt, Nodes: len(job.Placement), Written: written})
 	if job.Lingering {
 		l.lingering = append(l.lingering, job.ID)
 	}
@@ -92,9 +92,9 @@ func (l *leader) follow(changes state.Changes) {
 		job := change.New
 		switch {
 		case began(change):
-			l.track(job)
+			l.track(job, 0)
 		case ceased(change):
-			l.meter(job.ID, l.site.End(job.ID, l.Time(l.now)))
+			l.meter(job.ID, l.site.End(job.ID))
 			l.planner.Ended(job.ID)
 		case job.Lingering && !change.Old.Lingering:
 			l.lingering = append(l.lingering, job.ID)
@@ -119,14 +119,25 @@ func (l *leader) hear(news *allocator.News) {
 	if len(news.Changes) > 0 {
 		l.post(&state.Command{Recounts: news.Changes})
 	}
-	var ends []state.End
-	for _, ended := range news.Ended {
+	for batch := range slices.Chunk(news.Ended, maxBatch) {
+		l.end(batch)
+	}
+}
+
+// end records the end of tasks. Their jobs' energy goes in the same command, so
+// that no change of leader can come between a job's end and its bill.
+func (l *leader) end(batch []allocator.Ended) {
+	var command state.Command
+	for _, ended := range batch {
 		if node := l.state.Node(ended.Node); node != nil && node.Holds(ended.Status.Job, ended.Status.Attempt) {
-			ends = append(ends, state.End{Node: ended.Node, Status: ended.Status})
+			command.Ends = append(command.Ends, state.End{Node: ended.Node, Status: ended.Status})
+			l.site.Meter(ended.Meter)
+			l.meter(ended.Status.Job, l.site.TakeJoules(ended.Status.Job))
 		}
 	}
-	for batch := range slices.Chunk(ends, maxBatch) {
-		l.post(&state.Command{Ends: batch})
+	if len(command.Ends) > 0 {
+		command.Energy, l.energy = l.energy, nil
+		l.post(&command)
 	}
 }
 

@@ -33,7 +33,7 @@ func (f *feeders) observe(t *wire.Telemetry) bool {
 		return old.From == t.From && old.Feeder == t.Feeder || t.At.Sub(old.At).Abs() > moved
 	})
 	f.all = append(f.all, *t)
-	f.all[len(f.all)-1].Reports = nil
+	f.all[len(f.all)-1].Reports, f.all[len(f.all)-1].Meters = nil, nil
 
 	if f.sum.Level.Running > 0 {
 		f.level = cmp.Or(f.level, f.sum.Level.Level)

@@ -80,6 +80,7 @@ func (p *Planner) Report(now site.Time, feeder site.FeederID, report *wire.Repor
 	j := &p.jobs[i]
 	elapsed := report.At.Sub(j.reported)
 	j.feeder, j.size, j.model, j.reported = feeder, float64(report.Size), report.Rhythm, report.At
+	j.predicted = report.Predicted
 	if !j.model.Known || j.size == 0 || !plausible(&j.model, report.At) {
 		j.model = rhythm.Model{High: j.model.High, Low: j.model.Low}
 		j.booked, j.alarms = booking{}, [2]alarm{}
@@ -94,7 +95,7 @@ func (p *Planner) Report(now site.Time, feeder site.FeederID, report *wire.Repor
 // Draw takes the whole site's measured draw at an instant, about every 100 ms.
 func (p *Planner) Draw(at site.Time, draw site.Watts) { p.trace.add(at, float64(draw)) }
 
-// Lags takes the measured lags of the two fast loops: from a change in draw to
+// Lags takes the lags of the two fast loops: from a change in draw to
 // the agent's new limit taking effect, and from a request to its reply.
 func (p *Planner) Lags(enforce, allocate time.Duration) { p.enforce, p.allocate = enforce, allocate }
 
@@ -149,6 +150,9 @@ func (p *Planner) survey(now site.Time) *View {
 			j.booked = booking{}
 		} else if j.model.Known {
 			view.Rhythmic++
+			if j.predicted {
+				view.Predicted++
+			}
 			p.waves = j.appendWaves(p.waves, now)
 		}
 	}

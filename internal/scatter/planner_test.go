@@ -179,6 +179,25 @@ func TestTheLoopBacksOffWhenItsInputsAreOld(t *testing.T) {
 	}
 }
 
+func TestALoopIsCorrectedOnlyForTheJobsThatItPredicts(t *testing.T) {
+	p, now := New(), site.Time(time.Hour)
+	known := rhythm.Model{Known: true, Compute: time.Second, Exchange: time.Second, Start: now, High: 2000, Low: 500, Rest: 500}
+	for i, report := range []wire.Report{{Rhythm: known, Predicted: true}, {Rhythm: known}, {}, {}} {
+		report.Job, report.Size, report.At = site.JobID(i+1), 1, now
+		p.Track(report.Job, rhythm.Offset{})
+		p.Report(now, 0, &report)
+	}
+	p.Plan(now)
+	enforce, scatter := p.View().Loops[0], p.View().Loops[2]
+	if enforce.Corrected != 0.25 || enforce.Source != Configured || scatter.Corrected != 0.5 || scatter.Source != Measured {
+		t.Errorf("the loops are %+v and %+v", enforce, scatter)
+	}
+	p.Plan(now.Add(time.Minute))
+	if loops := p.View().Loops; loops[0].Corrected != 0 || loops[2].Corrected != 0 {
+		t.Errorf("after a minute's silence the loops are %+v", loops)
+	}
+}
+
 func TestTheViewShowsAHarmonicLock(t *testing.T) {
 	f := newFleet()
 	f.deaf = true

@@ -22,12 +22,15 @@ func (p *Planner) publish(view *View, cohorts []*cohort) {
 	if len(cohorts) > 0 {
 		cycle = cohorts[0].waves[0].job.cycle()
 	}
-	scatter := newLoop("scatter", p.age+orderLead, cycle)
-	scatter.Compensated = true
+	jobs := float64(max(view.Jobs, 1))
+	enforce := newLoop("enforce", p.enforce, Configured, cycle)
+	enforce.Corrected = float64(view.Predicted) / jobs
+	scatter := newLoop("scatter", p.age+orderLead, Measured, cycle)
 	scatter.BackedOff = p.age.Seconds() > oldestInput || len(cohorts) > 0 && tooOld(p.age, cohorts[0].period)
-	enforce := newLoop("enforce", p.enforce, cycle)
-	enforce.Compensated = true // it acts on predicted edges
-	view.Loops = []Loop{enforce, newLoop("allocate", p.allocate, cycle), scatter}
+	if !scatter.BackedOff {
+		scatter.Corrected = float64(view.Rhythmic) / jobs
+	}
+	view.Loops = []Loop{enforce, newLoop("allocate", p.allocate, PartlyMeasured, cycle), scatter}
 	p.view = view
 }
 
@@ -44,8 +47,8 @@ func (c *cohort) describe(unit float64) Cohort {
 	return described
 }
 
-func newLoop(name string, lag, period time.Duration) Loop {
-	loop := Loop{Name: name, Lag: lag, Period: period}
+func newLoop(name string, lag time.Duration, source LagSource, period time.Duration) Loop {
+	loop := Loop{Name: name, Lag: lag, Source: source, Period: period}
 	for m := range loop.Attractive {
 		loop.Attractive[m] = period / time.Duration(2*(m+1))
 	}

@@ -19,7 +19,8 @@ const (
 type View struct {
 	At site.Time
 	// Jobs counts those that have reported, and Rhythmic those with a known rhythm.
-	Jobs, Rhythmic int
+	// Predicted counts those whose limits are set ahead of their edges.
+	Jobs, Rhythmic, Predicted int
 	// Unit is the root of the jobs' summed squared swings.
 	Unit site.Watts
 	// Cohorts are those that swing most, the largest first.
@@ -74,14 +75,27 @@ type Line struct {
 // Loop sets one control loop's lag beside the lags at which it would pull jobs into step.
 type Loop struct {
 	Name string // "enforce", "allocate" or "scatter"
-	// Lag is the measured age of the loop's inputs by the time that it acts.
-	Lag time.Duration
+	// Lag is the age of the loop's inputs by the time that it acts, and Source says how it is known.
+	Lag    time.Duration
+	Source LagSource
 	// Attractive[m-1] is the lag at which an uncorrected loop starts to attract
 	// harmonic m of Period, the largest cohort's cycle.
 	Period     time.Duration
 	Attractive [Harmonics]time.Duration
-	// Compensated reports that the loop carries its inputs forward by their age.
-	Compensated bool
+	// Corrected is the part of the reporting jobs, from 0 to 1, for which the loop
+	// makes up for its lag by acting on a prediction.
+	Corrected float64
 	// BackedOff reports that the loop has stopped acting because of its lag.
 	BackedOff bool
 }
+
+// LagSource says how a loop's lag is known.
+type LagSource string
+
+// No node measures how late its sensors are, or how long a limit takes to act.
+// Those times are taken from its configuration.
+const (
+	Measured       LagSource = "measured"
+	PartlyMeasured LagSource = "partly measured"
+	Configured     LagSource = "configured"
+)

@@ -271,7 +271,7 @@ func (h hostPorts) Send(to site.ControllerID, message *allocator.Message) {
 // Telemetry implements allocator.Ports.
 func (h hostPorts) Telemetry(to site.ControllerID, telemetry *wire.Telemetry) {
 	sent := *telemetry
-	sent.Reports = slices.Clone(sent.Reports)
+	sent.Reports, sent.Meters = slices.Clone(sent.Reports), slices.Clone(sent.Meters)
 	take := func(to *life) { to.controller.Telemetry(to.local(), &sent) }
 	if lag := h.world.network.telemetryLag; to == h.id {
 		h.after(lag, func() { h.receive(take) })

@@ -102,8 +102,9 @@ func (p *packet) setRequest(r *wire.Request) {
 	}
 	claims := append(old.Demand.Claims[:0], r.Demand.Claims...)
 	tasks, reports := append(old.Tasks[:0], r.Tasks...), append(old.Reports[:0], r.Reports...)
+	meters := append(old.Meters[:0], r.Meters...)
 	p.request = *r
-	p.request.Demand.Claims, p.request.Tasks, p.request.Reports = claims, tasks, reports
+	p.request.Demand.Claims, p.request.Tasks, p.request.Reports, p.request.Meters = claims, tasks, reports, meters
 }
 
 func (p *packet) setReply(r *wire.Reply) {

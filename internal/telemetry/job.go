@@ -2,40 +2,37 @@ package telemetry
 
 import (
 	"fmt"
-	"time"
 
 	"splay/internal/site"
 	"splay/internal/wire"
 )
 
-// maxGap is the longest time that one report's mean draw is taken to cover.
-const maxGap = 30 * time.Second
-
 type job struct {
 	report wire.Report
 	phases Phases
-	joules float64   // not yet taken
-	until  site.Time // how far joules is counted
+	bill   bill
 }
 
-// count takes the latest report's draw to have held until at.
-func (j *job) count(at site.Time) {
-	if at > j.until {
-		j.joules += float64(j.report.Draw) * float64(j.report.Size) * min(at.Sub(j.until), maxGap).Seconds()
-		j.until = at
+// Attempt is one attempt at a job, as a leader first meets it.
+type Attempt struct {
+	Job    site.JobID
+	Number uint32
+	Nodes  int
+	// Written is the job's stored energy in joules if the attempt began under an
+	// earlier leader, and otherwise 0.
+	Written int64
+}
+
+// Track makes the Site keep a job's reports and count its energy.
+func (s *Site) Track(now site.Time, a Attempt) {
+	s.jobs[a.Job] = &job{
+		phases: Phases{first: stepOf(now), end: stepOf(now)},
+		bill:   bill{attempt: a.Number, meters: make([]reading, a.Nodes), written: a.Written},
 	}
-}
-
-// Track makes the Site keep a job's reports, and count its energy from since.
-func (s *Site) Track(id site.JobID, since site.Time) {
-	s.jobs[id] = &job{until: since, phases: Phases{first: stepOf(since), end: stepOf(since)}}
 }
 
 // End undoes Track, and returns the energy not yet taken.
-func (s *Site) End(id site.JobID, at site.Time) int64 {
-	if j := s.jobs[id]; j != nil {
-		j.count(at)
-	}
+func (s *Site) End(id site.JobID) int64 {
 	joules := s.Joules(id)
 	delete(s.jobs, id)
 	return joules
@@ -48,7 +45,6 @@ func (s *Site) report(r *wire.Report) {
 	}
 	j.report = *r
 	j.phases.add(r.At, r.Trail)
-	j.count(r.At)
 }
 
 // Report returns a job's latest report, if it has made one.
@@ -58,23 +54,6 @@ func (s *Site) Report(id site.JobID) (wire.Report, bool) {
 		return wire.Report{}, false
 	}
 	return j.report, j.report.At != 0
-}
-
-// Joules returns the energy that a job has used since it was last taken.
-func (s *Site) Joules(id site.JobID) int64 {
-	if j := s.jobs[id]; j != nil {
-		return int64(j.joules)
-	}
-	return 0
-}
-
-// TakeJoules is Joules, and starts the count afresh.
-func (s *Site) TakeJoules(id site.JobID) int64 {
-	joules := s.Joules(id)
-	if joules != 0 {
-		s.jobs[id].joules -= float64(joules)
-	}
-	return joules
 }
 
 // Slow says why a job that reported so on this hardware is not at full speed,

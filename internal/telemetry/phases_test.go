@@ -18,7 +18,7 @@ func TestPhasesOfAnUnsteadyJobArriveAsTheyHappened(t *testing.T) {
 	estimator := rhythm.New(0, &site.Hardware{Peak: 700, Floor: 200}, 1)
 	origin := site.Time(time.Hour)
 	s := New()
-	s.Track(1, origin)
+	s.Track(origin, Attempt{Job: 1})
 	report := func(at time.Duration) []bool {
 		s.Record(origin.Add(at), &wire.Telemetry{Reports: []wire.Report{{Job: 1, At: origin.Add(at), Trail: estimator.Trail(mono.Time(at))}}})
 		phases := s.Phases(1)

@@ -90,6 +90,9 @@ func (s *Site) Record(now site.Time, t *wire.Telemetry) {
 	for i := range t.Reports {
 		s.report(&t.Reports[i])
 	}
+	for _, m := range t.Meters {
+		s.Meter(m)
+	}
 
 	for len(s.feeders) <= int(t.Feeder) {
 		s.feeders = append(s.feeders, nil)

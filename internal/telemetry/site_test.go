@@ -91,18 +91,11 @@ func TestAFeederIsCountedOnceAcrossAHandover(t *testing.T) {
 	}
 }
 
-func TestEnergyCoversAJobFromStartToEndOnce(t *testing.T) {
+func TestTheReportOfAJobThatDoesNotRunIsDropped(t *testing.T) {
 	s := New()
-	s.Track(1, epoch.Add(-time.Second))
-	for _, second := range []int{0, 2, 2, 1, 3} {
-		at := epoch.Add(time.Duration(second) * time.Second)
-		s.Record(at, &wire.Telemetry{At: at, Reports: []wire.Report{{Job: 1, Size: 4, At: at, Draw: 100}, {Job: 2, At: at}}})
-	}
-	if first, second := s.TakeJoules(1), s.End(1, epoch.Add(3500*time.Millisecond)); first != 1600 || second != 200 {
-		t.Errorf("took %d J and then %d J", first, second)
-	}
+	s.Record(epoch, &wire.Telemetry{At: epoch, Reports: []wire.Report{{Job: 2, At: epoch}}})
 	if _, kept := s.Report(2); kept {
-		t.Error("the report of a job that does not run was kept")
+		t.Error("it was kept")
 	}
 }
 

@@ -17,8 +17,9 @@ type Telemetry struct {
 	Granted site.Watts // the sum of their grants, floors included
 	Level   level.Summary
 
-	// Reports are those that arrived since the last Telemetry.
+	// Reports and Meters are those that arrived since the last Telemetry.
 	Reports []Report
+	Meters  []Meter
 }
 
 // Steering is the leader's slow advice to every allocator, once a second.

@@ -39,6 +39,8 @@ type Request struct {
 	BadSensors site.Slots
 	// BadLimits are those whose limit is not what the guard set.
 	BadLimits site.Slots
+	// Meters holds those that are due, and always those of the ended Tasks.
+	Meters []Meter
 }
 
 // Reply answers one Request.
@@ -106,4 +108,16 @@ type Report struct {
 	// computing, since the last report.
 	Draw, Limit site.Watts
 	Trail       rhythm.Trail // ends at At
+	// Predicted reports that the node sets the job's limit ahead of its edges.
+	Predicted bool
+}
+
+// Meter is the energy that one task's accelerators have used.
+type Meter struct {
+	Job     site.JobID
+	Attempt uint32
+	Rank    uint32
+	// Boot is that of the agent that counted. One that restarts counts from 0 again.
+	Boot   uint64
+	Joules int64
 }

@@ -931,9 +931,14 @@ type Loop struct {
 	LagS    float64                `protobuf:"fixed64,2,opt,name=lag_s,json=lagS,proto3" json:"lag_s,omitempty"`
 	PeriodS float64                `protobuf:"fixed64,3,opt,name=period_s,json=periodS,proto3" json:"period_s,omitempty"`
 	// The lag at which each harmonic of period_s, from the first, turns attractive.
-	AttractiveS   []float64 `protobuf:"fixed64,4,rep,packed,name=attractive_s,json=attractiveS,proto3" json:"attractive_s,omitempty"`
-	Compensated   bool      `protobuf:"varint,5,opt,name=compensated,proto3" json:"compensated,omitempty"`
-	BackedOff     bool      `protobuf:"varint,6,opt,name=backed_off,json=backedOff,proto3" json:"backed_off,omitempty"`
+	AttractiveS []float64 `protobuf:"fixed64,4,rep,packed,name=attractive_s,json=attractiveS,proto3" json:"attractive_s,omitempty"`
+	// Whether corrected is over a half.
+	Compensated bool `protobuf:"varint,5,opt,name=compensated,proto3" json:"compensated,omitempty"`
+	BackedOff   bool `protobuf:"varint,6,opt,name=backed_off,json=backedOff,proto3" json:"backed_off,omitempty"`
+	// "measured", "partly measured", or "configured" if lag_s is what the nodes' configuration says.
+	LagSource string `protobuf:"bytes,7,opt,name=lag_source,json=lagSource,proto3" json:"lag_source,omitempty"`
+	// The part of the reporting jobs, from 0 to 1, for which the loop makes up for its lag by acting on a prediction.
+	Corrected     float64 `protobuf:"fixed64,8,opt,name=corrected,proto3" json:"corrected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1008,6 +1013,20 @@ func (x *Loop) GetBackedOff() bool {
 		return x.BackedOff
 	}
 	return false
+}
+
+func (x *Loop) GetLagSource() string {
+	if x != nil {
+		return x.LagSource
+	}
+	return ""
+}
+
+func (x *Loop) GetCorrected() float64 {
+	if x != nil {
+		return x.Corrected
+	}
+	return 0
 }
 
 type SetCapRequest struct {
@@ -1493,7 +1512,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\bperiod_s\x18\x01 \x01(\x01R\aperiodS\x12\x1f\n" +
 	"\vamplitude_w\x18\x02 \x01(\x01R\n" +
 	"amplitudeW\x12\x19\n" +
-	"\bchance_w\x18\x03 \x01(\x01R\achanceW\"\xae\x01\n" +
+	"\bchance_w\x18\x03 \x01(\x01R\achanceW\"\xeb\x01\n" +
 	"\x04Loop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
 	"\x05lag_s\x18\x02 \x01(\x01R\x04lagS\x12\x19\n" +
@@ -1501,7 +1520,10 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\fattractive_s\x18\x04 \x03(\x01R\vattractiveS\x12 \n" +
 	"\vcompensated\x18\x05 \x01(\bR\vcompensated\x12\x1d\n" +
 	"\n" +
-	"backed_off\x18\x06 \x01(\bR\tbackedOff\"\x8d\x01\n" +
+	"backed_off\x18\x06 \x01(\bR\tbackedOff\x12\x1d\n" +
+	"\n" +
+	"lag_source\x18\a \x01(\tR\tlagSource\x12\x1c\n" +
+	"\tcorrected\x18\b \x01(\x01R\tcorrected\"\x8d\x01\n" +
 	"\rSetCapRequest\x12\x13\n" +
 	"\x05cap_w\x18\x01 \x01(\x01R\x04capW\x12\x1b\n" +
 	"\x06feeder\x18\x02 \x01(\rH\x00R\x06feeder\x88\x01\x01\x12\x16\n" +

@@ -51,16 +51,16 @@ func coherence(out io.Writer, c *pb.GetCoherenceResponse) {
 	t.Flush()
 
 	fmt.Fprintln(out)
-	t = newTable(out, "LOOP", "LAG", "ATTRACTS R1 AT", "R2 AT", "R16 AT", "STATE")
+	t = newTable(out, "LOOP", "LAG", "WHICH IS", "ATTRACTS R1 AT", "R2 AT", "R16 AT", "STATE")
 	for _, loop := range c.GetLoops() {
 		at := func(harmonic int) string {
 			return when(loop.GetPeriodS() > 0, "%s", seconds(loop.GetAttractiveS()[harmonic-1]))
 		}
-		state := "acting" + when(loop.GetCompensated(), ", corrected for its lag")
+		state := "acting" + when(loop.GetCorrected() > 0, ", corrected for its lag in %.0f%% of jobs", 100*loop.GetCorrected())
 		if loop.GetBackedOff() {
 			state = "backed off"
 		}
-		t.row(loop.GetName(), seconds(loop.GetLagS()), at(1), at(2), at(16), state)
+		t.row(loop.GetName(), seconds(loop.GetLagS()), loop.GetLagSource(), at(1), at(2), at(16), state)
 	}
 	t.Flush()
 }

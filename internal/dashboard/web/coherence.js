@@ -1,7 +1,7 @@
 // How far the jobs are in step: cohorts, the spectrum and the loops.
 
 import { html, show, svg } from "./dom.js";
-import { seconds, several, watts } from "./format.js";
+import { percent, seconds, several, watts } from "./format.js";
 import { empty, tag } from "./parts.js";
 import { logarithmic, Plot } from "./plot.js";
 
@@ -118,9 +118,9 @@ function showSpectrum(spectrum) {
 }
 
 /** @type {(loop: pb.Loop) => [string, import("./parts.js").Tone]} */
-function standing({ backed_off, compensated, lag_s, attractive_s }) {
+function standing({ backed_off, corrected, lag_s, attractive_s }) {
   if (backed_off) return ["backed off", "warn"];
-  if (compensated) return ["corrected for lag", "good"];
+  if (corrected > 0.5) return [`corrected in ${percent(corrected)} of jobs`, "good"];
   const passed = attractive_s.findIndex((lag) => lag > 0 && lag_s >= lag);
   if (passed < 0) return ["attracts none", "good"];
   return [`may attract from R${passed + 1}`, passed < weighty ? "warn" : "good"];
@@ -140,8 +140,9 @@ function showLoops(loops) {
   loops.forEach((loop, i) => {
     const y = top + ((i + 0.5) * (plot.bottom - top)) / loops.length;
     const [words, tone] = standing(loop);
-    plot.add("text", { class: "figure", x: 0, y: y - 0.5 * rem }, `${loop.name} · ${seconds(loop.lag_s)}`);
-    plot.add("text", { class: tone, x: 0, y: y + 0.55 * rem }, words);
+    plot.add("text", { class: "figure", x: 0, y: y - rem }, `${loop.name} · ${seconds(loop.lag_s)}`);
+    plot.add("text", { x: 0, y }, loop.lag_source);
+    plot.add("text", { class: tone, x: 0, y: y + rem }, words);
     plot.add("path", { class: `lag ${tone}`, d: `M${plot.left} ${y}H${x(loop.lag_s)}` });
     loop.attractive_s.forEach((lag, m) => {
       if (lag === 0) return;
@@ -151,7 +152,7 @@ function showLoops(loops) {
     plot.add("circle", { class: `dot ${tone}`, cx: x(loop.lag_s), cy: y, r: 0.35 * rem });
   });
   plot.show(
-    loops.map((l) => `${l.name} lags ${seconds(l.lag_s)}, ${standing(l)[0]}; R1 attracts at ${seconds(l.attractive_s[0])}.`).join(" "),
+    loops.map((l) => `${l.name} lags ${seconds(l.lag_s)} (${l.lag_source}), ${standing(l)[0]}; R1 attracts at ${seconds(l.attractive_s[0])}.`).join(" "),
   );
 }
 
