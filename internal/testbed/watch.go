@@ -144,3 +144,10 @@ func (s *Site) Outcomes() (map[int]plant.Outcome, error) {
 		return err
 	})
 }
+
+// Term returns the term of the latest leader.
+func (s *Site) Term() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.leader.Term
+}
