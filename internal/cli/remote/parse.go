@@ -11,11 +11,14 @@ import (
 
 var wattsForm = regexp.MustCompile(`(?i)^(\d[\d_]*(?:\.\d+)?(?:e\+?\d+)?|\.\d+) ?([kmg]?)w?$`)
 
-// ParseWatts reads 60MW, 1.5 kW or 6e7.
+// ParseWatts reads 60MW, 1.5 kW or 6e7. Case matters only in M, since m is a billion times less.
 func ParseWatts(text string) (float64, error) {
 	parts := wattsForm.FindStringSubmatch(strings.TrimSpace(text))
 	if parts == nil {
 		return 0, fmt.Errorf("%q is not power: write 60MW, 57.5MW, 800kW or a number of watts, with no commas", text)
+	}
+	if parts[2] == "m" {
+		return 0, fmt.Errorf("%q would be milliwatts: for megawatts write %sMW", text, parts[1])
 	}
 	number, err := strconv.ParseFloat(strings.ReplaceAll(parts[1], "_", ""), 64)
 	if err != nil {
