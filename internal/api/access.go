@@ -123,21 +123,34 @@ func (s *service) vouch(ctx context.Context, claims auth.Claims, changes bool) e
 	if err != nil {
 		return err
 	}
-	unheardOf := claims.Role == auth.Node && now.State.Node(claims.Node) == nil
-	if unheardOf || changes && !now.inTouch() {
+	if unheardOf(claims, now.State) || changes && !now.inTouch() {
 		_, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT) // which checks the caller's standing
 		return err
 	}
 	return standing(claims, now.State)
 }
 
-func standing(claims auth.Claims, replicated *state.State) error {
+// unheardOf reports whether the state lacks the record that a token rests on.
+func unheardOf(claims auth.Claims, replicated *state.State) bool {
 	if claims.Role == auth.Node {
-		if node := replicated.Node(claims.Node); node == nil || node.Revoked || node.Era != claims.Era {
-			return connect.Errorf(connect.CodeUnauthenticated, "node %d has been revoked or removed", claims.Node)
-		}
+		node := replicated.Node(claims.Node)
+		return node == nil || node.Era != claims.Era
 	}
-	if replicated.Revoked(claims.ID) {
+	return claims.NeedsRecord() && !replicated.HasToken(claims.ID)
+}
+
+// standing returns why the state refuses a token, if it does.
+func standing(claims auth.Claims, replicated *state.State) error {
+	const forgotten = "after the backup that this cluster was restored from, or by an earlier cluster"
+	switch unknown, node := unheardOf(claims, replicated), claims.Role == auth.Node; {
+	case unknown && node:
+		return connect.Errorf(connect.CodeUnauthenticated,
+			"node %d has been removed, or was enrolled %s; to enrol it again, delete its node.json", claims.Node, forgotten)
+	case unknown:
+		return connect.Errorf(connect.CodeUnauthenticated, "the token is not on record: it was issued %s; ask for a new one", forgotten)
+	case node && replicated.Node(claims.Node).Revoked:
+		return connect.Errorf(connect.CodeUnauthenticated, "node %d has been revoked", claims.Node)
+	case replicated.Revoked(claims.ID):
 		return connect.NewError(connect.CodeUnauthenticated, "the token has been revoked")
 	}
 	return nil

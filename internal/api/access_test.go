@@ -13,6 +13,7 @@ import (
 	"splay/internal/api/pb"
 	"splay/internal/auth"
 	"splay/internal/client"
+	"splay/internal/sim"
 	"splay/internal/site"
 )
 
@@ -119,6 +120,23 @@ func TestARevokedTokenWorksNowhere(t *testing.T) {
 	if tokens := list.GetTokens(); len(tokens) != 2 || tokens[0].GetRevoked() || !tokens[1].GetRevoked() || tokens[1].GetIssuedBy() != "admin" {
 		t.Errorf("got %v", tokens)
 	}
+}
+
+// Such a token is what a restore, or a second founding with one key, leaves behind.
+func TestASignedTokenThatIsNotOnRecordOpensNothing(t *testing.T) {
+	s := start(t)
+	forgotten := auth.NewRecordedClaims(auth.Operator, "later")
+	refused(t, errOf(s.Client(forgotten).SetCap(t.Context(), &pb.SetCapRequest{CapW: 1e6})), connect.CodeUnauthenticated, "not on record")
+	refused(t, errOf(s.Client(forgotten).ListJobs(t.Context(), &pb.ListJobsRequest{Consistency: pb.Consistency_CONSISTENCY_STALE})),
+		connect.CodeUnauthenticated, "not on record")
+	if status, body := fetch(t, s, 1, s.Cluster.Sign(forgotten), "/metrics", ""); status != http.StatusUnauthorized {
+		t.Errorf("metrics: %d %s", status, body)
+	}
+
+	// A controller that is cut off cannot tell it from a token that is newer than its state.
+	alone := s.Follower()
+	s.Cut(sim.Process(alone))
+	refused(t, errOf(s.Client(forgotten, alone).WhoAmI(t.Context(), &pb.WhoAmIRequest{})), connect.CodeUnavailable, "")
 }
 
 func TestANodesLife(t *testing.T) {

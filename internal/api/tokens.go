@@ -13,7 +13,7 @@ import (
 )
 
 func (s *service) CreateToken(ctx context.Context, q *pb.CreateTokenRequest) (*pb.CreateTokenResponse, error) {
-	claims := auth.NewClaims(auth.Role(q.GetRole()), q.GetName())
+	claims := auth.NewRecordedClaims(auth.Role(q.GetRole()), q.GetName())
 	switch {
 	case claims.Role == auth.Node || !slices.Contains(everyone, claims.Role):
 		return nil, invalid("role: %.40q is not viewer, user, operator or enrol", q.GetRole())
@@ -56,11 +56,7 @@ func (s *service) RevokeToken(ctx context.Context, q *pb.RevokeTokenRequest) (*p
 		return nil, err
 	}
 	// A mistyped id must not pass for a revocation. It is not quoted, in case it is a secret.
-	known := q.GetId() == auth.Founder.ID
-	for token := range v.State.Tokens("") {
-		known = known || token.ID == q.GetId()
-	}
-	if !known {
+	if !v.State.HasToken(q.GetId()) && q.GetId() != auth.Founder.ID {
 		return nil, v.missing("token with that id")
 	}
 	defer s.forgetLatest()

@@ -3,8 +3,8 @@
 // of each node's datagrams.
 //
 // All are derived or signed, so a controller that has the cluster's key can
-// check any of them with no state. Only revocation needs the replicated state,
-// and is not this package's business.
+// check any signature with no state. Whether a credential still stands is for
+// the replicated state to say, and is not this package's business.
 package auth
 
 import (
@@ -172,7 +172,7 @@ func (c *Cluster) CA() []byte {
 
 // NodeKey returns the key of a node's datagrams. Every controller derives it,
 // so none has to learn it during a failover. Callers on a hot path keep it.
-// era names the restore after which the node was enrolled, and is 0 for none.
+// era names the founding or restore after which the node was enrolled.
 func (c *Cluster) NodeKey(node site.NodeID, era uint64) Key {
 	subject := binary.BigEndian.AppendUint32(nil, uint32(node))
 	if era != 0 {

@@ -33,11 +33,26 @@ type Claims struct {
 	Node    site.NodeID `json:"node,omitempty"`
 	Era     uint64      `json:"era,omitempty"` // of the node, as in [Cluster.NodeKey]
 	Expires int64       `json:"exp,omitempty"` // Unix seconds; 0 for never
+	// Direct marks a token that a holder of the cluster's key signed without asking the
+	// controllers, which therefore have no record of it.
+	Direct bool `json:"direct,omitempty"`
 }
 
-// NewClaims returns claims with a fresh ID that never expire.
-func NewClaims(role Role, name string) Claims {
+// NeedsRecord reports whether the token counts only while the replicated state lists it.
+// So a token that a restore has forgotten, or that another founding issued, opens nothing.
+// A node's token counts by the node's own record, and the founder's is older than any state.
+func (c Claims) NeedsRecord() bool { return !c.Direct && c.Role != Node && c.ID != Founder.ID }
+
+// NewRecordedClaims returns claims with a fresh ID, for a token that the controllers issue.
+func NewRecordedClaims(role Role, name string) Claims {
 	return Claims{ID: strings.ToLower(rand.Text()[:12]), Role: role, Name: name}
+}
+
+// NewClaims returns Direct claims with a fresh ID.
+func NewClaims(role Role, name string) Claims {
+	claims := NewRecordedClaims(role, name)
+	claims.Direct = true
+	return claims
 }
 
 // NodeClaims returns the claims of a node's token.
@@ -63,7 +78,7 @@ func (c *Cluster) Sign(claims Claims) string {
 }
 
 // Verify returns the claims of a token that this cluster signed and that has
-// not expired. The caller checks that it is not revoked.
+// not expired. The caller checks that it still stands: see [Claims.NeedsRecord].
 func (c *Cluster) Verify(token string, now time.Time) (Claims, error) {
 	rest, prefixed := strings.CutPrefix(token, tokenPrefix)
 	bodyText, macText, whole := strings.Cut(rest, ".")

@@ -174,6 +174,12 @@ func (s *State) Users(after string) iter.Seq[User] { return valuesAfter(s.users,
 // Tokens yields the tokens whose ids follow after, in order.
 func (s *State) Tokens(after string) iter.Seq[Token] { return valuesAfter(s.tokens, after) }
 
+// HasToken reports whether a token is on record, revoked or not.
+func (s *State) HasToken(id string) bool {
+	_, known := s.tokens.Get(id)
+	return known
+}
+
 // Revoked reports whether a token was withdrawn.
 func (s *State) Revoked(id string) bool {
 	token, _ := s.tokens.Get(id)
