@@ -19,16 +19,21 @@ type change struct {
 }
 
 // card is an accelerator that applies writes in order, and misbehaves on request.
+// As in NVML, it reads back what was last written.
 type card struct {
 	inForce site.Watts
 	pending []change
 	asked   site.Watts
+	least   site.Watts
 
-	delay      time.Duration
-	eager      bool // reads back what was asked before it is in force, as NVML does
+	delay      time.Duration // from the return of a write until it is in force
+	hangs      bool
 	failReads  bool
 	failWrites bool
 	applyFails bool // a write that returns an error takes effect all the same
+
+	call    *guard.Call // the one that it is in
+	returns mono.Time   // Never while it hangs
 }
 
 // most returns the highest limit that is in force or on its way.
@@ -36,6 +41,9 @@ func (c *card) most() site.Watts {
 	most := c.inForce
 	for _, p := range c.pending {
 		most = max(most, p.watts)
+	}
+	if c.call != nil && c.call.Op == guard.SetLimit {
+		most = max(most, c.call.Watts)
 	}
 	return most
 }
@@ -49,6 +57,11 @@ type rig struct {
 	status guard.Status
 	seq    uint64
 
+	// blocks draws the time for which a write blocks; writes go one at a time.
+	blocks func() time.Duration
+	queue  mono.Time // when the latest write returns
+	log    []guard.Call
+
 	writes, ticks int
 	onWrite       func(accelerator int, watts site.Watts)
 	onStep        func()
@@ -58,32 +71,85 @@ func hardware(accelerators int) site.Hardware {
 	return site.Hardware{Accelerators: accelerators, Base: 500, Peak: 2000, Floor: 600, Actuation: 50 * ms}
 }
 
-func newRig(hw site.Hardware) *rig {
+func newRig(hw site.Hardware, set ...func(*rig)) *rig {
 	r := &rig{now: mono.Time(time.Hour), hw: hw, cards: make([]card, hw.Accelerators), onStep: func() {}}
 	for i := range r.cards {
 		r.cards[i] = card{inForce: hw.Peak, asked: hw.Peak, delay: hw.Actuation}
 	}
-	r.guard = guard.New(r.now, hw, r, r)
+	for _, change := range set {
+		change(r)
+	}
+	r.guard = guard.New(r.now, hw, r)
 	return r
 }
 
 // floored returns a rig whose guard has finished starting.
-func floored(hw site.Hardware) *rig {
-	r := newRig(hw)
+func floored(hw site.Hardware, set ...func(*rig)) *rig {
+	r := newRig(hw, set...)
 	r.run(hw.Actuation + ms)
-	r.writes, r.ticks = 0, 0
+	for r.guard.Unfloored() != 0 {
+		r.run(ms)
+	}
+	r.writes, r.ticks, r.log = 0, 0, nil
 	return r
 }
 
 func (r *rig) Status(status guard.Status) { r.status = status }
 
+// slowWrites makes each write block for a time, and gives the cards the rest of the bound as their delay.
+func slowWrites(each time.Duration) func(*rig) {
+	return func(r *rig) {
+		r.blocks = func() time.Duration { return each }
+		for i := range r.cards {
+			r.cards[i].delay = max(r.hw.Actuation-time.Duration(len(r.cards))*each, 0)
+		}
+	}
+}
+
+func (r *rig) Start(call guard.Call) (guard.Result, bool) {
+	c := &r.cards[call.Accelerator]
+	if c.call != nil {
+		panic("two calls on one card")
+	}
+	if call.Op == guard.SetLimit && r.onWrite != nil {
+		r.onWrite(call.Accelerator, call.Watts)
+	}
+	if !c.hangs && (call.Op == guard.Check || r.blocks == nil) {
+		return call.On(r), true
+	}
+	c.call, c.returns = new(call), mono.Never
+	if call.Op != guard.Check {
+		r.log = append(r.log, call)
+	}
+	r.hang(call.Accelerator, c.hangs)
+	return guard.Result{}, false
+}
+
+// hang makes a card's calls block, or lets them go on.
+func (r *rig) hang(accelerator int, hangs bool) {
+	c := &r.cards[accelerator]
+	if c.hangs = hangs; hangs || c.call == nil || c.returns != mono.Never {
+		return
+	}
+	if c.returns = r.now; r.blocks != nil && c.call.Op != guard.Check {
+		r.queue = max(r.queue, r.now).Add(r.blocks())
+		c.returns = r.queue
+	}
+}
+
+func (r *rig) SetLeast(accelerator int, watts site.Watts) error {
+	c := &r.cards[accelerator]
+	if c.failWrites {
+		return errDevice
+	}
+	c.least = watts
+	return nil
+}
+
 func (r *rig) SetLimit(accelerator int, watts site.Watts) error {
 	r.writes++
 	c := &r.cards[accelerator]
 	if !c.failWrites || c.applyFails {
-		if r.onWrite != nil {
-			r.onWrite(accelerator, watts)
-		}
 		c.pending, c.asked = append(c.pending, change{r.now.Add(c.delay), watts}), watts
 	}
 	if c.failWrites {
@@ -94,13 +160,10 @@ func (r *rig) SetLimit(accelerator int, watts site.Watts) error {
 
 func (r *rig) Limit(accelerator int) (site.Watts, error) {
 	c := &r.cards[accelerator]
-	switch {
-	case c.failReads:
+	if c.failReads {
 		return 0, errDevice
-	case c.eager:
-		return c.asked, nil
 	}
-	return c.inForce, nil
+	return c.asked, nil
 }
 
 func (r *rig) reset(accelerator int) {
@@ -120,18 +183,31 @@ func (r *rig) advance(to mono.Time) {
 }
 
 func (r *rig) run(d time.Duration) {
-	end := r.now.Add(d)
-	for r.guard.Next() <= end {
-		r.advance(max(r.now, r.guard.Next()))
+	for end := r.now.Add(d); ; r.onStep() {
+		next, returning := r.guard.Next(), -1
+		for i := range r.cards {
+			if c := &r.cards[i]; c.call != nil && c.returns <= next {
+				next, returning = c.returns, i
+			}
+		}
+		if next > end {
+			r.advance(end)
+			r.onStep()
+			return
+		}
+		r.advance(max(r.now, next))
+		if returning >= 0 {
+			call := r.cards[returning].call
+			r.cards[returning].call = nil
+			r.guard.Returned(r.now, returning, call.On(r))
+			continue
+		}
 		r.guard.Tick(r.now)
 		r.ticks++
 		if r.guard.Next() <= r.now {
 			panic("the guard is still due after a tick")
 		}
-		r.onStep()
 	}
-	r.advance(end)
-	r.onStep()
 }
 
 func (r *rig) order(budget site.Watts, lease time.Duration, limits ...site.Watts) {

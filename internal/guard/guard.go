@@ -1,29 +1,9 @@
 package guard
 
 import (
-	"time"
-
-	"splay/internal/device"
 	"splay/internal/mono"
 	"splay/internal/site"
 )
-
-const (
-	// Margin is how much earlier than Expiry − Actuation the guard begins to
-	// floor the limits, to allow for its own late wake-up.
-	Margin = 25 * time.Millisecond
-
-	// Every limit is read back with the first order after auditAfter, so that a
-	// busy guard needs no wake-up for it, and by auditBy in any case.
-	auditAfter = 200 * time.Millisecond
-	auditBy    = 350 * time.Millisecond
-)
-
-// Ports is the guard's way out. It neither blocks nor calls back into the guard.
-type Ports interface {
-	// Status sends a status to the agent.
-	Status(status Status)
-}
 
 // Guard is one node's guard. A driver calls Tick at Next, and reads Next again
 // after every call. An early Tick is harmless.
@@ -31,34 +11,34 @@ type Guard struct {
 	hw    site.Hardware
 	ports Ports
 
-	seq    uint64
-	want   []site.Watts // by accelerator, within the hardware's range
+	cards  []card
 	budget site.Watts
 	cut    mono.Time // when to floor everything; Never once that is done
 
-	limits  []limit
-	check   mono.Time // the earliest of the limits' checks
+	timing timing
+	// free is when the next write may begin: when the latest is late, or 0 if it
+	// has returned. turn is the card after the one that it went to.
+	free mono.Time
+	turn int
+	// waiting says that a write was held back.
+	waiting bool
+
+	check   mono.Time // when a card or a write that was held back next needs a look
 	audited mono.Time
 	status  Status
 }
 
-// New returns a guard that has begun to floor every limit. Until that is seen
-// to be done, each accelerator is charged at its peak.
-func New(now mono.Time, hw site.Hardware, dev device.Limits, ports Ports) *Guard {
-	g := &Guard{
-		hw:      hw,
-		ports:   ports,
-		want:    make([]site.Watts, hw.Accelerators),
-		limits:  make([]limit, hw.Accelerators),
-		cut:     mono.Never,
-		audited: now,
+// New returns a guard that has begun to floor every limit and to clear every
+// least draw. Until a floor must have taken effect, its card is charged at the peak.
+func New(now mono.Time, hw site.Hardware, ports Ports) *Guard {
+	g := &Guard{hw: hw, ports: ports, cards: make([]card, hw.Accelerators), cut: mono.Never, audited: now}
+	for i := range g.cards {
+		g.cards[i] = card{want: hw.Floor, limit: hw.Peak, unsure: true}
+		if hw.Ballast {
+			g.cards[i].least = unknownLeast
+		}
 	}
-	for i := range g.limits {
-		g.want[i] = hw.Floor
-		g.limits[i] = newLimit(dev, i, &hw)
-		g.limits[i].write(now, hw.Floor)
-	}
-	g.account()
+	g.step(now, true)
 	return g
 }
 
@@ -66,12 +46,13 @@ func New(now mono.Time, hw site.Hardware, dev device.Limits, ports Ports) *Guard
 func (g *Guard) Next() mono.Time { return min(g.cut, g.check, g.audited.Add(auditBy)) }
 
 // Tick does whatever is due, and sends the status if it has changed.
-func (g *Guard) Tick(now mono.Time) {
-	before := g.status
-	g.step(now, false)
-	if g.status != before {
-		g.ports.Status(g.status)
-	}
+func (g *Guard) Tick(now mono.Time) { g.stepAndTell(now, false) }
+
+// Returned takes the result of the call that an accelerator was in, and sends the
+// status if it has changed.
+func (g *Guard) Returned(now mono.Time, accelerator int, result Result) {
+	g.finish(now, &g.cards[accelerator], result)
+	g.stepAndTell(now, true)
 }
 
 // Order takes an order, of which it keeps no part, and sends the status.
@@ -80,135 +61,140 @@ func (g *Guard) Tick(now mono.Time) {
 // too close to its Expiry, or has the wrong number of limits, floors everything.
 func (g *Guard) Order(now mono.Time, order *Order) {
 	changed := false
-	if order.Seq > g.seq {
-		g.seq, g.status.Seq = order.Seq, order.Seq
+	if order.Seq > g.status.Seq {
+		g.status.Seq = order.Seq
 		changed = g.take(now, order)
 	}
-	g.step(now, changed)
+	g.step(now, changed || g.waiting)
 	g.ports.Status(g.status)
 }
 
-// Floored reports whether every limit is known to be at its floor and to stay there.
-func (g *Guard) Floored() bool { return g.status.Charged == 0 }
+// Unfloored returns the accelerators that are not known to be at their floor with
+// no least draw, and to stay so.
+func (g *Guard) Unfloored() (slots site.Slots) {
+	for i := range g.cards {
+		if c := &g.cards[i]; max(c.charge(), c.want) > g.hw.Floor || c.least != 0 || c.wantLeast != 0 {
+			slots |= 1 << i
+		}
+	}
+	return slots
+}
 
 // take adopts an order, and reports whether more than its expiry is new.
 func (g *Guard) take(now mono.Time, order *Order) bool {
-	g.cut = order.Expiry.Add(-g.hw.Actuation - Margin)
-	if len(order.Limits) != len(g.want) {
+	g.cut = order.Expiry.Add(-g.timing.lead(&g.hw))
+	if len(order.Limits) != len(g.cards) {
 		g.cut = now
 		return true
 	}
 	changed := g.budget != order.Budget
 	g.budget = order.Budget
-	for i, watts := range order.Limits {
-		if watts = min(max(watts, g.hw.Floor), g.hw.Peak); watts != g.want[i] {
-			g.want[i], changed = watts, true
+	for i := range g.cards {
+		limit, least := min(max(order.Limits[i], g.hw.Floor), g.hw.Peak), site.Watts(0)
+		if g.hw.Ballast && i < len(order.Least) {
+			least = min(max(order.Least[i], 0), g.hw.Peak)
+		}
+		if c := &g.cards[i]; limit != c.want || least != c.wantLeast {
+			c.want, c.wantLeast, changed = limit, least, true
 		}
 	}
 	return changed
 }
 
+func (g *Guard) stepAndTell(now mono.Time, changed bool) {
+	before := g.status
+	g.step(now, changed)
+	if before.WriteTime = g.status.WriteTime; g.status != before {
+		g.ports.Status(g.status)
+	}
+}
+
 func (g *Guard) step(now mono.Time, changed bool) {
 	if now >= g.cut {
 		g.cut, g.budget, changed = mono.Never, 0, true
-		for i := range g.want {
-			g.want[i] = g.hw.Floor
+		for i := range g.cards {
+			g.cards[i].want, g.cards[i].wantLeast = g.hw.Floor, 0
+		}
+	}
+	if now >= g.check {
+		changed = true
+		for i := range g.cards {
+			g.cards[i].expire(now)
 		}
 	}
 	audit := now.Sub(g.audited) >= auditAfter
-	if audit {
-		g.audited = now
-	}
-	if audit || now >= g.check {
-		changed = true
-		for i := range g.limits {
-			if l := &g.limits[i]; audit {
-				l.audit(now)
-			} else if now >= l.check {
-				l.verify(now)
-			}
-		}
-	}
 	if changed {
-		g.apply(now)
-		g.account()
+		g.write(now)
+	}
+	if audit {
+		g.audit(now)
+	}
+	if changed || audit {
+		g.account(now)
 	}
 }
 
-// apply moves the limits as far toward the order as the budget allows now.
-func (g *Guard) apply(now mono.Time) {
-	// Nothing may stay above the ceiling. It binds only if the order exceeds its
-	// own budget, or a bad accelerator is using watts meant for the others.
-	ceiling := g.highest(g.hw.Peak, func(l *limit, level site.Watts) site.Watts {
-		if l.bad {
-			return l.charge
+// audit reads back the limit of every card that is in no call.
+func (g *Guard) audit(now mono.Time) {
+	g.audited = now
+	news := false
+	for i := range g.cards {
+		if c := &g.cards[i]; !c.busy {
+			wasBad := c.bad()
+			g.start(now, Call{Accelerator: i, Op: Check})
+			news = news || wasBad || c.bad()
 		}
-		return level
-	})
-	raising := false
-	for i := range g.limits {
-		l := &g.limits[i]
-		target := g.want[i]
-		if !l.bad {
-			target = min(target, ceiling)
-		}
-		if target < l.set && (target == g.hw.Floor || l.hasRoom()) {
-			l.write(now, target)
-		}
-		raising = raising || target > l.set
 	}
-	if !raising {
-		return
-	}
-	// Raises that do not all fit stop at one level, since a gang moves at the
-	// speed of its slowest member.
-	level := g.highest(ceiling, func(l *limit, level site.Watts) site.Watts {
-		if l.bad {
-			return l.charge
-		}
-		return max(l.charge, level)
-	})
-	for i := range g.limits {
-		l := &g.limits[i]
-		if target := min(g.want[i], level); target > l.set && !l.bad && l.hasRoom() {
-			l.write(now, target)
-		}
+	if news {
+		g.write(now)
 	}
 }
 
-// highest returns the highest level up to top at which the budget covers every
-// accelerator's charge, or the floor if there is none. An accelerator's charge
-// is worked out from the lower of the level and its ordered limit.
-func (g *Guard) highest(top site.Watts, charge func(*limit, site.Watts) site.Watts) site.Watts {
-	low, high := g.hw.Floor, top
-	for level := top; low < high; level = (low + high + 1) / 2 {
-		var sum site.Watts
-		for i := range g.limits {
-			sum += charge(&g.limits[i], min(g.want[i], level))
+func (g *Guard) start(now mono.Time, call Call) {
+	c := &g.cards[call.Accelerator]
+	c.busy, c.call, c.started = true, call, now
+	if result, returned := g.ports.Start(call); returned {
+		g.finish(now, c, result)
+	}
+}
+
+func (g *Guard) finish(now mono.Time, c *card, result Result) {
+	if c.writing() {
+		if took := now.Sub(c.started); c.timed && !result.Failed && took < hungAfter {
+			g.timing.add(took)
 		}
-		if g.aboveFloor(sum) <= g.budget {
-			low = level
-		} else {
-			high = level - 1
+		if c.call.Accelerator == g.turn-1 {
+			g.free = 0
 		}
 	}
-	return low
+	c.returned(now, now.Add(g.timing.delay(&g.hw)), result)
 }
 
 // account brings the status and the next check up to date.
-func (g *Guard) account() {
+func (g *Guard) account(now mono.Time) {
 	var charged, ordered site.Watts
-	g.check, g.status.Bad = mono.Never, 0
-	for i := range g.limits {
-		l := &g.limits[i]
-		charged += max(l.charge, g.hw.Floor)
-		ordered += max(l.charge, g.want[i])
-		g.check = min(g.check, l.check)
-		if l.bad {
-			g.status.Bad |= 1 << i
+	status := Status{Seq: g.status.Seq, WriteTime: g.timing.usual}
+	if g.check = mono.Never; g.waiting && g.free > now {
+		g.check = g.free
+	}
+	for i := range g.cards {
+		c := &g.cards[i]
+		charge := c.charge()
+		charged += max(charge, g.hw.Floor)
+		ordered += max(charge, c.want)
+		g.check = min(g.check, c.next(now))
+		if c.bad() {
+			status.Bad |= 1 << i
+		}
+		if c.hung {
+			status.Hung |= 1 << i
+		}
+		if c.changed {
+			status.Changed |= 1 << i
 		}
 	}
-	g.status.Charged = max(g.aboveFloor(charged), min(g.aboveFloor(ordered), g.budget))
+	status.Charged = max(g.aboveFloor(charged), min(g.aboveFloor(ordered), g.budget))
+	g.status = status
 }
 
 // aboveFloor returns what a sum of all the limits costs above the node's floor.

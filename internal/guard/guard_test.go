@@ -24,7 +24,7 @@ func TestStartsByFlooringAndChargesPeakMeanwhile(t *testing.T) {
 	r.expect(t, 2800, 2000, 2000)
 	r.run(51 * ms)
 	r.expect(t, 0, 600, 600)
-	if !r.guard.Floored() || r.status.Bad != 0 {
+	if r.guard.Unfloored() != 0 || r.status.Bad != 0 {
 		t.Fatalf("status %+v after a clean start", r.status)
 	}
 }
@@ -46,7 +46,6 @@ func TestReportsALoweringAtOnceDespiteDrift(t *testing.T) {
 
 func TestAnEarlyReadBackFreesNothing(t *testing.T) {
 	r := floored(hardware(1))
-	r.cards[0].eager = true
 	r.order(1400, long, 2000)
 	r.run(190 * ms)
 	r.order(0, long, 600)
@@ -117,47 +116,6 @@ func TestUndoesAndReportsADriverReset(t *testing.T) {
 	if r.status.Bad != 0 {
 		t.Fatal("still bad after it settled")
 	}
-}
-
-func TestASlowDeviceKeepsItsWatts(t *testing.T) {
-	r := floored(hardware(2))
-	r.order(1400, long, 2000, 600)
-	r.run(100 * ms)
-	r.cards[0].delay += 2 * time.Second
-	r.order(1400, long, 600, 2000)
-	r.run(2 * time.Second)
-	r.expect(t, 1400, 2000, 600)
-	if r.status.Bad != 1 {
-		t.Fatalf("bad is %b", r.status.Bad)
-	}
-	r.run(200 * ms)
-	r.expect(t, 1400, 600, 2000)
-}
-
-func TestAReadBackThatAgreesByChanceFreesNothing(t *testing.T) {
-	r := floored(hardware(1))
-	r.cards[0].delay += 2 * time.Second
-	r.order(1400, long, 2000)
-	r.run(30 * ms)
-	r.order(0, long, 600)
-	r.run(time.Second)
-	r.expect(t, 1400, 600)
-	r.run(1030 * ms)
-	r.expect(t, 1400, 2000)
-	r.run(200 * ms)
-	r.expect(t, 0, 600)
-}
-
-func TestAWriteThatWentByUnseenIsForgottenInTheNextCycle(t *testing.T) {
-	r := floored(hardware(1))
-	r.order(1400, long, 2000)
-	r.order(0, long, 600)
-	r.run(500 * ms)
-	r.order(1400, long, 2000)
-	r.run(500 * ms)
-	r.order(0, long, 600)
-	r.run(51 * ms)
-	r.expect(t, 0, 600)
 }
 
 func TestOthersMakeRoomForADeviceStuckAtItsPeak(t *testing.T) {

@@ -18,6 +18,7 @@ type trial struct {
 	seed   uint64
 	random *rand.Rand
 
+	delay  time.Duration // the longest that the bound leaves a card
 	budget site.Watts
 	expiry mono.Time
 	// blindUntil is when the guard must have noticed the last reset.
@@ -32,10 +33,15 @@ func newTrial(t *testing.T, seed uint64) *trial {
 	hw := hardware(1 + random.IntN(4))
 	hw.Overshoot = pick(random, 0, 0.02, 0.2)
 	hw.Actuation = pick(random, 0, 50*ms, 250*ms)
-	tr := &trial{rig: floored(hw), t: t, seed: seed, random: random}
-	for i := range tr.cards {
-		tr.cards[i].eager = random.IntN(4) == 0
-	}
+	longest := pick(random, 0, 0, hw.Actuation/50, hw.Actuation/12)
+	tr := &trial{t: t, seed: seed, random: random, delay: hw.Actuation - time.Duration(hw.Accelerators)*longest}
+	tr.rig = floored(hw, func(r *rig) {
+		if longest > 0 {
+			slowWrites(longest)(r)
+			shortest := pick(random, 0, longest/2, longest)
+			r.blocks = func() time.Duration { return shortest + time.Duration(random.Int64N(int64(longest-shortest)+1)) }
+		}
+	})
 	tr.onStep, tr.onWrite = tr.checkCharge, tr.checkRaise
 	return tr
 }
@@ -83,27 +89,27 @@ func (tr *trial) misbehave() {
 	c := &tr.cards[i]
 	switch tr.random.IntN(6) {
 	case 0:
-		if !c.eager { // slowness behind an eager read-back shows only in the sensors
-			c.delay = tr.hw.Actuation + time.Duration(tr.random.Int64N(int64(2*time.Second)))
-		}
+		tr.hang(i, true)
 	case 1:
 		c.failReads = true
 	case 2:
 		c.failWrites, c.applyFails = true, tr.random.IntN(2) == 0
 	case 3:
-		if !c.failReads {
+		if !c.failReads && !c.hangs && c.call == nil {
 			tr.reset(i)
-			tr.blindUntil = tr.now.Add(350 * ms)
-			tr.run(350 * ms)
+			tr.blindUntil = tr.now.Add(350*ms + tr.hw.Actuation + ms)
+			tr.run(tr.blindUntil.Sub(tr.now))
 		}
 	default:
-		tr.heal(c)
+		tr.heal(i)
 	}
 }
 
-func (tr *trial) heal(c *card) {
+func (tr *trial) heal(i int) {
+	c := &tr.cards[i]
+	tr.hang(i, false)
 	c.failReads, c.failWrites = false, false
-	c.delay = time.Duration(tr.random.Int64N(int64(tr.hw.Actuation) + 1))
+	c.delay = time.Duration(tr.random.Int64N(int64(tr.delay) + 1))
 }
 
 func TestHealthyCardsStayInsideTheLease(t *testing.T) {
@@ -137,10 +143,10 @@ func TestMisbehavingCardsStayChargedAndRecover(t *testing.T) {
 			tr.run(tr.gap())
 		}
 		for i := range tr.cards {
-			tr.heal(&tr.cards[i])
+			tr.heal(i)
 		}
-		tr.run(7 * time.Second)
-		if !tr.guard.Floored() || tr.status.Bad != 0 {
+		tr.run(2 * time.Second)
+		if tr.guard.Unfloored() != 0 || tr.status.Bad != 0 {
 			t.Fatalf("seed %d: status %+v long after healing", seed, tr.status)
 		}
 		limits := slices.Repeat([]site.Watts{1700}, len(tr.cards))

@@ -131,7 +131,9 @@ func TestAFailedReadIsNoNumber(t *testing.T) {
 	}
 }
 
-type unheard struct{}
+type unheard struct{ *Node }
+
+func (u unheard) Start(call guard.Call) (guard.Result, bool) { return call.On(u), true }
 
 func (unheard) Status(guard.Status) {}
 
@@ -139,7 +141,7 @@ func TestAGuardFloorsRaisesAndUndoesAReload(t *testing.T) {
 	card := newHopper()
 	node := mustOpen(t, card)
 	now := mono.Time(1)
-	g := guard.New(now, node.Hardware, node, unheard{})
+	g := guard.New(now, node.Hardware, unheard{node})
 	expect := func(limit uint32) {
 		t.Helper()
 		for now = now.Add(time.Second); g.Next() <= now; {

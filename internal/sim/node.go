@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"splay/internal/agenda"
@@ -32,6 +33,7 @@ type node struct {
 	agent              *agent.Agent // nil while it is dead
 	guard              *guard.Guard // nil while the power is off
 	agentDue, guardDue mono.Time
+	blocked            []blocked // in the order in which they return
 	status             guard.Status
 	unread             bool // the agent has yet to get status
 	inbox              inbox
@@ -45,6 +47,13 @@ type node struct {
 
 	// These count the faults that are in force.
 	killed, paused, unpowered, misread int
+}
+
+// blocked is a guard's write that has yet to return.
+type blocked struct {
+	until       time.Duration
+	accelerator int
+	result      guard.Result
 }
 
 func (n *node) init(w *World, index int) {
@@ -61,10 +70,10 @@ func (n *node) revive() {
 	n.now = max(n.now, w.now)
 	n.At(n.now)
 	if n.unpowered > 0 {
-		n.guard = nil
+		n.guard, n.blocked = nil, nil
 	} else if n.guard == nil {
 		n.clock = w.newClock(n.random)
-		n.guard = guard.New(n.clock.local(n.now), w.hardware, n.Node, n)
+		n.guard = guard.New(n.clock.local(n.now), w.hardware, n)
 	}
 	if n.unpowered+n.killed > 0 {
 		n.agent = nil
@@ -86,6 +95,11 @@ func (n *node) step(at time.Duration) {
 	n.now = at
 	n.At(at)
 	now := n.clock.local(at)
+	for len(n.blocked) > 0 && n.blocked[0].until <= at {
+		write := n.blocked[0]
+		n.blocked = slices.Delete(n.blocked, 0, 1)
+		n.guard.Returned(now, write.accelerator, write.result)
+	}
 	if n.guardDue <= now {
 		n.guard.Tick(now)
 	}
@@ -127,6 +141,9 @@ func (n *node) schedule() {
 	} else if len(n.inbox) > nodeBuffer {
 		n.inbox = n.inbox[:nodeBuffer]
 	}
+	if len(n.blocked) > 0 {
+		due = min(due, n.blocked[0].until)
+	}
 	n.lane.queue.Set(n.place, min(due, n.clock.virtual(min(n.agentDue, n.guardDue))))
 }
 
@@ -140,6 +157,17 @@ func (n *node) Send(to site.ControllerID, request *wire.Request) {
 
 // Order implements agent.Ports.
 func (n *node) Order(order *guard.Order) { n.guard.Order(n.clock.local(n.now), order) }
+
+// Start implements guard.Ports.
+func (n *node) Start(call guard.Call) (guard.Result, bool) {
+	result := call.On(n.Node)
+	queue, ok := any(n.Node).(interface{ WritesDone() time.Duration })
+	if !ok || call.Op == guard.Check || result.Failed || queue.WritesDone() <= n.now {
+		return result, true
+	}
+	n.blocked = append(n.blocked, blocked{queue.WritesDone(), call.Accelerator, result})
+	return guard.Result{}, false
+}
 
 // Status implements guard.Ports.
 func (n *node) Status(status guard.Status) { n.status, n.unread = status, true }

@@ -123,6 +123,7 @@ func (m *machine) edge(job site.JobID, compute bool) (wait time.Duration) {
 // nodes to give each two processes.
 type nearGuard struct {
 	guard   *guard.Guard
+	limits  device.Limits
 	clock   clock.Clock
 	deliver func(mono.Time, guard.Status)
 	// A status waits for the next Tick, since a port may not call back into the agent.
@@ -133,10 +134,12 @@ type nearGuard struct {
 var _ loop.Machine = (*nearGuard)(nil)
 
 func newNearGuard(c clock.Clock, hardware site.Hardware, limits device.Limits, deliver func(mono.Time, guard.Status)) *nearGuard {
-	g := &nearGuard{clock: c, deliver: deliver}
-	g.guard = guard.New(c.Now(), hardware, limits, g)
+	g := &nearGuard{limits: limits, clock: c, deliver: deliver}
+	g.guard = guard.New(c.Now(), hardware, g)
 	return g
 }
+
+func (g *nearGuard) Start(call guard.Call) (guard.Result, bool) { return call.On(g.limits), true }
 
 func (g *nearGuard) Status(status guard.Status) { g.status, g.pending = status, true }
 

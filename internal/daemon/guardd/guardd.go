@@ -73,7 +73,7 @@ func Main(ctx context.Context) error {
 	}
 
 	inbox := loop.New(config.Clock, backlog, 0)
-	g := guard.New(config.Clock.Now(), config.Hardware, limits, statusPort{link})
+	g := guard.New(config.Clock.Now(), config.Hardware, statusPort{link, limits})
 	order := func(order *guard.Order) { inbox.Must(func(now mono.Time) { g.Order(now, order) }) }
 	order(&guard.Order{}) // answered with a status, which says that the guard is up
 	floor := &guard.Order{Seq: math.MaxUint64}
@@ -90,7 +90,7 @@ func Main(ctx context.Context) error {
 	order(floor)
 	for deadline := time.Now().Add(config.Hardware.Actuation + time.Second); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
 		floored := make(chan bool, 1)
-		inbox.Must(func(mono.Time) { floored <- g.Floored() })
+		inbox.Must(func(mono.Time) { floored <- g.Unfloored() == 0 })
 		if <-floored {
 			return nil
 		}
@@ -113,6 +113,11 @@ func openLock(dir string) (*os.File, error) {
 	return os.OpenFile(filepath.Join(dir, "guard.lock"), os.O_RDWR|os.O_CREATE, 0o600)
 }
 
-type statusPort struct{ link *child.Link }
+type statusPort struct {
+	link   *child.Link
+	limits device.Limits
+}
+
+func (p statusPort) Start(call guard.Call) (guard.Result, bool) { return call.On(p.limits), true }
 
 func (p statusPort) Status(status guard.Status) { p.link.Send(&status) }

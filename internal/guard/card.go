@@ -1,0 +1,148 @@
+package guard
+
+import (
+	"time"
+
+	"splay/internal/mono"
+	"splay/internal/site"
+)
+
+// unknownLeast stands for a least draw that the card may or may not have.
+const unknownLeast = -1
+
+// replaced is a limit that was lowered, and may still be in force until a time.
+type replaced struct {
+	watts site.Watts
+	until mono.Time
+}
+
+// card is what the guard knows of one accelerator. Reading a limit back gives the
+// value last written, so only the passing of time shows that a lowering holds.
+// The card is assumed to apply its writes in order.
+type card struct {
+	want, wantLeast site.Watts // as ordered, within the hardware's range
+
+	// limit is the last one written. If unsure is set, the last write failed or
+	// there has been none, and limit is the highest that the card may have.
+	limit  site.Watts
+	least  site.Watts
+	unsure bool
+	// settled is when the last limit written must be in force.
+	settled mono.Time
+
+	// falling[:falls] are above limit, with watts descending and until ascending.
+	falling [maxFalling]replaced
+	falls   int
+
+	// busy says that call, begun at started, has not returned.
+	busy    bool
+	call    Call
+	started mono.Time
+	// timed says that no other write was waiting when this one began.
+	timed bool
+
+	hung, unreadable, changed bool
+	// backoff is 0 unless the last write failed; the next then waits until retry.
+	backoff time.Duration
+	retry   mono.Time
+}
+
+func (c *card) bad() bool { return c.hung || c.unreadable || c.changed || c.backoff > 0 }
+
+func (c *card) writing() bool { return c.busy && c.call.Op != Check }
+
+func (c *card) ready(now mono.Time) bool { return !c.busy && now >= c.retry }
+
+// charge returns the highest limit that can be in force, now or later.
+func (c *card) charge() site.Watts {
+	charge := c.limit
+	if c.falls > 0 {
+		charge = c.falling[0].watts
+	}
+	if c.busy && c.call.Op == SetLimit {
+		charge = max(charge, c.call.Watts)
+	}
+	return charge
+}
+
+// next returns when expire has something to do, or a failed write may be repeated.
+func (c *card) next(now mono.Time) mono.Time {
+	next := mono.Never
+	if c.falls > 0 {
+		next = c.falling[0].until
+	}
+	if c.busy && !c.hung {
+		next = min(next, c.started.Add(hungAfter))
+	}
+	if c.retry > now {
+		next = min(next, c.retry)
+	}
+	return next
+}
+
+// expire forgets the limits that are no longer in force, and notices a call that hangs.
+func (c *card) expire(now mono.Time) {
+	for c.falls > 0 && now >= c.falling[0].until {
+		c.falls = copy(c.falling[:], c.falling[1:c.falls])
+	}
+	c.hung = c.busy && now.Sub(c.started) >= hungAfter
+}
+
+// returned takes the result of the call. A limit that it wrote, or found, is in force by settled.
+func (c *card) returned(now, settled mono.Time, result Result) {
+	c.busy, c.hung, c.unreadable = false, false, result.Limit == 0
+	if !c.unreadable {
+		c.readBack(settled, result.Limit)
+	}
+	switch op := c.call.Op; {
+	case op == Check:
+		return
+	case op == SetLimit && result.Failed:
+		c.replace(max(c.limit, c.call.Watts), settled)
+		c.unsure = true
+	case op == SetLimit:
+		c.replace(c.call.Watts, settled)
+		c.unsure = false
+	case result.Failed:
+		c.least = unknownLeast
+	default:
+		c.least = c.call.Watts
+	}
+	if !result.Failed {
+		c.backoff = 0
+		return
+	}
+	c.backoff = min(max(2*c.backoff, firstRetry), lastRetry)
+	c.retry = now.Add(c.backoff)
+}
+
+// readBack looks for somebody else's hand in the limit that the card shows.
+func (c *card) readBack(settled mono.Time, shown site.Watts) {
+	switch {
+	case shown == c.limit:
+		c.changed = c.changed && c.started < c.settled
+	case c.unsure:
+		c.replace(max(c.limit, shown), settled)
+	case c.started < c.settled && shown <= c.charge():
+		// It is paid for, and may be an earlier limit on a card that reads back late.
+	default:
+		c.replace(shown, settled)
+		c.changed = true
+	}
+}
+
+// replace records a new limit, which is in force by settled.
+func (c *card) replace(watts site.Watts, settled mono.Time) {
+	for c.falls > 0 && c.falling[c.falls-1].watts <= watts {
+		c.falls--
+	}
+	if watts < c.limit {
+		// With no room, the lowest of the older limits stands for this one too.
+		if c.falls < maxFalling {
+			c.falling[c.falls].watts = c.limit
+			c.falls++
+		}
+		c.falling[c.falls-1].until = settled
+	}
+	c.limit, c.settled = watts, settled
+}
