@@ -53,9 +53,10 @@ func (e *events) take(step scenario.Step) error {
 		if !step.Undo {
 			e.users.cancel(event.Group)
 		}
-	case scenario.Lock:
+	case scenario.Lock, scenario.Stall:
 		if !step.Undo {
-			return e.bed.Act(testbed.Act{Do: scenario.Lock, Group: event.Group, Clusters: event.Clusters})
+			until := scenario.Seconds(event.AtS + event.ForS)
+			return e.bed.Act(testbed.Act{Do: event.Do, Group: event.Group, Clusters: event.Clusters, Until: until})
 		}
 	default:
 		if step.Undo {

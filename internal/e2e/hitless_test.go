@@ -12,6 +12,7 @@ import (
 
 	"splay/internal/auth"
 	"splay/internal/client"
+	"splay/internal/plant"
 	"splay/internal/scenario"
 	"splay/internal/site"
 	"splay/internal/testbed"
@@ -26,8 +27,8 @@ type lapses struct {
 	renewals atomic.Int64
 }
 
-func (*lapses) Flow(time.Duration, float64, float64) {}
-func (*lapses) Floor(time.Duration, int, bool)       {}
+func (*lapses) Flow(*plant.Flow)               {}
+func (*lapses) Floor(time.Duration, int, bool) {}
 
 func (l *lapses) Hold(at time.Duration, node int, _ site.Watts, expiry time.Duration) {
 	if old := l.expiries[node]; old > 0 && (old <= at || expiry <= at) {

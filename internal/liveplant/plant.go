@@ -25,18 +25,12 @@ import (
 // Readout is what a plant has metered since the last one. Times are since time 0.
 type Readout struct {
 	Through time.Duration // no later readout has anything earlier
-	Flows   []Flow
+	Flows   []plant.Flow
 	Holds   []Hold
 	Floors  []Floor
 	News    []plant.News // for the other machines' plants
 	// Stall is the longest that the sensors went without a refresh.
 	Stall time.Duration
-}
-
-// Flow is a change of the nodes' total draw or rate of work.
-type Flow struct {
-	At         time.Duration
-	Draw, Work float64
 }
 
 // Hold is a change or renewal of one node's grant.
@@ -86,8 +80,10 @@ func New(s *scenario.Scenario, first, count int) (*Plant, error) {
 	config := plant.Config{
 		Scenario: s, First: first, Count: count, Edge: p.edge,
 		Lookup: func(id site.JobID) *scenario.Job { return p.jobs[id] },
-		Flow: func(at time.Duration, draw, work float64) {
-			p.readout.Flows = append(p.readout.Flows, Flow{at, draw, work})
+		Flow: func(flow *plant.Flow) {
+			kept := *flow
+			kept.Feeders = slices.Clone(flow.Feeders)
+			p.readout.Flows = append(p.readout.Flows, kept)
 		},
 	}
 	if count < s.Site.Nodes {
@@ -158,13 +154,11 @@ func (p *Plant) step() {
 	floor := p.scenario.Hardware().Floor
 	for i := range p.nodes {
 		n := &p.nodes[i]
-		above := false
 		for accelerator := range n.device.registers {
 			limit, _ := n.Limit(accelerator) // a simulated read-back never fails
 			n.device.publish(accelerator, n.Read(accelerator), limit)
-			above = above || limit > floor
 		}
-		if above != n.above {
+		if above := n.HighestLimit() > float64(floor); above != n.above {
 			n.above = above
 			p.readout.Floors = append(p.readout.Floors, Floor{now, p.first + i, above})
 		}
@@ -186,6 +180,7 @@ func (p *Plant) takeWrites(through mono.Time) {
 			_ = n.SetLimit(int(accelerator), site.Watts(limit)) // the guard finds out by reading back
 		})
 		n.device.holds.drain(through, func(at mono.Time, watts, expiry int64) {
+			n.Leased(since(at), mono.Time(expiry).Sub(p.zero))
 			p.readout.Holds = append(p.readout.Holds, Hold{since(at), mono.Time(expiry).Sub(p.zero), p.first + i, site.Watts(watts)})
 		})
 	}
@@ -199,6 +194,7 @@ func (p *Plant) SetPower(index int, on bool) {
 	defer p.mu.Unlock()
 	p.nodes[index-p.first].SetPower(on)
 	if !on {
+		p.nodes[index-p.first].Leased(p.now, 0)
 		p.readout.Holds = append(p.readout.Holds, Hold{At: p.now, Node: index})
 	}
 }

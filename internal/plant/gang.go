@@ -2,6 +2,7 @@ package plant
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"splay/internal/scenario"
@@ -18,11 +19,11 @@ type attempt struct {
 // gang is an attempt's tasks, which move as one.
 type gang struct {
 	plant   *Plant
-	regimes history[regime]
-	room    [3]change[regime] // for the usual regimes
+	regime  regime
+	slowest float64 // the lowest of ceilings, while it runs
 
 	key      attempt
-	ceilings []float64 // by rank: that of the member's slowest accelerator; 0 until it has joined
+	ceilings []float64 // by rank: that of the member's slowest card, as in regime; 0 until it has joined
 	joined   int
 	tasks    []*task // the members on this plant's nodes
 	size     int     // their accelerators
@@ -37,7 +38,8 @@ type gang struct {
 	rhythm
 	speed   float64
 	settled time.Duration // up to when its progress is counted
-	share   flow
+	work    int64         // its share of the plant's, in units
+	curve   scenario.Curve
 }
 
 // gang finds or begins the gang of an attempt.
@@ -45,7 +47,6 @@ func (p *Plant) gang(key attempt, nodes uint32) *gang {
 	g := p.gangs[key]
 	if g == nil {
 		g = &gang{plant: p, key: key, ceilings: make([]float64, nodes)}
-		g.regimes = begin(g.room[:], p.idle)
 		p.gangs[key] = g
 	}
 	return g
@@ -90,8 +91,12 @@ func (g *gang) start() bool {
 	}
 	p.running[g.place] = g
 	for _, t := range g.tasks {
-		t.node.occupy(t.Slots, g)
+		t.occupy()
 	}
+	if g.curve = g.job.Group.SpeedCurve; g.curve == nil {
+		g.curve = p.config.Scenario.Accelerator.SpeedCurve
+	}
+	g.slowest = slices.Min(g.ceilings)
 	phase := g.job.Phase
 	if p.now > 0 {
 		phase = 0
@@ -127,13 +132,11 @@ func (g *gang) end(how wire.TaskState, local bool) {
 	}
 	g.settle()
 	g.outcome.Ended, g.outcome.Done = p.now, g.outcome.Done || how == wire.TaskDone
-	g.impose(p.idle)
-	p.account(&g.share, 0, 0)
+	g.setSpeed(0)
 	p.queue.Set(len(p.nodes)+g.place, math.MaxInt64)
 	p.running[g.place], p.vacant = nil, append(p.vacant, g.place)
 	for _, t := range g.tasks {
-		t.node.busy &^= t.Slots
-		t.node.meterRest()
+		t.vacate()
 	}
 }
 
@@ -141,13 +144,24 @@ func (g *gang) runs() bool { return g.job != nil && !g.over }
 
 // limit takes a change in the limits of one of this plant's members.
 func (g *gang) limit(rank uint32, ceiling float64) {
-	was := g.ceilings[rank]
-	if was != ceiling && !g.over {
+	if g.ceilings[rank] != ceiling && !g.over {
 		g.tell(News{Kind: limited, Rank: rank, Value: ceiling})
+		g.setCeiling(rank, ceiling)
 	}
-	g.ceilings[rank] = ceiling
+}
+
+func (g *gang) setCeiling(rank uint32, ceiling float64) {
+	was, slowest := g.ceilings[rank], g.slowest
+	if g.ceilings[rank] = ceiling; !g.runs() {
+		return
+	}
+	if ceiling < slowest {
+		g.slowest = ceiling
+	} else if was == slowest {
+		g.slowest = slices.Min(g.ceilings)
+	}
 	// A limit that does not bind, before or after, changes nothing.
-	if g.runs() && min(was, ceiling) < g.regimes[len(g.regimes)-1].value.natural {
+	if g.slowest != slowest && min(slowest, g.slowest) < g.regime.natural {
 		g.settle()
 		g.update()
 	}
@@ -163,9 +177,12 @@ func (g *gang) settle() {
 	g.settled = g.plant.now
 }
 
-// step is called when the phase, the wait in the hook or the work runs out.
+// nothing is the seconds of progress that count as none, since instants are
+// rounded to the nanosecond.
+const nothing = 2e-9
+
+// step is called when the phase, a part of it, a wait or the work runs out.
 func (g *gang) step() {
-	const nothing = 2e-9 // seconds; instants are rounded to the nanosecond
 	g.settle()
 	if g.job.WorkS-g.outcome.WorkS <= nothing {
 		g.end(wire.TaskDone, true)
@@ -180,51 +197,38 @@ func (g *gang) step() {
 // update works out the speed and the draw from the phase and the limits.
 func (g *gang) update() {
 	p, group := g.plant, g.job.Group
-	slowest := g.ceilings[0]
-	for _, ceiling := range g.ceilings[1:] {
-		if ceiling < slowest {
-			slowest = ceiling
-		}
-	}
-	r, due := unhindered(g.natural()), g.held
-	g.speed = 1
+	natural, left := g.stretch()
+	r, speed, due := unhindered(natural), 1.0, g.held
 	switch {
+	case p.now < g.held && g.stage == computing:
+		r, speed = unhindered(group.ExchangeW), 0
 	case p.now < g.held:
-		r, g.speed = unhindered(group.ExchangeW), 0
-	case slowest < r.natural:
-		ratio := slowest / r.natural
-		g.speed, r.slowest, r.need = p.curve.Speed(ratio), slowest, slowest
-		if low, high := p.curve.Plateau(ratio); low < high {
-			r.slowest, r.need = max(slowest, high*r.natural), low*r.natural
+		speed = 0
+	case g.slowest < natural:
+		ratio := g.slowest / natural
+		speed, r.slowest, r.need = g.curve.Speed(ratio), g.slowest, g.slowest
+		if low, high := g.curve.Plateau(ratio); low < high {
+			r.slowest, r.need = max(g.slowest, high*natural), low*natural
 		}
-		r.need = max(r.need, min(r.natural, group.ExchangeW))
+		r.need = max(r.need, min(natural, group.ExchangeW))
 	}
 	if p.now >= g.held {
 		const farthest = 1e9 // seconds
-		seconds := min(g.left, g.job.WorkS-g.outcome.WorkS) / max(g.speed, 1/farthest)
+		seconds := min(left, g.job.WorkS-g.outcome.WorkS) / max(speed, 1/farthest)
 		due = p.now + time.Duration(math.Ceil(max(0, min(seconds, farthest))*1e9))
 	}
-	g.impose(r)
-	p.account(&g.share, g.draw(&r, slowest), g.speed*float64(g.size))
+	if r != g.regime {
+		g.regime = r
+		for _, t := range g.tasks {
+			t.node.change()
+		}
+	}
+	g.setSpeed(speed)
 	p.queue.Set(len(p.nodes)+g.place, due)
 }
 
-func (g *gang) impose(r regime) {
-	if p := g.plant; g.regimes[len(g.regimes)-1].value != r {
-		g.regimes.set(p.now, everySlot, r, p.now-p.memory)
-	}
-}
-
-// draw returns what this plant's members draw together.
-func (g *gang) draw(r *regime, slowest float64) float64 {
-	if slowest >= r.natural || r.slowest == slowest && r.need == slowest {
-		return float64(g.size) * r.draw(slowest)
-	}
-	sum := 0.0
-	for _, t := range g.tasks {
-		for i := range t.Slots.All {
-			sum += r.draw(t.node.ceiling(i))
-		}
-	}
-	return sum
+func (g *gang) setSpeed(speed float64) {
+	work := int64(speed * float64(g.size) * unitsPerWork)
+	g.plant.total.work += work - g.work
+	g.speed, g.work = speed, work
 }

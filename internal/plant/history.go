@@ -1,7 +1,6 @@
 package plant
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -9,89 +8,59 @@ import (
 	"splay/internal/site"
 )
 
-// history is a value for each accelerator that changes in steps, remembered for
-// as long as a sensor can see it. Accelerators mostly change together, so one
-// short list serves a whole node. Each one's first step reaches back for ever.
-type history[T comparable] []change[T]
-
-type change[T comparable] struct {
-	at    time.Duration
-	slots site.Slots
-	value T
+// history is what a node's cards have drawn, as far back as a sensor can see.
+// The first moment reaches back for ever.
+type history struct {
+	moments []moment
+	watts   []float64 // a row of cards for each moment
+	cards   int
 }
 
-const everySlot = ^site.Slots(0)
-
-// begin makes a history, in room if that has any.
-func begin[T comparable](room history[T], value T) history[T] {
-	return append(room[:0], change[T]{-agenda.Never, everySlot, value})
+// moment is the beginning of a stretch in which no card's draw or flag changes.
+type moment struct {
+	at      time.Duration
+	limited site.Slots
 }
 
-// at returns the step that is in force at an instant on one of slots.
-func (h history[T]) at(t time.Duration, slots site.Slots) *change[T] {
-	i := len(h) - 1
-	for h[i].at > t || h[i].slots&slots == 0 {
+func (h *history) row(i int) []float64 { return h.watts[i*h.cards:][:h.cards] }
+
+// find returns the index of the moment that is in force at an instant.
+func (h *history) find(at time.Duration) int {
+	i := len(h.moments) - 1
+	for i > 0 && h.moments[i].at > at {
 		i--
 	}
-	return &h[i]
+	return i
 }
 
-// set records a step, and forgets what no instant from horizon on needs.
-func (h *history[T]) set(at time.Duration, slots site.Slots, value T, horizon time.Duration) {
-	steps := *h
-	if last := &steps[len(steps)-1]; last.at == at && last.value == value {
-		last.slots |= slots
+// record adds the present. When it is short of room, it first forgets what no
+// instant from horizon on needs.
+func (h *history) record(now time.Duration, watts []float64, limited site.Slots, horizon time.Duration) {
+	switch last := len(h.moments) - 1; {
+	case last < 0:
+		now = -agenda.Never
+	case h.moments[last].limited == limited && slices.Equal(h.row(last), watts):
 		return
-	}
-	if len(steps) > 1 && steps[1].at <= horizon {
-		steps = steps.forget(horizon)
-	}
-	i := len(steps)
-	for steps[i-1].at > at {
-		i--
-	}
-	*h = slices.Insert(steps, i, change[T]{at, slots, value})
-}
-
-func (h history[T]) forget(horizon time.Duration) history[T] {
-	var replaced site.Slots
-	for i := len(h) - 1; i >= 0; i-- {
-		if step := &h[i]; step.at <= horizon {
-			step.at, step.slots, replaced = -agenda.Never, step.slots&^replaced, replaced|step.slots
+	case h.moments[last].at == now:
+		h.moments, h.watts = h.moments[:last], h.watts[:last*h.cards]
+	case len(h.moments) == cap(h.moments):
+		// Forgetting less than half would soon have to be done again, so the lists grow instead.
+		if old := h.find(horizon); 2*old >= last {
+			h.moments = h.moments[:copy(h.moments, h.moments[old:])]
+			h.watts = h.watts[:copy(h.watts, h.watts[old*h.cards:])]
+			h.moments[0].at = -agenda.Never
 		}
 	}
-	kept := h[:0]
-	for _, step := range h {
-		if step.slots != 0 {
-			kept = append(kept, step)
-		}
-	}
-	return kept
+	h.moments, h.watts = append(h.moments, moment{now, limited}), append(h.watts, watts...)
 }
 
-// regime is what a gang asks of each of its accelerators.
-type regime struct {
-	natural float64 // the phase's natural draw
-	slowest float64 // an accelerator whose ceiling is no higher sets the pace
-	need    float64 // what the others draw, if they may
-}
-
-// unhindered is the regime in which no accelerator waits for another.
-func unhindered(natural float64) regime { return regime{natural, math.Inf(1), natural} }
-
-// draw returns what an accelerator draws if it may draw up to ceiling.
-func (r *regime) draw(ceiling float64) float64 {
-	want := r.need
-	if ceiling <= r.slowest {
-		want = r.natural
+// mean returns what a card drew on average between two instants.
+func (h *history) mean(card int, from, to time.Duration) float64 {
+	sum, span := 0.0, float64(to-from)
+	for i := h.find(to - 1); to > from; i-- {
+		since := max(h.moments[i].at, from)
+		sum += h.watts[i*h.cards+card] * float64(to-since)
+		to = since
 	}
-	if ceiling < want {
-		return ceiling
-	}
-	return want
-}
-
-// limited reports whether it is the accelerator's own ceiling that holds it back.
-func (r *regime) limited(ceiling float64) bool {
-	return ceiling < r.natural && (ceiling <= r.slowest || ceiling < r.need)
+	return sum / span
 }

@@ -53,7 +53,7 @@ func (p *Plant) Hear(news News) {
 	case news.Kind == ended:
 		g.end(wire.TaskState(news.Value), false)
 	case news.Kind == limited:
-		g.ceilings[news.Rank] = news.Value
+		g.setCeiling(news.Rank, news.Value)
 	}
 	if !g.runs() {
 		return

@@ -24,9 +24,9 @@ type Config struct {
 	// Lookup returns the drawn job behind an id, or nil if it is not known yet;
 	// it is then asked again at the next Advance.
 	Lookup func(site.JobID) *scenario.Job
-	// Flow is told, in time order, of each change in these nodes' total draw
-	// (watts) or rate of work (accelerator-seconds a second).
-	Flow func(at time.Duration, draw, work float64)
+	// Flow is told, in time order, of each change in what these nodes draw and do.
+	// Its argument is overwritten once it returns.
+	Flow func(*Flow)
 	// Edge is a hooked job's call to the agent of each of its nodes. The job
 	// waits the longest of the answers. It may be nil.
 	Edge func(at time.Duration, node int, job site.JobID, compute bool) time.Duration
@@ -35,20 +35,10 @@ type Config struct {
 	Forward func(News)
 }
 
-// Sums are kept in integers, so that they do not drift over millions of changes.
-const (
-	unitsPerWatt = 1 << 16
-	unitsPerWork = 1 << 30
-)
-
 // Plant is the physics of some or all of a site's nodes.
 type Plant struct {
-	config   Config
-	hardware site.Hardware
-	curve    scenario.Curve
-	obeys    float64       // what a device draws for each watt of its limit
-	memory   time.Duration // how far back a sensor looks
-	idle     regime
+	config Config
+	lag    time.Duration // of the quickest sensor
 
 	now   time.Duration
 	queue agenda.Queue // the nodes, then the places of running
@@ -63,33 +53,31 @@ type Plant struct {
 	running  []*gang // nil at a place that is listed in vacant
 	vacant   []int
 	outcomes map[int]*Outcome
+	stalls   map[string]time.Duration // by group, until when
 
-	total, metered flow
+	meter
 }
-
-// flow is a draw and a rate of work, in units.
-type flow struct{ draw, work int64 }
 
 // New returns a plant at time 0 with no job, and every limit at its floor.
 func New(config Config) *Plant {
 	s := config.Scenario
-	hardware, count := s.Hardware(), cmp.Or(config.Count, s.Site.Nodes)
+	count, m := cmp.Or(config.Count, s.Site.Nodes), newModel(s)
 	p := &Plant{
-		config: config, hardware: hardware, curve: s.Accelerator.SpeedCurve,
-		obeys: 1 + hardware.Overshoot, memory: hardware.SensorLag + hardware.SensorAverage,
-		idle:  unhindered(s.Accelerator.IdleW),
-		nodes: make([]Node, count), stirred: make([]*Node, count),
-		gangs: map[attempt]*gang{}, outcomes: map[int]*Outcome{},
-		metered: flow{draw: -1},
+		config: config, lag: m.lag, nodes: make([]Node, count), stirred: make([]*Node, count),
+		gangs: map[attempt]*gang{}, outcomes: map[int]*Outcome{}, stalls: map[string]time.Duration{},
+		meter: meter{feeders: make([]feeder, s.Site.Feeders)},
 	}
 	for i := range p.nodes {
-		p.nodes[i].init(p, config.First+i)
+		p.nodes[i].init(p, config.First+i, m)
 	}
 	return p
 }
 
 // Node returns one of the plant's nodes, by its index in the site.
 func (p *Plant) Node(index int) *Node { return &p.nodes[index-p.config.First] }
+
+// Slack returns how far the nodes may run ahead of the plant: see [Node.At].
+func (p *Plant) Slack() time.Duration { return p.lag }
 
 // Next returns the instant of the next change, for a driver to sleep until.
 func (p *Plant) Next() time.Duration {
@@ -100,7 +88,8 @@ func (p *Plant) Next() time.Duration {
 func (p *Plant) first() (id int, at time.Duration) {
 	if p.stirredCount.Load() > 0 {
 		for _, n := range p.stirred[:p.stirredCount.Swap(0)] {
-			n.stirred = false
+			p.writes += n.writes
+			n.stirred, n.writes = false, 0
 			n.schedule()
 		}
 	}
@@ -119,6 +108,7 @@ func (p *Plant) Advance(to time.Duration) {
 		}
 	}
 	p.moveTo(to)
+	p.measure()
 }
 
 // moveTo meters an instant only on leaving it, so that the order of simultaneous
@@ -127,20 +117,18 @@ func (p *Plant) moveTo(at time.Duration) {
 	if at <= p.now {
 		return
 	}
-	if p.total != p.metered {
-		p.metered = p.total
-		p.config.Flow(p.now, float64(p.total.draw)/unitsPerWatt, float64(p.total.work)/unitsPerWork)
-	}
+	p.measure()
+	p.report()
 	p.now = at
 }
 
-// account replaces one part's share of the total.
-func (p *Plant) account(share *flow, draw, work float64) {
-	next := flow{int64(draw * unitsPerWatt), int64(work * unitsPerWork)}
-	p.total.draw += next.draw - share.draw
-	p.total.work += next.work - share.work
-	*share = next
+// Stall keeps the exchanges of a group's jobs from ending before an instant. The
+// group "" stands for all jobs.
+func (p *Plant) Stall(group string, until time.Duration) {
+	p.stalls[group] = max(p.stalls[group], until)
 }
+
+func (p *Plant) stalledUntil(group string) time.Duration { return max(p.stalls[""], p.stalls[group]) }
 
 // Lock throws a group's running jobs into step, at the instant advanced to. The
 // group "" stands for all jobs.

@@ -21,6 +21,8 @@ type bench struct {
 	*Plant
 	draw, work float64 // the latest rates
 	joules     float64
+	flow       Flow // the latest
+	writes     int
 	metered    time.Duration
 }
 
@@ -38,9 +40,10 @@ func scenarioWith(t *testing.T, accelerator, group string) *scenario.Scenario {
 func newBench(config Config) *bench {
 	b, job := &bench{}, &config.Scenario.Jobs()[0]
 	config.Lookup = func(site.JobID) *scenario.Job { return job }
-	config.Flow = func(at time.Duration, draw, work float64) {
-		b.joules += b.draw * (at - b.metered).Seconds()
-		b.metered, b.draw, b.work = at, draw, work
+	config.Flow = func(flow *Flow) {
+		b.joules += b.draw * (flow.At - b.metered).Seconds()
+		b.metered, b.draw, b.work, b.flow = flow.At, flow.DrawW, flow.Work, *flow
+		b.writes += flow.Writes
 	}
 	b.Plant = New(config)
 	return b
@@ -134,7 +137,7 @@ func TestSensorsAreLateAndAveraged(t *testing.T) {
 		b.Advance(step.at)
 		reading, other := b.Node(0).Read(1), b.Node(1).Read(0)
 		near(t, fmt.Sprint("reading at ", step.at), reading.Watts, step.watts)
-		if limit, _ := b.Node(0).Limit(1); limit != step.limit || [2]bool{reading.Limited, other.Limited} != step.limited {
+		if limit := site.Watts(b.Node(0).HighestLimit()); limit != step.limit || [2]bool{reading.Limited, other.Limited} != step.limited {
 			t.Errorf("at %v: limit %v, limited %v and %v", step.at, limit, reading.Limited, other.Limited)
 		}
 	}
@@ -152,7 +155,7 @@ func TestSensorsAgreeWithTheMeterUnderRandomLimits(t *testing.T) {
 		}
 	}
 	near(t, "energy by the sensors", read, b.joules+b.draw*(100*span-b.metered).Seconds())
-	if steps := len(b.Node(0).limits); steps > 100 {
+	if steps := len(b.Node(0).history.moments); steps > 400 {
 		t.Errorf("the history has grown to %d steps", steps)
 	}
 }

@@ -23,18 +23,22 @@ type rhythm struct {
 	cycle        int64
 	stage        stage
 	length, left float64       // of the stage, in full-speed seconds
-	held         time.Duration // until when it waits in its hook
+	held         time.Duration // until when it waits, in its hook or for a stall to end
 	jumped       time.Duration // when it was last thrown somewhere
 }
 
-func (g *gang) natural() float64 {
-	switch group := g.job.Group; g.stage {
-	case computing:
-		return group.ComputeW
-	case exchanging:
-		return group.ExchangeW
+// stretch returns the natural draw, and the full-speed seconds until that changes.
+func (g *gang) stretch() (natural, left float64) {
+	switch group := g.job.Group; {
+	case g.stage == pausing && g.length > 0:
+		return group.PauseW(), g.left
+	case g.stage != computing:
+		return group.ExchangeW, g.left
+	case len(group.Shape) == 0:
+		return group.ComputeW, g.left
 	default:
-		return group.PauseW()
+		part, after := group.Shape.At((g.left - nothing) / g.length)
+		return group.ComputeW * part, g.left - after*g.length
 	}
 }
 
@@ -75,13 +79,21 @@ func normal(seed, n uint64) float64 {
 	return math.Sqrt(-2*math.Log(uniform())) * math.Cos(2*math.Pi*uniform())
 }
 
+// nextStage goes on to the next stage that takes any time, unless a stall keeps
+// the exchange from ending.
 func (g *gang) nextStage() {
 	was := g.stage
-	for g.length = 0; g.length == 0; {
-		if g.stage == pausing {
-			g.enter(g.cycle+1, computing)
-		} else {
+	for {
+		if g.stage != pausing {
 			g.enter(g.cycle, g.stage+1)
+		} else if until := g.plant.stalledUntil(g.job.Group.Name); until > g.plant.now {
+			g.held, g.left = until, 0
+			break
+		} else {
+			g.enter(g.cycle+1, computing)
+		}
+		if g.length > 0 {
+			break
 		}
 	}
 	if g.stage == computing && g.leads {
@@ -139,19 +151,19 @@ func (g *gang) lock(clusters int) {
 // Wait keeps a job waiting in its hook until an instant, for an agent that
 // answers later than Config.Edge returns. It acts at the instant advanced to.
 func (n *Node) Wait(job site.JobID, until time.Duration) {
-	n.change(job, func(g *gang) { g.wait(until) })
+	n.steer(job, func(g *gang) { g.wait(until) })
 }
 
 // Drive sets the phase of a job that is [scenario.Job.Driven], at the instant advanced to.
 func (n *Node) Drive(job site.JobID, compute bool) {
-	n.change(job, func(g *gang) {
+	n.steer(job, func(g *gang) {
 		if g.enter(g.cycle, exchanging); compute {
 			g.enter(g.cycle+1, computing)
 		}
 	})
 }
 
-func (n *Node) change(job site.JobID, change func(*gang)) {
+func (n *Node) steer(job site.JobID, change func(*gang)) {
 	for _, t := range n.live {
 		if g := t.gang; t.Job == job && g.runs() {
 			g.settle()

@@ -2,51 +2,68 @@ package plant
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 
+	"splay/internal/agenda"
 	"splay/internal/device"
-	"splay/internal/site"
 )
+
+// sensor is one card's power sensor and throttle flag.
+type sensor struct {
+	gain  float64       // the fixed factor by which it is wrong
+	phase time.Duration // of its refreshes
+	held  device.Reading
+	stale time.Duration // when held is next refreshed
+}
+
+func newSensor(m *model, random *rand.Rand) sensor {
+	return sensor{
+		gain:  factor(m.SensorBias, random) * (1 + m.SensorOffset),
+		phase: time.Duration(random.Float64() * float64(m.hold)), stale: -agenda.Never,
+	}
+}
 
 // Read implements [device.Sensors].
 func (n *Node) Read(accelerator int) device.Reading {
 	if n.broken != nil {
 		return n.broken(accelerator)
 	}
-	p, slot := n.plant, site.Slots(1)<<accelerator
-	end := n.now() - p.hardware.SensorLag
-	regime, ceiling, _ := n.state(slot, end)
-	watts := regime.draw(ceiling)
-	if span := p.hardware.SensorAverage; span > 0 {
-		watts = n.energy(slot, end-span, end) / float64(span)
+	s, hold, now := &n.sensors[accelerator], n.model.hold, n.now()
+	if hold == 0 {
+		return n.sample(accelerator, now)
 	}
-	if noise := p.hardware.SensorNoise; noise > 0 {
-		watts *= 1 + noise*n.noise.NormFloat64()
+	if now >= s.stale {
+		refreshed := now - (now+s.phase)%hold
+		s.held, s.stale = n.sample(accelerator, refreshed), refreshed+hold
 	}
-	return device.Reading{Watts: watts, Limited: regime.limited(ceiling)}
+	return s.held
 }
 
-// state returns an accelerator's regime and ceiling at an instant, and since when both have held.
-func (n *Node) state(slot site.Slots, at time.Duration) (r *regime, ceiling float64, since time.Duration) {
-	limit, tenant := n.limits.at(at, slot), n.gangs.at(at, slot)
-	r, since = &n.plant.idle, max(limit.at, tenant.at)
-	if g := tenant.value; g != nil {
-		step := g.regimes.at(at, everySlot)
-		r, since = &step.value, max(since, step.at)
+// sample returns what a sensor shows that is refreshed at an instant.
+func (n *Node) sample(accelerator int, at time.Duration) device.Reading {
+	m, h := n.model, &n.history
+	at -= m.lag
+	i := h.find(at)
+	watts := h.watts[i*h.cards+accelerator]
+	if m.SensorAverage > 0 {
+		watts = h.mean(accelerator, at-m.SensorAverage, at)
 	}
-	return r, float64(limit.value) * n.plant.obeys, since
-}
-
-// energy returns what an accelerator drew between two instants, in watt-nanoseconds.
-func (n *Node) energy(slot site.Slots, from, to time.Duration) float64 {
-	sum := 0.0
-	for to > from {
-		regime, ceiling, since := n.state(slot, to-1)
-		since = max(since, from)
-		sum += regime.draw(ceiling) * float64(to-since)
-		to = since
+	watts *= n.sensors[accelerator].gain
+	if m.SensorNoise > 0 {
+		watts *= 1 + m.SensorNoise*n.random.NormFloat64()
 	}
-	return sum
+	if m.flagLate > 0 {
+		i = h.find(at - m.flagLate)
+	}
+	limited, wrong := h.moments[i].limited&(1<<accelerator) != 0, m.FlagFalse
+	if limited {
+		wrong = m.FlagMissed
+	}
+	if wrong > 0 && n.random.Float64() < wrong {
+		limited = !limited
+	}
+	return device.Reading{Watts: watts, Limited: limited}
 }
 
 // SetBadSensors breaks the node's sensors in one of the ways that real ones
@@ -56,7 +73,7 @@ func (n *Node) SetBadSensors(bad bool) {
 	if !bad {
 		return
 	}
-	last := make([]device.Reading, n.plant.hardware.Accelerators)
+	last := make([]device.Reading, n.model.Accelerators)
 	for i := range last {
 		last[i] = n.Read(i)
 	}
@@ -65,8 +82,8 @@ func (n *Node) SetBadSensors(bad bool) {
 	}
 	frozen := func(accelerator int) device.Reading { return last[accelerator] }
 	random := func(int) device.Reading {
-		return device.Reading{Watts: 2 * n.noise.Float64() * float64(n.plant.hardware.Peak), Limited: n.noise.IntN(2) == 0}
+		return device.Reading{Watts: 2 * n.random.Float64() * float64(n.model.Peak), Limited: n.random.IntN(2) == 0}
 	}
 	ways := []func(int) device.Reading{frozen, frozen, random, constant(0), constant(math.NaN()), constant(math.MaxUint32)}
-	n.broken = ways[n.noise.IntN(len(ways))]
+	n.broken = ways[n.random.IntN(len(ways))]
 }

@@ -127,6 +127,8 @@ func (d *driver) happen(step scenario.Step) {
 	case step.Undo:
 	case e.Do == scenario.Lock:
 		d.Plant.Lock(e.Group, e.Clusters)
+	case e.Do == scenario.Stall:
+		d.Plant.Stall(e.Group, scenario.Seconds(e.AtS+e.ForS))
 	case e.Do == scenario.Cancel:
 		d.placer.cancel(step.At, e.Group)
 	}
@@ -148,7 +150,7 @@ func (d *driver) regulate(now time.Duration, domain *domain) {
 	highest := max(domain.limit, slices.Max(domain.recent))
 	grant := hw.Base + hw.Cost(site.Watts(hw.Accelerators)*highest) - hw.NodeFloor()
 	for i := domain.first; i < domain.first+domain.count; i++ {
-		d.Meter.Hold(now, i, grant, now+2*period)
+		d.Hold(now, i, grant, now+2*period)
 		node := d.Plant.Node(i)
 		for a := 0; a < hw.Accelerators && (domain.limit != before || d.placer.rebooted[i]); a++ {
 			_ = node.SetLimit(a, domain.limit) // it is within the device's range

@@ -5,11 +5,11 @@ package record
 import (
 	"bufio"
 	"io"
-	"math"
 	"strconv"
 	"time"
 
 	"splay/internal/agenda"
+	"splay/internal/plant"
 	"splay/internal/scenario"
 	"splay/internal/site"
 )
@@ -21,19 +21,19 @@ const Interval = 100 * time.Millisecond
 type Row struct {
 	DrawW, PeakW, Work             float64
 	GrantedW, CapW, FeederGrantedW site.Watts
-	LapsedNodes                    int
+	BallastW, LapsedOverFloorW     float64
+	FeederPeakW, FeederDebtJ       float64
+	Writes, LapsedNodes            int
 }
 
 // Meter builds the rows of power.csv. It has three inputs (Flow, Hold and Cap).
-// Each comes in its own time order, and they may run ahead of one another, or
-// on different goroutines.
+// Each comes in its own time order, and they may run ahead of one another.
 type Meter struct {
 	scenario *scenario.Scenario
 	end      time.Duration
 	rows     []Row
 
-	flowed     time.Duration
-	draw, work float64
+	flow plant.Flow // the latest
 
 	capped time.Duration
 	cap    site.Watts
@@ -41,7 +41,7 @@ type Meter struct {
 	held     time.Duration // the instant that the grants have been followed to
 	floor    site.Watts
 	granted  site.Watts
-	feeders  []site.Watts
+	feeders  []feeder
 	raised   []site.FeederID // feeders whose grants rose at this instant
 	opened   int             // rows that the grants have reached
 	nodes    []holding
@@ -69,11 +69,14 @@ func NewMeter(s *scenario.Scenario, grants io.Writer) *Meter {
 	m := &Meter{
 		scenario: s, end: s.Duration(), rows: make([]Row, (s.Duration()+Interval-1)/Interval),
 		cap: site.Watts(s.Site.CapW), floor: hardware.NodeFloor(), granted: s.Floors(),
-		feeders: make([]site.Watts, s.Site.Feeders), nodes: make([]holding, s.Site.Nodes),
+		feeders: make([]feeder, s.Site.Feeders), nodes: make([]holding, s.Site.Nodes),
 	}
 	for i := range m.nodes {
 		m.nodes[i] = holding{feeder: s.Feeder(i), due: agenda.Never}
-		m.feeders[s.Feeder(i)] += m.floor
+		m.feeders[s.Feeder(i)].granted += m.floor
+	}
+	for i := range m.feeders {
+		m.feeders[i].excessJ = make([]float64, len(m.rows))
 	}
 	if grants != nil {
 		m.grants = bufio.NewWriterSize(grants, 1<<16)
@@ -83,12 +86,12 @@ func NewMeter(s *scenario.Scenario, grants io.Writer) *Meter {
 }
 
 // spans yields the rows that a stretch touches, and the seconds of it in each.
-func (m *Meter) spans(from, to time.Duration) func(func(*Row, float64) bool) {
-	return func(yield func(*Row, float64) bool) {
+func (m *Meter) spans(from, to time.Duration) func(func(int, float64) bool) {
+	return func(yield func(int, float64) bool) {
 		for to = min(to, m.end); from < to; {
 			row := int(from / Interval)
 			next := min(to, startOf(row+1))
-			if !yield(&m.rows[row], float64(next-from)/1e9) {
+			if !yield(row, float64(next-from)/1e9) {
 				return
 			}
 			from = next
@@ -96,22 +99,33 @@ func (m *Meter) spans(from, to time.Duration) func(func(*Row, float64) bool) {
 	}
 }
 
-// Flow records that from at the site draws draw watts, and works at work
-// accelerator-seconds a second.
-func (m *Meter) Flow(at time.Duration, draw, work float64) {
-	for row, seconds := range m.spans(m.flowed, at) {
-		row.DrawW += m.draw * seconds / Interval.Seconds()
-		row.Work += m.work * seconds
-		row.PeakW = math.Max(row.PeakW, m.draw)
+// Flow records what the site draws and does from an instant on.
+func (m *Meter) Flow(next *plant.Flow) {
+	f, at := &m.flow, max(next.At, m.flow.At)
+	for i, seconds := range m.spans(f.At, at) {
+		row, share := &m.rows[i], seconds/Interval.Seconds()
+		row.DrawW += f.DrawW * share
+		row.BallastW += f.BallastW * share
+		row.Work += f.Work * seconds
+		row.PeakW, row.LapsedOverFloorW = max(row.PeakW, f.DrawW), max(row.LapsedOverFloorW, f.OverFloorW)
 	}
-	m.flowed, m.draw, m.work = max(at, m.flowed), draw, work
+	if at < m.end {
+		m.rows[at/Interval].Writes += next.Writes
+	}
+	for _, step := range next.Feeders {
+		feeder := &m.feeders[step.Feeder]
+		m.enterDraw(feeder, at)
+		feeder.drawW += step.Watts
+	}
+	*f = *next
+	f.At, f.Feeders = at, nil
 }
 
 // Cap records that a cap is in force from at: a raised one from the order, a
 // lowered one from its acknowledgement.
 func (m *Meter) Cap(at time.Duration, watts site.Watts) {
 	for row := range m.spans(m.capped, at) {
-		row.CapW = max(row.CapW, m.cap)
+		m.rows[row].CapW = max(m.rows[row].CapW, m.cap)
 	}
 	m.capped, m.cap = max(at, m.capped), watts
 }
@@ -168,14 +182,14 @@ func (m *Meter) moveTo(at time.Duration) {
 		row := &m.rows[m.opened-1]
 		row.GrantedW = max(row.GrantedW, m.granted)
 		for _, feeder := range m.raised {
-			row.FeederGrantedW = max(row.FeederGrantedW, m.feeders[feeder])
+			row.FeederGrantedW = max(row.FeederGrantedW, m.feeders[feeder].granted)
 		}
 	}
 	for ; startOf(m.opened) < at; m.opened++ {
 		row := &m.rows[m.opened]
 		row.GrantedW, row.LapsedNodes = m.granted, m.lapsed
-		for _, watts := range m.feeders {
-			row.FeederGrantedW = max(row.FeederGrantedW, watts)
+		for i := range m.feeders {
+			row.FeederGrantedW = max(row.FeederGrantedW, m.feeders[i].granted)
 		}
 	}
 	m.held, m.raised = at, m.raised[:0]
@@ -207,8 +221,11 @@ func (m *Meter) set(node int, watts site.Watts) {
 	if watts > h.watts {
 		m.raised = append(m.raised, h.feeder)
 	}
-	m.granted += watts - h.watts
-	m.feeders[h.feeder] += watts - h.watts
+	if feeder := &m.feeders[h.feeder]; watts != h.watts {
+		m.enterGrants(feeder, m.held)
+		feeder.granted += watts - h.watts
+		m.granted += watts - h.watts
+	}
 	h.watts, h.from = watts, m.held
 }
 
@@ -224,14 +241,16 @@ func appendSeconds(to []byte, t time.Duration) []byte {
 
 // Finish closes the records at the end of the run. The result lacks only the jobs.
 func (m *Meter) Finish() (*Run, error) {
-	m.Flow(m.end, 0, 0)
+	m.Flow(&plant.Flow{At: m.end})
 	m.Cap(m.end, 0)
 	m.follow(m.end)
 	for node := range m.nodes {
 		m.set(node, 0)
 	}
-	if part := m.end % Interval; part > 0 {
-		m.rows[len(m.rows)-1].DrawW *= float64(Interval) / float64(part)
+	m.finishFeeders()
+	if last, part := &m.rows[len(m.rows)-1], m.end%Interval; part > 0 {
+		last.DrawW *= float64(Interval) / float64(part)
+		last.BallastW *= float64(Interval) / float64(part)
 	}
 	run := &Run{Scenario: m.scenario, Policy: "splay", Power: m.rows, LongestGrant: m.longest}
 	if m.grants == nil {

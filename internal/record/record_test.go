@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/plant"
 	"splay/internal/scenario"
 	"splay/internal/site"
 )
@@ -151,7 +152,7 @@ func TestFilesHoldWhatWasMeasured(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, want := range map[string]string{
-		"power.csv":    "lapsed_nodes,r1\n0,5000,5000,30000,30000,15000,0.8,0,\n0.1,5000,5000,30000,30000,15000,0.8,0,0.25\n",
+		"power.csv":    "writes,r1\n0,5000,5000,30000,30000,15000,0.8,0,0,0,0,0,0,\n0.1,5000,5000,30000,30000,15000,0.8,0,0,0,0,0,0,0.25\n",
 		"jobs.csv":     "work_s\njob-1,\"a, \"\"b\"\"\",2,1,0,0,0,,running,200\n",
 		"summary.json": `"format": 1`,
 	} {
@@ -164,8 +165,8 @@ func TestFilesHoldWhatWasMeasured(t *testing.T) {
 func TestMeterIntegratesAndListsEachRenewal(t *testing.T) {
 	var grants strings.Builder
 	m := NewMeter(sound(t).Scenario, &grants)
-	m.Flow(0, 1000, 2)
-	m.Flow(175*ms, 5000, 0)
+	m.Flow(&plant.Flow{DrawW: 1000, Work: 2})
+	m.Flow(&plant.Flow{At: 175 * ms, DrawW: 5000})
 	m.Cap(150*ms, 20000)
 	m.Hold(10*ms, 3, 700, 400*ms)
 	m.Hold(110*ms, 3, 700, 550*ms+1)

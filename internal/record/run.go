@@ -101,7 +101,10 @@ func WriteCSV(path string, table [][]string) error {
 }
 
 func (r *Run) powerTable() [][]string {
-	header := []string{"t_s", "draw_w", "peak_w", "granted_w", "cap_w", "feeder_granted_w", "work", "lapsed_nodes"}
+	header := []string{
+		"t_s", "draw_w", "peak_w", "granted_w", "cap_w", "feeder_granted_w", "work", "lapsed_nodes",
+		"ballast_w", "lapsed_over_floor_w", "feeder_peak_w", "feeder_debt_j", "writes",
+	}
 	for _, column := range r.Extra {
 		header = append(header, column.Name)
 	}
@@ -111,6 +114,7 @@ func (r *Run) powerTable() [][]string {
 			instant(time.Duration(i) * Interval), Number(row.DrawW, 3), Number(row.PeakW, 4),
 			Number(float64(row.GrantedW), 0), Number(float64(row.CapW), 0), Number(float64(row.FeederGrantedW), 0),
 			Number(row.Work, 5), strconv.Itoa(row.LapsedNodes),
+			Number(row.BallastW, 3), Number(row.LapsedOverFloorW, 3), Number(row.FeederPeakW, 4), Number(row.FeederDebtJ, 3), strconv.Itoa(row.Writes),
 		}
 		for _, column := range r.Extra {
 			cells = append(cells, Number(column.Values[i], 4))

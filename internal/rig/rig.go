@@ -12,6 +12,7 @@ import (
 	"splay/internal/plant"
 	"splay/internal/record"
 	"splay/internal/scenario"
+	"splay/internal/site"
 )
 
 // Harmonics is how many order parameters are measured.
@@ -68,6 +69,13 @@ func Row(job *scenario.Job) record.Job {
 		row.Submitted, row.Acked, row.State = 0, 0, record.Queued
 	}
 	return row
+}
+
+// Hold records a node's grant, as [record.Meter.Hold] does, at an instant that the
+// plant has not passed.
+func (r *Rig) Hold(at time.Duration, node int, watts site.Watts, expiry time.Duration) {
+	r.Meter.Hold(at, node, watts, expiry)
+	r.Plant.Node(node).Leased(at, expiry)
 }
 
 // Note puts a value into an extra column of power.csv.

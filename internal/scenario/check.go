@@ -134,7 +134,7 @@ func (c *checker) shape(shape Shape) {
 		c.need(part[1] >= 0 && part[1] <= 10, field, "the part of compute_w must be from 0 to 10, not %g", part[1])
 		sum += part[0]
 	}
-	// Shares that a person or a script has rounded are scaled to add up exactly.
+	// A person or a script may have rounded the shares.
 	c.need(math.Abs(sum-1) <= 0.01, "shape", "the shares must add up to 1, not %.6g", sum)
 }
 

@@ -38,3 +38,18 @@ func (c Curve) Plateau(ratio float64) (low, high float64) {
 	}
 	return low, high
 }
+
+// Shape is a compute phase as a run of parts. Each is a share of the phase's
+// length, and the part of Group.ComputeW that is drawn in it.
+type Shape [][2]float64
+
+// At returns the part of Group.ComputeW that is drawn when a share of the phase
+// is left, and the share that is left when that draw ends. The first part takes
+// up whatever the shares lack of adding up to 1.
+func (s Shape) At(left float64) (part, after float64) {
+	i := len(s) - 1
+	for ; i > 0 && left > after+s[i][0]; i-- {
+		after += s[i][0]
+	}
+	return s[i][1], after
+}

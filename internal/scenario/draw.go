@@ -62,11 +62,11 @@ func (s *Scenario) Jobs() []Job {
 func (g *Group) Draw(nth int, random *rand.Rand) Job {
 	job := Job{
 		Group: g, Nth: nth, Seed: random.Uint64(), Running: g.SubmitS == nil,
-		PeriodS: g.PeriodS.draw(random), Duty: g.Duty.draw(random), WorkS: math.Inf(1),
+		PeriodS: g.PeriodS.Draw(random), Duty: g.Duty.Draw(random), WorkS: math.Inf(1),
 	}
 	phase := random.Float64()
 	if g.WorkS != nil {
-		job.WorkS = g.WorkS.draw(random)
+		job.WorkS = g.WorkS.Draw(random)
 	}
 	if pause := g.LongPause; pause != nil {
 		phase *= float64(pause.Every) + pause.Seconds/job.PeriodS
@@ -75,7 +75,7 @@ func (g *Group) Draw(nth int, random *rand.Rand) Job {
 	}
 	switch {
 	case !job.Running:
-		job.Submit = Seconds(g.SubmitS.draw(random))
+		job.Submit = Seconds(g.SubmitS.Draw(random))
 	case g.Start == 0:
 		job.Phase = phase
 	default:
@@ -84,7 +84,8 @@ func (g *Group) Draw(nth int, random *rand.Rand) Job {
 	return job
 }
 
-func (r Range) draw(random *rand.Rand) float64 { return r.Low + (r.High-r.Low)*random.Float64() }
+// Draw returns a value from the range.
+func (r Range) Draw(random *rand.Rand) float64 { return r.Low + (r.High-r.Low)*random.Float64() }
 
 // Cluster returns the job's phase when its group is locked in that many clusters.
 func (j *Job) Cluster(clusters int) float64 { return float64(j.Nth%clusters) / float64(clusters) }

@@ -91,10 +91,6 @@ type Group struct {
 	SubmitS      *Range     `json:"submit_s,omitzero"` // nil: running at time 0
 }
 
-// Shape is a compute phase as a run of parts. Each is a share of the phase's
-// length, and the part of Group.ComputeW that is drawn in it.
-type Shape [][2]float64
-
 // LongPause makes every n-th exchange longer.
 type LongPause struct {
 	Every   int      `json:"every"`

@@ -53,6 +53,8 @@ func (w *World) happen(event int) (undo func()) {
 		}
 	case scenario.Lock:
 		w.Plant.Lock(e.Group, e.Clusters)
+	case scenario.Stall:
+		w.Plant.Stall(e.Group, scenario.Seconds(e.AtS+e.ForS))
 	case scenario.Isolate:
 		return w.Isolate(e.OneWay, targets...)
 	default:

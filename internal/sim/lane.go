@@ -149,7 +149,7 @@ func (c *crew) collect() {
 	}
 	slices.SortStableFunc(c.holds, func(a, b hold) int { return cmp.Or(cmp.Compare(a.at, b.at), a.node-b.node) })
 	for _, h := range c.holds {
-		w.Meter.Hold(h.at, h.node, h.watts, h.expiry)
+		w.Hold(h.at, h.node, h.watts, h.expiry)
 		if w.Held != nil {
 			w.Held(h.at, h.node, h.watts, h.expiry)
 		}

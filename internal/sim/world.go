@@ -89,7 +89,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*record.Ru
 func New(s *scenario.Scenario, options Options) (*World, error) {
 	w := &World{scenario: s, options: options, hardware: s.Hardware(), now: -warmUp}
 	w.Rig = rig.New(plant.Config{Scenario: s, Lookup: w.lookup, Edge: w.edge}, options.Options)
-	w.stride = min(plantStride, w.hardware.SensorLag)
+	w.stride = min(plantStride, w.Plant.Slack())
 	w.network.set(s.Network)
 	w.clients.init(w)
 	founded, err := w.found()

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"splay/internal/bundle"
 	"splay/internal/daemon/child"
@@ -172,11 +173,12 @@ func (m *Machine) Exchange(tidings Tidings, report *Report) error {
 
 // Act is something done to the hardware. Nodes of other machines are skipped.
 type Act struct {
-	Do       scenario.Action // Lock, PowerOff, BadSensor or ResetLimits
+	Do       scenario.Action // Lock, Stall, PowerOff, BadSensor or ResetLimits
 	Undo     bool
 	Nodes    []int
-	Group    string // "" locks every job
+	Group    string // "" stands for every job
 	Clusters int
+	Until    time.Duration // the end of a stall
 }
 
 // Act does something to the hardware.
@@ -186,6 +188,9 @@ func (m *Machine) Act(act Act, _ *None) error {
 	}
 	if act.Do == scenario.Lock {
 		m.plant.Do(func(physics *plant.Plant) { physics.Lock(act.Group, act.Clusters) })
+	}
+	if act.Do == scenario.Stall {
+		m.plant.Do(func(physics *plant.Plant) { physics.Stall(act.Group, act.Until) })
 	}
 	for _, node := range act.Nodes {
 		if node < m.plan.First || node >= m.plan.First+m.plan.Count {

@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"splay/internal/liveplant"
+	"splay/internal/plant"
 	"splay/internal/site"
 )
 
 // Meter takes the whole site's readings, each kind in time order. Calls never overlap.
 type Meter interface {
-	Flow(at time.Duration, draw, work float64)
+	Flow(*plant.Flow)
 	Hold(at time.Duration, node int, watts site.Watts, expiry time.Duration)
 	// Floor says that a node's limits have all come to their floor, or have left it.
 	Floor(at time.Duration, node int, above bool)
@@ -79,11 +80,11 @@ type source struct {
 	shift, doubt time.Duration // what to add to its times, and how wrong that may be
 	through      time.Duration
 	flowed       time.Duration
-	flow         liveplant.Flow // its latest to be metered
+	flow         plant.Flow // its latest to be metered
 }
 
 type sourcedFlow struct {
-	liveplant.Flow
+	plant.Flow
 	source int
 }
 
@@ -141,11 +142,13 @@ func (m *merger) flush() {
 	m.quality.Through = through.Truncate(time.Millisecond)
 	m.flows.take(through, func(flow *sourcedFlow) {
 		m.sources[flow.source].flow = flow.Flow
-		var draw, work float64
+		sum := plant.Flow{At: flow.At, Writes: flow.Writes, Feeders: flow.Feeders}
 		for i := range m.sources {
-			draw, work = draw+m.sources[i].flow.Draw, work+m.sources[i].flow.Work
+			f := &m.sources[i].flow
+			sum.DrawW, sum.BallastW, sum.Work = sum.DrawW+f.DrawW, sum.BallastW+f.BallastW, sum.Work+f.Work
+			sum.OverFloorW = max(sum.OverFloorW, f.OverFloorW)
 		}
-		m.meter.Flow(flow.At, draw, work)
+		m.meter.Flow(&sum)
 	})
 	m.holds.take(through, func(hold *liveplant.Hold) { m.meter.Hold(hold.At, hold.Node, hold.Watts, hold.Expiry) })
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"splay/internal/liveplant"
+	"splay/internal/plant"
 	"splay/internal/record"
 	"splay/internal/scenario"
 	"splay/internal/site"
@@ -26,11 +27,11 @@ func TestMergerForgivesOnlyTheClocksError(t *testing.T) {
 		m := newMerger(recorder{meter}, []*remote{{count: 1}, {count: 1}, {}}, 2)
 		m.sources[0].doubt, m.sources[1].doubt, m.sources[1].shift = ms, ms, -time.Second
 		m.add(1, &liveplant.Readout{
-			Through: 1200 * ms, Flows: []liveplant.Flow{{At: time.Second, Draw: 300}},
+			Through: 1200 * ms, Flows: []plant.Flow{{At: time.Second, DrawW: 300}},
 			Holds: []liveplant.Hold{{At: 1050*ms - overlap, Expiry: 1500 * ms, Node: 1, Watts: 1000}},
 		})
 		m.add(0, &liveplant.Readout{
-			Through: 200 * ms, Flows: []liveplant.Flow{{Draw: 500}},
+			Through: 200 * ms, Flows: []plant.Flow{{DrawW: 500}},
 			Holds: []liveplant.Hold{{Expiry: 400 * ms, Watts: 1000}, {At: 50 * ms, Expiry: 400 * ms}},
 		})
 		run, err := meter.Finish()
