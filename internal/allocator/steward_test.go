@@ -243,6 +243,11 @@ func TestRunningNodesFindASiteRestoredFromABackup(t *testing.T) {
 			p.disk = nil
 			p.start()
 		}
+		w.run(5 * time.Second)
+		if w.book.Charges() != 0 || w.held() != 0 {
+			t.Fatalf("before the caps are confirmed, %v may be leased and %v is", w.book.Charges(), w.held())
+		}
+		w.book.Confirm()
 		w.settle()
 		w.until(time.Second, "all is held again", func() bool { return w.held() == charges })
 	}

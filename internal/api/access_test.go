@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -120,6 +121,26 @@ func TestARevokedTokenWorksNowhere(t *testing.T) {
 	if tokens := list.GetTokens(); len(tokens) != 2 || tokens[0].GetRevoked() || !tokens[1].GetRevoked() || tokens[1].GetIssuedBy() != "admin" {
 		t.Errorf("got %v", tokens)
 	}
+}
+
+func TestOnlyAnEnrolTokenExpiresUnlessToldOtherwise(t *testing.T) {
+	operator := start(t).Client(auth.Founder)
+	for request, want := range map[*pb.CreateTokenRequest]time.Duration{
+		{Name: "a", Role: "enrol"}:                     24 * time.Hour,
+		{Name: "b", Role: "enrol", TtlS: 7200}:         2 * time.Hour,
+		{Name: "c", Role: "enrol", NeverExpires: true}: 0,
+		{Name: "d", Role: "user"}:                      0,
+	} {
+		var got time.Duration
+		if expires := must(operator.CreateToken(t.Context(), request)).GetToken().GetExpires(); expires != nil {
+			got = time.Until(expires.AsTime()).Round(time.Hour)
+		}
+		if got != want {
+			t.Errorf("%v lasts %v, want %v", request, got, want)
+		}
+	}
+	both := &pb.CreateTokenRequest{Name: "e", Role: "enrol", TtlS: 60, NeverExpires: true}
+	refused(t, errOf(operator.CreateToken(t.Context(), both)), connect.CodeInvalidArgument, "only one")
 }
 
 // Such a token is what a restore, or a second founding with one key, leaves behind.

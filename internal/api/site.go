@@ -65,6 +65,7 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 		Nodes: uint32(total.Nodes), Gpus: uint32(total.Accelerators), FreeGpus: uint32(total.Accelerators - total.Used),
 		QueuedJobs: uint32(replicated.Count(state.Queued)), RunningJobs: uint32(replicated.Count(state.Running)),
 		StoppingJobs: uint32(replicated.Count(state.Stopping)), Leader: uint32(n.leader),
+		PowerHeld: book.Held, QueueHeld: replicated.QueueHeld(),
 	}
 	telemetry := &pb.Telemetry{
 		SwingW: float64(n.Swing), SwingBoundW: float64(swingUnits * n.Unit), LagMedianS: n.AgeMedian.Seconds(), LagP99S: n.AgeP99.Seconds(),

@@ -32,6 +32,10 @@ func (s *service) GetTask(ctx context.Context, q *pb.GetTaskRequest) (*pb.GetTas
 		return nil, v.missing("task of job %d, attempt %d, on node %d", q.GetJob(), q.GetAttempt(), id)
 	}
 	job := v.State.Job(site.JobID(q.GetJob()))
+	// The node has no trace of a task that the backup shows running. It may have been cancelled long ago.
+	if v.State.QueueHeld() && job.State == state.Running {
+		return nil, connect.NewError(connect.CodeUnavailable, "no task starts after a restore until an operator runs `splay release`")
+	}
 	response := &pb.GetTaskResponse{User: job.User, Spec: wholeSpec(&job.Spec)}
 	if first := v.State.Node(job.Placement[0].Node); first != nil {
 		response.MasterAddr, _, _ = net.SplitHostPort(first.Address) // a simulated node has no address

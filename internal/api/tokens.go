@@ -12,6 +12,10 @@ import (
 	"splay/internal/version"
 )
 
+// enrolTTL is the default life of an enrol token. It is copied to many machines and
+// left there, and a node that it enrols is given other people's jobs.
+const enrolTTL = 24 * time.Hour
+
 func (s *service) CreateToken(ctx context.Context, q *pb.CreateTokenRequest) (*pb.CreateTokenResponse, error) {
 	claims := auth.NewRecordedClaims(auth.Role(q.GetRole()), q.GetName())
 	switch {
@@ -23,8 +27,15 @@ func (s *service) CreateToken(ctx context.Context, q *pb.CreateTokenRequest) (*p
 	if err := (number{"ttl_s", &q.TtlS, 1, 100 * year}).check(); err != nil {
 		return nil, err
 	}
-	if q.GetTtlS() > 0 {
-		claims.Expires = time.Now().Add(pb.Duration(q.GetTtlS()) + time.Second - 1).Unix()
+	ttl := pb.Duration(q.GetTtlS())
+	switch {
+	case ttl > 0 && q.GetNeverExpires():
+		return nil, invalid("ttl_s and never_expires: only one may be set")
+	case ttl == 0 && claims.Role == auth.Enroller && !q.GetNeverExpires():
+		ttl = enrolTTL
+	}
+	if ttl > 0 {
+		claims.Expires = time.Now().Add(ttl + time.Second - 1).Unix()
 	}
 	record := recordOf(claims)
 	if _, err := s.propose(ctx, state.Command{IssueToken: new(record)}); err != nil {

@@ -5,20 +5,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"splay/internal/bounded"
-	"splay/internal/cli/remote"
 	"splay/internal/daemon/agentd"
 	"splay/internal/daemon/controllerd"
 	"splay/internal/daemon/guardd"
-	"splay/internal/genesis"
 	"splay/internal/runner"
 	"splay/internal/site"
-	"splay/internal/state"
 	"splay/internal/yamlfile"
 )
 
@@ -98,69 +94,8 @@ A controller with an empty data directory waits for the others. A new cluster ne
 		}
 		return daemonError(controllerd.Run(cmd.Context(), config))
 	}
-	found := func(cmd *cobra.Command, first *state.State) error {
-		config, err := load()
-		if err != nil {
-			return err
-		}
-		if err := controllerd.Found(config, controllerd.NewFounding(first.Encode())); err != nil {
-			return daemonError(err)
-		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Founded a cluster of %d controllers in %s, with %d nodes and a cap of %v.\nStart them all; the others need empty data directories.\n",
-			len(config.Peers), config.DataDir, first.Total().Nodes, first.Book().Cap)
-		return nil
-	}
-	cmd.AddCommand(foundCommand(found), restoreCommand(found))
+	cmd.AddCommand(foundCommand(load), restoreCommand(load))
 	return cmd
-}
-
-func foundCommand(found func(*cobra.Command, *state.State) error) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:     "found --cap WATTS",
-		Short:   "Found a new cluster in this controller's empty data directory; run it on one controller only",
-		Example: "  splay controller found --cap 60MW",
-		Args:    cobra.NoArgs,
-	}
-	capText := cmd.Flags().String("cap", "", "the site's power cap, such as 60MW (required)")
-	least := cmd.Flags().Float64("least-level", state.DefaultLeast, "admit a job only if every job could still compute at this `part` of peak")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if *capText == "" {
-			return badInput(errors.New("--cap: required"))
-		}
-		watts, err := remote.ParseWatts(*capText)
-		if err != nil {
-			return badInput(fmt.Errorf("--cap: %w", err))
-		}
-		first, err := genesis.Build(genesis.Site{At: site.Time(time.Now().UnixNano()), Cap: site.Watts(watts), Least: *least})
-		if err != nil {
-			return badInput(err)
-		}
-		return found(cmd, first)
-	}
-	return cmd
-}
-
-func restoreCommand(found func(*cobra.Command, *state.State) error) *cobra.Command {
-	return &cobra.Command{
-		Use:   "restore BACKUP",
-		Short: "Found a cluster that carries on from a backup; run it on one controller only",
-		Long: `Found a cluster that carries on from a backup, in this controller's empty data directory.
-
-Every controller of the old cluster must be stopped for good first. What happened after
-the backup is forgotten, and nodes enrolled since then have no floor reserved.`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			backup, err := bounded.ReadFile(args[0], bounded.Snapshot)
-			if err != nil {
-				return badInput(err)
-			}
-			first, err := genesis.Restore(backup, site.Time(time.Now().UnixNano()))
-			if err != nil {
-				return badInput(fmt.Errorf("%s: %w", args[0], err))
-			}
-			return found(cmd, first)
-		},
-	}
 }
 
 func agentCommand() *cobra.Command {

@@ -153,7 +153,7 @@ func (l *leader) observe(t *wire.Telemetry) {
 // admit proposes the next batch of starts. With only one under way at a time,
 // each is planned on the very state that it will be applied to.
 func (l *leader) admit() {
-	if l.starting || l.now < l.admitFrom {
+	if l.starting || l.now < l.admitFrom || l.state.QueueHeld() {
 		return
 	}
 	now := l.Time(l.now)
@@ -187,7 +187,7 @@ func (l *leader) tend() {
 	l.stopOverruns(now)
 	l.stopLingering(now)
 	l.meterSome()
-	if misfits := l.admitter.Misfits(now, maxBatch); len(misfits) > 0 {
+	if misfits := l.admitter.Misfits(now, maxBatch); len(misfits) > 0 && !l.state.QueueHeld() {
 		l.post(&state.Command{Misfits: misfits})
 	}
 	if l.now >= l.nextPlan {
@@ -196,7 +196,7 @@ func (l *leader) tend() {
 	}
 	if l.now >= l.nextSteer {
 		l.nextSteer = l.now.Add(steerEvery - telemetry.Interval/2)
-		l.host.update.Steering = &wire.Steering{Feeders: l.ramp.Steering(now, len(l.state.Feeders()), l.state.Book().Cap)}
+		l.host.update.Steering = &wire.Steering{Feeders: l.ramp.Steering(now, len(l.state.Feeders()), l.state.Book().Usable())}
 		if len(l.energy) > 0 {
 			l.post(&state.Command{Energy: l.energy})
 			l.energy = l.energy[:0]
@@ -275,6 +275,12 @@ func (l *leader) meter(id site.JobID, joules int64) {
 }
 
 func (l *leader) why(job *state.Job, report *wire.Report) string {
+	switch {
+	case job.State == state.Queued && l.state.QueueHeld():
+		return "restore: no job starts until an operator runs `splay release`"
+	case job.State == state.Running && l.state.Book().Held:
+		return "restore: its nodes stay at their floors until an operator runs `splay cap confirm`"
+	}
 	if job.State == state.Queued {
 		return l.admitter.Why(job)
 	}

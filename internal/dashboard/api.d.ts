@@ -28,6 +28,8 @@ declare namespace pb {
     StepDown: [StepDownRequest, StepDownResponse];
     TrustDisk: [TrustDiskRequest, TrustDiskResponse];
     Backup: [BackupRequest, BackupResponse];
+    ConfirmCap: [ConfirmCapRequest, ConfirmCapResponse];
+    ReleaseQueue: [ReleaseQueueRequest, ReleaseQueueResponse];
     CreateToken: [CreateTokenRequest, CreateTokenResponse];
     ListTokens: [ListTokensRequest, ListTokensResponse];
     RevokeToken: [RevokeTokenRequest, RevokeTokenResponse];
@@ -64,7 +66,7 @@ declare namespace pb {
   interface RemoveNodeRequest { node: string; powered_off: boolean; }
   interface RemoveNodeResponse { }
   interface GetSiteRequest { consistency: string; history_s: number; }
-  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; }
+  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; }
   interface GetCoherenceRequest { }
   interface GetCoherenceResponse { age_s: number; jobs: number; rhythmic_jobs: number; unit_w: number; cohorts: Array<Cohort>; spectrum?: Spectrum; loops: Array<Loop>; orders: number; delayed_s: number; }
   interface SetCapRequest { cap_w: number; feeder?: number; reason: string; idempotency_key: string; }
@@ -85,7 +87,11 @@ declare namespace pb {
   interface TrustDiskResponse { }
   interface BackupRequest { stale: boolean; }
   interface BackupResponse { data: string; }
-  interface CreateTokenRequest { role: string; name: string; ttl_s: number; }
+  interface ConfirmCapRequest { cap_w: number; }
+  interface ConfirmCapResponse { }
+  interface ReleaseQueueRequest { }
+  interface ReleaseQueueResponse { }
+  interface CreateTokenRequest { role: string; name: string; ttl_s: number; never_expires: boolean; }
   interface CreateTokenResponse { token?: Token; secret: string; }
   interface ListTokensRequest { consistency: string; page_size: number; page_token: string; }
   interface ListTokensResponse { freshness?: Freshness; tokens: Array<Token>; next_page_token: string; }
@@ -110,7 +116,7 @@ declare namespace pb {
   interface Spectrum { step_hz: number; amplitude_w: Array<number>; chance_w: Array<number>; lines: Array<Line>; }
   interface Loop { name: string; lag_s: number; period_s: number; attractive_s: Array<number>; compensated: boolean; backed_off: boolean; lag_source: string; corrected: number; }
   interface CapChange { at?: string; by: string; feeder?: number; from_w: number; to_w: number; reason: string; }
-  interface Controller { id: number; address: string; leader: boolean; voter: boolean; reachable: boolean; applied: string; problem: string; version: string; }
+  interface Controller { id: number; address: string; leader: boolean; voter: boolean; reachable: boolean; applied: string; problem: string; version: string; needs_trust: boolean; waits_for: Array<number>; }
   interface Token { id: string; role: string; name: string; expires?: string; issued_by: string; revoked: boolean; }
   interface Simulated { period_s: number; duty: number; work_s: number; }
   interface Line { period_s: number; amplitude_w: number; chance_w: number; }

@@ -73,11 +73,36 @@ func Build(g Site) (*state.State, error) {
 	return s, nil
 }
 
+// Found returns the founding state of a real site, whose nodes are yet to enrol.
+// keyID identifies the cluster's key, which an earlier cluster may have had too.
+func Found(g Site, keyID uint64) (*state.State, error) {
+	s, err := Build(g)
+	if err != nil {
+		return nil, err
+	}
+	s.SetKeyID(keyID)
+	s.BeginEra(g.At)
+	return s, nil
+}
+
+// CheckKey returns an error if stored data names another key than the one at hand.
+// Data of an earlier release names none, which is 0.
+func CheckKey(stored, atHand uint64) error {
+	if stored != 0 && stored != atHand {
+		return fmt.Errorf("it belongs to the cluster key %016x, and the key at hand is %016x, which its nodes and tokens would not match", stored, atHand)
+	}
+	return nil
+}
+
 // Restore returns the founding state of a new cluster that carries on from a backup.
-func Restore(backup []byte, now site.Time) (*state.State, error) {
+// It holds the power and the queue: see [state.ConfirmCap] and [state.ReleaseQueue].
+func Restore(backup []byte, now site.Time, keyID uint64) (*state.State, error) {
 	s, err := state.Decode(backup)
 	if err != nil {
 		return nil, fmt.Errorf("not a backup that can be restored: %w", err)
+	}
+	if err := CheckKey(s.KeyID(), keyID); err != nil {
+		return nil, err
 	}
 	s.SkipAhead(now)
 	return s, nil

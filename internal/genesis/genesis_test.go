@@ -105,7 +105,7 @@ func TestRestoreReusesNoID(t *testing.T) {
 	backup := old.Encode()
 	submit := &state.Command{Submit: &state.Submit{Spec: state.Spec{User: "u", Accelerators: 1}}}
 	lost, _ := old.Apply(submit)
-	restored, err := Restore(backup, 0)
+	restored, err := Restore(backup, 0, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -117,13 +117,34 @@ func TestRestoreReusesNoID(t *testing.T) {
 	}
 }
 
+func TestABackupIsRestoredOnlyWithItsOwnKey(t *testing.T) {
+	backup := must(Build(describe(2, 8, 1))).Backup(1)
+	if _, err := Restore(backup, 1e18, 2); err == nil || !strings.Contains(err.Error(), "key") {
+		t.Errorf("with another key: %v", err)
+	}
+	if id := state.KeyIDOf(must(Restore(backup, 1e18, 1)).Encode()); id != 1 {
+		t.Errorf("the restored state names the key %d", id)
+	}
+}
+
+func TestTwoFoundingsWithOneKeyShareNoNodeCredential(t *testing.T) {
+	enrol := func(at site.Time) state.Result {
+		result, _ := must(Found(Site{At: at, Cap: 1e5}, 1)).Apply(&state.Command{Enrol: &describe(1, 8, 1).Nodes[0]})
+		return result
+	}
+	// A credential is derived from the key, the node's number and its era.
+	if first, second := enrol(1e18), enrol(1e18+1e9); first.Node != 1 || first.Era == 0 || first.Era == second.Era {
+		t.Errorf("the first nodes are %+v and %+v", first, second)
+	}
+}
+
 // The backup is of `splay up` at that release, after an operator's and a user's commands.
 func TestABackupOfTheFirstReleaseIsRestoredWhole(t *testing.T) {
 	backup, err := os.ReadFile("testdata/v0.1.0.backup")
 	if err != nil {
 		t.Fatal(err)
 	}
-	s, err := Restore(backup, 1e18)
+	s, err := Restore(backup, 1e18, 7)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -40,6 +40,8 @@ type Book struct {
 	Feeders     []Feeder
 	// Surge is the rating that was ordered with Cap.
 	Surge site.Surge `cbor:",omitzero"`
+	// Held keeps every share at 0, from a restore until the operator confirms the caps.
+	Held bool `cbor:",omitempty"`
 }
 
 // Feeder is one power domain's page of the Book.
@@ -178,13 +180,30 @@ func (b *Book) SetVoters(voters []site.ControllerID) {
 
 // SkipAhead readies a backup for founding a new cluster. It closes every epoch
 // that the old one can have reached, so none of the old watts is leased again.
+// The caps may have been cut since the backup, so it also sets Held.
 func (b *Book) SkipAhead() {
 	for i := range b.Feeders {
 		f := &b.Feeders[i]
 		f.Epoch += 1 << 32
 		f.Oldest, f.Minted, f.Primary = f.Epoch, f.Epoch, Incarnation{}
 	}
+	b.Held = true
 	b.Version++
+}
+
+// Confirm clears Held.
+func (b *Book) Confirm() {
+	b.Held = false
+	b.Version++
+}
+
+// Usable returns the most that floors and new shares may add up to: the site's cap
+// as ordered, or only the floors while the Book is Held.
+func (b *Book) Usable() site.Watts {
+	if b.Held {
+		return b.Floors()
+	}
+	return b.Cap
 }
 
 // Apply takes a step of a recount.
@@ -195,7 +214,7 @@ func (b *Book) Apply(c Change) error {
 	f := b.Feeders[c.Feeder]
 	switch {
 	case c.Step == Open && c.Epoch == f.Epoch+1:
-		if c.Share < 0 || c.Share > f.Charge+b.room(&f) {
+		if c.Share < 0 || c.Share > f.Charge+b.room(&f) || b.Held && c.Share > 0 {
 			return fmt.Errorf("%w: feeder %d cannot have %v", ErrOverCap, c.Feeder, c.Share)
 		}
 		f.Epoch, f.Primary, f.Share, f.Charge = c.Epoch, c.Primary, c.Share, max(f.Charge, c.Share)

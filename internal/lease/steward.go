@@ -113,7 +113,7 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 
 	// Nodes that wait for their floors are likely to be followed by more. Without
 	// room for those too, a stream of enrolments would outrun every recount.
-	spare := book.Cap - book.Floors()
+	spare := book.Usable() - book.Floors()
 	var waiting, aimed site.Watts
 	var over bool
 	claims := make([]claim, len(book.Feeders))

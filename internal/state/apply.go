@@ -59,6 +59,10 @@ func (s *State) dispatch(c *Command) Result {
 		return s.setCap(c.At, c.By, c.SetCap)
 	case c.SetSwing != nil:
 		return s.setSwing(c.SetSwing)
+	case c.ConfirmCap != nil:
+		return s.confirmCap(c.At, c.By, c.ConfirmCap.Watts)
+	case c.ReleaseQueue != nil:
+		return s.releaseQueue()
 	case c.IssueToken != nil:
 		return s.issueToken(c.At, c.By, *c.IssueToken)
 	case c.RevokeToken != nil:
@@ -68,7 +72,7 @@ func (s *State) dispatch(c *Command) Result {
 		_ = s.head.Book.Apply(change) // a step that is refused came twice or late
 	}
 	for i := range c.Starts {
-		if s.affords(c.Starts[i].Placement) {
+		if !s.head.QueueHeld && s.affords(c.Starts[i].Placement) {
 			s.Place(c.At, &c.Starts[i])
 		}
 	}

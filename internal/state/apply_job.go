@@ -182,7 +182,7 @@ func (s *State) overrun(at site.Time, c Overrun) {
 
 func (s *State) failMisfit(at site.Time, id site.JobID) {
 	job := s.Job(id)
-	if job == nil || job.State != Queued {
+	if job == nil || job.State != Queued || s.head.QueueHeld { // a restored cap may be too low as well
 		return
 	}
 	if refusal := s.neverFits(job.Accelerators); refusal != nil {

@@ -76,6 +76,15 @@ func Decode(data []byte) (*State, error) {
 	return s, nil
 }
 
+// KeyIDOf returns [State.KeyID] of a snapshot without decoding its records, or 0 if it cannot be read.
+func KeyIDOf(snapshot []byte) uint64 {
+	var c contents
+	if checkFormat(snapshot) == nil {
+		_, _ = decoding.UnmarshalFirst(snapshot[1:], &c) // Decode reports any damage
+	}
+	return c.Head.KeyID
+}
+
 func decode(data []byte) (*State, error) {
 	if err := checkFormat(data); err != nil {
 		return nil, err
@@ -120,8 +129,8 @@ func checkFormat(data []byte) error {
 	return nil
 }
 
-func digest(spec *Spec) uint64 {
-	sum := sha256.Sum256(must(encoding.Marshal(spec)))
+func digest(value any) uint64 {
+	sum := sha256.Sum256(must(encoding.Marshal(value)))
 	return binary.BigEndian.Uint64(sum[:])
 }
 
@@ -131,20 +140,4 @@ func must[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
-}
-
-// SkipAhead readies a backup for founding a new cluster. Ids and versions that
-// the old cluster gave out after the backup was made are passed over, so that
-// none comes to mean two things. The backup cannot know of an earlier restore
-// from it, so the time tells the two apart: no cluster takes a job a microsecond.
-func (s *State) SkipAhead(now site.Time) {
-	s.head.Era = max(s.head.Era+1, uint64(now)/1000)
-	s.head.LastJob = max(s.head.LastJob+1_000_000_000, site.JobID(s.head.Era))
-	s.head.LastNode += MaxNodes
-	s.head.Revision += 1 << 40
-	s.head.Origins = nil
-	s.head.Book.SkipAhead()
-	for _, node := range s.nodes.Values() {
-		s.assign(node, node.Assignment.Tasks)
-	}
 }

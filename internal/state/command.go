@@ -33,6 +33,10 @@ type Command struct {
 	RevokeToken *RevokeToken `cbor:"32,keyasint,omitempty"`
 	SetSwing    *SetSwing    `cbor:"33,keyasint,omitempty"`
 
+	// These end the two holds that a restore begins with.
+	ConfirmCap   *ConfirmCap   `cbor:"38,keyasint,omitempty"`
+	ReleaseQueue *ReleaseQueue `cbor:"39,keyasint,omitempty"`
+
 	// The rest are proposed by the controllers themselves.
 	Starts   []Start        `cbor:"40,keyasint,omitempty"`
 	Ends     []End          `cbor:"41,keyasint,omitempty"`

@@ -38,6 +38,8 @@ const (
 	MaxUsers       = 100_000
 	MaxTokens      = 100_000
 	KeepCapChanges = 1000
+	// KeepCapKeys is how many keys of older changes of a cap are remembered, at 8 bytes each.
+	KeepCapKeys = 1_000_000
 
 	// NoCap stands for the cap of a site that has not been given one. Every real cap is lower.
 	NoCap = 1e13

@@ -2,6 +2,7 @@ package state
 
 import (
 	"reflect"
+	"slices"
 
 	"splay/internal/lease"
 	"splay/internal/site"
@@ -100,6 +101,9 @@ func (s *State) setCap(at site.Time, by string, c *SetCap) Result {
 			return refused(Conflict, "key %q already names a different change of cap", c.Key)
 		}
 	}
+	if c.Key != "" && slices.Contains(s.head.SpentCapKeys, capKeyDigest(by, c.Key)) {
+		return refused(Conflict, "key %q already names a change of cap, which later ones have followed", c.Key)
+	}
 	var err error
 	oldSurge := book.Surge
 	if c.Feeder == nil {
@@ -117,6 +121,17 @@ func (s *State) setCap(at site.Time, by string, c *SetCap) Result {
 	case change.Old == change.New && (oldSurge == c.Surge || c.Watts == 0) && c.Key == "":
 		return Result{Duplicate: true}
 	}
-	s.head.CapChanges = appendLatest(s.head.CapChanges, change, KeepCapChanges)
+	s.recordCapChange(change)
 	return Result{}
 }
+
+// recordCapChange adds to the history of the caps. The key of the change that falls
+// off its end is remembered, or a repeat of that order would undo all the later ones.
+func (s *State) recordCapChange(change CapChange) {
+	if history := s.head.CapChanges; len(history) == KeepCapChanges && history[0].Key != "" {
+		s.head.SpentCapKeys = appendLatest(s.head.SpentCapKeys, capKeyDigest(history[0].By, history[0].Key), KeepCapKeys)
+	}
+	s.head.CapChanges = appendLatest(s.head.CapChanges, change, KeepCapChanges)
+}
+
+func capKeyDigest(by, key string) uint64 { return digest(userKey(by, key)) }

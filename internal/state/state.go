@@ -64,9 +64,17 @@ type head struct {
 	Origins []Origin `cbor:"9,keyasint"`
 	// Book alone is changed in place.
 	Book lease.Book `cbor:"10,keyasint"`
-	// Era names the latest restore, and is 0 if there has been none.
+	// Era names the founding or the latest restore. It is 0 for a simulated site, and for
+	// one that an earlier release founded.
 	Era   uint64 `cbor:"11,keyasint,omitempty"`
 	Swing Swing  `cbor:"12,keyasint,omitzero"`
+
+	// KeyID identifies the cluster's key. It is no secret, and is 0 if not known.
+	KeyID uint64 `cbor:"20,keyasint,omitempty"`
+	// QueueHeld keeps jobs from starting, from a restore until the operator releases them.
+	QueueHeld bool `cbor:"21,keyasint,omitempty"`
+	// SpentCapKeys holds a digest of the key of each change that has left CapChanges, the oldest first.
+	SpentCapKeys []uint64 `cbor:"22,keyasint,omitempty"`
 }
 
 // Spread counts, over every start so far, the nodes that the jobs took and the

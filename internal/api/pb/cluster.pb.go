@@ -33,8 +33,12 @@ type Controller struct {
 	Reachable bool   `protobuf:"varint,5,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	Applied   uint64 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Why it cannot serve; empty if it can.
-	Problem       string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
-	Version       string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	Problem string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
+	Version string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	// It has restarted with a disk that holds a log, and cannot go on by itself. See TrustDisk.
+	NeedsTrust bool `protobuf:"varint,9,opt,name=needs_trust,json=needsTrust,proto3" json:"needs_trust,omitempty"`
+	// The controllers that it has not heard from since it started, if it waits for them.
+	WaitsFor      []uint32 `protobuf:"varint,10,rep,packed,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,6 +127,20 @@ func (x *Controller) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *Controller) GetNeedsTrust() bool {
+	if x != nil {
+		return x.NeedsTrust
+	}
+	return false
+}
+
+func (x *Controller) GetWaitsFor() []uint32 {
+	if x != nil {
+		return x.WaitsFor
+	}
+	return nil
 }
 
 type ListControllersRequest struct {
@@ -647,6 +665,159 @@ func (x *BackupResponse) GetData() []byte {
 	return nil
 }
 
+type ConfirmCapRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Must equal the site's cap as ordered.
+	CapW          float64 `protobuf:"fixed64,1,opt,name=cap_w,json=capW,proto3" json:"cap_w,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmCapRequest) Reset() {
+	*x = ConfirmCapRequest{}
+	mi := &file_splay_v1_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmCapRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmCapRequest) ProtoMessage() {}
+
+func (x *ConfirmCapRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmCapRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmCapRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ConfirmCapRequest) GetCapW() float64 {
+	if x != nil {
+		return x.CapW
+	}
+	return 0
+}
+
+type ConfirmCapResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmCapResponse) Reset() {
+	*x = ConfirmCapResponse{}
+	mi := &file_splay_v1_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmCapResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmCapResponse) ProtoMessage() {}
+
+func (x *ConfirmCapResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmCapResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmCapResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+type ReleaseQueueRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseQueueRequest) Reset() {
+	*x = ReleaseQueueRequest{}
+	mi := &file_splay_v1_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseQueueRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseQueueRequest) ProtoMessage() {}
+
+func (x *ReleaseQueueRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseQueueRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseQueueRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+type ReleaseQueueResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseQueueResponse) Reset() {
+	*x = ReleaseQueueResponse{}
+	mi := &file_splay_v1_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseQueueResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseQueueResponse) ProtoMessage() {}
+
+func (x *ReleaseQueueResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseQueueResponse.ProtoReflect.Descriptor instead.
+func (*ReleaseQueueResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{16}
+}
+
 // Token describes a bearer token, without its secret.
 type Token struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -663,7 +834,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[13]
+	mi := &file_splay_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +846,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[13]
+	mi := &file_splay_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +859,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Token) GetId() string {
@@ -738,15 +909,17 @@ type CreateTokenRequest struct {
 	// viewer, user, operator or enrol.
 	Role string `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// 0 for a token that never expires.
-	TtlS          float64 `protobuf:"fixed64,3,opt,name=ttl_s,json=ttlS,proto3" json:"ttl_s,omitempty"`
+	// If 0, a token of the role enrol expires after a day, and any other never does.
+	TtlS float64 `protobuf:"fixed64,3,opt,name=ttl_s,json=ttlS,proto3" json:"ttl_s,omitempty"`
+	// Set this in place of ttl_s for an enrol token that never expires.
+	NeverExpires  bool `protobuf:"varint,4,opt,name=never_expires,json=neverExpires,proto3" json:"never_expires,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[14]
+	mi := &file_splay_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +931,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[14]
+	mi := &file_splay_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +944,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateTokenRequest) GetRole() string {
@@ -795,6 +968,13 @@ func (x *CreateTokenRequest) GetTtlS() float64 {
 	return 0
 }
 
+func (x *CreateTokenRequest) GetNeverExpires() bool {
+	if x != nil {
+		return x.NeverExpires
+	}
+	return false
+}
+
 type CreateTokenResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -806,7 +986,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[15]
+	mi := &file_splay_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +998,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[15]
+	mi := &file_splay_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +1011,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -859,7 +1039,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[16]
+	mi := &file_splay_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +1051,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[16]
+	mi := &file_splay_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1064,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListTokensRequest) GetConsistency() Consistency {
@@ -919,7 +1099,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[17]
+	mi := &file_splay_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1111,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[17]
+	mi := &file_splay_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1124,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListTokensResponse) GetFreshness() *Freshness {
@@ -977,7 +1157,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[18]
+	mi := &file_splay_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1169,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[18]
+	mi := &file_splay_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1182,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -1020,7 +1200,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[19]
+	mi := &file_splay_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1212,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[19]
+	mi := &file_splay_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1225,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 type WhoAmIRequest struct {
@@ -1056,7 +1236,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[20]
+	mi := &file_splay_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1248,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[20]
+	mi := &file_splay_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1261,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 type WhoAmIResponse struct {
@@ -1095,7 +1275,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[21]
+	mi := &file_splay_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1287,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[21]
+	mi := &file_splay_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1300,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WhoAmIResponse) GetToken() *Token {
@@ -1141,7 +1321,7 @@ var File_splay_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x16splay/v1/cluster.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xd0\x01\n" +
+	"\x16splay/v1/cluster.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\x8e\x02\n" +
 	"\n" +
 	"Controller\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -1151,7 +1331,11 @@ const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\treachable\x18\x05 \x01(\bR\treachable\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12\x18\n" +
 	"\aproblem\x18\a \x01(\tR\aproblem\x12\x18\n" +
-	"\aversion\x18\b \x01(\tR\aversion\"g\n" +
+	"\aversion\x18\b \x01(\tR\aversion\x12\x1f\n" +
+	"\vneeds_trust\x18\t \x01(\bR\n" +
+	"needsTrust\x12\x1b\n" +
+	"\twaits_for\x18\n" +
+	" \x03(\rR\bwaitsFor\"g\n" +
 	"\x16ListControllersRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\"\x84\x01\n" +
@@ -1174,18 +1358,24 @@ const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\rBackupRequest\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xac\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"(\n" +
+	"\x11ConfirmCapRequest\x12\x13\n" +
+	"\x05cap_w\x18\x01 \x01(\x01R\x04capW\"\x14\n" +
+	"\x12ConfirmCapResponse\"\x15\n" +
+	"\x13ReleaseQueueRequest\"\x16\n" +
+	"\x14ReleaseQueueResponse\"\xac\x01\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x124\n" +
 	"\aexpires\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x1b\n" +
 	"\tissued_by\x18\x05 \x01(\tR\bissuedBy\x12\x18\n" +
-	"\arevoked\x18\x06 \x01(\bR\arevoked\"Q\n" +
+	"\arevoked\x18\x06 \x01(\bR\arevoked\"v\n" +
 	"\x12CreateTokenRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x13\n" +
-	"\x05ttl_s\x18\x03 \x01(\x01R\x04ttlS\"T\n" +
+	"\x05ttl_s\x18\x03 \x01(\x01R\x04ttlS\x12#\n" +
+	"\rnever_expires\x18\x04 \x01(\bR\fneverExpires\"T\n" +
 	"\x13CreateTokenResponse\x12%\n" +
 	"\x05token\x18\x01 \x01(\v2\x0f.splay.v1.TokenR\x05token\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\"\x88\x01\n" +
@@ -1218,7 +1408,7 @@ func file_splay_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_splay_v1_cluster_proto_rawDescData
 }
 
-var file_splay_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_splay_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_splay_v1_cluster_proto_goTypes = []any{
 	(*Controller)(nil),               // 0: splay.v1.Controller
 	(*ListControllersRequest)(nil),   // 1: splay.v1.ListControllersRequest
@@ -1233,29 +1423,33 @@ var file_splay_v1_cluster_proto_goTypes = []any{
 	(*TrustDiskResponse)(nil),        // 10: splay.v1.TrustDiskResponse
 	(*BackupRequest)(nil),            // 11: splay.v1.BackupRequest
 	(*BackupResponse)(nil),           // 12: splay.v1.BackupResponse
-	(*Token)(nil),                    // 13: splay.v1.Token
-	(*CreateTokenRequest)(nil),       // 14: splay.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 15: splay.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 16: splay.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 17: splay.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 18: splay.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 19: splay.v1.RevokeTokenResponse
-	(*WhoAmIRequest)(nil),            // 20: splay.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),           // 21: splay.v1.WhoAmIResponse
-	(Consistency)(0),                 // 22: splay.v1.Consistency
-	(*Freshness)(nil),                // 23: splay.v1.Freshness
-	(*timestamppb.Timestamp)(nil),    // 24: google.protobuf.Timestamp
+	(*ConfirmCapRequest)(nil),        // 13: splay.v1.ConfirmCapRequest
+	(*ConfirmCapResponse)(nil),       // 14: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueRequest)(nil),      // 15: splay.v1.ReleaseQueueRequest
+	(*ReleaseQueueResponse)(nil),     // 16: splay.v1.ReleaseQueueResponse
+	(*Token)(nil),                    // 17: splay.v1.Token
+	(*CreateTokenRequest)(nil),       // 18: splay.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 19: splay.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 20: splay.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 21: splay.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 22: splay.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 23: splay.v1.RevokeTokenResponse
+	(*WhoAmIRequest)(nil),            // 24: splay.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),           // 25: splay.v1.WhoAmIResponse
+	(Consistency)(0),                 // 26: splay.v1.Consistency
+	(*Freshness)(nil),                // 27: splay.v1.Freshness
+	(*timestamppb.Timestamp)(nil),    // 28: google.protobuf.Timestamp
 }
 var file_splay_v1_cluster_proto_depIdxs = []int32{
-	22, // 0: splay.v1.ListControllersRequest.consistency:type_name -> splay.v1.Consistency
-	23, // 1: splay.v1.ListControllersResponse.freshness:type_name -> splay.v1.Freshness
+	26, // 0: splay.v1.ListControllersRequest.consistency:type_name -> splay.v1.Consistency
+	27, // 1: splay.v1.ListControllersResponse.freshness:type_name -> splay.v1.Freshness
 	0,  // 2: splay.v1.ListControllersResponse.controllers:type_name -> splay.v1.Controller
-	24, // 3: splay.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	13, // 4: splay.v1.CreateTokenResponse.token:type_name -> splay.v1.Token
-	22, // 5: splay.v1.ListTokensRequest.consistency:type_name -> splay.v1.Consistency
-	23, // 6: splay.v1.ListTokensResponse.freshness:type_name -> splay.v1.Freshness
-	13, // 7: splay.v1.ListTokensResponse.tokens:type_name -> splay.v1.Token
-	13, // 8: splay.v1.WhoAmIResponse.token:type_name -> splay.v1.Token
+	28, // 3: splay.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	17, // 4: splay.v1.CreateTokenResponse.token:type_name -> splay.v1.Token
+	26, // 5: splay.v1.ListTokensRequest.consistency:type_name -> splay.v1.Consistency
+	27, // 6: splay.v1.ListTokensResponse.freshness:type_name -> splay.v1.Freshness
+	17, // 7: splay.v1.ListTokensResponse.tokens:type_name -> splay.v1.Token
+	17, // 8: splay.v1.WhoAmIResponse.token:type_name -> splay.v1.Token
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -1275,7 +1469,7 @@ func file_splay_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_cluster_proto_rawDesc), len(file_splay_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

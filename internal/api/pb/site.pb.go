@@ -97,7 +97,10 @@ type GetSiteResponse struct {
 	Telemetry *Telemetry `protobuf:"bytes,12,opt,name=telemetry,proto3" json:"telemetry,omitempty"`
 	Feeders   []*Feeder  `protobuf:"bytes,13,rep,name=feeders,proto3" json:"feeders,omitempty"`
 	// The accelerators are simulated, and Lock works.
-	Demo          bool `protobuf:"varint,14,opt,name=demo,proto3" json:"demo,omitempty"`
+	Demo bool `protobuf:"varint,14,opt,name=demo,proto3" json:"demo,omitempty"`
+	// After a restore: nodes stay at their floors until ConfirmCap, and no job starts until ReleaseQueue.
+	PowerHeld     bool `protobuf:"varint,15,opt,name=power_held,json=powerHeld,proto3" json:"power_held,omitempty"`
+	QueueHeld     bool `protobuf:"varint,16,opt,name=queue_held,json=queueHeld,proto3" json:"queue_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +229,20 @@ func (x *GetSiteResponse) GetFeeders() []*Feeder {
 func (x *GetSiteResponse) GetDemo() bool {
 	if x != nil {
 		return x.Demo
+	}
+	return false
+}
+
+func (x *GetSiteResponse) GetPowerHeld() bool {
+	if x != nil {
+		return x.PowerHeld
+	}
+	return false
+}
+
+func (x *GetSiteResponse) GetQueueHeld() bool {
+	if x != nil {
+		return x.QueueHeld
 	}
 	return false
 }
@@ -1423,7 +1440,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"f\n" +
 	"\x0eGetSiteRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x1b\n" +
-	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xd4\x03\n" +
+	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\x92\x04\n" +
 	"\x0fGetSiteResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x13\n" +
 	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\x12#\n" +
@@ -1440,7 +1457,11 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x06leader\x18\v \x01(\rR\x06leader\x121\n" +
 	"\ttelemetry\x18\f \x01(\v2\x13.splay.v1.TelemetryR\ttelemetry\x12*\n" +
 	"\afeeders\x18\r \x03(\v2\x10.splay.v1.FeederR\afeeders\x12\x12\n" +
-	"\x04demo\x18\x0e \x01(\bR\x04demo\"\xcb\x03\n" +
+	"\x04demo\x18\x0e \x01(\bR\x04demo\x12\x1d\n" +
+	"\n" +
+	"power_held\x18\x0f \x01(\bR\tpowerHeld\x12\x1d\n" +
+	"\n" +
+	"queue_held\x18\x10 \x01(\bR\tqueueHeld\"\xcb\x03\n" +
 	"\tTelemetry\x12\x13\n" +
 	"\x05age_s\x18\x01 \x01(\x01R\x04ageS\x12\x15\n" +
 	"\x06draw_w\x18\x02 \x01(\x01R\x05drawW\x12\x1b\n" +

@@ -75,6 +75,10 @@ const (
 	SplayTrustDiskProcedure = "/splay.v1.Splay/TrustDisk"
 	// SplayBackupProcedure is the procedure name of the Splay's Backup RPC.
 	SplayBackupProcedure = "/splay.v1.Splay/Backup"
+	// SplayConfirmCapProcedure is the procedure name of the Splay's ConfirmCap RPC.
+	SplayConfirmCapProcedure = "/splay.v1.Splay/ConfirmCap"
+	// SplayReleaseQueueProcedure is the procedure name of the Splay's ReleaseQueue RPC.
+	SplayReleaseQueueProcedure = "/splay.v1.Splay/ReleaseQueue"
 	// SplayCreateTokenProcedure is the procedure name of the Splay's CreateToken RPC.
 	SplayCreateTokenProcedure = "/splay.v1.Splay/CreateToken"
 	// SplayListTokensProcedure is the procedure name of the Splay's ListTokens RPC.
@@ -281,6 +285,20 @@ var (
 			Procedure:  SplayBackupProcedure,
 		}
 	})
+	splayConfirmCapSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ConfirmCap"),
+			Procedure:  SplayConfirmCapProcedure,
+		}
+	})
+	splayReleaseQueueSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ReleaseQueue"),
+			Procedure:  SplayReleaseQueueProcedure,
+		}
+	})
 	splayCreateTokenSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -367,6 +385,10 @@ type SplayClient interface {
 	TrustDisk(context.Context, *TrustDiskRequest) (*TrustDiskResponse, error)
 	// Backup streams the replicated state.
 	Backup(context.Context, *BackupRequest) (SplayBackupClientStream, error)
+	// ConfirmCap ends the hold that keeps a restored cluster's nodes at their floors.
+	ConfirmCap(context.Context, *ConfirmCapRequest) (*ConfirmCapResponse, error)
+	// ReleaseQueue ends the hold that keeps a restored cluster from starting jobs.
+	ReleaseQueue(context.Context, *ReleaseQueueRequest) (*ReleaseQueueResponse, error)
 	// CreateToken issues a bearer token.
 	CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error)
 	// ListTokens pages through the tokens.
@@ -457,6 +479,10 @@ type SplayHandler interface {
 	TrustDisk(context.Context, *TrustDiskRequest) (*TrustDiskResponse, error)
 	// Backup streams the replicated state.
 	Backup(context.Context, *BackupRequest, SplayBackupServerStream) error
+	// ConfirmCap ends the hold that keeps a restored cluster's nodes at their floors.
+	ConfirmCap(context.Context, *ConfirmCapRequest) (*ConfirmCapResponse, error)
+	// ReleaseQueue ends the hold that keeps a restored cluster from starting jobs.
+	ReleaseQueue(context.Context, *ReleaseQueueRequest) (*ReleaseQueueResponse, error)
 	// CreateToken issues a bearer token.
 	CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error)
 	// ListTokens pages through the tokens.
@@ -497,6 +523,8 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayStepDownSpec(), Handler: adapter.stepDown},
 		connect.Method{Spec: splayTrustDiskSpec(), Handler: adapter.trustDisk},
 		connect.Method{Spec: splayBackupSpec(), Handler: adapter.backup},
+		connect.Method{Spec: splayConfirmCapSpec(), Handler: adapter.confirmCap},
+		connect.Method{Spec: splayReleaseQueueSpec(), Handler: adapter.releaseQueue},
 		connect.Method{Spec: splayCreateTokenSpec(), Handler: adapter.createToken},
 		connect.Method{Spec: splayListTokensSpec(), Handler: adapter.listTokens},
 		connect.Method{Spec: splayRevokeTokenSpec(), Handler: adapter.revokeToken},
@@ -624,6 +652,14 @@ func (UnimplementedSplayHandler) TrustDisk(context.Context, *TrustDiskRequest) (
 
 func (UnimplementedSplayHandler) Backup(context.Context, *BackupRequest, SplayBackupServerStream) error {
 	return connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.Backup is not implemented")
+}
+
+func (UnimplementedSplayHandler) ConfirmCap(context.Context, *ConfirmCapRequest) (*ConfirmCapResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ConfirmCap is not implemented")
+}
+
+func (UnimplementedSplayHandler) ReleaseQueue(context.Context, *ReleaseQueueRequest) (*ReleaseQueueResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ReleaseQueue is not implemented")
 }
 
 func (UnimplementedSplayHandler) CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error) {
@@ -852,6 +888,22 @@ func (c *splayClient) Backup(ctx context.Context, req *BackupRequest) (SplayBack
 		return SplayBackupClientStream{}, err
 	}
 	return SplayBackupClientStream{stream: stream}, nil
+}
+
+func (c *splayClient) ConfirmCap(ctx context.Context, req *ConfirmCapRequest) (*ConfirmCapResponse, error) {
+	var res ConfirmCapResponse
+	if err := c.client.CallUnary(ctx, splayConfirmCapSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) ReleaseQueue(ctx context.Context, req *ReleaseQueueRequest) (*ReleaseQueueResponse, error) {
+	var res ReleaseQueueResponse
+	if err := c.client.CallUnary(ctx, splayReleaseQueueSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
 }
 
 func (c *splayClient) CreateToken(ctx context.Context, req *CreateTokenRequest) (*CreateTokenResponse, error) {
@@ -1194,6 +1246,30 @@ func (h splayHandler) backup(ctx context.Context, _ connect.Spec, stream connect
 		return err
 	}
 	return h.svc.Backup(ctx, &req, SplayBackupServerStream{stream: stream})
+}
+
+func (h splayHandler) confirmCap(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ConfirmCapRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ConfirmCap(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) releaseQueue(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ReleaseQueueRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ReleaseQueue(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
 }
 
 func (h splayHandler) createToken(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {

@@ -24,7 +24,7 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x16splay/v1/cluster.proto\x1a\x12splay/v1/job.proto\x1a\x13splay/v1/node.proto\x1a\x13splay/v1/site.proto2\x91\x11\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x16splay/v1/cluster.proto\x1a\x12splay/v1/job.proto\x1a\x13splay/v1/node.proto\x1a\x13splay/v1/site.proto2\xa9\x12\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
@@ -55,7 +55,10 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"\x10RemoveController\x12!.splay.v1.RemoveControllerRequest\x1a\".splay.v1.RemoveControllerResponse\x12A\n" +
 	"\bStepDown\x12\x19.splay.v1.StepDownRequest\x1a\x1a.splay.v1.StepDownResponse\x12D\n" +
 	"\tTrustDisk\x12\x1a.splay.v1.TrustDiskRequest\x1a\x1b.splay.v1.TrustDiskResponse\x12=\n" +
-	"\x06Backup\x12\x17.splay.v1.BackupRequest\x1a\x18.splay.v1.BackupResponse0\x01\x12J\n" +
+	"\x06Backup\x12\x17.splay.v1.BackupRequest\x1a\x18.splay.v1.BackupResponse0\x01\x12G\n" +
+	"\n" +
+	"ConfirmCap\x12\x1b.splay.v1.ConfirmCapRequest\x1a\x1c.splay.v1.ConfirmCapResponse\x12M\n" +
+	"\fReleaseQueue\x12\x1d.splay.v1.ReleaseQueueRequest\x1a\x1e.splay.v1.ReleaseQueueResponse\x12J\n" +
 	"\vCreateToken\x12\x1c.splay.v1.CreateTokenRequest\x1a\x1d.splay.v1.CreateTokenResponse\x12L\n" +
 	"\n" +
 	"ListTokens\x12\x1b.splay.v1.ListTokensRequest\x1a\x1c.splay.v1.ListTokensResponse\"\x03\x90\x02\x01\x12J\n" +
@@ -89,40 +92,44 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*StepDownRequest)(nil),          // 23: splay.v1.StepDownRequest
 	(*TrustDiskRequest)(nil),         // 24: splay.v1.TrustDiskRequest
 	(*BackupRequest)(nil),            // 25: splay.v1.BackupRequest
-	(*CreateTokenRequest)(nil),       // 26: splay.v1.CreateTokenRequest
-	(*ListTokensRequest)(nil),        // 27: splay.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 28: splay.v1.RevokeTokenRequest
-	(*WhoAmIRequest)(nil),            // 29: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),           // 30: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),         // 31: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),           // 32: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),        // 33: splay.v1.CancelJobResponse
-	(*WaitJobResponse)(nil),          // 34: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),         // 35: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),      // 36: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),       // 37: splay.v1.ListEnergyResponse
-	(*GetTaskResponse)(nil),          // 38: splay.v1.GetTaskResponse
-	(*ListNodesResponse)(nil),        // 39: splay.v1.ListNodesResponse
-	(*ListGrantsResponse)(nil),       // 40: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),            // 41: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),        // 42: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),       // 43: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),       // 44: splay.v1.RemoveNodeResponse
-	(*GetSiteResponse)(nil),          // 45: splay.v1.GetSiteResponse
-	(*GetCoherenceResponse)(nil),     // 46: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),           // 47: splay.v1.SetCapResponse
-	(*ListCapChangesResponse)(nil),   // 48: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),             // 49: splay.v1.LockResponse
-	(*ListControllersResponse)(nil),  // 50: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),    // 51: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil), // 52: splay.v1.RemoveControllerResponse
-	(*StepDownResponse)(nil),         // 53: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),        // 54: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),           // 55: splay.v1.BackupResponse
-	(*CreateTokenResponse)(nil),      // 56: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),       // 57: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),      // 58: splay.v1.RevokeTokenResponse
-	(*WhoAmIResponse)(nil),           // 59: splay.v1.WhoAmIResponse
+	(*ConfirmCapRequest)(nil),        // 26: splay.v1.ConfirmCapRequest
+	(*ReleaseQueueRequest)(nil),      // 27: splay.v1.ReleaseQueueRequest
+	(*CreateTokenRequest)(nil),       // 28: splay.v1.CreateTokenRequest
+	(*ListTokensRequest)(nil),        // 29: splay.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 30: splay.v1.RevokeTokenRequest
+	(*WhoAmIRequest)(nil),            // 31: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),           // 32: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),         // 33: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),           // 34: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),        // 35: splay.v1.CancelJobResponse
+	(*WaitJobResponse)(nil),          // 36: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),         // 37: splay.v1.ReadLogsResponse
+	(*ListOffsetsResponse)(nil),      // 38: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),       // 39: splay.v1.ListEnergyResponse
+	(*GetTaskResponse)(nil),          // 40: splay.v1.GetTaskResponse
+	(*ListNodesResponse)(nil),        // 41: splay.v1.ListNodesResponse
+	(*ListGrantsResponse)(nil),       // 42: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),            // 43: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),        // 44: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),       // 45: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),       // 46: splay.v1.RemoveNodeResponse
+	(*GetSiteResponse)(nil),          // 47: splay.v1.GetSiteResponse
+	(*GetCoherenceResponse)(nil),     // 48: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),           // 49: splay.v1.SetCapResponse
+	(*ListCapChangesResponse)(nil),   // 50: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),             // 51: splay.v1.LockResponse
+	(*ListControllersResponse)(nil),  // 52: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),    // 53: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil), // 54: splay.v1.RemoveControllerResponse
+	(*StepDownResponse)(nil),         // 55: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),        // 56: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),           // 57: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),       // 58: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),     // 59: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),      // 60: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),       // 61: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),      // 62: splay.v1.RevokeTokenResponse
+	(*WhoAmIResponse)(nil),           // 63: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
 	0,  // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
@@ -151,42 +158,46 @@ var file_splay_v1_splay_proto_depIdxs = []int32{
 	23, // 23: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
 	24, // 24: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
 	25, // 25: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
-	26, // 26: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
-	27, // 27: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
-	28, // 28: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
-	29, // 29: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	30, // 30: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	31, // 31: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	32, // 32: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	33, // 33: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	34, // 34: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	35, // 35: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	36, // 36: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	37, // 37: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	38, // 38: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	39, // 39: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	40, // 40: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	41, // 41: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	42, // 42: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	43, // 43: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	44, // 44: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	45, // 45: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	46, // 46: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	47, // 47: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	48, // 48: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	49, // 49: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	50, // 50: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	51, // 51: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	52, // 52: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	53, // 53: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	54, // 54: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	55, // 55: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	56, // 56: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	57, // 57: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	58, // 58: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	59, // 59: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	30, // [30:60] is the sub-list for method output_type
-	0,  // [0:30] is the sub-list for method input_type
+	26, // 26: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
+	27, // 27: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
+	28, // 28: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
+	29, // 29: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
+	30, // 30: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
+	31, // 31: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	32, // 32: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	33, // 33: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	34, // 34: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	35, // 35: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	36, // 36: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	37, // 37: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	38, // 38: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	39, // 39: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	40, // 40: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	41, // 41: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	42, // 42: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	43, // 43: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	44, // 44: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	45, // 45: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	46, // 46: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	47, // 47: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	48, // 48: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	49, // 49: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	50, // 50: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	51, // 51: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	52, // 52: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	53, // 53: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	54, // 54: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	55, // 55: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	56, // 56: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	57, // 57: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	58, // 58: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	59, // 59: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	60, // 60: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	61, // 61: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	62, // 62: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	63, // 63: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	32, // [32:64] is the sub-list for method output_type
+	0,  // [0:32] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -23,6 +23,9 @@ func statusCommand() *cobra.Command {
 
 func status(out io.Writer, site *pb.GetSiteResponse) {
 	t := newTable(out)
+	if held := holds(site); held != "" {
+		t.field("Holding", held)
+	}
 	t.field("Cap", capInForce(site.GetCapW(), site.GetCapInForceW()))
 	if m := site.GetTelemetry(); m != nil {
 		t.field("Granted", fmt.Sprintf("%s, of which floors %s", watts(m.GetGrantedW()), watts(site.GetFloorsW())))
@@ -78,7 +81,7 @@ func capCommand() *cobra.Command {
 			}
 			t.Flush()
 		})
-	cmd.AddCommand(capSetCommand(), capHistoryCommand())
+	cmd.AddCommand(capSetCommand(), capConfirmCommand(), capHistoryCommand())
 	return cmd
 }
 

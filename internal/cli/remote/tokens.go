@@ -44,18 +44,23 @@ func createTokenCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	role := cmd.Flags().String("role", "user", "viewer, user, operator or enrol")
-	ttl := cmd.Flags().String("ttl", "0s", "the `span` until it expires; 0s for never")
+	ttl := cmd.Flags().String("ttl", "", "the `span` until it expires, or never (default 1d for the role enrol, and otherwise never)")
 	complete(cmd, "role", "viewer", "user", "operator", "enrol")
 	return action(cmd, func(ctx context.Context, s *session) error {
-		span, err := parseSpan(*ttl)
-		if err != nil {
-			return wrong("--ttl: %w", err)
+		request := &pb.CreateTokenRequest{Name: s.args[0], Role: *role, NeverExpires: *ttl == "never"}
+		if cmd.Flags().Changed("ttl") && !request.GetNeverExpires() {
+			span, err := parseSpan(*ttl)
+			if err != nil {
+				return wrong("--ttl: %w", err)
+			}
+			request.TtlS, request.NeverExpires = span.Seconds(), span == 0
 		}
-		response, err := s.CreateToken(ctx, &pb.CreateTokenRequest{Name: s.args[0], Role: *role, TtlS: span.Seconds()})
+		response, err := s.CreateToken(ctx, request)
 		if err != nil {
 			return err
 		}
-		s.note("issued token %s to %s as %s", response.GetToken().GetId(), s.args[0], *role)
+		token := response.GetToken()
+		s.note("issued token %s to %s as %s%s", token.GetId(), s.args[0], *role, when(token.GetExpires() != nil, ", until %s", instant(token.GetExpires())))
 		return s.report(response, "%s", response.GetSecret())
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 
+	"splay/internal/auth"
 	"splay/internal/consensus"
 	"splay/internal/site"
 )
@@ -55,6 +56,15 @@ func (c *Config) Complete() error {
 		return fmt.Errorf("listen: %w", err)
 	}
 	return nil
+}
+
+// Key reads the cluster's key.
+func (c *Config) Key() (*auth.Cluster, error) {
+	cluster, err := auth.Load(c.Credentials)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCredentials, err)
+	}
+	return cluster, nil
 }
 
 func (c *Config) members() []consensus.Member {

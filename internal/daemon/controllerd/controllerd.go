@@ -30,15 +30,17 @@ import (
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/loop"
 	"splay/internal/daemon/peer"
+	"splay/internal/genesis"
 	"splay/internal/mono"
 	"splay/internal/site"
+	"splay/internal/state"
 	"splay/internal/store"
 )
 
 // handOver is the longest that a stopping leader waits for a successor.
 const handOver = 2 * time.Second
 
-// ErrCredentials reports that the cluster's key cannot be read.
+// ErrCredentials reports that the cluster's key cannot be read, or is another cluster's.
 var ErrCredentials = errors.New("credentials")
 
 // process is what the two planes share, all of it safe for concurrent use.
@@ -70,8 +72,8 @@ func Run(ctx context.Context, config *Config) error {
 
 func (p *process) run(ctx context.Context) (err error) {
 	config := p.config
-	if p.cluster, err = auth.Load(config.Credentials); err != nil {
-		return fmt.Errorf("%w: %w", ErrCredentials, err)
+	if p.cluster, err = config.Key(); err != nil {
+		return err
 	}
 	host, _, _ := splitAddress(config.Peers[config.ID])
 	identity, err := p.cluster.Controller(config.ID, host)
@@ -83,6 +85,11 @@ func (p *process) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
+	if stored.Snapshot != nil {
+		if err := genesis.CheckKey(state.KeyIDOf(stored.Snapshot.Data), p.cluster.ID()); err != nil {
+			return fmt.Errorf("%w: data directory %s: %w", ErrCredentials, config.DataDir, err)
+		}
+	}
 	listener, err := net.Listen("tcp", config.Listen)
 	if err != nil {
 		return err

@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"splay/internal/bounded"
+	"splay/internal/cli/remote"
+	"splay/internal/daemon/controllerd"
+	"splay/internal/genesis"
+	"splay/internal/site"
+	"splay/internal/state"
+)
+
+// loadController reads the configuration of the controller that a command runs on.
+type loadController func() (*controllerd.Config, error)
+
+// found writes the state that build returns to the controller's empty data directory.
+func found(cmd *cobra.Command, load loadController, build func(now site.Time, keyID uint64) (*state.State, error)) error {
+	config, err := load()
+	if err != nil {
+		return err
+	}
+	key, err := config.Key()
+	if err != nil {
+		return daemonError(err)
+	}
+	first, err := build(site.Time(time.Now().UnixNano()), key.ID())
+	if err != nil {
+		return badInput(err)
+	}
+	if err := controllerd.Found(config, controllerd.NewFounding(first.Encode())); err != nil {
+		return daemonError(err)
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "Founded a cluster of %d controllers in %s, with %d nodes and a cap of %v.\nStart them all; the others need empty data directories.\n",
+		len(config.Peers), config.DataDir, first.Total().Nodes, first.Book().Cap)
+	return nil
+}
+
+func foundCommand(load loadController) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "found --cap WATTS",
+		Short:   "Found a new cluster in this controller's empty data directory; run it on one controller only",
+		Example: "  splay controller found --cap 60MW",
+		Args:    cobra.NoArgs,
+	}
+	capText := cmd.Flags().String("cap", "", "the site's power cap, such as 60MW (required)")
+	least := cmd.Flags().Float64("least-level", state.DefaultLeast, "admit a job only if every job could still compute at this `part` of peak")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *capText == "" {
+			return badInput(errors.New("--cap: required"))
+		}
+		watts, err := remote.ParseWatts(*capText)
+		if err != nil {
+			return badInput(fmt.Errorf("--cap: %w", err))
+		}
+		return found(cmd, load, func(now site.Time, keyID uint64) (*state.State, error) {
+			return genesis.Found(genesis.Site{At: now, Cap: site.Watts(watts), Least: *least}, keyID)
+		})
+	}
+	return cmd
+}
+
+// afterRestore is what an operator has left to do.
+const afterRestore = `
+The cluster comes up holding: nodes stay at their floors, and no job starts.
+  1. Revoke again each token and node that was revoked after the backup.
+  2. Check the caps with "splay cap", correct them, and run "splay cap confirm WATTS".
+  3. Check "splay jobs", cancel those that were cancelled or ran after the backup, and run "splay release".
+`
+
+func restoreCommand(load loadController) *cobra.Command {
+	return &cobra.Command{
+		Use:   "restore BACKUP",
+		Short: "Found a cluster that carries on from a backup; run it on one controller only",
+		Long: `Found a cluster that carries on from a backup, in this controller's empty data directory.
+
+Every controller of the old cluster must be stopped for good first. What happened after
+the backup is forgotten, and nodes enrolled since then have no floor reserved.
+` + afterRestore,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			backup, err := bounded.ReadFile(args[0], bounded.Snapshot)
+			if err != nil {
+				return badInput(err)
+			}
+			if err := found(cmd, load, func(now site.Time, keyID uint64) (*state.State, error) {
+				first, err := genesis.Restore(backup, now, keyID)
+				if err != nil {
+					return nil, fmt.Errorf("%s: %w", args[0], err)
+				}
+				return first, nil
+			}); err != nil {
+				return err
+			}
+			fmt.Fprint(cmd.OutOrStdout(), afterRestore)
+			if state.KeyIDOf(backup) == 0 {
+				fmt.Fprintln(cmd.ErrOrStderr(), "This backup is of an earlier release and names no key, so the key could not be checked. If no node comes back, it is the wrong one.")
+			}
+			return nil
+		},
+	}
+}

@@ -1,0 +1,60 @@
+package remote
+
+import (
+	"context"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"splay/internal/api/pb"
+)
+
+// holds says what a restored cluster is waiting for, or nothing.
+func holds(site *pb.GetSiteResponse) string {
+	switch {
+	case site.GetPowerHeld():
+		return "nodes are at their floors and no job starts; check the restored caps, and run `splay cap confirm WATTS`"
+	case site.GetQueueHeld():
+		return "no job starts; check the restored queue, and run `splay release`"
+	}
+	return ""
+}
+
+func capConfirmCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "confirm WATTS",
+		Short: "After a restore, confirm the caps and let the nodes leave their floors",
+		Long: `A restored cluster has the caps of its backup, which may have been cut since. It keeps every node at
+its floor until you confirm them. Correct the site's and the feeders' caps with "splay cap set" first.
+WATTS must be the site's cap.`,
+		Example: "  splay cap confirm 57.5MW",
+		Args:    cobra.RangeArgs(1, 2), // 57.5 MW, as it is printed
+	}
+	return action(cmd, func(ctx context.Context, s *session) error {
+		capW, err := ParseWatts(strings.Join(s.args, " "))
+		if err != nil {
+			return wrong("cap: %w", err)
+		}
+		response, err := s.ConfirmCap(ctx, &pb.ConfirmCapRequest{CapW: capW})
+		if err != nil {
+			return err
+		}
+		return s.report(response, "site cap: %s, confirmed", watts(capW))
+	})
+}
+
+func releaseCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "release",
+		Short: "After a restore, let queued jobs start",
+		Long: `A restored cluster has the queue of its backup, whose jobs may have been cancelled or run since.
+It starts no job until you release the queue. Cancel those that are not wanted first.`,
+	}
+	return action(cmd, func(ctx context.Context, s *session) error {
+		response, err := s.ReleaseQueue(ctx, &pb.ReleaseQueueRequest{})
+		if err != nil {
+			return err
+		}
+		return s.report(response, "the queue is released")
+	})
+}
