@@ -35,9 +35,9 @@ type Piece struct {
 // an empty piece if there is no more yet, and [fs.ErrNotExist] for an unknown task.
 type Source func(job site.JobID, attempt uint32, offset int64, limit int) (Piece, error)
 
-// Handler serves a node's logs.
+// Handler serves a node's logs, at a bounded rate.
 func Handler(source Source) http.Handler {
-	mux := http.NewServeMux()
+	mux, readers := http.NewServeMux(), newQueue()
 	mux.HandleFunc("GET "+path, func(w http.ResponseWriter, r *http.Request) {
 		var (
 			job     site.JobID
@@ -48,16 +48,28 @@ func Handler(source Source) http.Handler {
 			http.Error(w, "want job, attempt and offset", http.StatusBadRequest)
 			return
 		}
-		switch piece, err := source(job, attempt, offset, MaxPiece); {
-		case errors.Is(err, fs.ErrNotExist):
-			http.Error(w, "no such task", http.StatusGone)
-		case err != nil:
-			http.Error(w, err.Error(), http.StatusInternalServerError)
-		default:
-			_ = json.NewEncoder(w).Encode(piece) // the controller notices a short answer
+		var piece Piece
+		var err error
+		read := func() int {
+			piece, err = source(job, attempt, offset, MaxPiece)
+			return len(piece.Data)
+		}
+		if !readers.serve(r.Context(), read, func() { answer(w, piece, err) }) {
+			http.Error(w, "too many are reading this node's logs", http.StatusTooManyRequests)
 		}
 	})
 	return mux
+}
+
+func answer(w http.ResponseWriter, piece Piece, err error) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		http.Error(w, "no such task", http.StatusGone)
+	case err != nil:
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+	default:
+		_ = json.NewEncoder(w).Encode(piece) // the controller notices a short answer
+	}
 }
 
 // Read fetches a piece from the node at address. The error is [fs.ErrNotExist]

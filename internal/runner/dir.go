@@ -7,34 +7,30 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"time"
 
 	"splay/internal/durable"
-	"splay/internal/wait"
 	"splay/internal/wire"
 )
 
 // The files in a task's directory, beside the pieces of its log.
 const (
-	startFile  = "start.json"
+	startFile = "start.json"
+	// draftFile is made before the task starts, so that its result needs no free
+	// space. It takes the result as soon as that is known, and becomes resultFile
+	// once no process is left.
+	draftFile  = "result.draft"
 	resultFile = "result.json"
 	lineFile   = "line" // a FIFO that the supervisor reads: any byte stops the task
 )
 
-const (
-	recordVersion = 1
-	// keepEnded is how long an ended task's directory stays.
-	keepEnded = 7 * 24 * time.Hour
-	// keepLogs is how many full logs' worth of ended tasks' output is kept.
-	keepLogs = 16
-)
+const recordVersion = 1
 
 // start is the content of startFile.
 type start struct {
+	enclosure
 	Supervisor int    `json:"supervisor"`
-	Mark       string `json:"mark"`  // SPLAY_TASK in the task's environment
-	Since      uint64 `json:"since"` // as in [wire.Task]
+	Since      uint64 `json:"since"`          // as in [wire.Task]
+	User       string `json:"user,omitempty"` // who submitted the job
 }
 
 // result is the content of resultFile.
@@ -99,6 +95,26 @@ func (d taskDir) save(name string, record any) error {
 	return durable.WriteFile(d.path(name), data, 0o600)
 }
 
+// draft writes down a task's result, whether or not it has processes left.
+func (d taskDir) draft(ended result) error {
+	data, err := json.Marshal(envelope{recordVersion, ended})
+	if err != nil {
+		return err
+	}
+	return durable.Overwrite(d.path(draftFile), data)
+}
+
+// conclude records the result of a task that has no process left.
+func (d taskDir) conclude(ended result) error {
+	if err := d.draft(ended); err != nil {
+		return err
+	}
+	if err := os.Rename(d.path(draftFile), d.path(resultFile)); err != nil {
+		return err
+	}
+	return durable.SyncDir(string(d))
+}
+
 func (d taskDir) load(name string, record any) error {
 	data, err := os.ReadFile(d.path(name))
 	if err != nil {
@@ -112,44 +128,4 @@ func (d taskDir) load(name string, record any) error {
 		return fmt.Errorf("%s has format %d, not %d", d.path(name), stored.Version, recordVersion)
 	}
 	return nil
-}
-
-func (r *Runner) keepTidy() {
-	for wait.For(r.ctx, time.Minute) {
-		r.tidy(time.Now())
-	}
-}
-
-// tidy removes old directories, and the oldest logs beyond their allowance. It
-// leaves alone whatever is still assigned. What it cannot remove waits for next time.
-func (r *Runner) tidy(now time.Time) {
-	type ended struct {
-		dir taskDir
-		at  time.Time
-	}
-	var all []ended
-	keys, _ := r.onDisk()
-	for _, k := range keys {
-		r.mu.Lock()
-		_, current := r.tasks[k]
-		r.mu.Unlock()
-		if info, err := os.Stat(r.dir(k).path(resultFile)); err == nil && !current {
-			all = append(all, ended{r.dir(k), info.ModTime()})
-		}
-	}
-	slices.SortFunc(all, func(a, b ended) int { return b.at.Compare(a.at) })
-	room := keepLogs * r.config.LogBytes
-	for _, task := range all {
-		if now.Sub(task.at) > keepEnded {
-			_ = os.RemoveAll(string(task.dir))
-			continue
-		}
-		pieces := task.dir.pieces()
-		for _, p := range pieces {
-			room -= p.size
-		}
-		if room < 0 {
-			task.dir.dropLog(pieces)
-		}
-	}
 }

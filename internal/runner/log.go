@@ -3,7 +3,6 @@ package runner
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 
@@ -71,66 +70,106 @@ func (d taskDir) readPiece(from, offset, size int64) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(io.NewSectionReader(file, offset-from, size))
+	data := make([]byte, size)
+	n, err := file.ReadAt(data, offset-from)
+	return data[:n], err
+}
+
+func (d taskDir) logBytes() (bytes int64) {
+	for _, p := range d.pieces() {
+		bytes += p.size
+	}
+	return bytes
 }
 
 // dropLog leaves only an empty last piece, from which readers learn what is gone.
-func (d taskDir) dropLog(pieces []piece) {
-	if len(pieces) == 0 {
-		return
+func (d taskDir) dropLog() {
+	var end int64
+	for _, p := range d.pieces() {
+		_ = os.Remove(d.piecePath(p.from))
+		end = p.from + p.size
 	}
-	last := pieces[len(pieces)-1]
-	for _, p := range pieces {
-		if p.size > 0 {
-			_ = os.Remove(d.piecePath(p.from))
-		}
-	}
-	_ = os.WriteFile(d.piecePath(last.from+last.size), nil, 0o600)
+	_ = os.WriteFile(d.piecePath(end), nil, 0o600)
 }
 
-// logWriter appends to a task's log. It never fails: a full disk costs output,
-// which readers are told of, and not the job.
+// logWriter appends to a task's log. It never fails: a full disk costs the output
+// that comes meanwhile, which readers are told of, and neither the job nor what
+// it wrote before.
 type logWriter struct {
 	dir       taskDir
 	pieceSize int64
-	offset    int64
-	kept      []int64 // the pieces' first offsets
-	file      *os.File
+	kept      []piece  // oldest first, and never empty
+	file      *os.File // the last of kept, if it is open
+	refused   int64    // bytes that the disk did not take, and that no note tells of yet
 }
 
 func openLog(dir taskDir, limit int64) *logWriter {
-	w := &logWriter{dir: dir, pieceSize: max(1, limit/logPieces)}
-	for _, p := range dir.pieces() {
-		w.kept, w.offset = append(w.kept, p.from), p.from+p.size
+	w := &logWriter{dir: dir, pieceSize: max(1, limit/logPieces), kept: dir.pieces()}
+	if len(w.kept) == 0 {
+		w.kept = []piece{{}}
 	}
 	return w
 }
 
 func (w *logWriter) Write(data []byte) (int, error) {
-	for rest := data; len(rest) > 0; {
-		if w.file == nil {
-			w.nextPiece()
-		}
-		room := w.kept[len(w.kept)-1] + w.pieceSize - w.offset
-		part := rest[:min(room, int64(len(rest)))]
-		if _, err := w.file.Write(part); err != nil || int64(len(part)) == room {
-			w.Close()
-		}
-		w.offset, rest = w.offset+int64(len(part)), rest[len(part):]
+	if w.noteRefused() {
+		w.refused = int64(len(data) - w.store(data))
+	} else {
+		w.refused += int64(len(data))
 	}
 	return len(data), nil
 }
 
-func (w *logWriter) nextPiece() {
-	for ; len(w.kept) >= logPieces; w.kept = w.kept[1:] {
-		_ = os.Remove(w.dir.piecePath(w.kept[0]))
+// noteRefused says in the log what the disk refused, and reports whether the log is up to date.
+func (w *logWriter) noteRefused() bool {
+	if w.refused > 0 {
+		note := fmt.Appendf(nil, "\nsplay: %d bytes of output were dropped here, since the node's disk was full or failing\n", w.refused)
+		if w.store(note) == len(note) {
+			w.refused = 0
+		}
 	}
-	w.kept = append(w.kept, w.offset)
-	w.file, _ = os.OpenFile(w.dir.piecePath(w.offset), os.O_WRONLY|os.O_CREATE, 0o600) // if nil, writes fail
+	return w.refused == 0
 }
 
-// Close ends the current piece.
-func (w *logWriter) Close() {
+// store appends data, and returns how much of it the disk took.
+func (w *logWriter) store(data []byte) (stored int) {
+	for stored < len(data) {
+		last := &w.kept[len(w.kept)-1]
+		if last.size >= w.pieceSize {
+			w.nextPiece()
+			continue
+		}
+		if w.file == nil {
+			w.file, _ = os.OpenFile(w.dir.piecePath(last.from), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600) // if nil, the write fails
+		}
+		n, err := w.file.Write(data[stored:min(int64(len(data)), int64(stored)+w.pieceSize-last.size)])
+		last.size, stored = last.size+int64(n), stored+n
+		if err != nil {
+			break
+		}
+	}
+	return stored
+}
+
+// nextPiece follows a piece that is full, and drops the oldest if there are enough.
+func (w *logWriter) nextPiece() {
 	w.file.Close()
-	w.file = nil
+	w.file, w.kept = nil, append(w.kept, piece{from: w.end()})
+	for ; len(w.kept) > logPieces; w.kept = w.kept[1:] {
+		_ = os.Remove(w.dir.piecePath(w.kept[0].from))
+	}
+}
+
+func (w *logWriter) end() int64 {
+	last := w.kept[len(w.kept)-1]
+	return last.from + last.size
+}
+
+// Close ends the log. If the disk has no room for a note of what it refused, an
+// empty piece tells readers of the gap.
+func (w *logWriter) Close() {
+	if !w.noteRefused() {
+		_ = os.WriteFile(w.dir.piecePath(w.end()+w.refused), nil, 0o600)
+	}
+	w.file.Close()
 }

@@ -11,14 +11,14 @@ import (
 
 // numbered returns the names in a directory that are numbers.
 func numbered(dir string) []int {
-	var numbers []int
+	var found []int
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
 		if number, err := strconv.Atoi(entry.Name()); err == nil {
-			numbers = append(numbers, number)
+			found = append(found, number)
 		}
 	}
-	return numbers
+	return found
 }
 
 // procFile returns one of a process's files, or nothing if the process has gone.
@@ -27,11 +27,16 @@ func procFile(pid int, name string) []byte {
 	return data
 }
 
-// parentOf returns 0 if the process has gone.
-func parentOf(pid int) int {
+// status returns a process's state, its parent, and the rest of its stat file.
+func status(pid int) [][]byte {
 	// The line is "pid (name) state parent ...", and a name may hold anything.
 	stat := procFile(pid, "stat")
-	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	return bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+}
+
+// parentOf returns 0 if the process has gone.
+func parentOf(pid int) int {
+	fields := status(pid)
 	if len(fields) < 2 {
 		return 0
 	}
@@ -41,28 +46,43 @@ func parentOf(pid int) int {
 
 // descendants returns a process's children, theirs, and so on.
 func descendants(root int) []int {
-	children := map[int][]int{}
+	byParent := map[int][]int{}
 	for _, pid := range numbered("/proc") {
 		parent := parentOf(pid)
-		children[parent] = append(children[parent], pid)
+		byParent[parent] = append(byParent[parent], pid)
 	}
 	found := []int{root}
 	for i := 0; i < len(found); i++ {
-		next := children[found[i]]
-		delete(children, found[i])
+		next := byParent[found[i]]
+		delete(byParent, found[i])
 		found = append(found, next...)
 	}
 	return found[1:]
 }
 
-// killMarked kills the processes that carry a task's mark, and reports whether
-// there were any.
-func killMarked(mark string) bool {
-	found := false
-	for _, pid := range numbered("/proc") {
-		if bytes.Contains(procFile(pid, "environ"), []byte(markVariable+"="+mark+"\x00")) {
-			found = unix.Kill(pid, unix.SIGKILL) == nil || found
-		}
+// children returns this process's children. It is quick enough to catch one that
+// forks and exits without pause, which a search of all processes is not.
+func children() []int {
+	var found []int
+	for _, thread := range numbered("/proc/self/task") {
+		found = append(found, numbers(procFile(os.Getpid(), fmt.Sprintf("task/%d/children", thread)))...)
 	}
 	return found
+}
+
+// killWithGroup kills one of a task's processes, and reports whether it could. It
+// kills the whole process group too, which no fork can outrun. A task has sessions
+// of its own, so that group holds nobody else.
+func killWithGroup(pid int) bool {
+	killed := unix.Kill(pid, unix.SIGKILL) == nil
+	if group, _ := unix.Getpgid(pid); group > 1 && group != unix.Getpgrp() {
+		_ = unix.Kill(-group, unix.SIGKILL) // it may have just ended
+	}
+	return killed
+}
+
+// running reports whether a process has a thread that has not ended.
+func running(pid int) bool {
+	fields := status(pid)
+	return len(fields) > 0 && string(fields[0]) != "Z" || len(numbered(fmt.Sprintf("/proc/%d/task", pid))) > 1
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,6 +33,7 @@ type rig struct {
 	t       *testing.T
 	config  Config
 	task    wire.Task
+	spec    atomic.Pointer[Spec]
 	scratch string // the task's directory, in which anyone may write
 }
 
@@ -43,12 +45,10 @@ func newRig(t *testing.T, spec Spec, adjust ...func(*Config)) *rig {
 	r := &rig{t: t, scratch: t.TempDir(), task: wire.Task{Job: 12, Attempt: 1, Slots: 0b1100, Rank: 1, Nodes: 2, Size: 10, Since: 40}}
 	must(t, os.Chmod(filepath.Dir(r.scratch), 0o755))
 	must(t, os.Chmod(r.scratch, 0o777))
-	if spec.Dir == "" {
-		spec.Dir = r.scratch
-	}
+	r.describe(spec)
 	r.config = Config{
 		Dir:      filepath.Join(t.TempDir(), "tasks"),
-		Fetch:    func(context.Context, site.JobID, uint32) (Spec, error) { return spec, nil },
+		Fetch:    func(context.Context, site.JobID, uint32) (Spec, error) { return *r.spec.Load(), nil },
 		SameUser: true,
 		Grace:    200 * time.Millisecond,
 		Log:      slog.New(slog.DiscardHandler),
@@ -64,6 +64,22 @@ func newRig(t *testing.T, spec Spec, adjust ...func(*Config)) *rig {
 	r.assign()
 	return r
 }
+
+func (r *rig) describe(spec Spec) {
+	if spec.Dir == "" {
+		spec.Dir = r.scratch
+	}
+	r.spec.Store(&spec)
+}
+
+// next assigns another job in place of the last, and beside others.
+func (r *rig) next(spec Spec, others ...wire.Task) {
+	r.describe(spec)
+	r.task.Job++
+	r.Run(append([]wire.Task{r.task}, others...))
+}
+
+func (r *rig) touch(name string) { must(r.t, os.WriteFile(filepath.Join(r.scratch, name), nil, 0o644)) }
 
 func must(t *testing.T, err error) {
 	t.Helper()

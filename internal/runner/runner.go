@@ -27,10 +27,6 @@ type Spec struct {
 	MasterAddr string // the host of rank 0
 }
 
-// Submitter as Config.User runs each job as the account that is named like the
-// user who submitted it.
-const Submitter = "@submitter"
-
 // Config says how tasks are run.
 type Config struct {
 	// Dir holds the tasks' records and logs. It must survive a reboot.
@@ -38,11 +34,14 @@ type Config struct {
 	// Fetch asks the controllers for a task's command. It is called again until
 	// it succeeds or the task is withdrawn.
 	Fetch func(ctx context.Context, job site.JobID, attempt uint32) (Spec, error)
-	// User is the account that jobs run as: "nobody" if empty, and never root.
+	// User is the account that jobs run as: [Private] if empty, and never root.
 	User string
 	// SameUser lets an agent that is not root run jobs as itself, although they
 	// can then read its credentials. Without it, such an agent fails every job.
 	SameUser bool
+	// Owner is the one user whose jobs run where users cannot be kept apart, if
+	// SameUser is not set.
+	Owner string
 	// Hook is the address of the agent's hook socket, if it has one.
 	Hook string
 	// Devices names the accelerators in CUDA_VISIBLE_DEVICES; their numbers if nil.
@@ -56,19 +55,26 @@ type Config struct {
 	LogBytes int64
 	// Log takes the runner's own messages; slog's default if nil.
 	Log *slog.Logger
+
+	// findCgroup is [tasksCgroup] if nil.
+	findCgroup func() (cgroup, error)
 }
 
 // Runner is the Run and Ended half of an agent's ports. Its methods may be
 // called from any goroutine, and those two never wait for a disk or a network.
 type Runner struct {
 	config  Config
+	cgroups cgroup        // the parent of the tasks' groups; empty if the agent may make none
+	untidy  chan struct{} // asks for an early tidy
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
-	mu     sync.Mutex
-	tasks  map[key]*task // those that are listed or have not ended
-	listed []key
+	mu         sync.Mutex
+	tasks      map[key]*task // those that are listed or have not ended
+	listed     []key
+	told       bool  // Run has been called
+	endedBytes int64 // of output, since the last early tidy
 }
 
 // key names an attempt at a job.
@@ -80,22 +86,28 @@ type key struct {
 // Open finds the tasks that an earlier agent left running. It ends none of them
 // before the first Run.
 func Open(config Config) (*Runner, error) {
-	config.User = cmp.Or(config.User, "nobody")
+	config.User = cmp.Or(config.User, Private)
 	config.Grace = cmp.Or(config.Grace, 10*time.Second)
 	config.LogBytes = cmp.Or(config.LogBytes, 64<<20)
 	config.Log = cmp.Or(config.Log, slog.Default())
+	if config.findCgroup == nil {
+		config.findCgroup = tasksCgroup
+	}
 	if config.Supervisor == nil {
 		config.Supervisor = []string{"/proc/self/exe", "supervise"}
 	}
-	if os.Geteuid() == 0 && config.User != Submitter {
-		if _, err := config.account(""); err != nil {
-			return nil, err
-		}
+	if err := config.check(); err != nil {
+		return nil, err
 	}
 	if err := errors.Join(os.MkdirAll(config.Dir, 0o700), os.Chmod(config.Dir, 0o700)); err != nil {
 		return nil, fmt.Errorf("task directory: %w", err)
 	}
-	r := &Runner{config: config, tasks: map[key]*task{}}
+	r := &Runner{config: config, tasks: map[key]*task{}, untidy: make(chan struct{}, 1)}
+	if parent, err := config.findCgroup(); err == nil {
+		r.cgroups = parent
+	} else if os.Geteuid() == 0 {
+		config.Log.Warn("tasks get no cgroups, so a job that means to can outlive a supervisor that is killed", "error", err)
+	}
 	known, err := r.onDisk()
 	if err != nil {
 		return nil, fmt.Errorf("task directory: %w", err)
@@ -128,7 +140,7 @@ func (r *Runner) Run(tasks []wire.Task) {
 	for _, t := range r.tasks {
 		t.listed = false
 	}
-	r.listed = r.listed[:0]
+	r.listed, r.told = r.listed[:0], true
 	for _, assigned := range tasks {
 		k := key{assigned.Job, assigned.Attempt}
 		t := r.tasks[k]
@@ -146,6 +158,7 @@ func (r *Runner) Run(tasks []wire.Task) {
 			t.stop()
 			if t.result.State != 0 {
 				delete(r.tasks, k)
+				r.noteOutput(t.logBytes)
 			}
 		}
 	}
@@ -216,10 +229,10 @@ func (r *Runner) add(assigned wire.Task) *task {
 	}
 	r.tasks[k] = t
 	r.workers.Go(func() {
-		result := t.live(r.ctx)
+		result, logBytes := t.live(r.ctx), t.dir.logBytes()
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		t.result, t.supervisor = result, 0
+		t.result, t.logBytes, t.supervisor = result, logBytes, 0
 	})
 	return t
 }

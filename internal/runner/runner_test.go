@@ -7,9 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -43,12 +43,14 @@ func TestExitCodes(t *testing.T) {
 		code int32
 		says string
 	}{
-		"own":          {shell("exit 3"), 3, ""},
-		"signal":       {shell("kill -KILL $$"), 137, ""},
-		"no program":   {Spec{Command: []string{"$(no such program)"}}, 127, `no program "$(no such program)" in PATH`},
-		"no directory": {Spec{Command: []string{"true"}, Dir: "/no/such"}, 126, "cannot enter the directory /no/such"},
-		"no command":   {Spec{}, 126, "has no command"},
-		"bad variable": {Spec{Command: []string{"true"}, Env: map[string]string{"A": "\x00"}}, 126, "cannot start"},
+		"own":           {shell("exit 3"), 3, ""},
+		"signal":        {shell("kill -KILL $$"), 137, ""},
+		"no program":    {Spec{Command: []string{"$(no such program)"}}, 127, `no program "$(no such program)" in PATH`},
+		"no file":       {Spec{Command: []string{"./missing"}}, 127, "./missing"},
+		"not a program": {Spec{Command: []string{"/dev/null"}}, 126, "permission denied"},
+		"no directory":  {Spec{Command: []string{"true"}, Dir: "/no/such"}, 126, "cannot enter the directory /no/such"},
+		"no command":    {Spec{}, 126, "has no command"},
+		"bad variable":  {Spec{Command: []string{"true"}, Env: map[string]string{"A": "\x00"}}, 126, "cannot start"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, c.spec)
@@ -143,19 +145,6 @@ func TestTheNextAgentEndsWhatIsNoLongerAssigned(t *testing.T) {
 	r.expectGone(pids)
 }
 
-// To the next agent, a killed supervisor looks just as a reboot does.
-func TestATaskIsLostWithItsSupervisor(t *testing.T) {
-	r := newRig(t, shell(family+"wait"))
-	pids := r.pids(3)
-	r.Close()
-	must(t, syscall.Kill(parentOf(pids[0]), syscall.SIGKILL))
-	r.open()
-	r.assign()
-	r.expectEnd(wire.TaskLost, 0)
-	r.expectGone(pids)
-	r.expectOutput("splay: lost")
-}
-
 func TestKeepsAskingForTheCommand(t *testing.T) {
 	var calls atomic.Int32
 	r := newRig(t, Spec{}, func(c *Config) {
@@ -218,22 +207,33 @@ func TestTidyDropsOldLogsAndLaterOldTasks(t *testing.T) {
 	}
 }
 
-func TestAJobCannotReadTheAgentsFiles(t *testing.T) {
-	if os.Geteuid() != 0 {
-		r := newRig(t, shell("true"), func(c *Config) { c.SameUser = false })
-		r.expectEnd(wire.TaskFailed, cannotStart)
-		return
-	}
-	spec := shell(`id -un; ls /proc/self/fd | xargs; [ ! -r "$TASKS" ] && [ ! -r /proc/$PPID/cwd ]`)
-	spec.Env = map[string]string{}
-	r := newRig(t, spec, func(c *Config) { spec.Env["TASKS"] = c.Dir })
+func TestTidyKeepsWhatMayStillBeAssigned(t *testing.T) {
+	r := newRig(t, shell("echo ran"))
 	r.expectEnd(wire.TaskDone, 0)
-	r.expectOutput("nobody\n0 1 2 3\n") // the last is ls's own
+	r.Close()
+	r.open()
+	r.tidy(time.Now().Add(2 * keepEnded)) // the clock has jumped, and no controller has been heard
+	r.expectOutput("ran")
+}
 
-	if _, err := Open(Config{Dir: t.TempDir(), User: "root"}); err == nil {
-		t.Error("root is accepted as the job user")
+func TestVariablesArriveExactlyAsGiven(t *testing.T) {
+	spec := Spec{Command: []string{"env", "-0"}, Env: map[string]string{
+		"my.var": "1", "A-B": "2", "BASH_FUNC_module%%": "() { :; }", "OPTIND": "abc", "IFS": ":", "PWD": "/x", "_": "u", "größe": "a\nb", "EMPTY": "",
+		"GODEBUG": "inittrace=1", "OLDPWD": "/y",
+	}}
+	r := newRig(t, spec)
+	r.expectEnd(wire.TaskDone, 0)
+	for name, value := range spec.Env {
+		if !slices.Contains(strings.Split(r.output(), "\x00"), name+"="+value) {
+			t.Errorf("%s is not %q in %q", name, value, r.output())
+		}
 	}
-	if _, err := (&Config{User: Submitter}).account("daemon"); err == nil {
-		t.Error("a submitter may be a system account")
-	}
+}
+
+func TestRunsAScriptWithNoFirstLineFromTheJobsPath(t *testing.T) {
+	r := newRig(t, shell(`echo 'echo got $1' >script; chmod +x script`))
+	r.expectEnd(wire.TaskDone, 0)
+	r.next(Spec{Command: []string{"script", "a"}, Env: map[string]string{"PATH": "/no/such:."}})
+	r.expectEnd(wire.TaskDone, 0)
+	r.expectOutput("got a")
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"runtime"
 	"syscall"
@@ -17,15 +18,12 @@ import (
 	"splay/internal/wire"
 )
 
-// lineDescriptor is where a supervisor inherits its end of the line.
-const lineDescriptor = 3
-
-// enter changes directory and searches PATH with the job's own rights. The
-// command's words are arguments, so the shell does not interpret them.
-const enter = `cd -- "$1" 2>/dev/null || { printf 'splay: user %s cannot enter the directory %s\n' "$USER" "$1" >&2; exit 126; }
-shift
-case $1 in */*) ;; *) command -v -- "$1" >/dev/null || { printf 'splay: there is no program "%s" in PATH, which is %s\n' "$1" "$PATH" >&2; exit 127; } ;; esac
-exec "$@"`
+const (
+	// lineDescriptor is where a supervisor inherits its end of the line.
+	lineDescriptor = 3
+	// here is a supervisor's task directory.
+	here = taskDir(".")
+)
 
 // Supervise is the whole of a supervisor process, which a Runner starts in the
 // task's directory. It runs the task, keeps its log, ends whatever the task
@@ -35,19 +33,43 @@ func Supervise(ctx context.Context) error {
 	if err := json.NewDecoder(os.Stdin).Decode(&l); err != nil {
 		return fmt.Errorf("only an agent starts a supervisor: %w", err)
 	}
+	if l.Enter {
+		os.Exit(l.enter(ctx))
+	}
 	_ = os.WriteFile("/proc/self/comm", []byte("splay"), 0) // for top, which would show "exe"
-	const here = taskDir(".")
+	stopped := make(chan struct{})
+	go func() {
+		for n := 0; n < 1; {
+			n, _ = unix.Read(lineDescriptor, make([]byte, 1))
+		}
+		close(stopped)
+	}()
 	log := openLog(here, l.LogBytes)
-	ended, err := supervise(ctx, l, log)
+	ended, err := supervise(ctx, l, log, stopped)
 	if err != nil {
-		fmt.Fprintf(log, "splay: cannot start: %v\n", err)
-		ended = result{State: wire.TaskFailed, ExitCode: cannotStart}
+		fmt.Fprintf(log, "splay: this node cannot start a task: %v\n", err)
+		ended = result{State: wire.TaskUnfit}
 	}
 	log.Close()
-	return here.save(resultFile, ended)
+	l.Enclosure.release()
+	// To go without leaving a result would have the job run again, so a disk that
+	// takes nothing is waited for, unless the task is no longer wanted.
+	for {
+		err := here.conclude(ended)
+		if err == nil || errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-stopped:
+			return err
+		case <-ctx.Done():
+			return err
+		}
+	}
 }
 
-func supervise(ctx context.Context, l launch, log io.Writer) (result, error) {
+func supervise(ctx context.Context, l launch, log io.Writer, stopped <-chan struct{}) (result, error) {
 	// The kernel sends the task its death signal when this thread ends.
 	runtime.LockOSThread()
 	// Neither the line nor anything that the agent inherited may reach the task.
@@ -62,7 +84,7 @@ func supervise(ctx context.Context, l launch, log io.Writer) (result, error) {
 	if err != nil {
 		return result{}, err
 	}
-	exited, empty, stopped, copied := make(chan int32, 1), make(chan struct{}), make(chan struct{}), make(chan struct{})
+	exited, empty, copied := make(chan int32, 1), make(chan struct{}), make(chan struct{})
 	go func() {
 		reap(pid, exited)
 		close(empty)
@@ -71,12 +93,6 @@ func supervise(ctx context.Context, l launch, log io.Writer) (result, error) {
 		_, _ = io.Copy(log, output) // ends at the deadline below, if not before
 		close(copied)
 	}()
-	go func() {
-		for n := 0; n < 1; {
-			n, _ = unix.Read(lineDescriptor, make([]byte, 1))
-		}
-		close(stopped)
-	}()
 
 	var ended result
 	select {
@@ -84,12 +100,15 @@ func supervise(ctx context.Context, l launch, log io.Writer) (result, error) {
 		if ended.State = wire.TaskDone; ended.ExitCode != 0 {
 			ended.State = wire.TaskFailed
 		}
+		// The result stands even if this process dies while it clears up. A failure
+		// to write it is tried again afterwards.
+		_ = here.draft(ended)
 	case <-stopped:
 		ended.State = wire.TaskStopped
 	case <-ctx.Done():
 		ended.State = wire.TaskLost
 	}
-	endDescendants(l.Grace, empty)
+	l.endAll(empty)
 	if ended.State == wire.TaskStopped {
 		ended.ExitCode = <-exited
 	}
@@ -111,33 +130,37 @@ func dropFavours() {
 	}
 }
 
-// start starts the command, and returns its process id and its output.
+// start starts the process that becomes the command, and returns its id and its output.
 func (l *launch) start() (int, *os.File, error) {
-	nothing, err := os.Open(os.DevNull)
+	input, feed, err := os.Pipe()
 	if err != nil {
 		return 0, nil, err
 	}
-	defer nothing.Close()
+	defer input.Close()
 	output, sink, err := os.Pipe()
 	if err != nil {
 		return 0, nil, err
 	}
 	defer sink.Close()
-	if l.Credential != nil {
+	if l.Account != nil {
 		// Or else the job could not open /dev/stdout.
-		if err := sink.Chown(int(l.Credential.Uid), int(l.Credential.Gid)); err != nil {
+		if err := sink.Chown(l.Account.UID, l.Account.GID); err != nil {
 			return 0, nil, err
 		}
 	}
-	process, err := os.StartProcess("/bin/sh", append([]string{"sh", "-c", enter, "splay", l.Dir}, l.Command...), &os.ProcAttr{
-		Dir:   "/",
-		Env:   l.Env,
-		Files: []*os.File{nothing, sink, sink},
-		Sys:   &syscall.SysProcAttr{Credential: l.Credential, Setpgid: true, Pdeathsig: syscall.SIGKILL},
+	process, err := os.StartProcess("/proc/self/exe", os.Args, &os.ProcAttr{
+		Files: []*os.File{input, sink, sink},
+		Sys:   &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL},
 	})
 	if err != nil {
 		return 0, nil, err
 	}
+	inner := *l
+	inner.Enter = true
+	go func() {
+		_ = json.NewEncoder(feed).Encode(inner) // without all of it, the child exits with an error
+		feed.Close()
+	}()
 	return process.Pid, output, nil
 }
 
@@ -160,17 +183,22 @@ func reap(pid int, exited chan<- int32) {
 	}
 }
 
-// endDescendants asks every descendant to end, and after grace kills them until
-// empty is closed.
-func endDescendants(grace time.Duration, empty <-chan struct{}) {
-	for signal, wait := unix.SIGTERM, grace; ; signal, wait = unix.SIGKILL, pollEvery {
-		for _, pid := range descendants(os.Getpid()) {
-			_ = unix.Kill(pid, signal) // it may have just ended
-		}
+// endAll asks the task's processes to end, and after the grace period kills them
+// until empty is closed.
+func (l *launch) endAll(empty <-chan struct{}) {
+	for _, pid := range descendants(os.Getpid()) {
+		_ = unix.Kill(pid, unix.SIGTERM) // it may have just ended
+	}
+	for wait := l.Grace; ; wait = pollEvery {
 		select {
 		case <-empty:
 			return
 		case <-time.After(wait):
 		}
+		// A process that has left the enclosure still becomes a child once its parent is dead.
+		for _, pid := range children() {
+			killWithGroup(pid)
+		}
+		l.Enclosure.kill()
 	}
 }

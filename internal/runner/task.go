@@ -2,7 +2,6 @@ package runner
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,9 +20,10 @@ import (
 const (
 	pollEvery    = 50 * time.Millisecond
 	fetchTimeout = 10 * time.Second
-	// cannotStart is the exit code of a task that never ran, as in a shell.
-	cannotStart = 126
 )
+
+// unfitError is a fault of the node's that any task would meet.
+type unfitError struct{ error }
 
 // task is the runner's side of one attempt.
 type task struct {
@@ -39,6 +39,7 @@ type task struct {
 	listed     bool
 	supervisor int // its process id, while it lives
 	result     result
+	logBytes   int64 // at its end
 }
 
 // live sees the task through from wherever its directory says that it has got
@@ -55,16 +56,15 @@ func (t *task) live(ctx context.Context) result {
 		if err == nil && !ok {
 			return t.finish(result{State: wire.TaskStopped}, "")
 		}
-		if err == nil {
-			mark := rand.Text()
-			launch, refusal := t.runner.config.launch(t.Task, spec, mark)
-			if refusal != nil {
-				return t.finish(result{State: wire.TaskFailed, ExitCode: cannotStart}, "cannot start: "+refusal.Error())
-			}
-			err = t.start(launch, mark)
-		}
 		if err != nil {
+			err = unfitError{err}
+		} else {
+			err = t.begin(spec)
+		}
+		if _, unfit := errors.AsType[unfitError](err); unfit {
 			return t.finish(result{State: wire.TaskUnfit}, "this node cannot start a task: "+err.Error())
+		} else if err != nil {
+			return t.finish(result{State: wire.TaskFailed, ExitCode: cannotStart}, "cannot start: "+err.Error())
 		}
 		t.log.Info("task started", "user", spec.User, "rank", t.Rank)
 	}
@@ -82,10 +82,14 @@ func (t *task) live(ctx context.Context) result {
 		t.log.Info("task ended", "exit_code", ended.ExitCode)
 		return ended
 	}
-	for started.Mark != "" && killMarked(started.Mark) {
+	for started.kill() {
 		if !wait.For(ctx, pollEvery) {
 			return result{}
 		}
+	}
+	started.release()
+	if t.dir.load(draftFile, &ended) == nil && ended.State != 0 {
+		return t.finish(ended, "") // the command had ended before its supervisor went
 	}
 	return t.finish(result{State: wire.TaskLost}, "lost: the node restarted, or the task's supervisor was killed")
 }
@@ -116,9 +120,29 @@ func (t *task) fetch(ctx context.Context) (Spec, bool) {
 	return Spec{}, false
 }
 
-// start hands the task to a new supervisor. An error is the node's fault, not the job's.
-func (t *task) start(launch launch, mark string) error {
+// begin starts the task. An error is the job's fault, unless it is an [unfitError].
+func (t *task) begin(spec Spec) error {
+	launch, err := t.runner.config.launch(t.Task, spec)
+	if err != nil {
+		return err
+	}
+	if launch.Enclosure, err = t.runner.enclose(key{t.Job, t.Attempt}); err == nil {
+		launch.Env[markVariable] = launch.Enclosure.Mark
+		err = t.start(launch, spec.User)
+	}
+	if err != nil {
+		launch.Enclosure.release()
+		return unfitError{err}
+	}
+	return nil
+}
+
+// start hands the task to a new supervisor.
+func (t *task) start(launch launch, user string) error {
 	config := &t.runner.config
+	if err := t.dir.draft(result{}); err != nil {
+		return err
+	}
 	if err := unix.Mkfifo(t.dir.path(lineFile), 0o600); err != nil {
 		return fmt.Errorf("make %s: %w", t.dir.path(lineFile), err)
 	}
@@ -146,7 +170,7 @@ func (t *task) start(launch launch, mark string) error {
 		go supervisor.Wait() //nolint:errcheck // only reaps it: the result is in its file
 	}()
 	t.setSupervisor(supervisor.Process.Pid)
-	if err := t.dir.save(startFile, start{Supervisor: supervisor.Process.Pid, Mark: mark, Since: t.Since}); err != nil {
+	if err := t.dir.save(startFile, start{enclosure: launch.Enclosure, Supervisor: supervisor.Process.Pid, Since: t.Since, User: user}); err != nil {
 		return err
 	}
 	return json.NewEncoder(input).Encode(launch)
@@ -181,7 +205,7 @@ func (t *task) finish(ended result, why string) result {
 		fmt.Fprintf(log, "splay: %s\n", why)
 		log.Close()
 	}
-	if err := t.dir.save(resultFile, ended); err != nil {
+	if err := t.dir.conclude(ended); err != nil {
 		t.log.Error("cannot record a task's end", "error", err)
 	}
 	return ended

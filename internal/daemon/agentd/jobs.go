@@ -2,11 +2,8 @@ package agentd
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
-	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"time"
 
@@ -44,12 +41,7 @@ func openCommands(ctx context.Context, config runner.Config, identity *Identity,
 	if c.Runner, err = runner.Open(config); err != nil {
 		return nil, errors.Join(err, c.hook.Close())
 	}
-	server := &http.Server{
-		Handler: nodelog.Handler(c.ReadLog), ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute,
-		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
-	}
-	go func() { _ = server.Serve(tls.NewListener(logs, secure)) }() // returns once closed
-	context.AfterFunc(ctx, func() { _ = server.Close() })
+	go nodelog.Serve(ctx, logs, secure, c.ReadLog)
 	return c, nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"splay/internal/auth"
 	"splay/internal/bundle"
 	"splay/internal/daemon/child"
 	"splay/internal/daemon/clock"
@@ -120,7 +121,7 @@ func (rig *Rig) serveCommands(ctx context.Context, m *machine, jobs *liveplant.J
 		return err
 	}
 	config := runner.Config{
-		Dir: filepath.Join(rig.Dir, "tasks"), SameUser: true, Grace: 2 * time.Second,
+		Dir: filepath.Join(rig.Dir, "tasks"), Owner: auth.Founder.Name, Grace: 2 * time.Second,
 		Hook: fmt.Sprintf("@splay-hook-%x", sha256.Sum256([]byte(m.record.Credential.Token)))[:40],
 	}
 	return m.serveJobs(ctx, jobsConfig{runner: config, logs: logs, address: logs.Addr().String(), simulated: jobs, endTasks: true})

@@ -1,0 +1,160 @@
+package runner
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+// These values of Config.User name no one account.
+const (
+	// Private runs each user's jobs under an id of that user's own, which needs no
+	// entry in the user database, and is the same on every node.
+	Private = "@private"
+	// Submitter runs each job as the account that is named like the user who submitted it.
+	Submitter = "@submitter"
+)
+
+const (
+	// firstUser is the lowest id of an account that belongs to a person.
+	firstUser = 1000
+	// Private ids lie above the range that systemd gives to containers, and below 2³¹.
+	firstPrivate, privateIDs = 0x7000_0000, 0x0ff0_0000
+	// noHome is by convention a directory that does not exist.
+	noHome = "/nonexistent"
+)
+
+// ErrAccount marks an account that jobs cannot run as.
+var ErrAccount = errors.New("job_user")
+
+var errNoPrivateIDs = fmt.Errorf("%w: this container has too few user ids to give each user one; name an account instead", ErrAccount)
+
+// hasPrivateIDs is false in a user namespace that maps few ids, as rootless containers do.
+var hasPrivateIDs = sync.OnceValue(func() bool {
+	lines, err := os.ReadFile("/proc/self/uid_map")
+	for line := range strings.Lines(string(lines)) {
+		var first, outside, count int64
+		if _, err := fmt.Sscan(line, &first, &outside, &count); err == nil && first <= firstPrivate && first+count >= firstPrivate+privateIDs {
+			return true
+		}
+	}
+	return err != nil // a kernel without user namespaces has every id
+})
+
+// check refuses settings under which an agent that is root could run no job.
+func (c *Config) check() (err error) {
+	switch {
+	case os.Geteuid() != 0 || c.User == Submitter:
+	case c.User != Private:
+		_, err = lookUp(c.User, 1)
+	case !hasPrivateIDs() && c.Owner == "":
+		err = errNoPrivateIDs
+	}
+	return err
+}
+
+// account is who a task runs as.
+type account struct {
+	name, home string
+	ids        *ids // nil to stay the agent's own account
+}
+
+type ids struct {
+	UID, GID int
+	Groups   []int
+}
+
+// account returns the account that runs a user's jobs.
+func (c *Config) account(submitter string) (account, error) {
+	switch {
+	case os.Geteuid() != 0:
+		return c.ownAccount(submitter)
+	case c.User == Private && !hasPrivateIDs():
+		if c.Owner == "" || submitter != c.Owner {
+			return account{}, errNoPrivateIDs
+		}
+		return lookUp("nobody", 1)
+	case c.User == Private:
+		return c.privateAccount(submitter)
+	case c.User == Submitter:
+		return lookUp(submitter, firstUser)
+	}
+	return lookUp(c.User, 1)
+}
+
+// ownAccount is this process's, for a user who may be trusted with it.
+func (c *Config) ownAccount(submitter string) (account, error) {
+	switch {
+	case c.SameUser || c.Owner != "" && submitter == c.Owner:
+	case c.Owner != "":
+		return account{}, fmt.Errorf("the agent is not root, so a job could read the cluster's credentials and all the files of whoever started it; "+
+			"it runs only the commands of %s, not those of %s", c.Owner, submitter)
+	default:
+		return account{}, errors.New("the agent is not root, so it cannot run a job as a user who is unable to read the node's credentials")
+	}
+	if own, err := user.Current(); err == nil {
+		return account{name: own.Username, home: own.HomeDir}, nil
+	}
+	// In a container, the id often has no entry in the user database.
+	return account{name: strconv.Itoa(os.Geteuid()), home: cmp.Or(os.Getenv("HOME"), "/")}, nil
+}
+
+// privateID follows from the name alone, so that a user's files on a shared file
+// system are theirs from every node. It must never change.
+func privateID(submitter string) int {
+	sum := sha256.Sum256([]byte(submitter))
+	return firstPrivate + int(binary.BigEndian.Uint64(sum[:])%privateIDs)
+}
+
+// privateAccount refuses an id that is somebody else's. Among 1,000 users, two
+// share an id with a chance of 0.2%.
+func (c *Config) privateAccount(submitter string) (account, error) {
+	id := privateID(submitter)
+	if taken, err := user.LookupId(strconv.Itoa(id)); err == nil && taken.Username != submitter {
+		return account{}, fmt.Errorf("%w: the id %d of user %s is that of the account %s", ErrAccount, id, submitter, taken.Username)
+	}
+	// The first user to come claims the id with a link that holds their name.
+	claim := filepath.Join(c.Dir, fmt.Sprint("uid-", id))
+	if err := os.Symlink("user:"+submitter, claim); err != nil && !errors.Is(err, fs.ErrExist) {
+		return account{}, unfitError{err}
+	}
+	if holder, err := os.Readlink(claim); err != nil {
+		return account{}, unfitError{err}
+	} else if holder != "user:"+submitter {
+		return account{}, fmt.Errorf("%w: the id %d of user %s is also that of %s; give one of them a token with another name", ErrAccount, id, submitter, holder)
+	}
+	return account{name: submitter, home: noHome, ids: &ids{UID: id, GID: id}}, nil
+}
+
+// lookUp finds an account in the user database, and refuses one whose id is under lowest.
+func lookUp(name string, lowest int) (account, error) {
+	found, err := user.Lookup(name)
+	if err != nil {
+		return account{}, fmt.Errorf("%w: %w", ErrAccount, err)
+	}
+	groups, err := found.GroupIds()
+	if err != nil {
+		return account{}, fmt.Errorf("%w: groups of %q: %w", ErrAccount, name, err)
+	}
+	var all []int
+	for _, text := range append([]string{found.Uid, found.Gid}, groups...) {
+		id, err := strconv.Atoi(text)
+		if err != nil {
+			return account{}, fmt.Errorf("%w: ids of %q: %w", ErrAccount, name, err)
+		}
+		all = append(all, id)
+	}
+	if all[0] < lowest {
+		return account{}, fmt.Errorf("%w: %q is a privileged account", ErrAccount, name)
+	}
+	return account{name: found.Username, home: found.HomeDir, ids: &ids{UID: all[0], GID: all[1], Groups: all[2:]}}, nil
+}

@@ -1,0 +1,92 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// The exit codes of a task that never ran are a shell's.
+const (
+	cannotStart = 126
+	notFound    = 127
+)
+
+// enter turns this process, a supervisor's only child, into the task's command.
+// No shell comes between, so the command gets its environment exactly as given.
+// If enter returns, it has said why on standard error, and returns the exit code.
+func (l *launch) enter(ctx context.Context) int {
+	fail := func(code int, format string, args ...any) int {
+		fmt.Fprintf(os.Stderr, "splay: "+format+"\n", args...)
+		return code
+	}
+	// A stop that comes before the command has begun must not be lost.
+	if signal.Reset(); ctx.Err() != nil {
+		return 128 + int(unix.SIGTERM)
+	}
+	if err := l.confine(); err != nil {
+		return fail(cannotStart, "cannot start: %v", err)
+	}
+	// From here on, all is done with the job's own rights.
+	if err := unix.Chdir(l.Dir); err != nil {
+		return fail(cannotStart, "user %s cannot enter the directory %s: %v", l.Env["USER"], l.Dir, err)
+	}
+	program := l.Command[0]
+	if !strings.Contains(program, "/") {
+		err := os.Setenv("PATH", l.Env["PATH"])
+		if err == nil {
+			program, err = exec.LookPath(program)
+		}
+		if err != nil && !errors.Is(err, exec.ErrDot) {
+			return fail(notFound, "there is no program %q in PATH, which is %s", l.Command[0], l.Env["PATH"])
+		}
+	}
+	var env []string
+	for name, value := range l.Env {
+		env = append(env, name+"="+value)
+	}
+	err := unix.Exec(program, l.Command, env)
+	if errors.Is(err, unix.ENOEXEC) { // a script with no "#!" line
+		err = unix.Exec("/bin/sh", append([]string{"sh", "--", program}, l.Command[1:]...), env)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return fail(notFound, "cannot start %s: it is not there, or the interpreter on its first line is not", program)
+	}
+	return fail(cannotStart, "cannot start %s: %v", program, err)
+}
+
+// confine moves this process into the task's enclosure and account, and takes
+// away its standard input.
+func (l *launch) confine() error {
+	runtime.LockOSThread() // the death signal belongs to a thread
+	supervisor := os.Getppid()
+	if err := l.Enclosure.join(); err != nil {
+		return err
+	}
+	if id := l.Account; id != nil {
+		if err := errors.Join(syscall.Setgroups(id.Groups), syscall.Setgid(id.GID), syscall.Setuid(id.UID)); err != nil {
+			return fmt.Errorf("become user %d: %w", id.UID, err)
+		}
+	}
+	// A change of account clears the signal.
+	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0); err != nil {
+		return err
+	}
+	if os.Getppid() != supervisor {
+		return errors.New("the supervisor has gone")
+	}
+	nothing, err := unix.Open(os.DevNull, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	return unix.Dup3(nothing, unix.Stdin, 0)
+}
