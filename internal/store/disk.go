@@ -3,15 +3,19 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime/debug"
 	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -26,6 +30,9 @@ const Format = 1
 
 const databaseName = "raft.db"
 
+// newTransaction is bbolt's transaction id in a database to which nothing has been written.
+const newTransaction = 1
+
 var (
 	metaBucket, logBucket             = []byte("meta"), []byte("log")
 	formatKey, ballotKey, snapshotKey = []byte("format"), []byte("ballot"), []byte("snapshot")
@@ -36,13 +43,19 @@ var (
 // ErrDamaged marks a directory whose contents fail their checks.
 var ErrDamaged = errors.New("damaged: if the other controllers are well, move the directory away and start again, and this one will copy their state")
 
+// ErrBroken marks a write after which nothing is known of what the disk holds. A failed
+// sync may have dropped the pages that it could not write, so a second try could succeed
+// and store nothing. Every later write fails too, and the process must stop.
+var ErrBroken = errors.New("the disk can no longer be trusted, so this controller stops; check the device")
+
 // Disk is a controller's data directory, locked against other processes.
 type Disk struct {
 	dir string
 	db  *bbolt.DB
 
 	writing sync.RWMutex // read-held by each write, so that Close can wait
-	files   sync.Mutex   // guards the snapshot files and staged
+	broken  atomic.Pointer[error]
+	files   sync.Mutex // guards the snapshot files and staged
 	staged  map[*consensus.Snapshot]snapshotRecord
 }
 
@@ -72,46 +85,68 @@ func (d *Disk) open(options bbolt.Options) (*bbolt.DB, error) {
 	switch {
 	case errors.Is(err, bolterrors.ErrTimeout):
 		return nil, errors.New("in use by another process")
-	case errors.Is(err, bolterrors.ErrInvalid), errors.Is(err, bolterrors.ErrChecksum):
+	case errors.Is(err, bolterrors.ErrInvalid), errors.Is(err, bolterrors.ErrChecksum), errors.Is(err, bolterrors.ErrVersionMismatch):
 		return nil, fmt.Errorf("%s is %w", databaseName, ErrDamaged)
 	}
 	return db, err
 }
 
-// read checks every page before the database is opened for writing. bbolt panics,
-// or faults in its mapping, on a page that makes no sense, and when opening for
-// writing it does so on a goroutine of its own, which nothing can recover.
-func (d *Disk) read() (stored consensus.Stored, formatted bool, err error) {
-	if info, err := os.Stat(filepath.Join(d.dir, databaseName)); err != nil || info.Size() == 0 {
-		return stored, false, os.MkdirAll(d.dir, 0o700)
-	}
+// guarded turns into an error bbolt's panic, or its fault in its mapping, on a page that makes no sense.
+func guarded(use func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%s (%v) is %w", databaseName, cause, ErrDamaged)
 		}
 	}()
-	db, err := d.open(bbolt.Options{ReadOnly: true})
-	if err != nil {
-		return stored, false, err
+	return use()
+}
+
+// read checks every page and every record before the database is opened for writing.
+func (d *Disk) read() (stored consensus.Stored, formatted bool, err error) {
+	if info, err := os.Stat(filepath.Join(d.dir, databaseName)); err != nil || info.Size() == 0 {
+		return stored, false, os.MkdirAll(d.dir, 0o700)
 	}
-	defer func() { _ = db.Close() }()
-	err = db.View(func(tx *bbolt.Tx) error {
-		meta := tx.Bucket(metaBucket)
-		if formatted = meta != nil; !formatted {
-			return nil
-		}
-		format, err := strconv.Atoi(string(meta.Get(formatKey)))
+	err = guarded(func() error {
+		db, err := d.open(bbolt.Options{ReadOnly: true})
 		if err != nil {
-			return fmt.Errorf("the format number is %w", ErrDamaged)
+			return err
 		}
-		if format > Format {
-			return fmt.Errorf("stored in format %d, and this release reads up to format %d: run the newer release that wrote it", format, Format)
+		defer func() { _ = db.Close() }()
+		if err := checkMetas(db); err != nil {
+			return err
 		}
-		stored, err = d.load(tx)
-		return err
+		return db.View(func(tx *bbolt.Tx) error {
+			err := checkPages(tx)
+			if formatted = tx.ID() > newTransaction; formatted && err == nil {
+				stored, err = d.load(tx)
+			}
+			return err
+		})
 	})
 	return stored, formatted, err
+}
+
+// checkLayout requires a format that this release reads, and only the names that it has.
+func checkLayout(tx *bbolt.Tx) error {
+	meta := tx.Bucket(metaBucket)
+	if meta == nil {
+		return fmt.Errorf("the list of buckets is %w", ErrDamaged)
+	}
+	switch format, err := strconv.Atoi(string(meta.Get(formatKey))); {
+	case err != nil || format < 1:
+		return fmt.Errorf("the format number is %w", ErrDamaged)
+	case format > Format:
+		return fmt.Errorf("stored in format %d, and this release reads up to format %d: run the newer release that wrote it", format, Format)
+	case tx.Bucket(logBucket) == nil:
+		return fmt.Errorf("the list of buckets is %w", ErrDamaged)
+	}
+	return meta.ForEach(func(key, _ []byte) error {
+		if !bytes.Equal(key, formatKey) && !bytes.Equal(key, ballotKey) && !bytes.Equal(key, snapshotKey) {
+			return fmt.Errorf("the name of the record %.16q is %w", key, ErrDamaged)
+		}
+		return nil
+	})
 }
 
 func (d *Disk) format() error {
@@ -129,6 +164,9 @@ func (d *Disk) format() error {
 }
 
 func (d *Disk) load(tx *bbolt.Tx) (stored consensus.Stored, err error) {
+	if err := checkLayout(tx); err != nil {
+		return stored, err
+	}
 	meta := tx.Bucket(metaBucket)
 	if _, err := get(meta, ballotKey, &stored.Ballot); err != nil {
 		return stored, err
@@ -157,14 +195,39 @@ func (d *Disk) load(tx *bbolt.Tx) (stored consensus.Stored, err error) {
 	return stored, err
 }
 
-// Write makes b durable, or changes nothing. It blocks, and is safe to call from
-// several goroutines: run each batch on its own.
+// Write makes b durable, or changes nothing, or fails with [ErrBroken]. It blocks, and
+// is safe to call from several goroutines: run each batch on its own.
 func (d *Disk) Write(b *consensus.Batch) error {
 	d.writing.RLock()
 	defer d.writing.RUnlock()
+	if broken := d.broken.Load(); broken != nil {
+		return *broken
+	}
+	err := guarded(func() error { return d.write(b) })
+	if err != nil && !repeatable(err) {
+		err = fmt.Errorf("data directory %s: %w: %w", d.dir, err, ErrBroken)
+		d.broken.Store(&err)
+	}
+	return err
+}
+
+// repeatable reports whether a write failed while it made, grew or filled a file, as on a
+// full disk. Nothing that was stored before is then in doubt. bbolt gives the error of a
+// failed sync bare, and that of a failed growth as text.
+func repeatable(err error) bool {
+	if failure, ok := errors.AsType[*fs.PathError](err); ok {
+		return failure.Op == "open" || failure.Op == "write"
+	}
+	return strings.HasPrefix(err.Error(), "file resize error")
+}
+
+func (d *Disk) write(b *consensus.Batch) error {
 	if b.Stage != nil {
-		_, err := d.stage(b.Stage)
-		return err
+		if _, err := d.stage(b.Stage); err != nil {
+			return err
+		}
+		// Adopting the snapshot will free every page of the log, however long ago it was written.
+		return d.db.View(checkPages)
 	}
 	var record snapshotRecord
 	var err error

@@ -51,7 +51,10 @@ func (d *Disk) stage(s *consensus.Snapshot) (snapshotRecord, error) {
 			break
 		}
 	}
-	if err := errors.Join(err, file.Close(), durable.SyncDir(d.dir)); err != nil {
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = durable.SyncDir(d.dir)
+	}
+	if err != nil {
 		_ = os.Remove(file.Name())
 		return record, err
 	}

@@ -2,6 +2,7 @@ package controllerd
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 
 	"splay/internal/allocator"
@@ -97,6 +98,10 @@ func (c *controlPlane) Write(b *consensus.Batch) {
 	go func() {
 		c.faults.awaitDisk()
 		err := c.disk.Write(b)
+		if errors.Is(err, store.ErrBroken) {
+			c.Halt(err)
+			return
+		}
 		if err != nil {
 			slog.Error("cannot write to the disk", "error", err)
 		}
