@@ -53,20 +53,22 @@ type cluster struct {
 	loss, repeat, late float64
 	sync               time.Duration
 	cut                map[[2]site.ControllerID]bool
+	snapshotBytes      int
 	encode             bool // pass messages through their encoding
 
-	commands uint64
-	history  map[uint64]uint64 // index to digest of all commands up to it
-	indexOf  map[uint64]uint64 // command to index
-	newest   uint64            // highest index applied anywhere
-	leaders  map[uint64]site.ControllerID
-	trace    uint64 // digest of every delivery
+	commands  uint64
+	history   map[uint64]uint64 // index to digest of all commands up to it
+	indexOf   map[uint64]uint64 // command to index
+	newest    uint64            // highest index applied anywhere
+	leaders   map[uint64]site.ControllerID
+	sentBytes int    // of every encoded message
+	trace     uint64 // digest of every delivery
 }
 
 func newCluster(seed uint64, size int) *cluster {
 	c := &cluster{
 		random: rand.New(rand.NewPCG(seed, 0)), now: 1,
-		delay: ms / 4, jitter: ms / 4, sync: ms,
+		delay: ms / 4, jitter: ms / 4, sync: ms, snapshotBytes: 8 << 10,
 		cut:     map[[2]site.ControllerID]bool{},
 		history: map[uint64]uint64{}, indexOf: map[uint64]uint64{}, leaders: map[uint64]site.ControllerID{},
 	}
@@ -171,7 +173,7 @@ type read struct{ ticket, atLeast uint64 }
 
 func (h *host) start() {
 	*h = host{cluster: h.cluster, id: h.id, disk: h.disk, stalled: h.stalled, timer: mono.Never}
-	config := consensus.Config{Self: h.id, Boot: h.random.Uint64() | 1, SnapshotBytes: 8 << 10}
+	config := consensus.Config{Self: h.id, Boot: h.random.Uint64() | 1, SnapshotBytes: h.snapshotBytes}
 	for _, other := range h.hosts {
 		config.Peers = append(config.Peers, other.id)
 	}
@@ -230,6 +232,7 @@ func (h *host) Send(m *consensus.Message) {
 		if m = new(consensus.Message); err != nil || m.UnmarshalBinary(data) != nil {
 			h.failf("a message did not survive its encoding")
 		}
+		h.sentBytes += len(data)
 		h.trace = fold(h.trace, binary.BigEndian.AppendUint64(data, uint64(h.now)))
 	}
 	for again := true; again; again = h.random.Float64() < h.repeat {

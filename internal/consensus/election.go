@@ -17,6 +17,8 @@ const (
 	heartbeat = 50 * time.Millisecond
 	// quorumBeats is the window in which a leader must hear a majority.
 	quorumBeats = 10
+	// reprobeAfter is the least time between two repeats of an unacknowledged append.
+	reprobeAfter = heartbeat
 	// leaderSilence is six lost heartbeats: one in 10¹² at 1% loss.
 	leaderSilence = 7 * heartbeat
 	// The voters then stand in turn, so that they seldom split the vote.

@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"testing"
@@ -273,4 +274,35 @@ func FuzzMessage(f *testing.F) {
 			t.Errorf("decoded a message that does not encode: %v", err)
 		}
 	})
+}
+
+func TestALeaderThatWakesIsSentWhatItMissedAboutOnce(t *testing.T) {
+	const rounds, commandBytes = 1000, 1000
+	c := newCluster(1, 3)
+	c.encode, c.snapshotBytes = true, 1<<30
+	for _, h := range c.hosts { // so that the log is sent, and not a snapshot
+		h.crash()
+		h.start()
+	}
+	c.await(t, 5*time.Second, "a leader", func() bool { return c.leader() != nil })
+	frozen := c.leader()
+	frozen.paused, frozen.leader = c.now.Add(3*time.Second), 0
+	c.await(t, time.Second, "a new leader", func() bool { return c.leader() != nil })
+	leader := c.leader()
+	for range rounds {
+		c.commands++
+		command := append(binary.BigEndian.AppendUint64(nil, c.commands), make([]byte, commandBytes)...)
+		leader.later(0, func() { _ = leader.node.Propose(command) })
+		leader.read()
+		c.run(2 * ms)
+	}
+	c.run(frozen.paused.Sub(c.now) - ms)
+
+	term, before := leader.node.Status().Term, c.sentBytes
+	c.await(t, 200*ms, "it catches up", func() bool { return frozen.applied == leader.applied })
+	c.run(time.Second)
+	if sent := c.sentBytes - before; sent > 4*rounds*commandBytes || leader.node.Status().Term != term || leader.served != rounds {
+		t.Errorf("%d bytes were sent for %d, the term went from %d to %d, and %d reads were served",
+			sent, rounds*commandBytes, term, leader.node.Status().Term, leader.served)
+	}
 }

@@ -35,6 +35,7 @@ type peer struct {
 	forwarded   uint64 // serial of the last forward sent to it
 	forwards    window // those taken from it
 	snapshotDue mono.Time
+	reprobe     mono.Time // see [Node.mayProbe]
 }
 
 // window lets each serial number through at most once.

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // quiet is the library's logger. It still panics when the library does.
@@ -58,6 +59,10 @@ func (n *Node) step(m *raftpb.Message, members *Membership) {
 		if n.standing != Current && (position{Term: m.GetLogTerm(), Index: m.GetIndex()}).before(n.mark) {
 			return
 		}
+	case raftpb.MsgHeartbeatResp:
+		if n.leading() && !n.mayProbe(m.GetFrom()) {
+			return
+		}
 	case raftpb.MsgTimeoutNow:
 		if !n.fit() {
 			return
@@ -84,6 +89,28 @@ func (n *Node) step(m *raftpb.Message, members *Membership) {
 	default:
 	}
 	_ = n.raft.Step(m) // fails for a response from a seat that is gone
+}
+
+// mayProbe reports whether Raft may see a follower's answer to a heartbeat.
+//
+// Until a follower has acknowledged an append, Raft meets each such answer with that
+// append again, of up to 1 MiB. Every round of reads is a heartbeat, so a follower that
+// wakes from a freeze answers thousands at once. One in each reprobeAfter is let through;
+// the rest are as if lost, and the next that passes confirms their reads too.
+func (n *Node) mayProbe(follower uint64) bool {
+	probing := false
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		probing = probing || id == follower && progress.State == tracker.StateProbe
+	})
+	if !probing {
+		return true
+	}
+	p := n.peer(controllerOf(follower))
+	if n.now < p.reprobe {
+		return false
+	}
+	p.reprobe = n.now.Add(reprobeAfter)
+	return true
 }
 
 // route delivers one of Raft's messages, which may be to itself.

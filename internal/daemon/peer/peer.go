@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -45,7 +46,10 @@ const (
 var backlog = [lanes]int{Consensus: 4096, Telemetry: 256, Snapshots: 1}
 
 const (
-	maxFrame = bounded.Snapshot
+	// backlogBytes is the most that may already wait in a lane to which a frame is added.
+	// It is twice what Raft keeps in flight to one follower.
+	backlogBytes = 32 << 20
+	maxFrame     = bounded.Snapshot
 	// patience is how long a dial may take, or sent bytes go unacknowledged,
 	// before the connection is given up. It bounds TCP's back-off after a partition.
 	patience = 2 * time.Second
@@ -60,7 +64,31 @@ type Transport struct {
 	lookup  func(site.ControllerID) string
 
 	mu     sync.Mutex
-	queues map[route]chan []byte
+	queues map[route]*queue
+}
+
+// queue is the frames that wait for one stream.
+type queue struct {
+	frames chan []byte
+	bytes  atomic.Int64
+}
+
+func (q *queue) offer(frame []byte) bool {
+	if size := int64(len(frame)); q.bytes.Add(size)-size <= backlogBytes {
+		select {
+		case q.frames <- frame:
+			return true
+		default:
+		}
+	}
+	q.release(frame)
+	return false
+}
+
+// release takes a frame that no longer waits off the count, and returns it.
+func (q *queue) release(frame []byte) []byte {
+	q.bytes.Add(-int64(len(frame)))
+	return frame
 }
 
 type route struct {
@@ -74,7 +102,7 @@ func New(ctx context.Context, address string, config *tls.Config, lookup func(si
 	config = config.Clone()
 	config.NextProtos = []string{Protocol}
 	return &Transport{
-		ctx: ctx, address: address, lookup: lookup, queues: map[route]chan []byte{},
+		ctx: ctx, address: address, lookup: lookup, queues: map[route]*queue{},
 		dialer: tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: patience, Control: limitPatience}},
 	}
 }
@@ -90,45 +118,40 @@ func limitPatience(_, _ string, raw syscall.RawConn) error {
 func (t *Transport) Send(to site.ControllerID, lane Lane, frame []byte) bool {
 	r := route{to, lane}
 	t.mu.Lock()
-	queue := t.queues[r]
-	if queue == nil {
-		queue = make(chan []byte, backlog[lane])
-		t.queues[r] = queue
-		go t.pump(r, queue)
+	q := t.queues[r]
+	if q == nil {
+		q = &queue{frames: make(chan []byte, backlog[lane])}
+		t.queues[r] = q
+		go t.pump(r, q)
 	}
 	t.mu.Unlock()
-	select {
-	case queue <- frame:
-		return true
-	default:
-		return false
-	}
+	return q.offer(frame)
 }
 
 // pump connects whenever there is something to send. What queues up while the
 // peer is out of reach is dropped, since it would be stale on arrival.
-func (t *Transport) pump(r route, queue chan []byte) {
+func (t *Transport) pump(r route, q *queue) {
 	var lastErr string
 	for {
 		select {
 		case <-t.ctx.Done():
 			return
-		case first := <-queue:
-			err := t.stream(r, first, queue)
+		case first := <-q.frames:
+			err := t.stream(r, q.release(first), q)
 			if t.ctx.Err() == nil && err.Error() != lastErr && r.lane == Consensus {
 				lastErr = err.Error()
 				slog.Warn("cannot reach a controller", "controller", r.to, "error", err)
 			}
 		}
-		for len(queue) > 0 {
-			<-queue
+		for len(q.frames) > 0 {
+			q.release(<-q.frames)
 		}
 		time.Sleep(redial)
 	}
 }
 
 // stream sends first and then the queue on one connection, until that fails.
-func (t *Transport) stream(r route, first []byte, queue chan []byte) error {
+func (t *Transport) stream(r route, first []byte, q *queue) error {
 	address := t.lookup(r.to)
 	if address == "" {
 		return errors.New("its address is not known")
@@ -150,13 +173,14 @@ func (t *Transport) stream(r route, first []byte, queue chan []byte) error {
 	writeFrame(w, []byte(t.address))
 	for frame := first; ; {
 		writeFrame(w, frame)
-		if len(queue) == 0 {
+		if len(q.frames) == 0 {
 			if err := w.Flush(); err != nil {
 				return err
 			}
 		}
 		select {
-		case frame = <-queue:
+		case frame = <-q.frames:
+			q.release(frame)
 		case err := <-ended:
 			return err
 		case <-t.ctx.Done():

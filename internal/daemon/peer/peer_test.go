@@ -81,10 +81,22 @@ func TestFramesArriveInOrderAndOnlyAtTheirController(t *testing.T) {
 func TestAPeerThatDoesNotReadBlocksNobody(t *testing.T) {
 	transport := pair(t, make(mailbox))
 	frame := make([]byte, 1<<20)
-	for range 10 * backlog[Telemetry] {
-		if !transport.Send(2, Telemetry, frame) {
+	for range 2 * backlogBytes / len(frame) {
+		if !transport.Send(2, Consensus, frame) {
 			return
 		}
 	}
-	t.Error("the queue has no bound")
+	t.Error("the queue has no bound on its bytes")
+}
+
+func TestFramesThatHaveGoneTakeNoRoom(t *testing.T) {
+	box := make(mailbox)
+	transport := pair(t, box)
+	frame := make([]byte, 1<<20)
+	for i := range 2 * backlogBytes / len(frame) {
+		if !transport.Send(2, Consensus, frame) {
+			t.Fatalf("frame %d was dropped", i)
+		}
+		<-box
+	}
 }
