@@ -49,6 +49,7 @@ type caller struct {
 	auth.Claims
 	authorization string // the header, to pass on
 	forwarded     bool   // another controller passed the call on
+	pass          *pass
 }
 
 type callerKey struct{}
@@ -84,18 +85,17 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 			return denied("a token with the role %s may not call %s", who.Role, path.Base(spec.Procedure))
 		}
 		kind := kindOf(spec)
-		leave, err := s.gate.enter(who.Claims, kind)
-		if err != nil {
+		if who.pass, err = s.gate.enter(who.Claims, kind); err != nil {
 			return err
 		}
-		defer leave()
+		defer who.pass.leave()
 
 		ctx = context.WithValue(ctx, callerKey{}, who)
 		rescue := spec.Procedure == pb.SplayTrustDiskProcedure || spec.Procedure == pb.SplayBackupProcedure // these need no majority
 		if err := s.vouch(ctx, who.Claims, (kind == submitting || kind == managing) && !rescue); err != nil {
 			return err
 		}
-		err = next(ctx, spec, sized{stream})
+		err = next(ctx, spec, weighedBy(ctx, who.pass, stream))
 		if kind == managing && who.Role == auth.Operator {
 			s.Log.InfoContext(ctx, "operator's call", "call", path.Base(spec.Procedure), "by", who.Name, "token", who.ID, "error", err)
 		}

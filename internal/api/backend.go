@@ -68,9 +68,13 @@ func (s *service) propose(ctx context.Context, command state.Command) (state.Res
 	if refusal := command.Check(); refusal != nil {
 		return state.Result{}, answer(refusal)
 	}
-	result, err := await(ctx, s, func(now mono.Time, c *controller.Controller, done func(state.Result, error)) {
+	return outcome(await(ctx, s, func(now mono.Time, c *controller.Controller, done func(state.Result, error)) {
 		c.Propose(now, &command, done)
-	})
+	}))
+}
+
+// outcome makes an error of a command's refusal.
+func outcome(result state.Result, err error) (state.Result, error) {
 	if err == nil && result.Refusal != nil {
 		err = result.Refusal
 	}

@@ -33,11 +33,37 @@ func (s *service) Submit(ctx context.Context, q *pb.SubmitRequest) (*pb.SubmitRe
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.propose(ctx, state.Command{Submit: &state.Submit{Spec: spec, Key: q.GetIdempotencyKey()}})
+	result, err := s.submit(ctx, &state.Submit{Spec: spec, Key: q.GetIdempotencyKey()})
 	if err != nil {
 		return nil, err
 	}
 	return &pb.SubmitResponse{Id: uint64(result.Job), Duplicate: result.Duplicate}, nil
+}
+
+// submit proposes a job that is within its user's share of the queue. The share counts
+// only jobs that have been applied, so the call keeps the job's weight until the
+// controller has an outcome for it, even if the caller hangs up.
+func (s *service) submit(ctx context.Context, job *state.Submit) (state.Result, error) {
+	who := callerOf(ctx)
+	command := &state.Command{Submit: job, By: who.Name}
+	if refusal := command.Check(); refusal != nil {
+		return state.Result{}, answer(refusal)
+	}
+	if err := who.pass.weigh(job.Bytes()); err != nil {
+		return state.Result{}, err
+	}
+	patient, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*controller.Timeout)
+	defer cancel()
+	return outcome(await(patient, s, func(now mono.Time, c *controller.Controller, done func(state.Result, error)) {
+		switch refusal := c.State().OverShare(job, who.Role == auth.Operator); {
+		case ctx.Err() != nil: // the caller left while this was queued
+			done(state.Result{}, controller.ErrBusy)
+		case refusal != nil:
+			done(state.Result{Refusal: refusal}, nil)
+		default:
+			c.Propose(now, command, done)
+		}
+	}))
 }
 
 func (s *service) CancelJob(ctx context.Context, q *pb.CancelJobRequest) (*pb.CancelJobResponse, error) {

@@ -18,18 +18,6 @@ const (
 	MaxPage         = 1000
 )
 
-// sized refuses an oversized request as invalid. The library's own code for it
-// means back-pressure here, and would have clients send it again.
-type sized struct{ connect.ServerStream }
-
-func (s sized) Receive(request any) error {
-	err := s.ServerStream.Receive(request)
-	if connect.CodeOf(err) == connect.CodeResourceExhausted {
-		return invalid("the request is over the limit of %d KiB", MaxRequestBytes>>10)
-	}
-	return err
-}
-
 // kind sorts calls so that a flood of one sort leaves room for the others.
 type kind int
 
@@ -37,25 +25,36 @@ const (
 	submitting kind = iota // Submit and CancelJob
 	managing               // every other change, and Backup
 	reading
-	waiting // WaitJob, which is cheap and long
+	waiting  // WaitJob, which is cheap and long
+	scraping // /metrics
 	kinds
 )
 
-// limits are those of one controller. A caller may make a second's calls at once,
-// and may fill half of the places.
+// limits are those of one controller. A caller may make a second's calls at once.
 var limits = [kinds]struct {
 	name      string
 	perSecond int // for one caller
-	places    int // calls under way, for all callers together
+	places    int // calls under way in one pool
 }{
 	submitting: {"submissions and cancellations", 20_000, 8192},
 	managing:   {"changes", 5000, 4096},
 	reading:    {"reads", 2000, 4096},
 	waiting:    {"waits", 2000, 16384},
+	scraping:   {"scrapes", 2000, 16},
 }
 
-// nodePerSecond is the rate for a node, which asks only as it starts a task.
-const nodePerSecond = 200
+const (
+	// nodePerSecond is the rate for a node, which asks only as it starts a task.
+	nodePerSecond = 200
+
+	// poolBytes bounds the weight of the calls under way in one pool. A call weighs what
+	// its request or its answer takes as protobuf, which is about a tenth of its memory.
+	poolBytes = 36 << 20
+	// A caller may hold as many places as are left free, and 1/bytesDivisor as many bytes.
+	// So one caller alone gets half of the places and 4 MiB, and each further one gets less.
+	// Seven controllers' 4 MiB fit in what [state.State.OverShare] leaves for other users.
+	bytesDivisor = 8
+)
 
 func kindOf(spec connect.Spec) kind {
 	switch {
@@ -69,57 +68,103 @@ func kindOf(spec connect.Spec) kind {
 	return managing
 }
 
-// gate holds the callers to the limits. It remembers only those with a signed
-// token, so its size is bounded by the tokens and nodes that there have been.
+// gate holds the callers to the limits. Each role has a pool for each kind of call, so no
+// number of users or viewers can keep out an operator or a node. The gate remembers only
+// callers with a signed token, so its size is bounded by the tokens and nodes that there have been.
 type gate struct {
 	sync.Mutex
-	inside  [kinds]int
+	pools   map[pool]*usage
 	callers map[account]*allowance
+}
+
+type pool struct {
+	role auth.Role
+	kind kind
 }
 
 // account is what a limit applies to: all of one person's tokens count together.
 type account struct {
-	role auth.Role
+	pool
 	name string
-	kind kind
 }
+
+// usage sums up calls that are under way.
+type usage struct{ places, bytes int }
 
 type allowance struct {
 	*rate.Limiter
-	inside int
+	usage
+}
+
+// pass is one call's part of a pool.
+type pass struct {
+	gate      *gate
+	account   account
+	own, pool *usage
+	bytes     int
+}
+
+func exhausted(format string, args ...any) error {
+	return connect.Errorf(connect.CodeResourceExhausted, format, args...)
 }
 
 // enter admits a call, which must then leave, or refuses it at once.
-func (g *gate) enter(who auth.Claims, kind kind) (leave func(), err error) {
+func (g *gate) enter(who auth.Claims, kind kind) (*pass, error) {
 	limit := limits[kind]
 	if who.Role == auth.Node {
 		limit.perSecond = nodePerSecond
 	}
-	key := account{who.Role, cmp.Or(who.Name, who.ID), kind}
+	key := account{pool{who.Role, kind}, cmp.Or(who.Name, who.ID)}
 	g.Lock()
 	defer g.Unlock()
-	a := g.callers[key]
-	if a == nil {
-		if g.callers == nil {
-			g.callers = map[account]*allowance{}
-		}
-		a = &allowance{Limiter: rate.NewLimiter(rate.Limit(limit.perSecond), limit.perSecond)}
-		g.callers[key] = a
+	if g.pools == nil {
+		g.pools, g.callers = map[pool]*usage{}, map[account]*allowance{}
 	}
-	switch {
-	case a.inside >= limit.places/2:
-		return nil, connect.Errorf(connect.CodeResourceExhausted, "%s already has %d %s under way here", key.name, a.inside, limit.name)
-	case g.inside[kind] >= limit.places:
-		return nil, connect.Errorf(connect.CodeResourceExhausted, "this controller already has %d %s under way", limit.places, limit.name)
-	case !a.Allow():
-		return nil, connect.Errorf(connect.CodeResourceExhausted, "%s is over the limit of %d %s a second", key.name, limit.perSecond, limit.name)
+	if g.pools[key.pool] == nil {
+		g.pools[key.pool] = new(usage)
 	}
-	a.inside++
-	g.inside[kind]++
-	return func() {
-		g.Lock()
-		defer g.Unlock()
-		a.inside--
-		g.inside[kind]--
-	}, nil
+	if g.callers[key] == nil {
+		g.callers[key] = &allowance{Limiter: rate.NewLimiter(rate.Limit(limit.perSecond), limit.perSecond)}
+	}
+	own, all := g.callers[key], g.pools[key.pool]
+	switch free := limit.places - all.places; {
+	case free == 0:
+		return nil, exhausted("this controller already has %d %s under way", limit.places, limit.name)
+	case own.places >= free:
+		return nil, exhausted("%s already has %d %s under way here", key.name, own.places, limit.name)
+	case !own.Allow():
+		return nil, exhausted("%s is over the limit of %d %s a second", key.name, limit.perSecond, limit.name)
+	}
+	own.places++
+	all.places++
+	return &pass{gate: g, account: key, own: &own.usage, pool: all}, nil
+}
+
+// weigh raises the call's weight to so many bytes, or refuses. A caller's only call may
+// take all that is free, so that no answer is too large to be given.
+func (p *pass) weigh(bytes int) error {
+	p.gate.Lock()
+	defer p.gate.Unlock()
+	more, name := bytes-p.bytes, limits[p.account.kind].name
+	switch free := poolBytes - p.pool.bytes - more; {
+	case more <= 0:
+		return nil
+	case free < 0:
+		return exhausted("this controller already has %d KiB of %s under way", p.pool.bytes>>10, name)
+	case p.own.bytes > p.bytes && p.own.bytes+more > free/bytesDivisor:
+		return exhausted("%s already has %d KiB of %s under way here", p.account.name, p.own.bytes>>10, name)
+	}
+	p.bytes += more
+	p.own.bytes += more
+	p.pool.bytes += more
+	return nil
+}
+
+func (p *pass) leave() {
+	p.gate.Lock()
+	defer p.gate.Unlock()
+	for _, u := range [...]*usage{p.own, p.pool} {
+		u.places--
+		u.bytes -= p.bytes
+	}
 }

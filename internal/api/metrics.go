@@ -65,7 +65,7 @@ func (s *service) registry() *prometheus.Registry {
 
 // metrics serves the registry to those who may see the site.
 func (s *service) metrics(registry *prometheus.Registry) http.Handler {
-	serve := promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
+	serve := promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		who, err := s.identify(r.Header.Get("Authorization"))
 		if err == nil && !slices.Contains(viewers, who.Role) {
@@ -75,6 +75,10 @@ func (s *service) metrics(registry *prometheus.Registry) http.Handler {
 			err = s.vouch(r.Context(), who.Claims, false)
 		}
 		if err == nil {
+			who.pass, err = s.gate.enter(who.Claims, scraping)
+		}
+		if err == nil {
+			defer who.pass.leave()
 			serve.ServeHTTP(w, r)
 			return
 		}

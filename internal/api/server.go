@@ -93,5 +93,5 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Header.Get("Content-Type") == "application/x-www-form-urlencoded" {
 		r.Header.Set("Content-Type", "application/json")
 	}
-	s.ServeMux.ServeHTTP(w, r)
+	paced(s.ServeMux, TransferPatience).ServeHTTP(w, r)
 }

@@ -38,6 +38,7 @@ func (s *State) indexJob(job *Job, sign int) {
 	}
 	s.activeBytes += sign * job.Spec.bytes()
 	user := s.User(job.User)
+	user.ActiveBytes += sign * job.Spec.bytes()
 	if job.State == Queued {
 		user.Queued += sign
 	} else {

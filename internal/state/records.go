@@ -46,4 +46,6 @@ type User struct {
 	Queued       int `cbor:"-"`
 	Running      int `cbor:"-"`
 	Accelerators int `cbor:"-"`
+	// ActiveBytes is the user's part of [MaxActiveBytes].
+	ActiveBytes int `cbor:"-"`
 }

@@ -156,6 +156,8 @@ func (p *process) server(ctx context.Context, identity *auth.Identity, leases *l
 	return &http.Server{
 		Handler: p.faults.gate(p.self(), handler), TLSConfig: secure, Protocols: &protocols,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
+		// A stream's own deadline cannot end it while its whole connection is stalled.
+		HTTP2:    &http.HTTP2Config{WriteByteTimeout: api.TransferPatience},
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			peer.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {

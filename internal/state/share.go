@@ -1,0 +1,42 @@
+package state
+
+// The queue is shared by a dynamic threshold, in jobs and in bytes alike. A user's
+// job is taken only if afterwards
+//
+//	held by the user ≤ shareRatio × free
+//
+// So one user alone may have 4/5 of the queue, a second 4/5 of the rest, and so on,
+// and a user who holds little finds room after those who hold much are refused.
+const (
+	shareRatio = 4
+	// reserveParts says that the last 1/32 of the queue is kept for operators.
+	reserveParts = 32
+)
+
+// OverShare refuses a submission that would leave too little of the queue for others.
+//
+// It is asked before the command is proposed. The applier does not ask it, so that a
+// log replays as it was first applied, and controllers of two releases agree. The
+// caller must therefore bound the bytes that it has proposed and not yet seen applied.
+func (s *State) OverShare(c *Submit, byOperator bool) *Refusal {
+	if c.Key != "" && s.JobByKey(c.Spec.User, c.Key) != nil {
+		return nil // a repeat takes no room
+	}
+	user, size := s.User(c.Spec.User), c.Spec.bytes()
+	freeJobs, freeBytes := MaxQueued-s.counts[Queued]-1, MaxActiveBytes-s.activeBytes-size
+	switch {
+	case freeJobs < 0 || freeBytes < 0:
+		return s.queueFull(&c.Spec)
+	case user.Queued+1 > shareRatio*freeJobs:
+		return refuse(Full, "user %q has their share of the queue: %d jobs are waiting, and the room left is for others", user.Name, user.Queued)
+	case user.ActiveBytes+size > shareRatio*freeBytes:
+		return refuse(Full, "user %q has their share of the queue: their jobs' commands, env and labels take %d KiB, and the room left is for others",
+			user.Name, user.ActiveBytes>>10)
+	case !byOperator && (freeJobs < MaxQueued/reserveParts || freeBytes < MaxActiveBytes/reserveParts):
+		return refuse(Full, "the queue is full, but for the part that is kept for operators")
+	}
+	return nil
+}
+
+// Bytes returns the room that the submission takes of [MaxActiveBytes].
+func (c *Submit) Bytes() int { return c.Spec.bytes() }
