@@ -44,8 +44,11 @@ const (
 	keyBlock         = "EC PRIVATE KEY"
 	secretBlock      = "SPLAY CLUSTER SECRET V1"
 
+	// clusterPrefix begins the name of a cluster and of its authority.
+	clusterPrefix = "splay cluster "
+
 	caLifetime = 30 * 365 * 24 * time.Hour
-	// clockSlack backdates certificates, for machines whose wall clock is wrong.
+	// clockSlack backdates certificates, for clients such as curl whose wall clock is wrong.
 	clockSlack = 365 * 24 * time.Hour
 )
 
@@ -163,7 +166,7 @@ func LoadOrCreate(dir string) (*Cluster, error) {
 func (c *Cluster) ID() uint64 { return binary.BigEndian.Uint64(c.derive("id", nil)) }
 
 // String hides the secrets.
-func (c *Cluster) String() string { return fmt.Sprintf("splay cluster %016x", c.ID()) }
+func (c *Cluster) String() string { return fmt.Sprintf("%s%016x", clusterPrefix, c.ID()) }
 
 // CA returns the authority's certificate as PEM.
 func (c *Cluster) CA() []byte {

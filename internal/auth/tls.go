@@ -30,7 +30,7 @@ const controllerPrefix = "controller-"
 // start, and never stored.
 type Identity struct {
 	certificate tls.Certificate
-	roots       *x509.CertPool
+	trust       trust
 }
 
 // Controller issues a controller's certificate. Clients such as curl may reach
@@ -46,21 +46,19 @@ func (c *Cluster) Controller(id site.ControllerID, hosts ...string) (*Identity, 
 	if err != nil {
 		return nil, err
 	}
-	roots := x509.NewCertPool()
-	roots.AddCert(c.ca)
+	roots, err := parseRoots(c.CA())
+	if err != nil {
+		return nil, err
+	}
 	return &Identity{tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, roots}, nil
 }
 
 // APIServer configures a controller's listener. Callers of the API prove
 // themselves with a token, and other controllers with a certificate: see [Peer].
 func (i *Identity) APIServer() *tls.Config {
-	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{i.certificate},
-		NextProtos:   []string{"h2", "http/1.1"},
-		ClientAuth:   tls.VerifyClientCertIfGiven,
-		ClientCAs:    i.roots,
-	}
+	config := i.trust.config(i.certificate)
+	config.NextProtos, config.ClientAuth = []string{"h2", "http/1.1"}, tls.VerifyClientCertIfGiven
+	return config
 }
 
 // PeerClient configures a controller's connections to another controller.
@@ -70,12 +68,9 @@ func (i *Identity) PeerClient() *tls.Config { return i.client(ControllerName) }
 func (i *Identity) NodeClient(node site.NodeID) *tls.Config { return i.client(nodeName(node)) }
 
 func (i *Identity) client(server string) *tls.Config {
-	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{i.certificate},
-		RootCAs:      i.roots,
-		ServerName:   server,
-	}
+	config := i.trust.config(i.certificate)
+	config.ServerName = server
+	return config
 }
 
 // Peer returns the controller at the other end of a connection made with
@@ -95,7 +90,9 @@ func Client(ca []byte) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: ControllerName}, nil
+	config := roots.config()
+	config.ServerName = ControllerName
+	return config, nil
 }
 
 // NodeCredential is all that a node holds. It speaks for that node alone. Store
@@ -155,27 +152,50 @@ func (n NodeCredential) Server() (*tls.Config, error) {
 func nodeName(node site.NodeID) string { return fmt.Sprintf("node-%d.splay.invalid", node) }
 
 // controllersOnly relies on controllers alone holding client certificates.
-func controllersOnly(certificate tls.Certificate, roots *x509.CertPool) *tls.Config {
+func controllersOnly(certificate tls.Certificate, roots trust) *tls.Config {
+	config := roots.config(certificate)
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	return config
+}
+
+// trust is what the other end of a connection is checked against.
+//
+// A certificate lasts exactly as long as its authority, so its dates protect
+// nothing, and reading them by this machine's clock would only shut out a machine
+// whose clock is wrong. They are read as of the authority's last moment instead.
+type trust struct {
+	roots *x509.CertPool
+	asOf  time.Time
+}
+
+func (t trust) config(own ...tls.Certificate) *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{certificate},
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-		ClientCAs:    roots,
+		MinVersion: tls.VersionTLS13, Certificates: own, RootCAs: t.roots, ClientCAs: t.roots,
+		Time: func() time.Time { return t.asOf },
+		// By a clock that stands still, a ticket would never expire.
+		SessionTicketsDisabled: true,
 	}
 }
 
-func parseRoots(ca []byte) (*x509.CertPool, error) {
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(ca) {
-		return nil, errors.New("the CA file holds no PEM certificate")
+func parseRoots(ca []byte) (trust, error) {
+	t := trust{roots: x509.NewCertPool()}
+	if !t.roots.AppendCertsFromPEM(ca) {
+		return trust{}, errors.New("the CA file holds no PEM certificate")
 	}
-	return roots, nil
+	// The file may be a bundle, with several clusters' authorities and others.
+	for block, rest := pem.Decode(ca); block != nil; block, rest = pem.Decode(rest) {
+		root, err := x509.ParseCertificate(block.Bytes)
+		if err == nil && strings.HasPrefix(root.Subject.CommonName, clusterPrefix) && (t.asOf.IsZero() || root.NotAfter.Before(t.asOf)) {
+			t.asOf = root.NotAfter
+		}
+	}
+	return t, nil
 }
 
 func (c *Cluster) issue(name string, key crypto.PublicKey, hosts []string, usage ...x509.ExtKeyUsage) ([]byte, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: name},
-		NotBefore:   time.Now().Add(-clockSlack),
+		NotBefore:   c.ca.NotBefore,
 		NotAfter:    c.ca.NotAfter,
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: usage,

@@ -63,9 +63,7 @@ func (m *machine) serve(ctx context.Context) error {
 
 func (m *machine) runAgent(ctx context.Context) error {
 	r := m.record
-	// The wall clock keeps the number rising even if the disk goes back.
-	r.Boot = max(r.Boot+1, uint64(time.Now().UnixMicro()))
-	if err := r.save(); err != nil {
+	if err := r.nextBoot(time.Now()); err != nil {
 		return err
 	}
 	config := agent.Config{Node: r.Credential.Node, Feeder: r.Feeder, Hardware: r.Hardware, Boot: r.Boot, Since: m.since, Seed: rand.Uint64()}
