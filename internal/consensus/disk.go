@@ -25,6 +25,8 @@ type Snapshot struct {
 type Ballot struct {
 	Cluster      ClusterID
 	Term, Commit uint64
+	// Superseded, if not 0, is the version of the membership that showed this disk to be [Superseded].
+	Superseded uint64 `json:",omitempty"`
 }
 
 // Stored is everything on a disk. The zero value is an empty disk.

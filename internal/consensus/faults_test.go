@@ -189,6 +189,9 @@ func runStorm(seed uint64, encode bool) (c *cluster, failure any) {
 		s.run(step)
 		s.pick().propose()
 		s.pick().read()
+		// Nodes pass on each membership that they see, which must never harm the true cluster.
+		told, version := s.hosts[int(s.now)%len(s.hosts)], s.members().Version
+		told.later(0, func() { told.node.Witness(7, version) })
 		if s.upTo(gap) < step {
 			s.strike()
 		}

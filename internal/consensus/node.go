@@ -68,6 +68,9 @@ func New(now mono.Time, config Config, stored Stored, ports Ports, machine Machi
 		}
 	}
 	n.suspect()
+	if n.witnessed = n.ballot.Superseded; n.witnessed != 0 {
+		n.standing = Superseded
+	}
 	return n
 }
 
@@ -136,6 +139,9 @@ func (n *Node) replay() {
 	}
 }
 
+// Standing returns how far the node has come in rejoining its cluster.
+func (n *Node) Standing() Standing { return n.standing }
+
 // Status returns the node's view of itself and its cluster.
 func (n *Node) Status() Status {
 	status := Status{
@@ -144,7 +150,9 @@ func (n *Node) Status() Status {
 		Members: n.newest, Disk: cmp.Or(n.writer.trouble(n.now), n.snapshots.failure),
 	}
 	if n.standing == Asking || n.standing == Behind {
-		status.Awaited = n.awaited()
+		status.Awaited, status.MostlyEmpty = n.awaited(), n.mostlyEmpty()
+		stuck := n.standing == Asking || n.lead == 0 && n.log.end().before(n.mark)
+		status.NeedsTrust = stuck && len(status.Awaited) > 0 && !n.empty()
 	}
 	if n.leading() {
 		status.Matched = map[site.ControllerID]uint64{}

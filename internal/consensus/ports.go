@@ -60,15 +60,16 @@ type Standing uint8
 
 // A node starts as Asking, because it cannot tell whether its disk is current.
 const (
-	Asking  Standing = iota // waits to hear from all others, or to be readmitted by a leader
-	Behind                  // follows and votes with care, until its log holds all that it may have lost
-	Current                 // takes its full part
-	Outside                 // is not a member: not added yet, or removed
+	Asking     Standing = iota // waits to hear from all others, or to be readmitted by a leader
+	Behind                     // follows and votes with care, until its log holds all that it may have lost
+	Current                    // takes its full part
+	Outside                    // is not a member: not added yet, or removed
+	Superseded                 // has a disk that the cluster has left behind, and never takes part with it again
 )
 
 // String returns the standing as an operator reads it.
 func (s Standing) String() string {
-	return [...]string{"asking", "behind", "current", "outside"}[s]
+	return [...]string{"asking", "behind", "current", "outside", "superseded"}[s]
 }
 
 // Status is a node's view of itself and its cluster.
@@ -77,8 +78,14 @@ type Status struct {
 	Standing Standing
 	// Awaited are the controllers whose silence keeps this one Asking.
 	Awaited []site.ControllerID
-	Leader  site.ControllerID // 0 if none is known
-	Term    uint64
+	// NeedsTrust says that its disk holds a log, and that it cannot go on until they answer, a
+	// leader readmits it, or [Node.TrustDisk] is called.
+	NeedsTrust bool
+	// MostlyEmpty says that all have answered, but that it waits because most of their disks are empty.
+	MostlyEmpty bool
+
+	Leader site.ControllerID // 0 if none is known
+	Term   uint64
 	// Last, Applied and Snapshot are the indexes of the last entry held, the last
 	// applied, and the last that the stored snapshot covers.
 	Last, Applied, Snapshot uint64

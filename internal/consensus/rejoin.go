@@ -32,7 +32,10 @@ func (p position) before(q position) bool {
 	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
 }
 
-type question struct{ Round uint64 }
+type question struct {
+	Round     uint64
+	Witnessed edition `cbor:",omitzero"`
+}
 
 type answer struct {
 	Round uint64
@@ -41,6 +44,9 @@ type answer struct {
 	Leads bool
 	// Members is committed. Next adds the changes that may be, further on in the log.
 	Members, Next Membership
+	// Unproven and Witnessed are as in [Node.unproven] and [Node.Witness].
+	Unproven  bool    `cbor:",omitempty"`
+	Witnessed edition `cbor:",omitzero"`
 }
 
 // rejoin is a node's progress back into its cluster.
@@ -53,6 +59,8 @@ type rejoin struct {
 	due      mono.Time
 	mark     position
 	trusted  bool // the operator has excused the silent
+	// witnessed is the version of the latest membership that an outsider has seen committed.
+	witnessed uint64
 }
 
 // TrustDisk is the operator's word that this controller's disk is current, so
@@ -64,6 +72,8 @@ func (n *Node) TrustDisk() error {
 		return errors.New("this controller is not waiting for anyone")
 	case n.standing == Outside:
 		return errors.New("this controller is not a member of the cluster")
+	case n.standing == Superseded:
+		return errors.New("this controller's disk is known to be out of date: nodes have seen a later membership")
 	case n.newest.Version == 0:
 		return errors.New("this controller's disk is empty and no other has answered: restore from a backup instead")
 	}
@@ -74,13 +84,17 @@ func (n *Node) TrustDisk() error {
 // answerQuestions runs when the log in memory holds all that Raft has accepted.
 func (n *Node) answerQuestions() {
 	for _, p := range n.peers {
-		if p.question != nil {
-			n.send(p, envelope{Answer: &answer{
-				Round: p.question.Round, Term: n.ballot.Term, End: n.log.end(), Leads: n.leading(),
-				Members: n.members, Next: n.nextMembers(),
-			}}, nil)
-			p.question = nil
+		if p.question == nil {
+			continue
 		}
+		n.Witness(p.question.Witnessed.Cluster, p.question.Witnessed.Version)
+		a := &answer{Round: p.question.Round, Witnessed: edition{n.ballot.Cluster, n.witnessed}}
+		if n.standing != Superseded { // which answers as an empty disk does
+			a.Term, a.End, a.Leads, a.Unproven = n.ballot.Term, n.log.end(), n.leading(), n.unproven()
+			a.Members, a.Next = n.members, n.nextMembers()
+		}
+		n.send(p, envelope{Answer: a}, nil)
+		p.question = nil
 	}
 }
 
@@ -93,6 +107,7 @@ func (n *Node) answered(p *peer, cluster ClusterID, a *answer) {
 		n.ballot.Cluster = cluster
 	}
 	n.hear(a.Members)
+	n.Witness(a.Witnessed.Cluster, a.Witnessed.Version)
 }
 
 // hear takes note of a committed membership.
@@ -167,7 +182,7 @@ func (n *Node) suspect() {
 func (n *Node) advanceStanding() {
 	seat, member := n.newest.Find(n.config.Self)
 	switch {
-	case n.newest.Version == 0:
+	case n.newest.Version == 0, n.heedWitnesses():
 		return
 	case !member:
 		// Raft goes on if it runs: those who do not know yet may need its vote.
@@ -180,7 +195,7 @@ func (n *Node) advanceStanding() {
 		n.standing, n.mark = Behind, position{}
 		n.startRaft(seat, n.ballot.Term)
 	}
-	if n.standing != Current && (n.trusted || len(n.awaited()) == 0) {
+	if n.standing != Current && (n.trusted || len(n.awaited()) == 0 && !n.mostlyEmpty()) {
 		term, end := n.highest()
 		if n.standing == Asking {
 			n.standing, n.mark = Behind, end
@@ -191,7 +206,7 @@ func (n *Node) advanceStanding() {
 		n.trusted = false
 		n.newRound()
 	}
-	if n.standing == Behind && !n.log.end().before(n.mark) {
+	if n.standing == Behind && !n.log.end().before(n.mark) && !n.outdated() {
 		n.standing = Current
 	}
 }
@@ -210,9 +225,11 @@ func (n *Node) ask() {
 	}
 	awaited := n.awaited()
 	overdue := n.standing == Asking && n.now.Sub(n.began) >= readmitAfter
+	// The configuration may name only former members, so an empty disk asks whoever of its cluster has called.
+	anyone := n.empty() && n.ballot.Cluster != 0
 	for _, p := range n.peers {
-		if _, member := n.newest.Find(p.id); member || slices.Contains(awaited, p.id) || slices.Contains(n.config.Peers, p.id) {
-			n.send(p, envelope{Question: &question{Round: n.round}}, nil)
+		if _, member := n.newest.Find(p.id); member || anyone || slices.Contains(awaited, p.id) || slices.Contains(n.config.Peers, p.id) {
+			n.send(p, envelope{Question: &question{Round: n.round, Witnessed: edition{n.ballot.Cluster, n.witnessed}}}, nil)
 		}
 		if overdue && p.answer != nil && p.answer.Leads {
 			n.send(p, envelope{Change: &change{After: n.newest.Version, Verb: readmit, ID: n.config.Self, Claim: n.config.Boot}}, nil)
