@@ -118,3 +118,106 @@ func TestLogsOfDifferentTimesAreNotAddedUp(t *testing.T) {
 		t.Error(text)
 	}
 }
+
+func TestLogsWithNoDatesAreNotAddedUp(t *testing.T) {
+	a, b := record("a", 1, pulses(3, 0.7, 0, 650, 150)), record("b", 2, pulses(3, 0.7, 0, 650, 150))
+	b.Undated = true
+	if r, text := analyzed(t, a, b); r.Site != nil || !strings.Contains(text, "no dates") {
+		t.Error(text)
+	}
+}
+
+// amid is a job that runs from 15 to 95 s, and that loads and unloads in steps on an idle GPU.
+func amid(job load) load {
+	return func(t float64) float64 {
+		switch {
+		case t < 10 || t > 105:
+			return 20
+		case t < 15 || t > 95:
+			return 110
+		}
+		return job(t - 15)
+	}
+}
+
+func TestWhatSurroundsARhythmIsNotTakenForIt(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	rippled := func(t float64) float64 {
+		if watts := pulses(18, 0.6, 0, 400, 180)(t); watts < 400 || random.IntN(4) > 0 {
+			return watts
+		}
+		return 170 + 200*random.Float64()
+	}
+	restless := func(t float64) float64 { // the idle GPU has a small rhythm of its own
+		if t < 50 {
+			return pulses(4, 0.3, 0, 120, 70)(t)
+		}
+		return 550
+	}
+	checkpoints := func(t float64) float64 {
+		if t > 20 && t < 28 || t > 61 && t < 70 {
+			return 150
+		}
+		return 550
+	}
+	for name, c := range map[string]struct {
+		loads         []load
+		period, swing float64
+	}{
+		"ripple in compute":  {[]load{rippled}, 18, 220},
+		"idle at both ends":  {[]load{amid(pulses(13, 0.77, 0, 180, 100))}, 13, 80},
+		"flat after idling":  {[]load{amid(pulses(1, 1, 0, 300, 300))}, 0, 0},
+		"a restless idle":    {[]load{restless}, 0, 0},
+		"two checkpoints":    {[]load{amid(checkpoints), amid(checkpoints)}, 0, 800},
+		"one rank is early":  {[]load{pulses(17, 0.06, 0.03, 430, 150), pulses(17, 0.06, 0, 430, 150)}, 17, 560},
+		"the shortest cycle": {[]load{pulses(0.8, 0.6, 0, 600, 200)}, 0.8, 400},
+	} {
+		r, text := analyzed(t, record(name, 1, c.loads...))
+		if j := r.Jobs[0]; len(r.Jobs) > 1 || math.Abs(j.Period-c.period) > 0.02*c.period || math.Abs(j.Swing()-c.swing) > 0.06*j.High {
+			t.Errorf("want one job of %v s and %v W in\n%s", c.period, c.swing, text)
+		}
+	}
+}
+
+func TestTheSpectrumIsOfTheTimeWithARhythm(t *testing.T) {
+	r, text := analyzed(t, record("node", 1, amid(pulses(10.5, 0.52, 0, 680, 540))))
+	if len(r.Site.Lines) == 0 || math.Abs(r.Site.Lines[0].Period-10.5) > 0.25 {
+		t.Error(text)
+	}
+}
+
+func TestAChangeOfPeriodIsNoted(t *testing.T) {
+	r, text := analyzed(t, record("node", 1, func(t float64) float64 {
+		if t < 60 {
+			return pulses(4, 0.5, 0, 600, 200)(t)
+		}
+		return pulses(10, 0.2, 0, 600, 200)(t)
+	}))
+	if j := r.Jobs[0]; math.Abs(j.Period-4) > 0.05 || math.Abs(j.beat.other.Seconds()-10) > 0.1 || !strings.Contains(text, "part of the time") {
+		t.Error(text)
+	}
+}
+
+// Bursts of random length, as from a server of requests, fall into four alike now and then.
+func TestRandomBurstsHaveNoRhythm(t *testing.T) {
+	const logs = 400
+	found := 0
+	for seed := range uint64(logs) {
+		random := rand.New(rand.NewPCG(seed, 5))
+		mean, until, busy, smooth := 0.2*math.Pow(50, random.Float64()), 0.0, false, 200.0
+		r, _ := analyzed(t, record("server", seed, func(t float64) float64 {
+			for until < t {
+				until, busy = until+mean*random.ExpFloat64(), !busy
+			}
+			watts := map[bool]float64{true: 600, false: 200}[busy]
+			smooth += (watts - smooth) / float64(1+seed%2*5) // every other sensor is slow
+			return smooth
+		}))
+		if r.Jobs[0].Period > 0 {
+			found++
+		}
+	}
+	if t.Logf("%d of %d", found, logs); found > logs/100 {
+		t.Errorf("found a rhythm in %d of %d", found, logs)
+	}
+}

@@ -47,11 +47,13 @@ func (s *Site) print(table io.Writer) {
 	}
 	for _, c := range s.Cohorts {
 		state, highest := "within chance", slices.Max(c.Order)
+		// Jobs that are in step are so in every harmonic, and the first is the one to name.
+		harmonic := 1 + slices.IndexFunc(c.Order, func(order float64) bool { return order > highest-0.01 })
 		if c.Locked {
 			state = "locked"
 		}
 		fmt.Fprintf(table, "%.2f s\t%d\t%v\t%v\t%.2f\tR%d %.2f\t%.2f\t%s\n", c.Period, c.Jobs, watts(c.Swing), watts(c.Ripple),
-			c.Order[0], slices.Index(c.Order, highest)+1, highest, c.Chance, state)
+			c.Order[0], harmonic, highest, c.Chance, state)
 	}
 	if len(s.Lines) > 0 {
 		fmt.Fprintln(table, "\nLINE IN THE DRAW\tAMPLITUDE\tCHANCE")

@@ -67,14 +67,17 @@ func measureSite(jobs []Job, looks []time.Duration) *Site {
 	var worst *scatter.View
 	var most site.Watts
 	drawn, judged, locked := 0, 0, 0
-	for look, at := range looks {
+	for _, at := range looks {
 		if at < from || at > from+time.Duration(len(draw))*gridStep {
 			continue
 		}
+		// The time before any rhythm began would show in the spectrum as a slow line.
 		for ; drawn < len(draw) && from+time.Duration(drawn)*gridStep <= at; drawn++ {
-			planner.Draw(site.Time(time.Duration(drawn)*gridStep), site.Watts(draw[drawn]))
+			if judged > 0 {
+				planner.Draw(site.Time(time.Duration(drawn)*gridStep), site.Watts(draw[drawn]))
+			}
 		}
-		view := lookAt(planner, jobs, look, site.Time(at))
+		view := lookAt(planner, jobs, site.Time(at))
 		if view.Rhythmic == 0 {
 			continue
 		}
@@ -85,7 +88,7 @@ func measureSite(jobs []Job, looks []time.Duration) *Site {
 		for _, c := range view.Cohorts {
 			ripple += c.Ripple
 		}
-		// Of two that are much the same, the later knows the rhythms better.
+		// Of two that are much the same, the later has more of the draw in its spectrum.
 		if most = max(most, ripple); ripple >= most-most/50 {
 			worst = view
 		}
@@ -98,10 +101,10 @@ func measureSite(jobs []Job, looks []time.Duration) *Site {
 }
 
 // lookAt reports every job to the planner, and returns its view. Its orders go nowhere.
-func lookAt(planner *scatter.Planner, jobs []Job, look int, at site.Time) *scatter.View {
+func lookAt(planner *scatter.Planner, jobs []Job, at site.Time) *scatter.View {
 	for i := range jobs {
-		if j := &jobs[i]; j.Steady > 0 {
-			m := j.tracks[0].models[look]
+		if j := &jobs[i]; j.beat != nil {
+			m := j.beat.model(time.Duration(at))
 			m.High, m.Low, m.Rest = site.Watts(j.High), site.Watts(j.Low), site.Watts(j.Low)
 			planner.Report(at, 0, &wire.Report{Job: site.JobID(i), Size: 1, At: at, Rhythm: m})
 		}
@@ -118,8 +121,14 @@ func (s *Site) take(view *scatter.View) {
 			})
 		}
 	}
+	// Of a slower rhythm the spectrum would show only the harmonics.
+	if len(view.Cohorts) == 0 || view.Cohorts[0].Period/time.Duration(view.Cohorts[0].Cycles) > longestLine {
+		return
+	}
 	for _, l := range view.Spectrum.Lines {
-		s.Lines = append(s.Lines, Line{l.Period.Seconds(), float64(l.Amplitude), float64(l.Chance)})
+		if l.Period <= longestLine {
+			s.Lines = append(s.Lines, Line{l.Period.Seconds(), float64(l.Amplitude), float64(l.Chance)})
+		}
 	}
 }
 
@@ -128,7 +137,7 @@ func sum(jobs []Job) (from time.Duration, draw []float64) {
 	until := time.Duration(math.MaxInt64)
 	for _, j := range jobs {
 		for _, t := range j.tracks {
-			from, until = max(from, t.samples[0].At), min(until, t.samples[len(t.samples)-1].At)
+			from, until = max(from, t.all[0].At), min(until, t.all[len(t.all)-1].At)
 		}
 	}
 	if until <= from {
@@ -138,7 +147,7 @@ func sum(jobs []Job) (from time.Duration, draw []float64) {
 	for _, j := range jobs {
 		for _, t := range j.tracks {
 			before := 0.0
-			for _, s := range t.samples {
+			for _, s := range t.all {
 				if place := (max(s.At-from, 0) + gridStep - 1) / gridStep; int(place) < len(draw) {
 					draw[place] += s.Watts - before
 				}

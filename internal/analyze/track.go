@@ -1,146 +1,119 @@
 package analyze
 
 import (
+	"math"
 	"slices"
+	"sort"
 	"time"
 
-	"splay/internal/mono"
-	"splay/internal/rhythm"
-	"splay/internal/site"
+	"gonum.org/v1/gonum/stat"
+
 	"splay/internal/smilog"
 )
 
-// leastSwing is the smallest range of draw, as a part of its top, that is searched for a rhythm.
-const leastSwing = 0.04
-
-// thresholds are the heights in a GPU's range at which compute may be told from
-// exchange. The middle is right unless idle time or checkpoints stretch the range.
-var thresholds = []float64{0.5, 0.75, 0.25, 0.9}
-
-// track is one GPU's readings, and what the estimator makes of them.
+// track is one GPU's readings while it was at work, and what they show.
 type track struct {
 	name      string
-	samples   []smilog.Sample
-	high, low float64        // the typical draw in each phase
-	computing []bool         // by sample
-	models    []rhythm.Model // by look
-	known     int            // looks at which the rhythm is
+	all, busy []smilog.Sample // busy leaves out the idle time at both ends
+	high, low float64         // the typical draw in each phase
+	beat      *beat           // nil if there is no steady rhythm
 }
 
-func newTrack(name string, samples []smilog.Sample, looks []time.Duration) *track {
-	best := &track{name: name, samples: updates(samples)}
-	watts := make([]float64, len(samples))
-	for i, s := range samples {
-		watts[i] = s.Watts
+func newTrack(gpu smilog.GPU) *track {
+	t := &track{name: gpu.Name, all: updates(gpu.Samples)}
+	t.busy = trimIdle(t.all)
+	watts := sortedWatts(t.busy)
+	t.high, t.low = median(watts), median(watts)
+	bottom, top, wide := extent(watts)
+	if !wide {
+		return t
 	}
-	slices.Sort(watts)
-	bottom, top := watts[len(watts)/50], watts[len(watts)-1-len(watts)/50]
-	best.high, best.low = watts[len(watts)/2], watts[len(watts)/2]
-	if top-bottom < leastSwing*top {
-		return best
+	// The search begins a little early, so that it sees the first rise.
+	searched := t.all[firstFrom(t.all, t.busy[0].At-slowestRise) : firstFrom(t.all, t.busy[len(t.busy)-1].At)+1]
+	if t.beat = findBeat(searched, bottom, top); t.beat != nil {
+		t.high, t.low = t.beat.levels(searched)
+	} else {
+		split, _ := slices.BinarySearch(watts, (bottom+top)/2)
+		t.high, t.low = median(watts[split:]), median(watts[:split])
 	}
-	for i, height := range thresholds {
-		t := &track{name: name, samples: best.samples}
-		threshold := bottom + height*(top-bottom)
-		split, _ := slices.BinarySearch(watts, threshold)
-		t.low, t.high = watts[split/2], watts[(split+len(watts))/2]
-		t.divide(threshold, min(height, 1-height)*(top-bottom)/4)
-		t.estimate(looks)
-		if i == 0 || t.known > best.known+best.known/4+len(looks)/10 {
-			best = t
-		}
-		if 4*best.known > 3*len(looks) {
-			break
-		}
-	}
-	return best
+	return t
 }
 
 // updates drops the readings that only repeat a sensor which has not been
 // refreshed: it changes about ten times a second, however often it is asked.
 func updates(samples []smilog.Sample) []smilog.Sample {
-	const refresh = 95 * time.Millisecond
 	kept := samples[:1:1]
 	for _, s := range samples[1:] {
-		if last := kept[len(kept)-1]; s.Watts != last.Watts || s.At-last.At > refresh {
+		if last := kept[len(kept)-1]; s.Watts != last.Watts || s.At-last.At > sensorRefresh {
 			kept = append(kept, s)
 		}
 	}
 	return kept
 }
 
-// divide marks the samples that are of compute, with some hysteresis.
-func (t *track) divide(threshold, margin float64) {
-	t.computing = make([]bool, len(t.samples))
-	computing := t.samples[0].Watts > threshold
-	for i, s := range t.samples {
-		computing = s.Watts > threshold+margin || computing && s.Watts > threshold-margin
-		t.computing[i] = computing
-	}
-}
-
-// estimate runs the agent's estimator over the phases. The whole log has set
-// the two levels, so it is shown those in place of the rough draw.
-func (t *track) estimate(looks []time.Duration) {
-	hw := site.Hardware{Accelerators: 1, Peak: 2, Floor: 2}
-	const busy, quiet = 2, 1
-	e := rhythm.New(mono.Time(t.samples[0].At), &hw, 1)
-	t.models = make([]rhythm.Model, len(looks))
-	var busyWatts, quietWatts []float64
-	next := 0
-	for look, at := range looks {
-		from := next
-		for ; next < len(t.samples) && t.samples[next].At <= at; next++ {
-			now := mono.Time(t.samples[next].At)
-			if t.computing[next] {
-				e.Observe(now, busy, true)
-			} else { // twice, since one surprising reading is doubted
-				e.Observe(now, quiet, false)
-				e.Observe(now, quiet, false)
-			}
+// trimIdle cuts the samples to the time from the first to the last that is in the
+// upper half of their range. A job starts and stops in steps, so this is done
+// again on what is left, unless that would cut most of it.
+func trimIdle(samples []smilog.Sample) []smilog.Sample {
+	for step := range idleSteps {
+		bottom, top, ok := extent(sortedWatts(samples))
+		if !ok {
+			break
 		}
-		m := e.Model(&site.Clock{})
-		// A job that has stopped has no rhythm, though an agent would wait for it.
-		if m.Known && site.Time(at).Sub(m.Start) < 2*(m.Compute+m.Exchange+m.Pause) {
-			t.models[look] = m
-			t.known++
-			for i := from; i < next; i++ {
-				if t.computing[i] {
-					busyWatts = append(busyWatts, t.samples[i].Watts)
-				} else {
-					quietWatts = append(quietWatts, t.samples[i].Watts)
-				}
-			}
+		from, to := 0, len(samples)
+		for samples[from].Watts < (bottom+top)/2 {
+			from++
 		}
+		for samples[to-1].Watts < (bottom+top)/2 {
+			to--
+		}
+		if step > 0 && 2*(to-from) < len(samples) {
+			break
+		}
+		samples = samples[from:to]
 	}
-	// The time before and after the job says nothing of its levels.
-	if len(busyWatts) > 0 && len(quietWatts) > 0 {
-		t.high, t.low = median(busyWatts), median(quietWatts)
-	}
+	return samples
 }
 
-func median(values []float64) float64 {
-	slices.Sort(values)
-	return values[len(values)/2]
+func sortedWatts(samples []smilog.Sample) []float64 {
+	watts := make([]float64, len(samples))
+	for i, s := range samples {
+		watts[i] = s.Watts
+	}
+	slices.Sort(watts)
+	return watts
 }
 
-// movesWith reports whether two GPUs are in the same phase nearly always, as those of one job are.
+// extent returns the range of sorted watts without its outliers, and whether it is wide enough to be a swing.
+func extent(sorted []float64) (bottom, top float64, wide bool) {
+	outliers := int(math.Ceil(outlierShare * float64(len(sorted)-1)))
+	bottom, top = sorted[outliers], sorted[len(sorted)-1-outliers]
+	return bottom, top, top-bottom >= leastSwing*top
+}
+
+func median[T any](sorted []T) T { return sorted[len(sorted)/2] }
+
+// span is how long the samples last.
+func span(samples []smilog.Sample) time.Duration { return samples[len(samples)-1].At - samples[0].At }
+
+// movesWith reports whether two GPUs rise and fall together, as those of one job do.
 func (t *track) movesWith(other *track) bool {
-	if t.known == 0 || other.known == 0 {
+	if t.beat != nil && other.beat != nil {
+		return t.beat.startsWith(other.beat)
+	}
+	from, until := max(t.busy[0].At, other.busy[0].At), min(t.busy[len(t.busy)-1].At, other.busy[len(other.busy)-1].At)
+	if until <= from || t.high == t.low || other.high == other.low || 2*(until-from) < max(span(t.busy), span(other.busy)) {
 		return false
 	}
-	var quiet, unlike, nearest int
-	for i, s := range t.samples {
-		for nearest+1 < len(other.samples) && (other.samples[nearest+1].At-s.At).Abs() <= (other.samples[nearest].At-s.At).Abs() {
-			nearest++
-		}
-		if !t.computing[i] {
-			quiet++
-		}
-		// Sensors refresh at their own times, so an edge may show a sample apart.
-		if !slices.Contains(other.computing[max(nearest-1, 0):min(nearest+2, len(other.computing))], t.computing[i]) {
-			unlike++
-		}
+	var own, others [mostLooks]float64
+	for i := range own {
+		at := from + (until-from)/mostLooks*time.Duration(i)
+		own[i], others[i] = t.busy[firstFrom(t.busy, at)].Watts, other.busy[firstFrom(other.busy, at)].Watts
 	}
-	return 20*unlike < min(quiet, len(t.samples)-quiet)
+	return stat.Correlation(own[:], others[:], nil) >= leastCorrelation
+}
+
+// firstFrom returns the index of the first sample from at on.
+func firstFrom(samples []smilog.Sample, at time.Duration) int {
+	return sort.Search(len(samples), func(i int) bool { return samples[i].At >= at })
 }

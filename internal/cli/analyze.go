@@ -23,7 +23,7 @@ func analyzeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "analyze LOG...",
 		Short: "Find the rhythms in nvidia-smi logs, and whether they are in step",
-		Long: `Read CSV logs of nvidia-smi, one for each node and taken at the same time, and report each job's
+		Long: `Read power logs of nvidia-smi, one for each node and taken at the same time, and report each job's
 period, duty and swing, and how far the jobs are in step. A LOG of - is standard input.`,
 		Example: `  nvidia-smi --query-gpu=timestamp,index,power.draw.instant --format=csv -lms 100 > $(hostname).csv
   splay analyze *.csv`,
@@ -32,6 +32,8 @@ period, duty and swing, and how far the jobs are in step. A LOG of - is standard
 	}
 	cmd.Flags().StringVar(&f.Query, "query", "", "the `fields` given to --query-gpu, for logs with no header")
 	cmd.Flags().DurationVar(&f.Interval, "interval", 0, "the `time` between readings, for logs with no timestamps")
+	cmd.Flags().StringArrayVar(&f.Columns, "column", nil, "the `heading` of the power, if it is not evident; repeat it for a column for each GPU")
+	cmd.Flags().StringVar(&f.Unit, "unit", "W", "the `unit` of a power that names none: W, mW or kW")
 	cmd.Flags().StringVarP(&f.output, "output", "o", "text", "`format`: text or json")
 	return cmd
 }

@@ -1,108 +1,33 @@
 package smilog
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 )
-
-// layout says which cells of a row hold what. A missing one is at −1.
-type layout struct {
-	time, power, gpu, host int
-	column                 string // the power's field
-	width, needed          int    // cells in a row, and up to the last that is read
-}
-
-// fromHeader returns the layout that a header gives, or nil if cells is none.
-func fromHeader(cells []string) *layout {
-	names := make([]string, len(cells))
-	for i, cell := range cells {
-		name, _, _ := strings.Cut(strings.ToLower(cell), "[")
-		name, _, _ = strings.Cut(name, "(")
-		names[i] = strings.Join(strings.FieldsFunc(name, func(r rune) bool { return !unicode.IsLetter(r) }), ".")
-	}
-	first := func(wanted ...string) int {
-		for _, name := range wanted {
-			if i := slices.Index(names, name); i >= 0 {
-				return i
-			}
-		}
-		return -1
-	}
-	l := &layout{
-		time:  first("timestamp", "time"),
-		power: first("power.draw.instant", "power.draw", "power.draw.average"),
-		gpu:   first("index", "uuid", "gpu.uuid", "pci.bus.id", "gpu.bus.id", "serial", "gpu.serial"),
-		host:  first("hostname", "host", "node"),
-	}
-	if l.power < 0 {
-		return nil
-	}
-	l.column = names[l.power]
-	return l.sized(cells)
-}
-
-// fromRow works out the layout of a log with no header from a row. It returns
-// nothing for a line with no timestamp, which may be a title.
-func fromRow(cells []string) (*layout, error) {
-	l := &layout{time: -1, power: -1, gpu: -1, host: -1}
-	powers, wholes := 0, 0
-	for i, cell := range cells {
-		_, notTime := parseTime(cell)
-		_, notWhole := strconv.Atoi(cell)
-		switch {
-		case notTime == nil && strings.Contains(cell, ":"):
-			l.time = i
-		case startsNumber(cell) && strings.HasSuffix(cell, " W"):
-			l.power, powers = i, powers+1
-		case strings.HasPrefix(cell, "GPU-"):
-			l.gpu = i
-		case notWhole == nil:
-			wholes++
-		}
-	}
-	switch {
-	case l.time < 0 || len(cells) < 2 || !slices.ContainsFunc(cells, func(cell string) bool { return cell != cells[l.time] && startsNumber(cell) }):
-		return nil, nil //nolint:nilnil // a title is neither a layout nor an error
-	case powers != 1 || wholes > 0 && l.gpu < 0:
-		return nil, errors.New("no header, and the fields cannot be told apart; give the list that --query-gpu had with --query")
-	}
-	return l.sized(cells), nil
-}
-
-func (l *layout) sized(cells []string) *layout {
-	l.width, l.needed = len(cells), max(l.time, l.power, l.gpu, l.host)+1
-	return l
-}
-
-// name returns the name of a row's GPU; empty if rows have none.
-func (l *layout) name(cells []string) string {
-	switch {
-	case l.gpu >= 0 && l.host >= 0:
-		return cells[l.host] + ":" + cells[l.gpu]
-	case l.gpu >= 0:
-		return cells[l.gpu]
-	case l.host >= 0:
-		return cells[l.host]
-	}
-	return ""
-}
 
 func startsNumber(cell string) bool { return cell != "" && cell[0] >= '0' && cell[0] <= '9' }
 
-// mostWatts is more than any accelerator draws. Failed sensors read 2³² − 1 mW.
-const mostWatts = 20_000
+const (
+	// mostWatts is more than any accelerator draws.
+	mostWatts = 20_000
+	// A failed sensor reads 2³² − 1 mW, which is over failedWatts.
+	failedWatts = 4e6
+)
 
-// parseWatts reads a power. It returns 0 for one that the driver could not give.
-func parseWatts(cell string) (float64, error) {
-	number := strings.TrimSpace(strings.TrimSuffix(cell, "W"))
-	if !strings.ContainsAny(number, "0123456789") { // [N/A], [Not Supported], ERR!
+// parseWatts reads a power whose unit is so many watts, unless the cell names its
+// own. It returns 0 for one that the driver could not give.
+func parseWatts(cell string, unit float64) (float64, error) {
+	if !strings.ContainsAny(cell, "0123456789") || cell[0] == '#' { // [N/A], [Not Supported], ERR!, #DIV/0!
 		return 0, nil
 	}
+	number := strings.TrimRight(cell, "kmW")
+	if suffix := cell[len(number):]; suffix != "" {
+		unit = powerUnits[strings.ToLower(suffix)]
+	}
+	number = strings.TrimSpace(number)
 	// nvidia-smi gives two decimals, so a separator before three digits groups thousands.
 	if last := strings.LastIndexAny(number, ".,"); last >= 0 && number[last] == ',' {
 		if len(number)-last == 4 && !strings.Contains(number, ".") {
@@ -110,35 +35,57 @@ func parseWatts(cell string) (float64, error) {
 		}
 		number = strings.ReplaceAll(number[:last], ".", "") + "." + number[last+1:]
 	}
-	watts, err := strconv.ParseFloat(strings.ReplaceAll(number, ",", ""), 64)
-	if err != nil {
+	value, err := strconv.ParseFloat(strings.ReplaceAll(number, ",", ""), 64)
+	if err != nil || unit == 0 {
 		return 0, fmt.Errorf("%.40q is not a number of watts", cell)
 	}
-	if watts < 0 || watts > mostWatts {
-		return 0, nil
-	}
-	return watts, nil
+	return max(value*unit, 0), nil
 }
 
 // Each of these also takes a fraction of a second.
-var timeLayouts = []string{
+var dateLayouts = []string{
 	"2006/01/02 15:04:05", time.RFC3339, time.DateTime, "2006-01-02T15:04:05", "2006-01-02 15:04:05Z07:00", "2006/1/2 15:04:05",
+	"20060102 15:04:05", "2006-01-02T15:04:05Z0700", time.ANSIC,
 }
 
-// parseTime reads a date and time, or the seconds or milliseconds since the Unix epoch.
-func parseTime(cell string) (time.Duration, error) {
-	const earliest, latest = 1e9, 4e9 // 2001 to 2096
-	for _, layout := range timeLayouts {
+// A number between these is of seconds since the Unix epoch: 2001 to 2096.
+const earliest, latest = 1e9, 4e9
+
+func parseDate(cell string) (time.Duration, bool) {
+	for _, layout := range dateLayouts {
 		if t, err := time.Parse(layout, cell); err == nil && t.Unix() >= 0 && t.Unix() < latest {
-			return time.Duration(t.UnixNano()), nil
+			return time.Duration(t.UnixNano()), true
 		}
 	}
-	if number, err := strconv.ParseFloat(cell, 64); err == nil {
-		for _, unit := range []time.Duration{time.Second, time.Millisecond} {
-			if seconds := number * unit.Seconds(); seconds >= earliest && seconds < latest {
+	return 0, false
+}
+
+// clock reads a log's times, and remembers what they leave open.
+type clock struct {
+	undated  bool          // some time has no date
+	unitless bool          // some time was a count in no stated unit, and was taken as seconds
+	last     time.Duration // the latest time of day, with the midnights before it
+}
+
+// parse reads a date and time, a time of day, Unix time in any unit, or a count of ticks since logging began.
+func (c *clock) parse(cell string, tick time.Duration) (time.Duration, error) {
+	if number, err := strconv.ParseFloat(strings.Replace(cell, ",", ".", 1), 64); err == nil {
+		for unit := time.Second; unit >= time.Nanosecond; unit /= 1000 {
+			if seconds := number * unit.Seconds(); seconds >= earliest && seconds < latest && (tick == 0 || tick == unit) {
 				return time.Duration(number * float64(unit)).Round(time.Microsecond), nil
 			}
 		}
+		unit := cmp.Or(tick, time.Second)
+		if number >= 0 && number*unit.Seconds() < earliest {
+			c.undated, c.unitless = true, tick == 0
+			return time.Duration(number * float64(unit)).Round(time.Microsecond), nil
+		}
+	} else if at, ok := parseDate(cell); ok {
+		return at, nil
+	} else if at, ok := parseDate("1970/01/01 " + cell); ok {
+		const day = 24 * time.Hour
+		c.undated, c.last = true, at+max((c.last-at).Round(day), 0)
+		return c.last, nil
 	}
 	return 0, fmt.Errorf("timestamp: %.40q is not year first with seconds, like 2024/05/31 14:03:07.250", cell)
 }

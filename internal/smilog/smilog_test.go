@@ -37,6 +37,14 @@ func TestTheSameLogSavedInManyWays(t *testing.T) {
 		"cut off":            log + "2025/03/15 00:0",
 		"driver's complaint": log + "Unable to determine the device handle for GPU 0000:3B:00.0: Unknown Error\n",
 		"N/A and nonsense":   log + "2025/03/15 00:00:00.100, 0, [N/A]\n2025/03/15 00:00:00.101, 1, 4294967.29 W\n",
+		"no header":          rows,
+		"no header, more":    strings.NewReplacer(", 0, ", ", 97 %, 55, 0, ", ", 1, ", ", 3 %, 41, 1, ").Replace(rows),
+		"a script's header":  replaced("timestamp, index, power.draw [W]", "datetime,gpuIndex,power_W", " W\n", "\n"),
+		"beside a limit":     replaced("index, power.draw [W]", "index, power.limit [W], GPU Power (W)", ", 0, ", ", 0, 700, ", ", 1, ", ", 1, 700, "),
+		"a title of power":   "GPU power,\n" + log,
+		"microseconds":       "gpu,time_us,watts\n0,1741996799900000,650.25\n1,1741996799901000,70\n0,1741996800000000,150.5\n1,1741996800001000,71\n",
+		"milliwatts":         replaced("[W]", "[mW]", "650.25 W", "650250", "70.00 W", "70000", "150.50 W", "150500", "71.00 W", "71000 mW"),
+		"date and time":      replaced("timestamp", "Date, Time", "14 ", "14, ", "15 ", "15, "),
 		"ISO times":          replaced("/", "-", "14 ", "14T", "15 ", "15T"),
 		"instant preferred":  replaced("index, power.draw [W]", "index, power.draw [W], power.draw.instant [W]", ", 0, ", ", 0, 1.00 W, ", ", 1, ", ", 1, 1.00 W, "),
 	} {
@@ -58,19 +66,49 @@ func TestTheSameLogSavedInManyWays(t *testing.T) {
 
 func TestWhatCannotBeReadSaysWhy(t *testing.T) {
 	for text, want := range map[string]string{
-		"":                       "no power.draw column",
-		header:                   "no power readings",
-		rows:                     "line 1: no header, and the fields cannot be told apart",
-		"power.draw [W]\n70 W\n": "line 2: no timestamp column",
-		header + "03/04/2025 10:00:00, 0, 70 W\n":                                                       "line 2: timestamp: \"03/04/2025 10:00:00\" is not year first",
-		header + "2025/03/04 10:00:00, 0, 7x0 W\n":                                                      "line 2: power.draw: \"7x0 W\" is not a number",
-		header + "2025/03/04 10:00:00, 0, 70,5\n":                                                       "a decimal comma needs quotes",
-		header + "2025/03/04 10:00:00, 0, \"1,200\"\n":                                                  "decimal comma or a thousands separator",
+		"":                                 "no power.draw column",
+		header:                             "no power readings",
+		strings.ReplaceAll(rows, " W", ""): "line 1: no header, and the fields cannot be told apart",
+		"timestamp,load\n2025/03/04 10:00:00,70\n":     "the header \"timestamp, load\" has no column known to be",
+		"time,card_power,device_power\n":               "choose with --column",
+		"time,power.limit [W],cpu_power\n1,2,3\n":      "has no column known to be",
+		"Time,Power\n2025-03-04 10:00:00,60000\n":      "give --unit mW",
+		"time,power\n100,70\n200,80\n":                 "no known unit",
+		"power.draw [W]\n70 W\n":                       "line 2: no timestamp column",
+		header + "03/04/2025 10:00:00, 0, 70 W\n":      "line 2: timestamp: \"03/04/2025 10:00:00\" is not year first",
+		header + "2025/03/04 10:00:00, 0, 7x0 W\n":     "line 2: power.draw [W]: \"7x0 W\" is not a number",
+		header + "2025/03/04 10:00:00, 0, 70,5\n":      "a decimal comma needs quotes",
+		header + "2025/03/04 10:00:00, 0, \"1,200\"\n": "decimal comma or a thousands separator",
 		header + "2025/03/04 10:00:00, 0, 70\n2025/03/04 10:00:00, 0, 71\n2025/03/04 10:00:00, 0, 72\n": "keep the milliseconds",
 	} {
 		if _, err := Read(strings.NewReader(text), Options{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
 		}
+	}
+}
+
+func TestLogsWithoutDatesOrWithAColumnForEachGPU(t *testing.T) {
+	want := []GPU{{"0", []Sample{{0, 600}, {time.Second, 200}}}, {"1", []Sample{{0, 70}, {time.Second, 80}}}}
+	const wide = "0,600,70\n1,200,80\n"
+	for text, options := range map[string]Options{
+		"time_s,GPU 0,GPU 1\n" + wide:                                                                                {},
+		"t,power.draw [W],power.draw [W]\n" + wide:                                                                   {},
+		"elapsed_ms,gpu0_power,gpu1_power,total_power\n0,600,70,670\n1000,200,80,280\n":                              {},
+		"time,GPU 0,GPU 1\n00:00:00,600000,70000\n00:00:01,200000,80000\n":                                           {Unit: "mW"},
+		"time_s,gpu,load\n0,0,600\n0,1,70\n1,0,200\n1,1,80\n":                                                        {Columns: []string{"load"}},
+		"# gpu   pwr  sm\n# Idx     W   %\n    0   600  99 \n    1    70   - \n    0   200  99 \n    1    80   - \n": {Interval: time.Second},
+	} {
+		log, err := Read(strings.NewReader(text), options)
+		if err != nil || !cmp.Equal(want, log.GPUs) || !log.Undated {
+			t.Errorf("%q: got %v, %v", text, log, err)
+		}
+	}
+}
+
+func TestATimeOfDayRunsOnPastMidnight(t *testing.T) {
+	log, err := Read(strings.NewReader("#Time     gpu  pwr\n#HH:MM:SS  Idx    W\n 23:59:59  0  70\n 00:00:00  0  80\n"), Options{})
+	if err != nil || Gap(log.GPUs[0].Samples) != time.Second || len(log.Notes) > 0 {
+		t.Errorf("got %v, %v", log, err)
 	}
 }
 

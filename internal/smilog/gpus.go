@@ -1,0 +1,54 @@
+package smilog
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// checkDistinct refuses readings that often differ at one instant: they are of
+// several GPUs, or their timestamps have been rounded.
+func checkDistinct(gpu *GPU) error {
+	clashes := 0
+	for i := 1; i < len(gpu.Samples); i++ {
+		if gpu.Samples[i].At == gpu.Samples[i-1].At {
+			clashes++
+		}
+	}
+	if clashes > 1+len(gpu.Samples)/10 {
+		return fmt.Errorf("%d readings share their timestamp with another of the same GPU; "+
+			"keep the milliseconds, and log the index column", clashes)
+	}
+	return nil
+}
+
+// unweave splits the rows of a log that does not name its GPUs. nvidia-smi
+// writes a row for each in a burst, and then sleeps.
+func unweave(rows []Sample) []GPU {
+	whole := []GPU{{Name: "0", Samples: rows}}
+	if len(rows) < 8 {
+		return whole
+	}
+	pause := (rows[len(rows)-1].At - rows[0].At) / time.Duration(len(rows)-1)
+	var bursts [][]Sample
+	sizes := map[int]int{}
+	for from, i := 0, 1; i <= len(rows); i++ {
+		if i == len(rows) || rows[i].At-rows[i-1].At > pause*5/4 {
+			bursts, sizes[i-from] = append(bursts, rows[from:i]), sizes[i-from]+1
+			from = i
+		}
+	}
+	size := len(bursts[len(bursts)/2])
+	// Timestamps cut to the second make bursts too, but all at one instant.
+	rounded := !slices.ContainsFunc(rows, func(s Sample) bool { return s.At%time.Second != 0 })
+	if size < 2 || size > 64 || len(bursts) < 4 || 10*sizes[size]*size < 8*len(rows) || rounded {
+		return whole
+	}
+	gpus := make([]GPU, size)
+	for _, burst := range bursts {
+		for i := 0; len(burst) == size && i < size; i++ {
+			gpus[i].Name, gpus[i].Samples = fmt.Sprint(i), append(gpus[i].Samples, burst[i])
+		}
+	}
+	return gpus
+}

@@ -1,0 +1,232 @@
+package smilog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+var errNoPower = errors.New("no power.draw column; log with " +
+	"`nvidia-smi --query-gpu=timestamp,index,power.draw.instant --format=csv -lms 100`, or name a headerless log's fields with --query")
+
+// reader turns a log's rows into samples.
+type reader struct {
+	options Options
+	unit    float64 // Options.Unit, in watts
+	layout  *layout
+	clock   clock
+	log     Log
+	index   map[string]int
+
+	// unknown is the latest line of words before any layout: a title, or a header that names no power.
+	unknown []string
+
+	readings   int
+	blank      int // readings that the driver could not give
+	huge       int // those of the blank that are more than a GPU draws, but not a failed sensor's
+	stray      int // lines that are no row, such as the driver's messages
+	firstStray int
+}
+
+func newReader(options Options) (*reader, error) {
+	r := &reader{options: options, index: map[string]int{}}
+	if r.unit = map[string]float64{"": 1, "W": 1, "mW": 1e-3, "kW": 1e3}[options.Unit]; r.unit == 0 {
+		return nil, fmt.Errorf("--unit: %q is not W, mW or kW", options.Unit)
+	}
+	if options.Query == "" {
+		return r, nil
+	}
+	var err error
+	if r.layout, err = fromHeader(strings.Split(options.Query, ","), options.Columns); r.layout == nil {
+		return nil, cmp.Or(err, errNoPower)
+	}
+	return r, nil
+}
+
+func (r *reader) row(line int, cells []string) error {
+	if cells[0] == "#" { // dmon's header
+		cells = cells[1:]
+	}
+	filled, numbers := 0, 0
+	for i := range cells {
+		if cells[i] = strings.TrimSpace(cells[i]); cells[i] != "" {
+			filled++
+		}
+		if startsNumber(cells[i]) {
+			numbers++
+		}
+	}
+	// The header comes again wherever logging was restarted.
+	if numbers == 0 && filled > 0 {
+		if header, err := fromHeader(cells, r.options.Columns); header != nil || err != nil {
+			r.layout = header
+			return err
+		}
+	}
+	switch {
+	case filled == 0, r.layout != nil && numbers == 0 && slices.Contains(cells, "Idx"): // dmon's line of units
+		return nil
+	case r.layout == nil && numbers == 0:
+		if filled > 1 {
+			r.unknown = slices.Clone(cells)
+		}
+		return nil
+	case r.layout == nil:
+		var err error
+		if r.layout, err = fromRow(cells); len(r.unknown) == len(cells) && (err != nil || r.layout != nil && len(r.options.Columns) > 0) {
+			return r.noPower()
+		} else if r.layout == nil {
+			return err // nil for a title
+		}
+	}
+	if len(cells) < r.layout.needed || filled == 1 && r.layout.needed > 1 && r.layout.time < 0 {
+		r.strayed(line)
+		return nil
+	}
+	return r.sample(line, cells, filled)
+}
+
+// noPower says why no column of power was found.
+func (r *reader) noPower() error {
+	switch header := strings.Join(r.unknown, ", "); {
+	case len(r.options.Columns) > 0:
+		return fmt.Errorf("--column: no header has %q", r.options.Columns)
+	case header != "":
+		return fmt.Errorf("the header %.200q has no column known to be a GPU's power; name it with --column, or log power.draw.instant", header)
+	}
+	return errNoPower
+}
+
+func (r *reader) strayed(line int) {
+	r.stray, r.firstStray = r.stray+1, cmp.Or(r.firstStray, line)
+}
+
+func (r *reader) sample(line int, cells []string, filled int) error {
+	l := r.layout
+	var at time.Duration
+	if l.time >= 0 {
+		stamp := cells[l.time]
+		if l.date >= 0 {
+			stamp = cells[l.date] + " " + stamp
+		}
+		var err error
+		if at, err = r.clock.parse(stamp, l.tick); err != nil && (filled == 1 || !startsNumber(stamp) && !startsNumber(cells[l.powers[0].cell])) {
+			r.strayed(line)
+			return nil
+		} else if err != nil {
+			return err
+		}
+	} else if r.options.Interval <= 0 {
+		return errors.New("no timestamp column; give the time between readings with --interval")
+	}
+	if len(cells) > l.width && slices.ContainsFunc(cells[l.width:], func(cell string) bool { return cell != "" }) {
+		return fmt.Errorf("%d fields under a header of %d; a decimal comma needs quotes or another separator", len(cells), l.width)
+	}
+	for i := range l.powers {
+		if err := r.reading(at, cells, &l.powers[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reader) reading(at time.Duration, cells []string, p *power) error {
+	watts, err := parseWatts(cells[p.cell], cmp.Or(p.watts, r.unit))
+	if err != nil {
+		return fmt.Errorf("%s: %w", cmp.Or(p.heading, "power"), err)
+	}
+	gpu, err := r.gpu(r.layout.name(cells, p))
+	if err != nil {
+		return err
+	}
+	if r.layout.time < 0 {
+		at, r.clock.undated = time.Duration(len(gpu.Samples))*r.options.Interval, true
+	}
+	if watts > mostWatts {
+		if watts < failedWatts {
+			r.huge++
+		}
+		watts = 0
+	}
+	if r.readings++; watts == 0 {
+		r.blank++
+	}
+	gpu.Samples = append(gpu.Samples, Sample{at, watts})
+	return nil
+}
+
+func (r *reader) gpu(name string) (*GPU, error) {
+	i, ok := r.index[name]
+	if !ok {
+		if i = len(r.log.GPUs); i == MaxGPUs {
+			return nil, fmt.Errorf("more than the limit of %d GPUs in one file", MaxGPUs)
+		}
+		name = strings.Clone(name)
+		r.index[name], r.log.GPUs = i, append(r.log.GPUs, GPU{Name: name})
+	}
+	return &r.log.GPUs[i], nil
+}
+
+func (r *reader) note(format string, args ...any) {
+	r.log.Notes = append(r.log.Notes, fmt.Sprintf(format, args...))
+}
+
+func (r *reader) finish() (*Log, error) {
+	if r.layout == nil {
+		return nil, r.noPower()
+	}
+	if 10*r.huge > r.readings {
+		return nil, fmt.Errorf("%d of %d readings are over %d W, which no GPU draws; if they are milliwatts, give --unit mW", r.huge, r.readings, mostWatts)
+	}
+	if err := r.sortGPUs(); err != nil {
+		return nil, err
+	}
+	if r.clock.unitless {
+		// Outside these, they are likelier to be milliseconds, or a spreadsheet's days.
+		if gap := Gap(r.log.GPUs[0].Samples); gap < time.Millisecond || gap >= 10*time.Second {
+			return nil, errors.New("the times are numbers in no known unit; name the column time_s or time_ms, or write dates")
+		}
+		r.note("took the times to be seconds; if they are milliseconds, name the column time_ms")
+	}
+	if r.layout.note != "" {
+		r.note("%s", r.layout.note)
+	}
+	if r.blank > 0 {
+		r.note("left out %d readings that were blank, N/A or impossible", r.blank)
+	}
+	if r.stray > 0 {
+		r.note("left out %d lines that are not whole rows, from line %d", r.stray, r.firstStray)
+	}
+	column, _, _ := strings.Cut(r.layout.powers[0].heading, "[")
+	r.log.Column, r.log.Undated = strings.ToLower(strings.TrimSpace(column)), r.clock.undated
+	return &r.log, nil
+}
+
+// sortGPUs leaves each GPU its own readings, in order and without the blanks.
+func (r *reader) sortGPUs() error {
+	gpus := r.log.GPUs
+	if len(gpus) > 64 && len(gpus) == r.readings {
+		return errors.New("every row names another GPU; if the index column only numbers the rows, rename it")
+	}
+	if len(gpus) == 1 && (gpus[0].Name == "" || r.layout.guessed) {
+		if gpus = unweave(gpus[0].Samples); len(gpus) > 1 {
+			r.note("no index column: took the rows to be %d GPUs in turn", len(gpus))
+		}
+	}
+	for i := range gpus {
+		gpu := &gpus[i]
+		gpu.Samples = slices.DeleteFunc(gpu.Samples, func(s Sample) bool { return s.Watts == 0 })
+		slices.SortStableFunc(gpu.Samples, func(a, b Sample) int { return cmp.Compare(a.At, b.At) })
+		gpu.Samples = slices.Compact(gpu.Samples)
+		if err := checkDistinct(gpu); err != nil {
+			return err
+		}
+	}
+	if r.log.GPUs = slices.DeleteFunc(gpus, func(gpu GPU) bool { return len(gpu.Samples) == 0 }); len(r.log.GPUs) == 0 {
+		return fmt.Errorf("no power readings: %d rows under the header, and none with watts", r.blank)
+	}
+	return nil
+}
