@@ -21,6 +21,7 @@ import (
 // cluster runs controllers in virtual time, a millisecond a step, and plays
 // their Hosts: every node is alive unless it is in silent.
 type cluster struct {
+	clockError time.Duration // of the wall clock of a controller that starts now
 	testing.TB
 	now     mono.Time
 	random  *rand.Rand
@@ -80,7 +81,7 @@ func (m *member) start() {
 	c := m.cluster
 	m.nodes = map[site.NodeID]wire.Assignment{}
 	config := consensus.Config{Self: m.id, Peers: []site.ControllerID{1, 2, 3}, Boot: c.random.Uint64() | 1, SnapshotBytes: 4096}
-	m.Controller = New(c.now, Config{Consensus: config, Clock: site.Time(c.now)}, m.disk.Load(), m)
+	m.Controller = New(c.now, Config{Consensus: config, Clock: site.Time(c.now).Add(c.clockError)}, m.disk.Load(), m)
 }
 
 // later does something in ms milliseconds, unless the controller has restarted.

@@ -50,6 +50,7 @@ type Controller struct {
 	raft   *consensus.Node
 	now    mono.Time
 	clock  site.Clock
+	led    ledTime
 	chores mono.Time // when the periodic work is due
 	halted bool
 
@@ -109,6 +110,8 @@ func (c *Controller) Tick(now mono.Time) {
 		c.tendReforms()
 		if c.lead != nil {
 			c.lead.tend()
+		} else if c.role.Leader != 0 {
+			c.led.keep(c.clock)
 		}
 	}
 	c.raft.Tick(now)

@@ -220,6 +220,73 @@ func TestATimeLimitOutlivesItsLeader(t *testing.T) {
 	c.await(id, state.Failed)
 }
 
+func TestATimeLimitDoesNotCountAStepOfTheClock(t *testing.T) {
+	for _, step := range []time.Duration{2 * time.Hour, -2 * time.Hour, 5 * 365 * 24 * time.Hour} {
+		c := newCluster(t, 1, testSite(1))
+		command := submit("", 8)
+		command.Submit.Spec.TimeLimit = 20 * time.Second
+		id := c.do(command).Job
+		c.await(id, state.Running)
+		began := c.now
+		c.run(time.Second)
+		c.clockError = step
+		for _, m := range c.members {
+			m.start()
+		}
+		c.until("a leader", func() bool { return c.leader() != nil })
+		unled := c.now.Sub(began)
+		c.run(5 * time.Second)
+		c.leader().Controller = nil // its successor must skip the step too, and only once
+		c.await(id, state.Stopping)
+		if took := c.now.Sub(began); took < 20*time.Second || took > 20200*time.Millisecond+unled {
+			t.Errorf("with a step of %v, it was stopped after %v", step, took)
+		}
+	}
+}
+
+func TestATimeLimitCountsAnOutageThatAControllerSatThrough(t *testing.T) {
+	c := newCluster(t, 1, testSite(1))
+	command := submit("", 8)
+	command.Submit.Spec.TimeLimit = time.Minute
+	id := c.do(command).Job
+	c.await(id, state.Running)
+	for _, m := range c.members {
+		m.cut = true
+	}
+	c.run(2 * longestStep)
+	for _, m := range c.members {
+		m.cut = false
+	}
+	c.until("a leader", func() bool { return c.leader() != nil })
+	if took := c.await(id, state.Stopping); took > time.Second {
+		t.Errorf("it ran for %v more", took)
+	}
+}
+
+func TestAJobSubmittedByAFastClockHasItsTimeLimit(t *testing.T) {
+	c := newCluster(t, 1, testSite(1))
+	restart := func(clockError time.Duration) {
+		c.clockError = clockError
+		for _, m := range c.members {
+			m.start()
+		}
+		c.until("a leader", func() bool { return c.leader() != nil })
+	}
+	first := c.do(submit("", 8)).Job
+	c.await(first, state.Running)
+	restart(2 * time.Hour)
+	command := submit("", 8)
+	command.Submit.Spec.TimeLimit = 10 * time.Second
+	id := c.do(command).Job
+	restart(0)
+	c.run(time.Second)
+	c.endAll(wire.TaskDone)
+	c.await(id, state.Running)
+	if took := c.await(id, state.Stopping); took < 9900*time.Millisecond || took > 10200*time.Millisecond {
+		t.Errorf("it was stopped after %v", took)
+	}
+}
+
 func TestAControllerIsReplaced(t *testing.T) {
 	c := newCluster(t, 1, testSite(1))
 	id := c.do(submit("", 8)).Job

@@ -37,6 +37,7 @@ type leader struct {
 	starting  bool         // a batch of starts awaits its outcome
 	lingering []site.JobID // cancelled jobs that await their turn to stop
 	deadlines *btree.BTreeG[deadline]
+	skipping  int        // steps of the clock that the deadlines have yet to skip
 	metered   site.JobID // the last job whose energy was written
 	energy    []state.Energy
 	unmetered float64 // jobs owed a turn
@@ -44,15 +45,6 @@ type leader struct {
 	enforceLag time.Duration // of the slowest node
 
 	admitFrom, nextPlan, nextSteer mono.Time
-}
-
-type deadline struct {
-	at      site.Time
-	overrun state.Overrun
-}
-
-func (a deadline) less(b deadline) bool {
-	return a.at < b.at || a.at == b.at && a.overrun.Job < b.overrun.Job
 }
 
 func newLeader(c *Controller) *leader {
@@ -81,11 +73,6 @@ func (l *leader) track(job *state.Job, written int64) {
 	}
 }
 
-func deadlineOf(job *state.Job) deadline {
-	const century = 100 * 365 * 24 * time.Hour // keeps the sum from overflowing
-	return deadline{job.Started.Add(min(job.TimeLimit, century)), state.Overrun{Job: job.ID, Attempt: job.Attempt}}
-}
-
 // follow takes what a command changed.
 func (l *leader) follow(changes state.Changes) {
 	for _, change := range changes.Jobs {
@@ -101,6 +88,9 @@ func (l *leader) follow(changes state.Changes) {
 		}
 		if placed(change.Old) && job.State != state.Running {
 			l.deadlines.Delete(deadlineOf(change.Old))
+		} else if placed(change.Old) && job.Skipped != change.Old.Skipped {
+			l.deadlines.Delete(deadlineOf(change.Old))
+			l.deadlines.Set(deadlineOf(job))
 		}
 	}
 }
@@ -224,19 +214,6 @@ func (l *leader) scatter(now site.Time) {
 			offsets[i] = state.SetOffset{Job: o.Job, Seq: o.Offset.Seq, Delay: o.Offset.Delay, From: o.Offset.From}
 		}
 		l.post(&state.Command{Offsets: offsets})
-	}
-}
-
-func (l *leader) stopOverruns(now site.Time) {
-	var overruns []state.Overrun
-	l.deadlines.Scan(func(d deadline) bool {
-		if d.at <= now {
-			overruns = append(overruns, d.overrun)
-		}
-		return d.at <= now && len(overruns) < maxBatch
-	})
-	if len(overruns) > 0 {
-		l.post(&state.Command{Overruns: overruns})
 	}
 }
 

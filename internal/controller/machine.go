@@ -31,6 +31,7 @@ func (m machine) Restore(index uint64, snapshot []byte) {
 	m.admitter, m.ramp = admit.New(restored), ramp.New()
 	m.setPolicy()
 	for job := range restored.Jobs(state.Running, state.Stopping) {
+		m.led.logged = max(m.led.logged, job.CountedFrom())
 		if whole(job) {
 			m.ramp.Started(job.Started, m.rampJob(job, job.Placement))
 		}
@@ -48,6 +49,7 @@ func (m machine) Apply(index uint64, data []byte) {
 	}
 	result, changes := m.state.Apply(command)
 	m.frozen, m.applied = nil, index
+	m.led.read(command)
 	m.admitter.Follow(changes)
 	m.setPolicy()
 	for _, node := range changes.Nodes {
@@ -107,6 +109,9 @@ func (m machine) Led(id site.ControllerID, term uint64) {
 		m.lead = newLeader(m.Controller)
 	}
 	m.resendProposals()
+	if m.lead != nil {
+		m.lead.followClock()
+	}
 }
 
 func (c *Controller) setPolicy() {

@@ -79,6 +79,9 @@ func (s *State) dispatch(c *Command) Result {
 	for _, end := range c.Ends {
 		s.end(c.At, end)
 	}
+	if c.Skip != 0 {
+		s.skip(c.Skip)
+	}
 	for _, overrun := range c.Overruns {
 		s.overrun(c.At, overrun)
 	}

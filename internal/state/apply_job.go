@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"splay/internal/rhythm"
 	"splay/internal/site"
@@ -102,6 +103,9 @@ func (s *State) Place(at site.Time, c *Start) bool {
 	next := *job
 	next.Attempt, next.Placement, next.Tasks = c.Attempt, c.Placement, len(c.Placement)
 	next.Started, next.Reason, next.ExitCode, next.Offset = max(at, job.Submitted), "", 0, rhythm.Offset{}
+	if next.Skipped = 0; job.TimeLimit > 0 && next.Started.Sub(at) > time.Minute {
+		next.Skipped = at.Sub(next.Started) // it was submitted by a clock that was fast
+	}
 	next.enter(next.Started, Running, fmt.Sprintf("attempt %d", c.Attempt))
 	s.putJob(job, &next)
 	return true
@@ -170,9 +174,19 @@ func retry(used, allowed int) JobState {
 	return Failed
 }
 
+func (s *State) skip(step time.Duration) {
+	for _, job := range slices.Collect(s.Jobs(Running)) {
+		if job.TimeLimit > 0 {
+			next := *job
+			next.Skipped += step
+			s.putJob(job, &next)
+		}
+	}
+}
+
 func (s *State) overrun(at site.Time, c Overrun) {
 	job := s.Job(c.Job)
-	if job == nil || job.State != Running || job.Attempt != c.Attempt || job.TimeLimit == 0 || at.Sub(job.Started) < job.TimeLimit {
+	if job == nil || job.State != Running || job.Attempt != c.Attempt || job.TimeLimit == 0 || at.Sub(job.CountedFrom()) < job.TimeLimit {
 		return
 	}
 	next := *job

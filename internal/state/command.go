@@ -48,6 +48,8 @@ type Command struct {
 	Misfits []site.JobID `cbor:"46,keyasint,omitempty"`
 	// Stops are lingering jobs whose turn to stop has come.
 	Stops []site.JobID `cbor:"47,keyasint,omitempty"`
+	// Skip is a step of the site clock that the running jobs' time limits do not count.
+	Skip time.Duration `cbor:"48,keyasint,omitempty"`
 }
 
 // Origin numbers the commands of one run of one controller, so that a command

@@ -93,7 +93,12 @@ type Job struct {
 	Finish uint64 `cbor:"22,keyasint,omitempty"`
 	// Lingering marks a Stopping job whose tasks have yet to be told.
 	Lingering bool `cbor:"23,keyasint,omitempty"`
+	// Skipped is the time since Started that a time limit does not count: see [Command.Skip].
+	Skipped time.Duration `cbor:"24,keyasint,omitempty"`
 }
+
+// CountedFrom returns the site time from which the latest attempt's time limit counts.
+func (j *Job) CountedFrom() site.Time { return j.Started.Add(j.Skipped) }
 
 // Piece is one node's part of a gang.
 type Piece struct {
