@@ -31,13 +31,13 @@ func TestStartsByFlooringAndChargesPeakMeanwhile(t *testing.T) {
 
 func TestReportsALoweringAtOnceDespiteDrift(t *testing.T) {
 	r := floored(hardware(1))
-	r.cards[0].delay += r.cards[0].delay * 400 / 1e6
+	r.cards[0].delay += r.cards[0].delay * 1900 / 1e6
 	r.order(1400, long, 2000)
 	r.run(100 * ms)
 	r.order(400, long, 1000)
 	r.run(50 * ms)
 	r.expect(t, 1400, 2000)
-	r.run(30 * time.Microsecond)
+	r.run(105 * time.Microsecond)
 	r.expect(t, 400, 1000)
 	if r.ticks != 1 || r.writes != 2 {
 		t.Fatalf("%d wake-ups and %d writes for a raise and a lowering; want 1 and 2", r.ticks, r.writes)

@@ -66,8 +66,8 @@ func (t *timing) late() time.Duration { return 2*t.usual + lateBy }
 // Half of Actuation is kept in any case, for a bound that left the writes out.
 func (t *timing) delay(hw *site.Hardware) time.Duration {
 	delay := max(hw.Actuation-time.Duration(hw.Accelerators)*t.lowest, hw.Actuation/2)
-	// The extra 500 ppm covers drift between the guard's clock and the device's.
-	return delay + delay/2000 + time.Microsecond
+	// The extra 2,000 ppm covers a clock that runs as fast as a lease allows for.
+	return delay + delay/500 + time.Microsecond
 }
 
 // lead returns how long before a lease ends the flooring must begin. It is longer
