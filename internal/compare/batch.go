@@ -18,6 +18,7 @@ import (
 	"splay/internal/record"
 	"splay/internal/scenario"
 	"splay/internal/sim"
+	"splay/internal/site"
 )
 
 // Batch says how to run many simulations.
@@ -55,10 +56,14 @@ func (b *Batch) trials(s *scenario.Scenario, policy, dir string) []*trial {
 func (b *Batch) run(ctx context.Context, trials []*trial) error {
 	// splay's own runs are by far the longest, so they go first and count for more.
 	weight := func(t *trial) int {
-		if t.policy == "splay" {
+		switch t.policy {
+		case "splay":
 			return 20
+		case "fixed": // it tries a dozen limits
+			return 4
+		default:
+			return 1
 		}
-		return 1
 	}
 	trials = slices.Clone(trials)
 	slices.SortStableFunc(trials, func(a, b *trial) int { return weight(b) - weight(a) })
@@ -100,16 +105,18 @@ type Result struct {
 	Goodput, SlowestJob  float64
 	SwingW, SwingUnits   float64
 	UnitW                float64
-	PeakShare, OverShare float64 // after settling: the highest draw ÷ the cap, and the part of the time over it
+	PeakShare, OverShare float64    // after settling: the highest draw ÷ the cap, and the part of the time over it
+	FixedLimit           site.Watts // the lowest that the policy "fixed" chose
 	Broken               []string
 }
 
 func worstOf(trials []*trial) Result {
-	worst := Result{Policy: trials[0].policy, Goodput: math.Inf(1), SlowestJob: math.Inf(1)}
+	worst := Result{Policy: trials[0].policy, FixedLimit: trials[0].run.FixedLimit, Goodput: math.Inf(1), SlowestJob: math.Inf(1)}
 	for _, t := range trials {
 		s := t.summary
 		worst.Goodput, worst.SlowestJob = min(worst.Goodput, s.Goodput), min(worst.SlowestJob, s.SlowestJob)
 		worst.SwingW, worst.SwingUnits, worst.UnitW = max(worst.SwingW, s.SwingW), max(worst.SwingUnits, s.SwingUnits), max(worst.UnitW, s.UnitW)
+		worst.FixedLimit = min(worst.FixedLimit, s.FixedLimitW)
 		rows, over := t.run.Settled(), 0.0
 		for _, row := range rows {
 			if worst.PeakShare = max(worst.PeakShare, row.PeakW/float64(row.CapW)); row.OverCap() {

@@ -1,12 +1,14 @@
 package compare
 
 import (
+	"cmp"
 	"slices"
 
 	"splay/internal/scenario"
 )
 
-// Bounds are goodputs that no scheduler beats by giving each job a limit.
+// Bounds are goodputs that no scheduler beats by giving each job a limit, with the
+// mean draw within the cap.
 type Bounds struct {
 	// Physical has the phases interleave perfectly, so that only the mean draw
 	// need fit the cap. Granted also keeps every accelerator's floor reserved, as
@@ -14,13 +16,14 @@ type Bounds struct {
 	Physical, Granted float64
 }
 
-// Bound returns the bounds of a scenario whose jobs and cap never change, and false for another.
+// Bound returns the bounds of a scenario with one kind of accelerator, whose jobs
+// and cap never change, and false for another. It takes every card to be average.
 func Bound(s *scenario.Scenario) (Bounds, bool) {
 	changes := func(e scenario.Event) bool {
-		return e.Do == scenario.SetCap || e.Do == scenario.Cancel || e.Do == scenario.PowerOff
+		return e.Do == scenario.SetCap || e.Do == scenario.Cancel || e.Do == scenario.PowerOff || e.Do == scenario.Stall
 	}
 	churns := func(g scenario.Group) bool { return g.SubmitS != nil || g.WorkS != nil }
-	if slices.ContainsFunc(s.Events, changes) || slices.ContainsFunc(s.Groups, churns) {
+	if len(s.Kinds) > 0 || slices.ContainsFunc(s.Events, changes) || slices.ContainsFunc(s.Groups, churns) {
 		return Bounds{}, false
 	}
 	return Bounds{bound(s, 0), bound(s, s.Accelerator.FloorW*(1+s.Accelerator.Overshoot))}, true
@@ -39,7 +42,7 @@ func bound(s *scenario.Scenario, reserved float64) float64 {
 	}
 	var jobs [][]choice
 	for _, job := range s.Jobs() {
-		jobs, idle = append(jobs, choices(&s.Accelerator, &job, reserved)), idle-job.Group.Accelerators
+		jobs, idle = append(jobs, choices(s, &job, reserved)), idle-job.Group.Accelerators
 	}
 	budget -= float64(s.Site.Nodes)*s.Site.NodeBaseW + float64(idle)*max(s.Accelerator.IdleW, reserved)
 
@@ -66,29 +69,37 @@ func bound(s *scenario.Scenario, reserved float64) float64 {
 }
 
 // choices returns what a job does under each limit at which its speed has a corner.
-func choices(a *scenario.Accelerator, job *scenario.Job, reserved float64) []choice {
-	group := job.Group
+func choices(s *scenario.Scenario, job *scenario.Job, reserved float64) []choice {
+	a, group, curve := &s.Accelerator, job.Group, s.CurveOf(job.Group)
 	type phase struct{ seconds, natural float64 }
-	phases := []phase{{job.PeriodS * job.Duty, group.ComputeW}, {job.PeriodS * (1 - job.Duty), group.ExchangeW}}
+	phases, shape := []phase{{job.PeriodS * (1 - job.Duty), group.ExchangeW}}, group.Shape
+	if shape == nil {
+		shape = scenario.Shape{{1, 1}}
+	}
+	for _, part := range shape {
+		phases = append(phases, phase{part[0] * job.PeriodS * job.Duty, part[1] * group.ComputeW})
+	}
 	if pause := group.LongPause; pause != nil {
 		phases = append(phases, phase{pause.Seconds / float64(pause.Every), group.PauseW()})
 	}
-	floor, peak := a.FloorW*(1+a.Overshoot), a.PeakW*(1+a.Overshoot)
+	obeys := 1 + *cmp.Or(s.Actual.Overshoot, &a.Overshoot)
+	floor, peak := a.FloorW*obeys, a.PeakW*obeys
 	limits := []float64{floor, peak}
 	for _, p := range phases {
 		limits = append(limits, p.natural)
-		for _, point := range a.SpeedCurve {
+		for _, point := range curve {
 			limits = append(limits, point[0]*p.natural)
 		}
 	}
 	var options []choice
-	for _, limit := range limits {
+	slices.Sort(limits)
+	for _, limit := range slices.Compact(limits) {
 		if limit < floor || limit > peak {
 			continue
 		}
 		var work, seconds, joules float64
 		for _, p := range phases {
-			took := p.seconds / max(a.SpeedCurve.Speed(limit/p.natural), 1e-9)
+			took := p.seconds / max(curve.Speed(limit/p.natural), 1e-9)
 			work, seconds, joules = work+p.seconds, seconds+took, joules+took*max(min(limit, p.natural), reserved)
 		}
 		size := float64(group.Accelerators)

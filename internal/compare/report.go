@@ -45,6 +45,9 @@ func (r *Report) Print(w io.Writer) error {
 	if slices.ContainsFunc(r.Results, func(x Result) bool { return x.OverShare == 0 && slices.Contains(x.Broken, "cap") }) {
 		fmt.Fprintln(table, "limits that add up to more than the cap break its promise, even if the draw stays under")
 	}
+	if i := slices.IndexFunc(r.Results, func(x Result) bool { return x.FixedLimit > 0 }); i >= 0 && !r.Swept {
+		fmt.Fprintf(table, "fixed: the highest limit for all cards that kept the draw within bounds was %v, which only hindsight can tell\n", r.Results[i].FixedLimit)
+	}
 	if b := r.Bounds; b != nil {
 		fmt.Fprintf(table, "bounds on goodput: %.4f with the mean draw at the cap, %.4f for any scheme of grants\n", b.Physical, b.Granted)
 	}
@@ -69,6 +72,7 @@ func (r *Report) write(dir string) error {
 // colours can be told apart with the common kinds of colour blindness.
 var colours = map[string]string{
 	"splay": "#0072b2", "uncapped": "#777777", "static": "#009e73", "reactive": "#d55e00", "banded": "#cc79a7", "averaged": "#e69f00",
+	"fixed": "#56b4e9",
 }
 
 const boundColour = "#222222"

@@ -135,10 +135,8 @@ func (t *trial) checkLimits() {
 			t.failf("node %d still holds watts of epoch %d, which epoch %d has minted again", index, epoch, minted)
 		}
 		node, raised := t.Plant.Node(index), site.Watts(0)
-		node.At(now)
 		for accelerator := range t.scenario.Site.AcceleratorsPerNode {
-			limit, _ := node.Limit(accelerator)
-			raised += limit - floor
+			raised += site.Watts(node.LimitInEffect(accelerator)) - floor
 		}
 		if now < m.excused[index] {
 			continue

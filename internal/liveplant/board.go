@@ -1,9 +1,7 @@
 package liveplant
 
 import (
-	"errors"
 	"fmt"
-	"math"
 	"os"
 	"sync/atomic"
 	"time"
@@ -11,14 +9,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"splay/internal/device"
 	"splay/internal/histogram"
-	"splay/internal/mono"
-	"splay/internal/site"
 )
 
 // Board is the memory that a plant shares with its nodes' agents and guards, in
-// the place of a device's registers. Using it takes no system call, and neither
+// the place of a device's registers. Reading it takes no system call, and neither
 // side can block the other by dying or freezing.
 type Board struct {
 	path  string
@@ -34,13 +29,25 @@ const (
 	headerWords    = wordRoundTrips + histogram.Buckets
 )
 
+// The words at the head of a node's block: what its cards accept, how long a write
+// blocks, and when the writes that have been begun will have returned.
+const (
+	wordFloor = iota
+	wordPeak
+	wordBallast
+	wordQuickestWrite
+	wordSlowestWrite
+	wordWritesDone
+	specWords
+)
+
 const (
 	holdsPerNode         = 64
 	writesPerAccelerator = 16
 )
 
 func blockWords(accelerators int) int {
-	return accelerators + ringWords(accelerators*writesPerAccelerator) + ringWords(holdsPerNode)
+	return specWords + 2*accelerators + ringWords(accelerators*writesPerAccelerator) + ringWords(holdsPerNode)
 }
 
 // newBoard makes a board that has no name in any file system, and so is never
@@ -97,51 +104,9 @@ func (b *Board) Device(node int) *Device {
 	accelerators := int(b.words[wordAccelerators].Load())
 	size := blockWords(accelerators)
 	block := b.words[headerWords+(node-int(b.words[wordFirst].Load()))*size:][:size]
-	holds := size - ringWords(holdsPerNode)
-	return &Device{registers: block[:accelerators], writes: block[accelerators:holds], holds: block[holds:]}
-}
-
-// Device is one node's simulated accelerators as its agent and guard see them.
-// One process at a time may set limits, and one may report grants.
-type Device struct {
-	// A register holds the watts read as a float32, the bit below, and the limit in force.
-	registers     []atomic.Uint64
-	writes, holds ring
-}
-
-const limitedBit = 1 << 31
-
-var errPlantBehind = errors.New("the plant has not taken the earlier limits")
-
-// Read implements [device.Sensors].
-func (d *Device) Read(accelerator int) device.Reading {
-	register := d.registers[accelerator].Load()
-	return device.Reading{Watts: float64(math.Float32frombits(uint32(register >> 32))), Limited: register&limitedBit != 0}
-}
-
-// Limit implements [device.Limits].
-func (d *Device) Limit(accelerator int) (site.Watts, error) {
-	return site.Watts(d.registers[accelerator].Load() & (limitedBit - 1)), nil
-}
-
-// SetLimit implements [device.Limits].
-func (d *Device) SetLimit(accelerator int, limit site.Watts) error {
-	if !d.writes.push(int64(accelerator), int64(limit)) {
-		return errPlantBehind
+	cards, holds := block[specWords:], size-ringWords(holdsPerNode)
+	return &Device{
+		spec: block[:specWords], readings: cards[:accelerators], limits: cards[accelerators : 2*accelerators],
+		writes: block[specWords+2*accelerators : holds], holds: block[holds:],
 	}
-	return nil
-}
-
-// Holding tells the meter that from now the node holds watts above its floor,
-// until expiry on the machine's clock. It reports whether there was room.
-func (d *Device) Holding(watts site.Watts, expiry mono.Time) bool {
-	return d.holds.push(int64(watts), int64(expiry))
-}
-
-func (d *Device) publish(accelerator int, reading device.Reading, limit site.Watts) {
-	register := uint64(math.Float32bits(float32(reading.Watts)))<<32 | uint64(limit)
-	if reading.Limited {
-		register |= limitedBit
-	}
-	d.registers[accelerator].Store(register)
 }

@@ -67,6 +67,8 @@ type node struct {
 	device *Device
 	link   *child.Link       // to its agent; nil while it has none
 	ended  []wire.TaskStatus // as last told to the agent
+	limits []site.Watts      // as the physics reads them back, by accelerator
+	floor  float64           // of one accelerator
 	above  bool              // some limit is above the floor
 }
 
@@ -78,7 +80,7 @@ func New(s *scenario.Scenario, first, count int) (*Plant, error) {
 	}
 	p := &Plant{scenario: s, board: board, first: first, nodes: make([]node, count), jobs: map[site.JobID]*scenario.Job{}}
 	config := plant.Config{
-		Scenario: s, First: first, Count: count, Edge: p.edge,
+		Scenario: s, First: first, Count: count, Edge: p.edge, WritesReturned: true,
 		Lookup: func(id site.JobID) *scenario.Job { return p.jobs[id] },
 		Flow: func(flow *plant.Flow) {
 			kept := *flow
@@ -90,8 +92,14 @@ func New(s *scenario.Scenario, first, count int) (*Plant, error) {
 		config.Forward = func(news plant.News) { p.readout.News = append(p.readout.News, news) }
 	}
 	p.physics = plant.New(config)
+	kinds := s.AllKinds()
 	for i := range p.nodes {
-		p.nodes[i] = node{Node: p.physics.Node(first + i), device: board.Device(first + i)}
+		hardware := s.HardwareOf(first + i)
+		p.nodes[i] = node{
+			Node: p.physics.Node(first + i), device: board.Device(first + i),
+			limits: slices.Repeat([]site.Watts{hardware.Floor}, hardware.Accelerators), floor: float64(hardware.Floor),
+		}
+		p.nodes[i].device.describe(&hardware, kinds[s.KindOf(first+i)].Actual.WriteMS)
 	}
 	return p, nil
 }
@@ -151,20 +159,40 @@ func (p *Plant) step() {
 	p.now, p.readout.Through = now, now
 
 	var ended []wire.TaskStatus
-	floor := p.scenario.Hardware().Floor
 	for i := range p.nodes {
 		n := &p.nodes[i]
-		for accelerator := range n.device.registers {
-			limit, _ := n.Limit(accelerator) // a simulated read-back never fails
-			n.device.publish(accelerator, n.Read(accelerator), limit)
-		}
-		if above := n.HighestLimit() > float64(floor); above != n.above {
+		if above := n.publish(); above != n.above {
 			n.above = above
 			p.readout.Floors = append(p.readout.Floors, Floor{now, p.first + i, above})
 		}
 		if ended = n.Ended(ended[:0]); !slices.Equal(ended, n.ended) && n.tell(&toAgent{Node: p.first + i, Ended: ended}) {
 			n.ended = slices.Clone(ended)
 		}
+	}
+}
+
+// publish refreshes the node's registers, and reports whether a limit in effect is above the floor.
+func (n *node) publish() (above bool) {
+	for i := range n.limits {
+		n.device.publish(i, n.Read(i), n.Hung(i), n.Lost(i))
+		// A writer keeps the read-back itself. The plant changes it only for a reset or a power cut.
+		if limit, err := n.Limit(i); err == nil && limit != n.limits[i] {
+			n.limits[i] = limit
+			n.device.limits[i].Store(uint64(limit))
+		}
+		above = above || n.LimitInEffect(i) > n.floor
+	}
+	return above
+}
+
+// write gives the physics a write that has returned.
+func (n *node) write(target int64, watts site.Watts) {
+	accelerator := int(target &^ leastBit)
+	// The device has vetted the write. One that a card's loss overtakes is dropped.
+	if target&leastBit != 0 {
+		_ = n.SetLeast(accelerator, watts)
+	} else if n.SetLimit(accelerator, watts) == nil {
+		n.limits[accelerator] = watts
 	}
 }
 
@@ -175,9 +203,9 @@ func (p *Plant) takeWrites(through mono.Time) {
 	holds := len(p.readout.Holds)
 	for i := range p.nodes {
 		n := &p.nodes[i]
-		n.device.writes.drain(through, func(at mono.Time, accelerator, limit int64) {
+		n.device.writes.drain(through, func(at mono.Time, target, watts int64) {
 			n.At(since(at))
-			_ = n.SetLimit(int(accelerator), site.Watts(limit)) // the guard finds out by reading back
+			n.write(target, site.Watts(watts))
 		})
 		n.device.holds.drain(through, func(at mono.Time, watts, expiry int64) {
 			n.Leased(since(at), mono.Time(expiry).Sub(p.zero))

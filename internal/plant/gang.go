@@ -82,7 +82,8 @@ func (g *gang) start() bool {
 	}
 	o := g.outcome
 	o.Doubled = o.Doubled || o.Ended < 0 || o.Done || g.intruder
-	o.Nodes, o.Ended = len(g.ceilings), -1
+	o.Nodes, o.Attempt, o.Ended = len(g.ceilings), g.key.nth, -1
+	clear(o.Cards[:])
 
 	if last := len(p.vacant) - 1; last >= 0 {
 		g.place, p.vacant = p.vacant[last], p.vacant[:last]
@@ -92,10 +93,9 @@ func (g *gang) start() bool {
 	p.running[g.place] = g
 	for _, t := range g.tasks {
 		t.occupy()
+		o.Cards[t.node.model.kind] += int32(t.Slots.Count())
 	}
-	if g.curve = g.job.Group.SpeedCurve; g.curve == nil {
-		g.curve = p.config.Scenario.Accelerator.SpeedCurve
-	}
+	g.curve = p.config.Scenario.CurveOf(g.job.Group)
 	g.slowest = slices.Min(g.ceilings)
 	phase := g.job.Phase
 	if p.now > 0 {

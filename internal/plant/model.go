@@ -14,6 +14,8 @@ import (
 type model struct {
 	site.Hardware
 	scenario.Actual
+	kind         int     // as in scenario.KindOf
+	scale        float64 // as in scenario.Scale
 	baseW, idleW float64
 	floorW       float64 // the node's floor allocation
 	obeys        float64 // what a card draws for each watt of its limit
@@ -24,11 +26,11 @@ type model struct {
 	memory              time.Duration // how far back a sensor looks
 }
 
-func newModel(s *scenario.Scenario) *model {
-	believed, actual, hardware := &s.Accelerator, &s.Actual, s.Hardware()
+func newModel(s *scenario.Scenario, index int, kind *scenario.Kind) *model {
+	believed, actual, hardware := &kind.Accelerator, &kind.Actual, s.HardwareOfKind(kind)
 	m := &model{
-		Hardware: hardware, Actual: *actual,
-		baseW: s.Site.NodeBaseW, idleW: believed.IdleW, floorW: float64(hardware.NodeFloor()),
+		Hardware: hardware, Actual: *actual, kind: index, scale: s.Scale(kind),
+		baseW: kind.NodeBaseW, idleW: believed.IdleW, floorW: float64(hardware.NodeFloor()),
 		obeys:       1 + *cmp.Or(actual.Overshoot, &believed.Overshoot),
 		actuationMS: *cmp.Or(actual.ActuationMS, &scenario.Range{Low: believed.ActuationMS, High: believed.ActuationMS}),
 		raiseExtra:  scenario.Millis(actual.RaiseExtraMS), settle: scenario.Millis(actual.SettleMS),

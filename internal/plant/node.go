@@ -20,6 +20,7 @@ type Node struct {
 	model   *model
 	present time.Duration
 	broken  func(accelerator int) device.Reading // nil while the sensors are sound
+	faults  faults
 	sensors []sensor
 	history history
 	source  rand.PCG
@@ -86,7 +87,7 @@ func (n *Node) init(p *Plant, index int, m *model) {
 	n.source.Seed(seeds.Uint64(), seeds.Uint64())
 	n.random = *rand.New(&n.source)
 	for i := range count {
-		n.cards[i].appetite, n.sensors[i] = factor(m.CardSpread, seeds), newSensor(m, seeds)
+		n.cards[i].appetite, n.sensors[i] = m.scale*factor(m.CardSpread, seeds), newSensor(m, seeds)
 		n.settings[i][limit] = setting{written: m.Floor, inEffect: float64(m.Floor)}
 		n.obey(i)
 	}

@@ -33,6 +33,9 @@ type Config struct {
 	// Forward takes news of gangs that also run on other plants' nodes, for every
 	// other plant's Hear, in order. It is nil if there is no other plant.
 	Forward func(News)
+	// WritesReturned says that the driver has itself spent the time for which each
+	// write blocks, before it hands the write to a node.
+	WritesReturned bool
 }
 
 // Plant is the physics of some or all of a site's nodes.
@@ -61,14 +64,22 @@ type Plant struct {
 // New returns a plant at time 0 with no job, and every limit at its floor.
 func New(config Config) *Plant {
 	s := config.Scenario
-	count, m := cmp.Or(config.Count, s.Site.Nodes), newModel(s)
+	count := cmp.Or(config.Count, s.Site.Nodes)
 	p := &Plant{
-		config: config, lag: m.lag, nodes: make([]Node, count), stirred: make([]*Node, count),
+		config: config, lag: agenda.Never, nodes: make([]Node, count), stirred: make([]*Node, count),
 		gangs: map[attempt]*gang{}, outcomes: map[int]*Outcome{}, stalls: map[string]time.Duration{},
 		meter: meter{feeders: make([]feeder, s.Site.Feeders)},
 	}
+	var models []*model
+	for i, kind := range s.AllKinds() {
+		m := newModel(s, i, &kind)
+		if config.WritesReturned {
+			m.WriteMS = scenario.Range{}
+		}
+		models, p.lag = append(models, m), min(p.lag, m.lag)
+	}
 	for i := range p.nodes {
-		p.nodes[i].init(p, config.First+i, m)
+		p.nodes[i].init(p, config.First+i, models[s.KindOf(config.First+i)])
 	}
 	return p
 }
@@ -158,11 +169,13 @@ func (p *Plant) Beats(yield func(Beat) bool) {
 
 // Outcome is what happened to one job on this plant's nodes.
 type Outcome struct {
-	Nodes   int           // in its latest gang
-	Started time.Duration // its first start
-	Ended   time.Duration // its last end; negative while it runs
-	Done    bool          // it finished its work
-	WorkS   float64       // full-speed progress, over all attempts
+	Nodes   int                          // in its latest gang
+	Attempt uint32                       // that gang's
+	Cards   [scenario.MaxKinds + 1]int32 // that gang's on this plant, by scenario.KindOf
+	Started time.Duration                // its first start
+	Ended   time.Duration                // its last end; negative while it runs
+	Done    bool                         // it finished its work
+	WorkS   float64                      // full-speed progress, over all attempts
 	// Doubled is true if two attempts ran at once, one ran after the job was done,
 	// or it was put on an accelerator that another job had.
 	Doubled bool

@@ -137,7 +137,7 @@ func TestSensorsAreLateAndAveraged(t *testing.T) {
 		b.Advance(step.at)
 		reading, other := b.Node(0).Read(1), b.Node(1).Read(0)
 		near(t, fmt.Sprint("reading at ", step.at), reading.Watts, step.watts)
-		if limit := site.Watts(b.Node(0).HighestLimit()); limit != step.limit || [2]bool{reading.Limited, other.Limited} != step.limited {
+		if limit := site.Watts(b.Node(0).LimitInEffect(1)); limit != step.limit || [2]bool{reading.Limited, other.Limited} != step.limited {
 			t.Errorf("at %v: limit %v, limited %v and %v", step.at, limit, reading.Limited, other.Limited)
 		}
 	}

@@ -26,6 +26,9 @@ func newSensor(m *model, random *rand.Rand) sensor {
 
 // Read implements [device.Sensors].
 func (n *Node) Read(accelerator int) device.Reading {
+	if n.Hung(accelerator) || n.Lost(accelerator) {
+		return unread
+	}
 	if n.broken != nil {
 		return n.broken(accelerator)
 	}

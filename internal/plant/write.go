@@ -46,8 +46,7 @@ func (n *Node) SetLimit(accelerator int, watts site.Watts) error {
 	if m := n.model; watts < m.Floor || watts > m.Peak {
 		return fmt.Errorf("limit %v is outside the device's range, %v to %v", watts, m.Floor, m.Peak)
 	}
-	n.write(accelerator, limit, watts)
-	return nil
+	return n.write(accelerator, limit, watts)
 }
 
 // SetLeast writes a card's least draw, at the same cost and delay as a limit.
@@ -58,8 +57,7 @@ func (n *Node) SetLeast(accelerator int, watts site.Watts) error {
 	case watts < 0 || watts > m.Peak:
 		return fmt.Errorf("least draw %v is outside the device's range, 0 to %v", watts, m.Peak)
 	}
-	n.write(accelerator, least, watts)
-	return nil
+	return n.write(accelerator, least, watts)
 }
 
 // WritesDone returns the instant at which the latest write's call returns.
@@ -67,27 +65,23 @@ func (n *Node) WritesDone() time.Duration { return n.returns }
 
 // Limit returns the limit that was last written, which may not be in effect yet.
 func (n *Node) Limit(accelerator int) (site.Watts, error) {
+	if n.Lost(accelerator) {
+		return 0, ErrLost
+	}
 	return n.settings[accelerator][limit].written, nil
 }
 
-// Least returns the least draw that was last written.
-func (n *Node) Least(accelerator int) (site.Watts, error) {
-	return n.settings[accelerator][least].written, nil
-}
-
-// HighestLimit returns the highest limit in effect at the instant that the plant
+// LimitInEffect returns the limit that a card obeys at the instant that the plant
 // has advanced to. It is for meters: no real device tells it.
-func (n *Node) HighestLimit() (watts float64) {
-	for i := range n.settings {
-		watts = max(watts, n.settings[i][limit].inEffect)
-	}
-	return watts
-}
+func (n *Node) LimitInEffect(accelerator int) float64 { return n.settings[accelerator][limit].inEffect }
 
 // ResetLimits makes every limit jump to the peak.
 func (n *Node) ResetLimits() { n.force(limit, n.model.Peak) }
 
-func (n *Node) write(accelerator int, c control, watts site.Watts) {
+func (n *Node) write(accelerator int, c control, watts site.Watts) error {
+	if n.Lost(accelerator) {
+		return ErrLost
+	}
 	m, s := n.model, &n.settings[accelerator][c]
 	n.returns = max(n.returns, n.now()) + delay(m.WriteMS, &n.random)
 	at, steps := n.returns+delay(m.actuationMS, &n.random), uint8(1)
@@ -99,16 +93,19 @@ func (n *Node) write(accelerator int, c control, watts site.Watts) {
 	}
 	s.written = watts
 	n.writes++
+	if n.stir(); n.deaf(accelerator) {
+		return nil
+	}
 	if len(n.todo) > 0 {
 		last := &n.todo[len(n.todo)-1]
 		if last.at == at && last.write == (write{c, steps, last.slots, n.serial, watts}) {
 			last.slots |= 1 << accelerator
-			n.stir()
-			return
+			return nil
 		}
 	}
 	n.serial++
 	n.order(order{at: at, write: write{c, steps, 1 << accelerator, n.serial, watts}})
+	return nil
 }
 
 // force sets a control of every card at once. Writes still on their way are lost.

@@ -21,10 +21,9 @@ type placer struct {
 	waiting      []*scenario.Job
 	attempts     []uint32 // by job
 
-	tasks    [][]wire.Task // by node
-	free     []site.Slots
-	off      []int
-	rebooted []bool
+	tasks [][]wire.Task // by node
+	free  []site.Slots
+	off   []int
 	// byRoom[k] holds every node with k free accelerators, and some that once had k.
 	byRoom [][]int
 	room   int
@@ -36,7 +35,7 @@ func (p *placer) init(r *rig.Rig, s *scenario.Scenario) {
 	*p = placer{
 		Rig: r, accelerators: s.Accelerators(), attempts: make([]uint32, len(r.Jobs)),
 		tasks: make([][]wire.Task, nodes), free: make([]site.Slots, nodes), off: make([]int, nodes),
-		rebooted: make([]bool, nodes), byRoom: make([][]int, each+1),
+		byRoom: make([][]int, each+1),
 	}
 	for node := nodes - 1; node >= 0; node-- {
 		p.setFree(node, 1<<each-1)
@@ -81,7 +80,6 @@ func (p *placer) power(node int, on bool) {
 	if p.off[node]++; on {
 		p.off[node] -= 2
 	}
-	p.rebooted[node] = on
 	p.list(node)
 	p.Plant.Node(node).SetPower(p.off[node] == 0)
 }

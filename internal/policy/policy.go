@@ -18,15 +18,18 @@ import (
 )
 
 // Names lists the policies.
-var Names = []string{"splay", "uncapped", "static", "reactive", "banded", "averaged"}
+var Names = []string{"splay", "uncapped", "static", "reactive", "banded", "averaged", "fixed"}
 
 // period is how often a policy gets telemetry and may act.
 const period = 100 * time.Millisecond
 
 // Run simulates a scenario under the named policy.
 func Run(ctx context.Context, name string, s *scenario.Scenario, options sim.Options) (*record.Run, error) {
-	if name == "splay" {
+	switch name {
+	case "splay":
 		return sim.Run(ctx, s, options)
+	case "fixed":
+		return runFixed(ctx, s, options.Options)
 	}
 	rule := rules[name]
 	if rule == nil {
@@ -38,15 +41,19 @@ func Run(ctx context.Context, name string, s *scenario.Scenario, options sim.Opt
 // driver runs a scenario under a rule.
 type driver struct {
 	*rig.Rig
-	scenario *scenario.Scenario
-	hardware site.Hardware
-	domains  []*domain
-	placer   placer
-	lag      time.Duration
+	scenario  *scenario.Scenario
+	actuation time.Duration // of the slowest kind
+	written   []site.Watts  // by node: the limit of its accelerators
+	// grantsCap records the cap as the grants, in place of what the limits amount to.
+	grantsCap bool
+	domains   []*domain
+	placer    placer
+	lag       time.Duration
 }
 
 // domain is the nodes under one cap: a feeder if feeders have caps, else the site.
 type domain struct {
+	*fleet
 	first, count int
 	rule         rule
 	capW         float64
@@ -58,17 +65,23 @@ type domain struct {
 // reading is a domain's sensors at one instant.
 type reading struct {
 	drawW     float64
-	computing int // accelerators that draw more than the floor allows, or are held back
+	computing float64 // accelerators that draw more than the floor allows, or are held back
 }
 
 func newDriver(s *scenario.Scenario, rule func() rule, options rig.Options) *driver {
-	d := &driver{scenario: s, hardware: s.Hardware()}
+	d := &driver{scenario: s, written: make([]site.Watts, s.Site.Nodes)}
 	d.Rig = rig.New(plant.Config{Scenario: s, Lookup: func(id site.JobID) *scenario.Job { return d.Jobs[id-1].Job }}, options)
 	for node := range s.Site.Nodes {
 		if node == 0 || s.Site.FeederCapW > 0 && s.Feeder(node) != s.Feeder(node-1) {
-			d.domains = append(d.domains, &domain{first: node, rule: rule(), limit: d.hardware.Floor})
+			d.domains = append(d.domains, &domain{first: node, rule: rule()})
 		}
 		d.domains[len(d.domains)-1].count++
+		hardware := s.HardwareOf(node)
+		d.written[node], d.actuation = hardware.Floor, max(d.actuation, hardware.Actuation)
+	}
+	for _, domain := range d.domains {
+		domain.fleet = newFleet(s, domain.first, domain.count)
+		domain.limit = domain.floor
 	}
 	d.placer.init(d.Rig, s)
 	d.setConditions(0)
@@ -102,15 +115,19 @@ func (d *driver) setConditions(now time.Duration) {
 	s := d.scenario
 	network, capW := s.Conditions(now)
 	d.lag = scenario.Millis(network.TelemetryLagMS)
+	accelerators := 0.0
 	for _, domain := range d.domains {
-		domain.capW = capW * float64(domain.count) / float64(s.Site.Nodes)
+		accelerators += domain.accelerators
+	}
+	for _, domain := range d.domains {
+		domain.capW = float64(domain.floors) + (capW-float64(s.Floors()))*domain.accelerators/accelerators
 		if s.Site.FeederCapW > 0 {
 			domain.capW = min(domain.capW, s.Site.FeederCapW)
 		}
 	}
 	// A lower cap counts as acknowledged once a rule has had the time to obey it.
 	if _, before := s.Conditions(now - 1); capW < before {
-		now += 2*period + d.hardware.Actuation
+		now += 2*period + d.actuation
 	}
 	d.Meter.Cap(now, site.Watts(capW))
 }
@@ -123,6 +140,7 @@ func (d *driver) happen(step scenario.Step) {
 	case e.Do == scenario.PowerOff:
 		for _, node := range d.scenario.TargetNodes(step.Event) {
 			d.placer.power(node, step.Undo)
+			d.written[node] = d.scenario.HardwareOf(node).Floor
 		}
 	case step.Undo:
 	case e.Do == scenario.Lock:
@@ -136,43 +154,45 @@ func (d *driver) happen(step scenario.Step) {
 
 // regulate applies the rule, and records the limits as the grants that they amount to.
 func (d *driver) regulate(now time.Duration, domain *domain) {
-	hw := &d.hardware
-	view := view{
-		now: now, hardware: hw, accelerators: domain.count * hw.Accelerators,
-		baseW: float64(domain.count) * float64(hw.Base), capW: domain.capW,
-		read: func() reading { return d.read(domain) },
-	}
-	before := domain.limit
-	domain.limit = site.Watts(min(max(domain.rule(&view), float64(hw.Floor)), float64(hw.Peak)))
+	view := view{now: now, fleet: domain.fleet, capW: domain.capW, read: func() reading { return d.read(domain) }}
 	// Until a lower limit has taken effect, the one before it is what a node may draw.
-	domain.recent = append(domain.recent, before)
-	domain.recent = domain.recent[max(0, len(domain.recent)-1-int(hw.Actuation/period)):]
+	domain.recent = append(domain.recent, domain.limit)
+	domain.recent = domain.recent[max(0, len(domain.recent)-1-int(d.actuation/period)):]
+	domain.limit = site.Watts(view.clamp(domain.rule(&view)))
 	highest := max(domain.limit, slices.Max(domain.recent))
-	grant := hw.Base + hw.Cost(site.Watts(hw.Accelerators)*highest) - hw.NodeFloor()
 	for i := domain.first; i < domain.first+domain.count; i++ {
-		d.Hold(now, i, grant, now+2*period)
-		node := d.Plant.Node(i)
-		for a := 0; a < hw.Accelerators && (domain.limit != before || d.placer.rebooted[i]); a++ {
-			_ = node.SetLimit(a, domain.limit) // it is within the device's range
+		kind := &domain.kinds[d.scenario.KindOf(i)]
+		grant := kind.cost(highest) - kind.NodeFloor()
+		if d.grantsCap {
+			grant = (site.Watts(domain.capW) - domain.floors) / site.Watts(domain.count)
 		}
-		d.placer.rebooted[i] = false
+		d.Hold(now, i, grant, now+2*period)
+		// A node that is still writing the last limit skips to the newest when it is done.
+		node, limit := d.Plant.Node(i), kind.limit(domain.limit)
+		if limit == d.written[i] || d.placer.off[i] > 0 || node.WritesDone() > now {
+			continue
+		}
+		for a := range kind.Accelerators {
+			_ = node.SetLimit(a, limit) // it is within the device's range
+		}
+		d.written[i] = limit
 	}
 }
 
 // read samples the sensors, and returns the sample that telemetry has brought by now.
 func (d *driver) read(domain *domain) reading {
 	var sum reading
-	quiet := float64(d.hardware.Floor) * (1 + d.hardware.Overshoot) * (1 + 4*d.hardware.SensorNoise)
 	for i := domain.first; i < domain.first+domain.count; i++ {
 		if d.placer.off[i] > 0 {
 			continue
 		}
-		node := d.Plant.Node(i)
-		sum.drawW += d.scenario.Site.NodeBaseW
-		for a := range d.hardware.Accelerators {
+		node, kind := d.Plant.Node(i), &domain.kinds[d.scenario.KindOf(i)]
+		quiet := float64(kind.Floor) * (1 + kind.Overshoot) * (1 + 4*kind.SensorNoise)
+		sum.drawW += kind.baseW
+		for a := range kind.Accelerators {
 			r := node.Read(a)
 			if sum.drawW += r.Watts; r.Limited || r.Watts > quiet {
-				sum.computing++
+				sum.computing += kind.scale
 			}
 		}
 	}

@@ -3,8 +3,6 @@ package policy
 import (
 	"cmp"
 	"time"
-
-	"splay/internal/site"
 )
 
 // rule is called every period, and returns the limit for all of a domain's accelerators.
@@ -12,28 +10,22 @@ type rule func(*view) float64
 
 // view is what a rule may know.
 type view struct {
-	now          time.Duration
-	hardware     *site.Hardware
-	accelerators int
-	baseW, capW  float64
+	now time.Duration
+	*fleet
+	capW float64
 	// read returns the latest telemetry. A rule calls it every period, or never.
 	read func() reading
 }
 
-func (v *view) peak() float64 { return float64(v.hardware.Peak) }
+func (v *view) highest() float64 { return float64(v.peak) }
 
 // share returns the highest limit that keeps the cap whatever the jobs do.
-func (v *view) share() float64 {
-	each := site.Watts((v.capW - v.baseW) * float64(v.hardware.Accelerators) / float64(v.accelerators))
-	return float64(v.hardware.Afford(each) / site.Watts(v.hardware.Accelerators))
-}
+func (v *view) share() float64 { return float64(v.afford(v.capW)) }
 
-func (v *view) clamp(limit float64) float64 {
-	return min(max(limit, float64(v.hardware.Floor)), v.peak())
-}
+func (v *view) clamp(limit float64) float64 { return min(max(limit, float64(v.floor)), v.highest()) }
 
 var rules = map[string]func() rule{
-	"uncapped": func() rule { return (*view).peak },
+	"uncapped": func() rule { return (*view).highest },
 	"static":   func() rule { return (*view).share },
 	"reactive": reactive,
 	"banded":   banded,
@@ -56,7 +48,7 @@ func reactive() rule {
 	var t throttle
 	return func(v *view) float64 {
 		r := v.read()
-		return t.move(v, gain*(v.capW-r.drawW), float64(r.computing))
+		return t.move(v, gain*(v.capW-r.drawW), r.computing)
 	}
 }
 
@@ -73,7 +65,7 @@ func banded() rule {
 		if v.now > 0 && v.now%poll == 0 && (r.drawW > top*v.capW || r.drawW < bottom*v.capW) {
 			watts = middle*v.capW - r.drawW
 		}
-		return t.move(v, watts, float64(r.computing))
+		return t.move(v, watts, r.computing)
 	}
 }
 
@@ -88,10 +80,10 @@ func averaged() rule {
 	return func(v *view) float64 {
 		r := v.read()
 		if v.now < time.Second {
-			drawW, computing = (1-margin)*v.capW, float64(v.accelerators)
+			drawW, computing = (1-margin)*v.capW, v.accelerators
 		}
 		drawW += (r.drawW - drawW) * float64(period) / float64(mean)
-		computing += (float64(r.computing) - computing) * float64(period) / float64(mean)
+		computing += (r.computing - computing) * float64(period) / float64(mean)
 		return t.move(v, ((1-margin)*v.capW-drawW)*float64(period)/float64(settle), computing)
 	}
 }

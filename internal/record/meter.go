@@ -39,7 +39,6 @@ type Meter struct {
 	cap    site.Watts
 
 	held     time.Duration // the instant that the grants have been followed to
-	floor    site.Watts
 	granted  site.Watts
 	feeders  []feeder
 	raised   []site.FeederID // feeders whose grants rose at this instant
@@ -53,7 +52,7 @@ type Meter struct {
 
 // holding is one node's latest grant.
 type holding struct {
-	watts        site.Watts
+	floor, watts site.Watts
 	from, expiry time.Duration
 	due          time.Duration // in expiries; never after expiry
 	feeder       site.FeederID
@@ -65,15 +64,15 @@ type holding struct {
 // NewMeter returns a meter at time 0. If grants is not nil, grants.csv is written
 // to it as the run goes.
 func NewMeter(s *scenario.Scenario, grants io.Writer) *Meter {
-	hardware := s.Hardware()
 	m := &Meter{
 		scenario: s, end: s.Duration(), rows: make([]Row, (s.Duration()+Interval-1)/Interval),
-		cap: site.Watts(s.Site.CapW), floor: hardware.NodeFloor(), granted: s.Floors(),
+		cap: site.Watts(s.Site.CapW), granted: s.Floors(),
 		feeders: make([]feeder, s.Site.Feeders), nodes: make([]holding, s.Site.Nodes),
 	}
 	for i := range m.nodes {
-		m.nodes[i] = holding{feeder: s.Feeder(i), due: agenda.Never}
-		m.feeders[s.Feeder(i)].granted += m.floor
+		hardware := s.HardwareOf(i)
+		m.nodes[i] = holding{floor: hardware.NodeFloor(), feeder: s.Feeder(i), due: agenda.Never}
+		m.feeders[s.Feeder(i)].granted += hardware.NodeFloor()
 	}
 	for i := range m.feeders {
 		m.feeders[i].excessJ = make([]float64, len(m.rows))
@@ -215,7 +214,7 @@ func (m *Meter) set(node int, watts site.Watts) {
 		line := strconv.AppendInt(m.grants.AvailableBuffer(), int64(node), 10)
 		line = appendSeconds(append(line, ','), h.from)
 		line = appendSeconds(append(line, ','), m.held)
-		line = strconv.AppendInt(append(line, ','), int64(m.floor+h.watts), 10)
+		line = strconv.AppendInt(append(line, ','), int64(h.floor+h.watts), 10)
 		_, _ = m.grants.Write(append(line, '\n')) // Finish reports a failed write
 	}
 	if watts > h.watts {

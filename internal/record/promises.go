@@ -8,15 +8,16 @@ import (
 
 	"splay/internal/agenda"
 	"splay/internal/scenario"
-	"splay/internal/site"
 )
 
 const (
 	leaseLength   = 500 * time.Millisecond
-	cutWithin     = 2 * time.Second // a lowered cap is in force this soon after the order,
-	cutAfterFault = 5 * time.Second // or this soon after a fault that was in its way
-	resetExcuse   = time.Second
+	cutWithin     = 2 * time.Second  // a lowered cap is in force this soon after the order,
+	cutAfterFault = 5 * time.Second  // or this soon after a fault that was in its way
+	relapse       = 10 * time.Second // how long after a fault nodes may still be without a lease
 	mostSpread    = 1.5
+	// A network with more loss, or a longer one-way trip, may cost leases at any time.
+	soundLoss, soundDelayMS = 0.001, 25
 	// rounding is the part by which sums of draws, and drifting clocks, may be off.
 	rounding = 1e-6
 )
@@ -90,39 +91,25 @@ func (r *Run) capOrders() []capOrder {
 	return orders
 }
 
-// drawExcused returns, by row, whether limits were reset just before.
-func (r *Run) drawExcused() []bool {
-	excused := make([]bool, len(r.Power))
-	for e, when := range r.events {
-		for i := r.rowAt(when.from); e.Do == scenario.ResetLimits && i < r.rowAt(when.from+resetExcuse+Interval); i++ {
-			excused[i] = true
-		}
-	}
-	return excused
-}
-
-func exceeds(draw float64, bound site.Watts) bool { return draw > float64(bound)*(1+rounding) }
-
-// OverCap reports whether the draw was above the cap at some instant.
-func (r *Row) OverCap() bool { return exceeds(r.PeakW, r.CapW) }
-
 func (r *Run) judgeCap(s *Summary) Promise {
-	p, excused := Promise{Name: "cap"}, r.drawExcused()
-	var grants, draw float64
-	for _, row := range r.Power {
-		grants, draw = max(grants, float64(row.GrantedW)/float64(row.CapW)), max(draw, row.PeakW/float64(row.CapW))
-		if row.OverCap() {
-			s.SecondsOverCap += Interval.Seconds()
-		}
-	}
-	p.Evidence = fmt.Sprintf("grants reached %.2f%% of the cap, and the draw %.2f%%", 100*grants, 100*draw)
+	p := Promise{Name: "cap"}
+	p.Evidence = fmt.Sprintf("grants reached %.2f%% of the cap, and the draw %.2f%%", 100*s.HighestGrantsShare, 100*s.HighestDrawShare)
 	r.everyRow(&p, "grants over the cap", func(_ int, row *Row) bool { return row.GrantedW > row.CapW })
-	r.everyRow(&p, "draw over the cap", func(i int, row *Row) bool { return !excused[i] && row.OverCap() })
+	r.judgeDrawAgainstCaps(&p)
 	if feederCap := r.Scenario.Site.FeederCapW; feederCap > 0 {
 		r.everyRow(&p, "grants over a feeder's cap", func(_ int, row *Row) bool { return float64(row.FeederGrantedW) > feederCap })
 	}
 	allowed := r.allowedCaps()
 	r.everyRow(&p, "a cap in force above the one ordered", func(i int, row *Row) bool { return float64(row.CapW) > allowed[i] })
+	for _, order := range r.capOrders() {
+		if rows := r.Power[r.rowAt(order.at):]; order.to < order.from {
+			took := slices.IndexFunc(rows, func(row Row) bool { return float64(row.CapW) <= order.to })
+			if took < 0 {
+				took = len(rows)
+			}
+			s.SlowestCapCutS = max(s.SlowestCapCutS, (startOf(r.rowAt(order.at)+took) - order.at).Seconds())
+		}
+	}
 	return p
 }
 
@@ -148,7 +135,7 @@ func (r *Run) allowedCaps() []float64 {
 }
 
 func (r *Run) judgeLeases(s *Summary) Promise {
-	p, excused := Promise{Name: "lease"}, r.drawExcused()
+	p := Promise{Name: "lease"}
 	for _, row := range r.Power {
 		s.MostLapsedNodes = max(s.MostLapsedNodes, row.LapsedNodes)
 	}
@@ -157,7 +144,9 @@ func (r *Run) judgeLeases(s *Summary) Promise {
 	if r.LongestGrant.Seconds() > leaseLength.Seconds()*(1+rounding) {
 		p.breach("a grant was good for %v", r.LongestGrant)
 	}
-	r.everyRow(&p, "draw over the grants", func(i int, row *Row) bool { return !excused[i] && exceeds(row.PeakW, row.GrantedW) })
+	r.judgeDrawAgainstGrants(&p, s)
+	explained := r.lapsesExplained()
+	r.everyRow(&p, "nodes without a lease and no fault to explain it", func(i int, row *Row) bool { return row.LapsedNodes > 0 && !explained[i] })
 	cutOff := make([]int, len(r.Power))
 	for e, when := range r.events {
 		if !r.hasProcesses() || e.Do != scenario.Isolate && e.Do != scenario.Kill && e.Do != scenario.Pause {
@@ -173,6 +162,33 @@ func (r *Run) judgeLeases(s *Summary) Promise {
 	}
 	r.everyRow(&p, "nodes that were cut off kept their leases", func(i int, row *Row) bool { return row.LapsedNodes < cutOff[i] })
 	return p
+}
+
+// lapsesExplained returns, by row, whether a fault may have cost leases. That of
+// one controller may not.
+func (r *Run) lapsesExplained() []bool {
+	n := &r.Scenario.Network
+	explained := slices.Repeat([]bool{n.Loss > soundLoss || n.DelayMS+n.JitterMS > soundDelayMS}, len(r.Power))
+	explain := func(from, to time.Duration) {
+		for i := r.rowAt(max(0, from-1)); from <= to && i < r.rowAt(to+Interval); i++ {
+			explained[i] = true
+		}
+	}
+	var single []stretch // faults of one controller
+	for e, when := range r.events {
+		switch controllers := e.Target.ControllerCount(); {
+		case (e.Do == scenario.Wipe || e.Do == scenario.Rollback) && r.downsMajority(e):
+			explain(when.from, agenda.Never)
+		case e.Do == scenario.SetNetwork || e.Target.HitsNodes() || controllers > 1 || r.downsMajority(e):
+			explain(when.from, when.to+relapse)
+		case controllers == 1:
+			for _, other := range single {
+				explain(max(when.from, other.from), min(when.to, other.to)+relapse)
+			}
+			single = append(single, when)
+		}
+	}
+	return explained
 }
 
 func (r *Run) judgeJobs(s *Summary) Promise {
@@ -204,7 +220,7 @@ func (r *Run) judgeJobs(s *Summary) Promise {
 			fewest += (job.Group.Accelerators-1)/sc.Site.AcceleratorsPerNode + 1
 		}
 	}
-	if float64(used) > mostSpread*float64(fewest) {
+	if s.Spread = float64(used) / float64(max(fewest, 1)); s.Spread > mostSpread {
 		p.breach("spread over %d nodes where %d would do", used, fewest)
 	}
 	var counts []string

@@ -61,19 +61,65 @@ func spike(watts float64) func(*Run) {
 func lapse(e scenario.Event, nodes int) func(*Run) {
 	return func(r *Run) {
 		r.happen(e)
-		r.from(505, func(row *Row) { row.LapsedNodes = nodes })
+		lapsed(505, 1505, nodes)(r)
+	}
+}
+
+func lapsed(from, to, nodes int) func(*Run) {
+	return func(r *Run) {
+		for i := from; i < to; i++ {
+			r.Power[i].LapsedNodes = nodes
+		}
+	}
+}
+
+// rated gives the feed 125% for 10 s: 75 kJ over the site's grants, and 40 kJ over a feeder's.
+func rated(r *Run) { r.Scenario.Site.Surge = &scenario.Surge{Ratio: 1.25, Seconds: 10} }
+
+func drawing(from, to int, watts float64) func(*Run) {
+	return func(r *Run) {
+		r.Scenario.Site.SwingW = 1e6
+		for i := from; i < to; i++ {
+			r.Power[i].DrawW, r.Power[i].PeakW = watts, watts
+		}
+	}
+}
+
+func row(i int, change func(*Row)) func(*Run) { return func(r *Run) { change(&r.Power[i]) } }
+
+func swingLimit(watts float64) func(*Run) { return func(r *Run) { r.Scenario.Site.SwingW = watts } }
+
+// progress changes the first job's, and the meter's count with it.
+func (r *Run) progress(seconds float64) {
+	r.Jobs[0].ProgressS = seconds
+	r.from(0, func(row *Row) { row.Work = 0.6 + 0.2*seconds/200 })
+}
+
+// doubleCards moves every job onto a kind of accelerator with twice the watts, which doubles U.
+func doubleCards(r *Run) {
+	big := r.Scenario.Accelerator
+	big.PeakW *= 2
+	r.Scenario.Kinds = []scenario.Kind{{Nodes: 2, Accelerator: big}}
+	for i := range r.Jobs {
+		r.Jobs[i].Cards[1] = 2
 	}
 }
 
 func event(e scenario.Event) func(*Run) { return func(r *Run) { r.happen(e) } }
 
 func end(state State) func(*Run) {
-	return func(r *Run) { r.Jobs[0].State, r.Jobs[0].Ended = state, 100*time.Second }
+	return func(r *Run) {
+		r.Jobs[0].State, r.Jobs[0].Ended = state, 100*time.Second
+		r.progress(100)
+	}
 }
 
 func TestEachCheckCanFailAndEachExcuseHolds(t *testing.T) {
 	type changes = []func(*Run)
-	wait := func(r *Run) { r.Jobs[0].State, r.Jobs[0].Started = Queued, Never }
+	wait := func(r *Run) {
+		r.Jobs[0].State, r.Jobs[0].Started = Queued, Never
+		r.progress(0)
+	}
 	fall := func(r *Run) {
 		for i := range 1001 {
 			r.Power[i].DrawW += 21000
@@ -99,6 +145,41 @@ func TestEachCheckCanFailAndEachExcuseHolds(t *testing.T) {
 		"cut off and leased":   {changes{lapse(fault(scenario.Isolate, scenario.Feeder, 1), 1)}, "kept their leases"},
 		"leased by a minority": {changes{lapse(fault(scenario.Kill, scenario.Controllers, 2), 3)}, "kept their leases"},
 
+		"a feeder's draw":        {changes{row(9, func(r *Row) { r.FeederPeakW = 16001 })}, "draw over a feeder's cap"},
+		"a stuck card":           {changes{drawing(600, 601, 31400), event(fault(scenario.DeafenCard, scenario.Nodes, 1))}, ""},
+		"more than a stuck card": {changes{drawing(600, 601, 31401), event(fault(scenario.DeafenCard, scenario.Nodes, 1))}, "draw over the cap"},
+		"after a stuck card":     {changes{drawing(1512, 1513, 31000), event(fault(scenario.HangCard, scenario.Nodes, 1))}, "draw over the cap"},
+
+		"at the rating":            {changes{rated, drawing(0, 100, 37500)}, ""},
+		"over the rating":          {changes{rated, drawing(0, 1, 37501)}, "draw over the surge rating"},
+		"too long at the rating":   {changes{rated, drawing(0, 101, 37500)}, "beyond the surge rating for 0.1 s, first at 10.0 s"},
+		"a small excess for long":  {changes{rated, drawing(0, 1001, 30750)}, "first at 100.0 s"},
+		"a debt repaid":            {changes{rated, drawing(0, 100, 37500), drawing(130, 230, 37500)}, ""},
+		"a debt not repaid":        {changes{rated, drawing(0, 100, 37500), drawing(129, 229, 37500)}, "beyond the surge rating"},
+		"no credit saved up":       {changes{rated, drawing(1000, 1101, 37500)}, "beyond the surge rating"},
+		"a debt keeps its share":   {changes{rated, cutInForceAt(500), drawing(410, 500, 37500), drawing(500, 510, 25000)}, ""},
+		"a debt across a cut":      {changes{rated, cutInForceAt(500), drawing(410, 500, 37500), drawing(500, 511, 25000)}, "beyond the surge rating"},
+		"rated grants":             {changes{rated, row(0, func(r *Row) { r.GrantedW++ })}, "grants over the cap"},
+		"a rated reset":            {changes{rated, drawing(500, 510, 1e6/8), event(fault(scenario.ResetLimits, scenario.Nodes, 1))}, ""},
+		"a feeder at its rating":   {changes{rated, row(9, func(r *Row) { r.FeederPeakW, r.FeederDebtJ = 20000, 40000 })}, ""},
+		"a feeder over its rating": {changes{rated, row(9, func(r *Row) { r.FeederPeakW = 20001 })}, "a feeder's surge rating"},
+		"a feeder's debt":          {changes{rated, row(9, func(r *Row) { r.FeederDebtJ = 40001 })}, "a feeder's debt"},
+		"lapsed above the floor":   {changes{rated, row(9, func(r *Row) { r.LapsedOverFloorW = 1 })}, "over its floor"},
+
+		"a lapse":                          {changes{lapsed(600, 601, 1)}, "no fault to explain it"},
+		"a lapse with one controller down": {changes{lapsed(600, 601, 1), event(fault(scenario.Kill, scenario.Leader, 0))}, "no fault to explain it"},
+		"a lapse with two down":            {changes{lapsed(600, 601, 1), event(fault(scenario.Kill, scenario.Leader, 0)), event(fault(scenario.Pause, scenario.Follower, 0))}, ""},
+		"a lapse in a stall":               {changes{lapsed(600, 601, 1), event(scenario.Event{AtS: 50, ForS: 20, Do: scenario.Stall})}, "no fault to explain it"},
+		"a lapse soon after a fault":       {changes{lapsed(1600, 1601, 1), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, ""},
+		"a lapse long after a fault":       {changes{lapsed(1601, 1602, 1), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, "no fault to explain it"},
+		"a lapse on a lossy network":       {changes{lapsed(600, 601, 1), func(r *Run) { r.Scenario.Network.Loss = 0.002 }}, ""},
+
+		"work that no job did": {changes{row(9, func(r *Row) { r.Work += 5 })}, "1605 accelerator-seconds of work, and the jobs 1600"},
+		"too fast":             {changes{func(r *Run) { r.progress(206) }}, "faster than full speed"},
+		"an unordered cap":     {changes{row(9, func(r *Row) { r.CapW, r.GrantedW = 29000, 29000 })}, "a cap that nobody set"},
+		"ballast":              {changes{row(200, func(r *Row) { r.BallastW = 1 })}, ""},
+		"impossible ballast":   {changes{row(9, func(r *Row) { r.BallastW = 1 }), func(r *Run) { r.Scenario.Accelerator.Ballast = false }}, "that have none"},
+
 		"lost":               {changes{end(Lost)}, "1 lost after being acknowledged, first job-1"},
 		"doubled":            {changes{func(r *Run) { r.Jobs[2].Doubled = true }}, "1 ran twice, first job-3"},
 		"refused":            {changes{end(Refused)}, "refused though they fit"},
@@ -120,12 +201,19 @@ func TestEachCheckCanFailAndEachExcuseHolds(t *testing.T) {
 		"two controllers' faults": {
 			changes{spike(18000), event(fault(scenario.Kill, scenario.Leader, 0)), event(fault(scenario.StallDisk, scenario.Follower, 0))}, "",
 		},
-		"a node's fault":            {changes{spike(25900), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, ""},
-		"more than a node's":        {changes{spike(26000), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, "3.00 U"},
-		"a lock":                    {changes{spike(20000), event(scenario.Event{AtS: 80, Do: scenario.Lock})}, ""},
-		"long after a lock":         {changes{spike(20000), event(scenario.Event{AtS: 60, Do: scenario.Lock})}, "3.33 U"},
-		"a job ends":                {changes{end(Done), fall}, ""},
-		"a fall with no job ending": {changes{fall}, "3.50 U"},
+		"a node's fault":              {changes{spike(25900), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, ""},
+		"more than a node's":          {changes{spike(26000), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, "3.00 U"},
+		"a lock":                      {changes{spike(20000), event(scenario.Event{AtS: 80, Do: scenario.Lock})}, ""},
+		"long after a lock":           {changes{spike(20000), event(scenario.Event{AtS: 60, Do: scenario.Lock})}, "3.33 U"},
+		"a stall":                     {changes{spike(18000), event(scenario.Event{AtS: 95, ForS: 10, Do: scenario.Stall})}, "3.00 U"},
+		"a looser limit":              {changes{spike(20000), swingLimit(20001)}, ""},
+		"a tighter limit":             {changes{spike(1000), swingLimit(1000)}, "where the operator set 1 kW"},
+		"a limit and a node's fault":  {changes{spike(8900), swingLimit(1000), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, ""},
+		"a limit and a job that ends": {changes{end(Done), fall, swingLimit(20000)}, "where the operator set"},
+		"larger cards":                {changes{spike(35900), doubleCards}, ""},
+		"3 U of larger cards":         {changes{spike(36000), doubleCards}, "3.00 U"},
+		"a job ends":                  {changes{end(Done), fall}, ""},
+		"a fall with no job ending":   {changes{fall}, "3.50 U"},
 	} {
 		r := sound(t)
 		for _, change := range c.changes {
@@ -147,6 +235,11 @@ func TestFilesHoldWhatWasMeasured(t *testing.T) {
 	summary := r.Judge()
 	if math.Abs(summary.Goodput-0.5) > 1e-9 || summary.SlowestJob != 1 || summary.UnitW != 6000 {
 		t.Errorf("%+v", summary)
+	}
+	costly := sound(t)
+	costly.from(1050, func(row *Row) { row.DrawW, row.BallastW, row.Writes = 35000, 400, 8 })
+	if s := costly.Judge(); math.Abs(s.MeanDrawShare-2.0/3)+math.Abs(s.BallastShare-0.01)+math.Abs(s.Writes-2.5)+math.Abs(s.SettledSecondsOverCap-95) > 1e-6 || s.SteepestRiseW != 30000 {
+		t.Errorf("%+v", s)
 	}
 	if err := r.Write(dir, summary); err != nil {
 		t.Fatal(err)
@@ -179,6 +272,28 @@ func TestMeterIntegratesAndListsEachRenewal(t *testing.T) {
 	}
 	if want := "node,from_s,until_s,watts\n3,0.010000000,0.110000000,3100\n3,0.110000000,0.550000001,3100\n"; grants.String() != want {
 		t.Errorf("grants.csv is\n%s", &grants)
+	}
+}
+
+func TestMeterFollowsEachFeedersDrawAndDebt(t *testing.T) {
+	m := NewMeter(sound(t).Scenario, nil) // each feeder's floors are 4,800 W
+	m.Flow(&plant.Flow{DrawW: 9000, Feeders: []plant.FeederStep{{Feeder: 0, Watts: 6800}, {Feeder: 1, Watts: 2200}}, Writes: 3})
+	m.Hold(100*ms, 0, 1000, 300*ms)
+	m.Flow(&plant.Flow{At: 350 * ms, DrawW: 5000, BallastW: 600, OverFloorW: 7, Feeders: []plant.FeederStep{{Feeder: 0, Watts: -4000}}, Writes: 2})
+	r, _ := m.Finish()
+	for i, want := range []Row{
+		{FeederPeakW: 6800, FeederDebtJ: 200, Writes: 3},
+		{FeederPeakW: 6800, FeederDebtJ: 300},
+		{FeederPeakW: 6800, FeederDebtJ: 400},
+		{FeederPeakW: 6800, FeederDebtJ: 400, Writes: 2, BallastW: 300, LapsedOverFloorW: 7},
+		{FeederPeakW: 2800, FeederDebtJ: 200, BallastW: 600, LapsedOverFloorW: 7},
+		{FeederPeakW: 2800, BallastW: 600, LapsedOverFloorW: 7},
+	} {
+		row := r.Power[i]
+		got := Row{FeederPeakW: row.FeederPeakW, FeederDebtJ: math.Round(row.FeederDebtJ), Writes: row.Writes, BallastW: math.Round(row.BallastW), LapsedOverFloorW: row.LapsedOverFloorW}
+		if got != want {
+			t.Errorf("row %d has %+v, want %+v", i, got, want)
+		}
 	}
 }
 

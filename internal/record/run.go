@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"splay/internal/scenario"
+	"splay/internal/site"
 )
 
 // Never is the time of something that did not happen.
@@ -43,6 +44,8 @@ type Job struct {
 	State                            State
 	ProgressS                        float64 // the column work_s
 	Doubled                          bool
+	// Cards counts its accelerators by kind. Those of the first kind need not be counted.
+	Cards [scenario.MaxKinds + 1]int32
 }
 
 // Column is an extra column of power.csv, with a value for each row. NaN is
@@ -61,6 +64,8 @@ type Run struct {
 	Jobs     []Job
 	// LongestGrant is the longest that any grant was good for.
 	LongestGrant time.Duration
+	// FixedLimit is the limit that the policy "fixed" chose.
+	FixedLimit site.Watts
 }
 
 // Column returns an extra column's values, which it adds, all empty, if need be.

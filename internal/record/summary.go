@@ -41,8 +41,28 @@ type Summary struct {
 	SwingUnits    float64 `json:"swing_units"`
 	UnitW         float64 `json:"unit_w"` // the highest U
 	WindowsJudged int     `json:"windows_judged"`
+	// SwingWithFaultsW counts the windows that are not judged too.
+	SwingWithFaultsW float64 `json:"swing_with_faults_w"`
+	SteepestRiseW    float64 `json:"steepest_rise_w_per_s"`
 
-	SecondsOverCap  float64       `json:"seconds_over_cap"`
+	// These cover the whole run. Shares are of the cap, and SurgeUsed is the deepest
+	// debt as a part of what the rating allows.
+	HighestGrantsShare float64 `json:"highest_grants_share"`
+	HighestDrawShare   float64 `json:"highest_draw_share"`
+	SecondsOverCap     float64 `json:"seconds_over_cap"`
+	SurgeUsed          float64 `json:"surge_used"`
+	SlowestCapCutS     float64 `json:"slowest_cap_cut_s,omitzero"`
+
+	// These cover the time after settling. BallastShare is of the energy drawn.
+	MeanDrawShare         float64 `json:"mean_draw_share"`
+	SettledSecondsOverCap float64 `json:"settled_seconds_over_cap"`
+	BallastShare          float64 `json:"ballast_share"`
+	Writes                float64 `json:"writes_per_accelerator_s"`
+
+	FixedLimitW  site.Watts `json:"fixed_limit_w,omitzero"`
+	LongestWaitS float64    `json:"longest_wait_s"`
+	Spread       float64    `json:"spread"` // the nodes that jobs took, over the fewest that would do
+
 	MostLapsedNodes int           `json:"most_lapsed_nodes"`
 	Jobs            map[State]int `json:"jobs"`
 	Promises        []Promise     `json:"promises"`
@@ -51,18 +71,23 @@ type Summary struct {
 // Judge measures a run and checks each promise.
 func (r *Run) Judge() *Summary {
 	sc := r.Scenario
-	s := &Summary{Format: 1, Scenario: sc.Name, Policy: r.Policy, Seed: sc.Seed, Jobs: map[State]int{}}
+	s := &Summary{Format: 1, Scenario: sc.Name, Policy: r.Policy, Seed: sc.Seed, FixedLimitW: r.FixedLimit, Jobs: map[State]int{}}
 	s.Goodput = r.goodput(r.settledRow())
 	s.LateGoodput = r.goodput(max(0, r.rowAt(sc.Duration()-2*time.Minute)))
 	slowest := math.Inf(1)
 	for _, job := range r.Jobs {
 		s.Jobs[job.State]++
+		s.LongestWaitS = max(s.LongestWaitS, r.waited(job).Seconds())
 		if ran := r.until(job) - job.Started; job.Started != Never && ran >= time.Minute {
 			slowest = min(slowest, job.ProgressS/ran.Seconds())
 			s.SlowestJob = slowest
 		}
 	}
+	r.measureDraw(s)
 	s.Promises = []Promise{r.judgeCap(s), r.judgeLeases(s), r.judgeJobs(s), r.judgeSwing(s)}
+	if records := r.judgeRecords(); len(records.Breaches) > 0 {
+		s.Promises = append(s.Promises, records)
+	}
 	return s
 }
 
@@ -94,6 +119,18 @@ func (r *Run) until(job Job) time.Duration {
 	return job.Ended
 }
 
+// waited returns how long a job was in the queue before it first started.
+func (r *Run) waited(job Job) time.Duration {
+	switch {
+	case job.Acked == Never:
+		return 0
+	case job.Started == Never:
+		return r.until(job) - job.Acked
+	default:
+		return job.Started - job.Acked
+	}
+}
+
 // Held reports whether every promise held.
 func (s *Summary) Held() bool { return len(s.Broken()) == 0 }
 
@@ -115,7 +152,14 @@ func (s *Summary) Print(w io.Writer) error {
 	if s.SlowestJob > 0 {
 		fmt.Fprintf(&text, ", slowest job %.3f", s.SlowestJob)
 	}
-	text.WriteString("\n")
+	if s.FixedLimitW > 0 {
+		fmt.Fprintf(&text, ", under a limit of %v", s.FixedLimitW)
+	}
+	fmt.Fprintf(&text, "; mean draw %.1f%% of the cap", 100*s.MeanDrawShare)
+	if s.BallastShare > 0 {
+		fmt.Fprintf(&text, ", %.2f%% of it ballast", 100*s.BallastShare)
+	}
+	fmt.Fprintf(&text, "; %.2f writes a card a second\n", s.Writes)
 	for _, promise := range s.Promises {
 		verdict, why := "held", promise.Evidence
 		if len(promise.Breaches) > 0 {

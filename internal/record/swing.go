@@ -31,12 +31,20 @@ func (r *Run) allowances() []allowance {
 	}
 	sc := r.Scenario
 	var single []stretch // faults of one controller
-	for e, when := range r.events {
+	kinds := sc.AllKinds()
+	for i := range sc.Events {
+		e := &sc.Events[i]
+		when := stretchOf(e)
 		switch controllers := e.Target.ControllerCount(); {
 		case e.Do == scenario.SetNetwork || e.Do == scenario.Lock || controllers > 1:
 			add(when, math.Inf(1))
 		case e.Target.HitsNodes():
-			add(when, float64(r.nodesHit(e))*(sc.Site.NodeBaseW+float64(sc.Site.AcceleratorsPerNode)*sc.Accelerator.PeakW))
+			span := 0.0
+			for _, node := range sc.TargetNodes(i) {
+				kind := &kinds[sc.KindOf(node)]
+				span += kind.NodeBaseW + float64(sc.Site.AcceleratorsPerNode)*kind.Accelerator.PeakW
+			}
+			add(when, span)
 		case controllers == 1:
 			for _, other := range single {
 				if other.touches(when) {
@@ -57,20 +65,37 @@ type load struct {
 	starts   bool
 }
 
+// spanOf returns a job's s, its s in a window in which a job starts, and its draw
+// in compute above idle. Each is a sum over the cards that it last ran on.
+func (r *Run) spanOf(job *Job, kinds []scenario.Kind) (swing, wide, demand float64) {
+	group, left := job.Group, job.Group.Accelerators
+	for i, kind := range slices.Backward(kinds) {
+		cards := int(job.Cards[i])
+		if i == 0 {
+			cards = left
+		}
+		left -= cards
+		size, scale, device := float64(cards), r.Scenario.Scale(&kind), &kind.Accelerator
+		swing += size * scale * group.SwingW() / float64(group.Accelerators)
+		wide += size * (device.PeakW - device.FloorW)
+		demand += size * (scale*group.ComputeW - device.IdleW)
+	}
+	return swing, max(swing, wide), demand
+}
+
 func (r *Run) loads() []load {
-	device := &r.Scenario.Accelerator
+	kinds := r.Scenario.AllKinds()
 	loads := make([]load, len(r.Power)+1)
 	for _, job := range r.Jobs {
 		if job.Started == Never {
 			continue
 		}
-		size, swing := float64(job.Group.Accelerators), job.Group.SwingW()
-		wide := max(swing, size*(device.PeakW-device.FloorW))
+		swing, wide, demand := r.spanOf(&job, kinds)
 		add := func(at time.Duration, sign float64) {
 			l := &loads[r.rowAt(at)]
 			l.steady += sign * swing * swing
 			l.starting += sign * wide * wide
-			l.demand += sign * size * (job.Group.ComputeW - device.IdleW)
+			l.demand += sign * demand
 		}
 		add(job.Started, 1)
 		add(r.until(job)+Interval, -1)
@@ -113,7 +138,8 @@ func (r *Run) Swing(from, to time.Duration) float64 {
 
 func (r *Run) judgeSwing(s *Summary) Promise {
 	p, loads, allowances := Promise{Name: "swing"}, r.loads(), r.allowances()
-	var worst time.Duration
+	var worst, worstBeyond time.Duration
+	beyond := 0.0 // the greatest swing that is left after the allowances for faults
 	for first := r.settledRow(); first+windowRows <= len(r.Power); first++ {
 		allowed := 0.0
 		for _, a := range allowances {
@@ -121,10 +147,13 @@ func (r *Run) judgeSwing(s *Summary) Promise {
 				allowed += a.watts
 			}
 		}
-		if math.IsInf(allowed, 1) {
+		swing, unit, fall := r.window(first, loads)
+		if s.SwingWithFaultsW = max(s.SwingWithFaultsW, swing); math.IsInf(allowed, 1) {
 			continue
 		}
-		swing, unit, fall := r.window(first, loads)
+		if swing-allowed > beyond {
+			beyond, worstBeyond = swing-allowed, startOf(first)
+		}
 		s.WindowsJudged++
 		s.SwingW, s.UnitW = max(s.SwingW, swing), max(s.UnitW, unit)
 		// Where no job swings there is no U to measure by.
@@ -132,12 +161,19 @@ func (r *Run) judgeSwing(s *Summary) Promise {
 			s.SwingUnits, worst = units, startOf(first)
 		}
 	}
-	p.Evidence = fmt.Sprintf("%v in the worst minute; after allowances, %.2f U of the %d U promised", watts(s.SwingW), s.SwingUnits, swingBound)
+	if limit := r.Scenario.Site.SwingW; limit > 0 {
+		p.Evidence = fmt.Sprintf("%v in the worst minute; after allowances, %v of the %v set", watts(s.SwingW), watts(beyond), watts(limit))
+		if beyond >= limit {
+			p.breach("%v in the minute from %.1f s, where the operator set %v", watts(beyond), worstBeyond.Seconds(), watts(limit))
+		}
+	} else {
+		p.Evidence = fmt.Sprintf("%v in the worst minute; after allowances, %.2f U of the %d U promised", watts(s.SwingW), s.SwingUnits, swingBound)
+		if s.SwingUnits >= swingBound {
+			p.breach("%.2f U in the minute from %.1f s; %v in the worst minute", s.SwingUnits, worst.Seconds(), watts(s.SwingW))
+		}
+	}
 	if s.WindowsJudged == 0 {
 		p.Evidence = "no whole minute to judge"
-	}
-	if s.SwingUnits >= swingBound {
-		p.breach("%.2f U in the minute from %.1f s; %v in the worst minute", s.SwingUnits, worst.Seconds(), watts(s.SwingW))
 	}
 	return p
 }

@@ -135,6 +135,7 @@ func (r *Rig) Finish(policy string) (*record.Run, error) {
 // its client was told, unless it was lost.
 func Witness(job *record.Job, outcome plant.Outcome) {
 	job.Nodes, job.Started, job.ProgressS, job.Doubled = outcome.Nodes, outcome.Started, outcome.WorkS, outcome.Doubled
+	job.Cards = outcome.Cards
 	switch {
 	case job.State == record.Lost:
 	case outcome.Done:

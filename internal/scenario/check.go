@@ -18,6 +18,7 @@ const (
 	MaxJobs        = 1_000_000
 	MaxEvents      = 1_000
 	MaxControllers = 9
+	MaxKinds       = 16
 	MaxFeeders     = 512
 	MaxDurationS   = 86_400
 	MaxLagMS       = 60_000
@@ -142,7 +143,7 @@ func (c *checker) shape(shape Shape) {
 func (s *Scenario) Check() error {
 	c := &checker{}
 	// Later checks compute with the fields that earlier ones have passed.
-	for _, check := range []func(*checker){s.checkFields, s.checkPower, s.checkGroups, s.checkEvents} {
+	for _, check := range []func(*checker){s.checkFields, s.checkKinds, s.checkPower, s.checkGroups, s.checkEvents} {
 		if check(c); c.problems != nil {
 			break
 		}
@@ -170,8 +171,18 @@ func (s *Scenario) checkFields(c *checker) {
 		c.need(surge.Seconds > 0 && surge.Seconds <= MaxDurationS, "surge.seconds", "must be over 0 and at most %d, not %g", MaxDurationS, surge.Seconds)
 	}
 
-	a := &s.Accelerator
-	c.prefix = "accelerator."
+	c.cards("", &s.Accelerator, &s.Actual)
+
+	c.prefix = "network."
+	c.within("delay_ms", s.Network.DelayMS, 0, MaxLagMS)
+	c.within("jitter_ms", s.Network.JitterMS, 0, MaxLagMS)
+	c.within("loss", s.Network.Loss, 0, 1)
+	c.within("telemetry_lag_ms", s.Network.TelemetryLagMS, 0, MaxLagMS)
+	c.within("clock_drift_ppm", s.Network.ClockDriftPPM, 0, 100_000)
+}
+
+func (c *checker) cards(prefix string, a *Accelerator, actual *Actual) {
+	c.prefix = prefix + "accelerator."
 	c.within("peak_w", a.PeakW, 1, maxDeviceW)
 	c.need(a.FloorW >= 1 && a.FloorW <= a.PeakW, "floor_w", "must be from 1 to peak_w (%g), not %g", a.PeakW, a.FloorW)
 	c.need(a.IdleW >= 0 && a.IdleW <= a.PeakW, "idle_w", "must be from 0 to peak_w (%g), not %g", a.PeakW, a.IdleW)
@@ -183,22 +194,19 @@ func (s *Scenario) checkFields(c *checker) {
 	c.within("sensor_error", a.SensorError, 0, 0.5)
 	c.curve(a.SpeedCurve)
 
-	c.prefix = "actual."
-	s.Actual.check(c)
-
-	c.prefix = "network."
-	c.within("delay_ms", s.Network.DelayMS, 0, MaxLagMS)
-	c.within("jitter_ms", s.Network.JitterMS, 0, MaxLagMS)
-	c.within("loss", s.Network.Loss, 0, 1)
-	c.within("telemetry_lag_ms", s.Network.TelemetryLagMS, 0, MaxLagMS)
-	c.within("clock_drift_ppm", s.Network.ClockDriftPPM, 0, 100_000)
+	c.prefix = prefix + "actual."
+	actual.check(c)
 }
 
 func (s *Scenario) checkPower(c *checker) {
 	c.prefix = "site."
-	hardware := s.Hardware()
 	c.need(s.Site.CapW >= float64(s.Floors()), "cap_w", "%.12g is under the sum of the nodes' floors, %d", s.Site.CapW, s.Floors())
-	fullest := site.Watts((s.Site.Nodes+s.Site.Feeders-1)/s.Site.Feeders) * hardware.NodeFloor()
+	floors := make([]site.Watts, s.Site.Feeders)
+	for node := range s.Site.Nodes {
+		hardware := s.HardwareOf(node)
+		floors[s.Feeder(node)] += hardware.NodeFloor()
+	}
+	fullest := slices.Max(floors)
 	c.need(s.Site.FeederCapW == 0 || s.Site.FeederCapW >= float64(fullest),
 		"feeder_cap_w", "%.12g is under the sum of the floors on a feeder, %d", s.Site.FeederCapW, fullest)
 }
@@ -256,6 +264,7 @@ var takes = map[Action][]string{
 	Cancel: {"group"}, Stall: {"group"}, Lock: {"group", "clusters"}, Isolate: {"target", "one_way"},
 	Kill: {"target"}, Pause: {"target"}, StallDisk: {"target"}, Wipe: {"target"}, Rollback: {"target"},
 	PowerOff: {"target"}, BadSensor: {"target"}, ResetLimits: {"target"},
+	HangCard: {"target"}, LoseCard: {"target"}, DeafenCard: {"target"},
 }
 
 func (s *Scenario) checkEvents(c *checker) {
@@ -306,7 +315,7 @@ func (s *Scenario) checkTarget(c *checker, e *Event) {
 		c.need(n >= 0 && n < s.Site.Feeders, "target", "%s, but the feeders are 0 to %d", e.Target, s.Site.Feeders-1)
 	default:
 	}
-	if e.Do == PowerOff || e.Do == BadSensor || e.Do == ResetLimits {
+	if e.Do == PowerOff || e.Do == BadSensor || e.Do == ResetLimits || e.Do.HitsOneCard() {
 		c.need(e.Target.ControllerCount() == 0, "target", `%s hits nodes: want "nodes:K" or "feeder:I"`, e.Do)
 	}
 }

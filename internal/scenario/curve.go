@@ -4,6 +4,14 @@ package scenario
 // lines. The ratios rise and the speeds never fall.
 type Curve [][2]float64
 
+// CurveOf returns the speed curve of a group's jobs.
+func (s *Scenario) CurveOf(g *Group) Curve {
+	if g.SpeedCurve != nil {
+		return g.SpeedCurve
+	}
+	return s.Accelerator.SpeedCurve
+}
+
 // Speed returns the speed at a ratio of limit to natural draw.
 func (c Curve) Speed(ratio float64) float64 {
 	if ratio >= 1 {

@@ -26,7 +26,13 @@ const (
 	PowerOff        Action = "power_off"
 	BadSensor       Action = "bad_sensor"
 	ResetLimits     Action = "reset_limits"
+	HangCard        Action = "hang_card"
+	LoseCard        Action = "lose_card"
+	DeafenCard      Action = "deafen_card"
 )
+
+// HitsOneCard reports whether the action is a fault of one card on each of its nodes.
+func (a Action) HitsOneCard() bool { return a == HangCard || a == LoseCard || a == DeafenCard }
 
 // Event is something that happens during a run. Only the fields that its
 // action takes are set.

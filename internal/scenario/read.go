@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -46,7 +47,22 @@ func Parse(data []byte) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := defaults()
+	s, err := decode(data, defaults())
+	if err == nil && len(s.Kinds) > 0 {
+		// A kind's defaults are the site's own figures, which may come after it in the file.
+		s, err = decode(data, s)
+	}
+	if err != nil {
+		return nil, explain(data, err)
+	}
+	if err := s.complete(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// decode reads a file in which a kind of node is like those of another scenario, where it does not say.
+func decode(data []byte, like *Scenario) (*Scenario, error) {
 	options := json.WithUnmarshalers(json.JoinUnmarshalers(
 		json.UnmarshalFromFunc(readWhole[int]),
 		json.UnmarshalFromFunc(readWhole[int32]),
@@ -60,14 +76,14 @@ func Parse(data []byte) (*Scenario, error) {
 		json.UnmarshalFromFunc(keepOnNull[Network]),
 		json.UnmarshalFromFunc(func(_ *jsontext.Decoder, g *Group) error { *g = DefaultGroup(missing); return json.SkipFunc }),
 		json.UnmarshalFromFunc(func(_ *jsontext.Decoder, e *Event) error { e.AtS, e.ForS = missing, missing; return json.SkipFunc }),
+		json.UnmarshalFromFunc(func(_ *jsontext.Decoder, k *Kind) error {
+			k.NodeBaseW, k.Accelerator = like.Site.NodeBaseW, like.Accelerator
+			k.Accelerator.SpeedCurve = slices.Clone(like.Accelerator.SpeedCurve)
+			return json.SkipFunc
+		}),
 	))
-	if err := json.Unmarshal(data, s, options, json.RejectUnknownMembers(true)); err != nil {
-		return nil, explain(data, err)
-	}
-	if err := s.complete(); err != nil {
-		return nil, err
-	}
-	return s, nil
+	s := defaults()
+	return s, json.Unmarshal(data, s, options, json.RejectUnknownMembers(true))
 }
 
 // JSON returns the scenario as a file that Parse reads back unchanged.

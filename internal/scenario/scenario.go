@@ -21,6 +21,7 @@ type Scenario struct {
 	Site        Site        `json:"site"`
 	Accelerator Accelerator `json:"accelerator"`
 	Actual      Actual      `json:"actual,omitzero"`
+	Kinds       []Kind      `json:"kinds,omitzero"` // beside that one, on the last nodes
 	Network     Network     `json:"network"`
 	Groups      []Group     `json:"jobs"`
 	Events      []Event     `json:"events"`
@@ -135,29 +136,4 @@ func (s *Scenario) Accelerators() int { return s.Site.Nodes * s.Site.Accelerator
 // Feeder returns the feeder that a node is on.
 func (s *Scenario) Feeder(node int) site.FeederID {
 	return site.FeederID(node * s.Site.Feeders / s.Site.Nodes)
-}
-
-// Floors returns the sum of all nodes' floor allocations.
-func (s *Scenario) Floors() site.Watts {
-	hardware := s.Hardware()
-	return site.Watts(s.Site.Nodes) * hardware.NodeFloor()
-}
-
-// Hardware returns what the scheduler is told about each node.
-func (s *Scenario) Hardware() site.Hardware {
-	a := &s.Accelerator
-	return site.Hardware{
-		Accelerators:  s.Site.AcceleratorsPerNode,
-		Base:          site.Watts(math.Ceil(s.Site.NodeBaseW)),
-		Peak:          site.Watts(math.Ceil(a.PeakW)),
-		Floor:         site.Watts(math.Ceil(a.FloorW)),
-		Idle:          site.Watts(math.Ceil(a.IdleW)),
-		Overshoot:     a.Overshoot,
-		Actuation:     Millis(a.ActuationMS),
-		SensorLag:     Millis(a.SensorLagMS),
-		SensorAverage: Millis(a.SensorAverageMS),
-		SensorNoise:   a.SensorNoise,
-		SensorError:   a.SensorError,
-		Ballast:       a.Ballast,
-	}
 }

@@ -21,10 +21,10 @@ func (w *World) found() (*state.State, error) {
 	s := w.scenario
 	plan := genesis.Site{
 		At: epoch.Add(w.now), Cap: site.Watts(s.Site.CapW), FeederCap: site.Watts(s.Site.FeederCapW),
-		Surge: s.Rating(), Swing: state.Swing{Budget: site.Watts(s.Site.SwingW), NoBallast: !s.Accelerator.Ballast},
+		Surge: s.Rating(), Swing: state.Swing{Budget: site.Watts(s.Site.SwingW), NoBallast: !s.HasBallast()},
 	}
 	for i := range s.Site.Nodes {
-		plan.Nodes = append(plan.Nodes, state.NodeSpec{Name: fmt.Sprint("node-", i), Feeder: s.Feeder(i), Hardware: w.hardware})
+		plan.Nodes = append(plan.Nodes, state.NodeSpec{Name: fmt.Sprint("node-", i), Feeder: s.Feeder(i), Hardware: s.HardwareOf(i)})
 	}
 	for _, job := range w.Jobs {
 		if job.Running {

@@ -90,7 +90,7 @@ func (w *World) Isolate(oneWay bool, targets ...Process) (undo func()) {
 const FillDisk scenario.Action = "fill_disk"
 
 // Hit makes a fault befall processes: Kill, Pause, StallDisk, FillDisk, Wipe,
-// Rollback, PowerOff, BadSensor or ResetLimits. Faults may overlap.
+// Rollback, PowerOff, BadSensor, ResetLimits or a fault of one card. Faults may overlap.
 func (w *World) Hit(fault scenario.Action, targets ...Process) (undo func()) {
 	targets = slices.Clone(targets)
 	count := func(by int) {
@@ -155,7 +155,22 @@ func (n *node) suffer(fault scenario.Action, by int) {
 		if by > 0 {
 			n.ResetLimits()
 		}
+	case scenario.HangCard, scenario.LoseCard, scenario.DeafenCard:
+		n.SetCardFault(fault, by > 0)
+		n.retryHung()
 	default:
 	}
 	n.revive()
+}
+
+// retryHung starts again the calls that a hung card has held up.
+func (n *node) retryHung() {
+	calls := n.hung
+	n.hung, n.now = nil, max(n.now, n.world.now)
+	n.At(n.now)
+	for _, call := range calls {
+		if result, returned := n.Start(call); returned {
+			n.guard.Returned(n.clock.local(n.now), call.Accelerator, result)
+		}
+	}
 }

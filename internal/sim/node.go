@@ -33,7 +33,8 @@ type node struct {
 	agent              *agent.Agent // nil while it is dead
 	guard              *guard.Guard // nil while the power is off
 	agentDue, guardDue mono.Time
-	blocked            []blocked // in the order in which they return
+	blocked            []blocked    // in the order in which they return
+	hung               []guard.Call // to a card that hangs; they are made when it recovers
 	status             guard.Status
 	unread             bool // the agent has yet to get status
 	inbox              inbox
@@ -70,10 +71,10 @@ func (n *node) revive() {
 	n.now = max(n.now, w.now)
 	n.At(n.now)
 	if n.unpowered > 0 {
-		n.guard, n.blocked = nil, nil
+		n.guard, n.blocked, n.hung = nil, nil, nil
 	} else if n.guard == nil {
 		n.clock = w.newClock(n.random)
-		n.guard = guard.New(n.clock.local(n.now), w.hardware, n)
+		n.guard = guard.New(n.clock.local(n.now), w.scenario.HardwareOf(n.index), n)
 	}
 	if n.unpowered+n.killed > 0 {
 		n.agent = nil
@@ -81,7 +82,7 @@ func (n *node) revive() {
 		n.boots++
 		n.unread = false
 		n.agent = agent.New(n.clock.local(n.now), agent.Config{
-			Node: scenario.NodeID(n.index), Feeder: w.scenario.Feeder(n.index), Hardware: w.hardware,
+			Node: scenario.NodeID(n.index), Feeder: w.scenario.Feeder(n.index), Hardware: w.scenario.HardwareOf(n.index),
 			Controllers: w.control.members, Boot: n.boots, Since: n.Since(), Seed: n.random.Uint64(),
 		}, n)
 	}
@@ -160,12 +161,15 @@ func (n *node) Order(order *guard.Order) { n.guard.Order(n.clock.local(n.now), o
 
 // Start implements guard.Ports.
 func (n *node) Start(call guard.Call) (guard.Result, bool) {
+	if n.Hung(call.Accelerator) {
+		n.hung = append(n.hung, call)
+		return guard.Result{}, false
+	}
 	result := call.On(n.Node)
-	queue, ok := any(n.Node).(interface{ WritesDone() time.Duration })
-	if !ok || call.Op == guard.Check || result.Failed || queue.WritesDone() <= n.now {
+	if call.Op == guard.Check || result.Failed || n.WritesDone() <= n.now {
 		return result, true
 	}
-	n.blocked = append(n.blocked, blocked{queue.WritesDone(), call.Accelerator, result})
+	n.blocked = append(n.blocked, blocked{n.WritesDone(), call.Accelerator, result})
 	return guard.Result{}, false
 }
 

@@ -52,7 +52,6 @@ type World struct {
 
 	scenario *scenario.Scenario
 	options  Options
-	hardware site.Hardware
 	now      time.Duration
 	tasks    inbox // run between windows
 	taskSeq  uint64
@@ -87,7 +86,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*record.Ru
 // placed, and the agents are about to start. The scenario's submissions and
 // events are scheduled.
 func New(s *scenario.Scenario, options Options) (*World, error) {
-	w := &World{scenario: s, options: options, hardware: s.Hardware(), now: -warmUp}
+	w := &World{scenario: s, options: options, now: -warmUp}
 	w.Rig = rig.New(plant.Config{Scenario: s, Lookup: w.lookup, Edge: w.edge}, options.Options)
 	w.stride = min(plantStride, w.Plant.Slack())
 	w.network.set(s.Network)

@@ -173,7 +173,7 @@ func (m *Machine) Exchange(tidings Tidings, report *Report) error {
 
 // Act is something done to the hardware. Nodes of other machines are skipped.
 type Act struct {
-	Do       scenario.Action // Lock, Stall, PowerOff, BadSensor or ResetLimits
+	Do       scenario.Action // Lock, Stall, PowerOff, BadSensor, ResetLimits or a fault of one card
 	Undo     bool
 	Nodes    []int
 	Group    string // "" stands for every job
@@ -203,6 +203,8 @@ func (m *Machine) Act(act Act, _ *None) error {
 			m.plant.Do(func(physics *plant.Plant) { physics.Node(node).SetBadSensors(!act.Undo) })
 		case scenario.ResetLimits:
 			m.plant.Do(func(physics *plant.Plant) { physics.Node(node).ResetLimits() })
+		case scenario.HangCard, scenario.LoseCard, scenario.DeafenCard:
+			m.plant.Do(func(physics *plant.Plant) { physics.Node(node).SetCardFault(act.Do, !act.Undo) })
 		default:
 			return fmt.Errorf("%s is not done to hardware", act.Do)
 		}

@@ -146,11 +146,11 @@ func (s *Site) genesis() (*state.State, error) {
 	sc := s.config.Scenario
 	plan := genesis.Site{
 		At: site.Time(time.Now().UnixNano()), Cap: site.Watts(sc.Site.CapW), FeederCap: site.Watts(sc.Site.FeederCapW),
-		Surge: sc.Rating(), Swing: state.Swing{Budget: site.Watts(sc.Site.SwingW), NoBallast: !sc.Accelerator.Ballast},
+		Surge: sc.Rating(), Swing: state.Swing{Budget: site.Watts(sc.Site.SwingW), NoBallast: !sc.HasBallast()},
 	}
 	for node := range sc.Site.Nodes {
 		plan.Nodes = append(plan.Nodes, state.NodeSpec{
-			Name: Name{Agent, node}.String(), Feeder: sc.Feeder(node), Hardware: sc.Hardware(), Proof: api.Proof(s.secret(node)),
+			Name: Name{Agent, node}.String(), Feeder: sc.Feeder(node), Hardware: sc.HardwareOf(node), Proof: api.Proof(s.secret(node)),
 		})
 	}
 	for _, job := range s.Jobs {
@@ -317,7 +317,7 @@ func (s *Site) startAgents(nodes []int, hold bool) error {
 					return err
 				}
 				start.Nodes = append(start.Nodes, agentd.Identity{
-					Name: Name{Agent, node}.String(), Feeder: sc.Feeder(node), Hardware: sc.Hardware(),
+					Name: Name{Agent, node}.String(), Feeder: sc.Feeder(node), Hardware: sc.HardwareOf(node),
 					Secret: s.secret(node), Credential: credential, Roster: roster,
 				})
 			}

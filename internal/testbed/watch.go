@@ -133,6 +133,13 @@ func (s *Site) Outcomes() (map[int]plant.Outcome, error) {
 		defer s.mu.Unlock()
 		for index, o := range outcomes {
 			if other, shared := all[index]; shared {
+				if other.Attempt > o.Attempt {
+					o.Nodes, o.Attempt, o.Cards = other.Nodes, other.Attempt, other.Cards
+				} else if other.Attempt == o.Attempt {
+					for kind, cards := range other.Cards {
+						o.Cards[kind] += cards
+					}
+				}
 				o.Started, o.WorkS = min(o.Started, other.Started), max(o.WorkS, other.WorkS)
 				o.Done, o.Doubled = o.Done || other.Done, o.Doubled || other.Doubled
 				if o.Ended >= 0 && (other.Ended < 0 || other.Ended > o.Ended) {
