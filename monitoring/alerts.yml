@@ -52,6 +52,23 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No controller leads. No job starts, and without a majority every node is at its floor.
+      - alert: SplayNeedsTrustDisk
+        expr: count(splay_controller_needs_trust == 1) unless count((splay_controller_leader == 1) and (splay_controller_ready == 1))
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Restarted controllers wait for one that is down, and every node is at its floor. Start it, or if their disks are current run `splay controllers trust-disk`.
+      - alert: SplayControllerSuperseded
+        expr: splay_controller_superseded == 1
+        labels: {severity: page}
+        annotations:
+          summary: Controller {{ $labels.instance }} came back with a former membership, and has stopped. Its log says what to do.
+      - alert: SplayRestoreHolding
+        expr: splay_restore_held == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: A restored cluster still holds the {{ $labels.what }}. Check the caps and the jobs, and run `splay cap confirm` and `splay release`.
       - alert: SplayControllerNotReady
         expr: up{job="splay"} == 0 or splay_controller_ready == 0
         for: 2m

@@ -80,3 +80,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="SplayLeasesUnvouched"}', value: 1}
           - {labels: '{alertname="SplayRefusingCalls"}', value: 1}
+  - name: controllers that wait for an operator, at first beside a leader that may readmit them
+    interval: 1m
+    input_series:
+      - {series: 'splay_controller_leader{instance="c1"}', values: '1x3 0x9'}
+      - {series: 'splay_controller_ready{instance="c1"}', values: '1x13'}
+      - {series: 'splay_controller_needs_trust{instance="c2"}', values: '1x13'}
+      - {series: 'splay_controller_superseded{instance="c3"}', values: '0x3 1x9'}
+      - {series: 'splay_restore_held{what="queue"}', values: '1x13'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="SplayNoLeader"}', value: 1}
+          - {labels: '{alertname="SplayNeedsTrustDisk"}', value: 1}
+          - {labels: '{alertname="SplayControllerSuperseded"}', value: 1}
+          - {labels: '{alertname="SplayRestoreHolding"}', value: 1}

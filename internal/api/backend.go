@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"splay/internal/api/pb"
 	"splay/internal/controller"
 	"splay/internal/mono"
+	"splay/internal/site"
 	"splay/internal/state"
 )
 
@@ -20,8 +22,6 @@ const (
 	readPatience = time.Second
 	// recentFor is how long one look at the controller serves to check tokens and to wait on.
 	recentFor = 50 * time.Millisecond
-	// inTouch is the greatest age of the state of a controller that hears a majority.
-	inTouch = 2 * time.Second
 )
 
 var errNotServing = connect.NewError(connect.CodeUnavailable, "this controller is overloaded or stopping")
@@ -121,8 +121,33 @@ type view struct {
 	asked bool
 }
 
-// read returns the state as fresh as the caller wants it.
+// read returns the state as fresh as the caller wants it. A controller that has not caught
+// up since it started refuses: its disk may be empty or old, so nothing bounds its errors.
 func (s *service) read(ctx context.Context, consistency pb.Consistency) (view, error) {
+	v, err := s.readAnyAge(ctx, consistency)
+	if err == nil && !v.Ready {
+		return view{}, s.notCaughtUp(ctx)
+	}
+	return v, err
+}
+
+func (s *service) status(ctx context.Context) (controller.Status, error) {
+	return look(ctx, s, func(now mono.Time, c *controller.Controller) controller.Status { return c.Status(now) })
+}
+
+// notCaughtUp is the refusal of a controller that has not caught up since it started.
+func (s *service) notCaughtUp(ctx context.Context) error {
+	status, err := s.status(ctx)
+	if err != nil {
+		return err
+	}
+	return connect.NewError(connect.CodeUnavailable, notCaughtUpPrefix(s.ID)+cmp.Or(status.Problem(), "has only just caught up"))
+}
+
+func notCaughtUpPrefix(id site.ControllerID) string { return fmt.Sprintf("controller %d ", id) }
+
+// readAnyAge is read for the few calls that even such a controller answers.
+func (s *service) readAnyAge(ctx context.Context, consistency pb.Consistency) (view, error) {
 	if consistency == pb.Consistency_CONSISTENCY_STALE {
 		v, err := s.stale(ctx, "a stale answer was asked for")
 		v.asked = true
@@ -140,6 +165,9 @@ func (s *service) read(ctx context.Context, consistency pb.Consistency) (view, e
 		err = controller.ErrUnavailable
 	}
 	if consistency == pb.Consistency_CONSISTENCY_STRICT {
+		if now, lookErr := s.latest(ctx); lookErr == nil && !now.Ready {
+			return view{}, s.notCaughtUp(ctx)
+		}
 		return view{}, answer(err)
 	}
 	v, err := s.stale(ctx, err.Error())
@@ -181,7 +209,7 @@ type snapshot struct {
 	taken  time.Time
 }
 
-func (s snapshot) inTouch() bool { return s.Ready && s.Age < inTouch }
+func (s snapshot) inTouch() bool { return s.Ready && s.Age < controller.InTouch }
 
 // latest returns the controller as it was at most recentFor ago.
 func (s *service) latest(ctx context.Context) (snapshot, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,13 +24,19 @@ const (
 )
 
 func (s *service) ListControllers(ctx context.Context, q *pb.ListControllersRequest) (*pb.ListControllersResponse, error) {
-	v, err := s.read(ctx, q.GetConsistency())
+	v, err := s.readAnyAge(ctx, q.GetConsistency()) // this is how an operator finds out why it has not caught up
 	if err != nil {
 		return nil, err
 	}
-	status, err := look(ctx, s, func(now mono.Time, c *controller.Controller) controller.Status { return c.Status(now) })
+	status, err := s.status(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if v.Index == 0 {
+		v.Members = status.Members // as the others have told it
+	}
+	if len(v.Members.Members) == 0 {
+		return nil, s.notCaughtUp(ctx)
 	}
 	response := &pb.ListControllersResponse{Freshness: v.freshness}
 	var probes sync.WaitGroup
@@ -38,7 +45,8 @@ func (s *service) ListControllers(ctx context.Context, q *pb.ListControllersRequ
 		response.Controllers = append(response.Controllers, row)
 		switch {
 		case member.ID == s.ID:
-			row.Reachable, row.Applied, row.Problem, row.Version = true, status.Applied, problem(status), version.String()
+			row.Reachable, row.Applied, row.Problem, row.Version = true, status.Applied, status.Problem(), version.String()
+			row.NeedsTrust, row.WaitsFor = status.NeedsTrust, each(status.Awaited, func(id site.ControllerID) uint32 { return uint32(id) })
 		case q.GetProbe():
 			probes.Go(func() { s.probe(ctx, member, row) })
 		}
@@ -55,29 +63,16 @@ func (s *service) probe(ctx context.Context, member consensus.Member, row *pb.Co
 	row.Reachable, row.Problem = err == nil, "has not yet heard that it is a member"
 	if err != nil {
 		row.Problem = fmt.Sprintf("does not answer controller %d", s.ID)
+		if _, message := pb.Status(err); strings.HasPrefix(message, notCaughtUpPrefix(member.ID)) {
+			row.Reachable, row.Problem = true, strings.TrimPrefix(message, notCaughtUpPrefix(member.ID))
+		}
 	}
 	for _, own := range list.GetControllers() {
 		if own.GetId() == row.GetId() && own.GetReachable() {
 			row.Applied, row.Problem, row.Version = own.GetApplied(), own.GetProblem(), own.GetVersion()
+			row.NeedsTrust, row.WaitsFor = own.GetNeedsTrust(), own.GetWaitsFor()
 		}
 	}
-}
-
-// problem says why a controller cannot serve, or nothing if it can.
-func problem(status controller.Status) string {
-	switch {
-	case status.Disk != nil:
-		return "cannot write to its disk: " + status.Disk.Error()
-	case status.Standing == consensus.Outside:
-		return "is not a member of the cluster"
-	case status.Standing == consensus.Asking:
-		return fmt.Sprintf("has restarted, and waits to hear from a leader or from controllers %v", status.Awaited)
-	case !status.Ready:
-		return "has not caught up since it started"
-	case status.Age >= inTouch:
-		return fmt.Sprintf("has not heard from a majority for %v", status.Age.Round(time.Second))
-	}
-	return ""
 }
 
 func (s *service) AddController(ctx context.Context, q *pb.AddControllerRequest) (*pb.AddControllerResponse, error) {
@@ -164,7 +159,7 @@ func (s *service) Backup(ctx context.Context, q *pb.BackupRequest, stream pb.Spl
 	if q.GetStale() {
 		consistency = pb.Consistency_CONSISTENCY_STALE
 	}
-	v, err := s.read(ctx, consistency)
+	v, err := s.readAnyAge(ctx, consistency) // the last disk that is left is worth saving
 	if err != nil {
 		return err
 	}

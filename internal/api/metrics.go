@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"splay/internal/api/pb"
+	"splay/internal/consensus"
 	"splay/internal/scatter"
 	"splay/internal/state"
 	"splay/internal/version"
@@ -102,7 +103,7 @@ func (s scraper) Collect(out chan<- prometheus.Metric) {
 	n, newsErr := s.news(ctx)
 	m := series{out: out}
 	m.with("version", version.String()).gauge("build_info", "Always 1.", 1)
-	m.gauge("controller_ready", "Whether this controller can serve.", truth(err == nil && newsErr == nil && problem(now.status) == ""))
+	m.gauge("controller_ready", "Whether this controller can serve.", truth(err == nil && newsErr == nil && now.status.Problem() == ""))
 	if err != nil || newsErr != nil {
 		return
 	}
@@ -147,6 +148,8 @@ func (m series) controller(now snapshot, leading bool) {
 	status, counters := now.status, now.status.Counters
 	m.gauge("controller_leader", "Whether this controller believes that it leads.", truth(leading))
 	m.gauge("controller_disk_failing", "Whether its writes have stopped finishing.", truth(status.Disk != nil))
+	m.gauge("controller_needs_trust", "Whether it has restarted and waits for silent controllers, or for trust-disk.", truth(status.NeedsTrust))
+	m.gauge("controller_superseded", "Whether it has stopped because nodes have seen a later membership.", truth(status.Standing == consensus.Superseded))
 	m.gauge("controller_voters", "Controllers among which a majority is counted.", float64(len(now.Members.Voters())))
 	m.gauge("controller_pending_commands", "Commands that await their outcome here.", float64(status.Pending))
 	if status.Ready {
@@ -170,6 +173,8 @@ func (m series) site(replicated *state.State, n news) {
 		m.gauge("cap_watts", "The site's cap as last ordered.", site.GetCapW())
 		m.gauge("cap_in_force_watts", "The cap that the grants are known to be under.", site.GetCapInForceW())
 	}
+	m.with("what", "power").gauge("restore_held", "Whether a restore still holds the power, or the queue.", truth(site.GetPowerHeld()))
+	m.with("what", "queue").gauge("restore_held", "Whether a restore still holds the power, or the queue.", truth(site.GetQueueHeld()))
 	m.gauge("floors_watts", "The sum of the enrolled nodes' floors.", site.GetFloorsW())
 	m.gauge("nodes", "Enrolled nodes.", float64(site.GetNodes()))
 	m.gauge("nodes_alive", "Nodes that some controller hears.", float64(n.Alive))

@@ -162,6 +162,30 @@ func TestABackupOverGRPCHoldsWhatWasAcknowledged(t *testing.T) {
 	}
 }
 
+func TestAControllerThatHasNotCaughtUpAnswersNoRead(t *testing.T) {
+	s := start(t)
+	empty := s.Follower()
+	s.Cut(sim.Process(empty))
+	s.With(func(w *sim.World) { w.Hit(scenario.Wipe, sim.Process(empty))() })
+	token := s.Cluster.Sign(auth.Founder)
+	for _, call := range strings.Fields("ListJobs GetJob ListOffsets ListEnergy ListNodes ListGrants GetSite ListCapChanges ListTokens ListControllers") {
+		status, body := fetch(t, s, empty, token, "/splay.v1.Splay/"+call, `{"consistency": "CONSISTENCY_STALE"}`)
+		if status != http.StatusServiceUnavailable || !strings.Contains(body, "empty disk") {
+			t.Errorf("%s: %d %s", call, status, body)
+		}
+	}
+	refused(t, errOf(s.Client(auth.Founder, empty).ListJobs(t.Context(), &pb.ListJobsRequest{})), connect.CodeUnavailable, "empty disk")
+	for _, row := range must(s.Client(auth.Founder, s.Leader()).ListControllers(t.Context(), &pb.ListControllersRequest{Probe: true})).GetControllers() {
+		if row.GetId() == uint32(empty) && !strings.HasPrefix(row.GetProblem(), "has an empty disk") {
+			t.Errorf("the others say of it: %v", row)
+		}
+	}
+	s.Cut(sim.Client)
+	if jobs := must(s.Client(auth.Founder, empty).ListJobs(t.Context(), &pb.ListJobsRequest{})).GetJobs(); len(jobs) != 4 {
+		t.Errorf("once it has caught up, it lists %d jobs", len(jobs))
+	}
+}
+
 func TestAControllerWithAnEmptyDiskGivesNoBackup(t *testing.T) {
 	s := start(t)
 	empty, whole := s.Follower(), s.Leader()

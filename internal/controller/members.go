@@ -48,6 +48,14 @@ func (c *Controller) StepAside() { c.raft.StepAside() }
 // TrustDisk is [consensus.Node.TrustDisk].
 func (c *Controller) TrustDisk() error { return c.raft.TrustDisk() }
 
+// Witness is [consensus.Node.Witness].
+func (c *Controller) Witness(cluster consensus.ClusterID, version uint64) {
+	c.raft.Witness(cluster, version)
+}
+
+// Standing is [consensus.Node.Standing].
+func (c *Controller) Standing() consensus.Standing { return c.raft.Standing() }
+
 // beginReform reads first, so that an old membership is not taken for the change.
 func (c *Controller) beginReform(now mono.Time, done func(error), propose func() error, shows func() bool) {
 	c.Read(now, func(_ View, err error) {

@@ -54,7 +54,8 @@ func (c *Controller) Read(now mono.Time, done func(View, error)) {
 
 // Stale returns the state as it is here, at once.
 func (c *Controller) Stale(now mono.Time) View {
-	return View{c.freeze(), c.members, c.applied, c.Time(now), true, c.reads.ready, now.Sub(c.reads.confirmed)}
+	ready := c.reads.ready && c.Standing() != consensus.Superseded
+	return View{c.freeze(), c.members, c.applied, c.Time(now), true, ready, now.Sub(c.reads.confirmed)}
 }
 
 // State returns the state as it is here, for use until the next call only.

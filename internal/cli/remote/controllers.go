@@ -127,28 +127,6 @@ func stepDownCommand() *cobra.Command {
 	})
 }
 
-func trustDiskCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "trust-disk ID",
-		Short: "Let a restarted controller vote although others are silent",
-		Long: `A controller that restarts cannot tell whether its disk is current, so it waits to hear from all the
-others or from a leader. If there is no majority without it, this is your word that its disk was
-neither wiped nor rolled back. If that is untrue, acknowledged jobs may be lost.`,
-		Args: cobra.ExactArgs(1),
-	}
-	return action(cmd, func(ctx context.Context, s *session) error {
-		id, err := parseID[uint32]("controller", s.args[0])
-		if err != nil {
-			return err
-		}
-		response, err := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: id})
-		if err != nil {
-			return err
-		}
-		return s.report(response, "controller %d trusts its disk", id)
-	})
-}
-
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "backup FILE", Short: "Save the replicated state; - writes it to standard output", Args: cobra.ExactArgs(1)}
 	stale := cmd.Flags().Bool("stale", false, "take what one controller has, if the cluster has lost its majority")

@@ -45,7 +45,7 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 	t.field("GPUs", fmt.Sprintf("%d, %d free%s", site.GetGpus(), site.GetFreeGpus(), when(site.GetDemo(), " (simulated)")))
 	t.field("Jobs", fmt.Sprintf("%d running, %d queued%s", site.GetRunningJobs(), site.GetQueuedJobs(),
 		when(site.GetStoppingJobs() > 0, ", %d stopping", site.GetStoppingJobs())))
-	t.field("Leader", when(site.GetLeader() != 0, "controller %d", site.GetLeader())+when(site.GetLeader() == 0, "none"))
+	t.field("Leader", when(site.GetLeader() != 0, "controller %d", site.GetLeader())+when(site.GetLeader() == 0, "none; `splay controllers` says why, and whether `splay controllers trust-disk` is needed"))
 	t.Flush()
 
 	fmt.Fprintln(out)

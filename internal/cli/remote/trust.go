@@ -1,0 +1,99 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"github.com/spf13/cobra"
+
+	"splay/internal/api/pb"
+	"splay/internal/client"
+)
+
+func trustDiskCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "trust-disk [ID]",
+		Short: "Let restarted controllers vote although others are silent",
+		Long: `A controller that restarts cannot tell whether its disk is current, so it waits to hear from all the
+others or from a leader. After a power cut that one of them does not come back from, all wait.
+
+This is your word that the waiting controllers' disks were neither wiped nor rolled back. If that is
+untrue, acknowledged jobs may be lost. With no ID it covers every controller that waits with a log on
+its disk, and does nothing unless that restores a majority.
+
+If most disks are empty, give the ID of the controller whose disk is left. Make sure first that it is
+still a member: the disk of one that was removed would found a second cluster.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	return action(cmd, func(ctx context.Context, s *session) error {
+		if len(s.args) == 0 {
+			return s.trustWaitingDisks(ctx)
+		}
+		id, err := parseID[uint32]("controller", s.args[0])
+		if err != nil {
+			return err
+		}
+		response, err := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: id})
+		if err != nil {
+			return err
+		}
+		return s.report(response, "controller %d trusts its disk", id)
+	})
+}
+
+func (s *session) trustWaitingDisks(ctx context.Context) error {
+	list, err := s.ListControllers(ctx, &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STALE, Probe: true})
+	if err != nil {
+		return err
+	}
+	waiting, silent, err := disksToTrust(list.GetControllers())
+	if err != nil {
+		return err
+	}
+	for _, id := range waiting {
+		_, err := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: id})
+		// Once a majority are trusted, their leader lets the rest in, which then refuse.
+		if failure, ok := errors.AsType[*client.Error](err); err != nil && (!ok || failure.Code != connect.CodeFailedPrecondition) {
+			return fmt.Errorf("controller %d: %w", id, err)
+		}
+	}
+	return s.report(&pb.TrustDiskResponse{}, "controllers %v go on without %v; start or replace those", waiting, silent)
+}
+
+// disksToTrust returns the controllers that wait and those that do not answer, or why it is no time to trust any.
+func disksToTrust(controllers []*pb.Controller) (waiting, silent []uint32, err error) {
+	var voters, whole int
+	for _, c := range controllers {
+		if !c.GetReachable() {
+			silent = append(silent, c.GetId())
+		}
+		if c.GetVoter() {
+			voters++
+		}
+		if c.GetVoter() && c.GetApplied() > 0 {
+			whole++
+		}
+	}
+	for _, c := range controllers {
+		if !c.GetNeedsTrust() {
+			continue
+		}
+		waiting = append(waiting, c.GetId())
+		// What the other has to say could show this disk to be old.
+		for _, other := range c.GetWaitsFor() {
+			if !slices.Contains(silent, other) {
+				return nil, nil, fmt.Errorf("controller %d has yet to hear from controller %d, which may be up: check the network between them, and try again", c.GetId(), other)
+			}
+		}
+	}
+	switch {
+	case len(waiting) == 0:
+		return nil, nil, errors.New("no controller waits for a silent one; `splay controllers` shows how each is")
+	case 2*whole <= voters:
+		return nil, nil, fmt.Errorf("only %d of the %d voters answer and have a log on their disks, which is no majority: start more of them, or restore a backup", whole, voters)
+	}
+	return waiting, silent, nil
+}
