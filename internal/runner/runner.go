@@ -25,6 +25,7 @@ type Spec struct {
 	Env        map[string]string
 	Dir        string // the account's home if empty
 	MasterAddr string // the host of rank 0
+	Limits     Limits
 }
 
 // Config says how tasks are run.

@@ -50,6 +50,9 @@ func Supervise(ctx context.Context) error {
 		fmt.Fprintf(log, "splay: this node cannot start a task: %v\n", err)
 		ended = result{State: wire.TaskUnfit}
 	}
+	if l.Enclosure.Cgroup.ranOutOfMemory() {
+		fmt.Fprintln(log, "splay: the task ran out of memory, and the kernel killed some or all of it")
+	}
 	log.Close()
 	l.Enclosure.release()
 	// To go without leaving a result would have the job run again, so a disk that

@@ -126,11 +126,15 @@ func (t *task) begin(spec Spec) error {
 	if err != nil {
 		return err
 	}
-	if launch.Enclosure, err = t.runner.enclose(key{t.Job, t.Attempt}); err == nil {
-		launch.Env[markVariable] = launch.Enclosure.Mark
-		err = t.start(launch, spec.User)
+	if launch.Enclosure, err = t.runner.enclose(key{t.Job, t.Attempt}); err != nil {
+		return unfitError{err}
 	}
-	if err != nil {
+	launch.Env[markVariable] = launch.Enclosure.Mark
+	if err := launch.Enclosure.Cgroup.limit(spec.Limits); err != nil {
+		launch.Enclosure.release()
+		return err
+	}
+	if err := t.start(launch, spec.User); err != nil {
 		launch.Enclosure.release()
 		return unfitError{err}
 	}
