@@ -23,7 +23,7 @@ The agent reaches a supervisor through a FIFO rather than its process id, which 
 once its only reader is gone, so one call both tests for life and delivers the stop.
 
 A supervisor that is killed leaves orphans to init. The agent then finds them by a random mark in their environment. That misses a
-process which cleared its environment; a cgroup would not.
+process which cleared its environment; a cgroup would not. [The later fix](task-containment.md) added one.
 
 ## What the tests found
 

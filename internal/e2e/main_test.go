@@ -36,7 +36,7 @@ type shell struct {
 func newShell(t *testing.T) shell {
 	t.Helper()
 	sh := shell{t, t.TempDir()}
-	// Under root, jobs run as nobody in the directory that they were submitted from.
+	// Under root, jobs run under another id in the directory that they were submitted from.
 	if err := errors.Join(os.Chmod(filepath.Dir(sh.dir), 0o755), os.Chmod(sh.dir, 0o755)); err != nil {
 		t.Fatal(err)
 	}
