@@ -36,7 +36,7 @@ func (n *Node) SetCardFault(fault scenario.Action, on bool) {
 		}
 		for c := range controls {
 			n.serial++
-			n.order(order{at: n.now(), write: write{c, 1, 1 << faulty, n.serial, n.settings[faulty][c].written}})
+			n.order(order{at: n.now(), write: write{c, 1, 1 << faulty, n.serial, n.written[faulty][c]}})
 		}
 	default:
 	}

@@ -82,21 +82,11 @@ func (n *Node) measure() {
 	var limited site.Slots
 	draw, ballast := n.model.baseW, 0.0
 	for i := range n.cards {
-		c, own, bites := &n.cards[i], n.model.idleW, false
-		if c.regime != nil {
-			own, bites = c.regime.draw(c.ceiling)
-			own *= c.appetite
-		} else if most := c.ceiling * c.appetite; most < own {
-			own, bites = most, true
-		}
-		if bites {
+		card := n.cards[i].draw(n.model)
+		if card.limited {
 			limited |= 1 << i
 		}
-		if c.least > own {
-			ballast, own = ballast+c.least-own, c.least
-		}
-		watts[i] = own
-		draw += own
+		watts[i], draw, ballast = card.watts, draw+card.watts, ballast+card.ballast
 	}
 	if n.off {
 		clear(watts)

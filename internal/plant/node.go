@@ -16,44 +16,37 @@ import (
 // to At and the one that the plant has advanced to. Different nodes may be used
 // from different goroutines at once, though not while the plant itself is.
 type Node struct {
-	plant   *Plant
-	model   *model
-	present time.Duration
-	broken  func(accelerator int) device.Reading // nil while the sensors are sound
-	faults  faults
-	sensors []sensor
+	// The fields are grouped by who uses them, since a large run spends most of its
+	// time waiting for memory. First come those of the plant's Advance.
+	plant *Plant
+	model *model
+	// The node's methods only list what is to happen; the plant's Advance does it.
+	todo    []order
+	cards   []card
+	live    []*task // those that have begun and not ended
+	index   int
+	lease   lease
+	stirred bool
+	off     bool
+	share
 	history history
+
+	present time.Duration
+	faults  faults
+	broken  func(accelerator int) device.Reading // nil while the sensors are sound
+	sensors []sensor
 	source  rand.PCG
 	random  rand.Rand
 
-	cards    []card
-	settings [][controls]setting // by card
-	serial   uint64              // of the latest write
-	returns  time.Duration       // when the latest write's call returns
-	writes   int                 // those that the plant has yet to count
+	written [][controls]site.Watts // by card: the latest, which is what reads back
+	serial  uint64                 // of the latest write
+	returns time.Duration          // when the latest write's call returns
+	writes  int                    // those that the plant has yet to count
 
-	// The node's methods only list what is to happen; the plant's Advance does it.
-	todo    []order
-	stirred bool
-
-	off  bool
-	live []*task // those that have begun and not ended
 	// listed are the tasks of the latest Run, and ends counts the node's that have ended.
 	listed []*task
 	ends   int
 	known  map[attempt]*task
-	index  int
-
-	lease lease
-	share
-}
-
-// card is what decides an accelerator's draw at the plant's present.
-type card struct {
-	regime   *regime // of its gang; nil while it is idle
-	appetite float64 // the watts it needs for each that a nominal card needs
-	ceiling  float64 // the most it may draw, divided by its appetite
-	least    float64 // the watts that it draws in any case
 }
 
 // order is something that is to happen on a node.
@@ -79,7 +72,7 @@ func (n *Node) init(p *Plant, index int, m *model) {
 	s, count := p.config.Scenario, m.Accelerators
 	*n = Node{
 		plant: p, model: m, index: index, known: map[attempt]*task{},
-		cards: make([]card, count), sensors: make([]sensor, count), settings: make([][controls]setting, count),
+		cards: make([]card, count), sensors: make([]sensor, count), written: make([][controls]site.Watts, count),
 		history: history{make([]moment, 0, usualMoments), make([]float64, 0, usualMoments*count), count},
 		lease:   lease{review: agenda.Never}, share: share{feeder: s.Feeder(index)},
 	}
@@ -88,8 +81,8 @@ func (n *Node) init(p *Plant, index int, m *model) {
 	n.random = *rand.New(&n.source)
 	for i := range count {
 		n.cards[i].appetite, n.sensors[i] = m.scale*factor(m.CardSpread, seeds), newSensor(m, seeds)
-		n.settings[i][limit] = setting{written: m.Floor, inEffect: float64(m.Floor)}
-		n.obey(i)
+		n.written[i][limit], n.cards[i].inEffect[limit] = m.Floor, float64(m.Floor)
+		n.cards[i].obey(m)
 	}
 	n.measure()
 }

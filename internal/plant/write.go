@@ -20,13 +20,6 @@ const (
 // settleSteps is in how many equal steps a write reaches its value.
 const settleSteps = 4
 
-// setting is one control of one card.
-type setting struct {
-	written  site.Watts // the latest, which is what reads back
-	inEffect float64
-	acting   uint64 // the serial number of the latest write that has begun to act
-}
-
 // write is a value on its way to some cards. Writes of one value that are made
 // one after the other, and act at the same instant, travel together.
 type write struct {
@@ -68,12 +61,12 @@ func (n *Node) Limit(accelerator int) (site.Watts, error) {
 	if n.Lost(accelerator) {
 		return 0, ErrLost
 	}
-	return n.settings[accelerator][limit].written, nil
+	return n.written[accelerator][limit], nil
 }
 
 // LimitInEffect returns the limit that a card obeys at the instant that the plant
 // has advanced to. It is for meters: no real device tells it.
-func (n *Node) LimitInEffect(accelerator int) float64 { return n.settings[accelerator][limit].inEffect }
+func (n *Node) LimitInEffect(accelerator int) float64 { return n.cards[accelerator].inEffect[limit] }
 
 // ResetLimits makes every limit jump to the peak.
 func (n *Node) ResetLimits() { n.force(limit, n.model.Peak) }
@@ -82,16 +75,16 @@ func (n *Node) write(accelerator int, c control, watts site.Watts) error {
 	if n.Lost(accelerator) {
 		return ErrLost
 	}
-	m, s := n.model, &n.settings[accelerator][c]
+	m, written := n.model, &n.written[accelerator][c]
 	n.returns = max(n.returns, n.now()) + delay(m.WriteMS, &n.random)
 	at, steps := n.returns+delay(m.actuationMS, &n.random), uint8(1)
-	if watts > s.written {
+	if watts > *written {
 		at += m.raiseExtra
 	}
 	if m.settle > 0 {
 		steps = settleSteps
 	}
-	s.written = watts
+	*written = watts
 	n.writes++
 	if n.stir(); n.deaf(accelerator) {
 		return nil
@@ -111,8 +104,8 @@ func (n *Node) write(accelerator int, c control, watts site.Watts) error {
 // force sets a control of every card at once. Writes still on their way are lost.
 func (n *Node) force(c control, watts site.Watts) {
 	var slots site.Slots
-	for i := range n.settings {
-		n.settings[i][c].written = watts
+	for i := range n.written {
+		n.written[i][c] = watts
 		slots |= 1 << i
 	}
 	n.serial++
@@ -122,19 +115,21 @@ func (n *Node) force(c control, watts site.Watts) {
 // apply takes a write's next step, on the cards where no later write has begun to act.
 func (n *Node) apply(w write) {
 	for i := range w.slots.All {
-		s := &n.settings[i][w.control]
-		if s.acting > w.serial {
+		c := &n.cards[i]
+		if c.acting[w.control] > w.serial {
 			w.slots &^= 1 << i
 			continue
 		}
-		remaining := float64(w.steps-1) / float64(w.steps)
-		s.acting, s.inEffect = w.serial, float64(w.watts)+(s.inEffect-float64(w.watts))*remaining
-		n.obey(i)
+		before, remaining := c.draw(n.model), float64(w.steps-1)/float64(w.steps)
+		c.acting[w.control] = w.serial
+		c.inEffect[w.control] = float64(w.watts) + (c.inEffect[w.control]-float64(w.watts))*remaining
+		if c.obey(n.model); c.draw(n.model) != before {
+			n.change()
+		}
 	}
 	if w.slots == 0 {
 		return
 	}
-	n.change()
 	for _, t := range n.live {
 		if w.control == limit && t.Slots&w.slots != 0 {
 			t.gang.limit(t.Rank, n.lowest(t.Slots))
@@ -143,11 +138,4 @@ func (n *Node) apply(w write) {
 	if w.steps--; w.steps > 0 {
 		n.order(order{at: n.plant.now + n.model.settle/(settleSteps-1), write: w})
 	}
-}
-
-// obey brings a card into line with the settings in effect.
-func (n *Node) obey(accelerator int) {
-	c, s := &n.cards[accelerator], &n.settings[accelerator]
-	most := s[limit].inEffect * n.model.obeys
-	c.ceiling, c.least = most/c.appetite, min(s[least].inEffect, most)
 }
