@@ -18,13 +18,14 @@ const (
 )
 
 // Host is one controller's lease plane. A driver calls Tick at Next, and reads
-// Next again after every call but Serve, which never brings it forward.
+// Next again after every call but Admit and Serve, which never bring it forward.
 type Host struct {
 	self    lease.Incarnation
 	ports   Ports
 	voucher *lease.Voucher
 	version uint64 // of the Book that the ledgers have followed
 	clock   clock
+	gate    gate
 
 	newLeveller func() leveller
 
@@ -60,14 +61,15 @@ type leveller interface {
 
 // feeder is a Host's part in one feeder.
 type feeder struct {
-	id      site.FeederID
-	ledger  *lease.Ledger
-	level   leveller
-	route   lease.Route
-	nodes   []*node
-	reports []wire.Report
-	meters  []wire.Meter
-	visited bool // a node has been served since the last survey
+	id        site.FeederID
+	ledger    *lease.Ledger
+	level     leveller
+	route     lease.Route
+	unsettled mono.Time // when its primary was last down, or new
+	nodes     []*node
+	reports   []wire.Report
+	meters    []wire.Meter
+	visited   bool // a node has been served since the last survey
 
 	empty   bool          // no node is being served
 	serving time.Duration // vouched running time as its primary, since empty last changed
@@ -105,7 +107,10 @@ func (h *Host) Tick(now mono.Time) {
 
 	ping := h.voucher.Ping(now)
 	h.broadcast(now, Message{Ping: &ping})
-	h.reroute()
+	h.reroute(now)
+	if h.round%roundsPerCheck == 0 {
+		h.gate.check()
+	}
 	if h.voucher.Ready() {
 		h.recount(now, ran)
 		h.report(now)
@@ -161,14 +166,14 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 	sender := lease.Incarnation{ID: from, Boot: m.Boot}
 	if m.Ping != nil {
 		if pong, ready := h.voucher.Answer(*m.Ping); ready {
-			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.applied, h.clock.reading(now)}})
+			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.applied, h.clock.reading(now), h.gate.pace}})
 		}
 	}
 	if m.Pong != nil {
 		if h.voucher.Receive(now, from, m.Pong) && m.Status != nil {
 			h.takeStatus(now, sender, m.Pong.Ping.Sent, m.Status)
 		}
-		h.follow()
+		h.follow(now)
 	}
 	for _, bequest := range m.Bequests {
 		if int(bequest.Feeder) < len(h.feeders) {
@@ -200,7 +205,7 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 func (h *Host) Update(now mono.Time, update Update) {
 	if update.Book != nil {
 		h.voucher.Adopt(update.Book)
-		h.follow()
+		h.follow(now)
 	}
 	if update.Ready {
 		h.voucher.SetReady()
@@ -228,7 +233,7 @@ func (h *Host) Update(now mono.Time, update Update) {
 
 // follow brings the ledgers up to the Voucher's Book. The two must never differ
 // while a node is served, because the Voucher vouches for that Book alone.
-func (h *Host) follow() {
+func (h *Host) follow(now mono.Time) {
 	book := h.voucher.Book()
 	if book.Version == h.version {
 		return
@@ -240,7 +245,7 @@ func (h *Host) follow() {
 			h.counters.Recounts++
 		}
 	}
-	h.reroute()
+	h.reroute(now)
 }
 
 func (h *Host) grow(feeders int) {
@@ -250,9 +255,13 @@ func (h *Host) grow(feeders int) {
 	}
 }
 
-func (h *Host) reroute() {
+func (h *Host) reroute(now mono.Time) {
 	for _, f := range h.feeders {
-		f.route = h.voucher.Route(f.id)
+		route := h.voucher.Route(f.id)
+		if !route.Up || route.Primary != f.route.Primary {
+			f.unsettled = now
+		}
+		f.route = route
 	}
 }
 

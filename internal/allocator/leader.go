@@ -22,9 +22,9 @@ type leader struct {
 
 	// marks are the leader's applied index of between one and two seconds ago, and
 	// a later one. A controller that has not reached the first is lagging.
-	marks [2]uint64
-	loads []lease.Load
-	fit   []site.ControllerID
+	marks  [2]uint64
+	loads  []lease.Load
+	health lease.Health
 }
 
 type presence struct {
@@ -50,10 +50,16 @@ func (h *Host) lead(now mono.Time) {
 		h.callRoll()
 	}
 
-	l.fit = l.fit[:0]
+	own := h.peer(h.self.ID)
+	own.applied, own.pace = h.applied, h.gate.pace
+	l.health = lease.Health{Fit: l.health.Fit[:0], Overloaded: l.health.Overloaded[:0]}
 	for _, id := range h.voucher.Book().Voters {
-		if id == h.self.ID || h.peer(id).applied >= l.marks[0] {
-			l.fit = append(l.fit, id)
+		p := h.peer(id)
+		if p.applied >= l.marks[0] {
+			l.health.Fit = append(l.health.Fit, id)
+		}
+		if p.pace > 0 {
+			l.health.Overloaded = append(l.health.Overloaded, id)
 		}
 	}
 	l.loads = l.loads[:0]
@@ -64,7 +70,7 @@ func (h *Host) lead(now mono.Time) {
 		}
 		l.loads = append(l.loads, load)
 	}
-	h.news.Changes = append(h.news.Changes, l.steward.Plan(now, l.loads, l.fit)...)
+	h.news.Changes = append(h.news.Changes, l.steward.Plan(now, l.loads, &l.health)...)
 }
 
 // takeForLeader takes the parts of a message that are for the leader.

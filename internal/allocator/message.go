@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"slices"
+	"time"
 
 	"splay/internal/lease"
 	"splay/internal/mono"
@@ -42,6 +43,7 @@ type Status struct {
 	Applied uint64
 	// Clock is the site time as the Pong was sent; 0 if the sender only has a guess.
 	Clock site.Time
+	Pace  time.Duration // as in lease.Grant
 }
 
 // Load is one Host's account of one feeder.

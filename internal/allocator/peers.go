@@ -13,6 +13,7 @@ import (
 type peer struct {
 	id      site.ControllerID
 	applied uint64
+	pace    time.Duration
 
 	// The latest steering that it sent.
 	boot    uint64
@@ -38,7 +39,8 @@ func (p *peer) advance(boot uint64, sent mono.Time) bool {
 
 // takeStatus takes what came with the answer to a ping sent at asked.
 func (h *Host) takeStatus(now mono.Time, from lease.Incarnation, asked mono.Time, status *Status) {
-	h.peer(from.ID).applied = status.Applied
+	p := h.peer(from.ID)
+	p.applied, p.pace = status.Applied, status.Pace
 	h.takeRole(status.Role)
 	if status.Clock != 0 && (!h.clock.running || from.ID == h.role.Leader) {
 		h.clock.follow(asked, now, status.Clock)

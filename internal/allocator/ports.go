@@ -155,6 +155,7 @@ type FeederTotal struct {
 type Counters struct {
 	Requests   uint64 // answered
 	Ignored    uint64 // repeated, late, from an unknown node, or before Ready
+	Shed       uint64 // dropped unopened, because of an overload
 	Extensions uint64 // answered for a session that another controller keeps
 	Unvouched  uint64 // answered with no lease, for want of a majority
 	Sessions   uint64 // opened
@@ -165,4 +166,5 @@ type Counters struct {
 	Primaries int           // feeders that this Host is the primary of
 	Frozen    site.Watts    // of those feeders' shares, neither in the pool nor with a served node
 	Vouched   time.Duration // how long a lease given now would last
+	Pace      time.Duration // what the nodes are told; 0 unless this Host is overloaded
 }

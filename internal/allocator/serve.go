@@ -30,6 +30,8 @@ type node struct {
 	floor   site.Watts
 	span    site.Watts // from its floor to its peak
 
+	answered mono.Time // when this Host last answered it, as its server or not
+
 	// Its last word to this Host as its server.
 	heard      mono.Time
 	epoch      lease.Epoch
@@ -51,6 +53,14 @@ func (h *Host) node(id site.NodeID) *node {
 		return nil
 	}
 	return h.nodes[id]
+}
+
+// Era returns a node's [Node.Era], or 0 if it is not enrolled.
+func (h *Host) Era(id site.NodeID) uint64 {
+	if n := h.node(id); n != nil {
+		return n.Era
+	}
+	return 0
 }
 
 func (h *Host) setNode(told *Node) {
@@ -102,13 +112,14 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		Clock: h.clock.Site(now),
 		Lease: lease.Grant{
 			Serial: ask.Serial, Sent: ask.Sent, Boot: h.self.Boot, Stamp: now,
-			Oldest: f.ledger.Page().Oldest, For: h.voucher.Vouch(now), Route: f.route,
+			Oldest: f.ledger.Page().Oldest, For: h.voucher.Vouch(now), Route: f.route, Pace: h.gate.pace,
 		},
 	}
 	if n.Assignment.Version > request.Assigned {
 		reply.Assignment = &n.Assignment
 	}
 
+	n.answered = now
 	h.counters.Requests++
 	if reply.Lease.For == 0 {
 		h.counters.Unvouched++

@@ -14,13 +14,12 @@ import (
 
 	"splay/internal/auth"
 	"splay/internal/bench"
-	"splay/internal/bundle"
 	"splay/internal/daemon/agentd"
 	"splay/internal/daemon/controllerd"
 	"splay/internal/testbed"
 )
 
-// maxPort leaves room above it for every controller and its relay.
+// maxPort leaves room above it for every controller.
 const maxPort = 65_000
 
 // bedFlags say where a live benchmark runs.
@@ -34,7 +33,6 @@ func (f *bedFlags) add(cmd *cobra.Command) {
 	flags.StringSliceVar(&c.ControllerMachines, "controller-machines", nil, "run the controllers on the `host:port` of these instead")
 	flags.StringVar(&c.Credentials, "credentials", "", "the `directory` of credentials that those machines have")
 	flags.IntVar(&c.AgentsPerProcess, "agents-per-process", 1, "with more than 1, agents run their guards themselves")
-	flags.StringVar((*string)(&c.Bundle), "bundle", "", "carry a process's datagrams many to a packet, and unpack them in a `relay` or the controller")
 	flags.IntVar(&c.Port, "port", 0, "the first controller's `port`; each takes two (default: any that are free)")
 }
 
@@ -48,8 +46,6 @@ func (f *bedFlags) check() error {
 	switch {
 	case c.AgentsPerProcess < 1:
 		return badInput(fmt.Errorf("--agents-per-process: must be at least 1, not %d", c.AgentsPerProcess))
-	case !slices.Contains([]bundle.Mode{"", bundle.ByRelay, bundle.ByController}, c.Bundle):
-		return badInput(fmt.Errorf("--bundle: must be relay or controller, not %q", c.Bundle))
 	case c.Port < 0 || c.Port > maxPort:
 		return badInput(fmt.Errorf("--port: must be from 1 to %d, not %d", maxPort, c.Port))
 	case len(c.ControllerMachines) > 0 && len(c.Machines) == 0:

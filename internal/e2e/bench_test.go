@@ -96,7 +96,7 @@ func TestBenchOutlivesAControllersMachine(t *testing.T) {
 		machines = append(machines, fmt.Sprint("127.0.0.1:", freePort(t)))
 		plants = append(plants, lend(machines[i]))
 	}
-	bench := sh.start("bench s.json --out run --credentials keys --agents-per-process 4 --bundle relay --reads --clients 2 --machines " +
+	bench := sh.start("bench s.json --out run --credentials keys --agents-per-process 4 --reads --clients 2 --machines " +
 		machines[0] + " --controller-machines " + strings.Join(machines[1:], ","))
 	sh.eventually("the run is under way", func() bool { return sh.controllersReady() == 3 })
 	time.Sleep(time.Second)

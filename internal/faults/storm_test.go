@@ -48,6 +48,7 @@ var faults = []fault{
 	{"enrol a node", true, (*trial).enrol},
 	{"step a wall clock", true, (*trial).stepClock},
 	{"cut all controllers' power", false, (*trial).cutPower},
+	{"starve some processes", false, (*trial).starve},
 	{"split the site", false, func(t *trial, span time.Duration) { t.isolate(span, t.some(t.processes())...) }},
 	{"strand a controller with some nodes", false, (*trial).strand},
 	{"cut links", false, (*trial).cutLinks},
@@ -274,6 +275,13 @@ func (t *trial) cutPower(span time.Duration) {
 	for _, id := range t.controllers {
 		t.lasts(span+t.upTo(100*ms), t.Hit(scenario.Kill, sim.ControllerProcess(id)))
 	}
+}
+
+// starve makes each answer or step cost so much that a few nodes are an overload.
+func (t *trial) starve(span time.Duration) {
+	cost := t.upTo(pick(t, 20*ms, 100*ms))
+	t.say("  %v a step", cost)
+	t.lasts(2*span, t.Starve(cost, t.some(t.processes()[1:])...))
 }
 
 func (t *trial) stepClock(time.Duration) {

@@ -17,6 +17,9 @@ const (
 	// desertion is how long, beyond a round trip, a server may leave an ask
 	// unanswered before the node goes elsewhere although others still hear it.
 	desertion = 150 * time.Millisecond
+	// A node that has no lease and gets no offer of one doubles the time between its
+	// asks up to longestBackOff, and waits from half to all of that.
+	longestBackOff = time.Second
 )
 
 // HolderConfig is what a Holder knows when its agent starts.
@@ -55,6 +58,10 @@ type Holder struct {
 	left    site.ControllerID // the last session's server, until it has been told
 
 	renewal   mono.Time
+	pace      time.Duration // as the server last told it
+	backOff   time.Duration // 0 unless asks without a lease have gone unanswered
+	resume    mono.Time     // when to ask next, if backOff is not 0
+	random    *rand.Rand
 	hurried   bool
 	answered  bool // by anybody, since the last ask
 	roundTrip time.Duration
@@ -70,6 +77,7 @@ func NewHolder(now mono.Time, config HolderConfig) *Holder {
 		lead:        config.Lead,
 		ask:         Ask{Serial: Serial{Boot: config.Boot}},
 		renewal:     now.Add(time.Duration(random.Int64N(int64(Renewal)))),
+		random:      random,
 		turn:        random.IntN(1 << 16),
 	}
 }
@@ -81,8 +89,12 @@ func (h *Holder) SetControllers(controllers []site.ControllerID) {
 
 // Next returns when Poll is due. It may be in the past, and any call may change it.
 func (h *Holder) Next() mono.Time {
-	if h.hurried {
-		return h.ask.Sent
+	if h.backOff != 0 {
+		return h.resume
+	}
+	due := h.ask.Sent.Add(h.pace)
+	if !h.hurried {
+		due = max(due, h.renewal)
 	}
 	// If nobody at all answers, the controllers may be overloaded, so an overdue
 	// ask is chased only once. Nor does a node hurry when it is too late to keep
@@ -92,9 +104,9 @@ func (h *Holder) Next() mono.Time {
 		again = min(again, overdue)
 	}
 	if again = max(again, h.ask.Sent.Add(retry)); again < h.expiry.Add(-h.lead) {
-		return min(h.renewal, again)
+		return min(due, again)
 	}
-	return h.renewal
+	return due
 }
 
 // overdueAt returns when the server's answer should long have come.
@@ -102,14 +114,15 @@ func (h *Holder) overdueAt() mono.Time {
 	if h.waiting == 0 {
 		return mono.Never
 	}
-	return h.waiting.Add(h.roundTrip*3/2 + grace)
+	return h.waiting.Add(h.roundTrip*3/2 + grace + h.pace)
 }
 
 // lowAt returns when two more rounds of asks can just be answered before the
 // guard begins to lower.
 func (h *Holder) lowAt() mono.Time { return h.expiry.Add(-h.lead - h.roundTrip - 2*retry) }
 
-// Hurry makes Poll due at once: ahead of an edge, or after Return.
+// Hurry makes Poll due at once: ahead of an edge, or after Return. An overloaded
+// server's pace holds that back, and so does the back-off of a node with no lease.
 func (h *Holder) Hurry() { h.hurried = true }
 
 // Poll returns an ask and the controllers to send it to, which are none if
@@ -122,6 +135,10 @@ func (h *Holder) Poll(now mono.Time) (Ask, []site.ControllerID) {
 	h.address(now)
 	if h.renewal <= now {
 		h.renewal = h.renewal.Add(now.Sub(h.renewal).Truncate(Renewal) + Renewal)
+	}
+	if !h.leased {
+		h.backOff = min(max(2*h.backOff, Renewal), longestBackOff)
+		h.resume = now.Add(h.backOff - time.Duration(h.random.Int64N(int64(h.backOff/2))))
 	}
 	if h.waiting == 0 {
 		h.waiting = now
@@ -146,8 +163,18 @@ func (h *Holder) address(now mono.Time) {
 		for _, id := range h.controllers {
 			h.include(id)
 		}
-	case now >= h.overdueAt() || now >= h.expiry:
+		h.include(h.route.Standby.ID)
+	case now >= h.expiry:
 		h.includeNext()
+	case now >= h.overdueAt():
+		// The standby is tried first, and again for as long as somebody answers.
+		had := len(h.to)
+		if h.answered || h.ask.Sent < h.overdueAt() {
+			h.include(h.route.Standby.ID)
+		}
+		if len(h.to) == had {
+			h.includeNext()
+		}
 	}
 }
 
@@ -183,10 +210,13 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 		if h.served < h.ask.Serial.Seq {
 			h.waiting = h.ask.Sent
 		}
-		h.hurried = h.hurried || grant.Again
+		h.hurried, h.pace = h.hurried || grant.Again, min(max(grant.Pace, 0), SlowestPace)
 	}
 	if grant.For <= 0 {
 		return newest // Without a majority, the sender's route is no better than ours.
+	}
+	if now < grant.Sent.Add(grant.For) {
+		h.backOff = 0
 	}
 	// A lease that has ended is not begun again by one who does not know its epoch.
 	if h.epoch != 0 && h.epoch >= grant.Oldest && (now < h.expiry || h.epoch <= grant.Route.Epoch) {
@@ -255,7 +285,9 @@ func (h *Holder) move(now mono.Time, server Incarnation, epoch Epoch) {
 		h.given, h.epoch = h.ask.Returned, epoch
 	}
 	h.given -= h.ask.Returned
-	h.left = h.ask.Server.ID
+	if h.left = h.ask.Server.ID; server != h.ask.Server {
+		h.pace = 0
+	}
 	h.ask = Ask{
 		Serial: h.ask.Serial, Sent: h.ask.Sent,
 		Session: h.ask.Session + 1, Server: server, Epoch: epoch,

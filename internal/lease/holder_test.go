@@ -35,8 +35,10 @@ func TestANodeAsksMoreOnlyWhileALeaseIsAtStake(t *testing.T) {
 	if sent := r.sent(n, Term); sent < 10 || sent > 20 {
 		t.Errorf("%d datagrams to save a lease", sent)
 	}
-	if sent := r.sent(n, time.Second); sent != 20 {
-		t.Errorf("%d datagrams a second with no lease, want 20", sent)
+	r.sent(n, time.Second)
+	n.Hurry()
+	if sent := r.sent(n, 10*time.Second); sent < 20 || sent > 40 {
+		t.Errorf("%d datagrams in 10 s with no lease, want two every 0.5 to 1 s", sent)
 	}
 }
 

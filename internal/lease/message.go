@@ -17,8 +17,11 @@ import (
 // Term is the longest that a lease lasts.
 const Term = 500 * time.Millisecond
 
-// Renewal is the longest that a node goes without asking.
+// Renewal is how often a node that has a lease asks for it to be extended.
 const Renewal = 100 * time.Millisecond
+
+// SlowestPace is the longest that an overloaded server may have it wait instead.
+const SlowestPace = 150 * time.Millisecond
 
 // Drift is taken off every lease and added to every wait for one to end. It
 // covers clocks that each run up to 2,000 ppm fast or slow.
@@ -95,6 +98,10 @@ type Grant struct {
 	Again bool
 
 	Route Route
+
+	// Pace is the least time that the node is to leave between its asks, unless its
+	// lease is in danger. It is 0 unless the server is overloaded.
+	Pace time.Duration
 }
 
 // Route tells a node where its watts belong. It is advice: no choice of server

@@ -144,6 +144,7 @@ func (r *rig) node() *Holder {
 
 func (r *rig) ask(n *Holder) Ask {
 	n.Hurry()
+	n.backOff = 0 // Any schedule of asks must be safe.
 	ask, _ := n.Poll(r.now)
 	return ask
 }

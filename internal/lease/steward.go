@@ -45,6 +45,12 @@ type Load struct {
 	Want site.Watts
 }
 
+// Health is what the leader hears of those who can serve feeders.
+type Health struct {
+	Fit        []site.ControllerID // they keep up with Raft
+	Overloaded []site.ControllerID // they are slowing their nodes down
+}
+
 // Steward is the leader's choice of primaries and shares, and of when to
 // recount. It only proposes, and the Book refuses whatever would break the cap,
 // so a new leader starts with a new Steward and two at once do no harm.
@@ -73,9 +79,8 @@ func NewSteward(voucher *Voucher) *Steward {
 	return &Steward{voucher: voucher, avoid: map[site.ControllerID]mono.Time{}}
 }
 
-// Plan returns the recounts to open now. loads is by feeder, and fit lists the
-// controllers that have been up for a while and keep up with Raft.
-func (s *Steward) Plan(now mono.Time, loads []Load, fit []site.ControllerID) []Change {
+// Plan returns the recounts to open now. loads is by feeder.
+func (s *Steward) Plan(now mono.Time, loads []Load, health *Health) []Change {
 	book := s.voucher.Book()
 	for len(s.watches) < len(book.Feeders) {
 		s.watches = append(s.watches, watch{})
@@ -85,7 +90,7 @@ func (s *Steward) Plan(now mono.Time, loads []Load, fit []site.ControllerID) []C
 
 	var changes []Change
 	for i := range book.Feeders {
-		change, due := s.tend(now, book, site.FeederID(i), &loads[i], fit)
+		change, due := s.tend(now, book, site.FeederID(i), &loads[i], health)
 		if !due {
 			continue
 		}
@@ -145,7 +150,7 @@ func (s *Steward) settled(now mono.Time) bool { return !within(now, s.enrolledAt
 func lessRoom(spare, pending site.Watts) site.Watts { return max(spare-2*pending, spare/2) }
 
 // tend returns the open that a feeder needs now, if any.
-func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, fit []site.ControllerID) (Change, bool) {
+func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, health *Health) (Change, bool) {
 	page, w := &book.Feeders[id], &s.watches[id]
 	w.observe(now, page, load)
 	if page.Epoch == 0 && page.Floors == 0 || within(now, w.proposed, repropose) {
@@ -153,7 +158,7 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 	}
 	change := Change{
 		Step: Open, Feeder: id, Epoch: page.Epoch + 1,
-		Primary: s.primary(now, book, id, fit),
+		Primary: s.primary(now, book, id, health),
 		Share:   min(s.goals[id], page.Charge+book.room(page)),
 	}
 	switch {
@@ -187,24 +192,30 @@ func (s *Steward) freeing(book *Book) bool {
 }
 
 // primary returns who should serve a feeder.
-func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, fit []site.ControllerID) Incarnation {
+func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, health *Health) Incarnation {
 	page := &book.Feeders[id]
 	if page.Epoch == 0 {
-		idlest, _ := s.idlest(now, book, book.Voters)
+		idlest, _ := s.idlest(book, func(site.ControllerID) bool { return true })
 		return idlest
 	}
 	if s.voucher.Down(page.Primary) {
 		return s.voucher.Route(id).Standby // Its nodes are there already.
 	}
+	// Moving a feeder to one that is overloaded would only cost its nodes their places.
+	able := func(id site.ControllerID) bool {
+		return slices.Contains(health.Fit, id) && !slices.Contains(health.Overloaded, id)
+	}
 	if lasted(now, s.watches[id].straying, astrayFor) {
 		s.avoid[page.Primary.ID] = now.Add(avoidFor)
-		if idlest, _ := s.idlest(now, book, fit); idlest.ID != 0 {
+		if idlest, _ := s.idlest(book, func(id site.ControllerID) bool { return able(id) && now >= s.avoid[id] }); idlest.ID != 0 {
 			return idlest
 		}
 	}
 	if !page.Counting() && now >= s.moveAt {
-		idlest, feeders := s.idlest(now, book, fit)
-		if idlest.ID != 0 && (!slices.Contains(fit, page.Primary.ID) || book.served(page.Primary.ID) > feeders+1) {
+		// Slow nodes stray from any primary, so an overload outweighs that suspicion.
+		overloaded := slices.Contains(health.Overloaded, page.Primary.ID)
+		idlest, feeders := s.idlest(book, func(id site.ControllerID) bool { return able(id) && (overloaded || now >= s.avoid[id]) })
+		if idlest.ID != 0 && (!slices.Contains(health.Fit, page.Primary.ID) || book.served(page.Primary.ID) > feeders+1) {
 			s.moveAt = now.Add(moveEvery)
 			return idlest
 		}
@@ -213,10 +224,10 @@ func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, fit []sit
 }
 
 // idlest returns the candidate that is up and has the fewest feeders, if any.
-func (s *Steward) idlest(now mono.Time, book *Book, candidates []site.ControllerID) (best Incarnation, feeders int) {
-	for _, id := range candidates {
+func (s *Steward) idlest(book *Book, candidate func(site.ControllerID) bool) (best Incarnation, feeders int) {
+	for _, id := range book.Voters {
 		who, up := s.voucher.Hears(id)
-		if n := book.served(id); up && now >= s.avoid[id] && (best.ID == 0 || n < feeders) {
+		if n := book.served(id); up && candidate(id) && (best.ID == 0 || n < feeders) {
 			best, feeders = who, n
 		}
 	}

@@ -23,7 +23,7 @@ const (
 	handOver      = 20 * time.Microsecond // between the two halves of a controller
 	leastSync     = time.Millisecond      // a write takes from this to three times as long
 	encodeTime    = 20 * time.Millisecond // of a snapshot
-	controlBuffer = 4096                  // datagrams and messages that wait for a paused controller
+	controlBuffer = 4096                  // messages that wait for a paused controller
 )
 
 // control is the controllers' machines, which all run on one goroutine.
@@ -41,6 +41,7 @@ type machine struct {
 	world *World
 	id    site.ControllerID
 	sender
+	processor
 	clock clock
 	wall  time.Duration // how far its wall clock is off
 
@@ -61,6 +62,7 @@ type life struct {
 	*machine
 	controller *controller.Controller
 	host       *allocator.Host
+	requests   []delivery // that wait in its socket
 }
 
 // hostPorts gives the Host a Send of its own.
@@ -147,7 +149,7 @@ func (c *control) run(end time.Duration) {
 		} else if d := c.inbox.pop(); d.packet != nil {
 			c.now = d.at
 			c.serve(d.packet)
-			continue // serving sets no timer
+			continue // serving moves no timer
 		} else {
 			c.now = d.at
 			d.do()
@@ -164,19 +166,6 @@ func (m *machine) tick() {
 		m.life.controller.Tick(m.local())
 	}
 	m.schedule(leastSleep)
-}
-
-func (c *control) serve(p *packet) {
-	switch m := c.machine(p.controller); {
-	case m == nil || m.life == nil:
-	case m.paused > 0:
-		m.receive(func(*life) { c.serve(p) })
-	default:
-		if reply := m.life.host.Serve(m.local(), &p.request); reply != nil {
-			p.setReply(reply)
-			m.world.post(p.node.replies, c.now, &m.sender, p.node.process, p)
-		}
-	}
 }
 
 // receive hands something from outside to whichever process runs here.

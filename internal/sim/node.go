@@ -40,6 +40,7 @@ type node struct {
 	inbox              inbox
 
 	sender
+	processor
 	lane    *lane
 	place   int         // in the lane
 	replies *[]delivery // where controllers put what they send to the lane
@@ -105,16 +106,17 @@ func (n *node) step(at time.Duration) {
 		n.guard.Tick(now)
 	}
 	// A paused agent's socket keeps the first datagrams for it.
-	for n.inbox.first() <= at && n.paused == 0 {
+	for n.inbox.first() <= at && n.paused == 0 && n.free <= at {
 		p := n.inbox.pop().packet
 		if n.agent != nil {
 			n.agent.Receive(now, p.controller, &p.reply)
-			n.agentDue = n.agent.Next()
+			n.agentDue, n.free = n.agent.Next(), at+n.cost
 		}
 		n.lane.spare = append(n.lane.spare, p)
 	}
-	if n.agentDue <= now {
+	if n.agentDue <= now && n.free <= at {
 		n.agent.Tick(now)
+		n.free = at + n.cost
 	}
 	n.settle(now)
 }
@@ -138,12 +140,16 @@ func (n *node) settle(now mono.Time) {
 func (n *node) schedule() {
 	due := agenda.Never
 	if n.paused == 0 {
-		due = max(n.inbox.first(), n.now)
-	} else if len(n.inbox) > nodeBuffer {
+		due = max(n.inbox.first(), n.now, n.free)
+	}
+	if len(n.inbox) > nodeBuffer && (n.paused > 0 || n.cost > 0) {
 		n.inbox = n.inbox[:nodeBuffer]
 	}
 	if len(n.blocked) > 0 {
 		due = min(due, n.blocked[0].until)
+	}
+	if n.free > n.now {
+		n.agentDue = max(n.agentDue, n.clock.local(n.free))
 	}
 	n.lane.queue.Set(n.place, min(due, n.clock.virtual(min(n.agentDue, n.guardDue))))
 }

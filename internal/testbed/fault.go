@@ -7,7 +7,6 @@ import (
 	"syscall"
 	"time"
 
-	"splay/internal/bundle"
 	"splay/internal/daemon/controllerd"
 	"splay/internal/scenario"
 	"splay/internal/site"
@@ -62,7 +61,7 @@ func (s *Site) Start(names ...Name) error {
 		}
 		id := site.ControllerID(name.N)
 		m, config := s.place(name)
-		rig := controllerd.Rig{Config: config, Clock: s.clockOf(name), Unbundle: s.config.Bundle == bundle.ByController}
+		rig := controllerd.Rig{Config: config, Clock: s.clockOf(name)}
 		s.mu.Lock()
 		if s.zero != 0 {
 			s.restarted[id] = time.Now()

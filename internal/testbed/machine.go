@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"splay/internal/bundle"
 	"splay/internal/daemon/child"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/controllerd"
@@ -121,9 +120,6 @@ func (m *Machine) Setup(plan Plan, _ *None) error {
 	})
 	return nil
 }
-
-// Relay unpacks the agents' bundles for the controller that has a port.
-func (m *Machine) Relay(port int, _ *None) error { return bundle.Relay(uint16(port)) }
 
 // Clock reads the machine's clock.
 func (m *Machine) Clock(_ None, now *mono.Time) error {

@@ -43,8 +43,8 @@ func (s *Site) regain(ctx context.Context, m *remote) error {
 	}
 	s.mu.Unlock()
 	err := m.call("Setup", m.plan, nil)
-	for id, place := range seats {
-		err = errors.Join(err, s.relay(place), s.Start(ControllerName(id)))
+	for id := range seats {
+		err = errors.Join(err, s.Start(ControllerName(id)))
 	}
 	return err
 }

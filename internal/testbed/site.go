@@ -15,7 +15,6 @@ import (
 
 	"splay/internal/api"
 	"splay/internal/auth"
-	"splay/internal/bundle"
 	"splay/internal/client"
 	"splay/internal/daemon/agentd"
 	"splay/internal/daemon/clock"
@@ -42,7 +41,6 @@ type Config struct {
 	Machines, ControllerMachines []string
 	// AgentsPerProcess is 1 if zero. With more, guards have no process of their own.
 	AgentsPerProcess int
-	Bundle           bundle.Mode
 	// Port is the first controller's; each takes two. If it is zero, free ones are found.
 	Port int
 
@@ -226,14 +224,7 @@ func (s *Site) Seat(id site.ControllerID) (string, error) {
 	s.mu.Lock()
 	s.seats[id] = place
 	s.mu.Unlock()
-	return place.address, s.relay(place)
-}
-
-func (s *Site) relay(place seat) error {
-	if s.config.Bundle != bundle.ByRelay {
-		return nil
-	}
-	return place.machine.call("Relay", place.port, nil)
+	return place.address, nil
 }
 
 // Addresses returns where each seated controller is.
@@ -310,7 +301,7 @@ func (s *Site) startAgents(nodes []int, hold bool) error {
 			if first < m.first || first >= m.first+m.count || (first-m.first)%s.config.AgentsPerProcess != 0 {
 				continue
 			}
-			start := AgentStart{agentd.Rig{First: first, Clock: s.clockOf(Name{Agent, first}), Commands: s.config.Demo, Bundle: s.config.Bundle != ""}, hold}
+			start := AgentStart{agentd.Rig{First: first, Clock: s.clockOf(Name{Agent, first}), Commands: s.config.Demo}, hold}
 			for node := first; node < min(first+s.config.AgentsPerProcess, m.first+m.count); node++ {
 				credential, err := s.cluster.Node(scenario.NodeID(node), 0)
 				if err != nil {

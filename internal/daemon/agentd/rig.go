@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"splay/internal/auth"
-	"splay/internal/bundle"
 	"splay/internal/daemon/child"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/datagram"
@@ -35,8 +34,6 @@ type Rig struct {
 	Dir string
 	// Commands lets users' commands run on the node.
 	Commands bool
-	// Bundle sends the datagrams through package bundle.
-	Bundle bool
 }
 
 // linkBacklog is how many messages, for each node, may wait for the plant.
@@ -62,12 +59,6 @@ func RunRig(ctx context.Context) error {
 		return err
 	}
 	plant := liveplant.NewClient(link, rig.First, len(rig.Nodes))
-	var shared *bundle.Shared
-	if rig.Bundle {
-		if shared, err = bundle.Share(); err != nil {
-			return err
-		}
-	}
 	machines := make([]*machine, len(rig.Nodes))
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range machines {
@@ -75,7 +66,7 @@ func RunRig(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		machines[i], m.shared = m, shared
+		machines[i] = m
 		if rig.Commands {
 			group.Go(func() error { return rig.serveCommands(ctx, m, plant.Jobs(rig.First+i)) })
 		} else {

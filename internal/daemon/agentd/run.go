@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"splay/internal/agent"
-	"splay/internal/bundle"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/guardd"
@@ -38,8 +37,6 @@ type machine struct {
 	since   uint64 // as in agent.Config
 	meter   func(watts site.Watts, expiry mono.Time)
 	timed   func(time.Duration)
-	// shared, if set, stands in for a socket of the node's own.
-	shared *bundle.Shared
 	// guard says how to start the guard's process. If its Dir is empty, the guard
 	// shares the agent's loop instead, and so cannot outlive it.
 	guard guardd.Config
@@ -67,7 +64,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 		return err
 	}
 	config := agent.Config{Node: r.Credential.Node, Feeder: r.Feeder, Hardware: r.Hardware, Boot: r.Boot, Since: m.since, Seed: rand.Uint64()}
-	conn, err := m.socket()
+	conn, err := openSocket()
 	if err != nil {
 		return err
 	}
@@ -89,10 +86,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (m *machine) socket() (socket, error) {
-	if m.shared != nil {
-		return m.shared.Socket(m.record.Credential.Node), nil
-	}
+func openSocket() (socket, error) {
 	conn, err := net.ListenUDP("udp", nil)
 	if err != nil {
 		return nil, err

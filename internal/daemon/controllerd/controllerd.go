@@ -49,11 +49,10 @@ type process struct {
 	cluster *auth.Cluster
 
 	// Only a rig sets these.
-	clock    clock.Clock
-	faults   faults
-	unbundle bool
-	report   func(Standing)
-	lock     func(ctx context.Context, clusters int) error
+	clock  clock.Clock
+	faults faults
+	report func(Standing)
+	lock   func(ctx context.Context, clusters int) error
 
 	directory *directory
 	roster    atomic.Pointer[datagram.Roster]
@@ -99,10 +98,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	running, halt := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer halt(nil)
 	control := &controlPlane{process: p, inbox: loop.New(p.clock, controlBacklog, controlBacklog), disk: disk, halt: halt}
-	leases := &leasePlane{
-		process: p, inbox: loop.New(p.clock, 1024, requestBacklog), peerKey: datagram.NewKey(p.cluster.PeerKey()),
-		replies: make(chan *outgoing, requestBacklog), pingsOut: make(chan *outgoing, 1024),
-	}
+	leases := newLeasePlane(p)
 	if err := leases.listen(config.Listen); err != nil {
 		return err
 	}
@@ -120,7 +116,7 @@ func (p *process) run(ctx context.Context) (err error) {
 
 	server := p.server(running, identity, leases)
 	var planes sync.WaitGroup
-	planes.Go(func() { leases.run(running) })
+	planes.Go(func() { halt(leases.run(running)) })
 	planes.Go(func() { control.inbox.Run(running, control, controlBatch) })
 	go p.directory.resolve(running)
 	go control.explainWaiting(running)
@@ -146,7 +142,7 @@ func (p *process) server(ctx context.Context, identity *auth.Identity, leases *l
 		handler.Registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) }))
 	}
 	counter("splay_datagrams_rejected_total", "Datagrams that were forged, damaged, replayed or meant for another controller.", &leases.rejected)
-	counter("splay_datagrams_dropped_total", "Datagrams dropped because a queue of the lease plane was full.", &leases.dropped)
+	counter("splay_datagrams_dropped_total", "Datagrams dropped because the lease plane was overloaded.", &leases.dropped)
 
 	secure := identity.APIServer()
 	secure.NextProtos = append(secure.NextProtos, peer.Protocol)

@@ -16,8 +16,6 @@ type Rig struct {
 	Clock  clock.Clock
 	// Conditions is nil where no fault will ever be imposed.
 	Conditions *Conditions
-	// Unbundle has it take the nodes' datagrams in bundles.
-	Unbundle bool
 }
 
 // RigNews is what such a controller sends back. One field is set.
@@ -40,7 +38,7 @@ func RunRig(ctx context.Context) error {
 		return fmt.Errorf("the controller's configuration: %w", err)
 	}
 	p := &process{
-		config: &rig.Config, clock: rig.Clock, unbundle: rig.Unbundle,
+		config: &rig.Config, clock: rig.Clock,
 		report: func(standing Standing) { link.Send(&RigNews{Standing: &standing}) },
 		lock: func(_ context.Context, clusters int) error {
 			if !link.Send(&RigNews{Lock: max(clusters, 1)}) {

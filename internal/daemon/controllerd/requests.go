@@ -1,0 +1,157 @@
+package controllerd
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+
+	"splay/internal/daemon/datagram"
+	"splay/internal/daemon/quiet"
+	"splay/internal/site"
+)
+
+// mostWorkers bounds the goroutines that answer nodes. More would wait for the Host.
+const mostWorkers = 4
+
+// session is what the driver keeps of one node.
+type session struct {
+	key    datagram.Key
+	era    uint64
+	window datagram.Window
+}
+
+var packets = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// startWorkers starts the goroutines that answer nodes. A worker takes each request
+// all the way from the socket to its reply, so the kernel has the only queue, and
+// the Host learns how long a request has waited before anything is spent on it.
+func (l *leasePlane) startWorkers(ctx context.Context) error {
+	// Package net would let only one writer at a time into the kernel.
+	replies, err := quiet.New(l.leases)
+	if err != nil {
+		return err
+	}
+	turn := make(chan struct{})
+	for range min(mostWorkers, runtime.GOMAXPROCS(0)) {
+		reader, err := datagram.NewReader(l.leases)
+		if err != nil {
+			return err
+		}
+		go func() {
+			for {
+				select {
+				case <-ctx.Done():
+					return
+				case <-turn:
+					l.work(reader, replies, turn)
+				}
+			}
+		}()
+	}
+	select {
+	case turn <- struct{}{}:
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+// work answers nodes until the socket is closed, or it has passed the turn at
+// reading on. It does that only when there is a backlog, since waking a thread
+// costs more than a request.
+func (l *leasePlane) work(reader *datagram.Reader, replies *quiet.Conn, turn chan<- struct{}) {
+	for reading := true; reading; {
+		batch, err := reader.Read()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if len(batch) == datagram.BatchSize {
+			select {
+			case turn <- struct{}{}:
+				reading = false
+			default:
+			}
+		}
+		for i := range batch {
+			l.request(&batch[i], replies)
+		}
+	}
+}
+
+// request answers a datagram, unless it is shed or is not genuine.
+func (l *leasePlane) request(arrival *datagram.Arrival, replies *quiet.Conn) {
+	header, err := datagram.Peek(arrival.Packet)
+	if err != nil || header.To != uint32(l.config.ID) || header.Kind != datagram.Request {
+		l.rejected.Add(1)
+		return
+	}
+	node, from := site.NodeID(header.From), arrival.From
+	now := l.lock()
+	admitted, era, s := l.host.Admit(now, node, arrival.Waited), l.host.Era(node), l.sessions[node]
+	l.mu.Unlock()
+	if !admitted {
+		l.dropped.Add(1)
+		return
+	}
+	// A node enrolled since a restore has a key that its id alone does not give.
+	if s == nil || era != 0 && era != s.era {
+		s = &session{key: datagram.NewKey(l.cluster.NodeKey(node, era)), era: era}
+	}
+	var body datagram.RequestBody
+	if s.key.Open(arrival.Packet, &body) != nil || body.Request == nil || body.Request.Node != node {
+		l.rejected.Add(1)
+		return
+	}
+	l.faults.carry(party{node: node}, l.self(), func() {
+		if reply := l.serve(s, header, &body); reply != nil {
+			l.send(replies, s.key, reply, node, from)
+		}
+	})
+}
+
+// serve returns the reply to a genuine request, not yet sealed, or nil if none is due.
+func (l *leasePlane) serve(s *session, header datagram.Header, request *datagram.RequestBody) *bytes.Buffer {
+	now := l.lock()
+	defer l.mu.Unlock()
+	node := request.Request.Node
+	// Two workers may each have made the node's first session, and only one can count.
+	switch known := l.sessions[node]; {
+	case known != nil && known.era == s.era:
+		s = known
+	case s.era == l.host.Era(node):
+		l.sessions[node] = s
+	default:
+		return nil
+	}
+	if !s.window.Accept(header.Stamp) {
+		l.rejected.Add(1)
+		return nil
+	}
+	var reply datagram.ReplyBody
+	roster := l.roster.Load()
+	// One left over from before a restore is never ready, and so cannot lure nodes back.
+	if l.ready && roster.Edition.Supersedes(request.Roster) {
+		reply.Roster = roster
+	}
+	// Watts from before a restore mean nothing here.
+	if request.Roster.Founding == roster.Edition.Founding && s.era == l.host.Era(node) {
+		reply.Reply = l.host.Serve(now, request.Request)
+	}
+	if reply == (datagram.ReplyBody{}) {
+		return nil
+	}
+	plain := packets.Get().(*bytes.Buffer)
+	datagram.Plain(plain, datagram.Header{Kind: datagram.Reply, From: header.To, To: header.From, Stamp: header.Stamp}, &reply)
+	return plain
+}
+
+func (l *leasePlane) send(replies *quiet.Conn, key datagram.Key, plain *bytes.Buffer, node site.NodeID, to netip.AddrPort) {
+	packet := key.Seal(plain.Bytes())
+	l.faults.carry(l.self(), party{node: node}, func() {
+		_ = replies.SendTo(packet, to) // one that cannot be sent is one that was lost
+		packets.Put(plain)
+	})
+}
