@@ -55,8 +55,7 @@ func (e *events) take(step scenario.Step) error {
 		}
 	case scenario.Lock, scenario.Stall:
 		if !step.Undo {
-			until := scenario.Seconds(event.AtS + event.ForS)
-			return e.bed.Act(testbed.Act{Do: event.Do, Group: event.Group, Clusters: event.Clusters, Until: until})
+			return e.bed.Act(testbed.OnJobs(event))
 		}
 	default:
 		if step.Undo {

@@ -23,7 +23,7 @@ other commands find it by themselves. Its state survives a restart.`,
 	}
 	cmd.Flags().StringVar(&options.Dir, "dir", ".splay", "`directory` of the state, credentials and logs")
 	cmd.Flags().IntVar(&options.Port, "port", 0, fmt.Sprintf("first of the controllers' ports; %d if that is free", up.DefaultPort))
-	file := cmd.Flags().String("scenario", "", "take the site, and the jobs running at time 0, from this `file`")
+	file := cmd.Flags().String("scenario", "", "take the site, the jobs running at time 0, and any lock or stall from this `file`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if options.Port < 0 || options.Port > 65500 {
 			return badInput(fmt.Errorf("--port: must be from 1 to 65500, not %d", options.Port))

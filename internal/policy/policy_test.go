@@ -1,11 +1,13 @@
 package policy
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
 
 	"splay/internal/record"
+	"splay/internal/rig"
 	"splay/internal/scenario"
 	"splay/internal/sim"
 )
@@ -39,6 +41,8 @@ func TestBaselinesAgreeWithAnIndependentModel(t *testing.T) {
 		{"halvard-tight", "static", 0.879, 0.004, true},
 		{"halvard", "uncapped", 1, 1e-9, false},
 		{"halvard", "averaged", 0.981, 0.002, false},
+		{"rough", "static", 0.905, 0.004, true},
+		{"rough", "uncapped", 0.997, 0.004, false},
 	} {
 		s := load(t, c.scenario)
 		s.DurationS = 90
@@ -86,5 +90,55 @@ func TestEveryBaselineRunsAQueueThroughFaults(t *testing.T) {
 		if got.Jobs[record.Done] != 30 || got.Jobs[record.Cancelled] != 4 || got.Jobs[record.Refused] != 1 || name == "static" && !got.Held() {
 			t.Errorf("%s: %+v", name, got)
 		}
+	}
+}
+
+// mixed has two kinds of accelerator, rough cards, and a cap that uncapped jobs pass.
+const mixed = `{"duration_s": 100, "settle_s": 30,
+	"site": {"cap_w": 138000, "nodes": 16, "accelerators_per_node": 8, "feeders": 2 %s},
+	"actual": {"write_ms": [10, 20], "actuation_ms": 20, "card_spread": 0.05}, "accelerator": {"actuation_ms": 200},
+	"kinds": [{"nodes": 6, "node_base_w": 500, "accelerator": {"peak_w": 700, "floor_w": 150, "idle_w": 70, "overshoot": 0.05}}],
+	"jobs": [{"name": "a", "count": 21, "accelerators": 6}]}`
+
+func parseMixed(t *testing.T, site string) *scenario.Scenario {
+	t.Helper()
+	s, err := scenario.Parse(fmt.Appendf(nil, mixed, site))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestStaticSharesTheCapBetweenKinds(t *testing.T) {
+	got := run(t, "static", parseMixed(t, "")).Judge()
+	if !got.Held() || got.HighestGrantsShare < 0.998 || got.Goodput-got.SlowestJob > 0.05 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestFixedFindsTheHighestLimitThatKeepsTheDrawWithinBounds(t *testing.T) {
+	goodput := run(t, "static", parseMixed(t, "")).Judge().Goodput
+	for _, site := range []string{"", `, "surge": {"ratio": 1.25, "seconds": 10}`} {
+		s := parseMixed(t, site)
+		best := run(t, "fixed", s).Judge()
+		higher, err := runAt(t.Context(), s, best.FixedLimitW+1, rig.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !best.Held() || higher.Judge().Held() || best.Goodput <= goodput || (best.SecondsOverCap > 0) != (site != "") {
+			t.Errorf("with %q: %+v; a watt more breaks %v; the last had a goodput of %.4f", site, best, higher.Judge().Broken(), goodput)
+		}
+		goodput = best.Goodput
+	}
+}
+
+func TestSlowWritesDoNotPileUp(t *testing.T) {
+	s := parseMixed(t, "") // most nodes take longer than a period to write a limit
+	d := newDriver(s, func() rule { return func(v *view) float64 { return float64(1000 + v.now/period%100) } }, rig.Options{})
+	if _, err := d.run(t.Context(), "restless"); err != nil {
+		t.Fatal(err)
+	}
+	if behind := d.Plant.Node(0).WritesDone() - s.Duration(); behind > 8*20*time.Millisecond || behind < -2*period {
+		t.Errorf("a node's last write returns %v after the run", behind)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"splay/internal/site"
 )
 
 const plain = `{
@@ -23,6 +25,8 @@ func edited(old, replacement string) string { return strings.Replace(plain, old,
 func withEvents(events string) string { return edited(`"events": []`, `"events": [`+events+`]`) }
 
 func withGroup(fields string) string { return edited(`"count"`, fields+`, "count"`) }
+
+func withTop(fields string) string { return edited(`"jobs"`, fields+`, "jobs"`) }
 
 func parse(t *testing.T, text string) *Scenario {
 	t.Helper()
@@ -42,6 +46,19 @@ func TestDefaults(t *testing.T) {
 	}
 	if got := s.Floors(); got != 8*8*612 {
 		t.Errorf("floors are %v", got)
+	}
+}
+
+func TestAKindIsLikeTheSiteWhereItDoesNotSay(t *testing.T) {
+	s := parse(t, withTop(`"kinds": [{"nodes": 2, "accelerator": {"peak_w": 1000, "ballast": false}}, {"nodes": 1, "node_base_w": 50}],
+		"accelerator": {"floor_w": 400, "sensor_error": 0.05}`))
+	for node, want := range map[int]struct {
+		peak, base site.Watts
+		ballast    bool
+	}{4: {2000, 0, true}, 5: {1000, 0, false}, 6: {1000, 0, false}, 7: {2000, 50, true}} {
+		if h := s.HardwareOf(node); h.Peak != want.peak || h.Base != want.base || h.Ballast != want.ballast || h.Floor != 400 || h.SensorError != 0.05 {
+			t.Errorf("node %d has %+v", node, h)
+		}
 	}
 }
 
@@ -88,6 +105,22 @@ func TestErrorsNameTheFieldAndTheCause(t *testing.T) {
 
 		edited(`"jobs"`, `"accelerator": {"speed_curve": [[0, 0], [0.5, 0.9], [1, 0.8]]}, "jobs"`): "speed_curve[2]: the ratio must rise",
 
+		withGroup(`"shape": [[0.5, 1], [0.4, 0.8]]`):                                         "jobs[0].shape: the shares must add up to 1, not 0.9",
+		withGroup(`"shape": [[1, -1]]`):                                                      "jobs[0].shape[0]: the part of compute_w",
+		withGroup(`"speed_curve": [[1, 1]]`):                                                 "jobs[0].speed_curve: needs from 2",
+		edited(`3}`, `3, "surge": {"ratio": 125, "seconds": 10}}`):                           "site.surge.ratio: must be over 1 and at most 10, not 125",
+		edited(`3}`, `3, "surge": {"ratio": 1.25}}`):                                         "site.surge.seconds: must be over 0",
+		edited(`3}`, `3, "swing_w": -1}`):                                                    "site.swing_w: must be from 0",
+		withTop(`"actual": {"flag_missed": 20}`):                                             "actual.flag_missed: must be from 0 to 1",
+		withTop(`"actual": {"write_ms": [9, 2]}`):                                            "actual.write_ms: the low end",
+		withTop(`"actual": {"peak_w": 1}`):                                                   "actual.peak_w: unknown field",
+		withTop(`"kinds": [{"nodes": 8}]`):                                                   "kinds[0].nodes: the kinds must leave at least one",
+		withTop(`"kinds": [{"nodes": 1, "accelerator": {"peak_w": 500}}]`):                   "kinds[0].accelerator.floor_w: must be from 1 to peak_w (500), not 600",
+		withTop(`"kinds": [{"nodes": 1, "accelerator": {"speed_curve": [[0, 0], [1, 1]]}}]`): "give it to the group",
+		withTop(`"kinds": [{"nodes": 7, "node_base_w": 9000}]`):                              "under the sum of the nodes' floors, 101400",
+
+		withEvents(`{"at_s": 1, "do": "stall"}`):                                "events[0].for_s: required by stall",
+		withEvents(`{"at_s": 1, "do": "hang_card", "target": "leader"}`):        "hang_card hits nodes",
 		withEvents(`{"do": "kill", "target": "leader"}`):                        "events[0].at_s: required",
 		withEvents(`{"at_s": 1, "do": "explode"}`):                              `events[0].do: "explode" is not an action`,
 		withEvents(`{"at_s": 1, "do": "kill"}`):                                 "events[0].target: required by kill",
@@ -110,7 +143,8 @@ func TestErrorsNameTheFieldAndTheCause(t *testing.T) {
 
 func TestShippedScenariosLoadAndWriteBack(t *testing.T) {
 	paths, _ := filepath.Glob("../../scenarios/*.json")
-	if len(paths) == 0 {
+	deeper, _ := filepath.Glob("../../scenarios/*/*.json")
+	if paths = append(paths, deeper...); len(paths) == 0 {
 		t.Fatal("no scenarios")
 	}
 	for _, path := range paths {

@@ -177,6 +177,11 @@ type Act struct {
 	Until    time.Duration // the end of a stall
 }
 
+// OnJobs returns the Act of a lock or a stall.
+func OnJobs(e *scenario.Event) Act {
+	return Act{Do: e.Do, Group: e.Group, Clusters: e.Clusters, Until: scenario.Seconds(e.AtS + e.ForS)}
+}
+
 // Act does something to the hardware.
 func (m *Machine) Act(act Act, _ *None) error {
 	if m.plant == nil {

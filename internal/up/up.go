@@ -103,7 +103,7 @@ func Run(ctx context.Context, options Options, out io.Writer) (err error) {
 	if err := welcome(out, &config, profile.Controllers[0], gateway.Link); err != nil {
 		return err
 	}
-	return supervise(ctx, bed, out)
+	return supervise(ctx, bed, config.Scenario, out)
 }
 
 func openDashboard(profilePath string) (*dashboard.Gateway, error) {
@@ -122,8 +122,15 @@ func openDashboard(profilePath string) (*dashboard.Gateway, error) {
 	return dashboard.Open(cluster, 0)
 }
 
-// supervise restarts processes that die, until ctx ends.
-func supervise(ctx context.Context, bed *testbed.Site, out io.Writer) error {
+// supervise restarts processes that die, and plays the scenario's locks and
+// stalls, until ctx ends.
+func supervise(ctx context.Context, bed *testbed.Site, s *scenario.Scenario, out io.Writer) error {
+	events := make(chan *scenario.Event, len(s.Events))
+	for i := range s.Events {
+		if e := &s.Events[i]; e.Do == scenario.Lock || e.Do == scenario.Stall {
+			time.AfterFunc(scenario.Seconds(e.AtS)-bed.Now(), func() { events <- e })
+		}
+	}
 	due := make(chan testbed.Name, cap(bed.Exits))
 	for {
 		select {
@@ -134,6 +141,11 @@ func supervise(ctx context.Context, bed *testbed.Site, out io.Writer) error {
 		case exit := <-bed.Exits:
 			fmt.Fprintf(out, "%s has ended (%s); it starts again in %v\n", exit.Name, exit.How, restartAfter)
 			time.AfterFunc(restartAfter, func() { due <- exit.Name })
+		case e := <-events:
+			if err := bed.Act(testbed.OnJobs(e)); err != nil {
+				return err
+			}
+			fmt.Fprintf(out, "at %g s: %s of %s\n", e.AtS, e.Do, cmp.Or(e.Group, "every job"))
 		case name := <-due:
 			if err := bed.Start(name); err != nil {
 				return err
