@@ -184,6 +184,12 @@ func (c *Cluster) NodeKey(node site.NodeID, era uint64) Key {
 	return Key(c.derive("node", subject))
 }
 
+// Seal returns the controllers' signature on one membership of one founding.
+func (c *Cluster) Seal(founding, version uint64) uint64 {
+	subject := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, founding), version)
+	return binary.BigEndian.Uint64(c.derive("membership", subject))
+}
+
 // PeerKey returns the key of the datagrams between controllers.
 func (c *Cluster) PeerKey() Key { return Key(c.derive("peer", nil)) }
 

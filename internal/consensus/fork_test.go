@@ -127,3 +127,22 @@ func TestASecondClusterHasNoLeaderEvenIfOneOfItsVotersIsSilent(t *testing.T) {
 		t.Error("it committed")
 	}
 }
+
+// The change is committed, and seen by a node, just before all who hold it lose their memory of that.
+func TestAWitnessRetiresNoDiskOfTheTrueCluster(t *testing.T) {
+	c, leader := running(t, 1, 3)
+	holder, ignorant := c.others(leader)[0], c.others(leader)[1]
+	c.separate(leader, ignorant, true)
+	c.run(100 * ms)
+	added := c.addHost()
+	leader.later(0, func() { _ = leader.node.Add(added.id, "") })
+	c.await(t, time.Second, "the change is committed", func() bool { return leader.members.Version == 2 })
+	leader.crash()
+	holder.crash()
+	c.run(10 * ms)
+	clear(c.cut)
+	leader.start()
+	holder.start()
+	ignorant.later(0, func() { ignorant.node.Witness(7, 2) })
+	mustCommit(t, ignorant, 2*time.Second)
+}

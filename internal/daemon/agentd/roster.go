@@ -1,7 +1,6 @@
 package agentd
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -31,12 +30,13 @@ func (n *node) follow(ctx context.Context, roster datagram.Roster, keep func(dat
 			return nil
 		case <-time.After(resolveEvery):
 		case next := <-n.rosters:
+			if next.Edition.Founding == 0 {
+				next = widened(roster, next.Addresses)
+			}
 			if next.Edition == roster.Edition && maps.Equal(next.Addresses, roster.Addresses) {
 				continue
 			}
-			// A list from the API names no founding.
 			old := roster.Edition.Founding
-			next.Edition.Founding = cmp.Or(next.Edition.Founding, old)
 			if err := keep(next); err != nil {
 				slog.Warn("cannot store the list of controllers", "error", err)
 			}
@@ -55,6 +55,16 @@ func (n *node) follow(ctx context.Context, roster datagram.Roster, keep func(dat
 			}
 		})
 	}
+}
+
+// widened returns roster with the addresses that the API gave. Those come with no edition,
+// and could be a former membership's. So the node forgets neither its edition nor any
+// controller, until one of them sends a later roster.
+func widened(roster datagram.Roster, addresses map[site.ControllerID]string) datagram.Roster {
+	all := map[site.ControllerID]string{}
+	maps.Copy(all, roster.Addresses)
+	maps.Copy(all, addresses)
+	return datagram.Roster{Edition: roster.Edition, Addresses: all}
 }
 
 // resolve looks up each controller. One whose name does not resolve keeps its old address.

@@ -9,7 +9,6 @@ import (
 	"splay/internal/consensus"
 	"splay/internal/controller"
 	"splay/internal/daemon/codec"
-	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/loop"
 	"splay/internal/daemon/peer"
 	"splay/internal/mono"
@@ -57,20 +56,7 @@ func (c *controlPlane) Next() mono.Time { return c.controller.Next() }
 
 func (c *controlPlane) Tick(now mono.Time) {
 	c.controller.Tick(now)
-	members := c.controller.Members()
-	if members.Version == c.roster.Load().Edition.Version {
-		return
-	}
-	roster := &datagram.Roster{
-		Edition:   datagram.Edition{Founding: uint64(c.controller.Status(now).Cluster), Version: members.Version},
-		Addresses: map[site.ControllerID]string{},
-	}
-	for _, member := range members.Members {
-		roster.Addresses[member.ID] = member.Address
-		c.directory.set(member.ID, member.Address)
-	}
-	c.roster.Store(roster)
-	slog.Info("membership", "version", members.Version, "voters", members.Voters(), "members", len(members.Members))
+	c.followMembers(now)
 }
 
 // Send implements [controller.Ports].

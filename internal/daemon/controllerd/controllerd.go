@@ -54,12 +54,13 @@ type process struct {
 	report func(Standing)
 	lock   func(ctx context.Context, clusters int) error
 
-	directory *directory
-	roster    atomic.Pointer[datagram.Roster]
-	peers     *peer.Transport
-	control   *controlPlane
-	updates   *loop.Relay[allocator.Update]
-	news      *loop.Relay[allocator.News]
+	directory  *directory
+	roster     atomic.Pointer[datagram.Roster]
+	membership membership
+	peers      *peer.Transport
+	control    *controlPlane
+	updates    *loop.Relay[allocator.Update]
+	news       *loop.Relay[allocator.News]
 }
 
 func (p *process) self() party { return party{controller: p.config.ID} }
@@ -175,27 +176,6 @@ func (c *controlPlane) retire(ctx context.Context) {
 			leading = led && (c.controller.Leading() || c.controller.Leader() == 0) && len(c.controller.Members().Voters()) > 1
 		}) != nil {
 			return
-		}
-	}
-}
-
-// explainWaiting says now and then why a controller that has started is not yet serving.
-func (c *controlPlane) explainWaiting(ctx context.Context) {
-	for wait := 3 * time.Second; ; wait = 30 * time.Second {
-		time.Sleep(wait)
-		var status controller.Status
-		if c.inbox.Do(ctx, func(now mono.Time) { status = c.controller.Status(now) }) != nil || status.Ready {
-			return
-		}
-		switch {
-		case status.Standing == consensus.Outside:
-			slog.Warn("not a member: run `splay controllers add`", "id", c.config.ID)
-		case status.Cluster == 0:
-			slog.Warn("waiting for a cluster: if this one is new, stop one of its controllers and run `splay controller found` there", "silent", status.Awaited)
-		case len(status.Awaited) > 0:
-			slog.Warn("waiting for other controllers, since this disk could be out of date: start them, or see `splay controllers trust-disk`", "silent", status.Awaited)
-		default:
-			slog.Warn("waiting for a majority of the controllers", "standing", status.Standing)
 		}
 	}
 }

@@ -118,6 +118,9 @@ func (l *leasePlane) readPings() {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
+		if l.membership.superseded.Load() {
+			continue // Its Book may be a second cluster's, which no other Host must adopt.
+		}
 		var message allocator.Message
 		packet := buffer[:max(size, 0)]
 		header, err := datagram.Peek(packet)

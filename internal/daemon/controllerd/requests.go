@@ -133,11 +133,10 @@ func (l *leasePlane) serve(s *session, header datagram.Header, request *datagram
 	var reply datagram.ReplyBody
 	roster := l.roster.Load()
 	// One left over from before a restore is never ready, and so cannot lure nodes back.
-	if l.ready && roster.Edition.Supersedes(request.Roster) {
+	if l.ready && !l.membership.superseded.Load() && roster.Edition.Supersedes(request.Roster) {
 		reply.Roster = roster
 	}
-	// Watts from before a restore mean nothing here.
-	if request.Roster.Founding == roster.Edition.Founding && s.era == l.host.Era(node) {
+	if l.mayServe(request.Roster) && s.era == l.host.Era(node) {
 		reply.Reply = l.host.Serve(now, request.Request)
 	}
 	if reply == (datagram.ReplyBody{}) {

@@ -29,6 +29,9 @@ type Roster struct {
 type Edition struct {
 	Founding uint64 `json:"founding"` // 0 if not known
 	Version  uint64 `json:"version"`
+	// Seal shows that a controller gave out this edition. A node's word of a later edition
+	// can stop a cluster, so it must not be able to make one up.
+	Seal uint64 `json:"seal,omitempty"`
 }
 
 // Supersedes reports whether e is later than old, or of a cluster restored since.

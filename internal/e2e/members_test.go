@@ -1,0 +1,126 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// five holds the configurations of five controllers. The first founders of them found a
+// cluster, and are the others' peers.
+type five struct {
+	shell
+
+	addresses []string
+	running   map[int]*daemon
+}
+
+func newFive(t *testing.T, founders int) *five {
+	f := &five{shell: newShell(t), running: map[int]*daemon{}}
+	for range 5 {
+		f.addresses = append(f.addresses, fmt.Sprint("127.0.0.1:", freePort(t)))
+	}
+	f.run("init splay --controllers " + strings.Join(f.addresses, ","))
+	for id := 1; id <= 5; id++ {
+		text := fmt.Sprintf("id: %d\nlisten: %s\ndata_dir: c%[1]d\ncredentials: splay\npeers:\n", id, f.addresses[id-1])
+		for i, address := range f.addresses {
+			if i < founders || i+1 == id {
+				text += fmt.Sprintf("  %d: %s\n", i+1, address)
+			}
+		}
+		f.write(fmt.Sprint("c", id, ".yaml"), text)
+	}
+	f.run("controller found --cap 50kW --config c1.yaml")
+	for id := 1; id <= founders; id++ {
+		f.boot(id)
+	}
+	f.run("tokens create first")
+	return f
+}
+
+func (f *five) boot(ids ...int) {
+	for _, id := range ids {
+		f.running[id] = f.start(fmt.Sprint("controller --config c", id, ".yaml"))
+	}
+}
+
+func (f *five) kill(ids ...int) {
+	for _, id := range ids {
+		_ = f.running[id].end(syscall.SIGKILL) // which is reported as an error
+	}
+}
+
+// copyDir replaces one directory with a copy of another.
+func (f *five) copyDir(to, from string) {
+	to, from = filepath.Join(f.dir, to), filepath.Join(f.dir, from)
+	if err := errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(from))); err != nil {
+		f.Fatal(err)
+	}
+}
+
+func TestOneCommandEndsTheWaitAfterAPowerCutThatLeavesOneDown(t *testing.T) {
+	const command = "splay controllers trust-disk"
+	f := newFive(t, 5)
+	f.eventually("all five have caught up", func() bool {
+		output, _ := f.try("controllers")
+		return strings.Count(output, "follower") == 4 && !strings.Contains(output, " has ") && !strings.Contains(output, "does not")
+	})
+	f.run("cap set 40kW")
+	f.kill(1, 2, 3, 4, 5)
+	f.boot(1, 2)
+	f.shows("controllers trust-disk", "no majority")
+	f.boot(3, 4)
+	f.shows("status --timeout 3s", command)
+	f.eventually("the log names the command", func() bool { return strings.Contains(f.running[4].output(), command) })
+	f.shows("controllers trust-disk", "controllers [1 2 3 4] go on without [5]")
+	f.shows("status --strict", "40 kW")
+}
+
+// Controllers 4 and 5 replace 1 and 2. Then 1, 2 and 3 come back from images that are older than that.
+func TestANodeStopsFormerMembersThatComeBackFromImages(t *testing.T) {
+	f := newFive(t, 3)
+	f.write("enrol.token", regexp.MustCompile(`splay1\.\S+`).FindString(f.run("token create nodes --role enrol")))
+	f.write("n.yaml", fmt.Sprintf(`{controllers: ["%s"], ca_file: splay/ca.pem, token_file: enrol.token, name: n, data_dir: n,
+listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true}`, f.addresses[2], freePort(t), filepath.Base(filepath.Dir(f.dir))))
+	agent := f.start("agent --config n.yaml")
+	f.shows("nodes", "ready")
+	f.kill(1, 2, 3)
+	for _, dir := range []string{"c1", "c2", "c3"} {
+		f.copyDir(dir+".image", dir)
+	}
+	f.boot(1, 2, 3, 4, 5)
+	f.run("controllers replace 1 4 " + f.addresses[3])
+	f.run("controllers replace 2 5 " + f.addresses[4])
+	f.eventually("the node has the new membership", func() bool {
+		record, _ := os.ReadFile(filepath.Join(f.dir, "n", "node.json"))
+		return strings.Contains(string(record), f.addresses[4]) && !strings.Contains(string(record), f.addresses[1])
+	})
+	f.run("submit --gpus 1 --name acknowledged --work 1h")
+
+	agent.stop() // What it knows must outlast a restart, at which the second cluster answers it.
+	f.kill(1, 2, 3, 4, 5)
+	for _, dir := range []string{"c1", "c2", "c3"} {
+		f.copyDir(dir, dir+".image")
+	}
+	f.boot(1, 2, 3)
+	f.shows("status --strict", "50 kW")
+	f.start("agent --config n.yaml")
+	for id := 1; id <= 3; id++ {
+		f.eventually("each says that it has stopped", func() bool { return strings.Contains(f.running[id].output(), "later membership") })
+	}
+	f.refuses("jobs --stale --timeout 1s", "later membership")
+	f.refuses("submit --gpus 1 --timeout 2s -- true", "")
+
+	f.kill(3)
+	if err := os.RemoveAll(filepath.Join(f.dir, "c3")); err != nil {
+		t.Fatal(err)
+	}
+	f.boot(3, 4, 5)
+	f.shows("jobs --strict", "acknowledged")
+	f.shows("nodes", "ready")
+}
