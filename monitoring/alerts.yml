@@ -21,8 +21,8 @@ groups:
         annotations:
           summary: A lower cap was ordered, and the grants are not yet known to be under it.
       - alert: SplaySwingOverBound
-        expr: splay_swing_watts > (splay_swing_bound_watts > 0)
-        for: 2m # one step in the draw, such as a large job's end, stays in the swing for a minute
+        expr: splay_swing_watts > splay_swing_bound_watts unless splay_power_returning == 1
+        for: 2m # one step in the draw, such as a cut in a feeder's cap, stays in the swing for a minute
         labels: {severity: page}
         annotations:
           summary: The swing is over its bound. See `splay coherence`.

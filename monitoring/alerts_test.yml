@@ -51,6 +51,19 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 3m
         exp_samples: []
+  - name: no bound applies while power returns, and any bound does afterwards
+    interval: 1m
+    input_series:
+      - {series: 'splay_swing_watts', values: '20x15'}
+      - {series: 'splay_swing_bound_watts', values: '3x5 0x9'}
+      - {series: 'splay_power_returning', values: '1x5 0x9'}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SplaySwingOverBound"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="SplaySwingOverBound", alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{labels: '{}', value: 1}]
   - name: a leader that is cut off is no leader
     interval: 1m
     input_series:

@@ -19,8 +19,8 @@ import (
 const (
 	// capPatience is how long SetCap waits for its cap to be in force.
 	capPatience = 5 * time.Second
-	// swingUnits is the promise: a swing under this many times the jobs' unit.
-	swingUnits  = 3
+	// hearingAll is the time in which every running job reports.
+	hearingAll  = 4 * time.Second
 	maxClusters = 64
 )
 
@@ -30,12 +30,13 @@ type news struct {
 	leading bool
 	leader  site.ControllerID
 	at      site.Time
+	running int // jobs
 }
 
 func (s *service) news(ctx context.Context) (news, error) {
 	return look(ctx, s, func(now mono.Time, c *controller.Controller) news {
 		known, leading := c.SiteNews()
-		return news{known, leading, c.Leader(), c.Time(now)}
+		return news{known, leading, c.Leader(), c.Time(now), c.State().Count(state.Running)}
 	})
 }
 
@@ -68,7 +69,7 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 		PowerHeld: book.Held, QueueHeld: replicated.QueueHeld(),
 	}
 	telemetry := &pb.Telemetry{
-		SwingW: float64(n.Swing), SwingBoundW: float64(swingUnits * n.Unit), LagMedianS: n.AgeMedian.Seconds(), LagP99S: n.AgeP99.Seconds(),
+		SwingW: float64(n.Swing), SwingBoundW: float64(n.SwingBound), LagMedianS: n.AgeMedian.Seconds(), LagP99S: n.AgeP99.Seconds(),
 	}
 	for id, page := range book.Feeders {
 		feeder := &pb.Feeder{
@@ -104,6 +105,9 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 			telemetry.DrawHistoryW = append(telemetry.DrawHistoryW, float64(sample.Draw))
 			telemetry.GrantedHistoryW = append(telemetry.GrantedHistoryW, float64(sample.Granted))
 			telemetry.LineHistoryW = append(telemetry.LineHistoryW, float64(sample.Line))
+			telemetry.CapHistoryW = append(telemetry.CapHistoryW, float64(sample.Cap))
+			telemetry.SwingHistoryW = append(telemetry.SwingHistoryW, float64(sample.Swing))
+			telemetry.SwingBoundHistoryW = append(telemetry.SwingBoundHistoryW, float64(sample.SwingBound))
 		}
 	}
 	return response
@@ -121,6 +125,9 @@ func (s *service) GetCoherence(ctx context.Context, q *pb.GetCoherenceRequest) (
 		return nil, connect.NewError(connect.CodeUnavailable, "only the leader measures coherence, and none can be reached")
 	case n.Coherence == nil || n.Coherence.At == 0:
 		return nil, connect.NewError(connect.CodeUnavailable, "the leader has not measured coherence yet")
+	case n.Coherence.Jobs < n.running && (len(n.History) == 0 || n.at.Sub(n.History[0].At) < hearingAll):
+		// Jobs report as they begin to compute, so the first to be heard would seem to be in step.
+		return nil, connect.NewError(connect.CodeUnavailable, "the leader is new, and has not heard from all the jobs yet")
 	}
 	c := n.Coherence
 	return &pb.GetCoherenceResponse{

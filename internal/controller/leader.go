@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -201,7 +202,9 @@ func (l *leader) sample() {
 			feeders = append(feeders, site.FeederID(id))
 		}
 	}
-	if sample, ok := l.site.Sample(feeders, l.admitter.AliveNodes()); ok {
+	book := l.state.Book()
+	limits := telemetry.Limits{Cap: book.Cap % state.NoCap, CapInForce: book.InForce % state.NoCap, Swing: l.state.Swing().Budget}
+	if sample, ok := l.site.Sample(feeders, l.admitter.AliveNodes(), limits); ok {
 		l.planner.Draw(sample.At, sample.Draw)
 	}
 }
@@ -280,5 +283,23 @@ func (l *leader) why(job *state.Job, report *wire.Report) string {
 	if job.State == state.Stopping {
 		return fmt.Sprintf("waiting for %d of its %d tasks to end", job.Tasks, len(job.Placement))
 	}
-	return telemetry.Slow(report, l.rampJob(job, job.Placement).Hardware)
+	return l.whySlow(job, report)
+}
+
+// whySlow names the cap of the job's tightest feeder, or else the limit on its first node.
+func (l *leader) whySlow(job *state.Job, report *wire.Report) string {
+	hardware, pages := l.rampJob(job, job.Placement).Hardware, l.state.Book().Feeders
+	why, lowest := telemetry.Slow(report, hardware), math.Inf(1)
+	for _, piece := range job.Placement {
+		node := l.state.Node(piece.Node)
+		if node == nil || pages[node.Feeder].Cap == 0 {
+			continue
+		}
+		if level := l.site.LowestLevel(node.Feeder); level < lowest {
+			if held := l.site.SlowFeeder(report, &node.Hardware, node.Feeder, &pages[node.Feeder]); held != "" {
+				why, lowest = held, level
+			}
+		}
+	}
+	return why
 }

@@ -1,8 +1,6 @@
 package telemetry
 
 import (
-	"fmt"
-
 	"splay/internal/site"
 	"splay/internal/wire"
 )
@@ -25,6 +23,7 @@ type Attempt struct {
 
 // Track makes the Site keep a job's reports and count its energy.
 func (s *Site) Track(now site.Time, a Attempt) {
+	s.started = true
 	s.jobs[a.Job] = &job{
 		phases: Phases{first: stepOf(now), end: stepOf(now)},
 		bill:   bill{attempt: a.Number, meters: make([]reading, a.Nodes), written: a.Written},
@@ -54,19 +53,4 @@ func (s *Site) Report(id site.JobID) (wire.Report, bool) {
 		return wire.Report{}, false
 	}
 	return j.report, j.report.At != 0
-}
-
-// Slow says why a job that reported so on this hardware is not at full speed,
-// or returns "" if nothing holds it back.
-func Slow(r *wire.Report, h *site.Hardware) string {
-	const near = 0.98
-	switch limit := float64(r.Limit); {
-	case r.Limit == 0 || limit >= near*float64(h.Peak) || float64(r.Rhythm.High) < 0.9*limit:
-		return ""
-	case near*limit <= float64(h.Floor):
-		return fmt.Sprintf("held at the floor of %v an accelerator", h.Floor)
-	case !r.Rhythm.Known:
-		return fmt.Sprintf("limited to a steady %v of %v an accelerator: it shows no rhythm to share power by", r.Limit, h.Peak)
-	}
-	return fmt.Sprintf("limited to %v of %v an accelerator while it computes, to keep the site under its cap and steady", r.Limit, h.Peak)
 }

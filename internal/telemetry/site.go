@@ -27,10 +27,12 @@ const (
 // Site gathers telemetry.
 type Site struct {
 	feeders [][]word // by feeder, the latest from each of its allocators
+	lowest  []lowest // by feeder
 	history []Sample
 	ages    []time.Duration // a ring
 	heard   int
 	jobs    map[site.JobID]*job
+	started bool // a job has, since the last sample
 }
 
 type word struct {
@@ -50,8 +52,9 @@ type Feeder struct {
 	// Line is the most that the feeder is meant to draw, and Expected is what
 	// its jobs were predicted to.
 	Line, Expected site.Watts
-	// Returning and Running are as in level.Summary.
-	Returning, Running site.Watts
+	// Returning is as in level.Summary.
+	Returning site.Watts
+	load      load
 }
 
 // Sample is the whole site at one instant, as measured by its nodes.
@@ -62,6 +65,16 @@ type Sample struct {
 	Line          site.Watts // the sum of the feeders' lines
 	// Returning reports that power is coming back, after a start or an outage or under a raised cap.
 	Returning bool
+	// Cap is the one in force; 0 if none is.
+	Cap site.Watts
+	// Swing is the highest draw less the lowest in the SwingWindow up to At, among the samples
+	// that cover as many nodes. The window begins anew once power has returned.
+	// SwingBound is what is promised of it.
+	Swing, SwingBound site.Watts
+
+	ordered site.Watts // the cap as last ordered
+	load    load
+	started bool // a job has, since the sample before
 }
 
 // Picture is a copy of what a Site knows. Any goroutine may read it.
@@ -69,10 +82,8 @@ type Picture struct {
 	Feeders []Feeder
 	// History has a sample about every Interval, the oldest first.
 	History []Sample
-	// Swing is the highest draw less the lowest in the last SwingWindow of History,
-	// among the samples that cover as many nodes as the last. The window begins anew
-	// once power has returned.
-	Swing site.Watts
+	// Swing and SwingBound are those of the last sample.
+	Swing, SwingBound site.Watts
 	// AgeMedian and AgeP99 are of recent telemetry, on arrival.
 	AgeMedian, AgeP99 time.Duration
 }
@@ -95,7 +106,7 @@ func (s *Site) Record(now site.Time, t *wire.Telemetry) {
 	}
 
 	for len(s.feeders) <= int(t.Feeder) {
-		s.feeders = append(s.feeders, nil)
+		s.feeders, s.lowest = append(s.feeders, nil), append(s.lowest, lowest{})
 	}
 	words := s.feeders[t.Feeder]
 	if slices.ContainsFunc(words, func(w word) bool { return w.At.Sub(t.At) > superseded || w.from == t.From && w.At > t.At }) {
@@ -103,8 +114,10 @@ func (s *Site) Record(now site.Time, t *wire.Telemetry) {
 	}
 	words = slices.DeleteFunc(words, func(w word) bool { return w.from == t.From || t.At.Sub(w.At) > superseded })
 	s.feeders[t.Feeder] = append(words, word{t.From, Feeder{
-		t.At, t.Nodes, t.Draw, t.Granted, t.Level.Level, t.Level.Lag, t.Level.Line, t.Level.Expected, t.Level.Returning, t.Level.Running,
+		t.At, t.Nodes, t.Draw, t.Granted, t.Level.Level, t.Level.Lag, t.Level.Line, t.Level.Expected, t.Level.Returning,
+		load{t.Level.Running, t.Level.Squares, t.Level.Spans, t.Level.StartSquares},
 	}})
+	s.lowest[t.Feeder].add(t.At, s.Feeder(t.Feeder).Level)
 }
 
 // Feeder sums up what a feeder's allocators last said.
@@ -124,7 +137,7 @@ func (s *Site) Feeder(id site.FeederID) Feeder {
 		sum.Line += w.Line
 		sum.Expected += w.Expected
 		sum.Returning += w.Returning
-		sum.Running += w.Running
+		sum.load = sum.load.plus(w.load)
 	}
 	return sum
 }
@@ -140,10 +153,10 @@ func (s *Site) AllocateLag() (lag time.Duration) {
 // Sample adds the feeders' latest words to the history. It does not if nothing
 // is new, or if the words do not add up to the nodes that are alive, as while
 // nodes start or change allocators.
-func (s *Site) Sample(feeders []site.FeederID, alive int) (Sample, bool) {
-	var sample Sample
+func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample, bool) {
+	sample := Sample{Cap: limits.CapInForce, ordered: limits.Cap, started: s.started}
 	var latest site.Time
-	var returning, running site.Watts
+	var returning site.Watts
 	for _, id := range feeders {
 		f := s.Feeder(id)
 		if f.Draw == 0 {
@@ -154,9 +167,9 @@ func (s *Site) Sample(feeders []site.FeederID, alive int) (Sample, bool) {
 		sample.Draw += f.Draw
 		sample.Granted += f.Granted
 		sample.Line += f.Line
-		returning, running = returning+f.Returning, running+f.Running
+		returning, sample.load = returning+f.Returning, sample.load.plus(f.load)
 	}
-	sample.Returning = returning > running/10
+	sample.Returning = returning > sample.load.peak/10
 	// The feeders speak at different moments, so their sum is of the mean one.
 	sample.At = latest
 	for _, id := range feeders {
@@ -168,8 +181,10 @@ func (s *Site) Sample(feeders []site.FeederID, alive int) (Sample, bool) {
 	for len(s.history) > 0 && sample.At.Sub(s.history[0].At) > History {
 		s.history = s.history[1:]
 	}
-	s.history = append(s.history, sample)
-	return sample, true
+	s.history, s.started = append(s.history, sample), false
+	last := &s.history[len(s.history)-1]
+	last.Swing, last.SwingBound = swing(s.history, limits.Swing)
+	return *last, true
 }
 
 // Picture returns what is known now.
@@ -179,17 +194,7 @@ func (s *Site) Picture() Picture {
 		p.Feeders = append(p.Feeders, s.Feeder(site.FeederID(id)))
 	}
 	if n := len(s.history); n > 0 {
-		last := s.history[n-1]
-		low, high := last.Draw, last.Draw
-		for _, sample := range slices.Backward(s.history) {
-			if last.At.Sub(sample.At) > SwingWindow || sample.Returning && !last.Returning {
-				break
-			}
-			if alike(sample.Nodes, last.Nodes) {
-				low, high = min(low, sample.Draw), max(high, sample.Draw)
-			}
-		}
-		p.Swing = high - low
+		p.Swing, p.SwingBound = s.history[n-1].Swing, s.history[n-1].SwingBound
 	}
 	if ages := slices.Sorted(slices.Values(s.ages)); len(ages) > 0 {
 		p.AgeMedian, p.AgeP99 = ages[len(ages)/2], ages[len(ages)*99/100]

@@ -26,12 +26,12 @@ func TestLateTelemetryIsDatedByItsMaking(t *testing.T) {
 		}
 		s.Record(at.Add(lag), &wire.Telemetry{From: 1, Feeder: 0, At: at, Nodes: 1, Draw: draw})
 		if i == 0 {
-			if _, ok := s.Sample(both, 2); ok {
+			if _, ok := s.Sample(both, 2, Limits{}); ok {
 				t.Fatal("the site was sampled before every feeder had spoken")
 			}
 		}
 		s.Record(at.Add(lag), &wire.Telemetry{From: 2, Feeder: 1, At: at, Nodes: 1, Draw: draw})
-		s.Sample(both, 2)
+		s.Sample(both, 2, Limits{})
 	}
 	p := s.Picture()
 	if last := p.History[len(p.History)-1]; last.At != at || last.Draw != 2020 || len(p.History) != 3001 {
@@ -47,7 +47,7 @@ func TestNodesComingUpAreNoSwing(t *testing.T) {
 	for i, step := range []struct{ served, alive int }{{2, 2}, {5, 10}, {10, 10}, {4, 10}, {10, 10}} {
 		at := epoch.Add(time.Duration(i) * Interval)
 		s.Record(at, &wire.Telemetry{At: at, Nodes: step.served, Draw: site.Watts(1000*step.served + i)})
-		s.Sample(both[:1], step.alive)
+		s.Sample(both[:1], step.alive, Limits{})
 	}
 	if p := s.Picture(); len(p.History) != 3 || p.Swing != 2 {
 		t.Errorf("the swing is %v over %+v", p.Swing, p.History)
@@ -62,7 +62,7 @@ func TestTheSwingBeginsAnewOncePowerHasReturned(t *testing.T) {
 		word := wire.Telemetry{At: epoch.Add(time.Duration(i) * Interval), Nodes: 1, Draw: step.draw}
 		word.Level.Returning, word.Level.Running = step.returning, 1000
 		s.Record(word.At, &word)
-		s.Sample(both[:1], 1)
+		s.Sample(both[:1], 1, Limits{})
 		if swing := s.Picture().Swing; swing != step.swing {
 			t.Errorf("after %+v the swing is %v", step, swing)
 		}

@@ -253,7 +253,8 @@ type Telemetry struct {
 	AgeS     float64 `protobuf:"fixed64,1,opt,name=age_s,json=ageS,proto3" json:"age_s,omitempty"`
 	DrawW    float64 `protobuf:"fixed64,2,opt,name=draw_w,json=drawW,proto3" json:"draw_w,omitempty"`
 	GrantedW float64 `protobuf:"fixed64,3,opt,name=granted_w,json=grantedW,proto3" json:"granted_w,omitempty"`
-	// Highest minus lowest measured draw in the last 60 s, and the promise's bound on it.
+	// Highest minus lowest measured draw in the last 60 s, and the promise's bound on it: 3 U or the
+	// operator's limit, plus the peak of jobs that ended unreplaced and any change in the cap.
 	SwingW      float64 `protobuf:"fixed64,4,opt,name=swing_w,json=swingW,proto3" json:"swing_w,omitempty"`
 	SwingBoundW float64 `protobuf:"fixed64,5,opt,name=swing_bound_w,json=swingBoundW,proto3" json:"swing_bound_w,omitempty"`
 	// Nodes that hold a lease.
@@ -271,9 +272,13 @@ type Telemetry struct {
 	// does not apply meanwhile, and the swing's window begins anew afterwards.
 	Returning bool `protobuf:"varint,13,opt,name=returning,proto3" json:"returning,omitempty"`
 	// When it was last returning, as in history_s. Unset if not in the last 300 s.
-	ReturnedS     *float64 `protobuf:"fixed64,14,opt,name=returned_s,json=returnedS,proto3,oneof" json:"returned_s,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReturnedS *float64 `protobuf:"fixed64,14,opt,name=returned_s,json=returnedS,proto3,oneof" json:"returned_s,omitempty"`
+	// The cap in force (0 for none), swing_w and swing_bound_w at each sample.
+	CapHistoryW        []float64 `protobuf:"fixed64,15,rep,packed,name=cap_history_w,json=capHistoryW,proto3" json:"cap_history_w,omitempty"`
+	SwingHistoryW      []float64 `protobuf:"fixed64,16,rep,packed,name=swing_history_w,json=swingHistoryW,proto3" json:"swing_history_w,omitempty"`
+	SwingBoundHistoryW []float64 `protobuf:"fixed64,17,rep,packed,name=swing_bound_history_w,json=swingBoundHistoryW,proto3" json:"swing_bound_history_w,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Telemetry) Reset() {
@@ -402,6 +407,27 @@ func (x *Telemetry) GetReturnedS() float64 {
 		return *x.ReturnedS
 	}
 	return 0
+}
+
+func (x *Telemetry) GetCapHistoryW() []float64 {
+	if x != nil {
+		return x.CapHistoryW
+	}
+	return nil
+}
+
+func (x *Telemetry) GetSwingHistoryW() []float64 {
+	if x != nil {
+		return x.SwingHistoryW
+	}
+	return nil
+}
+
+func (x *Telemetry) GetSwingBoundHistoryW() []float64 {
+	if x != nil {
+		return x.SwingBoundHistoryW
+	}
+	return nil
 }
 
 type Feeder struct {
@@ -1461,7 +1487,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\n" +
 	"power_held\x18\x0f \x01(\bR\tpowerHeld\x12\x1d\n" +
 	"\n" +
-	"queue_held\x18\x10 \x01(\bR\tqueueHeld\"\xcb\x03\n" +
+	"queue_held\x18\x10 \x01(\bR\tqueueHeld\"\xca\x04\n" +
 	"\tTelemetry\x12\x13\n" +
 	"\x05age_s\x18\x01 \x01(\x01R\x04ageS\x12\x15\n" +
 	"\x06draw_w\x18\x02 \x01(\x01R\x05drawW\x12\x1b\n" +
@@ -1479,7 +1505,10 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x0eline_history_w\x18\f \x03(\x01R\flineHistoryW\x12\x1c\n" +
 	"\treturning\x18\r \x01(\bR\treturning\x12\"\n" +
 	"\n" +
-	"returned_s\x18\x0e \x01(\x01H\x00R\treturnedS\x88\x01\x01B\r\n" +
+	"returned_s\x18\x0e \x01(\x01H\x00R\treturnedS\x88\x01\x01\x12\"\n" +
+	"\rcap_history_w\x18\x0f \x03(\x01R\vcapHistoryW\x12&\n" +
+	"\x0fswing_history_w\x18\x10 \x03(\x01R\rswingHistoryW\x121\n" +
+	"\x15swing_bound_history_w\x18\x11 \x03(\x01R\x12swingBoundHistoryWB\r\n" +
 	"\v_returned_s\"\xc2\x02\n" +
 	"\x06Feeder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x13\n" +

@@ -1,0 +1,70 @@
+package telemetry
+
+import (
+	"fmt"
+	"time"
+
+	"splay/internal/lease"
+	"splay/internal/site"
+	"splay/internal/wire"
+)
+
+const (
+	near = 0.98 // the ratio of two limits that count as one
+	// bindingShare of a feeder's cap is its share of the site's when that cap is what limits it.
+	bindingShare = 0.9
+	levelMemory  = 5 * time.Second
+)
+
+// throttles reports whether a limit is under the peak, and the job has been drawing about that much or more.
+func throttles(limit site.Watts, r *wire.Report, h *site.Hardware) bool {
+	return limit > 0 && float64(limit) < near*float64(h.Peak) && float64(r.Rhythm.High) >= 0.9*float64(limit)
+}
+
+// Slow says why a job that reported so on this hardware is not at full speed,
+// or returns "" if nothing holds it back.
+func Slow(r *wire.Report, h *site.Hardware) string {
+	switch {
+	case !throttles(r.Limit, r, h):
+		return ""
+	case near*float64(r.Limit) <= float64(h.Floor):
+		return fmt.Sprintf("held at the floor of %v an accelerator", h.Floor)
+	case !r.Rhythm.Known:
+		return fmt.Sprintf("limited to a steady %v of %v an accelerator: it shows no rhythm to share power by", r.Limit, h.Peak)
+	}
+	return fmt.Sprintf("limited to %v of %v an accelerator while it computes, to keep the site under its cap and steady", r.Limit, h.Peak)
+}
+
+// SlowFeeder says how a feeder's own cap holds back a job with nodes behind it, or returns ""
+// if it does not. The report may be from another feeder: a gang moves at its slowest node's pace.
+func (s *Site) SlowFeeder(r *wire.Report, h *site.Hardware, id site.FeederID, page *lease.Feeder) string {
+	limit := max(site.Watts(s.LowestLevel(id)*float64(h.Peak)), h.Floor)
+	binds := page.Cap > 0 && float64(page.Reserved+page.Charge) >= bindingShare*float64(page.Cap)
+	if !binds || !throttles(limit, r, h) {
+		return ""
+	}
+	return fmt.Sprintf("feeder %d is at its cap of %v, which limits the accelerators behind it to about %v of %v", id, page.Cap, limit, h.Peak)
+}
+
+// lowest follows a feeder's lowest level of late. The level itself leaps whenever a large job rests.
+type lowest struct {
+	since        site.Time // when the present span of levelMemory began
+	now, earlier float64   // in this span and in the one before
+}
+
+func (l *lowest) add(at site.Time, level float64) {
+	if l.since == 0 {
+		*l = lowest{at, level, level}
+	} else if at.Sub(l.since).Abs() > levelMemory {
+		*l = lowest{at, level, l.now}
+	}
+	l.now = min(l.now, level)
+}
+
+// LowestLevel returns the feeder's lowest level in the last 5 to 10 s; 1 if it was never heard.
+func (s *Site) LowestLevel(id site.FeederID) float64 {
+	if int(id) >= len(s.lowest) || s.lowest[id].since == 0 {
+		return 1
+	}
+	return min(s.lowest[id].now, s.lowest[id].earlier)
+}
