@@ -51,6 +51,7 @@ func Open(cluster pb.SplayClient, port int) (*Gateway, error) {
 		pb.SplayGetCoherenceProcedure:    relay(cluster.GetCoherence),
 		pb.SplayListControllersProcedure: relay(cluster.ListControllers),
 		pb.SplayListJobsProcedure:        relay(cluster.ListJobs),
+		pb.SplayListEnergyProcedure:      relay(cluster.ListEnergy),
 		pb.SplayGetJobProcedure:          relay(publicJob(cluster)),
 		pb.SplayLockProcedure:            relay(cluster.Lock),
 	} {

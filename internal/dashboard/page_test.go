@@ -12,6 +12,7 @@ import (
 	"splay/internal/api/apitest"
 	"splay/internal/api/pb"
 	"splay/internal/auth"
+	"splay/internal/scenario"
 	"splay/internal/sim"
 )
 
@@ -128,6 +129,125 @@ func TestJobsAreFoundAndExplainedAndTheirTextStaysText(t *testing.T) {
 	p.goTo("#/job/999")
 	p.see("#notice", "there is no job 999")
 	p.count("main", 0)
+	for address, want := range map[string]string{
+		"#/job/abc": "“abc” is not a job's number", "#/job/99999999999999999999999": "9” is not a job's number", "#/jbos": "no page at #/jbos",
+	} {
+		p.goTo(address)
+		p.see("#notice", want)
+		p.count("main", 0)
+	}
+}
+
+func TestTheListKeepsItsPlaceAndItsFilter(t *testing.T) {
+	t.Parallel()
+	p := newTab(t)
+	operator := apitest.Start(t).Client(auth.Founder)
+	for range 45 {
+		submit(t, operator, "Ada", &pb.JobSpec{Gpus: 32})
+	}
+	run(p, chromedp.Navigate(openGateway(t, operator).Link))
+	p.see("#link", "live")
+	p.goTo("#/jobs?state=all")
+
+	// Job 10 is far down the list, and a new job pushes it one row further.
+	p.press(`#list a[href="#/job/10"]`, "")
+	newest := submit(t, operator, "bob", &pb.JobSpec{Gpus: 32})
+	p.see("#list tr:first-child a", fmt.Sprint(newest))
+	scroll := run(p, chromedp.Evaluate[float64]("scrollY"))
+	if scroll == 0 {
+		t.Fatal("the list did not scroll")
+	}
+	run(p, chromedp.KeyEvent(enter))
+	p.see("#job-head", "Job 10")
+	run(p, chromedp.Evaluate[bool]("history.back(), true"))
+	p.await(fmt.Sprintf(`Math.abs(scrollY - %v) < 2 && document.activeElement.matches('#list a[href="#/job/10"]')`, scroll))
+
+	p.press("#user", "ada")
+	p.await(`document.querySelector("#states a").href.includes("user=ada")`)
+	p.press(`#states a[href*="queued"]`, enter)
+	p.count("#list tbody tr", 45)
+	p.await(`document.querySelector("#user").value === "ada"`)
+}
+
+func TestANewTabIsSignedInByTheOthers(t *testing.T) {
+	t.Parallel()
+	p := newTab(t)
+	link := openGateway(t, apitest.Start(t).Client(auth.Founder)).Link
+	address, _, _ := strings.Cut(link, "#")
+	run(p, chromedp.Navigate(address))
+	p.press("#token", "a-token"+enter)
+	p.see("#notice", "takes no token")
+	p.press("#token", link+enter)
+	p.see("#link", "live")
+
+	ctx, closeTab := chromedp.NewContext(p.ctx)
+	defer closeTab()
+	if _, err := chromedp.Run(ctx, chromedp.Navigate(address+"#/job/1")); err != nil {
+		t.Fatal(err)
+	}
+	other := &tab{t, ctx}
+	other.see("#job-head", "Job 1")
+	other.press("#leave", enter)
+	p.await("sessionStorage.length === 0")
+}
+
+func TestALoweredCapIsDrawnFromWhenItCameIntoForce(t *testing.T) {
+	t.Parallel()
+	p := newTab(t)
+	operator := apitest.StartScenario(t, twins, 1).Client(auth.Founder)
+	run(p, chromedp.Navigate(openGateway(t, operator).Link))
+	p.see("#power", "cap 128 kW")
+	if _, err := operator.SetCap(t.Context(), &pb.SetCapRequest{CapW: 50_000}); err != nil {
+		t.Fatal(err)
+	}
+	p.see("#power", "cap 50 kW")
+	// Each point of the draw is under the cap's line, and the earlier draw is over the line's end.
+	p.await(`(() => {
+		const ys = (kind) => [...document.querySelector("#power .trace." + kind).getAttribute("d").matchAll(/ ([\d.]+)/g)].map((m) => +m[1]);
+		const [draw, cap] = [ys("draw"), ys("cap")];
+		return draw.length === cap.length && draw.filter((y, i) => y < cap[i]).length <= 3 && draw.filter((y) => y < cap.at(-1)).length > 30;
+	})()`)
+}
+
+func TestANewLeaderIsNeitherQuietNorInStep(t *testing.T) {
+	t.Parallel()
+	p := newTab(t)
+	site := apitest.StartScenario(t, twins, 1)
+	run(p, chromedp.Navigate(openGateway(t, site.Client(auth.Founder)).Link))
+	p.see("#tiles", "Scattered")
+	run(p, chromedp.Evaluate[bool](`window.said = new Set(), setInterval(() => said.add(document.querySelector("#tiles strong").textContent), 10), true`))
+	old := site.Leader()
+	site.With(func(w *sim.World) { w.Hit(scenario.Kill, sim.ControllerProcess(old)) })
+	p.see("#tiles", fmt.Sprintf("c%d does not answer", old))
+	// The charts start empty under a new leader, so this is six seconds into its term.
+	p.await(`(({ length }) => length > 60 && length < 100)(document.querySelector("#power .trace.draw").getAttribute("d").split("L"))`)
+	p.see("#tiles", "Scattered")
+	if said := run(p, chromedp.Evaluate[string]("[...said].join()")); strings.Contains(said, "Quiet") || strings.Contains(said, "n step") {
+		t.Errorf("the fleet was said to be %s", said)
+	}
+}
+
+func TestThePagesFitAPhone(t *testing.T) {
+	t.Parallel()
+	p := newTab(t)
+	operator := apitest.Start(t).Client(auth.Founder)
+	for range 10 {
+		submit(t, operator, "ada", &pb.JobSpec{Name: "llama-70b-finetune-seed-0123", Gpus: 32})
+	}
+	run(p, chromedp.EmulateViewport(390, 844))
+	run(p, chromedp.Navigate(openGateway(t, operator).Link))
+	const fits = `document.documentElement.scrollWidth <= 390 &&
+		[...document.querySelectorAll("body *")].every((e) => parseFloat(getComputedStyle(e).fontSize) >= 11)`
+	p.see(".cohort", "jobs")
+	p.await(fits)
+	p.goTo("#/job/1")
+	p.see("#job-tiles", "Period")
+	p.await(fits)
+	p.goTo("#/jobs?state=queued")
+	p.count("#list tbody tr", 10)
+	p.await(fits)
+	p.await(`[...document.querySelectorAll("#list, #list bdi")].every((e) => e.scrollWidth <= e.clientWidth)`)
+	p.await(`document.querySelector("#list tbody tr:nth-child(6)").getBoundingClientRect().bottom < 844`)
 }
 
 func TestStaleDataAndALostConnectionAreMarked(t *testing.T) {
@@ -155,6 +275,38 @@ func TestStaleDataAndALostConnectionAreMarked(t *testing.T) {
 	p.see("#notice", "No connection")
 	p.see("#power-panel[data-stale]", "")
 	p.count("#site .panel:not([data-stale])", 0)
+	p.await(`parseInt(document.querySelector("#power-panel").dataset.stale.slice("stale:".length)) >= 3`)
+}
+
+func TestAStaleJobIsMarkedThroughout(t *testing.T) {
+	t.Parallel()
+	p := newTab(t)
+	gateway := openGateway(t, apitest.Start(t).Client(auth.Founder))
+	run(p, chromedp.Navigate(gateway.Link))
+	p.see("#link", "live")
+	p.goTo("#/job/1")
+	p.see("#job-tiles", "Period")
+	p.count("[data-stale]", 0)
+	if err := gateway.Close(); err != nil {
+		t.Fatal(err)
+	}
+	p.see("#job-head[data-stale]", "Job 1")
+	p.count("#job .panel:not([data-stale])", 0)
+}
+
+func TestAThrowThatFailsSaysSo(t *testing.T) {
+	t.Parallel()
+	p := newTab(t)
+	site := apitest.Start(t)
+	gateway := openGateway(t, &demo{SplayClient: site.Client(auth.Founder), site: site})
+	run(p, chromedp.Navigate(gateway.Link))
+	p.see("#lock", "Throw")
+	if err := gateway.Close(); err != nil {
+		t.Fatal(err)
+	}
+	p.see("#notice", "No connection")
+	p.press("#lock", enter)
+	p.see("#notice", "may not have been thrown")
 }
 
 func TestAControllerServesThePageToATokensHolder(t *testing.T) {

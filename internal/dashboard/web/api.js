@@ -1,5 +1,7 @@
 // Calls the API, and keeps each answer with its age.
 
+import { token } from "./session.js";
+
 const patienceMs = 4000;
 
 /** Anything older than this many seconds is marked stale. */
@@ -27,7 +29,7 @@ export async function call(name, request) {
   try {
     response = await fetch(`splay.v1.Splay/${name}`, {
       method: "POST",
-      headers: { "Content-Type": "application/json", Authorization: `Bearer ${sessionStorage.getItem("token")}` },
+      headers: { "Content-Type": "application/json", Authorization: `Bearer ${token()}` },
       body: JSON.stringify(request),
       signal: AbortSignal.timeout(patienceMs),
     });
@@ -82,11 +84,11 @@ export class Feed {
   }
 
   /**
-   * The age of value if it is stale, or else 0.
+   * The age of value if it is old, was stale on arrival, or could not be renewed; or else 0.
    * @param {{freshness?: pb.Freshness, age_s?: number}} [answer] the part of value that says how old it was on arrival
    */
   staleness(answer) {
     const age = this.age + (answer?.freshness?.age_s ?? answer?.age_s ?? 0);
-    return this.value && (age > staleAfter || answer?.freshness?.stale) ? Math.max(1, age) : 0;
+    return this.value && (age > staleAfter || this.failure || answer?.freshness?.stale) ? Math.max(1, age) : 0;
   }
 }

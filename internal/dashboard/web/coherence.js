@@ -32,12 +32,16 @@ function wheel(cohort) {
   const order = cohort.order[m - 1].toFixed(2);
   return svg(
     "svg",
-    { class: "wheel", viewBox: "-50 -50 100 100", role: "img", "aria-label": `Phase wheel. R${m} is highest, at ${order}.` },
-    svg("circle", { class: "track", r: (hub + rim) / 2, "stroke-width": rim - hub }),
-    svg("path", { class: "spokes", d: spokes.join("") }),
-    svg("circle", { class: "chance", r: reach(even) }),
-    svg("text", { class: "middle figure", y: -2 }, order),
-    svg("text", { class: "middle", y: 9 }, `R${m}`),
+    { class: "wheel", role: "img", "aria-label": `Phase wheel. R${m} is highest, at ${order}.` },
+    svg(
+      "svg",
+      { viewBox: "-50 -50 100 100" },
+      svg("circle", { class: "track", r: (hub + rim) / 2, "stroke-width": rim - hub }),
+      svg("path", { class: "spokes", d: spokes.join("") }),
+      svg("circle", { class: "chance", r: reach(even) }),
+    ),
+    svg("text", { class: "middle figure", x: "50%", y: "50%", dy: "-0.4em" }, order),
+    svg("text", { class: "middle", x: "50%", y: "50%", dy: "0.7em" }, `R${m}`),
   );
 }
 
@@ -129,7 +133,7 @@ function standing({ backed_off, corrected, lag_s, attractive_s }) {
 /** @type {(loops: pb.Loop[]) => void} */
 function showLoops(loops) {
   if (loops.length === 0) return show("loops", empty("No loop has been timed yet"));
-  const plot = new Plot("loops", 11.5);
+  const plot = new Plot("loops", 10.5);
   const [least, most] = [0.01, 10];
   const scale = logarithmic(least, most, plot.left, plot.right);
   /** @type {(lag: number) => number} */
@@ -152,7 +156,9 @@ function showLoops(loops) {
     plot.add("circle", { class: `dot ${tone}`, cx: x(loop.lag_s), cy: y, r: 0.35 * rem });
   });
   plot.show(
-    loops.map((l) => `${l.name} lags ${seconds(l.lag_s)} (${l.lag_source}), ${standing(l)[0]}; R1 attracts at ${seconds(l.attractive_s[0])}.`).join(" "),
+    loops
+      .map((l) => `${l.name} lags ${seconds(l.lag_s)} (${l.lag_source}), ${standing(l)[0]}; R1 attracts at ${seconds(l.attractive_s[0])}.`)
+      .join(" "),
   );
 }
 

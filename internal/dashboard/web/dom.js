@@ -35,17 +35,23 @@ export const input = (id) => /** @type {HTMLInputElement} */ (byId(id));
 
 /**
  * Makes an element's content equal to children. It changes only what differs, so focus, selection and scrolling stay.
+ * An element with a data-key is only ever changed into one with the same key, so focus stays with what it stands for.
  * @type {(id: string, ...children: (Child | Child[])[]) => void}
  */
 export const show = (id, ...children) => mend(byId(id), html("div", {}, ...children));
 
+/** @type {(node: Node) => string | null} */
+const keyOf = (node) => (node instanceof Element ? node.getAttribute("data-key") : null);
+
 /** @type {(shown: Element, wanted: Element) => void} */
 function mend(shown, wanted) {
   const nodes = [...wanted.childNodes];
-  while (shown.childNodes.length > nodes.length) shown.lastChild?.remove();
+  const keys = new Set(nodes.map(keyOf));
+  for (const old of [...shown.children]) if (keyOf(old) !== null && !keys.has(keyOf(old))) old.remove();
   nodes.forEach((node, i) => {
     const old = shown.childNodes[i];
     if (!old) shown.append(node);
+    else if (keyOf(old) !== keyOf(node)) old.before(node);
     else if (old.nodeName !== node.nodeName) old.replaceWith(node);
     else if (old instanceof Element && node instanceof Element) {
       for (const name of old.getAttributeNames()) if (!node.hasAttribute(name)) old.removeAttribute(name);
@@ -53,4 +59,5 @@ function mend(shown, wanted) {
       mend(old, node);
     } else if (old.nodeValue !== node.nodeValue) old.nodeValue = node.nodeValue;
   });
+  while (shown.childNodes.length > nodes.length) shown.lastChild?.remove();
 }

@@ -1,6 +1,6 @@
 // One job's page.
 
-import { call, Feed } from "./api.js";
+import { call, Failure, Feed } from "./api.js";
 import { html, show } from "./dom.js";
 import { count, energy, percent, seconds, several, stateOf, watts } from "./format.js";
 import { duration, stateTag } from "./jobs.js";
@@ -43,26 +43,29 @@ function rhythmTiles({ rhythm: r, offset }, stale) {
     }),
     tile({ title: "Draw", value: watts(r.draw_w), note: `swings by ${watts(r.swing_w)}`, stale }),
     tile({ title: "Level", value: percent(r.level), bar: meter(["draw", r.level]), note: "of peak power, while computing", stale }),
-    tile({ title: "Delayed to scatter", value: seconds(offset?.total_s ?? 0), note: `in ${several(offset?.seq ?? 0, "order")}` }),
+    tile({ title: "Delayed to scatter", value: seconds(offset?.total_s ?? 0), note: `in ${several(offset?.seq ?? 0, "order")}`, stale }),
   ];
 }
 
 /** @type {(id: string) => import("./main.js").Page} */
 export function jobPage(id) {
-  const feed = new Feed(0.5, () => call("GetJob", { id }));
+  const feed = new Feed(0.5, async () => {
+    if (!/^\d{1,18}$/.test(id)) throw new Failure("invalid_argument", `“${id.slice(0, 40)}” is not a job's number`);
+    return call("GetJob", { id });
+  });
 
   function draw() {
     const answer = feed.value;
     if (!answer?.job) return;
     const { job, rhythm, events, placement } = answer;
-    const heardAge = rhythm ? feed.staleness(rhythm) : 0;
+    const stale = feed.staleness(answer);
+    const heardAge = Math.max(stale, feed.staleness(rhythm));
     const unhindered = stateOf(job) === "running" && rhythm !== undefined && heardAge === 0;
     show(
       "job-head",
       html("h2", {}, `Job ${job.id}`, usersText(job.spec?.name), stateTag(job)),
       html("p", { id: "why" }, job.reason || (unhindered ? "nothing holds it back" : "")),
     );
-    const stale = feed.staleness(answer);
     show(
       "job-tiles",
       tile({
@@ -81,6 +84,7 @@ export function jobPage(id) {
     );
     showPhases(rhythm, feed.age);
     markStale("phases-panel", heardAge);
+    for (const part of ["job-head", "events-panel", "placement-panel"]) markStale(part, stale);
     show(
       "events",
       table(events, [

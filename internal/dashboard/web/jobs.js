@@ -6,6 +6,8 @@ import { between, count, energy, stateOf } from "./format.js";
 import { empty, jobLink, markStale, table, tag, usersText } from "./parts.js";
 
 const rows = 50;
+/** How many pages of users are searched for a name in another case. */
+const userPages = 10;
 
 /** @type {Map<string, string[]>} */
 const views = new Map([
@@ -24,12 +26,26 @@ export const stateTag = (job) => tag(stateOf(job), tones[stateOf(job)]);
 /** How long a job has waited, or else how long it has run. @type {(job: pb.Job) => string} */
 export const duration = (job) => (stateOf(job) === "queued" ? between(job.submitted) : between(job.started, job.ended));
 
+export const typedUser = () => input("user").value.trim();
+
 /** The first page of the list as it is now filtered, but for changes. @type {(changes: Record<string, string>) => string} */
 export function listLink(changes) {
   const query = new URLSearchParams(location.hash.split("?")[1]);
   query.delete("after");
   for (const [name, value] of Object.entries(changes)) query.set(name, value);
   return `#/jobs?${query}`;
+}
+
+/** The user of this name, or else one whose name differs only in case. @type {(typed: string) => Promise<string>} */
+async function findUser(typed) {
+  let alike;
+  for (let [pages, page_token] = [0, ""]; pages < userPages && (pages === 0 || page_token !== ""); pages++) {
+    const { users, next_page_token } = await call("ListEnergy", { page_size: 1000, page_token });
+    if (users.some(({ user }) => user === typed)) return typed;
+    alike ??= users.find(({ user }) => user.toLowerCase() === typed.toLowerCase())?.user;
+    page_token = next_page_token;
+  }
+  return alike ?? typed;
 }
 
 /** @type {(query: URLSearchParams) => import("./main.js").Page} */
@@ -42,13 +58,19 @@ export function jobsPage(query) {
     page_size: rows,
     newest_first: view !== "queued",
   };
-  const list = new Feed(1, () => call("ListJobs", request));
+  let found = request.user === "";
+  const list = new Feed(1, async () => {
+    if (!found) request.user = await findUser(request.user);
+    found = true;
+    return call("ListJobs", request);
+  });
   input("user").value = request.user;
 
   function draw() {
+    const user = typedUser();
     show(
       "states",
-      [...views.keys()].map((state) => html("a", { href: listLink({ state }), "aria-current": state === view && "page" }, state)),
+      [...views.keys()].map((state) => html("a", { href: listLink({ state, user }), "aria-current": state === view && "page" }, state)),
     );
     markStale("list", list.staleness(list.value));
     if (!list.value) return;
@@ -57,17 +79,21 @@ export function jobsPage(query) {
       "list",
       jobs.length === 0
         ? empty("No such jobs")
-        : table(jobs, [
-            ["Job", jobLink],
-            ["Name", (job) => usersText(job.spec?.name)],
-            ["User", (job) => usersText(job.user)],
-            ["State", stateTag],
-            ["GPUs", (job) => count(job.spec?.gpus ?? 0), "number"],
-            ["Priority", (job) => job.spec?.priority, "number"],
-            ["For", duration, "number"],
-            ["Energy", (job) => energy(job.energy_j), "number"],
-            ["Why it waits, is slow, or ended", (job) => job.reason, "wide"],
-          ]),
+        : table(
+            jobs,
+            [
+              ["Job", jobLink],
+              ["Name", (job) => usersText(job.spec?.name)],
+              ["User", (job) => usersText(job.user)],
+              ["State", stateTag],
+              ["GPUs", (job) => count(job.spec?.gpus ?? 0), "number"],
+              ["Priority", (job) => job.spec?.priority, "number"],
+              ["For", duration, "number"],
+              ["Energy", (job) => energy(job.energy_j), "number"],
+              ["Why it waits, is slow, or ended", (job) => job.reason, "wide"],
+            ],
+            (job) => job.id,
+          ),
       html(
         "nav",
         { "aria-label": "Pages of jobs" },

@@ -4,8 +4,10 @@ import { call, Failure, Feed, staleAfter } from "./api.js";
 import { byId, input, show } from "./dom.js";
 import { span } from "./format.js";
 import { jobPage } from "./job.js";
-import { jobsPage, listLink } from "./jobs.js";
+import { jobsPage, listLink, typedUser } from "./jobs.js";
 import { tag } from "./parts.js";
+import { leavePlace, restorePlace } from "./place.js";
+import { forget, keep, leave, share, token, viaGateway } from "./session.js";
 import { sitePage } from "./site.js";
 
 /**
@@ -31,17 +33,27 @@ let reader;
 let complaint = "";
 let drawing = false;
 
+/** The key in a gateway's link. @type {(link: string) => string | undefined} */
+const keyIn = (link) => /#key=(\w+)$/.exec(link)?.[1];
+
+/** @type {(address: string) => Page} */
+function pageAt(address) {
+  const [path, query] = address.split("?");
+  if (path.startsWith("#/job/")) return jobPage(path.slice("#/job/".length));
+  if (path === "#/jobs") return jobsPage(new URLSearchParams(query));
+  if (path === "" || path === "#/") return sitePage();
+  const missing = new Failure("not_found", `there is no page at ${path.slice(0, 40)}`);
+  return { id: "", title: "No such page", main: new Feed(60, () => Promise.reject(missing)), others: [], draw() {} };
+}
+
 function route() {
-  const key = /^#key=(\w+)$/.exec(location.hash)?.[1];
+  const key = keyIn(location.hash);
   if (key) {
-    sessionStorage.setItem("token", key);
+    keep(key);
     history.replaceState(null, "", "#/");
   }
-  const [path, query] = location.hash.split("?");
-  const job = /^#\/job\/(\d+)$/.exec(path)?.[1];
-  if (!sessionStorage.getItem("token")) page = undefined;
-  else if (job) page = jobPage(job);
-  else page = path === "#/jobs" ? jobsPage(new URLSearchParams(query)) : sitePage();
+  leavePlace();
+  page = token() ? pageAt(location.hash) : undefined;
   reader = page && new Feed(10, () => call("WhoAmI", {}));
   if (page) complaint = "";
 
@@ -55,7 +67,7 @@ function route() {
 
 /** @param {string} why */
 function signOut(why) {
-  sessionStorage.removeItem("token");
+  forget();
   complaint = why;
   route();
 }
@@ -100,12 +112,13 @@ function redraw() {
     for (const main of document.querySelectorAll("main")) main.hidden = main.id !== visible;
     const [word, sentence] = page ? condition(page.main) : [undefined, ""];
     show("link", word);
-    show("notice", sentence || complaint);
+    show("notice", `${complaint} ${sentence}`.trim() || undefined);
     const demo = page?.main.value?.demo ?? false;
     byId("simulated").hidden = !demo;
     byId("lock").hidden = !demo || reader?.value?.token?.role !== "operator";
     byId("leave").hidden = !page;
     page?.draw();
+    if (page?.main.value) restorePlace();
   });
 }
 
@@ -120,6 +133,7 @@ async function lock() {
     setTimeout(() => {
       complaint = "";
     }, complaintMs);
+    redraw();
   }
 }
 
@@ -138,20 +152,25 @@ const onSubmit = (id, act) =>
   });
 
 onSubmit("login-form", () => {
-  const token = input("token").value.trim();
+  const typed = input("token").value.trim();
   input("token").value = "";
-  if (!/^[!-~]+$/.test(token)) return signOut("Not signed in: a token is one word of ASCII.");
-  sessionStorage.setItem("token", token);
+  const secret = viaGateway ? keyIn(typed) : typed;
+  if (!secret) return signOut("Not signed in: that is not a link with a key. This address takes no token.");
+  if (!/^[!-~]+$/.test(secret)) return signOut("Not signed in: a token is one word of ASCII.");
+  keep(secret);
   route();
 });
-onSubmit("user-form", () => location.assign(listLink({ user: input("user").value })));
+onSubmit("user-form", () => location.assign(listLink({ user: typedUser() })));
 onSubmit("job-form", () => location.assign(`#/job/${input("job-id").value}`));
 byId("lock").addEventListener("click", lock);
 byId("theme").addEventListener("click", switchTheme);
-byId("leave").addEventListener("click", () => {
-  sessionStorage.removeItem("token");
-  location.reload();
-});
+byId("leave").addEventListener("click", leave);
+byId("user").addEventListener("input", redraw); // the links to other states carry what is typed
+if (viaGateway) {
+  show("token-name", "Link");
+  show("login-help", "Open the link that splay up or splay dashboard printed, or paste it here.");
+}
+share(route);
 addEventListener("hashchange", route);
 addEventListener("resize", redraw);
 document.documentElement.dataset.theme = localStorage.getItem("theme") ?? "";

@@ -42,10 +42,10 @@ export const tag = (text, tone = "") => html("span", { class: `tag ${tone}` }, t
 export const empty = (text) => html("p", { class: "empty" }, text);
 
 /**
- * A column is its heading, its cell in a row, and the class of both.
- * @type {<Row>(rows: Row[], columns: [string, (row: Row) => Child, string?][]) => Element}
+ * A column is its heading, its cell in a row, and the class of both. Rows that come and go need a key.
+ * @type {<Row>(rows: Row[], columns: [string, (row: Row) => Child, string?][], key?: (row: Row) => string) => Element}
  */
-export const table = (rows, columns) =>
+export const table = (rows, columns, key) =>
   html(
     "table",
     {},
@@ -64,8 +64,8 @@ export const table = (rows, columns) =>
       rows.map((row) =>
         html(
           "tr",
-          {},
-          columns.map(([, cell, kind]) => html("td", { class: kind }, cell(row))),
+          { "data-key": key?.(row) },
+          columns.map(([heading, cell, kind]) => html("td", { class: kind, "data-heading": heading }, cell(row))),
         ),
       ),
     ),

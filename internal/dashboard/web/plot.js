@@ -65,10 +65,9 @@ export class Plot {
     return x;
   }
 
-  /** @param {string} kind @param {number} y @param {string} [label] */
-  rule(kind, y, label) {
+  /** @param {string} kind @param {number} y */
+  rule(kind, y) {
     this.add("path", { class: kind, d: `M${this.left} ${y}H${this.right}` });
-    if (label) this.add("text", { class: `${kind} halo`, x: this.left + this.rem / 2, y: y - 0.65 * this.rem }, label);
   }
 
   /**

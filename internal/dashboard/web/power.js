@@ -8,11 +8,10 @@ import { Plot } from "./plot.js";
 
 const powerShown = 60;
 const swingShown = 120;
-const promised = 60;
 const brief = 10;
 
 /** Seconds of history that the charts need. */
-export const needed = swingShown + promised;
+export const needed = swingShown + brief;
 
 /** The highest less the lowest draw in the window that ends at each sample. As in the API, it begins anew once power has returned. @type {(t: pb.Telemetry, length: number) => number[]} */
 function swings({ history_s: times, draw_history_w: draws, returned_s: returned = -Infinity }, length) {
@@ -35,16 +34,17 @@ function swings({ history_s: times, draw_history_w: draws, returned_s: returned 
  * @param {number} shown seconds
  * @param {number[]} times
  * @param {[kind: string, values: number[]][]} series the one to stand out comes last
- * @param {number} limit
+ * @param {number[]} limits at each time; 0 for none
  * @param {string} name of the limit
  * @param {number} returned when power was last returning
  */
-function history(id, shown, times, series, limit, name, returned) {
+function history(id, shown, times, series, limits, name, returned) {
   const first = times.findIndex((time) => time >= -shown);
   if (first < 0) return show(id, empty("No telemetry"));
   const plot = new Plot(id);
   const visible = series.map(([, values]) => values.slice(first));
-  const y = plot.vertical(1.14 * Math.max(limit, ...visible.flat()), watts);
+  const limit = limits[limits.length - 1];
+  const y = plot.vertical(1.14 * Math.max(...limits.slice(first), ...visible.flat()), watts);
   const x = plot.past(shown);
   visible.forEach((values, n) => {
     /** @type {[number, number][]} */
@@ -57,7 +57,11 @@ function history(id, shown, times, series, limit, name, returned) {
     const at = { x: x(returned) + (early ? 0.4 : -0.4) * plot.rem, y: plot.bottom - 0.8 * plot.rem };
     plot.add("text", { ...at, class: early ? "halo" : "halo end" }, returned > -1 ? "power is returning" : "power returned");
   }
-  if (limit) plot.rule("cap", y(limit), `${name} ${watts(limit)}`);
+  // The limit is drawn as it stood at each moment: the present one says nothing of the draw a minute ago.
+  /** @type {[number, number][]} */
+  const steps = limits.slice(first).flatMap((value, i) => (value ? [[x(times[first + i]), y(value)]] : []));
+  plot.trace("cap", steps, { gap: x(1) - x(0) });
+  if (limit) plot.add("text", { class: "cap halo end", x: plot.right, y: y(limit) - 0.65 * plot.rem }, `${name} ${watts(limit)}`);
   plot.show(`The last ${shown} seconds. Now ${watts(visible.at(-1)?.at(-1) ?? 0)}, against a ${name} of ${watts(limit)}.`);
 }
 
@@ -79,7 +83,7 @@ export function showPower(site, age) {
       ["line", t.line_history_w],
       ["draw", t.draw_history_w],
     ],
-    site.cap_in_force_w,
+    t.cap_history_w,
     "cap",
     returned,
   );
@@ -88,10 +92,10 @@ export function showPower(site, age) {
     swingShown,
     times,
     [
-      ["granted", swings(t, promised)],
+      ["granted", t.swing_history_w],
       ["draw", swings(t, brief)],
     ],
-    t.swing_bound_w,
+    t.swing_bound_history_w,
     "bound",
     returned,
   );

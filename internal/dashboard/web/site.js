@@ -20,9 +20,10 @@ function changes() {
   };
 }
 
-/** @type {(c: pb.GetCoherenceResponse | undefined) => {value: string, note: string, tone?: import("./parts.js").Tone}} */
-function verdict(c) {
-  if (!c) return { value: "Unclear", note: "coherence has not been measured" };
+/** @type {(feed: Feed<pb.GetCoherenceResponse>, running: number) => {value: string, note: string, tone?: import("./parts.js").Tone}} */
+function verdict({ value: c, failure }, running) {
+  if (!c || failure) return { value: "Unclear", note: failure?.message ?? "coherence has not been measured" };
+  if (2 * c.jobs < running) return { value: "Unclear", note: `${count(c.jobs)} of ${several(running, "running job")} have reported` };
   const locked = c.cohorts.find((cohort) => cohort.locked);
   if (locked) {
     const m = strongest(locked);
@@ -30,7 +31,7 @@ function verdict(c) {
     const note = `R${m} is ${order.toFixed(2)} in ${several(locked.jobs, "job")}${locked.scattering ? ", being scattered" : ""}`;
     return order < 0.5 ? { value: "Partly in step", tone: "warn", note } : { value: "In step", tone: "bad", note };
   }
-  if (c.jobs === 0) return { value: "Quiet", note: "no job is reporting" };
+  if (c.jobs === 0) return { value: "Quiet", note: "no job is running" };
   const note = `${count(c.rhythmic_jobs)} of ${several(c.jobs, "job")} have a rhythm`;
   if (2 * c.rhythmic_jobs <= c.jobs) return { value: "Unclear", note };
   if (c.cohorts.some((cohort) => cohort.scattering)) return { value: "Scattering", note };
@@ -42,7 +43,7 @@ function powerTiles({ telemetry: t, cap_w, cap_in_force_w: cap }, stale) {
   if (!t) return ["Draw", "Swing over 60 s"].map((title) => tile({ title, value: "–", note: "no telemetry" }));
   const ordered = cap_w === cap ? "" : `; ${watts(cap_w)} is ordered`;
   const swing = t.swing_w / t.swing_bound_w;
-  const share = t.swing_bound_w ? `${percent(swing)} of its bound, ${watts(t.swing_bound_w)}` : "no job swings";
+  const share = t.swing_bound_w ? `${percent(swing)} of its bound, ${watts(t.swing_bound_w)}` : "not measured yet";
   return [
     tile({
       title: "Draw",
@@ -103,13 +104,17 @@ function controllersTile(controllers, stale) {
 
 /** @type {(jobs: pb.Job[]) => Element} */
 const queueTable = (jobs) =>
-  table(jobs, [
-    ["Job", jobLink],
-    ["User", (job) => usersText(job.user)],
-    ["GPUs", (job) => count(job.spec?.gpus ?? 0), "number"],
-    ["For", (job) => between(job.submitted), "number"],
-    ["Why it waits", (job) => job.reason, "wide"],
-  ]);
+  table(
+    jobs,
+    [
+      ["Job", jobLink],
+      ["User", (job) => usersText(job.user)],
+      ["GPUs", (job) => count(job.spec?.gpus ?? 0), "number"],
+      ["For", (job) => between(job.submitted), "number"],
+      ["Why it waits", (job) => job.reason, "wide"],
+    ],
+    (job) => job.id,
+  );
 
 /** @type {() => import("./main.js").Page} */
 export function sitePage() {
@@ -128,7 +133,7 @@ export function sitePage() {
     const coherenceAge = coherence.staleness(coherence.value);
     show(
       "tiles",
-      tile({ title: "The fleet is", ...verdict(coherence.value), stale: coherenceAge }),
+      tile({ title: "The fleet is", ...verdict(coherence, s.running_jobs), stale: coherenceAge }),
       powerTiles(s, heardAge),
       countTiles(s, stateAge, heardAge),
       controllersTile(controllers.value?.controllers ?? [], controllers.staleness(controllers.value)),
