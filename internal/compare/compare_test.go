@@ -5,6 +5,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -65,5 +67,25 @@ func TestASweepVariesItsLag(t *testing.T) {
 	}
 	if fresh, late := report.Results[0], report.Results[1]; late.LagS != 1.5 || late.SwingW < 5*fresh.SwingW || len(s.Events) != 1 {
 		t.Errorf("%+v", report.Results)
+	}
+}
+
+func TestALagIsSetOnWhatTheCardsReallyDo(t *testing.T) {
+	s := load(t, "uneven/two-kinds")
+	with := func(name string, ms float64) []scenario.Kind {
+		lagged := *s
+		Lags[slices.IndexFunc(Lags, func(lag Lag) bool { return lag.Name == name })].set(&lagged, ms)
+		return lagged.AllKinds()
+	}
+	for i, bound := range []float64{230 + 8*10, 100 + 8*16} {
+		if k := with("sensor", 700)[i]; k.Accelerator.SensorLagMS != 700 || k.Actual.SensorLagMS != nil {
+			t.Errorf("sensor: %+v", k)
+		}
+		if k := with("write", 20)[i]; k.Accelerator.ActuationMS != bound || k.Actual.WriteMS.Low != 20 {
+			t.Errorf("write: %+v", k)
+		}
+	}
+	if !reflect.DeepEqual(s, load(t, "uneven/two-kinds")) {
+		t.Error("the sweep changed its scenario")
 	}
 }

@@ -1,6 +1,7 @@
 package compare
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,9 +26,33 @@ var Lags = []Lag{
 		s.Network.TelemetryLagMS = ms
 		s.Events = slices.DeleteFunc(slices.Clone(s.Events), func(e scenario.Event) bool { return e.Do == scenario.SetTelemetryLag })
 	}},
-	{"sensor", "sensor lag", []float64{0, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3}, func(s *scenario.Scenario, ms float64) { s.Accelerator.SensorLagMS = ms }},
+	{"sensor", "sensor lag", []float64{0, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3}, ofCards(func(k *scenario.Kind, _ int, ms float64) {
+		k.Accelerator.SensorLagMS, k.Actual.SensorLagMS = ms, nil
+	})},
 	{"network", "one-way network delay", []float64{0.0005, 0.005, 0.01, 0.02, 0.04, 0.06, 0.08, 0.1}, func(s *scenario.Scenario, ms float64) { s.Network.DelayMS = ms }},
-	{"actuation", "actuation time", []float64{0, 0.025, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3}, func(s *scenario.Scenario, ms float64) { s.Accelerator.ActuationMS = ms }},
+	{"actuation", "actuation time", []float64{0, 0.025, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3}, ofCards(func(k *scenario.Kind, _ int, ms float64) {
+		k.Accelerator.ActuationMS = ms
+		k.Actual.ActuationMS, k.Actual.WriteMS, k.Actual.RaiseExtraMS, k.Actual.SettleMS = nil, scenario.Range{}, 0, 0
+	})},
+	{"write", "time for which a write blocks", []float64{0, 0.002, 0.005, 0.01, 0.015, 0.02}, ofCards(func(k *scenario.Kind, cards int, ms float64) {
+		// The stated time to lower a whole node follows, so that it stays as true as it was.
+		stated := &k.Accelerator.ActuationMS
+		k.Actual.ActuationMS = cmp.Or(k.Actual.ActuationMS, &scenario.Range{Low: *stated, High: *stated})
+		*stated, k.Actual.WriteMS = max(0, *stated+float64(cards)*(ms-k.Actual.WriteMS.High)), scenario.Range{Low: ms, High: ms}
+	})},
+	{"refresh", "time between a sensor's updates", []float64{0, 0.05, 0.1, 0.25, 0.5, 1}, ofCards(func(k *scenario.Kind, _ int, ms float64) { k.Actual.SensorHoldMS = ms })},
+	{"flag", "lag of the throttle flag", []float64{0, 0.1, 0.25, 0.5, 1, 2}, ofCards(func(k *scenario.Kind, _ int, ms float64) { k.Actual.FlagLateMS = ms })},
+}
+
+// ofCards returns what sets a lag on every kind of accelerator, given how many a node has.
+func ofCards(set func(k *scenario.Kind, cards int, ms float64)) func(*scenario.Scenario, float64) {
+	return func(s *scenario.Scenario, ms float64) {
+		kinds := s.AllKinds()
+		for i := range kinds {
+			set(&kinds[i], s.Site.AcceleratorsPerNode, ms)
+		}
+		s.Accelerator, s.Actual, s.Kinds = kinds[0].Accelerator, kinds[0].Actual, kinds[1:]
+	}
 }
 
 // Sweep runs a scenario under each policy at each value of a lag, in seconds. It
@@ -54,7 +79,7 @@ func (b *Batch) Sweep(ctx context.Context, s *scenario.Scenario, lag *Lag, value
 	unit, watts := unitFor(s.Site.CapW)
 	swing := chart.Panel{Title: "swing in the worst minute", YLabel: unit, Include: []float64{0}}
 	goodput := chart.Panel{Title: "goodput", XLabel: lag.Label + ", seconds"}
-	promise := chart.Series{Name: "the promise, 3 U", Colour: boundColour, Style: chart.Dashed}
+	promise := chart.Series{Name: "the promise", Colour: boundColour, Style: chart.Dashed}
 	for results := range slices.Chunk(report.Results, len(values)) {
 		series := func(y func(*Result) float64) chart.Series {
 			line := chart.Series{Name: results[0].Policy, Colour: colours[results[0].Policy], Style: chart.Marked}
@@ -65,7 +90,7 @@ func (b *Batch) Sweep(ctx context.Context, s *scenario.Scenario, lag *Lag, value
 		}
 		swing.Series = append(swing.Series, series(func(r *Result) float64 { return r.SwingW / watts }))
 		goodput.Series = append(goodput.Series, series(func(r *Result) float64 { return r.Goodput }))
-		promise.Points = series(func(r *Result) float64 { return 3 * r.UnitW / watts }).Points
+		promise.Points = series(func(r *Result) float64 { return cmp.Or(s.Site.SwingW, 3*r.UnitW) / watts }).Points
 	}
 	swing.Series = append(swing.Series, promise)
 	return report, errors.Join(report.write(b.Dir), b.plot("sweep.svg", s, "against "+lag.Label, 280, swing, goodput))
