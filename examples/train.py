@@ -11,7 +11,7 @@ import torch
 from torch import distributed, nn
 from torch.nn.parallel import DistributedDataParallel
 
-import splay
+import splay.pytorch
 
 WIDTH = 512
 BATCH = 256
@@ -22,6 +22,7 @@ def train(steps: int, batches: int, pause_s: float) -> None:
     torch.manual_seed(0)
     truth = torch.randn(WIDTH, 1) / WIDTH**0.5
     model = DistributedDataParallel(nn.Sequential(nn.Linear(WIDTH, WIDTH), nn.ReLU(), nn.Linear(WIDTH, 1)))
+    model.register_comm_hook(None, splay.pytorch.ddp_hook())
     optimizer = torch.optim.SGD(model.parameters(), lr=0.03)
     torch.manual_seed(1 + rank)
 
@@ -32,12 +33,11 @@ def train(steps: int, batches: int, pause_s: float) -> None:
         return float(loss.item())
 
     for step in range(1, steps + 1):
-        waited = splay.compute()
+        waited = splay.pytorch.compute()
         with model.no_sync():
             for _ in range(batches - 1):
                 backward()
-        loss = backward()  # this one averages the gradients over the ranks
-        splay.exchange()
+        loss = backward()  # this one averages the gradients over the ranks, and marks the exchange
         optimizer.step()
         optimizer.zero_grad()
         time.sleep(pause_s)

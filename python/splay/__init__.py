@@ -2,10 +2,11 @@
 
     for batch in loader:
         splay.compute()
-        model(batch).backward()
+        gradients = step(batch)  # returns when the accelerators are done
         splay.exchange()
-        ...
+        average(gradients)
 
+With PyTorch use splay.pytorch, which knows where the device and DDP's exchange are.
 Both calls do nothing when no agent is there, and neither ever raises.
 """
 
@@ -86,5 +87,5 @@ def compute() -> float:
 
 
 def exchange() -> None:
-    """Announce that the accelerators have finished computing for this step."""
+    """Announce that the accelerators have finished computing, before the exchange begins."""
     _agent.tell(b"exchange\n", reply=False)
