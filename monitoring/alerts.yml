@@ -87,6 +87,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over 5% of the nodes are silent. They are at their floors, which stay reserved.
+      - alert: SplayAcceleratorsOutOfService
+        expr: splay_gpus_out_of_service > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Some accelerators hang, fail or ignore their limit, and may draw more than is granted. `splay nodes` names them.
       - alert: SplayRefusingCalls
         expr: sum by (instance) (rate(splay_api_calls_total{code="resource_exhausted"}[2m])) > 1
         for: 5m

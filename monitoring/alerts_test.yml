@@ -112,3 +112,17 @@ tests:
           - {labels: '{alertname="SplayNeedsTrustDisk"}', value: 1}
           - {labels: '{alertname="SplayControllerSuperseded"}', value: 1}
           - {labels: '{alertname="SplayRestoreHolding"}', value: 1}
+  - name: an accelerator that stays out of service
+    interval: 15s
+    input_series:
+      - {series: 'splay_controller_leader', values: '1x20'}
+      - {series: 'splay_controller_ready', values: '1x20'}
+      - {series: 'splay_gpus_out_of_service', values: '0 1 1 0 0 1x15'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="SplayAcceleratorsOutOfService"}', value: 1}

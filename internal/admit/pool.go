@@ -20,7 +20,7 @@ type pool struct {
 
 type node struct {
 	feeder      site.FeederID
-	size        int
+	size, out   int // its accelerators, and how many are out of service
 	free        site.Slots
 	each        site.Watts // what an accelerator needs above its floor
 	open, alive bool
@@ -59,7 +59,8 @@ func (p *pool) update(s *state.State, record *state.Node) {
 		p.nodes = append(p.nodes, node{})
 	}
 	p.edit(record.ID, func(n *node) {
-		n.feeder, n.size, n.free, n.each = record.Feeder, h.Accelerators, record.Free(), s.LeastWatts(h)
+		n.feeder, n.size, n.free, n.each = record.Feeder, h.Accelerators, record.Usable(), s.LeastWatts(h)
+		n.out = record.OutOfService.Count()
 		n.open, n.alive = record.Open() && s.Covered(record), n.alive && !record.Removed && !record.Revoked
 		p.feeders[n.feeder].each = max(p.feeders[n.feeder].each, n.each)
 	})
@@ -86,7 +87,7 @@ func (p *pool) index(id site.NodeID, sign int) {
 	}
 	free := n.free.Count()
 	for _, s := range [...]*stock{&p.total, &f.stock} {
-		s.capacity += sign * n.size
+		s.capacity += sign * (n.size - n.out)
 		s.free += sign * free
 		s.nodes[free] += sign
 	}

@@ -10,7 +10,7 @@ import (
 func (a *Admitter) Why(job *state.Job) string {
 	size := job.Accelerators
 	if usable := a.pool.total.capacity; size > usable {
-		return fmt.Sprintf("nodes: it needs %d accelerators, and those that are heard from and not drained have %d", size, usable)
+		return fmt.Sprintf("nodes: it needs %d accelerators, and those that are heard from and not drained have %d in service", size, usable)
 	}
 	if most := a.state.Powerable(); size > most {
 		return fmt.Sprintf("power: it needs %d accelerators, and the present caps can power %d at %.0f%% of peak",

@@ -179,6 +179,7 @@ func (m series) site(replicated *state.State, n news) {
 	m.gauge("nodes", "Enrolled nodes.", float64(site.GetNodes()))
 	m.gauge("nodes_alive", "Nodes that some controller hears.", float64(n.Alive))
 	m.gauge("gpus", "Enrolled accelerators.", float64(site.GetGpus()))
+	m.gauge("gpus_out_of_service", "Accelerators that hang, fail or ignore their limit.", float64(replicated.Total().OutOfService))
 	m.gauge("gpus_free", "Accelerators that no job holds.", float64(site.GetFreeGpus()))
 	for s := state.Queued; s <= state.Cancelled; s++ {
 		m.with("state", s.String()).gauge("jobs", "Jobs that are remembered.", float64(replicated.Count(s)))

@@ -93,7 +93,11 @@ func (s *service) ListNodes(ctx context.Context, q *pb.ListNodesRequest) (*pb.Li
 func nodeOf(node *state.Node) *pb.Node {
 	m := &pb.Node{
 		Id: uint32(node.ID), Name: node.Name, Address: node.Address, Feeder: uint32(node.Feeder), Hardware: pb.HardwareOf(node.Hardware),
-		Reason: node.Reason, FreeGpus: uint32(node.Free().Count()), FloorW: float64(node.Hardware.NodeFloor()),
+		Reason: node.Reason, FreeGpus: uint32(node.Usable().Count()), FloorW: float64(node.Hardware.NodeFloor()),
+		OutOfService: indexes(node.OutOfService),
+	}
+	if m.GetReason() == "" && node.OutOfService != 0 {
+		m.Reason = "accelerator " + strings.Trim(fmt.Sprint(m.GetOutOfService()), "[]") + " out of service; the agent's log says why"
 	}
 	for _, task := range node.Assignment.Tasks {
 		m.Jobs = append(m.Jobs, uint64(task.Job))
@@ -180,8 +184,16 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	case len(q.GetSecret()) < minSecret:
 		return nil, invalid("secret: must be at least %d random characters", minSecret)
 	}
+	var out site.Slots
+	for _, accelerator := range q.GetOutOfService() {
+		if accelerator >= min(q.GetHardware().GetGpus(), site.MaxAccelerators) {
+			return nil, invalid("out_of_service: the node has no accelerator %d", accelerator)
+		}
+		out |= 1 << accelerator
+	}
 	result, err := s.propose(ctx, state.Command{Enrol: &state.NodeSpec{
 		Name: q.GetName(), Address: q.GetAddress(), Feeder: site.FeederID(q.GetFeeder()), Hardware: q.GetHardware().Site(), Proof: proof,
+		OutOfService: out,
 	}})
 	if err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -16,19 +15,17 @@ func floorCommand() *cobra.Command {
 		Long: `Set this node's accelerators to their lowest power limit.
 
 An accelerator boots at its full limit, and keeps whatever limit was set last.
-Run this as root at boot, and whenever the agent and its guard have both stopped.`,
+Run this as root at boot, and whenever the agent and its guard have both stopped.
+It also turns on persistence mode, without which the driver forgets the limits.
+A card that fails or hangs is named, and holds up no other.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			node, err := nvml.Open()
 			if err != nil {
 				return err
 			}
-			for i := range node.UUIDs {
-				err = errors.Join(err, node.SetLimit(i, node.Lowest))
-			}
-			if err == nil {
-				fmt.Fprintf(cmd.OutOrStdout(), "%d accelerators limited to %v\n", len(node.UUIDs), node.Lowest)
-			}
+			floored, err := nvml.Floor(node)
+			fmt.Fprintf(cmd.OutOrStdout(), "%d of %d accelerators are at their lowest limit\n", floored, node.Count())
 			return err
 		},
 	}

@@ -34,14 +34,18 @@ Slurm or Kubernetes. Ctrl-C ends the recording early.`,
 		if err != nil {
 			return err
 		}
+		found, err := nvml.Find(node)
+		if err != nil {
+			return err
+		}
 		log, err := os.OpenFile(args[0], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 		if err != nil {
 			return badInput(err)
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "recording %d accelerators for %v\n", len(node.UUIDs), *span)
+		fmt.Fprintf(cmd.ErrOrStderr(), "recording %d accelerators for %v\n", node.Count(), *span)
 		ctx, cancel := context.WithTimeout(cmd.Context(), *span)
 		defer cancel()
-		if err := errors.Join(observe.Record(ctx, log, node.Sensors, node.UUIDs), log.Close()); err != nil {
+		if err := errors.Join(observe.Record(ctx, log, nvml.Poll(ctx, node), found.UUIDs()), log.Close()); err != nil {
 			return err
 		}
 		return new(analyzeFlags).run(cmd, args)

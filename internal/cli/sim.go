@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/term"
 
+	"splay/internal/guard"
 	"splay/internal/policy"
 	"splay/internal/record"
 	"splay/internal/scenario"
@@ -52,6 +53,7 @@ func (f *scenarioFlags) load(cmd *cobra.Command, path string) (*scenario.Scenari
 	if cmd.Flags().Changed("seed") {
 		s.Seed = f.seed
 	}
+	warnOfSlowCards(cmd.ErrOrStderr(), s)
 	if err := os.MkdirAll(f.out, 0o777); err != nil {
 		return nil, badInput(fmt.Errorf("--out: %w", err))
 	}
@@ -218,4 +220,17 @@ func (f *scenarioFlags) recording(grants bool, run func(grants io.Writer) error)
 		return err
 	}
 	return nil
+}
+
+// warnOfSlowCards explains a run in which nodes can hardly leave their floor. The
+// run is still made, since the comparison policies hold no lease.
+func warnOfSlowCards(out io.Writer, s *scenario.Scenario) {
+	for node := range s.Site.Nodes {
+		if actuation := s.HardwareOf(node).Actuation; actuation > guard.MaxActuation {
+			fmt.Fprintf(out, "warning: an actuation_ms of %d does not fit a lease of 500 ms, which has room for %d; "+
+				"splay will keep such nodes at or near their floor, and a real agent would refuse to start\n",
+				actuation.Milliseconds(), guard.MaxActuation.Milliseconds())
+			return
+		}
+	}
 }

@@ -32,6 +32,7 @@ other commands find it by themselves. Its state survives a restart.`,
 			if options.Scenario, err = scenario.Load(*file); err != nil {
 				return badInput(err)
 			}
+			warnOfSlowCards(cmd.ErrOrStderr(), options.Scenario)
 		}
 		if err = up.Run(cmd.Context(), options, cmd.OutOrStdout()); errors.Is(err, up.ErrOptions) || errors.Is(err, testbed.ErrRefused) {
 			return badInput(err)

@@ -42,16 +42,44 @@ type card struct {
 	timed bool
 
 	hung, unreadable, changed bool
-	// backoff is 0 unless the last write failed; the next then waits until retry.
-	backoff time.Duration
-	retry   mono.Time
+	// A least draw that fails is no danger, so it neither makes the card bad nor
+	// delays a limit.
+	limitRetry, leastRetry retry
 }
 
-func (c *card) bad() bool { return c.hung || c.unreadable || c.changed || c.backoff > 0 }
+// retry spaces out the writes of one kind while they fail.
+type retry struct {
+	gap time.Duration // 0 unless the last one failed
+	at  mono.Time
+}
+
+func (r *retry) note(now mono.Time, failed bool) {
+	if !failed {
+		*r = retry{}
+		return
+	}
+	r.gap = min(max(2*r.gap, firstRetry), lastRetry)
+	r.at = now.Add(r.gap)
+}
+
+func (r *retry) next(now mono.Time) mono.Time {
+	if r.at > now {
+		return r.at
+	}
+	return mono.Never
+}
+
+func (c *card) bad() bool { return c.hung || c.unreadable || c.changed || c.limitRetry.gap > 0 }
 
 func (c *card) writing() bool { return c.busy && c.call.Op != Check }
 
-func (c *card) ready(now mono.Time) bool { return !c.busy && now >= c.retry }
+// ready reports whether a write may begin.
+func (c *card) ready(now mono.Time, op Op) bool {
+	if op == SetLeast {
+		return !c.busy && now >= c.leastRetry.at
+	}
+	return !c.busy && now >= c.limitRetry.at
+}
 
 // charge returns the highest limit that can be in force, now or later.
 func (c *card) charge() site.Watts {
@@ -67,15 +95,12 @@ func (c *card) charge() site.Watts {
 
 // next returns when expire has something to do, or a failed write may be repeated.
 func (c *card) next(now mono.Time) mono.Time {
-	next := mono.Never
+	next := min(c.limitRetry.next(now), c.leastRetry.next(now))
 	if c.falls > 0 {
-		next = c.falling[0].until
+		next = min(next, c.falling[0].until)
 	}
 	if c.busy && !c.hung {
 		next = min(next, c.started.Add(hungAfter))
-	}
-	if c.retry > now {
-		next = min(next, c.retry)
 	}
 	return next
 }
@@ -94,26 +119,20 @@ func (c *card) returned(now, settled mono.Time, result Result) {
 	if !c.unreadable {
 		c.readBack(settled, result.Limit)
 	}
-	switch op := c.call.Op; {
-	case op == Check:
-		return
-	case op == SetLimit && result.Failed:
-		c.replace(max(c.limit, c.call.Watts), settled)
-		c.unsure = true
-	case op == SetLimit:
-		c.replace(c.call.Watts, settled)
-		c.unsure = false
-	case result.Failed:
-		c.least = unknownLeast
-	default:
-		c.least = c.call.Watts
+	switch watts := c.call.Watts; c.call.Op {
+	case Check:
+	case SetLimit:
+		if c.unsure = result.Failed; c.unsure {
+			watts = max(watts, c.limit)
+		}
+		c.replace(watts, settled)
+		c.limitRetry.note(now, result.Failed)
+	case SetLeast:
+		if c.least = watts; result.Failed {
+			c.least = unknownLeast
+		}
+		c.leastRetry.note(now, result.Failed)
 	}
-	if !result.Failed {
-		c.backoff = 0
-		return
-	}
-	c.backoff = min(max(2*c.backoff, firstRetry), lastRetry)
-	c.retry = now.Add(c.backoff)
 }
 
 // readBack looks for somebody else's hand in the limit that the card shows.
@@ -123,8 +142,6 @@ func (c *card) readBack(settled mono.Time, shown site.Watts) {
 		c.changed = c.changed && c.started < c.settled
 	case c.unsure:
 		c.replace(max(c.limit, shown), settled)
-	case c.started < c.settled && shown <= c.charge():
-		// It is paid for, and may be an earlier limit on a card that reads back late.
 	default:
 		c.replace(shown, settled)
 		c.changed = true

@@ -76,10 +76,12 @@ func (c Call) On(dev device.Limits) (result Result) {
 		result.Err = err
 	}
 	var err error
-	if c.Op == SetLimit {
+	switch c.Op {
+	case Check:
+	case SetLimit:
 		err = dev.SetLimit(c.Accelerator, c.Watts)
-	} else if ballast, ok := dev.(interface{ SetLeast(int, site.Watts) error }); ok && c.Op == SetLeast {
-		err = ballast.SetLeast(c.Accelerator, c.Watts)
+	case SetLeast:
+		err = dev.SetLeast(c.Accelerator, c.Watts)
 	}
 	if err != nil {
 		result.Failed, result.Err = true, err

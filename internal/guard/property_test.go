@@ -97,7 +97,7 @@ func (tr *trial) misbehave() {
 	case 3:
 		if !c.failReads && !c.hangs && c.call == nil {
 			tr.reset(i)
-			tr.blindUntil = tr.now.Add(350*ms + tr.hw.Actuation + ms)
+			tr.blindUntil = tr.now.Add(350 * ms)
 			tr.run(tr.blindUntil.Sub(tr.now))
 		}
 	default:

@@ -78,7 +78,7 @@ func (g *Guard) inTurn(yield func(int, *card) bool) {
 // offer starts a write if its card and the node are free for one.
 func (g *Guard) offer(now mono.Time, call Call) {
 	c := &g.cards[call.Accelerator]
-	if !c.ready(now) {
+	if !c.ready(now, call.Op) {
 		return
 	}
 	// A write that would still block when the flooring is due would delay it.

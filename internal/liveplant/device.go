@@ -78,6 +78,11 @@ func (d *Device) SetLeast(accelerator int, least site.Watts) error {
 // WritesBlock reports whether a write takes any time.
 func (d *Device) WritesBlock() bool { return d.spec[wordSlowestWrite].Load() > 0 }
 
+// Blocks implements [device.Simulated].
+func (d *Device) Blocks(accelerator int, write bool) bool {
+	return d.readings[accelerator].Load()&hungBit != 0 || write && d.spec[wordSlowestWrite].Load() > 0
+}
+
 // Holding tells the meter that from now the node holds watts above its floor,
 // until expiry on the machine's clock. It reports whether there was room.
 func (d *Device) Holding(watts site.Watts, expiry mono.Time) bool {

@@ -3,35 +3,32 @@
 package nvml
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"math"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/NVIDIA/go-nvml/pkg/nvml"
 
 	"splay/internal/device"
 	"splay/internal/site"
+	"splay/internal/wait"
 )
 
-// What an accelerator cannot say about itself. docs/hardware.md gives the reasons.
 const (
-	overshoot = 0.05
-	// lowestOvershoot is how far cards have drawn over their lowest limit.
-	lowestOvershoot = 0.2
-	idlePart        = 0.1 // of the peak
-	actuation       = 150 * time.Millisecond
-	sensorLag       = 100 * time.Millisecond
-	sensorNoise     = 0.02
+	milliwatts = 1000 // in a watt; NVML counts in them
+	// xidWaitMS is how long one wait for an event blocks.
+	xidWaitMS = 1000
 )
 
-const milliwatts = 1000 // in a watt; NVML counts in them
+// Open loads the driver's library, and touches no accelerator yet. The library
+// stays loaded for as long as the process lives.
+func Open() (Node, error) { return open(nvml.New()) }
 
-// Open finds the node's accelerators, and changes nothing about them. The
-// library stays loaded for as long as the process lives.
-func Open() (*Node, error) { return open(nvml.New()) }
-
-func open(library nvml.Interface) (*Node, error) {
+func open(library nvml.Interface) (Node, error) {
 	if status := library.Init(); status != nvml.SUCCESS {
 		return nil, fmt.Errorf("load NVML (is the NVIDIA driver installed?): %w", status)
 	}
@@ -46,97 +43,213 @@ func open(library nvml.Interface) (*Node, error) {
 	if count < 1 || count > site.MaxAccelerators {
 		return nil, fmt.Errorf("the node has %d accelerators; splay takes 1 to %d", count, site.MaxAccelerators)
 	}
-	all := make(cards, count)
-	node := &Node{Sensors: all, Limits: all}
-	var first limitRange
-	for i := range all {
-		if all[i], status = library.DeviceGetHandleByIndex(i); status != nvml.SUCCESS {
-			return nil, fmt.Errorf("open accelerator %d: %w", i, status)
-		}
-		uuid, limits, err := describe(all[i])
-		if err != nil {
-			return nil, fmt.Errorf("accelerator %d: %w", i, err)
-		}
-		if i == 0 {
-			first = limits
-		} else if limits != first {
-			return nil, fmt.Errorf("accelerator %d takes %v to %v, but accelerator 0 takes %v to %v: a node's must be alike",
-				i, limits.lowest, limits.standard, first.lowest, first.standard)
-		}
-		node.UUIDs = append(node.UUIDs, uuid)
-	}
-	node.Lowest, node.Hardware = first.lowest, hardware(count, first)
-	return node, nil
+	return &node{library: library, cards: make([]atomic.Pointer[card], count)}, nil
 }
 
-// limitRange runs from a card's lowest limit to the one that it boots with.
-type limitRange struct{ lowest, standard site.Watts }
-
-func describe(card nvml.Device) (string, limitRange, error) {
-	uuid, status := card.GetUUID()
-	if status != nvml.SUCCESS {
-		return "", limitRange{}, fmt.Errorf("read its UUID: %w", status)
-	}
-	lowest, _, status := card.GetPowerManagementLimitConstraints()
-	if status != nvml.SUCCESS {
-		return "", limitRange{}, fmt.Errorf("read its range of power limits: %w", status)
-	}
-	standard, status := card.GetPowerManagementDefaultLimit()
-	if status != nvml.SUCCESS {
-		return "", limitRange{}, fmt.Errorf("read its default power limit: %w", status)
-	}
-	return uuid, limitRange{roundUp(lowest), site.Watts(standard / milliwatts)}, nil
+type node struct {
+	library nvml.Interface
+	cards   []atomic.Pointer[card] // nil until opened
+	way     Ballast
 }
 
-func hardware(count int, limits limitRange) site.Hardware {
-	// The floor is where the usual margin covers what a card may draw at its lowest.
-	floor := math.Ceil(float64(limits.lowest) * (1 + lowestOvershoot) / (1 + overshoot))
-	return site.Hardware{
-		Accelerators: count,
-		Peak:         limits.standard,
-		Floor:        min(site.Watts(floor), limits.standard),
-		Idle:         min(site.Watts(float64(limits.standard)*idlePart), limits.lowest),
-		Overshoot:    overshoot,
-		Actuation:    actuation,
-		SensorLag:    sensorLag,
-		SensorNoise:  sensorNoise,
+// card is an accelerator that has opened.
+type card struct {
+	Card
+	handle nvml.Device
+	scope  uint32
+
+	mu      sync.Mutex // for ballast
+	ballast ballast
+}
+
+func (n *node) Count() int { return len(n.cards) }
+
+// card returns an accelerator, which it opens if need be.
+func (n *node) card(accelerator int) (*card, error) {
+	if c := n.cards[accelerator].Load(); c != nil {
+		return c, nil
 	}
+	handle, status := n.library.DeviceGetHandleByIndex(accelerator)
+	if status != nvml.SUCCESS {
+		return nil, fmt.Errorf("open accelerator %d: %w", accelerator, status)
+	}
+	c := &card{handle: handle}
+	if err := c.describe(); err != nil {
+		return nil, fmt.Errorf("accelerator %d: %w", accelerator, err)
+	}
+	n.cards[accelerator].CompareAndSwap(nil, c)
+	return n.cards[accelerator].Load(), nil
+}
+
+func (c *card) describe() error {
+	var status nvml.Return
+	if c.UUID, status = c.handle.GetUUID(); status != nvml.SUCCESS {
+		return fmt.Errorf("read its UUID: %w", status)
+	}
+	mode, _, status := c.handle.GetMigMode()
+	c.Partitioned = status == nvml.SUCCESS && mode == nvml.DEVICE_MIG_ENABLE
+
+	// Grace Hopper may answer only for its whole module. Then the limit is the
+	// module's too, so that limit and sensor speak of the same watts.
+	if _, status := c.field(nvml.FI_DEV_POWER_INSTANT, nvml.POWER_SCOPE_GPU); status == nvml.ERROR_NOT_SUPPORTED {
+		if _, status := c.field(nvml.FI_DEV_POWER_INSTANT, nvml.POWER_SCOPE_MODULE); status == nvml.SUCCESS {
+			c.Module, c.scope = true, nvml.POWER_SCOPE_MODULE
+		}
+	}
+	lowest, status := c.inScope(nvml.FI_DEV_POWER_MIN_LIMIT, func() (uint32, nvml.Return) {
+		lowest, _, status := c.handle.GetPowerManagementLimitConstraints()
+		return lowest, status
+	})
+	if status != nvml.SUCCESS {
+		return fmt.Errorf("read its range of power limits: %w", status)
+	}
+	standard, status := c.inScope(nvml.FI_DEV_POWER_DEFAULT_LIMIT, c.handle.GetPowerManagementDefaultLimit)
+	if status != nvml.SUCCESS {
+		return fmt.Errorf("read its default power limit: %w", status)
+	}
+	c.Lowest, c.Standard = roundUp(lowest), site.Watts(standard/milliwatts)
+	return nil
+}
+
+// inScope reads a figure in milliwatts: a module's from a field, a plain card's by its own call.
+func (c *card) inScope(id uint32, plain func() (uint32, nvml.Return)) (uint32, nvml.Return) {
+	if !c.Module {
+		return plain()
+	}
+	mw, status := c.field(id, c.scope)
+	return uint32(mw), status
+}
+
+// field reads one of NVML's fields as a number.
+func (c *card) field(id, scope uint32) (float64, nvml.Return) {
+	fields := []nvml.FieldValue{{FieldId: id, ScopeId: scope}}
+	if status := c.handle.GetFieldValues(fields); status != nvml.SUCCESS {
+		return 0, status
+	}
+	field := &fields[0]
+	if status := nvml.Return(field.NvmlReturn); status != nvml.SUCCESS {
+		return 0, status
+	}
+	// All ones is NVML's "no value".
+	switch kind, value := nvml.ValueType(field.ValueType), field.Value[:]; {
+	case kind == nvml.VALUE_TYPE_UNSIGNED_INT && binary.NativeEndian.Uint32(value) != math.MaxUint32:
+		return float64(binary.NativeEndian.Uint32(value)), nvml.SUCCESS
+	case kind == nvml.VALUE_TYPE_DOUBLE:
+		return math.Float64frombits(binary.NativeEndian.Uint64(value)), nvml.SUCCESS
+	}
+	return 0, nvml.ERROR_NO_DATA
 }
 
 func roundUp(mw uint32) site.Watts { return (site.Watts(mw) + milliwatts - 1) / milliwatts }
 
-type cards []nvml.Device
-
-// Read asks for the instant power: NVML's usual call averages over a second.
-func (c cards) Read(accelerator int) device.Reading {
-	reading := device.Reading{Watts: math.NaN()}
-	fields := []nvml.FieldValue{{FieldId: nvml.FI_DEV_POWER_INSTANT}}
-	status := c[accelerator].GetFieldValues(fields)
-	if field := fields[0]; status == nvml.SUCCESS && nvml.Return(field.NvmlReturn) == nvml.SUCCESS &&
-		nvml.ValueType(field.ValueType) == nvml.VALUE_TYPE_UNSIGNED_INT {
-		if mw := binary.NativeEndian.Uint32(field.Value[:]); mw != math.MaxUint32 { // NVML's "no value"
-			reading.Watts = float64(mw) / milliwatts
-		}
+func (n *node) Describe(accelerator int) (Card, error) {
+	c, err := n.card(accelerator)
+	if err != nil {
+		return Card{}, err
 	}
-	reasons, status := c[accelerator].GetCurrentClocksEventReasons()
-	reading.Limited = status == nvml.SUCCESS && reasons&nvml.ClocksEventReasonSwPowerCap != 0
-	return reading
+	return c.Card, nil
 }
 
-// SetLimit needs root.
-func (c cards) SetLimit(accelerator int, limit site.Watts) error {
-	if status := c[accelerator].SetPowerManagementLimit(uint32(limit * milliwatts)); status != nvml.SUCCESS {
+func (n *node) Read(accelerator int) device.Reading {
+	c, err := n.card(accelerator)
+	if err != nil {
+		return device.Reading{Watts: math.NaN()}
+	}
+	watts := c.watts()
+	reasons, status := c.handle.GetCurrentClocksEventReasons()
+	return device.Reading{Watts: watts, Limited: status == nvml.SUCCESS && reasons&nvml.ClocksEventReasonSwPowerCap != 0}
+}
+
+// watts returns the instant power, or NaN. NVML's usual call averages over a second.
+func (c *card) watts() float64 {
+	mw, status := c.field(nvml.FI_DEV_POWER_INSTANT, c.scope)
+	if status != nvml.SUCCESS {
+		return math.NaN()
+	}
+	return mw / milliwatts
+}
+
+// SetLimit needs root. It fails unless the card then reads back no higher a limit.
+func (n *node) SetLimit(accelerator int, limit site.Watts) error {
+	c, err := n.card(accelerator)
+	if err != nil {
+		return err
+	}
+	if status := c.setLimit(uint32(limit * milliwatts)); status != nvml.SUCCESS {
 		return fmt.Errorf("limit accelerator %d to %v: %w", accelerator, limit, status)
 	}
-	return nil
+	if n.way != "" {
+		go n.followLimit(accelerator, c) // the next card's limit does not wait for it
+	}
+	shown, err := n.Limit(accelerator)
+	if err == nil && shown > limit {
+		return fmt.Errorf("accelerator %d took a limit of %v, but reads back %v", accelerator, limit, shown)
+	}
+	return err
+}
+
+func (c *card) setLimit(mw uint32) nvml.Return {
+	if !c.Module {
+		return c.handle.SetPowerManagementLimit(mw)
+	}
+	value := nvml.PowerValue_v2{PowerScope: nvml.POWER_SCOPE_MODULE, PowerValueMw: mw}
+	value.Version = nvml.STRUCT_VERSION(value, 2)
+	return c.handle.SetPowerManagementLimit_v2(&value)
 }
 
 // Limit returns the limit that was set through NVML. The enforced one may be
 // lower, but only for as long as whoever lowered it out of band likes.
-func (c cards) Limit(accelerator int) (site.Watts, error) {
-	mw, status := c[accelerator].GetPowerManagementLimit()
+func (n *node) Limit(accelerator int) (site.Watts, error) {
+	c, err := n.card(accelerator)
+	if err != nil {
+		return 0, err
+	}
+	mw, status := c.inScope(nvml.FI_DEV_POWER_REQUESTED_LIMIT, c.handle.GetPowerManagementLimit)
 	if status != nvml.SUCCESS {
 		return 0, fmt.Errorf("read the limit of accelerator %d: %w", accelerator, status)
 	}
 	return roundUp(mw), nil
+}
+
+func (n *node) Persist(accelerator int) error {
+	c, err := n.card(accelerator)
+	if err != nil {
+		return err
+	}
+	// A card with no such mode is one that the driver never lets go of.
+	if status := c.handle.SetPersistenceMode(nvml.FEATURE_ENABLED); status != nvml.SUCCESS && status != nvml.ERROR_NOT_SUPPORTED {
+		return fmt.Errorf("turn on persistence mode for accelerator %d, without which it forgets its limit: %w", accelerator, status)
+	}
+	return nil
+}
+
+func (n *node) Watch(ctx context.Context, report func(Xid)) error {
+	set, status := n.library.EventSetCreate()
+	if status != nvml.SUCCESS {
+		return fmt.Errorf("watch for Xid errors: %w", status)
+	}
+	for i := range n.cards {
+		go func() {
+			// A card that fails here is found out by its other calls.
+			if c, err := n.card(i); err == nil {
+				_ = c.handle.RegisterEvents(nvml.EventTypeXidCriticalError, set)
+			}
+		}()
+	}
+	for ctx.Err() == nil {
+		event, status := set.Wait(xidWaitMS)
+		if status == nvml.ERROR_TIMEOUT {
+			continue
+		} else if status != nvml.SUCCESS {
+			// A lost card fails the wait for all, and may do so at once.
+			wait.For(ctx, xidWaitMS*time.Millisecond)
+			continue
+		}
+		for i := range n.cards {
+			if c := n.cards[i].Load(); c != nil && c.handle == event.Device {
+				report(Xid{i, event.EventData})
+			}
+		}
+	}
+	return nil
 }

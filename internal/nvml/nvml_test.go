@@ -8,14 +8,9 @@ import (
 	"math"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/NVIDIA/go-nvml/pkg/nvml"
 	"github.com/NVIDIA/go-nvml/pkg/nvml/mock"
-
-	"splay/internal/guard"
-	"splay/internal/mono"
-	"splay/internal/site"
 )
 
 // hopper is a mock card. It has no call for averaged power, so using one panics.
@@ -23,10 +18,12 @@ type hopper struct {
 	lowest, limit, power uint32
 	reasons              uint64
 	status, fieldStatus  nvml.Return
+	forgets              bool // it accepts a limit and keeps the old one
 }
 
 func (h *hopper) mock() nvml.Device {
 	return &mock.Device{
+		GetMigModeFunc:                         func() (int, int, nvml.Return) { return 0, 0, nvml.ERROR_NOT_SUPPORTED },
 		GetUUIDFunc:                            func() (string, nvml.Return) { return "GPU-1", h.status },
 		GetPowerManagementLimitConstraintsFunc: func() (uint32, uint32, nvml.Return) { return h.lowest, 750_000, h.status },
 		GetPowerManagementDefaultLimitFunc:     func() (uint32, nvml.Return) { return 700_000, h.status },
@@ -36,7 +33,9 @@ func (h *hopper) mock() nvml.Device {
 			if limit < h.lowest || limit > 750_000 {
 				return nvml.ERROR_INVALID_ARGUMENT
 			}
-			h.limit = limit
+			if !h.forgets {
+				h.limit = limit
+			}
 			return h.status
 		},
 		GetFieldValuesFunc: func(fields []nvml.FieldValue) nvml.Return {
@@ -63,7 +62,7 @@ func library(all ...*hopper) *mock.Interface {
 	}
 }
 
-func mustOpen(t *testing.T, all ...*hopper) *Node {
+func mustOpen(t *testing.T, all ...*hopper) Node {
 	t.Helper()
 	node, err := open(library(all...))
 	if err != nil {
@@ -74,8 +73,10 @@ func mustOpen(t *testing.T, all ...*hopper) *Node {
 
 func TestDiscoversHardwareAndChangesNothing(t *testing.T) {
 	card := newHopper()
-	hw := mustOpen(t, card, newHopper()).Hardware
-	if hw.Accelerators != 2 || hw.Peak != 700 || hw.Floor != 229 || card.limit != 700_000 {
+	found, err := Find(mustOpen(t, &hopper{status: nvml.ERROR_GPU_IS_LOST}, card))
+	must(t, err)
+	hw := found.Hardware
+	if !errors.Is(found.Errors[0], nvml.ERROR_GPU_IS_LOST) || hw.Accelerators != 2 || hw.SensorError != 0.05 || hw.Ballast || hw.Peak != 700 || hw.Floor != 229 || card.limit != 700_000 {
 		t.Fatalf("hardware %+v, limit %d", hw, card.limit)
 	}
 	if hw.NodeFloor() < 2*240 {
@@ -90,9 +91,13 @@ func TestSaysWhyItCannotOpen(t *testing.T) {
 		"driver installed":   absent,
 		"has 0 accelerators": library(),
 		"must be alike":      library(newHopper(), &hopper{lowest: 100_000}),
-		"accelerator 1":      library(newHopper(), &hopper{status: nvml.ERROR_GPU_IS_LOST}),
+		"accelerator 0":      library(&hopper{status: nvml.ERROR_GPU_IS_LOST}),
 	} {
-		if _, err := open(broken); err == nil || !strings.Contains(err.Error(), want) {
+		node, err := open(broken)
+		if err == nil {
+			_, err = Find(node)
+		}
+		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("error %v; want %q in it", err, want)
 		}
 	}
@@ -131,30 +136,30 @@ func TestAFailedReadIsNoNumber(t *testing.T) {
 	}
 }
 
-type unheard struct{ *Node }
-
-func (u unheard) Start(call guard.Call) (guard.Result, bool) { return call.On(u), true }
-
-func (unheard) Status(guard.Status) {}
-
-func TestAGuardFloorsRaisesAndUndoesAReload(t *testing.T) {
+func TestALimitThatDoesNotReadBackIsAnError(t *testing.T) {
 	card := newHopper()
-	node := mustOpen(t, card)
-	now := mono.Time(1)
-	g := guard.New(now, node.Hardware, unheard{node})
-	expect := func(limit uint32) {
-		t.Helper()
-		for now = now.Add(time.Second); g.Next() <= now; {
-			g.Tick(g.Next())
-		}
-		if card.limit != limit {
-			t.Fatalf("the limit is %d mW; want %d", card.limit, limit)
-		}
+	card.forgets = true
+	if err := mustOpen(t, card).SetLimit(0, 300); err == nil || !strings.Contains(err.Error(), "reads back 700") {
+		t.Errorf("error %v", err)
 	}
-	expect(229_000)
-	g.Order(now, &guard.Order{Seq: 1, Limits: []site.Watts{500}, Budget: 500, Expiry: now.Add(2500 * time.Millisecond)})
-	expect(500_000)
-	card.limit = 700_000
-	expect(500_000)
-	expect(229_000)
+}
+
+func TestBallastIsProvenOnlyForTheCardsThatWereTried(t *testing.T) {
+	dir := t.TempDir()
+	proven := func(uuids ...string) Ballast {
+		var s Survey
+		for _, uuid := range uuids {
+			s.Cards = append(s.Cards, Card{UUID: uuid})
+		}
+		way, err := s.ProvenBallast(dir)
+		must(t, err)
+		return way
+	}
+	if proven("a", "b") != "" {
+		t.Error("proven before any trial")
+	}
+	must(t, (&Survey{Cards: []Card{{UUID: "a"}, {UUID: "b"}}}).RecordBallast(dir, Filler))
+	if proven("a", "b") != Filler || proven("a", "") != Filler || proven("a", "c") != "" {
+		t.Error("want it proven with a card lost, and not with one replaced")
+	}
 }

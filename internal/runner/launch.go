@@ -63,8 +63,8 @@ func (c *Config) launch(task wire.Task, spec Spec) (launch, error) {
 func (c *Config) placement(task wire.Task, master string) map[string]string {
 	var devices []string
 	for slot := range task.Slots.All {
-		if slot < len(c.Devices) {
-			devices = append(devices, c.Devices[slot])
+		if c.Device != nil {
+			devices = append(devices, c.Device(slot))
 		} else {
 			devices = append(devices, strconv.Itoa(slot))
 		}

@@ -45,8 +45,8 @@ type Config struct {
 	Owner string
 	// Hook is the address of the agent's hook socket, if it has one.
 	Hook string
-	// Devices names the accelerators in CUDA_VISIBLE_DEVICES; their numbers if nil.
-	Devices []string
+	// Device names an accelerator in CUDA_VISIBLE_DEVICES. If it is nil, the name is the number.
+	Device func(slot int) string
 
 	// Supervisor is a command that calls [Supervise]; `splay supervise` if nil.
 	Supervisor []string

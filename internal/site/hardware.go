@@ -35,6 +35,14 @@ func (h *Hardware) NodeFloor() Watts {
 	return h.Base + h.Cost(Watts(h.Accelerators)*h.Floor)
 }
 
+// SameFloor reports whether other has the same accelerators and costs as much at
+// each limit. The rest, which says how the cards are timed and read, may change
+// on an enrolled node.
+func (h *Hardware) SameFloor(other *Hardware) bool {
+	return h.Accelerators == other.Accelerators && h.Base == other.Base &&
+		h.Peak == other.Peak && h.Floor == other.Floor && h.Overshoot == other.Overshoot
+}
+
 // NodePeak is the most that the node can draw.
 func (h *Hardware) NodePeak() Watts {
 	return h.Base + h.Cost(Watts(h.Accelerators)*h.Peak)

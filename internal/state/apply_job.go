@@ -116,7 +116,7 @@ func (s *State) vacant(pieces []Piece, size int) bool {
 	seen := make(map[site.NodeID]bool, len(pieces))
 	for _, piece := range pieces {
 		node := s.Node(piece.Node)
-		if node == nil || !node.Open() || !s.Covered(node) || seen[piece.Node] || piece.Slots == 0 || piece.Slots&^node.Free() != 0 {
+		if node == nil || !node.Open() || !s.Covered(node) || seen[piece.Node] || piece.Slots == 0 || piece.Slots&^node.Usable() != 0 {
 			return false
 		}
 		seen[piece.Node] = true

@@ -33,12 +33,12 @@ func (s *State) enrolAgain(known *Node, spec *NodeSpec) Result {
 		return refused(Conflict, "another machine is enrolled as %q; if that one is powered off for good, remove it first", spec.Name)
 	case known.Revoked:
 		return refused(Conflict, "node %q is revoked; power it off and remove it before enrolling it again", spec.Name)
-	case known.Feeder != spec.Feeder || known.Hardware != spec.Hardware:
+	case known.Feeder != spec.Feeder || !known.Hardware.SameFloor(&spec.Hardware):
 		return refused(Conflict, "node %q is enrolled with another feeder or other hardware; power it off and remove it first", spec.Name)
 	}
-	if known.Address != spec.Address {
+	if known.NodeSpec != *spec {
 		next := *known
-		next.Address = spec.Address
+		next.NodeSpec = *spec
 		s.putNode(known, &next)
 	}
 	return Result{Node: known.ID, Era: known.Era, Duplicate: true}

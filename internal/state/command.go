@@ -22,7 +22,7 @@ type Command struct {
 	Cancel *Cancel `cbor:"11,keyasint,omitempty"`
 
 	// Enrol adds a node. With a known name and the same proof it returns the same
-	// id and only updates the address.
+	// id and updates what the node's floor does not depend on.
 	Enrol      *NodeSpec   `cbor:"20,keyasint,omitempty"`
 	Drain      *Drain      `cbor:"21,keyasint,omitempty"`
 	RevokeNode *RevokeNode `cbor:"22,keyasint,omitempty"`

@@ -98,6 +98,7 @@ func (s *State) tally(node *Node, sign int) {
 		t.Nodes += sign
 		t.Accelerators += sign * h.Accelerators
 		t.Used += sign * used
+		t.OutOfService += sign * node.OutOfService.Count()
 		t.Floors += site.Watts(sign) * h.NodeFloor()
 		t.Least += site.Watts(sign*used) * each
 		t.LeastFull += site.Watts(sign*h.Accelerators) * each

@@ -127,6 +127,10 @@ func (n *NodeSpec) check() *Refusal {
 		return refuse(Invalid, "overshoot: %v is not between 0 and 10", h.Overshoot)
 	case h.Actuation < 0 || h.SensorLag < 0 || h.SensorAverage < 0 || !(h.SensorNoise >= 0):
 		return refuse(Invalid, "actuation and the sensor's lag, average and noise: none may be negative")
+	case !(h.SensorError >= 0 && h.SensorError < 1):
+		return refuse(Invalid, "sensor error: %v is not from 0 to under 1", h.SensorError)
+	case n.OutOfService>>h.Accelerators != 0:
+		return refuse(Invalid, "out of service: the node has only %d accelerators", h.Accelerators)
 	}
 	return first(checkName("name", n.Name), checkText("address", n.Address, MaxTextBytes), checkText("proof", n.Proof, MaxNameBytes))
 }

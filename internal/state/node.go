@@ -15,6 +15,8 @@ type NodeSpec struct {
 	// Proof is a hash of a secret of the node's, which tells a repeated
 	// enrolment from another machine's under the same name.
 	Proof string `cbor:"5,keyasint,omitempty"`
+	// OutOfService are the accelerators that the node has found bad. They get no new job.
+	OutOfService site.Slots `cbor:"6,keyasint,omitempty"`
 }
 
 // Node is a node's record. It is never changed once the State shows it.
@@ -51,11 +53,16 @@ func (n *Node) Free() site.Slots {
 	return free
 }
 
+// Usable returns the accelerators that a job may be placed on.
+func (n *Node) Usable() site.Slots { return n.Free() &^ n.OutOfService }
+
 // Tally sums up the nodes of a feeder or of the site.
 type Tally struct {
 	Nodes, Accelerators int
 	// Used counts the accelerators that tasks hold.
 	Used int
+	// OutOfService counts those that their nodes have found bad.
+	OutOfService int
 	// Floors is the sum of the nodes' floors. Least is what the used accelerators
 	// need above that to compute at the least level all at once.
 	Floors, Least site.Watts

@@ -93,8 +93,12 @@ type Hardware struct {
 	SensorLagMs     float64                `protobuf:"fixed64,8,opt,name=sensor_lag_ms,json=sensorLagMs,proto3" json:"sensor_lag_ms,omitempty"`
 	SensorAverageMs float64                `protobuf:"fixed64,9,opt,name=sensor_average_ms,json=sensorAverageMs,proto3" json:"sensor_average_ms,omitempty"`
 	SensorNoise     float64                `protobuf:"fixed64,10,opt,name=sensor_noise,json=sensorNoise,proto3" json:"sensor_noise,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The part by which all readings may be wrong in one direction.
+	SensorError float64 `protobuf:"fixed64,11,opt,name=sensor_error,json=sensorError,proto3" json:"sensor_error,omitempty"`
+	// The accelerators take a least draw.
+	Ballast       bool `protobuf:"varint,12,opt,name=ballast,proto3" json:"ballast,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hardware) Reset() {
@@ -197,6 +201,20 @@ func (x *Hardware) GetSensorNoise() float64 {
 	return 0
 }
 
+func (x *Hardware) GetSensorError() float64 {
+	if x != nil {
+		return x.SensorError
+	}
+	return 0
+}
+
+func (x *Hardware) GetBallast() bool {
+	if x != nil {
+		return x.Ballast
+	}
+	return false
+}
+
 type Node struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -209,7 +227,9 @@ type Node struct {
 	FreeGpus uint32                 `protobuf:"varint,8,opt,name=free_gpus,json=freeGpus,proto3" json:"free_gpus,omitempty"`
 	Jobs     []uint64               `protobuf:"varint,9,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
 	// The watts reserved for it whether or not it has a lease.
-	FloorW        float64 `protobuf:"fixed64,10,opt,name=floor_w,json=floorW,proto3" json:"floor_w,omitempty"`
+	FloorW float64 `protobuf:"fixed64,10,opt,name=floor_w,json=floorW,proto3" json:"floor_w,omitempty"`
+	// Accelerators that get no new job, because they hang, fail or ignore their limit.
+	OutOfService  []uint32 `protobuf:"varint,11,rep,packed,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +332,13 @@ func (x *Node) GetFloorW() float64 {
 		return x.FloorW
 	}
 	return 0
+}
+
+func (x *Node) GetOutOfService() []uint32 {
+	if x != nil {
+		return x.OutOfService
+	}
+	return nil
 }
 
 // Grant is the watts that a node has said it holds.
@@ -713,7 +740,9 @@ type EnrolRequest struct {
 	Hardware *Hardware `protobuf:"bytes,4,opt,name=hardware,proto3" json:"hardware,omitempty"`
 	// At least 16 random characters, which the node saves before it calls. Only
 	// with the same secret, or with the node's own token, can a name be enrolled again.
-	Secret        string `protobuf:"bytes,5,opt,name=secret,proto3" json:"secret,omitempty"`
+	Secret string `protobuf:"bytes,5,opt,name=secret,proto3" json:"secret,omitempty"`
+	// Accelerators that are to get no new job. A node enrols again when they change.
+	OutOfService  []uint32 `protobuf:"varint,6,rep,packed,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -781,6 +810,13 @@ func (x *EnrolRequest) GetSecret() string {
 		return x.Secret
 	}
 	return ""
+}
+
+func (x *EnrolRequest) GetOutOfService() []uint32 {
+	if x != nil {
+		return x.OutOfService
+	}
+	return nil
 }
 
 type EnrolResponse struct {
@@ -1140,7 +1176,7 @@ var File_splay_v1_node_proto protoreflect.FileDescriptor
 
 const file_splay_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x13splay/v1/node.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\"\xb0\x02\n" +
+	"\x13splay/v1/node.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\"\xed\x02\n" +
 	"\bHardware\x12\x12\n" +
 	"\x04gpus\x18\x01 \x01(\rR\x04gpus\x12\x15\n" +
 	"\x06base_w\x18\x02 \x01(\x01R\x05baseW\x12\x15\n" +
@@ -1152,7 +1188,9 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\rsensor_lag_ms\x18\b \x01(\x01R\vsensorLagMs\x12*\n" +
 	"\x11sensor_average_ms\x18\t \x01(\x01R\x0fsensorAverageMs\x12!\n" +
 	"\fsensor_noise\x18\n" +
-	" \x01(\x01R\vsensorNoise\"\x99\x02\n" +
+	" \x01(\x01R\vsensorNoise\x12!\n" +
+	"\fsensor_error\x18\v \x01(\x01R\vsensorError\x12\x18\n" +
+	"\aballast\x18\f \x01(\bR\aballast\"\xbf\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1164,7 +1202,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\tfree_gpus\x18\b \x01(\rR\bfreeGpus\x12\x12\n" +
 	"\x04jobs\x18\t \x03(\x04R\x04jobs\x12\x17\n" +
 	"\afloor_w\x18\n" +
-	" \x01(\x01R\x06floorW\"\xb0\x02\n" +
+	" \x01(\x01R\x06floorW\x12$\n" +
+	"\x0eout_of_service\x18\v \x03(\rR\foutOfService\"\xb0\x02\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12\x16\n" +
@@ -1202,13 +1241,14 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x12ListGrantsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12'\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0f.splay.v1.GrantR\x06grants\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x9c\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xc2\x01\n" +
 	"\fEnrolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06feeder\x18\x03 \x01(\rR\x06feeder\x12.\n" +
 	"\bhardware\x18\x04 \x01(\v2\x12.splay.v1.HardwareR\bhardware\x12\x16\n" +
-	"\x06secret\x18\x05 \x01(\tR\x06secret\"\x8e\x01\n" +
+	"\x06secret\x18\x05 \x01(\tR\x06secret\x12$\n" +
+	"\x0eout_of_service\x18\x06 \x03(\rR\foutOfService\"\x8e\x01\n" +
 	"\rEnrolResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12!\n" +

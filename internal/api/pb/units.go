@@ -22,6 +22,8 @@ func HardwareOf(h site.Hardware) *Hardware {
 		SensorLagMs:     float64(h.SensorLag) / 1e6,
 		SensorAverageMs: float64(h.SensorAverage) / 1e6,
 		SensorNoise:     h.SensorNoise,
+		SensorError:     h.SensorError,
+		Ballast:         h.Ballast,
 	}
 }
 
@@ -38,5 +40,7 @@ func (h *Hardware) Site() site.Hardware {
 		SensorLag:     time.Duration(h.GetSensorLagMs() * 1e6),
 		SensorAverage: time.Duration(h.GetSensorAverageMs() * 1e6),
 		SensorNoise:   h.GetSensorNoise(),
+		SensorError:   h.GetSensorError(),
+		Ballast:       h.GetBallast(),
 	}
 }

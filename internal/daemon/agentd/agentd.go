@@ -25,7 +25,7 @@ import (
 // Run is a node's agent. It enrols the node if need be, and serves until ctx
 // ends. Then it floors the node, and leaves its jobs running for the next agent.
 func Run(ctx context.Context, config *Config) error {
-	runtime.GOMAXPROCS(1) // idle processors cost wake-ups
+	runtime.GOMAXPROCS(guardd.Processors(config.Simulate))
 	r, err := openRecord(config.DataDir)
 	if err != nil {
 		return err
@@ -38,7 +38,7 @@ func Run(ctx context.Context, config *Config) error {
 	if config.Simulate {
 		err = m.simulate(ctx, config, &jobs)
 	} else {
-		err = m.openNVML(config, &jobs)
+		err = m.openNVML(ctx, config, &jobs)
 	}
 	if err != nil {
 		return err
@@ -51,7 +51,7 @@ func Run(ctx context.Context, config *Config) error {
 			return err
 		}
 	}
-	if err := r.enrol(ctx, config, m.guard.Hardware); err != nil {
+	if err := r.enrol(ctx, config, m.guard.Hardware, m.health.outOfService()); err != nil {
 		return err
 	}
 	slog.Info("agent is up", "node", r.Credential.Node, "name", r.Name, "feeder", r.Feeder, "gpus", r.Hardware.Accelerators, "floor", r.Hardware.NodeFloor())
@@ -59,12 +59,13 @@ func Run(ctx context.Context, config *Config) error {
 }
 
 // enrol enrols the node, or checks that it is still what it was enrolled as.
-func (r *record) enrol(ctx context.Context, config *Config, hardware site.Hardware) error {
+func (r *record) enrol(ctx context.Context, config *Config, hardware site.Hardware, outOfService []uint32) error {
 	if r.enrolled() {
-		if r.Hardware != hardware || r.Feeder != config.Feeder || r.Name != config.Name {
+		if !r.Hardware.SameFloor(&hardware) || r.Feeder != config.Feeder || r.Name != config.Name {
 			return fmt.Errorf("%w: the node was enrolled as %q on feeder %d with %+v, and its floor is reserved by that; "+
 				"to change any of them, remove the node and delete %s", ErrConfig, r.Name, r.Feeder, r.Hardware, r.path)
 		}
+		r.Hardware = hardware // the controllers hear of it when the node checks in
 		return nil
 	}
 	settings, err := client.Profile{Controllers: config.Controllers, CAFile: config.CAFile, TokenFile: config.TokenFile}.Config()
@@ -84,6 +85,7 @@ func (r *record) enrol(ctx context.Context, config *Config, hardware site.Hardwa
 	}
 	r.Name, r.Feeder, r.Hardware = config.Name, config.Feeder, hardware
 	request := r.enrolment(config.Advertise)
+	request.OutOfService = outOfService
 	if err := persist(ctx, "enrol", func() (err error) { r.Credential, err = api.EnrolNode(ctx, request); return err }); err != nil {
 		return err
 	}
@@ -147,7 +149,11 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 		m.tasks, edge = both, both.drive(edge)
 	}
 	go commands.serveHook(ctx, edge)
-	go m.checkIn(ctx, api, identity.enrolment(config.address))
+	go func() {
+		enrolment := identity.enrolment(config.address)
+		m.checkIn(ctx, api, enrolment)
+		m.health.report(ctx, api, enrolment)
+	}()
 
 	err = m.serve(ctx)
 	if config.endTasks {
@@ -159,7 +165,7 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 }
 
 // checkIn asks where the controllers are, since all may have moved while the
-// node was off, and tells them where its logs are. Leases do not wait for it.
+// node was off, and tells them where its logs are and which cards are bad. Leases do not wait for it.
 func (m *machine) checkIn(ctx context.Context, api *client.Client, enrolment *pb.EnrolRequest) {
 	defer api.Close()
 	err := persist(ctx, "check in with the controllers", func() error {
@@ -175,6 +181,7 @@ func (m *machine) checkIn(ctx context.Context, api *client.Client, enrolment *pb
 		case m.rosters <- roster:
 		case <-ctx.Done():
 		}
+		enrolment.OutOfService = m.health.outOfService()
 		_, err = api.Enrol(ctx, enrolment)
 		return err
 	})

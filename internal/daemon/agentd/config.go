@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"splay/internal/guard"
 	"splay/internal/site"
 )
 
@@ -49,6 +50,8 @@ type Hardware struct {
 	SensorLagMS     *int        `yaml:"sensor_lag_ms"`
 	SensorAverageMS *int        `yaml:"sensor_average_ms"`
 	SensorNoise     *float64    `yaml:"sensor_noise"`
+	SensorError     *float64    `yaml:"sensor_error"`
+	Ballast         *bool       `yaml:"ballast"`
 }
 
 // Complete fills in the defaults, and reports the first field that is wrong.
@@ -92,6 +95,13 @@ func (c *Config) Complete() error {
 	if c.Hardware.BaseW == nil && !c.Simulate {
 		return errors.New("hardware.base_w: required: the most that the node draws beside its accelerators, which the cap must cover too")
 	}
+	if ms, most := c.Hardware.ActuationMS, int(guard.MaxActuation.Milliseconds()); ms != nil && (*ms < 0 || *ms > most) {
+		return fmt.Errorf("hardware.actuation_ms: must be from 0 to %d, not %d: a node must reach its floor inside a lease of 500 ms, "+
+			"so a slower one could never leave it", most, *ms)
+	}
+	if e := c.Hardware.SensorError; e != nil && !(*e >= 0 && *e < 1) {
+		return fmt.Errorf("hardware.sensor_error: must be a part from 0 to under 1, such as 0.05, not %v", *e)
+	}
 	return nil
 }
 
@@ -108,6 +118,7 @@ func (h *Hardware) over(found site.Hardware) site.Hardware {
 		Peak: *cmp.Or(h.PeakW, &found.Peak), Floor: *cmp.Or(h.FloorW, &found.Floor), Idle: *cmp.Or(h.IdleW, &found.Idle),
 		Overshoot: *cmp.Or(h.Overshoot, &found.Overshoot), Actuation: millis(h.ActuationMS, found.Actuation),
 		SensorLag: millis(h.SensorLagMS, found.SensorLag), SensorAverage: millis(h.SensorAverageMS, found.SensorAverage),
-		SensorNoise: *cmp.Or(h.SensorNoise, &found.SensorNoise),
+		SensorNoise: *cmp.Or(h.SensorNoise, &found.SensorNoise), SensorError: *cmp.Or(h.SensorError, &found.SensorError),
+		Ballast: *cmp.Or(h.Ballast, &found.Ballast),
 	}
 }

@@ -3,12 +3,15 @@ package agentd
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
+	"strconv"
 	"time"
 
 	"splay/internal/daemon/child"
 	"splay/internal/daemon/clock"
+	"splay/internal/device"
 	"splay/internal/liveplant"
 	"splay/internal/mono"
 	"splay/internal/nvml"
@@ -16,12 +19,26 @@ import (
 	"splay/internal/site"
 )
 
-// openNVML gives the machine its real accelerators.
-func (m *machine) openNVML(config *Config, jobs *jobsConfig) error {
-	found, err := nvml.Open()
+// realCards are NVML's accelerators, with sensors that do not block.
+type realCards struct {
+	device.Sensors
+	device.Limits
+}
+
+// openNVML gives the machine its real accelerators. It goes on without those that do not answer.
+func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig) error {
+	node, err := nvml.Open()
 	if err != nil {
 		return fmt.Errorf("%w (to try splay without accelerators, set simulate: true)", err)
 	}
+	found, err := nvml.Find(node)
+	if err != nil {
+		return err
+	}
+	if m.guard.Ballast, err = found.ProvenBallast(config.DataDir); err != nil {
+		slog.Warn("ballast is off; run splay calibrate again", "error", err)
+	}
+	found.Hardware.Ballast = m.guard.Ballast != ""
 	hardware := config.Hardware.over(found.Hardware)
 	switch {
 	case hardware.Accelerators != found.Hardware.Accelerators:
@@ -30,9 +47,45 @@ func (m *machine) openNVML(config *Config, jobs *jobsConfig) error {
 		return fmt.Errorf("%w: hardware.floor_w: %v is under the lowest limit that the accelerators accept, %v", ErrConfig, hardware.Floor, found.Lowest)
 	case hardware.Peak > found.Hardware.Peak:
 		return fmt.Errorf("%w: hardware.peak_w: %v is over the accelerators' highest limit, %v", ErrConfig, hardware.Peak, found.Hardware.Peak)
+	case hardware.Ballast && !found.Hardware.Ballast:
+		slog.Warn("hardware.ballast: it stays off until splay calibrate has shown that it works on this node's accelerators")
+		hardware.Ballast = false
+	case !hardware.Ballast:
+		m.guard.Ballast = ""
 	}
-	m.devices, m.guard.Hardware, jobs.runner.Devices = found, hardware, found.UUIDs
+	m.watchCards(ctx, node, found)
+	m.devices, m.guard.Hardware = realCards{nvml.Poll(ctx, node), node}, hardware
+	// Many programs take only numbers. But CUDA numbers only the cards that it can
+	// open, so one that is lost would shift the rest onto other jobs' cards.
+	jobs.runner.Device = func(slot int) string {
+		if m.health.sound() {
+			return strconv.Itoa(slot)
+		}
+		return found.Cards[slot].UUID
+	}
 	return nil
+}
+
+// watchCards takes out of service the cards that cannot run a job, now and as the driver reports them.
+func (m *machine) watchCards(ctx context.Context, node nvml.Node, found *nvml.Survey) {
+	for i, card := range found.Cards {
+		if found.Errors[i] != nil {
+			m.health.condemn(i, found.Errors[i])
+		} else if card.Partitioned {
+			m.health.condemn(i, "MIG is on, and splay gives out whole accelerators")
+		}
+	}
+	go func() {
+		err := node.Watch(ctx, func(xid nvml.Xid) {
+			slog.Warn("the driver reports an error", "accelerator", xid.Accelerator, "xid", xid.Code)
+			if xid.Fatal() {
+				m.health.condemn(xid.Accelerator, fmt.Sprint("Xid ", xid.Code))
+			}
+		})
+		if err != nil {
+			slog.Warn("a bad accelerator will be noticed only when its calls fail", "error", err)
+		}
+	}()
 }
 
 // simulate gives the machine a plant of its own, in this process.
@@ -92,5 +145,6 @@ func describe(s *scenario.Scenario, h site.Hardware) {
 	a := &s.Accelerator
 	s.Site.AcceleratorsPerNode, s.Site.NodeBaseW = h.Accelerators, float64(h.Base)
 	a.PeakW, a.FloorW, a.IdleW, a.Overshoot, a.SensorNoise = float64(h.Peak), float64(h.Floor), float64(h.Idle), h.Overshoot, h.SensorNoise
+	a.SensorError, a.Ballast = h.SensorError, h.Ballast
 	a.ActuationMS, a.SensorLagMS, a.SensorAverageMS = 1e3*h.Actuation.Seconds(), 1e3*h.SensorLag.Seconds(), 1e3*h.SensorAverage.Seconds()
 }

@@ -52,7 +52,8 @@ type node struct {
 
 	device.Sensors
 	tasks
-	guard guardian
+	guard  guardian
+	health *health
 	// meter takes what Holding is told; it may be nil.
 	meter func(watts site.Watts, expiry mono.Time)
 	// timed takes the round trip of each reply; it may be nil.
@@ -99,7 +100,10 @@ func (n *node) Tick(now mono.Time) {
 	}
 }
 
-func (n *node) guarded(now mono.Time, status guard.Status) { n.agent.Guarded(now, status) }
+func (n *node) guarded(now mono.Time, status guard.Status) {
+	n.health.guarded(now, &n.config.Hardware, status)
+	n.agent.Guarded(now, status)
+}
 
 func (n *node) Order(order *guard.Order) { n.guard.Order(order) }
 
@@ -116,7 +120,7 @@ func (n *node) Send(to site.ControllerID, request *wire.Request) {
 	}
 	n.stamp.Seq++
 	header := datagram.Header{Kind: datagram.Request, From: uint32(n.config.Node), To: uint32(to), Stamp: n.stamp}
-	datagram.Plain(&n.packet, header, &datagram.RequestBody{Request: request, Roster: n.edition})
+	datagram.Plain(&n.packet, header, &datagram.RequestBody{Request: n.health.complete(n.clock.Now(), request), Roster: n.edition})
 	// A datagram that cannot be sent is one that was lost.
 	_ = n.conn.SendTo(n.key.Seal(n.packet.Bytes()), address)
 }

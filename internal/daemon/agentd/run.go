@@ -43,6 +43,7 @@ type machine struct {
 	// moved is told where the controllers are now. It may be nil.
 	moved func(datagram.Roster)
 
+	health  health
 	rosters chan datagram.Roster
 	current atomic.Pointer[node]
 }
@@ -70,11 +71,12 @@ func (m *machine) runAgent(ctx context.Context) error {
 	}
 	n := newNode(config, m.guard.Clock, [32]byte(r.Credential.Key), conn)
 	n.Sensors, n.tasks, n.meter, n.timed, n.rosters = m.devices, m.tasks, m.meter, m.timed, m.rosters
+	n.health = &m.health
 	m.current.Store(n)
 
 	group, ctx := errgroup.WithContext(ctx)
 	if m.guard.Dir == "" {
-		n.guard = newNearGuard(m.guard.Clock, r.Hardware, m.devices, n.guarded)
+		n.guard = newNearGuard(m.guard.Clock, r.Hardware, m.devices, n.inbox, n.guarded)
 	} else {
 		keeper := guardd.NewKeeper(m.guard, m.devices, n.inbox, n.guarded)
 		n.guard = keeper
@@ -115,7 +117,6 @@ func (m *machine) edge(job site.JobID, compute bool) (wait time.Duration) {
 // nodes to give each two processes.
 type nearGuard struct {
 	guard   *guard.Guard
-	limits  device.Limits
 	clock   clock.Clock
 	deliver func(mono.Time, guard.Status)
 	// A status waits for the next Tick, since a port may not call back into the agent.
@@ -125,15 +126,11 @@ type nearGuard struct {
 
 var _ loop.Machine = (*nearGuard)(nil)
 
-func newNearGuard(c clock.Clock, hardware site.Hardware, limits device.Limits, deliver func(mono.Time, guard.Status)) *nearGuard {
-	g := &nearGuard{limits: limits, clock: c, deliver: deliver}
-	g.guard = guard.New(c.Now(), hardware, g)
+func newNearGuard(c clock.Clock, hardware site.Hardware, limits device.Limits, inbox *loop.Loop, deliver func(mono.Time, guard.Status)) *nearGuard {
+	g := &nearGuard{clock: c, deliver: deliver}
+	g.guard = guardd.New(c.Now(), hardware, limits, inbox, func(status guard.Status) { g.status, g.pending = status, true })
 	return g
 }
-
-func (g *nearGuard) Start(call guard.Call) (guard.Result, bool) { return call.On(g.limits), true }
-
-func (g *nearGuard) Status(status guard.Status) { g.status, g.pending = status, true }
 
 func (g *nearGuard) Order(order *guard.Order) { g.guard.Order(g.clock.Now(), order) }
 

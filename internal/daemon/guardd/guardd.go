@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -37,6 +38,17 @@ type Config struct {
 	Node  int
 	// ExitWithStdin is for a guard that must not outlive a benchmark.
 	ExitWithStdin bool
+	// Ballast is how NVML's accelerators take a least draw, if they do.
+	Ballast nvml.Ballast
+}
+
+// Processors returns the GOMAXPROCS of an agent or a guard. Idle processors cost
+// wake-ups, but a call into NVML keeps its own for up to 20 ms once it blocks.
+func Processors(simulated bool) int {
+	if simulated {
+		return 1
+	}
+	return 4
 }
 
 // backlog is how many orders or statuses may wait for a process that does not read.
@@ -46,7 +58,6 @@ const backlog = 64
 // and keeps them there until the next agent replaces it. When ctx ends it floors
 // them and returns.
 func Main(ctx context.Context) error {
-	runtime.GOMAXPROCS(1) // idle processors cost wake-ups
 	conn, err := child.Parent()
 	if err != nil {
 		return err
@@ -56,6 +67,7 @@ func Main(ctx context.Context) error {
 	if err := link.Receive(&config); err != nil {
 		return fmt.Errorf("the guard's configuration: %w", err)
 	}
+	runtime.GOMAXPROCS(Processors(config.Board != ""))
 	if config.ExitWithStdin {
 		child.ExitWithStdin()
 	}
@@ -73,7 +85,7 @@ func Main(ctx context.Context) error {
 	}
 
 	inbox := loop.New(config.Clock, backlog, 0)
-	g := guard.New(config.Clock.Now(), config.Hardware, statusPort{link, limits})
+	g := New(config.Clock.Now(), config.Hardware, limits, inbox, func(status guard.Status) { link.Send(&status) })
 	order := func(order *guard.Order) { inbox.Must(func(now mono.Time) { g.Order(now, order) }) }
 	order(&guard.Order{}) // answered with a status, which says that the guard is up
 	floor := &guard.Order{Seq: math.MaxUint64}
@@ -88,19 +100,28 @@ func Main(ctx context.Context) error {
 
 	<-ctx.Done()
 	order(floor)
-	for deadline := time.Now().Add(config.Hardware.Actuation + time.Second); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
-		floored := make(chan bool, 1)
-		inbox.Must(func(mono.Time) { floored <- g.Unfloored() == 0 })
-		if <-floored {
+	unfloored := make(chan site.Slots, 1)
+	for deadline := time.Now().Add(config.Hardware.Actuation + time.Second); ; time.Sleep(5 * time.Millisecond) {
+		inbox.Must(func(mono.Time) { unfloored <- g.Unfloored() })
+		if left := <-unfloored; left == 0 {
 			return nil
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("accelerators %v could not be set to their floor of %v", slices.Collect(left.All), config.Hardware.Floor)
 		}
 	}
-	return fmt.Errorf("the limits were set to %v, but do not all read back so", config.Hardware.Floor)
 }
 
 func (c *Config) open() (device.Limits, error) {
 	if c.Board == "" {
-		return nvml.Open()
+		node, err := nvml.Open()
+		if err != nil {
+			return nil, err
+		}
+		if node.Count() != c.Hardware.Accelerators {
+			return nil, fmt.Errorf("the driver counts %d accelerators, and the agent %d", node.Count(), c.Hardware.Accelerators)
+		}
+		node.UseBallast(c.Ballast)
+		return node, nil
 	}
 	board, err := liveplant.OpenBoard(c.Board)
 	if err != nil {
@@ -112,12 +133,3 @@ func (c *Config) open() (device.Limits, error) {
 func openLock(dir string) (*os.File, error) {
 	return os.OpenFile(filepath.Join(dir, "guard.lock"), os.O_RDWR|os.O_CREATE, 0o600)
 }
-
-type statusPort struct {
-	link   *child.Link
-	limits device.Limits
-}
-
-func (p statusPort) Start(call guard.Call) (guard.Result, bool) { return call.On(p.limits), true }
-
-func (p statusPort) Status(status guard.Status) { p.link.Send(&status) }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,25 +17,29 @@ import (
 	"splay/internal/daemon/loop"
 	"splay/internal/device"
 	"splay/internal/guard"
+	"splay/internal/lease"
 	"splay/internal/mono"
 )
 
 const (
-	// A guard answers every order. One that has been silent for probeAfter is
-	// asked again, and after frozenAfter it is ended. A lease that was healthy when
-	// the guard froze still has time then for the floor to take effect.
-	probeAfter  = 120 * time.Millisecond
-	frozenAfter = 220 * time.Millisecond
+	// A guard answers every order, and never waits for a card before it does. One
+	// that has been silent for half of standInAfter is asked again. After all of it,
+	// or sooner if the lease would have no time left, the keeper floors the node
+	// itself. A guard that was only short of processor time then puts the limits
+	// back; one that stays silent until frozenAfter is ended.
+	standInAfter = 240 * time.Millisecond
+	frozenAfter  = time.Second
 	// glance is the most silence that one look may count, so that an agent which
 	// was itself frozen does not blame its guard.
 	glance = 50 * time.Millisecond
 
 	startWithin = 30 * time.Second // NVML can take seconds to start
-	restartGap  = time.Second      // between guards that end before they answer
+	endWithin   = 10 * time.Second
+	restartGap  = time.Second // between guards that end before they answer
 )
 
-// Keeper is the agent's side of a guard. It ends a guard that freezes, floors the
-// node when one has gone, and starts another. Order, Next and Tick belong to the
+// Keeper is the agent's side of a guard. It floors the node while the guard is
+// silent or gone, ends one that has frozen, and starts another. Order, Next and Tick belong to the
 // agent's loop.
 type Keeper struct {
 	config Config
@@ -47,18 +52,26 @@ type Keeper struct {
 	latest  guard.Order
 	looked  mono.Time
 	silence time.Duration
+	standIn time.Duration // standInAfter, or what the lease leaves
+
+	// flooring marks the cards that are in a call from the keeper.
+	flooring []atomic.Bool
 }
 
 // NewKeeper returns a Keeper that calls status on inbox. It writes to limits only
-// while the node has no guard, and only the floor.
+// while no guard answers, and only the floor.
 func NewKeeper(config Config, limits device.Limits, inbox *loop.Loop, status func(mono.Time, guard.Status)) *Keeper {
-	return &Keeper{config: config, limits: limits, inbox: inbox, status: status}
+	return &Keeper{
+		config: config, limits: limits, inbox: inbox, status: status,
+		standIn:  min(standInAfter, lease.Term-config.Hardware.Actuation-guard.Margin),
+		flooring: make([]atomic.Bool, config.Hardware.Accelerators),
+	}
 }
 
 // Order passes an order on. If no guard is up, the next one gets it.
 func (k *Keeper) Order(order *guard.Order) {
 	k.latest = *order
-	k.latest.Limits = slices.Clone(order.Limits)
+	k.latest.Limits, k.latest.Least = slices.Clone(order.Limits), slices.Clone(order.Least)
 	if k.process != nil && !k.link.Send(order) {
 		k.end()
 	}
@@ -69,7 +82,18 @@ func (k *Keeper) Next() mono.Time {
 	if k.process == nil {
 		return mono.Never
 	}
-	return k.looked.Add(max(glance, probeAfter-k.silence))
+	return k.looked.Add(k.gap())
+}
+
+// gap returns the time from one look to the next.
+func (k *Keeper) gap() time.Duration {
+	if k.silence < k.standIn/2 {
+		return k.standIn/2 - k.silence
+	}
+	if k.silence < k.standIn {
+		return min(glance, k.standIn-k.silence)
+	}
+	return glance
 }
 
 // Tick looks at how long the guard has been silent. It may be called early.
@@ -78,11 +102,15 @@ func (k *Keeper) Tick(now mono.Time) {
 		return
 	}
 	before := k.silence
-	k.silence += min(now.Sub(k.looked), max(glance, probeAfter-before))
+	k.silence += min(now.Sub(k.looked), k.gap())
 	k.looked = now
-	if k.silence >= frozenAfter {
+	switch passed := func(limit time.Duration) bool { return before < limit && k.silence >= limit }; {
+	case passed(frozenAfter):
 		k.end()
-	} else if before < probeAfter && k.silence >= probeAfter {
+	case passed(k.standIn):
+		slog.Warn("the guard is late to answer; flooring the node meanwhile")
+		go k.floor()
+	case passed(k.standIn / 2):
 		k.link.Send(&k.latest)
 	}
 }
@@ -99,10 +127,15 @@ func (k *Keeper) end() {
 // Run keeps a guard running until ctx ends, and then has it floor the node and stop.
 func (k *Keeper) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
-		if err := End(k.config.Dir); err != nil {
+		// A guard that is stuck in the driver dies only when its call returns. It starts
+		// no other, so the floor need not wait for that.
+		err := End(k.config.Dir, k.floor)
+		if errors.Is(err, errLingers) {
+			slog.Error("the node stays at its floor", "error", err)
+			continue
+		} else if err != nil {
 			return err
 		}
-		k.floor()
 		answered, err := k.runGuard(ctx)
 		if ctx.Err() == nil {
 			slog.Error("the guard has gone; the node is at its floor until another is up", "error", err)
@@ -154,10 +187,27 @@ func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 	return answered, process.Err()
 }
 
+// floor sets every card to its floor, all at once, and waits for those that answer in time.
 func (k *Keeper) floor() {
-	for i := range k.config.Hardware.Accelerators {
-		if err := k.limits.SetLimit(i, k.config.Hardware.Floor); err != nil {
-			slog.Error("cannot floor an accelerator", "accelerator", i, "error", err)
+	done, calls := make(chan struct{}, len(k.flooring)), 0
+	for i := range k.flooring {
+		if !k.flooring[i].CompareAndSwap(false, true) {
+			continue // it hangs in an earlier call, which floors it if it ever returns
+		}
+		calls++
+		go func() {
+			if err := k.limits.SetLimit(i, k.config.Hardware.Floor); err != nil {
+				slog.Error("cannot floor an accelerator", "accelerator", i, "error", err)
+			}
+			k.flooring[i].Store(false)
+			done <- struct{}{}
+		}()
+	}
+	for late := time.After(lease.Term); calls > 0; calls-- {
+		select {
+		case <-done:
+		case <-late:
+			return
 		}
 	}
 }
@@ -181,16 +231,31 @@ func PID(dir string) (int, error) {
 	return int(holder.Pid), nil
 }
 
-// End kills the guard of the node whose directory is dir, if it has one, and waits until it has gone.
-func End(dir string) error {
-	for deadline := time.Now().Add(startWithin); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		pid, err := PID(dir)
-		if pid == 0 {
-			return err
-		}
-		if err := unix.Kill(pid, unix.SIGKILL); err != nil && !errors.Is(err, unix.ESRCH) {
-			return fmt.Errorf("end the earlier guard, process %d: %w", pid, err)
+var errLingers = errors.New("the earlier guard does not end, which happens while a card hangs")
+
+// End kills the guard of the node whose directory is dir, if it has one, and waits
+// until it has gone. Before it waits it calls each of meanwhile.
+func End(dir string, meanwhile ...func()) error {
+	lives, err := kill(dir)
+	for _, do := range meanwhile {
+		do()
+	}
+	for deadline := time.Now().Add(endWithin); lives && err == nil; time.Sleep(time.Millisecond) {
+		if lives, err = kill(dir); lives && time.Now().After(deadline) {
+			return fmt.Errorf("%s: %w", dir, errLingers)
 		}
 	}
-	return fmt.Errorf("the earlier guard of %s does not end", dir)
+	return err
+}
+
+// kill kills a node's guard, and reports whether it had one.
+func kill(dir string) (bool, error) {
+	pid, err := PID(dir)
+	if pid == 0 {
+		return false, err
+	}
+	if err := unix.Kill(pid, unix.SIGKILL); err != nil && !errors.Is(err, unix.ESRCH) {
+		return true, fmt.Errorf("end the earlier guard, process %d: %w", pid, err)
+	}
+	return true, nil
 }

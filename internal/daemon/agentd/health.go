@@ -1,0 +1,165 @@
+package agentd
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"splay/internal/api/pb"
+	"splay/internal/client"
+	"splay/internal/guard"
+	"splay/internal/mono"
+	"splay/internal/site"
+	"splay/internal/wait"
+	"splay/internal/wire"
+)
+
+const (
+	// sameFault is how soon a fault must return to count as the same one, and so
+	// not be logged again.
+	sameFault = 10 * time.Second
+	// A card goes out of service when a fault has lasted for outAfter, with no gap
+	// as long, and comes back when it has had none for outFor.
+	outAfter = time.Second
+	outFor   = 10 * time.Second
+	// One that has drawn over its limit for deafAfter stays out for deafFor. Nothing
+	// else would keep it out, since an idle card passes no limit.
+	deafAfter = 5 * time.Second
+	deafFor   = time.Hour
+	// reportEvery is how often the cards out of service are compared with those last reported.
+	reportEvery = 250 * time.Millisecond
+)
+
+// The faults of a card, as they are logged.
+const (
+	hangs     = "an accelerator hangs; it is charged at the highest limit that it may have"
+	fails     = "an accelerator fails; it is charged at the highest limit that it may have"
+	changed   = "somebody else has changed an accelerator's limit, or the driver has reloaded; setting it again"
+	overdraws = "an accelerator draws more than its limit allows; it is charged what it draws"
+	misreads  = "an accelerator's readings cannot be believed"
+)
+
+// health follows which of a node's cards are bad, logs each fault, and decides
+// which cards are out of service. guarded and complete belong to the agent's loop.
+type health struct {
+	// condemned are out of service until the agent restarts, suspended until they
+	// have behaved for a time, and silent do not answer the guard just now.
+	condemned, suspended, silent atomic.Uint64
+
+	guard  guard.Status
+	slow   bool
+	faults map[fault]stretch
+	until  map[int]mono.Time // of each suspension
+}
+
+type fault struct {
+	accelerator int
+	message     string
+}
+
+type stretch struct{ first, last mono.Time }
+
+// condemn takes a card out of service until the agent restarts.
+func (h *health) condemn(accelerator int, why any) {
+	if h.condemned.Or(1<<accelerator)&(1<<accelerator) == 0 {
+		slog.Error("an accelerator is out of service until it is mended and the agent restarts", "accelerator", accelerator, "cause", why)
+	}
+}
+
+// sound reports whether every card is there for CUDA to count.
+func (h *health) sound() bool { return h.condemned.Load()|h.silent.Load() == 0 }
+
+// outOfService returns the cards that are to get no new job.
+func (h *health) outOfService() (cards []uint32) {
+	for i := range site.Slots(h.condemned.Load() | h.suspended.Load()).All {
+		cards = append(cards, uint32(i))
+	}
+	return cards
+}
+
+// guarded takes the guard's status.
+func (h *health) guarded(now mono.Time, hardware *site.Hardware, status guard.Status) {
+	h.guard = status
+	h.silent.Store(uint64(status.Hung | status.Bad&^status.Changed))
+	h.note(now, status.Changed, changed)
+	if writes := time.Duration(hardware.Accelerators) * status.WriteTime; writes > hardware.Actuation && !h.slow {
+		h.slow = true
+		slog.Error("writing every limit takes longer than hardware.actuation_ms, so the node may pass its grant; run splay calibrate",
+			"writes", writes, "actuation", hardware.Actuation)
+	}
+}
+
+// complete takes each request of the agent's. It returns that, or a copy that also
+// names as bad the cards that are out of service.
+func (h *health) complete(now mono.Time, request *wire.Request) *wire.Request {
+	h.note(now, h.guard.Hung, hangs)
+	h.note(now, h.guard.Bad&^h.guard.Hung&^h.guard.Changed, fails)
+	h.note(now, request.BadLimits&^h.guard.Bad, overdraws)
+	h.note(now, request.BadSensors, misreads)
+	for i, until := range h.until {
+		if now >= until {
+			delete(h.until, i)
+			h.suspended.And(^uint64(1 << i))
+			slog.Info("an accelerator is back in service", "accelerator", i)
+		}
+	}
+	if out := site.Slots(h.condemned.Load() | h.suspended.Load()); out&^request.BadLimits != 0 {
+		request = new(*request)
+		request.BadLimits |= out
+	}
+	return request
+}
+
+// note records that some cards have a fault now, and logs it for those to which it is new.
+func (h *health) note(now mono.Time, cards site.Slots, message string) {
+	for i := range cards.All {
+		if h.faults == nil {
+			h.faults, h.until = map[fault]stretch{}, map[int]mono.Time{}
+		}
+		seen, known := h.faults[fault{i, message}]
+		if !known || now.Sub(seen.last) > sameFault {
+			slog.Error(message, "accelerator", i)
+		}
+		if !known || now.Sub(seen.last) >= outAfter {
+			seen.first = now
+		}
+		seen.last = now
+		h.faults[fault{i, message}] = seen
+
+		switch lasted := now.Sub(seen.first); {
+		case message == overdraws && lasted >= deafAfter:
+			h.suspend(i, now.Add(deafFor))
+		case message != changed && message != misreads && lasted >= outAfter:
+			h.suspend(i, now.Add(outFor))
+		}
+	}
+}
+
+func (h *health) suspend(accelerator int, until mono.Time) {
+	h.until[accelerator] = max(h.until[accelerator], until)
+	if h.suspended.Or(1<<accelerator)&(1<<accelerator) == 0 {
+		slog.Error("an accelerator is out of service", "accelerator", accelerator)
+	}
+}
+
+// report tells the controllers whenever the cards out of service differ from
+// those in the enrolment, which they have taken.
+func (h *health) report(ctx context.Context, api *client.Client, enrolment *pb.EnrolRequest) {
+	for told := enrolment.GetOutOfService(); wait.For(ctx, reportEvery); {
+		if slices.Equal(told, h.outOfService()) {
+			continue
+		}
+		err := persist(ctx, "say which accelerators are out of service", func() error {
+			enrolment.OutOfService = h.outOfService()
+			_, err := api.Enrol(ctx, enrolment)
+			return err
+		})
+		if err != nil && ctx.Err() == nil {
+			slog.Error("the controllers refuse this node's word", "error", err)
+		}
+		told = enrolment.GetOutOfService()
+		api.Close()
+	}
+}
