@@ -59,7 +59,7 @@ func (t *task) edge(now mono.Time, compute bool) time.Duration {
 	}
 	wait := time.Duration(t.owed * float64(time.Second))
 	t.owed, t.resumes, t.paid = 0, now.Add(wait), now.Add(wait)
-	t.rhythm.Limit(now, t.limit, true)
+	t.rhythm.Wait(wait)
 	return wait
 }
 
@@ -122,7 +122,6 @@ func (t *task) wait(now mono.Time, claim *level.Claim, notice time.Duration) {
 	claim.Raised = now >= t.hold.from
 	switch {
 	case now >= t.resumes:
-		t.rhythm.Limit(now, t.limit, false)
 		t.rhythm.Edge(t.resumes, true)
 		t.resumes = 0
 	case claim.Raised:

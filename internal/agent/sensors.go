@@ -1,24 +1,29 @@
 package agent
 
 import (
-	"math/bits"
 	"time"
 
 	"splay/internal/lease"
 	"splay/internal/mono"
+	"splay/internal/sense"
 	"splay/internal/site"
 )
 
-// sensors screens a node's readings.
+// sensors is what the node's readings show of its accelerators.
 type sensors struct {
-	slots []sensor
-	// bad are the accelerators whose latest reading could not be believed.
-	bad site.Slots
-	// disobedient are those that are slower to act, or draw further over their
-	// limits, than the configured bounds allow.
-	disobedient site.Slots
-	// excess is what accelerators draw beyond what their limits cover.
-	excess site.Watts
+	cards *sense.Node
+	// These are as in sense.Node.
+	bad, disobedient site.Slots
+	excess           site.Watts
+}
+
+func newSensors(int) sensors { return sensors{} }
+
+func (s *sensors) release(used site.Slots) {
+	if s.cards != nil {
+		s.cards.Release(used)
+		s.disobedient, s.excess = s.cards.Disobedient, s.cards.Excess
+	}
 }
 
 // usual is how long the node's accelerators have been seen to take, from an
@@ -27,140 +32,71 @@ type usual struct{ Up, Down time.Duration }
 
 func newUsual(hw *site.Hardware) usual { return usual{hw.Actuation, hw.Actuation} }
 
-// weight is the factor by which an accelerator's limit should differ from its
-// job's, for the gang's members to run at one speed.
-func (t *task) weight(int) float64 { return 1 }
-
-type sensor struct {
-	watts  float64
-	since  mono.Time  // when the reading last changed
-	over   int        // readings in a row that were above the limit
-	excess site.Watts // what it is charged for that
-}
-
-func newSensors(accelerators int) sensors { return sensors{slots: make([]sensor, accelerators)} }
-
-// release stops charging the accelerators that have no task. Nothing reads them,
-// so nothing else would.
-func (s *sensors) release(used site.Slots) {
-	for i := range s.slots {
-		if slot := &s.slots[i]; used&(1<<i) == 0 {
-			s.excess -= slot.excess
-			slot.excess, slot.over = 0, 0
-		}
-	}
-}
-
 // observed is what a task's readings say without any model of its rhythm.
 type observed struct {
-	read  mono.Time
-	slot  int     // the accelerator that was read last
-	watts float64 // the latest believable reading
-	// doubts rises with each reading that is not, and falls with each that is.
-	doubts int
+	cards      sense.Task
+	read, next mono.Time // when they were last read, and are next to be
+	watts      float64   // as in sense.Task
 
-	// busy is 1 if that reading was of a job at work and 0 if of one at rest.
+	// busy is 1 if the latest sample was of a job at work and 0 if of one at rest.
 	busy, busyMean float64
 	lastBusy       mono.Time
 	restDraw       float64
 	rests          int // how often it has come to rest
 
-	// recent is the highest limit that a reading may still reflect, until stale.
-	recent    site.Watts
-	stale     mono.Time
-	onPurpose bool
+	onPurpose bool // its limit is a deliberate delay
 }
 
 func newObserved(hw *site.Hardware) observed {
 	return observed{busy: 1, busyMean: 1, watts: float64(hw.Idle), restDraw: float64(hw.Idle)}
 }
 
-// blindAt is how many doubts make a task's sensors count for nothing.
-const blindAt = 4
+// blind reports whether none of the task's sensors can be believed.
+func (o *observed) blind() bool { return o.cards.Blind }
 
-func (o *observed) blind() bool { return o.doubts >= blindAt }
+func (o *observed) nextReading() mono.Time { return o.next }
 
-// lowered notes that readings may show a limit for some time after it was replaced.
-func (o *observed) lowered(now mono.Time, limit site.Watts, hw *site.Hardware) {
-	if now >= o.stale {
-		o.recent = 0
-	}
-	o.recent = max(o.recent, limit)
-	o.stale = now.Add(hw.Actuation + hw.SensorLag + hw.SensorAverage + lease.Renewal)
-}
+func (o *observed) lowered(mono.Time, site.Watts, *site.Hardware) {}
 
-// frozen is how long a noisy sensor may repeat itself to the last digit. Real
-// ones change about ten times a second.
-const frozen = 300 * time.Millisecond
+// weight is the factor by which an accelerator's limit should differ from its
+// job's, for the gang's members to run at one speed.
+func (t *task) weight(slot int) float64 { return t.cards.Weight(t.Slots, slot) }
 
-// nextReading returns when the task's next reading is due. The estimator never
-// gets one that was not believed, and so goes on wanting it at once.
-func (t *task) nextReading() mono.Time {
-	if wanted := t.rhythm.Next(); wanted > t.read {
-		return wanted
-	}
-	return t.read.Add(lease.Renewal)
-}
-
-// read takes a reading of the task's next accelerator.
+// read reads the task's accelerators, and learns what it can from them.
 func (a *Agent) read(now mono.Time, t *task) {
-	elapsed := min(now.Sub(t.read), lease.Term).Seconds()
-	later := t.Slots >> t.slot >> 1 << t.slot << 1
-	if later == 0 {
-		later = t.Slots
+	s := &a.sensors
+	if s.cards == nil {
+		s.cards = sense.NewNode(&a.hw)
 	}
-	t.read, t.slot = now, bits.TrailingZeros64(uint64(later))
-	reading, sensor := a.ports.Read(t.slot), &a.sensors.slots[t.slot]
-	if reading.Watts != sensor.watts {
-		sensor.watts, sensor.since = reading.Watts, now
+	// t.written must be when t.limit was ordered: a.usual is timed from it.
+	limits := sense.Limits{Job: t.limit, Ordered: t.written, Cards: a.order.Limits, Quiet: t.rhythm.Quiet()}
+	sample, fresh := t.cards.Read(now, s.cards, a.ports, t.Slots, limits)
+	if fresh {
+		t.rhythm.Keep(t.Job, a.clock.Site(now))
+		t.rhythm.Take(now, sample)
+		t.noteBusy(now, sample, &a.hw)
 	}
-	believable := reading.Watts > 0 && reading.Watts < 2*float64(a.hw.Peak) &&
-		(a.hw.SensorNoise == 0 || now.Sub(sensor.since) < frozen)
-	t.countEnergy(now, reading.Watts, believable)
-	if !believable {
-		a.sensors.bad |= 1 << t.slot
-		t.doubts = min(t.doubts+2, 4*blindAt)
-		return
-	}
-	a.sensors.bad &^= 1 << t.slot
-	t.doubts = max(t.doubts-1, 0)
-	t.rhythm.Observe(now, reading.Watts, reading.Limited)
-	a.charge(now, t, sensor)
+	s.bad, s.disobedient, s.excess = s.cards.Bad, s.cards.Disobedient, s.cards.Excess
+	a.usual.Up, a.usual.Down = s.cards.Delays()
 
 	const memory = 10 // seconds
-	t.watts = reading.Watts
-	if reading.Limited || reading.Watts > 0.45*float64(a.hw.Peak) {
-		t.busy, t.lastBusy = 1, now
-		t.limits += float64(t.limit) * elapsed
-		t.computing += elapsed
-	} else {
-		t.rests += int(t.busy)
-		t.busy = 0
-		t.restDraw += (reading.Watts - t.restDraw) / 4
+	elapsed := min(now.Sub(t.read), lease.Term).Seconds()
+	t.read, t.next, t.watts = now, t.cards.NextRead(t.rhythm.Next(), s.cards), t.cards.Watts
+	t.countEnergy(now, t.cards.Measured)
+	if !t.blind() {
+		t.busyMean += (t.busy - t.busyMean) * elapsed / memory
+		t.energy, t.seconds = t.energy+t.cards.Measured*elapsed, t.seconds+elapsed
+		t.limits, t.computing = t.limits+t.busy*float64(t.limit)*elapsed, t.computing+t.busy*elapsed
 	}
-	t.busyMean += (t.busy - t.busyMean) * elapsed / memory
-	t.energy += reading.Watts * elapsed
-	t.seconds += elapsed
 }
 
-// charge holds watts for an accelerator that keeps drawing more than its limit covers.
-func (a *Agent) charge(now mono.Time, t *task, s *sensor) {
-	limit := t.limit
-	if now < t.stale {
-		limit = max(limit, t.recent)
+// noteBusy takes a job to be at work if it draws much, or nearly all that it may.
+func (t *task) noteBusy(now mono.Time, sample sense.Sample, hw *site.Hardware) {
+	if sample.Watts > min(0.45*float64(hw.Peak), 0.9*float64(t.limit)) || sample.Throttled && sample.CleanFlag {
+		t.busy, t.lastBusy = 1, now
+		return
 	}
-	exceeds := func(covered float64) bool { return s.watts > covered*(1+4*a.hw.SensorNoise)+1 }
-	covered := float64(a.hw.Cost(limit))
-	excess := site.Watts(0)
-	if s.over++; !exceeds(covered) {
-		s.over = 0
-	} else if s.over > 1 {
-		excess = site.Watts(s.watts - covered)
-	}
-	// While it is unclear which limit the reading shows, a charge stands as far as either bears it out.
-	if present := float64(a.hw.Cost(t.limit)); exceeds(present) {
-		excess = max(excess, min(s.excess, site.Watts(s.watts-present)))
-	}
-	a.sensors.excess += excess - s.excess
-	s.excess = excess
+	t.rests += int(t.busy)
+	t.busy = 0
+	t.restDraw += (sample.Watts - t.restDraw) / 4
 }

@@ -16,7 +16,7 @@ import (
 // import only each other, so none can reach the plant or a comparison policy.
 var pure = []string{
 	"admit", "agent", "allocator", "consensus", "controller", "device", "genesis", "guard", "lease", "level",
-	"mono", "ramp", "rhythm", "scatter", "site", "state", "telemetry", "wire",
+	"mono", "ramp", "rhythm", "scatter", "sense", "site", "state", "telemetry", "wire",
 }
 
 // impureImports are forbidden with everything below them.

@@ -1,21 +1,9 @@
 package rhythm
 
 import (
-	"cmp"
 	"math"
-)
 
-const (
-	troughDepth = 8
-	// leastSwing is the smallest fall, as a part of the draw, that is taken for
-	// an exchange: under it there are no watts worth handing back.
-	leastSwing = 0.06
-	// wobble is how far, as a part of the draw, the levels of a gang's nodes commonly differ.
-	wobble = 0.12
-	// leastWindow is the shortest time, in seconds, over which the highest draw is remembered.
-	leastWindow = 6
-	// longestWait is how long, in seconds, a level is taken to recur after it was last seen.
-	longestWait = 40
+	"splay/internal/site"
 )
 
 // plateau is the mean of the readings since the draw last moved.
@@ -26,234 +14,225 @@ func (p *plateau) add(watts float64) {
 	p.mean += (watts - p.mean) / p.samples
 }
 
-// follow takes a reading into the highest (sign 1) or lowest (sign −1) plateau.
-// One that lies beyond it by more than noise begins a new one.
-func (p *plateau) follow(watts, sign, noise float64) {
-	switch beyond, band := sign*(watts-p.mean), (3.5*noise+0.002)*p.mean; {
-	case p.samples == 0 || beyond > band:
+// follow takes a reading into the highest plateau. One that lies above it by more
+// than noise begins a new one.
+func (p *plateau) follow(watts, noise float64) {
+	switch above, band := watts-p.mean, (3.5*noise+0.002)*p.mean; {
+	case p.samples == 0 || above > band:
 		*p = plateau{watts, 1}
-	case beyond > -band:
+	case above > -band:
 		p.add(watts)
 	}
 }
 
-// trough is a fall of the draw that no limit caused.
-type trough struct{ from, to float32 }
-
 // window holds the extremes of some seconds.
 type window struct {
-	top    plateau // the highest draw that the limit did not touch
-	bitten float64 // the highest limit that bit
-	roomy  float64 // the highest draw that stayed well under its limit
+	top    plateau // the highest draw
+	roomy  bool    // that stayed well under its limit
+	bitten float64 // the highest draw at which a limit bit
+	low    float64 // the lowest draw; 0 if there was none
 }
 
-// levels learns what the task draws in each phase. It follows the draw's zigzag
-// of crests and troughs, and takes for the exchange the level that best explains
-// the troughs: a rare deep one is a pause, and a shallow one a slow gang member.
+// levels learns what the task draws in each phase.
 type levels struct {
-	noise float64 // relative, of one reading
-	// floor is the least to which another member of the gang can hold the draw;
-	// 0 if there is none.
+	slow  bool
+	noise float64 // relative, of the typical sample
+	// floor is the least limit to which another node of the gang can hold it; 0 if there is none.
 	floor float64
+	// reach is the draw for each watt of a limit that bites. The cards' overshoot,
+	// their sensors' gain and their unequal needs are all in it.
+	reach    float64
+	pressure float64 // the running mean of draw ÷ limit
 
-	crest, bottom plateau
-	sunk          bool // the zigzag is in a trough
-	troughs       [troughDepth]trough
-	seen          int // troughs ever
+	histogram histogram
+	faded     float64 // when it last was
+	rest      float64 // the exchange's draw; 0 while none stands out
+	spread    float64 // how far above it quiet readings typically lie
+	paused    float64 // the draw in the last long pause; 0 before the first
 
-	rest    float64 // the exchange's draw; 0 before the first trough
-	hooked  float64 // the same where the hook dates the readings; 0 if it does not
-	paused  float64 // the draw in the last long pause; 0 before the first
-	awaited float64 // the draw is expected back at rest by then
-	spread  float64 // how far above it quiet readings typically lie
-
-	now, span float64   // the latest reading's time, and the length of a window
-	windows   [2]window // the current one first
-	turned    float64   // when the current one began
-	need      float64   // the compute phase's natural draw; 0 while limits hide it
+	windows [2]window // the current one first
+	turned  float64   // when the current one began
+	need    float64   // the compute phase's highest natural draw; 0 while limits hide it
 }
 
-// hysteresis is the least relative move that turns the zigzag.
+func newLevels(hw *site.Hardware, nodes int, slow bool) levels {
+	l := levels{slow: slow, noise: hw.SensorNoise, reach: firstReach, histogram: histogram{width: 1.1 * float64(hw.Peak) / bins}}
+	if nodes > 1 {
+		l.floor = float64(hw.Floor)
+	}
+	return l
+}
+
+// hysteresis is the least relative difference between two levels.
 func (l *levels) hysteresis() float64 { return max(leastSwing, 5*l.noise) }
 
 // high is the highest draw of late.
-func (l *levels) high() float64 {
-	a, b := &l.windows[0], &l.windows[1]
-	return max(a.top.mean, b.top.mean, a.bitten, b.bitten)
-}
+func (l *levels) high() float64 { return max(l.windows[0].top.mean, l.windows[1].top.mean) }
 
-// low is the lowest draw that two of the remembered troughs bear out.
-func (l *levels) low() float64 {
-	lowest, second := math.Inf(1), math.Inf(1)
-	for _, t := range l.troughs[:min(l.seen, troughDepth)] {
-		to := float64(t.to)
-		lowest, second = min(lowest, to), min(second, max(lowest, to))
-	}
-	if l.seen < 2 {
-		return cmp.Or(l.rest, second)
-	}
-	return min(l.rest, second*(1+l.noise))
-}
+// distinct returns the lowest draw that cannot be mistaken for an exchange's. A
+// resting limit must allow it, or a compute phase that starts early would not show.
+func (l *levels) distinct(rest float64) float64 { return rest * (1.025 + 7*l.noise) }
 
-// ceiling is the highest reading that is still quiet.
-func (l *levels) ceiling() float64 {
-	swing := max(l.high()-l.rest, l.hysteresis()*l.rest)
-	room := min(max(5*l.noise*l.rest, 0.04*swing, 6*l.spread), swing/2)
+// threshold is the highest that r may be and still be quiet.
+func (l *levels) threshold(r reading) float64 {
+	allowed := l.reach * r.limit
+	if allowed < l.rest*1.02 { // both phases are held to the limit
+		return nearLimit * l.reach * r.lowest
+	}
+	if l.rest == 0 {
+		return 0
+	}
+	top := min(max(l.high(), l.rest*(1+l.hysteresis())), allowed)
+	if l.slow {
+		return (l.rest + top) / 2
+	}
+	room := max(5*r.noise*l.rest, 0.04*(top-l.rest), 6*l.spread)
 	if l.floor > 0 {
-		room = min(room, (max(l.floor, l.telling())-l.rest)/2)
+		top = min(top, max(l.reach*l.floor, l.distinct(l.rest)))
 	}
-	return l.rest + room
+	return l.rest + min(room, (top-l.rest)/2)
 }
 
-// telling is the lowest limit under which a member that rests too soon, or too
-// long, does not make its gang's compute phase look like the exchange.
-func (l *levels) telling() float64 {
-	rest := l.exchange()
-	return rest + min((0.01+7*l.noise)*rest, max(l.high()-rest, l.hysteresis()*rest)/2)
-}
-
-// zigzag takes a reading, given by how many watts the draw must move to turn.
-func (l *levels) zigzag(watts float64, limited bool, turn float64) {
-	switch {
-	case l.sunk && (limited || watts > l.bottom.mean+turn):
-		l.rise(watts)
-	case l.sunk:
-		l.bottom.follow(watts, -1, l.noise)
-		if l.seen == 0 {
-			l.rest = l.bottom.mean
+// take takes a reading that belongs to a level, and to a cycle. It reports whether
+// the exchange has turned out to be another part of the job.
+func (l *levels) take(r reading, level plateau, c *cycle) (moved bool) {
+	l.noise += (r.noise - l.noise) / 32
+	l.learnReach(r, level)
+	isQuiet, span := r.watts <= l.threshold(r), 1.5*c.period()
+	if isQuiet { // a pause must not make it forget what computing draws
+		span += longestQuiet
+	}
+	l.extremes(r, level, span)
+	if c.phase == quiet && isQuiet && c.known() && r.at-c.since-c.waited > 2*c.rests.exchange.mean {
+		if level.samples > 2 {
+			l.paused = level.mean
 		}
-	case limited:
-		l.crest = plateau{watts, 1}
-	case watts < l.crest.mean-turn || l.crest.samples == 0:
-		l.sink(watts)
-	default:
-		l.crest.follow(watts, 1, l.noise)
-	}
-}
-
-func (l *levels) sink(watts float64) {
-	l.sunk, l.bottom = true, plateau{watts, 1}
-	// Only a recurring trough is better evidence than the one at hand.
-	if l.seen == 0 || l.seen < 3 && watts < l.rest*(1-l.hysteresis()) && !l.recurs() {
-		l.rest = watts
-	}
-}
-
-func (l *levels) rise(watts float64) {
-	from, to := max(l.crest.mean, watts), l.bottom.mean
-	l.sunk, l.crest = false, plateau{watts, 1}
-	// Other members may hold the draw down many times in a cycle, to any depth
-	// above the floor. That must not crowd out an exchange that keeps coming.
-	if to > l.ceiling() && l.now < l.awaited && l.floor > 0 && to > l.floor*(1-l.hysteresis()/2) {
-		if count, _ := l.alike(l.rest); count > 2 || from-to < (from-l.rest)/2 && (count > 1 || from-to < wobble*from) {
-			return
+		if c.rests.step >= rarePause {
+			return false
 		}
 	}
-	l.troughs[l.seen%troughDepth] = trough{float32(from), float32(to)}
-	l.seen++
-	l.chooseRest()
-	if to <= l.ceiling() {
-		l.awaited = l.now + min(2*l.span, longestWait)
+
+	h := &l.histogram
+	if h.total += r.seconds; isQuiet || r.watts < nearLimit*l.reach*r.lowest {
+		h.add(r.watts, r.seconds, r.lasted)
 	}
-}
-
-// alike returns how many troughs lie at a level, and their mean.
-func (l *levels) alike(level float64) (count int, mean float64) {
-	for _, t := range l.troughs[:min(l.seen, troughDepth)] {
-		if math.Abs(float64(t.to)-level) <= l.hysteresis()*level {
-			count++
-			mean += (float64(t.to) - mean) / float64(count)
-		}
-	}
-	return count, mean
-}
-
-func (l *levels) recurs() bool {
-	count, _ := l.alike(l.rest)
-	return count > 1
-}
-
-// chooseRest picks the recurring level through which the draw falls furthest in all.
-func (l *levels) chooseRest() {
-	troughs := l.troughs[:min(l.seen, troughDepth)]
-	if count, mean := l.alike(l.rest); count == len(troughs) {
-		l.rest = mean
-		return
-	}
-	best, rest := 0.0, l.rest
-	for _, candidate := range troughs {
-		count, level := l.alike(float64(candidate.to))
-		fallen := 0.0
-		for _, t := range troughs {
-			if float64(t.to) <= level*(1+l.hysteresis()) {
-				fallen += max(float64(t.from)-level, 0)
-			}
-		}
-		support := float64(min(count, 3))
-		if math.Abs(level-l.floor) < l.hysteresis()*l.floor { // more likely a member that was late
-			support /= 4
-		}
-		if l.floor == 0 && count > 2 && math.Abs(level-rest) <= l.hysteresis()*level {
-			fallen *= 3 // or frequent pauses and a gentle exchange would take turns
-		}
-		if score := fallen * support * support; score > best {
-			best, l.rest = score, level
-		}
-	}
-}
-
-// exchanging takes a reading that the hook shows to be of an ordinary exchange.
-// No trough shows one that the limit bites, so only this can raise the limit.
-func (l *levels) exchanging(r reading) {
-	switch {
-	case r.limited:
-		l.hooked = max(l.hooked, r.limit*1.2)
-	case l.hooked == 0:
-		l.hooked = r.watts
-	default:
-		l.hooked += (r.watts - l.hooked) / 4
-	}
-}
-
-// exchange is the exchange's draw by the best evidence; 0 if there is none.
-func (l *levels) exchange() float64 { return cmp.Or(l.hooked, l.rest) }
-
-// settle takes a reading from the thick of a quiet phase. Real exchanges are
-// rougher than the sensor's noise, and the ceiling must clear them.
-func (l *levels) settle(watts float64) {
-	if above := watts - l.rest; above > 0 {
+	if above := r.watts - l.rest; isQuiet && above > 0 { // real exchanges are rougher than the sensor's noise
 		l.spread += (min(above, 3*l.spread+0.01*l.rest) - l.spread) / 32
 	}
+	due := r.at-l.faded > 1
+	if due {
+		h.fade(math.Exp((l.faded - r.at) / levelMemory))
+		l.faded = r.at
+	}
+	if l.slow {
+		l.rest = l.trough()
+		return false
+	}
+	astray := math.Abs(r.watts-l.rest) > l.hysteresis()*l.rest && r.watts < nearLimit*l.high()
+	return (due || astray || l.rest == 0) && l.chooseRest(c.known())
 }
 
-// extremes takes a reading made under limit, and remembers it for at least span seconds.
-func (l *levels) extremes(t, watts, limit float64, limited bool, span float64) {
-	now := &l.windows[0]
-	if l.now, l.span = t, max(span, leastWindow); t-l.turned > l.span {
-		l.reconsiderNeed()
-		l.windows, l.turned = [2]window{1: *now}, t
+// chooseRest takes for the exchange the level q under which most energy could be handed
+// back: (high − q) × the time at or under q. Dips between micro-batches are too
+// brief or too shallow to win, and a gang's slow moments too scattered.
+// It reports whether that changes which part of the time is quiet.
+func (l *levels) chooseRest(known bool) (moved bool) {
+	h, high := &l.histogram, l.high()
+	band := 3 * l.noise
+	level, best := h.best(high, high*(1-l.hysteresis()), band)
+	if l.rest > 0 {
+		l.rest = h.centre(l.rest, band)
 	}
-	if limited {
-		now.bitten = max(now.bitten, limit)
-		if limit > l.need {
-			l.need = 0
-		}
+	before, after := h.under(&h.lasting, l.rest*(1+band)), h.under(&h.lasting, level*(1+band))
+	moved = math.Abs(level-l.rest) > l.hysteresis()*l.rest && min(before, after) < 0.85*max(before, after)
+	margin := 1.05
+	if known {
+		margin = betterLevel
+	}
+	if best == 0 || moved && best <= margin*h.worth(high, l.rest*(1+band)) {
+		return false
+	}
+	l.rest = level
+	return moved
+}
+
+// trough is the lowest that a slow sensor has lately shown, if it shows a swing.
+func (l *levels) trough() float64 {
+	low := l.windows[0].low
+	if before := l.windows[1].low; before > 0 {
+		low = min(low, before)
+	}
+	if low *= 1 + 2*l.noise; low < l.high()*(1-l.hysteresis()) {
+		return low
+	}
+	return 0
+}
+
+// learnReach raises reach to any draw that is kept up, and lets it fall only while
+// the limit is known to bite.
+func (l *levels) learnReach(r reading, level plateau) {
+	ratio := r.watts / r.highest
+	if level.samples == 1 {
+		l.pressure = ratio
+	}
+	l.pressure += (ratio - l.pressure) / 4
+	if level.samples < 3 {
 		return
 	}
-	now.top.follow(watts, 1, l.noise)
-	if watts < limit*(1-l.hysteresis()) {
-		now.roomy = max(now.roomy, watts)
-	}
-	if l.need > 0 && now.top.samples > 3 {
-		l.need = max(l.need, now.top.mean)
+	biting := !l.slow && r.throttled && r.lowest > 0.98*r.highest && ratio > 0.9*l.reach
+	if biting || l.pressure > l.reach*(1+l.noise) {
+		l.reach += (min(ratio, 1.5) - l.reach) / 8
 	}
 }
 
-// reconsiderNeed believes the highest draw to be the natural one if it was
-// reached with room to spare, and no higher limit bit.
-func (l *levels) reconsiderNeed() {
-	now, high := &l.windows[0], l.high()
-	if l.need > 0 || now.roomy > high*(1-leastSwing/2) && now.top.mean > now.bitten {
-		l.need = high
+// extremes remembers a reading for at least span seconds.
+func (l *levels) extremes(r reading, level plateau, span float64) {
+	w := &l.windows[0]
+	if r.at-l.turned > max(span, leastWindow) {
+		// The highest draw is the natural one if it had room to spare, and no higher limit bit.
+		if high := l.high(); l.need > 0 || w.roomy && w.top.mean > high*(1-leastSwing/2) && w.top.mean > w.bitten {
+			l.need = high
+		}
+		l.windows, l.turned = [2]window{1: *w}, r.at
 	}
+	if w.low == 0 || r.watts < w.low {
+		w.low = r.watts
+	}
+	w.top.follow(r.watts, r.noise)
+	if r.watts >= w.top.mean {
+		w.roomy = r.watts < nearLimit*l.reach*r.lowest
+	}
+	if r.throttled && (l.slow || level.mean > 0.98*l.reach*r.lowest) {
+		bite := r.watts
+		if l.slow {
+			bite = l.reach * r.limit
+		}
+		if w.bitten = max(w.bitten, bite); l.reach*r.lowest > l.need {
+			l.need = 0
+		}
+	}
+	if l.need > 0 && w.top.samples > 3 {
+		l.need = max(l.need, w.top.mean)
+	}
+}
+
+// duty is the share of the time in which the draw has been over the exchange's.
+func (l *levels) duty() float64 {
+	if h := &l.histogram; l.rest > 0 && h.total > 0 {
+		return max(1-h.under(&h.seconds, l.rest*(1+l.hysteresis()))/h.total, 0)
+	}
+	return 1
+}
+
+// meanDraw is E[min(natural draw, what limit allows)] over a compute phase. A
+// draw that a limit has hidden is taken to be as high as the job's need.
+func (l *levels) meanDraw(limit float64) float64 {
+	top := l.reach * limit
+	if l.need > 0 {
+		top = min(top, l.need)
+	}
+	if l.slow {
+		return top
+	}
+	return top - l.histogram.shortfall(l.rest*(1+l.hysteresis()), top)
 }

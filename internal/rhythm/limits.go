@@ -1,10 +1,12 @@
 package rhythm
 
+import "math"
+
 // limitDepth covers a second of averaging and a second of lag at the usual
 // rate of changes. Beyond it the oldest are forgotten.
 const limitDepth = 32
 
-// setting is a limit, as the draw that it allows, and when it took effect.
+// setting is a limit, and when it took effect.
 type setting struct {
 	from      float64
 	watts     float32
@@ -51,6 +53,18 @@ func (l *limits) inForce(t float64) *setting {
 		i--
 	}
 	return l.at(i)
+}
+
+// bounds returns the lowest and the highest limit in force between two instants.
+func (l *limits) bounds(from, to float64) (lowest, highest float64) {
+	lowest = math.Inf(1)
+	for i := range l.size {
+		if begin, end := l.span(i, from, to); end >= begin {
+			watts := float64(l.at(i).watts)
+			lowest, highest = min(lowest, watts), max(highest, watts)
+		}
+	}
+	return lowest, highest
 }
 
 // span returns the part of [from, to] in which the i-th setting is in force.

@@ -2,9 +2,6 @@ package rhythm
 
 import "math"
 
-// lengthMemory is how many samples a length is averaged over.
-const lengthMemory = 32
-
 // length is the running mean of a duration.
 type length struct {
 	mean     float64
@@ -57,6 +54,14 @@ func (r *rests) expected(after int) *length {
 		return &r.long
 	}
 	return &r.exchange
+}
+
+// mean is the mean length of a quiet phase, long pauses included.
+func (r *rests) mean() float64 {
+	if r.every == 0 {
+		return r.exchange.mean
+	}
+	return r.exchange.mean + (r.long.mean-r.exchange.mean)/float64(r.every)
 }
 
 // variance is that of the next sample of l.

@@ -32,7 +32,8 @@ func (t *trail) reach(until float64, p phase) {
 
 // Trail returns the phases up to now, taking the one last seen to have gone on.
 func (e *Estimator) Trail(now mono.Time) Trail {
-	t := e.trail
-	t.reach(e.seconds(now), e.phase)
+	c := e.witness()
+	t := c.trail
+	t.reach(e.seconds(now), c.phase)
 	return t.bits
 }

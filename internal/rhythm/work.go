@@ -2,26 +2,13 @@ package rhythm
 
 import "math"
 
-const (
-	// firstJitter is the relative deviation assumed of a phase until it has
-	// been measured, and jitterMemory how many phases it is averaged over.
-	firstJitter  = 0.015
-	jitterMemory = 24
-	// curveError is the prior deviation of each correction to the speed curve,
-	// and curveResidue that of whatever the two cannot express.
-	curveError   = 0.07
-	curveResidue = 0.015
-	// wander is how far a phase's true mean may move in a cycle, in jitters.
-	wander = 0.06
-)
-
 // jitter learns the relative variance of a phase's length.
 type jitter struct {
 	variance float64
 	samples  float64
 }
 
-func newJitter() jitter { return jitter{variance: firstJitter * firstJitter, samples: 2} }
+func newJitter() jitter { return jitter{variance: firstJitter * firstJitter, samples: 1} }
 
 // learn takes one relative error, and the relative variance that it would have
 // had if the job did not jitter at all.
@@ -37,103 +24,113 @@ func (j *jitter) learn(miss, explained float64) {
 // tolerance is the largest error that still counts as the same rhythm, for a
 // phase of that length whose mean rests on so many samples.
 func tolerance(deviation, length float64, samples int) float64 {
-	return 4*deviation + length*(0.02+0.25/float64(samples))
+	return 4*deviation + length*(0.02+0.1/float64(samples))
 }
 
-// workload learns how much work a compute phase holds, in seconds at full
-// speed, together with two corrections to the speed curve. It is a Kalman
-// filter: each phase says that its effort, corrected, equals the work.
+// workload learns the work in a compute phase together with the speed curve.
+// Under candidate curve k, each phase says
+//
+//	log(effort · speed_k) = log work_k + noise
+//
+// A scalar Kalman filter follows each work_k, and its errors weigh the candidate.
+// Predictions use the weighted mean, which is concave because every candidate is.
 type workload struct {
-	work, low, middle float64
-	covariance        [3][3]float64
-	jitter            jitter
-	samples           int
-	previous          effort // of the last phase learned from
-	strayed           bool   // the last phase did not fit
+	// rate is the part of a phase that is done in a second. doubt is its deviation
+	// over the candidates, negative under level: a curve that is steeper than
+	// thought is slower below and faster above.
+	rate, doubt curve
+	level       float64 // the x at which the work was measured
+	slopeDoubt  float64 // the deviation of the relative slope there
+
+	logWork, logWeight [candidateCount]float32
+	variance           float64 // of each log work
+	jitter             jitter
+	samples            int
+	strayed            bool // the last phase did not fit
 }
 
 func newWorkload() workload {
-	w := workload{jitter: newJitter()}
-	w.covariance[1][1], w.covariance[2][2] = curveError*curveError, curveError*curveError
+	w := workload{jitter: newJitter(), level: 1}
+	w.average(1)
 	return w
 }
 
-// worth returns the work in an effort, or the speed of a pace.
-func (w *workload) worth(e effort) float64 {
-	return max(e.prior+w.low*e.low+w.middle*e.middle, e.prior/4)
+// error returns the relative variance, jitter aside, of the work in a phase that
+// runs at a mean x, and in which doubt adds up to so much.
+func (w *workload) error(x, doubt float64) float64 {
+	return w.variance + doubt*doubt + w.novelty(x)
 }
 
-// doubt returns the variance, jitter aside, of the work left after an effort.
-func (w *workload) doubt(e effort) float64 {
-	c := &w.covariance
-	return c[0][0] + e.low*(e.low*c[1][1]-2*c[0][1]) + e.middle*(e.middle*c[2][2]-2*c[0][2]+2*e.low*c[1][2]) +
-		w.novelty(e)
-}
+func (w *workload) novelty(x float64) float64 { return misfit * misfit * (x - w.level) * (x - w.level) }
 
-// novelty is the variance owed to running on another part of the curve than last time.
-func (w *workload) novelty(e effort) float64 {
-	low, middle := e.low-w.previous.low, e.middle-w.previous.middle
-	return curveResidue * curveResidue * (low*low + middle*middle)
-}
-
-func (w *workload) jitterVariance() float64 { return w.jitter.variance * w.work * w.work }
-
-// learn takes the effort of a whole phase, measured with that variance, and
-// reports whether it fitted. One stray phase is ignored; a second starts afresh.
-func (w *workload) learn(e effort, variance float64) bool {
-	if w.samples == 0 {
-		w.restart(e, variance)
+// learn takes the effort of a whole phase, whose length has that relative variance,
+// and reports whether it fitted. One stray phase is ignored; a second starts afresh.
+// The job has no use for an x over need.
+func (w *workload) learn(e *effort, variance, need float64) bool {
+	x := e.meanLimit()
+	miss, explained := math.Log(e.dot(&w.rate)), w.error(x, e.dot(&w.doubt))+variance
+	fits := w.samples > 0 && math.Abs(miss) <= tolerance(math.Sqrt(explained+w.jitter.variance), 1, w.samples)
+	if !fits && w.samples > 1 && !w.strayed {
+		w.strayed = true
 		return false
 	}
-	miss, explained := w.worth(e)-w.work, w.doubt(e)+variance
-	limit := tolerance(math.Sqrt(explained+w.jitterVariance()), w.work, w.samples)
-	if math.Abs(miss) > limit {
-		if w.strayed || w.samples == 1 {
-			w.restart(e, variance)
-		} else {
-			w.strayed = true
+	gain, weight := 1.0, 0.0
+	if fits {
+		// The work was measured through the same jitter, so its variance follows.
+		before := w.jitter.variance + variance
+		w.jitter.learn(miss, explained)
+		w.variance *= (w.jitter.variance + variance) / before
+		prior := w.variance + w.novelty(x) + wander*wander*w.jitter.variance
+		total := prior + w.jitter.variance + variance
+		// A change of x that is within its own error would only make the curve look flat.
+		moved := (x - w.level) * (x - w.level)
+		gain, weight = prior/total, moved/(moved+limitError*limitError)/(2*total)
+		w.samples++
+	} else {
+		w.samples = 1
+	}
+	for k := range candidates {
+		miss := math.Log(e.dot(&candidates[k].speed)) - float64(w.logWork[k])
+		w.logWork[k] += float32(gain * miss)
+		w.logWeight[k] -= float32(weight * miss * miss)
+	}
+	w.variance, w.level, w.strayed = gain*(w.jitter.variance+variance), w.level+gain*(x-w.level), false
+	w.average(need)
+	return fits
+}
+
+// average works out what the candidates say together.
+func (w *workload) average(need float64) {
+	// A candidate that still gains well past the job's need is this much less likely.
+	const unlikely = 3
+	logWeight := w.logWeight
+	best := float32(math.Inf(-1))
+	for k := range logWeight {
+		if candidates[k].natural > 1.15*need {
+			logWeight[k] -= unlikely
 		}
-		return false
+		best = max(best, logWeight[k])
 	}
-	w.jitter.learn(miss/w.work, explained/(w.work*w.work))
-	w.covariance[0][0] += w.novelty(e) + wander*wander*w.jitterVariance()
-	w.update(e, variance)
-	return true
-}
-
-// restart forgets the work but not the curve, and learns from e alone.
-func (w *workload) restart(e effort, variance float64) {
-	w.work, w.samples = w.worth(e), 0
-	c := &w.covariance
-	c[0] = [3]float64{100 * w.work * w.work, 0, 0}
-	c[1][0], c[2][0] = 0, 0
-	w.update(e, variance)
-}
-
-func (w *workload) update(e effort, variance float64) {
-	c := &w.covariance
-	var gain [3]float64
-	for i := range gain {
-		gain[i] = c[i][0] - e.low*c[i][1] - e.middle*c[i][2]
-	}
-	total := gain[0] - e.low*gain[1] - e.middle*gain[2] + variance + w.jitterVariance()
-	step := (w.worth(e) - w.work) / total
-	w.work, w.low, w.middle = w.work+gain[0]*step, w.low+gain[1]*step, w.middle+gain[2]*step
-	for i := range gain {
-		for j := range gain {
-			c[i][j] -= gain[i] * gain[j] / total
+	var rates, squares curve
+	var total, slopes, slopeSquares float64
+	at := min(w.level, 1-probeSize)
+	for k := range candidates {
+		if logWeight[k] < best-8 {
+			continue
 		}
+		speed, weight, perWork := &candidates[k].speed, math.Exp(float64(logWeight[k]-best)), math.Exp(-float64(w.logWork[k]))
+		for i, s := range speed {
+			rates[i] += weight * s * perWork
+			squares[i] += weight * s * s * perWork * perWork
+		}
+		high, low := speed.at(at+probeSize), speed.at(at-probeSize)
+		slope := (high - low) / (high + low) / probeSize
+		total, slopes, slopeSquares = total+weight, slopes+weight*slope, slopeSquares+weight*slope*slope
 	}
-	w.samples, w.previous, w.strayed = w.samples+1, e, false
-}
-
-// rebase keeps the predicted length of a phase as its usual pace is restated,
-// after the natural draw has turned out to be another.
-func (w *workload) rebase(from, to effort) {
-	length, samples := w.work/w.worth(from), w.samples
-	variance := w.doubt(w.previous)
-	w.covariance = newWorkload().covariance
-	w.low, w.middle = 0, 0
-	w.restart(effort{}.plus(to, length), variance)
-	w.samples = samples
+	deviation := func(sum, squares float64) float64 { return math.Sqrt(max(squares/total-sum*sum/(total*total), 0)) }
+	for i := range rates {
+		w.rate[i] = rates[i] / total
+		w.doubt[i] = math.Copysign(deviation(rates[i], squares[i]), (float64(i)-0.5)*knotGap-w.level)
+	}
+	w.slopeDoubt = deviation(slopes, slopeSquares)
 }

@@ -1,0 +1,149 @@
+package rhythm
+
+import "math"
+
+type phase uint8
+
+const (
+	unseen phase = iota
+	computing
+	quiet
+)
+
+// verdict says that the task was computing, or quiet, at an instant. If that is
+// news, the edge lies between after and at.
+type verdict struct {
+	computing bool
+	after, at float64
+}
+
+// cycle turns one source's edges into the lengths of phases. A compute phase is
+// measured in work, so that its end is predicted however the limit moves.
+type cycle struct {
+	task *Estimator
+
+	// The phase under way.
+	phase       phase
+	whole       bool    // it was seen to begin
+	since, blur float64 // when it began, and the variance of that
+	sure        float64 // it is known to have lasted until then
+	done        effort  // of a compute phase, up to sure
+	free        effort  // the part of that which was not delayed on purpose,
+	freeSeconds float64 // and its length
+	waited      float64 // seconds of a quiet phase that the job spent waiting in its hook
+
+	// The phases before it.
+	confidence int
+	started    float64 // the latest start of compute
+	usual      effort  // of one second of late, deliberate delays aside
+	paces      int     // phases in usual
+	length     float64 // of a compute phase at that pace; 0 before the first
+
+	work  workload
+	rests rests
+	trail trail
+}
+
+func newCycle(task *Estimator) *cycle {
+	return &cycle{task: task, work: newWorkload(), rests: rests{jitter: newJitter()}}
+}
+
+// forget drops the lengths of the phases, but keeps the speed curve.
+func (c *cycle) forget() {
+	c.confidence, c.paces, c.length, c.whole = 0, 0, 0, false
+	c.work.samples, c.work.jitter, c.rests = 0, newJitter(), rests{jitter: newJitter()}
+}
+
+// agrees reports whether v shows the phase that is under way.
+func (c *cycle) agrees(v verdict) bool {
+	return c.phase != unseen && v.computing == (c.phase == computing)
+}
+
+// take moves the phase on by a verdict.
+func (c *cycle) take(v verdict) {
+	if !c.agrees(v) {
+		c.cross(v)
+	}
+	c.advance(v.at)
+}
+
+// advance records that the phase lasted until t.
+func (c *cycle) advance(t float64) {
+	limits := &c.task.limits
+	for i := uint8(0); c.phase == computing && i < limits.size; i++ {
+		if begin, end := limits.span(i, c.sure, t); end > begin {
+			s := limits.at(i)
+			x := c.task.pace(float64(s.watts))
+			c.done.add(x, end-begin)
+			if !s.onPurpose {
+				c.free.add(x, end-begin)
+				c.freeSeconds += end - begin
+			}
+		}
+	}
+	c.sure = max(c.sure, t)
+}
+
+// cross ends the phase at the edge that v shows, and begins the other.
+func (c *cycle) cross(v verdict) {
+	after := max(v.after, c.sure)
+	width := max(v.at-after, 0)
+	edge, blur := after+width/2, width*width/12
+	c.advance(edge)
+	c.trail.reach(edge, c.phase)
+	switch seconds := edge - c.since; {
+	case !c.whole || seconds <= 0:
+	case c.phase == computing:
+		c.learnCompute(seconds, (c.blur+blur)/(seconds*seconds))
+	case c.rests.learn(max(seconds-c.waited, seconds/100), c.blur+blur) && c.confidence >= 0 && !c.work.strayed:
+		c.confidence = min(c.confidence+1, mostConfidence)
+	}
+	c.begin(v.computing, edge, blur, c.phase != unseen)
+}
+
+func (c *cycle) begin(compute bool, at, blur float64, whole bool) {
+	c.phase, c.whole, c.since, c.sure, c.blur = quiet, whole, at, at, blur
+	if compute {
+		c.phase, c.started = computing, at
+	}
+	c.done, c.free, c.freeSeconds, c.waited = effort{}, effort{}, 0, 0
+}
+
+// learnCompute takes a compute phase, whose length has that relative variance.
+func (c *cycle) learnCompute(seconds, variance float64) {
+	first := c.work.samples == 0
+	// A phase of a reading or two fits anything, so it proves nothing.
+	if c.work.learn(&c.done, variance, c.task.need()) && variance < mostBlur*mostBlur {
+		c.confidence = min(c.confidence+1, mostConfidence)
+	} else if !first {
+		c.confidence = max(c.confidence-3, leastConfidence)
+	}
+	if !c.work.strayed && c.freeSeconds >= seconds/4 {
+		// A real change of speed, as on the way up from the floor, is taken at once.
+		if math.Abs(c.free.dot(&c.work.rate)/c.freeSeconds*c.length-1) > 0.05 {
+			c.paces = 0
+		}
+		c.paces = min(c.paces+1, paceMemory)
+		for i := range c.usual {
+			c.usual[i] += (c.free[i]/c.freeSeconds - c.usual[i]) / float64(c.paces)
+		}
+	}
+	if c.paces > 0 {
+		c.length = 1 / c.usual.dot(&c.work.rate)
+	}
+}
+
+// known reports whether the job has a rhythm, and has not left it in this phase.
+func (c *cycle) known() bool {
+	if c.confidence <= 0 || c.paces == 0 || c.rests.exchange.samples == 0 || !c.whole ||
+		c.work.jitter.variance > mostJitter*mostJitter {
+		return false
+	}
+	if c.phase == computing {
+		return c.done.dot(&c.work.rate) < 2.5
+	}
+	return c.sure-c.since < longestQuiet+c.rests.long.mean
+}
+
+// period is the length of the longest cycle.
+func (c *cycle) period() float64 { return c.length + max(c.rests.exchange.mean, c.rests.long.mean) }

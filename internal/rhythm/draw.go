@@ -1,0 +1,149 @@
+package rhythm
+
+import "math"
+
+// drawEdges finds edges in the draw. Only a draw at the exchange's level or under
+// it is quiet: anything between may be a micro-batch or a slowed compute phase.
+type drawEdges struct {
+	cycle    *cycle
+	smoothed float64 // watts, of a slow sensor
+
+	// level is the mean of the draw since it last jumped, which it did as entered
+	// says, from before.
+	level   plateau
+	before  float64
+	entered verdict
+
+	// suspect is an edge that has yet to last, and suspected how many samples show it.
+	suspect   verdict
+	suspected int
+	// runs are the lengths of the latest quiet stretches, dips among them, and
+	// dipped is when the last dip was.
+	runs   [16]float32
+	next   int
+	dipped float64
+
+	// crests are the highest draws ÷ what the limit allowed, in this stretch of computing and the last.
+	crests    [2]plateau
+	stretched float64 // the seconds in this one
+}
+
+func (d *drawEdges) take(e *Estimator, r reading) {
+	c, l := d.cycle, &e.levels
+	// A mean shows the middle of its window. A brief one shows a start almost at once,
+	// but an end only when it holds nothing else.
+	switch {
+	case e.slow():
+		r = d.smooth(r, e.average)
+	case c.phase == computing:
+		r.at -= e.average
+	default:
+		r.at -= e.average / 8
+	}
+	doubt := e.hw.Actuation.Seconds() + e.average/2
+	r.limit = float64(e.limits.inForce(r.at).watts)
+	r.lowest, r.highest = e.limits.bounds(r.at-doubt, r.at+doubt)
+	d.follow(r, l.hysteresis())
+	r.lasted = max(r.at-d.entered.at, 0)
+
+	moved := l.take(r, d.level, c)
+	threshold := l.threshold(r)
+	v := verdict{computing: r.watts > threshold, after: c.sure, at: r.at}
+	if moved { // what was learned is of other phases
+		c.forget()
+		c.trail.reach(d.entered.at, c.phase)
+		width := d.entered.at - d.entered.after
+		c.begin(v.computing, d.entered.at-width/2, width*width/12, d.before > 0 && d.before > threshold != v.computing)
+		d.suspected, d.runs = 0, [16]float32{}
+	}
+	if v.computing && e.nodes > 1 {
+		d.noteHeld(e, r)
+	}
+	d.weigh(e, r, v)
+}
+
+// smooth averages a slow sensor's noise away, which costs little more blur.
+func (d *drawEdges) smooth(r reading, average float64) reading {
+	smoothing := average / 8
+	if d.smoothed == 0 {
+		d.smoothed = r.watts
+	}
+	d.smoothed += (r.watts - d.smoothed) * r.seconds / (r.seconds + smoothing)
+	r.watts, r.at, r.noise = d.smoothed, r.at-smoothing-average/2, r.noise*0.65
+	return r
+}
+
+func (d *drawEdges) follow(r reading, hysteresis float64) {
+	if math.Abs(r.watts-d.level.mean) > hysteresis*r.watts {
+		d.before, d.level, d.entered = d.level.mean, plateau{}, verdict{after: r.at - r.seconds, at: r.at}
+	}
+	d.level.add(r.watts)
+}
+
+// weigh moves the cycle on by a verdict. An edge counts once it has lasted, and is
+// then dated from its first sample.
+func (d *drawEdges) weigh(e *Estimator, r reading, v verdict) {
+	c := d.cycle
+	if c.phase == unseen || c.agrees(v) {
+		if d.suspected > 0 && v.computing {
+			d.ran(v.at - d.suspect.at)
+			d.dipped = v.at
+		}
+		d.suspected = 0
+		c.take(v)
+		return
+	}
+	if d.suspected++; d.suspected == 1 {
+		d.suspect = v
+	}
+	lasted := v.at - d.suspect.at
+	plain := math.Abs(r.watts-e.levels.threshold(r)) > 2*r.noise*r.watts
+	if d.suspected == 1 && !plain || lasted < e.average/8 && e.slow() || !v.computing && lasted < d.debounce(v.at) {
+		return
+	}
+	if v.computing {
+		d.ran(d.suspect.at - c.since)
+	}
+	d.suspected = 0
+	c.take(d.suspect)
+	c.advance(v.at)
+}
+
+func (d *drawEdges) ran(seconds float64) {
+	d.runs[d.next%len(d.runs)] = float32(seconds)
+	d.next++
+}
+
+// debounce is how long a quiet must last, at t, to be an exchange and not a dip
+// between micro-batches.
+func (d *drawEdges) debounce(t float64) float64 {
+	// The longest may be a pause, unless it is the only one to go by.
+	var longest, second float32
+	if d.runs == [16]float32{} {
+		return longestDip / 2
+	}
+	for _, run := range d.runs {
+		longest, second = max(longest, run), max(second, min(longest, run))
+	}
+	c, dip := d.cycle, min(float64(max(second, min(longest, 3*second+longestDip)))/3, longestDip)
+	if !c.known() || c.rests.exchange.mean < 0.7*dip {
+		return dip
+	}
+	if end, _ := c.nextEdge(t); t-d.dipped > 3*c.period() && end.at-t < 4*math.Sqrt(end.variance) {
+		return 0
+	}
+	return min(c.rests.exchange.mean/2, 3*longestDip)
+}
+
+// noteHeld works out what holds a gang back if this node's limit does not. A
+// low micro-batch draws as little as that, so it goes by the highest draw of late.
+func (d *drawEdges) noteHeld(e *Estimator, r reading) {
+	if d.stretched += r.seconds; d.stretched > max(d.cycle.length/4, sparseGap) {
+		d.crests, d.stretched = [2]plateau{1: d.crests[0]}, 0
+	}
+	d.crests[0].follow(r.watts/(e.levels.reach*r.limit), r.noise)
+	e.held = math.Inf(1)
+	if part := max(d.crests[0].mean, d.crests[1].mean); part < 0.98 {
+		e.held = part * r.limit
+	}
+}

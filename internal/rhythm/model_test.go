@@ -1,0 +1,112 @@
+package rhythm_test
+
+import (
+	"testing"
+
+	"splay/internal/site"
+)
+
+func TestModel(t *testing.T) {
+	r := warm(t, period(2), pause(3, 1.5, 300))
+	for r.until(false); r.model().Step != 2; {
+		r.until(false)
+	}
+	r.until(true)
+	r.run(0.2)
+	m := r.model()
+	near(t, "Compute", m.Compute.Seconds(), 1.4/0.969, 0.02)
+	near(t, "Exchange", m.Exchange.Seconds(), 0.6, 0.01)
+	near(t, "Pause", m.Pause.Seconds(), 1.5, 0.04)
+	near(t, "Start", m.Start.Sub(site.Time(r.time())).Seconds(), (r.started - r.now).Seconds(), 0.01)
+	near(t, "High", float64(m.High), 1780, 80)
+	near(t, "Rest", float64(m.Rest), 500, 10)
+	near(t, "Low", float64(m.Low), 305, 10)
+	near(t, "Duty", r.first().forecast.Duty, 1.445/(1.445+0.6+0.5), 0.01)
+	if m.Every != 3 || m.Step != 0 {
+		t.Errorf("step %d of %d just after a pause, want 0 of 3", m.Step, m.Every)
+	}
+}
+
+func TestTheSwingIsThatOfComputeAndExchangeWhateverTheMicroBatches(t *testing.T) {
+	for name, c := range map[string]struct {
+		exchange float64
+		change   change
+	}{
+		"deep":               {175, steady},
+		"dips under it":      {490, steady},
+		"long dips under it": {540, batches(4, 0.6)},
+		"eight dips":         {300, batches(8, 0.6)},
+		"a gang":             {490, gang(4)},
+	} {
+		r := warm(t, rough, level(2), job(fields{"exchange_w": c.exchange}), c.change)
+		r.run(60)
+		near(t, name+": High", float64(r.model().High), 690, 20)
+		near(t, name+": Low", float64(r.model().Low), c.exchange, 0.03*c.exchange)
+	}
+}
+
+func TestRareCheckpointsOfAGentleJobAreCounted(t *testing.T) {
+	r := warm(t, period(1), job(fields{"exchange_w": 1600, "start": "locked"}), level(0.95), pause(40, 10, 400))
+	if m := r.model(); m.Every != 40 {
+		t.Errorf("a pause every %d cycles, want 40", m.Every)
+	}
+	near(t, "Rest", float64(r.model().Rest), 1600, 20)
+	near(t, "Low", float64(r.model().Low), 400, 10)
+}
+
+func TestNeedCoversTheHighestMicroBatchAndFollowsTheJob(t *testing.T) {
+	for name, changes := range map[string][]change{
+		"one node":    {},
+		"worst flag":  {worstFlag},
+		"no flag":     {actual(fields{"flag_missed": 1})},
+		"low sensors": {actual(fields{"sensor_offset": -0.05})},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := warm(t, append([]change{rough, steady, level(0.99), job(fields{"compute_w": 480})}, changes...)...)
+			if got := r.run(60); got.speed() < 0.99 {
+				t.Errorf("slowed to %.4f", got.speed())
+			}
+			near(t, "Need", float64(r.first().forecast.Need), 525, 40)
+			r.group.ComputeW = 700
+			r.run(60)
+			near(t, "Need once it bites", float64(r.first().forecast.Need), 700, 0)
+		})
+	}
+}
+
+func TestMeanDrawAllowsForMicroBatches(t *testing.T) {
+	for _, part := range []float64{0.7, 0.95} {
+		r := warm(t, rough, steady, level(part), actual(fields{"card_spread": 0, "sensor_bias": 0}))
+		r.run(60)
+		want := 0.0
+		for _, batch := range microBatches {
+			want += batch[0] * 700 * min(batch[1], part*1.02)
+		}
+		near(t, "MeanDraw", r.first().MeanDraw(r.limit(part)), want, 10)
+	}
+}
+
+func TestAGangsWobbleIsNotTakenForItsExchange(t *testing.T) {
+	changes := []change{gang(4), func(s *setup) { s.wobble = 0.06 }}
+	got := warm(t, changes...).run(150)
+	if got.knownPart() < 0.99 || lost(t, got, changes...) > 0.01 {
+		t.Errorf("want known throughout and little lost: %v", got)
+	}
+}
+
+func TestADeliberateDelayIsLeftOutOfTheModel(t *testing.T) {
+	for name, exchange := range map[string]float64{"an exchange under the floor": 500, "one over it": 1000} {
+		r := warm(t, job(fields{"exchange_w": exchange}))
+		before := r.model()
+		r.until(true)
+		r.withhold = true
+		got := r.run(3)
+		r.withhold = false
+		r.until(true)
+		near(t, name+": Compute", r.model().Compute.Seconds(), before.Compute.Seconds(), 0.06)
+		near(t, name+": the speed at the floor", r.first().Speed(r.hw.Floor), 0.34, 0.03)
+		if got.knownPart() < 1 {
+			t.Errorf("%s: lost the rhythm at the floor: %v", name, got)
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package rhythm
+
+// Levels. Draws are parts of another draw, and times are in seconds.
+const (
+	// leastSwing is the smallest fall that is taken for an exchange: under it there
+	// are no watts worth handing back.
+	leastSwing = 0.06
+	// nearLimit is the part of what a limit allows from which a draw may be the limit's doing.
+	nearLimit = 0.93
+	// firstReach is the draw for each watt of a limit that bites, until more has been seen.
+	firstReach = 0.9
+	// leastWindow is the shortest time over which the highest draw is remembered.
+	leastWindow = 6
+	// levelMemory is the time constant of the histogram of draws.
+	levelMemory = 60
+	// rarePause is after how many exchanges a far longer one is a pause, such as a
+	// checkpoint. One that comes sooner may be the true exchange, after micro-batches.
+	rarePause = 9
+	// betterLevel is how many times as good another level must be to become the exchange's.
+	betterLevel = 1.3
+	// slowAverage is the averaging from which a sensor may never show an exchange's level.
+	slowAverage = 0.15
+)
+
+// Edges, in seconds.
+const (
+	// longestDip is the longest that a dip between micro-batches is taken to last,
+	// until the exchange's length is known.
+	longestDip = 0.3
+	// longestQuiet is how long a job may pause unexpectedly and still be thought to have its rhythm.
+	longestQuiet = 120
+	// longestGap between samples, past which an edge may have been missed.
+	longestGap = 2
+	// Gaps between readings: near an edge, while none can be predicted, and otherwise.
+	denseGap, searchGap, sparseGap = 0.007, 0.045, 0.1
+)
+
+// Lengths of phases. Deviations are relative.
+const (
+	// Confidence rises by one with each phase that fits, and falls by three with
+	// each compute phase that does not. The rhythm is known while it is positive.
+	mostConfidence, leastConfidence = 6, -6
+	// firstJitter is assumed until the jitter has been measured, over jitterMemory phases.
+	firstJitter, jitterMemory = 0.025, 24
+	// mostJitter is the deviation past which edges are not worth predicting, and
+	// mostBlur the same for the error with which a phase is measured.
+	mostJitter, mostBlur = 0.12, 0.15
+	// wander is how far a phase's true mean may move in a cycle, in jitters.
+	wander = 0.06
+	// paceMemory and lengthMemory are how many phases the usual speed, and an
+	// exchange's length, are averaged over.
+	paceMemory, lengthMemory = 2, 32
+)
+
+// The speed curve. Limits are parts of peak, and slopes are speed for each such part.
+const (
+	// misfit is the error in slope that is left by the best of the candidate curves.
+	misfit = 0.08
+	// limitError is the error in the limit under which a phase is thought to have run.
+	limitError = 0.02
+	// A probe adds ±probeSize to the limit, and changes sign every probeTurn
+	// seconds, at most probeTurns times, while the slope's deviation is over sureSlope.
+	probeSize, probeTurn, probeTurns = 0.07, 10, 8
+	sureSlope                        = 0.09
+)

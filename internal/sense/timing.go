@@ -1,0 +1,86 @@
+package sense
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"splay/internal/mono"
+	"splay/internal/site"
+)
+
+// median is that of the latest few durations.
+type median struct {
+	latest [timings]time.Duration
+	count  int
+	value  time.Duration
+}
+
+func (m *median) add(d time.Duration) {
+	m.latest[m.count%timings] = d
+	m.count++
+	all := m.latest
+	sorted := all[:min(m.count, timings)]
+	slices.Sort(sorted)
+	m.value = (sorted[len(sorted)/2] + sorted[(len(sorted)-1)/2]) / 2
+}
+
+// stopwatch times a change of a task's limit, from the order until the draw is
+// half way to the new limit. That works only if the limit is what moves the draw.
+type stopwatch struct {
+	limit   site.Watts
+	settled mono.Time // when every earlier change will have shown
+
+	// The latest sample.
+	at    mono.Time
+	watts float64
+
+	ordered  mono.Time // 0 while nothing is being timed
+	from, to float64   // the draw before the change, and the one expected after it
+	crossed  mono.Time // when it got half way; 0 until then
+}
+
+// order takes the task's limit.
+func (s *stopwatch) order(limits *Limits, n *Node) {
+	was, limit := float64(s.limit), float64(limits.Job)
+	s.limit = limits.Job
+	if math.Abs(limit/was-1) < leastStep/3 {
+		return
+	}
+	settled := s.at >= s.settled
+	s.ordered, s.crossed, s.settled = 0, 0, limits.Ordered.Add(max(n.up.value, n.down.value)+n.hw.SensorAverage)
+	s.from, s.to = s.watts, limit
+	if biting := s.watts > 0.9*was; biting {
+		s.to *= s.watts / was
+	} else if limit > was {
+		return
+	}
+	least := max(leastStep, 5*n.hw.SensorNoise) * s.from
+	if settled && s.from > limits.Quiet && n.hw.SensorAverage < slowAverage && (s.to-s.from)*math.Copysign(1, limit-was) > least {
+		s.ordered = limits.Ordered
+	}
+}
+
+// take takes a sample of the draw, and the instant at which its sensors were refreshed.
+func (s *stopwatch) take(at mono.Time, watts, quiet float64, n *Node) {
+	last := max(s.at, s.ordered)
+	if s.at, s.watts = at, watts; s.ordered == 0 || at <= s.ordered {
+		return
+	}
+	hw := n.hw
+	switch {
+	case watts < max(0.92*min(s.from, s.to), quiet) || at.Sub(s.ordered) > 2*(hw.Actuation+hw.SensorLag+hw.SensorAverage)+lateReading:
+		s.ordered = 0 // the job has moved on, or had no use for the higher limit
+	case (watts-s.from)/(s.to-s.from) < 0.5:
+		s.crossed = 0
+	case s.crossed == 0:
+		s.crossed = last.Add(at.Sub(last) / 2)
+	case at.Sub(s.crossed) > hw.SensorAverage:
+		delays := &n.down
+		if s.to > s.from {
+			delays = &n.up
+		}
+		delays.add(max(s.crossed.Sub(s.ordered)-hw.SensorAverage/2, 0))
+		s.ordered = 0
+	}
+}
