@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"splay/internal/bounded"
 	"splay/internal/durable"
 	"splay/internal/wire"
 )
@@ -116,7 +117,7 @@ func (d taskDir) conclude(ended result) error {
 }
 
 func (d taskDir) load(name string, record any) error {
-	data, err := os.ReadFile(d.path(name))
+	data, err := bounded.ReadFile(d.path(name), bounded.Small)
 	if err != nil {
 		return err
 	}

@@ -86,7 +86,8 @@ func Read(from io.Reader, options Options) (*Log, error) {
 	if !slices.Contains(start, '\n') { // a spreadsheet's "Macintosh" CSV
 		lines = transform.NewReader(text, runes.Map(returnToNewline))
 	}
-	table := csv.NewReader(lines)
+	row := &io.LimitedReader{R: lines}
+	table := csv.NewReader(row)
 	table.Comma, table.FieldsPerRecord, table.LazyQuotes, table.ReuseRecord = delimiter(string(start)), -1, true, true
 	table.TrimLeadingSpace = table.Comma != '\t'
 
@@ -95,7 +96,11 @@ func Read(from io.Reader, options Options) (*Log, error) {
 		return nil, err
 	}
 	for {
+		row.N = maxRowBytes
 		cells, err := table.Read()
+		if row.N == 0 {
+			return nil, fmt.Errorf("a row is longer than the limit of %d MiB; this is not a log, or a quote in it is never closed", maxRowBytes>>20)
+		}
 		if errors.Is(err, io.EOF) {
 			break
 		}
@@ -112,6 +117,9 @@ func Read(from io.Reader, options Options) (*Log, error) {
 	}
 	return r.finish()
 }
+
+// maxRowBytes bounds one row, which is held whole in memory.
+const maxRowBytes = 1 << 20
 
 func returnToNewline(r rune) rune {
 	if r == '\r' {
