@@ -168,7 +168,7 @@ func TestAControllerThatHasNotCaughtUpAnswersNoRead(t *testing.T) {
 	s.Cut(sim.Process(empty))
 	s.With(func(w *sim.World) { w.Hit(scenario.Wipe, sim.Process(empty))() })
 	token := s.Cluster.Sign(auth.Founder)
-	for _, call := range strings.Fields("ListJobs GetJob ListOffsets ListEnergy ListNodes ListGrants GetSite ListCapChanges ListTokens ListControllers") {
+	for call := range strings.FieldsSeq("ListJobs GetJob ListOffsets ListEnergy ListNodes ListGrants GetSite ListCapChanges ListTokens ListControllers") {
 		status, body := fetch(t, s, empty, token, "/splay.v1.Splay/"+call, `{"consistency": "CONSISTENCY_STALE"}`)
 		if status != http.StatusServiceUnavailable || !strings.Contains(body, "empty disk") {
 			t.Errorf("%s: %d %s", call, status, body)
