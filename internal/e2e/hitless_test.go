@@ -143,7 +143,7 @@ func TestOperationsCostNoLease(t *testing.T) {
 			must(bed.Signal(syscall.SIGKILL, testbed.ControllerName(id)))
 			must(bed.Wipe(testbed.ControllerName(id)))
 		}
-		peers := "peers:\n"
+		peers := "credentials: splay\npeers:\n"
 		for id, address := range bed.Addresses() {
 			peers += fmt.Sprintf("  %d: %s\n", id, address)
 		}
@@ -154,6 +154,8 @@ func TestOperationsCostNoLease(t *testing.T) {
 			must(bed.Start(testbed.ControllerName(id)))
 		}
 		must(bed.AwaitReady(t.Context(), ids...))
+		sh.run("cap confirm 600kW")
+		sh.run("release")
 	}); lapsed < int64(s.Site.Nodes) {
 		t.Errorf("the meter saw only %d lapses", lapsed)
 	}
