@@ -29,7 +29,8 @@ func Decode(data []byte, into any) error {
 		if err := checkSize(&document); err != nil {
 			return err
 		}
-		err = yaml.Load(data, into, yaml.WithKnownFields())
+		readAsDecimal(&document, into)
+		err = document.Load(into, yaml.WithKnownFields())
 	}
 	if many, ok := errors.AsType[*yaml.LoadErrors](err); ok && parsed {
 		first := many.Errors[0]

@@ -73,3 +73,23 @@ func TestASmallFileCannotStandForALargeOne(t *testing.T) {
 		}
 	}
 }
+
+func TestLeadingZerosAreNotOctal(t *testing.T) {
+	var into struct {
+		W     site.Watts
+		N     []int
+		F     float64
+		Name  string
+		Peers map[site.ControllerID]string
+	}
+	err := Decode([]byte("w: 02500\nn: [0, 00, -010, 09, 0o10, 0x10]\nf: 010\nname: 007\npeers: {010: 010}"), &into)
+	if got := fmt.Sprint(int(into.W), into.N, into.F, " ", into.Name, into.Peers); err != nil || got != "2500 [0 0 -10 9 8 16] 10 007map[10:010]" {
+		t.Errorf("got %s, %v", got, err)
+	}
+}
+
+func TestAFileOfCommentsIsRefused(t *testing.T) {
+	if err := Decode([]byte("# nothing yet\n"), new(job)); err == nil {
+		t.Error("it was read")
+	}
+}
