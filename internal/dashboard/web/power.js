@@ -62,7 +62,9 @@ function history(id, shown, times, series, limits, name, returned) {
   const steps = limits.slice(first).flatMap((value, i) => (value ? [[x(times[first + i]), y(value)]] : []));
   plot.trace("cap", steps, { gap: x(1) - x(0) });
   if (limit) plot.add("text", { class: "cap halo end", x: plot.right, y: y(limit) - 0.65 * plot.rem }, `${name} ${watts(limit)}`);
-  plot.show(`The last ${shown} seconds. Now ${watts(visible.at(-1)?.at(-1) ?? 0)}, against a ${name} of ${watts(limit)}.`);
+  plot.show(
+    `The last ${shown} seconds. Now ${watts(visible.at(-1)?.at(-1) ?? 0)}, ${limit ? `against a ${name} of ${watts(limit)}` : `with no ${name}`}.`,
+  );
 }
 
 /** @type {(site: pb.GetSiteResponse, age: number) => void} */
@@ -95,7 +97,7 @@ export function showPower(site, age) {
       ["granted", t.swing_history_w],
       ["draw", swings(t, brief)],
     ],
-    t.swing_bound_history_w,
+    t.swing_bound_history_w.map((bound, i) => (times[i] <= returned ? 0 : bound)), // none applies while power returns
     "bound",
     returned,
   );
