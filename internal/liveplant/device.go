@@ -75,9 +75,6 @@ func (d *Device) SetLeast(accelerator int, least site.Watts) error {
 	return d.write(int64(accelerator)|leastBit, least, 0)
 }
 
-// WritesBlock reports whether a write takes any time.
-func (d *Device) WritesBlock() bool { return d.spec[wordSlowestWrite].Load() > 0 }
-
 // Blocks implements [device.Simulated].
 func (d *Device) Blocks(accelerator int, write bool) bool {
 	return d.readings[accelerator].Load()&hungBit != 0 || write && d.spec[wordSlowestWrite].Load() > 0
