@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"slices"
 	"time"
 
 	"splay/internal/lease"
@@ -17,7 +18,7 @@ const (
 	roundsPerSecond = 40
 )
 
-// Host is one controller's lease plane. A driver calls Tick at Next, and reads
+// Host is one process's lease plane. A driver calls Tick at Next, and reads
 // Next again after every call but Admit and Serve, which never bring it forward.
 type Host struct {
 	self    lease.Incarnation
@@ -32,6 +33,12 @@ type Host struct {
 	nodes   []*node // by id; nil if not enrolled
 	feeders []*feeder
 	peers   []*peer
+
+	changes changes // of a controller's nodes
+	// Only an allocator has these.
+	replica     *replica
+	controllers []site.ControllerID
+	release     string
 
 	own     Role // as this controller sees it
 	role    Role // the latest that any controller has told of
@@ -82,9 +89,15 @@ func New(now mono.Time, config Config, ports Ports) *Host {
 	self := lease.Incarnation{ID: config.ID, Boot: config.Boot}
 	h := &Host{self: self, ports: ports, voucher: lease.NewVoucher(self), next: now}
 	h.newLeveller = func() leveller { return level.NewFeeder() }
+	if config.Allocator {
+		h.voucher, h.replica, h.release = lease.NewVoteless(self), &replica{}, config.Version
+	}
 	h.clock.Set(now, config.Clock)
 	return h
 }
+
+// Ready reports whether the Host answers nodes.
+func (h *Host) Ready() bool { return h.voucher.Ready() }
 
 // Next returns when Tick is due.
 func (h *Host) Next() mono.Time { return h.next }
@@ -107,6 +120,11 @@ func (h *Host) Tick(now mono.Time) {
 
 	ping := h.voucher.Ping(now)
 	h.broadcast(now, Message{Ping: &ping})
+	for _, id := range h.controllers {
+		if !slices.Contains(h.voucher.Book().Voters, id) {
+			h.send(now, id, Message{Ping: &ping})
+		}
+	}
 	h.reroute(now)
 	if h.round%roundsPerCheck == 0 {
 		h.gate.check()
@@ -166,14 +184,23 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 	sender := lease.Incarnation{ID: from, Boot: m.Boot}
 	if m.Ping != nil {
 		if pong, ready := h.voucher.Answer(*m.Ping); ready {
-			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.applied, h.clock.reading(now), h.gate.pace}})
+			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.applied, h.clock.reading(now), h.gate.pace, h.release}})
 		}
 	}
 	if m.Pong != nil {
 		if h.voucher.Receive(now, from, m.Pong) && m.Status != nil {
 			h.takeStatus(now, sender, m.Pong.Ping.Sent, m.Status)
+			if h.replica != nil && !m.Pong.Voteless {
+				h.fetch(now, from, m.Status.Applied)
+			}
 		}
 		h.follow(now)
+	}
+	if m.Fetch != nil && h.replica == nil && h.voucher.Ready() {
+		h.send(now, from, Message{Page: h.page(*m.Fetch)})
+	}
+	if m.Page != nil && h.replica != nil {
+		h.takePage(now, from, m.Page)
 	}
 	for _, bequest := range m.Bequests {
 		if int(bequest.Feeder) < len(h.feeders) {
@@ -210,6 +237,10 @@ func (h *Host) Update(now mono.Time, update Update) {
 	if update.Ready {
 		h.voucher.SetReady()
 	}
+	if update.Controllers != nil {
+		h.controllers = update.Controllers
+	}
+	changed := max(h.applied+1, update.Applied)
 	h.applied = max(h.applied, update.Applied)
 	if update.Role != nil {
 		h.own = *update.Role
@@ -217,9 +248,11 @@ func (h *Host) Update(now mono.Time, update Update) {
 	}
 	for i := range update.Nodes {
 		h.setNode(&update.Nodes[i])
+		h.changes.mark(update.Nodes[i].ID, changed)
 	}
 	for _, id := range update.Removed {
 		h.removeNode(id)
+		h.changes.mark(id, changed)
 	}
 	if update.Steering != nil {
 		h.broadcast(now, Message{Steering: update.Steering})
@@ -279,9 +312,9 @@ func (h *Host) send(now mono.Time, to site.ControllerID, message Message) {
 	}
 }
 
-// broadcast sends to the other voters.
+// broadcast sends to the other voters and allocators.
 func (h *Host) broadcast(now mono.Time, message Message) {
-	for _, id := range h.voucher.Book().Voters {
+	for _, id := range h.voucher.Peers() {
 		if id != h.self.ID {
 			h.send(now, id, message)
 		}

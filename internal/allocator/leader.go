@@ -53,7 +53,7 @@ func (h *Host) lead(now mono.Time) {
 	own := h.peer(h.self.ID)
 	own.applied, own.pace = h.applied, h.gate.pace
 	l.health = lease.Health{Fit: l.health.Fit[:0], Overloaded: l.health.Overloaded[:0]}
-	for _, id := range h.voucher.Book().Voters {
+	for _, id := range h.voucher.Servers() {
 		p := h.peer(id)
 		if p.applied >= l.marks[0] {
 			l.health.Fit = append(l.health.Fit, id)

@@ -35,6 +35,9 @@ type Message struct {
 
 	Query *Query
 	Rows  *Rows
+
+	Fetch *Fetch // from an allocator to a controller
+	Page  *Page
 }
 
 // Status is how a controller stands.
@@ -44,6 +47,8 @@ type Status struct {
 	// Clock is the site time as the Pong was sent; 0 if the sender only has a guess.
 	Clock site.Time
 	Pace  time.Duration // as in lease.Grant
+	// Version is an allocator's [Config.Version].
+	Version string
 }
 
 // Load is one Host's account of one feeder.

@@ -34,7 +34,8 @@ func TestRandomFaultsNeverBreakTheCap(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := newWorld(t, setup{
 			seed: seed, controllers: 3 + 2*int(seed%2), feeders: 1 + int(seed/2%2), nodes: 6, cap: 2600,
-			delay: ms, actuation: 50 * ms, drifted: 0.002,
+			allocators: []int{0, 1, 3}[seed/4%3],
+			delay:      ms, actuation: 50 * ms, drifted: 0.002,
 		})
 		w.settle()
 		for _, m := range w.fleet[1:] {
@@ -134,8 +135,17 @@ func (w *world) partition(lasting time.Duration) {
 	}
 }
 
-// changeVoters gives or takes p's vote, if the last change has been witnessed.
+// changeVoters gives or takes p's vote, if the last change has been witnessed. An
+// allocator is added or removed at any time.
 func (w *world) changeVoters(p *process) {
+	if p.allocator {
+		if slices.Contains(w.book.Allocators, p.id) {
+			w.book.RemoveAllocator(p.id)
+		} else {
+			w.must(w.book.AddAllocator(p.id))
+		}
+		return
+	}
 	leader := w.hosts[w.leader].host
 	if leader == nil || leader.witnessed < w.book.VotersSince {
 		return
@@ -157,6 +167,7 @@ func (w *world) changeVoters(p *process) {
 func TestOneControllersFailureCostsNoLease(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		s := setup{seed: seed, controllers: 3 + 2*int(seed%2), feeders: 2, nodes: 6, cap: 3000, drifted: 0.0002}
+		s.allocators = []int{0, 1, s.controllers}[seed/4%3]
 		s.delay, s.jitter, s.actuation = ms, ms, 50*ms
 		if seed/2%2 == 1 {
 			s.delay, s.jitter, s.actuation, s.loss = 25*ms, 5*ms, 120*ms, 0.01

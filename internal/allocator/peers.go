@@ -14,6 +14,7 @@ type peer struct {
 	id      site.ControllerID
 	applied uint64
 	pace    time.Duration
+	version string
 
 	// The latest steering that it sent.
 	boot    uint64
@@ -40,7 +41,7 @@ func (p *peer) advance(boot uint64, sent mono.Time) bool {
 // takeStatus takes what came with the answer to a ping sent at asked.
 func (h *Host) takeStatus(now mono.Time, from lease.Incarnation, asked mono.Time, status *Status) {
 	p := h.peer(from.ID)
-	p.applied, p.pace = status.Applied, status.Pace
+	p.applied, p.pace, p.version = status.Applied, status.Pace, status.Version
 	h.takeRole(status.Role)
 	if status.Clock != 0 && (!h.clock.running || from.ID == h.role.Leader) {
 		h.clock.follow(asked, now, status.Clock)

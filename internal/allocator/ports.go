@@ -1,6 +1,9 @@
-// Package allocator is the lease plane of one controller as a state machine. It
-// answers nodes, pings the other controllers, and runs recounts. It shares no
+// Package allocator is the lease plane of one process as a state machine, the
+// [Host]. It answers nodes, pings the other Hosts, and runs recounts. It shares no
 // memory with Raft, the disk or the API, so none of them can delay a lease.
+//
+// Every controller has a Host. An allocator is a process that has nothing else:
+// it learns the Book and the nodes from the controllers' Hosts.
 package allocator
 
 import (
@@ -19,6 +22,9 @@ type Config struct {
 	// Clock is a guess at the site time, such as the wall clock. It is used only
 	// if no other controller has a site clock running.
 	Clock site.Time
+	// Allocator says that the process is no controller. Version then names its release.
+	Allocator bool
+	Version   string
 }
 
 // Ports is a Host's whole world. No method blocks or calls back into the Host.
@@ -53,6 +59,9 @@ type Update struct {
 	// Steering is given to the leader's Host, which passes it to the others.
 	Steering *wire.Steering
 	Reads    []Read
+
+	// Controllers is all that an allocator's Host is ever told: whom to ask for a Book.
+	Controllers []site.ControllerID
 }
 
 // Role is Raft's leadership as this controller sees it.
@@ -162,9 +171,20 @@ type Counters struct {
 	Refusals   uint64 // of watts carried in too late
 	Recounts   uint64 // finished as primary
 
-	Nodes     int           // being served
-	Primaries int           // feeders that this Host is the primary of
-	Frozen    site.Watts    // of those feeders' shares, neither in the pool nor with a served node
-	Vouched   time.Duration // how long a lease given now would last
-	Pace      time.Duration // what the nodes are told; 0 unless this Host is overloaded
+	Nodes      int           // being served
+	Primaries  int           // feeders that this Host is the primary of
+	Frozen     site.Watts    // of those feeders' shares, neither in the pool nor with a served node
+	Vouched    time.Duration // how long a lease given now would last
+	Pace       time.Duration // what the nodes are told; 0 unless this Host is overloaded
+	Allocators []Allocator   // as in the Book
+}
+
+// Allocator is how one allocator looks from a Host.
+type Allocator struct {
+	ID site.ControllerID
+	Up bool
+	// The rest is its last word.
+	Nodes   int // being served
+	Pace    time.Duration
+	Version string
 }

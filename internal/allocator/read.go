@@ -61,7 +61,7 @@ func (h *Host) pollRead(now mono.Time, r *read) {
 		_, marked := r.marks[who]
 		h.send(now, id, Message{Query: &Query{Boot: h.self.Boot, Read: r.ID, Sent: now, Nodes: missing, Hurry: !r.Stale && !marked}})
 	}
-	for _, id := range h.voucher.Book().Voters {
+	for _, id := range h.voucher.Peers() {
 		if who, _ := h.voucher.Hears(id); id != h.self.ID {
 			ask(id, who)
 		}

@@ -22,6 +22,7 @@ var hardware = site.Hardware{Accelerators: 1, Peak: 1100, Floor: 100}
 type setup struct {
 	seed                         uint64
 	controllers, feeders, nodes  int
+	allocators                   int
 	cap                          site.Watts
 	delay, jitter, actuation     time.Duration
 	loss, repeats, late, drifted float64
@@ -85,6 +86,11 @@ func newWorld(t testing.TB, s setup) *world {
 	w.must(w.book.SetCap(s.cap, site.Surge{}))
 	for range s.controllers {
 		w.book.SetVoters(append(slices.Clone(w.book.Voters), w.addHost().id))
+	}
+	for range s.allocators {
+		p := w.addHost()
+		p.allocator = true
+		w.must(w.book.AddAllocator(p.id))
 	}
 	for i := range s.nodes {
 		w.must(w.enrol(site.FeederID(i % s.feeders)))
@@ -251,7 +257,7 @@ func (w *world) replicate() {
 	w.index++
 	book := w.book.Clone()
 	for _, p := range w.hosts[1:] {
-		if host := p.host; w.reaches(w.leader, p.id) {
+		if host := p.host; !p.allocator && w.reaches(w.leader, p.id) {
 			update := Update{Book: book, Ready: w.now >= p.started+2*w.delay, Applied: w.index, Role: &Role{w.leader, w.term}}
 			p.applies = max(p.applies, w.now+w.delay+w.upTo(w.jitter))
 			w.after(p.applies-w.now, func() { p.call(host, func(now mono.Time) { host.Update(now, update) }) })
@@ -276,8 +282,9 @@ func (w *world) enrol(feeder site.FeederID) error {
 	}
 	m := &member{w: w, id: site.NodeID(len(w.fleet)), feeder: feeder, ticket: ticket, clock: w.newClock(), most: 1000, actuation: w.actuation}
 	w.fleet = append(w.fleet, m)
+	w.index++
 	for _, p := range w.hosts[1:] {
-		p.update(Update{Nodes: []Node{m.node()}})
+		p.update(Update{Nodes: []Node{m.node()}, Applied: w.index})
 	}
 	m.start()
 	m.work()
@@ -311,18 +318,19 @@ func (w *world) settle() {
 	w.run(200 * ms)
 }
 
-// process is a controller.
+// process is a controller or an allocator.
 type process struct {
-	w       *world
-	id      site.ControllerID
-	host    *Host // nil while dead
-	clock   localClock
-	site    site.Clock
-	disk    *lease.Book // what it starts from, which is always old
-	started time.Duration
-	paused  time.Duration // until then
-	stalled bool
-	applies time.Duration
+	w         *world
+	id        site.ControllerID
+	host      *Host // nil while dead
+	allocator bool
+	clock     localClock
+	site      site.Clock
+	disk      *lease.Book // what it starts from, which is always old
+	started   time.Duration
+	paused    time.Duration // until then
+	stalled   bool
+	applies   time.Duration
 }
 
 func (w *world) addHost() *process {
@@ -334,13 +342,13 @@ func (w *world) addHost() *process {
 func (p *process) start() {
 	w := p.w
 	p.clock, p.started = w.newClock(), w.now
-	host := New(p.clock.at(w.now), Config{ID: p.id, Boot: w.random.Uint64() | 1, Clock: site.Time(1 + w.upTo(time.Hour))}, p)
+	host := New(p.clock.at(w.now), Config{ID: p.id, Boot: w.random.Uint64() | 1, Clock: site.Time(1 + w.upTo(time.Hour)), Allocator: p.allocator}, p)
 	host.newLeveller = func() leveller { return &reckless{wants: map[site.NodeID]site.Watts{}} }
 	p.host = host
 	if p.disk == nil {
 		p.disk = w.book.Clone()
 	}
-	update := Update{Book: p.disk}
+	update := Update{Book: p.disk, Applied: w.index}
 	for _, m := range w.fleet[1:] {
 		update.Nodes = append(update.Nodes, m.node())
 	}
@@ -365,6 +373,9 @@ func (p *process) call(host *Host, do func(now mono.Time)) {
 }
 
 func (p *process) update(update Update) {
+	if p.allocator {
+		update = Update{Controllers: slices.Clone(p.w.book.Voters)}
+	}
 	p.call(p.host, func(now mono.Time) { p.host.Update(now, update) })
 }
 

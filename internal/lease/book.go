@@ -42,6 +42,10 @@ type Book struct {
 	Surge site.Surge `cbor:",omitzero"`
 	// Held keeps every share at 0, from a restore until the operator confirms the caps.
 	Held bool `cbor:",omitempty"`
+	// Allocators are the processes that serve feeders but have no vote, in order,
+	// and AllocatorsSince is the Version at which one was last added or removed.
+	Allocators      []site.ControllerID `cbor:",omitempty"`
+	AllocatorsSince uint64              `cbor:",omitempty"`
 }
 
 // Feeder is one power domain's page of the Book.
@@ -92,7 +96,7 @@ type Change struct {
 // Clone returns a copy that shares no memory with b.
 func (b *Book) Clone() *Book {
 	c := *b
-	c.Voters, c.Feeders = slices.Clone(b.Voters), slices.Clone(b.Feeders)
+	c.Voters, c.Allocators, c.Feeders = slices.Clone(b.Voters), slices.Clone(b.Allocators), slices.Clone(b.Feeders)
 	return &c
 }
 

@@ -32,6 +32,9 @@ const (
 	reshareEvery = 2 * time.Second
 	moveEvery    = time.Second
 
+	// A new leader gives a new feeder no primary for up to muster, while an allocator is still starting.
+	muster = 10 * time.Second
+
 	// Room is kept for more nodes until none has enrolled for enrolling.
 	enrolling = 1500 * time.Millisecond
 )
@@ -47,7 +50,7 @@ type Load struct {
 
 // Health is what the leader hears of those who can serve feeders.
 type Health struct {
-	Fit        []site.ControllerID // they keep up with Raft
+	Fit        []site.ControllerID // they are among [Voucher.Servers], and keep up with Raft
 	Overloaded []site.ControllerID // they are slowing their nodes down
 }
 
@@ -64,7 +67,7 @@ type Steward struct {
 	enrolled           uint64
 	enrolledAt         mono.Time
 	checkAt, reshareAt mono.Time
-	moveAt             mono.Time
+	moveAt, began      mono.Time
 }
 
 // watch times one feeder's troubles. An instant is 0 while there is none.
@@ -82,6 +85,7 @@ func NewSteward(voucher *Voucher) *Steward {
 // Plan returns the recounts to open now. loads is by feeder.
 func (s *Steward) Plan(now mono.Time, loads []Load, health *Health) []Change {
 	book := s.voucher.Book()
+	note(&s.began, now, true)
 	for len(s.watches) < len(book.Feeders) {
 		s.watches = append(s.watches, watch{})
 		s.goals = append(s.goals, book.Feeders[len(s.goals)].Share)
@@ -195,6 +199,10 @@ func (s *Steward) freeing(book *Book) bool {
 func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, health *Health) Incarnation {
 	page := &book.Feeders[id]
 	if page.Epoch == 0 {
+		starting := func(id site.ControllerID) bool { _, up := s.voucher.Hears(id); return !up }
+		if within(now, s.began, muster) && slices.ContainsFunc(book.Allocators, starting) {
+			return Incarnation{}
+		}
 		idlest, _ := s.idlest(book, func(site.ControllerID) bool { return true })
 		return idlest
 	}
@@ -225,9 +233,12 @@ func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, health *H
 
 // idlest returns the candidate that is up and has the fewest feeders, if any.
 func (s *Steward) idlest(book *Book, candidate func(site.ControllerID) bool) (best Incarnation, feeders int) {
-	for _, id := range book.Voters {
+	for _, id := range s.voucher.Servers() {
 		who, up := s.voucher.Hears(id)
-		if n := book.served(id); up && candidate(id) && (best.ID == 0 || n < feeders) {
+		if !up || !candidate(id) {
+			continue
+		}
+		if n := book.served(id); best.ID == 0 || n < feeders {
 			best, feeders = who, n
 		}
 	}

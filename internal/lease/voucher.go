@@ -32,6 +32,8 @@ type Pong struct {
 	Version uint64
 	// Book is the sender's, if it is later than the Ping's.
 	Book *Book
+	// Voteless marks an allocator's answer, which shows only that it is up.
+	Voteless bool
 }
 
 // Voucher decides how long this controller may extend leases. It keeps the
@@ -39,17 +41,19 @@ type Pong struct {
 // answer that it counts is from a controller that knew of no close beyond those
 // in that Book. One instant therefore vouches for every epoch open in it.
 type Voucher struct {
-	self   Incarnation
-	ready  bool
-	book   *Book
-	voters []voter // as in book.Voters
+	self               Incarnation
+	ready              bool
+	book               *Book
+	voteless           bool
+	voters, allocators []peer              // as in book
+	ids                []site.ControllerID // of both
 
 	since     mono.Time // a majority has answered pings sent at or after this
 	witnessed uint64
 	scratch   []uint64
 }
 
-type voter struct {
+type peer struct {
 	Incarnation
 	answered mono.Time // when the latest ping that it answered was sent
 	version  uint64
@@ -58,6 +62,12 @@ type voter struct {
 
 // NewVoucher returns a Voucher that is not ready.
 func NewVoucher(self Incarnation) *Voucher { return &Voucher{self: self, book: &Book{}} }
+
+// NewVoteless returns the Voucher of an allocator. It witnesses nothing, whatever
+// its id, so it needs no ReadIndex and may be made ready at any time.
+func NewVoteless(self Incarnation) *Voucher {
+	return &Voucher{self: self, book: &Book{}, voteless: true}
+}
 
 // SetReady records that the Book reflects a ReadIndex begun after this process
 // started, and so holds every close that an earlier run admitted to knowing.
@@ -74,38 +84,55 @@ func (v *Voucher) Adopt(book *Book) {
 	if book.Version <= v.book.Version {
 		return
 	}
-	if !slices.Equal(book.Voters, v.book.Voters) {
-		voters := make([]voter, len(book.Voters))
-		for i, id := range book.Voters {
-			if known := v.voter(id); known != nil {
-				voters[i] = *known
-			} else if voters[i].ID = id; id == v.self.ID {
-				voters[i] = voter{Incarnation: v.self, answered: mono.Never}
-			}
-		}
-		v.voters = voters
+	if !slices.Equal(book.Voters, v.book.Voters) || !slices.Equal(book.Allocators, v.book.Allocators) {
+		allocators := slices.DeleteFunc(slices.Clone(book.Allocators), func(id site.ControllerID) bool { return slices.Contains(book.Voters, id) })
+		v.voters, v.allocators = v.enlist(book.Voters, v.voters, !v.voteless), v.enlist(allocators, v.allocators, true)
+		v.ids = slices.Concat(book.Voters, allocators)
 	}
 	v.book = book
-	if self := v.voter(v.self.ID); self != nil {
+	if self := find(v.voters, v.self.ID); self != nil && !v.voteless {
 		self.version = book.Version
 	}
 	v.tally()
 }
 
-func (v *Voucher) voter(id site.ControllerID) *voter {
-	for i := range v.voters {
-		if v.voters[i].ID == id {
-			return &v.voters[i]
+// enlist returns a peer for each id, and keeps what is known of it. This process
+// needs no answer from itself, if it may be one of them.
+func (v *Voucher) enlist(ids []site.ControllerID, old []peer, eligible bool) []peer {
+	peers := make([]peer, len(ids))
+	for i, id := range ids {
+		if known := find(old, id); known != nil {
+			peers[i] = *known
+		} else if peers[i].ID = id; id == v.self.ID && eligible {
+			peers[i] = peer{Incarnation: v.self, answered: mono.Never}
+		}
+	}
+	return peers
+}
+
+func find(peers []peer, id site.ControllerID) *peer {
+	for i := range peers {
+		if peers[i].ID == id {
+			return &peers[i]
 		}
 	}
 	return nil
 }
 
-// Ping begins a round, and returns what to send to every other voter.
+func (v *Voucher) peer(id site.ControllerID) *peer {
+	if voter := find(v.voters, id); voter != nil {
+		return voter
+	}
+	return find(v.allocators, id)
+}
+
+// Ping begins a round, and returns what to send to every other peer.
 func (v *Voucher) Ping(now mono.Time) Ping {
-	for i := range v.voters {
-		if v.voters[i].ID != v.self.ID {
-			v.voters[i].missed++
+	for _, peers := range [...][]peer{v.voters, v.allocators} {
+		for i := range peers {
+			if peers[i].ID != v.self.ID {
+				peers[i].missed++
+			}
 		}
 	}
 	return Ping{Boot: v.self.Boot, Sent: now, Version: v.book.Version}
@@ -113,14 +140,14 @@ func (v *Voucher) Ping(now mono.Time) Ping {
 
 // Answer returns the pong for a ping, if the Voucher is ready to give one.
 func (v *Voucher) Answer(ping Ping) (Pong, bool) {
-	pong := Pong{Ping: ping, Boot: v.self.Boot, Version: v.book.Version}
-	if ping.Version < v.book.Version {
+	pong := Pong{Ping: ping, Boot: v.self.Boot, Version: v.book.Version, Voteless: v.voteless}
+	if ping.Version < v.book.Version && !v.voteless {
 		pong.Book = v.book
 	}
 	return pong, v.ready
 }
 
-// Receive takes a pong, and reports whether it is the newest from a voter.
+// Receive takes a pong, and reports whether it is the newest from a peer.
 func (v *Voucher) Receive(now mono.Time, from site.ControllerID, pong *Pong) bool {
 	if pong.Ping.Boot != v.self.Boot || pong.Ping.Sent > now {
 		return false
@@ -128,8 +155,11 @@ func (v *Voucher) Receive(now mono.Time, from site.ControllerID, pong *Pong) boo
 	if pong.Book != nil && pong.Book.Version > v.book.Version {
 		v.Adopt(pong.Book.Clone())
 	}
-	peer := v.voter(from)
-	if peer == nil || pong.Ping.Sent <= peer.answered || pong.Version > v.book.Version {
+	peer := find(v.voters, from)
+	if pong.Voteless {
+		peer = find(v.allocators, from)
+	}
+	if peer == nil || pong.Ping.Sent <= peer.answered || pong.Version > v.book.Version && !pong.Voteless {
 		return false
 	}
 	peer.Boot, peer.answered, peer.missed = pong.Boot, pong.Ping.Sent, 0
@@ -139,12 +169,12 @@ func (v *Voucher) Receive(now mono.Time, from site.ControllerID, pong *Pong) boo
 }
 
 func (v *Voucher) tally() {
-	v.since = mono.Time(v.majority(func(p *voter) uint64 { return uint64(p.answered) }))
-	v.witnessed = v.majority(func(p *voter) uint64 { return p.version })
+	v.since = mono.Time(v.majority(func(p *peer) uint64 { return uint64(p.answered) }))
+	v.witnessed = v.majority(func(p *peer) uint64 { return p.version })
 }
 
 // majority returns the highest value that a majority of the voters have reached.
-func (v *Voucher) majority(of func(*voter) uint64) uint64 {
+func (v *Voucher) majority(of func(*peer) uint64) uint64 {
 	if len(v.voters) == 0 {
 		return 0
 	}
@@ -168,45 +198,20 @@ func (v *Voucher) Vouch(now mono.Time) time.Duration {
 // Witnessed returns the latest Book.Version that a majority are known to have.
 func (v *Voucher) Witnessed() uint64 { return v.witnessed }
 
-// Hears returns a voter's latest incarnation, and whether it answers pings.
+// Hears returns a peer's latest incarnation, and whether it answers pings.
 func (v *Voucher) Hears(id site.ControllerID) (Incarnation, bool) {
-	peer := v.voter(id)
+	peer := v.peer(id)
 	if peer == nil {
 		return Incarnation{}, false
 	}
 	return peer.Incarnation, peer.up()
 }
 
-func (p *voter) up() bool { return p.Boot != 0 && p.missed < missedQuiet }
+func (p *peer) up() bool { return p.Boot != 0 && p.missed < missedQuiet }
 
 // Down reports whether an incarnation should be given up: it has been replaced,
-// has lost its vote, or has long been silent.
+// has been removed, or has long been silent.
 func (v *Voucher) Down(who Incarnation) bool {
-	peer := v.voter(who.ID)
+	peer := v.peer(who.ID)
 	return peer == nil || peer.missed >= missedDown || peer.Boot != 0 && peer.Boot != who.Boot
-}
-
-// Route returns where a feeder's nodes should go. Controllers that hear the same
-// voters name the same standby.
-func (v *Voucher) Route(feeder site.FeederID) Route {
-	if int(feeder) >= len(v.book.Feeders) {
-		return Route{}
-	}
-	page := &v.book.Feeders[feeder]
-	heard, up := v.Hears(page.Primary.ID)
-	route := Route{Epoch: page.Epoch, Primary: page.Primary, Up: up && heard == page.Primary, Rating: page.Rating}
-
-	// The feeder picks where the search starts, which spreads a primary's feeders.
-	n := len(v.voters)
-	first := max(slices.Index(v.book.Voters, page.Primary.ID), 0) + 1
-	if n > 1 {
-		first += int(feeder) / n % (n - 1)
-	}
-	for i := range n {
-		if peer := &v.voters[(first+i)%n]; peer.up() && peer.Incarnation != page.Primary {
-			route.Standby = peer.Incarnation
-			break
-		}
-	}
-	return route
 }
