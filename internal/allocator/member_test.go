@@ -33,10 +33,11 @@ type member struct {
 	lowering   bool
 
 	// The last grant, which outlives the agent. expiry is in the world's time.
-	grant  site.Watts
-	expiry time.Duration
-	leased bool
-	rating lease.Rating
+	grant      site.Watts
+	expiry     time.Duration
+	leased     bool
+	surge      site.Surge
+	floorShare float64
 
 	tasks    []wire.TaskStatus
 	assigned uint64
@@ -138,7 +139,7 @@ func (m *member) record(now mono.Time) {
 		return // The last agent's grant is still running.
 	}
 	m.grant, m.expiry = held, m.clock.when(expiry)-4
-	m.rating = lease.Rating{Surge: m.holder.Surge(), FloorShare: m.holder.FloorShare()}
+	m.surge, m.floorShare = m.holder.Surge(), m.holder.FloorShare()
 	if term := m.expiry - m.clock.when(m.ask.Sent); expiry > now && term > lease.Term {
 		w.fail("node %d has a lease until %v after it last asked", m.id, term)
 	}

@@ -149,6 +149,7 @@ type NodeGrant struct {
 	Draw                  site.Watts
 	RoundTrip             time.Duration
 	BadSensors, BadLimits site.Slots
+	Version               string // of its agent
 }
 
 // FeederTotal sums what a feeder's nodes last said. It is always stale.

@@ -88,7 +88,7 @@ func (h *Host) answerQuery(now mono.Time, from site.ControllerID, query *Query) 
 		if n != nil && n.echo != 0 {
 			rows = append(rows, Row{Echo: n.echo, Grant: NodeGrant{
 				Node: id, Watts: n.floor + n.said, Age: now.Sub(n.spoke), Server: h.self.ID, Epoch: n.epoch,
-				Draw: n.draw, RoundTrip: n.roundTrip, BadSensors: n.badSensors, BadLimits: n.badLimits,
+				Draw: n.draw, RoundTrip: n.roundTrip, BadSensors: n.badSensors, BadLimits: n.badLimits, Version: n.version,
 			}})
 		}
 	}

@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"splay/internal/lease"
@@ -16,6 +17,8 @@ const (
 	maxEnded   = 1 << 13
 	maxReports = 1 << 14
 )
+
+const maxVersionBytes = 64
 
 // lately is how recently a node must have asked to count as being served.
 const lately = 3 * lease.Renewal
@@ -44,7 +47,8 @@ type node struct {
 	echo, spoke mono.Time
 	said        site.Watts
 
-	wanted mono.Time // when a read last asked it to confirm
+	version string
+	wanted  mono.Time // when a read last asked it to confirm
 	Node
 }
 
@@ -53,6 +57,16 @@ func (h *Host) node(id site.NodeID) *node {
 		return nil
 	}
 	return h.nodes[id]
+}
+
+// Enrolled reports whether a node may have a lease.
+func (h *Host) Enrolled(id site.NodeID) bool { return h.node(id) != nil }
+
+// SetVersion notes the release that a node says its agent is, if that is short and printable.
+func (h *Host) SetVersion(id site.NodeID, version string) {
+	if n := h.node(id); n != nil && len(version) <= maxVersionBytes && !strings.ContainsFunc(version, func(r rune) bool { return r < ' ' || r > '~' }) {
+		n.version = version
+	}
 }
 
 // Era returns a node's [Node.Era], or 0 if it is not enrolled.

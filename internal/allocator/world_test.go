@@ -174,7 +174,7 @@ func (w *world) checkRatings() {
 	var parts [8]float64 // of the cap, by feeder
 	var total float64
 	for _, m := range w.fleet[1:] {
-		f, surge := &w.book.Feeders[m.feeder], m.rating.Surge
+		f, surge := &w.book.Feeders[m.feeder], m.surge
 		if w.now >= m.expiry || !surge.Rated() {
 			continue
 		}
@@ -182,7 +182,7 @@ func (w *world) checkRatings() {
 			w.fail("node %d uses a rating of %v, which is no longer in force: %+v", m.id, surge, w.book)
 		}
 		if m.ticket <= w.book.Covered {
-			part := m.rating.FloorShare * float64(hardware.NodeFloor())
+			part := m.floorShare * float64(hardware.NodeFloor())
 			parts[m.feeder], total = parts[m.feeder]+part, total+part
 		}
 		if total > float64(w.book.InForce) || f.InForce != 0 && parts[m.feeder] > float64(f.InForce) {

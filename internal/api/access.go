@@ -36,6 +36,7 @@ var allowed = map[string][]auth.Role{
 	pb.SplayListGrantsProcedure:     viewers,
 	pb.SplayGetSiteProcedure:        viewers,
 	pb.SplayGetCoherenceProcedure:   viewers,
+	pb.SplayListAllocatorsProcedure: viewers,
 	pb.SplayListCapChangesProcedure: viewers,
 
 	pb.SplayListControllersProcedure: everyone,

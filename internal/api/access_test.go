@@ -44,7 +44,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 	s := start(t)
 	const (
 		anyone = "ListControllers WhoAmI"
-		seeing = anyone + " ListJobs GetJob WaitJob ListOffsets ListEnergy ListNodes ListGrants GetSite GetCoherence ListCapChanges"
+		seeing = anyone + " ListJobs GetJob WaitJob ListOffsets ListEnergy ListNodes ListGrants GetSite GetCoherence ListCapChanges ListAllocators"
 	)
 	methods := pb.File_splay_v1_splay_proto.Services().Get(0).Methods()
 	for token, calls := range map[string]string{

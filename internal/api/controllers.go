@@ -83,6 +83,10 @@ func (s *service) AddController(ctx context.Context, q *pb.AddControllerRequest)
 		return nil, err
 	}
 	return change(ctx, s, &pb.AddControllerResponse{}, func(now mono.Time, c *controller.Controller, done func(error)) {
+		if c.State().Allocators()[site.ControllerID(q.GetId())] != "" {
+			done(connect.Errorf(connect.CodeFailedPrecondition, "id: %d is an allocator's", q.GetId()))
+			return
+		}
 		c.AddController(now, site.ControllerID(q.GetId()), q.GetAddress(), done)
 	})
 }

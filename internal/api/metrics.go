@@ -163,6 +163,18 @@ func (m series) controller(now snapshot, leading bool) {
 	m.counter("lease_unvouched", "Requests answered with no lease, for want of a majority.", float64(counters.Unvouched))
 	m.counter("lease_sessions", "Sessions opened.", float64(counters.Sessions))
 	m.counter("lease_recounts", "Recounts finished as a feeder's primary.", float64(counters.Recounts))
+	m.counter("lease_shed", "Requests dropped unopened, because of an overload.", float64(counters.Shed))
+	m.gauge("lease_pace_seconds", "The least time between a node's requests that this controller asks for; 0 unless it is overloaded.", counters.Pace.Seconds())
+	var down, overloaded float64
+	for _, a := range counters.Allocators {
+		if !a.Up {
+			down++
+		} else if a.Pace > 0 {
+			overloaded++
+		}
+	}
+	m.gauge("allocators_down", "Allocators that do not answer this controller.", down)
+	m.gauge("allocators_overloaded", "Allocators that are slowing their nodes down.", overloaded)
 	m.gauge("lease_nodes", "Nodes that this controller serves.", float64(counters.Nodes))
 	m.gauge("lease_frozen_watts", "Watts of its feeders that are neither free nor with a served node.", float64(counters.Frozen))
 }

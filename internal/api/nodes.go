@@ -86,7 +86,22 @@ func (s *service) ListNodes(ctx context.Context, q *pb.ListNodesRequest) (*pb.Li
 			node.State = pb.NodeState_NODE_STATE_READY
 		}
 	}
-	return response, err
+	if err != nil || !q.GetProbe() {
+		return response, err
+	}
+	words, err := s.grants(ctx, nodes, true)
+	for i, grant := range words.Grants {
+		response.Nodes[i].Version = grant.Version
+	}
+	return response, answer(err)
+}
+
+// grants asks the Hosts about some nodes.
+func (s *service) grants(ctx context.Context, nodes []*state.Node, stale bool) (allocator.Answer, error) {
+	ids := each(nodes, func(node *state.Node) site.NodeID { return node.ID })
+	return await(ctx, s, func(now mono.Time, c *controller.Controller, done func(allocator.Answer, error)) {
+		c.Grants(now, ids, stale, func(a allocator.Answer) { done(a, nil) })
+	})
 }
 
 // nodeOf describes a node as far as the replicated state can.
@@ -117,10 +132,7 @@ func (s *service) ListGrants(ctx context.Context, q *pb.ListGrantsRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	ids := each(nodes, func(node *state.Node) site.NodeID { return node.ID })
-	heard, err := await(ctx, s, func(now mono.Time, c *controller.Controller, done func(allocator.Answer, error)) {
-		c.Grants(now, ids, v.asked, func(a allocator.Answer) { done(a, nil) })
-	})
+	heard, err := s.grants(ctx, nodes, v.asked)
 	if err != nil {
 		return nil, answer(err)
 	}
@@ -267,9 +279,7 @@ func (s *service) RemoveNode(ctx context.Context, q *pb.RemoveNodeRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	heard, err := await(ctx, s, func(now mono.Time, c *controller.Controller, done func(allocator.Answer, error)) {
-		c.Grants(now, []site.NodeID{node.ID}, false, func(a allocator.Answer) { done(a, nil) })
-	})
+	heard, err := s.grants(ctx, []*state.Node{node}, false)
 	if err != nil {
 		return nil, errNotServing.WithCause(err)
 	}

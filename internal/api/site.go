@@ -66,6 +66,8 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 		Nodes: uint32(total.Nodes), Gpus: uint32(total.Accelerators), FreeGpus: uint32(total.Accelerators - total.Used),
 		QueuedJobs: uint32(replicated.Count(state.Queued)), RunningJobs: uint32(replicated.Count(state.Running)),
 		StoppingJobs: uint32(replicated.Count(state.Stopping)), Leader: uint32(n.leader),
+		Surge: pb.SurgeOf(book.Surge), SurgeInForce: pb.SurgeOf(book.SurgeInForce()),
+		SwingBudgetW: float64(replicated.Swing().Budget), Ballast: !replicated.Swing().NoBallast,
 		PowerHeld: book.Held, QueueHeld: replicated.QueueHeld(),
 	}
 	telemetry := &pb.Telemetry{
@@ -75,6 +77,10 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 		feeder := &pb.Feeder{
 			Id: uint32(id), CapW: float64(page.Cap), CapInForceW: float64(page.InForce), FloorsW: float64(page.Floors),
 			ChargeW: float64(page.Reserved + page.Charge), Controller: uint32(page.Primary.ID), Epoch: uint64(page.Epoch),
+			Allocator: replicated.Allocators()[page.Primary.ID] != "",
+		}
+		if page.Cap != 0 {
+			feeder.Surge, feeder.SurgeInForce = pb.SurgeOf(page.Surge), pb.SurgeOf(page.SurgeInForce())
 		}
 		if tallies := replicated.Feeders(); id < len(tallies) {
 			feeder.Nodes = uint32(tallies[id].Nodes)
@@ -158,29 +164,34 @@ func (s *service) SetCap(ctx context.Context, q *pb.SetCapRequest) (*pb.SetCapRe
 	if err := (number{"cap_w", &q.CapW, 1, state.NoCap}).check(); err != nil {
 		return nil, err
 	}
-	order := &state.SetCap{Watts: site.Watts(q.GetCapW()), Reason: q.GetReason(), Key: q.GetIdempotencyKey()}
+	if err := (number{"surge.seconds", new(q.GetSurge().GetSeconds()), 0.001, site.MaxSurgeDuration.Seconds()}).check(); err != nil {
+		return nil, err
+	}
+	order := &state.SetCap{Watts: site.Watts(q.GetCapW()), Surge: q.GetSurge().Site(), Reason: q.GetReason(), Key: q.GetIdempotencyKey()}
 	if q.Feeder != nil {
 		if q.GetFeeder() >= lease.MaxFeeders {
 			return nil, invalid("feeder: %d is not under %d", q.GetFeeder(), lease.MaxFeeders)
 		}
 		order.Feeder = new(site.FeederID(q.GetFeeder()))
 	}
-	if _, err := s.propose(ctx, state.Command{SetCap: order}); err != nil {
+	result, err := s.propose(ctx, state.Command{SetCap: order})
+	if err != nil {
 		return nil, err
 	}
 	s.forgetLatest()
-	response := &pb.SetCapResponse{}
+	response := &pb.SetCapResponse{SurgeRemoved: pb.SurgeOf(result.SurgeRemoved)}
 	response.InForce = s.until(ctx, capPatience, func(now snapshot) bool {
 		book, tallies := now.State.Book(), now.State.Feeders()
 		if order.Feeder == nil {
 			response.Nodes = uint32(now.State.Total().Nodes)
-			return book.InForce <= order.Watts
+			return book.InForce <= order.Watts && book.SurgeInForce().Within(order.Surge)
 		}
 		id := int(*order.Feeder)
 		if id < len(tallies) {
 			response.Nodes = uint32(tallies[id].Nodes)
 		}
-		return order.Watts == 0 || book.Feeders[id].InForce != 0 && book.Feeders[id].InForce <= order.Watts
+		page := &book.Feeders[id]
+		return order.Watts == 0 || page.InForce != 0 && page.InForce <= order.Watts && page.SurgeInForce().Within(order.Surge)
 	})
 	return response, nil
 }
@@ -191,7 +202,7 @@ func (s *service) ListCapChanges(ctx context.Context, q *pb.ListCapChangesReques
 		return nil, err
 	}
 	return &pb.ListCapChangesResponse{Freshness: v.freshness, Changes: each(v.State.CapChanges(), func(c state.CapChange) *pb.CapChange {
-		change := &pb.CapChange{At: date(c.At), By: c.By, FromW: float64(c.Old), ToW: float64(c.New), Reason: c.Reason}
+		change := &pb.CapChange{At: date(c.At), By: c.By, FromW: float64(c.Old), ToW: float64(c.New), Reason: c.Reason, Surge: pb.SurgeOf(c.Surge)}
 		if c.Feeder != nil {
 			change.Feeder = new(uint32(*c.Feeder))
 		}

@@ -34,14 +34,14 @@ func (r *Result) Findings() string {
 			millis(trips.Quantile(0.999)), millis(trips.Quantile(1)), float64(trips.Total())/(r.Scenario.DurationS-r.Scenario.SettleS))
 	}
 	for _, outage := range r.Outages {
-		role, end := "a follower", "the end"
+		role, end := "", "the end"
 		if outage.Leader {
-			role = "the leader"
+			role = ", the leader,"
 		}
 		if outage.Until != 0 {
 			end = fmt.Sprintf("%.1f s", outage.Until.Seconds())
 		}
-		line("machine lost", "that of controller %d, %s, from %.1f s to %s", outage.Controller, role, outage.From.Seconds(), end)
+		line("machine lost", "that of %s%s from %.1f s to %s", outage.Name, role, outage.From.Seconds(), end)
 	}
 	line.spread("rejoin", r.Rejoins)
 	line.spread("telemetry age", r.TelemetryAges)
@@ -117,7 +117,7 @@ func (r *Result) describeUsage(line printer) {
 		if u.Name.Role == testbed.Guard {
 			u.Name.Role = testbed.Agent
 		}
-		if u.Name.Role == testbed.Controller {
+		if u.Name.Role == testbed.Controller || u.Name.Role == testbed.Allocator {
 			u.Resident = u.Peak
 		}
 		c := costs[u.Name]
@@ -126,7 +126,7 @@ func (r *Result) describeUsage(line printer) {
 	for _, kind := range []struct {
 		role  testbed.Role
 		label string
-	}{{testbed.Agent, "agent and guard"}, {testbed.Controller, "controller"}, {testbed.Plants, "plant"}} {
+	}{{testbed.Agent, "agent and guard"}, {testbed.Controller, "controller"}, {testbed.Allocator, "allocator"}, {testbed.Plants, "plant"}} {
 		var count, cores, mostCores, mostMB float64
 		for name, c := range costs {
 			if name.Role == kind.role {

@@ -16,10 +16,11 @@ import (
 	"splay/internal/bench"
 	"splay/internal/daemon/agentd"
 	"splay/internal/daemon/controllerd"
+	"splay/internal/lease"
 	"splay/internal/testbed"
 )
 
-// maxPort leaves room above it for every controller.
+// maxPort leaves room above it for every controller and allocator.
 const maxPort = 65_000
 
 // bedFlags say where a live benchmark runs.
@@ -31,6 +32,8 @@ func (f *bedFlags) add(cmd *cobra.Command) {
 	flags, c := cmd.Flags(), &f.config
 	flags.StringSliceVar(&c.Machines, "machines", nil, "spread the nodes over the `host:port` of these \"splay plant\" processes")
 	flags.StringSliceVar(&c.ControllerMachines, "controller-machines", nil, "run the controllers on the `host:port` of these instead")
+	flags.IntVar(&c.Allocators, "allocators", 0, allocatorsUsage)
+	flags.StringSliceVar(&c.AllocatorMachines, "allocator-machines", nil, "run the allocators on the `host:port` of these instead")
 	flags.StringVar(&c.Credentials, "credentials", "", "the `directory` of credentials that those machines have")
 	flags.IntVar(&c.AgentsPerProcess, "agents-per-process", 1, "with more than 1, agents run their guards themselves")
 	flags.IntVar(&c.Port, "port", 0, "the first controller's `port`; each takes two (default: any that are free)")
@@ -38,7 +41,7 @@ func (f *bedFlags) add(cmd *cobra.Command) {
 
 func (f *bedFlags) check() error {
 	c := &f.config
-	for _, address := range append(slices.Clip(c.ControllerMachines), c.Machines...) {
+	for _, address := range slices.Concat(c.Machines, c.ControllerMachines, c.AllocatorMachines) {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return badInput(fmt.Errorf("--machines: %q is not host:port", address))
 		}
@@ -50,10 +53,21 @@ func (f *bedFlags) check() error {
 		return badInput(fmt.Errorf("--port: must be from 1 to %d, not %d", maxPort, c.Port))
 	case len(c.ControllerMachines) > 0 && len(c.Machines) == 0:
 		return badInput(errors.New("--controller-machines: needs --machines"))
+	case len(c.AllocatorMachines) > 0 && (len(c.Machines) == 0 || c.Allocators == 0):
+		return badInput(errors.New("--allocator-machines: needs --machines and --allocators"))
 	case len(c.Machines) > 0 || c.Credentials != "":
 		if _, err := auth.Load(c.Credentials); err != nil {
 			return badInput(fmt.Errorf("--credentials: %w", err))
 		}
+	}
+	return checkAllocators(c.Allocators)
+}
+
+const allocatorsUsage = "serve the leases from this many allocators, beside the controllers"
+
+func checkAllocators(count int) error {
+	if count < 0 || count > lease.MaxAllocators {
+		return badInput(fmt.Errorf("--allocators: must be from 0 to %d, not %d", lease.MaxAllocators, count))
 	}
 	return nil
 }
@@ -145,7 +159,7 @@ func plantCommand() *cobra.Command {
 and run its share of the agents and controllers. The caller must have the same credentials,
 made by "splay init" for benchmarks only. Controllers keep their disks under $TMPDIR.
 
-If a machine that has only controllers fails, the run goes on. Start this command
+If a machine that has no nodes fails, the run goes on. Start this command
 again, and they rejoin from their disks.`,
 		Args: cobra.NoArgs,
 	}
@@ -162,7 +176,7 @@ again, and they rejoin from their disks.`,
 		&cobra.Command{Use: "machine CREDENTIALS", Hidden: true, Args: cobra.ExactArgs(1), RunE: func(cmd *cobra.Command, args []string) error {
 			return testbed.ServeMachine(cmd.Context(), args[0])
 		}},
-		&cobra.Command{Use: string(testbed.Controller), Hidden: true, RunE: func(cmd *cobra.Command, _ []string) error { return controllerd.RunRig(cmd.Context()) }},
+		&cobra.Command{Use: string(testbed.Controller), Aliases: []string{string(testbed.Allocator)}, Hidden: true, RunE: func(cmd *cobra.Command, _ []string) error { return controllerd.RunRig(cmd.Context()) }},
 		&cobra.Command{Use: string(testbed.Agent), Hidden: true, RunE: func(cmd *cobra.Command, _ []string) error { return agentd.RunRig(cmd.Context()) }},
 	)
 	return cmd

@@ -98,6 +98,32 @@ A controller with an empty data directory waits for the others. A new cluster ne
 	return cmd
 }
 
+func allocatorCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "allocator",
+		Short: "Run an allocator, which serves leases in the controllers' place on a large site",
+		Long: `Run an allocator, which serves the leases of some feeders so that the controllers need not.
+It has no vote and no disk. It gets feeders once "splay allocators add" has named it,
+and stopping it costs no lease. A site of a few thousand nodes needs none.`,
+		Args: cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	file := newConfigFile(flags, "/etc/splay/allocator.yaml")
+	id := flags.Uint32("id", 0, "this allocator's `number`, in place of the file's")
+	listen := flags.String("listen", "", "`address` to listen on, in place of the file's")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		var c controllerd.AllocatorConfig
+		if err := file.load(&c, func() {
+			overrideWith(file, "id", &c.ID, site.ControllerID(*id))
+			overrideWith(file, "listen", &c.Listen, *listen)
+		}, &c.Credentials); err != nil {
+			return err
+		}
+		return daemonError(controllerd.RunAllocator(cmd.Context(), &c))
+	}
+	return cmd
+}
+
 func agentCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "agent",

@@ -48,6 +48,7 @@ func foundCommand(load loadController) *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	capText := cmd.Flags().String("cap", "", "the site's power cap, such as 60MW (required)")
+	surgeText := cmd.Flags().String("surge", "none", remote.SurgeUsage)
 	least := cmd.Flags().Float64("least-level", state.DefaultLeast, "admit a job only if every job could still compute at this `part` of peak")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *capText == "" {
@@ -57,8 +58,12 @@ func foundCommand(load loadController) *cobra.Command {
 		if err != nil {
 			return badInput(fmt.Errorf("--cap: %w", err))
 		}
+		surge, err := remote.ParseSurge(*surgeText)
+		if err != nil {
+			return badInput(fmt.Errorf("--surge: %w", err))
+		}
 		return found(cmd, load, func(now site.Time, keyID uint64) (*state.State, error) {
-			return genesis.Found(genesis.Site{At: now, Cap: site.Watts(watts), Least: *least}, keyID)
+			return genesis.Found(genesis.Site{At: now, Cap: site.Watts(watts), Surge: surge, Least: *least}, keyID)
 		})
 	}
 	return cmd

@@ -53,6 +53,7 @@ func commands() []*cobra.Command {
 		upCommand(),
 		benchCommand(),
 		controllerCommand(),
+		allocatorCommand(),
 		agentCommand(),
 		guardCommand(),
 		plantCommand(),

@@ -109,9 +109,9 @@ func (p *progressLine) clear() {
 
 type simFlags struct {
 	scenarioFlags
-	policy, profile string
-	grants          bool
-	workers         int
+	policy, profile     string
+	grants              bool
+	workers, allocators int
 }
 
 func simCommand() *cobra.Command {
@@ -130,11 +130,15 @@ Exits 0 if every promise held, 1 if one broke, and 2 on bad input.`,
 	cmd.Flags().StringVar(&f.policy, "policy", "splay", strings.Join(policy.Names, ", "))
 	cmd.Flags().BoolVar(&f.grants, "record-grants", false, "also write grants.csv, a row for each renewal")
 	cmd.Flags().IntVar(&f.workers, "workers", min(max(runtime.GOMAXPROCS(0)/4, 1), 8), "cores to use, best idle ones; the records do not depend on it")
+	cmd.Flags().IntVar(&f.allocators, "allocators", 0, allocatorsUsage)
 	cmd.Flags().StringVar(&f.profile, "cpu-profile", "", "write a CPU profile to this `file`")
 	return cmd
 }
 
 func (f *simFlags) run(cmd *cobra.Command, path string) error {
+	if err := checkAllocators(f.allocators); err != nil {
+		return err
+	}
 	if err := checkPolicy("--policy", f.policy); err != nil {
 		return err
 	}
@@ -182,7 +186,7 @@ func verdict(cmd *cobra.Command, summary *record.Summary) error {
 func (f *simFlags) simulate(cmd *cobra.Command, s *scenario.Scenario) (*record.Run, error) {
 	began, line := time.Now(), newProgressLine(cmd)
 	defer line.clear()
-	options := sim.Options{Workers: min(f.workers, runtime.GOMAXPROCS(0))}
+	options := sim.Options{Workers: min(f.workers, runtime.GOMAXPROCS(0)), Allocators: f.allocators}
 	options.Progress = func(now time.Duration) {
 		line.show("%.0f of %g s, at %.1f× real time", now.Seconds(), s.DurationS, now.Seconds()/time.Since(began).Seconds())
 	}

@@ -20,11 +20,15 @@ declare namespace pb {
     GetSite: [GetSiteRequest, GetSiteResponse];
     GetCoherence: [GetCoherenceRequest, GetCoherenceResponse];
     SetCap: [SetCapRequest, SetCapResponse];
+    SetSwing: [SetSwingRequest, SetSwingResponse];
     ListCapChanges: [ListCapChangesRequest, ListCapChangesResponse];
     Lock: [LockRequest, LockResponse];
     ListControllers: [ListControllersRequest, ListControllersResponse];
     AddController: [AddControllerRequest, AddControllerResponse];
     RemoveController: [RemoveControllerRequest, RemoveControllerResponse];
+    ListAllocators: [ListAllocatorsRequest, ListAllocatorsResponse];
+    AddAllocator: [AddAllocatorRequest, AddAllocatorResponse];
+    RemoveAllocator: [RemoveAllocatorRequest, RemoveAllocatorResponse];
     StepDown: [StepDownRequest, StepDownResponse];
     TrustDisk: [TrustDiskRequest, TrustDiskResponse];
     Backup: [BackupRequest, BackupResponse];
@@ -53,7 +57,7 @@ declare namespace pb {
   interface ListEnergyResponse { freshness?: Freshness; users: Array<UserEnergy>; next_page_token: string; }
   interface GetTaskRequest { job: string; attempt: number; }
   interface GetTaskResponse { user: string; spec?: JobSpec; master_addr: string; }
-  interface ListNodesRequest { consistency: string; node: string; page_size: number; page_token: string; }
+  interface ListNodesRequest { consistency: string; node: string; page_size: number; page_token: string; probe: boolean; }
   interface ListNodesResponse { freshness?: Freshness; nodes: Array<Node>; next_page_token: string; }
   interface ListGrantsRequest { consistency: string; node: string; page_size: number; page_token: string; }
   interface ListGrantsResponse { freshness?: Freshness; grants: Array<Grant>; next_page_token: string; }
@@ -66,11 +70,13 @@ declare namespace pb {
   interface RemoveNodeRequest { node: string; powered_off: boolean; }
   interface RemoveNodeResponse { }
   interface GetSiteRequest { consistency: string; history_s: number; }
-  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; }
+  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; }
   interface GetCoherenceRequest { }
   interface GetCoherenceResponse { age_s: number; jobs: number; rhythmic_jobs: number; unit_w: number; cohorts: Array<Cohort>; spectrum?: Spectrum; loops: Array<Loop>; orders: number; delayed_s: number; }
-  interface SetCapRequest { cap_w: number; feeder?: number; reason: string; idempotency_key: string; }
-  interface SetCapResponse { in_force: boolean; nodes: number; }
+  interface SetCapRequest { cap_w: number; feeder?: number; reason: string; idempotency_key: string; surge?: Surge; }
+  interface SetCapResponse { in_force: boolean; nodes: number; surge_removed?: Surge; }
+  interface SetSwingRequest { budget_w?: number; ballast?: boolean; }
+  interface SetSwingResponse { }
   interface ListCapChangesRequest { consistency: string; }
   interface ListCapChangesResponse { freshness?: Freshness; changes: Array<CapChange>; }
   interface LockRequest { clusters: number; }
@@ -81,6 +87,12 @@ declare namespace pb {
   interface AddControllerResponse { }
   interface RemoveControllerRequest { id: number; }
   interface RemoveControllerResponse { }
+  interface ListAllocatorsRequest { consistency: string; }
+  interface ListAllocatorsResponse { freshness?: Freshness; allocators: Array<Allocator>; }
+  interface AddAllocatorRequest { id: number; address: string; }
+  interface AddAllocatorResponse { }
+  interface RemoveAllocatorRequest { id: number; }
+  interface RemoveAllocatorResponse { }
   interface StepDownRequest { }
   interface StepDownResponse { leader: number; }
   interface TrustDiskRequest { id: number; }
@@ -107,16 +119,18 @@ declare namespace pb {
   interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; }
   interface Offset { job: string; seq: number; delay_s: number; from?: string; total_s: number; }
   interface UserEnergy { user: string; energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; }
-  interface Node { id: number; name: string; address: string; feeder: number; hardware?: Hardware; state: string; reason: string; free_gpus: number; jobs: Array<string>; floor_w: number; out_of_service: Array<number>; }
+  interface Node { id: number; name: string; address: string; feeder: number; hardware?: Hardware; state: string; reason: string; free_gpus: number; jobs: Array<string>; floor_w: number; out_of_service: Array<number>; version: string; }
   interface Grant { node: number; node_name: string; feeder: number; watts: number; floor_w: number; draw_w: number; stale: boolean; age_s?: number; controller: number; bad_sensors: Array<number>; bad_limits: Array<number>; }
   interface Hardware { gpus: number; base_w: number; peak_w: number; floor_w: number; idle_w: number; overshoot: number; actuation_ms: number; sensor_lag_ms: number; sensor_average_ms: number; sensor_noise: number; sensor_error: number; ballast: boolean; }
   interface Telemetry { age_s: number; draw_w: number; granted_w: number; swing_w: number; swing_bound_w: number; nodes: number; draw_history_w: Array<number>; granted_history_w: Array<number>; history_s: Array<number>; lag_median_s: number; lag_p99_s: number; line_history_w: Array<number>; returning: boolean; returned_s?: number; cap_history_w: Array<number>; swing_history_w: Array<number>; swing_bound_history_w: Array<number>; }
-  interface Feeder { id: number; cap_w: number; floors_w: number; charge_w: number; controller: number; epoch: string; nodes: number; age_s?: number; draw_w: number; granted_w: number; level: number; cap_in_force_w: number; }
+  interface Feeder { id: number; cap_w: number; floors_w: number; charge_w: number; controller: number; epoch: string; nodes: number; age_s?: number; draw_w: number; granted_w: number; level: number; cap_in_force_w: number; surge?: Surge; surge_in_force?: Surge; allocator: boolean; }
+  interface Surge { ratio: number; seconds: number; }
   interface Cohort { period_s: number; cycles: number; jobs: number; swing_w: number; ripple_w: number; order: Array<number>; chance: number; locked: boolean; scattering: boolean; wheel: Array<number>; }
   interface Spectrum { step_hz: number; amplitude_w: Array<number>; chance_w: Array<number>; lines: Array<Line>; }
   interface Loop { name: string; lag_s: number; period_s: number; attractive_s: Array<number>; compensated: boolean; backed_off: boolean; lag_source: string; corrected: number; }
-  interface CapChange { at?: string; by: string; feeder?: number; from_w: number; to_w: number; reason: string; }
+  interface CapChange { at?: string; by: string; feeder?: number; from_w: number; to_w: number; reason: string; surge?: Surge; }
   interface Controller { id: number; address: string; leader: boolean; voter: boolean; reachable: boolean; applied: string; problem: string; version: string; needs_trust: boolean; waits_for: Array<number>; }
+  interface Allocator { id: number; address: string; feeders: Array<number>; up: boolean; nodes: number; overloaded: boolean; version: string; }
   interface Token { id: string; role: string; name: string; expires?: string; issued_by: string; revoked: boolean; }
   interface Simulated { period_s: number; duty: number; work_s: number; }
   interface Line { period_s: number; amplitude_w: number; chance_w: number; }

@@ -96,19 +96,19 @@ func TestBenchOutlivesAControllersMachine(t *testing.T) {
 		machines = append(machines, fmt.Sprint("127.0.0.1:", freePort(t)))
 		plants = append(plants, lend(machines[i]))
 	}
-	bench := sh.start("bench s.json --out run --credentials keys --agents-per-process 4 --reads --clients 2 --machines " +
+	bench := sh.start("bench s.json --out run --credentials keys --agents-per-process 4 --allocators 2 --reads --clients 2 --machines " +
 		machines[0] + " --controller-machines " + strings.Join(machines[1:], ","))
 	sh.eventually("the run is under way", func() bool { return sh.controllersReady() == 3 })
 	time.Sleep(time.Second)
 	_ = plants[1].end(syscall.SIGKILL)
-	sh.eventually("its controller has gone, and the process that held its relay's port", func() bool {
+	sh.eventually("its controller has gone, and its plant's process", func() bool {
 		return sh.controllersReady() < 3 && strings.Count(strings.Join(sh.processes(), ""), "plant machine") == 3
 	})
 	lend(machines[1])
 	if err := bench.cmd.Wait(); err != nil {
 		t.Fatal(err)
 	}
-	for _, finding := range []string{"machine lost +that of controller 1", "rejoin +p50", "round trip +p50", "telemetry age +p50", "20 in all"} {
+	for _, finding := range []string{"machine lost +that of controller-1", "allocator +[0-9.]+% of a core", "rejoin +p50", "round trip +p50", "telemetry age +p50", "20 in all"} {
 		if !regexp.MustCompile(finding).MatchString(bench.output()) {
 			t.Errorf("no %q", finding)
 		}

@@ -128,7 +128,7 @@ func (t *trial) heal() {
 	t.tidyUp()
 }
 
-// victim picks a controller, favouring the leader and the feeders' primaries.
+// victim picks a controller or an allocator, favouring the leader and the feeders' primaries.
 func (t *trial) victim() sim.Process {
 	id := pick(t, t.Leader(), pick(t, t.meter.book.Feeders...).Primary.ID, pick(t, t.controllers...), pick(t, t.controllers...))
 	id = max(id, 1)
@@ -146,6 +146,9 @@ func (t *trial) processes() []sim.Process {
 	all := []sim.Process{sim.Client}
 	for _, id := range t.controllers {
 		all = append(all, sim.ControllerProcess(id))
+	}
+	for i := range t.allocators {
+		all = append(all, sim.Process(t.scenario.Site.Controllers+1+i))
 	}
 	for node := range t.scenario.Site.Nodes {
 		all = append(all, sim.NodeProcess(node))
@@ -167,7 +170,7 @@ func (t *trial) isolate(span time.Duration, targets ...sim.Process) {
 
 // strand lasts long enough for the others to recount.
 func (t *trial) strand(span time.Duration) {
-	nodes := t.processes()[1+len(t.controllers):]
+	nodes := t.processes()[1+len(t.controllers)+t.allocators:]
 	t.isolate(span+time.Second, append(t.some(nodes), t.victim())...)
 }
 

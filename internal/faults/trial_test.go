@@ -42,6 +42,7 @@ type trial struct {
 	gentle bool
 
 	controllers []site.ControllerID // all that ever ran
+	allocators  int                 // how many; their ids follow the founders'
 	newest      controller.View     // the furthest that any of them has applied
 	meter       meter
 	storm       storm
@@ -109,13 +110,14 @@ func (t *trial) run() (err error) {
 		}
 	}()
 	text := t.drawSite()
+	t.allocators = pick(t, 0, 0, 1, 5)
 	if t.scenario, err = scenario.Parse([]byte(text)); err != nil {
 		return err
 	}
-	if t.World, err = sim.New(t.scenario, sim.Options{SnapshotBytes: pick(t, 2<<10, 8<<10, 1<<20)}); err != nil {
+	if t.World, err = sim.New(t.scenario, sim.Options{SnapshotBytes: pick(t, 2<<10, 8<<10, 1<<20), Allocators: t.allocators}); err != nil {
 		return err
 	}
-	t.say("%s", text)
+	t.say("%s\nwith %d allocators", text, t.allocators)
 	t.controllers = slices.Clone(t.Members())
 	t.startMeter()
 	t.look()

@@ -28,7 +28,8 @@ type Site struct {
 	// Least is the least level, as a part of peak. 0 means state.DefaultLeast.
 	Least float64
 	// Nodes[i] is enrolled with id i+1.
-	Nodes []state.NodeSpec
+	Nodes      []state.NodeSpec
+	Allocators []state.Allocator
 	// Jobs[i] has id i+1, and is already running, whatever the watts.
 	Jobs []state.Spec
 }
@@ -50,6 +51,9 @@ func Build(g Site) (*state.State, error) {
 	since := g.At.Add(-seniority)
 	for i := range g.Nodes {
 		apply(g.At, state.Command{Enrol: &g.Nodes[i]})
+	}
+	for i := range g.Allocators {
+		apply(g.At, state.Command{SetAllocator: &g.Allocators[i]})
 	}
 	for _, spec := range g.Jobs {
 		apply(since, state.Command{Submit: &state.Submit{Spec: spec}})

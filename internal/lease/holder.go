@@ -342,7 +342,7 @@ func (h *Holder) FloorShare() float64 {
 	if !h.leased {
 		return 1
 	}
-	return max(h.route.Rating.FloorShare, 1)
+	return h.route.Rating.FloorShare()
 }
 
 // RoundTrip returns the smoothed time that replies take.

@@ -15,15 +15,17 @@ const floorShareSteps = 64
 // recount changes it. The zero Rating is none.
 type Rating struct {
 	Surge site.Surge
-	// FloorShare × its floor is a node's part of the cap. Those parts add up to no
-	// more than the site's cap, or over one feeder's nodes than that feeder's.
-	FloorShare float64
+	Steps uint32 // FloorShare × floorShareSteps
 }
 
-func (r Rating) within(s Rating) bool { return r.Surge.Within(s.Surge) && r.FloorShare <= s.FloorShare }
+// FloorShare × its floor is a node's part of the cap. Those parts add up to no more
+// than the site's cap, or over one feeder's nodes than that feeder's. It is at least 1.
+func (r Rating) FloorShare() float64 { return max(float64(r.Steps)/floorShareSteps, 1) }
+
+func (r Rating) within(s Rating) bool { return r.Surge.Within(s.Surge) && r.Steps <= s.Steps }
 
 func (r Rating) max(s Rating) Rating {
-	return Rating{r.Surge.Max(s.Surge), max(r.FloorShare, s.FloorShare)}
+	return Rating{r.Surge.Max(s.Surge), max(r.Steps, s.Steps)}
 }
 
 // surge returns the rating that the orders leave a feeder.
@@ -44,7 +46,7 @@ func (b *Book) rating(f *Feeder, surge site.Surge, siteFloors, floors site.Watts
 	if f.Cap != 0 {
 		share = min(share, float64(f.Cap)/float64(max(floors, 1)))
 	}
-	return Rating{surge, max(math.Floor(share*floorShareSteps)/floorShareSteps, 1)}
+	return Rating{surge, uint32(min(max(share, 1)*floorShareSteps, math.MaxUint32))}
 }
 
 // allows reports whether the orders allow a feeder's nodes to use a Rating.

@@ -59,6 +59,9 @@ func Call[T any](w *World, id site.ControllerID, timeout time.Duration,
 	}
 	w.At(w.now+timeout, func() { finish(*new(T), false) })
 	arrive := func(l *life) {
+		if l.allocator {
+			return // It has no API.
+		}
 		ask(l.controller, l.local(), func(value T) {
 			if trip, fate := w.route(&l.sender, Client); !fate.Drop {
 				w.At(w.control.now+trip+fate.Delay, func() { finish(value, true) })

@@ -32,6 +32,9 @@ func (w *World) found() (*state.State, error) {
 			w.clients.identify(job.Index, site.JobID(len(plan.Jobs)))
 		}
 	}
+	for i := range w.options.Allocators {
+		plan.Allocators = append(plan.Allocators, state.Allocator{ID: site.ControllerID(s.Site.Controllers + 1 + i), Address: fmt.Sprint("allocator-", i)})
+	}
 	founded, err := genesis.Build(plan)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
@@ -44,6 +47,9 @@ func (w *World) found() (*state.State, error) {
 		if err := m.disk.Write(batch); err != nil {
 			return nil, err
 		}
+	}
+	for range plan.Allocators {
+		w.newMachine().allocator = true
 	}
 	w.control.leader = 1
 	for _, m := range w.control.all {
@@ -80,9 +86,14 @@ func (w *World) Status(id site.ControllerID) (controller.Status, bool) {
 // Members returns the controllers that agents and clients know of.
 func (w *World) Members() []site.ControllerID { return w.control.members }
 
-// SetMembers tells the agents and clients of a new list of controllers.
+// SetMembers tells the agents, allocators and clients of a new list of controllers.
 func (w *World) SetMembers(members []site.ControllerID) {
 	w.control.members = slices.Clone(members)
+	for _, m := range w.control.all {
+		if m.allocator && m.life != nil {
+			m.life.do((*life).findControllers)
+		}
+	}
 	for i := range w.nodes {
 		if n := &w.nodes[i]; n.agent != nil {
 			n.agent.SetControllers(w.control.members)

@@ -36,10 +36,11 @@ type control struct {
 	now     time.Duration
 }
 
-// machine is where one controller runs.
+// machine is where one controller or allocator runs.
 type machine struct {
-	world *World
-	id    site.ControllerID
+	world     *World
+	id        site.ControllerID
+	allocator bool
 	sender
 	processor
 	clock clock
@@ -60,7 +61,7 @@ type machine struct {
 // life is one run of a controller's process. It is the ports of both halves.
 type life struct {
 	*machine
-	controller *controller.Controller
+	controller *controller.Controller // nil in an allocator
 	host       *allocator.Host
 	requests   []delivery // that wait in its socket
 }
@@ -95,8 +96,12 @@ func (m *machine) revive() {
 		config := consensus.Config{Self: m.id, Peers: slices.Clone(w.control.members), Boot: boot, SnapshotBytes: w.options.SnapshotBytes}
 		l := &life{machine: m}
 		m.life = l
-		l.host = allocator.New(now, allocator.Config{ID: m.id, Boot: boot, Clock: wall}, hostPorts{l})
-		l.controller = controller.New(now, controller.Config{Consensus: config, Clock: wall}, m.disk.Load(), l)
+		l.host = allocator.New(now, allocator.Config{ID: m.id, Boot: boot, Clock: wall, Allocator: m.allocator}, hostPorts{l})
+		if m.allocator {
+			l.findControllers()
+		} else {
+			l.controller = controller.New(now, controller.Config{Consensus: config, Clock: wall}, m.disk.Load(), l)
+		}
 	}
 	if m.stalls == 0 {
 		for _, write := range m.stalled {
@@ -113,6 +118,10 @@ func (m *machine) revive() {
 	m.schedule(0)
 }
 
+func (l *life) findControllers() {
+	l.host.Update(l.local(), allocator.Update{Controllers: l.world.control.members})
+}
+
 func (m *machine) local() mono.Time { return m.clock.local(m.world.control.now) }
 
 // schedule sets the timers, to no sooner than rest from now.
@@ -120,7 +129,9 @@ func (m *machine) schedule(rest time.Duration) {
 	m.controlDue, m.hostDue = agenda.Never, agenda.Never
 	if l := m.life; l != nil && m.paused == 0 {
 		soonest := m.world.control.now + rest
-		m.controlDue = max(soonest, m.clock.virtual(l.controller.Next()))
+		if !m.allocator {
+			m.controlDue = max(soonest, m.clock.virtual(l.controller.Next()))
+		}
 		m.hostDue = max(soonest, m.clock.virtual(l.host.Next()))
 	}
 }
@@ -271,5 +282,7 @@ func (h hostPorts) Telemetry(to site.ControllerID, telemetry *wire.Telemetry) {
 
 // Tell implements allocator.Ports.
 func (h hostPorts) Tell(news allocator.News) {
-	h.later(handOver, func(l *life) { l.controller.News(l.local(), news) })
+	if !h.allocator {
+		h.later(handOver, func(l *life) { l.controller.News(l.local(), news) })
+	}
 }

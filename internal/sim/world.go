@@ -30,13 +30,15 @@ const (
 	plantStride = 2 * time.Millisecond
 )
 
-// Options tunes a run. Only SnapshotBytes changes its outcome.
+// Options tunes a run. Only SnapshotBytes and Allocators change its outcome.
 type Options struct {
 	rig.Options
 	// Workers is how many goroutines share the work; 0 means 1.
 	Workers int
 	// SnapshotBytes is as in consensus.Config.
 	SnapshotBytes int
+	// Allocators is how many run beside the controllers, with the ids that follow theirs.
+	Allocators int
 }
 
 // World is a site in virtual time. Its methods are for use between runs, and in

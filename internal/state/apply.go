@@ -57,6 +57,8 @@ func (s *State) dispatch(c *Command) Result {
 		return s.removeNode(c.At, c.RemoveNode.Node)
 	case c.SetCap != nil:
 		return s.setCap(c.At, c.By, c.SetCap)
+	case c.SetAllocator != nil:
+		return s.setAllocator(c.SetAllocator)
 	case c.SetSwing != nil:
 		return s.setSwing(c.SetSwing)
 	case c.ConfirmCap != nil:

@@ -28,10 +28,11 @@ type Command struct {
 	RevokeNode *RevokeNode `cbor:"22,keyasint,omitempty"`
 	RemoveNode *RemoveNode `cbor:"23,keyasint,omitempty"`
 
-	SetCap      *SetCap      `cbor:"30,keyasint,omitempty"`
-	IssueToken  *Token       `cbor:"31,keyasint,omitempty"`
-	RevokeToken *RevokeToken `cbor:"32,keyasint,omitempty"`
-	SetSwing    *SetSwing    `cbor:"33,keyasint,omitempty"`
+	SetCap       *SetCap      `cbor:"30,keyasint,omitempty"`
+	IssueToken   *Token       `cbor:"31,keyasint,omitempty"`
+	RevokeToken  *RevokeToken `cbor:"32,keyasint,omitempty"`
+	SetSwing     *SetSwing    `cbor:"33,keyasint,omitempty"`
+	SetAllocator *Allocator   `cbor:"34,keyasint,omitempty"`
 
 	// These end the two holds that a restore begins with.
 	ConfirmCap   *ConfirmCap   `cbor:"38,keyasint,omitempty"`
@@ -167,6 +168,8 @@ type Result struct {
 	Job     site.JobID  // of a Submit
 	Node    site.NodeID // of an Enrol
 	Era     uint64      // of that node
+	// SurgeRemoved is the rating that a SetCap with none has taken from a cap.
+	SurgeRemoved site.Surge
 	// Duplicate reports that an earlier command had already done the same.
 	Duplicate bool
 }

@@ -58,6 +58,8 @@ func (c *Command) Check() *Refusal {
 		own = checkText("reason", c.Drain.Reason, MaxTextBytes)
 	case c.SetCap != nil:
 		own = c.SetCap.check()
+	case c.SetAllocator != nil:
+		own = c.SetAllocator.check()
 	case c.SetSwing != nil:
 		if budget := c.SetSwing.Budget; budget != nil && (*budget < 0 || *budget >= NoCap) {
 			own = refuse(Invalid, "swing: %v is not between 0 and 10 TW", *budget)

@@ -105,9 +105,9 @@ func (s *State) setCap(at site.Time, by string, c *SetCap) Result {
 		return refused(Conflict, "key %q already names a change of cap, which later ones have followed", c.Key)
 	}
 	var err error
-	oldSurge := book.Surge
+	var oldSurge site.Surge
 	if c.Feeder == nil {
-		change.Old = book.Cap % NoCap // a first cap replaces none
+		change.Old, oldSurge = book.Cap%NoCap, book.Surge // a first cap replaces none
 		err = book.SetCap(c.Watts, c.Surge)
 	} else {
 		if int(*c.Feeder) < len(book.Feeders) {
@@ -118,11 +118,13 @@ func (s *State) setCap(at site.Time, by string, c *SetCap) Result {
 	switch {
 	case err != nil:
 		return refused(NeverFits, "%v", err)
-	case change.Old == change.New && (oldSurge == c.Surge || c.Watts == 0) && c.Key == "":
+	case change.Old == change.New && oldSurge == c.Surge && c.Key == "":
 		return Result{Duplicate: true}
 	}
-	s.recordCapChange(change)
-	return Result{}
+	if s.recordCapChange(change); c.Surge.Rated() || c.Watts == 0 {
+		return Result{}
+	}
+	return Result{SurgeRemoved: oldSurge}
 }
 
 // recordCapChange adds to the history of the caps. The key of the change that falls

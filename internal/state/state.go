@@ -46,7 +46,7 @@ type State struct {
 	changes Changes
 }
 
-// head is the stored part that is no table. Its slices are replaced, never changed.
+// head is the stored part that is no table. Its slices and maps are replaced, never changed.
 type head struct {
 	Least    float64     `cbor:"1,keyasint"`
 	LastJob  site.JobID  `cbor:"2,keyasint"`
@@ -68,6 +68,8 @@ type head struct {
 	// one that an earlier release founded.
 	Era   uint64 `cbor:"11,keyasint,omitempty"`
 	Swing Swing  `cbor:"12,keyasint,omitzero"`
+	// Allocators has the address of each of the Book's.
+	Allocators map[site.ControllerID]string `cbor:"13,keyasint,omitempty"`
 
 	// KeyID identifies the cluster's key. It is no secret, and is 0 if not known.
 	KeyID uint64 `cbor:"20,keyasint,omitempty"`

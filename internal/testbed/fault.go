@@ -49,19 +49,19 @@ func (s *Site) Signal(signal syscall.Signal, names ...Name) error {
 	return s.each(func(m *remote) error { return m.call("Signal", Signal{signal, names}, nil) })
 }
 
-// Start starts controllers and agents that are not running. Guards are their agents' to start.
+// Start starts controllers, allocators and agents that are not running. Guards are their agents' to start.
 func (s *Site) Start(names ...Name) error {
 	var nodes []int
 	for _, name := range names {
 		if name.Role == Agent {
 			nodes = append(nodes, name.N)
 		}
-		if name.Role != Controller {
+		if !name.seated() {
 			continue
 		}
 		id := site.ControllerID(name.N)
 		m, config := s.place(name)
-		rig := controllerd.Rig{Config: config, Clock: s.clockOf(name)}
+		rig := controllerd.Rig{Config: config, Allocator: name.Role == Allocator, Clock: s.clockOf(name)}
 		s.mu.Lock()
 		if s.zero != 0 {
 			s.restarted[id] = time.Now()
@@ -93,16 +93,16 @@ func (s *Site) Refound(name Name, founding *controllerd.Founding) error {
 	return m.call("Reset", Reset{Name: name, Founding: founding, Config: config}, nil)
 }
 
-// place returns a process's machine and, for a controller, its configuration.
+// place returns a process's machine and, for a controller or an allocator, its configuration.
 func (s *Site) place(name Name) (*remote, controllerd.Config) {
-	if name.Role != Controller {
+	if !name.seated() {
 		return s.machines[slices.IndexFunc(s.machines, func(m *remote) bool { return name.N < m.first+m.count })], controllerd.Config{}
 	}
 	config := controllerd.Config{ID: site.ControllerID(name.N), Peers: s.Addresses()}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	m := s.seats[config.ID].machine
-	if config.Listen = config.Peers[config.ID]; m.process == nil {
+	if config.Listen = s.seats[config.ID].address; m.process == nil {
 		config.Listen = config.Listen[strings.LastIndex(config.Listen, ":"):]
 	}
 	return m, config

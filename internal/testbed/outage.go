@@ -10,12 +10,12 @@ import (
 	"splay/internal/site"
 )
 
-// errLost is the error of a call to a machine that has only controllers, and has gone.
+// errLost is the error of a call to a machine that has no nodes, and has gone.
 var errLost = errors.New("the machine is out of reach")
 
-// Outage is the loss of a controller's machine, by no event of the scenario.
+// Outage is the loss of a controller's or an allocator's machine, by no event of the scenario.
 type Outage struct {
-	Controller  site.ControllerID
+	Name        Name
 	Leader      bool          // it was leading
 	From, Until time.Duration // Until is 0 if the machine has not come back
 }
@@ -27,7 +27,7 @@ func (s *Site) regain(ctx context.Context, m *remote) error {
 	maps.DeleteFunc(seats, func(_ site.ControllerID, place seat) bool { return place.machine != m })
 	first := len(s.outages)
 	for id := range seats {
-		s.outages = append(s.outages, Outage{Controller: id, Leader: id == s.standings[id].Leader, From: s.Now()})
+		s.outages = append(s.outages, Outage{Name: seatedName(id), Leader: id == s.standings[id].Leader, From: s.Now()})
 	}
 	s.mu.Unlock()
 	_ = m.close()
@@ -44,7 +44,7 @@ func (s *Site) regain(ctx context.Context, m *remote) error {
 	s.mu.Unlock()
 	err := m.call("Setup", m.plan, nil)
 	for id := range seats {
-		err = errors.Join(err, s.Start(ControllerName(id)))
+		err = errors.Join(err, s.Start(seatedName(id)))
 	}
 	return err
 }

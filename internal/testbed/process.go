@@ -27,11 +27,12 @@ type Role string
 // The roles.
 const (
 	Controller Role = "controller"
+	Allocator  Role = "allocator"
 	Agent      Role = "agent"
 	Guard      Role = "guard"
 )
 
-// Name names a process: a controller by its id, and an agent or a guard by the
+// Name names a process: a controller or an allocator by its id, and an agent or a guard by the
 // index in the site of its first node.
 type Name struct {
 	Role Role
@@ -41,10 +42,24 @@ type Name struct {
 // ControllerName names a controller's process.
 func ControllerName(id site.ControllerID) Name { return Name{Controller, int(id)} }
 
+// firstAllocator is the id of a site's first allocator.
+const firstAllocator = 101
+
+// seatedName names the controller or allocator that has an id.
+func seatedName(id site.ControllerID) Name {
+	if id >= firstAllocator {
+		return Name{Allocator, int(id)}
+	}
+	return ControllerName(id)
+}
+
+// seated reports whether the process has an address, as controllers and allocators do.
+func (n Name) seated() bool { return n.Role == Controller || n.Role == Allocator }
+
 // String returns the name of the process's directory.
 func (n Name) String() string {
-	if n.Role == Controller {
-		return fmt.Sprintf("controller-%d", n.N)
+	if n.seated() {
+		return fmt.Sprintf("%s-%d", n.Role, n.N)
 	}
 	return fmt.Sprintf("node-%d", n.N+1)
 }
@@ -143,11 +158,11 @@ func (m *Machine) StartAgents(starts []AgentStart, _ *None) error {
 	return nil
 }
 
-// StartController starts a controller. The machine fills in its directories.
+// StartController starts a controller or an allocator. The machine fills in its directories.
 func (m *Machine) StartController(rig controllerd.Rig, _ *None) error {
 	id := rig.Config.ID
-	rig.Config.DataDir, rig.Config.Credentials = m.dir(ControllerName(id)), m.credentials
-	p, err := m.start(ControllerName(id), &rig, 1024)
+	rig.Config.DataDir, rig.Config.Credentials = m.dir(seatedName(id)), m.credentials
+	p, err := m.start(seatedName(id), &rig, 1024)
 	if err != nil {
 		return err
 	}
@@ -168,12 +183,12 @@ func (m *Machine) StartController(rig controllerd.Rig, _ *None) error {
 	return nil
 }
 
-// Impose gives each of the machine's controllers its conditions.
+// Impose gives each of the machine's controllers and allocators its conditions.
 func (m *Machine) Impose(conditions map[site.ControllerID]controllerd.Conditions, _ *None) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for id, c := range conditions {
-		if p := m.processes[ControllerName(id)]; p != nil {
+		if p := m.processes[seatedName(id)]; p != nil {
 			p.link.Send(&c)
 		}
 	}
@@ -274,7 +289,7 @@ func (m *Machine) names(role Role) (names []Name) {
 
 // stopAll stops the agents, which may need the controllers to the last, and then the rest.
 func (m *Machine) stopAll() error {
-	agents, controllers := m.names(Agent), m.names(Controller)
+	agents, controllers := m.names(Agent), append(m.names(Controller), m.names(Allocator)...)
 	return errors.Join(
 		m.Signal(Signal{syscall.SIGCONT, agents}, nil), m.Signal(Signal{syscall.SIGTERM, agents}, nil),
 		m.Signal(Signal{syscall.SIGKILL, m.names(Guard)}, nil),

@@ -11,6 +11,7 @@ import (
 	"net/rpc"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -92,7 +93,7 @@ type remote struct {
 	first, count int            // its nodes
 	zero         mono.Time      // time 0 on its clock
 	plan         Plan
-	// expendable says that the run can go on without it: it has only controllers, and time 0 has passed.
+	// expendable says that the run can go on without it: it has no nodes, and time 0 has passed.
 	expendable atomic.Bool
 }
 
@@ -166,7 +167,7 @@ func (r *remote) offset() (ahead, doubt time.Duration, err error) {
 // Logs returns the end of each log that the machine's processes have written.
 func (m *Machine) Logs(_ None, logs *map[Name][]byte) error {
 	*logs = map[Name][]byte{}
-	for _, name := range append(m.names(Controller), m.names(Agent)...) {
+	for _, name := range slices.Concat(m.names(Controller), m.names(Allocator), m.names(Agent)) {
 		if text, _ := os.ReadFile(m.dir(name) + ".log"); len(text) > 0 {
 			(*logs)[name] = text[max(0, len(text)-1<<16):]
 		}

@@ -1,7 +1,6 @@
 package testbed
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -37,11 +36,13 @@ type Config struct {
 
 	// Machines are the addresses of the `splay plant` processes that share the
 	// nodes. If there are none, all runs here. Controllers take turns on
-	// ControllerMachines, or else on the same ones.
-	Machines, ControllerMachines []string
+	// ControllerMachines, and allocators on AllocatorMachines, or else on the same ones.
+	Machines, ControllerMachines, AllocatorMachines []string
+	Allocators                                      int
 	// AgentsPerProcess is 1 if zero. With more, guards have no process of their own.
 	AgentsPerProcess int
-	// Port is the first controller's; each takes two. If it is zero, free ones are found.
+	// Port is the first controller's; each takes two, and so do the allocators, from
+	// AllocatorPorts above it. If it is zero, free ones are found.
 	Port int
 
 	// Resume starts the controllers on the disks that Dir has, and founds nothing.
@@ -52,6 +53,9 @@ type Config struct {
 	// Meter takes the plant's readings. It may be nil.
 	Meter Meter
 }
+
+// AllocatorPorts is how far above [Config.Port] the allocators' ports begin.
+const AllocatorPorts = 2 * scenario.MaxControllers
 
 // ErrRefused marks a scenario whose site cannot be founded.
 var ErrRefused = errors.New("the site cannot be founded")
@@ -88,7 +92,7 @@ type Site struct {
 	merger   merger
 }
 
-// seat is a controller's place.
+// seat is a controller's or an allocator's place.
 type seat struct {
 	machine *remote
 	port    int
@@ -157,11 +161,7 @@ func (s *Site) genesis() (*state.State, error) {
 			s.Running = append(s.Running, job.Index)
 		}
 	}
-	first, err := genesis.Build(plan)
-	if err == nil {
-		s.founding = controllerd.NewFounding(first.Encode())
-	}
-	return first, err
+	return genesis.Build(plan)
 }
 
 // secret returns what a node would have enrolled with.
@@ -180,7 +180,7 @@ func (s *Site) setUp(ctx context.Context, first *state.State) error {
 	if err != nil {
 		return err
 	}
-	for i, address := range append(slices.Clip(addresses), s.config.ControllerMachines...) {
+	for i, address := range slices.Concat(addresses, s.config.ControllerMachines, s.config.AllocatorMachines) {
 		m, err := connect(ctx, address, s.config.Credentials)
 		if err != nil {
 			return err
@@ -208,13 +208,31 @@ func (s *Site) setUp(ctx context.Context, first *state.State) error {
 			return err
 		}
 	}
+	for i := range site.ControllerID(s.config.Allocators) {
+		address, err := s.Seat(firstAllocator + i)
+		if err != nil {
+			return err
+		}
+		if result, _ := first.Apply(&state.Command{SetAllocator: &state.Allocator{ID: firstAllocator + i, Address: address}}); result.Refusal != nil {
+			return fmt.Errorf("%w: %w", ErrRefused, result.Refusal)
+		}
+	}
+	s.founding = controllerd.NewFounding(first.Encode())
 	return nil
 }
 
-// Seat finds a machine and ports for a new controller, and returns its address.
+// Seat finds a machine and ports for a new controller or allocator, and returns its address.
 func (s *Site) Seat(id site.ControllerID) (string, error) {
-	machines := s.machines[len(s.machines)-cmp.Or(len(s.config.ControllerMachines), len(s.machines)):]
-	m, port := machines[int(id-1)%len(machines)], s.config.Port+2*int(id-1)
+	shared := max(len(s.config.Machines), 1)
+	controllers := shared + len(s.config.ControllerMachines)
+	machines, turn, port := s.machines[shared:controllers], int(id-1), s.config.Port
+	if id >= firstAllocator {
+		machines, turn, port = s.machines[controllers:], int(id-firstAllocator), port+AllocatorPorts
+	}
+	if len(machines) == 0 {
+		machines = s.machines[:shared]
+	}
+	m, port := machines[turn%len(machines)], port+2*turn
 	if s.config.Port == 0 {
 		if err := m.call("Ports", None(true), &port); err != nil {
 			return "", err
@@ -233,7 +251,9 @@ func (s *Site) Addresses() map[site.ControllerID]string {
 	defer s.mu.Unlock()
 	addresses := map[site.ControllerID]string{}
 	for id, seat := range s.seats {
-		addresses[id] = seat.address
+		if id < firstAllocator {
+			addresses[id] = seat.address
+		}
 	}
 	return addresses
 }
@@ -247,8 +267,11 @@ func (s *Site) startControllers(ctx context.Context) error {
 			}
 		}
 	}
+	for i := range site.ControllerID(s.config.Allocators) {
+		ids = append(ids, firstAllocator+i)
+	}
 	for _, id := range ids {
-		if err := s.Start(ControllerName(id)); err != nil {
+		if err := s.Start(seatedName(id)); err != nil {
 			return err
 		}
 	}
@@ -273,7 +296,7 @@ func (s *Site) AwaitReady(ctx context.Context, ids ...site.ControllerID) error {
 		case err := <-s.Failed:
 			return err
 		case <-ctx.Done():
-			return fmt.Errorf("controller %d is not ready: %w", ids[0], ctx.Err())
+			return fmt.Errorf("%s is not ready: %w", seatedName(ids[0]), ctx.Err())
 		case <-time.After(5 * time.Millisecond):
 		}
 	}

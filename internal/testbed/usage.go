@@ -50,7 +50,7 @@ func (m *Machine) Usage(_ None, usage *[]Usage) error {
 		}
 	}
 	add(Name{Plants, m.plan.First}, os.Getpid())
-	for _, role := range []Role{Controller, Agent, Guard} {
+	for _, role := range []Role{Controller, Allocator, Agent, Guard} {
 		for _, name := range m.names(role) {
 			if pid, _ := m.pid(name); pid != 0 {
 				add(name, pid)
@@ -96,7 +96,7 @@ func (s *Site) RoundTrips() (*histogram.Counts, error) {
 }
 
 // Since returns the usage between two readings, of the processes that ran
-// throughout, and of the controllers that started in between.
+// throughout, and of the controllers and allocators that started in between.
 func Since(before, after []Usage) []Usage {
 	type process struct {
 		Name
@@ -111,7 +111,7 @@ func Since(before, after []Usage) []Usage {
 		if first, ok := earlier[process{u.Name, u.PID}]; ok {
 			u.CPU, u.From = u.CPU-first.CPU, first.To
 			between = append(between, u)
-		} else if u.Name.Role == Controller {
+		} else if u.Name.seated() {
 			between = append(between, u)
 		}
 	}

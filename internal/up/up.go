@@ -38,9 +38,9 @@ const restartAfter = 10 * time.Second
 // Options says where the cluster lives.
 type Options struct {
 	Dir string
-	// Port and Scenario count only for a new cluster. If they are zero there are defaults.
-	Port     int
-	Scenario *scenario.Scenario
+	// These count only for a new cluster. If they are zero there are defaults.
+	Port, Allocators int
+	Scenario         *scenario.Scenario
 }
 
 // ErrOptions marks options that cannot work.
@@ -48,9 +48,10 @@ var ErrOptions = errors.New("cannot start")
 
 // plan is what a cluster was first started with.
 type plan struct {
-	Version  int             `json:"version"`
-	Port     int             `json:"port"`
-	Scenario json.RawMessage `json:"scenario"`
+	Version    int             `json:"version"`
+	Port       int             `json:"port"`
+	Allocators int             `json:"allocators,omitzero"`
+	Scenario   json.RawMessage `json:"scenario"`
 }
 
 const (
@@ -184,8 +185,8 @@ func configure(dir string, options Options) (testbed.Config, error) {
 	case err != nil:
 	case json.Unmarshal(data, &p) != nil || p.Version != planVersion:
 		err = fmt.Errorf("%s is damaged, or from another release", path)
-	case options.Scenario != nil || options.Port != 0 && options.Port != p.Port:
-		err = fmt.Errorf("%s already holds a cluster, whose scenario and port cannot change; delete it or choose another --dir", dir)
+	case options.Scenario != nil || options.Port != 0 && options.Port != p.Port || options.Allocators != 0 && options.Allocators != p.Allocators:
+		err = fmt.Errorf("%s already holds a cluster, whose scenario, port and allocators cannot change; delete it or choose another --dir", dir)
 	}
 	if err != nil {
 		return config, err
@@ -193,12 +194,12 @@ func configure(dir string, options Options) (testbed.Config, error) {
 	if config.Scenario, err = scenario.Parse(p.Scenario); err != nil {
 		return config, fmt.Errorf("%s: %w", path, err)
 	}
-	config.Port = p.Port
+	config.Port, config.Allocators = p.Port, p.Allocators
 	for id := range site.ControllerID(config.Scenario.Site.Controllers) {
 		_, err := os.Stat(filepath.Join(dir, testbed.ControllerName(id+1).String()))
 		config.Resume = config.Resume || err == nil
 	}
-	if err := testbed.FreePorts(p.Port, 2*config.Scenario.Site.Controllers); err != nil {
+	if err := cmp.Or(testbed.FreePorts(p.Port, 2*config.Scenario.Site.Controllers), testbed.FreePorts(p.Port+testbed.AllocatorPorts, 2*p.Allocators)); err != nil {
 		return config, fmt.Errorf("this cluster's ports are taken: %w", err)
 	}
 	return config, nil
@@ -208,13 +209,13 @@ func newPlan(dir string, options Options) (p plan, err error) {
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return p, fmt.Errorf("%s is not empty, and holds no cluster of splay up's; choose another --dir", dir)
 	}
-	p = plan{Version: planVersion, Port: cmp.Or(options.Port, DefaultPort), Scenario: fleet}
+	p = plan{Version: planVersion, Port: cmp.Or(options.Port, DefaultPort), Allocators: options.Allocators, Scenario: fleet}
 	if options.Scenario != nil {
 		if p.Scenario, err = options.Scenario.JSON(); err != nil {
 			return p, err
 		}
 	}
-	const ports = 2 * scenario.MaxControllers
+	ports := testbed.AllocatorPorts + 2*p.Allocators
 	for testbed.FreePorts(p.Port, ports) != nil && options.Port == 0 && p.Port < DefaultPort+1000 {
 		p.Port += 20
 	}

@@ -13,7 +13,7 @@ import (
 	"splay/internal/testbed"
 )
 
-var welcomeText = template.Must(template.New("").Parse(`splay is up{{if .Resumed}} again{{end}}: {{.Site.Controllers}} controllers and {{.Site.Nodes}} nodes, each a real process, with {{.GPUs}} simulated
+var welcomeText = template.Must(template.New("").Parse(`splay is up{{if .Resumed}} again{{end}}: {{.Site.Controllers}} controllers{{with .Allocators}}, {{.}} allocators{{end}} and {{.Site.Nodes}} nodes, each a real process, with {{.GPUs}} simulated
 accelerators{{if not .Resumed}} under a cap of {{.Cap}}{{end}}. State and logs are in {{.Dir}}.
 
 Open the dashboard, and press "Throw the fleet into step":
@@ -37,7 +37,7 @@ Ctrl-C stops it.
 func welcome(out io.Writer, config *testbed.Config, address, link string) error {
 	s := config.Scenario
 	return welcomeText.Execute(out, map[string]any{
-		"Resumed": config.Resume, "Site": s.Site, "GPUs": s.Accelerators(), "Cap": site.Watts(s.Site.CapW), "Dir": config.Dir,
+		"Resumed": config.Resume, "Site": s.Site, "Allocators": config.Allocators, "GPUs": s.Accelerators(), "Cap": site.Watts(s.Site.CapW), "Dir": config.Dir,
 		"Splay": quote(os.Args[0]), "Address": address, "Link": link,
 		"CA": quote(filepath.Join(config.Dir, auth.CAFile)), "Token": quote(filepath.Join(config.Dir, auth.TokenFile)),
 	})

@@ -416,6 +416,366 @@ func (*RemoveControllerResponse) Descriptor() ([]byte, []int) {
 	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
+// Allocator is a process that serves leases in the controllers' place, and has no vote.
+type Allocator struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Feeders []uint32               `protobuf:"varint,3,rep,packed,name=feeders,proto3" json:"feeders,omitempty"`
+	// Whether the controller that answered heard it, up to a second ago. The rest is set only then.
+	Up    bool   `protobuf:"varint,4,opt,name=up,proto3" json:"up,omitempty"`
+	Nodes uint32 `protobuf:"varint,5,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// It is slowing its nodes down, and may be turning some away.
+	Overloaded    bool   `protobuf:"varint,6,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	Version       string `protobuf:"bytes,7,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Allocator) Reset() {
+	*x = Allocator{}
+	mi := &file_splay_v1_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Allocator) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Allocator) ProtoMessage() {}
+
+func (x *Allocator) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Allocator.ProtoReflect.Descriptor instead.
+func (*Allocator) Descriptor() ([]byte, []int) {
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Allocator) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Allocator) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Allocator) GetFeeders() []uint32 {
+	if x != nil {
+		return x.Feeders
+	}
+	return nil
+}
+
+func (x *Allocator) GetUp() bool {
+	if x != nil {
+		return x.Up
+	}
+	return false
+}
+
+func (x *Allocator) GetNodes() uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+func (x *Allocator) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
+}
+
+func (x *Allocator) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+type ListAllocatorsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Consistency   Consistency            `protobuf:"varint,1,opt,name=consistency,proto3,enum=splay.v1.Consistency" json:"consistency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAllocatorsRequest) Reset() {
+	*x = ListAllocatorsRequest{}
+	mi := &file_splay_v1_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAllocatorsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAllocatorsRequest) ProtoMessage() {}
+
+func (x *ListAllocatorsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAllocatorsRequest.ProtoReflect.Descriptor instead.
+func (*ListAllocatorsRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListAllocatorsRequest) GetConsistency() Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return Consistency_CONSISTENCY_UNSPECIFIED
+}
+
+type ListAllocatorsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Freshness     *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Allocators    []*Allocator           `protobuf:"bytes,2,rep,name=allocators,proto3" json:"allocators,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAllocatorsResponse) Reset() {
+	*x = ListAllocatorsResponse{}
+	mi := &file_splay_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAllocatorsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAllocatorsResponse) ProtoMessage() {}
+
+func (x *ListAllocatorsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAllocatorsResponse.ProtoReflect.Descriptor instead.
+func (*ListAllocatorsResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListAllocatorsResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *ListAllocatorsResponse) GetAllocators() []*Allocator {
+	if x != nil {
+		return x.Allocators
+	}
+	return nil
+}
+
+type AddAllocatorRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No controller may have the same.
+	Id            uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddAllocatorRequest) Reset() {
+	*x = AddAllocatorRequest{}
+	mi := &file_splay_v1_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddAllocatorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddAllocatorRequest) ProtoMessage() {}
+
+func (x *AddAllocatorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddAllocatorRequest.ProtoReflect.Descriptor instead.
+func (*AddAllocatorRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AddAllocatorRequest) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AddAllocatorRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type AddAllocatorResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddAllocatorResponse) Reset() {
+	*x = AddAllocatorResponse{}
+	mi := &file_splay_v1_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddAllocatorResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddAllocatorResponse) ProtoMessage() {}
+
+func (x *AddAllocatorResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddAllocatorResponse.ProtoReflect.Descriptor instead.
+func (*AddAllocatorResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+type RemoveAllocatorRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveAllocatorRequest) Reset() {
+	*x = RemoveAllocatorRequest{}
+	mi := &file_splay_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveAllocatorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveAllocatorRequest) ProtoMessage() {}
+
+func (x *RemoveAllocatorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveAllocatorRequest.ProtoReflect.Descriptor instead.
+func (*RemoveAllocatorRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RemoveAllocatorRequest) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+type RemoveAllocatorResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveAllocatorResponse) Reset() {
+	*x = RemoveAllocatorResponse{}
+	mi := &file_splay_v1_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveAllocatorResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveAllocatorResponse) ProtoMessage() {}
+
+func (x *RemoveAllocatorResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveAllocatorResponse.ProtoReflect.Descriptor instead.
+func (*RemoveAllocatorResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{13}
+}
+
 type StepDownRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -424,7 +784,7 @@ type StepDownRequest struct {
 
 func (x *StepDownRequest) Reset() {
 	*x = StepDownRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[7]
+	mi := &file_splay_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +796,7 @@ func (x *StepDownRequest) String() string {
 func (*StepDownRequest) ProtoMessage() {}
 
 func (x *StepDownRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[7]
+	mi := &file_splay_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +809,7 @@ func (x *StepDownRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepDownRequest.ProtoReflect.Descriptor instead.
 func (*StepDownRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type StepDownResponse struct {
@@ -461,7 +821,7 @@ type StepDownResponse struct {
 
 func (x *StepDownResponse) Reset() {
 	*x = StepDownResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[8]
+	mi := &file_splay_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +833,7 @@ func (x *StepDownResponse) String() string {
 func (*StepDownResponse) ProtoMessage() {}
 
 func (x *StepDownResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[8]
+	mi := &file_splay_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +846,7 @@ func (x *StepDownResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepDownResponse.ProtoReflect.Descriptor instead.
 func (*StepDownResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StepDownResponse) GetLeader() uint32 {
@@ -505,7 +865,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[9]
+	mi := &file_splay_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +877,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[9]
+	mi := &file_splay_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +890,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TrustDiskRequest) GetId() uint32 {
@@ -548,7 +908,7 @@ type TrustDiskResponse struct {
 
 func (x *TrustDiskResponse) Reset() {
 	*x = TrustDiskResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[10]
+	mi := &file_splay_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +920,7 @@ func (x *TrustDiskResponse) String() string {
 func (*TrustDiskResponse) ProtoMessage() {}
 
 func (x *TrustDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[10]
+	mi := &file_splay_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +933,7 @@ func (x *TrustDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskResponse.ProtoReflect.Descriptor instead.
 func (*TrustDiskResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 type BackupRequest struct {
@@ -586,7 +946,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[11]
+	mi := &file_splay_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +958,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[11]
+	mi := &file_splay_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +971,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupRequest) GetStale() bool {
@@ -630,7 +990,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[12]
+	mi := &file_splay_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +1002,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[12]
+	mi := &file_splay_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +1015,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -675,7 +1035,7 @@ type ConfirmCapRequest struct {
 
 func (x *ConfirmCapRequest) Reset() {
 	*x = ConfirmCapRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[13]
+	mi := &file_splay_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +1047,7 @@ func (x *ConfirmCapRequest) String() string {
 func (*ConfirmCapRequest) ProtoMessage() {}
 
 func (x *ConfirmCapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[13]
+	mi := &file_splay_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +1060,7 @@ func (x *ConfirmCapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmCapRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmCapRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConfirmCapRequest) GetCapW() float64 {
@@ -718,7 +1078,7 @@ type ConfirmCapResponse struct {
 
 func (x *ConfirmCapResponse) Reset() {
 	*x = ConfirmCapResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[14]
+	mi := &file_splay_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +1090,7 @@ func (x *ConfirmCapResponse) String() string {
 func (*ConfirmCapResponse) ProtoMessage() {}
 
 func (x *ConfirmCapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[14]
+	mi := &file_splay_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +1103,7 @@ func (x *ConfirmCapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmCapResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmCapResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 type ReleaseQueueRequest struct {
@@ -754,7 +1114,7 @@ type ReleaseQueueRequest struct {
 
 func (x *ReleaseQueueRequest) Reset() {
 	*x = ReleaseQueueRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[15]
+	mi := &file_splay_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +1126,7 @@ func (x *ReleaseQueueRequest) String() string {
 func (*ReleaseQueueRequest) ProtoMessage() {}
 
 func (x *ReleaseQueueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[15]
+	mi := &file_splay_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +1139,7 @@ func (x *ReleaseQueueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseQueueRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseQueueRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 type ReleaseQueueResponse struct {
@@ -790,7 +1150,7 @@ type ReleaseQueueResponse struct {
 
 func (x *ReleaseQueueResponse) Reset() {
 	*x = ReleaseQueueResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[16]
+	mi := &file_splay_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +1162,7 @@ func (x *ReleaseQueueResponse) String() string {
 func (*ReleaseQueueResponse) ProtoMessage() {}
 
 func (x *ReleaseQueueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[16]
+	mi := &file_splay_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +1175,7 @@ func (x *ReleaseQueueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseQueueResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseQueueResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 // Token describes a bearer token, without its secret.
@@ -834,7 +1194,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[17]
+	mi := &file_splay_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +1206,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[17]
+	mi := &file_splay_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +1219,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Token) GetId() string {
@@ -919,7 +1279,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[18]
+	mi := &file_splay_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1291,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[18]
+	mi := &file_splay_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1304,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreateTokenRequest) GetRole() string {
@@ -986,7 +1346,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[19]
+	mi := &file_splay_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1358,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[19]
+	mi := &file_splay_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1371,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -1039,7 +1399,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[20]
+	mi := &file_splay_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1411,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[20]
+	mi := &file_splay_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1424,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListTokensRequest) GetConsistency() Consistency {
@@ -1099,7 +1459,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[21]
+	mi := &file_splay_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1471,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[21]
+	mi := &file_splay_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1484,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListTokensResponse) GetFreshness() *Freshness {
@@ -1157,7 +1517,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[22]
+	mi := &file_splay_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1529,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[22]
+	mi := &file_splay_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1542,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -1200,7 +1560,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[23]
+	mi := &file_splay_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1572,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[23]
+	mi := &file_splay_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1585,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 type WhoAmIRequest struct {
@@ -1236,7 +1596,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[24]
+	mi := &file_splay_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1608,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[24]
+	mi := &file_splay_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1621,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 type WhoAmIResponse struct {
@@ -1275,7 +1635,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[25]
+	mi := &file_splay_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1647,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[25]
+	mi := &file_splay_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1660,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WhoAmIResponse) GetToken() *Token {
@@ -1348,7 +1708,31 @@ const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\x15AddControllerResponse\")\n" +
 	"\x17RemoveControllerRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\"\x1a\n" +
-	"\x18RemoveControllerResponse\"\x11\n" +
+	"\x18RemoveControllerResponse\"\xaf\x01\n" +
+	"\tAllocator\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
+	"\afeeders\x18\x03 \x03(\rR\afeeders\x12\x0e\n" +
+	"\x02up\x18\x04 \x01(\bR\x02up\x12\x14\n" +
+	"\x05nodes\x18\x05 \x01(\rR\x05nodes\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\x06 \x01(\bR\n" +
+	"overloaded\x12\x18\n" +
+	"\aversion\x18\a \x01(\tR\aversion\"P\n" +
+	"\x15ListAllocatorsRequest\x127\n" +
+	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\"\x80\x01\n" +
+	"\x16ListAllocatorsResponse\x121\n" +
+	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x123\n" +
+	"\n" +
+	"allocators\x18\x02 \x03(\v2\x13.splay.v1.AllocatorR\n" +
+	"allocators\"?\n" +
+	"\x13AddAllocatorRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x16\n" +
+	"\x14AddAllocatorResponse\"(\n" +
+	"\x16RemoveAllocatorRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\"\x19\n" +
+	"\x17RemoveAllocatorResponse\"\x11\n" +
 	"\x0fStepDownRequest\"*\n" +
 	"\x10StepDownResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\"\"\n" +
@@ -1408,7 +1792,7 @@ func file_splay_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_splay_v1_cluster_proto_rawDescData
 }
 
-var file_splay_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_splay_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_splay_v1_cluster_proto_goTypes = []any{
 	(*Controller)(nil),               // 0: splay.v1.Controller
 	(*ListControllersRequest)(nil),   // 1: splay.v1.ListControllersRequest
@@ -1417,44 +1801,54 @@ var file_splay_v1_cluster_proto_goTypes = []any{
 	(*AddControllerResponse)(nil),    // 4: splay.v1.AddControllerResponse
 	(*RemoveControllerRequest)(nil),  // 5: splay.v1.RemoveControllerRequest
 	(*RemoveControllerResponse)(nil), // 6: splay.v1.RemoveControllerResponse
-	(*StepDownRequest)(nil),          // 7: splay.v1.StepDownRequest
-	(*StepDownResponse)(nil),         // 8: splay.v1.StepDownResponse
-	(*TrustDiskRequest)(nil),         // 9: splay.v1.TrustDiskRequest
-	(*TrustDiskResponse)(nil),        // 10: splay.v1.TrustDiskResponse
-	(*BackupRequest)(nil),            // 11: splay.v1.BackupRequest
-	(*BackupResponse)(nil),           // 12: splay.v1.BackupResponse
-	(*ConfirmCapRequest)(nil),        // 13: splay.v1.ConfirmCapRequest
-	(*ConfirmCapResponse)(nil),       // 14: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueRequest)(nil),      // 15: splay.v1.ReleaseQueueRequest
-	(*ReleaseQueueResponse)(nil),     // 16: splay.v1.ReleaseQueueResponse
-	(*Token)(nil),                    // 17: splay.v1.Token
-	(*CreateTokenRequest)(nil),       // 18: splay.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 19: splay.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 20: splay.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 21: splay.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 22: splay.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 23: splay.v1.RevokeTokenResponse
-	(*WhoAmIRequest)(nil),            // 24: splay.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),           // 25: splay.v1.WhoAmIResponse
-	(Consistency)(0),                 // 26: splay.v1.Consistency
-	(*Freshness)(nil),                // 27: splay.v1.Freshness
-	(*timestamppb.Timestamp)(nil),    // 28: google.protobuf.Timestamp
+	(*Allocator)(nil),                // 7: splay.v1.Allocator
+	(*ListAllocatorsRequest)(nil),    // 8: splay.v1.ListAllocatorsRequest
+	(*ListAllocatorsResponse)(nil),   // 9: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorRequest)(nil),      // 10: splay.v1.AddAllocatorRequest
+	(*AddAllocatorResponse)(nil),     // 11: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorRequest)(nil),   // 12: splay.v1.RemoveAllocatorRequest
+	(*RemoveAllocatorResponse)(nil),  // 13: splay.v1.RemoveAllocatorResponse
+	(*StepDownRequest)(nil),          // 14: splay.v1.StepDownRequest
+	(*StepDownResponse)(nil),         // 15: splay.v1.StepDownResponse
+	(*TrustDiskRequest)(nil),         // 16: splay.v1.TrustDiskRequest
+	(*TrustDiskResponse)(nil),        // 17: splay.v1.TrustDiskResponse
+	(*BackupRequest)(nil),            // 18: splay.v1.BackupRequest
+	(*BackupResponse)(nil),           // 19: splay.v1.BackupResponse
+	(*ConfirmCapRequest)(nil),        // 20: splay.v1.ConfirmCapRequest
+	(*ConfirmCapResponse)(nil),       // 21: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueRequest)(nil),      // 22: splay.v1.ReleaseQueueRequest
+	(*ReleaseQueueResponse)(nil),     // 23: splay.v1.ReleaseQueueResponse
+	(*Token)(nil),                    // 24: splay.v1.Token
+	(*CreateTokenRequest)(nil),       // 25: splay.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 26: splay.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 27: splay.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 28: splay.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 29: splay.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 30: splay.v1.RevokeTokenResponse
+	(*WhoAmIRequest)(nil),            // 31: splay.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),           // 32: splay.v1.WhoAmIResponse
+	(Consistency)(0),                 // 33: splay.v1.Consistency
+	(*Freshness)(nil),                // 34: splay.v1.Freshness
+	(*timestamppb.Timestamp)(nil),    // 35: google.protobuf.Timestamp
 }
 var file_splay_v1_cluster_proto_depIdxs = []int32{
-	26, // 0: splay.v1.ListControllersRequest.consistency:type_name -> splay.v1.Consistency
-	27, // 1: splay.v1.ListControllersResponse.freshness:type_name -> splay.v1.Freshness
+	33, // 0: splay.v1.ListControllersRequest.consistency:type_name -> splay.v1.Consistency
+	34, // 1: splay.v1.ListControllersResponse.freshness:type_name -> splay.v1.Freshness
 	0,  // 2: splay.v1.ListControllersResponse.controllers:type_name -> splay.v1.Controller
-	28, // 3: splay.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	17, // 4: splay.v1.CreateTokenResponse.token:type_name -> splay.v1.Token
-	26, // 5: splay.v1.ListTokensRequest.consistency:type_name -> splay.v1.Consistency
-	27, // 6: splay.v1.ListTokensResponse.freshness:type_name -> splay.v1.Freshness
-	17, // 7: splay.v1.ListTokensResponse.tokens:type_name -> splay.v1.Token
-	17, // 8: splay.v1.WhoAmIResponse.token:type_name -> splay.v1.Token
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	33, // 3: splay.v1.ListAllocatorsRequest.consistency:type_name -> splay.v1.Consistency
+	34, // 4: splay.v1.ListAllocatorsResponse.freshness:type_name -> splay.v1.Freshness
+	7,  // 5: splay.v1.ListAllocatorsResponse.allocators:type_name -> splay.v1.Allocator
+	35, // 6: splay.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	24, // 7: splay.v1.CreateTokenResponse.token:type_name -> splay.v1.Token
+	33, // 8: splay.v1.ListTokensRequest.consistency:type_name -> splay.v1.Consistency
+	34, // 9: splay.v1.ListTokensResponse.freshness:type_name -> splay.v1.Freshness
+	24, // 10: splay.v1.ListTokensResponse.tokens:type_name -> splay.v1.Token
+	24, // 11: splay.v1.WhoAmIResponse.token:type_name -> splay.v1.Token
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_cluster_proto_init() }
@@ -1469,7 +1863,7 @@ func file_splay_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_cluster_proto_rawDesc), len(file_splay_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -229,7 +229,9 @@ type Node struct {
 	// The watts reserved for it whether or not it has a lease.
 	FloorW float64 `protobuf:"fixed64,10,opt,name=floor_w,json=floorW,proto3" json:"floor_w,omitempty"`
 	// Accelerators that get no new job, because they hang, fail or ignore their limit.
-	OutOfService  []uint32 `protobuf:"varint,11,rep,packed,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
+	OutOfService []uint32 `protobuf:"varint,11,rep,packed,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
+	// Its agent's release, with a probe. Empty if no controller has heard it, or it does not say.
+	Version       string `protobuf:"bytes,12,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *Node) GetOutOfService() []uint32 {
 		return x.OutOfService
 	}
 	return nil
+}
+
+func (x *Node) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 // Grant is the watts that a node has said it holds.
@@ -475,9 +484,11 @@ type ListNodesRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Consistency Consistency            `protobuf:"varint,1,opt,name=consistency,proto3,enum=splay.v1.Consistency" json:"consistency,omitempty"`
 	// Only this node, by name or number, if set.
-	Node          string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	PageSize      uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Node      string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	PageSize  uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Ask those who serve the nodes for their agents' versions.
+	Probe         bool `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +549,13 @@ func (x *ListNodesRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListNodesRequest) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
 }
 
 type ListNodesResponse struct {
@@ -1190,7 +1208,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\fsensor_noise\x18\n" +
 	" \x01(\x01R\vsensorNoise\x12!\n" +
 	"\fsensor_error\x18\v \x01(\x01R\vsensorError\x12\x18\n" +
-	"\aballast\x18\f \x01(\bR\aballast\"\xbf\x02\n" +
+	"\aballast\x18\f \x01(\bR\aballast\"\xd9\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1203,7 +1221,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x04jobs\x18\t \x03(\x04R\x04jobs\x12\x17\n" +
 	"\afloor_w\x18\n" +
 	" \x01(\x01R\x06floorW\x12$\n" +
-	"\x0eout_of_service\x18\v \x03(\rR\foutOfService\"\xb0\x02\n" +
+	"\x0eout_of_service\x18\v \x03(\rR\foutOfService\x12\x18\n" +
+	"\aversion\x18\f \x01(\tR\aversion\"\xb0\x02\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12\x16\n" +
@@ -1221,13 +1240,14 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"badSensors\x12\x1d\n" +
 	"\n" +
 	"bad_limits\x18\v \x03(\rR\tbadLimitsB\b\n" +
-	"\x06_age_s\"\x9b\x01\n" +
+	"\x06_age_s\"\xb1\x01\n" +
 	"\x10ListNodesRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"\x94\x01\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\x12\x14\n" +
+	"\x05probe\x18\x05 \x01(\bR\x05probe\"\x94\x01\n" +
 	"\x11ListNodesResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12$\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x0e.splay.v1.NodeR\x05nodes\x12&\n" +

@@ -99,8 +99,15 @@ type GetSiteResponse struct {
 	// The accelerators are simulated, and Lock works.
 	Demo bool `protobuf:"varint,14,opt,name=demo,proto3" json:"demo,omitempty"`
 	// After a restore: nodes stay at their floors until ConfirmCap, and no job starts until ReleaseQueue.
-	PowerHeld     bool `protobuf:"varint,15,opt,name=power_held,json=powerHeld,proto3" json:"power_held,omitempty"`
-	QueueHeld     bool `protobuf:"varint,16,opt,name=queue_held,json=queueHeld,proto3" json:"queue_held,omitempty"`
+	PowerHeld bool `protobuf:"varint,15,opt,name=power_held,json=powerHeld,proto3" json:"power_held,omitempty"`
+	QueueHeld bool `protobuf:"varint,16,opt,name=queue_held,json=queueHeld,proto3" json:"queue_held,omitempty"`
+	// The rating that was ordered with cap_w, and the one that nodes are known to keep. Unset for none.
+	Surge        *Surge `protobuf:"bytes,17,opt,name=surge,proto3" json:"surge,omitempty"`
+	SurgeInForce *Surge `protobuf:"bytes,18,opt,name=surge_in_force,json=surgeInForce,proto3" json:"surge_in_force,omitempty"`
+	// The operator's limit on the swing; 0 for 3 U.
+	SwingBudgetW float64 `protobuf:"fixed64,19,opt,name=swing_budget_w,json=swingBudgetW,proto3" json:"swing_budget_w,omitempty"`
+	// Whether power may be burnt to hold the draw up.
+	Ballast       bool `protobuf:"varint,20,opt,name=ballast,proto3" json:"ballast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +250,34 @@ func (x *GetSiteResponse) GetPowerHeld() bool {
 func (x *GetSiteResponse) GetQueueHeld() bool {
 	if x != nil {
 		return x.QueueHeld
+	}
+	return false
+}
+
+func (x *GetSiteResponse) GetSurge() *Surge {
+	if x != nil {
+		return x.Surge
+	}
+	return nil
+}
+
+func (x *GetSiteResponse) GetSurgeInForce() *Surge {
+	if x != nil {
+		return x.SurgeInForce
+	}
+	return nil
+}
+
+func (x *GetSiteResponse) GetSwingBudgetW() float64 {
+	if x != nil {
+		return x.SwingBudgetW
+	}
+	return 0
+}
+
+func (x *GetSiteResponse) GetBallast() bool {
+	if x != nil {
+		return x.Ballast
 	}
 	return false
 }
@@ -447,8 +482,13 @@ type Feeder struct {
 	DrawW    float64  `protobuf:"fixed64,9,opt,name=draw_w,json=drawW,proto3" json:"draw_w,omitempty"`
 	GrantedW float64  `protobuf:"fixed64,10,opt,name=granted_w,json=grantedW,proto3" json:"granted_w,omitempty"`
 	// The limit of a computing accelerator, as a part of its peak.
-	Level         float64 `protobuf:"fixed64,11,opt,name=level,proto3" json:"level,omitempty"`
-	CapInForceW   float64 `protobuf:"fixed64,12,opt,name=cap_in_force_w,json=capInForceW,proto3" json:"cap_in_force_w,omitempty"`
+	Level       float64 `protobuf:"fixed64,11,opt,name=level,proto3" json:"level,omitempty"`
+	CapInForceW float64 `protobuf:"fixed64,12,opt,name=cap_in_force_w,json=capInForceW,proto3" json:"cap_in_force_w,omitempty"`
+	// As the site's, if it has a cap of its own. Its nodes get no more than both ratings allow.
+	Surge        *Surge `protobuf:"bytes,13,opt,name=surge,proto3" json:"surge,omitempty"`
+	SurgeInForce *Surge `protobuf:"bytes,14,opt,name=surge_in_force,json=surgeInForce,proto3" json:"surge_in_force,omitempty"`
+	// Whether controller is the id of an allocator.
+	Allocator     bool `protobuf:"varint,15,opt,name=allocator,proto3" json:"allocator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +605,27 @@ func (x *Feeder) GetCapInForceW() float64 {
 		return x.CapInForceW
 	}
 	return 0
+}
+
+func (x *Feeder) GetSurge() *Surge {
+	if x != nil {
+		return x.Surge
+	}
+	return nil
+}
+
+func (x *Feeder) GetSurgeInForce() *Surge {
+	if x != nil {
+		return x.SurgeInForce
+	}
+	return nil
+}
+
+func (x *Feeder) GetAllocator() bool {
+	if x != nil {
+		return x.Allocator
+	}
+	return false
 }
 
 type GetCoherenceRequest struct {
@@ -1072,6 +1133,150 @@ func (x *Loop) GetCorrected() float64 {
 	return 0
 }
 
+// Surge is a feed's short-time rating: it may carry ratio times its cap for so many
+// seconds, or a smaller excess for longer in proportion.
+type Surge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ratio         float64                `protobuf:"fixed64,1,opt,name=ratio,proto3" json:"ratio,omitempty"`
+	Seconds       float64                `protobuf:"fixed64,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Surge) Reset() {
+	*x = Surge{}
+	mi := &file_splay_v1_site_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Surge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Surge) ProtoMessage() {}
+
+func (x *Surge) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_site_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Surge.ProtoReflect.Descriptor instead.
+func (*Surge) Descriptor() ([]byte, []int) {
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Surge) GetRatio() float64 {
+	if x != nil {
+		return x.Ratio
+	}
+	return 0
+}
+
+func (x *Surge) GetSeconds() float64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+// A field that is unset stays as it is.
+type SetSwingRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most that the site's draw may move within 60 s; 0 for 3 U.
+	BudgetW       *float64 `protobuf:"fixed64,1,opt,name=budget_w,json=budgetW,proto3,oneof" json:"budget_w,omitempty"`
+	Ballast       *bool    `protobuf:"varint,2,opt,name=ballast,proto3,oneof" json:"ballast,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSwingRequest) Reset() {
+	*x = SetSwingRequest{}
+	mi := &file_splay_v1_site_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSwingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSwingRequest) ProtoMessage() {}
+
+func (x *SetSwingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_site_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSwingRequest.ProtoReflect.Descriptor instead.
+func (*SetSwingRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SetSwingRequest) GetBudgetW() float64 {
+	if x != nil && x.BudgetW != nil {
+		return *x.BudgetW
+	}
+	return 0
+}
+
+func (x *SetSwingRequest) GetBallast() bool {
+	if x != nil && x.Ballast != nil {
+		return *x.Ballast
+	}
+	return false
+}
+
+type SetSwingResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSwingResponse) Reset() {
+	*x = SetSwingResponse{}
+	mi := &file_splay_v1_site_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSwingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSwingResponse) ProtoMessage() {}
+
+func (x *SetSwingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_site_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSwingResponse.ProtoReflect.Descriptor instead.
+func (*SetSwingResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{12}
+}
+
 type SetCapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For a feeder, 0 removes its cap.
@@ -1081,13 +1286,15 @@ type SetCapRequest struct {
 	Reason string  `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Repeating a call with the same key changes nothing, even after a later change.
 	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The feed's rating at this cap. An order that gives none removes the one that there was.
+	Surge         *Surge `protobuf:"bytes,5,opt,name=surge,proto3" json:"surge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetCapRequest) Reset() {
 	*x = SetCapRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[10]
+	mi := &file_splay_v1_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1306,7 @@ func (x *SetCapRequest) String() string {
 func (*SetCapRequest) ProtoMessage() {}
 
 func (x *SetCapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[10]
+	mi := &file_splay_v1_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1319,7 @@ func (x *SetCapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCapRequest.ProtoReflect.Descriptor instead.
 func (*SetCapRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{10}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetCapRequest) GetCapW() float64 {
@@ -1143,19 +1350,28 @@ func (x *SetCapRequest) GetIdempotencyKey() string {
 	return ""
 }
 
+func (x *SetCapRequest) GetSurge() *Surge {
+	if x != nil {
+		return x.Surge
+	}
+	return nil
+}
+
 type SetCapResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False if the order is stored but the grants are not yet known to be under it.
 	InForce bool `protobuf:"varint,1,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	// How many nodes the cap covers. A feeder may be capped before it has any.
-	Nodes         uint32 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes uint32 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// The rating that the cap had before, if this order states none.
+	SurgeRemoved  *Surge `protobuf:"bytes,3,opt,name=surge_removed,json=surgeRemoved,proto3" json:"surge_removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetCapResponse) Reset() {
 	*x = SetCapResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[11]
+	mi := &file_splay_v1_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1383,7 @@ func (x *SetCapResponse) String() string {
 func (*SetCapResponse) ProtoMessage() {}
 
 func (x *SetCapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[11]
+	mi := &file_splay_v1_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1396,7 @@ func (x *SetCapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCapResponse.ProtoReflect.Descriptor instead.
 func (*SetCapResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{11}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetCapResponse) GetInForce() bool {
@@ -1197,6 +1413,13 @@ func (x *SetCapResponse) GetNodes() uint32 {
 	return 0
 }
 
+func (x *SetCapResponse) GetSurgeRemoved() *Surge {
+	if x != nil {
+		return x.SurgeRemoved
+	}
+	return nil
+}
+
 type ListCapChangesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Consistency   Consistency            `protobuf:"varint,1,opt,name=consistency,proto3,enum=splay.v1.Consistency" json:"consistency,omitempty"`
@@ -1206,7 +1429,7 @@ type ListCapChangesRequest struct {
 
 func (x *ListCapChangesRequest) Reset() {
 	*x = ListCapChangesRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[12]
+	mi := &file_splay_v1_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1441,7 @@ func (x *ListCapChangesRequest) String() string {
 func (*ListCapChangesRequest) ProtoMessage() {}
 
 func (x *ListCapChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[12]
+	mi := &file_splay_v1_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1454,7 @@ func (x *ListCapChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCapChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListCapChangesRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{12}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListCapChangesRequest) GetConsistency() Consistency {
@@ -1252,7 +1475,7 @@ type ListCapChangesResponse struct {
 
 func (x *ListCapChangesResponse) Reset() {
 	*x = ListCapChangesResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[13]
+	mi := &file_splay_v1_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1487,7 @@ func (x *ListCapChangesResponse) String() string {
 func (*ListCapChangesResponse) ProtoMessage() {}
 
 func (x *ListCapChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[13]
+	mi := &file_splay_v1_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1500,7 @@ func (x *ListCapChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCapChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListCapChangesResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{13}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListCapChangesResponse) GetFreshness() *Freshness {
@@ -1295,20 +1518,22 @@ func (x *ListCapChangesResponse) GetChanges() []*CapChange {
 }
 
 type CapChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	At            *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
-	By            string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
-	Feeder        *uint32                `protobuf:"varint,3,opt,name=feeder,proto3,oneof" json:"feeder,omitempty"`
-	FromW         float64                `protobuf:"fixed64,4,opt,name=from_w,json=fromW,proto3" json:"from_w,omitempty"`
-	ToW           float64                `protobuf:"fixed64,5,opt,name=to_w,json=toW,proto3" json:"to_w,omitempty"`
-	Reason        string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	At     *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	By     string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	Feeder *uint32                `protobuf:"varint,3,opt,name=feeder,proto3,oneof" json:"feeder,omitempty"`
+	FromW  float64                `protobuf:"fixed64,4,opt,name=from_w,json=fromW,proto3" json:"from_w,omitempty"`
+	ToW    float64                `protobuf:"fixed64,5,opt,name=to_w,json=toW,proto3" json:"to_w,omitempty"`
+	Reason string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The rating that came with to_w.
+	Surge         *Surge `protobuf:"bytes,7,opt,name=surge,proto3" json:"surge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CapChange) Reset() {
 	*x = CapChange{}
-	mi := &file_splay_v1_site_proto_msgTypes[14]
+	mi := &file_splay_v1_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1545,7 @@ func (x *CapChange) String() string {
 func (*CapChange) ProtoMessage() {}
 
 func (x *CapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[14]
+	mi := &file_splay_v1_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1558,7 @@ func (x *CapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapChange.ProtoReflect.Descriptor instead.
 func (*CapChange) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{14}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CapChange) GetAt() *timestamppb.Timestamp {
@@ -1378,6 +1603,13 @@ func (x *CapChange) GetReason() string {
 	return ""
 }
 
+func (x *CapChange) GetSurge() *Surge {
+	if x != nil {
+		return x.Surge
+	}
+	return nil
+}
+
 type LockRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many evenly spaced clusters to throw the fleet into; 1 if unset.
@@ -1388,7 +1620,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[15]
+	mi := &file_splay_v1_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1632,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[15]
+	mi := &file_splay_v1_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1645,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{15}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LockRequest) GetClusters() uint32 {
@@ -1431,7 +1663,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[16]
+	mi := &file_splay_v1_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1675,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[16]
+	mi := &file_splay_v1_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1688,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{16}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{19}
 }
 
 var File_splay_v1_site_proto protoreflect.FileDescriptor
@@ -1466,7 +1698,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"f\n" +
 	"\x0eGetSiteRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x1b\n" +
-	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\x92\x04\n" +
+	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xb0\x05\n" +
 	"\x0fGetSiteResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x13\n" +
 	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\x12#\n" +
@@ -1487,7 +1719,11 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\n" +
 	"power_held\x18\x0f \x01(\bR\tpowerHeld\x12\x1d\n" +
 	"\n" +
-	"queue_held\x18\x10 \x01(\bR\tqueueHeld\"\xca\x04\n" +
+	"queue_held\x18\x10 \x01(\bR\tqueueHeld\x12%\n" +
+	"\x05surge\x18\x11 \x01(\v2\x0f.splay.v1.SurgeR\x05surge\x125\n" +
+	"\x0esurge_in_force\x18\x12 \x01(\v2\x0f.splay.v1.SurgeR\fsurgeInForce\x12$\n" +
+	"\x0eswing_budget_w\x18\x13 \x01(\x01R\fswingBudgetW\x12\x18\n" +
+	"\aballast\x18\x14 \x01(\bR\aballast\"\xca\x04\n" +
 	"\tTelemetry\x12\x13\n" +
 	"\x05age_s\x18\x01 \x01(\x01R\x04ageS\x12\x15\n" +
 	"\x06draw_w\x18\x02 \x01(\x01R\x05drawW\x12\x1b\n" +
@@ -1509,7 +1745,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\rcap_history_w\x18\x0f \x03(\x01R\vcapHistoryW\x12&\n" +
 	"\x0fswing_history_w\x18\x10 \x03(\x01R\rswingHistoryW\x121\n" +
 	"\x15swing_bound_history_w\x18\x11 \x03(\x01R\x12swingBoundHistoryWB\r\n" +
-	"\v_returned_s\"\xc2\x02\n" +
+	"\v_returned_s\"\xbe\x03\n" +
 	"\x06Feeder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x13\n" +
 	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\x12\x19\n" +
@@ -1525,7 +1761,10 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\tgranted_w\x18\n" +
 	" \x01(\x01R\bgrantedW\x12\x14\n" +
 	"\x05level\x18\v \x01(\x01R\x05level\x12#\n" +
-	"\x0ecap_in_force_w\x18\f \x01(\x01R\vcapInForceWB\b\n" +
+	"\x0ecap_in_force_w\x18\f \x01(\x01R\vcapInForceW\x12%\n" +
+	"\x05surge\x18\r \x01(\v2\x0f.splay.v1.SurgeR\x05surge\x125\n" +
+	"\x0esurge_in_force\x18\x0e \x01(\v2\x0f.splay.v1.SurgeR\fsurgeInForce\x12\x1c\n" +
+	"\tallocator\x18\x0f \x01(\bR\tallocatorB\b\n" +
 	"\x06_age_s\"\x15\n" +
 	"\x13GetCoherenceRequest\"\xb2\x02\n" +
 	"\x14GetCoherenceResponse\x12\x13\n" +
@@ -1573,28 +1812,41 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"backed_off\x18\x06 \x01(\bR\tbackedOff\x12\x1d\n" +
 	"\n" +
 	"lag_source\x18\a \x01(\tR\tlagSource\x12\x1c\n" +
-	"\tcorrected\x18\b \x01(\x01R\tcorrected\"\x8d\x01\n" +
+	"\tcorrected\x18\b \x01(\x01R\tcorrected\"7\n" +
+	"\x05Surge\x12\x14\n" +
+	"\x05ratio\x18\x01 \x01(\x01R\x05ratio\x12\x18\n" +
+	"\aseconds\x18\x02 \x01(\x01R\aseconds\"i\n" +
+	"\x0fSetSwingRequest\x12\x1e\n" +
+	"\bbudget_w\x18\x01 \x01(\x01H\x00R\abudgetW\x88\x01\x01\x12\x1d\n" +
+	"\aballast\x18\x02 \x01(\bH\x01R\aballast\x88\x01\x01B\v\n" +
+	"\t_budget_wB\n" +
+	"\n" +
+	"\b_ballast\"\x12\n" +
+	"\x10SetSwingResponse\"\xb4\x01\n" +
 	"\rSetCapRequest\x12\x13\n" +
 	"\x05cap_w\x18\x01 \x01(\x01R\x04capW\x12\x1b\n" +
 	"\x06feeder\x18\x02 \x01(\rH\x00R\x06feeder\x88\x01\x01\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12'\n" +
-	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKeyB\t\n" +
-	"\a_feeder\"A\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12%\n" +
+	"\x05surge\x18\x05 \x01(\v2\x0f.splay.v1.SurgeR\x05surgeB\t\n" +
+	"\a_feeder\"w\n" +
 	"\x0eSetCapResponse\x12\x19\n" +
 	"\bin_force\x18\x01 \x01(\bR\ainForce\x12\x14\n" +
-	"\x05nodes\x18\x02 \x01(\rR\x05nodes\"P\n" +
+	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x124\n" +
+	"\rsurge_removed\x18\x03 \x01(\v2\x0f.splay.v1.SurgeR\fsurgeRemoved\"P\n" +
 	"\x15ListCapChangesRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\"z\n" +
 	"\x16ListCapChangesResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12-\n" +
-	"\achanges\x18\x02 \x03(\v2\x13.splay.v1.CapChangeR\achanges\"\xb1\x01\n" +
+	"\achanges\x18\x02 \x03(\v2\x13.splay.v1.CapChangeR\achanges\"\xd8\x01\n" +
 	"\tCapChange\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1b\n" +
 	"\x06feeder\x18\x03 \x01(\rH\x00R\x06feeder\x88\x01\x01\x12\x15\n" +
 	"\x06from_w\x18\x04 \x01(\x01R\x05fromW\x12\x11\n" +
 	"\x04to_w\x18\x05 \x01(\x01R\x03toW\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reasonB\t\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x12%\n" +
+	"\x05surge\x18\a \x01(\v2\x0f.splay.v1.SurgeR\x05surgeB\t\n" +
 	"\a_feeder\")\n" +
 	"\vLockRequest\x12\x1a\n" +
 	"\bclusters\x18\x01 \x01(\rR\bclusters\"\x0e\n" +
@@ -1612,7 +1864,7 @@ func file_splay_v1_site_proto_rawDescGZIP() []byte {
 	return file_splay_v1_site_proto_rawDescData
 }
 
-var file_splay_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_splay_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_splay_v1_site_proto_goTypes = []any{
 	(*GetSiteRequest)(nil),         // 0: splay.v1.GetSiteRequest
 	(*GetSiteResponse)(nil),        // 1: splay.v1.GetSiteResponse
@@ -1624,35 +1876,45 @@ var file_splay_v1_site_proto_goTypes = []any{
 	(*Spectrum)(nil),               // 7: splay.v1.Spectrum
 	(*Line)(nil),                   // 8: splay.v1.Line
 	(*Loop)(nil),                   // 9: splay.v1.Loop
-	(*SetCapRequest)(nil),          // 10: splay.v1.SetCapRequest
-	(*SetCapResponse)(nil),         // 11: splay.v1.SetCapResponse
-	(*ListCapChangesRequest)(nil),  // 12: splay.v1.ListCapChangesRequest
-	(*ListCapChangesResponse)(nil), // 13: splay.v1.ListCapChangesResponse
-	(*CapChange)(nil),              // 14: splay.v1.CapChange
-	(*LockRequest)(nil),            // 15: splay.v1.LockRequest
-	(*LockResponse)(nil),           // 16: splay.v1.LockResponse
-	(Consistency)(0),               // 17: splay.v1.Consistency
-	(*Freshness)(nil),              // 18: splay.v1.Freshness
-	(*timestamppb.Timestamp)(nil),  // 19: google.protobuf.Timestamp
+	(*Surge)(nil),                  // 10: splay.v1.Surge
+	(*SetSwingRequest)(nil),        // 11: splay.v1.SetSwingRequest
+	(*SetSwingResponse)(nil),       // 12: splay.v1.SetSwingResponse
+	(*SetCapRequest)(nil),          // 13: splay.v1.SetCapRequest
+	(*SetCapResponse)(nil),         // 14: splay.v1.SetCapResponse
+	(*ListCapChangesRequest)(nil),  // 15: splay.v1.ListCapChangesRequest
+	(*ListCapChangesResponse)(nil), // 16: splay.v1.ListCapChangesResponse
+	(*CapChange)(nil),              // 17: splay.v1.CapChange
+	(*LockRequest)(nil),            // 18: splay.v1.LockRequest
+	(*LockResponse)(nil),           // 19: splay.v1.LockResponse
+	(Consistency)(0),               // 20: splay.v1.Consistency
+	(*Freshness)(nil),              // 21: splay.v1.Freshness
+	(*timestamppb.Timestamp)(nil),  // 22: google.protobuf.Timestamp
 }
 var file_splay_v1_site_proto_depIdxs = []int32{
-	17, // 0: splay.v1.GetSiteRequest.consistency:type_name -> splay.v1.Consistency
-	18, // 1: splay.v1.GetSiteResponse.freshness:type_name -> splay.v1.Freshness
+	20, // 0: splay.v1.GetSiteRequest.consistency:type_name -> splay.v1.Consistency
+	21, // 1: splay.v1.GetSiteResponse.freshness:type_name -> splay.v1.Freshness
 	2,  // 2: splay.v1.GetSiteResponse.telemetry:type_name -> splay.v1.Telemetry
 	3,  // 3: splay.v1.GetSiteResponse.feeders:type_name -> splay.v1.Feeder
-	6,  // 4: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
-	7,  // 5: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
-	9,  // 6: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
-	8,  // 7: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
-	17, // 8: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
-	18, // 9: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
-	14, // 10: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
-	19, // 11: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 4: splay.v1.GetSiteResponse.surge:type_name -> splay.v1.Surge
+	10, // 5: splay.v1.GetSiteResponse.surge_in_force:type_name -> splay.v1.Surge
+	10, // 6: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
+	10, // 7: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
+	6,  // 8: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
+	7,  // 9: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
+	9,  // 10: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
+	8,  // 11: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
+	10, // 12: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
+	10, // 13: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
+	20, // 14: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
+	21, // 15: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
+	17, // 16: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
+	22, // 17: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
+	10, // 18: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_site_proto_init() }
@@ -1663,15 +1925,16 @@ func file_splay_v1_site_proto_init() {
 	file_splay_v1_common_proto_init()
 	file_splay_v1_site_proto_msgTypes[2].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[3].OneofWrappers = []any{}
-	file_splay_v1_site_proto_msgTypes[10].OneofWrappers = []any{}
-	file_splay_v1_site_proto_msgTypes[14].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[11].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[13].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_site_proto_rawDesc), len(file_splay_v1_site_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

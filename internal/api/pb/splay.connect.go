@@ -59,6 +59,8 @@ const (
 	SplayGetCoherenceProcedure = "/splay.v1.Splay/GetCoherence"
 	// SplaySetCapProcedure is the procedure name of the Splay's SetCap RPC.
 	SplaySetCapProcedure = "/splay.v1.Splay/SetCap"
+	// SplaySetSwingProcedure is the procedure name of the Splay's SetSwing RPC.
+	SplaySetSwingProcedure = "/splay.v1.Splay/SetSwing"
 	// SplayListCapChangesProcedure is the procedure name of the Splay's ListCapChanges RPC.
 	SplayListCapChangesProcedure = "/splay.v1.Splay/ListCapChanges"
 	// SplayLockProcedure is the procedure name of the Splay's Lock RPC.
@@ -69,6 +71,12 @@ const (
 	SplayAddControllerProcedure = "/splay.v1.Splay/AddController"
 	// SplayRemoveControllerProcedure is the procedure name of the Splay's RemoveController RPC.
 	SplayRemoveControllerProcedure = "/splay.v1.Splay/RemoveController"
+	// SplayListAllocatorsProcedure is the procedure name of the Splay's ListAllocators RPC.
+	SplayListAllocatorsProcedure = "/splay.v1.Splay/ListAllocators"
+	// SplayAddAllocatorProcedure is the procedure name of the Splay's AddAllocator RPC.
+	SplayAddAllocatorProcedure = "/splay.v1.Splay/AddAllocator"
+	// SplayRemoveAllocatorProcedure is the procedure name of the Splay's RemoveAllocator RPC.
+	SplayRemoveAllocatorProcedure = "/splay.v1.Splay/RemoveAllocator"
 	// SplayStepDownProcedure is the procedure name of the Splay's StepDown RPC.
 	SplayStepDownProcedure = "/splay.v1.Splay/StepDown"
 	// SplayTrustDiskProcedure is the procedure name of the Splay's TrustDisk RPC.
@@ -227,6 +235,13 @@ var (
 			Procedure:  SplaySetCapProcedure,
 		}
 	})
+	splaySetSwingSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SetSwing"),
+			Procedure:  SplaySetSwingProcedure,
+		}
+	})
 	splayListCapChangesSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType:       connect.StreamTypeUnary,
@@ -262,6 +277,28 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("RemoveController"),
 			Procedure:  SplayRemoveControllerProcedure,
+		}
+	})
+	splayListAllocatorsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ListAllocators"),
+			Procedure:        SplayListAllocatorsProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	splayAddAllocatorSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("AddAllocator"),
+			Procedure:  SplayAddAllocatorProcedure,
+		}
+	})
+	splayRemoveAllocatorSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("RemoveAllocator"),
+			Procedure:  SplayRemoveAllocatorProcedure,
 		}
 	})
 	splayStepDownSpec = sync.OnceValue(func() connect.Spec {
@@ -369,6 +406,8 @@ type SplayClient interface {
 	GetCoherence(context.Context, *GetCoherenceRequest) (*GetCoherenceResponse, error)
 	// SetCap orders a cap, and waits a few seconds for it to be in force.
 	SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error)
+	// SetSwing sets the swing budget, and whether ballast is allowed.
+	SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error)
 	// ListCapChanges says who changed the caps.
 	ListCapChanges(context.Context, *ListCapChangesRequest) (*ListCapChangesResponse, error)
 	// Lock throws a simulated fleet into step.
@@ -379,6 +418,12 @@ type SplayClient interface {
 	AddController(context.Context, *AddControllerRequest) (*AddControllerResponse, error)
 	// RemoveController removes a member.
 	RemoveController(context.Context, *RemoveControllerRequest) (*RemoveControllerResponse, error)
+	// ListAllocators lists the allocators.
+	ListAllocators(context.Context, *ListAllocatorsRequest) (*ListAllocatorsResponse, error)
+	// AddAllocator adds an allocator, or gives one a new address.
+	AddAllocator(context.Context, *AddAllocatorRequest) (*AddAllocatorResponse, error)
+	// RemoveAllocator removes an allocator.
+	RemoveAllocator(context.Context, *RemoveAllocatorRequest) (*RemoveAllocatorResponse, error)
 	// StepDown hands the leadership to another controller.
 	StepDown(context.Context, *StepDownRequest) (*StepDownResponse, error)
 	// TrustDisk lets a restarted controller vote without having heard from all the others.
@@ -463,6 +508,8 @@ type SplayHandler interface {
 	GetCoherence(context.Context, *GetCoherenceRequest) (*GetCoherenceResponse, error)
 	// SetCap orders a cap, and waits a few seconds for it to be in force.
 	SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error)
+	// SetSwing sets the swing budget, and whether ballast is allowed.
+	SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error)
 	// ListCapChanges says who changed the caps.
 	ListCapChanges(context.Context, *ListCapChangesRequest) (*ListCapChangesResponse, error)
 	// Lock throws a simulated fleet into step.
@@ -473,6 +520,12 @@ type SplayHandler interface {
 	AddController(context.Context, *AddControllerRequest) (*AddControllerResponse, error)
 	// RemoveController removes a member.
 	RemoveController(context.Context, *RemoveControllerRequest) (*RemoveControllerResponse, error)
+	// ListAllocators lists the allocators.
+	ListAllocators(context.Context, *ListAllocatorsRequest) (*ListAllocatorsResponse, error)
+	// AddAllocator adds an allocator, or gives one a new address.
+	AddAllocator(context.Context, *AddAllocatorRequest) (*AddAllocatorResponse, error)
+	// RemoveAllocator removes an allocator.
+	RemoveAllocator(context.Context, *RemoveAllocatorRequest) (*RemoveAllocatorResponse, error)
 	// StepDown hands the leadership to another controller.
 	StepDown(context.Context, *StepDownRequest) (*StepDownResponse, error)
 	// TrustDisk lets a restarted controller vote without having heard from all the others.
@@ -515,11 +568,15 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayGetSiteSpec(), Handler: adapter.getSite},
 		connect.Method{Spec: splayGetCoherenceSpec(), Handler: adapter.getCoherence},
 		connect.Method{Spec: splaySetCapSpec(), Handler: adapter.setCap},
+		connect.Method{Spec: splaySetSwingSpec(), Handler: adapter.setSwing},
 		connect.Method{Spec: splayListCapChangesSpec(), Handler: adapter.listCapChanges},
 		connect.Method{Spec: splayLockSpec(), Handler: adapter.lock},
 		connect.Method{Spec: splayListControllersSpec(), Handler: adapter.listControllers},
 		connect.Method{Spec: splayAddControllerSpec(), Handler: adapter.addController},
 		connect.Method{Spec: splayRemoveControllerSpec(), Handler: adapter.removeController},
+		connect.Method{Spec: splayListAllocatorsSpec(), Handler: adapter.listAllocators},
+		connect.Method{Spec: splayAddAllocatorSpec(), Handler: adapter.addAllocator},
+		connect.Method{Spec: splayRemoveAllocatorSpec(), Handler: adapter.removeAllocator},
 		connect.Method{Spec: splayStepDownSpec(), Handler: adapter.stepDown},
 		connect.Method{Spec: splayTrustDiskSpec(), Handler: adapter.trustDisk},
 		connect.Method{Spec: splayBackupSpec(), Handler: adapter.backup},
@@ -622,6 +679,10 @@ func (UnimplementedSplayHandler) SetCap(context.Context, *SetCapRequest) (*SetCa
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetCap is not implemented")
 }
 
+func (UnimplementedSplayHandler) SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetSwing is not implemented")
+}
+
 func (UnimplementedSplayHandler) ListCapChanges(context.Context, *ListCapChangesRequest) (*ListCapChangesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ListCapChanges is not implemented")
 }
@@ -640,6 +701,18 @@ func (UnimplementedSplayHandler) AddController(context.Context, *AddControllerRe
 
 func (UnimplementedSplayHandler) RemoveController(context.Context, *RemoveControllerRequest) (*RemoveControllerResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.RemoveController is not implemented")
+}
+
+func (UnimplementedSplayHandler) ListAllocators(context.Context, *ListAllocatorsRequest) (*ListAllocatorsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ListAllocators is not implemented")
+}
+
+func (UnimplementedSplayHandler) AddAllocator(context.Context, *AddAllocatorRequest) (*AddAllocatorResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.AddAllocator is not implemented")
+}
+
+func (UnimplementedSplayHandler) RemoveAllocator(context.Context, *RemoveAllocatorRequest) (*RemoveAllocatorResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.RemoveAllocator is not implemented")
 }
 
 func (UnimplementedSplayHandler) StepDown(context.Context, *StepDownRequest) (*StepDownResponse, error) {
@@ -826,6 +899,14 @@ func (c *splayClient) SetCap(ctx context.Context, req *SetCapRequest) (*SetCapRe
 	return &res, nil
 }
 
+func (c *splayClient) SetSwing(ctx context.Context, req *SetSwingRequest) (*SetSwingResponse, error) {
+	var res SetSwingResponse
+	if err := c.client.CallUnary(ctx, splaySetSwingSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 func (c *splayClient) ListCapChanges(ctx context.Context, req *ListCapChangesRequest) (*ListCapChangesResponse, error) {
 	var res ListCapChangesResponse
 	if err := c.client.CallUnary(ctx, splayListCapChangesSpec(), req, &res); err != nil {
@@ -861,6 +942,30 @@ func (c *splayClient) AddController(ctx context.Context, req *AddControllerReque
 func (c *splayClient) RemoveController(ctx context.Context, req *RemoveControllerRequest) (*RemoveControllerResponse, error) {
 	var res RemoveControllerResponse
 	if err := c.client.CallUnary(ctx, splayRemoveControllerSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) ListAllocators(ctx context.Context, req *ListAllocatorsRequest) (*ListAllocatorsResponse, error) {
+	var res ListAllocatorsResponse
+	if err := c.client.CallUnary(ctx, splayListAllocatorsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) AddAllocator(ctx context.Context, req *AddAllocatorRequest) (*AddAllocatorResponse, error) {
+	var res AddAllocatorResponse
+	if err := c.client.CallUnary(ctx, splayAddAllocatorSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) RemoveAllocator(ctx context.Context, req *RemoveAllocatorRequest) (*RemoveAllocatorResponse, error) {
+	var res RemoveAllocatorResponse
+	if err := c.client.CallUnary(ctx, splayRemoveAllocatorSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1156,6 +1261,18 @@ func (h splayHandler) setCap(ctx context.Context, _ connect.Spec, stream connect
 	return stream.Send(res)
 }
 
+func (h splayHandler) setSwing(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req SetSwingRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetSwing(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h splayHandler) listCapChanges(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req ListCapChangesRequest
 	if err := stream.Receive(&req); err != nil {
@@ -1210,6 +1327,42 @@ func (h splayHandler) removeController(ctx context.Context, _ connect.Spec, stre
 		return err
 	}
 	res, err := h.svc.RemoveController(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) listAllocators(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ListAllocatorsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListAllocators(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) addAllocator(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req AddAllocatorRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.AddAllocator(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) removeAllocator(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req RemoveAllocatorRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.RemoveAllocator(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x16splay/v1/cluster.proto\x1a\x12splay/v1/job.proto\x1a\x13splay/v1/node.proto\x1a\x13splay/v1/site.proto2\xa9\x12\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x16splay/v1/cluster.proto\x1a\x12splay/v1/job.proto\x1a\x13splay/v1/node.proto\x1a\x13splay/v1/site.proto2\xed\x14\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
@@ -47,12 +47,16 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"RemoveNode\x12\x1b.splay.v1.RemoveNodeRequest\x1a\x1c.splay.v1.RemoveNodeResponse\x12C\n" +
 	"\aGetSite\x12\x18.splay.v1.GetSiteRequest\x1a\x19.splay.v1.GetSiteResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\fGetCoherence\x12\x1d.splay.v1.GetCoherenceRequest\x1a\x1e.splay.v1.GetCoherenceResponse\"\x03\x90\x02\x01\x12;\n" +
-	"\x06SetCap\x12\x17.splay.v1.SetCapRequest\x1a\x18.splay.v1.SetCapResponse\x12X\n" +
+	"\x06SetCap\x12\x17.splay.v1.SetCapRequest\x1a\x18.splay.v1.SetCapResponse\x12A\n" +
+	"\bSetSwing\x12\x19.splay.v1.SetSwingRequest\x1a\x1a.splay.v1.SetSwingResponse\x12X\n" +
 	"\x0eListCapChanges\x12\x1f.splay.v1.ListCapChangesRequest\x1a .splay.v1.ListCapChangesResponse\"\x03\x90\x02\x01\x125\n" +
 	"\x04Lock\x12\x15.splay.v1.LockRequest\x1a\x16.splay.v1.LockResponse\x12[\n" +
 	"\x0fListControllers\x12 .splay.v1.ListControllersRequest\x1a!.splay.v1.ListControllersResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\rAddController\x12\x1e.splay.v1.AddControllerRequest\x1a\x1f.splay.v1.AddControllerResponse\x12Y\n" +
-	"\x10RemoveController\x12!.splay.v1.RemoveControllerRequest\x1a\".splay.v1.RemoveControllerResponse\x12A\n" +
+	"\x10RemoveController\x12!.splay.v1.RemoveControllerRequest\x1a\".splay.v1.RemoveControllerResponse\x12X\n" +
+	"\x0eListAllocators\x12\x1f.splay.v1.ListAllocatorsRequest\x1a .splay.v1.ListAllocatorsResponse\"\x03\x90\x02\x01\x12M\n" +
+	"\fAddAllocator\x12\x1d.splay.v1.AddAllocatorRequest\x1a\x1e.splay.v1.AddAllocatorResponse\x12V\n" +
+	"\x0fRemoveAllocator\x12 .splay.v1.RemoveAllocatorRequest\x1a!.splay.v1.RemoveAllocatorResponse\x12A\n" +
 	"\bStepDown\x12\x19.splay.v1.StepDownRequest\x1a\x1a.splay.v1.StepDownResponse\x12D\n" +
 	"\tTrustDisk\x12\x1a.splay.v1.TrustDiskRequest\x1a\x1b.splay.v1.TrustDiskResponse\x12=\n" +
 	"\x06Backup\x12\x17.splay.v1.BackupRequest\x1a\x18.splay.v1.BackupResponse0\x01\x12G\n" +
@@ -84,52 +88,60 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*GetSiteRequest)(nil),           // 15: splay.v1.GetSiteRequest
 	(*GetCoherenceRequest)(nil),      // 16: splay.v1.GetCoherenceRequest
 	(*SetCapRequest)(nil),            // 17: splay.v1.SetCapRequest
-	(*ListCapChangesRequest)(nil),    // 18: splay.v1.ListCapChangesRequest
-	(*LockRequest)(nil),              // 19: splay.v1.LockRequest
-	(*ListControllersRequest)(nil),   // 20: splay.v1.ListControllersRequest
-	(*AddControllerRequest)(nil),     // 21: splay.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 22: splay.v1.RemoveControllerRequest
-	(*StepDownRequest)(nil),          // 23: splay.v1.StepDownRequest
-	(*TrustDiskRequest)(nil),         // 24: splay.v1.TrustDiskRequest
-	(*BackupRequest)(nil),            // 25: splay.v1.BackupRequest
-	(*ConfirmCapRequest)(nil),        // 26: splay.v1.ConfirmCapRequest
-	(*ReleaseQueueRequest)(nil),      // 27: splay.v1.ReleaseQueueRequest
-	(*CreateTokenRequest)(nil),       // 28: splay.v1.CreateTokenRequest
-	(*ListTokensRequest)(nil),        // 29: splay.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 30: splay.v1.RevokeTokenRequest
-	(*WhoAmIRequest)(nil),            // 31: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),           // 32: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),         // 33: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),           // 34: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),        // 35: splay.v1.CancelJobResponse
-	(*WaitJobResponse)(nil),          // 36: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),         // 37: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),      // 38: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),       // 39: splay.v1.ListEnergyResponse
-	(*GetTaskResponse)(nil),          // 40: splay.v1.GetTaskResponse
-	(*ListNodesResponse)(nil),        // 41: splay.v1.ListNodesResponse
-	(*ListGrantsResponse)(nil),       // 42: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),            // 43: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),        // 44: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),       // 45: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),       // 46: splay.v1.RemoveNodeResponse
-	(*GetSiteResponse)(nil),          // 47: splay.v1.GetSiteResponse
-	(*GetCoherenceResponse)(nil),     // 48: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),           // 49: splay.v1.SetCapResponse
-	(*ListCapChangesResponse)(nil),   // 50: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),             // 51: splay.v1.LockResponse
-	(*ListControllersResponse)(nil),  // 52: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),    // 53: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil), // 54: splay.v1.RemoveControllerResponse
-	(*StepDownResponse)(nil),         // 55: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),        // 56: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),           // 57: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),       // 58: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),     // 59: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),      // 60: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),       // 61: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),      // 62: splay.v1.RevokeTokenResponse
-	(*WhoAmIResponse)(nil),           // 63: splay.v1.WhoAmIResponse
+	(*SetSwingRequest)(nil),          // 18: splay.v1.SetSwingRequest
+	(*ListCapChangesRequest)(nil),    // 19: splay.v1.ListCapChangesRequest
+	(*LockRequest)(nil),              // 20: splay.v1.LockRequest
+	(*ListControllersRequest)(nil),   // 21: splay.v1.ListControllersRequest
+	(*AddControllerRequest)(nil),     // 22: splay.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 23: splay.v1.RemoveControllerRequest
+	(*ListAllocatorsRequest)(nil),    // 24: splay.v1.ListAllocatorsRequest
+	(*AddAllocatorRequest)(nil),      // 25: splay.v1.AddAllocatorRequest
+	(*RemoveAllocatorRequest)(nil),   // 26: splay.v1.RemoveAllocatorRequest
+	(*StepDownRequest)(nil),          // 27: splay.v1.StepDownRequest
+	(*TrustDiskRequest)(nil),         // 28: splay.v1.TrustDiskRequest
+	(*BackupRequest)(nil),            // 29: splay.v1.BackupRequest
+	(*ConfirmCapRequest)(nil),        // 30: splay.v1.ConfirmCapRequest
+	(*ReleaseQueueRequest)(nil),      // 31: splay.v1.ReleaseQueueRequest
+	(*CreateTokenRequest)(nil),       // 32: splay.v1.CreateTokenRequest
+	(*ListTokensRequest)(nil),        // 33: splay.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 34: splay.v1.RevokeTokenRequest
+	(*WhoAmIRequest)(nil),            // 35: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),           // 36: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),         // 37: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),           // 38: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),        // 39: splay.v1.CancelJobResponse
+	(*WaitJobResponse)(nil),          // 40: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),         // 41: splay.v1.ReadLogsResponse
+	(*ListOffsetsResponse)(nil),      // 42: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),       // 43: splay.v1.ListEnergyResponse
+	(*GetTaskResponse)(nil),          // 44: splay.v1.GetTaskResponse
+	(*ListNodesResponse)(nil),        // 45: splay.v1.ListNodesResponse
+	(*ListGrantsResponse)(nil),       // 46: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),            // 47: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),        // 48: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),       // 49: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),       // 50: splay.v1.RemoveNodeResponse
+	(*GetSiteResponse)(nil),          // 51: splay.v1.GetSiteResponse
+	(*GetCoherenceResponse)(nil),     // 52: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),           // 53: splay.v1.SetCapResponse
+	(*SetSwingResponse)(nil),         // 54: splay.v1.SetSwingResponse
+	(*ListCapChangesResponse)(nil),   // 55: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),             // 56: splay.v1.LockResponse
+	(*ListControllersResponse)(nil),  // 57: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),    // 58: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil), // 59: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),   // 60: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),     // 61: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),  // 62: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),         // 63: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),        // 64: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),           // 65: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),       // 66: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),     // 67: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),      // 68: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),       // 69: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),      // 70: splay.v1.RevokeTokenResponse
+	(*WhoAmIResponse)(nil),           // 71: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
 	0,  // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
@@ -150,54 +162,62 @@ var file_splay_v1_splay_proto_depIdxs = []int32{
 	15, // 15: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
 	16, // 16: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
 	17, // 17: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
-	18, // 18: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
-	19, // 19: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
-	20, // 20: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
-	21, // 21: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
-	22, // 22: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
-	23, // 23: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
-	24, // 24: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
-	25, // 25: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
-	26, // 26: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
-	27, // 27: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
-	28, // 28: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
-	29, // 29: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
-	30, // 30: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
-	31, // 31: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	32, // 32: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	33, // 33: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	34, // 34: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	35, // 35: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	36, // 36: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	37, // 37: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	38, // 38: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	39, // 39: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	40, // 40: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	41, // 41: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	42, // 42: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	43, // 43: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	44, // 44: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	45, // 45: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	46, // 46: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	47, // 47: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	48, // 48: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	49, // 49: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	50, // 50: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	51, // 51: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	52, // 52: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	53, // 53: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	54, // 54: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	55, // 55: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	56, // 56: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	57, // 57: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	58, // 58: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	59, // 59: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	60, // 60: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	61, // 61: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	62, // 62: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	63, // 63: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	32, // [32:64] is the sub-list for method output_type
-	0,  // [0:32] is the sub-list for method input_type
+	18, // 18: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
+	19, // 19: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
+	20, // 20: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
+	21, // 21: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
+	22, // 22: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
+	23, // 23: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
+	24, // 24: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
+	25, // 25: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
+	26, // 26: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
+	27, // 27: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
+	28, // 28: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
+	29, // 29: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
+	30, // 30: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
+	31, // 31: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
+	32, // 32: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
+	33, // 33: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
+	34, // 34: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
+	35, // 35: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	36, // 36: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	37, // 37: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	38, // 38: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	39, // 39: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	40, // 40: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	41, // 41: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	42, // 42: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	43, // 43: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	44, // 44: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	45, // 45: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	46, // 46: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	47, // 47: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	48, // 48: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	49, // 49: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	50, // 50: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	51, // 51: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	52, // 52: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	53, // 53: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	54, // 54: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	55, // 55: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	56, // 56: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	57, // 57: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	58, // 58: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	59, // 59: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	60, // 60: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	61, // 61: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	62, // 62: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	63, // 63: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	64, // 64: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	65, // 65: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	66, // 66: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	67, // 67: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	68, // 68: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	69, // 69: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	70, // 70: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	71, // 71: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	36, // [36:72] is the sub-list for method output_type
+	0,  // [0:36] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

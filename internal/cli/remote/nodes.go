@@ -15,13 +15,13 @@ func nodesCommand() *cobra.Command {
 	limit := limitFlag(cmd, 1000)
 	view(cmd, func(ctx context.Context, r reading) (*pb.ListNodesResponse, error) {
 		return pages(*limit, func(size uint32, token string) (*pb.ListNodesResponse, error) {
-			return r.ListNodes(ctx, &pb.ListNodesRequest{Consistency: r.consistency, Node: *node, PageSize: size, PageToken: token})
+			return r.ListNodes(ctx, &pb.ListNodesRequest{Consistency: r.consistency, Node: *node, PageSize: size, PageToken: token, Probe: true})
 		})
 	}, func(out io.Writer, list *pb.ListNodesResponse) {
-		t := newTable(out, "ID", "NAME", "FEEDER", "STATE", "GPUS", "FREE", "JOBS", "FLOOR", "REASON")
+		t := newTable(out, "ID", "NAME", "FEEDER", "STATE", "GPUS", "FREE", "JOBS", "FLOOR", "VERSION", "REASON")
 		for _, n := range list.GetNodes() {
 			t.row(n.GetId(), n.GetName(), n.GetFeeder(), word(n.GetState()), n.GetHardware().GetGpus(), n.GetFreeGpus(),
-				len(n.GetJobs()), watts(n.GetFloorW()), n.GetReason())
+				len(n.GetJobs()), watts(n.GetFloorW()), n.GetVersion(), n.GetReason())
 		}
 		t.Flush()
 	})

@@ -33,13 +33,13 @@ func JobCommands() []*cobra.Command {
 // SiteCommands returns the commands that show and steer the site's power.
 func SiteCommands() []*cobra.Command {
 	return []*cobra.Command{
-		statusCommand(), dashboardCommand(), capCommand(), grantsCommand(), coherenceCommand(), offsetsCommand(), energyCommand(), lockCommand(),
+		statusCommand(), dashboardCommand(), capCommand(), swingCommand(), grantsCommand(), coherenceCommand(), offsetsCommand(), energyCommand(), lockCommand(),
 	}
 }
 
 // ClusterCommands returns the commands that manage machines and credentials.
 func ClusterCommands() []*cobra.Command {
-	return []*cobra.Command{nodesCommand(), drainCommand(), controllersCommand(), backupCommand(), releaseCommand(), tokensCommand(), whoamiCommand()}
+	return []*cobra.Command{nodesCommand(), drainCommand(), controllersCommand(), allocatorsCommand(), backupCommand(), releaseCommand(), tokensCommand(), whoamiCommand()}
 }
 
 // session is one run of a command.

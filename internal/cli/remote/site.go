@@ -27,6 +27,8 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 		t.field("Holding", held)
 	}
 	t.field("Cap", capInForce(site.GetCapW(), site.GetCapInForceW()))
+	t.field("Surge rating", surgeInForce(site.GetSurge(), site.GetSurgeInForce()))
+	t.field("Swing budget", swingPolicy(site))
 	if m := site.GetTelemetry(); m != nil {
 		t.field("Granted", fmt.Sprintf("%s, of which floors %s", watts(m.GetGrantedW()), watts(site.GetFloorsW())))
 		t.field("Draw", fmt.Sprintf("%s (%s old)", watts(m.GetDrawW()), seconds(m.GetAgeS())))
@@ -54,7 +56,7 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 		heard := f.AgeS != nil
 		t.row(f.GetId(), f.GetNodes(), when(f.GetCapW() > 0, "%s", watts(f.GetCapW())), watts(f.GetChargeW()),
 			when(heard, "%s", watts(f.GetGrantedW())), when(heard, "%s", watts(f.GetDrawW())), when(heard, "%s", percent(f.GetLevel())),
-			when(f.GetController() != 0, "controller %d", f.GetController()))
+			when(f.GetAllocator(), "allocator %d", f.GetController())+when(!f.GetAllocator() && f.GetController() != 0, "controller %d", f.GetController()))
 	}
 	t.Flush()
 }
@@ -74,10 +76,11 @@ func capCommand() *cobra.Command {
 		func(ctx context.Context, r reading) (*pb.GetSiteResponse, error) {
 			return r.GetSite(ctx, &pb.GetSiteRequest{Consistency: r.consistency})
 		}, func(out io.Writer, site *pb.GetSiteResponse) {
-			t := newTable(out, "OF", "FLOORS", "CAP")
-			t.row("site", watts(site.GetFloorsW()), capInForce(site.GetCapW(), site.GetCapInForceW()))
+			t := newTable(out, "OF", "FLOORS", "CAP", "SURGE RATING")
+			t.row("site", watts(site.GetFloorsW()), capInForce(site.GetCapW(), site.GetCapInForceW()), surgeInForce(site.GetSurge(), site.GetSurgeInForce()))
 			for _, f := range site.GetFeeders() {
-				t.row(capOf(&f.Id), watts(f.GetFloorsW()), capInForce(f.GetCapW(), f.GetCapInForceW()))
+				t.row(capOf(&f.Id), watts(f.GetFloorsW()), capInForce(f.GetCapW(), f.GetCapInForceW()),
+					when(f.GetCapW() > 0, "%s", surgeInForce(f.GetSurge(), f.GetSurgeInForce())))
 			}
 			t.Flush()
 		})
@@ -96,18 +99,23 @@ func capSetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "set WATTS",
 		Short:   "Order a cap, and wait until the grants are under it",
-		Example: "  splay cap set 57.5MW --reason \"grid event\"\n  splay cap set 8MW --feeder 3\n  splay cap set none --feeder 3",
+		Long:    "Order a cap, and wait until the grants are under it. The cap has a surge rating only if\nthis order gives one, since a rating belongs to the equipment and a cut seldom has any.",
+		Example: "  splay cap set 60MW --surge 1.25x10s\n  splay cap set 57.5MW --reason \"grid event\"\n  splay cap set 8MW --feeder 3\n  splay cap set none --feeder 3",
 		Args:    cobra.RangeArgs(1, 2), // 57.5 MW, as it is printed
 	}
 	feeder := cmd.Flags().Uint32("feeder", 0, "set this feeder's cap, not the site's")
 	reason := cmd.Flags().String("reason", "", "why, for the record")
+	rating := cmd.Flags().String("surge", "none", SurgeUsage)
 	return action(cmd, func(ctx context.Context, s *session) error {
-		request := &pb.SetCapRequest{Reason: *reason}
+		surge, err := ParseSurge(*rating)
+		if err != nil {
+			return wrong("--surge: %w", err)
+		}
+		request := &pb.SetCapRequest{Reason: *reason, Surge: pb.SurgeOf(surge)}
 		if cmd.Flags().Changed("feeder") {
 			request.Feeder = feeder
 		}
 		if text := strings.Join(s.args, " "); text != "none" || request.Feeder == nil {
-			var err error
 			if request.CapW, err = ParseWatts(text); err != nil {
 				return wrong("cap: %w", err)
 			}
@@ -125,8 +133,11 @@ func capSetCommand() *cobra.Command {
 			return errors.Join(s.report(response, "%s cap: %s ordered", capOf(request.Feeder), watts(request.GetCapW())),
 				&client.Error{Unknown: true, Message: "the order is stored and stands, but the grants are not yet known to be under it; see `splay cap --watch`"})
 		}
-		return s.report(response, "%s cap: %s, in force%s", capOf(request.Feeder), capInForce(request.GetCapW(), request.GetCapW()),
-			when(response.GetNodes() == 0, "; but it has no nodes"))
+		if removed := response.GetSurgeRemoved(); removed != nil && !cmd.Flags().Changed("surge") {
+			s.note("the surge rating of %v went with the old cap; --surge gives this one a rating", removed.Site())
+		}
+		return s.report(response, "%s cap: %s%s, in force%s", capOf(request.Feeder), capInForce(request.GetCapW(), request.GetCapW()),
+			when(surge.Rated(), " with a surge rating of %v", surge), when(response.GetNodes() == 0, "; but it has no nodes"))
 	})
 }
 
@@ -138,7 +149,7 @@ func capHistoryCommand() *cobra.Command {
 			t := newTable(out, "TIME", "BY", "OF", "FROM", "TO", "REASON")
 			for _, c := range list.GetChanges() {
 				t.row(instant(c.GetAt()), c.GetBy(), capOf(c.Feeder),
-					capInForce(c.GetFromW(), c.GetFromW()), capInForce(c.GetToW(), c.GetToW()), c.GetReason())
+					capInForce(c.GetFromW(), c.GetFromW()), capInForce(c.GetToW(), c.GetToW())+when(c.GetSurge() != nil, ", %v", c.GetSurge().Site()), c.GetReason())
 			}
 			t.Flush()
 		})

@@ -21,6 +21,7 @@ import (
 	"splay/internal/guard"
 	"splay/internal/mono"
 	"splay/internal/site"
+	"splay/internal/version"
 	"splay/internal/wire"
 )
 
@@ -68,7 +69,10 @@ type node struct {
 	answered  map[site.ControllerID]*datagram.Window
 	stamp     datagram.Stamp
 	packet    bytes.Buffer
+	answers   answers
 }
+
+var release = version.String()
 
 // inboxSize is ample for the replies that arrive while the loop is held up.
 const inboxSize = 64
@@ -120,7 +124,13 @@ func (n *node) Send(to site.ControllerID, request *wire.Request) {
 	}
 	n.stamp.Seq++
 	header := datagram.Header{Kind: datagram.Request, From: uint32(n.config.Node), To: uint32(to), Stamp: n.stamp}
-	datagram.Plain(&n.packet, header, &datagram.RequestBody{Request: n.health.complete(n.clock.Now(), request), Roster: n.edition})
+	now := n.clock.Now()
+	body := datagram.RequestBody{Request: n.health.complete(now, request), Roster: n.edition}
+	if request.Lease.Echo == 0 {
+		body.Version = release
+	}
+	datagram.Plain(&n.packet, header, &body)
+	n.answers.sent(now)
 	// A datagram that cannot be sent is one that was lost.
 	_ = n.conn.SendTo(n.key.Seal(n.packet.Bytes()), address)
 }
@@ -149,6 +159,7 @@ func (n *node) receive(now mono.Time, header datagram.Header, body *datagram.Rep
 	if !n.answered[from].Accept(header.Stamp) {
 		return
 	}
+	n.answers.got(body)
 	if body.Roster != nil && body.Roster.Edition.Supersedes(n.edition) {
 		select {
 		case n.rosters <- *body.Roster:

@@ -64,13 +64,13 @@ func widened(roster datagram.Roster, addresses map[site.ControllerID]string) dat
 	all := map[site.ControllerID]string{}
 	maps.Copy(all, roster.Addresses)
 	maps.Copy(all, addresses)
-	return datagram.Roster{Edition: roster.Edition, Addresses: all}
+	return datagram.Roster{Edition: roster.Edition, Addresses: all, Allocators: roster.Allocators}
 }
 
-// resolve looks up each controller. One whose name does not resolve keeps its old address.
+// resolve looks up each controller and allocator. One whose name does not resolve keeps its old address.
 func resolve(ctx context.Context, roster datagram.Roster, old map[site.ControllerID]netip.AddrPort) map[site.ControllerID]netip.AddrPort {
 	addresses := map[site.ControllerID]netip.AddrPort{}
-	for id, name := range roster.Addresses {
+	for id, name := range roster.Servers() {
 		address, err := datagram.Resolve(ctx, name)
 		if err != nil {
 			slog.Warn("cannot look up a controller", "controller", id, "error", err)

@@ -14,6 +14,11 @@ import (
 	"splay/internal/site"
 )
 
+const (
+	defaultCredentials     = "/etc/splay"
+	defaultAllocatorListen = ":7620"
+)
+
 // Config is a controller's configuration file. docs/configuration.md describes it.
 type Config struct {
 	ID site.ControllerID `yaml:"id"`
@@ -28,27 +33,15 @@ type Config struct {
 
 // Complete fills in the defaults, and reports the first field that is wrong.
 func (c *Config) Complete() error {
-	c.DataDir, c.Credentials = cmp.Or(c.DataDir, "/var/lib/splay/controller"), cmp.Or(c.Credentials, "/etc/splay")
+	c.DataDir, c.Credentials = cmp.Or(c.DataDir, "/var/lib/splay/controller"), cmp.Or(c.Credentials, defaultCredentials)
 	if c.ID == 0 {
 		return errors.New("id: required, and at least 1")
 	}
 	if c.Peers[c.ID] == "" {
 		return fmt.Errorf("peers: must give this controller's own address, as %d: HOST:PORT", c.ID)
 	}
-	seen := map[string]site.ControllerID{}
-	for _, member := range c.members() {
-		host, _, err := splitAddress(member.Address)
-		switch other := seen[member.Address]; {
-		case member.ID == 0:
-			return errors.New("peers: ids count from 1")
-		case err != nil:
-			return fmt.Errorf("peers.%d: %w", member.ID, err)
-		case host == "" || net.ParseIP(host).IsUnspecified():
-			return fmt.Errorf("peers.%d: %q names no host that others could reach", member.ID, member.Address)
-		case other != 0:
-			return fmt.Errorf("peers.%d: %s is controller %d's address too", member.ID, member.Address, other)
-		}
-		seen[member.Address] = member.ID
+	if err := c.checkPeers("peers"); err != nil {
+		return err
 	}
 	_, port, _ := splitAddress(c.Peers[c.ID])
 	c.Listen = cmp.Or(c.Listen, ":"+strconv.Itoa(port))
@@ -56,6 +49,55 @@ func (c *Config) Complete() error {
 		return fmt.Errorf("listen: %w", err)
 	}
 	return nil
+}
+
+func (c *Config) checkPeers(field string) error {
+	seen := map[string]site.ControllerID{}
+	for _, member := range c.members() {
+		host, _, err := splitAddress(member.Address)
+		switch other := seen[member.Address]; {
+		case member.ID == 0:
+			return fmt.Errorf("%s: ids count from 1", field)
+		case err != nil:
+			return fmt.Errorf("%s.%d: %w", field, member.ID, err)
+		case host == "" || net.ParseIP(host).IsUnspecified():
+			return fmt.Errorf("%s.%d: %q names no host that others could reach", field, member.ID, member.Address)
+		case other != 0:
+			return fmt.Errorf("%s.%d: %s is controller %d's address too", field, member.ID, member.Address, other)
+		}
+		seen[member.Address] = member.ID
+	}
+	return nil
+}
+
+// AllocatorConfig is an allocator's configuration file. docs/configuration.md describes it.
+type AllocatorConfig struct {
+	ID site.ControllerID `yaml:"id"`
+	// Controllers say where to look for the cluster; after that its own word counts.
+	Controllers map[site.ControllerID]string `yaml:"controllers"`
+	Listen      string                       `yaml:"listen"`
+	Credentials string                       `yaml:"credentials"`
+}
+
+// Complete fills in the defaults, and reports the first field that is wrong.
+func (c *AllocatorConfig) Complete() error {
+	c.Listen, c.Credentials = cmp.Or(c.Listen, defaultAllocatorListen), cmp.Or(c.Credentials, defaultCredentials)
+	switch {
+	case c.ID == 0:
+		return errors.New("id: required, and at least 1")
+	case c.Controllers[c.ID] != "":
+		return fmt.Errorf("id: %d is a controller's; an allocator needs one of its own, such as 101", c.ID)
+	case len(c.Controllers) == 0:
+		return errors.New("controllers: must give at least one, as ID: HOST:PORT")
+	}
+	if _, _, err := splitAddress(c.Listen); err != nil {
+		return fmt.Errorf("listen: %w", err)
+	}
+	return c.config().checkPeers("controllers")
+}
+
+func (c *AllocatorConfig) config() *Config {
+	return &Config{ID: c.ID, Peers: c.Controllers, Listen: c.Listen, Credentials: c.Credentials}
 }
 
 // Key reads the cluster's key.

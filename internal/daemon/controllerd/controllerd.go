@@ -1,7 +1,8 @@
 // Package controllerd is a controller's process. It runs two state machines that
 // share no memory, each on its own goroutine: the Controller, with the disk, the
 // streams and the API, and the Host, with the leases and the pings. So nothing
-// that the first waits for can delay the second.
+// that the first waits for can delay the second. An allocator's process is the
+// second alone.
 package controllerd
 
 import (
@@ -11,7 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -58,9 +58,11 @@ type process struct {
 	roster     atomic.Pointer[datagram.Roster]
 	membership membership
 	peers      *peer.Transport
-	control    *controlPlane
-	updates    *loop.Relay[allocator.Update]
-	news       *loop.Relay[allocator.News]
+
+	// An allocator has none of these.
+	control *controlPlane
+	updates *loop.Relay[allocator.Update]
+	news    *loop.Relay[allocator.News]
 }
 
 func (p *process) self() party { return party{controller: p.config.ID} }
@@ -109,7 +111,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	p.updates = loop.NewRelay(leases.inbox, leases.update)
 	p.news = loop.NewRelay(control.inbox, func(now mono.Time, news allocator.News) { control.controller.News(now, news) })
 
-	now, boot, date := p.clock.Now(), rand.Uint64()|1, site.Time(time.Now().UnixNano())
+	now, boot, date := p.clock.Now(), leases.boot, site.Time(time.Now().UnixNano())
 	leases.host = allocator.New(now, allocator.Config{ID: config.ID, Boot: boot, Clock: date}, leases)
 	control.controller = controller.New(now, controller.Config{
 		Consensus: consensus.Config{Self: config.ID, Peers: slices.Sorted(maps.Keys(config.Peers)), Boot: boot}, Clock: date,

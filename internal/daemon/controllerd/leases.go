@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/time/rate"
 
 	"splay/internal/allocator"
 	"splay/internal/daemon/codec"
@@ -28,6 +31,10 @@ const pingBacklog = 4096
 // updates. Requests do not pass through the loop: see requests.go.
 type leasePlane struct {
 	*process
+	boot uint64 // the Host's
+	// takeRoster is an allocator's. It runs on the loop.
+	takeRoster func(mono.Time, *datagram.Roster)
+
 	inbox    *loop.Loop
 	leases   *net.UDPConn
 	pings    *net.UDPConn
@@ -37,10 +44,10 @@ type leasePlane struct {
 	// mu is held for every call of the Host, and never during a cipher or a system call.
 	mu       sync.Mutex
 	host     *allocator.Host
-	ready    bool                     // as the Host was last told
 	sessions map[site.NodeID]*session // of the nodes that have proved their key
 
 	rejected, dropped atomic.Uint64
+	refusals          *rate.Limiter // of the lines in the log
 }
 
 // outgoing is a datagram for another Host that is yet to be sealed.
@@ -51,8 +58,9 @@ type outgoing struct {
 
 func newLeasePlane(p *process) *leasePlane {
 	return &leasePlane{
-		process: p, inbox: loop.New(p.clock, pingBacklog, 0), peerKey: datagram.NewKey(p.cluster.PeerKey()),
+		process: p, boot: rand.Uint64() | 1, inbox: loop.New(p.clock, pingBacklog, 0), peerKey: datagram.NewKey(p.cluster.PeerKey()),
 		pingsOut: make(chan outgoing, pingBacklog), sessions: map[site.NodeID]*session{},
+		refusals: rate.NewLimiter(rate.Every(refusalEvery), refusalBurst),
 	}
 }
 
@@ -106,38 +114,74 @@ func (l *leasePlane) update(_ mono.Time, update allocator.Update) {
 	now := l.lock()
 	defer l.mu.Unlock()
 	l.host.Update(now, update)
-	l.ready = l.ready || update.Ready
 }
 
-// readPings queues the other Hosts' messages until the socket is closed. They need
-// no window: a Host dates what it hears from when it asked, so a repeat tells it nothing.
+// readPings takes what other controllers and allocators send, until the socket is closed.
 func (l *leasePlane) readPings() {
 	buffer := make([]byte, datagram.MaxSize)
 	for {
-		size, err := l.pings.Read(buffer)
+		size, from, err := l.pings.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
+		packet := buffer[:max(size, 0)]
 		if l.membership.superseded.Load() {
 			continue // Its Book may be a second cluster's, which no other Host must adopt.
 		}
-		var message allocator.Message
-		packet := buffer[:max(size, 0)]
 		header, err := datagram.Peek(packet)
-		if err != nil || header.To != uint32(l.config.ID) || header.Kind != datagram.Ping ||
-			header.Boot != l.roster.Load().Edition.Founding || l.peerKey.Open(packet, &message) != nil {
+		if err != nil || header.To != uint32(l.config.ID) || !l.takePing(header, packet, from) {
 			l.rejected.Add(1)
-			continue
 		}
-		from := site.ControllerID(header.From)
-		l.faults.carry(party{controller: from}, l.self(), func() {
-			l.inbox.Urgent(func(mono.Time) {
+	}
+}
+
+// takePing reports whether a datagram was genuine. These need no window: a Host
+// dates what it hears from when it asked, so a repeat tells it nothing.
+func (l *leasePlane) takePing(header datagram.Header, packet []byte, address netip.AddrPort) bool {
+	from, roster := site.ControllerID(header.From), l.roster.Load()
+	var step loop.Step
+	switch {
+	case header.Kind == datagram.Ping && header.Boot == roster.Edition.Founding:
+		var message allocator.Message
+		if l.peerKey.Open(packet, &message) == nil {
+			step = func(mono.Time) {
 				now := l.lock()
 				defer l.mu.Unlock()
 				l.host.Receive(now, from, &message)
-			})
-		})
+			}
+		}
+	case header.Kind == datagram.Enquiry && l.control != nil:
+		var edition datagram.Edition
+		if l.peerKey.Open(packet, &edition) == nil {
+			step = func(mono.Time) {
+				l.mu.Lock()
+				defer l.mu.Unlock()
+				if later := l.rosterAfter(edition); later != nil {
+					l.post(datagram.Header{Kind: datagram.Listing, To: header.From, Stamp: header.Stamp}, later, address)
+				}
+			}
+		}
+	case header.Kind == datagram.Listing && header.Boot == l.boot && l.takeRoster != nil:
+		var listed datagram.Roster
+		if l.peerKey.Open(packet, &listed) == nil {
+			step = func(now mono.Time) { l.takeRoster(now, &listed) }
+		}
 	}
+	if step != nil {
+		l.faults.carry(party{controller: from}, l.self(), func() { l.inbox.Urgent(step) })
+	}
+	return step != nil
+}
+
+// rosterAfter returns the roster if it supersedes an edition. The caller holds mu.
+// A controller left over from before a restore is never ready, and so cannot lure
+// anybody back. An allocator may be, so it speaks only of the same founding.
+func (l *leasePlane) rosterAfter(edition datagram.Edition) *datagram.Roster {
+	roster := l.roster.Load()
+	if l.host.Ready() && !l.membership.superseded.Load() && roster.Edition.Supersedes(edition) && (l.control != nil || edition.Founding == roster.Edition.Founding) {
+		return roster
+	}
+	return nil
 }
 
 // writePings leaves the link's faults for the receiver to impose.
@@ -154,12 +198,18 @@ func (l *leasePlane) writePings(ctx context.Context, conn *quiet.Conn) {
 
 // Send implements [allocator.Ports]. In the place of a boot, the header names the cluster's founding.
 func (l *leasePlane) Send(to site.ControllerID, message *allocator.Message) {
+	stamp := datagram.Stamp{Boot: l.roster.Load().Edition.Founding}
+	l.post(datagram.Header{Kind: datagram.Ping, To: uint32(to), Stamp: stamp}, message, l.directory.pingAddress(to))
+}
+
+// post queues a datagram from this process for the socket of the pings.
+func (l *leasePlane) post(header datagram.Header, body any, to netip.AddrPort) {
 	var plain bytes.Buffer
 	plain.Grow(256) // a ping or a pong
-	stamp := datagram.Stamp{Boot: l.roster.Load().Edition.Founding}
-	datagram.Plain(&plain, datagram.Header{Kind: datagram.Ping, From: uint32(l.config.ID), To: uint32(to), Stamp: stamp}, message)
+	header.From = uint32(l.config.ID)
+	datagram.Plain(&plain, header, body)
 	select {
-	case l.pingsOut <- outgoing{plain.Bytes(), l.directory.pingAddress(to)}:
+	case l.pingsOut <- outgoing{plain.Bytes(), to}:
 	default:
 		l.dropped.Add(1)
 	}
@@ -170,7 +220,7 @@ func (l *leasePlane) Telemetry(to site.ControllerID, telemetry *wire.Telemetry) 
 	frame := bytes.NewBuffer([]byte{telemetryFrame})
 	codec.Append(frame, telemetry)
 	l.faults.lag(func() {
-		if to == l.config.ID {
+		if to == l.config.ID && l.control != nil {
 			go l.control.take(to, frame.Bytes())
 		} else {
 			l.peers.Send(to, peer.Telemetry, frame.Bytes())
@@ -179,4 +229,8 @@ func (l *leasePlane) Telemetry(to site.ControllerID, telemetry *wire.Telemetry) 
 }
 
 // Tell implements [allocator.Ports].
-func (l *leasePlane) Tell(news allocator.News) { l.news.Send(news) }
+func (l *leasePlane) Tell(news allocator.News) {
+	if l.news != nil {
+		l.news.Send(news)
+	}
+}

@@ -34,21 +34,29 @@ func (c *controlPlane) followMembers(now mono.Time) {
 		status := c.controller.Status(now)
 		slog.Error("this controller " + status.Problem())
 	}
-	members := c.controller.Members()
-	if members.Version == c.roster.Load().Edition.Version {
+	members, replicated := c.controller.Members(), c.controller.State()
+	allocators := replicated.Book().AllocatorsSince
+	if old := c.roster.Load().Edition; members.Version == old.Version && allocators == old.Allocators {
 		return
 	}
 	founding := uint64(c.controller.Status(now).Cluster)
 	roster := &datagram.Roster{
-		Edition:   datagram.Edition{Founding: founding, Version: members.Version, Seal: c.cluster.Seal(founding, members.Version)},
-		Addresses: map[site.ControllerID]string{},
+		Edition:    datagram.Edition{Founding: founding, Version: members.Version, Seal: c.cluster.Seal(founding, members.Version), Allocators: allocators},
+		Addresses:  map[site.ControllerID]string{},
+		Allocators: replicated.Allocators(),
 	}
 	for _, member := range members.Members {
 		roster.Addresses[member.ID] = member.Address
-		c.directory.set(member.ID, member.Address)
 	}
-	c.roster.Store(roster)
-	slog.Info("membership", "version", members.Version, "voters", members.Voters(), "members", len(members.Members))
+	c.publish(roster)
+	slog.Info("membership", "version", members.Version, "voters", members.Voters(), "members", len(members.Members), "allocators", len(roster.Allocators))
+}
+
+func (p *process) publish(roster *datagram.Roster) {
+	for id, address := range roster.Servers() {
+		p.directory.set(id, address)
+	}
+	p.roster.Store(roster)
 }
 
 // mayServe takes the edition of the roster that a node has, and reports whether this
@@ -58,7 +66,7 @@ func (p *process) mayServe(seen datagram.Edition) bool {
 	if seen.Founding != own.Founding {
 		return false // watts from before a restore mean nothing here
 	}
-	if seen.Version > max(own.Version, p.membership.witnessed.Load()) && seen.Seal == p.cluster.Seal(seen.Founding, seen.Version) {
+	if p.control != nil && seen.Version > max(own.Version, p.membership.witnessed.Load()) && seen.Seal == p.cluster.Seal(seen.Founding, seen.Version) {
 		if p.control.inbox.Offer(func(mono.Time) { p.control.controller.Witness(consensus.ClusterID(seen.Founding), seen.Version) }) {
 			p.membership.witnessed.Store(seen.Version)
 		}

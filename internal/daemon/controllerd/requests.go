@@ -2,12 +2,15 @@ package controllerd
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"net/netip"
 	"runtime"
 	"sync"
+	"time"
 
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/quiet"
@@ -16,6 +19,15 @@ import (
 
 // mostWorkers bounds the goroutines that answer nodes. More would wait for the Host.
 const mostWorkers = 4
+
+// The log gets refusalBurst refusals at once, and then one in each refusalEvery.
+// A goroutine of its own writes each, so that a blocked log delays no lease.
+const (
+	refusalBurst = 5
+	refusalEvery = 10 * time.Second
+)
+
+var errMisaddressed = errors.New("it is meant for another process, or another port")
 
 // session is what the driver keeps of one node.
 type session struct {
@@ -84,8 +96,11 @@ func (l *leasePlane) work(reader *datagram.Reader, replies *quiet.Conn, turn cha
 // request answers a datagram, unless it is shed or is not genuine.
 func (l *leasePlane) request(arrival *datagram.Arrival, replies *quiet.Conn) {
 	header, err := datagram.Peek(arrival.Packet)
-	if err != nil || header.To != uint32(l.config.ID) || header.Kind != datagram.Request {
-		l.rejected.Add(1)
+	if err == nil && (header.To != uint32(l.config.ID) || header.Kind != datagram.Request) {
+		err = errMisaddressed
+	}
+	if err != nil {
+		l.reject(arrival.From, header, err)
 		return
 	}
 	node, from := site.NodeID(header.From), arrival.From
@@ -101,8 +116,8 @@ func (l *leasePlane) request(arrival *datagram.Arrival, replies *quiet.Conn) {
 		s = &session{key: datagram.NewKey(l.cluster.NodeKey(node, era)), era: era}
 	}
 	var body datagram.RequestBody
-	if s.key.Open(arrival.Packet, &body) != nil || body.Request == nil || body.Request.Node != node {
-		l.rejected.Add(1)
+	if err := s.key.Open(arrival.Packet, &body); err != nil || body.Request == nil || body.Request.Node != node {
+		l.reject(from, header, cmp.Or(err, datagram.ErrForged))
 		return
 	}
 	l.faults.carry(party{node: node}, l.self(), func() {
@@ -110,6 +125,12 @@ func (l *leasePlane) request(arrival *datagram.Arrival, replies *quiet.Conn) {
 			l.send(replies, s.key, reply, node, from)
 		}
 	})
+}
+
+func (l *leasePlane) reject(from netip.AddrPort, claimed datagram.Header, err error) {
+	if l.rejected.Add(1); l.refusals.Allow() {
+		go slog.Warn("refused a request for a lease", "from", from, "claims_to_be_node", claimed.From, "why", err)
+	}
 }
 
 // serve returns the reply to a genuine request, not yet sealed, or nil if none is due.
@@ -130,13 +151,18 @@ func (l *leasePlane) serve(s *session, header datagram.Header, request *datagram
 		l.rejected.Add(1)
 		return nil
 	}
-	var reply datagram.ReplyBody
-	roster := l.roster.Load()
-	// One left over from before a restore is never ready, and so cannot lure nodes back.
-	if l.ready && !l.membership.superseded.Load() && roster.Edition.Supersedes(request.Roster) {
-		reply.Roster = roster
-	}
-	if l.mayServe(request.Roster) && s.era == l.host.Era(node) {
+	reply := datagram.ReplyBody{Roster: l.rosterAfter(request.Roster)}
+	switch {
+	case !l.mayServe(request.Roster) || !l.host.Ready():
+	case !l.host.Enrolled(node) || s.era != l.host.Era(node):
+		reply.Refusal = "the node is not enrolled: it has been revoked or removed, or was enrolled after the backup that the site was restored from"
+		if l.refusals.Allow() {
+			go slog.Warn("refused a request for a lease", "node", node, "why", reply.Refusal)
+		}
+	default:
+		if request.Request.Lease.Echo == 0 {
+			l.host.SetVersion(node, request.Version)
+		}
 		reply.Reply = l.host.Serve(now, request.Request)
 	}
 	if reply == (datagram.ReplyBody{}) {

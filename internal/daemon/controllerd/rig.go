@@ -13,7 +13,9 @@ import (
 // Each later message is its new Conditions.
 type Rig struct {
 	Config Config
-	Clock  clock.Clock
+	// Allocator makes it one, of the controllers in Config.Peers.
+	Allocator bool
+	Clock     clock.Clock
 	// Conditions is nil where no fault will ever be imposed.
 	Conditions *Conditions
 }
@@ -25,7 +27,7 @@ type RigNews struct {
 	Lock int
 }
 
-// RunRig is the whole of a controller's process that a plant has started.
+// RunRig is the whole of a controller's or an allocator's process that a plant has started.
 func RunRig(ctx context.Context) error {
 	child.ExitWithStdin()
 	conn, err := child.Parent()
@@ -49,5 +51,8 @@ func RunRig(ctx context.Context) error {
 	}
 	p.faults.Store(rig.Conditions)
 	go child.Each(link, p.faults.Store)
+	if rig.Allocator {
+		return p.allocate(ctx)
+	}
 	return p.run(ctx)
 }

@@ -40,7 +40,9 @@ type Kind uint8
 const (
 	Request Kind = iota + 1 // from a node to a controller
 	Reply                   // from a controller to a node
-	Ping                    // between controllers, either way
+	Ping                    // between controllers and allocators, either way
+	Enquiry                 // from an allocator to a controller; its body is the Edition that it has
+	Listing                 // the answer, if there is a later one; its body is the Roster
 )
 
 // Stamp names one datagram of one start of its sender. A reply carries the

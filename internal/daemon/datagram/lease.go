@@ -1,6 +1,8 @@
 package datagram
 
 import (
+	"maps"
+
 	"splay/internal/site"
 	"splay/internal/wire"
 )
@@ -9,6 +11,8 @@ import (
 type RequestBody struct {
 	Request *wire.Request
 	Roster  Edition // of the roster that the node has
+	// Version is the agent's release. It is sent only until a session's first answer.
+	Version string
 }
 
 // ReplyBody is the body of a [Reply].
@@ -17,12 +21,24 @@ type ReplyBody struct {
 	// Roster is set if it supersedes the node's. So nodes follow changes of
 	// membership with no connection to the API.
 	Roster *Roster
+	// Refusal says why there is no Reply, if the node is to blame.
+	Refusal string
 }
 
-// Roster says where the controllers are.
+// Roster says where the controllers and the allocators are.
 type Roster struct {
 	Edition   Edition                      `json:"edition"`
 	Addresses map[site.ControllerID]string `json:"addresses"`
+	// Allocators serve leases, but not the API.
+	Allocators map[site.ControllerID]string `json:"allocators,omitempty"`
+}
+
+// Servers returns the addresses of all who may serve a lease.
+func (r *Roster) Servers() map[site.ControllerID]string {
+	all := map[site.ControllerID]string{}
+	maps.Copy(all, r.Allocators)
+	maps.Copy(all, r.Addresses)
+	return all
 }
 
 // Edition names one membership of one founding of the cluster.
@@ -32,9 +48,12 @@ type Edition struct {
 	// Seal shows that a controller gave out this edition. A node's word of a later edition
 	// can stop a cluster, so it must not be able to make one up.
 	Seal uint64 `json:"seal,omitempty"`
+	// Allocators rises whenever those change.
+	Allocators uint64 `json:"allocators,omitzero"`
 }
 
 // Supersedes reports whether e is later than old, or of a cluster restored since.
 func (e Edition) Supersedes(old Edition) bool {
-	return e.Founding != 0 && (e.Founding != old.Founding || e.Version > old.Version)
+	return e.Founding != 0 && (e.Founding != old.Founding || e.Version > old.Version ||
+		e.Version == old.Version && e.Allocators > old.Allocators)
 }

@@ -1,0 +1,119 @@
+package controllerd
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"splay/internal/allocator"
+	"splay/internal/daemon/datagram"
+	"splay/internal/daemon/peer"
+	"splay/internal/mono"
+	"splay/internal/site"
+	"splay/internal/version"
+	"splay/internal/wait"
+)
+
+// enquireEvery is how often an allocator asks the controllers whether the roster has changed.
+const enquireEvery = 100 * time.Millisecond
+
+// errRestored ends an allocator's Host, whose Book means nothing to the new cluster.
+var errRestored = errors.New("the cluster has been restored from a backup")
+
+// RunAllocator is an allocator: a controller's lease plane with nothing beside it.
+// It stores nothing, and to stop it costs no lease.
+func RunAllocator(ctx context.Context, config *AllocatorConfig) error {
+	return (&process{config: config.config(), report: func(Standing) {}}).allocate(ctx)
+}
+
+func (p *process) allocate(ctx context.Context) (err error) {
+	if p.cluster, err = p.config.Key(); err != nil {
+		return err
+	}
+	identity, err := p.cluster.Controller(p.config.ID)
+	if err != nil {
+		return err
+	}
+	p.directory = newDirectory(p.config.Peers)
+	p.peers = peer.New(ctx, "", identity.PeerClient(), p.directory.address)
+	go p.directory.resolve(ctx)
+	slog.Info("allocator is up", "id", p.config.ID, "listen", p.config.Listen)
+	for err = errRestored; errors.Is(err, errRestored); {
+		if err = p.allocateForOneFounding(ctx); errors.Is(err, errRestored) {
+			slog.Warn("starting afresh: " + err.Error())
+		}
+	}
+	return err
+}
+
+func (p *process) allocateForOneFounding(ctx context.Context) error {
+	running, halt := context.WithCancelCause(ctx)
+	defer halt(nil)
+	l := newLeasePlane(p)
+	if err := l.listen(p.config.Listen); err != nil {
+		return err
+	}
+	p.roster.Store(&datagram.Roster{})
+	l.host = allocator.New(p.clock.Now(), allocator.Config{
+		ID: p.config.ID, Boot: l.boot, Clock: site.Time(time.Now().UnixNano()), Allocator: true, Version: version.String(),
+	}, l)
+	l.takeRoster = func(now mono.Time, roster *datagram.Roster) {
+		switch old := p.roster.Load().Edition; {
+		case !roster.Edition.Supersedes(old):
+		case old.Founding != 0 && old.Founding != roster.Edition.Founding:
+			halt(errRestored)
+		default:
+			p.publish(roster)
+			l.update(now, allocator.Update{Controllers: slices.Sorted(maps.Keys(roster.Addresses))})
+		}
+	}
+	go l.enquire(running)
+	if err := l.run(running); err != nil || ctx.Err() != nil {
+		return err
+	}
+	return context.Cause(running)
+}
+
+// enquire keeps asking for the roster, and says why the allocator serves nobody, while that is so.
+func (l *leasePlane) enquire(ctx context.Context) {
+	var standing Standing
+	explain := time.Now().Add(explainAfter)
+	for ok := true; ok; ok = wait.For(ctx, enquireEvery) {
+		roster := l.roster.Load()
+		controllers := maps.Clone(l.config.Peers)
+		maps.Copy(controllers, roster.Addresses)
+		for id := range controllers {
+			header := datagram.Header{Kind: datagram.Enquiry, To: uint32(id), Stamp: datagram.Stamp{Boot: l.boot}}
+			l.post(header, &roster.Edition, l.directory.pingAddress(id))
+		}
+		l.mu.Lock()
+		ready := l.host.Ready()
+		l.mu.Unlock()
+		if ready != standing.Ready {
+			standing.Ready = ready
+			slog.Info("standing", "ready", ready)
+			l.report(standing)
+		}
+		if problem := allocatorProblem(l.config.ID, roster, ready); problem != "" && time.Now().After(explain) {
+			explain = time.Now().Add(explainEvery)
+			slog.Warn("this allocator " + problem)
+		}
+	}
+}
+
+func allocatorProblem(id site.ControllerID, roster *datagram.Roster, ready bool) string {
+	switch {
+	case roster.Edition.Founding == 0:
+		return "has heard from no controller: check that they run, that they have its key, and that UDP reaches the port after theirs"
+	case roster.Addresses[id] != "":
+		return "has a controller's id: give it another"
+	case roster.Allocators[id] == "":
+		return "is not one of the site's: run `splay allocators add`"
+	case !ready:
+		return "gets no answer to its pings: check that UDP reaches the port after " + roster.Allocators[id]
+	}
+	return ""
+}
