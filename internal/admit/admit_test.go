@@ -256,3 +256,25 @@ func TestLargeJobsGoFirstWhileTheRampHoldsUpAnEmptySite(t *testing.T) {
 		t.Errorf("started: the large job %v, the small one %v, the one of a lower priority %v", r.started(large), r.started(small), r.started(humble))
 	}
 }
+
+func TestAnAcceleratorOutOfServiceGetsNoJobUntilItIsBack(t *testing.T) {
+	r := newRig(t, 1, 8, 1)
+	report := func(out site.Slots) {
+		spec := r.state.Node(1).NodeSpec
+		spec.OutOfService = out
+		r.apply(state.Command{Enrol: &spec})
+	}
+	report(0b101)
+	whole, part := r.submit("a", 0, 8, time.Second), r.submit("b", 0, 6, time.Second)
+	r.await(part, time.Minute, func() {})
+	if slots := r.state.Job(part).Placement[0].Slots; slots != 0b11111010 || r.state.Total().OutOfService != 2 {
+		t.Fatalf("placed on %b, with %d out of service", slots, r.state.Total().OutOfService)
+	}
+	if r.run(time.Minute, func() {}); r.started(whole) {
+		t.Fatal("a job of eight started on six")
+	}
+	report(0)
+	if r.await(whole, time.Minute, func() {}); !r.started(whole) {
+		t.Fatal("the job of eight still waits")
+	}
+}

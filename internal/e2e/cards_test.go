@@ -19,6 +19,7 @@ type cardSite struct {
 	shell
 	nvmltest.Driver
 	controller, agent *daemon
+	config            string // the agent's, up to the fields of hardware
 }
 
 func newCardSite(t *testing.T) *cardSite {
@@ -31,13 +32,14 @@ func newCardSite(t *testing.T) *cardSite {
 	s.controller = s.start("controller --config controller.yaml")
 	s.shows("status", "20 kW")
 	s.write("enrol.token", regexp.MustCompile(`splay1\.\S+`).FindString(s.run("token create nodes --role enrol")))
-	s.write("base.yaml", fmt.Sprintf(`{controllers: ["%s"], ca_file: splay/ca.pem, token_file: enrol.token, name: n1, data_dir: n1,
-listen: "127.0.0.1:%d", hook: "@%s", same_user: true, hardware: {base_w: 2500}}`, address, freePort(t), filepath.Base(filepath.Dir(s.dir))))
+	s.config = fmt.Sprintf("controllers: [%q]\nca_file: splay/ca.pem\ntoken_file: enrol.token\nname: n1\ndata_dir: n1\n"+
+		"listen: 127.0.0.1:%d\nhook: '@%s'\nsame_user: true\nhardware:\n", address, freePort(t), filepath.Base(filepath.Dir(s.dir)))
+	s.write("agent.yaml", s.config+"  base_w: 2500\n")
 	return s
 }
 
 func (s *cardSite) startAgent() {
-	s.agent = s.start("agent --config base.yaml")
+	s.agent = s.start("agent --config agent.yaml")
 	s.shows("nodes", "ready")
 }
 
@@ -125,4 +127,37 @@ func TestBadStandInCardsGetNoJob(t *testing.T) {
 	}
 	s.run("submit --gpus 6 -- true")
 	s.shows("describe 3", "have 5 in service")
+}
+
+func TestCalibratingStandInCardsTurnsBallastOn(t *testing.T) {
+	s := newCardSite(t)
+	ballast := func(want bool) {
+		s.Helper()
+		s.eventually(fmt.Sprint("ballast is ", want), func() bool {
+			return regexp.MustCompile(fmt.Sprintf(`"ballast":\s*%t`, want)).MatchString(s.run("nodes -o json"))
+		})
+	}
+	calibrate := "calibrate --data-dir n1 --cycles 2 -- sh -c"
+	load := fmt.Sprintf("trap 'rm %s' TERM; touch %[1]s; sleep 300 & wait", s.Load)
+	s.startAgent()
+	s.eventually("the guard is up", func() bool { return s.limits(0, 229, 229) })
+	ballast(false)
+	if output, code := s.try(calibrate, load); code != 1 || !strings.Contains(output, "stop the node's agent") {
+		t.Errorf("beside an agent: exit code %d\n%s", code, output)
+	}
+	s.agent.stop()
+	if output, code := s.try(calibrate, "exit 3"); code != 1 || !strings.Contains(output, "the load ended") || !s.limits(0, 229, 229) {
+		t.Errorf("with a load that fails: exit code %d\n%s", code, output)
+	}
+
+	output := s.run(calibrate, load)
+	t.Log(output)
+	_, section, _ := strings.Cut(output, "hardware:\n")
+	if !strings.Contains(output, "Ballast works, by filler kernel") || !s.limits(0, 229, 229) {
+		t.Fatal("no ballast, or the limits were not put back")
+	}
+	// An enrolled node takes the section as it is printed.
+	s.write("agent.yaml", s.config+"  base_w: 2500\n"+section)
+	s.startAgent()
+	ballast(true)
 }

@@ -40,8 +40,9 @@ type Filler struct {
 	wake  chan struct{}
 }
 
-// Start returns a filler that burns nothing yet. It opens the kernel and uses it
-// on a thread of its own. watts reads the card's sensor, and gives NaN if it fails.
+// Start returns a filler that burns nothing yet, and lasts as long as the process.
+// It opens the kernel and uses it on a thread of its own. watts reads the card's
+// sensor, and gives NaN if it fails.
 func Start(open func() (Kernel, error), watts func() float64, peakWatts float64) *Filler {
 	f := &Filler{wake: make(chan struct{}, 1)}
 	go func() {
@@ -70,14 +71,9 @@ func (f *Filler) Set(watts int64) error {
 	return nil
 }
 
-// Stop ends the filler and frees its part of the card. Set may not be called again.
-func (f *Filler) Stop() {
-	f.least.Store(0)
-	close(f.wake)
-}
-
 func (f *Filler) run(kernel Kernel, watts func() float64, peakWatts float64) error {
-	for range f.wake {
+	for {
+		<-f.wake
 		for duty := 0.0; f.least.Load() > 0; {
 			if duty = correct(duty, float64(f.least.Load()), watts(), peakWatts); duty == 0 {
 				time.Sleep(watch)
@@ -86,7 +82,6 @@ func (f *Filler) run(kernel Kernel, watts func() float64, peakWatts float64) err
 			}
 		}
 	}
-	return nil
 }
 
 // correct returns the next part of the time to burn for:

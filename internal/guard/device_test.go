@@ -30,6 +30,7 @@ type card struct {
 	hangs      bool
 	failReads  bool
 	failWrites bool
+	failLeast  bool
 	applyFails bool // a write that returns an error takes effect all the same
 
 	call    *guard.Call // the one that it is in
@@ -56,6 +57,7 @@ type rig struct {
 	guard  *guard.Guard
 	status guard.Status
 	seq    uint64
+	least  []site.Watts // for the next orders
 
 	// blocks draws the time for which a write blocks; writes go one at a time.
 	blocks func() time.Duration
@@ -139,7 +141,7 @@ func (r *rig) hang(accelerator int, hangs bool) {
 
 func (r *rig) SetLeast(accelerator int, watts site.Watts) error {
 	c := &r.cards[accelerator]
-	if c.failWrites {
+	if c.failWrites || c.failLeast {
 		return errDevice
 	}
 	c.least = watts
@@ -212,7 +214,7 @@ func (r *rig) run(d time.Duration) {
 
 func (r *rig) order(budget site.Watts, lease time.Duration, limits ...site.Watts) {
 	r.seq++
-	r.guard.Order(r.now, &guard.Order{Seq: r.seq, Limits: limits, Budget: budget, Expiry: r.now.Add(lease)})
+	r.guard.Order(r.now, &guard.Order{Seq: r.seq, Limits: limits, Budget: budget, Expiry: r.now.Add(lease), Least: r.least})
 	r.onStep()
 }
 

@@ -32,6 +32,7 @@ func newTrial(t *testing.T, seed uint64) *trial {
 	random := rand.New(rand.NewPCG(seed, 0))
 	hw := hardware(1 + random.IntN(4))
 	hw.Overshoot = pick(random, 0, 0.02, 0.2)
+	hw.Ballast = random.IntN(2) == 0
 	hw.Actuation = pick(random, 0, 50*ms, 250*ms)
 	longest := pick(random, 0, 0, hw.Actuation/50, hw.Actuation/12)
 	tr := &trial{t: t, seed: seed, random: random, delay: hw.Actuation - time.Duration(hw.Accelerators)*longest}
@@ -69,8 +70,10 @@ func (tr *trial) checkRaise(accelerator int, watts site.Watts) {
 
 func (tr *trial) randomOrder() {
 	limits := make([]site.Watts, len(tr.cards))
+	tr.least = make([]site.Watts, len(tr.cards))
 	var sum site.Watts
 	for i := range limits {
+		tr.least[i] = pick[site.Watts](tr.random, 0, 0, 900)
 		limits[i] = pick[site.Watts](tr.random, 600, 600, 1000, 1500, 2000)
 		sum += limits[i]
 	}
@@ -151,6 +154,7 @@ func TestMisbehavingCardsStayChargedAndRecover(t *testing.T) {
 		}
 		limits := slices.Repeat([]site.Watts{1700}, len(tr.cards))
 		tr.budget, tr.expiry = tr.cost(1700*site.Watts(len(limits))), tr.now.Add(long)
+		tr.least = nil
 		tr.order(tr.budget, long, limits...)
 		tr.run(tr.hw.Actuation)
 		tr.expect(t, tr.budget, limits...)

@@ -4,6 +4,7 @@ package guardd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -71,14 +72,11 @@ func Main(ctx context.Context) error {
 	if config.ExitWithStdin {
 		child.ExitWithStdin()
 	}
-	lock, err := openLock(config.Dir)
+	lock, err := Lock(config.Dir)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = lock.Close() }()
-	if err := unix.FcntlFlock(lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
-		return fmt.Errorf("another guard holds %s: %w", lock.Name(), err)
-	}
 	limits, err := config.open()
 	if err != nil {
 		return err
@@ -128,6 +126,19 @@ func (c *Config) open() (device.Limits, error) {
 		return nil, err
 	}
 	return board.Device(c.Node), nil
+}
+
+// Lock makes this process the only one that raises the limits of the node whose
+// directory is dir, until the file is closed. An agent that starts ends the holder.
+func Lock(dir string) (*os.File, error) {
+	lock, err := openLock(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.FcntlFlock(lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+		return nil, errors.Join(fmt.Errorf("a guard holds %s: %w", lock.Name(), err), lock.Close())
+	}
+	return lock, nil
 }
 
 func openLock(dir string) (*os.File, error) {

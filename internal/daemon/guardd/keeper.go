@@ -27,7 +27,7 @@ const (
 	// or sooner if the lease would have no time left, the keeper floors the node
 	// itself. A guard that was only short of processor time then puts the limits
 	// back; one that stays silent until frozenAfter is ended.
-	standInAfter = 240 * time.Millisecond
+	standInAfter = 220 * time.Millisecond
 	frozenAfter  = time.Second
 	// glance is the most silence that one look may count, so that an agent which
 	// was itself frozen does not blame its guard.

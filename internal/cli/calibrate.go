@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"splay/internal/calibrate"
+	"splay/internal/daemon/guardd"
+	"splay/internal/guard"
+	"splay/internal/nvml"
+	"splay/internal/wait"
+)
+
+func calibrateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "calibrate -- COMMAND...",
+		Short: "Measure how this node's accelerators obey their limits",
+		Long: `Measure how this node's accelerators obey their limits, and print the hardware
+section of its agent's configuration.
+
+Run it as root on an idle node whose agent is stopped. COMMAND must keep every
+accelerator steadily busy until it is ended. For about a minute the node draws up
+to its peak, outside any lease, so the feed must have room for that. The limits are
+put back afterwards.
+
+It also tries each way of ballast, and records in the data directory the one that
+works. An agent uses ballast only on the accelerators that this record names.`,
+		Example: "  splay calibrate -- python3 burn.py",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	dir := cmd.Flags().String("data-dir", "/var/lib/splay/agent", "the agent's data `directory`")
+	cycles := cmd.Flags().Int("cycles", 12, "how many times to step the limits down and up")
+	cmd.Flags().SetInterspersed(false)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *cycles < 1 || *cycles > 1000 {
+			return badInput(fmt.Errorf("--cycles: must be from 1 to 1000, not %d", *cycles))
+		}
+		if _, err := exec.LookPath(args[0]); err != nil {
+			return badInput(err)
+		}
+		bench, found, err := openBench()
+		if err != nil {
+			return err
+		}
+		if err := os.MkdirAll(*dir, 0o700); err != nil {
+			return badInput(fmt.Errorf("--data-dir: %w", err))
+		}
+		lock, err := guardd.Lock(*dir)
+		if err != nil {
+			return fmt.Errorf("stop the node's agent first: %w", err)
+		}
+		defer func() { _ = lock.Close() }()
+
+		ctx, fail := context.WithCancelCause(cmd.Context())
+		defer fail(nil)
+		begun := time.Now()
+		bench.Cycles, bench.Load = *cycles, (&load{command: args, output: cmd.ErrOrStderr(), ended: fail}).set
+		bench.Now = func() time.Duration { return time.Since(begun) }
+		bench.Sleep = func(d time.Duration) error { wait.For(ctx, d); return context.Cause(ctx) }
+		bench.Progress = func(text string) { fmt.Fprintln(cmd.ErrOrStderr(), text) }
+		report, err := bench.Run()
+		if err != nil {
+			return err
+		}
+		report.Print(cmd.OutOrStdout())
+		if report.Hardware.Actuation > guard.MaxActuation {
+			return fmt.Errorf("a lease has room for an actuation of %v, so splay cannot run this node", guard.MaxActuation)
+		}
+		return found.RecordBallast(*dir, nvml.Ballast(report.Way))
+	}
+	return cmd
+}
+
+// openBench opens the node's accelerators, all of which must answer.
+func openBench() (*calibrate.Bench, *nvml.Survey, error) {
+	node, err := nvml.Open()
+	if err != nil {
+		return nil, nil, err
+	}
+	found, err := nvml.Find(node)
+	if err != nil {
+		return nil, nil, err
+	}
+	bench := &calibrate.Bench{Hardware: found.Hardware, Sensors: node, Limits: node}
+	for _, way := range []nvml.Ballast{nvml.PowerFloor, nvml.Filler} {
+		burner, err := nvml.Open()
+		if err != nil {
+			return nil, nil, err
+		}
+		burner.UseBallast(way)
+		bench.Ballast = append(bench.Ballast, calibrate.Way{Name: string(way), Limits: burner})
+	}
+	return bench, found, errors.Join(found.Errors...)
+}
+
+// load is the operator's command, with every process that it starts.
+type load struct {
+	command []string
+	output  io.Writer
+	ended   func(error) // is told if it ends by itself
+	stop    func()
+}
+
+// loadGrace is how long a load has to end after SIGTERM.
+const loadGrace = 5 * time.Second
+
+func (l *load) set(on bool) error {
+	if !on {
+		l.stop()
+		return nil
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	cmd := exec.CommandContext(ctx, l.command[0], l.command[1:]...)
+	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = l.output, l.output, loadGrace
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
+	if err := cmd.Start(); err != nil {
+		cancel()
+		return err
+	}
+	gone := make(chan struct{})
+	go func() {
+		defer close(gone)
+		if err := cmd.Wait(); ctx.Err() == nil {
+			l.ended(fmt.Errorf("the load ended before the measurements did: %w", cmp.Or(err, errors.New("exit status 0"))))
+		}
+		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // whatever it has left behind
+	}()
+	l.stop = func() { cancel(); <-gone }
+	return nil
+}

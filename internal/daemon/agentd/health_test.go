@@ -1,0 +1,53 @@
+package agentd
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"splay/internal/guard"
+	"splay/internal/mono"
+	"splay/internal/site"
+	"splay/internal/wire"
+)
+
+func TestWhichFaultsTakeACardOutOfServiceAndForHowLong(t *testing.T) {
+	const card = 1 << 2
+	for name, c := range map[string]struct {
+		status        guard.Status
+		request       wire.Request
+		lasts, outFor time.Duration
+	}{
+		"hangs":              {guard.Status{Bad: card, Hung: card}, wire.Request{BadLimits: card}, 45 * time.Second, outFor},
+		"fails":              {guard.Status{Bad: card}, wire.Request{BadLimits: card}, 2 * time.Second, outFor},
+		"fails for a moment": {guard.Status{Bad: card}, wire.Request{BadLimits: card}, outAfter / 2, 0},
+		"is reset":           {guard.Status{Bad: card, Changed: card}, wire.Request{BadLimits: card}, time.Minute, 0},
+		"misreads":           {guard.Status{}, wire.Request{BadSensors: card}, time.Minute, 0},
+		"overdraws briefly":  {guard.Status{}, wire.Request{BadLimits: card}, 2 * time.Second, outFor},
+		"ignores its limit":  {guard.Status{}, wire.Request{BadLimits: card}, 2 * deafAfter, deafFor},
+	} {
+		var h health
+		now, hardware := mono.Time(1), &site.Hardware{Accelerators: 8}
+		h.guarded(now, hardware, c.status)
+		for end := now.Add(c.lasts); now < end; now = now.Add(100 * time.Millisecond) {
+			h.complete(now, &c.request)
+		}
+		h.guarded(now, hardware, guard.Status{})
+		mended, sound := now, &wire.Request{}
+		for h.complete(now, sound).BadLimits == card && slices.Equal(h.outOfService(), []uint32{2}) {
+			now = now.Add(time.Second)
+		}
+		if got := now.Sub(mended); got != c.outFor || sound.BadLimits != 0 || h.outOfService() != nil {
+			t.Errorf("a card that %s is out for %v; want %v", name, got, c.outFor)
+		}
+	}
+}
+
+func TestAnActuationThatNoLeaseHasRoomForIsRefused(t *testing.T) {
+	for ms, fits := range map[int]bool{0: true, 350: true, 351: false, -1: false} {
+		config := Config{Controllers: []string{"c:1"}, Simulate: true, Hardware: Hardware{ActuationMS: &ms}}
+		if err := config.Complete(); (err == nil) != fits {
+			t.Errorf("%d ms: %v", ms, err)
+		}
+	}
+}

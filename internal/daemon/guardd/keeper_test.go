@@ -1,0 +1,65 @@
+package guardd
+
+import (
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"splay/internal/daemon/child"
+	"splay/internal/device"
+	"splay/internal/mono"
+	"splay/internal/site"
+)
+
+// oneHung is cards of which the first never returns from a write.
+type oneHung struct {
+	device.Limits
+	set     chan int
+	recover chan struct{}
+}
+
+func (c oneHung) SetLimit(accelerator int, _ site.Watts) error {
+	if c.set <- accelerator; accelerator == 0 {
+		<-c.recover
+	}
+	return nil
+}
+
+// Ending the guard would panic here, since its process is no real one.
+func TestAKeeperFloorsForALateGuardWithoutEndingIt(t *testing.T) {
+	for actuation, want := range map[time.Duration]time.Duration{50 * time.Millisecond: standInAfter, 350 * time.Millisecond: 125 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			cards := oneHung{set: make(chan int, 16), recover: make(chan struct{})}
+			defer close(cards.recover)
+			ours, theirs := net.Pipe()
+			defer theirs.Close()
+			k := NewKeeper(Config{Hardware: site.Hardware{Accelerators: 8, Actuation: actuation}}, cards, nil, nil)
+			k.process, k.link = new(child.Process), child.NewLink(ours, backlog)
+			go child.Each(k.link, func(*struct{}) {})
+
+			// The agent's own pause is not the guard's silence.
+			k.Tick(mono.Time(time.Minute))
+			if synctest.Wait(); len(cards.set) != 0 {
+				t.Fatal("floored after the agent's own pause")
+			}
+			for round, calls := range []int{8, 7} { // the hung card gets no second call
+				k.looked, k.silence = 0, 0
+				for len(cards.set) == 0 {
+					k.Tick(k.Next())
+					synctest.Wait()
+				}
+				if silent := time.Duration(k.looked); silent != want || len(cards.set) != calls {
+					t.Errorf("round %d: %d cards floored after %v; want %d after %v", round, len(cards.set), silent, calls, want)
+				}
+				for k.silence < frozenAfter-glance {
+					k.Tick(k.Next())
+				}
+				for len(cards.set) > 0 {
+					<-cards.set
+				}
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
