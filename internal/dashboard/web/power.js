@@ -14,7 +14,7 @@ const brief = 10;
 export const needed = swingShown + brief;
 
 /** The highest less the lowest draw in the window that ends at each sample. As in the API, it begins anew once power has returned. @type {(t: pb.Telemetry, length: number) => number[]} */
-function swings({ history_s: times, draw_history_w: draws, returned_s: returned = -Infinity }, length) {
+function swings({ history_s: times, draw_history_w: draws, swing_history_w: minutes, returned_s: returned = -Infinity }, length) {
   let first = 0;
   return times.map((time, last) => {
     while (times[first] < time - length || (times[first] <= returned && returned < time)) first++;
@@ -24,7 +24,8 @@ function swings({ history_s: times, draw_history_w: draws, returned_s: returned 
       low = Math.min(low, draws[i]);
       high = Math.max(high, draws[i]);
     }
-    return high - low;
+    // The minute's swing leaves out the moments at which nodes were coming up, and a part of it can be no more.
+    return Math.min(high - low, minutes[last]);
   });
 }
 
