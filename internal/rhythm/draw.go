@@ -17,6 +17,9 @@ type drawEdges struct {
 	// suspect is an edge that has yet to last, and suspected how many samples show it.
 	suspect   verdict
 	suspected int
+	// wavered is set if the last sample went against what was believed, but only just. It said unclear.
+	wavered bool
+	unclear verdict
 	// runs are the lengths of the latest quiet stretches, dips among them, and
 	// dipped is when the last dip was.
 	runs   [16]float32
@@ -59,7 +62,7 @@ func (d *drawEdges) take(e *Estimator, r reading) {
 	if v.computing && e.nodes > 1 {
 		d.noteHeld(e, r)
 	}
-	d.weigh(e, r, v)
+	d.weigh(e, r, v, threshold)
 }
 
 // smooth averages a slow sensor's noise away, which costs little more blur.
@@ -82,8 +85,15 @@ func (d *drawEdges) follow(r reading, hysteresis float64) {
 
 // weigh moves the cycle on by a verdict. An edge counts once it has lasted, and is
 // then dated from its first sample.
-func (d *drawEdges) weigh(e *Estimator, r reading, v verdict) {
+func (d *drawEdges) weigh(e *Estimator, r reading, v verdict, threshold float64) {
 	c := d.cycle
+	// A sample that is within noise of the threshold changes nothing by itself.
+	believed := c.agrees(v) == (d.suspected == 0)
+	plain := math.Abs(r.watts-threshold) > 2*r.noise*r.watts
+	if d.wavered = !believed && !plain && !d.wavered && c.phase != unseen; d.wavered {
+		d.unclear = v
+		return
+	}
 	if c.phase == unseen || c.agrees(v) {
 		if d.suspected > 0 && v.computing {
 			d.ran(v.at - d.suspect.at)
@@ -94,11 +104,11 @@ func (d *drawEdges) weigh(e *Estimator, r reading, v verdict) {
 		return
 	}
 	if d.suspected++; d.suspected == 1 {
-		d.suspect = v
+		if d.suspect = v; d.unclear.at > c.sure {
+			d.suspect = d.unclear
+		}
 	}
-	lasted := v.at - d.suspect.at
-	plain := math.Abs(r.watts-e.levels.threshold(r)) > 2*r.noise*r.watts
-	if d.suspected == 1 && !plain || lasted < e.average/8 && e.slow() || !v.computing && lasted < d.debounce(v.at) {
+	if lasted := v.at - d.suspect.at; lasted < e.average/8 && e.slow() || !v.computing && lasted < d.debounce(v.at) {
 		return
 	}
 	if v.computing {

@@ -38,6 +38,7 @@ func TestEdgesArePredictedNearlyAsWellAsJitterAllows(t *testing.T) {
 		"rough, worst flag":        {rough, worstFlag},
 		"rough, half a second":     {rough, period(0.5)},
 		"rough, 40 s":              {rough, period(40)},
+		"rough gang, one second":   {rough, period(1), gang(2), seed(2)},
 		"rough, long dips":         {rough, batches(8, 0.6), period(20)},
 		"rough, dips under rest":   {rough, gentle, level(0.85)},
 		"the same in a gang":       {rough, gentle, level(0.85), gang(3)},
@@ -59,7 +60,7 @@ func TestEdgesArePredictedNearlyAsWellAsJitterAllows(t *testing.T) {
 					t.Errorf("the error claimed is %.1f times the true one", ratio)
 				}
 			}
-			near(t, "the period", (r.model().Compute + r.model().Exchange).Seconds()/r.drawn.PeriodS, 1.1, 0.13)
+			near(t, "the period", (r.model().Compute+r.model().Exchange).Seconds()/r.drawn.PeriodS, 1.1, 0.13)
 			if loss := lost(t, got, changes...); loss > 0.004 || got.readRate() > 17+8/r.drawn.PeriodS {
 				t.Errorf("want under 0.4%% of the work lost, on few reads; lost %.4f", loss)
 			}

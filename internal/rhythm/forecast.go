@@ -124,8 +124,10 @@ func (e *Estimator) covering(draw float64) site.Watts {
 func (e *Estimator) readingGap(t float64) float64 {
 	c := e.witness()
 	switch {
-	case e.draw.suspected > 0 && !e.slow():
+	case e.draw.wavered && !e.slow():
 		return searchGap / 2
+	case e.draw.suspected > 0 && !e.slow():
+		return min(max((e.last.at-e.draw.suspect.at)/2, searchGap/2), sparseGap)
 	case c == e.marks.cycle && c.known(), !c.known() && t-c.since > levelMemory:
 		return sparseGap
 	case !c.known():

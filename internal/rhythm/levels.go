@@ -179,7 +179,7 @@ func (l *levels) learnReach(r reading, level plateau) {
 	if level.samples < 3 {
 		return
 	}
-	biting := !l.slow && r.throttled && r.lowest > 0.98*r.highest && ratio > 0.9*l.reach
+	biting := !l.slow && r.throttled && r.watts > l.threshold(r) && r.lowest > 0.98*r.highest && ratio > 0.9*l.reach
 	if biting || l.pressure > l.reach*(1+l.noise) {
 		l.reach += (min(ratio, 1.5) - l.reach) / 8
 	}

@@ -82,7 +82,7 @@ func TestMeanDrawAllowsForMicroBatches(t *testing.T) {
 		for _, batch := range microBatches {
 			want += batch[0] * 700 * min(batch[1], part*1.02)
 		}
-		near(t, "MeanDraw", r.first().MeanDraw(r.limit(part)), want, 10)
+		near(t, "MeanDraw", r.first().MeanDraw(r.limit(part)), want, 0.02*want)
 	}
 }
 

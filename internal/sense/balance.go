@@ -26,15 +26,16 @@ type demand struct {
 
 // balance is the state of evening out one task's cards.
 type balance struct {
-	due   mono.Time
-	ratio mean // P ÷ the mean limit, while a card is throttled
+	due     mono.Time
+	ratio   mean // P ÷ the mean limit, while the gang is held to a limit
+	samples int  // of such times
 }
 
 // compare takes a sample on which all new readings agreed.
 func (t *Task) compare(now mono.Time, watts float64, n *Node) {
 	const memory = 256 // samples
 	var shares, limits float64
-	steady, throttled := true, false
+	steady := true
 	for i := range t.members {
 		m := &t.members[i]
 		c, d := &n.cards[m.slot], &m.demand
@@ -45,7 +46,7 @@ func (t *Task) compare(now mono.Time, watts float64, n *Node) {
 			d.anchor, d.steady = c.limit, now.Add(max(n.up.value, n.down.value)+n.Refresh()+n.hw.SensorAverage)
 		}
 		shares, limits = shares+m.share.value, limits+float64(c.limit)
-		steady, throttled = steady && now >= d.steady, throttled || c.throttled()
+		steady = steady && now >= d.steady
 	}
 	count := float64(len(t.members))
 	for i := range t.members {
@@ -53,7 +54,7 @@ func (t *Task) compare(now mono.Time, watts float64, n *Node) {
 	}
 	// A flag may be late, so it counts only while the draw is still at its top.
 	b, ratio := &t.balance, watts*count/limits
-	if !steady || !throttled || ratio < 0.8 {
+	if !steady || ratio < 0.85 {
 		return
 	}
 	b.ratio.add(max(ratio, b.ratio.value*0.98), 16)
@@ -66,7 +67,7 @@ func (t *Task) compare(now mono.Time, watts float64, n *Node) {
 			m.demand.proven.add(float64(c.limit)/watts, memory)
 		}
 	}
-	if now >= b.due {
+	if b.samples++; b.samples > firstGuess && now >= b.due {
 		b.due = now.Add(reweighGap)
 		t.reweigh(n)
 	}
@@ -87,21 +88,23 @@ func (t *Task) reweigh(n *Node) {
 			shares, demands = shares+share, demands+share-gain
 		}
 	}
-	if proven == 0 {
-		return
-	}
 	const prior = 2 // usualBias counts as so many cards
-	bias := (prior*usualBias*usualBias + gainSquares - gains*gains/proven) / (prior + proven - 1)
+	bias := usualBias * usualBias
+	if proven > 0 {
+		bias = (prior*bias + gainSquares - gains*gains/proven) / (prior + proven - 1)
+	}
 	slope := max(1-bias/spread, 0)
 	// The proven cards are those that were guessed too low, by about one deviation.
-	constant := (demands-slope*shares)/proven - math.Sqrt(slope*bias)
+	constant := (demands-slope*shares)/max(proven, 1) - math.Sqrt(slope*bias)
 
 	wanted, sum := t.fresh[:0], 0.0
 	for i := range t.members {
 		m := &t.members[i]
-		d := m.demand.proven.value
-		if m.demand.proven.samples < provenAt {
-			d = min(math.Exp(constant+slope*math.Log(m.share.value)), m.demand.weight/t.balance.ratio.value)
+		d := math.Exp(constant + slope*math.Log(m.share.value))
+		if m.demand.proven.samples >= provenAt {
+			d = m.demand.proven.value
+		} else if proven > 0 {
+			d = min(d, m.demand.weight/t.balance.ratio.value*(1-venture))
 		}
 		wanted, sum = append(wanted, d), sum+d
 	}

@@ -16,8 +16,8 @@ func (f *frequency) add(hit bool) {
 func (f *frequency) rate() float64 { return min(max(f.hits/f.trials, 1e-4), 0.99) }
 
 // flagErrors learns how often the node's throttle flags lie. The truth seldom
-// changes twice in three readings, so a flag that differs from both of its
-// neighbours counts as wrong.
+// changes twice in a few readings, so a flag that is off between two that are on
+// counts as missed, and one that is on between six that are off as spurious.
 type flagErrors struct {
 	missed, spurious frequency
 	// on and off are the log-likelihood ratios, for being throttled, of a flag that reads so.
@@ -52,11 +52,11 @@ func (t *throttle) take(flag bool, errors *flagErrors) {
 	} else {
 		t.evidence = max(t.evidence+errors.off, 0)
 	}
-	switch t.flags & 0b101 {
-	case 0b101:
+	if t.flags&0b101 == 0b101 {
 		errors.missed.add(t.flags&0b010 == 0)
-	case 0:
-		errors.spurious.add(t.flags&0b010 != 0)
+	}
+	if t.flags&0b111_0_111 == 0 {
+		errors.spurious.add(t.flags&0b1_000 != 0)
 	}
 }
 

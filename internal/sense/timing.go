@@ -30,6 +30,7 @@ func (m *median) add(d time.Duration) {
 type stopwatch struct {
 	limit   site.Watts
 	settled mono.Time // when every earlier change will have shown
+	rose    bool      // the last was a raise
 
 	// The latest sample.
 	at    mono.Time
@@ -47,12 +48,19 @@ func (s *stopwatch) order(limits *Limits, n *Node) {
 	if math.Abs(limit/was-1) < leastStep/3 {
 		return
 	}
-	settled := s.at >= s.settled
-	s.ordered, s.crossed, s.settled = 0, 0, limits.Ordered.Add(max(n.up.value, n.down.value)+n.hw.SensorAverage)
+	// Only an earlier change in the same direction could be mistaken for this one.
+	// A raise, though, is timed from a limit that bites, and so waits for any.
+	rises := limit > was
+	settled := s.at >= s.settled || s.rose && !rises
+	s.settled, s.rose = limits.Ordered.Add(max(n.up.value, n.down.value)+n.hw.SensorAverage), rises
+	if rises && s.ordered != 0 && s.to < s.from {
+		return
+	}
+	s.ordered, s.crossed = 0, 0
 	s.from, s.to = s.watts, limit
 	if biting := s.watts > 0.9*was; biting {
 		s.to *= s.watts / was
-	} else if limit > was {
+	} else if rises {
 		return
 	}
 	least := max(leastStep, 5*n.hw.SensorNoise) * s.from

@@ -59,6 +59,10 @@ const (
 	usualBias = 0.017
 	// provenAt is how many samples at its limit show what a card needs.
 	provenAt = 5
+	// firstGuess is how many samples it waits for such proof before it guesses.
+	firstGuess = 30
+	// venture is how far under its limit an unproven card is guessed to be, at least.
+	venture = 0.015
 	// reweighAbove is the least change of a weight that is worth a write, and
 	// reweighGap the least time between two such writes.
 	reweighAbove = 0.006
