@@ -60,6 +60,7 @@ type Plant struct {
 	zero    mono.Time
 	now     time.Duration
 	readout Readout
+	final   map[int]plant.Outcome // as they stood at the scenario's end
 }
 
 type node struct {
@@ -121,6 +122,13 @@ func (p *Plant) Do(act func(*plant.Plant)) {
 	act(p.physics)
 }
 
+// Outcomes returns what had become of each job at the scenario's end, or nil before then.
+func (p *Plant) Outcomes() map[int]plant.Outcome {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.final
+}
+
 // Collect returns what has been metered since the last call. Call it often: until then it piles up.
 func (p *Plant) Collect() Readout {
 	p.mu.Lock()
@@ -151,10 +159,16 @@ func (p *Plant) Begin(ctx context.Context, zero mono.Time) {
 func (p *Plant) step() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	through := clock.Now()
+	through, end := clock.Now(), p.zero.Add(p.scenario.Duration())
+	if p.final == nil {
+		through = min(through, end)
+	}
 	p.takeWrites(through)
 	now := through.Sub(p.zero)
 	p.physics.Advance(now)
+	if p.final == nil && through == end {
+		p.final = p.physics.Outcomes()
+	}
 	p.readout.Stall = max(p.readout.Stall, now-p.now)
 	p.now, p.readout.Through = now, now
 

@@ -213,10 +213,10 @@ func (m *Machine) Act(act Act, _ *None) error {
 	return nil
 }
 
-// Outcomes returns what has become of the jobs that have run here.
+// Outcomes returns what had become, at the scenario's end, of the jobs that ran here.
 func (m *Machine) Outcomes(_ None, outcomes *map[int]plant.Outcome) error {
 	if m.plant != nil {
-		m.plant.Do(func(physics *plant.Plant) { *outcomes = physics.Outcomes() })
+		*outcomes = m.plant.Outcomes()
 	}
 	return nil
 }

@@ -123,7 +123,7 @@ func (s *Site) Define(id site.JobID, index int) {
 	}
 }
 
-// Outcomes returns what has become of each job that has run, by its index in the scenario.
+// Outcomes returns what had become of each job that ran, by its index, at the scenario's end. Call it after that.
 func (s *Site) Outcomes() (map[int]plant.Outcome, error) {
 	all := map[int]plant.Outcome{}
 	return all, s.each(func(m *remote) error {
