@@ -40,11 +40,12 @@ type Host struct {
 	controllers []site.ControllerID
 	release     string
 
-	own     Role // as this controller sees it
-	role    Role // the latest that any controller has told of
-	applied uint64
-	leader  *leader // nil unless this controller leads
-	reads   []*read
+	own        Role // as this controller sees it
+	role       Role // the latest that any controller has told of
+	applied    uint64
+	vocabulary uint32
+	leader     *leader // nil unless this controller leads
+	reads      []*read
 
 	next      mono.Time
 	round     uint64
@@ -184,7 +185,7 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 	sender := lease.Incarnation{ID: from, Boot: m.Boot}
 	if m.Ping != nil {
 		if pong, ready := h.voucher.Answer(*m.Ping); ready {
-			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.applied, h.clock.reading(now), h.gate.pace, h.release}})
+			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.applied, h.clock.reading(now), h.gate.pace, h.release, h.vocabulary}})
 		}
 	}
 	if m.Pong != nil {
@@ -235,6 +236,7 @@ func (h *Host) Update(now mono.Time, update Update) {
 		h.follow(now)
 	}
 	if update.Ready {
+		h.vocabulary = update.Vocabulary
 		h.voucher.SetReady()
 	}
 	if update.Controllers != nil {
@@ -327,7 +329,7 @@ func (h *Host) tell() {
 	if witnessed := h.voucher.Witnessed(); witnessed > h.witnessed {
 		h.witnessed, n.Witnessed = witnessed, witnessed
 	}
-	if len(n.Changes)+len(n.Ended)+len(n.Alive)+len(n.Silent)+len(n.Answers) > 0 || n.Witnessed != 0 || n.Clock != nil || n.Counters != nil {
+	if len(n.Changes)+len(n.Ended)+len(n.Alive)+len(n.Silent)+len(n.Answers)+len(n.Vocabularies) > 0 || n.Witnessed != 0 || n.Clock != nil || n.Counters != nil {
 		h.ports.Tell(*n)
 		*n = News{}
 	}

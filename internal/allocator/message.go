@@ -49,6 +49,8 @@ type Status struct {
 	Pace  time.Duration // as in lease.Grant
 	// Version is an allocator's [Config.Version].
 	Version string
+	// Vocabulary is a controller's [Update.Vocabulary].
+	Vocabulary uint32
 }
 
 // Load is one Host's account of one feeder.

@@ -15,6 +15,7 @@ type peer struct {
 	applied uint64
 	pace    time.Duration
 	version string
+	told    uint64 // the boot whose vocabulary the controller has been told
 
 	// The latest steering that it sent.
 	boot    uint64
@@ -42,6 +43,9 @@ func (p *peer) advance(boot uint64, sent mono.Time) bool {
 func (h *Host) takeStatus(now mono.Time, from lease.Incarnation, asked mono.Time, status *Status) {
 	p := h.peer(from.ID)
 	p.applied, p.pace, p.version = status.Applied, status.Pace, status.Version
+	if p.told != from.Boot {
+		p.told, h.news.Vocabularies = from.Boot, map[site.ControllerID]uint32{from.ID: status.Vocabulary}
+	}
 	h.takeRole(status.Role)
 	if status.Clock != 0 && (!h.clock.running || from.ID == h.role.Leader) {
 		h.clock.follow(asked, now, status.Clock)

@@ -47,6 +47,8 @@ type Update struct {
 	// start, and that this and earlier Updates reflect it. Until then the Host
 	// answers nobody.
 	Ready bool
+	// Vocabulary comes with Ready, and says which commands the controller can read.
+	Vocabulary uint32
 	// Book is a Clone of the applied Book, sent whenever its Version has changed.
 	Book *lease.Book
 	// Applied is Raft's applied index. Allocators move off a controller that lags.
@@ -94,6 +96,8 @@ type News struct {
 	// Witnessed is a Book.Version that a majority of its voters have. The voters
 	// must not change again until it has reached Book.VotersSince.
 	Witnessed uint64
+	// Vocabularies are those of the controllers that have just answered a ping for the first time since they started.
+	Vocabularies map[site.ControllerID]uint32
 
 	Clock    *site.Clock // ten times a second
 	Counters *Counters   // once a second

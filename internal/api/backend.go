@@ -93,7 +93,7 @@ func answer(err error) error {
 		return err
 	case errors.Is(err, controller.ErrUnknown):
 		code = connect.CodeUnknown
-	case errors.Is(err, controller.ErrUnavailable):
+	case errors.Is(err, controller.ErrUnavailable) || errors.Is(err, controller.ErrOutdated):
 		code = connect.CodeUnavailable
 	case errors.Is(err, controller.ErrBusy):
 		code = connect.CodeResourceExhausted

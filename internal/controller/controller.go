@@ -79,6 +79,7 @@ func New(now mono.Time, config Config, stored consensus.Stored, ports Ports) *Co
 	}
 	c.admitter = admit.New(c.state)
 	c.clock.Set(now, config.Clock)
+	c.host.vocabularies = map[site.ControllerID]uint32{}
 	c.host.answers = map[uint64]func(allocator.Answer){}
 	c.raft = consensus.New(now, config.Consensus, stored, ports, machine{c})
 	return c

@@ -1,11 +1,13 @@
 package controller
 
 import (
+	"maps"
 	"slices"
 
 	"splay/internal/allocator"
 	"splay/internal/mono"
 	"splay/internal/site"
+	"splay/internal/state"
 )
 
 // hostLink gathers what the Host has yet to be told, and what it has said.
@@ -15,10 +17,11 @@ type hostLink struct {
 	due     bool // a tick is wanted at once
 	book    uint64
 
-	lastRead  uint64
-	answers   map[uint64]func(allocator.Answer)
-	witnessed uint64
-	counters  allocator.Counters
+	lastRead     uint64
+	answers      map[uint64]func(allocator.Answer)
+	witnessed    uint64
+	vocabularies map[site.ControllerID]uint32
+	counters     allocator.Counters
 }
 
 func (h *hostLink) touch(id site.NodeID) { h.touched = append(h.touched, id) }
@@ -32,6 +35,7 @@ func (c *Controller) News(now mono.Time, news allocator.News) {
 	if news.Counters != nil {
 		c.host.counters = *news.Counters
 	}
+	maps.Copy(c.host.vocabularies, news.Vocabularies)
 	if news.Witnessed > c.host.witnessed {
 		c.host.witnessed = news.Witnessed
 		c.settleMembers()
@@ -57,6 +61,16 @@ func (c *Controller) Grants(now mono.Time, nodes []site.NodeID, stale bool, done
 	c.host.due = true
 }
 
+// outdated returns a voter that would halt at a command, or 0.
+func (c *Controller) outdated(command *state.Command) site.ControllerID {
+	for _, id := range c.state.Book().Voters {
+		if vocabulary, heard := c.host.vocabularies[id]; heard && vocabulary < command.Needs() {
+			return id
+		}
+	}
+	return 0
+}
+
 func (c *Controller) updateHost() {
 	h := &c.host
 	u := h.update
@@ -71,7 +85,7 @@ func (c *Controller) updateHost() {
 			u.Nodes = append(u.Nodes, allocator.Node{ID: id, Feeder: node.Feeder, Hardware: node.Hardware, Assignment: node.Assignment, Era: node.Era})
 		}
 	}
-	u.Applied = c.applied
+	u.Applied, u.Vocabulary = c.applied, state.Vocabulary
 	changed := u.Applied != h.update.Applied || u.Ready || u.Book != nil || u.Role != nil || u.Steering != nil ||
 		len(h.touched) > 0 || len(u.Reads) > 0
 	h.update, h.touched, h.due = allocator.Update{Applied: c.applied}, h.touched[:0], false

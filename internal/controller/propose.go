@@ -2,6 +2,7 @@ package controller
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ var (
 	// ErrUnavailable and ErrBusy mean that nothing was changed.
 	ErrUnavailable = errors.New("this controller cannot reach a majority of the controllers")
 	ErrBusy        = errors.New("this controller has too many requests waiting")
+	// ErrOutdated, too, means that nothing was changed.
+	ErrOutdated = errors.New("this change must wait until every controller has been upgraded")
 	// ErrUnknown means that the change may have been made, or may yet be.
 	ErrUnknown = errors.New("the controllers did not confirm the change in time, so it may or may not be made")
 )
@@ -61,6 +64,8 @@ func (c *Controller) Propose(now mono.Time, command *state.Command, done func(st
 	switch refusal := command.Check(); {
 	case refusal != nil:
 		done(state.Result{Refusal: refusal}, nil)
+	case c.outdated(command) != 0:
+		done(state.Result{}, fmt.Errorf("%w, and controller %d has not", ErrOutdated, c.outdated(command)))
 	case c.stranded():
 		done(state.Result{}, ErrUnavailable)
 	case len(c.proposals.pending) >= MaxPending:
