@@ -34,6 +34,7 @@ var allowed = map[string][]auth.Role{
 	pb.SplayListEnergyProcedure:     viewers,
 	pb.SplayListNodesProcedure:      viewers,
 	pb.SplayListGrantsProcedure:     viewers,
+	pb.SplayGetRoomProcedure:        viewers,
 	pb.SplayGetSiteProcedure:        viewers,
 	pb.SplayGetCoherenceProcedure:   viewers,
 	pb.SplayListAllocatorsProcedure: viewers,
@@ -42,6 +43,7 @@ var allowed = map[string][]auth.Role{
 	pb.SplayListControllersProcedure: everyone,
 	pb.SplayWhoAmIProcedure:          everyone,
 	pb.SplayEnrolProcedure:           {auth.Enroller, auth.Operator, auth.Node},
+	pb.SplayAdoptProcedure:           {auth.Node},
 	pb.SplayGetTaskProcedure:         {auth.Node},
 }
 

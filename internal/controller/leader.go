@@ -65,6 +65,7 @@ func newLeader(c *Controller) *leader {
 // track begins to follow a placed job. Earlier leaders have stored up to written joules of this attempt.
 func (l *leader) track(job *state.Job, written int64) {
 	l.planner.Track(job.ID, job.Offset)
+	l.planner.Watch(job.ID, l.state.Shadowed(job))
 	l.site.Track(l.Time(l.now), telemetry.Attempt{Job: job.ID, Number: job.Attempt, Nodes: len(job.Placement), Written: written})
 	if job.Lingering {
 		l.lingering = append(l.lingering, job.ID)
@@ -92,6 +93,15 @@ func (l *leader) follow(changes state.Changes) {
 		} else if placed(change.Old) && job.Skipped != change.Old.Skipped {
 			l.deadlines.Delete(deadlineOf(change.Old))
 			l.deadlines.Set(deadlineOf(job))
+		}
+	}
+}
+
+// followMode takes note that a node may have gone into the shadow, or come out of it.
+func (l *leader) followMode(id site.NodeID) {
+	if node := l.state.Node(id); node != nil {
+		for _, task := range node.Assignment.Tasks {
+			l.planner.Watch(task.Job, l.state.Shadowed(l.state.Job(task.Job)))
 		}
 	}
 }

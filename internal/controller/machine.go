@@ -70,6 +70,9 @@ func (m machine) Apply(index uint64, data []byte) {
 	}
 	if m.lead != nil {
 		m.lead.follow(changes)
+		if command.Enrol != nil {
+			m.lead.followMode(result.Node)
+		}
 	}
 	if command.Origin.Run == m.config.Consensus.Boot {
 		m.answerProposal(command.Origin.Seq, result)

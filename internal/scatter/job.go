@@ -34,6 +34,8 @@ type job struct {
 	reported site.Time // when model was made; 0 if never
 	// predicted reports that its first node sets its limit ahead of its edges.
 	predicted bool
+	// watched reports that it is measured, and given no order.
+	watched bool
 
 	// brisk is the cycle at the best speed of late. A lock, or a squeeze, slows
 	// twins unequally for a while, and by this they still find each other.

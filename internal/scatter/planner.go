@@ -58,6 +58,13 @@ func (p *Planner) Track(id site.JobID, offset rhythm.Offset) {
 	}
 }
 
+// Watch says whether a tracked job is only to be measured, and given no order.
+func (p *Planner) Watch(id site.JobID, only bool) {
+	if i, ok := p.index[id]; ok {
+		p.jobs[i].watched = only
+	}
+}
+
 // Ended forgets a job.
 func (p *Planner) Ended(id site.JobID) {
 	i, ok := p.index[id]
@@ -120,7 +127,9 @@ func (p *Planner) Plan(now site.Time) []Order {
 
 	var orders []Order
 	for i := range p.jobs {
-		if j := &p.jobs[i]; j.booked.delay > 0 && j.booked.due <= now {
+		if j := &p.jobs[i]; j.watched {
+			j.booked = booking{}
+		} else if j.booked.delay > 0 && j.booked.due <= now {
 			orders = append(orders, j.order(now))
 			p.orders, p.delayed = p.orders+1, p.delayed+j.offset.Delay
 		}

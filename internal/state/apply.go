@@ -55,6 +55,8 @@ func (s *State) dispatch(c *Command) Result {
 		return s.revokeNode(c.At, c.RevokeNode.Node)
 	case c.RemoveNode != nil:
 		return s.removeNode(c.At, c.RemoveNode.Node)
+	case c.Adopt != nil:
+		return s.adopt(c.At, c.Adopt)
 	case c.SetCap != nil:
 		return s.setCap(c.At, c.By, c.SetCap)
 	case c.SetAllocator != nil:

@@ -55,6 +55,8 @@ func (s *State) cancel(at site.Time, by string, c *Cancel) Result {
 		return Result{Job: id, Duplicate: true}
 	case job.State.Finished():
 		return refused(Conflict, "job %d has already finished: %v", id, job.State)
+	case job.Adopted():
+		return refused(Conflict, "splay did not start job %d (%s), and cannot end it; cancel it where it was started", id, job.Name)
 	}
 	reason := "cancelled"
 	if by != "" {
@@ -89,6 +91,15 @@ func (s *State) Place(at site.Time, c *Start) bool {
 	if job == nil || job.State != Queued || c.Attempt != job.Attempt+1 || !s.vacant(c.Placement, job.Accelerators) {
 		return false
 	}
+	s.head.Spread.Nodes += len(c.Placement)
+	s.head.Spread.Fewest += s.Fewest(job.Accelerators)
+	s.begin(at, job, c, fmt.Sprintf("attempt %d", c.Attempt))
+	return true
+}
+
+// begin gives a queued job its tasks. It is the one way in which a job comes to run,
+// whether it waited its turn or was adopted.
+func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
 	for rank, piece := range c.Placement {
 		node := s.Node(piece.Node)
 		s.assign(node, slices.Concat(node.Assignment.Tasks, []wire.Task{{
@@ -97,18 +108,14 @@ func (s *State) Place(at site.Time, c *Start) bool {
 			Since: s.head.Revision + 1,
 		}}))
 	}
-	s.head.Spread.Nodes += len(c.Placement)
-	s.head.Spread.Fewest += s.Fewest(job.Accelerators)
-
 	next := *job
 	next.Attempt, next.Placement, next.Tasks = c.Attempt, c.Placement, len(c.Placement)
 	next.Started, next.Reason, next.ExitCode, next.Offset = max(at, job.Submitted), "", 0, rhythm.Offset{}
 	if next.Skipped = 0; job.TimeLimit > 0 && next.Started.Sub(at) > time.Minute {
 		next.Skipped = at.Sub(next.Started) // it was submitted by a clock that was fast
 	}
-	next.enter(next.Started, Running, fmt.Sprintf("attempt %d", c.Attempt))
+	next.enter(next.Started, Running, event)
 	s.putJob(job, &next)
-	return true
 }
 
 // vacant reports whether the pieces are size free accelerators on distinct open nodes.
@@ -146,6 +153,8 @@ func (s *State) end(at site.Time, c End) {
 	next := *job
 	next.Tasks--
 	switch {
+	case job.Adopted():
+		next.Reason = "its own scheduler knows how it ended"
 	case c.Status.State == wire.TaskDone:
 	case job.State == Running && c.Status.State != wire.TaskFailed:
 		s.lose(at, &next, fmt.Sprintf("lost its task on node %s", node.Name))
@@ -242,7 +251,7 @@ func (j *Job) enter(at site.Time, state JobState, text string) {
 
 func (s *State) setOffset(c *SetOffset) {
 	job := s.Job(c.Job)
-	if job == nil || job.State != Running || c.Seq <= job.Offset.Seq {
+	if job == nil || job.State != Running || c.Seq <= job.Offset.Seq || s.Shadowed(job) {
 		return
 	}
 	next := *job

@@ -33,12 +33,17 @@ func (s *State) enrolAgain(known *Node, spec *NodeSpec) Result {
 		return refused(Conflict, "another machine is enrolled as %q; if that one is powered off for good, remove it first", spec.Name)
 	case known.Revoked:
 		return refused(Conflict, "node %q is revoked; power it off and remove it before enrolling it again", spec.Name)
-	case known.Feeder != spec.Feeder || !known.Hardware.SameFloor(&spec.Hardware):
+	case known.Feeder != spec.Feeder || !SameNode(known.Mode, known.Hardware, spec.Mode, spec.Hardware):
 		return refused(Conflict, "node %q is enrolled with another feeder or other hardware; power it off and remove it first", spec.Name)
 	}
 	if known.NodeSpec != *spec {
 		next := *known
 		next.NodeSpec = *spec
+		if spec.Mode != known.Mode {
+			if refusal := s.changeMode(known, &next); refusal != nil {
+				return Result{Refusal: refusal}
+			}
+		}
 		s.putNode(known, &next)
 	}
 	return Result{Node: known.ID, Era: known.Era, Duplicate: true}
@@ -66,10 +71,10 @@ func (s *State) revokeNode(at site.Time, id site.NodeID) Result {
 		return noNode(id)
 	}
 	next := *node
-	next.Revoked = true
+	next.Revoked, next.Work = true, nil
 	s.putNode(node, &next)
 	for _, task := range node.Assignment.Tasks {
-		if job := s.Job(task.Job); job.State == Running {
+		if job := s.Job(task.Job); job.State == Running && !job.Adopted() {
 			stopped := *job
 			s.lose(at, &stopped, fmt.Sprintf("node %s was revoked", node.Name))
 			s.settle(at, job, &stopped)

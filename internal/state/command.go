@@ -27,6 +27,7 @@ type Command struct {
 	Drain      *Drain      `cbor:"21,keyasint,omitempty"`
 	RevokeNode *RevokeNode `cbor:"22,keyasint,omitempty"`
 	RemoveNode *RemoveNode `cbor:"23,keyasint,omitempty"`
+	Adopt      *Adopt      `cbor:"60,keyasint,omitempty"`
 
 	SetCap       *SetCap      `cbor:"30,keyasint,omitempty"`
 	IssueToken   *Token       `cbor:"31,keyasint,omitempty"`

@@ -94,11 +94,15 @@ func (s *State) tally(node *Node, sign int) {
 	h := &node.Hardware
 	used, each := h.Accelerators-node.Free().Count(), s.LeastWatts(h)
 	s.sizes[h.Accelerators] += int32(sign)
+	s.indexWork(node, sign)
 	for _, t := range [...]*Tally{&s.total, &s.feeders[node.Feeder]} {
 		t.Nodes += sign
 		t.Accelerators += sign * h.Accelerators
 		t.Used += sign * used
 		t.OutOfService += sign * node.OutOfService.Count()
+		if node.Mode != site.Schedule {
+			t.Adopting += sign * h.Accelerators
+		}
 		t.Floors += site.Watts(sign) * h.NodeFloor()
 		t.Least += site.Watts(sign*used) * each
 		t.LeastFull += site.Watts(sign*h.Accelerators) * each

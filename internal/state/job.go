@@ -95,6 +95,8 @@ type Job struct {
 	Lingering bool `cbor:"23,keyasint,omitempty"`
 	// Skipped is the time since Started that a time limit does not count: see [Command.Skip].
 	Skipped time.Duration `cbor:"24,keyasint,omitempty"`
+	// Gang is set only on a job that another scheduler started: see [Work].
+	Gang string `cbor:"40,keyasint,omitempty"`
 }
 
 // CountedFrom returns the site time from which the latest attempt's time limit counts.

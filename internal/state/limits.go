@@ -54,6 +54,8 @@ func (c *Command) Check() *Refusal {
 		own = first(c.Submit.Spec.check(), checkText("key", c.Submit.Key, MaxNameBytes))
 	case c.Enrol != nil:
 		own = c.Enrol.check()
+	case c.Adopt != nil:
+		own = c.Adopt.check()
 	case c.Drain != nil:
 		own = checkText("reason", c.Drain.Reason, MaxTextBytes)
 	case c.SetCap != nil:
@@ -131,6 +133,10 @@ func (n *NodeSpec) check() *Refusal {
 		return refuse(Invalid, "actuation and the sensor's lag, average and noise: none may be negative")
 	case !(h.SensorError >= 0 && h.SensorError < 1):
 		return refuse(Invalid, "sensor error: %v is not from 0 to under 1", h.SensorError)
+	case n.Mode > site.Shadow:
+		return refuse(Invalid, "mode: %d is not known", uint8(n.Mode))
+	case n.Mode == site.Shadow && h.Floor != h.Peak:
+		return refuse(Invalid, "floor: a node in the shadow sets no limit, so its floor must be its peak")
 	case n.OutOfService>>h.Accelerators != 0:
 		return refuse(Invalid, "out of service: the node has only %d accelerators", h.Accelerators)
 	}

@@ -17,6 +17,8 @@ type NodeSpec struct {
 	Proof string `cbor:"5,keyasint,omitempty"`
 	// OutOfService are the accelerators that the node has found bad. They get no new job.
 	OutOfService site.Slots `cbor:"6,keyasint,omitempty"`
+	// Mode says whether the node takes jobs from the queue, or adopts those that it finds.
+	Mode site.Mode `cbor:"20,keyasint,omitempty"`
 }
 
 // Node is a node's record. It is never changed once the State shows it.
@@ -39,10 +41,12 @@ type Node struct {
 	Removed bool `cbor:"-"`
 
 	Assignment wire.Assignment `cbor:"7,keyasint"`
+	// Work is what a node that adopts jobs last said it had found.
+	Work []Work `cbor:"20,keyasint,omitempty"`
 }
 
 // Open reports whether jobs may be placed on the node, if it is heard from.
-func (n *Node) Open() bool { return !n.Drained && !n.Revoked && !n.Removed }
+func (n *Node) Open() bool { return !n.Drained && !n.Revoked && !n.Removed && n.Mode == site.Schedule }
 
 // Free returns the accelerators that no task holds.
 func (n *Node) Free() site.Slots {
@@ -63,6 +67,8 @@ type Tally struct {
 	Used int
 	// OutOfService counts those that their nodes have found bad.
 	OutOfService int
+	// Adopting counts those of the nodes that take no job from the queue.
+	Adopting int
 	// Floors is the sum of the nodes' floors. Least is what the used accelerators
 	// need above that to compute at the least level all at once.
 	Floors, Least site.Watts

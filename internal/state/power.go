@@ -68,6 +68,9 @@ func (s *State) neverFits(size int) *Refusal {
 	if size > s.total.Accelerators {
 		return refuse(NeverFits, "the job needs %d accelerators, and the site has %d", size, s.total.Accelerators)
 	}
+	if own := s.total.Accelerators - s.total.Adopting; size > own {
+		return refuse(NeverFits, "the job needs %d accelerators, and only %d take jobs from splay's queue; the rest belong to another scheduler", size, own)
+	}
 	if most := s.Powerable(); size > most {
 		return refuse(NeverFits, "the job needs %d accelerators, and the caps can power %d at %.0f%% of peak even with no other job",
 			size, most, 100*s.head.Least)

@@ -36,6 +36,7 @@ type State struct {
 	keys        *btree.Map[string, site.JobID] // by userKey
 	finished    *btree.Map[uint64, site.JobID] // by Job.Finish
 	names       *btree.Map[string, site.NodeID]
+	declared    *btree.BTreeG[member]
 	feeders     []Tally
 	total       Tally
 	sizes       [site.MaxAccelerators + 1]int32 // how many nodes have each number of accelerators
@@ -99,6 +100,7 @@ func New(least float64) *State {
 		keys:     new(btree.Map[string, site.JobID]),
 		finished: new(btree.Map[uint64, site.JobID]),
 		names:    new(btree.Map[string, site.NodeID]),
+		declared: btree.NewBTreeGOptions(member.less, btree.Options{NoLocks: true}),
 	}
 }
 
@@ -108,7 +110,7 @@ func (s *State) Clone() *State {
 	c := *s
 	c.jobs, c.nodes, c.users, c.tokens = s.jobs.Copy(), s.nodes.Copy(), s.users.Copy(), s.tokens.Copy()
 	c.listed, c.keys, c.finished, c.names = s.listed.Copy(), s.keys.Copy(), s.finished.Copy(), s.names.Copy()
-	c.feeders = slices.Clone(s.feeders)
+	c.declared, c.feeders = s.declared.Copy(), slices.Clone(s.feeders)
 	c.head.Book = *s.head.Book.Clone()
 	c.changes = Changes{}
 	return &c

@@ -287,8 +287,10 @@ type Job struct {
 	Attempt   uint32                 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	ExitCode  int32                  `protobuf:"varint,10,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// How many nodes it has, or had.
-	Nodes         uint32  `protobuf:"varint,11,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	EnergyJ       float64 `protobuf:"fixed64,12,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
+	Nodes   uint32  `protobuf:"varint,11,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	EnergyJ float64 `protobuf:"fixed64,12,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
+	// Set only on a job that another scheduler started: the name that its nodes know it by.
+	Gang          string `protobuf:"bytes,20,opt,name=gang,proto3" json:"gang,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +407,13 @@ func (x *Job) GetEnergyJ() float64 {
 		return x.EnergyJ
 	}
 	return 0
+}
+
+func (x *Job) GetGang() string {
+	if x != nil {
+		return x.Gang
+	}
+	return ""
 }
 
 // Placement is one node's part of a job.
@@ -1975,7 +1984,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tSimulated\x12\x19\n" +
 	"\bperiod_s\x18\x01 \x01(\x01R\aperiodS\x12\x12\n" +
 	"\x04duty\x18\x02 \x01(\x01R\x04duty\x12\x15\n" +
-	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\x9c\x03\n" +
+	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\xb0\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -1989,7 +1998,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\texit_code\x18\n" +
 	" \x01(\x05R\bexitCode\x12\x14\n" +
 	"\x05nodes\x18\v \x01(\rR\x05nodes\x12\x19\n" +
-	"\benergy_j\x18\f \x01(\x01R\aenergyJ\"d\n" +
+	"\benergy_j\x18\f \x01(\x01R\aenergyJ\x12\x12\n" +
+	"\x04gang\x18\x14 \x01(\tR\x04gang\"d\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x1b\n" +

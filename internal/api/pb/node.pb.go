@@ -80,6 +80,58 @@ func (NodeState) EnumDescriptor() ([]byte, []int) {
 	return file_splay_v1_node_proto_rawDescGZIP(), []int{0}
 }
 
+type NodeMode int32
+
+const (
+	// The node runs the jobs of splay's own queue.
+	NodeMode_NODE_MODE_UNSPECIFIED NodeMode = 0
+	// It governs the power of work that something else starts.
+	NodeMode_NODE_MODE_ADOPT NodeMode = 1
+	// It watches such work and sets no limit, so its floor is its peak.
+	NodeMode_NODE_MODE_SHADOW NodeMode = 2
+)
+
+// Enum value maps for NodeMode.
+var (
+	NodeMode_name = map[int32]string{
+		0: "NODE_MODE_UNSPECIFIED",
+		1: "NODE_MODE_ADOPT",
+		2: "NODE_MODE_SHADOW",
+	}
+	NodeMode_value = map[string]int32{
+		"NODE_MODE_UNSPECIFIED": 0,
+		"NODE_MODE_ADOPT":       1,
+		"NODE_MODE_SHADOW":      2,
+	}
+)
+
+func (x NodeMode) Enum() *NodeMode {
+	p := new(NodeMode)
+	*p = x
+	return p
+}
+
+func (x NodeMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (NodeMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_splay_v1_node_proto_enumTypes[1].Descriptor()
+}
+
+func (NodeMode) Type() protoreflect.EnumType {
+	return &file_splay_v1_node_proto_enumTypes[1]
+}
+
+func (x NodeMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use NodeMode.Descriptor instead.
+func (NodeMode) EnumDescriptor() ([]byte, []int) {
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{1}
+}
+
 // Hardware is what an operator says of a node. Peak, floor and idle are one accelerator's.
 type Hardware struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -230,6 +282,7 @@ type Node struct {
 	FloorW float64 `protobuf:"fixed64,10,opt,name=floor_w,json=floorW,proto3" json:"floor_w,omitempty"`
 	// Accelerators that get no new job, because they hang, fail or ignore their limit.
 	OutOfService []uint32 `protobuf:"varint,11,rep,packed,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
+	Mode         NodeMode `protobuf:"varint,20,opt,name=mode,proto3,enum=splay.v1.NodeMode" json:"mode,omitempty"`
 	// Its agent's release, with a probe. Empty if no controller has heard it, or it does not say.
 	Version       string `protobuf:"bytes,12,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -341,6 +394,13 @@ func (x *Node) GetOutOfService() []uint32 {
 		return x.OutOfService
 	}
 	return nil
+}
+
+func (x *Node) GetMode() NodeMode {
+	if x != nil {
+		return x.Mode
+	}
+	return NodeMode_NODE_MODE_UNSPECIFIED
 }
 
 func (x *Node) GetVersion() string {
@@ -761,6 +821,7 @@ type EnrolRequest struct {
 	Secret string `protobuf:"bytes,5,opt,name=secret,proto3" json:"secret,omitempty"`
 	// Accelerators that are to get no new job. A node enrols again when they change.
 	OutOfService  []uint32 `protobuf:"varint,6,rep,packed,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
+	Mode          NodeMode `protobuf:"varint,20,opt,name=mode,proto3,enum=splay.v1.NodeMode" json:"mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +896,13 @@ func (x *EnrolRequest) GetOutOfService() []uint32 {
 		return x.OutOfService
 	}
 	return nil
+}
+
+func (x *EnrolRequest) GetMode() NodeMode {
+	if x != nil {
+		return x.Mode
+	}
+	return NodeMode_NODE_MODE_UNSPECIFIED
 }
 
 type EnrolResponse struct {
@@ -1208,7 +1276,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\fsensor_noise\x18\n" +
 	" \x01(\x01R\vsensorNoise\x12!\n" +
 	"\fsensor_error\x18\v \x01(\x01R\vsensorError\x12\x18\n" +
-	"\aballast\x18\f \x01(\bR\aballast\"\xd9\x02\n" +
+	"\aballast\x18\f \x01(\bR\aballast\"\x81\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1221,7 +1289,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x04jobs\x18\t \x03(\x04R\x04jobs\x12\x17\n" +
 	"\afloor_w\x18\n" +
 	" \x01(\x01R\x06floorW\x12$\n" +
-	"\x0eout_of_service\x18\v \x03(\rR\foutOfService\x12\x18\n" +
+	"\x0eout_of_service\x18\v \x03(\rR\foutOfService\x12&\n" +
+	"\x04mode\x18\x14 \x01(\x0e2\x12.splay.v1.NodeModeR\x04mode\x12\x18\n" +
 	"\aversion\x18\f \x01(\tR\aversion\"\xb0\x02\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
@@ -1261,14 +1330,15 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x12ListGrantsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12'\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0f.splay.v1.GrantR\x06grants\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xc2\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xea\x01\n" +
 	"\fEnrolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06feeder\x18\x03 \x01(\rR\x06feeder\x12.\n" +
 	"\bhardware\x18\x04 \x01(\v2\x12.splay.v1.HardwareR\bhardware\x12\x16\n" +
 	"\x06secret\x18\x05 \x01(\tR\x06secret\x12$\n" +
-	"\x0eout_of_service\x18\x06 \x03(\rR\foutOfService\"\x8e\x01\n" +
+	"\x0eout_of_service\x18\x06 \x03(\rR\foutOfService\x12&\n" +
+	"\x04mode\x18\x14 \x01(\x0e2\x12.splay.v1.NodeModeR\x04mode\"\x8e\x01\n" +
 	"\rEnrolResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12!\n" +
@@ -1294,7 +1364,11 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x10NODE_STATE_READY\x10\x01\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x02\x12\x13\n" +
 	"\x0fNODE_STATE_DOWN\x10\x03\x12\x16\n" +
-	"\x12NODE_STATE_REVOKED\x10\x04B\x17Z\x15splay/internal/api/pbb\x06proto3"
+	"\x12NODE_STATE_REVOKED\x10\x04*P\n" +
+	"\bNodeMode\x12\x19\n" +
+	"\x15NODE_MODE_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fNODE_MODE_ADOPT\x10\x01\x12\x14\n" +
+	"\x10NODE_MODE_SHADOW\x10\x02B\x17Z\x15splay/internal/api/pbb\x06proto3"
 
 var (
 	file_splay_v1_node_proto_rawDescOnce sync.Once
@@ -1308,44 +1382,47 @@ func file_splay_v1_node_proto_rawDescGZIP() []byte {
 	return file_splay_v1_node_proto_rawDescData
 }
 
-var file_splay_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_splay_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_splay_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_splay_v1_node_proto_goTypes = []any{
 	(NodeState)(0),             // 0: splay.v1.NodeState
-	(*Hardware)(nil),           // 1: splay.v1.Hardware
-	(*Node)(nil),               // 2: splay.v1.Node
-	(*Grant)(nil),              // 3: splay.v1.Grant
-	(*ListNodesRequest)(nil),   // 4: splay.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),  // 5: splay.v1.ListNodesResponse
-	(*ListGrantsRequest)(nil),  // 6: splay.v1.ListGrantsRequest
-	(*ListGrantsResponse)(nil), // 7: splay.v1.ListGrantsResponse
-	(*EnrolRequest)(nil),       // 8: splay.v1.EnrolRequest
-	(*EnrolResponse)(nil),      // 9: splay.v1.EnrolResponse
-	(*DrainNodeRequest)(nil),   // 10: splay.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),  // 11: splay.v1.DrainNodeResponse
-	(*RevokeNodeRequest)(nil),  // 12: splay.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil), // 13: splay.v1.RevokeNodeResponse
-	(*RemoveNodeRequest)(nil),  // 14: splay.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil), // 15: splay.v1.RemoveNodeResponse
-	(Consistency)(0),           // 16: splay.v1.Consistency
-	(*Freshness)(nil),          // 17: splay.v1.Freshness
+	(NodeMode)(0),              // 1: splay.v1.NodeMode
+	(*Hardware)(nil),           // 2: splay.v1.Hardware
+	(*Node)(nil),               // 3: splay.v1.Node
+	(*Grant)(nil),              // 4: splay.v1.Grant
+	(*ListNodesRequest)(nil),   // 5: splay.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),  // 6: splay.v1.ListNodesResponse
+	(*ListGrantsRequest)(nil),  // 7: splay.v1.ListGrantsRequest
+	(*ListGrantsResponse)(nil), // 8: splay.v1.ListGrantsResponse
+	(*EnrolRequest)(nil),       // 9: splay.v1.EnrolRequest
+	(*EnrolResponse)(nil),      // 10: splay.v1.EnrolResponse
+	(*DrainNodeRequest)(nil),   // 11: splay.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),  // 12: splay.v1.DrainNodeResponse
+	(*RevokeNodeRequest)(nil),  // 13: splay.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil), // 14: splay.v1.RevokeNodeResponse
+	(*RemoveNodeRequest)(nil),  // 15: splay.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil), // 16: splay.v1.RemoveNodeResponse
+	(Consistency)(0),           // 17: splay.v1.Consistency
+	(*Freshness)(nil),          // 18: splay.v1.Freshness
 }
 var file_splay_v1_node_proto_depIdxs = []int32{
-	1,  // 0: splay.v1.Node.hardware:type_name -> splay.v1.Hardware
+	2,  // 0: splay.v1.Node.hardware:type_name -> splay.v1.Hardware
 	0,  // 1: splay.v1.Node.state:type_name -> splay.v1.NodeState
-	16, // 2: splay.v1.ListNodesRequest.consistency:type_name -> splay.v1.Consistency
-	17, // 3: splay.v1.ListNodesResponse.freshness:type_name -> splay.v1.Freshness
-	2,  // 4: splay.v1.ListNodesResponse.nodes:type_name -> splay.v1.Node
-	16, // 5: splay.v1.ListGrantsRequest.consistency:type_name -> splay.v1.Consistency
-	17, // 6: splay.v1.ListGrantsResponse.freshness:type_name -> splay.v1.Freshness
-	3,  // 7: splay.v1.ListGrantsResponse.grants:type_name -> splay.v1.Grant
-	1,  // 8: splay.v1.EnrolRequest.hardware:type_name -> splay.v1.Hardware
-	2,  // 9: splay.v1.DrainNodeResponse.node:type_name -> splay.v1.Node
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 2: splay.v1.Node.mode:type_name -> splay.v1.NodeMode
+	17, // 3: splay.v1.ListNodesRequest.consistency:type_name -> splay.v1.Consistency
+	18, // 4: splay.v1.ListNodesResponse.freshness:type_name -> splay.v1.Freshness
+	3,  // 5: splay.v1.ListNodesResponse.nodes:type_name -> splay.v1.Node
+	17, // 6: splay.v1.ListGrantsRequest.consistency:type_name -> splay.v1.Consistency
+	18, // 7: splay.v1.ListGrantsResponse.freshness:type_name -> splay.v1.Freshness
+	4,  // 8: splay.v1.ListGrantsResponse.grants:type_name -> splay.v1.Grant
+	2,  // 9: splay.v1.EnrolRequest.hardware:type_name -> splay.v1.Hardware
+	1,  // 10: splay.v1.EnrolRequest.mode:type_name -> splay.v1.NodeMode
+	3,  // 11: splay.v1.DrainNodeResponse.node:type_name -> splay.v1.Node
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_node_proto_init() }
@@ -1360,7 +1437,7 @@ func file_splay_v1_node_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_node_proto_rawDesc), len(file_splay_v1_node_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,

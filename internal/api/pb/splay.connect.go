@@ -41,6 +41,10 @@ const (
 	SplayListEnergyProcedure = "/splay.v1.Splay/ListEnergy"
 	// SplayGetTaskProcedure is the procedure name of the Splay's GetTask RPC.
 	SplayGetTaskProcedure = "/splay.v1.Splay/GetTask"
+	// SplayAdoptProcedure is the procedure name of the Splay's Adopt RPC.
+	SplayAdoptProcedure = "/splay.v1.Splay/Adopt"
+	// SplayGetRoomProcedure is the procedure name of the Splay's GetRoom RPC.
+	SplayGetRoomProcedure = "/splay.v1.Splay/GetRoom"
 	// SplayListNodesProcedure is the procedure name of the Splay's ListNodes RPC.
 	SplayListNodesProcedure = "/splay.v1.Splay/ListNodes"
 	// SplayListGrantsProcedure is the procedure name of the Splay's ListGrants RPC.
@@ -165,6 +169,21 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("GetTask"),
 			Procedure:        SplayGetTaskProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	splayAdoptSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("Adopt"),
+			Procedure:  SplayAdoptProcedure,
+		}
+	})
+	splayGetRoomSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("GetRoom"),
+			Procedure:        SplayGetRoomProcedure,
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
@@ -388,6 +407,10 @@ type SplayClient interface {
 	ListEnergy(context.Context, *ListEnergyRequest) (*ListEnergyResponse, error)
 	// GetTask gives a node the command of a task that is assigned to it.
 	GetTask(context.Context, *GetTaskRequest) (*GetTaskResponse, error)
+	// Adopt takes a node's word on the work that another scheduler has started there.
+	Adopt(context.Context, *AdoptRequest) (*AdoptResponse, error)
+	// GetRoom says how many accelerators the caps can power, for a scheduler that holds starts.
+	GetRoom(context.Context, *GetRoomRequest) (*GetRoomResponse, error)
 	// ListNodes pages through the nodes.
 	ListNodes(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
 	// ListGrants pages through the nodes' power grants.
@@ -490,6 +513,10 @@ type SplayHandler interface {
 	ListEnergy(context.Context, *ListEnergyRequest) (*ListEnergyResponse, error)
 	// GetTask gives a node the command of a task that is assigned to it.
 	GetTask(context.Context, *GetTaskRequest) (*GetTaskResponse, error)
+	// Adopt takes a node's word on the work that another scheduler has started there.
+	Adopt(context.Context, *AdoptRequest) (*AdoptResponse, error)
+	// GetRoom says how many accelerators the caps can power, for a scheduler that holds starts.
+	GetRoom(context.Context, *GetRoomRequest) (*GetRoomResponse, error)
 	// ListNodes pages through the nodes.
 	ListNodes(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
 	// ListGrants pages through the nodes' power grants.
@@ -559,6 +586,8 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayListOffsetsSpec(), Handler: adapter.listOffsets},
 		connect.Method{Spec: splayListEnergySpec(), Handler: adapter.listEnergy},
 		connect.Method{Spec: splayGetTaskSpec(), Handler: adapter.getTask},
+		connect.Method{Spec: splayAdoptSpec(), Handler: adapter.adopt},
+		connect.Method{Spec: splayGetRoomSpec(), Handler: adapter.getRoom},
 		connect.Method{Spec: splayListNodesSpec(), Handler: adapter.listNodes},
 		connect.Method{Spec: splayListGrantsSpec(), Handler: adapter.listGrants},
 		connect.Method{Spec: splayEnrolSpec(), Handler: adapter.enrol},
@@ -641,6 +670,14 @@ func (UnimplementedSplayHandler) ListEnergy(context.Context, *ListEnergyRequest)
 
 func (UnimplementedSplayHandler) GetTask(context.Context, *GetTaskRequest) (*GetTaskResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetTask is not implemented")
+}
+
+func (UnimplementedSplayHandler) Adopt(context.Context, *AdoptRequest) (*AdoptResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.Adopt is not implemented")
+}
+
+func (UnimplementedSplayHandler) GetRoom(context.Context, *GetRoomRequest) (*GetRoomResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetRoom is not implemented")
 }
 
 func (UnimplementedSplayHandler) ListNodes(context.Context, *ListNodesRequest) (*ListNodesResponse, error) {
@@ -822,6 +859,22 @@ func (c *splayClient) ListEnergy(ctx context.Context, req *ListEnergyRequest) (*
 func (c *splayClient) GetTask(ctx context.Context, req *GetTaskRequest) (*GetTaskResponse, error) {
 	var res GetTaskResponse
 	if err := c.client.CallUnary(ctx, splayGetTaskSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) Adopt(ctx context.Context, req *AdoptRequest) (*AdoptResponse, error) {
+	var res AdoptResponse
+	if err := c.client.CallUnary(ctx, splayAdoptSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) GetRoom(ctx context.Context, req *GetRoomRequest) (*GetRoomResponse, error) {
+	var res GetRoomResponse
+	if err := c.client.CallUnary(ctx, splayGetRoomSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1147,6 +1200,30 @@ func (h splayHandler) getTask(ctx context.Context, _ connect.Spec, stream connec
 		return err
 	}
 	res, err := h.svc.GetTask(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) adopt(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req AdoptRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Adopt(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) getRoom(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req GetRoomRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetRoom(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x16splay/v1/cluster.proto\x1a\x12splay/v1/job.proto\x1a\x13splay/v1/node.proto\x1a\x13splay/v1/site.proto2\xed\x14\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x12splay/v1/job.proto\x1a\x13splay/v1/node.proto\x1a\x13splay/v1/site.proto2\xec\x15\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
@@ -35,7 +35,9 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"\vListOffsets\x12\x1c.splay.v1.ListOffsetsRequest\x1a\x1d.splay.v1.ListOffsetsResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
 	"ListEnergy\x12\x1b.splay.v1.ListEnergyRequest\x1a\x1c.splay.v1.ListEnergyResponse\"\x03\x90\x02\x01\x12C\n" +
-	"\aGetTask\x12\x18.splay.v1.GetTaskRequest\x1a\x19.splay.v1.GetTaskResponse\"\x03\x90\x02\x01\x12I\n" +
+	"\aGetTask\x12\x18.splay.v1.GetTaskRequest\x1a\x19.splay.v1.GetTaskResponse\"\x03\x90\x02\x01\x128\n" +
+	"\x05Adopt\x12\x16.splay.v1.AdoptRequest\x1a\x17.splay.v1.AdoptResponse\x12C\n" +
+	"\aGetRoom\x12\x18.splay.v1.GetRoomRequest\x1a\x19.splay.v1.GetRoomResponse\"\x03\x90\x02\x01\x12I\n" +
 	"\tListNodes\x12\x1a.splay.v1.ListNodesRequest\x1a\x1b.splay.v1.ListNodesResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
 	"ListGrants\x12\x1b.splay.v1.ListGrantsRequest\x1a\x1c.splay.v1.ListGrantsResponse\"\x03\x90\x02\x01\x128\n" +
@@ -79,69 +81,73 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*ListOffsetsRequest)(nil),       // 6: splay.v1.ListOffsetsRequest
 	(*ListEnergyRequest)(nil),        // 7: splay.v1.ListEnergyRequest
 	(*GetTaskRequest)(nil),           // 8: splay.v1.GetTaskRequest
-	(*ListNodesRequest)(nil),         // 9: splay.v1.ListNodesRequest
-	(*ListGrantsRequest)(nil),        // 10: splay.v1.ListGrantsRequest
-	(*EnrolRequest)(nil),             // 11: splay.v1.EnrolRequest
-	(*DrainNodeRequest)(nil),         // 12: splay.v1.DrainNodeRequest
-	(*RevokeNodeRequest)(nil),        // 13: splay.v1.RevokeNodeRequest
-	(*RemoveNodeRequest)(nil),        // 14: splay.v1.RemoveNodeRequest
-	(*GetSiteRequest)(nil),           // 15: splay.v1.GetSiteRequest
-	(*GetCoherenceRequest)(nil),      // 16: splay.v1.GetCoherenceRequest
-	(*SetCapRequest)(nil),            // 17: splay.v1.SetCapRequest
-	(*SetSwingRequest)(nil),          // 18: splay.v1.SetSwingRequest
-	(*ListCapChangesRequest)(nil),    // 19: splay.v1.ListCapChangesRequest
-	(*LockRequest)(nil),              // 20: splay.v1.LockRequest
-	(*ListControllersRequest)(nil),   // 21: splay.v1.ListControllersRequest
-	(*AddControllerRequest)(nil),     // 22: splay.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 23: splay.v1.RemoveControllerRequest
-	(*ListAllocatorsRequest)(nil),    // 24: splay.v1.ListAllocatorsRequest
-	(*AddAllocatorRequest)(nil),      // 25: splay.v1.AddAllocatorRequest
-	(*RemoveAllocatorRequest)(nil),   // 26: splay.v1.RemoveAllocatorRequest
-	(*StepDownRequest)(nil),          // 27: splay.v1.StepDownRequest
-	(*TrustDiskRequest)(nil),         // 28: splay.v1.TrustDiskRequest
-	(*BackupRequest)(nil),            // 29: splay.v1.BackupRequest
-	(*ConfirmCapRequest)(nil),        // 30: splay.v1.ConfirmCapRequest
-	(*ReleaseQueueRequest)(nil),      // 31: splay.v1.ReleaseQueueRequest
-	(*CreateTokenRequest)(nil),       // 32: splay.v1.CreateTokenRequest
-	(*ListTokensRequest)(nil),        // 33: splay.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 34: splay.v1.RevokeTokenRequest
-	(*WhoAmIRequest)(nil),            // 35: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),           // 36: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),         // 37: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),           // 38: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),        // 39: splay.v1.CancelJobResponse
-	(*WaitJobResponse)(nil),          // 40: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),         // 41: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),      // 42: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),       // 43: splay.v1.ListEnergyResponse
-	(*GetTaskResponse)(nil),          // 44: splay.v1.GetTaskResponse
-	(*ListNodesResponse)(nil),        // 45: splay.v1.ListNodesResponse
-	(*ListGrantsResponse)(nil),       // 46: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),            // 47: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),        // 48: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),       // 49: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),       // 50: splay.v1.RemoveNodeResponse
-	(*GetSiteResponse)(nil),          // 51: splay.v1.GetSiteResponse
-	(*GetCoherenceResponse)(nil),     // 52: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),           // 53: splay.v1.SetCapResponse
-	(*SetSwingResponse)(nil),         // 54: splay.v1.SetSwingResponse
-	(*ListCapChangesResponse)(nil),   // 55: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),             // 56: splay.v1.LockResponse
-	(*ListControllersResponse)(nil),  // 57: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),    // 58: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil), // 59: splay.v1.RemoveControllerResponse
-	(*ListAllocatorsResponse)(nil),   // 60: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorResponse)(nil),     // 61: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorResponse)(nil),  // 62: splay.v1.RemoveAllocatorResponse
-	(*StepDownResponse)(nil),         // 63: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),        // 64: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),           // 65: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),       // 66: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),     // 67: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),      // 68: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),       // 69: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),      // 70: splay.v1.RevokeTokenResponse
-	(*WhoAmIResponse)(nil),           // 71: splay.v1.WhoAmIResponse
+	(*AdoptRequest)(nil),             // 9: splay.v1.AdoptRequest
+	(*GetRoomRequest)(nil),           // 10: splay.v1.GetRoomRequest
+	(*ListNodesRequest)(nil),         // 11: splay.v1.ListNodesRequest
+	(*ListGrantsRequest)(nil),        // 12: splay.v1.ListGrantsRequest
+	(*EnrolRequest)(nil),             // 13: splay.v1.EnrolRequest
+	(*DrainNodeRequest)(nil),         // 14: splay.v1.DrainNodeRequest
+	(*RevokeNodeRequest)(nil),        // 15: splay.v1.RevokeNodeRequest
+	(*RemoveNodeRequest)(nil),        // 16: splay.v1.RemoveNodeRequest
+	(*GetSiteRequest)(nil),           // 17: splay.v1.GetSiteRequest
+	(*GetCoherenceRequest)(nil),      // 18: splay.v1.GetCoherenceRequest
+	(*SetCapRequest)(nil),            // 19: splay.v1.SetCapRequest
+	(*SetSwingRequest)(nil),          // 20: splay.v1.SetSwingRequest
+	(*ListCapChangesRequest)(nil),    // 21: splay.v1.ListCapChangesRequest
+	(*LockRequest)(nil),              // 22: splay.v1.LockRequest
+	(*ListControllersRequest)(nil),   // 23: splay.v1.ListControllersRequest
+	(*AddControllerRequest)(nil),     // 24: splay.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 25: splay.v1.RemoveControllerRequest
+	(*ListAllocatorsRequest)(nil),    // 26: splay.v1.ListAllocatorsRequest
+	(*AddAllocatorRequest)(nil),      // 27: splay.v1.AddAllocatorRequest
+	(*RemoveAllocatorRequest)(nil),   // 28: splay.v1.RemoveAllocatorRequest
+	(*StepDownRequest)(nil),          // 29: splay.v1.StepDownRequest
+	(*TrustDiskRequest)(nil),         // 30: splay.v1.TrustDiskRequest
+	(*BackupRequest)(nil),            // 31: splay.v1.BackupRequest
+	(*ConfirmCapRequest)(nil),        // 32: splay.v1.ConfirmCapRequest
+	(*ReleaseQueueRequest)(nil),      // 33: splay.v1.ReleaseQueueRequest
+	(*CreateTokenRequest)(nil),       // 34: splay.v1.CreateTokenRequest
+	(*ListTokensRequest)(nil),        // 35: splay.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 36: splay.v1.RevokeTokenRequest
+	(*WhoAmIRequest)(nil),            // 37: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),           // 38: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),         // 39: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),           // 40: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),        // 41: splay.v1.CancelJobResponse
+	(*WaitJobResponse)(nil),          // 42: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),         // 43: splay.v1.ReadLogsResponse
+	(*ListOffsetsResponse)(nil),      // 44: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),       // 45: splay.v1.ListEnergyResponse
+	(*GetTaskResponse)(nil),          // 46: splay.v1.GetTaskResponse
+	(*AdoptResponse)(nil),            // 47: splay.v1.AdoptResponse
+	(*GetRoomResponse)(nil),          // 48: splay.v1.GetRoomResponse
+	(*ListNodesResponse)(nil),        // 49: splay.v1.ListNodesResponse
+	(*ListGrantsResponse)(nil),       // 50: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),            // 51: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),        // 52: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),       // 53: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),       // 54: splay.v1.RemoveNodeResponse
+	(*GetSiteResponse)(nil),          // 55: splay.v1.GetSiteResponse
+	(*GetCoherenceResponse)(nil),     // 56: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),           // 57: splay.v1.SetCapResponse
+	(*SetSwingResponse)(nil),         // 58: splay.v1.SetSwingResponse
+	(*ListCapChangesResponse)(nil),   // 59: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),             // 60: splay.v1.LockResponse
+	(*ListControllersResponse)(nil),  // 61: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),    // 62: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil), // 63: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),   // 64: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),     // 65: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),  // 66: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),         // 67: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),        // 68: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),           // 69: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),       // 70: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),     // 71: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),      // 72: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),       // 73: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),      // 74: splay.v1.RevokeTokenResponse
+	(*WhoAmIResponse)(nil),           // 75: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
 	0,  // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
@@ -153,71 +159,75 @@ var file_splay_v1_splay_proto_depIdxs = []int32{
 	6,  // 6: splay.v1.Splay.ListOffsets:input_type -> splay.v1.ListOffsetsRequest
 	7,  // 7: splay.v1.Splay.ListEnergy:input_type -> splay.v1.ListEnergyRequest
 	8,  // 8: splay.v1.Splay.GetTask:input_type -> splay.v1.GetTaskRequest
-	9,  // 9: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
-	10, // 10: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
-	11, // 11: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
-	12, // 12: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
-	13, // 13: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
-	14, // 14: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
-	15, // 15: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
-	16, // 16: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
-	17, // 17: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
-	18, // 18: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
-	19, // 19: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
-	20, // 20: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
-	21, // 21: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
-	22, // 22: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
-	23, // 23: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
-	24, // 24: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
-	25, // 25: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
-	26, // 26: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
-	27, // 27: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
-	28, // 28: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
-	29, // 29: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
-	30, // 30: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
-	31, // 31: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
-	32, // 32: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
-	33, // 33: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
-	34, // 34: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
-	35, // 35: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	36, // 36: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	37, // 37: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	38, // 38: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	39, // 39: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	40, // 40: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	41, // 41: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	42, // 42: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	43, // 43: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	44, // 44: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	45, // 45: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	46, // 46: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	47, // 47: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	48, // 48: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	49, // 49: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	50, // 50: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	51, // 51: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	52, // 52: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	53, // 53: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	54, // 54: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
-	55, // 55: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	56, // 56: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	57, // 57: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	58, // 58: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	59, // 59: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	60, // 60: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
-	61, // 61: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
-	62, // 62: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
-	63, // 63: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	64, // 64: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	65, // 65: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	66, // 66: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	67, // 67: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	68, // 68: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	69, // 69: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	70, // 70: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	71, // 71: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	36, // [36:72] is the sub-list for method output_type
-	0,  // [0:36] is the sub-list for method input_type
+	9,  // 9: splay.v1.Splay.Adopt:input_type -> splay.v1.AdoptRequest
+	10, // 10: splay.v1.Splay.GetRoom:input_type -> splay.v1.GetRoomRequest
+	11, // 11: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
+	12, // 12: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
+	13, // 13: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
+	14, // 14: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
+	15, // 15: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
+	16, // 16: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
+	17, // 17: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
+	18, // 18: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
+	19, // 19: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
+	20, // 20: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
+	21, // 21: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
+	22, // 22: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
+	23, // 23: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
+	24, // 24: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
+	25, // 25: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
+	26, // 26: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
+	27, // 27: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
+	28, // 28: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
+	29, // 29: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
+	30, // 30: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
+	31, // 31: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
+	32, // 32: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
+	33, // 33: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
+	34, // 34: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
+	35, // 35: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
+	36, // 36: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
+	37, // 37: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	38, // 38: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	39, // 39: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	40, // 40: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	41, // 41: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	42, // 42: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	43, // 43: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	44, // 44: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	45, // 45: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	46, // 46: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	47, // 47: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
+	48, // 48: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
+	49, // 49: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	50, // 50: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	51, // 51: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	52, // 52: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	53, // 53: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	54, // 54: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	55, // 55: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	56, // 56: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	57, // 57: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	58, // 58: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	59, // 59: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	60, // 60: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	61, // 61: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	62, // 62: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	63, // 63: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	64, // 64: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	65, // 65: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	66, // 66: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	67, // 67: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	68, // 68: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	69, // 69: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	70, // 70: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	71, // 71: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	72, // 72: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	73, // 73: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	74, // 74: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	75, // 75: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	38, // [38:76] is the sub-list for method output_type
+	0,  // [0:38] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -228,6 +238,7 @@ func file_splay_v1_splay_proto_init() {
 	if File_splay_v1_splay_proto != nil {
 		return
 	}
+	file_splay_v1_adopt_proto_init()
 	file_splay_v1_cluster_proto_init()
 	file_splay_v1_job_proto_init()
 	file_splay_v1_node_proto_init()
