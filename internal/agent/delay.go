@@ -33,6 +33,9 @@ type delay struct {
 // lateOrder is how long after its From an order is still worth taking.
 const lateOrder = time.Second
 
+// longestPursuit is for how long a delay is pursued, beside four times its own length.
+const longestPursuit = 30 * time.Second
+
 // settled is a debt, in seconds, too small to pursue.
 const settled = 0.001
 
@@ -64,6 +67,7 @@ func (t *task) edge(now mono.Time, compute bool) time.Duration {
 }
 
 // fallBack holds the claim under a ceiling for as long as the job owes a delay.
+// A raise takes notice to act.
 func (a *Agent) fallBack(now mono.Time, t *task, claim *level.Claim, f *rhythm.Forecast, notice time.Duration) {
 	claim.Ceiling = 0
 	if t.resumes != 0 {
@@ -78,13 +82,10 @@ func (a *Agent) fallBack(now mono.Time, t *task, claim *level.Claim, f *rhythm.F
 	}
 	t.slowed = stretch{}
 	timed := f.Known || f.Rough
-	// A job whose rhythm is lost, or whose limit cannot slow it, is not pursued for ever.
-	if !timed && !t.begun || now.Sub(t.from) > time.Minute {
+	// A job whose limit cannot slow it is not pursued for ever.
+	if t.owed < settled || now.Sub(t.from) > longestPursuit+4*t.order.Delay {
 		t.owed = 0
-	}
-	if t.owed < settled {
-		t.owed = 0
-		if timed && f.Started && f.Start > t.paid {
+		if !timed && now > t.paid || f.Started && f.Start > t.paid {
 			t.applied = t.order.Seq
 		}
 		return

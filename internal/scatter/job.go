@@ -32,6 +32,8 @@ type job struct {
 	size     float64
 	model    rhythm.Model
 	reported site.Time // when model was made; 0 if never
+	// blindness is the share of its latest reports that had no rhythm.
+	blindness float64
 	// predicted reports that its first node sets its limit ahead of its edges.
 	predicted bool
 	// watched reports that it is measured, and given no order.
@@ -64,6 +66,7 @@ type booking struct {
 	delay  time.Duration
 	due    site.Time
 	abrupt bool // it does not wait for a start of compute
+	blind  bool // it was planned without the job's rhythm
 }
 
 func (j *job) cycle() time.Duration { return j.model.Compute + j.model.Exchange }

@@ -29,6 +29,7 @@ type Planner struct {
 	jobs  []job
 	index map[site.JobID]int
 	trace trace
+	blind blindPlan
 
 	age               time.Duration // of the typical job's report, at the last Plan
 	enforce, allocate time.Duration
@@ -88,11 +89,15 @@ func (p *Planner) Report(now site.Time, feeder site.FeederID, report *wire.Repor
 	elapsed := report.At.Sub(j.reported)
 	j.feeder, j.size, j.model, j.reported = feeder, float64(report.Size), report.Rhythm, report.At
 	j.predicted = report.Predicted
-	if !j.model.Known || j.size == 0 || !plausible(&j.model, report.At) {
-		j.model = rhythm.Model{High: j.model.High, Low: j.model.Low}
-		j.booked, j.alarms = booking{}, [2]alarm{}
-	} else {
+	fresh := min(elapsed.Seconds(), 3) / knownMemory
+	if j.blindness *= 1 - fresh; j.model.Known && j.size > 0 && plausible(&j.model, report.At) {
 		j.pace(elapsed)
+	} else {
+		j.model = rhythm.Model{High: j.model.High, Low: j.model.Low}
+		j.blindness, j.alarms = j.blindness+fresh, [2]alarm{}
+		if !j.booked.blind {
+			j.booked = booking{}
+		}
 	}
 	if report.Applied >= j.offset.Seq || j.overdue(report.At) {
 		j.flying = false
@@ -124,6 +129,7 @@ func (p *Planner) Plan(now site.Time) []Order {
 	for _, c := range cyclic {
 		p.consider(now, c, unit)
 	}
+	p.considerBlind(now, cyclic)
 
 	var orders []Order
 	for i := range p.jobs {

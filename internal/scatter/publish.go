@@ -15,7 +15,7 @@ func (p *Planner) publish(view *View, cohorts []*cohort) {
 	for _, c := range cohorts[:min(len(cohorts), MaxCohorts)] {
 		view.Cohorts = append(view.Cohorts, c.describe(float64(view.Unit)))
 	}
-	view.Spectrum = p.trace.spectrum(cohorts)
+	view.Spectrum = p.trace.spectrum(cohorts, samples)
 	view.Orders, view.Delayed = p.orders, p.delayed
 
 	var cycle time.Duration

@@ -42,10 +42,20 @@ func (t *trace) add(at site.Time, watts float64) {
 	t.watts, t.last = t.watts[max(len(t.watts)-samples, 0):], max(place, t.last)
 }
 
-// spectrum returns the amplitude at each frequency, beside what the cohorts
-// would put there by chance.
-func (t *trace) spectrum(cohorts []*cohort) Spectrum {
-	n := len(t.watts) / leastSamples * leastSamples
+// quickLine returns the strongest line of a short period in the last few seconds; the zero Line if there is none.
+func (t *trace) quickLine() Line {
+	for _, line := range t.spectrum(nil, leastSamples).Lines {
+		if line.Period <= longestBlind {
+			return line
+		}
+	}
+	return Line{}
+}
+
+// spectrum returns the amplitude at each frequency in at most so many samples,
+// beside what the cohorts would put there by chance.
+func (t *trace) spectrum(cohorts []*cohort, most int) Spectrum {
+	n := min(len(t.watts), most) / leastSamples * leastSamples
 	if n == 0 {
 		return Spectrum{}
 	}
