@@ -66,6 +66,12 @@ func (t *task) edge(now mono.Time, compute bool) time.Duration {
 	return wait
 }
 
+// Turn returns how long a job should go on working before it takes a checkpoint
+// that can wait for as long as within.
+func (a *Agent) Turn(now mono.Time, job site.JobID, within time.Duration) time.Duration {
+	return rhythm.UntilTurn(job, a.clock.Site(now), within)
+}
+
 // fallBack holds the claim under a ceiling for as long as the job owes a delay.
 // A raise takes notice to act.
 func (a *Agent) fallBack(now mono.Time, t *task, claim *level.Claim, f *rhythm.Forecast, notice time.Duration) {

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -28,6 +29,8 @@ const (
 	// maxSteps is how many of a job's steps reach the agent in a second, so that
 	// no job can keep the agent from its lease.
 	maxSteps = 50
+	// maxWithin is the longest for which a checkpoint is put off.
+	maxWithin = time.Hour
 )
 
 // Server serves every job of one node.
@@ -39,6 +42,9 @@ type Server struct {
 	// returns how long the job should wait first. One job's calls alternate and
 	// never overlap; different jobs' calls come from different goroutines.
 	Edge func(job site.JobID, compute bool) time.Duration
+	// Turn returns how long a job should go on working before it takes a
+	// checkpoint that can wait for as long as within.
+	Turn func(job site.JobID, within time.Duration) time.Duration
 
 	mu   sync.Mutex
 	jobs map[site.JobID]*job
@@ -54,6 +60,7 @@ type job struct {
 	computing int
 	told      bool      // the agent heard of this step's start
 	release   time.Time // when this step's wait is over
+	turn      time.Time // for its next checkpoint
 	steps     *rate.Limiter
 }
 
@@ -168,10 +175,32 @@ func (s *Server) converse(j *job, conn net.Conn) {
 			s.move(j, computing, false)
 			computing = false
 		default:
-			_, _ = fmt.Fprintf(conn, "error %q is neither compute nor exchange\n", word) // hanging up anyway
-			return
+			within, ok := parseCheckpoint(word)
+			if !ok {
+				_, _ = fmt.Fprintf(conn, "error %q is not compute, exchange or checkpoint MICROSECONDS\n", word) // hanging up anyway
+				return
+			}
+			if _, err := fmt.Fprintf(conn, "turn %d\n", s.turn(j, within).Microseconds()); err != nil {
+				return
+			}
 		}
 	}
+}
+
+func parseCheckpoint(line string) (within time.Duration, ok bool) {
+	number, ok := strings.CutPrefix(line, "checkpoint ")
+	microseconds, err := strconv.ParseUint(number, 10, 64)
+	return time.Duration(min(microseconds, uint64(maxWithin.Microseconds()))) * time.Microsecond, ok && err == nil
+}
+
+// turn asks the agent for the job's turn, unless one that is soon enough is still to come.
+func (s *Server) turn(j *job, within time.Duration) time.Duration {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if left := time.Until(j.turn); (left <= 0 || left > within) && j.steps.Allow() {
+		j.turn = time.Now().Add(s.Turn(j.id, within))
+	}
+	return min(max(time.Until(j.turn), 0), within)
 }
 
 // move takes one process from one phase to another, and returns how long it

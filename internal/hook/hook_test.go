@@ -23,6 +23,7 @@ type agent struct {
 	address string
 	stop    func() // returns once every connection has been seen to end
 	edges   []bool
+	turns   int
 	caller  int
 }
 
@@ -44,6 +45,10 @@ func serve(t *testing.T, member bool, wait time.Duration) *agent {
 			}
 			a.edges = append(a.edges, compute)
 			return wait
+		},
+		Turn: func(_ site.JobID, within time.Duration) time.Duration {
+			a.turns++
+			return within / 2
 		},
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -92,6 +97,33 @@ func TestAJobsProcessesMakeOneEdgeAndShareItsWait(t *testing.T) {
 	a.stop()
 	if want := []bool{true, false}; !slices.Equal(a.edges, want) {
 		t.Fatalf("edges %v; want %v", a.edges, want)
+	}
+}
+
+func TestAJobsProcessesShareOneTurn(t *testing.T) {
+	a := serve(t, true, 0)
+	for _, c := range []struct {
+		within      string
+		least, most time.Duration
+	}{
+		{"18446744073709551615", 20 * time.Minute, 30 * time.Minute},
+		{"3600000000", 20 * time.Minute, 30 * time.Minute},
+		{"1000000", 0, 500 * time.Millisecond},
+		{"0", 0, 0},
+	} {
+		var turn int64
+		reply := a.dial(t).ask("checkpoint " + c.within + "\n")
+		if _, err := fmt.Sscanf(reply, "turn %d\n", &turn); err != nil || turn < c.least.Microseconds() || turn > c.most.Microseconds() {
+			t.Errorf("within %s µs: reply %q", c.within, reply)
+		}
+	}
+	for _, line := range []string{"checkpoint\n", "checkpoint -1\n", "checkpoint 1.5\n", "5\n"} {
+		if reply := a.dial(t).ask(line); !strings.HasPrefix(reply, "error ") {
+			t.Errorf("reply %q to %q", reply, line)
+		}
+	}
+	if a.stop(); a.turns != 3 {
+		t.Errorf("the agent was asked %d times, want 3", a.turns)
 	}
 }
 

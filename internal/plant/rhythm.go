@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	learned "splay/internal/rhythm"
+	"splay/internal/scenario"
 	"splay/internal/site"
 )
 
@@ -25,6 +27,10 @@ type rhythm struct {
 	length, left float64       // of the stage, in full-speed seconds
 	held         time.Duration // until when it waits, in its hook or for a stall to end
 	jumped       time.Duration // when it was last thrown somewhere
+	// A job that waits its turn for a long pause owes one from when it is due, and
+	// takes it after the first exchange that ends at its turn or later.
+	owes, takes bool
+	turn        time.Duration
 }
 
 // stretch returns the natural draw, and the full-speed seconds until that changes.
@@ -49,11 +55,27 @@ func (g *gang) nominal() float64 {
 		return job.PeriodS * job.Duty
 	case g.stage == exchanging:
 		return job.PeriodS * (1 - job.Duty)
-	case pause != nil && (g.cycle+1)%int64(pause.Every) == 0:
+	case pause != nil && pause.WithinS == nil && g.pauseDue(), g.takes:
 		return pause.Seconds
 	default:
 		return 0
 	}
+}
+
+func (g *gang) pauseDue() bool { return (g.cycle+1)%int64(g.job.Group.LongPause.Every) == 0 }
+
+// awaitTurn settles whether the exchange that is ending runs into a long pause. The
+// turn is the one that an agent would give, were the run's clock the site's.
+func (g *gang) awaitTurn() {
+	pause, now := g.job.Group.LongPause, g.plant.now
+	if pause == nil || pause.WithinS == nil {
+		return
+	}
+	if g.pauseDue() && !g.owes {
+		g.owes, g.turn = true, now+learned.UntilTurn(g.key.job, site.Time(now), scenario.Seconds(*pause.WithinS))
+	}
+	g.takes = g.owes && now >= g.turn
+	g.owes = g.owes && !g.takes
 }
 
 // enter begins a stage. Its length depends only on the job and on which stage it
@@ -84,6 +106,9 @@ func normal(seed, n uint64) float64 {
 func (g *gang) nextStage() {
 	was := g.stage
 	for {
+		if g.stage == exchanging {
+			g.awaitTurn()
+		}
 		if g.stage != pausing {
 			g.enter(g.cycle, g.stage+1)
 		} else if until := g.plant.stalledUntil(g.job.Group.Name); until > g.plant.now {
@@ -127,7 +152,7 @@ func (g *gang) wait(until time.Duration) {
 
 // jump puts the gang a part of its period into a cycle.
 func (g *gang) jump(cycle int64, phase float64) {
-	g.held, g.jumped = 0, g.plant.now
+	g.held, g.jumped, g.takes = 0, g.plant.now, false
 	behind := phase * g.job.PeriodS
 	for g.enter(cycle, computing); behind >= g.nominal() && g.stage < pausing; g.enter(cycle, g.stage+1) {
 		behind -= g.nominal()

@@ -17,9 +17,7 @@ type probe struct {
 // nodes of a gang move together, and different jobs do not.
 func (e *Estimator) Keep(job site.JobID, now site.Time) {
 	const length = probeTurn * time.Second
-	// Multiples of the golden ratio spread consecutive ids evenly over two turns.
-	offset := float64(uint64(job)*0x9e3779b97f4a7c15>>40) / (1 << 24) * float64(2*length)
-	p, turn := &e.probe, (int64(now)+int64(offset))/int64(length)
+	p, turn := &e.probe, int64(now.Add(stagger(job, 2*length)))/int64(length)
 	if turn == p.turn {
 		return
 	}

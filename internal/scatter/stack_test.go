@@ -4,9 +4,50 @@ import (
 	"fmt"
 	"testing"
 
+	"splay/internal/record"
 	"splay/internal/scenario"
 	"splay/internal/sim"
 )
+
+// A sweep that works on until its turn keeps the promise through its first checkpoint, without ballast.
+func TestJobsThatTakeTurnsDoNotCheckpointTogether(t *testing.T) {
+	for within, together := range map[string]bool{``: true, `, "within_s": 60`: false} {
+		got := judge(t, `{
+			"duration_s": 150, "settle_s": 50, "accelerator": {"ballast": false},
+			"site": {"cap_w": 768000, "nodes": 48, "accelerators_per_node": 8},
+			"jobs": [{"name": "sweep", "count": 96, "accelerators": 4, "period_s": 2, "duty": 0.7, "start": "locked",
+				"long_pause": {"every": 35, "seconds": 6%s}}]}`, within)
+		if got.SwingUnits > 3 != together {
+			t.Errorf("with %q the swing is %.2f U", within, got.SwingUnits)
+		}
+	}
+}
+
+func TestALockThatNoSensorResolvesIsBroken(t *testing.T) {
+	got := judge(t, `{
+		"duration_s": 105, "settle_s": 45,
+		"site": {"cap_w": 768000, "nodes": 48, "accelerators_per_node": 8},
+		"accelerator": {"ballast": false}, "actual": {"sensor_hold_ms": 100},
+		"jobs": [{"name": "sweep", "count": 384, "accelerators": 1, "period_s": 0.53, "duty": 0.87, "jitter": 0.002, "start": "locked"}]}`)
+	if got.SwingUnits == 0 || got.SwingUnits > 2.5 || got.Goodput < 0.98 {
+		t.Error("want 2.5 U at most, and a goodput of 0.98")
+	}
+}
+
+func judge(t *testing.T, format string, values ...any) *record.Summary {
+	t.Helper()
+	s, err := scenario.Parse(fmt.Appendf(nil, format, values...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	run, err := sim.Run(t.Context(), s, sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := run.Judge()
+	t.Logf("%.2f U, goodput %.4f", got.SwingUnits, got.Goodput)
+	return got
+}
 
 // These run the planner with the real controllers, allocators and agents.
 func TestTheWholeStackBreaksALock(t *testing.T) {
@@ -21,21 +62,12 @@ func TestTheWholeStackBreaksALock(t *testing.T) {
 		"slow sensors":            {`"count": 192, "accelerators": 2`, `"sensor_average_ms": 1000, "sensor_lag_ms": 300`, 1, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, err := scenario.Parse(fmt.Appendf(nil, `{
+			got := judge(t, `{
 				"duration_s": 140, "settle_s": 80,
 				"site": {"cap_w": 768000, "nodes": 48, "accelerators_per_node": 8, "feeders": 2},
 				"accelerator": {%s}, "network": {"telemetry_lag_ms": 1500},
 				"jobs": [{"name": "sweep", %s, "period_s": 3, "duty": 0.7, "jitter": 0.005}],
-				"events": [{"at_s": 45, "do": "lock", "group": "sweep", "clusters": %d}]}`, c.accelerator, c.jobs, c.clusters))
-			if err != nil {
-				t.Fatal(err)
-			}
-			run, err := sim.Run(t.Context(), s, sim.Options{})
-			if err != nil {
-				t.Fatal(err)
-			}
-			got := run.Judge()
-			t.Logf("%.2f U, goodput %.4f", got.SwingUnits, got.Goodput)
+				"events": [{"at_s": 45, "do": "lock", "group": "sweep", "clusters": %d}]}`, c.accelerator, c.jobs, c.clusters)
 			if !got.Held() || got.SwingUnits == 0 || got.SwingUnits > c.most || got.Goodput < 0.98 {
 				t.Errorf("want %g U at most, and a goodput of 0.98; broke %v", c.most, got.Broken())
 			}

@@ -243,6 +243,7 @@ func (s *Scenario) checkGroups(c *checker) {
 			c.count("long_pause.every", pause.Every, 1_000_000)
 			c.within("long_pause.seconds", pause.Seconds, 0.001, MaxDurationS)
 			c.optional("long_pause.draw_w", pause.DrawW, maxDeviceW)
+			c.optional("long_pause.within_s", pause.WithinS, 3600)
 		}
 		if c.problems != nil {
 			continue

@@ -97,6 +97,8 @@ type LongPause struct {
 	Every   int      `json:"every"`
 	Seconds float64  `json:"seconds"`
 	DrawW   *float64 `json:"draw_w,omitzero"` // nil: as in an exchange
+	// WithinS, if set, makes the job work on until its turn, for that long at most.
+	WithinS *float64 `json:"within_s,omitzero"`
 }
 
 // Range is an interval from which each job draws one value.

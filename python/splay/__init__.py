@@ -7,7 +7,7 @@
         average(gradients)
 
 With PyTorch use splay.pytorch, which knows where the device and DDP's exchange are.
-Both calls do nothing when no agent is there, and neither ever raises.
+No call holds a job up when no agent is there, and none raises for that.
 """
 
 from __future__ import annotations
@@ -17,11 +17,12 @@ import socket
 import threading
 import time
 
-__all__ = ["compute", "exchange"]
+__all__ = ["checkpoint", "compute", "exchange"]
 
 _REPLY_S = 0.1  # an agent that takes longer is treated as absent
 _RETRY_S = 2.0  # and is not tried again for this long
 _LONGEST_WAIT_S = 60.0
+_LONGEST_WITHIN_S = 3600.0
 _LONGEST_LINE = 64
 
 
@@ -32,9 +33,10 @@ class _Agent:
         self._lock = threading.Lock()
         self._socket: socket.socket | None = None
         self._retry_at = float("-inf")
+        self.turn: float | None = None  # when the checkpoint that is due may be taken
 
-    def tell(self, line: bytes, *, reply: bool) -> float:
-        """Send a line, and return how many seconds the agent wants the job to wait."""
+    def tell(self, line: bytes, *, reply: bytes | None) -> float:
+        """Send a line, and return the seconds in the reply that begins with that word."""
         address = os.environ.get("SPLAY_HOOK")
         if not address or time.monotonic() < self._retry_at:
             return 0.0
@@ -45,7 +47,7 @@ class _Agent:
                     self._socket.settimeout(_REPLY_S)
                     self._socket.connect("\0" + address[1:] if address[0] == "@" else address)
                 self._socket.sendall(line, socket.MSG_NOSIGNAL)
-                return _parse(self._socket.recv(_LONGEST_LINE)) if reply else 0.0
+                return _parse(self._socket.recv(_LONGEST_LINE), reply) if reply else 0.0
             except (OSError, ValueError):
                 self.close()
                 self._retry_at = time.monotonic() + _RETRY_S
@@ -57,11 +59,11 @@ class _Agent:
             self._socket = None
 
 
-def _parse(line: bytes) -> float:
+def _parse(line: bytes, expected: bytes) -> float:
     word, microseconds = line.split()
-    if word != b"wait" or not line.endswith(b"\n"):
+    if word != expected or not line.endswith(b"\n"):
         raise ValueError(line)
-    return min(max(int(microseconds) / 1e6, 0.0), _LONGEST_WAIT_S)
+    return max(int(microseconds) / 1e6, 0.0)
 
 
 _agent = _Agent()
@@ -80,7 +82,7 @@ if hasattr(os, "register_at_fork"):
 
 def compute() -> float:
     """Announce a compute phase, wait if asked to, and return the seconds waited."""
-    wait = _agent.tell(b"compute\n", reply=True)
+    wait = min(_agent.tell(b"compute\n", reply=b"wait"), _LONGEST_WAIT_S)
     if wait:
         time.sleep(wait)
     return wait
@@ -88,4 +90,22 @@ def compute() -> float:
 
 def exchange() -> None:
     """Announce that the accelerators have finished computing, before the exchange begins."""
-    _agent.tell(b"exchange\n", reply=False)
+    _agent.tell(b"exchange\n", reply=None)
+
+
+def checkpoint(within: float = 120.0) -> bool:
+    """Return whether it is the job's turn to take a checkpoint that is due.
+
+    If not, go on training and ask again after the next step. The answer is yes at
+    most `within` seconds after the first time of asking. It never sleeps.
+    """
+    if not within >= 0:
+        raise ValueError(f"within must be 0 or more seconds, not {within}")
+    if _agent.turn is None:
+        within = min(within, _LONGEST_WITHIN_S)
+        until = _agent.tell(b"checkpoint %d\n" % (within * 1e6), reply=b"turn")
+        _agent.turn = time.monotonic() + min(until, within)
+    if time.monotonic() < _agent.turn:
+        return False
+    _agent.turn = None
+    return True

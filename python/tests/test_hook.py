@@ -9,7 +9,7 @@ import splay
 
 
 class FakeAgent:
-    """Takes one connection, and answers each compute with the next reply."""
+    """Takes one connection, and answers each question with the next reply."""
 
     def __init__(self, address, *replies):
         self.heard = []
@@ -23,7 +23,7 @@ class FakeAgent:
         with self.listener, self.listener.accept()[0] as connection, connection.makefile("rb") as lines:
             for line in lines:
                 self.heard.append(line)
-                if line == b"compute\n":
+                if line != b"exchange\n":
                     connection.sendall(replies.pop(0))
 
     def finish(self):
@@ -53,6 +53,20 @@ class HookTest(unittest.TestCase):
         self.assertEqual(splay.compute(), 0)
         self.assertEqual(agent.finish(), [b"compute\n", b"exchange\n", b"compute\n"])
         self.sleep.assert_called_once_with(0.25)
+
+    def test_a_checkpoint_waits_its_turn_without_sleeping(self):
+        agent = FakeAgent(self.address, b"turn 30000000\n", b"turn 999000000\n", b"error unknown\n")
+        clock = self.patch(mock.patch("time.monotonic"))
+        answers = []
+        for clock.return_value in (100, 129, 130, 200, 260, 300):
+            answers.append(splay.checkpoint(within=60))
+        self.assertEqual(answers, [False, False, True, False, True, True])
+        self.assertEqual(agent.finish(), [b"checkpoint 60000000\n"] * 3)
+        self.sleep.assert_not_called()
+
+    def test_a_checkpoint_goes_ahead_with_no_agent(self):
+        self.assertTrue(splay.checkpoint())
+        self.assertRaises(ValueError, splay.checkpoint, float("nan"))
 
     def test_does_nothing_outside_splay(self):
         del os.environ["SPLAY_HOOK"]

@@ -148,7 +148,7 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 		both := newMixed(ctx, commands, config.simulated, api, config.alone)
 		m.tasks, edge = both, both.drive(edge)
 	}
-	go commands.serveHook(ctx, edge)
+	go commands.serveHook(ctx, edge, m.turn)
 	go func() {
 		enrolment := identity.enrolment(config.address)
 		m.checkIn(ctx, api, enrolment)

@@ -60,6 +60,6 @@ func clearTasks(ctx context.Context, config runner.Config) error {
 }
 
 // serveHook answers the commands' calls of the hook until ctx ends.
-func (c *commands) serveHook(ctx context.Context, edge func(job site.JobID, compute bool) time.Duration) {
-	(&hook.Server{JobOf: c.JobOf, Edge: edge}).Serve(ctx, c.hook)
+func (c *commands) serveHook(ctx context.Context, edge func(job site.JobID, compute bool) time.Duration, turn func(job site.JobID, within time.Duration) time.Duration) {
+	(&hook.Server{JobOf: c.JobOf, Edge: edge, Turn: turn}).Serve(ctx, c.hook)
 }

@@ -113,6 +113,15 @@ func (m *machine) edge(job site.JobID, compute bool) (wait time.Duration) {
 	return wait
 }
 
+// turn returns how long a job should go on working before it takes a checkpoint.
+func (m *machine) turn(job site.JobID, within time.Duration) (until time.Duration) {
+	if n := m.current.Load(); n != nil {
+		// An agent that is stopping lets it go ahead.
+		_ = n.inbox.Do(context.Background(), func(now mono.Time) { until = n.agent.Turn(now, job, within) })
+	}
+	return until
+}
+
 // nearGuard is a guard on its agent's own loop, for benchmarks with too many
 // nodes to give each two processes.
 type nearGuard struct {

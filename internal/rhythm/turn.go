@@ -1,0 +1,25 @@
+package rhythm
+
+import (
+	"math/bits"
+	"time"
+
+	"splay/internal/site"
+)
+
+// stagger returns a job's place in a span of time. Multiples of the golden ratio
+// spread any run of consecutive ids nearly evenly.
+func stagger(job site.JobID, span time.Duration) time.Duration {
+	place, _ := bits.Mul64(uint64(job)*0x9e3779b97f4a7c15, uint64(span))
+	return time.Duration(place)
+}
+
+// UntilTurn returns how long after now a job has its turn, if every job has one in
+// each window of the site clock. It keeps no state, so every node of a gang gives the
+// same answer, with or without a controller.
+func UntilTurn(job site.JobID, now site.Time, window time.Duration) time.Duration {
+	if window <= 0 {
+		return 0
+	}
+	return (stagger(job, window) - time.Duration(now)%window + window) % window
+}
