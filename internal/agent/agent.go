@@ -25,7 +25,9 @@ type Agent struct {
 	since    uint64 // as in Config
 	boot     uint64 // as in Config
 	tasks    []task
-	claims   []level.Claim // by task
+	demand   level.Demand // its Claims are by task
+	bucket   bucket
+	burner   *burner
 	sensors  sensors
 	usual    usual
 
@@ -35,8 +37,10 @@ type Agent struct {
 	held   site.Watts
 	expiry mono.Time
 
-	order  guard.Order
-	status guard.Status
+	order guard.Order
+	// orderedCost is what order costs above the floor, and idleLimit is its limit for idle accelerators.
+	orderedCost, idleLimit site.Watts
+	status                 guard.Status
 
 	request wire.Request
 	asked   mono.Time // when the oldest unanswered request was sent; 0 if none is
@@ -49,11 +53,13 @@ type Agent struct {
 
 // New returns an agent that holds nothing.
 func New(now mono.Time, config Config, ports Ports) *Agent {
+	burner := newBurner(ports, &config.Hardware)
 	a := &Agent{
-		hw:    config.Hardware,
-		ports: ports,
-		since: config.Since,
-		boot:  config.Boot,
+		hw:     config.Hardware,
+		ports:  burner,
+		burner: burner,
+		since:  config.Since,
+		boot:   config.Boot,
 		holder: lease.NewHolder(now, lease.HolderConfig{
 			Controllers: config.Controllers,
 			Boot:        config.Boot,
@@ -68,7 +74,7 @@ func New(now mono.Time, config Config, ports Ports) *Agent {
 		retry:   mono.Never,
 		next:    now,
 	}
-	a.floorAll()
+	a.floorIdle()
 	return a
 }
 
@@ -77,9 +83,10 @@ func (a *Agent) Next() mono.Time { return a.next }
 
 // Tick reads the sensors and does whatever is due.
 func (a *Agent) Tick(now mono.Time) {
+	a.burner.now = now
 	renewing := now >= a.holder.Next()
 	for i := range a.tasks {
-		if t := &a.tasks[i]; renewing && now.Sub(t.read) > lease.Renewal/2 || now >= t.nextReading() {
+		if t := &a.tasks[i]; !t.ended && (renewing && now.Sub(t.read) > lease.Renewal/2 || now >= t.nextReading()) {
 			a.read(now, t)
 			t.due = now
 		}
@@ -91,6 +98,8 @@ func (a *Agent) Tick(now mono.Time) {
 func (a *Agent) Receive(now mono.Time, from site.ControllerID, reply *wire.Reply) {
 	if a.holder.Receive(now, from, &reply.Lease) {
 		a.offer, a.asked = reply.Offer, 0
+		a.offer.Shifts = nil
+		a.takeShifts(reply.Offer.Shifts)
 		a.clock.Set(now, reply.Clock.Add(a.holder.RoundTrip()/2))
 	}
 	if next := reply.Assignment; next != nil && next.Version > a.assigned.Version && next.Version >= a.since {
@@ -102,7 +111,7 @@ func (a *Agent) Receive(now mono.Time, from site.ControllerID, reply *wire.Reply
 // Guarded takes the guard's status.
 func (a *Agent) Guarded(now mono.Time, status guard.Status) {
 	a.status = status
-	a.holder.Charged(status.Charged)
+	a.holder.Charged(a.grantFor(status.Charged, 0))
 	if status.Seq == a.order.Seq && a.handBack(now) {
 		a.ask(now)
 		a.next = min(a.next, a.holder.Next())
@@ -142,9 +151,11 @@ func (a *Agent) step(now mono.Time) {
 		}
 	}
 
+	a.account(now, held)
+
 	a.next = mono.Never
 	for i := range a.tasks {
-		if t := &a.tasks[i]; now >= t.due && a.plan(now, t, &a.claims[i]) {
+		if t := &a.tasks[i]; now >= t.due && !t.ended && a.plan(now, t, &a.demand.Claims[i]) {
 			a.holder.Hurry()
 			a.retries = 0
 		}
@@ -159,7 +170,9 @@ func (a *Agent) step(now mono.Time) {
 
 	a.next = min(a.holder.Next(), a.retry)
 	for i := range a.tasks {
-		a.next = min(a.next, a.tasks[i].due, a.tasks[i].nextReading())
+		if t := &a.tasks[i]; !t.ended {
+			a.next = min(a.next, t.due, t.nextReading())
+		}
 	}
 }
 
@@ -184,25 +197,24 @@ func (a *Agent) ask(now mono.Time) {
 	r.Lease, r.Assigned, r.RoundTrip = ask, a.running, trip
 	r.BadSensors, r.BadLimits = a.sensors.bad, a.status.Bad|a.sensors.disobedient
 	r.Tasks = a.ports.Ended(r.Tasks[:0])
-	r.Demand = level.Demand{
-		Claims:  a.claims,
-		Falling: a.falling(now),
-		Excess:  a.sensors.excess,
-		Lead:    a.hw.Actuation + trip/2,
-		Line:    a.offer.Line,
-		Level:   a.offer.Level,
-		Wide:    a.offer.Wide,
-		Rest:    a.offer.Rest,
-	}
+	a.retire(now, r.Tasks)
+	d := &a.demand
+	d.Falling, d.Excess, d.Leased = a.falling(now), a.sensors.excess, 0
+	d.Lead, d.Linger = (a.usual.Up+a.usual.Down+trip)/2, max(a.hw.Actuation-a.usual.Down, 0)
+	d.Line, d.Level, d.Wide, d.Rest = a.offer.Line, a.offer.Level, a.offer.Wide, a.offer.Rest
+	inJobs, idle := a.burner.burning(now)
+	d.Writing, d.Ballast = a.writing(), inJobs+idle
+	d.Burn = a.beyondClaims(d.Ballast)
 	if a.leased != 0 {
-		r.Demand.Leased = now.Sub(a.leased) + 1
+		d.Leased = now.Sub(a.leased) + 1
 	}
+	r.Demand = *d
 	r.Reports, r.Meters = r.Reports[:0], r.Meters[:0]
-	r.Draw = a.hw.Base + site.Watts(a.hw.Accelerators)*a.hw.Idle
+	r.Draw = a.hw.Base + site.Watts(a.hw.Accelerators)*a.hw.Idle + d.Ballast
 	for i := range a.tasks {
 		t := &a.tasks[i]
-		t.date(&a.claims[i], now.Add(trip/2))
-		r.Draw += site.Watts(a.claims[i].Accelerators) * (site.Watts(t.watts) - a.hw.Idle)
+		t.date(&d.Claims[i], now.Add(trip/2))
+		r.Draw += site.Watts(float64(d.Claims[i].Accelerators) * (t.watts - float64(a.hw.Idle)))
 		r.Reports = t.report(r.Reports, now, &a.clock)
 		r.Meters = a.appendMeter(r.Meters, now, t, r.Tasks)
 	}
@@ -213,6 +225,9 @@ func (a *Agent) ask(now mono.Time) {
 		a.asked = now
 	}
 }
+
+// writing returns how long it takes to write every accelerator once.
+func (a *Agent) writing() time.Duration { return a.status.WriteTime * time.Duration(a.hw.Accelerators) }
 
 // Epoch returns the epoch that the node's watts belong to.
 func (a *Agent) Epoch() lease.Epoch { return a.holder.Epoch() }

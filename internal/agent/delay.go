@@ -113,7 +113,7 @@ func (a *Agent) fallBack(now mono.Time, t *task, claim *level.Claim, f *rhythm.F
 		t.due = min(t.due, lower)
 		return
 	}
-	normal := claim.ComputeLimit(a.offer, &a.hw)
+	normal := claim.ComputeLimit(&a.offer, &a.hw)
 	claim.Ceiling = a.hw.Floor
 	t.rate = 1 - t.rhythm.Speed(claim.Ceiling)/t.rhythm.Speed(normal)
 	t.slowed = stretch{max(effective, compute.from), compute.until}

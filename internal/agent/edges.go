@@ -11,32 +11,6 @@ import (
 	"splay/internal/site"
 )
 
-// A job left at its floor loses about six times what the first half of its
-// watts would have gained elsewhere, and less than the second half would have.
-// So the first half is there earlyBy standard deviations before the predicted
-// start and lateBy after the end, and the second half secondBy inside that.
-const (
-	earlyBy  = 1.1
-	lateBy   = 1.4
-	secondBy = 1.5
-)
-
-const (
-	// shortestRest is the shortest time for which any job's watts are worth handing back.
-	shortestRest = 20 * time.Millisecond
-	// tread is the time between the steps of a job too large to take two.
-	tread = 70 * time.Millisecond
-	// lastTread is how much longer such a job keeps its lowest step.
-	lastTread = 40 * time.Millisecond
-	// gangMargin is added to both margins for each doubling of a gang, which
-	// waits for the latest of its members and stops with the earliest.
-	gangMargin = 3 * time.Millisecond
-)
-
-// gangGap is how far above an exchange's draw a gang's member rests. If it
-// is late to raise its limit, the others can then see that they are computing.
-const gangGap = 1.2
-
 func scaled(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
 
 // predict plans for a task whose edges are known: it asks just ahead of each
@@ -46,8 +20,14 @@ func (a *Agent) predict(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fo
 	if t.Nodes > 1 {
 		claim.Rest = min(max(f.Rest, site.Watts(float64(f.RestDraw)*gangGap)), claim.Need)
 	}
+	// Each step of an edge is a write, up and down, and the node can afford only so many.
+	steps := level.MostExtra + 1
+	if writing := a.writing(); writing > 0 {
+		steps = min(steps, int(writeShare*float64(f.Next-f.Start)/float64(2*writing)))
+	}
 	steep := a.steep(claim, f)
 	claim.Stairs = a.stairs(claim, f, steep)
+	claim.Stairs.Extra = max(min(claim.Stairs.Extra, steps-1), 0)
 
 	doublings := float64(bits.Len32(t.Nodes - 1))
 	margin := scaled(gangMargin+a.holder.RoundTrip()/10, doublings)
@@ -59,8 +39,8 @@ func (a *Agent) predict(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fo
 	}
 	// Where a wrong guess would cost more than the sensors' lag does, the limit
 	// stays up until the end has been seen.
-	if unseen := a.hw.SensorLag + a.hw.SensorAverage/2 + a.hw.Actuation; f.EndError > unseen {
-		t.hold.until, claim.Stairs.Down = max(f.End.Add(unseen), now.Add(a.hw.Actuation+lease.Renewal)), 0
+	if unseen := a.hw.SensorLag + a.hw.SensorAverage/2 + a.usual.Down; f.EndError > unseen {
+		t.hold.until, claim.Stairs.Down = max(f.End.Add(unseen), now.Add(a.usual.Down+lease.Renewal)), 0
 	}
 	if f.Started {
 		t.hold.from = min(t.hold.from, now)
@@ -72,7 +52,7 @@ func (a *Agent) predict(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fo
 		risk += scaled(f.EndError, 1+doublings/2) + 12*margin
 	}
 	switch {
-	case next.from.Sub(t.hold.until) < risk:
+	case next.from.Sub(t.hold.until) < risk+a.demand.Linger || steps == 0:
 		t.hold.until, claim.Stairs = mono.Never, level.Stairs{}
 	case now >= t.hold.until:
 		t.hold = next
@@ -84,7 +64,7 @@ func (a *Agent) predict(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fo
 	if claim.Raised && t.hold.from > now && t.hold.from.Sub(now) < notice+shortestRest {
 		t.hold.from = now
 	}
-	t.climb(now, claim, a.hw.Actuation)
+	t.climb(now, claim, a.usual.Down)
 }
 
 // swing returns how far the whole job's limits move at an edge.

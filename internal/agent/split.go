@@ -3,24 +3,8 @@ package agent
 import (
 	"time"
 
-	"splay/internal/level"
 	"splay/internal/mono"
 	"splay/internal/site"
-)
-
-// maxRetries bounds the extra requests that one job's shortage may cause.
-const maxRetries = 8
-
-// worthHurrying is the part of a node's peak that is worth a request of its
-// own to hand back. Less goes back with the next renewal.
-const worthHurrying = 0.01
-
-// deadband is the part of peak by which a limit has to be off to be worth a write.
-// A smaller lowering is still made once the limit has stood for lingering: a
-// recount, and with it a lower cap, waits for the last watt.
-const (
-	deadband  = 0.006
-	lingering = 2 * time.Second
 )
 
 // The limits that a task could get, from the least to the most.
@@ -37,42 +21,68 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 	hw := &a.hw
 	for i := range a.tasks {
 		t := &a.tasks[i]
-		t.could[wanted] = a.claims[i].Limit(a.offer, hw)
+		t.could[essential], t.could[wanted] = a.demand.Claims[i].Limits(&a.offer, hw)
+		// What is learnt of a job moves its limit by less than a step, which is not worth a write.
 		off := t.could[wanted] - t.limit
-		slight := float64(max(off, -off)) < deadband*float64(hw.Peak) && (off > 0 || now.Sub(t.written) < lingering)
-		if slight && t.could[wanted] > hw.Floor && t.could[wanted] < hw.Peak {
-			t.could[wanted] = t.limit
+		if float64(max(off, -off)) < 0.8*float64(a.offer.Step)*float64(hw.Peak) && t.could[wanted] > hw.Floor && t.could[wanted] < hw.Peak {
+			t.could[essential], t.could[wanted] = min(t.could[essential], t.limit), t.limit
 		}
 	}
-	if usable := max(held-a.sensors.excess, 0); a.cost(wanted) > usable {
+	wasIdle, idle := a.demand.IdleLimit, site.Watts(0)
+	for slot := 0; (a.offer.Least > 0 || wasIdle > 0 || now < a.burner.active) && slot < hw.Accelerators; slot++ {
+		if a.burner.cards[slot].idle {
+			idle = max(idle, a.idleLeast(now, slot))
+		}
+	}
+	a.demand.IdleLimit = idle
+	budget := a.demand.Cover.Limits(held, hw.NodeFloor())
+	if usable := max(budget-a.sensors.excess, 0); a.cost(wanted) > usable {
+		// Ballast on idle accelerators waits for watts that no job is using.
+		if a.demand.IdleLimit = min(idle, a.idleLimit); a.cost(floor) > usable {
+			a.demand.IdleLimit = 0
+		}
 		a.ration(now, usable)
 	}
-
-	changed := false
-	for i := range a.tasks {
-		t, claim := &a.tasks[i], &a.claims[i]
-		next, onPurpose := t.could[wanted], claim.Ceiling != 0 || t.resumes != 0
-		if next == t.limit && onPurpose == t.onPurpose {
-			continue
-		}
-		if now >= t.settles {
-			t.higher = 0
-		}
-		if next < t.limit {
-			t.higher, t.settles = max(t.higher, t.limit), now.Add(hw.Actuation)
-			t.lowered(now, t.limit, hw)
-		}
-		t.limit, t.onPurpose, t.written, changed = next, onPurpose, now, true
-		t.rhythm.Limit(now.Add(hw.Actuation), next, onPurpose)
-		for slot := range t.Slots.All {
-			a.order.Limits[slot] = next
-		}
+	changed := a.idleLimit != a.demand.IdleLimit
+	if changed {
+		a.idleLimit = a.demand.IdleLimit
+		a.floorIdle()
 	}
-	if expiry > now && (changed || expiry != a.order.Expiry || held > a.order.Budget) {
+	a.orderedCost = a.cost(wanted)
+	a.demand.IdleLimit = idle
+
+	for i := range a.tasks {
+		changed = a.limit(now, i) || changed
+	}
+	changed = a.burn(now) || changed
+	if expiry > now && (changed || expiry != a.order.Expiry || budget > a.order.Budget && a.orderedCost+a.falling(now) > a.order.Budget) {
 		a.order.Seq++
-		a.order.Budget, a.order.Expiry = held, expiry
+		a.order.Budget, a.order.Expiry = budget, expiry
 		a.ports.Order(&a.order)
 	}
+}
+
+// limit puts a task's wanted limit in the order, and reports whether that is a change.
+func (a *Agent) limit(now mono.Time, i int) bool {
+	t, hw := &a.tasks[i], &a.hw
+	next, onPurpose := t.could[wanted], a.demand.Claims[i].Ceiling != 0 || t.resumes != 0
+	if t.ended || next == t.limit && onPurpose == t.onPurpose && !t.respread {
+		return false
+	}
+	if now >= t.settles {
+		t.higher = 0
+	}
+	acts := a.usual.Up
+	if next < t.limit {
+		t.higher, t.settles, acts = max(t.higher, t.limit), now.Add(hw.Actuation), a.usual.Down
+		t.lowered(now, t.limit, hw)
+	}
+	t.limit, t.onPurpose, t.written, t.respread = next, onPurpose, now, false
+	t.rhythm.Limit(now.Add(acts), next, onPurpose)
+	for slot := range t.Slots.All {
+		a.order.Limits[slot] = min(hw.Floor+site.Watts(float64(next-hw.Floor)*float64(t.spread[slot])), hw.Peak)
+	}
+	return true
 }
 
 // ration lowers the wanted limits to fit usable, and sees to it that the node
@@ -80,8 +90,8 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 func (a *Agent) ration(now mono.Time, usable site.Watts) {
 	for i := range a.tasks {
 		could := &a.tasks[i].could
-		could[floor], could[kept] = a.hw.Floor, min(a.tasks[i].limit, could[wanted])
-		could[essential] = min(max(could[kept], a.claims[i].Essential(a.offer, &a.hw)), could[wanted])
+		could[kept] = min(a.tasks[i].limit, could[wanted])
+		could[essential] = max(could[kept], could[essential])
 	}
 	tier := essential
 	for a.cost(tier) > usable {
@@ -91,33 +101,40 @@ func (a *Agent) ration(now mono.Time, usable site.Watts) {
 		a.retry = now.Add(max(2*a.holder.RoundTrip(), 15*time.Millisecond))
 	}
 	least := a.cost(tier)
-	part := float64(max(usable-least-1, 0)) / float64(a.cost(tier+1)-least)
+	part := float64(max(usable-least-site.Watts(1+len(a.tasks)), 0)) / float64(max(a.cost(tier+1)-least, 1))
+	// A limit moves by a whole step or not at all, and waits for the answer to its first
+	// request, so that a trickle of watts is not a stream of writes.
+	step := max(site.Watts(float64(a.offer.Step)*float64(a.hw.Peak)), 1)
 	for i := range a.tasks {
-		could := &a.tasks[i].could
-		could[wanted] = could[tier] + site.Watts(part*float64(could[tier+1]-could[tier]))
+		t := &a.tasks[i]
+		next := t.could[tier] + site.Watts(min(part, 1)*float64(t.could[tier+1]-t.could[tier]))
+		if next < t.limit {
+			next = max(min(next, t.limit-step), a.hw.Floor)
+		} else if next < t.limit+step || tier < essential && (a.asked != 0 || a.holder.Next() <= now) && a.retries == 0 {
+			next = t.limit
+		}
+		t.could[wanted] = min(next, t.could[wanted])
 	}
 }
 
 // cost returns the watts above the floor that a tier of limits costs.
 func (a *Agent) cost(tier int) site.Watts {
-	return level.Cost(a.claims, &a.hw, func(i int) site.Watts { return a.tasks[i].could[tier] })
+	return a.demand.Cost(&a.hw, func(i int) site.Watts { return max(a.tasks[i].could[tier], a.hw.Floor) })
 }
 
 // ordered returns the watts above the floor that the latest order costs.
-func (a *Agent) ordered() site.Watts {
-	return level.Cost(a.claims, &a.hw, func(i int) site.Watts { return a.tasks[i].limit })
-}
+func (a *Agent) ordered() site.Watts { return a.orderedCost }
 
 // falling returns the watts that are tied up in limits above the ordered ones.
 func (a *Agent) falling(now mono.Time) site.Watts {
-	tied := level.Cost(a.claims, &a.hw, func(i int) site.Watts {
-		if t := &a.tasks[i]; now < t.settles {
-			return max(t.limit, t.higher)
-		}
-		return a.tasks[i].limit
-	})
-	if a.status.Seq == a.order.Seq {
-		tied = a.status.Charged
+	tied := a.status.Charged
+	if a.status.Seq != a.order.Seq {
+		tied = a.demand.Cost(&a.hw, func(i int) site.Watts {
+			if t := &a.tasks[i]; now < t.settles {
+				return max(t.limit, t.higher)
+			}
+			return a.tasks[i].limit
+		})
 	}
 	return max(tied-a.ordered(), 0)
 }
@@ -126,7 +143,12 @@ func (a *Agent) falling(now mono.Time) site.Watts {
 // free, and reports whether that is worth a request at once.
 func (a *Agent) handBack(now mono.Time) bool {
 	held, expiry := a.holder.Held(now)
-	free := held - max(a.status.Charged, a.ordered()) - a.sensors.excess
+	limits := max(a.status.Charged, a.ordered())
+	// The node keeps what it was given toward a raise that it could not make yet.
+	if a.retry != mono.Never || a.cost(essential) > limits {
+		limits = max(limits, a.cost(essential))
+	}
+	free := held - a.demand.Cover.Planned().Grant(limits, a.hw.NodeFloor(), a.offer.Spare) - a.sensors.excess
 	// Watts sent to an allocator that has stopped answering are frozen with it.
 	// The node's own jobs can use them in the meantime.
 	unanswered := a.asked != 0 && now.Sub(a.asked) > 2*a.holder.RoundTrip()+10*time.Millisecond
@@ -136,22 +158,25 @@ func (a *Agent) handBack(now mono.Time) bool {
 	a.holder.Return(free)
 	held, _ = a.holder.Held(now)
 	a.hold(held, expiry)
-	a.order.Budget = held
-	if float64(free) < worthHurrying*float64(a.hw.NodePeak()) {
+	a.order.Budget = min(a.order.Budget, a.demand.Cover.Limits(held, a.hw.NodeFloor()))
+	if float64(free) < worthHurrying*float64(a.hw.NodePeak()) || a.offer.Spare > 0 {
 		return false
 	}
 	a.holder.Hurry()
 	return true
 }
 
-// floorAll orders the floor for every accelerator that no task has.
-func (a *Agent) floorAll() {
-	for slot := range a.order.Limits {
-		a.order.Limits[slot] = a.hw.Floor
-	}
+// floorIdle orders the floor, or what their ballast needs, for the accelerators that no task has.
+func (a *Agent) floorIdle() {
+	var used site.Slots
 	for i := range a.tasks {
-		for slot := range a.tasks[i].Slots.All {
-			a.order.Limits[slot] = a.tasks[i].limit
+		if !a.tasks[i].ended {
+			used |= a.tasks[i].Slots
+		}
+	}
+	for slot := range a.order.Limits {
+		if a.burner.cards[slot].idle = used&(1<<slot) == 0; used&(1<<slot) == 0 {
+			a.order.Limits[slot] = max(a.hw.Floor, a.idleLimit)
 		}
 	}
 }

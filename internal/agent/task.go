@@ -22,17 +22,25 @@ type task struct {
 	// is when it is expected to draw them.
 	hold, compute stretch
 	started       bool // the forecast's phase was seen to begin
+	ended         bool
 	predicted     bool // the plan rests on a forecast of its edges
 
 	// probed is when its first moments at full power end, and highest is the most
 	// that one of its accelerators was ever seen to draw.
 	probed  mono.Time
 	highest site.Watts
-	plain   bool // its swing has been seen to stand out in the readings
+	valued  mono.Time // when its Worth was last worked out
+	lateness
+	crossings
 
 	limit   site.Watts // as last ordered
+	written mono.Time  // when limit was ordered
 	could   [tiers]site.Watts
-	written mono.Time // when limit was ordered
+	// spread is, by slot, how far an accelerator's limit is above the floor for each watt that limit is.
+	spread   []float32
+	respread bool // it has changed since the last order
+	// ownLeast is the least draw that it has whatever the offer says, and restDraw what it rests at without any.
+	ownLeast, naturalRest site.Watts
 	// higher is a limit that may still be in force until settles.
 	higher  site.Watts
 	settles mono.Time
@@ -46,7 +54,7 @@ type task struct {
 // stretch is a span of the node's own clock.
 type stretch struct{ from, until mono.Time }
 
-var always = stretch{0, mono.Never}
+var always, never = stretch{0, mono.Never}, stretch{mono.Never, mono.Never}
 
 func (s stretch) has(t mono.Time) bool { return s.from <= t && t < s.until }
 
@@ -64,27 +72,43 @@ const probe = 300 * time.Millisecond
 func (a *Agent) assign(now mono.Time) {
 	a.running = a.assigned.Version
 	a.ports.Run(a.assigned.Tasks)
-	old, oldClaims := a.tasks, a.claims
-	a.tasks, a.claims = make([]task, len(a.assigned.Tasks)), make([]level.Claim, len(a.assigned.Tasks))
+	old, oldClaims := a.tasks, a.demand.Claims
+	a.tasks, a.demand.Claims = make([]task, len(a.assigned.Tasks)), make([]level.Claim, len(a.assigned.Tasks))
 	var used site.Slots
 	for i, assigned := range a.assigned.Tasks {
 		used |= assigned.Slots
 		t := &a.tasks[i]
 		same := func(t task) bool { return t.Job == assigned.Job && t.Attempt == assigned.Attempt }
 		if at := slices.IndexFunc(old, same); at >= 0 {
-			*t, a.claims[i] = old[at], oldClaims[at]
+			*t, a.demand.Claims[i] = old[at], oldClaims[at]
 		} else {
-			*t = task{rhythm: rhythm.New(now, &a.hw, int(assigned.Nodes)), limit: a.hw.Floor, observed: newObserved(&a.hw), meter: newMeter(now, assigned.Slots)}
+			*t = task{rhythm: rhythm.New(now, &a.hw, int(assigned.Nodes)), crossings: crossings{rested: now}, limit: a.hw.Floor, observed: newObserved(&a.hw), meter: newMeter(now, assigned.Slots)}
 			if now != a.leased { // it is new, not one whose power is returning
 				t.probed = now.Add(a.hw.Actuation + a.hw.SensorAverage + probe)
 			}
 		}
 		t.Task, t.due = assigned, now
+		a.demand.Claims[i].Job = assigned.Job
 		t.take(assigned.Offset, now, &a.clock)
 	}
 	a.sensors.release(used)
-	a.floorAll()
+	a.floorIdle()
 	a.order.Expiry = 0 // so that the guard hears of it
+}
+
+// retire gives up the claims of the tasks that have ended. They stay assigned for a
+// moment yet, and their fall would pass for that of a job that has stalled.
+func (a *Agent) retire(now mono.Time, ended []wire.TaskStatus) {
+	for _, status := range ended {
+		for i := range a.tasks {
+			if t := &a.tasks[i]; t.Job == status.Job && t.Attempt == status.Attempt && !t.ended {
+				t.ended, t.standing, t.ownLeast, t.due = true, false, 0, mono.Never
+				a.demand.Claims[i] = level.Claim{Job: t.Job}
+				a.floorIdle()
+				a.order.Expiry, a.next = 0, now // so that the guard hears of it
+			}
+		}
+	}
 }
 
 // account gathers what goes into a job's reports.

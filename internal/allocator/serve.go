@@ -24,7 +24,7 @@ const maxVersionBytes = 64
 const lately = 3 * lease.Renewal
 
 // An overdue recount aims under its share by the nodes' range over undershoot.
-const undershoot = 50
+const undershoot = 25
 
 // node is what a Host knows of one enrolled node.
 type node struct {
@@ -159,7 +159,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 // give lets the leveller propose, within what the ledger and the node can do.
 func (h *Host) give(now mono.Time, n *node, demand *level.Demand, reply *wire.Reply) {
 	ledger := n.feeder.ledger
-	books := level.Books{Held: n.session.Held(), Share: ledger.Page().Share, Surge: ledger.Page().Rating.Surge}
+	books := level.Books{Held: n.session.Held(), Share: ledger.Page().Share, Draw: n.draw}
 	if ledger.Overdue() {
 		// Limits are rounded, and nodes put off slight changes. Aimed at the share
 		// itself, they could keep the last few watts, and a lower cap waiting, for ever.

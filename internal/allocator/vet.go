@@ -46,6 +46,16 @@ func (n *node) vetDemand(into, said *level.Demand) {
 	confine(&into.Excess, 0, n.mostDraw())
 	confine(&into.Lead, 0, hw.Actuation+slowest)
 	confine(&into.Line, 0, implausible)
+	confine(&into.Ballast, 0, n.draw)
+	confine(&into.Burn, 0, into.Ballast)
+	confine(&into.IdleLimit, 0, hw.Peak)
+	confine(&into.Cover.Ratio, 0, site.MaxSurgeRatio)
+	confine(&into.Cover.Credit, 0, n.span)
+	confine(&into.Linger, 0, hw.Actuation)
+	confine(&into.Writing, 0, time.Second)
+	for _, part := range [...]*float32{&into.Level, &into.Wide, &into.Rest} {
+		confine(part, -implausible, implausible)
+	}
 
 	free := hw.Accelerators
 	for i := range claims {
@@ -53,9 +63,17 @@ func (n *node) vetDemand(into, said *level.Demand) {
 		confine(&c.Accelerators, 0, free)
 		free -= c.Accelerators
 		confine(&c.Size, 0, largest)
-		confine(&c.Busy, 0, 1)
+		for _, part := range [...]*float32{&c.Busy, &c.Slack, &c.Fall, &c.StandInFall, &c.Worth.Speed, &c.Worth.Static} {
+			confine(part, 0, 1)
+		}
+		for _, part := range [...]*float32{&c.Shift, &c.Probe, &c.Skew} {
+			confine(part, -level.MostShift, level.MostShift)
+		}
+		confine(&c.Worth.Gain, 0, implausible)
+		confine(&c.Worth.Draw, 0, implausible)
+		confine(&c.Worth.Hold, 0, implausible)
 		confine(&c.Short, 0, level.MostExtra+1)
-		for _, watts := range [...]*site.Watts{&c.Need, &c.Rest, &c.RestDraw, &c.Ceiling, &c.Swing} {
+		for _, watts := range [...]*site.Watts{&c.Need, &c.Rest, &c.RestDraw, &c.Ceiling, &c.Swing, &c.Bend} {
 			confine(watts, 0, implausible*hw.Peak)
 		}
 		for _, d := range [...]*time.Duration{&c.Hold.From, &c.Hold.Until, &c.Compute.From, &c.Compute.Until, &c.Stairs.Up, &c.Stairs.Down} {

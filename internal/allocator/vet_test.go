@@ -50,7 +50,7 @@ func TestOneNodesNonsenseDoesNotReachTheOthers(t *testing.T) {
 	for i := range l.requests {
 		l.requests[i].Demand, l.requests[i].Draw = sane(), 10_000
 	}
-	l.host.feeders[0].level.Steer(l.now, level.Steering{Rise: 50_000, Burst: 10_000})
+	l.host.feeders[0].level.Steer(l.now, level.Steering{Limit: 500_000})
 	l.run(40 * time.Second)
 	before := l.host.feeders[0].level.Summary(l.now)
 	l.telemetry = func(told *wire.Telemetry) {

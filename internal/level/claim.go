@@ -1,6 +1,7 @@
 package level
 
 import (
+	"math"
 	"time"
 
 	"splay/internal/site"
@@ -24,18 +25,49 @@ type Claim struct {
 	Swing site.Watts
 
 	// Probing puts a new job above all priorities for a moment, to see what it
-	// would draw. The ramp goes by the swings seen, and a limit hides them.
+	// would draw. The swing budget goes by the swings seen, and a limit hides them.
 	Probing bool
 
 	// Raised says that the task wants its compute limit now.
 	Raised bool
-	// Hold is when it holds the watts for that limit, and Compute is when it is
-	// expected to draw them, which it does with probability Busy.
+	// Hold is when it needs that limit, from when it asks until the limit may be down
+	// again. Compute is when it is expected to draw, which it does with probability Busy.
 	Hold, Compute Span
 	Busy          float32
 	// Stairs say how it gets there. Short is how many steps under the top it is now.
 	Stairs Stairs
 	Short  int
+
+	Job site.JobID
+	// Shift is the job's latest from Offer.Shifts, and Probe is added to it while
+	// the job's speed curve is being learnt.
+	Shift, Probe float32
+	// Skew is how much more than the job's limit its accelerators on this node take
+	// on average, as a part of what that limit is above the floor.
+	Skew float32
+	// While it computes, the job draws all that its limit allows up to Bend. Of a rise
+	// in the limit beyond that, it does not draw the part Slack.
+	Bend  site.Watts
+	Slack float32
+	Worth Worth
+
+	// Foreseen says that its edges are known.
+	Foreseen bool
+	// Paused says that the job rests with no known end.
+	Paused bool
+	// Fall is the part of its swing that the job would, on average, lose before
+	// ballast could answer, if all jobs stopped at their next exchange. StandInFall
+	// is the same under Offer.StandIn.
+	Fall, StandInFall float32
+}
+
+// Worth is what a job gains and costs for each unit of level, around its mean limit.
+type Worth struct {
+	Gain float32 // in speed
+	// Draw and Hold are the costs, in mean draw and in mean limit, as parts of peak.
+	Draw, Hold float32
+	// Speed is the job's speed now, and Static is its speed at Offer.Static.
+	Speed, Static float32
 }
 
 // Stairs split a job's raise into Extra + 1 equal steps, Up apart, and its
@@ -68,20 +100,13 @@ func (s Span) part(window Span) float64 {
 	return float64(max(covered, 0)) / float64(window.Until-window.From)
 }
 
-// maxBonus bounds what priority adds to a level, or takes from it. Speed falls
-// slowly over the top fifth of the range, so that much costs the site little.
-const maxBonus = 0.2
-
-// probeBonus lifts a claim to its peak from any level at which jobs are admitted.
-const probeBonus = 0.6
-
-// bonus is what the claim's priority adds to the level.
+// bonus is all that the claim adds to the level.
 func (c *Claim) bonus() float64 {
 	if c.Probing {
 		return probeBonus
 	}
 	p := float64(c.Priority)
-	return maxBonus * p / (max(p, -p) + 1)
+	return mostBonus*p/(max(p, -p)+1) + float64(c.Shift+c.Probe)
 }
 
 // top is the highest limit that the claim takes while it computes.
@@ -92,9 +117,20 @@ func (c *Claim) top() site.Watts {
 	return c.Need
 }
 
-// at returns the limit that a level means for the claim, were it to need any.
-func (c *Claim) at(level float32, hw *site.Hardware) site.Watts {
-	return site.Watts((float64(level)+c.bonus())*float64(hw.Peak) + 1e-3)
+// rounded returns a part of peak in watts, rounded down to a multiple of step plus
+// an offset that is particular to the job:
+//
+//	step × (⌊part/step + u⌋ + ½ − u), with u in [0, 1) drawn from the job's id
+//
+// So a small change of the level makes a few jobs take a whole step, not all of them
+// a small one. Their sum still follows the level at once, and a gang's members agree.
+func (c *Claim) rounded(part float64, step float32, hw *site.Hardware) site.Watts {
+	if step > 0 {
+		const golden = 0x9E3779B97F4A7C15
+		u := float64(uint64(c.Job)*golden>>40) / (1 << 24)
+		part = float64(step) * (math.Floor(part/float64(step)+u) + 0.5 - u)
+	}
+	return site.Watts(part*float64(hw.Peak) + 1e-3)
 }
 
 // A job is striped over all feeders, so that each can counterweigh its swing, if
@@ -105,44 +141,88 @@ const (
 )
 
 // wide reports whether the job is large enough to be striped over the feeders.
-func (c *Claim) wide(offer Offer, hw *site.Hardware) bool {
+func (c *Claim) wide(offer *Offer, hw *site.Hardware) bool {
 	return offer.WideFrom > 0 && c.Size >= StripeNodes*hw.Accelerators && site.Watts(c.Size)*hw.Peak > offer.WideFrom
 }
 
 // ComputeLimit returns the claim's limit for a compute phase.
-func (c *Claim) ComputeLimit(offer Offer, hw *site.Hardware) site.Watts {
+func (c *Claim) ComputeLimit(offer *Offer, hw *site.Hardware) site.Watts {
 	level := offer.Level
 	if c.wide(offer, hw) {
 		level = offer.Wide
 	}
-	return max(hw.Floor, min(c.at(level, hw), c.top(), hw.Peak))
+	return max(hw.Floor, min(c.rounded(float64(level)+c.bonus(), offer.Step, hw), c.top(), hw.Peak))
 }
 
-// Limit returns the limit that the claim should have now.
-func (c *Claim) Limit(offer Offer, hw *site.Hardware) site.Watts {
+// WitnessFrom is the number of a task's accelerators from which one of them, the
+// witness, takes no ballast, and so shows what the job itself draws.
+const WitnessFrom = 8
+
+// Gap returns the part of the limit that the mean least draw of the claim's accelerators
+// stays under. Where there is no witness, that keeps a job that computes apart from one
+// that rests in every sensor.
+func (c *Claim) Gap(hw *site.Hardware) float64 {
+	if c.Accelerators >= WitnessFrom {
+		return 0.75 / float64(c.Accelerators)
+	}
+	return min(0.01+3.5*hw.SensorNoise, 0.2)
+}
+
+// LimitFor returns the limit under which the claim may have a least draw.
+func (c *Claim) LimitFor(least site.Watts, hw *site.Hardware) site.Watts {
+	return min(site.Watts(math.Ceil(float64(least)/(1-c.Gap(hw)))), hw.Peak)
+}
+
+// Least returns the least draw that the offer asks of the claim's accelerators.
+func (c *Claim) Least(offer *Offer, hw *site.Hardware) site.Watts {
+	if offer.Least == 0 || !hw.Ballast {
+		return 0
+	}
+	return min(c.rounded(float64(offer.Least), max(offer.Step, leastStep), hw), hw.Peak)
+}
+
+// Limits returns the limit that the claim needs now, and the one that it has with
+// what is lent to a resting job.
+func (c *Claim) Limits(offer *Offer, hw *site.Hardware) (essential, wanted site.Watts) {
 	limit := c.ComputeLimit(offer, hw)
 	if c.Raised && c.Short == 0 {
-		return limit
+		return limit, limit
 	}
-	rest := max(hw.Floor, min(limit, max(c.Rest, c.at(offer.Rest, hw))))
+	essential, wanted = c.resting(limit, offer, hw)
 	if c.Raised {
-		return limit - (limit-rest)*site.Watts(c.Short)/site.Watts(c.steps())
+		short, steps := site.Watts(c.Short), site.Watts(c.steps())
+		return limit - (limit-essential)*short/steps, limit - (limit-wanted)*short/steps
 	}
-	return rest
+	return essential, wanted
 }
 
-// Essential returns the same limit without what is only lent to a resting job.
-func (c *Claim) Essential(offer Offer, hw *site.Hardware) site.Watts {
-	offer.Rest = -1
-	return c.Limit(offer, hw)
+// resting returns Limits for the exchange of a job that computes under limit.
+func (c *Claim) resting(limit site.Watts, offer *Offer, hw *site.Hardware) (essential, wanted site.Watts) {
+	essential = max(hw.Floor, min(limit, max(c.Rest, c.LimitFor(c.Least(offer, hw), hw))))
+	if c.Paused && offer.Stalled {
+		return essential, essential
+	}
+	return essential, max(essential, min(limit, c.rounded(float64(offer.Rest)+c.bonus(), offer.Step, hw)))
 }
 
-// Cost returns the watts above the node's floor that cover the claims' limits.
-func Cost(claims []Claim, hw *site.Hardware, limit func(claim int) site.Watts) site.Watts {
+// above returns by how much the claim's accelerators together are above their floors under a limit.
+func (c *Claim) above(limit site.Watts, hw *site.Hardware) site.Watts {
+	above := site.Watts(c.Accelerators) * (limit - hw.Floor)
+	if c.Skew != 0 {
+		above += site.Watts(math.Ceil(float64(above) * float64(c.Skew)))
+	}
+	return above
+}
+
+// Cost returns the watts above the node's floor that its limits cost, given each claim's.
+func (d *Demand) Cost(hw *site.Hardware, limit func(claim int) site.Watts) site.Watts {
 	var above site.Watts
-	for i := range claims {
-		above += site.Watts(claims[i].Accelerators) * (limit(i) - hw.Floor)
+	idle := hw.Accelerators
+	for i := range d.Claims {
+		above += d.Claims[i].above(limit(i), hw)
+		idle -= d.Claims[i].Accelerators
 	}
+	above += site.Watts(idle) * max(d.IdleLimit-hw.Floor, 0)
 	floors := site.Watts(hw.Accelerators) * hw.Floor
 	return hw.Cost(floors+above) - hw.Cost(floors)
 }

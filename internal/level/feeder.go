@@ -1,20 +1,8 @@
 package level
 
 import (
-	"time"
-
 	"splay/internal/mono"
 	"splay/internal/site"
-)
-
-const (
-	// replan is how old an offer may be. Planning visits every claim, so this
-	// bounds the work for each node and second, whatever the rate of requests.
-	replan = 10 * time.Millisecond
-	// arrival is how long it takes all of a feeder's nodes to reach a new allocator.
-	arrival = 150 * time.Millisecond
-	// silence is how long a node may go without asking before it is forgotten.
-	silence = 350 * time.Millisecond
 )
 
 // Feeder levels the nodes of one feeder that one controller serves. It lasts
@@ -24,15 +12,33 @@ type Feeder struct {
 	index map[site.NodeID]int
 	held  site.Watts // by all of nodes
 
-	planned mono.Time
-	offer   Offer
+	steering Steering
+	planned  mono.Time
 	// reserve is the part of the pool that is kept for jobs about to compute.
 	reserve site.Watts
-	// spare is the mean of reserve, which the level does not count on.
-	spare float64
+	shifts  []Shift // of the node being served
 
-	line    line
+	loops
+}
+
+// loops is all that a feeder has learnt since it last had no leased node.
+type loops struct {
+	age float64 // seconds
+
+	offer   Offer
 	summary Summary
+	// meanReserve is the mean of Feeder.reserve.
+	meanReserve float64
+	// aimed is the level that the draw target alone asks for.
+	aimed float64
+	// even is the level that all jobs would have if none were striped.
+	even float64
+
+	forecast forecastError
+	target   target
+	band     band
+	ballast  ballast
+	market   market
 }
 
 // member is a node's latest request.
@@ -42,20 +48,21 @@ type member struct {
 	hw       site.Hardware
 	demand   Demand
 	held     site.Watts
+	draw     float64
 	running  float64 // the summed peak of its accelerators that have a job
-	returned float64 // what running was when it joined the line
-	part     float64 // of running, that it has of the line
+	returned float64 // what running was when its lease began
 }
 
 // NewFeeder returns a Feeder that has heard from no node.
 func NewFeeder() *Feeder { return &Feeder{index: map[site.NodeID]int{}} }
 
-// Serve returns how much of the pool to give the node, and how it should use what it holds.
+// Serve returns how much of the pool to give the node, and how it should use what
+// it holds. The offer's slices are valid until the next call.
 func (f *Feeder) Serve(now mono.Time, node site.NodeID, hw *site.Hardware, demand *Demand, books Books) (site.Watts, Offer) {
 	if now.Sub(f.planned) > silence {
 		f.forgetSilent(now)
 	}
-	m := f.record(now, node, hw, demand, books.Held)
+	m := f.record(now, node, hw, demand, books)
 	if now.Sub(f.planned) >= replan {
 		f.plan(now, books)
 		m = &f.nodes[f.index[node]] // forgetting another node may have moved it
@@ -63,24 +70,35 @@ func (f *Feeder) Serve(now mono.Time, node site.NodeID, hw *site.Hardware, deman
 
 	// While nodes are arriving, the first few say little about the feeder.
 	offer := f.offer
-	if f.line.age < arrival.Seconds() && demand.Line != 0 {
+	if f.arriving() && demand.Line != 0 {
 		offer.Level, offer.Wide, offer.Rest, offer.Line = demand.Level, demand.Wide, demand.Rest, demand.Line
 	}
-	unusable := demand.Falling + demand.Excess - books.Held
-	essential := unusable + Cost(demand.Claims, hw, func(i int) site.Watts { return demand.Claims[i].Essential(offer, hw) })
-	wanted := unusable + Cost(demand.Claims, hw, func(i int) site.Watts { return demand.Claims[i].Limit(offer, hw) })
+	f.shifts = f.market.shift(f.shifts[:0], m.demand.Claims)
+	offer.Shifts = f.shifts
+
+	var essentials, wants [site.MaxAccelerators]site.Watts
+	for i := range m.demand.Claims {
+		essentials[i], wants[i] = m.demand.Claims[i].Limits(&offer, hw)
+	}
+	short := func(limits *[site.MaxAccelerators]site.Watts, spare float32) site.Watts {
+		cost := demand.Falling + m.demand.Cost(hw, func(i int) site.Watts { return limits[i] })
+		return demand.Cover.Planned().Grant(cost, hw.NodeFloor(), spare) + demand.Excess - books.Held
+	}
 	pool := min(books.Pool, books.Share-f.held)
-	urgent := max(0, min(essential, pool))
+	urgent := max(0, min(short(&essentials, 0), pool))
 	f.reserve = max(0, f.reserve-urgent)
-	give := max(urgent, min(wanted, pool-f.reserve))
+	give := max(urgent, min(short(&wants, offer.Spare), pool-f.reserve))
 
 	m.held += give
 	f.held += give
 	return give, offer
 }
 
+// arriving reports whether the nodes are still on their way to this allocator.
+func (l *loops) arriving() bool { return l.age < arrival.Seconds() }
+
 // record keeps a copy of the node's request.
-func (f *Feeder) record(now mono.Time, node site.NodeID, hw *site.Hardware, demand *Demand, held site.Watts) *member {
+func (f *Feeder) record(now mono.Time, node site.NodeID, hw *site.Hardware, demand *Demand, books Books) *member {
 	i, known := f.index[node]
 	if !known {
 		i = len(f.nodes)
@@ -88,29 +106,27 @@ func (f *Feeder) record(now mono.Time, node site.NodeID, hw *site.Hardware, dema
 		f.nodes = append(f.nodes, member{id: node})
 	}
 	m := &f.nodes[i]
-	// A node that has no lease, or has just got one and with it its tasks, is at its floor.
-	returning := known && (demand.Leased == 0 || m.demand.Leased == 0)
-	if returning {
-		f.line.leave(m)
+	wasLeased := m.demand.Leased > 0
+	if wasLeased && demand.Leased == 0 {
+		f.band.shift(-m.draw)
 	}
 	claims := append(m.demand.Claims[:0], demand.Claims...)
-	m.heard, m.hw, m.demand = now, *hw, *demand
+	m.heard, m.hw, m.demand, m.draw = now, *hw, *demand, float64(books.Draw)
 	m.demand.Claims = claims
-	f.held += held - m.held
-	m.held = held
+	f.held += books.Held - m.held
+	m.held = books.Held
 
 	before := m.running
 	m.running = 0
 	for i := range claims {
 		m.running += float64(claims[i].Accelerators) * float64(hw.Peak)
 	}
-	switch {
-	case returning:
-		f.line.join(m, 0)
-	case known:
-		f.line.start(m.running-before, float64(hw.Idle)/float64(hw.Peak))
-	default:
-		f.line.join(m, float64(demand.Line))
+	// A node gets its tasks with its lease.
+	if !wasLeased && demand.Leased > 0 {
+		m.returned = m.running
+		f.band.shift(m.draw)
+	} else if m.running > before {
+		f.band.admitted += m.running - before
 	}
 	return m
 }
@@ -122,7 +138,9 @@ func (f *Feeder) forgetSilent(now mono.Time) {
 			continue
 		}
 		f.held -= m.held
-		f.line.leave(m)
+		if m.demand.Leased > 0 {
+			f.band.shift(-m.draw)
+		}
 		delete(f.index, m.id)
 		last := len(f.nodes) - 1
 		if i != last {
@@ -133,19 +151,18 @@ func (f *Feeder) forgetSilent(now mono.Time) {
 		f.nodes = f.nodes[:last]
 	}
 	if len(f.nodes) == 0 {
-		f.line = line{steering: f.line.steering}
-		f.summary, f.spare = Summary{}, 0
+		f.loops = loops{}
 	}
 }
 
-// fixed is what the node draws whatever the level: its base and its idle accelerators.
-func (m *member) fixed() float64 {
-	idle := float64(m.hw.Accelerators) - m.running/float64(m.hw.Peak)
-	return float64(m.hw.Base) + idle*float64(m.hw.Idle)
-}
-
 // Steer takes the leader's latest advice.
-func (f *Feeder) Steer(_ mono.Time, steering Steering) { f.line.steer(steering) }
+func (f *Feeder) Steer(_ mono.Time, steering Steering) {
+	f.band.steer(&f.steering, &steering)
+	if steering.Cap > f.steering.Cap {
+		f.target.seconds = 0
+	}
+	f.steering = steering
+}
 
 // Summary describes the feeder for telemetry.
 func (f *Feeder) Summary(now mono.Time) Summary {

@@ -17,18 +17,27 @@ type bench struct {
 	now         mono.Time
 	share, pool site.Watts
 	nodes       []benchNode
+
+	hw      site.Hardware
+	cover   Cover
+	writing time.Duration
+	within  site.Watts // how near a limit must be to the expected one, which is rounded to a step
+	sensed  float64    // what a sensor reads for each watt
+	worth   func(node int, level float64) Worth
 }
 
 type benchNode struct {
-	claim  Claim
-	held   site.Watts
-	limit  site.Watts
-	offer  Offer
-	leased time.Duration
+	claim       Claim
+	held        site.Watts
+	limit, draw site.Watts
+	burnt       site.Watts
+	offer       Offer
+	leased      time.Duration
+	writes      int
 }
 
 func computing() Claim {
-	return Claim{Accelerators: 10, Size: 10, Need: 2000, Rest: 600, RestDraw: 500, Raised: true, Hold: Always, Compute: Always, Busy: 1}
+	return Claim{Accelerators: 10, Size: 10, Need: 2000, Rest: 600, RestDraw: 500, Raised: true, Foreseen: true, Hold: Always, Compute: Always, Busy: 1}
 }
 
 func resting() Claim {
@@ -37,16 +46,18 @@ func resting() Claim {
 	return c
 }
 
-// newBench returns a feeder with a share of limit for each accelerator.
+// newBench returns a feeder with a share of limit for each accelerator, and a swing budget of 400 kW.
 func newBench(t *testing.T, limit site.Watts, claims ...Claim) *bench {
-	b := &bench{t: t, feeder: NewFeeder(), now: mono.Time(time.Hour)}
+	b := &bench{t: t, feeder: NewFeeder(), now: mono.Time(time.Hour), hw: hardware, sensed: 1, within: 15}
 	for range 20 {
 		for _, claim := range claims {
-			b.nodes = append(b.nodes, benchNode{claim: claim})
+			claim.Job = site.JobID(len(b.nodes) + 1)
+			b.nodes = append(b.nodes, benchNode{claim: claim, draw: 10 * hardware.Floor})
 		}
 	}
 	b.share = site.Watts(len(b.nodes)) * 10 * (limit - hardware.Floor)
 	b.pool = b.share
+	b.feeder.Steer(b.now, Steering{Limit: 400_000})
 	return b
 }
 
@@ -54,25 +65,67 @@ func (b *bench) run(d time.Duration) {
 	const renewal = 100 * time.Millisecond
 	for range d / renewal {
 		for i := range b.nodes {
-			n := &b.nodes[i]
 			b.now = b.now.Add(renewal / time.Duration(len(b.nodes)))
-			n.leased += renewal
-			demand := Demand{Claims: []Claim{n.claim}, Lead: hardware.Actuation, Leased: n.leased, Line: n.offer.Line, Level: n.offer.Level, Rest: n.offer.Rest}
-			give, offer := b.feeder.Serve(b.now, site.NodeID(i+1), &hardware, &demand, Books{Held: n.held, Pool: b.pool, Share: b.share})
-			if give < 0 || give > b.pool {
-				b.t.Fatalf("gave %v from a pool of %v", give, b.pool)
-			}
-			n.limit, n.offer = min(n.claim.Limit(offer, &hardware), hardware.Floor+(n.held+give)/10), offer
-			held := 10 * (n.limit - hardware.Floor)
-			b.pool, n.held = b.pool+n.held-held, held
+			b.nodes[i].leased += renewal
+			b.serve(i)
 		}
 	}
+}
+
+func (b *bench) serve(i int) {
+	n, floor := &b.nodes[i], b.hw.NodeFloor()
+	if b.worth != nil {
+		n.claim.Worth = b.worth(i, float64(n.limit)/float64(b.hw.Peak))
+	}
+	demand := Demand{
+		Claims: []Claim{n.claim}, Lead: b.hw.Actuation, Leased: n.leased, Line: n.offer.Line, Level: n.offer.Level, Rest: n.offer.Rest,
+		Cover: b.cover, Writing: b.writing, Ballast: n.burnt, Burn: n.burnt,
+	}
+	books := Books{Held: n.held, Pool: b.pool, Share: b.share, Draw: site.Watts(b.sensed * float64(n.draw))}
+	give, offer := b.feeder.Serve(b.now, site.NodeID(i+1), &b.hw, &demand, books)
+	if give < 0 || give > b.pool {
+		b.t.Fatalf("gave %v from a pool of %v", give, b.pool)
+	}
+	for _, shift := range offer.Shifts {
+		n.claim.Shift = shift.By
+	}
+	_, wanted := n.claim.Limits(&offer, &b.hw)
+	limit := min(wanted, b.hw.Floor+b.cover.Limits(n.held+give, floor)/10)
+	if limit != n.limit {
+		n.writes++
+	}
+	natural := n.claim.RestDraw
+	if n.claim.Raised {
+		natural = site.Watts(float64(limit) - float64(n.claim.Slack)*float64(limit-b.hw.Floor))
+	}
+	n.limit, n.offer = limit, offer
+	n.burnt = 10 * max(min(n.claim.Least(&offer, &b.hw), limit)-natural, 0)
+	n.draw = 10*natural + n.burnt
+	held := min(b.cover.Planned().Grant(10*(limit-b.hw.Floor), floor, offer.Spare), n.held+give)
+	b.pool, n.held = b.pool+n.held-held, held
+}
+
+// become gives every node from first on a claim, under the job's own id.
+func (b *bench) become(first int, claim Claim) {
+	for i := first; i < len(b.nodes); i++ {
+		claim.Job = b.nodes[i].claim.Job
+		if b.nodes[i].claim = claim; claim.Accelerators == 0 {
+			b.nodes[i].draw = 10 * hardware.Idle
+		}
+	}
+}
+
+func (b *bench) draw() (draw, burnt site.Watts) {
+	for _, n := range b.nodes {
+		draw, burnt = draw+n.draw, burnt+n.burnt
+	}
+	return draw, burnt
 }
 
 func (b *bench) expect(limits ...site.Watts) {
 	b.t.Helper()
 	for i, n := range b.nodes {
-		if want := limits[i%len(limits)]; n.limit < want-want/200 || n.limit > want+want/200 {
+		if want := limits[i%len(limits)]; n.limit < want-b.within || n.limit > want+b.within {
 			b.t.Fatalf("node %d has a limit of %v, want %v", i, n.limit, want)
 		}
 	}
@@ -103,10 +156,11 @@ func TestWhoGetsTheWatts(t *testing.T) {
 
 func TestPowerReturnsOnARamp(t *testing.T) {
 	b := newBench(t, 2000, computing())
+	b.feeder.Steer(b.now, Steering{Limit: 1000})
 	last := hardware.Floor
 	for range 25 {
 		b.run(time.Second)
-		if limit := b.nodes[0].limit; limit-last > hardware.Peak*4/100 {
+		if limit := b.nodes[0].limit; limit-last > hardware.Peak*45/1000 {
 			t.Fatalf("the limit rose from %v to %v in a second", last, limit)
 		}
 		last = b.nodes[0].limit
@@ -122,33 +176,21 @@ func TestALowerShareActsAtOnceAndARaisedOneWithinTheRecovery(t *testing.T) {
 	b.run(200 * time.Millisecond)
 	b.expect(1200)
 	b.run(30 * time.Second)
-	b.feeder.Steer(b.now, Steering{Cap: b.share + 20*hardware.NodeFloor()})
+	b.feeder.Steer(b.now, Steering{Limit: 1000, Cap: b.share + 20*hardware.NodeFloor()})
 	b.share = share
-	b.feeder.Steer(b.now, Steering{Cap: b.share + 20*hardware.NodeFloor()})
+	b.feeder.Steer(b.now, Steering{Limit: 1000, Cap: b.share + 20*hardware.NodeFloor()})
 	b.run(recovery)
 	b.expect(1800)
 }
 
-func TestTheLineRisesNoFasterThanSteered(t *testing.T) {
-	b := newBench(t, 2000, computing(), resting())
-	b.run(40 * time.Second)
-	before := b.feeder.Summary(b.now).Expected
-	b.feeder.Steer(b.now, Steering{Rise: 1000, Burst: 5000})
-	for i := range b.nodes {
-		b.nodes[i].claim = computing()
-	}
-	b.run(time.Minute)
-	if rise := b.feeder.Summary(b.now).Expected - before; rise < 55_000 || rise > 66_000 {
-		t.Errorf("the draw rose by %v in a minute, want 60 kW and a burst of at most 5", rise)
-	}
-}
-
-func TestANewAllocatorTakesOverTheLine(t *testing.T) {
+func TestANewAllocatorTakesOverTheLevel(t *testing.T) {
 	b := newBench(t, 1200, computing(), resting())
 	b.run(40 * time.Second)
 	b.feeder = NewFeeder()
-	b.run(500 * time.Millisecond)
-	b.expect(1800, 600)
+	for range 5 {
+		b.run(100 * time.Millisecond)
+		b.expect(1800, 600)
+	}
 }
 
 func TestASilentNodeIsForgotten(t *testing.T) {

@@ -1,13 +1,13 @@
 package level
 
-// The range of levels that mean anything, once priorities are added.
+// The range of levels that mean anything, once the claims' bonuses are added.
 const (
-	lowest  = -maxBonus
-	highest = 1 + maxBonus
+	lowest  = -0.5
+	highest = 1.7
 )
 
 const (
-	knots    = 71
+	knots    = 111
 	knotStep = (highest - lowest) / (knots - 1)
 )
 
@@ -38,11 +38,11 @@ func (g *gauge) bend(level, change float64) {
 	g.bends[knot+1] += upper
 }
 
-// plus returns the sum of two gauges.
-func (g *gauge) plus(h *gauge) gauge {
-	sum := gauge{base: g.base + h.base}
+// plus returns g + weight × h.
+func (g *gauge) plus(weight float64, h *gauge) gauge {
+	sum := gauge{base: g.base + weight*h.base}
 	for knot := range sum.bends {
-		sum.bends[knot] = g.bends[knot] + h.bends[knot]
+		sum.bends[knot] = g.bends[knot] + weight*h.bends[knot]
 	}
 	return sum
 }

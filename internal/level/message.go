@@ -1,12 +1,16 @@
-// Package level decides who gets a feeder's watts: one level for all who
-// compute. It only proposes; package lease alone keeps the sum under the cap.
+// Package level decides who gets a feeder's watts. It only proposes; package
+// lease alone keeps the sum of the grants under the cap.
 //
-// A level is a power limit as a part of the accelerator's peak. The level
-// offered is the lower of two: the highest that the feeder's watts cover, and
-// the highest that keeps its expected draw under a slowly moving line.
+// A level is a power limit as a part of the accelerator's peak. A feeder has one
+// level, and each job's limit is that level plus a shift for its priority and for
+// the work that a watt buys it. The level is the highest that meets three bounds:
+// the grants cover the limits, the expected draw stays under the draw target, and
+// the draw stays inside the band that the swing budget allows. What would fall
+// out of the bottom of that band is filled with ballast.
 package level
 
 import (
+	"math"
 	"time"
 
 	"splay/internal/site"
@@ -18,16 +22,25 @@ type Demand struct {
 	// Falling is held for limits that are on their way down, and Excess for
 	// accelerators that disobey theirs. The claims can use neither.
 	Falling, Excess site.Watts
-	// Lead is the time from an offer's leaving the allocator to its taking effect.
+	// Lead is the usual time from an offer's leaving the allocator to its taking effect.
 	Lead time.Duration
 	// Leased is how long the node has had a lease without a break; 0 if it has none.
 	Leased time.Duration
-	// Line is that of the node's latest offer, or 0 after a lapse. It is how an
-	// allocator that takes over learns where the line stood.
-	Line float32
-	// Level, Wide and Rest are that offer's too. They stand until the new
-	// allocator has heard from the other nodes.
-	Level, Wide, Rest float32
+	// Line, Level, Wide and Rest are those of the node's latest offer, or 0 after a
+	// lapse. An allocator that takes over starts from them.
+	Line, Level, Wide, Rest float32
+
+	// Cover is how far the node's limits may exceed its grant.
+	Cover Cover
+	// Linger is how long a lowered limit stays charged after it has usually acted.
+	Linger time.Duration
+	// Writing is how long it takes the node to write all of its accelerators once.
+	Writing time.Duration
+	// Ballast is the part of the node's measured draw that does no work, and Burn is
+	// the part of that which the claims' RestDraw does not include.
+	Ballast, Burn site.Watts
+	// IdleLimit is the limit that accelerators with no job need for their ballast.
+	IdleLimit site.Watts
 }
 
 // Offer tells a node how to split its grant among its jobs.
@@ -38,37 +51,63 @@ type Offer struct {
 	// Wide replaces Level for jobs whose summed peak is over WideFrom, if that is not 0.
 	Wide     float32
 	WideFrom site.Watts
-	// Line is the feeder's line, as mean draw over the running accelerators' peak.
+	// Line is the feeder's draw target, as a part of the running accelerators' peak.
 	Line float32
 	// Steepest is the most by which a whole job should change its limits at once;
 	// 0 if any amount will do.
 	Steepest site.Watts
 	// Free is as in Steering.
 	Free bool
+
+	// Spare is the part of its relief that a node should leave unused, because the
+	// feeder has the watts to cover that much of its limits outright.
+	Spare float32
+	// Step is the size of the steps in which limits follow the level.
+	Step float32
+	// Mean is the level's mean over some seconds, and Static the level that every
+	// accelerator could have at once.
+	Mean, Static float32
+	// Shifts has the shift of each of the node's jobs.
+	Shifts []Shift
+
+	// Least is the least draw of every accelerator, as a part of its peak.
+	Least float32
+	// StandIn tells a node to burn a job's draw when the job is late to compute,
+	// for as long as it takes Least to answer.
+	StandIn bool
+	// Stalled says that many jobs are paused. They then hold no watts for a start, so
+	// that they do not lift the draw before anybody can answer if they resume together.
+	Stalled bool
+	// Deepest, if not 0, is the most by which the draw may fall when one job rests or ends.
+	Deepest site.Watts
 }
 
-// Books is what the ledger says as a request is served. All is above the floors.
+// Shift is what one job adds to the level, for the work that a watt buys it.
+type Shift struct {
+	Job site.JobID
+	By  float32
+}
+
+// Books is what the allocator knows of a node as its request is served.
 type Books struct {
-	Held site.Watts // what the node holds, after what this request handed back
+	Held site.Watts // what the node holds above its floor, after what this request handed back
 	Pool site.Watts // what may be given to it
-	// Share is the most that the feeder's nodes should hold together. It falls
-	// as soon as a lower share is ordered, before the ledger enforces that.
+	// Share is the most that the feeder's nodes should hold together above their floors.
+	// It falls as soon as a lower share is ordered, before the ledger enforces that.
 	Share site.Watts
-	// Surge is the rating that the feeder's nodes are told. It too changes with the order.
-	Surge site.Surge
+	Draw  site.Watts // what the node has measured, base included
 }
 
 // Summary is an allocator's account of one feeder.
 type Summary struct {
-	Level float64 // the limit of a computing accelerator, as a part of its peak
+	Level float64 // the mean limit of a computing accelerator, as a part of its peak
 	// Want is the share, above the floors, that would let every job compute at
 	// full speed, averaged over some seconds. Shares follow it.
 	Want site.Watts
 
-	// Line is the most that the feeder is meant to draw, and Expected is what
-	// its jobs are predicted to.
+	// Line is the draw target, and Expected is what the jobs are predicted to draw.
 	Line, Expected site.Watts
-	// Returning is how far the line may rise faster than steered, because power
+	// Returning is how far the draw may rise outside the swing budget, because power
 	// is coming back after an outage or under a raised cap.
 	Returning site.Watts
 	// Running is the summed peak of the accelerators that have a job.
@@ -81,27 +120,57 @@ type Summary struct {
 	Squares, Spans, StartSquares float64
 	// Lag is the mean Demand.Lead, plus half a renewal.
 	Lag time.Duration
-	// Fixed is the part of Line that no level changes: base draw and idle accelerators.
+	// Fixed is the part of the draw that no level changes: base draw and idle accelerators.
 	Fixed site.Watts
+
+	// Lowest and Highest are the extremes of the last minute's draw, or 0 if it is not known yet.
+	Lowest, Highest site.Watts
+	// Ballast is the part of the draw that is being burnt.
+	Ballast site.Watts
+	// Offered is Offer.Mean.
+	Offered float64
 }
 
-// Steering is the leader's advice for one feeder. The zero Steering holds the
-// line where it is.
+// Steering is the leader's advice for one feeder.
 type Steering struct {
-	// Free says that the site's jobs are too few to break the swing promise even
-	// in step, so that no line is needed.
+	// Free says that the jobs cannot break the swing budget even in step.
 	Free bool
-	// The line may rise by Rise a second, and by Burst at once after a pause.
-	Rise, Burst site.Watts
-	// Entry is a mean draw, as a part of peak. A starting job shares the line with
-	// the others, and lifts it, whatever Rise says, only to keep them all at Entry.
-	Entry float64
-	// Spare is how much lower than otherwise the line is to be.
-	Spare site.Watts
+	// Rise is how many watts a second the draw may rise outside the swing budget,
+	// while jobs fill nodes that lost their power.
+	Rise site.Watts
+	// Lowest is what the feeder's allocator last reported. One that takes over starts from it.
+	Lowest site.Watts
+	// Part is the feeder's part of the swing budget.
+	Part float64
+	// Limit is the operator's swing budget for the site, or 0 if there is none.
+	Limit site.Watts
 	// Cap is the site's.
 	Cap site.Watts
 	// Level is the mean of the feeders' levels over some seconds; 0 if unknown.
 	Level float64
 	// WideFrom and Steepest are passed on in every Offer.
 	WideFrom, Steepest site.Watts
+
+	// Highest goes with Lowest.
+	Highest site.Watts
+	// Squares is the sum of Summary.Squares over the other feeders.
+	Squares float64
+	// StartBudget is the site's budget in a minute in which a job starts, and
+	// SinceStart is how long ago one last did.
+	StartBudget site.Watts
+	SinceStart  time.Duration
+	// Ballast says that watts may be burnt to hold the draw up.
+	Ballast bool
+	// Under and Over widen the feeder's band. The feeders do not all have their lowest
+	// or their highest draw at once, and these are its part of what that has left unused.
+	Under, Over site.Watts
+}
+
+// Budget returns the most by which a site's draw may swing in a minute: the
+// operator's limit if that is not 0, or else 3 U, where U² is squares.
+func Budget(limit site.Watts, squares float64) float64 {
+	if limit > 0 {
+		return float64(limit)
+	}
+	return 3 * math.Sqrt(max(squares, 0))
 }

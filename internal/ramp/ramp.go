@@ -1,54 +1,44 @@
-// Package ramp paces the growth of the site's draw, so that starting jobs does
-// not break the swing promise.
+// Package ramp paces the starts and stops of jobs by the swing budget, and gives
+// each feeder its part of that budget.
 //
-// The promise allows a swing of 3 U in any minute. What the jobs' own wobble
-// leaves of that is the minute's allowance. Feeders' lines rise by it, and jobs
-// are admitted by it. A job may start on watts that the lines already have, and
-// wait for more with all the others. Speed is concave in watts, so the site does
-// more work at once; and U grows with every start, so the ramp is over sooner.
+// The feeders hold the draw inside the budget with limits, so a job may start as
+// soon as it and all the others can run at a useful level under the top of the band.
+// Speed is concave in watts, so the site then does more work at once; and U grows
+// with every start, so the ramp is over sooner.
 package ramp
 
 import (
 	"math"
 	"time"
 
+	"splay/internal/level"
 	"splay/internal/site"
 	"splay/internal/wire"
 )
 
-// window is the time over which the swing is measured.
-const window = time.Minute
-
-// Parts of U.
 const (
-	safe     = 2.8  // a swing that needs no watching
-	usable   = 2.5  // what rise and wobble may come to together
-	mostRise = 2.2  // the most of that which goes to the rise
-	burst    = 0.25 // how much of the rise may come at once
+	// spaceBudget is the least time over which jobs that swing by one budget in all are started.
+	spaceBudget = 2400 * time.Millisecond
+	// admissible is the part of the budget that a minute's starts may take. The rest is
+	// for the jobs' wobble. Jobs that hardly swing may take only gentleBurst of it at once.
+	admissible, gentleBurst = 0.7, 0.2
+	// dilutedEntry is the lowest mean draw, as a part of peak, at which jobs are admitted.
+	dilutedEntry = 0.45
+	// staleAfter is the age at which telemetry no longer shows what room there is.
+	staleAfter = 10 * time.Second
 )
 
-// spaceUnit is the least time over which jobs that swing by one U in all are started.
-const spaceUnit = 450 * time.Millisecond
-
-// dilutedEntry is the lowest mean draw, as a part of peak, at which jobs are admitted.
-const dilutedEntry = 0.45
-
-// Governor runs on every controller, so that a new leader knows the last
-// minute's starts. Only the leader's gets telemetry and is asked anything.
+// Governor runs on every controller, so that a new leader knows the running jobs.
+// Only the leader's gets telemetry and is asked anything.
 type Governor struct {
 	jobs map[site.JobID]size
 	sum  size
 
-	loads      history // the lowest sum.peak of each second
-	draws      history // the site's lowest draw in each second
-	overshoots history // the lines less the draw, where that is negative
-	feeders    feeders
-	stopping   stopping
-	outage     outage
-	shared     site.Time // when the starts that shared the lines will have had their time
-	spaced     site.Time // the same, of all starts
-	newcomer   bool      // the last minute's draw was another leader's to see
-	refused    site.Time // when a job last did not fit
+	feeders  feeders
+	stopping stopping
+	outage   outage
+	spaced   site.Time // when the starts so far will have had their time
+	started  site.Time // when a job last did
 
 	swing   site.Watts // the operator's budget; 0 is 3 U
 	ballast bool       // whether power may be burnt to hold the draw up
@@ -84,130 +74,82 @@ func (g *Governor) SetPolicy(swing site.Watts, ballast bool) { g.swing, g.ballas
 // Started records a job that the replicated state shows running since at.
 // Recording one again changes nothing, so the leader may do it as it proposes.
 func (g *Governor) Started(at site.Time, job Job) {
-	if _, known := g.jobs[job.ID]; known {
-		return
+	if _, known := g.jobs[job.ID]; !known {
+		g.jobs[job.ID] = sizeOf(job)
+		g.sum, g.started = g.sum.plus(sizeOf(job), 1), max(g.started, at)
 	}
-	g.jobs[job.ID] = sizeOf(job)
-	g.change(at, sizeOf(job), 1)
 }
 
 // Ended records that a job no longer runs, or that its proposed start failed.
-func (g *Governor) Ended(at site.Time, job site.JobID) {
+func (g *Governor) Ended(_ site.Time, job site.JobID) {
 	if s, known := g.jobs[job]; known {
 		delete(g.jobs, job)
-		g.change(at, s, -1)
+		g.sum = g.sum.plus(s, -1)
 	}
-}
-
-func (g *Governor) change(at site.Time, s size, sign float64) {
-	g.sum = g.sum.plus(s, sign)
-	if sign > 0 && g.loads.past(at) {
-		g.loads.raise(at, s.peak)
-		return
-	}
-	g.loads.set(at, g.sum.peak)
 }
 
 // TakeOver forgets the telemetry of an earlier term in the lead.
-func (g *Governor) TakeOver() {
-	g.draws, g.overshoots, g.feeders, g.newcomer = history{}, history{}, feeders{}, true
-}
+func (g *Governor) TakeOver() { g.feeders = feeders{} }
 
 // Observe takes an allocator's telemetry.
-func (g *Governor) Observe(t *wire.Telemetry) {
-	steady := g.feeders.observe(t)
-	switch sum := &g.feeders.sum; {
-	case sum.Level.Returning > sum.Level.Running/10:
-		// No scheduler can keep the promise through an outage, so it begins anew.
-		g.draws, g.newcomer = history{}, false
-	case steady:
-		draw := float64(min(sum.Draw, sum.Level.Expected))
-		if !g.draws.begun {
-			g.guessDraws(t.At, draw)
-		}
-		g.draws.set(t.At, draw)
-		g.overshoots.set(t.At, float64(min(sum.Level.Line-sum.Draw, 0)))
-	}
-}
-
-// guessDraws begins the history of the draw. A new leader assumes the worst of
-// the minute that it did not see.
-func (g *Governor) guessDraws(at site.Time, draw float64) {
-	if !g.newcomer {
-		g.draws.fill(at, draw, 0)
-		return
-	}
-	for age, load := range g.loads.back(at) {
-		if load == 0 && age < staleAfter { // the site was empty a moment ago
-			g.draws.fill(at, min(draw, float64(g.feeders.sum.Level.Fixed)+g.sum.idle), 0)
-			return
-		}
-	}
-	g.draws.fill(at, draw, usable*g.startUnit(g.sum))
-}
+func (g *Governor) Observe(t *wire.Telemetry) { g.feeders.observe(t) }
 
 // Fits reports whether the job may start now. If so, it is expected to.
 func (g *Governor) Fits(now site.Time, job Job) bool {
 	added := sizeOf(job)
 	after := g.sum.plus(added, 1)
-	unit := g.startUnit(after)
-	if free(after, unit) || g.outage.refills(now, added) {
+	budget := g.startBudget(after)
+	if free(after, budget) || g.outage.refills(now, added) {
 		return true
 	}
-	// Even jobs that only replace others are not started all at once: they would
-	// be in step, and hold steady grants together until their rhythms are known.
-	if g.spaced = min(g.spaced, now.Add(window)); g.spaced > now || !g.rises(now, added, after, unit) {
-		g.refused = now
+	if g.started > now || g.spaced > now.Add(level.Window) { // the clock was set back
+		g.started, g.spaced = min(g.started, now), now
+	}
+	// A job that is too large for any room starts after a minute in which nothing did.
+	if g.spaced > now || !g.hasRoom(now, after, budget) && now.Sub(g.started) < level.Window {
 		return false
 	}
-	g.spaced = max(g.spaced, now.Add(-spaceUnit)).Add(time.Duration(added.span / unit * float64(spaceUnit)))
+	// Even jobs that only replace others are not started all at once: they would be in step.
+	g.spaced = max(g.spaced, now.Add(-ahead)).Add(time.Duration(min(added.span/budget, 1) * float64(spaceBudget)))
 	return true
 }
 
-// rises reports whether what a job adds to the draw fits the minute's allowance.
-func (g *Governor) rises(now site.Time, added, after size, unit float64) bool {
-	allowance := mostRise * unit
-	draw := max(g.entry()-after.idle/after.peak, 0.05) // for each watt of peak
-	if g.shares(now, added, draw, unit) {
-		return true
+// hasRoom reports whether the jobs could all draw the entry level, or what they do
+// now if that is less, within a budget of the last minute's lowest draw.
+func (g *Governor) hasRoom(now site.Time, jobs size, budget float64) bool {
+	seen, entry := &g.feeders.sum, g.entry()
+	if len(g.feeders.all) == 0 || now.Sub(seen.At).Abs() > staleAfter {
+		return false
 	}
-	lowest := g.sum.peak
-	for age, load := range g.loads.back(now) {
-		lowest = min(lowest, load)
-		if (g.sum.peak-load)*draw > burst*unit+(allowance-burst*unit)*age.Seconds()/window.Seconds() {
+	// Telemetry does not show the latest starts yet.
+	need := max(jobs.peak-float64(seen.Level.Running), 0) * max(entry-jobs.idle/jobs.peak, 0.05)
+	for i := range g.feeders.all {
+		s := &g.feeders.all[i].Level
+		need += min(float64(s.Expected), float64(s.Fixed)+entry*float64(s.Running))
+	}
+	// Jobs that hardly swing start a few at a time. A minute with no start has the budget
+	// of their swings alone, and the last jobs' own rise to full draw would break that.
+	burst := admissible + (gentleBurst-admissible)*(entry-dilutedEntry)/(1-dilutedEntry)
+	for age, low := range g.feeders.draws.lows(seen.At) {
+		if need > float64(low)+budget*(burst+(admissible-burst)*age.Seconds()/level.Window.Seconds()) && age > now.Sub(g.started) {
 			return false
 		}
 	}
-	// A job that is too large for any allowance starts after a minute of calm.
-	return lowest == g.sum.peak || (after.peak-lowest)*draw <= allowance && added.peak*draw <= g.room(unit)
+	return need <= float64(seen.Level.Lowest)+admissible*budget
 }
 
-// free reports whether jobs are so few that they keep the promise even if all
-// go from idle to peak at once.
-func free(jobs size, unit float64) bool { return jobs.peak-jobs.idle <= safe*unit }
+// free reports whether jobs are so few that they keep the budget even if all go
+// from idle to peak at once.
+func free(jobs size, budget float64) bool { return jobs.peak-jobs.idle <= 0.93*budget }
 
-// startUnit returns U for a minute in which a job starts. Nothing is known of
-// that job yet, so every swing counts as from floor to peak at least.
-func (g *Governor) startUnit(jobs size) float64 {
+// startBudget returns the budget for a minute in which a job starts. Nothing is
+// known of that job yet, so every swing counts as from floor to peak at least.
+func (g *Governor) startBudget(jobs size) float64 {
+	squares := jobs.spans
 	if seen := &g.feeders.sum.Level; seen.Spans > 0 {
-		return math.Sqrt(jobs.spans * seen.StartSquares / seen.Spans)
+		squares *= seen.StartSquares / seen.Spans
 	}
-	return math.Sqrt(jobs.spans)
-}
-
-// room returns how much higher the lines may be before they are further above
-// the last minute's lowest draw than the promise allows, seeing how far the draw
-// has been passing them.
-func (g *Governor) room(unit float64) float64 {
-	risen := 0.0
-	for _, draw := range g.draws.back(g.feeders.sum.At) {
-		risen = max(risen, float64(g.feeders.sum.Level.Line)-draw)
-	}
-	over := 0.0
-	for _, under := range g.overshoots.back(g.feeders.sum.At) {
-		over = max(over, -under)
-	}
-	return usable*unit - risen - min(over, unit/2)
+	return level.Budget(g.swing, squares)
 }
 
 // entry returns the mean draw, as a part of peak, at which jobs are admitted.
@@ -215,6 +157,9 @@ func (g *Governor) room(unit float64) float64 {
 // jobs that hardly swing could never catch up, and must start at full draw.
 func (g *Governor) entry() float64 {
 	seen := &g.feeders.sum.Level
+	if g.swing > 0 {
+		return dilutedEntry
+	}
 	if seen.Spans == 0 {
 		return 1
 	}
@@ -223,8 +168,14 @@ func (g *Governor) entry() float64 {
 	return 1 + (dilutedEntry-1)*min(max(width, 0), 1)
 }
 
+// Budget returns the most by which the site's draw may swing in a minute: the
+// operator's figure, or 3 U as far as the nodes have seen the jobs' swings.
+func (g *Governor) Budget() site.Watts {
+	return site.Watts(level.Budget(g.swing, g.feeders.sum.Level.Squares))
+}
+
 // Unit returns U, the root of the running jobs' summed squared swings, as far
-// as their nodes have seen them. The promise is a swing under three times it.
+// as their nodes have seen them.
 func (g *Governor) Unit() site.Watts {
 	return site.Watts(math.Sqrt(max(g.feeders.sum.Level.Squares, 0)))
 }

@@ -30,23 +30,29 @@ func running(jobs int) *Governor {
 	return g
 }
 
-// seen is the summary of jobs whose swing was seen to be a part of their span.
-func seen(jobs int, part float64) level.Summary {
+// seen is the summary of jobs whose swing was seen to be a part of their span, and
+// that have drawn so much for a minute.
+func seen(jobs int, part float64, draw site.Watts) level.Summary {
 	squares := float64(jobs) * span * span
 	return level.Summary{
 		Running: site.Watts(jobs) * 10 * hardware.Peak, Swings: site.Watts(float64(jobs) * span * part),
 		Squares: squares * part * part, Spans: squares, StartSquares: squares,
+		Expected: draw, Lowest: draw, Highest: draw,
 	}
 }
 
 // fill admits jobs as fast as they fit, and returns how many run after each second.
+// They draw what they are admitted at.
 func fill(t *testing.T, swing float64, seconds int) []int {
 	t.Helper()
 	g, jobs := New(), 0
-	var counts []int
+	counts, draws := []int{}, []site.Watts{0}
 	for tick := range seconds * 10 {
 		now := start.Add(time.Duration(tick) * 100 * time.Millisecond)
-		g.Observe(&wire.Telemetry{At: now, Level: seen(jobs, swing)})
+		draws = append(draws, site.Watts(float64(jobs)*10*(g.entry()*float64(hardware.Peak)-float64(hardware.Idle))))
+		summary := seen(jobs, swing, draws[len(draws)-1])
+		summary.Lowest, summary.Fixed = max(draws[max(len(draws)-601, 0)], 1), -site.Watts(jobs)*10*hardware.Idle
+		g.Observe(&wire.Telemetry{At: now, Draw: summary.Expected, Level: summary})
 		for g.Fits(now, job(jobs, 10)) {
 			g.Started(now, job(jobs, 10))
 			jobs++
@@ -56,6 +62,13 @@ func fill(t *testing.T, swing float64, seconds int) []int {
 		}
 	}
 	return counts
+}
+
+// calm returns a governor that has seen its jobs draw 15 kW each for a minute.
+func calm(jobs int) *Governor {
+	g := running(jobs)
+	g.Observe(&wire.Telemetry{At: start, Draw: site.Watts(jobs) * 15_000, Level: seen(jobs, 1, site.Watts(jobs)*15_000)})
+	return g
 }
 
 func TestJobsThatHardlySwingAreAdmittedAtFullDraw(t *testing.T) {
@@ -87,7 +100,8 @@ func TestAFewJobsStartAtOnce(t *testing.T) {
 func TestAJobThatEndsMakesRoomForAnother(t *testing.T) {
 	g := running(1000)
 	for i := range 3000 {
-		now := start.Add(time.Duration(i) * 20 * time.Millisecond)
+		now := start.Add(time.Duration(i) * 30 * time.Millisecond)
+		g.Observe(&wire.Telemetry{At: now, Draw: 15e6, Level: seen(1000, 1, 15e6)})
 		g.Ended(now, site.JobID(i))
 		if !g.Fits(now, job(1000+i, 10)) {
 			t.Fatalf("replacement %d does not fit", i)
@@ -97,7 +111,7 @@ func TestAJobThatEndsMakesRoomForAnother(t *testing.T) {
 }
 
 func TestManyJobsThatEndTogetherAreReplacedOnTheRamp(t *testing.T) {
-	g := running(1000)
+	g := calm(1000)
 	for id := range 500 {
 		g.Ended(start, site.JobID(id))
 	}
@@ -111,53 +125,72 @@ func TestManyJobsThatEndTogetherAreReplacedOnTheRamp(t *testing.T) {
 }
 
 func TestAGiantStartsOnACalmSite(t *testing.T) {
-	if !running(1000).Fits(start, job(1000, 4096)) {
+	if !calm(1000).Fits(start, job(1000, 4096)) {
 		t.Error("the giant does not fit")
 	}
 }
 
-func TestANewLeaderKnowsTheLastMinutesStarts(t *testing.T) {
-	g := running(100)
-	for id := range 100 { // in no order, as from a snapshot
-		g.Started(start.Add(-time.Duration(id*37%20)*time.Second), job(100+id, 10))
-	}
-	if g.Fits(start, job(200, 10)) {
-		t.Error("a job fits just after the site doubled")
-	}
-	if !g.Fits(start.Add(62*time.Second), job(200, 10)) {
-		t.Error("no job fits a minute later")
+func TestNoJobStartsOnTopOfARiseThatHasUsedTheBudget(t *testing.T) {
+	for lowest, fits := range map[site.Watts]bool{9e6: true, 7.8e6: false} { // 3 U is 1.33 MW
+		g, summary := running(1000), seen(1000, 1, 9e6)
+		g.Started(start.Add(-time.Second), job(1000, 1))
+		summary.Lowest = lowest
+		g.Observe(&wire.Telemetry{At: start, Draw: 9e6, Level: summary})
+		if g.Fits(start, job(1001, 10)) != fits {
+			t.Errorf("with the minute's lowest draw at %v, the job fits: %v", lowest, !fits)
+		}
 	}
 }
 
-func TestADipLeavesLessForTheRise(t *testing.T) {
-	rise := func(dip site.Watts) site.Watts {
-		g, summary := running(1000), seen(1000, 1)
-		summary.Line, summary.Expected = 15e6, 15e6
-		g.Observe(&wire.Telemetry{At: start.Add(-50 * time.Second), Draw: 15e6 - dip, Level: summary})
-		g.Observe(&wire.Telemetry{At: start, Draw: 15e6, Level: summary})
-		return g.Steering(start, 1, 20e6)[0].Rise
+func TestTheOperatorsBudgetSetsThePace(t *testing.T) {
+	started := func(budget site.Watts) (jobs int) {
+		g := New()
+		g.SetPolicy(budget, true)
+		g.Observe(&wire.Telemetry{At: start, Level: level.Summary{Lowest: 1}})
+		for now := start; now < start.Add(5*time.Second); now = now.Add(100 * time.Millisecond) {
+			for ; jobs < 200 && g.Fits(now, job(jobs, 10)); jobs++ {
+				g.Started(now, job(jobs, 10))
+			}
+		}
+		return jobs
 	}
-	if calm, rough := rise(0), rise(1_070_000); rough > calm/2 || rough <= 0 {
-		t.Errorf("the line rises by %v a second when calm and %v after a dip of 2.4 U", calm, rough)
+	if tight, loose := started(30_000), started(4e6); tight > 4 || loose != 200 {
+		t.Errorf("%d jobs start under a tight budget, and %d under a loose one", tight, loose)
+	}
+}
+
+func TestTheFeedersPartsAddUpToTheBudget(t *testing.T) {
+	g := running(300)
+	for feeder, jobs := range []int{200, 100, 0} {
+		g.Observe(&wire.Telemetry{Feeder: site.FeederID(feeder), At: start, Level: seen(jobs, 1, 1e6)})
+	}
+	s := g.Steering(start, 3, 1e7)
+	if sum := s[0].Part + s[1].Part + s[2].Part; sum > 1 || sum < 0.999 || s[0].Part < 0.66 || s[2].Part == 0 {
+		t.Errorf("the parts are %v, %v and %v", s[0].Part, s[1].Part, s[2].Part)
+	}
+}
+
+func TestFeedersWhoseExtremesDoNotCoincideGetAWiderBand(t *testing.T) {
+	widened := func(apart bool) site.Watts {
+		g := running(1000)
+		for second := range 70 {
+			for feeder := range 2 {
+				summary, draw := seen(500, 1, 7e6), site.Watts(6.95e6)
+				if summary.Lowest, summary.Highest = 6.95e6, 7.05e6; (second%2 == 0) != (apart && feeder == 1) {
+					draw = 7.05e6
+				}
+				g.Observe(&wire.Telemetry{Feeder: site.FeederID(feeder), At: start.Add(time.Duration(second) * time.Second), Draw: draw, Level: summary})
+			}
+		}
+		return g.Steering(start, 2, 2e7)[0].Over
+	}
+	if together, apart := widened(false), widened(true); together != 0 || apart < 45_000 || apart > 50_000 {
+		t.Errorf("the band is wider by %v if they coincide, and by %v if not", together, apart)
 	}
 }
 
 func TestASiteWithNoNodesYetNeedsNoSteering(t *testing.T) {
 	if steering := New().Steering(1, 0, 1000); len(steering) != 0 {
 		t.Errorf("got %+v", steering)
-	}
-}
-
-func TestANewLeaderAssumesThatTheDrawWasRising(t *testing.T) {
-	g, summary := running(1000), seen(1000, 1)
-	summary.Line, summary.Expected = 15e6, 15e6
-	riseAt := func(now site.Time) site.Watts {
-		g.Observe(&wire.Telemetry{At: now, Draw: 15e6, Level: summary})
-		return g.Steering(now, 1, 20e6)[0].Rise
-	}
-	calm := riseAt(start)
-	g.TakeOver()
-	if first, later := riseAt(start.Add(time.Second)), riseAt(start.Add(20*time.Second)); first > calm/10 || later != calm {
-		t.Errorf("the line rises by %v a second, then %v under a new leader, and later %v", calm, first, later)
 	}
 }

@@ -2,61 +2,47 @@ package ramp
 
 import (
 	"math"
-	"time"
 
 	"splay/internal/level"
 	"splay/internal/site"
 )
 
-// approach is the time over which the lines take up the last of their room. It
-// is longer than any lag of the telemetry that shows them doing so.
-const approach = 8 * time.Second
+// steepestStep is the part of the budget by which one job's limits may change at once.
+const steepestStep = 0.2
 
-// Steering returns the advice for each of the site's feeders.
+// Steering returns the advice for each of the site's feeders, or none until they have been heard from.
 func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []level.Steering {
-	start, unit := g.startUnit(g.sum), float64(g.Unit())
+	seen := &g.feeders.sum.Level
+	if len(g.feeders.all) == 0 {
+		return nil
+	}
+	start, budget := g.startBudget(g.sum), float64(g.Budget())
 	all := level.Steering{
-		Free:     free(g.sum, start) && float64(g.feeders.sum.Level.Swings) <= safe*unit,
-		Entry:    g.entry(),
-		Cap:      siteCap,
-		Level:    g.feeders.level,
-		WideFrom: site.Watts(g.sum.peak) / site.Watts(level.StripeShare*max(feeders, 1)),
+		Free:        free(g.sum, start) && (g.swing > 0 || float64(seen.Swings) <= 0.93*budget),
+		Limit:       g.swing,
+		Ballast:     g.ballast,
+		Cap:         siteCap,
+		Level:       g.feeders.level,
+		WideFrom:    site.Watts(g.sum.peak) / site.Watts(level.StripeShare*max(feeders, 1)),
+		StartBudget: site.Watts(start),
+		SinceStart:  min(max(now.Sub(g.started), 0), level.Window),
+		// Jobs that a limit holds down in both phases show no swing at all.
+		Steepest: site.Watts(steepestStep * max(budget, start/4)),
 	}
-	var spare float64
-	if !all.Free {
-		all.Steepest, spare = g.forGiants()
-	}
-
-	if now.Sub(g.refused) < 2*time.Second { // a start is coming
-		unit = start
-	}
-	// Jobs that a limit holds down in both phases show no swing at all.
-	unit = max(unit, start/20)
-	room := max(g.room(unit), 0)
-	rise := min((mostRise-burst)*unit/window.Seconds(), room/approach.Seconds())
-
+	// Only chance can have kept the feeders' extremes apart, and only for as long as this leader has watched.
+	lowest, highest, watched := g.feeders.draws.extremes()
+	chance := 1.5 * float64(g.Unit()) * (math.Sqrt(float64(feeders)) - 1) * watched
+	under, over := min(float64(max(lowest-seen.Lowest, 0)), chance), min(float64(max(seen.Highest-highest, 0)), chance)
 	steering := make([]level.Steering, feeders)
 	for feeder := range steering {
-		part, s := g.feeders.part(site.FeederID(feeder), feeders), all
-		s.Rise = site.Watts(math.Ceil(rise*part + g.outage.rise(now, site.FeederID(feeder))))
-		s.Burst = site.Watts(min(burst*unit, room) * part)
-		s.Spare = site.Watts(spare * part)
+		s, own := all, g.feeders.of(site.FeederID(feeder)).Level
+		s.Rise = site.Watts(math.Ceil(g.outage.rise(now, site.FeederID(feeder))))
+		s.Lowest, s.Highest, s.Squares = own.Lowest, own.Highest, seen.Squares-own.Squares
+		// A feeder with no job has a little, so that it can take its first.
+		little := 0.01*float64(seen.Running) + 1
+		s.Part = (float64(own.Running) + little/float64(feeders)) / (float64(seen.Running) + little)
+		s.Under, s.Over = site.Watts(under*s.Part), site.Watts(over*s.Part)
 		steering[feeder] = s
 	}
 	return steering
-}
-
-// forGiants aims at 3 √N times the mean swing, which is far stricter than 3 U
-// where a few jobs are huge. It returns the steepest step that their edges may
-// take and, if the aim is within cheap reach, the watts to leave spare for filling
-// the dips that remain.
-func (g *Governor) forGiants() (steepest site.Watts, spare float64) {
-	if len(g.jobs) == 0 {
-		return 0, 0
-	}
-	strict := 3 * g.sum.span / math.Sqrt(float64(len(g.jobs)))
-	if ratio := float64(g.Unit()) / strict; ratio > 1 && ratio < 2.2 && strict < g.sum.peak/20 {
-		spare = 0.3 * strict
-	}
-	return site.Watts(strict / 5), spare
 }

@@ -6,12 +6,12 @@ import (
 	"splay/internal/site"
 )
 
-// Jobs that are cancelled together stop by one U in stopUnit, or faster if they
+// Jobs that are cancelled together stop by one swing budget in stopBudget, or faster if they
 // would otherwise take longer than stopAll. So the draw never falls in one step,
 // and waiting jobs take their places before a dip opens that only the ramp could close.
 const (
-	stopUnit = time.Second
-	stopAll  = 10 * time.Second
+	stopBudget = 3 * time.Second
+	stopAll    = 10 * time.Second
 )
 
 // ahead is how much of a pace may be used at once: a little over the leader's tick.
@@ -26,12 +26,12 @@ type stopping struct {
 // Stops returns how many of the cancelled jobs, from the first on, may stop now,
 // and counts them as doing so.
 func (g *Governor) Stops(now site.Time, jobs []site.JobID) int {
-	unit := g.startUnit(g.sum)
-	if len(jobs) == 0 || free(g.sum, unit) {
+	budget := g.startBudget(g.sum)
+	if len(jobs) == 0 || free(g.sum, budget) {
 		return len(jobs)
 	}
 	s := &g.stopping
-	if s.next < now.Add(-stopUnit) || s.next > now.Add(stopAll) { // or the clock was set back
+	if s.next < now.Add(-time.Second) || s.next > now.Add(stopAll) { // or the clock was set back
 		*s = stopping{}
 	}
 	fall := func(job site.JobID) float64 { return g.jobs[job].peak - g.jobs[job].idle }
@@ -39,7 +39,7 @@ func (g *Governor) Stops(now site.Time, jobs []site.JobID) int {
 	for _, job := range jobs {
 		all += fall(job)
 	}
-	s.rate = max(s.rate, unit/stopUnit.Seconds(), all/stopAll.Seconds())
+	s.rate = max(s.rate, budget/stopBudget.Seconds(), all/stopAll.Seconds())
 	s.next = max(s.next, now.Add(-ahead))
 	for i, job := range jobs {
 		if s.next > now && fall(job) > 0 {

@@ -169,7 +169,7 @@ func (w *World) lookup(id site.JobID) *scenario.Job {
 		return w.Jobs[index].Job
 	}
 	for _, m := range w.control.all {
-		if m.life == nil {
+		if m.life == nil || m.life.controller == nil { // it is down, or only an allocator
 			continue
 		}
 		if job := m.life.controller.State().Job(id); job != nil {

@@ -34,7 +34,7 @@ func TestTheBillsAddUpToTheSitesMeter(t *testing.T) {
 			}
 			idle := run.Power[len(run.Power)-1].DrawW
 			for _, row := range run.Power {
-				metered += (row.DrawW - idle) / 10
+				metered += (row.DrawW - row.BallastW - idle) / 10
 			}
 			if t.Logf("billed %.4f of what was metered", billed/metered); math.Abs(billed/metered-1) > 0.02 {
 				t.Errorf("billed %.0f J of %.0f J", billed, metered)

@@ -108,7 +108,9 @@ func (p *packet) setRequest(r *wire.Request) {
 }
 
 func (p *packet) setReply(r *wire.Reply) {
+	shifts := append(p.reply.Offer.Shifts[:0], r.Offer.Shifts...)
 	p.reply = *r
+	p.reply.Offer.Shifts = shifts
 	if a := r.Assignment; a != nil {
 		p.reply.Assignment = &wire.Assignment{Version: a.Version, Tasks: append([]wire.Task(nil), a.Tasks...)}
 	}
@@ -123,7 +125,8 @@ func (w *World) post(out *[]delivery, now time.Duration, from *sender, to Proces
 	at := now + trip + fate.Delay
 	*out = append(*out, delivery{at: at, order: from.order(), packet: p})
 	if fate.Repeat > 0 {
-		again := &packet{node: p.node, controller: p.controller, reply: p.reply}
+		again := &packet{node: p.node, controller: p.controller}
+		again.setReply(&p.reply)
 		again.setRequest(&p.request)
 		*out = append(*out, delivery{at: at + fate.Repeat, order: from.order(), packet: again})
 	}

@@ -1,0 +1,71 @@
+package agent
+
+import "time"
+
+// Edges. A job left at its floor loses about six times what the first half of its
+// watts would have gained elsewhere, and less than the second half would have.
+// So the first half is there earlyBy standard deviations before the predicted
+// start and lateBy after the end, and the second half secondBy inside that.
+const (
+	earlyBy  = 1.1
+	lateBy   = 1.4
+	secondBy = 1.5
+)
+
+const (
+	// shortestRest is the shortest time for which any job's watts are worth handing back.
+	shortestRest = 20 * time.Millisecond
+	// tread is the time between the steps of a job too large to take two.
+	tread = 70 * time.Millisecond
+	// lastTread is how much longer such a job keeps its lowest step.
+	lastTread = 40 * time.Millisecond
+	// gangMargin is added to both margins for each doubling of a gang, which
+	// waits for the latest of its members and stops with the earliest.
+	gangMargin = 3 * time.Millisecond
+)
+
+// writeShare is the part of its time that a node may spend on the writes that follow edges.
+const writeShare = 0.07
+
+// Gangs.
+const (
+	// gangGap is how far above an exchange's draw a gang's member rests. If it
+	// is late to raise its limit, the others can then see that they are computing.
+	gangGap = 1.2
+	// gangRoom is how far above what it is seen to need a gang's member keeps its
+	// limit. What it draws may be only what a slower member allows, and members who
+	// all believed that would hold each other down for good.
+	gangRoom = 1.08
+)
+
+// Readings stand in for a forecast while they are quick, and count for nothing
+// once the loop through them is slow: a throttle that lags pulls jobs into step.
+const (
+	quickLoop = 200 * time.Millisecond
+	slowLoop  = 500 * time.Millisecond
+)
+
+// clip is the part of peak that a job may draw under sensors that average.
+const clip = 0.98
+
+// Requests.
+const (
+	// maxRetries bounds the extra requests that one job's shortage may cause.
+	maxRetries = 8
+	// worthHurrying is the part of a node's peak that is worth a request of its
+	// own to hand back. Less goes back with the next renewal.
+	worthHurrying = 0.01
+)
+
+const (
+	// valueEvery is how often a job's speed per watt is worked out again, and
+	// valueSpan is the part of peak, to each side of its limit, over which it is taken.
+	valueEvery = time.Second
+	valueSpan  = 0.04
+	// leastGain × (1 − x) is the least slope that a speed curve is believed to have at a part x of its need.
+	leastGain = 0.8
+	// ownLeastStep is the part of peak by which a large job's own least draw must be off to be written again.
+	ownLeastStep = 0.02
+	// lateAfter is by how many standard deviations a start is missed before the job counts as late.
+	lateAfter = 3
+)

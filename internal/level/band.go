@@ -1,0 +1,149 @@
+package level
+
+import (
+	"math"
+	"time"
+)
+
+// Window is the time over which the swing is measured.
+const Window = time.Minute
+
+// A band is the range in which a feeder's draw may lie, for its swing over any
+// Window to stay within its part of the budget. With W(t) the highest budget since t:
+//
+//	top    = min over the window of draw(t) + W(t)
+//	bottom = max over the window of draw(t) − W(t) − excused(t)
+//
+// Each feeder keeps its own part from its own nodes' readings, so the site's swing
+// does not depend on how late telemetry is.
+type band struct {
+	seconds [Window/time.Second + 1]second // a ring
+	age     float64
+	begun   bool
+
+	top, bottom     float64
+	lowest, highest float64
+
+	// admitted is the summed peak of the jobs that have started since the last move. The
+	// leader has paced them, so the top makes room at once.
+	admitted   float64
+	sinceStart float64 // seconds
+
+	limit float64 // the feeder's floors and share
+	// credit is how much further the draw may rise because the cap did, until the age lapses.
+	credit, lapses float64
+}
+
+// second is one second of a band's history.
+type second struct {
+	low, high float64
+	// budget is the site's highest since then, and startBudget the same for the
+	// minutes that reach from then to a job's start.
+	budget, startBudget float64
+	// running is the highest summed peak of the running accelerators since then,
+	// and ended is its deepest fall from there. They drew a part of that peak.
+	running, ended, part float64
+}
+
+// begin starts the history as if the draw had been anywhere from low to high.
+func (b *band) begin(low, high, running float64) {
+	for i := range b.seconds {
+		b.seconds[i] = second{low: low, high: high, running: running, part: 1}
+	}
+	b.begun, b.top, b.sinceStart = true, high, Window.Seconds()
+}
+
+// shift moves the history with a change that no budget applies to, as when a node's lease begins or ends.
+func (b *band) shift(watts float64) {
+	for i := range b.seconds {
+		b.seconds[i].low += watts
+		b.seconds[i].high += watts
+	}
+	b.top, b.bottom = b.top+watts, b.bottom+watts
+}
+
+// steer takes what changed in the leader's advice. A raised cap is used as quickly
+// as power returns after an outage, and nothing is burnt to undo a cut.
+func (b *band) steer(old, next *Steering) {
+	if old.Cap > 0 && next.Cap != old.Cap {
+		change := b.limit * float64(next.Cap-old.Cap) / float64(old.Cap)
+		b.credit, b.lapses = max(b.credit+change, 0), b.age+recovery.Seconds()
+		for i := range b.seconds {
+			b.seconds[i].high += min(change, 0)
+		}
+		b.bottom += min(change, 0)
+	}
+	if next.SinceStart < Window {
+		b.started(next.SinceStart, float64(next.StartBudget))
+	}
+}
+
+// started takes the budget of a minute in which a job starts. A minute that reaches
+// from before that start until now has it in it.
+func (b *band) started(ago time.Duration, budget float64) {
+	for back := int(ago / time.Second); back < len(b.seconds); back++ {
+		s := b.back(back)
+		s.startBudget = max(s.startBudget, budget)
+	}
+}
+
+// back returns the second that began so many before the present one.
+func (b *band) back(seconds int) *second {
+	return &b.seconds[(int(b.age)+len(b.seconds)-seconds)%len(b.seconds)]
+}
+
+// move records the measured draw, and sets the top and the bottom. The top is no
+// lower than least, which the jobs draw at their floors. The feeder has a part of
+// the site's budget, and may draw limit.
+func (b *band) move(elapsed float64, s *survey, steering *Steering, budget, part, least, limit float64) {
+	// A draw that is far out of the band has broken the budget already. Holding the
+	// jobs down, or burning watts, for the minutes that it takes to come back would not mend that.
+	margin := (1 - fallUse) * part * budget
+	low, high := max(s.measured, b.bottom-margin), min(s.measured, b.top+margin)
+	if b.age += elapsed; int(b.age) != int(b.age-elapsed) {
+		*b.back(0) = second{low: low, high: high}
+	}
+	now := b.back(0)
+	now.low, now.high = min(now.low, low), max(now.high, high)
+	// The promise excuses the fall from jobs that end, unless the operator set the budget.
+	if steering.Limit == 0 {
+		now.part = max(now.part, min((high-s.fixed)/max(s.running, 1), 1))
+	}
+
+	if b.admitted > 0 {
+		b.sinceStart = 0
+	}
+	if b.sinceStart += elapsed; b.sinceStart < startTakes.Seconds() {
+		b.started(0, Budget(steering.Limit, s.startSquares+steering.Squares))
+	}
+
+	// Power that returns lifts the history, but not ahead of the watts: it would then come all at once.
+	if b.limit = limit; b.age > b.lapses {
+		b.credit = 0
+	}
+	lift := float64(steering.Rise) * elapsed
+	if b.top < limit {
+		credited := min(b.credit, recoveryRate*s.running*elapsed)
+		b.credit -= credited
+		lift += credited + recoveryRate*s.recovering*elapsed
+	}
+
+	top, widest := math.Inf(1), 0.0
+	b.bottom, b.lowest, b.highest = 0, top, 0
+	for i := range b.seconds {
+		h := &b.seconds[i]
+		h.low += lift
+		h.budget, h.running = max(h.budget, budget), max(h.running, s.running)
+		h.ended = max(h.ended, h.running-s.running)
+		width := part * max(h.budget, h.startBudget)
+		top, b.bottom = min(top, h.low+riseUse*width), max(b.bottom, h.high-fallUse*width-h.part*h.ended)
+		b.lowest, b.highest, widest = min(b.lowest, h.low), max(b.highest, h.high), max(widest, width)
+	}
+	top, b.bottom = top+float64(steering.Under), b.bottom-float64(steering.Over)
+	next := min(top, b.top+steepestRise*widest*elapsed+b.admitted)
+	b.admitted = 0
+	if lift > 0 {
+		next = max(next, b.top+lift)
+	}
+	b.top = max(next, least)
+}

@@ -1,0 +1,59 @@
+package level
+
+import "math"
+
+// A target is the mean draw that a feeder aims at. It is the lower of two heights.
+// One shaves the peaks off the jobs' wobble, as far as that is nearly free. The
+// other keeps the draw under the cap where the limits alone do not.
+type target struct {
+	seconds float64 // for which it has been fed
+
+	// height is the first, as a part of the running accelerators' peak. mean and
+	// deviation are of the draw that it shaves, in the same unit.
+	height, mean, deviation float64
+	// once, twice and variance are of the measured draw, in watts.
+	once, twice, variance float64
+}
+
+// shave takes what the jobs would draw with no target, and returns the first height
+// in watts. That settles where the mean of what it cuts off is
+//
+//	min(agility × shavingCost, shavingDepth × deviation)
+//
+// It rises quickly and sinks slowly, so it does not follow a passing fall.
+func (t *target) shave(elapsed, unshaved, agility float64, s *survey) float64 {
+	if s.running == 0 {
+		*t = target{}
+		return s.fixed
+	}
+	part := (unshaved - s.fixed) / s.running
+	t.seconds += elapsed
+	w := weight(elapsed, min(t.seconds, shavingMemoryS))
+	t.mean += (part - t.mean) * w
+	t.deviation += (math.Abs(part-t.mean) - t.deviation) * w
+	cut := min(agility*shavingCost, shavingDepth*t.deviation)
+	t.height = min(t.height+(max(part-t.height, 0)-cut)*w, t.mean+2*t.deviation)
+	if agility == 0 {
+		t.height = max(t.height, part)
+	}
+	return s.fixed + s.running*t.height
+}
+
+// underCap returns the second height, for a feeder that may draw limit and has a
+// part of the site's jobs. The feeders wobble independently, so the site's deviation
+// is σ/√part, and this feeder leaves its part of the margin: z × σ × √part.
+func (t *target) underCap(elapsed, limit, part float64, s *survey) float64 {
+	// The draw is smoothed twice and carried forward, so that a ramp does not count as wobble.
+	w := weight(elapsed, min(t.seconds/2, shavingMemoryS))
+	t.once += (s.measured - t.once) * w
+	t.twice += (t.once - t.twice) * w
+	// Jobs out of step wobble by at most half of the root of their summed squares.
+	// More than that is a passing lock, which is what the rating is for.
+	off := min(math.Abs(s.measured-(2*t.once-t.twice)), s.chance())
+	if s.recovering > s.running/2 {
+		t.once, t.twice, off = s.measured, s.measured, 0
+	}
+	t.variance += (off*off - t.variance) * w / 3
+	sigma := math.Sqrt(min(t.variance, s.squares/4) * part)
+	return limit - s.unleased - s.unsure - max(leastDeviations*sigma, min(mostDeviations*sigma, cheapMargin*limit))
+}
