@@ -29,6 +29,7 @@ type Host struct {
 	gate    gate
 
 	newLeveller func() leveller
+	spareFrom   int
 
 	nodes   []*node // by id; nil if not enrolled
 	feeders []*feeder
@@ -51,6 +52,7 @@ type Host struct {
 	round     uint64
 	newcomer  bool // a node has been heard that the leader may think silent
 	witnessed uint64
+	served    int // nodes, at the last survey
 	ended     []Ended
 	counters  Counters
 	news      News
@@ -88,7 +90,7 @@ type feeder struct {
 // New returns a Host that is not ready.
 func New(now mono.Time, config Config, ports Ports) *Host {
 	self := lease.Incarnation{ID: config.ID, Boot: config.Boot}
-	h := &Host{self: self, ports: ports, voucher: lease.NewVoucher(self), next: now}
+	h := &Host{self: self, ports: ports, voucher: lease.NewVoucher(self), next: now, spareFrom: spareFrom}
 	h.newLeveller = func() leveller { return level.NewFeeder() }
 	if config.Allocator {
 		h.voucher, h.replica, h.release = lease.NewVoteless(self), &replica{}, config.Version

@@ -34,8 +34,8 @@ func TestRandomFaultsNeverBreakTheCap(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := newWorld(t, setup{
 			seed: seed, controllers: 3 + 2*int(seed%2), feeders: 1 + int(seed/2%2), nodes: 6, cap: 2600,
-			allocators: []int{0, 1, 3}[seed/4%3],
-			delay:      ms, actuation: 50 * ms, drifted: 0.002,
+			allocators: []int{0, 1, 3}[seed/4%3], sparing: seed/12%2 == 1,
+			delay: ms, actuation: 50 * ms, drifted: 0.002,
 		})
 		w.settle()
 		for _, m := range w.fleet[1:] {
@@ -167,7 +167,7 @@ func (w *world) changeVoters(p *process) {
 func TestOneControllersFailureCostsNoLease(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		s := setup{seed: seed, controllers: 3 + 2*int(seed%2), feeders: 2, nodes: 6, cap: 3000, drifted: 0.0002}
-		s.allocators = []int{0, 1, s.controllers}[seed/4%3]
+		s.allocators, s.sparing = []int{0, 1, s.controllers}[seed/4%3], seed/12%2 == 1
 		s.delay, s.jitter, s.actuation = ms, ms, 50*ms
 		if seed/2%2 == 1 {
 			s.delay, s.jitter, s.actuation, s.loss = 25*ms, 5*ms, 120*ms, 0.01

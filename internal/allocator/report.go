@@ -35,6 +35,7 @@ func (h *Host) report(now mono.Time) {
 	}
 
 	var loads []Load
+	h.served = 0
 	for _, f := range h.feeders {
 		// A Host that has just lost its last node says so once.
 		if !f.ledger.Primary() && !f.visited && f.load(h.self, now).Total.Nodes == 0 {
@@ -42,6 +43,7 @@ func (h *Host) report(now mono.Time) {
 		}
 		f.visited = false
 		loads = append(loads, h.survey(now, f))
+		h.served += loads[len(loads)-1].Total.Nodes
 	}
 	for chunk := range chunks(loads) {
 		h.broadcast(now, Message{Loads: chunk})

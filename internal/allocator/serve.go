@@ -18,6 +18,10 @@ const (
 	maxReports = 1 << 14
 )
 
+// A Host that serves spareFrom nodes has them renew less often. Under a rating they
+// keep to every Renewal, since their measured draw then steers the feeder.
+const spareFrom = 1000
+
 const maxVersionBytes = 64
 
 // lately is how recently a node must have asked to count as being served.
@@ -127,6 +131,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		Lease: lease.Grant{
 			Serial: ask.Serial, Sent: ask.Sent, Boot: h.self.Boot, Stamp: now,
 			Oldest: f.ledger.Page().Oldest, For: h.voucher.Vouch(now), Route: f.route, Pace: h.gate.pace,
+			Sparing: h.served >= h.spareFrom && !f.route.Rating.Surge.Rated(),
 		},
 	}
 	if n.Assignment.Version > request.Assigned {

@@ -22,6 +22,7 @@ var hardware = site.Hardware{Accelerators: 1, Peak: 1100, Floor: 100}
 type setup struct {
 	seed                         uint64
 	controllers, feeders, nodes  int
+	sparing                      bool // the Hosts act as if they were busy
 	allocators                   int
 	cap                          site.Watts
 	delay, jitter, actuation     time.Duration
@@ -344,7 +345,9 @@ func (p *process) start() {
 	p.clock, p.started = w.newClock(), w.now
 	host := New(p.clock.at(w.now), Config{ID: p.id, Boot: w.random.Uint64() | 1, Clock: site.Time(1 + w.upTo(time.Hour)), Allocator: p.allocator}, p)
 	host.newLeveller = func() leveller { return &reckless{wants: map[site.NodeID]site.Watts{}} }
-	p.host = host
+	if p.host = host; w.sparing {
+		host.spareFrom = 0
+	}
 	if p.disk == nil {
 		p.disk = w.book.Clone()
 	}

@@ -20,6 +20,8 @@ const (
 	// A node that has no lease and gets no offer of one doubles the time between its
 	// asks up to longestBackOff, and waits from half to all of that.
 	longestBackOff = time.Second
+	// sparingJitter spreads the renewals of a gang's nodes again, after they have all asked at an edge.
+	sparingJitter = 15 * time.Millisecond
 )
 
 // HolderConfig is what a Holder knows when its agent starts.
@@ -59,6 +61,8 @@ type Holder struct {
 
 	renewal   mono.Time
 	pace      time.Duration // as the server last told it
+	sparing   bool          // likewise
+	spared    time.Duration // how long a sparing node waits after its latest ask
 	backOff   time.Duration // 0 unless asks without a lease have gone unanswered
 	resume    mono.Time     // when to ask next, if backOff is not 0
 	random    *rand.Rand
@@ -95,6 +99,10 @@ func (h *Holder) Next() mono.Time {
 	due := h.ask.Sent.Add(h.pace)
 	if !h.hurried {
 		due = max(due, h.renewal)
+	}
+	if !h.hurried && h.sparing {
+		// It leaves time to find the answer overdue, and to ask the standby, before the lease runs low.
+		due = max(due, min(h.ask.Sent.Add(h.spared), h.lowAt().Add(-h.roundTrip*3/2-grace-retry)))
 	}
 	// If nobody at all answers, the controllers may be overloaded, so an overdue
 	// ask is chased only once. Nor does a node hurry when it is too late to keep
@@ -135,6 +143,9 @@ func (h *Holder) Poll(now mono.Time) (Ask, []site.ControllerID) {
 	h.address(now)
 	if h.renewal <= now {
 		h.renewal = h.renewal.Add(now.Sub(h.renewal).Truncate(Renewal) + Renewal)
+	}
+	if h.sparing {
+		h.spared = SlowestPace - time.Duration(h.random.Int64N(int64(sparingJitter)))
 	}
 	if !h.leased {
 		h.backOff = min(max(2*h.backOff, Renewal), longestBackOff)
@@ -210,7 +221,8 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 		if h.served < h.ask.Serial.Seq {
 			h.waiting = h.ask.Sent
 		}
-		h.hurried, h.pace = h.hurried || grant.Again, min(max(grant.Pace, 0), SlowestPace)
+		h.hurried = h.hurried || grant.Again
+		h.pace, h.sparing = min(max(grant.Pace, 0), SlowestPace), grant.Sparing
 	}
 	if grant.For <= 0 {
 		return newest // Without a majority, the sender's route is no better than ours.
@@ -286,7 +298,7 @@ func (h *Holder) move(now mono.Time, server Incarnation, epoch Epoch) {
 	}
 	h.given -= h.ask.Returned
 	if h.left = h.ask.Server.ID; server != h.ask.Server {
-		h.pace = 0
+		h.pace, h.sparing = 0, false
 	}
 	h.ask = Ask{
 		Serial: h.ask.Serial, Sent: h.ask.Sent,

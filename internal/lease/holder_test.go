@@ -54,3 +54,22 @@ func TestNodesThatStartTogetherRenewApart(t *testing.T) {
 		}
 	}
 }
+
+func TestASparingNodeRenewsLessOftenIfItsDevicesLeaveTime(t *testing.T) {
+	for lead, want := range map[time.Duration]uint64{75 * ms: 70, 275 * ms: 100} {
+		r := newRig(t)
+		n := r.join(r.a, 1000)
+		n.lead = lead
+		for range 10_000 {
+			r.tick(ms)
+			if ask, to := n.Poll(r.now); len(to) > 0 {
+				grant := r.a.serve(n, ask, 0)
+				grant.Sparing = true
+				r.deliver(n, r.a, grant)
+			}
+		}
+		if asks := n.ask.Serial.Seq; asks < want-2 || asks > want+2 {
+			t.Errorf("with a lead of %v, %d asks in 10 s, want %d", lead, asks, want)
+		}
+	}
+}

@@ -20,7 +20,7 @@ const Term = 500 * time.Millisecond
 // Renewal is how often a node that has a lease asks for it to be extended.
 const Renewal = 100 * time.Millisecond
 
-// SlowestPace is the longest that an overloaded server may have it wait instead.
+// SlowestPace is the longest that a busy or overloaded server may have it wait instead.
 const SlowestPace = 150 * time.Millisecond
 
 // Drift is taken off every lease and added to every wait for one to end. It
@@ -102,6 +102,8 @@ type Grant struct {
 	// Pace is the least time that the node is to leave between its asks, unless its
 	// lease is in danger. It is 0 unless the server is overloaded.
 	Pace time.Duration
+	// Sparing asks the node to renew only after about SlowestPace with no other ask.
+	Sparing bool
 }
 
 // Route tells a node where its watts belong. It is advice: no choice of server
