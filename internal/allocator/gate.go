@@ -16,11 +16,12 @@ const (
 	lateOneIn      = 4
 
 	// The pace rises by paceUp at each check that finds congestion, and falls by
-	// paceDown at each other one: by twice that once it holds back no renewal.
-	paceUp   = 10 * time.Millisecond
-	paceDown = 2500 * time.Microsecond
-	// Nodes without a lease are let in below doorPace, and other Hosts' nodes below
-	// half of it. The rest of the range is slack for those that have a lease.
+	// paceDown at each other one: by paceUp after calmChecks of those in a row.
+	paceUp     = 10 * time.Millisecond
+	paceDown   = 2500 * time.Microsecond
+	calmChecks = 10
+	// Nodes without a lease are let in below doorPace. The rest of the range is
+	// slack for those that have a lease.
 	doorPace = lease.Renewal
 	// While there is a pace, each check lets in leastEntries of them, and one more
 	// for each requestsPerEntry requests served: about 2.5% of the nodes.
@@ -39,6 +40,8 @@ const (
 type gate struct {
 	pace      time.Duration // as in lease.Grant; 0 while the Host keeps up
 	congested bool          // at the last check
+	behind    bool          // the latest request had waited over leastPatience
+	calm      int           // checks in a row that found no congestion, up to calmChecks
 	entries   int           // left until the next
 
 	// These count from the last check.
@@ -53,8 +56,10 @@ func (h *Host) Admit(now mono.Time, id site.NodeID, waited time.Duration) bool {
 	if g.served+g.late == 0 || waited < g.shortest {
 		g.shortest = waited
 	}
+	g.behind = waited > leastPatience
 	switch {
-	case g.pace > 0 && (n == nil || !n.mayHoldLease(now) && !g.enter(n.feeder.route.Primary == h.self)):
+	case g.behind && n != nil && n.spare(now, waited, h.self):
+	case g.pace > 0 && (n == nil || !g.lets(now, n, n.feeder.route.Primary == h.self)):
 	case waited > g.patience(id):
 		g.late++
 	default:
@@ -65,15 +70,31 @@ func (h *Host) Admit(now mono.Time, id site.NodeID, waited time.Duration) bool {
 	return false
 }
 
-// mayHoldLease reports whether the node has lately been answered here, or may be
-// bringing its lease from another Host.
-func (n *node) mayHoldLease(now mono.Time) bool {
-	return now.Sub(n.answered) < lease.Term || now.Sub(n.feeder.unsettled) < lease.Term
+// spare reports whether a late request is one of those that a node adds when answers
+// are late: a repeat of one that has been answered since, or a copy for the standby.
+// Answering them would turn a short queue into a long one before any check saw it.
+func (n *node) spare(now mono.Time, waited time.Duration, self lease.Incarnation) bool {
+	return now.Sub(n.answered) < waited || n.feeder.route.Primary != self && now.Sub(n.feeder.unsettled) >= lease.Term && !n.served(now)
 }
 
-// enter reports whether there is room for one more node. This Host's own come first.
-func (g *gate) enter(own bool) bool {
-	if g.entries == 0 || g.pace >= doorPace || !own && g.pace >= doorPace/2 {
+// tell returns the pace for the answer to the latest request.
+func (g *gate) tell() time.Duration {
+	if g.behind {
+		return max(g.pace, lease.Renewal)
+	}
+	return g.pace
+}
+
+// lets reports whether a node is served while there is a pace. own says that this Host is its primary.
+func (g *gate) lets(now mono.Time, n *node, own bool) bool {
+	switch {
+	case now.Sub(n.feeder.unsettled) < lease.Term:
+		return true // It may be bringing its lease from another Host.
+	case !own && g.pace >= doorPace:
+		return false // Each recount would end its lease anyway.
+	case now.Sub(n.answered) < lease.Term:
+		return true // It holds a lease.
+	case !own || g.entries == 0 || g.pace >= doorPace:
 		return false
 	}
 	g.entries--
@@ -94,17 +115,17 @@ func (g *gate) patience(id site.NodeID) time.Duration {
 // check sets the pace. One stall of the process is not yet an overload.
 func (g *gate) check() {
 	swamped := g.late*lateOneIn > g.served+g.late
-	congested, pace := swamped || g.shortest > standingWait, g.pace
+	congested, pace, calm := swamped || g.shortest > standingWait, g.pace, 0
 	switch {
-	case !congested && pace > lease.Renewal:
-		pace -= paceDown
+	case !congested && g.calm < calmChecks:
+		pace, calm = max(pace-paceDown, 0), g.calm+1
 	case !congested:
-		pace = max(pace-2*paceDown, 0)
+		pace, calm = max(pace-paceUp, 0), g.calm
 	case !g.congested && pace == 0:
 	case swamped:
 		pace = lease.SlowestPace
 	default:
 		pace = min(max(pace+paceUp, lease.Renewal), lease.SlowestPace)
 	}
-	*g = gate{pace: pace, congested: congested, entries: leastEntries + g.served/requestsPerEntry}
+	*g = gate{pace: pace, congested: congested, calm: calm, entries: leastEntries + g.served/requestsPerEntry}
 }

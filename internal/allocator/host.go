@@ -52,7 +52,7 @@ type Host struct {
 	round     uint64
 	newcomer  bool // a node has been heard that the leader may think silent
 	witnessed uint64
-	served    int // nodes, at the last survey
+	entrusted int // the nodes of the feeders that this Host is the primary of
 	ended     []Ended
 	counters  Counters
 	news      News
@@ -293,7 +293,11 @@ func (h *Host) grow(feeders int) {
 }
 
 func (h *Host) reroute(now mono.Time) {
+	h.entrusted = 0
 	for _, f := range h.feeders {
+		if f.ledger.Primary() {
+			h.entrusted += len(f.nodes)
+		}
 		route := h.voucher.Route(f.id)
 		if !route.Up || route.Primary != f.route.Primary {
 			f.unsettled = now

@@ -35,7 +35,6 @@ func (h *Host) report(now mono.Time) {
 	}
 
 	var loads []Load
-	h.served = 0
 	for _, f := range h.feeders {
 		// A Host that has just lost its last node says so once.
 		if !f.ledger.Primary() && !f.visited && f.load(h.self, now).Total.Nodes == 0 {
@@ -43,7 +42,6 @@ func (h *Host) report(now mono.Time) {
 		}
 		f.visited = false
 		loads = append(loads, h.survey(now, f))
-		h.served += loads[len(loads)-1].Total.Nodes
 	}
 	for chunk := range chunks(loads) {
 		h.broadcast(now, Message{Loads: chunk})

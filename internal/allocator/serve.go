@@ -18,7 +18,7 @@ const (
 	maxReports = 1 << 14
 )
 
-// A Host that serves spareFrom nodes has them renew less often. Under a rating they
+// A Host that is the primary of spareFrom nodes has them renew less often. Under a rating they
 // keep to every Renewal, since their measured draw then steers the feeder.
 const spareFrom = 1000
 
@@ -130,8 +130,8 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		Clock: h.clock.Site(now),
 		Lease: lease.Grant{
 			Serial: ask.Serial, Sent: ask.Sent, Boot: h.self.Boot, Stamp: now,
-			Oldest: f.ledger.Page().Oldest, For: h.voucher.Vouch(now), Route: f.route, Pace: h.gate.pace,
-			Sparing: h.served >= h.spareFrom && !f.route.Rating.Surge.Rated(),
+			Oldest: f.ledger.Page().Oldest, For: h.voucher.Vouch(now), Route: f.route, Pace: h.gate.tell(),
+			Sparing: h.entrusted >= h.spareFrom && !f.route.Rating.Surge.Rated(),
 		},
 	}
 	if n.Assignment.Version > request.Assigned {

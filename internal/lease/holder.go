@@ -145,7 +145,7 @@ func (h *Holder) Poll(now mono.Time) (Ask, []site.ControllerID) {
 		h.renewal = h.renewal.Add(now.Sub(h.renewal).Truncate(Renewal) + Renewal)
 	}
 	if h.sparing {
-		h.spared = SlowestPace - time.Duration(h.random.Int64N(int64(sparingJitter)))
+		h.spared = SparingRenewal - time.Duration(h.random.Int64N(int64(sparingJitter)))
 	}
 	if !h.leased {
 		h.backOff = min(max(2*h.backOff, Renewal), longestBackOff)
@@ -171,8 +171,9 @@ func (h *Holder) address(now mono.Time) {
 	}
 	switch {
 	case now >= h.lowAt() && now < h.expiry:
-		for _, id := range h.controllers {
-			h.include(id)
+		// If the server has said that it is overloaded, the others are likely to be.
+		for i := 0; i < len(h.controllers) && h.pace == 0; i++ {
+			h.include(h.controllers[i])
 		}
 		h.include(h.route.Standby.ID)
 	case now >= h.expiry:

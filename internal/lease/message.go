@@ -20,8 +20,11 @@ const Term = 500 * time.Millisecond
 // Renewal is how often a node that has a lease asks for it to be extended.
 const Renewal = 100 * time.Millisecond
 
-// SlowestPace is the longest that a busy or overloaded server may have it wait instead.
-const SlowestPace = 150 * time.Millisecond
+// A busy server has it wait up to SparingRenewal instead, and an overloaded one up to SlowestPace.
+const (
+	SparingRenewal = 150 * time.Millisecond
+	SlowestPace    = 180 * time.Millisecond
+)
 
 // Drift is taken off every lease and added to every wait for one to end. It
 // covers clocks that each run up to 2,000 ppm fast or slow.
@@ -102,7 +105,7 @@ type Grant struct {
 	// Pace is the least time that the node is to leave between its asks, unless its
 	// lease is in danger. It is 0 unless the server is overloaded.
 	Pace time.Duration
-	// Sparing asks the node to renew only after about SlowestPace with no other ask.
+	// Sparing asks the node to renew only after about SparingRenewal with no other ask.
 	Sparing bool
 }
 
