@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"splay/internal/calibrate"
+	"splay/internal/daemon/agentd"
 	"splay/internal/daemon/guardd"
 	"splay/internal/guard"
 	"splay/internal/nvml"
@@ -37,7 +38,7 @@ works. An agent uses ballast only on the accelerators that this record names.`,
 		Example: "  splay calibrate -- python3 burn.py",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	dir := cmd.Flags().String("data-dir", "/var/lib/splay/agent", "the agent's data `directory`")
+	dir := cmd.Flags().String("data-dir", agentd.DefaultDataDir, "the agent's data `directory`")
 	cycles := cmd.Flags().Int("cycles", 12, "how many times to step the limits down and up")
 	cmd.Flags().SetInterspersed(false)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -147,7 +147,7 @@ On SIGTERM the node goes to its floor, and its jobs run on for the next agent.`,
 			overrideWith(file, "feeder", &c.Feeder, site.FeederID(*feeder))
 			overrideWith(file, "data-dir", &c.DataDir, *dataDir)
 			overrideWith(file, "listen", &c.Listen, *listen)
-		}, &c.DataDir, &c.CAFile, &c.TokenFile, &c.GrantLog, &c.Hook); err != nil {
+		}, &c.DataDir, &c.CAFile, &c.TokenFile, &c.GrantLog, &c.Hook, &c.Notes); err != nil {
 			return err
 		}
 		return daemonError(agentd.Run(cmd.Context(), &c))

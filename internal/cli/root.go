@@ -58,6 +58,7 @@ func commands() []*cobra.Command {
 		guardCommand(),
 		plantCommand(),
 		floorCommand(),
+		unlimitCommand(),
 		calibrateCommand(),
 		observeCommand(),
 		superviseCommand(),

@@ -59,6 +59,8 @@ type Node interface {
 	// UseBallast says how SetLeast works, and comes before any call of it. Without
 	// it, SetLeast takes only 0.
 	UseBallast(way Ballast)
+	// Processes returns the ids of the processes that compute on a card.
+	Processes(accelerator int) ([]int, error)
 	// Watch reports the cards' Xid errors until ctx ends.
 	Watch(ctx context.Context, report func(Xid)) error
 }
@@ -136,20 +138,33 @@ func Find(node Node) (*Survey, error) {
 // Floor sets every card that answers to its lowest limit, to stay. It returns how
 // many it has set, and an error that names the others.
 func Floor(node Node) (int, error) {
+	return setAll(node, func(accelerator int, card Card) error {
+		return errors.Join(node.SetLimit(accelerator, card.Lowest), node.Persist(accelerator))
+	})
+}
+
+// Restore gives every card that answers its default limit, and no least draw. It returns what Floor does.
+func Restore(node Node) (int, error) {
+	return setAll(node, func(accelerator int, card Card) error {
+		return errors.Join(node.SetLeast(accelerator, 0), node.SetLimit(accelerator, card.Standard))
+	})
+}
+
+func setAll(node Node, set func(accelerator int, card Card) error) (int, error) {
 	_, errs := each(node.Count(), func(accelerator int) (Card, error) {
 		card, err := node.Describe(accelerator)
 		if err != nil {
 			return card, err
 		}
-		return card, errors.Join(node.SetLimit(accelerator, card.Lowest), node.Persist(accelerator))
+		return card, set(accelerator, card)
 	})
-	floored := 0
+	done := 0
 	for _, err := range errs {
 		if err == nil {
-			floored++
+			done++
 		}
 	}
-	return floored, errors.Join(errs...)
+	return done, errors.Join(errs...)
 }
 
 // each makes one call for every card, all at once, and leaves behind those that hang.

@@ -17,3 +17,12 @@ const (
 var Modes = [...]string{Schedule: "schedule", Adopt: "adopt", Shadow: "shadow"}
 
 func (m Mode) String() string { return Modes[m] }
+
+// SameNode reports whether hardware in a mode is what a node was enrolled with. The floor
+// may differ if exactly one of the two modes is the shadow, in which it is the peak.
+func SameNode(was Mode, enrolled Hardware, mode Mode, hardware Hardware) bool {
+	if (was == Shadow) != (mode == Shadow) {
+		hardware.Floor = enrolled.Floor
+	}
+	return enrolled.SameFloor(&hardware)
+}

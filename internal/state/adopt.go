@@ -226,12 +226,3 @@ func (s *State) changeMode(old, node *Node) *Refusal {
 	s.head.Book = *book
 	return nil
 }
-
-// SameNode reports whether hardware in a mode is what a node was enrolled with. The floor
-// may differ if exactly one of the two modes is the shadow, in which it is the peak.
-func SameNode(was site.Mode, enrolled site.Hardware, mode site.Mode, hardware site.Hardware) bool {
-	if (was == site.Shadow) != (mode == site.Shadow) {
-		hardware.Floor = enrolled.Floor
-	}
-	return enrolled.SameFloor(&hardware)
-}

@@ -18,15 +18,22 @@ func nodesCommand() *cobra.Command {
 			return r.ListNodes(ctx, &pb.ListNodesRequest{Consistency: r.consistency, Node: *node, PageSize: size, PageToken: token, Probe: true})
 		})
 	}, func(out io.Writer, list *pb.ListNodesResponse) {
-		t := newTable(out, "ID", "NAME", "FEEDER", "STATE", "GPUS", "FREE", "JOBS", "FLOOR", "VERSION", "REASON")
+		t := newTable(out, "ID", "NAME", "FEEDER", "STATE", "MODE", "GPUS", "FREE", "JOBS", "FLOOR", "VERSION", "REASON")
 		for _, n := range list.GetNodes() {
-			t.row(n.GetId(), n.GetName(), n.GetFeeder(), word(n.GetState()), n.GetHardware().GetGpus(), n.GetFreeGpus(),
+			t.row(n.GetId(), n.GetName(), n.GetFeeder(), word(n.GetState()), modeOf(n), n.GetHardware().GetGpus(), n.GetFreeGpus(),
 				len(n.GetJobs()), watts(n.GetFloorW()), n.GetVersion(), n.GetReason())
 		}
 		t.Flush()
 	})
 	cmd.AddCommand(revokeNodeCommand(), removeNodeCommand())
 	return cmd
+}
+
+func modeOf(n *pb.Node) string {
+	if n.GetMode() == pb.NodeMode_NODE_MODE_UNSPECIFIED {
+		return "schedule"
+	}
+	return word(n.GetMode())
 }
 
 func drainCommand() *cobra.Command {

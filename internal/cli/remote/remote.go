@@ -34,6 +34,7 @@ func JobCommands() []*cobra.Command {
 func SiteCommands() []*cobra.Command {
 	return []*cobra.Command{
 		statusCommand(), dashboardCommand(), capCommand(), swingCommand(), grantsCommand(), coherenceCommand(), offsetsCommand(), energyCommand(), lockCommand(),
+		slurmHoldCommand(),
 	}
 }
 

@@ -30,6 +30,13 @@ func Run(ctx context.Context, config *Config) error {
 	if err != nil {
 		return err
 	}
+	if config.mode != site.Shadow {
+		lock, err := govern(config.DataDir)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = lock.Close() }()
+	}
 	m := &machine{record: r, guard: guardd.Config{Dir: config.DataDir}, rosters: make(chan datagram.Roster, 1)}
 	jobs := jobsConfig{
 		runner:  runner.Config{Dir: filepath.Join(config.DataDir, "tasks"), User: config.JobUser, SameUser: config.SameUser, Hook: config.Hook},
@@ -43,8 +50,13 @@ func Run(ctx context.Context, config *Config) error {
 	if err != nil {
 		return err
 	}
-	if jobs.logs, err = net.Listen("tcp", config.Listen); err != nil {
-		return fmt.Errorf("listen: %w", err)
+	if config.mode == site.Shadow {
+		err = m.enterShadow()
+	} else if config.mode == site.Schedule {
+		jobs.logs, err = net.Listen("tcp", config.Listen)
+	}
+	if err != nil {
+		return err
 	}
 	if !r.enrolled() {
 		if err := clearTasks(ctx, jobs.runner); err != nil {
@@ -54,18 +66,27 @@ func Run(ctx context.Context, config *Config) error {
 	if err := r.enrol(ctx, config, m.guard.Hardware, m.health.outOfService()); err != nil {
 		return err
 	}
-	slog.Info("agent is up", "node", r.Credential.Node, "name", r.Name, "feeder", r.Feeder, "gpus", r.Hardware.Accelerators, "floor", r.Hardware.NodeFloor())
+	if r.Mode != config.mode {
+		if err := m.changeMode(ctx, config); err != nil {
+			return err
+		}
+	}
+	r.Hardware = m.guard.Hardware // the controllers hear of any change when the node checks in
+	slog.Info("agent is up", "node", r.Credential.Node, "name", r.Name, "feeder", r.Feeder, "mode", r.Mode,
+		"gpus", r.Hardware.Accelerators, "floor", r.Hardware.NodeFloor())
+	if r.Mode != site.Schedule {
+		return m.serveAdopted(ctx, config, jobs)
+	}
 	return m.serveJobs(ctx, jobs)
 }
 
 // enrol enrols the node, or checks that it is still what it was enrolled as.
 func (r *record) enrol(ctx context.Context, config *Config, hardware site.Hardware, outOfService []uint32) error {
 	if r.enrolled() {
-		if !r.Hardware.SameFloor(&hardware) || r.Feeder != config.Feeder || r.Name != config.Name {
+		if !site.SameNode(r.Mode, r.Hardware, config.mode, hardware) || r.Feeder != config.Feeder || r.Name != config.Name {
 			return fmt.Errorf("%w: the node was enrolled as %q on feeder %d with %+v, and its floor is reserved by that; "+
 				"to change any of them, remove the node and delete %s", ErrConfig, r.Name, r.Feeder, r.Hardware, r.path)
 		}
-		r.Hardware = hardware // the controllers hear of it when the node checks in
 		return nil
 	}
 	settings, err := client.Profile{Controllers: config.Controllers, CAFile: config.CAFile, TokenFile: config.TokenFile}.Config()
@@ -83,7 +104,7 @@ func (r *record) enrol(ctx context.Context, config *Config, hardware site.Hardwa
 			return err
 		}
 	}
-	r.Name, r.Feeder, r.Hardware = config.Name, config.Feeder, hardware
+	r.Name, r.Feeder, r.Hardware, r.Mode = config.Name, config.Feeder, hardware, config.mode
 	request := r.enrolment(config.Advertise)
 	request.OutOfService = outOfService
 	if err := persist(ctx, "enrol", func() (err error) { r.Credential, err = api.EnrolNode(ctx, request); return err }); err != nil {
@@ -93,7 +114,12 @@ func (r *record) enrol(ctx context.Context, config *Config, hardware site.Hardwa
 }
 
 func (i *Identity) enrolment(address string) *pb.EnrolRequest {
-	return &pb.EnrolRequest{Name: i.Name, Address: address, Feeder: uint32(i.Feeder), Hardware: pb.HardwareOf(i.Hardware), Secret: i.Secret}
+	if i.Mode != site.Schedule {
+		address = "" // the node has no output to serve
+	}
+	return &pb.EnrolRequest{
+		Name: i.Name, Address: address, Feeder: uint32(i.Feeder), Hardware: pb.HardwareOf(i.Hardware), Secret: i.Secret, Mode: pb.NodeMode(i.Mode),
+	}
 }
 
 // persist repeats a call until it succeeds or is refused for good.
@@ -124,19 +150,35 @@ type jobsConfig struct {
 	alone     bool
 	// endTasks ends the commands with the agent, instead of leaving them for the next.
 	endTasks bool
+	// uuids names real accelerators, and processes lists those that compute on one.
+	uuids     []string
+	processes func(accelerator int) ([]int, error)
+}
+
+// connect returns the enrolled node's client, which follows the controllers as they move.
+func (m *machine) connect(seeds []string) (*client.Client, error) {
+	addresses := func(roster datagram.Roster) []string {
+		return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(seeds), maps.Values(roster.Addresses)))))
+	}
+	r := m.record
+	api, err := client.New(client.Config{Controllers: addresses(r.Roster), CA: []byte(r.Credential.CA), Token: r.Credential.Token})
+	m.moved = func(roster datagram.Roster) { api.SetControllers(addresses(roster)) }
+	return api, err
+}
+
+// keepInTouch checks in, and then reports the cards that are out of service until ctx ends.
+func (m *machine) keepInTouch(ctx context.Context, api *client.Client, enrolment *pb.EnrolRequest) {
+	m.checkIn(ctx, api, enrolment)
+	m.health.report(ctx, api, enrolment)
 }
 
 // serveJobs is serve for a node that runs users' commands.
 func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 	identity := m.record.Identity
-	addresses := func(roster datagram.Roster) []string {
-		return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(config.seeds), maps.Values(roster.Addresses)))))
-	}
-	api, err := client.New(client.Config{Controllers: addresses(identity.Roster), CA: []byte(identity.Credential.CA), Token: identity.Credential.Token})
+	api, err := m.connect(config.seeds)
 	if err != nil {
 		return err
 	}
-	m.moved = func(roster datagram.Roster) { api.SetControllers(addresses(roster)) }
 	commands, err := openCommands(ctx, config.runner, &identity, api, config.logs)
 	if err != nil {
 		return err
@@ -149,11 +191,7 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 		m.tasks, edge = both, both.drive(edge)
 	}
 	go commands.serveHook(ctx, edge, m.turn)
-	go func() {
-		enrolment := identity.enrolment(config.address)
-		m.checkIn(ctx, api, enrolment)
-		m.health.report(ctx, api, enrolment)
-	}()
+	go m.keepInTouch(ctx, api, identity.enrolment(config.address))
 
 	err = m.serve(ctx)
 	if config.endTasks {

@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"splay/internal/guard"
@@ -15,6 +17,9 @@ import (
 
 // ErrConfig marks a configuration that cannot work, found out only after starting.
 var ErrConfig = errors.New("configuration")
+
+// DefaultDataDir is an agent's unless its configuration names another.
+const DefaultDataDir = "/var/lib/splay/agent"
 
 // Config is an agent's configuration file. docs/configuration.md describes it.
 type Config struct {
@@ -28,6 +33,11 @@ type Config struct {
 	DataDir   string        `yaml:"data_dir"`
 	Listen    string        `yaml:"listen"`
 	Advertise string        `yaml:"advertise"`
+
+	// Mode is one of site.Modes, and Notes the directory in which another scheduler describes its jobs.
+	Mode  string `yaml:"mode"`
+	Notes string `yaml:"notes"`
+	mode  site.Mode
 
 	JobUser  string `yaml:"job_user"`
 	SameUser bool   `yaml:"same_user"`
@@ -67,7 +77,12 @@ func (c *Config) Complete() error {
 			return err
 		}
 	}
-	if c.DataDir, err = filepath.Abs(cmp.Or(c.DataDir, "/var/lib/splay/agent")); err != nil {
+	if c.DataDir, err = filepath.Abs(cmp.Or(c.DataDir, DefaultDataDir)); err != nil {
+		return err
+	}
+	// The notes are not under /run/splay, which systemd removes whenever the agent stops.
+	c.Notes = cmp.Or(c.Notes, "/run/splay-jobs")
+	if c.mode, err = c.ParseMode(); err != nil {
 		return err
 	}
 	if len(c.Controllers) == 0 {
@@ -103,6 +118,15 @@ func (c *Config) Complete() error {
 		return fmt.Errorf("hardware.sensor_error: must be a part from 0 to under 1, such as 0.05, not %v", *e)
 	}
 	return nil
+}
+
+// ParseMode returns the mode that the configuration names.
+func (c *Config) ParseMode() (site.Mode, error) {
+	mode := slices.Index(site.Modes[:], cmp.Or(c.Mode, site.Schedule.String()))
+	if mode < 0 {
+		return 0, fmt.Errorf("mode: %.32q is none of %s", c.Mode, strings.Join(site.Modes[:], ", "))
+	}
+	return site.Mode(mode), nil
 }
 
 // over returns found with the operator's word in place of its own.

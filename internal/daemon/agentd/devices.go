@@ -54,7 +54,9 @@ func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig
 		m.guard.Ballast = ""
 	}
 	m.watchCards(ctx, node, found)
-	m.devices, m.guard.Hardware = realCards{nvml.Poll(ctx, node), node}, hardware
+	m.readyLimits(config.mode, node, &hardware)
+	m.devices, m.guard.Hardware = realCards{nvml.Poll(ctx, node), node}, inMode(config.mode, hardware)
+	jobs.uuids, jobs.processes = found.UUIDs(), node.Processes
 	// Many programs take only numbers. But CUDA numbers only the cards that it can
 	// open, so one that is lost would shift the rest onto other jobs' cards.
 	jobs.runner.Device = func(slot int) string {
@@ -94,7 +96,7 @@ func (m *machine) simulate(ctx context.Context, config *Config, jobs *jobsConfig
 	if err != nil {
 		return err
 	}
-	hardware := config.Hardware.over(s.Hardware())
+	hardware := inMode(config.mode, config.Hardware.over(s.Hardware()))
 	describe(s, hardware)
 	if err := s.Check(); err != nil {
 		return fmt.Errorf("%w: hardware: %w", ErrConfig, err)

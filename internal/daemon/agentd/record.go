@@ -26,6 +26,7 @@ type Identity struct {
 	Name     string        `json:"name"`
 	Feeder   site.FeederID `json:"feeder"`
 	Hardware site.Hardware `json:"hardware"`
+	Mode     site.Mode     `json:"mode,omitzero"`
 	// Secret is stored before enrolling, so that an enrolment whose answer was lost can be repeated.
 	Secret     string              `json:"secret"`
 	Credential auth.NodeCredential `json:"credential"`

@@ -4,7 +4,6 @@ package guardd
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -14,11 +13,10 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"splay/internal/daemon/child"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/loop"
+	"splay/internal/daemon/pidlock"
 	"splay/internal/device"
 	"splay/internal/guard"
 	"splay/internal/liveplant"
@@ -77,6 +75,9 @@ func Main(ctx context.Context) error {
 		return err
 	}
 	defer func() { _ = lock.Close() }()
+	if Unlimited(config.Dir) {
+		return ErrUnlimited
+	}
 	limits, err := config.open()
 	if err != nil {
 		return err
@@ -130,17 +131,6 @@ func (c *Config) open() (device.Limits, error) {
 
 // Lock makes this process the only one that raises the limits of the node whose
 // directory is dir, until the file is closed. An agent that starts ends the holder.
-func Lock(dir string) (*os.File, error) {
-	lock, err := openLock(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.FcntlFlock(lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
-		return nil, errors.Join(fmt.Errorf("a guard holds %s: %w", lock.Name(), err), lock.Close())
-	}
-	return lock, nil
-}
+func Lock(dir string) (*os.File, error) { return pidlock.Hold(lockPath(dir)) }
 
-func openLock(dir string) (*os.File, error) {
-	return os.OpenFile(filepath.Join(dir, "guard.lock"), os.O_RDWR|os.O_CREATE, 0o600)
-}
+func lockPath(dir string) string { return filepath.Join(dir, "guard.lock") }

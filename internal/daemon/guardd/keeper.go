@@ -3,7 +3,6 @@ package guardd
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"slices"
@@ -11,10 +10,9 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"splay/internal/daemon/child"
 	"splay/internal/daemon/loop"
+	"splay/internal/daemon/pidlock"
 	"splay/internal/device"
 	"splay/internal/guard"
 	"splay/internal/lease"
@@ -34,8 +32,7 @@ const (
 	glance = 50 * time.Millisecond
 
 	startWithin = 30 * time.Second // NVML can take seconds to start
-	endWithin   = 10 * time.Second
-	restartGap  = time.Second // between guards that end before they answer
+	restartGap  = time.Second      // between guards that end before they answer
 )
 
 // Keeper is the agent's side of a guard. It floors the node while the guard is
@@ -130,7 +127,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 		// A guard that is stuck in the driver dies only when its call returns. It starts
 		// no other, so the floor need not wait for that.
 		err := End(k.config.Dir, k.floor)
-		if errors.Is(err, errLingers) {
+		if errors.Is(err, pidlock.ErrLingers) {
 			slog.Error("the node stays at its floor", "error", err)
 			continue
 		} else if err != nil {
@@ -212,50 +209,9 @@ func (k *Keeper) floor() {
 	}
 }
 
-// PID returns the process id of the guard of the node whose directory is dir, or
-// 0 if it has none. The kernel names the holder of the lock, so no other process
-// can be mistaken for it.
-func PID(dir string) (int, error) {
-	lock, err := openLock(dir)
-	if err != nil {
-		return 0, err
-	}
-	defer func() { _ = lock.Close() }()
-	holder := unix.Flock_t{Type: unix.F_WRLCK}
-	if err := unix.FcntlFlock(lock.Fd(), unix.F_GETLK, &holder); err != nil || holder.Type == unix.F_UNLCK {
-		return 0, err
-	}
-	if holder.Pid <= 0 {
-		return 0, fmt.Errorf("a guard in another container holds %s", lock.Name())
-	}
-	return int(holder.Pid), nil
-}
-
-var errLingers = errors.New("the earlier guard does not end, which happens while a card hangs")
+// PID returns the process id of the guard of the node whose directory is dir, or 0 if it has none.
+func PID(dir string) (int, error) { return pidlock.Holder(lockPath(dir)) }
 
 // End kills the guard of the node whose directory is dir, if it has one, and waits
 // until it has gone. Before it waits it calls each of meanwhile.
-func End(dir string, meanwhile ...func()) error {
-	lives, err := kill(dir)
-	for _, do := range meanwhile {
-		do()
-	}
-	for deadline := time.Now().Add(endWithin); lives && err == nil; time.Sleep(time.Millisecond) {
-		if lives, err = kill(dir); lives && time.Now().After(deadline) {
-			return fmt.Errorf("%s: %w", dir, errLingers)
-		}
-	}
-	return err
-}
-
-// kill kills a node's guard, and reports whether it had one.
-func kill(dir string) (bool, error) {
-	pid, err := PID(dir)
-	if pid == 0 {
-		return false, err
-	}
-	if err := unix.Kill(pid, unix.SIGKILL); err != nil && !errors.Is(err, unix.ESRCH) {
-		return true, fmt.Errorf("end the earlier guard, process %d: %w", pid, err)
-	}
-	return true, nil
-}
+func End(dir string, meanwhile ...func()) error { return pidlock.End(lockPath(dir), meanwhile...) }

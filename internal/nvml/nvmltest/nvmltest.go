@@ -30,7 +30,9 @@ type Card struct {
 	SmoothingLife, Smoothing, FloorPercent atomic.Uint32
 	// NoCUDA makes the filler kernel fail to load.
 	NoCUDA, Launches atomic.Uint32
-	_                [4]uint32
+	// PID computes on the card for as long as it lives.
+	PID atomic.Uint32
+	_   [4]uint32
 }
 
 // Driver is a stand-in driver.
@@ -68,17 +70,32 @@ func Install(t *testing.T) Driver {
 	t.Setenv("LD_LIBRARY_PATH", dir)
 	t.Setenv("STAND_IN_CARDS", state)
 
-	size := int(unsafe.Sizeof(*d.Cards))
-	check(os.WriteFile(state, make([]byte, size), 0o600))
-	file, err := os.OpenFile(state, os.O_RDWR, 0)
+	var err error
+	d.Cards, err = OpenCards(state)
 	check(err)
-	memory, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	check(err)
-	check(file.Close())
-	d.Cards = (*[8]Card)(unsafe.Pointer(&memory[0]))
-	for i := range d.Cards {
-		d.Cards[i].LimitMW.Store(700_000)
-		d.Cards[i].WantsW.Store(70)
-	}
 	return d
+}
+
+// OpenCards maps the cards of one node, and makes them if there is no file at path. A process
+// sees them through the library if STAND_IN_CARDS names that path.
+func OpenCards(path string) (*[8]Card, error) {
+	const size = unsafe.Sizeof([8]Card{})
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	if err := file.Truncate(int64(size)); err != nil {
+		return nil, err
+	}
+	memory, err := unix.Mmap(int(file.Fd()), 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, err
+	}
+	cards := (*[8]Card)(unsafe.Pointer(&memory[0]))
+	for i := range cards {
+		cards[i].LimitMW.CompareAndSwap(0, 700_000)
+		cards[i].WantsW.CompareAndSwap(0, 70)
+	}
+	return cards, nil
 }

@@ -2,6 +2,7 @@
 // against NVML's own header. The cards live in the file that STAND_IN_CARDS names,
 // so that a test and every process that it starts see the same ones.
 #include <fcntl.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -14,7 +15,7 @@
 // The fields are those of nvmltest.Card, in order.
 struct nvmlDevice_st {
 	volatile unsigned limit_mw, wants_w, lost, hung, deaf, write_ms, xid, mig, module, persistent;
-	volatile unsigned smoothing_life, smoothing, floor_percent, no_cuda, launches;
+	volatile unsigned smoothing_life, smoothing, floor_percent, no_cuda, launches, pid;
 	volatile unsigned earlier_mw, written_ms, burst_us, burnt_ms;
 };
 typedef struct nvmlDevice_st card;
@@ -102,6 +103,15 @@ nvmlReturn_t nvmlDeviceGetMigMode(nvmlDevice_t device, unsigned *current, unsign
 nvmlReturn_t nvmlDeviceSetPersistenceMode(nvmlDevice_t device, nvmlEnableState_t mode) {
 	ENTER(device);
 	c->persistent = mode == NVML_FEATURE_ENABLED;
+	return NVML_SUCCESS;
+}
+
+nvmlReturn_t nvmlDeviceGetComputeRunningProcesses_v3(nvmlDevice_t device, unsigned *count, nvmlProcessInfo_t *infos) {
+	ENTER(device);
+	unsigned pid = c->pid, room = *count;
+	*count = pid && kill(pid, 0) == 0;
+	if (*count > room) return NVML_ERROR_INSUFFICIENT_SIZE;
+	if (*count) infos[0] = (nvmlProcessInfo_t){.pid = pid};
 	return NVML_SUCCESS;
 }
 
