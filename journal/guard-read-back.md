@@ -42,3 +42,8 @@ included, with no allocation, on one core of an AMD EPYC.
 ## Left open
 
 A device whose read-back agrees while it still draws more is invisible to the guard; only its sensors can show that.
+
+## Since then
+
+This design rested on a wrong fact: NVML reads back what was written, at once, so a read-back never shows that a limit holds.
+`guard-blocking-calls.md` has what replaced it. The last commit with it is 36032d4.

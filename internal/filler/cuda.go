@@ -97,16 +97,16 @@ func OpenCUDA(driver, uuid string) (Kernel, error) {
 	if k.card.library = C.dlopen(path, C.RTLD_NOW); k.card.library == nil {
 		return nil, fmt.Errorf("load the CUDA driver: %s", C.GoString(C.dlerror()))
 	}
-	if err := k.check(C.load(&k.card, (*C.char)(unsafe.Pointer(&id[0])), source)); err != nil {
+	if err := k.check(C.load(&k.card, (*C.char)(unsafe.Pointer(&id[0])), source)); err != nil { //nolint:gocritic // it sees the pointer check that cgo generates
 		k.Close()
 		return nil, fmt.Errorf("load the filler kernel onto %s: %w", uuid, err)
 	}
 	return k, nil
 }
 
-func (k *cuda) Burn(d time.Duration) error { return k.check(C.burn(&k.card, C.uint64_t(d))) }
+func (k *cuda) Burn(d time.Duration) error { return k.check(C.burn(&k.card, C.uint64_t(d))) } //nolint:gocritic // it sees the pointer check that cgo generates
 
-func (k *cuda) Close() { C.unload(&k.card) }
+func (k *cuda) Close() { C.unload(&k.card) } //nolint:gocritic // it sees the pointer check that cgo generates
 
 func (k *cuda) check(status C.int) error {
 	switch status {
