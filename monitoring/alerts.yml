@@ -81,6 +81,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Controller {{ $labels.instance }} hears nodes but no majority, so it gives no leases.
+      - alert: SplayLeasesOverloaded
+        expr: max_over_time(splay_lease_pace_seconds[1m]) > 0 or (max_over_time(splay_allocators_overloaded[1m]) > 0 and splay_controller_leader == 1)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Controller {{ $labels.instance }} or an allocator cannot keep up with its nodes. See `splay allocators`, and add some.
+      - alert: SplayAllocatorDown
+        expr: splay_allocators_down > 0 and splay_controller_leader == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: An allocator does not answer, and others carry its feeders. `splay allocators` says which.
       - alert: SplayNodesSilent
         expr: splay_nodes_alive < 0.95 * splay_nodes
         for: 2m

@@ -126,3 +126,20 @@ tests:
         eval_time: 4m
         exp_samples:
           - {labels: '{alertname="SplayAcceleratorsOutOfService"}', value: 1}
+  - name: an allocator fails, and another is overloaded for good
+    interval: 15s
+    input_series:
+      - {series: 'splay_controller_leader', values: '1x30'}
+      - {series: 'splay_controller_ready', values: '1x30'}
+      - {series: 'splay_lease_pace_seconds', values: '0.1 0x29'}
+      - {series: 'splay_allocators_down', values: '0x9 1x20'}
+      - {series: 'splay_allocators_overloaded', values: '0x9 1 0 1 1 0 1x15'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="SplayLeasesOverloaded"}', value: 1}
+          - {labels: '{alertname="SplayAllocatorDown"}', value: 1}

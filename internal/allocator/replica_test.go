@@ -2,12 +2,11 @@ package allocator
 
 import (
 	"maps"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
-
-	"pgregory.net/rapid"
 
 	"splay/internal/lease"
 	"splay/internal/site"
@@ -33,7 +32,9 @@ func (h *Host) enrolled() map[site.NodeID]Node {
 
 // The controllers lag, skip ahead by snapshots and restart, and pages come late and from any of them.
 func TestAnAllocatorsNodesBecomeTheControllers(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	steps := []string{"enrol", "assign", "assign", "remove", "catch up", "restart", "fetch", "fetch", "deliver", "deliver"}
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
 		log := []map[site.NodeID]Node{{}} // the nodes at each index
 		controllers := []*Host{New(1, Config{ID: 1, Boot: 1}, deaf{}), New(1, Config{ID: 2, Boot: 1}, deaf{})}
 		a := New(1, Config{ID: 9, Boot: 1, Allocator: true}, deaf{})
@@ -54,9 +55,9 @@ func TestAnAllocatorsNodesBecomeTheControllers(t *testing.T) {
 		var last site.NodeID
 		var pages []*Page
 		for range 150 {
-			nodes, i := maps.Clone(log[len(log)-1]), rapid.IntRange(0, 1).Draw(t, "controller")
-			id := site.NodeID(rapid.IntRange(max(int(last)-8, 0), int(last)).Draw(t, "node"))
-			switch rapid.SampledFrom([]string{"enrol", "assign", "remove", "catch up", "restart", "fetch", "fetch", "deliver", "deliver"}).Draw(t, "step") {
+			nodes, i := maps.Clone(log[len(log)-1]), random.IntN(2)
+			id := last - site.NodeID(random.IntN(min(int(last), 5)+1))
+			switch steps[random.IntN(len(steps))] {
 			case "enrol":
 				last++
 				nodes[last] = Node{ID: last, Hardware: hardware, Assignment: wire.Assignment{Tasks: make([]wire.Task, perPage/2)}}
@@ -76,19 +77,28 @@ func TestAnAllocatorsNodesBecomeTheControllers(t *testing.T) {
 				pages = append(pages, controllers[i].page(a.replica.next))
 			default:
 				if len(pages) > 0 {
-					a.takePage(1, 1, pages[len(pages)-1-rapid.IntRange(0, min(len(pages)-1, 2)).Draw(t, "page")])
+					a.takePage(1, 1, pages[len(pages)-1-random.IntN(min(len(pages), 3))])
 				}
 			}
 			log = append(log, nodes)
+			// Each node is as it was at some index that is no earlier than the one that the allocator claims.
+			copied := a.enrolled()
+			for id := range last + 1 {
+				if n := copied[id]; !slices.ContainsFunc(log[a.applied:], func(then map[site.NodeID]Node) bool {
+					return then[id].ID == n.ID && then[id].Assignment.Version == n.Assignment.Version
+				}) {
+					t.Fatalf("seed %d: at index %d, node %d is out of date", seed, a.applied, id)
+				}
+			}
 		}
 		c := controllers[0]
 		for catchUp(c); a.applied < c.applied; {
 			a.takePage(1, 1, c.page(a.replica.next))
 		}
 		if got, want := a.enrolled(), c.enrolled(); !reflect.DeepEqual(got, want) {
-			t.Fatalf("the allocator has nodes %v, and the controller %v", slices.Sorted(maps.Keys(got)), slices.Sorted(maps.Keys(want)))
+			t.Fatalf("seed %d: the allocator has nodes %v, and the controller %v", seed, slices.Sorted(maps.Keys(got)), slices.Sorted(maps.Keys(want)))
 		}
-	})
+	}
 }
 
 func (w *world) primaries() (ids []site.ControllerID) {
