@@ -15,6 +15,9 @@ import (
 // gang reaches another machine within two of these.
 const exchangeEvery = 5 * time.Millisecond
 
+// checkEvery replaces it for a machine with no nodes, which has no such news.
+const checkEvery = 25 * time.Millisecond
+
 // begin makes the present time 0, and from then on follows each machine's clock.
 func (s *Site) begin(ctx context.Context) error {
 	s.mu.Lock()
@@ -53,7 +56,11 @@ func (s *Site) followClock(ctx context.Context, i int) {
 
 // watch exchanges news with one machine until ctx ends.
 func (s *Site) watch(ctx context.Context, i int) {
-	for ; ctx.Err() == nil; time.Sleep(exchangeEvery) {
+	every := exchangeEvery
+	if s.machines[i].count == 0 {
+		every = checkEvery
+	}
+	for ; ctx.Err() == nil; time.Sleep(every) {
 		s.mu.Lock()
 		tidings := s.tidings[i]
 		s.tidings[i] = Tidings{}
