@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"time"
 
 	"splay/internal/guard"
@@ -214,7 +215,7 @@ func (a *Agent) ask(now mono.Time) {
 	for i := range a.tasks {
 		t := &a.tasks[i]
 		t.date(&d.Claims[i], now.Add(trip/2))
-		r.Draw += site.Watts(float64(d.Claims[i].Accelerators) * (t.watts - float64(a.hw.Idle)))
+		r.Draw += site.Watts(float64(d.Claims[i].Accelerators) * (cmp.Or(t.cards.Measured, t.watts) - float64(a.hw.Idle)))
 		r.Reports = t.report(r.Reports, now, &a.clock)
 		r.Meters = a.appendMeter(r.Meters, now, t, r.Tasks)
 	}

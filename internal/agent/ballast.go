@@ -45,7 +45,7 @@ func (a *Agent) burn(now mono.Time) (changed bool) {
 	b := a.burner
 	wanted := a.offer.Least > 0 || now < b.active
 	for i := range a.tasks {
-		wanted = wanted || a.tasks[i].standing || a.tasks[i].ownLeast > 0
+		wanted = wanted || a.tasks[i].standing > 0 || a.tasks[i].ownLeast > 0
 	}
 	if !wanted || !a.hw.Ballast {
 		return false
@@ -68,9 +68,7 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 	if least <= t.naturalRest {
 		least = 0
 	}
-	if least = max(least, t.ownLeast); t.standing {
-		least = site.Watts(t.rhythm.MeanDraw(t.limit))
-	}
+	least = max(least, t.ownLeast, t.standing)
 	m := mask{witness: -1, gap: claim.Gap(&a.hw), rest: float64(t.naturalRest)}
 	if n := site.Watts(claim.Accelerators); n >= level.WitnessFrom {
 		m.witness, m.gap = bits.TrailingZeros64(uint64(t.Slots)), 0

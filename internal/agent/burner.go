@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"math"
+
 	"splay/internal/device"
 	"splay/internal/lease"
 	"splay/internal/mono"
@@ -53,8 +55,8 @@ func (b *burner) Read(accelerator int) device.Reading {
 	if c.reading, c.watts = reading.Watts, 0; b.now >= c.until {
 		return reading
 	}
-	// The job's draw is scaled by the reading's own error, so that the cards keep their noise.
-	natural, own := reading.Watts, min(max(reading.Watts/c.least, 0.97), 1.03)
+	// The job's draw is given a noise that changes whenever the reading does, or it would pass for a frozen sensor's.
+	natural, own := reading.Watts, 1+math.Sin(reading.Watts)*b.hw.SensorNoise
 	if c.witness >= 0 {
 		if seen := b.cards[c.witness].reading; seen > 0 && seen < 0.9*reading.Watts && reading.Watts < 1.1*c.least {
 			natural = seen * own

@@ -1,18 +1,21 @@
 package agent
 
 import (
+	"cmp"
 	"time"
 
 	"splay/internal/lease"
 	"splay/internal/level"
 	"splay/internal/mono"
 	"splay/internal/rhythm"
+	"splay/internal/site"
 )
 
 // lateness tells a job that rests as foreseen from one that has failed to start.
 type lateness struct {
-	expected, late mono.Time // its next start, and when that counts as missed; 0 while it computes
-	standing       bool      // its accelerators are burning in its place
+	expected mono.Time     // its next start, as foreseen before that was due; 0 while it computes
+	doubt    time.Duration // the standard deviation of that
+	standing site.Watts    // what its accelerators are set to burn in its place
 }
 
 // answerTime returns how long it takes from a change in the draw until a write that answers it acts.
@@ -22,31 +25,44 @@ func (a *Agent) answerTime() time.Duration {
 
 // watch sees whether a job with a known rhythm is late. If the offer says so, the
 // node then burns the job's draw, until the other nodes have had the allocator's answer.
-func (a *Agent) watch(now mono.Time, t *task, claim *level.Claim, f *rhythm.Forecast) {
-	grace := scaled(f.StartError, lateAfter)
+//
+// A task with a witness has that least draw written ahead, to act just after the start
+// is due: it costs nothing if the job is on time. Any other task would hide its start so.
+func (a *Agent) watch(now mono.Time, t *task, claim *level.Claim, f *rhythm.Forecast, draw float64) {
+	sensing := a.hw.SensorLag + a.hw.SensorAverage/2
 	switch {
 	case f.Started || t.resumes != 0:
 		t.lateness = lateness{}
 	case t.expected == 0 || now < t.expected:
-		t.expected, t.late = f.Start, f.Start.Add(grace+a.hw.SensorLag+a.hw.SensorAverage/2)
+		t.expected, t.doubt = f.Start, f.StartError
 	}
-	if t.expected != 0 {
-		grace = t.late.Sub(t.expected) - a.hw.SensorLag
+	doubt := cmp.Or(t.doubt, f.StartError)
+	late := scaled(doubt, lateAfter) + sensing
+	stand := late
+	if claim.Accelerators >= level.WitnessFrom {
+		stand = scaled(doubt, standAfter) - a.usual.Up*3/4
 	}
 	period := float64(f.Next - f.Start)
-	claim.StandInFall = float32(min(float64(grace+a.answerTime())/period, f.Duty))
-	claim.Fall = float32(min(float64(grace+a.answerTime()+lease.Renewal)/period, f.Duty))
+	claim.StandInFall = float32(min(float64(stand+a.usual.Up)/period, f.Duty))
+	claim.Fall = float32(min(float64(late+a.usual.Up+lease.Renewal)/period, f.Duty))
 
-	if claim.Paused = t.expected != 0 && now >= t.late; claim.Paused {
+	if claim.Paused = t.expected != 0 && now >= t.expected.Add(late); claim.Paused {
 		t.compute, claim.Fall, claim.StandInFall = never, 0, 0
 		if a.offer.Stalled {
 			t.hold, claim.Raised, claim.Short = never, false, 0
 		}
 	}
-	over := t.late.Add(lease.Renewal + a.holder.RoundTrip())
-	if t.standing = claim.Paused && a.offer.StandIn && now < over; t.standing {
-		t.hold, claim.Raised, claim.Short, t.due = stretch{0, over.Add(a.usual.Down)}, true, 0, min(t.due, over)
-	} else if t.expected != 0 && now < t.late && a.offer.StandIn {
-		t.due = min(t.due, t.late)
+	from, until := t.expected.Add(stand), t.expected.Add(late+lease.Renewal+a.holder.RoundTrip())
+	standing := t.standing
+	t.standing = 0
+	switch {
+	case t.expected == 0 || !a.offer.StandIn || now >= until:
+	case now < from:
+		t.due = min(t.due, from)
+	default:
+		t.standing, t.due = cmp.Or(standing, site.Watts(draw)), min(t.due, until)
+		if !claim.Raised {
+			t.hold, claim.Raised, claim.Short = stretch{0, until.Add(a.usual.Down)}, true, 0
+		}
 	}
 }

@@ -51,7 +51,7 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	draw := t.rhythm.MeanDraw(limit)
 	if forecast.Known {
 		a.predict(now, t, claim, &forecast, notice)
-		a.watch(now, t, claim, &forecast)
+		a.watch(now, t, claim, &forecast, draw)
 	} else {
 		a.steady(now, t, claim, &forecast, draw, notice)
 	}

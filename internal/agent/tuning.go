@@ -68,4 +68,6 @@ const (
 	ownLeastStep = 0.02
 	// lateAfter is by how many standard deviations a start is missed before the job counts as late.
 	lateAfter = 3
+	// standAfter is the same for a least draw that is written ahead.
+	standAfter = 2
 )

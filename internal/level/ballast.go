@@ -14,10 +14,11 @@ type ballast struct {
 // set takes the draw that is expected with no ballast.
 func (b *ballast) set(elapsed, expected, bottom, smoothing, part float64, s *survey, e *forecastError) {
 	// The fall to be ready for is that of all jobs stopping at their next exchange,
-	// on top of the present surprise, or a repeat of the worst recent one.
+	// on top of the present surprise, or a repeat of the worst recent one, or a foreseen one that comes early.
 	// A stall of jobs whose edges are known shows in the forecast, and not only as a surprise.
 	surprise, under := s.shared(max(-e.surprise, 0), part, s.foreseenSquares), s.shared(e.under, part, s.localSquares)
-	fall := func(stall float64) float64 { return min(max(stall+surprise, under), s.exposed) }
+	ending := s.shared(max(s.ending, 0), part, s.localSquares)
+	fall := func(stall float64) float64 { return min(max(stallMargin*stall+surprise, under, ending), s.exposed) }
 	if b.standInFor -= elapsed; expected-fall(s.fall) < bottom {
 		b.standInFor = standInMemoryS
 	}

@@ -50,7 +50,7 @@ func (m *market) hold(now mono.Time, nodes []member, offer *Offer) {
 	price /= traded
 	for i := range m.jobs {
 		j := &m.jobs[i]
-		level, pull := mean+j.shift, max(j.gain-price-shiftDoubt*j.shift, -1)
+		level, pull := mean+j.shift, max(j.gain-price-(shiftDoubt+priceDoubt*price)*j.shift, -1)
 		// No job goes under the static limit unless it stays faster than the mean job would be there.
 		pull = min(max(pull, 10*min(fair-j.speed, float64(offer.Static)-level)), 1)
 		// A job that is well past its range has nothing more to gain or give.

@@ -75,7 +75,8 @@ func (f *Feeder) offerFor(elapsed float64, s *survey, share, limit float64) {
 	part := cmp.Or(steering.Part, 1)
 	underCap := max(f.target.underCap(elapsed, limit, part, s), draw.watts(covered)+beside)
 	unshaved := min(draw.watts(afforded)+beside, underCap)
-	agility := max(1-targetLag/0.3, 0)
+	// Shaving a striped job would cost it the deepest of all its feeders' cuts.
+	agility := max(1-targetLag/0.3, 0) * s.localSquares / max(s.squares, 1)
 	if steering.Free {
 		agility = 0
 	}
@@ -92,18 +93,22 @@ func (f *Feeder) offerFor(elapsed float64, s *survey, share, limit float64) {
 	if !f.band.begun {
 		f.beginBand(s)
 	}
-	over := s.shared(min(f.forecast.over, max(s.unspent-burn, f.forecast.surprise, 0)), part, s.localSquares)
+	over := max(min(f.forecast.over, s.unspent), f.forecast.surprise, 0)
+	over = s.shared(over-burn*min(over/max(s.unspent, 1), 1), part, s.localSquares)
+	over = max(over, 0)
 	f.band.move(elapsed, s, steering, budget, part, draw.base+beside+over, limit+over)
 	top := f.band.top - over - beside
+	// However wrong the forecast is, the jobs draw no more than if all computed.
+	banded := max(draw.fill(top), s.full.fill(f.band.top-s.fixed-max(f.forecast.bias, 0)))
 
-	even := min(afforded, f.aimed, draw.fill(top))
+	even := min(afforded, f.aimed, banded)
 	rise := weight(elapsed, riseLag)
 	even = min(even, mix(f.even, even, rise))
 	f.even = even
 	level, wide := s.divide(even, steering.Level, hold.watts(even), draw.watts(even))
 	expected := s.local.draw.watts(level) + s.wide.draw.watts(wide)
 	f.forecast.predict(f.age, expected, s)
-	if steering.Ballast && !steering.Free && s.recovering <= s.running/2 {
+	if steering.Ballast && !steering.Free && (s.recovering <= s.running/2 || f.age > recovery.Seconds()/2) {
 		f.ballast.set(elapsed, expected+f.forecast.bias, f.band.bottom, riseLag, part, s, &f.forecast)
 	} else {
 		f.ballast = ballast{}

@@ -21,6 +21,7 @@ type survey struct {
 	// Jobs that are striped over the feeders are gauged apart from the others.
 	local, wide gauges
 	rest        gauge // what more the resting jobs could hold
+	full        gauge // what the jobs would draw if all computed
 	// flow is what will be asked for, less what will be handed back, in each step.
 	flow [flowSlots]float64
 	// resting is what ballast would burn, against the least draw. computing is what
@@ -44,6 +45,7 @@ type survey struct {
 	overshoot     float64 // installed, times the overshoot
 	exposed       float64 // how far the draw would fall if every job rested
 	unspent       float64 // how far it would rise if every job computed, under the limit that it has
+	ending        float64 // how far it is predicted to fall in the next endingAhead
 	fall, standIn float64 // how far it would before ballast answers; the same if nodes stand in
 
 	lead, sensing, writing time.Duration // sums over the nodes
@@ -158,12 +160,16 @@ func (s *survey) addClaim(c *Claim, hw *site.Hardware, w *windows, offer *Offer)
 	bend := min(max(level(c.Bend), restDraw), top)
 	g.draw.add(n*peak*cost*drawn, restDraw, bend)
 	g.draw.add(n*peak*taken*drawn, bend, top)
+	s.full.base += n * float64(hw.Floor) * cost
+	s.full.add(n*peak*cost, floor, bend)
+	s.full.add(n*peak*taken, bend, top)
 
 	knee := float64(min(max(c.Bend, c.RestDraw, hw.Floor), limit))
 	draw := knee*cost + taken*(float64(limit)-knee)
 	swing := n * max(draw-float64(c.RestDraw), 0)
 	allowed := mix(float64(lent), float64(limit), held)
 	s.exposed += swing * busy
+	s.ending += swing * (busy - c.Compute.part(Span{w.drawing.From + endingAhead, w.drawing.Until + endingAhead})*float64(c.Busy))
 	s.unspent += n * (1 - busy) * max(min(allowed*cost, draw)-float64(c.RestDraw), 0)
 	s.fall += swing * float64(c.Fall)
 	s.standIn += swing * float64(c.StandInFall)

@@ -32,7 +32,7 @@ func (t *target) shave(elapsed, unshaved, agility float64, s *survey) float64 {
 	t.mean += (part - t.mean) * w
 	t.deviation += (math.Abs(part-t.mean) - t.deviation) * w
 	cut := min(agility*shavingCost, shavingDepth*t.deviation)
-	t.height = min(t.height+(max(part-t.height, 0)-cut)*w, t.mean+2*t.deviation)
+	t.height = min(t.height+(max(part-t.height, 0)-cut)*w, t.mean+2*t.deviation/max(agility, 0.1))
 	if agility == 0 {
 		t.height = max(t.height, part)
 	}

@@ -94,6 +94,10 @@ const (
 	surpriseMemoryS = 30
 	// releaseS is the time constant with which a least draw is let down.
 	releaseS = 0.3
+	// stallMargin allows for the jobs that are found to be late only later than most.
+	stallMargin = 1.2
+	// endingAhead is how much sooner than its time ballast is ready for a fall that is foreseen.
+	endingAhead = 200 * time.Millisecond
 	// startTakes is how long after its task is assigned a job may be starting.
 	startTakes = 300 * time.Millisecond
 	// stalledPart is the part of the budget that paused jobs may add at once when they resume.
@@ -122,6 +126,7 @@ const (
 	// shiftDoubt is how much a job's speed per watt is taken to fall, beyond what was
 	// learnt, for each unit of shift. A curve that looks straight would have no bound otherwise.
 	shiftDoubt = 0.5
+	priceDoubt = 0.0
 	// meanMemoryS is the time constant of the level's mean.
 	meanMemoryS = 4.0
 )

@@ -13,21 +13,33 @@ import (
 type feeders struct {
 	all   []wire.Telemetry
 	sum   wire.Telemetry
+	first site.Time // of the first telemetry
 	draws history
-	level float64 // the mean of sum's over levelMemory
+	// nodes is how many the sum has lately been of, and changed is since when.
+	nodes   int
+	changed site.Time
+	level   float64 // the mean of sum's over levelMemory
 }
 
 // levelMemory is several cycles of a job, so that the mean level carries no rhythm.
 const levelMemory = 8 * time.Second
 
-// moved is how far behind the others an allocator's telemetry may fall before
-// it is taken to serve that feeder no longer.
+// moved is how far behind another allocator's telemetry of the same feeder an
+// allocator's may fall before it is taken to serve that feeder no longer.
 const moved = 500 * time.Millisecond
 
+// observe takes telemetry in any order. A feeder that is silent counts as it last
+// was, since a sum that lacked it would give its part of the budget to the others.
 func (f *feeders) observe(t *wire.Telemetry) {
-	f.all = slices.DeleteFunc(f.all, func(old wire.Telemetry) bool {
-		return old.From == t.From && old.Feeder == t.Feeder || t.At.Sub(old.At).Abs() > moved
-	})
+	replaces := func(next, old *wire.Telemetry) bool {
+		return old.Feeder == next.Feeder && (old.From == next.From && old.At <= next.At || next.At.Sub(old.At) > moved)
+	}
+	f.all = slices.DeleteFunc(f.all, func(old wire.Telemetry) bool { return t.At.Sub(old.At).Abs() > staleAfter })
+	if slices.ContainsFunc(f.all, func(known wire.Telemetry) bool { return known.At > t.At && replaces(&known, t) }) {
+		return
+	}
+	f.all = slices.DeleteFunc(f.all, func(old wire.Telemetry) bool { return replaces(t, &old) })
+	f.first = cmp.Or(f.first, t.At)
 	f.all = append(f.all, *t)
 	f.all[len(f.all)-1].Reports, f.all[len(f.all)-1].Meters = nil, nil
 
@@ -40,6 +52,7 @@ func (f *feeders) observe(t *wire.Telemetry) {
 		one, sum := &f.all[i].Level, &f.sum.Level
 		sum.Offered += one.Offered * float64(one.Running)
 		f.sum.Draw += f.all[i].Draw
+		f.sum.Nodes += f.all[i].Nodes
 		sum.Highest += cmp.Or(one.Highest, one.Expected)
 		sum.Lowest += cmp.Or(one.Lowest, one.Expected)
 		sum.Running += one.Running
@@ -49,7 +62,13 @@ func (f *feeders) observe(t *wire.Telemetry) {
 		sum.StartSquares += one.StartSquares
 	}
 	f.sum.Level.Offered /= max(float64(f.sum.Level.Running), 1)
-	f.draws.add(t.At, f.sum.Draw)
+	// While nodes move between allocators, some are counted twice or not at all.
+	if missing := f.nodes - f.sum.Nodes; max(missing, -missing) > f.nodes/500 {
+		f.nodes, f.changed = f.sum.Nodes, t.At
+	}
+	if t.At.Sub(f.changed).Abs() > 2*moved {
+		f.draws.add(t.At, f.sum.Draw)
+	}
 }
 
 // of returns the telemetry of the allocator that serves the most of a feeder.

@@ -13,8 +13,11 @@ const steepestStep = 0.2
 // Steering returns the advice for each of the site's feeders, or none until they have been heard from.
 func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []level.Steering {
 	seen := &g.feeders.sum.Level
-	if len(g.feeders.all) == 0 {
-		return nil
+	for feeder := range feeders {
+		// Until a new leader has heard from all, or has waited for long enough, the last one's advice stands.
+		if g.feeders.of(site.FeederID(feeder)).At == 0 && (len(g.feeders.all) == 0 || g.feeders.sum.At.Sub(g.feeders.first) < 2*moved) {
+			return nil
+		}
 	}
 	start, budget := g.startBudget(g.sum), float64(g.Budget())
 	all := level.Steering{
