@@ -48,7 +48,9 @@ func (a *Agent) steady(now mono.Time, t *task, claim *level.Claim, f *rhythm.For
 		claim.Busy, claim.Fall, claim.StandInFall = 1, 0, 0
 		return
 	}
-	t.cross(now, (t.watts-float64(claim.RestDraw))/swing)
+	// A job that computes under a low limit draws no more than that allows.
+	reach := min(swing, float64(t.limit-claim.RestDraw))
+	t.cross(now, (t.watts-float64(claim.RestDraw))/max(reach, 4*a.hw.SensorNoise*draw, 1))
 
 	lag := a.hw.SensorLag + lease.Renewal/2 + notice
 	trust := float32(min(max(float64(slowLoop-lag)/float64(slowLoop-quickLoop), 0), 1))

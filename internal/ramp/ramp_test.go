@@ -173,13 +173,14 @@ func TestTheFeedersPartsAddUpToTheBudget(t *testing.T) {
 func TestFeedersWhoseExtremesDoNotCoincideGetAWiderBand(t *testing.T) {
 	widened := func(apart bool) site.Watts {
 		g := running(1000)
-		for second := range 70 {
+		for tick := range 700 {
 			for feeder := range 2 {
-				summary, draw := seen(500, 1, 7e6), site.Watts(6.95e6)
-				if summary.Lowest, summary.Highest = 6.95e6, 7.05e6; (second%2 == 0) != (apart && feeder == 1) {
-					draw = 7.05e6
+				summary, wobble := seen(500, 1, 7e6), site.Watts(50e3*math.Sin(float64(tick)*math.Pi/100))
+				if summary.Lowest, summary.Highest = 6.95e6, 7.05e6; apart && feeder == 1 {
+					wobble = -wobble
 				}
-				g.Observe(&wire.Telemetry{Feeder: site.FeederID(feeder), At: start.Add(time.Duration(second) * time.Second), Draw: draw, Level: summary})
+				at := start.Add(time.Duration(tick) * 100 * time.Millisecond)
+				g.Observe(&wire.Telemetry{Feeder: site.FeederID(feeder), At: at, Draw: 7e6 + wobble, Level: summary})
 			}
 		}
 		return g.Steering(start, 2, 2e7)[0].Over
@@ -192,5 +193,20 @@ func TestFeedersWhoseExtremesDoNotCoincideGetAWiderBand(t *testing.T) {
 func TestASiteWithNoNodesYetNeedsNoSteering(t *testing.T) {
 	if steering := New().Steering(1, 0, 1000); len(steering) != 0 {
 		t.Errorf("got %+v", steering)
+	}
+}
+
+func TestTelemetryThatOvertakesOlderTelemetryLeavesEachFeederItsPart(t *testing.T) {
+	g := running(200)
+	for tick := range 30 {
+		for feeder, lag := range []time.Duration{0, 1500 * time.Millisecond, 0, 1500 * time.Millisecond} {
+			at := start.Add(time.Duration(tick)*100*time.Millisecond - lag)
+			g.Observe(&wire.Telemetry{Feeder: site.FeederID(feeder / 2), At: at, Level: seen(100, 1, 1e6)})
+			for _, s := range g.Steering(start, 2, 1e7) {
+				if math.Abs(s.Part-0.5) > 0.01 {
+					t.Fatalf("a feeder has %v of the budget", s.Part)
+				}
+			}
+		}
 	}
 }
