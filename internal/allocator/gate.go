@@ -108,8 +108,8 @@ func (g *gate) patience(id site.NodeID) time.Duration {
 	case g.pace < lease.SlowestPace:
 		return mostPatience
 	}
-	rank := time.Duration(uint32(id) * 0x9e3779b9 >> 16) // Fibonacci hashing spreads the ids over 16 bits.
-	return leastPatience + (mostPatience-leastPatience)*rank>>16
+	rank := float64(uint32(id)*0x9e3779b9) / (1 << 32) // Fibonacci hashing spreads the ids from 0 to 1.
+	return leastPatience + time.Duration(rank*float64(mostPatience-leastPatience))
 }
 
 // check sets the pace. One stall of the process is not yet an overload.

@@ -81,9 +81,9 @@ func TestEveryLeaseIsBackSoonAfterAnOverload(t *testing.T) {
 
 func TestTheNodesThatAnOverloadedSiteCanCarryKeepTheirLeases(t *testing.T) {
 	t.Parallel()
-	for _, percent := range []time.Duration{150, 300} {
+	for _, percent := range []int{150, 300} {
 		w, controllers, full := crowded(t, 40)
-		w.Starve(full*percent/100, controllers...)
+		w.Starve(full*time.Duration(percent)/100, controllers...)
 		// A lease is broken if its guard has had to begin lowering.
 		var until [crowd]time.Duration
 		broken := map[site.NodeID]bool{}
@@ -95,7 +95,7 @@ func TestTheNodesThatAnOverloadedSiteCanCarryKeepTheirLeases(t *testing.T) {
 		}
 		fewest, most := lapsed(finish(t, w), 20, 40)
 		t.Logf("at %d%%: %d to %d nodes lapsed, and %d flapped", percent, fewest, most, len(broken))
-		if carried := crowd - most; carried < crowd*100/int(percent) || len(broken) > 0 {
+		if carried := crowd - most; carried < crowd*100/percent || len(broken) > 0 {
 			t.Errorf("at %d%% of capacity, %d nodes kept leases and %d flapped", percent, carried, len(broken))
 		}
 	}
