@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/level"
+	"splay/internal/mono"
 	"splay/internal/site"
 )
 
@@ -251,4 +253,32 @@ func TestRunningNodesFindASiteRestoredFromABackup(t *testing.T) {
 		w.settle()
 		w.until(time.Second, "all is held again", func() bool { return w.held() == charges })
 	}
+}
+
+// rounding is a leveller whose nodes each keep a watt more than their part of the share.
+type rounding struct {
+	leveller
+	w *world
+}
+
+func (r rounding) Serve(now mono.Time, id site.NodeID, hw *site.Hardware, demand *level.Demand, books level.Books) (site.Watts, level.Offer) {
+	m := r.w.fleet[id]
+	m.most = books.Share/site.Watts(r.w.nodes) + 1
+	m.want = m.most
+	return r.leveller.Serve(now, id, hw, demand, books)
+}
+
+func TestALowerCapDoesNotWaitForTheLastWatts(t *testing.T) {
+	s := plain()
+	s.feeders = 1
+	w := newWorld(t, s)
+	w.settle()
+	for _, m := range w.fleet[1:] {
+		m.steady = true
+	}
+	f := w.primaryOf(0).host.feeders[0]
+	f.level = rounding{f.level, w}
+	w.run(2 * time.Second)
+	w.must(w.book.SetCap(4000, site.Surge{}))
+	w.until(2*time.Second, "the cap is in force", func() bool { return w.book.InForce == 4000 })
 }

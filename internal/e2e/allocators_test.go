@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -16,7 +18,10 @@ func TestAnOperatorAddsAllocatorsAndARating(t *testing.T) {
 	sh := newShell(t)
 	addresses, flags := sh.prepareControllers()
 	sh.run("controller found --cap 20kW --surge 1.25x10s" + flags(1))
-	controllers := []*daemon{sh.start("controller" + flags(1)), sh.start("controller" + flags(2)), sh.start("controller" + flags(3))}
+	startControllers := func() []*daemon {
+		return []*daemon{sh.start("controller" + flags(1)), sh.start("controller" + flags(2)), sh.start("controller" + flags(3))}
+	}
+	controllers := startControllers()
 	sh.shows("status", "1.25× for 10s")
 	sh.write("enrol.token", regexp.MustCompile(`splay1\.\S+`).FindString(sh.run("token create nodes --role enrol")))
 	sh.write("agent.yaml", fmt.Sprintf(`{controllers: ["%s"], ca_file: splay/ca.pem, token_file: enrol.token, name: n1, data_dir: n1,
@@ -72,9 +77,23 @@ listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true, hardware: 
 		}
 	}
 
+	// The allocator that is left follows the site into a restored cluster.
+	sh.run("allocators remove", first)
+	sh.run("backup saved")
+	for i, controller := range controllers {
+		controller.stop()
+		if err := os.RemoveAll(filepath.Join(sh.dir, fmt.Sprint("c", i+1))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	sh.run("controller restore saved" + flags(1))
+	controllers = startControllers()
+	sh.shows("allocators", " up ")
+	sh.shows("nodes", "ready")
+
 	sh.run("nodes revoke n1")
 	sh.eventually("both sides say why the node is refused", func() bool {
 		const why = "revoked or removed"
-		return strings.Contains(agent.output(), why) && strings.Contains(controllers[0].output()+controllers[1].output()+controllers[2].output(), why)
+		return strings.Contains(agent.output(), why) && slices.ContainsFunc(controllers, func(c *daemon) bool { return strings.Contains(c.output(), why) })
 	})
 }
