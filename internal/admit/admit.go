@@ -1,15 +1,15 @@
 // Package admit decides which queued job starts next, and where. It only
 // proposes: package state checks each start again.
 //
-// The front of the queue is the job of the highest priority whose user holds the
-// least, except that the oldest job gets a turn once enough others have passed
-// it. If the front job does not fit, what comes free is kept for it.
+// The front of the queue is the job of the highest priority whose user has used the
+// least, except that the oldest job gets a turn once enough others have passed it.
+// If the front job does not fit, it preempts what it may. Otherwise what comes free
+// is kept for it, and lent only to jobs that will give it back in time.
 package admit
 
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -23,47 +23,82 @@ type Admitter struct {
 	state *state.State
 	pool  pool
 	queue queue
-	// parked are queued jobs that would not fit even if every other job ended.
-	parked *btree.BTreeG[entry]
+	// parked and backingOff hold the queued jobs that are not in the queue.
+	parked     *btree.BTreeG[parking]
+	backingOff *btree.BTreeG[timed]
+	// ends holds the placed jobs that are sure to end, by the latest time that they will.
+	ends    *btree.BTreeG[timed]
+	victims *btree.BTreeG[victim]
 	// running is how widely the running jobs are spread.
 	running state.Spread
 	covered uint64        // the lease book's, as last seen
 	young   []site.NodeID // nodes whose floor is not covered yet
 
-	front  front
-	passed int       // accelerators started ahead of the oldest job
-	paced  site.Time // when the front job last waited for the ramp, or 0
-	awake  bool
+	front   front
+	hurried map[site.JobID]bool // queued jobs that have preempted others
+	passed  int                 // accelerators started ahead of the oldest job
+	paced   site.Time           // when the front job last waited for the ramp, or 0
+	ranked  site.Time           // when the users' use was last renewed
+	outlook outlook             // as it was when the parked jobs were last looked at
+	awake   bool
+	changed bool // some job or node has, since jobs to preempt or backfill were last looked for
 
-	shortfall shortfall
+	misfits  misfits
+	suspects suspects
 }
 
 // New returns an Admitter that has heard of no node being alive.
 func New(s *state.State) *Admitter {
-	a := &Admitter{state: s, queue: newQueue(), parked: newTree(smaller), covered: s.Book().Covered}
+	a := &Admitter{
+		state: s, pool: pool{classes: map[class]*group{}}, queue: newQueue(), covered: s.Book().Covered, hurried: map[site.JobID]bool{},
+		parked: newTree(parking.less), backingOff: newTree(timed.less), ends: newTree(timed.less), victims: newTree(victim.less),
+		misfits:  misfits{demands: map[state.Demand]wanted{}},
+		suspects: suspects{map[site.NodeID]*streak{}, map[site.NodeID]bool{}, map[site.NodeID]bool{}},
+	}
 	for node := range s.Nodes(0) {
 		a.followNode(node)
 	}
+	// The records hold each job's last attempt, which is most of its user's recent use.
+	for job := range s.Jobs(state.Done, state.Failed, state.Cancelled) {
+		if u := a.entry(job).user; job.Attempt > 0 && ranToItsEnd(job) {
+			u.charge(job.Accelerators, job.Started)
+			u.charge(-job.Accelerators, job.Ended)
+		}
+	}
 	for job := range s.Jobs(state.Queued, state.Running, state.Stopping) {
-		a.followJob(job, +1)
+		a.followJob(job, +1, job.Started)
 	}
 	return a
 }
 
+// ranToItsEnd reports of a finished job that it was not waiting in the queue when it finished.
+func ranToItsEnd(job *state.Job) bool {
+	last := len(job.Events) - 1
+	return last < 1 || job.Events[last-1].State != state.Queued
+}
+
+func (a *Admitter) entry(job *state.Job) entry { return a.queue.entry(a.state, job) }
+
 // Follow takes what a command changed.
 func (a *Admitter) Follow(changes state.Changes) {
-	a.awake = true
+	a.awake, a.changed = true, a.changed || len(changes.Nodes)+len(changes.Jobs) > 0
 	for _, node := range changes.Nodes {
 		a.followNode(node)
 	}
 	for _, c := range changes.Jobs {
-		if c.Old != nil && c.Old.State == c.New.State {
+		if c.Old != nil && c.Old.State == c.New.State && c.Old.Skipped == c.New.Skipped {
 			continue
 		}
 		if c.Old != nil {
-			a.followJob(c.Old, -1)
+			a.followJob(c.Old, -1, changes.At)
+			if c.Old.State == state.Running && c.New.State != state.Running {
+				a.followAttempt(changes.At, c.Old, c.New)
+			}
 		}
-		a.followJob(c.New, +1)
+		a.followJob(c.New, +1, changes.At)
+	}
+	if changes.Quotas {
+		a.followQuotas()
 	}
 	if covered := a.state.Book().Covered; covered != a.covered {
 		young := a.young
@@ -78,27 +113,57 @@ func (a *Admitter) Follow(changes state.Changes) {
 
 func (a *Admitter) followNode(node *state.Node) {
 	a.pool.update(a.state, node)
+	a.suspects.followNode(node)
 	if !a.state.Covered(node) {
 		a.young = append(a.young, node.ID)
 	}
 }
 
-// followJob enters a job as it stands, or with sign -1 takes it out.
-func (a *Admitter) followJob(job *state.Job, sign int) {
-	switch e := a.queue.entry(job); {
-	case job.State == state.Queued && sign > 0:
-		a.queue.add(e)
+// followJob enters a job as it stands from a given time, or with sign -1 takes it out.
+func (a *Admitter) followJob(job *state.Job, sign int, at site.Time) {
+	switch e := a.entry(job); {
 	case job.State == state.Queued:
-		a.queue.remove(e)
-		a.parked.Delete(e)
+		a.followQueued(e, job, sign)
 	case job.State.Placed():
-		a.account(e, job.Placement, sign)
+		a.account(e, job.Placement, sign, at)
+		if end, sure := latestEnd(job); sure {
+			mark(a.ends, end, sign)
+		}
+		if job.State == state.Running && job.Preemptible {
+			mark(a.victims, victim{job.Priority, timed{job.Started, job.ID}}, sign)
+		}
 	}
 }
 
-// account enters a running job in the sums, or with sign -1 takes it out.
-func (a *Admitter) account(e entry, pieces []state.Piece, sign int) {
-	a.queue.charge(e.user, sign*e.size)
+func (a *Admitter) followQueued(e entry, job *state.Job, sign int) {
+	a.misfits.count(job.Demand(), sign)
+	if until, failed := backoff(job); failed {
+		mark(a.backingOff, until, sign)
+	} else if sign > 0 {
+		a.enqueue(e)
+	}
+	if sign < 0 {
+		a.queue.remove(e)
+		a.parked.Delete(parking{e, job.Demand()})
+		delete(a.hurried, e.id)
+		if a.front.id == e.id { // it may come back, and must then wait its turn
+			a.front = front{}
+		}
+	}
+}
+
+// mark enters an item in a tree, or with sign -1 takes it out.
+func mark[T any](tree *btree.BTreeG[T], item T, sign int) {
+	if sign > 0 {
+		tree.Set(item)
+	} else {
+		tree.Delete(item)
+	}
+}
+
+// account enters a running job in the sums from a given time, or with sign -1 takes it out.
+func (a *Admitter) account(e entry, pieces []state.Piece, sign int, at site.Time) {
+	a.queue.charge(e.user, sign*e.size, at)
 	a.pool.count(e.size, pieces, sign)
 	a.running.Nodes += sign * len(pieces)
 	a.running.Fewest += sign * a.state.Fewest(e.size)
@@ -111,7 +176,8 @@ func (a *Admitter) TakeOver() {
 			a.pool.edit(site.NodeID(id), func(n *node) { n.alive = false })
 		}
 	}
-	a.front, a.shortfall = front{}, shortfall{}
+	a.front = front{}
+	a.misfits.forget()
 }
 
 // Wake makes the next Plan try again although nothing has changed but the time.
@@ -121,7 +187,7 @@ func (a *Admitter) Wake() { a.awake = true }
 func (a *Admitter) SetAlive(id site.NodeID, alive bool) {
 	if a.state.Node(id) != nil {
 		a.pool.edit(id, func(n *node) { n.alive = alive })
-		a.awake = true
+		a.awake, a.changed = true, true
 	}
 }
 
@@ -149,7 +215,7 @@ func Fill(s *state.State, at site.Time) error {
 	jobs := slices.Collect(s.Jobs(state.Queued))
 	slices.SortStableFunc(jobs, func(a, b *state.Job) int { return cmp.Compare(b.Accelerators, a.Accelerators) })
 	for _, job := range jobs {
-		pieces, _ := a.pool.place(job.Accelerators, math.MaxInt-1)
+		pieces, _ := a.pool.place(job.Accelerators, a.pool.options(s, job.Demand()), job.Accelerators)
 		if !s.Place(at, &state.Start{Job: job.ID, Attempt: 1, Placement: pieces}) {
 			return fmt.Errorf("jobs: those running at the start need more than the site's %d accelerators", s.Total().Accelerators)
 		}

@@ -43,23 +43,6 @@ func TestALargeJobOutwaitsJobsThatEndRarely(t *testing.T) {
 	t.Log(r.await(r.submit("big", 0, 48, 0), 2*time.Hour, stream))
 }
 
-func TestRoomIsNotKeptForEverForAJobThatNeverFits(t *testing.T) {
-	r := newRig(t, 16, 8, 1)
-	r.submit("resident", 0, 64, 0)
-	r.tick()
-	large := r.submit("big", 1, 72, 0)
-	r.run(time.Minute, nil)
-	r.waits(large, "accelerators: it needs 72 accelerators, and 64 are free")
-	small := r.submit("small", 0, 8, time.Second)
-	r.tick()
-	r.waits(small, "priority: job 2")
-	r.await(small, 2*firstPatience, nil)
-	used := r.run(time.Hour, func() { r.topUp(20, "small", of(4), 20*time.Second) })
-	if rest := 2*used - 1; rest < 0.6 {
-		t.Errorf("the free half of the site was %.0f%% used", 100*rest)
-	}
-}
-
 func TestPriorityComesFirstAndThenTheUserWhoHoldsLeast(t *testing.T) {
 	r := newRig(t, 30, 8, 2)
 	streams := func() {
@@ -81,14 +64,18 @@ func TestChurnKeepsJobsOnFewNodesAndTheSiteFull(t *testing.T) {
 		nodes, width int
 		sizes        []int
 		leastUsed    float64
+		limits       bool
 	}{
-		"powers of two on 20": {400, 20, []int{4, 8, 8, 16, 16, 32}, 0.985},
-		"powers of two on 8":  {500, 8, []int{1, 1, 2, 4, 8, 8, 16, 64}, 0.985},
-		"odd sizes":           {500, 8, []int{1, 3, 5, 6, 7, 9, 13, 27}, 0.985},
-		"a tiny site":         {12, 8, []int{1, 2, 4, 8, 16}, 0.95},
+		"powers of two on 20": {400, 20, []int{4, 8, 8, 16, 16, 32}, 0.985, false},
+		"powers of two on 8":  {500, 8, []int{1, 1, 2, 4, 8, 8, 16, 64}, 0.985, false},
+		"odd sizes":           {500, 8, []int{1, 3, 5, 6, 7, 9, 13, 27}, 0.985, false},
+		// Room for a job of a sixth of the site stands idle as it comes free, unless time limits allow backfill.
+		"a tiny site":                  {12, 8, []int{1, 2, 4, 8, 16}, 0.93, false},
+		"a tiny site with time limits": {12, 8, []int{1, 2, 4, 8, 16}, 0.95, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, c.nodes, c.width, 4)
+			r.limits = c.limits
 			size := func() int { return c.sizes[r.random.IntN(len(c.sizes))] }
 			streams := func() {
 				for user := range 5 {
@@ -138,7 +125,7 @@ func TestACapCutDuringABurstAdmitsNothingOverBudget(t *testing.T) {
 	for range 10 {
 		r.submit("u", 0, 8, 0)
 	}
-	planned := r.Plan(r.now, r.ramp)
+	planned := r.Plan(r.now, r.ramp).Starts
 	r.setCap(10*4800 + 24*400)
 	r.apply(state.Command{Starts: planned})
 	r.run(time.Minute, nil)

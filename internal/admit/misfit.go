@@ -3,43 +3,68 @@ package admit
 import (
 	"time"
 
-	"github.com/tidwall/btree"
-
 	"splay/internal/site"
+	"splay/internal/state"
 )
 
-// MisfitGrace is how long a queued job may be too large for the site, after nodes
-// were removed or a cap was cut, before it is failed.
-const MisfitGrace = 24 * time.Hour
+const (
+	// MisfitGrace is how long a queued job may be too large for the site, after nodes
+	// were removed or a cap was cut, before it is failed.
+	MisfitGrace = 24 * time.Hour
+	misfitEvery = time.Minute
+)
 
-// shortfall is a stretch of time in which some queued job has been too large.
-type shortfall struct {
-	since site.Time
-	most  int // the largest job that would have fitted at any moment of it
+// misfits follows which queued jobs could not fit the site, even empty and with every node up.
+type misfits struct {
+	demands map[state.Demand]wanted
+	checked site.Time
 }
 
-// Misfits returns up to limit of the queued jobs that could not have fitted the
-// site, even empty and with every node up, at any call in the last MisfitGrace.
-func (a *Admitter) Misfits(now site.Time, limit int) []site.JobID {
-	s, most := &a.shortfall, a.state.Powerable()
-	s.most = max(s.most, most)
-	queued, _ := a.queue.bySize.Max()
-	parked, _ := a.parked.Max()
-	if s.since == 0 || max(queued.size, parked.size) <= s.most {
-		*s = shortfall{now, most}
+type wanted struct {
+	jobs  int
+	since site.Time // when it was first seen not to fit, or 0
+}
+
+func (m *misfits) count(d state.Demand, sign int) {
+	w := m.demands[d]
+	w.jobs += sign
+	if m.demands[d] = w; w.jobs == 0 {
+		delete(m.demands, d)
 	}
-	if now.Sub(s.since) < MisfitGrace {
+}
+
+// Misfits returns up to limit of the queued jobs that have not fitted at any check in the last MisfitGrace.
+func (a *Admitter) Misfits(now site.Time, limit int) (ids []site.JobID) {
+	m := &a.misfits
+	if now.Sub(m.checked).Abs() < misfitEvery {
 		return nil
 	}
-	var misfits []site.JobID
-	for _, tree := range [...]*btree.BTreeG[entry]{a.queue.bySize, a.parked} {
-		tree.Reverse(func(e entry) bool {
-			if e.size <= s.most || len(misfits) == limit {
-				return false
-			}
-			misfits = append(misfits, e.id)
-			return true
-		})
+	m.checked = now
+	expired := map[state.Demand]bool{}
+	for d, w := range m.demands {
+		switch {
+		case a.state.NeverFits(d) == nil:
+			w.since = 0
+		case w.since == 0:
+			w.since = now
+		case now.Sub(w.since) >= MisfitGrace:
+			expired[d] = true
+		}
+		m.demands[d] = w
 	}
-	return misfits
+	if len(expired) == 0 {
+		return nil
+	}
+	for job := range a.state.Jobs(state.Queued) {
+		if len(ids) < limit && expired[job.Demand()] {
+			ids = append(ids, job.ID)
+		}
+	}
+	return ids
+}
+
+func (m *misfits) forget() {
+	for d, w := range m.demands {
+		m.demands[d] = wanted{jobs: w.jobs}
+	}
 }

@@ -11,38 +11,54 @@ import (
 type pool struct {
 	nodes   []node // by id
 	feeders []feeder
+	groups  []*group
+	classes map[class]*group
 	total   stock
 	widest  int // the most accelerators on any node
 	alive   int
 	// headroom is the site's, in watts.
 	headroom site.Watts
+	// edition rises whenever the usable nodes change in any way but what is free on them.
+	edition uint64
 }
 
 type node struct {
-	feeder      site.FeederID
-	size, out   int // its accelerators, and how many are out of service
-	free        site.Slots
+	group       *group // nil for an id that is not in use
+	free, out   site.Slots
 	each        site.Watts // what an accelerator needs above its floor
 	open, alive bool
-	at          int // place in its feeder's byFree
+	at          int // place in its group's byFree
 }
 
 func (n *node) usable() bool { return n.open && n.alive }
 
 // stock counts over usable nodes.
 type stock struct {
-	capacity, free int
+	usable, capacity, free int
 	// nodes[n] is how many have exactly n accelerators free.
 	nodes [site.MaxAccelerators + 1]int
 }
 
-type feeder struct {
+// class is what makes nodes interchangeable.
+type class struct {
+	feeder site.FeederID
+	model  string
+	size   int // accelerators in service
+}
+
+// group is the nodes of one class.
+type group struct {
+	class
 	stock
 	byFree [site.MaxAccelerators + 1][]site.NodeID
+	each   site.Watts // the most of any of its nodes
+}
+
+type feeder struct {
+	stock
 	// kinds counts the accelerators in use by jobs of each kind.
 	kinds    [bits.UintSize + 1]int
 	alive    int
-	each     site.Watts // the most of any of its nodes
 	headroom site.Watts
 }
 
@@ -58,26 +74,42 @@ func (p *pool) update(s *state.State, record *state.Node) {
 	for len(p.nodes) <= int(record.ID) {
 		p.nodes = append(p.nodes, node{})
 	}
+	g := p.group(class{record.Feeder, record.ModelName(), h.Accelerators - record.OutOfService.Count()})
 	p.edit(record.ID, func(n *node) {
-		n.feeder, n.size, n.free, n.each = record.Feeder, h.Accelerators, record.Usable(), s.LeastWatts(h)
-		n.out = record.OutOfService.Count()
+		n.group, n.free, n.out, n.each = g, record.Usable(), record.OutOfService, s.LeastWatts(h)
 		n.open, n.alive = record.Open() && s.Covered(record), n.alive && !record.Removed && !record.Revoked
-		p.feeders[n.feeder].each = max(p.feeders[n.feeder].each, n.each)
+		g.each = max(g.each, n.each)
 	})
 	p.widest = max(p.widest, h.Accelerators)
 }
 
+func (p *pool) group(c class) *group {
+	if p.classes[c] == nil {
+		p.classes[c] = &group{class: c}
+		p.groups = append(p.groups, p.classes[c])
+	}
+	return p.classes[c]
+}
+
 func (p *pool) edit(id site.NodeID, change func(*node)) {
 	n := &p.nodes[id]
+	before := *n
 	p.index(id, -1)
 	change(n)
 	p.index(id, +1)
+	if n.group != before.group || n.usable() != before.usable() {
+		p.edition++
+	}
 }
 
 // index enters a node in the counts and lists, or with sign -1 takes it out.
 func (p *pool) index(id site.NodeID, sign int) {
 	n := &p.nodes[id]
-	f := &p.feeders[n.feeder]
+	g := n.group
+	if g == nil {
+		return
+	}
+	f := &p.feeders[g.feeder]
 	if n.alive {
 		p.alive += sign
 		f.alive += sign
@@ -86,20 +118,24 @@ func (p *pool) index(id site.NodeID, sign int) {
 		return
 	}
 	free := n.free.Count()
-	for _, s := range [...]*stock{&p.total, &f.stock} {
-		s.capacity += sign * (n.size - n.out)
+	for _, s := range [...]*stock{&p.total, &f.stock, &g.stock} {
+		s.usable += sign
+		s.capacity += sign * g.size
 		s.free += sign * free
 		s.nodes[free] += sign
 	}
-	list := f.byFree[free]
+	list := g.byFree[free]
 	if sign > 0 {
-		n.at, f.byFree[free] = len(list), append(list, id)
+		n.at, g.byFree[free] = len(list), append(list, id)
 		return
 	}
 	last := list[len(list)-1]
 	list[n.at], p.nodes[last].at = last, n.at
-	f.byFree[free] = list[:len(list)-1]
+	g.byFree[free] = list[:len(list)-1]
 }
+
+// known reports whether the pool has ever seen a node.
+func (p *pool) known(id site.NodeID) bool { return int(id) < len(p.nodes) && p.nodes[id].group != nil }
 
 // setHeadroom reads the watts that are left.
 func (p *pool) setHeadroom(s *state.State) {
@@ -112,10 +148,10 @@ func (p *pool) setHeadroom(s *state.State) {
 // take uses up a piece's accelerators and watts, or with sign -1 gives them back.
 func (p *pool) take(piece state.Piece, sign int) {
 	p.edit(piece.Node, func(n *node) {
-		n.free ^= piece.Slots
+		n.free ^= piece.Slots &^ n.out
 		watts := site.Watts(sign*piece.Slots.Count()) * n.each
 		p.headroom -= watts
-		p.feeders[n.feeder].headroom -= watts
+		p.feeders[n.group.feeder].headroom -= watts
 	})
 }
 
@@ -125,11 +161,28 @@ func (p *pool) release(pieces []state.Piece) {
 	}
 }
 
+// withhold makes what is free of the pieces look taken, at no cost in watts, and returns a function that undoes it.
+func (p *pool) withhold(pieces []state.Piece) (undo func()) {
+	var held []state.Piece
+	flip := func(piece state.Piece) { p.edit(piece.Node, func(n *node) { n.free ^= piece.Slots }) }
+	for _, piece := range pieces {
+		if piece.Slots &= p.nodes[piece.Node].free; piece.Slots != 0 {
+			flip(piece)
+			held = append(held, piece)
+		}
+	}
+	return func() {
+		for _, piece := range held {
+			flip(piece)
+		}
+	}
+}
+
 // count enters a job in its feeders' kinds, or with sign -1 takes it out.
 func (p *pool) count(size int, pieces []state.Piece, sign int) {
 	for _, piece := range pieces {
-		if int(piece.Node) < len(p.nodes) && p.nodes[piece.Node].size > 0 {
-			p.feeders[p.nodes[piece.Node].feeder].kinds[kind(size)] += sign * piece.Slots.Count()
+		if p.known(piece.Node) {
+			p.feeders[p.nodes[piece.Node].group.feeder].kinds[kind(size)] += sign * piece.Slots.Count()
 		}
 	}
 }

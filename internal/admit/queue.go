@@ -1,7 +1,9 @@
 package admit
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -11,31 +13,25 @@ import (
 
 // entry is a queued job. The zero entry is none.
 type entry struct {
-	id       site.JobID
-	size     int
-	priority int32
-	user     *user
-}
-
-type user struct {
-	name string
-	held int // accelerators
-	jobs *btree.BTreeG[entry]
-	turn turn // as it stands in queue.turns, if the user has a job queued
+	id          site.JobID
+	size        int
+	priority    int32
+	preemptible bool
+	user        *user
 }
 
 // turn is a user's claim to the next start.
 type turn struct {
 	entry
-	held int
+	use float64
 }
 
-// queue orders the waiting jobs in three ways. Every operation takes time
-// logarithmic in its length.
+// queue orders the waiting jobs in three ways. Every operation takes time logarithmic in its length.
+// A user whose next job would pass their quota has no place in turns or elders until it would not.
 type queue struct {
 	users  map[string]*user
 	turns  *btree.BTreeG[turn]
-	byAge  *btree.BTreeG[entry]
+	elders *btree.BTreeG[entry] // each user's oldest
 	bySize *btree.BTreeG[entry]
 }
 
@@ -47,12 +43,9 @@ func sooner(a, b entry) bool {
 
 func smaller(a, b entry) bool { return a.size < b.size || a.size == b.size && sooner(a, b) }
 
-// fairer puts the higher priority first, then the user who holds less, then the older job.
-func fairer(a, b turn) bool {
-	if a.priority == b.priority && a.held != b.held {
-		return a.held < b.held
-	}
-	return sooner(a.entry, b.entry)
+// fairness puts the higher priority first, then the user who uses less, then the older job.
+func fairness(a, b turn) int {
+	return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(a.use, b.use), cmp.Compare(a.id, b.id))
 }
 
 func newTree[T any](less func(a, b T) bool) *btree.BTreeG[T] {
@@ -60,54 +53,80 @@ func newTree[T any](less func(a, b T) bool) *btree.BTreeG[T] {
 }
 
 func newQueue() queue {
-	return queue{map[string]*user{}, newTree(fairer), newTree(older), newTree(smaller)}
+	return queue{map[string]*user{}, newTree(func(a, b turn) bool { return fairness(a, b) < 0 }), newTree(older), newTree(smaller)}
 }
 
-func (q *queue) entry(job *state.Job) entry {
+func (q *queue) entry(s *state.State, job *state.Job) entry {
 	u := q.users[job.User]
 	if u == nil {
-		u = &user{name: job.User, jobs: newTree(sooner)}
+		u = &user{name: job.User, quota: s.Allowance(job.User).Accelerators, jobs: newTree(sooner), byAge: newTree(older)}
 		q.users[job.User] = u
 	}
-	return entry{job.ID, job.Accelerators, job.Priority, u}
+	return entry{job.ID, job.Accelerators, job.Priority, job.Preemptible, u}
 }
 
 func (q *queue) add(e entry) {
-	q.byAge.Set(e)
+	if !e.preemptible { // one that came to the front by age alone would be preempted at once
+		e.user.byAge.Set(e)
+	}
 	q.bySize.Set(e)
 	e.user.jobs.Set(e)
 	q.rank(e.user)
 }
 
 func (q *queue) remove(e entry) {
-	q.byAge.Delete(e)
 	q.bySize.Delete(e)
+	e.user.byAge.Delete(e)
 	e.user.jobs.Delete(e)
 	q.rank(e.user)
 }
 
-func (q *queue) has(e entry) bool {
-	_, found := q.byAge.Get(e)
-	return found
+// ready reports whether a job is queued, and within its user's quota.
+func (q *queue) ready(e entry) bool {
+	if e.id == 0 {
+		return false
+	}
+	_, found := e.user.jobs.Get(e)
+	return found && e.user.affords(e.size)
 }
 
-// charge adds to the accelerators that a user holds.
-func (q *queue) charge(u *user, accelerators int) {
-	u.held += accelerators
+// charge adds to the accelerators that a user holds, from a given time.
+func (q *queue) charge(u *user, accelerators int, at site.Time) {
+	u.charge(accelerators, at)
 	q.rank(u)
 }
 
+// renew brings the users' recent use up to date.
+func (q *queue) renew(now site.Time) {
+	for _, t := range q.turns.Items() {
+		q.charge(t.user, 0, now)
+	}
+}
+
 func (q *queue) rank(u *user) {
-	first, waiting := u.jobs.Min()
-	next := turn{first, u.held}
-	if next == u.turn {
+	var next turn
+	if first, waiting := u.jobs.Min(); waiting && u.affords(first.size) {
+		next = turn{first, u.use()}
+	}
+	elder, _ := u.byAge.Min()
+	if !u.affords(elder.size) {
+		elder = entry{}
+	}
+	replace(q.turns, &u.turn, next)
+	replace(q.elders, &u.elder, elder)
+}
+
+// replace swaps one item of a tree for another. The zero item is none.
+func replace[T comparable](tree *btree.BTreeG[T], held *T, next T) {
+	var nothing T
+	if next == *held {
 		return
 	}
-	if u.turn.id != 0 {
-		q.turns.Delete(u.turn)
+	if *held != nothing {
+		tree.Delete(*held)
 	}
-	if u.turn = next; waiting {
-		q.turns.Set(next)
+	if *held = next; next != nothing {
+		tree.Set(next)
 	}
 }
 
@@ -117,28 +136,27 @@ func (q *queue) fairest() entry {
 }
 
 func (q *queue) oldest() entry {
-	e, _ := q.byAge.Min()
+	e, _ := q.elders.Min()
 	return e
 }
 
-// maxSizes bounds how many sizes of job one search for a filler looks at.
-const maxSizes = 64
-
-// filler returns the fairest among the first jobs of each size up to most.
-func (q *queue) filler(most int) entry {
-	var best turn
-	for size, tried := 1, 0; size <= most && tried < maxSizes; tried++ {
-		found := q.firstFrom(size)
-		if found.id == 0 || found.size > most {
-			break
-		}
-		if t := (turn{found, found.user.held}); best.id == 0 || fairer(t, best) {
-			best = t
-		}
-		size = found.size + 1
-	}
-	return best.entry
+// first returns the first few jobs of each user, the fairest first.
+func (q *queue) first() (first []turn) {
+	depth := max(1, lookDepth/max(1, q.turns.Len()))
+	q.turns.Scan(func(t turn) bool {
+		end := len(first) + depth
+		t.user.jobs.Scan(func(e entry) bool {
+			first = append(first, turn{e, t.use})
+			return len(first) < end
+		})
+		return len(first) < lookDepth
+	})
+	slices.SortFunc(first, fairness)
+	return first
 }
+
+// maxSizes bounds how many sizes of job one search looks at.
+const maxSizes = 64
 
 // largest returns the first job of the largest size up to most that has one of
 // at least the given priority.
@@ -152,7 +170,7 @@ func (q *queue) largest(most int, priority int32) entry {
 		if last.id == 0 {
 			break
 		}
-		if first := q.firstFrom(last.size); first.priority >= priority {
+		if first := q.firstFrom(last.size); first.priority >= priority && q.ready(first) {
 			return first
 		}
 		most = last.size - 1

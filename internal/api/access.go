@@ -23,14 +23,16 @@ var (
 
 // allowed says who may make each call. One that is not here is for operators.
 var allowed = map[string][]auth.Role{
-	pb.SplaySubmitProcedure:    users,
-	pb.SplayCancelJobProcedure: users,
-	pb.SplayReadLogsProcedure:  users,
+	pb.SplaySubmitProcedure:     users,
+	pb.SplayCancelJobProcedure:  users,
+	pb.SplayCancelJobsProcedure: users,
+	pb.SplayReadLogsProcedure:   users,
 
 	pb.SplayListJobsProcedure:       viewers,
 	pb.SplayGetJobProcedure:         viewers,
 	pb.SplayWaitJobProcedure:        viewers,
 	pb.SplayListOffsetsProcedure:    viewers,
+	pb.SplayListQuotasProcedure:     viewers,
 	pb.SplayListEnergyProcedure:     viewers,
 	pb.SplayListNodesProcedure:      viewers,
 	pb.SplayListGrantsProcedure:     viewers,

@@ -44,14 +44,14 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 	s := start(t)
 	const (
 		anyone = "ListControllers WhoAmI"
-		seeing = anyone + " ListJobs GetJob WaitJob ListOffsets ListEnergy ListNodes ListGrants GetSite GetRoom GetCoherence ListCapChanges ListAllocators"
+		seeing = anyone + " ListJobs GetJob WaitJob ListOffsets ListQuotas ListEnergy ListNodes ListGrants GetSite GetRoom GetCoherence ListCapChanges ListAllocators"
 	)
 	methods := pb.File_splay_v1_splay_proto.Services().Get(0).Methods()
 	for token, calls := range map[string]string{
 		"":                                  "",
 		must(auth.New()).Sign(auth.Founder): "",
 		s.Cluster.Sign(auth.NewClaims(auth.Viewer, "v")):   seeing,
-		s.Cluster.Sign(auth.NewClaims(auth.User, "u")):     seeing + " Submit CancelJob ReadLogs",
+		s.Cluster.Sign(auth.NewClaims(auth.User, "u")):     seeing + " Submit CancelJob CancelJobs ReadLogs",
 		s.Cluster.Sign(auth.NewClaims(auth.Enroller, "e")): anyone + " Enrol",
 		s.Cluster.Sign(auth.NodeClaims(1)):                 anyone + " Enrol GetTask Adopt",
 	} {

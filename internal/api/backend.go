@@ -106,6 +106,7 @@ var refusalCodes = map[state.Code]connect.Code{
 	state.NeverFits: connect.CodeFailedPrecondition,
 	state.NotFound:  connect.CodeNotFound,
 	state.Conflict:  connect.CodeFailedPrecondition,
+	state.Forbidden: connect.CodePermissionDenied,
 	state.Full:      connect.CodeResourceExhausted,
 }
 

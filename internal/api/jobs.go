@@ -33,7 +33,7 @@ func (s *service) Submit(ctx context.Context, q *pb.SubmitRequest) (*pb.SubmitRe
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.submit(ctx, &state.Submit{Spec: spec, Key: q.GetIdempotencyKey()})
+	result, err := s.submit(ctx, &state.Submit{Spec: spec, Key: q.GetIdempotencyKey(), Array: q.GetArray()})
 	if err != nil {
 		return nil, err
 	}
@@ -85,8 +85,12 @@ func (s *service) ListJobs(ctx context.Context, q *pb.ListJobsRequest) (*pb.List
 	if response, ok := fromLeader(ctx, s, pb.SplayClient.ListJobs, q); ok {
 		return response, nil
 	}
-	states := each(q.GetStates(), func(wanted pb.JobState) state.JobState { return state.JobState(wanted) })
-	v, jobs, next, err := s.pageOfJobs(ctx, q.GetConsistency(), q, state.Query{User: q.GetUser(), States: states, Newest: q.GetNewestFirst()})
+	query, err := queryOf(callerOf(ctx), q.GetUser(), q.GetStates(), q.GetFilter())
+	if err != nil {
+		return nil, err
+	}
+	query.Newest = q.GetNewestFirst()
+	v, jobs, next, err := s.pageOfJobs(ctx, q.GetConsistency(), q, query)
 	if err != nil {
 		return nil, err
 	}
@@ -245,6 +249,7 @@ func jobOf(job *state.Job, news controller.JobNews) *pb.Job {
 		Id: uint64(job.ID), User: job.User, Spec: publicSpec(&job.Spec), State: pb.JobState(job.State), Reason: reason,
 		Submitted: date(job.Submitted), Started: date(job.Started), Ended: date(job.Ended),
 		Attempt: job.Attempt, ExitCode: job.ExitCode, Nodes: uint32(len(job.Placement)), EnergyJ: float64(job.Joules + news.Joules),
+		Array: uint64(job.Array), ArrayIndex: job.Index, Preemptions: uint32(job.Preemptions),
 		Gang: job.Gang,
 	}
 }

@@ -23,8 +23,9 @@ func TestAJobRunsToItsEnd(t *testing.T) {
 	s := start(t)
 	ada := s.Client(auth.NewClaims(auth.User, "ada"), s.Follower())
 	spec := &pb.JobSpec{
-		Name: s.Short, Gpus: 1, Priority: 3, Command: []string{"train", "é"}, Env: map[string]string{"A": "b"}, Dir: "/srv", TimeLimitS: 90.5, Retries: 2,
+		Name: s.Short, Gpus: 1, Priority: -3, Command: []string{"train", "é"}, Env: map[string]string{"A": "b"}, Dir: "/srv", TimeLimitS: 90.5, Retries: 2,
 		Labels: map[string]string{"team": "x"}, Simulated: &pb.Simulated{PeriodS: 2.5, WorkS: 1},
+		Nodes: 1, Cpus: 1.5, MemoryBytes: 1 << 30, PowerPriority: -1, Preemptible: true, GraceS: 30, RequeueAfterS: 60,
 	}
 	id := submit(t, ada, spec)
 	eventually(t, "the job ends", func() bool {
@@ -65,14 +66,23 @@ func TestBadJobsAreRefusedByName(t *testing.T) {
 	s := start(t)
 	c := s.Client(auth.Founder, s.Leader())
 	for field, spec := range map[string]*pb.JobSpec{
-		"gpus":         nil,
-		"time_limit_s": {Gpus: 1, TimeLimitS: math.NaN()},
-		"priority":     {Gpus: 1, Priority: 5000},
-		"name":         {Gpus: 1, Name: "\x1b[2J"},
-		"env":          {Gpus: 1, Env: map[string]string{"A=B": ""}},
-		"duty":         {Gpus: 1, Simulated: &pb.Simulated{Duty: 7}},
-		"labels":       {Gpus: 1, Labels: map[string]string{"simulated.duty": "7"}},
-		"the limit is": {Gpus: 1, Command: []string{strings.Repeat("x", 100_000)}},
+		"gpus":            nil,
+		"time_limit_s":    {Gpus: 1, TimeLimitS: math.NaN()},
+		"priority":        {Gpus: 1, Priority: 5000},
+		"grace":           {Gpus: 1, GraceS: 60, TimeLimitS: 60},
+		"grace_s":         {Gpus: 1, GraceS: 1e9},
+		"requeue_after_s": {Gpus: 1, RequeueAfterS: 1},
+		"cpus":            {Gpus: 1, Cpus: math.Inf(1)},
+		"memory":          {Gpus: 1, MemoryBytes: 64},
+		"nodes":           {Gpus: 1, Nodes: 2},
+		"split":           {Gpus: 2, Nodes: 2, Split: true},
+		"model":           {Gpus: 1, Model: "-"},
+		"power priority":  {Gpus: 1, PowerPriority: 5000},
+		"name":            {Gpus: 1, Name: "\x1b[2J"},
+		"env":             {Gpus: 1, Env: map[string]string{"A=B": ""}},
+		"duty":            {Gpus: 1, Simulated: &pb.Simulated{Duty: 7}},
+		"labels":          {Gpus: 1, Labels: map[string]string{"simulated.duty": "7"}},
+		"the limit is":    {Gpus: 1, Command: []string{strings.Repeat("x", 100_000)}},
 	} {
 		refused(t, errOf(c.Submit(t.Context(), &pb.SubmitRequest{Spec: spec})), connect.CodeInvalidArgument, field)
 	}

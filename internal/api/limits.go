@@ -22,7 +22,7 @@ const (
 type kind int
 
 const (
-	submitting kind = iota // Submit and CancelJob
+	submitting kind = iota // Submit, CancelJob and CancelJobs
 	managing               // every other change, and Backup
 	reading
 	waiting  // WaitJob, which is cheap and long
@@ -44,7 +44,7 @@ var limits = [kinds]struct {
 }
 
 const (
-	// nodePerSecond is the rate for a node, which asks only as it starts a task.
+	// nodePerSecond is the rate for a node, which asks only about its own tasks.
 	nodePerSecond = 200
 
 	// poolBytes bounds the weight of the calls under way in one pool. A call weighs what
@@ -58,7 +58,7 @@ const (
 
 func kindOf(spec connect.Spec) kind {
 	switch {
-	case spec.Procedure == pb.SplaySubmitProcedure || spec.Procedure == pb.SplayCancelJobProcedure:
+	case spec.Procedure == pb.SplaySubmitProcedure || spec.Procedure == pb.SplayCancelJobProcedure || spec.Procedure == pb.SplayCancelJobsProcedure:
 		return submitting
 	case spec.Procedure == pb.SplayWaitJobProcedure:
 		return waiting

@@ -196,6 +196,12 @@ func (m series) site(replicated *state.State, n news) {
 	for s := state.Queued; s <= state.Cancelled; s++ {
 		m.with("state", s.String()).gauge("jobs", "Jobs that are remembered.", float64(replicated.Count(s)))
 	}
+	const stuck = "Jobs that have a long-silent node, have outstayed their grace period, or are possibly hung."
+	m.with("why", "silent").gauge("jobs_stuck", stuck, float64(n.Stuck.Silent))
+	m.with("why", "stopping").gauge("jobs_stuck", stuck, float64(n.Stuck.Stopping))
+	m.with("why", "hung").gauge("jobs_stuck", stuck, float64(n.Stuck.Hung))
+	m.gauge("nodes_set_aside", "Nodes that splay has drained for a time because jobs fail on them.", float64(n.Stuck.Aside))
+	m.gauge("queue_blocked_seconds", "How long room has been kept for a job with no time limit to say when it will fit.", n.Stuck.Blocked.Seconds())
 	oldest := 0.0
 	for job := range replicated.Jobs(state.Queued) {
 		oldest = n.age(job.Submitted)

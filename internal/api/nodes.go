@@ -109,7 +109,7 @@ func nodeOf(node *state.Node) *pb.Node {
 	m := &pb.Node{
 		Id: uint32(node.ID), Name: node.Name, Address: node.Address, Feeder: uint32(node.Feeder), Hardware: pb.HardwareOf(node.Hardware),
 		Reason: node.Reason, FreeGpus: uint32(node.Usable().Count()), FloorW: float64(node.Hardware.NodeFloor()),
-		OutOfService: indexes(node.OutOfService), Mode: pb.NodeMode(node.Mode),
+		OutOfService: indexes(node.OutOfService), Model: node.ModelName(), AsideUntil: date(node.Aside.Until), Mode: pb.NodeMode(node.Mode),
 	}
 	if m.GetReason() == "" && node.OutOfService != 0 {
 		m.Reason = "accelerator " + strings.Trim(fmt.Sprint(m.GetOutOfService()), "[]") + " out of service; the agent's log says why"
@@ -205,7 +205,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	}
 	result, err := s.propose(ctx, state.Command{Enrol: &state.NodeSpec{
 		Name: q.GetName(), Address: q.GetAddress(), Feeder: site.FeederID(q.GetFeeder()), Hardware: q.GetHardware().Site(), Proof: proof,
-		OutOfService: out, Mode: site.Mode(q.GetMode()),
+		OutOfService: out, Model: q.GetModel(), Mode: site.Mode(q.GetMode()),
 	}})
 	if err != nil {
 		return nil, err

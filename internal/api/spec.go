@@ -2,6 +2,7 @@ package api
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -50,9 +51,25 @@ func specOf(m *pb.JobSpec, user string) (state.Spec, error) {
 		Name: m.GetName(), User: user, Priority: m.GetPriority(), Accelerators: int(m.GetGpus()),
 		Command: m.GetCommand(), Env: m.GetEnv(), Dir: m.GetDir(), Labels: m.GetLabels(),
 		TimeLimit: pb.Duration(m.GetTimeLimitS()), Retries: int(m.GetRetries()),
+		Shape: state.Even, Nodes: int(m.GetNodes()), Model: m.GetModel(),
+		MilliCPUs: int64(math.Round(1000 * m.GetCpus())), MemoryBytes: int64(min(m.GetMemoryBytes(), math.MaxInt64)),
+		Preemptible: m.GetPreemptible(), Grace: pb.Duration(m.GetGraceS()), RequeueAfter: pb.Duration(m.GetRequeueAfterS()),
 	}
-	if err := (number{"spec.time_limit_s", &m.TimeLimitS, 0.001, 100 * year}).check(); err != nil {
-		return spec, err
+	if m.GetSplit() {
+		spec.Shape = state.Split
+	}
+	if m.GetPowerPriority() != m.GetPriority() {
+		spec.PowerPriority = new(m.GetPowerPriority())
+	}
+	for _, field := range []number{
+		{"spec.time_limit_s", &m.TimeLimitS, 0.001, 100 * year},
+		{"spec.grace_s", &m.GraceS, 0.001, state.MaxGrace.Seconds()},
+		{"spec.requeue_after_s", &m.RequeueAfterS, state.MinRequeueAfter.Seconds(), year},
+		{"spec.cpus", &m.Cpus, state.MinMilliCPUs / 1000.0, 100_000},
+	} {
+		if err := field.check(); err != nil {
+			return spec, err
+		}
 	}
 	for name := range spec.Labels {
 		if strings.HasPrefix(name, simulatedPrefix) {
@@ -80,6 +97,9 @@ func publicSpec(spec *state.Spec) *pb.JobSpec {
 	return &pb.JobSpec{
 		Name: spec.Name, Gpus: uint32(spec.Accelerators), Priority: spec.Priority,
 		TimeLimitS: spec.TimeLimit.Seconds(), Retries: uint32(spec.Retries),
+		Split: spec.Shape != state.Even, Nodes: uint32(spec.Nodes), Model: spec.Model,
+		Cpus: float64(spec.MilliCPUs) / 1000, MemoryBytes: uint64(spec.MemoryBytes), PowerPriority: spec.PriorityForWatts(),
+		Preemptible: spec.Preemptible, GraceS: spec.Grace.Seconds(), RequeueAfterS: spec.RequeueAfter.Seconds(),
 	}
 }
 

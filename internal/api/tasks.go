@@ -36,7 +36,7 @@ func (s *service) GetTask(ctx context.Context, q *pb.GetTaskRequest) (*pb.GetTas
 	if v.State.QueueHeld() && job.State == state.Running {
 		return nil, connect.NewError(connect.CodeUnavailable, "no task starts after a restore until an operator runs `splay release`")
 	}
-	response := &pb.GetTaskResponse{User: job.User, Spec: wholeSpec(&job.Spec)}
+	response := &pb.GetTaskResponse{User: job.User, Spec: wholeSpec(&job.Spec), Array: uint64(job.Array), ArrayIndex: job.Index, Abandoned: job.Abandoned}
 	if first := v.State.Node(job.Placement[0].Node); first != nil {
 		response.MasterAddr, _, _ = net.SplitHostPort(first.Address) // a simulated node has no address
 	}

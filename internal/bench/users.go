@@ -137,7 +137,8 @@ func (u *users) submit(api *client.Client, job *scenario.Job) {
 		return response, err
 	}
 	response, err := insist(u.ctx, submit, &pb.SubmitRequest{
-		Spec: &pb.JobSpec{Name: job.Name, Gpus: uint32(g.Accelerators), Priority: g.Priority}, User: g.User, IdempotencyKey: job.Name,
+		Spec: &pb.JobSpec{Name: job.Name, Gpus: uint32(g.Accelerators), Priority: g.Priority, PowerPriority: g.Priority, Split: true},
+		User: g.User, IdempotencyKey: job.Name,
 	})
 	u.note(func(now time.Duration) {
 		if err != nil {

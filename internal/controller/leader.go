@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -22,6 +23,7 @@ const (
 	// crowd jobs onto the first few.
 	rollCall   = 200 * time.Millisecond
 	steerEvery = 400 * time.Millisecond
+	watchEvery = 500 * time.Millisecond
 	// energyEvery is how often each running job's energy is written down.
 	energyEvery = time.Minute
 	// maxBatch bounds the items of one of the leader's commands.
@@ -43,21 +45,29 @@ type leader struct {
 	energy    []state.Energy
 	unmetered float64 // jobs owed a turn
 
+	silence silence
+	pulses  map[site.JobID]pulse
+	stuck   Stuck
+
 	enforceLag time.Duration // of the slowest node
 
-	admitFrom, nextPlan, nextSteer mono.Time
+	admitFrom, nextPlan, nextSteer, nextWatch mono.Time
 }
 
 func newLeader(c *Controller) *leader {
 	l := &leader{
 		Controller: c, planner: scatter.New(), site: telemetry.New(),
 		deadlines: btree.NewBTreeGOptions(deadline.less, btree.Options{NoLocks: true}),
-		admitFrom: c.now.Add(rollCall), nextPlan: c.now, nextSteer: c.now,
+		admitFrom: c.now.Add(rollCall), nextPlan: c.now, nextSteer: c.now, nextWatch: c.now,
+		silence: newSilence(), pulses: map[site.JobID]pulse{},
 	}
 	c.admitter.TakeOver()
 	c.ramp.TakeOver()
 	for job := range c.state.Jobs(state.Running, state.Stopping) {
 		l.track(job, job.Joules)
+		for _, piece := range job.Placement {
+			l.silence.begin(piece.Node, c.now) // until it is heard
+		}
 	}
 	return l
 }
@@ -70,6 +80,9 @@ func (l *leader) track(job *state.Job, written int64) {
 	if job.Lingering {
 		l.lingering = append(l.lingering, job.ID)
 	}
+	if job.Abandoned {
+		l.silence.abandoned[job.ID] = l.now
+	}
 	if job.TimeLimit > 0 && job.State == state.Running {
 		l.deadlines.Set(deadlineOf(job))
 	}
@@ -77,6 +90,11 @@ func (l *leader) track(job *state.Job, written int64) {
 
 // follow takes what a command changed.
 func (l *leader) follow(changes state.Changes) {
+	for _, node := range changes.Nodes {
+		if node.Revoked {
+			l.silence.begin(node.ID, l.now)
+		}
+	}
 	for _, change := range changes.Jobs {
 		job := change.New
 		switch {
@@ -85,6 +103,10 @@ func (l *leader) follow(changes state.Changes) {
 		case ceased(change):
 			l.meter(job.ID, l.site.End(job.ID))
 			l.planner.Ended(job.ID)
+			delete(l.pulses, job.ID)
+			delete(l.silence.abandoned, job.ID)
+		case job.Abandoned && placed(job) && !change.Old.Abandoned:
+			l.silence.abandoned[job.ID] = l.now
 		case job.Lingering && !change.Old.Lingering:
 			l.lingering = append(l.lingering, job.ID)
 		}
@@ -109,13 +131,15 @@ func (l *leader) followMode(id site.NodeID) {
 func (l *leader) hear(news *allocator.News) {
 	for _, id := range news.Alive {
 		l.admitter.SetAlive(id, true)
-		if node := l.state.Node(id); node != nil {
+		if node := l.state.Node(id); node != nil && !node.Revoked {
+			l.silence.end(id)
 			h := &node.Hardware
 			l.enforceLag = max(l.enforceLag, h.SensorLag+h.SensorAverage/2+h.Actuation)
 		}
 	}
 	for _, id := range news.Silent {
 		l.admitter.SetAlive(id, false)
+		l.silence.begin(id, l.now)
 	}
 	if len(news.Changes) > 0 {
 		l.post(&state.Command{Recounts: news.Changes})
@@ -148,17 +172,18 @@ func (l *leader) observe(t *wire.Telemetry) {
 	l.ramp.Observe(t)
 	for i := range t.Reports {
 		l.planner.Report(now, t.Feeder, &t.Reports[i])
+		l.takePulse(&t.Reports[i])
 	}
 }
 
-// admit proposes the next batch of starts. With only one under way at a time,
+// admit proposes the next batch of starts or preemptions. With only one under way at a time,
 // each is planned on the very state that it will be applied to.
 func (l *leader) admit() {
 	if l.starting || l.now < l.admitFrom || l.state.QueueHeld() {
 		return
 	}
 	now := l.Time(l.now)
-	starts := l.admitter.Plan(now, func(job *state.Job, placement []state.Piece) bool {
+	plan := l.admitter.Plan(now, func(job *state.Job, placement []state.Piece) bool {
 		candidate := l.rampJob(job, placement)
 		if !l.ramp.Fits(now, candidate) {
 			return false
@@ -166,13 +191,14 @@ func (l *leader) admit() {
 		l.ramp.Started(now, candidate)
 		return true
 	})
-	if len(starts) == 0 {
+	if plan.Empty() {
 		return
 	}
 	l.starting = true
-	l.enqueue(&proposal{command: state.Command{Starts: starts}, duty: true, deadline: l.now.Add(Timeout), done: func(state.Result, error) {
+	command := state.Command{Starts: plan.Starts, Preemptions: plan.Preemptions}
+	l.enqueue(&proposal{command: command, duty: true, deadline: l.now.Add(Timeout), done: func(state.Result, error) {
 		l.starting = false
-		for _, start := range starts {
+		for _, start := range plan.Starts {
 			if !whole(l.state.Job(start.Job)) {
 				l.ramp.Ended(now, start.Job)
 			}
@@ -190,6 +216,10 @@ func (l *leader) tend() {
 	l.meterSome()
 	if misfits := l.admitter.Misfits(now, maxBatch); len(misfits) > 0 && !l.state.QueueHeld() {
 		l.post(&state.Command{Misfits: misfits})
+	}
+	if l.now >= l.nextWatch {
+		l.nextWatch = l.now.Add(watchEvery - telemetry.Interval/2)
+		l.watch(now)
 	}
 	if l.now >= l.nextPlan {
 		l.nextPlan = l.now.Add(scatter.Interval - telemetry.Interval/2)
@@ -272,7 +302,7 @@ func (l *leader) why(job *state.Job, report *wire.Report) string {
 		return "restore: its nodes stay at their floors until an operator runs `splay cap confirm`"
 	}
 	if job.State == state.Queued {
-		return l.admitter.Why(job)
+		return l.admitter.Why(l.Time(l.now), job)
 	}
 	if !job.State.Placed() {
 		return ""
@@ -284,6 +314,8 @@ func (l *leader) why(job *state.Job, report *wire.Report) string {
 		node := l.state.Node(piece.Node)
 		switch {
 		case node == nil || !node.Holds(job.ID, job.Attempt) || l.admitter.Alive(node.ID) && !node.Revoked:
+		case job.Abandoned && job.RequeueAfter > 0:
+			return fmt.Sprintf("waiting up to %v for its task on node %s, which is silent, to time itself out", job.RequeueAfter/2+timeoutSlack, node.Name)
 		case job.State == state.Stopping:
 			return fmt.Sprintf("waiting for node %s, which is silent, to confirm that its task has ended; if it is powered off, remove it", node.Name)
 		default:
@@ -291,9 +323,9 @@ func (l *leader) why(job *state.Job, report *wire.Report) string {
 		}
 	}
 	if job.State == state.Stopping {
-		return fmt.Sprintf("waiting for %d of its %d tasks to end", job.Tasks, len(job.Placement))
+		return fmt.Sprintf("waiting for %d of its %d tasks to end: %s", job.Tasks, len(job.Placement), job.Reason)
 	}
-	return l.whySlow(job, report)
+	return cmp.Or(l.whyHung(job, report), l.whySlow(job, report))
 }
 
 // whySlow names the cap of the job's tightest feeder, or else the limit on its first node.

@@ -151,9 +151,10 @@ func placed(job *state.Job) bool { return job != nil && job.State.Placed() }
 
 // whole reports whether all of a job is running. The ramp counts no other: a
 // gang's accelerators come free piece by piece, and the jobs that take them must
-// not be paced by the swing of one that is already going.
+// not be paced by the swing of one that is already going. A preempted job may draw
+// to the end of its grace period, and the urgent job then only takes its place.
 func whole(job *state.Job) bool {
-	return job != nil && (job.State == state.Running || job.Lingering) && job.Tasks == len(job.Placement)
+	return job != nil && (job.State == state.Running || job.Lingering || job.Preempted && job.State == state.Stopping) && job.Tasks == len(job.Placement)
 }
 
 func began(c state.JobChange) bool  { return !placed(c.Old) && placed(c.New) }

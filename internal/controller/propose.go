@@ -61,6 +61,9 @@ type proposal struct {
 // controller keeps the command.
 func (c *Controller) Propose(now mono.Time, command *state.Command, done func(state.Result, error)) {
 	c.now = now
+	if c.outdated(command) != 0 {
+		command = command.Plain()
+	}
 	switch refusal := command.Check(); {
 	case refusal != nil:
 		done(state.Result{Refusal: refusal}, nil)
@@ -73,10 +76,20 @@ func (c *Controller) Propose(now mono.Time, command *state.Command, done func(st
 	default:
 		p := &proposal{command: *command, deadline: now.Add(Timeout), done: done}
 		if cancel := command.Cancel; cancel != nil {
-			p.command.Cancel = &state.Cancel{Job: cancel.Job, Linger: c.ramp.Stops(c.Time(now), []site.JobID{cancel.Job}) == 0}
+			p.command.Cancel = new(c.paced(*cancel))
+		}
+		p.command.Cancels = nil
+		for _, cancel := range command.Cancels {
+			p.command.Cancels = append(p.command.Cancels, c.paced(cancel))
 		}
 		c.enqueue(p)
 	}
+}
+
+// paced lets a cancelled job linger if stopping it now would make the site's draw fall too fast.
+func (c *Controller) paced(cancel state.Cancel) state.Cancel {
+	cancel.Linger = c.ramp.Stops(c.Time(c.now), []site.JobID{cancel.Job}) == 0
+	return cancel
 }
 
 func (c *Controller) stranded() bool {

@@ -131,6 +131,7 @@ type SiteNews struct {
 	Unit site.Watts
 	// Alive counts the nodes that some controller hears.
 	Alive int
+	Stuck Stuck
 }
 
 // SiteNews returns the leader's news of the site, or false on another controller.
@@ -138,5 +139,5 @@ func (c *Controller) SiteNews() (SiteNews, bool) {
 	if c.lead == nil {
 		return SiteNews{}, false
 	}
-	return SiteNews{c.lead.site.Picture(), c.lead.planner.View(), c.ramp.Unit(), c.lead.admitter.AliveNodes()}, true
+	return SiteNews{c.lead.site.Picture(), c.lead.planner.View(), c.ramp.Unit(), c.lead.admitter.AliveNodes(), c.lead.stuck}, true
 }

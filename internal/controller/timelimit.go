@@ -26,8 +26,7 @@ func (a deadline) less(b deadline) bool {
 }
 
 func deadlineOf(job *state.Job) deadline {
-	const century = 100 * 365 * 24 * time.Hour // keeps the sum from overflowing
-	return deadline{job.CountedFrom().Add(min(job.TimeLimit, century)), state.Overrun{Job: job.ID, Attempt: job.Attempt}}
+	return deadline{job.CountedFrom().Add(job.WarnAfter()), state.Overrun{Job: job.ID, Attempt: job.Attempt}}
 }
 
 // ledTime is what a controller knows of the site time under the latest leader.

@@ -6,10 +6,13 @@ declare namespace pb {
     ListJobs: [ListJobsRequest, ListJobsResponse];
     GetJob: [GetJobRequest, GetJobResponse];
     CancelJob: [CancelJobRequest, CancelJobResponse];
+    CancelJobs: [CancelJobsRequest, CancelJobsResponse];
     WaitJob: [WaitJobRequest, WaitJobResponse];
     ReadLogs: [ReadLogsRequest, ReadLogsResponse];
     ListOffsets: [ListOffsetsRequest, ListOffsetsResponse];
     ListEnergy: [ListEnergyRequest, ListEnergyResponse];
+    SetQuota: [SetQuotaRequest, SetQuotaResponse];
+    ListQuotas: [ListQuotasRequest, ListQuotasResponse];
     GetTask: [GetTaskRequest, GetTaskResponse];
     Adopt: [AdoptRequest, AdoptResponse];
     GetRoom: [GetRoomRequest, GetRoomResponse];
@@ -41,14 +44,16 @@ declare namespace pb {
     RevokeToken: [RevokeTokenRequest, RevokeTokenResponse];
     WhoAmI: [WhoAmIRequest, WhoAmIResponse];
   }
-  interface SubmitRequest { spec?: JobSpec; idempotency_key: string; user: string; }
+  interface SubmitRequest { spec?: JobSpec; idempotency_key: string; user: string; array: Array<number>; }
   interface SubmitResponse { id: string; duplicate: boolean; }
-  interface ListJobsRequest { consistency: string; states: Array<string>; user: string; page_size: number; page_token: string; newest_first: boolean; }
+  interface ListJobsRequest { consistency: string; states: Array<string>; user: string; page_size: number; page_token: string; newest_first: boolean; filter?: JobFilter; }
   interface ListJobsResponse { freshness?: Freshness; jobs: Array<Job>; next_page_token: string; }
   interface GetJobRequest { consistency: string; id: string; }
   interface GetJobResponse { freshness?: Freshness; job?: Job; placement: Array<Placement>; events: Array<Event>; rhythm?: Rhythm; offset?: Offset; }
   interface CancelJobRequest { id: string; }
   interface CancelJobResponse { state: string; }
+  interface CancelJobsRequest { user: string; states: Array<string>; filter?: JobFilter; }
+  interface CancelJobsResponse { ids: Array<string>; more: boolean; }
   interface WaitJobRequest { id: string; while_state: string; timeout_s: number; }
   interface WaitJobResponse { freshness?: Freshness; job?: Job; }
   interface ReadLogsRequest { id: string; rank: number; attempt: number; offset: string; node: number; }
@@ -57,8 +62,12 @@ declare namespace pb {
   interface ListOffsetsResponse { freshness?: Freshness; offsets: Array<Offset>; next_page_token: string; }
   interface ListEnergyRequest { consistency: string; page_size: number; page_token: string; }
   interface ListEnergyResponse { freshness?: Freshness; users: Array<UserEnergy>; next_page_token: string; }
+  interface SetQuotaRequest { user: string; gpus?: number; priority?: number; power_priority?: number; reset_others: boolean; }
+  interface SetQuotaResponse { quota?: Quota; }
+  interface ListQuotasRequest { consistency: string; page_size: number; page_token: string; }
+  interface ListQuotasResponse { freshness?: Freshness; quotas: Array<Quota>; next_page_token: string; }
   interface GetTaskRequest { job: string; attempt: number; }
-  interface GetTaskResponse { user: string; spec?: JobSpec; master_addr: string; }
+  interface GetTaskResponse { user: string; spec?: JobSpec; master_addr: string; array: string; array_index: number; abandoned: boolean; }
   interface AdoptRequest { work: Array<Work>; overdue: boolean; }
   interface AdoptResponse { tasks: Array<AdoptedTask>; }
   interface GetRoomRequest { }
@@ -67,7 +76,7 @@ declare namespace pb {
   interface ListNodesResponse { freshness?: Freshness; nodes: Array<Node>; next_page_token: string; }
   interface ListGrantsRequest { consistency: string; node: string; page_size: number; page_token: string; }
   interface ListGrantsResponse { freshness?: Freshness; grants: Array<Grant>; next_page_token: string; }
-  interface EnrolRequest { name: string; address: string; feeder: number; hardware?: Hardware; secret: string; out_of_service: Array<number>; mode: string; }
+  interface EnrolRequest { name: string; address: string; feeder: number; hardware?: Hardware; secret: string; out_of_service: Array<number>; model: string; mode: string; }
   interface EnrolResponse { node: number; token: string; datagram_key: string; certificate: string; ca: string; }
   interface DrainNodeRequest { node: string; reason: string; undo: boolean; }
   interface DrainNodeResponse { node?: Node; }
@@ -117,17 +126,19 @@ declare namespace pb {
   interface RevokeTokenResponse { }
   interface WhoAmIRequest { }
   interface WhoAmIResponse { token?: Token; version: string; }
-  interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; time_limit_s: number; retries: number; simulated?: Simulated; labels: Record<string, string>; }
+  interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; time_limit_s: number; retries: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; }
+  interface JobFilter { labels: Record<string, string>; array: string; from_id: string; to_id: string; }
   interface Freshness { stale: boolean; age_s?: number; reason: string; controller: number; cut_off: boolean; }
-  interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; gang: string; }
+  interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; array: string; array_index: number; preemptions: number; gang: string; }
   interface Placement { rank: number; node: number; node_name: string; gpus: Array<number>; }
   interface Event { at?: string; text: string; }
   interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; }
   interface Offset { job: string; seq: number; delay_s: number; from?: string; total_s: number; }
   interface UserEnergy { user: string; energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; }
+  interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; }
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; }
   interface AdoptedTask { job: string; gang: string; }
-  interface Node { id: number; name: string; address: string; feeder: number; hardware?: Hardware; state: string; reason: string; free_gpus: number; jobs: Array<string>; floor_w: number; out_of_service: Array<number>; mode: string; version: string; }
+  interface Node { id: number; name: string; address: string; feeder: number; hardware?: Hardware; state: string; reason: string; free_gpus: number; jobs: Array<string>; floor_w: number; out_of_service: Array<number>; model: string; aside_until?: string; mode: string; version: string; }
   interface Grant { node: number; node_name: string; feeder: number; watts: number; floor_w: number; draw_w: number; stale: boolean; age_s?: number; controller: number; bad_sensors: Array<number>; bad_limits: Array<number>; }
   interface Hardware { gpus: number; base_w: number; peak_w: number; floor_w: number; idle_w: number; overshoot: number; actuation_ms: number; sensor_lag_ms: number; sensor_average_ms: number; sensor_noise: number; sensor_error: number; ballast: boolean; }
   interface Telemetry { age_s: number; draw_w: number; granted_w: number; swing_w: number; swing_bound_w: number; nodes: number; draw_history_w: Array<number>; granted_history_w: Array<number>; history_s: Array<number>; lag_median_s: number; lag_p99_s: number; line_history_w: Array<number>; returning: boolean; returned_s?: number; cap_history_w: Array<number>; swing_history_w: Array<number>; swing_bound_history_w: Array<number>; }

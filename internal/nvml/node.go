@@ -68,6 +68,8 @@ type Node interface {
 // Card is what an accelerator says of itself.
 type Card struct {
 	UUID string
+	// Model is its name, such as "NVIDIA H100 80GB HBM3", or empty if it gives none.
+	Model string
 	// Lowest is the lowest limit that it accepts, and Standard the one that it boots with.
 	Lowest, Standard site.Watts
 	// Module says that its limit and its sensor cover a whole module, processor included.

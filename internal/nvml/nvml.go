@@ -86,6 +86,9 @@ func (c *card) describe() error {
 	if c.UUID, status = c.handle.GetUUID(); status != nvml.SUCCESS {
 		return fmt.Errorf("read its UUID: %w", status)
 	}
+	if name, status := c.handle.GetName(); status == nvml.SUCCESS {
+		c.Model = name
+	}
 	mode, _, status := c.handle.GetMigMode()
 	c.Partitioned = status == nvml.SUCCESS && mode == nvml.DEVICE_MIG_ENABLE
 

@@ -24,6 +24,7 @@ type hopper struct {
 func (h *hopper) mock() nvml.Device {
 	return &mock.Device{
 		GetMigModeFunc:                         func() (int, int, nvml.Return) { return 0, 0, nvml.ERROR_NOT_SUPPORTED },
+		GetNameFunc:                            func() (string, nvml.Return) { return "NVIDIA H100 PCIe", h.status },
 		GetUUIDFunc:                            func() (string, nvml.Return) { return "GPU-1", h.status },
 		GetPowerManagementLimitConstraintsFunc: func() (uint32, uint32, nvml.Return) { return h.lowest, 750_000, h.status },
 		GetPowerManagementDefaultLimitFunc:     func() (uint32, nvml.Return) { return 700_000, h.status },

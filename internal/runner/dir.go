@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"splay/internal/bounded"
 	"splay/internal/durable"
@@ -29,9 +30,10 @@ const recordVersion = 1
 // start is the content of startFile.
 type start struct {
 	enclosure
-	Supervisor int    `json:"supervisor"`
-	Since      uint64 `json:"since"`          // as in [wire.Task]
-	User       string `json:"user,omitempty"` // who submitted the job
+	Supervisor int           `json:"supervisor"`
+	Since      uint64        `json:"since"`             // as in [wire.Task]
+	User       string        `json:"user,omitempty"`    // who submitted the job
+	Timeout    time.Duration `json:"timeout,omitempty"` // as in [Spec]
 }
 
 // result is the content of resultFile.

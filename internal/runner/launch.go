@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"splay/internal/mono"
 	"splay/internal/wire"
 )
 
@@ -25,8 +26,11 @@ type launch struct {
 	Dir       string
 	Account   *ids // nil to stay the same user
 	Enclosure enclosure
-	Grace     time.Duration
-	LogBytes  int64
+	// Grace is for a task that is stopped, and Cleanup for what a command leaves behind when it exits.
+	Grace, Cleanup time.Duration
+	// Deadline, if set, is when the task is killed unless the agent has put that off.
+	Deadline mono.Time
+	LogBytes int64
 	// Enter is set in the copy that a supervisor hands to its child.
 	Enter bool
 }
@@ -54,7 +58,15 @@ func (c *Config) launch(task wire.Task, spec Spec) (launch, error) {
 	}
 	maps.Copy(env, spec.Env)
 	maps.Copy(env, c.placement(task, spec.MasterAddr))
-	return launch{Command: spec.Command, Env: env, Dir: dir, Account: account.ids, Grace: c.Grace, LogBytes: c.LogBytes}, nil
+	if spec.Array != 0 {
+		env["SPLAY_ARRAY_JOB"], env["SPLAY_ARRAY_INDEX"] = fmt.Sprint(spec.Array), fmt.Sprint(spec.Index)
+	}
+	l := launch{Command: spec.Command, Env: env, Dir: dir, Account: account.ids, Grace: cmp.Or(spec.Grace, c.Grace), LogBytes: c.LogBytes}
+	l.Cleanup = min(l.Grace, c.Grace)
+	if spec.Timeout > 0 {
+		l.Deadline = spec.asked.Add(spec.Timeout)
+	}
+	return l, nil
 }
 
 // placement returns the variables that tell a task where it is. RANK and

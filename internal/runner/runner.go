@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"splay/internal/mono"
 	"splay/internal/site"
 	"splay/internal/wait"
 	"splay/internal/wire"
@@ -26,6 +27,16 @@ type Spec struct {
 	Dir        string // the account's home if empty
 	MasterAddr string // the host of rank 0
 	Limits     Limits
+	// Array is the id of the first job of the task's array, or 0, and Index is its job's number there.
+	Array site.JobID
+	Index uint32
+	// Grace is the time from SIGTERM to SIGKILL when the task is stopped; the Config's if zero.
+	Grace time.Duration
+	// Timeout, if set, is how long the task may run on without word that it is not Abandoned.
+	Timeout   time.Duration
+	Abandoned bool
+
+	asked mono.Time // when the runner asked for it
 }
 
 // Config says how tasks are run.
@@ -33,7 +44,7 @@ type Config struct {
 	// Dir holds the tasks' records and logs. It must survive a reboot.
 	Dir string
 	// Fetch asks the controllers for a task's command. It is called again until
-	// it succeeds or the task is withdrawn.
+	// it succeeds or the task is withdrawn, and for as long as a task with a timeout runs.
 	Fetch func(ctx context.Context, job site.JobID, attempt uint32) (Spec, error)
 	// User is the account that jobs run as: [Private] if empty, and never root.
 	User string

@@ -37,15 +37,9 @@ func Supervise(ctx context.Context) error {
 		os.Exit(l.enter(ctx))
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte("splay"), 0) // for top, which would show "exe"
-	stopped := make(chan struct{})
-	go func() {
-		for n := 0; n < 1; {
-			n, _ = unix.Read(lineDescriptor, make([]byte, 1))
-		}
-		close(stopped)
-	}()
+	told := takeOrders(os.NewFile(lineDescriptor, lineFile), l.Deadline)
 	log := openLog(here, l.LogBytes)
-	ended, err := supervise(ctx, l, log, stopped)
+	ended, err := supervise(ctx, l, log, told)
 	if err != nil {
 		fmt.Fprintf(log, "splay: this node cannot start a task: %v\n", err)
 		ended = result{State: wire.TaskUnfit}
@@ -64,7 +58,7 @@ func Supervise(ctx context.Context) error {
 		}
 		select {
 		case <-time.After(time.Second):
-		case <-stopped:
+		case <-told.stopped:
 			return err
 		case <-ctx.Done():
 			return err
@@ -72,7 +66,7 @@ func Supervise(ctx context.Context) error {
 	}
 }
 
-func supervise(ctx context.Context, l launch, log io.Writer, stopped <-chan struct{}) (result, error) {
+func supervise(ctx context.Context, l launch, log io.Writer, told orders) (result, error) {
 	// The kernel sends the task its death signal when this thread ends.
 	runtime.LockOSThread()
 	// Neither the line nor anything that the agent inherited may reach the task.
@@ -98,6 +92,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, stopped <-chan stru
 	}()
 
 	var ended result
+	grace := l.Cleanup
 	select {
 	case ended.ExitCode = <-exited:
 		if ended.State = wire.TaskDone; ended.ExitCode != 0 {
@@ -106,12 +101,15 @@ func supervise(ctx context.Context, l launch, log io.Writer, stopped <-chan stru
 		// The result stands even if this process dies while it clears up. A failure
 		// to write it is tried again afterwards.
 		_ = here.draft(ended)
-	case <-stopped:
-		ended.State = wire.TaskStopped
+	case <-told.stopped:
+		ended.State, grace = wire.TaskStopped, l.Grace
+	case <-told.expired:
+		ended.State = wire.TaskLost
+		defer fmt.Fprintln(log, "splay: killed: this node has had no word from the controllers for half of the job's --requeue-after")
 	case <-ctx.Done():
 		ended.State = wire.TaskLost
 	}
-	l.endAll(empty)
+	l.endAll(grace, told.expired, empty)
 	if ended.State == wire.TaskStopped {
 		ended.ExitCode = <-exited
 	}
@@ -186,17 +184,19 @@ func reap(pid int, exited chan<- int32) {
 	}
 }
 
-// endAll asks the task's processes to end, and after the grace period kills them
-// until empty is closed.
-func (l *launch) endAll(empty <-chan struct{}) {
+// endAll asks the task's processes to end, and after the grace period, or once the
+// task has expired, kills them until empty is closed.
+func (l *launch) endAll(grace time.Duration, expired, empty <-chan struct{}) {
 	for _, pid := range descendants(os.Getpid()) {
 		_ = unix.Kill(pid, unix.SIGTERM) // it may have just ended
 	}
-	for wait := l.Grace; ; wait = pollEvery {
+	for wait := grace; ; wait = pollEvery {
 		select {
 		case <-empty:
 			return
 		case <-time.After(wait):
+		case <-expired:
+			expired = nil
 		}
 		// A process that has left the enclosure still becomes a child once its parent is dead.
 		for _, pid := range children() {

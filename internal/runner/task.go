@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"splay/internal/daemon/clock"
 	"splay/internal/wait"
 	"splay/internal/wire"
 )
@@ -73,7 +74,12 @@ func (t *task) live(ctx context.Context) result {
 	if err := t.dir.load(startFile, &started); err == nil {
 		t.setSupervisor(started.Supervisor)
 	}
-	if !t.watch(ctx) {
+	watching, stopRenewing := context.WithCancel(ctx)
+	if started.Timeout > 0 {
+		t.runner.workers.Go(func() { t.renew(watching, started.Timeout) })
+	}
+	gone := t.watch(ctx)
+	if stopRenewing(); !gone {
 		return result{}
 	}
 	t.setSupervisor(0)
@@ -107,10 +113,11 @@ func (t *task) fetch(ctx context.Context) (Spec, bool) {
 	defer context.AfterFunc(t.wanted, cancel)()
 	for backoff := pollEvery; t.wanted.Err() == nil; backoff = min(2*backoff, 5*time.Second) {
 		try, done := context.WithTimeout(ctx, fetchTimeout)
+		asked := clock.Now()
 		spec, err := t.runner.config.Fetch(try, t.Job, t.Attempt)
 		done()
-		if err == nil {
-			return spec, t.wanted.Err() == nil
+		if spec.asked = asked; err == nil {
+			return spec, t.wanted.Err() == nil && !spec.Abandoned
 		}
 		if !wait.For(ctx, backoff) {
 			break
@@ -134,7 +141,7 @@ func (t *task) begin(spec Spec) error {
 		launch.Enclosure.release()
 		return err
 	}
-	if err := t.start(launch, spec.User); err != nil {
+	if err := t.start(launch, spec); err != nil {
 		launch.Enclosure.release()
 		return unfitError{err}
 	}
@@ -142,7 +149,7 @@ func (t *task) begin(spec Spec) error {
 }
 
 // start hands the task to a new supervisor.
-func (t *task) start(launch launch, user string) error {
+func (t *task) start(launch launch, spec Spec) error {
 	config := &t.runner.config
 	if err := t.dir.draft(result{}); err != nil {
 		return err
@@ -174,7 +181,7 @@ func (t *task) start(launch launch, user string) error {
 		go supervisor.Wait() //nolint:errcheck // only reaps it: the result is in its file
 	}()
 	t.setSupervisor(supervisor.Process.Pid)
-	if err := t.dir.save(startFile, start{enclosure: launch.Enclosure, Supervisor: supervisor.Process.Pid, Since: t.Since, User: user}); err != nil {
+	if err := t.dir.save(startFile, start{enclosure: launch.Enclosure, Supervisor: supervisor.Process.Pid, Since: t.Since, User: spec.User, Timeout: spec.Timeout}); err != nil {
 		return err
 	}
 	return json.NewEncoder(input).Encode(launch)
@@ -185,15 +192,12 @@ func (t *task) start(launch launch, user string) error {
 // that it is gone, which a process id that may have been reused does not.
 func (t *task) watch(ctx context.Context) bool {
 	for {
-		line, err := unix.Open(t.dir.path(lineFile), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-		if errors.Is(err, unix.ENXIO) || errors.Is(err, unix.ENOENT) {
-			return true
+		var message []byte
+		if t.wanted.Err() != nil {
+			message = []byte{stopMessage} // repeated at the next poll
 		}
-		if err == nil {
-			if t.wanted.Err() != nil {
-				_, _ = unix.Write(line, []byte{0}) // repeated at the next poll
-			}
-			unix.Close(line)
+		if err := t.tell(message); errors.Is(err, unix.ENXIO) || errors.Is(err, unix.ENOENT) {
+			return true
 		}
 		if !wait.For(ctx, pollEvery) {
 			return false

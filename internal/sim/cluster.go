@@ -59,7 +59,7 @@ func (w *World) found() (*state.State, error) {
 }
 
 func specOf(job *scenario.Job) state.Spec {
-	return state.Spec{Name: job.Name, User: job.Group.User, Priority: job.Group.Priority, Accelerators: job.Group.Accelerators}
+	return state.Spec{Name: job.Name, User: job.Group.User, Priority: job.Group.Priority, Accelerators: job.Group.Accelerators, Shape: state.Split}
 }
 
 // Leader returns the latest leader, which may since have failed.

@@ -12,8 +12,11 @@ const keepOrigins = 64
 
 // Changes lists the records that one command replaced, in order.
 type Changes struct {
+	At    site.Time
 	Jobs  []JobChange
 	Nodes []*Node
+	// Quotas reports that some quota may have changed.
+	Quotas bool
 }
 
 // JobChange is one change of a job. Old is nil for a new job.
@@ -25,7 +28,7 @@ type JobChange struct{ Old, New *Job }
 // A command with an Origin is skipped unless it is later than the last from the
 // same run. Its proposer can tell so from [State.Applied].
 func (s *State) Apply(c *Command) (Result, Changes) {
-	s.changes = Changes{s.changes.Jobs[:0], s.changes.Nodes[:0]}
+	s.changes = Changes{At: c.At, Jobs: s.changes.Jobs[:0], Nodes: s.changes.Nodes[:0]}
 	if c.Origin.Run != 0 {
 		if c.Origin.Seq <= s.Applied(c.Origin.Run) {
 			return Result{Duplicate: true}, s.changes
@@ -47,6 +50,8 @@ func (s *State) dispatch(c *Command) Result {
 		return s.submit(c.At, c.Submit)
 	case c.Cancel != nil:
 		return s.cancel(c.At, c.By, c.Cancel)
+	case c.SetQuota != nil:
+		return s.setQuota(c.SetQuota)
 	case c.Enrol != nil:
 		return s.enrol(c.At, c.Enrol)
 	case c.Drain != nil:
@@ -71,6 +76,15 @@ func (s *State) dispatch(c *Command) Result {
 		return s.issueToken(c.At, c.By, *c.IssueToken)
 	case c.RevokeToken != nil:
 		return s.revokeToken(c.At, c.By, c.RevokeToken.ID)
+	}
+	s.applyBatch(c)
+	return Result{}
+}
+
+// applyBatch carries out the lists in a command. An item that no longer applies is skipped.
+func (s *State) applyBatch(c *Command) {
+	for i := range c.Cancels {
+		s.cancel(c.At, c.By, &c.Cancels[i])
 	}
 	for _, change := range c.Recounts {
 		_ = s.head.Book.Apply(change) // a step that is refused came twice or late
@@ -101,7 +115,18 @@ func (s *State) dispatch(c *Command) Result {
 	for _, energy := range c.Energy {
 		s.addEnergy(energy)
 	}
-	return Result{}
+	for _, preemption := range c.Preemptions {
+		s.preempt(c.At, preemption)
+	}
+	for _, abandon := range c.Abandons {
+		s.abandon(c.At, abandon)
+	}
+	for _, aside := range c.Asides {
+		s.setAside(c.At, aside)
+	}
+	for _, id := range c.Returns {
+		s.bringBack(c.At, id)
+	}
 }
 
 func (s *State) issueToken(at site.Time, by string, token Token) Result {

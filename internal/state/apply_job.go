@@ -11,32 +11,58 @@ import (
 )
 
 func (s *State) submit(at site.Time, c *Submit) Result {
-	job := &Job{ID: s.head.LastJob + 1, Spec: c.Spec, Key: c.Key, State: Queued, Submitted: at}
+	job := Job{ID: s.head.LastJob + 1, Spec: c.Spec, Key: c.Key, State: Queued, Submitted: at}
 	if c.Key != "" {
-		job.Digest = digest(&c.Spec)
+		job.Digest = c.digest()
 		if known := s.JobByKey(job.User, c.Key); known != nil {
-			if known.Digest != job.Digest {
+			if !c.repeats(known) {
 				return refused(Conflict, "key %q already names job %d, which is a different job", c.Key, known.ID)
 			}
 			return Result{Job: known.ID, Duplicate: true}
 		}
 	}
-	if refusal := first(s.neverFits(job.Accelerators), s.queueFull(&job.Spec)); refusal != nil {
+	if refusal := first(s.NeverFits(job.Demand()), s.overQuota(&job.Spec), s.queueFull(c)); refusal != nil {
 		return Result{Refusal: refusal}
 	}
-	s.head.LastJob = job.ID
-	s.putJob(nil, job)
+	for i := range c.count() {
+		member := job
+		if len(c.Array) > 0 {
+			member.ID, member.Array, member.Index = job.ID+site.JobID(i), job.ID, c.Array[i]
+		}
+		if i > 0 {
+			member.Key, member.Digest = "", 0
+		}
+		s.head.LastJob = member.ID
+		s.putJob(nil, &member)
+	}
 	return Result{Job: job.ID}
 }
 
-func (s *State) queueFull(spec *Spec) *Refusal {
-	user, known := s.users.Get(spec.User)
+func (c *Submit) digest() uint64 {
+	if len(c.Array) > 0 {
+		return digest([]any{&c.Spec, c.Array})
+	}
+	return digest(&c.Spec)
+}
+
+// repeats reports whether a job was made by the same request. One whose shape
+// is unstated was stored without the defaults that the request is given now.
+func (c *Submit) repeats(known *Job) bool {
+	asked := *c
+	if known.Shape == Unstated {
+		asked.Spec.Shape, asked.Spec.PowerPriority = Unstated, known.PowerPriority
+	}
+	return asked.digest() == known.Digest
+}
+
+func (s *State) queueFull(c *Submit) *Refusal {
+	user, known := s.users.Get(c.Spec.User)
 	switch {
-	case s.counts[Queued] >= MaxQueued:
+	case s.counts[Queued]+c.count() > MaxQueued:
 		return refuse(Full, "the queue is full: %d jobs are waiting", s.counts[Queued])
-	case user.Queued >= MaxUserQueued:
-		return refuse(Full, "user %q already has %d jobs waiting", spec.User, user.Queued)
-	case s.activeBytes+spec.bytes() > MaxActiveBytes:
+	case user.Queued+c.count() > MaxUserQueued:
+		return refuse(Full, "user %q already has %d jobs waiting", c.Spec.User, user.Queued)
+	case s.activeBytes+c.Bytes() > MaxActiveBytes:
 		return refuse(Full, "the queue is full: its jobs' commands, env and labels take %d MiB", s.activeBytes>>20)
 	case !known && s.users.Len() >= MaxUsers:
 		return refuse(Full, "the site already has %d users", MaxUsers)
@@ -88,7 +114,8 @@ func askToStop(task *wire.Task) { task.Stop = true }
 // whose jobs are already running, calls it directly.
 func (s *State) Place(at site.Time, c *Start) bool {
 	job := s.Job(c.Job)
-	if job == nil || job.State != Queued || c.Attempt != job.Attempt+1 || !s.vacant(c.Placement, job.Accelerators) {
+	if job == nil || job.State != Queued || c.Attempt != job.Attempt+1 ||
+		!s.vacant(c.Placement, job.Accelerators) || !s.shaped(c.Placement, job.Demand()) || !s.withinQuota(job) {
 		return false
 	}
 	s.head.Spread.Nodes += len(c.Placement)
@@ -103,7 +130,7 @@ func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
 	for rank, piece := range c.Placement {
 		node := s.Node(piece.Node)
 		s.assign(node, slices.Concat(node.Assignment.Tasks, []wire.Task{{
-			Job: job.ID, Attempt: c.Attempt, Slots: piece.Slots, Priority: job.Priority,
+			Job: job.ID, Attempt: c.Attempt, Slots: piece.Slots, Priority: job.PriorityForWatts(),
 			Rank: uint32(rank), Nodes: uint32(len(c.Placement)), Size: uint32(job.Accelerators),
 			Since: s.head.Revision + 1,
 		}}))
@@ -111,6 +138,7 @@ func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
 	next := *job
 	next.Attempt, next.Placement, next.Tasks = c.Attempt, c.Placement, len(c.Placement)
 	next.Started, next.Reason, next.ExitCode, next.Offset = max(at, job.Submitted), "", 0, rhythm.Offset{}
+	next.Preempted, next.Abandoned, next.Interrupted = false, false, false
 	if next.Skipped = 0; job.TimeLimit > 0 && next.Started.Sub(at) > time.Minute {
 		next.Skipped = at.Sub(next.Started) // it was submitted by a clock that was fast
 	}
@@ -144,31 +172,62 @@ func (s *State) end(at site.Time, c End) {
 	}
 	s.assign(node, slices.Delete(slices.Clone(node.Assignment.Tasks), i, i+1))
 	s.dismiss(c.Status.Job) // the rest of the gang would only hang
-	if c.Status.State == wire.TaskUnfit && !node.Drained {
-		// Its accelerators come free at once, so it would draw in the whole queue.
-		s.drain(&Drain{Node: node.ID, Reason: fmt.Sprintf("could not start job %d; its agent's log says why", c.Status.Job)})
-	}
-
 	job := s.Job(c.Status.Job)
 	next := *job
 	next.Tasks--
+	next.Interrupted = job.Interrupted || job.Preempted && c.Status.State != wire.TaskDone
 	switch {
 	case job.Adopted():
 		next.Reason = "its own scheduler knows how it ended"
 	case c.Status.State == wire.TaskDone:
+		s.acquit(node.ID)
+	case c.Status.State == wire.TaskUnfit:
+		s.endUnfit(at, &next, node)
 	case job.State == Running && c.Status.State != wire.TaskFailed:
 		s.lose(at, &next, fmt.Sprintf("lost its task on node %s", node.Name))
 	case job.State == Running:
-		next.ExitCode = c.Status.ExitCode
-		next.Failures++
-		s.stop(at, &next, retry(next.Failures, job.Retries), fmt.Sprintf("exited with code %d on node %s", next.ExitCode, node.Name))
+		s.endFailed(at, &next, node, c.Status.ExitCode)
 	case c.Status.State == wire.TaskLost && job.ExitCode != 0 && job.Next != Cancelled:
 		// A gang's other tasks often fail, and say so, before a dead node is known to be dead.
 		next.ExitCode = 0
 		next.Failures--
+		next.FailedOn = job.FailedOn[:max(0, len(job.FailedOn)-1)]
 		s.lose(at, &next, fmt.Sprintf("lost its task on node %s", node.Name))
 	}
 	s.settle(at, job, &next)
+}
+
+// endUnfit drains a node that could not start a task. Its accelerators
+// come free at once, so it would draw in the whole queue.
+func (s *State) endUnfit(at site.Time, job *Job, node *Node) {
+	reason := fmt.Sprintf("could not start job %d; its agent's log says why", job.ID)
+	if job.Shape != Unstated {
+		s.setAside(at, SetAside{Node: node.ID, Reason: reason})
+	} else if !node.Drained {
+		s.drain(&Drain{Node: node.ID, Reason: reason})
+	}
+	if job.State != Running {
+		return
+	}
+	job.blame(node.ID)
+	if node.onProbation(at) { // trying the node again was splay's choice, so the job uses up nothing
+		s.stop(at, job, Queued, fmt.Sprintf("node %s could not start its task", node.Name))
+	} else {
+		s.lose(at, job, fmt.Sprintf("lost its task on node %s", node.Name))
+	}
+}
+
+// endFailed stops a running job whose task has failed.
+func (s *State) endFailed(at site.Time, job *Job, node *Node, code int32) {
+	reason := fmt.Sprintf("exited with code %d on node %s", code, node.Name)
+	if node.onProbation(at) && len(job.FailedOn) == 0 && job.Shape != Unstated && at.Sub(job.Started) < QuickFailure {
+		s.lose(at, job, reason+", which has been failing other jobs too")
+	} else {
+		job.ExitCode = code
+		job.Failures++
+		s.stop(at, job, retry(job.Failures, job.Retries), reason)
+	}
+	job.blame(node.ID)
 }
 
 func (s *State) lose(at site.Time, job *Job, reason string) {
@@ -195,11 +254,15 @@ func (s *State) skip(step time.Duration) {
 
 func (s *State) overrun(at site.Time, c Overrun) {
 	job := s.Job(c.Job)
-	if job == nil || job.State != Running || job.Attempt != c.Attempt || job.TimeLimit == 0 || at.Sub(job.CountedFrom()) < job.TimeLimit {
+	if job == nil || job.State != Running || job.Attempt != c.Attempt || job.TimeLimit == 0 || at.Sub(job.CountedFrom()) < job.WarnAfter() {
 		return
 	}
 	next := *job
-	s.stop(at, &next, Failed, fmt.Sprintf("passed its time limit of %v", job.TimeLimit))
+	reason := fmt.Sprintf("passed its time limit of %v", job.TimeLimit)
+	if job.Grace > 0 {
+		reason = fmt.Sprintf("came within %v of its time limit of %v", job.Grace, job.TimeLimit)
+	}
+	s.stop(at, &next, Failed, reason)
 	s.settle(at, job, &next)
 }
 
@@ -208,7 +271,7 @@ func (s *State) failMisfit(at site.Time, id site.JobID) {
 	if job == nil || job.State != Queued || s.head.QueueHeld { // a restored cap may be too low as well
 		return
 	}
-	if refusal := s.neverFits(job.Accelerators); refusal != nil {
+	if refusal := s.NeverFits(job.Demand()); refusal != nil {
 		next := *job
 		s.stop(at, &next, Failed, "no longer fits: "+refusal.Reason)
 		s.settle(at, job, &next)
@@ -231,6 +294,9 @@ func (s *State) stop(at site.Time, job *Job, fate JobState, reason string) {
 func (s *State) settle(at site.Time, old, job *Job) {
 	if job.Tasks == 0 {
 		fate := job.Next
+		if fate == Queued && job.Preempted && !job.Interrupted { // it finished before the order reached it
+			fate, job.Reason = Done, ""
+		}
 		if fate == 0 {
 			fate = Done
 		}

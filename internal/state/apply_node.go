@@ -55,7 +55,7 @@ func (s *State) drain(c *Drain) Result {
 		return noNode(c.Node)
 	}
 	next := *node
-	next.Drained, next.Reason = true, c.Reason
+	next.Drained, next.Reason, next.Aside = true, c.Reason, Aside{}
 	if c.Undo {
 		next.Drained, next.Reason = false, ""
 	}

@@ -20,6 +20,9 @@ type Command struct {
 
 	Submit *Submit `cbor:"10,keyasint,omitempty"`
 	Cancel *Cancel `cbor:"11,keyasint,omitempty"`
+	// Cancels ends many jobs, and passes over any that has finished.
+	Cancels  []Cancel  `cbor:"12,keyasint,omitempty"`
+	SetQuota *SetQuota `cbor:"13,keyasint,omitempty"`
 
 	// Enrol adds a node. With a known name and the same proof it returns the same
 	// id and updates what the node's floor does not depend on.
@@ -52,6 +55,12 @@ type Command struct {
 	Stops []site.JobID `cbor:"47,keyasint,omitempty"`
 	// Skip is a step of the site clock that the running jobs' time limits do not count.
 	Skip time.Duration `cbor:"48,keyasint,omitempty"`
+
+	Preemptions []Preemption `cbor:"70,keyasint,omitempty"`
+	Abandons    []Abandon    `cbor:"71,keyasint,omitempty"`
+	Asides      []SetAside   `cbor:"72,keyasint,omitempty"`
+	// Returns are nodes whose time aside is over.
+	Returns []site.NodeID `cbor:"73,keyasint,omitempty"`
 }
 
 // Origin numbers the commands of one run of one controller, so that a command
@@ -67,7 +76,13 @@ type Origin struct {
 type Submit struct {
 	Spec Spec   `cbor:"1,keyasint"`
 	Key  string `cbor:"2,keyasint,omitempty"`
+	// Array, if set, queues one job for each of these rising indexes, all or none. Their ids
+	// follow one another, and the first is the result and holds the Key.
+	Array []uint32 `cbor:"3,keyasint,omitempty"`
 }
+
+// count returns how many jobs the submission makes.
+func (c *Submit) count() int { return max(1, len(c.Array)) }
 
 // Cancel ends a job. Cancelling it again is a Duplicate; cancelling one that
 // finished otherwise is a Conflict.
@@ -183,8 +198,9 @@ const (
 	Invalid   Code = iota + 1 // a field is wrong
 	NeverFits                 // the job is too large for the site, or the floors for the cap
 	NotFound
-	Conflict // the state of the job or node rules it out
-	Full     // a stated limit is reached; it may pass later
+	Conflict  // the state of the job or node rules it out
+	Full      // a stated limit is reached; it may pass later
+	Forbidden // the user's quota rules it out
 )
 
 // Refusal says why a command changed nothing.

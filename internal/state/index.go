@@ -78,6 +78,14 @@ func (s *State) putNode(old, node *Node) {
 	} else {
 		s.tally(old, -1)
 	}
+	if old == nil || node.Removed || old.Model != node.Model || old.Mode != node.Mode {
+		if old != nil {
+			s.countKind(old, -1)
+		}
+		if !node.Removed {
+			s.countKind(node, +1)
+		}
+	}
 	if node.Removed {
 		s.nodes.Delete(node.ID)
 		s.names.Delete(node.Name)

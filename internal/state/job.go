@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"time"
 
 	"splay/internal/rhythm"
@@ -23,6 +24,41 @@ type Spec struct {
 	Retries int `cbor:"9,keyasint,omitempty"`
 	// Labels are stored and never read. A simulated job's description goes here.
 	Labels map[string]string `cbor:"10,keyasint,omitempty"`
+
+	Shape Shape `cbor:"11,keyasint,omitempty"`
+	// Nodes, if not 0, is how many an Even job must have.
+	Nodes int `cbor:"12,keyasint,omitempty"`
+	// Model, if set, chooses the accelerators: see [Demand.Allows].
+	Model string `cbor:"13,keyasint,omitempty"`
+	// MilliCPUs and MemoryBytes limit each task. Zero is no limit.
+	MilliCPUs   int64 `cbor:"14,keyasint,omitempty"`
+	MemoryBytes int64 `cbor:"15,keyasint,omitempty"`
+
+	// PowerPriority is the job's claim to watts, if that is not Priority.
+	PowerPriority *int32 `cbor:"16,keyasint,omitempty"`
+	// Preemptible lets a job of a higher priority stop this one, which is then queued again.
+	Preemptible bool `cbor:"17,keyasint,omitempty"`
+	// Grace is the time from the warning to the kill. If it is set, the warning comes that long
+	// before the time limit. If not, it is DefaultGrace, and the warning comes at the limit.
+	Grace time.Duration `cbor:"18,keyasint,omitempty"`
+	// RequeueAfter, if set, is how long one of the job's nodes may be silent before it is queued
+	// again. A task ends itself after half of that without word that it is still wanted.
+	RequeueAfter time.Duration `cbor:"19,keyasint,omitempty"`
+}
+
+// DefaultGrace is the time from the warning to the kill for a job that sets none.
+const DefaultGrace = 10 * time.Second
+
+// PriorityForWatts returns the priority that the job's nodes are told.
+func (s *Spec) PriorityForWatts() int32 { return *cmp.Or(s.PowerPriority, &s.Priority) }
+
+// GracePeriod returns the longest that the job's tasks may run on once they are told to stop.
+func (s *Spec) GracePeriod() time.Duration { return cmp.Or(s.Grace, DefaultGrace) }
+
+// WarnAfter returns how long an attempt with a time limit runs before it is told to stop.
+func (s *Spec) WarnAfter() time.Duration {
+	const century = 100 * 365 * 24 * time.Hour // keeps sums from overflowing
+	return min(s.TimeLimit, century) - s.Grace
 }
 
 // JobState is where a job is in its life.
@@ -97,6 +133,27 @@ type Job struct {
 	Skipped time.Duration `cbor:"24,keyasint,omitempty"`
 	// Gang is set only on a job that another scheduler started: see [Work].
 	Gang string `cbor:"40,keyasint,omitempty"`
+
+	// Array is the id of the first job of the array that this one is part of, or 0. Index is its own number there.
+	Array site.JobID `cbor:"25,keyasint,omitempty"`
+	Index uint32     `cbor:"26,keyasint,omitempty"`
+	// FailedOn are the nodes on which its latest attempts went wrong, the oldest first.
+	FailedOn []site.NodeID `cbor:"27,keyasint,omitempty"`
+	// Preemptions counts the attempts that were stopped for other jobs.
+	Preemptions int `cbor:"28,keyasint,omitempty"`
+	// Preempted and Abandoned say that the latest attempt was stopped so, and Interrupted
+	// that some task of a preempted one ended before it was done.
+	Preempted   bool `cbor:"29,keyasint,omitempty"`
+	Abandoned   bool `cbor:"30,keyasint,omitempty"`
+	Interrupted bool `cbor:"31,keyasint,omitempty"`
+}
+
+// Since returns when the job entered its present state.
+func (j *Job) Since() site.Time {
+	if len(j.Events) == 0 {
+		return cmp.Or(j.Ended, j.Submitted)
+	}
+	return j.Events[len(j.Events)-1].At
 }
 
 // CountedFrom returns the site time from which the latest attempt's time limit counts.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -20,6 +21,16 @@ const (
 	// MaxLosses is how often a job is requeued because a node died under it.
 	MaxLosses = 5
 	MaxEvents = 16
+	// MaxArray is the most jobs in one array, and MaxArrayBytes the most that their specs take together.
+	MaxArray      = 5000
+	MaxArrayBytes = 4 << 20
+	// MaxGrace bounds how long a job can keep its accelerators once it is told to stop.
+	MaxGrace = 30 * time.Minute
+	// MinRequeueAfter outlasts an election, which a task would otherwise take for its own isolation.
+	MinRequeueAfter = 10 * time.Second
+	// The kernel takes no smaller limits on a task.
+	MinMilliCPUs   = 10
+	MinMemoryBytes = 1 << 20
 
 	MaxQueued     = 500_000
 	MaxUserQueued = 400_000
@@ -51,7 +62,9 @@ func (c *Command) Check() *Refusal {
 	var own *Refusal
 	switch {
 	case c.Submit != nil:
-		own = first(c.Submit.Spec.check(), checkText("key", c.Submit.Key, MaxNameBytes))
+		own = first(c.Submit.Spec.check(), c.Submit.checkArray(), checkText("key", c.Submit.Key, MaxNameBytes))
+	case c.SetQuota != nil:
+		own = c.SetQuota.check()
 	case c.Enrol != nil:
 		own = c.Enrol.check()
 	case c.Adopt != nil:
@@ -98,7 +111,54 @@ func (s *Spec) check() *Refusal {
 		}
 	}
 	return first(checkText("name", s.Name, MaxNameBytes), checkName("user", s.User),
-		checkPairs("env", s.Env), checkPairs("labels", s.Labels))
+		checkPairs("env", s.Env), checkPairs("labels", s.Labels), s.checkShape(), s.checkPolicy())
+}
+
+func (s *Spec) checkShape() *Refusal {
+	switch {
+	case s.Shape > Split:
+		return refuse(Invalid, "shape: %d is none that this release knows", s.Shape)
+	case s.Nodes < 0 || s.Nodes > s.Accelerators:
+		return refuse(Invalid, "nodes: %d is not between 1 and the job's %d accelerators, which are counted over all its nodes", s.Nodes, s.Accelerators)
+	case s.Nodes > 0 && s.Shape != Even:
+		return refuse(Invalid, "nodes: a job that may be split takes any number of nodes")
+	case s.Model != "" && len(words(s.Model)) == 0:
+		return refuse(Invalid, "model: %.64q has no letter or digit", s.Model)
+	case s.MilliCPUs != 0 && s.MilliCPUs < MinMilliCPUs:
+		return refuse(Invalid, "cpus: %g is under %g", float64(s.MilliCPUs)/1000, MinMilliCPUs/1000.0)
+	case s.MemoryBytes != 0 && s.MemoryBytes < MinMemoryBytes:
+		return refuse(Invalid, "memory: %d bytes is under 1 MiB", s.MemoryBytes)
+	}
+	return checkText("model", s.Model, MaxNameBytes)
+}
+
+func (s *Spec) checkPolicy() *Refusal {
+	switch power := s.PriorityForWatts(); {
+	case power < -MaxPriority || power > MaxPriority:
+		return refuse(Invalid, "power priority: %d is not between %d and %d", power, -MaxPriority, MaxPriority)
+	case s.Grace < 0 || s.Grace > MaxGrace:
+		return refuse(Invalid, "grace: %v is not between 0 and %v", s.Grace, MaxGrace)
+	case s.TimeLimit > 0 && s.Grace >= s.TimeLimit:
+		return refuse(Invalid, "grace: %v is part of the time limit of %v, and so must be shorter", s.Grace, s.TimeLimit)
+	case s.RequeueAfter != 0 && s.RequeueAfter < MinRequeueAfter:
+		return refuse(Invalid, "requeue after: %v is under %v", s.RequeueAfter, MinRequeueAfter)
+	}
+	return nil
+}
+
+func (c *Submit) checkArray() *Refusal {
+	switch {
+	case len(c.Array) > MaxArray:
+		return refuse(Invalid, "array: has %d jobs; the limit is %d", len(c.Array), MaxArray)
+	case c.Bytes() > MaxArrayBytes:
+		return refuse(Invalid, "array: its jobs' commands, env, dir and labels take %d KiB together; the limit is %d KiB", c.Bytes()>>10, MaxArrayBytes>>10)
+	}
+	for i := 1; i < len(c.Array); i++ {
+		if c.Array[i] <= c.Array[i-1] {
+			return refuse(Invalid, "array: the indexes must rise, and %d follows %d", c.Array[i], c.Array[i-1])
+		}
+	}
+	return nil
 }
 
 // bytes is about the memory that the parts of a spec with no fixed size take.
@@ -140,7 +200,8 @@ func (n *NodeSpec) check() *Refusal {
 	case n.OutOfService>>h.Accelerators != 0:
 		return refuse(Invalid, "out of service: the node has only %d accelerators", h.Accelerators)
 	}
-	return first(checkName("name", n.Name), checkText("address", n.Address, MaxTextBytes), checkText("proof", n.Proof, MaxNameBytes))
+	return first(checkName("name", n.Name), checkText("address", n.Address, MaxTextBytes), checkText("proof", n.Proof, MaxNameBytes),
+		checkText("model", n.Model, MaxNameBytes))
 }
 
 func (c *SetCap) check() *Refusal {

@@ -34,22 +34,34 @@ type Query struct {
 	After  site.JobID
 	Newest bool // falling ids, not rising
 	Limit  int
+	// From and To, where not 0, are the lowest and the highest id.
+	From, To site.JobID
+	// Match, if set, picks among the rest. The cost then grows with the jobs that it turns down.
+	Match func(*Job) bool
 }
 
 // List returns a page of jobs. Its cost depends on the limit, not on how many
 // jobs there are or how few of them match.
 func (s *State) List(q Query) []*Job {
 	var page []*Job
+	to := cmp.Or(q.To, math.MaxUint64)
+	if q.Newest && (q.After == 0 || q.After > to) {
+		q.After = to + 1 // which is 0 if there is no highest
+	} else if !q.Newest && q.From > 0 {
+		q.After = max(q.After, q.From-1)
+	}
 	for state := Queued; state <= Cancelled; state++ {
 		if len(q.States) > 0 && !slices.Contains(q.States, state) {
 			continue
 		}
 		full := len(page) + q.Limit
 		for job := range s.scan(listKey{q.User, state, q.After}, q.Newest) {
-			if len(page) >= full {
+			if len(page) >= full || job.ID < q.From || job.ID > to {
 				break
 			}
-			page = append(page, job)
+			if q.Match == nil || q.Match(job) {
+				page = append(page, job)
+			}
 		}
 	}
 	slices.SortFunc(page, func(a, b *Job) int { return cmp.Compare(a.ID, b.ID) })

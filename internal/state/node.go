@@ -19,6 +19,8 @@ type NodeSpec struct {
 	OutOfService site.Slots `cbor:"6,keyasint,omitempty"`
 	// Mode says whether the node takes jobs from the queue, or adopts those that it finds.
 	Mode site.Mode `cbor:"20,keyasint,omitempty"`
+	// Model is what its accelerators are called, if it knows.
+	Model string `cbor:"7,keyasint,omitempty"`
 }
 
 // Node is a node's record. It is never changed once the State shows it.
@@ -35,6 +37,8 @@ type Node struct {
 	// Drained keeps new jobs off the node, for Reason.
 	Drained bool   `cbor:"4,keyasint,omitempty"`
 	Reason  string `cbor:"5,keyasint,omitempty"`
+	// Aside is set if splay itself drained it.
+	Aside Aside `cbor:"10,keyasint,omitzero"`
 	// Revoked ends the node's leases and placements. Its floor stays reserved.
 	Revoked bool `cbor:"6,keyasint,omitempty"`
 	// Removed is set only in a Change: the node was declared off and is gone.

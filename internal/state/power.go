@@ -64,7 +64,9 @@ func (s *State) Powerable() int {
 	return min(feeders, within(&s.total, s.Headroom()))
 }
 
-func (s *State) neverFits(size int) *Refusal {
+// NeverFits says why a job could not start even on an empty site with every node up, or returns nil.
+func (s *State) NeverFits(d Demand) *Refusal {
+	size := d.Accelerators
 	if size > s.total.Accelerators {
 		return refuse(NeverFits, "the job needs %d accelerators, and the site has %d", size, s.total.Accelerators)
 	}
@@ -75,7 +77,7 @@ func (s *State) neverFits(size int) *Refusal {
 		return refuse(NeverFits, "the job needs %d accelerators, and the caps can power %d at %.0f%% of peak even with no other job",
 			size, most, 100*s.head.Least)
 	}
-	return nil
+	return s.misshapen(d)
 }
 
 // Swing returns the operator's policy on the swing.

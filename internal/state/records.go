@@ -42,6 +42,7 @@ type Swing struct {
 type User struct {
 	Name   string `cbor:"1,keyasint"`
 	Joules int64  `cbor:"2,keyasint,omitempty"`
+	Quota  Quota  `cbor:"3,keyasint,omitzero"`
 	// Queued and Running count jobs, and Accelerators what the running ones hold.
 	Queued       int `cbor:"-"`
 	Running      int `cbor:"-"`

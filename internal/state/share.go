@@ -13,7 +13,8 @@ const (
 	reserveParts = 32
 )
 
-// OverShare refuses a submission that would leave too little of the queue for others.
+// OverShare refuses a submission that would leave too little of the queue for others,
+// or that takes a priority which its user may not. An operator may give any priority.
 //
 // It is asked before the command is proposed. The applier does not ask it, so that a
 // log replays as it was first applied, and controllers of two releases agree. The
@@ -22,12 +23,15 @@ func (s *State) OverShare(c *Submit, byOperator bool) *Refusal {
 	if c.Key != "" && s.JobByKey(c.Spec.User, c.Key) != nil {
 		return nil // a repeat takes no room
 	}
-	user, size := s.User(c.Spec.User), c.Spec.bytes()
-	freeJobs, freeBytes := MaxQueued-s.counts[Queued]-1, MaxActiveBytes-s.activeBytes-size
+	if refusal := s.overPriority(&c.Spec); refusal != nil && !byOperator {
+		return refusal
+	}
+	user, size := s.User(c.Spec.User), c.Bytes()
+	freeJobs, freeBytes := MaxQueued-s.counts[Queued]-c.count(), MaxActiveBytes-s.activeBytes-size
 	switch {
 	case freeJobs < 0 || freeBytes < 0:
-		return s.queueFull(&c.Spec)
-	case user.Queued+1 > shareRatio*freeJobs:
+		return s.queueFull(c)
+	case user.Queued+c.count() > shareRatio*freeJobs:
 		return refuse(Full, "user %q has their share of the queue: %d jobs are waiting, and the room left is for others", user.Name, user.Queued)
 	case user.ActiveBytes+size > shareRatio*freeBytes:
 		return refuse(Full, "user %q has their share of the queue: their jobs' commands, env and labels take %d KiB, and the room left is for others",
@@ -39,4 +43,4 @@ func (s *State) OverShare(c *Submit, byOperator bool) *Refusal {
 }
 
 // Bytes returns the room that the submission takes of [MaxActiveBytes].
-func (c *Submit) Bytes() int { return c.Spec.bytes() }
+func (c *Submit) Bytes() int { return c.count() * c.Spec.bytes() }

@@ -40,6 +40,7 @@ type State struct {
 	feeders     []Tally
 	total       Tally
 	sizes       [site.MaxAccelerators + 1]int32 // how many nodes have each number of accelerators
+	kinds       []nodeKind
 	counts      [Cancelled + 1]int
 	activeBytes int // of unfinished jobs' specs
 	recordBytes int // of finished jobs' specs
@@ -78,6 +79,8 @@ type head struct {
 	QueueHeld bool `cbor:"21,keyasint,omitempty"`
 	// SpentCapKeys holds a digest of the key of each change that has left CapChanges, the oldest first.
 	SpentCapKeys []uint64 `cbor:"22,keyasint,omitempty"`
+	// Quota is the default for every user.
+	Quota Quota `cbor:"30,keyasint,omitzero"`
 }
 
 // Spread counts, over every start so far, the nodes that the jobs took and the
@@ -110,7 +113,7 @@ func (s *State) Clone() *State {
 	c := *s
 	c.jobs, c.nodes, c.users, c.tokens = s.jobs.Copy(), s.nodes.Copy(), s.users.Copy(), s.tokens.Copy()
 	c.listed, c.keys, c.finished, c.names = s.listed.Copy(), s.keys.Copy(), s.finished.Copy(), s.names.Copy()
-	c.declared, c.feeders = s.declared.Copy(), slices.Clone(s.feeders)
+	c.declared, c.feeders, c.kinds = s.declared.Copy(), slices.Clone(s.feeders), slices.Clone(s.kinds)
 	c.head.Book = *s.head.Book.Clone()
 	c.changes = Changes{}
 	return &c

@@ -21,6 +21,9 @@ const (
 	ampleW = 12000.0
 )
 
+// residentPriority is the highest that the users may take.
+const residentPriority = 10
+
 // skewed picks from n, the first few far more often than the rest.
 func skewed(n int) int { return int(float64(n) * math.Pow(rand.Float64(), 4)) }
 
@@ -133,7 +136,7 @@ func (j *job) awaitEnd(ctx context.Context) {
 
 // reside keeps one job running throughout. All have one period, so that they are given offsets.
 func (r *run) reside(ctx, loading context.Context) {
-	j := r.newJob(&pb.JobSpec{Gpus: 3, Priority: 10, Simulated: &pb.Simulated{PeriodS: 2, Duty: 0.7}})
+	j := r.newJob(&pb.JobSpec{Gpus: 3, Priority: residentPriority, Simulated: &pb.Simulated{PeriodS: 2, Duty: 0.7}})
 	if j.submit(ctx) {
 		r.note(func() { r.residents = append(r.residents, j.id) })
 		<-loading.Done()

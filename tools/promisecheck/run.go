@@ -171,6 +171,9 @@ func (r *run) signIn(ctx context.Context) error {
 			return err
 		}
 	}
+	if _, err := persist(ctx, r.operator[0].SetQuota, &pb.SetQuotaRequest{Priority: new(int32(residentPriority))}); err != nil {
+		return err
+	}
 	r.orderCap(ctx, wholeSite, ampleW*float64(r.nodes))
 	return ctx.Err()
 }

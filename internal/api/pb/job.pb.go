@@ -89,7 +89,7 @@ type JobSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Gpus  uint32                 `protobuf:"varint,2,opt,name=gpus,proto3" json:"gpus,omitempty"`
-	// A higher priority starts sooner and is slowed later. Nothing is preempted.
+	// A higher priority starts sooner, and preempts lower ones that allow it. Over 0 it needs a quota.
 	Priority int32 `protobuf:"varint,3,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Run once on each of the job's nodes, with no shell. Empty for a simulated job.
 	Command []string          `protobuf:"bytes,4,rep,name=command,proto3" json:"command,omitempty"`
@@ -103,7 +103,26 @@ type JobSpec struct {
 	// The rhythm of a job with no command, on simulated accelerators.
 	Simulated *Simulated `protobuf:"bytes,9,opt,name=simulated,proto3" json:"simulated,omitempty"`
 	// Stored and shown, and never read by the scheduler.
-	Labels        map[string]string `protobuf:"bytes,10,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Labels map[string]string `protobuf:"bytes,10,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Exactly so many nodes, which share the gpus equally. If unset, as few as can.
+	Nodes uint32 `protobuf:"varint,11,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// Take any accelerators on any nodes, in unequal parts and of mixed models if need be.
+	Split bool `protobuf:"varint,12,opt,name=split,proto3" json:"split,omitempty"`
+	// Only accelerators whose name has all these words, such as "h100".
+	Model string `protobuf:"bytes,13,opt,name=model,proto3" json:"model,omitempty"`
+	// Limits on what the job takes on each of its nodes; 0 for none.
+	Cpus        float64 `protobuf:"fixed64,14,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	MemoryBytes uint64  `protobuf:"varint,15,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// A higher one is slowed later when watts are short. Over 0 it needs a quota.
+	PowerPriority int32 `protobuf:"varint,16,opt,name=power_priority,json=powerPriority,proto3" json:"power_priority,omitempty"`
+	// A job of a higher priority may stop this one, which is then queued again.
+	Preemptible bool `protobuf:"varint,17,opt,name=preemptible,proto3" json:"preemptible,omitempty"`
+	// The time from SIGTERM to SIGKILL. If set, SIGTERM comes that long before the
+	// time limit. If unset it is 10 s, from the time limit on.
+	GraceS float64 `protobuf:"fixed64,18,opt,name=grace_s,json=graceS,proto3" json:"grace_s,omitempty"`
+	// Queue the job again if one of its nodes is silent for this long; 0 for never.
+	// A task that has no word from the controllers for half of that kills itself.
+	RequeueAfterS float64 `protobuf:"fixed64,19,opt,name=requeue_after_s,json=requeueAfterS,proto3" json:"requeue_after_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +227,69 @@ func (x *JobSpec) GetLabels() map[string]string {
 	return nil
 }
 
+func (x *JobSpec) GetNodes() uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+func (x *JobSpec) GetSplit() bool {
+	if x != nil {
+		return x.Split
+	}
+	return false
+}
+
+func (x *JobSpec) GetModel() string {
+	if x != nil {
+		return x.Model
+	}
+	return ""
+}
+
+func (x *JobSpec) GetCpus() float64 {
+	if x != nil {
+		return x.Cpus
+	}
+	return 0
+}
+
+func (x *JobSpec) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *JobSpec) GetPowerPriority() int32 {
+	if x != nil {
+		return x.PowerPriority
+	}
+	return 0
+}
+
+func (x *JobSpec) GetPreemptible() bool {
+	if x != nil {
+		return x.Preemptible
+	}
+	return false
+}
+
+func (x *JobSpec) GetGraceS() float64 {
+	if x != nil {
+		return x.GraceS
+	}
+	return 0
+}
+
+func (x *JobSpec) GetRequeueAfterS() float64 {
+	if x != nil {
+		return x.RequeueAfterS
+	}
+	return 0
+}
+
 // Simulated describes a job for the simulated plant. The scheduler never reads it.
 type Simulated struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -289,6 +371,11 @@ type Job struct {
 	// How many nodes it has, or had.
 	Nodes   uint32  `protobuf:"varint,11,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	EnergyJ float64 `protobuf:"fixed64,12,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
+	// The id of the first job of its array, or 0, and its own index in that.
+	Array      uint64 `protobuf:"varint,13,opt,name=array,proto3" json:"array,omitempty"`
+	ArrayIndex uint32 `protobuf:"varint,14,opt,name=array_index,json=arrayIndex,proto3" json:"array_index,omitempty"`
+	// How many of its attempts were stopped for other jobs.
+	Preemptions uint32 `protobuf:"varint,15,opt,name=preemptions,proto3" json:"preemptions,omitempty"`
 	// Set only on a job that another scheduler started: the name that its nodes know it by.
 	Gang          string `protobuf:"bytes,20,opt,name=gang,proto3" json:"gang,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -405,6 +492,27 @@ func (x *Job) GetNodes() uint32 {
 func (x *Job) GetEnergyJ() float64 {
 	if x != nil {
 		return x.EnergyJ
+	}
+	return 0
+}
+
+func (x *Job) GetArray() uint64 {
+	if x != nil {
+		return x.Array
+	}
+	return 0
+}
+
+func (x *Job) GetArrayIndex() uint32 {
+	if x != nil {
+		return x.ArrayIndex
+	}
+	return 0
+}
+
+func (x *Job) GetPreemptions() uint32 {
+	if x != nil {
+		return x.Preemptions
 	}
 	return 0
 }
@@ -745,7 +853,9 @@ type SubmitRequest struct {
 	// key, a retry after an unknown outcome may make a second one.
 	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Whose job it is. Only an operator may name someone else.
-	User          string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	User string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	// Queue one job for each of these rising indexes, all or none; at most 5,000.
+	Array         []uint32 `protobuf:"varint,4,rep,packed,name=array,proto3" json:"array,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,9 +911,17 @@ func (x *SubmitRequest) GetUser() string {
 	return ""
 }
 
+func (x *SubmitRequest) GetArray() []uint32 {
+	if x != nil {
+		return x.Array
+	}
+	return nil
+}
+
 type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Of an array, the first job's. The others' follow it one by one.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The key had been used before, and this is the job that it made.
 	Duplicate     bool `protobuf:"varint,2,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -854,6 +972,78 @@ func (x *SubmitResponse) GetDuplicate() bool {
 	return false
 }
 
+// JobFilter picks the jobs that meet all of its fields that are set.
+type JobFilter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Labels match only on jobs that the caller may read them of.
+	Labels map[string]string `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The id of an array's first job.
+	Array uint64 `protobuf:"varint,2,opt,name=array,proto3" json:"array,omitempty"`
+	// The lowest and the highest id.
+	FromId        uint64 `protobuf:"varint,3,opt,name=from_id,json=fromId,proto3" json:"from_id,omitempty"`
+	ToId          uint64 `protobuf:"varint,4,opt,name=to_id,json=toId,proto3" json:"to_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobFilter) Reset() {
+	*x = JobFilter{}
+	mi := &file_splay_v1_job_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobFilter) ProtoMessage() {}
+
+func (x *JobFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobFilter.ProtoReflect.Descriptor instead.
+func (*JobFilter) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *JobFilter) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *JobFilter) GetArray() uint64 {
+	if x != nil {
+		return x.Array
+	}
+	return 0
+}
+
+func (x *JobFilter) GetFromId() uint64 {
+	if x != nil {
+		return x.FromId
+	}
+	return 0
+}
+
+func (x *JobFilter) GetToId() uint64 {
+	if x != nil {
+		return x.ToId
+	}
+	return 0
+}
+
 type ListJobsRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Consistency Consistency            `protobuf:"varint,1,opt,name=consistency,proto3,enum=splay.v1.Consistency" json:"consistency,omitempty"`
@@ -861,16 +1051,17 @@ type ListJobsRequest struct {
 	States []JobState `protobuf:"varint,2,rep,packed,name=states,proto3,enum=splay.v1.JobState" json:"states,omitempty"`
 	User   string     `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
 	// 100 if unset, and at most 1,000.
-	PageSize      uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	NewestFirst   bool   `protobuf:"varint,6,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
+	PageSize      uint32     `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string     `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	NewestFirst   bool       `protobuf:"varint,6,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
+	Filter        *JobFilter `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[9]
+	mi := &file_splay_v1_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1073,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[9]
+	mi := &file_splay_v1_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1086,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{9}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListJobsRequest) GetConsistency() Consistency {
@@ -940,6 +1131,13 @@ func (x *ListJobsRequest) GetNewestFirst() bool {
 	return false
 }
 
+func (x *ListJobsRequest) GetFilter() *JobFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
 type ListJobsResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
@@ -952,7 +1150,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[10]
+	mi := &file_splay_v1_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1162,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[10]
+	mi := &file_splay_v1_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1175,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{10}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListJobsResponse) GetFreshness() *Freshness {
@@ -1011,7 +1209,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[11]
+	mi := &file_splay_v1_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1221,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[11]
+	mi := &file_splay_v1_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1234,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{11}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetJobRequest) GetConsistency() Consistency {
@@ -1067,7 +1265,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[12]
+	mi := &file_splay_v1_job_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1277,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[12]
+	mi := &file_splay_v1_job_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1290,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{12}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetJobResponse) GetFreshness() *Freshness {
@@ -1146,7 +1344,7 @@ type CancelJobRequest struct {
 
 func (x *CancelJobRequest) Reset() {
 	*x = CancelJobRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[13]
+	mi := &file_splay_v1_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1356,7 @@ func (x *CancelJobRequest) String() string {
 func (*CancelJobRequest) ProtoMessage() {}
 
 func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[13]
+	mi := &file_splay_v1_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1369,7 @@ func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobRequest.ProtoReflect.Descriptor instead.
 func (*CancelJobRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{13}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CancelJobRequest) GetId() uint64 {
@@ -1191,7 +1389,7 @@ type CancelJobResponse struct {
 
 func (x *CancelJobResponse) Reset() {
 	*x = CancelJobResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[14]
+	mi := &file_splay_v1_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1401,7 @@ func (x *CancelJobResponse) String() string {
 func (*CancelJobResponse) ProtoMessage() {}
 
 func (x *CancelJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[14]
+	mi := &file_splay_v1_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1414,7 @@ func (x *CancelJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobResponse.ProtoReflect.Descriptor instead.
 func (*CancelJobResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{14}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CancelJobResponse) GetState() JobState {
@@ -1224,6 +1422,123 @@ func (x *CancelJobResponse) GetState() JobState {
 		return x.State
 	}
 	return JobState_JOB_STATE_UNSPECIFIED
+}
+
+// CancelJobsRequest needs a user, a label, an array or a highest id.
+type CancelJobsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For a user, this can only be that user.
+	User string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// Any of these; all that have not ended if empty.
+	States        []JobState `protobuf:"varint,2,rep,packed,name=states,proto3,enum=splay.v1.JobState" json:"states,omitempty"`
+	Filter        *JobFilter `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelJobsRequest) Reset() {
+	*x = CancelJobsRequest{}
+	mi := &file_splay_v1_job_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelJobsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelJobsRequest) ProtoMessage() {}
+
+func (x *CancelJobsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelJobsRequest.ProtoReflect.Descriptor instead.
+func (*CancelJobsRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CancelJobsRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *CancelJobsRequest) GetStates() []JobState {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+func (x *CancelJobsRequest) GetFilter() *JobFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+type CancelJobsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000, the queued first. One that was just ending stays as it ended.
+	Ids []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// There are more: call again.
+	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelJobsResponse) Reset() {
+	*x = CancelJobsResponse{}
+	mi := &file_splay_v1_job_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelJobsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelJobsResponse) ProtoMessage() {}
+
+func (x *CancelJobsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelJobsResponse.ProtoReflect.Descriptor instead.
+func (*CancelJobsResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CancelJobsResponse) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *CancelJobsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 type WaitJobRequest struct {
@@ -1239,7 +1554,7 @@ type WaitJobRequest struct {
 
 func (x *WaitJobRequest) Reset() {
 	*x = WaitJobRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[15]
+	mi := &file_splay_v1_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1566,7 @@ func (x *WaitJobRequest) String() string {
 func (*WaitJobRequest) ProtoMessage() {}
 
 func (x *WaitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[15]
+	mi := &file_splay_v1_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1579,7 @@ func (x *WaitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitJobRequest.ProtoReflect.Descriptor instead.
 func (*WaitJobRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{15}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WaitJobRequest) GetId() uint64 {
@@ -1298,7 +1613,7 @@ type WaitJobResponse struct {
 
 func (x *WaitJobResponse) Reset() {
 	*x = WaitJobResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[16]
+	mi := &file_splay_v1_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1625,7 @@ func (x *WaitJobResponse) String() string {
 func (*WaitJobResponse) ProtoMessage() {}
 
 func (x *WaitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[16]
+	mi := &file_splay_v1_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1638,7 @@ func (x *WaitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitJobResponse.ProtoReflect.Descriptor instead.
 func (*WaitJobResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{16}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WaitJobResponse) GetFreshness() *Freshness {
@@ -1356,7 +1671,7 @@ type ReadLogsRequest struct {
 
 func (x *ReadLogsRequest) Reset() {
 	*x = ReadLogsRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[17]
+	mi := &file_splay_v1_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1683,7 @@ func (x *ReadLogsRequest) String() string {
 func (*ReadLogsRequest) ProtoMessage() {}
 
 func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[17]
+	mi := &file_splay_v1_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1696,7 @@ func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{17}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadLogsRequest) GetId() uint64 {
@@ -1438,7 +1753,7 @@ type ReadLogsResponse struct {
 
 func (x *ReadLogsResponse) Reset() {
 	*x = ReadLogsResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[18]
+	mi := &file_splay_v1_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1765,7 @@ func (x *ReadLogsResponse) String() string {
 func (*ReadLogsResponse) ProtoMessage() {}
 
 func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[18]
+	mi := &file_splay_v1_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1778,7 @@ func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{18}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadLogsResponse) GetData() []byte {
@@ -1528,7 +1843,7 @@ type ListOffsetsRequest struct {
 
 func (x *ListOffsetsRequest) Reset() {
 	*x = ListOffsetsRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[19]
+	mi := &file_splay_v1_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1855,7 @@ func (x *ListOffsetsRequest) String() string {
 func (*ListOffsetsRequest) ProtoMessage() {}
 
 func (x *ListOffsetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[19]
+	mi := &file_splay_v1_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1868,7 @@ func (x *ListOffsetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOffsetsRequest.ProtoReflect.Descriptor instead.
 func (*ListOffsetsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{19}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListOffsetsRequest) GetConsistency() Consistency {
@@ -1596,7 +1911,7 @@ type ListOffsetsResponse struct {
 
 func (x *ListOffsetsResponse) Reset() {
 	*x = ListOffsetsResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[20]
+	mi := &file_splay_v1_job_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1923,7 @@ func (x *ListOffsetsResponse) String() string {
 func (*ListOffsetsResponse) ProtoMessage() {}
 
 func (x *ListOffsetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[20]
+	mi := &file_splay_v1_job_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1936,7 @@ func (x *ListOffsetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOffsetsResponse.ProtoReflect.Descriptor instead.
 func (*ListOffsetsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{20}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListOffsetsResponse) GetFreshness() *Freshness {
@@ -1656,7 +1971,7 @@ type ListEnergyRequest struct {
 
 func (x *ListEnergyRequest) Reset() {
 	*x = ListEnergyRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[21]
+	mi := &file_splay_v1_job_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1983,7 @@ func (x *ListEnergyRequest) String() string {
 func (*ListEnergyRequest) ProtoMessage() {}
 
 func (x *ListEnergyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[21]
+	mi := &file_splay_v1_job_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1996,7 @@ func (x *ListEnergyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEnergyRequest.ProtoReflect.Descriptor instead.
 func (*ListEnergyRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{21}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListEnergyRequest) GetConsistency() Consistency {
@@ -1716,7 +2031,7 @@ type ListEnergyResponse struct {
 
 func (x *ListEnergyResponse) Reset() {
 	*x = ListEnergyResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[22]
+	mi := &file_splay_v1_job_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +2043,7 @@ func (x *ListEnergyResponse) String() string {
 func (*ListEnergyResponse) ProtoMessage() {}
 
 func (x *ListEnergyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[22]
+	mi := &file_splay_v1_job_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +2056,7 @@ func (x *ListEnergyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEnergyResponse.ProtoReflect.Descriptor instead.
 func (*ListEnergyResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{22}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListEnergyResponse) GetFreshness() *Freshness {
@@ -1780,7 +2095,7 @@ type UserEnergy struct {
 
 func (x *UserEnergy) Reset() {
 	*x = UserEnergy{}
-	mi := &file_splay_v1_job_proto_msgTypes[23]
+	mi := &file_splay_v1_job_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +2107,7 @@ func (x *UserEnergy) String() string {
 func (*UserEnergy) ProtoMessage() {}
 
 func (x *UserEnergy) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[23]
+	mi := &file_splay_v1_job_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +2120,7 @@ func (x *UserEnergy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserEnergy.ProtoReflect.Descriptor instead.
 func (*UserEnergy) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{23}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UserEnergy) GetUser() string {
@@ -1853,7 +2168,7 @@ type GetTaskRequest struct {
 
 func (x *GetTaskRequest) Reset() {
 	*x = GetTaskRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[24]
+	mi := &file_splay_v1_job_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +2180,7 @@ func (x *GetTaskRequest) String() string {
 func (*GetTaskRequest) ProtoMessage() {}
 
 func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[24]
+	mi := &file_splay_v1_job_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +2193,7 @@ func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskRequest.ProtoReflect.Descriptor instead.
 func (*GetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{24}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetTaskRequest) GetJob() uint64 {
@@ -1901,14 +2216,19 @@ type GetTaskResponse struct {
 	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	Spec  *JobSpec               `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
 	// The host of rank 0.
-	MasterAddr    string `protobuf:"bytes,3,opt,name=master_addr,json=masterAddr,proto3" json:"master_addr,omitempty"`
+	MasterAddr string `protobuf:"bytes,3,opt,name=master_addr,json=masterAddr,proto3" json:"master_addr,omitempty"`
+	// As in Job.
+	Array      uint64 `protobuf:"varint,4,opt,name=array,proto3" json:"array,omitempty"`
+	ArrayIndex uint32 `protobuf:"varint,5,opt,name=array_index,json=arrayIndex,proto3" json:"array_index,omitempty"`
+	// The controllers have given up on this attempt, since one of its nodes fell silent.
+	Abandoned     bool `protobuf:"varint,6,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTaskResponse) Reset() {
 	*x = GetTaskResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[25]
+	mi := &file_splay_v1_job_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2240,7 @@ func (x *GetTaskResponse) String() string {
 func (*GetTaskResponse) ProtoMessage() {}
 
 func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[25]
+	mi := &file_splay_v1_job_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2253,7 @@ func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskResponse.ProtoReflect.Descriptor instead.
 func (*GetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{25}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetTaskResponse) GetUser() string {
@@ -1957,11 +2277,32 @@ func (x *GetTaskResponse) GetMasterAddr() string {
 	return ""
 }
 
+func (x *GetTaskResponse) GetArray() uint64 {
+	if x != nil {
+		return x.Array
+	}
+	return 0
+}
+
+func (x *GetTaskResponse) GetArrayIndex() uint32 {
+	if x != nil {
+		return x.ArrayIndex
+	}
+	return 0
+}
+
+func (x *GetTaskResponse) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
+}
+
 var File_splay_v1_job_proto protoreflect.FileDescriptor
 
 const file_splay_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xc0\x03\n" +
+	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xc3\x05\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04gpus\x18\x02 \x01(\rR\x04gpus\x12\x1a\n" +
@@ -1974,7 +2315,16 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\aretries\x18\b \x01(\rR\aretries\x121\n" +
 	"\tsimulated\x18\t \x01(\v2\x13.splay.v1.SimulatedR\tsimulated\x125\n" +
 	"\x06labels\x18\n" +
-	" \x03(\v2\x1d.splay.v1.JobSpec.LabelsEntryR\x06labels\x1a6\n" +
+	" \x03(\v2\x1d.splay.v1.JobSpec.LabelsEntryR\x06labels\x12\x14\n" +
+	"\x05nodes\x18\v \x01(\rR\x05nodes\x12\x14\n" +
+	"\x05split\x18\f \x01(\bR\x05split\x12\x14\n" +
+	"\x05model\x18\r \x01(\tR\x05model\x12\x12\n" +
+	"\x04cpus\x18\x0e \x01(\x01R\x04cpus\x12!\n" +
+	"\fmemory_bytes\x18\x0f \x01(\x04R\vmemoryBytes\x12%\n" +
+	"\x0epower_priority\x18\x10 \x01(\x05R\rpowerPriority\x12 \n" +
+	"\vpreemptible\x18\x11 \x01(\bR\vpreemptible\x12\x17\n" +
+	"\agrace_s\x18\x12 \x01(\x01R\x06graceS\x12&\n" +
+	"\x0frequeue_after_s\x18\x13 \x01(\x01R\rrequeueAfterS\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
@@ -1984,7 +2334,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tSimulated\x12\x19\n" +
 	"\bperiod_s\x18\x01 \x01(\x01R\aperiodS\x12\x12\n" +
 	"\x04duty\x18\x02 \x01(\x01R\x04duty\x12\x15\n" +
-	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\xb0\x03\n" +
+	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\x89\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -1998,7 +2348,11 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\texit_code\x18\n" +
 	" \x01(\x05R\bexitCode\x12\x14\n" +
 	"\x05nodes\x18\v \x01(\rR\x05nodes\x12\x19\n" +
-	"\benergy_j\x18\f \x01(\x01R\aenergyJ\x12\x12\n" +
+	"\benergy_j\x18\f \x01(\x01R\aenergyJ\x12\x14\n" +
+	"\x05array\x18\r \x01(\x04R\x05array\x12\x1f\n" +
+	"\varray_index\x18\x0e \x01(\rR\n" +
+	"arrayIndex\x12 \n" +
+	"\vpreemptions\x18\x0f \x01(\rR\vpreemptions\x12\x12\n" +
 	"\x04gang\x18\x14 \x01(\tR\x04gang\"d\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x12\n" +
@@ -2025,14 +2379,23 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x03seq\x18\x02 \x01(\rR\x03seq\x12\x17\n" +
 	"\adelay_s\x18\x03 \x01(\x01R\x06delayS\x12.\n" +
 	"\x04from\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12\x17\n" +
-	"\atotal_s\x18\x05 \x01(\x01R\x06totalS\"s\n" +
+	"\atotal_s\x18\x05 \x01(\x01R\x06totalS\"\x89\x01\n" +
 	"\rSubmitRequest\x12%\n" +
 	"\x04spec\x18\x01 \x01(\v2\x11.splay.v1.JobSpecR\x04spec\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x12\n" +
-	"\x04user\x18\x03 \x01(\tR\x04user\">\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\x12\x14\n" +
+	"\x05array\x18\x04 \x03(\rR\x05array\">\n" +
 	"\x0eSubmitResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
-	"\tduplicate\x18\x02 \x01(\bR\tduplicate\"\xe9\x01\n" +
+	"\tduplicate\x18\x02 \x01(\bR\tduplicate\"\xc3\x01\n" +
+	"\tJobFilter\x127\n" +
+	"\x06labels\x18\x01 \x03(\v2\x1f.splay.v1.JobFilter.LabelsEntryR\x06labels\x12\x14\n" +
+	"\x05array\x18\x02 \x01(\x04R\x05array\x12\x17\n" +
+	"\afrom_id\x18\x03 \x01(\x04R\x06fromId\x12\x13\n" +
+	"\x05to_id\x18\x04 \x01(\x04R\x04toId\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x96\x02\n" +
 	"\x0fListJobsRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12*\n" +
 	"\x06states\x18\x02 \x03(\x0e2\x12.splay.v1.JobStateR\x06states\x12\x12\n" +
@@ -2040,7 +2403,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tpage_size\x18\x04 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x05 \x01(\tR\tpageToken\x12!\n" +
-	"\fnewest_first\x18\x06 \x01(\bR\vnewestFirst\"\x90\x01\n" +
+	"\fnewest_first\x18\x06 \x01(\bR\vnewestFirst\x12+\n" +
+	"\x06filter\x18\a \x01(\v2\x13.splay.v1.JobFilterR\x06filter\"\x90\x01\n" +
 	"\x10ListJobsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12!\n" +
 	"\x04jobs\x18\x02 \x03(\v2\r.splay.v1.JobR\x04jobs\x12&\n" +
@@ -2058,7 +2422,14 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x10CancelJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"=\n" +
 	"\x11CancelJobResponse\x12(\n" +
-	"\x05state\x18\x01 \x01(\x0e2\x12.splay.v1.JobStateR\x05state\"r\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x12.splay.v1.JobStateR\x05state\"\x80\x01\n" +
+	"\x11CancelJobsRequest\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12*\n" +
+	"\x06states\x18\x02 \x03(\x0e2\x12.splay.v1.JobStateR\x06states\x12+\n" +
+	"\x06filter\x18\x03 \x01(\v2\x13.splay.v1.JobFilterR\x06filter\":\n" +
+	"\x12CancelJobsResponse\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"r\n" +
 	"\x0eWaitJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\vwhile_state\x18\x02 \x01(\x0e2\x12.splay.v1.JobStateR\n" +
@@ -2111,12 +2482,16 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x04gpus\x18\x05 \x01(\rR\x04gpus\"<\n" +
 	"\x0eGetTaskRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
-	"\aattempt\x18\x02 \x01(\rR\aattempt\"m\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\"\xc2\x01\n" +
 	"\x0fGetTaskResponse\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.splay.v1.JobSpecR\x04spec\x12\x1f\n" +
 	"\vmaster_addr\x18\x03 \x01(\tR\n" +
-	"masterAddr*\xad\x01\n" +
+	"masterAddr\x12\x14\n" +
+	"\x05array\x18\x04 \x01(\x04R\x05array\x12\x1f\n" +
+	"\varray_index\x18\x05 \x01(\rR\n" +
+	"arrayIndex\x12\x1c\n" +
+	"\tabandoned\x18\x06 \x01(\bR\tabandoned*\xad\x01\n" +
 	"\bJobState\x12\x19\n" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10JOB_STATE_QUEUED\x10\x01\x12\x15\n" +
@@ -2139,7 +2514,7 @@ func file_splay_v1_job_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_splay_v1_job_proto_goTypes = []any{
 	(JobState)(0),                 // 0: splay.v1.JobState
 	(*JobSpec)(nil),               // 1: splay.v1.JobSpec
@@ -2151,69 +2526,77 @@ var file_splay_v1_job_proto_goTypes = []any{
 	(*Offset)(nil),                // 7: splay.v1.Offset
 	(*SubmitRequest)(nil),         // 8: splay.v1.SubmitRequest
 	(*SubmitResponse)(nil),        // 9: splay.v1.SubmitResponse
-	(*ListJobsRequest)(nil),       // 10: splay.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 11: splay.v1.ListJobsResponse
-	(*GetJobRequest)(nil),         // 12: splay.v1.GetJobRequest
-	(*GetJobResponse)(nil),        // 13: splay.v1.GetJobResponse
-	(*CancelJobRequest)(nil),      // 14: splay.v1.CancelJobRequest
-	(*CancelJobResponse)(nil),     // 15: splay.v1.CancelJobResponse
-	(*WaitJobRequest)(nil),        // 16: splay.v1.WaitJobRequest
-	(*WaitJobResponse)(nil),       // 17: splay.v1.WaitJobResponse
-	(*ReadLogsRequest)(nil),       // 18: splay.v1.ReadLogsRequest
-	(*ReadLogsResponse)(nil),      // 19: splay.v1.ReadLogsResponse
-	(*ListOffsetsRequest)(nil),    // 20: splay.v1.ListOffsetsRequest
-	(*ListOffsetsResponse)(nil),   // 21: splay.v1.ListOffsetsResponse
-	(*ListEnergyRequest)(nil),     // 22: splay.v1.ListEnergyRequest
-	(*ListEnergyResponse)(nil),    // 23: splay.v1.ListEnergyResponse
-	(*UserEnergy)(nil),            // 24: splay.v1.UserEnergy
-	(*GetTaskRequest)(nil),        // 25: splay.v1.GetTaskRequest
-	(*GetTaskResponse)(nil),       // 26: splay.v1.GetTaskResponse
-	nil,                           // 27: splay.v1.JobSpec.EnvEntry
-	nil,                           // 28: splay.v1.JobSpec.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
-	(Consistency)(0),              // 30: splay.v1.Consistency
-	(*Freshness)(nil),             // 31: splay.v1.Freshness
+	(*JobFilter)(nil),             // 10: splay.v1.JobFilter
+	(*ListJobsRequest)(nil),       // 11: splay.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 12: splay.v1.ListJobsResponse
+	(*GetJobRequest)(nil),         // 13: splay.v1.GetJobRequest
+	(*GetJobResponse)(nil),        // 14: splay.v1.GetJobResponse
+	(*CancelJobRequest)(nil),      // 15: splay.v1.CancelJobRequest
+	(*CancelJobResponse)(nil),     // 16: splay.v1.CancelJobResponse
+	(*CancelJobsRequest)(nil),     // 17: splay.v1.CancelJobsRequest
+	(*CancelJobsResponse)(nil),    // 18: splay.v1.CancelJobsResponse
+	(*WaitJobRequest)(nil),        // 19: splay.v1.WaitJobRequest
+	(*WaitJobResponse)(nil),       // 20: splay.v1.WaitJobResponse
+	(*ReadLogsRequest)(nil),       // 21: splay.v1.ReadLogsRequest
+	(*ReadLogsResponse)(nil),      // 22: splay.v1.ReadLogsResponse
+	(*ListOffsetsRequest)(nil),    // 23: splay.v1.ListOffsetsRequest
+	(*ListOffsetsResponse)(nil),   // 24: splay.v1.ListOffsetsResponse
+	(*ListEnergyRequest)(nil),     // 25: splay.v1.ListEnergyRequest
+	(*ListEnergyResponse)(nil),    // 26: splay.v1.ListEnergyResponse
+	(*UserEnergy)(nil),            // 27: splay.v1.UserEnergy
+	(*GetTaskRequest)(nil),        // 28: splay.v1.GetTaskRequest
+	(*GetTaskResponse)(nil),       // 29: splay.v1.GetTaskResponse
+	nil,                           // 30: splay.v1.JobSpec.EnvEntry
+	nil,                           // 31: splay.v1.JobSpec.LabelsEntry
+	nil,                           // 32: splay.v1.JobFilter.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 33: google.protobuf.Timestamp
+	(Consistency)(0),              // 34: splay.v1.Consistency
+	(*Freshness)(nil),             // 35: splay.v1.Freshness
 }
 var file_splay_v1_job_proto_depIdxs = []int32{
-	27, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
+	30, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
 	2,  // 1: splay.v1.JobSpec.simulated:type_name -> splay.v1.Simulated
-	28, // 2: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
+	31, // 2: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
 	1,  // 3: splay.v1.Job.spec:type_name -> splay.v1.JobSpec
 	0,  // 4: splay.v1.Job.state:type_name -> splay.v1.JobState
-	29, // 5: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	29, // 6: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
-	29, // 7: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	29, // 8: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
-	29, // 9: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
+	33, // 5: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	33, // 6: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
+	33, // 7: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	33, // 8: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
+	33, // 9: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
 	1,  // 10: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
-	30, // 11: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
-	0,  // 12: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
-	31, // 13: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
-	3,  // 14: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
-	30, // 15: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
-	31, // 16: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
-	3,  // 17: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
-	4,  // 18: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
-	5,  // 19: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
-	6,  // 20: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
-	7,  // 21: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
-	0,  // 22: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
-	0,  // 23: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
-	31, // 24: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
-	3,  // 25: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
-	31, // 26: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
-	30, // 27: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
-	31, // 28: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
-	7,  // 29: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
-	30, // 30: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
-	31, // 31: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
-	24, // 32: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
-	1,  // 33: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	32, // 11: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
+	34, // 12: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
+	0,  // 13: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
+	10, // 14: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
+	35, // 15: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
+	3,  // 16: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
+	34, // 17: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
+	35, // 18: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
+	3,  // 19: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
+	4,  // 20: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
+	5,  // 21: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
+	6,  // 22: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
+	7,  // 23: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
+	0,  // 24: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
+	0,  // 25: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
+	10, // 26: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
+	0,  // 27: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
+	35, // 28: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
+	3,  // 29: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
+	35, // 30: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
+	34, // 31: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
+	35, // 32: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
+	7,  // 33: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
+	34, // 34: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
+	35, // 35: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
+	27, // 36: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
+	1,  // 37: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_job_proto_init() }
@@ -2228,7 +2611,7 @@ func file_splay_v1_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_job_proto_rawDesc), len(file_splay_v1_job_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

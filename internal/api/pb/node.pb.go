@@ -9,6 +9,7 @@ package pb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -282,7 +283,11 @@ type Node struct {
 	FloorW float64 `protobuf:"fixed64,10,opt,name=floor_w,json=floorW,proto3" json:"floor_w,omitempty"`
 	// Accelerators that get no new job, because they hang, fail or ignore their limit.
 	OutOfService []uint32 `protobuf:"varint,11,rep,packed,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
-	Mode         NodeMode `protobuf:"varint,20,opt,name=mode,proto3,enum=splay.v1.NodeMode" json:"mode,omitempty"`
+	// What its accelerators are called, or their peak if they have no name.
+	Model string `protobuf:"bytes,30,opt,name=model,proto3" json:"model,omitempty"`
+	// If splay has set the node aside, when it takes jobs again.
+	AsideUntil *timestamppb.Timestamp `protobuf:"bytes,31,opt,name=aside_until,json=asideUntil,proto3" json:"aside_until,omitempty"`
+	Mode       NodeMode               `protobuf:"varint,20,opt,name=mode,proto3,enum=splay.v1.NodeMode" json:"mode,omitempty"`
 	// Its agent's release, with a probe. Empty if no controller has heard it, or it does not say.
 	Version       string `protobuf:"bytes,12,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -392,6 +397,20 @@ func (x *Node) GetFloorW() float64 {
 func (x *Node) GetOutOfService() []uint32 {
 	if x != nil {
 		return x.OutOfService
+	}
+	return nil
+}
+
+func (x *Node) GetModel() string {
+	if x != nil {
+		return x.Model
+	}
+	return ""
+}
+
+func (x *Node) GetAsideUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.AsideUntil
 	}
 	return nil
 }
@@ -820,7 +839,9 @@ type EnrolRequest struct {
 	// with the same secret, or with the node's own token, can a name be enrolled again.
 	Secret string `protobuf:"bytes,5,opt,name=secret,proto3" json:"secret,omitempty"`
 	// Accelerators that are to get no new job. A node enrols again when they change.
-	OutOfService  []uint32 `protobuf:"varint,6,rep,packed,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
+	OutOfService []uint32 `protobuf:"varint,6,rep,packed,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
+	// What its accelerators are called.
+	Model         string   `protobuf:"bytes,30,opt,name=model,proto3" json:"model,omitempty"`
 	Mode          NodeMode `protobuf:"varint,20,opt,name=mode,proto3,enum=splay.v1.NodeMode" json:"mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -896,6 +917,13 @@ func (x *EnrolRequest) GetOutOfService() []uint32 {
 		return x.OutOfService
 	}
 	return nil
+}
+
+func (x *EnrolRequest) GetModel() string {
+	if x != nil {
+		return x.Model
+	}
+	return ""
 }
 
 func (x *EnrolRequest) GetMode() NodeMode {
@@ -1262,7 +1290,7 @@ var File_splay_v1_node_proto protoreflect.FileDescriptor
 
 const file_splay_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x13splay/v1/node.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\"\xed\x02\n" +
+	"\x13splay/v1/node.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xed\x02\n" +
 	"\bHardware\x12\x12\n" +
 	"\x04gpus\x18\x01 \x01(\rR\x04gpus\x12\x15\n" +
 	"\x06base_w\x18\x02 \x01(\x01R\x05baseW\x12\x15\n" +
@@ -1276,7 +1304,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\fsensor_noise\x18\n" +
 	" \x01(\x01R\vsensorNoise\x12!\n" +
 	"\fsensor_error\x18\v \x01(\x01R\vsensorError\x12\x18\n" +
-	"\aballast\x18\f \x01(\bR\aballast\"\x81\x03\n" +
+	"\aballast\x18\f \x01(\bR\aballast\"\xd4\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1289,7 +1317,10 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x04jobs\x18\t \x03(\x04R\x04jobs\x12\x17\n" +
 	"\afloor_w\x18\n" +
 	" \x01(\x01R\x06floorW\x12$\n" +
-	"\x0eout_of_service\x18\v \x03(\rR\foutOfService\x12&\n" +
+	"\x0eout_of_service\x18\v \x03(\rR\foutOfService\x12\x14\n" +
+	"\x05model\x18\x1e \x01(\tR\x05model\x12;\n" +
+	"\vaside_until\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"asideUntil\x12&\n" +
 	"\x04mode\x18\x14 \x01(\x0e2\x12.splay.v1.NodeModeR\x04mode\x12\x18\n" +
 	"\aversion\x18\f \x01(\tR\aversion\"\xb0\x02\n" +
 	"\x05Grant\x12\x12\n" +
@@ -1330,14 +1361,15 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x12ListGrantsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12'\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0f.splay.v1.GrantR\x06grants\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xea\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x80\x02\n" +
 	"\fEnrolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06feeder\x18\x03 \x01(\rR\x06feeder\x12.\n" +
 	"\bhardware\x18\x04 \x01(\v2\x12.splay.v1.HardwareR\bhardware\x12\x16\n" +
 	"\x06secret\x18\x05 \x01(\tR\x06secret\x12$\n" +
-	"\x0eout_of_service\x18\x06 \x03(\rR\foutOfService\x12&\n" +
+	"\x0eout_of_service\x18\x06 \x03(\rR\foutOfService\x12\x14\n" +
+	"\x05model\x18\x1e \x01(\tR\x05model\x12&\n" +
 	"\x04mode\x18\x14 \x01(\x0e2\x12.splay.v1.NodeModeR\x04mode\"\x8e\x01\n" +
 	"\rEnrolResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -1385,44 +1417,46 @@ func file_splay_v1_node_proto_rawDescGZIP() []byte {
 var file_splay_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_splay_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_splay_v1_node_proto_goTypes = []any{
-	(NodeState)(0),             // 0: splay.v1.NodeState
-	(NodeMode)(0),              // 1: splay.v1.NodeMode
-	(*Hardware)(nil),           // 2: splay.v1.Hardware
-	(*Node)(nil),               // 3: splay.v1.Node
-	(*Grant)(nil),              // 4: splay.v1.Grant
-	(*ListNodesRequest)(nil),   // 5: splay.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),  // 6: splay.v1.ListNodesResponse
-	(*ListGrantsRequest)(nil),  // 7: splay.v1.ListGrantsRequest
-	(*ListGrantsResponse)(nil), // 8: splay.v1.ListGrantsResponse
-	(*EnrolRequest)(nil),       // 9: splay.v1.EnrolRequest
-	(*EnrolResponse)(nil),      // 10: splay.v1.EnrolResponse
-	(*DrainNodeRequest)(nil),   // 11: splay.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),  // 12: splay.v1.DrainNodeResponse
-	(*RevokeNodeRequest)(nil),  // 13: splay.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil), // 14: splay.v1.RevokeNodeResponse
-	(*RemoveNodeRequest)(nil),  // 15: splay.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil), // 16: splay.v1.RemoveNodeResponse
-	(Consistency)(0),           // 17: splay.v1.Consistency
-	(*Freshness)(nil),          // 18: splay.v1.Freshness
+	(NodeState)(0),                // 0: splay.v1.NodeState
+	(NodeMode)(0),                 // 1: splay.v1.NodeMode
+	(*Hardware)(nil),              // 2: splay.v1.Hardware
+	(*Node)(nil),                  // 3: splay.v1.Node
+	(*Grant)(nil),                 // 4: splay.v1.Grant
+	(*ListNodesRequest)(nil),      // 5: splay.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),     // 6: splay.v1.ListNodesResponse
+	(*ListGrantsRequest)(nil),     // 7: splay.v1.ListGrantsRequest
+	(*ListGrantsResponse)(nil),    // 8: splay.v1.ListGrantsResponse
+	(*EnrolRequest)(nil),          // 9: splay.v1.EnrolRequest
+	(*EnrolResponse)(nil),         // 10: splay.v1.EnrolResponse
+	(*DrainNodeRequest)(nil),      // 11: splay.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),     // 12: splay.v1.DrainNodeResponse
+	(*RevokeNodeRequest)(nil),     // 13: splay.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),    // 14: splay.v1.RevokeNodeResponse
+	(*RemoveNodeRequest)(nil),     // 15: splay.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 16: splay.v1.RemoveNodeResponse
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(Consistency)(0),              // 18: splay.v1.Consistency
+	(*Freshness)(nil),             // 19: splay.v1.Freshness
 }
 var file_splay_v1_node_proto_depIdxs = []int32{
 	2,  // 0: splay.v1.Node.hardware:type_name -> splay.v1.Hardware
 	0,  // 1: splay.v1.Node.state:type_name -> splay.v1.NodeState
-	1,  // 2: splay.v1.Node.mode:type_name -> splay.v1.NodeMode
-	17, // 3: splay.v1.ListNodesRequest.consistency:type_name -> splay.v1.Consistency
-	18, // 4: splay.v1.ListNodesResponse.freshness:type_name -> splay.v1.Freshness
-	3,  // 5: splay.v1.ListNodesResponse.nodes:type_name -> splay.v1.Node
-	17, // 6: splay.v1.ListGrantsRequest.consistency:type_name -> splay.v1.Consistency
-	18, // 7: splay.v1.ListGrantsResponse.freshness:type_name -> splay.v1.Freshness
-	4,  // 8: splay.v1.ListGrantsResponse.grants:type_name -> splay.v1.Grant
-	2,  // 9: splay.v1.EnrolRequest.hardware:type_name -> splay.v1.Hardware
-	1,  // 10: splay.v1.EnrolRequest.mode:type_name -> splay.v1.NodeMode
-	3,  // 11: splay.v1.DrainNodeResponse.node:type_name -> splay.v1.Node
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	17, // 2: splay.v1.Node.aside_until:type_name -> google.protobuf.Timestamp
+	1,  // 3: splay.v1.Node.mode:type_name -> splay.v1.NodeMode
+	18, // 4: splay.v1.ListNodesRequest.consistency:type_name -> splay.v1.Consistency
+	19, // 5: splay.v1.ListNodesResponse.freshness:type_name -> splay.v1.Freshness
+	3,  // 6: splay.v1.ListNodesResponse.nodes:type_name -> splay.v1.Node
+	18, // 7: splay.v1.ListGrantsRequest.consistency:type_name -> splay.v1.Consistency
+	19, // 8: splay.v1.ListGrantsResponse.freshness:type_name -> splay.v1.Freshness
+	4,  // 9: splay.v1.ListGrantsResponse.grants:type_name -> splay.v1.Grant
+	2,  // 10: splay.v1.EnrolRequest.hardware:type_name -> splay.v1.Hardware
+	1,  // 11: splay.v1.EnrolRequest.mode:type_name -> splay.v1.NodeMode
+	3,  // 12: splay.v1.DrainNodeResponse.node:type_name -> splay.v1.Node
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_node_proto_init() }

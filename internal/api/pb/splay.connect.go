@@ -31,6 +31,8 @@ const (
 	SplayGetJobProcedure = "/splay.v1.Splay/GetJob"
 	// SplayCancelJobProcedure is the procedure name of the Splay's CancelJob RPC.
 	SplayCancelJobProcedure = "/splay.v1.Splay/CancelJob"
+	// SplayCancelJobsProcedure is the procedure name of the Splay's CancelJobs RPC.
+	SplayCancelJobsProcedure = "/splay.v1.Splay/CancelJobs"
 	// SplayWaitJobProcedure is the procedure name of the Splay's WaitJob RPC.
 	SplayWaitJobProcedure = "/splay.v1.Splay/WaitJob"
 	// SplayReadLogsProcedure is the procedure name of the Splay's ReadLogs RPC.
@@ -39,6 +41,10 @@ const (
 	SplayListOffsetsProcedure = "/splay.v1.Splay/ListOffsets"
 	// SplayListEnergyProcedure is the procedure name of the Splay's ListEnergy RPC.
 	SplayListEnergyProcedure = "/splay.v1.Splay/ListEnergy"
+	// SplaySetQuotaProcedure is the procedure name of the Splay's SetQuota RPC.
+	SplaySetQuotaProcedure = "/splay.v1.Splay/SetQuota"
+	// SplayListQuotasProcedure is the procedure name of the Splay's ListQuotas RPC.
+	SplayListQuotasProcedure = "/splay.v1.Splay/ListQuotas"
 	// SplayGetTaskProcedure is the procedure name of the Splay's GetTask RPC.
 	SplayGetTaskProcedure = "/splay.v1.Splay/GetTask"
 	// SplayAdoptProcedure is the procedure name of the Splay's Adopt RPC.
@@ -132,6 +138,13 @@ var (
 			Procedure:  SplayCancelJobProcedure,
 		}
 	})
+	splayCancelJobsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("CancelJobs"),
+			Procedure:  SplayCancelJobsProcedure,
+		}
+	})
 	splayWaitJobSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType:       connect.StreamTypeUnary,
@@ -161,6 +174,21 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ListEnergy"),
 			Procedure:        SplayListEnergyProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	splaySetQuotaSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SetQuota"),
+			Procedure:  SplaySetQuotaProcedure,
+		}
+	})
+	splayListQuotasSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ListQuotas"),
+			Procedure:        SplayListQuotasProcedure,
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
@@ -397,6 +425,8 @@ type SplayClient interface {
 	GetJob(context.Context, *GetJobRequest) (*GetJobResponse, error)
 	// CancelJob ends a job.
 	CancelJob(context.Context, *CancelJobRequest) (*CancelJobResponse, error)
+	// CancelJobs ends the jobs that a filter picks.
+	CancelJobs(context.Context, *CancelJobsRequest) (*CancelJobsResponse, error)
 	// WaitJob waits for a job to end, or to change state.
 	WaitJob(context.Context, *WaitJobRequest) (*WaitJobResponse, error)
 	// ReadLogs returns a piece of one rank's output.
@@ -405,6 +435,10 @@ type SplayClient interface {
 	ListOffsets(context.Context, *ListOffsetsRequest) (*ListOffsetsResponse, error)
 	// ListEnergy pages through the users' energy.
 	ListEnergy(context.Context, *ListEnergyRequest) (*ListEnergyResponse, error)
+	// SetQuota changes what a user, or every user, is allowed.
+	SetQuota(context.Context, *SetQuotaRequest) (*SetQuotaResponse, error)
+	// ListQuotas pages through the quotas.
+	ListQuotas(context.Context, *ListQuotasRequest) (*ListQuotasResponse, error)
 	// GetTask gives a node the command of a task that is assigned to it.
 	GetTask(context.Context, *GetTaskRequest) (*GetTaskResponse, error)
 	// Adopt takes a node's word on the work that another scheduler has started there.
@@ -503,6 +537,8 @@ type SplayHandler interface {
 	GetJob(context.Context, *GetJobRequest) (*GetJobResponse, error)
 	// CancelJob ends a job.
 	CancelJob(context.Context, *CancelJobRequest) (*CancelJobResponse, error)
+	// CancelJobs ends the jobs that a filter picks.
+	CancelJobs(context.Context, *CancelJobsRequest) (*CancelJobsResponse, error)
 	// WaitJob waits for a job to end, or to change state.
 	WaitJob(context.Context, *WaitJobRequest) (*WaitJobResponse, error)
 	// ReadLogs returns a piece of one rank's output.
@@ -511,6 +547,10 @@ type SplayHandler interface {
 	ListOffsets(context.Context, *ListOffsetsRequest) (*ListOffsetsResponse, error)
 	// ListEnergy pages through the users' energy.
 	ListEnergy(context.Context, *ListEnergyRequest) (*ListEnergyResponse, error)
+	// SetQuota changes what a user, or every user, is allowed.
+	SetQuota(context.Context, *SetQuotaRequest) (*SetQuotaResponse, error)
+	// ListQuotas pages through the quotas.
+	ListQuotas(context.Context, *ListQuotasRequest) (*ListQuotasResponse, error)
 	// GetTask gives a node the command of a task that is assigned to it.
 	GetTask(context.Context, *GetTaskRequest) (*GetTaskResponse, error)
 	// Adopt takes a node's word on the work that another scheduler has started there.
@@ -581,10 +621,13 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayListJobsSpec(), Handler: adapter.listJobs},
 		connect.Method{Spec: splayGetJobSpec(), Handler: adapter.getJob},
 		connect.Method{Spec: splayCancelJobSpec(), Handler: adapter.cancelJob},
+		connect.Method{Spec: splayCancelJobsSpec(), Handler: adapter.cancelJobs},
 		connect.Method{Spec: splayWaitJobSpec(), Handler: adapter.waitJob},
 		connect.Method{Spec: splayReadLogsSpec(), Handler: adapter.readLogs},
 		connect.Method{Spec: splayListOffsetsSpec(), Handler: adapter.listOffsets},
 		connect.Method{Spec: splayListEnergySpec(), Handler: adapter.listEnergy},
+		connect.Method{Spec: splaySetQuotaSpec(), Handler: adapter.setQuota},
+		connect.Method{Spec: splayListQuotasSpec(), Handler: adapter.listQuotas},
 		connect.Method{Spec: splayGetTaskSpec(), Handler: adapter.getTask},
 		connect.Method{Spec: splayAdoptSpec(), Handler: adapter.adopt},
 		connect.Method{Spec: splayGetRoomSpec(), Handler: adapter.getRoom},
@@ -652,6 +695,10 @@ func (UnimplementedSplayHandler) CancelJob(context.Context, *CancelJobRequest) (
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.CancelJob is not implemented")
 }
 
+func (UnimplementedSplayHandler) CancelJobs(context.Context, *CancelJobsRequest) (*CancelJobsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.CancelJobs is not implemented")
+}
+
 func (UnimplementedSplayHandler) WaitJob(context.Context, *WaitJobRequest) (*WaitJobResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.WaitJob is not implemented")
 }
@@ -666,6 +713,14 @@ func (UnimplementedSplayHandler) ListOffsets(context.Context, *ListOffsetsReques
 
 func (UnimplementedSplayHandler) ListEnergy(context.Context, *ListEnergyRequest) (*ListEnergyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ListEnergy is not implemented")
+}
+
+func (UnimplementedSplayHandler) SetQuota(context.Context, *SetQuotaRequest) (*SetQuotaResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetQuota is not implemented")
+}
+
+func (UnimplementedSplayHandler) ListQuotas(context.Context, *ListQuotasRequest) (*ListQuotasResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ListQuotas is not implemented")
 }
 
 func (UnimplementedSplayHandler) GetTask(context.Context, *GetTaskRequest) (*GetTaskResponse, error) {
@@ -824,6 +879,14 @@ func (c *splayClient) CancelJob(ctx context.Context, req *CancelJobRequest) (*Ca
 	return &res, nil
 }
 
+func (c *splayClient) CancelJobs(ctx context.Context, req *CancelJobsRequest) (*CancelJobsResponse, error) {
+	var res CancelJobsResponse
+	if err := c.client.CallUnary(ctx, splayCancelJobsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 func (c *splayClient) WaitJob(ctx context.Context, req *WaitJobRequest) (*WaitJobResponse, error) {
 	var res WaitJobResponse
 	if err := c.client.CallUnary(ctx, splayWaitJobSpec(), req, &res); err != nil {
@@ -851,6 +914,22 @@ func (c *splayClient) ListOffsets(ctx context.Context, req *ListOffsetsRequest) 
 func (c *splayClient) ListEnergy(ctx context.Context, req *ListEnergyRequest) (*ListEnergyResponse, error) {
 	var res ListEnergyResponse
 	if err := c.client.CallUnary(ctx, splayListEnergySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) SetQuota(ctx context.Context, req *SetQuotaRequest) (*SetQuotaResponse, error) {
+	var res SetQuotaResponse
+	if err := c.client.CallUnary(ctx, splaySetQuotaSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) ListQuotas(ctx context.Context, req *ListQuotasRequest) (*ListQuotasResponse, error) {
+	var res ListQuotasResponse
+	if err := c.client.CallUnary(ctx, splayListQuotasSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1146,6 +1225,18 @@ func (h splayHandler) cancelJob(ctx context.Context, _ connect.Spec, stream conn
 	return stream.Send(res)
 }
 
+func (h splayHandler) cancelJobs(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req CancelJobsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CancelJobs(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h splayHandler) waitJob(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req WaitJobRequest
 	if err := stream.Receive(&req); err != nil {
@@ -1188,6 +1279,30 @@ func (h splayHandler) listEnergy(ctx context.Context, _ connect.Spec, stream con
 		return err
 	}
 	res, err := h.svc.ListEnergy(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) setQuota(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req SetQuotaRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetQuota(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) listQuotas(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ListQuotasRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListQuotas(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -24,17 +24,22 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x12splay/v1/job.proto\x1a\x13splay/v1/node.proto\x1a\x13splay/v1/site.proto2\xec\x15\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x12splay/v1/job.proto\x1a\x13splay/v1/node.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto2\xc6\x17\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
 	"\x06GetJob\x12\x17.splay.v1.GetJobRequest\x1a\x18.splay.v1.GetJobResponse\"\x03\x90\x02\x01\x12D\n" +
-	"\tCancelJob\x12\x1a.splay.v1.CancelJobRequest\x1a\x1b.splay.v1.CancelJobResponse\x12C\n" +
+	"\tCancelJob\x12\x1a.splay.v1.CancelJobRequest\x1a\x1b.splay.v1.CancelJobResponse\x12G\n" +
+	"\n" +
+	"CancelJobs\x12\x1b.splay.v1.CancelJobsRequest\x1a\x1c.splay.v1.CancelJobsResponse\x12C\n" +
 	"\aWaitJob\x12\x18.splay.v1.WaitJobRequest\x1a\x19.splay.v1.WaitJobResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\bReadLogs\x12\x19.splay.v1.ReadLogsRequest\x1a\x1a.splay.v1.ReadLogsResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\vListOffsets\x12\x1c.splay.v1.ListOffsetsRequest\x1a\x1d.splay.v1.ListOffsetsResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
-	"ListEnergy\x12\x1b.splay.v1.ListEnergyRequest\x1a\x1c.splay.v1.ListEnergyResponse\"\x03\x90\x02\x01\x12C\n" +
+	"ListEnergy\x12\x1b.splay.v1.ListEnergyRequest\x1a\x1c.splay.v1.ListEnergyResponse\"\x03\x90\x02\x01\x12A\n" +
+	"\bSetQuota\x12\x19.splay.v1.SetQuotaRequest\x1a\x1a.splay.v1.SetQuotaResponse\x12L\n" +
+	"\n" +
+	"ListQuotas\x12\x1b.splay.v1.ListQuotasRequest\x1a\x1c.splay.v1.ListQuotasResponse\"\x03\x90\x02\x01\x12C\n" +
 	"\aGetTask\x12\x18.splay.v1.GetTaskRequest\x1a\x19.splay.v1.GetTaskResponse\"\x03\x90\x02\x01\x128\n" +
 	"\x05Adopt\x12\x16.splay.v1.AdoptRequest\x1a\x17.splay.v1.AdoptResponse\x12C\n" +
 	"\aGetRoom\x12\x18.splay.v1.GetRoomRequest\x1a\x19.splay.v1.GetRoomResponse\"\x03\x90\x02\x01\x12I\n" +
@@ -76,158 +81,170 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*ListJobsRequest)(nil),          // 1: splay.v1.ListJobsRequest
 	(*GetJobRequest)(nil),            // 2: splay.v1.GetJobRequest
 	(*CancelJobRequest)(nil),         // 3: splay.v1.CancelJobRequest
-	(*WaitJobRequest)(nil),           // 4: splay.v1.WaitJobRequest
-	(*ReadLogsRequest)(nil),          // 5: splay.v1.ReadLogsRequest
-	(*ListOffsetsRequest)(nil),       // 6: splay.v1.ListOffsetsRequest
-	(*ListEnergyRequest)(nil),        // 7: splay.v1.ListEnergyRequest
-	(*GetTaskRequest)(nil),           // 8: splay.v1.GetTaskRequest
-	(*AdoptRequest)(nil),             // 9: splay.v1.AdoptRequest
-	(*GetRoomRequest)(nil),           // 10: splay.v1.GetRoomRequest
-	(*ListNodesRequest)(nil),         // 11: splay.v1.ListNodesRequest
-	(*ListGrantsRequest)(nil),        // 12: splay.v1.ListGrantsRequest
-	(*EnrolRequest)(nil),             // 13: splay.v1.EnrolRequest
-	(*DrainNodeRequest)(nil),         // 14: splay.v1.DrainNodeRequest
-	(*RevokeNodeRequest)(nil),        // 15: splay.v1.RevokeNodeRequest
-	(*RemoveNodeRequest)(nil),        // 16: splay.v1.RemoveNodeRequest
-	(*GetSiteRequest)(nil),           // 17: splay.v1.GetSiteRequest
-	(*GetCoherenceRequest)(nil),      // 18: splay.v1.GetCoherenceRequest
-	(*SetCapRequest)(nil),            // 19: splay.v1.SetCapRequest
-	(*SetSwingRequest)(nil),          // 20: splay.v1.SetSwingRequest
-	(*ListCapChangesRequest)(nil),    // 21: splay.v1.ListCapChangesRequest
-	(*LockRequest)(nil),              // 22: splay.v1.LockRequest
-	(*ListControllersRequest)(nil),   // 23: splay.v1.ListControllersRequest
-	(*AddControllerRequest)(nil),     // 24: splay.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 25: splay.v1.RemoveControllerRequest
-	(*ListAllocatorsRequest)(nil),    // 26: splay.v1.ListAllocatorsRequest
-	(*AddAllocatorRequest)(nil),      // 27: splay.v1.AddAllocatorRequest
-	(*RemoveAllocatorRequest)(nil),   // 28: splay.v1.RemoveAllocatorRequest
-	(*StepDownRequest)(nil),          // 29: splay.v1.StepDownRequest
-	(*TrustDiskRequest)(nil),         // 30: splay.v1.TrustDiskRequest
-	(*BackupRequest)(nil),            // 31: splay.v1.BackupRequest
-	(*ConfirmCapRequest)(nil),        // 32: splay.v1.ConfirmCapRequest
-	(*ReleaseQueueRequest)(nil),      // 33: splay.v1.ReleaseQueueRequest
-	(*CreateTokenRequest)(nil),       // 34: splay.v1.CreateTokenRequest
-	(*ListTokensRequest)(nil),        // 35: splay.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 36: splay.v1.RevokeTokenRequest
-	(*WhoAmIRequest)(nil),            // 37: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),           // 38: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),         // 39: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),           // 40: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),        // 41: splay.v1.CancelJobResponse
-	(*WaitJobResponse)(nil),          // 42: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),         // 43: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),      // 44: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),       // 45: splay.v1.ListEnergyResponse
-	(*GetTaskResponse)(nil),          // 46: splay.v1.GetTaskResponse
-	(*AdoptResponse)(nil),            // 47: splay.v1.AdoptResponse
-	(*GetRoomResponse)(nil),          // 48: splay.v1.GetRoomResponse
-	(*ListNodesResponse)(nil),        // 49: splay.v1.ListNodesResponse
-	(*ListGrantsResponse)(nil),       // 50: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),            // 51: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),        // 52: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),       // 53: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),       // 54: splay.v1.RemoveNodeResponse
-	(*GetSiteResponse)(nil),          // 55: splay.v1.GetSiteResponse
-	(*GetCoherenceResponse)(nil),     // 56: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),           // 57: splay.v1.SetCapResponse
-	(*SetSwingResponse)(nil),         // 58: splay.v1.SetSwingResponse
-	(*ListCapChangesResponse)(nil),   // 59: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),             // 60: splay.v1.LockResponse
-	(*ListControllersResponse)(nil),  // 61: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),    // 62: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil), // 63: splay.v1.RemoveControllerResponse
-	(*ListAllocatorsResponse)(nil),   // 64: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorResponse)(nil),     // 65: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorResponse)(nil),  // 66: splay.v1.RemoveAllocatorResponse
-	(*StepDownResponse)(nil),         // 67: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),        // 68: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),           // 69: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),       // 70: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),     // 71: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),      // 72: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),       // 73: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),      // 74: splay.v1.RevokeTokenResponse
-	(*WhoAmIResponse)(nil),           // 75: splay.v1.WhoAmIResponse
+	(*CancelJobsRequest)(nil),        // 4: splay.v1.CancelJobsRequest
+	(*WaitJobRequest)(nil),           // 5: splay.v1.WaitJobRequest
+	(*ReadLogsRequest)(nil),          // 6: splay.v1.ReadLogsRequest
+	(*ListOffsetsRequest)(nil),       // 7: splay.v1.ListOffsetsRequest
+	(*ListEnergyRequest)(nil),        // 8: splay.v1.ListEnergyRequest
+	(*SetQuotaRequest)(nil),          // 9: splay.v1.SetQuotaRequest
+	(*ListQuotasRequest)(nil),        // 10: splay.v1.ListQuotasRequest
+	(*GetTaskRequest)(nil),           // 11: splay.v1.GetTaskRequest
+	(*AdoptRequest)(nil),             // 12: splay.v1.AdoptRequest
+	(*GetRoomRequest)(nil),           // 13: splay.v1.GetRoomRequest
+	(*ListNodesRequest)(nil),         // 14: splay.v1.ListNodesRequest
+	(*ListGrantsRequest)(nil),        // 15: splay.v1.ListGrantsRequest
+	(*EnrolRequest)(nil),             // 16: splay.v1.EnrolRequest
+	(*DrainNodeRequest)(nil),         // 17: splay.v1.DrainNodeRequest
+	(*RevokeNodeRequest)(nil),        // 18: splay.v1.RevokeNodeRequest
+	(*RemoveNodeRequest)(nil),        // 19: splay.v1.RemoveNodeRequest
+	(*GetSiteRequest)(nil),           // 20: splay.v1.GetSiteRequest
+	(*GetCoherenceRequest)(nil),      // 21: splay.v1.GetCoherenceRequest
+	(*SetCapRequest)(nil),            // 22: splay.v1.SetCapRequest
+	(*SetSwingRequest)(nil),          // 23: splay.v1.SetSwingRequest
+	(*ListCapChangesRequest)(nil),    // 24: splay.v1.ListCapChangesRequest
+	(*LockRequest)(nil),              // 25: splay.v1.LockRequest
+	(*ListControllersRequest)(nil),   // 26: splay.v1.ListControllersRequest
+	(*AddControllerRequest)(nil),     // 27: splay.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 28: splay.v1.RemoveControllerRequest
+	(*ListAllocatorsRequest)(nil),    // 29: splay.v1.ListAllocatorsRequest
+	(*AddAllocatorRequest)(nil),      // 30: splay.v1.AddAllocatorRequest
+	(*RemoveAllocatorRequest)(nil),   // 31: splay.v1.RemoveAllocatorRequest
+	(*StepDownRequest)(nil),          // 32: splay.v1.StepDownRequest
+	(*TrustDiskRequest)(nil),         // 33: splay.v1.TrustDiskRequest
+	(*BackupRequest)(nil),            // 34: splay.v1.BackupRequest
+	(*ConfirmCapRequest)(nil),        // 35: splay.v1.ConfirmCapRequest
+	(*ReleaseQueueRequest)(nil),      // 36: splay.v1.ReleaseQueueRequest
+	(*CreateTokenRequest)(nil),       // 37: splay.v1.CreateTokenRequest
+	(*ListTokensRequest)(nil),        // 38: splay.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 39: splay.v1.RevokeTokenRequest
+	(*WhoAmIRequest)(nil),            // 40: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),           // 41: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),         // 42: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),           // 43: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),        // 44: splay.v1.CancelJobResponse
+	(*CancelJobsResponse)(nil),       // 45: splay.v1.CancelJobsResponse
+	(*WaitJobResponse)(nil),          // 46: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),         // 47: splay.v1.ReadLogsResponse
+	(*ListOffsetsResponse)(nil),      // 48: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),       // 49: splay.v1.ListEnergyResponse
+	(*SetQuotaResponse)(nil),         // 50: splay.v1.SetQuotaResponse
+	(*ListQuotasResponse)(nil),       // 51: splay.v1.ListQuotasResponse
+	(*GetTaskResponse)(nil),          // 52: splay.v1.GetTaskResponse
+	(*AdoptResponse)(nil),            // 53: splay.v1.AdoptResponse
+	(*GetRoomResponse)(nil),          // 54: splay.v1.GetRoomResponse
+	(*ListNodesResponse)(nil),        // 55: splay.v1.ListNodesResponse
+	(*ListGrantsResponse)(nil),       // 56: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),            // 57: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),        // 58: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),       // 59: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),       // 60: splay.v1.RemoveNodeResponse
+	(*GetSiteResponse)(nil),          // 61: splay.v1.GetSiteResponse
+	(*GetCoherenceResponse)(nil),     // 62: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),           // 63: splay.v1.SetCapResponse
+	(*SetSwingResponse)(nil),         // 64: splay.v1.SetSwingResponse
+	(*ListCapChangesResponse)(nil),   // 65: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),             // 66: splay.v1.LockResponse
+	(*ListControllersResponse)(nil),  // 67: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),    // 68: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil), // 69: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),   // 70: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),     // 71: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),  // 72: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),         // 73: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),        // 74: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),           // 75: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),       // 76: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),     // 77: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),      // 78: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),       // 79: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),      // 80: splay.v1.RevokeTokenResponse
+	(*WhoAmIResponse)(nil),           // 81: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
 	0,  // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
 	1,  // 1: splay.v1.Splay.ListJobs:input_type -> splay.v1.ListJobsRequest
 	2,  // 2: splay.v1.Splay.GetJob:input_type -> splay.v1.GetJobRequest
 	3,  // 3: splay.v1.Splay.CancelJob:input_type -> splay.v1.CancelJobRequest
-	4,  // 4: splay.v1.Splay.WaitJob:input_type -> splay.v1.WaitJobRequest
-	5,  // 5: splay.v1.Splay.ReadLogs:input_type -> splay.v1.ReadLogsRequest
-	6,  // 6: splay.v1.Splay.ListOffsets:input_type -> splay.v1.ListOffsetsRequest
-	7,  // 7: splay.v1.Splay.ListEnergy:input_type -> splay.v1.ListEnergyRequest
-	8,  // 8: splay.v1.Splay.GetTask:input_type -> splay.v1.GetTaskRequest
-	9,  // 9: splay.v1.Splay.Adopt:input_type -> splay.v1.AdoptRequest
-	10, // 10: splay.v1.Splay.GetRoom:input_type -> splay.v1.GetRoomRequest
-	11, // 11: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
-	12, // 12: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
-	13, // 13: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
-	14, // 14: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
-	15, // 15: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
-	16, // 16: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
-	17, // 17: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
-	18, // 18: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
-	19, // 19: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
-	20, // 20: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
-	21, // 21: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
-	22, // 22: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
-	23, // 23: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
-	24, // 24: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
-	25, // 25: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
-	26, // 26: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
-	27, // 27: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
-	28, // 28: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
-	29, // 29: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
-	30, // 30: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
-	31, // 31: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
-	32, // 32: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
-	33, // 33: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
-	34, // 34: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
-	35, // 35: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
-	36, // 36: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
-	37, // 37: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	38, // 38: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	39, // 39: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	40, // 40: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	41, // 41: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	42, // 42: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	43, // 43: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	44, // 44: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	45, // 45: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	46, // 46: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	47, // 47: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
-	48, // 48: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
-	49, // 49: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	50, // 50: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	51, // 51: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	52, // 52: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	53, // 53: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	54, // 54: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	55, // 55: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	56, // 56: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	57, // 57: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	58, // 58: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
-	59, // 59: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	60, // 60: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	61, // 61: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	62, // 62: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	63, // 63: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	64, // 64: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
-	65, // 65: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
-	66, // 66: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
-	67, // 67: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	68, // 68: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	69, // 69: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	70, // 70: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	71, // 71: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	72, // 72: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	73, // 73: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	74, // 74: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	75, // 75: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	38, // [38:76] is the sub-list for method output_type
-	0,  // [0:38] is the sub-list for method input_type
+	4,  // 4: splay.v1.Splay.CancelJobs:input_type -> splay.v1.CancelJobsRequest
+	5,  // 5: splay.v1.Splay.WaitJob:input_type -> splay.v1.WaitJobRequest
+	6,  // 6: splay.v1.Splay.ReadLogs:input_type -> splay.v1.ReadLogsRequest
+	7,  // 7: splay.v1.Splay.ListOffsets:input_type -> splay.v1.ListOffsetsRequest
+	8,  // 8: splay.v1.Splay.ListEnergy:input_type -> splay.v1.ListEnergyRequest
+	9,  // 9: splay.v1.Splay.SetQuota:input_type -> splay.v1.SetQuotaRequest
+	10, // 10: splay.v1.Splay.ListQuotas:input_type -> splay.v1.ListQuotasRequest
+	11, // 11: splay.v1.Splay.GetTask:input_type -> splay.v1.GetTaskRequest
+	12, // 12: splay.v1.Splay.Adopt:input_type -> splay.v1.AdoptRequest
+	13, // 13: splay.v1.Splay.GetRoom:input_type -> splay.v1.GetRoomRequest
+	14, // 14: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
+	15, // 15: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
+	16, // 16: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
+	17, // 17: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
+	18, // 18: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
+	19, // 19: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
+	20, // 20: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
+	21, // 21: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
+	22, // 22: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
+	23, // 23: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
+	24, // 24: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
+	25, // 25: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
+	26, // 26: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
+	27, // 27: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
+	28, // 28: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
+	29, // 29: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
+	30, // 30: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
+	31, // 31: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
+	32, // 32: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
+	33, // 33: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
+	34, // 34: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
+	35, // 35: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
+	36, // 36: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
+	37, // 37: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
+	38, // 38: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
+	39, // 39: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
+	40, // 40: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	41, // 41: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	42, // 42: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	43, // 43: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	44, // 44: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	45, // 45: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
+	46, // 46: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	47, // 47: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	48, // 48: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	49, // 49: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	50, // 50: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
+	51, // 51: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
+	52, // 52: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	53, // 53: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
+	54, // 54: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
+	55, // 55: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	56, // 56: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	57, // 57: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	58, // 58: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	59, // 59: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	60, // 60: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	61, // 61: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	62, // 62: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	63, // 63: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	64, // 64: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	65, // 65: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	66, // 66: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	67, // 67: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	68, // 68: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	69, // 69: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	70, // 70: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	71, // 71: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	72, // 72: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	73, // 73: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	74, // 74: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	75, // 75: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	76, // 76: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	77, // 77: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	78, // 78: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	79, // 79: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	80, // 80: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	81, // 81: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	41, // [41:82] is the sub-list for method output_type
+	0,  // [0:41] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -242,6 +259,7 @@ func file_splay_v1_splay_proto_init() {
 	file_splay_v1_cluster_proto_init()
 	file_splay_v1_job_proto_init()
 	file_splay_v1_node_proto_init()
+	file_splay_v1_quota_proto_init()
 	file_splay_v1_site_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

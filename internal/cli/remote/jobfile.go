@@ -27,6 +27,19 @@ type jobFile struct {
 	Time     string            `yaml:"time"`
 	Retries  uint32            `yaml:"retries"`
 	Labels   map[string]string `yaml:"labels"`
+	Array    string            `yaml:"array"`
+
+	Nodes uint32  `yaml:"nodes"`
+	Split bool    `yaml:"split"`
+	Model string  `yaml:"model"`
+	CPUs  float64 `yaml:"cpus"`
+	Mem   string  `yaml:"mem"`
+
+	PowerPriority int32  `yaml:"power_priority"`
+	Preemptible   bool   `yaml:"preemptible"`
+	Grace         string `yaml:"grace"`
+	RequeueAfter  string `yaml:"requeue_after"`
+
 	// These describe a simulated job.
 	Work   string  `yaml:"work"`
 	Period string  `yaml:"period"`
@@ -85,9 +98,25 @@ func readJobFile(path string, stdin io.Reader) (job jobFile, err error) {
 	return job, nil
 }
 
+// request returns the job, or the array of them.
+func (j *jobFile) request() (request *pb.SubmitRequest, err error) {
+	request = &pb.SubmitRequest{}
+	if request.Spec, err = j.spec(); err != nil {
+		return nil, err
+	}
+	if request.Spec.MemoryBytes, err = parseBytes(j.Mem); err != nil {
+		return nil, fmt.Errorf("mem: %w", err)
+	}
+	if request.Array, err = parseArray(j.Array); err != nil {
+		return nil, fmt.Errorf("array: %w", err)
+	}
+	return request, nil
+}
+
 func (j *jobFile) spec() (*pb.JobSpec, error) {
 	spec := &pb.JobSpec{
 		Name: j.Name, Gpus: j.GPUs, Priority: j.Priority, Command: j.Command, Env: j.Env, Retries: j.Retries, Labels: j.Labels,
+		Nodes: j.Nodes, Split: j.Split, Model: j.Model, Cpus: j.CPUs, PowerPriority: j.PowerPriority, Preemptible: j.Preemptible,
 	}
 	if j.GPUs == 0 {
 		return nil, errors.New("gpus: say how many accelerators the job needs, as in --gpus 8")
@@ -99,6 +128,8 @@ func (j *jobFile) spec() (*pb.JobSpec, error) {
 		into       *float64
 	}{
 		{"time", j.Time, parseTimeLimit, &spec.TimeLimitS},
+		{"grace", j.Grace, parseSpan, &spec.GraceS},
+		{"requeue_after", j.RequeueAfter, parseSpan, &spec.RequeueAfterS},
 		{"work", j.Work, parseSpan, &simulated.WorkS},
 		{"period", j.Period, parseSpan, &simulated.PeriodS},
 	} {

@@ -14,33 +14,31 @@ import (
 
 	"splay/internal/api/pb"
 	"splay/internal/client"
+	"splay/internal/state"
 )
 
-var jobStates = []string{"queued", "running", "stopping", "done", "failed", "cancelled"}
-
 func jobsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "jobs", Aliases: []string{"list", "ls"}, Short: "List jobs, the newest first"}
-	states := cmd.Flags().StringSlice("state", nil, "only jobs in these `states`: "+strings.Join(jobStates, ", "))
-	user := cmd.Flags().StringP("user", "u", "", "only this user's jobs")
+	cmd := &cobra.Command{Use: "jobs [FIRST-LAST]", Aliases: []string{"list", "ls"}, Short: "List jobs, the newest first", Args: cobra.MaximumNArgs(1)}
+	picked := selectorFlags(cmd)
 	limit := limitFlag(cmd, 50)
-	complete(cmd, "state", jobStates...)
 	return view(cmd, func(ctx context.Context, r reading) (*pb.ListJobsResponse, error) {
-		var wanted []pb.JobState
-		for _, name := range *states {
-			if !slices.Contains(jobStates, strings.ToLower(name)) {
-				return nil, wrong("--state: %q is not one of %s", name, strings.Join(jobStates, ", "))
-			}
-			wanted = append(wanted, pb.JobState(pb.JobState_value["JOB_STATE_"+strings.ToUpper(name)]))
+		ids, err := parseJobs(r.args)
+		if err != nil {
+			return nil, err
+		}
+		states, filter, err := picked.parse(append(ids, idRange{})[0])
+		if err != nil {
+			return nil, err
 		}
 		return pages(*limit, func(size uint32, token string) (*pb.ListJobsResponse, error) {
 			return r.ListJobs(ctx, &pb.ListJobsRequest{
-				Consistency: r.consistency, States: wanted, User: *user, NewestFirst: true, PageSize: size, PageToken: token,
+				Consistency: r.consistency, States: states, User: picked.user, Filter: filter, NewestFirst: true, PageSize: size, PageToken: token,
 			})
 		})
 	}, func(out io.Writer, list *pb.ListJobsResponse) {
 		t := newTable(out, "ID", "NAME", "USER", "STATE", "GPUS", "NODES", "TIME", "ENERGY", "REASON")
 		for _, job := range list.GetJobs() {
-			t.row(job.GetId(), job.GetSpec().GetName(), job.GetUser(), word(job.GetState()), job.GetSpec().GetGpus(),
+			t.row(job.GetId(), job.GetSpec().GetName()+when(job.GetArray() != 0, "[%d]", job.GetArrayIndex()), job.GetUser(), word(job.GetState()), job.GetSpec().GetGpus(),
 				when(job.GetNodes() > 0, "%d", job.GetNodes()), elapsed(job),
 				when(job.GetEnergyJ() > 0, "%s", energy(job.GetEnergyJ())), job.GetReason())
 		}
@@ -78,7 +76,14 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.field("State", word(job.GetState()))
 	t.field("Reason", job.GetReason())
 	t.field("GPUs", fmt.Sprint(spec.GetGpus()))
+	t.field("Shape", when(spec.GetSplit(), "may be split")+when(spec.GetNodes() > 0, "on %d of the nodes, evenly", spec.GetNodes()))
+	t.field("Model", spec.GetModel())
+	t.field("CPUs", when(spec.GetCpus() > 0, "at most %g on each node", spec.GetCpus()))
+	t.field("Memory", when(spec.GetMemoryBytes() > 0, "at most %.6g GiB on each node", float64(spec.GetMemoryBytes())/(1<<30)))
+	t.field("Array", when(job.GetArray() != 0, "index %d of array %d", job.GetArrayIndex(), job.GetArray()))
 	t.field("Priority", fmt.Sprint(spec.GetPriority()))
+	t.field("Power priority", when(spec.GetPowerPriority() != 0, "%d", spec.GetPowerPriority()))
+	t.field("Preemptible", when(spec.GetPreemptible(), "yes")+when(job.GetPreemptions() > 0, "; preemptions so far: %d", job.GetPreemptions()))
 	t.field("Command", commandLine(spec.GetCommand()))
 	t.field("Directory", spec.GetDir())
 	for _, name := range slices.Sorted(maps.Keys(spec.GetEnv())) {
@@ -88,6 +93,8 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 		t.field("Label", name+"="+spec.GetLabels()[name])
 	}
 	t.field("Time limit", when(spec.GetTimeLimitS() > 0, "%s", seconds(spec.GetTimeLimitS())))
+	t.field("Grace", when(spec.GetGraceS() > 0, "%s", seconds(spec.GetGraceS())))
+	t.field("Requeue after", when(spec.GetRequeueAfterS() > 0, "%s", seconds(spec.GetRequeueAfterS())))
 	t.field("Retries", when(spec.GetRetries() > 0, "%d", spec.GetRetries()))
 	t.field("Attempt", when(job.GetAttempt() > 1, "%d", job.GetAttempt()))
 	t.field("Exit code", when(job.GetExitCode() != 0 || job.GetState() == pb.JobState_JOB_STATE_DONE, "%d", job.GetExitCode()))
@@ -120,39 +127,43 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.Flush()
 }
 
-func cancelCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "cancel JOB...", Short: "End jobs", Args: cobra.MinimumNArgs(1)}
-	return action(cmd, func(ctx context.Context, s *session) error {
-		return s.eachJob(ctx, func(id uint64) error {
-			response, err := s.CancelJob(ctx, &pb.CancelJobRequest{Id: id})
-			if err != nil {
-				return err
-			}
-			return s.report(response, "job %d is %s", id, word(response.GetState()))
-		})
-	})
-}
-
 func waitCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "wait JOB...", Short: "Wait for jobs to end, and fail if any does", Args: cobra.MinimumNArgs(1)}
+	cmd := &cobra.Command{Use: "wait JOB | FIRST-LAST...", Short: "Wait for jobs to end, and fail if any does", Args: cobra.MinimumNArgs(1)}
 	return action(cmd, func(ctx context.Context, s *session) error {
-		return s.eachJob(ctx, func(id uint64) error { return s.await(ctx, id) })
+		ids, err := parseJobs(s.args)
+		if err != nil {
+			return err
+		}
+		for _, r := range ids {
+			if r.last-r.first >= state.MaxQueued {
+				return wrong("job: the range %v has over %d jobs", r, state.MaxQueued)
+			}
+		}
+		return s.eachJob(ctx, ids, func(id uint64) error { return s.await(ctx, id) })
 	})
 }
 
-// eachJob goes on past a job that fails, but not past a cluster that does.
-func (s *session) eachJob(ctx context.Context, act func(id uint64) error) error {
-	ids, err := parseJobs(s.args)
-	if err != nil {
-		return err
-	}
+func (s *session) eachJob(ctx context.Context, ids []idRange, act func(id uint64) error) error {
+	return tryEach(ctx, ids, func(r idRange) error {
+		var all []uint64
+		for i := range r.last - r.first + 1 {
+			all = append(all, r.first+i)
+		}
+		return tryEach(ctx, all, act)
+	})
+}
+
+// tryEach goes on past an item that fails, but not past a cluster that does.
+func tryEach[T any](ctx context.Context, items []T, act func(T) error) error {
+	const mostNamed = 20
 	var failures []error
-	for i, id := range ids {
-		err := act(id)
+	for i, item := range items {
+		err := act(item)
 		failures = append(failures, err)
 		if client.Temporary(err) || ctx.Err() != nil {
-			if rest := s.args[i+1:]; len(rest) > 0 {
-				failures = append(failures, fmt.Errorf("not tried: %s", strings.Join(rest, " ")))
+			if rest := items[i+1:]; len(rest) > 0 {
+				failures = append(failures, fmt.Errorf("not tried: %s%s",
+					strings.Trim(fmt.Sprint(rest[:min(len(rest), mostNamed)]), "[]"), when(len(rest) > mostNamed, " and %d more", len(rest)-mostNamed)))
 			}
 			break
 		}

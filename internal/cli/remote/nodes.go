@@ -18,10 +18,10 @@ func nodesCommand() *cobra.Command {
 			return r.ListNodes(ctx, &pb.ListNodesRequest{Consistency: r.consistency, Node: *node, PageSize: size, PageToken: token, Probe: true})
 		})
 	}, func(out io.Writer, list *pb.ListNodesResponse) {
-		t := newTable(out, "ID", "NAME", "FEEDER", "STATE", "MODE", "GPUS", "FREE", "JOBS", "FLOOR", "VERSION", "REASON")
+		t := newTable(out, "ID", "NAME", "FEEDER", "STATE", "MODE", "GPUS", "FREE", "JOBS", "FLOOR", "VERSION", "MODEL", "REASON")
 		for _, n := range list.GetNodes() {
 			t.row(n.GetId(), n.GetName(), n.GetFeeder(), word(n.GetState()), modeOf(n), n.GetHardware().GetGpus(), n.GetFreeGpus(),
-				len(n.GetJobs()), watts(n.GetFloorW()), n.GetVersion(), n.GetReason())
+				len(n.GetJobs()), watts(n.GetFloorW()), n.GetVersion(), n.GetModel(), n.GetReason())
 		}
 		t.Flush()
 	})
@@ -38,22 +38,32 @@ func modeOf(n *pb.Node) string {
 
 func drainCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "drain NODE",
-		Short: "Keep new jobs off a node; those that it has run to their end",
-		Args:  cobra.ExactArgs(1),
+		Use:     "drain NODE...",
+		Short:   "Keep new jobs off nodes; those that they have run to their end",
+		Example: `  splay drain 'gpu[01-16,20]' spare --reason firmware`,
+		Args:    cobra.MinimumNArgs(1),
 	}
 	reason := cmd.Flags().String("reason", "", "why (required)")
-	undo := cmd.Flags().Bool("undo", false, "let the node take jobs again")
+	undo := cmd.Flags().Bool("undo", false, "let the nodes take jobs again")
 	return action(cmd, func(ctx context.Context, s *session) error {
-		response, err := s.DrainNode(ctx, &pb.DrainNodeRequest{Node: s.args[0], Reason: *reason, Undo: *undo})
+		names, err := parseNodes(s.args)
 		if err != nil {
 			return err
 		}
-		node := response.GetNode()
-		if *undo {
-			return s.report(response, "%s takes jobs again", node.GetName())
+		if *reason == "" && !*undo {
+			return wrong("--reason: say why the nodes are drained")
 		}
-		return s.report(response, "%s takes no new jobs%s", node.GetName(), when(len(node.GetJobs()) > 0, "; still on it: job %s", ranges(node.GetJobs())))
+		return tryEach(ctx, names, func(name string) error {
+			response, err := s.DrainNode(ctx, &pb.DrainNodeRequest{Node: name, Reason: *reason, Undo: *undo})
+			if err != nil {
+				return err
+			}
+			node := response.GetNode()
+			if *undo {
+				return s.report(response, "%s takes jobs again", node.GetName())
+			}
+			return s.report(response, "%s takes no new jobs%s", node.GetName(), when(len(node.GetJobs()) > 0, "; still on it: job %s", ranges(node.GetJobs())))
+		})
 	})
 }
 

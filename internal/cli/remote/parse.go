@@ -1,12 +1,17 @@
 package remote
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"splay/internal/state"
 )
 
 var wattsForm = regexp.MustCompile(`(?i)^(\d[\d_]*(?:\.\d+)?(?:e\+?\d+)?|\.\d+) ?([kmg]?)w?$`)
@@ -78,13 +83,104 @@ func parseID[N uint32 | uint64](what, text string) (N, error) {
 	return N(id), nil
 }
 
-func parseJobs(args []string) ([]uint64, error) {
-	ids := make([]uint64, len(args))
+// idRange is the ids from first to last.
+type idRange struct{ first, last uint64 }
+
+func (r idRange) String() string { return fmt.Sprint(r.first, when(r.last != r.first, "-%d", r.last)) }
+
+// parseJobs reads ids, and ranges of them such as 12-40.
+func parseJobs(args []string) ([]idRange, error) {
+	ids := make([]idRange, len(args))
 	for i, arg := range args {
+		first, last, isRange := strings.Cut(arg, "-")
+		if !isRange || first == "" {
+			first, last = arg, arg
+		}
 		var err error
-		if ids[i], err = parseID[uint64]("job", arg); err != nil {
+		if ids[i].first, err = parseID[uint64]("job", first); err != nil {
 			return nil, err
+		}
+		if ids[i].last, err = parseID[uint64]("job", last); err != nil {
+			return nil, err
+		}
+		if ids[i].last < ids[i].first {
+			return nil, wrong("job: the range %s runs backward", arg)
 		}
 	}
 	return ids, nil
+}
+
+var indexesForm = regexp.MustCompile(`^(\d{1,9})(?:-(\d{1,9})(?::(\d{1,9}))?)?$`)
+
+// parseIndexes reads at most limit numbers written as 1,3,5 or 0-99 or, with a step, 0-90:10.
+func parseIndexes(text string, limit int, take func(index, digits int)) error {
+	for part := range strings.SplitSeq(text, ",") {
+		parts := indexesForm.FindStringSubmatch(strings.TrimSpace(part))
+		if parts == nil {
+			return fmt.Errorf("%.40q is not a number or a range: write 0-99, 1,3,5 or 0-90:10", part)
+		}
+		first, _ := strconv.Atoi(parts[1])
+		last, _ := strconv.Atoi(cmp.Or(parts[2], parts[1]))
+		step, _ := strconv.Atoi(cmp.Or(parts[3], "1"))
+		if last < first || step == 0 {
+			return fmt.Errorf("%q must rise, by a step of at least 1", part)
+		}
+		if limit -= (last-first)/step + 1; limit < 0 {
+			return fmt.Errorf("%.40q %w", text, errTooMany)
+		}
+		for index := first; index <= last; index += step {
+			take(index, len(parts[1]))
+		}
+	}
+	return nil
+}
+
+var errTooMany = errors.New("names too many")
+
+// parseArray returns an array's indexes in rising order, or none for no text.
+func parseArray(text string) (indexes []uint32, err error) {
+	switch {
+	case text == "":
+		return nil, nil
+	case strings.Contains(text, "%"):
+		return nil, errors.New("splay has no % limit on an array's running jobs; an operator can limit a user's accelerators with `splay quota set`")
+	}
+	err = parseIndexes(text, state.MaxArray, func(index, _ int) { indexes = append(indexes, uint32(index)) })
+	if errors.Is(err, errTooMany) {
+		err = fmt.Errorf("%w jobs; the limit is %d", err, state.MaxArray)
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes), err
+}
+
+var nodesForm = regexp.MustCompile(`^([^\[\]]*)\[([\d,:-]+)\]([^\[\]]*)$`)
+
+// parseNodes expands names such as gpu[01-12,20].
+func parseNodes(args []string) (names []string, err error) {
+	for _, arg := range args {
+		parts := nodesForm.FindStringSubmatch(arg)
+		if parts == nil {
+			names = append(names, arg)
+			continue
+		}
+		if err := parseIndexes(parts[2], state.MaxNodes, func(index, digits int) {
+			names = append(names, fmt.Sprintf("%s%0*d%s", parts[1], digits, index, parts[3]))
+		}); err != nil {
+			return nil, wrong("node: %v", err)
+		}
+	}
+	return names, nil
+}
+
+var bytesForm = regexp.MustCompile(`(?i)^(\d{1,9}(?:\.\d+)?) ?(?:([kmgt])(?:i?b|i)?)?$`)
+
+// parseBytes reads 512M or 1.5GiB, in powers of 1,024. As in Slurm, a bare number is of MiB. No text is 0.
+func parseBytes(text string) (uint64, error) {
+	parts := bytesForm.FindStringSubmatch(cmp.Or(strings.TrimSpace(text), "0"))
+	if parts == nil {
+		return 0, fmt.Errorf("%q is not a size: write 512M, 64G or 1.5T", text)
+	}
+	number, _ := strconv.ParseFloat(parts[1], 64)
+	unit := 1 << (10 * (1 + strings.Index("kmgt", strings.ToLower(cmp.Or(parts[2], "m")))))
+	return uint64(min(math.Ceil(number*float64(unit)), 1<<62)), nil
 }

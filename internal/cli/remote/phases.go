@@ -69,16 +69,15 @@ func offsetsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "offsets [JOB]", Short: "Show each running job's latest order to fall back in its cycle", Args: cobra.MaximumNArgs(1)}
 	limit := limitFlag(cmd, 1000)
 	return view(cmd, func(ctx context.Context, r reading) (*pb.ListOffsetsResponse, error) {
-		ids, err := parseJobs(r.args)
-		if err != nil {
-			return nil, err
+		var job uint64
+		if len(r.args) == 1 {
+			var err error
+			if job, err = parseID[uint64]("job", r.args[0]); err != nil {
+				return nil, err
+			}
 		}
 		return pages(*limit, func(size uint32, token string) (*pb.ListOffsetsResponse, error) {
-			request := &pb.ListOffsetsRequest{Consistency: r.consistency, PageSize: size, PageToken: token}
-			if len(ids) == 1 {
-				request.Job = ids[0]
-			}
-			return r.ListOffsets(ctx, request)
+			return r.ListOffsets(ctx, &pb.ListOffsetsRequest{Consistency: r.consistency, Job: job, PageSize: size, PageToken: token})
 		})
 	}, func(out io.Writer, list *pb.ListOffsetsResponse) {
 		t := newTable(out, "JOB", "ORDER", "DELAY", "FROM", "IN ALL")

@@ -30,6 +30,7 @@ func submitCommand() *cobra.Command {
 The command runs once on each of the job's nodes, in this directory unless --dir says otherwise.`,
 		Example: `  splay submit --gpus 16 --time 2h -- python train.py
   splay submit job.yaml --wait
+  splay submit --gpus 1 --array 0-99 --preemptible --grace 2m -- python sweep.py
   splay submit --gpus 8 --work 30s    # a simulated job, for splay up`,
 		Args: func(cmd *cobra.Command, args []string) error {
 			if files, _ := splitAtDash(cmd, args); len(files) > 1 {
@@ -40,10 +41,20 @@ The command runs once on each of the job's nodes, in this directory unless --dir
 	}
 	var o submitFlags
 	f := cmd.Flags()
-	f.Uint32VarP(&o.job.GPUs, "gpus", "G", 0, "`number` of accelerators, on as few nodes as can be")
+	f.Uint32VarP(&o.job.GPUs, "gpus", "G", 0, "`number` of accelerators in all: of one model, in equal parts on few nodes")
+	f.Uint32VarP(&o.job.Nodes, "nodes", "N", 0, "exactly this `number` of nodes")
+	f.BoolVar(&o.job.Split, "split", false, "take any accelerators, in unequal parts and of mixed models, to start sooner")
+	f.StringVar(&o.job.Model, "model", "", "only accelerators with these `words` in their name, such as h100")
+	f.Float64Var(&o.job.CPUs, "cpus", 0, "limit the job to this `number` of processors on each node")
+	f.StringVar(&o.job.Mem, "mem", "", "limit its memory on each node to this `size`: 512M, 64G")
+	f.StringVarP(&o.job.Array, "array", "a", "", "one job for each of these `indexes`, in $SPLAY_ARRAY_INDEX: 0-99, 1,3,5, 0-90:10")
 	f.StringVarP(&o.job.Name, "name", "J", "", "a name to show in lists")
 	f.StringVarP(&o.job.Time, "time", "t", "", "time `limit`: 90m, 2h30m, 3d or, as in Slurm, MINUTES, HH:MM:SS, D-HH:MM")
-	f.Int32Var(&o.job.Priority, "priority", 0, "a higher `number` starts sooner and is slowed later")
+	f.Int32Var(&o.job.Priority, "priority", 0, "a higher `number` starts sooner, and preempts lower ones that allow it; over 0 needs a quota")
+	f.Int32Var(&o.job.PowerPriority, "power-priority", 0, "a higher `number` is slowed later when watts are short; over 0 needs a quota")
+	f.BoolVar(&o.job.Preemptible, "preemptible", false, "let a job of a higher priority stop this one, which is then queued again")
+	f.StringVar(&o.job.Grace, "grace", "", "the `span` from SIGTERM to SIGKILL (10s); if given, SIGTERM comes so long before the time limit")
+	f.StringVar(&o.job.RequeueAfter, "requeue-after", "", "queue the job again if one of its nodes is silent for this `span`")
 	f.Uint32Var(&o.job.Retries, "retries", 0, "`number` of times to start again after a failure")
 	f.StringArrayVarP(&o.env, "env", "e", nil, "set `NAME=VALUE`, or pass on NAME from here; repeatable")
 	f.StringVarP(&o.job.Dir, "dir", "D", "", "working `directory` on the nodes")
@@ -54,40 +65,42 @@ The command runs once on each of the job's nodes, in this directory unless --dir
 	f.StringVar(&o.key, "key", "", "idempotency key: submitting with it again returns the same job")
 	f.StringVar(&o.user, "user", "", "submit for someone else (operators only)")
 	f.BoolVarP(&o.wait, "wait", "W", false, "wait for the job to end, and fail if it does")
-	f.BoolVar(&o.parsable, "parsable", false, "print only the job's id")
+	f.BoolVar(&o.parsable, "parsable", false, "print only the job's id, or an array's FIRST-LAST")
 	return action(cmd, o.submit)
 }
 
 func (o *submitFlags) submit(ctx context.Context, s *session) error {
-	spec, err := o.spec(s.cmd, s.args)
+	request, err := o.request(s.cmd, s.args)
 	if err != nil {
 		return InputError{err}
 	}
 	key := cmp.Or(o.key, strings.ToLower(rand.Text()))
-	response, err := s.Submit(ctx, &pb.SubmitRequest{Spec: spec, IdempotencyKey: key, User: o.user})
+	request.IdempotencyKey, request.User = key, o.user
+	response, err := s.Submit(ctx, request)
 	if client.Unknown(err) {
 		return fmt.Errorf("%w; to settle it without making a second job, run the same command with --key %s", err, key)
 	} else if err != nil {
 		return err
 	}
-	id := response.GetId()
+	ids := idRange{response.GetId(), response.GetId() + uint64(max(1, len(request.GetArray()))) - 1}
+	what := when(len(request.GetArray()) > 0, "array %d, as ", ids.first) + "job" + when(ids.last > ids.first, "s") + " " + ids.String()
 	switch {
 	case s.json && o.wait: // the ended job is the one document
 	case o.parsable:
-		err = s.report(response, "%d", id)
+		err = s.report(response, "%v", ids)
 	case response.GetDuplicate() && o.key != "":
-		err = s.report(response, "job %d was already submitted with this key", id)
+		err = s.report(response, "%s was already submitted with this key", what)
 	default:
-		err = s.report(response, "submitted job %d", id)
+		err = s.report(response, "submitted %s", what)
 	}
 	if err != nil || !o.wait {
 		return err
 	}
-	return s.await(ctx, id)
+	return s.eachJob(ctx, []idRange{ids}, func(id uint64) error { return s.await(ctx, id) })
 }
 
-// spec lays the flags over the file.
-func (o *submitFlags) spec(cmd *cobra.Command, args []string) (*pb.JobSpec, error) {
+// request lays the flags over the file.
+func (o *submitFlags) request(cmd *cobra.Command, args []string) (*pb.SubmitRequest, error) {
 	var job jobFile
 	files, words := splitAtDash(cmd, args)
 	if len(files) == 1 {
@@ -102,6 +115,16 @@ func (o *submitFlags) spec(cmd *cobra.Command, args []string) (*pb.JobSpec, erro
 	override(&job.Time, o.job.Time, given("time"))
 	override(&job.Priority, o.job.Priority, given("priority"))
 	override(&job.Retries, o.job.Retries, given("retries"))
+	override(&job.Array, o.job.Array, given("array"))
+	override(&job.Nodes, o.job.Nodes, given("nodes"))
+	override(&job.Split, o.job.Split, given("split"))
+	override(&job.Model, o.job.Model, given("model"))
+	override(&job.CPUs, o.job.CPUs, given("cpus"))
+	override(&job.Mem, o.job.Mem, given("mem"))
+	override(&job.PowerPriority, o.job.PowerPriority, given("power-priority"))
+	override(&job.Preemptible, o.job.Preemptible, given("preemptible"))
+	override(&job.Grace, o.job.Grace, given("grace"))
+	override(&job.RequeueAfter, o.job.RequeueAfter, given("requeue-after"))
 	override(&job.Dir, o.job.Dir, given("dir"))
 	override(&job.Work, o.job.Work, given("work"))
 	override(&job.Period, o.job.Period, given("period"))
@@ -116,17 +139,13 @@ func (o *submitFlags) spec(cmd *cobra.Command, args []string) (*pb.JobSpec, erro
 		}
 		put(&job.Env, name, value)
 	}
-	for _, pair := range o.labels {
-		name, value, set := strings.Cut(pair, "=")
-		if !set {
-			return nil, fmt.Errorf("--label: %q is not NAME=VALUE", pair)
-		}
-		put(&job.Labels, name, value)
+	if err := putLabels(&job.Labels, o.labels); err != nil {
+		return nil, err
 	}
 	if job.Name == "" && len(files) == 1 && files[0] != "-" {
 		job.Name = strings.TrimSuffix(filepath.Base(files[0]), filepath.Ext(files[0]))
 	}
-	return job.spec()
+	return job.request()
 }
 
 func splitAtDash(cmd *cobra.Command, args []string) (before, after []string) {
@@ -147,4 +166,15 @@ func put(pairs *map[string]string, name, value string) {
 		*pairs = map[string]string{}
 	}
 	(*pairs)[name] = value
+}
+
+func putLabels(labels *map[string]string, pairs []string) error {
+	for _, pair := range pairs {
+		name, value, set := strings.Cut(pair, "=")
+		if !set {
+			return fmt.Errorf("--label: %q is not NAME=VALUE", pair)
+		}
+		put(labels, name, value)
+	}
+	return nil
 }

@@ -42,6 +42,7 @@ func Run(ctx context.Context, config *Config) error {
 		runner:  runner.Config{Dir: filepath.Join(config.DataDir, "tasks"), User: config.JobUser, SameUser: config.SameUser, Hook: config.Hook},
 		address: config.Advertise, seeds: config.Controllers,
 	}
+	r.Model = config.Hardware.Model
 	if config.Simulate {
 		err = m.simulate(ctx, config, &jobs)
 	} else {
@@ -119,6 +120,7 @@ func (i *Identity) enrolment(address string) *pb.EnrolRequest {
 	}
 	return &pb.EnrolRequest{
 		Name: i.Name, Address: address, Feeder: uint32(i.Feeder), Hardware: pb.HardwareOf(i.Hardware), Secret: i.Secret, Mode: pb.NodeMode(i.Mode),
+		Model: i.Model,
 	}
 }
 

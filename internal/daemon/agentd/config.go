@@ -50,6 +50,7 @@ type Config struct {
 
 // Hardware is the operator's word on the node. What is nil is as the accelerators say.
 type Hardware struct {
+	Model           string      `yaml:"model"`
 	BaseW           *site.Watts `yaml:"base_w"`
 	GPUs            *int        `yaml:"gpus"`
 	PeakW           *site.Watts `yaml:"peak_w"`

@@ -1,6 +1,7 @@
 package agentd
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -52,6 +53,9 @@ func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig
 		hardware.Ballast = false
 	case !hardware.Ballast:
 		m.guard.Ballast = ""
+	}
+	for _, card := range found.Cards {
+		m.record.Model = cmp.Or(m.record.Model, card.Model)
 	}
 	m.watchCards(ctx, node, found)
 	m.readyLimits(config.mode, node, &hardware)

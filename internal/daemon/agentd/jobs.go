@@ -3,6 +3,7 @@ package agentd
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"os"
 	"time"
@@ -32,6 +33,9 @@ func openCommands(ctx context.Context, config runner.Config, identity *Identity,
 		spec := task.GetSpec()
 		return runner.Spec{
 			User: task.GetUser(), Command: spec.GetCommand(), Env: spec.GetEnv(), Dir: spec.GetDir(), MasterAddr: task.GetMasterAddr(),
+			Limits: runner.Limits{MilliCPUs: int64(math.Round(1000 * spec.GetCpus())), MemoryBytes: int64(spec.GetMemoryBytes())},
+			Array:  site.JobID(task.GetArray()), Index: task.GetArrayIndex(),
+			Grace: pb.Duration(spec.GetGraceS()), Timeout: pb.Duration(spec.GetRequeueAfterS()) / 2, Abandoned: task.GetAbandoned(),
 		}, err
 	}
 	c := &commands{}

@@ -27,6 +27,8 @@ type Identity struct {
 	Feeder   site.FeederID `json:"feeder"`
 	Hardware site.Hardware `json:"hardware"`
 	Mode     site.Mode     `json:"mode,omitzero"`
+	// Model is what the accelerators are called. It is found anew at each start.
+	Model string `json:"-"`
 	// Secret is stored before enrolling, so that an enrolment whose answer was lost can be repeated.
 	Secret     string              `json:"secret"`
 	Credential auth.NodeCredential `json:"credential"`

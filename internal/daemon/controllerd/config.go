@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"os/exec"
 	"slices"
 	"strconv"
 
@@ -29,6 +30,9 @@ type Config struct {
 	Listen      string                       `yaml:"listen"`
 	DataDir     string                       `yaml:"data_dir"`
 	Credentials string                       `yaml:"credentials"`
+	// FenceCommand, if set, powers off a node that has tasks and has been silent for FenceAfterS.
+	FenceCommand []string `yaml:"fence_command"`
+	FenceAfterS  int32    `yaml:"fence_after_s"`
 }
 
 // Complete fills in the defaults, and reports the first field that is wrong.
@@ -47,6 +51,22 @@ func (c *Config) Complete() error {
 	c.Listen = cmp.Or(c.Listen, ":"+strconv.Itoa(port))
 	if _, _, err := splitAddress(c.Listen); err != nil {
 		return fmt.Errorf("listen: %w", err)
+	}
+	return c.completeFencing()
+}
+
+func (c *Config) completeFencing() error {
+	if len(c.FenceCommand) == 0 {
+		if c.FenceAfterS != 0 {
+			return errors.New("fence_after_s: needs a fence_command")
+		}
+		return nil
+	}
+	if c.FenceAfterS = cmp.Or(c.FenceAfterS, defaultFenceAfterS); c.FenceAfterS < leastFenceAfterS {
+		return fmt.Errorf("fence_after_s: %d is under %d", c.FenceAfterS, leastFenceAfterS)
+	}
+	if _, err := exec.LookPath(c.FenceCommand[0]); err != nil {
+		return fmt.Errorf("fence_command: %w", err)
 	}
 	return nil
 }

@@ -123,6 +123,9 @@ func (p *process) run(ctx context.Context) (err error) {
 	planes.Go(func() { control.inbox.Run(running, control, controlBatch) })
 	go p.directory.resolve(running)
 	go control.explainWaiting(running)
+	if len(config.FenceCommand) > 0 {
+		go control.fence(running)
+	}
 	go func() { halt(server.ServeTLS(listener, "", "")) }()
 	slog.Info("controller is up", "id", config.ID, "listen", config.Listen, "empty_disk", stored.Snapshot == nil)
 

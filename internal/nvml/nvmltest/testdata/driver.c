@@ -88,6 +88,11 @@ nvmlReturn_t nvmlDeviceGetHandleByIndex_v2(unsigned index, nvmlDevice_t *device)
 	return NVML_SUCCESS;
 }
 
+nvmlReturn_t nvmlDeviceGetName(nvmlDevice_t device, char *name, unsigned length) {
+	snprintf(name, length, "NVIDIA H100 PCIe");
+	return NVML_SUCCESS;
+}
+
 nvmlReturn_t nvmlDeviceGetUUID(nvmlDevice_t device, char *uuid, unsigned length) {
 	ENTER(device);
 	snprintf(uuid, length, "GPU-00000000-0000-0000-0000-00000000000%d", (int)(c - cards));

@@ -1,0 +1,111 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"splay/internal/api/pb"
+)
+
+var jobStates = []string{"queued", "running", "stopping", "done", "failed", "cancelled"}
+
+// selector is the flags that pick jobs.
+type selector struct {
+	states, labels []string
+	user           string
+	array          uint64
+}
+
+func selectorFlags(cmd *cobra.Command) *selector {
+	s, f := new(selector), cmd.Flags()
+	f.StringSliceVar(&s.states, "state", nil, "only jobs in these `states`: "+strings.Join(jobStates, ", "))
+	f.StringVarP(&s.user, "user", "u", "", "only this user's jobs")
+	f.StringArrayVar(&s.labels, "label", nil, "only jobs with this `NAME=VALUE`; repeatable")
+	f.Uint64Var(&s.array, "array", 0, "only the jobs of the array that begins with this `job`")
+	complete(cmd, "state", jobStates...)
+	return s
+}
+
+func (s *selector) parse(ids idRange) (states []pb.JobState, filter *pb.JobFilter, err error) {
+	for _, name := range s.states {
+		if !slices.Contains(jobStates, strings.ToLower(name)) {
+			return nil, nil, wrong("--state: %q is not one of %s", name, strings.Join(jobStates, ", "))
+		}
+		states = append(states, pb.JobState(pb.JobState_value["JOB_STATE_"+strings.ToUpper(name)]))
+	}
+	filter = &pb.JobFilter{Array: s.array, FromId: ids.first, ToId: ids.last}
+	if err := putLabels(&filter.Labels, s.labels); err != nil {
+		return nil, nil, InputError{err}
+	}
+	return states, filter, nil
+}
+
+func cancelCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "cancel [JOB | FIRST-LAST...]",
+		Short: "End jobs",
+		Long:  "End the jobs that meet all that is given. Unless you are an operator, a range or a flag picks only your own.",
+		Example: `  splay cancel 12 40-59
+  splay cancel --array 40 --state queued
+  splay cancel --user ada --label sweep=lr`,
+	}
+	picked := selectorFlags(cmd)
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		// A variable that a script forgot to set must not widen what is cancelled.
+		if given := cmd.Flags().Changed; given("user") && picked.user == "" || given("array") && picked.array == 0 || given("state") && len(picked.states) == 0 {
+			return errors.New("--user, --array and --state need a value")
+		}
+		if len(args) == 0 && !picked.names() {
+			return errors.New("name the jobs: by id, by a range of ids, or with --user, --label or --array")
+		}
+		return nil
+	}
+	return action(cmd, func(ctx context.Context, s *session) error {
+		ids, err := parseJobs(s.args)
+		if err != nil {
+			return err
+		}
+		if len(ids) == 0 {
+			ids = []idRange{{}}
+		}
+		return tryEach(ctx, ids, func(r idRange) error {
+			if r.first != r.last || picked.names() || len(picked.states) > 0 {
+				return s.cancelAll(ctx, picked, r)
+			}
+			response, err := s.CancelJob(ctx, &pb.CancelJobRequest{Id: r.first})
+			if err != nil {
+				return err
+			}
+			return s.report(response, "job %d is %s", r.first, word(response.GetState()))
+		})
+	})
+}
+
+// names reports whether the flags are enough to say which jobs are meant.
+func (s *selector) names() bool { return s.user != "" || s.array != 0 || len(s.labels) > 0 }
+
+func (s *session) cancelAll(ctx context.Context, picked *selector, ids idRange) error {
+	states, filter, err := picked.parse(ids)
+	if err != nil {
+		return err
+	}
+	all := &pb.CancelJobsResponse{More: true}
+	for all.GetMore() {
+		some, err := s.CancelJobs(ctx, &pb.CancelJobsRequest{User: picked.user, States: states, Filter: filter})
+		if err != nil {
+			if len(all.GetIds()) > 0 {
+				s.note("%d jobs were cancelled before this failure", len(all.GetIds()))
+			}
+			return err
+		}
+		all.Ids, all.More = append(all.Ids, some.GetIds()...), some.GetMore()
+	}
+	if slices.Sort(all.GetIds()); len(all.GetIds()) == 0 {
+		return s.report(all, "no such job is left to cancel")
+	}
+	return s.report(all, "cancelled job%s %s", when(len(all.GetIds()) > 1, "s"), ranges(all.GetIds()))
+}

@@ -1,0 +1,142 @@
+// Replay runs a week of a job trace through splay's queue, with the jobs' real run times, and prints
+// how full the site was and how long jobs waited. Power and the ramp hold nothing up.
+//
+//	go run ./tools/replay [flags] TRACE.csv...
+//
+// A trace has the columns submission_time and duration, in seconds, and num_gpu.
+package main
+
+import (
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+)
+
+const (
+	week  = 7 * 24 * time.Hour
+	width = 8 // accelerators on a node
+)
+
+type job struct {
+	user                     string
+	size                     int
+	submitted, length, start time.Duration
+	// first is when it became its user's oldest waiting job.
+	first time.Duration
+	// passed reports that the job would at some time have fitted, but for its user's jobs that started since it was first.
+	// overtaken is the same for all of its user's later jobs, whenever they started.
+	passed, overtaken bool
+	// room is when it was first passed.
+	room time.Duration
+}
+
+type options struct {
+	nodes       int
+	split, fcfs bool
+	limits      float64
+}
+
+func main() {
+	var o options
+	number := flag.Int("week", 1, "which week of the trace, from 0")
+	load := flag.Float64("load", 1.25, "the week's work, as a multiple of what the site can do in a week")
+	users := flag.Bool("users", false, "make each file a user, instead of all one")
+	flag.BoolVar(&o.split, "split", false, "let every job be split")
+	flag.BoolVar(&o.fcfs, "fcfs", false, "replay first come, first served on any accelerators, instead of splay")
+	flag.Float64Var(&o.limits, "limits", 0, "give each job a time limit of this multiple of its run time; 0 is none")
+	flag.Parse()
+
+	var jobs []*job
+	for _, path := range flag.Args() {
+		user := "all"
+		if *users {
+			user = path
+		}
+		more, err := read(path, user, time.Duration(*number)*week)
+		if err != nil {
+			log.Fatalf("%s: %v", path, err)
+		}
+		jobs = append(jobs, more...)
+	}
+	if len(jobs) == 0 || *load <= 0 || o.limits != 0 && o.limits < 1 {
+		log.Fatal("need a trace with jobs in that week, a load over 0, and limits of 0 or at least 1")
+	}
+	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(a.submitted, b.submitted) })
+	work, largest := 0.0, 0
+	for _, j := range jobs {
+		work, largest = work+float64(j.size)*j.length.Seconds(), max(largest, j.size)
+	}
+	o.nodes = max(int(work/week.Seconds() / *load / width), (largest+width-1)/width)
+	report(os.Stdout, jobs, o.nodes, replay(jobs, o))
+}
+
+// read returns the jobs of the week that begins at from.
+func read(path, user string, from time.Duration) (jobs []*job, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	rows, err := csv.NewReader(file).ReadAll()
+	if err != nil || len(rows) == 0 {
+		return nil, err
+	}
+	for i, row := range rows[1:] {
+		cell := func(name string) float64 {
+			column := slices.Index(rows[0], name)
+			if column < 0 {
+				err = fmt.Errorf("there is no column %s", name)
+				return 0
+			}
+			value, bad := strconv.ParseFloat(row[column], 64)
+			err = errors.Join(err, bad)
+			return value
+		}
+		seconds := func(name string) time.Duration { return time.Duration(cell(name)) * time.Second }
+		j := &job{user: user, size: int(cell("num_gpu")), submitted: seconds("submission_time") - from, length: max(seconds("duration"), time.Second)}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", i+2, err)
+		}
+		if j.submitted >= 0 && j.submitted < week && j.size > 0 {
+			jobs = append(jobs, j)
+		}
+	}
+	return jobs, nil
+}
+
+func report(out io.Writer, jobs []*job, nodes int, result outcome) {
+	passed, overtaken, delay := 0, 0, time.Duration(0)
+	for _, j := range jobs {
+		if j.passed {
+			passed, delay = passed+1, max(delay, j.start-j.room)
+		}
+		if j.overtaken {
+			overtaken++
+		}
+	}
+	fmt.Fprintf(out, "%d jobs on %d accelerators; backlog for %.0f h, with %.2f%% in use\n", len(jobs), nodes*width, result.backlog.Hours(), 100*result.used)
+	fmt.Fprintf(out, "%d passed with room free, by at most %v; %d overtaken\n", passed, delay, overtaken)
+	fmt.Fprintln(out, "size     jobs   wait in hours: mean  median     p99    most")
+	for _, class := range [][2]int{{1, 1}, {2, 4}, {5, 8}, {9, 32}, {33, 1 << 30}} {
+		var waits []float64
+		sum := 0.0
+		for _, j := range jobs {
+			if j.size >= class[0] && j.size <= class[1] {
+				waits = append(waits, (j.start - j.submitted).Hours())
+				sum += waits[len(waits)-1]
+			}
+		}
+		if slices.Sort(waits); len(waits) > 0 {
+			at := func(part float64) float64 { return waits[int(part*float64(len(waits)-1))] }
+			fmt.Fprintf(out, "from %-2d %5d %21.2f %7.2f %7.2f %7.2f\n", class[0], len(waits), sum/float64(len(waits)), at(0.5), at(0.99), at(1))
+		}
+	}
+}
