@@ -25,13 +25,8 @@ type cardSite struct {
 func newCardSite(t *testing.T) *cardSite {
 	t.Helper()
 	s := &cardSite{Driver: nvmltest.Install(t), shell: newShell(t)}
-	address := fmt.Sprint("127.0.0.1:", freePort(t))
-	s.run("init splay --controllers " + address)
-	s.write("controller.yaml", fmt.Sprintf(`{credentials: splay, id: 1, data_dir: c1, listen: %q, peers: {1: %[1]q}}`, address))
-	s.run("controller found --cap 20kW --config controller.yaml")
-	s.controller = s.start("controller --config controller.yaml")
-	s.shows("status", "20 kW")
-	s.write("enrol.token", regexp.MustCompile(`splay1\.\S+`).FindString(s.run("token create nodes --role enrol")))
+	var address string
+	address, s.controller = s.startController("20kW")
 	s.config = fmt.Sprintf("controllers: [%q]\nca_file: splay/ca.pem\ntoken_file: enrol.token\nname: n1\ndata_dir: n1\n"+
 		"listen: 127.0.0.1:%d\nhook: '@%s'\nsame_user: true\nhardware:\n", address, freePort(t), filepath.Base(filepath.Dir(s.dir)))
 	s.write("agent.yaml", s.config+"  base_w: 2500\n")

@@ -108,11 +108,16 @@ type daemon struct {
 
 func (sh shell) start(line string) *daemon {
 	sh.Helper()
+	return sh.launch(sh.command(context.Background(), line))
+}
+
+func (sh shell) launch(cmd *exec.Cmd) *daemon {
+	sh.Helper()
 	log, err := os.CreateTemp(sh.dir, "*.log")
 	if err != nil {
 		sh.Fatal(err)
 	}
-	d := &daemon{sh, sh.command(context.Background(), line), log}
+	d := &daemon{sh, cmd, log}
 	d.cmd.Stdout, d.cmd.Stderr = log, log
 	if err := d.cmd.Start(); err != nil {
 		sh.Fatal(err)
@@ -122,7 +127,7 @@ func (sh shell) start(line string) *daemon {
 			_ = d.end(syscall.SIGTERM)
 		}
 		if sh.Failed() {
-			sh.Logf("splay %s:\n%s", line, d.output())
+			sh.Logf("%s %s:\n%s", filepath.Base(cmd.Path), strings.Join(cmd.Args[1:], " "), d.output())
 		}
 		log.Close()
 	})

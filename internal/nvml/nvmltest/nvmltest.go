@@ -32,7 +32,20 @@ type Card struct {
 	NoCUDA, Launches atomic.Uint32
 	// PID computes on the card for as long as it lives.
 	PID atomic.Uint32
-	_   [4]uint32
+
+	earlierMW, writtenMS atomic.Uint32
+	_                    [2]uint32
+}
+
+// InEffectW returns the limit that the card obeys now.
+func (c *Card) InEffectW() float64 {
+	const delayMS = 40 // as in the library
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // it cannot fail for this clock
+	if uint32(now.Nano()/1e6)-c.writtenMS.Load() < delayMS {
+		return float64(c.earlierMW.Load()) / 1000
+	}
+	return float64(c.LimitMW.Load()) / 1000
 }
 
 // Driver is a stand-in driver.

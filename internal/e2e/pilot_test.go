@@ -1,0 +1,89 @@
+//go:build nvml
+
+package e2e
+
+import (
+	"fmt"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"splay/internal/api/pb"
+	"splay/internal/nvml/nvmltest"
+)
+
+// byHand starts a job on some of a node's cards, as somebody who had logged in would.
+func (f *fleet) byHand(node, name, cards string, periodS float64) {
+	cmd := exec.Command("sh", "-c", fmt.Sprintf("sh rank %s 1 %g; exit", name, periodS))
+	cmd.Dir, cmd.Env = f.dir, []string{"SPLAY_HOOK=-" + node, "CUDA_VISIBLE_DEVICES=" + cards, "PATH=/usr/bin:/bin"}
+	f.launch(cmd)
+}
+
+// finishes runs a command on a node to its end.
+func (f *fleet) finishes(node, line string, code int, text string) {
+	f.Helper()
+	d := f.on(node, line)
+	if _ = d.cmd.Wait(); d.cmd.ProcessState.ExitCode() != code || !strings.Contains(d.output(), text) {
+		f.Fatalf("splay %s: %v\n%s", line, d.cmd.ProcessState, d.output())
+	}
+}
+
+func TestTheShadowShowsALockOnStandInCardsAndTouchesNothing(t *testing.T) {
+	nvmltest.Install(t)
+	f := newFleet(t, 2, "shadow", "14kW")
+	f.cards["n2"][7].LimitMW.Store(690_000) // the site's own choice
+	for i := range 16 {
+		f.byHand(fmt.Sprint("n", 1+i/8), fmt.Sprint("j", i), fmt.Sprint(i%8), 2)
+	}
+	f.training(16)
+	f.lock()
+	f.finishes("n1", "floor", 0, "no limit was set")
+	f.running(16)
+	f.eventually("the lock is shown", func() bool {
+		view, _ := f.GetCoherence(t.Context(), &pb.GetCoherenceRequest{})
+		return len(view.GetCohorts()) > 0 && view.GetCohorts()[0].GetLocked()
+	})
+	time.Sleep(5 * time.Second) // in which a governed site would have been given offsets
+	const swingW = 16 * (peakW - exchangeW)
+	if shown := must(f.GetSite(t.Context(), &pb.GetSiteRequest{})).GetTelemetry().GetSwingW(); shown < 0.9*swingW {
+		t.Errorf("a swing of %d W is shown as %.0f", swingW, shown)
+	}
+	if orders := must(f.GetCoherence(t.Context(), &pb.GetCoherenceRequest{})).GetOrders(); orders != 0 || f.order() < 0.95 {
+		t.Errorf("after %d orders the order parameter is %.2f", orders, f.order())
+	}
+	for _, agent := range f.agents {
+		agent.stop()
+	}
+	if !f.limitsAre("n1", peakW) || f.cards["n2"][7].LimitMW.Load() != 690_000 || f.cards["n1"][0].Persistent.Load() != 0 {
+		t.Error("a card was written to")
+	}
+}
+
+func TestOneCommandGivesStandInCardsBack(t *testing.T) {
+	nvmltest.Install(t)
+	f := newFleet(t, 1, "adopt", "4kW")
+	f.byHand("n1", "a", "0,1,2,3,4", 2)
+	if job := f.running(1)["sh"]; job.GetSpec().GetGpus() != 5 {
+		t.Fatalf("adopted %v", job)
+	}
+	f.eventually("the job is raised", func() bool { return f.cards["n1"][0].InEffectW() > 2*floorW })
+
+	// Nothing of splay's has to answer.
+	_ = f.controller.end(syscall.SIGKILL)
+	_ = f.agents["n1"].cmd.Process.Signal(syscall.SIGSTOP)
+	f.finishes("n1", "unlimit", 0, "8 of 8")
+	_ = f.agents["n1"].cmd.Wait()
+	// What systemd does next.
+	f.finishes("n1", "floor", 0, "no limit was set")
+	f.finishes("n1", "agent", 2, "unlimit --undo")
+	if time.Sleep(time.Second); !f.limitsAre("n1", peakW) {
+		t.Fatal("the cards were limited again")
+	}
+	f.training(1)
+
+	f.finishes("n1", "unlimit --undo", 0, "")
+	f.startAgent("n1", "adopt")
+	f.eventually("the node is floored", func() bool { return f.limitsAre("n1", floorW) })
+}
