@@ -8,7 +8,6 @@ package adopt
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -113,33 +112,20 @@ func (a *Adopter) JobOn(slots site.Slots) (site.JobID, bool) {
 // Follow looks for work and declares it until ctx ends. While find fails, the last work stands.
 func (a *Adopter) Follow(ctx context.Context, find func() ([]Work, error), declare Declare) {
 	// Work goes on ending, and its watts on being freed, while a call to the controllers waits.
-	go repeat(ctx, "cannot tell what work is on this node", func() error {
+	go wait.Repeat(ctx, lookEvery, "cannot tell what work is on this node", func() error { //nolint:errcheck // no error here is fatal
 		work, err := find()
 		if err == nil {
 			a.found(work)
 		}
 		return err
 	})
-	repeat(ctx, "cannot declare this node's work, so new work stays at its floor", func() error {
+	_ = wait.Repeat(ctx, lookEvery, "cannot declare this node's work, so new work stays at its floor", func() error {
 		err := a.declare(ctx, time.Now(), declare)
 		if err != nil {
 			wait.For(ctx, askEvery)
 		}
 		return err
 	})
-}
-
-// repeat does something every lookEvery, and logs each error that differs from the last.
-func repeat(ctx context.Context, failure string, do func() error) {
-	for last := ""; wait.For(ctx, lookEvery); {
-		switch err := do(); {
-		case err == nil:
-			last = ""
-		case err.Error() != last && ctx.Err() == nil:
-			last = err.Error()
-			slog.Warn(failure, "error", err)
-		}
-	}
 }
 
 func (a *Adopter) found(work []Work) {

@@ -67,13 +67,17 @@ type meter struct {
 }
 
 // newFleet starts a controller, and the agents of nodes n1, n2 and so on. The stand-in driver must be installed.
-func newFleet(t *testing.T, nodes int, mode, siteCap string) *fleet {
+func newFleet(t *testing.T, nodes int, mode string, capW int) *fleet {
 	t.Helper()
 	f := &fleet{shell: newShell(t), agents: map[string]*daemon{}, cards: map[string]*[8]nvmltest.Card{}, gangs: map[string]*gang{}}
-	f.address, f.controller = f.startController(siteCap)
+	f.address, f.controller = f.startController(fmt.Sprint(capW, "W"))
 	profile := must(client.ReadProfile(filepath.Join(f.dir, "splay", client.ProfileFile)))
 	f.Client = must(client.New(must(profile.Config())))
 	f.write("rank", rankScript)
+	f.write("ranks", "")
+	for _, name := range []string{"rank", "ranks"} { // for jobs that run under another id
+		check(os.Chmod(filepath.Join(f.dir, name), 0o666))
+	}
 	for i := range nodes {
 		name := fmt.Sprint("n", i+1)
 		f.cards[name] = must(nvmltest.OpenCards(filepath.Join(f.dir, name+".cards")))
@@ -92,10 +96,14 @@ func newFleet(t *testing.T, nodes int, mode, siteCap string) *fleet {
 	return f
 }
 
-func must[T any](value T, err error) T {
+func check(err error) {
 	if err != nil {
 		panic(err)
 	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
 	return value
 }
 
@@ -126,8 +134,7 @@ func (f *fleet) play(ctx context.Context) {
 	curve := must(scenario.Parse([]byte(`{"duration_s": 1, "site": {"cap_w": 1e6, "nodes": 1, "accelerators_per_node": 8}, "jobs": []}`))).Accelerator.SpeedCurve
 	known, last := 0, time.Now()
 	for tick := time.Tick(2 * time.Millisecond); ctx.Err() == nil; <-tick {
-		text, _ := os.ReadFile(filepath.Join(f.dir, "ranks")) // there is none at first
-		lines := strings.Split(string(text), "\n")
+		lines := strings.Split(string(must(os.ReadFile(filepath.Join(f.dir, "ranks")))), "\n")
 		now := time.Now()
 		f.mu.Lock()
 		for ; known < len(lines)-1; known++ {
@@ -198,6 +205,11 @@ func (m meter) goodput() float64 { return m.workS / m.cardS }
 // training waits until so many jobs have all their ranks.
 func (f *fleet) training(jobs int) {
 	f.Helper()
+	defer func() {
+		if f.Failed() {
+			f.Log(f.try("jobs --all"))
+		}
+	}()
 	f.eventually(fmt.Sprint(jobs, " jobs train"), func() bool {
 		f.mu.Lock()
 		defer f.mu.Unlock()

@@ -32,7 +32,7 @@ func (f *fleet) finishes(node, line string, code int, text string) {
 
 func TestTheShadowShowsALockOnStandInCardsAndTouchesNothing(t *testing.T) {
 	nvmltest.Install(t)
-	f := newFleet(t, 2, "shadow", "14kW")
+	f := newFleet(t, 2, "shadow", 14_000)
 	f.cards["n2"][7].LimitMW.Store(690_000) // the site's own choice
 	for i := range 16 {
 		f.byHand(fmt.Sprint("n", 1+i/8), fmt.Sprint("j", i), fmt.Sprint(i%8), 2)
@@ -63,7 +63,7 @@ func TestTheShadowShowsALockOnStandInCardsAndTouchesNothing(t *testing.T) {
 
 func TestOneCommandGivesStandInCardsBack(t *testing.T) {
 	nvmltest.Install(t)
-	f := newFleet(t, 1, "adopt", "4kW")
+	f := newFleet(t, 1, "adopt", 4000)
 	f.byHand("n1", "a", "0,1,2,3,4", 2)
 	if job := f.running(1)["sh"]; job.GetSpec().GetGpus() != 5 {
 		t.Fatalf("adopted %v", job)

@@ -6,9 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"math"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -17,7 +15,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"splay/internal/api/pb"
 	"splay/internal/nvml/nvmltest"
 )
 
@@ -28,9 +25,9 @@ import (
 // slurmSite is a fleet whose nodes are Slurm's.
 type slurmSite struct{ *fleet }
 
-func newSlurmSite(t *testing.T, nodes int, siteCap string) slurmSite {
+func newSlurmSite(t *testing.T, nodes int, capW int) slurmSite {
 	t.Helper()
-	s := slurmSite{newFleet(t, nodes, "adopt", siteCap)}
+	s := slurmSite{newFleet(t, nodes, "adopt", capW)}
 	for _, name := range []string{"splay-note", "job_submit.lua"} {
 		s.write(name, string(must(os.ReadFile("../../packaging/slurm/"+name))))
 	}
@@ -65,7 +62,6 @@ NodeName=n[1-$N] NodeHostname=localhost NodeAddr=127.0.0.1 Port=[7001-700$N] CPU
 PartitionName=batch Nodes=ALL Default=YES
 PartitionName=urgent Nodes=ALL
 `))
-	check := func(err error) { must(0, err) }
 	check(os.Chmod(filepath.Join(s.dir, "splay-note"), 0o755))
 	for i := range 8 {
 		check(unix.Mknod(filepath.Join(s.dir, fmt.Sprint("gpu", i)), unix.S_IFCHR|0o666, int(unix.Mkdev(1, 3))))
@@ -86,41 +82,10 @@ PartitionName=urgent Nodes=ALL
 	return s
 }
 
-func (s slurmSite) program(ctx context.Context, line string, more ...string) *exec.Cmd {
-	words := strings.Fields(line)
-	cmd := exec.CommandContext(ctx, words[0], append(words[1:], more...)...)
-	cmd.Dir = s.dir
-	return cmd
-}
-
-// slurm runs one of Slurm's commands, which must succeed.
-func (s slurmSite) slurm(line string, more ...string) string {
-	s.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	output, err := s.program(ctx, line, more...).CombinedOutput()
-	if err != nil {
-		s.Fatalf("%s: %v\n%s", line, err, output)
-	}
-	return string(output)
-}
-
-// sees waits until one of Slurm's commands prints just this.
-func (s slurmSite) sees(line, want string) {
-	s.Helper()
-	got := ""
-	defer func() {
-		if got != want {
-			s.Logf("it printed %q", got)
-		}
-	}()
-	s.eventually(fmt.Sprintf("%s prints %q", line, want), func() bool { got = s.slurm(line); return got == want })
-}
-
 // train submits a training job, and returns Slurm's number for it.
 func (s slurmSite) train(name string, nodes int, periodS float64, options string) string {
 	s.Helper()
-	return strings.TrimSpace(s.slurm(fmt.Sprintf("sbatch --parsable --nodes %d %s --wrap", nodes, options),
+	return strings.TrimSpace(s.tool(fmt.Sprintf("sbatch --parsable --nodes %d %s --wrap", nodes, options),
 		fmt.Sprintf("srun --ntasks %d sh rank %s %[1]d %[3]g", nodes, name, periodS)))
 }
 
@@ -132,7 +97,7 @@ func (s slurmSite) state(job, want string) {
 func TestSlurmsJobsAreNamedHeldAndBilledAndOutliveSplay(t *testing.T) {
 	nvmltest.Install(t)
 	// The floors are 7,272 W, and each accelerator needs 128 W more for half its peak. So this powers 17 of 24.
-	s := newSlurmSite(t, 3, "9.5kW")
+	s := newSlurmSite(t, 3, 9500)
 	holder := s.start("slurm-hold")
 	s.sees("scontrol --oneliner show licenses", "LicenseName=splay Total=24 Used=0 Free=24 Reserved=7 Remote=no\n")
 
@@ -140,9 +105,8 @@ func TestSlurmsJobsAreNamedHeldAndBilledAndOutliveSplay(t *testing.T) {
 	s.state(uneven, "RUNNING:None")
 	wide := s.train("wide", 3, 3, "--gpus-per-node 3")
 	jobs := s.running(2)
-	for job, want := range map[string]string{uneven: "root has 5 on 2 at 10 in attempt 1", wide: "root has 9 on 3 at 0 in attempt 1"} {
-		j := jobs["slurm-"+job]
-		if got := fmt.Sprintf("%s has %d on %d at %d in attempt %d", j.GetUser(), j.GetSpec().GetGpus(), j.GetNodes(), j.GetSpec().GetPriority(), j.GetAttempt()); got != want {
+	for job, want := range map[string]string{uneven: "root has 5 on 2 nodes at priority 10", wide: "root has 9 on 3 nodes at priority 0"} {
+		if got := describe(jobs["slurm-"+job]); got != want {
 			t.Errorf("Slurm's job %s: %s, want %s", job, got, want)
 		}
 	}
@@ -174,7 +138,7 @@ while not (word := answer()):
     time.sleep(0.1)
 print(word.decode(), end="")
 `)
-	if got := s.slurm("srun --quiet --gpus 1 python3 hook.py"); got != "wait 0\n" {
+	if got := s.tool("srun --quiet --gpus 1 python3 hook.py"); got != "wait 0\n" {
 		t.Errorf("the hook: %q", got)
 	}
 	s.write("end-uneven", "")
@@ -206,54 +170,14 @@ print(word.decode(), end="")
 
 func TestSlurmsJobsAreKeptUnderTheCapAndOutOfStep(t *testing.T) {
 	nvmltest.Install(t)
-	const jobs, capW = 24, 23_000 // the nodes could draw 36,600 W
-	s := newSlurmSite(t, 6, "23kW")
-	s.read()
-	for i := range jobs {
-		s.train(fmt.Sprint("j", i), 2, 2, fmt.Sprintf("--gpus-per-node 1 --nodelist n[%d-%d]", 1+i%3*2, 2+i%3*2))
-	}
-	s.training(jobs)
-	s.running(jobs)
-	s.eventually("the rhythms are known", func() bool {
-		return must(s.GetCoherence(t.Context(), &pb.GetCoherenceRequest{})).GetRhythmicJobs() == jobs
-	})
-	s.lock()
-	locked := time.Now()
-	// Random phases would give about 1/√24, or 0.2.
-	s.eventually("the lock is broken", func() bool { return s.order() < 0.4 })
-	m := s.read()
-	t.Logf("the lock was broken in %.1f s; the limits came to %.0f W at most", time.Since(locked).Seconds(), m.highestW)
-	if orders := must(s.GetCoherence(t.Context(), &pb.GetCoherenceRequest{})).GetOrders(); orders == 0 || m.highestW > capW {
-		t.Errorf("%d orders, and limits of %.0f W", orders, m.highestW)
-	}
+	s := newSlurmSite(t, lockNodes, lockCapW)
+	s.breaksALock(func(name string) { s.train(name, 2, 2, "--gpus-per-node 1") })
 }
 
 func TestSlurmsJobsAreAsFastAsSplaysOwn(t *testing.T) {
 	nvmltest.Install(t)
-	const capW = 21_000 // of 24,400 W
-	adopted, own := newSlurmSite(t, 4, "21kW"), newFleet(t, 4, "schedule", "21kW")
-	jobs := []struct {
-		nodes, each int
-		periodS     float64
-	}{{2, 8, 3.1}, {1, 4, 2.3}, {1, 4, 1.9}, {1, 2, 2.7}, {1, 2, 1.7}, {1, 2, 3.7}, {1, 2, 2.1}}
-	for i, job := range jobs {
-		name := fmt.Sprint("j", i)
-		adopted.train(name, job.nodes, job.periodS, fmt.Sprint("--gpus-per-node ", job.each))
-		own.run(fmt.Sprintf("submit --gpus %d --dir %s -- sh rank %s %d %g", job.nodes*job.each, own.dir, name, job.nodes, job.periodS))
-		adopted.training(i + 1)
-	}
-	own.training(len(jobs))
-	both := func(act func(*fleet)) { act(adopted.fleet); act(own) }
-	// From one start, the two sites meet the same coincidences.
-	time.Sleep(warmUp)
-	both((*fleet).lock)
-	both(func(f *fleet) { f.read() })
-	time.Sleep(measureFor)
-	a, o := adopted.read(), own.read()
-	t.Logf("goodput %.4f under Slurm, and %.4f submitted to splay; limits of %.0f W and %.0f W at most", a.goodput(), o.goodput(), a.highestW, o.highestW)
-	if !(math.Abs(a.goodput()-o.goodput()) <= 0.005) || max(a.highestW, o.highestW) > capW {
-		t.Fail()
-	}
+	s := newSlurmSite(t, raceNodes, raceCapW)
+	s.matchesSplaysOwn(func(name string, job shape) {
+		s.train(name, job.nodes, job.periodS, fmt.Sprint("--gpus-per-node ", job.each))
+	})
 }
-
-const warmUp, measureFor = 30 * time.Second, 60 * time.Second

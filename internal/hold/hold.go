@@ -4,11 +4,14 @@
 package hold
 
 import (
+	"context"
 	"math"
 	"slices"
 	"time"
 
 	"splay/internal/api/pb"
+	"splay/internal/client"
+	"splay/internal/wait"
 )
 
 const (
@@ -19,6 +22,21 @@ const (
 	// Unbounded is the allowance of a site whose caps can power all its accelerators.
 	Unbounded = math.MaxInt32
 )
+
+// Run calls update with the site's room, about once a second, until ctx ends or an error is fatal.
+// While the controllers do not answer it calls nothing, so that no more is admitted than they last allowed.
+func Run(ctx context.Context, splay *client.Client, update func(*pb.GetRoomResponse) error) error {
+	return wait.Repeat(ctx, Every, "what is held stays as it is for now", func() error {
+		switch room, err := splay.GetRoom(ctx, &pb.GetRoomRequest{}); {
+		case err == nil:
+			return update(room)
+		case client.Temporary(err) || client.Unknown(err):
+			return err
+		default:
+			return wait.Fatal(err)
+		}
+	})
+}
 
 // Allowance works out how many accelerators the jobs that a scheduler admits may have between them:
 //

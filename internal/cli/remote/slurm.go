@@ -3,14 +3,12 @@ package remote
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"os/exec"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"splay/internal/api/pb"
-	"splay/internal/client"
 	"splay/internal/hold"
 	"splay/internal/wait"
 )
@@ -28,23 +26,12 @@ works; a viewer's token is enough. When it stops, the reservation stays as it is
 	licence := cmd.Flags().String("licence", "splay", "the licence's `name` in slurm.conf")
 	return action(cmd, func(ctx context.Context, s *session) error {
 		slurm := &hold.Slurm{Licence: *licence, Scontrol: hold.Scontrol}
-		for last := ""; ctx.Err() == nil; wait.For(ctx, hold.Every) {
-			room, err := s.GetRoom(ctx, &pb.GetRoomRequest{})
-			if err != nil && !client.Temporary(err) && ctx.Err() == nil {
-				return err
-			} else if err == nil {
-				err = slurm.Resize(ctx, time.Now(), room)
+		return hold.Run(ctx, s.Client, func(room *pb.GetRoomResponse) error {
+			err := slurm.Resize(ctx, time.Now(), room)
+			if errors.Is(err, hold.ErrNoLicence) || errors.Is(err, exec.ErrNotFound) {
+				return wait.Fatal(InputError{err})
 			}
-			switch {
-			case errors.Is(err, hold.ErrNoLicence) || errors.Is(err, exec.ErrNotFound):
-				return InputError{err}
-			case err == nil:
-				last = ""
-			case err.Error() != last && ctx.Err() == nil:
-				last = err.Error()
-				slog.Warn("the reservation stays as it is for now", "error", err)
-			}
-		}
-		return nil
+			return err
+		})
 	})
 }
