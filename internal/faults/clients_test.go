@@ -22,6 +22,7 @@ const patience = controller.Timeout + time.Second
 
 // clients are users and an operator who ask any controller, and write down what they hear.
 type clients struct {
+	fenced map[site.JobID]bool // had a task on a node that was fenced
 	jobs   []*job
 	grants [][]porcupine.Operation // confirmed reads, by node
 	seen   []sighting              // of the log, by rising time and index
@@ -32,6 +33,10 @@ type job struct {
 
 	id      site.JobID // 0 until acknowledged
 	history []porcupine.Operation
+
+	submit  *state.Submit // which an array's jobs share
+	index   int           // in its array
+	members []*job        // the rest of the array, if it is the first
 }
 
 type sighting struct {
@@ -40,6 +45,7 @@ type sighting struct {
 }
 
 func (t *trial) startClients() {
+	t.clients.fenced = map[site.JobID]bool{}
 	t.clients.grants = make([][]porcupine.Operation, t.scenario.Site.Nodes)
 	for _, row := range t.Jobs {
 		j := &job{Job: row.Job, id: t.JobID(row.Index)}
@@ -48,6 +54,9 @@ func (t *trial) startClients() {
 	}
 	t.every(900*ms, t.submitJob)
 	t.every(2*time.Second, t.cancelJob)
+	if !t.gentle && t.seed%2 == 0 {
+		t.every(200*ms, t.fence)
+	}
 	t.every(700*ms, t.offsetJob)
 	t.every(150*ms, func() { t.read(pick(t, t.controllers...), func(bool) {}) })
 	t.every(500*ms, t.readStale)
@@ -90,21 +99,34 @@ func (t *trial) submitJob() {
 	group := scenario.DefaultGroup(peak)
 	group.Name, group.User, group.Accelerators = "churn", pick(t, "ada", "bo"), pick(t, 1, 1, 2, 3)
 	group.PeriodS, group.WorkS = scenario.Range{Low: 0.5, High: 1}, &scenario.Range{Low: 0.1, High: 0.8}
-	drawn := group.Draw(0, t.random)
-	// The world only learns of the job: it would submit it after the end.
-	drawn.Name, drawn.Submit = fmt.Sprint("churn-", len(t.Jobs)), t.scenario.Duration()
-	t.Submit(&drawn)
-	j := &job{Job: &drawn}
-	t.clients.jobs = append(t.clients.jobs, j)
+	spec := t.drawSpec(&group)
+	spec.Name = fmt.Sprint("churn-", len(t.Jobs))
+	j := t.newJob(&group, spec.Name)
+	if j.submit = (&state.Submit{Spec: spec, Key: spec.Name}); t.random.IntN(6) == 0 {
+		t.addMembers(j, pick(t, 2, 3))
+	}
 	t.trySubmit(j, pick(t, 1, 3))
 }
 
+func (t *trial) newJob(group *scenario.Group, name string) *job {
+	drawn := group.Draw(0, t.random)
+	// The world only learns of the job: it would submit it after the end.
+	drawn.Name, drawn.Submit = name, t.scenario.Duration()
+	t.Submit(&drawn)
+	j := &job{Job: &drawn}
+	t.clients.jobs = append(t.clients.jobs, j)
+	return j
+}
+
 func (t *trial) trySubmit(j *job, tries int) {
-	spec := state.Spec{Name: j.Name, User: j.Group.User, Accelerators: j.Group.Accelerators}
-	t.propose(j, submit, state.Command{Submit: &state.Submit{Spec: spec, Key: j.Name}}, func(op operation, refusal *state.Refusal) {
+	t.propose(j, submit, state.Command{Submit: j.submit}, func(op operation, refusal *state.Refusal) {
 		if op.done {
 			j.id = op.saw.id
 			t.tally["jobs acknowledged"]++
+			for _, member := range j.members {
+				member.id = j.id + site.JobID(member.index)
+				t.tally["members of arrays acknowledged"]++
+			}
 		} else if refusal == nil && tries > 1 && t.Now() < stormUntil {
 			t.trySubmit(j, tries-1)
 		}
@@ -211,8 +233,10 @@ func (t *trial) unfinished() string {
 		outcome, started := outcomes[j.Index]
 		stored := j.find(t.newest.State)
 		switch {
-		case outcome.Doubled:
-			t.failf("%s ran twice at once, or again after it was done", j.Name)
+		case outcome.Overlapped:
+			t.failf("%s ran twice at once, or on another job's accelerators", j.Name)
+		case outcome.Doubled && !t.clients.fenced[stored.ID]: // a node that is fenced cannot say what it had finished
+			t.failf("%s ran again after it was done", j.Name)
 		case stored == nil && (j.id != 0 || started):
 			t.failf("%s was acknowledged or started, and is lost", j.Name)
 		case stored == nil || stored.State == state.Cancelled && (!started || outcome.Ended >= 0):

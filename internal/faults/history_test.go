@@ -56,7 +56,11 @@ func (j *job) find(s *state.State) *state.Job {
 	if j.Running {
 		return s.Job(j.id)
 	}
-	return s.JobByKey(j.Group.User, j.Name)
+	first := s.JobByKey(j.Group.User, j.submit.Key)
+	if first == nil {
+		return nil
+	}
+	return s.Job(first.ID + site.JobID(j.index))
 }
 
 func (j *job) in(s *state.State) progress {

@@ -55,6 +55,7 @@ var faults = []fault{
 	{"slow links", false, (*trial).slowLinks},
 	{"lose, repeat and reorder", false, (*trial).garble},
 	{"isolate a node", false, func(t *trial, span time.Duration) { t.isolate(span, sim.NodeProcess(t.node())) }},
+	{"strand a node", false, (*trial).strandNode},
 	{"kill an agent", false, hitNode(scenario.Kill)},
 	{"pause an agent", false, hitNode(scenario.Pause)},
 	{"cut a node's power", false, hitNode(scenario.PowerOff)},
@@ -224,24 +225,26 @@ func hitController(action scenario.Action) func(*trial, time.Duration) {
 }
 
 func hitNode(action scenario.Action) func(*trial, time.Duration) {
-	return func(t *trial, span time.Duration) {
-		m, node := &t.meter, t.node()
-		if held := m.held[node]; action == scenario.Kill && held.expiry > m.orphaned[node].expiry {
-			m.orphaned[node] = grant{max(held.watts, m.orphaned[node].at(t.Now())), held.expiry}
-		}
-		if action == scenario.Kill || action == scenario.PowerOff {
-			// For reads, an agent's grant ends with it. The cap counts it until it expires.
-			t.closeUntil(node, t.Now())
-			m.record(node, t.Now(), 0)
-		}
-		if action == scenario.PowerOff {
-			m.dark[node] = max(m.dark[node], t.Now()+span)
-		}
-		if action == scenario.ResetLimits {
-			m.excused[node] = max(t.Now(), m.dark[node]) + 500*ms
-		}
-		t.lasts(span, t.Hit(action, sim.NodeProcess(node)))
+	return func(t *trial, span time.Duration) { t.hitNode(t.node(), action, span) }
+}
+
+func (t *trial) hitNode(node int, action scenario.Action, span time.Duration) {
+	m := &t.meter
+	if held := m.held[node]; action == scenario.Kill && held.expiry > m.orphaned[node].expiry {
+		m.orphaned[node] = grant{max(held.watts, m.orphaned[node].at(t.Now())), held.expiry}
 	}
+	if action == scenario.Kill || action == scenario.PowerOff {
+		// For reads, an agent's grant ends with it. The cap counts it until it expires.
+		t.closeUntil(node, t.Now())
+		m.record(node, t.Now(), 0)
+	}
+	if action == scenario.PowerOff {
+		m.dark[node] = max(m.dark[node], t.Now()+span)
+	}
+	if action == scenario.ResetLimits {
+		m.excused[node] = max(t.Now(), m.dark[node]) + 500*ms
+	}
+	t.lasts(span, t.Hit(action, sim.NodeProcess(node)))
 }
 
 // damage keeps the disks that have lost writes to a minority.

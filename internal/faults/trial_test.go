@@ -204,6 +204,11 @@ func (t *trial) awaitRecovery() {
 func (t *trial) countUp() {
 	t.tally["simulated seconds"] += int(t.Now().Seconds())
 	t.tally["changes of membership"] += int(t.newest.Members.Version - 1)
+	for _, j := range t.clients.jobs {
+		if stored := j.find(t.newest.State); stored != nil {
+			t.tally["preemptions"] += stored.Preemptions
+		}
+	}
 	for _, feeder := range t.newest.State.Book().Feeders {
 		t.tally["recounts"] += int(feeder.Minted)
 	}

@@ -81,7 +81,8 @@ func (g *gang) start() bool {
 		p.outcomes[g.job.Index] = g.outcome
 	}
 	o := g.outcome
-	o.Doubled = o.Doubled || o.Ended < 0 || o.Done || g.intruder
+	o.Overlapped = o.Overlapped || o.Ended < 0 || g.intruder
+	o.Doubled = o.Doubled || o.Overlapped || o.Done
 	o.Nodes, o.Attempt, o.Ended = len(g.ceilings), g.key.nth, -1
 	clear(o.Cards[:])
 

@@ -179,6 +179,8 @@ type Outcome struct {
 	// Doubled is true if two attempts ran at once, one ran after the job was done,
 	// or it was put on an accelerator that another job had.
 	Doubled bool
+	// Overlapped is Doubled without the running again.
+	Overlapped bool
 }
 
 // Outcomes returns an Outcome for each job that has started, by scenario.Job.Index.

@@ -22,7 +22,7 @@ const (
 	// once no process is left.
 	draftFile  = "result.draft"
 	resultFile = "result.json"
-	lineFile   = "line" // a FIFO that the supervisor reads: any byte stops the task
+	lineFile   = "line" // a FIFO that the supervisor reads: see stopMessage
 )
 
 const recordVersion = 1

@@ -113,7 +113,8 @@ func (w *World) Propose(command state.Command, done func(state.Result)) {
 func (w *World) Read(done func(controller.View)) { insist(w, (*controller.Controller).Read, done) }
 
 // Submit adds a job that the scenario does not have, to be submitted at its Submit
-// time. It needs a Name of its own. What becomes of it shows in Jobs.
+// time. It needs a Name of its own, which is NAME[INDEX] for an array's later jobs.
+// What becomes of it shows in Jobs.
 func (w *World) Submit(job *scenario.Job) {
 	job.Running = false
 	w.Add(job)
@@ -173,7 +174,11 @@ func (w *World) lookup(id site.JobID) *scenario.Job {
 			continue
 		}
 		if job := m.life.controller.State().Job(id); job != nil {
-			if index, known := w.clients.byName[job.Name]; known {
+			name := job.Name
+			if job.Index > 0 {
+				name = fmt.Sprintf("%s[%d]", name, job.Index)
+			}
+			if index, known := w.clients.byName[name]; known {
 				return w.Jobs[index].Job
 			}
 		}

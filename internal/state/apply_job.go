@@ -175,7 +175,7 @@ func (s *State) end(at site.Time, c End) {
 	job := s.Job(c.Status.Job)
 	next := *job
 	next.Tasks--
-	next.Interrupted = job.Interrupted || job.Preempted && c.Status.State != wire.TaskDone
+	next.Interrupted = job.Interrupted || (job.Preempted || job.Abandoned) && c.Status.State != wire.TaskDone
 	switch {
 	case job.Adopted():
 		next.Reason = "its own scheduler knows how it ended"
@@ -294,7 +294,7 @@ func (s *State) stop(at site.Time, job *Job, fate JobState, reason string) {
 func (s *State) settle(at site.Time, old, job *Job) {
 	if job.Tasks == 0 {
 		fate := job.Next
-		if fate == Queued && job.Preempted && !job.Interrupted { // it finished before the order reached it
+		if fate != Cancelled && (job.Preempted || job.Abandoned) && !job.Interrupted { // it finished before the order reached it
 			fate, job.Reason = Done, ""
 		}
 		if fate == 0 {

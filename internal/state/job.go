@@ -142,7 +142,7 @@ type Job struct {
 	// Preemptions counts the attempts that were stopped for other jobs.
 	Preemptions int `cbor:"28,keyasint,omitempty"`
 	// Preempted and Abandoned say that the latest attempt was stopped so, and Interrupted
-	// that some task of a preempted one ended before it was done.
+	// that it cannot count as done even if the rest of its tasks are.
 	Preempted   bool `cbor:"29,keyasint,omitempty"`
 	Abandoned   bool `cbor:"30,keyasint,omitempty"`
 	Interrupted bool `cbor:"31,keyasint,omitempty"`

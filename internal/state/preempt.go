@@ -47,6 +47,8 @@ func (s *State) abandon(at site.Time, c Abandon) {
 	next.Abandoned = true
 	if job.State == Running {
 		s.lose(at, &next, fmt.Sprintf("node %s fell silent", node.Name))
+	} else if !job.Preempted && !job.Abandoned {
+		next.Interrupted = true // it was stopping for a cause that stands
 	}
 	s.settle(at, job, &next)
 }

@@ -150,12 +150,14 @@ func (r *run) startAgents(ctx context.Context) (*fleet, error) {
 	return f, nil
 }
 
-// disturb freezes or kills an agent every few seconds, for longer than its lease.
+// disturb freezes or kills an agent every few seconds, for longer than its lease, and now and then until it is fenced.
 func (f *fleet) disturb(loading context.Context) {
 	for turn := 0; pause(loading, 3*time.Second+rand.N(4*time.Second)); turn++ {
 		blow := fault{span: span{From: f.now()}, Node: skewed(f.nodes)}
 		agent, away := f.agents[blow.Node], time.Second+rand.N(2*time.Second)
-		if turn%2 == 0 {
+		if turn%4 == 3 && f.fences {
+			blow.What = f.strand(loading, blow.Node)
+		} else if turn%2 == 0 {
 			blow.What = "kill an agent"
 			agent.kill()
 			time.Sleep(away)

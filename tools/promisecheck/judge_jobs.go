@@ -104,5 +104,7 @@ func checkRan(r *record, v *verdict) {
 			}
 		}
 	}
-	v.saw("%d jobs done, %d cancelled, %d failed; %d tasks traced by their own commands", count[done], count[cancelled], count[failed], len(r.Tasks))
+	fenced := groupBy(r.Faults, func(f fault) string { return f.What })[fencedFault]
+	v.saw("%d jobs done, %d cancelled, %d failed; %d preemptions, %d nodes fenced; %d tasks traced by their own commands",
+		count[done], count[cancelled], count[failed], r.Preemptions, len(fenced), len(r.Tasks))
 }

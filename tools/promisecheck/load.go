@@ -38,6 +38,17 @@ func (r *run) load(ctx, loading context.Context) {
 			}
 		})
 	}
+	for i := range r.nodes/2 + 1 {
+		all.Go(func() {
+			for pause(loading, rand.N(time.Second)) {
+				if i == 0 {
+					r.runUrgent(ctx)
+				} else {
+					r.runLong(ctx)
+				}
+			}
+		})
+	}
 	all.Go(func() { paced(loading, r.rate/10, func() { r.submitAndCancel(ctx) }) })
 	all.Go(func() { r.changeCaps(ctx, loading) })
 
@@ -136,7 +147,7 @@ func (j *job) awaitEnd(ctx context.Context) {
 
 // reside keeps one job running throughout. All have one period, so that they are given offsets.
 func (r *run) reside(ctx, loading context.Context) {
-	j := r.newJob(&pb.JobSpec{Gpus: 3, Priority: residentPriority, Simulated: &pb.Simulated{PeriodS: 2, Duty: 0.7}})
+	j := r.newJob(&pb.JobSpec{Gpus: 3, Priority: residentPriority, PowerPriority: residentPriority, Simulated: &pb.Simulated{PeriodS: 2, Duty: 0.7}})
 	if j.submit(ctx) {
 		r.note(func() { r.residents = append(r.residents, j.id) })
 		<-loading.Done()
@@ -148,6 +159,10 @@ func (r *run) reside(ctx, loading context.Context) {
 // runToEnd submits a short job, which may be a gang, and follows it to its end.
 func (r *run) runToEnd(ctx context.Context) {
 	spec := &pb.JobSpec{Gpus: uint32(1 + skewed(12) + rand.N(4))}
+	// The residents may leave no room for a large even gang.
+	if spec.Split = spec.GetGpus() > 2; !spec.GetSplit() {
+		spec.Nodes = 1 + rand.N(spec.GetGpus())
+	}
 	// A simulated gang would give back accelerators task by task, and leave no trace of when.
 	if spec.GetGpus() == 1 {
 		spec.Simulated = &pb.Simulated{PeriodS: 2, Duty: 0.7, WorkS: 1 + 2*rand.Float64()}
@@ -159,7 +174,7 @@ func (r *run) runToEnd(ctx context.Context) {
 
 // submitAndCancel is the bulk of the changes. It reads after each, at any controller.
 func (r *run) submitAndCancel(ctx context.Context) {
-	spec := &pb.JobSpec{Gpus: uint32(1 + rand.N(gpusPerNode)), Priority: -10, Simulated: &pb.Simulated{PeriodS: 3, Duty: 0.7}}
+	spec := &pb.JobSpec{Gpus: uint32(1 + rand.N(gpusPerNode)), Split: true, Priority: -10, Simulated: &pb.Simulated{PeriodS: 3, Duty: 0.7}}
 	if rand.N(50) == 0 {
 		spec.Gpus = uint32(r.nodes*gpusPerNode + 1)
 	}

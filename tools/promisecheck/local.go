@@ -32,6 +32,11 @@ func (r *run) startControllers() (*localCluster, error) {
 	const count = 3
 	c, credentials := &localCluster{run: r}, filepath.Join(r.dir, "credentials")
 	r.cluster = client.Profile{CAFile: filepath.Join(credentials, "ca.pem"), TokenFile: filepath.Join(credentials, "operator.token")}
+	program, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	r.fences = true
 	port := freePorts(2 * count)
 	var peers []string
 	for i := range count {
@@ -39,7 +44,8 @@ func (r *run) startControllers() (*localCluster, error) {
 		peers = append(peers, fmt.Sprintf("%d: %q", i+1, r.cluster.Controllers[i]))
 	}
 	for i, address := range r.cluster.Controllers {
-		config := fmt.Sprintf("{id: %d, listen: %q, data_dir: %q, credentials: %q, peers: {%s}}", i+1, address, c.path(i, ""), credentials, strings.Join(peers, ", "))
+		config := fmt.Sprintf("{id: %d, listen: %q, data_dir: %q, credentials: %q, peers: {%s}, fence_command: [%q, %s, %q], fence_after_s: %d}",
+			i+1, address, c.path(i, ""), credentials, strings.Join(peers, ", "), program, fenceWord, r.dir, fenceAfterS)
 		if err := os.WriteFile(c.path(i, ".yaml"), []byte(config), 0o600); err != nil {
 			return nil, err
 		}

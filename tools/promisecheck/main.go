@@ -37,6 +37,13 @@ func main() {
 }
 
 func beSplay() {
+	if len(os.Args) == 3 && os.Args[1] == fenceWord {
+		if err := powerOff(filepath.Join(os.Args[2], os.Getenv("SPLAY_NODE"))); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(1)
+		}
+		os.Exit(0)
+	}
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		os.Exit(cli.Main(os.Args[1:]))
 	}

@@ -200,6 +200,7 @@ type record struct {
 	CapReads    []capRead
 	GrantReads  []grantRead
 	FailedReads int
+	Preemptions int // of all the jobs in Final
 
 	Holds    [][]hold // by node
 	Tasks    []task

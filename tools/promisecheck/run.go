@@ -36,6 +36,7 @@ const (
 type run struct {
 	options
 	zero   mono.Time
+	fences bool   // the controllers can fence a node
 	traces string // the file that jobs' commands write to
 
 	operator caller
@@ -171,7 +172,7 @@ func (r *run) signIn(ctx context.Context) error {
 			return err
 		}
 	}
-	if _, err := persist(ctx, r.operator[0].SetQuota, &pb.SetQuotaRequest{Priority: new(int32(residentPriority))}); err != nil {
+	if _, err := persist(ctx, r.operator[0].SetQuota, &pb.SetQuotaRequest{Priority: new(int32(residentPriority)), PowerPriority: new(int32(residentPriority))}); err != nil {
 		return err
 	}
 	r.orderCap(ctx, wholeSite, ampleW*float64(r.nodes))
@@ -196,7 +197,8 @@ func (r *run) listFinal(ctx context.Context) error {
 			return err
 		}
 		for _, job := range page.GetJobs() {
-			r.Final = append(r.Final, finalJob{viewOf(job), job.GetSpec().GetName(), job.GetUser(), job.GetReason()})
+			r.Final = append(r.Final, finalJob{viewOf(job), memberKey(job.GetSpec().GetName(), job.GetArrayIndex()), job.GetUser(), job.GetReason()})
+			r.Preemptions += int(job.GetPreemptions())
 		}
 		if request.PageToken = page.GetNextPageToken(); request.GetPageToken() == "" {
 			return nil

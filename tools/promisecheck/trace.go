@@ -8,10 +8,20 @@ import (
 	"time"
 )
 
-// traceScript takes a file, a key and a time to sleep. It says when it begins and how it ends.
-const traceScript = `say() { echo "$2 $SPLAY_ATTEMPT $NODE_RANK $NPROC_PER_NODE $$ $(date +%s%N) $4" >> "$1"; }
-trap 'say "$@" stopped; exit 143' TERM
+// The scripts take a file, a key and a number of seconds, and say when they begin and how they end.
+// The lasting one also says that it lives, since it may be killed, and goes on through SIGTERM.
+const (
+	sayScript = `say() { echo "$2/${SPLAY_ARRAY_INDEX:-0} $SPLAY_ATTEMPT $NODE_RANK $NPROC_PER_NODE $$ $(date +%s%N) $4" >> "$1"; }
+`
+	traceScript = sayScript + `trap 'say "$@" stopped; exit 143' TERM
 say "$@" began; sleep "$3"; say "$@" finished`
+	lastingScript = sayScript + `trap '' TERM
+say "$@" began; i=0; while [ $((i += 1)) -le $(($3 * 10)) ]; do sleep .1; say "$@" lives; done; say "$@" finished`
+)
+
+func (r *run) lastingCommand(key string, seconds int) []string {
+	return []string{"sh", "-c", lastingScript, "sh", r.traces, key, fmt.Sprint(seconds)}
+}
 
 func (r *run) tracedCommand(key string, seconds float64) []string {
 	return []string{"sh", "-c", traceScript, "sh", r.traces, key, fmt.Sprintf("%.2f", seconds)}
@@ -44,6 +54,7 @@ func (r *run) readTraces() error {
 		if _, err := fmt.Sscan(line, &t.Key, &t.Attempt, &t.Rank, &t.GPUs, &pid, &unix, &what); err != nil {
 			return fmt.Errorf("a task's trace: %q: %w", line, err)
 		}
+		t.Key = strings.TrimSuffix(t.Key, "/0") // as memberKey has it
 		at := time.Unix(0, unix).Sub(r.Began)
 		if i, known := latest[pid]; known && what != "began" && r.Tasks[i].Key == t.Key {
 			r.Tasks[i].Until = at
