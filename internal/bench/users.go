@@ -137,7 +137,9 @@ func (u *users) submit(api *client.Client, job *scenario.Job) {
 		return response, err
 	}
 	response, err := insist(u.ctx, submit, &pb.SubmitRequest{
-		Spec: &pb.JobSpec{Name: job.Name, Gpus: uint32(g.Accelerators), Priority: g.Priority, PowerPriority: g.Priority, Split: true},
+		Spec: &pb.JobSpec{
+			Name: job.Name, Gpus: uint32(g.Accelerators), Priority: g.Priority, PowerPriority: g.Priority, Preemptible: g.Preemptible, Split: true,
+		},
 		User: g.User, IdempotencyKey: job.Name,
 	})
 	u.note(func(now time.Duration) {

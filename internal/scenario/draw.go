@@ -11,8 +11,8 @@ import (
 	"splay/internal/site"
 )
 
-// Job is one job as drawn. The scheduler is told its group's Accelerators, User
-// and Priority; the rest is for the plant.
+// Job is one job as drawn. The scheduler is told its group's Accelerators, User,
+// Priority and Preemptible; the rest is for the plant.
 type Job struct {
 	Index int    // its place in what Scenario.Jobs returns
 	Name  string // unique in the scenario

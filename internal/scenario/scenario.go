@@ -78,6 +78,7 @@ type Group struct {
 	Accelerators int        `json:"accelerators"`
 	User         string     `json:"user"`
 	Priority     int32      `json:"priority"`
+	Preemptible  bool       `json:"preemptible,omitempty"`
 	PeriodS      Range      `json:"period_s"`
 	Duty         Range      `json:"duty"`
 	Jitter       float64    `json:"jitter"`

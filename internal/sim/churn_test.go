@@ -80,3 +80,19 @@ func TestNodesThatLostPowerAreFilledAgainWithinHalfAMinute(t *testing.T) {
 		t.Errorf("broke %v; work of %.1f before and %.1f after", got.Broken(), before, after)
 	}
 }
+
+func TestAnUrgentJobOnAFullSiteStartsAtOnceAndTheSwingHolds(t *testing.T) {
+	for _, size := range []int{8, 120} {
+		run, err := Run(t.Context(), parse(t, `{"duration_s": 150, "settle_s": 40,
+			"site": {"cap_w": 720000, "nodes": 60, "accelerators_per_node": 8, "feeders": 2},
+			"jobs": [{"name": "sweep", "count": 120, "accelerators": 4, "preemptible": true},
+				{"name": "urgent", "count": 1, "accelerators": %d, "priority": 1, "submit_s": 80}]}`, size), Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		urgent := run.Jobs[120]
+		if got := run.Judge(); !got.Held() || urgent.Started == record.Never || urgent.Started > 85*time.Second {
+			t.Errorf("one of %d started at %v; broke %v; swung by %.2f U", size, urgent.Started, got.Broken(), got.SwingUnits)
+		}
+	}
+}

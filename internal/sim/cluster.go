@@ -59,7 +59,8 @@ func (w *World) found() (*state.State, error) {
 }
 
 func specOf(job *scenario.Job) state.Spec {
-	return state.Spec{Name: job.Name, User: job.Group.User, Priority: job.Group.Priority, Accelerators: job.Group.Accelerators, Shape: state.Split}
+	g := job.Group
+	return state.Spec{Name: job.Name, User: g.User, Priority: g.Priority, Preemptible: g.Preemptible, Accelerators: g.Accelerators, Shape: state.Split}
 }
 
 // Leader returns the latest leader, which may since have failed.

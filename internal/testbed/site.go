@@ -157,7 +157,9 @@ func (s *Site) genesis() (*state.State, error) {
 	}
 	for _, job := range s.Jobs {
 		if g := job.Group; job.Running {
-			plan.Jobs = append(plan.Jobs, state.Spec{Name: job.Name, User: g.User, Priority: g.Priority, Accelerators: g.Accelerators, Shape: state.Split})
+			plan.Jobs = append(plan.Jobs, state.Spec{
+				Name: job.Name, User: g.User, Priority: g.Priority, Preemptible: g.Preemptible, Accelerators: g.Accelerators, Shape: state.Split,
+			})
 			s.Running = append(s.Running, job.Index)
 		}
 	}
