@@ -2,7 +2,6 @@ package admit
 
 import (
 	"slices"
-	"time"
 
 	"splay/internal/site"
 	"splay/internal/state"
@@ -80,9 +79,6 @@ func (r *round) allUsable(w want) (pieces []state.Piece) {
 		for _, g := range o.groups {
 			for free := 1; free <= g.size; free++ {
 				for _, id := range g.byFree[free] {
-					if o.Each > 0 && r.unlikelyToEmpty(id) {
-						continue
-					}
 					slots := r.pool.nodes[id].free
 					if o.Each > 0 {
 						slots = lowest(slots, o.Each)
@@ -111,17 +107,4 @@ func (r *round) keepWatts(w want) {
 	for id := range r.pool.feeders {
 		r.pool.feeders[id].headroom -= need
 	}
-}
-
-// unlikelyToEmpty guesses that a node will not be empty before the front job starts elsewhere.
-// A job of age a is taken to end within w with the chance w / (w + a).
-func (r *round) unlikelyToEmpty(id site.NodeID) bool {
-	const usualWait, unlikely = 15 * time.Minute, 0.05
-	w, chance := (usualWait + r.now.Sub(r.front.since)).Seconds(), 1.0
-	for _, task := range r.state.Node(id).Assignment.Tasks {
-		if job := r.state.Job(task.Job); job.Started < r.front.since {
-			chance *= w / (w + r.now.Sub(job.Started).Seconds())
-		}
-	}
-	return chance < unlikely
 }
