@@ -54,7 +54,6 @@ func (s *cardSite) busy() (end func()) {
 	for i := range s.Cards {
 		s.Cards[i].WantsW.Store(650)
 	}
-	s.eventually("the limits are raised", func() bool { return s.limits(0, 500, 700) })
 	return func() {
 		s.run("cancel 1")
 		s.try("wait 1")
@@ -73,6 +72,7 @@ func TestAHungStandInCardHoldsUpNoOther(t *testing.T) {
 	}
 	s.startAgent()
 	defer s.busy()()
+	s.eventually("the limits are raised", func() bool { return s.limits(0, 500, 700) })
 
 	s.Cards[0].Hung.Store(1)
 	_ = s.controller.cmd.Process.Signal(syscall.SIGSTOP)
