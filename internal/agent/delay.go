@@ -40,7 +40,7 @@ const longestPursuit = 30 * time.Second
 const settled = 0.001
 
 // take accepts the order if it is new.
-func (d *delay) take(order rhythm.Offset, now mono.Time, clock *site.Clock) {
+func (d *delay) take(job site.JobID, order rhythm.Offset, now mono.Time, clock *site.Clock) {
 	if order.Seq == d.order.Seq {
 		return
 	}
@@ -49,6 +49,7 @@ func (d *delay) take(order rhythm.Offset, now mono.Time, clock *site.Clock) {
 	if now.Sub(d.from) > lateOrder {
 		d.owed = 0
 	}
+	d.from = d.from.Add(scaled(delaySpread, job.Fraction()))
 }
 
 // edge takes an edge from the job's hook. A job that is to fall back
@@ -114,7 +115,8 @@ func (a *Agent) fallBack(now mono.Time, t *task, claim *level.Claim, f *rhythm.F
 		return
 	}
 	normal := claim.ComputeLimit(&a.offer, &a.hw)
-	claim.Ceiling = a.hw.Floor
+	// While the feeder has to hold its draw up, the job falls back more slowly, and its watts do work.
+	claim.Ceiling = max(a.hw.Floor, min(claim.Least(&a.offer, &a.hw), site.Watts(highestCeiling*float64(normal))))
 	t.rate = 1 - t.rhythm.Speed(claim.Ceiling)/t.rhythm.Speed(normal)
 	t.slowed = stretch{max(effective, compute.from), compute.until}
 	if t.owed < t.rate {

@@ -52,7 +52,7 @@ func (a *Agent) watch(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fore
 			t.hold, claim.Raised, claim.Short = never, false, 0
 		}
 	}
-	from, until := t.expected.Add(stand), t.expected.Add(late+lease.Renewal+a.holder.RoundTrip())
+	from, until := t.expected.Add(stand), t.expected.Add(late+standFor+a.holder.RoundTrip())
 	standing := t.standing
 	t.standing = 0
 	switch {

@@ -16,7 +16,7 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	if claim.Need == 0 {
 		claim.Need = a.hw.Peak
 	}
-	claim.Ceiling = 0
+	claim.Ceiling, claim.Probing = 0, false
 	limit := claim.ComputeLimit(&a.offer, &a.hw)
 	forecast := t.rhythm.Forecast(now, limit)
 	if t.blind() {
@@ -43,7 +43,8 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	}
 	t.started, t.predicted = forecast.Started, forecast.Known
 	t.due = now.Add(2 * lease.Renewal)
-	claim.Probing, claim.Probe, claim.Foreseen = now < t.probed, float32(forecast.Probe), forecast.Known
+	claim.Probing, claim.Probe = a.probing(now, t), float32(forecast.Probe)
+	claim.Foreseen, claim.Resting = forecast.Known, float32(1-forecast.Duty)
 
 	// notice is the time from asking for watts to drawing them.
 	trip := a.holder.RoundTrip()
@@ -64,4 +65,16 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	// What is only lent to a resting job is up already, and needs no request.
 	_, wanted := claim.Limits(&a.offer, &a.hw)
 	return claim.Raised && wanted > t.limit && (!wasRaised || claim.Short < wasShort || wasCeiling != 0 && claim.Ceiling == 0)
+}
+
+// probing reports whether the job is to have its peak for a moment, so that its whole
+// swing shows. A new job has it at once. One that was running already has two turns,
+// which go by the site's clock so that a gang's members have them together.
+func (a *Agent) probing(now mono.Time, t *task) bool {
+	if t.probed != 0 || a.leased == 0 {
+		return now < t.probed
+	}
+	turn := (uint64(a.clock.Site(now))/uint64(probeTurn) + uint64(t.Job)) % probeTurns
+	waited := now.Sub(a.leased) - probeFrom
+	return turn == 0 && waited > 0 && waited < 2*probeTurns*probeTurn
 }

@@ -89,7 +89,7 @@ func (a *Agent) assign(now mono.Time) {
 		}
 		t.Task, t.due = assigned, now
 		a.demand.Claims[i].Job = assigned.Job
-		t.take(assigned.Offset, now, &a.clock)
+		t.take(assigned.Job, assigned.Offset, now, &a.clock)
 	}
 	a.sensors.release(used)
 	a.floorIdle()

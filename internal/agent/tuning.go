@@ -48,6 +48,20 @@ const (
 // clip is the part of peak that a job may draw under sensors that average.
 const clip = 0.98
 
+// highestCeiling is the most, as a part of its usual limit, that a job may keep while it is delayed.
+const highestCeiling = 0.75
+
+// Jobs that were running before the node's lease began take turns to show their swing.
+const (
+	probeFrom  = 12 * time.Second // of the lease
+	probeTurn  = time.Second
+	probeTurns = 24
+)
+
+// delaySpread is the time over which jobs begin the delays that they were ordered together,
+// so that the watts that they leave can be taken up as fast.
+const delaySpread = 1500 * time.Millisecond
+
 // Requests.
 const (
 	// maxRetries bounds the extra requests that one job's shortage may cause.
@@ -70,4 +84,6 @@ const (
 	lateAfter = 3
 	// standAfter is the same for a least draw that is written ahead.
 	standAfter = 2
+	// standFor is how long a node stands in for a job that is late, beyond a round trip.
+	standFor = 200 * time.Millisecond
 )

@@ -9,20 +9,27 @@ type ballast struct {
 	least float64 // as a part of peak
 	// standInFor is for how many more seconds nodes stand in for jobs that are late.
 	standInFor float64
+	paused     float64 // the mean of survey.paused
 }
 
 // set takes the draw that is expected with no ballast.
-func (b *ballast) set(elapsed, expected, bottom, smoothing, part float64, s *survey, e *forecastError) {
-	// The fall to be ready for is that of all jobs stopping at their next exchange,
-	// on top of the present surprise, or a repeat of the worst recent one, or a foreseen one that comes early.
-	// A stall of jobs whose edges are known shows in the forecast, and not only as a surprise.
-	surprise, under := s.shared(max(-e.surprise, 0), part, s.foreseenSquares), s.shared(e.under, part, s.localSquares)
-	ending := s.shared(max(s.ending, 0), part, s.localSquares)
-	fall := func(stall float64) float64 { return min(max(stallMargin*stall+surprise, under, ending), s.exposed) }
+func (b *ballast) set(elapsed, expected, bottom, smoothing, part float64, s *survey, e *forecastError, w *wobble) {
+	// Where edges are known, a stall shows as paused jobs, so the rest of a dip may be chance.
+	local, foreseen := s.localSquares/max(s.squares, 1), s.foreseenSquares/max(s.squares, 1)
+	if dip := w.trend() - s.burn - expected - min(e.surprise, 0); dip > 0 {
+		expected += dip - w.shared(dip, part, foreseen)
+	}
+	// The fall to be ready for is that of all jobs stopping at their next exchange, on top of
+	// the present surprise; or a repeat of the worst recent one; or a foreseen one that comes early.
+	repeat := max(w.shared(e.under, part, local), w.shared(max(s.ending, 0), part, local))
+	fall := func(stall float64) float64 { return min(max(stallMargin*stall-min(e.surprise, 0), repeat), s.exposed) }
 	if b.standInFor -= elapsed; expected-fall(s.fall) < bottom {
 		b.standInFor = standInMemoryS
 	}
-	least, ahead := 0.0, fall(s.standIn)
+	// Nodes stand in only for a moment, so once more jobs are late than usual the offer has to take over.
+	b.paused += (s.paused - b.paused) * weight(elapsed, wobbleMemoryS)
+	ahead := fall(min(s.standIn+w.shared(max(s.paused-b.paused, 0), part, local), s.fall))
+	least := 0.0
 	if short := bottom - (expected - ahead); short > 0 {
 		burnt := s.resting.plus(ahead/max(s.exposed, 1), &s.computing)
 		least = min(burnt.fill(min(short, 0.999*burnt.watts(1))), 1)

@@ -51,6 +51,8 @@ type Claim struct {
 	Slack float32
 	Worth Worth
 
+	// Resting is the part of its time that the job rests.
+	Resting float32
 	// Foreseen says that its edges are known.
 	Foreseen bool
 	// Paused says that the job rests with no known end.
@@ -126,8 +128,7 @@ func (c *Claim) top() site.Watts {
 // a small one. Their sum still follows the level at once, and a gang's members agree.
 func (c *Claim) rounded(part float64, step float32, hw *site.Hardware) site.Watts {
 	if step > 0 {
-		const golden = 0x9E3779B97F4A7C15
-		u := float64(uint64(c.Job)*golden>>40) / (1 << 24)
+		u := c.Job.Fraction()
 		part = float64(step) * (math.Floor(part/float64(step)+u) + 0.5 - u)
 	}
 	return site.Watts(part*float64(hw.Peak) + 1e-3)

@@ -35,6 +35,7 @@ type loops struct {
 	even float64
 
 	forecast forecastError
+	wobble   wobble
 	target   target
 	band     band
 	ballast  ballast

@@ -55,13 +55,5 @@ func (e *forecastError) compare(age, elapsed float64, s *survey) {
 	e.over, e.under = min(max(e.over*fade, e.surprise), again), min(max(e.under*fade, -e.surprise), again)
 }
 
-// shared returns what a feeder's deviation adds to the site's, for a feeder that has a
-// part of the site's jobs. As much as chance explains is its own, if it comes from the
-// jobs whose summed squared swings are squares, and adds to the others' in quadrature.
-func (s *survey) shared(deviation, part, squares float64) float64 {
-	own := min(deviation, s.chance()) * squares / max(s.squares, 1)
-	return deviation - own*(1-math.Sqrt(part))
-}
-
 // chance returns three standard deviations of the draw of jobs that are out of step, at the most.
 func (s *survey) chance() float64 { return 1.5 * math.Sqrt(s.squares) }

@@ -64,6 +64,7 @@ func (f *Feeder) offerFor(elapsed float64, s *survey, share, limit float64) {
 
 	// The gauge leaves out the forecast's bias and the ballast.
 	f.forecast.compare(f.age, elapsed, s)
+	f.wobble.add(elapsed, s)
 	burn := s.resting.watts(f.ballast.least)
 	beside := f.forecast.bias + burn
 
@@ -73,33 +74,38 @@ func (f *Feeder) offerFor(elapsed float64, s *survey, share, limit float64) {
 
 	// The second: the draw target. Limits that the grants cover outright cannot pass the cap.
 	part := cmp.Or(steering.Part, 1)
-	underCap := max(f.target.underCap(elapsed, limit, part, s), draw.watts(covered)+beside)
-	unshaved := min(draw.watts(afforded)+beside, underCap)
+	underCap := max(underCap(limit, part, &f.wobble, s), draw.watts(covered)+beside)
+	unshaved := min(draw.watts(afforded)+f.forecast.bias, underCap-burn)
 	// Shaving a striped job would cost it the deepest of all its feeders' cuts.
 	agility := max(1-targetLag/0.3, 0) * s.localSquares / max(s.squares, 1)
 	if steering.Free {
 		agility = 0
 	}
-	target := min(f.target.shave(elapsed, unshaved, agility, s), underCap)
-	if agility == 0 {
-		target = underCap
+	budget := max(Budget(steering.Limit, s.squares+steering.Squares), float64(steering.Steepest))
+	// Nothing but the cap and the top may hold the draw under the middle of the band.
+	middle := f.band.bottom + riseUse*part*budget/2
+	target := underCap
+	if !last.Stalled {
+		if shaved := f.target.shave(elapsed, unshaved, agility, s); agility > 0 {
+			target = min(max(shaved+burn, middle), underCap)
+		}
 	}
 	was := draw.watts(min(f.aimed, float64(last.Level)+0.1))
 	aim := mix(was, target-beside, weight(elapsed, targetLag))
 	f.aimed = max(draw.fill(aim), min(covered, draw.fill(target-beside)))
 
 	// The third: the top of the band. Only a job that rests can draw more than expected, and ballast narrows that.
-	budget := max(Budget(steering.Limit, s.squares+steering.Squares), float64(steering.Steepest))
 	if !f.band.begun {
 		f.beginBand(s)
 	}
 	over := max(min(f.forecast.over, s.unspent), f.forecast.surprise, 0)
-	over = s.shared(over-burn*min(over/max(s.unspent, 1), 1), part, s.localSquares)
-	over = max(over, 0)
+	over = f.wobble.shared(max(over-burn*min(over/max(s.unspent, 1), 1), 0), part, s.localSquares/max(s.squares, 1))
 	f.band.move(elapsed, s, steering, budget, part, draw.base+beside+over, limit+over)
-	top := f.band.top - over - beside
+	// Jobs in step are held to what they will draw once they are scattered, or ballast would have to keep the draw up there.
+	ceiling := min(f.band.top, max(s.fixed+s.natural+s.chance()+max(f.forecast.bias, 0), middle))
+	top := ceiling - over - beside
 	// However wrong the forecast is, the jobs draw no more than if all computed.
-	banded := max(draw.fill(top), s.full.fill(f.band.top-s.fixed-max(f.forecast.bias, 0)))
+	banded := max(draw.fill(top), s.full.fill(ceiling-s.fixed-max(f.forecast.bias, 0)))
 
 	even := min(afforded, f.aimed, banded)
 	rise := weight(elapsed, riseLag)
@@ -109,7 +115,7 @@ func (f *Feeder) offerFor(elapsed float64, s *survey, share, limit float64) {
 	expected := s.local.draw.watts(level) + s.wide.draw.watts(wide)
 	f.forecast.predict(f.age, expected, s)
 	if steering.Ballast && !steering.Free && (s.recovering <= s.running/2 || f.age > recovery.Seconds()/2) {
-		f.ballast.set(elapsed, expected+f.forecast.bias, f.band.bottom, riseLag, part, s, &f.forecast)
+		f.ballast.set(elapsed, expected+f.forecast.bias, f.band.bottom, riseLag, part, s, &f.forecast, &f.wobble)
 	} else {
 		f.ballast = ballast{}
 	}

@@ -44,6 +44,7 @@ type survey struct {
 	lowestLimits  float64 // the sum of their floors
 	overshoot     float64 // installed, times the overshoot
 	exposed       float64 // how far the draw would fall if every job rested
+	natural       float64 // the jobs' mean draw over their cycles, were nothing to limit them
 	unspent       float64 // how far it would rise if every job computed, under the limit that it has
 	ending        float64 // how far it is predicted to fall in the next endingAhead
 	fall, standIn float64 // how far it would before ballast answers; the same if nodes stand in
@@ -168,6 +169,7 @@ func (s *survey) addClaim(c *Claim, hw *site.Hardware, w *windows, offer *Offer)
 	draw := knee*cost + taken*(float64(limit)-knee)
 	swing := n * max(draw-float64(c.RestDraw), 0)
 	allowed := mix(float64(lent), float64(limit), held)
+	s.natural += n * mix(float64(c.RestDraw), draw+taken*float64(max(c.Need-limit, 0)), 1-float64(c.Resting))
 	s.exposed += swing * busy
 	s.ending += swing * (busy - c.Compute.part(Span{w.drawing.From + endingAhead, w.drawing.Until + endingAhead})*float64(c.Busy))
 	s.unspent += n * (1 - busy) * max(min(allowed*cost, draw)-float64(c.RestDraw), 0)
@@ -176,6 +178,9 @@ func (s *survey) addClaim(c *Claim, hw *site.Hardware, w *windows, offer *Offer)
 	if hw.Ballast {
 		most := float64(limit) * (1 - c.Gap(hw))
 		s.resting.add(n*peak*(1-busy), float64(c.RestDraw)/peak, most/peak)
+		if c.Ceiling != 0 { // it takes a least draw as its ceiling
+			s.resting.add(n*peak*busy, float64(limit)/peak, float64(c.Need)/peak*0.65)
+		}
 		s.computing.add(n*peak*busy, float64(c.RestDraw)/peak, min(draw, most)/peak)
 	}
 

@@ -11,8 +11,6 @@ type target struct {
 	// height is the first, as a part of the running accelerators' peak. mean and
 	// deviation are of the draw that it shaves, in the same unit.
 	height, mean, deviation float64
-	// once, twice and variance are of the measured draw, in watts.
-	once, twice, variance float64
 }
 
 // shave takes what the jobs would draw with no target, and returns the first height
@@ -41,19 +39,9 @@ func (t *target) shave(elapsed, unshaved, agility float64, s *survey) float64 {
 
 // underCap returns the second height, for a feeder that may draw limit and has a
 // part of the site's jobs. The feeders wobble independently, so the site's deviation
-// is σ/√part, and this feeder leaves its part of the margin: z × σ × √part.
-func (t *target) underCap(elapsed, limit, part float64, s *survey) float64 {
-	// The draw is smoothed twice and carried forward, so that a ramp does not count as wobble.
-	w := weight(elapsed, min(t.seconds/2, shavingMemoryS))
-	t.once += (s.measured - t.once) * w
-	t.twice += (t.once - t.twice) * w
-	// Jobs out of step wobble by at most half of the root of their summed squares.
-	// More than that is a passing lock, which is what the rating is for.
-	off := min(math.Abs(s.measured-(2*t.once-t.twice)), s.chance())
-	if s.recovering > s.running/2 {
-		t.once, t.twice, off = s.measured, s.measured, 0
-	}
-	t.variance += (off*off - t.variance) * w / 3
-	sigma := math.Sqrt(min(t.variance, s.squares/4) * part)
+// is σ/√part, and this feeder leaves its part of the margin: z × σ × √part. A lock
+// wobbles by more than σ, which is what the rating is for.
+func underCap(limit, part float64, w *wobble, s *survey) float64 {
+	sigma := w.calm * math.Sqrt(part)
 	return limit - s.unleased - s.unsure - max(leastDeviations*sigma, min(mostDeviations*sigma, cheapMargin*limit))
 }

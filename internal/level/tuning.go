@@ -75,9 +75,12 @@ const (
 	shavingDepth = 0.7
 	// shavingMemoryS is the time constant with which the target finds that height.
 	shavingMemoryS = 6
+	// wobbleMemoryS is the time constant of the draw's trend, and calmMemoryS that with which its spread may grow.
+	wobbleMemoryS = 5
+	calmMemoryS   = 20
 	// Under a rating the target is leastDeviations of the site's draw under the cap,
 	// or up to mostDeviations if that is no more than cheapMargin of the cap.
-	leastDeviations = 2.7
+	leastDeviations = 3.0
 	mostDeviations  = 5
 	cheapMargin     = 0.007
 )

@@ -33,6 +33,10 @@ type (
 	JobID uint64
 )
 
+// Fraction returns a number in [0, 1) that is particular to the job. Those of
+// consecutive jobs are spread evenly, being multiples of the golden ratio.
+func (id JobID) Fraction() float64 { return float64(uint64(id)*0x9E3779B97F4A7C15>>40) / (1 << 24) }
+
 // MaxAccelerators is the most accelerators that one node may have.
 const MaxAccelerators = 64
 
