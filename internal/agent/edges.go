@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"cmp"
+	"math"
 	"math/bits"
 	"time"
 
@@ -28,6 +30,16 @@ func (a *Agent) predict(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fo
 	steep := a.steep(claim, f)
 	claim.Stairs = a.stairs(claim, f, steep)
 	claim.Stairs.Extra = max(min(claim.Stairs.Extra, steps-1), 0)
+	earlyBy, lateBy := float64(earlyBy), float64(lateBy)
+	if byPrice > 0 {
+		first, second := t.margins[0], t.margins[1]
+		if claim.Stairs.Extra == 0 {
+			first = t.margins[2]
+		} else if !steep {
+			claim.Stairs.Up, claim.Stairs.Down = scaled(f.StartError, first-second), scaled(f.EndError, first-second)
+		}
+		earlyBy, lateBy = first, first+lateExtra
+	}
 
 	doublings := float64(bits.Len32(t.Nodes - 1))
 	margin := scaled(gangMargin+a.holder.RoundTrip()/10, doublings)
@@ -104,4 +116,21 @@ func (t *task) climb(now mono.Time, claim *level.Claim, actuation time.Duration)
 		step = stretch{step.from.Add(claim.Stairs.Up), step.until.Add(-claim.Stairs.Down)}
 	}
 	wake(t.hold.until)
+}
+
+// price works out by how many standard deviations each step of the job's limit is to
+// be there before an edge. A step from a to b is worth holding while
+//
+//	P(computing) × (speed(b) − speed(a)) ≥ price × (b − a)
+func (a *Agent) price(t *task, claim *level.Claim, limit site.Watts) {
+	rest := min(max(claim.Rest, a.hw.Floor), limit-1)
+	middle := (rest + limit) / 2
+	price := priceScale * cmp.Or(float64(a.offer.Price), 0.25)
+	margin := func(from, to site.Watts) float64 {
+		gain := (t.rhythm.Speed(to) - t.rhythm.Speed(from)) * float64(a.hw.Peak) / float64(max(to-from, 1))
+		chance := min(max(price/max(gain, 1e-3), 0.02), 0.9)
+		return math.Sqrt2 * math.Erfinv(1-2*chance)
+	}
+	t.margins = [3]float64{margin(rest, middle), margin(middle, limit), margin(rest, limit)}
+	t.margins[1] = min(t.margins[1], t.margins[0])
 }

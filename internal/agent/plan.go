@@ -41,6 +41,9 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	if a.hw.SensorAverage > 2*lease.Renewal && !a.offer.Free && now >= t.probed {
 		claim.Need = min(claim.Need, max(a.hw.Afford(site.Watts(clip*float64(a.hw.Peak))), a.hw.Floor))
 	}
+	if forecast.Started && !t.started {
+		t.cycles++
+	}
 	t.started, t.predicted = forecast.Started, forecast.Known
 	t.due = now.Add(2 * lease.Renewal)
 	claim.Probing, claim.Probe = a.probing(now, t), float32(forecast.Probe)

@@ -7,9 +7,12 @@ import "time"
 // So the first half is there earlyBy standard deviations before the predicted
 // start and lateBy after the end, and the second half secondBy inside that.
 const (
-	earlyBy  = 1.1
-	lateBy   = 1.4
-	secondBy = 1.5
+	earlyBy    = 1.1
+	lateBy     = 1.4
+	secondBy   = 1.5
+	byPrice    = 0.0
+	lateExtra  = 0.3
+	priceScale = 1.0
 )
 
 const (
@@ -76,6 +79,8 @@ const (
 	// valueSpan is the part of peak, to each side of its limit, over which it is taken.
 	valueEvery = time.Second
 	valueSpan  = 0.04
+	// trustedCycles is after how many cycles a job's speed curve is believed in full.
+	trustedCycles = 12.0
 	// leastGain × (1 − x) is the least slope that a speed curve is believed to have at a part x of its need.
 	leastGain = 0.8
 	// ownLeastStep is the part of peak by which a large job's own least draw must be off to be written again.

@@ -63,7 +63,7 @@ func (n *node) vetDemand(into, said *level.Demand) {
 		confine(&c.Accelerators, 0, free)
 		free -= c.Accelerators
 		confine(&c.Size, 0, largest)
-		for _, part := range [...]*float32{&c.Busy, &c.Slack, &c.Resting, &c.Fall, &c.StandInFall, &c.Worth.Speed, &c.Worth.Static} {
+		for _, part := range [...]*float32{&c.Busy, &c.Slack, &c.Resting, &c.Fall, &c.StandInFall, &c.Worth.Speed, &c.Worth.Static, &c.Worth.Trust} {
 			confine(part, 0, 1)
 		}
 		for _, part := range [...]*float32{&c.Shift, &c.Probe, &c.Skew} {

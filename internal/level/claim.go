@@ -70,6 +70,8 @@ type Worth struct {
 	Draw, Hold float32
 	// Speed is the job's speed now, and Static is its speed at Offer.Static.
 	Speed, Static float32
+	// Trust is how far all this rests on the job's own cycles, from 0 to 1.
+	Trust float32
 }
 
 // Stairs split a job's raise into Extra + 1 equal steps, Up apart, and its

@@ -9,7 +9,7 @@ import (
 // speed that a job gains for a watt, and the price the mean of m over the jobs
 // that could take more or less:
 //
-//	d shift / dt = shiftGain × (m − price − shiftDoubt × shift)
+//	d shift / dt = shiftGain × (trust × (m − price) − shiftDoubt × shift)
 //
 // The shifts travel in the claims, so an allocator that takes over loses nothing.
 // A gang's members each learn its speed for themselves; here they are averaged, so
@@ -20,11 +20,12 @@ type market struct {
 	jobs  []bidder
 	// drawBound is the part of the time in which the draw sets the level, and not the grants.
 	drawBound float64
+	price     float64
 }
 
 // bidder is the sum of one job's claims, each weighted by its accelerators.
 type bidder struct {
-	accelerators, shift, gain, cost, speed, need, floor float64
+	accelerators, shift, gain, cost, trust, speed, need, floor float64
 }
 
 func (m *market) hold(now mono.Time, nodes []member, offer *Offer) {
@@ -48,9 +49,10 @@ func (m *market) hold(now mono.Time, nodes []member, offer *Offer) {
 		return
 	}
 	price /= traded
+	m.price = price
 	for i := range m.jobs {
 		j := &m.jobs[i]
-		level, pull := mean+j.shift, max(j.gain-price-(shiftDoubt+priceDoubt*price)*j.shift, -1)
+		level, pull := mean+j.shift, max(j.trust/j.accelerators*(j.gain-price)-(shiftDoubt+priceDoubt*price)*j.shift, -1)
 		// No job goes under the static limit unless it stays faster than the mean job would be there.
 		pull = min(max(pull, 10*min(fair-j.speed, float64(offer.Static)-level)), 1)
 		// A job that is well past its range has nothing more to gain or give.
@@ -94,6 +96,7 @@ func (m *market) gather(nodes []member, mean float32) (fair float64) {
 			}
 			j.gain += say * float64(c.Worth.Gain)
 			j.cost += say * cost
+			j.trust += n * float64(c.Worth.Trust)
 			j.speed += n * float64(c.Worth.Speed)
 			j.need = max(j.need, need)
 			j.floor += n * float64(hw.Floor) / float64(hw.Peak)

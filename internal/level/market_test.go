@@ -10,7 +10,7 @@ import (
 // curved returns the worth of a job whose speed at a level x is 1 − k(1 − x)².
 func curved(k, x float64) Worth {
 	speed := func(x float64) float32 { return float32(1 - k*(1-x)*(1-x)) }
-	return Worth{Gain: float32(2 * k * (1 - x)), Draw: 1, Hold: 1, Speed: speed(x), Static: speed(0.7)}
+	return Worth{Gain: float32(2 * k * (1 - x)), Draw: 1, Hold: 1, Speed: speed(x), Static: speed(0.7), Trust: 1}
 }
 
 func TestWattsGoWhereTheyBuyTheMostWork(t *testing.T) {
@@ -25,7 +25,7 @@ func TestNoJobIsSlowedBelowTheMeanOfAStaticCap(t *testing.T) {
 	b := newBench(t, 1400, computing(), computing())
 	b.worth = func(node int, x float64) Worth {
 		if node%2 == 0 { // slow, and no faster for more watts
-			return Worth{Gain: 0.1, Draw: 1, Hold: 1, Speed: 0.5, Static: 0.5}
+			return Worth{Gain: 0.1, Draw: 1, Hold: 1, Speed: 0.5, Static: 0.5, Trust: 1}
 		}
 		return curved(2, x)
 	}

@@ -67,6 +67,8 @@ type Offer struct {
 	// Mean is the level's mean over some seconds, and Static the level that every
 	// accelerator could have at once.
 	Mean, Static float32
+	// Price is the speed that a unit of level buys at the margin; 0 if unknown.
+	Price float32
 	// Shifts has the shift of each of the node's jobs.
 	Shifts []Shift
 

@@ -141,6 +141,7 @@ func (f *Feeder) offerFor(elapsed float64, s *survey, share, limit float64) {
 		Spare: float32(spare), Step: float32(min(finestStep+stepGrowth*writing, coarsestStep)),
 		Mean:   float32(mix(float64(last.Mean), min(even, 1+MostShift), slow)),
 		Static: float32((s.lowestLimits + (limit-s.floors)*s.installed/(s.installed+s.overshoot)) / s.installed),
+		Price:  float32(f.market.price),
 		Least:  float32(f.ballast.least), StandIn: f.ballast.standInFor > 0, Stalled: stalled && !steering.Free,
 	}
 	if steering.Ballast && !steering.Free {
