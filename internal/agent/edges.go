@@ -28,18 +28,13 @@ func (a *Agent) predict(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fo
 		steps = min(steps, int(writeShare*float64(f.Next-f.Start)/float64(2*writing)))
 	}
 	steep := a.steep(claim, f)
-	claim.Stairs = a.stairs(claim, f, steep)
+	claim.Stairs = a.stairs(t, claim, f, steep)
 	claim.Stairs.Extra = max(min(claim.Stairs.Extra, steps-1), 0)
-	earlyBy, lateBy := float64(earlyBy), float64(lateBy)
-	if byPrice > 0 {
-		first, second := t.margins[0], t.margins[1]
-		if claim.Stairs.Extra == 0 {
-			first = t.margins[2]
-		} else if !steep {
-			claim.Stairs.Up, claim.Stairs.Down = scaled(f.StartError, first-second), scaled(f.EndError, first-second)
-		}
-		earlyBy, lateBy = first, first+lateExtra
+	earlyBy := t.margins.lower
+	if claim.Stairs.Extra == 0 {
+		earlyBy = t.margins.whole
 	}
+	lateBy := earlyBy + laterBy
 
 	doublings := float64(bits.Len32(t.Nodes - 1))
 	margin := scaled(gangMargin+a.holder.RoundTrip()/10, doublings)
@@ -89,9 +84,10 @@ func (a *Agent) steep(claim *level.Claim, f *rhythm.Forecast) bool {
 }
 
 // stairs returns the steps in which the job takes its edges.
-func (a *Agent) stairs(claim *level.Claim, f *rhythm.Forecast, steep bool) level.Stairs {
+func (a *Agent) stairs(t *task, claim *level.Claim, f *rhythm.Forecast, steep bool) level.Stairs {
 	if !steep {
-		return level.Stairs{Extra: 1, Up: scaled(f.StartError, secondBy), Down: scaled(f.EndError, secondBy)}
+		inside := t.margins.lower - t.margins.upper
+		return level.Stairs{Extra: 1, Up: scaled(f.StartError, inside), Down: scaled(f.EndError, inside)}
 	}
 	extra := min(int(swing(claim)/a.offer.Steepest), level.MostExtra)
 	apart := min(tread, f.End.Sub(f.Start)/time.Duration(8*extra))
@@ -118,6 +114,9 @@ func (t *task) climb(now mono.Time, claim *level.Claim, actuation time.Duration)
 	wake(t.hold.until)
 }
 
+// margins are those of the lower and the upper half of a job's raise, and of all of it at once.
+type margins struct{ lower, upper, whole float64 }
+
 // price works out by how many standard deviations each step of the job's limit is to
 // be there before an edge. A step from a to b is worth holding while
 //
@@ -125,12 +124,12 @@ func (t *task) climb(now mono.Time, claim *level.Claim, actuation time.Duration)
 func (a *Agent) price(t *task, claim *level.Claim, limit site.Watts) {
 	rest := min(max(claim.Rest, a.hw.Floor), limit-1)
 	middle := (rest + limit) / 2
-	price := priceScale * cmp.Or(float64(a.offer.Price), 0.25)
+	price := cmp.Or(float64(a.offer.Price), usualPrice)
 	margin := func(from, to site.Watts) float64 {
 		gain := (t.rhythm.Speed(to) - t.rhythm.Speed(from)) * float64(a.hw.Peak) / float64(max(to-from, 1))
 		chance := min(max(price/max(gain, 1e-3), 0.02), 0.9)
 		return math.Sqrt2 * math.Erfinv(1-2*chance)
 	}
-	t.margins = [3]float64{margin(rest, middle), margin(middle, limit), margin(rest, limit)}
-	t.margins[1] = min(t.margins[1], t.margins[0])
+	lower := margin(rest, middle)
+	t.margins = margins{lower, min(margin(middle, limit), lower), margin(rest, limit)}
 }

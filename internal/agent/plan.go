@@ -22,7 +22,8 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	if t.blind() {
 		forecast = rhythm.Forecast{Need: a.hw.Peak, Rest: a.hw.Peak, RestDraw: a.hw.Peak, Duty: 1}
 	}
-	claim.Need, claim.Stairs, claim.Short = forecast.Need, level.Stairs{}, 0
+	// A need that was learnt too low would hide its own error, so none counts that is under a draw once seen.
+	claim.Need, claim.Stairs, claim.Short = min(max(forecast.Need, t.highest), a.hw.Peak), level.Stairs{}, 0
 	if t.Nodes > 1 {
 		claim.Need = min(site.Watts(float64(claim.Need)*gangRoom), a.hw.Peak)
 	}
@@ -41,8 +42,9 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	if a.hw.SensorAverage > 2*lease.Renewal && !a.offer.Free && now >= t.probed {
 		claim.Need = min(claim.Need, max(a.hw.Afford(site.Watts(clip*float64(a.hw.Peak))), a.hw.Floor))
 	}
+	t.laps.run(now, t.started, wasCeiling != 0 || t.resumes != 0 || !forecast.Known && !forecast.Rough, float64(t.limit)/float64(a.hw.Peak))
 	if forecast.Started && !t.started {
-		t.cycles++
+		t.laps.begin(forecast.Start)
 	}
 	t.started, t.predicted = forecast.Started, forecast.Known
 	t.due = now.Add(2 * lease.Renewal)

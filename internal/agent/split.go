@@ -77,7 +77,11 @@ func (a *Agent) limit(now mono.Time, i int) bool {
 		t.higher, t.settles, acts = max(t.higher, t.limit), now.Add(hw.Actuation), a.usual.Down
 		t.lowered(now, t.limit, hw)
 	}
-	t.limit, t.onPurpose, t.written, t.respread = next, onPurpose, now, false
+	// The sensors time a write from the first large change that they have yet to hear of.
+	if off := next - t.limit; t.written <= t.read && max(off, -off) > t.limit/50 {
+		t.written, t.next = now, min(t.next, now.Add(a.usual.Down))
+	}
+	t.limit, t.onPurpose, t.respread = next, onPurpose, false
 	t.rhythm.Limit(now.Add(acts), next, onPurpose)
 	for slot := range t.Slots.All {
 		a.order.Limits[slot] = min(hw.Floor+site.Watts(float64(next-hw.Floor)*float64(t.spread[slot])), hw.Peak)

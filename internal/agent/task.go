@@ -22,7 +22,7 @@ type task struct {
 	// is when it is expected to draw them.
 	hold, compute stretch
 	started       bool // the forecast's phase was seen to begin
-	cycles        int  // how many it has been seen to begin with its rhythm known
+	laps          laps
 	ended         bool
 	predicted     bool // the plan rests on a forecast of its edges
 
@@ -31,7 +31,7 @@ type task struct {
 	probed  mono.Time
 	highest site.Watts
 	valued  mono.Time // when its Worth was last worked out
-	margins [3]float64
+	margins margins
 	lateness
 	crossings
 

@@ -2,20 +2,13 @@ package agent
 
 import "time"
 
-// Edges. A job left at its floor loses about six times what the first half of its
-// watts would have gained elsewhere, and less than the second half would have.
-// So the first half is there earlyBy standard deviations before the predicted
-// start and lateBy after the end, and the second half secondBy inside that.
+// Edges.
 const (
-	earlyBy    = 1.1
-	lateBy     = 1.4
-	secondBy   = 1.5
-	byPrice    = 0.0
-	lateExtra  = 0.3
-	priceScale = 1.0
-)
-
-const (
+	// usualPrice is the speed that a unit of level is taken to buy until the feeder says.
+	usualPrice = 0.25
+	// laterBy is how many standard deviations longer a limit stays after an end than it
+	// comes before a start. An end that a lowered limit puts off only gets later.
+	laterBy = 0.2
 	// shortestRest is the shortest time for which any job's watts are worth handing back.
 	shortestRest = 20 * time.Millisecond
 	// tread is the time between the steps of a job too large to take two.
@@ -81,6 +74,11 @@ const (
 	valueSpan  = 0.04
 	// trustedCycles is after how many cycles a job's speed curve is believed in full.
 	trustedCycles = 12.0
+	// Cycles are timed in lapBins bins of the limit, over the last lapMemory of each. One that
+	// is longLap times as long as the others is left out, and one alone may be off by lapDoubt.
+	lapBins, lapMemory = 20, 8
+	longLap            = 1.3
+	lapDoubt           = 0.035
 	// leastGain × (1 − x) is the least slope that a speed curve is believed to have at a part x of its need.
 	leastGain = 0.8
 	// ownLeastStep is the part of peak by which a large job's own least draw must be off to be written again.

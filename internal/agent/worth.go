@@ -50,10 +50,11 @@ func (a *Agent) value(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fore
 		// A limit that does not bite saves nothing, but must not count as free.
 		Draw:  float32(max((highDraw-lowDraw)/(high-low), 0.1)),
 		Hold:  float32(max((highHold-lowHold)/(high-low), 0.1)),
-		Speed: float32(speed), Static: float32(static), Trust: float32(min(float64(t.cycles)/trustedCycles, 1)),
+		Speed: float32(speed), Static: float32(static), Trust: float32(min(float64(t.laps.count)/trustedCycles, 1)),
 	}
 	// However flat the curve was learnt to be, no job is taken to be that far from its need for nothing.
 	claim.Worth.Gain = max(claim.Worth.Gain, float32(leastGain*d*(1-middle/float64(claim.Need))*peak/float64(claim.Need)))
+	claim.Worth.Gain = max(claim.Worth.Gain, float32(speed*t.laps.leastSlope(middle/peak)))
 	a.bend(t, claim, limit)
 	a.price(t, claim, limit)
 	a.even(t, claim, limit)

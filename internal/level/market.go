@@ -9,7 +9,7 @@ import (
 // speed that a job gains for a watt, and the price the mean of m over the jobs
 // that could take more or less:
 //
-//	d shift / dt = shiftGain × (trust × (m − price) − shiftDoubt × shift)
+//	d shift / dt = shiftGain × (trust × (m − price) − doubt × shift)
 //
 // The shifts travel in the claims, so an allocator that takes over loses nothing.
 // A gang's members each learn its speed for themselves; here they are averaged, so

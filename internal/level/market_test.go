@@ -18,7 +18,7 @@ func TestWattsGoWhereTheyBuyTheMostWork(t *testing.T) {
 	b.worth = func(node int, x float64) Worth { return curved([]float64{1, 4}[node%2], x) }
 	b.run(2 * time.Minute)
 	b.within = 25
-	b.expect(1073, 1727) // 2(1 − x) − 8(1 − y) = shiftDoubt × (x − y), with a mean of 0.7
+	b.expect(1120, 1680) // 2(1 − x) − 8(1 − y) = doubt × (x − y), with a mean of 0.7 and a doubt of 1.4
 }
 
 func TestNoJobIsSlowedBelowTheMeanOfAStaticCap(t *testing.T) {

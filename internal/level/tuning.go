@@ -126,10 +126,10 @@ const (
 	// shiftGain is how far a shift moves in a second, in parts of peak, for each
 	// unit by which the job's speed per watt differs from the feeder's.
 	shiftGain = 0.08
-	// shiftDoubt is how much a job's speed per watt is taken to fall, beyond what was
-	// learnt, for each unit of shift. A curve that looks straight would have no bound otherwise.
-	shiftDoubt = 0.5
-	priceDoubt = 0.0
+	// A job's speed per watt is taken to fall by shiftDoubt + priceDoubt × price for each unit of
+	// shift, beyond what was learnt. A curve that looks straight would have no bound otherwise.
+	shiftDoubt = 0.1
+	priceDoubt = 1.2
 	// meanMemoryS is the time constant of the level's mean.
 	meanMemoryS = 4.0
 )

@@ -28,9 +28,9 @@ func (m *median) add(d time.Duration) {
 // stopwatch times a change of a task's limit, from the order until the draw is
 // half way to the new limit. That works only if the limit is what moves the draw.
 type stopwatch struct {
-	limit   site.Watts
-	settled mono.Time // when every earlier change will have shown
-	rose    bool      // the last was a raise
+	limit site.Watts
+	// raised and lowered are when every earlier change of that kind will have shown.
+	raised, lowered mono.Time
 
 	// The latest sample.
 	at    mono.Time
@@ -51,8 +51,13 @@ func (s *stopwatch) order(limits *Limits, n *Node) {
 	// Only an earlier change in the same direction could be mistaken for this one.
 	// A raise, though, is timed from a limit that bites, and so waits for any.
 	rises := limit > was
-	settled := s.at >= s.settled || s.rose && !rises
-	s.settled, s.rose = limits.Ordered.Add(max(n.up.value, n.down.value)+n.hw.SensorAverage), rises
+	settled := s.at >= s.lowered && (!rises || s.at >= s.raised)
+	// What has been learnt cannot say when that is, or one early timing would let in the next.
+	if shown := limits.Ordered.Add(n.hw.Actuation + n.hw.SensorLag + n.hw.SensorAverage); rises {
+		s.raised = shown
+	} else {
+		s.lowered = shown
+	}
 	if rises && s.ordered != 0 && s.to < s.from {
 		return
 	}
