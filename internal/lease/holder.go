@@ -69,7 +69,8 @@ type Holder struct {
 	hurried   bool
 	answered  bool // by anybody, since the last ask
 	roundTrip time.Duration
-	turn      int // whom to try next among the controllers
+	quickest  time.Duration // round trip of late
+	turn      int           // whom to try next among the controllers
 	to        []site.ControllerID
 }
 
@@ -171,11 +172,17 @@ func (h *Holder) address(now mono.Time) {
 	}
 	switch {
 	case now >= h.lowAt() && now < h.expiry:
-		// If the server has said that it is overloaded, the others are likely to be.
-		for i := 0; i < len(h.controllers) && h.pace == 0; i++ {
-			h.include(h.controllers[i])
-		}
 		h.include(h.route.Standby.ID)
+		switch {
+		case h.pace > 0: // If the server is overloaded, the others are likely to be.
+		case h.route.Standby.ID != 0 && !slices.Contains(h.controllers, h.route.Standby.ID):
+			// A site with allocators has more nodes than its controllers can hear, and every lease rests on their pings.
+			h.includeNext()
+		default:
+			for _, id := range h.controllers {
+				h.include(id)
+			}
+		}
 	case now >= h.expiry:
 		h.includeNext()
 	case now >= h.overdueAt():
@@ -224,6 +231,9 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 		}
 		h.hurried = h.hurried || grant.Again
 		h.pace, h.sparing = min(max(grant.Pace, 0), SlowestPace), grant.Sparing
+		if h.queued(now.Sub(grant.Sent)) && h.sparing {
+			h.pace = max(h.pace, Renewal) // A busy server cannot see a queue in the network before it.
+		}
 	}
 	if grant.For <= 0 {
 		return newest // Without a majority, the sender's route is no better than ours.
@@ -249,6 +259,15 @@ func (h *Holder) measure(sample time.Duration) {
 		return
 	}
 	h.roundTrip += (min(sample, 2*h.roundTrip+grace) - h.roundTrip) / 8
+}
+
+// queued takes a round trip to the server, and reports whether it is far above the usual least.
+func (h *Holder) queued(sample time.Duration) bool {
+	if h.quickest == 0 || sample < h.quickest {
+		h.quickest = sample
+	}
+	h.quickest += (sample - h.quickest) / 64 // A link that has become slow for good is no queue.
+	return sample > h.quickest+grace/2
 }
 
 // follow moves the session if a controller's route shows a better place for it.
