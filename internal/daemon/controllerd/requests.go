@@ -20,6 +20,9 @@ import (
 // mostWorkers bounds the goroutines that answer nodes. More would wait for the Host.
 const mostWorkers = 4
 
+// A worker gives way after each batch that had waited longer than yieldAfter.
+const yieldAfter = time.Millisecond
+
 // The log gets refusalBurst refusals at once, and then one in each refusalEvery.
 // A goroutine of its own writes each, so that a blocked log delays no lease.
 const (
@@ -53,13 +56,18 @@ func (l *leasePlane) startWorkers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		yielder, err := quiet.NewYielder()
+		if err != nil {
+			return err
+		}
 		go func() {
+			defer func() { _ = yielder.Close() }()
 			for {
 				select {
 				case <-ctx.Done():
 					return
 				case <-turn:
-					l.work(reader, replies, turn)
+					l.work(reader, replies, yielder, turn)
 				}
 			}
 		}()
@@ -74,7 +82,7 @@ func (l *leasePlane) startWorkers(ctx context.Context) error {
 // work answers nodes until the socket is closed, or it has passed the turn at
 // reading on. It does that only when there is a backlog, since waking a thread
 // costs more than a request.
-func (l *leasePlane) work(reader *datagram.Reader, replies *quiet.Conn, turn chan<- struct{}) {
+func (l *leasePlane) work(reader *datagram.Reader, replies *quiet.Conn, yielder *quiet.Yielder, turn chan<- struct{}) {
 	for reading := true; reading; {
 		batch, err := reader.Read()
 		if errors.Is(err, net.ErrClosed) {
@@ -89,6 +97,10 @@ func (l *leasePlane) work(reader *datagram.Reader, replies *quiet.Conn, turn cha
 		}
 		for i := range batch {
 			l.request(&batch[i], replies)
+		}
+		// With one processor and a queue that never empties, nothing else would let the pings and Raft in.
+		if len(batch) > 0 && batch[0].Waited > yieldAfter {
+			yielder.Yield()
 		}
 	}
 }
