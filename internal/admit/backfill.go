@@ -27,6 +27,13 @@ func (r *round) backfill() {
 		spare = f.due.Sub(r.now)
 	}
 	others := slices.DeleteFunc(r.queue.first(), func(t turn) bool { return t.id == f.id })
+	// Room that is coming free for another urgent job must not go back to its victims.
+	for i, t := range slices.Backward(others) {
+		if r.hurried[t.id] {
+			others = others[:i+1]
+			break
+		}
+	}
 	brief := func(e entry) bool {
 		job := r.state.Job(e.id)
 		return job.TimeLimit > 0 && job.WarnAfter()+job.GracePeriod()+turnaround <= spare ||

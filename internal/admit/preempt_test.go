@@ -93,3 +93,16 @@ func TestAnUrgentJobGoesAheadOfOneThatHasWaitedLongest(t *testing.T) {
 	}
 	r.await(r.submit("oncall", 1, 24, 0), 12*time.Second, nil)
 }
+
+func TestRoomThatComesFreeForASecondUrgentJobIsKeptForIt(t *testing.T) {
+	r := newRig(t, 2, 8, 1)
+	r.shape = state.Even
+	for _, grace := range []time.Duration{time.Second, time.Minute, time.Second, time.Minute} {
+		r.add(state.Spec{Accelerators: 4, Preemptible: true, Grace: grace}, 0)
+	}
+	r.tick()
+	r.submit("oncall", 1, 8, 0)
+	if r.await(r.submit("oncall", 1, 8, 0), 62*time.Second, nil); r.preemptions() != 4 {
+		t.Errorf("four jobs were preempted %d times", r.preemptions())
+	}
+}
