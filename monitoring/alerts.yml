@@ -105,6 +105,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Some accelerators hang, fail or ignore their limit, and may draw more than is granted. `splay nodes` names them.
+      - alert: SplayJobsStuck
+        expr: splay_jobs_stuck > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Some jobs hold accelerators and are stuck ({{ $labels.why }}). `splay jobs --state running,stopping` gives each one's reason.
+      - alert: SplayQueueBlocked
+        expr: splay_queue_blocked_seconds > 6 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: Room has been kept for one job for six hours, and the jobs in its way have no time limit. `splay jobs --state queued` names it.
+      - alert: SplayNodesSetAside
+        # A bad node is tried again now and then, which must not clear the alert.
+        expr: max_over_time(splay_nodes_set_aside[2m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Jobs keep failing on some nodes, which are drained for a time. `splay nodes` names them.
       - alert: SplayRefusingCalls
         expr: sum by (instance) (rate(splay_api_calls_total{code="resource_exhausted"}[2m])) > 1
         for: 5m

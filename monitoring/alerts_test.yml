@@ -143,3 +143,21 @@ tests:
         exp_samples:
           - {labels: '{alertname="SplayLeasesOverloaded"}', value: 1}
           - {labels: '{alertname="SplayAllocatorDown"}', value: 1}
+  - name: a job hangs, a node fails jobs through its probations, and the queue is blocked
+    interval: 1m
+    input_series:
+      - {series: 'splay_controller_leader', values: '1x30'}
+      - {series: 'splay_controller_ready', values: '1x30'}
+      - {series: 'splay_jobs_stuck{why="hung"}', values: '1x30'}
+      - {series: 'splay_nodes_set_aside', values: '1 1 0 1 1 1 0 1x23'}
+      - {series: 'splay_queue_blocked_seconds', values: '21200+60x30'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="SplayJobsStuck"}', value: 1}
+          - {labels: '{alertname="SplayNodesSetAside"}', value: 1}
+          - {labels: '{alertname="SplayQueueBlocked"}', value: 1}

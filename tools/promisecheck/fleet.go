@@ -155,14 +155,15 @@ func (f *fleet) disturb(loading context.Context) {
 	for turn := 0; pause(loading, 3*time.Second+rand.N(4*time.Second)); turn++ {
 		blow := fault{span: span{From: f.now()}, Node: skewed(f.nodes)}
 		agent, away := f.agents[blow.Node], time.Second+rand.N(2*time.Second)
-		if turn%4 == 3 && f.fences {
+		switch {
+		case turn%4 == 3 && f.fences:
 			blow.What = f.strand(loading, blow.Node)
-		} else if turn%2 == 0 {
+		case turn%2 == 0:
 			blow.What = "kill an agent"
 			agent.kill()
 			time.Sleep(away)
 			agent.restart()
-		} else {
+		default:
 			blow.What = "freeze an agent"
 			agent.freeze()
 			time.Sleep(away)

@@ -1,0 +1,34 @@
+# Bad nodes eat the queue, and dead ones hold it
+
+## A node that fails every job
+
+One such node in four took 17 jobs of 20, retries included. The trouble in setting it aside is that a user's broken sweep gives the same evidence. Only the last option was built.
+
+| | why not |
+|---|---|
+| drain a node after a few failures in a row | one typing error in a sweep drains the site for everybody |
+| the same, capped at a third of the nodes | it still costs others a third, for as long as the sweep lasts |
+| only retry elsewhere | the node still takes every first attempt |
+| **keep that user's jobs off it; drain it once a second user fails there, or the same work succeeds elsewhere** | kept |
+
+With one node in four bad, every job finished on sites of 4 to 400 nodes, with one retry on the smallest and three on the rest. Attempts wasted were 8 to 25% of the jobs over 75 simulated minutes.
+With no retries the node took three jobs in two hours. 500 broken jobs of one user set no node aside.
+
+A node comes back by being tried, not by a probe: no probe knows what a job needs, such as a mount. The job that tries it pays nothing for a quick failure.
+
+## A gang with a dead node
+
+Starting it again is safe only when its task there is known to be dead.
+
+- **Fencing stops the job first, and powers off second.** The other order has a race: a node that is power-cycled hears its old assignment, and starts a task that the leader is about to call lost.
+  The price is that a job is stopped even if the command then fails. The report names attempts and not the node, so it is harmless when late.
+- **Requeueing after a time would run a job twice in a partition**, if it were only a timer at the leader. So the task holds a deadline of its own in its supervisor, renewed by a linearizable read. The leader
+  commits that the attempt is abandoned, after which no read renews it, and waits out one deadline. The node's power lease would not do for this: a controller that the leader cannot hear may still renew it.
+
+The fault search, once it fenced and preempted, found within 50 seeds that a gang which finished while a node was cut off was run again, though the node came back and said so. It is now done if all its tasks are.
+After that, 10,000 seeds passed with 3,541 preemptions and 1,394 fenced nodes. A fenced node cannot say what it had finished, so the search allows those jobs to run again, but never twice at once.
+`tools/promisecheck` held on real processes for 150 s with 57 preemptions and 3 fenced nodes.
+
+## Old logs
+
+Blame changes what the applier does with a failure, so replaying an old log under the new rules could requeue a job that had failed. Every new job states its shape, and the new rules apply only to those.
