@@ -1,0 +1,118 @@
+// Package podnotes tells a node's agent which pods have which accelerators. It joins the kubelet's
+// list of devices, which names only pods, to the pods themselves, and leaves the agent a note for each.
+package podnotes
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	listers "k8s.io/client-go/listers/core/v1"
+	podresources "k8s.io/kubelet/pkg/apis/podresources/v1"
+
+	"splay/kubernetes/internal/gang"
+)
+
+const (
+	// Every is how often the kubelet is asked. It has no watch.
+	Every = 500 * time.Millisecond
+	// answerWithin bounds one call of the kubelet.
+	answerWithin = 10 * time.Second
+	// prefix begins the name of each note that is this package's to remove.
+	prefix = "pod-"
+)
+
+// Writer keeps a directory of notes in line with a node's pods.
+type Writer struct {
+	Kubelet podresources.PodResourcesListerClient
+	Pods    listers.PodLister
+	Dir     string
+	// Resource is the name under which the device plugin offers accelerators.
+	Resource string
+	// Priorities gives the priority in splay of each priority class.
+	Priorities map[string]int
+}
+
+// Update writes and removes notes. If the kubelet does not answer, it leaves them as they are.
+func (w *Writer) Update(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	list, err := w.Kubelet.List(ctx, &podresources.ListPodResourcesRequest{})
+	if err != nil {
+		return fmt.Errorf("ask the kubelet: %w", err)
+	}
+	notes := map[string]string{}
+	for _, held := range list.GetPodResources() {
+		// Before version 1.34 the kubelet also lists pods that have ended.
+		pod, err := w.Pods.Pods(held.GetNamespace()).Get(held.GetName())
+		if cards := w.cards(held); err == nil && len(cards) > 0 && pod.Status.Phase != corev1.PodSucceeded && pod.Status.Phase != corev1.PodFailed {
+			notes[prefix+string(pod.UID)+".job"] = w.note(pod, cards)
+		}
+	}
+	return w.store(notes)
+}
+
+// cards returns the UUIDs of a pod's accelerators.
+func (w *Writer) cards(pod *podresources.PodResources) (uuids []string) {
+	for _, container := range pod.GetContainers() {
+		for _, devices := range container.GetDevices() {
+			if devices.GetResourceName() != w.Resource {
+				continue
+			}
+			for _, id := range devices.GetDeviceIds() {
+				uuid, _, _ := strings.Cut(id, "::") // under time-slicing a replica's number follows
+				uuids = append(uuids, uuid)
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(uuids)))
+}
+
+// note describes a pod. Its gang is the one that its annotations name, or else all the pods of
+// its Job, or else itself. The namespace is its user, and keeps it out of other users' gangs.
+func (w *Writer) note(pod *corev1.Pod, cards []string) string {
+	id, name, members := string(pod.UID), pod.Name, 1
+	if owner := metav1.GetControllerOf(pod); owner != nil && strings.HasSuffix(owner.Kind, "Job") {
+		id, name, members = string(owner.UID), owner.Name, 0
+	}
+	if named := pod.Annotations[gang.ID]; named != "" {
+		count, _ := strconv.ParseUint(pod.Annotations[gang.Pods], 10, 20) // 0 is not known
+		id, name, members = named, cmp.Or(pod.Annotations[gang.Name], name), int(count)
+	}
+	oneLine := strings.NewReplacer("\n", " ").Replace
+	return fmt.Sprintf("gang=kubernetes/%s/%s\nname=%s\nuser=%[1]s\nmembers=%[4]d\npriority=%d\ngpus=%s\n",
+		pod.Namespace, oneLine(id), oneLine(name), members, w.Priorities[pod.Spec.PriorityClassName], strings.Join(cards, ","))
+}
+
+func (w *Writer) store(notes map[string]string) error {
+	if err := os.MkdirAll(w.Dir, 0o755); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(w.Dir)
+	for _, entry := range entries {
+		if _, wanted := notes[entry.Name()]; !wanted && strings.HasPrefix(entry.Name(), prefix) {
+			err = errors.Join(err, os.Remove(filepath.Join(w.Dir, entry.Name())))
+		}
+	}
+	for name, note := range notes {
+		path := filepath.Join(w.Dir, name)
+		if old, _ := os.ReadFile(path); string(old) == note {
+			continue
+		}
+		failed := os.WriteFile(path+".new", []byte(note), 0o644)
+		if failed == nil {
+			failed = os.Rename(path+".new", path)
+		}
+		err = errors.Join(err, failed)
+	}
+	return err
+}

@@ -1,0 +1,60 @@
+# The admission check that holds Kueue's workloads until there is power. Leave it out if you have no Kueue.
+apiVersion: kueue.x-k8s.io/v1beta2
+kind: AdmissionCheck
+metadata: {name: splay}
+spec: {controllerName: splay/power}
+---
+apiVersion: v1
+kind: ServiceAccount
+metadata: {name: splay-admit, namespace: splay}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata: {name: splay-admit}
+rules:
+  - {apiGroups: [kueue.x-k8s.io], resources: [workloads, admissionchecks], verbs: [list, watch]}
+  - {apiGroups: [kueue.x-k8s.io], resources: [workloads/status, admissionchecks/status], verbs: [patch]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata: {name: splay-admit}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: splay-admit}
+subjects:
+  - {kind: ServiceAccount, name: splay-admit, namespace: splay}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata: {name: splay-admit, namespace: splay}
+spec:
+  # Two at once could each give out the same watts.
+  replicas: 1
+  strategy: {type: Recreate}
+  selector:
+    matchLabels: {app: splay-admit}
+  template:
+    metadata:
+      labels: {app: splay-admit}
+    spec:
+      serviceAccountName: splay-admit
+      containers:
+        - name: admit
+          image: splay
+          command: [splay-kube, admit]
+          securityContext:
+            runAsUser: 65534
+            runAsNonRoot: true
+            readOnlyRootFilesystem: true
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
+          resources:
+            requests: {cpu: 100m, memory: 128Mi}
+          volumeMounts:
+            - {name: config, mountPath: /etc/splay, readOnly: true}
+      volumes:
+        - name: config
+          projected:
+            sources:
+              - configMap: {name: splay}
+              - secret:
+                  name: splay-viewer
+                  items: [{key: ca.pem, path: secret/ca.pem}, {key: token, path: secret/token}]

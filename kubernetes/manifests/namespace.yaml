@@ -1,0 +1,6 @@
+apiVersion: v1
+kind: Namespace
+metadata:
+  name: splay
+  labels:
+    pod-security.kubernetes.io/enforce: privileged
