@@ -2,7 +2,7 @@
 version: "2"
 
 run:
-  build-tags: [nvml]
+  build-tags: [nvml, slurm, kubernetes]
   allow-parallel-runners: true
 
 linters:

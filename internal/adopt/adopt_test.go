@@ -78,9 +78,10 @@ func (r *rig) adopt(id site.NodeID, q *pb.AdoptRequest) (*pb.AdoptResponse, erro
 	return response, nil
 }
 
-func (r *rig) want(id site.JobID, is state.JobState, accelerators int, attempt uint32) {
+// want checks a job, which must have been placed only once.
+func (r *rig) want(id site.JobID, is state.JobState, accelerators int) {
 	r.Helper()
-	if job := r.state.Job(id); job == nil || job.State != is || job.Accelerators != accelerators || job.Attempt != attempt {
+	if job := r.state.Job(id); job == nil || job.State != is || job.Accelerators != accelerators || job.Attempt != 1 {
 		r.Fatalf("job %d is %+v", id, job)
 	}
 }
@@ -94,7 +95,7 @@ func TestAGangIsFollowedFromItsStartToItsEndAndCostsNoCallsBetween(t *testing.T)
 	r.nodes[0].found([]Work{part("a", 0x0f, 2)})
 	r.nodes[1].found([]Work{part("a", 0x01, 2)})
 	r.pass(3 * lookEvery)
-	r.want(1, state.Running, 5, 1)
+	r.want(1, state.Running, 5)
 	calls := r.calls
 	if r.pass(time.Minute); r.calls != calls {
 		t.Errorf("%d calls in a steady minute", r.calls-calls)
@@ -106,8 +107,8 @@ func TestAGangIsFollowedFromItsStartToItsEndAndCostsNoCallsBetween(t *testing.T)
 	r.nodes[0].found([]Work{part("b", 0x0f, 1)})
 	r.nodes[1].found(nil)
 	r.pass(3 * lookEvery)
-	r.want(1, state.Done, 5, 1)
-	r.want(2, state.Running, 4, 1)
+	r.want(1, state.Done, 5)
+	r.want(2, state.Running, 4)
 }
 
 func TestAGangWithANodeThatSplayDoesNotHaveIsAdoptedAllTheSame(t *testing.T) {
@@ -117,7 +118,7 @@ func TestAGangWithANodeThatSplayDoesNotHaveIsAdoptedAllTheSame(t *testing.T) {
 		t.Error("the gang was not waited for")
 	}
 	r.pass(askEvery + 2*lookEvery)
-	r.want(1, state.Running, 8, 1)
+	r.want(1, state.Running, 8)
 }
 
 func TestARestartedAgentEndsOnlyWhatEndedWhileItWasAway(t *testing.T) {
@@ -126,14 +127,14 @@ func TestARestartedAgentEndsOnlyWhatEndedWhileItWasAway(t *testing.T) {
 	r.pass(time.Second)
 	r.nodes[0] = new(Adopter)
 	r.pass(time.Second) // it has not looked yet
-	r.want(2, state.Running, 1, 1)
+	r.want(2, state.Running, 1)
 	r.down = true
 	r.nodes[0].found([]Work{part("a", 0x01, 1)})
 	r.pass(time.Second)
 	r.down = false
 	r.pass(time.Second)
-	r.want(1, state.Running, 1, 1)
-	r.want(2, state.Done, 1, 1)
+	r.want(1, state.Running, 1)
+	r.want(2, state.Done, 1)
 }
 
 func TestTwoJobsThatTradeAcceleratorsDoNotWaitForEachOther(t *testing.T) {

@@ -81,7 +81,7 @@ func (f *fleet) breaksALock(start func(name string)) {
 // The site of matchesSplaysOwn, which could draw 24,400 W, and how long it runs.
 const (
 	raceNodes, raceCapW = 4, 21_000
-	warmUp, measureFor  = 30 * time.Second, 60 * time.Second
+	warmUp, measureFor  = 30 * time.Second, 150 * time.Second
 )
 
 type shape struct {

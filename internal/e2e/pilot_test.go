@@ -21,10 +21,10 @@ func (f *fleet) byHand(node, name, cards string, periodS float64) {
 	f.launch(cmd)
 }
 
-// finishes runs a command on a node to its end.
-func (f *fleet) finishes(node, line string, code int, text string) {
+// finishes runs a command on the first node to its end.
+func (f *fleet) finishes(line string, code int, text string) {
 	f.Helper()
-	d := f.on(node, line)
+	d := f.on("n1", line)
 	if _ = d.cmd.Wait(); d.cmd.ProcessState.ExitCode() != code || !strings.Contains(d.output(), text) {
 		f.Fatalf("splay %s: %v\n%s", line, d.cmd.ProcessState, d.output())
 	}
@@ -39,7 +39,7 @@ func TestTheShadowShowsALockOnStandInCardsAndTouchesNothing(t *testing.T) {
 	}
 	f.training(16)
 	f.lock()
-	f.finishes("n1", "floor", 0, "no limit was set")
+	f.finishes("floor", 0, "no limit was set")
 	f.running(16)
 	f.eventually("the lock is shown", func() bool {
 		view, _ := f.GetCoherence(t.Context(), &pb.GetCoherenceRequest{})
@@ -73,17 +73,17 @@ func TestOneCommandGivesStandInCardsBack(t *testing.T) {
 	// Nothing of splay's has to answer.
 	_ = f.controller.end(syscall.SIGKILL)
 	_ = f.agents["n1"].cmd.Process.Signal(syscall.SIGSTOP)
-	f.finishes("n1", "unlimit", 0, "8 of 8")
+	f.finishes("unlimit", 0, "8 of 8")
 	_ = f.agents["n1"].cmd.Wait()
 	// What systemd does next.
-	f.finishes("n1", "floor", 0, "no limit was set")
-	f.finishes("n1", "agent", 2, "unlimit --undo")
+	f.finishes("floor", 0, "no limit was set")
+	f.finishes("agent", 2, "unlimit --undo")
 	if time.Sleep(time.Second); !f.limitsAre("n1", peakW) {
 		t.Fatal("the cards were limited again")
 	}
 	f.training(1)
 
-	f.finishes("n1", "unlimit --undo", 0, "")
+	f.finishes("unlimit --undo", 0, "")
 	f.startAgent("n1", "adopt")
 	f.eventually("the node is floored", func() bool { return f.limitsAre("n1", floorW) })
 }

@@ -101,6 +101,15 @@ func TestSlurmsJobsAreNamedHeldAndBilledAndOutliveSplay(t *testing.T) {
 	holder := s.start("slurm-hold")
 	s.sees("scontrol --oneliner show licenses", "LicenseName=splay Total=24 Used=0 Free=24 Reserved=7 Remote=no\n")
 
+	for options, want := range map[string]string{
+		"--gres gpu": "splay:1", "--ntasks 3 --gpus-per-task 2": "splay:6", "--ntasks 4 --ntasks-per-node 2 --gres gpu:3": "splay:6",
+		"--gpus 8 --licenses splay:1": "splay:8", "--ntasks 2": "(null)",
+	} {
+		job := strings.TrimSpace(s.tool("sbatch --parsable --hold --wrap true " + options))
+		s.sees("squeue --noheader --format %W --jobs "+job, want+"\n")
+		s.tool("scancel " + job)
+	}
+
 	uneven := s.train("uneven", 2, 2, "--gpus 5 --partition urgent")
 	s.state(uneven, "RUNNING:None")
 	wide := s.train("wide", 3, 3, "--gpus-per-node 3")

@@ -118,7 +118,7 @@ func (s *State) adopt(at site.Time, c *Adopt) Result {
 	}
 	for i := range c.Work {
 		if w := &c.Work[i]; !s.serves(s.Node(c.Node), w) && (c.Overdue || s.complete(w)) {
-			s.gather(at, w)
+			s.gather(at, w, c.Overdue)
 		}
 	}
 	return Result{Node: c.Node}
@@ -143,21 +143,22 @@ func (s *State) complete(w *Work) bool {
 
 // gather places a gang on the nodes that have declared it. If it runs already, but has
 // grown, this is its next attempt. A node whose accelerators an earlier job has yet to
-// give up is left out, and joins when it asks again.
-func (s *State) gather(at site.Time, w *Work) {
+// give up is waited for until the gang is overdue. Then it is left out, and joins later.
+func (s *State) gather(at site.Time, w *Work, overdue bool) {
 	var running *Job
 	var pieces []Piece
-	size, grown := 0, false
+	size, grown, whole := 0, false, true
 	s.members(w.Gang, func(m member) {
 		node := s.Node(m.node)
 		job, held := s.taskOf(node, w.Gang)
 		if m.Slots&^(node.Free()|held) != 0 || running != nil && job != nil && job != running {
+			whole = false
 			return
 		}
 		running, grown = cmp.Or(running, job), grown || m.Slots&^held != 0
 		pieces, size = append(pieces, Piece{Node: m.node, Slots: m.Slots}), size+m.Slots.Count()
 	})
-	if !grown {
+	if !grown || !whole && !overdue {
 		return
 	}
 	job := &Job{ID: s.head.LastJob + 1, Spec: w.spec(size), Gang: w.Gang, State: Queued, Submitted: at}

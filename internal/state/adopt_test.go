@@ -10,7 +10,7 @@ import (
 )
 
 // newAdoptingRig is a rig whose nodes all adopt jobs.
-func newAdoptingRig(t *testing.T, nodes int) *rig {
+func newAdoptingRig(t testing.TB, nodes int) *rig {
 	t.Helper()
 	r := newRig(t, nodes)
 	for id := range site.NodeID(nodes) {
@@ -69,15 +69,18 @@ func TestALateNodeJoinsTheSameJob(t *testing.T) {
 }
 
 func TestTheNextJobWaitsForTheLastToGiveUpItsCards(t *testing.T) {
-	r := newAdoptingRig(t, 1)
+	r := newAdoptingRig(t, 2)
 	r.declare(1, false, found("a", 0x0f, 1))
-	r.declare(1, true, found("b", 0x0f, 1))
+	r.declare(1, true, found("b", 0x0f, 2))
+	r.declare(2, false, found("b", 0x0f, 2))
 	if r.Job(2) != nil {
-		t.Fatal("two jobs have the same accelerators")
+		t.Fatalf("placed too soon: %+v", r.Job(2))
 	}
 	r.end(1, 1, wire.TaskDone, 0)
-	r.declare(1, false, found("b", 0x0f, 1))
-	r.want(2, Running, "")
+	r.declare(1, false, found("b", 0x0f, 2))
+	if job := r.Job(2); job.Attempt != 1 || job.Tasks != 2 {
+		t.Errorf("%+v", job)
+	}
 }
 
 func TestNothingStopsOrQueuesAnAdoptedJob(t *testing.T) {
@@ -86,6 +89,7 @@ func TestNothingStopsOrQueuesAnAdoptedJob(t *testing.T) {
 		r.declare(node+1, false, found("a", 0xff, 3))
 	}
 	r.refuses(Command{Cancel: &Cancel{Job: 1}}, Conflict, "cancel it where it was started")
+	r.ok(Command{Abandons: []Abandon{{Job: 1, Attempt: 1, Node: 1}}})
 	r.ok(Command{RevokeNode: &RevokeNode{Node: 1}})
 	r.ok(Command{RemoveNode: &RemoveNode{Node: 1}})
 	r.end(1, 2, wire.TaskLost, 0)
@@ -123,6 +127,14 @@ func TestANodeInTheShadowIsChargedItsPeakAndItsJobsAreNotMoved(t *testing.T) {
 	r.ok(r.inMode(1, site.Adopt))
 	if r.ok(move); r.Job(1).Offset.Seq != 1 || r.Book().Floors() != 16*600 || r.Book().Check() != nil {
 		t.Errorf("out of the shadow: %+v under %+v", r.Job(1), r.Book())
+	}
+}
+
+func TestAdoptionWaitsForEveryControllerToBeUpgraded(t *testing.T) {
+	for _, c := range []Command{newRig(t, 1).inMode(1, site.Adopt), {Adopt: &Adopt{Node: 1}}} {
+		if c.Plain().Needs() == 0 {
+			t.Errorf("an earlier release would be sent %+v", c)
+		}
 	}
 }
 
@@ -191,5 +203,19 @@ func TestANodeFromBeforeSensorErrorAndBallastChecksIn(t *testing.T) {
 	spec.Hardware.SensorError, spec.Hardware.Ballast = 0.05, true
 	if result := r.ok(Command{Enrol: &spec}); result.Node != 1 || r.Node(1).Hardware != spec.Hardware {
 		t.Errorf("%+v: %+v", result, r.Node(1))
+	}
+}
+
+func BenchmarkAdoptingAGangOf2000Nodes(b *testing.B) {
+	const nodes = 2000
+	empty := newAdoptingRig(b, nodes)
+	for b.Loop() {
+		s := empty.Clone()
+		for node := range site.NodeID(nodes) {
+			s.Apply(&Command{Adopt: &Adopt{Node: node + 1, Work: []Work{found("a", 0xff, nodes)}}})
+		}
+		if s.Job(1).Tasks != nodes {
+			b.Fatal(s.Job(1).Tasks)
+		}
 	}
 }

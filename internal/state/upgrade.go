@@ -11,7 +11,7 @@ func (c *Command) Needs() uint32 {
 	case c.SetSwing != nil, c.SetAllocator != nil, c.ConfirmCap != nil, c.ReleaseQueue != nil, c.Skip != 0,
 		c.SetQuota != nil, len(c.Cancels)+len(c.Preemptions)+len(c.Abandons)+len(c.Asides)+len(c.Returns) > 0,
 		c.Submit != nil && (len(c.Submit.Array) > 0 || c.Submit.Spec.extended()), c.Enrol != nil && c.Enrol.Model != "",
-		c.SetCap != nil && c.SetCap.Surge.Rated(),
+		c.SetCap != nil && c.SetCap.Surge.Rated(), c.Adopt != nil, c.Enrol != nil && c.Enrol.Mode != 0,
 		c.Enrol != nil && (c.Enrol.OutOfService != 0 || c.Enrol.Hardware.SensorError != 0 || c.Enrol.Hardware.Ballast):
 		return 1
 	}

@@ -51,10 +51,12 @@ func Run(ctx context.Context, config *Config) error {
 	if err != nil {
 		return err
 	}
-	if config.mode == site.Shadow {
+	switch config.mode {
+	case site.Shadow:
 		err = m.enterShadow()
-	} else if config.mode == site.Schedule {
+	case site.Schedule:
 		jobs.logs, err = net.Listen("tcp", config.Listen)
+	case site.Adopt:
 	}
 	if err != nil {
 		return err
