@@ -65,7 +65,7 @@ func (a *Agent) burn(now mono.Time) (changed bool) {
 // burnIn sets the least draws of a task's accelerators.
 func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool) {
 	least := claim.Least(&a.offer, &a.hw)
-	if least <= t.naturalRest {
+	if float64(least) <= (1+leastBurn)*float64(t.naturalRest) {
 		least = 0
 	}
 	least = max(least, t.ownLeast, t.standing)

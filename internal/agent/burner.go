@@ -58,7 +58,7 @@ func (b *burner) Read(accelerator int) device.Reading {
 	// The job's draw is given a noise that changes whenever the reading does, or it would pass for a frozen sensor's.
 	natural, own := reading.Watts, 1+math.Sin(reading.Watts)*b.hw.SensorNoise
 	if c.witness >= 0 {
-		if seen := b.cards[c.witness].reading; seen > 0 && seen < 0.9*reading.Watts && reading.Watts < 1.1*c.least {
+		if seen := b.cards[c.witness].reading; seen > 0 && seen < reading.Watts && reading.Watts < 1.1*c.least {
 			natural = seen * own
 		}
 	} else if !reading.Limited && reading.Watts <= c.least*(1+c.gap/2) {

@@ -58,8 +58,10 @@ func (a *Agent) predict(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fo
 	if !steep {
 		risk += scaled(f.EndError, 1+doublings/2) + 12*margin
 	}
+	// Nor is there much to hand back if the job's own ballast fills most of its rest.
+	filled := float64(t.ownLeast-f.RestDraw) > mostFilled*float64(claim.ComputeLimit(&a.offer, &a.hw)-f.RestDraw)
 	switch {
-	case next.from.Sub(t.hold.until) < risk+a.demand.Linger || steps == 0:
+	case next.from.Sub(t.hold.until) < risk+a.demand.Linger || steps == 0 || filled:
 		t.hold.until, claim.Stairs = mono.Never, level.Stairs{}
 	case now >= t.hold.until:
 		t.hold = next

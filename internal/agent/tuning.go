@@ -81,6 +81,10 @@ const (
 	lapDoubt           = 0.035
 	// leastGain × (1 − x) is the least slope that a speed curve is believed to have at a part x of its need.
 	leastGain = 0.8
+	// mostFilled is the part of a job's swing that its own ballast may fill while its limits follow its edges.
+	mostFilled = 0.5
+	// leastBurn is by how much a least draw must exceed an exchange's draw to be worth its writes.
+	leastBurn = 0.1
 	// ownLeastStep is the part of peak by which a large job's own least draw must be off to be written again.
 	ownLeastStep = 0.02
 	// lateAfter is by how many standard deviations a start is missed before the job counts as late.

@@ -21,7 +21,7 @@ func (b *ballast) set(elapsed, expected, bottom, smoothing, part float64, s *sur
 	}
 	// The fall to be ready for is that of all jobs stopping at their next exchange, on top of
 	// the present surprise; or a repeat of the worst recent one; or a foreseen one that comes early.
-	repeat := max(w.shared(e.under, part, local), w.shared(max(s.ending, 0), part, local))
+	repeat := max(w.shared(e.under, part, local)*mix(1, repeatUse, s.foreseen/max(s.squares, 1)), w.shared(max(s.ending, 0), part, local))
 	fall := func(stall float64) float64 { return min(max(stallMargin*stall-min(e.surprise, 0), repeat), s.exposed) }
 	if b.standInFor -= elapsed; expected-fall(s.fall) < bottom {
 		b.standInFor = standInMemoryS

@@ -21,6 +21,7 @@ type band struct {
 	age     float64
 	begun   bool
 
+	draw            float64 // as measured, and smoothed
 	top, bottom     float64
 	lowest, highest float64
 
@@ -50,7 +51,7 @@ func (b *band) begin(low, high, running float64) {
 	for i := range b.seconds {
 		b.seconds[i] = second{low: low, high: high, running: running, part: 1}
 	}
-	b.begun, b.top, b.sinceStart = true, high, Window.Seconds()
+	b.begun, b.draw, b.top, b.sinceStart = true, (low+high)/2, high, Window.Seconds()
 }
 
 // shift moves the history with a change that no budget applies to, as when a node's lease begins or ends.
@@ -59,7 +60,7 @@ func (b *band) shift(watts float64) {
 		b.seconds[i].low += watts
 		b.seconds[i].high += watts
 	}
-	b.top, b.bottom = b.top+watts, b.bottom+watts
+	b.draw, b.top, b.bottom = b.draw+watts, b.top+watts, b.bottom+watts
 }
 
 // steer takes what changed in the leader's advice. A raised cap is used as quickly
@@ -87,6 +88,9 @@ func (b *band) started(ago time.Duration, budget float64) {
 	}
 }
 
+// starting reports whether a job on the feeder is starting.
+func (b *band) starting() bool { return b.begun && b.sinceStart < startTakes.Seconds() }
+
 // back returns the second that began so many before the present one.
 func (b *band) back(seconds int) *second {
 	return &b.seconds[(int(b.age)+len(b.seconds)-seconds)%len(b.seconds)]
@@ -99,7 +103,8 @@ func (b *band) move(elapsed float64, s *survey, steering *Steering, budget, part
 	// A draw that is far out of the band has broken the budget already. Holding the
 	// jobs down, or burning watts, for the minutes that it takes to come back would not mend that.
 	margin := (1 - fallUse) * part * budget
-	low, high := max(s.measured, b.bottom-margin), min(s.measured, b.top+margin)
+	b.draw += (s.measured - b.draw) * weight(elapsed, staggerS)
+	low, high := max(b.draw, b.bottom-margin), min(b.draw, b.top+margin)
 	if b.age += elapsed; int(b.age) != int(b.age-elapsed) {
 		*b.back(0) = second{low: low, high: high}
 	}
@@ -113,7 +118,7 @@ func (b *band) move(elapsed float64, s *survey, steering *Steering, budget, part
 	if b.admitted > 0 {
 		b.sinceStart = 0
 	}
-	if b.sinceStart += elapsed; b.sinceStart < startTakes.Seconds() {
+	if b.sinceStart += elapsed; b.starting() {
 		b.started(0, Budget(steering.Limit, s.startSquares+steering.Squares))
 	}
 

@@ -15,7 +15,7 @@ type forecastError struct {
 	count   int
 	seconds float64 // for which it has compared
 
-	bias, surprise float64
+	bias, surprise, smoothed float64
 	// over and under are the largest recent surprises each way. Both are positive.
 	over, under float64
 }
@@ -52,7 +52,8 @@ func (e *forecastError) compare(age, elapsed float64, s *survey) {
 	fade := 1 - weight(elapsed, surpriseMemoryS)
 	// Only jobs whose edges are not known can surprise again by more than chance.
 	again := s.unforeseen + s.chance()
-	e.over, e.under = min(max(e.over*fade, e.surprise), again), min(max(e.under*fade, -e.surprise), again)
+	e.smoothed += (e.surprise - e.smoothed) * weight(elapsed, staggerS)
+	e.over, e.under = min(max(e.over*fade, e.smoothed), again), min(max(e.under*fade, -e.smoothed), again)
 }
 
 // chance returns three standard deviations of the draw of jobs that are out of step, at the most.

@@ -62,6 +62,10 @@ func (f *Feeder) offerFor(elapsed float64, s *survey, share, limit float64) {
 	writing := max(s.mean(s.writing).Seconds()-freeWriting, 0)
 	targetLag, riseLag := min(targetSmoothing*writing, mostSmoothingS), min(riseSmoothing*writing, mostSmoothingS)
 
+	if f.band.starting() { // a job rises within the minute that its start is in
+		targetLag, riseLag = min(targetLag, 0.1), 0
+	}
+
 	// The gauge leaves out the forecast's bias and the ballast.
 	f.forecast.compare(f.age, elapsed, s)
 	f.wobble.add(elapsed, s)
@@ -77,7 +81,7 @@ func (f *Feeder) offerFor(elapsed float64, s *survey, share, limit float64) {
 	underCap := max(underCap(limit, part, &f.wobble, s), draw.watts(covered)+beside)
 	unshaved := min(draw.watts(afforded)+f.forecast.bias, underCap-burn)
 	// Shaving a striped job would cost it the deepest of all its feeders' cuts.
-	agility := max(1-targetLag/0.3, 0) * s.localSquares / max(s.squares, 1)
+	agility := max(1-targetSmoothing*writing/0.3, 0) * s.localSquares / max(s.squares, 1)
 	if steering.Free {
 		agility = 0
 	}
@@ -106,6 +110,10 @@ func (f *Feeder) offerFor(elapsed float64, s *survey, share, limit float64) {
 	top := ceiling - over - beside
 	// However wrong the forecast is, the jobs draw no more than if all computed.
 	banded := max(draw.fill(top), s.full.fill(ceiling-s.fixed-max(f.forecast.bias, 0)))
+
+	if steering.Free && s.recovering == 0 && s.running <= part*Budget(steering.Limit, s.startSquares+steering.Squares) {
+		banded = highest // the advice may be older than the latest starts, so the jobs are counted here too
+	}
 
 	even := min(afforded, f.aimed, banded)
 	rise := weight(elapsed, riseLag)

@@ -53,8 +53,8 @@ type survey struct {
 
 	swings, squares, spans, startSquares float64
 	// localSquares is the part of squares from jobs that are not striped, and
-	// foreseenSquares the part of that from jobs whose edges are known.
-	localSquares, foreseenSquares float64
+	// foreseenSquares the part of that from jobs whose edges are known. foreseen is that part of all squares.
+	localSquares, foreseenSquares, foreseen float64
 	// unforeseen is the summed swing of the jobs whose edges are not known, and paused of those that are paused.
 	unforeseen, paused float64
 }
@@ -191,7 +191,9 @@ func (s *survey) addClaim(c *Claim, hw *site.Hardware, w *windows, offer *Offer)
 	if c.Paused {
 		s.paused += swing
 	}
-	if !c.Foreseen {
+	if c.Foreseen {
+		s.foreseen += size * seen * seen
+	} else {
 		s.unforeseen += swing
 	}
 	if g == &s.local {

@@ -101,12 +101,18 @@ const (
 	stallMargin = 1.2
 	// endingAhead is how much sooner than its time ballast is ready for a fall that is foreseen.
 	endingAhead = 200 * time.Millisecond
+	// staggerS smooths the measured draw. The nodes report at different moments, so an edge and
+	// the answer to it show as a spike that the feed never had.
+	staggerS = 0.1
+	// repeatUse is the part of the worst recent surprise that is provided for where edges are known.
+	// It seldom comes when the forecast is lowest, and fallUse leaves room for it too.
+	repeatUse = 0.6
 	// startTakes is how long after its task is assigned a job may be starting.
 	startTakes = 300 * time.Millisecond
 	// stalledPart is the part of the budget that paused jobs may add at once when they resume.
 	stalledPart = 0.3
 	// deepestFall is the part of an operator's budget by which one job may fall.
-	deepestFall = 0.7
+	deepestFall = 0.6
 )
 
 const (
