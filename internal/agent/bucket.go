@@ -18,10 +18,9 @@ import (
 //
 // A bucket begins empty, since the agent before this one may have spent it.
 type bucket struct {
-	ceiling site.Watts // on every limit, so that all together fit the rating
-	sizeJ   float64
-	full    float64 // the part of sizeJ that is in it
-	at      mono.Time
+	sizeJ float64
+	full  float64 // the part of sizeJ that is in it
+	at    mono.Time
 	// debtW is by how much the node has been drawing more than its grant since at.
 	debtW float64
 	// costliest is the most that the limits have lately cost, and counts until costliestUntil.
@@ -44,11 +43,7 @@ func (a *Agent) account(now mono.Time, held site.Watts) {
 		b.sizeJ = (surge.Ratio - 1) * surge.Duration.Seconds() * a.holder.FloorShare() * float64(hw.NodeFloor())
 		delay := hw.SensorLag + hw.SensorAverage + lease.Renewal + lease.Term
 		credit := min(max(b.full, 0)*b.sizeJ/(math.E*delay.Seconds()), float64(hw.NodePeak()))
-		a.demand.Cover = level.Cover{Ratio: site.MaxSurgeRatio, Credit: site.Watts(credit)}
-	}
-	if b.ceiling = hw.Peak; surge.Rated() {
-		share := site.Watts(surge.Ratio * a.holder.FloorShare() * float64(hw.NodeFloor()))
-		b.ceiling = min(hw.Afford(share-hw.Base)/site.Watts(hw.Accelerators), hw.Peak)
+		a.demand.Cover = level.Cover{Ratio: math.Nextafter32(float32(surge.Ratio-1), 0), Credit: site.Watts(credit)}
 	}
 	if b.sizeJ > 0 {
 		b.debtW = a.chargedDraw(now) - float64(hw.NodeFloor()+held)

@@ -27,7 +27,6 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	if t.Nodes > 1 {
 		claim.Need = min(site.Watts(float64(claim.Need)*gangRoom), a.hw.Peak)
 	}
-	claim.Need = min(claim.Need, a.bucket.ceiling)
 	longEnded := t.started && !forecast.Started && forecast.End.Sub(forecast.Start) > rhythm.LongCompute*4/5
 	if forecast.Started && !t.started || longEnded || now.Sub(t.weighed) > latestReport {
 		t.weighed, t.news = now, true
