@@ -29,7 +29,6 @@ func (b *ballast) set(elapsed, expected, bottom, smoothing, part float64, s *sur
 	// Nodes stand in only for a moment, so once more jobs are late than usual the offer has to take over.
 	b.paused += (s.paused - b.paused) * weight(elapsed, wobbleMemoryS)
 	ahead := fall(min(s.standIn+w.shared(max(s.paused-b.paused, 0), part, local), s.fall))
-	ahead, b.standInFor = min(ahead, max(-e.surprise, 0)), 0 // only a fall that has been seen is filled
 	least := 0.0
 	if short := bottom - (expected - ahead); short > 0 {
 		burnt := s.resting.plus(ahead/max(s.exposed, 1), &s.computing)

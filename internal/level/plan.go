@@ -153,7 +153,7 @@ func (f *Feeder) offerFor(elapsed float64, s *survey, share, limit float64) {
 		Least:  float32(f.ballast.least), StandIn: f.ballast.standInFor > 0, Stalled: stalled && !steering.Free,
 	}
 	if steering.Ballast && !steering.Free {
-		last.Deepest = site.Watts(0 * deepestFall)
+		last.Deepest = site.Watts(deepestFall * float64(steering.Limit))
 	}
 	want := max(hold.watts(highest)-s.relief, draw.watts(highest)+beside-s.floors)
 	f.summarize(elapsed, s, want, line, expected+beside)
