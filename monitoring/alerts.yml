@@ -25,7 +25,24 @@ groups:
         for: 2m # one step in the draw, such as a cut in a feeder's cap, stays in the swing for a minute
         labels: {severity: page}
         annotations:
-          summary: The swing is over its bound. See `splay coherence`.
+          summary: The swing is over its budget of watts a minute, allowances included. See `splay swing` and `splay coherence`.
+      - alert: SplaySecondTooSteep
+        expr: splay_steepest_second_watts > splay_steepest_second_limit_watts
+        labels: {severity: warning}
+        annotations:
+          summary: The draw moved by more in one second than `splay swing second` allows. A lower swing budget makes every step smaller.
+      - alert: SplayOscillationInBand
+        expr: splay_band_amplitude_watts > splay_band_limit_watts
+        for: 1m # one step in the draw shows at every frequency for up to a minute
+        labels: {severity: page}
+        annotations:
+          summary: The draw keeps oscillating in the band named with `splay swing band`. `splay coherence` shows the period and the jobs.
+      - alert: SplayBallastBurning
+        expr: avg_over_time(splay_ballast_watts[15m]) > 0.05 * avg_over_time(splay_draw_watts[15m])
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 5% of the draw has been ballast for a long time. Look for stalled jobs, or a swing budget too tight for the largest job.
       - alert: SplayCohortLocked
         expr: splay_cohorts_locked > 0
         for: 2m

@@ -161,3 +161,38 @@ tests:
           - {labels: '{alertname="SplayJobsStuck"}', value: 1}
           - {labels: '{alertname="SplayNodesSetAside"}', value: 1}
           - {labels: '{alertname="SplayQueueBlocked"}', value: 1}
+  - name: the steepest second and the band, with alert levels and without
+    interval: 15s
+    input_series:
+      - {series: 'splay_controller_leader', values: '1x60'}
+      - {series: 'splay_controller_ready', values: '1x60'}
+      # One step at 2 min, which each gauge shows for a minute, and an oscillation from 10 min.
+      - {series: 'splay_steepest_second_watts{instance="set"}', values: '100x7 900x3 100x48'}
+      - {series: 'splay_band_amplitude_watts{instance="set"}', values: '10x7 90x3 10x27 90x20'}
+      - {series: 'splay_steepest_second_limit_watts{instance="set"}', values: '500x60'}
+      - {series: 'splay_band_limit_watts{instance="set"}', values: '50x60'}
+      - {series: 'splay_steepest_second_watts{instance="unset"}', values: '900x60'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m45s
+        exp_samples: []
+      - expr: count by (alertname, instance) (max_over_time(ALERTS{alertstate="firing"}[9m]))
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="SplaySecondTooSteep", instance="set"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples: [{labels: '{alertname="SplayOscillationInBand"}', value: 1}]
+  - name: ballast for a short stall, and then for good
+    interval: 1m
+    input_series:
+      - {series: 'splay_controller_leader', values: '1x90'}
+      - {series: 'splay_controller_ready', values: '1x90'}
+      - {series: 'splay_draw_watts', values: '100x90'}
+      - {series: 'splay_ballast_watts', values: '0x19 50 0x28 10x40'}
+    promql_expr_test:
+      - expr: max_over_time(ALERTS{alertstate="firing"}[50m])
+        eval_time: 50m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{labels: '{alertname="SplayBallastBurning"}', value: 1}]

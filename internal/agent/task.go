@@ -31,6 +31,7 @@ type task struct {
 	probed  mono.Time
 	highest site.Watts
 	valued  mono.Time // when its Worth was last worked out
+	duty    float64   // the part of its time that it would compute with no limit; 0 until it is valued
 	margins margins
 	lateness
 	crossings
@@ -148,6 +149,9 @@ func (t *task) report(reports []wire.Report, now mono.Time, clock *site.Clock) [
 	}
 	if t.computing > 0 {
 		report.Limit = site.Watts(t.limits / t.computing)
+	}
+	if t.duty > 0 {
+		report.Speed = float32(jobSpeed(t.duty, max(t.rhythm.Speed(report.Limit), 0.01)))
 	}
 	t.account = account{reported: now}
 	return append(reports, report)

@@ -27,9 +27,10 @@ func (a *Agent) value(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fore
 	peak := float64(a.hw.Peak)
 	work := f.Duty * t.rhythm.Speed(limit)
 	d := work / max(work+1-f.Duty, 1e-3)
+	t.duty = d
 	at := func(limit float64) (speed, draw, hold float64) {
 		s := max(t.rhythm.Speed(site.Watts(limit)), 0.01)
-		speed = 1 / (d/s + 1 - d)
+		speed = jobSpeed(d, s)
 		computing := speed * d / s
 		draw = computing*t.rhythm.MeanDraw(site.Watts(limit)) + (1-computing)*float64(claim.RestDraw)
 		if hold = limit; t.hold.until != mono.Never || !claim.Raised {
@@ -59,6 +60,9 @@ func (a *Agent) value(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fore
 	a.price(t, claim, limit)
 	a.even(t, claim, limit)
 }
+
+// jobSpeed is g in [Agent.value].
+func jobSpeed(d, s float64) float64 { return 1 / (d/s + 1 - d) }
 
 // bend describes the compute phase's draw by its tangent at the limit.
 func (a *Agent) bend(t *task, claim *level.Claim, limit site.Watts) {

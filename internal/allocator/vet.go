@@ -94,6 +94,7 @@ func (n *node) vetReports(into, said []wire.Report, now site.Time) []wire.Report
 		for _, watts := range [...]*site.Watts{&r.Draw, &r.Limit, &r.Rhythm.High, &r.Rhythm.Low, &r.Rhythm.Rest} {
 			confine(watts, 0, implausible*n.Hardware.Peak)
 		}
+		confine(&r.Speed, 0, 1)
 		into = append(into, r)
 	}
 	return into

@@ -187,11 +187,21 @@ func (m series) site(replicated *state.State, n news) {
 	}
 	m.with("what", "power").gauge("restore_held", "Whether a restore still holds the power, or the queue.", truth(site.GetPowerHeld()))
 	m.with("what", "queue").gauge("restore_held", "Whether a restore still holds the power, or the queue.", truth(site.GetQueueHeld()))
+	if limit := site.GetSecondLimitW(); limit > 0 {
+		m.gauge("steepest_second_limit_watts", "The change of the draw in one second at which the operator wants an alert.", limit)
+	}
+	if band := site.GetBand(); band != nil {
+		m.gauge("band_low_hertz", "The lowest frequency of the operator's band.", band.GetLowHz())
+		m.gauge("band_high_hertz", "The highest frequency of the operator's band.", band.GetHighHz())
+		m.gauge("band_limit_watts", "The amplitude in the band at which the operator wants an alert.", band.GetLimitW())
+	}
+	m.gauge("ballast_allowed", "Whether the operator lets power be burnt to hold the draw up.", truth(site.GetBallast()))
+	m.gauge("gpus_without_ballast", "Accelerators that cannot burn ballast.", float64(site.GetGpusWithoutBallast()))
 	m.gauge("floors_watts", "The sum of the enrolled nodes' floors.", site.GetFloorsW())
 	m.gauge("nodes", "Enrolled nodes.", float64(site.GetNodes()))
 	m.gauge("nodes_alive", "Nodes that some controller hears.", float64(n.Alive))
 	m.gauge("gpus", "Enrolled accelerators.", float64(site.GetGpus()))
-	m.gauge("gpus_out_of_service", "Accelerators that hang, fail or ignore their limit.", float64(replicated.Total().OutOfService))
+	m.gauge("gpus_out_of_service", "Accelerators that hang, fail or ignore their limit.", float64(site.GetGpusOutOfService()))
 	m.gauge("gpus_free", "Accelerators that no job holds.", float64(site.GetFreeGpus()))
 	for s := state.Queued; s <= state.Cancelled; s++ {
 		m.with("state", s.String()).gauge("jobs", "Jobs that are remembered.", float64(replicated.Count(s)))
@@ -212,7 +222,17 @@ func (m series) site(replicated *state.State, n news) {
 		m.gauge("draw_watts", "The site's draw as its nodes measure it.", t.GetDrawW())
 		m.gauge("granted_watts", "The sum of the grants as last reported, floors included.", t.GetGrantedW())
 		m.gauge("swing_watts", "Highest minus lowest measured draw in the last minute.", t.GetSwingW())
-		m.gauge("swing_bound_watts", "The promised bound on the swing.", t.GetSwingBoundW())
+		m.gauge("swing_budget_watts", "The most that the draw may move in a minute, by which starts and limits are paced.", t.GetSwingBudgetW())
+		m.gauge("swing_bound_watts", "The swing budget, plus the swing that no scheduler can prevent.", t.GetSwingBoundW())
+		m.gauge("steepest_second_watts", "The greatest change of the draw within one second of the last minute.", t.GetSteepestSecondW())
+		if t.BandAmplitudeW != nil {
+			m.gauge("band_amplitude_watts", "The amplitude of the draw's strongest oscillation in the operator's band.", t.GetBandAmplitudeW())
+		}
+		m.gauge("peak_draw_watts", "The highest measured draw in the last minute.", t.GetPeakDrawW())
+		m.gauge("surge_relied_watts", "By how much the limits may exceed the grants, on the strength of the surge rating.", t.GetSurgeReliedW())
+		m.gauge("surge_used_ratio", "The most of the surge rating that the draw used in the last minute.", t.GetSurgeUsed())
+		m.gauge("ballast_watts", "The part of the draw that is burnt to hold it up.", t.GetBallastW())
+		m.counter("ballast_energy_joules", "Energy of ballast under this leader. It is billed to no job.", t.GetBallastJ())
 		m.gauge("power_returning", "Whether power is coming back, so that the bound on the swing does not apply.", truth(t.GetReturning()))
 		m.gauge("telemetry_age_seconds", "Age of the oldest feeder's latest telemetry.", t.GetAgeS())
 	}

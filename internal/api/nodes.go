@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"iter"
 	"math"
 	"net"
 	"slices"
@@ -42,8 +43,18 @@ func (s *service) pageOfNodes(ctx context.Context, q nodePage) (v view, nodes []
 	if v, err = s.read(ctx, q.GetConsistency()); err != nil {
 		return v, nil, "", err
 	}
-	nodes, next = page(q, v.State.Nodes(after), func(node *state.Node) string { return fmt.Sprint(node.ID) })
+	rows := v.State.Nodes(after)
+	if list, ok := q.(*pb.ListNodesRequest); ok && list.GetOutOfService() {
+		rows = withBadCards(rows)
+	}
+	nodes, next = page(q, rows, func(node *state.Node) string { return fmt.Sprint(node.ID) })
 	return v, nodes, next, nil
+}
+
+func withBadCards(nodes iter.Seq[*state.Node]) iter.Seq[*state.Node] {
+	return func(yield func(*state.Node) bool) {
+		nodes(func(node *state.Node) bool { return node.OutOfService == 0 || yield(node) })
+	}
 }
 
 // node finds a node by name or number. No name is a number.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -40,6 +41,8 @@ type Config struct {
 	Backend  Backend
 	// Lock throws the simulated fleet into step. It is nil on a real site.
 	Lock func(ctx context.Context, clusters int) error
+	// Stall stops the simulated fleet's jobs for a time. It is nil on a real site.
+	Stall func(ctx context.Context, length time.Duration) error
 	// Log gets a line for each change that an operator makes. It may be nil.
 	Log *slog.Logger
 }

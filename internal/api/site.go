@@ -20,8 +20,7 @@ const (
 	// capPatience is how long SetCap waits for its cap to be in force.
 	capPatience = 5 * time.Second
 	// hearingAll is the time in which every running job reports.
-	hearingAll  = 4 * time.Second
-	maxClusters = 64
+	hearingAll = 4 * time.Second
 )
 
 // news is what only the leader knows of the site.
@@ -69,9 +68,13 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 		Surge: pb.SurgeOf(book.Surge), SurgeInForce: pb.SurgeOf(book.SurgeInForce()),
 		SwingBudgetW: float64(replicated.Swing().Budget), Ballast: !replicated.Swing().NoBallast,
 		PowerHeld: book.Held, QueueHeld: replicated.QueueHeld(),
+		GpusWithoutBallast: uint32(total.WithoutBallast), GpusOutOfService: uint32(total.OutOfService),
+		SecondLimitW: float64(replicated.Swing().Second), Band: bandOf(replicated.Swing().Band),
 	}
 	telemetry := &pb.Telemetry{
 		SwingW: float64(n.Swing), SwingBoundW: float64(n.SwingBound), LagMedianS: n.AgeMedian.Seconds(), LagP99S: n.AgeP99.Seconds(),
+		SwingBudgetW: float64(n.SwingBudget), SteepestSecondW: float64(n.SteepestSecond()), PeakDrawW: float64(n.PeakDraw()),
+		BandAmplitudeW: n.amplitude(replicated.Swing().Band), BallastJ: math.Round(n.BallastJoules), SurgeUsed: n.SurgeUsed(book.SurgeInForce()),
 	}
 	for id, page := range book.Feeders {
 		feeder := &pb.Feeder{
@@ -97,6 +100,8 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 		telemetry.AgeS = max(telemetry.GetAgeS(), feeder.GetAgeS())
 		telemetry.DrawW += feeder.GetDrawW()
 		telemetry.GrantedW += feeder.GetGrantedW()
+		telemetry.BallastW += float64(heard.Ballast)
+		telemetry.SurgeReliedW += float64(heard.Relief)
 		telemetry.Nodes += uint32(heard.Nodes)
 		response.Telemetry = telemetry
 	}
@@ -111,6 +116,7 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 			telemetry.DrawHistoryW = append(telemetry.DrawHistoryW, float64(sample.Draw))
 			telemetry.GrantedHistoryW = append(telemetry.GrantedHistoryW, float64(sample.Granted))
 			telemetry.LineHistoryW = append(telemetry.LineHistoryW, float64(sample.Line))
+			telemetry.BallastHistoryW = append(telemetry.BallastHistoryW, float64(sample.Ballast))
 			telemetry.CapHistoryW = append(telemetry.CapHistoryW, float64(sample.Cap))
 			telemetry.SwingHistoryW = append(telemetry.SwingHistoryW, float64(sample.Swing))
 			telemetry.SwingBoundHistoryW = append(telemetry.SwingBoundHistoryW, float64(sample.SwingBound))
@@ -208,17 +214,4 @@ func (s *service) ListCapChanges(ctx context.Context, q *pb.ListCapChangesReques
 		}
 		return change
 	})}, nil
-}
-
-func (s *service) Lock(ctx context.Context, q *pb.LockRequest) (*pb.LockResponse, error) {
-	switch {
-	case s.Config.Lock == nil:
-		return nil, connect.NewError(connect.CodeFailedPrecondition, "only a simulated fleet can be thrown into step")
-	case q.GetClusters() > maxClusters:
-		return nil, invalid("clusters: %d is over %d", q.GetClusters(), maxClusters)
-	}
-	if err := s.Config.Lock(ctx, max(1, int(q.GetClusters()))); err != nil {
-		return nil, connect.NewError(connect.CodeUnknown, err.Error())
-	}
-	return &pb.LockResponse{}, nil
 }

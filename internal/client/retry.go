@@ -35,7 +35,7 @@ const (
 // may be sent again after it may have arrived.
 func patience(procedure string, request any) (wait time.Duration, repeatable bool) {
 	switch procedure {
-	case pb.SplayStepDownProcedure, pb.SplayLockProcedure:
+	case pb.SplayStepDownProcedure, pb.SplayLockProcedure, pb.SplayStallProcedure:
 		return time.Hour, false
 	case pb.SplayAddControllerProcedure, pb.SplayRemoveControllerProcedure, pb.SplayRemoveNodeProcedure, pb.SplaySetCapProcedure:
 		return time.Second, true

@@ -28,6 +28,7 @@ declare namespace pb {
     SetSwing: [SetSwingRequest, SetSwingResponse];
     ListCapChanges: [ListCapChangesRequest, ListCapChangesResponse];
     Lock: [LockRequest, LockResponse];
+    Stall: [StallRequest, StallResponse];
     ListControllers: [ListControllersRequest, ListControllersResponse];
     AddController: [AddControllerRequest, AddControllerResponse];
     RemoveController: [RemoveControllerRequest, RemoveControllerResponse];
@@ -72,7 +73,7 @@ declare namespace pb {
   interface AdoptResponse { tasks: Array<AdoptedTask>; }
   interface GetRoomRequest { }
   interface GetRoomResponse { freshness?: Freshness; gpus: number; powerable_gpus: number; used_gpus: number; }
-  interface ListNodesRequest { consistency: string; node: string; page_size: number; page_token: string; probe: boolean; }
+  interface ListNodesRequest { consistency: string; node: string; page_size: number; page_token: string; probe: boolean; out_of_service: boolean; }
   interface ListNodesResponse { freshness?: Freshness; nodes: Array<Node>; next_page_token: string; }
   interface ListGrantsRequest { consistency: string; node: string; page_size: number; page_token: string; }
   interface ListGrantsResponse { freshness?: Freshness; grants: Array<Grant>; next_page_token: string; }
@@ -85,17 +86,19 @@ declare namespace pb {
   interface RemoveNodeRequest { node: string; powered_off: boolean; }
   interface RemoveNodeResponse { }
   interface GetSiteRequest { consistency: string; history_s: number; }
-  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; }
+  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; gpus_without_ballast: number; gpus_out_of_service: number; second_limit_w: number; band?: Band; }
   interface GetCoherenceRequest { }
   interface GetCoherenceResponse { age_s: number; jobs: number; rhythmic_jobs: number; unit_w: number; cohorts: Array<Cohort>; spectrum?: Spectrum; loops: Array<Loop>; orders: number; delayed_s: number; }
   interface SetCapRequest { cap_w: number; feeder?: number; reason: string; idempotency_key: string; surge?: Surge; }
   interface SetCapResponse { in_force: boolean; nodes: number; surge_removed?: Surge; }
-  interface SetSwingRequest { budget_w?: number; ballast?: boolean; }
+  interface SetSwingRequest { budget_w?: number; ballast?: boolean; second_limit_w?: number; band?: Band; }
   interface SetSwingResponse { }
   interface ListCapChangesRequest { consistency: string; }
   interface ListCapChangesResponse { freshness?: Freshness; changes: Array<CapChange>; }
   interface LockRequest { clusters: number; }
   interface LockResponse { }
+  interface StallRequest { seconds: number; }
+  interface StallResponse { }
   interface ListControllersRequest { consistency: string; probe: boolean; }
   interface ListControllersResponse { freshness?: Freshness; controllers: Array<Controller>; }
   interface AddControllerRequest { id: number; address: string; }
@@ -132,7 +135,7 @@ declare namespace pb {
   interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; array: string; array_index: number; preemptions: number; gang: string; }
   interface Placement { rank: number; node: number; node_name: string; gpus: Array<number>; }
   interface Event { at?: string; text: string; }
-  interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; }
+  interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; speed: number; }
   interface Offset { job: string; seq: number; delay_s: number; from?: string; total_s: number; }
   interface UserEnergy { user: string; energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; }
   interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; }
@@ -141,9 +144,10 @@ declare namespace pb {
   interface Node { id: number; name: string; address: string; feeder: number; hardware?: Hardware; state: string; reason: string; free_gpus: number; jobs: Array<string>; floor_w: number; out_of_service: Array<number>; model: string; aside_until?: string; mode: string; version: string; }
   interface Grant { node: number; node_name: string; feeder: number; watts: number; floor_w: number; draw_w: number; stale: boolean; age_s?: number; controller: number; bad_sensors: Array<number>; bad_limits: Array<number>; }
   interface Hardware { gpus: number; base_w: number; peak_w: number; floor_w: number; idle_w: number; overshoot: number; actuation_ms: number; sensor_lag_ms: number; sensor_average_ms: number; sensor_noise: number; sensor_error: number; ballast: boolean; }
-  interface Telemetry { age_s: number; draw_w: number; granted_w: number; swing_w: number; swing_bound_w: number; nodes: number; draw_history_w: Array<number>; granted_history_w: Array<number>; history_s: Array<number>; lag_median_s: number; lag_p99_s: number; line_history_w: Array<number>; returning: boolean; returned_s?: number; cap_history_w: Array<number>; swing_history_w: Array<number>; swing_bound_history_w: Array<number>; }
+  interface Telemetry { age_s: number; draw_w: number; granted_w: number; swing_w: number; swing_bound_w: number; nodes: number; draw_history_w: Array<number>; granted_history_w: Array<number>; history_s: Array<number>; lag_median_s: number; lag_p99_s: number; line_history_w: Array<number>; returning: boolean; returned_s?: number; cap_history_w: Array<number>; swing_history_w: Array<number>; swing_bound_history_w: Array<number>; swing_budget_w: number; steepest_second_w: number; peak_draw_w: number; band_amplitude_w?: number; ballast_w: number; ballast_history_w: Array<number>; ballast_j: number; surge_relied_w: number; surge_used: number; }
   interface Feeder { id: number; cap_w: number; floors_w: number; charge_w: number; controller: number; epoch: string; nodes: number; age_s?: number; draw_w: number; granted_w: number; level: number; cap_in_force_w: number; surge?: Surge; surge_in_force?: Surge; allocator: boolean; }
   interface Surge { ratio: number; seconds: number; }
+  interface Band { low_hz: number; high_hz: number; limit_w: number; }
   interface Cohort { period_s: number; cycles: number; jobs: number; swing_w: number; ripple_w: number; order: Array<number>; chance: number; locked: boolean; scattering: boolean; wheel: Array<number>; }
   interface Spectrum { step_hz: number; amplitude_w: Array<number>; chance_w: Array<number>; lines: Array<Line>; }
   interface Loop { name: string; lag_s: number; period_s: number; attractive_s: Array<number>; compensated: boolean; backed_off: boolean; lag_source: string; corrected: number; }

@@ -54,6 +54,8 @@ func Open(cluster pb.SplayClient, port int) (*Gateway, error) {
 		pb.SplayListEnergyProcedure:      relay(cluster.ListEnergy),
 		pb.SplayGetJobProcedure:          relay(publicJob(cluster)),
 		pb.SplayLockProcedure:            relay(cluster.Lock),
+		pb.SplayStallProcedure:           relay(cluster.Stall),
+		pb.SplayListNodesProcedure:       relay(cluster.ListNodes),
 	} {
 		mux.Handle("POST "+procedure, call.behind(key))
 	}

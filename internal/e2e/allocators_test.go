@@ -68,10 +68,22 @@ listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true, hardware: 
 	sh.run("cap set 18kW --surge 1.1x2m")
 	sh.run("swing set 3kW")
 	sh.run("swing ballast off")
-	if status := sh.run("status"); !strings.Contains(status, "1.1× for 2m0s\n") || !strings.Contains(status, "3 kW; ballast is not allowed") {
+	if status := sh.run("status"); !strings.Contains(status, "1.1× for 2m0s\n") || !strings.Contains(status, "3 kW a minute") || !strings.Contains(status, "turned off") {
 		t.Errorf("the status is:\n%s", status)
 	}
-	for _, line := range []string{"cap set 18kW --surge 0.9x10s", "cap set 18kW --surge 1.25", "cap set 18kW --surge 2x0s", "swing set 0", "swing ballast maybe"} {
+	sh.run("swing second 1.5 kW")
+	sh.run("swing band 0.1-2 Hz 800 W")
+	if swing := sh.run("swing"); !strings.Contains(swing, "1.5 kW") || !strings.Contains(swing, "0.1 to 2 Hz") || !strings.Contains(swing, "800 W") {
+		t.Errorf("the swing is:\n%s", swing)
+	}
+	sh.run("swing band none")
+	if swing := sh.run("swing"); strings.Contains(swing, "Hz") || !strings.Contains(swing, "1.5 kW") {
+		t.Errorf("with no band the swing is:\n%s", swing)
+	}
+	for _, line := range []string{
+		"swing band 0.1-2Hz", "swing band 1Hz 2kW", "swing second 0", "stall --for 0s",
+		"cap set 18kW --surge 0.9x10s", "cap set 18kW --surge 1.25", "cap set 18kW --surge 2x0s", "swing set 0", "swing ballast maybe",
+	} {
 		if output, code := sh.try(line); code != 2 {
 			t.Errorf("splay %s: exit code %d\n%s", line, code, output)
 		}

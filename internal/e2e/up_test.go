@@ -22,6 +22,7 @@ func TestUpRunsJobsAndSurvivesARestart(t *testing.T) {
 	sh.run("submit --gpus 8 --wait -- sh -c", "echo rank $NODE_RANK of $NNODES")
 	sh.shows("logs 3 --rank 1", "rank 1 of 2")
 	sh.run("lock")
+	sh.run("stall --for 1s")
 	sh.run("submit --gpus 1 -- sleep 600")
 	sh.eventually("the command runs", func() bool { return strings.Contains(strings.Join(sh.processes(), ""), "sleep 600") })
 	up.stop()

@@ -131,6 +131,8 @@ type Summary struct {
 	Ballast site.Watts
 	// Offered is Offer.Mean.
 	Offered float64
+	// Relief is by how much the limits may exceed the grants now, on the strength of the surge rating.
+	Relief site.Watts
 }
 
 // Steering is the leader's advice for one feeder.

@@ -187,6 +187,7 @@ func (f *Feeder) summarize(elapsed float64, s *survey, want, line, expected floa
 		Lowest: site.Watts(f.band.lowest), Highest: site.Watts(f.band.highest),
 		Ballast: site.Watts(s.ballast),
 		Offered: float64(f.offer.Mean),
+		Relief:  site.Watts(float64(1-f.offer.Spare) * s.relief),
 	}
 }
 

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -50,6 +52,39 @@ func TestTheReportedSwingIsUnderItsBoundWhileTheSiteFillsAndEmpties(t *testing.T
 				if returning := news.History[len(news.History)-1].Returning; news.Swing >= news.SwingBound && !returning {
 					t.Fatalf("at %v the swing is %v, and its bound %v", at, news.Swing, news.SwingBound)
 				}
+			}
+		})
+	}
+}
+
+// The figure is read off a curve that is learnt only near the limits that the job has had.
+// The manual says that it is within a quarter of the true loss.
+func TestASlowJobIsToldHowMuchSpeedItLoses(t *testing.T) {
+	for _, capW := range []int{60_000, 75_000, 95_000} {
+		t.Run(fmt.Sprint(capW), func(t *testing.T) {
+			t.Parallel()
+			w, err := New(parse(t, `{"duration_s": 300, "site": {"cap_w": %d, "nodes": 8, "accelerators_per_node": 8},
+				"jobs": [{"name": "j", "count": 16, "accelerators": 4, "period_s": [2, 4]}]}`, capW), Options{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			work := func() (seconds float64) {
+				for _, outcome := range w.Plant.Outcomes() {
+					seconds += outcome.WorkS
+				}
+				return seconds
+			}
+			w.RunUntil(200 * time.Second)
+			before, said := work(), 0.0
+			for range 100 {
+				w.RunUntil(w.Now() + time.Second)
+				for job := range 16 {
+					said += float64(w.Controller(w.Leader()).JobNews(w.JobID(job)).Report.Speed) / 1600
+				}
+			}
+			actual, why := (work()-before)/1600, w.Controller(w.Leader()).JobNews(w.JobID(0)).Why
+			if t.Logf("said %.3f, ran at %.3f: %s", said, actual, why); math.Abs(said-actual) > 0.25*(1-actual) || !strings.Contains(why, "% of its speed: ") {
+				t.Errorf("the jobs were said to run at %.3f and ran at %.3f; the first one %q", said, actual, why)
 			}
 		})
 	}

@@ -128,6 +128,8 @@ type SetCap struct {
 type SetSwing struct {
 	Budget  *site.Watts `cbor:"1,keyasint,omitempty"`
 	Ballast *bool       `cbor:"2,keyasint,omitempty"`
+	Second  *site.Watts `cbor:"3,keyasint,omitempty"`
+	Band    *Band       `cbor:"4,keyasint,omitempty"`
 }
 
 // RevokeToken withdraws a token, even one that the State never saw issued.

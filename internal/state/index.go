@@ -108,6 +108,9 @@ func (s *State) tally(node *Node, sign int) {
 		t.Accelerators += sign * h.Accelerators
 		t.Used += sign * used
 		t.OutOfService += sign * node.OutOfService.Count()
+		if !h.Ballast {
+			t.WithoutBallast += sign * h.Accelerators
+		}
 		if node.Mode != site.Schedule {
 			t.Adopting += sign * h.Accelerators
 		}

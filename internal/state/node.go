@@ -71,6 +71,8 @@ type Tally struct {
 	Used int
 	// OutOfService counts those that their nodes have found bad.
 	OutOfService int
+	// WithoutBallast counts those that take no least draw.
+	WithoutBallast int
 	// Adopting counts those of the nodes that take no job from the queue.
 	Adopting int
 	// Floors is the sum of the nodes' floors. Least is what the used accelerators

@@ -91,6 +91,12 @@ func (s *State) setSwing(c *SetSwing) Result {
 	if c.Ballast != nil {
 		s.head.Swing.NoBallast = !*c.Ballast
 	}
+	if c.Second != nil {
+		s.head.Swing.Second = *c.Second
+	}
+	if c.Band != nil {
+		s.head.Swing.Band = *c.Band
+	}
 	return Result{Duplicate: s.head.Swing == old}
 }
 

@@ -36,6 +36,16 @@ type Swing struct {
 	Budget site.Watts `cbor:"1,keyasint,omitempty"`
 	// NoBallast forbids burning power to hold the draw up.
 	NoBallast bool `cbor:"2,keyasint,omitempty"`
+	// Second is the change of the draw within one second at which to alert; 0 for none.
+	Second site.Watts `cbor:"3,keyasint,omitempty"`
+	Band   Band       `cbor:"4,keyasint,omitzero"`
+}
+
+// Band is a range of frequencies, and the amplitude in it at which to alert. The zero Band is none.
+type Band struct {
+	LowHz  float64    `cbor:"1,keyasint,omitempty"`
+	HighHz float64    `cbor:"2,keyasint,omitempty"`
+	Limit  site.Watts `cbor:"3,keyasint,omitempty"`
 }
 
 // User totals one user's jobs.

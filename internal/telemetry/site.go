@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"splay/internal/level"
 	"splay/internal/site"
 	"splay/internal/wire"
 )
@@ -16,23 +17,25 @@ const (
 	// History is how far back a Picture goes.
 	History = 5 * time.Minute
 	// SwingWindow is the time over which the swing is taken.
-	SwingWindow = time.Minute
+	SwingWindow = level.Window
 
 	// An allocator that has fallen this far behind a feeder's latest word has
 	// handed its nodes on, and would be counted twice.
-	superseded = 250 * time.Millisecond
-	keepAges   = 4096
+	superseded    = 250 * time.Millisecond
+	keepAges      = 4096
+	longestBridge = time.Second
 )
 
 // Site gathers telemetry.
 type Site struct {
-	feeders [][]word // by feeder, the latest from each of its allocators
-	lowest  []lowest // by feeder
-	history []Sample
-	ages    []time.Duration // a ring
-	heard   int
-	jobs    map[site.JobID]*job
-	started bool // a job has, since the last sample
+	feeders       [][]word // by feeder, the latest from each of its allocators
+	lowest        []lowest // by feeder
+	history       []Sample
+	ages          []time.Duration // a ring
+	heard         int
+	jobs          map[site.JobID]*job
+	started       bool // a job has, since the last sample
+	ballastJoules float64
 }
 
 type word struct {
@@ -52,9 +55,9 @@ type Feeder struct {
 	// Line is the most that the feeder is meant to draw, and Expected is what
 	// its jobs were predicted to.
 	Line, Expected site.Watts
-	// Returning is as in level.Summary.
-	Returning site.Watts
-	load      load
+	// Returning, Ballast and Relief are as in level.Summary.
+	Returning, Ballast, Relief site.Watts
+	load                       load
 }
 
 // Sample is the whole site at one instant, as measured by its nodes.
@@ -63,14 +66,15 @@ type Sample struct {
 	Nodes         int // that it covers
 	Draw, Granted site.Watts
 	Line          site.Watts // the sum of the feeders' lines
+	Ballast       site.Watts // the part of Draw that does no work
 	// Returning reports that power is coming back, after a start or an outage or under a raised cap.
 	Returning bool
 	// Cap is the one in force; 0 if none is.
 	Cap site.Watts
 	// Swing is the highest draw less the lowest in the SwingWindow up to At, among the samples
 	// that cover as many nodes. The window begins anew once power has returned.
-	// SwingBound is what is promised of it.
-	Swing, SwingBound site.Watts
+	// SwingBudget is what the ramp keeps it to, and SwingBound is what is promised of it.
+	Swing, SwingBudget, SwingBound site.Watts
 
 	ordered site.Watts // the cap as last ordered
 	load    load
@@ -82,8 +86,10 @@ type Picture struct {
 	Feeders []Feeder
 	// History has a sample about every Interval, the oldest first.
 	History []Sample
-	// Swing and SwingBound are those of the last sample.
-	Swing, SwingBound site.Watts
+	// Swing, SwingBudget and SwingBound are those of the last sample.
+	Swing, SwingBudget, SwingBound site.Watts
+	// BallastJoules is the energy of ballast in all the time that the Site has heard of.
+	BallastJoules float64
 	// AgeMedian and AgeP99 are of recent telemetry, on arrival.
 	AgeMedian, AgeP99 time.Duration
 }
@@ -112,9 +118,15 @@ func (s *Site) Record(now site.Time, t *wire.Telemetry) {
 	if slices.ContainsFunc(words, func(w word) bool { return w.At.Sub(t.At) > superseded || w.from == t.From && w.At > t.At }) {
 		return
 	}
+	for _, w := range words {
+		if w.from == t.From {
+			// Lost telemetry is bridged for a moment. Nothing is known of a longer silence.
+			s.ballastJoules += float64(w.Ballast+t.Level.Ballast) / 2 * min(t.At.Sub(w.At), longestBridge).Seconds()
+		}
+	}
 	words = slices.DeleteFunc(words, func(w word) bool { return w.from == t.From || t.At.Sub(w.At) > superseded })
 	s.feeders[t.Feeder] = append(words, word{t.From, Feeder{
-		t.At, t.Nodes, t.Draw, t.Granted, t.Level.Level, t.Level.Lag, t.Level.Line, t.Level.Expected, t.Level.Returning,
+		t.At, t.Nodes, t.Draw, t.Granted, t.Level.Level, t.Level.Lag, t.Level.Line, t.Level.Expected, t.Level.Returning, t.Level.Ballast, t.Level.Relief,
 		load{t.Level.Running, t.Level.Squares, t.Level.Spans, t.Level.StartSquares},
 	}})
 	s.lowest[t.Feeder].add(t.At, s.Feeder(t.Feeder).Level)
@@ -137,6 +149,8 @@ func (s *Site) Feeder(id site.FeederID) Feeder {
 		sum.Line += w.Line
 		sum.Expected += w.Expected
 		sum.Returning += w.Returning
+		sum.Ballast += w.Ballast
+		sum.Relief += w.Relief
 		sum.load = sum.load.plus(w.load)
 	}
 	return sum
@@ -167,6 +181,7 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 		sample.Draw += f.Draw
 		sample.Granted += f.Granted
 		sample.Line += f.Line
+		sample.Ballast += f.Ballast
 		returning, sample.load = returning+f.Returning, sample.load.plus(f.load)
 	}
 	sample.Returning = returning > sample.load.peak/10
@@ -183,18 +198,19 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 	}
 	s.history, s.started = append(s.history, sample), false
 	last := &s.history[len(s.history)-1]
-	last.Swing, last.SwingBound = swing(s.history, limits.Swing)
+	last.Swing, last.SwingBudget, last.SwingBound = swing(s.history, limits.Swing)
 	return *last, true
 }
 
 // Picture returns what is known now.
 func (s *Site) Picture() Picture {
-	p := Picture{History: slices.Clip(s.history)} // samples are never overwritten
+	p := Picture{History: slices.Clip(s.history), BallastJoules: s.ballastJoules} // samples are never overwritten
 	for id := range s.feeders {
 		p.Feeders = append(p.Feeders, s.Feeder(site.FeederID(id)))
 	}
 	if n := len(s.history); n > 0 {
-		p.Swing, p.SwingBound = s.history[n-1].Swing, s.history[n-1].SwingBound
+		last := &s.history[n-1]
+		p.Swing, p.SwingBudget, p.SwingBound = last.Swing, last.SwingBudget, last.SwingBound
 	}
 	if ages := slices.Sorted(slices.Values(s.ages)); len(ages) > 0 {
 		p.AgeMedian, p.AgeP99 = ages[len(ages)/2], ages[len(ages)*99/100]

@@ -21,6 +21,18 @@ func throttles(limit site.Watts, r *wire.Report, h *site.Hardware) bool {
 	return limit > 0 && float64(limit) < near*float64(h.Peak) && float64(r.Rhythm.High) >= 0.9*float64(limit)
 }
 
+// loss begins a reason with what the limit costs the job, if its node has said.
+func loss(r *wire.Report) string {
+	switch lost := 100 * (1 - r.Speed); {
+	case r.Speed == 0:
+		return ""
+	case lost < 1:
+		return "loses under 1% of its speed: "
+	default:
+		return fmt.Sprintf("loses about %.0f%% of its speed: ", lost)
+	}
+}
+
 // Slow says why a job that reported so on this hardware is not at full speed,
 // or returns "" if nothing holds it back.
 func Slow(r *wire.Report, h *site.Hardware) string {
@@ -28,11 +40,11 @@ func Slow(r *wire.Report, h *site.Hardware) string {
 	case !throttles(r.Limit, r, h):
 		return ""
 	case near*float64(r.Limit) <= float64(h.Floor):
-		return fmt.Sprintf("held at the floor of %v an accelerator", h.Floor)
+		return loss(r) + fmt.Sprintf("held at the floor of %v an accelerator", h.Floor)
 	case !r.Rhythm.Known:
-		return fmt.Sprintf("limited to a steady %v of %v an accelerator: it shows no rhythm to share power by", r.Limit, h.Peak)
+		return loss(r) + fmt.Sprintf("limited to a steady %v of %v an accelerator: it shows no rhythm to share power by", r.Limit, h.Peak)
 	}
-	return fmt.Sprintf("limited to %v of %v an accelerator while it computes, to keep the site under its cap and steady", r.Limit, h.Peak)
+	return loss(r) + fmt.Sprintf("limited to %v of %v an accelerator while it computes, to keep the site under its cap and steady", r.Limit, h.Peak)
 }
 
 // SlowFeeder says how a feeder's own cap holds back a job with nodes behind it, or returns ""
@@ -43,7 +55,11 @@ func (s *Site) SlowFeeder(r *wire.Report, h *site.Hardware, id site.FeederID, pa
 	if !binds || !throttles(limit, r, h) {
 		return ""
 	}
-	return fmt.Sprintf("feeder %d is at its cap of %v, which limits the accelerators behind it to about %v of %v", id, page.Cap, limit, h.Peak)
+	var lost string
+	if near*float64(r.Limit) <= float64(limit) { // otherwise the reporting node has a higher limit, and its estimate is not the gang's
+		lost = loss(r)
+	}
+	return lost + fmt.Sprintf("feeder %d is at its cap of %v, which limits the accelerators behind it to about %v of %v", id, page.Cap, limit, h.Peak)
 }
 
 // lowest follows a feeder's lowest level of late. The level itself leaps whenever a large job rests.

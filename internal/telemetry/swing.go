@@ -1,15 +1,13 @@
 package telemetry
 
 import (
-	"math"
 	"slices"
 
+	"splay/internal/level"
 	"splay/internal/site"
 )
 
 const (
-	// swingUnits is the promise: a swing under this many times U.
-	swingUnits = 3
 	// The measured draw wanders even where no job swings. Sensors' noise is allowed for by
 	// a least U, in which each job swings by noiseShare of the way from floor to peak;
 	// nodes that come and go are allowed for by a least bound of driftShare of the draw.
@@ -34,16 +32,17 @@ func (a load) plus(b load) load {
 	return load{a.peak + b.peak, a.squares + b.squares, a.spans + b.spans, a.startSquares + b.startSquares}
 }
 
-// swing returns the swing in the window that ends with the last sample, and its bound:
+// swing returns the swing in the window that ends with the last sample, its budget, and its bound:
 //
-//	bound = (3 U, or the operator's limit) + the deepest fall in the jobs' peak + the change in the cap
+//	bound = budget + the deepest fall in the jobs' peak + the change in the cap
 //
-// U is at its highest in the window. If a job started in the window, every job counts as swinging
-// from floor to peak at least. The other two terms are swing that no scheduler can prevent.
-func swing(history []Sample, limit site.Watts) (swing, bound site.Watts) {
+// The budget is the ramp's, with U at its highest in the window.
+// If a job started in the window, every job counts as swinging from floor to peak at least.
+// The other two terms are swing that no scheduler can prevent.
+func swing(history []Sample, limit site.Watts) (swing, budget, bound site.Watts) {
 	last := history[len(history)-1]
 	low, high, leastCap, mostCap := last.Draw, last.Draw, last.ordered, last.ordered
-	var squares, startSquares float64
+	var squares, startSquares, noise float64
 	var fall site.Watts
 	leastPeak, started := last.load.peak, false
 	for _, s := range slices.Backward(history) {
@@ -55,15 +54,17 @@ func swing(history []Sample, limit site.Watts) (swing, bound site.Watts) {
 		}
 		low, high = min(low, s.Draw), max(high, s.Draw)
 		leastCap, mostCap = min(leastCap, s.ordered), max(mostCap, s.ordered, s.Cap)
-		squares, startSquares = max(squares, s.load.squares, noiseShare*noiseShare*s.load.spans), max(startSquares, s.load.startSquares)
+		squares, startSquares = max(squares, s.load.squares), max(startSquares, s.load.startSquares)
+		noise = max(noise, noiseShare*noiseShare*s.load.spans)
 		leastPeak = min(leastPeak, s.load.peak)
 		fall = max(fall, s.load.peak-leastPeak)
 	}
 	if started {
 		squares = max(squares, startSquares)
 	}
-	if bound = limit; bound == 0 {
-		bound = site.Watts(max(swingUnits*math.Sqrt(squares), driftShare*float64(high)))
+	budget = site.Watts(level.Budget(limit, squares))
+	if bound = budget; limit == 0 {
+		bound = max(budget, site.Watts(level.Budget(0, noise)), site.Watts(driftShare*float64(high)))
 	}
-	return high - low, bound + fall + mostCap - leastCap
+	return high - low, budget, bound + fall + mostCap - leastCap
 }

@@ -64,8 +64,9 @@ type Plan struct {
 type Report struct {
 	liveplant.Readout
 	Standings map[site.ControllerID]controllerd.Standing
-	Lock      int         // a controller asks for this many clusters
-	Exits     []ExitError // of processes that nobody ended
+	Lock      int           // a controller asks for this many clusters
+	StallFor  time.Duration // or for the jobs to stall this long
+	Exits     []ExitError   // of processes that nobody ended
 }
 
 // ServeMachine is the whole of a plant's process: it serves its parent, and then

@@ -172,7 +172,7 @@ func (m *Machine) StartController(rig controllerd.Rig, _ *None) error {
 	go child.Each(p.link, func(news *controllerd.RigNews) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.report.Lock = max(m.report.Lock, news.Lock)
+		m.report.Lock, m.report.StallFor = max(m.report.Lock, news.Lock), max(m.report.StallFor, news.Stall)
 		if news.Standing != nil {
 			if m.report.Standings == nil {
 				m.report.Standings = map[site.ControllerID]controllerd.Standing{}

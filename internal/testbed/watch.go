@@ -73,6 +73,9 @@ func (s *Site) watch(ctx context.Context, i int) {
 		if err == nil && report.Lock > 0 {
 			err = s.Act(Act{Do: scenario.Lock, Clusters: report.Lock})
 		}
+		if err == nil && report.StallFor > 0 {
+			err = s.Act(Act{Do: scenario.Stall, Until: s.Now() + report.StallFor})
+		}
 		if err != nil {
 			select {
 			case s.Failed <- err:

@@ -16,7 +16,7 @@ import (
 var welcomeText = template.Must(template.New("").Parse(`splay is up{{if .Resumed}} again{{end}}: {{.Site.Controllers}} controllers{{with .Allocators}}, {{.}} allocators{{end}} and {{.Site.Nodes}} nodes, each a real process, with {{.GPUs}} simulated
 accelerators{{if not .Resumed}} under a cap of {{.Cap}}{{end}}. State and logs are in {{.Dir}}.
 
-Open the dashboard, and press "Throw the fleet into step":
+Open the dashboard, and press "Throw the fleet into step" or "Stall every job":
 
   {{.Link}}
 
@@ -25,6 +25,7 @@ Or, in another terminal:
   {{.Splay}} status
   {{.Splay}} submit --gpus 8 --dir /tmp --wait -- sh -c 'echo hello from rank $NODE_RANK'
   {{.Splay}} lock && {{.Splay}} coherence --watch    # throw the fleet into step, and see it scatter
+  {{.Splay}} stall && {{.Splay}} status --watch      # stop every job for 20 s, and see ballast hold the draw up
 
   curl --cacert {{.CA}} -H "Authorization: Bearer $(cat {{.Token}})" \
     -H 'Content-Type: application/json' -d '{"spec": {"gpus": 8, "simulated": {"work_s": 10}}}' \

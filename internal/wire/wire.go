@@ -110,6 +110,8 @@ type Report struct {
 	Trail       rhythm.Trail // ends at At
 	// Predicted reports that the node sets the job's limit ahead of its edges.
 	Predicted bool
+	// Speed is the job's estimated speed under Limit, as a part of its speed with no limit; 0 if unknown.
+	Speed float32
 }
 
 // Meter is the energy that one task's accelerators have used.

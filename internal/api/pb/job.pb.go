@@ -661,8 +661,10 @@ type Rhythm struct {
 	Level float64 `protobuf:"fixed64,8,opt,name=level,proto3" json:"level,omitempty"`
 	// Whether its first node saw it computing at each of the latest steps, steady or
 	// not. The oldest is first, and the last is age_s old.
-	Computing     []bool  `protobuf:"varint,9,rep,packed,name=computing,proto3" json:"computing,omitempty"`
-	StepS         float64 `protobuf:"fixed64,10,opt,name=step_s,json=stepS,proto3" json:"step_s,omitempty"`
+	Computing []bool  `protobuf:"varint,9,rep,packed,name=computing,proto3" json:"computing,omitempty"`
+	StepS     float64 `protobuf:"fixed64,10,opt,name=step_s,json=stepS,proto3" json:"step_s,omitempty"`
+	// Its speed under that limit, as a part of its speed with none, as its first node estimates it. 0 if unknown.
+	Speed         float64 `protobuf:"fixed64,11,opt,name=speed,proto3" json:"speed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +765,13 @@ func (x *Rhythm) GetComputing() []bool {
 func (x *Rhythm) GetStepS() float64 {
 	if x != nil {
 		return x.StepS
+	}
+	return 0
+}
+
+func (x *Rhythm) GetSpeed() float64 {
+	if x != nil {
+		return x.Speed
 	}
 	return 0
 }
@@ -2361,7 +2370,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x04gpus\x18\x04 \x03(\rR\x04gpus\"G\n" +
 	"\x05Event\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xf3\x01\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\x89\x02\n" +
 	"\x06Rhythm\x12\x13\n" +
 	"\x05age_s\x18\x01 \x01(\x01R\x04ageS\x12\x14\n" +
 	"\x05known\x18\x02 \x01(\bR\x05known\x12\x19\n" +
@@ -2373,7 +2382,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x05level\x18\b \x01(\x01R\x05level\x12\x1c\n" +
 	"\tcomputing\x18\t \x03(\bR\tcomputing\x12\x15\n" +
 	"\x06step_s\x18\n" +
-	" \x01(\x01R\x05stepS\"\x8e\x01\n" +
+	" \x01(\x01R\x05stepS\x12\x14\n" +
+	"\x05speed\x18\v \x01(\x01R\x05speed\"\x8e\x01\n" +
 	"\x06Offset\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\rR\x03seq\x12\x17\n" +

@@ -567,7 +567,9 @@ type ListNodesRequest struct {
 	PageSize  uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Ask those who serve the nodes for their agents' versions.
-	Probe         bool `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
+	Probe bool `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
+	// List only the nodes that have an accelerator out of service.
+	OutOfService  bool `protobuf:"varint,6,opt,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +635,13 @@ func (x *ListNodesRequest) GetPageToken() string {
 func (x *ListNodesRequest) GetProbe() bool {
 	if x != nil {
 		return x.Probe
+	}
+	return false
+}
+
+func (x *ListNodesRequest) GetOutOfService() bool {
+	if x != nil {
+		return x.OutOfService
 	}
 	return false
 }
@@ -1340,14 +1349,15 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"badSensors\x12\x1d\n" +
 	"\n" +
 	"bad_limits\x18\v \x03(\rR\tbadLimitsB\b\n" +
-	"\x06_age_s\"\xb1\x01\n" +
+	"\x06_age_s\"\xd7\x01\n" +
 	"\x10ListNodesRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\x12\x14\n" +
-	"\x05probe\x18\x05 \x01(\bR\x05probe\"\x94\x01\n" +
+	"\x05probe\x18\x05 \x01(\bR\x05probe\x12$\n" +
+	"\x0eout_of_service\x18\x06 \x01(\bR\foutOfService\"\x94\x01\n" +
 	"\x11ListNodesResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12$\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x0e.splay.v1.NodeR\x05nodes\x12&\n" +

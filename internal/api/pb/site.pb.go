@@ -107,7 +107,14 @@ type GetSiteResponse struct {
 	// The operator's limit on the swing; 0 for 3 U.
 	SwingBudgetW float64 `protobuf:"fixed64,19,opt,name=swing_budget_w,json=swingBudgetW,proto3" json:"swing_budget_w,omitempty"`
 	// Whether power may be burnt to hold the draw up.
-	Ballast       bool `protobuf:"varint,20,opt,name=ballast,proto3" json:"ballast,omitempty"`
+	Ballast bool `protobuf:"varint,20,opt,name=ballast,proto3" json:"ballast,omitempty"`
+	// The accelerators that cannot burn ballast, whether or not it is allowed.
+	GpusWithoutBallast uint32 `protobuf:"varint,21,opt,name=gpus_without_ballast,json=gpusWithoutBallast,proto3" json:"gpus_without_ballast,omitempty"`
+	// Those that hang, fail or ignore their limit.
+	GpusOutOfService uint32 `protobuf:"varint,22,opt,name=gpus_out_of_service,json=gpusOutOfService,proto3" json:"gpus_out_of_service,omitempty"`
+	// The operator's alert levels: for the change of the draw in one second (0 for none), and in a band (unset for none).
+	SecondLimitW  float64 `protobuf:"fixed64,23,opt,name=second_limit_w,json=secondLimitW,proto3" json:"second_limit_w,omitempty"`
+	Band          *Band   `protobuf:"bytes,24,opt,name=band,proto3" json:"band,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +289,34 @@ func (x *GetSiteResponse) GetBallast() bool {
 	return false
 }
 
+func (x *GetSiteResponse) GetGpusWithoutBallast() uint32 {
+	if x != nil {
+		return x.GpusWithoutBallast
+	}
+	return 0
+}
+
+func (x *GetSiteResponse) GetGpusOutOfService() uint32 {
+	if x != nil {
+		return x.GpusOutOfService
+	}
+	return 0
+}
+
+func (x *GetSiteResponse) GetSecondLimitW() float64 {
+	if x != nil {
+		return x.SecondLimitW
+	}
+	return 0
+}
+
+func (x *GetSiteResponse) GetBand() *Band {
+	if x != nil {
+		return x.Band
+	}
+	return nil
+}
+
 type Telemetry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the oldest feeder's latest report.
@@ -312,8 +347,27 @@ type Telemetry struct {
 	CapHistoryW        []float64 `protobuf:"fixed64,15,rep,packed,name=cap_history_w,json=capHistoryW,proto3" json:"cap_history_w,omitempty"`
 	SwingHistoryW      []float64 `protobuf:"fixed64,16,rep,packed,name=swing_history_w,json=swingHistoryW,proto3" json:"swing_history_w,omitempty"`
 	SwingBoundHistoryW []float64 `protobuf:"fixed64,17,rep,packed,name=swing_bound_history_w,json=swingBoundHistoryW,proto3" json:"swing_bound_history_w,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The budget that starts and limits are paced by, at its widest in the last 60 s. It is
+	// a grid operator's "MW a minute". swing_bound_w is this plus the allowances.
+	SwingBudgetW float64 `protobuf:"fixed64,18,opt,name=swing_budget_w,json=swingBudgetW,proto3" json:"swing_budget_w,omitempty"`
+	// The greatest change of the draw within one second, and the highest draw, in the last 60 s.
+	SteepestSecondW float64 `protobuf:"fixed64,19,opt,name=steepest_second_w,json=steepestSecondW,proto3" json:"steepest_second_w,omitempty"`
+	PeakDrawW       float64 `protobuf:"fixed64,20,opt,name=peak_draw_w,json=peakDrawW,proto3" json:"peak_draw_w,omitempty"`
+	// The amplitude of the strongest oscillation in the operator's band in the last 60 s.
+	// Unset if no band is named, and for a leader's first 10 s.
+	BandAmplitudeW *float64 `protobuf:"fixed64,21,opt,name=band_amplitude_w,json=bandAmplitudeW,proto3,oneof" json:"band_amplitude_w,omitempty"`
+	// The part of draw_w that does no work, and the same at each sample. It is billed to no job.
+	BallastW        float64   `protobuf:"fixed64,22,opt,name=ballast_w,json=ballastW,proto3" json:"ballast_w,omitempty"`
+	BallastHistoryW []float64 `protobuf:"fixed64,23,rep,packed,name=ballast_history_w,json=ballastHistoryW,proto3" json:"ballast_history_w,omitempty"`
+	// The energy of ballast since this leader took over.
+	BallastJ float64 `protobuf:"fixed64,24,opt,name=ballast_j,json=ballastJ,proto3" json:"ballast_j,omitempty"`
+	// By how much the accelerators' limits may now exceed the grants, on the strength of the surge rating.
+	SurgeReliedW float64 `protobuf:"fixed64,25,opt,name=surge_relied_w,json=surgeReliedW,proto3" json:"surge_relied_w,omitempty"`
+	// The most of the site's surge rating that the measured draw used in the last 60 s, in
+	// height or in energy; 1 is all of it. 0 with no rating.
+	SurgeUsed     float64 `protobuf:"fixed64,26,opt,name=surge_used,json=surgeUsed,proto3" json:"surge_used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Telemetry) Reset() {
@@ -463,6 +517,69 @@ func (x *Telemetry) GetSwingBoundHistoryW() []float64 {
 		return x.SwingBoundHistoryW
 	}
 	return nil
+}
+
+func (x *Telemetry) GetSwingBudgetW() float64 {
+	if x != nil {
+		return x.SwingBudgetW
+	}
+	return 0
+}
+
+func (x *Telemetry) GetSteepestSecondW() float64 {
+	if x != nil {
+		return x.SteepestSecondW
+	}
+	return 0
+}
+
+func (x *Telemetry) GetPeakDrawW() float64 {
+	if x != nil {
+		return x.PeakDrawW
+	}
+	return 0
+}
+
+func (x *Telemetry) GetBandAmplitudeW() float64 {
+	if x != nil && x.BandAmplitudeW != nil {
+		return *x.BandAmplitudeW
+	}
+	return 0
+}
+
+func (x *Telemetry) GetBallastW() float64 {
+	if x != nil {
+		return x.BallastW
+	}
+	return 0
+}
+
+func (x *Telemetry) GetBallastHistoryW() []float64 {
+	if x != nil {
+		return x.BallastHistoryW
+	}
+	return nil
+}
+
+func (x *Telemetry) GetBallastJ() float64 {
+	if x != nil {
+		return x.BallastJ
+	}
+	return 0
+}
+
+func (x *Telemetry) GetSurgeReliedW() float64 {
+	if x != nil {
+		return x.SurgeReliedW
+	}
+	return 0
+}
+
+func (x *Telemetry) GetSurgeUsed() float64 {
+	if x != nil {
+		return x.SurgeUsed
+	}
+	return 0
 }
 
 type Feeder struct {
@@ -1187,19 +1304,84 @@ func (x *Surge) GetSeconds() float64 {
 	return 0
 }
 
+// Band is a range of frequencies, within 0.02 to 5 Hz, in which no oscillation of the
+// site's draw should have an amplitude over limit_w.
+type Band struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LowHz         float64                `protobuf:"fixed64,1,opt,name=low_hz,json=lowHz,proto3" json:"low_hz,omitempty"`
+	HighHz        float64                `protobuf:"fixed64,2,opt,name=high_hz,json=highHz,proto3" json:"high_hz,omitempty"`
+	LimitW        float64                `protobuf:"fixed64,3,opt,name=limit_w,json=limitW,proto3" json:"limit_w,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Band) Reset() {
+	*x = Band{}
+	mi := &file_splay_v1_site_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Band) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Band) ProtoMessage() {}
+
+func (x *Band) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_site_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Band.ProtoReflect.Descriptor instead.
+func (*Band) Descriptor() ([]byte, []int) {
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Band) GetLowHz() float64 {
+	if x != nil {
+		return x.LowHz
+	}
+	return 0
+}
+
+func (x *Band) GetHighHz() float64 {
+	if x != nil {
+		return x.HighHz
+	}
+	return 0
+}
+
+func (x *Band) GetLimitW() float64 {
+	if x != nil {
+		return x.LimitW
+	}
+	return 0
+}
+
 // A field that is unset stays as it is.
 type SetSwingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The most that the site's draw may move within 60 s; 0 for 3 U.
-	BudgetW       *float64 `protobuf:"fixed64,1,opt,name=budget_w,json=budgetW,proto3,oneof" json:"budget_w,omitempty"`
-	Ballast       *bool    `protobuf:"varint,2,opt,name=ballast,proto3,oneof" json:"ballast,omitempty"`
+	BudgetW *float64 `protobuf:"fixed64,1,opt,name=budget_w,json=budgetW,proto3,oneof" json:"budget_w,omitempty"`
+	Ballast *bool    `protobuf:"varint,2,opt,name=ballast,proto3,oneof" json:"ballast,omitempty"`
+	// These two are measured and alerted on, and not enforced. 0, or an empty band, removes one.
+	SecondLimitW  *float64 `protobuf:"fixed64,3,opt,name=second_limit_w,json=secondLimitW,proto3,oneof" json:"second_limit_w,omitempty"`
+	Band          *Band    `protobuf:"bytes,4,opt,name=band,proto3" json:"band,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetSwingRequest) Reset() {
 	*x = SetSwingRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[11]
+	mi := &file_splay_v1_site_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1393,7 @@ func (x *SetSwingRequest) String() string {
 func (*SetSwingRequest) ProtoMessage() {}
 
 func (x *SetSwingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[11]
+	mi := &file_splay_v1_site_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1406,7 @@ func (x *SetSwingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwingRequest.ProtoReflect.Descriptor instead.
 func (*SetSwingRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{11}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetSwingRequest) GetBudgetW() float64 {
@@ -1241,6 +1423,20 @@ func (x *SetSwingRequest) GetBallast() bool {
 	return false
 }
 
+func (x *SetSwingRequest) GetSecondLimitW() float64 {
+	if x != nil && x.SecondLimitW != nil {
+		return *x.SecondLimitW
+	}
+	return 0
+}
+
+func (x *SetSwingRequest) GetBand() *Band {
+	if x != nil {
+		return x.Band
+	}
+	return nil
+}
+
 type SetSwingResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1249,7 +1445,7 @@ type SetSwingResponse struct {
 
 func (x *SetSwingResponse) Reset() {
 	*x = SetSwingResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[12]
+	mi := &file_splay_v1_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1457,7 @@ func (x *SetSwingResponse) String() string {
 func (*SetSwingResponse) ProtoMessage() {}
 
 func (x *SetSwingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[12]
+	mi := &file_splay_v1_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1470,7 @@ func (x *SetSwingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwingResponse.ProtoReflect.Descriptor instead.
 func (*SetSwingResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{12}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{13}
 }
 
 type SetCapRequest struct {
@@ -1294,7 +1490,7 @@ type SetCapRequest struct {
 
 func (x *SetCapRequest) Reset() {
 	*x = SetCapRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[13]
+	mi := &file_splay_v1_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1502,7 @@ func (x *SetCapRequest) String() string {
 func (*SetCapRequest) ProtoMessage() {}
 
 func (x *SetCapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[13]
+	mi := &file_splay_v1_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1515,7 @@ func (x *SetCapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCapRequest.ProtoReflect.Descriptor instead.
 func (*SetCapRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{13}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetCapRequest) GetCapW() float64 {
@@ -1371,7 +1567,7 @@ type SetCapResponse struct {
 
 func (x *SetCapResponse) Reset() {
 	*x = SetCapResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[14]
+	mi := &file_splay_v1_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1579,7 @@ func (x *SetCapResponse) String() string {
 func (*SetCapResponse) ProtoMessage() {}
 
 func (x *SetCapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[14]
+	mi := &file_splay_v1_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1592,7 @@ func (x *SetCapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCapResponse.ProtoReflect.Descriptor instead.
 func (*SetCapResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{14}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetCapResponse) GetInForce() bool {
@@ -1429,7 +1625,7 @@ type ListCapChangesRequest struct {
 
 func (x *ListCapChangesRequest) Reset() {
 	*x = ListCapChangesRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[15]
+	mi := &file_splay_v1_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1637,7 @@ func (x *ListCapChangesRequest) String() string {
 func (*ListCapChangesRequest) ProtoMessage() {}
 
 func (x *ListCapChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[15]
+	mi := &file_splay_v1_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1650,7 @@ func (x *ListCapChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCapChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListCapChangesRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{15}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListCapChangesRequest) GetConsistency() Consistency {
@@ -1475,7 +1671,7 @@ type ListCapChangesResponse struct {
 
 func (x *ListCapChangesResponse) Reset() {
 	*x = ListCapChangesResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[16]
+	mi := &file_splay_v1_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1683,7 @@ func (x *ListCapChangesResponse) String() string {
 func (*ListCapChangesResponse) ProtoMessage() {}
 
 func (x *ListCapChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[16]
+	mi := &file_splay_v1_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1696,7 @@ func (x *ListCapChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCapChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListCapChangesResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{16}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListCapChangesResponse) GetFreshness() *Freshness {
@@ -1533,7 +1729,7 @@ type CapChange struct {
 
 func (x *CapChange) Reset() {
 	*x = CapChange{}
-	mi := &file_splay_v1_site_proto_msgTypes[17]
+	mi := &file_splay_v1_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1741,7 @@ func (x *CapChange) String() string {
 func (*CapChange) ProtoMessage() {}
 
 func (x *CapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[17]
+	mi := &file_splay_v1_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1754,7 @@ func (x *CapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapChange.ProtoReflect.Descriptor instead.
 func (*CapChange) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{17}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CapChange) GetAt() *timestamppb.Timestamp {
@@ -1620,7 +1816,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[18]
+	mi := &file_splay_v1_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1828,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[18]
+	mi := &file_splay_v1_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1841,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{18}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LockRequest) GetClusters() uint32 {
@@ -1663,7 +1859,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[19]
+	mi := &file_splay_v1_site_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1871,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[19]
+	mi := &file_splay_v1_site_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1884,88 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{19}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{20}
+}
+
+type StallRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For how long, from 1 to 600; 20 if unset.
+	Seconds       float64 `protobuf:"fixed64,1,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StallRequest) Reset() {
+	*x = StallRequest{}
+	mi := &file_splay_v1_site_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StallRequest) ProtoMessage() {}
+
+func (x *StallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_site_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StallRequest.ProtoReflect.Descriptor instead.
+func (*StallRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *StallRequest) GetSeconds() float64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+type StallResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StallResponse) Reset() {
+	*x = StallResponse{}
+	mi := &file_splay_v1_site_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StallResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StallResponse) ProtoMessage() {}
+
+func (x *StallResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_site_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StallResponse.ProtoReflect.Descriptor instead.
+func (*StallResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{22}
 }
 
 var File_splay_v1_site_proto protoreflect.FileDescriptor
@@ -1698,7 +1975,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"f\n" +
 	"\x0eGetSiteRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x1b\n" +
-	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xb0\x05\n" +
+	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xdb\x06\n" +
 	"\x0fGetSiteResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x13\n" +
 	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\x12#\n" +
@@ -1723,7 +2000,11 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x05surge\x18\x11 \x01(\v2\x0f.splay.v1.SurgeR\x05surge\x125\n" +
 	"\x0esurge_in_force\x18\x12 \x01(\v2\x0f.splay.v1.SurgeR\fsurgeInForce\x12$\n" +
 	"\x0eswing_budget_w\x18\x13 \x01(\x01R\fswingBudgetW\x12\x18\n" +
-	"\aballast\x18\x14 \x01(\bR\aballast\"\xca\x04\n" +
+	"\aballast\x18\x14 \x01(\bR\aballast\x120\n" +
+	"\x14gpus_without_ballast\x18\x15 \x01(\rR\x12gpusWithoutBallast\x12-\n" +
+	"\x13gpus_out_of_service\x18\x16 \x01(\rR\x10gpusOutOfService\x12$\n" +
+	"\x0esecond_limit_w\x18\x17 \x01(\x01R\fsecondLimitW\x12\"\n" +
+	"\x04band\x18\x18 \x01(\v2\x0e.splay.v1.BandR\x04band\"\xab\a\n" +
 	"\tTelemetry\x12\x13\n" +
 	"\x05age_s\x18\x01 \x01(\x01R\x04ageS\x12\x15\n" +
 	"\x06draw_w\x18\x02 \x01(\x01R\x05drawW\x12\x1b\n" +
@@ -1744,8 +2025,19 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"returned_s\x18\x0e \x01(\x01H\x00R\treturnedS\x88\x01\x01\x12\"\n" +
 	"\rcap_history_w\x18\x0f \x03(\x01R\vcapHistoryW\x12&\n" +
 	"\x0fswing_history_w\x18\x10 \x03(\x01R\rswingHistoryW\x121\n" +
-	"\x15swing_bound_history_w\x18\x11 \x03(\x01R\x12swingBoundHistoryWB\r\n" +
-	"\v_returned_s\"\xbe\x03\n" +
+	"\x15swing_bound_history_w\x18\x11 \x03(\x01R\x12swingBoundHistoryW\x12$\n" +
+	"\x0eswing_budget_w\x18\x12 \x01(\x01R\fswingBudgetW\x12*\n" +
+	"\x11steepest_second_w\x18\x13 \x01(\x01R\x0fsteepestSecondW\x12\x1e\n" +
+	"\vpeak_draw_w\x18\x14 \x01(\x01R\tpeakDrawW\x12-\n" +
+	"\x10band_amplitude_w\x18\x15 \x01(\x01H\x01R\x0ebandAmplitudeW\x88\x01\x01\x12\x1b\n" +
+	"\tballast_w\x18\x16 \x01(\x01R\bballastW\x12*\n" +
+	"\x11ballast_history_w\x18\x17 \x03(\x01R\x0fballastHistoryW\x12\x1b\n" +
+	"\tballast_j\x18\x18 \x01(\x01R\bballastJ\x12$\n" +
+	"\x0esurge_relied_w\x18\x19 \x01(\x01R\fsurgeReliedW\x12\x1d\n" +
+	"\n" +
+	"surge_used\x18\x1a \x01(\x01R\tsurgeUsedB\r\n" +
+	"\v_returned_sB\x13\n" +
+	"\x11_band_amplitude_w\"\xbe\x03\n" +
 	"\x06Feeder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x13\n" +
 	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\x12\x19\n" +
@@ -1815,13 +2107,20 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\tcorrected\x18\b \x01(\x01R\tcorrected\"7\n" +
 	"\x05Surge\x12\x14\n" +
 	"\x05ratio\x18\x01 \x01(\x01R\x05ratio\x12\x18\n" +
-	"\aseconds\x18\x02 \x01(\x01R\aseconds\"i\n" +
+	"\aseconds\x18\x02 \x01(\x01R\aseconds\"O\n" +
+	"\x04Band\x12\x15\n" +
+	"\x06low_hz\x18\x01 \x01(\x01R\x05lowHz\x12\x17\n" +
+	"\ahigh_hz\x18\x02 \x01(\x01R\x06highHz\x12\x17\n" +
+	"\alimit_w\x18\x03 \x01(\x01R\x06limitW\"\xcb\x01\n" +
 	"\x0fSetSwingRequest\x12\x1e\n" +
 	"\bbudget_w\x18\x01 \x01(\x01H\x00R\abudgetW\x88\x01\x01\x12\x1d\n" +
-	"\aballast\x18\x02 \x01(\bH\x01R\aballast\x88\x01\x01B\v\n" +
+	"\aballast\x18\x02 \x01(\bH\x01R\aballast\x88\x01\x01\x12)\n" +
+	"\x0esecond_limit_w\x18\x03 \x01(\x01H\x02R\fsecondLimitW\x88\x01\x01\x12\"\n" +
+	"\x04band\x18\x04 \x01(\v2\x0e.splay.v1.BandR\x04bandB\v\n" +
 	"\t_budget_wB\n" +
 	"\n" +
-	"\b_ballast\"\x12\n" +
+	"\b_ballastB\x11\n" +
+	"\x0f_second_limit_w\"\x12\n" +
 	"\x10SetSwingResponse\"\xb4\x01\n" +
 	"\rSetCapRequest\x12\x13\n" +
 	"\x05cap_w\x18\x01 \x01(\x01R\x04capW\x12\x1b\n" +
@@ -1850,7 +2149,10 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\a_feeder\")\n" +
 	"\vLockRequest\x12\x1a\n" +
 	"\bclusters\x18\x01 \x01(\rR\bclusters\"\x0e\n" +
-	"\fLockResponseB\x17Z\x15splay/internal/api/pbb\x06proto3"
+	"\fLockResponse\"(\n" +
+	"\fStallRequest\x12\x18\n" +
+	"\aseconds\x18\x01 \x01(\x01R\aseconds\"\x0f\n" +
+	"\rStallResponseB\x17Z\x15splay/internal/api/pbb\x06proto3"
 
 var (
 	file_splay_v1_site_proto_rawDescOnce sync.Once
@@ -1864,7 +2166,7 @@ func file_splay_v1_site_proto_rawDescGZIP() []byte {
 	return file_splay_v1_site_proto_rawDescData
 }
 
-var file_splay_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_splay_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_splay_v1_site_proto_goTypes = []any{
 	(*GetSiteRequest)(nil),         // 0: splay.v1.GetSiteRequest
 	(*GetSiteResponse)(nil),        // 1: splay.v1.GetSiteResponse
@@ -1877,44 +2179,49 @@ var file_splay_v1_site_proto_goTypes = []any{
 	(*Line)(nil),                   // 8: splay.v1.Line
 	(*Loop)(nil),                   // 9: splay.v1.Loop
 	(*Surge)(nil),                  // 10: splay.v1.Surge
-	(*SetSwingRequest)(nil),        // 11: splay.v1.SetSwingRequest
-	(*SetSwingResponse)(nil),       // 12: splay.v1.SetSwingResponse
-	(*SetCapRequest)(nil),          // 13: splay.v1.SetCapRequest
-	(*SetCapResponse)(nil),         // 14: splay.v1.SetCapResponse
-	(*ListCapChangesRequest)(nil),  // 15: splay.v1.ListCapChangesRequest
-	(*ListCapChangesResponse)(nil), // 16: splay.v1.ListCapChangesResponse
-	(*CapChange)(nil),              // 17: splay.v1.CapChange
-	(*LockRequest)(nil),            // 18: splay.v1.LockRequest
-	(*LockResponse)(nil),           // 19: splay.v1.LockResponse
-	(Consistency)(0),               // 20: splay.v1.Consistency
-	(*Freshness)(nil),              // 21: splay.v1.Freshness
-	(*timestamppb.Timestamp)(nil),  // 22: google.protobuf.Timestamp
+	(*Band)(nil),                   // 11: splay.v1.Band
+	(*SetSwingRequest)(nil),        // 12: splay.v1.SetSwingRequest
+	(*SetSwingResponse)(nil),       // 13: splay.v1.SetSwingResponse
+	(*SetCapRequest)(nil),          // 14: splay.v1.SetCapRequest
+	(*SetCapResponse)(nil),         // 15: splay.v1.SetCapResponse
+	(*ListCapChangesRequest)(nil),  // 16: splay.v1.ListCapChangesRequest
+	(*ListCapChangesResponse)(nil), // 17: splay.v1.ListCapChangesResponse
+	(*CapChange)(nil),              // 18: splay.v1.CapChange
+	(*LockRequest)(nil),            // 19: splay.v1.LockRequest
+	(*LockResponse)(nil),           // 20: splay.v1.LockResponse
+	(*StallRequest)(nil),           // 21: splay.v1.StallRequest
+	(*StallResponse)(nil),          // 22: splay.v1.StallResponse
+	(Consistency)(0),               // 23: splay.v1.Consistency
+	(*Freshness)(nil),              // 24: splay.v1.Freshness
+	(*timestamppb.Timestamp)(nil),  // 25: google.protobuf.Timestamp
 }
 var file_splay_v1_site_proto_depIdxs = []int32{
-	20, // 0: splay.v1.GetSiteRequest.consistency:type_name -> splay.v1.Consistency
-	21, // 1: splay.v1.GetSiteResponse.freshness:type_name -> splay.v1.Freshness
+	23, // 0: splay.v1.GetSiteRequest.consistency:type_name -> splay.v1.Consistency
+	24, // 1: splay.v1.GetSiteResponse.freshness:type_name -> splay.v1.Freshness
 	2,  // 2: splay.v1.GetSiteResponse.telemetry:type_name -> splay.v1.Telemetry
 	3,  // 3: splay.v1.GetSiteResponse.feeders:type_name -> splay.v1.Feeder
 	10, // 4: splay.v1.GetSiteResponse.surge:type_name -> splay.v1.Surge
 	10, // 5: splay.v1.GetSiteResponse.surge_in_force:type_name -> splay.v1.Surge
-	10, // 6: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
-	10, // 7: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
-	6,  // 8: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
-	7,  // 9: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
-	9,  // 10: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
-	8,  // 11: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
-	10, // 12: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
-	10, // 13: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
-	20, // 14: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
-	21, // 15: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
-	17, // 16: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
-	22, // 17: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
-	10, // 18: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	11, // 6: splay.v1.GetSiteResponse.band:type_name -> splay.v1.Band
+	10, // 7: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
+	10, // 8: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
+	6,  // 9: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
+	7,  // 10: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
+	9,  // 11: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
+	8,  // 12: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
+	11, // 13: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
+	10, // 14: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
+	10, // 15: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
+	23, // 16: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
+	24, // 17: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
+	18, // 18: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
+	25, // 19: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
+	10, // 20: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_site_proto_init() }
@@ -1925,16 +2232,16 @@ func file_splay_v1_site_proto_init() {
 	file_splay_v1_common_proto_init()
 	file_splay_v1_site_proto_msgTypes[2].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[3].OneofWrappers = []any{}
-	file_splay_v1_site_proto_msgTypes[11].OneofWrappers = []any{}
-	file_splay_v1_site_proto_msgTypes[13].OneofWrappers = []any{}
-	file_splay_v1_site_proto_msgTypes[17].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[12].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[14].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_site_proto_rawDesc), len(file_splay_v1_site_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

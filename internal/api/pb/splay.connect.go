@@ -75,6 +75,8 @@ const (
 	SplayListCapChangesProcedure = "/splay.v1.Splay/ListCapChanges"
 	// SplayLockProcedure is the procedure name of the Splay's Lock RPC.
 	SplayLockProcedure = "/splay.v1.Splay/Lock"
+	// SplayStallProcedure is the procedure name of the Splay's Stall RPC.
+	SplayStallProcedure = "/splay.v1.Splay/Stall"
 	// SplayListControllersProcedure is the procedure name of the Splay's ListControllers RPC.
 	SplayListControllersProcedure = "/splay.v1.Splay/ListControllers"
 	// SplayAddControllerProcedure is the procedure name of the Splay's AddController RPC.
@@ -304,6 +306,13 @@ var (
 			Procedure:  SplayLockProcedure,
 		}
 	})
+	splayStallSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("Stall"),
+			Procedure:  SplayStallProcedure,
+		}
+	})
 	splayListControllersSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType:       connect.StreamTypeUnary,
@@ -463,12 +472,14 @@ type SplayClient interface {
 	GetCoherence(context.Context, *GetCoherenceRequest) (*GetCoherenceResponse, error)
 	// SetCap orders a cap, and waits a few seconds for it to be in force.
 	SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error)
-	// SetSwing sets the swing budget, and whether ballast is allowed.
+	// SetSwing sets the swing budget, whether ballast is allowed, and the alert levels.
 	SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error)
 	// ListCapChanges says who changed the caps.
 	ListCapChanges(context.Context, *ListCapChangesRequest) (*ListCapChangesResponse, error)
 	// Lock throws a simulated fleet into step.
 	Lock(context.Context, *LockRequest) (*LockResponse, error)
+	// Stall stops every job of a simulated fleet at its next exchange, as a failed file system would.
+	Stall(context.Context, *StallRequest) (*StallResponse, error)
 	// ListControllers lists the cluster's members.
 	ListControllers(context.Context, *ListControllersRequest) (*ListControllersResponse, error)
 	// AddController adds a member.
@@ -575,12 +586,14 @@ type SplayHandler interface {
 	GetCoherence(context.Context, *GetCoherenceRequest) (*GetCoherenceResponse, error)
 	// SetCap orders a cap, and waits a few seconds for it to be in force.
 	SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error)
-	// SetSwing sets the swing budget, and whether ballast is allowed.
+	// SetSwing sets the swing budget, whether ballast is allowed, and the alert levels.
 	SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error)
 	// ListCapChanges says who changed the caps.
 	ListCapChanges(context.Context, *ListCapChangesRequest) (*ListCapChangesResponse, error)
 	// Lock throws a simulated fleet into step.
 	Lock(context.Context, *LockRequest) (*LockResponse, error)
+	// Stall stops every job of a simulated fleet at its next exchange, as a failed file system would.
+	Stall(context.Context, *StallRequest) (*StallResponse, error)
 	// ListControllers lists the cluster's members.
 	ListControllers(context.Context, *ListControllersRequest) (*ListControllersResponse, error)
 	// AddController adds a member.
@@ -643,6 +656,7 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splaySetSwingSpec(), Handler: adapter.setSwing},
 		connect.Method{Spec: splayListCapChangesSpec(), Handler: adapter.listCapChanges},
 		connect.Method{Spec: splayLockSpec(), Handler: adapter.lock},
+		connect.Method{Spec: splayStallSpec(), Handler: adapter.stall},
 		connect.Method{Spec: splayListControllersSpec(), Handler: adapter.listControllers},
 		connect.Method{Spec: splayAddControllerSpec(), Handler: adapter.addController},
 		connect.Method{Spec: splayRemoveControllerSpec(), Handler: adapter.removeController},
@@ -781,6 +795,10 @@ func (UnimplementedSplayHandler) ListCapChanges(context.Context, *ListCapChanges
 
 func (UnimplementedSplayHandler) Lock(context.Context, *LockRequest) (*LockResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.Lock is not implemented")
+}
+
+func (UnimplementedSplayHandler) Stall(context.Context, *StallRequest) (*StallResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.Stall is not implemented")
 }
 
 func (UnimplementedSplayHandler) ListControllers(context.Context, *ListControllersRequest) (*ListControllersResponse, error) {
@@ -1050,6 +1068,14 @@ func (c *splayClient) ListCapChanges(ctx context.Context, req *ListCapChangesReq
 func (c *splayClient) Lock(ctx context.Context, req *LockRequest) (*LockResponse, error) {
 	var res LockResponse
 	if err := c.client.CallUnary(ctx, splayLockSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) Stall(ctx context.Context, req *StallRequest) (*StallResponse, error) {
+	var res StallResponse
+	if err := c.client.CallUnary(ctx, splayStallSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1483,6 +1509,18 @@ func (h splayHandler) lock(ctx context.Context, _ connect.Spec, stream connect.S
 		return err
 	}
 	res, err := h.svc.Lock(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) stall(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req StallRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Stall(ctx, &req)
 	if err != nil {
 		return err
 	}

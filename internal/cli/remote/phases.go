@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -97,5 +98,20 @@ func lockCommand() *cobra.Command {
 			return err
 		}
 		return s.report(response, "the fleet is in step; see it scatter with `splay coherence --watch`")
+	})
+}
+
+func stallCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "stall", Short: "Stop every simulated job of `splay up` for a while, to watch ballast hold the draw up"}
+	length := cmd.Flags().Duration("for", 20*time.Second, "how long the jobs stop for, from 1s to 10m")
+	return action(cmd, func(ctx context.Context, s *session) error {
+		if *length <= 0 {
+			return wrong("--for: must be above 0")
+		}
+		response, err := s.Stall(ctx, &pb.StallRequest{Seconds: length.Seconds()})
+		if err != nil {
+			return err
+		}
+		return s.report(response, "every job is stalled for %v; see the draw with `splay status --watch`", *length)
 	})
 }

@@ -28,12 +28,10 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 	}
 	t.field("Cap", capInForce(site.GetCapW(), site.GetCapInForceW()))
 	t.field("Surge rating", surgeInForce(site.GetSurge(), site.GetSurgeInForce()))
-	t.field("Swing budget", swingPolicy(site))
+	t.field("Surge in use", surgeInUse(site))
 	if m := site.GetTelemetry(); m != nil {
 		t.field("Granted", fmt.Sprintf("%s, of which floors %s", watts(m.GetGrantedW()), watts(site.GetFloorsW())))
 		t.field("Draw", fmt.Sprintf("%s (%s old)", watts(m.GetDrawW()), seconds(m.GetAgeS())))
-		t.field("Swing", watts(m.GetSwingW())+" in the last minute; "+when(m.GetReturning(), "no bound applies while power is returning")+
-			when(!m.GetReturning(), "the bound is %s", watts(m.GetSwingBoundW())))
 		const stride = 5
 		var sampled []float64
 		for part := range slices.Chunk(m.GetDrawHistoryW(), stride) {
@@ -43,8 +41,10 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 	} else if site.GetNodes() > 0 {
 		t.field("Draw", "unknown: there is no telemetry from a leader")
 	}
+	swingFields(t, site)
 	t.field("Nodes", fmt.Sprint(site.GetNodes(), when(site.GetTelemetry() != nil, ", %d reporting", site.GetTelemetry().GetNodes())))
-	t.field("GPUs", fmt.Sprintf("%d, %d free%s", site.GetGpus(), site.GetFreeGpus(), when(site.GetDemo(), " (simulated)")))
+	t.field("GPUs", fmt.Sprintf("%d, %d free%s%s", site.GetGpus(), site.GetFreeGpus(),
+		when(site.GetGpusOutOfService() > 0, ", %d out of service", site.GetGpusOutOfService()), when(site.GetDemo(), " (simulated)")))
 	t.field("Jobs", fmt.Sprintf("%d running, %d queued%s", site.GetRunningJobs(), site.GetQueuedJobs(),
 		when(site.GetStoppingJobs() > 0, ", %d stopping", site.GetStoppingJobs())))
 	t.field("Leader", when(site.GetLeader() != 0, "controller %d", site.GetLeader())+when(site.GetLeader() == 0, "none; `splay controllers` says why, and whether `splay controllers trust-disk` is needed"))

@@ -53,6 +53,7 @@ type process struct {
 	faults faults
 	report func(Standing)
 	lock   func(ctx context.Context, clusters int) error
+	stall  func(ctx context.Context, length time.Duration) error
 
 	directory  *directory
 	roster     atomic.Pointer[datagram.Roster]
@@ -143,7 +144,7 @@ func (p *process) run(ctx context.Context) (err error) {
 
 // server returns the server of the API and of the other controllers' streams.
 func (p *process) server(ctx context.Context, identity *auth.Identity, leases *leasePlane) *http.Server {
-	handler := api.New(api.Config{ID: p.config.ID, Cluster: p.cluster, Identity: identity, Backend: p.control, Lock: p.lock, Log: slog.Default()})
+	handler := api.New(api.Config{ID: p.config.ID, Cluster: p.cluster, Identity: identity, Backend: p.control, Lock: p.lock, Stall: p.stall, Log: slog.Default()})
 	counter := func(name, help string, value *atomic.Uint64) {
 		handler.Registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) }))
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"splay/internal/daemon/child"
 	"splay/internal/daemon/clock"
@@ -25,6 +26,8 @@ type RigNews struct {
 	Standing *Standing
 	// Lock asks for the plant's jobs to be thrown into this many clusters.
 	Lock int
+	// Stall asks for them to be stopped for this long.
+	Stall time.Duration
 }
 
 // RunRig is the whole of a controller's or an allocator's process that a plant has started.
@@ -39,15 +42,17 @@ func RunRig(ctx context.Context) error {
 	if err := link.Receive(&rig); err != nil {
 		return fmt.Errorf("the controller's configuration: %w", err)
 	}
+	ask := func(news *RigNews) error {
+		if !link.Send(news) {
+			return errors.New("the plant is not listening")
+		}
+		return nil
+	}
 	p := &process{
 		config: &rig.Config, clock: rig.Clock,
 		report: func(standing Standing) { link.Send(&RigNews{Standing: &standing}) },
-		lock: func(_ context.Context, clusters int) error {
-			if !link.Send(&RigNews{Lock: max(clusters, 1)}) {
-				return errors.New("the plant is not listening")
-			}
-			return nil
-		},
+		lock:   func(_ context.Context, clusters int) error { return ask(&RigNews{Lock: max(clusters, 1)}) },
+		stall:  func(_ context.Context, length time.Duration) error { return ask(&RigNews{Stall: length}) },
 	}
 	p.faults.Store(rig.Conditions)
 	go child.Each(link, p.faults.Store)

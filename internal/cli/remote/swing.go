@@ -1,0 +1,175 @@
+package remote
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"splay/internal/api/pb"
+)
+
+// swingFields shows the operator's policy on the swing, each part beside what is measured.
+func swingFields(t table, site *pb.GetSiteResponse) {
+	m := site.GetTelemetry()
+	switch {
+	case site.GetSwingBudgetW() > 0:
+		t.field("Swing budget", watts(site.GetSwingBudgetW())+" a minute, as set with `splay swing set`")
+	case m.GetSwingBudgetW() > 0:
+		t.field("Swing budget", watts(m.GetSwingBudgetW())+" a minute (3 U, which follows the jobs)")
+	default:
+		t.field("Swing budget", "3 U a minute, which follows the jobs")
+	}
+	if m != nil {
+		swing, allowance := watts(m.GetSwingW())+" in the last minute", m.GetSwingBoundW()-m.GetSwingBudgetW()
+		switch {
+		case m.GetReturning():
+			swing += "; no bound applies while power is returning"
+		case allowance > 0:
+			swing += "; the bound is " + watts(m.GetSwingBoundW()) + ", with allowances for jobs that ended, changes of the cap and noise"
+		}
+		t.field("Swing", swing)
+	}
+	if limit := site.GetSecondLimitW(); m != nil || limit > 0 {
+		t.field("Steepest second", watched(m != nil, m.GetSteepestSecondW(), limit))
+	}
+	if band := site.GetBand(); band != nil {
+		t.field("Band", fmt.Sprintf("%g to %g Hz: amplitude %s", band.GetLowHz(), band.GetHighHz(),
+			watched(m != nil && m.BandAmplitudeW != nil, m.GetBandAmplitudeW(), band.GetLimitW())))
+	}
+	t.field("Ballast", ballastInUse(site))
+}
+
+// watched shows a measurement beside its alert level, if it has one.
+func watched(known bool, value, limit float64) string {
+	if !known {
+		return "not measured; the alert level is " + watts(limit)
+	}
+	return watts(value) + when(limit > 0, ", %sthe alert level of %s", when(value > limit, "OVER ")+when(value <= limit, "within "), watts(limit))
+}
+
+func ballastInUse(site *pb.GetSiteResponse) string {
+	m, without, all := site.GetTelemetry(), site.GetGpusWithoutBallast(), site.GetGpus()
+	text := "allowed"
+	if !site.GetBallast() {
+		text = "turned off (`splay swing ballast on` allows it)"
+	}
+	if m.GetBallastJ()+m.GetBallastW() > 0 {
+		text += fmt.Sprintf("; burning %s, and %s under this leader", watts(m.GetBallastW()), energy(m.GetBallastJ()))
+	}
+	if without > 0 {
+		return text + fmt.Sprintf("; %d of %d GPUs (%s) have none", without, all, percent(float64(without)/float64(all)))
+	}
+	return text + when(all > 0, "; every GPU has it")
+}
+
+func swingCommand() *cobra.Command {
+	cmd := view(&cobra.Command{Use: "swing", Short: "Show or set how far the site's draw may move in a minute"},
+		func(ctx context.Context, r reading) (*pb.GetSiteResponse, error) {
+			return r.GetSite(ctx, &pb.GetSiteRequest{Consistency: r.consistency})
+		}, func(out io.Writer, site *pb.GetSiteResponse) {
+			t := newTable(out)
+			swingFields(t, site)
+			t.Flush()
+		})
+	cmd.AddCommand(
+		action(&cobra.Command{
+			Use: "set WATTS", Short: "Set the swing budget, a grid operator's MW a minute; auto is 3 U, which follows the jobs",
+			Example: "  splay swing set 2MW\n  splay swing set auto", Args: cobra.RangeArgs(1, 2),
+		}, setSwing),
+		action(&cobra.Command{Use: "ballast on|off", Short: "Allow or forbid burning power to hold the draw up", Args: cobra.ExactArgs(1)}, setBallast),
+		action(&cobra.Command{
+			Use: "second WATTS|none", Short: "Set the change of the draw in one second at which to alert",
+			Example: "  splay swing second 500kW", Args: cobra.RangeArgs(1, 2),
+		}, setSecond),
+		action(&cobra.Command{
+			Use: "band LOW-HIGH WATTS|none", Short: "Name a band of frequencies in hertz, and the amplitude in it at which to alert",
+			Example: "  splay swing band 0.1-2Hz 200kW\n  splay swing band none", Args: cobra.RangeArgs(1, 4),
+		}, setBand),
+	)
+	return cmd
+}
+
+func setSwing(ctx context.Context, s *session) (err error) {
+	budget, shown := 0.0, "3 U"
+	if text := strings.Join(s.args, " "); text != "auto" {
+		if budget, err = ParseWatts(text); err != nil {
+			return wrong("swing: %w", err)
+		}
+		if shown = watts(budget); budget == 0 {
+			return wrong("swing: must be above 0; for 3 U, write auto")
+		}
+	}
+	response, err := s.SetSwing(ctx, &pb.SetSwingRequest{BudgetW: &budget})
+	if err != nil {
+		return err
+	}
+	return s.report(response, "swing budget: %s a minute", shown)
+}
+
+func setBallast(ctx context.Context, s *session) error {
+	allowed, known := map[string]bool{"on": true, "off": false}[s.args[0]]
+	if !known {
+		return wrong("ballast: %q is neither on nor off", s.args[0])
+	}
+	response, err := s.SetSwing(ctx, &pb.SetSwingRequest{Ballast: &allowed})
+	if err != nil {
+		return err
+	}
+	return s.report(response, "ballast is %sallowed", when(!allowed, "not "))
+}
+
+// alertLevel reads watts above 0.
+func alertLevel(text string) (float64, error) {
+	limit, err := ParseWatts(text)
+	if err != nil {
+		return 0, wrong("alert level: %w", err)
+	}
+	if limit == 0 {
+		return 0, wrong("alert level: must be above 0; to remove it, write none")
+	}
+	return limit, nil
+}
+
+func setSecond(ctx context.Context, s *session) (err error) {
+	limit, shown := 0.0, strings.Join(s.args, " ")
+	if shown != "none" {
+		if limit, err = alertLevel(shown); err != nil {
+			return err
+		}
+		shown = watts(limit)
+	}
+	response, err := s.SetSwing(ctx, &pb.SetSwingRequest{SecondLimitW: &limit})
+	if err != nil {
+		return err
+	}
+	return s.report(response, "alert level for the steepest second: %s", shown)
+}
+
+var bandForm = regexp.MustCompile(`(?i)^(\d*\.?\d+)(?:hz)?[-–](\d*\.?\d+)(?: ?hz)? (\d.*)$`)
+
+func setBand(ctx context.Context, s *session) (err error) {
+	band, shown := &pb.Band{}, strings.Join(s.args, " ")
+	if shown != "none" {
+		parts := bandForm.FindStringSubmatch(shown)
+		if parts == nil {
+			return wrong("band: %q is not a band: write two frequencies and an amplitude, as in 0.1-2Hz 200kW, or none", shown)
+		}
+		// One that is too large is infinite, which the controller refuses.
+		band.LowHz, _ = strconv.ParseFloat(parts[1], 64)
+		band.HighHz, _ = strconv.ParseFloat(parts[2], 64)
+		if band.LimitW, err = alertLevel(parts[3]); err != nil {
+			return err
+		}
+		shown = fmt.Sprintf("%g to %g Hz, with an alert at an amplitude of %s", band.GetLowHz(), band.GetHighHz(), watts(band.GetLimitW()))
+	}
+	response, err := s.SetSwing(ctx, &pb.SetSwingRequest{Band: band})
+	if err != nil {
+		return err
+	}
+	return s.report(response, "band: %s", shown)
+}
