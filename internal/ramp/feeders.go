@@ -53,7 +53,6 @@ func (f *feeders) observe(t *wire.Telemetry) {
 		sum.Offered += one.Offered * float64(one.Running)
 		f.sum.Draw += f.all[i].Draw
 		f.sum.Nodes += f.all[i].Nodes
-		sum.Highest += cmp.Or(one.Highest, one.Expected)
 		sum.Lowest += cmp.Or(one.Lowest, one.Expected)
 		sum.Running += one.Running
 		sum.Swings += one.Swings
@@ -69,6 +68,16 @@ func (f *feeders) observe(t *wire.Telemetry) {
 	if t.At.Sub(f.changed).Abs() > 2*moved {
 		f.draws.add(t.At, f.sum.Draw)
 	}
+}
+
+// extremes sums the feeders' own lowest and highest draws. While a feeder's nodes move,
+// both allocators report the whole feeder's, so only one of them counts.
+func (f *feeders) extremes(feeders int) (lowest, highest site.Watts) {
+	for feeder := range feeders {
+		own := f.of(site.FeederID(feeder)).Level
+		lowest, highest = lowest+cmp.Or(own.Lowest, own.Expected), highest+cmp.Or(own.Highest, own.Expected)
+	}
+	return lowest, highest
 }
 
 // of returns the telemetry of the allocator that serves the most of a feeder.

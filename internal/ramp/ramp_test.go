@@ -210,3 +210,20 @@ func TestTelemetryThatOvertakesOlderTelemetryLeavesEachFeederItsPart(t *testing.
 		}
 	}
 }
+
+func TestAFeederThatChangesAllocatorsWidensNoBand(t *testing.T) {
+	const feeders = 4
+	g, now := running(100*feeders), start
+	report := func(feeder site.FeederID, from site.ControllerID) {
+		g.Observe(&wire.Telemetry{From: from, Feeder: feeder, At: now, Nodes: 100, Draw: 1e6, Level: seen(100, 1, 1e6)})
+	}
+	for ; now < start.Add(time.Minute); now = now.Add(100 * time.Millisecond) {
+		for feeder := range site.FeederID(feeders) {
+			report(feeder, 1)
+		}
+	}
+	report(0, 2)
+	if s := g.Steering(now, feeders, 1e7)[1]; s.Over != 0 || s.Under != 0 {
+		t.Errorf("another feeder's band is widened by %v and %v", s.Over, s.Under)
+	}
+}

@@ -35,7 +35,8 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 	// Only chance can have kept the feeders' extremes apart, and only for as long as this leader has watched.
 	lowest, highest, watched := g.feeders.draws.extremes()
 	chance := 1.5 * float64(g.Unit()) * (math.Sqrt(float64(feeders)) - 1) * watched
-	under, over := min(float64(max(lowest-seen.Lowest, 0)), chance), min(float64(max(seen.Highest-highest, 0)), chance)
+	lows, highs := g.feeders.extremes(feeders)
+	under, over := min(float64(max(lowest-lows, 0)), chance), min(float64(max(highs-highest, 0)), chance)
 	steering := make([]level.Steering, feeders)
 	for feeder := range steering {
 		s, own := all, g.feeders.of(site.FeederID(feeder)).Level
