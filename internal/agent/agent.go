@@ -137,6 +137,7 @@ func (a *Agent) SetControllers(controllers []site.ControllerID) { a.holder.SetCo
 
 // step brings the limits and the requests up to date with what is known.
 func (a *Agent) step(now mono.Time) {
+	a.spend(now)
 	held, expiry := a.holder.Held(now)
 	switch {
 	case expiry <= now:
@@ -152,7 +153,7 @@ func (a *Agent) step(now mono.Time) {
 		}
 	}
 
-	a.account(now, held)
+	a.account(now)
 
 	a.next = mono.Never
 	for i := range a.tasks {

@@ -21,32 +21,50 @@ type bucket struct {
 	sizeJ float64
 	full  float64 // the part of sizeJ that is in it
 	at    mono.Time
-	// debtW is by how much the node has been drawing more than its grant since at.
-	debtW float64
-	// costliest is the most that the limits have lately cost, and counts until costliestUntil.
-	costliest      site.Watts
-	costliestUntil mono.Time
+	// drawW is what the node is charged above its floor since at.
+	drawW float64
+	// costliest is the most that the limits have cost in this span and in the one before.
+	// A span is as long as a reading can be old, and this one ends at spanEnd.
+	costliest [2]site.Watts
+	spanEnd   mono.Time
 }
 
-// account brings the bucket up to now, and sets the cover that it allows.
-func (a *Agent) account(now mono.Time, held site.Watts) {
-	b, surge, hw := &a.bucket, a.holder.Surge(), &a.hw
-	if b.sizeJ > 0 {
+const (
+	// noiseKept is how many standard deviations of noise a reading keeps above what the limits
+	// allow. If only the noise that errs low were kept, a node would be charged too little.
+	noiseKept = 3
+	// reserve is the part of a bucket that gives no credit. It is for the noise, whose sum
+	// wanders by v J² a second. Under a surcharge of μ W, the sum errs low by x J with a
+	// chance of exp(−2μx / v), and the surcharge makes that exp(−2 × sureness) for the reserve.
+	reserve, sureness = 0.1, 10
+)
+
+// spend brings the bucket up to now. It must come before every change of the grant.
+func (a *Agent) spend(now mono.Time) {
+	b := &a.bucket
+	if elapsed := now.Sub(b.at); b.sizeJ > 0 {
+		leased := min(max(a.expiry.Sub(b.at), 0), elapsed)
+		debtJ := b.drawW*min(elapsed, lease.Term).Seconds() - float64(a.held)*leased.Seconds()
 		// Nothing was measured in a long gap, so it can only have cost.
-		elapsed := now.Sub(b.at)
-		if b.full = min(b.full-b.debtW*min(elapsed, lease.Term).Seconds()/b.sizeJ, 1); elapsed > lease.Term {
-			b.full = min(b.full, 0)
+		if b.full = min(max(b.full-debtJ/b.sizeJ, 0), 1); elapsed > lease.Term {
+			b.full = 0
 		}
 	}
-	b.at, a.demand.Cover = now, level.Cover{}
+	b.at = now
+}
+
+// account takes the node's draw, and sets the cover that the bucket allows.
+func (a *Agent) account(now mono.Time) {
+	b, surge, hw := &a.bucket, a.holder.Surge(), &a.hw
+	a.demand.Cover = level.Cover{}
 	if surge.Rated() {
 		b.sizeJ = (surge.Ratio - 1) * surge.Duration.Seconds() * a.holder.FloorShare() * float64(hw.NodeFloor())
 		delay := hw.SensorLag + hw.SensorAverage + lease.Renewal + lease.Term
-		credit := min(max(b.full, 0)*b.sizeJ/(math.E*delay.Seconds()), float64(hw.NodePeak()))
+		credit := min(max(b.full-reserve, 0)*b.sizeJ/(math.E*delay.Seconds()), float64(hw.NodePeak()))
 		a.demand.Cover = level.Cover{Ratio: math.Nextafter32(float32(surge.Ratio-1), 0), Credit: site.Watts(credit)}
 	}
 	if b.sizeJ > 0 {
-		b.debtW = a.chargedDraw(now) - float64(hw.NodeFloor()+held)
+		b.drawW = a.chargedDraw(now) - float64(hw.NodeFloor())
 		a.holder.Charged(a.grantFor(a.status.Charged, 0))
 	}
 }
@@ -55,29 +73,34 @@ func (a *Agent) account(now mono.Time, held site.Watts) {
 // at its reading plus the sensors' stated error, or at its limit if it has no reading.
 func (a *Agent) chargedDraw(now mono.Time) float64 {
 	hw := &a.hw
-	idle := hw.Accelerators
+	idle, variance := hw.Accelerators, 0.0
 	burnt, _ := a.burner.burning(now)
-	watts := float64(hw.Base) + float64(burnt)*(1+hw.SensorError)
+	watts := float64(hw.Base) + float64(burnt)/(1-hw.SensorError)
 	for i := range a.tasks {
 		t, n := &a.tasks[i], a.demand.Claims[i].Accelerators
-		each := t.watts / (1 - min(hw.SensorError, 0.5))
+		each := t.watts / (1 - hw.SensorError)
 		if t.blind() || now.Sub(t.read) > 2*lease.Renewal {
 			each = float64(hw.Cost(hw.Peak))
+		} else {
+			variance += float64(n) * each * each * hw.SensorNoise * hw.SensorNoise
 		}
 		watts, idle = watts+float64(n)*each, idle-n
 	}
 	watts += float64(hw.Cost(site.Watts(idle) * max(a.demand.IdleLimit, hw.Floor)))
+	// One reading's noise lasts until the next.
+	surcharge := sureness * variance * max(lease.Renewal, hw.SensorAverage).Seconds() / (reserve * a.bucket.sizeJ)
 	// The limits bound it too, except for a reading of the time before they were lowered.
-	return min(watts, float64(hw.NodeFloor()+a.bucketBound(now)+a.sensors.excess))
+	return surcharge + min(watts, float64(hw.NodeFloor()+a.bucketBound(now)+a.sensors.excess)+noiseKept*math.Sqrt(variance))
 }
 
 // bucketBound returns the most that the limits have cost above the floor within the age of a reading.
 func (a *Agent) bucketBound(now mono.Time) site.Watts {
-	cost := max(a.status.Charged, a.ordered())
-	if cost >= a.bucket.costliest || now >= a.bucket.costliestUntil {
-		a.bucket.costliest, a.bucket.costliestUntil = cost, now.Add(a.hw.SensorLag+a.hw.SensorAverage+2*lease.Renewal)
+	b := &a.bucket
+	if now >= b.spanEnd {
+		b.costliest, b.spanEnd = [2]site.Watts{0, b.costliest[0]}, now.Add(a.hw.SensorLag+a.hw.SensorAverage+2*lease.Renewal)
 	}
-	return a.bucket.costliest
+	b.costliest[0] = max(b.costliest[0], a.status.Charged, a.ordered())
+	return max(b.costliest[0], b.costliest[1])
 }
 
 // grantFor returns the grant that covers limits, with a part of the relief left spare.

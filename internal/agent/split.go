@@ -159,6 +159,7 @@ func (a *Agent) handBack(now mono.Time) bool {
 	if free <= 0 || unanswered {
 		return false
 	}
+	a.spend(now)
 	a.holder.Return(free)
 	held, _ = a.holder.Held(now)
 	a.hold(held, expiry)

@@ -1,0 +1,53 @@
+package agent_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"splay/internal/site"
+	"splay/internal/wire"
+)
+
+// burningBench has a job that rests for half of every 2 s, under an offer of ballast.
+func burningBench(t *testing.T) *bench {
+	t.Helper()
+	b := newBench(0)
+	b.natural = func(since time.Duration) float64 { return []float64{1800, 400}[since/time.Second%2] }
+	b.surge, b.grant = site.Surge{}, 5600
+	b.run(t, 20*time.Second)
+	b.offer.Least = 0.5
+	return b
+}
+
+func TestBallastIsBilledToNoJob(t *testing.T) {
+	b := burningBench(t)
+	b.run(t, time.Minute)
+	b.ended = []wire.TaskStatus{{Job: 1, Attempt: 1, State: wire.TaskDone}}
+	used, burnt := b.jobJ, b.ballastJ
+	if b.run(t, time.Second); burnt < used/10 || math.Abs(float64(b.billedJ)-used) > burnt/5 {
+		t.Errorf("the job used %.0f J beside %.0f J of ballast, and was billed %d J", used, burnt, b.billedJ)
+	}
+}
+
+func TestBallastIsReportedAndEndsWithTheOffer(t *testing.T) {
+	b := burningBench(t)
+	if b.run(t, time.Minute); b.ballastJ == 0 || math.Abs(b.reportedJ-b.ballastJ) > b.ballastJ/5 {
+		t.Errorf("it burnt %.0f J, and reported %.0f J", b.ballastJ, b.reportedJ)
+	}
+	b.offer.Least = 0
+	if b.run(t, 2*time.Second); b.demand.Ballast != 0 || slices.Max(b.order.Least) != 0 {
+		t.Errorf("with none on offer it reports %v, and the least draws are %v", b.demand.Ballast, b.order.Least)
+	}
+}
+
+func TestBallastIsChargedToTheBucket(t *testing.T) {
+	b := newBench(0)
+	b.natural, b.grant = drawing(400), 0
+	b.run(t, 10*time.Second)
+	b.offer.Least = 1
+	if b.run(t, time.Minute); b.ballastJ == 0 {
+		t.Error("nothing was burnt")
+	}
+}
