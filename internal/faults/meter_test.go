@@ -20,7 +20,7 @@ type meter struct {
 	changes  [][]change      // by node
 	book     *lease.Book     // the newest applied anywhere
 	healed   *lease.Book     // that at the healing
-	most     []site.Watts    // that each feeder has leased since then
+	most     []site.Watts    // that each feeder's leases have covered since then
 	fullest  float64         // the highest part of the cap that was granted
 }
 
@@ -51,6 +51,7 @@ func (t *trial) startMeter() {
 		dark: make([]time.Duration, nodes), changes: make([][]change, nodes), book: &lease.Book{},
 		most: make([]site.Watts, t.scenario.Site.Feeders),
 	}
+	t.draws = draws{nodes: make([]nodeDraw, nodes), feeders: make([]debt, t.scenario.Site.Feeders)}
 	t.Held = t.checkGrant
 }
 
@@ -62,6 +63,7 @@ func (m *meter) record(node int, at time.Duration, watts site.Watts) {
 
 // closeUntil records that a node's lease has run out, if it has.
 func (t *trial) closeUntil(node int, at time.Duration) {
+	t.countGrant(node, at)
 	if last := &t.meter.held[node]; last.expiry > 0 && last.expiry <= at {
 		t.meter.record(node, last.expiry, 0)
 		t.tally["lapses"]++
@@ -103,7 +105,8 @@ func (t *trial) checkGrant(at time.Duration, node int, watts site.Watts, expiry 
 		}
 	}
 	if at > stormUntil+lease.Term {
-		m.most[id] = max(m.most[id], leased)
+		floors := m.book.Feeders[id].Floors
+		m.most[id] = max(m.most[id], surged(floors+leased, t.surgeOf(&m.book.Feeders[id]))-floors)
 	}
 	if charge := m.book.Feeders[id].Charge; leased > charge {
 		t.failf("feeder %d has leased %d W, and is charged %d W", id, leased, charge)
@@ -121,7 +124,7 @@ func (t *trial) followBook() {
 	}
 }
 
-// checkLimits requires the limits in the hardware to fit each node's grant, and so
+// checkLimits requires the limits in the hardware to fit what each node's grant covers, and so
 // a node without a lease to be at its floor. It also catches watts that exist twice
 // even when nobody happens to want the second lot.
 func (t *trial) checkLimits() {
@@ -141,13 +144,13 @@ func (t *trial) checkLimits() {
 		if now < m.excused[index] {
 			continue
 		}
-		if holds := max(m.held[index].at(now), m.orphaned[index].at(now)); raised > holds {
-			t.failf("node %d has its limits %d W above the floor, and holds %d W", index, raised, holds)
+		if covered := t.covered(index); raised > covered {
+			t.failf("node %d has its limits %d W above the floor, and its grant covers %d W", index, raised, covered)
 		}
 		total += raised
 	}
-	if total += t.scenario.Floors(); total > t.Cap() {
-		t.failf("limits of %d W exceed the cap of %d W", total, t.Cap())
+	if total += t.scenario.Floors(); total > surged(t.Cap(), m.book.SurgeInForce()) {
+		t.failf("limits of %d W exceed the cap of %d W, whose rating is %v", total, t.Cap(), m.book.SurgeInForce())
 	}
 }
 
@@ -208,6 +211,9 @@ func (t *trial) unpowered() string {
 
 // starved returns a feeder that has never since the healing given its jobs most of its share, or "".
 func (t *trial) starved() string {
+	if t.scenario.Accelerator.SensorError > 0.1 { // then nobody can tell what the jobs want
+		return ""
+	}
 	for id, feeder := range t.meter.book.Feeders {
 		wanted := min(feeder.Share, site.Watts(t.newest.State.Feeders()[id].Used)*(peak-floor))
 		if most := t.meter.most[id]; most < wanted*3/4 {

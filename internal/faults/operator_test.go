@@ -80,10 +80,14 @@ func (t *trial) key() string { return fmt.Sprint(t.random.Uint64()) }
 func (t *trial) setFeederCap(span time.Duration) {
 	id := t.scenario.Feeder(t.node())
 	watts := site.Watts(float64(t.meter.book.Feeders[id].Floors) * pick(t, 1, 1.05, 1.1))
-	order := func(watts site.Watts) state.Command {
-		return state.Command{SetCap: &state.SetCap{Watts: watts, Feeder: &id, Key: t.key()}}
+	order := func(watts site.Watts, surge site.Surge) state.Command {
+		return state.Command{SetCap: &state.SetCap{Watts: watts, Feeder: &id, Key: t.key(), Surge: surge}}
 	}
-	t.forAWhile(span, order(watts), func(state.Result) state.Command { return order(0) })
+	var surge site.Surge
+	if t.rated {
+		surge = pick(t, site.Surge{}, t.scenario.Rating(), site.Surge{Ratio: 1.1, Duration: time.Second})
+	}
+	t.forAWhile(span, order(watts, surge), func(state.Result) state.Command { return order(0, site.Surge{}) })
 }
 
 // enrol adds a node that never starts, whose floor must come out of the others' watts.

@@ -28,7 +28,17 @@ var mustHappen = []string{
 	"preemptions", "nodes fenced", "members of arrays acknowledged",
 }
 
-func TestSearch(t *testing.T) {
+// mustHappenIfRated is the same for the trials with a rating.
+var mustHappenIfRated = []string{
+	"lapses", "caps lowered", "ratings lowered", "ratings removed", "locks", "stalls",
+	"looks at a draw over the cap", "looks at a bucket half spent", "looks at ballast",
+}
+
+func TestSearch(t *testing.T) { search(t, false, mustHappen) }
+
+func TestRatedSearch(t *testing.T) { search(t, true, mustHappenIfRated) }
+
+func search(t *testing.T, rated bool, mustHappen []string) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // the live heap is tiny
 	var (
 		next, failures atomic.Int64
@@ -40,6 +50,7 @@ func TestSearch(t *testing.T) {
 		workers.Go(func() {
 			for n := next.Add(1) - 1; n < *seeds && failures.Load() < *enough; n = next.Add(1) - 1 {
 				trial := newTrial(*firstSeed + n)
+				trial.rated = rated
 				if err := trial.run(); err != nil {
 					failures.Add(1)
 					t.Errorf("seed %d: %v", *firstSeed+n, err)
@@ -54,7 +65,7 @@ func TestSearch(t *testing.T) {
 	}
 	workers.Wait()
 	if t.Failed() {
-		t.Fatalf("%d of %d failed; replay one with: go test ./internal/faults -run Search -seeds 1 -seed SEED -story", failures.Load(), total["trials"])
+		t.Fatalf("%d of %d failed; replay one with: go test ./internal/faults -run %s -seeds 1 -seed SEED -story", failures.Load(), total["trials"], t.Name())
 	}
 	for _, name := range slices.Sorted(maps.Keys(total)) {
 		t.Logf("%12d %s", total[name], name)

@@ -9,6 +9,7 @@ import (
 	"splay/internal/scenario"
 	"splay/internal/sim"
 	"splay/internal/site"
+	"splay/internal/state"
 )
 
 // storm is the faults in force.
@@ -70,6 +71,9 @@ func (t *trial) startStorm() {
 	s.cuts, s.slow, s.damaged = map[[2]sim.Process]int{}, map[[2]sim.Process]time.Duration{}, map[site.ControllerID]bool{}
 	t.Link = s.link
 	kinds := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return t.gentle && !f.gentle })
+	if t.rated {
+		t.every(pick(t, 700*ms, 2*time.Second, 5*time.Second), t.shakeTheDraw)
+	}
 	t.random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	kinds = kinds[:min(len(kinds), pick(t, 3, 6, 12, len(faults)))]
 
@@ -127,6 +131,11 @@ func (t *trial) heal() {
 	t.followBook()
 	t.meter.healed = t.meter.book
 	t.tidyUp()
+	if t.scenario.Site.SwingW > 0 { // under so tight a budget, one job would start a minute
+		t.after(20*time.Second, func() {
+			t.Propose(state.Command{SetSwing: &state.SetSwing{Budget: new(site.Watts)}}, func(state.Result) {})
+		})
+	}
 }
 
 // victim picks a controller or an allocator, favouring the leader and the feeders' primaries.
@@ -230,6 +239,7 @@ func hitNode(action scenario.Action) func(*trial, time.Duration) {
 
 func (t *trial) hitNode(node int, action scenario.Action, span time.Duration) {
 	m := &t.meter
+	t.countGrant(node, t.Now())
 	if held := m.held[node]; action == scenario.Kill && held.expiry > m.orphaned[node].expiry {
 		m.orphaned[node] = grant{max(held.watts, m.orphaned[node].at(t.Now())), held.expiry}
 	}

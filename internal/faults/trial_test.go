@@ -40,11 +40,14 @@ type trial struct {
 	tally    tally
 	// gentle trials hit one controller at a time on a sound network, and no node may notice.
 	gentle bool
+	// rated trials have a short-time rating and ballast, and faults of those too.
+	rated bool
 
 	controllers []site.ControllerID // all that ever ran
 	allocators  int                 // how many; their ids follow the founders'
 	newest      controller.View     // the furthest that any of them has applied
 	meter       meter
+	draws       draws
 	storm       storm
 	clients     clients
 }
@@ -114,6 +117,9 @@ func (t *trial) run() (err error) {
 	if t.scenario, err = scenario.Parse([]byte(text)); err != nil {
 		return err
 	}
+	if t.rated {
+		text += t.rateSite()
+	}
 	if t.World, err = sim.New(t.scenario, sim.Options{SnapshotBytes: pick(t, 2<<10, 8<<10, 1<<20), Allocators: t.allocators}); err != nil {
 		return err
 	}
@@ -136,6 +142,7 @@ func (t *trial) look() {
 	t.after(lookEvery, t.look)
 	t.catchUp()
 	t.checkLimits()
+	t.checkDraw()
 	if *story && t.Now()%time.Second < lookEvery && t.Now() < 3*stormUntil {
 		t.say("%s", t.describe())
 	}

@@ -58,6 +58,9 @@ type share struct {
 	draw, ballast, overFloor int64
 	feeder                   site.FeederID
 	changed                  bool
+	// The node had drawn joules by since.
+	joules float64
+	since  time.Duration
 }
 
 // change notes that the node's draw may have changed at this instant.
@@ -96,10 +99,21 @@ func (n *Node) measure() {
 	n.account(draw, ballast)
 }
 
+// Draw returns the node's true draw, and the part of it that is ballast, at the instant
+// that the plant has advanced to. It is for meters.
+func (n *Node) Draw() (watts, ballast float64) {
+	return float64(n.share.draw) / unitsPerWatt, float64(n.share.ballast) / unitsPerWatt
+}
+
+// Joules returns all that the node has drawn until that instant.
+func (n *Node) Joules() float64 {
+	return n.share.joules + float64(n.share.draw)/unitsPerWatt*(n.plant.now-n.share.since).Seconds()
+}
+
 // account replaces the node's share of the totals.
 func (n *Node) account(draw, ballast float64) {
 	p := n.plant
-	next := share{draw: int64(draw * unitsPerWatt), ballast: int64(ballast * unitsPerWatt), feeder: n.feeder}
+	next := share{draw: int64(draw * unitsPerWatt), ballast: int64(ballast * unitsPerWatt), feeder: n.feeder, joules: n.Joules(), since: p.now}
 	if !n.lease.held && draw > n.model.floorW {
 		next.overFloor = int64((draw - n.model.floorW) * unitsPerWatt)
 	}
