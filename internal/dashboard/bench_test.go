@@ -29,8 +29,8 @@ func BenchmarkPages(b *testing.B) {
 				{"site", "#/", ".cohort"}, {"jobs", "#/jobs", "#list td"}, {"job", "#/job/7", "#phases svg"},
 			} {
 				b.Run(page.name, func(b *testing.B) {
-					p := newTab(b)
-					run(p, chromedp.Navigate(link))
+					p := &tab{b, startChromium(b)}
+					p.open(link)
 					p.goTo(page.hash)
 					p.see(page.filled, "")
 					measure(b, p)
@@ -41,14 +41,14 @@ func BenchmarkPages(b *testing.B) {
 }
 
 func measure(b *testing.B, p *tab) {
-	if _, err := chromedp.Call(p.ctx, performance.Enable, performance.EnableParams{TimeDomain: performance.EnableTimeDomainThreadTicks}); err != nil {
+	if _, err := chromedp.Call(p.driver.(chromium).tab, performance.Enable, performance.EnableParams{TimeDomain: performance.EnableTimeDomainThreadTicks}); err != nil {
 		b.Fatal(err)
 	}
-	run(p, chromedp.Evaluate[bool](`performance.clearResourceTimings(), true`))
+	value[bool](p, `performance.clearResourceTimings(), true`)
 	for b.Loop() {
 		time.Sleep(time.Second)
 	}
-	metrics, err := chromedp.Call(p.ctx, performance.GetMetrics, cdp.Empty{})
+	metrics, err := chromedp.Call(p.driver.(chromium).tab, performance.GetMetrics, cdp.Empty{})
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -58,7 +58,7 @@ func measure(b *testing.B, p *tab) {
 			b.ReportMetric(1000*metric.Value/seconds, "cpu-ms/s")
 		}
 	}
-	figure := func(expression string) float64 { return run(p, chromedp.Evaluate[float64](expression)) }
+	figure := func(expression string) float64 { return value[float64](p, expression) }
 	const calls = `performance.getEntriesByType("resource")`
 	b.ReportMetric(figure(calls+`.length`)/seconds, "calls/s")
 	b.ReportMetric(figure(calls+`.reduce((sum, call) => sum + call.transferSize, 0)`)/1000/seconds, "kB/s")

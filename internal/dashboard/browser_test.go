@@ -2,58 +2,58 @@ package dashboard_test
 
 import (
 	"context"
+	"encoding/json"
+	"flag"
 	"fmt"
-	"os"
 	"os/exec"
 	"strconv"
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
-
 	"splay/internal/api/pb"
 	"splay/internal/dashboard"
 )
 
-// tab is a page in a headless browser.
-type tab struct {
-	t   testing.TB
-	ctx context.Context
+var inFirefox = flag.Bool("firefox", false, "run the page's tests in Firefox, not in Chromium")
+
+// driver is one tab of a headless browser, which accepts any certificate as if the cluster's CA were
+// trusted. An exception on its page, or a breach of the page's policy, fails the test.
+type driver interface {
+	navigate(ctx context.Context, url string) error
+	// evaluate returns the value of an expression that yields a string.
+	evaluate(ctx context.Context, expression string) (string, error)
+	typeKeys(ctx context.Context, keys string) error
+	resize(ctx context.Context, width, height int) error
+	// another opens another tab of the same browser.
+	another(ctx context.Context) (driver, error)
 }
 
-func findBrowser(t testing.TB) string {
+const desktopWidth, desktopHeight = 1600, 1000
+
+// tab is a page in a headless browser.
+type tab struct {
+	t testing.TB
+	driver
+}
+
+func findBrowser(t testing.TB, names ...string) string {
 	t.Helper()
-	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
+	for _, name := range names {
 		if path, err := exec.LookPath(name); err == nil {
 			return path
 		}
 	}
-	t.Skip("no browser is on PATH: install chromium to test the dashboard")
+	t.Skipf("no browser is on PATH: install %s to test the dashboard", names[0])
 	return ""
 }
 
-// newTab starts a browser. An exception, or a breach of the page's policy, fails the test.
-func newTab(t testing.TB, more ...chromedp.ExecAllocatorOption) *tab {
+// newTab starts a browser.
+func newTab(t testing.TB) *tab {
 	t.Helper()
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findBrowser(t)), chromedp.WindowSize(1600, 1000),
-		chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("no-sandbox", os.Geteuid() == 0)) // it will not start as root otherwise
-	ctx, stopBrowser := chromedp.NewExecAllocator(context.WithoutCancel(t.Context()), append(options, more...)...)
-	ctx, closeTab := chromedp.NewContext(ctx)
-	messages, drained := chromedp.Console(ctx), make(chan struct{})
-	go func() {
-		defer close(drained)
-		for message, err := range messages {
-			if err != nil {
-				return
-			}
-			if message.IsException() || message.Source == "security" {
-				t.Errorf("the console says: %s", message)
-			}
-		}
-	}()
-	t.Cleanup(func() { closeTab(); stopBrowser(); <-drained })
-	return &tab{t, ctx}
+	if *inFirefox {
+		return &tab{t, startFirefox(t)}
+	}
+	return &tab{t, startChromium(t)}
 }
 
 func openGateway(t testing.TB, cluster pb.SplayClient) *dashboard.Gateway {
@@ -66,14 +66,36 @@ func openGateway(t testing.TB, cluster pb.SplayClient) *dashboard.Gateway {
 	return gateway
 }
 
-func run[T any](p *tab, action chromedp.Action[T]) T {
+// do takes a step that must succeed within a minute.
+func (p *tab) do(step func(context.Context) error) {
 	p.t.Helper()
-	ctx, cancel := context.WithTimeout(p.ctx, time.Minute)
+	ctx, cancel := context.WithTimeout(p.t.Context(), time.Minute)
 	defer cancel()
-	result, err := chromedp.Run(ctx, action)
-	if err != nil {
+	if err := step(ctx); err != nil {
 		p.t.Fatal(err)
 	}
+}
+
+func (p *tab) open(url string) {
+	p.t.Helper()
+	p.do(func(ctx context.Context) error { return p.navigate(ctx, url) })
+}
+
+func (p *tab) keys(keys string) {
+	p.t.Helper()
+	p.do(func(ctx context.Context) error { return p.typeKeys(ctx, keys) })
+}
+
+// value returns that of a JavaScript expression.
+func value[T any](p *tab, expression string) (result T) {
+	p.t.Helper()
+	p.do(func(ctx context.Context) error {
+		text, err := p.evaluate(ctx, "JSON.stringify(("+expression+"))")
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal([]byte(text), &result)
+	})
 	return result
 }
 
@@ -81,11 +103,11 @@ func run[T any](p *tab, action chromedp.Action[T]) T {
 func (p *tab) await(expression string) {
 	p.t.Helper()
 	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		if holds, _ := chromedp.Run(p.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")")); holds {
+		if holds, _ := p.evaluate(p.t.Context(), "String(Boolean("+expression+"))"); holds == "true" {
 			return
 		}
 	}
-	p.t.Fatalf("never true: %s\nThe page says:\n%s", expression, run(p, chromedp.Evaluate[string]("document.body.innerText")))
+	p.t.Fatalf("never true: %s\nThe page says:\n%s", expression, value[string](p, "document.body.innerText"))
 }
 
 // see waits for a visible element that matches selector and holds text.
@@ -102,7 +124,7 @@ func (p *tab) count(selector string, n int) {
 
 func (p *tab) goTo(hash string) {
 	p.t.Helper()
-	run(p, chromedp.Evaluate[string]("location.hash = "+strconv.Quote(hash)))
+	value[string](p, "location.hash = "+strconv.Quote(hash))
 }
 
 // press reaches an element with the Tab key alone, and types keys there.
@@ -110,11 +132,11 @@ func (p *tab) press(selector, keys string) {
 	p.t.Helper()
 	p.see(selector, "")
 	for range 200 {
-		if run(p, chromedp.Evaluate[bool](fmt.Sprintf("document.activeElement.matches(%q)", selector))) {
-			run(p, chromedp.KeyEvent(keys))
+		if value[bool](p, fmt.Sprintf("document.activeElement.matches(%q)", selector)) {
+			p.keys(keys)
 			return
 		}
-		run(p, chromedp.KeyEvent("\t"))
+		p.keys("\t")
 	}
 	p.t.Fatalf("Tab never reaches %s", selector)
 }

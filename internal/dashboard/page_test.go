@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
 	"splay/internal/api/apitest"
 	"splay/internal/api/pb"
 	"splay/internal/auth"
@@ -60,10 +58,10 @@ func TestTheLinkShowsTheSiteAndALockBeingBroken(t *testing.T) {
 	p := newTab(t)
 	site := apitest.StartScenario(t, twins, 1)
 	cluster := &demo{SplayClient: site.Client(auth.Founder), site: site}
-	run(p, chromedp.Navigate(openGateway(t, cluster).Link))
+	p.open(openGateway(t, cluster).Link)
 
 	p.see("#link", "live")
-	if address := run(p, chromedp.Location()); strings.Contains(address, "key") {
+	if address := value[string](p, "location.href"); strings.Contains(address, "key") {
 		t.Errorf("the key is left in the address: %s", address)
 	}
 	p.see("#tiles", "Scattered")
@@ -87,7 +85,7 @@ func TestTheLinkShowsTheSiteAndALockBeingBroken(t *testing.T) {
 	}
 
 	const background = "getComputedStyle(document.body).backgroundColor"
-	before := run(p, chromedp.Evaluate[string](background))
+	before := value[string](p, background)
 	p.press("#theme", enter)
 	p.await(fmt.Sprintf("%s !== %q", background, before))
 }
@@ -101,7 +99,7 @@ func TestJobsAreFoundAndExplainedAndTheirTextStaysText(t *testing.T) {
 	for range 55 {
 		submit(t, operator, "bob", &pb.JobSpec{Gpus: 32})
 	}
-	run(p, chromedp.Navigate(openGateway(t, operator).Link))
+	p.open(openGateway(t, operator).Link)
 
 	p.see("#queue-note", "56 jobs waiting")
 	p.see("#queue", user)
@@ -145,7 +143,7 @@ func TestTheListKeepsItsPlaceAndItsFilter(t *testing.T) {
 	for range 45 {
 		submit(t, operator, "Ada", &pb.JobSpec{Gpus: 32})
 	}
-	run(p, chromedp.Navigate(openGateway(t, operator).Link))
+	p.open(openGateway(t, operator).Link)
 	p.see("#link", "live")
 	p.goTo("#/jobs?state=all")
 
@@ -153,13 +151,13 @@ func TestTheListKeepsItsPlaceAndItsFilter(t *testing.T) {
 	p.press(`#list a[href="#/job/10"]`, "")
 	newest := submit(t, operator, "bob", &pb.JobSpec{Gpus: 32})
 	p.see("#list tr:first-child a", fmt.Sprint(newest))
-	scroll := run(p, chromedp.Evaluate[float64]("scrollY"))
+	scroll := value[float64](p, "scrollY")
 	if scroll == 0 {
 		t.Fatal("the list did not scroll")
 	}
-	run(p, chromedp.KeyEvent(enter))
+	p.keys(enter)
 	p.see("#job-head", "Job 10")
-	run(p, chromedp.Evaluate[bool]("history.back(), true"))
+	value[bool](p, "history.back(), true")
 	p.await(fmt.Sprintf(`Math.abs(scrollY - %v) < 2 && document.activeElement.matches('#list a[href="#/job/10"]')`, scroll))
 
 	p.press("#user", "ada")
@@ -174,18 +172,18 @@ func TestANewTabIsSignedInByTheOthers(t *testing.T) {
 	p := newTab(t)
 	link := openGateway(t, apitest.Start(t).Client(auth.Founder)).Link
 	address, _, _ := strings.Cut(link, "#")
-	run(p, chromedp.Navigate(address))
+	p.open(address)
 	p.press("#token", "a-token"+enter)
 	p.see("#notice", "takes no token")
 	p.press("#token", link+enter)
 	p.see("#link", "live")
 
-	ctx, closeTab := chromedp.NewContext(p.ctx)
-	defer closeTab()
-	if _, err := chromedp.Run(ctx, chromedp.Navigate(address+"#/job/1")); err != nil {
-		t.Fatal(err)
-	}
-	other := &tab{t, ctx}
+	other := &tab{t: t}
+	p.do(func(ctx context.Context) (err error) {
+		other.driver, err = p.another(ctx)
+		return err
+	})
+	other.open(address + "#/job/1")
 	other.see("#job-head", "Job 1")
 	other.press("#leave", enter)
 	p.await("sessionStorage.length === 0")
@@ -195,7 +193,7 @@ func TestALoweredCapIsDrawnFromWhenItCameIntoForce(t *testing.T) {
 	t.Parallel()
 	p := newTab(t)
 	operator := apitest.StartScenario(t, twins, 1).Client(auth.Founder)
-	run(p, chromedp.Navigate(openGateway(t, operator).Link))
+	p.open(openGateway(t, operator).Link)
 	p.see("#power", "cap 128 kW")
 	if _, err := operator.SetCap(t.Context(), &pb.SetCapRequest{CapW: 50_000}); err != nil {
 		t.Fatal(err)
@@ -213,16 +211,16 @@ func TestANewLeaderIsNeitherQuietNorInStep(t *testing.T) {
 	t.Parallel()
 	p := newTab(t)
 	site := apitest.StartScenario(t, twins, 1)
-	run(p, chromedp.Navigate(openGateway(t, site.Client(auth.Founder)).Link))
+	p.open(openGateway(t, site.Client(auth.Founder)).Link)
 	p.see("#tiles", "Scattered")
-	run(p, chromedp.Evaluate[bool](`window.said = new Set(), setInterval(() => said.add(document.querySelector("#tiles strong").textContent), 10), true`))
+	value[bool](p, `window.said = new Set(), setInterval(() => said.add(document.querySelector("#tiles strong").textContent), 10), true`)
 	old := site.Leader()
 	site.With(func(w *sim.World) { w.Hit(scenario.Kill, sim.ControllerProcess(old)) })
 	p.see("#tiles", fmt.Sprintf("c%d does not answer", old))
 	// The charts start empty under a new leader, so this is six seconds into its term.
 	p.await(`(({ length }) => length > 60 && length < 100)(document.querySelector("#power .trace.draw").getAttribute("d").split("L"))`)
 	p.see("#tiles", "Scattered")
-	if said := run(p, chromedp.Evaluate[string]("[...said].join()")); strings.Contains(said, "Quiet") || strings.Contains(said, "n step") {
+	if said := value[string](p, "[...said].join()"); strings.Contains(said, "Quiet") || strings.Contains(said, "n step") {
 		t.Errorf("the fleet was said to be %s", said)
 	}
 }
@@ -234,8 +232,8 @@ func TestThePagesFitAPhone(t *testing.T) {
 	for range 10 {
 		submit(t, operator, "ada", &pb.JobSpec{Name: "llama-70b-finetune-seed-0123", Gpus: 32})
 	}
-	run(p, chromedp.EmulateViewport(390, 844))
-	run(p, chromedp.Navigate(openGateway(t, operator).Link))
+	p.do(func(ctx context.Context) error { return p.resize(ctx, 390, 844) })
+	p.open(openGateway(t, operator).Link)
 	const fits = `document.documentElement.scrollWidth <= 390 &&
 		[...document.querySelectorAll("body *")].every((e) => parseFloat(getComputedStyle(e).fontSize) >= 11)`
 	p.see(".cohort", "jobs")
@@ -256,7 +254,7 @@ func TestStaleDataAndALostConnectionAreMarked(t *testing.T) {
 	site := apitest.Start(t)
 	follower := site.Follower()
 	gateway := openGateway(t, site.Client(auth.Founder, follower))
-	run(p, chromedp.Navigate(gateway.Link))
+	p.open(gateway.Link)
 	p.see(".cohort", "4 jobs")
 	p.count("[data-stale]", 0)
 
@@ -282,7 +280,7 @@ func TestAStaleJobIsMarkedThroughout(t *testing.T) {
 	t.Parallel()
 	p := newTab(t)
 	gateway := openGateway(t, apitest.Start(t).Client(auth.Founder))
-	run(p, chromedp.Navigate(gateway.Link))
+	p.open(gateway.Link)
 	p.see("#link", "live")
 	p.goTo("#/job/1")
 	p.see("#job-tiles", "Period")
@@ -299,7 +297,7 @@ func TestAThrowThatFailsSaysSo(t *testing.T) {
 	p := newTab(t)
 	site := apitest.Start(t)
 	gateway := openGateway(t, &demo{SplayClient: site.Client(auth.Founder), site: site})
-	run(p, chromedp.Navigate(gateway.Link))
+	p.open(gateway.Link)
 	p.see("#lock", "Throw")
 	if err := gateway.Close(); err != nil {
 		t.Fatal(err)
@@ -311,14 +309,14 @@ func TestAThrowThatFailsSaysSo(t *testing.T) {
 
 func TestAControllerServesThePageToATokensHolder(t *testing.T) {
 	t.Parallel()
-	p := newTab(t, chromedp.IgnoreCertErrors) // as if the cluster's CA were trusted
+	p := newTab(t)
 	site := apitest.Start(t)
 	operator := site.Client(auth.Founder)
 	viewer, err := operator.CreateToken(t.Context(), &pb.CreateTokenRequest{Role: "viewer", Name: "wall"})
 	if err != nil {
 		t.Fatal(err)
 	}
-	run(p, chromedp.Navigate("https://"+site.Addresses[site.Follower()-1]))
+	p.open("https://" + site.Addresses[site.Follower()-1])
 
 	p.press("#token", "guess"+enter)
 	p.see("#notice", "not a splay token")
