@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"splay/internal/api/apitest"
 	"splay/internal/api/pb"
@@ -42,6 +43,25 @@ func (d *demo) Lock(context.Context, *pb.LockRequest) (*pb.LockResponse, error) 
 	d.thrown.Add(1)
 	d.site.With(func(w *sim.World) { w.Plant.Lock("", 1) })
 	return &pb.LockResponse{}, nil
+}
+
+func (d *demo) Stall(context.Context, *pb.StallRequest) (*pb.StallResponse, error) {
+	d.site.With(func(w *sim.World) { w.Plant.Stall("", w.Now()+20*time.Second) })
+	return &pb.StallResponse{}, nil
+}
+
+// edited is a cluster whose answers about the site a test changes.
+type edited struct {
+	pb.SplayClient
+	edit atomic.Pointer[func(*pb.GetSiteResponse)]
+}
+
+func (e *edited) GetSite(ctx context.Context, q *pb.GetSiteRequest) (*pb.GetSiteResponse, error) {
+	response, err := e.SplayClient.GetSite(ctx, q)
+	if edit := e.edit.Load(); edit != nil && response.GetTelemetry() != nil {
+		(*edit)(response)
+	}
+	return response, err
 }
 
 func submit(t testing.TB, cluster pb.SplayClient, user string, spec *pb.JobSpec) uint64 {
@@ -104,7 +124,7 @@ func TestJobsAreFoundAndExplainedAndTheirTextStaysText(t *testing.T) {
 	p.see("#queue-note", "56 jobs waiting")
 	p.see("#queue", user)
 	p.see("#queue td", "accelerators")
-	p.count("#lock", 0)
+	p.count("#lock, #stall", 0)
 
 	p.press("#queue-note a", enter)
 	p.count("#list tbody tr", 50)
@@ -121,6 +141,7 @@ func TestJobsAreFoundAndExplainedAndTheirTextStaysText(t *testing.T) {
 
 	p.goTo("#/job/1")
 	p.see("#job-tiles", "compute 1.")
+	p.await(`/Speed\d+%of full speed/.test(document.querySelector("#job-tiles").textContent)`)
 	p.await(`/computed for (6|7).% /.test(document.querySelector("#phases svg").ariaLabel)`)
 	p.count("#placement tbody tr", 1)
 
@@ -213,14 +234,14 @@ func TestANewLeaderIsNeitherQuietNorInStep(t *testing.T) {
 	site := apitest.StartScenario(t, twins, 1)
 	p.open(openGateway(t, site.Client(auth.Founder)).Link)
 	p.see("#tiles", "Scattered")
-	value[bool](p, `window.said = new Set(), setInterval(() => said.add(document.querySelector("#tiles strong").textContent), 10), true`)
+	value[bool](p, `window.said = new Set(), setInterval(() => said.add(document.querySelectorAll("#tiles strong")[5].textContent), 10), true`)
 	old := site.Leader()
 	site.With(func(w *sim.World) { w.Hit(scenario.Kill, sim.ControllerProcess(old)) })
 	p.see("#tiles", fmt.Sprintf("c%d does not answer", old))
 	// The charts start empty under a new leader, so this is six seconds into its term.
 	p.await(`(({ length }) => length > 60 && length < 100)(document.querySelector("#power .trace.draw").getAttribute("d").split("L"))`)
 	p.see("#tiles", "Scattered")
-	if said := value[string](p, "[...said].join()"); strings.Contains(said, "Quiet") || strings.Contains(said, "n step") {
+	if said := value[string](p, "[...said].join()"); !strings.Contains(said, "Scattered") || strings.Contains(said, "Quiet") || strings.Contains(said, "n step") {
 		t.Errorf("the fleet was said to be %s", said)
 	}
 }
@@ -261,6 +282,9 @@ func TestStaleDataAndALostConnectionAreMarked(t *testing.T) {
 	site.Cut(sim.ControllerProcess(follower))
 	p.see("#notice", fmt.Sprint("Stale: this is what controller ", follower))
 	p.see("#feeders-panel[data-stale]", "")
+	p.see(".tile:first-child", "Granted under its cap")
+	p.see(".tile:first-child", "With no majority, nodes fall to their floors")
+	p.see(".tile:first-child", "of headroom")
 
 	site.Cut(sim.Client)
 	p.see("#power", "cap")
@@ -329,4 +353,60 @@ func TestAControllerServesThePageToATokensHolder(t *testing.T) {
 	p.see("#notice", "revoked")
 	p.count("#site", 0)
 	p.await(`sessionStorage.length === 0`)
+}
+
+func TestAStallShowsAsBallast(t *testing.T) {
+	t.Parallel()
+	p := newTab(t)
+	site := apitest.StartScenario(t, twins, 1)
+	cluster := &demo{SplayClient: site.Client(auth.Founder), site: site}
+	p.open(openGateway(t, cluster).Link)
+	p.see("#tiles", "Scattered")
+	p.press("#stall", enter)
+	p.await(`/Ballast\d\d\S* kW/.test(document.querySelector("#tiles").textContent)`)
+	p.await(`document.querySelector("#power .trace.ballast").getBBox().height > 10`)
+	if _, err := cluster.SetSwing(t.Context(), &pb.SetSwingRequest{Ballast: new(false), SecondLimitW: new(1.0)}); err != nil {
+		t.Fatal(err)
+	}
+	p.see("#tiles", "an operator has turned it off")
+	p.see(".tile.bad", "alerts at 1 W")
+}
+
+func TestTheTopOfThePageSaysWhatNeedsAnOperator(t *testing.T) {
+	t.Parallel()
+	p := newTab(t)
+	cluster := &edited{SplayClient: apitest.Start(t).Client(auth.Founder)}
+	p.open(openGateway(t, cluster).Link)
+	p.see(".tile.good:first-child", "of headroom")
+	p.count("#attention .panel", 0)
+
+	rating := &pb.Surge{Ratio: 1.25, Seconds: 10}
+	for _, c := range []struct {
+		edit           func(*pb.GetSiteResponse)
+		selector, text string
+	}{
+		{func(s *pb.GetSiteResponse) { s.Telemetry.DrawW = 66_000 }, ".tile.bad:first-child", "Over its cap2 kW over"},
+		{func(s *pb.GetSiteResponse) {
+			s.Telemetry.DrawW, s.Telemetry.SurgeUsed, s.SurgeInForce = 66_000, 0.4, rating
+		}, ".tile.warn:first-child", "In a rated surge"},
+		{func(s *pb.GetSiteResponse) { s.Telemetry.SurgeUsed, s.SurgeInForce = 1.2, rating }, ".tile.bad", "120%of 1.25× for 10 s"},
+		{func(s *pb.GetSiteResponse) { s.CapW = 1000 }, ".tile.warn:first-child", "Coming down to its cap"},
+		{func(s *pb.GetSiteResponse) { s.PowerHeld = true }, "#attention", "splay cap confirm"},
+		{func(s *pb.GetSiteResponse) { s.QueueHeld = true }, "#attention", "splay release"},
+	} {
+		cluster.edit.Store(&c.edit)
+		p.see(c.selector, c.text)
+	}
+
+	cluster.edit.Store(nil)
+	_, err := cluster.Enrol(t.Context(), &pb.EnrolRequest{
+		Name: "rack7-n3", Address: "rack7-n3:7601", Secret: strings.Repeat("s", 32), OutOfService: []uint32{2, 5},
+		Hardware: &pb.Hardware{Gpus: 8, PeakW: 2000, FloorW: 600, IdleW: 300},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	p.see("#attention", "rack7-n3: GPUs 2, 5")
+	p.see("#tiles", "8 of 40 GPUs have none")
+	p.count("#attention li", 1)
 }

@@ -42,7 +42,13 @@ function rhythmTiles({ rhythm: r, offset }, stale) {
       stale,
     }),
     tile({ title: "Draw", value: watts(r.draw_w), note: `swings by ${watts(r.swing_w)}`, stale }),
-    tile({ title: "Level", value: percent(r.level), bar: meter(["draw", r.level]), note: "of peak power, while computing", stale }),
+    tile({
+      title: "Speed",
+      value: r.speed ? percent(r.speed) : "–",
+      bar: meter(["draw", r.speed]),
+      note: `of full speed (an estimate), at ${percent(r.level)} of peak power`,
+      stale,
+    }),
     tile({ title: "Delayed to scatter", value: seconds(offset?.total_s ?? 0), note: `in ${several(offset?.seq ?? 0, "order")}`, stale }),
   ];
 }

@@ -22,7 +22,7 @@ import { sitePage } from "./site.js";
 const pollMs = 100;
 const redrawMs = 1000;
 const complaintMs = 8000;
-const thrownMs = 6000;
+const playedMs = 6000;
 const lingerS = 0.5;
 
 /** Unset while nobody is signed in. @type {Page | undefined} */
@@ -115,26 +115,36 @@ function redraw() {
     show("notice", `${complaint} ${sentence}`.trim() || undefined);
     const demo = page?.main.value?.demo ?? false;
     byId("simulated").hidden = !demo;
-    byId("lock").hidden = !demo || reader?.value?.token?.role !== "operator";
+    for (const id of ["lock", "stall"]) byId(id).hidden = !demo || reader?.value?.token?.role !== "operator";
     byId("leave").hidden = !page;
     page?.draw();
     if (page?.main.value) restorePlace();
   });
 }
 
-async function lock() {
-  try {
-    await call("Lock", {});
-    show("lock", "Thrown: watch the draw");
-    setTimeout(() => show("lock", "Throw the fleet into step"), thrownMs);
-  } catch (error) {
-    if (!(error instanceof Failure)) throw error;
-    complaint = `The fleet may not have been thrown into step: ${error.message}.`;
-    setTimeout(() => {
-      complaint = "";
-    }, complaintMs);
-    redraw();
-  }
+/**
+ * Makes a button do something to the simulated fleet.
+ * @param {string} id of the button
+ * @param {"Lock" | "Stall"} name of the call
+ * @param {string} done what the button says for a moment afterwards
+ * @param {string} what is done to the fleet
+ */
+function onPlay(id, name, done, what) {
+  const label = byId(id).textContent;
+  byId(id).addEventListener("click", async () => {
+    try {
+      await call(name, {});
+      show(id, done);
+      setTimeout(() => show(id, label), playedMs);
+    } catch (error) {
+      if (!(error instanceof Failure)) throw error;
+      complaint = `The fleet may not have been ${what}: ${error.message}.`;
+      setTimeout(() => {
+        complaint = "";
+      }, complaintMs);
+      redraw();
+    }
+  });
 }
 
 function switchTheme() {
@@ -162,7 +172,8 @@ onSubmit("login-form", () => {
 });
 onSubmit("user-form", () => location.assign(listLink({ user: typedUser() })));
 onSubmit("job-form", () => location.assign(`#/job/${input("job-id").value}`));
-byId("lock").addEventListener("click", lock);
+onPlay("lock", "Lock", "Thrown: watch the draw", "thrown into step");
+onPlay("stall", "Stall", "Stalled for 20 s", "stalled");
 byId("theme").addEventListener("click", switchTheme);
 byId("leave").addEventListener("click", leave);
 byId("user").addEventListener("input", redraw); // the links to other states carry what is typed

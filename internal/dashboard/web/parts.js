@@ -7,7 +7,7 @@ import { span } from "./format.js";
 /** @typedef {"good" | "warn" | "bad" | ""} Tone */
 
 /** @type {(age: number) => string | false} */
-const staleLabel = (age) => age > 0 && `stale: ${span(age)} old`;
+export const staleLabel = (age) => age > 0 && `stale: ${span(age)} old`;
 
 /** Dims a panel and labels it with its age, or undoes that if age is 0. @type {(id: string, age: number) => void} */
 export function markStale(id, age) {

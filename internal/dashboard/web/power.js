@@ -83,6 +83,7 @@ export function showPower(site, age) {
     times,
     [
       ["granted", t.granted_history_w],
+      ["ballast", t.ballast_history_w],
       ["line", t.line_history_w],
       ["draw", t.draw_history_w],
     ],

@@ -3,11 +3,13 @@
 import { call, Feed } from "./api.js";
 import { showCoherence, strongest } from "./coherence.js";
 import { html, show } from "./dom.js";
-import { between, count, percent, several, watts } from "./format.js";
-import { empty, jobLink, markStale, meter, table, tag, tile, usersText } from "./parts.js";
+import { between, count, several } from "./format.js";
+import { limitTiles } from "./limits.js";
+import { empty, jobLink, markStale, meter, staleLabel, table, tag, tile, usersText } from "./parts.js";
 import { needed, showFeeders, showPower } from "./power.js";
 
 const queueRows = 20;
+const badNodeRows = 20;
 
 /** Returns a function that reports whether its arguments differ from those of its last call. */
 function changes() {
@@ -36,32 +38,6 @@ function verdict({ value: c, failure }, running) {
   if (2 * c.rhythmic_jobs <= c.jobs) return { value: "Unclear", note };
   if (c.cohorts.some((cohort) => cohort.scattering)) return { value: "Scattering", note };
   return { value: "Scattered", tone: "good", note };
-}
-
-/** @type {(site: pb.GetSiteResponse, stale: number) => Element[]} */
-function powerTiles({ telemetry: t, cap_w, cap_in_force_w: cap }, stale) {
-  if (!t) return ["Draw", "Swing over 60 s"].map((title) => tile({ title, value: "–", note: "no telemetry" }));
-  const ordered = cap_w === cap ? "" : `; ${watts(cap_w)} is ordered`;
-  const swing = t.swing_w / t.swing_bound_w;
-  const share = t.swing_bound_w ? `${percent(swing)} of its bound, ${watts(t.swing_bound_w)}` : "not measured yet";
-  return [
-    tile({
-      title: "Draw",
-      value: watts(t.draw_w),
-      bar: meter(["granted", t.granted_w / cap], ["draw", t.draw_w / cap]),
-      note: cap ? `${watts(t.granted_w)} granted of ${watts(cap)}${ordered}` : `no cap is in force${ordered}`,
-      tone: cap && t.draw_w > cap ? "bad" : "",
-      stale,
-    }),
-    tile({
-      title: "Swing over 60 s",
-      value: watts(t.swing_w),
-      bar: meter(["draw", t.swing_bound_w && swing]),
-      note: t.returning ? "power is returning: no bound applies" : share,
-      tone: t.swing_bound_w && swing > 1 && !t.returning ? "bad" : "",
-      stale,
-    }),
-  ];
 }
 
 /** @type {(site: pb.GetSiteResponse, stale: number, heardStale: number) => Element[]} */
@@ -116,12 +92,50 @@ const queueTable = (jobs) =>
     (job) => job.id,
   );
 
+/** @type {(title: string, stale: number, ...body: import("./dom.js").Child[]) => Element} */
+const warning = (title, stale, ...body) =>
+  html("section", { class: "panel warn", "data-stale": staleLabel(stale) }, html("h2", {}, title), ...body);
+
+/** @type {(site: pb.GetSiteResponse, stale: number) => Element | false} */
+function holds({ power_held, queue_held }, stale) {
+  /** @type {(text: string, command: string) => Element} */
+  const until = (text, command) => html("p", {}, text, " and runs ", html("code", {}, command), ".");
+  return (
+    (power_held || queue_held) &&
+    warning(
+      "This cluster was restored from a backup",
+      stale,
+      power_held && until("Every node stays at its floor until an operator checks the caps", "splay cap confirm"),
+      queue_held && until("No job starts until an operator checks the queue", "splay release"),
+    )
+  );
+}
+
+/** @type {(site: pb.GetSiteResponse, list: pb.ListNodesResponse | undefined, stale: number) => Element | false} */
+function badCards({ gpus_out_of_service: bad }, list, stale) {
+  /** @type {(node: pb.Node) => Element} */
+  const entry = ({ name, out_of_service: cards }) =>
+    html("li", {}, usersText(name), `: GPU${cards.length > 1 ? "s" : ""} ${cards.join(", ")}`);
+  return (
+    bad > 0 &&
+    warning(
+      `${several(bad, "GPU")} out of service`,
+      stale,
+      html("ul", {}, (list?.nodes ?? []).map(entry), Boolean(list?.next_page_token) && html("li", {}, "and more")),
+      html("p", {}, "A GPU that hangs, fails or ignores its limit gets no new job. See ", html("code", {}, "splay nodes"), "."),
+    )
+  );
+}
+
 /** @type {() => import("./main.js").Page} */
 export function sitePage() {
   const site = new Feed(0.5, () => call("GetSite", { history_s: needed }));
   const coherence = new Feed(1, () => call("GetCoherence", {}));
   const controllers = new Feed(2, () => call("ListControllers", { probe: true }));
   const queue = new Feed(2, () => call("ListJobs", { states: ["JOB_STATE_QUEUED"], page_size: queueRows }));
+  const badNodes = new Feed(2, async () =>
+    site.value?.gpus_out_of_service ? call("ListNodes", { out_of_service: true, page_size: badNodeRows }) : undefined,
+  );
 
   const [powerChanged, coherenceChanged] = [changes(), changes()];
 
@@ -131,10 +145,11 @@ export function sitePage() {
     const stateAge = site.staleness(s);
     const heardAge = site.staleness(s.telemetry ?? s);
     const coherenceAge = coherence.staleness(coherence.value);
+    show("attention", holds(s, stateAge), badCards(s, badNodes.value, stateAge));
     show(
       "tiles",
+      limitTiles(s, heardAge),
       tile({ title: "The fleet is", ...verdict(coherence, s.running_jobs), stale: coherenceAge }),
-      powerTiles(s, heardAge),
       countTiles(s, stateAge, heardAge),
       controllersTile(controllers.value?.controllers ?? [], controllers.staleness(controllers.value)),
     );
@@ -154,5 +169,5 @@ export function sitePage() {
     markStale("feeders-panel", stateAge);
     markStale("queue-panel", queue.staleness(queue.value));
   }
-  return { id: "site", title: "Site", main: site, others: [coherence, controllers, queue], draw };
+  return { id: "site", title: "Site", main: site, others: [coherence, controllers, queue, badNodes], draw };
 }
