@@ -3,6 +3,7 @@ package agent
 import (
 	"time"
 
+	"splay/internal/lease"
 	"splay/internal/level"
 	"splay/internal/mono"
 	"splay/internal/rhythm"
@@ -116,7 +117,10 @@ func (a *Agent) fallBack(now mono.Time, t *task, claim *level.Claim, f *rhythm.F
 	}
 	normal := claim.ComputeLimit(&a.offer, &a.hw)
 	// While the feeder has to hold its draw up, the job falls back more slowly, and its watts do work.
-	claim.Ceiling = max(a.hw.Floor, min(claim.Least(&a.offer, &a.hw), site.Watts(highestCeiling*float64(normal))))
+	// A sensor that averages loses the rhythm under ballast, so there the delay must be over quickly.
+	if claim.Ceiling = a.hw.Floor; a.hw.SensorAverage <= lease.Renewal {
+		claim.Ceiling = max(a.hw.Floor, min(claim.Least(&a.offer, &a.hw), site.Watts(highestCeiling*float64(normal))))
+	}
 	t.rate = 1 - t.rhythm.Speed(claim.Ceiling)/t.rhythm.Speed(normal)
 	t.slowed = stretch{max(effective, compute.from), compute.until}
 	if t.owed < t.rate {

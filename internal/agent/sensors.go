@@ -35,20 +35,18 @@ func newUsual(hw *site.Hardware) usual { return usual{hw.Actuation, hw.Actuation
 // observed is what a task's readings say without any model of its rhythm.
 type observed struct {
 	cards      sense.Task
-	read, next mono.Time // when they were last read, and are next to be
-	watts      float64   // as in sense.Task
+	read, next mono.Time  // when they were last read, and are next to be
+	watts      float64    // as in sense.Task
+	replaced   site.Watts // as in sense.Limits
 
-	// busy is 1 if the latest sample was of a job at work and 0 if of one at rest.
-	busy, busyMean float64
-	lastBusy       mono.Time
-	restDraw       float64
-	rests          int // how often it has come to rest
+	// busy is 1 if the latest sample was of a job at work, and 0 if of one at rest.
+	busy float64
 
 	onPurpose bool // its limit is a deliberate delay
 }
 
 func newObserved(hw *site.Hardware) observed {
-	return observed{busy: 1, busyMean: 1, watts: float64(hw.Idle), restDraw: float64(hw.Idle)}
+	return observed{busy: 1, watts: float64(hw.Idle)}
 }
 
 // blind reports whether none of the task's sensors can be believed.
@@ -56,7 +54,10 @@ func (o *observed) blind() bool { return o.cards.Blind }
 
 func (o *observed) nextReading() mono.Time { return o.next }
 
-func (o *observed) lowered(mono.Time, site.Watts, *site.Hardware) {}
+// lowered notes a limit that is being replaced, which a read may otherwise never meet.
+func (o *observed) lowered(limit site.Watts) {
+	o.replaced = max(o.replaced, limit)
+}
 
 // weight is the factor by which an accelerator's limit should differ from its
 // job's, for the gang's members to run at one speed.
@@ -69,34 +70,28 @@ func (a *Agent) read(now mono.Time, t *task) {
 		s.cards = sense.NewNode(&a.hw)
 	}
 	// t.written must be when t.limit was ordered: a.usual is timed from it.
-	limits := sense.Limits{Job: t.limit, Ordered: t.written, Cards: a.order.Limits, Quiet: t.rhythm.Quiet()}
+	limits := sense.Limits{Job: t.limit, Ordered: t.written, Cards: a.order.Limits, Replaced: t.replaced, Quiet: t.rhythm.Quiet()}
 	sample, fresh := t.cards.Read(now, s.cards, a.ports, t.Slots, limits)
-	if fresh {
+	if t.replaced = 0; fresh {
+		for slot := range t.Slots.All {
+			if c := &a.burner.cards[slot]; now < c.until {
+				sample.Least = max(sample.Least, c.least)
+			}
+		}
 		t.rhythm.Keep(t.Job, a.clock.Site(now))
 		t.rhythm.Take(now, sample)
-		t.noteBusy(now, sample, &a.hw)
+		if t.busy = 1; sample.Watts < t.rhythm.Quiet() {
+			t.busy = 0
+		}
 	}
 	s.bad, s.disobedient, s.excess = s.cards.Bad, s.cards.Disobedient, s.cards.Excess
 	a.usual.Up, a.usual.Down = s.cards.Delays()
 
-	const memory = 10 // seconds
 	elapsed := min(now.Sub(t.read), lease.Term).Seconds()
 	t.read, t.next, t.watts = now, t.cards.NextRead(t.rhythm.Next(), s.cards), t.cards.Watts
 	t.countEnergy(now, t.cards.Measured)
 	if !t.blind() {
-		t.busyMean += (t.busy - t.busyMean) * elapsed / memory
 		t.energy, t.seconds = t.energy+t.cards.Measured*elapsed, t.seconds+elapsed
 		t.limits, t.computing = t.limits+t.busy*float64(t.limit)*elapsed, t.computing+t.busy*elapsed
 	}
-}
-
-// noteBusy takes a job to be at work if it draws much, or nearly all that it may.
-func (t *task) noteBusy(now mono.Time, sample sense.Sample, hw *site.Hardware) {
-	if sample.Watts > min(0.45*float64(hw.Peak), 0.9*float64(t.limit)) || sample.Throttled && sample.CleanFlag {
-		t.busy, t.lastBusy = 1, now
-		return
-	}
-	t.rests += int(t.busy)
-	t.busy = 0
-	t.restDraw += (sample.Watts - t.restDraw) / 4
 }

@@ -75,7 +75,7 @@ func (a *Agent) limit(now mono.Time, i int) bool {
 	acts := a.usual.Up
 	if next < t.limit {
 		t.higher, t.settles, acts = max(t.higher, t.limit), now.Add(hw.Actuation), a.usual.Down
-		t.lowered(now, t.limit, hw)
+		t.lowered(t.limit)
 	}
 	// The sensors time a write from the first large change that they have yet to hear of.
 	if off := next - t.limit; t.written <= t.read && max(off, -off) > t.limit/50 {

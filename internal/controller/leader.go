@@ -250,6 +250,7 @@ func (l *leader) sample() {
 }
 
 func (l *leader) scatter(now site.Time) {
+	l.planner.Budget(l.state.Swing().Budget)
 	l.planner.Lags(l.enforceLag, l.site.AllocateLag())
 	for orders := range slices.Chunk(l.planner.Plan(now), maxBatch) {
 		offsets := make([]state.SetOffset, len(orders))

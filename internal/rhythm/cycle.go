@@ -1,6 +1,9 @@
 package rhythm
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 type phase uint8
 
@@ -39,9 +42,20 @@ type cycle struct {
 	paces      int     // phases in usual
 	length     float64 // of a compute phase at that pace; 0 before the first
 
+	interrupted interrupted
+
 	work  workload
 	rests rests
 	trail trail
+}
+
+// interrupted is a quiet phase as it stood when compute seemed to begin.
+type interrupted struct {
+	since, blur, waited, started float64
+	confidence                   int
+	whole                        bool
+	rests                        rests
+	blips                        int // that it has been resumed after
 }
 
 func newCycle(task *Estimator) *cycle {
@@ -50,7 +64,7 @@ func newCycle(task *Estimator) *cycle {
 
 // forget drops the lengths of the phases, but keeps the speed curve.
 func (c *cycle) forget() {
-	c.confidence, c.paces, c.length, c.whole = 0, 0, 0, false
+	c.confidence, c.paces, c.length, c.whole, c.interrupted = 0, 0, 0, false, interrupted{}
 	c.work.samples, c.work.jitter, c.rests = 0, newJitter(), rests{jitter: newJitter()}
 }
 
@@ -91,6 +105,18 @@ func (c *cycle) cross(v verdict) {
 	edge, blur := after+width/2, width*width/12
 	c.advance(edge)
 	c.trail.reach(edge, c.phase)
+	q := &c.interrupted
+	switch {
+	case c.blip(edge):
+		c.begin(false, q.since, q.blur, q.whole)
+		c.sure, c.waited, c.started, c.confidence, c.rests = edge, q.waited, q.started, q.confidence, q.rests
+		q.blips++
+		return
+	case c.phase == quiet:
+		*q = interrupted{c.since, c.blur, c.waited, c.started, c.confidence, c.whole, c.rests, q.blips}
+	default:
+		*q = interrupted{}
+	}
 	switch seconds := edge - c.since; {
 	case !c.whole || seconds <= 0:
 	case c.phase == computing:
@@ -99,6 +125,14 @@ func (c *cycle) cross(v verdict) {
 		c.confidence = min(c.confidence+1, mostConfidence)
 	}
 	c.begin(v.computing, edge, blur, c.phase != unseen)
+}
+
+// blip reports whether a compute phase that ended at t would be too brief to be one.
+// A start is acted on at once, so such a mistake is undone afterwards.
+func (c *cycle) blip(t float64) bool {
+	q := &c.interrupted
+	return c.phase == computing && q.since > 0 && q.blips < mostBlips &&
+		t-c.since < min(blipPart*cmp.Or(c.length, c.since-q.since), longestBlip)
 }
 
 func (c *cycle) begin(compute bool, at, blur float64, whole bool) {
@@ -113,8 +147,8 @@ func (c *cycle) begin(compute bool, at, blur float64, whole bool) {
 func (c *cycle) learnCompute(seconds, variance float64) {
 	first := c.work.samples == 0
 	// A phase of a reading or two fits anything, so it proves nothing.
-	if c.work.learn(&c.done, variance, c.task.need()) && variance < mostBlur*mostBlur {
-		c.confidence = min(c.confidence+1, mostConfidence)
+	if c.work.learn(&c.done, variance, c.task.need(), c.confidence >= 0 && variance < mostBlur*mostBlur/4) && variance < mostBlur*mostBlur {
+		c.confidence = min(max(c.confidence+1, c.confidence/2+1), mostConfidence)
 	} else if !first {
 		c.confidence = max(c.confidence-3, leastConfidence)
 	}

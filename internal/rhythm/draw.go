@@ -44,10 +44,11 @@ func (d *drawEdges) take(e *Estimator, r reading) {
 		r.at -= e.average / 8
 	}
 	doubt := e.hw.Actuation.Seconds() + e.average/2
-	r.limit = float64(e.limits.inForce(r.at).watts)
-	r.lowest, r.highest = e.limits.bounds(r.at-doubt, r.at+doubt)
+	setting := e.limits.inForce(r.at)
+	r.limit, r.onPurpose = float64(setting.watts), setting.onPurpose
+	r.lowest, r.highest = e.limits.bounds(r.at-2*doubt, r.at+doubt)
 	d.follow(r, l.hysteresis())
-	r.lasted = max(r.at-d.entered.at, 0)
+	r.lasted = max(r.at-d.entered.at, 0) + r.seconds/2
 
 	moved := l.take(r, d.level, c)
 	threshold := l.threshold(r)
@@ -108,7 +109,7 @@ func (d *drawEdges) weigh(e *Estimator, r reading, v verdict, threshold float64)
 			d.suspect = d.unclear
 		}
 	}
-	if lasted := v.at - d.suspect.at; lasted < e.average/8 && e.slow() || !v.computing && lasted < d.debounce(v.at) {
+	if lasted := v.at - d.suspect.at; lasted < e.average/8 && e.slow() || !v.computing && !c.blip(d.suspect.at) && lasted < d.debounce(v.at) {
 		return
 	}
 	if v.computing {

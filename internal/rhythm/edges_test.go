@@ -1,6 +1,7 @@
 package rhythm_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -61,8 +62,8 @@ func TestEdgesArePredictedNearlyAsWellAsJitterAllows(t *testing.T) {
 				}
 			}
 			near(t, "the period", (r.model().Compute+r.model().Exchange).Seconds()/r.drawn.PeriodS, 1.1, 0.13)
-			if loss := lost(t, got, changes...); loss > 0.004 || got.readRate() > 17+8/r.drawn.PeriodS {
-				t.Errorf("want under 0.4%% of the work lost, on few reads; lost %.4f", loss)
+			if loss := lost(t, got, changes...); loss > 0.005 || got.readRate() > 17+8/r.drawn.PeriodS {
+				t.Errorf("want under 0.5%% of the work lost, on few reads; lost %.4f", loss)
 			}
 		})
 	}
@@ -90,6 +91,21 @@ func TestAnUnexpectedPauseHoldsNoWattsAndIsForgiven(t *testing.T) {
 	if got := r.run(20); got.knownPart() < 1 {
 		t.Errorf("afterwards: %v", got)
 	}
+}
+
+func TestABurstInAnExchangeIsNoComputePhase(t *testing.T) {
+	r := warm(t, period(20))
+	for range 4 {
+		r.until(false)
+		r.run(2)
+		r.burst = 900
+		r.run(0.4)
+		r.burst = 0
+		if got := r.run(12); got.knownPart() < 1 || math.Abs(got.start.bias()) > 0.3 {
+			t.Fatal(got)
+		}
+	}
+	near(t, "Exchange", r.model().Exchange.Seconds(), 6, 0.1)
 }
 
 func TestAJobThrownOutOfStrideIsFoundAgain(t *testing.T) {

@@ -41,6 +41,8 @@ type reading struct {
 	watts       float64
 	noise       float64 // relative
 	throttled   bool
+	least       float64 // as in sense.Sample
+	onPurpose   bool    // limit is a deliberate delay
 	lasted      float64 // seconds since the draw last jumped
 	// limit was in force then. A write may act early or late, so the reading may
 	// show any from lowest to highest.
@@ -66,7 +68,7 @@ func (e *Estimator) Limit(from mono.Time, limit site.Watts, onPurpose bool) {
 // Take takes a sample that was made now.
 func (e *Estimator) Take(now mono.Time, s sense.Sample) {
 	t := e.seconds(now)
-	r := reading{at: max(t-s.Age.Seconds(), e.last.at), watts: max(s.Watts, 1), noise: s.Noise, throttled: s.Throttled}
+	r := reading{at: max(t-s.Age.Seconds(), e.last.at), watts: max(s.Watts, 1), noise: s.Noise, throttled: s.Throttled, least: s.Least}
 	if t < s.Age.Seconds() { // it shows the time before the task
 		e.wanted = e.origin.Add(s.Age + time.Millisecond)
 		return
@@ -83,7 +85,7 @@ func (e *Estimator) Take(now mono.Time, s sense.Sample) {
 	e.last = r
 	e.draw.take(e, r)
 	e.marks.observe(e, r)
-	e.limits.forget(min(e.draw.cycle.sure, r.at-e.average-e.hw.Actuation.Seconds()))
+	e.limits.forget(min(e.draw.cycle.sure, r.at-2*(e.average+e.hw.Actuation.Seconds())))
 	e.wanted = e.instant(t + e.readingGap(t))
 }
 

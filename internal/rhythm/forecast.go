@@ -66,6 +66,9 @@ func (e *Estimator) Model(clock *site.Clock) Model {
 		m.Rest = site.Watts(min(rest, high))
 		m.Low = m.Rest
 	}
+	if unfilled := e.levels.unfilled; unfilled > 0 {
+		m.Low = min(m.Low, site.Watts(unfilled))
+	}
 	if c.known() {
 		e.describe(c, clock, &m)
 	}

@@ -47,15 +47,35 @@ func (h *histogram) worth(high, watts float64) float64 {
 	return (high - float64(h.bin(watts))*h.width) * h.under(&h.lasting, watts)
 }
 
+// drop forgets the time at or under a draw.
+func (h *histogram) drop(watts float64) {
+	h.total -= h.under(&h.seconds, watts)
+	n := h.bin(watts) + 1
+	clear(h.seconds[:n])
+	clear(h.joules[:n])
+	clear(h.lasting[:n])
+}
+
 // best returns the level under most whose worth is greatest, and that worth.
 func (h *histogram) best(high, most, band float64) (level, worth float64) {
-	var under float64
+	top, lasting := 0, 0.0
 	for i, s := range h.seconds[:h.bin(most)+1] {
-		under += float64(h.lasting[i])
-		if w := (high - float64(i)*h.width) * under; w > worth && float64(h.joules[i]) < most*float64(s) {
-			level, worth = float64(h.joules[i]/s), w
+		lasting += float64(h.lasting[i])
+		if w := (high - float64(i)*h.width) * lasting; w > worth && float64(h.joules[i]) < most*float64(s) {
+			top, worth = i, w
 		}
 	}
+	if worth == 0 {
+		return 0, 0
+	}
+	// The best bin may hold only the plateau's fringe.
+	fullest := top
+	for i := max(top-2, 0); i < top; i++ {
+		if h.lasting[i] > 2*h.lasting[fullest] {
+			fullest = i
+		}
+	}
+	level = float64(h.joules[fullest] / h.seconds[fullest])
 	return h.centre(h.centre(level, band), band), worth
 }
 

@@ -28,7 +28,7 @@ func (p *plateau) follow(watts, noise float64) {
 // window holds the extremes of some seconds.
 type window struct {
 	top    plateau // the highest draw
-	roomy  bool    // that stayed well under its limit
+	roomy  int     // readings of it that were well under their limit
 	bitten float64 // the highest draw at which a limit bit
 	low    float64 // the lowest draw; 0 if there was none
 }
@@ -36,19 +36,26 @@ type window struct {
 // levels learns what the task draws in each phase.
 type levels struct {
 	slow  bool
+	warm  float64 // a mean holds some of the time before the task until then
 	noise float64 // relative, of the typical sample
 	// floor is the least limit to which another node of the gang can hold it; 0 if there is none.
 	floor float64
+	// roomyUnder is the part of what its limit allows under which a draw is the job's own.
+	roomyUnder float64
 	// reach is the draw for each watt of a limit that bites. The cards' overshoot,
 	// their sensors' gain and their unequal needs are all in it.
-	reach    float64
-	pressure float64 // the running mean of draw ÷ limit
+	reach     float64
+	mostReach float64 // by the configured bounds
+	pressure  float64 // the running mean of draw ÷ limit
 
-	histogram histogram
-	faded     float64 // when it last was
-	rest      float64 // the exchange's draw; 0 while none stands out
-	spread    float64 // how far above it quiet readings typically lie
-	paused    float64 // the draw in the last long pause; 0 before the first
+	histogram   histogram
+	faded       float64 // when it last was
+	rest        float64 // the exchange's draw; 0 while none stands out
+	spread      float64 // how far above it quiet readings typically lie
+	rested      float64 // when the draw was last that low
+	unfilled    float64 // rest under a slow sensor, before ballast raised it,
+	filledUntil float64 // which it may have done until then
+	paused      float64 // the draw in the last long pause; 0 before the first
 
 	windows [2]window // the current one first
 	turned  float64   // when the current one began
@@ -56,9 +63,11 @@ type levels struct {
 }
 
 func newLevels(hw *site.Hardware, nodes int, slow bool) levels {
-	l := levels{slow: slow, noise: hw.SensorNoise, reach: firstReach, histogram: histogram{width: 1.1 * float64(hw.Peak) / bins}}
+	l := levels{slow: slow, noise: hw.SensorNoise, reach: firstReach, roomyUnder: nearLimit, histogram: histogram{width: 1.1 * float64(hw.Peak) / bins}}
+	l.mostReach = (1 + hw.Overshoot) * (1 + hw.SensorError + l.noise)
+	l.warm = hw.SensorAverage.Seconds()
 	if nodes > 1 {
-		l.floor = float64(hw.Floor)
+		l.floor, l.roomyUnder = float64(hw.Floor), gangNearLimit
 	}
 	return l
 }
@@ -99,25 +108,36 @@ func (l *levels) take(r reading, level plateau, c *cycle) (moved bool) {
 	l.noise += (r.noise - l.noise) / 32
 	l.learnReach(r, level)
 	isQuiet, span := r.watts <= l.threshold(r), 1.5*c.period()
-	if isQuiet { // a pause must not make it forget what computing draws
+	if isQuiet || r.onPurpose { // a pause or a delay must not make it forget what computing draws
 		span += longestQuiet
 	}
-	l.extremes(r, level, span)
+	top := r
+	if r.watts < r.least*(1+leastSwing) && l.high() > 0 { // it may be ballast, and not the job's
+		top.watts = min(r.watts, l.high())
+	}
+	l.extremes(top, level, span)
 	if c.phase == quiet && isQuiet && c.known() && r.at-c.since-c.waited > 2*c.rests.exchange.mean {
 		if level.samples > 2 {
 			l.paused = level.mean
 		}
-		if c.rests.step >= rarePause {
+		if c.rests.step >= rarePause || float64(c.rests.step)*(c.length+c.rests.exchange.mean) > longestCycle {
 			return false
 		}
 	}
 
 	h := &l.histogram
-	if h.total += r.seconds; isQuiet || r.watts < nearLimit*l.reach*r.lowest {
+	if h.total += r.seconds; isQuiet || r.watts < (nearLimit-2*r.noise)*l.reach*r.lowest {
 		h.add(r.watts, r.seconds, r.lasted)
 	}
 	if above := r.watts - l.rest; isQuiet && above > 0 { // real exchanges are rougher than the sensor's noise
 		l.spread += (min(above, 3*l.spread+0.01*l.rest) - l.spread) / 32
+	}
+	// A level that does not come back was a pause.
+	if isQuiet {
+		l.rested = r.at
+	} else if l.rest > 0 && r.at-l.rested > max(longestCycle, 2*c.period()) {
+		h.drop(l.rest * (1 + l.hysteresis()))
+		l.rested = r.at
 	}
 	due := r.at-l.faded > 1
 	if due {
@@ -126,6 +146,12 @@ func (l *levels) take(r reading, level plateau, c *cycle) (moved bool) {
 	}
 	if l.slow {
 		l.rest = l.trough()
+		if r.least > 0 {
+			l.filledUntil = r.at + levelMemory
+		}
+		if r.at > l.filledUntil || l.rest > 0 && (l.rest < l.unfilled || l.unfilled == 0) {
+			l.unfilled = l.rest
+		}
 		return false
 	}
 	astray := math.Abs(r.watts-l.rest) > l.hysteresis()*l.rest && r.watts < nearLimit*l.high()
@@ -181,7 +207,7 @@ func (l *levels) learnReach(r reading, level plateau) {
 	}
 	biting := !l.slow && r.throttled && r.watts > l.threshold(r) && r.lowest > 0.98*r.highest && ratio > 0.9*l.reach
 	if biting || l.pressure > l.reach*(1+l.noise) {
-		l.reach += (min(ratio, 1.5) - l.reach) / 8
+		l.reach += (min(ratio, l.mostReach) - l.reach) / 8
 	}
 }
 
@@ -190,17 +216,19 @@ func (l *levels) extremes(r reading, level plateau, span float64) {
 	w := &l.windows[0]
 	if r.at-l.turned > max(span, leastWindow) {
 		// The highest draw is the natural one if it had room to spare, and no higher limit bit.
-		if high := l.high(); l.need > 0 || w.roomy && w.top.mean > high*(1-leastSwing/2) && w.top.mean > w.bitten {
+		if high := l.high(); w.roomy >= 3 && w.top.mean > high*(1-leastSwing/2) && w.top.mean > w.bitten {
 			l.need = high
 		}
 		l.windows, l.turned = [2]window{1: *w}, r.at
 	}
-	if w.low == 0 || r.watts < w.low {
+	if r.at > l.warm && (w.low == 0 || r.watts < w.low) {
 		w.low = r.watts
 	}
-	w.top.follow(r.watts, r.noise)
-	if r.watts >= w.top.mean {
-		w.roomy = r.watts < nearLimit*l.reach*r.lowest
+	if w.top.follow(r.watts, r.noise); w.top.samples == 1 && w.top.mean == r.watts {
+		w.roomy = 0
+	}
+	if r.watts > w.top.mean*(1-3*r.noise) && w.top.mean < l.roomyUnder*min(l.reach, 1)*r.lowest {
+		w.roomy++
 	}
 	if r.throttled && (l.slow || level.mean > 0.98*l.reach*r.lowest) {
 		bite := r.watts

@@ -45,6 +45,22 @@ func TestTheSwingIsThatOfComputeAndExchangeWhateverTheMicroBatches(t *testing.T)
 	}
 }
 
+func TestTheIdleTimeInASlowSensorsFirstMeanIsNoExchange(t *testing.T) {
+	r := newRig(t, slowPath, job(fields{"start": "locked"}))
+	r.run(10)
+	if low := r.model().Low; low < 480 {
+		t.Errorf("Low is %v, and the exchange draws 500 W", low)
+	}
+}
+
+func TestBallastInASlowSensorsMeanDoesNotShrinkTheSwing(t *testing.T) {
+	r := warm(t, slowPath, level(2))
+	before := r.model().Low
+	r.group.ExchangeW, r.least = 1400, 1400
+	r.run(30)
+	near(t, "Low", float64(r.model().Low), float64(before), 1)
+}
+
 func TestRareCheckpointsOfAGentleJobAreCounted(t *testing.T) {
 	r := warm(t, period(1), job(fields{"exchange_w": 1600, "start": "locked"}), level(0.95), pause(40, 10, 400))
 	if m := r.model(); m.Every != 40 {
@@ -52,6 +68,21 @@ func TestRareCheckpointsOfAGentleJobAreCounted(t *testing.T) {
 	}
 	near(t, "Rest", float64(r.model().Rest), 1600, 20)
 	near(t, "Low", float64(r.model().Low), 400, 10)
+}
+
+func TestACheckpointThatComesFirstIsNotKeptAsTheExchange(t *testing.T) {
+	r := newRig(t, period(6), job(fields{"exchange_w": 1500}), level(0.95), pause(60, 20, 400))
+	r.drawn.Cycle = 57
+	r.run(130)
+	near(t, "Rest", float64(r.model().Rest), 1500, 20)
+}
+
+func TestBallastAboveTheComputePhaseIsNotTheJobs(t *testing.T) {
+	r := warm(t, period(1), job(fields{"duty": 0.9, "compute_w": 1400}), steady)
+	r.until(true)
+	r.burst, r.least = 150, 1550
+	r.run(0.5)
+	near(t, "High under ballast", float64(r.model().High), 1400, 20)
 }
 
 func TestNeedCoversTheHighestMicroBatchAndFollowsTheJob(t *testing.T) {
@@ -72,6 +103,20 @@ func TestNeedCoversTheHighestMicroBatchAndFollowsTheJob(t *testing.T) {
 			near(t, "Need once it bites", float64(r.first().forecast.Need), 700, 0)
 		})
 	}
+}
+
+func TestAnotherNodesLowerLimitIsNotTakenForTheNeed(t *testing.T) {
+	r := newRig(t, rough, steady, gang(2), level(0.8))
+	r.gang[1].shift = -0.08
+	r.run(60)
+	near(t, "Need", float64(r.first().forecast.Need), 700, 0)
+}
+
+func TestALowLimitDoesNotLowerTheNeed(t *testing.T) {
+	r := warm(t, rough, steady, level(0.99), job(fields{"compute_w": 560}))
+	r.level = 0.6
+	r.run(40)
+	near(t, "Need", float64(r.first().forecast.Need), 595, 30)
 }
 
 func TestMeanDrawAllowsForMicroBatches(t *testing.T) {

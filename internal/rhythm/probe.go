@@ -22,8 +22,14 @@ func (e *Estimator) Keep(job site.JobID, now site.Time) {
 		return
 	}
 	p.turn, p.by = turn, 0
+	// Some of a gang's nodes may have its rhythm before others do, and the lowest limit rules.
 	c := e.witness()
-	if c.known() && c.work.slopeDoubt > sureSlope && p.turns < probeTurns && c.work.level < e.need()-probeSize/2 {
+	timed := c.known() || e.nodes > 1 && e.last.at > probeTurn
+	limited := c.work.level < e.need()-probeSize/2
+	if !c.known() {
+		limited = e.levels.need == 0 && e.levels.high() < (1-probeSize)*float64(e.hw.Peak)
+	}
+	if timed && limited && c.work.slopeDoubt > sureSlope && (p.turns < probeTurns || turn%probeRest == 0) {
 		p.turns++
 		p.by = probeSize * float64(turn&1*2-1)
 	}

@@ -96,6 +96,7 @@ type node struct {
 	task     sense.Task
 	next     mono.Time
 	wobble   float64
+	shift    float64 // of its level from the others'
 	level    site.Watts
 	limits   sense.Limits
 	forecast rhythm.Forecast
@@ -156,6 +157,8 @@ type rig struct {
 	heard     []rhythm.Forecast // the first node's, by tick
 	pending   []mark
 	withhold  bool
+	burst     float64 // watts that the samples show on top of the draw
+	least     float64
 }
 
 type mark struct {
@@ -263,6 +266,7 @@ func (r *rig) sense(n *node) {
 	n.limits.Quiet = n.Quiet()
 	if sample, fresh := n.task.Read(now, n.cards, n.Node, r.slots(), n.limits); fresh {
 		n.Keep(site.JobID(r.seed), site.Time(now))
+		sample.Watts, sample.Least = sample.Watts+r.burst, r.least
 		n.Take(now, sample)
 	}
 	if n.next = n.task.NextRead(n.Next(), n.cards); n == r.first() {
@@ -274,7 +278,7 @@ func (r *rig) act(n *node) {
 	now := r.time()
 	if r.now%(100*time.Millisecond) == 0 { // the level ramps up from the floor at first
 		n.wobble = 0.7*n.wobble + r.wobble*r.random.NormFloat64()
-		floor, part := float64(r.hw.Floor)/float64(r.hw.Peak), r.level*(1+n.wobble)
+		floor, part := float64(r.hw.Floor)/float64(r.hw.Peak), r.level*(1+n.wobble)+n.shift
 		if r.probes {
 			part += n.forecast.Probe
 		}

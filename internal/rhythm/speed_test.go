@@ -90,6 +90,17 @@ func TestTheCurveIsConcaveAndASteadyLimitDoesNotBendIt(t *testing.T) {
 	}
 }
 
+func TestOneMisreadPhaseDoesNotSettleTheCurve(t *testing.T) {
+	r := newRig(t, rough, steady, period(2), level(0.8), probing, job(fields{"speed_curve": curves["compute"], "jitter": 0.01}))
+	r.run(12)
+	r.until(true)
+	r.first().Estimator.Limit(r.time(), 400, false) // which is never written
+	r.until(false)
+	r.first().Estimator.Limit(r.time(), r.first().limits.Job, false)
+	r.run(100)
+	near(t, "the speed at 490 W", r.first().Speed(490), trueSpeed(curves["compute"], 0.7), 0.05)
+}
+
 func TestAGangProbesTogetherAndThenStops(t *testing.T) {
 	r := newRig(t, rough, steady, gang(3), period(8), probing)
 	var probed, apart, sum float64

@@ -7,6 +7,8 @@ const (
 	leastSwing = 0.06
 	// nearLimit is the part of what a limit allows from which a draw may be the limit's doing.
 	nearLimit = 0.93
+	// gangNearLimit is the same for the limit of another node of the gang, which may be lower.
+	gangNearLimit = 0.8
 	// firstReach is the draw for each watt of a limit that bites, until more has been seen.
 	firstReach = 0.9
 	// leastWindow is the shortest time over which the highest draw is remembered.
@@ -16,6 +18,8 @@ const (
 	// rarePause is after how many exchanges a far longer one is a pause, such as a
 	// checkpoint. One that comes sooner may be the true exchange, after micro-batches.
 	rarePause = 9
+	// So is one that comes after more than longestCycle.
+	longestCycle = 50
 	// betterLevel is how many times as good another level must be to become the exchange's.
 	betterLevel = 1.3
 	// slowAverage is the averaging from which a sensor may never show an exchange's level.
@@ -27,6 +31,9 @@ const (
 	// longestDip is the longest that a dip between micro-batches is taken to last,
 	// until the exchange's length is known.
 	longestDip = 0.3
+	// A burst of draw in a quiet phase is no compute phase if it is shorter than longestBlip,
+	// and than blipPart of the usual one, or of the quiet if none is known. That holds mostBlips times in a row.
+	longestBlip, blipPart, mostBlips = 0.8, 0.1, 4
 	// longestQuiet is how long a job may pause unexpectedly and still be thought to have its rhythm.
 	longestQuiet = 120
 	// longestGap between samples, past which an edge may have been missed.
@@ -37,8 +44,8 @@ const (
 
 // Lengths of phases. Deviations are relative.
 const (
-	// Confidence rises by one with each phase that fits, and falls by three with
-	// each compute phase that does not. The rhythm is known while it is positive.
+	// Confidence rises by one with each phase that fits, and faster from below 0. It falls
+	// by three with each compute phase that does not. The rhythm is known while it is positive.
 	mostConfidence, leastConfidence = 6, -6
 	// firstJitter is assumed until the jitter has been measured, over jitterMemory phases.
 	firstJitter, jitterMemory = 0.025, 24
@@ -58,8 +65,12 @@ const (
 	misfit = 0.08
 	// limitError is the error in the limit under which a phase is thought to have run.
 	limitError = 0.02
+	// The log-likelihood that one phase takes from a candidate grows only logarithmically
+	// past mostEvidence. One that is ruledOut behind the best is left out, and falls no further.
+	mostEvidence, ruledOut = 1.5, 7
 	// A probe adds ±probeSize to the limit, and changes sign every probeTurn
-	// seconds, at most probeTurns times, while the slope's deviation is over sureSlope.
-	probeSize, probeTurn, probeTurns = 0.07, 10, 8
-	sureSlope                        = 0.09
+	// seconds, while the slope's deviation is over sureSlope. After probeTurns turns it
+	// takes only one in probeRest.
+	probeSize, probeTurn, probeTurns, probeRest = 0.07, 10, 8, 13
+	sureSlope                                   = 0.09
 )

@@ -65,8 +65,8 @@ func (w *workload) novelty(x float64) float64 { return misfit * misfit * (x - w.
 
 // learn takes the effort of a whole phase, whose length has that relative variance,
 // and reports whether it fitted. One stray phase is ignored; a second starts afresh.
-// The job has no use for an x over need.
-func (w *workload) learn(e *effort, variance, need float64) bool {
+// The job has no use for an x over need. The curve is learned only from a rhythm that is trusted.
+func (w *workload) learn(e *effort, variance, need float64, trusted bool) bool {
 	x := e.meanLimit()
 	miss, explained := math.Log(e.dot(&w.rate)), w.error(x, e.dot(&w.doubt))+variance
 	fits := w.samples > 0 && math.Abs(miss) <= tolerance(math.Sqrt(explained+w.jitter.variance), 1, w.samples)
@@ -84,15 +84,29 @@ func (w *workload) learn(e *effort, variance, need float64) bool {
 		total := prior + w.jitter.variance + variance
 		// A change of x that is within its own error would only make the curve look flat.
 		moved := (x - w.level) * (x - w.level)
-		gain, weight = prior/total, moved/(moved+limitError*limitError)/(2*total)
+		if gain = prior / total; trusted {
+			weight = moved / (moved + limitError*limitError) / (2 * total)
+		}
 		w.samples++
 	} else {
 		w.samples = 1
 	}
+	var losses [candidateCount]float64
+	least := math.Inf(1)
 	for k := range candidates {
 		miss := math.Log(e.dot(&candidates[k].speed)) - float64(w.logWork[k])
 		w.logWork[k] += float32(gain * miss)
-		w.logWeight[k] -= float32(weight * miss * miss)
+		losses[k] = weight * miss * miss
+		least = min(least, losses[k])
+	}
+	// Any one phase may have been misread, and no candidate is ruled out for good.
+	best := float32(math.Inf(-1))
+	for k, loss := range losses {
+		w.logWeight[k] -= float32(mostEvidence * math.Log1p((loss-least)/mostEvidence))
+		best = max(best, w.logWeight[k])
+	}
+	for k := range w.logWeight {
+		w.logWeight[k] = max(w.logWeight[k]-best, -ruledOut)
 	}
 	w.variance, w.level, w.strayed = gain*(w.jitter.variance+variance), w.level+gain*(x-w.level), false
 	w.average(need)
@@ -115,7 +129,7 @@ func (w *workload) average(need float64) {
 	var total, slopes, slopeSquares float64
 	at := min(w.level, 1-probeSize)
 	for k := range candidates {
-		if logWeight[k] < best-8 {
+		if logWeight[k] <= best-ruledOut {
 			continue
 		}
 		speed, weight, perWork := &candidates[k].speed, math.Exp(float64(logWeight[k]-best)), math.Exp(-float64(w.logWork[k]))

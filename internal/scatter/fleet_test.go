@@ -45,6 +45,7 @@ type fleet struct {
 	trainers []*trainer
 	now      site.Time
 	lag      time.Duration
+	level    bool // ballast keeps the measured draw flat
 	deaf     bool // orders are lost
 	transit  []wire.Report
 	draws    []float64 // a mean for each 100 ms
@@ -112,7 +113,11 @@ func (f *fleet) run(length float64) float64 {
 			f.now = f.now.Add(step)
 		}
 		f.draws = append(f.draws, energy/sampleInterval.Seconds())
-		f.Draw(f.now, site.Watts(f.draws[len(f.draws)-1]))
+		if f.level {
+			f.Draw(f.now, 0)
+		} else {
+			f.Draw(f.now, site.Watts(f.draws[len(f.draws)-1]))
+		}
 		f.communicate()
 	}
 	return (slices.Max(f.draws[from:]) - slices.Min(f.draws[from:])) / f.unit()

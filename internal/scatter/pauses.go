@@ -8,13 +8,16 @@ import (
 	"splay/internal/site"
 )
 
-// Dips that rare pauses make, in units of U. Spreading them takes delays of many
+// Dips that rare pauses make, in thirds of the swing budget. Spreading them takes delays of many
 // seconds, so it is done only as far as the swing promise needs.
 const (
 	deepestDip = 2.0 // one that is deeper is spread
 	plannedDip = 1.6 // until it is no deeper than this
 	passingDip = 1.1 // what the delays may take off the site meanwhile, if there is time
 )
+
+// worthwhileDip is the most of a dip that a partial plan may leave.
+const worthwhileDip = 0.65
 
 // withholding is the seconds at the floor that a second of delay takes, about.
 const withholding = 1.55
@@ -32,7 +35,13 @@ func (p *Planner) considerPauses(now site.Time, c *cohort, unit float64) {
 	paused := 1 - c.duty // the part of a period
 	mean := c.swing * paused
 	c.slot(min(mean/(mean+plannedDip*unit), 1))
-	if !c.takeTurns(paused, (mean+c.shape.dip)/(mean+plannedDip*unit), unit) {
+	shifts := math.Ceil((mean + c.shape.dip) / (mean + plannedDip*unit))
+	affordable := p.affordableShifts(now, c, unit)
+	if affordable < shifts {
+		if c.inShifts(paused, affordable); c.shapeAfter(c.period, true).dip > worthwhileDip*c.shape.dip {
+			return
+		}
+	} else if !c.takeTurns(paused, shifts, unit) {
 		return
 	}
 
@@ -46,22 +55,50 @@ func (p *Planner) considerPauses(now site.Time, c *cohort, unit float64) {
 	}
 }
 
-// takeTurns tries to replace the even delays by a few shifts that pause one
-// after another, which saves half a pause. It reports whether either will do.
-func (c *cohort) takeTurns(paused, shifts, unit float64) bool {
-	even := make([]float64, len(c.waves))
-	shifts = math.Ceil(shifts)
+// affordableShifts returns how many shifts are worth their delay. That is any number
+// if the swing has passed its budget. If not, ballast is filling the dips, and the
+// energy that the delays withhold must not exceed what has been burnt so far:
+//
+//	swing × pause × (shifts − 1) / 2 ≤ (dip − deepestDip) × pause × pauses so far
+//
+// However long the jobs go on, that wastes at most about twice the least possible.
+func (p *Planner) affordableShifts(now site.Time, c *cohort, unit float64) float64 {
+	first := now
+	for _, w := range c.waves {
+		if at := w.alarm().at; at != 0 {
+			first = min(first, at)
+		}
+	}
+	if p.breached >= first {
+		return math.Inf(1)
+	}
+	pauses := 1 + math.Floor(now.Sub(first).Seconds()/c.period)
+	dip := c.shape.dip + c.swing*(1-c.duty)
+	return math.Floor(1 + 2*pauses*(dip-deepestDip*unit)/c.swing)
+}
+
+// inShifts replaces the delays by those of some shifts that pause one after another.
+func (c *cohort) inShifts(paused, shifts float64) {
 	before := 0.0
 	byDelay := slices.Clone(c.waves)
 	slices.SortStableFunc(byDelay, func(a, b *wave) int { return cmp.Compare(a.delay, b.delay) })
-	for i, w := range byDelay {
-		even[i], w.delay = w.delay, math.Floor(before/c.swing*shifts)*paused*1.05
+	for _, w := range byDelay {
+		w.delay = math.Floor(before/c.swing*shifts) * paused * 1.05
 		before += w.swing
 	}
-	if c.shapeAfter(c.period, true).dip < 1.1*plannedDip*unit && shifts*paused < 1 {
+}
+
+// takeTurns tries to replace the even delays by shifts, which saves half a pause.
+// It reports whether either will do.
+func (c *cohort) takeTurns(paused, shifts, unit float64) bool {
+	even := make([]float64, len(c.waves))
+	for i, w := range c.waves {
+		even[i] = w.delay
+	}
+	if c.inShifts(paused, shifts); c.shapeAfter(c.period, true).dip < 1.1*plannedDip*unit && shifts*paused < 1 {
 		return true
 	}
-	for i, w := range byDelay {
+	for i, w := range c.waves {
 		w.delay = even[i]
 	}
 	return c.shapeAfter(c.period, true).dip < 0.85*c.shape.dip

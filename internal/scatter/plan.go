@@ -30,6 +30,10 @@ const (
 	tidyPrice   = 8
 	lockReserve = 1.0
 
+	// wholeLock is the part of a cohort's summed swing from which its ripple shows
+	// that nearly every report is of the lock, so that slow jobs need not wait a period.
+	wholeLock = 0.85
+
 	leastDelay = 8 * time.Millisecond
 	// orderLead is how long an order is given to be committed and to reach its nodes.
 	orderLead = 600 * time.Millisecond
@@ -135,7 +139,7 @@ func (c *cohort) ripen(now site.Time, wanting bool, unit float64) bool {
 			*a = alarm{}
 		case a.at == 0 || a.ripple < 2*unit && overtakes(c.shape.ripple, a.ripple, unit):
 			*a = alarm{now, c.shape.ripple}
-		case now.Sub(a.at) > w.unreported():
+		case now.Sub(a.at) > w.unreported() || !w.rare && c.shape.ripple > wholeLock*c.swing && now.Sub(a.at) > rhythm.LongCompute:
 			ripe += w.swing
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"splay/internal/level"
 	"splay/internal/rhythm"
 	"splay/internal/site"
 	"splay/internal/wire"
@@ -30,6 +31,9 @@ type Planner struct {
 	index map[site.JobID]int
 	trace trace
 	blind blindPlan
+	// budget is the operator's for the swing, or 0, and breached is when the draw was last seen past the one in force.
+	budget   site.Watts
+	breached site.Time
 
 	age               time.Duration // of the typical job's report, at the last Plan
 	enforce, allocate time.Duration
@@ -111,23 +115,30 @@ func (p *Planner) Draw(at site.Time, draw site.Watts) { p.trace.add(at, float64(
 // the agent's new limit taking effect, and from a request to its reply.
 func (p *Planner) Lags(enforce, allocate time.Duration) { p.enforce, p.allocate = enforce, allocate }
 
+// Budget takes the operator's swing budget, of which 0 means 3 U.
+func (p *Planner) Budget(swing site.Watts) { p.budget = swing }
+
 // Plan returns the orders to commit now, usually none. One that is lost is
 // planned again by itself.
 func (p *Planner) Plan(now site.Time) []Order {
 	view := p.survey(now)
 	unit := float64(view.Unit)
+	budget := level.Budget(p.budget, unit*unit)
+	if p.trace.swing() > budget {
+		p.breached = now
+	}
 	cohorts := p.grouper.group(p.waves)
 	var cyclic []*cohort
 	for _, c := range cohorts {
 		if c.waves[0].rare {
-			p.considerPauses(now, c, unit)
+			p.considerPauses(now, c, budget/3)
 		} else {
 			cyclic = append(cyclic, c)
 		}
 	}
 	blame(cyclic)
 	for _, c := range cyclic {
-		p.consider(now, c, unit)
+		p.consider(now, c, min(unit, budget/3))
 	}
 	p.considerBlind(now, cyclic)
 

@@ -57,6 +57,14 @@ func TestALockIsBrokenWithTheLeastDelay(t *testing.T) {
 	}
 }
 
+func TestAWholeLockOfSlowJobsDoesNotWaitAPeriod(t *testing.T) {
+	f := newFleet()
+	f.lock(f.add(100, 10, 25, 25), 1)
+	if f.run(36); f.ordered < 90 {
+		t.Errorf("%d jobs have orders 11 s after they first reported", f.ordered)
+	}
+}
+
 func TestALockOutlastsOrdersThatAreLost(t *testing.T) {
 	f := newFleet()
 	f.lock(f.add(twins, 10, 3, 3), 1)
@@ -152,6 +160,33 @@ func TestRarePausesAreSpreadAfterTheFirst(t *testing.T) {
 		if swing := f.run(60); swing > 3 || f.cost() > 10 {
 			t.Errorf("minute %d swings by %.2f U, at a cost of %.1f s", minute, swing, f.cost())
 		}
+	}
+}
+
+func TestPausesThatBallastCoversAreSpreadOnlyAsThatPays(t *testing.T) {
+	var costs []float64
+	for _, covered := range []bool{false, true} {
+		f := newFleet()
+		f.level = covered
+		for _, trainer := range f.add(100, 10, 2, 2) {
+			trainer.every, trainer.pause = 60, 6
+		}
+		f.run(240)
+		costs = append(costs, f.cost())
+	}
+	if costs[1] < 2 || costs[1] > 0.6*costs[0] {
+		t.Errorf("a job was delayed by %.1f s with ballast, and %.1f s without", costs[1], costs[0])
+	}
+}
+
+func TestPausesWithinTheOperatorsBudgetAreLeftAlone(t *testing.T) {
+	f := newFleet()
+	for _, trainer := range f.add(40, 10, 2, 2) {
+		trainer.every, trainer.pause = 40, 6
+	}
+	f.Budget(site.Watts(10 * f.unit()))
+	if f.run(200); f.cost() > 1 {
+		t.Errorf("delayed each job by %.1f s", f.cost())
 	}
 }
 

@@ -42,6 +42,14 @@ func (t *trace) add(at site.Time, watts float64) {
 	t.watts, t.last = t.watts[max(len(t.watts)-samples, 0):], max(place, t.last)
 }
 
+// swing returns the highest draw less the lowest.
+func (t *trace) swing() float64 {
+	if len(t.watts) == 0 {
+		return 0
+	}
+	return slices.Max(t.watts) - slices.Min(t.watts)
+}
+
 // quickLine returns the strongest line of a short period in the last few seconds; the zero Line if there is none.
 func (t *trace) quickLine() Line {
 	for _, line := range t.spectrum(nil, leastSamples).Lines {

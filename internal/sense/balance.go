@@ -69,12 +69,12 @@ func (t *Task) compare(now mono.Time, watts float64, n *Node) {
 	}
 	if b.samples++; b.samples > firstGuess && now >= b.due {
 		b.due = now.Add(reweighGap)
-		t.reweigh(n)
+		t.reweigh()
 	}
 }
 
 // reweigh sets the weights in proportion to the demands, if that is worth the writes.
-func (t *Task) reweigh(n *Node) {
+func (t *Task) reweigh() {
 	// log share = log demand + log gain, so by least squares
 	// E[log demand] = (1 − var(log gain) / var(log share)) × log share + constant.
 	var spread, proven, gains, gainSquares, shares, demands float64

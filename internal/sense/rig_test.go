@@ -94,7 +94,7 @@ func (r *rig) run(seconds float64) float64 {
 
 func (r *rig) step(now mono.Time, n *node) {
 	if n.limits.Job != r.limit {
-		n.limits.Job, n.limits.Ordered = r.limit, now
+		n.limits.Job, n.limits.Ordered, n.limits.Replaced = r.limit, now, max(n.limits.Replaced, n.limits.Job)
 	}
 	for slot, was := range n.limits.Cards {
 		limit := r.limit
@@ -111,6 +111,7 @@ func (r *rig) step(now mono.Time, n *node) {
 		if sample, fresh := n.task.Read(now, n.learned, n, all, n.limits); fresh {
 			n.samples = append(n.samples, sample)
 		}
+		n.limits.Replaced = 0
 		n.next = n.task.NextRead(now.Add(r.gap), n.learned)
 	}
 }

@@ -82,6 +82,20 @@ func TestOnlyCardsPastTheirBoundsAreDisobedient(t *testing.T) {
 	}
 }
 
+func TestALimitThatCameAndWentBetweenReadsIsAllowedFor(t *testing.T) {
+	r := newRig(t, 1, 1, "")
+	r.limit = 300
+	for range 100 {
+		r.run(0.905)
+		r.limit = 400
+		r.run(0.06)
+		r.limit = 300
+	}
+	if blamed := r.gang[0].learned.Disobedient; blamed != 0 {
+		t.Errorf("cards %b are blamed", blamed)
+	}
+}
+
 func TestBrokenSensorsCountAtTheirLimitsAndRepeatsAreBelieved(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	constant := func(watts float64) func(float64) float64 { return func(float64) float64 { return watts } }

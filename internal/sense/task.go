@@ -50,6 +50,8 @@ type Limits struct {
 	Job     site.Watts
 	Ordered mono.Time    // when Job was
 	Cards   []site.Watts // by slot
+	// Replaced is the highest that Job has been since the last read, if it has been lowered.
+	Replaced site.Watts
 	// Quiet is the draw under which the task is resting, and shows nothing of its limit.
 	Quiet float64
 }
@@ -59,6 +61,8 @@ type Sample struct {
 	Watts float64
 	Noise float64       // its relative standard deviation
 	Age   time.Duration // since that instant, any averaging aside
+	// Least is the highest least draw that it may show, or 0. The caller knows that.
+	Least float64
 	// Throttled is set if a card's flags show beyond doubt that its limit holds it
 	// back. They may be some readings late, unless CleanFlag is set.
 	Throttled, CleanFlag bool
@@ -75,7 +79,7 @@ func (t *Task) Read(now mono.Time, n *Node, sensors device.Sensors, slots site.S
 	gap := now.Sub(t.read)
 	t.read = now
 	t.watch.order(&limits, n)
-	throttled := t.poll(now, gap, n, sensors, limits.Cards)
+	throttled := t.poll(now, gap, n, sensors, &limits)
 	if len(t.fresh) == 0 {
 		return Sample{}, false
 	}
@@ -94,7 +98,7 @@ func (t *Task) Read(now mono.Time, n *Node, sensors device.Sensors, slots site.S
 }
 
 // poll screens each card's reading, gathers the new ones, and reports whether any card is throttled.
-func (t *Task) poll(now mono.Time, gap time.Duration, n *Node, sensors device.Sensors, limits []site.Watts) (throttled bool) {
+func (t *Task) poll(now mono.Time, gap time.Duration, n *Node, sensors device.Sensors, limits *Limits) (throttled bool) {
 	hw := n.hw
 	grace := hw.Actuation + hw.SensorLag + hw.SensorAverage + n.Refresh() + lateReading
 	stale := max(reconfirm, n.Refresh()*3/2)
@@ -107,7 +111,10 @@ func (t *Task) poll(now mono.Time, gap time.Duration, n *Node, sensors device.Se
 	for i := range t.members {
 		m := &t.members[i]
 		c, bit, reading := &n.cards[m.slot], site.Slots(1)<<m.slot, sensors.Read(m.slot)
-		c.follow(now, limits[m.slot], grace)
+		if limits.Replaced > 0 {
+			c.follow(now, site.Watts(float64(limits.Replaced)*max(m.demand.weight, 1)), grace)
+		}
+		c.follow(now, limits.Cards[m.slot], grace)
 		changed := c.screen(now, reading.Watts, gap < mostRepeat, hw)
 		m.fresh, n.Bad, n.Disobedient = false, n.Bad&^bit, n.Disobedient&^bit
 		if !c.believed() {
