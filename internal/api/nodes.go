@@ -225,8 +225,15 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	if err != nil {
 		return nil, err
 	}
+	model, _ := look(ctx, s, func(_ mono.Time, c *controller.Controller) string { // if it is empty, the node only asks again
+		if node := c.State().Node(result.Node); node != nil {
+			return node.Model
+		}
+		return ""
+	})
 	return &pb.EnrolResponse{
 		Node: uint32(credential.Node), Token: credential.Token, DatagramKey: credential.Key, Certificate: credential.Certificate, Ca: credential.CA,
+		Model: model,
 	}, nil
 }
 

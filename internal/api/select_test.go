@@ -63,3 +63,16 @@ func TestAFilterNeitherCancelsNorRevealsAnotherUsersJobs(t *testing.T) {
 		t.Errorf("%d jobs are left beside the site's four", len(left.GetJobs())-4)
 	}
 }
+
+func TestANodeIsToldTheModelThatIsStored(t *testing.T) {
+	s := start(t)
+	c := s.Client(auth.Founder)
+	request := &pb.EnrolRequest{Name: "new", Secret: "0123456789abcdef", Hardware: &pb.Hardware{Gpus: 1, PeakW: 700, FloorW: 200}}
+	for _, request.Model = range []string{"", "NVIDIA H100 PCIe"} {
+		if stored := must(c.Enrol(t.Context(), request)).GetModel(); stored != request.GetModel() {
+			t.Errorf("%q is stored as %q", request.GetModel(), stored)
+		}
+	}
+	submit(t, c, &pb.JobSpec{Gpus: 1, Model: "h100"})
+	refused(t, errOf(c.Submit(t.Context(), &pb.SubmitRequest{Spec: &pb.JobSpec{Gpus: 1, Model: "h10"}})), connect.CodeFailedPrecondition, "1 with 1 × NVIDIA H100 PCIe")
+}

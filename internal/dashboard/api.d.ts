@@ -78,7 +78,7 @@ declare namespace pb {
   interface ListGrantsRequest { consistency: string; node: string; page_size: number; page_token: string; }
   interface ListGrantsResponse { freshness?: Freshness; grants: Array<Grant>; next_page_token: string; }
   interface EnrolRequest { name: string; address: string; feeder: number; hardware?: Hardware; secret: string; out_of_service: Array<number>; model: string; mode: string; }
-  interface EnrolResponse { node: number; token: string; datagram_key: string; certificate: string; ca: string; }
+  interface EnrolResponse { node: number; token: string; datagram_key: string; certificate: string; ca: string; model: string; }
   interface DrainNodeRequest { node: string; reason: string; undo: boolean; }
   interface DrainNodeResponse { node?: Node; }
   interface RevokeNodeRequest { node: string; }

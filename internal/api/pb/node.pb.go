@@ -948,8 +948,10 @@ type EnrolResponse struct {
 	Token       string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	DatagramKey []byte                 `protobuf:"bytes,3,opt,name=datagram_key,json=datagramKey,proto3" json:"datagram_key,omitempty"`
 	// PEM: the certificate and private key of the node's server.
-	Certificate   string `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Ca            string `protobuf:"bytes,5,opt,name=ca,proto3" json:"ca,omitempty"`
+	Certificate string `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Ca          string `protobuf:"bytes,5,opt,name=ca,proto3" json:"ca,omitempty"`
+	// The model as it is stored. It is dropped while some controller has yet to be upgraded.
+	Model         string `protobuf:"bytes,30,opt,name=model,proto3" json:"model,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1015,6 +1017,13 @@ func (x *EnrolResponse) GetCertificate() string {
 func (x *EnrolResponse) GetCa() string {
 	if x != nil {
 		return x.Ca
+	}
+	return ""
+}
+
+func (x *EnrolResponse) GetModel() string {
+	if x != nil {
+		return x.Model
 	}
 	return ""
 }
@@ -1380,13 +1389,14 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x06secret\x18\x05 \x01(\tR\x06secret\x12$\n" +
 	"\x0eout_of_service\x18\x06 \x03(\rR\foutOfService\x12\x14\n" +
 	"\x05model\x18\x1e \x01(\tR\x05model\x12&\n" +
-	"\x04mode\x18\x14 \x01(\x0e2\x12.splay.v1.NodeModeR\x04mode\"\x8e\x01\n" +
+	"\x04mode\x18\x14 \x01(\x0e2\x12.splay.v1.NodeModeR\x04mode\"\xa4\x01\n" +
 	"\rEnrolResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12!\n" +
 	"\fdatagram_key\x18\x03 \x01(\fR\vdatagramKey\x12 \n" +
 	"\vcertificate\x18\x04 \x01(\tR\vcertificate\x12\x0e\n" +
-	"\x02ca\x18\x05 \x01(\tR\x02ca\"R\n" +
+	"\x02ca\x18\x05 \x01(\tR\x02ca\x12\x14\n" +
+	"\x05model\x18\x1e \x01(\tR\x05model\"R\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +

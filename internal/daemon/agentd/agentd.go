@@ -223,9 +223,7 @@ func (m *machine) checkIn(ctx context.Context, api *client.Client, enrolment *pb
 		case m.rosters <- roster:
 		case <-ctx.Done():
 		}
-		enrolment.OutOfService = m.health.outOfService()
-		_, err = api.Enrol(ctx, enrolment)
-		return err
+		return m.health.enrolAgain(ctx, api, enrolment)
 	})
 	if err != nil && ctx.Err() == nil {
 		slog.Error("the controllers refuse this node", "error", err)

@@ -30,6 +30,8 @@ const (
 	deafFor   = time.Hour
 	// reportEvery is how often the cards out of service are compared with those last reported.
 	reportEvery = 250 * time.Millisecond
+	// modelEvery is how often the model is repeated to controllers that are not all upgraded, and so drop it.
+	modelEvery = 30 * time.Second
 )
 
 // The faults of a card, as they are logged.
@@ -47,6 +49,9 @@ type health struct {
 	// condemned are out of service until the agent restarts, suspended until they
 	// have behaved for a time, and silent do not answer the guard just now.
 	condemned, suspended, silent atomic.Uint64
+
+	// modelDue is when to repeat the model, or zero if it is stored. It belongs to the goroutine that reports.
+	modelDue time.Time
 
 	guard  guard.Status
 	slow   bool
@@ -148,18 +153,24 @@ func (h *health) suspend(accelerator int, until mono.Time) {
 // those in the enrolment, which they have taken.
 func (h *health) report(ctx context.Context, api *client.Client, enrolment *pb.EnrolRequest) {
 	for told := enrolment.GetOutOfService(); wait.For(ctx, reportEvery); {
-		if slices.Equal(told, h.outOfService()) {
+		if slices.Equal(told, h.outOfService()) && (h.modelDue.IsZero() || time.Now().Before(h.modelDue)) {
 			continue
 		}
-		err := persist(ctx, "say which accelerators are out of service", func() error {
-			enrolment.OutOfService = h.outOfService()
-			_, err := api.Enrol(ctx, enrolment)
-			return err
-		})
+		err := persist(ctx, "say which accelerators are out of service", func() error { return h.enrolAgain(ctx, api, enrolment) })
 		if err != nil && ctx.Err() == nil {
 			slog.Error("the controllers refuse this node's word", "error", err)
 		}
 		told = enrolment.GetOutOfService()
 		api.Close()
 	}
+}
+
+// enrolAgain tells the controllers what the node is like now.
+func (h *health) enrolAgain(ctx context.Context, api *client.Client, enrolment *pb.EnrolRequest) error {
+	enrolment.OutOfService = h.outOfService()
+	stored, err := api.Enrol(ctx, enrolment)
+	if h.modelDue = (time.Time{}); stored.GetModel() != enrolment.GetModel() {
+		h.modelDue = time.Now().Add(modelEvery)
+	}
+	return err
 }
