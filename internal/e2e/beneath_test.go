@@ -69,9 +69,12 @@ func (f *fleet) breaksALock(start func(name string)) {
 	f.running(jobs)
 	f.eventually("the rhythms are known", func() bool { return coherence().GetRhythmicJobs() == jobs })
 	before, locked := coherence().GetOrders(), time.Now()
-	f.lock()
+	// Unequal limits may part the jobs before any offset is needed, so they are held together until one is ordered.
+	f.follow("j0")
+	f.eventually("offsets are ordered", func() bool { return coherence().GetOrders() > before })
+	f.follow("")
 	// Random phases would give about 1/√24, or 0.2.
-	f.eventually("offsets break the lock", func() bool { return coherence().GetOrders() > before && f.order() < 0.4 })
+	f.eventually("the lock is broken", func() bool { return f.order() < 0.4 })
 	m := f.read()
 	if f.Logf("the lock was broken in %.1f s; the limits came to %.0f W at most", time.Since(locked).Seconds(), m.highestW); m.highestW > lockCapW {
 		f.Error("that is over the cap")

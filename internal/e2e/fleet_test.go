@@ -50,6 +50,8 @@ type fleet struct {
 	mu    sync.Mutex
 	gangs map[string]*gang
 	meter meter
+	// leader, if set, is a job that all the others keep in step with.
+	leader *gang
 }
 
 type gang struct {
@@ -175,6 +177,9 @@ func (f *fleet) step(curve scenario.Curve, seconds float64) {
 				wants, speed = peakW, curve.Speed(lowest/peakW)
 			}
 			g.phase = math.Mod(g.phase+speed*seconds/g.periodS, 1)
+			if f.leader != nil {
+				g.phase = f.leader.phase
+			}
 			f.meter.workS += speed * seconds * float64(len(g.cards))
 			f.meter.cardS += seconds * float64(len(g.cards))
 		}
@@ -207,7 +212,7 @@ func (f *fleet) training(jobs int) {
 	f.Helper()
 	defer func() {
 		if f.Failed() {
-			f.Log(f.try("jobs --all"))
+			f.Log(f.try("jobs"))
 		}
 	}()
 	f.eventually(fmt.Sprint(jobs, " jobs train"), func() bool {
@@ -230,6 +235,13 @@ func (f *fleet) lock() {
 	for _, g := range f.gangs {
 		g.phase = 0
 	}
+}
+
+// follow keeps the jobs in step with one of them, or with "" lets them go.
+func (f *fleet) follow(name string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.leader = f.gangs[name]
 }
 
 // order returns the jobs' true order parameter, which is 1 in a lock.
