@@ -12,7 +12,7 @@ const (
 	// The queue is judged every roundsPerCheck rounds. It is congested if every
 	// request waited longer than standingWait, or over 1 in lateOneIn waited too long.
 	roundsPerCheck = 2 // 50 ms
-	standingWait   = 10 * time.Millisecond
+	standingWait   = 20 * time.Millisecond
 	lateOneIn      = 4
 
 	// The pace rises by paceUp at each check that finds congestion, and falls by
@@ -22,7 +22,7 @@ const (
 	calmChecks = 10
 	// Nodes without a lease are let in below doorPace. The rest of the range is
 	// slack for those that have a lease.
-	doorPace = lease.Renewal
+	doorPace = 130 * time.Millisecond
 	// While there is a pace, each check lets in leastEntries of them, and one more
 	// for each requestsPerEntry requests served: about 2.5% of the nodes.
 	leastEntries     = 1
@@ -31,8 +31,8 @@ const (
 	// While there is a pace, a request is dropped after mostPatience. At the slowest
 	// pace, each node has a patience of its own between these two.
 	// A queue that goes on growing then sheds the same nodes every time.
-	leastPatience = 20 * time.Millisecond
-	mostPatience  = 60 * time.Millisecond
+	leastPatience = 35 * time.Millisecond
+	mostPatience  = 80 * time.Millisecond
 )
 
 // gate keeps a Host's queue of requests short. It first slows the nodes down,
@@ -40,7 +40,7 @@ const (
 type gate struct {
 	pace      time.Duration // as in lease.Grant; 0 while the Host keeps up
 	congested bool          // at the last check
-	behind    bool          // the latest request had waited over leastPatience
+	behind    bool          // the latest request had waited over standingWait
 	calm      int           // checks in a row that found no congestion, up to calmChecks
 	entries   int           // left until the next
 
@@ -56,7 +56,7 @@ func (h *Host) Admit(now mono.Time, id site.NodeID, waited time.Duration) bool {
 	if g.served+g.late == 0 || waited < g.shortest {
 		g.shortest = waited
 	}
-	g.behind = waited > leastPatience
+	g.behind = waited > standingWait
 	switch {
 	case g.behind && n != nil && n.spare(now, waited, h.self):
 	case g.pace > 0 && (n == nil || !g.lets(now, n, n.feeder.route.Primary == h.self)):
