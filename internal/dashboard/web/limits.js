@@ -89,7 +89,7 @@ function ballast({ telemetry: t, ballast: allowed, gpus, gpus_without_ballast: w
   return {
     value: watts(t.ballast_w),
     bar: meter(["ballast", t.ballast_w / t.draw_w]),
-    note: `${energy(t.ballast_j)} burnt under this leader, billed to no job${lacking}`,
+    note: `${energy(t.ballast_j)} under this leader, billed to no job${lacking}`,
   };
 }
 
