@@ -74,6 +74,7 @@ type feeder struct {
 	id        site.FeederID
 	ledger    *lease.Ledger
 	level     leveller
+	widening  widening
 	route     lease.Route
 	unsettled mono.Time // when its primary was last down, or new
 	nodes     []*node
@@ -217,7 +218,8 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 	}
 	if m.Steering != nil && from == h.role.Leader && h.peer(from).advance(m.Boot, m.Sent) {
 		for i, steering := range m.Steering.Feeders[:min(len(m.Steering.Feeders), len(h.feeders))] {
-			h.feeders[i].level.Steer(now, steering)
+			f := h.feeders[i]
+			f.level.Steer(now, f.widening.carry(now, h.role.Term, steering))
 		}
 	}
 	if h.leader != nil {

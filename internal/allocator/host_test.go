@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"splay/internal/lease"
+	"splay/internal/level"
+	"splay/internal/mono"
 	"splay/internal/site"
 	"splay/internal/wire"
 )
@@ -256,5 +258,29 @@ func TestASlowDevicesWattsGoToNobodyElseUntilItHasLetGo(t *testing.T) {
 			slow.paused = w.now + 600*ms
 		}
 		w.until(4*time.Second, "the other node has the watts", func() bool { return other.holds() == 1000 })
+	}
+}
+
+// steered is a leveller that keeps the latest steering.
+type steered struct {
+	leveller
+	level.Steering
+}
+
+func (s *steered) Steer(_ mono.Time, steering level.Steering) { s.Steering = steering }
+
+func TestANewLeaderNarrowsNoBandAtOnce(t *testing.T) {
+	h, got := New(1, Config{ID: 1, Boot: 1}, deaf{}), &steered{}
+	h.grow(1)
+	h.feeders[0].level = got
+	for _, step := range []struct {
+		at         time.Duration
+		term       uint64
+		told, want site.Watts
+	}{{time.Second, 1, 800, 800}, {2 * time.Second, 1, 600, 600}, {3 * time.Second, 2, 0, 600}, {33 * time.Second, 2, 100, 300}, {63 * time.Second, 2, 200, 200}} {
+		h.Update(mono.Time(step.at), Update{Role: &Role{1, step.term}, Steering: &wire.Steering{Feeders: []level.Steering{{Under: step.told, Over: step.told}}}})
+		if got.Under != step.want || got.Over != step.want {
+			t.Errorf("at %v the band is widened by %v and %v, want %v", step.at, got.Under, got.Over, step.want)
+		}
 	}
 }
