@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"math/bits"
 
 	"splay/internal/lease"
@@ -11,7 +12,11 @@ import (
 
 // restrain gives a job that is too large to rest or end within the operator's swing
 // budget a least draw of its own, and claims that as what it rests at.
-func (a *Agent) restrain(t *task, claim *level.Claim, draw float64) {
+func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, draw float64) {
+	// Ballast that was taken for the job's own draw would teach it a higher rest, and then get none.
+	if now < a.burner.active && t.naturalRest > 0 {
+		claim.RestDraw = min(claim.RestDraw, t.naturalRest)
+	}
 	t.naturalRest = claim.RestDraw
 	least := site.Watts(0)
 	if deepest := a.offer.Deepest; deepest > 0 && a.hw.Ballast {
@@ -65,13 +70,14 @@ func (a *Agent) burn(now mono.Time) (changed bool) {
 // burnIn sets the least draws of a task's accelerators.
 func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool) {
 	least := claim.Least(&a.offer, &a.hw)
-	if float64(least) <= (1+leastBurn)*float64(t.naturalRest) {
+	// A job that is paused may be drawing less than in its exchanges.
+	if float64(least) <= (1+leastBurn)*float64(t.naturalRest) && !claim.Paused {
 		least = 0
 	}
 	least = max(least, t.ownLeast, t.standing)
-	m := mask{witness: -1, gap: claim.Gap(&a.hw), rest: float64(t.naturalRest)}
+	m, gap := mask{witness: -1, rest: float64(t.naturalRest)}, claim.Gap(&a.hw)
 	if n := site.Watts(claim.Accelerators); n >= level.WitnessFrom {
-		m.witness, m.gap = bits.TrailingZeros64(uint64(t.Slots)), 0
+		m.witness, gap = bits.TrailingZeros64(uint64(t.Slots)), 0
 		least += max(least-t.naturalRest, 0) / (n - 1) // the others make up for it
 	}
 	for slot := range t.Slots.All {
@@ -79,8 +85,9 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 		own := min(least, a.hw.Peak)
 		if slot == m.witness {
 			own = 0
-		} else if m.gap > 0 {
-			own = min(own, site.Watts(float64(a.order.Limits[slot])*(1-m.gap)))
+		} else if gap > 0 {
+			m.computing = float64(min(a.order.Limits[slot], cmp.Or(t.highest, a.hw.Peak)))
+			own = min(own, site.Watts(m.computing*(1-gap)))
 		}
 		changed = a.burner.set(now, slot, own, m) || changed
 		a.burner.cards[slot].kept = now.Add(a.answerTime() + 3*lease.Renewal)

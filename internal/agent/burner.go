@@ -41,8 +41,9 @@ type burning struct {
 type mask struct {
 	// witness is an accelerator of the same job that burns nothing, or -1.
 	witness int
-	// With no witness, a reading within half of gap of the least draw is of a job that rests at rest.
-	gap, rest float64
+	// With no witness, a reading is of a job that rests at rest if it is nearer to the
+	// least draw than to what the job would compute at.
+	rest, computing float64
 }
 
 func newBurner(ports Ports, hw *site.Hardware) *burner {
@@ -58,10 +59,10 @@ func (b *burner) Read(accelerator int) device.Reading {
 	// The job's draw is given a noise that changes whenever the reading does, or it would pass for a frozen sensor's.
 	natural, own := reading.Watts, 1+math.Sin(reading.Watts)*b.hw.SensorNoise
 	if c.witness >= 0 {
-		if seen := b.cards[c.witness].reading; seen > 0 && seen < reading.Watts && reading.Watts < 1.1*c.least {
+		if seen := b.cards[c.witness].reading; seen > 0 && seen < reading.Watts && reading.Watts < sensorSpread*c.least {
 			natural = seen * own
 		}
-	} else if !reading.Limited && reading.Watts <= c.least*(1+c.gap/2) {
+	} else if reading.Watts <= min((c.least+c.computing)/2, sensorSpread*c.least) && (!reading.Limited || reading.Watts < c.computing/sensorSpread) {
 		natural = min(c.rest*own, natural)
 	}
 	if natural < reading.Watts {

@@ -39,7 +39,9 @@ func (a *Agent) watch(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fore
 	doubt := cmp.Or(t.doubt, f.StartError)
 	late := scaled(doubt, lateAfter) + sensing
 	stand := late
-	if claim.Accelerators >= level.WitnessFrom {
+	if claim.Accelerators < level.WitnessFrom {
+		draw *= 1 - 2*claim.Gap(&a.hw)
+	} else {
 		stand = scaled(doubt, standAfter) - a.usual.Up*3/4
 	}
 	period := float64(f.Next - f.Start)

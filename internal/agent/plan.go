@@ -33,9 +33,10 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	}
 	if t.weighed == now || now.Sub(t.valued) >= valueEvery {
 		model := t.rhythm.Model(&a.clock)
-		// A limit that holds a job down in both phases is no swing.
+		// A limit that holds a job down in both phases is no swing, and the highest of many readings is too high.
 		if t.highest = max(t.highest, model.High); model.Low < model.High {
-			claim.Swing = t.highest - model.Low
+			t.rest = model.Rest
+			claim.Swing = max(site.Watts(float64(t.highest)*(1-highestNoise*a.hw.SensorNoise))-model.Low, 0)
 		}
 	}
 	// Sensors that average hide a faint swing from the band too, so the limit must bite to show it.
@@ -55,6 +56,9 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	trip := a.holder.RoundTrip()
 	notice := a.usual.Up + trip + trip/4
 	draw := t.rhythm.MeanDraw(limit)
+	if forecast.Known || forecast.Rough {
+		t.cycle = forecast.Next.Sub(forecast.Start)
+	}
 	if forecast.Known {
 		a.predict(now, t, claim, &forecast, notice)
 		a.watch(now, t, claim, &forecast, draw)
@@ -64,7 +68,13 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	if now.Sub(t.valued) >= valueEvery {
 		a.value(now, t, claim, &forecast, limit)
 	}
-	a.restrain(t, claim, draw)
+	// Jobs that resume together would all be offered the level of the moment before.
+	if claim.Paused && a.offer.Stalled {
+		t.resumed = now
+	} else if now.Sub(t.resumed) < resumeFor && a.offer.Resume > 0 {
+		claim.Need = min(claim.Need, max(site.Watts(float64(a.offer.Resume)*float64(a.hw.Peak)), a.hw.Floor))
+	}
+	a.restrain(now, t, claim, draw)
 	a.fallBack(now, t, claim, &forecast, notice)
 
 	// What is only lent to a resting job is up already, and needs no request.

@@ -20,14 +20,15 @@ type crossings struct {
 }
 
 // cross takes how far the draw is from the exchange's level to the compute phase's.
-func (c *crossings) cross(now mono.Time, height float64) {
+// While ballast may hide the phases, their crossings do not time the cycle.
+func (c *crossings) cross(now mono.Time, height float64, masked bool) {
 	if c.resting && height < 0.4 || !c.resting && height > 0.2 {
 		return
 	}
 	if c.resting, c.since = !c.resting, now; c.resting {
 		if last := now.Sub(c.rested); c.cycle == 0 {
 			c.cycle = last
-		} else {
+		} else if !masked || last > c.cycle {
 			c.cycle += (min(last, 2*c.cycle) - c.cycle) / 4
 		}
 		c.rested = now
@@ -40,7 +41,12 @@ func (c *crossings) cross(now mono.Time, height float64) {
 // at which a job that wakes still runs at most of its speed until it is seen.
 func (a *Agent) steady(now mono.Time, t *task, claim *level.Claim, f *rhythm.Forecast, draw float64, notice time.Duration) {
 	t.compute, t.hold, t.lateness = always, always, lateness{}
+	// Through a long pause the readings show one level, which is then no compute phase.
 	claim.Rest, claim.RestDraw = max(a.hw.Peak/2, f.Rest), min(f.RestDraw, site.Watts(draw))
+	if t.rest > 0 && f.RestDraw >= f.Need && !t.blind() {
+		claim.Rest, claim.RestDraw = max(a.hw.Peak/2, site.Watts(gangGap*float64(t.rest))), t.rest
+		draw = float64(min(t.highest, claim.ComputeLimit(&a.offer, &a.hw)))
+	}
 	claim.Busy, claim.Raised, claim.Paused = float32(f.Duty), true, false
 	swing := draw - float64(claim.RestDraw)
 	if t.blind() || swing <= 4*a.hw.SensorNoise*draw {
@@ -50,7 +56,7 @@ func (a *Agent) steady(now mono.Time, t *task, claim *level.Claim, f *rhythm.For
 	}
 	// A job that computes under a low limit draws no more than that allows.
 	reach := min(swing, float64(t.limit-claim.RestDraw))
-	t.cross(now, (t.watts-float64(claim.RestDraw))/max(reach, 4*a.hw.SensorNoise*draw, 1))
+	t.cross(now, (t.watts-float64(claim.RestDraw))/max(reach, 4*a.hw.SensorNoise*draw, 1), claim.Accelerators < level.WitnessFrom && now < a.burner.active)
 
 	lag := a.hw.SensorLag + lease.Renewal/2 + notice
 	trust := float32(min(max(float64(slowLoop-lag)/float64(slowLoop-quickLoop), 0), 1))
@@ -64,9 +70,6 @@ func (a *Agent) steady(now mono.Time, t *task, claim *level.Claim, f *rhythm.For
 		}
 	}
 	period := max(t.cycle, now.Sub(t.rested)/2, lease.Term)
-	if f.Rough {
-		period = f.Next.Sub(f.Start)
-	}
 	if claim.Fall = float32(min(float64(a.answerTime()+lease.Renewal)/float64(period), f.Duty)); claim.Paused {
 		claim.Fall = 0
 	}

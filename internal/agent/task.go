@@ -29,6 +29,8 @@ type task struct {
 	// probed is when its first moments at full power end, and highest is the most
 	// that one of its accelerators was ever seen to draw.
 	probed  mono.Time
+	rest    site.Watts // the exchange's draw when one last stood out; 0 if none has
+	resumed mono.Time  // when it was last paused in a stall
 	highest site.Watts
 	valued  mono.Time // when its Worth was last worked out
 	duty    float64   // the part of its time that it would compute with no limit; 0 until it is valued

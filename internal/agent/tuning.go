@@ -47,6 +47,9 @@ const clip = 0.98
 // highestCeiling is the most, as a part of its usual limit, that a job may keep while it is delayed.
 const highestCeiling = 0.75
 
+// highestNoise is by how many deviations of a reading the highest draw that was seen is taken to be too high.
+const highestNoise = 1.5
+
 // Jobs that were running before the node's lease began take turns to show their swing.
 const (
 	probeFrom  = 12 * time.Second // of the lease
@@ -83,6 +86,8 @@ const (
 	leastGain = 0.8
 	// mostFilled is the part of a job's swing that its own ballast may fill while its limits follow its edges.
 	mostFilled = 0.5
+	// sensorSpread is the most, as a factor, that one card's reading is taken to differ from its draw by.
+	sensorSpread = 1.12
 	// leastBurn is by how much a least draw must exceed an exchange's draw to be worth its writes.
 	leastBurn = 0.1
 	// ownLeastStep is the part of peak by which a large job's own least draw must be off to be written again.
@@ -91,6 +96,8 @@ const (
 	lateAfter = 3
 	// standAfter is the same for a least draw that is written ahead.
 	standAfter = 2
+	// resumeFor is how long a job that resumes after a stall keeps to Offer.Resume.
+	resumeFor = 300 * time.Millisecond
 	// standFor is how long a node stands in for a job that is late, beyond a round trip.
 	standFor = 200 * time.Millisecond
 )

@@ -22,7 +22,9 @@ func (b *ballast) set(elapsed, expected, bottom, smoothing, part float64, s *sur
 	// The fall to be ready for is that of all jobs stopping at their next exchange, on top of
 	// the present surprise; or a repeat of the worst recent one; or a foreseen one that comes early.
 	repeat := max(w.shared(e.under, part, local)*mix(1, repeatUse, s.foreseen/max(s.squares, 1)), w.shared(max(s.ending, 0), part, local))
-	fall := func(stall float64) float64 { return min(max(stallMargin*stall-min(e.surprise, 0), repeat), s.exposed) }
+	fall := func(stall float64) float64 {
+		return max(min(stallMargin*stall, s.exposed)-min(e.surprise, 0), min(repeat, s.exposed))
+	}
 	if b.standInFor -= elapsed; expected-fall(s.fall) < bottom {
 		b.standInFor = standInMemoryS
 	}
@@ -31,7 +33,7 @@ func (b *ballast) set(elapsed, expected, bottom, smoothing, part float64, s *sur
 	ahead := fall(min(s.standIn+w.shared(max(s.paused-b.paused, 0), part, local), s.fall))
 	least := 0.0
 	if short := bottom - (expected - ahead); short > 0 {
-		burnt := s.resting.plus(ahead/max(s.exposed, 1), &s.computing)
+		burnt := s.resting.plus(min(ahead/max(s.exposed, 1), 1), &s.computing)
 		least = min(burnt.fill(min(short, 0.999*burnt.watts(1))), 1)
 	}
 	b.least = max(least, b.least+(least-b.least)*weight(elapsed, releaseS+smoothing))

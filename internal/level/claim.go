@@ -168,7 +168,7 @@ func (c *Claim) Gap(hw *site.Hardware) float64 {
 	if c.Accelerators >= WitnessFrom {
 		return 0.75 / float64(c.Accelerators)
 	}
-	return min(0.01+3.5*hw.SensorNoise, 0.2)
+	return min(0.01+5*hw.SensorNoise, 0.2)
 }
 
 // LimitFor returns the limit under which the claim may have a least draw.

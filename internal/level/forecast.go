@@ -54,6 +54,8 @@ func (e *forecastError) compare(age, elapsed float64, s *survey) {
 	again := s.unforeseen + s.chance()
 	e.smoothed += (e.surprise - e.smoothed) * weight(elapsed, staggerS)
 	e.over, e.under = min(max(e.over*fade, e.smoothed), again), min(max(e.under*fade, -e.smoothed), again)
+	// Jobs that began to compute together will end together, and those whose edges are not known will not say when.
+	e.under = max(e.under, min(e.over, s.unforeseen)*together)
 }
 
 // chance returns three standard deviations of the draw of jobs that are out of step, at the most.

@@ -80,6 +80,8 @@ type Offer struct {
 	// Stalled says that many jobs are paused. They then hold no watts for a start, so
 	// that they do not lift the draw before anybody can answer if they resume together.
 	Stalled bool
+	// Resume is the level at which all jobs could compute at once within the band.
+	Resume float32
 	// Deepest, if not 0, is the most by which the draw may fall when one job rests or ends.
 	Deepest site.Watts
 }

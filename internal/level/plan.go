@@ -109,7 +109,8 @@ func (f *Feeder) offerFor(elapsed float64, s *survey, share, limit float64) {
 	ceiling := min(f.band.top, max(s.fixed+s.natural+s.chance()+max(f.forecast.bias, 0), middle))
 	top := ceiling - over - beside
 	// However wrong the forecast is, the jobs draw no more than if all computed.
-	banded := max(draw.fill(top), s.full.fill(ceiling-s.fixed-max(f.forecast.bias, 0)))
+	resume := s.full.fill(ceiling - s.fixed - max(f.forecast.bias, 0))
+	banded := max(draw.fill(top), resume)
 
 	if steering.Free && s.recovering == 0 && s.running <= part*Budget(steering.Limit, s.startSquares+steering.Squares) {
 		banded = highest // the advice may be older than the latest starts, so the jobs are counted here too
@@ -149,8 +150,8 @@ func (f *Feeder) offerFor(elapsed float64, s *survey, share, limit float64) {
 		Spare: float32(spare), Step: float32(min(finestStep+stepGrowth*writing, coarsestStep)),
 		Mean:   float32(mix(float64(last.Mean), min(even, 1+MostShift), slow)),
 		Static: float32((s.lowestLimits + (limit-s.floors)*s.installed/(s.installed+s.overshoot)) / s.installed),
-		Price:  float32(f.market.price),
-		Least:  float32(f.ballast.least), StandIn: f.ballast.standInFor > 0, Stalled: stalled && !steering.Free,
+		Resume: float32(resume), Price: float32(f.market.price),
+		Least: float32(f.ballast.least), StandIn: f.ballast.standInFor > 0, Stalled: stalled && !steering.Free,
 	}
 	if steering.Ballast && !steering.Free {
 		last.Deepest = site.Watts(deepestFall * float64(steering.Limit))

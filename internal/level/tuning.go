@@ -90,11 +90,13 @@ const (
 	// riseUse and fallUse are the parts of the swing budget that the top and the bottom
 	// go by. The rest is for what the sensors miss. Limits act before ballast does.
 	riseUse = 0.8
-	fallUse = 0.9
+	fallUse = 0.85
 	// steepestRise is the part of the budget by which the top may rise in a second.
 	steepestRise = 0.125
 	// surpriseMemoryS is for how long an error of the forecast is expected again.
 	surpriseMemoryS = 30
+	// together is the part of an unforeseen rise that is expected to come back as a fall.
+	together = 0.7
 	// releaseS is the time constant with which a least draw is let down.
 	releaseS = 0.3
 	// stallMargin allows for the jobs that are found to be late only later than most.
