@@ -69,9 +69,10 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 		a.value(now, t, claim, &forecast, limit)
 	}
 	// Jobs that resume together would all be offered the level of the moment before.
-	if claim.Paused && a.offer.Stalled {
+	if a.offer.Stalled && (claim.Paused || t.watts < float64(t.rest+min(t.highest, t.limit))/2) {
 		t.resumed = now
-	} else if now.Sub(t.resumed) < resumeFor && a.offer.Resume > 0 {
+	}
+	if now.Sub(t.resumed) < resumeFor && a.offer.Resume > 0 {
 		claim.Need = min(claim.Need, max(site.Watts(float64(a.offer.Resume)*float64(a.hw.Peak)), a.hw.Floor))
 	}
 	a.restrain(now, t, claim, draw)

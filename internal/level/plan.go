@@ -143,7 +143,11 @@ func (f *Feeder) offerFor(elapsed float64, s *survey, share, limit float64) {
 	}
 	f.market.drawBound += (drawBound - f.market.drawBound) * slow
 	line := min(target, top+beside, draw.watts(highest)+beside+math.Sqrt(s.squares))
-	stalled := s.paused > stalledPart*part*budget || last.Stalled && s.paused > stalledPart/2*part*budget
+	missing := s.paused + max(-f.forecast.smoothed-s.chance()/2, 0)
+	if last.Stalled {
+		missing = 2 * (missing + min(s.paused, s.burn))
+	}
+	stalled := missing > stalledPart*part*budget
 	*last = Offer{
 		Level: float32(level), Wide: float32(wide), Rest: float32(rest), Line: float32(max(f.target.height, 0.01)),
 		WideFrom: steering.WideFrom, Steepest: steering.Steepest, Free: steering.Free,
