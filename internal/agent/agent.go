@@ -67,7 +67,7 @@ func New(now mono.Time, config Config, ports Ports) *Agent {
 			Seed:        config.Seed,
 			Lead:        config.Hardware.Actuation + guard.Margin,
 		}),
-		sensors: newSensors(config.Hardware.Accelerators),
+		sensors: newSensors(&config.Hardware),
 		usual:   newUsual(&config.Hardware),
 		// The guard shares the clock, and no agent orders once a nanosecond.
 		order:   guard.Order{Seq: uint64(now), Limits: make([]site.Watts, config.Hardware.Accelerators)},

@@ -17,13 +17,11 @@ type sensors struct {
 	excess           site.Watts
 }
 
-func newSensors(int) sensors { return sensors{} }
+func newSensors(hw *site.Hardware) sensors { return sensors{cards: sense.NewNode(hw)} }
 
 func (s *sensors) release(used site.Slots) {
-	if s.cards != nil {
-		s.cards.Release(used)
-		s.disobedient, s.excess = s.cards.Disobedient, s.cards.Excess
-	}
+	s.cards.Release(used)
+	s.disobedient, s.excess = s.cards.Disobedient, s.cards.Excess
 }
 
 // usual is how long the node's accelerators have been seen to take, from an
@@ -66,9 +64,6 @@ func (t *task) weight(slot int) float64 { return t.cards.Weight(t.Slots, slot) }
 // read reads the task's accelerators, and learns what it can from them.
 func (a *Agent) read(now mono.Time, t *task) {
 	s := &a.sensors
-	if s.cards == nil {
-		s.cards = sense.NewNode(&a.hw)
-	}
 	// t.written must be when t.limit was ordered: a.usual is timed from it.
 	limits := sense.Limits{Job: t.limit, Ordered: t.written, Cards: a.order.Limits, Replaced: t.replaced, Quiet: t.rhythm.Quiet()}
 	sample, fresh := t.cards.Read(now, s.cards, a.ports, t.Slots, limits)

@@ -130,9 +130,6 @@ func (d *drawEdges) ran(seconds float64) {
 func (d *drawEdges) debounce(t float64) float64 {
 	// The longest may be a pause, unless it is the only one to go by.
 	var longest, second float32
-	if d.runs == [16]float32{} {
-		return longestDip / 2
-	}
 	for _, run := range d.runs {
 		longest, second = max(longest, run), max(second, min(longest, run))
 	}

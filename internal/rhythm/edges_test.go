@@ -69,6 +69,63 @@ func TestEdgesArePredictedNearlyAsWellAsJitterAllows(t *testing.T) {
 	}
 }
 
+func TestAwkwardJobsAreKnownSoonAndStayKnown(t *testing.T) {
+	gentle := job(fields{"exchange_w": 490})
+	for name, changes := range map[string][]change{
+		"gentle":            {gentle, level(0.84)},
+		"gentle gang":       {gentle, level(0.85), gang(3)},
+		"gentle and uneven": {gentle, level(0.9), period(8), job(fields{"jitter": 0.07})},
+		"gentle, one card":  {gentle, level(0.86), cards(1)},
+		"dips like rests":   {batches(4, 0.6), job(fields{"exchange_w": 420}), level(0.9)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const seeds = 8
+			var early, late, exchange float64
+			for n := range seeds {
+				r := newRig(t, append([]change{rough, seed(n + 1)}, changes...)...)
+				early += r.run(10*r.drawn.PeriodS).knownPart() / seeds
+				late += r.run(15*r.drawn.PeriodS).knownPart() / seeds
+				exchange += r.model().Exchange.Seconds() / r.drawn.PeriodS / seeds
+			}
+			t.Logf("known %.3f, %.3f; exchange %.3f", early, late, exchange)
+			if early < 0.45 || late < 0.99 || exchange < 0.33 {
+				t.Error("want it known for nearly half of the first ten cycles and all the rest, with the whole exchange")
+			}
+		})
+	}
+}
+
+func TestAnExchangeThatIsRougherThanTheNoiseIsStillOne(t *testing.T) {
+	r := newRig(t, job(fields{"exchange_w": 1000}), steady)
+	r.ripple = 0.02
+	r.run(60)
+	if got := r.run(100); got.knownPart() < 1 || got.start.spread() > 0.04 {
+		t.Error(got)
+	}
+}
+
+func TestAGangThatAnotherNodeHoldsAtTheFloorIsStillComputing(t *testing.T) {
+	r := warm(t, gang(2), job(fields{"exchange_w": 565}))
+	r.until(true)
+	r.gang[1].shift = -1
+	if r.run(2); !r.first().forecast.Started {
+		t.Error("it is thought to be exchanging")
+	}
+}
+
+func TestWhatAFrozenAgentMissedIsNoPause(t *testing.T) {
+	r := warm(t)
+	r.until(false)
+	r.run(0.5)
+	r.asleep = true
+	r.run(8.3)
+	r.asleep = false
+	if r.run(10); !r.model().Known || r.model().Pause != 0 {
+		t.Errorf("the model is %+v", r.model())
+	}
+}
+
 func TestKnownAfterAboutTwoCycles(t *testing.T) {
 	for n := range 10 {
 		r := newRig(t, seed(n))
@@ -178,11 +235,18 @@ func TestMisplacedMarksDoNoHarm(t *testing.T) {
 		"rough":                   {rough, late(1500*time.Millisecond, time.Second)},
 		"slow path":               {slowPath, late(1500*time.Millisecond, time.Second)},
 		"slow path, no flag":      {slowPath, level(2), late(1500*time.Millisecond, 1500*time.Millisecond)},
+		"slow and long":           {slowPath, level(2), period(10), late(2900*time.Millisecond, 0)},
 		"a job that hardly rests": {job(fields{"exchange_w": 1950}), late(1500*time.Millisecond, 1500*time.Millisecond)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			got := warm(t, changes...).run(100)
-			plain := warm(t, append(changes, func(s *setup) { s.marks = nil })...).run(100)
+			marked, unmarked := warm(t, changes...), warm(t, append(changes, func(s *setup) { s.marks = nil })...)
+			got, plain := marked.run(100), unmarked.run(100)
+			if want := unmarked.model(); want.Known {
+				near(t, "Exchange", marked.model().Exchange.Seconds(), want.Exchange.Seconds(), 0.45)
+			}
+			if marked.hw.SensorAverage == 0 && unmarked.model().Known {
+				near(t, "Rest", float64(marked.model().Rest), float64(unmarked.model().Rest), 5)
+			}
 			if got.speed() < plain.speed()-0.002 || got.waste() > plain.waste()+0.02 {
 				t.Errorf("with the marks: %v\nwithout them: %v", got, plain)
 			}

@@ -71,9 +71,9 @@ func TestRareCheckpointsOfAGentleJobAreCounted(t *testing.T) {
 }
 
 func TestACheckpointThatComesFirstIsNotKeptAsTheExchange(t *testing.T) {
-	r := newRig(t, period(6), job(fields{"exchange_w": 1500}), level(0.95), pause(60, 20, 400))
-	r.drawn.Cycle = 57
-	r.run(130)
+	r := newRig(t, period(6), job(fields{"exchange_w": 1500}), level(0.95), pause(60, 30, 400))
+	r.drawn.Cycle = 58
+	r.run(115)
 	near(t, "Rest", float64(r.model().Rest), 1500, 20)
 }
 
@@ -128,6 +128,30 @@ func TestMeanDrawAllowsForMicroBatches(t *testing.T) {
 			want += batch[0] * 700 * min(batch[1], part*1.02)
 		}
 		near(t, "MeanDraw", r.first().MeanDraw(r.limit(part)), want, 0.02*want)
+	}
+}
+
+func TestReadingsOverTheLimitDoNotRaiseWhatItAllows(t *testing.T) {
+	r := warm(t, steady, level(0.6))
+	r.until(true)
+	r.burst = 80
+	r.run(2)
+	r.burst = 400
+	r.run(1)
+	near(t, "MeanDraw", r.first().MeanDraw(1200), 1200, 20)
+}
+
+func TestALongDelayDoesNotShrinkTheSwing(t *testing.T) {
+	r := warm(t, period(1))
+	r.withhold = true
+	r.run(20)
+	near(t, "High", float64(r.model().High), 1780, 80)
+}
+
+func TestABriefMeanShowsTheExchangeAndNotItsRamp(t *testing.T) {
+	for n := range 8 {
+		r := warm(t, seed(n), period(1.5), accelerator(fields{"sensor_average_ms": 100, "sensor_noise": 0.02}))
+		near(t, "Rest", float64(r.model().Rest), 500, 8)
 	}
 }
 

@@ -156,6 +156,8 @@ type rig struct {
 	started   time.Duration
 	heard     []rhythm.Forecast // the first node's, by tick
 	pending   []mark
+	asleep    bool    // the agents read nothing
+	ripple    float64 // the relative deviation of the exchange's draw
 	withhold  bool
 	burst     float64 // watts that the samples show on top of the draw
 	least     float64
@@ -260,13 +262,16 @@ func (r *rig) until(computing bool) {
 
 func (r *rig) sense(n *node) {
 	now := r.time()
-	if now < n.next {
+	if now < n.next || r.asleep {
 		return
 	}
 	n.limits.Quiet = n.Quiet()
 	if sample, fresh := n.task.Read(now, n.cards, n.Node, r.slots(), n.limits); fresh {
 		n.Keep(site.JobID(r.seed), site.Time(now))
 		sample.Watts, sample.Least = sample.Watts+r.burst, r.least
+		if !r.computing && sample.Watts < 1.1*r.group.ExchangeW {
+			sample.Watts *= 1 + r.ripple*r.random.NormFloat64()
+		}
 		n.Take(now, sample)
 	}
 	if n.next = n.task.NextRead(n.Next(), n.cards); n == r.first() {

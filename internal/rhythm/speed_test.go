@@ -90,15 +90,20 @@ func TestTheCurveIsConcaveAndASteadyLimitDoesNotBendIt(t *testing.T) {
 	}
 }
 
-func TestOneMisreadPhaseDoesNotSettleTheCurve(t *testing.T) {
-	r := newRig(t, rough, steady, period(2), level(0.8), probing, job(fields{"speed_curve": curves["compute"], "jitter": 0.01}))
-	r.run(12)
-	r.until(true)
-	r.first().Estimator.Limit(r.time(), 400, false) // which is never written
-	r.until(false)
-	r.first().Estimator.Limit(r.time(), r.first().limits.Job, false)
+func TestTheCurveIsLearnedAtTheLimitThatHoldsTheGang(t *testing.T) {
+	r := newRig(t, rough, steady, gang(2), period(2), level(0.85), probing, job(fields{"speed_curve": curves["mixed"]}))
+	r.gang[1].shift = -0.3
 	r.run(100)
-	near(t, "the speed at 490 W", r.first().Speed(490), trueSpeed(curves["compute"], 0.7), 0.05)
+	near(t, "the speed at 385 W", r.first().Speed(385), trueSpeed(curves["mixed"], 0.55), 0.07)
+}
+
+func TestPhasesThatTheSensorCannotResolveTeachNoCurve(t *testing.T) {
+	for n := range 6 {
+		r := newRig(t, rough, steady, seed(n), cards(1), period(0.5), job(fields{"duty": 0.85}), func(s *setup) { s.wobble = 0.05 })
+		prior := r.first().Speed(400)
+		r.run(120)
+		near(t, "the speed at 400 W", r.first().Speed(400), prior, 0.05)
+	}
 }
 
 func TestAGangProbesTogetherAndThenStops(t *testing.T) {
