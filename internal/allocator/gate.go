@@ -28,9 +28,10 @@ const (
 	leastEntries     = 1
 	requestsPerEntry = 16
 
-	// While there is a pace, a request is dropped after mostPatience. At the slowest
-	// pace, each node has a patience of its own between these two.
-	// A queue that goes on growing then sheds the same nodes every time.
+	// While there is a pace, a request is dropped after mostPatience. If many are, or the
+	// slowest pace has not helped in pinnedChecks, each node has a patience of its own
+	// between these two. A queue that goes on growing then sheds the same nodes every time.
+	pinnedChecks  = 6 // by when every node has heard of that pace, and the queue has had time to go
 	leastPatience = 35 * time.Millisecond
 	mostPatience  = 80 * time.Millisecond
 )
@@ -42,6 +43,7 @@ type gate struct {
 	congested bool          // at the last check
 	behind    bool          // the latest request had waited over standingWait
 	calm      int           // checks in a row that found no congestion, up to calmChecks
+	pinned    int           // checks in a row that found congestion at the slowest pace
 	entries   int           // left until the next
 
 	// These count from the last check.
@@ -105,7 +107,7 @@ func (g *gate) patience(id site.NodeID) time.Duration {
 	switch {
 	case g.pace == 0:
 		return lease.Renewal // The node has asked again since.
-	case g.pace < lease.SlowestPace:
+	case g.pinned < pinnedChecks:
 		return mostPatience
 	}
 	rank := float64(uint32(id)*0x9e3779b9) / (1 << 32) // Fibonacci hashing spreads the ids from 0 to 1.
@@ -127,5 +129,11 @@ func (g *gate) check() {
 	default:
 		pace = min(max(pace+paceUp, lease.Renewal), lease.SlowestPace)
 	}
-	*g = gate{pace: pace, congested: congested, calm: calm, entries: leastEntries + g.served/requestsPerEntry}
+	pinned := 0
+	if swamped {
+		pinned = pinnedChecks
+	} else if congested && pace == lease.SlowestPace {
+		pinned = g.pinned + 1
+	}
+	*g = gate{pace: pace, pinned: pinned, congested: congested, calm: calm, entries: leastEntries + g.served/requestsPerEntry}
 }
