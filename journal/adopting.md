@@ -46,4 +46,9 @@ Only the rule on the cap is held. The ramp's pacing needs each job's size and on
 
 Two sites run the same jobs side by side. Over 60 s the differences, adopted less submitted, were +0.0007, +0.0012, −0.0024, +0.0022 and +0.0009. That is too close to the limit of 0.005 for a test that must not flake, so the window is 150 s.
 
+The first test of a lock threw the jobs into step once and waited for offsets. It took up to 44 s, because on the ramp unequal limits often parted the jobs before any offset was needed. The test now holds them together until one is ordered.
+
+With five copies of that test at once on a loaded machine, one run in 20 failed: Slurm's steps hung on one node, and several guards were silent for a second. A stall of the disk under the mapped cards was the guess, though the kernel showed little pressure on it.
+With the test's files in memory 20 of 20 passed, which is too few to prove the cause.
+
 Kueue's own certificate manager waits for webhook configurations that name a Service, and never became ready on loopback. The test gives it the API server's certificate instead.
