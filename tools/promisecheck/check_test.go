@@ -29,7 +29,7 @@ func TestPromisesHoldThroughTheDeathOfEveryController(t *testing.T) {
 		t.Fatal(err)
 	}
 	var text strings.Builder
-	if !report(&text, r) || len(r.Final) == 0 || len(r.Holds[0]) == 0 || !slices.ContainsFunc(r.Faults, func(f fault) bool { return f.Outage }) {
+	if !report(&text, r) || len(r.Final) == 0 || len(r.Holds[0]) == 0 || len(r.Draws[0]) == 0 || !slices.ContainsFunc(r.Faults, func(f fault) bool { return f.Outage }) {
 		t.Error(text.String())
 	}
 }
@@ -48,9 +48,9 @@ func sound() *record {
 	one, two := jobView{1, running, 1, 8, 2}, jobView{2, running, 1, 8, 2}
 	return &record{
 		Caps: []*capOrder{
-			{wholeSite, 16000, change{yes(0, 0.1, 0)}},
-			{0, 9000, change{yes(0.2, 0.3, 0)}},
-			{wholeSite, 13000, change{yes(5, 6, 0)}},
+			{wholeSite, 16000, change{yes(0, 0.1, 0)}, surge{1.25, 0.1}},
+			{0, 9000, change{yes(0.2, 0.3, 0)}, surge{1.25, 0.1}},
+			{wholeSite, 13000, change{yes(5, 6, 0)}, surge{}},
 		},
 		Submissions: []*submission{
 			{Key: "a", GPUs: 8, Command: true, Submit: change{{span: at(1, 1.1), Outcome: unknown}, yes(1.2, 1.3, 1), yes(1.4, 1.5, 1)}},
@@ -77,6 +77,10 @@ func sound() *record {
 			{{at(2, 2.5), 4000}, {at(2.2, 2.5), 3000}},
 			{{at(2, 2.5), 2400}, {at(2.3, 2.8), 3400}, {at(19.9, 20.4), 100}},
 		},
+		Draws: [][]draw{
+			{{at(2, 2.1), 10000, 0}, {at(2.1, 2.5), 7000, 500}, {at(2.5, 3), floorW, 500}, {at(3, 30), 3000, 0}},
+			{{at(2, 2.1), 9000, 0}, {at(2.1, 19.9), floorW, 0}, {at(19.9, 20), floorW + 100, 0}},
+		},
 		Tasks:  []task{{at(2, 7), "a", 1, 0, 4, true}, {at(2, 7.5), "a", 1, 1, 4, true}},
 		Final:  []finalJob{{jobView{1, done, 1, 8, 2}, "a", "", ""}, {jobView{2, cancelled, 1, 8, 2}, "b", "", ""}},
 		Faults: []fault{{at(20, 25), "outage", noNode, true}},
@@ -101,6 +105,13 @@ func TestEachPlantedFaultIsCaught(t *testing.T) {
 		{"1 cap", "a cut said to be in force too soon", func(r *record) { r.Holds[1][1] = hold{at(5.9, 6.3), 3500} }},
 		{"1 lease", "a long lease", func(r *record) { r.Holds[1][1].Until += time.Millisecond }},
 		{"1 lease", "a renewal without a majority", func(r *record) { r.Holds[1][2].span = at(20.1, 20.6) }},
+		{"1 draw", "a peak over the rating", func(r *record) { r.Draws[1][0] = draw{at(2, 2.01), 10001, 0} }},
+		{"1 draw", "a peak over a feeder's rating", func(r *record) { r.Draws[0][0] = draw{at(2, 2.01), 11251, 0}; r.Draws[1][0].Watts = floorW }},
+		{"1 draw", "a debt over the rating", func(r *record) { r.Draws[1][0], r.Draws[1][1].From = draw{at(2, 2.15), 10000, 0}, 2.15e9 }},
+		{"1 draw", "a debt over a feeder's rating", func(r *record) { r.Draws[0][1].Watts = 9000 }},
+		{"1 draw", "a rating used after its removal", func(r *record) { r.Draws[1][2].Watts = 7000 }},
+		{"1 floor", "a draw that outlasts its lease", func(r *record) { r.Draws[0][1].Until += time.Millisecond }},
+		{"1 floor", "ballast that outlasts its lease", func(r *record) { r.Draws[0][3].BallastW = 1 }},
 		{"2 kept", "a lost job", func(r *record) { r.Final = r.Final[1:] }},
 		{"2 kept", "a doubled job", func(r *record) { r.Final = append(r.Final, finalJob{jobView: jobView{ID: 3}, Key: "a"}) }},
 		{"2 kept", "a retry that makes another job", func(r *record) { r.Submissions[0].Submit[2].Job = 3 }},

@@ -130,7 +130,8 @@ func (r *run) startAgents(ctx context.Context) (*fleet, error) {
 		if err := errors.Join(writeJSON(f.path(i, ".json"), map[string]any{
 			"controllers": r.cluster.Controllers, "ca_file": r.cluster.CAFile, "token_file": tokenFile,
 			"name": nodeName(i), "feeder": i % feeders, "data_dir": f.path(i, ""), "listen": fmt.Sprint("127.0.0.1:", port+i),
-			"hook": fmt.Sprintf("@splay-check-%d-%d", os.Getpid(), i), "same_user": true, "simulate": true, "grant_log": f.path(i, ".grants"),
+			"hook": fmt.Sprintf("@splay-check-%d-%d", os.Getpid(), i), "same_user": true, "simulate": true,
+			"grant_log": f.path(i, ".grants"), "draw_log": f.path(i, ".draws"),
 		}), agent.start()); err != nil {
 			return f, err
 		}
@@ -186,22 +187,31 @@ func (f *fleet) stop() {
 	}
 }
 
-// readHolds records what the agents say that they held.
-func (f *fleet) readHolds() error {
-	f.Holds = make([][]hold, f.nodes)
-	for i := range f.Holds {
-		text, err := os.ReadFile(f.path(i, ".grants"))
-		if err != nil {
-			return err
+// readMeters records what the agents say that they held, and what their hardware drew.
+func (f *fleet) readMeters() (err error) {
+	f.Holds, f.Draws = make([][]hold, f.nodes), make([][]draw, f.nodes)
+	for i := range f.nodes {
+		var watts, ballast float64
+		err = errors.Join(err,
+			f.readSpans(f.path(i, ".grants"), func(s span) { f.Holds[i] = append(f.Holds[i], hold{s, watts}) }, &watts),
+			f.readSpans(f.path(i, ".draws"), func(s span) { f.Draws[i] = append(f.Draws[i], draw{s, watts, ballast}) }, &watts, &ballast))
+	}
+	return err
+}
+
+// readSpans calls take for each whole line of a log, having put the numbers after its span into values.
+func (f *fleet) readSpans(path string, take func(span), values ...any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var from, until mono.Time
+	fields := append([]any{&from, &until}, values...)
+	for line := range strings.Lines(string(text[:strings.LastIndexByte(string(text), '\n')+1])) {
+		if _, err := fmt.Sscan(line, fields...); err != nil {
+			return fmt.Errorf("%s: %q: %w", path, line, err)
 		}
-		for line := range strings.Lines(string(text[:strings.LastIndexByte(string(text), '\n')+1])) {
-			var from, until mono.Time
-			var watts float64
-			if _, err := fmt.Sscan(line, &from, &until, &watts); err != nil {
-				return fmt.Errorf("%s: %q: %w", f.path(i, ".grants"), line, err)
-			}
-			f.Holds[i] = append(f.Holds[i], hold{span{from.Sub(f.zero), until.Sub(f.zero)}, watts})
-		}
+		take(span{from.Sub(f.zero), until.Sub(f.zero)})
 	}
 	return nil
 }

@@ -31,6 +31,8 @@ var checks = []struct {
 }{
 	{"1 cap", checkCaps},
 	{"1 lease", checkLeases},
+	{"1 draw", checkDraw},
+	{"1 floor", checkFloors},
 	{"2 kept", checkKept},
 	{"2 ran", checkRan},
 	{"3 budget", checkBudget},

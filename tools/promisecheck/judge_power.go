@@ -37,15 +37,20 @@ func during(steps []step, s span) []step {
 // highestCap returns the highest cap that can have applied during a span. An order
 // counts from when it is sent until a later one has been settled.
 func (r *record) highestCap(feeder int, s span, settled func(try) bool) float64 {
+	return r.highest(feeder, s, settled, func(order *capOrder) float64 { return order.Watts })
+}
+
+// highest is highestCap for any figure of an order.
+func (r *record) highest(feeder int, s span, settled func(try) bool, figure func(*capOrder) float64) float64 {
 	highest := math.Inf(1)
 	for _, order := range r.Caps {
 		effect, possible := order.Tries.effect()
 		switch ack := order.Tries.ack(); {
 		case order.Feeder != feeder || !possible || effect.From > s.Until:
 		case ack.Outcome == acked && settled(ack) && ack.Until < s.From:
-			highest = order.Watts
+			highest = figure(order)
 		default:
-			highest = max(highest, order.Watts)
+			highest = max(highest, figure(order))
 		}
 	}
 	return highest

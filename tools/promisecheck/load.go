@@ -203,11 +203,17 @@ func (r *run) changeCaps(ctx, loading context.Context) {
 	r.orderCap(ctx, 0, ampleW*float64(onFeeder))
 }
 
-// orderCap sets a cap of about so many watts. No two are equal, so that a read names its order.
+// ratings are short, so that the time between two orders can use one up.
+var ratings = []surge{{}, {1.1, 3}, {1.25, 1}, {1.5, 0.5}}
+
+// orderCap sets a cap of about so many watts, with any rating. No two are equal, so that a read names its order.
 func (r *run) orderCap(ctx context.Context, feeder int, watts float64) {
 	order := &capOrder{Feeder: feeder, Watts: math.Ceil(watts/1000)*1000 + float64(len(r.Caps)%1000)}
 	r.Caps = append(r.Caps, order)
 	request := &pb.SetCapRequest{CapW: order.Watts, IdempotencyKey: fmt.Sprint("check-cap-", len(r.Caps))}
+	if order.Surge = ratings[rand.N(len(ratings))]; order.Surge != (surge{}) {
+		request.Surge = &pb.Surge{Ratio: order.Surge.Ratio, Seconds: order.Surge.Seconds}
+	}
 	if feeder != wholeSite {
 		request.Feeder = new(uint32(feeder))
 	}

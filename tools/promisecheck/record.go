@@ -94,7 +94,11 @@ type capOrder struct {
 	Feeder int // or wholeSite
 	Watts  float64
 	Tries  change
+	Surge  surge
 }
+
+// surge is a cap's short-time rating. The zero surge is none.
+type surge struct{ Ratio, Seconds float64 }
 
 const wholeSite = -1
 
@@ -163,6 +167,12 @@ type hold struct {
 	Watts float64
 }
 
+// draw is a stretch in which a node's simulated hardware drew Watts, of which BallastW was ballast.
+type draw struct {
+	span
+	Watts, BallastW float64
+}
+
 // task is one run of a job's command on one node, by the command's own word.
 type task struct {
 	span
@@ -203,6 +213,7 @@ type record struct {
 	Preemptions int // of all the jobs in Final
 
 	Holds    [][]hold // by node
+	Draws    [][]draw // by node; a killed agent takes its hardware with it, which leaves a gap
 	Tasks    []task
 	Final    []finalJob
 	Unlisted bool // Final is empty for want of an answer

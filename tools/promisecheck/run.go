@@ -126,7 +126,7 @@ func execute(ctx context.Context, o options) (*record, error) {
 		r.Final, r.Unlisted = nil, true
 		r.trouble("the jobs could not be listed at the end: %v", err)
 	}
-	return &r.record, errors.Join(r.readTraces(), fleet.readHolds())
+	return &r.record, errors.Join(r.readTraces(), fleet.readMeters())
 }
 
 // persist repeats a call until it succeeds, is refused for good, or ctx ends.

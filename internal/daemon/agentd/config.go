@@ -45,6 +45,7 @@ type Config struct {
 
 	Simulate bool     `yaml:"simulate"`
 	GrantLog string   `yaml:"grant_log"`
+	DrawLog  string   `yaml:"draw_log"`
 	Hardware Hardware `yaml:"hardware"`
 }
 
@@ -107,6 +108,9 @@ func (c *Config) Complete() error {
 	}
 	if c.GrantLog != "" && !c.Simulate {
 		return errors.New("grant_log: only with simulate, since a slow disk would delay the lease")
+	}
+	if c.DrawLog != "" && !c.Simulate {
+		return errors.New("draw_log: only with simulate, since only simulated accelerators have a true meter")
 	}
 	if c.Hardware.BaseW == nil && !c.Simulate {
 		return errors.New("hardware.base_w: required: the most that the node draws beside its accelerators, which the cap must cover too")

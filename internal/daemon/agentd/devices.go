@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -113,12 +114,15 @@ func (m *machine) simulate(ctx context.Context, config *Config, jobs *jobsConfig
 	if err != nil {
 		return err
 	}
-	plant.Begin(context.WithoutCancel(ctx), clock.Now()) // the guard needs it to the last
-	go func() {
-		for range time.Tick(time.Second) {
-			plant.Collect() // nobody reads this meter
+	draws := io.Discard
+	if config.DrawLog != "" {
+		if draws, err = openLog(config.DrawLog); err != nil {
+			return fmt.Errorf("%w: draw_log: %w", ErrConfig, err)
 		}
-	}()
+	}
+	zero := clock.Now()
+	plant.Begin(context.WithoutCancel(ctx), zero) // the guard needs it to the last
+	go logDraw(draws, plant, zero)
 	ours, theirs := net.Pipe()
 	go plant.Serve(child.NewLink(theirs, linkBacklog), 0, 1)
 	client := liveplant.NewClient(child.NewLink(ours, linkBacklog), 0, 1)
@@ -132,9 +136,36 @@ func (m *machine) simulate(ctx context.Context, config *Config, jobs *jobsConfig
 	return m.logGrants(config.GrantLog)
 }
 
+func openLog(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+}
+
+// logDraw empties the plant's meter for ever, and writes a line for each stretch of one draw.
+func logDraw(log io.Writer, meter *liveplant.Plant, zero mono.Time) {
+	var from time.Duration
+	var watts, ballast float64
+	for range time.Tick(time.Second / 4) {
+		readout := meter.Collect()
+		var lines []byte
+		closeAt := func(until time.Duration) {
+			if until > from {
+				lines, from = fmt.Appendln(lines, int64(zero.Add(from)), int64(zero.Add(until)), watts, ballast), until
+			}
+		}
+		for _, flow := range readout.Flows {
+			closeAt(flow.At)
+			watts, ballast = flow.DrawW, flow.BallastW
+		}
+		closeAt(readout.Through)
+		if _, err := log.Write(lines); err != nil {
+			panic(err) // a draw that the log missed would make a run look safer than it was
+		}
+	}
+}
+
 // logGrants appends a line to a file for each change or renewal of the node's grant.
 func (m *machine) logGrants(path string) error {
-	log, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	log, err := openLog(path)
 	if err != nil {
 		return fmt.Errorf("%w: grant_log: %w", ErrConfig, err)
 	}
