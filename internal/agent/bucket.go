@@ -58,7 +58,9 @@ func (a *Agent) account(now mono.Time) {
 	b, surge, hw := &a.bucket, a.holder.Surge(), &a.hw
 	a.demand.Cover = level.Cover{}
 	if surge.Rated() {
-		b.sizeJ = (surge.Ratio - 1) * surge.Duration.Seconds() * a.holder.FloorShare() * float64(hw.NodeFloor())
+		// A bucket that shrinks stays as full, and one that grows gains no joules by it.
+		sizeJ := (surge.Ratio - 1) * surge.Duration.Seconds() * a.holder.FloorShare() * float64(hw.NodeFloor())
+		b.full, b.sizeJ = b.full*min(b.sizeJ/sizeJ, 1), sizeJ
 		delay := hw.SensorLag + hw.SensorAverage + lease.Renewal + lease.Term
 		credit := min(max(b.full-reserve, 0)*b.sizeJ/(math.E*delay.Seconds()), float64(hw.NodePeak()))
 		a.demand.Cover = level.Cover{Ratio: math.Nextafter32(float32(surge.Ratio-1), 0), Credit: site.Watts(credit)}

@@ -166,6 +166,17 @@ func TestANewAgentsBucketIsEmpty(t *testing.T) {
 	b.run(t, 5*time.Second)
 }
 
+func TestASmallerRatingForAMomentPaysNoDebtOff(t *testing.T) {
+	b := newBench(0)
+	b.fill(t)
+	b.run(t, 10*time.Second)
+	rating := b.surge
+	b.surge.Duration, b.natural = rating.Duration/4, drawing(float64(benchFloor+b.held)/4-100)
+	b.run(t, 2*time.Second)
+	b.surge, b.natural = rating, drawing(2000)
+	b.run(t, 10*time.Second)
+}
+
 func TestWattsHandedBackNoLongerPayTheDebt(t *testing.T) {
 	b := newBench(0)
 	// The node is given far more than it wants at each renewal, and hands that back at once.
