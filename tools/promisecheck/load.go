@@ -192,15 +192,27 @@ func (r *run) submitAndCancel(ctx context.Context) {
 // changeCaps moves the site's cap and the first feeder's, and leaves both ample.
 func (r *run) changeCaps(ctx, loading context.Context) {
 	onFeeder := (r.nodes + feeders - 1) / feeders
-	for pause(loading, time.Second+rand.N(2*time.Second)) {
+	for turn := 0; pause(loading, time.Second+rand.N(2*time.Second)); turn++ {
 		feeder, nodes := wholeSite, r.nodes
 		if rand.N(3) == 0 {
 			feeder, nodes = 0, onFeeder
 		}
 		r.orderCap(ctx, feeder, float64(nodes)*(ampleW-(ampleW-tightW)*math.Sqrt(rand.Float64())))
+		// A tight swing budget now and then has the nodes burn ballast when jobs end.
+		if turn%8 >= 6 {
+			r.orderSwing(ctx, float64(7-turn%8)*floorW)
+		}
 	}
+	r.orderSwing(ctx, 0)
 	r.orderCap(ctx, wholeSite, ampleW*float64(r.nodes))
 	r.orderCap(ctx, 0, ampleW*float64(onFeeder))
+}
+
+// orderSwing sets the swing budget, of which 0 is the usual one.
+func (r *run) orderSwing(ctx context.Context, watts float64) {
+	if _, err := persist(ctx, r.operator[0].SetSwing, &pb.SetSwingRequest{BudgetW: &watts}); err != nil {
+		r.trouble("the swing budget could not be set: %v", err)
+	}
 }
 
 // ratings are short, so that the time between two orders can use one up.
