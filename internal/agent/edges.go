@@ -57,6 +57,8 @@ func (a *Agent) predict(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fo
 	risk := shortestRest
 	if !steep {
 		risk += scaled(f.EndError, 1+doublings/2) + 12*margin
+		// Sensors that hold their readings hide how wrong the guesses are.
+		risk += heldRisk * max(a.sensors.cards.Refresh()-harmlessHold, 0)
 	}
 	// Nor is there much to hand back if the job's own ballast fills most of its rest.
 	filled := float64(t.ownLeast-f.RestDraw) > mostFilled*float64(claim.ComputeLimit(&a.offer, &a.hw)-f.RestDraw)

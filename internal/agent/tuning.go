@@ -11,6 +11,8 @@ const (
 	laterBy = 0.2
 	// shortestRest is the shortest time for which any job's watts are worth handing back.
 	shortestRest = 20 * time.Millisecond
+	// It is longer by heldRisk times the time beyond harmlessHold for which a sensor holds a reading.
+	heldRisk, harmlessHold = 4, 150 * time.Millisecond
 	// tread is the time between the steps of a job too large to take two.
 	tread = 70 * time.Millisecond
 	// lastTread is how much longer such a job keeps its lowest step.

@@ -39,6 +39,11 @@ type stopwatch struct {
 	ordered  mono.Time // 0 while nothing is being timed
 	from, to float64   // the draw before the change, and the one expected after it
 	crossed  mono.Time // when it got half way; 0 until then
+
+	// A raise that was ordered while the job rested can be timed only if it is so late
+	// that the job is seen held at the old limit. That is behind, or 0 if there is none.
+	behind      float64
+	behindSince mono.Time
 }
 
 // order takes the task's limit.
@@ -58,6 +63,11 @@ func (s *stopwatch) order(limits *Limits, n *Node) {
 	} else {
 		s.lowered = shown
 	}
+	if !rises {
+		s.behind = 0
+	} else if s.behind == 0 && s.watts <= 0.9*was {
+		s.behind, s.behindSince = was, limits.Ordered
+	}
 	if rises && s.ordered != 0 && s.to < s.from {
 		return
 	}
@@ -74,15 +84,31 @@ func (s *stopwatch) order(limits *Limits, n *Node) {
 	}
 }
 
+// catchUp begins to time an overdue raise, if the job is at work under the old limit.
+func (s *stopwatch) catchUp(at mono.Time, watts float64, n *Node) {
+	if s.behind == 0 || watts <= 0.9*s.behind || at.Sub(s.behindSince) <= n.up.value+n.hw.Actuation {
+		return
+	}
+	if watts < 1.1*s.behind && float64(s.limit) > overdueStep*s.behind {
+		s.ordered, s.crossed, s.from, s.to = s.behindSince, 0, watts, overdueStep*watts
+	}
+	s.behind = 0
+}
+
 // take takes a sample of the draw, and the instant at which its sensors were refreshed.
 func (s *stopwatch) take(at mono.Time, watts, quiet float64, n *Node) {
+	s.catchUp(at, watts, n)
 	last := max(s.at, s.ordered)
 	if s.at, s.watts = at, watts; s.ordered == 0 || at <= s.ordered {
 		return
 	}
 	hw := n.hw
+	patience := 2*(hw.Actuation+hw.SensorLag+hw.SensorAverage) + lateReading
+	if s.to > s.from && (s.ordered == s.behindSince || n.up.value > patience) { // Actuation bounds only a lower limit
+		patience = max(patience, slowestRaise)
+	}
 	switch {
-	case watts < max(0.92*min(s.from, s.to), quiet) || at.Sub(s.ordered) > 2*(hw.Actuation+hw.SensorLag+hw.SensorAverage)+lateReading:
+	case watts < max(0.92*min(s.from, s.to), quiet) || at.Sub(s.ordered) > patience:
 		s.ordered = 0 // the job has moved on, or had no use for the higher limit
 	case (watts-s.from)/(s.to-s.from) < 0.5:
 		s.crossed = 0

@@ -45,6 +45,10 @@ const (
 const (
 	// leastStep is the smallest change of limit that is timed, as a part of the limit.
 	leastStep = 0.07
+	// overdueStep is the least factor by which an overdue raise must lift the limit to be timed.
+	overdueStep = 1.3
+	// slowestRaise is the longest that a raise is waited for.
+	slowestRaise = 2 * time.Second
 	// timings is how many of the latest are kept in each direction.
 	timings = 9
 	// timingGap is the time between reads while a change is being timed.
