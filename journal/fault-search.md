@@ -43,3 +43,21 @@ controllers. The read was right. The record kept a dead agent's grant until it e
 
 The run after that failed at seed 89061, and the product was at fault. The only controller fit to lead had backed off to 6 s between campaigns, and its next one met the higher term of a peer
 that had just restarted, so the site had no leader for over 10 s. A candidate that is outbid now stands again in its turn.
+
+## The rating
+
+The first rated search failed 10 seeds in 200: a node's true debt passed its bucket, always long after the storm and on a healthy site. A bucket that is in use sits nearly empty, so any steady
+error in its accounts adds up without end. The first guess was the search's own sampling every 20 ms. Metering joules exactly changed nothing.
+
+| cause | found by | remedy |
+|---|---|---|
+| Watts that were handed back between two steps went on paying the debt until the next. | the search: 9 of the 10 | The bucket is settled before every change of the grant. |
+| A reading was clipped at what the limits allow, so only noise that erred low was kept. | reading, and the tenth seed | The clip allows three standard deviations. |
+| Unbiased noise still adds up, because a low sum is spent and a high one is not repaid. The debt passed the bucket after 105 s. | a unit test that runs for ten minutes | A tenth of the bucket gives no credit, and a surcharge, about a watt on rough cards, keeps the sum within that. |
+| A bucket that grew kept its share, so a small rating for a moment refilled a large one. | reading, then a unit test | It keeps its joules when it grows, and its share when it shrinks. |
+| A sensor error over a half was charged as a half. | reading | It is charged in full. |
+
+Goodput on `rough` cut to 100 nodes, with a rating, went from 0.969 to 0.968, which is within the difference between runs. The site's own debt never showed any of this, since nodes under their grants
+hide those over theirs. That is why the search holds each node to its part.
+
+Two checks of progress had to change for rated seeds. Under a tight swing budget one job starts a minute, so the budget is lifted 20 s after healing. With sensors that may be 30% off a feeder is not required to hand out its share.

@@ -102,12 +102,12 @@ func (n *Node) measure() {
 // Draw returns the node's true draw, and the part of it that is ballast, at the instant
 // that the plant has advanced to. It is for meters.
 func (n *Node) Draw() (watts, ballast float64) {
-	return float64(n.share.draw) / unitsPerWatt, float64(n.share.ballast) / unitsPerWatt
+	return float64(n.draw) / unitsPerWatt, float64(n.ballast) / unitsPerWatt
 }
 
 // Joules returns all that the node has drawn until that instant.
 func (n *Node) Joules() float64 {
-	return n.share.joules + float64(n.share.draw)/unitsPerWatt*(n.plant.now-n.share.since).Seconds()
+	return n.joules + float64(n.draw)/unitsPerWatt*(n.plant.now-n.since).Seconds()
 }
 
 // account replaces the node's share of the totals.
