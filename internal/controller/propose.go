@@ -61,7 +61,7 @@ type proposal struct {
 // controller keeps the command.
 func (c *Controller) Propose(now mono.Time, command *state.Command, done func(state.Result, error)) {
 	c.now = now
-	if c.outdated(command) != 0 {
+	if c.outdated(command) != 0 && c.outdated(command.Plain()) == 0 {
 		command = command.Plain()
 	}
 	switch refusal := command.Check(); {

@@ -22,6 +22,12 @@ func TestNothingIsProposedThatAnOlderVoterWouldHaltAt(t *testing.T) {
 	if !refused(ballast) || refused(state.Command{SetCap: &state.SetCap{Watts: 1000}}) {
 		t.Error("with an older voter, only what it cannot read must be refused")
 	}
+	even := func(nodes int) state.Command {
+		return state.Command{Submit: &state.Submit{Spec: state.Spec{User: "u", Accelerators: 2, Shape: state.Even, Nodes: nodes}}}
+	}
+	if refused(even(0)) || !refused(even(2)) {
+		t.Error("with an older voter, a job must be refused only if it asks for something new")
+	}
 	c.News(1, allocator.News{Vocabularies: map[site.ControllerID]uint32{2: state.Vocabulary}})
 	if refused(ballast) {
 		t.Error("it is still refused after the upgrade")
