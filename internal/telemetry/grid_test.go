@@ -91,8 +91,8 @@ func TestAToneHasItsAmplitudeInsideTheBandAndNoneOutside(t *testing.T) {
 
 func TestBallastsEnergyIsCountedOnceAndNotAcrossASilence(t *testing.T) {
 	s := New()
-	for _, ms := range []time.Duration{0, 100, 100, 300, 200, 60_300} {
-		word := wire.Telemetry{At: epoch.Add(ms * time.Millisecond), Nodes: 1, Draw: 5000}
+	for _, ms := range []int{0, 100, 100, 300, 200, 60_300} {
+		word := wire.Telemetry{At: epoch.Add(time.Duration(ms) * time.Millisecond), Nodes: 1, Draw: 5000}
 		word.Level.Ballast = 1000
 		s.Record(word.At, &word)
 	}
