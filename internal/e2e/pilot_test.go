@@ -59,6 +59,17 @@ func TestTheShadowShowsALockOnStandInCardsAndTouchesNothing(t *testing.T) {
 	if !f.limitsAre("n1", peakW) || f.cards["n2"][7].LimitMW.Load() != 690_000 || f.cards["n1"][0].Persistent.Load() != 0 {
 		t.Error("a card was written to")
 	}
+
+	// A node that leaves the shadow is floored before its watts go to others, and keeps its jobs.
+	before := f.running(16)
+	_ = f.controller.cmd.Process.Signal(syscall.SIGSTOP)
+	f.startAgent("n1", "adopt")
+	f.eventually("the node is floored", func() bool { return f.limitsAre("n1", 200) })
+	_ = f.controller.cmd.Process.Signal(syscall.SIGCONT)
+	f.eventually("its jobs are raised", func() bool { return f.cards["n1"][0].InEffectW() > 2*floorW })
+	if after := f.running(16); after["sh"].GetId() != before["sh"].GetId() {
+		t.Errorf("job %d has become %d", before["sh"].GetId(), after["sh"].GetId())
+	}
 }
 
 func TestOneCommandGivesStandInCardsBack(t *testing.T) {

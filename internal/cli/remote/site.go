@@ -37,7 +37,8 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 		for part := range slices.Chunk(m.GetDrawHistoryW(), stride) {
 			sampled = append(sampled, part[len(part)-1])
 		}
-		t.field("Last 30 s", bars(sampled, site.GetFloorsW(), site.GetCapInForceW()))
+		// Nodes that are idle, or in the shadow, draw less than their floors.
+		t.field("Last 30 s", bars(sampled, slices.Min(append(sampled, site.GetFloorsW())), site.GetCapInForceW()))
 	} else if site.GetNodes() > 0 {
 		t.field("Draw", "unknown: there is no telemetry from a leader")
 	}
