@@ -39,7 +39,7 @@ func TestATaskWithATimeoutLivesOnlyWhileItIsWanted(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			spec := shell(`trap '' TERM; echo $$; exec sleep 1000`)
-			spec.Timeout, spec.Grace = timeout, time.Hour
+			spec.Timeout = timeout
 			r := newRig(t, spec)
 			pids := r.pids(1)
 			r.Close() // the next agent must take up the renewals
