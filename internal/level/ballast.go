@@ -13,9 +13,10 @@ type ballast struct {
 }
 
 // set takes the draw that is expected with no ballast.
-func (b *ballast) set(elapsed, expected, bottom, smoothing, part float64, s *survey, e *forecastError, w *wobble) {
+func (b *ballast) set(r *round, expected, bottom float64, e *forecastError, w *wobble) {
+	s, elapsed, part := r.survey, r.elapsed, r.part
 	// Where edges are known, a stall shows as paused jobs, so the rest of a dip may be chance.
-	local, foreseen := s.localSquares/max(s.squares, 1), s.foreseenSquares/max(s.squares, 1)
+	local, foreseen := s.localShare(), s.foreseenSquares/max(s.squares, 1)
 	if dip := w.trend() - s.burn - expected - min(e.surprise, 0); dip > 0 {
 		expected += dip - w.shared(dip, part, foreseen)
 	}
@@ -36,7 +37,7 @@ func (b *ballast) set(elapsed, expected, bottom, smoothing, part float64, s *sur
 		burnt := s.resting.plus(min(ahead/max(s.exposed, 1), 1), &s.computing)
 		least = min(burnt.fill(min(short, 0.999*burnt.watts(1))), 1)
 	}
-	b.least = max(least, b.least+(least-b.least)*weight(elapsed, releaseS+smoothing))
+	b.least = max(least, b.least+(least-b.least)*weight(elapsed, releaseS+min(riseSmoothing*r.writing, mostSmoothingS)))
 	if s.resting.watts(b.least) == 0 && least == 0 {
 		b.least = 0
 	}

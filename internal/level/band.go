@@ -96,15 +96,15 @@ func (b *band) back(seconds int) *second {
 	return &b.seconds[(int(b.age)+len(b.seconds)-seconds)%len(b.seconds)]
 }
 
-// move records the measured draw, and sets the top and the bottom. The top is no
-// lower than least, which the jobs draw at their floors. The feeder has a part of
-// the site's budget, and may draw limit.
-func (b *band) move(elapsed float64, s *survey, steering *Steering, budget, part, least, limit float64) {
+// move records the measured draw, and sets the top and the bottom. The top leaves room
+// for a surprise of over watts above what the jobs draw at their floors.
+func (b *band) move(r *round, steering *Steering, over float64) {
+	s, elapsed, budget, part := r.survey, r.elapsed, r.budget, r.part
 	// A draw that is far out of the band has broken the budget already. Holding the
 	// jobs down, or burning watts, for the minutes that it takes to come back would not mend that.
 	margin := (1 - fallUse) * part * budget
 	b.draw += (s.measured - b.draw) * weight(elapsed, staggerS)
-	low, high := max(b.draw, b.bottom-margin), min(b.draw, b.top+margin)
+	low, high := max(b.draw, s.measured, b.bottom-margin), min(b.draw, s.measured, b.top+margin)
 	if b.age += elapsed; int(b.age) != int(b.age-elapsed) {
 		*b.back(0) = second{low: low, high: high}
 	}
@@ -123,11 +123,11 @@ func (b *band) move(elapsed float64, s *survey, steering *Steering, budget, part
 	}
 
 	// Power that returns lifts the history, but not ahead of the watts: it would then come all at once.
-	if b.limit = limit; b.age > b.lapses {
+	if b.limit = r.limit; b.age > b.lapses {
 		b.credit = 0
 	}
 	lift := float64(steering.Rise) * elapsed
-	if b.top < limit {
+	if b.top < r.limit+over {
 		credited := min(b.credit, recoveryRate*s.running*elapsed)
 		b.credit -= credited
 		lift += credited + recoveryRate*s.recovering*elapsed
@@ -150,5 +150,5 @@ func (b *band) move(elapsed float64, s *survey, steering *Steering, budget, part
 	if lift > 0 {
 		next = max(next, b.top+lift)
 	}
-	b.top = max(next, least)
+	b.top = max(next, r.draw.base+r.beside+over)
 }

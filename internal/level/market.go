@@ -65,6 +65,13 @@ func (m *market) hold(now mono.Time, nodes []member, offer *Offer) {
 	}
 }
 
+// noteBound takes whether the draw sets the level now, with a weight from 0 to 1.
+func (m *market) noteBound(byDraw bool, weight float64) {
+	if m.drawBound *= 1 - weight; byDraw {
+		m.drawBound += weight
+	}
+}
+
 // gather sums the claims by job, and returns the jobs' mean speed under a static limit.
 func (m *market) gather(nodes []member, mean float32) (fair float64) {
 	if m.index == nil {

@@ -57,121 +57,51 @@ func (f *Feeder) carried() (level, wide, rest float32) {
 // offerFor sets the offer of a feeder whose grants may come to share above the
 // floors, and that may draw limit in all.
 func (f *Feeder) offerFor(elapsed float64, s *survey, share, limit float64) {
-	steering, last := &f.steering, &f.offer
-	hold, draw := s.local.hold.plus(1, &s.wide.hold), s.local.draw.plus(1, &s.wide.draw)
-	writing := max(s.mean(s.writing).Seconds()-freeWriting, 0)
-	targetLag, riseLag := min(targetSmoothing*writing, mostSmoothingS), min(riseSmoothing*writing, mostSmoothingS)
-
-	if f.band.starting() { // a job rises within the minute that its start is in
-		targetLag, riseLag = min(targetLag, 0.1), 0
-	}
-
-	// The gauge leaves out the forecast's bias and the ballast.
 	f.forecast.compare(f.age, elapsed, s)
 	f.wobble.add(elapsed, s)
-	burn := s.resting.watts(f.ballast.least)
-	beside := f.forecast.bias + burn
+	r, steering, last := f.newRound(elapsed, s, limit), &f.steering, &f.offer
 
-	// The first bound: what the grants cover.
 	granted := share - reserveUse*f.meanReserve
-	covered, afforded := hold.fill(granted), hold.fill(granted+s.relief)
-
-	// The second: the draw target. Limits that the grants cover outright cannot pass the cap.
-	part := cmp.Or(steering.Part, 1)
-	underCap := max(underCap(limit, part, &f.wobble, s), draw.watts(covered)+beside)
-	unshaved := min(draw.watts(afforded)+f.forecast.bias, underCap-burn)
-	// Shaving a striped job would cost it the deepest of all its feeders' cuts.
-	agility := max(1-targetSmoothing*writing/0.3, 0) * s.localSquares / max(s.squares, 1)
-	if steering.Free {
-		agility = 0
-	}
-	budget := max(Budget(steering.Limit, s.squares+steering.Squares), float64(steering.Steepest))
-	// Nothing but the cap and the top may hold the draw under the middle of the band.
-	middle := f.band.bottom + riseUse*part*budget/2
-	target := underCap
-	if !last.Stalled {
-		if shaved := f.target.shave(elapsed, unshaved, agility, s); agility > 0 {
-			target = min(max(shaved+burn, middle), underCap)
-		}
-	}
-	was := draw.watts(min(f.aimed, float64(last.Level)+0.1))
-	aim := mix(was, target-beside, weight(elapsed, targetLag))
-	f.aimed = max(draw.fill(aim), min(covered, draw.fill(target-beside)))
-
-	// The third: the top of the band. Only a job that rests can draw more than expected, and ballast narrows that.
-	if !f.band.begun {
-		f.beginBand(s)
-	}
-	over := max(min(f.forecast.over, s.unspent), f.forecast.surprise, 0)
-	over = f.wobble.shared(max(over-burn*min(over/max(s.unspent, 1), 1), 0), part, s.localSquares/max(s.squares, 1))
-	f.band.move(elapsed, s, steering, budget, part, draw.base+beside+over, limit+over)
-	// Jobs in step are held to what they will draw once they are scattered, or ballast would have to keep the draw up there.
-	ceiling := min(f.band.top, max(s.fixed+s.natural+s.chance()+max(f.forecast.bias, 0), middle))
-	top := ceiling - over - beside
-	// However wrong the forecast is, the jobs draw no more than if all computed.
-	resume := s.full.fill(ceiling - s.fixed - max(f.forecast.bias, 0))
-	banded := max(draw.fill(top), resume)
-
-	if steering.Free && s.recovering == 0 && s.running <= part*Budget(steering.Limit, s.startSquares+steering.Squares) {
-		banded = highest // the advice may be older than the latest starts, so the jobs are counted here too
-	}
-
+	covered, afforded := r.hold.fill(granted), r.hold.fill(granted+s.relief)
+	target := f.aim(&r, covered, afforded)
+	top, banded, resume := f.bound(&r)
 	even := min(afforded, f.aimed, banded)
-	rise := weight(elapsed, riseLag)
-	even = min(even, mix(f.even, even, rise))
-	f.even = even
-	level, wide := s.divide(even, steering.Level, hold.watts(even), draw.watts(even))
+	f.even = min(even, mix(f.even, even, r.rise))
+	level, wide := s.divide(f.even, steering.Level, r.hold.watts(f.even), r.draw.watts(f.even))
+
 	expected := s.local.draw.watts(level) + s.wide.draw.watts(wide)
 	f.forecast.predict(f.age, expected, s)
-	if steering.Ballast && !steering.Free && (s.recovering <= s.running/2 || f.age > recovery.Seconds()/2) {
-		f.ballast.set(elapsed, expected+f.forecast.bias, f.band.bottom, riseLag, part, s, &f.forecast, &f.wobble)
+	// In the first half of a recovery too few swings have been seen to say what the band is.
+	burns := steering.Ballast && !steering.Free
+	if burns && (!s.returning() || f.age > recovery.Seconds()/2) {
+		f.ballast.set(&r, expected+f.forecast.bias, f.band.bottom, &f.forecast, &f.wobble)
 	} else {
 		f.ballast = ballast{}
 	}
 
 	// What is left is lent: first to resting jobs, and then in place of the nodes' relief.
-	held := s.local.hold.watts(level) + s.wide.hold.watts(wide)
-	left := share*(1-lendMargin) + s.relief - held
+	left := share*(1-lendMargin) + s.relief - s.local.hold.watts(level) - s.wide.hold.watts(wide)
 	rest := min(s.rest.fill(left), level)
-	rest = min(rest, mix(float64(last.Rest), rest, rise))
+	rest = min(rest, mix(float64(last.Rest), rest, r.rise))
 	spare := min(max(left-s.rest.watts(rest), 0)/max(s.relief, 1), 1)
 
 	slow := weight(elapsed, min(f.age, meanMemoryS))
-	drawBound := 0.0
-	if f.aimed < afforded {
-		drawBound = 1
-	}
-	f.market.drawBound += (drawBound - f.market.drawBound) * slow
-	line := min(target, top+beside, draw.watts(highest)+beside+math.Sqrt(s.squares))
-	missing := s.paused + max(-f.forecast.smoothed-s.chance()/2, 0)
-	if last.Stalled {
-		missing = 2 * (missing + min(s.paused, s.burn))
-	}
-	stalled := missing > stalledPart*part*budget
+	f.market.noteBound(f.aimed < afforded, slow)
 	*last = Offer{
 		Level: float32(level), Wide: float32(wide), Rest: float32(rest), Line: float32(max(f.target.height, 0.01)),
 		WideFrom: steering.WideFrom, Steepest: steering.Steepest, Free: steering.Free,
-		Spare: float32(spare), Step: float32(min(finestStep+stepGrowth*writing, coarsestStep)),
-		Mean:   float32(mix(float64(last.Mean), min(even, 1+MostShift), slow)),
+		Spare: float32(spare), Step: float32(min(finestStep+stepGrowth*r.writing, coarsestStep)),
+		Mean:   float32(mix(float64(last.Mean), min(f.even, 1+MostShift), slow)),
 		Static: float32((s.lowestLimits + (limit-s.floors)*s.installed/(s.installed+s.overshoot)) / s.installed),
-		Resume: float32(resume), Price: float32(f.market.price),
-		Least: float32(f.ballast.least), StandIn: f.ballast.standInFor > 0, Stalled: stalled && !steering.Free,
+		Price:  float32(f.market.price), Least: float32(f.ballast.least), StandIn: f.ballast.standInFor > 0,
+		Stalled: f.stalled(&r), Resume: float32(resume),
 	}
-	if steering.Ballast && !steering.Free {
+	if burns {
 		last.Deepest = site.Watts(deepestFall * float64(steering.Limit))
 	}
-	want := max(hold.watts(highest)-s.relief, draw.watts(highest)+beside-s.floors)
-	f.summarize(elapsed, s, want, line, expected+beside)
-}
-
-// beginBand starts the band from the last allocator's, unless the feeder's power is only now returning.
-func (f *Feeder) beginBand(s *survey) {
-	low, high := s.measured, s.measured
-	if f.steering.Highest > 0 && s.recovering <= s.running/2 {
-		low, high = min(low, float64(f.steering.Lowest)), max(high, float64(f.steering.Highest))
-	}
-	f.band.begin(low, high, s.running)
-	f.even = f.aimed
+	unlimited := r.draw.watts(highest) + r.beside
+	want := max(r.hold.watts(highest)-s.relief, unlimited-s.floors)
+	f.summarize(elapsed, s, want, min(target, top, unlimited+math.Sqrt(s.squares)), expected+r.beside)
 }
 
 func (f *Feeder) summarize(elapsed float64, s *survey, want, line, expected float64) {

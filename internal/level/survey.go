@@ -216,6 +216,12 @@ func (s *survey) reserve() float64 {
 	return reserve
 }
 
+// localShare returns the part of the jobs' summed squared swings that is from jobs that are not striped.
+func (s *survey) localShare() float64 { return s.localSquares / max(s.squares, 1) }
+
+// returning reports whether most of the feeder's power is still returning after an outage.
+func (s *survey) returning() bool { return s.recovering > s.running/2 }
+
 // mean returns a sum over the nodes as their mean.
 func (s *survey) mean(sum time.Duration) time.Duration { return sum / time.Duration(max(s.nodes, 1)) }
 

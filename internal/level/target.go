@@ -37,11 +37,11 @@ func (t *target) shave(elapsed, unshaved, agility float64, s *survey) float64 {
 	return s.fixed + s.running*t.height
 }
 
-// underCap returns the second height, for a feeder that may draw limit and has a
+// underCap returns the second height, for a feeder that has a
 // part of the site's jobs. The feeders wobble independently, so the site's deviation
 // is σ/√part, and this feeder leaves its part of the margin: z × σ × √part. A lock
 // wobbles by more than σ, which is what the rating is for.
-func underCap(limit, part float64, w *wobble, s *survey) float64 {
-	sigma := w.calm * math.Sqrt(part)
-	return limit - s.unleased - s.unsure - max(leastDeviations*sigma, min(mostDeviations*sigma, cheapMargin*limit))
+func underCap(r *round, w *wobble) float64 {
+	sigma := w.calm * math.Sqrt(r.part)
+	return r.limit - r.unleased - r.unsure - max(leastDeviations*sigma, min(mostDeviations*sigma, cheapMargin*r.limit))
 }

@@ -53,6 +53,8 @@ const (
 	// and rises toward its other bounds with one of riseSmoothing × w.
 	targetSmoothing = 60
 	riseSmoothing   = 15
+	// slowestShaving is the w from which the wobble is not shaved.
+	slowestShaving = 0.005
 	// mostSmoothingS bounds both.
 	mostSmoothingS = 4.0
 	// Limits move in steps of finestStep + stepGrowth × w of peak, up to coarsestStep.

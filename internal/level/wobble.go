@@ -19,7 +19,7 @@ func (w *wobble) add(elapsed float64, s *survey) {
 	off := min(math.Abs(s.measured-w.trend()), s.chance())
 	w.variance += (off*off - w.variance) * gain / 2
 	sigma := min(math.Sqrt(w.variance), s.chance()/3)
-	if w.calm += (sigma - w.calm) * weight(elapsed, calmMemoryS); w.calm > sigma || s.recovering > s.running/2 {
+	if w.calm += (sigma - w.calm) * weight(elapsed, calmMemoryS); w.calm > sigma || s.returning() {
 		w.calm = sigma
 	}
 }
