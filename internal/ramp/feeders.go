@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"splay/internal/lease"
 	"splay/internal/site"
 	"splay/internal/wire"
 )
@@ -48,11 +49,22 @@ func (f *feeders) observe(t *wire.Telemetry) {
 		f.level += (f.sum.Level.Offered - f.level) * min(t.At.Sub(f.sum.At).Abs().Seconds()/levelMemory.Seconds(), 1)
 	}
 	f.sum = wire.Telemetry{At: t.At}
+	// Jobs that were counted twice while their nodes moved would widen every band for a minute.
+	var serving [lease.MaxFeeders]*wire.Telemetry
 	for i := range f.all {
+		one := &f.all[i]
+		f.sum.Draw += one.Draw
+		f.sum.Nodes += one.Nodes
+		if most := &serving[one.Feeder%lease.MaxFeeders]; *most == nil || one.Nodes >= (*most).Nodes {
+			*most = one
+		}
+	}
+	for i := range f.all {
+		if serving[f.all[i].Feeder%lease.MaxFeeders] != &f.all[i] {
+			continue
+		}
 		one, sum := &f.all[i].Level, &f.sum.Level
 		sum.Offered += one.Offered * float64(one.Running)
-		f.sum.Draw += f.all[i].Draw
-		f.sum.Nodes += f.all[i].Nodes
 		sum.Lowest += cmp.Or(one.Lowest, one.Expected)
 		sum.Running += one.Running
 		sum.Swings += one.Swings

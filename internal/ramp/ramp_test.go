@@ -222,8 +222,9 @@ func TestAFeederThatChangesAllocatorsWidensNoBand(t *testing.T) {
 			report(feeder, 1)
 		}
 	}
+	before := g.Steering(now, feeders, 1e7)[1]
 	report(0, 2)
-	if s := g.Steering(now, feeders, 1e7)[1]; s.Over != 0 || s.Under != 0 {
-		t.Errorf("another feeder's band is widened by %v and %v", s.Over, s.Under)
+	if s := g.Steering(now, feeders, 1e7)[1]; s.Over != 0 || s.Under != 0 || s.Squares != before.Squares || s.Part != before.Part {
+		t.Errorf("another feeder's advice went from %+v to %+v", before, s)
 	}
 }
