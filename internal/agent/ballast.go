@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"math/bits"
 
 	"splay/internal/lease"
@@ -86,7 +85,10 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 		if slot == m.witness {
 			own = 0
 		} else if gap > 0 {
-			m.computing = float64(min(a.order.Limits[slot], cmp.Or(t.highest, a.hw.Peak)))
+			m.computing = float64(a.order.Limits[slot])
+			if claim.Swing > 0 { // otherwise its compute phase may not have been seen yet
+				m.computing = min(m.computing, float64(t.highest))
+			}
 			own = min(own, site.Watts(m.computing*(1-gap)))
 		}
 		changed = a.burner.set(now, slot, own, m) || changed
