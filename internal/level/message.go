@@ -144,12 +144,10 @@ type Steering struct {
 	// Rise is how many watts a second the draw may rise outside the swing budget,
 	// while jobs fill nodes that lost their power.
 	Rise site.Watts
-	// Lowest is what the feeder's allocator last reported. One that takes over starts from it.
-	Lowest site.Watts
-	// Part is the feeder's part of the swing budget.
-	Part float64
-	// Limit is the operator's swing budget for the site, or 0 if there is none.
-	Limit site.Watts
+	// Nothing reads these three. They keep the later fields in their places on the wire.
+	Burst site.Watts
+	Entry float64
+	Spare site.Watts
 	// Cap is the site's.
 	Cap site.Watts
 	// Level is the mean of the feeders' levels over some seconds; 0 if unknown.
@@ -157,8 +155,12 @@ type Steering struct {
 	// WideFrom and Steepest are passed on in every Offer.
 	WideFrom, Steepest site.Watts
 
-	// Highest goes with Lowest.
-	Highest site.Watts
+	// Part is the feeder's part of the swing budget.
+	Part float64
+	// Limit is the operator's swing budget for the site, or 0 if there is none.
+	Limit site.Watts
+	// Lowest and Highest are what the feeder's allocator last reported. One that takes over starts from them.
+	Lowest, Highest site.Watts
 	// Squares is the sum of Summary.Squares over the other feeders.
 	Squares float64
 	// StartBudget is the site's budget in a minute in which a job starts, and
