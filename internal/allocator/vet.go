@@ -45,6 +45,7 @@ func (n *node) vetDemand(into, said *level.Demand) {
 	confine(&into.Falling, 0, n.mostDraw())
 	confine(&into.Excess, 0, n.mostDraw())
 	confine(&into.Lead, 0, hw.Actuation+slowest)
+	into.Leased = max(into.Leased, 0)
 	confine(&into.Line, 0, implausible)
 	confine(&into.Ballast, 0, n.draw)
 	confine(&into.Burn, 0, into.Ballast)

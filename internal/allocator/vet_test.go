@@ -10,6 +10,7 @@ import (
 
 	"splay/internal/lease"
 	"splay/internal/level"
+	"splay/internal/site"
 	"splay/internal/wire"
 )
 
@@ -49,6 +50,7 @@ func TestOneNodesNonsenseDoesNotReachTheOthers(t *testing.T) {
 	}
 	for i := range l.requests {
 		l.requests[i].Demand, l.requests[i].Draw = sane(), 10_000
+		l.requests[i].Demand.Claims[0].Job = site.JobID(i)
 	}
 	l.host.feeders[0].level.Steer(l.now, level.Steering{Limit: 500_000})
 	l.run(40 * time.Second)
@@ -56,7 +58,8 @@ func TestOneNodesNonsenseDoesNotReachTheOthers(t *testing.T) {
 	l.telemetry = func(told *wire.Telemetry) {
 		sum := told.Level
 		if !(math.Abs(sum.Level-before.Level) < 0.1) || told.Draw < 990_000 || told.Draw > 2*nodes*peak ||
-			sum.Running > nodes*peak || sum.Expected < 0 || sum.Expected > 2*nodes*peak || sum.Lag > time.Second {
+			sum.Running > nodes*peak || sum.Expected < 0 || sum.Expected > 2*nodes*peak || sum.Lag > time.Second ||
+			sum.Lowest < 800_000 || sum.Highest > 1_250_000 {
 			t.Fatalf("after %+v the feeder's account is %+v, and was %+v", l.requests[0], told, before)
 		}
 	}

@@ -54,11 +54,22 @@ func (b *band) begin(low, high, running float64) {
 	b.begun, b.draw, b.top, b.sinceStart = true, (low+high)/2, high, Window.Seconds()
 }
 
-// shift moves the history with a change that no budget applies to, as when a node's lease begins or ends.
-func (b *band) shift(watts float64) {
-	for i := range b.seconds {
-		b.seconds[i].low += watts
-		b.seconds[i].high += watts
+// join adds a node whose lease begins to the history, as if it had always drawn what it does now.
+func (b *band) join(watts float64) { b.shift(watts, watts, 0) }
+
+// leave takes a node out again that joined some time ago. If the seconds before that lost
+// more than they were given, a node whose lease comes and goes would move the band each time.
+func (b *band) leave(watts, joinedWith float64, ago time.Duration) { b.shift(-watts, -joinedWith, ago) }
+
+// shift moves the present and the recent seconds by watts, and the seconds before those by earlier.
+func (b *band) shift(watts, earlier float64, recent time.Duration) {
+	for back := range b.seconds {
+		by := watts
+		if time.Duration(back)*time.Second > recent {
+			by = earlier
+		}
+		b.back(back).low += by
+		b.back(back).high += by
 	}
 	b.draw, b.top, b.bottom = b.draw+watts, b.top+watts, b.bottom+watts
 }

@@ -52,6 +52,9 @@ type member struct {
 	draw     float64
 	running  float64 // the summed peak of its accelerators that have a job
 	returned float64 // what running was when its lease began
+	// joined is when the band began to count it, and joinedWith is what it drew then.
+	joined     mono.Time
+	joinedWith float64
 }
 
 // NewFeeder returns a Feeder that has heard from no node.
@@ -109,7 +112,7 @@ func (f *Feeder) record(now mono.Time, node site.NodeID, hw *site.Hardware, dema
 	m := &f.nodes[i]
 	wasLeased := m.demand.Leased > 0
 	if wasLeased && demand.Leased == 0 {
-		f.band.shift(-m.draw)
+		f.band.leave(m.draw, m.joinedWith, now.Sub(m.joined))
 	}
 	claims := append(m.demand.Claims[:0], demand.Claims...)
 	m.heard, m.hw, m.demand, m.draw = now, *hw, *demand, float64(books.Draw)
@@ -124,8 +127,8 @@ func (f *Feeder) record(now mono.Time, node site.NodeID, hw *site.Hardware, dema
 	}
 	// A node gets its tasks with its lease.
 	if !wasLeased && demand.Leased > 0 {
-		m.returned = m.running
-		f.band.shift(m.draw)
+		m.returned, m.joined, m.joinedWith = m.running, now, m.draw
+		f.band.join(m.draw)
 	} else if m.running > before {
 		f.band.admitted += m.running - before
 	}
@@ -140,7 +143,7 @@ func (f *Feeder) forgetSilent(now mono.Time) {
 		}
 		f.held -= m.held
 		if m.demand.Leased > 0 {
-			f.band.shift(-m.draw)
+			f.band.leave(m.draw, m.joinedWith, now.Sub(m.joined))
 		}
 		delete(f.index, m.id)
 		last := len(f.nodes) - 1
