@@ -2,6 +2,7 @@ package agent
 
 import (
 	"math"
+	"time"
 
 	"splay/internal/lease"
 	"splay/internal/level"
@@ -37,6 +38,8 @@ const (
 	// wanders by v J² a second. Under a surcharge of μ W, the sum errs low by x J with a
 	// chance of exp(−2μx / v), and the surcharge makes that exp(−2 × sureness) for the reserve.
 	reserve, sureness = 0.1, 10
+	// steadyTrust is how long a sensor with no noise may repeat itself and still be charged at its word.
+	steadyTrust = time.Second
 )
 
 // spend brings the bucket up to now. It must come before every change of the grant.
@@ -81,7 +84,7 @@ func (a *Agent) chargedDraw(now mono.Time) float64 {
 	for i := range a.tasks {
 		t, n := &a.tasks[i], a.demand.Claims[i].Accelerators
 		each := t.watts / (1 - hw.SensorError)
-		if t.blind() || now.Sub(t.read) > 2*lease.Renewal {
+		if t.blind() || now.Sub(t.read) > 2*lease.Renewal || a.mayBeFrozen(now, t) {
 			each = float64(hw.Cost(hw.Peak))
 		} else {
 			variance += float64(n) * each * each * hw.SensorNoise * hw.SensorNoise
@@ -93,6 +96,12 @@ func (a *Agent) chargedDraw(now mono.Time) float64 {
 	surcharge := sureness * variance * max(lease.Renewal, hw.SensorAverage).Seconds() / (reserve * a.bucket.sizeJ)
 	// The limits bound it too, except for a reading of the time before they were lowered.
 	return surcharge + min(watts, float64(hw.NodeFloor()+a.bucketBound(now)+a.sensors.excess)+noiseKept*math.Sqrt(variance))
+}
+
+// mayBeFrozen reports whether a task has a reading that is either steady or frozen.
+// Without noise, nothing tells the two apart.
+func (a *Agent) mayBeFrozen(now mono.Time, t *task) bool {
+	return a.hw.SensorNoise == 0 && a.sensors.cards != nil && now.Sub(a.sensors.cards.Changed(t.Slots)) > steadyTrust
 }
 
 // bucketBound returns the most that the limits have cost above the floor within the age of a reading.

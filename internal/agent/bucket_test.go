@@ -27,6 +27,7 @@ type bench struct {
 
 	natural func(since time.Duration) float64 // what the job would draw on each accelerator
 	gain    float64                           // of the sensors
+	frozen  float64                           // if not 0, what they all read
 	offer   level.Offer
 	surge   site.Surge
 	grant   site.Watts // what the allocator keeps the node at, above its floor
@@ -80,6 +81,9 @@ func (b *bench) draw(accelerator int) (job, ballast float64) {
 }
 
 func (b *bench) Read(accelerator int) device.Reading {
+	if b.frozen != 0 {
+		return device.Reading{Watts: b.frozen, Limited: true}
+	}
 	job, ballast := b.draw(accelerator)
 	noise := 1 + b.hw.SensorNoise*b.random.NormFloat64()
 	return device.Reading{Watts: (job + ballast) * b.gain * noise, Limited: job == float64(b.order.Limits[accelerator])}
@@ -175,6 +179,15 @@ func TestASmallerRatingForAMomentPaysNoDebtOff(t *testing.T) {
 	b.run(t, 2*time.Second)
 	b.surge, b.natural = rating, drawing(2000)
 	b.run(t, 10*time.Second)
+}
+
+func TestAFrozenSensorWithNoNoiseEarnsNoCredit(t *testing.T) {
+	b := newBench(0)
+	b.hw.SensorNoise = 0
+	b.agent = agent.New(b.now, agent.Config{Node: 1, Controllers: []site.ControllerID{1}, Boot: 1, Hardware: b.hw}, b)
+	b.fill(t)
+	b.frozen = 400
+	b.run(t, time.Minute)
 }
 
 func TestWattsHandedBackNoLongerPayTheDebt(t *testing.T) {

@@ -43,11 +43,10 @@ func TestBallastIsReportedAndEndsWithTheOffer(t *testing.T) {
 }
 
 func TestBallastIsChargedToTheBucket(t *testing.T) {
-	b := newBench(0)
-	b.natural, b.grant = drawing(400), 0
-	b.run(t, 10*time.Second)
-	b.offer.Least = 1
-	if b.run(t, time.Minute); b.ballastJ == 0 {
-		t.Error("nothing was burnt")
+	b := burningBench(t)
+	b.surge, b.grant, b.offer.Least = site.Surge{Ratio: 1.5, Duration: 2 * time.Second}, 0, 0.9
+	b.offer.Level, b.offer.Rest = 0.5, 0.5 // the node hands back all that its bucket lets it
+	if b.run(t, 5*time.Minute); b.ballastJ == 0 {
+		t.Errorf("nothing was burnt under limits of %v and least draws of %v", b.order.Limits, b.order.Least)
 	}
 }

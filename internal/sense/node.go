@@ -6,6 +6,7 @@ package sense
 import (
 	"time"
 
+	"splay/internal/mono"
 	"splay/internal/site"
 )
 
@@ -47,6 +48,15 @@ func (n *Node) Release(used site.Slots) {
 		}
 	}
 	n.Disobedient &= used
+}
+
+// Changed returns the last time by which the reading of every one of some cards had changed.
+func (n *Node) Changed(slots site.Slots) mono.Time {
+	oldest := mono.Never
+	for slot := range slots.All {
+		oldest = min(oldest, n.cards[slot].changed)
+	}
+	return oldest
 }
 
 // Lag is the age of a reading when its sensor is refreshed. Only the sum of the
