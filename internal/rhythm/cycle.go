@@ -147,7 +147,7 @@ func (c *cycle) begin(compute bool, at, blur float64, whole bool) {
 func (c *cycle) learnCompute(seconds, variance float64) {
 	first := c.work.samples == 0
 	// A phase of a reading or two fits anything, so it proves nothing.
-	if c.work.learn(&c.done, variance, c.task.need(), c.confidence >= 0 && variance < mostBlur*mostBlur/4) && variance < mostBlur*mostBlur {
+	if c.work.learn(&c.done, variance, c.task.need()) && variance < mostBlur*mostBlur {
 		c.confidence = min(max(c.confidence+1, c.confidence/2+1), mostConfidence)
 	} else if !first {
 		c.confidence = max(c.confidence-3, leastConfidence)

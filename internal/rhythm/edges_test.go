@@ -96,6 +96,20 @@ func TestAwkwardJobsAreKnownSoonAndStayKnown(t *testing.T) {
 	}
 }
 
+// With the limit only a tenth over the exchange, single readings cross the threshold by chance.
+func TestNoiseNearTheThresholdSeldomLosesTheRhythm(t *testing.T) {
+	const seeds = 8
+	known := 0.0
+	for n := range seeds {
+		r := newRig(t, rough, job(fields{"exchange_w": 490}), seed(n+1), probing)
+		r.run(60)
+		known += r.run(150).knownPart() / seeds
+	}
+	if known < 0.84 {
+		t.Errorf("known %.2f of the time", known)
+	}
+}
+
 func TestAnExchangeThatIsRougherThanTheNoiseIsStillOne(t *testing.T) {
 	r := newRig(t, job(fields{"exchange_w": 1000}), steady)
 	r.ripple = 0.02

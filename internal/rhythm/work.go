@@ -65,8 +65,8 @@ func (w *workload) novelty(x float64) float64 { return misfit * misfit * (x - w.
 
 // learn takes the effort of a whole phase, whose length has that relative variance,
 // and reports whether it fitted. One stray phase is ignored; a second starts afresh.
-// The job has no use for an x over need. The curve is learned only from a rhythm that is trusted.
-func (w *workload) learn(e *effort, variance, need float64, trusted bool) bool {
+// The job has no use for an x over need.
+func (w *workload) learn(e *effort, variance, need float64) bool {
 	x := e.meanLimit()
 	miss, explained := math.Log(e.dot(&w.rate)), w.error(x, e.dot(&w.doubt))+variance
 	fits := w.samples > 0 && math.Abs(miss) <= tolerance(math.Sqrt(explained+w.jitter.variance), 1, w.samples)
@@ -84,9 +84,7 @@ func (w *workload) learn(e *effort, variance, need float64, trusted bool) bool {
 		total := prior + w.jitter.variance + variance
 		// A change of x that is within its own error would only make the curve look flat.
 		moved := (x - w.level) * (x - w.level)
-		if gain = prior / total; trusted {
-			weight = moved / (moved + limitError*limitError) / (2 * total)
-		}
+		gain, weight = prior/total, moved/(moved+limitError*limitError)/(2*total)
 		w.samples++
 	} else {
 		w.samples = 1

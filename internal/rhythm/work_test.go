@@ -9,7 +9,7 @@ import (
 func compute(w *workload, x, seconds, need float64) {
 	var e effort
 	e.add(x, seconds)
-	w.learn(&e, 1e-6, need, true)
+	w.learn(&e, 1e-6, need)
 }
 
 func TestOneMisreadPhaseDoesNotSettleTheCurve(t *testing.T) {
