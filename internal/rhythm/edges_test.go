@@ -25,7 +25,7 @@ func TestEdgesArePredictedNearlyAsWellAsJitterAllows(t *testing.T) {
 		"half a second":            {period(0.5)},
 		"half a minute":            {period(30)},
 		"jittery":                  {job(fields{"jitter": 0.05})},
-		"one noisy card":           {cards(1), accelerator(fields{"sensor_noise": 0.05})},
+		"one noisy card":           {oneCard, accelerator(fields{"sensor_noise": 0.05})},
 		"every second pause":       {pause(2, 1, 300)},
 		"gentle gang":              {job(fields{"exchange_w": 1500}), level(0.95), gang(2)},
 		"mean of 100 ms":           {accelerator(fields{"sensor_average_ms": 100})},
@@ -34,13 +34,13 @@ func TestEdgesArePredictedNearlyAsWellAsJitterAllows(t *testing.T) {
 		"slow path with a hook":    {slowPath, level(2), hooked},
 		"rough":                    {rough},
 		"rough, limit never bites": {rough, level(2)},
-		"rough, one card":          {rough, cards(1)},
+		"rough, one card":          {rough, oneCard},
 		"rough gang":               {rough, gang(4)},
 		"rough, worst flag":        {rough, worstFlag},
 		"rough, half a second":     {rough, period(0.5)},
 		"rough, 40 s":              {rough, period(40)},
 		"rough gang, one second":   {rough, period(1), gang(2), seed(2)},
-		"rough, long dips":         {rough, batches(8, 0.6), period(20)},
+		"rough, long dips":         {rough, batches(8), period(20)},
 		"rough, dips under rest":   {rough, gentle, level(0.85)},
 		"the same in a gang":       {rough, gentle, level(0.85), gang(3)},
 	} {
@@ -75,8 +75,8 @@ func TestAwkwardJobsAreKnownSoonAndStayKnown(t *testing.T) {
 		"gentle":            {gentle, level(0.84)},
 		"gentle gang":       {gentle, level(0.85), gang(3)},
 		"gentle and uneven": {gentle, level(0.9), period(8), job(fields{"jitter": 0.07})},
-		"gentle, one card":  {gentle, level(0.86), cards(1)},
-		"dips like rests":   {batches(4, 0.6), job(fields{"exchange_w": 420}), level(0.9)},
+		"gentle, one card":  {gentle, level(0.86), oneCard},
+		"dips like rests":   {batches(4), job(fields{"exchange_w": 420}), level(0.9)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

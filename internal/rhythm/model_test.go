@@ -34,8 +34,8 @@ func TestTheSwingIsThatOfComputeAndExchangeWhateverTheMicroBatches(t *testing.T)
 	}{
 		"deep":               {175, steady},
 		"dips under it":      {490, steady},
-		"long dips under it": {540, batches(4, 0.6)},
-		"eight dips":         {300, batches(8, 0.6)},
+		"long dips under it": {540, batches(4)},
+		"eight dips":         {300, batches(8)},
 		"a gang":             {490, gang(4)},
 	} {
 		r := warm(t, rough, level(2), job(fields{"exchange_w": c.exchange}), c.change)

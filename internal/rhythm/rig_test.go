@@ -45,7 +45,7 @@ func accelerator(f fields) change { return func(s *setup) { maps.Copy(s.accelera
 func actual(f fields) change      { return func(s *setup) { maps.Copy(s.actual, f) } }
 func level(part float64) change   { return func(s *setup) { s.level = part } }
 func gang(nodes int) change       { return func(s *setup) { s.nodes = nodes } }
-func cards(count int) change      { return func(s *setup) { s.cards = count } }
+func oneCard(s *setup)            { s.cards = 1 }
 func seed(n int) change           { return func(s *setup) { s.seed = n } }
 func steady(s *setup)             { s.steady = true }
 func probing(s *setup)            { s.probes = true }
@@ -57,10 +57,10 @@ func pause(every int, seconds, watts float64) change {
 	return job(fields{"long_pause": fields{"every": every, "seconds": seconds, "draw_w": watts}})
 }
 
-// batches makes the compute phase so many micro-batches, each with a dip to a part of its draw.
-func batches(count int, part float64) change {
+// batches makes the compute phase so many micro-batches, each with a dip to 60% of its draw.
+func batches(count int) change {
 	each := 1 / float64(count)
-	return job(fields{"shape": slices.Repeat([][2]float64{{each / 4, part}, {each * 3 / 4, 1}}, count)})
+	return job(fields{"shape": slices.Repeat([][2]float64{{each / 4, 0.6}, {each * 3 / 4, 1}}, count)})
 }
 
 // worstFlag is late, misses nearly half, and often lies.

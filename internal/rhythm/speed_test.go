@@ -99,7 +99,7 @@ func TestTheCurveIsLearnedAtTheLimitThatHoldsTheGang(t *testing.T) {
 
 func TestPhasesThatTheSensorCannotResolveTeachNoCurve(t *testing.T) {
 	for n := range 6 {
-		r := newRig(t, rough, steady, seed(n), cards(1), period(0.5), job(fields{"duty": 0.85}), func(s *setup) { s.wobble = 0.05 })
+		r := newRig(t, rough, steady, seed(n), oneCard, period(0.5), job(fields{"duty": 0.85}), func(s *setup) { s.wobble = 0.05 })
 		prior := r.first().Speed(400)
 		r.run(120)
 		near(t, "the speed at 400 W", r.first().Speed(400), prior, 0.05)
