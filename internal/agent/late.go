@@ -15,6 +15,7 @@ import (
 type lateness struct {
 	expected mono.Time     // its next start, as foreseen before that was due; 0 while it computes
 	doubt    time.Duration // the standard deviation of that
+	latest   mono.Time     // the furthest that it may move
 	standing site.Watts    // what its accelerators are set to burn in its place
 }
 
@@ -34,7 +35,9 @@ func (a *Agent) watch(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fore
 	case f.Started || t.resumes != 0:
 		t.lateness = lateness{}
 	case t.expected == 0 || now < t.expected:
-		t.expected, t.doubt = f.Start, f.StartError
+		// A start that is overdue from the first keeps moving later, and would never be due.
+		t.latest = cmp.Or(t.latest, f.Start.Add(2*f.StartError))
+		t.expected, t.doubt = min(f.Start, t.latest), f.StartError
 	}
 	doubt := cmp.Or(t.doubt, f.StartError)
 	late := scaled(doubt, lateAfter) + sensing
