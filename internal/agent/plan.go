@@ -27,18 +27,7 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	if t.Nodes > 1 {
 		claim.Need = min(site.Watts(float64(claim.Need)*gangRoom), a.hw.Peak)
 	}
-	longEnded := t.started && !forecast.Started && forecast.End.Sub(forecast.Start) > rhythm.LongCompute*4/5
-	if forecast.Started && !t.started || longEnded || now.Sub(t.weighed) > latestReport {
-		t.weighed, t.news = now, true
-	}
-	if t.weighed == now || now.Sub(t.valued) >= valueEvery {
-		model := t.rhythm.Model(&a.clock)
-		// A limit that holds a job down in both phases is no swing, and the highest of many readings is too high.
-		if t.highest = max(t.highest, model.High); model.Low < model.High {
-			t.rest = model.Rest
-			claim.Swing = max(site.Watts(float64(t.highest)*(1-highestNoise*a.hw.SensorNoise))-model.Low, 0)
-		}
-	}
+	a.weigh(now, t, claim, &forecast)
 	// Sensors that average hide a faint swing from the band too, so the limit must bite to show it.
 	if a.hw.SensorAverage > 2*lease.Renewal && !a.offer.Free && now >= t.probed {
 		claim.Need = min(claim.Need, max(a.hw.Afford(site.Watts(clip*float64(a.hw.Peak))), a.hw.Floor))
@@ -81,6 +70,22 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	// What is only lent to a resting job is up already, and needs no request.
 	_, wanted := claim.Limits(&a.offer, &a.hw)
 	return claim.Raised && wanted > t.limit && (!wasRaised || claim.Short < wasShort || wasCeiling != 0 && claim.Ceiling == 0)
+}
+
+// weigh notes when the task has news to report, and keeps its swing and its resting draw up to date.
+func (a *Agent) weigh(now mono.Time, t *task, claim *level.Claim, forecast *rhythm.Forecast) {
+	longEnded := t.started && !forecast.Started && forecast.End.Sub(forecast.Start) > rhythm.LongCompute*4/5
+	if forecast.Started && !t.started || longEnded || now.Sub(t.weighed) > latestReport {
+		t.weighed, t.news = now, true
+	}
+	if t.weighed == now || now.Sub(t.valued) >= valueEvery {
+		model := t.rhythm.Model(&a.clock)
+		// A limit that holds a job down in both phases is no swing, and the highest of many readings is too high.
+		if t.highest = max(t.highest, model.High); model.Low < model.High {
+			t.rest = model.Rest
+			claim.Swing = max(site.Watts(float64(t.highest)*(1-highestNoise*a.hw.SensorNoise))-model.Low, 0)
+		}
+	}
 }
 
 // probing reports whether the job is to have its peak for a moment, so that its whole
