@@ -39,6 +39,18 @@ func TestTheWaitRunsFromAMajorityKnowingOfTheClose(t *testing.T) {
 	r.expect(r.join(r.b, 1000), 1000)
 }
 
+// Closing sooner would keep the cap, but the lease of a node that is still on its way would lapse.
+func TestAPrimaryWaitsForItsNodesBeforeItCloses(t *testing.T) {
+	r := newRig(t)
+	r.join(r.a, 1000)
+	r.open(r.b, 1000)
+	for waited := PingEvery; waited < patience+PingEvery; waited += PingEvery {
+		if _, due := r.b.Recount(r.now, PingEvery, r.b.Witnessed(), Census{Enrolled: 1}); due != (waited >= patience) {
+			t.Fatalf("after %v with its node unheard, the close is due: %t", waited, due)
+		}
+	}
+}
+
 func TestNothingIsMintedBeforeDoneIsCommitted(t *testing.T) {
 	r := newRig(t)
 	r.open(r.b, 1000)
