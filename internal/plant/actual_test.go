@@ -210,6 +210,16 @@ func TestTheFlagIsLateAndOftenWrong(t *testing.T) {
 	}
 }
 
+func TestOnAMixedSiteOnlyTheKindWithBallastBurnsIt(t *testing.T) {
+	b := start(t, `, "actuation_ms": 0, "ballast": false}, "kinds": [{"nodes": 1, "accelerator": {"ballast": true}}], "network": {`, "", 2000, 2000, 2000)
+	if err := b.Node(0).SetLeast(0, 1200); !errors.Is(err, ErrNoBallast) {
+		t.Errorf("a card of the kind with no ballast answers %v", err)
+	}
+	must(t, b.Node(1).SetLeast(0, 1200))
+	b.expect(t, 2500*ms, 2*500+1200, 1)
+	near(t, "ballast in an exchange", b.flow.BallastW, 700)
+}
+
 func TestAJobDrawsInProportionToItsKindsPeak(t *testing.T) {
 	b := start(t, `, "actuation_ms": 0}, "kinds": [{"nodes": 1, "node_base_w": 250, "accelerator": {"peak_w": 1000, "floor_w": 300, "idle_w": 150}}], "network": {`,
 		"", 2000, 2000, 1000)
