@@ -1,17 +1,14 @@
 package rhythm
 
 import (
-	"math/bits"
 	"time"
 
 	"splay/internal/site"
 )
 
-// stagger returns a job's place in a span of time. Multiples of the golden ratio
-// spread any run of consecutive ids nearly evenly.
+// stagger returns a job's place in a span of time.
 func stagger(job site.JobID, span time.Duration) time.Duration {
-	place, _ := bits.Mul64(uint64(job)*0x9e3779b97f4a7c15, uint64(span))
-	return time.Duration(place)
+	return time.Duration(job.Place(uint64(span)))
 }
 
 // UntilTurn returns how long after now a job has its turn, if every job has one in

@@ -35,7 +35,13 @@ type (
 
 // Fraction returns a number in [0, 1) that is particular to the job. Those of
 // consecutive jobs are spread evenly, being multiples of the golden ratio.
-func (id JobID) Fraction() float64 { return float64(uint64(id)*0x9E3779B97F4A7C15>>40) / (1 << 24) }
+func (id JobID) Fraction() float64 { return float64(id.Place(1<<24)) / (1 << 24) }
+
+// Place is Fraction in whole numbers: it returns one in [0, n).
+func (id JobID) Place(n uint64) uint64 {
+	place, _ := bits.Mul64(uint64(id)*0x9E3779B97F4A7C15, n)
+	return place
+}
 
 // MaxAccelerators is the most accelerators that one node may have.
 const MaxAccelerators = 64
