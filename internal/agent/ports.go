@@ -14,7 +14,6 @@ import (
 // Config is what an agent knows when it starts.
 type Config struct {
 	Node        site.NodeID
-	Feeder      site.FeederID
 	Hardware    site.Hardware
 	Controllers []site.ControllerID
 	// Boot is higher at every start of this node's agent.

@@ -173,13 +173,11 @@ type Counters struct {
 	Extensions uint64 // answered for a session that another controller keeps
 	Unvouched  uint64 // answered with no lease, for want of a majority
 	Sessions   uint64 // opened
-	Refusals   uint64 // of watts carried in too late
 	Recounts   uint64 // finished as primary
 
 	Nodes      int           // being served
 	Primaries  int           // feeders that this Host is the primary of
 	Frozen     site.Watts    // of those feeders' shares, neither in the pool nor with a served node
-	Vouched    time.Duration // how long a lease given now would last
 	Pace       time.Duration // what the nodes are told; 0 unless this Host is overloaded
 	Allocators []Allocator   // as in the Book
 }

@@ -162,7 +162,7 @@ func (f *feeder) total(now mono.Time) (sum FeederTotal) {
 
 func (h *Host) count(now mono.Time) *Counters {
 	counters := h.counters
-	counters.Vouched, counters.Pace = h.voucher.Vouch(now), h.gate.pace
+	counters.Pace = h.gate.pace
 	for _, f := range h.feeders {
 		load := f.load(h.self, now)
 		counters.Nodes += load.Total.Nodes

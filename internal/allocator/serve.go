@@ -42,7 +42,7 @@ type node struct {
 	// Its last word to this Host as its server.
 	heard      mono.Time
 	epoch      lease.Epoch
-	held, draw site.Watts
+	draw       site.Watts
 	roundTrip  time.Duration
 	badSensors site.Slots
 	badLimits  site.Slots
@@ -153,8 +153,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		h.give(now, n, &h.demand, reply)
 		reply.Lease.Session, reply.Lease.Given = ask.Session, n.session.Given()
 		reply.Lease.Again = ask.Echo < n.wanted && now.Sub(n.wanted) < ReadTimeout
-	case lease.Refused:
-		h.counters.Refusals++
+	case lease.Refused: // This is no extension.
 	default:
 		h.counters.Extensions++
 	}
@@ -182,7 +181,7 @@ func (h *Host) give(now mono.Time, n *node, demand *level.Demand, reply *wire.Re
 func (h *Host) listen(now mono.Time, n *node, request *wire.Request) {
 	h.newcomer = h.newcomer || n.heard == 0 || now.Sub(n.heard) > Silence/2
 	ask := &request.Lease
-	n.heard, n.epoch, n.held = now, ask.Epoch, ask.Held
+	n.heard, n.epoch = now, ask.Epoch
 	if ask.Echo != 0 {
 		n.echo, n.spoke, n.said = ask.Echo, min(ask.Earliest(), now), ask.Held
 	}

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"golang.org/x/time/rate"
 
+	"splay/internal/allocator"
 	"splay/internal/api/pb"
 	"splay/internal/auth"
 )
@@ -15,7 +16,7 @@ import (
 const (
 	MaxRequestBytes = 256 << 10
 	DefaultPage     = 100
-	MaxPage         = 1000
+	MaxPage         = allocator.MaxRead // A page of nodes is one read of their grants.
 )
 
 // kind sorts calls so that a flood of one sort leaves room for the others.

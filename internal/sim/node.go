@@ -83,7 +83,7 @@ func (n *node) revive() {
 		n.boots++
 		n.unread = false
 		n.agent = agent.New(n.clock.local(n.now), agent.Config{
-			Node: scenario.NodeID(n.index), Feeder: w.scenario.Feeder(n.index), Hardware: w.scenario.HardwareOf(n.index),
+			Node: scenario.NodeID(n.index), Hardware: w.scenario.HardwareOf(n.index),
 			Controllers: w.control.members, Boot: n.boots, Since: n.Since(), Seed: n.random.Uint64(),
 		}, n)
 	}

@@ -95,7 +95,6 @@ type Site struct {
 // seat is a controller's or an allocator's place.
 type seat struct {
 	machine *remote
-	port    int
 	address string
 }
 
@@ -240,7 +239,7 @@ func (s *Site) Seat(id site.ControllerID) (string, error) {
 			return "", err
 		}
 	}
-	place := seat{m, port, net.JoinHostPort(m.host, strconv.Itoa(port))}
+	place := seat{m, net.JoinHostPort(m.host, strconv.Itoa(port))}
 	s.mu.Lock()
 	s.seats[id] = place
 	s.mu.Unlock()

@@ -64,7 +64,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	if err := r.nextBoot(time.Now()); err != nil {
 		return err
 	}
-	config := agent.Config{Node: r.Credential.Node, Feeder: r.Feeder, Hardware: r.Hardware, Boot: r.Boot, Since: m.since, Seed: rand.Uint64()}
+	config := agent.Config{Node: r.Credential.Node, Hardware: r.Hardware, Boot: r.Boot, Since: m.since, Seed: rand.Uint64()}
 	conn, err := openSocket()
 	if err != nil {
 		return err

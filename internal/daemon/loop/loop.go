@@ -82,9 +82,6 @@ func (l *Loop) Do(ctx context.Context, step Step) error {
 	}
 }
 
-// Backlog returns how many steps are waiting.
-func (l *Loop) Backlog() int { return len(l.urgent) + len(l.traffic) }
-
 // Run drives m until ctx ends. It may be called once. Up to batch steps that are
 // already waiting run between two ticks, for a machine that saves work that way.
 func (l *Loop) Run(ctx context.Context, m Machine, batch int) {
