@@ -53,6 +53,7 @@ type pool struct {
 type endpoint struct {
 	address string
 	*connect.Client
+	strict *connect.Client // sends JSON
 }
 
 // New returns a client. It connects to nothing until the first call.
@@ -83,8 +84,10 @@ func New(config Config) (*Client, error) {
 func (c *Client) SetControllers(addresses []string) {
 	var endpoints []endpoint
 	for _, address := range addresses {
-		transport := connecthttp.NewTransport(c.pool.http, "https://"+address, connecthttp.WithCompressors())
-		endpoints = append(endpoints, endpoint{address, connect.NewClient(transport)})
+		with := func(options ...connecthttp.Option) *connect.Client {
+			return connect.NewClient(connecthttp.NewTransport(c.pool.http, "https://"+address, append(options, connecthttp.WithCompressors())...))
+		}
+		endpoints = append(endpoints, endpoint{address, with(), with(connecthttp.WithProtoJSON())})
 	}
 	if len(endpoints) > 0 {
 		c.pool.endpoints.Store(&endpoints)

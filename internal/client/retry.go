@@ -147,8 +147,14 @@ func (p *pool) accept(a *attempt, response proto.Message) error {
 func (p *pool) try(ctx context.Context, to endpoint, spec connect.Spec, request any, a *attempt) {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { a.sent.Store(true) }})
 	ctx, info := p.authorize(ctx)
+	strict := needsUpgrade(request)
+	if strict {
+		to.Client = to.strict
+	}
 	if err := to.CallUnary(ctx, spec, request, a.response); err != nil {
-		a.failure = classify(err, to.address, info, a.sent.Load())
+		if a.failure = classify(err, to.address, info, a.sent.Load()); strict {
+			a.failure.awaitUpgrade(to.address)
+		}
 	} else if f := pb.FreshnessOf(a.response); f.GetCutOff() {
 		a.failure, a.cutOff = &Error{Code: connect.CodeUnavailable, Message: f.GetReason(), answered: true}, true
 	}
