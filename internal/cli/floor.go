@@ -26,7 +26,8 @@ func floorCommand() *cobra.Command {
 
 An accelerator boots at its full limit, and keeps whatever limit was set last.
 Run this as root at boot, and whenever the agent and its guard have both stopped.
-It also turns on persistence mode, without which the driver forgets the limits.
+It also turns on persistence mode, without which the driver forgets the limits,
+and clears any ballast that a killed guard has left.
 A card that fails or hangs is named, and holds up no other.
 
 It does nothing on a node whose mode is shadow, or after "splay unlimit".`,
@@ -49,7 +50,7 @@ It does nothing on a node whose mode is shadow, or after "splay unlimit".`,
 		if err != nil {
 			return err
 		}
-		floored, err := nvml.Floor(node)
+		floored, err := nvml.Floor(node, dir)
 		fmt.Fprintf(cmd.OutOrStdout(), "%d of %d accelerators are at their lowest limit\n", floored, node.Count())
 		return err
 	}

@@ -73,7 +73,7 @@ func TestOnAStandInDriver(t *testing.T) {
 		cards[2].Lost.Store(1)
 		defer cards[0].Hung.Store(0)
 		n := reopen("")
-		floored, err := Floor(n)
+		floored, err := Floor(n, t.TempDir())
 		if floored != 6 || err == nil || !strings.Contains(err.Error(), "accelerator 0 does not answer") || !strings.Contains(err.Error(), "accelerator 2: GPU is lost") {
 			t.Errorf("floored %d: %v", floored, err)
 		}
@@ -130,6 +130,19 @@ func TestOnAStandInDriver(t *testing.T) {
 		if err := n.SetLeast(5, 350); err == nil || cards[5].Smoothing.Load() != 0 {
 			t.Errorf("a worn circuit is used: %v", err)
 		}
+	})
+
+	t.Run("flooring clears the power floor that a killed guard has left", func(t *testing.T) {
+		for i := range cards {
+			cards[i].SmoothingLife.Store(100)
+		}
+		must(t, reopen(PowerFloor).SetLeast(5, 350))
+		dir := t.TempDir()
+		must(t, new(Survey).RecordBallast(dir, PowerFloor))
+		if floored, err := Floor(reopen(""), dir); floored != len(cards) || cards[5].Smoothing.Load() != 0 {
+			t.Errorf("floored %d (%v), and smoothing is %d", floored, err, cards[5].Smoothing.Load())
+		}
+		must(t, reopen("").SetLimit(6, 700))
 	})
 
 	t.Run("the filler burns on the right card, and only what is missing", func(t *testing.T) {

@@ -139,14 +139,17 @@ func Find(node Node) (*Survey, error) {
 
 // Floor sets every card that answers to its lowest limit, to stay. It returns how
 // many it has set, and an error that names the others.
-func Floor(node Node) (int, error) {
+// It also clears the ballast that the guard of the agent in dir may have left.
+func Floor(node Node, dir string) (int, error) {
+	useLastingBallast(node, dir)
 	return setAll(node, func(accelerator int, card Card) error {
-		return errors.Join(node.SetLimit(accelerator, card.Lowest), node.Persist(accelerator))
+		return errors.Join(node.SetLimit(accelerator, card.Lowest), node.Persist(accelerator), node.SetLeast(accelerator, 0))
 	})
 }
 
 // Restore gives every card that answers its default limit, and no least draw. It returns what Floor does.
-func Restore(node Node) (int, error) {
+func Restore(node Node, dir string) (int, error) {
+	useLastingBallast(node, dir)
 	return setAll(node, func(accelerator int, card Card) error {
 		return errors.Join(node.SetLeast(accelerator, 0), node.SetLimit(accelerator, card.Standard))
 	})

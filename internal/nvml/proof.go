@@ -31,20 +31,36 @@ func (s *Survey) RecordBallast(dir string, way Ballast) error {
 
 // ProvenBallast returns the way that is on record for every card that answers, or "".
 func (s *Survey) ProvenBallast(dir string) (Ballast, error) {
-	path := filepath.Join(dir, proofFile)
-	data, err := bounded.ReadFile(path, bounded.Small)
-	if errors.Is(err, fs.ErrNotExist) {
-		return "", nil
-	} else if err != nil {
+	p, err := readProof(dir)
+	if err != nil {
 		return "", err
-	}
-	var p proof
-	if err := json.Unmarshal(data, &p); err != nil {
-		return "", fmt.Errorf("%s: %w", path, err)
 	}
 	untried := func(uuid string) bool { return uuid != "" && !slices.Contains(p.UUIDs, uuid) }
 	if p.Way != PowerFloor && p.Way != Filler || slices.ContainsFunc(s.UUIDs(), untried) {
 		return "", nil
 	}
 	return p.Way, nil
+}
+
+// readProof returns the zero proof if there is none.
+func readProof(dir string) (p proof, _ error) {
+	path := filepath.Join(dir, proofFile)
+	data, err := bounded.ReadFile(path, bounded.Small)
+	if errors.Is(err, fs.ErrNotExist) {
+		return p, nil
+	} else if err != nil {
+		return p, err
+	}
+	if err := json.Unmarshal(data, &p); err != nil {
+		return proof{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return p, nil
+}
+
+// useLastingBallast has SetLeast reach the power floor, if a guard may have set one. A filler
+// kernel ends with its guard, but a power floor stays in the hardware. It waits for no card.
+func useLastingBallast(node Node, dir string) {
+	if p, _ := readProof(dir); p.Way == PowerFloor { // no guard burns by a proof that it cannot read
+		node.UseBallast(p.Way)
+	}
 }

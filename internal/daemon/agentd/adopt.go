@@ -105,7 +105,7 @@ func (m *machine) readyLimits(mode site.Mode, node nvml.Node, hardware *site.Har
 		}()
 	case m.record.Mode == site.Shadow:
 		// The watts between floor and peak are about to go to other nodes.
-		if _, err := nvml.Floor(node); err != nil {
+		if _, err := nvml.Floor(node, m.guard.Dir); err != nil {
 			slog.Error("not every accelerator could be floored", "error", err)
 		}
 		time.Sleep(hardware.Actuation)

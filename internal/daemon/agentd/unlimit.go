@@ -33,13 +33,6 @@ func Unlimit(dir string, node nvml.Node) (int, error) {
 	// Asked to stop, either would floor the node as it went.
 	agentErr := pidlock.End(governorLock(dir))
 	guardErr := guardd.End(dir)
-	found, err := nvml.Find(node)
-	if err == nil {
-		// A filler kernel has ended with the guard, but a power floor stays in the hardware.
-		if way, _ := found.ProvenBallast(dir); way == nvml.PowerFloor {
-			node.UseBallast(way)
-		}
-	}
-	restored, err := nvml.Restore(node)
+	restored, err := nvml.Restore(node, dir)
 	return restored, errors.Join(agentErr, guardErr, err)
 }
