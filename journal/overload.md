@@ -24,7 +24,10 @@ another only when a batch comes full. Live, that alone took a controller with 9,
 | The same with 3,600 nodes, which renew sparingly | Sparing stopped when shedding took a server under 1,000 *served* nodes, which raised the load. It now goes by the nodes enrolled on the server's feeders. The slowest pace went to 180 ms, to leave slack above 150. |
 | Letting other servers' nodes in like a server's own | 229 nodes flapped at 150%. A stray loses its lease at every recount, and its frozen watts cause recounts. Strays are now the first to go. |
 | All that, at a sudden 150% with 3,000 nodes | 2,411 lapsed in the first second, although 2,100 could be carried. Two checks take 100 ms, and by then the repeats had tripled the load; shedding them took most of the processor. |
-| A request that has waited 20 ms is dropped if it is a repeat or a stray's, its answer carries a pace at once, and a paced node does not turn to every controller | 1,383 lapsed in the first second, 919 after three, and none flapped. **Kept.** |
+| A request that has waited 20 ms is dropped if it is a repeat or a stray's, its answer carries a pace at once, and a paced node does not turn to every controller | 1,383 lapsed in the first second, 919 after three, and none flapped. |
+| Live, with three controllers on one core | Far worse than simulated: at 150%, between 270 and 2,100 of 2,400 nodes were without a lease from one second to the next. With one processor, Go polls the other sockets only every 10 ms while a goroutine can run, so pings went unanswered and the controllers took each other for dead. The worker now waits on a pipe of its own after each late batch, which forces a poll. With 2,100 nodes, 0 to 170 were then without one. |
+| A standing wait of 20 ms in place of 10, patience from 35 to 80 ms, and the door at 130 ms | Waiting for a turn at a shared core no longer passed for congestion. But one to three nodes flapped at 300% in four simulated seeds of six; the door, tried at 100, 115 and 130 ms, was not the cause. |
+| Holders are shed only after six checks at the slowest pace, or when a quarter of the requests are late | None flapped in eight seeds, and about 190 of 300 were carried at 300%. **Kept.** |
 
 A sudden overload still costs more leases for its first two seconds than it need.
 
@@ -44,3 +47,8 @@ A flag in the clear could say that a request comes from a holder. The server's o
 
 Before and after back-off, `blackout` scored 0.8841 and 0.8842, `failover` 0.9785 both times, and `cold-start` 0.7910 both times. While a pace lasts, nodes cannot ask at their edges: a fixed pace of 100 ms took
 a site of 800 nodes from 0.9666 to 0.9568, and one of 150 ms to 0.9505.
+
+## The case of the pause
+
+The check that found the fault pins three controllers and 2,120 nodes to one core, and pauses them for 2 s. On the cluster's machines the released code could not hold its leases there even before the pause.
+With the pipe it passed 3 times of 5; with the longer standing wait, 4 of 5 on one machine (with the door at 100 ms) and 2 of 5 on a slower one; with the final rule 5 of 5, and 5 of 5 with 1,600 nodes on the slower one.
