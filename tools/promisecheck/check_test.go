@@ -87,6 +87,20 @@ func sound() *record {
 	}
 }
 
+// restartOffsets gives job 1 a second attempt, which has had no order yet.
+func restartOffsets(r *record) {
+	r.Final[0].Attempt = 2
+	r.OffsetReads = append(r.OffsetReads, offsetRead{fresh(5, 5.1), []offsetView{{1, 0, 0.5}}})
+}
+
+func TestANewAttemptNumbersItsOffsetsAfresh(t *testing.T) {
+	r, v := sound(), new(verdict)
+	restartOffsets(r)
+	if checkOffsetHistories(r, v); len(v.broken) != 0 {
+		t.Error(v.broken)
+	}
+}
+
 func TestEachPlantedFaultIsCaught(t *testing.T) {
 	var text strings.Builder
 	if !report(&text, sound()) || strings.Contains(text.String(), "untested") {
@@ -143,6 +157,11 @@ func TestEachPlantedFaultIsCaught(t *testing.T) {
 		{"5 jobs", "two ends", sighting(fresh(9, 9.1), jobView{1, failed, 1, 8, 2})},
 		{"5 offsets", "an old offset, unmarked", func(r *record) { r.OffsetReads[2].read = fresh(4, 4.1) }},
 		{"5 offsets", "two orders with one number", func(r *record) { r.OffsetReads[2].Offsets[0] = offsetView{1, 1, 0.6} }},
+		{"5 offsets", "an order forgotten within an attempt", func(r *record) { restartOffsets(r); r.Final[0].Attempt = 1 }},
+		{"5 offsets", "an order of the attempt before", func(r *record) {
+			restartOffsets(r)
+			r.OffsetReads = append(r.OffsetReads, offsetRead{fresh(6, 6.1), []offsetView{{1, 1, 0.5}}})
+		}},
 		{"5 caps", "an old cap", func(r *record) { r.CapReads[1].Watts = 16000 }},
 		{"5 grants", "an old grant, unmarked", func(r *record) { r.GrantReads[0].span = at(2.25, 2.3) }},
 		{"5 grants", "an old grant, older than it says", func(r *record) { *r.GrantReads[1].AgeS = 0.4 }},

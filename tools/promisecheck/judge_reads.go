@@ -205,6 +205,23 @@ func checkJobHistories(r *record, v *verdict) {
 	v.saw("%d sightings of %d jobs", reads, len(jobs))
 }
 
+// offsetModel is a job's offset, and how often the numbering of its orders has begun again.
+type offsetModel struct {
+	offsetView
+	restarts int
+}
+
+// step lets each order add to the total. A new attempt numbers its orders afresh, and keeps the total.
+func (m offsetModel) step(seen offsetView) (offsetModel, bool) {
+	if m.Job == 0 || seen == m.offsetView {
+		return offsetModel{seen, m.restarts}, true
+	}
+	if seen.Seq <= m.Seq {
+		m.restarts++
+	}
+	return offsetModel{seen, m.restarts}, seen.TotalS > m.TotalS || seen.TotalS == m.TotalS && seen.Seq == 0
+}
+
 func checkOffsetHistories(r *record, v *verdict) {
 	jobs := histories[offsetView]{}
 	for _, answer := range r.OffsetReads {
@@ -212,12 +229,16 @@ func checkOffsetHistories(r *record, v *verdict) {
 			jobs.of(o.Job).saw(answer.truth(), o)
 		}
 	}
+	restarts := map[uint64]int{}
+	for _, j := range r.Final {
+		restarts[j.ID] = int(j.Attempt) - 1
+	}
 	var reads, changes int
 	for id, h := range jobs {
 		reads, changes = reads+h.reads, changes+len(h.seen)-1
-		judge(v, fmt.Sprint("the offset of job ", id), h, func(last offsetView, input any) (offsetView, bool) {
-			seen := input.(offsetView)
-			return seen, last.Job == 0 || seen == last || seen.Seq > last.Seq && seen.TotalS >= last.TotalS
+		judge(v, fmt.Sprint("the offset of job ", id), h, func(m offsetModel, input any) (offsetModel, bool) {
+			m, ok := m.step(input.(offsetView))
+			return m, ok && m.restarts <= max(restarts[id], 0)
 		})
 	}
 	v.saw("%d changes of offset in %d sightings", changes, reads)
