@@ -76,6 +76,8 @@ func (b *burner) set(now mono.Time, accelerator int, least site.Watts, m mask) b
 	if c := &b.cards[accelerator]; least > 0 {
 		if float64(least) >= c.least || now.Add(lease.Renewal) >= c.until {
 			c.least, c.until = float64(least), now.Add(b.hw.Actuation+b.hw.SensorLag+b.hw.SensorAverage+3*lease.Renewal)
+		} else { // readings of the earlier least draw go by the earlier limit
+			m.computing = max(m.computing, c.computing)
 		}
 		c.mask, b.active = m, max(b.active, c.until)
 	}

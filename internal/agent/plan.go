@@ -61,8 +61,8 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	if a.offer.Stalled && (claim.Paused || t.watts < float64(t.rest+min(t.highest, t.limit))/2) {
 		t.resumed = now
 	}
-	if now.Sub(t.resumed) < resumeFor && a.offer.Resume > 0 {
-		claim.Need = min(claim.Need, max(site.Watts(float64(a.offer.Resume)*float64(a.hw.Peak)), a.hw.Floor))
+	if now.Sub(t.resumed) < resumeFor && a.offer.Resume != 0 {
+		claim.Need = min(claim.Need, claim.ResumeLimit(&a.offer, &a.hw))
 	}
 	a.restrain(now, t, claim, draw)
 	a.fallBack(now, t, claim, &forecast, notice)

@@ -112,3 +112,19 @@ func TestTheFallFromJobsThatEndIsFilledOnlyUnderAnOperatorsBudget(t *testing.T) 
 		}
 	}
 }
+
+// Were the cap taken for the jobs' need, the next offer would lift it again.
+func TestTheResumeLevelHoldsWhileJobsKeepToIt(t *testing.T) {
+	job := computing()
+	job.Swing, job.Shift = 2000-job.RestDraw, 0.2
+	b := newBench(t, 2000, resting())
+	b.feeder.Steer(b.now, Steering{Limit: 100_000})
+	b.run(90 * time.Second)
+	job.Need, job.Raised, job.Busy = 700, false, 0
+	b.become(0, job)
+	b.run(time.Second)
+	offer := b.nodes[0].offer
+	if limit := job.ResumeLimit(&offer, &b.hw); limit < 650 || limit > 1000 {
+		t.Errorf("jobs may resume at %v", limit)
+	}
+}

@@ -157,6 +157,11 @@ func (c *Claim) ComputeLimit(offer *Offer, hw *site.Hardware) site.Watts {
 	return max(hw.Floor, min(c.rounded(float64(level)+c.bonus(), offer.Step, hw), c.top(), hw.Peak))
 }
 
+// ResumeLimit returns the claim's limit at the level Offer.Resume.
+func (c *Claim) ResumeLimit(offer *Offer, hw *site.Hardware) site.Watts {
+	return max(hw.Floor, c.rounded(float64(offer.Resume)+c.bonus(), offer.Step, hw))
+}
+
 // WitnessFrom is the number of a task's accelerators from which one of them, the
 // witness, takes no ballast, and so shows what the job itself draws.
 const WitnessFrom = 8

@@ -162,8 +162,11 @@ func (s *survey) addClaim(c *Claim, hw *site.Hardware, w *windows, offer *Offer)
 	g.draw.add(n*peak*cost*drawn, restDraw, bend)
 	g.draw.add(n*peak*taken*drawn, bend, top)
 	s.full.base += n * float64(hw.Floor) * cost
-	s.full.add(n*peak*cost, floor, bend)
-	s.full.add(n*peak*taken, bend, top)
+	// A job that is held to Offer.Resume claims no more than that, which must not pass for its need.
+	most := max(top, level(min(c.RestDraw+c.Swing, hw.Peak)))
+	fullBend := min(max(level(c.Bend), restDraw), most)
+	s.full.add(n*peak*cost, floor, fullBend)
+	s.full.add(n*peak*taken, fullBend, most)
 
 	knee := float64(min(max(c.Bend, c.RestDraw, hw.Floor), limit))
 	draw := knee*cost + taken*(float64(limit)-knee)

@@ -78,8 +78,8 @@ func TestBallastHoldsTheDrawUpDuringAStallAndIsBilledToNoJob(t *testing.T) {
 	}
 	t.Logf("swing %v of %v; ballast %.0f J, reported %.0f J; in the stall %.0f W burnt, %.0f W billed, %.0f W at rest",
 		stalled.Swing, stalled.SwingBudget, burnt, news.BallastJoules, burningW, billedW, restingW)
-	if stalled.Swing > stalled.SwingBudget {
-		t.Errorf("at the end of the stall the swing is %v, and its budget %v", stalled.Swing, stalled.SwingBudget)
+	if stalled.Swing > stalled.SwingBudget || news.Swing > news.SwingBudget {
+		t.Errorf("the swing is %v of %v at the end of the stall, and %v of %v after it", stalled.Swing, stalled.SwingBudget, news.Swing, news.SwingBudget)
 	}
 	if math.Abs(news.BallastJoules/burnt-1) > 0.1 {
 		t.Errorf("%.0f J of ballast were reported, and %.0f J burnt", news.BallastJoules, burnt)
