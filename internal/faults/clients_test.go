@@ -22,7 +22,7 @@ const patience = controller.Timeout + time.Second
 
 // clients are users and an operator who ask any controller, and write down what they hear.
 type clients struct {
-	fenced map[site.JobID]bool // had a task on a node that was fenced
+	fenced map[site.JobID]bool // had finished, unreported, on a node that was fenced
 	jobs   []*job
 	grants [][]porcupine.Operation // confirmed reads, by node
 	seen   []sighting              // of the log, by rising time and index

@@ -59,9 +59,7 @@ func (t *trial) fence() {
 				}
 				t.say("fence %s", order.Node.Name)
 				t.tally["nodes fenced"]++
-				for _, task := range order.Node.Assignment.Tasks {
-					t.clients.fenced[task.Job] = true
-				}
+				t.excuseFinished(order.Node)
 				t.hitNode(int(order.Node.ID)-1, scenario.PowerOff, 50*ms+t.upTo(time.Second))
 				t.after(20*ms+t.upTo(pick(t, 50*ms, 3*time.Second)), func() {
 					sim.Call(t.World, id, ms, func(c *controller.Controller, now mono.Time, _ func(bool)) { c.Fenced(now, order) }, func(bool, bool) {})
@@ -69,4 +67,14 @@ func (t *trial) fence() {
 			})
 		}
 	})
+}
+
+// excuseFinished lets a job run again if it has finished on a node that is fenced before it could say so.
+func (t *trial) excuseFinished(node *state.Node) {
+	outcomes := t.Plant.Outcomes()
+	for _, j := range t.clients.jobs {
+		if stored := j.find(t.newest.State); stored != nil && outcomes[j.Index].Done && node.Holds(stored.ID, stored.Attempt) {
+			t.clients.fenced[stored.ID] = true
+		}
+	}
 }
