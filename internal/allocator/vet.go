@@ -64,6 +64,10 @@ func (n *node) vetDemand(into, said *level.Demand) {
 		confine(&c.Accelerators, 0, free)
 		free -= c.Accelerators
 		confine(&c.Size, 0, largest)
+		// A job's shift is worked out from all the claims that give its worth, so only its own nodes may.
+		if !slices.ContainsFunc(n.Assignment.Tasks, func(t wire.Task) bool { return t.Job == c.Job }) {
+			c.Worth = level.Worth{}
+		}
 		for _, part := range [...]*float32{&c.Busy, &c.Slack, &c.Resting, &c.Fall, &c.StandInFall, &c.Worth.Speed, &c.Worth.Static, &c.Worth.Trust} {
 			confine(part, 0, 1)
 		}

@@ -132,3 +132,43 @@ func TestOneNodesStatusesLeaveRoomForTheOthers(t *testing.T) {
 		t.Error("the second node's status was crowded out")
 	}
 }
+
+// shiftBeside returns the shift of the first node's job, after a minute in which another node has spoilt its claim.
+// The jobs are alike, and each has a node to itself.
+func shiftBeside(t *testing.T, nodes, wild int, spoil func(*level.Claim)) float64 {
+	l := newLone(t, nodes, 1)
+	for i := range l.requests {
+		claim := level.Claim{
+			Job: site.JobID(i + 1), Accelerators: 8, Size: 8, Need: 2000, Rest: 600, Raised: true, Hold: level.Always, Compute: level.Always, Busy: 1,
+			Worth: level.Worth{Gain: 0.5, Draw: 1, Hold: 1, Speed: 0.95, Static: 0.7, Trust: 1},
+		}
+		l.requests[i].Demand, l.requests[i].Draw = level.Demand{Claims: []level.Claim{claim}, Leased: time.Hour, Line: 0.7}, 10_000
+		node := l.host.node(l.requests[i].Node).Node
+		node.Assignment = wire.Assignment{Version: 2, Tasks: []wire.Task{{Job: claim.Job}}}
+		l.host.Update(l.now, Update{Nodes: []Node{node}})
+	}
+	for range nodes * int(time.Minute/lease.Renewal) {
+		spoil(&l.requests[wild].Demand.Claims[0])
+		request := &l.requests[l.turn%nodes]
+		l.tick()
+		l.renew()
+		for _, shift := range l.host.reply.Offer.Shifts {
+			request.Demand.Claims[0].Shift = shift.By
+		}
+	}
+	return float64(l.requests[0].Demand.Claims[0].Shift)
+}
+
+func TestANodeMovesNoShiftOfAJobThatItDoesNotRun(t *testing.T) {
+	const nodes = 10
+	for name, spoil := range map[string]func(*level.Claim){
+		"names another's job":                   func(c *level.Claim) { c.Job, c.Shift = 1, -level.MostShift },
+		"says that another's job gains nothing": func(c *level.Claim) { c.Job, c.Worth.Gain, c.Worth.Draw, c.Worth.Hold = 1, 0, 4, 4 },
+	} {
+		for wild := 1; wild < nodes; wild++ { // It matters whose request the planning falls on.
+			if shift := shiftBeside(t, nodes, wild, spoil); math.Abs(shift) > 0.05 {
+				t.Errorf("if node %d %s, a job like all the others is shifted by %.2f", wild+1, name, shift)
+			}
+		}
+	}
+}
