@@ -132,18 +132,7 @@ func TestOnAStandInDriver(t *testing.T) {
 		}
 	})
 
-	t.Run("flooring clears the power floor that a killed guard has left", func(t *testing.T) {
-		for i := range cards {
-			cards[i].SmoothingLife.Store(100)
-		}
-		must(t, reopen(PowerFloor).SetLeast(5, 350))
-		dir := t.TempDir()
-		must(t, new(Survey).RecordBallast(dir, PowerFloor))
-		if floored, err := Floor(reopen(""), dir); floored != len(cards) || cards[5].Smoothing.Load() != 0 {
-			t.Errorf("floored %d (%v), and smoothing is %d", floored, err, cards[5].Smoothing.Load())
-		}
-		must(t, reopen("").SetLimit(6, 700))
-	})
+	t.Run("flooring clears the power floor that a killed guard has left", func(t *testing.T) { clearsWhatIsLeft(t, cards, reopen) })
 
 	t.Run("the filler burns on the right card, and only what is missing", func(t *testing.T) {
 		n := reopen(Filler)
@@ -171,4 +160,16 @@ func TestOnAStandInDriver(t *testing.T) {
 		cards[7].NoCUDA.Store(1)
 		eventually(t, "a kernel that does not load is an error", func() bool { return n.SetLeast(7, 300) != nil })
 	})
+}
+
+func clearsWhatIsLeft(t *testing.T, cards *[8]nvmltest.Card, reopen func(Ballast) Node) {
+	for i := range cards {
+		cards[i].SmoothingLife.Store(100)
+	}
+	must(t, reopen(PowerFloor).SetLeast(5, 350))
+	dir := t.TempDir()
+	must(t, new(Survey).RecordBallast(dir, PowerFloor))
+	if floored, err := Floor(reopen(""), dir); floored != len(cards) || cards[5].Smoothing.Load() != 0 {
+		t.Errorf("floored %d (%v), and smoothing is %d", floored, err, cards[5].Smoothing.Load())
+	}
 }
