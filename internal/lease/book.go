@@ -40,7 +40,7 @@ type Book struct {
 	Feeders     []Feeder
 	// Surge is the rating that was ordered with Cap.
 	Surge site.Surge `cbor:",omitzero"`
-	// Held keeps every share at 0, from a restore until the operator confirms the caps.
+	// Held keeps every share at 0 and gives no node a rating, from a restore until the operator confirms the caps.
 	Held bool `cbor:",omitempty"`
 	// Allocators are the processes that serve feeders but have no vote, in order,
 	// and AllocatorsSince is the Version at which one was last added or removed.
@@ -189,7 +189,7 @@ func (b *Book) SkipAhead() {
 	for i := range b.Feeders {
 		f := &b.Feeders[i]
 		f.Epoch += 1 << 32
-		f.Oldest, f.Minted, f.Primary = f.Epoch, f.Epoch, Incarnation{}
+		f.Oldest, f.Minted, f.Primary, f.Rating = f.Epoch, f.Epoch, Incarnation{}, Rating{}
 	}
 	b.Held = true
 	b.Version++

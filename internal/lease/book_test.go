@@ -5,6 +5,7 @@ import (
 	"math"
 	"reflect"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -100,4 +101,29 @@ func TestAllIsDividedWithinTheLimitsAndEqualsGetTheSame(t *testing.T) {
 			t.Fatalf("%d W are left after %d", left, shares)
 		}
 	})
+}
+
+// The rating in a backup is as doubtful as its cap, and lets a node with no grant draw over its floor.
+func TestARestoredBookGivesNoRatingUntilItIsConfirmed(t *testing.T) {
+	var book Book
+	surge := site.Surge{Ratio: 1.25, Duration: 10 * time.Second}
+	_ = book.SetCap(1000, surge)
+	_, _ = book.Enrol(0, 100)
+	recount := func() site.Surge {
+		epoch := book.Feeders[0].Epoch + 1
+		for step := Open; step <= Done; step++ {
+			if err := book.Apply(Change{Step: step, Epoch: epoch}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return book.Feeders[0].Rating.Surge
+	}
+	recount()
+	book.SkipAhead()
+	if book.Feeders[0].Rating.Surge.Rated() || recount().Rated() {
+		t.Error("nodes may use the backup's rating")
+	}
+	if book.Confirm(); recount() != surge {
+		t.Error("the rating did not come back with the cap")
+	}
 }

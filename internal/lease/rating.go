@@ -57,7 +57,7 @@ func (b *Book) allows(f *Feeder, r Rating, siteFloors site.Watts) bool {
 // nextRating returns the Rating of the epoch that a feeder would open now.
 func (b *Book) nextRating(f *Feeder) Rating {
 	surge := b.surge(f)
-	if !surge.Rated() {
+	if !surge.Rated() || b.Held {
 		return Rating{}
 	}
 	if b.Cap != b.InForce || f.Cap != f.InForce {
