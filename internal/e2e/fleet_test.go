@@ -255,10 +255,10 @@ func (f *fleet) order() float64 {
 	return cmplx.Abs(sum) / float64(len(f.gangs))
 }
 
-// limitsAre reports whether every card of a node has a limit.
-func (f *fleet) limitsAre(node string, watts uint32) bool {
-	for i := range f.cards[node] {
-		if f.cards[node][i].LimitMW.Load() != 1000*watts {
+// firstNodeIsAt reports whether every card of n1 has a limit.
+func (f *fleet) firstNodeIsAt(watts uint32) bool {
+	for i := range f.cards["n1"] {
+		if f.cards["n1"][i].LimitMW.Load() != 1000*watts {
 			return false
 		}
 	}

@@ -56,7 +56,7 @@ func TestTheShadowShowsALockOnStandInCardsAndTouchesNothing(t *testing.T) {
 	for _, agent := range f.agents {
 		agent.stop()
 	}
-	if !f.limitsAre("n1", peakW) || f.cards["n2"][7].LimitMW.Load() != 690_000 || f.cards["n1"][0].Persistent.Load() != 0 {
+	if !f.firstNodeIsAt(peakW) || f.cards["n2"][7].LimitMW.Load() != 690_000 || f.cards["n1"][0].Persistent.Load() != 0 {
 		t.Error("a card was written to")
 	}
 
@@ -64,7 +64,7 @@ func TestTheShadowShowsALockOnStandInCardsAndTouchesNothing(t *testing.T) {
 	before := f.running(16)
 	_ = f.controller.cmd.Process.Signal(syscall.SIGSTOP)
 	f.startAgent("n1", "adopt")
-	f.eventually("the node is floored", func() bool { return f.limitsAre("n1", 200) })
+	f.eventually("the node is floored", func() bool { return f.firstNodeIsAt(200) })
 	_ = f.controller.cmd.Process.Signal(syscall.SIGCONT)
 	f.eventually("its jobs are raised", func() bool { return f.cards["n1"][0].InEffectW() > 2*floorW })
 	if after := f.running(16); after["sh"].GetId() != before["sh"].GetId() {
@@ -89,12 +89,12 @@ func TestOneCommandGivesStandInCardsBack(t *testing.T) {
 	// What systemd does next.
 	f.finishes("floor", 0, "no limit was set")
 	f.finishes("agent", 2, "unlimit --undo")
-	if time.Sleep(time.Second); !f.limitsAre("n1", peakW) {
+	if time.Sleep(time.Second); !f.firstNodeIsAt(peakW) {
 		t.Fatal("the cards were limited again")
 	}
 	f.training(1)
 
 	f.finishes("unlimit --undo", 0, "")
 	f.startAgent("n1", "adopt")
-	f.eventually("the node is floored", func() bool { return f.limitsAre("n1", floorW) })
+	f.eventually("the node is floored", func() bool { return f.firstNodeIsAt(floorW) })
 }
