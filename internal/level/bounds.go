@@ -64,7 +64,7 @@ func (f *Feeder) aim(r *round, covered, afforded float64) float64 {
 }
 
 // bound moves the band. It returns the most that the feeder may be expected to draw,
-// the highest level that keeps it there, and the level at which all jobs could compute at once.
+// the highest level that keeps it there, and the level at which stalled jobs may resume.
 func (f *Feeder) bound(r *round) (top, level, resume float64) {
 	if !f.band.begun {
 		f.beginBand(r.survey)
@@ -78,12 +78,15 @@ func (f *Feeder) bound(r *round) (top, level, resume float64) {
 	// would otherwise have to let the draw down from their peaks afterwards.
 	bias := max(f.forecast.bias, 0)
 	ceiling := min(f.band.top, max(r.fixed+r.natural+r.chance()+bias, f.middle(r)))
-	resume = r.full.fill(ceiling - r.fixed - bias)
+	allAtOnce := r.full.fill(ceiling - r.fixed - bias)
+	// Ballast stays a gap under the limits, so a wide gap needs higher ones to reach the bottom.
+	reaching := min(f.band.bottom+gapMargin*r.gaps, f.band.top+(resumeUse-riseUse)*r.part*r.budget)
+	resume = r.full.fill(max(ceiling, reaching) - r.fixed - bias)
 	// The advice may be older than the latest starts, so the jobs are counted here too.
 	if f.steering.Free && r.recovering == 0 && r.running <= r.part*Budget(f.steering.Limit, r.startSquares+f.steering.Squares) {
 		return r.limit, highest, highest
 	}
-	return ceiling - over, max(r.draw.fill(ceiling-over-r.beside), resume), resume
+	return ceiling - over, max(r.draw.fill(ceiling-over-r.beside), allAtOnce), resume
 }
 
 // beginBand starts the band from the last allocator's, unless the feeder's power is only now returning.

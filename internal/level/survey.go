@@ -52,6 +52,8 @@ type survey struct {
 	lead, sensing, writing time.Duration // sums over the nodes
 
 	swings, squares, spans, startSquares float64
+	// gaps is by how much all the ballast that the limits allow falls short of them.
+	gaps float64
 	// localSquares is the part of squares from jobs that are not striped, and
 	// foreseenSquares the part of that from jobs whose edges are known. foreseen is that part of all squares.
 	localSquares, foreseenSquares, foreseen float64
@@ -180,6 +182,7 @@ func (s *survey) addClaim(c *Claim, hw *site.Hardware, w *windows, offer *Offer)
 	s.standIn += swing * float64(c.StandInFall)
 	if hw.Ballast {
 		most := float64(limit) * (1 - c.Gap(hw))
+		s.gaps += n * (float64(limit) - most)
 		s.resting.add(n*peak*(1-busy), float64(c.RestDraw)/peak, most/peak)
 		if c.Ceiling != 0 { // it takes a least draw as its ceiling
 			s.resting.add(n*peak*busy, float64(limit)/peak, float64(c.Need)/peak*0.65)

@@ -27,9 +27,9 @@ const (
 // The pool.
 const (
 	// reserveUse is the part of the pool's mean reserve that the level does not count on.
-	reserveUse = 0.4
+	reserveUse = 0.2
 	// lendMargin is the part of the share that is lent to nobody.
-	lendMargin = 0.03
+	lendMargin = 0.05
 	// creditUse is the part of a node's credit that the level counts on, since
 	// the credit shrinks between two requests while the node is in debt.
 	creditUse = 0.85
@@ -92,7 +92,11 @@ const (
 	// riseUse and fallUse are the parts of the swing budget that the top and the bottom
 	// go by. The rest is for what the sensors miss. Limits act before ballast does.
 	riseUse = 0.8
-	fallUse = 0.85
+	fallUse = 0.8
+	// Stalled jobs may resume at up to resumeUse of it, to leave gapMargin times the
+	// gap between ballast and the limits above the bottom.
+	resumeUse = 0.97
+	gapMargin = 1.3
 	// steepestRise is the part of the budget by which the top may rise in a second.
 	steepestRise = 0.125
 	// surpriseMemoryS is for how long an error of the forecast is expected again.
@@ -102,7 +106,7 @@ const (
 	// releaseS is the time constant with which a least draw is let down.
 	releaseS = 0.3
 	// stallMargin allows for the jobs that are found to be late only later than most.
-	stallMargin = 1.2
+	stallMargin = 1.1
 	// endingAhead is how much sooner than its time ballast is ready for a fall that is foreseen.
 	endingAhead = 200 * time.Millisecond
 	// staggerS smooths the measured draw. The nodes report at different moments, so an edge and
@@ -110,7 +114,7 @@ const (
 	staggerS = 0.1
 	// repeatUse is the part of the worst recent surprise that is provided for where edges are known.
 	// It seldom comes when the forecast is lowest, and fallUse leaves room for it too.
-	repeatUse = 0.6
+	repeatUse = 0.9
 	// startTakes is how long after its task is assigned a job may be starting.
 	startTakes = 300 * time.Millisecond
 	// stalledPart is the part of the budget that paused jobs may add at once when they resume.
