@@ -86,7 +86,9 @@ func (f *Feeder) bound(r *round) (top, level, resume float64) {
 	if f.steering.Free && r.recovering == 0 && r.running <= r.part*Budget(f.steering.Limit, r.startSquares+f.steering.Squares) {
 		return r.limit, highest, highest
 	}
-	return ceiling - over, max(r.draw.fill(ceiling-over-r.beside), allAtOnce), resume
+	// Jobs are not slowed to make room for ballast, unless the top itself is near.
+	most := min(ceiling+r.burnt, f.band.top) - over
+	return most, max(r.draw.fill(most-r.beside), allAtOnce), resume
 }
 
 // beginBand starts the band from the last allocator's, unless the feeder's power is only now returning.
