@@ -42,3 +42,16 @@ func (b *ballast) set(r *round, expected, bottom float64, e *forecastError, w *w
 		b.least = 0
 	}
 }
+
+// affordableLeast returns the highest least draw for which watts cover the limits of the idle
+// accelerators. No level lowers those, so beyond it they would keep a lower cap from coming into force.
+func affordableLeast(nodes []member, watts float64) float64 {
+	var hold gauge
+	for i := range nodes {
+		if m, hw := &nodes[i], &nodes[i].hw; hw.Ballast && m.demand.Leased != 0 {
+			idle := float64(hw.Accelerators)*float64(hw.Peak) - m.running
+			hold.add(idle*(1+hw.Overshoot), float64(hw.Floor)/float64(hw.Peak), 1)
+		}
+	}
+	return hold.fill(max(watts, 0))
+}

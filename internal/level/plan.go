@@ -96,6 +96,9 @@ func (f *Feeder) offerFor(elapsed float64, s *survey, share, limit float64) {
 		Price:  float32(f.market.price), Least: float32(f.ballast.least), StandIn: f.ballast.standInFor > 0,
 		Stalled: f.stalled(&r), Resume: float32(resume),
 	}
+	if last.Least > 0 { // A node rounds its least draw by up to a step.
+		last.Least = min(last.Least, max(float32(affordableLeast(f.nodes, share))-max(last.Step, leastStep), 0))
+	}
 	if burns {
 		last.Deepest = site.Watts(deepestFall * float64(steering.Limit))
 	}
