@@ -76,9 +76,12 @@ func TestOneCommandGivesStandInCardsBack(t *testing.T) {
 	nvmltest.Install(t)
 	f := newFleet(t, 1, "adopt", 4000)
 	f.byHand("n1", "a", "0,1,2,3,4", 2)
-	if job := f.running(1)["sh"]; job.GetSpec().GetGpus() != 5 {
-		t.Fatalf("adopted %v", job)
-	}
+	// Each card is asked for its processes by itself, so the job may be seen on some before the rest.
+	first := f.running(1)["sh"].GetId()
+	f.eventually("the job first seen has all five cards", func() bool {
+		job := f.running(1)["sh"]
+		return job.GetId() == first && job.GetSpec().GetGpus() == 5
+	})
 	f.eventually("the job is raised", func() bool { return f.cards["n1"][0].InEffectW() > 2*floorW })
 
 	// Nothing of splay's has to answer.
