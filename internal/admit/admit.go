@@ -38,8 +38,9 @@ type Admitter struct {
 	hurried map[site.JobID]bool // queued jobs that have preempted others
 	passed  int                 // accelerators started ahead of the oldest job
 	paced   site.Time           // when the front job last waited for the ramp, or 0
-	ranked  site.Time           // when the users' use was last renewed
-	outlook outlook             // as it was when the parked jobs were last looked at
+	vain    vainWait
+	ranked  site.Time // when the users' use was last renewed
+	outlook outlook   // as it was when the parked jobs were last looked at
 	awake   bool
 	changed bool // some job or node has, since jobs to preempt or backfill were last looked for
 

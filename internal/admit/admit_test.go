@@ -189,6 +189,22 @@ func TestScatteredRoomIsTakenInTheEnd(t *testing.T) {
 	r.await(last, 2*time.Second, nil)
 }
 
+func TestJobsThatHaveWaitedTogetherForCompactRoomDoNotWaitAgainInTurn(t *testing.T) {
+	r := newRig(t, 4, 4, 1)
+	for range 4 {
+		r.submit("u", 0, 3, 0)
+	}
+	var last site.JobID
+	for range 8 {
+		last = r.submit("u", 0, 4, time.Second)
+	}
+	r.await(last, 2*scatteredFor, nil)
+	r.run(time.Minute, nil)
+	later := r.submit("u", 0, 4, 0)
+	r.run(scatteredFor/2, nil)
+	r.waits(later, "placement:")
+}
+
 func TestAJobThatTheSiteHasShrunkUnderFailsAfterADay(t *testing.T) {
 	r := newRig(t, 4, 8, 1)
 	large, small := r.submit("u", 0, 32, 0), r.submit("u", 0, 24, 0)

@@ -26,6 +26,13 @@ type front struct {
 	lack string
 }
 
+// A vainWait is the latest wait for compact room that brought none. The jobs that were queued
+// throughout it have waited as long, so they wait no more until such room is seen again.
+type vainWait struct {
+	from site.Time // 0 if there is none
+	size int
+}
+
 // Ramp reports whether a job may start so now, and if so counts it as started.
 type Ramp func(job *state.Job, placement []state.Piece) bool
 
@@ -167,12 +174,24 @@ func (r *round) mostNodes(e entry) int {
 	waited := r.now.Sub(cmp.Or(r.front.scattered, r.now))
 	limit := allowed(r.spread, mostSpread)
 	switch {
-	case r.hurried[e.id] || waited >= scatteredFor:
+	case r.hurried[e.id] || waited >= scatteredFor || r.vain.from != 0 && r.state.Job(e.id).Since() <= r.vain.from:
 		return e.size
 	case waited < easyFor:
 		limit = min(limit, allowed(r.running, easySpread))
 	}
 	return max(limit, int(mostSpread*float64(fewest)))
+}
+
+// noteSpread takes the number of nodes on which a job starts.
+func (r *round) noteSpread(e entry, nodes int) {
+	switch since := r.front.scattered; {
+	case nodes <= int(mostSpread*float64(r.state.Fewest(e.size))):
+		if e.size >= r.vain.size {
+			r.vain = vainWait{}
+		}
+	case e == r.front.entry && since != 0 && r.now.Sub(since) >= scatteredFor:
+		r.vain = vainWait{since, e.size}
+	}
 }
 
 // want is a queued job, and where it may go.
@@ -214,6 +233,7 @@ func (r *round) start(e entry) obstacle {
 	if r.passed += e.size; e == r.queue.oldest() {
 		r.passed = 0
 	}
+	r.noteSpread(e, len(pieces))
 	r.queue.remove(e)
 	r.account(e, pieces, +1, r.now)
 	r.spread.Nodes += len(pieces)
