@@ -74,6 +74,14 @@ func (a *Agent) account(now mono.Time) {
 	}
 }
 
+// chargeAgain follows a change of the idle accelerators' limit. They have no
+// readings, which would show a raise later, so it must be charged at once.
+func (a *Agent) chargeAgain(now mono.Time) {
+	if b := &a.bucket; b.sizeJ > 0 {
+		b.drawW = max(b.drawW, a.chargedDraw(now)-float64(a.hw.NodeFloor()))
+	}
+}
+
 // chargedDraw returns the most that the node can be drawing. An accelerator counts
 // at its reading plus the sensors' stated error, or at its limit if it has no reading.
 func (a *Agent) chargedDraw(now mono.Time) float64 {

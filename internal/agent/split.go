@@ -49,7 +49,9 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 		a.floorIdle()
 	}
 	a.orderedCost = a.cost(wanted)
-	a.demand.IdleLimit = idle
+	if a.demand.IdleLimit = idle; changed {
+		a.chargeAgain(now)
+	}
 
 	for i := range a.tasks {
 		changed = a.limit(now, i) || changed

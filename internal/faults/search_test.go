@@ -92,3 +92,11 @@ func TestAnOutbidCandidateDoesNotWaitOutItsBackOff(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestARaiseForIdleBallastIsChargedAtOnce(t *testing.T) {
+	trial := newTrial(73504950)
+	trial.rated = true
+	if err := trial.run(); err != nil {
+		t.Fatal(err)
+	}
+}
