@@ -99,8 +99,7 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 
 // idleLeast returns the least draw that an accelerator with no job should have.
 func (a *Agent) idleLeast(now mono.Time, slot int) site.Watts {
-	none := level.Claim{Job: site.JobID(a.request.Node)}
-	least := none.Least(&a.offer, &a.hw)
+	least := level.IdleLeast(a.request.Node, &a.offer, &a.hw)
 	if now < a.burner.cards[slot].kept && a.offer.Deepest > 0 {
 		least = max(least, a.burner.least[slot])
 	}

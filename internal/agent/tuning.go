@@ -46,8 +46,13 @@ const (
 // clip is the part of peak that a job may draw under sensors that average.
 const clip = 0.98
 
-// highestCeiling is the most, as a part of its usual limit, that a job may keep while it is delayed.
-const highestCeiling = 0.75
+// A job that is delayed beside ballast keeps at most quickCeiling of its usual limit if its cycle
+// is quickCycle or less, so that a lock is over in seconds. Slow jobs take many seconds at any
+// limit, and ballast must cover them meanwhile, so from slowCycle on they keep slowCeiling.
+const (
+	quickCeiling, quickCycle = 0.6, 3 * time.Second
+	slowCeiling, slowCycle   = 0.85, 18 * time.Second
+)
 
 // highestNoise is by how many deviations of a reading the highest draw that was seen is taken to be too high.
 const highestNoise = 1.5

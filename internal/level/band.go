@@ -113,7 +113,8 @@ func (b *band) move(r *round, steering *Steering, over float64) {
 	s, elapsed, budget, part := r.survey, r.elapsed, r.budget, r.part
 	// A draw that is far out of the band has broken the budget already. Holding the
 	// jobs down, or burning watts, for the minutes that it takes to come back would not mend that.
-	margin := (1 - fallUse) * part * budget
+	fall := mix(sharedFallUse, fallUse, part)
+	margin := (1 - fall) * part * budget
 	b.draw += (s.measured - b.draw) * weight(elapsed, staggerS)
 	low, high := max(b.draw, s.measured, b.bottom-margin), min(b.draw, s.measured, b.top+margin)
 	if b.age += elapsed; int(b.age) != int(b.age-elapsed) {
@@ -152,7 +153,7 @@ func (b *band) move(r *round, steering *Steering, over float64) {
 		h.budget, h.running = max(h.budget, budget), max(h.running, s.running)
 		h.ended = max(h.ended, h.running-s.running)
 		width := part * max(h.budget, h.startBudget)
-		top, b.bottom = min(top, h.low+riseUse*width), max(b.bottom, h.high-fallUse*width-h.part*h.ended)
+		top, b.bottom = min(top, h.low+riseUse*width), max(b.bottom, h.high-fall*width-h.part*h.ended)
 		b.lowest, b.highest, widest = min(b.lowest, h.low), max(b.highest, h.high), max(widest, width)
 	}
 	top, b.bottom = top+float64(steering.Under), b.bottom-float64(steering.Over)

@@ -189,6 +189,17 @@ func (c *Claim) Least(offer *Offer, hw *site.Hardware) site.Watts {
 	return min(c.rounded(float64(offer.Least), max(offer.Step, leastStep), hw), hw.Peak)
 }
 
+// IdleLeast returns the least draw that the offer asks of a node's accelerators that have no job.
+// They burn last: a job's own ballast ends the moment that it computes, and theirs does not.
+func IdleLeast(node site.NodeID, offer *Offer, hw *site.Hardware) site.Watts {
+	part := (float64(offer.Least) - idleFrom) / (1 - idleFrom)
+	if part <= 0 || !hw.Ballast {
+		return 0
+	}
+	none := Claim{Job: site.JobID(node)}
+	return min(none.rounded(mix(float64(hw.Idle)/float64(hw.Peak), 1, part), max(offer.Step, leastStep), hw), hw.Peak)
+}
+
 // Limits returns the limit that the claim needs now, and the one that it has with
 // what is lent to a resting job.
 func (c *Claim) Limits(offer *Offer, hw *site.Hardware) (essential, wanted site.Watts) {

@@ -101,7 +101,7 @@ func (s *survey) addNode(m *member, now mono.Time, offer *Offer) {
 	held := idle * float64(max(d.IdleLimit-hw.Floor, 0)) * (1 + hw.Overshoot)
 	s.local.hold.base += held
 	if hw.Ballast {
-		s.resting.add(idle*peak, float64(hw.Idle)/peak, 1)
+		s.resting.add(idle*(peak-float64(hw.Idle))/(1-idleFrom), idleFrom, 1)
 	}
 	age := now.Sub(m.heard)
 	w := windows{

@@ -66,6 +66,9 @@ const (
 // leastStep is the finest step of a least draw, as a part of peak.
 const leastStep = 0.02
 
+// idleFrom is the least draw, as a part of peak, from which accelerators with no job burn too.
+const idleFrom = 0.4
+
 // The draw target.
 const (
 	// biasMemoryS is how slowly the forecast is corrected by the sensors. It is longer
@@ -93,6 +96,8 @@ const (
 	// go by. The rest is for what the sensors miss. Limits act before ballast does.
 	riseUse = 0.8
 	fallUse = 0.8
+	// Feeders seldom miss a fall together, so fallUse nears sharedFallUse as a feeder's part shrinks.
+	sharedFallUse = 0.92
 	// Stalled jobs may resume at up to resumeUse of it, to leave gapMargin times the
 	// gap between ballast and the limits above the bottom.
 	resumeUse = 0.97
