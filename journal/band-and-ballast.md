@@ -48,7 +48,12 @@ Reacting burns a third as much where it matters, and breaks the promise, so it l
 On the fifteen generated sites that were hardest, a bottom at 0.85 of the budget broke two and 0.8 broke one, for somewhat more ballast. Providing for 0.9 of the worst recent surprise, where it was 0.6, took
 `storage-stall` from 3.03 to 2.80 U. Both stayed. Not counting ballast against the ceiling of jobs in step moved goodput by under 0.001, and left none of 68 sites broken.
 
-## Left alone
+Those margins then cost `rough-surge` 1.9% in ballast and took it from 0.987 to 0.979. Its four feeders each kept a margin for a miss that they seldom have together, so the bottom now goes by up to 0.92 on
+a site with many feeders.
 
-Sensors that average over a second see a stall 1.3 s late, so such a site burns 11 to 15% of its energy ahead of one. Without ballast the same site scores 0.995 where it scores 0.978, until a stall comes.
-The promise comes first, and the operator can turn ballast off.
+## Found by the runs at full size
+
+- **A delay that kept 0.75 of the limit** took half a minute to break the lock in `twins-locked`, which swung by 4.57 U. At 0.55 to 0.65 it swung by 2.2 U. But slow jobs want more: `slow-sweep` broke at 0.45,
+  and `g10451`, with a period of 27 s, went from 6.3 U at 0.45 to 3.1 U at 0.85. The part now grows with the period.
+- **Idle cards burnt first,** since they draw least. Their ballast does not end when jobs resume, and `cold-start` swung by 3.6 U in its first minute. They now burn last.
+- **Sensors that average over a second** made a site burn 14% of its energy, and swing by 3.17 U where it swung by 1.24 U with no ballast. Such nodes now burn none.

@@ -18,7 +18,7 @@ func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, draw float6
 	}
 	t.naturalRest = claim.RestDraw
 	least := site.Watts(0)
-	if deepest := a.offer.Deepest; deepest > 0 && a.hw.Ballast {
+	if deepest := a.offer.Deepest; deepest > 0 && a.hw.Burns() {
 		least = site.Watts(draw) - deepest/site.Watts(t.Size)
 	}
 	if least <= a.hw.Idle {
@@ -51,7 +51,7 @@ func (a *Agent) burn(now mono.Time) (changed bool) {
 	for i := range a.tasks {
 		wanted = wanted || a.tasks[i].standing > 0 || a.tasks[i].ownLeast > 0
 	}
-	if !wanted || !a.hw.Ballast {
+	if !wanted || !a.hw.Burns() {
 		return false
 	}
 	for i := range a.tasks {

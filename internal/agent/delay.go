@@ -3,7 +3,6 @@ package agent
 import (
 	"time"
 
-	"splay/internal/lease"
 	"splay/internal/level"
 	"splay/internal/mono"
 	"splay/internal/rhythm"
@@ -117,12 +116,9 @@ func (a *Agent) fallBack(now mono.Time, t *task, claim *level.Claim, f *rhythm.F
 	}
 	normal := claim.ComputeLimit(&a.offer, &a.hw)
 	// While the feeder has to hold its draw up, the job falls back more slowly, and its watts do work.
-	// A sensor that averages loses the rhythm under ballast, so there the delay must be over quickly.
-	if claim.Ceiling = a.hw.Floor; a.hw.SensorAverage <= lease.Renewal {
-		slowness := min(max(float64(t.cycle-quickCycle)/float64(slowCycle-quickCycle), 0), 1)
-		kept := quickCeiling + slowness*(slowCeiling-quickCeiling)
-		claim.Ceiling = max(a.hw.Floor, min(claim.Least(&a.offer, &a.hw), site.Watts(kept*float64(normal))))
-	}
+	slowness := min(max(float64(t.cycle-quickCycle)/float64(slowCycle-quickCycle), 0), 1)
+	kept := quickCeiling + slowness*(slowCeiling-quickCeiling)
+	claim.Ceiling = max(a.hw.Floor, min(claim.Least(&a.offer, &a.hw), site.Watts(kept*float64(normal))))
 	t.rate = 1 - t.rhythm.Speed(claim.Ceiling)/t.rhythm.Speed(normal)
 	t.slowed = stretch{max(effective, compute.from), compute.until}
 	if t.owed < t.rate {

@@ -48,7 +48,7 @@ func (b *ballast) set(r *round, expected, bottom float64, e *forecastError, w *w
 func affordableLeast(nodes []member, watts float64) float64 {
 	var hold gauge
 	for i := range nodes {
-		if m, hw := &nodes[i], &nodes[i].hw; hw.Ballast && m.demand.Leased != 0 {
+		if m, hw := &nodes[i], &nodes[i].hw; hw.Burns() && m.demand.Leased != 0 {
 			idle := float64(hw.Accelerators)*float64(hw.Peak) - m.running
 			hold.add(idle*(1+hw.Overshoot), float64(hw.Floor)/float64(hw.Peak), 1)
 		}

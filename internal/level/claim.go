@@ -183,7 +183,7 @@ func (c *Claim) LimitFor(least site.Watts, hw *site.Hardware) site.Watts {
 
 // Least returns the least draw that the offer asks of the claim's accelerators.
 func (c *Claim) Least(offer *Offer, hw *site.Hardware) site.Watts {
-	if offer.Least == 0 || !hw.Ballast {
+	if offer.Least == 0 || !hw.Burns() {
 		return 0
 	}
 	return min(c.rounded(float64(offer.Least), max(offer.Step, leastStep), hw), hw.Peak)
@@ -193,7 +193,7 @@ func (c *Claim) Least(offer *Offer, hw *site.Hardware) site.Watts {
 // They burn last: a job's own ballast ends the moment that it computes, and theirs does not.
 func IdleLeast(node site.NodeID, offer *Offer, hw *site.Hardware) site.Watts {
 	part := (float64(offer.Least) - idleFrom) / (1 - idleFrom)
-	if part <= 0 || !hw.Ballast {
+	if part <= 0 || !hw.Burns() {
 		return 0
 	}
 	none := Claim{Job: site.JobID(node)}

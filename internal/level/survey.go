@@ -100,7 +100,7 @@ func (s *survey) addNode(m *member, now mono.Time, offer *Offer) {
 
 	held := idle * float64(max(d.IdleLimit-hw.Floor, 0)) * (1 + hw.Overshoot)
 	s.local.hold.base += held
-	if hw.Ballast {
+	if hw.Burns() {
 		s.resting.add(idle*(peak-float64(hw.Idle))/(1-idleFrom), idleFrom, 1)
 	}
 	age := now.Sub(m.heard)
@@ -180,7 +180,7 @@ func (s *survey) addClaim(c *Claim, hw *site.Hardware, w *windows, offer *Offer)
 	s.unspent += n * (1 - busy) * max(min(allowed*cost, draw)-float64(c.RestDraw), 0)
 	s.fall += swing * float64(c.Fall)
 	s.standIn += swing * float64(c.StandInFall)
-	if hw.Ballast {
+	if hw.Burns() {
 		most := float64(limit) * (1 - c.Gap(hw))
 		s.gaps += n * (float64(limit) - most)
 		s.resting.add(n*peak*(1-busy), float64(c.RestDraw)/peak, most/peak)

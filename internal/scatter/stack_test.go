@@ -59,7 +59,7 @@ func TestTheWholeStackBreaksALock(t *testing.T) {
 		"twins":                   {`"count": 192, "accelerators": 2`, ``, 1, 1.5},
 		"a cluster on each side":  {`"count": 192, "accelerators": 2`, ``, 2, 1.5},
 		"gangs that wait in hook": {`"count": 24, "accelerators": 16, "hook": true`, ``, 1, 1.5},
-		"slow sensors":            {`"count": 192, "accelerators": 2`, `"sensor_average_ms": 1000, "sensor_lag_ms": 300, "ballast": false`, 1, 1.5},
+		"slow sensors":            {`"count": 192, "accelerators": 2`, `"sensor_average_ms": 1000, "sensor_lag_ms": 300`, 1, 1.5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			got := judge(t, `{

@@ -61,3 +61,10 @@ func (h *Hardware) Afford(watts Watts) Watts {
 	}
 	return limits
 }
+
+// longestBallastAverage is the longest that a sensor may average for ballast to be used.
+const longestBallastAverage = 200 * time.Millisecond
+
+// Burns reports whether the node is asked for ballast. A sensor that averages cannot tell
+// ballast from a job, and there it would make the swing wider.
+func (h *Hardware) Burns() bool { return h.Ballast && h.SensorAverage <= longestBallastAverage }

@@ -108,7 +108,7 @@ func (s *State) tally(node *Node, sign int) {
 		t.Accelerators += sign * h.Accelerators
 		t.Used += sign * used
 		t.OutOfService += sign * node.OutOfService.Count()
-		if !h.Ballast {
+		if !h.Burns() {
 			t.WithoutBallast += sign * h.Accelerators
 		}
 		if node.Mode != site.Schedule {
