@@ -128,3 +128,27 @@ func TestTheResumeLevelHoldsWhileJobsKeepToIt(t *testing.T) {
 		t.Errorf("jobs may resume at %v", limit)
 	}
 }
+
+func TestTheLastJobsEndIsFilledUnderAnOperatorsBudget(t *testing.T) {
+	b := newBench(t, 2000, computing())
+	b.hw.Ballast = true
+	b.feeder.Steer(b.now, Steering{Limit: 100_000, Ballast: true})
+	b.run(90 * time.Second)
+	b.become(0, Claim{RestDraw: hardware.Idle})
+	b.feeder.Steer(b.now, Steering{Limit: 100_000, Ballast: true, Free: true})
+	if b.run(2 * time.Second); b.nodes[0].offer.Least == 0 {
+		t.Error("no least draw was set")
+	}
+}
+
+func TestIdleCardsBurnLastAndCardsWhoseSensorsAverageNever(t *testing.T) {
+	hw, job := hardware, resting()
+	hw.Ballast = true
+	low, all := Offer{Least: 0.35}, Offer{Least: 1}
+	if job.Least(&low, &hw) == 0 || IdleLeast(1, &low, &hw) != 0 || IdleLeast(1, &all, &hw) < hw.Peak*98/100 {
+		t.Errorf("an idle card burns to %v and %v", IdleLeast(1, &low, &hw), IdleLeast(1, &all, &hw))
+	}
+	if hw.SensorAverage = time.Second; job.Least(&all, &hw) != 0 || IdleLeast(1, &all, &hw) != 0 {
+		t.Error("a card whose sensor averages is asked for ballast")
+	}
+}
