@@ -108,12 +108,13 @@ func (b *band) back(seconds int) *second {
 }
 
 // move records the measured draw, and sets the top and the bottom. The top leaves room
-// for a surprise of over watts above what the jobs draw at their floors.
-func (b *band) move(r *round, steering *Steering, over float64) {
+// for a surprise of over watts above what the jobs draw at their floors. The recent falls
+// were the whole site's as far as common says, from 0 to 1.
+func (b *band) move(r *round, steering *Steering, over, common float64) {
 	s, elapsed, budget, part := r.survey, r.elapsed, r.budget, r.part
 	// A draw that is far out of the band has broken the budget already. Holding the
 	// jobs down, or burning watts, for the minutes that it takes to come back would not mend that.
-	fall := mix(sharedFallUse, fallUse, part)
+	fall := mix(sharedFallUse, fallUse, max(part, common))
 	margin := (1 - fall) * part * budget
 	b.draw += (s.measured - b.draw) * weight(elapsed, staggerS)
 	low, high := max(b.draw, s.measured, b.bottom-margin), min(b.draw, s.measured, b.top+margin)

@@ -72,7 +72,7 @@ func (f *Feeder) bound(r *round) (top, level, resume float64) {
 	// Only a job that rests can draw more than expected, and its ballast narrows that.
 	over := max(min(f.forecast.over, r.unspent), f.forecast.surprise, 0)
 	over = f.wobble.shared(max(over-r.burnt*min(over/max(r.unspent, 1), 1), 0), r.part, r.localShare())
-	f.band.move(r, &f.steering, over)
+	f.band.move(r, &f.steering, over, f.wobble.common(f.forecast.under))
 
 	// Jobs in step are held to what they will draw once they are scattered. Ballast
 	// would otherwise have to let the draw down from their peaks afterwards.

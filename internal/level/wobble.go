@@ -30,8 +30,13 @@ func (w *wobble) trend() float64 { return 2*w.once - w.twice }
 // shared returns what a feeder's deviation adds to the site's, for a feeder that has a
 // part of the site's jobs. A deviation that chance explains adds to the others' in
 // quadrature, as far as it comes from the share of the jobs that is the feeder's own.
-// One of four standard deviations or more is taken to be the whole site's.
 func (w *wobble) shared(deviation, part, share float64) float64 {
+	return deviation * (1 - share*(1-w.common(deviation))*(1-math.Sqrt(part)))
+}
+
+// common returns how far a deviation is taken to be the whole site's, from 0 to 1.
+// One of four standard deviations or more is wholly so.
+func (w *wobble) common(deviation float64) float64 {
 	size := deviation / max(4*w.calm, 1)
-	return deviation * (1 - share*max(1-size*size, 0)*(1-math.Sqrt(part)))
+	return min(size*size, 1)
 }
