@@ -32,7 +32,9 @@ func (f *Feeder) newRound(elapsed float64, s *survey, limit float64) round {
 	r.beside = f.forecast.bias + r.burnt
 	r.follow = weight(elapsed, min(targetSmoothing*r.writing, mostSmoothingS))
 	r.rise = weight(elapsed, min(riseSmoothing*r.writing, mostSmoothingS))
-	if f.band.starting() { // a job must rise within the minute that its start is in
+	// A job must rise within the minute that its start is in. Where there are few, its
+	// probe has also pushed the level down, which has to come back when that ends.
+	if f.band.starting() || f.steering.Free && f.band.begun && f.band.sinceStart < probeOverS {
 		r.follow, r.rise = max(r.follow, weight(elapsed, startTakes.Seconds()/3)), 1
 	}
 	return r

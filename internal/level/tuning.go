@@ -122,6 +122,8 @@ const (
 	repeatUse = 0.9
 	// startTakes is how long after its task is assigned a job may be starting.
 	startTakes = 300 * time.Millisecond
+	// probeOverS is how long after that its probe is over, and the level has had time to follow.
+	probeOverS = 2
 	// stalledPart is the part of the budget that paused jobs may add at once when they resume.
 	stalledPart = 0.3
 	// deepestFall is the part of an operator's budget by which one job may fall.
