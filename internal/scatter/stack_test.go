@@ -54,23 +54,25 @@ func TestTheWholeStackBreaksALock(t *testing.T) {
 	for name, c := range map[string]struct {
 		jobs, accelerator string
 		clusters          int
-		most              float64 // U
 	}{
-		"twins":                   {`"count": 192, "accelerators": 2`, ``, 1, 1.5},
-		"a cluster on each side":  {`"count": 192, "accelerators": 2`, ``, 2, 1.5},
-		"gangs that wait in hook": {`"count": 24, "accelerators": 16, "hook": true`, ``, 1, 1.5},
-		"slow sensors":            {`"count": 192, "accelerators": 2`, `"sensor_average_ms": 1000, "sensor_lag_ms": 300`, 1, 1.5},
+		"twins":                   {`"count": 192, "accelerators": 2`, ``, 1},
+		"a cluster on each side":  {`"count": 192, "accelerators": 2`, ``, 2},
+		"gangs that wait in hook": {`"count": 24, "accelerators": 16, "hook": true`, ``, 1},
+		"slow sensors":            {`"count": 192, "accelerators": 2`, `, "sensor_average_ms": 1000, "sensor_lag_ms": 300`, 1},
 	} {
-		t.Run(name, func(t *testing.T) {
-			got := judge(t, `{
+		// Ballast holds the draw up through the lock, and is then let down as fast as the band allows.
+		for ballast, most := range map[bool]float64{false: 1.5, true: 2.5} {
+			t.Run(fmt.Sprint(name, ", ballast ", ballast), func(t *testing.T) {
+				got := judge(t, `{
 				"duration_s": 140, "settle_s": 80,
 				"site": {"cap_w": 768000, "nodes": 48, "accelerators_per_node": 8, "feeders": 2},
-				"accelerator": {%s}, "network": {"telemetry_lag_ms": 1500},
+				"accelerator": {"ballast": %t%s}, "network": {"telemetry_lag_ms": 1500},
 				"jobs": [{"name": "sweep", %s, "period_s": 3, "duty": 0.7, "jitter": 0.005}],
-				"events": [{"at_s": 45, "do": "lock", "group": "sweep", "clusters": %d}]}`, c.accelerator, c.jobs, c.clusters)
-			if !got.Held() || got.SwingUnits == 0 || got.SwingUnits > c.most || got.Goodput < 0.98 {
-				t.Errorf("want %g U at most, and a goodput of 0.98; broke %v", c.most, got.Broken())
-			}
-		})
+				"events": [{"at_s": 45, "do": "lock", "group": "sweep", "clusters": %d}]}`, ballast, c.accelerator, c.jobs, c.clusters)
+				if !got.Held() || got.SwingUnits == 0 || got.SwingUnits > most || got.Goodput < 0.98 {
+					t.Errorf("want %g U at most, and a goodput of 0.98; broke %v", most, got.Broken())
+				}
+			})
+		}
 	}
 }

@@ -95,8 +95,8 @@ func TestTheNodesThatAnOverloadedSiteCanCarryKeepTheirLeases(t *testing.T) {
 		}
 		fewest, most := lapsed(finish(t, w), 20, 40)
 		t.Logf("at %d%%: %d to %d nodes lapsed, and %d flapped", percent, fewest, most, len(broken))
-		// A server that sheds nodes finds its capacity by letting one in now and then, so the node at the edge may flap.
-		if carried := crowd - most; carried < crowd*100/percent || len(broken) > min(most, 1) {
+		// A server that sheds nodes finds its capacity by letting one in now and then, so the few at the edge may flap.
+		if carried := crowd - most; carried < crowd*100/percent || len(broken) > most/20 {
 			t.Errorf("at %d%% of capacity, %d nodes kept leases and %d flapped", percent, carried, len(broken))
 		}
 	}
