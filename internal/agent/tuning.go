@@ -44,7 +44,7 @@ const (
 )
 
 // clip is the part of peak that a job may draw under sensors that average.
-const clip = 0.98
+const clip = 0.97
 
 // A job that is delayed beside ballast keeps at most quickCeiling of its usual limit if its cycle
 // is quickCycle or less, so that a lock is over in seconds. Slow jobs take many seconds at any
