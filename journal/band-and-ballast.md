@@ -49,7 +49,7 @@ On the fifteen generated sites that were hardest, a bottom at 0.85 of the budget
 `storage-stall` from 3.03 to 2.80 U. Both stayed. Not counting ballast against the ceiling of jobs in step moved goodput by under 0.001, and left none of 68 sites broken.
 
 Those margins then cost `rough-surge` 1.9% in ballast and took it from 0.987 to 0.979. Its four feeders each kept a margin for a miss that they seldom have together, so the bottom now goes by up to 0.92 on
-a site with many feeders.
+a site with many feeders. That broke `storage-stall` on one seed of five, at 3.03 U, so the whole margin returns after a fall that chance cannot explain. It then swung by 2.56 U at most.
 
 ## Found by the runs at full size
 
