@@ -71,10 +71,10 @@ func (f *Feeder) offerFor(elapsed float64, s *survey, share, limit float64) {
 
 	expected := s.local.draw.watts(level) + s.wide.draw.watts(wide)
 	f.forecast.predict(f.age, expected, s)
-	// In the first half of a recovery too few swings have been seen to say what the band is.
 	// An operator's budget still bounds the fall after the last jobs have ended.
 	burns := steering.Ballast && (!steering.Free || steering.Limit > 0 && f.band.highest-s.fixed > r.part*r.budget)
 	// Jobs whose whole swing fits the budget cannot fall through it, except by ending.
+	// In the first half of a recovery too few swings have been seen to say what the band is.
 	if burns && (steering.Limit > 0 || s.swings > r.part*r.budget) && (!s.returning() || f.age > recovery.Seconds()/2) {
 		f.ballast.set(&r, expected+f.forecast.bias, f.band.bottom, &f.forecast, &f.wobble)
 	} else {
