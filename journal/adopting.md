@@ -25,6 +25,22 @@ Neither scheduler tells a node its gang's total of accelerators, and under Kuber
 
 The first version placed a complete gang without any node whose last job had yet to give up its cards. After an outage most nodes are like that, and each would have caused a new attempt. It now waits for them too.
 
+When one pod of a Job ended and another job took its cards, the node ended the whole task. The pod that was left sat at its floor for 2 s, and came back as a new job.
+Shrinking at every declaration would mend that, but a gang whose pods end one after another would begin an attempt for each, and learn its rhythm again each time. So a job shrinks only when its cards are wanted.
+The node still ends such a task, but only once the controllers have answered. If they could shrink the job, that end names an earlier attempt and changes nothing. So one rule serves controllers of either version.
+
+## Slow starts under a slack cap
+
+32 jobs of one card, started together on an idle site with a cap five times their draw, ran at 0.58, 0.62, 0.63, 0.63, 0.63, 0.64, 0.81 and 0.93 of their speed in successive 10 s.
+Two other causes were tried. A change from the shadow cost 16 jobs only their first 10 s (0.74), and eight jobs that idled for 70 s before computing ran at 0.95.
+With `splay swing set 50kW` the 32 jobs ran at 0.99 and then 1.00. So the cause is the swing's band, whose top is the last minute's lowest draw plus 0.8 of 3 U. The site went from 4.2 kW toward 19.1 kW, and 3 U was 8.0 kW. splay's own queue pays for the same rise by leaving jobs queued.
+Exempting adopted jobs would break the fourth promise, so they are not exempt.
+
+## Work that is neither started nor adopted
+
+A node in mode `schedule` could adopt whatever it finds, but then a stray process would be given watts on a site that never asked for that. It could also take such cards out of service, which needed no new field,
+but a resident daemon would then keep every job off a healthy node. So it only reports them. It asks the driver only about cards that have no task, because a job's own container need not descend from its supervisor.
+
 ## The shadow
 
 The obvious way is to drop the guard's writes. But the agent would believe its limits, and so take real readings for cards that disobey, and the controllers would show a cap in force that nothing kept.
@@ -44,11 +60,45 @@ Only the rule on the cap is held. The ramp's pacing needs each job's size and on
 
 ## Measuring goodput
 
-Two sites run the same jobs side by side. Over 60 s the differences, adopted less submitted, were +0.0007, +0.0012, −0.0024, +0.0022 and +0.0009. That is too close to the limit of 0.005 for a test that must not flake, so the window is 150 s.
+Two sites run the same jobs side by side. Over 60 s the differences, adopted less submitted, were +0.0007, +0.0012, −0.0024, +0.0022 and +0.0009. That is close to the limit of 0.005, and one later run failed with −0.0050. A window of 150 s was tried and undone, since it averages a difference away.
+
+The test threw both sites' jobs into step as the measurement began. In the next 3 s a site lost from 5 to 11% of its speed, against 3.6% otherwise, by where its jobs had been. The submitted jobs always start a little sooner, so the two sites got different jumps: over 8 runs the mean difference was −0.0019.
+In 8 later windows of the same runs, when the sites had been in step before the jump, it was 0.0000, so adopted jobs recover no more slowly. The jump now comes 6 s before the measurement. What is left has a standard deviation of about 0.0013.
 
 The first test of a lock threw the jobs into step once and waited for offsets. It took up to 44 s, because on the ramp unequal limits often parted the jobs before any offset was needed. The test now holds them together until one is ordered.
 
-With five copies of that test at once on a loaded machine, one run in 20 failed: Slurm's steps hung on one node, and several guards were silent for a second. A stall of the disk under the mapped cards was the guess, though the kernel showed little pressure on it.
-With the test's files in memory 20 of 20 passed, which is too few to prove the cause.
+With several copies of that test at once on a loaded machine, Slurm's steps sometimes hung on one node. A stall of the disk under the mapped cards was the first guess, and it was wrong: with the files in memory one run in 80 still failed. Its slurmd (22.05.8) had died of a corrupt heap while it launched eight jobs' steps at once.
+The test now starts its jobs one at a time. That also cut the time to break the lock, from up to 56 s in 80 runs to up to 25 s in 20. When all 24 jobs started at once, the band held them at their floors until the idle site had left the minute, and no delay can slow a job that is at its floor.
 
 Kueue's own certificate manager waits for webhook configurations that name a Service, and never became ready on loopback. The test gives it the API server's certificate instead.
+
+## Speeds beneath real schedulers
+
+These were measured at or before bf03b58, and not since.
+
+### Why jobs are slow at first
+
+splay lets the site's draw rise by only the swing budget in a minute, however high the cap is. Its own queue spaces starts out to fit that. Another scheduler does not, so jobs that start together share the rise.
+Many small jobs that fill an idle site are slowed the most. These speeds are of commit 7370556, from 32 simulated accelerators under a cap that never binds:
+
+| jobs that start together | in the first minute | in the next 40 s |
+|---|---|---|
+| 4 of 8 accelerators | 1.00 | 1.00 |
+| 16 of 2 | 0.84 | 0.99 |
+| 32 of 1 | 0.62 | 0.91 |
+
+If your feed allows a faster rise, say so with `splay swing set`. With a budget of 50 kW, the 32 jobs ran at full speed from the start.
+
+### What has been tested
+
+`.ci/beneath` runs real schedulers over stand-ins for NVIDIA's driver, so **every figure here is simulated**. None of this has run on a real accelerator.
+It takes about four minutes on 32 cores.
+
+| | Slurm 22.05 | Kubernetes 1.34, Kueue 0.17 |
+|---|---|---|
+| goodput of 7 jobs on 4 nodes for 150 s, capped at 86% of their peak | 0.9630 to 0.9634 | 0.9618 to 0.9640 |
+| the same jobs submitted to splay, at the same time | 0.9619 to 0.9629 | 0.9623 to 0.9643 |
+| time to break a lock of 24 gangs | 4 to 17 s, in 40 runs | 10 s, in one run |
+
+The goodput is the range of three runs, in which the two sites differed by 0.0012 at most. In each, the limits stayed under the cap, a start was held until the cap was raised, and killing every process of splay's ended no job.
+Other tests show that Slurm is told of bad nodes and lost time, that small jobs do not starve a large one, and that a Job outlives one of its pods.

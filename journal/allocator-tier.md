@@ -3,7 +3,7 @@
 ## The problem
 
 Every node asked a Raft member 13 times a second, so seven processes bounded the site, and 50,000 nodes ran only with datagrams bundled for the benchmark. Both ways out were built. The current figures are in
-[docs/scale.md](../docs/scale.md).
+[docs/results/scale.md](../docs/results/scale.md).
 
 ## Fewer messages
 
@@ -54,4 +54,4 @@ Two runs after that held every promise. Their round trips were 31 and 43 ms at p
 At 125,000 nodes the meter, one goroutine for the whole site, ran at under half of real time, and its backlog filled 32 GB. Summing grants on each machine in short, aligned slices is the next thing to try.
 
 An allocator costs nearly the same at 15,000 requests a second as at 27,000 (0.85 and 0.99 of a core), so most of that is waking up. Sleeping briefly between batches should cut it, but Go's poller wakes for every packet
-of a socket that it knows, so the socket would have to be kept from it. That was not built.
+of a socket that it knows, so the socket would have to be kept from it. That was built [later](lease-beat.md).

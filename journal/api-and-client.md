@@ -31,4 +31,4 @@ Signed bearer tokens need no state to check, work with `curl` and a browser, and
 
 ## Speed
 
-`BenchmarkSubmit` in `internal/client`, 64 clients against `splay up` on one shared 32-core machine (load about 15), three runs of 30,000 into the same queue: 11,400, 13,800 and 13,700 a second, with a p99 of 20.5, 12.5 and 13.1 ms. That met the goal of 5,000 and 25 ms, so nothing was tuned. With every core taken by other work (load about 30), one run in three missed it, at 5,600 a second and 32.7 ms.
+`BenchmarkSubmit` in `client`, 64 clients against `splay up` on one shared 32-core machine (load about 15), three runs of 30,000 into the same queue: 11,400, 13,800 and 13,700 a second, with a p99 of 20.5, 12.5 and 13.1 ms. That met the goal of 5,000 and 25 ms, so nothing was tuned. With every core taken by other work (load about 30), one run in three missed it, at 5,600 a second and 32.7 ms.

@@ -32,3 +32,10 @@ After that, 10,000 seeds passed with 3,541 preemptions and 1,394 fenced nodes. A
 ## Old logs
 
 Blame changes what the applier does with a failure, so replaying an old log under the new rules could requeue a job that had failed. Every new job states its shape, and the new rules apply only to those.
+
+## The fencing command's minute
+
+The controller itself kept the minute, so a leader that was killed left the command free to power off a node that had since come back. A death signal would reach only the command's own process, and would not help under a leader that is frozen.
+So the command runs under a small process that adopts its orphans, keeps the deadline, and kills all of them if the controller's end of a socket closes.
+
+Its output goes to a file in memory. With a pipe, a helper that was left to power the node on again held the pipe open and made the success look like a failure, and closing the pipe would have killed the helper at its next write.

@@ -1,5 +1,7 @@
 # The swing as a band, with ballast
 
+[The anchor and the envelope](anchor-and-envelope.md) replaced this design.
+
 All figures are simulated. A name such as `g64` is a generated site, by its seed.
 
 ## The problem

@@ -56,3 +56,72 @@ Releasing to the peak scores better only because it happens before the measures 
 
 The bound prices watts and lets each job choose its best limit. On seed 1 it gives 0.9886 and 0.9400 at 60 and 48 MW, and 0.9851 and 0.9343 with the floors reserved. A separate job-level model had
 0.989, 0.940, 0.985 and 0.935. `static` scores 0.9483 and 0.8788 against that model's 0.948 and 0.879.
+
+## Each rival at c5e4e74 and before
+
+### How they do
+
+The worst of five seeds, from `splay compare scenarios/NAME.json --seeds 5 --out DIR`. splay's own figures are in results.md.
+
+| | `halvard`: goodput | swing | peak draw | time over the cap | `twins-lag`: goodput | swing | peak draw | time over the cap |
+|---|---|---|---|---|---|---|---|---|
+| `uncapped` | 1 | 4.1 MW | 110% | 100% | 1 | 1.6 MW | 107% | 94% |
+| `static` | 0.948 | 2.8 MW | 86% | 0 | 0.950 | 1.2 MW | 83% | 0 |
+| `reactive` | 0.954 | 45.9 MW | 116% | 65% | 0.938 | 20.0 MW | 133% | 43% |
+| `banded` | 0.979 | 3.1 MW | 99% | 0 | 0.990 | 2.0 MW | 102% | 15% |
+| `averaged` | 0.980 | 3.1 MW | 99% | 0 | 0.989 | 1.6 MW | 101% | 8% |
+| physical bound | 0.989 | | | | 0.997 | | | |
+| bound for grants | 0.985 | | | | 0.989 | | | |
+
+On a large site of unrelated jobs, `averaged` is a serious rival: it gets most of the goodput on offer. It guarantees nothing, and the margin that suits
+3,000 jobs is too small for 1,000.
+
+### On rough cards, and with a rating
+
+Goodput, the worst of five seeds, from `splay compare scenarios/NAME.json --policies static,averaged,fixed --seeds 5 --out DIR`.
+
+| scenario | `static` | its slowest job | `averaged` | `fixed` | its limit | its time over the cap |
+|---|---|---|---|---|---|---|
+| `halvard` | 0.948 | 0.940 | 0.980 | 0.982 | 1,805 W | 0 |
+| `halvard-surge` | 0.948 | 0.940 | 0.980 | 0.989 | 1,882 W | 91% |
+| `rough` | 0.907 | 0.789 | 0.961 | 0.966 | 569 W | 0 |
+| `rough-surge`, `rough-slow-writes` | 0.907 | 0.789 | 0.961 | 0.982 | 623 W | 95% |
+| `rough-gentle` | 0.939 | 0.851 | 0.947 | 0.963 | 561 W | 0 |
+| `rough-twins` | 0.920 | 0.918 | 0.978 | 0.990 | 648 W | 66% |
+
+With a rating, `fixed` spends all of it in ordinary running, and has none left for a surprise. It is chosen without regard to the swing:
+on `rough-twins` all three policies leave the jobs locked, at 15 to 27 U.
+
+### How a late throttle fails
+
+`reactive` on `twins-lag`, seed 1. The jobs' period is 3 s.
+
+| telemetry lag | swing | R1 | R2 | |
+|---|---|---|---|---|
+| 0.1 s | 0.8 MW | 0.01 | 0.00 | scattered |
+| 1.5 s, for four minutes | 20.0 MW | 1.00 | 1.00 | every job in step |
+| 0.1 s again, 100 s later | 18.1 MW | 0.66 | 0.48 | the lock outlives its cause; 11.1 MW are left when the run ends |
+| 0.7 s throughout | 17.4 MW | 0.05 | 0.99 | two opposed clusters, which R1 does not show |
+
+A gain of 0.1 slows the lock down enough to ride out these four minutes with a swing of about 4 MW. On `halvard`, whose jobs have no common period, the 45.9 MW is the
+throttle's own oscillation during the 90 s of late telemetry.
+
+### Swing against lag
+
+![Swing and goodput against telemetry lag, for reactive and splay](lag-sweep.svg)
+
+This is `splay sweep scenarios/twins-lag.json --out DIR`, on seed 1 and at commit 36032d4. `reactive` locks at most lags from 0.6 s on, and is spared only near whole periods, when its
+late news happens to fit. splay throttles on no telemetry: from 0 to 6 s its swing stays under 0.27 MW and its goodput at 0.984.
+
+The lags on splay's own path do cost something. These are from the same command with `--policies splay` and `--lag`; `static` scores 0.950.
+
+| `--lag` | value | goodput | swing | |
+|---|---|---|---|---|
+| `sensor` | 0.1 to 2 s | 0.978 to 0.983 | under 0.57 MW | |
+| | 3 s, a whole period | 0.947 | 1.85 MW | |
+| `actuation` | 0 | 0.986 | 0.21 MW | |
+| | 100 ms | 0.981 | 0.34 MW | |
+| | 300 ms | 0.970 | 0.39 MW | |
+| `network`, one way | 10 ms | 0.982 | 0.38 MW | |
+| | 80 ms | 0.972 | 0.54 MW | |
+| | 100 ms | 0.588 | 1.70 MW | too slow for a 500 ms lease, though no promise breaks |

@@ -29,3 +29,22 @@ Redrawing every panel on every answer kept the main thread busy for 355 ms a sec
 - The climb from the floor at a start showed as 158% of the bound for a minute. The swing's window now begins anew once power has returned.
 - At 30,000 jobs chance is about 0.02, which a linear bar does not show; and the planner calls a cohort locked at R1 = 0.09, which "in step" overstated. Hence the square-root scale and "partly in step".
 - A browser test found that a panel with no telemetry was never marked stale.
+
+## What the page costs
+
+These were measured at or before bf03b58, and not since.
+
+Every call that the page makes is paged or bounded, and a hidden tab makes none. Headless Chromium with no GPU, on a shared AMD EPYC machine, against simulated sites with 40 s of history:
+
+| page | running jobs | main thread, ms a second | kB a second |
+|---|---|---|---|
+| site | 300 | 135 | 49 |
+| site | 30,000, on 64 feeders | 163 | 89 |
+| jobs | 30,000 | 23 | 19 |
+| a job | 30,000 | 21 | 12 |
+
+```sh
+go test ./internal/daemon/dashboard -run '^$' -bench Pages -benchtime 10x
+```
+
+On the real processes of `splay up`, with 30,000 jobs queued and 3 minutes of history, the site's page was drawn 0.23 s after its link was opened and took 120 kB a second. The slowest of its calls in 30 s took 16 ms, by the browser's own timing.

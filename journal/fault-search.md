@@ -15,7 +15,7 @@ The first version passed at once, which said little. It was then run against the
 The wrong guess was that watts which exist twice would soon be drawn twice. After a fault, power returns on a ramp, so the second lot sat in a pool until the first had expired.
 Checking the epoch catches the cause, whether or not anybody wants the watts.
 
-The other 12 include those that need a device slower than configured or a restore, so a clean search is weak evidence about them. The scripted schedules in `internal/lease` catch each of those.
+The other 12 include those that need a device slower than configured or a restore, so a clean search is weak evidence about them. The scripted schedules in `internal/power/lease` catch each of those.
 
 Each seed uses 3, 6, 12 or all kinds of fault, so that some seeds meet a few kinds many times over. One in five hits one controller at a time and allows no lapse.
 
@@ -61,3 +61,34 @@ Goodput on `rough` cut to 100 nodes, with a rating, went from 0.969 to 0.968, wh
 hide those over theirs. That is why the search holds each node to its part.
 
 Two checks of progress had to change for rated seeds. Under a tight swing budget one job starts a minute, so the budget is lifted 20 s after healing. With sensors that may be 30% off a feeder is not required to hand out its share.
+
+## What the searches have covered
+
+These were measured at or before bf03b58, and not since.
+
+All simulated, on an AMD EPYC. A seed takes about 32 ms of one core.
+
+| run | result |
+|---|---|
+| 100,000 seeds of the whole stack: 2.4 million faults, 97 million grants, 785,000 acknowledged jobs, 5.2 million reads | no violation |
+| 15,000 rated seeds | no bound on power was passed; in one, a job of 3 accelerators never started, because the 4 free ones stayed scattered |
+| 6 bugs planted in the rating and the ballast | all caught: five by the rated search within 200 seeds, and one by a scripted test |
+| 50,000 seeds of Raft alone | no violation |
+| 12 bugs planted in Raft's guard, writes and reads, and 7 in the handling of jobs, admission and stale reads | all caught: one by a scripted test, the rest by the searches within 500 seeds |
+| 36 bugs planted in the lease protocol, each of which has a scripted test that catches it | the search by itself catches 24 within 3,000 seeds: `go run ./tools/planted -- ./test/faults -run Search -seeds 3000` |
+
+| what | result |
+|---|---|
+| Random faults: partitions, kills, pauses, stalled and old disks, late and repeated datagrams, 2,000 ppm of drift, changes of caps and voters, and recounts opened at random (simulated) | no breach in 20,000 seeds, and all of the cap handed out again after each |
+| One controller fails, in half of the runs during a recount, and in half at 25 ms one way, 1% loss and 120 ms actuation (simulated) | no node had to lower in 20,000 seeds |
+| A renewal, with levelling and the Host's periodic work but no socket (`go test ./internal/power/allocator -run '^$' -bench Renewal`, one AMD EPYC core) | no allocation; 0.8 to 0.9 µs with 7,000 nodes on the controller, 1.2 to 1.5 µs with 50,000 |
+
+## Three faults in 80,000 seeds
+
+Each of the four searches was run on 20,000 seeds after the wiring had landed. Three of them failed, on one or two seeds each.
+
+- **Rated, seed 10862: a node overdrew its bucket.** A reading counted from when it was made. Cards are read densely around a foreseen end and sparsely in a rest, so each start was charged late, and the bucket drifted by about 180 J a cycle.
+  The surcharge for noise had hidden that. A change now counts from the middle of the gap before it was read. On that seed this made up 600 J of the 950, and from its 25th second on, all of the further drift.
+  Doing so for rises alone errs on the safe side, and cost only 0.0002 on 70 small rated sites. But it cost 0.002 on `rough-surge` and 0.01 on `rough-twins`, so falls count too.
+- **Upgrade, seeds 12656 and 16958: a controller that was being taken back halted.** It had stopped a moment before the last one was upgraded, and still counted as heard. The members must now agree for a second.
+- **Wired, seed 14284: a rack's cap never came into force.** It left 39 W above the floors, and the job's limit was rounded up from the floor by 50 W. The wider margin for a recount that waits applied only if the feeder's share was passed, and could not go under nothing. It now applies for a rack too, and the ceiling goes a step under the floor.

@@ -7,7 +7,7 @@ edge of every job; saying it early breaks the cap. The device may be slower than
 
 ## Options
 
-Each was judged by the property tests in `internal/guard`: 2,500 seeded runs against fake cards that are late by up to 2 s, fail reads
+Each was judged by the property tests in `internal/power/guard`: 2,500 seeded runs against fake cards that are late by up to 2 s, fail reads
 and writes, reset, or read back a limit before it is in force. After every step they compare the guard's charge with the highest limit
 that is truly in force or on its way.
 
@@ -36,7 +36,7 @@ accelerator and charges the highest. It assumes only that a device applies write
 
 A raise frees nothing, so it gets no wake-up: it is seen at the next write or audit. Audits ride on orders. A guard with steady orders
 therefore never wakes by itself, and a lowering costs one wake-up, 26 µs after a 50 ms actuation, the margin being for clock drift.
-`go test -bench Order ./internal/guard` gave 0.13 µs for a renewal and 0.64 µs for an order that changes all of 8 limits, fake device
+`go test -bench Order ./internal/power/guard` gave 0.13 µs for a renewal and 0.64 µs for an order that changes all of 8 limits, fake device
 included, with no allocation, on one core of an AMD EPYC.
 
 ## Left open
@@ -47,3 +47,14 @@ A device whose read-back agrees while it still draws more is invisible to the gu
 
 This design rested on a wrong fact: NVML reads back what was written, at once, so a read-back never shows that a limit holds.
 `guard-blocking-calls.md` has what replaced it. The last commit with it is 36032d4.
+
+That replacement trusted the clock alone, and the tests of slow cards went with it. So a card that did show its lateness was freed all the
+same, until the next audit up to 350 ms later. Now both count. Each write is followed by a read. A card that has once disagreed is followed write
+by write (`lag.go`), and any other is treated exactly as before, so no simulated result moves. The three tests are back unchanged.
+
+| for a card that is overdue | result |
+|---|---|
+| take what it shows for its limit, as for a foreign write | unsound. A lowering from that stale figure was a raise over the last write (seed 5008), and a late raise went uncharged (seed 53) |
+| keep the written limit, mark the card bad, and write it again | passes 60,000 seeds of misbehaving cards and 10,000 of healthy ones; kept |
+
+Waiting for the sensor before freeing any watts would cover NVML's cards too. It was not built: it adds the sensor's lag and refresh, about 200 ms, to every hand-back.

@@ -91,3 +91,24 @@ At 864c70f. The files have now been seen, so these are no longer held out.
 | a full site of 16-accelerator jobs on nodes of 20 | 1.6 times the fewest nodes | no: that is the least possible |
 | jobs with a period of 20 s start in step, and are judged after three cycles | 3.6 to 19 U | hardly: learning and spreading take five or more |
 | the first half minute of an empty site, when one large job starts among small ones | 1 run in 108, 3.2 U | yes |
+
+## Where the swing promise broke at bf03b58
+
+With ballast, these cases are known:
+
+| case | swing seen |
+|---|---|
+| A stall of every job leaves like jobs in step, and the draw dips at the ends of their next cycles. Of 100 small sites with one or two stalls and a controller's fault in the first, 8 broke the promise. | 3.05 to 4.5 U |
+| The draw dips as a stall ends, on a site of jobs with gentle swings. | 4.4 U |
+| A sweep of large jobs with gentle swings starts, and their swings are overestimated. | 3.6 U |
+| Slow jobs are in step on a site of 50 small feeders. | 3.2 U |
+
+A site without ballast must also expect these cases, since no limit can stop a fall.
+
+| case | swing seen |
+|---|---|
+| Many jobs take a long pause together for the first time. Nothing foretells it. | up to 9 U |
+| Most of a site takes a pause of 15 s together again, before it has been spread. | 3.5 to 8 U |
+| Jobs with a period over about 10 s are in step. Learning and spreading them takes five cycles, which is more than half a minute. | 3.5 to 19 U |
+| One large job with a gentle swing ends, and its draw is over 3 U by itself. | 3.6 U |
+| Shared storage stalls every job. | the whole of the jobs' swing |

@@ -3,7 +3,7 @@
 ## The problem
 
 The fault search runs the state machines in virtual time, and was written by their authors. It runs no socket, file, API server or start-up path, and checks what they thought
-to check. The promises needed a judge that knows only the documents and the public API. The list of what is promised, and how each is tested, is in `docs/checking.md`.
+to check. The promises needed a judge that knows only the documents and the public API. The list of what is promised, and how each is tested, is in the comment of `tools/promisecheck`.
 
 ## Options
 
@@ -32,7 +32,7 @@ of each value decide the rest, and a record with 80,000 sightings is judged in 0
    from its own state after a second. We could have excused such starts in the check. The fetch is now strict instead (21aa8b6), since a stale controller cannot know that the attempt is
    still wanted. The check did not change, and the five runs after the fix passed. The fault search runs no API server, and could not have seen it.
 
-A single restore already skipped node ids, and the manual already said to stop the old controllers; only `docs/security.md` was out of date.
+A single restore already skipped node ids, and the manual already said to stop the old controllers; only `docs/concepts/security.md` was out of date.
 
 ## Where the check was wrong
 
@@ -88,3 +88,33 @@ With simulated gangs in the load; no promise broke.
 | sightings of offsets; changes among them | 924,248; 210 | 182,146; 25 | 50,111; 23 |
 | leases lapsed outside outages | 0 | 0 | 0 |
 | longest wait for an acknowledgement outside outages | 0.62 s | 0.39 s | 0.56 s |
+
+## The runs of 152928a and 80874ce
+
+No promise broke. The accelerators are simulated; processes, sockets and disks are real.
+
+| | five machines | one machine | `namespaces` |
+|---|---|---|---|
+| flags | `--nodes 32 --rate 2000 --duration 225s` | `--nodes 12 --rate 600 --duration 240s` | `--nodes 12` |
+| faults of controllers; of agents | 18; 32 | 37; 36 | 14; 18 |
+| jobs acknowledged; lost or doubled | 34,778; 0 | 14,147; 0 | 4,961; 0 |
+| submissions with an unknown outcome on the way | 7,705 | 1,693 | 709 |
+| sums of grants; the highest, as a part of its cap | 328,339; 100.00% | 112,704; 100.00% | 63,415; 100.00% |
+| lists with a new start; the fullest, as a part of the budget | 2,244; 99.99% | 1,085; 99.97% | 460; 99.98% |
+| sightings of jobs; of grants | 1,028,753; 177,965 | 240,729; 29,600 | 81,939; 10,590 |
+| sightings of offsets; changes among them | 865,347; 191 | 164,749; 19 | 59,285; 30 |
+| leases lapsed outside outages | 0 | 0 | 0 |
+| longest wait for an acknowledgement outside outages | 0.60 s | 0.40 s | 0.57 s |
+| commit | 152928a | 80874ce | 80874ce |
+
+Offsets change seldom, which makes theirs the weakest of the checks.
+
+The five were virtual machines with 8 AMD EPYC cores each, on a tunnelled network: three controllers, a spare, and one for the check and its agents. In order:
+
+1. The leader lost its power and its unsynced writes, three times. Then all three controllers did at once.
+2. Each controller in turn was cut off from the others, then unheard by everybody, then deaf to the others, for 4 s.
+3. Every controller was cut off from every other, and then the nodes from all of them.
+4. A follower lost its power and came back with an empty disk. The leader lost its power for good, and was replaced by the spare.
+5. All three lost their power at once, and the last of the first disks was emptied.
+
+The other two runs shared a 32-core AMD EPYC virtual machine with other work.

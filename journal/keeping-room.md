@@ -16,7 +16,7 @@ Only the last was built; the others fall to the argument beside them.
 | keep for a fixed time | starves a large job whenever jobs end more rarely than that |
 | **keep while room grows; after a patience without growth, lend for twice as long as it was kept, then double the patience** | kept |
 
-Measured in `internal/admit`: a job for half of a full site starts after 29 s under an endless stream of one-minute jobs, and after 281 s
+Measured in `internal/cluster/admit`: a job for half of a full site starts after 29 s under an endless stream of one-minute jobs, and after 281 s
 at a lower priority. Among ten-minute jobs on eight nodes, one for three quarters of the site starts after 29 minutes. Behind a job that
 never fits, the free half of a site stays over 60% used for an hour. The patience runs only while some job is really being kept out, so
 a small job that arrives after an hour of quiet waits one second and not twenty minutes.
@@ -74,3 +74,110 @@ A job that can never fit beside endless ones now stops every job with no limit b
 - I expected keeping all the room to cost 1 to 2 points, as whole nodes come free every few minutes. It costs 3 to 6: the idle holes are on the nodes that do not.
 - One search, which ends jobs in the pool and asks the real placement, serves both backfill and preemption. With two urgent jobs, the second one's room went back to its victims, who were preempted
   34 times in a minute. Nothing is backfilled now from behind a job that has preempted.
+
+## One job stops the queue
+
+The strict rule had the fault that the first table gives for strict order. Four endless jobs held half of 8 nodes, a job for 5 nodes waited, and none of 400 half-minute jobs behind it ran in an hour.
+The judge missed it, since it asked only whether *every* waiting job would fit. Two tests had been eased to let the rule in: one was deleted, and 95% had become 93%. Both are back.
+
+At first that site looks just like one whose jobs are about to end, and a borrower of half a minute just like one of four hours. Only time tells them apart, so any rule trades idle room against passing.
+
+| option | outcome |
+|---|---|
+| preempt the borrowers | Not built: their users did not allow it. |
+| predict each job's length from its user's last ones | Not built. Short trials and then the real run is the commonest pattern there is, and a first loan is still a guess. |
+| never lend more than would leave the job room once its blockers end | Not built: a job for the whole site would still stop the queue. |
+| **stall**: after 10 minutes in which no blocker ends, lend a part that grows to all over 10 more | kept |
+| **slack**: lend what the job would not need whichever blocker ends first | kept. It is what lets the restored test's small job start within 2 s |
+| **brisk**: lend in the first seconds of a wait, if the site turns over fast | kept. It alone mends the tiny site |
+
+Each row is the eight weeks of the trace again, with no time limits, and each rule by itself. All is simulated.
+
+| rule | even: in use | passed in a week; worst delay | split: passed; worst delay |
+|---|---|---|---|
+| strict | 93.6 to 96.8% | 0 | 0 |
+| slack | the same | 0 | 0 |
+| brisk, for 5 s | 93.2 to 96.8% | 0 to 3; 0.8 h | 0 |
+| stall, with a fixed first patience | 94.1 to 97.5% | 3 to 16; 2.7 h | 3 to 20; 1.1 h |
+| all three | 93.9 to 97.3% | 4 to 13; 4.4 h | 3 to 20; 1.1 h |
+| **all three, with more patience where under a quarter of the site is idle** | 93.8 to 96.8% | 0 to 5; 5.6 h | 0 to 1; 3 minutes |
+
+So "no job is passed" is given up: 21 jobs in eight weeks are, where the first design passed 133 to 351 a week. On a busy site a lull of ten minutes is common and idles little, which is why patience
+had to follow the idle share. On the 12 nodes, brisk for 3, 5 and 10 s gives 95.6, 95.9 and 97.0%, from 93.9%. Applied on large sites too, it took 500 nodes of odd sizes from 98.55% to 98.48%, so it needs 2% of the site idle.
+With split jobs, the first seed of four churning scenarios has the same goodput as before, to four digits.
+
+A wait belongs to the job and not to the front, or an urgent job every few minutes would restart the clock for ever. Borrowers' ends are no progress until the job would fit but for them. Then they become its blockers, and
+its patience grows by half of its whole wait, so it comes to outlast any jobs that end.
+
+## Claims
+
+"Nothing is backfilled from behind a job that has preempted" stopped the whole site for a grace period of 30 minutes, and preemption stopped at the first job that could not make room, whatever its model.
+Each job that preempts now has a claim on the pieces that it will take, and only those are kept. A job that cannot make room closes only the nodes that it could use.
+
+A random mix of models, priorities, limits and grace periods then showed one more fault. A short job that was backfilled into claimed room counted as in the way, and was preempted seven times in 14 s.
+Over 150 seeds of that mix, two jobs that had preempted missed their grace period, each because a job ahead of it took the room or the watts.
+
+## Waiting for a job of the same size
+
+Of 1,000 generated sites, 30 scored over 0.005 under a static cap, and 22 of those only because room was kept. The static cap's scheduler never keeps any. On such a site a job of the largest size usually starts in the end
+because another of that size ends, and the small holes that were gathered for it meanwhile served nothing.
+
+So for its first five minutes in the queue, a job keeps no room against its own priority if some running job is as large as itself, and small jobs end too slowly to free what it lacks within 20 s.
+On the 129 sites where a large job waited, those over 0.005 under a static cap went from 18 to 3. I took those three for bad luck, but they were a fault: a gang's nodes come free one by one,
+and small jobs took the first of them while the gang still counted as running. With that mended there are none. Keeping the room whenever the lack would be freed within a minute had the same mean, and twice as many sites under.
+
+Those runs last five minutes, so part of that gain is only a cost put off. To see how much, I ran the queue alone, with the first form of the rule, for an hour on 30 such sites, with jobs of 3 to 25 minutes. Each cell is before and after.
+
+| load | in use: first five minutes | the other 55 | mean wait of the largest jobs | of the others |
+|---|---|---|---|---|
+| 0.85 | 82.52%, 82.56% | 87.04%, 87.08% | 60 s, 99 s | 35 s, 22 s |
+| 0.95 | 91.25%, 91.74% | 95.34%, 95.50% | 143 s, 207 s | 117 s, 82 s |
+| 1.10 | 95.48%, 96.04% | 97.77%, 98.06% | 394 s, 422 s | 329 s, 301 s |
+
+About half of the gain lasts, and the largest jobs pay for it with a minute. The 99th percentile of their wait moves by under 30 s. On a site with a long backlog little changes, since the five minutes count from submission:
+in four weeks of the trace, 12 jobs are passed where 15 were.
+
+## What even placement costs
+
+A scenario's jobs may be split over nodes in any way, as the comparison policies place them. A user's job has the same number of accelerators on each node unless it asks otherwise, and `"even": true` gives a scenario's group that.
+Even gangs leave gaps: a job of 16 on a node of 20 leaves four accelerators that only small jobs can use. These goodputs are of commit 307cc14, and every promise held. The first three have nodes of 20.
+
+| | `halvard` | `churn` | `shift-change` | `production-mix` | `skewed-users` |
+|---|---|---|---|---|---|
+| split | 0.978 | 0.969 | 0.898 | 0.973 | 0.923 |
+| even | 0.846 | 0.867 | 0.740 | 0.951 | 0.886 |
+
+## The queue's figures
+
+These were measured at or before bf03b58, and not since.
+
+From one shared 32-core AMD EPYC machine. "The target" is 50,000 nodes with 30,000 running and 100,000 queued jobs of 1,000 users.
+
+| what | figure | command |
+|---|---|---|
+| one job's submission, placement and end on 50,000 nodes, with 1,000, 16,000 and 100,000 queued | 54 to 77, 70 to 89 and 66 to 105 µs, with the machine busy | `go test -run - -bench Turnover -benchtime 50000x ./internal/cluster/admit` |
+| freezing the state at the target, which is all that a snapshot or a read costs the controller's loop | 1.1 µs | `go test -run - -bench . ./internal/cluster/state` |
+| encoding that snapshot, and decoding it | 0.21 s, 0.56 s | the same |
+| a page of 1,000 jobs | 0.16 ms | the same |
+| the reasons of 1,000 jobs | 0.53 ms | `go test -run - -bench . ./internal/cluster/controller` |
+| a submission at the target, the CPU of three controllers together, without network or disk | 32 µs | the same |
+| taking the lead at the target | 59 ms | the same |
+| a controller's live heap at the target, without its lease plane | 177 MB | the same |
+| accelerators in use under a standing backlog of mixed sizes, on 400 to 500 nodes (simulated) | 98.6 to 99.1%, on 1.39 to 1.43 times the fewest nodes | `go test -v -run Churn ./internal/cluster/admit` |
+| the wait of a job for half of a full site, under an endless stream of one-minute jobs (simulated) | 29 s, or 281 s at a lower priority | `go test -v -run EndlessStream ./internal/cluster/admit` |
+| accelerators in use on 12 nodes, with jobs of up to a sixth of the site (simulated) | 95.9%, or 96.7% with time limits | `go test -v -run Churn ./internal/cluster/admit` |
+| the wait of an urgent job for 16 accelerators on a full site, whose victims use all of a grace period of 20 s | 20.4 s | `splay up` |
+| jobs that finish, with three retries each, when one node in four of 100 fails every job (simulated) | 2,000 of 2,000 | `go test -v -run OneNodeInFour ./internal/cluster/admit` |
+
+### A replayed week
+
+This is simulated: the second week of the Microsoft ITP trace (ElasticFlow, ASPLOS 2023, MIT licence), 8,573 jobs with their real run times, on 93 nodes of 8, which it overloads by a quarter.
+A job counts as passed if it would have fitted, but for jobs that started while it was next. The command is `go run ./tools/replay FLAGS cluster*.csv`.
+
+| jobs | flags | in use during the backlog; over eight weeks | passed | mean wait in hours for 1, 2–4, 5–8, 9–32 and 33–64 accelerators |
+|---|---|---|---|---|
+| even, with no time limits | | 94.4%; 93.8 to 96.8% | 4 | 21.5, 21.4, 16.5, 19.4, 23.3 |
+| even, with true limits | `-limits 1` | 98.5%; 96.0 to 98.5% | 0 | 4.5, 6.0, 13.9, 18.0, 21.7 |
+| even, with limits twice too long | `-limits 2` | 96.3%; 95.3 to 97.4% | 48 | 2.5, 3.6, 13.7, 20.2, 25.7 |
+| split, with no limits | `-split` | 99.4%; 99.4 to 99.7% | 0 | 16.0, 15.9, 12.0, 13.2, 16.2 |
+| first come, first served, on any accelerators | `-fcfs` | 99.4%; 99.4 to 99.7% | 0 | 16.0, 15.9, 12.0, 13.2, 16.2 |

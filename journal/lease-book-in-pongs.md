@@ -41,6 +41,6 @@ failover uses, at the cost of one round trip without new watts. Two small things
 
 ## What the search cannot be trusted with
 
-Of the 31 bugs planted in `internal/lease`, the random search alone caught 21 in 1,000 seeds, and one more once it also checked that a lease
+Of the 31 bugs planted in `internal/power/lease`, the random search alone caught 21 in 1,000 seeds, and one more once it also checked that a lease
 ends within 500 ms of the last ask. It missed, among others, a vouch dated from receipt, a wait that runs from the commit, and a restart
 without catching up. So 20,000 clean seeds say little about those rules. The scripted schedules catch all 31.

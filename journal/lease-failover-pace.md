@@ -30,7 +30,7 @@ second. The rest came from what a new allocator did not know:
 
 | cause | effect | mended by |
 |---|---|---|
-| its line followed a trend that began with one node | up to 18% off a feeder, for minutes | the line keeps what the nodes bring (`internal/level`) |
+| its line followed a trend that began with one node | up to 18% off a feeder, for minutes | the line keeps what the nodes bring (`internal/power/level`) |
 | its demand began from one instant, and shares chased it at a deadband of 2% | 76 recounts for 3 faults | a plain mean at first, and a deadband of 3%: 13 recounts |
 | at start-up a feeder with no nodes yet counted as wanting nothing | half of its share gone for 3 s | demand counts only 4 s after the nodes come or go |
 

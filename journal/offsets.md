@@ -72,3 +72,39 @@ Only a cohort that ripples by over 2 U now begins at once.
 |---|---|
 | Leave a cohort of unlike periods alone unless the measured draw ripples. | It removed the cost, but held up the plan for 12 s twins (5.4 U). Applied only at the moment of planning it gained nothing, and twins on sensors with a 1 s mean, which hides the ripple, reached 3.5 to 3.9 U. |
 | Let no job wait longer than the longest wait in turn. | Twins on such sensors went from 1.3 U to 3.3 in one run. |
+
+## The rules and figures at bf03b58
+
+| finding | action |
+|---|---|
+| The cohorts together vary 1.7 times as much as by chance. | The worst are scattered. |
+| A cohort's feeders swing against each other. | It is scattered. Watts are pooled by feeder, so each feeder with 32 or more of its jobs is made flat by itself. |
+| One cohort ripples by more than U, through drift, new jobs or chance. | It is evened out, for at most 0.25% of its time in the long run. |
+| Jobs that pause rarely, as for checkpoints, have paused together and made a dip of over 2 U. | After that first pause they are put in the fewest shifts that keep it under 1.6 U. Each shift waits a pause longer than the last, and few wait at once. |
+| They have paused once, and came out of it much closer together than they went in. | Nothing but scattering their cycles. That was a stall, and is not expected again. |
+| They have paused together, but ballast kept the swing within its budget. | They get only as many shifts as cost no more energy than the ballast has burnt so far: two after the first pause, and more after later ones. |
+| The last 10 s of draw have a line of over 1.2 U, with a period under 2.5 s, that the known rhythms do not explain. | The jobs with no known rhythm get delays spread evenly over two of those periods. This breaks a lock whose exchanges are too brief for the sensors. It is done at most four times in a row, and after that for 2% of the time. |
+| The plan would not halve the ripple's variance. | Nothing. |
+| Reports are over 15 s, or 30 periods, old. | Nothing: the loop shows as backed off. |
+
+If the operator sets a swing budget, a third of it takes the place of U for pauses, and for ripples too if it is less than U.
+
+A finding must stand for a period before it is acted on, since a lock shows in each job's report only at its next edge. If nearly every report shows it, 5 s is enough. A job has a credit of three cycles of delay,
+which refills at 2% of the time. That is the most that a planner which is misled, or not obeyed, can cost it.
+
+All on simulated accelerators. The results have the scenarios' goodput and swing.
+
+| what | figure | how |
+|---|---|---|
+| a lock of 96 twins of 3 s on real processes, telemetry lagging 1.5 s | from 188 kW to 7 kW (0.24 U) in 15 s | `splay bench` of 24 nodes, with a `lock` event |
+| what breaking a lock costs each job | half the gap between clusters, once | `go test ./internal/power/scatter` checks it within 15% and 0.1 s |
+| a round of planning at 30,000 jobs | 12 ms | `go test ./internal/power/scatter -bench Plan`, AMD EPYC |
+
+## Sources
+
+1. E. Choukse et al., [Power Stabilization for AI Training Datacenters](https://arxiv.org/abs/2508.14318), 2025.
+2. M. K. S. Yeung and S. H. Strogatz, [Time Delay in the Kuramoto Model of Coupled Oscillators](https://arxiv.org/abs/chao-dyn/9807030).
+3. [Cluster Synchrony in Systems of Coupled Phase Oscillators with Higher-Order Coupling](https://arxiv.org/abs/1107.1511), arXiv:1107.1511.
+4. P. S. Skardal, [Stability Diagram, Hysteresis, and Critical Time Delay and Frequency for the Kuramoto Model with Heterogeneous Interaction Delays](https://arxiv.org/abs/1707.02249).
+
+Each is cited for what its abstract states.

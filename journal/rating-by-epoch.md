@@ -1,7 +1,7 @@
 # How a surge rating reaches the nodes
 
 A node under a rating sets limits above its grant, and has a bucket of joules. So a rating is power, like a share, and a lower one is not in force until no node can be using the old one. This was decided by reasoning;
-the search in `internal/allocator` checks it after every event, and two planted bugs show that it can fail.
+the search in `internal/power/allocator` checks it after every event, and two planted bugs show that it can fail.
 
 | option | why not, or why |
 |---|---|

@@ -3,8 +3,8 @@
 **Problem.** Raft assumes that a voter remembers its votes and the entries that it acknowledged. A wiped disk, a restored image and a lying write cache all break that,
 and the node cannot tell. The library then loses commands or panics.
 
-Every option ran under the storms of `internal/consensus/faults_test.go`: 3 or 5 nodes and a spare, crashes, wipes and rollbacks of a minority, partitions, pauses, bad disks,
-messages up to 2 s late, and changes of membership. The unsafe ones are kept as planted bugs in `internal/consensus/testdata/planted`.
+Every option ran under the storms of `internal/cluster/consensus/faults_test.go`: 3 or 5 nodes and a spare, crashes, wipes and rollbacks of a minority, partitions, pauses, bad disks,
+messages up to 2 s late, and changes of membership. The unsafe ones are kept as planted bugs in `internal/cluster/consensus/testdata/planted`.
 
 | option | result |
 |---|---|

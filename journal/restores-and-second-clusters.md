@@ -44,4 +44,4 @@ Two things were missed at first. One node that was broken into could have stoppe
 And an agent that restarted took the API's list of controllers and forgot its version, which is the very evidence needed.
 
 The fault search now tells a random controller of the newest membership at every step. In 6,000 seeds no true cluster was stopped
-(`go test ./internal/consensus -run TestFaults -seeds 6000`).
+(`go test ./internal/cluster/consensus -run TestFaults -seeds 6000`).

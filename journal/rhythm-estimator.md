@@ -53,3 +53,25 @@ Sampling every member's model in a run, and counting those that differ from thei
 
 A job with 70% jitter was first called known 45% of the time. A model that has just restarted has a wide tolerance, and exchanges that fitted it outvoted compute phases that did not. Now a miss costs three fits,
 and exchanges count only while compute phases fit. Pure noise was called known 82% of the time in `splay analyze`, because a phase of one reading fits anything; such phases now prove nothing.
+
+## Its accuracy at bf03b58
+
+"Rough" cards refresh every 100 ms, have sensors that are off by up to 3% and a flag that misses 20%, and need up to 5% more or less than each other. Their job has micro-batches and 3% jitter.
+The others are exact but for 1% noise, and their job has 1% jitter. The error is the root mean square, bias included, in the last forecast on which the agent could still act
+(`go test ./internal/power/rhythm -run EdgesAre -v`). It leaves out any error in `sensor_lag_ms`, which shifts edges and writes alike.
+
+| job | start | end |
+|---|---|---|
+| 4 s, duty 0.7 (jitter alone gives 12 and 29 ms) | 15 ms | 26 ms |
+| 0.5 s | 5 ms | 5 ms |
+| 3 s, jitter 0.5%; a 1 s mean, 300 ms late, with 3% noise | 7 ms | 13 ms |
+| rough, 4 s (jitter alone gives 36 and 87 ms) | 46 ms | 100 ms |
+| the same on four nodes | 39 ms | 90 ms |
+| rough, 0.5 s | 23 ms | 22 ms |
+| rough, 40 s | 266 ms | 491 ms |
+
+Over 60 kinds of rough job, of 0.5 to 30 s and one to sixteen cards, the rhythm is known for 99% of the time after the first few cycles (`-run ManyKinds`).
+Where micro-batches dip as low as the exchange, the rhythm that is learned may be theirs, with the exchange as its long pause.
+
+After two minutes on rough cards, a job of 6 s that picks its limit by its learned curve loses 0.1 to 0.8% beside one that knows the true curve (`-run LimitChosen`).
+Evening out gains 1.8 to 2.3% of work at the same mean limit, for gangs of 16 nodes to one whose speed is in proportion to their limit (`go test ./internal/power/sense -run Weights -v`).

@@ -41,3 +41,11 @@ any step over 90 s that no controller saw pass, which lets a job run longer afte
 
 The first version measured the step from the leader's last turn. A leader woken from a long freeze would then have proposed a skip, and a deposed leader's
 proposals are forwarded to its successor. The step is now measured against the monotonic clock wherever a controller has lived through it.
+
+## Limits under an agent that is not root
+
+The agent enabled `cpu` in its own group. The kernel allows that in a group with processes, by making it the root of a threaded subtree, after which no process can enter a plain group below.
+On Linux 6.1 in a virtual machine, one attempt to enable it left the group `domain threaded`, and the next task, which had no limit, could not start.
+
+Moving only the agent as it starts would leave an earlier agent's supervisors, or the shell that ran `splay up`, in the group. So every process is moved to a leaf, and only when a job first needs a limit.
+The same machine then ran jobs with `--cpus`, with `--mem` and with neither, as root and as another account.

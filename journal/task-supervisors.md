@@ -34,3 +34,24 @@ process which cleared its environment; a cgroup would not. [The later fix](task-
   Saving the latest version beside the node's credential instead would have left a gap between starting a task and that write.
 - Run on a stand-in NVML library whose readings had no noise, an agent took 85% of a core. It judged the sensor frozen and kept the
   reading from the estimator, which went on wanting one at once. The simulator had not shown it.
+
+## A disk that goes back
+
+The task's directory was the only record that an attempt had begun. A node that came back with an older disk began attempt 1 a second time. Only the last option was built.
+
+| | why not |
+|---|---|
+| a new agent reports as lost every task that was assigned before it started and has no directory | It needs nothing new in the log. But it stops the gangs placed in the 2 s before a node is known to be silent, at every restart of an agent. |
+| the leader remembers which tasks it has heard running | A new leader knows nothing, and a power cut takes the leader too. |
+| **the node claims each task through the log, with a random number, before it starts it** | kept |
+
+The claim is one more entry for each task. On three controllers and four nodes on one machine, 400 one-card jobs took 4.1 to 4.6 s without it and 4.0 to 4.3 s with it, in three alternate runs each. A very large gang was not measured.
+An agent that stops between its claim and the start loses that attempt.
+
+Reporting the task lost was not enough. If only the directory goes, as when a backup of it is put back under a running job, the processes run on beside the next attempt.
+So a task's mark is no longer random: it is a hash of the node's key, the job and the attempt, and an agent can find the task's cgroup with no record of it.
+
+## The time limit with no agent
+
+Only the leader kept the limit, and its order needs an agent to reach the task. The supervisor now keeps it too. It counts from the command's own start, and not to a time that the controllers give,
+because a new leader's clock may be wrong by hours until it has noticed the step. It acts a second late, so that ordinarily the leader stops the whole gang first; otherwise a peer's failure could be reported first and use a retry.

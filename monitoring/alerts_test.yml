@@ -126,6 +126,17 @@ tests:
         eval_time: 4m
         exp_samples:
           - {labels: '{alertname="SplayAcceleratorsOutOfService"}', value: 1}
+  - name: another scheduler starts jobs on a node in mode schedule
+    interval: 15s
+    input_series:
+      - {series: 'splay_controller_leader', values: '1x20'}
+      - {series: 'splay_controller_ready', values: '1x20'}
+      - {series: 'splay_gpus_foreign', values: '0 8x19'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="SplayForeignWork"}', value: 1}
   - name: an allocator fails, and another is overloaded for good
     interval: 15s
     input_series:
@@ -196,3 +207,30 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 80m
         exp_samples: [{labels: '{alertname="SplayBallastBurning"}', value: 1}]
+  - name: a curtailment that is met and a meter that starts, and then neither
+    interval: 1m
+    input_series:
+      - {series: 'splay_controller_leader', values: '1x20'}
+      - {series: 'splay_controller_ready', values: '1x20'}
+      - {series: 'splay_curtailment_behind_watts', values: '0x9 5x10'}
+      - {series: 'splay_unshed_watts', values: '0x9 5x10'}
+      - {series: 'splay_controller_clock_skew_seconds', values: '0.1x9 -60x10'}
+      - {series: 'splay_meter_state{state="learning"}', values: '1x3 0x16'}
+      - {series: 'splay_meter_state{state="trusted"}', values: '0x3 1x5 0x10'}
+      - {series: 'splay_meter_state{state="frozen"}', values: '0x9 1x10'}
+      - {series: 'splay_meter_difference_watts{instance="over"}', values: '8x9 10x10'}
+      - {series: 'splay_meter_most_watts{instance="over"}', values: '9x20'}
+      - {series: 'splay_meter_difference_watts{instance="under"}', values: '-1x9 -3x10'}
+      - {series: 'splay_draw_watts{instance="under"}', values: '100x20'}
+    promql_expr_test:
+      - expr: max_over_time(ALERTS[9m])
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="SplayCurtailmentBehind"}', value: 1}
+          - {labels: '{alertname="SplayCannotShed"}', value: 1}
+          - {labels: '{alertname="SplayClockSkew"}', value: 1}
+          - {labels: '{alertname="SplayMeterNotTrusted"}', value: 1}
+          - {labels: '{alertname="SplayMeterDiffers"}', value: 2}

@@ -1,3 +1,5 @@
+//go:build linux
+
 package cli
 
 import (
@@ -12,12 +14,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/auth"
-	"splay/internal/bench"
-	"splay/internal/daemon/agentd"
-	"splay/internal/daemon/controllerd"
-	"splay/internal/lease"
-	"splay/internal/testbed"
+	"splay/internal/base/auth"
+	"splay/internal/lab/bench"
+	"splay/internal/lab/harness"
+	"splay/internal/lab/testbed"
+	"splay/internal/power/lease"
 )
 
 // maxPort leaves room above it for every controller and allocator.
@@ -176,8 +177,8 @@ again, and they rejoin from their disks.`,
 		&cobra.Command{Use: "machine CREDENTIALS", Hidden: true, Args: cobra.ExactArgs(1), RunE: func(cmd *cobra.Command, args []string) error {
 			return testbed.ServeMachine(cmd.Context(), args[0])
 		}},
-		&cobra.Command{Use: string(testbed.Controller), Aliases: []string{string(testbed.Allocator)}, Hidden: true, RunE: func(cmd *cobra.Command, _ []string) error { return controllerd.RunRig(cmd.Context()) }},
-		&cobra.Command{Use: string(testbed.Agent), Hidden: true, RunE: func(cmd *cobra.Command, _ []string) error { return agentd.RunRig(cmd.Context()) }},
+		&cobra.Command{Use: string(testbed.Controller), Aliases: []string{string(testbed.Allocator)}, Hidden: true, RunE: func(cmd *cobra.Command, _ []string) error { return harness.RunController(cmd.Context()) }},
+		&cobra.Command{Use: string(testbed.Agent), Hidden: true, RunE: func(cmd *cobra.Command, _ []string) error { return harness.RunAgents(cmd.Context()) }},
 	)
 	return cmd
 }

@@ -1,3 +1,5 @@
+//go:build linux
+
 package cli
 
 import (
@@ -8,17 +10,18 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/calibrate"
+	"splay/internal/base/wait"
 	"splay/internal/daemon/agentd"
+	"splay/internal/daemon/calibrate"
 	"splay/internal/daemon/guardd"
-	"splay/internal/guard"
-	"splay/internal/nvml"
-	"splay/internal/wait"
+	"splay/internal/daemon/nvml"
+	"splay/internal/power/guard"
 )
 
 func calibrateCommand() *cobra.Command {
@@ -31,7 +34,7 @@ section of its agent's configuration.
 Run it as root on an idle node whose agent is stopped. COMMAND must keep every
 accelerator steadily busy until it is ended. For about a minute the node draws up
 to its peak, outside any lease, so the feed must have room for that. The limits are
-put back afterwards.
+put back however it ends.
 
 It also tries each way of ballast, and records in the data directory the one that
 works. An agent uses ballast only on the accelerators that this record names.`,
@@ -60,8 +63,15 @@ works. An agent uses ballast only on the accelerators that this record names.`,
 			return fmt.Errorf("stop the node's agent first: %w", err)
 		}
 		defer func() { _ = lock.Close() }()
+		backstop, err := startBackstop(*dir, bench)
+		if err != nil {
+			return err
+		}
+		defer backstop.Dismiss()
 
-		ctx, fail := context.WithCancelCause(cmd.Context())
+		ctx, stop := untilDetached(cmd.Context())
+		defer stop()
+		ctx, fail := context.WithCancelCause(ctx)
 		defer fail(nil)
 		begun := time.Now()
 		bench.Cycles, bench.Load = *cycles, (&load{command: args, output: cmd.ErrOrStderr(), ended: fail}).set
@@ -81,6 +91,25 @@ works. An agent uses ballast only on the accelerators that this record names.`,
 	return cmd
 }
 
+// untilDetached returns a context that also ends when the terminal goes, unless this runs under nohup,
+// when the output can no longer be written, and on Ctrl-Z. Each would leave the cards at their peak.
+func untilDetached(ctx context.Context) (context.Context, context.CancelFunc) {
+	signals := []os.Signal{syscall.SIGPIPE, syscall.SIGTSTP, syscall.SIGQUIT}
+	if !signal.Ignored(syscall.SIGHUP) {
+		signals = append(signals, syscall.SIGHUP)
+	}
+	return signal.NotifyContext(ctx, signals...)
+}
+
+// startBackstop has the limits put back even if this process is killed.
+func startBackstop(dir string, bench *calibrate.Bench) (*guardd.Backstop, error) {
+	limits, err := bench.Present()
+	if err != nil {
+		return nil, err
+	}
+	return guardd.StartBackstop(dir, limits, nvml.PowerFloor)
+}
+
 // openBench opens the node's accelerators, all of which must answer.
 func openBench() (*calibrate.Bench, *nvml.Survey, error) {
 	node, err := nvml.Open()
@@ -98,7 +127,7 @@ func openBench() (*calibrate.Bench, *nvml.Survey, error) {
 			return nil, nil, err
 		}
 		burner.UseBallast(way)
-		bench.Ballast = append(bench.Ballast, calibrate.Way{Name: string(way), Limits: burner})
+		bench.Ballast = append(bench.Ballast, calibrate.Way{Name: string(way), Limits: burner, Steered: way == nvml.Filler})
 	}
 	return bench, found, errors.Join(found.Errors...)
 }

@@ -1,18 +1,21 @@
+//go:build linux
+
 package cli
 
 import (
 	"errors"
 	"fmt"
+	"io"
 	"runtime"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/compare"
-	"splay/internal/policy"
-	"splay/internal/scenario"
-	"splay/internal/sim"
+	"splay/internal/lab/compare"
+	"splay/internal/lab/policy"
+	"splay/internal/lab/scenario"
+	"splay/internal/lab/sim"
 )
 
 const (
@@ -33,8 +36,11 @@ func (f *batchFlags) add(cmd *cobra.Command, policies []string, seeds int) {
 	cmd.Flags().IntVar(&f.batch.Parallel, "workers", runtime.GOMAXPROCS(0), "runs at a time")
 }
 
+// findings are what a batch has to say.
+type findings interface{ Print(w io.Writer) error }
+
 // run checks the flags, loads the scenario, and prints what do reports.
-func (f *batchFlags) run(cmd *cobra.Command, path string, do func(*scenario.Scenario) (*compare.Report, error)) error {
+func (f *batchFlags) run(cmd *cobra.Command, path string, do func(*scenario.Scenario) (findings, error)) error {
 	b := &f.batch
 	for i, name := range b.Policies {
 		if err := checkPolicy("--policies", name); err != nil {
@@ -61,7 +67,7 @@ func (f *batchFlags) run(cmd *cobra.Command, path string, do func(*scenario.Scen
 	b.Dir, b.Progress = f.out, func(done float64) { line.show("%.0f%% simulated", 100*done) }
 	report, err := do(s)
 	line.clear()
-	if errors.Is(err, sim.ErrRefused) {
+	if errors.Is(err, sim.ErrRefused) || errors.Is(err, compare.ErrNotSteady) {
 		return badInput(err)
 	} else if err != nil {
 		return err
@@ -74,7 +80,7 @@ func (f *batchFlags) run(cmd *cobra.Command, path string, do func(*scenario.Scen
 		seeds = fmt.Sprintf("the worst of seeds %d to %d", s.Seed, s.Seed+int64(b.Seeds)-1)
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "simulated; %s; plots and records in %s\n", seeds, f.out)
-	if slices.ContainsFunc(report.Results, func(r compare.Result) bool { return r.Policy == "splay" && len(r.Broken) > 0 }) {
+	if table, ok := report.(*compare.Report); ok && slices.ContainsFunc(table.Results, func(r compare.Result) bool { return r.Policy == "splay" && len(r.Broken) > 0 }) {
 		return errors.New("splay broke a promise")
 	}
 	return nil
@@ -82,18 +88,29 @@ func (f *batchFlags) run(cmd *cobra.Command, path string, do func(*scenario.Scen
 
 func compareCommand() *cobra.Command {
 	var f batchFlags
+	var gain bool
 	cmd := &cobra.Command{
 		Use:   "compare SCENARIO --out DIR",
 		Short: "Simulate a scenario under every policy, side by side",
 		Long: `Simulate a scenario under splay and under the usual ways of capping, print the
-results beside the physical bound, and plot the draw, the coherence, and goodput
-against swing. Exits 1 only if splay itself broke a promise.`,
-		Example: "  splay compare scenarios/small.json --out compared",
+results beside the roofline, and plot the draw, the coherence, and goodput
+against swing. Exits 1 only if splay itself broke a promise.
+
+With --gain, find how many more accelerators splay fits behind the same feed,
+with the jobs as fast as under a static cap.`,
+		Example: "  splay compare scenarios/small.json --out compared\n  splay compare site.json --gain --out gain",
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return f.run(cmd, args[0], func(s *scenario.Scenario) (*compare.Report, error) { return f.batch.Compare(cmd.Context(), s) })
+			return f.run(cmd, args[0], func(s *scenario.Scenario) (findings, error) {
+				if gain {
+					return f.batch.Gain(cmd.Context(), s)
+				}
+				return f.batch.Compare(cmd.Context(), s)
+			})
 		},
 	}
 	f.add(cmd, policy.Names, 3)
+	cmd.Flags().BoolVar(&gain, "gain", false, "find how many more accelerators fit, by simulating larger sites")
+	cmd.MarkFlagsMutuallyExclusive("gain", "policies")
 	return cmd
 }
 
@@ -124,7 +141,7 @@ goodput against it. Exits 1 only if splay itself broke a promise.`,
 			if longest := scenario.MaxLagMS / 1000.0; len(values) > mostLags || !(values[0] >= 0 && values[len(values)-1] <= longest) {
 				return badInput(fmt.Errorf("--values: want at most %d lags, each from 0 to %g seconds", mostLags, longest))
 			}
-			return f.run(cmd, args[0], func(s *scenario.Scenario) (*compare.Report, error) {
+			return f.run(cmd, args[0], func(s *scenario.Scenario) (findings, error) {
 				return f.batch.Sweep(cmd.Context(), s, lag, values)
 			})
 		},

@@ -1,3 +1,5 @@
+//go:build linux
+
 package cli
 
 import (
@@ -9,13 +11,15 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"splay/internal/bounded"
+	"splay/internal/base/bounded"
+	"splay/internal/base/site"
+	"splay/internal/base/yamlfile"
+	"splay/internal/cluster/state"
 	"splay/internal/daemon/agentd"
 	"splay/internal/daemon/controllerd"
 	"splay/internal/daemon/guardd"
-	"splay/internal/runner"
-	"splay/internal/site"
-	"splay/internal/yamlfile"
+	"splay/internal/daemon/runner"
+	"splay/internal/lab/harness"
 )
 
 // configFile is a daemon's --config, and the flags that override its fields.
@@ -80,7 +84,7 @@ A controller with an empty data directory waits for the others. A new cluster ne
 	dataDir := flags.String("data-dir", "", "data `directory`, in place of the file's")
 	listen := flags.String("listen", "", "`address` to listen on, in place of the file's")
 	load := func() (*controllerd.Config, error) {
-		var c controllerd.Config
+		c := controllerd.Config{Dir: filepath.Dir(file.path)}
 		return &c, file.load(&c, func() {
 			overrideWith(file, "id", &c.ID, site.ControllerID(*id))
 			overrideWith(file, "data-dir", &c.DataDir, *dataDir)
@@ -134,30 +138,52 @@ and the guard, a second process that floors the limits if the agent dies or free
 On SIGTERM the node goes to its floor, and its jobs run on for the next agent.`,
 		Args: cobra.NoArgs,
 	}
-	flags := cmd.Flags()
+	flags := cmd.PersistentFlags()
 	file := newConfigFile(flags, "/etc/splay/agent.yaml")
 	name := flags.String("name", "", "the node's `name`, in place of the file's")
 	feeder := flags.Uint16("feeder", 0, "the node's feeder `number`, in place of the file's")
 	dataDir := flags.String("data-dir", "", "data `directory`, in place of the file's")
 	listen := flags.String("listen", "", "`address` of the log server, in place of the file's")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	load := func() (*agentd.Config, error) {
 		var c agentd.Config
-		if err := file.load(&c, func() {
+		return &c, file.load(&c, func() {
 			overrideWith(file, "name", &c.Name, *name)
 			overrideWith(file, "feeder", &c.Feeder, site.FeederID(*feeder))
 			overrideWith(file, "data-dir", &c.DataDir, *dataDir)
 			overrideWith(file, "listen", &c.Listen, *listen)
-		}, &c.DataDir, &c.CAFile, &c.TokenFile, &c.GrantLog, &c.Hook, &c.Notes); err != nil {
+		}, &c.DataDir, &c.CAFile, &c.TokenFile, &c.GrantLog, &c.DrawLog, &c.Hook, &c.Notes)
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		config, err := load()
+		if err != nil {
 			return err
 		}
-		return daemonError(agentd.Run(cmd.Context(), &c))
+		return daemonError(agentd.Run(cmd.Context(), config, harness.Simulate))
 	}
+	cmd.AddCommand(&cobra.Command{
+		Use:   "renew",
+		Short: "Get a new credential for a node that missed a rotation of the cluster's key",
+		Long: `Get a new credential for a node that missed a rotation of the cluster's key. Stop its agent first,
+and put the new CA and a new enrol token in ca_file and token_file. The node keeps its id and its jobs.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := load()
+			if err == nil {
+				err = daemonError(agentd.Renew(cmd.Context(), config))
+			}
+			if err == nil {
+				fmt.Fprintln(cmd.OutOrStdout(), "The node has a new credential. Start its agent.")
+			}
+			return err
+		},
+	})
 	return cmd
 }
 
-// daemonError marks as bad input what a daemon finds wrong with its configuration as it starts.
+// daemonError marks as bad input what a daemon finds wrong with its configuration or its release.
 func daemonError(err error) error {
-	if errors.Is(err, agentd.ErrConfig) || errors.Is(err, runner.ErrAccount) ||
+	_, tooNew := errors.AsType[*state.TooNewError](err)
+	if tooNew || errors.Is(err, agentd.ErrConfig) || errors.Is(err, runner.ErrAccount) ||
 		errors.Is(err, controllerd.ErrFounded) || errors.Is(err, controllerd.ErrCredentials) {
 		return badInput(err)
 	}
@@ -170,6 +196,6 @@ func guardCommand() *cobra.Command {
 		Short:  "Write a node's limits on behalf of its agent",
 		Hidden: true,
 		Args:   cobra.NoArgs,
-		RunE:   func(cmd *cobra.Command, _ []string) error { return guardd.Main(cmd.Context()) },
+		RunE:   func(cmd *cobra.Command, _ []string) error { return guardd.Main(cmd.Context(), harness.OpenLimits) },
 	}
 }

@@ -1,7 +1,8 @@
+//go:build linux
+
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -10,12 +11,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/bounded"
+	"splay/internal/base/bounded"
+	"splay/internal/base/site"
+	"splay/internal/base/yamlfile"
+	"splay/internal/cli/remote"
 	"splay/internal/daemon/agentd"
 	"splay/internal/daemon/guardd"
-	"splay/internal/nvml"
-	"splay/internal/site"
-	"splay/internal/yamlfile"
+	"splay/internal/daemon/nvml"
 )
 
 func floorCommand() *cobra.Command {
@@ -30,15 +32,23 @@ It also turns on persistence mode, without which the driver forgets the limits,
 and clears any ballast that a killed guard has left.
 A card that fails or hangs is named, and holds up no other.
 
-It does nothing on a node whose mode is shadow, or after "splay unlimit".`,
+A limit that the site had set itself is first put on record for "splay unlimit".
+
+It does nothing after "splay unlimit", or on a node in the shadow. An enrolled node
+goes by the mode in which the controllers count it, and any other by its file.`,
 		Args: cobra.NoArgs,
 	}
-	file := newConfigFile(cmd.Flags(), "/etc/splay/agent.yaml")
+	glance := nodeFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		dir, shadow, err := file.glance()
-		switch {
-		case err != nil:
+		config, err := glance()
+		if err != nil {
 			return err
+		}
+		dir, shadow := config.DataDir, config.Mode == site.Shadow.String()
+		if mode, enrolled := agentd.EnrolledMode(dir); enrolled {
+			shadow = mode == site.Shadow
+		}
+		switch {
 		case shadow:
 			fmt.Fprintln(cmd.OutOrStdout(), "no limit was set: this node's mode is shadow")
 			return nil
@@ -50,7 +60,7 @@ It does nothing on a node whose mode is shadow, or after "splay unlimit".`,
 		if err != nil {
 			return err
 		}
-		floored, err := nvml.Floor(node, dir)
+		floored, err := nvml.Floor(node, agentd.OwnLimits(dir))
 		fmt.Fprintf(cmd.OutOrStdout(), "%d of %d accelerators are at their lowest limit\n", floored, node.Count())
 		return err
 	}
@@ -60,58 +70,85 @@ It does nothing on a node whose mode is shadow, or after "splay unlimit".`,
 func unlimitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "unlimit",
-		Short: "Give this node's accelerators their default power limits back",
-		Long: `Give this node's accelerators their default power limits back. Run it as root.
+		Short: "Give this node's accelerators back the power limits that they had",
+		Long: `Give this node's accelerators back the power limits that they had. Run it as root.
 
 It ends the node's agent and guard, and no job. It needs no controller. From then on,
 even after a reboot, "splay floor" does nothing and an agent starts only in mode shadow.
 
-The site's cap no longer holds for this node: the controllers still count it at its floor.`,
+It then asks the controllers to count the node at its peak. If they do not answer, or
+the cap has no room, it warns that the site's cap no longer holds for this node.`,
 		Args: cobra.NoArgs,
 	}
-	file := newConfigFile(cmd.Flags(), "/etc/splay/agent.yaml")
-	dataDir := cmd.Flags().String("data-dir", "", "the agent's data `directory`, in place of the file's")
+	glance := nodeFlags(cmd)
 	undo := cmd.Flags().Bool("undo", false, "let splay limit the accelerators again, once its agent is started")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		dir, _, err := file.glance()
+		config, err := glance()
 		if err != nil {
-			return err
-		}
-		if dir = cmp.Or(*dataDir, dir); *undo {
-			if err = guardd.SetUnlimited(dir, false); err == nil {
-				fmt.Fprintln(cmd.OutOrStdout(), "splay may limit this node again; start its agent")
-			}
 			return err
 		}
 		node, err := nvml.Open()
 		if err != nil {
 			return err
 		}
-		restored, err := agentd.Unlimit(dir, node)
-		fmt.Fprintf(cmd.OutOrStdout(), "%d of %d accelerators have their default limit, and splay no longer keeps this node under the cap\n", restored, node.Count())
+		if *undo {
+			if err = agentd.UndoUnlimit(config.DataDir, node); err == nil {
+				fmt.Fprintln(cmd.OutOrStdout(), "splay may limit this node again; start its agent")
+			}
+			return err
+		}
+		restored, err := agentd.Unlimit(config.DataDir, node)
+		fmt.Fprintf(cmd.OutOrStdout(), "%d of %d accelerators have their limits back\n", restored, node.Count())
+		if restored == 0 {
+			return err
+		}
+		if untold := agentd.ReservePeak(cmd.Context(), config.DataDir, config.Controllers); untold != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The cap no longer holds for this node, which the controllers may still count at its floor: %v.\n"+
+				"Make sure that the feed has room, and run this again when that is mended.\n", untold)
+		}
 		return err
 	}
 	return cmd
 }
 
-// glance returns an agent's data directory, and whether it is meant to set no limit. A mistake
-// elsewhere in the file must neither leave a governed node unfloored nor floor one in the shadow,
-// so a file that does not decode is taken for a shadow's if it has that word in it.
-func (f *configFile) glance() (dir string, shadow bool, _ error) {
-	data, err := bounded.ReadFile(f.path, bounded.Small)
-	if err != nil && (f.flags.Changed("config") || !errors.Is(err, os.ErrNotExist)) {
-		return "", false, badInput(fmt.Errorf("--config: %w", err))
+func backstopCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "backstop",
+		Short:  "Set a node's limits if the process in charge of them dies",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE:   func(*cobra.Command, []string) error { return guardd.BackstopMain() },
 	}
-	var c agentd.Config
-	if yamlfile.Decode(data, &c) != nil {
-		shadow = bytes.Contains(data, []byte(site.Shadow.String()))
-	} else if mode, err := c.ParseMode(); err != nil {
-		return "", false, badInput(fmt.Errorf("%s: %w", f.path, err))
-	} else {
-		shadow = mode == site.Shadow
+}
+
+// nodeFlags adds the flags that find a node's agent, and returns a function that glances at its configuration.
+// A mistake in the file must neither leave a governed node unfloored nor floor one in the shadow,
+// so it is only warned of, and the mode and the data directory are read in spite of it.
+func nodeFlags(cmd *cobra.Command) (glance func() (*agentd.Config, error)) {
+	file := newConfigFile(cmd.Flags(), "/etc/splay/agent.yaml")
+	dataDir := cmd.Flags().String("data-dir", "", "the agent's data `directory`, in place of the file's")
+	return func() (*agentd.Config, error) {
+		c := new(agentd.Config)
+		data, err := bounded.ReadFile(file.path, bounded.Small)
+		switch {
+		case errors.Is(err, os.ErrNotExist) && !file.flags.Changed("config"):
+			err = nil
+		case err != nil:
+			return nil, badInput(fmt.Errorf("--config: %w", err))
+		default:
+			if err = yamlfile.Decode(data, c); err == nil {
+				_, err = c.ParseMode()
+			} else {
+				c = &agentd.Config{Mode: yamlfile.Salvage(data, "mode"), DataDir: yamlfile.Salvage(data, "data_dir")}
+			}
+		}
+		if err != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "going on in spite of a mistake in %s: %s\n", file.path, remote.Plain(err.Error()))
+		}
+		if c.DataDir = cmp.Or(c.DataDir, agentd.DefaultDataDir); !filepath.IsAbs(c.DataDir) {
+			c.DataDir = filepath.Join(filepath.Dir(file.path), c.DataDir)
+		}
+		c.DataDir = cmp.Or(*dataDir, c.DataDir)
+		return c, nil
 	}
-	if dir = cmp.Or(c.DataDir, agentd.DefaultDataDir); !filepath.IsAbs(dir) {
-		dir = filepath.Join(filepath.Dir(f.path), dir)
-	}
-	return dir, shadow, nil
 }

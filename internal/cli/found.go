@@ -1,3 +1,5 @@
+//go:build linux
+
 package cli
 
 import (
@@ -7,12 +9,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/bounded"
+	"splay/internal/base/auth"
+	"splay/internal/base/bounded"
+	"splay/internal/base/site"
+	"splay/internal/base/units"
 	"splay/internal/cli/remote"
+	"splay/internal/cluster/genesis"
+	"splay/internal/cluster/state"
 	"splay/internal/daemon/controllerd"
-	"splay/internal/genesis"
-	"splay/internal/site"
-	"splay/internal/state"
 )
 
 // loadController reads the configuration of the controller that a command runs on.
@@ -31,6 +35,11 @@ func found(cmd *cobra.Command, load loadController, build func(now site.Time, ke
 	first, err := build(site.Time(time.Now().UnixNano()), key.ID())
 	if err != nil {
 		return badInput(err)
+	}
+	for node := range first.Nodes(0) {
+		if node.Key > uint32(key.Newest().Generation()) {
+			return badInput(fmt.Errorf("the cluster's key has been rotated since this %s was written, and node %s would not match it; use the latest", auth.KeyFile, node.Name))
+		}
 	}
 	if err := controllerd.Found(config, controllerd.NewFounding(first.Encode())); err != nil {
 		return daemonError(err)
@@ -54,11 +63,11 @@ func foundCommand(load loadController) *cobra.Command {
 		if *capText == "" {
 			return badInput(errors.New("--cap: required"))
 		}
-		watts, err := remote.ParseWatts(*capText)
+		watts, err := units.ParseWatts(*capText)
 		if err != nil {
 			return badInput(fmt.Errorf("--cap: %w", err))
 		}
-		surge, err := remote.ParseSurge(*surgeText)
+		surge, err := units.ParseSurge(*surgeText)
 		if err != nil {
 			return badInput(fmt.Errorf("--surge: %w", err))
 		}
@@ -73,7 +82,7 @@ func foundCommand(load loadController) *cobra.Command {
 const afterRestore = `
 The cluster comes up holding: nodes stay at their floors, and no job starts.
   1. Revoke again each token and node that was revoked after the backup.
-  2. Check the caps with "splay cap", correct them, and run "splay cap confirm WATTS".
+  2. Check "splay cap", "splay wiring", "splay curtail" and "splay meter", correct them, and run "splay cap confirm WATTS".
   3. Check "splay jobs", cancel those that were cancelled or ran after the backup, and run "splay release".
 `
 

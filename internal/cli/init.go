@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/auth"
-	"splay/internal/client"
+	"splay/client"
+	"splay/internal/base/auth"
 )
 
 func initCommand() *cobra.Command {

@@ -1,3 +1,5 @@
+//go:build linux
+
 package cli
 
 import (
@@ -9,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/nvml"
-	"splay/internal/observe"
+	"splay/internal/daemon/nvml"
+	"splay/internal/daemon/observe"
 )
 
 func observeCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/auth"
+	"splay/internal/base/auth"
 )
 
 func recoverCommand() *cobra.Command {

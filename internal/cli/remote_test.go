@@ -7,13 +7,15 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
-	"splay/internal/api/apitest"
-	"splay/internal/client"
-	"splay/internal/scenario"
-	"splay/internal/sim"
-	"splay/internal/state"
+	"splay/client"
+	"splay/internal/cluster/state"
+	"splay/internal/lab/apitest"
+	"splay/internal/lab/scenario"
+	"splay/internal/lab/sim"
 )
 
 // shell runs splay as a user would, with no configuration but what a test sets.
@@ -110,11 +112,32 @@ func TestAUsersDay(t *testing.T) {
 	sh.expect("whoami --token-file "+filepath.Join(site.Dir, "operator.token"), 0, "admin")
 }
 
+func TestNothingThatWasTypedIsDroppedInSilence(t *testing.T) {
+	sh, _ := shellOnSite(t)
+	sh.expect("submit --gpus 32 --grace 0s --label sweep=b --label sweep=b -- train", 0, "job 5")
+	for line, text := range map[string]string{
+		"cancel --label sweep=a --label sweep=b":           `both "a" and "b"`,
+		"jobs --label sweep=a --label sweep=b":             `both "a" and "b"`,
+		"submit --gpus 1 --label a=1 --label a=2 -- train": `both "1" and "2"`,
+		"cancel --user ada --user admin":                   "only once",
+		"cancel --array 1 --array 5":                       "only once",
+		"submit --gpus 1 --requeue-after 0s -- train":      "requeue_after: must be over 0",
+		"submit --gpus 1 --work 0s":                        "work: must be over 0",
+	} {
+		sh.expect(line, exitBadInput, text)
+	}
+	sh.expect("describe 5", 0, "State: queued", "Grace: 1ms")
+}
+
 func TestAnOperatorsDay(t *testing.T) {
 	sh, site := shellOnSite(t)
 	sh.expect("status", 0, "Cap: 64 kW", "4 running, 0 queued")
 	sh.expect("cap set 0.05MW --reason grid", 0, "50 kW, in force")
 	sh.expect("cap set 55 kW", 0, "55 kW, in force")
+	sh.expect("swing ready maybe", exitBadInput, "neither on nor off")
+	sh.expect("swing ready on", 0, "as much as it takes")
+	sh.expect("status", 0, "Held down by: ", "in any amount to be ready for a stall")
+	sh.expect("swing ready off", 0, "at most about 0.5% of")
 	sh.expect("cap set 55 000", exitBadInput, "not power")
 	sh.expect("cap set 50kW", 0)
 	sh.expect("cap set 57,5MW", exitBadInput, "commas")
@@ -173,4 +196,29 @@ func TestExitCodesWhenAControllerIsCutOff(t *testing.T) {
 	gone := httptest.NewServer(nil)
 	gone.Close()
 	sh.expect("backup - --controllers "+site.Addresses[leader-1]+","+gone.Listener.Addr().String(), exitUnavailable, "majority")
+}
+
+func TestWaitReportsEachOfManyJobsInOrder(t *testing.T) {
+	sh, _ := shellOnSite(t)
+	sh.expect("submit --gpus 32 --array 1-2500 -- train", 0, "jobs 5-2504")
+	sh.expect("cancel 5-1200 1202-2504", 0)
+	var last sync.WaitGroup
+	defer last.Wait()
+	last.Go(func() { time.Sleep(300 * time.Millisecond); sh.expect("cancel 1201", 0) })
+	printed := json.NewDecoder(strings.NewReader(sh.expect("wait -o json 2000-2505 5-1999 7", exitJobFailed, "job 1201 did not succeed", "no job 2505")))
+	var want []int
+	for _, r := range [][2]int{{2000, 2504}, {5, 1999}, {7, 7}} {
+		for id := r[0]; id <= r[1]; id++ {
+			want = append(want, id)
+		}
+	}
+	for _, id := range want {
+		var job struct {
+			ID    int `json:",string"`
+			State string
+		}
+		if err := printed.Decode(&job); err != nil || job.ID != id || job.State != "JOB_STATE_CANCELLED" {
+			t.Fatalf("in the place of job %d: %+v, %v", id, job, err)
+		}
+	}
 }

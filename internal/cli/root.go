@@ -17,9 +17,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"splay/client"
+	"splay/internal/base/version"
 	"splay/internal/cli/remote"
-	"splay/internal/client"
-	"splay/internal/version"
 )
 
 // Exit codes.
@@ -42,28 +42,6 @@ func (e exitError) Unwrap() error { return e.error }
 
 // badInput marks err as the fault of a flag, an argument or a file.
 func badInput(err error) error { return exitError{exitBadInput, err} }
-
-// commands lists the subcommands that need no running cluster, one constructor a line.
-func commands() []*cobra.Command {
-	return []*cobra.Command{
-		simCommand(),
-		analyzeCommand(),
-		compareCommand(),
-		sweepCommand(),
-		upCommand(),
-		benchCommand(),
-		controllerCommand(),
-		allocatorCommand(),
-		agentCommand(),
-		guardCommand(),
-		plantCommand(),
-		floorCommand(),
-		unlimitCommand(),
-		calibrateCommand(),
-		observeCommand(),
-		superviseCommand(),
-	}
-}
 
 // Main runs splay with args and returns its exit code.
 func Main(args []string) int {
@@ -119,7 +97,7 @@ func rootCommand(stdout io.Writer) *cobra.Command {
 		}
 		root.AddCommand(members...)
 	}
-	group("Run splay", commands()...)
+	group("Run splay", append(linuxCommands(), analyzeCommand())...)
 	group("Jobs", remote.JobCommands()...)
 	group("Power", remote.SiteCommands()...)
 	group("Machines and credentials", append(remote.ClusterCommands(), initCommand(), recoverCommand())...)
@@ -140,6 +118,7 @@ func rootCommand(stdout io.Writer) *cobra.Command {
 			cmd.Args = func(_ *cobra.Command, args []string) error { _, _, err := root.Find(args); return err }
 		}
 	}
+	readAsDecimal(root)
 	return root
 }
 

@@ -1,3 +1,5 @@
+//go:build linux
+
 package cli
 
 import (
@@ -16,11 +18,11 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/term"
 
-	"splay/internal/guard"
-	"splay/internal/policy"
-	"splay/internal/record"
-	"splay/internal/scenario"
-	"splay/internal/sim"
+	"splay/internal/lab/policy"
+	"splay/internal/lab/record"
+	"splay/internal/lab/scenario"
+	"splay/internal/lab/sim"
+	"splay/internal/power/guard"
 )
 
 // scenarioFlags are those of every command that runs a scenario.
@@ -161,6 +163,7 @@ func (f *simFlags) run(cmd *cobra.Command, path string) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
+	sim.PreferHugePages()
 	began := time.Now()
 	run, err := f.simulate(cmd, s)
 	if err != nil {

@@ -1,9 +1,11 @@
+//go:build linux
+
 package cli
 
 import (
 	"github.com/spf13/cobra"
 
-	"splay/internal/runner"
+	"splay/internal/daemon/runner"
 )
 
 func superviseCommand() *cobra.Command {
@@ -13,5 +15,15 @@ func superviseCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE:   func(cmd *cobra.Command, _ []string) error { return runner.Supervise(cmd.Context()) },
+	}
+}
+
+func errandCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "errand",
+		Short:  "Look after one fencing command on behalf of a controller",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE:   func(cmd *cobra.Command, _ []string) error { return runner.SuperviseErrand(cmd.Context()) },
 	}
 }

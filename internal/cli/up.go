@@ -1,3 +1,5 @@
+//go:build linux
+
 package cli
 
 import (
@@ -6,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/scenario"
-	"splay/internal/testbed"
-	"splay/internal/up"
+	"splay/internal/lab/scenario"
+	"splay/internal/lab/testbed"
+	"splay/internal/lab/up"
 )
 
 func upCommand() *cobra.Command {

@@ -1,4 +1,4 @@
-# docs/kubernetes.md says what to change here, and which Secrets to make first.
+# docs/tasks/kubernetes.md says what to change here, and which Secrets to make first.
 resources: [namespace.yaml, node.yaml, admit.yaml]
 images:
   - {name: splay, newName: registry.example/splay, newTag: latest}

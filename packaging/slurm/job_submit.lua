@@ -1,5 +1,5 @@
 -- Gives each job one "splay" licence for each accelerator that it asks for, so that
--- `splay slurm-hold` can hold it until there is power. See docs/slurm.md.
+-- `splay slurm-hold` can hold it until there is power. See docs/tasks/slurm.md.
 -- If you have a job_submit.lua already, copy the functions and call add_splay_licences from yours.
 
 local LICENCE = "splay"
@@ -30,7 +30,8 @@ local function add_splay_licences(job)
 	tasks = tasks or nodes * (per_node or 1)
 	local count = math.max(gpus(job.tres_per_job), nodes * gpus(job.tres_per_node), tasks * gpus(job.tres_per_task),
 		nodes * (given(job.sockets_per_node) or 1) * gpus(job.tres_per_socket))
-	if count == 0 then
+	-- Slurm refuses a list that has both "," and "|", so a job that asks for one licence or another is not held.
+	if count == 0 or (job.licenses or ""):find("|", 1, true) then
 		return
 	end
 	local licences = { string.format("%s:%d", LICENCE, count) }

@@ -10,7 +10,7 @@ import (
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"splay/internal/api/pb"
+	pb "splay/api/splayv1"
 )
 
 func main() {

@@ -15,8 +15,8 @@ import (
 	"strconv"
 	"time"
 
-	"splay/internal/nvml"
-	"splay/internal/site"
+	"splay/internal/base/site"
+	"splay/internal/daemon/nvml"
 )
 
 func check[T any](value T, err error) T {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
-	"splay/internal/scenario"
+	"splay/internal/lab/scenario"
 )
 
 // A field is one way in which cards really behave.

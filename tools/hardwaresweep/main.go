@@ -24,13 +24,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"splay/internal/allocator"
-	"splay/internal/controller"
-	"splay/internal/mono"
-	"splay/internal/policy"
-	"splay/internal/scenario"
-	"splay/internal/sim"
-	"splay/internal/site"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/controller"
+	"splay/internal/lab/policy"
+	"splay/internal/lab/scenario"
+	"splay/internal/lab/sim"
+	"splay/internal/power/allocator"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"splay/internal/scenario"
+	"splay/internal/lab/scenario"
 )
 
 func load(t *testing.T) *scenario.Scenario {

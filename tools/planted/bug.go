@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,20 +18,20 @@ type bug struct {
 
 // load reads every bug in the repository at root.
 func load(root string) ([]*bug, error) {
-	paths, err := filepath.Glob(filepath.Join(root, "internal/*/testdata/planted/*.bug"))
-	if err != nil {
-		return nil, err
-	}
 	var bugs []*bug
 	var errs []error
-	for _, path := range paths {
+	err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".bug" || !strings.HasSuffix(filepath.Dir(path), "testdata/planted") {
+			return err
+		}
 		b, err := parse(root, path)
 		if err != nil {
 			errs = append(errs, fmt.Errorf("%s: %w", path, err))
 		}
 		bugs = append(bugs, b)
-	}
-	return bugs, errors.Join(errs...)
+		return nil
+	})
+	return bugs, errors.Join(append(errs, err)...)
 }
 
 func parse(root, path string) (*bug, error) {

@@ -7,11 +7,11 @@
 // Run it from the repository's root. Arguments after -- replace every bug's own
 // test, which shows what a randomized search finds by itself.
 //
-// A bug is a file internal/*/testdata/planted/NAME.bug:
+// A bug is a file testdata/planted/NAME.bug in any package:
 //
 //	# What the bug does.
-//	test ./internal/lease -run TestThatCatchesIt
-//	file internal/lease/ledger.go
+//	test ./internal/power/lease -run TestThatCatchesIt
+//	file internal/power/lease/ledger.go
 //	- text that occurs once in that file
 //	+ what replaces it
 //

@@ -17,10 +17,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"splay/internal/api/pb"
+	pb "splay/api/splayv1"
+	"splay/internal/base/mono"
 	"splay/internal/daemon/guardd"
-	"splay/internal/mono"
-	"splay/internal/testbed"
+	"splay/internal/lab/testbed"
 )
 
 // process is one of splay's commands, run by this same program.

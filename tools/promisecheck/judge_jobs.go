@@ -3,7 +3,7 @@ package main
 import (
 	"slices"
 
-	"splay/internal/api/pb"
+	pb "splay/api/splayv1"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"splay/internal/api/pb"
+	pb "splay/api/splayv1"
 )
 
 // reads returns every read of replicated state.

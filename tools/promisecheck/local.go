@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"splay/internal/api/pb"
-	"splay/internal/client"
+	pb "splay/api/splayv1"
+	"splay/client"
 )
 
 // localCluster is three `splay controller` processes on this machine.

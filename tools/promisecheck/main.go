@@ -1,9 +1,3 @@
-// Promisecheck drives uneven load through a cluster's public API while controllers and
-// agents fail, records what every client sent and got back, and judges that record
-// against splay's promises. docs/checking.md describes it.
-//
-// Given one of splay's commands in place of flags it is splay, which is how it
-// starts agents and controllers.
 package main
 
 import (

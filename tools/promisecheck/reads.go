@@ -6,8 +6,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"splay/internal/api/pb"
-	"splay/internal/client"
+	pb "splay/api/splayv1"
+	"splay/client"
 )
 
 const (

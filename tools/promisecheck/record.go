@@ -8,7 +8,7 @@ import (
 	"os"
 	"time"
 
-	"splay/internal/api/pb"
+	pb "splay/api/splayv1"
 )
 
 // An instant is the time since the run began. Clients, agents and tasks share a
@@ -205,6 +205,7 @@ type record struct {
 
 	Submissions []*submission
 	Caps        []*capOrder
+	Wirings     []*wiringOrder
 	JobReads    []jobRead
 	OffsetReads []offsetRead
 	CapReads    []capRead

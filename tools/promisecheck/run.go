@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"splay/internal/api/pb"
-	"splay/internal/client"
+	pb "splay/api/splayv1"
+	"splay/client"
+	"splay/internal/base/mono"
 	"splay/internal/daemon/clock"
-	"splay/internal/mono"
 )
 
 // options are a run's settings.

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"splay/internal/api/pb"
+	pb "splay/api/splayv1"
 )
 
 // This file holds the load that makes splay stop a job and start it again: the cause of most jobs that run twice.

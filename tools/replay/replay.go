@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"splay/internal/admit"
-	"splay/internal/site"
-	"splay/internal/state"
-	"splay/internal/wire"
+	"splay/internal/base/site"
+	"splay/internal/cluster/admit"
+	"splay/internal/cluster/state"
+	"splay/internal/power/wire"
 )
 
 const epoch = site.Time(1e18)

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"splay/internal/site"
-	"splay/internal/state"
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
 )
 
 func threeJobs() []*job {

@@ -25,6 +25,7 @@ func main() {
 	seconds := flag.Float64("seconds", 360, "the length of the run")
 	settle := flag.Float64("settle", 60, "the seconds that are not measured")
 	kill := flag.Float64("kill", 0, "when to kill the leader for 20 s; 0 for never")
+	cut := flag.Float64("cut", 0, "when to cut the cap by a tenth; 0 for never")
 	flag.Parse()
 
 	var jobs []object
@@ -45,9 +46,13 @@ func main() {
 	if *kill > 0 {
 		events = append(events, object{"at_s": *kill, "do": "kill", "target": "leader", "for_s": 20})
 	}
+	capW := 12_000 * *nodes
+	if *cut > 0 {
+		events = append(events, object{"at_s": *cut, "do": "set_cap", "cap_w": capW * 9 / 10})
+	}
 	if err := json.NewEncoder(os.Stdout).Encode(object{
 		"name": fmt.Sprint("site-", *nodes), "duration_s": *seconds, "settle_s": *settle, "jobs": jobs, "events": events,
-		"site":    object{"cap_w": 12_000 * *nodes, "nodes": *nodes, "accelerators_per_node": 8, "controllers": *controllers, "feeders": *feeders},
+		"site":    object{"cap_w": capW, "nodes": *nodes, "accelerators_per_node": 8, "controllers": *controllers, "feeders": *feeders},
 		"network": object{"delay_ms": 0, "jitter_ms": 0, "telemetry_lag_ms": 0}, // the real ones are enough
 	}); err != nil {
 		log.Fatal(err)

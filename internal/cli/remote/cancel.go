@@ -7,8 +7,9 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
-	"splay/internal/api/pb"
+	pb "splay/api/splayv1"
 )
 
 var jobStates = []string{"queued", "running", "stopping", "done", "failed", "cancelled"}
@@ -26,8 +27,24 @@ func selectorFlags(cmd *cobra.Command) *selector {
 	f.StringVarP(&s.user, "user", "u", "", "only this user's jobs")
 	f.StringArrayVar(&s.labels, "label", nil, "only jobs with this `NAME=VALUE`; repeatable")
 	f.Uint64Var(&s.array, "array", 0, "only the jobs of the array that begins with this `job`")
+	for _, flag := range []*pflag.Flag{f.Lookup("user"), f.Lookup("array")} {
+		flag.Value = once{flag.Value, flag}
+	}
 	complete(cmd, "state", jobStates...)
 	return s
+}
+
+// once is the value of a flag that is refused the second time, where the last would otherwise win in silence.
+type once struct {
+	pflag.Value
+	flag *pflag.Flag
+}
+
+func (o once) Set(text string) error {
+	if o.flag.Changed {
+		return errors.New("it may be given only once")
+	}
+	return o.Value.Set(text)
 }
 
 func (s *selector) parse(ids idRange) (states []pb.JobState, filter *pb.JobFilter, err error) {
@@ -51,8 +68,10 @@ func cancelCommand() *cobra.Command {
 		Long:  "End the jobs that meet all that is given. Unless you are an operator, a range or a flag picks only your own.",
 		Example: `  splay cancel 12 40-59
   splay cancel --array 40 --state queued
-  splay cancel --user ada --label sweep=lr`,
+  splay cancel --user ada --label sweep=lr
+  splay cancel --now 12`,
 	}
+	now := cmd.Flags().Bool("now", false, "kill the jobs without their grace period, even if they are already stopping")
 	picked := selectorFlags(cmd)
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		// A variable that a script forgot to set must not widen what is cancelled.
@@ -74,9 +93,9 @@ func cancelCommand() *cobra.Command {
 		}
 		return tryEach(ctx, ids, func(r idRange) error {
 			if r.first != r.last || picked.names() || len(picked.states) > 0 {
-				return s.cancelAll(ctx, picked, r)
+				return s.cancelAll(ctx, picked, r, *now)
 			}
-			response, err := s.CancelJob(ctx, &pb.CancelJobRequest{Id: r.first})
+			response, err := s.CancelJob(ctx, &pb.CancelJobRequest{Id: r.first, Now: *now})
 			if err != nil {
 				return err
 			}
@@ -88,14 +107,14 @@ func cancelCommand() *cobra.Command {
 // names reports whether the flags are enough to say which jobs are meant.
 func (s *selector) names() bool { return s.user != "" || s.array != 0 || len(s.labels) > 0 }
 
-func (s *session) cancelAll(ctx context.Context, picked *selector, ids idRange) error {
+func (s *session) cancelAll(ctx context.Context, picked *selector, ids idRange, now bool) error {
 	states, filter, err := picked.parse(ids)
 	if err != nil {
 		return err
 	}
 	all := &pb.CancelJobsResponse{More: true}
 	for all.GetMore() {
-		some, err := s.CancelJobs(ctx, &pb.CancelJobsRequest{User: picked.user, States: states, Filter: filter})
+		some, err := s.CancelJobs(ctx, &pb.CancelJobsRequest{User: picked.user, States: states, Filter: filter, Now: now})
 		if err != nil {
 			if len(all.GetIds()) > 0 {
 				s.note("%d jobs were cancelled before this failure", len(all.GetIds()))

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/api/pb"
-	"splay/internal/auth"
-	"splay/internal/wait"
+	pb "splay/api/splayv1"
+	"splay/internal/base/auth"
+	"splay/internal/base/wait"
 )
 
 func controllersCommand() *cobra.Command {
@@ -32,6 +32,10 @@ func controllersCommand() *cobra.Command {
 				t.row(c.GetId(), c.GetAddress(), role, when(c.GetReachable(), "%d", c.GetApplied()), c.GetVersion(), c.GetProblem())
 			}
 			t.Flush()
+			if list.GetFormat() < list.GetNewestFormat() {
+				fmt.Fprintf(out, "\nAn upgrade is under way. The cluster goes from format %d to %d once every controller answers and runs the new release.\n",
+					list.GetFormat(), list.GetNewestFormat())
+			}
 		})
 	cmd.AddCommand(
 		action(&cobra.Command{Use: "add ID HOST:PORT", Short: "Add a controller; it votes once it has caught up", Args: cobra.ExactArgs(2)},

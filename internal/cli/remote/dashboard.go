@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/structpb"
 
-	"splay/internal/api/pb"
-	"splay/internal/dashboard"
+	pb "splay/api/splayv1"
+	"splay/internal/daemon/dashboard"
 )
 
 func dashboardCommand() *cobra.Command {

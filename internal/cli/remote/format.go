@@ -13,8 +13,8 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"splay/internal/api/pb"
-	"splay/internal/site"
+	pb "splay/api/splayv1"
+	"splay/internal/base/site"
 )
 
 // Plain returns text as one line that a terminal shows and does not obey.

@@ -11,9 +11,10 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
-	"splay/internal/api/pb"
-	"splay/internal/bounded"
-	"splay/internal/yamlfile"
+	pb "splay/api/splayv1"
+	"splay/internal/base/bounded"
+	"splay/internal/base/units"
+	"splay/internal/base/yamlfile"
 )
 
 // jobFile is a job as a person writes it, in YAML or JSON or as flags.
@@ -73,14 +74,7 @@ func (c *command) UnmarshalYAML(node *yaml.Node) error {
 // readJobFile reads the file at path, or stdin if that is "-". A relative dir
 // in a file is relative to the file.
 func readJobFile(path string, stdin io.Reader) (job jobFile, err error) {
-	var data []byte
-	name := path
-	if path == "-" {
-		name = "standard input"
-		data, err = bounded.Read(name, stdin, bounded.Small)
-	} else {
-		data, err = bounded.ReadFile(path, bounded.Small)
-	}
+	data, name, err := readInput(path, stdin, bounded.Small)
 	switch {
 	case errors.Is(err, os.ErrNotExist):
 		return job, fmt.Errorf("%s: no such job file; to run a command, put it after --", path)
@@ -128,10 +122,10 @@ func (j *jobFile) spec() (*pb.JobSpec, error) {
 		into       *float64
 	}{
 		{"time", j.Time, parseTimeLimit, &spec.TimeLimitS},
-		{"grace", j.Grace, parseSpan, &spec.GraceS},
-		{"requeue_after", j.RequeueAfter, parseSpan, &spec.RequeueAfterS},
-		{"work", j.Work, parseSpan, &simulated.WorkS},
-		{"period", j.Period, parseSpan, &simulated.PeriodS},
+		{"grace", j.Grace, parseGrace, &spec.GraceS},
+		{"requeue_after", j.RequeueAfter, parseNonZero, &spec.RequeueAfterS},
+		{"work", j.Work, parseNonZero, &simulated.WorkS},
+		{"period", j.Period, parseNonZero, &simulated.PeriodS},
 	} {
 		if span.text == "" {
 			continue
@@ -152,4 +146,20 @@ func (j *jobFile) spec() (*pb.JobSpec, error) {
 		spec.Dir, err = filepath.Abs(j.Dir)
 	}
 	return spec, err
+}
+
+// The API takes a span of 0 for one that was left out, so none that was given may be sent as that.
+
+// parseGrace makes a grace period of 0 the shortest that there is.
+func parseGrace(text string) (time.Duration, error) {
+	span, err := units.ParseSpan(text)
+	return max(span, time.Millisecond), err
+}
+
+func parseNonZero(text string) (time.Duration, error) {
+	span, err := units.ParseSpan(text)
+	if err == nil && span == 0 {
+		err = errors.New("must be over 0; leave it out for the default")
+	}
+	return span, err
 }

@@ -12,9 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/api/pb"
-	"splay/internal/client"
-	"splay/internal/state"
+	pb "splay/api/splayv1"
+	"splay/client"
 )
 
 func jobsCommand() *cobra.Command {
@@ -127,32 +126,6 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.Flush()
 }
 
-func waitCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "wait JOB | FIRST-LAST...", Short: "Wait for jobs to end, and fail if any does", Args: cobra.MinimumNArgs(1)}
-	return action(cmd, func(ctx context.Context, s *session) error {
-		ids, err := parseJobs(s.args)
-		if err != nil {
-			return err
-		}
-		for _, r := range ids {
-			if r.last-r.first >= state.MaxQueued {
-				return wrong("job: the range %v has over %d jobs", r, state.MaxQueued)
-			}
-		}
-		return s.eachJob(ctx, ids, func(id uint64) error { return s.await(ctx, id) })
-	})
-}
-
-func (s *session) eachJob(ctx context.Context, ids []idRange, act func(id uint64) error) error {
-	return tryEach(ctx, ids, func(r idRange) error {
-		var all []uint64
-		for i := range r.last - r.first + 1 {
-			all = append(all, r.first+i)
-		}
-		return tryEach(ctx, all, act)
-	})
-}
-
 // tryEach goes on past an item that fails, but not past a cluster that does.
 func tryEach[T any](ctx context.Context, items []T, act func(T) error) error {
 	const mostNamed = 20
@@ -169,22 +142,4 @@ func tryEach[T any](ctx context.Context, items []T, act func(T) error) error {
 		}
 	}
 	return errors.Join(failures...)
-}
-
-func (s *session) await(ctx context.Context, id uint64) error {
-	job, err := s.Wait(ctx, id)
-	if err != nil {
-		return err
-	}
-	if s.json {
-		if err := printJSON(s.cmd.OutOrStdout(), job); err != nil {
-			return err
-		}
-	}
-	if job.GetState() != pb.JobState_JOB_STATE_DONE {
-		return fmt.Errorf("job %d %w: %s%s%s", id, ErrJobFailed, word(job.GetState()), when(job.GetReason() != "", " (%s)", job.GetReason()),
-			when(job.GetState() == pb.JobState_JOB_STATE_FAILED && job.GetExitCode() != 0, "; see `splay logs %d`", id))
-	}
-	s.note("job %d is done", id)
-	return nil
 }

@@ -9,9 +9,9 @@ import (
 	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
 
-	"splay/internal/api/pb"
-	"splay/internal/client"
-	"splay/internal/wait"
+	pb "splay/api/splayv1"
+	"splay/client"
+	"splay/internal/base/wait"
 )
 
 const poll = 250 * time.Millisecond
@@ -21,7 +21,7 @@ func logsCommand() *cobra.Command {
 	follow := cmd.Flags().BoolP("follow", "f", false, "keep printing until the job ends, through its retries")
 	rank := cmd.Flags().Uint32("rank", 0, "which of the job's nodes, from 0")
 	attempt := cmd.Flags().Uint32("attempt", 0, "which attempt, from 1 (default the latest)")
-	node := cmd.Flags().Uint32("node", 0, "`id` of the node to read, for an attempt that ran elsewhere than the latest")
+	node := cmd.Flags().Uint32("node", 0, "`id` of the node to read, for an attempt so old that its nodes are not on record")
 	raw := cmd.Flags().Bool("raw", false, "let control characters reach the terminal")
 	return action(cmd, func(ctx context.Context, s *session) error {
 		id, err := parseID[uint64]("job", s.args[0])

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/api/pb"
+	pb "splay/api/splayv1"
 )
 
 func nodesCommand() *cobra.Command {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"regexp"
 	"slices"
@@ -11,38 +12,19 @@ import (
 	"strings"
 	"time"
 
-	"splay/internal/state"
+	"splay/internal/base/bounded"
+	"splay/internal/base/units"
+	"splay/internal/cluster/state"
 )
 
-var wattsForm = regexp.MustCompile(`(?i)^(\d[\d_]*(?:\.\d+)?(?:e\+?\d+)?|\.\d+) ?([kmg]?)w?$`)
-
-// ParseWatts reads 60MW, 1.5 kW or 6e7. Case matters only in M, since m is a billion times less.
-func ParseWatts(text string) (float64, error) {
-	parts := wattsForm.FindStringSubmatch(strings.TrimSpace(text))
-	if parts == nil {
-		return 0, fmt.Errorf("%q is not power: write 60MW, 57.5MW, 800kW or a number of watts, with no commas", text)
-	}
-	if parts[2] == "m" {
-		return 0, fmt.Errorf("%q would be milliwatts: for megawatts write %sMW", text, parts[1])
-	}
-	number, err := strconv.ParseFloat(strings.ReplaceAll(parts[1], "_", ""), 64)
-	if err != nil {
-		return 0, fmt.Errorf("%q is out of range", text)
-	}
-	return math.Round(number * map[string]float64{"": 1, "k": 1e3, "m": 1e6, "g": 1e9}[strings.ToLower(parts[2])]), nil
-}
-
-var (
-	slurmTime = regexp.MustCompile(`^(?:(\d{1,4})-)?(\d{1,6})(?::(\d{1,2}))?(?::(\d{1,2}))?$`)
-	daysForm  = regexp.MustCompile(`^(\d{1,4})d(.*)$`)
-)
+var slurmTime = regexp.MustCompile(`^(?:(\d{1,4})-)?(\d{1,6})(?::(\d{1,2}))?(?::(\d{1,2}))?$`)
 
 // parseTimeLimit reads a span with units, or one of Slurm's forms: MINUTES,
 // MM:SS, HH:MM:SS, D-HH, D-HH:MM and D-HH:MM:SS.
 func parseTimeLimit(text string) (time.Duration, error) {
 	parts := slurmTime.FindStringSubmatch(text)
 	if parts == nil {
-		limit, err := parseSpan(text)
+		limit, err := units.ParseSpan(text)
 		if err != nil {
 			return 0, fmt.Errorf("%q is not a time limit: write 90m, 2h30m, 3d, 1:30:00 or 2-12:00", text)
 		}
@@ -60,18 +42,15 @@ func parseTimeLimit(text string) (time.Duration, error) {
 	return limit, nil
 }
 
-// parseSpan reads 500ms, 2h30m or 7d.
-func parseSpan(text string) (time.Duration, error) {
-	days, rest := 0, strings.ReplaceAll(text, " ", "")
-	if parts := daysForm.FindStringSubmatch(rest); parts != nil {
-		days, _ = strconv.Atoi(parts[1])
-		rest = "0s" + parts[2]
+// readInput reads the file that an argument names, or stdin if that is "-". It also returns what to call it in an error.
+func readInput(path string, stdin io.Reader, limit int64) (data []byte, name string, err error) {
+	if path == "-" {
+		name = "standard input"
+		data, err = bounded.Read(name, stdin, limit)
+		return data, name, err
 	}
-	span, err := time.ParseDuration(rest)
-	if span += time.Duration(days) * 24 * time.Hour; err != nil || span < 0 {
-		return 0, fmt.Errorf("%q is not a span of time: write it with a unit, as in 30s, 2h30m or 7d", text)
-	}
-	return span, nil
+	data, err = bounded.ReadFile(path, limit)
+	return data, path, err
 }
 
 // parseID reads the number of a job or a controller.

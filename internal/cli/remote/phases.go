@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/api/pb"
+	pb "splay/api/splayv1"
 )
 
 func coherenceCommand() *cobra.Command {

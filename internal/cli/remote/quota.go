@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/api/pb"
-	"splay/internal/state"
+	pb "splay/api/splayv1"
+	"splay/internal/cluster/state"
 )
 
 func quotaCommand() *cobra.Command {

@@ -7,12 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/client"
+	"splay/client"
 )
 
 // InputError is the fault of a flag, an argument or a file. Nothing was changed.
@@ -33,22 +34,23 @@ func JobCommands() []*cobra.Command {
 // SiteCommands returns the commands that show and steer the site's power.
 func SiteCommands() []*cobra.Command {
 	return []*cobra.Command{
-		statusCommand(), dashboardCommand(), capCommand(), swingCommand(), grantsCommand(), coherenceCommand(), offsetsCommand(), energyCommand(), lockCommand(), stallCommand(),
-		slurmHoldCommand(),
+		statusCommand(), dashboardCommand(), capCommand(), wiringCommand(), curtailCommand(), meterCommand(), swingCommand(), grantsCommand(), coherenceCommand(), offsetsCommand(), energyCommand(), usageCommand(),
+		lockCommand(), stallCommand(), slurmHoldCommand(),
 	}
 }
 
 // ClusterCommands returns the commands that manage machines and credentials.
 func ClusterCommands() []*cobra.Command {
-	return []*cobra.Command{nodesCommand(), drainCommand(), controllersCommand(), allocatorsCommand(), backupCommand(), releaseCommand(), tokensCommand(), whoamiCommand()}
+	return []*cobra.Command{nodesCommand(), drainCommand(), controllersCommand(), allocatorsCommand(), backupCommand(), releaseCommand(), tokensCommand(), keyCommand(), whoamiCommand()}
 }
 
 // session is one run of a command.
 type session struct {
 	*client.Client
-	cmd  *cobra.Command
-	args []string
-	json bool
+	cmd    *cobra.Command
+	args   []string
+	json   bool
+	output string
 }
 
 // options are the flags that every command here has.
@@ -59,31 +61,35 @@ type options struct {
 	output  string
 }
 
+// moreOutput is the annotation that names a command's formats besides text and JSON.
+const moreOutput = "output"
+
 // action gives cmd the common flags, and makes it run act with a client.
 func action(cmd *cobra.Command, act func(context.Context, *session) error) *cobra.Command {
 	var o options
 	f := cmd.Flags()
-	f.StringVarP(&o.output, "output", "o", "text", "`format`: text or json")
+	formats := append([]string{"text", "json"}, strings.Fields(cmd.Annotations[moreOutput])...)
+	f.StringVarP(&o.output, "output", "o", "text", "`format`: "+strings.Join(formats, " or "))
 	f.StringVar(&o.config, "config", "", "client configuration `file` [$SPLAY_CONFIG]")
 	f.StringSliceVar(&o.flags.Controllers, "controllers", nil, "controllers' `host:port`, comma-separated [$SPLAY_CONTROLLERS]")
 	f.StringVar(&o.flags.CAFile, "ca-file", "", "the cluster's CA `file` [$SPLAY_CA_FILE]")
 	f.StringVar(&o.flags.TokenFile, "token-file", "", "`file` that holds your token [$SPLAY_TOKEN_FILE, or the token in $SPLAY_TOKEN]")
 	f.DurationVar(&o.timeout, "timeout", client.DefaultTimeout, "how long each call keeps trying")
 	f.SortFlags = false
-	complete(cmd, "output", "text", "json")
+	complete(cmd, "output", formats...)
 	if cmd.Args == nil {
 		cmd.Args = cobra.NoArgs
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if o.output != "text" && o.output != "json" {
-			return wrong("--output: %q is neither text nor json", o.output)
+		if !slices.Contains(formats, o.output) {
+			return wrong("--output: %q is neither %s", o.output, strings.Join(formats, " nor "))
 		}
 		c, err := o.connect()
 		if err != nil {
 			return InputError{err}
 		}
 		defer c.Close()
-		return act(cmd.Context(), &session{c, cmd, args, o.output == "json"})
+		return act(cmd.Context(), &session{c, cmd, args, o.output == "json", o.output})
 	}
 	return cmd
 }

@@ -6,14 +6,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/api/pb"
+	pb "splay/api/splayv1"
+	"splay/internal/base/units"
 )
 
 // holds says what a restored cluster is waiting for, or nothing.
 func holds(site *pb.GetSiteResponse) string {
 	switch {
 	case site.GetPowerHeld():
-		return "nodes are at their floors and no job starts; check the restored caps, and run `splay cap confirm WATTS`"
+		return "nodes are at their floors and no job starts; check the restored caps, wiring, curtailments and meter, and run `splay cap confirm WATTS`"
 	case site.GetQueueHeld():
 		return "no job starts; check the restored queue, and run `splay release`"
 	}
@@ -25,13 +26,14 @@ func capConfirmCommand() *cobra.Command {
 		Use:   "confirm WATTS",
 		Short: "After a restore, confirm the caps and let the nodes leave their floors",
 		Long: `A restored cluster has the caps of its backup, which may have been cut since. It keeps every node at
-its floor until you confirm them. Correct the site's and the feeders' caps with "splay cap set" first.
+its floor until you confirm them. Correct the site's and the feeders' caps with "splay cap set" first,
+and order again any curtailment that came after the backup.
 WATTS must be the site's cap.`,
 		Example: "  splay cap confirm 57.5MW",
 		Args:    cobra.RangeArgs(1, 2), // 57.5 MW, as it is printed
 	}
 	return action(cmd, func(ctx context.Context, s *session) error {
-		capW, err := ParseWatts(strings.Join(s.args, " "))
+		capW, err := units.ParseWatts(strings.Join(s.args, " "))
 		if err != nil {
 			return wrong("cap: %w", err)
 		}

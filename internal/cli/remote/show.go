@@ -13,9 +13,9 @@ import (
 	"golang.org/x/term"
 	"google.golang.org/protobuf/proto"
 
-	"splay/internal/api/pb"
-	"splay/internal/client"
-	"splay/internal/wait"
+	pb "splay/api/splayv1"
+	"splay/client"
+	"splay/internal/base/wait"
 )
 
 // reading is a session of a command that only reads.

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,8 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/api/pb"
-	"splay/internal/client"
+	pb "splay/api/splayv1"
+	"splay/client"
+	"splay/internal/base/units"
+	"splay/internal/daemon/translate"
+	"splay/internal/power/lease"
 )
 
 func statusCommand() *cobra.Command {
@@ -21,17 +25,25 @@ func statusCommand() *cobra.Command {
 	}, status)
 }
 
+var boundNames = map[pb.Bound]string{
+	pb.Bound_BOUND_NONE: "nothing", pb.Bound_BOUND_CAP: "the cap", pb.Bound_BOUND_FEEDER_CAP: "a feeder's cap",
+	pb.Bound_BOUND_PEAKS: "trimmed peaks", pb.Bound_BOUND_SWING_BUDGET: "the swing budget", pb.Bound_BOUND_LIMIT: "a named limit",
+}
+
 func status(out io.Writer, site *pb.GetSiteResponse) {
 	t := newTable(out)
 	if held := holds(site); held != "" {
 		t.field("Holding", held)
 	}
-	t.field("Cap", capInForce(site.GetCapW(), site.GetCapInForceW()))
+	t.field("Cap", siteCap(site))
+	loweringFields(t, site)
+	t.field("Wiring", bindingLimits(site))
 	t.field("Surge rating", surgeInForce(site.GetSurge(), site.GetSurgeInForce()))
 	t.field("Surge in use", surgeInUse(site))
 	if m := site.GetTelemetry(); m != nil {
 		t.field("Granted", fmt.Sprintf("%s, of which floors %s", watts(m.GetGrantedW()), watts(site.GetFloorsW())))
-		t.field("Draw", fmt.Sprintf("%s (%s old)", watts(m.GetDrawW()), seconds(m.GetAgeS())))
+		t.field("Draw", fmt.Sprintf("%s (%s old)", watts(m.GetDrawW()), seconds(m.GetAgeS()))+
+			when(m.GetSilentFloorsW() > 0, ", and up to %s more on silent nodes", watts(m.GetSilentFloorsW())))
 		const stride = 5
 		var sampled []float64
 		for part := range slices.Chunk(m.GetDrawHistoryW(), stride) {
@@ -39,6 +51,9 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 		}
 		// Nodes that are idle, or in the shadow, draw less than their floors.
 		t.field("Last 30 s", bars(sampled, slices.Min(append(sampled, site.GetFloorsW())), site.GetCapInForceW()))
+		if why := m.GetBoundReason(); why != "" {
+			t.field("Held down by", boundNames[m.GetBound()]+": "+why)
+		}
 	} else if site.GetNodes() > 0 {
 		t.field("Draw", "unknown: there is no telemetry from a leader")
 	}
@@ -46,20 +61,28 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 	t.field("Nodes", fmt.Sprint(site.GetNodes(), when(site.GetTelemetry() != nil, ", %d reporting", site.GetTelemetry().GetNodes())))
 	t.field("GPUs", fmt.Sprintf("%d, %d free%s%s", site.GetGpus(), site.GetFreeGpus(),
 		when(site.GetGpusOutOfService() > 0, ", %d out of service", site.GetGpusOutOfService()), when(site.GetDemo(), " (simulated)")))
+	if foreign := site.GetForeignGpus(); foreign > 0 {
+		t.field("Held at the floor", fmt.Sprintf("%d GPUs run work that splay did not start; `splay nodes` says where, and what to do", foreign))
+	}
 	t.field("Jobs", fmt.Sprintf("%d running, %d queued%s", site.GetRunningJobs(), site.GetQueuedJobs(),
 		when(site.GetStoppingJobs() > 0, ", %d stopping", site.GetStoppingJobs())))
 	t.field("Leader", when(site.GetLeader() != 0, "controller %d", site.GetLeader())+when(site.GetLeader() == 0, "none; `splay controllers` says why, and whether `splay controllers trust-disk` is needed"))
 	t.Flush()
 
 	fmt.Fprintln(out)
-	t = newTable(out, "FEEDER", "NODES", "CAP", "SHARE", "GRANTED", "DRAW", "LEVEL", "ALLOCATOR")
+	t = newTable(out, "FEEDER", "NODES", "CAP", "SHARE", "GRANTED", "DRAW", "LEVEL", "HELD DOWN BY", "ALLOCATOR")
 	for _, f := range site.GetFeeders() {
 		heard := f.AgeS != nil
 		t.row(f.GetId(), f.GetNodes(), when(f.GetCapW() > 0, "%s", watts(f.GetCapW())), watts(f.GetChargeW()),
-			when(heard, "%s", watts(f.GetGrantedW())), when(heard, "%s", watts(f.GetDrawW())), when(heard, "%s", percent(f.GetLevel())),
+			when(heard, "%s", watts(f.GetGrantedW())), when(heard, "%s", watts(f.GetDrawW())+when(f.GetSilentFloorsW() > 0, " to %s", watts(f.GetDrawW()+f.GetSilentFloorsW()))),
+			when(heard, "%s", percent(f.GetLevel())), boundNames[f.GetBound()],
 			when(f.GetAllocator(), "allocator %d", f.GetController())+when(!f.GetAllocator() && f.GetController() != 0, "controller %d", f.GetController()))
 	}
 	t.Flush()
+}
+
+func siteCap(site *pb.GetSiteResponse) string {
+	return cmp.Or(lowered(site), capInForce(site.GetCapW(), site.GetCapInForceW())) + when(site.GetCapInForceW() > 0, "%s", proviso(site, nil))
 }
 
 func capInForce(ordered, inForce float64) string {
@@ -78,9 +101,9 @@ func capCommand() *cobra.Command {
 			return r.GetSite(ctx, &pb.GetSiteRequest{Consistency: r.consistency})
 		}, func(out io.Writer, site *pb.GetSiteResponse) {
 			t := newTable(out, "OF", "FLOORS", "CAP", "SURGE RATING")
-			t.row("site", watts(site.GetFloorsW()), capInForce(site.GetCapW(), site.GetCapInForceW()), surgeInForce(site.GetSurge(), site.GetSurgeInForce()))
+			t.row("site", watts(site.GetFloorsW()), siteCap(site), surgeInForce(site.GetSurge(), site.GetSurgeInForce()))
 			for _, f := range site.GetFeeders() {
-				t.row(capOf(&f.Id), watts(f.GetFloorsW()), capInForce(f.GetCapW(), f.GetCapInForceW()),
+				t.row(capOf(&f.Id), watts(f.GetFloorsW()), capInForce(f.GetCapW(), f.GetCapInForceW())+when(f.GetCapW() > 0, "%s", proviso(site, &f.Id)),
 					when(f.GetCapW() > 0, "%s", surgeInForce(f.GetSurge(), f.GetSurgeInForce())))
 			}
 			t.Flush()
@@ -101,44 +124,60 @@ func capSetCommand() *cobra.Command {
 		Use:     "set WATTS",
 		Short:   "Order a cap, and wait until the grants are under it",
 		Long:    "Order a cap, and wait until the grants are under it. The cap has a surge rating only if\nthis order gives one, since a rating belongs to the equipment and a cut seldom has any.",
-		Example: "  splay cap set 60MW --surge 1.25x10s\n  splay cap set 57.5MW --reason \"grid event\"\n  splay cap set 8MW --feeder 3\n  splay cap set none --feeder 3",
+		Example: "  splay cap set 60MW --surge 1.25x10s\n  splay cap set 57.5MW --reason \"grid event\"\n  splay cap set 8MW --feeder 3\n  splay cap set none --feeder 3\n  splay cap set 90kW --limit rack-17",
 		Args:    cobra.RangeArgs(1, 2), // 57.5 MW, as it is printed
 	}
 	feeder := cmd.Flags().Uint32("feeder", 0, "set this feeder's cap, not the site's")
+	limit := cmd.Flags().String("limit", "", "set the cap of the wiring's limit of this `name`; none gives it its hard limit again")
+	cmd.MarkFlagsMutuallyExclusive("feeder", "limit")
 	reason := cmd.Flags().String("reason", "", "why, for the record")
 	rating := cmd.Flags().String("surge", "none", SurgeUsage)
 	return action(cmd, func(ctx context.Context, s *session) error {
-		surge, err := ParseSurge(*rating)
+		surge, err := units.ParseSurge(*rating)
 		if err != nil {
 			return wrong("--surge: %w", err)
 		}
-		request := &pb.SetCapRequest{Reason: *reason, Surge: pb.SurgeOf(surge)}
+		request := &pb.SetCapRequest{Reason: *reason, Surge: translate.SurgeMessage(surge), Limit: *limit}
+		if cmd.Flags().Changed("limit") && *limit == "" {
+			return wrong("--limit: the name is empty")
+		}
 		if cmd.Flags().Changed("feeder") {
 			request.Feeder = feeder
 		}
-		if text := strings.Join(s.args, " "); text != "none" || request.Feeder == nil {
-			if request.CapW, err = ParseWatts(text); err != nil {
+		whose, wholeSite := cmp.Or(*limit, capOf(request.Feeder)), request.Feeder == nil && *limit == ""
+		if text := strings.Join(s.args, " "); text != "none" || wholeSite {
+			if request.CapW, err = units.ParseWatts(text); err != nil {
 				return wrong("cap: %w", err)
 			}
 			if request.GetCapW() == 0 {
-				return wrong("cap: must be above 0; to remove a feeder's cap, write none")
+				return wrong("cap: must be above 0; to remove a feeder's or a limit's cap, write none")
 			}
 		}
 		response, err := s.SetCap(ctx, request)
 		switch {
 		case client.Unknown(err):
 			return fmt.Errorf("%w; `splay cap history` shows whether it was stored", err)
+		case err != nil && wholeSite && strings.Contains(err.Error(), lease.ErrBelowFloors.Error()):
+			return fmt.Errorf("%w; `splay curtail to` takes any cap, and sheds all that it can", err)
 		case err != nil:
 			return err
 		case !response.GetInForce():
-			return errors.Join(s.report(response, "%s cap: %s ordered", capOf(request.Feeder), watts(request.GetCapW())),
+			return errors.Join(s.report(response, "%s cap: %s ordered", whose, watts(request.GetCapW())),
 				&client.Error{Unknown: true, Message: "the order is stored and stands, but the grants are not yet known to be under it; see `splay cap --watch`"})
 		}
 		if removed := response.GetSurgeRemoved(); removed != nil && !cmd.Flags().Changed("surge") {
-			s.note("the surge rating of %v went with the old cap; --surge gives this one a rating", removed.Site())
+			s.note("the surge rating of %v went with the old cap; --surge gives this one a rating", translate.Surge(removed))
 		}
-		return s.report(response, "%s cap: %s%s, in force%s", capOf(request.Feeder), capInForce(request.GetCapW(), request.GetCapW()),
-			when(surge.Rated(), " with a surge rating of %v", surge), when(response.GetNodes() == 0, "; but it has no nodes"))
+		site, err := s.GetSite(ctx, &pb.GetSiteRequest{})
+		if err != nil {
+			s.note("cannot tell whether any node is silent: %v", err)
+		}
+		if left := lowered(site); left != "" && wholeSite {
+			s.note("curtailments or other load leave %s", left)
+		}
+		return s.report(response, "%s cap: %s%s, in force%s%s", whose, cmp.Or(when(*limit != "" && request.GetCapW() == 0, "its hard limit"), capInForce(request.GetCapW(), request.GetCapW())),
+			when(surge.Rated(), " with a surge rating of %v", surge), when(request.GetCapW() > 0, "%s", proviso(site, request.Feeder)),
+			when(response.GetNodes() == 0, "; but it has no nodes"))
 	})
 }
 
@@ -149,8 +188,8 @@ func capHistoryCommand() *cobra.Command {
 		}, func(out io.Writer, list *pb.ListCapChangesResponse) {
 			t := newTable(out, "TIME", "BY", "OF", "FROM", "TO", "REASON")
 			for _, c := range list.GetChanges() {
-				t.row(instant(c.GetAt()), c.GetBy(), capOf(c.Feeder),
-					capInForce(c.GetFromW(), c.GetFromW()), capInForce(c.GetToW(), c.GetToW())+when(c.GetSurge() != nil, ", %v", c.GetSurge().Site()), c.GetReason())
+				t.row(instant(c.GetAt()), c.GetBy(), cmp.Or(c.GetLimit(), when(c.GetWiring(), "site (new wiring)"), capOf(c.Feeder)),
+					capInForce(c.GetFromW(), c.GetFromW()), capInForce(c.GetToW(), c.GetToW())+when(c.GetSurge() != nil, ", %v", translate.Surge(c.GetSurge())), c.GetReason())
 			}
 			t.Flush()
 		})

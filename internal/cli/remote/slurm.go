@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/api/pb"
-	"splay/internal/hold"
-	"splay/internal/wait"
+	pb "splay/api/splayv1"
+	"splay/internal/base/wait"
+	"splay/internal/daemon/hold"
 )
 
 func slurmHoldCommand() *cobra.Command {
@@ -20,12 +20,23 @@ func slurmHoldCommand() *cobra.Command {
 		Long: `Keep Slurm from starting more than the caps can power, until interrupted.
 
 Each job takes one licence for each accelerator. This keeps those that cannot be
-powered in a reservation of the same name. Run it as a Slurm operator, where scontrol
-works; a viewer's token is enough. When it stops, the reservation stays as it is.`,
+powered in a reservation of the same name, and keeps room for the job that is next.
+It drains a node whose agent is silent or which has a bad accelerator, and raises the
+time limits of jobs that run at the floor.
+
+Run it as Slurm's own user, where scontrol works; a viewer's token is enough. When it
+stops, the reservation and the drains stay as they are.`,
 	}
 	licence := cmd.Flags().String("licence", "splay", "the licence's `name` in slurm.conf")
 	return action(cmd, func(ctx context.Context, s *session) error {
-		slurm := &hold.Slurm{Licence: *licence, Scontrol: hold.Scontrol}
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		go (&hold.Nodes{Name: *licence, Slurm: hold.Exec}).Run(ctx, func(ctx context.Context) (*pb.ListNodesResponse, error) {
+			return pages(0, func(size uint32, token string) (*pb.ListNodesResponse, error) {
+				return s.ListNodes(ctx, &pb.ListNodesRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT, PageSize: size, PageToken: token})
+			})
+		})
+		slurm := &hold.Licence{Name: *licence, Slurm: hold.Exec}
 		return hold.Run(ctx, s.Client, func(room *pb.GetRoomResponse) error {
 			err := slurm.Resize(ctx, time.Now(), room)
 			if errors.Is(err, hold.ErrNoLicence) || errors.Is(err, exec.ErrNotFound) {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/api/pb"
-	"splay/internal/client"
+	pb "splay/api/splayv1"
+	"splay/client"
 )
 
 type submitFlags struct {
@@ -96,7 +96,7 @@ func (o *submitFlags) submit(ctx context.Context, s *session) error {
 	if err != nil || !o.wait {
 		return err
 	}
-	return s.eachJob(ctx, []idRange{ids}, func(id uint64) error { return s.await(ctx, id) })
+	return s.await(ctx, []idRange{ids})
 }
 
 // request lays the flags over the file.
@@ -169,11 +169,16 @@ func put(pairs *map[string]string, name, value string) {
 }
 
 func putLabels(labels *map[string]string, pairs []string) error {
+	given := map[string]string{}
 	for _, pair := range pairs {
 		name, value, set := strings.Cut(pair, "=")
 		if !set {
 			return fmt.Errorf("--label: %q is not NAME=VALUE", pair)
 		}
+		if earlier, twice := given[name]; twice && earlier != value {
+			return fmt.Errorf("--label: %q is given as both %q and %q, and a job has one value for each label", name, earlier, value)
+		}
+		given[name] = value
 		put(labels, name, value)
 	}
 	return nil

@@ -10,7 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/api/pb"
+	pb "splay/api/splayv1"
+	"splay/internal/base/units"
 )
 
 // swingFields shows the operator's policy on the swing, each part beside what is measured.
@@ -27,12 +28,19 @@ func swingFields(t table, site *pb.GetSiteResponse) {
 	if m != nil {
 		swing, allowance := watts(m.GetSwingW())+" in the last minute", m.GetSwingBoundW()-m.GetSwingBudgetW()
 		switch {
+		case m.GetReturning() && m.GetCapRaised():
+			swing += "; no bound applies while the draw rises to a raised cap"
 		case m.GetReturning():
 			swing += "; no bound applies while power is returning"
 		case allowance > 0:
 			swing += "; the bound is " + watts(m.GetSwingBoundW()) + ", with allowances for jobs that ended, changes of the cap and noise"
 		}
 		t.field("Swing", swing)
+	}
+	if stall := m.GetStallSwingW(); stall > 0 {
+		t.field("If every job stalled", fmt.Sprintf("the draw could swing by about %s, where the budget is %s; ", watts(stall), watts(m.GetSwingBudgetW()))+
+			when(!site.GetReady(), "`splay swing ready on` burns ballast all the time to prevent that")+
+			when(site.GetReady(), "`splay swing ready` is on, and the ballast is not enough so far"))
 	}
 	if limit := site.GetSecondLimitW(); m != nil || limit > 0 {
 		t.field("Steepest second", watched(m != nil, m.GetSteepestSecondW(), limit))
@@ -42,6 +50,9 @@ func swingFields(t table, site *pb.GetSiteResponse) {
 			watched(m != nil && m.BandAmplitudeW != nil, m.GetBandAmplitudeW(), band.GetLimitW())))
 	}
 	t.field("Ballast", ballastInUse(site))
+	if why := m.GetBurningReason(); why != "" {
+		t.field("Burning", why)
+	}
 }
 
 // watched shows a measurement beside its alert level, if it has one.
@@ -54,7 +65,7 @@ func watched(known bool, value, limit float64) string {
 
 func ballastInUse(site *pb.GetSiteResponse) string {
 	m, without, all := site.GetTelemetry(), site.GetGpusWithoutBallast(), site.GetGpus()
-	text := "allowed"
+	text := "allowed" + when(site.GetReady(), ", in any amount to be ready for a stall")
 	if !site.GetBallast() {
 		text = "turned off (`splay swing ballast on` allows it)"
 	}
@@ -83,6 +94,14 @@ func swingCommand() *cobra.Command {
 		}, setSwing),
 		action(&cobra.Command{Use: "ballast on|off", Short: "Allow or forbid burning power to hold the draw up", Args: cobra.ExactArgs(1)}, setBallast),
 		action(&cobra.Command{
+			Use: "ready on|off", Short: "Burn as much ballast as it takes to be ready for a stall of every job, or only a little",
+			Long: "Where jobs stop faster than accelerators can answer, a stall of every job keeps to the swing\n" +
+				"budget only if some ballast burns all the time. With `ready off`, the default, the site burns\n" +
+				"up to about 0.5% of its draw for that, and nothing if that would not be enough. With `ready on`\n" +
+				"it burns as much as it takes. `splay swing` says when a site is not ready.",
+			Args: cobra.ExactArgs(1),
+		}, setReady),
+		action(&cobra.Command{
 			Use: "second WATTS|none", Short: "Set the change of the draw in one second at which to alert",
 			Example: "  splay swing second 500kW", Args: cobra.RangeArgs(1, 2),
 		}, setSecond),
@@ -97,7 +116,7 @@ func swingCommand() *cobra.Command {
 func setSwing(ctx context.Context, s *session) (err error) {
 	budget, shown := 0.0, "3 U"
 	if text := strings.Join(s.args, " "); text != "auto" {
-		if budget, err = ParseWatts(text); err != nil {
+		if budget, err = units.ParseWatts(text); err != nil {
 			return wrong("swing: %w", err)
 		}
 		if shown = watts(budget); budget == 0 {
@@ -111,10 +130,18 @@ func setSwing(ctx context.Context, s *session) (err error) {
 	return s.report(response, "swing budget: %s a minute", shown)
 }
 
+// onOrOff reads the position of a switch.
+func onOrOff(name, text string) (bool, error) {
+	if text != "on" && text != "off" {
+		return false, wrong("%s: %q is neither on nor off", name, text)
+	}
+	return text == "on", nil
+}
+
 func setBallast(ctx context.Context, s *session) error {
-	allowed, known := map[string]bool{"on": true, "off": false}[s.args[0]]
-	if !known {
-		return wrong("ballast: %q is neither on nor off", s.args[0])
+	allowed, err := onOrOff("ballast", s.args[0])
+	if err != nil {
+		return err
 	}
 	response, err := s.SetSwing(ctx, &pb.SetSwingRequest{Ballast: &allowed})
 	if err != nil {
@@ -123,9 +150,21 @@ func setBallast(ctx context.Context, s *session) error {
 	return s.report(response, "ballast is %sallowed", when(!allowed, "not "))
 }
 
+func setReady(ctx context.Context, s *session) error {
+	ready, err := onOrOff("ready", s.args[0])
+	if err != nil {
+		return err
+	}
+	response, err := s.SetSwing(ctx, &pb.SetSwingRequest{Ready: &ready})
+	if err != nil {
+		return err
+	}
+	return s.report(response, "ballast to be ready for a stall: %s", when(ready, "as much as it takes")+when(!ready, "at most about 0.5%% of the draw"))
+}
+
 // alertLevel reads watts above 0.
 func alertLevel(text string) (float64, error) {
-	limit, err := ParseWatts(text)
+	limit, err := units.ParseWatts(text)
 	if err != nil {
 		return 0, wrong("alert level: %w", err)
 	}

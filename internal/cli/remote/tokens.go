@@ -7,7 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/api/pb"
+	pb "splay/api/splayv1"
+	"splay/internal/base/units"
 )
 
 func tokensCommand() *cobra.Command {
@@ -30,6 +31,8 @@ func tokens(out io.Writer, list ...*pb.Token) {
 			state = "revoked"
 		case token.GetExpires() != nil && token.GetExpires().AsTime().Before(time.Now()):
 			state = "expired"
+		case token.GetKeyDropped():
+			state = "key dropped"
 		}
 		t.row(token.GetId(), token.GetName(), token.GetRole(), token.GetIssuedBy(), instant(token.GetExpires()), state)
 	}
@@ -43,13 +46,13 @@ func createTokenCommand() *cobra.Command {
 		Example: "  (umask 077; splay tokens create ada > ada.token)\n  splay tokens create rack-12 --role enrol --ttl 1d",
 		Args:    cobra.ExactArgs(1),
 	}
-	role := cmd.Flags().String("role", "user", "viewer, user, operator or enrol")
+	role := cmd.Flags().String("role", "user", "viewer, user, operator, enrol, curtail or meter")
 	ttl := cmd.Flags().String("ttl", "", "the `span` until it expires, or never (default 1d for the role enrol, and otherwise never)")
-	complete(cmd, "role", "viewer", "user", "operator", "enrol")
+	complete(cmd, "role", "viewer", "user", "operator", "enrol", "curtail", "meter")
 	return action(cmd, func(ctx context.Context, s *session) error {
 		request := &pb.CreateTokenRequest{Name: s.args[0], Role: *role, NeverExpires: *ttl == "never"}
 		if cmd.Flags().Changed("ttl") && !request.GetNeverExpires() {
-			span, err := parseSpan(*ttl)
+			span, err := units.ParseSpan(*ttl)
 			if err != nil {
 				return wrong("--ttl: %w", err)
 			}

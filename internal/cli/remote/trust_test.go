@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"splay/internal/api/pb"
+	pb "splay/api/splayv1"
 )
 
 func TestWhichDisksOneCommandTrusts(t *testing.T) {

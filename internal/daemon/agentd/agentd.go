@@ -13,18 +13,18 @@ import (
 	"slices"
 	"time"
 
-	"splay/internal/api/pb"
-	"splay/internal/client"
+	pb "splay/api/splayv1"
+	"splay/client"
+	"splay/internal/base/site"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/guardd"
-	"splay/internal/liveplant"
-	"splay/internal/runner"
-	"splay/internal/site"
+	"splay/internal/daemon/runner"
+	"splay/internal/daemon/translate"
 )
 
 // Run is a node's agent. It enrols the node if need be, and serves until ctx
 // ends. Then it floors the node, and leaves its jobs running for the next agent.
-func Run(ctx context.Context, config *Config) error {
+func Run(ctx context.Context, config *Config, supply Supplier) error {
 	runtime.GOMAXPROCS(guardd.Processors(config.Simulate))
 	r, err := openRecord(config.DataDir)
 	if err != nil {
@@ -40,11 +40,14 @@ func Run(ctx context.Context, config *Config) error {
 	m := &machine{record: r, guard: guardd.Config{Dir: config.DataDir}, rosters: make(chan datagram.Roster, 1)}
 	jobs := jobsConfig{
 		runner:  runner.Config{Dir: filepath.Join(config.DataDir, "tasks"), User: config.JobUser, SameUser: config.SameUser, Hook: config.Hook},
-		address: config.Advertise, seeds: config.Controllers,
+		address: config.Advertise, seeds: config.Controllers, notes: config.Notes,
 	}
 	r.Model = config.Hardware.Model
 	if config.Simulate {
-		err = m.simulate(ctx, config, &jobs)
+		var supplied *Supplied
+		if supplied, err = supply(ctx, config); err == nil {
+			m.use(supplied)
+		}
 	} else {
 		err = m.openNVML(ctx, config, &jobs)
 	}
@@ -92,13 +95,9 @@ func (r *record) enrol(ctx context.Context, config *Config, hardware site.Hardwa
 		}
 		return nil
 	}
-	settings, err := client.Profile{Controllers: config.Controllers, CAFile: config.CAFile, TokenFile: config.TokenFile}.Config()
+	api, err := config.enroller()
 	if err != nil {
-		return fmt.Errorf("%w: to enrol: %w", ErrConfig, err)
-	}
-	api, err := client.New(settings)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrConfig, err)
+		return err
 	}
 	defer api.Close()
 	if r.Secret == "" {
@@ -110,10 +109,25 @@ func (r *record) enrol(ctx context.Context, config *Config, hardware site.Hardwa
 	r.Name, r.Feeder, r.Hardware, r.Mode = config.Name, config.Feeder, hardware, config.mode
 	request := r.enrolment(config.Advertise)
 	request.OutOfService = outOfService
-	if err := persist(ctx, "enrol", func() (err error) { r.Credential, err = api.EnrolNode(ctx, request); return err }); err != nil {
+	var enrolled *pb.EnrolResponse
+	if err := persist(ctx, "enrol", func() (err error) { enrolled, err = api.Enrol(ctx, request); return err }); err != nil {
 		return err
 	}
+	r.Credential = translate.Credential(enrolled)
 	return r.save()
+}
+
+// enroller returns a client with the CA and the token that the configuration names.
+func (c *Config) enroller() (*client.Client, error) {
+	settings, err := client.Profile{Controllers: c.Controllers, CAFile: c.CAFile, TokenFile: c.TokenFile}.Config()
+	if err != nil {
+		return nil, fmt.Errorf("%w: to enrol: %w", ErrConfig, err)
+	}
+	api, err := client.New(settings)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrConfig, err)
+	}
+	return api, nil
 }
 
 func (i *Identity) enrolment(address string) *pb.EnrolRequest {
@@ -121,7 +135,7 @@ func (i *Identity) enrolment(address string) *pb.EnrolRequest {
 		address = "" // the node has no output to serve
 	}
 	return &pb.EnrolRequest{
-		Name: i.Name, Address: address, Feeder: uint32(i.Feeder), Hardware: pb.HardwareOf(i.Hardware), Secret: i.Secret, Mode: pb.NodeMode(i.Mode),
+		Name: i.Name, Address: address, Feeder: uint32(i.Feeder), Hardware: translate.HardwareMessage(i.Hardware), Secret: i.Secret, Mode: pb.NodeMode(i.Mode),
 		Model: i.Model,
 	}
 }
@@ -149,11 +163,10 @@ type jobsConfig struct {
 	logs    net.Listener
 	address string   // at which controllers reach logs
 	seeds   []string // controllers to try besides those on record
-	// simulated is nil on real accelerators. alone is as in mixed.
-	simulated *liveplant.Jobs
-	alone     bool
 	// endTasks ends the commands with the agent, instead of leaving them for the next.
 	endTasks bool
+	// notes is the directory in which another scheduler describes its jobs. It is empty for a node of a rig.
+	notes string
 	// uuids names real accelerators, and processes lists those that compute on one.
 	uuids     []string
 	processes func(accelerator int) ([]int, error)
@@ -170,10 +183,11 @@ func (m *machine) connect(seeds []string) (*client.Client, error) {
 	return api, err
 }
 
-// keepInTouch checks in, and then reports the cards that are out of service until ctx ends.
+// keepInTouch checks in, and then reports the cards that are out of service, and renews the credential, until ctx ends.
 func (m *machine) keepInTouch(ctx context.Context, api *client.Client, enrolment *pb.EnrolRequest) {
-	m.checkIn(ctx, api, enrolment)
-	m.health.report(ctx, api, enrolment)
+	renewing := &renewer{Client: api, machine: m, own: m.record.credential().Generation()}
+	m.checkIn(ctx, renewing, enrolment)
+	m.health.report(ctx, renewing, enrolment)
 }
 
 // serveJobs is serve for a node that runs users' commands.
@@ -183,16 +197,18 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 	if err != nil {
 		return err
 	}
-	commands, err := openCommands(ctx, config.runner, &identity, api, config.logs)
+	commands, err := m.openCommands(ctx, config.runner, api, config.logs)
 	if err != nil {
 		return err
 	}
 	defer commands.Close()
 	m.since = max(m.since, commands.Since())
-	edge := m.edge
-	if m.tasks = commands; config.simulated != nil {
-		both := newMixed(ctx, commands, config.simulated, api, config.alone)
-		m.tasks, edge = both, both.drive(edge)
+	edge := Edge(m.edge)
+	if m.tasks = commands; m.work != nil {
+		m.tasks, edge = m.work.WithCommands(ctx, commands, api, edge)
+	}
+	if config.notes != "" {
+		m.watchForeign(ctx, config)
 	}
 	go commands.serveHook(ctx, edge, m.turn)
 	go m.keepInTouch(ctx, api, identity.enrolment(config.address))
@@ -208,7 +224,7 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 
 // checkIn asks where the controllers are, since all may have moved while the
 // node was off, and tells them where its logs are and which cards are bad. Leases do not wait for it.
-func (m *machine) checkIn(ctx context.Context, api *client.Client, enrolment *pb.EnrolRequest) {
+func (m *machine) checkIn(ctx context.Context, api *renewer, enrolment *pb.EnrolRequest) {
 	defer api.Close()
 	err := persist(ctx, "check in with the controllers", func() error {
 		list, err := api.ListControllers(ctx, &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT})

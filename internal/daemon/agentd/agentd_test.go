@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"splay/internal/api/apitest"
-	"splay/internal/api/pb"
-	"splay/internal/auth"
+	pb "splay/api/splayv1"
+	"splay/internal/base/auth"
 	"splay/internal/daemon/datagram"
-	"splay/internal/sim"
+	"splay/internal/lab/apitest"
+	"splay/internal/lab/sim"
 )
 
 // A node that stored an old list would have nobody left to tell it the new one.
@@ -20,7 +20,7 @@ func TestANodeTakesNoListOfControllersFromOneThatIsCutOff(t *testing.T) {
 	m := &machine{rosters: make(chan datagram.Roster, 1)}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	m.checkIn(ctx, s.Client(auth.NodeClaims(1), lone), &pb.EnrolRequest{})
+	m.checkIn(ctx, &renewer{Client: s.Client(auth.NodeClaims(1), lone), machine: m}, &pb.EnrolRequest{})
 	if len(m.rosters) > 0 {
 		t.Errorf("took %+v", <-m.rosters)
 	}

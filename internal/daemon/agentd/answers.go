@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"time"
 
+	"splay/internal/base/mono"
 	"splay/internal/daemon/datagram"
-	"splay/internal/mono"
 )
 
 // A node that nobody serves says why, first after explainAfter and then every explainEvery.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"splay/internal/bounded"
-	"splay/internal/durable"
+	"splay/internal/base/bounded"
+	"splay/internal/base/durable"
 )
 
 // bootFile holds a copy of the record's Boot that can be written on a full disk.

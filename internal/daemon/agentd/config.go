@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"splay/internal/guard"
-	"splay/internal/site"
+	"splay/internal/base/site"
+	"splay/internal/power/guard"
 )
 
 // ErrConfig marks a configuration that cannot work, found out only after starting.
@@ -21,7 +21,7 @@ var ErrConfig = errors.New("configuration")
 // DefaultDataDir is an agent's unless its configuration names another.
 const DefaultDataDir = "/var/lib/splay/agent"
 
-// Config is an agent's configuration file. docs/configuration.md describes it.
+// Config is an agent's configuration file. docs/reference/configuration.md describes it.
 type Config struct {
 	Controllers []string `yaml:"controllers"`
 	// CAFile and TokenFile are read only until the node is enrolled.
@@ -132,6 +132,11 @@ func (c *Config) ParseMode() (site.Mode, error) {
 		return 0, fmt.Errorf("mode: %.32q is none of %s", c.Mode, strings.Join(site.Modes[:], ", "))
 	}
 	return site.Mode(mode), nil
+}
+
+// HardwareOver returns the node's hardware as its mode uses it: what was found, and the operator's word over that.
+func (c *Config) HardwareOver(found site.Hardware) site.Hardware {
+	return inMode(c.mode, c.Hardware.over(found))
 }
 
 // over returns found with the operator's word in place of its own.

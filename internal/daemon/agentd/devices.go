@@ -4,21 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
-	"net"
-	"os"
 	"strconv"
-	"time"
 
-	"splay/internal/daemon/child"
-	"splay/internal/daemon/clock"
-	"splay/internal/device"
-	"splay/internal/liveplant"
-	"splay/internal/mono"
-	"splay/internal/nvml"
-	"splay/internal/scenario"
-	"splay/internal/site"
+	"splay/internal/base/device"
+	"splay/internal/base/site"
+	"splay/internal/daemon/nvml"
 )
 
 // realCards are NVML's accelerators, with sensors that do not block.
@@ -59,7 +50,13 @@ func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig
 		m.record.Model = cmp.Or(m.record.Model, card.Model)
 	}
 	m.watchCards(ctx, node, found)
-	m.readyLimits(config.mode, node, &hardware)
+	if m.cards = node; config.mode != site.Shadow {
+		if m.ceilings, err = findCeilings(config, node, found, &hardware); err != nil {
+			return err
+		}
+	} else if !governed(config.DataDir) {
+		go warnIfFloored(node, found.Cards[0]) // a card may hang
+	}
 	m.devices, m.guard.Hardware = realCards{nvml.Poll(ctx, node), node}, inMode(config.mode, hardware)
 	jobs.uuids, jobs.processes = found.UUIDs(), node.Processes
 	// Many programs take only numbers. But CUDA numbers only the cards that it can
@@ -93,95 +90,4 @@ func (m *machine) watchCards(ctx context.Context, node nvml.Node, found *nvml.Su
 			slog.Warn("a bad accelerator will be noticed only when its calls fail", "error", err)
 		}
 	}()
-}
-
-// simulate gives the machine a plant of its own, in this process.
-func (m *machine) simulate(ctx context.Context, config *Config, jobs *jobsConfig) error {
-	s, err := scenario.Parse([]byte(`{"duration_s": 1, "site": {"cap_w": 1e11, "nodes": 1, "accelerators_per_node": 8}, "jobs": []}`))
-	if err != nil {
-		return err
-	}
-	hardware := inMode(config.mode, config.Hardware.over(s.Hardware()))
-	describe(s, hardware)
-	if err := s.Check(); err != nil {
-		return fmt.Errorf("%w: hardware: %w", ErrConfig, err)
-	}
-	plant, err := liveplant.New(s, 0, 1)
-	if err != nil {
-		return err
-	}
-	board, err := liveplant.OpenBoard(plant.BoardPath())
-	if err != nil {
-		return err
-	}
-	draws := io.Discard
-	if config.DrawLog != "" {
-		if draws, err = openLog(config.DrawLog); err != nil {
-			return fmt.Errorf("%w: draw_log: %w", ErrConfig, err)
-		}
-	}
-	zero := clock.Now()
-	plant.Begin(context.WithoutCancel(ctx), zero) // the guard needs it to the last
-	go logDraw(draws, plant, zero)
-	ours, theirs := net.Pipe()
-	go plant.Serve(child.NewLink(theirs, linkBacklog), 0, 1)
-	client := liveplant.NewClient(child.NewLink(ours, linkBacklog), 0, 1)
-	go client.Listen(func(int, site.JobID, bool) {}) // no job played here uses the hook
-
-	m.devices, m.guard.Hardware, m.guard.Board = board.Device(0), hardware, plant.BoardPath()
-	jobs.simulated, jobs.alone = client.Jobs(0), true
-	if config.GrantLog == "" {
-		return nil
-	}
-	return m.logGrants(config.GrantLog)
-}
-
-func openLog(path string) (*os.File, error) {
-	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-}
-
-// logDraw empties the plant's meter for ever, and writes a line for each stretch of one draw.
-func logDraw(log io.Writer, meter *liveplant.Plant, zero mono.Time) {
-	var from time.Duration
-	var watts, ballast float64
-	for range time.Tick(time.Second / 4) {
-		readout := meter.Collect()
-		var lines []byte
-		closeAt := func(until time.Duration) {
-			if until > from {
-				lines, from = fmt.Appendln(lines, int64(zero.Add(from)), int64(zero.Add(until)), watts, ballast), until
-			}
-		}
-		for _, flow := range readout.Flows {
-			closeAt(flow.At)
-			watts, ballast = flow.DrawW, flow.BallastW
-		}
-		closeAt(readout.Through)
-		if _, err := log.Write(lines); err != nil {
-			panic(err) // a draw that the log missed would make a run look safer than it was
-		}
-	}
-}
-
-// logGrants appends a line to a file for each change or renewal of the node's grant.
-func (m *machine) logGrants(path string) error {
-	log, err := openLog(path)
-	if err != nil {
-		return fmt.Errorf("%w: grant_log: %w", ErrConfig, err)
-	}
-	m.meter = func(watts site.Watts, expiry mono.Time) {
-		if _, err := fmt.Fprintln(log, int64(clock.Now()), int64(expiry), int64(watts)); err != nil {
-			panic(err) // a grant that the log missed would make a run look safer than it was
-		}
-	}
-	return nil
-}
-
-// describe makes a scenario's nodes of this hardware.
-func describe(s *scenario.Scenario, h site.Hardware) {
-	a := &s.Accelerator
-	s.Site.AcceleratorsPerNode, s.Site.NodeBaseW = h.Accelerators, float64(h.Base)
-	a.PeakW, a.FloorW, a.IdleW, a.Overshoot, a.SensorNoise = float64(h.Peak), float64(h.Floor), float64(h.Idle), h.Overshoot, h.SensorNoise
-	a.SensorError, a.Ballast = h.SensorError, h.Ballast
-	a.ActuationMS, a.SensorLagMS, a.SensorAverageMS = 1e3*h.Actuation.Seconds(), 1e3*h.SensorLag.Seconds(), 1e3*h.SensorAverage.Seconds()
 }

@@ -7,13 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"splay/internal/api/pb"
-	"splay/internal/client"
-	"splay/internal/guard"
-	"splay/internal/mono"
-	"splay/internal/site"
-	"splay/internal/wait"
-	"splay/internal/wire"
+	pb "splay/api/splayv1"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/base/wait"
+	"splay/internal/daemon/adopt"
+	"splay/internal/power/guard"
+	"splay/internal/power/wire"
 )
 
 const (
@@ -30,8 +30,8 @@ const (
 	deafFor   = time.Hour
 	// reportEvery is how often the cards out of service are compared with those last reported.
 	reportEvery = 250 * time.Millisecond
-	// modelEvery is how often the model is repeated to controllers that are not all upgraded, and so drop it.
-	modelEvery = 30 * time.Second
+	// repeatEvery is how often the enrolment is repeated to controllers that are not all upgraded, and so drop part of it.
+	repeatEvery = 30 * time.Second
 )
 
 // The faults of a card, as they are logged.
@@ -49,9 +49,11 @@ type health struct {
 	// condemned are out of service until the agent restarts, suspended until they
 	// have behaved for a time, and silent do not answer the guard just now.
 	condemned, suspended, silent atomic.Uint64
+	// foreign finds nothing unless the node is in mode schedule.
+	foreign adopt.Foreign
 
-	// modelDue is when to repeat the model, or zero if it is stored. It belongs to the goroutine that reports.
-	modelDue time.Time
+	// repeatDue is when to repeat the enrolment, or zero if all of it is stored. It belongs to the goroutine that reports.
+	repeatDue time.Time
 
 	guard  guard.Status
 	slow   bool
@@ -149,28 +151,28 @@ func (h *health) suspend(accelerator int, until mono.Time) {
 	}
 }
 
-// report tells the controllers whenever the cards out of service differ from
-// those in the enrolment, which they have taken.
-func (h *health) report(ctx context.Context, api *client.Client, enrolment *pb.EnrolRequest) {
-	for told := enrolment.GetOutOfService(); wait.For(ctx, reportEvery); {
-		if slices.Equal(told, h.outOfService()) && (h.modelDue.IsZero() || time.Now().Before(h.modelDue)) {
+// report tells the controllers whenever the cards out of service, or the count of those with
+// foreign work, differ from the enrolment, which they have taken, and when a new credential is due.
+func (h *health) report(ctx context.Context, api *renewer, enrolment *pb.EnrolRequest) {
+	for wait.For(ctx, reportEvery) {
+		same := slices.Equal(enrolment.GetOutOfService(), h.outOfService()) && int(enrolment.GetForeignGpus()) == h.foreign.Slots().Count()
+		if same && !api.due() && (h.repeatDue.IsZero() || time.Now().Before(h.repeatDue)) {
 			continue
 		}
-		err := persist(ctx, "say which accelerators are out of service", func() error { return h.enrolAgain(ctx, api, enrolment) })
+		err := persist(ctx, "report on the accelerators", func() error { return h.enrolAgain(ctx, api, enrolment) })
 		if err != nil && ctx.Err() == nil {
 			slog.Error("the controllers refuse this node's word", "error", err)
 		}
-		told = enrolment.GetOutOfService()
 		api.Close()
 	}
 }
 
 // enrolAgain tells the controllers what the node is like now.
-func (h *health) enrolAgain(ctx context.Context, api *client.Client, enrolment *pb.EnrolRequest) error {
-	enrolment.OutOfService = h.outOfService()
+func (h *health) enrolAgain(ctx context.Context, api *renewer, enrolment *pb.EnrolRequest) error {
+	enrolment.OutOfService, enrolment.ForeignGpus = h.outOfService(), uint32(h.foreign.Slots().Count())
 	stored, err := api.Enrol(ctx, enrolment)
-	if h.modelDue = (time.Time{}); stored.GetModel() != enrolment.GetModel() {
-		h.modelDue = time.Now().Add(modelEvery)
+	if h.repeatDue = (time.Time{}); stored.GetPartial() || stored.GetModel() != enrolment.GetModel() {
+		h.repeatDue = time.Now().Add(repeatEvery)
 	}
 	return err
 }

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"splay/internal/guard"
-	"splay/internal/mono"
-	"splay/internal/site"
-	"splay/internal/wire"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/guard"
+	"splay/internal/power/wire"
 )
 
 func TestWhichFaultsTakeACardOutOfServiceAndForHowLong(t *testing.T) {

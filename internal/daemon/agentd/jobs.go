@@ -8,12 +8,12 @@ import (
 	"os"
 	"time"
 
-	"splay/internal/api/pb"
-	"splay/internal/client"
-	"splay/internal/hook"
-	"splay/internal/nodelog"
-	"splay/internal/runner"
-	"splay/internal/site"
+	pb "splay/api/splayv1"
+	"splay/client"
+	"splay/internal/base/site"
+	"splay/internal/daemon/hook"
+	"splay/internal/daemon/nodelog"
+	"splay/internal/daemon/runner"
 )
 
 // commands is the part of a node that runs users' commands: the runner, the hook's socket and the log server.
@@ -23,19 +23,21 @@ type commands struct {
 }
 
 // openCommands finds the tasks that an earlier agent left running, and serves their logs on logs until ctx ends.
-func openCommands(ctx context.Context, config runner.Config, identity *Identity, api *client.Client, logs net.Listener) (*commands, error) {
-	secure, err := identity.Credential.Server()
+func (m *machine) openCommands(ctx context.Context, config runner.Config, api *client.Client, logs net.Listener) (*commands, error) {
+	err := m.credentials.use(m.record.Credential)
 	if err != nil {
 		return nil, err
 	}
-	config.Fetch = func(ctx context.Context, job site.JobID, attempt uint32) (runner.Spec, error) {
-		task, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt})
+	config.Secret = string(m.record.taskSecret())
+	config.Fetch = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (runner.Spec, error) {
+		task, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Claim: claim, Running: claim == 0})
 		spec := task.GetSpec()
 		return runner.Spec{
 			User: task.GetUser(), Command: spec.GetCommand(), Env: spec.GetEnv(), Dir: spec.GetDir(), MasterAddr: task.GetMasterAddr(),
 			Limits: runner.Limits{MilliCPUs: int64(math.Round(1000 * spec.GetCpus())), MemoryBytes: int64(spec.GetMemoryBytes())},
 			Array:  site.JobID(task.GetArray()), Index: task.GetArrayIndex(),
 			Grace: pb.Duration(spec.GetGraceS()), Timeout: pb.Duration(spec.GetRequeueAfterS()) / 2, Abandoned: task.GetAbandoned(),
+			StopAfter: pb.Duration(task.GetStopAfterS()), StartedBefore: task.GetStartedBefore(),
 		}, err
 	}
 	c := &commands{}
@@ -45,7 +47,7 @@ func openCommands(ctx context.Context, config runner.Config, identity *Identity,
 	if c.Runner, err = runner.Open(config); err != nil {
 		return nil, errors.Join(err, c.hook.Close())
 	}
-	go nodelog.Serve(ctx, logs, secure, c.ReadLog)
+	go nodelog.Serve(ctx, logs, m.credentials.logs.Load, c.ReadLog)
 	return c, nil
 }
 

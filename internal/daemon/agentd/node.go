@@ -13,20 +13,20 @@ import (
 	"slices"
 	"time"
 
-	"splay/internal/agent"
+	"splay/internal/base/device"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/base/version"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/loop"
-	"splay/internal/device"
-	"splay/internal/guard"
-	"splay/internal/mono"
-	"splay/internal/site"
-	"splay/internal/version"
-	"splay/internal/wire"
+	"splay/internal/power/agent"
+	"splay/internal/power/guard"
+	"splay/internal/power/wire"
 )
 
-// tasks is the part of [agent.Ports] that runs jobs.
-type tasks interface {
+// Tasks is the part of [agent.Ports] that runs jobs.
+type Tasks interface {
 	Run(tasks []wire.Task)
 	Ended(into []wire.TaskStatus) []wire.TaskStatus
 }
@@ -40,21 +40,22 @@ type guardian interface {
 // socket carries one node's datagrams.
 type socket interface {
 	io.ReadCloser
-	SendTo(packet []byte, to netip.AddrPort) error
+	SendTo(packet []byte, to netip.AddrPort)
 }
 
 // node drives one agent, and is its ports.
 type node struct {
 	config agent.Config
 	clock  clock.Clock
-	key    datagram.Key
+	keys   func() *datagram.Keys
 	inbox  *loop.Loop
 	conn   socket
 
 	device.Sensors
-	tasks
-	guard  guardian
-	health *health
+	Tasks
+	guard    guardian
+	ceilings ceilings
+	health   *health
 	// meter takes what Holding is told; it may be nil.
 	meter func(watts site.Watts, expiry mono.Time)
 	// timed takes the round trip of each reply; it may be nil.
@@ -77,9 +78,9 @@ var release = version.String()
 // inboxSize is ample for the replies that arrive while the loop is held up.
 const inboxSize = 64
 
-func newNode(config agent.Config, c clock.Clock, key [32]byte, conn socket) *node {
+func newNode(config agent.Config, c clock.Clock, keys func() *datagram.Keys, conn socket) *node {
 	return &node{
-		config: config, clock: c, key: datagram.NewKey(key), conn: conn, inbox: loop.New(c, inboxSize, inboxSize),
+		config: config, clock: c, keys: keys, conn: conn, inbox: loop.New(c, inboxSize, inboxSize),
 		answered: map[site.ControllerID]*datagram.Window{},
 		stamp:    datagram.Stamp{Boot: config.Boot},
 	}
@@ -109,7 +110,7 @@ func (n *node) guarded(now mono.Time, status guard.Status) {
 	n.agent.Guarded(now, status)
 }
 
-func (n *node) Order(order *guard.Order) { n.guard.Order(order) }
+func (n *node) Order(order *guard.Order) { n.guard.Order(n.ceilings.apply(order)) }
 
 func (n *node) Holding(watts site.Watts, expiry mono.Time) {
 	if n.meter != nil {
@@ -131,8 +132,7 @@ func (n *node) Send(to site.ControllerID, request *wire.Request) {
 	}
 	datagram.Plain(&n.packet, header, &body)
 	n.answers.sent(now)
-	// A datagram that cannot be sent is one that was lost.
-	_ = n.conn.SendTo(n.key.Seal(n.packet.Bytes()), address)
+	n.conn.SendTo((*n.keys())[0].Seal(n.packet.Bytes()), address)
 }
 
 // listen opens replies until the socket is closed.
@@ -145,7 +145,10 @@ func (n *node) listen() {
 		}
 		var body datagram.ReplyBody
 		header, err := datagram.Peek(buffer[:size])
-		if err == nil && header.Kind == datagram.Reply && header.Boot == n.config.Boot && n.key.Open(buffer[:size], &body) == nil {
+		if err != nil || header.Kind != datagram.Reply || header.Boot != n.config.Boot {
+			continue
+		}
+		if _, err := n.keys().Open(buffer[:size], &body); err == nil {
 			n.inbox.Offer(func(now mono.Time) { n.receive(now, header, &body) })
 		}
 	}

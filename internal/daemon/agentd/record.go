@@ -7,13 +7,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
-	"splay/internal/auth"
-	"splay/internal/bounded"
+	"splay/internal/base/auth"
+	"splay/internal/base/bounded"
+	"splay/internal/base/site"
 	"splay/internal/daemon/datagram"
-	"splay/internal/site"
 )
 
 const (
@@ -32,7 +33,9 @@ type Identity struct {
 	// Secret is stored before enrolling, so that an enrolment whose answer was lost can be repeated.
 	Secret     string              `json:"secret"`
 	Credential auth.NodeCredential `json:"credential"`
-	Roster     datagram.Roster     `json:"controllers"`
+	// FirstKey is the key of the node's first credential, once that has been renewed.
+	FirstKey []byte          `json:"first_key,omitempty"`
+	Roster   datagram.Roster `json:"controllers"`
 }
 
 // record is what an agent keeps on its disk.
@@ -41,6 +44,8 @@ type record struct {
 	Boot    uint64 `json:"boot"`
 	Identity
 
+	// mu is held to change the record once the agent runs.
+	mu   sync.Mutex
 	path string   // empty if it is kept in memory only
 	lock *os.File // held for the life of the process
 }
@@ -57,7 +62,17 @@ func openRecord(dir string) (*record, error) {
 	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("another agent is using %s", dir), lock.Close())
 	}
-	r := &record{Version: recordVersion, path: filepath.Join(dir, recordFile), lock: lock}
+	r, err := readRecord(dir)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	r.lock = lock
+	return r, nil
+}
+
+// readRecord returns an empty record if dir has none.
+func readRecord(dir string) (*record, error) {
+	r := &record{Version: recordVersion, path: filepath.Join(dir, recordFile)}
 	data, err := bounded.ReadFile(r.path, bounded.Small)
 	if errors.Is(err, fs.ErrNotExist) {
 		return r, nil

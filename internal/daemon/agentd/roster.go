@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
 	"splay/internal/daemon/datagram"
-	"splay/internal/mono"
-	"splay/internal/site"
 )
 
 // resolveEvery is how often the controllers' names are looked up again.

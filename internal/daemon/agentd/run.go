@@ -11,20 +11,21 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"splay/internal/agent"
+	"splay/internal/base/device"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/guardd"
 	"splay/internal/daemon/loop"
+	"splay/internal/daemon/nvml"
 	"splay/internal/daemon/quiet"
-	"splay/internal/device"
-	"splay/internal/guard"
-	"splay/internal/mono"
-	"splay/internal/site"
+	"splay/internal/power/agent"
+	"splay/internal/power/guard"
 )
 
-// accelerators are a node's devices, real or simulated.
-type accelerators interface {
+// Accelerators are a node's devices, real or supplied.
+type Accelerators interface {
 	device.Sensors
 	device.Limits
 }
@@ -32,20 +33,25 @@ type accelerators interface {
 // machine is an enrolled node with its devices open: all that outlasts one agent.
 type machine struct {
 	record  *record
-	devices accelerators
-	tasks   tasks
-	since   uint64 // as in agent.Config
-	meter   func(watts site.Watts, expiry mono.Time)
-	timed   func(time.Duration)
+	devices Accelerators
+	// cards are the same devices if they are real, and otherwise nil.
+	cards    nvml.Node
+	ceilings ceilings
+	tasks    Tasks
+	work     Work   // nil on real accelerators
+	since    uint64 // as in agent.Config
+	meter    func(watts site.Watts, expiry mono.Time)
+	timed    func(time.Duration)
 	// guard says how to start the guard's process. If its Dir is empty, the guard
 	// shares the agent's loop instead, and so cannot outlive it.
 	guard guardd.Config
 	// moved is told where the controllers are now. It may be nil.
 	moved func(datagram.Roster)
 
-	health  health
-	rosters chan datagram.Roster
-	current atomic.Pointer[node]
+	credentials credentials
+	health      health
+	rosters     chan datagram.Roster
+	current     atomic.Pointer[node]
 }
 
 // serve runs the node's agent until ctx ends, and a new one after each restore of the cluster.
@@ -61,17 +67,22 @@ func (m *machine) serve(ctx context.Context) error {
 
 func (m *machine) runAgent(ctx context.Context) error {
 	r := m.record
-	if err := r.nextBoot(time.Now()); err != nil {
+	r.mu.Lock()
+	err := r.nextBoot(time.Now())
+	if err == nil && m.credentials.datagrams.Load() == nil {
+		err = m.credentials.use(r.Credential)
+	}
+	if r.mu.Unlock(); err != nil {
 		return err
 	}
-	config := agent.Config{Node: r.Credential.Node, Hardware: r.Hardware, Boot: r.Boot, Since: m.since, Seed: rand.Uint64()}
+	config := agent.Config{Node: r.credential().Node, Hardware: m.ceilings.bound(r.Hardware), Boot: r.Boot, Since: m.since, Seed: rand.Uint64()}
 	conn, err := openSocket()
 	if err != nil {
 		return err
 	}
-	n := newNode(config, m.guard.Clock, [32]byte(r.Credential.Key), conn)
-	n.Sensors, n.tasks, n.meter, n.timed, n.rosters = m.devices, m.tasks, m.meter, m.timed, m.rosters
-	n.health = &m.health
+	n := newNode(config, m.guard.Clock, m.credentials.datagrams.Load, conn)
+	n.Sensors, n.Tasks, n.meter, n.timed, n.rosters = m.devices, m.tasks, m.meter, m.timed, m.rosters
+	n.health, n.ceilings = &m.health, m.ceilings
 	m.current.Store(n)
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -83,6 +94,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 		group.Go(func() error { return keeper.Run(ctx) })
 	}
 	roster := r.Roster
+	m.credentials.signing.Store(roster.Edition.Key)
 	group.Go(func() error { return n.follow(ctx, roster, m.keep) })
 	n.run(ctx, roster)
 	return group.Wait()
@@ -100,6 +112,9 @@ func (m *machine) keep(roster datagram.Roster) error {
 	if m.moved != nil {
 		m.moved(roster)
 	}
+	m.credentials.signing.Store(roster.Edition.Key)
+	m.record.mu.Lock()
+	defer m.record.mu.Unlock()
 	m.record.Roster = roster
 	return m.record.save()
 }

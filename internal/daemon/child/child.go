@@ -71,13 +71,16 @@ func Start(options Options) (*Process, error) {
 
 // Parent returns a child's end of the socket.
 func Parent() (net.Conn, error) {
-	_ = os.WriteFile("/proc/self/comm", []byte("splay"), 0) // or top would call it "exe"
+	Name("splay") // or top would call it "exe"
 	conn, err := adopt(socketFD)
 	if err != nil {
 		return nil, fmt.Errorf("this command is for splay itself to start: %w", err)
 	}
 	return conn, nil
 }
+
+// Name sets what ps and top call this process.
+func Name(name string) { _ = os.WriteFile("/proc/self/comm", []byte(name), 0) }
 
 func adopt(fd int) (net.Conn, error) {
 	if _, err := unix.Getsockname(fd); err != nil {

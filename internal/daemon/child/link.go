@@ -48,6 +48,22 @@ func (l *Link) Send(message any) bool {
 	}
 }
 
+// Supersede is Send for a message that makes the earlier ones needless. If there is
+// no room, it drops the oldest that waits.
+func (l *Link) Supersede(message any) {
+	for data := codec.Encode(message); ; {
+		select {
+		case l.queue <- data:
+			return
+		default:
+		}
+		select {
+		case <-l.queue:
+		default:
+		}
+	}
+}
+
 // Receive waits for the next message.
 func (l *Link) Receive(message any) error {
 	length, err := binary.ReadUvarint(l.reader) // with which a struct's encoding begins

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"splay/internal/mono"
+	"splay/internal/base/mono"
 )
 
 // Now reads the machine's clock.

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"splay/internal/daemon/codec"
-	"splay/internal/lease"
-	"splay/internal/level"
-	"splay/internal/wire"
+	"splay/internal/power/lease"
+	"splay/internal/power/level"
+	"splay/internal/power/wire"
 )
 
 // BenchmarkRenewal encodes and decodes the request of a node with one job.
@@ -26,10 +26,11 @@ func BenchmarkRenewal(b *testing.B) {
 		}},
 	}
 	var buffer bytes.Buffer
+	var got wire.Request
 	for b.Loop() {
 		buffer.Reset()
 		codec.Append(&buffer, request)
-		if err := codec.Decode(buffer.Bytes(), new(wire.Request)); err != nil {
+		if err := codec.Decode(buffer.Bytes(), &got); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -10,174 +10,96 @@ package codec
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
-	"math"
 	"reflect"
-	"slices"
+	"sync"
+	"unsafe"
 )
 
 // Append encodes the struct that message points to at the end of buffer. A type
 // that cannot be encoded is a bug, and panics.
 func Append(buffer *bytes.Buffer, message any) {
-	buffer.Write(put(buffer.AvailableBuffer(), reflect.ValueOf(message).Elem()))
+	s, at := locate(message)
+	buffer.Write(s.put(buffer.AvailableBuffer(), at))
 }
 
 // Encode returns what Append would write.
-func Encode(message any) []byte { return put(make([]byte, 0, 128), reflect.ValueOf(message).Elem()) }
-
-func put(to []byte, v reflect.Value) []byte {
-	switch v.Kind() {
-	case reflect.Bool:
-		return putFlag(to, v.Bool())
-	case reflect.Int, reflect.Int8, reflect.Int16, reflect.Int32, reflect.Int64:
-		return binary.AppendVarint(to, v.Int())
-	case reflect.Uint, reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64:
-		return binary.AppendUvarint(to, v.Uint())
-	case reflect.Float32:
-		return binary.AppendUvarint(to, uint64(math.Float32bits(float32(v.Float()))))
-	case reflect.Float64:
-		return binary.AppendUvarint(to, math.Float64bits(v.Float()))
-	case reflect.String:
-		return append(binary.AppendUvarint(to, uint64(v.Len())), v.String()...)
-	case reflect.Pointer:
-		if to = putFlag(to, !v.IsNil()); !v.IsNil() {
-			to = put(to, v.Elem())
-		}
-	case reflect.Slice:
-		to = binary.AppendUvarint(to, uint64(v.Len()))
-		fallthrough
-	case reflect.Array:
-		for i := range v.Len() {
-			to = put(to, v.Index(i))
-		}
-	case reflect.Map:
-		to = binary.AppendUvarint(to, uint64(v.Len()))
-		for entry := v.MapRange(); entry.Next(); {
-			to = put(put(to, entry.Key()), entry.Value())
-		}
-	case reflect.Struct:
-		start := len(to)
-		to = append(to, 0)            // most lengths fit here
-		for i := range v.NumField() { //nolint:modernize // Fields would describe each one, which costs more than encoding it.
-			to = put(to, v.Field(i))
-		}
-		var length [binary.MaxVarintLen64]byte
-		return slices.Replace(to, start, start+1, binary.AppendUvarint(length[:0], uint64(len(to)-start-1))...)
-	default:
-		panic("codec: a " + v.Type().String() + " cannot be sent")
-	}
-	return to
-}
-
-func putFlag(to []byte, set bool) []byte {
-	if set {
-		return append(to, 1)
-	}
-	return append(to, 0)
+func Encode(message any) []byte {
+	s, at := locate(message)
+	return s.put(make([]byte, 0, 128), at)
 }
 
 // ErrDamaged reports data that is not the encoding of such a message.
 var ErrDamaged = errors.New("codec: the message is damaged")
 
-// Decode fills the struct that message points to, which should be zero, and keeps nothing of data.
+// Decode replaces the struct that message points to, and keeps nothing of data.
+// It writes over what the struct's pointers and slices already refer to, so decoding
+// into the same one again allocates only for strings, maps and what a slice's items refer to.
 func Decode(data []byte, message any) error {
-	r := reader{rest: data}
-	if r.get(reflect.ValueOf(message).Elem()); r.damaged || len(r.rest) > 0 {
+	s, at := locate(message)
+	r := reader{data: data, end: len(data)}
+	if r.get(s, at); r.damaged || r.next < r.end {
 		return ErrDamaged
 	}
 	return nil
 }
 
-// reader yields zeros once it has found damage.
-type reader struct {
-	rest    []byte
-	damaged bool
+// shape is how a type lies in memory. It is worked out once, because reflecting on
+// each field of each message would cost more than the cipher does.
+type shape struct {
+	of     reflect.Type
+	kind   reflect.Kind // a number's is that of the sized integer with its bits
+	size   uintptr
+	fields []field // of a struct
+	key    *shape  // of a map
+	item   *shape  // what a pointer, slice, array or map holds
 }
 
-func (r *reader) check(sound bool) {
-	if !sound {
-		r.rest, r.damaged = nil, true
+type field struct {
+	shape
+	offset uintptr
+}
+
+var shapes sync.Map // from the reflect.Type of a pointer to a message
+
+func locate(message any) (*shape, unsafe.Pointer) {
+	v := reflect.ValueOf(message)
+	s, known := shapes.Load(v.Type())
+	if !known {
+		s, _ = shapes.LoadOrStore(v.Type(), shapeOf(v.Type().Elem()))
 	}
+	return s.(*shape), v.UnsafePointer()
 }
 
-func (r *reader) number() uint64 {
-	number, size := binary.Uvarint(r.rest)
-	r.rest = r.rest[max(size, 0):]
-	r.check(size > 0)
-	return number
-}
-
-// count reads a number of items. Each takes a byte, so a short message cannot ask for much memory.
-func (r *reader) count() int {
-	count := r.number()
-	r.check(count <= uint64(len(r.rest)))
-	return min(int(count&math.MaxInt), len(r.rest))
-}
-
-// cut reads a length, and returns that many bytes and those after them.
-func (r *reader) cut() (inside, after []byte) {
-	length := r.count()
-	return r.rest[:length], r.rest[length:]
-}
-
-func (r *reader) get(v reflect.Value) {
-	switch v.Kind() {
-	case reflect.Bool:
-		v.SetBool(r.number() != 0)
-	case reflect.Int, reflect.Int8, reflect.Int16, reflect.Int32, reflect.Int64:
-		zigzag := r.number()
-		number := int64(zigzag>>1) ^ -int64(zigzag&1)
-		v.SetInt(number)
-		r.check(v.Int() == number)
-	case reflect.Uint, reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64:
-		number := r.number()
-		v.SetUint(number)
-		r.check(v.Uint() == number)
-	case reflect.Float32:
-		v.SetFloat(float64(math.Float32frombits(uint32(r.number()))))
-	case reflect.Float64:
-		v.SetFloat(math.Float64frombits(r.number()))
-	case reflect.String:
-		text, after := r.cut()
-		v.SetString(string(text))
-		r.rest = after
-	case reflect.Pointer:
-		if r.number() != 0 {
-			v.Set(reflect.New(v.Type().Elem()))
-			r.get(v.Elem())
-		}
-	case reflect.Slice:
-		count := r.count()
-		v.Grow(count)
-		v.SetLen(count)
-		fallthrough
-	case reflect.Array:
-		for i := range v.Len() {
-			r.get(v.Index(i))
+// shapeOf takes a type that does not hold itself, however deep.
+func shapeOf(t reflect.Type) *shape {
+	s := &shape{of: t, kind: t.Kind(), size: t.Size()}
+	switch s.kind {
+	case reflect.Int:
+		s.kind = map[uintptr]reflect.Kind{4: reflect.Int32, 8: reflect.Int64}[s.size]
+	case reflect.Uint, reflect.Float32, reflect.Float64:
+		s.kind = map[uintptr]reflect.Kind{4: reflect.Uint32, 8: reflect.Uint64}[s.size]
+	case reflect.Struct:
+		for f := range t.Fields() {
+			s.fields = append(s.fields, field{*shapeOf(f.Type), f.Offset})
 		}
 	case reflect.Map:
-		r.getMap(v)
-	case reflect.Struct:
-		inside, after := r.cut()
-		r.rest = inside
-		for i := 0; i < v.NumField() && len(r.rest) > 0; i++ {
-			r.get(v.Field(i))
-		}
-		r.rest = after
+		s.key, s.item = shapeOf(t.Key()), shapeOf(t.Elem())
+	case reflect.Pointer, reflect.Slice, reflect.Array:
+		s.item = shapeOf(t.Elem())
 	default:
-		panic("codec: a " + v.Type().String() + " cannot be received")
 	}
+	return s
 }
 
-func (r *reader) getMap(v reflect.Value) {
-	for range r.count() {
-		if v.IsNil() {
-			v.Set(reflect.MakeMap(v.Type()))
-		}
-		key, value := reflect.New(v.Type().Key()).Elem(), reflect.New(v.Type().Elem()).Elem()
-		r.get(key)
-		r.get(value)
-		v.SetMapIndex(key, value)
+// value returns what is at an address, for the work that only package reflect can do.
+func (s *shape) value(at unsafe.Pointer) reflect.Value { return reflect.NewAt(s.of, at).Elem() }
+
+// items returns where the items of the slice or array at an address begin, and their number.
+func (s *shape) items(at unsafe.Pointer) (first unsafe.Pointer, count int) {
+	if s.kind == reflect.Array {
+		return at, s.of.Len()
 	}
+	slice := *(*[]struct{})(at)
+	return unsafe.Pointer(unsafe.SliceData(slice)), len(slice)
 }

@@ -1,15 +1,19 @@
 package codec_test
 
 import (
+	"encoding/hex"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"reflect"
+	"strings"
 	"testing"
 
-	"splay/internal/allocator"
 	"splay/internal/daemon/codec"
 	"splay/internal/daemon/datagram"
-	"splay/internal/guard"
-	"splay/internal/wire"
+	"splay/internal/power/allocator"
+	"splay/internal/power/guard"
+	"splay/internal/power/wire"
 )
 
 // filler gives every field, however deep, a value of its own.
@@ -112,4 +116,101 @@ func TestDamageIsRefused(t *testing.T) {
 			t.Errorf("%s: accepted", name)
 		}
 	}
+}
+
+func TestAMessageThatIsDecodedOverAnotherKeepsNothingOfIt(t *testing.T) {
+	type (
+		short struct{ Items []wire.Assignment }
+		long  struct {
+			Items []wire.Assignment
+			Task  *wire.Task
+			Names map[int]string
+		}
+	)
+	var got long
+	decode := func(sent any) {
+		t.Helper()
+		if err := codec.Decode(codec.Encode(sent), &got); err != nil {
+			t.Fatal(err)
+		}
+	}
+	first := long{[]wire.Assignment{{Version: 1, Tasks: []wire.Task{{Job: 1}}}, {Version: 2}}, &wire.Task{Job: 3}, map[int]string{4: "x"}}
+	second := long{[]wire.Assignment{{Version: 5, Tasks: []wire.Task{{Job: 6}}}}, nil, map[int]string{7: "y"}}
+	decode(&first)
+	kept := got.Items[0]
+	if decode(&second); !reflect.DeepEqual(got, second) || !reflect.DeepEqual(kept, first.Items[0]) {
+		t.Errorf("got %+v, and a copy of the item before is now %+v", got, kept)
+	}
+	decode(&first)
+	if decode(&short{}); len(got.Items) > 0 || got.Task != nil || got.Names != nil {
+		t.Errorf("an earlier release's empty message left %+v", got)
+	}
+}
+
+// The bytes are those that c5e4e74 writes.
+func TestEveryKindIsEncodedAsItWasReleased(t *testing.T) {
+	type inner struct{ Text string }
+	type kinds struct {
+		Flag          bool
+		I             int
+		I8            int8
+		I16           int16
+		I32           int32
+		I64           int64
+		U             uint
+		U8            uint8
+		U16           uint16
+		U32           uint32
+		U64           uint64
+		F32           float32
+		F64           float64
+		Set, Unset    *inner
+		Slice, Absent []int16
+		Array         [2]uint8
+		Map           map[uint32]string
+	}
+	sent := kinds{
+		true, -1 << 40, -100, -30_000, -1 << 30, -1 << 62, 1 << 40, 200, 60_000, 1 << 31, 1 << 63, -1.5, 0.1,
+		&inner{strings.Repeat("\x00", 130)}, nil, []int16{1, -1}, nil, [2]uint8{3, 255}, map[uint32]string{9: "z"},
+	}
+	released := "d50101ffffffffff3fc701dfd403ffffffff07ffffffffffffffff7f808080808020c801e0d403808080800880808080808080808001808080fe0b9ab3e6cc99b3e6dc3f0184018201" +
+		strings.Repeat("00", 130) + "000202010003ff010109017a"
+	if got := hex.EncodeToString(codec.Encode(&sent)); got != released {
+		t.Errorf("wrote %s", got)
+	}
+	var got kinds
+	if err := codec.Decode(codec.Encode(&sent), &got); err != nil || !reflect.DeepEqual(got, sent) {
+		t.Errorf("read %+v, %v", got, err)
+	}
+}
+
+func TestNumbersOfEveryLengthArrive(t *testing.T) {
+	type numbers struct {
+		First         uint64
+		Padding, Last uint64
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for shift := range 65 {
+		for _, number := range []uint64{1<<shift - 1, 1 << shift, random.Uint64() >> shift} {
+			var got numbers
+			sent := numbers{number, math.MaxUint64, number}
+			if err := codec.Decode(codec.Encode(&sent), &got); err != nil || got != sent {
+				t.Errorf("sent %x, and got %x, %v", sent, got, err)
+			}
+		}
+	}
+}
+
+// The decoder writes through raw pointers, so no input may take it out of bounds.
+func FuzzDecode(f *testing.F) {
+	var message allocator.Message
+	(&filler{T: new(testing.T)}).fill("", reflect.ValueOf(&message).Elem())
+	f.Add(codec.Encode(&message))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var fresh allocator.Message
+		freshErr, usedErr := codec.Decode(data, &fresh), codec.Decode(data, &message)
+		if (freshErr == nil) != (usedErr == nil) || freshErr == nil && len(codec.Encode(&fresh)) != len(codec.Encode(&message)) {
+			t.Errorf("a fresh message became %+v, %v, and a used one %+v, %v", fresh, freshErr, message, usedErr)
+		}
+	})
 }

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"splay/internal/allocator"
 	"splay/internal/daemon/datagram"
-	"splay/internal/wire"
+	"splay/internal/power/allocator"
+	"splay/internal/power/wire"
 )
 
 var update = flag.Bool("update", false, "rewrite testdata/layout.txt")

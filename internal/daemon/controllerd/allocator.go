@@ -8,13 +8,14 @@ import (
 	"slices"
 	"time"
 
-	"splay/internal/allocator"
+	"splay/internal/base/auth"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/base/version"
+	"splay/internal/base/wait"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/peer"
-	"splay/internal/mono"
-	"splay/internal/site"
-	"splay/internal/version"
-	"splay/internal/wait"
+	"splay/internal/power/allocator"
 )
 
 // enquireEvery is how often an allocator asks the controllers whether the roster has changed.
@@ -26,19 +27,25 @@ var errRestored = errors.New("the cluster has been restored from a backup")
 // RunAllocator is an allocator: a controller's lease plane with nothing beside it.
 // It stores nothing, and to stop it costs no lease.
 func RunAllocator(ctx context.Context, config *AllocatorConfig) error {
-	return (&process{config: config.config(), report: func(Standing) {}}).allocate(ctx)
+	return Surroundings{}.RunAllocator(ctx, config)
+}
+
+// RunAllocator is [RunAllocator] in these surroundings.
+func (s Surroundings) RunAllocator(ctx context.Context, config *AllocatorConfig) error {
+	return (&process{config: config.config(), outside: s}).allocate(ctx)
 }
 
 func (p *process) allocate(ctx context.Context) (err error) {
-	if p.cluster, err = p.config.Key(); err != nil {
-		return err
-	}
-	identity, err := p.cluster.Controller(p.config.ID)
+	cluster, err := p.config.Key()
 	if err != nil {
 		return err
 	}
+	if err := p.takeKeys(cluster); err != nil {
+		return err
+	}
 	p.directory = newDirectory(p.config.Peers)
-	p.peers = peer.New(ctx, "", identity.PeerClient(), p.directory.address)
+	p.peers = peer.New(ctx, "", p.keys.Load().identity.PeerClient(), p.directory.address)
+	go p.followKeys(ctx, func(*auth.Identity) {})
 	go p.directory.resolve(ctx)
 	slog.Info("allocator is up", "id", p.config.ID, "listen", p.config.Listen)
 	for err = errRestored; errors.Is(err, errRestored); {
@@ -57,7 +64,7 @@ func (p *process) allocateForOneFounding(ctx context.Context) error {
 		return err
 	}
 	p.roster.Store(&datagram.Roster{})
-	l.host = allocator.New(p.clock.Now(), allocator.Config{
+	l.host = allocator.New(p.outside.Clock.Now(), allocator.Config{
 		ID: p.config.ID, Boot: l.boot, Clock: site.Time(time.Now().UnixNano()), Allocator: true, Version: version.String(),
 	}, l)
 	l.takeRoster = func(now mono.Time, roster *datagram.Roster) {
@@ -85,13 +92,13 @@ func (l *leasePlane) enquire(ctx context.Context) {
 		roster := l.roster.Load()
 		controllers := maps.Clone(l.config.Peers)
 		maps.Copy(controllers, roster.Addresses)
+		l.mu.Lock()
 		for id := range controllers {
 			header := datagram.Header{Kind: datagram.Enquiry, To: uint32(id), Stamp: datagram.Stamp{Boot: l.boot}}
 			l.post(header, &roster.Edition, l.directory.pingAddress(id))
 		}
-		l.mu.Lock()
 		ready := l.host.Ready()
-		l.mu.Unlock()
+		l.unlock()
 		if ready != standing.Ready {
 			standing.Ready = ready
 			slog.Info("standing", "ready", ready)
@@ -107,7 +114,7 @@ func (l *leasePlane) enquire(ctx context.Context) {
 func allocatorProblem(id site.ControllerID, roster *datagram.Roster, ready bool) string {
 	switch {
 	case roster.Edition.Founding == 0:
-		return "has heard from no controller: check that they run, that they have its key, and that UDP reaches the port after theirs"
+		return "has heard from no controller: check that they run, that they have its key file, and that UDP reaches the port after theirs"
 	case roster.Addresses[id] != "":
 		return "has a controller's id: give it another"
 	case roster.Allocators[id] == "":

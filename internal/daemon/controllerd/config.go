@@ -7,12 +7,14 @@ import (
 	"maps"
 	"net"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
-	"splay/internal/auth"
-	"splay/internal/consensus"
-	"splay/internal/site"
+	"splay/internal/base/auth"
+	"splay/internal/base/site"
+	"splay/internal/cluster/consensus"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 	defaultAllocatorListen = ":7620"
 )
 
-// Config is a controller's configuration file. docs/configuration.md describes it.
+// Config is a controller's configuration file. docs/reference/configuration.md describes it.
 type Config struct {
 	ID site.ControllerID `yaml:"id"`
 	// Peers are the controllers' addresses, this one's included. They say whom to
@@ -33,6 +35,9 @@ type Config struct {
 	// FenceCommand, if set, powers off a node that has tasks and has been silent for FenceAfterS.
 	FenceCommand []string `yaml:"fence_command"`
 	FenceAfterS  int32    `yaml:"fence_after_s"`
+
+	// Dir is the directory of the file, in which FenceCommand runs.
+	Dir string `yaml:"-"`
 }
 
 // Complete fills in the defaults, and reports the first field that is wrong.
@@ -65,7 +70,13 @@ func (c *Config) completeFencing() error {
 	if c.FenceAfterS = cmp.Or(c.FenceAfterS, defaultFenceAfterS); c.FenceAfterS < leastFenceAfterS {
 		return fmt.Errorf("fence_after_s: %d is under %d", c.FenceAfterS, leastFenceAfterS)
 	}
-	if _, err := exec.LookPath(c.FenceCommand[0]); err != nil {
+	program := c.FenceCommand[0]
+	if strings.Contains(program, "/") && !filepath.IsAbs(program) {
+		program = cmp.Or(c.Dir, ".") + "/" + program // filepath.Join could leave a bare name
+	}
+	if _, err := exec.LookPath(program); errors.Is(err, exec.ErrNotFound) {
+		return fmt.Errorf("fence_command: there is no %q in PATH; for a program beside this file, write ./%[1]s", program)
+	} else if err != nil {
 		return fmt.Errorf("fence_command: %w", err)
 	}
 	return nil
@@ -90,7 +101,7 @@ func (c *Config) checkPeers(field string) error {
 	return nil
 }
 
-// AllocatorConfig is an allocator's configuration file. docs/configuration.md describes it.
+// AllocatorConfig is an allocator's configuration file. docs/reference/configuration.md describes it.
 type AllocatorConfig struct {
 	ID site.ControllerID `yaml:"id"`
 	// Controllers say where to look for the cluster; after that its own word counts.

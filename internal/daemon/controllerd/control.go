@@ -2,20 +2,16 @@ package controllerd
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 
-	"splay/internal/allocator"
-	"splay/internal/consensus"
-	"splay/internal/controller"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/consensus"
+	"splay/internal/cluster/controller"
 	"splay/internal/daemon/codec"
 	"splay/internal/daemon/loop"
-	"splay/internal/daemon/peer"
-	"splay/internal/mono"
-	"splay/internal/site"
-	"splay/internal/state"
-	"splay/internal/store"
-	"splay/internal/wire"
+	"splay/internal/power/allocator"
+	"splay/internal/power/wire"
 )
 
 // The first byte of a frame between controllers says what the rest is.
@@ -30,14 +26,18 @@ const (
 	controlBatch = 256
 )
 
-// controlPlane drives the Controller: its loop, its disk and its streams.
+// controlPlane drives the Controller.
 type controlPlane struct {
 	*process
 	controller *controller.Controller
 	inbox      *loop.Loop
-	disk       *store.Disk
+	raft       *raftPlane
+	stir       *loop.Signal // wakes Raft's loop
 	halt       context.CancelCauseFunc
-	standing   Standing // belongs to the loop
+
+	// These belong to the loop.
+	standing Standing
+	owed     bool // Raft has been given work, and its loop has yet to be woken
 }
 
 // Standing is what a controller believes of itself and its leader.
@@ -47,52 +47,42 @@ type Standing struct {
 	Term   uint64
 }
 
-// Do implements [splay/internal/api.Backend].
+// Do implements [splay/internal/daemon/api.Backend].
 func (c *controlPlane) Do(ctx context.Context, step func(now mono.Time, c *controller.Controller)) error {
 	return c.inbox.Do(ctx, func(now mono.Time) { step(now, c.controller) })
 }
 
-func (c *controlPlane) Next() mono.Time { return c.controller.Next() }
+// Next implements [loop.Machine].
+func (c *controlPlane) Next() mono.Time {
+	if c.owed {
+		return 0
+	}
+	return c.controller.Next()
+}
 
+// Tick implements [loop.Machine].
 func (c *controlPlane) Tick(now mono.Time) {
+	c.stirRaft()
 	c.controller.Tick(now)
 	c.followMembers(now)
+	c.stirRaft()
 }
 
-// Send implements [controller.Ports].
-func (c *controlPlane) Send(m *consensus.Message) {
-	if c.directory.address(m.To) == "" {
-		c.directory.set(m.To, m.Address)
-	}
-	send := func(lane peer.Lane) {
-		data, err := m.MarshalBinary()
-		if err != nil {
-			c.Halt(err)
-			return
-		}
-		c.peers.Send(m.To, lane, append([]byte{consensusFrame}, data...))
-	}
-	if m.Bulky() {
-		go send(peer.Snapshots)
-	} else {
-		send(peer.Consensus)
-	}
+// Raft implements [controller.Ports]. Raft's loop is not woken before the end
+// of the batch, so that all that the batch proposes shares one round.
+func (c *controlPlane) Raft(use func(*consensus.Node)) {
+	c.raft.use(func(n *consensus.Node) {
+		due := n.Next()
+		use(n)
+		c.owed = c.owed || n.Next() < due
+	})
 }
 
-// Write implements [controller.Ports].
-func (c *controlPlane) Write(b *consensus.Batch) {
-	go func() {
-		c.faults.awaitDisk()
-		err := c.disk.Write(b)
-		if errors.Is(err, store.ErrBroken) {
-			c.Halt(err)
-			return
-		}
-		if err != nil {
-			slog.Error("cannot write to the disk", "error", err)
-		}
-		c.inbox.Must(func(now mono.Time) { c.controller.Written(now, b, err) })
-	}()
+func (c *controlPlane) stirRaft() {
+	if c.owed {
+		c.owed = false
+		c.stir.Raise()
+	}
 }
 
 // Update implements [controller.Ports].
@@ -110,11 +100,11 @@ func (c *controlPlane) Update(update allocator.Update) {
 	}
 }
 
-// Capture implements [controller.Ports].
-func (c *controlPlane) Capture(index uint64, frozen *state.State) {
+// Aside implements [controller.Ports].
+func (c *controlPlane) Aside(work, done func()) {
 	go func() {
-		snapshot := frozen.Encode()
-		c.inbox.Must(func(mono.Time) { c.controller.Captured(index, snapshot) })
+		work()
+		c.inbox.Must(func(mono.Time) { done() })
 	}()
 }
 
@@ -126,10 +116,10 @@ func (c *controlPlane) Met(from site.ControllerID, address string) { c.directory
 
 // Frame implements [peer.Receiver].
 func (c *controlPlane) Frame(from site.ControllerID, frame []byte) {
-	c.faults.carry(party{controller: from}, c.self(), func() { c.take(from, frame) })
+	c.arrive(from, func() { c.take(from, frame) })
 }
 
-// take decodes a frame and queues it. Raft outranks telemetry and the API.
+// take decodes a frame and queues it for its loop.
 func (c *controlPlane) take(from site.ControllerID, frame []byte) {
 	if len(frame) == 0 {
 		return
@@ -139,7 +129,7 @@ func (c *controlPlane) take(from site.ControllerID, frame []byte) {
 	case consensusFrame:
 		var m consensus.Message
 		if err = m.UnmarshalBinary(frame[1:]); err == nil && m.From == from {
-			c.inbox.Must(func(now mono.Time) { c.controller.Receive(now, &m) })
+			c.raft.deliver(func(now mono.Time, n *consensus.Node) { n.Receive(now, &m) })
 		}
 	case telemetryFrame:
 		var telemetry wire.Telemetry

@@ -1,8 +1,8 @@
-// Package controllerd is a controller's process. It runs two state machines that
-// share no memory, each on its own goroutine: the Controller, with the disk, the
-// streams and the API, and the Host, with the leases and the pings. So nothing
-// that the first waits for can delay the second. An allocator's process is the
-// second alone.
+// Package controllerd is a controller's process. It runs three state machines,
+// each on its own goroutine: the Raft node, with the disk and the streams; the
+// Controller, with the state, the leader's plans and the API; and the Host, with
+// the leases and the pings. So nothing that the Controller does can delay an
+// election or a lease. An allocator's process is the Host alone.
 package controllerd
 
 import (
@@ -21,20 +21,19 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"splay/internal/allocator"
-	"splay/internal/api"
-	"splay/internal/auth"
-	"splay/internal/consensus"
-	"splay/internal/controller"
-	"splay/internal/daemon/clock"
+	"splay/internal/base/auth"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/consensus"
+	"splay/internal/cluster/controller"
+	"splay/internal/cluster/genesis"
+	"splay/internal/cluster/state"
+	"splay/internal/daemon/api"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/loop"
 	"splay/internal/daemon/peer"
-	"splay/internal/genesis"
-	"splay/internal/mono"
-	"splay/internal/site"
-	"splay/internal/state"
-	"splay/internal/store"
+	"splay/internal/daemon/store"
+	"splay/internal/power/allocator"
 )
 
 // handOver is the longest that a stopping leader waits for a successor.
@@ -43,18 +42,13 @@ const handOver = 2 * time.Second
 // ErrCredentials reports that the cluster's key cannot be read, or is another cluster's.
 var ErrCredentials = errors.New("credentials")
 
-// process is what the two planes share, all of it safe for concurrent use.
+// process is what the planes share, all of it safe for concurrent use.
 type process struct {
 	config  *Config
-	cluster *auth.Cluster
+	outside Surroundings
 
-	// Only a rig sets these.
-	clock  clock.Clock
-	faults faults
-	report func(Standing)
-	lock   func(ctx context.Context, clusters int) error
-	stall  func(ctx context.Context, length time.Duration) error
-
+	keys       atomic.Pointer[keys]
+	others     keyring
 	directory  *directory
 	roster     atomic.Pointer[datagram.Roster]
 	membership membership
@@ -66,30 +60,32 @@ type process struct {
 	news    *loop.Relay[allocator.News]
 }
 
-func (p *process) self() party { return party{controller: p.config.ID} }
-
 // Run is a controller. When ctx ends it hands on the lead, if it has it, and stops.
-func Run(ctx context.Context, config *Config) error {
-	return (&process{config: config, report: func(Standing) {}}).run(ctx)
+func Run(ctx context.Context, config *Config) error { return Surroundings{}.Run(ctx, config) }
+
+// Run is [Run] in these surroundings.
+func (s Surroundings) Run(ctx context.Context, config *Config) error {
+	return (&process{config: config, outside: s}).run(ctx)
 }
 
 func (p *process) run(ctx context.Context) (err error) {
 	config := p.config
-	if p.cluster, err = config.Key(); err != nil {
-		return err
-	}
-	host, _, _ := splitAddress(config.Peers[config.ID])
-	identity, err := p.cluster.Controller(config.ID, host)
+	cluster, err := config.Key()
 	if err != nil {
 		return err
 	}
+	host, _, _ := splitAddress(config.Peers[config.ID])
+	if err := p.takeKeys(cluster, host); err != nil {
+		return err
+	}
+	identity := p.keys.Load().identity
 	disk, stored, err := store.Open(config.DataDir)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
 	if stored.Snapshot != nil {
-		if err := genesis.CheckKey(state.KeyIDOf(stored.Snapshot.Data), p.cluster.ID()); err != nil {
+		if err := genesis.CheckKey(state.KeyIDOf(stored.Snapshot.Data), cluster.ID()); err != nil {
 			return fmt.Errorf("%w: data directory %s: %w", ErrCredentials, config.DataDir, err)
 		}
 	}
@@ -101,7 +97,13 @@ func (p *process) run(ctx context.Context) (err error) {
 
 	running, halt := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer halt(nil)
-	control := &controlPlane{process: p, inbox: loop.New(p.clock, controlBacklog, controlBacklog), disk: disk, halt: halt}
+	raft := &raftPlane{process: p, inbox: loop.New(p.outside.Clock, raftBacklog, 0), disk: disk}
+	if p.outside.Disk != nil {
+		raft.disk = p.outside.Disk(disk)
+	}
+	control := &controlPlane{process: p, inbox: loop.New(p.outside.Clock, controlBacklog, controlBacklog), raft: raft, halt: halt}
+	control.stir = loop.NewSignal(raft.inbox, func(mono.Time) {})
+	raft.called = loop.NewSignal(control.inbox, func(mono.Time) { control.controller.Wake() })
 	leases := newLeasePlane(p)
 	if err := leases.listen(config.Listen); err != nil {
 		return err
@@ -110,17 +112,27 @@ func (p *process) run(ctx context.Context) (err error) {
 	p.roster.Store(&datagram.Roster{})
 	p.peers = peer.New(running, config.Peers[config.ID], identity.PeerClient(), p.directory.address)
 	p.updates = loop.NewRelay(leases.inbox, leases.update)
-	p.news = loop.NewRelay(control.inbox, func(now mono.Time, news allocator.News) { control.controller.News(now, news) })
+	p.news = loop.NewRelay(control.inbox, func(now mono.Time, news allocator.News) {
+		control.controller.News(now, news)
+		logRecounts(news.Changes)
+	})
 
-	now, boot, date := p.clock.Now(), leases.boot, site.Time(time.Now().UnixNano())
+	now, boot, date := p.outside.Clock.Now(), leases.boot, site.Time(time.Now().UnixNano())
 	leases.host = allocator.New(now, allocator.Config{ID: config.ID, Boot: boot, Clock: date}, leases)
-	control.controller = controller.New(now, controller.Config{
+	whole := controller.Config{
 		Consensus: consensus.Config{Self: config.ID, Peers: slices.Sorted(maps.Keys(config.Peers)), Boot: boot}, Clock: date,
-	}, stored, control)
+	}
+	raft.node, control.controller = controller.NewRaft(now, whole, stored, raft), controller.New(now, whole, control)
 
-	server := p.server(running, identity, leases)
+	handler := p.api(identity, leases)
+	server := p.server(running, handler)
+	go p.followKeys(running, func(identity *auth.Identity) {
+		handler.SetIdentity(identity)
+		control.inbox.Must(control.followMembers)
+	}, host)
 	var planes sync.WaitGroup
 	planes.Go(func() { halt(leases.run(running)) })
+	planes.Go(func() { raft.inbox.Run(running, raft, raftBatch) })
 	planes.Go(func() { control.inbox.Run(running, control, controlBatch) })
 	go p.directory.resolve(running)
 	go control.explainWaiting(running)
@@ -142,30 +154,42 @@ func (p *process) run(ctx context.Context) (err error) {
 	return err
 }
 
-// server returns the server of the API and of the other controllers' streams.
-func (p *process) server(ctx context.Context, identity *auth.Identity, leases *leasePlane) *http.Server {
-	handler := api.New(api.Config{ID: p.config.ID, Cluster: p.cluster, Identity: identity, Backend: p.control, Lock: p.lock, Stall: p.stall, Log: slog.Default()})
+func (p *process) api(identity *auth.Identity, leases *leasePlane) *api.Server {
+	handler := api.New(api.Config{
+		ID: p.config.ID, Identity: identity, HeldKeys: p.others.held, Backend: p.control, Lock: p.outside.Lock, Stall: p.outside.Stall, Log: slog.Default(),
+	})
 	counter := func(name, help string, value *atomic.Uint64) {
 		handler.Registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) }))
 	}
 	counter("splay_datagrams_rejected_total", "Datagrams that were forged, damaged, replayed or meant for another controller.", &leases.rejected)
 	counter("splay_datagrams_dropped_total", "Datagrams dropped because the lease plane was overloaded.", &leases.dropped)
+	return handler
+}
 
-	secure := identity.APIServer()
-	secure.NextProtos = append(secure.NextProtos, peer.Protocol)
+// server returns the server of the API and of the other controllers' streams.
+func (p *process) server(ctx context.Context, handler *api.Server) *http.Server {
+	secure := &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return p.keys.Load().listener, nil }}
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
+	front := http.Handler(handler)
+	if network := p.outside.Network; network != nil {
+		front = network.Gate(p.self(), handler)
+	}
 	return &http.Server{
-		Handler: p.faults.gate(p.self(), handler), TLSConfig: secure, Protocols: &protocols,
+		Handler: front, TLSConfig: secure, Protocols: &protocols,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		// A stream's own deadline cannot end it while its whole connection is stalled.
 		HTTP2:    &http.HTTP2Config{WriteByteTimeout: api.TransferPatience},
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			peer.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-				defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-				slog.Debug("a controller's stream ended", "error", peer.Serve(conn, p.control))
+				keys, end := p.keys.Load(), func() { _ = conn.Close() }
+				defer context.AfterFunc(ctx, end)()
+				defer context.AfterFunc(keys.current, end)()
+				if auth.Trusts(keys.listener, new(conn.ConnectionState())) { // the handshake may have begun under earlier keys
+					slog.Debug("a controller's stream ended", "error", peer.Serve(conn, p.control))
+				}
 			},
 		},
 	}

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/daemon/datagram"
-	"splay/internal/site"
 )
 
 // resolveEvery is how often the other controllers' names are looked up again.

@@ -5,15 +5,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
-	"os/exec"
-	"syscall"
 	"time"
 
-	"splay/internal/controller"
-	"splay/internal/mono"
-	"splay/internal/state"
-	"splay/internal/wait"
+	"splay/internal/base/mono"
+	"splay/internal/base/wait"
+	"splay/internal/cluster/controller"
+	"splay/internal/cluster/state"
+	"splay/internal/daemon/clock"
+	"splay/internal/daemon/runner"
 )
 
 const (
@@ -23,8 +22,6 @@ const (
 	fenceEvery       = 500 * time.Millisecond
 	// maxFencing is how many fencing commands may run at once.
 	maxFencing = 16
-	// fenceOutputBytes is how much of a failed command's output is logged.
-	fenceOutputBytes = 2048
 )
 
 // fence runs the operator's command on each node that the controller orders powered off, until ctx ends.
@@ -32,6 +29,8 @@ func (c *controlPlane) fence(ctx context.Context) {
 	after, running := time.Duration(c.config.FenceAfterS)*time.Second, make(chan struct{}, maxFencing)
 	for wait.For(ctx, fenceEvery) {
 		var orders []controller.Fence
+		// The time counts from before the order, and ends before the order is repeated.
+		deadline := clock.Now().Add(controller.FenceTimeout - time.Second)
 		if c.Do(ctx, func(now mono.Time, c *controller.Controller) { orders = c.Fences(now, after, maxFencing-len(running)) }) != nil {
 			continue
 		}
@@ -40,7 +39,7 @@ func (c *controlPlane) fence(ctx context.Context) {
 			go func() {
 				defer func() { <-running }()
 				slog.Warn("fencing a silent node", "node", order.Node.Name)
-				if err := powerOff(ctx, c.config.FenceCommand, order.Node); err != nil {
+				if err := c.config.powerOff(order.Node, deadline).Run(ctx); err != nil {
 					slog.Error("cannot fence a node, so its jobs wait", "node", order.Node.Name, "error", err)
 					return
 				}
@@ -51,19 +50,11 @@ func (c *controlPlane) fence(ctx context.Context) {
 	}
 }
 
-// powerOff runs the command. A node chooses its own name and address, so they go by the environment and never into a word.
-func powerOff(ctx context.Context, command []string, node *state.Node) error {
-	ctx, cancel := context.WithTimeout(ctx, controller.FenceTimeout-time.Second)
-	defer cancel()
+// powerOff returns the command for a node. A node chooses its own name and address, so they go by the environment and never into a word.
+func (c *Config) powerOff(node *state.Node, deadline mono.Time) runner.Errand {
 	host, _, _ := net.SplitHostPort(node.Address) // a simulated node has no address
-	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
-	cmd.Env = append(os.Environ(), "SPLAY_NODE="+node.Name, fmt.Sprint("SPLAY_NODE_ID=", node.ID), "SPLAY_NODE_HOST="+host)
-	// All of a command that has timed out must end, or it might power the node off much later.
-	cmd.SysProcAttr, cmd.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second/2
-	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
-	output, err := cmd.CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("%w: %s", err, output[max(0, len(output)-fenceOutputBytes):])
+	return runner.Errand{
+		Command: c.FenceCommand, Dir: c.Dir, Deadline: deadline,
+		Env: []string{"SPLAY_NODE=" + node.Name, fmt.Sprint("SPLAY_NODE_ID=", node.ID), "SPLAY_NODE_HOST=" + host},
 	}
-	return nil
 }

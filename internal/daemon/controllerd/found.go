@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"splay/internal/consensus"
-	"splay/internal/store"
+	"splay/internal/cluster/consensus"
+	"splay/internal/daemon/store"
 )
 
 // ErrFounded reports a data directory that already belongs to a cluster.

@@ -3,7 +3,7 @@ package controllerd
 import (
 	"testing"
 
-	"splay/internal/auth"
+	"splay/internal/base/auth"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/loop"
 )
@@ -16,8 +16,9 @@ func TestOnlyASealedEditionIsAWitness(t *testing.T) {
 	sealed := func(founding, version uint64) datagram.Edition {
 		return datagram.Edition{Founding: founding, Version: version, Seal: cluster.Seal(founding, version)}
 	}
-	p := &process{cluster: cluster}
-	p.control = &controlPlane{inbox: loop.New(p.clock, 8, 8)}
+	p := &process{}
+	p.keys.Store(&keys{Cluster: cluster})
+	p.control = &controlPlane{inbox: loop.New(p.outside.Clock, 8, 8)}
 	p.roster.Store(&datagram.Roster{Edition: sealed(7, 3)})
 	for _, c := range []struct {
 		seen      datagram.Edition

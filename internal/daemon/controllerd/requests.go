@@ -3,25 +3,18 @@ package controllerd
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"net/netip"
-	"runtime"
-	"sync"
+	"slices"
 	"time"
 
+	"splay/internal/base/auth"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/quiet"
-	"splay/internal/site"
 )
-
-// mostWorkers bounds the goroutines that answer nodes. More would wait for the Host.
-const mostWorkers = 4
-
-// A worker gives way after each batch that had waited longer than yieldAfter.
-const yieldAfter = time.Millisecond
 
 // The log gets refusalBurst refusals at once, and then one in each refusalEvery.
 // A goroutine of its own writes each, so that a blocked log delays no lease.
@@ -34,109 +27,107 @@ var errMisaddressed = errors.New("it is meant for another process, or another po
 
 // session is what the driver keeps of one node.
 type session struct {
-	key    datagram.Key
+	keys   datagram.Keys
+	from   *keys // which those were derived from
 	era    uint64
 	window datagram.Window
 }
 
-var packets = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
-// startWorkers starts the goroutines that answer nodes. A worker takes each request
-// all the way from the socket to its reply, so the kernel has the only queue, and
-// the Host learns how long a request has waited before anything is spent on it.
-func (l *leasePlane) startWorkers(ctx context.Context) error {
-	// Package net would let only one writer at a time into the kernel.
-	replies, err := quiet.New(l.leases)
-	if err != nil {
-		return err
-	}
-	turn := make(chan struct{})
-	for range min(mostWorkers, runtime.GOMAXPROCS(0)) {
-		reader, err := datagram.NewReader(l.leases)
-		if err != nil {
-			return err
-		}
-		yielder, err := quiet.NewYielder()
-		if err != nil {
-			return err
-		}
-		go func() {
-			defer func() { _ = yielder.Close() }()
-			for {
-				select {
-				case <-ctx.Done():
-					return
-				case <-turn:
-					l.work(reader, replies, yielder, turn)
-				}
-			}
-		}()
-	}
-	select {
-	case turn <- struct{}{}:
-	case <-ctx.Done():
-	}
-	return nil
+// exchange is one request on its way to a reply. Its memory is used again for the next.
+type exchange struct {
+	arrival datagram.Arrival
+	header  datagram.Header
+	era     uint64       // the node's, as the Host knows it
+	session *session     // nil if the node has none yet
+	key     datagram.Key // that opened the request
+	request datagram.RequestBody
+	reply   datagram.ReplyBody
+	packet  bytes.Buffer // the reply, not yet sealed
 }
 
-// work answers nodes until the socket is closed, or it has passed the turn at
-// reading on. It does that only when there is a backlog, since waking a thread
-// costs more than a request.
-func (l *leasePlane) work(reader *datagram.Reader, replies *quiet.Conn, yielder *quiet.Yielder, turn chan<- struct{}) {
-	for reading := true; reading; {
-		batch, err := reader.Read()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if len(batch) == datagram.BatchSize {
-			select {
-			case turn <- struct{}{}:
-				reading = false
-			default:
-			}
-		}
-		for i := range batch {
-			l.request(&batch[i], replies)
-		}
-		// With one processor and a queue that never empties, nothing else would let the pings and Raft in.
-		if len(batch) > 0 && batch[0].Waited > yieldAfter {
-			yielder.Yield()
+func (x *exchange) node() site.NodeID { return site.NodeID(x.header.From) }
+
+// answer answers the requests that are genuine and are not shed. Each step is done
+// for the whole batch, which then takes the lock, and reads the clock, only twice.
+func (w *worker) answer(batch []datagram.Arrival) {
+	var room [datagram.BatchSize]*exchange
+	live := room[:0]
+	for i := range batch {
+		if x := &w.exchanges[i]; w.peek(x, &batch[i]) {
+			live = append(live, x)
 		}
 	}
+	now := w.lock()
+	live = slices.DeleteFunc(live, func(x *exchange) bool { return !w.admit(now, x) })
+	w.unlock()
+	live = slices.DeleteFunc(live, func(x *exchange) bool { return !w.open(x) || !w.arrived(x) })
+	now = w.lock()
+	live = slices.DeleteFunc(live, func(x *exchange) bool { return !w.serve(now, x) })
+	w.unlock()
+	for _, x := range live {
+		w.queue(x, w.replies)
+	}
+	w.replies.Flush()
 }
 
-// request answers a datagram, unless it is shed or is not genuine.
-func (l *leasePlane) request(arrival *datagram.Arrival, replies *quiet.Conn) {
+// peek begins an exchange, and reports whether the datagram claims to be a request to this process.
+func (l *leasePlane) peek(x *exchange, arrival *datagram.Arrival) bool {
 	header, err := datagram.Peek(arrival.Packet)
 	if err == nil && (header.To != uint32(l.config.ID) || header.Kind != datagram.Request) {
 		err = errMisaddressed
 	}
-	if err != nil {
+	if x.arrival, x.header = *arrival, header; err != nil {
 		l.reject(arrival.From, header, err)
-		return
 	}
-	node, from := site.NodeID(header.From), arrival.From
-	now := l.lock()
-	admitted, era, s := l.host.Admit(now, node, arrival.Waited), l.host.Era(node), l.sessions[node]
-	l.mu.Unlock()
-	if !admitted {
+	return err == nil
+}
+
+// admit reports whether a request is worth opening. The caller holds mu.
+func (l *leasePlane) admit(now mono.Time, x *exchange) bool {
+	if !l.host.Admit(now, x.node(), x.arrival.Waited) {
 		l.dropped.Add(1)
-		return
+		return false
 	}
+	x.era, x.session = l.host.Era(x.node()), l.sessions[x.node()]
+	return true
+}
+
+// open reports whether a request is genuine.
+func (l *leasePlane) open(x *exchange) bool {
 	// A node enrolled since a restore has a key that its id alone does not give.
-	if s == nil || era != 0 && era != s.era {
-		s = &session{key: datagram.NewKey(l.cluster.NodeKey(node, era)), era: era}
+	if held := l.keys.Load(); x.session == nil || x.era != 0 && x.era != x.session.era || x.session.from != held {
+		era := x.era
+		if era == 0 && x.session != nil {
+			era = x.session.era
+		}
+		x.session = &session{keys: datagramKeys(held.Cluster, func(key *auth.Cluster) auth.Key { return key.NodeKey(x.node(), era) }), from: held, era: era}
 	}
-	var body datagram.RequestBody
-	if err := s.key.Open(arrival.Packet, &body); err != nil || body.Request == nil || body.Request.Node != node {
-		l.reject(from, header, cmp.Or(err, datagram.ErrForged))
-		return
+	var err error
+	if x.key, err = x.session.keys.Open(x.arrival.Packet, &x.request); err != nil || x.request.Request == nil || x.request.Request.Node != x.node() {
+		l.reject(x.arrival.From, x.header, cmp.Or(err, datagram.ErrForged))
+		return false
 	}
-	l.faults.carry(party{node: node}, l.self(), func() {
-		if reply := l.serve(s, header, &body); reply != nil {
-			l.send(replies, s.key, reply, node, from)
+	return true
+}
+
+// arrived reports whether a request has crossed the [Network] already. One that
+// is delayed leaves the batch, with its memory, and is answered by itself.
+func (l *leasePlane) arrived(x *exchange) bool {
+	delay, arrives := l.cross(Party{Node: x.node()}, l.self())
+	if !arrives || delay == 0 {
+		return arrives
+	}
+	late := *x
+	*x = exchange{}
+	time.AfterFunc(delay, func() {
+		due := l.serve(l.lock(), &late)
+		if l.unlock(); due {
+			sender := l.leases.NewSender()
+			l.queue(&late, sender)
+			sender.Flush()
 		}
 	})
+	return false
 }
 
 func (l *leasePlane) reject(from netip.AddrPort, claimed datagram.Header, err error) {
@@ -145,25 +136,25 @@ func (l *leasePlane) reject(from netip.AddrPort, claimed datagram.Header, err er
 	}
 }
 
-// serve returns the reply to a genuine request, not yet sealed, or nil if none is due.
-func (l *leasePlane) serve(s *session, header datagram.Header, request *datagram.RequestBody) *bytes.Buffer {
-	now := l.lock()
-	defer l.mu.Unlock()
-	node := request.Request.Node
-	// Two workers may each have made the node's first session, and only one can count.
+// serve reports whether a genuine request is due a reply, and writes it. The caller holds mu.
+func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
+	node, s, request, reply := x.node(), x.session, &x.request, &x.reply
+	// Two requests may each have made the node's first session, and only one can count.
 	switch known := l.sessions[node]; {
-	case known != nil && known.era == s.era:
+	case known != nil && known.era == s.era && known.from == s.from:
 		s = known
+	case known != nil && known.era == s.era:
+		s.window, l.sessions[node] = known.window, s
 	case s.era == l.host.Era(node):
 		l.sessions[node] = s
 	default:
-		return nil
+		return false
 	}
-	if !s.window.Accept(header.Stamp) {
+	if !s.window.Accept(x.header.Stamp) {
 		l.rejected.Add(1)
-		return nil
+		return false
 	}
-	reply := datagram.ReplyBody{Roster: l.rosterAfter(request.Roster)}
+	*reply = datagram.ReplyBody{Roster: l.rosterAfter(request.Roster)}
 	switch {
 	case !l.mayServe(request.Roster) || !l.host.Ready():
 	case !l.host.Enrolled(node) || s.era != l.host.Era(node):
@@ -177,18 +168,22 @@ func (l *leasePlane) serve(s *session, header datagram.Header, request *datagram
 		}
 		reply.Reply = l.host.Serve(now, request.Request)
 	}
-	if reply == (datagram.ReplyBody{}) {
-		return nil
+	if *reply == (datagram.ReplyBody{}) {
+		return false
 	}
-	plain := packets.Get().(*bytes.Buffer)
-	datagram.Plain(plain, datagram.Header{Kind: datagram.Reply, From: header.To, To: header.From, Stamp: header.Stamp}, &reply)
-	return plain
+	datagram.Plain(&x.packet, datagram.Header{Kind: datagram.Reply, From: x.header.To, To: x.header.From, Stamp: x.header.Stamp}, reply)
+	return true
 }
 
-func (l *leasePlane) send(replies *quiet.Conn, key datagram.Key, plain *bytes.Buffer, node site.NodeID, to netip.AddrPort) {
-	packet := key.Seal(plain.Bytes())
-	l.faults.carry(l.self(), party{node: node}, func() {
-		_ = replies.SendTo(packet, to) // one that cannot be sent is one that was lost
-		packets.Put(plain)
-	})
+// queue seals the reply, for sender to send.
+func (l *leasePlane) queue(x *exchange, sender *quiet.Sender) {
+	packet, to := x.key.Seal(x.packet.Bytes()), x.arrival.From
+	switch delay, arrives := l.cross(l.self(), Party{Node: x.node()}); {
+	case !arrives:
+	case delay == 0:
+		sender.Queue(packet, to)
+	default:
+		own := bytes.Clone(packet)
+		time.AfterFunc(delay, func() { l.leases.NewSender().SendTo(own, to) })
+	}
 }

@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"splay/internal/daemon/codec"
-	"splay/internal/wire"
+	"splay/internal/power/wire"
 )
 
 var (
@@ -64,6 +64,7 @@ func TestARepeatedStampGetsANewNonce(t *testing.T) {
 }
 
 func TestWindowAcceptsEachFreshStampOnce(t *testing.T) {
+	const windowSize = 64
 	rapid.Check(t, func(t *rapid.T) {
 		var window Window
 		var latest Stamp

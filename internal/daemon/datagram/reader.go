@@ -2,13 +2,13 @@ package datagram
 
 import (
 	"encoding/binary"
-	"errors"
-	"net"
 	"net/netip"
 	"time"
+	"unsafe"
 
-	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
+
+	"splay/internal/daemon/quiet"
 )
 
 // BatchSize is the most datagrams that one Read returns.
@@ -21,47 +21,79 @@ type Arrival struct {
 	Waited time.Duration
 }
 
-// Reader reads a socket's datagrams in batches. A socket may have several, each on its own goroutine.
+// Reader reads a Socket's datagrams in batches, and allocates nothing. A Socket may
+// have several, each on its own goroutine.
 type Reader struct {
-	conn     *ipv4.PacketConn // which reads IPv6 as well
-	messages []ipv4.Message
-	arrivals []Arrival
+	socket   *Socket
+	receive  func(fd uintptr)
+	count    int // of the headers that receive has filled
+	headers  [BatchSize]quiet.Header
+	slots    [BatchSize]slot
+	arrivals [BatchSize]Arrival
 }
 
-// timespecSize is that of the kernel's two 64-bit numbers: seconds and nanoseconds.
-const timespecSize = 16
-
-// NewReader has the kernel note when each of conn's datagrams arrives.
-func NewReader(conn *net.UDPConn) (*Reader, error) {
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	r := &Reader{conn: ipv4.NewPacketConn(conn), messages: make([]ipv4.Message, BatchSize)}
-	for i := range r.messages {
-		r.messages[i] = ipv4.Message{Buffers: [][]byte{make([]byte, MaxSize)}, OOB: make([]byte, unix.CmsgSpace(timespecSize))}
-	}
-	controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1) })
-	return r, errors.Join(controlErr, err)
+// slot is what one header points to.
+type slot struct {
+	vector  unix.Iovec
+	address [unix.SizeofSockaddrInet6]byte
+	stamp   stamp
 }
 
-// Read waits for a datagram, and returns it with those behind it. They are valid until the next call.
-func (r *Reader) Read() ([]Arrival, error) {
-	count, err := r.conn.ReadBatch(r.messages, 0)
-	if err != nil {
-		return nil, err
+// stamp is the control message of SO_TIMESTAMPNS_NEW.
+type stamp struct {
+	unix.Cmsghdr
+	seconds, nanoseconds int64
+}
+
+const stampSize = int(unsafe.Sizeof(stamp{}))
+
+// NewReader returns a Reader for one goroutine.
+func (s *Socket) NewReader() *Reader {
+	r := &Reader{socket: s, count: BatchSize}
+	room := make([]byte, BatchSize*MaxSize)
+	for i := range r.headers {
+		slot, header := &r.slots[i], &r.headers[i]
+		slot.vector.Base = &room[i*MaxSize]
+		slot.vector.SetLen(MaxSize)
+		header.Name, header.Iov, header.Iovlen, header.Control = &slot.address[0], &slot.vector, 1, (*byte)(unsafe.Pointer(&slot.stamp))
+	}
+	r.receive = func(fd uintptr) {
+		// The call is raw for the reason that package quiet gives.
+		count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&r.headers)), BatchSize, unix.MSG_DONTWAIT, 0, 0)
+		if errno == 0 {
+			r.count = int(count)
+		}
+	}
+	return r
+}
+
+// Read returns the datagrams that are waiting, which are valid until the next call.
+// It returns none if there are none, or the Socket is closed.
+func (r *Reader) Read() []Arrival {
+	for i := range r.count { // The kernel has written the sizes that it used over these.
+		r.headers[i].Namelen = unix.SizeofSockaddrInet6
+		r.headers[i].SetControllen(stampSize)
+	}
+	if r.count = 0; r.socket.raw.Control(r.receive) != nil || r.count == 0 {
+		return nil
 	}
 	// The kernel's stamps are of the wall clock. A step of it misdates only what is queued at that moment.
 	now := time.Now()
-	r.arrivals = r.arrivals[:0]
-	for i := range r.messages[:count] {
-		m := &r.messages[i]
-		arrival := Arrival{Packet: m.Buffers[0][:m.N], From: m.Addr.(*net.UDPAddr).AddrPort()}
-		if m.NN == len(m.OOB) {
-			stamp := m.OOB[unix.CmsgLen(0):]
-			arrival.Waited = max(now.Sub(time.Unix(int64(binary.NativeEndian.Uint64(stamp)), int64(binary.NativeEndian.Uint64(stamp[8:])))), 0)
+	for i := range r.count {
+		slot, header := &r.slots[i], &r.headers[i]
+		r.arrivals[i] = Arrival{Packet: unsafe.Slice(slot.vector.Base, header.Size), From: slot.from()}
+		if int(header.Controllen) == stampSize {
+			r.arrivals[i].Waited = max(now.Sub(time.Unix(slot.stamp.seconds, slot.stamp.nanoseconds)), 0)
 		}
-		r.arrivals = append(r.arrivals, arrival)
 	}
-	return r.arrivals, nil
+	return r.arrivals[:r.count]
+}
+
+// from reads a sockaddr_in or a sockaddr_in6.
+func (s *slot) from() netip.AddrPort {
+	port := binary.BigEndian.Uint16(s.address[2:])
+	if binary.NativeEndian.Uint16(s.address[:]) == unix.AF_INET {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(s.address[4:])), port)
+	}
+	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(s.address[8:])), port)
 }

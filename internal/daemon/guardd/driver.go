@@ -3,11 +3,11 @@ package guardd
 import (
 	"log/slog"
 
+	"splay/internal/base/device"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
 	"splay/internal/daemon/loop"
-	"splay/internal/device"
-	"splay/internal/guard"
-	"splay/internal/mono"
-	"splay/internal/site"
+	"splay/internal/power/guard"
 )
 
 // driver is a guard's ports. It makes each call that may block on a goroutine of

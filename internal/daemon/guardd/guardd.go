@@ -8,21 +8,23 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
+	"syscall"
 	"time"
 
+	"splay/internal/base/device"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
 	"splay/internal/daemon/child"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/loop"
+	"splay/internal/daemon/nvml"
 	"splay/internal/daemon/pidlock"
-	"splay/internal/device"
-	"splay/internal/guard"
-	"splay/internal/liveplant"
-	"splay/internal/mono"
-	"splay/internal/nvml"
-	"splay/internal/site"
+	"splay/internal/power/guard"
 )
 
 // Config is all that a guard's process needs. Its agent sends it first.
@@ -31,14 +33,18 @@ type Config struct {
 	Clock    clock.Clock
 	// Dir holds the lock that makes the guard the node's only one.
 	Dir string
-	// Board, if set, is the path of a simulated plant's board, and Node the index
-	// on it. Otherwise the accelerators are NVML's.
-	Board string
-	Node  int
+	// Supplied names accelerators that take the place of NVML's, unless it is zero.
+	Supplied Address
 	// ExitWithStdin is for a guard that must not outlive a benchmark.
 	ExitWithStdin bool
 	// Ballast is how NVML's accelerators take a least draw, if they do.
 	Ballast nvml.Ballast
+}
+
+// Address is where one node's supplied accelerators are. Only their supplier knows what it means.
+type Address struct {
+	Path string
+	Node int
 }
 
 // Processors returns the GOMAXPROCS of an agent or a guard. Idle processors cost
@@ -50,13 +56,19 @@ func Processors(simulated bool) int {
 	return 4
 }
 
-// backlog is how many orders or statuses may wait for a process that does not read.
-const backlog = 64
+const (
+	// backlog is how many messages may wait to be sent. Only the newest order or status matters.
+	backlog = 1
+	// inboxSize is how many orders and results of calls may wait for the guard's loop.
+	inboxSize = 64
+)
 
 // Main is the whole of a guard's process. If its agent goes, it floors the limits
 // and keeps them there until the next agent replaces it. When ctx ends it floors
-// them and returns.
-func Main(ctx context.Context) error {
+// them and returns. It calls open for accelerators that are supplied.
+func Main(ctx context.Context, open func(Address) (device.Limits, error)) error {
+	// A terminal aims these at the agent and the guard alike, and a closed log would end the guard as it floors.
+	signal.Ignore(syscall.SIGHUP, syscall.SIGTSTP, syscall.SIGPIPE)
 	conn, err := child.Parent()
 	if err != nil {
 		return err
@@ -66,7 +78,8 @@ func Main(ctx context.Context) error {
 	if err := link.Receive(&config); err != nil {
 		return fmt.Errorf("the guard's configuration: %w", err)
 	}
-	runtime.GOMAXPROCS(Processors(config.Board != ""))
+	supplied := config.Supplied != Address{}
+	runtime.GOMAXPROCS(Processors(supplied))
 	if config.ExitWithStdin {
 		child.ExitWithStdin()
 	}
@@ -78,13 +91,26 @@ func Main(ctx context.Context) error {
 	if Unlimited(config.Dir) {
 		return ErrUnlimited
 	}
-	limits, err := config.open()
+	var limits device.Limits
+	if supplied {
+		limits, err = open(config.Supplied)
+	} else {
+		limits, err = config.openNVML()
+	}
 	if err != nil {
 		return err
 	}
 
-	inbox := loop.New(config.Clock, backlog, 0)
-	g := New(config.Clock.Now(), config.Hardware, limits, inbox, func(status guard.Status) { link.Send(&status) })
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	var backstop sync.WaitGroup
+	defer backstop.Wait()
+	defer stop()
+	if !supplied {
+		backstop.Go(func() { config.keepBackstop(running) })
+	}
+
+	inbox := loop.New(config.Clock, inboxSize, 0)
+	g := New(config.Clock.Now(), config.Hardware, limits, inbox, func(status guard.Status) { link.Supersede(&status) })
 	order := func(order *guard.Order) { inbox.Must(func(now mono.Time) { g.Order(now, order) }) }
 	order(&guard.Order{}) // answered with a status, which says that the guard is up
 	floor := &guard.Order{Seq: math.MaxUint64}
@@ -93,8 +119,6 @@ func Main(ctx context.Context) error {
 		order(floor)
 		slog.Warn("the agent has gone; holding the limits at the floor")
 	}()
-	running, stop := context.WithCancel(context.WithoutCancel(ctx))
-	defer stop()
 	go inbox.Run(running, g, 1)
 
 	<-ctx.Done()
@@ -110,23 +134,16 @@ func Main(ctx context.Context) error {
 	}
 }
 
-func (c *Config) open() (device.Limits, error) {
-	if c.Board == "" {
-		node, err := nvml.Open()
-		if err != nil {
-			return nil, err
-		}
-		if node.Count() != c.Hardware.Accelerators {
-			return nil, fmt.Errorf("the driver counts %d accelerators, and the agent %d", node.Count(), c.Hardware.Accelerators)
-		}
-		node.UseBallast(c.Ballast)
-		return node, nil
-	}
-	board, err := liveplant.OpenBoard(c.Board)
+func (c *Config) openNVML() (device.Limits, error) {
+	node, err := nvml.Open()
 	if err != nil {
 		return nil, err
 	}
-	return board.Device(c.Node), nil
+	if node.Count() != c.Hardware.Accelerators {
+		return nil, fmt.Errorf("the driver counts %d accelerators, and the agent %d", node.Count(), c.Hardware.Accelerators)
+	}
+	node.UseBallast(c.Ballast)
+	return node, nil
 }
 
 // Lock makes this process the only one that raises the limits of the node whose

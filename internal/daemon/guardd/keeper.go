@@ -10,13 +10,13 @@ import (
 	"syscall"
 	"time"
 
+	"splay/internal/base/device"
+	"splay/internal/base/mono"
 	"splay/internal/daemon/child"
 	"splay/internal/daemon/loop"
 	"splay/internal/daemon/pidlock"
-	"splay/internal/device"
-	"splay/internal/guard"
-	"splay/internal/lease"
-	"splay/internal/mono"
+	"splay/internal/power/guard"
+	"splay/internal/power/lease"
 )
 
 const (
@@ -69,8 +69,8 @@ func NewKeeper(config Config, limits device.Limits, inbox *loop.Loop, status fun
 func (k *Keeper) Order(order *guard.Order) {
 	k.latest = *order
 	k.latest.Limits, k.latest.Least = slices.Clone(order.Limits), slices.Clone(order.Least)
-	if k.process != nil && !k.link.Send(order) {
-		k.end()
+	if k.process != nil {
+		k.link.Supersede(order)
 	}
 }
 
@@ -108,7 +108,7 @@ func (k *Keeper) Tick(now mono.Time) {
 		slog.Warn("the guard is late to answer; flooring the node meanwhile")
 		go k.floor()
 	case passed(k.standIn / 2):
-		k.link.Send(&k.latest)
+		k.link.Supersede(&k.latest)
 	}
 }
 
@@ -173,7 +173,7 @@ func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 			// No order goes to a guard before it is watched.
 			if first {
 				k.process, k.link = process, link
-				link.Send(&k.latest)
+				link.Supersede(&k.latest)
 			}
 			k.looked, k.silence = now, 0
 			k.status(now, *status)
@@ -212,6 +212,9 @@ func (k *Keeper) floor() {
 // PID returns the process id of the guard of the node whose directory is dir, or 0 if it has none.
 func PID(dir string) (int, error) { return pidlock.Holder(lockPath(dir)) }
 
-// End kills the guard of the node whose directory is dir, if it has one, and waits
-// until it has gone. Before it waits it calls each of meanwhile.
-func End(dir string, meanwhile ...func()) error { return pidlock.End(lockPath(dir), meanwhile...) }
+// End kills the guard of the node whose directory is dir and its backstop, if it has
+// them, and waits until they have gone. Before it waits it calls each of meanwhile.
+func End(dir string, meanwhile ...func()) error {
+	guardErr := pidlock.End(lockPath(dir), meanwhile...)
+	return errors.Join(guardErr, pidlock.End(backstopLockPath(dir)))
+}

@@ -6,10 +6,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"splay/internal/base/device"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
 	"splay/internal/daemon/child"
-	"splay/internal/device"
-	"splay/internal/mono"
-	"splay/internal/site"
+	"splay/internal/power/guard"
 )
 
 // oneHung is cards of which the first never returns from a write.
@@ -62,4 +63,29 @@ func TestAKeeperFloorsForALateGuardWithoutEndingIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// On a saturated node an agent may give many orders before any is sent or read.
+func TestAGuardThatFallsBehindGetsTheNewestOrderAndIsNotEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ours, theirs := net.Pipe()
+		defer theirs.Close()
+		k := NewKeeper(Config{Hardware: site.Hardware{Accelerators: 8}}, nil, nil, nil)
+		k.process, k.link = new(child.Process), child.NewLink(ours, backlog)
+		go child.Each(k.link, func(*struct{}) {})
+		const orders = 1000
+		for seq := range uint64(orders) {
+			k.Order(&guard.Order{Seq: seq + 1})
+		}
+		read := make(chan uint64, orders)
+		go child.Each(child.NewLink(theirs, backlog), func(order *guard.Order) { read <- order.Seq })
+		synctest.Wait()
+		count, last := len(read), uint64(0)
+		for range count {
+			last = <-read
+		}
+		if k.process == nil || last != orders || count > 2 {
+			t.Errorf("the guard read %d orders, of which the last was number %d; it was ended: %t", count, last, k.process == nil)
+		}
+	})
 }

@@ -6,10 +6,11 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"splay/internal/base/mono"
 	"splay/internal/daemon/clock"
-	"splay/internal/mono"
 )
 
 // Machine is the part of a state machine that the passing of time drives.
@@ -130,8 +131,8 @@ func (l *Loop) waiting() Step {
 // Relay carries values to a loop in order, without loss, and without ever
 // blocking the sender, which is another loop. It is for what is rare.
 type Relay[T any] struct {
-	to   *Loop
-	take func(mono.Time, T)
+	signal *Signal
+	take   func(mono.Time, T)
 
 	mu     sync.Mutex
 	values []T
@@ -139,16 +140,17 @@ type Relay[T any] struct {
 
 // NewRelay returns a Relay that calls take on a loop.
 func NewRelay[T any](to *Loop, take func(mono.Time, T)) *Relay[T] {
-	return &Relay[T]{to: to, take: take}
+	r := &Relay[T]{take: take}
+	r.signal = NewSignal(to, r.deliver)
+	return r
 }
 
 // Send queues a value.
 func (r *Relay[T]) Send(value T) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.values = append(r.values, value); len(r.values) == 1 && !r.to.Urgent(r.deliver) {
-		go r.to.Must(r.deliver)
-	}
+	r.values = append(r.values, value)
+	r.signal.Raise()
 }
 
 func (r *Relay[T]) deliver(now mono.Time) {
@@ -158,5 +160,30 @@ func (r *Relay[T]) deliver(now mono.Time) {
 	r.mu.Unlock()
 	for _, value := range values {
 		r.take(now, value)
+	}
+}
+
+// Signal has a loop run one step after each time that it is raised. Raises that
+// come before the step has begun share it. Raising never blocks.
+type Signal struct {
+	to     *Loop
+	step   Step
+	raised atomic.Bool
+}
+
+// NewSignal returns a Signal that runs step on a loop.
+func NewSignal(to *Loop, step Step) *Signal {
+	s := &Signal{to: to}
+	s.step = func(now mono.Time) {
+		s.raised.Store(false)
+		step(now)
+	}
+	return s
+}
+
+// Raise queues the step, unless it is waiting already.
+func (s *Signal) Raise() {
+	if !s.raised.Swap(true) && !s.to.Urgent(s.step) {
+		go s.to.Must(s.step)
 	}
 }

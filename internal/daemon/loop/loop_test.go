@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"splay/internal/base/mono"
 	"splay/internal/daemon/clock"
-	"splay/internal/mono"
 )
 
 type diary struct {

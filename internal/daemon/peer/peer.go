@@ -23,9 +23,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"splay/internal/auth"
-	"splay/internal/bounded"
-	"splay/internal/site"
+	"splay/internal/base/auth"
+	"splay/internal/base/bounded"
+	"splay/internal/base/site"
 )
 
 // Protocol is the ALPN name by which a peer's stream shares the API's port.
@@ -60,7 +60,7 @@ const (
 type Transport struct {
 	ctx     context.Context
 	address string
-	dialer  tls.Dialer
+	dialer  atomic.Pointer[dialer]
 	lookup  func(site.ControllerID) string
 
 	mu     sync.Mutex
@@ -99,11 +99,24 @@ type route struct {
 // New returns the transport of the controller at address. It finds the others
 // with lookup, and works until ctx ends.
 func New(ctx context.Context, address string, config *tls.Config, lookup func(site.ControllerID) string) *Transport {
+	t := &Transport{ctx: ctx, address: address, lookup: lookup, queues: map[route]*queue{}}
+	t.Secure(config)
+	return t
+}
+
+// dialer opens streams, which last until replaced is closed.
+type dialer struct {
+	tls.Dialer
+	replaced chan struct{}
+}
+
+// Secure ends every stream, and opens those that follow with another configuration.
+func (t *Transport) Secure(config *tls.Config) {
 	config = config.Clone()
 	config.NextProtos = []string{Protocol}
-	return &Transport{
-		ctx: ctx, address: address, lookup: lookup, queues: map[route]*queue{},
-		dialer: tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: patience, Control: limitPatience}},
+	next := &dialer{tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: patience, Control: limitPatience}}, make(chan struct{})}
+	if old := t.dialer.Swap(next); old != nil {
+		close(old.replaced)
 	}
 }
 
@@ -156,7 +169,8 @@ func (t *Transport) stream(r route, first []byte, q *queue) error {
 	if address == "" {
 		return errors.New("its address is not known")
 	}
-	conn, err := t.dialer.DialContext(t.ctx, "tcp", address)
+	dialer := t.dialer.Load()
+	conn, err := dialer.DialContext(t.ctx, "tcp", address)
 	if err != nil {
 		return err
 	}
@@ -183,6 +197,8 @@ func (t *Transport) stream(r route, first []byte, q *queue) error {
 			q.release(frame)
 		case err := <-ended:
 			return err
+		case <-dialer.replaced:
+			return errors.New("the keys have changed")
 		case <-t.ctx.Done():
 			return t.ctx.Err()
 		}

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"splay/internal/auth"
-	"splay/internal/site"
+	"splay/internal/base/auth"
+	"splay/internal/base/site"
 )
 
 type mailbox chan string

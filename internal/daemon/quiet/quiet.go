@@ -7,7 +7,6 @@ package quiet
 import (
 	"io"
 	"net"
-	"net/netip"
 	"syscall"
 	"unsafe"
 
@@ -23,20 +22,18 @@ type Socket interface {
 // Conn is a socket whose Read and Write are quiet.
 type Conn struct {
 	net.Conn
-	raw  syscall.RawConn
-	ipv4 bool // it is a UDP socket on a machine with no IPv6
+	*Sender
 }
 
 // New wraps a socket.
 func New(socket Socket) (*Conn, error) {
 	raw, err := socket.SyscallConn()
-	local, _ := socket.LocalAddr().(*net.UDPAddr)
-	return &Conn{socket, raw, local != nil && local.IP.To4() != nil}, err
+	return &Conn{socket, NewSender(raw, socket.LocalAddr())}, err
 }
 
 // Read waits for data. An empty datagram reads as [io.EOF].
 func (c *Conn) Read(buffer []byte) (int, error) {
-	size, err := transfer(c.raw.Read, unix.SYS_RECVFROM, buffer, nil, 0)
+	size, err := transfer(c.raw.Read, unix.SYS_RECVFROM, buffer)
 	if size == 0 && err == nil && len(buffer) > 0 {
 		return 0, io.EOF
 	}
@@ -47,36 +44,19 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 func (c *Conn) Write(data []byte) (written int, err error) {
 	for written < len(data) && err == nil {
 		var size int
-		size, err = transfer(c.raw.Write, unix.SYS_SENDTO, data[written:], nil, 0)
+		size, err = transfer(c.raw.Write, unix.SYS_SENDTO, data[written:])
 		written += size
 	}
 	return written, err
 }
 
-// SendTo sends one datagram from a UDP socket that is bound to every address.
-// If there is no room for it, it fails rather than waits.
-func (c *Conn) SendTo(packet []byte, to netip.AddrPort) error {
-	if !to.IsValid() || c.ipv4 && !to.Addr().Is4() {
-		return unix.EAFNOSUPPORT
-	}
-	port := [2]byte{byte(to.Port() >> 8), byte(to.Port())}
-	bigEndian := *(*uint16)(unsafe.Pointer(&port))
-	address, size := unsafe.Pointer(&unix.RawSockaddrInet6{Family: unix.AF_INET6, Port: bigEndian, Addr: to.Addr().As16()}), unix.SizeofSockaddrInet6
-	if c.ipv4 {
-		address, size = unsafe.Pointer(&unix.RawSockaddrInet4{Family: unix.AF_INET, Port: bigEndian, Addr: to.Addr().As4()}), unix.SizeofSockaddrInet4
-	}
-	once := func(try func(uintptr) bool) error { return c.raw.Control(func(fd uintptr) { try(fd) }) }
-	_, err := transfer(once, unix.SYS_SENDTO, packet, address, size)
-	return err
-}
-
 // transfer makes a recvfrom or a sendto whenever retry, which waits between tries, says.
-func transfer(retry func(func(uintptr) bool) error, call uintptr, data []byte, address unsafe.Pointer, addressSize int) (int, error) {
+func transfer(retry func(func(uintptr) bool) error, call uintptr, data []byte) (int, error) {
 	var size uintptr
 	var errno unix.Errno
 	err := retry(func(fd uintptr) bool {
 		size, _, errno = unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)),
-			unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, uintptr(address), uintptr(addressSize))
+			unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
 		return errno != unix.EAGAIN
 	})
 	switch {

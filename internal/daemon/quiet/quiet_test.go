@@ -39,7 +39,8 @@ func TestDatagrams(t *testing.T) {
 	for _, network := range []string{"udp", "udp4"} {
 		conn := must(New(must(net.ListenUDP(network, nil))))
 		self := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), conn.LocalAddr().(*net.UDPAddr).AddrPort().Port())
-		if err := errors.Join(conn.SendTo([]byte("lease"), self), conn.SetReadDeadline(time.Now().Add(30*time.Second))); err != nil {
+		conn.SendTo([]byte("lease"), self)
+		if err := conn.SetReadDeadline(time.Now().Add(30 * time.Second)); err != nil {
 			t.Fatal(err)
 		}
 		buffer := make([]byte, 16)

@@ -1,5 +1,5 @@
 // Command splay-kube joins splay to Kubernetes. It is a program and a module of its own,
-// so that splay itself carries no Kubernetes client. docs/kubernetes.md describes it.
+// so that splay itself carries no Kubernetes client. docs/tasks/kubernetes.md describes it.
 package main
 
 import (
@@ -23,11 +23,11 @@ import (
 	"k8s.io/client-go/tools/clientcmd"
 	podresources "k8s.io/kubelet/pkg/apis/podresources/v1"
 
-	"splay/internal/api/pb"
-	"splay/internal/client"
-	"splay/internal/hold"
-	"splay/internal/version"
-	"splay/internal/wait"
+	pb "splay/api/splayv1"
+	"splay/client"
+	"splay/internal/base/version"
+	"splay/internal/base/wait"
+	"splay/internal/daemon/hold"
 	"splay/kubernetes/internal/admission"
 	"splay/kubernetes/internal/podnotes"
 )

@@ -25,8 +25,8 @@ import (
 	"k8s.io/client-go/dynamic"
 	"k8s.io/client-go/tools/cache"
 
-	"splay/internal/api/pb"
-	"splay/internal/hold"
+	pb "splay/api/splayv1"
+	"splay/internal/daemon/hold"
 	"splay/kubernetes/internal/gang"
 )
 
@@ -138,7 +138,12 @@ func (w claim) annotations() (updates []podSetUpdate) {
 		name = w.OwnerReferences[0].Name
 	}
 	for _, set := range w.Status.Admission.PodSets {
-		updates = append(updates, podSetUpdate{set.Name, map[string]string{gang.ID: string(w.UID), gang.Name: name, gang.Pods: strconv.Itoa(w.pods)}})
+		annotations := map[string]string{gang.Checks.ID: string(w.UID), gang.Checks.Name: name, gang.Checks.Pods: strconv.Itoa(w.pods)}
+		// A copy of a running job has these already, and Kueue would fail it for a second value.
+		for key := range w.annotationsOf(set.Name) {
+			delete(annotations, key)
+		}
+		updates = append(updates, podSetUpdate{set.Name, annotations})
 	}
 	return updates
 }

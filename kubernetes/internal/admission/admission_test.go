@@ -13,7 +13,7 @@ import (
 	clienttesting "k8s.io/client-go/testing"
 	"k8s.io/client-go/tools/cache"
 
-	"splay/internal/api/pb"
+	pb "splay/api/splayv1"
 )
 
 // rig is a Controller whose caches never catch up with what it writes.

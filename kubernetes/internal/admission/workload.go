@@ -36,6 +36,10 @@ type workload struct {
 	metav1.ObjectMeta `json:"metadata"`
 	Spec              struct {
 		Priority int32 `json:"priority"`
+		PodSets  []struct {
+			Name     string                       `json:"name"`
+			Template metav1.PartialObjectMetadata `json:"template"`
+		} `json:"podSets"`
 	} `json:"spec"`
 	Status struct {
 		Conditions []metav1.Condition `json:"conditions"`
@@ -62,7 +66,7 @@ type checkState struct {
 
 type podSetUpdate struct {
 	Name        string            `json:"name"`
-	Annotations map[string]string `json:"annotations"`
+	Annotations map[string]string `json:"annotations,omitempty"`
 }
 
 // holdsQuota reports whether Kueue has made room for the workload, and it has yet to give that up.
@@ -73,6 +77,16 @@ func (w *workload) holdsQuota() bool {
 // check returns the index of the workload's check that is one of these, or -1.
 func (w *workload) check(names []string) int {
 	return slices.IndexFunc(w.Status.Checks, func(c checkState) bool { return slices.Contains(names, c.Name) })
+}
+
+// annotationsOf returns the annotations that a set's pods have before the workload is admitted.
+func (w *workload) annotationsOf(podSet string) map[string]string {
+	for i := range w.Spec.PodSets {
+		if set := &w.Spec.PodSets[i]; set.Name == podSet {
+			return set.Template.Annotations
+		}
+	}
+	return nil
 }
 
 // size returns the workload's accelerators, and how many pods have any.

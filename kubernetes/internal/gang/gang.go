@@ -1,13 +1,20 @@
-// Package gang names the annotations by which a pod says what job it is part of. The admission
-// check puts the first three on every pod that it admits, and anything else that makes pods may too.
+// Package gang names the annotations by which a pod says what job it is part of.
 package gang
 
-// The annotations.
-const (
+// Keys are the names of one set of those annotations.
+type Keys struct {
 	// ID is the same on all a job's pods, and unlike any other job's in the namespace.
-	ID = "splay/gang"
+	ID string
 	// Name is the job's name.
-	Name = "splay/name"
+	Name string
 	// Pods is how many of the job's pods have accelerators.
-	Pods = "splay/pods"
+	Pods string
+}
+
+// There are two sets, because Kueue fails a workload for good if a check gives another value to an annotation that its pods have.
+var (
+	// Users are for whoever makes the pods, and count first.
+	Users = Keys{ID: "splay/gang", Name: "splay/name", Pods: "splay/pods"}
+	// Checks are those that the admission check sets.
+	Checks = Keys{ID: "splay/workload", Name: "splay/workload-name", Pods: "splay/workload-pods"}
 )

@@ -77,20 +77,29 @@ func (w *Writer) cards(pod *podresources.PodResources) (uuids []string) {
 	return slices.Compact(slices.Sorted(slices.Values(uuids)))
 }
 
-// note describes a pod. Its gang is the one that its annotations name, or else all the pods of
-// its Job, or else itself. The namespace is its user, and keeps it out of other users' gangs.
+// note describes a pod. Its gang is the one that its user's annotations name, or else its workload, or else
+// all the pods of its Job, or else itself. The namespace is its user, and keeps it out of other users' gangs.
 func (w *Writer) note(pod *corev1.Pod, cards []string) string {
 	id, name, members := string(pod.UID), pod.Name, 1
 	if owner := metav1.GetControllerOf(pod); owner != nil && strings.HasSuffix(owner.Kind, "Job") {
 		id, name, members = string(owner.UID), owner.Name, 0
 	}
-	if named := pod.Annotations[gang.ID]; named != "" {
-		count, _ := strconv.ParseUint(pod.Annotations[gang.Pods], 10, 20) // 0 is not known
-		id, name, members = named, cmp.Or(pod.Annotations[gang.Name], name), int(count)
+	if named := pod.Annotations[gang.Checks.ID]; named != "" {
+		id, name, members = named, cmp.Or(pod.Annotations[gang.Checks.Name], name), count(pod.Annotations[gang.Checks.Pods])
 	}
+	if named := pod.Annotations[gang.Users.ID]; named != "" {
+		id, members = named, count(pod.Annotations[gang.Users.Pods])
+	}
+	name = cmp.Or(pod.Annotations[gang.Users.Name], name)
 	oneLine := strings.NewReplacer("\n", " ").Replace
 	return fmt.Sprintf("gang=kubernetes/%s/%s\nname=%s\nuser=%[1]s\nmembers=%[4]d\npriority=%d\ngpus=%s\n",
 		pod.Namespace, oneLine(id), oneLine(name), members, w.Priorities[pod.Spec.PriorityClassName], strings.Join(cards, ","))
+}
+
+// count reads a number of pods, and gives 0, which means not known, for anything else.
+func count(text string) int {
+	pods, _ := strconv.ParseUint(text, 10, 20)
+	return int(pods)
 }
 
 func (w *Writer) store(notes map[string]string) error {

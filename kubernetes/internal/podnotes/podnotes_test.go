@@ -16,7 +16,7 @@ import (
 	"k8s.io/client-go/tools/cache"
 	podresources "k8s.io/kubelet/pkg/apis/podresources/v1"
 
-	"splay/internal/adopt"
+	"splay/internal/daemon/adopt"
 	"splay/kubernetes/internal/gang"
 )
 
@@ -42,8 +42,12 @@ func TestTheAgentReadsTheGangsThatThePodsMake(t *testing.T) {
 		}})
 	}
 	admitted := func(pod *corev1.Pod) {
-		pod.Annotations, pod.Spec.PriorityClassName = map[string]string{gang.ID: "g", gang.Name: "a\nuser=bob", gang.Pods: "4"}, "urgent"
+		pod.Annotations = map[string]string{gang.Checks.ID: "g", gang.Checks.Name: "job", gang.Checks.Pods: "4", "splay/name": "a\nuser=bob"}
+		pod.Spec.PriorityClassName = "urgent"
 	}
+	add("own", "gpu", "G", func(pod *corev1.Pod) {
+		pod.Annotations = map[string]string{gang.Checks.ID: "w", gang.Checks.Name: "job", gang.Checks.Pods: "4", "splay/gang": "mine", "splay/pods": "9"}
+	})
 	add("g-0", "gpu", "A", admitted)
 	add("g-1", "gpu", "B::3", admitted)
 	add("j-0", "gpu", "C", func(pod *corev1.Pod) {
@@ -61,12 +65,13 @@ func TestTheAgentReadsTheGangsThatThePodsMake(t *testing.T) {
 		{Gang: "kubernetes/ada/g", Name: "a user=bob", User: "ada", Priority: 7, Slots: 0b11, Members: 2, Total: 4},
 		{Gang: "kubernetes/ada/j", Name: "j", User: "ada", Slots: 0b100, Members: 1},
 		{Gang: "kubernetes/ada/lone", Name: "lone", User: "ada", Slots: 0b1000, Members: 1, Total: 1},
+		{Gang: "kubernetes/ada/mine", Name: "job", User: "ada", Slots: 0b1000000, Members: 1, Total: 9},
 		{Gang: "slurm", User: "eve", Slots: 0b100000, Members: 1},
 	}
 	check := func(when string, want []adopt.Work) {
 		t.Helper()
 		failed := w.Update(t.Context())
-		got, err := (&adopt.Notes{Dir: dir, Cards: []string{"A", "B", "C", "D", "E", "F"}}).Read()
+		got, err := (&adopt.Notes{Dir: dir, Cards: []string{"A", "B", "C", "D", "E", "F", "G"}}).Read()
 		if err != nil || !errors.Is(failed, k.err) || !slices.Equal(got, want) {
 			t.Errorf("%s: %+v (%v, %v)", when, got, failed, err)
 		}
@@ -75,5 +80,5 @@ func TestTheAgentReadsTheGangsThatThePodsMake(t *testing.T) {
 	k.pods, k.err = nil, errors.New("restarting")
 	check("while the kubelet is down", want)
 	k.err = nil
-	check("once the pods have gone", want[3:])
+	check("once the pods have gone", want[4:])
 }

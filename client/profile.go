@@ -1,0 +1,107 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+
+	"splay/internal/base/auth"
+	"splay/internal/base/bounded"
+	"splay/internal/base/yamlfile"
+)
+
+// Profile is a client's configuration file.
+type Profile struct {
+	Controllers []string `yaml:"controllers"`
+	// CAFile and TokenFile are relative to the profile's own directory.
+	CAFile    string `yaml:"ca_file"`
+	TokenFile string `yaml:"token_file,omitempty"`
+	Token     string `yaml:"token,omitempty"`
+}
+
+// ProfileFile is the usual name of a Profile.
+const ProfileFile = "client.yaml"
+
+// ReadProfile reads a Profile.
+func ReadProfile(path string) (Profile, error) {
+	var p Profile
+	data, err := bounded.ReadFile(path, bounded.Small)
+	if err != nil {
+		return p, err
+	}
+	if err := yamlfile.Decode(data, &p); err != nil {
+		return p, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, file := range []*string{&p.CAFile, &p.TokenFile} {
+		if *file != "" && !filepath.IsAbs(*file) {
+			*file = filepath.Join(filepath.Dir(path), *file)
+		}
+	}
+	return p, nil
+}
+
+// Write writes the profile so that only its owner can read it.
+func (p Profile) Write(path string) error {
+	data, err := yaml.Dump(p)
+	if err != nil {
+		return err
+	}
+	return auth.WriteSecret(path, data)
+}
+
+// Over returns p with each setting that it lacks taken from base.
+func (p Profile) Over(base Profile) Profile {
+	if len(p.Controllers) == 0 {
+		p.Controllers = base.Controllers
+	}
+	p.CAFile = cmp.Or(p.CAFile, base.CAFile)
+	if p.Token == "" && p.TokenFile == "" {
+		p.Token, p.TokenFile = base.Token, base.TokenFile
+	}
+	return p
+}
+
+// Config reads the files that the profile names.
+func (p Profile) Config() (Config, error) {
+	config := Config{Controllers: p.Controllers, Token: p.Token}
+	var err error
+	if config.CA, err = bounded.ReadFile(p.CAFile, bounded.Small); err != nil {
+		return config, fmt.Errorf("ca_file: %w", err)
+	}
+	if p.Token == "" {
+		token, err := bounded.ReadFile(p.TokenFile, bounded.Small)
+		if err != nil {
+			return config, fmt.Errorf("token_file: %w", err)
+		}
+		config.Token = string(token)
+	}
+	config.Token = strings.TrimSpace(strings.TrimPrefix(config.Token, "\ufeff"))
+	if config.Token == "" || strings.ContainsFunc(config.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return config, errors.New("token: must be one word of ASCII, as `splay tokens create` printed it")
+	}
+	return config, nil
+}
+
+// DefaultProfile returns the path of the profile to use when none is named: an
+// announced one, the user's, or the machine's. It is empty if there is none.
+func DefaultProfile() string {
+	if path := announced(); path != "" {
+		return path
+	}
+	paths := []string{filepath.Join("/etc/splay", ProfileFile)}
+	if dir, err := os.UserConfigDir(); err == nil {
+		paths = []string{filepath.Join(dir, "splay", ProfileFile), paths[0]}
+	}
+	for _, path := range paths {
+		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+			return path
+		}
+	}
+	return ""
+}

@@ -1,0 +1,252 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http/httptrace"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	pb "splay/api/splayv1"
+)
+
+const (
+	// hedgeAfter is how long a controller may be silent before the next is asked
+	// too. A frozen or isolated one then costs this much, not a timeout.
+	hedgeAfter = 250 * time.Millisecond
+	// After a round in which every controller failed, the client pauses.
+	firstPause = 20 * time.Millisecond
+	lastPause  = 250 * time.Millisecond
+	// grace is long enough for a controller with no majority to say so.
+	grace = 1500 * time.Millisecond
+	// hopeFor is how long a cut-off controller's answer is held back in hope of a fresh one.
+	hopeFor = time.Second
+)
+
+// patience returns how long one controller gets to itself, and whether the call
+// may be sent again after it may have arrived.
+func patience(procedure string, request any) (wait time.Duration, repeatable bool) {
+	switch procedure {
+	case pb.SplayStepDownProcedure, pb.SplayLockProcedure, pb.SplayStallProcedure:
+		return time.Hour, false
+	case pb.SplayAddControllerProcedure, pb.SplayRemoveControllerProcedure, pb.SplayRemoveNodeProcedure, pb.SplaySetCapProcedure,
+		pb.SplayCurtailProcedure:
+		return time.Second, true
+	case pb.SplayListGrantsProcedure, pb.SplayReadLogsProcedure, pb.SplayCreateTokenProcedure:
+		return 3 * hedgeAfter, true
+	case pb.SplaySetWiringProcedure: // It waits up to 5 s to be in force, and only the first try can tell what it changed.
+		return 10 * time.Second, true
+	case pb.SplayWaitJobProcedure:
+		return waitOf(request) + 2*time.Second, true
+	}
+	return hedgeAfter, true
+}
+
+// waitOf returns how long a request asks the controller to wait.
+func waitOf(request any) time.Duration {
+	wait, _ := request.(*pb.WaitJobRequest)
+	return pb.Duration(wait.GetTimeoutS())
+}
+
+// attempt is one try at one controller.
+type attempt struct {
+	index    int
+	sent     atomic.Bool // it got a connection, so the controller may have the request
+	response proto.Message
+	failure  *Error
+	cutOff   bool // it failed only in that its response is a cut-off controller's
+}
+
+// call tries the controllers in turn, at most one attempt at each at a time,
+// until one succeeds or refuses for good, or the time is up.
+func (p *pool) call(ctx context.Context, spec connect.Spec, request any, response proto.Message) error {
+	var (
+		endpoints        = *p.endpoints.Load()
+		wait, repeatable = patience(spec.Procedure, request)
+		running          = make([]*attempt, len(endpoints))
+		finished         = make(chan *attempt, len(endpoints))
+		next             = int(p.preferred.Load()) % len(endpoints)
+		history          = newHistory(spec, len(endpoints))
+		pause            = firstPause
+	)
+	trying, stopTrying := context.WithTimeout(ctx, p.config.Timeout+waitOf(request))
+	defer stopTrying()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	launch := func() {
+		for range endpoints {
+			index := next
+			if next = (next + 1) % len(endpoints); running[index] == nil {
+				a := &attempt{index: index, response: response.ProtoReflect().New().Interface()}
+				running[index] = a
+				go func() { p.try(ctx, endpoints[index], spec, request, a); finished <- a }()
+				return
+			}
+		}
+	}
+	launch()
+	timer := time.NewTimer(wait)
+	defer timer.Stop()
+	for trying.Err() == nil {
+		select {
+		case <-trying.Done():
+		case <-timer.C:
+			launch()
+			timer.Reset(wait)
+		case a := <-finished:
+			if running[a.index] = nil; a.failure == nil {
+				return p.accept(a, response)
+			}
+			if a.cutOff && history.stale == nil {
+				time.AfterFunc(hopeFor, stopTrying)
+			}
+			history.add(a)
+			switch {
+			case !Temporary(a.failure) || a.failure.Unknown && !repeatable || history.astray(),
+				history.stale != nil && history.failures >= len(endpoints) && !slices.ContainsFunc(running, underWay):
+				stopTrying()
+			case history.failures%len(endpoints) != 0 && a.failure.Code != connect.CodeResourceExhausted:
+				timer.Reset(0)
+			default:
+				timer.Reset(pause/2 + rand.N(pause/2))
+				pause = min(2*pause, lastPause)
+			}
+		}
+	}
+	// Hanging up on a change would leave it in doubt, so its last attempts may finish.
+	timer.Reset(0)
+	if history.changes && !history.unknown {
+		timer.Reset(grace)
+	}
+	for slices.ContainsFunc(running, underWay) {
+		select {
+		case <-timer.C:
+			cancel()
+		case a := <-finished:
+			if running[a.index] = nil; a.failure == nil {
+				return p.accept(a, response)
+			}
+			history.add(a)
+		}
+	}
+	if history.stale != nil && Temporary(history.best) {
+		proto.Merge(response, history.stale)
+		return nil
+	}
+	return history.verdict()
+}
+
+func underWay(a *attempt) bool { return a != nil }
+
+func (p *pool) accept(a *attempt, response proto.Message) error {
+	p.preferred.Store(int64(a.index))
+	proto.Merge(response, a.response)
+	return nil
+}
+
+func (p *pool) try(ctx context.Context, to endpoint, spec connect.Spec, request any, a *attempt) {
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { a.sent.Store(true) }})
+	ctx, info := p.authorize(ctx)
+	strict := needsUpgrade(request)
+	if strict {
+		to.Client = to.strict
+	}
+	if err := to.CallUnary(ctx, spec, request, a.response); err != nil {
+		if a.failure = classify(err, to.address, info, a.sent.Load()); strict {
+			a.failure.awaitUpgrade(to.address)
+		}
+	} else if f := pb.FreshnessOf(a.response); f.GetCutOff() {
+		a.failure, a.cutOff = &Error{Code: connect.CodeUnavailable, Message: f.GetReason(), answered: true}, true
+	}
+}
+
+func (p *pool) authorize(ctx context.Context) (context.Context, *connect.CallInfo) {
+	ctx, info := connect.NewClientContext(ctx)
+	info.RequestHeader().Set("Authorization", "Bearer "+p.trust.Load().token)
+	return ctx, info
+}
+
+func classify(err error, address string, info *connect.CallInfo, sent bool) *Error {
+	code, message := pb.Status(err)
+	if _, wrong := errors.AsType[*tls.CertificateVerificationError](err); wrong {
+		return &Error{Code: connect.CodeUnavailable, untrusted: true,
+			Message: address + " is not a controller of the cluster that the CA file belongs to, or that file is older than the cluster's key"}
+	}
+	answered := info.ResponseHeader().Has(pb.ControllerHeader) && fromServer(err)
+	if code == connect.CodeUnimplemented {
+		message += "; " + address + " may not have been upgraded yet"
+	}
+	switch {
+	case answered && pb.Refusal(code):
+		return &Error{Code: code, Message: message, answered: true}
+	case errors.Is(err, context.Canceled):
+		message = "no answer in time"
+	}
+	return &Error{Code: connect.CodeUnavailable, Message: address + ": " + message, Unknown: sent, answered: answered}
+}
+
+// fromServer tells an error that was read off the wire from one met while reading.
+func fromServer(err error) bool {
+	failure, ok := errors.AsType[*connect.Error](err)
+	return ok && failure.Unwrap() == nil
+}
+
+// history is what a call's failed attempts add up to.
+type history struct {
+	changes   bool // the call is not a read
+	failures  int
+	untrusted []bool // by controller: its certificate is not the cluster's
+	unknown   bool
+	best      *Error        // the failure that says most
+	stale     proto.Message // the youngest answer of a cut-off controller
+}
+
+func newHistory(spec connect.Spec, controllers int) *history {
+	return &history{changes: spec.IdempotencyLevel != connect.IdempotencyNoSideEffects, untrusted: make([]bool, controllers)}
+}
+
+func (h *history) add(a *attempt) {
+	if a.cutOff && (h.stale == nil || ageOf(a.response) < ageOf(h.stale)) {
+		h.stale = a.response
+	}
+	failure := a.failure
+	h.failures++
+	h.unknown = h.unknown || failure.Unknown
+	h.untrusted[a.index] = failure.untrusted
+	if h.best == nil || failure.weight() >= h.best.weight() {
+		h.best = failure
+	}
+}
+
+// astray reports whether every address is another cluster's, which no retry mends.
+func (h *history) astray() bool { return !slices.Contains(h.untrusted, false) }
+
+func ageOf(response proto.Message) float64 {
+	if age := pb.FreshnessOf(response).AgeS; age != nil {
+		return *age
+	}
+	return math.Inf(1)
+}
+
+// verdict is the error of a call whose attempts have all failed.
+func (h *history) verdict() *Error {
+	verdict := *h.best
+	if h.astray() {
+		verdict.Code = connect.CodeUnauthenticated
+	}
+	if !verdict.answered && !verdict.untrusted {
+		verdict.Message = fmt.Sprintf("no controller answered (%s)", verdict.Message)
+	}
+	// A later refusal does not undo an earlier attempt, unless no controller could
+	// ever have taken the request.
+	verdict.Unknown = h.changes && h.unknown && verdict.Code != connect.CodeInvalidArgument
+	return &verdict
+}

@@ -1,0 +1,103 @@
+package auth
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"splay/internal/base/site"
+)
+
+// Role says what a token's bearer may do.
+type Role string
+
+// The roles.
+const (
+	Viewer    Role = "viewer"   // sees the site and its metrics
+	User      Role = "user"     // also submits jobs, and manages and reads their own
+	Operator  Role = "operator" // also sets caps, membership and tokens, and manages every job
+	Enroller  Role = "enrol"    // may only enrol nodes
+	Curtailer Role = "curtail"  // may only lower the cap for a time, end its own curtailments, and see the site's power
+	Meter     Role = "meter"    // may only report the readings of the site's meter
+	Node      Role = "node"     // speaks for one node
+)
+
+// Claims is what a token says of its bearer. It is no secret.
+type Claims struct {
+	ID      string      `json:"id"` // what revocation names
+	Role    Role        `json:"role"`
+	Name    string      `json:"name,omitempty"`
+	Node    site.NodeID `json:"node,omitempty"`
+	Era     uint64      `json:"era,omitempty"` // of the node, as in [Cluster.NodeKey]
+	Expires int64       `json:"exp,omitempty"` // Unix seconds; 0 for never
+	// Direct marks a token that a holder of the cluster's key signed without asking the
+	// controllers, which therefore have no record of it.
+	Direct bool `json:"direct,omitempty"`
+}
+
+// NeedsRecord reports whether the token counts only while the replicated state lists it.
+// So a token that a restore has forgotten, or that another founding issued, opens nothing.
+// A node's token counts by the node's own record, and the founder's is older than any state.
+func (c Claims) NeedsRecord() bool { return !c.Direct && c.Role != Node && c.ID != Founder.ID }
+
+// NewRecordedClaims returns claims with a fresh ID, for a token that the controllers issue.
+func NewRecordedClaims(role Role, name string) Claims {
+	return Claims{ID: strings.ToLower(rand.Text()[:12]), Role: role, Name: name}
+}
+
+// NewClaims returns Direct claims with a fresh ID.
+func NewClaims(role Role, name string) Claims {
+	claims := NewRecordedClaims(role, name)
+	claims.Direct = true
+	return claims
+}
+
+// NodeClaims returns the claims of a node's token.
+func NodeClaims(node site.NodeID) Claims {
+	return Claims{ID: fmt.Sprintf("node-%d", node), Role: Node, Node: node}
+}
+
+const tokenPrefix = "splay1."
+
+// Why a token is refused.
+var (
+	ErrMalformed = errors.New("the token is not a splay token")
+	ErrForeign   = errors.New("the token is damaged, or belongs to another cluster")
+	ErrExpired   = errors.New("the token has expired")
+)
+
+var tokenEncoding = base64.RawURLEncoding.Strict()
+
+// Sign returns a bearer token that makes the claims.
+func (c *Cluster) Sign(claims Claims) string {
+	body, _ := json.Marshal(claims) // strings and numbers always encode
+	return tokenPrefix + tokenEncoding.EncodeToString(body) + "." + tokenEncoding.EncodeToString(c.derive("token", body))
+}
+
+// Verify returns the claims of a token that this cluster signed and that has
+// not expired. The caller checks that it still stands: see [Claims.NeedsRecord].
+func (c *Cluster) Verify(token string, now time.Time) (Claims, error) {
+	rest, prefixed := strings.CutPrefix(token, tokenPrefix)
+	bodyText, macText, whole := strings.Cut(rest, ".")
+	if !prefixed || !whole {
+		return Claims{}, ErrMalformed
+	}
+	body, bodyErr := tokenEncoding.DecodeString(bodyText)
+	mac, macErr := tokenEncoding.DecodeString(macText)
+	if bodyErr != nil || macErr != nil || !hmac.Equal(mac, c.derive("token", body)) {
+		return Claims{}, ErrForeign
+	}
+	var claims Claims
+	if json.Unmarshal(body, &claims) != nil {
+		return Claims{}, ErrMalformed
+	}
+	if claims.Expires != 0 && now.Unix() >= claims.Expires {
+		return Claims{}, ErrExpired
+	}
+	return claims, nil
+}

@@ -1,0 +1,70 @@
+package site
+
+import (
+	"math"
+	"time"
+)
+
+// Hardware is what an operator configures about a node. It says nothing of how
+// fast a job runs under a limit, which splay learns.
+type Hardware struct {
+	Accelerators int   `cbor:"Accelerators" json:"Accelerators"`
+	Base         Watts `cbor:"Base" json:"Base"` // the node's constant draw beside its accelerators
+
+	Peak  Watts `cbor:"Peak" json:"Peak"`   // an accelerator's highest limit
+	Floor Watts `cbor:"Floor" json:"Floor"` // its lowest limit
+	Idle  Watts `cbor:"Idle" json:"Idle"`   // its draw with no job
+
+	Overshoot     float64       `cbor:"Overshoot" json:"Overshoot"`         // a device really obeys (1 + Overshoot) × its limit
+	Actuation     time.Duration `cbor:"Actuation" json:"Actuation"`         // a new limit takes effect at most this much later
+	SensorLag     time.Duration `cbor:"SensorLag" json:"SensorLag"`         // a reading is this old
+	SensorAverage time.Duration `cbor:"SensorAverage" json:"SensorAverage"` // the watts read are a mean over this long
+	SensorNoise   float64       `cbor:"SensorNoise" json:"SensorNoise"`     // relative standard deviation of a reading
+
+	// The fields below are left out of what is stored while they are zero, so
+	// that a release which does not know them can still read it.
+
+	// SensorError is the part by which all readings may be wrong in one direction.
+	SensorError float64 `cbor:"SensorError,omitempty" json:"SensorError,omitzero" since:"1,optional"`
+	// Ballast is true if the accelerators take a least draw.
+	Ballast bool `cbor:"Ballast,omitempty" json:"Ballast,omitzero" since:"1,optional"`
+}
+
+// NodeFloor is the allocation reserved for the node whether or not it has a lease.
+func (h *Hardware) NodeFloor() Watts {
+	return h.Base + h.Cost(Watts(h.Accelerators)*h.Floor)
+}
+
+// SameFloor reports whether other has the same accelerators and costs as much at
+// each limit. The rest, which says how the cards are timed and read, may change
+// on an enrolled node.
+func (h *Hardware) SameFloor(other *Hardware) bool {
+	return h.Accelerators == other.Accelerators && h.Base == other.Base &&
+		h.Peak == other.Peak && h.Floor == other.Floor && h.Overshoot == other.Overshoot
+}
+
+// NodePeak is the most that the node can draw.
+func (h *Hardware) NodePeak() Watts {
+	return h.Base + h.Cost(Watts(h.Accelerators)*h.Peak)
+}
+
+// Cost returns the watts that cover a sum of limits, overshoot included.
+func (h *Hardware) Cost(limits Watts) Watts {
+	return limits + Watts(math.Ceil(float64(limits)*h.Overshoot-1e-9))
+}
+
+// Afford returns the largest sum of limits that watts cover.
+func (h *Hardware) Afford(watts Watts) Watts {
+	limits := Watts(float64(watts) / (1 + h.Overshoot))
+	if h.Cost(limits) > watts {
+		limits--
+	}
+	return limits
+}
+
+// longestBallastAverage is the longest that a sensor may average for ballast to be used.
+const longestBallastAverage = 200 * time.Millisecond
+
+// Burns reports whether the node is asked for ballast. A sensor that averages cannot tell
+// ballast from a job, and there it would make the swing wider.
+func (h *Hardware) Burns() bool { return h.Ballast && h.SensorAverage <= longestBallastAverage }

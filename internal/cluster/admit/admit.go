@@ -1,0 +1,226 @@
+// Package admit decides which queued job starts next, and where. It only
+// proposes: package state checks each start again.
+//
+// The front of the queue is the job of the highest priority whose user has used the
+// least, except that the oldest job gets a turn once enough others have passed it.
+// If the front job does not fit, it preempts what it may. Otherwise what comes free
+// is kept for it, and lent only to jobs that will not delay it, until it seems that it may never fit.
+package admit
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// Admitter mirrors one State, which it must be told every change of.
+type Admitter struct {
+	state *state.State
+	pool  pool
+	queue queue
+	// parked and backingOff hold the queued jobs that are not in the queue.
+	parked     *btree.BTreeG[parking]
+	backingOff *btree.BTreeG[timed]
+	// placed holds the placed jobs by their start, and ends those that are sure to end by the latest time that they will.
+	placed, ends *btree.BTreeG[timed]
+	victims      *btree.BTreeG[victim]
+	turnover     turnover
+	// running is how widely the running jobs are spread.
+	running state.Spread
+	covered uint64        // the lease book's, as last seen
+	young   []site.NodeID // nodes whose floor is not covered yet
+
+	front   front
+	waits   map[site.JobID]*wait // of the queued jobs for which room has been kept
+	hurried map[site.JobID]hurry // of the queued jobs that have preempted others
+	passed  int                  // accelerators started ahead of the oldest job
+	paced   site.Time            // when the front job last waited for the ramp, or 0
+	vain    vainWait
+	ranked  site.Time // when the users' use was last renewed
+	outlook outlook   // as it was when the parked jobs were last looked at
+	awake   bool
+	changed bool // some job or node has, since jobs to preempt or backfill were last looked for
+
+	misfits  misfits
+	suspects suspects
+}
+
+// New returns an Admitter that has heard of no node being alive.
+func New(s *state.State) *Admitter {
+	a := &Admitter{
+		state: s, pool: pool{classes: map[class]*group{}}, queue: newQueue(), covered: s.Book().Covered,
+		waits: map[site.JobID]*wait{}, hurried: map[site.JobID]hurry{}, placed: newTree(timed.less),
+		parked: newTree(parking.less), backingOff: newTree(timed.less), ends: newTree(timed.less), victims: newTree(victim.less),
+		misfits:  misfits{demands: map[state.Demand]wanted{}},
+		suspects: suspects{map[site.NodeID]*streak{}, map[site.NodeID]bool{}, map[site.NodeID]bool{}},
+	}
+	for node := range s.Nodes(0) {
+		a.followNode(node)
+	}
+	for name, use := range s.PastUse() {
+		a.queue.user(s, name).past = use
+	}
+	for job := range s.Jobs(state.Queued, state.Running, state.Stopping) {
+		a.followJob(job, +1, job.Started)
+	}
+	return a
+}
+
+func (a *Admitter) entry(job *state.Job) entry { return a.queue.entry(a.state, job) }
+
+// Follow takes what a command changed.
+func (a *Admitter) Follow(changes state.Changes) {
+	a.awake, a.changed = true, a.changed || len(changes.Nodes)+len(changes.Jobs) > 0
+	for _, node := range changes.Nodes {
+		a.followNode(node)
+	}
+	for _, c := range changes.Jobs {
+		if c.Old != nil && c.Old.State == c.New.State && c.Old.Skipped == c.New.Skipped {
+			continue
+		}
+		if c.Old != nil {
+			a.followJob(c.Old, -1, changes.At)
+			if c.Old.State == state.Running && c.New.State != state.Running {
+				a.followAttempt(changes.At, c.Old, c.New)
+				a.turnover.ended(changes.At, c.Old)
+			}
+		}
+		a.followJob(c.New, +1, changes.At)
+	}
+	if changes.Quotas {
+		a.followQuotas()
+	}
+	if covered := a.state.Book().Covered; covered != a.covered {
+		young := a.young
+		a.covered, a.young = covered, nil
+		for _, id := range young {
+			if node := a.state.Node(id); node != nil {
+				a.followNode(node)
+			}
+		}
+	}
+}
+
+func (a *Admitter) followNode(node *state.Node) {
+	a.pool.update(a.state, node)
+	a.suspects.followNode(node)
+	if !a.state.Covered(node) {
+		a.young = append(a.young, node.ID)
+	}
+}
+
+// followJob enters a job as it stands from a given time, or with sign -1 takes it out.
+func (a *Admitter) followJob(job *state.Job, sign int, at site.Time) {
+	switch e := a.entry(job); {
+	case job.State == state.Queued:
+		a.followQueued(e, job, sign)
+	case job.State.Placed():
+		a.account(e, job.Placement, sign, at)
+		mark(a.placed, timed{job.Started, job.ID}, sign)
+		if end, sure := latestEnd(job); sure {
+			mark(a.ends, end, sign)
+		}
+		if job.State == state.Running && job.Preemptible {
+			mark(a.victims, victim{job.Priority, timed{job.Started, job.ID}}, sign)
+		}
+	}
+}
+
+func (a *Admitter) followQueued(e entry, job *state.Job, sign int) {
+	a.misfits.count(job.Demand(), sign)
+	if until, failed := backoff(job); failed {
+		mark(a.backingOff, until, sign)
+	} else if sign > 0 {
+		a.enqueue(e)
+	}
+	if sign < 0 {
+		a.queue.remove(e)
+		a.parked.Delete(parking{e, job.Demand()})
+		delete(a.hurried, e.id)
+		delete(a.waits, e.id)
+		if a.front.id == e.id { // it may come back, and must then wait its turn
+			a.front = front{}
+		}
+	}
+}
+
+// mark enters an item in a tree, or with sign -1 takes it out.
+func mark[T any](tree *btree.BTreeG[T], item T, sign int) {
+	if sign > 0 {
+		tree.Set(item)
+	} else {
+		tree.Delete(item)
+	}
+}
+
+// account enters a running job in the sums from a given time, or with sign -1 takes it out.
+func (a *Admitter) account(e entry, pieces []state.Piece, sign int, at site.Time) {
+	a.queue.charge(e.user, sign*e.size, at)
+	a.pool.count(e.size, pieces, sign)
+	a.running.Nodes += sign * len(pieces)
+	a.running.Fewest += sign * a.state.Fewest(e.size)
+}
+
+// TakeOver forgets what was heard and decided in an earlier term in the lead.
+func (a *Admitter) TakeOver() {
+	for id := range a.pool.nodes {
+		if a.pool.nodes[id].alive {
+			a.pool.edit(site.NodeID(id), func(n *node) { n.alive = false })
+		}
+	}
+	a.front = front{}
+	clear(a.waits)
+	a.misfits.forget()
+}
+
+// Wake makes the next Plan try again although nothing has changed but the time.
+func (a *Admitter) Wake() { a.awake = true }
+
+// SetAlive records whether a node is heard from. Jobs go only to those that are.
+func (a *Admitter) SetAlive(id site.NodeID, alive bool) {
+	if a.state.Node(id) != nil {
+		a.pool.edit(id, func(n *node) { n.alive = alive })
+		a.awake, a.changed = true, true
+	}
+}
+
+// Alive reports whether a node is heard from.
+func (a *Admitter) Alive(id site.NodeID) bool {
+	return int(id) < len(a.pool.nodes) && a.pool.nodes[id].alive
+}
+
+// FeederAlive reports whether any of a feeder's nodes is heard from.
+func (a *Admitter) FeederAlive(id site.FeederID) bool {
+	return int(id) < len(a.pool.feeders) && a.pool.feeders[id].alive > 0
+}
+
+// AliveNodes returns how many nodes are heard from.
+func (a *Admitter) AliveNodes() int { return a.pool.alive }
+
+// Fill starts every queued job of a site that is being founded, whatever the
+// watts. It takes the largest first, which packs them best. Even gangs that find no room stay queued.
+func Fill(s *state.State, at site.Time) error {
+	a := New(s)
+	for _, node := range slices.Backward(slices.Collect(s.Nodes(0))) {
+		a.SetAlive(node.ID, true)
+	}
+	a.pool.setHeadroom(s)
+	jobs := slices.Collect(s.Jobs(state.Queued))
+	slices.SortStableFunc(jobs, func(a, b *state.Job) int { return cmp.Compare(b.Accelerators, a.Accelerators) })
+	for _, job := range jobs {
+		pieces, _ := a.pool.place(job.Accelerators, a.pool.options(s, job.Demand()), job.Accelerators)
+		if pieces == nil && job.Shape == state.Even {
+			continue
+		}
+		if !s.Place(at, &state.Start{Job: job.ID, Attempt: 1, Placement: pieces}) {
+			return fmt.Errorf("jobs: those running at the start need more than the site's %d accelerators", s.Total().Accelerators)
+		}
+		a.pool.count(job.Accelerators, pieces, +1)
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package admit
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// backfill starts jobs from behind the front job. Room is kept for that job, and for those with claims.
+//
+// The running jobs' time limits may say when and where the front job will fit. If they do not, any node that it
+// could use may be the one that it needs. Jobs may then take the room only on the terms that lend.go sets out.
+func (r *round) backfill(claims []claim) {
+	f, w := &r.front, r.wantOf(r.front.entry)
+	if r.pool.total.free == 0 {
+		return
+	}
+	r.startClaims(claims, w)
+	ahead := []entry{f.entry}
+	for _, c := range claims {
+		ahead = append(ahead, c.entry)
+	}
+	others := slices.DeleteFunc(r.queue.first(), func(t turn) bool { return slices.Contains(ahead, t.entry) })
+	pass := func(allowed func(entry) bool) {
+		r.startAny(others, func(e entry) bool { return allowed(e) && r.leavesQuota(e, ahead) })
+	}
+
+	spare := r.now.Sub(f.since) / lendDivisor
+	if f.due != 0 {
+		spare = f.due.Sub(r.now)
+	}
+	claims = slices.DeleteFunc(claims, func(c claim) bool { return !r.queue.ready(c.entry) }) // they have just started
+	if len(claims) > 0 {
+		soonest := spare
+		for _, c := range claims {
+			soonest = min(soonest, c.due.Sub(r.now))
+		}
+		pass(func(e entry) bool { return r.endsWithin(e, soonest) })
+	}
+	for _, c := range claims {
+		if c.entry == f.entry {
+			defer r.pool.withhold(c.pieces)()
+		} else {
+			defer r.keep(c.want, c.pieces)()
+		}
+	}
+	pass(func(e entry) bool {
+		return r.endsWithin(e, spare) || f.due == 0 && r.soonRepaid(e) || f.awaitsLike && e.priority >= f.priority && e.size < f.size
+	})
+
+	kept := f.room
+	if f.due == 0 {
+		kept = r.mayNeed(w)
+	}
+	undo := r.keep(w, kept)
+	pass(func(entry) bool { return true })
+	undo()
+
+	r.lendStalled(others)
+}
+
+// startClaims starts the jobs behind the front job whose victims have left them room.
+func (r *round) startClaims(claims []claim, front want) {
+	if r.front.due != 0 {
+		defer r.keep(front, r.front.room)()
+	}
+	for _, c := range claims {
+		if c.entry != r.front.entry && !r.spent() {
+			r.refused = r.startAs(c.entry, c.want) == ramp
+		}
+	}
+}
+
+// endsWithin reports whether a job's time limit makes sure that, started now, it has gone within d.
+func (r *round) endsWithin(e entry, d time.Duration) bool {
+	job := r.state.Job(e.id)
+	return job.TimeLimit > 0 && job.WarnAfter()+job.GracePeriod()+turnaround <= d
+}
+
+// leavesQuota reports whether a job fits its user's quota beside the user's next job, and those of theirs that it passes.
+func (r *round) leavesQuota(e entry, passed []entry) bool {
+	need := e.size
+	if next, _ := e.user.jobs.Min(); next != e && !slices.Contains(passed, next) {
+		need += next.size
+	}
+	for _, other := range passed {
+		if other.user == e.user && r.queue.has(other) {
+			need += other.size
+		}
+	}
+	return e.user.affords(need)
+}
+
+// spent reports whether the round may start no more jobs.
+func (r *round) spent() bool {
+	return r.refused || len(r.plan.Starts) >= maxSteps || r.pieces >= maxPieces
+}
+
+// startAny starts those of the jobs that are allowed and fit.
+func (r *round) startAny(jobs []turn, allowed func(entry) bool) {
+	type sort struct {
+		*user
+		state.Demand
+		retry bool
+	}
+	noRoom := map[sort]bool{}
+	for _, t := range jobs {
+		if r.spent() {
+			return
+		}
+		if t.size > r.pool.total.free || !allowed(t.entry) || !r.queue.ready(t.entry) {
+			continue
+		}
+		job := r.state.Job(t.id)
+		if its := (sort{t.user, job.Demand(), len(job.FailedOn) > 0}); !noRoom[its] {
+			obstacle := r.start(t.entry)
+			noRoom[its], r.refused = obstacle != none, obstacle == ramp
+		}
+	}
+}
+
+// keep sets aside what is free of the pieces, and a job's watts, and returns a function that undoes it.
+// It is not known which feeders will be asked for the watts, so all are.
+func (r *round) keep(w want, pieces []state.Piece) (undo func()) {
+	var need site.Watts
+	if r.outlook.powerable < r.state.Total().Accelerators {
+		for _, g := range w.groups() {
+			need = max(need, site.Watts(w.size)*g.each)
+		}
+	}
+	r.pool.spend(need)
+	giveBack := r.pool.withhold(pieces)
+	return func() {
+		giveBack()
+		r.pool.spend(-need)
+	}
+}

@@ -1,0 +1,96 @@
+package admit
+
+import (
+	"slices"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// latestEnd returns the latest that a placed job will have ended, or false if it has no time limit.
+func latestEnd(job *state.Job) (timed, bool) {
+	told := job.Since()
+	if job.State == state.Running {
+		told = job.CountedFrom().Add(job.WarnAfter())
+	}
+	return timed{told.Add(job.GracePeriod()), job.ID}, job.State == state.Stopping || job.TimeLimit > 0
+}
+
+// ending returns the placed jobs that are sure to end, the soonest first, and leaves out any that is overdue.
+func (r *round) ending() (jobs []*state.Job) {
+	r.ends.Ascend(timed{at: r.now.Add(-overdue)}, func(t timed) bool {
+		jobs = append(jobs, r.state.Job(t.id))
+		return true
+	})
+	return jobs
+}
+
+// vacate makes the pool look as if placed jobs had ended, or with sign -1 undoes that.
+func (r *round) vacate(sign int, jobs ...*state.Job) {
+	for _, job := range jobs {
+		for _, piece := range job.Placement {
+			if job.Tasks == len(job.Placement) || r.holds(piece.Node, job) {
+				r.pool.take(piece, -sign)
+			}
+		}
+	}
+}
+
+func (r *round) holds(id site.NodeID, job *state.Job) bool {
+	node := r.state.Node(id)
+	return node != nil && node.Holds(job.ID, job.Attempt)
+}
+
+// try returns where a job would go as the pool stands, or nil.
+func (r *round) try(w want) []state.Piece {
+	pieces, _ := r.place(w, w.size)
+	r.pool.release(pieces)
+	return pieces
+}
+
+// tryWithout returns where a job would go if some placed jobs had ended, or nil.
+func (r *round) tryWithout(w want, jobs ...*state.Job) []state.Piece {
+	r.vacate(+1, jobs...)
+	defer r.vacate(-1, jobs...)
+	return r.try(w)
+}
+
+// forecast returns how many of the jobs, from the first, must end before another fits, and where
+// that would then go. The pieces are nil if it would not fit even after all of them.
+//
+// It asks the real placement, so a forecast obeys every rule that a start does. The
+// search doubles and then halves, so its cost grows with the answer and not with the list.
+func (r *round) forecast(w want, jobs []*state.Job) (count int, pieces []state.Piece) {
+	gone := 0
+	after := func(n int) []state.Piece {
+		r.vacate(+1, jobs[min(gone, n):n]...)
+		r.vacate(-1, jobs[n:max(gone, n)]...)
+		gone = n
+		return r.try(w)
+	}
+	defer func() { r.vacate(-1, jobs[:gone]...) }()
+	tooFew := -1
+	for pieces = after(0); pieces == nil && count < len(jobs); pieces = after(count) {
+		tooFew, count = count, min(2*count+1, len(jobs))
+	}
+	for pieces != nil && count-tooFew > 1 {
+		middle := (tooFew + count) / 2
+		if found := after(middle); found != nil {
+			count, pieces = middle, found
+		} else {
+			tooFew = middle
+		}
+	}
+	return count, pieces
+}
+
+// onNodesOf reports of a placed job whether it shares a node with the pieces.
+func onNodesOf(pieces []state.Piece) func(*state.Job) bool {
+	nodes := map[site.NodeID]bool{}
+	for _, piece := range pieces {
+		nodes[piece.Node] = true
+	}
+	return func(job *state.Job) bool {
+		return slices.ContainsFunc(job.Placement, func(piece state.Piece) bool { return nodes[piece.Node] })
+	}
+}

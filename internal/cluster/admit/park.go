@@ -1,0 +1,125 @@
+package admit
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// parking is a queued job that could not start even if every other job ended. It holds nobody back.
+type parking struct {
+	entry
+	demand state.Demand
+}
+
+// kindOrder keeps together the parked jobs that can leave together.
+func kindOrder(a, b parking) int {
+
+	return cmp.Or(cmp.Compare(a.size, b.size), cmp.Compare(a.demand.Nodes, b.demand.Nodes), cmp.Compare(a.demand.Shape, b.demand.Shape),
+		cmp.Compare(a.demand.Model, b.demand.Model), cmp.Compare(a.user.name, b.user.name))
+}
+
+func (a parking) less(b parking) bool { return cmp.Or(kindOrder(a, b), cmp.Compare(a.id, b.id)) < 0 }
+
+// outlook is all that decides which jobs are parked, but for the quotas.
+type outlook struct {
+	edition   uint64
+	powerable int
+}
+
+// possible reports whether a job could start if every other job ended.
+func (r *round) possible(p parking) bool {
+	return p.size <= min(r.outlook.powerable, p.user.quota) && r.pool.couldHold(p.size, r.pool.options(r.state, p.demand), nil)
+}
+
+// unpark queues again the parked jobs that have become possible.
+func (r *round) unpark() {
+	now := outlook{r.pool.edition, r.state.Powerable()}
+	if now == r.outlook {
+		return
+	}
+	r.outlook = now
+	for p, ok := r.parked.Min(); ok; {
+		if r.possible(p) {
+			r.parked.Delete(p)
+			r.queue.add(p.entry)
+		} else {
+			p.id = math.MaxUint64 // so are all of its kind
+		}
+		ok = false
+		r.parked.Ascend(p, func(next parking) bool {
+			p, ok = next, true
+			return false
+		})
+	}
+}
+
+// followQuotas takes a change of the quotas. A job that is larger than its user's is parked at
+// once, since it would never get its turn, and the user's other jobs would wait behind it.
+func (a *Admitter) followQuotas() {
+	a.outlook = outlook{}
+	for _, u := range a.queue.users {
+		most := a.state.Allowance(u.name).Accelerators
+		if most == u.quota {
+			continue
+		}
+		u.quota = most
+		for _, e := range slices.DeleteFunc(u.jobs.Items(), func(e entry) bool { return e.size <= most }) {
+			a.park(e)
+		}
+		a.queue.rank(u)
+	}
+}
+
+func (a *Admitter) parking(e entry) parking { return parking{e, a.state.Job(e.id).Demand()} }
+
+func (a *Admitter) park(e entry) {
+	a.queue.remove(e)
+	a.parked.Set(a.parking(e))
+}
+
+// enqueue lets a job compete for a start.
+func (a *Admitter) enqueue(e entry) {
+	if e.size > e.user.quota {
+		a.park(e)
+	} else {
+		a.queue.add(e)
+	}
+}
+
+// timed is a job and a time.
+type timed struct {
+	at site.Time
+	id site.JobID
+}
+
+func (a timed) less(b timed) bool { return a.at < b.at || a.at == b.at && a.id < b.id }
+
+// backoff returns when a queued job may be tried again, or false if its last attempt did not fail.
+func backoff(job *state.Job) (timed, bool) {
+	if job.ExitCode == 0 || job.Failures == 0 {
+		return timed{}, false
+	}
+	wait := min(firstBackoff<<min(job.Failures-1, 20), longestBackoff)
+	return timed{job.Since().Add(wait), job.ID}, true
+}
+
+// endBackoffs queues the jobs whose back-off is over, or would be too long because the clock was set back.
+func (r *round) endBackoffs() {
+	for {
+		t, ok := r.backingOff.Min()
+		if ok && t.at > r.now {
+			t, _ = r.backingOff.Max()
+			ok = t.at.Sub(r.now) > longestBackoff+time.Minute
+		}
+		if !ok {
+			return
+		}
+		r.backingOff.Delete(t)
+		r.enqueue(r.entry(r.state.Job(t.id)))
+	}
+}

@@ -1,0 +1,270 @@
+package admit
+
+import (
+	"cmp"
+	"math"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// front is the job that others wait behind. What comes free is kept for it, and
+// it stays at the front until it starts or a job of a higher priority comes.
+type front struct {
+	entry
+	senior   bool // it is there by age, and only a job that can preempt displaces it
+	obstacle obstacle
+
+	since  site.Time
+	looked site.Time // when jobs to preempt or backfill were last looked for
+	// scattered is since when fragments alone have been in its way, and stranded since
+	// when too few nodes have been up for it. Each is 0 otherwise.
+	scattered, stranded site.Time
+	// due is the latest that it will have room, or 0 if that is not known. Otherwise room is where that will be.
+	due  site.Time
+	room []state.Piece
+	// lendFrom is when any job may begin to take its room unless more comes free first, or 0 for never.
+	lendFrom site.Time
+	// awaitsLike says that smaller jobs may pass it for now, as it waits for the end of one of its own size.
+	awaitsLike bool
+	// lack says which accelerators it lacked when jobs were last looked for.
+	lack string
+}
+
+// A vainWait is the latest wait for compact room that brought none. The jobs that were queued
+// throughout it have waited as long, so they wait no more until such room is seen again.
+type vainWait struct {
+	from site.Time // 0 if there is none
+	size int
+}
+
+// Ramp reports whether a job may start so now, and if so counts it as started.
+type Ramp func(job *state.Job, placement []state.Piece) bool
+
+// Plan is what to do next.
+type Plan struct {
+	Starts      []state.Start
+	Preemptions []state.Preemption
+}
+
+// Empty reports whether there is nothing to do.
+func (p Plan) Empty() bool { return len(p.Starts)+len(p.Preemptions) == 0 }
+
+// round is the work of one Plan.
+type round struct {
+	*Admitter
+	now    site.Time
+	ramp   Ramp
+	spread state.Spread
+	plan   Plan
+	pieces int
+	// refused reports that the ramp has turned down a job from behind the front.
+	refused bool
+}
+
+// Plan returns the next jobs to start or to preempt. It does not assume that they
+// will: apply the plan, or give it up, before planning again.
+func (a *Admitter) Plan(now site.Time, ramp Ramp) Plan {
+	if !a.awake || a.state.Count(state.Queued) == 0 || a.pool.total.capacity == 0 {
+		return Plan{}
+	}
+	a.awake = false
+	a.pool.setHeadroom(a.state)
+	if now.Sub(a.ranked).Abs() >= rankEvery {
+		a.ranked = now
+		a.queue.renew(now)
+	}
+	r := round{Admitter: a, now: now, ramp: ramp, spread: a.state.Spread()}
+	r.run()
+	for _, start := range r.plan.Starts {
+		e := a.entry(a.state.Job(start.Job))
+		a.account(e, start.Placement, -1, now)
+		a.pool.release(start.Placement)
+		a.queue.add(e)
+	}
+	return r.plan
+}
+
+func (r *round) run() {
+	r.unpark()
+	r.endBackoffs()
+	f := &r.front
+	for steps := 0; ; steps++ {
+		if r.choose(); f.id == 0 || steps == maxSteps || r.pieces >= maxPieces {
+			return
+		}
+		if r.parkFront() {
+			continue
+		}
+		if f.obstacle = r.start(f.entry); f.obstacle != none {
+			break
+		}
+	}
+	switch f.obstacle {
+	case fragments:
+		f.scattered = cmp.Or(f.scattered, r.now)
+	case ramp:
+		r.paced = r.now
+	default:
+		if f.obstacle != watts {
+			f.scattered = 0
+		}
+		if f.lack == "" {
+			f.lack = r.describeLack(r.wantOf(f.entry))
+		}
+		// The forecast knows only of jobs whose start has been applied.
+		if since := r.now.Sub(f.looked).Abs(); r.plan.Empty() && (since >= lookEvery && r.changed || since >= lookAnyway) {
+			f.looked = r.now
+			r.lookAhead()
+		}
+	}
+}
+
+// lookAhead makes room for the front job, or else uses the room that is kept for it.
+func (r *round) lookAhead() {
+	f, w, ending := &r.front, r.wantOf(r.front.entry), r.ending()
+	f.lack = r.describeLack(w)
+	count, room := r.forecast(w, ending)
+	if f.due, f.room = 0, room; room != nil && count > 0 {
+		end, _ := latestEnd(ending[count-1])
+		f.due = end.at
+	}
+	r.followWait(w)
+	f.awaitsLike = f.due == 0 && r.awaitsItsLike()
+	if claims := r.preempt(ending); r.plan.Empty() {
+		r.backfill(claims)
+	}
+	r.changed = r.refused // so that the job is tried again soon
+}
+
+// choose settles who is at the front.
+func (r *round) choose() {
+	f, next := &r.front, r.queue.fairest()
+	senior, waiting := false, r.queue.ready(f.entry)
+	switch oldest := r.queue.oldest(); {
+	case waiting && f.senior && (next.priority <= f.priority || !r.urgent(next)):
+		return
+	case waiting && (next.id == 0 || f.priority >= next.priority):
+		next = f.entry
+	case !waiting && oldest.id != 0 && r.passed >= passedBy*oldest.size && !r.urgent(next) &&
+		r.now.Sub(r.state.Job(oldest.id).Submitted) >= seniority:
+		next, senior = oldest, true
+	}
+	if !senior && next.id != 0 && r.filling() {
+		if largest := r.queue.largest(r.pool.total.free/2, next.priority); largest.size > next.size {
+			next = largest
+		}
+	}
+	if next != f.entry || !waiting {
+		*f = front{entry: next, senior: senior, since: r.now}
+	}
+}
+
+// parkFront parks the front job if it could not start even on an empty site, and reports whether it did.
+// A short outage of nodes does not cost a job the room that has been kept for it.
+func (r *round) parkFront() bool {
+	f := &r.front
+	if r.possible(r.parking(f.entry)) {
+		f.stranded = 0
+		return false
+	}
+	f.stranded = cmp.Or(f.stranded, r.now)
+	if f.obstacle != none && f.size <= r.outlook.powerable && r.now.Sub(f.stranded).Abs() < outagePatience {
+		return false
+	}
+	r.park(f.entry)
+	return true
+}
+
+// filling reports whether the ramp is holding up a site that is half empty. Large
+// jobs then go first: the swing allowed, and so the ramp's pace for all who
+// follow, grows with the square of a job's size.
+func (r *round) filling() bool {
+	return r.paced != 0 && r.now.Sub(r.paced) < pacedFor && 2*r.pool.total.free > r.pool.total.capacity
+}
+
+// mostNodes returns how many nodes a job that may be split may take now.
+func (r *round) mostNodes(e entry) int {
+	fewest := r.state.Fewest(e.size)
+	allowed := func(s state.Spread, share float64) int { return int(share*float64(s.Fewest+fewest)) - s.Nodes }
+	waited := r.now.Sub(cmp.Or(r.front.scattered, r.now))
+	limit := allowed(r.spread, mostSpread)
+	switch {
+	case r.hasPreempted(e) || waited >= scatteredFor || r.vain.from != 0 && r.state.Job(e.id).Since() <= r.vain.from:
+		return e.size
+	case waited < easyFor:
+		limit = min(limit, allowed(r.running, easySpread))
+	}
+	return max(limit, int(mostSpread*float64(fewest)))
+}
+
+// noteSpread takes the number of nodes on which a job starts.
+func (r *round) noteSpread(e entry, nodes int) {
+	switch since := r.front.scattered; {
+	case nodes <= int(mostSpread*float64(r.state.Fewest(e.size))):
+		if e.size >= r.vain.size {
+			r.vain = vainWait{}
+		}
+	case e == r.front.entry && since != 0 && r.now.Sub(since) >= scatteredFor:
+		r.vain = vainWait{since, e.size}
+	}
+}
+
+// want is a queued job, and where it may go.
+type want struct {
+	size    int
+	options []option
+	avoided []state.Piece
+}
+
+// groups returns the groups in any of the options, some perhaps twice.
+func (w want) groups() (groups []*group) {
+	for _, o := range w.options {
+		groups = append(groups, o.groups...)
+	}
+	return groups
+}
+
+func (r *round) wantOf(e entry) want {
+	job := r.state.Job(e.id)
+	w := want{size: e.size, options: r.pool.options(r.state, job.Demand())}
+	for _, id := range r.avoided(r.now, job, w.options) {
+		w.avoided = append(w.avoided, state.Piece{Node: id, Slots: math.MaxUint64})
+	}
+	return w
+}
+
+// place takes a job's accelerators out of the pool.
+func (r *round) place(w want, mostNodes int) ([]state.Piece, obstacle) {
+	defer r.pool.withhold(w.avoided)()
+	return r.pool.place(w.size, w.options, mostNodes)
+}
+
+// start plans a job's start, or says what is in its way.
+func (r *round) start(e entry) obstacle { return r.startAs(e, r.wantOf(e)) }
+
+func (r *round) startAs(e entry, w want) obstacle {
+	if !e.user.affords(e.size) {
+		return quota
+	}
+	pieces, obstacle := r.place(w, r.mostNodes(e))
+	if obstacle != none {
+		return obstacle
+	}
+	job := r.state.Job(e.id)
+	if !r.ramp(job, pieces) {
+		r.pool.release(pieces)
+		return ramp
+	}
+	if r.passed += e.size; e == r.queue.oldest() {
+		r.passed = 0
+	}
+	r.noteSpread(e, len(pieces))
+	r.queue.remove(e)
+	r.account(e, pieces, +1, r.now)
+	r.spread.Nodes += len(pieces)
+	r.spread.Fewest += r.state.Fewest(e.size)
+	r.pieces += len(pieces)
+	r.plan.Starts = append(r.plan.Starts, state.Start{Job: e.id, Attempt: job.Attempt + 1, Placement: pieces})
+	return none
+}

@@ -1,0 +1,199 @@
+package admit
+
+import (
+	"math/bits"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// pool indexes the free accelerators of the nodes that can take work.
+type pool struct {
+	nodes   []node // by id
+	feeders []feeder
+	groups  []*group
+	classes map[class]*group
+	total   stock
+	widest  int // the most accelerators on any node
+	alive   int
+	// headroom is the site's, in watts.
+	headroom site.Watts
+	limits   limits
+	// edition rises whenever the usable nodes change in any way but what is free on them.
+	edition uint64
+}
+
+type node struct {
+	group       *group // nil for an id that is not in use
+	free, out   site.Slots
+	each        site.Watts // what an accelerator needs above its floor
+	open, alive bool
+	at          int // place in its group's byFree
+}
+
+func (n *node) usable() bool { return n.open && n.alive }
+
+// stock counts over usable nodes.
+type stock struct {
+	usable, capacity, free int
+	// nodes[n] is how many have exactly n accelerators free.
+	nodes [site.MaxAccelerators + 1]int
+}
+
+// class is what makes nodes interchangeable.
+type class struct {
+	feeder site.FeederID
+	model  string
+	size   int // accelerators in service
+}
+
+// group is the nodes of one class.
+type group struct {
+	class
+	stock
+	byFree [site.MaxAccelerators + 1][]site.NodeID
+	each   site.Watts // the most of any of its nodes
+}
+
+type feeder struct {
+	stock
+	// kinds counts the accelerators in use by jobs of each kind.
+	kinds    [bits.UintSize + 1]int
+	alive    int
+	headroom site.Watts
+}
+
+// kind sorts jobs by the only thing known of them before they run.
+func kind(size int) int { return bits.Len(uint(size)) }
+
+// update takes a node's record.
+func (p *pool) update(s *state.State, record *state.Node) {
+	h := &record.Hardware
+	for len(p.feeders) <= int(record.Feeder) {
+		p.feeders = append(p.feeders, feeder{})
+	}
+	for len(p.nodes) <= int(record.ID) {
+		p.nodes = append(p.nodes, node{})
+	}
+	g := p.group(class{record.Feeder, record.ModelName(), h.Accelerators - record.OutOfService.Count()})
+	p.edit(record.ID, func(n *node) {
+		n.group, n.free, n.out, n.each = g, record.Usable(), record.OutOfService, s.LeastWatts(h)
+		n.open, n.alive = record.Open() && s.Covered(record), n.alive && !record.Removed && !record.Revoked
+		g.each = max(g.each, n.each)
+	})
+	p.widest = max(p.widest, h.Accelerators)
+}
+
+func (p *pool) group(c class) *group {
+	if p.classes[c] == nil {
+		p.classes[c] = &group{class: c}
+		p.groups = append(p.groups, p.classes[c])
+	}
+	return p.classes[c]
+}
+
+func (p *pool) edit(id site.NodeID, change func(*node)) {
+	n := &p.nodes[id]
+	before := *n
+	p.index(id, -1)
+	change(n)
+	p.index(id, +1)
+	if n.group != before.group || n.usable() != before.usable() {
+		p.edition++
+	}
+}
+
+// index enters a node in the counts and lists, or with sign -1 takes it out.
+func (p *pool) index(id site.NodeID, sign int) {
+	n := &p.nodes[id]
+	g := n.group
+	if g == nil {
+		return
+	}
+	f := &p.feeders[g.feeder]
+	if n.alive {
+		p.alive += sign
+		f.alive += sign
+	}
+	if !n.usable() {
+		return
+	}
+	free := n.free.Count()
+	for _, s := range [...]*stock{&p.total, &f.stock, &g.stock} {
+		s.usable += sign
+		s.capacity += sign * g.size
+		s.free += sign * free
+		s.nodes[free] += sign
+	}
+	list := g.byFree[free]
+	if sign > 0 {
+		n.at, g.byFree[free] = len(list), append(list, id)
+		return
+	}
+	last := list[len(list)-1]
+	list[n.at], p.nodes[last].at = last, n.at
+	g.byFree[free] = list[:len(list)-1]
+}
+
+// known reports whether the pool has ever seen a node.
+func (p *pool) known(id site.NodeID) bool { return int(id) < len(p.nodes) && p.nodes[id].group != nil }
+
+// setHeadroom reads the watts that are left.
+func (p *pool) setHeadroom(s *state.State) {
+	p.headroom = s.Headroom()
+	p.limits.reset(s)
+	for id := range p.feeders {
+		p.feeders[id].headroom = s.FeederHeadroom(site.FeederID(id))
+	}
+}
+
+// take uses up a piece's accelerators and watts, or with sign -1 gives them back.
+func (p *pool) take(piece state.Piece, sign int) {
+	p.edit(piece.Node, func(n *node) {
+		n.free ^= piece.Slots &^ n.out
+		watts := site.Watts(sign*piece.Slots.Count()) * n.each
+		p.headroom -= watts
+		p.limits.spend(piece.Node, watts)
+		p.feeders[n.group.feeder].headroom -= watts
+	})
+}
+
+// spend takes watts from the headroom of the site and of every feeder.
+func (p *pool) spend(watts site.Watts) {
+	p.headroom -= watts
+	for id := range p.feeders {
+		p.feeders[id].headroom -= watts
+	}
+}
+
+func (p *pool) release(pieces []state.Piece) {
+	for _, piece := range pieces {
+		p.take(piece, -1)
+	}
+}
+
+// withhold makes what is free of the pieces look taken, at no cost in watts, and returns a function that undoes it.
+func (p *pool) withhold(pieces []state.Piece) (undo func()) {
+	var held []state.Piece
+	flip := func(piece state.Piece) { p.edit(piece.Node, func(n *node) { n.free ^= piece.Slots }) }
+	for _, piece := range pieces {
+		if piece.Slots &= p.nodes[piece.Node].free; piece.Slots != 0 {
+			flip(piece)
+			held = append(held, piece)
+		}
+	}
+	return func() {
+		for _, piece := range held {
+			flip(piece)
+		}
+	}
+}
+
+// count enters a job in its feeders' kinds, or with sign -1 takes it out.
+func (p *pool) count(size int, pieces []state.Piece, sign int) {
+	for _, piece := range pieces {
+		if p.known(piece.Node) {
+			p.feeders[p.nodes[piece.Node].group.feeder].kinds[kind(size)] += sign * piece.Slots.Count()
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package admit
+
+import (
+	"maps"
+	"slices"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// victim is a running job that allows preemption.
+type victim struct {
+	priority int32
+	timed    // its start
+}
+
+// less puts first the lowest priority, and then the job that would lose the least work.
+func (a victim) less(b victim) bool {
+	return a.priority < b.priority || a.priority == b.priority && b.timed.less(a.timed)
+}
+
+// urgent reports whether a queued job may preempt some job, or has done so.
+func (a *Admitter) urgent(e entry) bool {
+	lowest, ok := a.victims.Min()
+	return e.id != 0 && (ok && lowest.priority < e.priority || a.hasPreempted(e))
+}
+
+func (a *Admitter) hasPreempted(e entry) bool {
+	_, found := a.hurried[e.id]
+	return found
+}
+
+// A fence holds the groups that a job may not preempt on, because what came free there would be kept for a job ahead of it.
+type fence map[*group]bool
+
+// outside returns where the job may go without crossing a fence.
+func (w want) outside(closed fence) want {
+	var options []option
+	for _, o := range w.options {
+		if o.groups = slices.DeleteFunc(slices.Clone(o.groups), func(g *group) bool { return closed[g] }); len(o.groups) > 0 {
+			options = append(options, o)
+		}
+	}
+	w.options = options
+	return w
+}
+
+// A hurry is what a job had in view when it last preempted others.
+type hurry struct {
+	closed fence
+	pieces []state.Piece
+	by     site.Time // the latest that its victims end
+}
+
+// leaving returns those of the ending jobs that there is no need to preempt. They are
+// stopping, or are on a node that an urgent job waits for and will leave it no later than its victims.
+func (r *round) leaving(ending []*state.Job) []*state.Job {
+	by := map[site.NodeID]site.Time{}
+	for _, h := range r.hurried {
+		for _, piece := range h.pieces {
+			by[piece.Node] = max(by[piece.Node], h.by)
+		}
+	}
+	return slices.DeleteFunc(ending, func(job *state.Job) bool {
+		end, _ := latestEnd(job)
+		return job.State == state.Running && !slices.ContainsFunc(job.Placement, func(piece state.Piece) bool { return end.at <= by[piece.Node] })
+	})
+}
+
+// A claim is the room that stopping jobs will leave to a queued one. due is the latest that the first of them ends.
+type claim struct {
+	entry
+	want   want
+	pieces []state.Piece
+	due    site.Time
+}
+
+// preempt makes room for the front job, and then for the next few, so that their victims' grace periods
+// run side by side. It counts on the jobs that are stopping already, and stops none unless that is enough.
+// It returns the claims of the front job and of those that have preempted.
+func (r *round) preempt(ending []*state.Job) (claims []claim) {
+	f := &r.front
+	if !r.urgent(f.entry) && len(r.hurried) == 0 {
+		return nil
+	}
+	gone := r.leaving(ending)
+	r.vacate(+1, gone...)
+	var taken []state.Piece
+	defer func() {
+		r.pool.release(taken)
+		r.vacate(-1, gone...)
+	}()
+	line := slices.DeleteFunc(r.queue.first(), func(t turn) bool { return t.id == f.id || !r.urgent(t.entry) })
+	promised, closed, tried := map[*user]int{}, fence{}, 0
+	for _, t := range slices.Insert(line, 0, turn{entry: f.entry}) {
+		h, hurried := r.hurried[t.id]
+		if !hurried || t.id == f.id {
+			h.closed = closed
+		}
+		w := r.wantOf(t.entry).outside(h.closed)
+		if promised[t.user] += t.size; !t.user.affords(promised[t.user]) || len(w.options) == 0 {
+			continue
+		}
+		if tried++; tried > maxUrgent {
+			break
+		}
+		victims, enough := r.victimsFor(w, r.below(t.priority, gone))
+		if !enough {
+			if !f.stalled(r.now) {
+				for _, g := range w.groups() {
+					closed[g] = true
+				}
+				defer r.keep(w, nil)()
+			}
+			continue
+		}
+		gone = append(gone, victims...)
+		pieces, _ := r.place(w, w.size)
+		taken = append(taken, pieces...)
+		for _, job := range victims {
+			h.by = max(h.by, r.now.Add(job.GracePeriod()))
+			r.plan.Preemptions = append(r.plan.Preemptions, state.Preemption{Job: job.ID, Attempt: job.Attempt, For: t.id})
+		}
+		if hurried || len(victims) > 0 {
+			r.hurried[t.id] = hurry{maps.Clone(h.closed), pieces, h.by}
+		}
+		if hurried || t.id == f.id {
+			c := claim{t.entry, w, pieces, r.now}
+			if i := slices.IndexFunc(gone, onNodesOf(pieces)); i >= 0 {
+				end, _ := latestEnd(gone[i])
+				c.due = end.at
+			}
+			claims = append(claims, c)
+		}
+	}
+	return claims
+}
+
+// below returns the jobs that one of this priority may preempt, but for those that are gone, the cheapest first.
+func (r *round) below(priority int32, gone []*state.Job) (jobs []*state.Job) {
+	skip := map[site.JobID]bool{}
+	for _, job := range gone {
+		skip[job.ID] = true
+	}
+	r.victims.Scan(func(v victim) bool {
+		if v.priority < priority && !skip[v.id] {
+			jobs = append(jobs, r.state.Job(v.id))
+		}
+		return v.priority < priority
+	})
+	return jobs
+}
+
+// victimsFor picks from the candidates the jobs that must end for another to fit, and vacates them.
+func (r *round) victimsFor(w want, candidates []*state.Job) (victims []*state.Job, enough bool) {
+	count, pieces := r.forecast(w, candidates)
+	if pieces == nil {
+		return nil, false
+	}
+	victims = candidates[:count]
+	r.vacate(+1, victims...)
+	// spare lets some of the victims run on, if the job fits without their room and watts.
+	spare := func(which func(*state.Job) bool) {
+		spared := slices.DeleteFunc(slices.Clone(victims), func(job *state.Job) bool { return !which(job) })
+		if r.vacate(-1, spared...); r.try(w) == nil {
+			r.vacate(+1, spared...)
+		} else {
+			victims = slices.DeleteFunc(victims, which)
+		}
+	}
+	inTheWay := onNodesOf(pieces)
+	spare(func(job *state.Job) bool { return !inTheWay(job) })
+	for _, dearest := range slices.Backward(slices.Clone(victims[max(0, len(victims)-maxPruned):])) {
+		spare(func(job *state.Job) bool { return job == dearest })
+	}
+	return victims, true
+}

@@ -1,0 +1,170 @@
+package admit
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// A node that fails every job at once is always free, and so would draw in the whole queue. But
+// one user's broken sweep looks just the same. So at first only that user's jobs keep off the node. It
+// is set aside for everybody once it has failed a second user too, or what failed there has worked elsewhere.
+
+// streak is a run of jobs that failed quickly on one node, with no success there between them.
+type streak struct {
+	count       int
+	first, last site.Time  // the start of the first, and the latest failure
+	job         *state.Job // the latest
+	confirmed   bool       // the jobs are not at fault
+}
+
+// suspects follows the nodes that fail jobs.
+type suspects struct {
+	streaks map[site.NodeID]*streak
+	due     map[site.NodeID]bool // to be set aside
+	aside   map[site.NodeID]bool
+}
+
+// followAttempt takes the moment at which a running job stops being so.
+func (a *Admitter) followAttempt(at site.Time, old, job *state.Job) {
+	quick := at.Sub(old.Started) < state.QuickFailure
+	switch {
+	case job.State == state.Done || !quick:
+		a.followSuccess(job)
+	case slices.Equal(old.FailedOn, job.FailedOn):
+	case slices.ContainsFunc(job.FailedOn, func(id site.NodeID) bool { return id != job.FailedOn[0] }): // it fails anywhere
+	default:
+		a.followFailure(at, job, job.FailedOn[0])
+	}
+}
+
+func (a *Admitter) followSuccess(job *state.Job) {
+	s, u := &a.suspects, a.entry(job).user
+	if len(s.streaks) == 0 {
+		return
+	}
+	for _, piece := range job.Placement {
+		if run := s.streaks[piece.Node]; run != nil && job.Started >= run.first {
+			a.clear(piece.Node)
+		}
+	}
+	for _, id := range slices.Concat(job.FailedOn, slices.Collect(maps.Keys(u.avoid))) {
+		run := s.streaks[id]
+		if run != nil && !run.confirmed && (slices.Contains(job.FailedOn, id) || alike(job, run.job)) {
+			run.confirmed = true
+			s.accuse(id)
+		}
+	}
+}
+
+// alike reports whether two of a user's jobs run the same program in the same way.
+func alike(a, b *state.Job) bool {
+	return a.Array != 0 && a.Array == b.Array || slices.Equal(a.Command, b.Command) && maps.Equal(a.Env, b.Env)
+}
+
+func (a *Admitter) clear(id site.NodeID) {
+	if run := a.suspects.streaks[id]; run != nil {
+		delete(a.entry(run.job).user.avoid, id)
+	}
+	delete(a.suspects.streaks, id)
+	delete(a.suspects.due, id)
+}
+
+func (a *Admitter) followFailure(at site.Time, job *state.Job, id site.NodeID) {
+	s := &a.suspects
+	run := s.streaks[id]
+	if run == nil || at.Sub(run.last) > state.Probation || a.outlived(at, job, id, run.first) {
+		a.clear(id)
+		run = &streak{first: job.Started, job: job}
+		s.streaks[id] = run
+	}
+	run.confirmed = run.confirmed || run.job.User != job.User
+	run.count, run.last, run.job = run.count+1, at, job
+	s.accuse(id)
+	if u := a.entry(job).user; run.count >= suspectAfter {
+		maps.DeleteFunc(u.avoid, func(other site.NodeID, until site.Time) bool { return until <= at || s.aside[other] })
+		if u.avoid == nil || len(u.avoid) >= min(a.mostSuspects(), maxAvoided) && u.avoid[id] == 0 {
+			u.avoid = map[site.NodeID]site.Time{}
+		}
+		u.avoid[id] = at.Add(avoidFor)
+	}
+}
+
+// outlived reports whether a job that started on the node since a given time has run far longer than one that has just failed.
+func (a *Admitter) outlived(at site.Time, failed *state.Job, id site.NodeID, since site.Time) bool {
+	node := a.state.Node(id)
+	if node == nil {
+		return false
+	}
+	for _, task := range node.Assignment.Tasks {
+		if job := a.state.Job(task.Job); job.State == state.Running && job.Started >= since && at.Sub(job.Started) > 2*at.Sub(failed.Started)+turnaround {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *suspects) accuse(id site.NodeID) {
+	if run := s.streaks[id]; run.confirmed && run.count >= suspectAfter && !s.aside[id] {
+		s.due[id] = true
+	}
+}
+
+func (s *suspects) followNode(node *state.Node) {
+	if node.Aside.Until != 0 && !node.Removed {
+		s.aside[node.ID] = true
+	} else {
+		delete(s.aside, node.ID)
+	}
+	if !node.Open() {
+		delete(s.due, node.ID)
+	}
+}
+
+func (a *Admitter) mostSuspects() int { return max(1, a.state.Total().Nodes/suspectDivisor) }
+
+// avoided returns the nodes that a job keeps off, which are none if it could never run without them.
+func (a *Admitter) avoided(now site.Time, job *state.Job, options []option) (nodes []site.NodeID) {
+	for id, until := range a.entry(job).user.avoid {
+		if now < until && until.Sub(now) <= 2*avoidFor {
+			nodes = append(nodes, id)
+		}
+	}
+	if len(job.FailedOn) > 0 && now.Sub(job.Since()).Abs() < avoidFor {
+		nodes = append(nodes, job.FailedOn...)
+		// A retry is too dear to spend on a node whose last job failed too.
+		if len(a.suspects.streaks) <= min(a.mostSuspects(), maxAvoided) {
+			nodes = slices.AppendSeq(nodes, maps.Keys(a.suspects.streaks))
+		}
+	}
+	slices.Sort(nodes)
+	nodes = slices.DeleteFunc(slices.Compact(nodes), func(id site.NodeID) bool { return !a.pool.known(id) })
+	if len(nodes) == 0 || !a.pool.couldHold(job.Accelerators, options, nodes) {
+		return nil
+	}
+	return nodes
+}
+
+// Aside returns how many nodes are set aside.
+func (a *Admitter) Aside() int { return len(a.suspects.aside) }
+
+// Asides returns the nodes to set aside, and those whose time aside is over.
+func (a *Admitter) Asides(now site.Time) (asides []state.SetAside, returns []site.NodeID) {
+	s := &a.suspects
+	for _, id := range slices.Sorted(maps.Keys(s.due)) {
+		if len(s.aside)+len(asides) < a.mostSuspects() && a.state.Total().Nodes > 1 {
+			run := s.streaks[id]
+			asides = append(asides, state.SetAside{Node: id, Reason: fmt.Sprintf("%d jobs in a row failed on it at once, the last being job %d", run.count, run.job.ID)})
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.aside)) {
+		if a.state.Node(id).DueBack(now) {
+			returns = append(returns, id)
+		}
+	}
+	maps.DeleteFunc(s.streaks, func(id site.NodeID, run *streak) bool { return now.Sub(run.last).Abs() > state.Probation && !s.due[id] })
+	return asides, returns
+}

@@ -1,0 +1,72 @@
+package admit
+
+import "time"
+
+const (
+	// One Plan starts or parks at most maxSteps jobs, and stops once it has placed maxPieces.
+	maxSteps  = 256
+	maxPieces = 4096
+	// While the front job waits, the search for jobs to preempt or backfill runs every lookEvery,
+	// or every lookAnyway if only the time has changed. It looks at about lookDepth queued jobs, shared among the users.
+	lookEvery  = time.Second
+	lookAnyway = 10 * time.Second
+	lookDepth  = 1024
+	// maxUrgent is how many jobs one search preempts for, and maxPruned how many running jobs it tries one by one.
+	maxUrgent = 64
+	maxPruned = 64
+
+	// The oldest job goes next once it has waited for seniority and passedBy times its size has started ahead of it.
+	seniority = time.Minute
+	passedBy  = 8
+	// The users' places in the queue follow their past use, and are renewed every rankEvery.
+	rankEvery = time.Minute
+
+	// turnaround is allowed for a job's start and end to be reported, beyond its time limit.
+	turnaround = 5 * time.Second
+	// A stopping job that is overdue by this long is no longer expected to end.
+	overdue = time.Minute
+	// Where nobody knows when the front job's room will be free, it is lent for 1/lendDivisor of the time that it has been kept.
+	lendDivisor = 10
+	// Any job may begin to take the room once none has come free for firstPatience, plus half of the time
+	// for which it had been coming free, up to mostGrowth. A time limit that is over farOff counts as none for this.
+	firstPatience = 10 * time.Minute
+	mostGrowth    = 40 * time.Minute
+	farOff        = 24 * time.Hour
+	// While under muchIdle of the site is idle, firstPatience is longer in proportion, up to mostStretch times.
+	muchIdle    = 0.25
+	mostStretch = 6
+	// Any job may take it in the first briskFor of the wait, if briskTimes the front job's size turns over in a turnoverSpan
+	// and over 1/idleDivisor of the site is idle.
+	idleDivisor  = 50
+	briskFor     = 5 * time.Second
+	briskTimes   = 3
+	turnoverSpan = time.Minute
+	// If less than briskTimes what it lacks is freed, jobs of its priority may take the room until it has been queued for awaitLikeFor.
+	awaitLikeFor = 5 * time.Minute
+	// Room stays kept for this long while too few nodes are up for the front job.
+	outagePatience = time.Minute
+	// The ramp counts as holding up the site for this long after it refused a job.
+	pacedFor = 2 * time.Second
+
+	// A job that has failed n times waits min(firstBackoff × 2^(n−1), longestBackoff).
+	firstBackoff   = time.Second
+	longestBackoff = 5 * time.Minute
+	// A node is suspected once this many jobs in a row have failed quickly on it.
+	suspectAfter = 3
+	// avoidFor is how long a job keeps off nodes that failed it, or its user's other jobs.
+	avoidFor = 10 * time.Minute
+	// If over 1/suspectDivisor of the nodes seem bad, the jobs are more likely at fault.
+	suspectDivisor = 3
+	// maxAvoided bounds the nodes that one job is kept off, since each costs time at every placement.
+	maxAvoided = 256
+)
+
+// Shares of nodes to the fewest possible, for jobs that may be split. One that would itself take more than
+// mostSpread starts only while all jobs so far, together, stay under it; and, for the first easyFor of its
+// wait, the running ones under easySpread. Both give way after scatteredFor, since a job must run in the end.
+const (
+	mostSpread   = 1.49
+	easySpread   = 1.45
+	easyFor      = time.Second
+	scatteredFor = 45 * time.Second
+)

@@ -1,0 +1,33 @@
+package admit
+
+import (
+	"github.com/tidwall/btree"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+type user struct {
+	name        string
+	held, quota int // accelerators
+	past        state.Use
+
+	jobs, byAge *btree.BTreeG[entry]
+	// turn and elder are as they stand in the queue's trees of those names.
+	turn  turn
+	elder entry
+
+	// avoid holds the nodes on which several of the user's jobs have failed, and until when.
+	avoid map[site.NodeID]site.Time
+}
+
+// use orders the users within a priority: the least goes first.
+func (u *user) use() float64 { return float64(u.held) + u.past.Mean }
+
+func (u *user) affords(accelerators int) bool { return u.held+accelerators <= u.quota }
+
+// charge adds to held from a given time on. Charges may come in any order.
+func (u *user) charge(accelerators int, at site.Time) {
+	u.past = u.past.Charged(u.held, accelerators, at)
+	u.held += accelerators
+}

@@ -1,0 +1,119 @@
+package admit
+
+import (
+	"fmt"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// Why says why a queued job is waiting.
+func (a *Admitter) Why(now site.Time, job *state.Job) string {
+	if own := a.whyItself(now, job); own != "" {
+		return own
+	}
+	f := &a.front
+	if f.obstacle == none || !a.queue.ready(f.entry) {
+		return "starting: its turn is being worked out"
+	}
+	topic, text := a.explain(now)
+	switch {
+	case f.id == job.ID:
+		return topic + ": it " + text
+	case f.senior:
+		return fmt.Sprintf("queue: job %d has waited longest; that %s", f.id, text)
+	case f.priority > job.Priority:
+		return fmt.Sprintf("priority: job %d has a higher one; that %s", f.id, text)
+	}
+	return fmt.Sprintf("queue: job %d is ahead; that %s", f.id, text)
+}
+
+// whyItself says what would keep a job waiting even if nobody else's were queued, or returns "".
+func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
+	size, u := job.Accelerators, a.entry(job).user
+	next, _ := u.jobs.Min()
+	switch t, failed := backoff(job); {
+	case size > a.pool.total.capacity:
+		return fmt.Sprintf("nodes: it needs %d accelerators, and those that are heard from and not drained have %d in service", size, a.pool.total.capacity)
+	case (job.Shape == state.Even || job.Model != "") && !a.pool.couldHold(size, a.pool.options(a.state, job.Demand()), nil):
+		return fmt.Sprintf("nodes: too few of those that are heard from and not drained have the model and the number in service for its %d accelerators", size)
+	case size > a.state.Powerable():
+		return fmt.Sprintf("power: it needs %d accelerators, and the present caps can power %d at %.0f%% of peak",
+			size, a.state.Powerable(), 100*a.state.Least()) + a.state.Lowered(now)
+	case failed && now < t.at:
+		return fmt.Sprintf("back-off: it %s, and is tried again in %v", job.Reason, roundUp(t.at.Sub(now)))
+	case !u.affords(size):
+		return fmt.Sprintf("quota: it needs %d accelerators, and user %s holds %d of the %d allowed", size, u.name, u.held, u.quota)
+	case !u.affords(next.size) && job.ID != a.front.id:
+		return fmt.Sprintf("quota: job %d is ahead; that needs %d accelerators, and user %s holds %d of the %d allowed", next.id, next.size, u.name, u.held, u.quota)
+	}
+	return ""
+}
+
+func roundUp(d time.Duration) time.Duration {
+	return (max(d, 1) + time.Second - 1).Truncate(time.Second)
+}
+
+// explain says what is in the front job's way.
+func (a *Admitter) explain(now site.Time) (topic, text string) {
+	f := &a.front
+	switch f.obstacle {
+	case fragments:
+		return "placement", fmt.Sprintf("needs %d accelerators, and the %d that are free are scattered over too many nodes", f.size, a.pool.total.free)
+	case ramp:
+		return "ramp", "has room, but starting it now would raise the site's draw faster than the swing budget allows (see `splay swing`)"
+	case watts:
+		topic = "power"
+		under := "the site's or a feeder's cap"
+		if name := a.pool.limits.last; name != "" {
+			under = "the cap of " + name + ", or another,"
+		}
+		text = fmt.Sprintf("would leave too few watts under %s for every job to compute at %.0f%% of peak", under, 100*a.state.Least()) + a.state.Lowered(now)
+	default:
+		topic, text = "accelerators", f.lack
+	}
+	switch {
+	case f.due != 0 && a.hasPreempted(f.entry):
+		text += fmt.Sprintf("; the jobs that it preempted end within %v", roundUp(f.due.Sub(now)))
+	case f.due != 0:
+		text += fmt.Sprintf("; by the running jobs' time limits it has room within %v", roundUp(f.due.Sub(now)))
+	case f.awaitsLike:
+		text += fmt.Sprintf("; it has room when one job as large as itself ends, so smaller ones may pass it for its first %v", awaitLikeFor)
+	case f.stalled(now):
+		text += "; no room has come free for a long time, so other jobs are passing it"
+	case f.lendFrom != 0 && f.lendFrom.Sub(now) < firstPatience/2: // on a busy site some job ends long before that
+		text += fmt.Sprintf("; if no running job ends within %v, other jobs begin to pass it", roundUp(f.lendFrom.Sub(now)))
+	}
+	return topic, text
+}
+
+// describeLack says which accelerators a job lacks.
+func (r *round) describeLack(w want) string {
+	defer r.pool.withhold(w.avoided)()
+	var o option
+	if len(w.options) > 0 {
+		o = w.options[0]
+	}
+	sum := r.pool.sum(o.groups)
+	text := fmt.Sprintf("needs %d accelerators, and %d are free", w.size, sum.free)
+	if o.Nodes == 1 {
+		text = fmt.Sprintf("needs %d accelerators on one node, and none has so many free", w.size)
+	} else if o.Nodes > 1 {
+		text = fmt.Sprintf("needs %d accelerators on each of %d nodes, and has room on %d", o.Each, o.Nodes, r.pool.ready(&sum, o.Layout))
+	}
+	if len(w.avoided) > 0 {
+		if node := r.state.Node(w.avoided[0].Node); node != nil {
+			text += fmt.Sprintf(", apart from %d of the nodes, such as %s, where jobs have just failed", len(w.avoided), node.Name)
+		}
+	}
+	return text
+}
+
+// Blocked returns how long room has been kept for a job without any time limit to say when it will fit.
+func (a *Admitter) Blocked(now site.Time) time.Duration {
+	if f := &a.front; f.due == 0 && f.obstacle != none && a.queue.ready(f.entry) {
+		return max(0, now.Sub(f.since))
+	}
+	return 0
+}

@@ -1,0 +1,228 @@
+package consensus_test
+
+import (
+	"flag"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/consensus"
+	"splay/internal/daemon/store"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 150, "how many fault schedules to run")
+	firstSeed = flag.Uint64("seed", 1, "the first of them")
+	verbose   = flag.Bool("story", false, "print each fault")
+)
+
+// storm is one seeded schedule of faults.
+type storm struct {
+	*cluster
+
+	backups map[*host]store.Memory
+	damaged map[*host]bool // has lost writes, and has not stored them again
+}
+
+func (s *storm) pick() *host {
+	if h := s.leader(); h != nil && s.random.IntN(3) == 0 {
+		return h
+	}
+	return s.hosts[s.random.IntN(len(s.hosts))]
+}
+
+func (s *storm) members() (newest consensus.Membership) {
+	for _, h := range s.hosts {
+		if h.members.Version > newest.Version {
+			newest = h.members
+		}
+	}
+	return newest
+}
+
+func (s *storm) say(format string, args ...any) {
+	if *verbose {
+		fmt.Printf("%v: %s\n", s.now.Sub(0), fmt.Sprintf(format, args...))
+	}
+}
+
+// mayDamage keeps the disks that have lost writes to a minority. A disk is whole
+// again once it has stored all that was applied anywhere, in a boot that is current.
+func (s *storm) mayDamage(victim *host) bool {
+	count := 1
+	for _, h := range s.hosts {
+		if s.damaged[h] && h.node != nil && h.standing() == consensus.Current {
+			stored := h.disk.Load()
+			s.damaged[h] = stored.Snapshot == nil || stored.Ballot.Commit < s.newest ||
+				stored.Snapshot.Index+uint64(len(stored.Entries)) < h.node.Status().Last
+		}
+		if s.damaged[h] && h != victim {
+			count++
+		}
+	}
+	return 2*count < len(s.members().Voters())
+}
+
+func (s *storm) strike() {
+	h, other, span := s.pick(), s.pick(), s.upTo(1500*ms)
+	switch kind := s.random.IntN(13); kind {
+	case 0, 1, 2, 3:
+		s.say("crash %d", h.id)
+		h.crash()
+		if backup, ok := s.backups[h]; kind < 2 && s.mayDamage(h) {
+			h.disk, s.damaged[h] = store.Memory{}, true
+			if ok && kind == 0 {
+				h.disk = backup.Clone()
+			}
+			s.say("damage %d (%d)", h.id, kind)
+		}
+		s.after(span>>(4*s.random.IntN(3)), func() {
+			if h.node == nil {
+				s.say("start %d", h.id)
+				h.start()
+			}
+		})
+	case 4:
+		s.say("isolate %d for %v", h.id, span)
+		for _, peer := range s.hosts {
+			s.separate(h, peer, true)
+			s.after(span, func() { s.separate(h, peer, false) })
+		}
+	case 5:
+		s.say("cut %d to %d for %v", h.id, other.id, 2*span)
+		link := [2]site.ControllerID{h.id, other.id}
+		s.cut[link] = true
+		s.after(2*span, func() { s.cut[link] = false })
+	case 6:
+		s.say("pause %d for %v", h.id, span)
+		h.paused = s.now.Add(span)
+	case 7:
+		s.say("stall %d for %v", h.id, span)
+		h.stalled = s.now.Add(span)
+	case 8:
+		s.say("fill %d for %v", h.id, span)
+		h.disk.Full = true
+		s.after(span, func() { h.disk.Full = false })
+	case 9:
+		s.backups[h] = h.disk.Clone()
+	case 10:
+		s.say("add %d", other.id)
+		h.later(0, func() { _ = h.node.Add(other.id, "") })
+	case 11:
+		s.say("remove %d", other.id)
+		h.later(0, func() {
+			if len(h.members.Voters()) > 3 && !slices.ContainsFunc(s.hosts, func(h *host) bool { return s.damaged[h] }) {
+				_ = h.node.Remove(other.id)
+			}
+		})
+	case 12:
+		s.say("cut in two")
+		for _, a := range s.hosts {
+			if a == h || a == other {
+				for _, b := range s.hosts {
+					s.separate(a, b, b != h && b != other)
+					s.after(span, func() { s.separate(a, b, false) })
+				}
+			}
+		}
+	}
+}
+
+func (s *storm) heal() {
+	s.say("heal")
+	s.loss, s.late = 0, 0
+	clear(s.cut)
+	for _, h := range s.hosts {
+		if h.disk.Full = false; h.node == nil {
+			h.start()
+		}
+	}
+	s.run(4 * time.Second)
+	whole := func() bool {
+		members := s.members()
+		return !slices.ContainsFunc(members.Members, func(m consensus.Member) bool {
+			h := s.hosts[m.ID-1]
+			return !m.Voter || h.members.Version != members.Version || h.standing() != consensus.Current
+		})
+	}
+	if !s.until(5*time.Second, whole) {
+		s.failf("the members did not all come back:%s", s.describe())
+	}
+	for _, id := range s.members().Voters() {
+		h := s.hosts[id-1]
+		h.read()
+		if !s.commit(h, 3*time.Second) || !s.until(time.Second, func() bool { return len(h.reads) == 0 }) {
+			s.failf("controller %d makes no progress:%s", id, s.describe())
+		}
+	}
+}
+
+func (s *storm) describe() string {
+	var text strings.Builder
+	for _, h := range s.others() {
+		fmt.Fprintf(&text, "\n%d: %+v", h.id, h.node.Status())
+	}
+	return text.String()
+}
+
+func runStorm(seed uint64, encode bool) (c *cluster, failure any) {
+	defer func() {
+		if !*verbose {
+			failure = recover()
+		}
+	}()
+	c = newCluster(seed, 3+2*int(seed%2))
+	s := &storm{cluster: c, backups: map[*host]store.Memory{}, damaged: map[*host]bool{}}
+	s.addHost().start()
+	s.encode = encode
+	s.delay, s.jitter, s.sync = s.upTo(25*ms)>>s.random.IntN(8), s.upTo(25*ms)>>s.random.IntN(8), s.upTo(50*ms)>>s.random.IntN(8)
+	s.loss, s.repeat, s.late = 0.1*s.random.Float64()*float64(s.random.IntN(2)), 0.05, 0.05*float64(s.random.IntN(2))
+	gap := 100 * ms << s.random.IntN(4)
+	for end := s.now.Add(10 * time.Second); s.now < end; {
+		step := s.upTo(40 * ms)
+		s.run(step)
+		s.pick().propose()
+		s.pick().read()
+		// Nodes pass on each membership that they see, which must never harm the true cluster.
+		told, version := s.hosts[int(s.now)%len(s.hosts)], s.members().Version
+		told.later(0, func() { told.node.Witness(7, version) })
+		if s.upTo(gap) < step {
+			s.strike()
+		}
+	}
+	s.heal()
+	return c, nil
+}
+
+func TestFaults(t *testing.T) {
+	var next atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := next.Add(1) - 1; n < *seeds && !t.Failed(); n = next.Add(1) - 1 {
+				if _, failure := runStorm(*firstSeed+n, false); failure != nil {
+					t.Errorf("seed %d (replay with -run TestFaults -seeds 1 -seed SEED -story): %v", *firstSeed+n, failure)
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func TestASeedReplaysByteForByte(t *testing.T) {
+	for seed := range uint64(10) {
+		first, failure := runStorm(seed, true)
+		if failure != nil {
+			t.Fatalf("seed %d: %v", seed, failure)
+		}
+		if second, _ := runStorm(seed, true); first.trace != second.trace {
+			t.Errorf("seed %d sent other messages the second time", seed)
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package consensus_test
+
+import (
+	"testing"
+	"time"
+
+	"splay/internal/cluster/consensus"
+	"splay/internal/daemon/store"
+)
+
+// replaced returns a cluster in which 4 and 5 have replaced 1 and 2, and the disks of 1 to 3 from before.
+// All but 4 and 5 are stopped. Those two are cut off from them, and are not in their configuration.
+func replaced(t *testing.T) (c *cluster, before []store.Memory) {
+	t.Helper()
+	c, _ = running(t, 1, 3)
+	c.run(time.Second)
+	for _, h := range c.hosts {
+		before = append(before, h.disk.Clone())
+	}
+	kept := c.hosts[2]
+	for _, old := range c.hosts[:2] {
+		added := c.addHost()
+		added.start()
+		for range 50 {
+			kept.later(0, func() {
+				if member, _ := kept.members.Find(added.id); member.Voter {
+					_ = kept.node.Remove(old.id)
+				} else {
+					_ = kept.node.Add(added.id, "")
+				}
+			})
+			c.run(100 * ms)
+		}
+		old.crash()
+	}
+	mustCommit(t, kept, time.Second)
+	if voters := kept.members.Voters(); len(voters) != 3 || voters[0] != 3 {
+		t.Fatalf("the voters are %v", voters)
+	}
+	kept.crash()
+	for _, old := range c.hosts[:3] {
+		c.separate(old, c.hosts[3], true)
+		c.separate(old, c.hosts[4], true)
+	}
+	return c, before
+}
+
+// revive starts controllers 1 to 3 on these disks, with only each other as peers.
+func revive(c *cluster, disks ...store.Memory) []*host {
+	all := c.hosts
+	c.hosts = all[:3]
+	for i, h := range c.hosts {
+		h.disk = disks[i]
+		h.start()
+	}
+	c.hosts = all
+	return all[:3]
+}
+
+func TestOneOldDiskAndTwoEmptyOnesAreNoCluster(t *testing.T) {
+	c, before := replaced(t)
+	old := revive(c, before[0], store.Memory{}, store.Memory{})
+	if c.commit(old[2], 3*time.Second) || !old[0].node.Status().MostlyEmpty {
+		t.Fatalf("they did not wait:%s", (&storm{cluster: c}).describe())
+	}
+	clear(c.cut)
+	mustCommit(t, old[2], 3*time.Second) // in the true cluster, or the history would differ
+	c.await(t, time.Second, "1 hears that it was removed", func() bool { return old[0].standing() == consensus.Outside })
+}
+
+func TestTheOperatorMayVouchForTheOnlyDiskThatIsLeft(t *testing.T) {
+	c, leader := running(t, 1, 3)
+	c.run(time.Second)
+	for _, h := range c.others(leader) {
+		h.disk = store.Memory{}
+		h.start()
+	}
+	leader.start()
+	if c.commit(leader, 2*time.Second) {
+		t.Fatal("it went on by itself")
+	}
+	leader.later(0, func() { _ = leader.node.TrustDisk() })
+	mustCommit(t, leader, 2*time.Second)
+}
+
+func TestAWitnessStopsASecondClusterForGood(t *testing.T) {
+	c, before := replaced(t)
+	version := c.hosts[3].members.Version
+	c.hosts[3].crash()
+	c.hosts[4].crash()
+	clear(c.leaders)
+	old := revive(c, before...)
+	c.await(t, 2*time.Second, "rolled-back disks, which look whole, elect a leader", func() bool { return c.leader() != nil })
+
+	told := c.others(c.leader())[0]
+	told.later(0, func() { told.node.Witness(8, version) })
+	if c.run(time.Second); c.leader() == nil {
+		t.Fatal("word of another cluster was heeded")
+	}
+	told.later(0, func() { told.node.Witness(7, version) })
+	c.run(10 * ms)
+	if c.leader() != nil {
+		t.Error("it still has a leader")
+	}
+	c.run(time.Second)
+	for _, h := range revive(c, old[0].disk, old[1].disk, old[2].disk) {
+		if c.commit(h, time.Second) || h.standing() != consensus.Superseded || h.node.TrustDisk() == nil {
+			t.Errorf("after a restart, controller %d is %v", h.id, h.standing())
+		}
+	}
+
+	// Controller 3 is a member still, and comes back on an empty disk while the other two run on.
+	clear(c.cut)
+	clear(c.leaders)
+	old[2].disk = store.Memory{}
+	for _, h := range c.hosts[2:] {
+		h.start()
+	}
+	mustCommit(t, old[2], 3*time.Second)
+}
+
+func TestASecondClusterHasNoLeaderEvenIfOneOfItsVotersIsSilent(t *testing.T) {
+	c, leader := running(t, 1, 3)
+	c.others(leader)[0].crash()
+	leader.later(0, func() { leader.node.Witness(7, 5) })
+	if c.run(ms); c.commit(leader, 3*time.Second) {
+		t.Error("it committed")
+	}
+}
+
+// The change is committed, and seen by a node, just before all who hold it lose their memory of that.
+func TestAWitnessRetiresNoDiskOfTheTrueCluster(t *testing.T) {
+	c, leader := running(t, 1, 3)
+	holder, ignorant := c.others(leader)[0], c.others(leader)[1]
+	c.separate(leader, ignorant, true)
+	c.run(100 * ms)
+	added := c.addHost()
+	leader.later(0, func() { _ = leader.node.Add(added.id, "") })
+	c.await(t, time.Second, "the change is committed", func() bool { return leader.members.Version == 2 })
+	leader.crash()
+	holder.crash()
+	c.run(10 * ms)
+	clear(c.cut)
+	leader.start()
+	holder.start()
+	ignorant.later(0, func() { ignorant.node.Witness(7, 2) })
+	mustCommit(t, ignorant, 2*time.Second)
+}

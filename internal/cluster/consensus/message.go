@@ -1,0 +1,84 @@
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"splay/internal/base/site"
+)
+
+// Message is what one node sends another. It never changes once sent, so a
+// simulator may deliver the pointer itself, any number of times.
+type Message struct {
+	From, To site.ControllerID
+	// Address is the receiver's, if the sender knows one. It is for the sender's
+	// driver, which may not have heard of that controller yet, and is not encoded.
+	Address string
+
+	envelope envelope
+	raft     *raftpb.Message
+}
+
+// envelope is all that a message holds besides Raft's own part.
+type envelope struct {
+	Cluster ClusterID `cbor:"1,keyasint"`
+	Boot    uint64    `cbor:"2,keyasint"`
+	// Pass must be the last Issue that the receiver sent: see [peer].
+	Pass  uint64 `cbor:"3,keyasint"`
+	Issue uint64 `cbor:"4,keyasint"`
+	// Settled and Fit say how the sender is: see [Node.Settle] and [Node.fit].
+	Settled uint64 `cbor:"5,keyasint"`
+	Fit     bool   `cbor:"6,keyasint"`
+	// Version is the sender's [Config.Version].
+	Version uint8 `cbor:"12,keyasint,omitempty"`
+
+	Question *question `cbor:"7,keyasint,omitempty"`
+	Answer   *answer   `cbor:"8,keyasint,omitempty"`
+	Forward  *forward  `cbor:"9,keyasint,omitempty"`
+	Change   *change   `cbor:"10,keyasint,omitempty"`
+	// Members goes with a snapshot.
+	Members *Membership `cbor:"11,keyasint,omitempty"`
+}
+
+// forward carries a follower's proposals to the leader.
+type forward struct {
+	Serial   uint64   `cbor:"1,keyasint"`
+	Commands [][]byte `cbor:"2,keyasint"`
+}
+
+// header is the first part of an encoded message. Raft's protobuf is the rest.
+type header struct {
+	_        struct{} `cbor:",toarray"`
+	From, To site.ControllerID
+	Envelope envelope
+}
+
+// Bulky reports whether m carries a snapshot, and may be hundreds of megabytes.
+func (m *Message) Bulky() bool { return m.raft.GetType() == raftpb.MsgSnap }
+
+// MarshalBinary encodes m for the network.
+func (m *Message) MarshalBinary() ([]byte, error) {
+	data, err := cbor.Marshal(header{From: m.From, To: m.To, Envelope: m.envelope})
+	if err != nil || m.raft == nil {
+		return data, err
+	}
+	return proto.MarshalOptions{}.MarshalAppend(data, m.raft)
+}
+
+// UnmarshalBinary decodes what MarshalBinary made. It keeps no part of data.
+func (m *Message) UnmarshalBinary(data []byte) error {
+	var h header
+	rest, err := cbor.UnmarshalFirst(data, &h)
+	*m = Message{From: h.From, To: h.To, envelope: h.Envelope}
+	if err == nil && len(rest) > 0 {
+		m.raft = new(raftpb.Message)
+		err = proto.Unmarshal(rest, m.raft)
+	}
+	if err != nil {
+		return fmt.Errorf("decoding a Raft message: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,46 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"splay/internal/cluster/state"
+	"splay/internal/power/allocator"
+	"splay/internal/power/wire"
+)
+
+func TestAGangIsBilledWhatItsMetersShowThroughAChangeOfLeader(t *testing.T) {
+	c := newCluster(t, 1, testSite(2))
+	id := c.do(submit("", 16)).Job
+	c.await(id, state.Running)
+	job := c.leader().State().Job(id)
+	watts := []int64{12_000, 5_000} // by rank
+	meter := func(rank int, seconds int64) wire.Meter {
+		return wire.Meter{Job: id, Attempt: job.Attempt, Rank: uint32(rank), Joules: watts[rank] * seconds}
+	}
+	for second := range int64(101) {
+		m := c.leader()
+		m.Telemetry(c.now, &wire.Telemetry{From: 1, At: m.Time(c.now), Meters: []wire.Meter{meter(0, second), meter(1, second)}})
+		c.run(time.Second)
+	}
+	m := c.leader()
+	if written, pending := m.State().Job(id).Joules, m.JobNews(id).Joules; written == 0 || pending == 0 || written+pending != 100*17_000 {
+		t.Errorf("%d J are written and %d J pending, want some of each and 100 s of 17 kW in all", written, pending)
+	}
+
+	// The tasks end after 102 s, and the next leader hears of it only much later.
+	m.Controller = nil
+	c.run(30 * time.Second)
+	var news allocator.News
+	for rank, piece := range job.Placement {
+		status := wire.TaskStatus{Job: id, Attempt: job.Attempt, State: wire.TaskDone}
+		news.Ended = append(news.Ended, allocator.Ended{Node: piece.Node, Status: status, Meter: meter(rank, 102)})
+	}
+	c.leader().News(c.now, news)
+	c.leader().News(c.now, news)
+	c.await(id, state.Done)
+	s := c.leader().State()
+	if got := s.Job(id).Joules; got != 102*17_000 || s.User("ada").Joules != got {
+		t.Errorf("the job has %d J and its user %d J, want 102 s of 17 kW", got, s.User("ada").Joules)
+	}
+}

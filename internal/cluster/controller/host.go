@@ -1,0 +1,82 @@
+package controller
+
+import (
+	"slices"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/allocator"
+)
+
+// hostLink gathers what the Host has yet to be told, and what it has said.
+type hostLink struct {
+	update  allocator.Update
+	touched []site.NodeID
+	book    uint64
+
+	lastRead  uint64
+	answers   map[uint64]func(allocator.Answer)
+	witnessed uint64
+	counters  allocator.Counters
+}
+
+func (h *hostLink) touch(id site.NodeID) { h.touched = append(h.touched, id) }
+
+// News takes the Host's news.
+func (c *Controller) News(now mono.Time, news allocator.News) {
+	c.now = now
+	if news.Clock != nil {
+		c.clock = *news.Clock
+	}
+	if news.Counters != nil {
+		c.host.counters = *news.Counters
+	}
+	if news.Witnessed > c.host.witnessed {
+		c.host.witnessed = news.Witnessed
+		c.settleMembers()
+	}
+	for _, answer := range news.Answers {
+		if done := c.host.answers[answer.ID]; done != nil {
+			delete(c.host.answers, answer.ID)
+			done(answer)
+		}
+	}
+	if c.lead != nil {
+		c.lead.hear(&news)
+	}
+}
+
+// Grants asks for the grants of at most allocator.MaxRead nodes, and for the
+// feeders' totals. It calls done exactly once, within allocator.ReadTimeout.
+func (c *Controller) Grants(now mono.Time, nodes []site.NodeID, stale bool, done func(allocator.Answer)) {
+	c.now = now
+	c.host.lastRead++
+	c.host.answers[c.host.lastRead] = done
+	c.host.update.Reads = append(c.host.update.Reads, allocator.Read{ID: c.host.lastRead, Nodes: nodes, Stale: stale})
+	c.due = true
+}
+
+func (c *Controller) updateHost() {
+	h := &c.host
+	u := h.update
+	if book := c.state.Book(); book.Version != h.book {
+		u.Book, h.book = book.Clone(), book.Version
+	}
+	slices.Sort(h.touched)
+	for _, id := range slices.Compact(h.touched) {
+		if node := c.state.Node(id); node == nil || node.Revoked {
+			u.Removed = append(u.Removed, id)
+		} else {
+			u.Nodes = append(u.Nodes, allocator.Node{
+				ID: id, Feeder: node.Feeder, Hardware: node.Hardware, Assignment: node.Assignment, Era: node.Era, Limits: c.state.Allowances(node),
+			})
+		}
+	}
+	u.Applied, u.Vocabulary = c.applied, uint32(c.config.version())
+	changed := u.Applied != h.update.Applied || u.Ready || u.Book != nil || u.Role != nil || u.Steering != nil ||
+		len(h.touched) > 0 || len(u.Reads) > 0
+	h.update, h.touched = allocator.Update{Applied: c.applied}, h.touched[:0]
+	if changed {
+		c.ports.Update(u)
+	}
+}

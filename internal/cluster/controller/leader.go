@@ -1,0 +1,375 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/power/allocator"
+	"splay/internal/power/scatter"
+	"splay/internal/power/telemetry"
+	"splay/internal/power/wire"
+)
+
+const (
+	// A new leader waits this long to hear which nodes are alive, so as not to
+	// crowd jobs onto the first few.
+	rollCall   = 200 * time.Millisecond
+	steerEvery = 400 * time.Millisecond
+	watchEvery = 500 * time.Millisecond
+	// energyEvery is how often each running job's energy is written down.
+	energyEvery = time.Minute
+	// maxBatch bounds the items of one of the leader's commands.
+	maxBatch = 1024
+)
+
+// leader is the work of one term in the lead. It keeps nothing that a successor
+// cannot rebuild from the state or hear again.
+type leader struct {
+	*Controller
+	scatterer scatterer
+	site      *telemetry.Site
+
+	starting  bool         // a batch of starts awaits its outcome
+	lingering []site.JobID // cancelled jobs that await their turn to stop
+	deadlines *btree.BTreeG[deadline]
+	skipping  int        // steps of the clock that the deadlines have yet to skip
+	metered   site.JobID // the last job whose energy was written
+	energy    []state.Energy
+	unmetered float64 // jobs owed a turn
+
+	lowering lowering
+	silence  silence
+	pulses   map[site.JobID]pulse
+	stuck    Stuck
+
+	enforceLag time.Duration // of the slowest node
+
+	agreed mono.Time // since when all members have known a higher version than the cluster's; 0 if they do not
+
+	admitFrom, nextPlan, nextSteer, nextWatch mono.Time
+}
+
+func newLeader(c *Controller) *leader {
+	l := &leader{
+		Controller: c, scatterer: newScatterer(), site: telemetry.New(),
+		deadlines: btree.NewBTreeGOptions(deadline.less, btree.Options{NoLocks: true}),
+		admitFrom: c.now.Add(rollCall), nextPlan: c.now, nextSteer: c.now, nextWatch: c.now,
+		silence: newSilence(), pulses: map[site.JobID]pulse{},
+	}
+	c.admitter.TakeOver()
+	c.ramp.TakeOver()
+	c.gauge.TakeOver()
+	for job := range c.state.Jobs(state.Running, state.Stopping) {
+		l.track(job, job.Joules)
+		for _, piece := range job.Placement {
+			l.silence.begin(piece.Node, c.now) // until it is heard
+		}
+	}
+	return l
+}
+
+// track begins to follow a placed job. Earlier leaders have stored up to written joules of this attempt.
+func (l *leader) track(job *state.Job, written int64) {
+	shadowed := l.state.Shadowed(job)
+	l.scatterer.tell(func(p *scatter.Planner) {
+		p.Track(job.ID, job.Offset)
+		p.Watch(job.ID, shadowed)
+	})
+	l.site.Track(l.Time(l.now), telemetry.Attempt{Job: job.ID, Number: job.Attempt, Nodes: len(job.Placement), Written: written})
+	if job.Lingering {
+		l.lingering = append(l.lingering, job.ID)
+	}
+	if job.RequeueAfter > 0 {
+		l.silence.requeueable++
+	}
+	if job.Abandoned {
+		l.silence.abandoned[job.ID] = l.now
+	}
+	if job.TimeLimit > 0 && job.State == state.Running {
+		l.deadlines.Set(deadlineOf(job))
+	}
+}
+
+// follow takes what a command changed.
+func (l *leader) follow(changes state.Changes) {
+	for _, node := range changes.Nodes {
+		if node.Revoked {
+			l.silence.begin(node.ID, l.now)
+		}
+	}
+	for _, change := range changes.Jobs {
+		job := change.New
+		switch {
+		case began(change):
+			l.track(job, 0)
+		case ceased(change):
+			l.meter(job.ID, l.site.End(job.ID))
+			l.scatterer.tell(func(p *scatter.Planner) { p.Ended(job.ID) })
+			delete(l.pulses, job.ID)
+			delete(l.silence.abandoned, job.ID)
+			if change.Old.RequeueAfter > 0 {
+				l.silence.requeueable--
+			}
+		case job.Abandoned && placed(job) && !change.Old.Abandoned:
+			l.silence.abandoned[job.ID] = l.now
+		case job.Lingering && !change.Old.Lingering:
+			l.lingering = append(l.lingering, job.ID)
+		}
+		if placed(change.Old) && job.State != state.Running {
+			l.deadlines.Delete(deadlineOf(change.Old))
+		} else if placed(change.Old) && job.Skipped != change.Old.Skipped {
+			l.deadlines.Delete(deadlineOf(change.Old))
+			l.deadlines.Set(deadlineOf(job))
+		}
+	}
+}
+
+// followMode takes note that a node may have gone into the shadow, or come out of it.
+func (l *leader) followMode(id site.NodeID) {
+	if node := l.state.Node(id); node != nil {
+		for _, task := range node.Assignment.Tasks {
+			shadowed := l.state.Shadowed(l.state.Job(task.Job))
+			l.scatterer.tell(func(p *scatter.Planner) { p.Watch(task.Job, shadowed) })
+		}
+	}
+}
+
+func (l *leader) hear(news *allocator.News) {
+	for _, id := range news.Alive {
+		l.admitter.SetAlive(id, true)
+		if node := l.state.Node(id); node != nil && !node.Revoked {
+			l.silence.end(id)
+			h := &node.Hardware
+			l.enforceLag = max(l.enforceLag, h.SensorLag+h.SensorAverage/2+h.Actuation)
+			l.lowering.sensorError = max(l.lowering.sensorError, h.SensorError)
+		}
+	}
+	for _, id := range news.Silent {
+		l.admitter.SetAlive(id, false)
+		l.silence.begin(id, l.now)
+	}
+	if len(news.Changes) > 0 {
+		l.post(&state.Command{Recounts: news.Changes})
+	}
+	for batch := range slices.Chunk(news.Ended, maxBatch) {
+		l.end(batch)
+	}
+}
+
+// end records the end of tasks. Their jobs' energy goes in the same command, so
+// that no change of leader can come between a job's end and its bill.
+func (l *leader) end(batch []allocator.Ended) {
+	var command state.Command
+	for _, ended := range batch {
+		if node := l.state.Node(ended.Node); node != nil && node.Holds(ended.Status.Job, ended.Status.Attempt) {
+			command.Ends = append(command.Ends, state.End{Node: ended.Node, Status: ended.Status})
+			l.site.Meter(ended.Meter)
+			l.meter(ended.Status.Job, l.site.TakeJoules(ended.Status.Job))
+		}
+	}
+	if len(command.Ends) > 0 {
+		command.Energy, l.energy = l.energy, nil
+		l.post(&command)
+	}
+}
+
+func (l *leader) observe(t *wire.Telemetry) {
+	now := l.Time(l.now)
+	l.site.Record(now, t)
+	l.ramp.Observe(t)
+	l.scatterer.report(now, t)
+	for i := range t.Reports {
+		l.takePulse(&t.Reports[i])
+	}
+}
+
+// admit proposes the next batch of starts or preemptions. With only one under way at a time,
+// each is planned on the very state that it will be applied to.
+func (l *leader) admit() {
+	if l.starting || l.now < l.admitFrom || l.state.QueueHeld() {
+		return
+	}
+	now := l.Time(l.now)
+	plan := l.admitter.Plan(now, func(job *state.Job, placement []state.Piece) bool {
+		candidate := l.rampJob(job, placement)
+		if !l.ramp.Fits(now, candidate) {
+			return false
+		}
+		l.ramp.Started(now, candidate)
+		return true
+	})
+	if plan.Empty() {
+		return
+	}
+	l.starting = true
+	command := state.Command{Starts: plan.Starts, Preemptions: plan.Preemptions}
+	l.enqueue(&proposal{command: command, duty: true, deadline: l.now.Add(Timeout), done: func(state.Result, error) {
+		l.starting = false
+		for _, start := range plan.Starts {
+			if !whole(l.state.Job(start.Job)) {
+				l.ramp.Ended(now, start.Job)
+			}
+		}
+	}})
+}
+
+// tend does the periodic work, every telemetry.Interval.
+func (l *leader) tend() {
+	now := l.Time(l.now)
+	l.upgrade()
+	l.admitter.Wake()
+	l.sample()
+	l.curb(now)
+	l.keepForOther(now)
+	l.stopOverruns(now)
+	l.stopLingering(now)
+	l.meterSome()
+	if misfits := l.admitter.Misfits(now, maxBatch); len(misfits) > 0 && !l.state.QueueHeld() {
+		l.post(&state.Command{Misfits: misfits})
+	}
+	if l.now >= l.nextWatch {
+		l.nextWatch = l.now.Add(watchEvery - telemetry.Interval/2)
+		l.watch(now)
+	}
+	if l.now >= l.nextPlan {
+		l.nextPlan = l.now.Add(scatter.Interval - telemetry.Interval/2)
+		l.scatter(now)
+	}
+	if l.now >= l.nextSteer {
+		l.nextSteer = l.now.Add(steerEvery - telemetry.Interval/2)
+		l.host.update.Steering = &wire.Steering{Feeders: l.ramp.Steering(now, len(l.state.Feeders()), l.state.Book().Usable())}
+		if len(l.energy) > 0 {
+			l.post(&state.Command{Energy: l.energy})
+			l.energy = l.energy[:0]
+		}
+	}
+}
+
+func (l *leader) sample() {
+	var feeders []site.FeederID
+	for id := range l.state.Feeders() {
+		if l.admitter.FeederAlive(site.FeederID(id)) {
+			feeders = append(feeders, site.FeederID(id))
+		}
+	}
+	book := l.state.Book()
+	limits := telemetry.Limits{Cap: book.Target() % state.NoCap, CapInForce: book.InForce % state.NoCap, Swing: l.state.Swing().Budget}
+	if sample, ok := l.site.Sample(feeders, l.admitter.AliveNodes(), limits); ok {
+		l.scatterer.tell(func(p *scatter.Planner) { p.Draw(sample.At, sample.Draw) })
+	}
+}
+
+func (l *leader) stopLingering(now site.Time) {
+	due := l.ramp.Stops(now, l.lingering)
+	for stops := range slices.Chunk(slices.Clone(l.lingering[:due]), maxBatch) {
+		l.enqueue(&proposal{command: state.Command{Stops: stops}, duty: true, deadline: l.now.Add(Timeout), done: func(_ state.Result, err error) {
+			if err != nil {
+				l.lingering = append(l.lingering, stops...)
+			}
+		}})
+	}
+	l.lingering = l.lingering[due:]
+}
+
+// meterSome gives the next few running jobs their turn to have energy written.
+func (l *leader) meterSome() {
+	l.unmetered += float64(l.state.Count(state.Running)) * float64(telemetry.Interval) / float64(energyEvery)
+	turns := int(l.unmetered)
+	l.unmetered -= float64(turns)
+	jobs := l.state.List(state.Query{States: []state.JobState{state.Running}, After: l.metered, Limit: turns})
+	for _, job := range jobs {
+		l.meter(job.ID, l.site.TakeJoules(job.ID))
+		l.metered = job.ID
+	}
+	if len(jobs) < turns {
+		l.metered = 0
+		l.unmetered += float64(turns - len(jobs))
+	}
+}
+
+func (l *leader) meter(id site.JobID, joules int64) {
+	if joules > 0 {
+		l.energy = append(l.energy, state.Energy{Job: id, Joules: joules})
+	}
+}
+
+func (l *leader) why(job *state.Job, report *wire.Report) string {
+	switch {
+	case job.State == state.Queued && l.state.QueueHeld():
+		return "restore: no job starts until an operator runs `splay release`"
+	case job.State == state.Running && l.state.Book().Held:
+		return "restore: its nodes stay at their floors until an operator runs `splay cap confirm`"
+	}
+	if job.State == state.Queued {
+		return l.admitter.Why(l.Time(l.now), job)
+	}
+	if !job.State.Placed() {
+		return ""
+	}
+	if job.Lingering {
+		return "waiting for its turn to stop: many jobs were cancelled together, and the site's draw must not fall at once"
+	}
+	for _, piece := range job.Placement {
+		node := l.state.Node(piece.Node)
+		switch {
+		case node == nil || !node.Holds(job.ID, job.Attempt) || l.admitter.Alive(node.ID) && !node.Revoked:
+		case job.Abandoned && job.RequeueAfter > 0:
+			return fmt.Sprintf("waiting up to %v for its task on node %s, which is silent, to time itself out", job.RequeueAfter/2+timeoutSlack, node.Name)
+		case job.State == state.Stopping:
+			return fmt.Sprintf("waiting for node %s, which is silent, to confirm that its task has ended; if it is powered off, remove it", node.Name)
+		default:
+			return fmt.Sprintf("node %s is silent, and so at its floor", node.Name)
+		}
+	}
+	if job.State == state.Stopping {
+		return fmt.Sprintf("waiting for %d of its %d tasks to end: %s", job.Tasks, len(job.Placement), job.Reason)
+	}
+	return cmp.Or(l.whyBadCard(job), l.whyHung(job, report), l.whySlow(job, report))
+}
+
+// whySlow says that the job has stalled, or names the cap of its tightest feeder, or else
+// the limit on its first node and what has lowered the limits on the tightest feeder.
+func (l *leader) whySlow(job *state.Job, report *wire.Report) string {
+	pages := l.state.Book().Feeders
+	var capped string
+	var elsewhere bool // than the feeder of the first node, which reports
+	var bound telemetry.Bound
+	lowest, lowestCapped, last := math.Inf(1), math.Inf(1), -1
+	for _, piece := range job.Placement {
+		node := l.state.Node(piece.Node)
+		if node == nil || int(node.Feeder) == last {
+			continue
+		}
+		level, page := l.site.LowestLevel(node.Feeder), &pages[node.Feeder]
+		if level < lowest {
+			if limiting := l.site.Limiting(node.Feeder, page); limiting != telemetry.Unbound {
+				bound, lowest = limiting, level
+			}
+		}
+		if level < lowestCapped && page.Cap > 0 {
+			if held := l.site.SlowFeeder(report, &node.Hardware, node.Feeder, page); held != "" {
+				capped, lowestCapped, elsewhere = held, level, last >= 0
+			}
+		}
+		last = int(node.Feeder)
+	}
+	if limited, away := l.whyLimited(job, report); limited != "" {
+		capped, elsewhere = limited, away
+	}
+	if elsewhere { // a node that keeps to a much slower one's pace draws as little as in a stall
+		return capped
+	}
+	slow := telemetry.Slow(report, l.rampJob(job, job.Placement).Hardware, bound)
+	if slow != "" && bound == telemetry.ByCap {
+		slow += l.state.Lowered(l.Time(l.now))
+	}
+	return cmp.Or(l.whyStalled(job, report), capped, slow)
+}

@@ -1,0 +1,39 @@
+package controller
+
+import (
+	"fmt"
+	"time"
+
+	"splay/internal/cluster/consensus"
+)
+
+// InTouch is the greatest age of the state of a controller that hears a majority.
+const InTouch = 2 * time.Second
+
+// Problem says why the controller cannot serve and what to do about it, or nothing if it can.
+// The text follows "controller N". The log, the health check and the API all give it.
+func (s *Status) Problem() string {
+	switch {
+	case s.Disk != nil:
+		return "cannot write to its disk: " + s.Disk.Error()
+	case s.Standing == consensus.Superseded:
+		return "has stopped, because nodes have seen a later membership than it and its peers hold: " +
+			"switch it off if it was removed, and otherwise start it on an empty directory with the present controllers as its peers"
+	case s.Standing == consensus.Outside:
+		return "is not a member of the cluster: see `splay controllers add`"
+	case s.Cluster == 0:
+		return fmt.Sprintf("has an empty disk, and waits for a cluster (silent: %v): if this is a new one, stop one of its controllers and run `splay controller found` there", s.Awaited)
+	case s.MostlyEmpty:
+		return "waits because most controllers' disks are empty, and the rest may be out of date: " +
+			"check that these are the present members, and then restore a backup or see `splay controllers trust-disk --help`"
+	case s.NeedsTrust:
+		return fmt.Sprintf("has restarted, and waits to hear from a leader or from controllers %v: start them, or if they stay down run `splay controllers trust-disk`", s.Awaited)
+	case s.Standing == consensus.Asking && s.Last == 0:
+		return fmt.Sprintf("has an empty disk, and waits to hear from a leader or from controllers %v", s.Awaited)
+	case !s.Ready:
+		return "has not caught up since it started"
+	case s.Age >= InTouch:
+		return fmt.Sprintf("has not heard from a majority for %v", s.Age.Round(time.Second))
+	}
+	return ""
+}

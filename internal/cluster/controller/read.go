@@ -1,0 +1,148 @@
+package controller
+
+import (
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/consensus"
+	"splay/internal/cluster/state"
+	"splay/internal/power/scatter"
+	"splay/internal/power/sitemeter"
+	"splay/internal/power/telemetry"
+	"splay/internal/power/wire"
+)
+
+// probeEvery is how often an idle controller confirms that its state is current.
+const probeEvery = 500 * time.Millisecond
+
+// View is the replicated state at one instant. It never changes, so any
+// goroutine may read it at leisure. State.Encode and Index are a backup.
+type View struct {
+	State   *state.State
+	Members consensus.Membership
+	Index   uint64
+	At      site.Time
+	// Stale is false only for a linearizable read. A stale view holds everything
+	// committed more than Age ago, unless the controller is not yet Ready: then
+	// nothing bounds its age.
+	Stale, Ready bool
+	Age          time.Duration
+}
+
+type reads struct {
+	pending   []read // by rising ticket
+	ready     bool
+	confirmed mono.Time // when the latest read that finished had begun
+}
+
+type read struct {
+	ticket uint64
+	began  mono.Time
+	done   func(View, error) // nil for a probe, which never times out
+}
+
+// Read makes a linearizable read, on any controller. It calls done exactly once
+// within Timeout. With an error, the view is the stale one.
+func (c *Controller) Read(now mono.Time, done func(View, error)) {
+	c.now = now
+	if len(c.reads.pending) >= MaxPending {
+		done(c.Stale(now), ErrBusy)
+		return
+	}
+	c.reads.pending = append(c.reads.pending, read{fromRaft(c, (*consensus.Node).Read), now, done})
+}
+
+// Stale returns the state as it is here, at once.
+func (c *Controller) Stale(now mono.Time) View {
+	ready := c.reads.ready && c.Standing() != consensus.Superseded
+	return View{c.freeze(), c.members, c.applied, c.Time(now), true, ready, now.Sub(c.reads.confirmed)}
+}
+
+// State returns the state as it is here, for use until the next call only.
+func (c *Controller) State() *state.State { return c.state }
+
+func (c *Controller) answerReads(ticket uint64) {
+	for len(c.reads.pending) > 0 && c.reads.pending[0].ticket <= ticket {
+		r := c.reads.pending[0]
+		c.reads.pending = c.reads.pending[1:]
+		if !c.reads.ready {
+			c.reads.ready, c.host.update.Ready = true, true
+		}
+		c.reads.confirmed = r.began
+		if r.done != nil {
+			view := c.Stale(c.now)
+			view.Stale, view.Age = false, 0
+			r.done(view, nil)
+		}
+	}
+}
+
+func (c *Controller) tendReads() {
+	waiting := c.reads.pending
+	c.reads.pending = nil
+	var expired []read
+	for _, r := range waiting {
+		if r.done != nil && (c.now.Sub(r.began) >= Timeout || c.stranded()) {
+			expired = append(expired, r)
+		} else {
+			c.reads.pending = append(c.reads.pending, r)
+		}
+	}
+	if len(c.reads.pending) == 0 && (!c.reads.ready || c.now.Sub(c.reads.confirmed) >= probeEvery) {
+		c.reads.pending = append(c.reads.pending, read{fromRaft(c, (*consensus.Node).Read), c.now, nil})
+	}
+	for _, r := range expired {
+		r.done(c.Stale(c.now), ErrUnavailable)
+	}
+}
+
+// JobNews is what only the leader knows of a job.
+type JobNews struct {
+	// Why says why a queued job waits, or why a placed one is slow or slow to
+	// stop. It is empty for a job at full speed, and for a finished one.
+	Why string
+	// Report is the job's latest; its At is 0 if there is none.
+	Report wire.Report
+	Phases telemetry.Phases
+	// Joules is the energy used beyond what the job's record shows.
+	Joules int64
+}
+
+// JobNews returns the leader's news of a job, in constant time for a small job.
+// On another controller it is empty.
+func (c *Controller) JobNews(id site.JobID) JobNews {
+	job := c.state.Job(id)
+	if c.lead == nil || job == nil {
+		return JobNews{}
+	}
+	report, _ := c.lead.site.Report(id)
+	if c.lead.pulses[id].stalled() > 0 { // the estimate is of a job that computes
+		report.Speed = 0
+	}
+	return JobNews{c.lead.why(job, &report), report, c.lead.site.Phases(id), c.lead.site.Joules(id)}
+}
+
+// Alive reports whether this controller leads and some controller hears the node.
+func (c *Controller) Alive(id site.NodeID) bool { return c.lead != nil && c.lead.admitter.Alive(id) }
+
+// SiteNews is what only the leader knows of the site. Any goroutine may read it.
+type SiteNews struct {
+	telemetry.Picture
+	Coherence *scatter.View
+	// Unit is the root of the jobs' summed squared swings. The promise is a swing
+	// under three times it.
+	Unit site.Watts
+	// Alive counts the nodes that some controller hears.
+	Alive int
+	Stuck Stuck
+	Meter sitemeter.Status
+}
+
+// SiteNews returns the leader's news of the site, or false on another controller.
+func (c *Controller) SiteNews() (SiteNews, bool) {
+	if c.lead == nil {
+		return SiteNews{}, false
+	}
+	return SiteNews{c.lead.site.Picture(), c.lead.scatterer.view, c.ramp.Unit(), c.lead.admitter.AliveNodes(), c.lead.stuck, c.gauge.Status()}, true
+}

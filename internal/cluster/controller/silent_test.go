@@ -1,0 +1,147 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/power/allocator"
+	"splay/internal/power/rhythm"
+	"splay/internal/power/wire"
+)
+
+// gangLosesANode starts a gang on two nodes, and silences the second.
+func gangLosesANode(c *cluster, spec state.Spec) (site.JobID, site.NodeID) {
+	spec.User, spec.Accelerators, spec.Shape = "ada", 16, state.Even
+	id := c.do(state.Command{Submit: &state.Submit{Spec: spec}}).Job
+	c.await(id, state.Running)
+	node := c.leader().State().Job(id).Placement[1].Node
+	c.silent[node] = true
+	c.leader().News(c.now, allocator.News{Silent: []site.NodeID{node}})
+	return id, node
+}
+
+func (c *cluster) stuck() Stuck {
+	news, _ := c.leader().SiteNews()
+	return news.Stuck
+}
+
+func TestAGangIsQueuedAgainOnlyOnceItsSilentNodeIsFenced(t *testing.T) {
+	c := newCluster(t, 1, testSite(4))
+	id, node := gangLosesANode(c, state.Spec{})
+	var orders []Fence
+	took := c.until("an order", func() bool { orders = c.leader().Fences(c.now, 10*time.Second, 1); return len(orders) > 0 })
+	if job := c.leader().State().Job(id); took < 10*time.Second || orders[0].Node.ID != node || job.State != state.Stopping {
+		t.Fatalf("after %v, node %d is to be fenced, and the job is %v", took, orders[0].Node.ID, job.State)
+	}
+	c.endAll(wire.TaskStopped)
+	if c.run(2 * time.Minute); c.leader().State().Job(id).State != state.Stopping || c.stuck() != (Stuck{Silent: 1, Stopping: 1}) {
+		t.Fatalf("with the command failing, the job is %v, and %+v", c.leader().State().Job(id).State, c.stuck())
+	}
+	if len(c.leader().Fences(c.now, 10*time.Second, 1)) != 1 {
+		t.Error("the order is not repeated")
+	}
+	c.leader().Fenced(c.now, orders[0])
+	c.await(id, state.Running)
+	c.follower().Fenced(c.now, orders[0])
+	if c.run(time.Second); c.leader().State().Job(id).Tasks != 2 || c.stuck() != (Stuck{}) {
+		t.Errorf("late word of the fencing has left the next attempt %+v", c.leader().State().Job(id))
+	}
+}
+
+func TestNoNodeIsFencedWhileManyAreSilent(t *testing.T) {
+	c := newCluster(t, 1, testSite(4))
+	id, _ := gangLosesANode(c, state.Spec{})
+	gangLosesANode(c, state.Spec{})
+	for range 3 {
+		if c.run(time.Minute); len(c.leader().Fences(c.now, time.Second, 9)) > 0 || c.leader().State().Job(id).State != state.Running {
+			t.Fatal("half of the site was taken for dead")
+		}
+	}
+}
+
+func TestAJobThatAsksIsQueuedAgainOnceItsTaskHasTimedOut(t *testing.T) {
+	for _, failover := range []bool{false, true} {
+		c := newCluster(t, 1, testSite(4))
+		id, _ := gangLosesANode(c, state.Spec{RequeueAfter: time.Minute})
+		stopped := c.await(id, state.Stopping)
+		c.endAll(wire.TaskStopped)
+		if c.run(time.Second); failover {
+			c.leader().Controller = nil
+		}
+		again := time.Second + c.await(id, state.Running)
+		if stopped < 30*time.Second || again < 32*time.Second || stopped+again > 66*time.Second {
+			t.Errorf("it was stopped after %v, and ran again %v later", stopped, again)
+		}
+	}
+}
+
+func TestTheWarningComesAGracePeriodBeforeTheTimeLimit(t *testing.T) {
+	c := newCluster(t, 1, testSite(1))
+	command := submit("", 8)
+	command.Submit.Spec.TimeLimit, command.Submit.Spec.Grace = time.Minute, 45*time.Second
+	id := c.do(command).Job
+	c.await(id, state.Running)
+	if took := c.await(id, state.Stopping); took < 14900*time.Millisecond || took > 15200*time.Millisecond {
+		t.Errorf("it was warned after %v", took)
+	}
+}
+
+func TestAJobWhoseRhythmStopsAtALowDrawIsPossiblyHung(t *testing.T) {
+	c := newCluster(t, 1, testSite(1))
+	id := c.do(submit("", 8)).Job
+	c.await(id, state.Running)
+	report := func(span time.Duration, r wire.Report) bool {
+		for range span / (10 * time.Second) {
+			r.Job, r.At = id, c.leader().Time(c.now)
+			c.leader().Telemetry(c.now, &wire.Telemetry{At: r.At, Reports: []wire.Report{r}})
+			c.run(10 * time.Second)
+		}
+		hung := strings.HasPrefix(c.leader().JobNews(id).Why, "possibly hung")
+		if hung != (c.stuck().Hung == 1) {
+			t.Errorf("the reason and the count differ: %+v", c.stuck())
+		}
+		return hung
+	}
+	training := wire.Report{Draw: 1500, Limit: 2000, Rhythm: rhythm.Model{Known: true, Compute: time.Second, Exchange: time.Second, High: 2000, Low: 500, Rest: 500}}
+	low := wire.Report{Draw: 450, Limit: 2000}
+	for _, step := range []struct {
+		what   string
+		span   time.Duration
+		report wire.Report
+		hung   bool
+	}{
+		{"before any rhythm", 6 * time.Minute, low, false},
+		{"training", time.Minute, training, false},
+		{"at its floor", 6 * time.Minute, wire.Report{Draw: 600, Limit: 600}, false},
+		{"in a checkpoint", 4 * time.Minute, low, false},
+		{"for good", 2 * time.Minute, low, true},
+		{"training again", time.Minute, training, false},
+	} {
+		if report(step.span, step.report) != step.hung {
+			t.Errorf("%s, hung is not %v", step.what, step.hung)
+		}
+	}
+}
+
+func TestAJobIsToldOfItsOwnBadCard(t *testing.T) {
+	c := newCluster(t, 1, testSite(2))
+	id := c.do(submit("", 4)).Job
+	c.await(id, state.Running)
+	piece := c.leader().State().Job(id).Placement[0]
+	spec, last := c.leader().State().Node(piece.Node).NodeSpec, slices.Max(slices.Collect(piece.Slots.All))
+	for _, step := range []struct {
+		bad  site.Slots
+		want string
+	}{{0xff &^ piece.Slots, ""}, {1 << last, fmt.Sprintf("its accelerator %d on node %s is out of service", last, spec.Name)}, {0, ""}} {
+		spec.OutOfService = step.bad
+		c.do(state.Command{Enrol: new(spec)})
+		if why := c.leader().JobNews(id).Why; !strings.HasPrefix(why, step.want) || step.want == "" && why != "" {
+			t.Errorf("with cards %08b bad, the reason is %q", step.bad, why)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package controller
+
+import (
+	"errors"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// When every controller has restarted, the site clock starts again from one
+// machine's wall clock, and nobody can tell a long outage from a clock that is
+// wrong. So time limits count only the time that a controller saw pass: a larger step
+// of the site clock than this, in either direction, is skipped.
+//
+// While a job runs, the log shows the time at least every energyEvery.
+const longestStep = energyEvery + 30*time.Second
+
+type deadline struct {
+	at      site.Time
+	overrun state.Overrun
+}
+
+func (a deadline) less(b deadline) bool {
+	return a.at < b.at || a.at == b.at && a.overrun.Job < b.overrun.Job
+}
+
+func deadlineOf(job *state.Job) deadline {
+	return deadline{job.CountedFrom().Add(job.WarnAfter()), state.Overrun{Job: job.ID, Attempt: job.Attempt}}
+}
+
+// ledTime is what a controller knows of the site time under the latest leader.
+type ledTime struct {
+	logged site.Time  // the last that the log shows
+	clock  site.Clock // that leader's, if live
+	live   bool       // this process has run under a leader, or as one
+}
+
+// read takes the time from a command. Only those that a leader makes are sure to bear the site time.
+func (t *ledTime) read(command *state.Command) {
+	if len(command.Starts)+len(command.Energy) > 0 || command.Skip != 0 {
+		t.logged = command.At
+	}
+}
+
+func (t *ledTime) keep(clock site.Clock) { t.clock, t.live = clock, true }
+
+// at returns the time that the site clock is known to have reached, had it not stepped.
+func (t *ledTime) at(now mono.Time) site.Time {
+	if t.live {
+		return t.clock.Site(now)
+	}
+	return t.logged
+}
+
+// followClock has the time limits skip any large step of the site clock.
+func (l *leader) followClock() {
+	if step := l.Time(l.now).Sub(l.led.at(l.now)); step.Abs() > longestStep && l.deadlines.Len() > 0 {
+		l.skip(step)
+	}
+	l.led.keep(l.clock)
+}
+
+func (l *leader) skip(step time.Duration) {
+	l.skipping++
+	l.enqueue(&proposal{command: state.Command{Skip: step}, duty: true, deadline: mono.Never, done: func(_ state.Result, err error) {
+		// With no deadline, it fails in the lead only if Raft never took it.
+		if l.skipping--; err != nil && !errors.Is(err, ErrOutdated) && l.lead == l {
+			l.skip(step)
+		}
+	}})
+}
+
+func (l *leader) stopOverruns(now site.Time) {
+	if l.followClock(); l.skipping > 0 {
+		return
+	}
+	var overruns []state.Overrun
+	l.deadlines.Scan(func(d deadline) bool {
+		if d.at <= now {
+			overruns = append(overruns, d.overrun)
+		}
+		return d.at <= now && len(overruns) < maxBatch
+	})
+	if len(overruns) > 0 {
+		l.post(&state.Command{Overruns: overruns})
+	}
+}

@@ -1,0 +1,119 @@
+package controller
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/genesis"
+	"splay/internal/cluster/state"
+)
+
+// oldCluster runs three controllers of an earlier release.
+func oldCluster(t *testing.T, v state.Version) *cluster {
+	g := testSite(2)
+	g.Behind = state.Newest - v
+	g.Nodes[0].Model = "H100" // which V1 stores, and is known by
+	return newCluster(t, 1, g)
+}
+
+func (m *member) install(v state.Version) {
+	m.behind = state.Newest - v
+	m.start()
+	m.cluster.run(2 * time.Second)
+}
+
+func (c *cluster) requireVersion(when string, want state.Version) {
+	c.Helper()
+	for _, m := range c.members {
+		if m.halted != nil {
+			c.Fatalf("%s, controller %d halted: %v", when, m.id, m.halted)
+		}
+		if m.Controller != nil && !m.cut && m.State().Version() != want {
+			c.Fatalf("%s, controller %d is at version %d, want %d", when, m.id, m.State().Version(), want)
+		}
+	}
+}
+
+func TestAControllerThatIsNotHeardIsNotTakenForUpgraded(t *testing.T) {
+	c := oldCluster(t, state.V0)
+	one, two, three := c.members[0], c.members[1], c.members[2]
+	one.install(state.Newest)
+	for c.leader() != one {
+		c.leader().StepAside()
+		c.run(time.Second)
+	}
+	two.severed = three
+	two.install(state.Newest)
+
+	even := submit("even", 2)
+	even.Submit.Spec.Shape, even.Submit.Spec.PowerPriority = state.Even, new(int32)
+	if _, err := two.try(even); err != nil {
+		t.Fatal(err)
+	}
+	node := testSite(1).Nodes[0]
+	node.Name, node.Model, node.Hardware.SensorError, node.Hardware.Ballast = "new", "H100", 0.05, true
+	if result, err := two.try(state.Command{Enrol: &node}); err != nil || result.Node == 0 {
+		t.Fatalf("enrolling gave %+v, %v", result, err)
+	}
+	even.Submit.Spec.Nodes = 2
+	if _, err := two.try(even); !errors.Is(err, ErrOutdated) {
+		t.Errorf("a job with a later option got %v", err)
+	}
+	two.severed = nil
+	c.run(2 * time.Second)
+	c.requireVersion("with one old", state.V0)
+
+	three.install(state.Newest)
+	c.requireVersion("with all upgraded", state.Newest)
+	c.do(even)
+	three.install(state.V1)
+	if _, named := errors.AsType[*state.TooNewError](three.halted); !named {
+		t.Errorf("an earlier release met the upgraded disk with %v", three.halted)
+	}
+}
+
+func TestAControllerMayGoBackUntilAllRunTheNewReleaseAtOnce(t *testing.T) {
+	c := oldCluster(t, state.V1)
+	c.do(state.Command{SetSwing: &state.SetSwing{Budget: new(site.Watts(1000))}})
+	lead := c.leader()
+	first := c.follower()
+	first.install(state.Newest)
+	first.install(state.V1)
+	for _, m := range c.members {
+		if m != first {
+			m.install(state.Newest)
+		}
+	}
+	first.cut = true
+	c.run(2 * time.Second)
+	if _, err := lead.try(state.Command{SetSwing: &state.SetSwing{Ballast: new(false)}}); err != nil {
+		t.Errorf("what the old release could do is refused: %v", err)
+	}
+	first.cut = false
+	c.run(2 * time.Second)
+	c.requireVersion("after one went back", state.V1)
+}
+
+func TestANewClusterIsAtTheNewestVersion(t *testing.T) {
+	newCluster(t, 1, genesis.Site{Cap: 1000}).requireVersion("at its founding", state.Newest)
+}
+
+func TestAControllerThatHasJustStoppedToGoBackIsNotTakenForUpgraded(t *testing.T) {
+	c := oldCluster(t, state.V1)
+	for c.leader().behind > 0 {
+		c.leader().install(state.Newest)
+	}
+	followers := slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m == c.leader() })
+	back, last := followers[0], followers[1]
+	last.install(state.V1)
+	back.install(state.Newest)
+	last.behind = 0
+	last.start()
+	c.run(500 * time.Millisecond)
+	back.cut = true
+	c.run(2 * time.Second)
+	c.requireVersion("while one was stopped", state.V1)
+}

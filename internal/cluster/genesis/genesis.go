@@ -1,0 +1,131 @@
+// Package genesis builds the state that a cluster is founded with.
+package genesis
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/base/wiring"
+	"splay/internal/cluster/admit"
+	"splay/internal/cluster/state"
+)
+
+// seniority is how long a site's first jobs count as having run, which puts
+// them past the ramp.
+const seniority = 2 * time.Minute
+
+// Site describes a new site. Only Cap is needed.
+type Site struct {
+	// At is the site time of the founding.
+	At  site.Time
+	Cap site.Watts
+	// FeederCap, if not 0, is the cap of each feeder that has one of Nodes.
+	FeederCap site.Watts
+	// Surge is the rating of all those caps.
+	Surge  site.Surge
+	Swing  state.Swing
+	Meter  state.Meter
+	Wiring wiring.Tree
+	// Least is the least level, as a part of peak. 0 means state.DefaultLeast.
+	Least float64
+	// Nodes[i] is enrolled with id i+1.
+	Nodes      []state.NodeSpec
+	Allocators []state.Allocator
+	// Jobs[i] has id i+1, and is already running, whatever the watts.
+	Jobs []state.Spec
+	// Behind founds a simulated site as a release would that is that many versions before [state.Newest].
+	Behind state.Version
+}
+
+// Build returns the founding state. Its Encode is what consensus.Found takes.
+func Build(g Site) (*state.State, error) {
+	if !(g.Least >= 0 && g.Least <= 1) {
+		return nil, fmt.Errorf("least level: %v is not between 0 and 1", g.Least)
+	}
+	s := state.New(cmp.Or(g.Least, state.DefaultLeast))
+	version := state.Newest - g.Behind
+	s.SetVersion(version)
+	var refusal error
+	apply := func(at site.Time, c state.Command) {
+		c.At, c.By = at, "founding"
+		if result, _ := s.Apply(c.For(version)); result.Refusal != nil && refusal == nil {
+			refusal = result.Refusal
+		}
+	}
+	// The caps come last, so that they refuse none of the jobs.
+	since := g.At.Add(-seniority)
+	for i := range g.Nodes {
+		apply(g.At, state.Command{Enrol: &g.Nodes[i]})
+	}
+	for i := range g.Allocators {
+		apply(g.At, state.Command{SetAllocator: &g.Allocators[i]})
+	}
+	for _, spec := range g.Jobs {
+		apply(since, state.Command{Submit: &state.Submit{Spec: spec}})
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	if err := admit.Fill(s, since); err != nil {
+		return nil, err
+	}
+	apply(g.At, state.Command{SetCap: &state.SetCap{Watts: g.Cap, Surge: g.Surge}})
+	if g.Swing != (state.Swing{}) {
+		apply(g.At, state.Command{SetSwing: &state.SetSwing{Budget: &g.Swing.Budget, Ballast: new(!g.Swing.NoBallast)}})
+	}
+	if len(g.Wiring.Limits) > 0 {
+		apply(g.At, state.Command{SetWiring: &state.SetWiring{Tree: g.Wiring}})
+	}
+	if g.Meter.On() {
+		apply(g.At, state.Command{SetMeter: &g.Meter})
+	}
+	if g.Swing.Ready {
+		apply(g.At, state.Command{SetSwing: &state.SetSwing{Ready: new(true)}})
+	}
+	for i := range s.Feeders() {
+		if g.FeederCap != 0 {
+			apply(g.At, state.Command{SetCap: &state.SetCap{Watts: g.FeederCap, Surge: g.Surge, Feeder: new(site.FeederID(i))}})
+		}
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	return s, nil
+}
+
+// Found returns the founding state of a real site, whose nodes are yet to enrol.
+// keyID identifies the cluster's key, which an earlier cluster may have had too.
+func Found(g Site, keyID uint64) (*state.State, error) {
+	s, err := Build(g)
+	if err != nil {
+		return nil, err
+	}
+	s.SetKeyID(keyID)
+	s.BeginEra(g.At)
+	return s, nil
+}
+
+// CheckKey returns an error if stored data names another key than the one at hand.
+// Data of an earlier release names none, which is 0.
+func CheckKey(stored, atHand uint64) error {
+	if stored != 0 && stored != atHand {
+		return fmt.Errorf("it belongs to the cluster key %016x, and the key at hand is %016x, which its nodes and tokens would not match", stored, atHand)
+	}
+	return nil
+}
+
+// Restore returns the founding state of a new cluster that carries on from a backup.
+// It holds the power and the queue: see [state.ConfirmCap] and [state.ReleaseQueue].
+func Restore(backup []byte, now site.Time, keyID uint64) (*state.State, error) {
+	s, err := state.Decode(backup)
+	if err != nil {
+		return nil, fmt.Errorf("not a backup that can be restored: %w", err)
+	}
+	if err := CheckKey(s.KeyID(), keyID); err != nil {
+		return nil, err
+	}
+	s.SkipAhead(now)
+	return s, nil
+}

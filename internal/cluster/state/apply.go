@@ -1,0 +1,191 @@
+package state
+
+import (
+	"slices"
+
+	"splay/internal/base/site"
+)
+
+// keepOrigins is how many runs of controllers are remembered. A command would
+// have to stay in the network through that many restarts to be applied twice.
+const keepOrigins = 64
+
+// Changes lists the records that one command replaced, in order.
+type Changes struct {
+	At    site.Time
+	Jobs  []JobChange
+	Nodes []*Node
+	// Quotas reports that some quota may have changed.
+	Quotas bool
+	// Rewired are the nodes whose [State.Allowances] may have changed.
+	Rewired []site.NodeID
+}
+
+// JobChange is one change of a job. Old is nil for a new job.
+type JobChange struct{ Old, New *Job }
+
+// Apply carries out a command, and keeps parts of it. The changes are valid
+// until the next call.
+//
+// A command with an Origin is skipped unless it is later than the last from the
+// same run. Its proposer can tell so from [State.Applied].
+func (s *State) Apply(c *Command) (Result, Changes) {
+	s.changes = Changes{At: c.At, Jobs: s.changes.Jobs[:0], Nodes: s.changes.Nodes[:0]}
+	if s.version < Newest {
+		s.raise(c.At, c.Needs())
+	}
+	if c.Origin.Run != 0 {
+		if c.Origin.Seq <= s.Applied(c.Origin.Run) {
+			return Result{Duplicate: true}, s.changes
+		}
+		others := slices.DeleteFunc(slices.Clone(s.head.Origins), func(o Origin) bool { return o.Run == c.Origin.Run })
+		s.head.Origins = appendLatest(others, c.Origin, keepOrigins)
+	}
+	if refusal := c.Check(); refusal != nil {
+		return Result{Refusal: refusal}, s.changes
+	}
+	result := s.dispatch(c)
+	s.retire()
+	return result, s.changes
+}
+
+func (s *State) dispatch(c *Command) Result {
+	switch {
+	case c.Submit != nil:
+		return s.submit(c.At, c.Submit)
+	case c.Cancel != nil:
+		return s.cancel(c.At, c.By, c.Cancel)
+	case c.SetQuota != nil:
+		return s.setQuota(c.SetQuota)
+	case c.Enrol != nil:
+		return s.enrol(c.At, c.Enrol)
+	case c.Drain != nil:
+		return s.drain(c.Drain)
+	case c.RevokeNode != nil:
+		return s.revokeNode(c.At, c.RevokeNode.Node)
+	case c.RemoveNode != nil:
+		return s.removeNode(c.At, c.RemoveNode.Node)
+	case c.Adopt != nil:
+		return s.adopt(c.At, c.Adopt)
+	case c.Claim != nil:
+		return s.claim(c.Claim)
+	case c.SetCap != nil:
+		return s.setCap(c.At, c.By, c.SetCap)
+	case c.SetWiring != nil:
+		return s.setWiring(c.At, c.By, c.SetWiring)
+	case c.Curtail != nil:
+		return s.curtail(c.At, c.By, c.Curtail)
+	case c.EndCurtailment != nil:
+		return s.endCurtailment(c.At, c.By, c.EndCurtailment)
+	case c.SetMeter != nil:
+		return s.setMeter(*c.SetMeter)
+	case c.SetAllocator != nil:
+		return s.setAllocator(c.SetAllocator)
+	case c.SetSwing != nil:
+		return s.setSwing(c.SetSwing)
+	case c.ConfirmCap != nil:
+		return s.confirmCap(c.At, c.By, c.ConfirmCap.Watts)
+	case c.ReleaseQueue != nil:
+		return s.releaseQueue()
+	case c.IssueToken != nil:
+		return s.issueToken(c.At, c.By, *c.IssueToken)
+	case c.RevokeToken != nil:
+		return s.revokeToken(c.At, c.By, c.RevokeToken.ID)
+	}
+	s.applyBatch(c)
+	return Result{}
+}
+
+// applyBatch carries out the lists in a command. An item that no longer applies is skipped.
+func (s *State) applyBatch(c *Command) {
+	for i := range c.Cancels {
+		s.cancel(c.At, c.By, &c.Cancels[i])
+	}
+	if c.Curb != nil {
+		s.head.Book.SetCurb(*c.Curb)
+	}
+	if c.Other != nil {
+		s.keepForOther(*c.Other)
+	}
+	for _, change := range c.Recounts {
+		_ = s.head.Book.Apply(change) // a step that is refused came twice or late
+	}
+	for i := range c.Starts {
+		if !s.head.QueueHeld && s.affords(c.Starts[i].Placement) {
+			s.Place(c.At, &c.Starts[i])
+		}
+	}
+	for _, end := range c.Ends {
+		s.end(c.At, end)
+	}
+	if c.Skip != 0 {
+		s.skip(c.Skip)
+	}
+	for _, overrun := range c.Overruns {
+		s.overrun(c.At, overrun)
+	}
+	for _, id := range c.Misfits {
+		s.failMisfit(c.At, id)
+	}
+	for _, id := range c.Stops {
+		s.dismiss(id)
+	}
+	for i := range c.Offsets {
+		s.setOffset(&c.Offsets[i])
+	}
+	for _, energy := range c.Energy {
+		s.addEnergy(c.At, energy)
+	}
+	for _, preemption := range c.Preemptions {
+		s.preempt(c.At, preemption)
+	}
+	for _, abandon := range c.Abandons {
+		s.abandon(c.At, abandon)
+	}
+	for _, aside := range c.Asides {
+		s.setAside(c.At, aside)
+	}
+	for _, id := range c.Returns {
+		s.bringBack(c.At, id)
+	}
+}
+
+func (s *State) issueToken(at site.Time, by string, token Token) Result {
+	if _, known := s.tokens.Get(token.ID); known {
+		return refused(Conflict, "a token %q already exists", token.ID)
+	}
+	// Only issuing is limited: a revocation must always get through.
+	if s.tokens.Len() >= MaxTokens {
+		for _, old := range s.tokens.Values() {
+			if old.Expires != 0 && old.Expires < at {
+				s.tokens.Delete(old.ID)
+			}
+		}
+	}
+	if s.tokens.Len() >= MaxTokens {
+		return refused(Full, "there are already %d unexpired tokens", MaxTokens)
+	}
+	token.By, token.Issued, token.Revoked = by, at, false
+	s.tokens.Set(token.ID, token)
+	return Result{}
+}
+
+func (s *State) revokeToken(at site.Time, by, id string) Result {
+	token, known := s.tokens.Get(id)
+	if !known {
+		token = Token{ID: id, By: by, Issued: at}
+	}
+	was := token.Revoked
+	token.Revoked = true
+	s.tokens.Set(id, token)
+	return Result{Duplicate: was}
+}
+
+func refused(code Code, format string, args ...any) Result {
+	return Result{Refusal: refuse(code, format, args...)}
+}
+
+// appendLatest returns a new slice of the last limit of items and item.
+func appendLatest[T any](items []T, item T, limit int) []T {
+	return slices.Concat(items[max(0, len(items)+1-limit):], []T{item})
+}

@@ -1,0 +1,374 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/rhythm"
+	"splay/internal/power/wire"
+)
+
+func (s *State) submit(at site.Time, c *Submit) Result {
+	job := Job{ID: s.head.LastJob + 1, Spec: c.Spec, Key: c.Key, State: Queued, Submitted: at}
+	if c.Key != "" {
+		job.Digest = c.digest()
+		if known := s.JobByKey(job.User, c.Key); known != nil {
+			if !c.repeats(known) {
+				return refused(Conflict, "key %q already names job %d, which is a different job", c.Key, known.ID)
+			}
+			return Result{Job: known.ID, Duplicate: true}
+		}
+	}
+	if refusal := first(s.NeverFits(job.Demand()), s.overQuota(&job.Spec), s.queueFull(c)); refusal != nil {
+		return Result{Refusal: refusal}
+	}
+	for i := range c.count() {
+		member := job
+		if len(c.Array) > 0 {
+			member.ID, member.Array, member.Index = job.ID+site.JobID(i), job.ID, c.Array[i]
+		}
+		if i > 0 {
+			member.Key, member.Digest = "", 0
+		}
+		s.head.LastJob = member.ID
+		s.putJob(nil, &member)
+	}
+	return Result{Job: job.ID}
+}
+
+func (c *Submit) digest() uint64 {
+	if len(c.Array) > 0 {
+		return digest([]any{&c.Spec, c.Array})
+	}
+	return digest(&c.Spec)
+}
+
+// repeats reports whether a job was made by the same request. One whose shape
+// is unstated was stored without the defaults that the request is given now.
+func (c *Submit) repeats(known *Job) bool {
+	asked := *c
+	if known.Shape == Unstated {
+		asked.Spec.Shape, asked.Spec.PowerPriority = Unstated, known.PowerPriority
+	}
+	return asked.digest() == known.Digest
+}
+
+func (s *State) queueFull(c *Submit) *Refusal {
+	user, known := s.users.Get(c.Spec.User)
+	switch {
+	case s.counts[Queued]+c.count() > MaxQueued:
+		return refuse(Full, "the queue is full: %d jobs are waiting", s.counts[Queued])
+	case user.Queued+c.count() > MaxUserQueued:
+		return refuse(Full, "user %q already has %d jobs waiting", c.Spec.User, user.Queued)
+	case s.activeBytes+c.Bytes() > MaxActiveBytes:
+		return refuse(Full, "the queue is full: its jobs' commands, env and labels take %d MiB", s.activeBytes>>20)
+	case !known && s.users.Len() >= MaxUsers:
+		return refuse(Full, "the site already has %d users", MaxUsers)
+	}
+	return nil
+}
+
+func (s *State) cancel(at site.Time, by string, c *Cancel) Result {
+	id, job := c.Job, s.Job(c.Job)
+	switch {
+	case s.Forgotten(id):
+		return refused(NotFound, "job %d is no longer on record", id)
+	case job == nil:
+		return refused(NotFound, "there is no job %d", id)
+	case job.IsCancelled(c.Kill):
+		return Result{Job: id, Duplicate: true}
+	case job.State.Finished():
+		return refused(Conflict, "job %d has already finished: %v", id, job.State)
+	case job.Adopted():
+		return refused(Conflict, "splay did not start job %d (%s), and cannot end it; cancel it where it was started", id, job.Name)
+	}
+	reason := "cancelled"
+	if by != "" {
+		reason += " by " + by
+	}
+	next := *job
+	if next.Killed = c.Kill && job.Tasks > 0; next.Killed {
+		s.editTasks(job, func(task *wire.Task) { task.Kill = true })
+	}
+	if job.Next != Cancelled {
+		next.Lingering = c.Linger && job.State == Running && job.Tasks == len(job.Placement)
+		s.stop(at, &next, Cancelled, reason)
+	}
+	s.settle(at, job, &next)
+	return Result{Job: id}
+}
+
+// dismiss asks a lingering job's tasks to end.
+func (s *State) dismiss(id site.JobID) {
+	job := s.Job(id)
+	if job == nil || !job.Lingering {
+		return
+	}
+	next := *job
+	next.Lingering = false
+	s.editTasks(job, askToStop)
+	s.putJob(job, &next)
+}
+
+func askToStop(task *wire.Task) { task.Stop = true }
+
+// Place begins an attempt if the job is queued and its accelerators are free,
+// and reports whether it did. It does not look at watts: only a site's founding,
+// whose jobs are already running, calls it directly.
+func (s *State) Place(at site.Time, c *Start) bool {
+	job := s.Job(c.Job)
+	if job == nil || job.State != Queued || c.Attempt != job.Attempt+1 ||
+		!s.vacant(c.Placement, job.Accelerators) || !s.shaped(c.Placement, job.Demand()) || !s.withinQuota(job) {
+		return false
+	}
+	s.head.Spread.Nodes += len(c.Placement)
+	s.head.Spread.Fewest += s.Fewest(job.Accelerators)
+	s.begin(at, job, c, fmt.Sprintf("attempt %d", c.Attempt))
+	return true
+}
+
+// begin gives a queued job its tasks. It is the one way in which a job comes to run,
+// whether it waited its turn or was adopted.
+func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
+	for rank, piece := range c.Placement {
+		node := s.Node(piece.Node)
+		s.assign(node, slices.Concat(node.Assignment.Tasks, []wire.Task{{
+			Job: job.ID, Attempt: c.Attempt, Slots: piece.Slots, Priority: job.PriorityForWatts(),
+			Rank: uint32(rank), Nodes: uint32(len(c.Placement)), Size: uint32(job.Accelerators),
+			Since: s.head.Revision + 1,
+		}}))
+	}
+	next := *job
+	if job.Attempt > 0 && s.Version() >= V2 {
+		next.Earlier = job.withLatest()
+	}
+	next.Attempt, next.Placement, next.Tasks = c.Attempt, c.Placement, len(c.Placement)
+	next.Started, next.Reason, next.ExitCode, next.Offset = max(at, job.Submitted), "", 0, rhythm.Offset{}
+	next.Preempted, next.Abandoned, next.Interrupted = false, false, false
+	if s.Version() >= V2 {
+		next.Entered = at
+	}
+	if next.Skipped = 0; job.TimeLimit > 0 && next.Started.Sub(at) > time.Minute {
+		next.Skipped = at.Sub(next.Started) // it was submitted by a clock that was fast
+	}
+	next.enter(next.Started, Running, event)
+	s.putJob(job, &next)
+}
+
+// vacant reports whether the pieces are size free accelerators on distinct open nodes.
+func (s *State) vacant(pieces []Piece, size int) bool {
+	seen := make(map[site.NodeID]bool, len(pieces))
+	for _, piece := range pieces {
+		node := s.Node(piece.Node)
+		if node == nil || !node.Open() || !s.Covered(node) || seen[piece.Node] || piece.Slots == 0 || piece.Slots&^node.Usable() != 0 {
+			return false
+		}
+		seen[piece.Node] = true
+		size -= piece.Slots.Count()
+	}
+	return size == 0
+}
+
+// end frees a task's accelerators. The first task to go wrong stops the gang.
+func (s *State) end(at site.Time, c End) {
+	node := s.Node(c.Node)
+	if node == nil {
+		return
+	}
+	i := node.find(c.Status.Job, c.Status.Attempt)
+	if i < 0 {
+		return
+	}
+	s.release(node, i)
+	s.dismiss(c.Status.Job) // the rest of the gang would only hang
+	job := s.Job(c.Status.Job)
+	next := *job
+	next.Tasks--
+	next.Interrupted = job.Interrupted || (job.Preempted || job.Abandoned) && c.Status.State != wire.TaskDone
+	switch {
+	case job.Adopted():
+		next.Reason = "its own scheduler knows how it ended"
+	case c.Status.State == wire.TaskDone:
+		s.acquit(node.ID)
+	case c.Status.State == wire.TaskUnfit:
+		s.endUnfit(at, &next, node)
+	case job.State == Running && c.Status.State == wire.TaskOverran && s.Version() >= V2:
+		s.stopAtLimit(at, &next)
+	case job.State == Running && c.Status.State != wire.TaskFailed:
+		s.lose(at, &next, fmt.Sprintf("lost its task on node %s", node.Name))
+	case job.State == Running:
+		s.endFailed(at, &next, node, c.Status.ExitCode)
+	case c.Status.State == wire.TaskLost && job.ExitCode != 0 && job.Next != Cancelled:
+		// A gang's other tasks often fail, and say so, before a dead node is known to be dead.
+		next.ExitCode = 0
+		next.Failures--
+		next.FailedOn = job.FailedOn[:max(0, len(job.FailedOn)-1)]
+		s.lose(at, &next, fmt.Sprintf("lost its task on node %s", node.Name))
+	}
+	s.settle(at, job, &next)
+}
+
+// endUnfit drains a node that could not start a task. Its accelerators
+// come free at once, so it would draw in the whole queue.
+func (s *State) endUnfit(at site.Time, job *Job, node *Node) {
+	reason := fmt.Sprintf("could not start job %d; its agent's log says why", job.ID)
+	if job.Shape != Unstated {
+		s.setAside(at, SetAside{Node: node.ID, Reason: reason})
+	} else if !node.Drained {
+		s.drain(&Drain{Node: node.ID, Reason: reason})
+	}
+	if job.State != Running {
+		return
+	}
+	job.blame(node.ID)
+	if node.onProbation(at) { // trying the node again was splay's choice, so the job uses up nothing
+		s.stop(at, job, Queued, fmt.Sprintf("node %s could not start its task", node.Name))
+	} else {
+		s.lose(at, job, fmt.Sprintf("lost its task on node %s", node.Name))
+	}
+}
+
+// endFailed stops a running job whose task has failed.
+func (s *State) endFailed(at site.Time, job *Job, node *Node, code int32) {
+	reason := fmt.Sprintf("exited with code %d on node %s", code, node.Name)
+	if node.onProbation(at) && len(job.FailedOn) == 0 && job.Shape != Unstated && at.Sub(job.Started) < QuickFailure {
+		s.lose(at, job, reason+", which has been failing other jobs too")
+	} else {
+		job.ExitCode = code
+		job.Failures++
+		s.stop(at, job, retry(job.Failures, job.Retries), reason)
+	}
+	job.blame(node.ID)
+}
+
+func (s *State) lose(at site.Time, job *Job, reason string) {
+	job.Losses++
+	s.stop(at, job, retry(job.Losses, MaxLosses), reason)
+}
+
+func retry(used, allowed int) JobState {
+	if used <= allowed {
+		return Queued
+	}
+	return Failed
+}
+
+func (s *State) skip(step time.Duration) {
+	for _, job := range slices.Collect(s.Jobs(Running)) {
+		if job.TimeLimit > 0 {
+			next := *job
+			next.Skipped += step
+			s.putJob(job, &next)
+		}
+	}
+}
+
+func (s *State) overrun(at site.Time, c Overrun) {
+	job := s.Job(c.Job)
+	if job == nil || job.State != Running || job.Attempt != c.Attempt || job.TimeLimit == 0 || at.Sub(job.CountedFrom()) < job.WarnAfter() {
+		return
+	}
+	next := *job
+	s.stopAtLimit(at, &next)
+	s.settle(at, job, &next)
+}
+
+func (s *State) stopAtLimit(at site.Time, job *Job) {
+	reason := fmt.Sprintf("passed its time limit of %v", job.TimeLimit)
+	if job.Grace > 0 {
+		reason = fmt.Sprintf("came within %v of its time limit of %v", job.Grace, job.TimeLimit)
+	}
+	s.stop(at, job, Failed, reason)
+}
+
+func (s *State) failMisfit(at site.Time, id site.JobID) {
+	job := s.Job(id)
+	if job == nil || job.State != Queued || s.head.QueueHeld { // a restored cap may be too low as well
+		return
+	}
+	if refusal := s.NeverFits(job.Demand()); refusal != nil {
+		next := *job
+		s.stop(at, &next, Failed, "no longer fits: "+refusal.Reason)
+		s.settle(at, job, &next)
+	}
+}
+
+// stop decides the fate of a job's unstored copy, and asks its tasks to end.
+func (s *State) stop(at site.Time, job *Job, fate JobState, reason string) {
+	job.Next, job.Reason = fate, reason
+	if job.State == Running && job.Tasks > 0 {
+		job.enter(at, Stopping, reason)
+		if !job.Lingering {
+			s.editTasks(job, askToStop)
+		}
+	}
+}
+
+// settle stores a job. Only once no task is left does it meet its fate, so no
+// job is queued again while any part of it may still be running.
+func (s *State) settle(at site.Time, old, job *Job) {
+	if job.Tasks == 0 {
+		fate := job.Next
+		if fate != Cancelled && (job.Preempted || job.Abandoned) && !job.Interrupted { // it finished before the order reached it
+			fate, job.Reason = Done, ""
+		}
+		if fate == 0 {
+			fate = Done
+		}
+		job.Next = 0
+		job.enter(at, fate, job.Reason)
+		if fate.Finished() {
+			s.head.Finishes++
+			job.Finish, job.Ended = s.head.Finishes, max(at, job.Started, job.Submitted)
+		}
+	}
+	s.putJob(old, job)
+}
+
+func (j *Job) enter(at site.Time, state JobState, text string) {
+	j.State = state
+	j.Events = appendLatest(j.Events, Event{At: at, State: state, Text: text}, MaxEvents)
+}
+
+func (s *State) setOffset(c *SetOffset) {
+	job := s.Job(c.Job)
+	if job == nil || job.State != Running || c.Seq <= job.Offset.Seq || s.Shadowed(job) {
+		return
+	}
+	next := *job
+	next.Offset = c.offset()
+	next.Delayed += c.Delay
+	s.editTasks(job, func(task *wire.Task) { task.Offset = next.Offset })
+	s.putJob(job, &next)
+}
+
+func (s *State) addEnergy(at site.Time, c Energy) {
+	job := s.Job(c.Job)
+	if job == nil || c.Joules <= 0 {
+		return
+	}
+	next := *job
+	next.Joules += c.Joules
+	s.enterEnergy(at, &next, c.Joules)
+	s.jobs.Set(job.ID, &next)
+	user := s.User(job.User)
+	user.Joules += c.Joules
+	s.users.Set(user.Name, user)
+}
+
+// editTasks changes each task of a job that has not ended.
+func (s *State) editTasks(job *Job, edit func(*wire.Task)) {
+	for _, piece := range job.Placement {
+		node := s.Node(piece.Node)
+		if node == nil {
+			continue
+		}
+		if i := node.find(job.ID, job.Attempt); i >= 0 {
+			tasks := slices.Clone(node.Assignment.Tasks)
+			edit(&tasks[i])
+			s.assign(node, tasks)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"splay/internal/base/site"
+	"splay/internal/power/wire"
+)
+
+func (s *State) enrol(at site.Time, spec *NodeSpec) Result {
+	if known := s.NodeByName(spec.Name); known != nil {
+		return s.enrolAgain(known, spec)
+	}
+	if s.total.Nodes >= MaxNodes {
+		return refused(Full, "the site already has %d nodes", MaxNodes)
+	}
+	node := &Node{ID: s.head.LastNode + 1, NodeSpec: *spec, Enrolled: at, Era: s.head.Era}
+	if err := s.reserve(node); err != nil {
+		return refused(NeverFits, "node %q cannot be enrolled: %v", spec.Name, err)
+	}
+	s.head.LastNode = node.ID
+	s.head.Revision++
+	node.Assignment.Version = s.head.Revision
+	s.putNode(nil, node)
+	return Result{Node: node.ID, Era: node.Era}
+}
+
+// reserve enters the floor of a node that is not yet stored beneath every cap, and gives the node its ticket. After an error nothing has changed.
+func (s *State) reserve(node *Node) (err error) {
+	if err = s.connect(node); err == nil {
+		node.Ticket, err = s.head.Book.Enrol(node.Feeder, node.Hardware.NodeFloor())
+	}
+	return err
+}
+
+func (s *State) enrolAgain(known *Node, spec *NodeSpec) Result {
+	switch {
+	case known.Proof != spec.Proof:
+		return refused(Conflict, "another machine is enrolled as %q; if that one is powered off for good, remove it first", spec.Name)
+	case known.Revoked:
+		return refused(Conflict, "node %q is revoked; power it off and remove it before enrolling it again", spec.Name)
+	case known.Feeder != spec.Feeder || !site.SameNode(known.Mode, known.Hardware, spec.Mode, spec.Hardware):
+		return refused(Conflict, "node %q is enrolled with another feeder or other hardware; power it off and remove it first", spec.Name)
+	}
+	if known.NodeSpec != *spec {
+		next := *known
+		next.NodeSpec = *spec
+		if spec.Mode != known.Mode {
+			if refusal := s.changeMode(known, &next); refusal != nil {
+				return Result{Refusal: refusal}
+			}
+		}
+		s.putNode(known, &next)
+	}
+	return Result{Node: known.ID, Era: known.Era, Duplicate: true}
+}
+
+func (s *State) drain(c *Drain) Result {
+	node := s.Node(c.Node)
+	if node == nil {
+		return noNode(c.Node)
+	}
+	next := *node
+	next.Drained, next.Reason, next.Aside = true, c.Reason, Aside{}
+	if c.Undo {
+		next.Drained, next.Reason = false, ""
+	}
+	s.putNode(node, &next)
+	return Result{Node: node.ID, Duplicate: node.Drained == next.Drained}
+}
+
+// revokeNode also stops the node's gangs, which would crawl at its floor. They
+// run again once it is removed: until then nobody can say that its tasks ended.
+func (s *State) revokeNode(at site.Time, id site.NodeID) Result {
+	node := s.Node(id)
+	if node == nil {
+		return noNode(id)
+	}
+	next := *node
+	next.Revoked, next.Work = true, nil
+	s.putNode(node, &next)
+	s.disconnect(node)
+	for _, task := range node.Assignment.Tasks {
+		if job := s.Job(task.Job); job.State == Running && !job.Adopted() {
+			stopped := *job
+			s.lose(at, &stopped, fmt.Sprintf("node %s was revoked", node.Name))
+			s.settle(at, job, &stopped)
+		}
+	}
+	return Result{Node: id, Duplicate: node.Revoked}
+}
+
+func (s *State) removeNode(at site.Time, id site.NodeID) Result {
+	node := s.Node(id)
+	switch {
+	case node == nil && id >= 1 && id <= s.head.LastNode:
+		return Result{Node: id, Duplicate: true}
+	case node == nil:
+		return noNode(id)
+	}
+	for _, task := range node.Assignment.Tasks {
+		s.end(at, End{Node: id, Status: wire.TaskStatus{Job: task.Job, Attempt: task.Attempt, State: wire.TaskLost}})
+	}
+	node = s.Node(id)
+	s.head.Book.Release(node.Feeder, node.Hardware.NodeFloor(), node.Ticket)
+	next := *node
+	next.Removed = true
+	s.putNode(node, &next)
+	s.disconnect(node)
+	return Result{Node: id}
+}
+
+func noNode(id site.NodeID) Result { return refused(NotFound, "there is no node %d", id) }
+
+// assign gives a node new tasks, under a new version.
+func (s *State) assign(node *Node, tasks []wire.Task) {
+	s.head.Revision++
+	next := *node
+	next.Assignment = wire.Assignment{Version: s.head.Revision, Tasks: tasks}
+	next.Claims = next.heldClaims()
+	s.putNode(node, &next)
+}
+
+// find returns the index of a task, or -1.
+func (n *Node) find(job site.JobID, attempt uint32) int {
+	return slices.IndexFunc(n.Assignment.Tasks, func(t wire.Task) bool { return t.Job == job && t.Attempt == attempt })
+}
+
+// Holds reports whether the node is still assigned this attempt at a job.
+func (n *Node) Holds(job site.JobID, attempt uint32) bool { return n.find(job, attempt) >= 0 }

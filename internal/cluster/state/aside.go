@@ -1,0 +1,86 @@
+package state
+
+import (
+	"time"
+
+	"splay/internal/base/site"
+)
+
+// A node that seems to fail jobs is set aside: drained for a time, and then tried again. For Probation after
+// it comes back, or until a task succeeds there, a job that fails quickly on it is not held to be at fault.
+const (
+	// QuickFailure is how soon after its start a failure may be the node's doing.
+	QuickFailure = time.Minute
+	Probation    = time.Hour
+	// The time aside doubles with each failed probation.
+	firstAside   = 30 * time.Second
+	longestAside = 16 * time.Minute
+	// maxFailedOn is how many nodes a job remembers having failed on.
+	maxFailedOn = 8
+)
+
+// SetAside drains a node for a time, unless it is drained already.
+type SetAside struct {
+	_      struct{} `cbor:",toarray"`
+	Node   site.NodeID
+	Reason string
+}
+
+// Aside is a node's record of being set aside.
+type Aside struct {
+	// Until is when it is due back, or 0 if it is not set aside.
+	Until site.Time `cbor:"1,keyasint,omitempty"`
+	// For is how long it was last set aside, and Returned when that ended.
+	For      time.Duration `cbor:"2,keyasint,omitempty"`
+	Returned site.Time     `cbor:"3,keyasint,omitempty"`
+}
+
+func (n *Node) onProbation(at site.Time) bool {
+	return n.Aside.Returned != 0 && at.Sub(n.Aside.Returned) < Probation
+}
+
+// DueBack reports whether the node's time aside is over, or the clock has been set back since it began.
+func (n *Node) DueBack(now site.Time) bool {
+	return n.Aside.Until != 0 && (now >= n.Aside.Until || n.Aside.Until.Sub(now) > 2*n.Aside.For)
+}
+
+func (s *State) setAside(at site.Time, c SetAside) {
+	node := s.Node(c.Node)
+	if node == nil || node.Drained {
+		return
+	}
+	next := *node
+	next.Drained, next.Reason, next.Aside.For = true, c.Reason, firstAside
+	if node.onProbation(at) {
+		next.Aside.For = min(2*node.Aside.For, longestAside)
+	}
+	next.Aside.Until = at.Add(next.Aside.For)
+	s.putNode(node, &next)
+}
+
+// bringBack opens a node that was set aside. One that an operator has drained since stays so.
+func (s *State) bringBack(at site.Time, id site.NodeID) {
+	node := s.Node(id)
+	if node == nil || !node.DueBack(at) {
+		return
+	}
+	next := *node
+	next.Drained, next.Reason, next.Aside.Until, next.Aside.Returned = false, "", 0, at
+	s.putNode(node, &next)
+}
+
+// acquit ends the probation of a node on which a task has succeeded.
+func (s *State) acquit(id site.NodeID) {
+	if node := s.Node(id); node.Aside.Returned != 0 && node.Aside.Until == 0 {
+		next := *node
+		next.Aside = Aside{}
+		s.putNode(node, &next)
+	}
+}
+
+// blame records in a job's unstored copy that it went wrong on a node.
+func (j *Job) blame(node site.NodeID) {
+	if j.Shape != Unstated {
+		j.FailedOn = appendLatest(j.FailedOn, node, maxFailedOn)
+	}
+}

@@ -1,0 +1,44 @@
+package state
+
+import (
+	"slices"
+
+	"splay/internal/base/site"
+)
+
+// Claim is a node's word that it is about to start a task's command. Only the first claim on a task stands,
+// and any other is a Conflict. So a node whose disk has gone back cannot start an attempt again.
+type Claim struct {
+	Node    site.NodeID `cbor:"1,keyasint"`
+	Job     site.JobID  `cbor:"2,keyasint"`
+	Attempt uint32      `cbor:"3,keyasint"`
+	// Nonce is random, and the same each time that one claim is repeated.
+	Nonce uint64 `cbor:"4,keyasint"`
+}
+
+func (s *State) claim(c *Claim) Result {
+	node := s.Node(c.Node)
+	if node == nil || !node.Holds(c.Job, c.Attempt) {
+		return refused(NotFound, "there is no task of job %d, attempt %d, on node %d", c.Job, c.Attempt, c.Node)
+	}
+	switch i := slices.IndexFunc(node.Claims, func(other Claim) bool { return other.Job == c.Job && other.Attempt == c.Attempt }); {
+	case i >= 0 && node.Claims[i] == *c:
+		return Result{Duplicate: true}
+	case i >= 0:
+		return refused(Conflict, "node %s has already started its task of job %d, attempt %d", node.Name, c.Job, c.Attempt)
+	}
+	next := *node
+	next.Claims = append(slices.Clip(node.Claims), *c)
+	s.putNode(node, &next)
+	return Result{}
+}
+
+// heldClaims returns the claims on the tasks that the node is still assigned.
+func (n *Node) heldClaims() (held []Claim) {
+	for _, c := range n.Claims {
+		if n.Holds(c.Job, c.Attempt) {
+			held = append(held, c)
+		}
+	}
+	return held
+}

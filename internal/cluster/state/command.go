@@ -1,0 +1,242 @@
+package state
+
+import (
+	"fmt"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+	"splay/internal/power/rhythm"
+	"splay/internal/power/wire"
+)
+
+// Command is one change to the State. It sets one of the pointers, or else any of the slices.
+type Command struct {
+	// By names who asked, for the record.
+	By string `cbor:"1,keyasint,omitempty"`
+	// At and Origin are set by the proposing controller.
+	At     site.Time `cbor:"2,keyasint,omitempty"`
+	Origin Origin    `cbor:"3,keyasint,omitzero"`
+
+	Submit *Submit `cbor:"10,keyasint,omitempty"`
+	Cancel *Cancel `cbor:"11,keyasint,omitempty"`
+	// Cancels ends many jobs, and passes over any that has finished.
+	Cancels  []Cancel  `cbor:"12,keyasint,omitempty" since:"1"`
+	SetQuota *SetQuota `cbor:"13,keyasint,omitempty" since:"1"`
+
+	// Enrol adds a node. With a known name and the same proof it returns the same
+	// id and updates what the node's floor does not depend on.
+	Enrol      *NodeSpec   `cbor:"20,keyasint,omitempty"`
+	Drain      *Drain      `cbor:"21,keyasint,omitempty"`
+	RevokeNode *RevokeNode `cbor:"22,keyasint,omitempty"`
+	RemoveNode *RemoveNode `cbor:"23,keyasint,omitempty"`
+	Adopt      *Adopt      `cbor:"60,keyasint,omitempty" since:"1"`
+
+	// Claim is a node's own, as Adopt is.
+	Claim *Claim `cbor:"24,keyasint,omitempty" since:"2"`
+
+	SetCap       *SetCap      `cbor:"30,keyasint,omitempty"`
+	IssueToken   *Token       `cbor:"31,keyasint,omitempty"`
+	RevokeToken  *RevokeToken `cbor:"32,keyasint,omitempty"`
+	SetSwing     *SetSwing    `cbor:"33,keyasint,omitempty" since:"1"`
+	SetAllocator *Allocator   `cbor:"34,keyasint,omitempty" since:"1"`
+
+	SetWiring *SetWiring `cbor:"110,keyasint,omitempty" since:"2"`
+
+	Curtail        *Curtail        `cbor:"90,keyasint,omitempty" since:"2"`
+	EndCurtailment *EndCurtailment `cbor:"91,keyasint,omitempty" since:"2"`
+	SetMeter       *Meter          `cbor:"92,keyasint,omitempty" since:"2"`
+
+	// These end the two holds that a restore begins with.
+	ConfirmCap   *ConfirmCap   `cbor:"38,keyasint,omitempty" since:"1"`
+	ReleaseQueue *ReleaseQueue `cbor:"39,keyasint,omitempty" since:"1"`
+
+	// The rest are proposed by the controllers themselves.
+
+	// Upgrade raises the cluster's version: see [State.Version].
+	Upgrade Version `cbor:"4,keyasint,omitempty" since:"2"`
+
+	// Curb is what the curtailments come to now, and Other what the meter's readings do.
+	Curb  *lease.Curb `cbor:"93,keyasint,omitempty" since:"2"`
+	Other *site.Watts `cbor:"94,keyasint,omitempty" since:"2"`
+
+	Starts   []Start        `cbor:"40,keyasint,omitempty"`
+	Ends     []End          `cbor:"41,keyasint,omitempty"`
+	Overruns []Overrun      `cbor:"42,keyasint,omitempty"`
+	Offsets  []SetOffset    `cbor:"43,keyasint,omitempty"`
+	Energy   []Energy       `cbor:"44,keyasint,omitempty"`
+	Recounts []lease.Change `cbor:"45,keyasint,omitempty"`
+	// Misfits are queued jobs to fail because the site has shrunk under them.
+	Misfits []site.JobID `cbor:"46,keyasint,omitempty"`
+	// Stops are lingering jobs whose turn to stop has come.
+	Stops []site.JobID `cbor:"47,keyasint,omitempty"`
+	// Skip is a step of the site clock that the running jobs' time limits do not count.
+	Skip time.Duration `cbor:"48,keyasint,omitempty" since:"1"`
+
+	Preemptions []Preemption `cbor:"70,keyasint,omitempty" since:"1"`
+	Abandons    []Abandon    `cbor:"71,keyasint,omitempty" since:"1"`
+	Asides      []SetAside   `cbor:"72,keyasint,omitempty" since:"1"`
+	// Returns are nodes whose time aside is over.
+	Returns []site.NodeID `cbor:"73,keyasint,omitempty" since:"1"`
+}
+
+// Origin numbers the commands of one run of one controller, so that a command
+// that is proposed twice is applied once.
+type Origin struct {
+	_   struct{} `cbor:",toarray"`
+	Run uint64
+	Seq uint64
+}
+
+// Submit queues a job. Repeating a user's Key with the same Spec returns the
+// same job; with another Spec it is a Conflict.
+type Submit struct {
+	Spec Spec   `cbor:"1,keyasint"`
+	Key  string `cbor:"2,keyasint,omitempty"`
+	// Array, if set, queues one job for each of these rising indexes, all or none. Their ids
+	// follow one another, and the first is the result and holds the Key.
+	Array []uint32 `cbor:"3,keyasint,omitempty" since:"1"`
+}
+
+// count returns how many jobs the submission makes.
+func (c *Submit) count() int { return max(1, len(c.Array)) }
+
+// Cancel ends a job. Cancelling it again is a Duplicate; cancelling one that
+// finished otherwise is a Conflict.
+type Cancel struct {
+	Job site.JobID `cbor:"1,keyasint"`
+	// Linger, which the proposing controller sets, leaves a running job's tasks
+	// running until [Command.Stops] names it.
+	Linger bool `cbor:"2,keyasint,omitempty"`
+	// Kill gives the tasks no grace period, or ends the one that they have.
+	Kill bool `cbor:"3,keyasint,omitempty" since:"2"`
+}
+
+// Drain keeps new jobs off a node, or with Undo lets them on again.
+type Drain struct {
+	Node   site.NodeID `cbor:"1,keyasint"`
+	Reason string      `cbor:"2,keyasint,omitempty"`
+	Undo   bool        `cbor:"3,keyasint,omitempty"`
+}
+
+// RevokeNode withdraws a node's credential for good.
+type RevokeNode struct {
+	Node site.NodeID `cbor:"1,keyasint"`
+}
+
+// RemoveNode is an operator's word that a node is powered off. Its floor is
+// released and its tasks count as lost. To return it must enrol again.
+type RemoveNode struct {
+	Node site.NodeID `cbor:"1,keyasint"`
+}
+
+// SetCap orders a cap for the site or, if Feeder is set, for that feeder.
+// A feeder's cap of 0 is none.
+type SetCap struct {
+	Watts  site.Watts     `cbor:"1,keyasint"`
+	Feeder *site.FeederID `cbor:"2,keyasint,omitempty"`
+	Reason string         `cbor:"3,keyasint,omitempty"`
+	// Key, if set, makes a repeat of this order by the same person a Duplicate,
+	// so that a retry cannot undo a later order.
+	Key string `cbor:"4,keyasint,omitempty"`
+	// Surge is this cap's rating. An order that states none leaves none.
+	Surge site.Surge `cbor:"5,keyasint,omitzero" since:"1"`
+	// Limit names a limit of the wiring in place of Feeder. A cap of 0 gives it its hard limit and rating again.
+	Limit string `cbor:"6,keyasint,omitempty" since:"2"`
+}
+
+// SetSwing changes those parts of the [Swing] that it sets.
+type SetSwing struct {
+	Budget  *site.Watts `cbor:"1,keyasint,omitempty"`
+	Ballast *bool       `cbor:"2,keyasint,omitempty"`
+	Second  *site.Watts `cbor:"3,keyasint,omitempty"`
+	Band    *Band       `cbor:"4,keyasint,omitempty"`
+	Ready   *bool       `cbor:"5,keyasint,omitempty" since:"2"`
+}
+
+// RevokeToken withdraws a token, even one that the State never saw issued.
+type RevokeToken struct {
+	ID string `cbor:"1,keyasint"`
+}
+
+// Start begins an attempt at a queued job. One that no longer fits is skipped.
+type Start struct {
+	_         struct{} `cbor:",toarray"`
+	Job       site.JobID
+	Attempt   uint32
+	Placement []Piece
+}
+
+// End is a node's word that a task has ended.
+type End struct {
+	_      struct{} `cbor:",toarray"`
+	Node   site.NodeID
+	Status wire.TaskStatus
+}
+
+// Overrun stops an attempt that has passed its time limit.
+type Overrun struct {
+	_       struct{} `cbor:",toarray"`
+	Job     site.JobID
+	Attempt uint32
+}
+
+// SetOffset orders a running job to fall back. It is skipped unless its Seq is new.
+type SetOffset struct {
+	_     struct{} `cbor:",toarray"`
+	Job   site.JobID
+	Seq   uint32
+	Delay time.Duration
+	From  site.Time
+}
+
+func (o *SetOffset) offset() rhythm.Offset {
+	return rhythm.Offset{Seq: o.Seq, Delay: o.Delay, From: o.From}
+}
+
+// Energy adds to what a job and its user have used.
+type Energy struct {
+	_      struct{} `cbor:",toarray"`
+	Job    site.JobID
+	Joules int64
+}
+
+// Result is what came of a Command.
+type Result struct {
+	// Refusal is nil if the command was carried out. If not, nothing changed.
+	Refusal *Refusal
+	Job     site.JobID  // of a Submit
+	Node    site.NodeID // of an Enrol
+	Era     uint64      // of that node
+	// Curtailment is the one that was ordered or ended.
+	Curtailment uint64
+	// SurgeRemoved is the rating that a SetCap with none has taken from a cap.
+	SurgeRemoved site.Surge
+	// Duplicate reports that an earlier command had already done the same.
+	Duplicate bool
+}
+
+// Code sorts refusals by what the caller can do about them.
+type Code uint8
+
+// The kinds of refusal.
+const (
+	Invalid   Code = iota + 1 // a field is wrong
+	NeverFits                 // the job is too large for the site, or the floors for the cap
+	NotFound
+	Conflict  // the state of the job or node rules it out
+	Full      // a stated limit is reached; it may pass later
+	Forbidden // the user's quota or role rules it out
+)
+
+// Refusal says why a command changed nothing.
+type Refusal struct { //nolint:errname // it is an answer first, and an error only for convenience
+	Code   Code
+	Reason string
+}
+
+func (r *Refusal) Error() string { return r.Reason }
+
+func refuse(code Code, format string, args ...any) *Refusal {
+	return &Refusal{code, fmt.Sprintf(format, args...)}
+}

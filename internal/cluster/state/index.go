@@ -1,0 +1,142 @@
+package state
+
+import "splay/internal/base/site"
+
+// putJob stores job in place of old, which is nil for a new one.
+func (s *State) putJob(old, job *Job) {
+	s.jobs.Set(job.ID, job)
+	s.changes.Jobs = append(s.changes.Jobs, JobChange{old, job})
+	switch {
+	case old == nil && job.Key != "":
+		s.keys.Set(userKey(job.User, job.Key), job.ID)
+	case old != nil && old.State == job.State:
+		return
+	case old != nil:
+		s.indexJob(old, -1)
+		if old.State.Placed() && !job.State.Placed() {
+			s.chargeAttempt(s.changes.At, old)
+		}
+	}
+	s.indexJob(job, +1)
+}
+
+// indexJob enters a job in all that depends on its state, or with sign -1 takes it out.
+func (s *State) indexJob(job *Job, sign int) {
+	for _, key := range [...]listKey{{"", job.State, job.ID}, {job.User, job.State, job.ID}} {
+		if sign > 0 {
+			s.listed.Set(key)
+		} else {
+			s.listed.Delete(key)
+		}
+	}
+	s.counts[job.State] += sign
+	if job.State.Finished() {
+		s.recordBytes += sign * job.bytes()
+		if sign > 0 {
+			s.finished.Set(job.Finish, job.ID)
+		} else {
+			s.finished.Delete(job.Finish)
+		}
+		return
+	}
+	s.activeBytes += sign * job.Spec.bytes()
+	user := s.User(job.User)
+	user.ActiveBytes += sign * job.Spec.bytes()
+	if job.State == Queued {
+		user.Queued += sign
+	} else {
+		user.Running += sign
+		user.Accelerators += sign * job.Accelerators
+	}
+	s.users.Set(user.Name, user)
+}
+
+// bytes is about the memory that trimming a finished job frees.
+func (j *Job) bytes() int {
+	return j.Spec.bytes() + 16*len(j.Placement) + 24*len(j.Earlier) + 4*countNodes(j.Earlier)
+}
+
+// retire trims and forgets the jobs that finished longest ago.
+func (s *State) retire() {
+	for s.head.Finishes-s.head.Trimmed > KeepRecords || s.recordBytes > KeepRecordBytes {
+		s.head.Trimmed++
+		id, _ := s.finished.Get(s.head.Trimmed)
+		job := *s.Job(id)
+		s.recordBytes -= job.bytes()
+		job.Command, job.Env, job.Dir, job.Labels, job.Placement, job.Events = nil, nil, "", nil, nil, nil
+		job.Earlier, job.Trimmed = nil, true
+		s.jobs.Set(id, &job)
+	}
+	for s.finished.Len() > KeepRecords+KeepOutcomes {
+		_, id, _ := s.finished.Min()
+		job, _ := s.jobs.Delete(id)
+		s.indexJob(job, -1)
+		s.keys.Delete(userKey(job.User, job.Key))
+	}
+}
+
+// putNode stores node in place of old, which is nil for a new one.
+func (s *State) putNode(old, node *Node) {
+	s.changes.Nodes = append(s.changes.Nodes, node)
+	if old == nil {
+		s.names.Set(node.Name, node.ID)
+	} else {
+		s.tally(old, -1)
+	}
+	if old == nil || node.Removed || old.Model != node.Model || old.Mode != node.Mode {
+		if old != nil {
+			s.countKind(old, -1)
+		}
+		if !node.Removed {
+			s.countKind(node, +1)
+		}
+	}
+	if node.Removed {
+		s.nodes.Delete(node.ID)
+		s.names.Delete(node.Name)
+		return
+	}
+	s.nodes.Set(node.ID, node)
+	s.tally(node, +1)
+}
+
+func (s *State) tally(node *Node, sign int) {
+	for len(s.feeders) <= int(node.Feeder) {
+		s.feeders = append(s.feeders, Tally{})
+	}
+	s.sizes[node.Hardware.Accelerators] += int32(sign)
+	s.indexWork(node, sign)
+	s.addNode(&s.total, node, sign)
+	s.addNode(&s.feeders[node.Feeder], node, sign)
+	s.enterLoad(node, sign)
+}
+
+func (s *State) addNode(t *Tally, node *Node, sign int) {
+	h := &node.Hardware
+	used, each := h.Accelerators-node.Free().Count(), s.LeastWatts(h)
+	t.Nodes += sign
+	t.Accelerators += sign * h.Accelerators
+	t.Used += sign * used
+	t.OutOfService += sign * node.OutOfService.Count()
+	t.Foreign += sign * int(node.Foreign)
+	if !h.Burns() {
+		t.WithoutBallast += sign * h.Accelerators
+	}
+	if node.Mode != site.Schedule {
+		t.Adopting += sign * h.Accelerators
+	}
+	t.Floors += site.Watts(sign) * h.NodeFloor()
+	t.Least += site.Watts(sign*used) * each
+	t.LeastFull += site.Watts(sign*h.Accelerators) * each
+}
+
+// Fewest returns the fewest nodes that a job of this size could run on.
+func (s *State) Fewest(accelerators int) int {
+	nodes := 0
+	for size := site.MaxAccelerators; size > 0 && accelerators > 0; size-- {
+		n := min(int(s.sizes[size]), (accelerators+size-1)/size)
+		nodes += n
+		accelerators -= n * size
+	}
+	return nodes
+}

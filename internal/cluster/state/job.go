@@ -1,0 +1,186 @@
+package state
+
+import (
+	"cmp"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/rhythm"
+)
+
+// Spec is a job as its user describes it.
+type Spec struct {
+	Name         string `cbor:"1,keyasint,omitempty"`
+	User         string `cbor:"2,keyasint,omitempty"`
+	Priority     int32  `cbor:"3,keyasint,omitempty"`
+	Accelerators int    `cbor:"4,keyasint,omitempty"`
+	// Command is empty for a simulated job.
+	Command []string          `cbor:"5,keyasint,omitempty"`
+	Env     map[string]string `cbor:"6,keyasint,omitempty"`
+	Dir     string            `cbor:"7,keyasint,omitempty"`
+	// TimeLimit bounds each attempt. Zero is no limit.
+	TimeLimit time.Duration `cbor:"8,keyasint,omitempty"`
+	// Retries is how often the job is run again after it fails by itself.
+	Retries int `cbor:"9,keyasint,omitempty"`
+	// Labels pick jobs, and group their usage. A simulated job's description goes here.
+	Labels map[string]string `cbor:"10,keyasint,omitempty"`
+
+	Shape Shape `cbor:"11,keyasint,omitempty" since:"1,optional"`
+	// Nodes, if not 0, is how many an Even job must have.
+	Nodes int `cbor:"12,keyasint,omitempty" since:"1"`
+	// Model, if set, chooses the accelerators: see [Demand.Allows].
+	Model string `cbor:"13,keyasint,omitempty" since:"1"`
+	// MilliCPUs and MemoryBytes limit each task. Zero is no limit.
+	MilliCPUs   int64 `cbor:"14,keyasint,omitempty" since:"1"`
+	MemoryBytes int64 `cbor:"15,keyasint,omitempty" since:"1"`
+
+	// PowerPriority is the job's claim to watts, if that is not Priority.
+	PowerPriority *int32 `cbor:"16,keyasint,omitempty" since:"1"`
+	// Preemptible lets a job of a higher priority stop this one, which is then queued again.
+	Preemptible bool `cbor:"17,keyasint,omitempty" since:"1"`
+	// Grace is the time from the warning to the kill. If it is set, the warning comes that long
+	// before the time limit. If not, it is DefaultGrace, and the warning comes at the limit.
+	Grace time.Duration `cbor:"18,keyasint,omitempty" since:"1"`
+	// RequeueAfter, if set, is how long one of the job's nodes may be silent before it is queued
+	// again. A task ends itself after half of that without word that it is still wanted.
+	RequeueAfter time.Duration `cbor:"19,keyasint,omitempty" since:"1"`
+}
+
+// DefaultGrace is the time from the warning to the kill for a job that sets none.
+const DefaultGrace = 10 * time.Second
+
+// PriorityForWatts returns the priority that the job's nodes are told.
+func (s *Spec) PriorityForWatts() int32 { return *cmp.Or(s.PowerPriority, &s.Priority) }
+
+// GracePeriod returns the longest that the job's tasks may run on once they are told to stop.
+func (s *Spec) GracePeriod() time.Duration { return cmp.Or(s.Grace, DefaultGrace) }
+
+// WarnAfter returns how long an attempt with a time limit runs before it is told to stop.
+func (s *Spec) WarnAfter() time.Duration {
+	const century = 100 * 365 * 24 * time.Hour // keeps sums from overflowing
+	return min(s.TimeLimit, century) - s.Grace
+}
+
+// JobState is where a job is in its life.
+type JobState uint8
+
+// The states of a job. The last three are final.
+const (
+	Queued   JobState = iota + 1
+	Running           // placed; its nodes have been told
+	Stopping          // told to stop; some node has yet to report that it did
+	Done
+	Failed
+	Cancelled
+)
+
+// Finished reports whether s is final.
+func (s JobState) Finished() bool { return s >= Done }
+
+// Placed reports whether a job in s holds accelerators.
+func (s JobState) Placed() bool { return s == Running || s == Stopping }
+
+func (s JobState) String() string {
+	return [...]string{"unknown", "queued", "running", "stopping", "done", "failed", "cancelled"}[s]
+}
+
+// Job is a job's record. It is never changed once the State shows it.
+type Job struct {
+	ID   site.JobID `cbor:"1,keyasint"`
+	Spec `cbor:"2,keyasint"`
+	Key  string `cbor:"3,keyasint,omitempty"` // the idempotency key
+
+	State JobState `cbor:"4,keyasint"`
+	// Next is the state that a Stopping job takes once its tasks have ended.
+	Next JobState `cbor:"5,keyasint,omitempty"`
+	// Reason is why the job last stopped. Why it waits is the leader's to say.
+	Reason string `cbor:"6,keyasint,omitempty"`
+	// ExitCode is that of the first task to fail in the latest attempt.
+	ExitCode int32 `cbor:"7,keyasint,omitempty"`
+
+	// Started is the start of the latest attempt. A time that has not come is 0.
+	Submitted site.Time `cbor:"8,keyasint,omitempty"`
+	Started   site.Time `cbor:"9,keyasint,omitempty"`
+	Ended     site.Time `cbor:"10,keyasint,omitempty"`
+
+	// Attempt counts the starts so far. Failures of them were the job's own
+	// doing, and Losses a node's.
+	Attempt  uint32 `cbor:"11,keyasint,omitempty"`
+	Failures int    `cbor:"12,keyasint,omitempty"`
+	Losses   int    `cbor:"13,keyasint,omitempty"`
+	// Placement is that of the latest attempt, by rank. It outlasts the attempt.
+	Placement []Piece `cbor:"14,keyasint,omitempty"`
+	// Earlier has the nodes of the attempts just before that one, the oldest first: see [Job.NodesOf].
+	Earlier [][]site.NodeID `cbor:"50,keyasint,omitempty" since:"2"`
+	// Tasks counts the pieces not yet known to have ended.
+	Tasks int `cbor:"15,keyasint,omitempty"`
+
+	// Offset is the latest order to fall back, and Delayed the sum of all.
+	Offset  rhythm.Offset `cbor:"16,keyasint,omitzero"`
+	Delayed time.Duration `cbor:"17,keyasint,omitempty"`
+	Joules  int64         `cbor:"18,keyasint,omitempty"`
+	// Entered is the time up to which the latest attempt's usage has been entered, or 0 if it began before V2 and none has.
+	Entered site.Time `cbor:"80,keyasint,omitempty" since:"2"`
+	// Events are the latest since the submission, the oldest first.
+	Events []Event `cbor:"19,keyasint,omitempty"`
+
+	// Trimmed marks a job that finished so long ago that only its outcome is
+	// left: no command, environment, labels, placement or events.
+	Trimmed bool `cbor:"20,keyasint,omitempty"`
+	// Digest identifies the Spec of a job with a Key, even once it is trimmed.
+	Digest uint64 `cbor:"21,keyasint,omitempty"`
+	// Finish is the job's place in the order of finishing, from 1.
+	Finish uint64 `cbor:"22,keyasint,omitempty"`
+	// Lingering marks a Stopping job whose tasks have yet to be told.
+	Lingering bool `cbor:"23,keyasint,omitempty"`
+	// Skipped is the time since Started that a time limit does not count: see [Command.Skip].
+	Skipped time.Duration `cbor:"24,keyasint,omitempty"`
+	// Gang is set only on a job that another scheduler started: see [Work].
+	Gang string `cbor:"40,keyasint,omitempty"`
+
+	// Array is the id of the first job of the array that this one is part of, or 0. Index is its own number there.
+	Array site.JobID `cbor:"25,keyasint,omitempty"`
+	Index uint32     `cbor:"26,keyasint,omitempty"`
+	// FailedOn are the nodes on which its latest attempts went wrong, the oldest first.
+	FailedOn []site.NodeID `cbor:"27,keyasint,omitempty"`
+	// Preemptions counts the attempts that were stopped for other jobs.
+	Preemptions int `cbor:"28,keyasint,omitempty"`
+	// Preempted and Abandoned say that the latest attempt was stopped so, and Interrupted
+	// that it cannot count as done even if the rest of its tasks are.
+	Preempted   bool `cbor:"29,keyasint,omitempty"`
+	Abandoned   bool `cbor:"30,keyasint,omitempty"`
+	Interrupted bool `cbor:"31,keyasint,omitempty"`
+	// Killed marks a cancelled job whose tasks get no grace period.
+	Killed bool `cbor:"32,keyasint,omitempty" since:"2"`
+}
+
+// IsCancelled reports whether cancelling the job, with or without [Cancel.Kill], would change nothing because it has been.
+func (j *Job) IsCancelled(kill bool) bool {
+	return j.State == Cancelled || j.Next == Cancelled && (j.Killed || !kill)
+}
+
+// Since returns when the job entered its present state.
+func (j *Job) Since() site.Time {
+	if len(j.Events) == 0 {
+		return cmp.Or(j.Ended, j.Submitted)
+	}
+	return j.Events[len(j.Events)-1].At
+}
+
+// CountedFrom returns the site time from which the latest attempt's time limit counts.
+func (j *Job) CountedFrom() site.Time { return j.Started.Add(j.Skipped) }
+
+// Piece is one node's part of a gang.
+type Piece struct {
+	_     struct{} `cbor:",toarray"`
+	Node  site.NodeID
+	Slots site.Slots
+}
+
+// Event is one step in a job's life.
+type Event struct {
+	_     struct{} `cbor:",toarray"`
+	At    site.Time
+	State JobState // the state entered
+	Text  string
+}

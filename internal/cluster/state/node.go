@@ -1,0 +1,91 @@
+package state
+
+import (
+	"splay/internal/base/site"
+	"splay/internal/power/wire"
+)
+
+// NodeSpec is a node as it presents itself.
+type NodeSpec struct {
+	Name string `cbor:"1,keyasint"`
+	// Address is the host and port of the node's log server.
+	Address  string        `cbor:"2,keyasint,omitempty"`
+	Feeder   site.FeederID `cbor:"3,keyasint,omitempty"`
+	Hardware site.Hardware `cbor:"4,keyasint"`
+	// Proof is a hash of a secret of the node's, which tells a repeated
+	// enrolment from another machine's under the same name.
+	Proof string `cbor:"5,keyasint,omitempty"`
+	// OutOfService are the accelerators that the node has found bad. They get no new job.
+	OutOfService site.Slots `cbor:"6,keyasint,omitempty" since:"1"`
+	// Mode says whether the node takes jobs from the queue, or adopts those that it finds.
+	Mode site.Mode `cbor:"20,keyasint,omitempty" since:"1"`
+	// Foreign counts the accelerators that run work which splay did not start, if the node does not adopt it.
+	Foreign uint32 `cbor:"21,keyasint,omitempty" since:"2,optional"`
+	// Model is what its accelerators are called, if it knows.
+	Model string `cbor:"7,keyasint,omitempty" since:"1,optional"`
+	// Key is the generation of the cluster's key that issued the node's credential.
+	Key uint32 `cbor:"80,keyasint,omitempty" since:"2,optional"`
+}
+
+// Node is a node's record. It is never changed once the State shows it.
+type Node struct {
+	ID       site.NodeID `cbor:"1,keyasint"`
+	NodeSpec `cbor:"2,keyasint"`
+	Enrolled site.Time `cbor:"3,keyasint,omitempty"`
+	// Ticket is the node's enrolment in the lease book: see [State.Covered].
+	Ticket uint64 `cbor:"8,keyasint,omitempty"`
+	// Era is the cluster's at the enrolment. The node's credential is bound to it,
+	// since two restores of one backup give out the same ids.
+	Era uint64 `cbor:"9,keyasint,omitempty"`
+
+	// Drained keeps new jobs off the node, for Reason.
+	Drained bool   `cbor:"4,keyasint,omitempty"`
+	Reason  string `cbor:"5,keyasint,omitempty"`
+	// Aside is set if splay itself drained it.
+	Aside Aside `cbor:"10,keyasint,omitzero"`
+	// Revoked ends the node's leases and placements. Its floor stays reserved.
+	Revoked bool `cbor:"6,keyasint,omitempty"`
+	// Removed is set only in a Change: the node was declared off and is gone.
+	Removed bool `cbor:"-"`
+
+	Assignment wire.Assignment `cbor:"7,keyasint"`
+	// Claims are on the assigned tasks that the node has started.
+	Claims []Claim `cbor:"11,keyasint,omitempty" since:"2"`
+	// Work is what a node that adopts jobs last said it had found.
+	Work []Work `cbor:"20,keyasint,omitempty"`
+}
+
+// Open reports whether jobs may be placed on the node, if it is heard from.
+func (n *Node) Open() bool { return !n.Drained && !n.Revoked && !n.Removed && n.Mode == site.Schedule }
+
+// Free returns the accelerators that no task holds.
+func (n *Node) Free() site.Slots {
+	free := ^site.Slots(0) >> (site.MaxAccelerators - n.Hardware.Accelerators)
+	for i := range n.Assignment.Tasks {
+		free &^= n.Assignment.Tasks[i].Slots
+	}
+	return free
+}
+
+// Usable returns the accelerators that a job may be placed on.
+func (n *Node) Usable() site.Slots { return n.Free() &^ n.OutOfService }
+
+// Tally sums up the nodes of a feeder or of the site.
+type Tally struct {
+	Nodes, Accelerators int
+	// Used counts the accelerators that tasks hold.
+	Used int
+	// OutOfService counts those that their nodes have found bad.
+	OutOfService int
+	// Foreign counts those with work that splay neither started nor adopts.
+	Foreign int
+	// WithoutBallast counts those that take no least draw.
+	WithoutBallast int
+	// Adopting counts those of the nodes that take no job from the queue.
+	Adopting int
+	// Floors is the sum of the nodes' floors. Least is what the used accelerators
+	// need above that to compute at the least level all at once.
+	Floors, Least site.Watts
+	// LeastFull is what Least would be with every accelerator used.
+	LeastFull site.Watts
+}

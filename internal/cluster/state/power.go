@@ -1,0 +1,187 @@
+package state
+
+import (
+	"reflect"
+	"slices"
+
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+)
+
+// Book returns the caps, floors and epochs. The caller must not change it.
+func (s *State) Book() *lease.Book { return &s.head.Book }
+
+// SetVoters records a change of Raft's voters, at its place in the log.
+func (s *State) SetVoters(voters []site.ControllerID) { s.head.Book.SetVoters(voters) }
+
+// Covered reports whether a node's floor is reserved yet. Until then it takes no work.
+func (s *State) Covered(node *Node) bool { return node.Ticket <= s.head.Book.Covered }
+
+// Headroom returns the watts left under the site's target with every
+// running job computing at the least level. A cap cut can make it negative.
+func (s *State) Headroom() site.Watts { return s.head.Book.Target() - s.total.Floors - s.total.Least }
+
+// FeederHeadroom is Headroom for one feeder, and is vast if that has no cap.
+func (s *State) FeederHeadroom(id site.FeederID) site.Watts {
+	limit := s.head.Book.Feeders[id].Cap
+	if limit == 0 {
+		return NoCap
+	}
+	return limit - s.feeders[id].Floors - s.feeders[id].Least
+}
+
+// affords reports whether the caps have room for the pieces at the least level.
+func (s *State) affords(pieces []Piece) bool {
+	var total site.Watts
+	byFeeder, byLimit := map[site.FeederID]site.Watts{}, Spending{}
+	for _, piece := range pieces {
+		node := s.Node(piece.Node)
+		if node == nil {
+			return false
+		}
+		need := site.Watts(piece.Slots.Count()) * s.LeastWatts(&node.Hardware)
+		total += need
+		if byFeeder[node.Feeder] += need; byFeeder[node.Feeder] > s.FeederHeadroom(node.Feeder) {
+			return false
+		}
+		s.Spend(byLimit, node, need)
+		if _, left := s.Tightest(node, byLimit); left < 0 {
+			return false
+		}
+	}
+	return total <= s.Headroom()
+}
+
+// Powerable returns about how many accelerators the caps would let compute at
+// the least level on an otherwise empty site. It is exact if the nodes are alike.
+func (s *State) Powerable() int { return s.powerable(s.Headroom()) }
+
+// EverPowerable is Powerable with no curtailment and no other load, both of which pass.
+func (s *State) EverPowerable() int {
+	return s.powerable(s.Headroom() + s.head.Book.Cap - s.head.Book.Target())
+}
+
+func (s *State) powerable(siteHeadroom site.Watts) int {
+	feeders := 0
+	for i := range s.feeders {
+		feeders += s.feeders[i].within(s.FeederHeadroom(site.FeederID(i)))
+	}
+	return min(feeders, s.total.within(siteHeadroom), s.total.Accelerators-s.unpowerable())
+}
+
+// within returns about how many of its accelerators could compute at the least level, if they had this headroom now.
+func (t *Tally) within(headroom site.Watts) int {
+	if room := headroom + t.Least; room < t.LeastFull {
+		return int(room * site.Watts(t.Accelerators) / t.LeastFull)
+	}
+	return t.Accelerators
+}
+
+// NeverFits says why a job could not start even on an empty site with every node up, or returns nil.
+func (s *State) NeverFits(d Demand) *Refusal {
+	size := d.Accelerators
+	if size > s.total.Accelerators {
+		return refuse(NeverFits, "the job needs %d accelerators, and the site has %d", size, s.total.Accelerators)
+	}
+	if own := s.total.Accelerators - s.total.Adopting; size > own {
+		return refuse(NeverFits, "the job needs %d accelerators, and only %d take jobs from splay's queue; the rest belong to another scheduler", size, own)
+	}
+	if most := s.EverPowerable(); size > most {
+		return refuse(NeverFits, "the job needs %d accelerators, and the caps can power %d at %.0f%% of peak even with no other job",
+			size, most, 100*s.head.Least)
+	}
+	return s.misshapen(d)
+}
+
+// Swing returns the operator's policy on the swing.
+func (s *State) Swing() Swing { return s.head.Swing }
+
+func (s *State) setSwing(c *SetSwing) Result {
+	old := s.head.Swing
+	if c.Budget != nil {
+		s.head.Swing.Budget = *c.Budget
+	}
+	if c.Ballast != nil {
+		s.head.Swing.NoBallast = !*c.Ballast
+	}
+	if c.Second != nil {
+		s.head.Swing.Second = *c.Second
+	}
+	if c.Band != nil {
+		s.head.Swing.Band = *c.Band
+	}
+	if c.Ready != nil {
+		s.head.Swing.Ready = *c.Ready
+	}
+	return Result{Duplicate: s.head.Swing == old}
+}
+
+func (s *State) setCap(at site.Time, by string, c *SetCap) Result {
+	book := &s.head.Book
+	change := CapChange{At: at, By: by, Feeder: c.Feeder, New: c.Watts, Reason: c.Reason, Key: c.Key, Surge: c.Surge, Limit: c.Limit}
+	same := func(known *CapChange) bool {
+		return known.New == c.Watts && known.Surge == c.Surge && reflect.DeepEqual(known.Feeder, c.Feeder) && known.Limit == c.Limit && known.Wiring == 0
+	}
+	if result, known := s.repeats(&change, same); known {
+		return result
+	}
+	var oldSurge site.Surge
+	err := s.checkHard(c)
+	switch {
+	case err != nil:
+	case c.Limit != "":
+		var refusal *Refusal
+		if change.Old, oldSurge, refusal = s.orderLimit(c); refusal != nil {
+			return Result{Refusal: refusal}
+		}
+	case c.Feeder == nil:
+		change.Old, oldSurge = book.Cap%NoCap, book.Surge // a first cap replaces none
+		err = book.SetCap(c.Watts, c.Surge)
+	default:
+		if int(*c.Feeder) < len(book.Feeders) {
+			change.Old, oldSurge = book.Feeders[*c.Feeder].Cap, book.Feeders[*c.Feeder].Surge
+		}
+		err = book.SetFeederCap(*c.Feeder, c.Watts, c.Surge)
+	}
+	switch {
+	case err != nil:
+		return refused(NeverFits, "%v", err)
+	case change.Old == change.New && oldSurge == c.Surge && c.Key == "":
+		return Result{Duplicate: true}
+	}
+	if s.recordCapChange(change); c.Surge.Rated() || c.Watts == 0 {
+		return Result{}
+	}
+	return Result{SurgeRemoved: oldSurge}
+}
+
+// repeats reports whether the key of an order has been used, and if so what comes of the order.
+func (s *State) repeats(order *CapChange, same func(known *CapChange) bool) (Result, bool) {
+	if order.Key == "" {
+		return Result{}, false
+	}
+	for i := range s.head.CapChanges {
+		switch known := &s.head.CapChanges[i]; {
+		case known.Key != order.Key || known.By != order.By:
+		case same(known):
+			return Result{Duplicate: true}, true
+		default:
+			return refused(Conflict, "key %q already names a different change of cap", order.Key), true
+		}
+	}
+	if slices.Contains(s.head.SpentCapKeys, capKeyDigest(order.By, order.Key)) {
+		return refused(Conflict, "key %q already names a change of cap, which later ones have followed", order.Key), true
+	}
+	return Result{}, false
+}
+
+// recordCapChange adds to the history of the caps. The key of the change that falls
+// off its end is remembered, or a repeat of that order would undo all the later ones.
+func (s *State) recordCapChange(change CapChange) {
+	if history := s.head.CapChanges; len(history) == KeepCapChanges && history[0].Key != "" {
+		s.head.SpentCapKeys = appendLatest(s.head.SpentCapKeys, capKeyDigest(history[0].By, history[0].Key), KeepCapKeys)
+	}
+	s.head.CapChanges = appendLatest(s.head.CapChanges, change, KeepCapChanges)
+}
+
+func capKeyDigest(by, key string) uint64 { return digest(userKey(by, key)) }

@@ -1,0 +1,77 @@
+package state
+
+import "splay/internal/base/site"
+
+// Token describes a signed credential. It holds no secret.
+type Token struct {
+	ID      string    `cbor:"1,keyasint"`
+	Role    string    `cbor:"2,keyasint,omitempty"`
+	Name    string    `cbor:"3,keyasint,omitempty"`
+	Expires site.Time `cbor:"4,keyasint,omitempty"` // 0 is never
+	// Key is the generation of the cluster's key that signed it.
+	Key uint32 `cbor:"8,keyasint,omitempty" since:"2,optional"`
+
+	// The applier sets these.
+	By      string    `cbor:"5,keyasint,omitempty"`
+	Issued  site.Time `cbor:"6,keyasint,omitempty"`
+	Revoked bool      `cbor:"7,keyasint,omitempty"`
+}
+
+// CapChange records who changed a cap.
+type CapChange struct {
+	At site.Time `cbor:"1,keyasint"`
+	By string    `cbor:"2,keyasint"`
+	// Feeder is nil for the site's cap.
+	Feeder *site.FeederID `cbor:"3,keyasint,omitempty"`
+	Old    site.Watts     `cbor:"4,keyasint"`
+	New    site.Watts     `cbor:"5,keyasint"`
+	Reason string         `cbor:"6,keyasint,omitempty"`
+	Key    string         `cbor:"7,keyasint,omitempty"`
+	// Surge is the rating that came with New.
+	Surge site.Surge `cbor:"8,keyasint,omitzero"`
+	// Limit names the limit whose cap it was, in place of Feeder.
+	Limit string `cbor:"9,keyasint,omitempty" since:"2"`
+	// Wiring is a digest of the tree, if the change was a new wiring and left the site's cap as it was.
+	Wiring uint64 `cbor:"10,keyasint,omitempty" since:"2"`
+}
+
+// Swing is the operator's policy on how far the site's draw may move in a minute.
+type Swing struct {
+	// Budget is that distance. 0 stands for three times the swing that the jobs
+	// would have if their phases were independent.
+	Budget site.Watts `cbor:"1,keyasint,omitempty"`
+	// NoBallast forbids burning power to hold the draw up.
+	NoBallast bool `cbor:"2,keyasint,omitempty"`
+	// Second is the change of the draw within one second at which to alert; 0 for none.
+	Second site.Watts `cbor:"3,keyasint,omitempty"`
+	Band   Band       `cbor:"4,keyasint,omitzero"`
+	// Ready lets the site burn as much ballast as it takes to be ready for a stall of every job.
+	// It gains the swing budget in the first moments of such a stall, on a site whose jobs stop
+	// faster than its accelerators can answer. It is off because that ballast burns all the time,
+	// stall or none; without it the site burns up to about 0.5% of its draw for readiness, and nothing
+	// if that would not be enough. Turn it on where `splay status` says that a stall would pass the
+	// budget, and the budget matters more than the energy. See journal/anchor-and-envelope.md.
+	Ready bool `cbor:"5,keyasint,omitempty" since:"2"`
+}
+
+// Band is a range of frequencies, and the amplitude in it at which to alert. The zero Band is none.
+type Band struct {
+	LowHz  float64    `cbor:"1,keyasint,omitempty"`
+	HighHz float64    `cbor:"2,keyasint,omitempty"`
+	Limit  site.Watts `cbor:"3,keyasint,omitempty"`
+}
+
+// User totals one user's jobs.
+type User struct {
+	Name   string `cbor:"1,keyasint"`
+	Joules int64  `cbor:"2,keyasint,omitempty"`
+	Quota  Quota  `cbor:"3,keyasint,omitzero"`
+	// Use counts the attempts that have ended.
+	Use Use `cbor:"4,keyasint,omitzero" since:"2"`
+	// Queued and Running count jobs, and Accelerators what the running ones hold.
+	Queued       int `cbor:"-"`
+	Running      int `cbor:"-"`
+	Accelerators int `cbor:"-"`
+	// ActiveBytes is the user's part of [MaxActiveBytes].
+	ActiveBytes int `cbor:"-"`
+}

@@ -1,0 +1,78 @@
+package state
+
+import "splay/internal/base/site"
+
+// A restored state is out of date by an unknown amount: a cap may have been cut since the
+// backup, and its queued jobs may have been cancelled or run. So it holds both the power and
+// the queue, and an operator ends each hold after putting that part right.
+
+// ConfirmCap is an operator's word that the caps as ordered are right, the site's being Watts.
+type ConfirmCap struct {
+	Watts site.Watts `cbor:"1,keyasint"`
+}
+
+// ReleaseQueue is an operator's word that the queued jobs are still wanted.
+type ReleaseQueue struct{}
+
+// KeyID identifies the key of the cluster that the state belongs to, or is 0 if that is not known.
+func (s *State) KeyID() uint64 { return s.head.KeyID }
+
+// SetKeyID is for a cluster's first state.
+func (s *State) SetKeyID(id uint64) { s.head.KeyID = id }
+
+// Backup returns a snapshot that names the cluster's key, even if the state does not.
+func (s *State) Backup(keyID uint64) []byte {
+	named := *s
+	named.head.KeyID = keyID
+	return named.Encode()
+}
+
+// BeginEra is for a cluster's first state. Nodes that are enrolled from now on get
+// credentials unlike those of any other cluster with the same key.
+func (s *State) BeginEra(now site.Time) { s.head.Era = max(s.head.Era+1, uint64(now)/1000) }
+
+// SkipAhead readies a backup for founding a new cluster, and begins both holds. Ids and
+// versions that the old cluster gave out after the backup was made are passed over, so that
+// none comes to mean two things. The backup cannot know of an earlier restore
+// from it, so the time tells the two apart: no cluster takes a job a microsecond.
+func (s *State) SkipAhead(now site.Time) {
+	s.raise(now, Newest)
+	s.head.Usage.Restores = appendLatest(s.head.Usage.Restores, Period{From: s.head.Usage.Latest, To: now}, keepRestores)
+	s.BeginEra(now)
+	s.head.LastJob = max(s.head.LastJob+1_000_000_000, site.JobID(s.head.Era))
+	s.head.LastNode += MaxNodes
+	s.head.Revision += 1 << 40
+	s.head.Origins = nil
+	s.head.QueueHeld = true
+	s.head.LastCurtailment = max(s.head.LastCurtailment+1_000_000_000, s.head.Era)
+	s.head.Book.SkipAhead()
+	s.keepForOther(max(s.head.Book.Other, s.head.Meter.Most))
+	for _, node := range s.nodes.Values() {
+		s.assign(node, node.Assignment.Tasks)
+	}
+}
+
+// QueueHeld reports whether no job may start. The hold on the power is the Book's.
+func (s *State) QueueHeld() bool { return s.head.QueueHeld }
+
+func (s *State) confirmCap(at site.Time, by string, watts site.Watts) Result {
+	book := &s.head.Book
+	switch {
+	case max(watts-book.Cap, book.Cap-watts) > book.Cap/10_000: // a cap is printed to five digits
+		return refused(Conflict, "the site's cap is %v, not %v; if that is wrong, change it first with `splay cap set`", book.Cap, watts)
+	case !book.Held:
+		return Result{Duplicate: true}
+	}
+	book.Confirm()
+	s.recordCapChange(CapChange{At: at, By: by, Old: book.Cap, New: book.Cap, Surge: book.Surge, Reason: "confirmed after a restore"})
+	return Result{}
+}
+
+func (s *State) releaseQueue() Result {
+	if s.head.Book.Held {
+		return refused(Conflict, "the cap decides which jobs may start, so confirm it first with `splay cap confirm`")
+	}
+	was := s.head.QueueHeld
+	s.head.QueueHeld = false
+	return Result{Duplicate: !was}
+}

@@ -1,0 +1,252 @@
+// Package state is what the controllers replicate: jobs, nodes, caps and
+// credentials, and the one applier that changes them. Cleverer code elsewhere
+// only proposes; the applier checks everything again.
+//
+// Records never change once stored, and the tables are copy-on-write trees. So
+// [State.Clone] costs next to nothing, and snapshots and API reads work on a
+// clone, away from the controller's loop.
+package state
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"splay/internal/base/site"
+	"splay/internal/base/wiring"
+	"splay/internal/power/lease"
+)
+
+// DefaultLeast is the least level unless a site is founded with another.
+const DefaultLeast = 0.5
+
+// State is the replicated state. Apply and Clone belong to one goroutine; a
+// clone that nobody changes may be read by many.
+type State struct {
+	head    head
+	version Version
+
+	jobs   *btree.Map[site.JobID, *Job]
+	nodes  *btree.Map[site.NodeID, *Node]
+	users  *btree.Map[string, User]
+	tokens *btree.Map[string, Token]
+	usage  *btree.BTreeG[*usageRow]
+
+	// The rest is derived from the above.
+	listed      *btree.BTreeG[listKey]
+	keys        *btree.Map[string, site.JobID] // by userKey
+	finished    *btree.Map[uint64, site.JobID] // by Job.Finish
+	names       *btree.Map[string, site.NodeID]
+	declared    *btree.BTreeG[member]
+	feeders     []Tally
+	total       Tally
+	sizes       [site.MaxAccelerators + 1]int32 // how many nodes have each number of accelerators
+	kinds       []nodeKind
+	counts      [Cancelled + 1]int
+	activeBytes int // of unfinished jobs' specs
+	recordBytes int // of finished jobs' specs
+
+	wiring     *wiring.Index
+	loads      *btree.Map[int, Load] // by limit
+	scant      *btree.Set[int]       // the limits that cannot power all their accelerators at the least level
+	named      int                   // nodes that the wiring lists
+	usageBytes int
+
+	changes Changes
+}
+
+// head is the stored part that is no table. Its slices and maps are replaced, never changed.
+type head struct {
+	Least    float64     `cbor:"1,keyasint"`
+	LastJob  site.JobID  `cbor:"2,keyasint"`
+	LastNode site.NodeID `cbor:"3,keyasint"`
+	// Revision is the latest version given to any node's assignment.
+	Revision uint64 `cbor:"4,keyasint"`
+	// Finishes counts the jobs that have finished, and Trimmed the first of them
+	// that are no longer whole.
+	Finishes uint64 `cbor:"5,keyasint"`
+	Trimmed  uint64 `cbor:"6,keyasint"`
+
+	Spread     Spread      `cbor:"7,keyasint"`
+	CapChanges []CapChange `cbor:"8,keyasint"`
+	// Origins holds the last command applied from each recent run of a controller.
+	Origins []Origin `cbor:"9,keyasint"`
+	// Book alone is changed in place.
+	Book lease.Book `cbor:"10,keyasint"`
+	// Era names the founding or the latest restore. It is 0 for a simulated site, and for
+	// one that an earlier release founded.
+	Era   uint64 `cbor:"11,keyasint,omitempty"`
+	Swing Swing  `cbor:"12,keyasint,omitzero"`
+	// Allocators has the address of each of the Book's.
+	Allocators map[site.ControllerID]string `cbor:"13,keyasint,omitempty"`
+
+	// KeyID identifies the cluster's key. It is no secret, and is 0 if not known.
+	KeyID uint64 `cbor:"20,keyasint,omitempty" since:"1"`
+	// QueueHeld keeps jobs from starting, from a restore until the operator releases them.
+	QueueHeld bool `cbor:"21,keyasint,omitempty"`
+	// SpentCapKeys holds a digest of the key of each change that has left CapChanges, the oldest first.
+	SpentCapKeys []uint64 `cbor:"22,keyasint,omitempty"`
+	// Quota is the default for every user.
+	Quota Quota `cbor:"30,keyasint,omitzero"`
+
+	Usage UsageBounds `cbor:"80,keyasint,omitzero" since:"2"`
+	// UsageRows is set only in a snapshot, and counts those that follow its jobs.
+	UsageRows int `cbor:"81,keyasint,omitempty" since:"2"`
+
+	Curtailments    []Curtailment `cbor:"50,keyasint,omitempty" since:"2"`
+	LastCurtailment uint64        `cbor:"51,keyasint,omitempty" since:"2"`
+	Meter           Meter         `cbor:"52,keyasint,omitzero" since:"2"`
+
+	// LimitCaps has one entry for each of the Wiring's limits.
+	Wiring    wiring.Tree `cbor:"70,keyasint,omitzero" since:"2"`
+	LimitCaps []limitCap  `cbor:"71,keyasint,omitempty" since:"2"`
+}
+
+// Spread counts, over every start so far, the nodes that the jobs took and the
+// fewest that they could have.
+type Spread struct {
+	_             struct{} `cbor:",toarray"`
+	Nodes, Fewest int
+}
+
+// New returns the state of a site with no nodes, whose cap is yet to be set. A job is
+// admitted only if all could still compute at least times their peak.
+func New(least float64) *State {
+	return &State{
+		version:  Newest,
+		head:     head{Least: least, Book: lease.Book{Cap: NoCap, InForce: NoCap}},
+		jobs:     new(btree.Map[site.JobID, *Job]),
+		nodes:    new(btree.Map[site.NodeID, *Node]),
+		users:    new(btree.Map[string, User]),
+		tokens:   new(btree.Map[string, Token]),
+		usage:    btree.NewBTreeGOptions((*usageRow).less, btree.Options{NoLocks: true}),
+		listed:   btree.NewBTreeGOptions(listKey.less, btree.Options{NoLocks: true}),
+		keys:     new(btree.Map[string, site.JobID]),
+		finished: new(btree.Map[uint64, site.JobID]),
+		names:    new(btree.Map[string, site.NodeID]),
+		declared: btree.NewBTreeGOptions(member.less, btree.Options{NoLocks: true}),
+		wiring:   unwired,
+		loads:    new(btree.Map[int, Load]),
+		scant:    new(btree.Set[int]),
+	}
+}
+
+// Clone returns a copy that later changes to either do not reach. Its cost
+// does not depend on the number of jobs or nodes.
+func (s *State) Clone() *State {
+	c := *s
+	c.jobs, c.nodes, c.users, c.tokens = s.jobs.Copy(), s.nodes.Copy(), s.users.Copy(), s.tokens.Copy()
+	c.listed, c.keys, c.finished, c.names = s.listed.Copy(), s.keys.Copy(), s.finished.Copy(), s.names.Copy()
+	c.declared, c.feeders, c.kinds = s.declared.Copy(), slices.Clone(s.feeders), slices.Clone(s.kinds)
+	c.usage = s.usage.Copy()
+	c.loads, c.scant = s.loads.Copy(), s.scant.Copy()
+	c.head.Book = *s.head.Book.Clone()
+	c.changes = Changes{}
+	return &c
+}
+
+// Job returns a job, or nil if there is none or it is forgotten.
+func (s *State) Job(id site.JobID) *Job {
+	job, _ := s.jobs.Get(id)
+	return job
+}
+
+// Forgotten reports whether id was a job that finished too long ago to be kept,
+// or is among those that restoring a backup passed over.
+func (s *State) Forgotten(id site.JobID) bool {
+	return id >= 1 && id <= s.head.LastJob && s.Job(id) == nil
+}
+
+// JobByKey returns the job that a user submitted under an idempotency key, or nil.
+func (s *State) JobByKey(user, key string) *Job {
+	id, _ := s.keys.Get(userKey(user, key))
+	return s.Job(id)
+}
+
+// Count returns how many of the kept jobs are in a state.
+func (s *State) Count(state JobState) int { return s.counts[state] }
+
+// Spread returns how widely jobs have been spread over nodes.
+func (s *State) Spread() Spread { return s.head.Spread }
+
+// Node returns a node, or nil.
+func (s *State) Node(id site.NodeID) *Node {
+	node, _ := s.nodes.Get(id)
+	return node
+}
+
+// NodeByName returns a node, or nil.
+func (s *State) NodeByName(name string) *Node {
+	id, _ := s.names.Get(name)
+	return s.Node(id)
+}
+
+// Nodes yields the nodes whose ids follow after, in order.
+func (s *State) Nodes(after site.NodeID) iter.Seq[*Node] {
+	return func(yield func(*Node) bool) {
+		s.nodes.Ascend(after, func(id site.NodeID, node *Node) bool { return id == after || yield(node) })
+	}
+}
+
+// Total sums up the site.
+func (s *State) Total() Tally { return s.total }
+
+// Feeders sums up each feeder, by id. The caller must not change the result.
+func (s *State) Feeders() []Tally { return s.feeders }
+
+// Least returns the least level, as a part of peak.
+func (s *State) Least() float64 { return s.head.Least }
+
+// LeastWatts returns what one accelerator needs above its floor to compute at the least level.
+func (s *State) LeastWatts(h *site.Hardware) site.Watts {
+	return h.Cost(max(0, site.Watts(math.Ceil(s.head.Least*float64(h.Peak)))-h.Floor))
+}
+
+// User returns one user's totals.
+func (s *State) User(name string) User {
+	user, _ := s.users.Get(name)
+	user.Name = name
+	return user
+}
+
+// Users yields the users whose names follow after, in order.
+func (s *State) Users(after string) iter.Seq[User] { return valuesAfter(s.users, after) }
+
+// Tokens yields the tokens whose ids follow after, in order.
+func (s *State) Tokens(after string) iter.Seq[Token] { return valuesAfter(s.tokens, after) }
+
+// HasToken reports whether a token is on record, revoked or not.
+func (s *State) HasToken(id string) bool {
+	_, known := s.tokens.Get(id)
+	return known
+}
+
+// Revoked reports whether a token was withdrawn.
+func (s *State) Revoked(id string) bool {
+	token, _ := s.tokens.Get(id)
+	return token.Revoked
+}
+
+// CapChanges returns the latest changes of any cap, the oldest first.
+func (s *State) CapChanges() []CapChange { return s.head.CapChanges }
+
+// Applied returns the Seq of the last command applied from a controller's run.
+func (s *State) Applied(run uint64) uint64 {
+	for _, origin := range slices.Backward(s.head.Origins) {
+		if origin.Run == run {
+			return origin.Seq
+		}
+	}
+	return 0
+}
+
+func valuesAfter[V any](table *btree.Map[string, V], after string) iter.Seq[V] {
+	return func(yield func(V) bool) {
+		table.Ascend(after, func(key string, value V) bool { return key == after || yield(value) })
+	}
+}
+
+// userKey is unambiguous because no name holds a control character.
+func userKey(user, key string) string { return user + "\x00" + key }

@@ -1,0 +1,189 @@
+// Package adopt is the part of a node that follows work which splay did not start. It finds
+// the work, declares it to the controllers, and says when it has ended. It starts and ends
+// no process, so nothing that happens to splay can harm a job.
+//
+// An [Adopter] stands where package runner does on other nodes. The agent gets its tasks from
+// the controllers either way, and cannot tell the two apart.
+package adopt
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/site"
+	"splay/internal/base/wait"
+	"splay/internal/power/wire"
+)
+
+const (
+	// lookEvery is how often the notes are read and compared with what was declared.
+	lookEvery = 100 * time.Millisecond
+	// askEvery is how often a node that still lacks a task, or whose call failed, asks again.
+	askEvery = time.Second
+	// gatherFor is how long work waits at its floor for the rest of its gang. A node that
+	// comes later still joins, at the price of the gang's rhythm being learnt again.
+	gatherFor = 2 * time.Second
+)
+
+// Work is this node's part of one job. Its fields are as in [splay/internal/cluster/state.Work].
+type Work struct {
+	Gang, Name, User string
+	Priority         int32
+	Slots            site.Slots
+	Members, Total   int
+}
+
+// Declare is the API's call Adopt.
+type Declare func(context.Context, *pb.AdoptRequest) (*pb.AdoptResponse, error)
+
+// Adopter keeps a node's tasks in line with the work on it. It is safe for concurrent use,
+// and Run and Ended never block.
+type Adopter struct {
+	mu    sync.Mutex
+	work  []Work
+	seen  bool // work has been looked for at least once
+	tasks []task
+	fresh bool                  // tasks have changed since the last declaration
+	gangs map[site.JobID]string // as the controllers last said
+	// declared is the work of the last call that was answered, and told says that no call has been made since.
+	declared []Work
+	told     bool
+
+	// The rest belongs to the goroutine that declares.
+	asked   time.Time
+	waiting map[string]time.Time // since when each gang has lacked a task here
+}
+
+type task struct {
+	wire.Task
+	ended bool
+}
+
+// Run is as in [splay/internal/power/agent.Ports], but starts and stops nothing.
+func (a *Adopter) Run(tasks []wire.Task) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	next := make([]task, len(tasks))
+	for i, t := range tasks {
+		next[i] = task{t, slices.ContainsFunc(a.tasks, func(old task) bool { return old.ended && old.Job == t.Job && old.Attempt == t.Attempt })}
+	}
+	a.tasks, a.fresh = next, true
+	a.markEnded()
+}
+
+// Ended is as in [splay/internal/power/agent.Ports].
+func (a *Adopter) Ended(into []wire.TaskStatus) []wire.TaskStatus {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, t := range a.tasks {
+		if t.ended {
+			into = append(into, wire.TaskStatus{Job: t.Job, Attempt: t.Attempt, State: wire.TaskDone})
+		}
+	}
+	return into
+}
+
+// markEnded ends each task whose gang has left the node. One whose accelerators another gang has taken
+// ends only once the controllers know that. By then they have given its job another attempt on what it
+// still has, if they could, and then the end of this attempt changes nothing.
+func (a *Adopter) markEnded() {
+	for i := range a.tasks {
+		t := &a.tasks[i]
+		if gang, known := a.gangs[t.Job]; known && a.seen {
+			here := slices.ContainsFunc(a.work, func(w Work) bool { return w.Gang == gang })
+			ousted := slices.ContainsFunc(a.work, func(w Work) bool { return w.Gang != gang && w.Slots&t.Slots != 0 })
+			t.ended = t.ended || !here || ousted && a.heard()
+		}
+	}
+}
+
+// heard reports whether the controllers have the node's present work.
+func (a *Adopter) heard() bool { return a.told && slices.Equal(a.work, a.declared) }
+
+// JobOn returns the job that has any of some accelerators.
+func (a *Adopter) JobOn(slots site.Slots) (site.JobID, bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, t := range a.tasks {
+		if !t.ended && t.Slots&slots != 0 {
+			return t.Job, true
+		}
+	}
+	return 0, false
+}
+
+// Follow looks for work and declares it until ctx ends. While find fails, the last work stands.
+func (a *Adopter) Follow(ctx context.Context, find func() ([]Work, error), declare Declare) {
+	// Work goes on ending, and its watts on being freed, while a call to the controllers waits.
+	go wait.Repeat(ctx, lookEvery, "cannot tell what work is on this node", func() error { //nolint:errcheck // no error here is fatal
+		work, err := find()
+		if err == nil {
+			a.found(work)
+		}
+		return err
+	})
+	_ = wait.Repeat(ctx, lookEvery, "cannot declare this node's work, so new work stays at its floor", func() error {
+		err := a.declare(ctx, time.Now(), declare)
+		if err != nil {
+			wait.For(ctx, askEvery)
+		}
+		return err
+	})
+}
+
+func (a *Adopter) found(work []Work) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.work, a.seen = work, true
+	a.markEnded()
+}
+
+// declare calls the controllers if they have something to hear or to explain.
+func (a *Adopter) declare(ctx context.Context, now time.Time, declare Declare) error {
+	work, request := a.request(now)
+	if request == nil {
+		return nil
+	}
+	response, err := declare(ctx, request)
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.declared, a.told, a.gangs = work, true, map[site.JobID]string{}
+	for _, t := range response.GetTasks() {
+		a.gangs[site.JobID(t.GetJob())] = t.GetGang()
+	}
+	a.markEnded()
+	return nil
+}
+
+// request returns the call that is due, if one is.
+func (a *Adopter) request(now time.Time) ([]Work, *pb.AdoptRequest) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	request, waiting := &pb.AdoptRequest{}, map[string]time.Time{}
+	for _, w := range a.work {
+		request.Work = append(request.Work, &pb.Work{
+			Gang: w.Gang, Name: w.Name, User: w.User, Priority: w.Priority, GpuMask: uint64(w.Slots), Members: uint32(w.Members), Total: uint32(w.Total),
+		})
+		if slices.ContainsFunc(a.tasks, func(t task) bool { return !t.ended && a.gangs[t.Job] == w.Gang && w.Slots&^t.Slots == 0 }) {
+			continue
+		}
+		if waiting[w.Gang] = a.waiting[w.Gang]; waiting[w.Gang].IsZero() {
+			waiting[w.Gang] = now
+		}
+		request.Overdue = request.GetOverdue() || now.Sub(waiting[w.Gang]) >= gatherFor
+	}
+	a.waiting = waiting
+	unexplained := slices.ContainsFunc(a.tasks, func(t task) bool { _, known := a.gangs[t.Job]; return !known })
+	again := (len(waiting) > 0 || unexplained) && (a.fresh || now.Sub(a.asked) >= askEvery)
+	if !a.seen || a.heard() && !again {
+		return nil, nil
+	}
+	a.asked, a.fresh, a.told = now, false, false
+	return a.work, request
+}

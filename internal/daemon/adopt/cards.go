@@ -1,0 +1,153 @@
+package adopt
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/user"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"splay/internal/base/site"
+	"splay/internal/base/wait"
+	"splay/internal/cluster/state"
+)
+
+const (
+	// listEvery is how often each accelerator is asked for its processes.
+	listEvery = 250 * time.Millisecond
+	// answerWithin is how long the first answers are waited for. Until they have come,
+	// an agent that has restarted cannot tell which of its jobs have ended.
+	answerWithin = 3 * time.Second
+)
+
+// Cards follows the processes that compute on a node's accelerators.
+type Cards struct {
+	mu    sync.Mutex
+	users [][]process // by accelerator
+}
+
+// process is a process on an accelerator, and the work that it would be if no note covered it.
+type process struct {
+	pid     int
+	started uint64 // in ticks since boot
+	Work
+}
+
+// WatchCards asks each of count accelerators for its processes until ctx ends, each on a goroutine
+// of its own. One that hangs or fails keeps its last list. node makes the gangs' names unique.
+func WatchCards(ctx context.Context, node site.NodeID, count int, list func(accelerator int) ([]int, error)) *Cards {
+	c, answered := &Cards{users: make([][]process, count)}, make(chan struct{}, count)
+	for i := range count {
+		go func() {
+			if err := c.refresh(node, i, list); err != nil {
+				slog.Warn("work on an accelerator will be adopted only if a note names it", "accelerator", i, "error", err)
+			}
+			for answered <- struct{}{}; wait.For(ctx, listEvery); {
+				_ = c.refresh(node, i, list) // the agent reports a card that begins to fail
+			}
+		}()
+	}
+	late := time.After(answerWithin)
+	for range count {
+		select {
+		case <-answered:
+		case <-late:
+			return c
+		}
+	}
+	return c
+}
+
+func (c *Cards) refresh(node site.NodeID, accelerator int, list func(int) ([]int, error)) error {
+	pids, err := list(accelerator)
+	if err != nil {
+		return err
+	}
+	var users []process
+	known := c.users[accelerator] // only this goroutine writes it
+	for _, pid := range pids {
+		// A process stays in the gang that it was first seen in, even if its parent ends.
+		if i := slices.IndexFunc(known, func(p process) bool { return p.pid == pid }); i >= 0 {
+			users = append(users, known[i])
+		} else if stat := statOf(pid); !isGuard(stat) {
+			users = append(users, describe(node, pid, stat))
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.users[accelerator] = users
+	return nil
+}
+
+// isGuard reports whether a process is the agent's child. That is its guard, which may burn ballast.
+func isGuard(stat procfs.ProcStat) bool { return stat.PPID == os.Getpid() }
+
+// statOf returns zeros for a process that has gone, or is in another PID namespace.
+func statOf(pid int) (stat procfs.ProcStat) {
+	if proc, err := procfs.NewProc(pid); err == nil {
+		stat, _ = proc.Stat()
+	}
+	return stat
+}
+
+// describe takes one user's processes with one parent for one job, as are the
+// workers of torchrun, mpirun or srun on a node.
+func describe(node site.NodeID, pid int, stat procfs.ProcStat) process {
+	owner := state.UnknownUser
+	if proc, err := procfs.NewProc(pid); err == nil {
+		if status, err := proc.NewStatus(); err == nil {
+			owner = strconv.FormatUint(status.UIDs[0], 10)
+		}
+	}
+	gang := fmt.Sprintf("node/%d/%s/%d/%d", node, owner, stat.PPID, statOf(stat.PPID).Starttime)
+	if account, err := user.LookupId(owner); err == nil {
+		owner = cmp.Or(printable(account.Username), owner)
+	}
+	return process{pid, stat.Starttime, Work{Gang: gang, Name: printable(stat.Comm), User: owner, Total: 1}}
+}
+
+// AddTo adds to the work that is known whatever runs on the other accelerators.
+// An accelerator that several share goes to the process that is oldest.
+func (c *Cards) AddTo(work []Work) []Work {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, users := range c.users {
+		if len(users) > 0 {
+			found := slices.MinFunc(users, func(a, b process) int { return cmp.Or(cmp.Compare(a.started, b.started), a.pid-b.pid) }).Work
+			found.Slots = 1 << i
+			work = add(work, found)
+		}
+	}
+	for i := range work {
+		work[i].Members = max(work[i].Members, 1)
+	}
+	return work
+}
+
+// HeldBy returns the accelerators that a process computes on, or else those of its nearest ancestor that does.
+func (c *Cards) HeldBy(pid int) site.Slots {
+	for ; pid > 1; pid = statOf(pid).PPID {
+		if slots := c.heldByItself(pid); slots != 0 {
+			return slots
+		}
+	}
+	return 0
+}
+
+func (c *Cards) heldByItself(pid int) (slots site.Slots) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, users := range c.users {
+		if slices.ContainsFunc(users, func(p process) bool { return p.pid == pid }) {
+			slots |= 1 << i
+		}
+	}
+	return slots
+}

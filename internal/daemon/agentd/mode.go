@@ -1,0 +1,89 @@
+package agentd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"splay/client"
+	"splay/internal/base/site"
+	"splay/internal/daemon/guardd"
+	"splay/internal/daemon/nvml"
+)
+
+// inMode returns hardware as a mode uses it. In the shadow a node may draw its peak at any time,
+// so that is its floor: the cap stays true, and the agent has no limit to choose.
+func inMode(mode site.Mode, hardware site.Hardware) site.Hardware {
+	if mode == site.Shadow {
+		hardware.Floor, hardware.Ballast = hardware.Peak, false
+	}
+	return hardware
+}
+
+// untouched stands in for the limits of a node in the shadow, and reaches no accelerator.
+type untouched site.Watts
+
+func (untouched) SetLimit(int, site.Watts) error  { return nil }
+func (untouched) SetLeast(int, site.Watts) error  { return nil }
+func (u untouched) Limit(int) (site.Watts, error) { return site.Watts(u), nil }
+func (untouched) Blocks(int, bool) bool           { return false }
+
+// enterShadow leaves the machine its sensors only. It needs no guard's process then, and
+// ends any that an earlier agent left holding the floor.
+func (m *machine) enterShadow() error {
+	dir := m.guard.Dir
+	m.devices, m.guard.Dir = realCards{m.devices, untouched(m.guard.Hardware.Peak)}, ""
+	return guardd.End(dir)
+}
+
+// warnIfFloored says so if a node that was in the shadow all along has been floored.
+func warnIfFloored(node nvml.Node, card nvml.Card) {
+	if limit, err := node.Limit(0); err == nil && card.Floored(limit) {
+		slog.Warn("the accelerators are at their floor, and a node in the shadow leaves them so; `splay unlimit` gives them their limits back", "limit", limit)
+	}
+}
+
+// changeMode has the controllers take an enrolled node's new mode, before it acts in it.
+// Real cards are floored first, since the controllers count them so either now or next.
+// They get their own limits back once the cap covers a node in the shadow.
+func (m *machine) changeMode(ctx context.Context, config *Config) error {
+	dir := config.DataDir
+	ours := m.cards != nil && !guardd.Unlimited(dir)
+	if ours {
+		if _, err := nvml.Floor(m.cards, OwnLimits(dir)); err != nil {
+			slog.Error("not every accelerator could be floored", "error", err)
+		}
+		time.Sleep(m.guard.Hardware.Actuation)
+	}
+	next, err := m.enrolInMode(ctx, config.mode, m.guard.Hardware, config.Controllers, config.Advertise)
+	if _, refused := errors.AsType[*client.Error](err); refused {
+		return fmt.Errorf("%w: %w", ErrConfig, err)
+	} else if err != nil {
+		return err
+	}
+	// The record comes last, so that the next agent finishes what one that dies here has begun.
+	if ours && config.mode == site.Shadow {
+		if _, err := nvml.Restore(m.cards, OwnLimits(dir)); err != nil {
+			slog.Error("not every accelerator has its limit back; `splay unlimit` tries again", "error", err)
+		}
+	}
+	m.record.Identity = next
+	return m.record.save()
+}
+
+// enrolInMode enrols the node again in another mode, and returns what it then is.
+func (m *machine) enrolInMode(ctx context.Context, mode site.Mode, hardware site.Hardware, seeds []string, address string) (Identity, error) {
+	next := m.record.Identity
+	next.Mode, next.Hardware = mode, hardware
+	api, err := m.connect(seeds)
+	if err != nil {
+		return next, err
+	}
+	defer api.Close()
+	return next, persist(ctx, "change to mode "+mode.String(), func() error {
+		_, err := api.Enrol(ctx, next.enrolment(address))
+		return err
+	})
+}

@@ -1,0 +1,185 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/auth"
+	"splay/internal/cluster/controller"
+	"splay/internal/cluster/state"
+)
+
+var (
+	operators = []auth.Role{auth.Operator}
+	users     = []auth.Role{auth.User, auth.Operator}
+	viewers   = []auth.Role{auth.Viewer, auth.User, auth.Operator}
+	everyone  = []auth.Role{auth.Viewer, auth.User, auth.Operator, auth.Enroller, auth.Curtailer, auth.Meter, auth.Node}
+
+	curtailers   = []auth.Role{auth.Curtailer, auth.Operator}
+	powerViewers = append([]auth.Role{auth.Curtailer}, viewers...)
+)
+
+// allowed says who may make each call. One that is not here is for operators.
+var allowed = map[string][]auth.Role{
+	pb.SplaySubmitProcedure:     users,
+	pb.SplayCancelJobProcedure:  users,
+	pb.SplayCancelJobsProcedure: users,
+	pb.SplayReadLogsProcedure:   users,
+
+	pb.SplayListJobsProcedure:       viewers,
+	pb.SplayGetJobProcedure:         viewers,
+	pb.SplayWaitJobProcedure:        viewers,
+	pb.SplayListOffsetsProcedure:    viewers,
+	pb.SplayListQuotasProcedure:     viewers,
+	pb.SplayListEnergyProcedure:     viewers,
+	pb.SplayListUsageProcedure:      viewers,
+	pb.SplayListNodesProcedure:      viewers,
+	pb.SplayListGrantsProcedure:     viewers,
+	pb.SplayGetRoomProcedure:        viewers,
+	pb.SplayGetWiringProcedure:      viewers,
+	pb.SplayGetCoherenceProcedure:   viewers,
+	pb.SplayListAllocatorsProcedure: viewers,
+	pb.SplayListCapChangesProcedure: viewers,
+
+	pb.SplayGetSiteProcedure:          powerViewers,
+	pb.SplayListCurtailmentsProcedure: powerViewers,
+	pb.SplayCurtailProcedure:          curtailers,
+	pb.SplayEndCurtailmentProcedure:   curtailers,
+	pb.SplayReportMeterProcedure:      {auth.Meter, auth.Operator},
+
+	pb.SplayListControllersProcedure: everyone,
+	pb.SplayWhoAmIProcedure:          everyone,
+	pb.SplayEnrolProcedure:           {auth.Enroller, auth.Operator, auth.Node},
+	pb.SplayAdoptProcedure:           {auth.Node},
+	pb.SplayGetTaskProcedure:         {auth.Node},
+}
+
+// caller is who made a call.
+type caller struct {
+	auth.Claims
+	key           auth.Generation // that signed the token
+	authorization string          // the header, to pass on
+	forwarded     bool            // another controller passed the call on
+	pass          *pass
+}
+
+type callerKey struct{}
+
+func callerOf(ctx context.Context) caller {
+	who, _ := ctx.Value(callerKey{}).(caller)
+	return who
+}
+
+// owns reports whether the caller may manage the job and read what is private to it.
+func (c caller) owns(job *state.Job) bool {
+	return c.Role == auth.Operator || c.Role == auth.User && c.Name == job.User
+}
+
+func denied(format string, args ...any) error {
+	return connect.Errorf(connect.CodePermissionDenied, format, args...)
+}
+
+// admit checks a call's token, role and rate before its request is even read.
+func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
+	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		info, _ := connect.CallInfoForServerContext(ctx)
+		who, err := s.identify(info.RequestHeader().Get("Authorization"))
+		if err != nil {
+			return s.doubt(ctx, err)
+		}
+		who.forwarded = info.RequestHeader().Has(forwardedHeader)
+		roles, listed := allowed[spec.Procedure]
+		if isReflection(spec) {
+			roles = everyone
+		} else if !listed {
+			roles = operators
+		}
+		if !slices.Contains(roles, who.Role) {
+			return denied("a token with the role %s may not call %s", who.Role, path.Base(spec.Procedure))
+		}
+		kind := kindOf(spec)
+		if who.pass, err = s.gate.enter(who.Claims, kind); err != nil {
+			return err
+		}
+		defer who.pass.leave()
+
+		ctx = context.WithValue(ctx, callerKey{}, who)
+		rescue := spec.Procedure == pb.SplayTrustDiskProcedure || spec.Procedure == pb.SplayBackupProcedure // these need no majority
+		if err := s.vouch(ctx, who.Claims, (kind == submitting || kind == managing) && !rescue); err != nil {
+			return err
+		}
+		err = next(ctx, spec, weighedBy(ctx, spec, who.pass, stream))
+		if kind == managing && slices.Contains(curtailers, who.Role) && spec.Procedure != pb.SplayReportMeterProcedure {
+			s.Log.InfoContext(ctx, "operator's call", "call", path.Base(spec.Procedure), "by", who.Name, "token", who.ID, "error", err)
+		}
+		return err
+	}
+}
+
+func (s *service) identify(authorization string) (caller, error) {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return caller{}, connect.NewError(connect.CodeUnauthenticated, `send a token in the header "Authorization: Bearer TOKEN"`)
+	}
+	claims, key, err := s.keys.Load().Recognise(strings.TrimSpace(token), time.Now())
+	if err != nil {
+		return caller{}, connect.NewError(connect.CodeUnauthenticated, err.Error()).WithCause(err)
+	}
+	return caller{Claims: claims, key: key, authorization: authorization}, nil
+}
+
+// doubt sends the bearer of an unknown token on to another controller, if this one is out of touch and so may have missed a new key.
+func (s *service) doubt(ctx context.Context, refusal error) error {
+	if errors.Is(refusal, auth.ErrForeign) && s.trouble(ctx, (*controller.Status).Problem) != "" {
+		return connect.Errorf(connect.CodeUnavailable, "controller %d does not know the token's key, and is out of touch with the others", s.ID)
+	}
+	return refusal
+}
+
+// vouch checks that a token still stands. A controller that is out of touch may
+// not know of a revocation, so before a change it must catch up. That also lets
+// it refuse plainly what it could otherwise only leave in doubt.
+func (s *service) vouch(ctx context.Context, claims auth.Claims, changes bool) error {
+	now, err := s.latest(ctx)
+	if err != nil {
+		return err
+	}
+	if unheardOf(claims, now.State) || changes && !now.inTouch() {
+		_, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT) // which checks the caller's standing
+		return err
+	}
+	return standing(claims, now.State)
+}
+
+// unheardOf reports whether the state lacks the record that a token rests on.
+func unheardOf(claims auth.Claims, replicated *state.State) bool {
+	if claims.Role == auth.Node {
+		node := replicated.Node(claims.Node)
+		return node == nil || node.Era != claims.Era
+	}
+	return claims.NeedsRecord() && !replicated.HasToken(claims.ID)
+}
+
+// standing returns why the state refuses a token, if it does.
+func standing(claims auth.Claims, replicated *state.State) error {
+	const forgotten = "after the backup that this cluster was restored from, or by an earlier cluster"
+	switch unknown, node := unheardOf(claims, replicated), claims.Role == auth.Node; {
+	case unknown && node:
+		return connect.Errorf(connect.CodeUnauthenticated,
+			"node %d has been removed, or was enrolled %s; to enrol it again, delete its node.json", claims.Node, forgotten)
+	case unknown:
+		return connect.Errorf(connect.CodeUnauthenticated, "the token is not on record: it was issued %s; ask for a new one", forgotten)
+	case node && replicated.Node(claims.Node).Revoked:
+		return connect.Errorf(connect.CodeUnauthenticated, "node %d has been revoked", claims.Node)
+	case replicated.Revoked(claims.ID):
+		return connect.NewError(connect.CodeUnauthenticated, "the token has been revoked")
+	}
+	return nil
+}

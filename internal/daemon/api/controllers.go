@@ -1,0 +1,181 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/base/version"
+	"splay/internal/cluster/consensus"
+	"splay/internal/cluster/controller"
+	"splay/internal/cluster/state"
+)
+
+const (
+	stepDownPatience = 3 * time.Second
+	backupPiece      = 1 << 20
+)
+
+func (s *service) ListControllers(ctx context.Context, q *pb.ListControllersRequest) (*pb.ListControllersResponse, error) {
+	v, err := s.readAnyAge(ctx, q.GetConsistency()) // this is how an operator finds out why it has not caught up
+	if err != nil {
+		return nil, err
+	}
+	status, err := s.status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if v.Index == 0 {
+		v.Members = status.Members // as the others have told it
+	}
+	if len(v.Members.Members) == 0 {
+		return nil, s.notCaughtUp(ctx)
+	}
+	response := &pb.ListControllersResponse{Freshness: v.freshness, Format: uint32(v.State.Version().Format()), NewestFormat: uint32(state.Newest)}
+	var probes sync.WaitGroup
+	for _, member := range v.Members.Members {
+		row := &pb.Controller{Id: uint32(member.ID), Address: member.Address, Voter: member.Voter, Leader: member.ID == status.Leader}
+		response.Controllers = append(response.Controllers, row)
+		switch {
+		case member.ID == s.ID:
+			row.Reachable, row.Applied, row.Problem, row.Version = true, status.Applied, status.Problem(), version.String()
+			row.NeedsTrust, row.WaitsFor = status.NeedsTrust, each(status.Awaited, func(id site.ControllerID) uint32 { return uint32(id) })
+		case q.GetProbe():
+			probes.Go(func() { s.probe(ctx, member, row) })
+		}
+	}
+	probes.Wait()
+	return response, nil
+}
+
+// probe fills in what a controller says of itself.
+func (s *service) probe(ctx context.Context, member consensus.Member, row *pb.Controller) {
+	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+	defer cancel()
+	list, err := forward(ctx, s, member, pb.SplayClient.ListControllers, &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STALE})
+	row.Reachable, row.Problem = err == nil, "has not yet heard that it is a member"
+	if err != nil {
+		row.Problem = fmt.Sprintf("does not answer controller %d", s.ID)
+		if _, message := pb.Status(err); strings.HasPrefix(message, notCaughtUpPrefix(member.ID)) {
+			row.Reachable, row.Problem = true, strings.TrimPrefix(message, notCaughtUpPrefix(member.ID))
+		}
+	}
+	for _, own := range list.GetControllers() {
+		if own.GetId() == row.GetId() && own.GetReachable() {
+			row.Applied, row.Problem, row.Version = own.GetApplied(), own.GetProblem(), own.GetVersion()
+			row.NeedsTrust, row.WaitsFor = own.GetNeedsTrust(), own.GetWaitsFor()
+		}
+	}
+}
+
+func (s *service) AddController(ctx context.Context, q *pb.AddControllerRequest) (*pb.AddControllerResponse, error) {
+	if q.GetId() == 0 {
+		return nil, invalid("id: controllers count from 1")
+	}
+	if err := checkAddress(q.GetAddress()); err != nil {
+		return nil, err
+	}
+	return change(ctx, s, &pb.AddControllerResponse{}, func(now mono.Time, c *controller.Controller, done func(error)) {
+		if c.State().Allocators()[site.ControllerID(q.GetId())] != "" {
+			done(connect.Errorf(connect.CodeFailedPrecondition, "id: %d is an allocator's", q.GetId()))
+			return
+		}
+		c.AddController(now, site.ControllerID(q.GetId()), q.GetAddress(), done)
+	})
+}
+
+func (s *service) RemoveController(ctx context.Context, q *pb.RemoveControllerRequest) (*pb.RemoveControllerResponse, error) {
+	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
+	if err != nil {
+		return nil, err
+	}
+	id := site.ControllerID(q.GetId())
+	if _, member := v.Members.Find(id); !member {
+		return nil, v.missing("controller %d", id)
+	}
+	if leader, ok := s.leaderElsewhere(ctx); ok && leader.ID != id { // only it knows who is alive
+		return relay(forward(ctx, s, leader, pb.SplayClient.RemoveController, q))
+	}
+	if id == s.ID && len(v.Members.Members) > 1 { // it might never hear of its own removal
+		return nil, connect.NewError(connect.CodeUnavailable, "the leader cannot remove itself; ask another")
+	}
+	return change(ctx, s, &pb.RemoveControllerResponse{}, func(now mono.Time, c *controller.Controller, done func(error)) {
+		c.RemoveController(now, id, done)
+	})
+}
+
+// change is await for a change that has no result of its own.
+func change[R any](ctx context.Context, s *service, response R, begin func(mono.Time, *controller.Controller, func(error))) (R, error) {
+	response, err := await(ctx, s, func(now mono.Time, c *controller.Controller, done func(R, error)) {
+		begin(now, c, func(err error) { done(response, err) })
+	})
+	return response, answer(err)
+}
+
+func (s *service) StepDown(ctx context.Context, q *pb.StepDownRequest) (*pb.StepDownResponse, error) {
+	if leader, ok := s.leaderElsewhere(ctx); ok {
+		return relay(forward(ctx, s, leader, pb.SplayClient.StepDown, q))
+	}
+	response, err := change(ctx, s, &pb.StepDownResponse{}, func(_ mono.Time, c *controller.Controller, done func(error)) {
+		switch {
+		case !c.Leading():
+			done(connect.NewError(connect.CodeUnavailable, "no leader is known"))
+		case len(c.Members().Voters()) == 1:
+			done(connect.NewError(connect.CodeFailedPrecondition, "there is no other controller to lead"))
+		default:
+			c.StepAside()
+			done(nil)
+		}
+	})
+	if err == nil && !s.until(ctx, stepDownPatience, func(now snapshot) bool {
+		response.Leader = uint32(now.status.Leader)
+		return now.status.Leader != 0 && now.status.Leader != s.ID
+	}) {
+		return nil, connect.NewError(connect.CodeUnknown, "no other controller has taken the lead yet")
+	}
+	return response, err
+}
+
+func (s *service) TrustDisk(ctx context.Context, q *pb.TrustDiskRequest) (*pb.TrustDiskResponse, error) {
+	if id := site.ControllerID(q.GetId()); id != s.ID {
+		now, err := s.latest(ctx)
+		if err != nil {
+			return nil, err
+		}
+		member, known := now.Members.Find(id)
+		if !known || callerOf(ctx).forwarded {
+			return nil, connect.Errorf(connect.CodeNotFound, "controller %d does not know where controller %d is; call that one directly", s.ID, id)
+		}
+		return relay(forward(ctx, s, member, pb.SplayClient.TrustDisk, q))
+	}
+	return change(ctx, s, &pb.TrustDiskResponse{}, func(_ mono.Time, c *controller.Controller, done func(error)) { done(c.TrustDisk()) })
+}
+
+func (s *service) Backup(ctx context.Context, q *pb.BackupRequest, stream pb.SplayBackupServerStream) error {
+	consistency := pb.Consistency_CONSISTENCY_STRICT
+	if q.GetStale() {
+		consistency = pb.Consistency_CONSISTENCY_STALE
+	}
+	v, err := s.readAnyAge(ctx, consistency) // the last disk that is left is worth saving
+	if err != nil {
+		return err
+	}
+	if v.Index == 0 { // restoring that would lose everything
+		return connect.Errorf(connect.CodeUnavailable, "controller %d started with an empty disk, and has no state to back up", s.ID)
+	}
+	backup := v.State.Backup(s.keys.Load().ID())
+	for piece := range slices.Chunk(backup, backupPiece) {
+		if err := stream.Send(&pb.BackupResponse{Data: piece}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

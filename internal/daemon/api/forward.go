@@ -1,0 +1,67 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	pb "splay/api/splayv1"
+	"splay/internal/cluster/consensus"
+)
+
+// forwardedHeader marks a call that a controller passed on, so that it goes no further.
+const forwardedHeader = "Splay-Forwarded"
+
+// forwardPatience is how long a read waits for another controller.
+const forwardPatience = 500 * time.Millisecond
+
+// method is a call of the API, as a method expression of [pb.SplayClient].
+type method[Q, R any] func(pb.SplayClient, context.Context, Q) (R, error)
+
+// forward makes the caller's call, with the caller's token, on another controller.
+func forward[Q, R any](ctx context.Context, s *service, to consensus.Member, call method[Q, R], request Q) (R, error) {
+	ctx, info := connect.NewClientContext(ctx)
+	info.RequestHeader().Set("Authorization", callerOf(ctx).authorization)
+	info.RequestHeader().Set(forwardedHeader, "1")
+	transport := connecthttp.NewTransport(s.keys.Load().peers, "https://"+to.Address, connecthttp.WithCompressors())
+	return call(pb.NewSplayClient(connect.NewClient(transport)), ctx, request)
+}
+
+// leaderElsewhere returns the leader, if it is known and the call should go to it.
+func (s *service) leaderElsewhere(ctx context.Context) (consensus.Member, bool) {
+	now, err := s.latest(ctx)
+	if err != nil || callerOf(ctx).forwarded || now.status.Leader == s.ID {
+		return consensus.Member{}, false
+	}
+	return now.Members.Find(now.status.Leader)
+}
+
+// fromLeader has the leader answer a read, since it alone has the telemetry. If
+// that is not possible, or the caller will not wait, this controller must answer.
+func fromLeader[Q, R any](ctx context.Context, s *service, call method[Q, R], request Q) (response R, answered bool) {
+	if q, ok := any(request).(interface{ GetConsistency() pb.Consistency }); ok && q.GetConsistency() == pb.Consistency_CONSISTENCY_STALE {
+		return response, false
+	}
+	leader, ok := s.leaderElsewhere(ctx)
+	if !ok {
+		return response, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+	defer cancel()
+	response, err := forward(ctx, s, leader, call, request)
+	return response, err == nil && !pb.FreshnessOf(response).GetCutOff()
+}
+
+// relay returns the outcome of a forwarded change as this controller's own.
+func relay[R any](response R, err error) (R, error) {
+	if err == nil {
+		return response, nil
+	}
+	code, message := pb.Status(err)
+	if code == connect.CodeUnavailable { // which may be the network's word, not the controller's
+		code = connect.CodeUnknown
+	}
+	return response, connect.NewError(code, message)
+}

@@ -1,0 +1,290 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/auth"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/controller"
+	"splay/internal/cluster/state"
+	"splay/internal/power/rhythm"
+)
+
+// How long WaitJob waits, in seconds.
+const (
+	defaultWait = 20
+	maxWait     = 60
+)
+
+func (s *service) Submit(ctx context.Context, q *pb.SubmitRequest) (*pb.SubmitResponse, error) {
+	who := callerOf(ctx)
+	user := cmp.Or(q.GetUser(), who.Name)
+	if user != who.Name && who.Role != auth.Operator {
+		return nil, denied("only an operator may submit for someone else")
+	}
+	spec, err := specOf(q.GetSpec(), user)
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.submit(ctx, &state.Submit{Spec: spec, Key: q.GetIdempotencyKey(), Array: q.GetArray()})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.SubmitResponse{Id: uint64(result.Job), Duplicate: result.Duplicate}, nil
+}
+
+// submit proposes a job that is within its user's share of the queue. The share counts
+// only jobs that have been applied, so the call keeps the job's weight until the
+// controller has an outcome for it, even if the caller hangs up.
+func (s *service) submit(ctx context.Context, job *state.Submit) (state.Result, error) {
+	who := callerOf(ctx)
+	command := &state.Command{Submit: job, By: who.Name}
+	if refusal := command.Check(); refusal != nil {
+		return state.Result{}, answer(refusal)
+	}
+	if err := who.pass.weigh(job.Bytes()); err != nil {
+		return state.Result{}, err
+	}
+	patient, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*controller.Timeout)
+	defer cancel()
+	return outcome(await(patient, s, func(now mono.Time, c *controller.Controller, done func(state.Result, error)) {
+		switch refusal := c.State().OverShare(job, who.Role == auth.Operator); {
+		case ctx.Err() != nil: // the caller left while this was queued
+			done(state.Result{}, controller.ErrBusy)
+		case refusal != nil:
+			done(state.Result{Refusal: refusal}, nil)
+		default:
+			c.Propose(now, command, done)
+		}
+	}))
+}
+
+func (s *service) CancelJob(ctx context.Context, q *pb.CancelJobRequest) (*pb.CancelJobResponse, error) {
+	_, job, err := s.ownJob(ctx, pb.Consistency_CONSISTENCY_STRICT, q.GetId())
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.propose(ctx, state.Command{Cancel: &state.Cancel{Job: job.ID, Kill: q.GetNow()}}); err != nil {
+		return nil, err
+	}
+	response := &pb.CancelJobResponse{State: pb.JobState_JOB_STATE_STOPPING}
+	if after, _ := look(ctx, s, func(_ mono.Time, c *controller.Controller) *state.Job { return c.State().Job(job.ID) }); after != nil {
+		response.State = pb.JobState(after.State)
+	}
+	return response, nil
+}
+
+func (s *service) ListJobs(ctx context.Context, q *pb.ListJobsRequest) (*pb.ListJobsResponse, error) {
+	if response, ok := fromLeader(ctx, s, pb.SplayClient.ListJobs, q); ok {
+		return response, nil
+	}
+	query, err := queryOf(callerOf(ctx), q.GetUser(), q.GetStates(), q.GetFilter())
+	if err != nil {
+		return nil, err
+	}
+	query.Newest = q.GetNewestFirst()
+	v, jobs, next, err := s.pageOfJobs(ctx, q.GetConsistency(), q, query)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ListJobsResponse{Freshness: v.freshness, NextPageToken: next}
+	for i, news := range s.newsOf(ctx, jobs...) {
+		response.Jobs = append(response.Jobs, jobOf(jobs[i], news))
+	}
+	return response, nil
+}
+
+func (s *service) pageOfJobs(ctx context.Context, consistency pb.Consistency, q pageRequest, query state.Query) (v view, jobs []*state.Job, next string, err error) {
+	if query.After, err = pageAfter[site.JobID](q); err != nil {
+		return v, nil, "", err
+	}
+	if v, err = s.read(ctx, consistency); err != nil {
+		return v, nil, "", err
+	}
+	query.Limit = pageSize(q) + 1
+	jobs, next = page(q, slices.Values(v.State.List(query)), func(job *state.Job) string { return fmt.Sprint(job.ID) })
+	return v, jobs, next, nil
+}
+
+func (s *service) GetJob(ctx context.Context, q *pb.GetJobRequest) (*pb.GetJobResponse, error) {
+	if response, ok := fromLeader(ctx, s, pb.SplayClient.GetJob, q); ok {
+		return response, nil
+	}
+	v, job, err := s.job(ctx, q.GetConsistency(), q.GetId())
+	if err != nil {
+		return nil, err
+	}
+	news := s.newsOf(ctx, job)[0]
+	response := &pb.GetJobResponse{
+		Freshness: v.freshness,
+		Job:       jobOf(job, news),
+		Offset:    offsetOf(job),
+		Rhythm:    rhythmOf(v, job, news),
+		Events:    []*pb.Event{{At: date(job.Submitted), Text: "submitted"}},
+	}
+	if callerOf(ctx).owns(job) {
+		response.Job.Spec = wholeSpec(&job.Spec)
+	}
+	for _, event := range job.Events {
+		text := event.State.String()
+		if event.Text != "" {
+			text += ": " + event.Text
+		}
+		response.Events = append(response.Events, &pb.Event{At: date(event.At), Text: text})
+	}
+	for rank, piece := range job.Placement {
+		place := &pb.Placement{Rank: uint32(rank), Node: uint32(piece.Node), Gpus: indexes(piece.Slots)}
+		if node := v.State.Node(piece.Node); node != nil {
+			place.NodeName = node.Name
+		}
+		response.Placement = append(response.Placement, place)
+	}
+	return response, nil
+}
+
+func (s *service) WaitJob(ctx context.Context, q *pb.WaitJobRequest) (*pb.WaitJobResponse, error) {
+	if err := (number{"timeout_s", &q.TimeoutS, 0, year}).check(); err != nil {
+		return nil, err
+	}
+	over := func(job *state.Job) bool {
+		return job.State.Finished() || q.GetWhileState() != 0 && pb.JobState(job.State) != q.GetWhileState()
+	}
+	patience := pb.Duration(min(cmp.Or(q.GetTimeoutS(), defaultWait), maxWait))
+	// This controller's own state says when to look. Only the answer costs a round of Raft.
+	for seen, began := uint64(0), time.Now(); ; {
+		inTime := s.until(ctx, patience-time.Since(began), func(now snapshot) bool {
+			if now.Index <= seen || !now.inTouch() {
+				return !now.inTouch()
+			}
+			seen = now.Index
+			job := now.State.Job(site.JobID(q.GetId()))
+			return job == nil || over(job)
+		})
+		v, job, err := s.job(ctx, pb.Consistency_CONSISTENCY_UNSPECIFIED, q.GetId())
+		if err != nil {
+			return nil, err
+		}
+		if seen = v.Index; !inTime || over(job) || v.Stale {
+			return &pb.WaitJobResponse{Freshness: v.freshness, Job: jobOf(job, controller.JobNews{})}, nil
+		}
+	}
+}
+
+func (s *service) ListOffsets(ctx context.Context, q *pb.ListOffsetsRequest) (*pb.ListOffsetsResponse, error) {
+	if q.GetJob() != 0 {
+		v, job, err := s.job(ctx, q.GetConsistency(), q.GetJob())
+		if err != nil {
+			return nil, err
+		}
+		return &pb.ListOffsetsResponse{Freshness: v.freshness, Offsets: []*pb.Offset{offsetOf(job)}}, nil
+	}
+	v, jobs, next, err := s.pageOfJobs(ctx, q.GetConsistency(), q, state.Query{States: []state.JobState{state.Running}})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ListOffsetsResponse{Freshness: v.freshness, Offsets: each(jobs, offsetOf), NextPageToken: next}, nil
+}
+
+func (s *service) ListEnergy(ctx context.Context, q *pb.ListEnergyRequest) (*pb.ListEnergyResponse, error) {
+	v, err := s.read(ctx, q.GetConsistency())
+	if err != nil {
+		return nil, err
+	}
+	users, next := page(q, v.State.Users(q.GetPageToken()), func(u state.User) string { return u.Name })
+	return &pb.ListEnergyResponse{Freshness: v.freshness, NextPageToken: next, Users: each(users, func(u state.User) *pb.UserEnergy {
+		return &pb.UserEnergy{
+			User: u.Name, EnergyJ: float64(u.Joules), QueuedJobs: uint32(u.Queued), RunningJobs: uint32(u.Running), Gpus: uint32(u.Accelerators),
+		}
+	})}, nil
+}
+
+func (s *service) job(ctx context.Context, consistency pb.Consistency, id uint64) (view, *state.Job, error) {
+	v, err := s.read(ctx, consistency)
+	if err != nil {
+		return v, nil, err
+	}
+	job := v.State.Job(site.JobID(id))
+	switch {
+	case v.State.Forgotten(site.JobID(id)):
+		return v, nil, connect.Errorf(connect.CodeNotFound, "job %d ended too long ago to be remembered", id)
+	case job == nil:
+		return v, nil, v.missing("job %d", id)
+	}
+	return v, job, nil
+}
+
+func (s *service) ownJob(ctx context.Context, consistency pb.Consistency, id uint64) (view, *state.Job, error) {
+	v, job, err := s.job(ctx, consistency, id)
+	if err == nil && !callerOf(ctx).owns(job) {
+		return v, nil, denied("job %d belongs to %s", id, job.User)
+	}
+	return v, job, err
+}
+
+// newsOf returns the leader's news of each job that is still as it was read. The
+// news is optional, so a failure only leaves it empty.
+func (s *service) newsOf(ctx context.Context, jobs ...*state.Job) []controller.JobNews {
+	news := make([]controller.JobNews, len(jobs))
+	_ = s.Backend.Do(ctx, func(_ mono.Time, c *controller.Controller) {
+		for i, job := range jobs {
+			switch now := c.State().Job(job.ID); {
+			case job.State.Finished():
+			case !c.Leading() && job.State == state.Queued:
+				news[i].Why = "waiting; only the leader knows for what"
+			case now != nil && now.State == job.State && now.Attempt == job.Attempt:
+				news[i] = c.JobNews(job.ID)
+				news[i].Joules += now.Joules - job.Joules
+			}
+		}
+	})
+	return news
+}
+
+func jobOf(job *state.Job, news controller.JobNews) *pb.Job {
+	reason := news.Why
+	if job.State != state.Running { // a running job's own reason is that of an earlier attempt
+		reason = cmp.Or(reason, job.Reason)
+	}
+	return &pb.Job{
+		Id: uint64(job.ID), User: job.User, Spec: publicSpec(&job.Spec), State: pb.JobState(job.State), Reason: reason,
+		Submitted: date(job.Submitted), Started: date(job.Started), Ended: date(job.Ended),
+		Attempt: job.Attempt, ExitCode: job.ExitCode, Nodes: uint32(len(job.Placement)), EnergyJ: float64(job.Joules + news.Joules),
+		Array: uint64(job.Array), ArrayIndex: job.Index, Preemptions: uint32(job.Preemptions),
+		Gang: job.Gang,
+	}
+}
+
+func offsetOf(job *state.Job) *pb.Offset {
+	o := job.Offset
+	return &pb.Offset{
+		Job: uint64(job.ID), Seq: o.Seq, DelayS: o.Delay.Seconds(), From: date(o.From), TotalS: job.Delayed.Seconds(),
+	}
+}
+
+func rhythmOf(v view, job *state.Job, news controller.JobNews) *pb.Rhythm {
+	report, model := news.Report, news.Report.Rhythm
+	if report.At == 0 || len(job.Placement) == 0 {
+		return nil
+	}
+	size := float64(job.Accelerators)
+	r := &pb.Rhythm{
+		AgeS: max(0, v.At.Sub(report.At).Seconds()), SwingW: size * float64(model.High-model.Low), DrawW: size * float64(report.Draw),
+		Computing: news.Phases.Computing(), StepS: rhythm.TrailStep.Seconds(), Speed: float64(report.Speed),
+	}
+	if node := v.State.Node(job.Placement[0].Node); node != nil {
+		r.Level = float64(report.Limit) / float64(node.Hardware.Peak)
+	}
+	if period := model.Compute + model.Exchange; model.Known && period > 0 {
+		r.Known, r.PeriodS, r.Duty = true, period.Seconds(), float64(model.Compute)/float64(period)
+		r.Phase = float64((v.At.Sub(model.Start)%period+period)%period) / float64(period)
+	}
+	return r
+}

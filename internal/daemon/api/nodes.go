@@ -1,0 +1,322 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"iter"
+	"math"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/auth"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/controller"
+	"splay/internal/cluster/state"
+	"splay/internal/daemon/translate"
+	"splay/internal/power/allocator"
+)
+
+const minSecret = 16
+
+// nodePage is a request for one node, or for a page of them.
+type nodePage interface {
+	pageRequest
+	GetNode() string
+	GetConsistency() pb.Consistency
+}
+
+func (s *service) pageOfNodes(ctx context.Context, q nodePage) (v view, nodes []*state.Node, next string, err error) {
+	if q.GetNode() != "" {
+		v, node, err := s.node(ctx, q.GetConsistency(), q.GetNode())
+		return v, []*state.Node{node}, "", err
+	}
+	after, err := pageAfter[site.NodeID](q)
+	if err != nil {
+		return v, nil, "", err
+	}
+	if v, err = s.read(ctx, q.GetConsistency()); err != nil {
+		return v, nil, "", err
+	}
+	rows := v.State.Nodes(after)
+	if list, ok := q.(*pb.ListNodesRequest); ok && list.GetOutOfService() {
+		rows = withBadCards(rows)
+	}
+	nodes, next = page(q, rows, func(node *state.Node) string { return fmt.Sprint(node.ID) })
+	return v, nodes, next, nil
+}
+
+func withBadCards(nodes iter.Seq[*state.Node]) iter.Seq[*state.Node] {
+	return func(yield func(*state.Node) bool) {
+		nodes(func(node *state.Node) bool { return node.OutOfService == 0 || yield(node) })
+	}
+}
+
+// node finds a node by name or number. No name is a number.
+func (s *service) node(ctx context.Context, consistency pb.Consistency, name string) (view, *state.Node, error) {
+	v, err := s.read(ctx, consistency)
+	if err != nil {
+		return v, nil, err
+	}
+	node := v.State.NodeByName(name)
+	if id, err := strconv.ParseUint(name, 10, 32); err == nil {
+		node = v.State.Node(site.NodeID(id))
+	}
+	if node == nil {
+		return v, nil, v.missing("node %.128q", name)
+	}
+	return v, node, nil
+}
+
+func (s *service) ListNodes(ctx context.Context, q *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
+	if response, ok := fromLeader(ctx, s, pb.SplayClient.ListNodes, q); ok {
+		return response, nil
+	}
+	v, nodes, next, err := s.pageOfNodes(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	heard, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) []bool {
+		if !c.Leading() {
+			return nil
+		}
+		return each(nodes, func(node *state.Node) bool { return c.Alive(node.ID) })
+	})
+	response := &pb.ListNodesResponse{Freshness: v.freshness, Nodes: each(nodes, nodeOf), NextPageToken: next}
+	for i, node := range response.GetNodes() {
+		switch {
+		case nodes[i].Revoked:
+		case heard != nil && !heard[i]:
+			node.State = pb.NodeState_NODE_STATE_DOWN
+		case heard != nil && !nodes[i].Drained:
+			node.State = pb.NodeState_NODE_STATE_READY
+		}
+	}
+	if err != nil || !q.GetProbe() {
+		return response, err
+	}
+	words, err := s.grants(ctx, nodes, true)
+	for i, grant := range words.Grants {
+		response.Nodes[i].Version = grant.Version
+	}
+	return response, answer(err)
+}
+
+// grants asks the Hosts about some nodes.
+func (s *service) grants(ctx context.Context, nodes []*state.Node, stale bool) (allocator.Answer, error) {
+	ids := each(nodes, func(node *state.Node) site.NodeID { return node.ID })
+	return await(ctx, s, func(now mono.Time, c *controller.Controller, done func(allocator.Answer, error)) {
+		c.Grants(now, ids, stale, func(a allocator.Answer) { done(a, nil) })
+	})
+}
+
+// nodeOf describes a node as far as the replicated state can.
+func nodeOf(node *state.Node) *pb.Node {
+	m := &pb.Node{
+		Id: uint32(node.ID), Name: node.Name, Address: node.Address, Feeder: uint32(node.Feeder), Hardware: translate.HardwareMessage(node.Hardware),
+		Reason: node.Reason, FreeGpus: uint32(node.Usable().Count()), FloorW: float64(node.Hardware.NodeFloor()),
+		OutOfService: indexes(node.OutOfService), Model: node.ModelName(), AsideUntil: date(node.Aside.Until), Mode: pb.NodeMode(node.Mode),
+	}
+	if m.GetReason() == "" && node.OutOfService != 0 {
+		m.Reason = "accelerator " + strings.Trim(fmt.Sprint(m.GetOutOfService()), "[]") + " out of service; the agent's log says why"
+	}
+	if m.GetReason() == "" && node.Foreign > 0 {
+		m.Reason = fmt.Sprintf("work that splay did not start is held at the floor on %d of its accelerators; to govern it, set mode: adopt", node.Foreign)
+	}
+	for _, task := range node.Assignment.Tasks {
+		m.Jobs = append(m.Jobs, uint64(task.Job))
+	}
+	slices.Sort(m.Jobs)
+	switch {
+	case node.Revoked:
+		m.State = pb.NodeState_NODE_STATE_REVOKED
+	case node.Drained:
+		m.State = pb.NodeState_NODE_STATE_DRAINING
+	}
+	return m
+}
+
+func (s *service) ListGrants(ctx context.Context, q *pb.ListGrantsRequest) (*pb.ListGrantsResponse, error) {
+	v, nodes, next, err := s.pageOfNodes(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	heard, err := s.grants(ctx, nodes, v.asked)
+	if err != nil {
+		return nil, answer(err)
+	}
+	response := &pb.ListGrantsResponse{Freshness: v.freshness, NextPageToken: next}
+	for i, node := range nodes {
+		floor := node.Hardware.NodeFloor()
+		g := allocator.NodeGrant{Stale: true}
+		if i < len(heard.Grants) {
+			g = heard.Grants[i]
+		}
+		grant := &pb.Grant{
+			Node: uint32(node.ID), NodeName: node.Name, Feeder: uint32(node.Feeder), Watts: float64(max(g.Watts, floor)), FloorW: float64(floor),
+			DrawW: float64(g.Draw), Stale: g.Stale, Controller: uint32(g.Server), BadSensors: indexes(g.BadSensors), BadLimits: indexes(g.BadLimits),
+		}
+		if g.Server != 0 {
+			grant.AgeS = new(g.Age.Seconds())
+		}
+		response.Grants = append(response.Grants, grant)
+	}
+	if spoiled := markStale(v.freshness, response.GetGrants()); spoiled && q.GetConsistency() == pb.Consistency_CONSISTENCY_STRICT {
+		return nil, connect.NewError(connect.CodeUnavailable, v.freshness.GetReason())
+	}
+	return response, nil
+}
+
+// markStale makes an answer as old as its oldest stale grant, and reports whether there is one.
+func markStale(f *pb.Freshness, grants []*pb.Grant) bool {
+	count := 0
+	for _, grant := range grants {
+		if !grant.GetStale() {
+			continue
+		}
+		if count++; grant.AgeS == nil || f.GetStale() && f.AgeS == nil {
+			f.AgeS = nil
+		} else {
+			f.AgeS = new(max(f.GetAgeS(), grant.GetAgeS()))
+		}
+		f.Stale = true
+	}
+	if count > 0 && f.GetReason() == "" {
+		f.Reason = fmt.Sprintf("%d of %d nodes did not confirm their grants", count, len(grants))
+	}
+	return count > 0
+}
+
+func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolResponse, error) {
+	if err := checkEnrolment(q); err != nil {
+		return nil, err
+	}
+	proof, keys := Proof(q.GetSecret()), s.keys.Load()
+	held := keys.Generation()
+	switch who := callerOf(ctx); {
+	case who.Role == auth.Node:
+		_, node, err := s.node(ctx, pb.Consistency_CONSISTENCY_STRICT, fmt.Sprint(who.Node))
+		if err != nil {
+			return nil, err
+		}
+		if node.Name != q.GetName() {
+			return nil, denied("this token speaks only for %s", node.Name)
+		}
+		// Whoever has the old key can sign any node's token, but does not know its secret.
+		if who.key < held && proof != node.Proof {
+			return nil, denied("only the secret that %s enrolled with can renew its credential", node.Name)
+		}
+		proof, held = node.Proof, who.key
+	case len(q.GetSecret()) < minSecret:
+		return nil, invalid("secret: must be at least %d random characters", minSecret)
+	}
+	var out site.Slots
+	for _, accelerator := range q.GetOutOfService() {
+		if accelerator >= min(q.GetHardware().GetGpus(), site.MaxAccelerators) {
+			return nil, invalid("out_of_service: the node has no accelerator %d", accelerator)
+		}
+		out |= 1 << accelerator
+	}
+	spec := state.NodeSpec{
+		Name: q.GetName(), Address: q.GetAddress(), Feeder: site.FeederID(q.GetFeeder()), Hardware: translate.Hardware(q.GetHardware()), Proof: proof,
+		OutOfService: out, Foreign: q.GetForeignGpus(), Model: q.GetModel(), Mode: site.Mode(q.GetMode()), Key: uint32(held),
+	}
+	result, err := s.propose(ctx, state.Command{Enrol: new(spec)})
+	if err != nil {
+		return nil, err
+	}
+	credential, err := keys.Node(result.Node, result.Era)
+	if err != nil {
+		return nil, err
+	}
+	stored, _ := look(ctx, s, func(_ mono.Time, c *controller.Controller) state.NodeSpec { // if it is empty, the node only asks again
+		if node := c.State().Node(result.Node); node != nil {
+			return node.NodeSpec
+		}
+		return state.NodeSpec{}
+	})
+	return &pb.EnrolResponse{
+		Node: uint32(credential.Node), Token: credential.Token, DatagramKey: credential.Key, Certificate: credential.Certificate, Ca: credential.CA,
+		Model: stored.Model, Partial: stored != spec,
+	}, nil
+}
+
+// Proof is what the state keeps of the secret that a node enrols with.
+func Proof(secret string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(secret))) }
+
+func checkEnrolment(q *pb.EnrolRequest) error {
+	switch {
+	case strings.Trim(q.GetName(), "0123456789") == "":
+		return invalid("name: %.128q must have more than digits in it", q.GetName())
+	case q.GetFeeder() > math.MaxUint16:
+		return invalid("feeder: %d is not under %d", q.GetFeeder(), state.MaxFeeders)
+	case uint32(q.GetMode()) > uint32(site.Shadow):
+		return invalid("mode: %d is not known", q.GetMode())
+	case q.GetAddress() != "":
+		return checkAddress(q.GetAddress())
+	}
+	return nil
+}
+
+func checkAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	number, portErr := strconv.ParseUint(port, 10, 16)
+	if err != nil || portErr != nil || number == 0 || host == "" || len(address) > state.MaxTextBytes ||
+		strings.ContainsFunc(host, func(r rune) bool { return r <= ' ' || r > '~' || strings.ContainsRune("/@?#", r) }) {
+		return invalid("address: %.128q is not host:port", address)
+	}
+	return nil
+}
+
+func (s *service) DrainNode(ctx context.Context, q *pb.DrainNodeRequest) (*pb.DrainNodeResponse, error) {
+	if q.GetReason() == "" && !q.GetUndo() {
+		return nil, invalid("reason: say why the node is drained")
+	}
+	_, node, err := s.node(ctx, pb.Consistency_CONSISTENCY_STRICT, q.GetNode())
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.propose(ctx, state.Command{Drain: &state.Drain{Node: node.ID, Reason: q.GetReason(), Undo: q.GetUndo()}}); err != nil {
+		return nil, err
+	}
+	if after, _ := look(ctx, s, func(_ mono.Time, c *controller.Controller) *state.Node { return c.State().Node(node.ID) }); after != nil {
+		node = after
+	}
+	return &pb.DrainNodeResponse{Node: nodeOf(node)}, nil
+}
+
+func (s *service) RevokeNode(ctx context.Context, q *pb.RevokeNodeRequest) (*pb.RevokeNodeResponse, error) {
+	_, node, err := s.node(ctx, pb.Consistency_CONSISTENCY_STRICT, q.GetNode())
+	if err != nil {
+		return nil, err
+	}
+	defer s.forgetLatest()
+	_, err = s.propose(ctx, state.Command{RevokeNode: &state.RevokeNode{Node: node.ID}})
+	return &pb.RevokeNodeResponse{}, err
+}
+
+func (s *service) RemoveNode(ctx context.Context, q *pb.RemoveNodeRequest) (*pb.RemoveNodeResponse, error) {
+	if !q.GetPoweredOff() {
+		return nil, invalid("powered_off: must be true, since the node's floor goes to the others")
+	}
+	_, node, err := s.node(ctx, pb.Consistency_CONSISTENCY_STRICT, q.GetNode())
+	if err != nil {
+		return nil, err
+	}
+	heard, err := s.grants(ctx, []*state.Node{node}, false)
+	if err != nil {
+		return nil, errNotServing.WithCause(err)
+	}
+	if len(heard.Grants) == 1 && !heard.Grants[0].Stale {
+		return nil, connect.Errorf(connect.CodeFailedPrecondition, "%s is not powered off: its agent has just answered", node.Name)
+	}
+	defer s.forgetLatest()
+	_, err = s.propose(ctx, state.Command{RemoveNode: &state.RemoveNode{Node: node.ID}})
+	return &pb.RemoveNodeResponse{}, err
+}

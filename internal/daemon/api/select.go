@@ -1,0 +1,81 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/auth"
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// maxCancelled is how many jobs one call of CancelJobs ends.
+const maxCancelled = 1000
+
+// queryOf picks the jobs that a filter names. Labels are private, so they match only the jobs that the caller owns.
+func queryOf(who caller, user string, states []pb.JobState, f *pb.JobFilter) (state.Query, error) {
+	query := state.Query{
+		User: user, From: site.JobID(f.GetFromId()), To: site.JobID(f.GetToId()),
+		States: each(states, func(wanted pb.JobState) state.JobState { return state.JobState(wanted) }),
+	}
+	if query.To != 0 && query.To < query.From {
+		return query, invalid("filter.to_id: %d is under from_id, %d", query.To, query.From)
+	}
+	array, labels := site.JobID(f.GetArray()), f.GetLabels()
+	if array != 0 {
+		query.From = max(query.From, array)
+		if last := array + state.MaxArray; query.To == 0 || query.To > last {
+			query.To = last
+		}
+	}
+	query.Match = func(job *state.Job) bool {
+		for name, value := range labels {
+			if has, set := job.Labels[name]; !set || has != value || !who.owns(job) {
+				return false
+			}
+		}
+		return array == 0 || job.Array == array
+	}
+	return query, nil
+}
+
+func (s *service) CancelJobs(ctx context.Context, q *pb.CancelJobsRequest) (*pb.CancelJobsResponse, error) {
+	who, user, f := callerOf(ctx), q.GetUser(), q.GetFilter()
+	switch {
+	case user == "" && f.GetArray() == 0 && f.GetToId() == 0 && len(f.GetLabels()) == 0:
+		return nil, invalid("name a user, an array, a label or a range of ids")
+	case who.Role == auth.Operator:
+	case user == "" || user == who.Name:
+		user = who.Name
+	default:
+		return nil, denied("only an operator may cancel someone else's jobs")
+	}
+	query, err := queryOf(who, user, nil, f)
+	if err != nil {
+		return nil, err
+	}
+	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
+	if err != nil {
+		return nil, err
+	}
+	named := query.Match
+	query.Match = func(job *state.Job) bool { return named(job) && !job.IsCancelled(q.GetNow()) && !job.Adopted() }
+	var jobs []*state.Job
+	// The queued go first, or they would start in the room that the running ones leave.
+	for _, in := range []state.JobState{state.Queued, state.Stopping, state.Running} {
+		if len(q.GetStates()) == 0 || slices.Contains(q.GetStates(), pb.JobState(in)) {
+			query.States, query.Limit = []state.JobState{in}, maxCancelled+1-len(jobs)
+			jobs = append(jobs, v.State.List(query)...)
+		}
+	}
+	response := &pb.CancelJobsResponse{More: len(jobs) > maxCancelled}
+	var command state.Command
+	for _, job := range jobs[:min(len(jobs), maxCancelled)] {
+		command.Cancels, response.Ids = append(command.Cancels, state.Cancel{Job: job.ID, Kill: q.GetNow()}), append(response.Ids, uint64(job.ID))
+	}
+	if len(jobs) > 0 {
+		_, err = s.propose(ctx, command)
+	}
+	return response, err
+}

@@ -1,0 +1,234 @@
+package api
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/controller"
+	"splay/internal/cluster/state"
+	"splay/internal/daemon/translate"
+	"splay/internal/power/lease"
+	"splay/internal/power/scatter"
+)
+
+const (
+	// capPatience is how long SetCap waits for its cap to be in force.
+	capPatience = 5 * time.Second
+	// hearingAll is the time in which every running job reports.
+	hearingAll = 4 * time.Second
+)
+
+// news is what only the leader knows of the site.
+type news struct {
+	controller.SiteNews
+	leading bool
+	leader  site.ControllerID
+	at      site.Time
+	running int // jobs
+}
+
+func (s *service) news(ctx context.Context) (news, error) {
+	return look(ctx, s, func(now mono.Time, c *controller.Controller) news {
+		known, leading := c.SiteNews()
+		return news{known, leading, c.Leader(), c.Time(now), c.State().Count(state.Running)}
+	})
+}
+
+func (n news) age(of site.Time) float64 { return max(0, n.at.Sub(of).Seconds()) }
+
+func (s *service) GetSite(ctx context.Context, q *pb.GetSiteRequest) (*pb.GetSiteResponse, error) {
+	if response, ok := fromLeader(ctx, s, pb.SplayClient.GetSite, q); ok {
+		return response, nil
+	}
+	v, err := s.read(ctx, q.GetConsistency())
+	if err != nil {
+		return nil, err
+	}
+	n, err := s.news(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := siteOf(v.State, n, q.GetHistoryS())
+	response.Freshness, response.Demo = v.freshness, s.Config.Lock != nil
+	return response, nil
+}
+
+func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteResponse {
+	book, total := replicated.Book(), replicated.Total()
+	response := &pb.GetSiteResponse{
+		CapW: float64(book.Cap % state.NoCap), CapInForceW: float64(book.InForce % state.NoCap), FloorsW: float64(total.Floors),
+		Nodes: uint32(total.Nodes), Gpus: uint32(total.Accelerators), FreeGpus: uint32(total.Accelerators - total.Used),
+		QueuedJobs: uint32(replicated.Count(state.Queued)), RunningJobs: uint32(replicated.Count(state.Running)),
+		StoppingJobs: uint32(replicated.Count(state.Stopping)), Leader: uint32(n.leader),
+		Surge: translate.SurgeMessage(book.SurgeOrdered()), SurgeInForce: translate.SurgeMessage(book.SurgeInForce()),
+		SwingBudgetW: float64(replicated.Swing().Budget), Ballast: !replicated.Swing().NoBallast, Ready: replicated.Swing().Ready,
+		PowerHeld: book.Held, QueueHeld: replicated.QueueHeld(),
+		GpusWithoutBallast: uint32(total.WithoutBallast), GpusOutOfService: uint32(total.OutOfService), ForeignGpus: uint32(total.Foreign),
+		SecondLimitW: float64(replicated.Swing().Second), Band: bandOf(replicated.Swing().Band),
+	}
+	telemetry := &pb.Telemetry{
+		SwingW: float64(n.Swing), SwingBoundW: float64(n.SwingBound), LagMedianS: n.AgeMedian.Seconds(), LagP99S: n.AgeP99.Seconds(),
+		SwingBudgetW: float64(n.SwingBudget), SteepestSecondW: float64(n.SteepestSecond()), PeakDrawW: float64(n.PeakDraw()),
+		BandAmplitudeW: n.amplitude(replicated.Swing().Band), BallastJ: math.Round(n.BallastJoules), SurgeUsed: n.SurgeUsed(book.SurgeInForce()),
+	}
+	silent := silentFloors(replicated, n.Feeders)
+	for id, page := range book.Feeders {
+		feeder := &pb.Feeder{
+			Id: uint32(id), CapW: float64(page.Cap), CapInForceW: float64(page.InForce), FloorsW: float64(page.Floors),
+			ChargeW: float64(page.Reserved + page.Charge), Controller: uint32(page.Primary.ID), Epoch: uint64(page.Epoch),
+			Allocator: replicated.Allocators()[page.Primary.ID] != "",
+		}
+		if page.Cap != 0 {
+			feeder.Surge, feeder.SurgeInForce = translate.SurgeMessage(page.Surge), translate.SurgeMessage(page.SurgeInForce())
+		}
+		if tallies := replicated.Feeders(); id < len(tallies) {
+			feeder.Nodes, feeder.SilentFloorsW = uint32(tallies[id].Nodes), float64(silent[id])
+		}
+		if feeder.GetNodes() == 0 && page.Cap == 0 {
+			continue
+		}
+		response.Feeders = append(response.Feeders, feeder)
+		telemetry.SilentFloorsW += feeder.GetSilentFloorsW()
+		telemetry.GrantedW += feeder.GetSilentFloorsW()
+		if id >= len(n.Feeders) || n.Feeders[id].At == 0 {
+			continue
+		}
+		heard := n.Feeders[id]
+		feeder.AgeS, feeder.DrawW, feeder.GrantedW, feeder.Level = new(n.age(heard.At)), float64(heard.Draw), float64(heard.Granted)+feeder.GetSilentFloorsW(), heard.Level
+		telemetry.AgeS = max(telemetry.GetAgeS(), feeder.GetAgeS())
+		telemetry.DrawW += feeder.GetDrawW()
+		telemetry.GrantedW += float64(heard.Granted)
+		telemetry.BallastW += float64(heard.Ballast)
+		telemetry.SurgeReliedW += float64(heard.Relief)
+		telemetry.Nodes += uint32(heard.Nodes)
+		response.Telemetry = telemetry
+	}
+	n.explain(replicated, response)
+	wiredOf(replicated, n).summarize(response)
+	n.lowering(replicated, response)
+	var returned site.Time
+	for _, sample := range n.History {
+		age := n.age(sample.At)
+		at := -math.Round(1000*age) / 1000
+		if telemetry.Returning = sample.Returning; sample.Returning {
+			telemetry.ReturnedS, returned = new(at), sample.At
+		}
+		if age < historyS {
+			telemetry.HistoryS = append(telemetry.HistoryS, at)
+			telemetry.DrawHistoryW = append(telemetry.DrawHistoryW, float64(sample.Draw))
+			telemetry.GrantedHistoryW = append(telemetry.GrantedHistoryW, float64(sample.Granted))
+			telemetry.LineHistoryW = append(telemetry.LineHistoryW, float64(sample.Line))
+			telemetry.BallastHistoryW = append(telemetry.BallastHistoryW, float64(sample.Ballast))
+			telemetry.CapHistoryW = append(telemetry.CapHistoryW, float64(sample.Cap))
+			telemetry.SwingHistoryW = append(telemetry.SwingHistoryW, float64(sample.Swing))
+			telemetry.SwingBoundHistoryW = append(telemetry.SwingBoundHistoryW, float64(sample.SwingBound))
+		}
+	}
+	telemetry.CapRaised = capRaised(replicated, returned) || n.targetRose(returned)
+	return response
+}
+
+func (s *service) GetCoherence(ctx context.Context, q *pb.GetCoherenceRequest) (*pb.GetCoherenceResponse, error) {
+	if response, ok := fromLeader(ctx, s, pb.SplayClient.GetCoherence, q); ok {
+		return response, nil
+	}
+	n, err := s.news(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case !n.leading:
+		return nil, connect.NewError(connect.CodeUnavailable, "only the leader measures coherence, and none can be reached")
+	case n.Coherence == nil || n.Coherence.At == 0:
+		return nil, connect.NewError(connect.CodeUnavailable, "the leader has not measured coherence yet")
+	case n.Coherence.Jobs < n.running && (len(n.History) == 0 || n.at.Sub(n.History[0].At) < hearingAll):
+		// Jobs report as they begin to compute, so the first to be heard would seem to be in step.
+		return nil, connect.NewError(connect.CodeUnavailable, "the leader is new, and has not heard from all the jobs yet")
+	}
+	c := n.Coherence
+	return &pb.GetCoherenceResponse{
+		AgeS: n.age(c.At), Jobs: uint32(c.Jobs), RhythmicJobs: uint32(c.Rhythmic), UnitW: float64(c.Unit),
+		Orders: uint32(c.Orders), DelayedS: c.Delayed.Seconds(),
+		Cohorts: each(c.Cohorts, func(c scatter.Cohort) *pb.Cohort {
+			return &pb.Cohort{
+				PeriodS: c.Period.Seconds(), Cycles: uint32(c.Cycles), Jobs: uint32(c.Jobs), SwingW: float64(c.Swing), RippleW: float64(c.Ripple),
+				Order: c.Order[:], Chance: c.Chance, Locked: c.Locked, Scattering: c.Scattering, Wheel: c.Wheel[:],
+			}
+		}),
+		Spectrum: &pb.Spectrum{
+			StepHz: c.Spectrum.Step, AmplitudeW: c.Spectrum.Amplitude, ChanceW: c.Spectrum.Chance,
+			Lines: each(c.Spectrum.Lines, func(l scatter.Line) *pb.Line {
+				return &pb.Line{PeriodS: l.Period.Seconds(), AmplitudeW: float64(l.Amplitude), ChanceW: float64(l.Chance)}
+			}),
+		},
+		Loops: each(c.Loops, func(l scatter.Loop) *pb.Loop {
+			return &pb.Loop{
+				Name: l.Name, LagS: l.Lag.Seconds(), PeriodS: l.Period.Seconds(), AttractiveS: each(l.Attractive[:], time.Duration.Seconds),
+				LagSource: string(l.Source), Corrected: l.Corrected, Compensated: l.Corrected > 0.5, BackedOff: l.BackedOff,
+			}
+		}),
+	}, nil
+}
+
+func (s *service) SetCap(ctx context.Context, q *pb.SetCapRequest) (*pb.SetCapResponse, error) {
+	if err := (number{"cap_w", &q.CapW, 1, state.NoCap}).check(); err != nil {
+		return nil, err
+	}
+	if err := (number{"surge.seconds", new(q.GetSurge().GetSeconds()), 0.001, site.MaxSurgeDuration.Seconds()}).check(); err != nil {
+		return nil, err
+	}
+	order := &state.SetCap{Watts: site.Watts(q.GetCapW()), Surge: translate.Surge(q.GetSurge()), Reason: q.GetReason(), Key: q.GetIdempotencyKey(), Limit: q.GetLimit()}
+	if q.Feeder != nil {
+		if q.GetFeeder() >= lease.MaxFeeders {
+			return nil, invalid("feeder: %d is not under %d", q.GetFeeder(), lease.MaxFeeders)
+		}
+		order.Feeder = new(site.FeederID(q.GetFeeder()))
+	}
+	result, err := s.propose(ctx, state.Command{SetCap: order})
+	if err != nil {
+		return nil, err
+	}
+	s.forgetLatest()
+	response := &pb.SetCapResponse{SurgeRemoved: translate.SurgeMessage(result.SurgeRemoved)}
+	response.InForce = s.until(ctx, capPatience, func(now snapshot) (kept bool) {
+		if order.Limit != "" {
+			kept, response.Nodes = limitKept(now.State, order.Limit)
+			return kept
+		}
+		book, tallies := now.State.Book(), now.State.Feeders()
+		if order.Feeder == nil {
+			response.Nodes = uint32(now.State.Total().Nodes)
+			return book.InForce <= order.Watts && book.SurgeInForce().Within(order.Surge)
+		}
+		id := int(*order.Feeder)
+		if id < len(tallies) {
+			response.Nodes = uint32(tallies[id].Nodes)
+		}
+		page := &book.Feeders[id]
+		return order.Watts == 0 || page.InForce != 0 && page.InForce <= order.Watts && page.SurgeInForce().Within(order.Surge)
+	})
+	if response.GetInForce() {
+		response.SilentFloorsW = s.takenOnTrust(ctx, q.Feeder)
+	}
+	return response, nil
+}
+
+func (s *service) ListCapChanges(ctx context.Context, q *pb.ListCapChangesRequest) (*pb.ListCapChangesResponse, error) {
+	v, err := s.read(ctx, q.GetConsistency())
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ListCapChangesResponse{Freshness: v.freshness, Changes: each(v.State.CapChanges(), func(c state.CapChange) *pb.CapChange {
+		change := &pb.CapChange{At: date(c.At), By: c.By, FromW: float64(c.Old), ToW: float64(c.New), Reason: c.Reason, Surge: translate.SurgeMessage(c.Surge)}
+		change.Limit, change.Wiring = c.Limit, c.Wiring != 0
+		if c.Feeder != nil {
+			change.Feeder = new(uint32(*c.Feeder))
+		}
+		return change
+	})}, nil
+}

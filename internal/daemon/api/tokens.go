@@ -1,0 +1,95 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/auth"
+	"splay/internal/base/site"
+	"splay/internal/base/version"
+	"splay/internal/cluster/state"
+)
+
+// enrolTTL is the default life of an enrol token. It is copied to many machines and
+// left there, and a node that it enrols is given other people's jobs.
+const enrolTTL = 24 * time.Hour
+
+func (s *service) CreateToken(ctx context.Context, q *pb.CreateTokenRequest) (*pb.CreateTokenResponse, error) {
+	claims := auth.NewRecordedClaims(auth.Role(q.GetRole()), q.GetName())
+	switch {
+	case claims.Role == auth.Node || !slices.Contains(everyone, claims.Role):
+		return nil, invalid("role: %.40q is not viewer, user, operator, enrol, curtail or meter", q.GetRole())
+	case claims.Name == "":
+		return nil, invalid("name: is empty")
+	}
+	if err := (number{"ttl_s", &q.TtlS, 1, 100 * year}).check(); err != nil {
+		return nil, err
+	}
+	ttl := pb.Duration(q.GetTtlS())
+	switch {
+	case ttl > 0 && q.GetNeverExpires():
+		return nil, invalid("ttl_s and never_expires: only one may be set")
+	case ttl == 0 && claims.Role == auth.Enroller && !q.GetNeverExpires():
+		ttl = enrolTTL
+	}
+	if ttl > 0 {
+		claims.Expires = time.Now().Add(ttl + time.Second - 1).Unix()
+	}
+	record, keys := recordOf(claims), s.keys.Load()
+	record.Key = uint32(keys.Generation())
+	if _, err := s.propose(ctx, state.Command{IssueToken: new(record)}); err != nil {
+		return nil, err
+	}
+	record.By = callerOf(ctx).Name
+	return &pb.CreateTokenResponse{Token: tokenOf(record), Secret: keys.Sign(claims)}, nil
+}
+
+func (s *service) ListTokens(ctx context.Context, q *pb.ListTokensRequest) (*pb.ListTokensResponse, error) {
+	v, err := s.read(ctx, q.GetConsistency())
+	if err != nil {
+		return nil, err
+	}
+	keys := s.keys.Load()
+	tokens, next := page(q, v.State.Tokens(q.GetPageToken()), func(t state.Token) string { return t.ID })
+	// The founder's token is older than the state, which hears of it only if it is revoked.
+	tokens = slices.DeleteFunc(tokens, func(t state.Token) bool { return t.ID == auth.Founder.ID })
+	if q.GetPageToken() == "" {
+		founder := recordOf(auth.Founder)
+		founder.Revoked, founder.Key = v.State.Revoked(founder.ID), uint32(keys.Generation()) // each key signs it anew
+		tokens = slices.Insert(tokens, 0, founder)
+	}
+	rows := each(tokens, func(t state.Token) *pb.Token {
+		row := tokenOf(t)
+		row.KeyDropped = keys.dropped(t.Key)
+		return row
+	})
+	return &pb.ListTokensResponse{Freshness: v.freshness, Tokens: rows, NextPageToken: next}, nil
+}
+
+func (s *service) RevokeToken(ctx context.Context, q *pb.RevokeTokenRequest) (*pb.RevokeTokenResponse, error) {
+	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
+	if err != nil {
+		return nil, err
+	}
+	// A mistyped id must not pass for a revocation. It is not quoted, in case it is a secret.
+	if !v.State.HasToken(q.GetId()) && q.GetId() != auth.Founder.ID {
+		return nil, v.missing("token with that id")
+	}
+	defer s.forgetLatest()
+	_, err = s.propose(ctx, state.Command{RevokeToken: &state.RevokeToken{ID: q.GetId()}})
+	return &pb.RevokeTokenResponse{}, err
+}
+
+func (s *service) WhoAmI(ctx context.Context, _ *pb.WhoAmIRequest) (*pb.WhoAmIResponse, error) {
+	return &pb.WhoAmIResponse{Token: tokenOf(recordOf(callerOf(ctx).Claims)), Version: version.String()}, nil
+}
+
+func recordOf(c auth.Claims) state.Token {
+	return state.Token{ID: c.ID, Role: string(c.Role), Name: c.Name, Expires: site.Time(c.Expires * int64(time.Second))}
+}
+
+func tokenOf(t state.Token) *pb.Token {
+	return &pb.Token{Id: t.ID, Role: t.Role, Name: t.Name, Expires: date(t.Expires), IssuedBy: t.By, Revoked: t.Revoked}
+}

@@ -1,0 +1,132 @@
+package dashboard
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	pb "splay/api/splayv1"
+	"splay/client"
+)
+
+const (
+	// patience outlasts an election, and the fall back to a stale answer.
+	patience        = 2500 * time.Millisecond
+	maxRequestBytes = 4 << 10
+)
+
+// Gateway serves the page on loopback, and makes the page's calls with a client
+// of the cluster. So the browser need not trust the cluster's CA, never holds the
+// client's token, and is not tied to one controller.
+type Gateway struct {
+	// Link opens the page. It holds a key, which is good for the page's own calls
+	// until the gateway closes.
+	Link   string
+	server *http.Server
+}
+
+// Open starts a Gateway on a port of 127.0.0.1, or on any free one if port is 0.
+func Open(cluster pb.SplayClient, port int) (*Gateway, error) {
+	listener, err := net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(port)))
+	if err != nil {
+		return nil, err
+	}
+	key := rand.Text()
+	mux := http.NewServeMux()
+	Mount(mux)
+	for procedure, call := range map[string]relayed{
+		pb.SplayWhoAmIProcedure:          relay(cluster.WhoAmI),
+		pb.SplayGetSiteProcedure:         relay(cluster.GetSite),
+		pb.SplayGetCoherenceProcedure:    relay(cluster.GetCoherence),
+		pb.SplayListControllersProcedure: relay(cluster.ListControllers),
+		pb.SplayListJobsProcedure:        relay(cluster.ListJobs),
+		pb.SplayListEnergyProcedure:      relay(cluster.ListEnergy),
+		pb.SplayGetJobProcedure:          relay(publicJob(cluster)),
+		pb.SplayLockProcedure:            relay(cluster.Lock),
+		pb.SplayStallProcedure:           relay(cluster.Stall),
+		pb.SplayGetWiringProcedure:       relay(cluster.GetWiring),
+		pb.SplayListNodesProcedure:       relay(cluster.ListNodes),
+	} {
+		mux.Handle("POST "+procedure, call.behind(key))
+	}
+	// The key is in the fragment, which a browser sends to nobody.
+	g := &Gateway{Link: "http://" + listener.Addr().String() + "/#key=" + key, server: &http.Server{Handler: mux, ReadTimeout: 10 * time.Second}}
+	go func() { _ = g.server.Serve(listener) }()
+	return g, nil
+}
+
+// Close stops the gateway, which ends its key.
+func (g *Gateway) Close() error { return g.server.Close() }
+
+// publicJob is GetJob without what only the job's owner may see.
+func publicJob(cluster pb.SplayClient) func(context.Context, *pb.GetJobRequest) (*pb.GetJobResponse, error) {
+	return func(ctx context.Context, request *pb.GetJobRequest) (*pb.GetJobResponse, error) {
+		response, err := cluster.GetJob(ctx, request)
+		if spec := response.GetJob().GetSpec(); spec != nil {
+			spec.Command, spec.Env, spec.Dir, spec.Labels = nil, nil, "", nil
+		}
+		return response, err
+	}
+}
+
+// relayed is a call of the API, in JSON.
+type relayed func(ctx context.Context, request []byte) ([]byte, error)
+
+func relay[Q, R proto.Message](call func(context.Context, Q) (R, error)) relayed {
+	return func(ctx context.Context, body []byte) ([]byte, error) {
+		var none Q
+		request := none.ProtoReflect().New().Interface().(Q)
+		if err := protojson.Unmarshal(body, request); err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+		}
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		response, err := call(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return pb.JSON.Marshal(response)
+	}
+}
+
+// behind serves the call to those who have the key.
+func (call relayed) behind(key string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		w.Header().Set("Cache-Control", "no-store")
+		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+key)) != 1 {
+			refuse(w, http.StatusUnauthorized, connect.CodeUnauthenticated, "this is not the key of the link that splay last printed")
+			return
+		}
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes))
+		if err != nil {
+			refuse(w, http.StatusBadRequest, connect.CodeInvalidArgument, err.Error())
+			return
+		}
+		if body, err = call(r.Context(), body); err != nil {
+			code, message := pb.Status(err)
+			if failure, ok := errors.AsType[*client.Error](err); ok {
+				code = failure.Code
+			}
+			refuse(w, http.StatusBadGateway, code, message)
+			return
+		}
+		_, _ = w.Write(body)
+	}
+}
+
+func refuse(w http.ResponseWriter, status int, code connect.Code, message string) {
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(map[string]string{"code": code.String(), "message": message})
+}

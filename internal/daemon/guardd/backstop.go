@@ -1,0 +1,111 @@
+package guardd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"syscall"
+
+	"splay/internal/base/site"
+	"splay/internal/base/wait"
+	"splay/internal/daemon/child"
+	"splay/internal/daemon/nvml"
+	"splay/internal/daemon/pidlock"
+)
+
+// A backstop is a process that sleeps until its parent dies, then sets the node's limits and exits.
+// It covers the death of a guard together with its agent, and that of `splay calibrate`.
+
+// backstopConfig is what a backstop's parent sends first.
+type backstopConfig struct {
+	Dir     string
+	Limits  []site.Watts // by accelerator
+	Ballast nvml.Ballast // the way of any least draw that is to be cleared
+}
+
+// backstopReady goes from the backstop once it holds its lock, and comes back to arm it.
+// So [End], which ends the parent first, finds every backstop that can still write a limit.
+type backstopReady struct{}
+
+func backstopLockPath(dir string) string { return filepath.Join(dir, "backstop.lock") }
+
+// Backstop is the parent's side of a backstop.
+type Backstop struct{ process *child.Process }
+
+// StartBackstop returns once a backstop stands by to set these limits, and to clear any least draw.
+// The caller must hold [Lock].
+func StartBackstop(dir string, limits []site.Watts, ballast nvml.Ballast) (*Backstop, error) {
+	if err := pidlock.End(backstopLockPath(dir)); err != nil {
+		return nil, err
+	}
+	process, err := child.Start(child.Options{Args: []string{"backstop"}, Output: os.Stderr, Group: true})
+	if err != nil {
+		return nil, err
+	}
+	link := child.NewLink(process.Conn, backlog)
+	link.Send(&backstopConfig{dir, limits, ballast})
+	if err := link.Receive(new(backstopReady)); err != nil {
+		return nil, fmt.Errorf("the backstop did not start: %w", errors.Join(err, process.Err()))
+	}
+	link.Send(new(backstopReady))
+	go child.Each(link, func(*backstopReady) {})
+	return &Backstop{process}, nil
+}
+
+// Dismiss ends the backstop without its setting any limit.
+func (b *Backstop) Dismiss() { b.process.Signal(syscall.SIGKILL) }
+
+// keepBackstop has a backstop stand by to floor the node until ctx ends.
+func (c *Config) keepBackstop(ctx context.Context) {
+	floors := slices.Repeat([]site.Watts{c.Hardware.Floor}, c.Hardware.Accelerators)
+	_ = wait.Repeat(ctx, restartGap, "the guard has no backstop for now", func() error { // no error here is fatal
+		backstop, err := StartBackstop(c.Dir, floors, c.Ballast)
+		if err != nil {
+			return err
+		}
+		defer context.AfterFunc(ctx, backstop.Dismiss)()
+		return backstop.process.Err()
+	})
+}
+
+// BackstopMain is the whole of a backstop's process.
+func BackstopMain() error {
+	runtime.GOMAXPROCS(Processors(false))
+	// Whatever is aimed at its parent must miss it, be that a signal to all or a kill by name.
+	signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGPIPE)
+	conn, err := child.Parent()
+	if err != nil {
+		return err
+	}
+	child.Name("backstop")
+	link := child.NewLink(conn, backlog)
+	var config backstopConfig
+	if err := link.Receive(&config); err != nil {
+		return fmt.Errorf("the backstop's configuration: %w", err)
+	}
+	lock, err := pidlock.Hold(backstopLockPath(config.Dir))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	link.Send(new(backstopReady))
+	if err := link.Receive(new(backstopReady)); err != nil {
+		return fmt.Errorf("the backstop was not armed: %w", err)
+	}
+	node, err := nvml.Open()
+	if err != nil {
+		return err
+	}
+	node.UseBallast(config.Ballast)
+
+	child.Each(link, func(*backstopReady) {})
+	err = nvml.SetLimits(node, config.Limits)
+	slog.Warn("the process in charge of the limits has died, and its backstop has set them", "limits", config.Limits)
+	return err
+}

@@ -1,0 +1,231 @@
+package hold
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "splay/api/splayv1"
+)
+
+// fakeSlurm answers a command with the text under the first of its words that has any, and records the changes.
+type fakeSlurm struct {
+	answers map[string]string
+	changes []string
+}
+
+func (f *fakeSlurm) run(_ context.Context, program string, args ...string) (string, error) {
+	if program == "scontrol" && !slices.Contains(args, "show") {
+		change, _, _ := strings.Cut(strings.Join(args, " "), " StartTime")
+		f.changes = append(f.changes, change)
+		return "", nil
+	}
+	for _, word := range append(args, program) {
+		if answer, ok := f.answers[word]; ok {
+			return answer, nil
+		}
+	}
+	return "", nil
+}
+
+// did returns the changes since it was last called, in sorted order.
+func (f *fakeSlurm) did() string {
+	changes := f.changes
+	f.changes = nil
+	return strings.Join(slices.Sorted(slices.Values(changes)), "; ")
+}
+
+func TestTheReservationIsChangedOnlyWhenItMustBe(t *testing.T) {
+	const (
+		other   = "LicenseName=splay2 Total=1 Used=0 Free=1 Reserved=0 Remote=no\n"
+		licence = other + "LicenseName=splay Total=32 Used=0 Free=32 Reserved=5 Remote=no\n"
+		none    = "No reservations in the system\n"
+		create  = "create reservation ReservationName=splay Licenses=splay:12"
+	)
+	for _, c := range []struct {
+		licences, reservations string
+		powerable              uint32
+		want                   string
+	}{
+		{licence, none, 20, create},
+		{licence, none, 32, ""},
+		{licence, "ReservationName=splay Licenses=splay:5 State=ACTIVE\n", 32, "update ReservationName=splay Licenses=splay:0"},
+		{licence, "ReservationName=splay Licenses=splay:2 State=ACTIVE\n", 30, ""}, // somebody else reserves three
+		{licence, "ReservationName=splay Licenses=splay:12 State=INACTIVE\n", 20, create + "; delete ReservationName=splay"},
+		{other, none, 20, ""},
+	} {
+		slurm := fakeSlurm{answers: map[string]string{"licenses": c.licences, "reservations": c.reservations}}
+		err := (&Licence{Name: "splay", Slurm: slurm.run}).Resize(t.Context(), time.Now(), &pb.GetRoomResponse{Gpus: 32, PowerableGpus: c.powerable})
+		if did := slurm.did(); did != c.want || errors.Is(err, ErrNoLicence) != (c.licences == other) {
+			t.Errorf("%+v: did %q, with %v", c, did, err)
+		}
+	}
+}
+
+func TestRoomIsKeptForTheFirstJobThatLacksIt(t *testing.T) {
+	// The caps power 20, and 14 are in use.
+	const large, small = "1|batch|5|Licenses|splay:16\n", "2|batch|9|Licenses|splay:2\n"
+	for name, c := range map[string]struct {
+		queue string
+		kept  int
+	}{
+		"all fit":                      {small, 0},
+		"a large job":                  {large, 20},
+		"a higher priority goes first": {large + small, 4},
+		"a higher tier goes first":     {small + "1|batch,urgent|5|Licenses|splay:16\n", 20},
+		"it could never fit":           {"1|batch|5|Licenses|splay:21\n", 0},
+		"it is held":                   {"1|batch|5|JobHeldUser|splay:16\n", 0},
+		"it lacks another licence":     {"1|batch|5|Licenses|splay:16,matlab\n", 0},
+		"it is heterogeneous":          {"1+0|batch|5|Resources|splay:16\n", 0},
+	} {
+		slurm := fakeSlurm{answers: map[string]string{
+			"licenses":     "LicenseName=splay Total=1000 Used=14 Reserved=980\nLicenseName=matlab Total=1 Used=1 Free=0\n",
+			"reservations": "ReservationName=splay Licenses=splay:980 State=ACTIVE\n",
+			"partitions":   "PartitionName=batch PriorityTier=1\nPartitionName=urgent PriorityTier=2\n",
+			"squeue":       c.queue,
+		}}
+		want := ""
+		if c.kept > 0 {
+			want = fmt.Sprint("create reservation ReservationName=splay-next Licenses=splay:", c.kept)
+		}
+		err := (&Licence{Name: "splay", Slurm: slurm.run}).Resize(t.Context(), time.Now(), &pb.GetRoomResponse{Gpus: 32, PowerableGpus: 20})
+		if did := slurm.did(); did != want || err != nil {
+			t.Errorf("%s: did %q, with %v", name, did, err)
+		}
+	}
+}
+
+func TestRoomStaysKeptWhileJobsThatHaveEndedStillShow(t *testing.T) {
+	queue := []pending{{id: "1", need: 16, reason: "Licenses"}, {id: "2", need: 2, reason: "Licenses"}}
+	if got := new(turns).keep(time.Now(), queue, 4, 15, 17); got != 17 {
+		t.Errorf("%d are kept", got)
+	}
+}
+
+func TestAJobThatCannotUseItsRoomIsPassedOverForATime(t *testing.T) {
+	var turns turns
+	now := time.Now()
+	for i, step := range []struct {
+		after      time.Duration
+		reason     string
+		used, want int
+	}{
+		{0, "Dependency", 14, 0},
+		{Every, "Licenses", 14, 20},
+		{Every, "Licenses", 4, 0},
+		{Every, "Resources", 4, 0},
+		{Every, "Licenses", 6, 20}, // a job was backfilled while it waited for its nodes
+		{Every, "Licenses", 4, 0},
+		{Every, "ReqNodeNotAvail", 4, 0},
+		{Every, "Licenses", 14, 0},
+		{passOverFor, "Licenses", 14, 20},
+	} {
+		now = now.Add(step.after)
+		if got := turns.keep(now, []pending{{id: "1", need: 16, reason: step.reason}}, step.used, 20, 20); got != step.want {
+			t.Errorf("step %d: %d are kept, want %d", i, got, step.want)
+		}
+	}
+}
+
+// nodesRig has four nodes in mode adopt, and one in the shadow.
+type nodesRig struct {
+	*testing.T
+	fakeSlurm
+	Nodes
+	nodes []*pb.Node
+	now   time.Time
+}
+
+func newNodesRig(t *testing.T) *nodesRig {
+	t.Helper()
+	r := &nodesRig{T: t, now: time.Now()}
+	r.answers = map[string]string{"sinfo": "n1|n1|none\nn1|n1|none\nn2|n2|none\nn3|host3|none\nn4|n4|none\nn5|n5|none\n"}
+	r.Nodes = Nodes{Name: "splay", Slurm: r.run}
+	for _, name := range []string{"n1", "n2.example", "host3", "n4", "n5"} {
+		r.nodes = append(r.nodes, &pb.Node{Name: name, Mode: pb.NodeMode_NODE_MODE_ADOPT, State: pb.NodeState_NODE_STATE_READY})
+	}
+	r.nodes[4].Mode = pb.NodeMode_NODE_MODE_SHADOW
+	return r
+}
+
+// after passes a time, tells Slurm once, and checks what that changed.
+func (r *nodesRig) after(d time.Duration, want string) {
+	r.Helper()
+	r.now = r.now.Add(d)
+	if r.nodes == nil {
+		_ = r.Outage(r.Context(), r.now)
+	} else {
+		_ = r.Update(r.Context(), r.now, r.nodes)
+	}
+	if did := r.did(); did != want {
+		r.Errorf("did %q, want %q", did, want)
+	}
+}
+
+func (r *nodesRig) silence(nodes ...int) {
+	for _, i := range nodes {
+		r.nodes[i].State = pb.NodeState_NODE_STATE_DOWN
+	}
+}
+
+func TestOnlyALastingFaultOfAGovernedNodeDrainsIt(t *testing.T) {
+	r := newNodesRig(t)
+	r.silence(0, 1, 4)
+	r.nodes[2].OutOfService = []uint32{5}
+	r.after(0, "")
+	r.after(steadyFor-1, "")
+	r.after(1, "update NodeName=n1,n2 State=DRAIN Reason=splay: "+silent+"; update NodeName=n3 State=DRAIN Reason=splay: accelerator 5 is out of service")
+
+	// n1 is mended, n2 and n4 have been drained by somebody else, and n5 was drained before it entered the shadow.
+	r.answers["sinfo"] = "n1|n1|splay: " + silent + "\nn2|n2|fans\nn3|host3|splay: accelerator 5 is out of service\nn4|n4|a|b\nn5|n5|splay: " + silent + "\n"
+	r.nodes[0].State = pb.NodeState_NODE_STATE_READY
+	r.after(nodesEvery, "update NodeName=n5 State=UNDRAIN")
+	r.after(steadyFor, "update NodeName=n1,n5 State=UNDRAIN")
+}
+
+func TestAFailureOfSplayAsAWholeDrainsNoNode(t *testing.T) {
+	r := newNodesRig(t)
+	r.silence(0, 1, 2)
+	r.after(0, "")
+	r.after(time.Minute, "")
+
+	// Each of two new leaders has yet to hear n1.
+	r = newNodesRig(t)
+	r.silence(0)
+	r.after(0, "")
+	nodes := r.nodes
+	r.nodes = nil
+	r.after(time.Minute, "")
+	r.nodes = nodes
+	r.after(nodesEvery, "")
+}
+
+func TestJobsGetBackTheTimeThatTheyLoseAtTheFloor(t *testing.T) {
+	r := newNodesRig(t)
+	r.answers["--nodelist=n1,n2,n3,n4"] = "1|N/A|gres:gpu:8|N/A|N/A\n2|N/A|N/A|N/A|N/A\n3+1|gres:gpu:1|N/A|N/A|N/A\n4|gres:gpu:1|N/A|N/A|N/A\n"
+	limits := func(first, third string) {
+		r.answers["squeue"] = fmt.Sprintf("1|%s\n2|5:00\n3+0|%s\n3+1|%[2]s\n4|UNLIMITED\n5|5:00\n", first, third)
+	}
+	limits("5:00", "1-02:03:00")
+	nodes := r.nodes
+	r.nodes = nil
+	r.after(time.Minute, "") // it has never heard of a governed node
+	r.nodes = nodes
+	r.after(0, "")
+
+	r.nodes = nil
+	r.after(steadyFor-1, "")
+	r.after(1, "update JobId=1 TimeLimit=6; update JobId=3+0,3+1 TimeLimit=1564")
+	limits("5:00", "1-02:04:00") // the first command failed
+	r.after(extendEvery, "update JobId=1 TimeLimit=6")
+	limits("6:00", "1-02:04:00")
+	r.after(time.Minute, "") // 80 s at the floor have used up the minute
+	r.after(4*time.Minute, "update JobId=1 TimeLimit=9; update JobId=3+0,3+1 TimeLimit=1567")
+	limits("9:00", "1-02:07:00")
+	r.nodes = nodes
+	r.after(time.Hour, "")
+}

@@ -1,0 +1,118 @@
+package hold
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	// extendEvery is how often the jobs on floored nodes are listed.
+	extendEvery = 10 * time.Second
+	// lostPart is the part of its time that a job is taken to lose at the floor. The default curve loses two thirds.
+	// It is under 1, so a job that hangs still ends, after four times its limit at most.
+	lostPart = 0.75
+)
+
+// timeLimits gives Slurm's jobs back the time that they lose at the floor. Slurm's limits are whole minutes,
+// and a job may reach its limit before the power returns, so each minute is given as it begins to be needed.
+type timeLimits struct {
+	jobs map[string]account
+	// last is when the jobs were last listed, or zero if no node has been floored since.
+	last time.Time
+}
+
+// account is a running job's, as of the last listing.
+type account struct {
+	owed         time.Duration // the time that it has lost, less what it was given
+	limit, asked int           // its limit, and by how much Slurm was then asked to raise that, in minutes
+}
+
+// extend takes the names of the nodes that are at their floors now.
+func (t *timeLimits) extend(ctx context.Context, slurm Slurm, now time.Time, floored []string) error {
+	if len(floored) == 0 {
+		t.last = time.Time{}
+		return nil
+	}
+	if t.last.IsZero() {
+		t.last = now.Add(-extendEvery)
+	}
+	elapsed := now.Sub(t.last)
+	if elapsed < extendEvery {
+		return nil
+	}
+	slowed, err := slowedJobs(ctx, slurm, floored)
+	if err != nil {
+		return err
+	}
+	// The parts of a heterogeneous job wait for each other, and each has a limit.
+	rows, err := slurm.table(ctx, "squeue", []string{"JobArrayID", "TimeLimit"}, "--states=RUNNING")
+	if err != nil {
+		return err
+	}
+	before, raised := t.jobs, map[int][]string{} // by their new limits
+	t.jobs, t.last = map[string]account{}, now
+	for _, row := range rows {
+		job := row[0]
+		limit, limited := minutes(row[1])
+		if !limited {
+			continue
+		}
+		a := before[job]
+		if limit > a.limit { // a raise counts once it shows, since a command may fail for only some of its jobs
+			a.owed -= time.Duration(a.asked) * time.Minute
+		}
+		if slowed[whole(job)] {
+			a.owed += time.Duration(lostPart * float64(elapsed))
+		}
+		if a.limit, a.asked = limit, int(max(a.owed+time.Minute-1, 0)/time.Minute); a.asked > 0 {
+			raised[limit+a.asked] = append(raised[limit+a.asked], job)
+		}
+		t.jobs[job] = a
+	}
+	for limit, all := range raised {
+		for jobs := range slices.Chunk(all, mostNames) {
+			list := strings.Join(jobs, ",")
+			slog.Warn("raising the time limit of jobs that run at the floor", "jobs", list, "minutes", limit)
+			err = errors.Join(err, slurm.change(ctx, "update", "JobId="+list, fmt.Sprint("TimeLimit=", limit)))
+		}
+	}
+	return err
+}
+
+// minutes reads a limit as squeue prints it, [DAYS-][HOURS:]MINUTES:SECONDS. It reports false for a word, such as UNLIMITED.
+func minutes(limit string) (sum int, ok bool) {
+	parts := strings.Split(strings.Replace(limit, "-", ":", 1), ":")
+	slices.Reverse(parts)
+	for i, unit := range []int{0, 1, 60, 24 * 60}[:min(len(parts), 4)] {
+		count, err := strconv.Atoi(parts[i])
+		if err != nil {
+			return 0, false
+		}
+		sum += count * unit
+	}
+	return sum, true
+}
+
+// slowedJobs returns the jobs that have accelerators, and run on any of some nodes.
+func slowedJobs(ctx context.Context, slurm Slurm, nodes []string) (map[string]bool, error) {
+	slowed := map[string]bool{}
+	for names := range slices.Chunk(nodes, mostNames) {
+		rows, err := slurm.table(ctx, "squeue", []string{"JobArrayID", "tres-per-job", "tres-per-node", "tres-per-socket", "tres-per-task"},
+			"--states=RUNNING", "--nodelist="+strings.Join(names, ","))
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range rows {
+			if strings.Contains(strings.Join(row[1:], ","), "gpu") {
+				slowed[whole(row[0])] = true
+			}
+		}
+	}
+	return slowed, nil
+}

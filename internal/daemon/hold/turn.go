@@ -1,0 +1,100 @@
+package hold
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Slurm keeps nodes for the job that is next, but passes over one that lacks licences, so smaller jobs take
+// each licence as it comes free. A second reservation therefore keeps them all until that job fits.
+// Slurm then starts it first, in its own order.
+
+// passOverFor is how long no room is kept for a job that had room, and was then held by something else.
+const passOverFor = 10 * time.Minute
+
+// pending is a job in Slurm's queue that asks for the licence.
+type pending struct {
+	id             string
+	tier, priority int
+	need           int
+	reason         string // Slurm's, for which it waits
+}
+
+// queue returns the jobs that ask for the licence and lack no other, in the order in which Slurm tries them.
+// It leaves out heterogeneous ones: only Slurm's backfill starts those, and others would take their room first.
+func (l *Licence) queue(ctx context.Context, licences map[string]record) ([]pending, error) {
+	rows, err := l.Slurm.table(ctx, "squeue", []string{"JobArrayID", "Partition", "PriorityLong", "Reason", "Licenses"}, "--states=PENDING", "--sort=V,i")
+	if err != nil || len(rows) == 0 {
+		return nil, err
+	}
+	partitions, err := l.Slurm.show(ctx, "partitions", "PartitionName")
+	var queue []pending
+	for _, row := range rows {
+		asked := counts(row[4])
+		job := pending{id: row[0], need: asked[l.Name], reason: row[3]}
+		if delete(asked, l.Name); job.need == 0 || whole(job.id) != job.id || lacksAny(asked, licences) {
+			continue
+		}
+		job.priority, _ = strconv.Atoi(row[2])
+		for partition := range strings.SplitSeq(row[1], ",") {
+			tier, _ := strconv.Atoi(partitions[partition]["PriorityTier"])
+			job.tier = max(job.tier, tier)
+		}
+		queue = append(queue, job)
+	}
+	slices.SortStableFunc(queue, func(a, b pending) int { return cmp.Or(b.tier-a.tier, b.priority-a.priority) })
+	return queue, err
+}
+
+func lacksAny(asked map[string]int, licences map[string]record) bool {
+	for name, count := range asked {
+		if free, _ := strconv.Atoi(licences[name]["Free"]); free < count {
+			return true
+		}
+	}
+	return false
+}
+
+// inLine are the reasons of a job that waits only for other jobs.
+var inLine = []string{"Licenses", "None", "Priority", "Resources"}
+
+// turns decides whose turn it is. Slurm looks at a job's licences before its nodes, so only a job that has
+// had room shows whether it can use it. One that cannot, say because a node that it needs is down, is passed over.
+type turns struct {
+	offered    map[string]bool      // the jobs that had room last time
+	passedOver map[string]time.Time // until when
+}
+
+// keep returns how many licences to reserve. That is none if every job in line fits within those allowed.
+// Otherwise it leaves free only those of the jobs ahead of the first that does not. A job that needs
+// more than an empty site would allow does not count.
+func (t *turns) keep(now time.Time, queue []pending, used, allowed, whenEmpty int) int {
+	offered := t.offered
+	if t.offered = map[string]bool{}; t.passedOver == nil {
+		t.passedOver = map[string]time.Time{}
+	}
+	maps.DeleteFunc(t.passedOver, func(_ string, until time.Time) bool { return now.After(until) })
+	ahead := 0
+	for _, job := range queue {
+		_, passed := t.passedOver[job.id]
+		switch {
+		case !slices.Contains(inLine, job.reason):
+			if offered[job.id] {
+				t.passedOver[job.id] = now.Add(passOverFor)
+			}
+		case passed || job.need > whenEmpty:
+		case used+ahead+job.need <= allowed:
+			ahead, t.offered[job.id] = ahead+job.need, true
+		case ahead == 0: // the licences that come free before the next look are kept too
+			return whenEmpty
+		default:
+			return allowed - used - ahead
+		}
+	}
+	return 0
+}

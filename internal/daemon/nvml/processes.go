@@ -1,0 +1,33 @@
+//go:build nvml
+
+package nvml
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/NVIDIA/go-nvml/pkg/nvml"
+)
+
+func (n *node) Processes(accelerator int) ([]int, error) {
+	c, err := n.card(accelerator)
+	if err != nil {
+		return nil, err
+	}
+	// A call that the driver lacks would end the process. The library uses the newest of three.
+	has := func(version string) bool {
+		return n.library.Extensions().LookupSymbol("nvmlDeviceGetComputeRunningProcesses"+version) == nil
+	}
+	if !has("_v3") && !has("_v2") && !has("") {
+		return nil, errors.New("the driver cannot list processes")
+	}
+	running, status := c.handle.GetComputeRunningProcesses()
+	if status != nvml.SUCCESS {
+		return nil, fmt.Errorf("list the processes of accelerator %d: %w", accelerator, status)
+	}
+	pids := make([]int, len(running))
+	for i, process := range running {
+		pids[i] = int(process.Pid)
+	}
+	return pids, nil
+}

@@ -1,0 +1,46 @@
+// Package observe logs what a node's accelerators draw, in nvidia-smi's CSV
+// format. It is given only their sensors, so it can change no limit.
+package observe
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"strconv"
+	"time"
+
+	"splay/internal/base/device"
+)
+
+const (
+	// every is half the time between an NVIDIA card's new readings.
+	every = 50 * time.Millisecond
+
+	header = "timestamp, index, uuid, power.draw.instant [W]\n"
+	stamp  = "2006/01/02 15:04:05.000"
+)
+
+// Record logs the accelerators named by uuids until ctx is done. Each round of
+// readings is one write, so the log can be read while it grows.
+func Record(ctx context.Context, log io.Writer, sensors device.Sensors, uuids []string) error {
+	ticker := time.NewTicker(every)
+	defer ticker.Stop()
+	for rows := []byte(header); ; rows = rows[:0] {
+		for i, uuid := range uuids {
+			watts := "[N/A]"
+			if reading := sensors.Read(i); !math.IsNaN(reading.Watts) {
+				watts = strconv.FormatFloat(reading.Watts, 'f', 2, 64)
+			}
+			rows = fmt.Appendf(time.Now().AppendFormat(rows, stamp), ", %d, %s, %s\n", i, uuid, watts)
+		}
+		if _, err := log.Write(rows); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package runner
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"splay/internal/base/bounded"
+	"splay/internal/base/durable"
+	"splay/internal/power/wire"
+)
+
+// The files in a task's directory, beside the pieces of its log.
+const (
+	startFile = "start.json"
+	// draftFile is made before the task starts, so that its result needs no free
+	// space. It takes the result as soon as that is known, and becomes resultFile
+	// once no process is left.
+	draftFile  = "result.draft"
+	resultFile = "result.json"
+	lineFile   = "line" // a FIFO that the supervisor reads: see stopMessage
+)
+
+const recordVersion = 1
+
+// start is the content of startFile.
+type start struct {
+	enclosure
+	Supervisor int           `json:"supervisor"`
+	Since      uint64        `json:"since"`             // as in [wire.Task]
+	User       string        `json:"user,omitempty"`    // who submitted the job
+	Timeout    time.Duration `json:"timeout,omitempty"` // as in [Spec]
+}
+
+// result is the content of resultFile.
+type result struct {
+	State    wire.TaskState `json:"state"`
+	ExitCode int32          `json:"exit_code"`
+}
+
+type envelope struct {
+	Version int `json:"version"`
+	Record  any `json:"record"`
+}
+
+// taskDir is the directory of one attempt.
+type taskDir string
+
+const dirName = "%d.%d"
+
+func (r *Runner) dir(k key) taskDir {
+	return taskDir(filepath.Join(r.config.Dir, fmt.Sprintf(dirName, k.job, k.attempt)))
+}
+
+// onDisk returns the attempts that have a directory.
+func (r *Runner) onDisk() ([]key, error) {
+	entries, err := os.ReadDir(r.config.Dir)
+	var keys []key
+	for _, entry := range entries {
+		var k key
+		if _, err := fmt.Sscanf(entry.Name()+"\n", dirName+"\n", &k.job, &k.attempt); err == nil {
+			keys = append(keys, k)
+		}
+	}
+	return keys, err
+}
+
+func (d taskDir) path(name string) string { return filepath.Join(string(d), name) }
+
+// exists errs toward true, so that a failing disk starts nothing twice.
+func (d taskDir) exists() bool {
+	_, err := os.Stat(string(d))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func (d taskDir) ended() bool {
+	_, err := os.Stat(d.path(resultFile))
+	return err == nil
+}
+
+func (d taskDir) create() error {
+	if err := os.Mkdir(string(d), 0o700); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(string(d)))
+}
+
+// save writes a record durably, and whole or not at all.
+func (d taskDir) save(name string, record any) error {
+	data, err := json.Marshal(envelope{recordVersion, record})
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(d.path(name), data, 0o600)
+}
+
+// draft writes down a task's result, whether or not it has processes left.
+func (d taskDir) draft(ended result) error {
+	data, err := json.Marshal(envelope{recordVersion, ended})
+	if err != nil {
+		return err
+	}
+	return durable.Overwrite(d.path(draftFile), data)
+}
+
+// conclude records the result of a task that has no process left.
+func (d taskDir) conclude(ended result) error {
+	if err := d.draft(ended); err != nil {
+		return err
+	}
+	if err := os.Rename(d.path(draftFile), d.path(resultFile)); err != nil {
+		return err
+	}
+	return durable.SyncDir(string(d))
+}
+
+func (d taskDir) load(name string, record any) error {
+	data, err := bounded.ReadFile(d.path(name), bounded.Small)
+	if err != nil {
+		return err
+	}
+	stored := envelope{Record: record}
+	if err := json.Unmarshal(data, &stored); err != nil {
+		return err
+	}
+	if stored.Version != recordVersion {
+		return fmt.Errorf("%s has format %d, not %d", d.path(name), stored.Version, recordVersion)
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package runner
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Limits bounds what a task's processes take together. Zero is no limit. A task
+// with a limit that its node cannot enforce does not start.
+type Limits struct {
+	// MilliCPUs is processor time, in thousandths of a processor. Over it, the task is slowed.
+	MilliCPUs int64
+	// MemoryBytes may not be stretched by swapping. Over it, the whole task is killed.
+	MemoryBytes int64
+}
+
+const (
+	// A task gets its processor time anew in each period. The kernel takes no quota under 1 ms.
+	cpuPeriodMicros = 100_000
+	leastMilliCPUs  = 10
+	// vacateRounds is how often a group's processes are listed and moved. Each round takes those forked during the last.
+	vacateRounds = 16
+)
+
+// limit puts limits on a group that holds no process yet.
+func (g cgroup) limit(limits Limits) error {
+	switch {
+	case limits == Limits{}:
+		return nil
+	case limits.MemoryBytes < 0 || limits.MilliCPUs != 0 && limits.MilliCPUs < leastMilliCPUs:
+		return fmt.Errorf("the limits %+v are too low", limits)
+	case g == "":
+		return errors.New("this node gives tasks no cgroups, and so cannot limit their processors or memory")
+	}
+	if limits.MilliCPUs > 0 {
+		quota := fmt.Sprint(limits.MilliCPUs*(cpuPeriodMicros/1000), cpuPeriodMicros)
+		if err := cmp.Or(g.enable("cpu"), g.write("cpu.max", quota)); err != nil {
+			return fmt.Errorf("this node cannot limit a task's processors: %w", err)
+		}
+	}
+	if limits.MemoryBytes > 0 {
+		err := cmp.Or(g.enable("memory"), g.write("memory.max", strconv.FormatInt(limits.MemoryBytes, 10)), g.write("memory.oom.group", "1"))
+		if swap := g.write("memory.swap.max", "0"); !errors.Is(swap, fs.ErrNotExist) { // a kernel without swap has no such file
+			err = cmp.Or(err, swap)
+		}
+		if err != nil {
+			return fmt.Errorf("this node cannot limit a task's memory: %w", err)
+		}
+	}
+	return nil
+}
+
+// enable hands a controller down to a task's group, through the two above it.
+func (g cgroup) enable(controller string) error {
+	tasks, top := g.parent(), g.parent().parent()
+	offered, err := os.ReadFile(top.path("cgroup.controllers"))
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(strings.Fields(string(offered)), controller) {
+		return fmt.Errorf("the cgroup %s has not been given the %s controller", top, controller)
+	}
+	if err := top.vacate(); err != nil {
+		return err
+	}
+	if err := top.write("cgroup.subtree_control", "+"+controller); err != nil {
+		return err
+	}
+	return tasks.write("cgroup.subtree_control", "+"+controller)
+}
+
+// vacate moves the processes of g into its [agentLeaf], since only the machine's root group may both hold
+// processes and hand down controllers. The kernel refuses the memory controller to any other. Worse, it
+// allows the cpu controller, and then lets no process into any group below.
+func (g cgroup) vacate() error {
+	if _, err := os.Stat(g.path("cgroup.type")); errors.Is(err, fs.ErrNotExist) { // only the root has none
+		return nil
+	}
+	leaf, err := g.child(agentLeaf)
+	if err != nil {
+		return err
+	}
+	for range vacateRounds {
+		listed, err := os.ReadFile(g.path("cgroup.procs"))
+		if err != nil || len(listed) == 0 {
+			return err
+		}
+		for _, pid := range numbers(listed) {
+			_ = leaf.write("cgroup.procs", strconv.Itoa(pid)) // it has just ended, or else it is listed again
+		}
+	}
+	return fmt.Errorf("the cgroup %s has processes that cannot be moved to %s", g, leaf)
+}
+
+// ranOutOfMemory reports whether the kernel has killed a process in g for want of memory.
+func (g cgroup) ranOutOfMemory() bool {
+	if g == "" {
+		return false
+	}
+	events, _ := os.ReadFile(g.path("memory.events")) // there is none without the controller
+	_, count, found := strings.Cut(string(events), "\noom_kill ")
+	return found && !strings.HasPrefix(count, "0")
+}

@@ -1,0 +1,261 @@
+// Package runner runs a node's real tasks. Each has a supervisor process and a
+// directory of its own, so it outlives the agent, and the next agent finds it.
+// The package decides nothing about power, and needs Linux.
+package runner
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/base/wait"
+	"splay/internal/power/wire"
+)
+
+// Spec is what a node needs to know to run its part of a job.
+type Spec struct {
+	User       string // who submitted it
+	Command    []string
+	Env        map[string]string
+	Dir        string // the account's home if empty
+	MasterAddr string // the host of rank 0
+	Limits     Limits
+	// Array is the id of the first job of the task's array, or 0, and Index is its job's number there.
+	Array site.JobID
+	Index uint32
+	// Grace is the time from SIGTERM to SIGKILL when the task is stopped; the Config's if zero.
+	Grace time.Duration
+	// Timeout, if set, is how long the task may run on without word that it is not Abandoned.
+	Timeout   time.Duration
+	Abandoned bool
+	// StopAfter, if set, is how long the command runs before its supervisor stops it, with or without an agent.
+	StopAfter time.Duration
+	// StartedBefore answers a claim: an earlier one was taken, though this node's disk does not show it.
+	StartedBefore bool
+
+	asked mono.Time // when the runner asked for it
+}
+
+// Config says how tasks are run.
+type Config struct {
+	// Dir holds the tasks' records and logs. It must survive a reboot.
+	Dir string
+	// Fetch asks the controllers for a task's command. It is called again until
+	// it succeeds or the task is withdrawn, and for as long as a task with a timeout runs.
+	// Before the start it gives a claim, of which the controllers take only a task's first; later it gives 0.
+	Fetch func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error)
+	// Secret is the node's own, and the same for each of its agents. It lets the runner find the
+	// processes of a task that Dir does not show. It is random if empty.
+	Secret string
+	// User is the account that jobs run as: [Private] if empty, and never root.
+	User string
+	// SameUser lets an agent that is not root run jobs as itself, although they
+	// can then read its credentials. Without it, such an agent fails every job.
+	SameUser bool
+	// Owner is the one user whose jobs run where users cannot be kept apart, if
+	// SameUser is not set.
+	Owner string
+	// Hook is the address of the agent's hook socket, if it has one.
+	Hook string
+	// Device names an accelerator in CUDA_VISIBLE_DEVICES. If it is nil, the name is the number.
+	Device func(slot int) string
+
+	// Supervisor is a command that calls [Supervise]; `splay supervise` if nil.
+	Supervisor []string
+	// Grace is the time from SIGTERM to SIGKILL; 10 s if zero.
+	Grace time.Duration
+	// LogBytes is the most that is kept of one task's output; 64 MiB if zero.
+	LogBytes int64
+	// Log takes the runner's own messages; slog's default if nil.
+	Log *slog.Logger
+
+	// findCgroup is [tasksCgroup] if nil.
+	findCgroup func() (cgroup, error)
+}
+
+// Runner is the Run and Ended half of an agent's ports. Its methods may be
+// called from any goroutine, and those two never wait for a disk or a network.
+type Runner struct {
+	config  Config
+	cgroups cgroup        // the parent of the tasks' groups; empty if the agent may make none
+	untidy  chan struct{} // asks for an early tidy
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	mu         sync.Mutex
+	tasks      map[key]*task // those that are listed or have not ended
+	listed     []key
+	told       bool  // Run has been called
+	endedBytes int64 // of output, since the last early tidy
+}
+
+// key names an attempt at a job.
+type key struct {
+	job     site.JobID
+	attempt uint32
+}
+
+// Open finds the tasks that an earlier agent left running. It ends none of them
+// before the first Run.
+func Open(config Config) (*Runner, error) {
+	config.Secret = cmp.Or(config.Secret, rand.Text())
+	config.User = cmp.Or(config.User, Private)
+	config.Grace = cmp.Or(config.Grace, 10*time.Second)
+	config.LogBytes = cmp.Or(config.LogBytes, 64<<20)
+	config.Log = cmp.Or(config.Log, slog.Default())
+	if config.findCgroup == nil {
+		config.findCgroup = tasksCgroup
+	}
+	if config.Supervisor == nil {
+		config.Supervisor = []string{"/proc/self/exe", "supervise"}
+	}
+	if err := config.check(); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(os.MkdirAll(config.Dir, 0o700), os.Chmod(config.Dir, 0o700)); err != nil {
+		return nil, fmt.Errorf("task directory: %w", err)
+	}
+	r := &Runner{config: config, tasks: map[key]*task{}, untidy: make(chan struct{}, 1)}
+	if parent, err := config.findCgroup(); err == nil {
+		r.cgroups = parent
+	} else if os.Geteuid() == 0 {
+		config.Log.Warn("tasks get no cgroups, so a job that means to can outlive a supervisor that is killed", "error", err)
+	}
+	known, err := r.onDisk()
+	if err != nil {
+		return nil, fmt.Errorf("task directory: %w", err)
+	}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, k := range known {
+		if !r.dir(k).ended() {
+			var started start
+			_ = r.dir(k).load(startFile, &started) // without it, the task is lost anyway
+			r.add(wire.Task{Job: k.job, Attempt: k.attempt, Since: started.Since})
+		}
+	}
+	r.workers.Go(r.keepTidy)
+	return r, nil
+}
+
+// Close stops watching the tasks, and leaves them running.
+func (r *Runner) Close() {
+	r.cancel()
+	r.workers.Wait()
+}
+
+// Run makes these the node's tasks: it starts those never started, and ends
+// those marked Stop or not listed.
+func (r *Runner) Run(tasks []wire.Task) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, t := range r.tasks {
+		t.listed = false
+	}
+	r.listed, r.told = r.listed[:0], true
+	for _, assigned := range tasks {
+		k := key{assigned.Job, assigned.Attempt}
+		t := r.tasks[k]
+		if t == nil {
+			t = r.add(assigned)
+		}
+		if assigned.Stop {
+			t.stop()
+			t.killed.Store(assigned.Kill)
+		}
+		t.listed = true
+		r.listed = append(r.listed, k)
+	}
+	for k, t := range r.tasks {
+		if !t.listed {
+			t.stop()
+			if t.result.State != 0 {
+				delete(r.tasks, k)
+				r.noteOutput(t.logBytes)
+			}
+		}
+	}
+}
+
+// Ended appends the tasks of the latest Run that have ended and left no process.
+func (r *Runner) Ended(into []wire.TaskStatus) []wire.TaskStatus {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, k := range r.listed {
+		if result := r.tasks[k].result; result.State != 0 {
+			into = append(into, wire.TaskStatus{Job: k.job, Attempt: k.attempt, State: result.State, ExitCode: result.ExitCode})
+		}
+	}
+	return into
+}
+
+// Since is for [splay/internal/power/agent.Config].
+func (r *Runner) Since() (since uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, t := range r.tasks {
+		since = max(since, t.Since)
+	}
+	return since
+}
+
+// Stop ends every task, and returns once no process is left or ctx is done.
+func (r *Runner) Stop(ctx context.Context) error {
+	for r.Run(nil); r.busy(); r.Run(nil) {
+		if !wait.For(ctx, pollEvery) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (r *Runner) busy() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.tasks) > 0
+}
+
+// JobOf returns the job that a process belongs to. A supervisor adopts its
+// task's orphans, so no process can leave its job or join another.
+func (r *Runner) JobOf(pid int) (site.JobID, bool) {
+	supervisors := map[int]site.JobID{}
+	r.mu.Lock()
+	for k, t := range r.tasks {
+		supervisors[t.supervisor] = k.job
+	}
+	r.mu.Unlock()
+	for pid = parentOf(pid); pid > 1; pid = parentOf(pid) {
+		if job, ok := supervisors[pid]; ok {
+			return job, true
+		}
+	}
+	return 0, false
+}
+
+// add begins to look after a task. The caller holds the lock.
+func (r *Runner) add(assigned wire.Task) *task {
+	k := key{assigned.Job, assigned.Attempt}
+	t := &task{Task: assigned, runner: r, dir: r.dir(k), log: r.config.Log.With("job", k.job, "attempt", k.attempt)}
+	t.wanted, t.stop = context.WithCancel(context.Background())
+	if assigned.Stop {
+		t.stop()
+	}
+	r.tasks[k] = t
+	r.workers.Go(func() {
+		result, logBytes := t.live(r.ctx), t.dir.logBytes()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		t.result, t.logBytes, t.supervisor = result, logBytes, 0
+	})
+	return t
+}

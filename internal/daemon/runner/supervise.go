@@ -1,0 +1,218 @@
+package runner
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"splay/internal/power/wire"
+)
+
+const (
+	// lineDescriptor is where a supervisor inherits its end of the line.
+	lineDescriptor = 3
+	// here is a supervisor's task directory.
+	here = taskDir(".")
+)
+
+// Supervise is the whole of a supervisor process, which a Runner starts in the
+// task's directory. It runs the task, keeps its log, ends whatever the task
+// leaves behind, and records the result. If ctx is done first, the task is lost.
+func Supervise(ctx context.Context) error {
+	var l launch
+	if err := json.NewDecoder(os.Stdin).Decode(&l); err != nil {
+		return fmt.Errorf("only an agent starts a supervisor: %w", err)
+	}
+	if l.Enter {
+		os.Exit(l.enter(ctx))
+	}
+	_ = os.WriteFile("/proc/self/comm", []byte("splay"), 0) // for top, which would show "exe"
+	told := takeOrders(os.NewFile(lineDescriptor, lineFile), l.Deadline)
+	log := openLog(here, l.LogBytes)
+	ended, err := supervise(ctx, l, log, told)
+	if err != nil {
+		fmt.Fprintf(log, "splay: this node cannot start a task: %v\n", err)
+		ended = result{State: wire.TaskUnfit}
+	}
+	if l.Enclosure.Cgroup.ranOutOfMemory() {
+		fmt.Fprintln(log, "splay: the task ran out of memory, and the kernel killed some or all of it")
+	}
+	log.Close()
+	l.Enclosure.release()
+	// To go without leaving a result would have the job run again, so a disk that
+	// takes nothing is waited for, unless the task is no longer wanted.
+	for {
+		err := here.conclude(ended)
+		if err == nil || errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-told.stopped:
+			return err
+		case <-ctx.Done():
+			return err
+		}
+	}
+}
+
+func supervise(ctx context.Context, l launch, log io.Writer, told orders) (result, error) {
+	// The kernel sends the task its death signal when this thread ends.
+	runtime.LockOSThread()
+	// Neither the line nor anything that the agent inherited may reach the task.
+	for _, descriptor := range numbered("/proc/self/fd") {
+		unix.CloseOnExec(descriptor)
+	}
+	if err := adoptOrphans(); err != nil {
+		return result{}, err
+	}
+	dropFavours()
+	pid, output, err := l.start()
+	if err != nil {
+		return result{}, err
+	}
+	exited, empty, copied := make(chan int32, 1), make(chan struct{}), make(chan struct{})
+	go func() {
+		reap(pid, exited)
+		close(empty)
+	}()
+	go func() {
+		_, _ = io.Copy(log, output) // ends at the deadline below, if not before
+		close(copied)
+	}()
+
+	var ended result
+	grace := l.Cleanup
+	select {
+	case ended.ExitCode = <-exited:
+		if ended.State = wire.TaskDone; ended.ExitCode != 0 {
+			ended.State = wire.TaskFailed
+		}
+		// The result stands even if this process dies while it clears up. A failure
+		// to write it is tried again afterwards.
+		_ = here.draft(ended)
+	case <-told.stopped:
+		ended.State, grace = wire.TaskStopped, l.Grace
+	case <-alarm(l.StopAt):
+		ended.State, grace = wire.TaskOverran, l.Grace
+		defer fmt.Fprintln(log, "splay: stopped by its node, for its time limit")
+	case <-told.expired:
+		ended.State = wire.TaskLost
+		defer fmt.Fprintln(log, "splay: killed: this node has had no word from the controllers for half of the job's --requeue-after")
+	case <-ctx.Done():
+		ended.State = wire.TaskLost
+	}
+	l.endAll(grace, told.expired, empty)
+	if ended.State == wire.TaskStopped || ended.State == wire.TaskOverran {
+		ended.ExitCode = <-exited
+	}
+	// The task may have passed its output to a process outside itself.
+	_ = output.SetReadDeadline(time.Now().Add(5 * time.Second))
+	<-copied
+	return ended, nil
+}
+
+// adoptOrphans makes this process the parent of every descendant that loses its own.
+func adoptOrphans() error {
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return fmt.Errorf("adopt orphans: %w", err)
+	}
+	return nil
+}
+
+// dropFavours gives up any advantage over other processes that the agent has
+// with the scheduler and the out-of-memory killer, so that the task has none.
+func dropFavours() {
+	const ordinary = 20 // the kernel's number for a niceness of 0
+	if priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0); priority > ordinary {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, 0)
+	}
+	if bytes.HasPrefix(procFile(os.Getpid(), "oom_score_adj"), []byte("-")) {
+		_ = os.WriteFile("/proc/self/oom_score_adj", []byte("0"), 0)
+	}
+}
+
+// start starts the process that becomes the command, and returns its id and its output.
+func (l *launch) start() (int, *os.File, error) {
+	input, feed, err := os.Pipe()
+	if err != nil {
+		return 0, nil, err
+	}
+	defer input.Close()
+	output, sink, err := os.Pipe()
+	if err != nil {
+		return 0, nil, err
+	}
+	defer sink.Close()
+	if l.Account != nil {
+		// Or else the job could not open /dev/stdout.
+		if err := sink.Chown(l.Account.UID, l.Account.GID); err != nil {
+			return 0, nil, err
+		}
+	}
+	process, err := os.StartProcess("/proc/self/exe", os.Args, &os.ProcAttr{
+		Files: []*os.File{input, sink, sink},
+		Sys:   &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL},
+	})
+	if err != nil {
+		return 0, nil, err
+	}
+	inner := *l
+	inner.Enter = true
+	go func() {
+		_ = json.NewEncoder(feed).Encode(inner) // without all of it, the child exits with an error
+		feed.Close()
+	}()
+	return process.Pid, output, nil
+}
+
+// reap collects children until there are none, and sends the exit code of one.
+func reap(pid int, exited chan<- int32) {
+	for {
+		var status unix.WaitStatus
+		child, err := unix.Wait4(-1, &status, unix.WALL, nil)
+		switch {
+		case errors.Is(err, unix.ECHILD):
+			return
+		case child != pid:
+		case status.Signaled():
+			exited <- 128 + int32(status.Signal())
+			pid = 0
+		default:
+			exited <- int32(status.ExitStatus())
+			pid = 0
+		}
+	}
+}
+
+// endAll asks the task's processes to end, and after the grace period, or once the
+// task has expired, kills them until empty is closed.
+func (l *launch) endAll(grace time.Duration, expired, empty <-chan struct{}) {
+	for _, pid := range descendants(os.Getpid()) {
+		_ = unix.Kill(pid, unix.SIGTERM) // it may have just ended
+	}
+	for wait := grace; ; wait = pollEvery {
+		select {
+		case <-empty:
+			return
+		case <-time.After(wait):
+		case <-expired:
+			expired = nil
+		}
+		// A process that has left the enclosure still becomes a child once its parent is dead.
+		for _, pid := range children() {
+			killWithGroup(pid)
+		}
+		l.Enclosure.kill()
+	}
+}

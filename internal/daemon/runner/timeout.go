@@ -1,0 +1,103 @@
+package runner
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/wait"
+	"splay/internal/daemon/clock"
+)
+
+// A task with a [Spec.Timeout] runs only until that long after it last asked for its spec and was not told
+// that it is abandoned. Its supervisor sees to that, so it holds with no agent. So once the controllers
+// have abandoned the task, they know a time by which it is dead without hearing from the node.
+
+// The messages on a task's line.
+const (
+	stopMessage  = 0
+	renewMessage = 1 // which eight bytes of a mono.Time follow
+)
+
+// renewalsPerTimeout is how often a task asks whether it is still wanted.
+const renewalsPerTimeout = 8
+
+// renew keeps putting off the task's deadline, until ctx is done.
+func (t *task) renew(ctx context.Context, timeout time.Duration) {
+	for again := true; again; again = wait.For(ctx, timeout/renewalsPerTimeout) {
+		try, done := context.WithTimeout(ctx, min(timeout/2, fetchTimeout))
+		deadline := clock.Now().Add(timeout)
+		spec, err := t.runner.config.Fetch(try, t.Job, t.Attempt, 0)
+		if done(); err == nil && !spec.Abandoned {
+			_ = t.tell(binary.BigEndian.AppendUint64([]byte{renewMessage}, uint64(deadline))) // the next renewal makes up for it
+		}
+	}
+}
+
+// tell writes a message to the task's supervisor. It fails with ENXIO or ENOENT if there is none.
+func (t *task) tell(message []byte) error {
+	line, err := unix.Open(t.dir.path(lineFile), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(line)
+	if len(message) > 0 {
+		_, err = unix.Write(line, message)
+	}
+	return err
+}
+
+// orders is a supervisor's end of the line. Each channel is closed when its time comes.
+type orders struct{ stopped, expired chan struct{} }
+
+// takeOrders reads a line for as long as the process lives. A deadline of 0 is none.
+func takeOrders(line io.Reader, first mono.Time) orders {
+	o := orders{make(chan struct{}), make(chan struct{})}
+	var deadline atomic.Int64
+	deadline.Store(int64(first))
+	go func() {
+		messages, stop := bufio.NewReader(line), sync.OnceFunc(func() { close(o.stopped) })
+		for kind, err := messages.ReadByte(); err == nil; kind, err = messages.ReadByte() {
+			var next int64
+			if kind == stopMessage {
+				stop()
+			} else if binary.Read(messages, binary.BigEndian, &next) == nil {
+				deadline.Store(max(deadline.Load(), next))
+			}
+		}
+	}()
+	if first != 0 {
+		go func() {
+			sleepUntil(func() mono.Time { return mono.Time(deadline.Load()) })
+			close(o.expired)
+		}()
+	}
+	return o
+}
+
+// sleepUntil returns once the machine's clock, which counts a suspend, has reached a deadline that may move.
+func sleepUntil(deadline func() mono.Time) {
+	for now := clock.Now(); now < deadline(); now = clock.Now() {
+		time.Sleep(clock.Sleep(now, deadline()))
+	}
+}
+
+// alarm returns a channel that is closed at a time, or never if that is 0.
+func alarm(at mono.Time) <-chan struct{} {
+	if at == 0 {
+		return nil
+	}
+	rung := make(chan struct{})
+	go func() {
+		sleepUntil(func() mono.Time { return at })
+		close(rung)
+	}()
+	return rung
+}

@@ -1,0 +1,153 @@
+package store_test
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strconv"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"splay/internal/cluster/consensus"
+	"splay/internal/daemon/store"
+)
+
+var everyBit = flag.Bool("every-bit", false, "flip every bit of raft.db, and not a sample")
+
+// deep returns batches whose log has a branch page, several leaves and a page that overflows.
+func deep() []*consensus.Batch {
+	b := &consensus.Batch{Ballot: consensus.Ballot{Cluster: 1<<63 + 5, Term: 3, Commit: 55}}
+	for i := range uint64(12) {
+		b.Entries = append(b.Entries, consensus.Entry{Index: 44 + i, Term: 3, Data: bytes.Repeat([]byte{byte(i)}, 700+5000*int(i/11))})
+	}
+	return append(sample(), b)
+}
+
+func TestAFlippedBitIsRefusedOrHarmless(t *testing.T) {
+	dir := t.TempDir()
+	write(t, dir, deep()...)
+	disk, want, err := store.Open(dir)
+	check(t, errors.Join(err, disk.Close()))
+	file, err := os.OpenFile(filepath.Join(dir, "raft.db"), os.O_RDWR, 0)
+	check(t, err)
+	defer file.Close()
+	whole, err := os.ReadFile(file.Name())
+	check(t, err)
+
+	random, refused := rand.New(rand.NewPCG(1, 1)), 0
+	for bit := range 8 * len(whole) {
+		// The numbers that bbolt follows are at the start of each page.
+		at, inPage := bit/8, bit/8%os.Getpagesize()
+		if !*everyBit && inPage >= 32 && (inPage >= 256 || random.IntN(8) > 0) {
+			continue
+		}
+		_, err := file.WriteAt([]byte{whole[at] ^ 1<<(bit%8)}, int64(at))
+		check(t, err)
+		disk, got, err := store.Open(dir)
+		switch {
+		case errors.Is(err, store.ErrDamaged), err != nil && strings.Contains(err.Error(), "stored in format"):
+			refused++
+		case err != nil:
+			t.Fatalf("bit %d: %v", bit, err)
+		default:
+			check(t, disk.Close())
+			if !reflect.DeepEqual(got, want) {
+				t.Fatalf("with bit %d flipped, it opened with %d entries and %+v", bit, len(got.Entries), got.Ballot)
+			}
+		}
+		_, err = file.WriteAt(whole[at:at+1], int64(at))
+		check(t, err)
+	}
+	if t.Logf("%d flips were refused, in %d bytes", refused, len(whole)); refused == 0 {
+		t.Error("none was refused")
+	}
+}
+
+func TestDamageWhileRunningBreaksTheDisk(t *testing.T) {
+	dir := t.TempDir()
+	write(t, dir, deep()...)
+	disk, _, err := store.Open(dir)
+	check(t, err)
+	defer disk.Close()
+	file, err := os.OpenFile(filepath.Join(dir, "raft.db"), os.O_RDWR, 0)
+	check(t, err)
+	defer file.Close()
+	whole, err := os.ReadFile(file.Name())
+	check(t, err)
+	// The page of entry 48 comes to claim two thousand million more after it.
+	page := bytes.Index(whole, bytes.Repeat([]byte{4}, 700)) / os.Getpagesize() * os.Getpagesize()
+	_, err = file.WriteAt([]byte{0x80}, int64(page+15))
+	check(t, err)
+	err = disk.Write(&consensus.Batch{Stage: &consensus.Snapshot{Index: 50, Data: []byte("later")}})
+	if !errors.Is(err, store.ErrBroken) || !errors.Is(err, store.ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestNothingIsWrittenAfterAFailedSync(t *testing.T) {
+	dir := t.TempDir()
+	again := sample()[1]
+	write(t, dir, append(sample(), again, again)...)
+	disk, _, err := store.Open(dir)
+	check(t, err)
+
+	// The null device takes every write and fails every sync. It stands in for the file.
+	fd := descriptorOf(t, filepath.Join(dir, "raft.db"))
+	saved, err := unix.Dup(fd)
+	check(t, err)
+	null, err := os.OpenFile(os.DevNull, os.O_RDWR, 0)
+	check(t, err)
+	check(t, errors.Join(unix.Dup3(int(null.Fd()), fd, 0), null.Close()))
+	failed := disk.Write(again)
+	check(t, errors.Join(unix.Dup3(saved, fd, 0), unix.Close(saved)))
+
+	if later := disk.Write(again); !errors.Is(failed, unix.EINVAL) || !errors.Is(failed, store.ErrBroken) || !errors.Is(later, store.ErrBroken) {
+		t.Errorf("got %v, and then %v", failed, later)
+	}
+	check(t, disk.Close())
+	wantStored(t, dir, sample()...)
+}
+
+// descriptorOf returns the descriptor by which this process has a file open.
+func descriptorOf(t *testing.T, path string) int {
+	t.Helper()
+	want, err := os.Stat(path)
+	check(t, err)
+	links, _ := filepath.Glob("/proc/self/fd/*")
+	for _, link := range links {
+		if info, err := os.Stat(link); err == nil && os.SameFile(info, want) {
+			fd, err := strconv.Atoi(filepath.Base(link))
+			check(t, err)
+			return fd
+		}
+	}
+	t.Fatal(path, "is not open")
+	return 0
+}
+
+// Every shape that the log's tree takes must pass the checks, however it grew and was cut.
+func TestAWholeDatabaseIsNeverCalledDamaged(t *testing.T) {
+	random, dir := rand.New(rand.NewPCG(2, 2)), t.TempDir()
+	write(t, dir, sample()...)
+	first, last := uint64(40), uint64(43)
+	for round := range 60 {
+		b := &consensus.Batch{}
+		if round%20 == 19 {
+			first += random.Uint64N(last - first)
+			b.Snapshot = &consensus.Snapshot{Index: first}
+		} else if round%3 == 2 {
+			last -= random.Uint64N(last-first) >> random.IntN(8)
+		}
+		for range 1 + random.IntN(1000)*random.IntN(2) {
+			last++
+			b.Entries = append(b.Entries, consensus.Entry{Index: last, Data: make([]byte, random.IntN(1<<random.IntN(14)))})
+		}
+		write(t, dir, b) // which opens it first
+	}
+}

@@ -1,0 +1,304 @@
+// Package store keeps a Raft node's log and snapshot: in a directory for the
+// daemon, and in memory, with faults, for the simulator.
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+
+	"splay/internal/base/durable"
+	"splay/internal/cluster/consensus"
+)
+
+// Format is the version of the stored format that this release writes.
+const Format = 1
+
+const databaseName = "raft.db"
+
+// newTransaction is bbolt's transaction id in a database to which nothing has been written.
+const newTransaction = 1
+
+var (
+	metaBucket, logBucket             = []byte("meta"), []byte("log")
+	formatKey, ballotKey, snapshotKey = []byte("format"), []byte("ballot"), []byte("snapshot")
+
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// ErrDamaged marks a directory whose contents fail their checks.
+var ErrDamaged = errors.New("damaged: if the other controllers are well, move the directory away and start again, and this one will copy their state")
+
+// ErrBroken marks a write after which nothing is known of what the disk holds. A failed
+// sync may have dropped the pages that it could not write, so a second try could succeed
+// and store nothing. Every later write fails too, and the process must stop.
+var ErrBroken = errors.New("the disk can no longer be trusted, so this controller stops; check the device")
+
+// Disk is a controller's data directory, locked against other processes.
+type Disk struct {
+	dir string
+	db  *bbolt.DB
+
+	writing sync.RWMutex // read-held by each write, so that Close can wait
+	broken  atomic.Pointer[error]
+	files   sync.Mutex // guards the snapshot files and staged
+	staged  map[*consensus.Snapshot]snapshotRecord
+}
+
+// Open opens or creates the store in dir and returns what it holds. It is empty,
+// with a nil Snapshot, until written to: see [consensus.Found].
+func Open(dir string) (*Disk, consensus.Stored, error) {
+	d := &Disk{dir: dir, staged: map[*consensus.Snapshot]snapshotRecord{}}
+	stored, formatted, err := d.read()
+	if err == nil {
+		// The free list is rebuilt at each start instead of being written at each commit.
+		d.db, err = d.open(bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType})
+	}
+	if err == nil && !formatted {
+		if err = d.format(); err != nil {
+			_ = d.db.Close()
+		}
+	}
+	if err != nil {
+		return nil, consensus.Stored{}, fmt.Errorf("data directory %s: %w", dir, err)
+	}
+	return d, stored, nil
+}
+
+func (d *Disk) open(options bbolt.Options) (*bbolt.DB, error) {
+	options.Timeout = time.Second
+	db, err := bbolt.Open(filepath.Join(d.dir, databaseName), 0o600, &options)
+	switch {
+	case errors.Is(err, bolterrors.ErrTimeout):
+		return nil, errors.New("in use by another process")
+	case errors.Is(err, bolterrors.ErrInvalid), errors.Is(err, bolterrors.ErrChecksum), errors.Is(err, bolterrors.ErrVersionMismatch):
+		return nil, fmt.Errorf("%s is %w", databaseName, ErrDamaged)
+	}
+	return db, err
+}
+
+// guarded turns into an error bbolt's panic, or its fault in its mapping, on a page that makes no sense.
+func guarded(use func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%s (%v) is %w", databaseName, cause, ErrDamaged)
+		}
+	}()
+	return use()
+}
+
+// read checks every page and every record before the database is opened for writing.
+func (d *Disk) read() (stored consensus.Stored, formatted bool, err error) {
+	if info, err := os.Stat(filepath.Join(d.dir, databaseName)); err != nil || info.Size() == 0 {
+		return stored, false, os.MkdirAll(d.dir, 0o700)
+	}
+	err = guarded(func() error {
+		db, err := d.open(bbolt.Options{ReadOnly: true})
+		if err != nil {
+			return err
+		}
+		defer func() { _ = db.Close() }()
+		if err := checkMetas(db); err != nil {
+			return err
+		}
+		return db.View(func(tx *bbolt.Tx) error {
+			err := checkPages(tx)
+			if formatted = tx.ID() > newTransaction; formatted && err == nil {
+				stored, err = d.load(tx)
+			}
+			return err
+		})
+	})
+	return stored, formatted, err
+}
+
+// checkLayout requires a format that this release reads, and only the names that it has.
+func checkLayout(tx *bbolt.Tx) error {
+	meta := tx.Bucket(metaBucket)
+	if meta == nil {
+		return fmt.Errorf("the list of buckets is %w", ErrDamaged)
+	}
+	switch format, err := strconv.Atoi(string(meta.Get(formatKey))); {
+	case err != nil || format < 1:
+		return fmt.Errorf("the format number is %w", ErrDamaged)
+	case format > Format:
+		return fmt.Errorf("stored in format %d, and this release reads up to format %d: run the newer release that wrote it", format, Format)
+	case tx.Bucket(logBucket) == nil:
+		return fmt.Errorf("the list of buckets is %w", ErrDamaged)
+	}
+	return meta.ForEach(func(key, _ []byte) error {
+		if !bytes.Equal(key, formatKey) && !bytes.Equal(key, ballotKey) && !bytes.Equal(key, snapshotKey) {
+			return fmt.Errorf("the name of the record %.16q is %w", key, ErrDamaged)
+		}
+		return nil
+	})
+}
+
+func (d *Disk) format() error {
+	err := d.db.Update(func(tx *bbolt.Tx) error {
+		meta, err := tx.CreateBucket(metaBucket)
+		if err != nil {
+			return err
+		}
+		if _, err := tx.CreateBucket(logBucket); err != nil {
+			return err
+		}
+		return meta.Put(formatKey, []byte(strconv.Itoa(Format)))
+	})
+	return errors.Join(err, durable.SyncDir(d.dir), durable.SyncDir(filepath.Dir(filepath.Clean(d.dir))))
+}
+
+func (d *Disk) load(tx *bbolt.Tx) (stored consensus.Stored, err error) {
+	if err := checkLayout(tx); err != nil {
+		return stored, err
+	}
+	meta := tx.Bucket(metaBucket)
+	if _, err := get(meta, ballotKey, &stored.Ballot); err != nil {
+		return stored, err
+	}
+	var record snapshotRecord
+	found, err := get(meta, snapshotKey, &record)
+	if err == nil && found {
+		stored.Snapshot, err = d.readSnapshot(record)
+	}
+	if err != nil {
+		return stored, err
+	}
+	last := record.Index
+	err = tx.Bucket(logBucket).ForEach(func(key, value []byte) error {
+		last++
+		entry, ok := decodeEntry(key, value)
+		if !ok || entry.Index != last {
+			return fmt.Errorf("log entry %d is %w", last, ErrDamaged)
+		}
+		stored.Entries = append(stored.Entries, entry)
+		return nil
+	})
+	if err == nil && stored.Ballot.Commit > last {
+		err = fmt.Errorf("the log, which ends at %d and is committed to %d, is %w", last, stored.Ballot.Commit, ErrDamaged)
+	}
+	return stored, err
+}
+
+// Write makes b durable, or changes nothing, or fails with [ErrBroken]. It blocks, and
+// is safe to call from several goroutines: run each batch on its own.
+func (d *Disk) Write(b *consensus.Batch) error {
+	d.writing.RLock()
+	defer d.writing.RUnlock()
+	if broken := d.broken.Load(); broken != nil {
+		return *broken
+	}
+	err := guarded(func() error { return d.write(b) })
+	if err != nil && !repeatable(err) {
+		err = fmt.Errorf("data directory %s: %w: %w", d.dir, err, ErrBroken)
+		d.broken.Store(&err)
+	}
+	return err
+}
+
+// repeatable reports whether a write failed while it made, grew or filled a file, as on a
+// full disk. Nothing that was stored before is then in doubt. bbolt gives the error of a
+// failed sync bare, and that of a failed growth as text.
+func repeatable(err error) bool {
+	if failure, ok := errors.AsType[*fs.PathError](err); ok {
+		return failure.Op == "open" || failure.Op == "write"
+	}
+	return strings.HasPrefix(err.Error(), "file resize error")
+}
+
+func (d *Disk) write(b *consensus.Batch) error {
+	if b.Stage != nil {
+		if _, err := d.stage(b.Stage); err != nil {
+			return err
+		}
+		// Adopting the snapshot will free every page of the log, however long ago it was written.
+		return d.db.View(checkPages)
+	}
+	var record snapshotRecord
+	var err error
+	if b.Snapshot != nil {
+		if record, err = d.stage(b.Snapshot); err != nil {
+			return err
+		}
+	}
+	err = d.db.Update(func(tx *bbolt.Tx) error {
+		meta := tx.Bucket(metaBucket)
+		if b.Snapshot != nil {
+			if err := put(meta, snapshotKey, record); err != nil {
+				return err
+			}
+		}
+		return errors.Join(writeLog(tx, b), put(meta, ballotKey, b.Ballot))
+	})
+	if err == nil && b.Snapshot != nil {
+		d.sweep(b.Snapshot.Index)
+	}
+	return err
+}
+
+func writeLog(tx *bbolt.Tx, b *consensus.Batch) error {
+	log, entries := tx.Bucket(logBucket), b.Entries
+	if b.Snapshot != nil || b.Reset {
+		// Few entries outlive a snapshot, so they move to a new bucket: that frees
+		// the old one page by page, far faster than key by key.
+		var kept [][2][]byte
+		if !b.Reset {
+			cursor := log.Cursor()
+			for key, value := cursor.Seek(indexKey(b.Snapshot.Index + 1)); key != nil; key, value = cursor.Next() {
+				kept = append(kept, [2][]byte{key, value})
+			}
+		}
+		if err := tx.DeleteBucket(logBucket); err != nil {
+			return err
+		}
+		var err error
+		if log, err = tx.CreateBucket(logBucket); err != nil {
+			return err
+		}
+		for _, pair := range kept {
+			if err := log.Put(pair[0], pair[1]); err != nil {
+				return err
+			}
+		}
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+	log.FillPercent = 1
+	for _, entry := range entries {
+		key := indexKey(entry.Index)
+		if err := log.Put(key, encodeEntry(key, entry)); err != nil {
+			return err
+		}
+	}
+	for index := entries[len(entries)-1].Index + 1; log.Get(indexKey(index)) != nil; index++ {
+		if err := log.Delete(indexKey(index)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close waits for writes under way and releases the directory.
+func (d *Disk) Close() error {
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	return d.db.Close()
+}
+
+func indexKey(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }

@@ -1,0 +1,214 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"splay/internal/base/histogram"
+	"splay/internal/lab/record"
+	"splay/internal/lab/rig"
+	"splay/internal/lab/scenario"
+	"splay/internal/lab/testbed"
+)
+
+// Options says where to run a scenario, and what to record.
+type Options struct {
+	// Config's Meter and ListGrants are for Run to set.
+	testbed.Config
+	// Guards aims the kills and pauses of nodes at their guards, not their agents.
+	Guards bool
+	// Clients, if not 0, is how many clients share the submissions, each waiting for
+	// one answer before it sends the next. Otherwise every job has its own.
+	Clients int
+	// Reads times the API's reads throughout.
+	Reads bool
+	// Grants takes grants.csv. It may be nil.
+	Grants io.Writer
+	// Progress is told the time several times a second. It may be nil.
+	Progress func(now time.Duration)
+}
+
+// Result is a run's records, and what it cost.
+type Result struct {
+	*record.Run
+	Quality testbed.Quality
+	Usage   []testbed.Usage // from the scenario's settle time on
+	// Trials are, for each kind of fault that must floor a node, how long that took each time.
+	Trials map[string][]time.Duration
+
+	// These are from the settle time on, too.
+	RoundTrips *histogram.Counts
+	Readings
+
+	Machines []testbed.History
+	Outages  []testbed.Outage
+	Rejoins  []time.Duration
+	// Overloads counts the submissions that were refused for now, because a limit was reached.
+	Overloads int64
+	clients   int
+}
+
+// meter is the records' meter as a site's.
+type meter struct {
+	*draws
+	floors
+}
+
+// Run runs the scenario in real time. It leaves no process behind.
+func Run(ctx context.Context, options Options) (result *Result, err error) {
+	s := options.Scenario
+	if err := checkEvents(&options.Config); err != nil {
+		return nil, err
+	}
+	records := record.NewMeter(s, options.Grants)
+	floors, draws := floors{}, &draws{Meter: records}
+	options.Meter, options.ListGrants = meter{draws, floors}, options.Grants != nil
+	bed, err := testbed.Start(ctx, options.Config)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, bed.Close()) }()
+	users, err := startUsers(ctx, bed, s, records, options.Clients)
+	if err != nil {
+		return nil, err
+	}
+	defer users.stop()
+	if s.Site.Meter != nil {
+		users.calls.Go(func() { users.readMeter(rig.NewSiteMeter(s, draws.DrawAt)) })
+	}
+
+	reader, err := startReader(ctx, bed, s, options.Reads)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.stop()
+
+	events := newEvents(bed, s, users, options.Guards)
+	player := s.Play(events)
+	await := func(due func() bool) error { return await(ctx, bed, options.Progress, due) }
+	var settled costs
+	for _, step := range withSettling(s) {
+		if err := await(func() bool { return bed.Now() >= step.At }); err != nil {
+			return nil, err
+		}
+		if step.Event < 0 {
+			settled, err = costsOf(bed)
+		} else {
+			player.Take(step)
+			err = events.err
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := await(func() bool { return bed.Quality().Through >= s.Duration() }); err != nil {
+		return nil, err
+	}
+	bed.Unmeter()
+	machines := bed.Histories()
+	users.stop()
+	readings := reader.stop()
+	outcomes, err := bed.Outcomes()
+	final, costsErr := costsOf(bed)
+	// The audit asks what the controllers remember, so every fault is undone for it.
+	if err := cmp.Or(err, costsErr, events.heal()); err != nil {
+		return nil, err
+	}
+	run, err := records.Finish()
+	if err != nil {
+		return nil, err
+	}
+	if options.Guards {
+		run.Scenario = withAgentsSpared(s)
+	}
+	if run.Jobs, err = users.audit(ctx); err != nil {
+		return nil, err
+	}
+	for index, outcome := range outcomes {
+		if outcome.Started < s.Duration() {
+			outcome.Ended = min(outcome.Ended, s.Duration())
+			rig.Witness(&run.Jobs[index], outcome)
+		}
+	}
+	final.roundTrips.Merge(settled.roundTrips, -1)
+	result = &Result{
+		Run: run, Quality: bed.Quality(), Usage: testbed.Since(settled.usage, final.usage), Trials: floors.trials(events.struck, s.Duration()),
+		RoundTrips: final.roundTrips, Machines: machines, Readings: readings, Overloads: users.overloads.Load(), clients: options.Clients,
+	}
+	result.Outages, result.Rejoins = bed.Recoveries()
+	return result, nil
+}
+
+// costs are a site's running totals.
+type costs struct {
+	usage      []testbed.Usage
+	roundTrips *histogram.Counts
+}
+
+func costsOf(bed *testbed.Site) (costs, error) {
+	usage, usageErr := bed.Usage()
+	roundTrips, err := bed.RoundTrips()
+	return costs{usage, roundTrips}, cmp.Or(usageErr, err)
+}
+
+// withAgentsSpared returns the scenario by which to judge a run that hit guards.
+// Like a bad sensor, a guard's fault may floor a node and must not end its lease.
+func withAgentsSpared(s *scenario.Scenario) *scenario.Scenario {
+	spared := *s
+	spared.Events = slices.Clone(s.Events)
+	for i := range spared.Events {
+		if e := &spared.Events[i]; canHitGuards(e) {
+			e.Do = scenario.BadSensor
+		}
+	}
+	return &spared
+}
+
+func canHitGuards(e *scenario.Event) bool {
+	return e.Target.HitsNodes() && (e.Do == scenario.Kill || e.Do == scenario.Pause)
+}
+
+// withSettling returns the scenario's steps and, as event −1, its settle time.
+func withSettling(s *scenario.Scenario) []scenario.Step {
+	steps := append(s.Steps(), scenario.Step{At: scenario.Seconds(s.SettleS), Event: -1})
+	slices.SortStableFunc(steps, func(a, b scenario.Step) int { return cmp.Compare(a.At, b.At) })
+	return steps
+}
+
+// await returns once done reports true, or the site has failed.
+func await(ctx context.Context, bed *testbed.Site, progress func(time.Duration), done func() bool) error {
+	for !done() {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case exit := <-bed.Exits:
+			return exit
+		case err := <-bed.Failed:
+			return err
+		case <-time.After(2 * time.Millisecond):
+		}
+		if progress != nil {
+			progress(bed.Now())
+		}
+	}
+	return nil
+}
+
+// checkEvents refuses what cannot be done to one of a process's many agents.
+func checkEvents(config *testbed.Config) error {
+	for i, e := range config.Scenario.Events {
+		switch e.Do {
+		case scenario.Kill, scenario.Pause, scenario.Wipe, scenario.Rollback, scenario.PowerOff:
+			if e.Target.HitsNodes() && config.AgentsPerProcess > 1 {
+				return fmt.Errorf("%w: events[%d]: %s of nodes needs one agent to a process", testbed.ErrRefused, i, e.Do)
+			}
+		default:
+		}
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package harness
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"splay/internal/base/auth"
+	"splay/internal/base/device"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/daemon/agentd"
+	"splay/internal/daemon/child"
+	"splay/internal/daemon/clock"
+	"splay/internal/daemon/guardd"
+	"splay/internal/daemon/runner"
+	"splay/internal/lab/liveplant"
+)
+
+// Agents is what `splay bench` and `splay up` send to an agent process that they start.
+type Agents struct {
+	Board string // the plant's
+	First int    // the index in the site of Nodes[0]
+	Nodes []agentd.Identity
+	Since []uint64 // by node, as in agent.Config
+	Clock clock.Clock
+	// Dir is the node's own directory. A process with several nodes has none, and
+	// runs their guards itself.
+	Dir string
+	// Commands lets users' commands run on the node.
+	Commands bool
+}
+
+// linkBacklog is how many messages, for each node, may wait for the plant.
+const linkBacklog = 64
+
+// RunAgents is the whole of an agent process that a plant has started.
+func RunAgents(ctx context.Context) error {
+	child.ExitWithStdin()
+	conn, err := child.Parent()
+	if err != nil {
+		return err
+	}
+	link := child.NewLink(conn, linkBacklog)
+	var config Agents
+	if err := link.Receive(&config); err != nil {
+		return fmt.Errorf("the agent's configuration: %w", err)
+	}
+	if len(config.Nodes) == 1 {
+		runtime.GOMAXPROCS(1) // idle processors cost wake-ups
+	}
+	board, err := liveplant.OpenBoard(config.Board)
+	if err != nil {
+		return err
+	}
+	plant := liveplant.NewClient(link, config.First, len(config.Nodes))
+	guests := make([]*agentd.Guest, len(config.Nodes))
+	group, ctx := errgroup.WithContext(ctx)
+	for i := range guests {
+		guest, err := config.guest(i, board, plant)
+		if err != nil {
+			return err
+		}
+		guests[i] = guest
+		if config.Commands {
+			group.Go(func() error { return config.serveCommands(ctx, guest, &config.Nodes[i]) })
+		} else {
+			group.Go(func() error { return guest.Serve(ctx) })
+		}
+	}
+	go plant.Listen(func(node int) liveplant.Agent { return guests[node-config.First] })
+	return group.Wait()
+}
+
+func (a *Agents) guest(i int, board *liveplant.Board, plant *liveplant.Client) (*agentd.Guest, error) {
+	node := a.First + i
+	devices := board.Device(node)
+	return agentd.NewGuest(agentd.GuestConfig{Identity: a.Nodes[i], Since: a.Since[i], Clock: a.Clock, Dir: a.Dir}, &agentd.Supplied{
+		Hardware: a.Nodes[i].Hardware, Devices: devices, Address: guardd.Address{Path: a.Board, Node: node}, Work: work{Jobs: plant.Jobs(node)},
+		RoundTrip: board.CountRoundTrip,
+		Holding: func(watts site.Watts, expiry mono.Time) {
+			// A grant that the meter missed would make a run look safer than it was.
+			for !devices.Holding(watts, a.Clock.Machine(expiry)) {
+				time.Sleep(time.Millisecond)
+			}
+		},
+	})
+}
+
+func (a *Agents) serveCommands(ctx context.Context, guest *agentd.Guest, identity *agentd.Identity) error {
+	logs, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	return guest.ServeCommands(ctx, runner.Config{
+		Dir: filepath.Join(a.Dir, "tasks"), Owner: auth.Founder.Name, Grace: 2 * time.Second,
+		Hook: fmt.Sprintf("@splay-hook-%x", sha256.Sum256([]byte(identity.Credential.Token)))[:40],
+	}, logs)
+}
+
+// OpenLimits gives a guard's process the accelerators that this package gave its agent.
+func OpenLimits(address guardd.Address) (device.Limits, error) {
+	board, err := liveplant.OpenBoard(address.Path)
+	if err != nil {
+		return nil, err
+	}
+	return board.Device(address.Node), nil
+}

@@ -1,0 +1,141 @@
+package harness
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	pb "splay/api/splayv1"
+	"splay/client"
+	"splay/internal/base/site"
+	"splay/internal/daemon/agentd"
+	"splay/internal/lab/liveplant"
+	"splay/internal/power/wire"
+)
+
+// work is the [agentd.Work] of a node of a live plant.
+type work struct {
+	*liveplant.Jobs
+	// alone says that the plant has this node only, and so plays its part of a gang by itself.
+	alone bool
+}
+
+// play hands tasks to the plant.
+func (w work) play(tasks []wire.Task, profiles map[site.JobID]liveplant.Profile) {
+	if w.alone {
+		tasks = slices.Clone(tasks)
+		for i := range tasks {
+			tasks[i].Rank, tasks[i].Nodes = 0, 1
+		}
+	}
+	w.RunProfiled(tasks, profiles)
+}
+
+func (w work) WithAdopted(tasks agentd.Tasks) agentd.Tasks { return adopted{tasks, w} }
+
+func (w work) WithCommands(ctx context.Context, commands agentd.Tasks, api *client.Client, edge agentd.Edge) (agentd.Tasks, agentd.Edge) {
+	m := &mixed{commands: commands, plant: w, api: api, latest: make(chan []wire.Task, 1)}
+	go m.sort(ctx)
+	return m, m.drive(edge)
+}
+
+// adopted has simulated accelerators draw for each adopted job, in a rhythm of the plant's choosing.
+type adopted struct {
+	agentd.Tasks
+	plant work
+}
+
+func (a adopted) Run(tasks []wire.Task) {
+	a.Tasks.Run(tasks)
+	profiles := map[site.JobID]liveplant.Profile{}
+	for _, task := range tasks {
+		profiles[task.Job] = liveplant.Profile{}
+	}
+	a.plant.play(tasks, profiles)
+}
+
+// mixed runs a node's tasks on simulated accelerators. A job with a command runs
+// for real, and its accelerators follow its hook; the plant plays any other.
+type mixed struct {
+	commands agentd.Tasks
+	plant    work
+	api      *client.Client
+	latest   chan []wire.Task
+
+	mu       sync.Mutex
+	profiles map[site.JobID]liveplant.Profile // of the tasks handed on
+}
+
+func (m *mixed) Run(tasks []wire.Task) {
+	select {
+	case <-m.latest:
+	default:
+	}
+	m.latest <- slices.Clone(tasks)
+}
+
+func (m *mixed) Ended(into []wire.TaskStatus) []wire.TaskStatus {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	played := slices.DeleteFunc(m.plant.Ended(into)[len(into):], func(s wire.TaskStatus) bool { return m.profiles[s.Job].Driven })
+	return m.commands.Ended(append(into, played...))
+}
+
+// sort hands on each list of tasks once it knows which have commands. Handing on
+// part of a list would end the rest.
+func (m *mixed) sort(ctx context.Context) {
+	var tasks []wire.Task
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case tasks = <-m.latest:
+		case <-retry:
+		}
+		profiles, err := m.describe(ctx, tasks)
+		if retry = nil; err != nil {
+			slog.Warn("asking again what a task is", "error", err)
+			retry = time.After(250 * time.Millisecond)
+			continue
+		}
+		m.mu.Lock()
+		m.profiles = profiles
+		m.commands.Run(slices.DeleteFunc(slices.Clone(tasks), func(t wire.Task) bool { return !profiles[t.Job].Driven }))
+		m.plant.play(tasks, profiles)
+		m.mu.Unlock()
+	}
+}
+
+func (m *mixed) describe(ctx context.Context, tasks []wire.Task) (map[site.JobID]liveplant.Profile, error) {
+	profiles := map[site.JobID]liveplant.Profile{}
+	for _, task := range tasks {
+		profile, known := m.profiles[task.Job] // only this goroutine writes it
+		if !known {
+			answer, err := m.api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(task.Job), Attempt: task.Attempt})
+			if err != nil {
+				return nil, err
+			}
+			simulated := answer.GetSpec().GetSimulated()
+			profile = liveplant.Profile{PeriodS: simulated.GetPeriodS(), Duty: simulated.GetDuty(), WorkS: simulated.GetWorkS()}
+			if len(answer.GetSpec().GetCommand()) > 0 {
+				profile = liveplant.Profile{Driven: true}
+			}
+		}
+		profiles[task.Job] = profile
+	}
+	return profiles, nil
+}
+
+// drive makes a real job's simulated accelerators follow its calls of the hook.
+func (m *mixed) drive(edge agentd.Edge) agentd.Edge {
+	return func(job site.JobID, compute bool) time.Duration {
+		wait := edge(job, compute)
+		if m.plant.Drive(job, compute); wait > 0 {
+			m.plant.Wait(job, wait)
+		}
+		return wait
+	}
+}

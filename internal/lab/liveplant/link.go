@@ -1,0 +1,111 @@
+package liveplant
+
+import (
+	"cmp"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/daemon/child"
+	"splay/internal/lab/scenario"
+	"splay/internal/power/wire"
+)
+
+// toPlant is an agent's word: Wait, Turn or Drive if one is set, and otherwise the node's tasks.
+type toPlant struct {
+	Node     int
+	Tasks    []wire.Task
+	Profiles map[site.JobID]Profile
+	Wait     *wait
+	Turn     *wait
+	Drive    *edge
+}
+
+// toAgent is a plant's word: an Edge or a Turn if one is set, and otherwise the node's ended tasks.
+type toAgent struct {
+	Node  int
+	Ended []wire.TaskStatus
+	Edge  *edge
+	Turn  *wait // for how long at most
+}
+
+type edge struct {
+	Job     site.JobID
+	Compute bool
+}
+
+type wait struct {
+	Job site.JobID
+	For time.Duration
+}
+
+// Profile describes a job that a user submitted, and the scenario knows nothing
+// of. What is zero is drawn as a scenario's defaults are.
+type Profile struct {
+	PeriodS, Duty, WorkS float64
+	// Driven marks a real command, which computes until its hook says otherwise.
+	Driven bool
+}
+
+// Serve takes the word of the agents of count nodes from first, until their process ends.
+func (p *Plant) Serve(link *child.Link, first, count int) {
+	p.attach(first, count, nil, link)
+	child.Each(link, p.take)
+	p.attach(first, count, link, nil)
+}
+
+// attach gives the nodes a link; or, to take one away, names it as old.
+func (p *Plant) attach(first, count int, old, link *child.Link) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i := range count {
+		if n := &p.nodes[first-p.first+i]; link != nil || n.link == old {
+			n.link, n.ended = link, nil
+		}
+	}
+}
+
+func (p *Plant) take(m *toPlant) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	n := &p.nodes[m.Node-p.first]
+	switch {
+	case m.Wait != nil:
+		n.Wait(m.Wait.Job, p.now+m.Wait.For)
+	case m.Turn != nil:
+		n.Turn(m.Turn.Job, p.now+m.Turn.For)
+	case m.Drive != nil:
+		n.Drive(m.Drive.Job, m.Drive.Compute)
+	default:
+		for _, task := range m.Tasks {
+			if profile, ok := m.Profiles[task.Job]; ok && p.jobs[task.Job] == nil {
+				p.jobs[task.Job] = p.draw(task, profile)
+			}
+		}
+		n.Run(m.Tasks)
+	}
+}
+
+func (p *Plant) draw(task wire.Task, profile Profile) *scenario.Job {
+	group := scenario.DefaultGroup(p.scenario.Accelerator.PeakW)
+	group.Name, group.Accelerators = "submitted", int(task.Size)
+	job := group.Draw(int(task.Job), p.scenario.Rand("submitted", int(task.Job)))
+	job.Index, job.Phase, job.Driven = scenario.MaxJobs+int(task.Job), 0, profile.Driven
+	job.PeriodS, job.Duty, job.WorkS = cmp.Or(profile.PeriodS, job.PeriodS), cmp.Or(profile.Duty, job.Duty), cmp.Or(profile.WorkS, job.WorkS)
+	return &job
+}
+
+// edge passes a job's call of the hook to its agent, whose answer comes back as a wait.
+func (p *Plant) edge(_ time.Duration, index int, job site.JobID, compute bool) time.Duration {
+	p.nodes[index-p.first].tell(&toAgent{Node: index, Edge: &edge{job, compute}})
+	return 0
+}
+
+// turn asks a job's agent for its turn at a checkpoint. The job works on until the answer comes.
+func (p *Plant) turn(index int, job site.JobID, within time.Duration) time.Duration {
+	if !p.nodes[index-p.first].tell(&toAgent{Node: index, Turn: &wait{job, within}}) {
+		return 0
+	}
+	return within
+}
+
+func (n *node) tell(m *toAgent) bool { return n.link != nil && n.link.Send(m) }

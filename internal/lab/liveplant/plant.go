@@ -1,0 +1,242 @@
+// Package liveplant runs package plant in real time, as the hardware and the
+// meter of agents that are other processes on the same machine. A site on several
+// machines has one Plant on each.
+//
+// Sensors, limits and grants go through shared memory, the [Board]. What is rare
+// (tasks starting and ending, the hook) goes over each agent's link.
+package liveplant
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/daemon/child"
+	"splay/internal/daemon/clock"
+	"splay/internal/lab/plant"
+	"splay/internal/lab/scenario"
+	"splay/internal/power/wire"
+)
+
+// Readout is what a plant has metered since the last one. Times are since time 0.
+type Readout struct {
+	Through time.Duration // no later readout has anything earlier
+	Flows   []plant.Flow
+	Holds   []Hold
+	Floors  []Floor
+	News    []plant.News // for the other machines' plants
+	// Stall is the longest that the sensors went without a refresh.
+	Stall time.Duration
+}
+
+// Hold is a change or renewal of one node's grant.
+type Hold struct {
+	At, Expiry time.Duration
+	Node       int
+	Watts      site.Watts // above the floor
+}
+
+// Floor says that by At a node's limits had all come to their floor, or had left it.
+type Floor struct {
+	At    time.Duration
+	Node  int
+	Above bool
+}
+
+// Plant is one machine's part of the site. Its methods are safe for concurrent use.
+type Plant struct {
+	scenario *scenario.Scenario
+	board    *Board
+	first    int
+
+	mu      sync.Mutex
+	physics *plant.Plant
+	nodes   []node
+	jobs    map[site.JobID]*scenario.Job
+	zero    mono.Time
+	now     time.Duration
+	readout Readout
+	final   map[int]plant.Outcome // as they stood at the scenario's end
+}
+
+type node struct {
+	*plant.Node
+	device *Device
+	link   *child.Link       // to its agent; nil while it has none
+	ended  []wire.TaskStatus // as last told to the agent
+	limits []site.Watts      // as the physics reads them back, by accelerator
+	floor  float64           // of one accelerator
+	above  bool              // some limit is above the floor
+}
+
+// New returns the plant of count nodes from first, at time 0.
+func New(s *scenario.Scenario, first, count int) (*Plant, error) {
+	board, err := newBoard(first, count, s.Site.AcceleratorsPerNode)
+	if err != nil {
+		return nil, err
+	}
+	p := &Plant{scenario: s, board: board, first: first, nodes: make([]node, count), jobs: map[site.JobID]*scenario.Job{}}
+	config := plant.Config{
+		Scenario: s, First: first, Count: count, Edge: p.edge, Turn: p.turn, WritesReturned: true,
+		Lookup: func(id site.JobID) *scenario.Job { return p.jobs[id] },
+		Flow: func(flow *plant.Flow) {
+			kept := *flow
+			kept.Feeders = slices.Clone(flow.Feeders)
+			p.readout.Flows = append(p.readout.Flows, kept)
+		},
+	}
+	if count < s.Site.Nodes {
+		config.Forward = func(news plant.News) { p.readout.News = append(p.readout.News, news) }
+	}
+	p.physics = plant.New(config)
+	kinds := s.AllKinds()
+	for i := range p.nodes {
+		hardware := s.HardwareOf(first + i)
+		p.nodes[i] = node{
+			Node: p.physics.Node(first + i), device: board.Device(first + i),
+			limits: slices.Repeat([]site.Watts{hardware.Floor}, hardware.Accelerators), floor: float64(hardware.Floor),
+		}
+		p.nodes[i].device.describe(&hardware, kinds[s.KindOf(first+i)].Actual.WriteMS)
+	}
+	return p, nil
+}
+
+// BoardPath returns the name under which this user's other processes can open the board.
+func (p *Plant) BoardPath() string { return p.board.path }
+
+// Define tells which drawn job is behind an id.
+func (p *Plant) Define(id site.JobID, job *scenario.Job) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.jobs[id] = job
+}
+
+// Do acts on the physics between two steps.
+func (p *Plant) Do(act func(*plant.Plant)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	act(p.physics)
+}
+
+// Outcomes returns what had become of each job at the scenario's end, or nil before then.
+func (p *Plant) Outcomes() map[int]plant.Outcome {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.final
+}
+
+// Collect returns what has been metered since the last call. Call it often: until then it piles up.
+func (p *Plant) Collect() Readout {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	readout := p.readout
+	p.readout = Readout{Through: p.now}
+	return readout
+}
+
+// Begin makes zero, an instant that has come, time 0, and keeps the plant up
+// with the machine's clock until ctx ends.
+func (p *Plant) Begin(ctx context.Context, zero mono.Time) {
+	p.zero = zero
+	p.step()
+	// Every step refreshes every sensor, so a large plant takes longer steps.
+	const perAccelerator = 500 * time.Nanosecond
+	every := time.Duration(len(p.nodes)*p.scenario.Site.AcceleratorsPerNode) * perAccelerator
+	go func() {
+		ticker := time.NewTicker(min(max(every, 2*time.Millisecond), 10*time.Millisecond))
+		defer ticker.Stop()
+		for ctx.Err() == nil {
+			<-ticker.C
+			p.step()
+		}
+	}()
+}
+
+func (p *Plant) step() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	through, end := clock.Now(), p.zero.Add(p.scenario.Duration())
+	if p.final == nil {
+		through = min(through, end)
+	}
+	p.takeWrites(through)
+	now := through.Sub(p.zero)
+	p.physics.Advance(now)
+	if p.final == nil && through == end {
+		p.final = p.physics.Outcomes()
+	}
+	p.readout.Stall = max(p.readout.Stall, now-p.now)
+	p.now, p.readout.Through = now, now
+
+	var ended []wire.TaskStatus
+	for i := range p.nodes {
+		n := &p.nodes[i]
+		if above := n.publish(); above != n.above {
+			n.above = above
+			p.readout.Floors = append(p.readout.Floors, Floor{now, p.first + i, above})
+		}
+		if ended = n.Ended(ended[:0]); !slices.Equal(ended, n.ended) && n.tell(&toAgent{Node: p.first + i, Ended: ended}) {
+			n.ended = slices.Clone(ended)
+		}
+	}
+}
+
+// publish refreshes the node's registers, and reports whether a limit in effect is above the floor.
+func (n *node) publish() (above bool) {
+	for i := range n.limits {
+		n.device.publish(i, n.Read(i), n.Hung(i), n.Lost(i))
+		// A writer keeps the read-back itself. The plant changes it only for a reset or a power cut.
+		if limit, err := n.Limit(i); err == nil && limit != n.limits[i] {
+			n.limits[i] = limit
+			n.device.limits[i].Store(uint64(limit))
+		}
+		above = above || n.LimitInEffect(i) > n.floor
+	}
+	return above
+}
+
+// write gives the physics a write that has returned.
+func (n *node) write(target int64, watts site.Watts) {
+	accelerator := int(target &^ leastBit)
+	// The device has vetted the write. One that a card's loss overtakes is dropped.
+	if target&leastBit != 0 {
+		_ = n.SetLeast(accelerator, watts)
+	} else if n.SetLimit(accelerator, watts) == nil {
+		n.limits[accelerator] = watts
+	}
+}
+
+// takeWrites gives the physics and the meter what guards and agents have written, at the instants they did.
+func (p *Plant) takeWrites(through mono.Time) {
+	// A writer may have been held up between reading the clock and writing.
+	since := func(at mono.Time) time.Duration { return max(at.Sub(p.zero), p.now) }
+	holds := len(p.readout.Holds)
+	for i := range p.nodes {
+		n := &p.nodes[i]
+		n.device.writes.drain(through, func(at mono.Time, target, watts int64) {
+			n.At(since(at))
+			n.write(target, site.Watts(watts))
+		})
+		n.device.holds.drain(through, func(at mono.Time, watts, expiry int64) {
+			n.Leased(since(at), mono.Time(expiry).Sub(p.zero))
+			p.readout.Holds = append(p.readout.Holds, Hold{since(at), mono.Time(expiry).Sub(p.zero), p.first + i, site.Watts(watts)})
+		})
+	}
+	slices.SortStableFunc(p.readout.Holds[holds:], func(a, b Hold) int { return cmp.Compare(a.At, b.At) })
+}
+
+// SetPower switches a node, whose agent is not running. Off, it holds no grant.
+func (p *Plant) SetPower(index int, on bool) {
+	p.step()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.nodes[index-p.first].SetPower(on)
+	if !on {
+		p.nodes[index-p.first].Leased(p.now, 0)
+		p.readout.Holds = append(p.readout.Holds, Hold{At: p.now, Node: index})
+	}
+}

@@ -1,0 +1,152 @@
+package plant
+
+import (
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/lab/agenda"
+)
+
+// Flow is what a plant's nodes draw and do from an instant until the next Flow.
+type Flow struct {
+	At       time.Duration
+	DrawW    float64
+	BallastW float64 // the part of DrawW that is burnt as ballast
+	Work     float64 // accelerator-seconds of full-speed progress a second
+	// OverFloorW is the most that any node with no lease draws above its floor.
+	OverFloorW float64
+	// Writes and Feeders are what has happened since the Flow before.
+	Writes  int
+	Feeders []FeederStep
+}
+
+// FeederStep is a change in the draw of one feeder, or of one part of it: see [scenario.Scenario.Circuit]. Steps add up without rounding.
+type FeederStep struct {
+	Feeder site.FeederID
+	Watts  float64
+}
+
+// Sums are kept in integers, so that they do not drift over millions of changes.
+const (
+	unitsPerWatt = 1 << 16
+	unitsPerWork = 1 << 30
+)
+
+// meter adds up the nodes' draws.
+type meter struct {
+	changed         []*Node // since they were last measured
+	total, reported totals
+	writes          int // since the last report
+	feeders         []feeder
+	moved           []site.FeederID // since the last report
+	// overFloor has minus each node's share.overFloor for a time, so the first is the highest.
+	overFloor agenda.Queue
+	watts     [site.MaxAccelerators]float64 // room for one node's draws
+	flow      Flow
+}
+
+// totals are in units.
+type totals struct{ draw, ballast, work, overFloor int64 }
+
+type feeder struct {
+	step  int64 // in units, since the last report
+	moved bool
+}
+
+// share is a node's part of the totals, in units.
+type share struct {
+	draw, ballast, overFloor int64
+	feeder                   site.FeederID
+	changed                  bool
+	// The node had drawn joules by since.
+	joules float64
+	since  time.Duration
+}
+
+// change notes that the node's draw may have changed at this instant.
+func (n *Node) change() {
+	if !n.changed {
+		n.changed = true
+		n.plant.changed = append(n.plant.changed, n)
+	}
+}
+
+func (p *Plant) measure() {
+	for _, n := range p.changed {
+		n.changed = false
+		n.measure()
+	}
+	p.changed = p.changed[:0]
+}
+
+// measure works out what each card draws, for the sensors and for the totals.
+func (n *Node) measure() {
+	p, watts := n.plant, n.plant.watts[:len(n.cards)]
+	var limited site.Slots
+	draw, ballast := n.model.baseW, 0.0
+	for i := range n.cards {
+		card := n.cards[i].draw(n.model)
+		if card.limited {
+			limited |= 1 << i
+		}
+		watts[i], draw, ballast = card.watts, draw+card.watts, ballast+card.ballast
+	}
+	if n.off {
+		clear(watts)
+		draw, ballast, limited = 0, 0, 0
+	}
+	n.history.record(p.now, watts, limited, p.now-n.model.memory)
+	n.account(draw, ballast)
+}
+
+// Draw returns the node's true draw, and the part of it that is ballast, at the instant
+// that the plant has advanced to. It is for meters.
+func (n *Node) Draw() (watts, ballast float64) {
+	return float64(n.draw) / unitsPerWatt, float64(n.ballast) / unitsPerWatt
+}
+
+// Joules returns all that the node has drawn until that instant.
+func (n *Node) Joules() float64 {
+	return n.joules + float64(n.draw)/unitsPerWatt*(n.plant.now-n.since).Seconds()
+}
+
+// account replaces the node's share of the totals.
+func (n *Node) account(draw, ballast float64) {
+	p := n.plant
+	next := share{draw: int64(draw * unitsPerWatt), ballast: int64(ballast * unitsPerWatt), feeder: n.feeder, joules: n.Joules(), since: p.now}
+	if !n.lease.held && draw > n.model.floorW {
+		next.overFloor = int64((draw - n.model.floorW) * unitsPerWatt)
+	}
+	if next.overFloor != n.overFloor {
+		p.overFloor.Set(n.index-p.config.First, -time.Duration(next.overFloor))
+		_, highest := p.overFloor.First()
+		p.total.overFloor = -int64(highest)
+	}
+	if step := next.draw - n.draw; step != 0 {
+		f := &p.feeders[n.feeder]
+		if !f.moved {
+			p.moved = append(p.moved, n.feeder)
+		}
+		f.step, f.moved = f.step+step, true
+		p.total.draw += step
+	}
+	p.total.ballast += next.ballast - n.ballast
+	n.share = next
+}
+
+// report tells Config.Flow of the present, if that is news.
+func (p *Plant) report() {
+	if p.total == p.reported && p.writes == 0 && len(p.moved) == 0 {
+		return
+	}
+	watts := func(units int64) float64 { return float64(units) / unitsPerWatt }
+	f := &p.flow
+	f.At, f.DrawW, f.BallastW, f.OverFloorW = p.now, watts(p.total.draw), watts(p.total.ballast), watts(p.total.overFloor)
+	f.Work, f.Writes, f.Feeders = float64(p.total.work)/unitsPerWork, p.writes, f.Feeders[:0]
+	for _, id := range p.moved {
+		f.Feeders = append(f.Feeders, FeederStep{id, watts(p.feeders[id].step)})
+		p.feeders[id] = feeder{}
+	}
+	p.reported, p.writes, p.moved = p.total, 0, p.moved[:0]
+	p.config.Flow(f)
+}

@@ -1,0 +1,61 @@
+package policy
+
+import (
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/lab/scenario"
+)
+
+// A driver is a [scenario.Stage] on which only the cap, the telemetry, the jobs and their power can change.
+
+// SetCap takes the cap from the scenario, which leaves out an order that is refused.
+func (d *driver) SetCap(site.Watts) {
+	s, now := d.scenario, d.now
+	_, capW := s.Conditions(now)
+	d.divide(now)
+	// A lower cap counts as acknowledged once a rule has had the time to obey it.
+	if _, before := s.Conditions(now - 1); capW < before {
+		now += 2*period + d.actuation
+	}
+	d.Meter.Cap(now, site.Watts(capW))
+}
+
+// divide gives the domains their parts of the cap. They know the other load exactly, and a curtailment in time to obey it.
+func (d *driver) divide(now time.Duration) {
+	s := d.scenario
+	_, capW := s.Conditions(now)
+	capW = min(s.Left(capW, now-time.Second), s.Left(capW, now+time.Second+d.actuation))
+	accelerators := 0.0
+	for _, domain := range d.domains {
+		accelerators += domain.accelerators
+	}
+	for _, domain := range d.domains {
+		domain.capW = float64(domain.floors) + (capW-float64(s.Floors()))*domain.accelerators/accelerators
+		if s.Site.FeederCapW > 0 {
+			domain.capW = min(domain.capW, s.Site.FeederCapW)
+		}
+	}
+}
+
+func (d *driver) Rewire(scenario.Rewiring)                {}
+func (d *driver) Curtail(*scenario.Event)                 {}
+func (d *driver) SetNetwork(n scenario.Network)           { d.lag = scenario.Millis(n.TelemetryLagMS) }
+func (d *driver) Cancel(group string)                     { d.placer.cancel(d.now, group) }
+func (d *driver) Lock(group string, clusters int)         { d.Plant.Lock(group, clusters) }
+func (d *driver) Stall(group string, until time.Duration) { d.Plant.Stall(group, until) }
+func (d *driver) Leader() site.ControllerID               { return 1 }
+
+func (d *driver) Strike(fault scenario.Fault) (undo func()) {
+	if fault.Do != scenario.PowerOff {
+		return func() {}
+	}
+	power := func(on bool) {
+		for _, node := range fault.Nodes {
+			d.placer.power(node, on)
+			d.written[node] = d.scenario.HardwareOf(node).Floor
+		}
+	}
+	power(false)
+	return func() { power(true) }
+}

@@ -1,0 +1,119 @@
+package record
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/lab/scenario"
+)
+
+const (
+	// A site stands still if no job starts or ends, though 1/idleDivisor of it is free and a waiting job fits.
+	// That may last for longestStandstill, plus the longest that any job had waited when it began.
+	idleDivisor       = 4
+	longestStandstill = 25 * time.Minute
+)
+
+// vacancy is what is sure to be free. The records do not say which jobs share a node, so there may be more empty nodes.
+type vacancy struct{ accelerators, emptyNodes int }
+
+func (r *Run) emptySite() vacancy { return vacancy{r.Scenario.Accelerators(), r.Scenario.Site.Nodes} }
+
+func (v *vacancy) take(job *Job) {
+	v.accelerators -= job.Group.Accelerators
+	v.emptyNodes -= job.Nodes
+}
+
+// fits reports whether a job is sure to fit. An even gang takes up to 1.5 times the fewest nodes, all of one kind.
+func (r *Run) fits(g *scenario.Group, v vacancy) bool {
+	if !g.Even || g.Accelerators == 1 {
+		return g.Accelerators <= v.accelerators
+	}
+	fewest := (g.Accelerators-1)/r.Scenario.Site.AcceleratorsPerNode + 1
+	return (3*fewest+1)/2*(1+len(r.Scenario.Kinds)) <= v.emptyNodes
+}
+
+// fitsSite reports whether a job is sure to fit the site when that is empty.
+func (r *Run) fitsSite(g *scenario.Group) bool {
+	if len(r.Scenario.Kinds) == 0 {
+		return g.Accelerators <= r.Scenario.Accelerators()
+	}
+	return r.fits(g, r.emptySite())
+}
+
+// calm reports whether nothing was faulty in a stretch of time.
+func (r *Run) calm(during stretch) bool {
+	for e, when := range r.events {
+		if e.Target.Kind != "" && when.touches(during) {
+			return false
+		}
+	}
+	return true
+}
+
+// wattsToSpare reports whether the draw stayed well under the cap in a stretch of time.
+func (r *Run) wattsToSpare(during stretch) bool {
+	for i := max(0, r.rowAt(during.from)); i < r.rowAt(during.to); i++ {
+		// A cap that is lowered for a time keeps large jobs waiting, however little is drawn.
+		if row := &r.Power[i]; row.DrawW >= 0.9*float64(row.CapW) || r.Scenario.Lowers() && r.Scenario.Left(float64(row.CapW), startOf(i)) < float64(row.CapW) {
+			return false
+		}
+	}
+	return true
+}
+
+// idleWithQueue reports whether the run ends with jobs that have waited two
+// minutes, though nothing has failed for as long, each would fit, and the last
+// minute had watts to spare and saw no start.
+func (r *Run) idleWithQueue() bool {
+	end := r.Scenario.Duration()
+	lastTwo, lastMinute := stretch{end - 2*time.Minute, end}, stretch{end - time.Minute, end}
+	free := r.emptySite()
+	var waiting []*scenario.Group
+	for _, job := range r.Jobs {
+		switch {
+		case job.Started != Never && job.Started >= lastMinute.from:
+			return false
+		case job.State == Running:
+			free.take(&job)
+		case job.State == Queued && job.Acked < lastTwo.from:
+			waiting = append(waiting, job.Group)
+		}
+	}
+	allFit := !slices.ContainsFunc(waiting, func(g *scenario.Group) bool { return !r.fits(g, free) })
+	return len(waiting) > 0 && allFit && r.calm(lastTwo) && r.wattsToSpare(lastMinute)
+}
+
+// judgeStandstills looks for a queue that has stopped behind a job that does not fit.
+func (r *Run) judgeStandstills(p *Promise) {
+	changes := []time.Duration{0, r.Scenario.Duration()}
+	for _, job := range r.Jobs {
+		if job.Started != Never {
+			changes = append(changes, job.Started, r.until(job))
+		}
+	}
+	slices.Sort(changes)
+	for i, to := range changes[1:] {
+		if still := (stretch{changes[i], to}); to-still.from > longestStandstill {
+			r.noJob(p, "waited beside room that stood idle for too long", r.heldUpIn(still))
+		}
+	}
+}
+
+// heldUpIn returns a test of whether a job should have started within a stretch in which none started or ended.
+func (r *Run) heldUpIn(still stretch) func(Job) bool {
+	free, allowed := r.emptySite(), longestStandstill
+	leftQueue := func(job Job) time.Duration { return job.Acked + r.waited(job) }
+	for _, job := range r.Jobs {
+		if job.Started != Never && job.Started <= still.from && r.until(job) > still.from {
+			free.take(&job)
+		} else if job.Acked != Never && leftQueue(job) > still.from {
+			allowed = max(allowed, longestStandstill+still.from-job.Acked)
+		}
+	}
+	last := stretch{still.to - allowed, still.to}
+	idle := last.from > still.from && free.accelerators*idleDivisor >= r.Scenario.Accelerators() && r.calm(last) && r.wattsToSpare(last)
+	return func(job Job) bool {
+		return idle && job.Acked != Never && job.Acked < last.from && leftQueue(job) >= last.to && r.fits(job.Group, free)
+	}
+}

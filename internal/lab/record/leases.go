@@ -1,0 +1,155 @@
+package record
+
+import (
+	"io"
+	"strconv"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/lab/agenda"
+	"splay/internal/lab/scenario"
+)
+
+// Step is a change in the sums over some nodes' leases. A renewal that changes nothing makes none.
+type Step struct {
+	At     time.Duration
+	Feeder site.FeederID // a circuit: see [scenario.Scenario.Circuit]
+	Watts  site.Watts    // added to the circuit's grants
+	// Lapsed is added to the nodes that have lost their lease, and Counted to the
+	// lapses of the row that is under way, which counts each node once.
+	Lapsed, Counted int
+	// Longest, unless it is 0, is how long a grant was good for, which is longer than any before.
+	Longest time.Duration
+}
+
+// Leases follows the grants of a run of nodes, lets them expire, and tells how their sums change.
+// The steps of several Leases, merged by time, are those of one that had all their nodes.
+type Leases struct {
+	step   func(Step)
+	grants io.Writer
+	line   []byte
+
+	first    int
+	nodes    []holding
+	expiries agenda.Queue
+	now, end time.Duration
+	longest  time.Duration
+}
+
+// holding is one node's latest grant.
+type holding struct {
+	floor, watts site.Watts
+	from, expiry time.Duration
+	due          time.Duration // in expiries; never after expiry
+	feeder       site.FeederID
+	leased       bool
+	lapsed       bool
+	counted      int // rows before this one have counted its lapses
+}
+
+// NewLeases follows count nodes from first, which hold nothing at time 0. It calls step in time
+// order. If grants is not nil it takes their rows of grants.csv, and must remember its own errors.
+func NewLeases(s *scenario.Scenario, first, count int, grants io.Writer, step func(Step)) *Leases {
+	l := &Leases{step: step, grants: grants, first: first, nodes: make([]holding, count), end: s.Duration()}
+	for i := range l.nodes {
+		hardware := s.HardwareOf(first + i)
+		l.nodes[i] = holding{floor: hardware.NodeFloor(), feeder: s.Circuit(first + i), due: agenda.Never}
+	}
+	return l
+}
+
+// Hold records that from at a node (from 0 in the site) holds watts above its floor, until
+// expiry or its next Hold. An expiry that is not after at says it has no lease.
+func (l *Leases) Hold(at time.Duration, node int, watts site.Watts, expiry time.Duration) {
+	if at >= l.end {
+		return
+	}
+	l.Follow(at)
+	i := node - l.first
+	if expiry <= l.now {
+		l.lapse(i)
+		return
+	}
+	var step Step
+	h := &l.nodes[i]
+	if h.lapsed {
+		h.lapsed, h.counted, step.Lapsed = false, max(h.counted, rowsBefore(l.now)), -1
+	}
+	if good := expiry - l.now; good > l.longest {
+		l.longest, step.Longest = good, good
+	}
+	l.set(i, watts, step)
+	if h.leased, h.expiry = true, expiry; expiry < h.due {
+		h.due = expiry
+		l.expiries.Set(i, expiry)
+	}
+}
+
+// Follow lets the leases that run out before an instant do so. No later step is before that instant.
+// At the end of the run it ends every node's stretch.
+func (l *Leases) Follow(to time.Duration) {
+	if to = min(to, l.end); to <= l.now {
+		return
+	}
+	for i, at := l.expiries.First(); at < to; i, at = l.expiries.First() {
+		h := &l.nodes[i]
+		if h.due = h.expiry; h.expiry <= at {
+			l.now = max(l.now, at)
+			l.lapse(i)
+			h.due = agenda.Never
+		}
+		l.expiries.Set(i, h.due)
+	}
+	if l.now = to; to == l.end {
+		for i := range l.nodes {
+			l.list(i)
+		}
+	}
+}
+
+// rowsBefore returns how many rows begin before an instant.
+func rowsBefore(at time.Duration) int { return int((at + Interval - 1) / Interval) }
+
+func (l *Leases) lapse(i int) {
+	var step Step
+	if h := &l.nodes[i]; h.leased {
+		h.leased, h.lapsed, step.Lapsed = false, true, 1
+		if l.now%Interval != 0 && h.counted < rowsBefore(l.now) {
+			step.Counted = 1
+		}
+	}
+	l.set(i, 0, step)
+}
+
+// set ends a node's stretch and begins the next. The step has whatever else changes with it.
+func (l *Leases) set(i int, watts site.Watts, step Step) {
+	l.list(i)
+	h := &l.nodes[i]
+	if step.Watts = watts - h.watts; step != (Step{}) {
+		step.At, step.Feeder = l.now, h.feeder
+		l.step(step)
+	}
+	h.watts, h.from = watts, l.now
+}
+
+// list writes a node's stretch up to now as a row of grants.csv.
+func (l *Leases) list(i int) {
+	if h := &l.nodes[i]; l.grants != nil && h.watts > 0 && l.now > h.from {
+		line := strconv.AppendInt(l.line[:0], int64(l.first+i), 10)
+		line = appendSeconds(append(line, ','), h.from)
+		line = appendSeconds(append(line, ','), l.now)
+		line = strconv.AppendInt(append(line, ','), int64(h.floor+h.watts), 10)
+		l.line = append(line, '\n')
+		_, _ = l.grants.Write(l.line)
+	}
+}
+
+// appendSeconds writes an instant to the nanosecond, so that stretches which do
+// not overlap do not seem to.
+func appendSeconds(to []byte, t time.Duration) []byte {
+	to = strconv.AppendInt(to, int64(t/time.Second), 10)
+	point := len(to)
+	to = strconv.AppendInt(to, int64(time.Second+t%time.Second), 10)
+	to[point] = '.'
+	return to
+}

@@ -1,0 +1,211 @@
+// Package record keeps the records of a run, and judges the promises by them.
+// Virtual and live runs share it.
+package record
+
+import (
+	"bufio"
+	"io"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/lab/plant"
+	"splay/internal/lab/scenario"
+)
+
+// Interval is the time that one row of power.csv covers.
+const Interval = 100 * time.Millisecond
+
+// Row is a row of power.csv.
+type Row struct {
+	DrawW, PeakW, Work             float64
+	GrantedW, CapW, FeederGrantedW site.Watts
+	BallastW, LapsedOverFloorW     float64
+	FeederPeakW, FeederDebtJ       float64
+	Writes, LapsedNodes            int
+}
+
+// Meter builds the rows of power.csv. It has three inputs (Flow, Cap, and either Hold or Step).
+// Each comes in its own time order, and they may run ahead of one another.
+type Meter struct {
+	scenario *scenario.Scenario
+	end      time.Duration
+	rows     []Row
+
+	flow plant.Flow // the latest
+
+	capped time.Duration
+	cap    site.Watts
+
+	held    time.Duration // the instant that the grants have been followed to
+	granted site.Watts
+	feeders []feeder
+	raised  []site.FeederID // feeders whose grants rose at this instant
+	opened  int             // rows that the grants have reached
+	lapsed  int
+	longest time.Duration
+	leases  *Leases
+	grants  *bufio.Writer
+
+	feederOf []site.FeederID // by circuit
+	limits   *limits         // nil if the site has no wiring
+}
+
+// NewMeter returns a meter at time 0. If grants is not nil, grants.csv is written
+// to it as the run goes.
+func NewMeter(s *scenario.Scenario, grants io.Writer) *Meter {
+	m := &Meter{
+		scenario: s, end: s.Duration(), rows: make([]Row, (s.Duration()+Interval-1)/Interval),
+		cap: site.Watts(s.Site.CapW), granted: s.Floors(),
+		feeders: make([]feeder, s.Site.Feeders), feederOf: make([]site.FeederID, s.Circuits()),
+	}
+	if len(s.Site.Wiring) > 0 {
+		m.limits = newLimits(s, len(m.rows))
+	}
+	for i := range s.Site.Nodes {
+		hardware := s.HardwareOf(i)
+		m.feeders[s.Feeder(i)].granted += hardware.NodeFloor()
+		m.feederOf[s.Circuit(i)] = s.Feeder(i)
+	}
+	for i := range m.feeders {
+		m.feeders[i].excessJ = make([]float64, len(m.rows))
+	}
+	if grants != nil {
+		m.grants = bufio.NewWriterSize(grants, 1<<16)
+		_, _ = m.grants.WriteString("node,from_s,until_s,watts\n") // Finish reports a failed write
+		grants = m.grants
+	}
+	m.leases = NewLeases(s, 0, s.Site.Nodes, grants, m.Step)
+	return m
+}
+
+// spans yields the rows that a stretch touches, and the seconds of it in each.
+func (m *Meter) spans(from, to time.Duration) func(func(int, float64) bool) {
+	return func(yield func(int, float64) bool) {
+		for to = min(to, m.end); from < to; {
+			row := int(from / Interval)
+			next := min(to, startOf(row+1))
+			if !yield(row, float64(next-from)/1e9) {
+				return
+			}
+			from = next
+		}
+	}
+}
+
+// Flow records what the site draws and does from an instant on.
+func (m *Meter) Flow(next *plant.Flow) {
+	f, at := &m.flow, max(next.At, m.flow.At)
+	for i, seconds := range m.spans(f.At, at) {
+		row, share := &m.rows[i], seconds/Interval.Seconds()
+		row.DrawW += f.DrawW * share
+		row.BallastW += f.BallastW * share
+		row.Work += f.Work * seconds
+		row.PeakW, row.LapsedOverFloorW = max(row.PeakW, f.DrawW), max(row.LapsedOverFloorW, f.OverFloorW)
+	}
+	if at < m.end {
+		m.rows[at/Interval].Writes += next.Writes
+	}
+	for _, step := range next.Feeders {
+		if m.limits != nil {
+			m.limits.draw(at, step.Feeder, step.Watts)
+		}
+		feeder := &m.feeders[m.feederOf[step.Feeder]]
+		m.enterDraw(feeder, at)
+		feeder.drawW += step.Watts
+	}
+	*f = *next
+	f.At, f.Feeders = at, nil
+}
+
+// Cap records that a cap is in force from at: a raised one from the order, a
+// lowered one from its acknowledgement.
+func (m *Meter) Cap(at time.Duration, watts site.Watts) {
+	for row := range m.spans(m.capped, at) {
+		m.rows[row].CapW = max(m.rows[row].CapW, m.cap)
+	}
+	m.capped, m.cap = max(at, m.capped), watts
+}
+
+// Hold is [Leases.Hold] for any node of the site.
+func (m *Meter) Hold(at time.Duration, node int, watts site.Watts, expiry time.Duration) {
+	m.leases.Hold(at, node, watts, expiry)
+}
+
+// Step records a change in the grants of nodes that a [Leases] elsewhere follows.
+func (m *Meter) Step(step Step) {
+	m.moveTo(step.At)
+	m.lapsed, m.longest = m.lapsed+step.Lapsed, max(m.longest, step.Longest)
+	if step.Counted > 0 {
+		m.rows[step.At/Interval].LapsedNodes += step.Counted
+	}
+	if m.limits != nil {
+		m.limits.grant(step.At, step.Feeder, step.Watts)
+	}
+	if step.Feeder = m.feederOf[step.Feeder]; step.Watts > 0 {
+		m.raised = append(m.raised, step.Feeder)
+	}
+	if feeder := &m.feeders[step.Feeder]; step.Watts != 0 {
+		m.enterGrants(feeder, m.held)
+		feeder.granted += step.Watts
+		m.granted += step.Watts
+	}
+}
+
+// List adds the rows of grants.csv that a [Leases] elsewhere has written.
+func (m *Meter) List(rows []byte) {
+	if m.grants != nil {
+		_, _ = m.grants.Write(rows) // Finish reports a failed write
+	}
+}
+
+// DrawAt returns the site's mean draw in the last whole row before an instant, or before the latest Flow.
+func (m *Meter) DrawAt(at time.Duration) float64 {
+	return m.rows[max(min(at, m.flow.At, m.end)/Interval-1, 0)].DrawW
+}
+
+// Granted returns the sum of the grants in force at the latest Hold, floors included.
+func (m *Meter) Granted() site.Watts { return m.granted }
+
+// moveTo counts an instant's grants only on leaving it, so that the order of
+// simultaneous changes makes no peak.
+func (m *Meter) moveTo(at time.Duration) {
+	if at <= m.held {
+		return
+	}
+	if m.held < startOf(m.opened) {
+		row := &m.rows[m.opened-1]
+		row.GrantedW = max(row.GrantedW, m.granted)
+		for _, feeder := range m.raised {
+			row.FeederGrantedW = max(row.FeederGrantedW, m.feeders[feeder].granted)
+		}
+	}
+	for ; startOf(m.opened) < at; m.opened++ {
+		row := &m.rows[m.opened]
+		row.GrantedW, row.LapsedNodes = m.granted, m.lapsed
+		for i := range m.feeders {
+			row.FeederGrantedW = max(row.FeederGrantedW, m.feeders[i].granted)
+		}
+	}
+	m.held, m.raised = at, m.raised[:0]
+}
+
+// Finish closes the records at the end of the run. The result lacks only the jobs.
+func (m *Meter) Finish() (*Run, error) {
+	m.Flow(&plant.Flow{At: m.end})
+	m.Cap(m.end, 0)
+	m.leases.Follow(m.end)
+	m.moveTo(m.end)
+	m.finishFeeders()
+	if last, part := &m.rows[len(m.rows)-1], m.end%Interval; part > 0 {
+		last.DrawW *= float64(Interval) / float64(part)
+		last.BallastW *= float64(Interval) / float64(part)
+	}
+	run := &Run{Scenario: m.scenario, Policy: "splay", Power: m.rows, LongestGrant: m.longest}
+	if m.limits != nil {
+		m.limits.finish(m.end, run)
+	}
+	if m.grants == nil {
+		return run, nil
+	}
+	return run, m.grants.Flush()
+}

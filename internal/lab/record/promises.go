@@ -1,0 +1,245 @@
+package record
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"splay/internal/lab/agenda"
+	"splay/internal/lab/scenario"
+)
+
+const (
+	leaseLength   = 500 * time.Millisecond
+	cutWithin     = 2 * time.Second  // a lowered cap is in force this soon after the order,
+	cutAfterFault = 5 * time.Second  // or this soon after a fault that was in its way
+	relapse       = 10 * time.Second // how long after a fault nodes may still be without a lease
+	mostSpread    = 1.5
+	// A network with more loss, or a longer one-way trip, may cost leases at any time.
+	soundLoss, soundDelayMS = 0.001, 25
+	// rounding is the part by which sums of draws, and drifting clocks, may be off.
+	rounding = 1e-6
+)
+
+// stretch is the time that an event lasts.
+type stretch struct{ from, to time.Duration }
+
+func stretchOf(e *scenario.Event) stretch {
+	from := scenario.Seconds(e.AtS)
+	switch {
+	case e.Do == scenario.Lock || e.Do == scenario.ResetLimits:
+		return stretch{from, from}
+	case e.ForS == 0:
+		return stretch{from, agenda.Never}
+	default:
+		return stretch{from, from + scenario.Seconds(e.ForS)}
+	}
+}
+
+func (s stretch) touches(other stretch) bool { return s.from <= other.to && other.from <= s.to }
+
+// events yields the scenario's events with the time that each lasts.
+func (r *Run) events(yield func(*scenario.Event, stretch) bool) {
+	for i := range r.Scenario.Events {
+		if e := &r.Scenario.Events[i]; !yield(e, stretchOf(e)) {
+			return
+		}
+	}
+}
+
+// nodesHit returns how many nodes an event is aimed at.
+func (r *Run) nodesHit(e *scenario.Event) int {
+	if e.Target.Kind == scenario.Nodes {
+		return e.Target.N
+	}
+	hit := 0
+	for node := 0; e.Target.Kind == scenario.Feeder && node < r.Scenario.Site.Nodes; node++ {
+		if int(r.Scenario.Feeder(node)) == e.Target.N {
+			hit++
+		}
+	}
+	return hit
+}
+
+// downsMajority reports whether an event leaves the nodes no majority of controllers.
+func (r *Run) downsMajority(e *scenario.Event) bool {
+	return e.Do != scenario.StallDisk && 2*e.Target.ControllerCount() >= r.Scenario.Site.Controllers
+}
+
+// hasProcesses is false under the comparison policies, which no kill or partition reaches.
+func (r *Run) hasProcesses() bool { return r.Policy == "splay" }
+
+// capOrder is a change of the ordered cap.
+type capOrder struct {
+	at       time.Duration
+	from, to float64
+}
+
+func (r *Run) capOrders() []capOrder {
+	var orders []capOrder
+	ordered := r.Scenario.Site.CapW
+	for _, step := range r.Scenario.Steps() {
+		if r.Scenario.Events[step.Event].Do != scenario.SetCap {
+			continue
+		}
+		if _, next := r.Scenario.Conditions(step.At); next != ordered {
+			orders = append(orders, capOrder{step.At, ordered, next})
+			ordered = next
+		}
+	}
+	return orders
+}
+
+func (r *Run) judgeCap(s *Summary) Promise {
+	p := Promise{Name: "cap"}
+	p.Evidence = fmt.Sprintf("grants reached %.2f%% of the cap, and the draw %.2f%%", 100*s.HighestGrantsShare, 100*s.HighestDrawShare)
+	r.everyRow(&p, "grants over the cap", func(_ int, row *Row) bool { return row.GrantedW > row.CapW })
+	r.judgeDrawAgainstCaps(&p)
+	r.judgeLowering(&p)
+	if feederCap := r.Scenario.Site.FeederCapW; feederCap > 0 {
+		r.everyRow(&p, "grants over a feeder's cap", func(_ int, row *Row) bool { return float64(row.FeederGrantedW) > feederCap })
+	}
+	r.judgeLimits(&p)
+	allowed := r.allowedCaps()
+	r.everyRow(&p, "a cap in force above the one ordered", func(i int, row *Row) bool { return float64(row.CapW) > allowed[i] })
+	for _, order := range r.capOrders() {
+		if rows := r.Power[r.rowAt(order.at):]; order.to < order.from {
+			took := slices.IndexFunc(rows, func(row Row) bool { return float64(row.CapW) <= order.to })
+			if took < 0 {
+				took = len(rows)
+			}
+			s.SlowestCapCutS = max(s.SlowestCapCutS, (startOf(r.rowAt(order.at)+took) - order.at).Seconds())
+		}
+	}
+	return p
+}
+
+// dueAfter returns when a lower cap must be in force, if it is ordered at an instant.
+func (r *Run) dueAfter(order time.Duration) time.Duration { return r.due(order, cutWithin) }
+
+// allowedCaps returns, by row, the highest cap that may be in force.
+func (r *Run) allowedCaps() []float64 {
+	allowed := slices.Repeat([]float64{r.Scenario.Site.CapW}, len(r.Power))
+	for _, order := range r.capOrders() {
+		first := r.rowAt(order.at)
+		if order.to < order.from {
+			first = r.rowAt(r.dueAfter(order.at) + Interval)
+		}
+		for i := first; i < len(allowed); i++ {
+			allowed[i] = order.to
+		}
+	}
+	return allowed
+}
+
+// due returns when an order must be in force, if that takes so long with no fault in its way.
+func (r *Run) due(ordered, takes time.Duration) time.Duration {
+	due := ordered + takes
+	for e, when := range r.events {
+		if (e.Target.Kind != "" || e.Do == scenario.SetNetwork) && when.touches(stretch{ordered, ordered + takes}) {
+			due = max(due, when.to+cutAfterFault)
+		}
+	}
+	return due
+}
+
+func (r *Run) judgeLeases(s *Summary) Promise {
+	p := Promise{Name: "lease"}
+	for _, row := range r.Power {
+		s.MostLapsedNodes = max(s.MostLapsedNodes, row.LapsedNodes)
+	}
+	p.Evidence = fmt.Sprintf("the longest grant was for %v; at most %d nodes had lapsed",
+		r.LongestGrant.Round(100*time.Microsecond), s.MostLapsedNodes)
+	if r.LongestGrant.Seconds() > leaseLength.Seconds()*(1+rounding) {
+		p.breach("a grant was good for %v", r.LongestGrant)
+	}
+	r.judgeDrawAgainstGrants(&p, s)
+	explained := r.lapsesExplained()
+	r.everyRow(&p, "nodes without a lease and no fault to explain it", func(i int, row *Row) bool { return row.LapsedNodes > 0 && !explained[i] })
+	cutOff := make([]int, len(r.Power))
+	for e, when := range r.events {
+		if !r.hasProcesses() || e.Do != scenario.Isolate && e.Do != scenario.Kill && e.Do != scenario.Pause {
+			continue
+		}
+		nodes := r.nodesHit(e)
+		if r.downsMajority(e) {
+			nodes = r.Scenario.Site.Nodes
+		}
+		for i := r.rowAt(when.from + leaseLength + Interval); i < r.rowAt(when.to); i++ {
+			cutOff[i] = max(cutOff[i], nodes)
+		}
+	}
+	r.everyRow(&p, "nodes that were cut off kept their leases", func(i int, row *Row) bool { return row.LapsedNodes < cutOff[i] })
+	return p
+}
+
+// lapsesExplained returns, by row, whether a fault may have cost leases. That of
+// one controller may not.
+func (r *Run) lapsesExplained() []bool {
+	n := &r.Scenario.Network
+	explained := slices.Repeat([]bool{n.Loss > soundLoss || n.DelayMS+n.JitterMS > soundDelayMS}, len(r.Power))
+	explain := func(from, to time.Duration) {
+		for i := r.rowAt(max(0, from-1)); from <= to && i < r.rowAt(to+Interval); i++ {
+			explained[i] = true
+		}
+	}
+	var single []stretch // faults of one controller
+	for e, when := range r.events {
+		switch controllers := e.Target.ControllerCount(); {
+		case (e.Do == scenario.Wipe || e.Do == scenario.Rollback) && r.downsMajority(e):
+			explain(when.from, agenda.Never)
+		case e.Do == scenario.SetNetwork || e.Target.HitsNodes() || controllers > 1 || r.downsMajority(e):
+			explain(when.from, when.to+relapse)
+		case controllers == 1:
+			for _, other := range single {
+				explain(max(when.from, other.from), min(when.to, other.to)+relapse)
+			}
+			single = append(single, when)
+		}
+	}
+	return explained
+}
+
+func (r *Run) judgeJobs(s *Summary) Promise {
+	p, sc := Promise{Name: "jobs"}, r.Scenario
+	cancelled, mayFail := map[string]bool{}, false
+	for e, when := range r.events {
+		cancelled[e.Group] = cancelled[e.Group] || e.Do == scenario.Cancel
+		mayFail = mayFail || e.Do == scenario.PowerOff
+		if r.hasProcesses() && r.downsMajority(e) {
+			// A start that was decided before the fault may take a moment to reach its nodes.
+			r.noJob(&p, "started with no majority of controllers", func(j Job) bool {
+				return j.Started > when.from+time.Second && j.Started < when.to
+			})
+		}
+	}
+	r.noJob(&p, "lost after being acknowledged", func(j Job) bool { return j.Acked != Never && (j.State == Lost || j.State == Unanswered) })
+	r.noJob(&p, "ran twice", func(j Job) bool { return j.Doubled })
+	r.noJob(&p, "refused though they fit", func(j Job) bool { return j.State == Refused && r.fitsSite(j.Group) })
+	r.noJob(&p, "ended without cause", func(j Job) bool {
+		return j.State == Cancelled && !cancelled[j.Group.Name] || j.State == Failed && !mayFail
+	})
+	if r.idleWithQueue() {
+		p.breach("jobs were left waiting on an idle site")
+	}
+	r.judgeStandstills(&p)
+	used, fewest := 0, 0
+	for _, job := range r.Jobs {
+		if job.Started != Never {
+			used += job.Nodes
+			fewest += (job.Group.Accelerators-1)/sc.Site.AcceleratorsPerNode + 1
+		}
+	}
+	if s.Spread = float64(used) / float64(max(fewest, 1)); s.Spread > mostSpread {
+		p.breach("spread over %d nodes where %d would do", used, fewest)
+	}
+	var counts []string
+	for _, state := range []State{Running, Queued, Done, Failed, Cancelled, Refused, Unanswered, Lost} {
+		if s.Jobs[state] > 0 {
+			counts = append(counts, fmt.Sprint(s.Jobs[state], " ", state))
+		}
+	}
+	p.Evidence = strings.Join(counts, ", ")
+	return p
+}

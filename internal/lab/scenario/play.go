@@ -1,0 +1,81 @@
+package scenario
+
+import (
+	"time"
+
+	"splay/internal/base/site"
+)
+
+// Stage is what a scenario's events happen to: a simulation, a live site or a model.
+type Stage interface {
+	// SetCap has the operator order a cap. One below the floors is for the stage to refuse.
+	SetCap(watts site.Watts)
+	// Curtail has a curtailment ordered.
+	Curtail(e *Event)
+	// Rewire has the operator order a change of the wiring.
+	Rewire(next Rewiring)
+	// SetNetwork replaces the conditions on every link.
+	SetNetwork(conditions Network)
+	// Cancel cancels those of a group's jobs that have been submitted.
+	Cancel(group string)
+	// Lock throws a group's jobs into step, and Stall keeps their exchanges from ending. The group "" is all jobs.
+	Lock(group string, clusters int)
+	Stall(group string, until time.Duration)
+	// Leader returns the latest leader, at which a fault may be aimed.
+	Leader() site.ControllerID
+	// Strike imposes a fault. Faults may overlap.
+	Strike(fault Fault) (undo func())
+}
+
+// Fault is an event that befalls processes or hardware, and those that it hits.
+type Fault struct {
+	*Event
+	Controllers []site.ControllerID
+	Nodes       []int // in rising order
+}
+
+// Player does a scenario's events to a stage.
+type Player struct {
+	scenario  *Scenario
+	stage     Stage
+	undo      map[int]func() // by event
+	rewirings []Rewiring     // yet to be ordered
+}
+
+// Play returns a Player, to which the caller hands each of [Scenario.Steps] at its time.
+func (s *Scenario) Play(stage Stage) *Player {
+	return &Player{scenario: s, stage: stage, undo: map[int]func(){}, rewirings: s.Rewirings()[1:]}
+}
+
+// Take does one step.
+func (p *Player) Take(step Step) {
+	switch s, e := p.scenario, &p.scenario.Events[step.Event]; {
+	case e.Do == SetCap:
+		_, watts := s.Conditions(step.At)
+		if !step.Undo && e.CapW < float64(s.Floors()) {
+			watts = e.CapW
+		}
+		p.stage.SetCap(site.Watts(watts))
+	case e.Do == SetNetwork || e.Do == SetTelemetryLag:
+		conditions, _ := s.Conditions(step.At)
+		p.stage.SetNetwork(conditions)
+	case e.Do == SetLimit || e.Do == MoveNode:
+		p.stage.Rewire(p.rewirings[0])
+		p.rewirings = p.rewirings[1:]
+	case step.Undo:
+		if undo := p.undo[step.Event]; undo != nil {
+			undo()
+		}
+	case e.Do == AddLoad || e.Do == BadMeter: // see Metered
+	case e.Do == Curtail:
+		p.stage.Curtail(e)
+	case e.Do == Cancel:
+		p.stage.Cancel(e.Group)
+	case e.Do == Lock:
+		p.stage.Lock(e.Group, e.Clusters)
+	case e.Do == Stall:
+		p.stage.Stall(e.Group, Seconds(e.AtS+e.ForS))
+	default:
+		p.undo[step.Event] = p.stage.Strike(Fault{e, s.TargetControllers(step.Event, p.stage.Leader()), s.TargetNodes(step.Event)})
+	}
+}

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"time"
+
+	"splay/internal/base/site"
+)
+
+const (
+	// shedsPerAnswer is how many requests a Host can shed for the cost of answering one.
+	shedsPerAnswer = 10
+	// requestBuffer is how many requests wait for a Host that is paused or busy.
+	requestBuffer = 8192
+)
+
+// processor is the time that a process has for its work. Unless it is starved, work takes none.
+type processor struct {
+	cost time.Duration // of a Host's answer, or of one of an agent's steps
+	free time.Duration // when the work begun so far is done
+}
+
+// Starve adds cost to each request that the targets answer or, if they are agents, to each of their steps.
+func (w *World) Starve(cost time.Duration, targets ...Process) (undo func()) {
+	var starved []*processor
+	for _, target := range targets {
+		if index, isNode := target.Node(); isNode {
+			starved = append(starved, &w.nodes[index].processor)
+		} else {
+			starved = append(starved, &w.control.machine(site.ControllerID(target)).processor)
+		}
+	}
+	add := func(cost time.Duration) {
+		for _, p := range starved {
+			p.cost += cost
+		}
+	}
+	add(cost)
+	return w.undoable(func() { add(-cost) })
+}
+
+// serve puts a request into its Host's socket.
+func (c *control) serve(p *packet) {
+	m := c.machine(p.controller)
+	if m == nil || m.life == nil || len(m.life.requests) >= requestBuffer {
+		p.drop()
+		return
+	}
+	l := m.life
+	if len(l.requests) == 0 && m.paused == 0 && m.free <= c.now {
+		l.answer(delivery{at: c.now, packet: p})
+	} else if l.requests = append(l.requests, delivery{at: c.now, packet: p}); len(l.requests) == 1 {
+		l.later(max(m.free-c.now, 0), (*life).drain)
+	}
+}
+
+// drain takes the next request from the socket.
+func (l *life) drain() {
+	l.answer(l.requests[0])
+	if l.requests = l.requests[1:]; len(l.requests) > 0 {
+		l.later(l.free-l.world.control.now, (*life).drain)
+	}
+}
+
+func (l *life) answer(request delivery) {
+	w, p, now := l.world, request.packet, l.local()
+	if !l.host.Admit(now, p.request.Node, w.control.now-request.at) {
+		l.free = w.control.now + l.cost/shedsPerAnswer
+		p.drop()
+		return
+	}
+	l.free = w.control.now + l.cost
+	reply := l.host.Serve(now, &p.request)
+	if reply != nil {
+		p.setReply(reply)
+	}
+	if reply == nil || !w.post(p.node.replies, l.free, &l.sender, p.node.process, p) {
+		p.drop()
+	}
+}

@@ -1,0 +1,232 @@
+package agent
+
+import (
+	"cmp"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/guard"
+	"splay/internal/power/lease"
+	"splay/internal/power/level"
+	"splay/internal/power/wire"
+)
+
+// Agent is one node's agent. A driver calls Tick at Next, and reads Next again
+// after every call.
+type Agent struct {
+	hw     site.Hardware
+	ports  Ports
+	holder *lease.Holder
+	clock  site.Clock
+
+	// assigned is the latest assignment, and running the version whose tasks run.
+	assigned wire.Assignment
+	running  uint64
+	since    uint64 // as in Config
+	boot     uint64 // as in Config
+	tasks    []task
+	demand   level.Demand // its Claims are by task
+	bucket   bucket
+	burner   burner
+	sensors  sensors
+	usual    usual
+
+	offer  level.Offer
+	leased mono.Time // since when the node has had a lease; 0 if it has none
+	// held and expiry are the grant as last told to Ports.Holding.
+	held   site.Watts
+	expiry mono.Time
+
+	order guard.Order
+	// orderedCost is what order costs above the floor, and idleLimit is its limit for idle accelerators.
+	orderedCost, idleLimit site.Watts
+	status                 guard.Status
+
+	request wire.Request
+	asked   mono.Time // when the oldest unanswered request was sent; 0 if none is
+	// retry is when to ask again for watts that a job cannot do without, and
+	// retries is how often that was done since one last began to want them.
+	retry   mono.Time
+	retries int
+	next    mono.Time
+}
+
+// New returns an agent that holds nothing.
+func New(now mono.Time, config Config, ports Ports) *Agent {
+	a := &Agent{
+		hw:     config.Hardware,
+		ports:  ports,
+		burner: newBurner(config.Hardware.Accelerators),
+		since:  config.Since,
+		boot:   config.Boot,
+		holder: lease.NewHolder(now, lease.HolderConfig{
+			Controllers: config.Controllers,
+			Boot:        config.Boot,
+			Seed:        config.Seed,
+			Lead:        config.Hardware.Actuation + guard.Margin,
+		}),
+		sensors: newSensors(&config.Hardware),
+		usual:   newUsual(&config.Hardware),
+		// The guard shares the clock, and no agent orders once a nanosecond.
+		order:   guard.Order{Seq: uint64(now), Limits: make([]site.Watts, config.Hardware.Accelerators)},
+		request: wire.Request{Node: config.Node},
+		retry:   mono.Never,
+		next:    now,
+	}
+	a.floorIdle()
+	return a
+}
+
+// Next returns when Tick is due.
+func (a *Agent) Next() mono.Time { return a.next }
+
+// Tick reads the sensors and does whatever is due.
+func (a *Agent) Tick(now mono.Time) {
+	renewing := now >= a.holder.Next()
+	for i := range a.tasks {
+		if t := &a.tasks[i]; !t.ended && (renewing && now.Sub(t.read) > lease.Renewal/2 || now >= t.nextReading()) {
+			a.read(now, t)
+			t.due = now
+		}
+	}
+	a.step(now)
+}
+
+// Receive takes a controller's reply.
+func (a *Agent) Receive(now mono.Time, from site.ControllerID, reply *wire.Reply) {
+	if a.holder.Receive(now, from, &reply.Lease) {
+		a.offer, a.asked = reply.Offer, 0
+		a.offer.Shifts = nil
+		a.takeShifts(reply.Offer.Shifts)
+		a.clock.Set(now, reply.Clock.Add(a.holder.RoundTrip()/2))
+	}
+	if next := reply.Assignment; next != nil && next.Version > a.assigned.Version && next.Version >= a.since {
+		a.assigned = wire.Assignment{Version: next.Version, Tasks: append(a.assigned.Tasks[:0], next.Tasks...)}
+	}
+	a.step(now)
+}
+
+// Guarded takes the guard's status.
+func (a *Agent) Guarded(now mono.Time, status guard.Status) {
+	a.status = status
+	a.holder.Charged(a.grantFor(status.Charged, 0))
+	if status.Seq == a.order.Seq && a.handBack(now) {
+		a.ask(now)
+		a.next = min(a.next, a.holder.Next())
+	}
+}
+
+// Edge takes a job's own word that it is beginning to compute, or to exchange.
+// It returns how long the job should wait first.
+func (a *Agent) Edge(now mono.Time, job site.JobID, compute bool) time.Duration {
+	for i := range a.tasks {
+		if t := &a.tasks[i]; t.Job == job {
+			wait := t.edge(now, compute)
+			a.step(now)
+			return wait
+		}
+	}
+	return 0
+}
+
+// SetControllers replaces the list of controllers.
+func (a *Agent) SetControllers(controllers []site.ControllerID) { a.holder.SetControllers(controllers) }
+
+// step brings the limits and the requests up to date with what is known.
+func (a *Agent) step(now mono.Time) {
+	a.spend(now)
+	held, expiry := a.holder.Held(now)
+	switch {
+	case expiry <= now:
+		a.leased, a.offer = 0, level.Offer{}
+	case a.leased == 0 || a.expiry <= now:
+		a.leased = now
+	}
+	if expiry > now {
+		a.hold(held, expiry)
+		// Only a lease shows that a majority of the controllers is there to start a job.
+		if a.running != a.assigned.Version {
+			a.assign(now)
+		}
+	}
+
+	a.account(now)
+
+	a.next = mono.Never
+	for i := range a.tasks {
+		if t := &a.tasks[i]; now >= t.due && !t.ended && a.plan(now, t, &a.demand.Claims[i]) {
+			a.holder.Hurry()
+			a.retries = 0
+		}
+	}
+	a.split(now, held, expiry)
+	if now >= a.retry {
+		a.retry = mono.Never
+		a.retries++
+		a.holder.Hurry()
+	}
+	a.ask(now)
+
+	a.next = min(a.holder.Next(), a.retry)
+	for i := range a.tasks {
+		if t := &a.tasks[i]; !t.ended {
+			a.next = min(a.next, t.due, t.nextReading())
+		}
+	}
+}
+
+func (a *Agent) hold(watts site.Watts, expiry mono.Time) {
+	if watts != a.held || expiry != a.expiry {
+		a.held, a.expiry = watts, expiry
+		a.ports.Holding(watts, expiry)
+	}
+}
+
+// ask sends a request if one is due.
+func (a *Agent) ask(now mono.Time) {
+	if now < a.holder.Next() {
+		return
+	}
+	ask, controllers := a.holder.Poll(now)
+	if len(controllers) == 0 {
+		return
+	}
+	trip := a.holder.RoundTrip()
+	r := &a.request
+	r.Lease, r.Assigned, r.RoundTrip = ask, a.running, trip
+	r.BadSensors, r.BadLimits = a.sensors.bad, a.status.Bad|a.sensors.disobedient
+	r.Tasks = a.ports.Ended(r.Tasks[:0])
+	a.retire(now, r.Tasks)
+	d := &a.demand
+	d.Falling, d.Excess, d.Leased = a.falling(now), a.sensors.excess, 0
+	d.Lead, d.Linger = (a.usual.Up+a.usual.Down+trip)/2, max(a.hw.Actuation-a.usual.Down, 0)
+	d.Line, d.Level, d.Wide, d.Rest, d.Fill = a.offer.Line, a.offer.Level, a.offer.Wide, a.offer.Rest, a.offer.Fill
+	inJobs, idle := a.burning(now)
+	d.Writing, d.Ballast = a.writing(), inJobs+idle
+	if a.leased != 0 {
+		d.Leased = now.Sub(a.leased) + 1
+	}
+	r.Demand = *d
+	r.Reports, r.Meters = r.Reports[:0], r.Meters[:0]
+	r.Draw = a.hw.Base + site.Watts(a.hw.Accelerators)*a.hw.Idle + d.Ballast
+	for i := range a.tasks {
+		t := &a.tasks[i]
+		t.date(&d.Claims[i], now.Add(trip/2))
+		r.Draw += site.Watts(float64(d.Claims[i].Accelerators) * (cmp.Or(t.cards.Measured, t.watts) - float64(a.hw.Idle)))
+		r.Reports = t.report(r.Reports, now, &a.clock)
+		r.Meters = a.appendMeter(r.Meters, now, t, r.Tasks)
+	}
+	for _, controller := range controllers {
+		a.ports.Send(controller, r)
+	}
+	if a.asked == 0 {
+		a.asked = now
+	}
+}
+
+// writing returns how long it takes to write every accelerator once.
+func (a *Agent) writing() time.Duration { return a.status.WriteTime * time.Duration(a.hw.Accelerators) }
+
+// Epoch returns the epoch that the node's watts belong to.
+func (a *Agent) Epoch() lease.Epoch { return a.holder.Epoch() }

@@ -1,0 +1,125 @@
+package agent
+
+import (
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+	"splay/internal/power/level"
+	"splay/internal/power/sense"
+)
+
+// restrain gives a job that is too large to rest or end within the operator's swing
+// budget a least draw of its own, and claims that as what it rests at.
+func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.Watts) {
+	// Ballast that was taken for the job's own draw would teach it a higher rest, and then get none.
+	if now < a.burner.active && t.naturalRest > 0 {
+		claim.RestDraw = min(claim.RestDraw, t.naturalRest)
+	}
+	// A pause may draw less than an exchange.
+	if claim.Paused && !t.blind() {
+		claim.RestDraw = min(claim.RestDraw, max(site.Watts(t.watts), a.hw.Idle))
+	}
+	t.naturalRest = claim.RestDraw
+	least := site.Watts(0)
+	// No card draws twice its peak, so for most jobs the mean draw need not be worked out.
+	if deepest := a.offer.Deepest; deepest > 0 && a.hw.Burns() && deepest < 2*a.hw.Peak*site.Watts(t.Size) {
+		least = site.Watts(t.rhythm.MeanDraw(limit)) - deepest/site.Watts(t.Size)
+	}
+	if least <= a.hw.Idle {
+		t.ownLeast = 0
+		return
+	}
+	if off := least - t.ownLeast; float64(max(off, -off)) > leastStep*float64(a.hw.Peak) {
+		t.ownLeast = least
+	}
+	// The feeder's fill is ready for a rest that is foreseen, so the least draw is there only while it is free.
+	if claim.Foreseen {
+		if until := t.compute.until.Add(-a.usual.Down); t.started && t.compute.from < now && now < until {
+			t.due = min(t.due, until)
+		} else {
+			t.ownLeast = 0
+		}
+		return
+	}
+	claim.RestDraw = max(claim.RestDraw, t.ownLeast)
+	claim.Rest = min(max(claim.Rest, site.Watts(sense.Distinct(float64(t.ownLeast), &a.hw))), claim.Need)
+}
+
+// computing returns what one of the task's accelerators draws while it computes. Ballast only ever replaces that.
+func (a *Agent) computing(claim *level.Claim) float64 {
+	return claim.Draw(claim.ComputeLimit(&a.offer, &a.hw), &a.hw)
+}
+
+// burn sets every accelerator's least draw, and reports whether any has changed.
+func (a *Agent) burn(now mono.Time) (changed bool) {
+	b := &a.burner
+	wanted := a.offer.Least > 0 || a.offer.Fill > 0 || a.offer.Cushion > 0 || now < b.active
+	for i := range a.tasks {
+		wanted = wanted || a.tasks[i].standing || a.tasks[i].ownLeast > 0
+	}
+	if !wanted || !a.hw.Burns() {
+		return false
+	}
+	for i := range a.tasks {
+		changed = !a.tasks[i].ended && a.burnIn(now, &a.tasks[i], &a.demand.Claims[i]) || changed
+	}
+	for slot := range b.cards {
+		if b.cards[slot].idle {
+			changed = b.set(now, slot, min(a.idleLeast(now, slot), a.order.Limits[slot]), &a.hw) || changed
+		}
+	}
+	a.order.Least = b.least
+	return changed
+}
+
+// burnIn sets the least draws of a task's accelerators.
+func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool) {
+	witness, others := claim.Fills(claim.Fill(&a.offer, &a.hw))
+	if t.standing {
+		first, rest := a.standInFills(t, claim)
+		witness, others = max(witness, first), max(others, rest)
+	}
+	t.computingDraw = a.computing(claim)
+	rest, swing := float64(t.naturalRest), max(t.computingDraw-float64(t.naturalRest), 0)
+	if t.ownLeast > t.naturalRest && swing > 0 {
+		first, each := claim.Fills(min(float64(t.ownLeast-t.naturalRest)/swing, 1))
+		witness, others = first+(1-first)*witness, each+(1-each)*others
+	}
+	// A least draw does nothing while its job computes, and can wait until the end is near.
+	waits := t.started && t.predicted && t.ownLeast == 0 && t.compute.until.Sub(now) > a.hw.Actuation+3*lease.Renewal
+	fill := witness
+	for slot := range t.Slots.All {
+		least, was := site.Watts(0), a.burner.least[slot]
+		if fill > 0 {
+			least = site.Watts(rest + fill*swing)
+		}
+		if t.ownLeast > 0 && t.ownLeast <= t.naturalRest { // it is there for the job's end
+			least = max(least, t.ownLeast)
+		}
+		// A pause may be deeper than an exchange, which ballast hides. So its least draw goes a step at a time, until the job's own draw shows.
+		if least == 0 && claim.Paused && was > a.hw.Idle && t.watts < sense.Distinct(float64(was), &a.hw) {
+			if least = was; now >= a.burner.cards[slot].fades {
+				least = max(was-site.Watts(pauseStep*float64(a.hw.Peak)), 0)
+			}
+		}
+		if off := least - was; least > 0 && (waits && off > 0 || float64(max(off, -off)) < leastStep*float64(a.hw.Peak)) {
+			least = was
+		}
+		changed = a.burner.set(now, slot, min(least, a.hw.Peak), &a.hw) || changed
+		a.burner.cards[slot].kept = now.Add(a.sensing() + a.usual.Up + 3*lease.Renewal)
+		fill = others
+	}
+	return changed
+}
+
+// idleLeast returns the least draw that an accelerator with no job should have.
+func (a *Agent) idleLeast(now mono.Time, slot int) site.Watts {
+	least := level.IdleLeast(a.request.Node, &a.offer, &a.hw)
+	if now < a.burner.cards[slot].kept && a.offer.Deepest > 0 {
+		least = max(least, a.burner.least[slot])
+	}
+	if least <= a.hw.Idle {
+		return 0
+	}
+	return least
+}

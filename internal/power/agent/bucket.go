@@ -1,0 +1,168 @@
+package agent
+
+import (
+	"math"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+	"splay/internal/power/level"
+)
+
+// A bucket is the node's share of the feed's short-time rating: the energy that it
+// may draw beyond its grants. It fills while the node draws less than its grant.
+//
+// With E the joules in it, the limits may exceed the grant by E / (e × δ), where δ
+// is the longest time from a draw until the limits can answer it, even if the agent
+// dies. Then dE/dt ≥ −E(t − δ) / (e × δ), and no solution of that reaches 0.
+//
+// A bucket begins empty, since the agent before this one may have spent it.
+type bucket struct {
+	sizeJ float64
+	full  float64 // the part of sizeJ that is in it
+	at    mono.Time
+	// drawW is what the node is charged above its floor since at.
+	drawW float64
+	// backdatedJ is what it is charged beside that, for changes that came before they were read.
+	backdatedJ float64
+	// costliest is the most that the limits have cost in this span and in the one before.
+	// A span is as long as a reading can be old, and this one ends at spanEnd.
+	costliest [2]site.Watts
+	spanEnd   mono.Time
+	// idleW is what the accelerators idle were charged when they were read at idleRead.
+	idle     site.Slots
+	idleRead mono.Time
+	idleW    float64
+}
+
+const (
+	// noiseKept is how many standard deviations of noise a reading keeps above what the limits
+	// allow. If only the noise that errs low were kept, a node would be charged too little.
+	noiseKept = 3
+	// reserve is the part of a bucket that gives no credit. It is for the noise, whose sum
+	// wanders by v J² a second. Under a surcharge of μ W, the sum errs low by x J with a
+	// chance of exp(−2μx / v), and the surcharge makes that exp(−2 × sureness) for the reserve.
+	reserve, sureness = 0.1, 10
+	// reserveS bounds the reserve, in seconds of the node's peak.
+	reserveS = 0.1
+	// steadyTrust is how long a sensor with no noise may repeat itself and still be charged at its word.
+	steadyTrust = time.Second
+)
+
+// spend brings the bucket up to now. It must come before every change of the grant.
+func (a *Agent) spend(now mono.Time) {
+	b := &a.bucket
+	if elapsed := now.Sub(b.at); b.sizeJ > 0 {
+		leased := min(max(a.expiry.Sub(b.at), 0), elapsed)
+		debtJ := b.drawW*min(elapsed, lease.Term).Seconds() - float64(a.held)*leased.Seconds() + b.backdatedJ
+		// Nothing was measured in a long gap, so it can only have cost.
+		if b.full = min(max(b.full-debtJ/b.sizeJ, 0), 1); elapsed > lease.Term {
+			b.full = 0
+		}
+	}
+	b.at, b.backdatedJ = now, 0
+}
+
+// backdate charges a change in the readings from the middle of the gap before it was read. Cards are read less often
+// in a rest than near its beginning, so a reading that counted only from its own time would miss some of every start.
+func (a *Agent) backdate(change float64, gap time.Duration) {
+	if gap <= 2*lease.Renewal { // a longer gap was charged at the peak
+		a.bucket.backdatedJ += change / (1 - a.hw.SensorError) * gap.Seconds() / 2
+	}
+}
+
+// account takes the node's draw, and sets the cover that the bucket allows.
+func (a *Agent) account(now mono.Time) {
+	b, surge, hw := &a.bucket, a.holder.Surge(), &a.hw
+	a.demand.Cover = level.Cover{}
+	if surge.Rated() {
+		// A bucket that shrinks stays as full, and one that grows gains no joules by it.
+		sizeJ := (surge.Ratio - 1) * surge.Duration.Seconds() * a.holder.FloorShare() * float64(hw.NodeFloor())
+		b.full, b.sizeJ = b.full*min(b.sizeJ/sizeJ, 1), sizeJ
+		delay := hw.SensorLag + hw.SensorAverage + lease.Renewal + lease.Term
+		credit := min(max(b.full*b.sizeJ-a.reserveJ(), 0)/(math.E*delay.Seconds()), float64(hw.NodePeak()))
+		a.demand.Cover = level.Cover{Ratio: math.Nextafter32(float32(surge.Ratio-1), 0), Credit: site.Watts(credit)}
+	}
+	if b.sizeJ > 0 {
+		b.drawW = a.chargedDraw(now) - float64(hw.NodeFloor())
+		a.holder.Charged(a.grantFor(a.status.Charged, 0))
+	}
+}
+
+// reserveJ returns the joules that give no credit. A bucket begins empty, so a large one must not wait for a large reserve.
+func (a *Agent) reserveJ() float64 {
+	return min(reserve*a.bucket.sizeJ, reserveS*float64(a.hw.NodePeak()))
+}
+
+// chargeAgain follows a change of the idle accelerators' limit. They have no
+// readings, which would show a raise later, so it must be charged at once.
+func (a *Agent) chargeAgain(now mono.Time) {
+	if b := &a.bucket; b.sizeJ > 0 {
+		b.drawW = max(b.drawW, a.chargedDraw(now)-float64(a.hw.NodeFloor()))
+	}
+}
+
+// chargedDraw returns the most that the node can be drawing. An accelerator counts
+// at its reading plus the sensors' stated error, or at its limit if it has no reading.
+func (a *Agent) chargedDraw(now mono.Time) float64 {
+	hw := &a.hw
+	variance := 0.0
+	burnt, _ := a.burning(now)
+	watts := float64(hw.Base) + float64(burnt)/(1-hw.SensorError)
+	for i := range a.tasks {
+		t, n := &a.tasks[i], a.demand.Claims[i].Accelerators
+		each := t.watts / (1 - hw.SensorError)
+		if t.blind() || now.Sub(t.read) > 2*lease.Renewal || a.mayBeFrozen(now, t) {
+			each = float64(hw.Cost(hw.Peak))
+		} else {
+			variance += float64(n) * each * each * hw.SensorNoise * hw.SensorNoise
+		}
+		watts += float64(n) * each
+	}
+	watts += a.idleDraw(now)
+	// One reading's noise lasts until the next.
+	surcharge := sureness * variance * max(lease.Renewal, hw.SensorAverage).Seconds() / a.reserveJ()
+	// The limits bound it too, except for a reading of the time before they were lowered.
+	return surcharge + min(watts, float64(hw.NodeFloor()+a.bucketBound(now)+a.sensors.excess)+noiseKept*math.Sqrt(variance))
+}
+
+// idleDraw returns the most that the accelerators with no job can be drawing. They are read
+// once a renewal, and count at their limits while those are raised for ballast.
+func (a *Agent) idleDraw(now mono.Time) float64 {
+	var slots site.Slots
+	for slot, c := range a.burner.cards {
+		if c.idle {
+			slots |= 1 << slot
+		}
+	}
+	b, limit := &a.bucket, float64(a.hw.Cost(max(a.demand.IdleLimit, a.hw.Floor)))
+	if a.demand.IdleLimit > 0 || now < a.burner.active {
+		return float64(slots.Count()) * limit
+	}
+	if slots != b.idle || now.Sub(b.idleRead) >= lease.Renewal {
+		b.idle, b.idleRead, b.idleW = slots, now, a.sensors.cards.Idle(now, a.ports, slots, limit)
+	}
+	return b.idleW
+}
+
+// mayBeFrozen reports whether a task has a reading that is either steady or frozen.
+// Without noise, nothing tells the two apart.
+func (a *Agent) mayBeFrozen(now mono.Time, t *task) bool {
+	return a.hw.SensorNoise == 0 && a.sensors.cards != nil && now.Sub(a.sensors.cards.Changed(t.Slots)) > steadyTrust
+}
+
+// bucketBound returns the most that the limits have cost above the floor within the age of a reading.
+func (a *Agent) bucketBound(now mono.Time) site.Watts {
+	b := &a.bucket
+	if now >= b.spanEnd {
+		b.costliest, b.spanEnd = [2]site.Watts{0, b.costliest[0]}, now.Add(a.hw.SensorLag+a.hw.SensorAverage+2*lease.Renewal)
+	}
+	b.costliest[0] = max(b.costliest[0], a.status.Charged, a.ordered())
+	return max(b.costliest[0], b.costliest[1])
+}
+
+// grantFor returns the grant that covers limits, with a part of the relief left spare.
+func (a *Agent) grantFor(limits site.Watts, spare float32) site.Watts {
+	return a.demand.Cover.Grant(limits, a.hw.NodeFloor(), spare)
+}

@@ -1,0 +1,50 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+	"splay/internal/power/wire"
+)
+
+// meterEvery is how often a running task's meter is sent. A node that dies takes
+// at most that much of the count with it.
+const meterEvery = 3 * time.Second
+
+// meter counts the energy of one task's accelerators. It sends its total, not
+// what is new, so a lost or repeated datagram does not change the bill.
+type meter struct {
+	accelerators float64
+	joules       float64
+	until        mono.Time // how far it has counted
+	sent         mono.Time
+	stopped      bool // the task has ended
+}
+
+func newMeter(now mono.Time, slots site.Slots) meter {
+	return meter{accelerators: float64(slots.Count()), until: now, sent: now}
+}
+
+// countEnergy takes the mean draw of the accelerators that can be believed. One
+// reading covers a lease term at most: what the agent did not see is not billed.
+func (t *task) countEnergy(now mono.Time, watts float64) {
+	if m := &t.meter; !m.stopped {
+		m.joules += watts * m.accelerators * min(now.Sub(m.until), lease.Term).Seconds()
+		m.until = now
+	}
+}
+
+// appendMeter appends the task's meter if it is due. Once the task is among the
+// ended, its final count goes with every request, as its status does.
+func (a *Agent) appendMeter(meters []wire.Meter, now mono.Time, t *task, ended []wire.TaskStatus) []wire.Meter {
+	m := &t.meter
+	m.stopped = m.stopped || slices.ContainsFunc(ended, func(s wire.TaskStatus) bool { return s.Job == t.Job && s.Attempt == t.Attempt })
+	if !m.stopped && now.Sub(m.sent) < meterEvery {
+		return meters
+	}
+	m.sent = now
+	return append(meters, wire.Meter{Job: t.Job, Attempt: t.Attempt, Rank: t.Rank, Boot: a.boot, Joules: int64(m.joules)})
+}

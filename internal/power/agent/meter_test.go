@@ -1,0 +1,65 @@
+package agent_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"splay/internal/base/device"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/agent"
+	"splay/internal/power/wire"
+)
+
+// meteredNode has two accelerators that draw 400 and 800 W.
+type meteredNode struct {
+	servedNode
+	broken bool
+	ended  []wire.TaskStatus
+	meter  wire.Meter // the latest sent
+}
+
+func (n *meteredNode) Read(accelerator int) device.Reading {
+	if n.broken {
+		return device.Reading{Watts: math.MaxUint32}
+	}
+	return device.Reading{Watts: 400 * float64(accelerator+1)}
+}
+
+func (n *meteredNode) Ended(into []wire.TaskStatus) []wire.TaskStatus {
+	return append(into, n.ended...)
+}
+
+func (n *meteredNode) Send(to site.ControllerID, r *wire.Request) {
+	n.servedNode.Send(to, r)
+	if len(r.Meters) > 0 {
+		n.meter = r.Meters[0]
+	}
+}
+
+func TestAMeterCountsEveryAcceleratorUntilItsTaskEnds(t *testing.T) {
+	n := &meteredNode{servedNode: servedNode{now: mono.Time(time.Hour)}}
+	n.agent = agent.New(n.now, agent.Config{
+		Node: 1, Controllers: []site.ControllerID{1}, Boot: 2,
+		Hardware: site.Hardware{Accelerators: 2, Peak: 2000, Floor: 600, Idle: 300},
+	}, n)
+	run := func(seconds int) {
+		for end := n.now.Add(time.Duration(seconds) * time.Second); n.now < end; {
+			n.serve(wire.Assignment{Version: 1, Tasks: []wire.Task{{Job: 7, Attempt: 1, Slots: 3, Rank: 1, Nodes: 2, Size: 4}}})
+		}
+	}
+	start := n.now
+	run(8)
+	if n.meter.Joules == 0 {
+		t.Error("no meter was sent while the task ran")
+	}
+	n.broken = true
+	run(2)
+	want := 1200 * n.now.Sub(start).Seconds()
+	n.broken, n.ended = false, []wire.TaskStatus{{Job: 7, Attempt: 1, State: wire.TaskDone}}
+	run(30)
+	if m := n.meter; m.Job != 7 || m.Rank != 1 || m.Boot != 2 || math.Abs(float64(m.Joules)/want-1) > 0.02 {
+		t.Errorf("the last meter is %+v, want %.0f J", m, want)
+	}
+}

@@ -1,0 +1,98 @@
+package agent
+
+import (
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+	"splay/internal/power/level"
+	"splay/internal/power/rhythm"
+)
+
+// plan works out when the task needs its compute limit, and writes that into
+// its claim. It reports whether the task has just begun to need more watts.
+func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
+	wasRaised, wasShort, wasCeiling := claim.Raised, claim.Short, claim.Ceiling
+	claim.Accelerators, claim.Size, claim.Priority = t.Slots.Count(), int(t.Size), t.Priority
+	if claim.Need == 0 {
+		claim.Need = a.hw.Peak
+	}
+	claim.Ceiling, claim.Probing = 0, false
+	limit := claim.ComputeLimit(&a.offer, &a.hw)
+	forecast := t.rhythm.Forecast(now, limit)
+	if t.blind() {
+		forecast = rhythm.Forecast{Need: a.hw.Peak, Rest: a.hw.Peak, RestDraw: a.hw.Peak, Duty: 1}
+	}
+	// A need that was learnt too low would hide its own error, so none counts that is under a draw once seen.
+	claim.Need, claim.Stairs, claim.Short = min(max(forecast.Need, t.highest), a.hw.Peak), level.Stairs{}, 0
+	if t.Nodes > 1 {
+		claim.Need = min(site.Watts(float64(claim.Need)*gangRoom), a.hw.Peak)
+	}
+	a.weigh(now, t, claim, &forecast)
+	// Sensors that average hide a faint swing from the band too, so the limit must bite to show it.
+	if a.hw.SensorAverage > 2*lease.Renewal && !a.offer.Free && now >= t.probed {
+		claim.Need = min(claim.Need, max(a.hw.Afford(site.Watts(clip*float64(a.hw.Peak))), a.hw.Floor))
+	}
+	if forecast.Started && !t.started {
+		t.began = forecast.Start
+	}
+	t.started, t.predicted = forecast.Started, forecast.Known
+	t.due = now.Add(2 * lease.Renewal)
+	claim.Probing, claim.Probe = a.probing(now, t), float32(forecast.Probe)
+	if most := float32(a.offer.Steepest) / float32(site.Watts(t.Size)*a.hw.Peak); most > 0 {
+		claim.Probe = min(max(claim.Probe, -most/2), most/2)
+	}
+	claim.Foreseen, claim.Resting = forecast.Known, float32(1-forecast.Duty)
+
+	// notice is the time from asking for watts to drawing them.
+	trip := a.holder.RoundTrip()
+	notice := a.usual.Up + trip + trip/4
+	if forecast.Known || forecast.Rough {
+		t.cycle = forecast.Next.Sub(forecast.Start)
+	}
+	if forecast.Known {
+		a.predict(now, t, claim, &forecast, notice)
+		a.watch(now, t, claim, &forecast)
+	} else {
+		a.steady(now, t, claim, &forecast, t.rhythm.MeanDraw(limit), notice)
+	}
+	if now.Sub(t.valued) >= valueEvery {
+		a.value(now, t, claim, &forecast, limit)
+	}
+	a.restrain(now, t, claim, limit)
+	a.fallBack(now, t, claim, &forecast, notice)
+
+	// What is only lent to a resting job is up already, and needs no request.
+	_, wanted := claim.Limits(&a.offer, &a.hw)
+	return claim.Raised && wanted > t.limit && (!wasRaised || claim.Short < wasShort || wasCeiling != 0 && claim.Ceiling == 0)
+}
+
+// weigh notes when the task has news to report, and keeps its swing and its resting draw up to date.
+func (a *Agent) weigh(now mono.Time, t *task, claim *level.Claim, forecast *rhythm.Forecast) {
+	longEnded := t.started && !forecast.Started && forecast.End.Sub(forecast.Start) > rhythm.LongCompute*4/5
+	if forecast.Started && !t.started || longEnded || now.Sub(t.weighed) > latestReport {
+		t.weighed, t.news = now, true
+	}
+	if t.weighed == now || now.Sub(t.valued) >= valueEvery {
+		model := t.rhythm.Model(&a.clock)
+		// A limit that holds a job down in both phases is no swing, and the highest of many readings is too high.
+		if t.highest = max(t.highest, model.High); model.Low < model.High {
+			t.rest = model.Rest
+			claim.Swing = max(site.Watts(float64(t.highest)*(1-highestNoise*a.hw.SensorNoise))-model.Low, 0)
+		}
+	}
+}
+
+// probing reports whether the job is to have its peak for a moment, so that its whole
+// swing shows. A new job has it at once. One that was running already has two turns,
+// which go by the site's clock so that a gang's members have them together.
+func (a *Agent) probing(now mono.Time, t *task) bool {
+	if a.offer.Deepest > 0 { // an operator's budget does not go by the swings, and a large job's probe could break it
+		return false
+	}
+	if t.probed != 0 || a.leased == 0 {
+		return now < t.probed
+	}
+	turn := (uint64(a.clock.Site(now))/uint64(probeTurn) + uint64(t.Job)) % probeTurns
+	waited := now.Sub(a.leased) - probeFrom
+	return turn == 0 && waited > 0 && waited < 2*probeTurns*probeTurn
+}

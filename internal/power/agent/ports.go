@@ -1,0 +1,44 @@
+package agent
+
+import (
+	"splay/internal/base/device"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/guard"
+	"splay/internal/power/wire"
+)
+
+// Config is what an agent knows when it starts.
+type Config struct {
+	Node        site.NodeID
+	Hardware    site.Hardware
+	Controllers []site.ControllerID
+	// Boot is higher at every start of this node's agent.
+	Boot uint64
+	// Since is the highest Since of the tasks that the node is already running. An
+	// older assignment, from a controller that lags, would end them and is ignored.
+	Since uint64
+	// Seed spreads the nodes' renewals over time.
+	Seed uint64
+}
+
+// Ports is the agent's whole world. No method blocks or calls back into the
+// agent, and none keeps a pointer or slice that it is given.
+type Ports interface {
+	device.Sensors
+
+	// Send sends a datagram to a controller.
+	Send(to site.ControllerID, request *wire.Request)
+	// Order sends an order to the guard.
+	Order(order *guard.Order)
+	// Holding reports each change or renewal of the grant: from now the node
+	// holds watts above its floor, until expiry or the next report.
+	Holding(watts site.Watts, expiry mono.Time)
+
+	// Run makes these the node's tasks: it starts those never started, and ends
+	// those marked Stop or not listed. It never starts an attempt twice, even
+	// across a restart of the agent or the node.
+	Run(tasks []wire.Task)
+	// Ended appends the tasks of the latest Run that have ended.
+	Ended(into []wire.TaskStatus) []wire.TaskStatus
+}

@@ -1,0 +1,103 @@
+package agent
+
+import (
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+	"splay/internal/power/sense"
+)
+
+// sensors is what the node's readings show of its accelerators.
+type sensors struct {
+	cards *sense.Node
+	// These are as in sense.Node.
+	bad, disobedient site.Slots
+	excess           site.Watts
+}
+
+func newSensors(hw *site.Hardware) sensors { return sensors{cards: sense.NewNode(hw)} }
+
+func (s *sensors) release(used site.Slots) {
+	s.cards.Release(used)
+	s.disobedient, s.excess = s.cards.Disobedient, s.cards.Excess
+}
+
+// usual is how long the node's accelerators have been seen to take, from an
+// order until a higher or a lower limit acts. Hardware.Actuation only bounds it.
+type usual struct{ Up, Down time.Duration }
+
+func newUsual(hw *site.Hardware) usual { return usual{hw.Actuation, hw.Actuation} }
+
+// observed is what a task's readings say without any model of its rhythm.
+type observed struct {
+	cards      sense.Task
+	read, next mono.Time  // when they were last read, and are next to be
+	watts      float64    // as in sense.Task
+	replaced   site.Watts // as in sense.Limits
+
+	// busy is 1 if the latest sample was of a job at work, and 0 if of one at rest.
+	busy float64
+
+	// opening is the mean draw in the first moments of its compute phases, the latest of which began at began.
+	opening float64
+	began   mono.Time
+
+	onPurpose bool // its limit is a deliberate delay
+}
+
+func newObserved(hw *site.Hardware) observed {
+	return observed{busy: 1, watts: float64(hw.Idle)}
+}
+
+// blind reports whether none of the task's sensors can be believed.
+func (o *observed) blind() bool { return o.cards.Blind }
+
+func (o *observed) nextReading() mono.Time { return o.next }
+
+// lowered notes a limit that is being replaced, which a read may otherwise never meet.
+func (o *observed) lowered(limit site.Watts) {
+	o.replaced = max(o.replaced, limit)
+}
+
+// weight is the factor by which an accelerator's limit should differ from its
+// job's, for the gang's members to run at one speed.
+func (t *task) weight(slot int) float64 { return t.cards.Weight(t.Slots, slot) }
+
+// drawn returns what all of the task's accelerators were last read to draw, ballast included.
+func (t *task) drawn() float64 { return float64(t.Slots.Count())*t.cards.Watts + t.cards.Burnt }
+
+// read reads the task's accelerators, and learns what it can from them.
+func (a *Agent) read(now mono.Time, t *task) {
+	s := &a.sensors
+	// t.written must be when t.limit was ordered: a.usual is timed from it.
+	limits := sense.Limits{Job: t.limit, Ordered: t.written, Cards: a.order.Limits, Replaced: t.replaced, Quiet: t.rhythm.Quiet()}
+	if now < a.burner.active {
+		limits.Ballast = sense.Ballast{Least: a.burner.shown, Rest: float64(t.naturalRest), Computing: t.computingDraw}
+	}
+	before, wasBlind := t.drawn(), t.blind()
+	sample, fresh := t.cards.Read(now, s.cards, a.ports, t.Slots, limits)
+	if !wasBlind && !t.blind() {
+		a.backdate(t.drawn()-before, now.Sub(t.read))
+	}
+	if t.replaced = 0; fresh {
+		t.rhythm.Keep(t.Job, a.clock.Site(now))
+		t.rhythm.Take(now, sample)
+		if t.busy = 1; sample.Watts < t.rhythm.Quiet() {
+			t.busy = 0
+		} else if into := now.Sub(t.began) - sample.Age; t.started && into < openingFor {
+			t.open(sample.Watts)
+		}
+	}
+	s.bad, s.disobedient, s.excess = s.cards.Bad, s.cards.Disobedient, s.cards.Excess
+	a.usual.Up, a.usual.Down = s.cards.Delays()
+
+	elapsed := min(now.Sub(t.read), lease.Term).Seconds()
+	t.read, t.next, t.watts = now, t.cards.NextRead(t.rhythm.Next(), s.cards), t.cards.Watts
+	t.countEnergy(now, t.cards.Measured)
+	if !t.blind() {
+		t.energy, t.seconds = t.energy+t.cards.Measured*elapsed, t.seconds+elapsed
+		t.limits, t.computing = t.limits+t.busy*float64(t.limit)*elapsed, t.computing+t.busy*elapsed
+	}
+}

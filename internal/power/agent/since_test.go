@@ -1,0 +1,62 @@
+package agent_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"splay/internal/base/device"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/agent"
+	"splay/internal/power/guard"
+	"splay/internal/power/lease"
+	"splay/internal/power/wire"
+)
+
+// servedNode is an agent whose one sensor is frozen, and whose controller answers at once.
+type servedNode struct {
+	agent *agent.Agent
+	now   mono.Time
+	ask   lease.Ask // the latest
+	runs  []int     // the length of each Run
+}
+
+func (n *servedNode) Read(int) device.Reading                        { return device.Reading{Watts: 500} }
+func (n *servedNode) Send(_ site.ControllerID, r *wire.Request)      { n.ask = r.Lease }
+func (n *servedNode) Order(*guard.Order)                             {}
+func (n *servedNode) Holding(site.Watts, mono.Time)                  {}
+func (n *servedNode) Run(tasks []wire.Task)                          { n.runs = append(n.runs, len(tasks)) }
+func (n *servedNode) Ended(into []wire.TaskStatus) []wire.TaskStatus { return into }
+
+func newServedNode(since uint64) *servedNode {
+	n := &servedNode{now: mono.Time(time.Hour)}
+	n.agent = agent.New(n.now, agent.Config{
+		Node: 1, Controllers: []site.ControllerID{1}, Boot: 2, Since: since,
+		Hardware: site.Hardware{Accelerators: 1, Peak: 2000, Floor: 600, Idle: 300, SensorNoise: 0.01},
+	}, n)
+	n.agent.Guarded(n.now, guard.Status{})
+	return n
+}
+
+// serve offers an assignment for a second, and returns how often the agent woke.
+func (n *servedNode) serve(assignment wire.Assignment) (ticks int) {
+	for end := n.now.Add(time.Second); n.now < end; n.now = max(n.now.Add(time.Millisecond), n.agent.Next()) {
+		ticks++
+		n.agent.Tick(n.now)
+		n.agent.Receive(n.now, 1, &wire.Reply{Assignment: &assignment, Lease: lease.Grant{
+			Serial: n.ask.Serial, Sent: n.ask.Sent, Session: n.ask.Session, Boot: 1, Oldest: 1, For: 400 * time.Millisecond,
+			Route: lease.Route{Epoch: 1, Primary: lease.Incarnation{ID: 1, Boot: 1}},
+		}})
+	}
+	return ticks
+}
+
+func TestALaggingControllerCannotEndARestartedAgentsTasks(t *testing.T) {
+	n := newServedNode(7)
+	n.serve(wire.Assignment{Version: 6})
+	n.serve(wire.Assignment{Version: 7, Tasks: []wire.Task{{Job: 1, Attempt: 1, Slots: 1, Nodes: 1, Size: 1, Since: 7}}})
+	if !slices.Equal(n.runs, []int{1}) {
+		t.Fatalf("ran lists of %v tasks; want only the current one", n.runs)
+	}
+}

@@ -1,0 +1,212 @@
+package allocator
+
+import (
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+)
+
+const (
+	// The queue is judged every roundsPerCheck rounds. It is congested if every
+	// request waited longer than standingWait, or over 1 in lateOneIn waited too long.
+	roundsPerCheck = 2 // 50 ms
+	standingWait   = 20 * time.Millisecond
+	lateOneIn      = 4
+
+	// The pace rises by paceUp at each check that finds congestion, and falls by
+	// paceDown at each other one: by paceUp after calmChecks of those in a row.
+	paceUp     = 10 * time.Millisecond
+	paceDown   = 2500 * time.Microsecond
+	calmChecks = 10
+	// An overload stands once the pace's mean is standingPace, which one stall does not bring. The pace is
+	// then held at lease.SparingRenewal, and falls by only holdDown at each check: for 10 s in all.
+	standingPace = 70 * time.Millisecond
+	holdDown     = 250 * time.Microsecond
+	// A node that is kept at the door asks again within awaitedChecks.
+	awaitedChecks = 20
+	// Nodes without a lease are let in while the pace, and its mean over about meanChecks,
+	// are below doorPace. The rest of the range is slack for those that have a lease.
+	// The pace is a sawtooth, and a door that opened at each trough would fill that slack.
+	doorPace   = 130 * time.Millisecond
+	meanChecks = 16
+	// While there is a pace, each check lets in leastEntries of them, and one more
+	// for each requestsPerEntry requests served: about 2.5% of the nodes.
+	leastEntries     = 1
+	requestsPerEntry = 16
+
+	// While there is a pace, a request is dropped after pacedPatience. An answer any
+	// later would leave the node too little of its lease to ask again.
+	pacedPatience = 120 * time.Millisecond
+
+	// If the slowest pace has not drained the queue in pinnedChecks, the node of one request
+	// in requestsPerEviction is evicted for evictionChecks: about a fifteenth of the holders.
+	pinnedChecks        = 16 // by when the queue that a stall leaves has gone
+	evictionChecks      = 3
+	requestsPerEviction = 12
+)
+
+// gate keeps a Host's queue of requests short. It first slows the nodes down,
+// then lets no more in, and only then evicts some that hold leases. An evicted
+// node waits at the door like any other, so it does not come and go.
+type gate struct {
+	pace      time.Duration // as in lease.Grant; 0 while the Host keeps up
+	meanPace  time.Duration
+	least     time.Duration // pace, while an overload stands
+	congested bool          // at the last check
+	behind    bool          // the latest request had waited over standingWait
+	calm      int           // checks in a row that found no congestion, up to calmChecks
+
+	pinned   int // checks in a row that found congestion at the slowest pace
+	evicting int // checks left to evict in
+	awaited  int // checks left in which one of its own nodes may still be at the door
+
+	entries, evictions int // left until the next check
+
+	// These count from the last check.
+	served, late int
+	shortest     time.Duration // wait
+}
+
+// Admit reports whether a request that has waited so long is worth opening and
+// giving to Serve. The driver need not have checked that it is from that node.
+func (h *Host) Admit(now mono.Time, id site.NodeID, waited time.Duration) bool {
+	g, n := &h.gate, h.node(id)
+	if g.served+g.late == 0 || waited < g.shortest {
+		g.shortest = waited
+	}
+	g.behind = waited > standingWait
+	switch {
+	case g.behind && n != nil && h.spare(now, n, waited):
+	case g.pace > 0 && (n == nil || !h.lets(now, n)):
+	case waited > g.patience():
+		g.late++
+	case g.evictions > 0 && n != nil:
+		g.evictions--
+		n.answered = 0
+	default:
+		g.served++
+		return true
+	}
+	h.counters.Shed++
+	return false
+}
+
+// spare reports whether a late request is one of those that a node adds when answers
+// are late: a repeat of one that has been answered since, or a copy for the standby.
+// Answering them would turn a short queue into a long one before any check saw it.
+func (h *Host) spare(now mono.Time, n *node, waited time.Duration) bool {
+	if now.Sub(n.answered) < waited {
+		return true
+	}
+	primary := n.feeder.route.Primary
+	copied := primary != h.self && now.Sub(n.feeder.unsettled) >= lease.Term && !n.served(now)
+	return copied && !h.helps(primary)
+}
+
+// helps reports whether this Host answers for a primary although it is late itself: that one
+// is strained, most are not, and this one has only stalled.
+func (h *Host) helps(primary lease.Incarnation) bool {
+	return h.gate.meanPace < standingPace && h.voucher.Strained(primary.ID) && !h.voucher.Crowded()
+}
+
+// tell returns the pace for the answer to the latest request.
+func (g *gate) tell() time.Duration {
+	if g.behind {
+		return max(g.pace, lease.Renewal)
+	}
+	return g.pace
+}
+
+// lets reports whether a node is served while there is a pace.
+func (h *Host) lets(now mono.Time, n *node) bool {
+	g, primary := &h.gate, n.feeder.route.Primary
+	holds, unsettled := now.Sub(n.answered) < lease.Term, now.Sub(n.feeder.unsettled) < lease.Term
+	switch own := primary == h.self; {
+	case holds && unsettled:
+		return true // Its feeder may have just left this Host, and it must learn where to.
+	case !own && h.helps(primary):
+		return true
+	case !own && !g.easy() && (g.meanPace >= doorPace || h.voucher.Strained(primary.ID)):
+		return false // There has long been no room here, or there is none there; and its primary may only have stalled.
+	case unsettled:
+		return true // It may be bringing its lease from another Host.
+	case !own && g.pace >= doorPace:
+		return false // Each recount would end its lease anyway.
+	case holds:
+		return true
+	case !own || g.entries == 0 || max(g.pace, g.meanPace) >= doorPace:
+		if own {
+			g.awaited = awaitedChecks
+		}
+		return false
+	}
+	g.entries--
+	return true
+}
+
+// easy reports whether the pace is only being held, and the queue has long been gone.
+func (g *gate) easy() bool { return g.least > 0 && g.calm == calmChecks }
+
+func (g *gate) patience() time.Duration {
+	if g.pace == 0 {
+		return lease.Renewal // The node has asked again since.
+	}
+	return pacedPatience
+}
+
+// check judges the requests since the last check, and sets the terms until the next.
+func (g *gate) check() {
+	g.setPace()
+	if g.pinned++; !g.congested || g.pace < lease.SlowestPace {
+		g.pinned = 0
+	} else if g.pinned > pinnedChecks {
+		g.pinned, g.evicting = 0, evictionChecks
+	}
+	g.entries, g.evictions = leastEntries+g.served/requestsPerEntry, 0
+	if g.evicting > 0 {
+		g.evicting--
+		g.evictions = 1 + g.served/requestsPerEviction
+	}
+	g.served, g.late, g.shortest = 0, 0, 0
+}
+
+// setPace follows the queue. One stall of the process is not yet an overload.
+func (g *gate) setPace() {
+	swamped := g.late*lateOneIn > g.served+g.late
+	congested := swamped || g.shortest > standingWait
+	switch {
+	case !congested && g.calm < calmChecks:
+		g.pace = max(g.pace-paceDown, 0)
+	case !congested:
+		g.pace = max(g.pace-paceUp, 0)
+	case !g.congested && g.pace == 0:
+	case swamped:
+		g.pace = lease.SlowestPace
+	default:
+		g.pace = min(max(g.pace+paceUp, lease.Renewal), lease.SlowestPace)
+	}
+	if g.congested, g.calm = congested, min(g.calm+1, calmChecks); congested {
+		g.calm = 0
+	}
+	g.hold()
+	g.meanPace += (g.pace - g.meanPace) / meanChecks
+}
+
+// hold keeps the pace up while an overload stands, unless that keeps nodes at the door. A pace
+// that fell until the queue came back would leave no room for a burst, about once a second.
+func (g *gate) hold() {
+	switch {
+	case g.awaited > 0:
+		g.least, g.awaited = 0, g.awaited-1
+	case g.congested && g.meanPace >= standingPace:
+		g.least = lease.SparingRenewal
+	default:
+		g.least -= holdDown
+	}
+	if g.least < lease.Renewal {
+		g.least = 0
+	}
+	g.pace = max(g.pace, g.least)
+}

@@ -1,0 +1,363 @@
+package allocator
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/base/wiring"
+	"splay/internal/power/lease"
+	"splay/internal/power/level"
+	"splay/internal/power/wire"
+)
+
+// Rounds of pings between the slower duties.
+const (
+	roundsPerReport = 4  // 100 ms
+	roundsPerRoll   = 20 // 500 ms
+	roundsPerSecond = 40
+)
+
+// Host is one process's lease plane. A driver calls Tick at Next, which only Tick changes.
+type Host struct {
+	self    lease.Incarnation
+	ports   Ports
+	voucher *lease.Voucher
+	version uint64 // of the Book that the ledgers have followed
+	listed  uint64 // of the Book that the nodes are as of, at the least
+	clock   clock
+	gate    gate
+
+	newLeveller func() leveller
+	spareFrom   int
+
+	nodes   []*node // by id; nil if not enrolled
+	feeders []*feeder
+	peers   []*peer
+
+	changes changes // of a controller's nodes
+	// Only an allocator has these.
+	replica     *replica
+	controllers []site.ControllerID
+	release     string
+
+	own        Role // as this controller sees it
+	role       Role // the latest that any controller has told of
+	applied    uint64
+	vocabulary uint32
+	leader     *leader // nil unless this controller leads
+	reads      []*read
+
+	next       mono.Time
+	round      uint64
+	newcomer   bool // a node has been heard that the leader may think silent
+	witnessed  uint64
+	unbearable float64 // the part of each share that a curtailment rules out, ahead of the leader's word
+	entrusted  int     // the nodes of the feeders that this Host is the primary of
+	ended      []Ended
+	counters   Counters
+	news       News
+	demand     level.Demand
+	reply      wire.Reply
+	message    Message
+}
+
+// leveller is [level.Feeder]. The cap must hold whatever it proposes, so the
+// tests put a reckless one in its place.
+type leveller interface {
+	Serve(now mono.Time, node site.NodeID, hw *site.Hardware, demand *level.Demand, books level.Books) (site.Watts, level.Offer)
+	Steer(now mono.Time, steering level.Steering)
+	Summary(now mono.Time) level.Summary
+	Held(id wiring.ID) (part, level float64)
+}
+
+// feeder is a Host's part in one feeder.
+type feeder struct {
+	id        site.FeederID
+	ledger    *lease.Ledger
+	level     leveller
+	route     lease.Route
+	unsettled mono.Time // when its primary was last down, or new
+	nodes     []*node
+	reports   []wire.Report
+	meters    []wire.Meter
+	visited   bool // a node has been served since the last survey
+
+	empty   bool          // no node is being served
+	serving time.Duration // vouched running time as its primary, since empty last changed
+	loads   []heardLoad   // the latest from each Host, this one included
+	want    site.Watts
+}
+
+// New returns a Host that is not ready.
+func New(now mono.Time, config Config, ports Ports) *Host {
+	self := lease.Incarnation{ID: config.ID, Boot: config.Boot}
+	h := &Host{self: self, ports: ports, voucher: lease.NewVoucher(self), next: now, spareFrom: spareFrom}
+	h.newLeveller = func() leveller { return level.NewFeeder() }
+	if config.Allocator {
+		h.voucher, h.replica, h.release = lease.NewVoteless(self), &replica{}, config.Version
+	}
+	h.clock.Set(now, config.Clock)
+	return h
+}
+
+// Ready reports whether the Host answers nodes.
+func (h *Host) Ready() bool { return h.voucher.Ready() }
+
+// Next returns when Tick is due.
+func (h *Host) Next() mono.Time { return h.next }
+
+// Tick does whatever is due.
+func (h *Host) Tick(now mono.Time) {
+	if now < h.next {
+		return
+	}
+	h.next = h.next.Add(lease.PingEvery)
+	if h.next <= now {
+		h.next = now.Add(lease.PingEvery)
+	}
+	// Waits are counted in rounds that a majority vouches for, so that neither a
+	// pause nor a partition of this process is held against anybody else.
+	var ran time.Duration
+	if h.voucher.Vouch(now) > 0 {
+		ran = lease.PingEvery
+	}
+
+	ping := h.voucher.Ping(now)
+	for _, id := range h.voucher.Due() {
+		h.send(now, id, Message{Ping: &ping})
+	}
+	for _, id := range h.controllers {
+		if !slices.Contains(h.voucher.Book().Voters, id) {
+			h.send(now, id, Message{Ping: &ping})
+		}
+	}
+	h.reroute(now)
+	h.unbearable = 1 - h.voucher.Book().Bearable(h.clock.Site(now), shedAhead)
+	if h.round%roundsPerCheck == 0 {
+		if h.gate.check(); h.gate.pace > 0 {
+			h.voucher.Paced(h.self.ID)
+		}
+	}
+	if h.voucher.Ready() {
+		h.recount(now, ran)
+		h.report(now)
+	}
+	if h.leader != nil && ran > 0 {
+		h.lead(now)
+	}
+	h.pollReads(now)
+
+	if h.round%roundsPerReport == 0 {
+		clock := h.clock.Clock
+		h.news.Clock = &clock
+	}
+	if h.round%roundsPerSecond == 0 {
+		h.news.Counters = h.count(now)
+	}
+	h.round++
+	h.tell()
+}
+
+// recount advances the recounts, whether as primary or by giving up old pools.
+func (h *Host) recount(now mono.Time, ran time.Duration) {
+	var changes []lease.Change
+	for _, f := range h.feeders {
+		if f.serving += ran; !f.ledger.Primary() {
+			f.serving = 0
+		}
+		f.ledger.Witness(now, h.voucher.Witnessed())
+		if !f.ledger.Page().Counting() {
+			continue
+		}
+		census := f.census(now)
+		census.Slow = h.voucher.Strained(h.self.ID)
+		if change, due := f.ledger.Recount(now, ran, h.voucher.Witnessed(), census); due {
+			changes = append(changes, change)
+		}
+		if !f.route.Up {
+			continue
+		}
+		if bequest, due := f.ledger.Bequeath(); due {
+			h.send(now, f.route.Primary.ID, Message{Bequests: []lease.Bequest{bequest}})
+		}
+	}
+	for chunk := range chunks(changes) {
+		h.send(now, h.role.Leader, Message{Changes: chunk})
+	}
+}
+
+// Receive takes another Host's message, and keeps no part of it.
+func (h *Host) Receive(now mono.Time, from site.ControllerID, message *Message) {
+	h.handle(now, from, message)
+	h.tell()
+}
+
+func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
+	sender := lease.Incarnation{ID: from, Boot: m.Boot}
+	if m.Ping != nil {
+		if pong, ready := h.voucher.Answer(*m.Ping); ready {
+			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.applied, h.clock.reading(now), h.gate.pace, h.release, h.vocabulary}})
+		}
+	}
+	if m.Pong != nil {
+		if h.voucher.Receive(now, from, m.Pong) && m.Status != nil {
+			h.takeStatus(now, sender, m.Pong.Ping.Sent, m.Status)
+			if h.replica != nil && !m.Pong.Voteless {
+				h.fetch(now, from, m.Status.Applied)
+			}
+		}
+		h.follow(now)
+	}
+	if m.Fetch != nil && h.replica == nil && h.voucher.Ready() {
+		h.send(now, from, Message{Page: h.page(*m.Fetch)})
+	}
+	if m.Page != nil && h.replica != nil {
+		h.takePage(now, from, m.Page)
+	}
+	for _, bequest := range m.Bequests {
+		if int(bequest.Feeder) < len(h.feeders) {
+			h.feeders[bequest.Feeder].ledger.Inherit(sender, bequest)
+		}
+	}
+	for _, load := range m.Loads {
+		if int(load.Feeder) < len(h.feeders) {
+			h.feeders[load.Feeder].takeLoad(now, sender, m.Sent, load)
+		}
+	}
+	if m.Steering != nil && from == h.role.Leader && h.peer(from).advance(m.Boot, m.Sent) {
+		for i, steering := range m.Steering.Feeders[:min(len(m.Steering.Feeders), len(h.feeders))] {
+			f := h.feeders[i]
+			f.level.Steer(now, steering)
+		}
+	}
+	if h.leader != nil {
+		h.takeForLeader(now, m)
+	}
+	if m.Query != nil && h.voucher.Ready() {
+		h.answerQuery(now, from, m.Query)
+	}
+	if m.Rows != nil {
+		h.takeRows(now, sender, m.Sent, m.Rows)
+	}
+}
+
+// Update takes the controller's word.
+func (h *Host) Update(now mono.Time, update Update) {
+	if update.Book != nil {
+		h.voucher.Adopt(update.Book)
+		h.follow(now)
+	}
+	if update.Ready {
+		h.vocabulary = update.Vocabulary
+		h.voucher.SetReady()
+	}
+	if update.Controllers != nil {
+		h.controllers = update.Controllers
+	}
+	changed := max(h.applied+1, update.Applied)
+	h.applied = max(h.applied, update.Applied)
+	if update.Role != nil {
+		h.own = *update.Role
+		h.takeRole(h.own)
+	}
+	for i := range update.Nodes {
+		h.setNode(&update.Nodes[i])
+		h.changes.mark(update.Nodes[i].ID, changed)
+	}
+	for _, id := range update.Removed {
+		h.removeNode(id)
+		h.changes.mark(id, changed)
+	}
+	if update.Book != nil {
+		h.list(update.Book.Version)
+	}
+	if update.Steering != nil {
+		h.broadcast(now, Message{Steering: update.Steering})
+		h.send(now, h.self.ID, Message{Steering: update.Steering})
+	}
+	for _, read := range update.Reads {
+		h.beginRead(now, read)
+	}
+	h.tell()
+}
+
+// follow brings the ledgers up to the Voucher's Book. The two must never differ
+// while a node is served, because the Voucher vouches for that Book alone.
+func (h *Host) follow(now mono.Time) {
+	book := h.voucher.Book()
+	if book.Version == h.version {
+		return
+	}
+	h.version = book.Version
+	h.grow(len(book.Feeders))
+	for _, f := range h.feeders {
+		if f.ledger.Follow(book) {
+			h.counters.Recounts++
+		}
+	}
+	h.reroute(now)
+}
+
+func (h *Host) grow(feeders int) {
+	for len(h.feeders) < feeders {
+		id := site.FeederID(len(h.feeders))
+		h.feeders = append(h.feeders, &feeder{id: id, ledger: lease.NewLedger(h.self, id), level: h.newLeveller(), want: -1})
+		h.feeders[id].ledger.Listed(h.listed)
+	}
+}
+
+func (h *Host) reroute(now mono.Time) {
+	h.entrusted = 0
+	for _, f := range h.feeders {
+		if f.ledger.Primary() {
+			h.entrusted += len(f.nodes)
+		}
+		route := h.voucher.Route(f.id)
+		if !route.Up || route.Primary != f.route.Primary {
+			f.unsettled = now
+		}
+		switch f.route = route; h.self {
+		case route.Primary:
+			h.voucher.Mind(route.Standby.ID)
+		case route.Standby:
+			h.voucher.Mind(route.Primary.ID)
+		}
+	}
+}
+
+// send sends to any Host, this one included. To 0, an unknown leader, it sends nothing.
+func (h *Host) send(now mono.Time, to site.ControllerID, message Message) {
+	message.Boot, message.Sent = h.self.Boot, now
+	switch to {
+	case 0:
+	case h.self.ID:
+		own := message
+		h.handle(now, to, &own)
+	default:
+		h.message = message
+		h.ports.Send(to, &h.message)
+	}
+}
+
+// broadcast sends to the other voters and allocators.
+func (h *Host) broadcast(now mono.Time, message Message) {
+	for _, id := range h.voucher.Peers() {
+		if id != h.self.ID {
+			h.send(now, id, message)
+		}
+	}
+}
+
+// tell passes on the news, if there is any.
+func (h *Host) tell() {
+	n := &h.news
+	if witnessed := h.voucher.Witnessed(); witnessed > h.witnessed {
+		h.witnessed, n.Witnessed = witnessed, witnessed
+	}
+	if len(n.Changes)+len(n.Ended)+len(n.Alive)+len(n.Silent)+len(n.Answers) > 0 || n.Witnessed != 0 || n.Clock != nil || n.Counters != nil {
+		h.ports.Tell(*n)
+		*n = News{}
+	}
+}

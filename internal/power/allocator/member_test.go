@@ -1,0 +1,177 @@
+package allocator
+
+import (
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/base/wiring"
+	"splay/internal/power/lease"
+	"splay/internal/power/level"
+	"splay/internal/power/wire"
+)
+
+// member is a node: a real Holder, a job that computes and exchanges, and a
+// device that takes its time to lower.
+type member struct {
+	w       *world
+	id      site.NodeID
+	feeder  site.FeederID
+	rack    wiring.ID
+	ticket  uint64
+	clock   localClock
+	holder  *lease.Holder // nil while the agent is dead
+	boot    uint64
+	paused  time.Duration
+	timer   int
+	ask     lease.Ask
+	asks    int // since counted
+	counted time.Duration
+
+	most, want site.Watts
+	steady     bool // it always wants its most
+	actuation  time.Duration
+	charged    site.Watts
+	lowering   bool
+
+	// The last grant, which outlives the agent. expiry is in the world's time.
+	grant      site.Watts
+	expiry     time.Duration
+	leased     bool
+	since      time.Duration // when this agent last had no lease
+	surge      site.Surge
+	floorShare float64
+
+	tasks    []wire.TaskStatus
+	assigned uint64
+}
+
+func (m *member) address() int { return 100 + int(m.id) }
+
+func (m *member) node() Node {
+	return Node{ID: m.id, Feeder: m.feeder, Hardware: hardware, Limits: m.w.racks.path(m)}
+}
+
+func (m *member) holds() site.Watts {
+	if m.w.now >= m.expiry {
+		return 0
+	}
+	return m.grant
+}
+
+func (m *member) start() {
+	m.boot++
+	m.holder = lease.NewHolder(m.clock.at(m.w.now), lease.HolderConfig{
+		Controllers: m.w.book.Voters, Boot: m.boot, Seed: m.w.random.Uint64(), Lead: m.lead(),
+	})
+	m.step()
+}
+
+func (m *member) lead() time.Duration { return m.w.actuation + 25*ms }
+
+func (m *member) work() {
+	m.want = m.most
+	if !m.steady && m.w.chance(0.4) {
+		m.want = 0
+	}
+	m.call(m.holder, func() {
+		m.holder.Hurry()
+		m.step()
+	})
+	m.w.after(m.w.upTo(800*ms), m.work)
+}
+
+func (m *member) call(holder *lease.Holder, do func()) {
+	switch {
+	case holder == nil || holder != m.holder:
+	case m.w.now < m.paused:
+		m.w.after(m.paused-m.w.now, func() { m.call(holder, do) })
+	default:
+		do()
+	}
+}
+
+// step does what an agent does after anything has happened.
+func (m *member) step() {
+	w, holder, now := m.w, m.holder, m.clock.at(m.w.now)
+	held, _ := holder.Held(now)
+	if limit := min(held, m.want); limit >= m.charged {
+		m.charged = limit
+	} else if !m.lowering {
+		m.lowering = true
+		w.after(m.actuation, func() {
+			m.lowering, m.charged = false, min(m.charged, max(limit, min(m.want, m.holds())))
+			m.call(m.holder, m.step)
+		})
+	}
+	holder.Charged(m.charged)
+	if spare := held - max(m.want, m.charged); spare > 0 {
+		holder.Return(spare)
+		holder.Hurry()
+	}
+	m.record(now)
+
+	if ask, controllers := holder.Poll(now); len(controllers) > 0 {
+		if m.asks++; w.now-m.counted > lease.Renewal {
+			m.asks, m.counted = 0, w.now
+		} else if m.asks > 30 {
+			w.fail("node %d keeps asking: %+v after %+v", m.id, ask, m.ask)
+		}
+		m.ask = ask
+		request := &wire.Request{Node: m.id, Lease: ask, Demand: level.Demand{Falling: m.want, Excess: m.most, Leased: w.now - m.since}, Tasks: m.tasks, Assigned: m.assigned}
+		for _, id := range controllers {
+			m.send(w.hosts[id], request)
+		}
+	}
+	m.timer++
+	timer := m.timer
+	w.after(m.clock.when(holder.Next())-w.now, func() {
+		if timer == m.timer {
+			m.call(holder, m.step)
+		}
+	})
+}
+
+// record notes the grant, and counts a lapse if the guard has had to lower.
+func (m *member) record(now mono.Time) {
+	w := m.w
+	if m.leased && w.now >= m.expiry-m.lead() {
+		m.leased = false
+		w.lapses++
+	}
+	held, expiry := m.holder.Held(now)
+	if expiry <= now {
+		m.since = w.now
+	}
+	if expiry <= now && m.holds() > 0 && m.expiry-w.now > 10 {
+		return // The last agent's grant is still running.
+	}
+	m.grant, m.expiry = held, m.clock.when(expiry)-4
+	m.surge, m.floorShare = m.holder.Surge(), m.holder.FloorShare()
+	if term := m.expiry - m.clock.when(m.ask.Sent); expiry > now && term > lease.Term {
+		w.fail("node %d has a lease until %v after it last asked", m.id, term)
+	}
+	m.leased = m.expiry-w.now > m.lead()
+}
+
+func (m *member) send(p *process, request *wire.Request) {
+	w := m.w
+	w.transmit(m.address(), int(p.id), func() {
+		p.call(p.host, func(now mono.Time) {
+			served := p.host.Serve(now, request)
+			if served == nil {
+				return
+			}
+			reply := *served
+			w.transmit(int(p.id), m.address(), func() {
+				m.call(m.holder, func() {
+					m.holder.Receive(m.clock.at(w.now), p.id, &reply.Lease)
+					if reply.Assignment != nil {
+						m.assigned = reply.Assignment.Version
+					}
+					m.step()
+				})
+			})
+		})
+	})
+}

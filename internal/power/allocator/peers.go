@@ -1,0 +1,97 @@
+package allocator
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+)
+
+// peer is what a Host knows of another beside what the Voucher does.
+type peer struct {
+	id      site.ControllerID
+	applied uint64
+	pace    time.Duration
+	version string
+
+	// The latest steering that it sent.
+	boot    uint64
+	steered mono.Time
+}
+
+func (h *Host) peer(id site.ControllerID) *peer {
+	i := slices.IndexFunc(h.peers, func(p *peer) bool { return p.id == id })
+	if i < 0 {
+		i, h.peers = len(h.peers), append(h.peers, &peer{id: id})
+	}
+	return h.peers[i]
+}
+
+// advance reports whether steering sent then is the peer's latest.
+func (p *peer) advance(boot uint64, sent mono.Time) bool {
+	if boot == p.boot && sent <= p.steered {
+		return false
+	}
+	p.boot, p.steered = boot, sent
+	return true
+}
+
+// takeStatus takes what came with the answer to a ping sent at asked.
+func (h *Host) takeStatus(now mono.Time, from lease.Incarnation, asked mono.Time, status *Status) {
+	p := h.peer(from.ID)
+	p.applied, p.pace, p.version = status.Applied, status.Pace, status.Version
+	if status.Pace > 0 {
+		h.voucher.Paced(from.ID)
+	}
+	h.takeRole(status.Role)
+	if status.Clock != 0 && (!h.clock.running || from.ID == h.role.Leader) {
+		h.clock.follow(asked, now, status.Clock)
+	}
+}
+
+// takeRole keeps the latest word on who leads, which a controller with a stalled
+// disk may have only from the other Hosts.
+func (h *Host) takeRole(role Role) {
+	if role.Term > h.role.Term || role.Term == h.role.Term && h.role.Leader == 0 {
+		h.role, h.newcomer = role, h.newcomer || role.Leader != h.role.Leader
+	}
+	switch {
+	case h.own.Leader != h.self.ID || h.own.Term < h.role.Term:
+		h.leader = nil
+	case h.leader == nil || h.leader.term != h.own.Term:
+		h.leader = &leader{term: h.own.Term, steward: lease.NewSteward(h.voucher), relayed: map[site.FeederID]relayed{}}
+	}
+}
+
+// clock is this process's copy of the site clock. A new leader carries on from
+// its copy, so the site clock does not jump.
+type clock struct {
+	site.Clock
+	running bool // false while it is only Config.Clock
+}
+
+// maxSlew is the most that one pong's opinion moves a clock that may be right.
+const maxSlew = 100 * time.Microsecond
+
+func (c *clock) reading(now mono.Time) site.Time {
+	if !c.running {
+		return 0
+	}
+	return c.Site(now)
+}
+
+// follow takes a reading that was made between asked and now. It corrects at
+// once as much as is surely wrong, and slowly the rest.
+func (c *clock) follow(asked, now mono.Time, reading site.Time) {
+	doubt := now.Sub(asked) / 2
+	middle := asked.Add(doubt)
+	step := reading.Sub(c.Site(middle))
+	if c.running {
+		unsure := max(min(step, doubt), -doubt)
+		step += max(min(unsure/8, maxSlew), -maxSlew) - unsure
+	}
+	c.Set(middle, c.Site(middle).Add(step))
+	c.running = true
+}

@@ -1,0 +1,193 @@
+// Package allocator is the lease plane of one process as a state machine, the
+// [Host]. It answers nodes, pings the other Hosts, and runs recounts. It shares no
+// memory with Raft, the disk or the API, so none of them can delay a lease.
+//
+// Every controller has a Host. An allocator is a process that has nothing else:
+// it learns the Book and the nodes from the controllers' Hosts.
+package allocator
+
+import (
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+	"splay/internal/power/wire"
+)
+
+// Config is what a Host knows when its process starts.
+type Config struct {
+	ID site.ControllerID
+	// Boot is not 0, and differs at every start, even from an empty or old disk.
+	Boot uint64
+	// Clock is a guess at the site time, such as the wall clock. It is used only
+	// if no other controller has a site clock running.
+	Clock site.Time
+	// Allocator says that the process is no controller. Version then names its release.
+	Allocator bool
+	Version   string
+}
+
+// Ports is a Host's whole world. No method blocks or calls back into the Host.
+type Ports interface {
+	// Send sends a datagram to another controller's Host, never to this one. It
+	// copies or encodes the message before it returns.
+	Send(to site.ControllerID, message *Message)
+	// Telemetry sends to the leader's controller, which may be this process's. It
+	// copies or encodes the telemetry before it returns.
+	Telemetry(to site.ControllerID, telemetry *wire.Telemetry)
+	// Tell queues news for this process's controller, in order and without loss.
+	// The receiver owns it.
+	Tell(news News)
+}
+
+// Update is what a controller tells its Host, in order and without loss. Every
+// field is optional, and the Host owns all that it points to.
+type Update struct {
+	// Ready says that the controller has applied a ReadIndex begun after its
+	// start, and that this and earlier Updates reflect it. Until then the Host
+	// answers nobody.
+	Ready bool
+	// Vocabulary comes with Ready, and is the newest state.Version that the controller knows. Only controllers of V1 heed it.
+	Vocabulary uint32
+	// Book is a Clone of the applied Book, sent whenever its Version has changed.
+	Book *lease.Book
+	// Applied is Raft's applied index. Allocators move off a controller that lags.
+	Applied uint64
+	// Role is sent when Raft's leader or term changes.
+	Role *Role
+	// Nodes are new or changed, and Removed are no longer enrolled.
+	Nodes   []Node
+	Removed []site.NodeID
+	// Steering is given to the leader's Host, which passes it to the others.
+	Steering *wire.Steering
+	Reads    []Read
+
+	// Controllers is all that an allocator's Host is ever told: whom to ask for a Book.
+	Controllers []site.ControllerID
+}
+
+// Role is Raft's leadership as this controller sees it.
+type Role struct {
+	Leader site.ControllerID // 0 if unknown
+	Term   uint64
+}
+
+// Node is what the replicated state says of one node.
+type Node struct {
+	ID         site.NodeID
+	Feeder     site.FeederID
+	Hardware   site.Hardware
+	Assignment wire.Assignment
+	Era        uint64 // for the driver, which derives the node's key from it
+	// Limits are the named limits above it and beneath its feeder, from the lowest.
+	Limits []lease.Allowance
+}
+
+// News is what a Host tells its controller. Every field is optional. Changes,
+// Ended, Alive and Silent are told to the leader only: the Hosts bring them to
+// the leader's Host among themselves.
+type News struct {
+	// Changes are to be proposed and given to Book.Apply. Those lost are told again.
+	Changes []lease.Change
+	// Ended repeats each status until the node's assignment reflects it.
+	Ended []Ended
+	// Alive and Silent are the nodes that some controller has begun to hear, and
+	// that none has heard for Silence. A new leader is told of every node: at once
+	// if it is alive, and after Silence if it is not.
+	Alive, Silent []site.NodeID
+	// Witnessed is a Book.Version that a majority of its voters have. The voters
+	// must not change again until it has reached Book.VotersSince.
+	Witnessed uint64
+
+	Clock    *site.Clock // ten times a second
+	Counters *Counters   // once a second
+	Answers  []Answer
+}
+
+// Silence is how long a node goes unheard before it is reported silent.
+const Silence = 2 * time.Second
+
+// Ended is a node's report of a task's end.
+type Ended struct {
+	Node   site.NodeID
+	Status wire.TaskStatus
+	// Meter is the task's final count. Telemetry would bring it only after the job has ended.
+	Meter wire.Meter
+}
+
+// MaxRead is the most nodes that one Read may name.
+const MaxRead = 1000
+
+// Read asks any controller's Host about grants. It gets exactly one Answer: as
+// soon as every node has confirmed, and within ReadTimeout whatever fails.
+type Read struct {
+	ID    uint64
+	Nodes []site.NodeID // none, for the feeders' totals alone
+	// Stale accepts what the allocators last heard, without waiting for the nodes.
+	Stale bool
+}
+
+// ReadTimeout is how long a Read waits for nodes to confirm.
+const ReadTimeout = 400 * time.Millisecond
+
+// Answer answers a Read.
+type Answer struct {
+	ID      uint64
+	Grants  []NodeGrant   // in the order of Read.Nodes
+	Feeders []FeederTotal // by feeder
+}
+
+// NodeGrant is one node's grant by its own word. Unless it is Stale, the node
+// held exactly that at some instant during the read. The instants of different
+// nodes differ, so a page is no snapshot.
+type NodeGrant struct {
+	Node  site.NodeID
+	Watts site.Watts // floor included
+	Stale bool
+	Age   time.Duration // the most that a stale grant can have
+	// Server is the controller that heard it. If 0, none that answered has ever
+	// heard the node, Watts is its floor, and the grant is Stale.
+	Server site.ControllerID
+	Epoch  lease.Epoch
+
+	Draw                  site.Watts
+	RoundTrip             time.Duration
+	BadSensors, BadLimits site.Slots
+	Version               string // of its agent
+}
+
+// FeederTotal sums what a feeder's nodes last said. It is always stale.
+type FeederTotal struct {
+	Nodes   int           // that are being served
+	Granted site.Watts    // floors included
+	Draw    site.Watts    // as measured
+	Pool    site.Watts    // free to be given
+	Age     time.Duration // of the oldest word in the sums
+}
+
+// Counters count from the Host's start, except for the gauges at the end.
+type Counters struct {
+	Requests   uint64 // answered
+	Ignored    uint64 // repeated, late, from an unknown node, or before Ready
+	Shed       uint64 // dropped unopened, because of an overload
+	Extensions uint64 // answered for a session that another controller keeps
+	Unvouched  uint64 // answered with no lease, for want of a majority
+	Sessions   uint64 // opened
+	Recounts   uint64 // finished as primary
+
+	Nodes      int           // being served
+	Primaries  int           // feeders that this Host is the primary of
+	Frozen     site.Watts    // of those feeders' shares, neither in the pool nor with a served node
+	Pace       time.Duration // what the nodes are told; 0 unless this Host is overloaded
+	Allocators []Allocator   // as in the Book
+}
+
+// Allocator is how one allocator looks from a Host.
+type Allocator struct {
+	ID site.ControllerID
+	Up bool
+	// The rest is its last word.
+	Nodes   int // being served
+	Pace    time.Duration
+	Version string
+}

@@ -1,0 +1,113 @@
+package allocator
+
+import (
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+const (
+	// refetch is how long an allocator waits for a page before it asks any controller again.
+	refetch = 100 * time.Millisecond
+	// perPage bounds the nodes and tasks of a Page, but for its last node's tasks.
+	perPage = 256
+)
+
+// Fetch asks a controller for the nodes, from an id on, that have changed after a Raft index.
+type Fetch struct {
+	Since uint64
+	From  site.NodeID
+}
+
+// Page answers a Fetch. It may hold nodes that have not changed.
+type Page struct {
+	Fetch   Fetch
+	Applied uint64 // the index that it reflects
+	Nodes   []Node
+	Removed []site.NodeID
+	// Next is the From of the next page, or 0 if this is the last. No node has an id from End on.
+	Next, End site.NodeID
+	Listed    uint64 // the Book.Version that it reflects
+}
+
+// replica is how an allocator, which has no Raft log, keeps its copy of the nodes.
+// It makes one pass over the ids after another. Raft's indexes mean the same at
+// every controller, so any page may come from any that is not behind the last.
+type replica struct {
+	next   Fetch
+	first  uint64 // Applied of this pass's first page, which is the next pass's Since
+	newest uint64 // Applied of the latest page
+	asked  mono.Time
+	listed uint64 // Listed of this pass's first page
+}
+
+// changes is what a controller's Host keeps for the allocators.
+type changes struct {
+	// at holds, by node id, an index no earlier than the node's last change. An id
+	// that was passed over counts as changed then, since a snapshot may have hidden it.
+	at     []uint64
+	latest uint64
+}
+
+func (c *changes) mark(id site.NodeID, index uint64) {
+	for int(id) >= len(c.at) {
+		c.at = append(c.at, index)
+	}
+	c.at[id], c.latest = index, index
+}
+
+// fetch asks a controller that has just answered a ping for what it may have that is new.
+func (h *Host) fetch(now mono.Time, from site.ControllerID, applied uint64) {
+	r := h.replica
+	if applied >= r.newest && applied > r.next.Since && (r.asked == 0 || now.Sub(r.asked) >= refetch) {
+		r.asked = now
+		h.send(now, from, Message{Fetch: new(r.next)})
+	}
+}
+
+func (h *Host) page(fetch Fetch) *Page {
+	at := h.changes.at
+	page := &Page{Fetch: fetch, Applied: h.applied, End: site.NodeID(len(at)), Listed: h.listed}
+	for id, size := fetch.From, 0; id < page.End && h.changes.latest > fetch.Since; id++ {
+		switch {
+		case at[id] <= fetch.Since:
+		case size >= perPage:
+			page.Next = id
+			return page
+		case h.node(id) != nil:
+			page.Nodes = append(page.Nodes, h.nodes[id].latest())
+			size += 1 + len(h.nodes[id].Assignment.Tasks) + len(h.nodes[id].Limits)/8
+		case fetch.Since != 0:
+			page.Removed = append(page.Removed, id)
+			size++
+		}
+	}
+	return page
+}
+
+func (h *Host) takePage(now mono.Time, from site.ControllerID, page *Page) {
+	r := h.replica
+	if page.Fetch != r.next || page.Applied < r.newest {
+		return
+	}
+	if r.newest, r.asked = page.Applied, 0; r.next.From == 0 {
+		r.first, r.listed = page.Applied, page.Listed
+	}
+	for i := range page.Nodes {
+		h.setNode(&page.Nodes[i])
+	}
+	for _, id := range page.Removed {
+		h.removeNode(id)
+	}
+	if r.next.From = page.Next; page.Next != 0 {
+		h.fetch(now, from, page.Applied)
+		return
+	}
+	for id := page.End; int(id) < len(h.nodes); id++ {
+		h.removeNode(id)
+	}
+	r.next.Since, h.applied = r.first, r.first
+	h.list(r.listed)
+	h.voucher.SetReady()
+}

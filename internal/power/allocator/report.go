@@ -1,0 +1,184 @@
+package allocator
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+	"splay/internal/power/wire"
+)
+
+// settling is how long a primary must have served a feeder before its average
+// of the demand is believed.
+const settling = 4 * time.Second
+
+// heardLoad is a Load, with whose it is and when it came.
+type heardLoad struct {
+	Load
+	from     lease.Incarnation
+	sent, at mono.Time
+}
+
+// report sends what the leader and the other Hosts need to know of the nodes.
+func (h *Host) report(now mono.Time) {
+	for chunk := range chunks(h.ended) {
+		h.send(now, h.role.Leader, Message{Ended: chunk})
+	}
+	h.ended = nil
+	if h.round%roundsPerRoll == 0 || h.newcomer && h.role.Leader != 0 && h.round%2 == 0 {
+		h.sendRoll(now)
+	}
+	if h.round%roundsPerReport != 0 {
+		return
+	}
+
+	var loads []Load
+	for _, f := range h.feeders {
+		// A Host that has just lost its last node says so once.
+		if !f.ledger.Primary() && !f.visited && f.load(h.self, now).Total.Nodes == 0 {
+			continue
+		}
+		f.visited = false
+		loads = append(loads, h.survey(now, f))
+	}
+	for chunk := range chunks(loads) {
+		h.broadcast(now, Message{Loads: chunk})
+		h.send(now, h.self.ID, Message{Loads: chunk})
+	}
+}
+
+// survey sums up a feeder's nodes, and sends the leader its telemetry.
+func (h *Host) survey(now mono.Time, f *feeder) Load {
+	page := f.ledger.Page()
+	load := Load{Feeder: f.id, Epoch: page.Epoch, Total: FeederTotal{Pool: f.ledger.Pools()}, Want: -1}
+	total, accounted := &load.Total, load.Total.Pool
+	for _, n := range f.nodes {
+		if n.served(now) {
+			total.Nodes++
+			total.Granted += n.floor + n.session.Held()
+			total.Draw += n.draw
+			total.Age = max(total.Age, now.Sub(n.heard))
+			accounted += n.session.Held()
+		}
+	}
+	summary := f.level.Summary(now)
+	if f.ledger.Primary() && !page.Counting() {
+		load.Frozen = max(page.Share-accounted, f.marooned(now))
+	}
+	if empty := total.Nodes == 0; empty != f.empty {
+		f.empty, f.serving = empty, 0
+	}
+	if f.serving >= settling {
+		load.Want = summary.Want
+	}
+
+	telemetry := wire.Telemetry{
+		From: h.self.ID, Feeder: f.id, At: h.clock.Site(now),
+		Nodes: total.Nodes, Draw: total.Draw, Granted: total.Granted, Level: summary,
+	}
+	reports, meters, limits := f.reports, f.meters, h.sumLimits(now, f)
+	for more := h.role.Leader != 0; more; more = len(reports)+len(meters)+len(limits) > 0 {
+		r, m, l := min(len(reports), perMessage), min(len(meters), perMessage), min(len(limits), perMessage)
+		telemetry.Reports, reports = reports[:r], reports[r:]
+		telemetry.Meters, meters = meters[:m], meters[m:]
+		telemetry.Limits, limits = limits[:l], limits[l:]
+		h.ports.Telemetry(h.role.Leader, &telemetry)
+	}
+	f.reports, f.meters = f.reports[:0], f.meters[:0]
+	return load
+}
+
+// sendRoll tells the leader which nodes this Host has heard since the last roll.
+// A bit a node is so little that the whole roll is cheaper than tracking changes
+// over a lossy link, and it leaves a new leader nothing to ask for.
+func (h *Host) sendRoll(now mono.Time) {
+	h.newcomer = false
+	const span = perMessage * 64
+	for first := 0; first < len(h.nodes); first += span {
+		var bits []uint64
+		for i, n := range h.nodes[first:min(first+span, len(h.nodes))] {
+			if n != nil && n.heard != 0 && now.Sub(n.heard) <= roundsPerRoll*lease.PingEvery {
+				bits = append(bits, make([]uint64, i/64+1-len(bits))...)
+				bits[i/64] |= 1 << (i % 64)
+			}
+		}
+		if bits != nil {
+			h.send(now, h.role.Leader, Message{Heard: &Heard{site.NodeID(first), bits}})
+		}
+	}
+}
+
+func (f *feeder) takeLoad(now mono.Time, from lease.Incarnation, sent mono.Time, load Load) {
+	i := slices.IndexFunc(f.loads, func(l heardLoad) bool { return l.from.ID == from.ID })
+	if i < 0 {
+		i, f.loads = len(f.loads), append(f.loads, heardLoad{})
+	} else if f.loads[i].from == from && f.loads[i].sent >= sent {
+		return
+	}
+	f.loads[i] = heardLoad{load, from, sent, now}
+	// While a new primary's figure settles the last one stands, unless that was of
+	// a feeder whose nodes were all away.
+	if from == f.ledger.Page().Primary && (load.Want >= 0 || f.want == 0 && load.Total.Nodes > 0) {
+		f.want = load.Want
+	}
+}
+
+func (l *heardLoad) fresh(now mono.Time) bool { return now.Sub(l.at) <= lately }
+
+// load returns a Host's account of the feeder, or none if it is out of date.
+func (f *feeder) load(from lease.Incarnation, now mono.Time) Load {
+	for i := range f.loads {
+		if l := &f.loads[i]; l.from == from && l.fresh(now) {
+			return l.Load
+		}
+	}
+	return Load{}
+}
+
+func (f *feeder) census(now mono.Time) lease.Census {
+	census := lease.Census{Enrolled: len(f.nodes)}
+	for i := range f.loads {
+		if l := &f.loads[i]; l.from != f.ledger.Page().Primary && l.fresh(now) {
+			census.Strays += l.Total.Nodes
+		}
+	}
+	return census
+}
+
+// total sums the Hosts' accounts of the feeder.
+func (f *feeder) total(now mono.Time) (sum FeederTotal) {
+	for i := range f.loads {
+		if l := &f.loads[i]; l.fresh(now) {
+			sum.Nodes += l.Total.Nodes
+			sum.Granted += l.Total.Granted
+			sum.Draw += l.Total.Draw
+			sum.Pool += l.Total.Pool
+			sum.Age = max(sum.Age, l.Total.Age+now.Sub(l.at))
+		}
+	}
+	return sum
+}
+
+func (h *Host) count(now mono.Time) *Counters {
+	counters := h.counters
+	counters.Pace = h.gate.pace
+	for _, f := range h.feeders {
+		load := f.load(h.self, now)
+		counters.Nodes += load.Total.Nodes
+		counters.Frozen += load.Frozen
+		if f.ledger.Primary() {
+			counters.Primaries++
+		}
+	}
+	for _, id := range h.voucher.Book().Allocators {
+		who, up := h.voucher.Hears(id)
+		a := Allocator{ID: id, Up: up, Pace: h.peer(id).pace, Version: h.peer(id).version}
+		for _, f := range h.feeders {
+			a.Nodes += f.load(who, now).Total.Nodes
+		}
+		counters.Allocators = append(counters.Allocators, a)
+	}
+	return &counters
+}

@@ -1,0 +1,217 @@
+package allocator
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+	"splay/internal/power/level"
+	"splay/internal/power/wire"
+)
+
+// Bounds on what waits for the next round. Nodes repeat whatever is dropped.
+const (
+	maxEnded   = 1 << 13
+	maxReports = 1 << 14
+)
+
+// A Host that is the primary of spareFrom nodes has them renew less often. Under a rating they
+// keep to every Renewal, since their measured draw then steers the feeder.
+const spareFrom = 1000
+
+const maxVersionBytes = 64
+
+// lately is how recently a node must have asked to count as being served.
+const lately = 3 * lease.Renewal
+
+// An overdue recount aims under its share by the nodes' range over undershoot.
+const undershoot = 25
+
+// A Host sheds for a curtailment by itself from shedAhead before it is due, if the leader has not.
+const shedAhead = 1500 * time.Millisecond
+
+// node is what a Host knows of one enrolled node.
+type node struct {
+	session lease.Session
+	outlet  *lease.Outlet
+	feeder  *feeder
+	floor   site.Watts
+	span    site.Watts // from its floor to its peak
+
+	answered mono.Time // when this Host last answered it, as its server or not; 0 once evicted
+
+	// Its last word to this Host as its server.
+	heard      mono.Time
+	epoch      lease.Epoch
+	draw       site.Watts
+	roundTrip  time.Duration
+	badSensors site.Slots
+	badLimits  site.Slots
+
+	// The last of those words that can be dated, which a session's first cannot.
+	spoke mono.Time
+	said  site.Watts
+
+	version string
+	wanted  mono.Time // when a read last asked it to confirm
+	Node
+}
+
+func (h *Host) node(id site.NodeID) *node {
+	if int(id) >= len(h.nodes) {
+		return nil
+	}
+	return h.nodes[id]
+}
+
+// Enrolled reports whether a node may have a lease.
+func (h *Host) Enrolled(id site.NodeID) bool { return h.node(id) != nil }
+
+// SetVersion notes the release that a node says its agent is, if that is short and printable.
+func (h *Host) SetVersion(id site.NodeID, version string) {
+	if n := h.node(id); n != nil && len(version) <= maxVersionBytes && !strings.ContainsFunc(version, func(r rune) bool { return r < ' ' || r > '~' }) {
+		n.version = version
+	}
+}
+
+// Era returns a node's [Node.Era], or 0 if it is not enrolled.
+func (h *Host) Era(id site.NodeID) uint64 {
+	if n := h.node(id); n != nil {
+		return n.Era
+	}
+	return 0
+}
+
+func (h *Host) setNode(told *Node) {
+	n := h.node(told.ID)
+	if n == nil {
+		h.grow(int(told.Feeder) + 1)
+		n = &node{feeder: h.feeders[told.Feeder]}
+		n.feeder.nodes, n.outlet = append(n.feeder.nodes, n), n.feeder.ledger.AddOutlet()
+		h.nodes = append(h.nodes, make([]*node, max(int(told.ID)+1-len(h.nodes), 0))...)
+		h.nodes[told.ID] = n
+	}
+	n.Node = *told
+	n.floor = n.Hardware.NodeFloor()
+	n.span = n.Hardware.NodePeak() - n.floor
+	n.feeder.ledger.Connect(n.outlet, n.span, n.Limits)
+}
+
+func (h *Host) removeNode(id site.NodeID) {
+	if n := h.node(id); n != nil {
+		n.feeder.ledger.Forget(&n.session)
+		n.feeder.ledger.Disconnect(n.outlet)
+		n.feeder.nodes = slices.DeleteFunc(n.feeder.nodes, func(other *node) bool { return other == n })
+		h.nodes[id] = nil
+	}
+}
+
+// served reports whether this Host is the node's server at present.
+func (n *node) served(now mono.Time) bool {
+	return now.Sub(n.heard) <= lately && n.feeder.ledger.Keeps(&n.session)
+}
+
+// Serve answers a node, or returns nil if no answer is due. The driver has
+// checked that the request is from the node that it names. The reply is valid
+// until the next call.
+func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
+	n, ask := h.node(request.Node), request.Lease
+	if n == nil || !h.voucher.Ready() || ask.Carried > n.span {
+		h.counters.Ignored++
+		return nil
+	}
+	ask.Overdrawn = min(ask.Overdrawn, n.span+n.floor) // No sensor's nonsense can empty a pool.
+	f := n.feeder
+	outcome := f.ledger.Take(&n.session, &ask)
+	if outcome == lease.Ignored {
+		h.counters.Ignored++
+		return nil
+	}
+
+	reply := &h.reply
+	*reply = wire.Reply{
+		Clock: h.clock.Site(now),
+		Lease: lease.Grant{
+			Serial: ask.Serial, Sent: ask.Sent, Boot: h.self.Boot, Stamp: now,
+			Oldest: f.ledger.Page().Oldest, For: h.voucher.Vouch(now), Route: f.route, Pace: h.gate.tell(),
+			Sparing: h.entrusted >= h.spareFrom && !f.route.Rating.Surge.Rated(),
+		},
+	}
+	if n.Assignment.Version > request.Assigned {
+		reply.Assignment = &n.Assignment
+	}
+
+	n.answered = now
+	h.counters.Requests++
+	if reply.Lease.For == 0 {
+		h.counters.Unvouched++
+	}
+	switch outcome {
+	case lease.Opened:
+		h.counters.Sessions++
+		fallthrough
+	case lease.Served:
+		f.ledger.Meter(now, n.outlet, &n.session, &ask, request.Demand.Leased > lease.Term+lease.Drift)
+		h.listen(now, n, request)
+		n.vetDemand(&h.demand, &request.Demand)
+		h.give(now, n, &h.demand, reply)
+		reply.Lease.Session, reply.Lease.Given = ask.Session, n.session.Given()
+		reply.Lease.Again = n.spoke < n.wanted && now.Sub(n.wanted) < ReadTimeout
+	case lease.Refused: // This is no extension.
+	default:
+		h.counters.Extensions++
+	}
+	return reply
+}
+
+// give lets the leveller propose, within what the ledger and the node can do.
+func (h *Host) give(now mono.Time, n *node, demand *level.Demand, reply *wire.Reply) {
+	ledger := n.feeder.ledger
+	books := level.Books{Held: n.session.Held(), Share: ledger.Page().Share, Draw: n.draw}
+	books.Share -= site.Watts(h.unbearable * float64(books.Share))
+	if ledger.Overdue() || h.unbearable > 0 {
+		// Limits are rounded, and nodes put off slight changes. Aimed at the share
+		// itself, they could keep the last few watts, and a lower cap waiting, for ever.
+		books.Share = max(books.Share-n.span*site.Watts(len(n.feeder.nodes))/undershoot, 0)
+	}
+	if reply.Lease.For > 0 {
+		books.Pool = ledger.Pool(&n.session)
+	}
+	if ledger.Page().Branch.Split {
+		books.Withheld, books.Overdue = max(books.Pool-ledger.Room(n.outlet, &n.session, h.voucher.Since()), 0), ledger.Overdue() || ledger.Unwired()
+		if ledger.Primary() {
+			books.Path = n.outlet.Path
+		}
+	}
+	var watts site.Watts
+	watts, reply.Offer = n.feeder.level.Serve(now, n.ID, &n.Hardware, demand, books)
+	ledger.GiveWithin(n.outlet, &n.session, min(watts, books.Pool, n.span-books.Held), h.voucher.Since())
+}
+
+// listen keeps what a request says beside the lease.
+func (h *Host) listen(now mono.Time, n *node, request *wire.Request) {
+	h.newcomer = h.newcomer || n.heard == 0 || now.Sub(n.heard) > Silence/2
+	ask := &request.Lease
+	n.heard, n.epoch = now, ask.Epoch
+	if ask.Echo != 0 {
+		n.spoke, n.said = min(ask.Earliest(), now), ask.Held
+	}
+	n.draw, n.roundTrip = request.Draw, request.RoundTrip
+	confine(&n.draw, 0, n.mostDraw())
+	n.feeder.visited = true
+	n.badSensors, n.badLimits = request.BadSensors, request.BadLimits
+	if f := n.feeder; len(f.reports) < maxReports {
+		f.reports = n.vetReports(f.reports, request.Reports, h.clock.Site(now))
+	}
+	if f := n.feeder; len(f.meters) < maxReports {
+		f.meters = n.vetMeters(f.meters, request.Meters)
+	}
+	for _, status := range request.Tasks[:min(len(request.Tasks), site.MaxAccelerators)] {
+		if len(h.ended) < maxEnded {
+			h.ended = append(h.ended, Ended{n.ID, status, n.finalMeter(request.Meters, status)})
+		}
+	}
+}

@@ -1,0 +1,206 @@
+package guard
+
+import (
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+// Guard is one node's guard. A driver calls Tick at Next, and reads Next again
+// after every call. An early Tick is harmless.
+type Guard struct {
+	hw    site.Hardware
+	ports Ports
+
+	cards  []card
+	budget site.Watts
+	cut    mono.Time // when to floor everything; Never once that is done
+
+	timing timing
+	// free is when the next write may begin: when the latest is late, or 0 if it
+	// has returned. turn is the card after the one that it went to.
+	free mono.Time
+	turn int
+	// waiting says that a write was held back.
+	waiting bool
+
+	check   mono.Time // when a card or a write that was held back next needs a look
+	audited mono.Time
+	status  Status
+}
+
+// New returns a guard that has begun to floor every limit and to clear every
+// least draw. Until a floor must have taken effect, its card is charged at the peak.
+func New(now mono.Time, hw site.Hardware, ports Ports) *Guard {
+	g := &Guard{hw: hw, ports: ports, cards: make([]card, hw.Accelerators), cut: mono.Never, audited: now}
+	for i := range g.cards {
+		g.cards[i] = card{want: hw.Floor, limit: hw.Peak, unsure: true}
+		if hw.Ballast {
+			g.cards[i].least = unknownLeast
+		}
+	}
+	g.step(now, true)
+	return g
+}
+
+// Next returns when Tick is due.
+func (g *Guard) Next() mono.Time { return min(g.cut, g.check, g.audited.Add(auditBy)) }
+
+// Tick does whatever is due, and sends the status if it has changed.
+func (g *Guard) Tick(now mono.Time) { g.stepAndTell(now, false) }
+
+// Returned takes the result of the call that an accelerator was in, and sends the
+// status if it has changed.
+func (g *Guard) Returned(now mono.Time, accelerator int, result Result) {
+	g.finish(now, &g.cards[accelerator], &result)
+	g.stepAndTell(now, true)
+}
+
+// Order takes an order, of which it keeps no part, and sends the status.
+//
+// An order whose Seq is not higher than the last changes nothing. One that comes
+// too close to its Expiry, or has the wrong number of limits, floors everything.
+func (g *Guard) Order(now mono.Time, order *Order) {
+	changed := false
+	if order.Seq > g.status.Seq {
+		g.status.Seq = order.Seq
+		changed = g.take(now, order)
+	}
+	g.step(now, changed || g.waiting)
+	g.ports.Status(g.status)
+}
+
+// Unfloored returns the accelerators that are not known to be at their floor with
+// no least draw, and to stay so.
+func (g *Guard) Unfloored() (slots site.Slots) {
+	for i := range g.cards {
+		if c := &g.cards[i]; max(c.charge(), c.want) > g.hw.Floor || c.least != 0 || c.wantLeast != 0 {
+			slots |= 1 << i
+		}
+	}
+	return slots
+}
+
+// take adopts an order, and reports whether more than its expiry is new.
+func (g *Guard) take(now mono.Time, order *Order) bool {
+	g.cut = order.Expiry.Add(-g.timing.lead(&g.hw))
+	if len(order.Limits) != len(g.cards) {
+		g.cut = now
+		return true
+	}
+	changed := g.budget != order.Budget
+	g.budget = order.Budget
+	for i := range g.cards {
+		limit, least := min(max(order.Limits[i], g.hw.Floor), g.hw.Peak), site.Watts(0)
+		if g.hw.Ballast && i < len(order.Least) {
+			least = min(max(order.Least[i], 0), g.hw.Peak)
+		}
+		if c := &g.cards[i]; limit != c.want || least != c.wantLeast {
+			c.want, c.wantLeast, changed = limit, least, true
+		}
+	}
+	return changed
+}
+
+func (g *Guard) stepAndTell(now mono.Time, changed bool) {
+	before := g.status
+	g.step(now, changed)
+	if before.WriteTime = g.status.WriteTime; g.status != before {
+		g.ports.Status(g.status)
+	}
+}
+
+func (g *Guard) step(now mono.Time, changed bool) {
+	if now >= g.cut {
+		g.cut, g.budget, changed = mono.Never, 0, true
+		for i := range g.cards {
+			g.cards[i].want, g.cards[i].wantLeast = g.hw.Floor, 0
+		}
+	}
+	if now >= g.check {
+		changed = true
+		for i := range g.cards {
+			c := &g.cards[i]
+			if c.expire(now); now >= c.due() {
+				g.start(now, Call{Accelerator: i, Op: Check})
+			}
+		}
+	}
+	audit := now.Sub(g.audited) >= auditAfter
+	if changed {
+		g.write(now)
+	}
+	if audit {
+		g.audit(now)
+	}
+	if changed || audit {
+		g.account(now)
+	}
+}
+
+// audit reads back the limit of every card that is in no call.
+func (g *Guard) audit(now mono.Time) {
+	g.audited = now
+	news := false
+	for i := range g.cards {
+		if c := &g.cards[i]; !c.busy {
+			wasBad := c.bad() || c.lag.behind()
+			g.start(now, Call{Accelerator: i, Op: Check})
+			news = news || wasBad || c.bad()
+		}
+	}
+	if news {
+		g.write(now)
+	}
+}
+
+func (g *Guard) start(now mono.Time, call Call) {
+	c := &g.cards[call.Accelerator]
+	c.busy, c.call, c.started = true, call, now
+	if result, returned := g.ports.Start(call); returned {
+		g.finish(now, c, &result)
+	}
+}
+
+func (g *Guard) finish(now mono.Time, c *card, result *Result) {
+	if c.writing() {
+		if took := now.Sub(c.started); c.timed && !result.Failed && took < hungAfter {
+			g.timing.add(took)
+		}
+		if c.call.Accelerator == g.turn-1 {
+			g.free = 0
+		}
+	}
+	c.returned(now, now.Add(g.timing.delay(&g.hw)), result)
+}
+
+// account brings the status and the next check up to date.
+func (g *Guard) account(now mono.Time) {
+	var charged, ordered site.Watts
+	status := Status{Seq: g.status.Seq, WriteTime: g.timing.usual}
+	if g.check = mono.Never; g.waiting && g.free > now {
+		g.check = g.free
+	}
+	for i := range g.cards {
+		c := &g.cards[i]
+		charge := c.charge()
+		charged += max(charge, g.hw.Floor)
+		ordered += max(charge, c.want)
+		g.check = min(g.check, c.next(now))
+		if c.bad() {
+			status.Bad |= 1 << i
+		}
+		if c.hung {
+			status.Hung |= 1 << i
+		}
+		if c.changed {
+			status.Changed |= 1 << i
+		}
+	}
+	status.Charged = max(g.aboveFloor(charged), min(g.aboveFloor(ordered), g.budget))
+	g.status = status
+}
+
+// aboveFloor returns what a sum of all the limits costs above the node's floor.
+func (g *Guard) aboveFloor(limits site.Watts) site.Watts {
+	return g.hw.Base + g.hw.Cost(limits) - g.hw.NodeFloor()
+}

@@ -1,0 +1,118 @@
+// Package guard is the only writer of a node's power limits. It keeps their sum
+// inside the lease, and has them at the floor before the lease ends, whatever
+// the agent does or fails to do.
+//
+// A call to a card blocks, and may never return. So the guard only starts calls,
+// and is told when each has returned; no card can hold up another.
+package guard
+
+import (
+	"time"
+
+	"splay/internal/base/device"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+// Order is the agent's wish. Each one replaces the last, even in the middle of
+// being carried out.
+type Order struct {
+	Seq    uint64       // rises with each order, across the agent's restarts too
+	Limits []site.Watts // by accelerator
+	// Budget is the most that the limits may cost above the node's floor at any
+	// instant. A raise that does not fit waits for a lowering to take effect.
+	Budget site.Watts
+	// Expiry is when the lease ends.
+	Expiry mono.Time
+	// Least is each accelerator's least draw; nil or 0 means none. It costs nothing
+	// of Budget, since an accelerator burns no more than its limit. It is ignored
+	// unless Hardware.Ballast is set.
+	Least []site.Watts
+}
+
+// Status is the guard's answer: sent for each order, and whenever more than
+// WriteTime changes.
+type Status struct {
+	Seq uint64 // of the latest order taken
+	// Charged is the most that the accelerators can cost above the node's floor
+	// from now until another order: each at the highest of its limit in force,
+	// any limit still on its way, and the one ordered, as far as Budget allows
+	// that. It exceeds Budget while a lowering, or a limit that somebody else
+	// raised, is not yet known to be down.
+	Charged site.Watts
+	// Bad are the accelerators that hang, return errors, or show a limit other
+	// than the one written. None of them is raised.
+	Bad site.Slots
+	// Hung are those of Bad that have not returned from a call, and Changed those
+	// that show another limit, by somebody else's hand or because they are late.
+	Hung, Changed site.Slots
+	// WriteTime is the smoothed time for which one write blocks.
+	WriteTime time.Duration
+}
+
+// Op is what a call does to a card, after reading its limit back.
+type Op uint8
+
+// The calls that a guard makes.
+const (
+	Check    Op = iota // nothing more
+	SetLimit           // sets its limit
+	SetLeast           // sets its least draw
+)
+
+// Call is one use of one card.
+type Call struct {
+	Accelerator int
+	Op          Op
+	Watts       site.Watts
+}
+
+// On makes the call on a device, and blocks for as long as the device does. It is
+// for the guard's drivers.
+func (c Call) On(dev device.Limits) (result Result) {
+	if limit, err := dev.Limit(c.Accelerator); err == nil {
+		result.Limit = limit
+	} else {
+		result.Err = err
+	}
+	var err error
+	switch c.Op {
+	case Check:
+	case SetLimit:
+		err = dev.SetLimit(c.Accelerator, c.Watts)
+		if after, err := dev.Limit(c.Accelerator); err == nil {
+			result.After = after
+		}
+		relative, ok := dev.(device.Relative)
+		result.LeastMoved = ok && relative.LeastFollowsLimit()
+	case SetLeast:
+		err = dev.SetLeast(c.Accelerator, c.Watts)
+	}
+	if err != nil {
+		result.Failed, result.Err = true, err
+	}
+	return result
+}
+
+// Result is the outcome of a call.
+type Result struct {
+	// Limit is what the card read back before any write, and After what it did just
+	// after the write of a limit. Each is 0 if it could not be read.
+	Limit, After site.Watts
+	// Failed says that the write returned an error. It may have taken effect even so.
+	Failed bool
+	// LeastMoved says that the write of a limit has changed any least draw that the card had.
+	LeastMoved bool
+	// Err is the error of the write, or else of the read. It is only for the log.
+	Err error
+}
+
+// Ports is the guard's way out. It neither blocks nor calls back into the guard.
+type Ports interface {
+	// Status sends a status to the agent.
+	Status(status Status)
+	// Start begins a call on a card that is in no other. If the call is over at
+	// once, Start returns its result and true. Otherwise the driver passes the
+	// result to [Guard.Returned] when there is one.
+	Start(call Call) (result Result, returned bool)
+}

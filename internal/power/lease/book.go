@@ -1,0 +1,325 @@
+package lease
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"splay/internal/base/site"
+)
+
+// MaxFeeders is the most feeders that a site may have.
+const MaxFeeders = 512
+
+// The reasons for which a Book refuses. Each error wraps one of them.
+var (
+	ErrBelowFloors = errors.New("the cap would be below the nodes' floors")
+	ErrOverCap     = errors.New("the shares would exceed the cap")
+	ErrSuperseded  = errors.New("the recount has moved on")
+	ErrFeeder      = errors.New("no such feeder")
+)
+
+// Book is the replicated part of the protocol. Its methods are deterministic,
+// and one that fails changes nothing. The fields are exported to be stored and
+// read; only the methods write them.
+//
+// It keeps Reserved + Charge, summed over the feeders, within InForce, and each
+// feeder's own sum within its own cap in force.
+type Book struct {
+	// Version rises with every change, so the later of two copies can be told.
+	Version uint64 `cbor:"Version"`
+	// Cap is the site's standing cap, as ordered. InForce is the one that the grants are
+	// known to fit: it follows a higher [Book.Target] at once, a lower one after recounts.
+	Cap     site.Watts `cbor:"Cap"`
+	InForce site.Watts `cbor:"InForce"`
+	// Enrolled counts enrolments, and Covered those whose floor is reserved.
+	Enrolled uint64 `cbor:"Enrolled"`
+	Covered  uint64 `cbor:"Covered"`
+	// Voters are the controllers whose majority vouches for leases, in order.
+	Voters []site.ControllerID `cbor:"Voters"`
+	// VotersSince is the Version at which Voters last changed.
+	VotersSince uint64   `cbor:"VotersSince"`
+	Feeders     []Feeder `cbor:"Feeders"`
+	// Surge is the rating that was ordered with Cap.
+	Surge site.Surge `cbor:"Surge,omitzero"`
+	// Held keeps every share at 0 and gives no node a rating, from a restore until the operator confirms the caps.
+	Held bool `cbor:"Held,omitempty"`
+	// Allocators are the processes that serve feeders but have no vote, in order,
+	// and AllocatorsSince is the Version at which one was last added or removed.
+	Allocators      []site.ControllerID `cbor:"Allocators,omitempty"`
+	AllocatorsSince uint64              `cbor:"AllocatorsSince,omitempty"`
+	// Curb and Other, which is kept for load that is not the nodes', lower the Target from Cap.
+	Curb  Curb       `cbor:"Curb,omitzero" since:"2"`
+	Other site.Watts `cbor:"Other,omitempty" since:"2"`
+	// Trunks are the named limits that are feeders or lie above them.
+	Trunks []Trunk `cbor:"Trunks,omitempty" since:"2"`
+}
+
+// Feeder is one power domain's page of the Book.
+type Feeder struct {
+	// Cap and InForce are as the Book's; 0 means that the feeder has no cap.
+	Cap     site.Watts `cbor:"Cap"`
+	InForce site.Watts `cbor:"InForce"`
+	// Floors is the sum over the enrolled nodes, and Reserved over those covered.
+	Floors   site.Watts `cbor:"Floors"`
+	Reserved site.Watts `cbor:"Reserved"`
+
+	Epoch   Epoch       `cbor:"Epoch"`  // the latest opened; 0 before the first
+	Oldest  Epoch       `cbor:"Oldest"` // the earliest not closed
+	Minted  Epoch       `cbor:"Minted"` // the latest whose recount was done
+	Primary Incarnation `cbor:"Primary"`
+	// Share is what Epoch is to hold. Charge is the most that may be out, which
+	// is the highest share from Minted on.
+	Share  site.Watts `cbor:"Share"`
+	Charge site.Watts `cbor:"Charge"`
+
+	// Surge is the rating that was ordered with Cap.
+	Surge site.Surge `cbor:"Surge,omitzero"`
+	// Rating is Epoch's. Loosest is the most that may be in use, which covers
+	// every epoch's from Minted on.
+	Rating  Rating `cbor:"Rating,omitzero"`
+	Loosest Rating `cbor:"Loosest,omitzero"`
+
+	Branch Branch `cbor:"Branch,omitzero" since:"2"`
+}
+
+// Counting reports whether a recount is under way.
+func (f *Feeder) Counting() bool { return f.Minted != f.Epoch }
+
+// Step is a stage of a recount.
+type Step uint8
+
+// A recount's steps, in order.
+const (
+	Open  Step = iota + 1 // names the next epoch's primary and share
+	Close                 // ends all older epochs
+	Done                  // lowers the charge to the share, and lets the primary mint
+)
+
+// Change is a step of a recount, as proposed to Raft. Applying one twice, or
+// late, is refused and harmless.
+type Change struct {
+	Step    Step          `cbor:"Step"`
+	Feeder  site.FeederID `cbor:"Feeder"`
+	Epoch   Epoch         `cbor:"Epoch"`
+	Primary Incarnation   `cbor:"Primary"` // of Open
+	Share   site.Watts    `cbor:"Share"`   // of Open
+	// Reason is for the log of the leader that proposes an Open. It is not replicated.
+	Reason Reason `cbor:"-"`
+}
+
+// Clone returns a copy that shares no memory with b.
+func (b *Book) Clone() *Book {
+	c := *b
+	c.Voters, c.Allocators, c.Feeders = slices.Clone(b.Voters), slices.Clone(b.Allocators), slices.Clone(b.Feeders)
+	c.Trunks = slices.Clone(b.Trunks)
+	return &c
+}
+
+// Floors returns the sum of the enrolled nodes' floors.
+func (b *Book) Floors() site.Watts {
+	return b.sum(func(f *Feeder) site.Watts { return f.Floors })
+}
+
+// Charges returns the most that may be leased above the floors.
+func (b *Book) Charges() site.Watts {
+	return b.sum(func(f *Feeder) site.Watts { return f.Charge })
+}
+
+func (b *Book) sum(of func(*Feeder) site.Watts) (total site.Watts) {
+	for i := range b.Feeders {
+		total += of(&b.Feeders[i])
+	}
+	return total
+}
+
+// SetCap orders the site's cap and its rating. They are in force once InForce and
+// SurgeInForce equal them.
+func (b *Book) SetCap(watts site.Watts, surge site.Surge) error {
+	if floors := b.Floors(); watts < floors {
+		return fmt.Errorf("%w: %v is under %v", ErrBelowFloors, watts, floors)
+	}
+	b.Cap, b.Surge = watts, surge
+	b.settle()
+	return nil
+}
+
+// SetFeederCap orders a feeder's cap and its rating, or with 0 removes them.
+func (b *Book) SetFeederCap(id site.FeederID, watts site.Watts, surge site.Surge) error {
+	f, err := b.page(id)
+	if err != nil {
+		return err
+	}
+	if watts != 0 && watts < f.Floors {
+		return fmt.Errorf("%w: on feeder %d, %v is under %v", ErrBelowFloors, id, watts, f.Floors)
+	}
+	f.Cap, f.Surge = watts, surge
+	if watts == 0 || f.InForce != 0 && watts > f.InForce {
+		f.InForce = watts
+	}
+	b.write(id, f)
+	return nil
+}
+
+// Enrol adds a node's floor. If the watts are all out, recounts must free them
+// first: the node may take no work until Covered has reached the ticket.
+func (b *Book) Enrol(id site.FeederID, floor site.Watts) (ticket uint64, err error) {
+	f, err := b.page(id)
+	if err != nil {
+		return 0, err
+	}
+	if floors := b.Floors() + floor; floors > b.Cap {
+		return 0, fmt.Errorf("%w: %v is under %v", ErrBelowFloors, b.Cap, floors)
+	}
+	if f.Floors += floor; f.Cap != 0 && f.Floors > f.Cap {
+		return 0, fmt.Errorf("%w: on feeder %d, %v is under %v", ErrBelowFloors, id, f.Cap, f.Floors)
+	}
+	b.Enrolled++
+	b.write(id, f)
+	return b.Enrolled, nil
+}
+
+// Release takes back what Enrol added, once the node is known to be powered off.
+func (b *Book) Release(id site.FeederID, floor site.Watts, ticket uint64) {
+	f := b.Feeders[id]
+	f.Floors -= floor
+	if ticket <= b.Covered {
+		f.Reserved -= floor
+	}
+	b.write(id, f)
+}
+
+// SetVoters records Raft's voters. After the first call they may change by one
+// at a time, and only once a majority has heard of the change before.
+func (b *Book) SetVoters(voters []site.ControllerID) {
+	if voters = slices.Sorted(slices.Values(voters)); !slices.Equal(voters, b.Voters) {
+		b.Version++
+		b.Voters, b.VotersSince = voters, b.Version
+	}
+}
+
+// SkipAhead readies a backup for founding a new cluster. It closes every epoch
+// that the old one can have reached, so none of the old watts is leased again.
+// The caps may have been cut since the backup, so it also sets Held.
+func (b *Book) SkipAhead() {
+	for i := range b.Feeders {
+		f := &b.Feeders[i]
+		f.Epoch += 1 << 32
+		f.Oldest, f.Minted, f.Primary, f.Rating = f.Epoch, f.Epoch, Incarnation{}, Rating{}
+	}
+	b.Held = true
+	b.Version++
+}
+
+// Confirm clears Held.
+func (b *Book) Confirm() {
+	b.Held = false
+	b.Version++
+}
+
+// Usable returns the most that floors and new shares may add up to: the Target,
+// or only the floors while the Book is Held.
+func (b *Book) Usable() site.Watts {
+	if b.Held {
+		return b.Floors()
+	}
+	return b.Target()
+}
+
+// Apply takes a step of a recount.
+func (b *Book) Apply(c Change) error {
+	if int(c.Feeder) >= len(b.Feeders) {
+		return fmt.Errorf("%w: %d", ErrFeeder, c.Feeder)
+	}
+	f := b.Feeders[c.Feeder]
+	switch {
+	case c.Step == Open && c.Epoch == f.Epoch+1:
+		if c.Share < 0 || c.Share > f.Charge+b.room(&f) || b.Held && c.Share > 0 {
+			return fmt.Errorf("%w: feeder %d cannot have %v", ErrOverCap, c.Feeder, c.Share)
+		}
+		f.Epoch, f.Primary, f.Share, f.Charge = c.Epoch, c.Primary, c.Share, max(f.Charge, c.Share)
+		f.Rating = b.nextRating(&f)
+		f.Loosest, f.Branch.Opened = f.Loosest.max(f.Rating), f.Branch.Changed
+	case c.Step == Close && c.Epoch == f.Epoch && f.Oldest < f.Epoch:
+		f.Oldest = f.Epoch
+	case c.Step == Done && c.Epoch == f.Epoch && f.Oldest == f.Epoch && f.Counting():
+		f.Minted, f.Charge, f.Loosest, f.Branch.Kept = f.Epoch, f.Share, f.Rating, f.Branch.Opened
+	default:
+		return ErrSuperseded
+	}
+	b.write(c.Feeder, f)
+	return nil
+}
+
+// room returns how far a feeder's charge may rise under the caps as ordered.
+func (b *Book) room(f *Feeder) site.Watts {
+	if b.derating() {
+		return 0 // A higher cap must not meet the rating of the one before it.
+	}
+	room := b.Target() - b.Floors() - b.Charges()
+	if f.Cap != 0 {
+		room = min(room, f.Cap-f.Floors-f.Charge)
+	}
+	return max(min(room, b.trunkRoom(f)), 0)
+}
+
+// page returns a copy of a feeder's page, which is blank for a new feeder.
+func (b *Book) page(id site.FeederID) (Feeder, error) {
+	switch {
+	case id >= MaxFeeders:
+		return Feeder{}, fmt.Errorf("%w: %d is past the limit of %d feeders", ErrFeeder, id, MaxFeeders)
+	case int(id) >= len(b.Feeders):
+		return Feeder{}, nil
+	}
+	return b.Feeders[id], nil
+}
+
+func (b *Book) write(id site.FeederID, f Feeder) {
+	for int(id) >= len(b.Feeders) {
+		b.Feeders = append(b.Feeders, Feeder{})
+	}
+	b.Feeders[id] = f
+	b.settle()
+}
+
+// settle ends every change: it puts in force the caps and floors that now fit.
+func (b *Book) settle() {
+	b.Version++
+	floors, target := b.Floors(), b.Target()
+	fits := floors+b.Charges() <= target
+	for i := range b.Feeders {
+		fits = fits && b.allows(&b.Feeders[i], b.Feeders[i].Loosest, floors)
+	}
+	if fits || target > b.InForce {
+		b.InForce = target
+	}
+	for i := range b.Feeders {
+		if f := &b.Feeders[i]; f.Floors+f.Charge <= f.Cap && b.allows(f, f.Loosest, floors) {
+			f.InForce = f.Cap
+		} else if f.Cap != 0 {
+			fits = false
+		}
+	}
+	if wired := b.settleWiring(floors); fits && wired {
+		b.Covered = b.Enrolled
+		for i := range b.Feeders {
+			b.Feeders[i].Reserved = b.Feeders[i].Floors
+		}
+	}
+}
+
+// Check returns an error if the Book's invariant is broken, which only a bug or
+// a damaged copy can do.
+func (b *Book) Check() error {
+	var out site.Watts
+	for i, f := range b.Feeders {
+		if f.InForce != 0 && f.Reserved+f.Charge > f.InForce {
+			return fmt.Errorf("feeder %d: floors of %v and a charge of %v exceed its cap of %v", i, f.Reserved, f.Charge, f.InForce)
+		}
+		out += f.Reserved + f.Charge
+	}
+	if out > b.InForce {
+		return fmt.Errorf("floors and charges of %v exceed the cap of %v", out, b.InForce)
+	}
+	return b.checkTrunks()
+}

@@ -1,0 +1,116 @@
+package lease
+
+import (
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+// Term is the longest that a lease lasts.
+const Term = 500 * time.Millisecond
+
+// Renewal is how often a node that has a lease asks for it to be extended.
+const Renewal = 100 * time.Millisecond
+
+// A busy server has it wait up to SparingRenewal instead, and an overloaded one up to SlowestPace.
+const (
+	SparingRenewal = 150 * time.Millisecond
+	SlowestPace    = 180 * time.Millisecond
+)
+
+// Drift is taken off every lease and added to every wait for one to end. It
+// covers clocks that each run up to 2,000 ppm fast or slow.
+const Drift = 2 * time.Millisecond
+
+// Epoch numbers one feeder's recounts from 1. Every watt belongs to an epoch.
+type Epoch uint64
+
+// Incarnation is one run of a controller's process.
+type Incarnation struct {
+	ID site.ControllerID `cbor:"ID"`
+	// Boot differs at every start, even one from an empty or old disk.
+	Boot uint64 `cbor:"Boot"`
+}
+
+// Serial orders all that one node ever sends.
+type Serial struct {
+	Boot uint64 // rises at each start of the agent
+	Seq  uint64 // rises with each round of asks
+}
+
+func (s Serial) after(t Serial) bool {
+	return s.Boot > t.Boot || s.Boot == t.Boot && s.Seq > t.Seq
+}
+
+// Ask is the lease protocol's part of a node's request. It describes the node's
+// one session in full, so no ask depends on another arriving. Controllers other
+// than the session's only extend the lease.
+type Ask struct {
+	Serial Serial
+	Sent   mono.Time // on the node's clock, which dates the lease
+
+	Session uint64      // rises within Serial.Boot; 0 if the node has none
+	Server  Incarnation // who keeps the session
+	Epoch   Epoch       // the session's
+	Carried site.Watts  // what the node brought into the session
+	From    Epoch       // the epoch that Carried belonged to
+	// Returned is the total handed back in this session.
+	Returned site.Watts
+	// Overdrawn is what the devices may draw beyond Held: after a lapse, or
+	// when one disobeys. That much of the pool is given to nobody.
+	Overdrawn site.Watts
+
+	// Held is what the node held as it asked, and Echo is the latest Grant.Stamp
+	// that it had from the server, and Lag how long it had had that. Reads of
+	// grants rest on the three.
+	Held site.Watts
+	Echo mono.Time
+	Lag  time.Duration
+}
+
+// Earliest returns an instant on the server's clock that is no later than the
+// asking, however long the ask then waited. It needs an Echo.
+func (a *Ask) Earliest() mono.Time {
+	return a.Echo.Add(a.Lag - a.Lag/250) // Each clock may be 2,000 ppm out.
+}
+
+// Grant is the lease protocol's part of a controller's reply.
+type Grant struct {
+	Serial Serial    // the ask's
+	Sent   mono.Time // the ask's
+	Boot   uint64    // of the controller that answers
+	Stamp  mono.Time // its clock as it answers
+
+	// Watts of epoch Oldest or later are leased until For after Sent.
+	Oldest Epoch
+	For    time.Duration
+
+	// Session is the ask's if this controller keeps it, and otherwise 0.
+	Session uint64
+	// Given is the session's total, with what was carried in.
+	Given site.Watts
+	// Again asks the node to ask again at once, because a read is waiting.
+	Again bool
+
+	Route Route
+
+	// Pace is the least time that the node is to leave between its asks, unless its
+	// lease is in danger. It is 0 unless the server is overloaded.
+	Pace time.Duration
+	// Sparing asks the node to renew only after about SparingRenewal with no other ask.
+	Sparing bool
+}
+
+// Route tells a node where its watts belong. It is advice: no choice of server
+// can break the cap.
+type Route struct {
+	Epoch   Epoch // the feeder's latest
+	Primary Incarnation
+	Up      bool // whether the controller that answers hears the primary
+	// Standby is where to go without the primary, so that a feeder's nodes all
+	// meet in one pool.
+	Standby Incarnation
+	// Rating is Epoch's.
+	Rating Rating
+}

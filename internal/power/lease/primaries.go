@@ -1,0 +1,124 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+const (
+	// A primary that many nodes have not reached for astrayFor is replaced. Like one
+	// that is relieved of a feeder, it then gets none for avoidFor.
+	astrayFor = 500 * time.Millisecond
+	avoidFor  = time.Minute
+
+	// One feeder moves in each moveEvery to even the load, and one from each server that needs relief.
+	moveEvery = time.Second
+	// Relief takes no server past mostLoad times the mean number of feeders.
+	mostLoad = 1.5
+
+	// A new leader gives a new feeder no primary for up to muster, while an allocator is still starting.
+	muster = 10 * time.Second
+)
+
+// primary returns who should serve a feeder and, if that is a change, why.
+func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, load *Load, health *Health) (Incarnation, Reason) {
+	page := &book.Feeders[id]
+	primary := page.Primary.ID
+	if page.Epoch == 0 {
+		starting := func(id site.ControllerID) bool { _, up := s.voucher.Hears(id); return !up }
+		if within(now, s.began, muster) && slices.ContainsFunc(book.Allocators, starting) {
+			return Incarnation{}, ""
+		}
+		idlest, _ := s.idlest(book, func(site.ControllerID) bool { return true })
+		return idlest, NewFeeder
+	}
+	if s.voucher.Down(page.Primary) {
+		standby := s.voucher.Route(id).Standby // Its nodes are there already.
+		if primary == 0 {
+			return standby, Restored
+		}
+		return standby, PrimaryDown
+	}
+
+	// Moving a feeder to one that is overloaded would only cost its nodes their places.
+	able := func(id site.ControllerID) bool {
+		return slices.Contains(health.Fit, id) && !slices.Contains(health.Overloaded, id)
+	}
+	trusted := func(id site.ControllerID) bool { return !within(now, s.deposed[id], avoidFor) }
+	rested := func(id site.ControllerID) bool { return able(id) && trusted(id) && !s.voucher.Strained(id) }
+	if lasted(now, s.watches[id].straying, astrayFor) {
+		s.deposed[primary] = now
+		if idlest, _ := s.idlest(book, rested); idlest.ID != 0 {
+			return idlest, NodesAstray
+		}
+	}
+
+	overloaded := slices.Contains(health.Overloaded, primary)
+	// A recount ends the leases of the nodes that a strained primary has driven away.
+	stranding := page.Counting() && load.Strays > 0 && s.voucher.Strained(primary)
+	if overloaded || stranding {
+		if relief := s.relief(book, rested); relief.ID != 0 {
+			if !stranding && (book.served(primary) == 1 || within(now, s.deposed[primary], moveEvery)) {
+				return page.Primary, ""
+			}
+			s.deposed[primary] = now
+			return relief, PrimarySlow
+		}
+	}
+
+	// One that lags may never hear of the limits that its recount is to put in force.
+	unfit := !slices.Contains(health.Fit, primary)
+	if (!page.Counting() || unfit && page.Branch.Settling()) && now >= s.moveAt {
+		// Slow nodes stray from any primary, so an overload from too many feeders outweighs that suspicion.
+		laden := overloaded && s.tooMany(book, book.served(primary))
+		idlest, feeders := s.idlest(book, func(id site.ControllerID) bool { return able(id) && (laden || trusted(id)) })
+		if idlest.ID != 0 && (unfit || book.served(primary) > feeders+1) {
+			if s.moveAt = now.Add(moveEvery); unfit {
+				return idlest, PrimaryUnfit
+			}
+			return idlest, PrimaryBusy
+		}
+	}
+	return page.Primary, ""
+}
+
+// relief returns the rested server that should take a feeder from a strained one, if any.
+func (s *Steward) relief(book *Book, rested func(site.ControllerID) bool) Incarnation {
+	idlest, feeders := s.idlest(book, rested)
+	if s.voucher.Crowded() || s.tooMany(book, feeders+1) {
+		return Incarnation{}
+	}
+	return idlest
+}
+
+// tooMany reports whether so many feeders are far more than a server's part.
+func (s *Steward) tooMany(book *Book, feeders int) bool {
+	return float64(feeders*len(s.voucher.Servers())) > mostLoad*float64(len(book.Feeders))
+}
+
+// idlest returns the candidate that is up and has the fewest feeders, if any.
+func (s *Steward) idlest(book *Book, candidate func(site.ControllerID) bool) (best Incarnation, feeders int) {
+	for _, id := range s.voucher.Servers() {
+		who, up := s.voucher.Hears(id)
+		if !up || !candidate(id) {
+			continue
+		}
+		if n := book.served(id); best.ID == 0 || n < feeders {
+			best, feeders = who, n
+		}
+	}
+	return best, feeders
+}
+
+// served returns how many feeders a controller is the primary of.
+func (b *Book) served(id site.ControllerID) (feeders int) {
+	for i := range b.Feeders {
+		if b.Feeders[i].Primary.ID == id {
+			feeders++
+		}
+	}
+	return feeders
+}

@@ -1,0 +1,22 @@
+package lease
+
+// Reason is why the Steward opens a recount.
+type Reason string
+
+// The reasons.
+const (
+	NewFeeder     Reason = "the feeder is new"
+	Restored      Reason = "the cluster has been restored"
+	PrimaryDown   Reason = "its primary is down"
+	NodesAstray   Reason = "many nodes cannot reach its primary"
+	PrimaryUnfit  Reason = "its primary lags, or is no longer to serve"
+	PrimaryBusy   Reason = "its primary has more feeders than another"
+	PrimarySlow   Reason = "its primary is overloaded, and others are not"
+	CapCut        Reason = "a cap was cut during its last recount"
+	Stuck         Reason = "its last recount is stuck"
+	ShareFalls    Reason = "its share falls"
+	ShareRises    Reason = "its share rises"
+	RatingChanges Reason = "its surge rating changes"
+	Rewired       Reason = "the limits beneath it have changed"
+	WattsFrozen   Reason = "some of its watts are unaccounted for"
+)

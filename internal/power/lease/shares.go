@@ -1,0 +1,82 @@
+package lease
+
+import (
+	"math"
+
+	"splay/internal/base/site"
+)
+
+// leastClaim is the demand, as a part of its floors, that even an idle feeder is
+// credited with, so that a job can begin there before the shares have followed.
+const leastClaim = 0.1
+
+// claim is one feeder's case for a share.
+type claim struct {
+	want   float64 // negative if unknown
+	floors float64
+	limit  site.Watts
+}
+
+// divide splits total among the claims, all of it unless their limits forbid.
+// Under a cap that binds, each gets the same part of what it wants. Otherwise
+// each gets what it wants, and the rest goes by size.
+func divide(total site.Watts, claims []claim) []site.Watts {
+	var knownWant, knownFloors, floors, wanted float64
+	for _, c := range claims {
+		floors += c.floors
+		if c.want >= 0 {
+			knownWant, knownFloors = knownWant+c.want, knownFloors+c.floors
+		}
+	}
+	shares := make([]site.Watts, len(claims))
+	if floors == 0 {
+		return shares
+	}
+	weights := make([]float64, len(claims))
+	for i, c := range claims {
+		if c.want < 0 && knownFloors > 0 {
+			c.want = c.floors * knownWant / knownFloors
+		}
+		if c.floors > 0 {
+			weights[i] = max(c.want, leastClaim*c.floors)
+			wanted += weights[i]
+		}
+	}
+	for i, c := range claims {
+		weights[i] += max(float64(total)-wanted, 0) * c.floors / floors
+	}
+
+	// Each pass either fills a feeder to its limit or ends the division.
+	for filled := true; filled; {
+		var sum float64
+		for _, weight := range weights {
+			sum += weight
+		}
+		filled = false
+		left := float64(total)
+		for i, weight := range weights {
+			if weight == 0 {
+				continue
+			}
+			shares[i] = site.Watts(math.Floor(left * (weight / sum)))
+			if shares[i] >= claims[i].limit {
+				shares[i], weights[i], filled = claims[i].limit, 0, true
+				total -= shares[i]
+			}
+		}
+	}
+
+	// Rounding leaves a few watts, or in a huge sum takes a few too many.
+	for i, weight := range weights {
+		if weight > 0 {
+			total -= shares[i]
+		}
+	}
+	for i, weight := range weights {
+		if weight > 0 {
+			step := max(min(total, 1), -shares[i])
+			shares[i], total = shares[i]+step, total-step
+		}
+	}
+	return shares
+}

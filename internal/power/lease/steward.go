@@ -1,0 +1,226 @@
+package lease
+
+import (
+	"math"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+const (
+	// An open that has not been committed is proposed again after repropose, and
+	// a recount that has not finished is begun again after stuck.
+	repropose = 150 * time.Millisecond
+	stuck     = 4 * time.Second
+
+	// Frozen watts are thawed after thawSoon if they are more than thawPart of the
+	// share, and after thawLate if they are fewer.
+	thawSoon = 700 * time.Millisecond
+	thawLate = 10 * time.Second
+	thawPart = 0.002
+
+	// Shares follow demand when one is off by more than deadband of the mean
+	// share, at most once in reshareEvery.
+	deadband     = 0.03
+	reshareEvery = 2 * time.Second
+
+	// Room is kept for more nodes until none has enrolled for enrolling.
+	enrolling = 1500 * time.Millisecond
+)
+
+// Load is what the allocators report of one feeder.
+type Load struct {
+	Census
+	// Frozen is the part of the share that the primary cannot account for.
+	Frozen site.Watts
+	// Want is the latest settled demand; it is negative if there never was one.
+	Want site.Watts
+}
+
+// Health is what the leader hears of those who can serve feeders.
+type Health struct {
+	Fit        []site.ControllerID // they are among [Voucher.Servers], and keep up with Raft
+	Overloaded []site.ControllerID // they are slowing their nodes down
+}
+
+// Steward is the leader's choice of primaries and shares, and of when to
+// recount. It only proposes, and the Book refuses whatever would break the cap,
+// so a new leader starts with a new Steward and two at once do no harm.
+type Steward struct {
+	voucher *Voucher
+	watches []watch
+	deposed map[site.ControllerID]mono.Time // when each last lost a feeder for serving it badly
+
+	goals              []site.Watts // the shares being worked toward
+	version            uint64       // of the Book that goals were last checked against
+	enrolled           uint64
+	enrolledAt         mono.Time
+	checkAt, reshareAt mono.Time
+	moveAt, began      mono.Time
+}
+
+// watch times one feeder's troubles. An instant is 0 while there is none.
+type watch struct {
+	epoch                  Epoch
+	opened, proposed       mono.Time
+	frozen, lots, straying mono.Time
+}
+
+// NewSteward returns a Steward that judges controllers by what voucher hears.
+func NewSteward(voucher *Voucher) *Steward {
+	return &Steward{voucher: voucher, deposed: map[site.ControllerID]mono.Time{}}
+}
+
+// Plan returns the recounts to open now. loads is by feeder.
+func (s *Steward) Plan(now mono.Time, loads []Load, health *Health) []Change {
+	book := s.voucher.Book()
+	note(&s.began, now, true)
+	for len(s.watches) < len(book.Feeders) {
+		s.watches = append(s.watches, watch{})
+		s.goals = append(s.goals, book.Feeders[len(s.goals)].Share)
+	}
+	s.aim(now, book, loads)
+
+	var changes []Change
+	for i := range book.Feeders {
+		change, due := s.tend(now, book, site.FeederID(i), &loads[i], health)
+		if !due {
+			continue
+		}
+		if changes == nil {
+			book = book.Clone() // Later feeders see the room and the primaries that are left.
+		}
+		if book.Apply(change) == nil {
+			changes = append(changes, change)
+			s.watches[i].proposed = now
+		}
+	}
+	return changes
+}
+
+// aim sets new goals if the old ones no longer fit, or demand has left them.
+func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
+	if book.Version == s.version && now < s.checkAt {
+		return
+	}
+	s.version, s.checkAt = book.Version, now.Add(Renewal)
+	if book.Enrolled != s.enrolled && s.enrolled != 0 {
+		s.enrolledAt = now
+	}
+	s.enrolled = book.Enrolled
+
+	// Nodes that wait for their floors are likely to be followed by more. Without
+	// room for those too, a stream of enrolments would outrun every recount.
+	spare := book.Usable() - book.Floors()
+	var waiting, aimed site.Watts
+	var over bool
+	claims := make([]claim, len(book.Feeders))
+	for i, f := range book.Feeders {
+		pending := f.Floors - f.Reserved
+		claims[i] = claim{want: float64(loads[i].Want), floors: float64(f.Floors), limit: math.MaxInt64}
+		if f.Cap != 0 {
+			claims[i].limit = lessRoom(f.Cap-f.Floors, pending)
+			over = over || s.goals[i] > f.Cap-f.Floors
+		}
+		waiting, aimed = waiting+pending, aimed+s.goals[i]
+	}
+	over = book.confine(claims, s.goals) || over
+	shares := divide(lessRoom(spare, waiting), claims)
+
+	var total, off site.Watts
+	for i, share := range shares {
+		total, off = total+share, max(off, share-s.goals[i], s.goals[i]-share)
+	}
+	drifted := float64(off)*float64(len(shares)) > deadband*float64(total) && now >= s.reshareAt
+	if over || aimed > spare || drifted || total > aimed && (s.settled(now) || aimed == 0) {
+		s.goals, s.reshareAt = shares, now.Add(reshareEvery)
+	}
+}
+
+// settled reports whether nodes have stopped enrolling.
+func (s *Steward) settled(now mono.Time) bool { return !within(now, s.enrolledAt, enrolling) }
+
+// lessRoom returns spare less room for twice the pending floors, but at least half.
+func lessRoom(spare, pending site.Watts) site.Watts { return max(spare-2*pending, spare/2) }
+
+// tend returns the open that a feeder needs now, if any.
+func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, health *Health) (Change, bool) {
+	page, w := &book.Feeders[id], &s.watches[id]
+	w.observe(now, page, load)
+	if page.Epoch == 0 && page.Floors == 0 || within(now, w.proposed, repropose) {
+		return Change{}, false
+	}
+	change := Change{Step: Open, Feeder: id, Epoch: page.Epoch + 1, Share: min(s.goals[id], page.Charge+book.room(page))}
+	if change.Primary, change.Reason = s.primary(now, book, id, load, health); change.Primary == page.Primary {
+		change.Reason = s.inPlace(now, book, id, change.Share)
+	}
+	return change, change.Primary.ID != 0 && change.Reason != ""
+}
+
+// inPlace returns why a feeder that keeps its primary should be recounted for a share now, if it should.
+func (s *Steward) inPlace(now mono.Time, book *Book, id site.FeederID, share site.Watts) Reason {
+	page, w := &book.Feeders[id], &s.watches[id]
+	if page.Counting() {
+		// Only a lower cap or rating is worth starting over for.
+		switch {
+		case book.cutWaits(page) && share < page.Share:
+			return CapCut
+		case !page.Rating.Surge.Within(book.surge(page)):
+			return RatingChanges
+		case lasted(now, w.opened, stuck):
+			return Stuck
+		}
+		return ""
+	}
+	switch {
+	case share < page.Share:
+		return ShareFalls
+	case page.Rating != book.nextRating(page) && (s.settled(now) || !book.allows(page, page.Rating, book.Floors())):
+		return RatingChanges
+	case share > page.Share && (share == s.goals[id] || !s.freeing(book)):
+		return ShareRises
+	case page.Branch.Settling():
+		return Rewired
+	case lasted(now, w.lots, thawSoon) || lasted(now, w.frozen, thawLate):
+		return WattsFrozen
+	}
+	return ""
+}
+
+// cutWaits reports whether a lower cap over a feeder has yet to come into force.
+func (b *Book) cutWaits(page *Feeder) bool {
+	return b.Target() < b.InForce || page.Cap != page.InForce || b.rewiring(page)
+}
+
+// freeing reports whether some feeder's charge is yet to fall to its goal.
+func (s *Steward) freeing(book *Book) bool {
+	for i := range book.Feeders {
+		if book.Feeders[i].Charge > s.goals[i] {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *watch) observe(now mono.Time, page *Feeder, load *Load) {
+	if w.epoch != page.Epoch {
+		*w = watch{epoch: page.Epoch, opened: now}
+	}
+	frozen := !page.Counting() && load.Frozen > 0
+	note(&w.frozen, now, frozen)
+	note(&w.lots, now, frozen && float64(load.Frozen) > thawPart*float64(page.Share))
+	note(&w.straying, now, load.astray())
+}
+
+// note keeps in since the instant from which a condition has held.
+func note(since *mono.Time, now mono.Time, holds bool) {
+	if !holds {
+		*since = 0
+	} else if *since == 0 {
+		*since = now
+	}
+}
+
+func lasted(now, since mono.Time, d time.Duration) bool { return since != 0 && now.Sub(since) >= d }
+func within(now, since mono.Time, d time.Duration) bool { return since != 0 && now.Sub(since) < d }

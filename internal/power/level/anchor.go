@@ -1,0 +1,25 @@
+package level
+
+// An anchor is what the running jobs would draw if they were scattered, with no ballast.
+// It comes from their claims, so no ballast and no lock can move it.
+type anchor struct {
+	// unlimited is that draw with no limits, and afforded is what the grants allow of it.
+	unlimited, afforded float64
+
+	missed    float64 // the mean of what the jobs really drew, less what their claims say
+	permitted float64 // the mean draw at the highest level that the grants allow
+	running   float64 // as in fleet, at the last move
+}
+
+// move takes the highest level that the grants allow, and the forecast's bias.
+func (a *anchor) move(r *round, o *outlook, afforded, bias float64) {
+	d, gain := &r.draw, r.trending()
+	// The claims overstate the anchor until the jobs are known, so what they have really drawn bounds it.
+	a.missed += (r.measured - r.ballast + d.withheld - d.scattered - r.fixed - a.missed) * gain
+	a.unlimited = r.fixed + d.scattered + min(a.missed, max(bias, 0))
+	// The grants may allow new jobs all that they want.
+	a.permitted += max(r.running-a.running, 0) * d.scattered / max(r.running, 1)
+	a.running = r.running
+	a.permitted += (min(o.draw(envelope{level: afforded}, 0), r.limit) - a.permitted) * gain
+	a.afforded = min(a.unlimited, a.permitted, r.limit)
+}

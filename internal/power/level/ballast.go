@@ -1,0 +1,73 @@
+package level
+
+import "math"
+
+// ballast is what a feeder burns, or is ready to, whatever its jobs do in the next moment.
+type ballast struct {
+	readiness
+	// standing is what is left of the last fill, which is let down slowly.
+	standing float64
+	idle     float64 // as Offer.Least
+	deepest  float64 // as in Offer
+}
+
+// prepare returns the round's ballast, and allows for it in the outlook and the window.
+func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
+	// An operator's budget still bounds the fall after the last jobs have ended.
+	allowed := r.Ballast && (!r.Free || r.Limit > 0 && f.band.highest-r.fixed > r.width)
+	if allowed {
+		b.deepest = deepestFall * float64(r.Limit)
+	}
+	// Jobs whose whole swing fits the budget cannot fall through it, except by ending.
+	// While power is returning, too few swings have been seen to say what the band is.
+	if !allowed || r.Limit == 0 && r.swings <= r.width || r.returning() || f.band.releasedFor > 0 {
+		w.bottom = math.Inf(-1)
+		return b
+	}
+	o.burnable = r.draw.part(r.draw.burnable)
+
+	// Accelerators with no job replace the mean draw of the jobs that have gone. No level lowers
+	// their limits, so they take no more than the share, which might otherwise not come into force.
+	if missing := f.band.bottom - f.anchor.unlimited; missing > 0 && r.idle.peak > 0 {
+		b.idle = min((r.idle.idle+missing)/r.idle.peak, r.idle.afforded(r.share)-coarsestStep, 1)
+		o.beside += max(b.idle*r.idle.peak-r.idle.idle, 0)
+	}
+
+	// Readiness goes by the trend, so that it costs no writes while nothing happens.
+	natural := o.draw(envelope{f.envelope.level, 0}, 0)
+	f.natural += (natural - f.natural) * r.trending()
+	spend := readinessCost * r.measured
+	if r.Ready {
+		spend = math.Inf(1)
+	}
+	if f.stall.alarm < troubled { // the trend of a stall says nothing of the next
+		f.readiness.move(r, max(f.natural-f.band.bottom, r.many()*r.use*r.width/2), spend)
+	}
+	b.readiness = f.readiness
+	// Once a stall shows, every job that is due to start is expected not to.
+	b.standIn = max(b.standIn, f.stall.alarm)
+	o.below = max(o.below, max(-f.observer.surprise, 0)+f.stall.alarm*r.draw.part(min(b.fall, r.draw.onset.fall)))
+
+	o.unburnt = max(-f.observer.surprise*r.draw.all-o.busy.watts(f.envelope.level), 0) * (1 - f.envelope.fill)
+
+	b.standing = f.envelope.fill * (1 - weight(r.elapsed, releaseS+min(riseSmoothing*r.writes, mostSmoothingS)))
+	if b.standing < fillStep/2 {
+		b.standing = 0
+	}
+	return b
+}
+
+// reason says why the feeder burns ballast, under a fill and a stall's alarm.
+func (b *ballast) reason(fill, alarm float64) Burning {
+	switch {
+	case fill > 0 && alarm > troubled:
+		return ForStalledJobs
+	case b.idle > 0:
+		return ForEndedJobs
+	case fill == 0 && b.cushion > 0:
+		return ForReadiness
+	case fill == 0:
+		return NotBurning
+	}
+	return ForJobsInStep
+}

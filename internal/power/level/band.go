@@ -1,0 +1,284 @@
+package level
+
+import (
+	"math"
+	"time"
+)
+
+// Window is the time over which the swing is measured.
+const Window = time.Minute
+
+// A band is the range in which a feeder's draw may lie, for its swing over any
+// Window to stay within its part of the budget. With W(t) the highest budget since t:
+//
+//	top    = min over the window of draw(t) + W(t), and at most anchor + anchorReach × W
+//	bottom = max over the window of draw(t) − W(t) − excused(t)
+//
+// The anchor is what the jobs would draw if they were scattered. Ballast counts against the
+// top, so neither it nor a lock can lift the bottom to where scattered jobs would need ballast.
+// Each feeder keeps its own part from its own nodes' readings, so the site's swing
+// does not depend on how late telemetry is.
+type band struct {
+	seconds [Window/time.Second + 1]second // a ring
+	age     float64
+	begun   bool
+
+	// widest is the feeder's part of the window's highest budget.
+	widest float64
+	// lostFor is for how many more seconds the history keeps no draw that is far above the anchor.
+	lostFor float64
+	// releasedFor is for how many more seconds the bottom is not held.
+	releasedFor float64
+	// holding goes from 0 to 1 as starts make the top hold the jobs down all the time, and not only at their peaks.
+	holding         float64
+	top, bottom     float64
+	lowest, highest float64
+
+	// admitted is the summed peak of the jobs that have started since the last move. The
+	// leader has paced them, so the top makes room at once.
+	admitted float64
+	// startedFree says that the band did not hold the latest starts back, so that they rose at once.
+	startedFree bool
+	// gathering is the part of the latest starts that may not be drawing yet.
+	gathering  float64
+	sinceStart float64 // seconds
+
+	limit float64 // the feeder's floors and share
+	// credit is how much further the draw may rise because the cap did, until the age lapses.
+	credit, lapses float64
+}
+
+// second is one second of a band's history.
+type second struct {
+	low, high float64
+	// budget is the site's highest since then, and startBudget the same for the
+	// minutes that reach from then to a job's start.
+	budget, startBudget float64
+	// running is the highest summed peak of the running accelerators since then,
+	// and ended is its deepest fall from there. They drew a part of that peak.
+	running, ended, part float64
+}
+
+// begin starts the history from the last allocator's, unless the feeder's power is only now returning.
+func (b *band) begin(r *round) {
+	low, high := r.measured, r.measured
+	if r.Highest > 0 && !r.returning() {
+		low, high = min(low, float64(r.Lowest)), max(high, float64(r.Highest))
+	}
+	for i := range b.seconds {
+		b.seconds[i] = second{low: low, high: high, running: r.running, part: 1}
+	}
+	b.begun, b.top, b.sinceStart = true, high, Window.Seconds()
+}
+
+// join adds a node whose lease begins to the history, as if it had always drawn what it does now.
+func (b *band) join(watts float64) { b.shift(watts, watts, 0) }
+
+// leave takes a node out again that joined some time ago. If the seconds before that lost
+// more than they were given, a node whose lease comes and goes would move the band each time.
+func (b *band) leave(watts, joinedWith float64, ago time.Duration) { b.shift(-watts, -joinedWith, ago) }
+
+// shift moves the present and the recent seconds by watts, and the seconds before those by earlier.
+func (b *band) shift(watts, earlier float64, recent time.Duration) {
+	for back := range b.seconds {
+		by := watts
+		if time.Duration(back)*time.Second > recent {
+			by = earlier
+		}
+		b.back(back).low += by
+		b.back(back).high += by
+	}
+	b.top, b.bottom = b.top+watts, b.bottom+watts
+}
+
+// steer takes what changed in the leader's advice. A raised cap is used as quickly
+// as power returns after an outage, and nothing is burnt to undo a cut.
+func (b *band) steer(old, next *Steering) {
+	if old.Cap > 0 && next.Cap != old.Cap {
+		change := b.limit * float64(next.Cap-old.Cap) / float64(old.Cap)
+		b.credit, b.lapses = max(b.credit+change, 0), b.age+recovery.Seconds()
+		for i := range b.seconds {
+			b.seconds[i].high += min(change, 0)
+		}
+		b.bottom += min(change, 0)
+	}
+	if next.SinceStart < Window {
+		b.started(next.SinceStart, float64(next.StartBudget))
+	}
+}
+
+// started takes the budget of a minute in which a job starts. A minute that reaches
+// from before that start until now has it in it.
+func (b *band) started(ago time.Duration, budget float64) {
+	for back := int(ago/time.Second) + 1; back < len(b.seconds); back++ {
+		s := b.back(back)
+		s.startBudget = max(s.startBudget, budget)
+	}
+}
+
+// starting reports whether a job on the feeder is starting.
+func (b *band) starting() bool { return b.begun && b.sinceStart < startTakes.Seconds() }
+
+// back returns the second that began so many before the present one.
+func (b *band) back(seconds int) *second {
+	return &b.seconds[(int(b.age)+len(b.seconds)-seconds)%len(b.seconds)]
+}
+
+// A window is where the draw must stay for the present.
+type window struct {
+	bottom, top float64
+	// middle is that of the band. Only the cap and the top may hold the draw under it.
+	middle float64
+}
+
+// move records the measured draw, and returns the window. The feeders' wobbles cancel by
+// apart watts each way, which do not count.
+func (b *band) move(r *round, w *wobble, a *anchor, apart, fill, alarm float64) window {
+	if !b.begun {
+		b.begin(r)
+	}
+	highest := a.unlimited + mix(anchorReach, burningReach, min(fill/burningFill, 1))*r.width
+	b.noteLost(r, w.draw-apart, highest)
+	b.noteRelease(r, w, apart, fill, alarm)
+	b.record(r, w, apart)
+	if r.returning() || b.lostFor > 0 || b.releasedFor > 0 {
+		b.excuse(r, w, a)
+	}
+	middle := b.moveEdges(r, highest)
+	return b.window(r, a, middle, apart)
+}
+
+// noteLost marks the minute as lost if the draw is far above the band, and above the highest that the top may be.
+func (b *band) noteLost(r *round, draw, highest float64) {
+	if b.lostFor -= r.elapsed; draw > max(b.lowest+lostUse*max(r.width, b.widest), highest) {
+		b.lostFor = lostMemoryS
+	}
+}
+
+// noteRelease lets the bottom go, so that nothing is burnt to undo a cut, nor while a lock is being
+// broken with no regard for the swing.
+func (b *band) noteRelease(r *round, w *wobble, apart, fill, alarm float64) {
+	// Shares also move between feeders, most of all after a stall, and that is no cut.
+	cut := b.limit-r.limit > max(cutFrom*b.limit, r.width/2) && alarm < troubled
+	if cut {
+		w.seconds = 0 // or the trend would lag the fall, which would count as a wobble that all feeders share
+	}
+	if b.releasedFor -= r.elapsed; cut && fill < burningFill || r.draw.delayed > r.width && w.draw < b.bottom-apart-r.width {
+		b.releasedFor = releasedS
+	}
+}
+
+// excuse forgets the draws that are far from the anchor, at a time when the budget does not count them.
+func (b *band) excuse(r *round, w *wobble, a *anchor) {
+	usual := a.unlimited
+	if b.releasedFor > 0 && r.draw.delayed < r.width { // the leader may have told of a cut before the draw fell
+		usual = min(usual, w.draw)
+	}
+	b.forget(a.afforded-r.use*r.width/2, usual+burningReach*r.width)
+}
+
+// moveEdges sets the bottom and the top from the history, and returns the middle.
+func (b *band) moveEdges(r *round, highest float64) (middle float64) {
+	lift := b.lift(r)
+	top := b.review(r, lift)
+
+	// Ballast must not take watts that the cap has left the jobs short of.
+	b.bottom = min(b.bottom, r.limit-r.use*r.width/2)
+	middle = b.bottom + r.use*r.width/2
+	b.top = min(top, max(highest, middle), b.top+max(steepestRise*r.use*b.widest*r.elapsed+b.admitted, lift))
+	b.gathering, b.admitted = b.gathering*(1-weight(r.elapsed, 2*startTakes.Seconds()))+b.admitted, 0
+	return middle
+}
+
+// window returns the edges to hold now. They are the band's, widened by what cancels between the feeders.
+func (b *band) window(r *round, a *anchor, middle, apart float64) window {
+	// The leader's advice may be older than the latest starts, so the jobs are counted here too.
+	if r.Free && r.recovering == 0 && r.running*r.budget <= r.width*Budget(r.Limit, r.startSquares+r.Squares) {
+		return window{b.bottom, math.Inf(1), middle}
+	}
+	// A band can rise only as its lows do, so one that holds the jobs down has those filled.
+	climbing := min(a.afforded-anchorDepth*r.width, b.top-climbFrom*r.width)
+	// Jobs that are held down stay at the top in every feeder, so nothing cancels there.
+	if b.holding > 0 || b.sinceStart < Window.Seconds() {
+		b.holding = clamp(2*(a.afforded-b.top)/max(apart, 1), 0, 1)
+	}
+	return window{max(b.bottom, climbing) - apart, b.top + (1-b.holding)*apart, middle}
+}
+
+// forget leaves out of the history what lay outside a range.
+func (b *band) forget(low, high float64) {
+	for i := range b.seconds {
+		h := &b.seconds[i]
+		h.high = min(h.high, high)
+		if b.releasedFor > 0 { // returning power has its own ramp
+			h.low = max(h.low, low)
+		}
+	}
+}
+
+// review lifts the history's lows, brings its budgets up to date, and sets the bottom and the
+// extremes from it. It returns the top that the history allows.
+func (b *band) review(r *round, lift float64) (top float64) {
+	top, part := math.Inf(1), r.width/max(r.budget, 1)
+	b.bottom, b.lowest, b.highest, b.widest = 0, top, 0, 0
+	for i := range b.seconds {
+		h := &b.seconds[i]
+		h.low += lift
+		h.budget, h.running = max(h.budget, r.budget), max(h.running, r.running)
+		h.ended = max(h.ended, h.running-r.running)
+		// A start's budget is for the rise alone. A low that came after it would be in later minutes too, which have none.
+		width := part * max(h.budget, h.startBudget)
+		top, b.bottom = min(top, h.low+r.use*width), max(b.bottom, h.high-r.use*part*h.budget-h.part*h.ended)
+		b.lowest, b.highest, b.widest = min(b.lowest, h.low), max(b.highest, h.high), max(b.widest, width)
+	}
+	return top
+}
+
+// record adds the present to the history.
+func (b *band) record(r *round, w *wobble, apart float64) {
+	cancelled := clamp(w.deviation(), -apart, apart) - w.deviation()*(r.draw.blur()-1)
+	// The nodes report at different moments, so an edge and the answer to it show as a spike that the feed never had.
+	low, high := max(w.draw, r.measured)-cancelled, min(w.draw, r.measured)-cancelled
+	// A draw that is far out of the band has broken the budget already. Holding the jobs
+	// down, or burning watts, for the minutes that it takes to come back would not mend that.
+	margin := outsideUse * r.width
+	low, high = max(low, b.bottom-margin), min(high, b.top+margin)
+	// Power that is returning is outside the budget, and waits for no dip to be forgotten.
+	if r.returning() || b.releasedFor > 0 {
+		low = max(low, b.top-r.use*r.width)
+	}
+	if b.age += r.elapsed; int(b.age) != int(b.age-r.elapsed) {
+		*b.back(0) = second{low: low, high: high}
+	}
+	now := b.back(0)
+	now.low, now.high = min(now.low, low), max(now.high, high)
+	// The promise excuses the fall from jobs that end, unless the operator set the budget.
+	if r.Limit == 0 {
+		now.part = max(now.part, min((high-r.fixed)/max(r.running, 1), 1))
+	}
+	if b.admitted > 0 {
+		b.sinceStart, b.startedFree = 0, r.Free && r.Limit == 0
+	}
+	// What came before a start joins the second before, since only that has the start's budget.
+	if b.sinceStart += r.elapsed; b.starting() || b.startedFree && b.sinceStart < 2*startTakes.Seconds() {
+		before := b.back(1)
+		before.low, before.high = min(before.low, now.low), max(before.high, now.high)
+		now.low, now.high = low, high
+		b.started(0, Budget(r.Limit, r.startSquares+r.Squares))
+	}
+}
+
+// lift returns how far power that is returning lifts the history. It does not go ahead of the
+// watts, which would then come all at once.
+func (b *band) lift(r *round) float64 {
+	if b.limit = r.limit; b.age > b.lapses {
+		b.credit = 0
+	}
+	lift := float64(r.Rise) * r.elapsed
+	if b.top < r.limit+r.chance() {
+		credited := min(b.credit, recoveryRate*r.running*r.elapsed)
+		b.credit -= credited
+		lift += credited + recoveryRate*r.recovering*r.elapsed
+	}
+	return lift
+}

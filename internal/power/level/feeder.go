@@ -1,0 +1,200 @@
+package level
+
+import (
+	"slices"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+)
+
+// Feeder levels the nodes of one feeder that one controller serves. It lasts
+// across epochs, and forgets a node that has stopped asking.
+type Feeder struct {
+	nodes []member
+	index map[site.NodeID]int
+	held  site.Watts // by all of nodes
+
+	steering Steering
+	survey   survey
+	planned  mono.Time
+	// reserve is the part of the pool that is kept for jobs about to compute.
+	reserve site.Watts
+	shifts  []Shift // of the node being served
+	tree    tree
+	shelf   shelf
+
+	loops
+}
+
+// loops is all that a feeder has learnt since it last had no leased node.
+type loops struct {
+	age float64 // seconds
+
+	offer   Offer
+	summary Summary
+	// meanReserve is the mean of Feeder.reserve.
+	meanReserve float64
+	// envelope is the offer's, with the level that all jobs would have if none were striped.
+	envelope envelope
+	// natural is the mean of what the jobs are expected to draw with no ballast.
+	natural float64
+
+	anchor    anchor
+	observer  observer
+	wobble    wobble
+	stall     stallWatch
+	readiness readiness
+	target    target
+	band      band
+	alone     alone
+	market    market
+}
+
+// member is a node's latest request.
+type member struct {
+	id       site.NodeID
+	heard    mono.Time
+	hw       site.Hardware
+	demand   Demand
+	held     site.Watts
+	draw     float64
+	running  float64 // the summed peak of its accelerators that have a job
+	returned float64 // what running was when its lease began
+	// joined is when the band began to count it, and joinedWith is what it drew then.
+	joined     mono.Time
+	joinedWith float64
+
+	path    []*lease.Limit // as in Books
+	ceiling ceiling
+}
+
+// NewFeeder returns a Feeder that has heard from no node.
+func NewFeeder() *Feeder { return &Feeder{index: map[site.NodeID]int{}} }
+
+// Serve returns how much of the pool to give the node, and how it should use what
+// it holds. The offer's slices are valid until the next call.
+func (f *Feeder) Serve(now mono.Time, node site.NodeID, hw *site.Hardware, demand *Demand, books Books) (site.Watts, Offer) {
+	if now.Sub(f.planned) > silence {
+		f.forgetSilent(now)
+	}
+	m := f.record(now, node, hw, demand, books)
+	if now.Sub(f.planned) >= replan {
+		f.plan(now, books)
+		m = &f.nodes[f.index[node]] // forgetting another node may have moved it
+	}
+
+	// While nodes are arriving, the first few say little about the feeder.
+	offer := f.offer
+	if f.arriving() && demand.Line != 0 {
+		offer.Level, offer.Wide, offer.Rest, offer.Line, offer.Fill = demand.Level, demand.Wide, demand.Rest, demand.Line, demand.Fill
+	}
+	if m.ceiling.binds {
+		offer = m.ceiling.lower(offer)
+	}
+	f.shifts = f.market.shift(f.shifts[:0], m.demand.Claims)
+	offer.Shifts = f.shifts
+
+	var essentials, wants [site.MaxAccelerators]site.Watts
+	for i := range m.demand.Claims {
+		essentials[i], wants[i] = m.demand.Claims[i].Limits(&offer, hw)
+	}
+	short := func(limits *[site.MaxAccelerators]site.Watts, spare float32) site.Watts {
+		cost := demand.Falling + m.demand.Cost(hw, func(i int) site.Watts { return limits[i] })
+		return demand.Cover.Planned().Grant(cost, hw.NodeFloor(), spare) + demand.Excess - books.Held
+	}
+	pool := min(books.Pool, books.Share-f.held)
+	urgent := max(0, min(short(&essentials, 0), pool, books.Pool-books.Withheld))
+	f.reserve = max(0, f.reserve-urgent)
+	give := max(urgent, min(short(&wants, offer.Spare), pool-f.reserve, books.Pool-books.Withheld))
+
+	m.held += give
+	f.held += give
+	return give, offer
+}
+
+// arriving reports whether the nodes are still on their way to this allocator, or whether
+// they come from another and the leader has not yet said where that one's band was.
+func (f *Feeder) arriving() bool {
+	unadvised := f.steering.Part == 0 && f.target.height > 0 && !f.band.begun
+	return f.age < arrival.Seconds() || unadvised && f.age < adviceTakes.Seconds()
+}
+
+// record keeps a copy of the node's request.
+func (f *Feeder) record(now mono.Time, node site.NodeID, hw *site.Hardware, demand *Demand, books Books) *member {
+	i, known := f.index[node]
+	if !known {
+		i = len(f.nodes)
+		f.index[node] = i
+		f.nodes = append(f.nodes, member{id: node})
+	}
+	m := &f.nodes[i]
+	wasLeased := m.demand.Leased > 0
+	if wasLeased && demand.Leased == 0 {
+		f.band.leave(m.draw, m.joinedWith, now.Sub(m.joined))
+	}
+	claims := append(m.demand.Claims[:0], demand.Claims...)
+	m.heard, m.hw, m.demand, m.draw = now, *hw, *demand, float64(books.Draw)
+	m.demand.Claims = claims
+	f.held += books.Held - m.held
+	m.held = books.Held
+	if !slices.Equal(m.path, books.Path) {
+		m.path, f.tree.sorted = books.Path, false
+	}
+
+	before := m.running
+	m.running = 0
+	for i := range claims {
+		m.running += float64(claims[i].Accelerators) * float64(hw.Peak)
+	}
+	// A node gets its tasks with its lease.
+	if !wasLeased && demand.Leased > 0 {
+		m.returned, m.joined, m.joinedWith = m.running, now, m.draw
+		f.band.join(m.draw)
+	} else if wasLeased && m.running > before {
+		f.band.admitted += m.running - before
+	}
+	return m
+}
+
+func (f *Feeder) forgetSilent(now mono.Time) {
+	for i := len(f.nodes) - 1; i >= 0; i-- {
+		m := &f.nodes[i]
+		if now.Sub(m.heard) <= silence {
+			continue
+		}
+		f.held -= m.held
+		if m.demand.Leased > 0 {
+			f.band.leave(m.draw, m.joinedWith, now.Sub(m.joined))
+		}
+		delete(f.index, m.id)
+		f.tree.sorted = false
+		last := len(f.nodes) - 1
+		if i != last {
+			*m = f.nodes[last]
+			f.index[m.id] = i
+		}
+		f.nodes[last] = member{}
+		f.nodes = f.nodes[:last]
+	}
+	if len(f.nodes) == 0 {
+		f.loops = loops{}
+	}
+}
+
+// Steer takes the leader's latest advice.
+func (f *Feeder) Steer(_ mono.Time, steering Steering) {
+	f.band.steer(&f.steering, &steering)
+	if steering.Cap > f.steering.Cap {
+		f.target.seconds = 0
+	}
+	f.steering = steering
+}
+
+// Summary describes the feeder for telemetry.
+func (f *Feeder) Summary(now mono.Time) Summary {
+	if now.Sub(f.planned) > silence {
+		return Summary{}
+	}
+	return f.summary
+}

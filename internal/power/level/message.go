@@ -1,0 +1,226 @@
+package level
+
+import (
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+)
+
+// Demand is what a node could use, now and in the next moments.
+type Demand struct {
+	Claims []Claim // one for each task
+	// Falling is held for limits that are on their way down, and Excess for
+	// accelerators that disobey theirs. The claims can use neither.
+	Falling, Excess site.Watts
+	// Lead is the usual time from an offer's leaving the allocator to its taking effect.
+	Lead time.Duration
+	// Leased is how long the node has had a lease without a break; 0 if it has none.
+	Leased time.Duration
+	// Line, Level, Wide and Rest are those of the node's latest offer, or 0 after a
+	// lapse. An allocator that takes over starts from them.
+	Line, Level, Wide, Rest float32
+
+	// Cover is how far the node's limits may exceed its grant.
+	Cover Cover
+	// Linger is how long a lowered limit stays charged after it has usually acted.
+	Linger time.Duration
+	// Writing is how long it takes the node to write all of its accelerators once.
+	Writing time.Duration
+	// Ballast is the part of the node's measured draw that does no work.
+	Ballast site.Watts
+	// Nothing reads this. It keeps the later fields in their places on the wire.
+	Burn site.Watts
+	// IdleLimit is the limit that accelerators with no job need for their ballast.
+	IdleLimit site.Watts
+	// Fill is that of the node's latest offer, like Line.
+	Fill float32
+}
+
+// Offer tells a node how to split its grant among its jobs.
+type Offer struct {
+	// Level is for those who compute. Rest, never higher, is for the others:
+	// when watts are plentiful they keep them, and a wrong prediction is free.
+	Level, Rest float32
+	// Wide replaces Level for jobs whose summed peak is over WideFrom, if that is not 0.
+	Wide     float32
+	WideFrom site.Watts
+	// Line is the feeder's draw target, as a part of the running accelerators' peak.
+	Line float32
+	// Steepest is the most by which a whole job should change its limits at once;
+	// 0 if any amount will do.
+	Steepest site.Watts
+	// Free is as in Steering.
+	Free bool
+
+	// Spare is the part of its relief that a node should leave unused, because the
+	// feeder has the watts to cover that much of its limits outright.
+	Spare float32
+	// Step is the size of the steps in which limits follow the level.
+	Step float32
+	// Mean is the level's mean over some seconds, and Static the level that every
+	// accelerator could have at once.
+	Mean, Static float32
+	// Price is the speed that a unit of level buys at the margin; 0 if unknown.
+	Price float32
+	// Shifts has the shift of each of the node's jobs.
+	Shifts []Shift
+
+	// Least is the least draw of every accelerator that has no job, as a part of its peak.
+	Least float32
+	// Nothing reads these three. They keep the later fields in their places on the wire.
+	StandIn, Stalled bool
+	Resume           float32
+	// Deepest, if not 0, is the most by which the draw may fall when one job rests or ends.
+	Deepest site.Watts
+	// Fill is the part of its swing that every job burns while it rests.
+	Fill float32
+	// Readiness says how soon a node burns the draw of a job that is late to compute. At 0 it
+	// leaves that to Fill, and at 1 it does so as soon as the start's error allows.
+	Readiness float32
+	// Cushion, times a job's StandInFall, is a standing fill of its own. The quickest jobs are the cheapest to make ready.
+	Cushion float32
+}
+
+// Shift is what one job adds to the level, for the work that a watt buys it.
+type Shift struct {
+	Job site.JobID
+	By  float32
+}
+
+// Books is what the allocator knows of a node as its request is served.
+type Books struct {
+	Held site.Watts // what the node holds above its floor, after what this request handed back
+	Pool site.Watts // what may be given to it
+	// Share is the most that the feeder's nodes should hold together above their floors.
+	// It falls as soon as a lower share is ordered, before the ledger enforces that.
+	Share site.Watts
+	Draw  site.Watts // what the node has measured, base included
+
+	// Path has the named limits above the node and beneath its feeder, if this allocator is to level within them.
+	Path []*lease.Limit
+	// Withheld is the part of Pool that such limits keep from the node, and Overdue says that a recount waits for watts to be handed back.
+	Withheld site.Watts
+	Overdue  bool
+}
+
+// Summary is an allocator's account of one feeder.
+type Summary struct {
+	Level float64 // the mean limit of a computing accelerator, as a part of its peak
+	// Want is the share, above the floors, that would let every job compute at
+	// full speed, averaged over some seconds. Shares follow it.
+	Want site.Watts
+
+	// Line is the draw target, and Expected is what the jobs are predicted to draw.
+	Line, Expected site.Watts
+	// Returning is how far the draw may rise outside the swing budget, because power
+	// is coming back after an outage or under a raised cap.
+	Returning site.Watts
+	// Running is the summed peak of the accelerators that have a job.
+	Running site.Watts
+	// Swings is the sum of the jobs' swings as far as they were seen, and
+	// Squares the sum of their squares. Spans is the same with each swing taken
+	// as from floor to peak, and StartSquares with the larger of the two. A job
+	// counts by the part of it that is on this feeder.
+	Swings                       site.Watts
+	Squares, Spans, StartSquares float64
+	// Lag is the mean Demand.Lead, plus half a renewal.
+	Lag time.Duration
+	// Fixed is the part of the draw that no level changes: base draw and idle accelerators.
+	Fixed site.Watts
+
+	// Lowest and Highest are the extremes of the last minute's draw, or 0 if it is not known yet.
+	Lowest, Highest site.Watts
+	// Ballast is the part of the draw that is being burnt.
+	Ballast site.Watts
+	// Offered is Offer.Mean.
+	Offered float64
+	// Relief is by how much the limits may exceed the grants now, on the strength of the surge rating.
+	Relief site.Watts
+
+	// Deviation is the draw less its trend, and Reach is the largest of late, either way.
+	Deviation, Reach site.Watts
+	// Apart is as in the latest Steering. A new leader starts from it.
+	Apart float64
+
+	Bound   Bound
+	Burning Burning
+	// Unready is by how much a stall of every job would take the draw out of the band.
+	Unready site.Watts
+	// Dip is how far the jobs' own draw is under its mean.
+	Dip site.Watts
+}
+
+// Bound names what holds a feeder's level down.
+type Bound uint8
+
+// The bounds on the level.
+const (
+	Unbound  Bound = iota // every job has the limit that it needs
+	ByGrants              // the limits must stay within the feeder's share of the cap
+	ByTarget              // the draw must stay under the cap, or its peaks are being shaved
+	ByBand                // the draw must not rise by more than the swing budget
+)
+
+// Burning names why a feeder burns ballast.
+type Burning uint8
+
+// The reasons for ballast.
+const (
+	NotBurning     Burning = iota
+	ForReadiness           // jobs could stall faster than anything can answer
+	ForJobsInStep          // many jobs rest at the same time
+	ForStalledJobs         // many jobs have failed to start
+	ForEndedJobs           // jobs have ended, and the draw may only fall by the budget
+)
+
+// Steering is the leader's advice for one feeder.
+type Steering struct {
+	// Free says that the jobs cannot break the swing budget even in step.
+	Free bool
+	// Rise is how many watts a second the draw may rise outside the swing budget,
+	// while jobs fill nodes that lost their power.
+	Rise site.Watts
+	// Nothing reads these three. They keep the later fields in their places on the wire.
+	Burst site.Watts
+	Entry float64
+	Spare site.Watts
+	// Cap is the site's.
+	Cap site.Watts
+	// Level is the mean of the feeders' levels over some seconds; 0 if unknown.
+	Level float64
+	// WideFrom and Steepest are passed on in every Offer.
+	WideFrom, Steepest site.Watts
+
+	// Part is the feeder's part of the swing budget.
+	Part float64
+	// Limit is the operator's swing budget for the site, or 0 if there is none.
+	Limit site.Watts
+	// Lowest and Highest are what the feeder's allocator last reported. One that takes over starts from them.
+	Lowest, Highest site.Watts
+	// Squares is the sum of Summary.Squares over the other feeders.
+	Squares float64
+	// StartBudget is the site's budget in a minute in which a job starts, and
+	// SinceStart is how long ago one last did.
+	StartBudget site.Watts
+	SinceStart  time.Duration
+	// Ballast says that watts may be burnt to hold the draw up.
+	Ballast bool
+	// Nothing reads these two either.
+	Under, Over site.Watts
+	// Apart is the part of the feeders' wobbles that cancels in their sum.
+	Apart float64
+	// Ready says that any amount of ballast may be burnt to be ready for a stall.
+	Ready bool
+	// Steady goes from 1 to 0 as the recent sums of the feeders' dips come to be deeper than chance makes them.
+	Steady float64
+}
+
+// Budget returns the most by which a site's draw may swing in a minute: the
+// operator's limit if that is not 0, or else 3 U, where U² is squares.
+func Budget(limit site.Watts, squares float64) float64 {
+	if limit > 0 {
+		return float64(limit)
+	}
+	return site.SwingUnits * site.Unit(squares)
+}

@@ -1,0 +1,239 @@
+package level
+
+import (
+	"cmp"
+	"math"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+)
+
+// A round is what one planning of a feeder works from.
+type round struct {
+	*survey
+	*Steering
+	age, elapsed float64 // seconds since the feeder's first leased node, and since the last round
+
+	share float64 // what the grants may come to above the floors
+	limit float64 // what the feeder may draw: its floors and its share of the cap
+	// budget is the site's swing budget, and width is the feeder's part of it.
+	budget, width float64
+	// use is the part of that which the band takes.
+	use float64
+
+	// writes is the seconds that count of a node's time to write every accelerator once. The
+	// costlier that is, the smaller are follow and rise: the parts of the way that the level
+	// goes now toward the draw target, and up toward its other bounds.
+	writes, follow, rise float64
+}
+
+// plan sets the offer and the reserve.
+func (f *Feeder) plan(now mono.Time, books Books) {
+	f.forgetSilent(now)
+	elapsed := replan.Seconds()
+	if since := now.Sub(f.planned); since <= silence {
+		elapsed = since.Seconds()
+	}
+	f.planned = now
+
+	s := &f.survey
+	*s = survey{}
+	f.tree.confine(now, f.nodes, &f.offer, elapsed, books.Overdue)
+	for i := range f.nodes {
+		m, offer := f.tree.confined(&f.nodes[i], &f.offer)
+		s.addNode(m, now, offer)
+	}
+	if s.nodes == 0 { // the whole feeder is at its floor
+		f.loops = loops{offer: Offer{Level: lowest, Wide: lowest, Rest: lowest}}
+		f.summarize(elapsed, decision{})
+		return
+	}
+	f.age += elapsed
+	reserve := s.hold.reserve()
+	f.reserve = site.Watts(reserve)
+	f.meanReserve += (reserve - f.meanReserve) * elapsed / 2
+	if f.arriving() {
+		f.carry()
+		f.summarize(elapsed, decision{})
+		return
+	}
+	r := f.newRound(elapsed, books)
+	f.summarize(elapsed, f.decide(&r))
+	if f.market.due(now) {
+		f.shelf.tidy(f.nodes)
+		f.market.hold(now, f.nodes, &f.offer)
+	}
+}
+
+// carry takes over what the nodes brought from their last allocator.
+func (f *Feeder) carry() {
+	o := &f.offer
+	o.Level, o.Wide, o.Rest = lowest, lowest, lowest
+	for i := range f.nodes {
+		if d := &f.nodes[i].demand; d.Line != 0 {
+			o.Level, o.Wide, o.Rest, o.Fill, f.target.height = d.Level, d.Wide, d.Rest, d.Fill, float64(d.Line)
+			break
+		}
+	}
+	o.Mean, f.target.level, f.envelope = o.Level, float64(o.Level), envelope{float64(o.Level), float64(o.Fill)}
+}
+
+func (f *Feeder) newRound(elapsed float64, books Books) round {
+	s, steering := &f.survey, &f.steering
+	r := round{
+		survey: s, Steering: steering, age: f.age, elapsed: elapsed,
+		share: float64(min(f.held+books.Pool, books.Share)) - s.hold.excess, limit: s.floors + float64(books.Share),
+		// Jobs that a limit holds down in both phases show no swing, and still need some room.
+		budget: max(Budget(steering.Limit, s.squares+steering.Squares), float64(steering.Steepest)),
+		writes: max(s.mean(s.writing).Seconds()-freeWriting, 0),
+	}
+	r.width = cmp.Or(steering.Part, 1) * r.budget
+	r.use = bandUse - quickMargin*s.draw.quickness() - averageMargin*min(s.mean(s.averaging).Seconds(), 1)
+	r.follow = weight(elapsed, min(targetSmoothing*r.writes, mostSmoothingS))
+	r.rise = weight(elapsed, min(riseSmoothing*r.writes, mostSmoothingS))
+	// A job must rise within the minute that its start is in. Where there are few, its
+	// probe has also pushed the level down, which has to come back when that ends.
+	if f.band.starting() || steering.Free && f.band.begun && f.band.sinceStart < probeOverS {
+		r.follow, r.rise = max(r.follow, weight(elapsed, startTakes.Seconds()/3)), 1
+	}
+	return r
+}
+
+// trending returns the gain of a mean over some cycles. It is higher while the feeder is young.
+func (r *round) trending() float64 { return weight(r.elapsed, min(r.age/4, wobbleMemoryS)) }
+
+// agility goes from 1 to 0 as writes become too slow to follow the jobs' wobble.
+func (r *round) agility() float64 { return max(1-r.writes/slowestShaving, 0) }
+
+// A decision is what a round came to, beside its offer.
+type decision struct {
+	bound   Bound
+	burning Burning
+	// want, line, expected and unready are as in Summary.
+	want, line, expected, unready float64
+}
+
+// decide sets the offer. The grants, the draw target and the band each propose a
+// bound on the level, and the lowest wins. The fill then follows from the level.
+func (f *Feeder) decide(r *round) (d decision) {
+	hold := total(&r.hold.local, &r.hold.striped)
+	granted := r.share - reserveUse*f.meanReserve
+	covered, afforded := hold.fill(granted), hold.fill(granted+r.hold.relief)
+
+	o := f.look(r)
+	f.anchor.move(r, &o, afforded, f.observer.bias)
+	w := f.window(r)
+	burn := f.prepare(r, &o, &w)
+	target := f.target.aim(r, &o, f.envelope, w, covered, afforded)
+
+	level, bound := o.least(bounds{Unbound: highest, ByGrants: afforded, ByTarget: f.target.level, ByBand: max(o.levelFor(w, burn.standing), f.onsetLevel(r))})
+	level = min(level, mix(f.envelope.level, level, f.rise(r)))
+	f.envelope = envelope{level, max(o.fillFor(level, w.bottom), burn.standing)}
+
+	d.expected = o.draw(f.envelope, 0)
+	f.observer.predict(prediction{r.age, d.expected - f.observer.bias - r.fixed, (1 - f.envelope.fill) * o.swing.watts(level), r.running})
+	f.market.noteBound(f.target.level < afforded, weight(r.elapsed, min(r.age, meanMemoryS)))
+	f.publish(r, &o, &hold, &burn)
+
+	unlimited := o.draw(envelope{highest, f.envelope.fill}, 0)
+	d.want = max(hold.watts(highest)-r.hold.relief, unlimited-r.floors)
+	d.line = min(target, w.top, unlimited+site.Unit(r.squares), r.limit-r.unleased)
+	d.bound, d.burning, d.unready = bound, burn.reason(f.envelope.fill, f.stall.alarm), max(burn.short, 0)
+	return d
+}
+
+// window moves the band, and returns where the draw must stay in this round.
+func (f *Feeder) window(r *round) window {
+	// What the feeders' wobbles and errors cancel among themselves does not count, but a stall is common to all.
+	apart := r.Apart * min(f.wobble.settled+r.Steady*f.observer.usual*r.draw.all, widestApart*site.Unit(r.localSquares)) * (1 - f.stall.alarm)
+	w := f.band.move(r, &f.wobble, &f.anchor, apart, f.envelope.fill, f.stall.alarm)
+	w.bottom = f.alone.lower(r, w.bottom, f.stall.alarm, !r.returning() && f.band.releasedFor <= 0)
+	if f.band.releasedFor > 0 {
+		f.observer.over, f.observer.under = 0, 0
+	}
+	return w
+}
+
+// bounds is the highest level that each rule allows, by Bound.
+type bounds [ByBand + 1]float64
+
+// least returns the lowest of the bounds, and which it is. That is Unbound if it holds no job down.
+func (o *outlook) least(proposed bounds) (level float64, binds Bound) {
+	level = highest
+	for bound, most := range proposed {
+		if most < level && o.swing.watts(most) < o.swing.watts(highest) {
+			binds = Bound(bound)
+		}
+		level = min(level, most)
+	}
+	return level, binds
+}
+
+// look takes the measurements, and returns where the draw may go.
+func (f *Feeder) look(r *round) outlook {
+	e, d := &f.observer, &r.draw
+	e.compare(r, f.calm())
+	f.wobble.add(r)
+	f.stall.watch(r, max(-e.surprise*d.all-r.chance()-f.band.gathering, 0))
+	rise, fall := e.foreseen(r)
+	// Where the grants keep the draw under the top, they make room for a striped job's start. To
+	// lower the level for it again would make a dip, since no watts are left for the fill.
+	if a := &f.anchor; r.hold.relief == 0 && a.afforded < min(a.unlimited-r.width, f.band.top) {
+		rise *= r.localSquares / max(r.squares, 1)
+	}
+	resuming, common := f.stall.resuming(d), r.common(f.band.holding)
+	return outlook{
+		quiet: total(&d.quiet), swing: total(&d.swing), busy: total(&d.local, &d.striped),
+		beside: r.fixed + e.bias,
+		noise:  min(e.usual*max(d.all, r.width), r.width/8),
+		burst:  (resuming*d.burst/max(d.paused, 1) + d.part(resuming)*resumeMargin*r.width) * common,
+		below:  max(-e.surprise, e.under, fall),
+		// Power that is returning is outside the budget, and needs no room for surprises.
+		above: (max(e.surprise, e.over, rise, d.part(math.Sqrt(d.hiddenSquares))) + d.part(resuming)) * (1 - r.recovering/max(r.running, 1)) * common,
+	}
+}
+
+// rise returns the part of the way that the level may go up now. It goes slowly while many
+// jobs rest together, since their start would find it high before a later offer could act.
+func (f *Feeder) rise(r *round) float64 {
+	together := max(f.envelope.fill*f.envelope.fill, f.stall.alarm, f.stall.resuming(&r.draw)/max(r.width, 1)-stallPart)
+	return min(r.rise, weight(r.elapsed, togetherRiseS*together))
+}
+
+// onsetLevel returns the lowest level to go to while a stall is taking the draw down. A lower limit
+// acts sooner than ballast does, so a level that fell at once would deepen the dip.
+func (f *Feeder) onsetLevel(r *round) float64 {
+	if f.stall.alarm < troubled || -f.observer.surprise*r.draw.all < r.chance()/4 {
+		return lowest
+	}
+	return min(f.envelope.level, 1) - onsetRate*r.elapsed
+}
+
+// calm goes from 1 to 0 as the feeder comes to fill a lock or a stall.
+func (l *loops) calm() float64 { return max(1-(l.envelope.fill+l.stall.alarm)/troubled, 0) }
+
+func (f *Feeder) summarize(elapsed float64, d decision) {
+	s := &f.survey
+	if f.summary.Want > 0 {
+		d.want = mix(float64(f.summary.Want), d.want, weight(elapsed, min(f.age, 10)))
+	}
+	f.summary = Summary{
+		Level:     s.limits / max(s.running, 1),
+		Want:      site.Watts(math.Round(d.want)),
+		Line:      site.Watts(cmp.Or(d.line, s.measured) + s.unleased),
+		Expected:  site.Watts(cmp.Or(d.expected, s.measured) + s.unleased),
+		Returning: site.Watts(s.recovering + f.band.credit),
+		Fixed:     site.Watts(s.fixed + s.unleased),
+		Running:   site.Watts(s.running),
+		Swings:    site.Watts(s.swings),
+		Squares:   s.squares, Spans: s.spans, StartSquares: s.startSquares,
+		Lag:    s.mean(s.lead) + lease.Renewal/2,
+		Lowest: site.Watts(f.band.lowest), Highest: site.Watts(f.band.highest),
+		Ballast:   site.Watts(s.ballast),
+		Offered:   float64(f.offer.Mean),
+		Relief:    site.Watts(float64(1-f.offer.Spare) * s.hold.relief),
+		Deviation: site.Watts(f.wobble.deviation()), Reach: site.Watts(f.wobble.reach), Apart: f.steering.Apart,
+		Bound: d.bound, Burning: d.burning, Unready: site.Watts(d.unready), Dip: site.Watts(f.alone.dip),
+	}
+}

@@ -1,0 +1,52 @@
+package level
+
+import "math"
+
+// onset is how far the draw would fall in a stall of every job, before a later offer could
+// answer. With s a job's swing and f its Claim.StandInFall, a cushion G leaves
+// standInFall − G × cushioned of that, and burns G × burnt.
+type onset struct {
+	fall        float64 // Σ s × Claim.Fall
+	standInFall float64 // Σ s f
+	cushioned   float64 // Σ s f²
+	burnt       float64 // Σ s f × Claim.Resting
+}
+
+func (o *onset) add(b *bid, swing float64) {
+	f := float64(b.StandInFall)
+	o.fall += swing * float64(b.Fall)
+	o.standInFall += swing * f
+	if b.hw.Burns() {
+		o.cushioned += swing * f * f
+		o.burnt += swing * f * float64(b.Resting)
+	}
+}
+
+// readiness is what a feeder does ahead of a stall that may never come.
+type readiness struct {
+	standIn, cushion float64 // as in Offer
+	// fall is the onset that is left, and short is the mean by which that would pass the bottom.
+	fall, short float64
+}
+
+// move goes toward the cheapest readiness that keeps the onset within room. Standing in
+// is free while the jobs are on time, so it comes first. A cushion burns all the time. Half
+// of one would not keep the promise, so there is none if enough would burn more than spend.
+func (y *readiness) move(r *round, room, spend float64) {
+	o := &r.draw.onset
+	y.standIn = clamp((o.fall-room+standInMargin*r.width)/max(o.fall-o.standInFall, 1), 0, 1)
+	// The stall may find the draw in a dip. Unless the operator asks for readiness, the cushion
+	// leaves that to chance, and counts on some of the band's margin too.
+	dip, spare := r.chance()/6*math.Sqrt(r.width/max(r.budget, 1)), (1-r.use)*r.width/2
+	if r.Ready {
+		spare = -2 * dip
+	}
+	cushion := max(o.standInFall-room-spare, 0) / max(o.cushioned, 1)
+	cushion *= clamp((1-cushion*o.burnt/spend)/cushionFade, 0, 1)
+	y.cushion += (min(cushion, mostCushions) - y.cushion) * weight(r.elapsed, wobbleMemoryS)
+	if cushion == 0 && y.cushion < fillStep {
+		y.cushion = 0
+	}
+	y.fall = max(mix(o.fall, o.standInFall, y.standIn)-y.cushion*o.cushioned, 0)
+	y.short += (y.fall + dip - room - y.short) * r.trending()
+}

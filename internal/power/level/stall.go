@@ -1,0 +1,38 @@
+package level
+
+import "math"
+
+// A stall is many jobs failing to start, as when shared storage hangs or a sweep takes a
+// checkpoint. Those that were computing go on ending, so the draw falls at Σ swing ÷ period.
+// Some jobs are always paused by chance, and a stallWatch tells the two apart.
+type stallWatch struct {
+	usual, spread float64 // the mean of drawing.paused, and its mean deviation
+
+	// paused is the swing of the jobs that are paused beyond the usual, in watts.
+	paused float64
+	// alarm goes from 0 to 1 as the missing draw passes what chance explains, and fades slowly.
+	alarm float64
+}
+
+// resuming returns the swing of the paused jobs that may all resume at once.
+func (w *stallWatch) resuming(d *drawing) float64 {
+	return min(max(2*w.paused, w.alarm*d.paused, math.Sqrt(d.pausedSquares)), d.paused)
+}
+
+// watch takes the draw that is missing without any job's saying so.
+func (w *stallWatch) watch(r *round, unexplained float64) {
+	off := r.draw.paused - w.usual
+	excess := off - stallDeviations*w.spread
+	memory := min(r.age/2, biasMemoryS)
+	if !r.returning() { // a stall must not become the usual
+		memory = mix(memory, 2*Window.Seconds(), w.alarm)
+	}
+	gain := weight(r.elapsed, memory)
+	w.usual += min(off, r.chance()) * gain
+	w.spread += (min(math.Abs(off), r.chance()/stallDeviations) - w.spread) * gain
+	w.paused = max(excess, 0)
+	w.alarm = clamp((w.paused+unexplained)/max(stallPart*r.width, stallAlone*r.many()*r.chanceDip(), 1), w.alarm*(1-weight(r.elapsed, alarmMemoryS)), 1)
+	if w.alarm < 0.01 {
+		w.alarm = 0
+	}
+}

@@ -1,0 +1,148 @@
+package level
+
+import (
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+)
+
+// A survey is the feeder as its claims predict it over the life of an offer. Its
+// plain sums are taken at the previous offer. Nodes with no lease count only in
+// unleased, floors and installed.
+type survey struct {
+	fleet
+	hold holding
+	draw drawing
+}
+
+// fleet is the size of the feeder and of its jobs, in watts unless a field says otherwise.
+type fleet struct {
+	nodes    int
+	measured float64 // the draw, ballast included
+	ballast  float64 // the part of measured that does no work
+	unleased float64 // the draw of the nodes with no lease
+	fixed    float64 // the draw that no level changes: the nodes' base, and idle accelerators
+	unsure   float64 // by how much the sensors may all be reading low
+	floors   float64 // the sum of the nodes' floors
+
+	installed  capacity // of all accelerators
+	idle       capacity // of those that have no job and can burn ballast
+	running    float64  // the summed peak of those that have a job
+	recovering float64  // the part of running on nodes that lately had no lease
+	limits     float64  // the sum of the jobs' compute limits
+
+	lead, sensing, averaging, writing time.Duration // sums over the nodes
+
+	swings, squares, spans, startSquares float64 // as in Summary
+	localSquares                         float64 // the part of squares from jobs that are not striped
+}
+
+// capacity is what some accelerators draw when idle, and the sums of their lowest and highest limits.
+type capacity struct {
+	idle, floor, peak float64
+	costliest         float64 // peak, with the overshoot
+}
+
+func (c *capacity) add(accelerators float64, hw *site.Hardware) {
+	c.idle += accelerators * float64(hw.Idle)
+	c.floor += accelerators * float64(hw.Floor)
+	c.peak += accelerators * float64(hw.Peak)
+	c.costliest += accelerators * float64(hw.Peak) * (1 + hw.Overshoot)
+}
+
+// afforded returns the limit, as a part of peak, that all can have for watts above their floors.
+func (c *capacity) afforded(watts float64) float64 {
+	return c.floor/max(c.peak, 1) + watts/max(c.costliest, 1)
+}
+
+// A bid is a claim under the previous offer, with its times counted from its arrival.
+type bid struct {
+	*Claim
+	hw      *site.Hardware
+	striped bool
+	bonus   float64
+	cushion float64
+	// limit is for its compute phase, and resting and lent are for its exchange: see Claim.Limits.
+	limit, resting, lent site.Watts
+
+	// An offer made now is age after the claim's arrival. It governs the watts that
+	// are held through holding, and those that are drawn through drawing.
+	age, lead, linger time.Duration
+	holding, drawing  Span
+}
+
+// level returns the level at which the claim has a limit.
+func (b *bid) level(limit site.Watts) float64 {
+	return float64(max(limit, b.hw.Floor))/float64(b.hw.Peak) - b.bonus
+}
+
+func (s *survey) addNode(m *member, now mono.Time, offer *Offer) {
+	hw, d := &m.hw, &m.demand
+	s.floors += float64(hw.NodeFloor())
+	s.installed.add(float64(hw.Accelerators), hw)
+	if d.Leased == 0 {
+		s.unleased += m.draw
+		return
+	}
+	idle := float64(hw.Accelerators) - m.running/float64(hw.Peak)
+	s.nodes++
+	s.measured += m.draw
+	s.ballast += float64(d.Ballast)
+	s.fixed += float64(hw.Base) + idle*float64(hw.Idle)
+	s.unsure += (m.draw - float64(hw.Base)) * hw.SensorError
+	s.running += m.running
+	s.lead += d.Lead
+	s.sensing += hw.SensorLag + hw.SensorAverage/2
+	s.averaging += hw.SensorAverage
+	s.writing += d.Writing
+	if d.Leased < recovery {
+		s.recovering += min(m.returned, m.running)
+	}
+	if hw.Burns() {
+		s.idle.add(idle, hw)
+	}
+
+	age := now.Sub(m.heard)
+	b := bid{
+		hw: hw, age: age, lead: d.Lead, linger: d.Linger,
+		holding: Span{age + d.Lead/2, age + d.Lead/2 + lease.Renewal},
+		drawing: Span{age + d.Lead + lease.Renewal/5, age + d.Lead + lease.Renewal*4/5},
+	}
+	held := idle * float64(max(d.IdleLimit-hw.Floor, 0)) * (1 + hw.Overshoot)
+	s.hold.local.base += held
+	for i := range d.Claims {
+		c := &d.Claims[i]
+		b.Claim, b.striped, b.bonus, b.limit = c, c.wide(offer, hw), c.bonus(), c.ComputeLimit(offer, hw)
+		b.resting, b.lent = c.resting(b.limit, offer, hw)
+		b.cushion = c.cushion(offer, hw)
+		s.addSizes(&b)
+		s.draw.add(&b)
+		held += s.hold.add(&b)
+	}
+	s.hold.excess += float64(d.Excess)
+	s.hold.relief += d.Cover.Planned().relief(held, float64(hw.NodeFloor()))
+}
+
+func (f *fleet) addSizes(b *bid) {
+	n := float64(b.Accelerators)
+	seen, span, size := float64(b.Swing), float64(b.hw.Peak-b.hw.Floor), n*float64(b.Size)
+	f.limits += n * float64(b.limit)
+	f.swings += n * seen
+	f.squares += size * seen * seen
+	f.spans += size * span * span
+	f.startSquares += size * max(seen*seen, span*span)
+	if !b.striped {
+		f.localSquares += size * seen * seen
+	}
+}
+
+// chance returns three standard deviations of the draw of jobs that are out of step, at the most.
+func (f *fleet) chance() float64 { return 1.5 * site.Unit(f.squares) }
+
+// returning reports whether most of the feeder's power is still returning after an outage.
+func (f *fleet) returning() bool { return f.recovering > f.running/2 }
+
+// mean returns a sum over the nodes as their mean.
+func (f *fleet) mean(sum time.Duration) time.Duration { return sum / time.Duration(max(f.nodes, 1)) }

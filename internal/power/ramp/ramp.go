@@ -1,0 +1,201 @@
+// Package ramp paces the starts and stops of jobs by the swing budget, and gives
+// each feeder its part of that budget.
+//
+// The feeders hold the draw inside the budget with limits, so a job may start as
+// soon as it and all the others can run at a useful level under the top of the band.
+// Speed is concave in watts, so the site then does more work at once; and U grows
+// with every start, so the ramp is over sooner.
+package ramp
+
+import (
+	"math"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/level"
+	"splay/internal/power/wire"
+)
+
+const (
+	// spaceBudget is the least time over which jobs that swing by one budget in all are started.
+	// While the draw is within a budget of the minute's highest, few jobs are new, and spaceSteady is enough.
+	spaceBudget, spaceSteady = 2400 * time.Millisecond, 1850 * time.Millisecond
+	// admissible is the part of the budget that a minute's starts may take. The rest is
+	// for the jobs' wobble. Jobs that hardly swing may take only gentleBurst of it at once.
+	admissible, gentleBurst = 0.7, 0.2
+	// dilutedEntry is the lowest mean draw, as a part of peak, at which jobs are admitted.
+	dilutedEntry = 0.45
+	// staleAfter is the age at which telemetry no longer shows what room there is.
+	staleAfter = 10 * time.Second
+)
+
+// Governor runs on every controller, so that a new leader knows the running jobs.
+// Only the leader's gets telemetry and is asked anything.
+type Governor struct {
+	jobs map[site.JobID]size
+	sum  size
+
+	feeders  feeders
+	stopping stopping
+	outage   outage
+	spaced   site.Time // when the starts so far will have had their time
+	started  site.Time // when a job last did
+
+	policy Policy
+}
+
+// Policy is what the operator has set.
+type Policy struct {
+	Budget site.Watts // for the swing; 0 is 3 U
+	// Ballast and Ready are as in level.Steering.
+	Ballast, Ready bool
+}
+
+// Job is what the governor knows of a running job.
+type Job struct {
+	ID           site.JobID
+	Accelerators int
+	Hardware     *site.Hardware // of its first node
+}
+
+// size is jobs' summed peak and idle draw, and the sum of their swings and of
+// the squares of those, were each to go from floor to peak.
+type size struct{ peak, idle, span, spans float64 }
+
+func sizeOf(job Job) size {
+	n, hw := float64(job.Accelerators), job.Hardware
+	span := n * float64(hw.Peak-hw.Floor)
+	return size{n * float64(hw.Peak), n * float64(hw.Idle), span, span * span}
+}
+
+func (s size) plus(t size, sign float64) size {
+	return size{s.peak + sign*t.peak, s.idle + sign*t.idle, s.span + sign*t.span, max(s.spans+sign*t.spans, 0)}
+}
+
+// New returns a Governor of an empty site.
+func New() *Governor { return &Governor{jobs: map[site.JobID]size{}} }
+
+// SetPolicy takes the operator's latest policy.
+func (g *Governor) SetPolicy(policy Policy) { g.policy = policy }
+
+// Started records a job that the replicated state shows running since at.
+// Recording one again changes nothing, so the leader may do it as it proposes.
+func (g *Governor) Started(at site.Time, job Job) {
+	if _, known := g.jobs[job.ID]; !known {
+		g.jobs[job.ID] = sizeOf(job)
+		g.sum, g.started = g.sum.plus(sizeOf(job), 1), max(g.started, at)
+	}
+}
+
+// Ended records that a job no longer runs, or that its proposed start failed.
+func (g *Governor) Ended(_ site.Time, job site.JobID) {
+	if s, known := g.jobs[job]; known {
+		delete(g.jobs, job)
+		g.sum = g.sum.plus(s, -1)
+	}
+}
+
+// TakeOver forgets the telemetry of an earlier term in the lead.
+func (g *Governor) TakeOver() { g.feeders = feeders{} }
+
+// Observe takes an allocator's telemetry.
+func (g *Governor) Observe(t *wire.Telemetry) { g.feeders.observe(t, g.policy.Budget) }
+
+// Fits reports whether the job may start now. If so, it is expected to.
+func (g *Governor) Fits(now site.Time, job Job) bool {
+	added := sizeOf(job)
+	after := g.sum.plus(added, 1)
+	budget := g.startBudget(after)
+	if free(after, budget) || g.outage.refills(now, added) {
+		return true
+	}
+	if g.started > now || g.spaced > now.Add(level.Window) { // the clock was set back
+		g.started, g.spaced = min(g.started, now), now
+	}
+	// A job that is too large for any room starts after a minute in which nothing did.
+	if g.spaced > now || !g.hasRoom(now, after, budget) && now.Sub(g.started) < level.Window {
+		return false
+	}
+	// Even jobs that only replace others are not started all at once: they would be in step.
+	g.spaced = max(g.spaced, now.Add(-ahead)).Add(time.Duration(min(added.span/budget, 1) * float64(g.spacing(after, budget))))
+	return true
+}
+
+// spacing returns the time over which jobs that swing by one budget are started, if they are to make up jobs.
+func (g *Governor) spacing(jobs size, budget float64) time.Duration {
+	dip := max(g.feeders.total().Level.Running-site.Watts(jobs.peak), 0) // of jobs that have ended, which the draw does not show yet
+	for id := range g.feeders.words {
+		s := &g.feeders.of(site.FeederID(id)).Level
+		dip += s.Highest - s.Expected
+	}
+	if float64(dip) < budget {
+		return spaceSteady
+	}
+	return spaceBudget
+}
+
+// hasRoom reports whether the jobs could all draw the entry level, or what they do
+// now if that is less, within a budget of the last minute's lowest draw.
+func (g *Governor) hasRoom(now site.Time, jobs size, budget float64) bool {
+	seen, entry := g.feeders.total(), g.entry()
+	if g.feeders.first == 0 || now.Sub(seen.At).Abs() > staleAfter {
+		return false
+	}
+	// Telemetry does not show the latest starts yet.
+	need := max(jobs.peak-float64(seen.Level.Running), 0) * max(entry-jobs.idle/jobs.peak, 0.05)
+	for id := range g.feeders.words {
+		s := &g.feeders.of(site.FeederID(id)).Level
+		need += min(float64(s.Expected), float64(s.Fixed)+entry*float64(s.Running))
+	}
+	// Jobs that hardly swing start a few at a time. A minute with no start has the budget
+	// of their swings alone, and the last jobs' own rise to full draw would break that.
+	burst := admissible + (gentleBurst-admissible)*(entry-dilutedEntry)/(1-dilutedEntry)
+	for age, low := range g.feeders.draws.lows(seen.At) {
+		if need > float64(low)+budget*(burst+(admissible-burst)*age.Seconds()/level.Window.Seconds()) && age > now.Sub(g.started) {
+			return false
+		}
+	}
+	return need <= float64(seen.Level.Lowest)+admissible*budget
+}
+
+// free reports whether jobs are so few that they keep the budget even if all go
+// from idle to peak at once.
+func free(jobs size, budget float64) bool { return jobs.peak-jobs.idle <= 0.93*budget }
+
+// startBudget returns the budget for a minute in which a job starts. Nothing is
+// known of that job yet, so every swing counts as from floor to peak at least.
+func (g *Governor) startBudget(jobs size) float64 {
+	squares := jobs.spans
+	if seen := &g.feeders.total().Level; seen.Spans > 0 {
+		squares *= seen.StartSquares / seen.Spans
+	}
+	return level.Budget(g.policy.Budget, squares)
+}
+
+// entry returns the mean draw, as a part of peak, at which jobs are admitted.
+// Once the starts are over only the swings that were seen count towards U, so
+// jobs that hardly swing could never catch up, and must start at full draw.
+func (g *Governor) entry() float64 {
+	seen := &g.feeders.total().Level
+	if g.policy.Budget > 0 {
+		return dilutedEntry
+	}
+	if seen.Spans == 0 {
+		return 1
+	}
+	const gentle, wide = 0.2, 0.5
+	width := (math.Sqrt(seen.Squares/seen.Spans) - gentle) / (wide - gentle)
+	return 1 + (dilutedEntry-1)*min(max(width, 0), 1)
+}
+
+// Budget returns the most by which the site's draw may swing in a minute: the
+// operator's figure, or 3 U as far as the nodes have seen the jobs' swings.
+func (g *Governor) Budget() site.Watts {
+	return site.Watts(level.Budget(g.policy.Budget, g.feeders.total().Level.Squares))
+}
+
+// Unit returns U, the root of the running jobs' summed squared swings, as far
+// as their nodes have seen them.
+func (g *Governor) Unit() site.Watts {
+	return site.Watts(site.Unit(g.feeders.total().Level.Squares))
+}

@@ -1,0 +1,22 @@
+package sense
+
+import (
+	"splay/internal/base/device"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+// Idle reads some cards that have no task, and returns the most that they can be drawing. A card that is
+// not believed counts at limit. So does one whose sensor has no noise, which could be frozen unseen.
+func (n *Node) Idle(now mono.Time, sensors device.Sensors, slots site.Slots, limit float64) (watts float64) {
+	for slot := range slots.All {
+		c := &n.cards[slot]
+		c.screen(now, sensors.Read(slot).Watts, now.Sub(c.taken) < mostRepeat, n.hw)
+		if c.taken = now; c.believed() && n.hw.SensorNoise > 0 {
+			watts += min(c.watts*(1+3*n.hw.SensorNoise)/(1-n.hw.SensorError), limit)
+		} else {
+			watts += limit
+		}
+	}
+	return watts
+}

@@ -1,0 +1,99 @@
+// Package sense turns a node's raw readings into what can be believed of them.
+// It screens each card's sensor, pools the cards of a task into one sample, and
+// learns how the cards behave. It decides nothing about power.
+package sense
+
+import (
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+// Node is what has been learned of one node's cards.
+type Node struct {
+	// Bad are the cards whose readings cannot be believed.
+	Bad site.Slots
+	// Disobedient are those that are slower to act, or draw further over their
+	// limits, than the configured bounds allow.
+	Disobedient site.Slots
+	// Excess is what the cards draw beyond what their limits cover.
+	Excess site.Watts
+
+	hw       *site.Hardware
+	cards    []card
+	refresh  refresh
+	flag     flagErrors
+	up, down median // from an order until a sample shows it
+}
+
+// NewNode returns a Node that believes what the operator has configured.
+func NewNode(hw *site.Hardware) *Node {
+	n := &Node{hw: hw, cards: make([]card, hw.Accelerators), flag: newFlagErrors()}
+	for i := range n.cards {
+		n.cards[i].repeats, n.cards[i].obedience = firstRepeat, unwatched(hw)
+	}
+	n.up.add(hw.Actuation + hw.SensorLag)
+	n.down.add(hw.Actuation + hw.SensorLag)
+	return n
+}
+
+// Release stops charging and blaming the cards that have no task. Nothing reads
+// them, so nothing else would.
+func (n *Node) Release(used site.Slots) {
+	for i := range n.cards {
+		if c := &n.cards[i]; used&(1<<i) == 0 {
+			n.Excess -= c.excess
+			c.obedience = unwatched(n.hw)
+		}
+	}
+	n.Disobedient &= used
+}
+
+// Changed returns the last time by which the reading of every one of some cards had changed.
+func (n *Node) Changed(slots site.Slots) mono.Time {
+	oldest := mono.Never
+	for slot := range slots.All {
+		oldest = min(oldest, n.cards[slot].changed)
+	}
+	return oldest
+}
+
+// Lag is the age of a reading when its sensor is refreshed. Only the sum of the
+// lag and a write's delay can be seen, so the configured lag stands unless a
+// lower limit has been showing sooner than that.
+func (n *Node) Lag() time.Duration { return min(n.hw.SensorLag, n.down.value) }
+
+// Delays returns the usual times from ordering a task's limit until it acts. A
+// higher limit acts when the last card has it, and a lower one when the first does.
+func (n *Node) Delays() (up, down time.Duration) {
+	return max(n.up.value-n.Lag(), 0), n.down.value - n.Lag()
+}
+
+// Refresh is the time for which a sensor holds its reading; 0 if it is too short to see.
+func (n *Node) Refresh() time.Duration { return n.refresh.period }
+
+// FlagErrors returns the chances that a true throttle flag reads false, and that
+// a false one reads true.
+func (n *Node) FlagErrors() (missed, spurious float64) {
+	return n.flag.missed.rate(), n.flag.spurious.rate()
+}
+
+// refresh measures how often readings change when they are polled faster than that.
+type refresh struct {
+	polls, changes, seconds float64
+	period                  time.Duration
+}
+
+func (r *refresh) add(gap time.Duration, polls, changes int) {
+	const fade = 1 - 1.0/256
+	if gap > closePoll {
+		return
+	}
+	r.polls = r.polls*fade + float64(polls)
+	r.changes = r.changes*fade + float64(changes)
+	r.seconds = r.seconds*fade + float64(polls)*gap.Seconds()
+	if r.period = 0; r.changes > 0 && r.changes <= 0.95*r.polls {
+		r.period = min(time.Duration(r.seconds/r.changes*float64(time.Second)), mostRepeat)
+	}
+}

@@ -1,0 +1,60 @@
+package telemetry
+
+import (
+	"splay/internal/base/site"
+	"splay/internal/power/wire"
+)
+
+// bill adds up the meters of one attempt at a job, one for each of its nodes.
+type bill struct {
+	attempt uint32
+	meters  []reading // the highest heard, by rank
+	// written is what earlier leaders stored for the job, less what has since been
+	// set against the first reading of a meter.
+	written int64
+	owed    int64 // joules not yet taken
+}
+
+type reading struct {
+	heard  bool
+	boot   uint64
+	joules int64
+}
+
+// Meter takes a reading of one task's meter, in any order and any number of times.
+func (s *Site) Meter(m wire.Meter) {
+	j := s.jobs[m.Job]
+	if j == nil || m.Attempt != j.bill.attempt || int(m.Rank) >= len(j.bill.meters) {
+		return
+	}
+	b, last := &j.bill, &j.bill.meters[m.Rank]
+	switch {
+	case !last.heard:
+		// Nobody knows which nodes the stored energy came from, but the sum is the same.
+		last.joules = min(m.Joules, b.written)
+		b.written -= last.joules
+	case m.Boot < last.boot:
+		return
+	case m.Boot > last.boot:
+		last.joules = 0
+	}
+	b.owed += max(m.Joules-last.joules, 0)
+	*last = reading{heard: true, boot: m.Boot, joules: max(m.Joules, last.joules)}
+}
+
+// Joules returns the energy that a job has used since it was last taken.
+func (s *Site) Joules(id site.JobID) int64 {
+	if j := s.jobs[id]; j != nil {
+		return j.bill.owed
+	}
+	return 0
+}
+
+// TakeJoules is Joules, and starts the count afresh.
+func (s *Site) TakeJoules(id site.JobID) int64 {
+	joules := s.Joules(id)
+	if joules != 0 {
+		s.jobs[id].bill.owed = 0
+	}
+	return joules
+}

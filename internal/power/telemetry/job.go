@@ -1,0 +1,56 @@
+package telemetry
+
+import (
+	"splay/internal/base/site"
+	"splay/internal/power/wire"
+)
+
+type job struct {
+	report wire.Report
+	phases Phases
+	bill   bill
+}
+
+// Attempt is one attempt at a job, as a leader first meets it.
+type Attempt struct {
+	Job    site.JobID
+	Number uint32
+	Nodes  int
+	// Written is the job's stored energy in joules if the attempt began under an
+	// earlier leader, and otherwise 0.
+	Written int64
+}
+
+// Track makes the Site keep a job's reports and count its energy.
+func (s *Site) Track(now site.Time, a Attempt) {
+	s.started = true
+	s.jobs[a.Job] = &job{
+		phases: Phases{first: stepOf(now), end: stepOf(now)},
+		bill:   bill{attempt: a.Number, meters: make([]reading, a.Nodes), written: a.Written},
+	}
+}
+
+// End undoes Track, and returns the energy not yet taken.
+func (s *Site) End(id site.JobID) int64 {
+	joules := s.Joules(id)
+	delete(s.jobs, id)
+	return joules
+}
+
+func (s *Site) report(r *wire.Report) {
+	j := s.jobs[r.Job]
+	if j == nil || r.At <= j.report.At {
+		return
+	}
+	j.report = *r
+	j.phases.add(r.At, r.Trail)
+}
+
+// Report returns a job's latest report, if it has made one.
+func (s *Site) Report(id site.JobID) (wire.Report, bool) {
+	j := s.jobs[id]
+	if j == nil {
+		return wire.Report{}, false
+	}
+	return j.report, j.report.At != 0
+}

@@ -1,0 +1,171 @@
+// Package telemetry is the leader's picture of the site. All of it is late, and
+// says how late. It informs people and the slow loops; nothing is throttled on it.
+package telemetry
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/level"
+	"splay/internal/power/wire"
+)
+
+const (
+	// Interval is how often Sample should be called.
+	Interval = 100 * time.Millisecond
+	// History is how far back a Picture goes.
+	History = 5 * time.Minute
+	// SwingWindow is the time over which the swing is taken.
+	SwingWindow = level.Window
+
+	keepAges      = 4096
+	longestBridge = time.Second
+)
+
+// Site gathers telemetry.
+type Site struct {
+	feeders       []feeder
+	history       []Sample
+	ages          []time.Duration // a ring
+	heard         int
+	jobs          map[site.JobID]*job
+	started       bool // a job has, since the last sample
+	ballastJoules float64
+	limits        Wiring
+}
+
+// Sample is the whole site at one instant, as measured by its nodes.
+type Sample struct {
+	At            site.Time
+	Nodes         int // that it covers
+	Draw, Granted site.Watts
+	Line          site.Watts // the sum of the feeders' lines
+	Ballast       site.Watts // the part of Draw that does no work
+	// Returning reports that power is coming back, after a start or an outage or under a raised cap.
+	Returning bool
+	// Cap is the one in force; 0 if none is.
+	Cap site.Watts
+	// Swing is the highest draw less the lowest in the SwingWindow up to At, among the samples
+	// that cover as many nodes. The window begins anew once power has returned.
+	// SwingBudget is what the ramp keeps it to, and SwingBound is what is promised of it.
+	Swing, SwingBudget, SwingBound site.Watts
+
+	ordered site.Watts // the cap as last ordered
+	load    load
+	started bool // a job has, since the sample before
+}
+
+// Picture is a copy of what a Site knows. Any goroutine may read it.
+type Picture struct {
+	Feeders []Feeder
+	Limits  Wiring
+	// History has a sample about every Interval, the oldest first.
+	History []Sample
+	// Swing, SwingBudget and SwingBound are those of the last sample.
+	Swing, SwingBudget, SwingBound site.Watts
+	// BallastJoules is the energy of ballast in all the time that the Site has heard of.
+	BallastJoules float64
+	// AgeMedian and AgeP99 are of recent telemetry, on arrival.
+	AgeMedian, AgeP99 time.Duration
+}
+
+// New returns a Site that has heard nothing.
+func New() *Site { return &Site{jobs: map[site.JobID]*job{}} }
+
+// Record takes one allocator's telemetry, in any order.
+func (s *Site) Record(now site.Time, t *wire.Telemetry) {
+	if len(s.ages) < keepAges {
+		s.ages = append(s.ages, 0)
+	}
+	s.ages[s.heard%keepAges] = max(0, now.Sub(t.At))
+	s.heard++
+	for i := range t.Reports {
+		s.report(&t.Reports[i])
+	}
+	s.limits.record(t)
+	for _, m := range t.Meters {
+		s.Meter(m)
+	}
+
+	for len(s.feeders) <= int(t.Feeder) {
+		s.feeders = append(s.feeders, feeder{})
+	}
+	s.ballastJoules += s.feeders[t.Feeder].record(t)
+}
+
+// Feeder sums up what a feeder's allocators last said.
+func (s *Site) Feeder(id site.FeederID) Feeder {
+	if int(id) >= len(s.feeders) {
+		return Feeder{}
+	}
+	return s.feeders[id].sum()
+}
+
+// AllocateLag returns the longest of the feeders' lags.
+func (s *Site) AllocateLag() (lag time.Duration) {
+	for id := range s.feeders {
+		lag = max(lag, s.Feeder(site.FeederID(id)).Lag)
+	}
+	return lag
+}
+
+// Sample adds the feeders' latest words to the history. It does not if nothing
+// is new, or if the words do not add up to the nodes that are alive, as while
+// nodes start or change allocators.
+func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample, bool) {
+	sample := Sample{Cap: limits.CapInForce, ordered: limits.Cap, started: s.started}
+	var latest site.Time
+	var returning site.Watts
+	for _, id := range feeders {
+		f := s.Feeder(id)
+		if f.Draw == 0 {
+			return Sample{}, false
+		}
+		latest = max(latest, f.At)
+		sample.Nodes += f.Nodes
+		sample.Draw += f.Draw
+		sample.Granted += f.Granted
+		sample.Line += f.Line
+		sample.Ballast += f.Ballast
+		returning, sample.load = returning+f.Returning, sample.load.plus(f.load)
+	}
+	sample.Returning = returning > sample.load.peak/10
+	// The feeders speak at different moments, so their sum is of the mean one.
+	sample.At = latest
+	for _, id := range feeders {
+		sample.At = sample.At.Add(-min(latest.Sub(s.Feeder(id).At), Interval) / time.Duration(len(feeders)))
+	}
+	if latest == 0 || !alike(sample.Nodes, alive) || len(s.history) > 0 && sample.At <= s.history[len(s.history)-1].At {
+		return Sample{}, false
+	}
+	for len(s.history) > 0 && sample.At.Sub(s.history[0].At) > History {
+		s.history = s.history[1:]
+	}
+	s.history, s.started = append(s.history, sample), false
+	last := &s.history[len(s.history)-1]
+	last.Swing, last.SwingBudget, last.SwingBound = swing(s.history, limits.Swing)
+	return *last, true
+}
+
+// History returns the samples, the oldest first. The caller must not change them.
+func (s *Site) History() []Sample { return s.history }
+
+// Picture returns what is known now.
+func (s *Site) Picture() Picture {
+	p := Picture{History: slices.Clip(s.history), BallastJoules: s.ballastJoules, Limits: s.limits.copy()} // samples are never overwritten
+	for id := range s.feeders {
+		p.Feeders = append(p.Feeders, s.Feeder(site.FeederID(id)))
+	}
+	if n := len(s.history); n > 0 {
+		last := &s.history[n-1]
+		p.Swing, p.SwingBudget, p.SwingBound = last.Swing, last.SwingBudget, last.SwingBound
+	}
+	if ages := slices.Sorted(slices.Values(s.ages)); len(ages) > 0 {
+		p.AgeMedian, p.AgeP99 = ages[len(ages)/2], ages[len(ages)*99/100]
+	}
+	return p
+}
+
+// alike reports whether two counts of nodes are within half a percent.
+func alike(a, b int) bool { return 200*max(a-b, b-a) <= b }

@@ -1,0 +1,40 @@
+package wire
+
+import (
+	"splay/internal/base/site"
+	"splay/internal/base/wiring"
+	"splay/internal/power/level"
+)
+
+// Telemetry is what an allocator tells the leader of one feeder, ten times a
+// second. It may be seconds old on arrival, so nothing is throttled on it.
+type Telemetry struct {
+	From   site.ControllerID
+	Feeder site.FeederID
+	At     site.Time
+
+	Nodes   int        // nodes that this allocator is serving
+	Draw    site.Watts // the sum of their measured draws
+	Granted site.Watts // the sum of their grants, floors included
+	Level   level.Summary
+
+	// Reports and Meters are those that arrived since the last Telemetry.
+	Reports []Report
+	Meters  []Meter
+	// Limits has each named limit beneath the feeder once a second, from its primary.
+	Limits []LimitLoad
+}
+
+// LimitLoad sums up the nodes that are being served beneath a named limit.
+type LimitLoad struct {
+	ID   wiring.ID
+	Draw site.Watts
+	Held site.Watts // above their floors
+	// Binding is the part of the last seconds in which the limit held jobs back, and Level is what it allowed them then.
+	Binding, Level float32
+}
+
+// Steering is the leader's slow advice to every allocator, once a second.
+type Steering struct {
+	Feeders []level.Steering // by feeder
+}

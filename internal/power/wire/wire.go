@@ -1,0 +1,128 @@
+// Package wire defines the datagrams between agents and controllers, and the
+// telemetry between controllers. Any of them may be lost, repeated or late.
+//
+// A message belongs to its sender: a receiver copies what it keeps, and a
+// driver copies or encodes a message before its Send returns.
+//
+// Fields are sent by position. Add one only at the end of its struct, here and in
+// the types that these hold, or raise the version in package datagram.
+package wire
+
+import (
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+	"splay/internal/power/level"
+	"splay/internal/power/rhythm"
+)
+
+// Request is what an agent sends at every renewal and ahead of every edge.
+type Request struct {
+	Node   site.NodeID
+	Lease  lease.Ask
+	Demand level.Demand
+
+	// Assigned is the version of the assignment that the agent has; 0 if none.
+	Assigned uint64
+	// Tasks holds the statuses that the assignment does not reflect yet. They
+	// are repeated until it does.
+	Tasks []TaskStatus
+
+	// Reports holds fresh news of the jobs whose rank 0 is on this node.
+	Reports []Report
+	// Draw is the node's measured draw, base included.
+	Draw site.Watts
+	// RoundTrip is the smoothed time that replies take.
+	RoundTrip time.Duration
+	// BadSensors are the accelerators whose readings cannot be believed.
+	BadSensors site.Slots
+	// BadLimits are those whose limit is not what the guard set.
+	BadLimits site.Slots
+	// Meters holds those that are due, and always those of the ended Tasks.
+	Meters []Meter
+}
+
+// Reply answers one Request.
+type Reply struct {
+	Lease lease.Grant
+	Offer level.Offer
+	// Clock is the site time at which the reply was sent.
+	Clock site.Time
+	// Assignment is set when the controller knows a later one than Request.Assigned.
+	Assignment *Assignment
+}
+
+// Assignment is everything that the replicated state wants of one node.
+type Assignment struct {
+	Version uint64 `cbor:"Version"` // rises with every change; at least 1
+	Tasks   []Task `cbor:"Tasks"`
+}
+
+// Task is one node's part of one attempt at a job.
+type Task struct {
+	Job      site.JobID `cbor:"Job"`
+	Attempt  uint32     `cbor:"Attempt"`
+	Slots    site.Slots `cbor:"Slots"`
+	Rank     uint32     `cbor:"Rank"`  // this node's place in the gang, from 0
+	Nodes    uint32     `cbor:"Nodes"` // nodes in the gang
+	Size     uint32     `cbor:"Size"`  // accelerators in the gang
+	Priority int32      `cbor:"Priority"`
+	// Since is the version of the first assignment that listed the task.
+	Since uint64 `cbor:"Since"`
+	// Stop asks for the task to end. It stays assigned, and keeps its slots,
+	// until the node has reported that it did.
+	Stop   bool          `cbor:"Stop"`
+	Offset rhythm.Offset `cbor:"Offset"`
+	// Kill leaves the task no grace period once Stop is set.
+	Kill bool `cbor:"Kill,omitempty" since:"2"`
+}
+
+// TaskState is how a task ended.
+type TaskState uint8
+
+// The ways in which a task ends.
+const (
+	TaskDone    TaskState = iota + 1 // exited with code 0
+	TaskFailed                       // exited otherwise, or could not start
+	TaskStopped                      // ended, or never started, because of Task.Stop
+	TaskLost                         // had started, and is gone with the node's power
+	TaskUnfit                        // never started, because of a fault of the node's that any task would meet
+	TaskOverran                      // ended by its node at its time limit, before any Task.Stop came
+)
+
+// TaskStatus reports a task that has ended and left no process behind.
+type TaskStatus struct {
+	Job      site.JobID `cbor:"Job"`
+	Attempt  uint32     `cbor:"Attempt"`
+	State    TaskState  `cbor:"State"`
+	ExitCode int32      `cbor:"ExitCode"`
+}
+
+// Report is a job's rhythm as one of its nodes sees it.
+type Report struct {
+	Job    site.JobID
+	Size   uint32    // accelerators in the gang
+	At     site.Time // when the report was made
+	Rhythm rhythm.Model
+	// Applied is the Seq of the latest offset that Rhythm wholly reflects.
+	Applied uint32
+	// Draw and Limit are one accelerator's mean draw, and its mean limit while
+	// computing, since the last report.
+	Draw, Limit site.Watts
+	Trail       rhythm.Trail // ends at At
+	// Predicted reports that the node sets the job's limit ahead of its edges.
+	Predicted bool
+	// Speed is the job's estimated speed under Limit, as a part of its speed with no limit; 0 if unknown.
+	Speed float32
+}
+
+// Meter is the energy that one task's accelerators have used.
+type Meter struct {
+	Job     site.JobID
+	Attempt uint32
+	Rank    uint32
+	// Boot is that of the agent that counted. One that restarts counts from 0 again.
+	Boot   uint64
+	Joules int64
+}

@@ -1,0 +1,44 @@
+# Tests that fail by chance
+
+`TestUpgradeOfFiveWithOneDown` failed once in CI after 82.5 s, having passed every run before. A pass took 45 s and a wait gives up after 60 s, so the wait had begun about 20 s in.
+
+## The cause
+
+One run in 16 failed in the same way, after 82.6 s. The test wanted controller 1 to lead, and had the leader step down until it did. A leader hands on to the follower that has stored the most, and among equals to the one longest in its seat. With controller 5 down, 1 and 2 had taken new seats as they restarted.
+So 3 and 4 passed the lead between them some 290 times, and 1 could get it only if an append happened to reach it first. No promise was broken, and `step-down` says only that another will lead.
+
+| option | verdict |
+|---|---|
+| hand the lead on round the ring | It cannot help, since 3 and 4 run the old release. |
+| restart 3 as well, so that it takes a later seat | It works only while a controller is down. |
+| delay the other followers' links | It needs netem, and is still a lottery. |
+| cut a leader from the one before it while it steps down | Chosen. It adds a fault and eases nothing. |
+
+## Stalls
+
+Each live test was run while all of its processes were stopped now and then, as a virtual machine's host may do.
+
+| tests | stall | result |
+|---|---|---|
+| the upgrade of five | 200 ms every 3 s; or one controller for 300 ms every 2 s | no lease lapsed |
+| the same | 800 ms every 4 s | Leases lapse, as they must. The test now watches its own clock, and excuses a lapse only if a freeze took half of that lease. An agent that alone stops for 800 ms still fails it. |
+| the packages of the daemons, the client and the commands | 400 ms every 0.7 s | all passed |
+| `test/e2e` | 600 ms every 4 s | all passed but three of `bench` |
+| `bench` through faults, and `tools/promisecheck` | 80 ms every 0.4 s, and 150 ms every 0.5 s | all passed |
+
+With stalls of 400 ms and more, `bench` and `promisecheck` report a broken lease. They are right, since a frozen guard lowers no limit, so they were left as they are.
+
+[Adopting](adopting.md#measuring-goodput) has two more causes, which were found beneath Slurm.
+
+## Faults of the product that a loaded machine showed
+
+| a test failed because | mended by |
+|---|---|
+| an allocator that started afresh after a restore found its own port in use. Closing a file that blocks does not wait for a send that is under way. | `Socket.Close` waits for it. |
+| the client was still encoding a request, for a controller that had lost the race, after the call had returned | The client sends a copy. |
+| the client sent a wiring to a second controller after 250 ms, which found it stored and answered that nothing had changed | The first controller gets 10 s. |
+
+## The order of CI
+
+The steps used to run one after another. All that keeps the processors busy now runs first and at once, so the tests in real time that follow have a quieter machine than before. Those of `test/e2e` mostly sleep, and run eight at a time on 32 cores, each in a network of its own.
+Their times add up to about 4 minutes, and they end in 37 s.

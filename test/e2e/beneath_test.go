@@ -1,0 +1,122 @@
+//go:build nvml && (slurm || kubernetes)
+
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"os/exec"
+	"strings"
+	"time"
+
+	pb "splay/api/splayv1"
+)
+
+// What must hold beneath any scheduler, and the means of running that scheduler's programs.
+
+func (f *fleet) program(ctx context.Context, line string, more ...string) *exec.Cmd {
+	words := strings.Fields(line)
+	cmd := exec.CommandContext(ctx, words[0], append(words[1:], more...)...)
+	cmd.Dir = f.dir
+	return cmd
+}
+
+// tool runs a program, which must succeed.
+func (f *fleet) tool(line string, more ...string) string {
+	f.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	output, err := f.program(ctx, line, more...).CombinedOutput()
+	if err != nil {
+		f.Fatalf("%s: %v\n%s", line, err, output)
+	}
+	return string(output)
+}
+
+// sees waits until a program prints just this.
+func (f *fleet) sees(line, want string) {
+	f.Helper()
+	var got []byte
+	defer func() {
+		if string(got) != want {
+			f.Logf("it printed %q", got)
+		}
+	}()
+	f.eventually(fmt.Sprintf("%s prints %q", line, want), func() bool {
+		got, _ = f.program(context.Background(), line).CombinedOutput()
+		return string(got) == want
+	})
+}
+
+// describe says who has a job and what it is made of.
+func describe(j *pb.Job) string {
+	return fmt.Sprintf("%s has %d on %d nodes at priority %d", j.GetUser(), j.GetSpec().GetGpus(), j.GetNodes(), j.GetSpec().GetPriority())
+}
+
+// The site of breaksALock, which could draw 36,600 W.
+const lockNodes, lockCapW = 6, 23_000
+
+// breaksALock fills the site with identical jobs of two accelerators, and throws them into step.
+func (f *fleet) breaksALock(start func(name string)) {
+	const jobs = 4 * lockNodes
+	coherence := func() *pb.GetCoherenceResponse { return must(f.GetCoherence(f.Context(), &pb.GetCoherenceRequest{})) }
+	f.read()
+	// One at a time, since the slurmd of Slurm 22.05 can crash when it launches several steps at once.
+	for i := range jobs {
+		start(fmt.Sprint("j", i))
+		f.training(i + 1)
+	}
+	f.running(jobs)
+	f.eventually("the rhythms are known", func() bool { return coherence().GetRhythmicJobs() == jobs })
+	before, locked := coherence().GetOrders(), time.Now()
+	// Unequal limits may part the jobs before any offset is needed, so they are held together until one is ordered.
+	f.follow("j0")
+	f.eventually("offsets are ordered", func() bool { return coherence().GetOrders() > before })
+	f.follow("")
+	// Random phases would give about 1/√24, or 0.2.
+	f.eventually("the lock is broken", func() bool { return f.order() < 0.4 })
+	m := f.read()
+	if f.Logf("the lock was broken in %.1f s; the limits came to %.0f W at most", time.Since(locked).Seconds(), m.highestW); m.highestW > lockCapW {
+		f.Error("that is over the cap")
+	}
+}
+
+// The site of matchesSplaysOwn, which could draw 24,400 W, and how long it runs.
+const (
+	raceNodes, raceCapW = 4, 21_000
+	warmUp, measureFor  = 30 * time.Second, 60 * time.Second
+)
+
+type shape struct {
+	nodes, each int
+	periodS     float64
+}
+
+// matchesSplaysOwn fills the site, and beside it a twin whose jobs are submitted to splay, and compares their goodput.
+func (f *fleet) matchesSplaysOwn(start func(name string, job shape)) {
+	own := newFleet(f.T, raceNodes, "schedule", raceCapW)
+	jobs := []shape{{2, 8, 3.1}, {1, 4, 2.3}, {1, 4, 1.9}, {1, 2, 2.7}, {1, 2, 1.7}, {1, 2, 3.7}, {1, 2, 2.1}}
+	for i, job := range jobs {
+		name := fmt.Sprint("j", i)
+		start(name, job)
+		own.run(fmt.Sprintf("submit --gpus %d --dir %s -- sh rank %s %d %g", job.nodes*job.each, own.dir, name, job.nodes, job.periodS))
+		f.training(i + 1)
+	}
+	own.training(len(jobs))
+	// From one start, the two sites meet the same coincidences. The jump to it costs each site a different
+	// amount, by where its jobs were, so it comes an iteration or two before the measurement.
+	const settle = 6 * time.Second
+	time.Sleep(warmUp - settle)
+	f.lock()
+	own.lock()
+	time.Sleep(settle)
+	f.read()
+	own.read()
+	time.Sleep(measureFor)
+	a, o := f.read(), own.read()
+	f.Logf("goodput %.4f adopted, and %.4f submitted to splay; limits of %.0f W and %.0f W at most", a.goodput(), o.goodput(), a.highestW, o.highestW)
+	if !(math.Abs(a.goodput()-o.goodput()) <= 0.005) || max(a.highestW, o.highestW) > raceCapW {
+		f.Error("the goodputs differ by more than 0.005, or the limits passed the cap")
+	}
+}

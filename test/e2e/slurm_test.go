@@ -1,0 +1,271 @@
+//go:build nvml && slurm
+
+package e2e
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"splay/internal/daemon/nvml/nvmltest"
+)
+
+// These tests run a real Slurm, with the scripts of packaging/slurm. As root, with Slurm installed:
+//
+//	go test -tags nvml,slurm -exec "$PWD/tools/isolated" ./test/e2e -run Slurm
+
+// slurmSite is a fleet whose nodes are Slurm's.
+type slurmSite struct{ *fleet }
+
+func newSlurmSite(t *testing.T, nodes int, capW int) slurmSite {
+	t.Helper()
+	s := slurmSite{newFleet(t, nodes, "adopt", capW)}
+	for _, name := range []string{"splay-note", "job_submit.lua"} {
+		s.write(name, string(must(os.ReadFile("../../packaging/slurm/"+name))))
+	}
+	s.write("splay.conf", fmt.Sprintf("NOTES=%s/$SLURMD_NODENAME/notes HOOK=@%s-$SLURMD_NODENAME PRIORITIES=urgent=10\n", s.dir, s.hookPrefix()))
+	s.write("munge.key", rand.Text()+rand.Text())
+	s.write("gres.conf", "Name=gpu File="+s.dir+"/gpu[0-7]\n")
+	s.write("slurm.conf", strings.NewReplacer("$DIR", s.dir, "$N", fmt.Sprint(nodes), "$GPUS", fmt.Sprint(8*nodes)).Replace(`
+Prolog=$DIR/splay-note
+Epilog=$DIR/splay-note
+TaskProlog=$DIR/splay-note
+PrologFlags=Alloc
+Licenses=splay:$GPUS,a:1,a|b:1
+JobSubmitPlugins=lua
+
+ClusterName=test
+SlurmctldHost=localhost(127.0.0.1)
+SlurmUser=root
+AuthInfo=socket=$DIR/munge.socket
+StateSaveLocation=$DIR/slurmctld
+SlurmctldPidFile=$DIR/slurmctld.pid
+SlurmdSpoolDir=$DIR/slurmd-%n
+SlurmdPidFile=$DIR/slurmd-%n.pid
+ProctrackType=proctrack/linuxproc
+TaskPlugin=task/none
+SelectType=select/cons_tres
+SelectTypeParameters=CR_Core
+SchedulerParameters=batch_sched_delay=0,sched_interval=1,bf_interval=1,bf_licenses
+SlurmdParameters=config_overrides
+MailProg=/bin/true
+GresTypes=gpu
+NodeName=n[1-$N] NodeHostname=localhost NodeAddr=127.0.0.1 Port=[7001-700$N] CPUs=16 Gres=gpu:8
+PartitionName=batch Nodes=ALL Default=YES
+PartitionName=urgent Nodes=ALL PriorityTier=2
+`))
+	check(os.Chmod(filepath.Join(s.dir, "splay-note"), 0o755))
+	for i := range 8 {
+		check(unix.Mknod(filepath.Join(s.dir, fmt.Sprint("gpu", i)), unix.S_IFCHR|0o666, int(unix.Mkdev(1, 3))))
+	}
+	t.Setenv("SLURM_CONF", filepath.Join(s.dir, "slurm.conf"))
+
+	s.launch(s.program(context.Background(), "munged --foreground --force --key-file munge.key --socket "+s.dir+"/munge.socket --pid-file munge.pid --seed-file munge.seed"))
+	s.eventually("munge answers", func() bool { return s.program(t.Context(), "munge --no-input --socket munge.socket").Run() == nil })
+	s.launch(s.program(context.Background(), "slurmctld -D"))
+	for node := range s.cards {
+		s.launch(s.program(context.Background(), "slurmd -D -N "+node))
+	}
+	s.sees("sinfo --noheader --partition batch --format %D:%T", fmt.Sprintf("%d:idle\n", nodes))
+	t.Cleanup(func() {
+		s.write("end", "")
+		s.tool("scancel --state pending")
+		s.sees("squeue --noheader", "")
+	})
+	return s
+}
+
+// train submits a training job, and returns Slurm's number for it.
+func (s slurmSite) train(name string, nodes int, periodS float64, options string) string {
+	s.Helper()
+	return strings.TrimSpace(s.tool(fmt.Sprintf("sbatch --parsable --nodes %d %s --wrap", nodes, options),
+		fmt.Sprintf("srun --ntasks %d sh rank %s %[1]d %[3]g", nodes, name, periodS)))
+}
+
+func (s slurmSite) state(job, want string) {
+	s.Helper()
+	s.sees("squeue --noheader --states all --format %T:%r --jobs "+job, want+"\n")
+}
+
+func TestSlurmsJobsAreNamedHeldAndBilledAndOutliveSplay(t *testing.T) {
+	nvmltest.Install(t)
+	// The floors are 7,272 W, and each accelerator needs 128 W more for half its peak. So this powers 17 of 24.
+	s := newSlurmSite(t, 3, 9500)
+	holder := s.start("slurm-hold")
+	s.sees("scontrol --oneliner show licenses splay", "LicenseName=splay Total=24 Used=0 Free=24 Reserved=7 Remote=no\n")
+
+	for options, want := range map[string]string{
+		"--gres gpu": "splay:1", "--ntasks 3 --gpus-per-task 2": "splay:6", "--ntasks 4 --ntasks-per-node 2 --gres gpu:3": "splay:6",
+		"--gpus 8 --licenses splay:1": "splay:8", "--ntasks 2": "(null)", "--gpus 2 --licenses a": "splay:2,a",
+		// This Slurm takes "a|b" for one licence's name. Later ones take it for a choice, and refuse it in a list.
+		"--gpus 2 --licenses a|b": "a|b",
+	} {
+		job := strings.TrimSpace(s.tool("sbatch --parsable --hold --wrap true " + options))
+		s.sees("squeue --noheader --format %W --jobs "+job, want+"\n")
+		s.tool("scancel " + job)
+	}
+
+	uneven := s.train("uneven", 2, 2, "--gpus 5 --partition urgent")
+	s.state(uneven, "RUNNING:None")
+	wide := s.train("wide", 3, 3, "--gpus-per-node 3")
+	jobs := s.running(2)
+	for job, want := range map[string]string{uneven: "root has 5 on 2 nodes at priority 10", wide: "root has 9 on 3 nodes at priority 0"} {
+		if got := describe(jobs["slurm-"+job]); got != want {
+			t.Errorf("Slurm's job %s: %s, want %s", job, got, want)
+		}
+	}
+
+	// There are accelerators for this one, and no power until the cap is raised.
+	held := s.train("held", 1, 2, "--gres gpu:4")
+	s.state(held, "PENDING:Licenses")
+	time.Sleep(3 * time.Second)
+	s.state(held, "PENDING:Licenses")
+	s.run("cap set 10.1kW")
+	s.state(held, "RUNNING:None")
+	s.training(3)
+	s.running(3)
+
+	// A step that computes on its card can use the hook, and a stranger cannot.
+	s.write("hook.py", `import os, socket, time
+def answer():
+    with socket.socket(socket.AF_UNIX) as hook:
+        hook.connect(os.environ["SPLAY_HOOK"].replace("@", "\0"))
+        try:
+            hook.sendall(b"compute\n")
+            return hook.recv(64)
+        except OSError:
+            return b""
+assert not answer()
+with open("ranks", "a") as ranks:
+    print("hooked 1 2", os.environ["SLURMD_NODENAME"], os.environ["CUDA_VISIBLE_DEVICES"], os.getpid(), file=ranks)
+while not (word := answer()):
+    time.sleep(0.1)
+print(word.decode(), end="")
+`)
+	if got := s.tool("srun --quiet --gpus 1 python3 hook.py"); got != "wait 0\n" {
+		t.Errorf("the hook: %q", got)
+	}
+	s.write("end-uneven", "")
+	s.state(uneven, "COMPLETED:None")
+	s.running(2)
+	if job := must(s.Wait(t.Context(), jobs["slurm-"+uneven].GetId())); job.GetEnergyJ() < 5*3*exchangeW {
+		t.Errorf("it was billed %.0f J", job.GetEnergyJ())
+	}
+
+	_ = holder.end(syscall.SIGKILL)
+	s.killSplay()
+	orphan := s.train("orphan", 2, 2, "--gpus-per-node 1")
+	s.state(orphan, "RUNNING:None")
+	s.write("end-held", "")
+	s.state(held, "COMPLETED:None")
+	s.state(wide, "RUNNING:None")
+	s.sees("sinfo --noheader --list-reasons", "")
+
+	// splay comes back to what has started and ended without it, and its job keeps its number.
+	s.start("controller --config controller.yaml")
+	for node := range s.agents {
+		s.startAgent(node, "adopt")
+	}
+	s.eventually("splay has caught up", func() bool {
+		now := s.running(2)
+		return now["slurm-"+orphan].GetNodes() == 2 && now["slurm-"+wide].GetId() == jobs["slurm-"+wide].GetId()
+	})
+}
+
+func TestSlurmsJobsOnANodeWithNoModeAreReported(t *testing.T) {
+	nvmltest.Install(t)
+	s := newSlurmSite(t, 1, 10_000)
+	s.agents["n1"].stop()
+	s.startAgent("n1", `""`)
+	s.train("crawls", 1, 2, "--gpus 4")
+	s.matches("nodes", "held at the floor on 4 of its accelerators")
+}
+
+func TestSlurmsHeterogeneousJobIsOneGang(t *testing.T) {
+	nvmltest.Install(t)
+	s := newSlurmSite(t, 3, 20_000)
+	s.write("parts", "#!/bin/sh\nsrun sh rank parts 3 2 : sh rank parts 3 2\n")
+	job := strings.TrimSpace(s.tool("sbatch --parsable --nodes 1 --gpus-per-node 2 : --nodes 2 --gpus-per-node 3 parts"))
+	s.training(1)
+	if got := describe(s.running(1)["slurm-"+job]); got != "root has 8 on 3 nodes at priority 0" {
+		t.Error(got)
+	}
+}
+
+func TestSlurmsSmallJobsDoNotStarveALargeOne(t *testing.T) {
+	nvmltest.Install(t)
+	s := newSlurmSite(t, 3, 9500) // which powers 17 of the 24 accelerators
+	s.start("slurm-hold")
+	s.sees("scontrol --oneliner show licenses splay", "LicenseName=splay Total=24 Used=0 Free=24 Reserved=7 Remote=no\n")
+	waiting := func() int { return strings.Count(s.tool("squeue --noheader --states pending --name small"), "\n") }
+	const small = 80
+	for i := range small {
+		s.tool("sbatch --job-name small --time 1 --gpus 2 --wrap", fmt.Sprint("sleep ", 3+i%7))
+	}
+	// This one could not be powered even alone, so nothing is kept for it.
+	s.train("huge", 3, 2, "--gpus-per-node 8 --partition urgent")
+	s.eventually("small jobs turn over", func() bool { return waiting() < small-10 })
+
+	before, submitted := waiting(), time.Now()
+	large := s.train("large", 2, 2, "--gpus-per-node 8 --time 1 --partition urgent")
+	s.eventually("the large job starts", func() bool { return s.tool("squeue --noheader --format %T --jobs "+large) == "RUNNING\n" })
+	passed := before - waiting()
+	// About three small jobs end in two seconds, and may be replaced before the hold has seen the large one.
+	if t.Logf("it waited %.0f s, and %d small jobs passed it", time.Since(submitted).Seconds(), passed); passed > 6 {
+		t.Fail()
+	}
+	s.write("end-large", "")
+	s.eventually("the small jobs go on", func() bool { return waiting() < before-passed })
+}
+
+func TestSlurmIsToldOfBadNodesAndOfTimeLost(t *testing.T) {
+	nvmltest.Install(t)
+	s := newSlurmSite(t, 3, 20_000)
+	s.start("slurm-hold")
+	const reasons, limits = "sinfo --noheader --list-reasons --sort N --format %N:%E", "squeue --noheader --sort i --format %l"
+	s.train("first", 1, 2, "--gpus 1 --nodelist n1 --time 5")
+	s.train("third", 1, 2, "--gpus 1 --nodelist n3 --time 5")
+	s.tool("sbatch --nodelist n1 --time 5 --wrap", "until [ -e end ]; do sleep 1; done") // it has no accelerator
+	s.running(2)
+
+	_ = s.agents["n1"].end(syscall.SIGKILL)
+	s.cards["n2"][5].Lost.Store(1)
+	s.sees(reasons, "n1:splay: its agent is silent, so its accelerators are at their floor\nn2:splay: accelerator 5 is out of service\n")
+	s.sees(limits, "6:00\n5:00\n5:00\n")
+
+	// Only splay's own drains are undone.
+	s.tool("scontrol update NodeName=n2 State=DRAIN Reason=mine")
+	s.cards["n2"][5].Lost.Store(0)
+	s.agents["n2"].stop()
+	s.startAgent("n2", "adopt")
+	s.eventually("the card is back", func() bool { return !strings.Contains(s.run("nodes"), "out of service") })
+	s.startAgent("n1", "adopt")
+	s.sees(reasons, "n2:mine\n")
+
+	// With no controller every node is at its floor, and none is drained for it.
+	_ = s.controller.end(syscall.SIGKILL)
+	s.eventually("the time limit grows", func() bool { return strings.HasSuffix(s.tool(limits), "\n6:00\n5:00\n") })
+	s.sees(reasons, "n2:mine\n")
+}
+
+func TestSlurmsJobsAreKeptUnderTheCapAndOutOfStep(t *testing.T) {
+	nvmltest.Install(t)
+	s := newSlurmSite(t, lockNodes, lockCapW)
+	s.breaksALock(func(name string) { s.train(name, 2, 2, "--gpus-per-node 1") })
+}
+
+func TestSlurmsJobsAreAsFastAsSplaysOwn(t *testing.T) {
+	nvmltest.Install(t)
+	s := newSlurmSite(t, raceNodes, raceCapW)
+	s.matchesSplaysOwn(func(name string, job shape) {
+		s.train(name, job.nodes, job.periodS, fmt.Sprint("--gpus-per-node ", job.each))
+	})
+}

@@ -1,0 +1,102 @@
+//go:build nvml
+
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"splay/internal/daemon/guardd"
+	"splay/internal/daemon/nvml/nvmltest"
+	"splay/internal/daemon/pidlock"
+)
+
+// These tests are of cards that could be left at full power with no agent to lower them.
+
+func (s *cardSite) setLimits(watts uint32) {
+	for i := range s.Cards {
+		s.Cards[i].LimitMW.Store(1000 * watts)
+	}
+}
+
+func TestAMistakeInTheFileDoesNotDecideWhetherStandInCardsAreFloored(t *testing.T) {
+	s := &cardSite{Driver: nvmltest.Install(t), shell: newShell(t)}
+	for text, floored := range map[string]bool{
+		"mode: adopt # was shadow\nbogus: 1":     true,
+		"name: shadow-01\nbogus: 1":              true,
+		"# mode: shadow\nhardware:\n\tbase_w: 1": true,
+		"mode: adpot":                            true,
+		"mode: shadow\nmode: adopt":              true,
+		"mode: shadow\nbogus: 1":                 false,
+		"mode: shadow\nhardware:\n\tbase_w: 1":   false,
+	} {
+		s.setLimits(470)
+		s.write("agent.yaml", "data_dir: n1\n"+text)
+		if output := s.run("floor --config agent.yaml"); s.limits(0, 200, 200) != floored || !strings.Contains(output, "mistake") {
+			t.Errorf("with %q, want floored to be %t:\n%s", text, floored, output)
+		}
+		if s.run("unlimit --config agent.yaml"); !s.limits(0, 470, 470) {
+			t.Errorf("with %q, the limits were not put back", text)
+		}
+		check(os.RemoveAll(filepath.Join(s.dir, "n1")))
+	}
+}
+
+func TestStandInCardsAreFlooredWhenAgentAndGuardDieTogether(t *testing.T) {
+	s := newCardSite(t)
+	dir := filepath.Join(s.dir, "n1")
+	backstop := func() int { return must(pidlock.Holder(filepath.Join(dir, "backstop.lock"))) }
+	s.startAgent()
+	defer s.busy()()
+	// A backstop that dies is replaced.
+	s.eventually("the guard has a backstop", func() bool { return backstop() != 0 })
+	first := backstop()
+	check(syscall.Kill(first, syscall.SIGKILL))
+	s.eventually("it has another", func() bool { pid := backstop(); return pid != 0 && pid != first })
+	s.eventually("the limits are raised", func() bool { return s.limits(0, 500, 700) })
+
+	// Neither may live to see the other die.
+	guard := must(guardd.PID(dir))
+	check(syscall.Kill(guard, syscall.SIGSTOP))
+	_ = s.agent.end(syscall.SIGKILL)
+	check(syscall.Kill(guard, syscall.SIGKILL))
+	// The controllers cannot know whether anything has floored them.
+	const proviso = "provided that the silent nodes are at their floors"
+	if said := s.run("cap set 5kW") + s.run("status"); strings.Count(said, proviso) != 2 {
+		t.Errorf("a cut is said to be in force on a silent node:\n%s", said)
+	}
+	s.eventually("the cards are floored", func() bool { return s.limits(0, 229, 229) })
+	s.startAgent()
+	s.eventually("the cap needs no proviso", func() bool { return !strings.Contains(s.run("status"), proviso) })
+}
+
+func TestCtrlZOnAnAgentDoesNotStopTheGuardOfItsStandInCards(t *testing.T) {
+	s := newCardSite(t)
+	cmd := s.command(context.Background(), "agent --config agent.yaml")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // as a shell starts it
+	s.agent = s.launch(cmd)
+	s.shows("nodes", "ready")
+	defer s.busy()()
+	s.eventually("the limits are raised", func() bool { return s.limits(0, 500, 700) })
+	check(syscall.Kill(-cmd.Process.Pid, syscall.SIGTSTP))
+	defer func() { _ = syscall.Kill(-cmd.Process.Pid, syscall.SIGCONT) }()
+	s.eventually("the cards are floored", func() bool { return s.limits(0, 229, 229) })
+}
+
+func TestCalibratePutsStandInCardsBackHoweverItEnds(t *testing.T) {
+	s := &cardSite{Driver: nvmltest.Install(t), shell: newShell(t)}
+	load := fmt.Sprintf("trap 'rm %s; kill $!' TERM; touch %[1]s; sleep 300 & wait", s.Load)
+	loaded := func() bool { _, err := os.Stat(s.Load); return err == nil }
+	for _, signal := range []syscall.Signal{syscall.SIGHUP, syscall.SIGTSTP, syscall.SIGKILL} {
+		s.setLimits(300)
+		calibrate := s.launch(s.command(t.Context(), "calibrate --data-dir n1 --cycles 1 -- sh -c", load))
+		s.eventually("the load runs at the peak", func() bool { return loaded() && s.limits(0, 700, 700) })
+		_ = calibrate.end(signal)
+		s.eventually(fmt.Sprint("all is as before after ", signal), func() bool { return !loaded() && s.limits(0, 300, 300) })
+	}
+}

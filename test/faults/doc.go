@@ -1,0 +1,13 @@
+// Package faults searches for broken promises. It is all tests: each seed draws a
+// small site, runs the product's own controllers, agents and guards on it in
+// virtual time under job churn and a storm of faults, checks the promises
+// throughout, then heals everything and requires progress. TestRatedSearch does the
+// same on a feed with a short-time rating, and meters the draw and the ballast. TestUpgradeSearch
+// does it while the controllers go from an earlier release to this one.
+//
+//	go test ./test/faults -v -run Search -timeout 0 -seeds 100000
+//
+// A failure prints its seed. To replay it and see what happened:
+//
+//	go test ./test/faults -run TestSearch -seeds 1 -seed SEED -story
+package faults

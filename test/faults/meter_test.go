@@ -1,0 +1,229 @@
+package faults
+
+import (
+	"fmt"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/power/lease"
+)
+
+// meter follows what each node holds, by the node's own word.
+type meter struct {
+	held []grant
+	// orphaned is what a node's last agent held when it died. The guard may use it
+	// until it expires.
+	orphaned []grant
+	excused  []time.Duration // a node's limits, until: somebody else has raised them
+	dark     []time.Duration // a node is without power, until
+	changes  [][]change      // by node
+	book     *lease.Book     // the newest applied anywhere
+	healed   *lease.Book     // that at the healing
+	most     []site.Watts    // that each feeder's leases have covered since then
+	fullest  float64         // the highest part of the cap that was granted
+}
+
+// grant is watts above the floor.
+type grant struct {
+	watts  site.Watts
+	expiry time.Duration
+}
+
+func (g grant) at(now time.Duration) site.Watts {
+	if now >= g.expiry {
+		return 0
+	}
+	return g.watts
+}
+
+func (g grant) String() string { return fmt.Sprintf("%d until %.3f", g.watts, g.expiry.Seconds()) }
+
+type change struct {
+	at    time.Duration
+	watts site.Watts
+}
+
+func (t *trial) startMeter() {
+	nodes := t.scenario.Site.Nodes
+	t.meter = meter{
+		held: make([]grant, nodes), orphaned: make([]grant, nodes), excused: make([]time.Duration, nodes),
+		dark: make([]time.Duration, nodes), changes: make([][]change, nodes), book: &lease.Book{},
+		most: make([]site.Watts, t.scenario.Site.Feeders),
+	}
+	t.draws = draws{nodes: make([]nodeDraw, nodes), feeders: make([]debt, t.scenario.Site.Feeders)}
+	t.Held = t.checkGrant
+}
+
+func (m *meter) record(node int, at time.Duration, watts site.Watts) {
+	if log := m.changes[node]; len(log) == 0 || log[len(log)-1].watts != watts {
+		m.changes[node] = append(log, change{at, watts})
+	}
+}
+
+// closeUntil records that a node's lease has run out, if it has.
+func (t *trial) closeUntil(node int, at time.Duration) {
+	t.countGrant(node, at)
+	if last := &t.meter.held[node]; last.expiry > 0 && last.expiry <= at {
+		t.meter.record(node, last.expiry, 0)
+		t.tally["lapses"]++
+		if t.gentle {
+			t.failf("node %d lost its lease at %v, with only one controller at fault", node, last.expiry)
+		}
+		*last = grant{}
+	}
+}
+
+// checkGrant runs at every change or renewal of a grant. The sum must fit the cap
+// that the operator was told, and each feeder's the charge that Raft has for it.
+func (t *trial) checkGrant(at time.Duration, node int, watts site.Watts, expiry time.Duration) {
+	m := &t.meter
+	t.closeUntil(node, at)
+	if expiry <= at {
+		m.held[node].expiry = min(m.held[node].expiry, at)
+		t.closeUntil(node, at)
+		return
+	}
+	m.held[node] = grant{watts, expiry}
+	m.record(node, at, watts)
+	t.tally["grants checked"]++
+	if expiry-at > 500*ms {
+		t.failf("node %d has a lease of %v", node, expiry-at)
+	}
+
+	if t.followBook(); t.wired != nil {
+		t.checkWiring(at)
+	}
+	granted, limit := t.Meter.Granted(), min(t.Cap(), m.book.InForce)
+	if granted > limit {
+		t.failf("grants of %d W exceed the cap of %d W", granted, limit)
+	}
+	m.fullest = max(m.fullest, float64(granted)/float64(limit))
+	id := t.scenario.Feeder(node)
+	var leased site.Watts
+	for other, held := range m.held {
+		if t.scenario.Feeder(other) == id {
+			leased += held.at(at)
+		}
+	}
+	if at > stormUntil+lease.Term {
+		floors := m.book.Feeders[id].Floors
+		m.most[id] = max(m.most[id], surged(floors+leased, t.surgeOf(&m.book.Feeders[id]))-floors)
+	}
+	if charge := m.book.Feeders[id].Charge; leased > charge {
+		t.failf("feeder %d has leased %d W, and is charged %d W", id, leased, charge)
+	}
+}
+
+func (t *trial) followBook() {
+	for _, id := range t.controllers {
+		if c := t.Controller(id); c != nil && c.State().Book().Version > t.meter.book.Version {
+			t.meter.book = c.State().Book().Clone()
+			if err := t.meter.book.Check(); err != nil {
+				t.failf("%v", err)
+			}
+			if t.wired != nil {
+				t.followWiring(c.State())
+			}
+		}
+	}
+}
+
+// checkLimits requires the limits in the hardware to fit what each node's grant covers, and so
+// a node without a lease to be at its floor. It also catches watts that exist twice
+// even when nobody happens to want the second lot.
+func (t *trial) checkLimits() {
+	m, now := &t.meter, t.Now()
+	t.followBook()
+	var total site.Watts
+	for index := range m.held {
+		t.closeUntil(index, now)
+		minted := m.book.Feeders[t.scenario.Feeder(index)].Minted
+		if epoch, up := t.Epoch(index); up && epoch != 0 && epoch < minted && m.held[index].at(now) > 0 {
+			t.failf("node %d still holds watts of epoch %d, which epoch %d has minted again", index, epoch, minted)
+		}
+		node, raised := t.Plant.Node(index), site.Watts(0)
+		for accelerator := range t.scenario.Site.AcceleratorsPerNode {
+			raised += site.Watts(node.LimitInEffect(accelerator)) - floor
+		}
+		if now < m.excused[index] {
+			continue
+		}
+		if covered := t.covered(index); raised > covered {
+			t.failf("node %d has its limits %d W above the floor, and its grant covers %d W", index, raised, covered)
+		}
+		total += raised
+	}
+	if total += t.scenario.Floors(); total > surged(t.Cap(), m.book.SurgeInForce()) {
+		t.failf("limits of %d W exceed the cap of %d W, whose rating is %v", total, t.Cap(), m.book.SurgeInForce())
+	}
+}
+
+// checkAdmissions requires that, if a job has started between two states, all the
+// jobs can compute at the least level under some cap ordered in that time.
+func (t *trial) checkAdmissions(before, after *state.State) {
+	need, started := t.scenario.Floors(), false
+	for job := range after.Jobs(state.Running, state.Stopping) {
+		for _, piece := range job.Placement {
+			if after.Node(piece.Node).Holds(job.ID, job.Attempt) {
+				need += site.Watts(piece.Slots.Count()) * (least - floor)
+			}
+		}
+		if old := before.Job(job.ID); old == nil || old.Attempt < job.Attempt {
+			started = true
+			if job.Attempt > 1 {
+				t.tally["jobs run again"]++
+			}
+		}
+	}
+	budget := before.Book().Cap
+	for _, order := range after.CapChanges()[len(before.CapChanges()):] {
+		if order.Feeder == nil && order.Limit == "" {
+			budget = max(budget, order.New)
+		}
+	}
+	if started && need > budget {
+		t.failf("a job was admitted over budget: the jobs need %d W, and the cap is %d W", need, budget)
+	}
+}
+
+// unpowered returns what keeps the site from having its power back, or "".
+func (t *trial) unpowered() string {
+	book, want := t.meter.book, site.Watts(t.scenario.Site.CapW)
+	if t.storm.changing || t.Cap() != want || book.Cap != want || book.InForce != want {
+		return "the caps are not as last ordered"
+	}
+	for node, held := range t.meter.held {
+		if held.expiry <= t.Now() {
+			return fmt.Sprintf("node %d has no lease", node)
+		}
+	}
+	for id, feeder := range book.Feeders {
+		if feeder.Minted < t.meter.healed.Feeders[id].Epoch {
+			return fmt.Sprintf("feeder %d is still being counted", id)
+		}
+	}
+	usable := book.Charges()
+	for _, id := range t.newest.Members.Voters() {
+		status, _ := t.Status(id)
+		usable -= status.Counters.Frozen
+	}
+	if spare := want - t.scenario.Floors(); usable < spare*9/10 {
+		return fmt.Sprintf("only %v of %v are in use or free", usable, spare)
+	}
+	return ""
+}
+
+// starved returns a feeder that has never since the healing given its jobs most of its share, or "".
+func (t *trial) starved() string {
+	if t.scenario.Accelerator.SensorError > 0.1 { // then nobody can tell what the jobs want
+		return ""
+	}
+	for id, feeder := range t.meter.book.Feeders {
+		wanted := min(feeder.Share, site.Watts(t.newest.State.Feeders()[id].Used)*(peak-floor))
+		if most := t.meter.most[id]; most < wanted*3/4 {
+			return fmt.Sprintf("feeder %d has leased at most %v of the %v that its jobs could have", id, most, wanted)
+		}
+	}
+	return ""
+}

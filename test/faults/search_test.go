@@ -1,0 +1,104 @@
+package faults
+
+import (
+	"flag"
+	"maps"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seeds     = flag.Int64("seeds", 200, "how many seeds to run")
+	firstSeed = flag.Int64("seed", 1, "the first of them")
+	story     = flag.Bool("story", false, "print the site, each fault, and the controllers' state each second")
+	enough    = flag.Int64("failures", 5, "stop after this many failures")
+)
+
+// tally counts what the trials did, by name.
+type tally map[string]int
+
+// mustHappen keeps the search from passing by doing nothing.
+var mustHappen = []string{
+	"jobs acknowledged", "jobs run again", "reads checked", "offsets read", "stale reads checked", "grants confirmed",
+	"trials within 1% of the cap", "lapses", "recounts", "snapshots", "changes of membership", "caps lowered",
+	"preemptions", "nodes fenced", "members of arrays acknowledged",
+}
+
+// mustHappenIfRated is the same for the trials with a rating.
+var mustHappenIfRated = []string{
+	"lapses", "caps lowered", "ratings lowered", "ratings removed", "locks", "stalls",
+	"looks at a draw over the cap", "looks at a bucket half spent", "looks at ballast",
+}
+
+func TestSearch(t *testing.T) { search(t, mustHappen, func(*trial) {}) }
+
+func TestRatedSearch(t *testing.T) { search(t, mustHappenIfRated, func(t *trial) { t.rated = true }) }
+
+func TestUpgradeSearch(t *testing.T) { search(t, mustHappenInUpgrades, (*trial).startOld) }
+
+func search(t *testing.T, mustHappen []string, prepare func(*trial)) {
+	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // the live heap is tiny
+	var (
+		next, failures atomic.Int64
+		workers        sync.WaitGroup
+		adding         sync.Mutex
+		total          = tally{}
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := next.Add(1) - 1; n < *seeds && failures.Load() < *enough; n = next.Add(1) - 1 {
+				trial := newTrial(*firstSeed + n)
+				prepare(trial)
+				if err := trial.run(); err != nil {
+					failures.Add(1)
+					t.Errorf("seed %d: %v", *firstSeed+n, err)
+				}
+				adding.Lock()
+				for name, count := range trial.tally {
+					total[name] += count
+				}
+				adding.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	if t.Failed() {
+		t.Fatalf("%d of %d failed; replay one with: go test ./test/faults -run %s -seeds 1 -seed SEED -story", failures.Load(), total["trials"], t.Name())
+	}
+	for _, name := range slices.Sorted(maps.Keys(total)) {
+		t.Logf("%12d %s", total[name], name)
+	}
+	for _, name := range mustHappen {
+		if *seeds >= 100 && total[name] == 0 {
+			t.Errorf("no %s", name)
+		}
+	}
+}
+
+func TestASeedReplays(t *testing.T) {
+	for seed := range int64(4) {
+		first, second := newTrial(seed), newTrial(seed)
+		_, _ = first.run(), second.run() // the search judges them
+		if !maps.Equal(first.tally, second.tally) || !slices.Equal(first.meter.changes[0], second.meter.changes[0]) {
+			t.Errorf("seed %d went another way the second time", seed)
+		}
+	}
+}
+
+func TestAnOutbidCandidateDoesNotWaitOutItsBackOff(t *testing.T) {
+	if err := newTrial(89061).run(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestARaiseForIdleBallastIsChargedAtOnce(t *testing.T) {
+	trial := newTrial(73504950)
+	trial.rated = true
+	if err := trial.run(); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,265 @@
+package faults
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/consensus"
+	"splay/internal/cluster/controller"
+	"splay/internal/cluster/state"
+	"splay/internal/lab/scenario"
+	"splay/internal/lab/sim"
+)
+
+const (
+	ms = time.Millisecond
+
+	stormFrom  = 500 * ms
+	stormUntil = 10 * time.Second
+	// recoveryTime allows for the ramp, which may hold each start back for a minute.
+	recoveryTime = 5 * time.Minute
+	lookEvery    = 20 * ms
+
+	peak, floor, least = 2000, 900, 1000 // an accelerator's watts
+)
+
+// violation is what a check panics with.
+type violation string
+
+// trial is one seed's run.
+type trial struct {
+	*sim.World
+
+	seed     int64
+	random   *rand.Rand
+	scenario *scenario.Scenario
+	tally    tally
+	// gentle trials hit one controller at a time on a sound network, and no node may notice.
+	gentle bool
+	// rated trials have a short-time rating and ballast, and faults of those too.
+	rated   bool
+	upgrade upgrade
+	wired   *wired // nil unless the site has a wiring
+
+	controllers []site.ControllerID // all that ever ran
+	allocators  int                 // how many; their ids follow the founders'
+	newest      controller.View     // the furthest that any of them has applied
+	meter       meter
+	draws       draws
+	storm       storm
+	clients     clients
+}
+
+func newTrial(seed int64) *trial {
+	return &trial{seed: seed, random: rand.New(rand.NewPCG(uint64(seed), 0x5eed)), tally: tally{"trials": 1}, gentle: seed%5 == 0}
+}
+
+func (t *trial) failf(format string, args ...any) {
+	panic(violation(fmt.Sprintf("at %v: ", t.Now().Round(time.Microsecond)) + fmt.Sprintf(format, args...)))
+}
+
+func (t *trial) say(format string, args ...any) {
+	if *story {
+		fmt.Printf("%8.3f  %s\n", t.Now().Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func pick[T any](t *trial, from ...T) T { return from[t.random.IntN(len(from))] }
+
+func (t *trial) upTo(d time.Duration) time.Duration { return time.Duration(t.random.Int64N(int64(d))) }
+
+func (t *trial) after(d time.Duration, do func()) { t.At(t.Now()+d, do) }
+
+// every calls do at random gaps of this mean, while the storm lasts.
+func (t *trial) every(gap time.Duration, do func()) {
+	t.after(t.upTo(2*gap), func() {
+		if t.Now() < stormUntil {
+			do()
+			t.every(gap, do)
+		}
+	})
+}
+
+// drawSite draws a site whose cap binds hard, so that a watt counted twice shows.
+func (t *trial) drawSite() string {
+	nodes, feeders := pick(t, 3, 4, 6), pick(t, 1, 1, 2, 3)
+	each := least
+	if t.wired != nil { // Its limits are to bind before the site's cap does.
+		feeders = pick(t, 1, 2, 3)
+		nodes, each = feeders*pick(t, 3, 4), pick(t, least, 1300, 1600)
+		nodes = max(nodes, 4)
+	}
+	delay, loss := pick(t, 0.2, 0.5, 2, 10, 25), pick(t, 0, 0, 0.01, 0.05)
+	if t.gentle {
+		delay, loss = min(delay, 10), 0
+	}
+	return fmt.Sprintf(`{
+  "name": "trial", "seed": %d, "duration_s": %v, "settle_s": 0,
+  "site": {"cap_w": %d, "nodes": %d, "accelerators_per_node": 4, "controllers": %d, "feeders": %d},
+  "accelerator": {"peak_w": %d, "floor_w": %d, "actuation_ms": %d},
+  "network": {"delay_ms": %v, "jitter_ms": %v, "loss": %v, "clock_drift_ppm": %d},
+  "jobs": [{"name": "steady", "count": %d, "accelerators": 2, "period_s": %v, "duty": [0.5, 0.9], "start": %s},
+           {"name": "gang", "count": 1, "accelerators": 6, "period_s": 1.3}]
+}`, t.seed, (stormUntil + recoveryTime).Seconds(), 4*nodes*(each+t.random.IntN(100)), nodes, pick(t, 3, 3, 5), feeders,
+		peak, floor, pick(t, 10, 50, 50, 100), delay, delay*pick(t, 0.1, 1), loss, pick(t, 200, 2000),
+		2*nodes-5, pick(t, 0.6, 1, 2), pick(t, `"scattered"`, `"locked"`))
+}
+
+func (t *trial) run() (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			err = fmt.Errorf("%s", cause)
+			t.say("%s", t.describe())
+		default:
+			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	text := t.drawSite()
+	t.allocators = pick(t, 0, 0, 1, 5)
+	if t.upgrade.behind == state.Newest { // V0 has none
+		t.allocators = 0
+	}
+	if t.scenario, err = scenario.Parse([]byte(text)); err != nil {
+		return err
+	}
+	if t.rated {
+		text += t.rateSite()
+	}
+	options := sim.Options{SnapshotBytes: pick(t, 2<<10, 8<<10, 1<<20), Allocators: t.allocators, Behind: t.upgrade.behind}
+	if t.World, err = sim.New(t.scenario, options); err != nil {
+		return err
+	}
+	t.say("%s\nwith %d allocators", text, t.allocators)
+	t.controllers = slices.Clone(t.Members())
+	t.startMeter()
+	if t.wired != nil {
+		t.drawWiring()
+	}
+	t.look()
+	t.startClients()
+	t.At(stormFrom, t.startStorm)
+	t.RunUntil(stormUntil)
+	t.heal()
+	if t.wired != nil {
+		t.unwire()
+	}
+	t.awaitRecovery()
+	t.finishUpgrade()
+	t.checkHistories()
+	t.countUp()
+	return t.Err()
+}
+
+// look samples what no event reports.
+func (t *trial) look() {
+	t.after(lookEvery, t.look)
+	t.catchUp()
+	t.checkLimits()
+	t.checkDraw()
+	if t.wired != nil {
+		t.checkWiredDraw()
+	}
+	if *story && t.Now()%time.Second < lookEvery && t.Now() < 3*stormUntil {
+		t.say("%s", t.describe())
+	}
+}
+
+func (t *trial) catchUp() {
+	before := t.newest
+	for _, id := range t.controllers {
+		if status, up := t.Status(id); up && status.Applied > t.newest.Index {
+			t.newest = t.Controller(id).Stale(0)
+			t.newest.Index = status.Applied
+		}
+	}
+	if before.State != nil && t.newest.Index > before.Index {
+		t.checkAdmissions(before.State, t.newest.State)
+		t.checkWiredAdmissions(before.State, t.newest.State)
+		t.checkVersion()
+	}
+	if t.newest.Members.Version > before.Members.Version {
+		t.say("members %v", t.newest.Members)
+		t.after(t.upTo(300*ms), t.tellMembers)
+	}
+}
+
+func (t *trial) tellMembers() {
+	var ids []site.ControllerID
+	for _, member := range t.newest.Members.Members {
+		ids = append(ids, member.ID)
+	}
+	if !slices.Equal(ids, t.Members()) {
+		t.SetMembers(ids)
+	}
+}
+
+// unwell returns what keeps the controllers from being all well, or "".
+func (t *trial) unwell() string {
+	for _, member := range t.newest.Members.Members {
+		status, up := t.Status(member.ID)
+		if !up || !member.Voter || !status.Ready || status.Standing != consensus.Current || status.Leader == 0 || status.Age > time.Second {
+			return fmt.Sprintf("controller %d has not rejoined", member.ID)
+		}
+	}
+	return ""
+}
+
+// awaitRecovery requires the controllers and the power to be back soon, and the
+// queue to drain.
+func (t *trial) awaitRecovery() {
+	for _, stage := range []struct {
+		within  time.Duration
+		missing func() string
+	}{
+		{10 * time.Second, t.unwell},
+		{20 * time.Second, t.unpowered},
+		{time.Minute, t.starved},
+		{recoveryTime - time.Second, t.unfinished},
+	} {
+		for missing := stage.missing(); missing != ""; missing = stage.missing() {
+			if t.Now() > stormUntil+stage.within {
+				t.failf("%v after healing, %s", stage.within, missing)
+			}
+			t.RunUntil(t.Now() + 100*ms)
+		}
+	}
+	t.readAll()
+}
+
+func (t *trial) countUp() {
+	t.tally["simulated seconds"] += int(t.Now().Seconds())
+	t.tally["changes of membership"] += int(t.newest.Members.Version - 1)
+	for _, j := range t.clients.jobs {
+		if stored := j.find(t.newest.State); stored != nil {
+			t.tally["preemptions"] += stored.Preemptions
+		}
+	}
+	for _, feeder := range t.newest.State.Book().Feeders {
+		t.tally["recounts"] += int(feeder.Minted)
+	}
+	if status, _ := t.Status(t.Leader()); status.Snapshot > 1 {
+		t.tally["snapshots"]++
+	}
+	if t.meter.fullest > 0.99 {
+		t.tally["trials within 1% of the cap"]++
+	}
+}
+
+func (t *trial) describe() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "granted %v, held %v\n          book %+v", t.Meter.Granted(), t.meter.held, *t.newest.State.Book())
+	for _, id := range t.controllers {
+		if s, up := t.Status(id); up {
+			fmt.Fprintf(&text, "\n          controller %d: %v %v, ready %v, leader %d, term %d, applied %d of %d, %+v",
+				id, s.Standing, s.Awaited, s.Ready, s.Leader, s.Term, s.Applied, s.Last, s.Counters)
+		}
+	}
+	return text.String()
+}

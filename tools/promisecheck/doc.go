@@ -1,0 +1,48 @@
+// Promisecheck drives uneven load through a cluster's public API while controllers and
+// agents fail, records what every client sent and got back, and judges that record
+// against splay's promises. It shares no code with the fault search or with the verdicts
+// of splay bench.
+//
+//	go run ./tools/promisecheck
+//	go run ./tools/promisecheck --controllers c1:7600,c2:7600,c3:7600 --credentials site
+//
+// The first form starts three controllers here, and kills, freezes and wipes them. With the
+// second, you inflict the controllers' faults. That cluster must be newly founded, since the
+// check changes its caps and enrols simulated nodes; list also any controller that you mean to
+// add. Afterwards, say when no majority could be reached, in Unix seconds on this machine's
+// clock, from after each fault was in place until before you began to undo it:
+//
+//	go run ./tools/promisecheck --judge OUT/record.json.gz --outages 1799161573.2,1799161576.2
+//
+// The script namespaces, beside this file, inflicts power cuts and partitions on one machine.
+// The exit code is 0 if no promise broke, 1 if one did, and 2 if the run could not be completed.
+// A check that had nothing to go on says "untested".
+//
+// # The checks
+//
+// Each is named after its promise, and says what would break it.
+//
+//   - 1 cap: at some instant the floors and grants pass a cap. A cut counts from when
+//     the operator hears that it is in force.
+//   - 1 lease: a grant is good for over 500 ms, or is held 500 ms into an outage.
+//   - 1 draw: the draw passes the rating's ratio or energy, or with no rating the grants.
+//   - 1 floor: a node with no lease draws more than its floor, or goes on burning ballast.
+//   - 2 kept: an acknowledged job is missing or doubled, a retry names another job, a
+//     refused job exists, or a submission never gets an answer.
+//   - 2 ran: a job never ends, ends for no cause, is done though a rank never finished,
+//     or runs twice at once.
+//   - 3 budget: a job starts, and the running ones could not all compute at the least
+//     level under the site's cap.
+//   - 3 majority: within an outage a change is acknowledged, a read is not marked stale,
+//     or after the first second a command begins.
+//   - 5 jobs, offsets, caps: an object's history is not linearizable. A stale read counts
+//     as if it were called its stated age earlier, so a false age breaks it too.
+//   - 5 grants: a node did not hold the grant that was read at any instant of the read.
+//   - 5 marks: a strict read is stale, a stale one is not marked, or a page hides a stale row.
+//
+// It does not check the swing, nor admission against a feeder's cap. Its load uses little of a
+// rating, so the search in test/faults is the stronger test of that.
+//
+// Given one of splay's commands in place of flags it is splay, which is how it
+// starts agents and controllers.
+package main
