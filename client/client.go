@@ -131,18 +131,6 @@ func (c *Client) SetCap(ctx context.Context, request *pb.SetCapRequest) (*pb.Set
 	return c.SplayClient.SetCap(ctx, withDefaults(&pb.SetCapRequest{IdempotencyKey: rand.Text()}, request))
 }
 
-// SetWiring replaces the wiring. A request with no idempotency key is given one, so that
-// a retry cannot undo somebody's later order.
-func (c *Client) SetWiring(ctx context.Context, request *pb.SetWiringRequest) (*pb.SetWiringResponse, error) {
-	return c.SplayClient.SetWiring(ctx, withDefaults(&pb.SetWiringRequest{IdempotencyKey: rand.Text()}, request))
-}
-
-// Curtail orders a curtailment. A request with no idempotency key is given one, so that
-// the client's own retries make one curtailment.
-func (c *Client) Curtail(ctx context.Context, request *pb.CurtailRequest) (*pb.CurtailResponse, error) {
-	return c.SplayClient.Curtail(ctx, withDefaults(&pb.CurtailRequest{IdempotencyKey: rand.Text()}, request))
-}
-
 // withDefaults returns defaults, with every field that a request sets copied over it. The request is left as it was.
 func withDefaults[M proto.Message](defaults, request M) M {
 	proto.Merge(defaults, request)

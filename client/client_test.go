@@ -57,10 +57,6 @@ func (f *fake) StepDown(ctx context.Context, _ *pb.StepDownRequest) (*pb.StepDow
 	return &pb.StepDownResponse{}, f.take(ctx, "")
 }
 
-func (f *fake) SetWiring(ctx context.Context, q *pb.SetWiringRequest) (*pb.SetWiringResponse, error) {
-	return &pb.SetWiringResponse{}, f.take(ctx, q.GetIdempotencyKey())
-}
-
 func (f *fake) GetJob(ctx context.Context, _ *pb.GetJobRequest) (*pb.GetJobResponse, error) {
 	return &pb.GetJobResponse{Freshness: f.freshness}, f.take(ctx, "")
 }
@@ -161,15 +157,6 @@ func TestACallThatEveryControllerRefusedIsNotInDoubt(t *testing.T) {
 	_, err := dial(t, time.Second, slow.start(t, cluster)).Submit(t.Context(), &pb.SubmitRequest{})
 	if !Temporary(err) || Unknown(err) {
 		t.Errorf("got %v", err)
-	}
-}
-
-// A second controller would compare the wiring with what the first has stored, and say that nothing changes.
-func TestAWiringThatIsComingIntoForceIsNotSentAgain(t *testing.T) {
-	first, second := &fake{behave: func(context.Context) error { time.Sleep(2 * hedgeAfter); return nil }}, &fake{behave: works}
-	must(dial(t, time.Minute, first.start(t, cluster), second.start(t, cluster)).SetWiring(t.Context(), &pb.SetWiringRequest{}))
-	if len(second.seen()) > 0 {
-		t.Error("the second controller was asked too")
 	}
 }
 

@@ -37,13 +37,10 @@ func patience(procedure string, request any) (wait time.Duration, repeatable boo
 	switch procedure {
 	case pb.SplayStepDownProcedure, pb.SplayLockProcedure, pb.SplayStallProcedure:
 		return time.Hour, false
-	case pb.SplayAddControllerProcedure, pb.SplayRemoveControllerProcedure, pb.SplayRemoveNodeProcedure, pb.SplaySetCapProcedure,
-		pb.SplayCurtailProcedure:
+	case pb.SplayAddControllerProcedure, pb.SplayRemoveControllerProcedure, pb.SplayRemoveNodeProcedure, pb.SplaySetCapProcedure:
 		return time.Second, true
 	case pb.SplayListGrantsProcedure, pb.SplayReadLogsProcedure, pb.SplayCreateTokenProcedure:
 		return 3 * hedgeAfter, true
-	case pb.SplaySetWiringProcedure: // It waits up to 5 s to be in force, and only the first try can tell what it changed.
-		return 10 * time.Second, true
 	case pb.SplayWaitJobProcedure:
 		return waitOf(request) + 2*time.Second, true
 	}

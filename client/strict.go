@@ -24,7 +24,7 @@ func needsUpgrade(request any) bool {
 	case *pb.CancelJobsRequest:
 		return q.GetNow()
 	case *pb.SetCapRequest:
-		return proto.Size(q.GetSurge()) > 0 || q.GetLimit() != ""
+		return proto.Size(q.GetSurge()) > 0
 	case *pb.SetSwingRequest:
 		return q.Ready != nil
 	case *pb.ListJobsRequest:

@@ -51,7 +51,7 @@ func TestAControllerThatIsNotUpgradedTakesNoRequestThatItWouldMisread(t *testing
 
 func TestACallThatAControllerLacksPointsToTheUpgrade(t *testing.T) {
 	address := (&fake{behave: works}).start(t, cluster)
-	_, err := dial(t, 10*time.Second, address).Curtail(t.Context(), &pb.CurtailRequest{CapW: 1})
+	_, err := dial(t, 10*time.Second, address).SetQuota(t.Context(), &pb.SetQuotaRequest{})
 	if err == nil || Unknown(err) || !strings.Contains(err.Error(), address+" may not have been upgraded") {
 		t.Errorf("the answer is %v", err)
 	}

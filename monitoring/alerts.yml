@@ -20,29 +20,6 @@ groups:
         labels: {severity: page}
         annotations:
           summary: A lower cap was ordered, and the grants are not yet known to be under it.
-      - alert: SplayCurtailmentBehind
-        expr: splay_curtailment_behind_watts > 0
-        for: 30s
-        labels: {severity: page}
-        annotations:
-          summary: A curtailment is due, and the grants are not known to be under it. See `splay status` and `splay controllers`.
-      - alert: SplayCannotShed
-        expr: splay_unshed_watts > 0
-        labels: {severity: page}
-        annotations:
-          summary: Every node is held at its floor, and the site is still {{ $value | humanize }}W over its cap or a curtailment.
-      - alert: SplayMeterNotTrusted
-        expr: splay_meter_state{state!~"trusted|learning"} == 1
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: The site's meter is {{ $labels.state }}, so the most is being kept for other load. See `splay meter`.
-      - alert: SplayMeterDiffers
-        expr: splay_meter_difference_watts > splay_meter_most_watts or splay_meter_difference_watts < -0.02 * splay_draw_watts
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: The site's meter less the nodes' sum is {{ $value | humanize }}W, which is not what other load should draw. See `splay meter`.
       - alert: SplaySwingOverBound
         expr: splay_swing_watts > splay_swing_bound_watts unless splay_power_returning == 1
         for: 2m # one step in the draw, such as a cut in a feeder's cap, stays in the swing for a minute
@@ -92,12 +69,6 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No controller leads. No job starts, and without a majority every node is at its floor.
-      - alert: SplayClockSkew
-        expr: abs(splay_controller_clock_skew_seconds) > 2
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: The site's clock and the wall clock of {{ $labels.instance }} disagree, so curtailments may begin or end at the wrong time.
       - alert: SplayNeedsTrustDisk
         expr: count(splay_controller_needs_trust == 1) unless count((splay_controller_leader == 1) and (splay_controller_ready == 1))
         for: 30s

@@ -36,8 +36,6 @@ const (
 	// The peaks of the draw are being trimmed, well under any cap.
 	Bound_BOUND_PEAKS        Bound = 4
 	Bound_BOUND_SWING_BUDGET Bound = 5
-	// A named limit of the wiring.
-	Bound_BOUND_LIMIT Bound = 6
 )
 
 // Enum value maps for Bound.
@@ -49,7 +47,6 @@ var (
 		3: "BOUND_FEEDER_CAP",
 		4: "BOUND_PEAKS",
 		5: "BOUND_SWING_BUDGET",
-		6: "BOUND_LIMIT",
 	}
 	Bound_value = map[string]int32{
 		"BOUND_UNSPECIFIED":  0,
@@ -58,7 +55,6 @@ var (
 		"BOUND_FEEDER_CAP":   3,
 		"BOUND_PEAKS":        4,
 		"BOUND_SWING_BUDGET": 5,
-		"BOUND_LIMIT":        6,
 	}
 )
 
@@ -246,23 +242,8 @@ type GetSiteResponse struct {
 	// Those of nodes in mode schedule that run work which splay did not start, and so holds at the floor.
 	ForeignGpus uint32 `protobuf:"varint,40,opt,name=foreign_gpus,json=foreignGpus,proto3" json:"foreign_gpus,omitempty"`
 	// The operator's alert levels: for the change of the draw in one second (0 for none), and in a band (unset for none).
-	SecondLimitW float64 `protobuf:"fixed64,23,opt,name=second_limit_w,json=secondLimitW,proto3" json:"second_limit_w,omitempty"`
-	Band         *Band   `protobuf:"bytes,24,opt,name=band,proto3" json:"band,omitempty"`
-	// What curtailments and other load leave the nodes of cap_w, but no less than their floors; 0 for no cap.
-	TargetW float64 `protobuf:"fixed64,60,opt,name=target_w,json=targetW,proto3" json:"target_w,omitempty"`
-	// The cap that the lowest curtailment sets for the next seconds; 0 if none does.
-	CurtailedW float64 `protobuf:"fixed64,61,opt,name=curtailed_w,json=curtailedW,proto3" json:"curtailed_w,omitempty"`
-	// By how much the floors and the other load exceed cap_w or curtailed_w. So much cannot be shed.
-	UnshedW float64 `protobuf:"fixed64,62,opt,name=unshed_w,json=unshedW,proto3" json:"unshed_w,omitempty"`
-	// The first 100 of those that are not over, by their starts.
-	Curtailments []*Curtailment `protobuf:"bytes,63,rep,name=curtailments,proto3" json:"curtailments,omitempty"`
-	// Unset if the site has none.
-	Meter *Meter `protobuf:"bytes,64,opt,name=meter,proto3" json:"meter,omitempty"`
-	// How many named limits the wiring has, and how many of them have held jobs back in the last
-	// seconds. binding names the first ten of those. See GetWiring.
-	Limits        uint32   `protobuf:"varint,70,opt,name=limits,proto3" json:"limits,omitempty"`
-	BindingLimits uint32   `protobuf:"varint,71,opt,name=binding_limits,json=bindingLimits,proto3" json:"binding_limits,omitempty"`
-	Binding       []string `protobuf:"bytes,72,rep,name=binding,proto3" json:"binding,omitempty"`
+	SecondLimitW  float64 `protobuf:"fixed64,23,opt,name=second_limit_w,json=secondLimitW,proto3" json:"second_limit_w,omitempty"`
+	Band          *Band   `protobuf:"bytes,24,opt,name=band,proto3" json:"band,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,62 +456,6 @@ func (x *GetSiteResponse) GetSecondLimitW() float64 {
 func (x *GetSiteResponse) GetBand() *Band {
 	if x != nil {
 		return x.Band
-	}
-	return nil
-}
-
-func (x *GetSiteResponse) GetTargetW() float64 {
-	if x != nil {
-		return x.TargetW
-	}
-	return 0
-}
-
-func (x *GetSiteResponse) GetCurtailedW() float64 {
-	if x != nil {
-		return x.CurtailedW
-	}
-	return 0
-}
-
-func (x *GetSiteResponse) GetUnshedW() float64 {
-	if x != nil {
-		return x.UnshedW
-	}
-	return 0
-}
-
-func (x *GetSiteResponse) GetCurtailments() []*Curtailment {
-	if x != nil {
-		return x.Curtailments
-	}
-	return nil
-}
-
-func (x *GetSiteResponse) GetMeter() *Meter {
-	if x != nil {
-		return x.Meter
-	}
-	return nil
-}
-
-func (x *GetSiteResponse) GetLimits() uint32 {
-	if x != nil {
-		return x.Limits
-	}
-	return 0
-}
-
-func (x *GetSiteResponse) GetBindingLimits() uint32 {
-	if x != nil {
-		return x.BindingLimits
-	}
-	return 0
-}
-
-func (x *GetSiteResponse) GetBinding() []string {
-	if x != nil {
-		return x.Binding
 	}
 	return nil
 }
@@ -1792,9 +1717,7 @@ type SetCapRequest struct {
 	// Repeating a call with the same key changes nothing, even after a later change.
 	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The feed's rating at this cap. An order that gives none removes the one that there was.
-	Surge *Surge `protobuf:"bytes,5,opt,name=surge,proto3" json:"surge,omitempty"`
-	// A named limit of the wiring, in place of feeder. A cap_w of 0 gives it the file's hard limit and rating again.
-	Limit         string `protobuf:"bytes,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	Surge         *Surge `protobuf:"bytes,5,opt,name=surge,proto3" json:"surge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1862,13 +1785,6 @@ func (x *SetCapRequest) GetSurge() *Surge {
 		return x.Surge
 	}
 	return nil
-}
-
-func (x *SetCapRequest) GetLimit() string {
-	if x != nil {
-		return x.Limit
-	}
-	return ""
 }
 
 type SetCapResponse struct {
@@ -2050,11 +1966,7 @@ type CapChange struct {
 	ToW    float64                `protobuf:"fixed64,5,opt,name=to_w,json=toW,proto3" json:"to_w,omitempty"`
 	Reason string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The rating that came with to_w.
-	Surge *Surge `protobuf:"bytes,7,opt,name=surge,proto3" json:"surge,omitempty"`
-	// The named limit whose cap it was, if any.
-	Limit string `protobuf:"bytes,8,opt,name=limit,proto3" json:"limit,omitempty"`
-	// It was a new wiring, which left the site's cap as it was.
-	Wiring        bool `protobuf:"varint,9,opt,name=wiring,proto3" json:"wiring,omitempty"`
+	Surge         *Surge `protobuf:"bytes,7,opt,name=surge,proto3" json:"surge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2136,20 +2048,6 @@ func (x *CapChange) GetSurge() *Surge {
 		return x.Surge
 	}
 	return nil
-}
-
-func (x *CapChange) GetLimit() string {
-	if x != nil {
-		return x.Limit
-	}
-	return ""
-}
-
-func (x *CapChange) GetWiring() bool {
-	if x != nil {
-		return x.Wiring
-	}
-	return false
 }
 
 type LockRequest struct {
@@ -2318,10 +2216,10 @@ var File_splay_v1_site_proto protoreflect.FileDescriptor
 
 const file_splay_v1_site_proto_rawDesc = "" +
 	"\n" +
-	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x16splay/v1/curtail.proto\"f\n" +
+	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"f\n" +
 	"\x0eGetSiteRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x1b\n" +
-	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xa6\t\n" +
+	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\x94\a\n" +
 	"\x0fGetSiteResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x13\n" +
 	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\x12#\n" +
@@ -2352,16 +2250,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x13gpus_out_of_service\x18\x16 \x01(\rR\x10gpusOutOfService\x12!\n" +
 	"\fforeign_gpus\x18( \x01(\rR\vforeignGpus\x12$\n" +
 	"\x0esecond_limit_w\x18\x17 \x01(\x01R\fsecondLimitW\x12\"\n" +
-	"\x04band\x18\x18 \x01(\v2\x0e.splay.v1.BandR\x04band\x12\x19\n" +
-	"\btarget_w\x18< \x01(\x01R\atargetW\x12\x1f\n" +
-	"\vcurtailed_w\x18= \x01(\x01R\n" +
-	"curtailedW\x12\x19\n" +
-	"\bunshed_w\x18> \x01(\x01R\aunshedW\x129\n" +
-	"\fcurtailments\x18? \x03(\v2\x15.splay.v1.CurtailmentR\fcurtailments\x12%\n" +
-	"\x05meter\x18@ \x01(\v2\x0f.splay.v1.MeterR\x05meter\x12\x16\n" +
-	"\x06limits\x18F \x01(\rR\x06limits\x12%\n" +
-	"\x0ebinding_limits\x18G \x01(\rR\rbindingLimits\x12\x18\n" +
-	"\abinding\x18H \x03(\tR\abinding\"\xb4\t\n" +
+	"\x04band\x18\x18 \x01(\v2\x0e.splay.v1.BandR\x04band\"\xb4\t\n" +
 	"\tTelemetry\x12\x13\n" +
 	"\x05age_s\x18\x01 \x01(\x01R\x04ageS\x12\x15\n" +
 	"\x06draw_w\x18\x02 \x01(\x01R\x05drawW\x12\x1b\n" +
@@ -2490,14 +2379,13 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\b_ballastB\x11\n" +
 	"\x0f_second_limit_wB\b\n" +
 	"\x06_ready\"\x12\n" +
-	"\x10SetSwingResponse\"\xca\x01\n" +
+	"\x10SetSwingResponse\"\xb4\x01\n" +
 	"\rSetCapRequest\x12\x13\n" +
 	"\x05cap_w\x18\x01 \x01(\x01R\x04capW\x12\x1b\n" +
 	"\x06feeder\x18\x02 \x01(\rH\x00R\x06feeder\x88\x01\x01\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12%\n" +
-	"\x05surge\x18\x05 \x01(\v2\x0f.splay.v1.SurgeR\x05surge\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\tR\x05limitB\t\n" +
+	"\x05surge\x18\x05 \x01(\v2\x0f.splay.v1.SurgeR\x05surgeB\t\n" +
 	"\a_feeder\"\xb8\x01\n" +
 	"\x0eSetCapResponse\x12\x19\n" +
 	"\bin_force\x18\x01 \x01(\bR\ainForce\x12\x14\n" +
@@ -2509,7 +2397,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\"z\n" +
 	"\x16ListCapChangesResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12-\n" +
-	"\achanges\x18\x02 \x03(\v2\x13.splay.v1.CapChangeR\achanges\"\x86\x02\n" +
+	"\achanges\x18\x02 \x03(\v2\x13.splay.v1.CapChangeR\achanges\"\xd8\x01\n" +
 	"\tCapChange\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1b\n" +
@@ -2517,16 +2405,14 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x06from_w\x18\x04 \x01(\x01R\x05fromW\x12\x11\n" +
 	"\x04to_w\x18\x05 \x01(\x01R\x03toW\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12%\n" +
-	"\x05surge\x18\a \x01(\v2\x0f.splay.v1.SurgeR\x05surge\x12\x14\n" +
-	"\x05limit\x18\b \x01(\tR\x05limit\x12\x16\n" +
-	"\x06wiring\x18\t \x01(\bR\x06wiringB\t\n" +
+	"\x05surge\x18\a \x01(\v2\x0f.splay.v1.SurgeR\x05surgeB\t\n" +
 	"\a_feeder\")\n" +
 	"\vLockRequest\x12\x1a\n" +
 	"\bclusters\x18\x01 \x01(\rR\bclusters\"\x0e\n" +
 	"\fLockResponse\"(\n" +
 	"\fStallRequest\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\"\x0f\n" +
-	"\rStallResponse*\x8d\x01\n" +
+	"\rStallResponse*|\n" +
 	"\x05Bound\x12\x15\n" +
 	"\x11BOUND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2534,8 +2420,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\tBOUND_CAP\x10\x02\x12\x14\n" +
 	"\x10BOUND_FEEDER_CAP\x10\x03\x12\x0f\n" +
 	"\vBOUND_PEAKS\x10\x04\x12\x16\n" +
-	"\x12BOUND_SWING_BUDGET\x10\x05\x12\x0f\n" +
-	"\vBOUND_LIMIT\x10\x06*\x97\x01\n" +
+	"\x12BOUND_SWING_BUDGET\x10\x05*\x97\x01\n" +
 	"\aBurning\x12\x17\n" +
 	"\x13BURNING_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fBURNING_NONE\x10\x01\x12\x15\n" +
@@ -2586,9 +2471,7 @@ var file_splay_v1_site_proto_goTypes = []any{
 	(*StallResponse)(nil),          // 24: splay.v1.StallResponse
 	(Consistency)(0),               // 25: splay.v1.Consistency
 	(*Freshness)(nil),              // 26: splay.v1.Freshness
-	(*Curtailment)(nil),            // 27: splay.v1.Curtailment
-	(*Meter)(nil),                  // 28: splay.v1.Meter
-	(*timestamppb.Timestamp)(nil),  // 29: google.protobuf.Timestamp
+	(*timestamppb.Timestamp)(nil),  // 27: google.protobuf.Timestamp
 }
 var file_splay_v1_site_proto_depIdxs = []int32{
 	25, // 0: splay.v1.GetSiteRequest.consistency:type_name -> splay.v1.Consistency
@@ -2598,30 +2481,28 @@ var file_splay_v1_site_proto_depIdxs = []int32{
 	12, // 4: splay.v1.GetSiteResponse.surge:type_name -> splay.v1.Surge
 	12, // 5: splay.v1.GetSiteResponse.surge_in_force:type_name -> splay.v1.Surge
 	13, // 6: splay.v1.GetSiteResponse.band:type_name -> splay.v1.Band
-	27, // 7: splay.v1.GetSiteResponse.curtailments:type_name -> splay.v1.Curtailment
-	28, // 8: splay.v1.GetSiteResponse.meter:type_name -> splay.v1.Meter
-	0,  // 9: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
-	1,  // 10: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
-	12, // 11: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
-	12, // 12: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
-	0,  // 13: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
-	8,  // 14: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
-	9,  // 15: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
-	11, // 16: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
-	10, // 17: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
-	13, // 18: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
-	12, // 19: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
-	12, // 20: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
-	25, // 21: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
-	26, // 22: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
-	20, // 23: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
-	29, // 24: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
-	12, // 25: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	0,  // 7: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
+	1,  // 8: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
+	12, // 9: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
+	12, // 10: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
+	0,  // 11: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
+	8,  // 12: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
+	9,  // 13: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
+	11, // 14: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
+	10, // 15: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
+	13, // 16: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
+	12, // 17: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
+	12, // 18: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
+	25, // 19: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
+	26, // 20: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
+	20, // 21: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
+	27, // 22: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
+	12, // 23: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_site_proto_init() }
@@ -2630,7 +2511,6 @@ func file_splay_v1_site_proto_init() {
 		return
 	}
 	file_splay_v1_common_proto_init()
-	file_splay_v1_curtail_proto_init()
 	file_splay_v1_site_proto_msgTypes[2].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[3].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[12].OneofWrappers = []any{}

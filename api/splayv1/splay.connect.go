@@ -5,9 +5,10 @@
 package splayv1
 
 import (
-	connect "connectrpc.com/connect/v2"
 	context "context"
 	sync "sync"
+
+	connect "connectrpc.com/connect/v2"
 )
 
 const (
@@ -41,8 +42,6 @@ const (
 	SplayListOffsetsProcedure = "/splay.v1.Splay/ListOffsets"
 	// SplayListEnergyProcedure is the procedure name of the Splay's ListEnergy RPC.
 	SplayListEnergyProcedure = "/splay.v1.Splay/ListEnergy"
-	// SplayListUsageProcedure is the procedure name of the Splay's ListUsage RPC.
-	SplayListUsageProcedure = "/splay.v1.Splay/ListUsage"
 	// SplaySetQuotaProcedure is the procedure name of the Splay's SetQuota RPC.
 	SplaySetQuotaProcedure = "/splay.v1.Splay/SetQuota"
 	// SplayListQuotasProcedure is the procedure name of the Splay's ListQuotas RPC.
@@ -71,20 +70,6 @@ const (
 	SplayGetCoherenceProcedure = "/splay.v1.Splay/GetCoherence"
 	// SplaySetCapProcedure is the procedure name of the Splay's SetCap RPC.
 	SplaySetCapProcedure = "/splay.v1.Splay/SetCap"
-	// SplayCurtailProcedure is the procedure name of the Splay's Curtail RPC.
-	SplayCurtailProcedure = "/splay.v1.Splay/Curtail"
-	// SplayEndCurtailmentProcedure is the procedure name of the Splay's EndCurtailment RPC.
-	SplayEndCurtailmentProcedure = "/splay.v1.Splay/EndCurtailment"
-	// SplayListCurtailmentsProcedure is the procedure name of the Splay's ListCurtailments RPC.
-	SplayListCurtailmentsProcedure = "/splay.v1.Splay/ListCurtailments"
-	// SplaySetMeterProcedure is the procedure name of the Splay's SetMeter RPC.
-	SplaySetMeterProcedure = "/splay.v1.Splay/SetMeter"
-	// SplayReportMeterProcedure is the procedure name of the Splay's ReportMeter RPC.
-	SplayReportMeterProcedure = "/splay.v1.Splay/ReportMeter"
-	// SplayGetWiringProcedure is the procedure name of the Splay's GetWiring RPC.
-	SplayGetWiringProcedure = "/splay.v1.Splay/GetWiring"
-	// SplaySetWiringProcedure is the procedure name of the Splay's SetWiring RPC.
-	SplaySetWiringProcedure = "/splay.v1.Splay/SetWiring"
 	// SplaySetSwingProcedure is the procedure name of the Splay's SetSwing RPC.
 	SplaySetSwingProcedure = "/splay.v1.Splay/SetSwing"
 	// SplayListCapChangesProcedure is the procedure name of the Splay's ListCapChanges RPC.
@@ -197,14 +182,6 @@ var (
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
-	splayListUsageSpec = sync.OnceValue(func() connect.Spec {
-		return connect.Spec{
-			StreamType:       connect.StreamTypeUnary,
-			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ListUsage"),
-			Procedure:        SplayListUsageProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
-		}
-	})
 	splaySetQuotaSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -308,57 +285,6 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SetCap"),
 			Procedure:  SplaySetCapProcedure,
-		}
-	})
-	splayCurtailSpec = sync.OnceValue(func() connect.Spec {
-		return connect.Spec{
-			StreamType: connect.StreamTypeUnary,
-			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("Curtail"),
-			Procedure:  SplayCurtailProcedure,
-		}
-	})
-	splayEndCurtailmentSpec = sync.OnceValue(func() connect.Spec {
-		return connect.Spec{
-			StreamType: connect.StreamTypeUnary,
-			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("EndCurtailment"),
-			Procedure:  SplayEndCurtailmentProcedure,
-		}
-	})
-	splayListCurtailmentsSpec = sync.OnceValue(func() connect.Spec {
-		return connect.Spec{
-			StreamType:       connect.StreamTypeUnary,
-			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ListCurtailments"),
-			Procedure:        SplayListCurtailmentsProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
-		}
-	})
-	splaySetMeterSpec = sync.OnceValue(func() connect.Spec {
-		return connect.Spec{
-			StreamType: connect.StreamTypeUnary,
-			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SetMeter"),
-			Procedure:  SplaySetMeterProcedure,
-		}
-	})
-	splayReportMeterSpec = sync.OnceValue(func() connect.Spec {
-		return connect.Spec{
-			StreamType: connect.StreamTypeUnary,
-			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ReportMeter"),
-			Procedure:  SplayReportMeterProcedure,
-		}
-	})
-	splayGetWiringSpec = sync.OnceValue(func() connect.Spec {
-		return connect.Spec{
-			StreamType:       connect.StreamTypeUnary,
-			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("GetWiring"),
-			Procedure:        SplayGetWiringProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
-		}
-	})
-	splaySetWiringSpec = sync.OnceValue(func() connect.Spec {
-		return connect.Spec{
-			StreamType: connect.StreamTypeUnary,
-			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SetWiring"),
-			Procedure:  SplaySetWiringProcedure,
 		}
 	})
 	splaySetSwingSpec = sync.OnceValue(func() connect.Spec {
@@ -529,8 +455,6 @@ type SplayClient interface {
 	ListOffsets(context.Context, *ListOffsetsRequest) (*ListOffsetsResponse, error)
 	// ListEnergy pages through the users' energy.
 	ListEnergy(context.Context, *ListEnergyRequest) (*ListEnergyResponse, error)
-	// ListUsage pages through the energy and accelerator time of a period, by user or by label.
-	ListUsage(context.Context, *ListUsageRequest) (*ListUsageResponse, error)
 	// SetQuota changes what a user, or every user, is allowed.
 	SetQuota(context.Context, *SetQuotaRequest) (*SetQuotaResponse, error)
 	// ListQuotas pages through the quotas.
@@ -559,20 +483,6 @@ type SplayClient interface {
 	GetCoherence(context.Context, *GetCoherenceRequest) (*GetCoherenceResponse, error)
 	// SetCap orders a cap, and waits a few seconds for it to be in force.
 	SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error)
-	// Curtail orders a temporary cap. If it begins at once, it waits a few seconds for it to be in force.
-	Curtail(context.Context, *CurtailRequest) (*CurtailResponse, error)
-	// EndCurtailment brings a curtailment's end forward to now, or calls off one that has not begun.
-	EndCurtailment(context.Context, *EndCurtailmentRequest) (*EndCurtailmentResponse, error)
-	// ListCurtailments lists the curtailments.
-	ListCurtailments(context.Context, *ListCurtailmentsRequest) (*ListCurtailmentsResponse, error)
-	// SetMeter describes the site's own meter, so that other load comes off the cap, or removes it.
-	SetMeter(context.Context, *SetMeterRequest) (*SetMeterResponse, error)
-	// ReportMeter takes a reading of that meter.
-	ReportMeter(context.Context, *ReportMeterRequest) (*ReportMeterResponse, error)
-	// GetWiring pages through the tree of named limits.
-	GetWiring(context.Context, *GetWiringRequest) (*GetWiringResponse, error)
-	// SetWiring replaces that tree with a file's, and waits a few seconds for it to be in force.
-	SetWiring(context.Context, *SetWiringRequest) (*SetWiringResponse, error)
 	// SetSwing sets the swing budget, how much ballast is allowed, and the alert levels.
 	SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error)
 	// ListCapChanges says who changed the caps.
@@ -661,8 +571,6 @@ type SplayHandler interface {
 	ListOffsets(context.Context, *ListOffsetsRequest) (*ListOffsetsResponse, error)
 	// ListEnergy pages through the users' energy.
 	ListEnergy(context.Context, *ListEnergyRequest) (*ListEnergyResponse, error)
-	// ListUsage pages through the energy and accelerator time of a period, by user or by label.
-	ListUsage(context.Context, *ListUsageRequest) (*ListUsageResponse, error)
 	// SetQuota changes what a user, or every user, is allowed.
 	SetQuota(context.Context, *SetQuotaRequest) (*SetQuotaResponse, error)
 	// ListQuotas pages through the quotas.
@@ -691,20 +599,6 @@ type SplayHandler interface {
 	GetCoherence(context.Context, *GetCoherenceRequest) (*GetCoherenceResponse, error)
 	// SetCap orders a cap, and waits a few seconds for it to be in force.
 	SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error)
-	// Curtail orders a temporary cap. If it begins at once, it waits a few seconds for it to be in force.
-	Curtail(context.Context, *CurtailRequest) (*CurtailResponse, error)
-	// EndCurtailment brings a curtailment's end forward to now, or calls off one that has not begun.
-	EndCurtailment(context.Context, *EndCurtailmentRequest) (*EndCurtailmentResponse, error)
-	// ListCurtailments lists the curtailments.
-	ListCurtailments(context.Context, *ListCurtailmentsRequest) (*ListCurtailmentsResponse, error)
-	// SetMeter describes the site's own meter, so that other load comes off the cap, or removes it.
-	SetMeter(context.Context, *SetMeterRequest) (*SetMeterResponse, error)
-	// ReportMeter takes a reading of that meter.
-	ReportMeter(context.Context, *ReportMeterRequest) (*ReportMeterResponse, error)
-	// GetWiring pages through the tree of named limits.
-	GetWiring(context.Context, *GetWiringRequest) (*GetWiringResponse, error)
-	// SetWiring replaces that tree with a file's, and waits a few seconds for it to be in force.
-	SetWiring(context.Context, *SetWiringRequest) (*SetWiringResponse, error)
 	// SetSwing sets the swing budget, how much ballast is allowed, and the alert levels.
 	SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error)
 	// ListCapChanges says who changed the caps.
@@ -760,7 +654,6 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayReadLogsSpec(), Handler: adapter.readLogs},
 		connect.Method{Spec: splayListOffsetsSpec(), Handler: adapter.listOffsets},
 		connect.Method{Spec: splayListEnergySpec(), Handler: adapter.listEnergy},
-		connect.Method{Spec: splayListUsageSpec(), Handler: adapter.listUsage},
 		connect.Method{Spec: splaySetQuotaSpec(), Handler: adapter.setQuota},
 		connect.Method{Spec: splayListQuotasSpec(), Handler: adapter.listQuotas},
 		connect.Method{Spec: splayGetTaskSpec(), Handler: adapter.getTask},
@@ -775,13 +668,6 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayGetSiteSpec(), Handler: adapter.getSite},
 		connect.Method{Spec: splayGetCoherenceSpec(), Handler: adapter.getCoherence},
 		connect.Method{Spec: splaySetCapSpec(), Handler: adapter.setCap},
-		connect.Method{Spec: splayCurtailSpec(), Handler: adapter.curtail},
-		connect.Method{Spec: splayEndCurtailmentSpec(), Handler: adapter.endCurtailment},
-		connect.Method{Spec: splayListCurtailmentsSpec(), Handler: adapter.listCurtailments},
-		connect.Method{Spec: splaySetMeterSpec(), Handler: adapter.setMeter},
-		connect.Method{Spec: splayReportMeterSpec(), Handler: adapter.reportMeter},
-		connect.Method{Spec: splayGetWiringSpec(), Handler: adapter.getWiring},
-		connect.Method{Spec: splaySetWiringSpec(), Handler: adapter.setWiring},
 		connect.Method{Spec: splaySetSwingSpec(), Handler: adapter.setSwing},
 		connect.Method{Spec: splayListCapChangesSpec(), Handler: adapter.listCapChanges},
 		connect.Method{Spec: splayLockSpec(), Handler: adapter.lock},
@@ -859,10 +745,6 @@ func (UnimplementedSplayHandler) ListEnergy(context.Context, *ListEnergyRequest)
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ListEnergy is not implemented")
 }
 
-func (UnimplementedSplayHandler) ListUsage(context.Context, *ListUsageRequest) (*ListUsageResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ListUsage is not implemented")
-}
-
 func (UnimplementedSplayHandler) SetQuota(context.Context, *SetQuotaRequest) (*SetQuotaResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetQuota is not implemented")
 }
@@ -917,34 +799,6 @@ func (UnimplementedSplayHandler) GetCoherence(context.Context, *GetCoherenceRequ
 
 func (UnimplementedSplayHandler) SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetCap is not implemented")
-}
-
-func (UnimplementedSplayHandler) Curtail(context.Context, *CurtailRequest) (*CurtailResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.Curtail is not implemented")
-}
-
-func (UnimplementedSplayHandler) EndCurtailment(context.Context, *EndCurtailmentRequest) (*EndCurtailmentResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.EndCurtailment is not implemented")
-}
-
-func (UnimplementedSplayHandler) ListCurtailments(context.Context, *ListCurtailmentsRequest) (*ListCurtailmentsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ListCurtailments is not implemented")
-}
-
-func (UnimplementedSplayHandler) SetMeter(context.Context, *SetMeterRequest) (*SetMeterResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetMeter is not implemented")
-}
-
-func (UnimplementedSplayHandler) ReportMeter(context.Context, *ReportMeterRequest) (*ReportMeterResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ReportMeter is not implemented")
-}
-
-func (UnimplementedSplayHandler) GetWiring(context.Context, *GetWiringRequest) (*GetWiringResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetWiring is not implemented")
-}
-
-func (UnimplementedSplayHandler) SetWiring(context.Context, *SetWiringRequest) (*SetWiringResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetWiring is not implemented")
 }
 
 func (UnimplementedSplayHandler) SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error) {
@@ -1103,14 +957,6 @@ func (c *splayClient) ListEnergy(ctx context.Context, req *ListEnergyRequest) (*
 	return &res, nil
 }
 
-func (c *splayClient) ListUsage(ctx context.Context, req *ListUsageRequest) (*ListUsageResponse, error) {
-	var res ListUsageResponse
-	if err := c.client.CallUnary(ctx, splayListUsageSpec(), req, &res); err != nil {
-		return nil, err
-	}
-	return &res, nil
-}
-
 func (c *splayClient) SetQuota(ctx context.Context, req *SetQuotaRequest) (*SetQuotaResponse, error) {
 	var res SetQuotaResponse
 	if err := c.client.CallUnary(ctx, splaySetQuotaSpec(), req, &res); err != nil {
@@ -1218,62 +1064,6 @@ func (c *splayClient) GetCoherence(ctx context.Context, req *GetCoherenceRequest
 func (c *splayClient) SetCap(ctx context.Context, req *SetCapRequest) (*SetCapResponse, error) {
 	var res SetCapResponse
 	if err := c.client.CallUnary(ctx, splaySetCapSpec(), req, &res); err != nil {
-		return nil, err
-	}
-	return &res, nil
-}
-
-func (c *splayClient) Curtail(ctx context.Context, req *CurtailRequest) (*CurtailResponse, error) {
-	var res CurtailResponse
-	if err := c.client.CallUnary(ctx, splayCurtailSpec(), req, &res); err != nil {
-		return nil, err
-	}
-	return &res, nil
-}
-
-func (c *splayClient) EndCurtailment(ctx context.Context, req *EndCurtailmentRequest) (*EndCurtailmentResponse, error) {
-	var res EndCurtailmentResponse
-	if err := c.client.CallUnary(ctx, splayEndCurtailmentSpec(), req, &res); err != nil {
-		return nil, err
-	}
-	return &res, nil
-}
-
-func (c *splayClient) ListCurtailments(ctx context.Context, req *ListCurtailmentsRequest) (*ListCurtailmentsResponse, error) {
-	var res ListCurtailmentsResponse
-	if err := c.client.CallUnary(ctx, splayListCurtailmentsSpec(), req, &res); err != nil {
-		return nil, err
-	}
-	return &res, nil
-}
-
-func (c *splayClient) SetMeter(ctx context.Context, req *SetMeterRequest) (*SetMeterResponse, error) {
-	var res SetMeterResponse
-	if err := c.client.CallUnary(ctx, splaySetMeterSpec(), req, &res); err != nil {
-		return nil, err
-	}
-	return &res, nil
-}
-
-func (c *splayClient) ReportMeter(ctx context.Context, req *ReportMeterRequest) (*ReportMeterResponse, error) {
-	var res ReportMeterResponse
-	if err := c.client.CallUnary(ctx, splayReportMeterSpec(), req, &res); err != nil {
-		return nil, err
-	}
-	return &res, nil
-}
-
-func (c *splayClient) GetWiring(ctx context.Context, req *GetWiringRequest) (*GetWiringResponse, error) {
-	var res GetWiringResponse
-	if err := c.client.CallUnary(ctx, splayGetWiringSpec(), req, &res); err != nil {
-		return nil, err
-	}
-	return &res, nil
-}
-
-func (c *splayClient) SetWiring(ctx context.Context, req *SetWiringRequest) (*SetWiringResponse, error) {
-	var res SetWiringResponse
-	if err := c.client.CallUnary(ctx, splaySetWiringSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1549,18 +1339,6 @@ func (h splayHandler) listEnergy(ctx context.Context, _ connect.Spec, stream con
 	return stream.Send(res)
 }
 
-func (h splayHandler) listUsage(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req ListUsageRequest
-	if err := stream.Receive(&req); err != nil {
-		return err
-	}
-	res, err := h.svc.ListUsage(ctx, &req)
-	if err != nil {
-		return err
-	}
-	return stream.Send(res)
-}
-
 func (h splayHandler) setQuota(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req SetQuotaRequest
 	if err := stream.Receive(&req); err != nil {
@@ -1723,90 +1501,6 @@ func (h splayHandler) setCap(ctx context.Context, _ connect.Spec, stream connect
 		return err
 	}
 	res, err := h.svc.SetCap(ctx, &req)
-	if err != nil {
-		return err
-	}
-	return stream.Send(res)
-}
-
-func (h splayHandler) curtail(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req CurtailRequest
-	if err := stream.Receive(&req); err != nil {
-		return err
-	}
-	res, err := h.svc.Curtail(ctx, &req)
-	if err != nil {
-		return err
-	}
-	return stream.Send(res)
-}
-
-func (h splayHandler) endCurtailment(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req EndCurtailmentRequest
-	if err := stream.Receive(&req); err != nil {
-		return err
-	}
-	res, err := h.svc.EndCurtailment(ctx, &req)
-	if err != nil {
-		return err
-	}
-	return stream.Send(res)
-}
-
-func (h splayHandler) listCurtailments(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req ListCurtailmentsRequest
-	if err := stream.Receive(&req); err != nil {
-		return err
-	}
-	res, err := h.svc.ListCurtailments(ctx, &req)
-	if err != nil {
-		return err
-	}
-	return stream.Send(res)
-}
-
-func (h splayHandler) setMeter(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req SetMeterRequest
-	if err := stream.Receive(&req); err != nil {
-		return err
-	}
-	res, err := h.svc.SetMeter(ctx, &req)
-	if err != nil {
-		return err
-	}
-	return stream.Send(res)
-}
-
-func (h splayHandler) reportMeter(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req ReportMeterRequest
-	if err := stream.Receive(&req); err != nil {
-		return err
-	}
-	res, err := h.svc.ReportMeter(ctx, &req)
-	if err != nil {
-		return err
-	}
-	return stream.Send(res)
-}
-
-func (h splayHandler) getWiring(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req GetWiringRequest
-	if err := stream.Receive(&req); err != nil {
-		return err
-	}
-	res, err := h.svc.GetWiring(ctx, &req)
-	if err != nil {
-		return err
-	}
-	return stream.Send(res)
-}
-
-func (h splayHandler) setWiring(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req SetWiringRequest
-	if err := stream.Receive(&req); err != nil {
-		return err
-	}
-	res, err := h.svc.SetWiring(ctx, &req)
 	if err != nil {
 		return err
 	}

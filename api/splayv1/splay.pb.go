@@ -24,7 +24,7 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x13splay/v1/node.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x14splay/v1/usage.proto\x1a\x15splay/v1/wiring.proto2\xa5\x1d\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x13splay/v1/node.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto2\xc5\x18\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
@@ -36,8 +36,7 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"\bReadLogs\x12\x19.splay.v1.ReadLogsRequest\x1a\x1a.splay.v1.ReadLogsResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\vListOffsets\x12\x1c.splay.v1.ListOffsetsRequest\x1a\x1d.splay.v1.ListOffsetsResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
-	"ListEnergy\x12\x1b.splay.v1.ListEnergyRequest\x1a\x1c.splay.v1.ListEnergyResponse\"\x03\x90\x02\x01\x12I\n" +
-	"\tListUsage\x12\x1a.splay.v1.ListUsageRequest\x1a\x1b.splay.v1.ListUsageResponse\"\x03\x90\x02\x01\x12A\n" +
+	"ListEnergy\x12\x1b.splay.v1.ListEnergyRequest\x1a\x1c.splay.v1.ListEnergyResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\bSetQuota\x12\x19.splay.v1.SetQuotaRequest\x1a\x1a.splay.v1.SetQuotaResponse\x12L\n" +
 	"\n" +
 	"ListQuotas\x12\x1b.splay.v1.ListQuotasRequest\x1a\x1c.splay.v1.ListQuotasResponse\"\x03\x90\x02\x01\x12C\n" +
@@ -55,14 +54,7 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"RemoveNode\x12\x1b.splay.v1.RemoveNodeRequest\x1a\x1c.splay.v1.RemoveNodeResponse\x12C\n" +
 	"\aGetSite\x12\x18.splay.v1.GetSiteRequest\x1a\x19.splay.v1.GetSiteResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\fGetCoherence\x12\x1d.splay.v1.GetCoherenceRequest\x1a\x1e.splay.v1.GetCoherenceResponse\"\x03\x90\x02\x01\x12;\n" +
-	"\x06SetCap\x12\x17.splay.v1.SetCapRequest\x1a\x18.splay.v1.SetCapResponse\x12>\n" +
-	"\aCurtail\x12\x18.splay.v1.CurtailRequest\x1a\x19.splay.v1.CurtailResponse\x12S\n" +
-	"\x0eEndCurtailment\x12\x1f.splay.v1.EndCurtailmentRequest\x1a .splay.v1.EndCurtailmentResponse\x12^\n" +
-	"\x10ListCurtailments\x12!.splay.v1.ListCurtailmentsRequest\x1a\".splay.v1.ListCurtailmentsResponse\"\x03\x90\x02\x01\x12A\n" +
-	"\bSetMeter\x12\x19.splay.v1.SetMeterRequest\x1a\x1a.splay.v1.SetMeterResponse\x12J\n" +
-	"\vReportMeter\x12\x1c.splay.v1.ReportMeterRequest\x1a\x1d.splay.v1.ReportMeterResponse\x12I\n" +
-	"\tGetWiring\x12\x1a.splay.v1.GetWiringRequest\x1a\x1b.splay.v1.GetWiringResponse\"\x03\x90\x02\x01\x12D\n" +
-	"\tSetWiring\x12\x1a.splay.v1.SetWiringRequest\x1a\x1b.splay.v1.SetWiringResponse\x12A\n" +
+	"\x06SetCap\x12\x17.splay.v1.SetCapRequest\x1a\x18.splay.v1.SetCapResponse\x12A\n" +
 	"\bSetSwing\x12\x19.splay.v1.SetSwingRequest\x1a\x1a.splay.v1.SetSwingResponse\x12X\n" +
 	"\x0eListCapChanges\x12\x1f.splay.v1.ListCapChangesRequest\x1a .splay.v1.ListCapChangesResponse\"\x03\x90\x02\x01\x125\n" +
 	"\x04Lock\x12\x15.splay.v1.LockRequest\x1a\x16.splay.v1.LockResponse\x128\n" +
@@ -96,208 +88,176 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*ReadLogsRequest)(nil),          // 6: splay.v1.ReadLogsRequest
 	(*ListOffsetsRequest)(nil),       // 7: splay.v1.ListOffsetsRequest
 	(*ListEnergyRequest)(nil),        // 8: splay.v1.ListEnergyRequest
-	(*ListUsageRequest)(nil),         // 9: splay.v1.ListUsageRequest
-	(*SetQuotaRequest)(nil),          // 10: splay.v1.SetQuotaRequest
-	(*ListQuotasRequest)(nil),        // 11: splay.v1.ListQuotasRequest
-	(*GetTaskRequest)(nil),           // 12: splay.v1.GetTaskRequest
-	(*AdoptRequest)(nil),             // 13: splay.v1.AdoptRequest
-	(*GetRoomRequest)(nil),           // 14: splay.v1.GetRoomRequest
-	(*ListNodesRequest)(nil),         // 15: splay.v1.ListNodesRequest
-	(*ListGrantsRequest)(nil),        // 16: splay.v1.ListGrantsRequest
-	(*EnrolRequest)(nil),             // 17: splay.v1.EnrolRequest
-	(*DrainNodeRequest)(nil),         // 18: splay.v1.DrainNodeRequest
-	(*RevokeNodeRequest)(nil),        // 19: splay.v1.RevokeNodeRequest
-	(*RemoveNodeRequest)(nil),        // 20: splay.v1.RemoveNodeRequest
-	(*GetSiteRequest)(nil),           // 21: splay.v1.GetSiteRequest
-	(*GetCoherenceRequest)(nil),      // 22: splay.v1.GetCoherenceRequest
-	(*SetCapRequest)(nil),            // 23: splay.v1.SetCapRequest
-	(*CurtailRequest)(nil),           // 24: splay.v1.CurtailRequest
-	(*EndCurtailmentRequest)(nil),    // 25: splay.v1.EndCurtailmentRequest
-	(*ListCurtailmentsRequest)(nil),  // 26: splay.v1.ListCurtailmentsRequest
-	(*SetMeterRequest)(nil),          // 27: splay.v1.SetMeterRequest
-	(*ReportMeterRequest)(nil),       // 28: splay.v1.ReportMeterRequest
-	(*GetWiringRequest)(nil),         // 29: splay.v1.GetWiringRequest
-	(*SetWiringRequest)(nil),         // 30: splay.v1.SetWiringRequest
-	(*SetSwingRequest)(nil),          // 31: splay.v1.SetSwingRequest
-	(*ListCapChangesRequest)(nil),    // 32: splay.v1.ListCapChangesRequest
-	(*LockRequest)(nil),              // 33: splay.v1.LockRequest
-	(*StallRequest)(nil),             // 34: splay.v1.StallRequest
-	(*ListControllersRequest)(nil),   // 35: splay.v1.ListControllersRequest
-	(*AddControllerRequest)(nil),     // 36: splay.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 37: splay.v1.RemoveControllerRequest
-	(*ListAllocatorsRequest)(nil),    // 38: splay.v1.ListAllocatorsRequest
-	(*AddAllocatorRequest)(nil),      // 39: splay.v1.AddAllocatorRequest
-	(*RemoveAllocatorRequest)(nil),   // 40: splay.v1.RemoveAllocatorRequest
-	(*StepDownRequest)(nil),          // 41: splay.v1.StepDownRequest
-	(*TrustDiskRequest)(nil),         // 42: splay.v1.TrustDiskRequest
-	(*BackupRequest)(nil),            // 43: splay.v1.BackupRequest
-	(*ConfirmCapRequest)(nil),        // 44: splay.v1.ConfirmCapRequest
-	(*ReleaseQueueRequest)(nil),      // 45: splay.v1.ReleaseQueueRequest
-	(*CreateTokenRequest)(nil),       // 46: splay.v1.CreateTokenRequest
-	(*ListTokensRequest)(nil),        // 47: splay.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 48: splay.v1.RevokeTokenRequest
-	(*GetKeysRequest)(nil),           // 49: splay.v1.GetKeysRequest
-	(*WhoAmIRequest)(nil),            // 50: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),           // 51: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),         // 52: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),           // 53: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),        // 54: splay.v1.CancelJobResponse
-	(*CancelJobsResponse)(nil),       // 55: splay.v1.CancelJobsResponse
-	(*WaitJobResponse)(nil),          // 56: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),         // 57: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),      // 58: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),       // 59: splay.v1.ListEnergyResponse
-	(*ListUsageResponse)(nil),        // 60: splay.v1.ListUsageResponse
-	(*SetQuotaResponse)(nil),         // 61: splay.v1.SetQuotaResponse
-	(*ListQuotasResponse)(nil),       // 62: splay.v1.ListQuotasResponse
-	(*GetTaskResponse)(nil),          // 63: splay.v1.GetTaskResponse
-	(*AdoptResponse)(nil),            // 64: splay.v1.AdoptResponse
-	(*GetRoomResponse)(nil),          // 65: splay.v1.GetRoomResponse
-	(*ListNodesResponse)(nil),        // 66: splay.v1.ListNodesResponse
-	(*ListGrantsResponse)(nil),       // 67: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),            // 68: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),        // 69: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),       // 70: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),       // 71: splay.v1.RemoveNodeResponse
-	(*GetSiteResponse)(nil),          // 72: splay.v1.GetSiteResponse
-	(*GetCoherenceResponse)(nil),     // 73: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),           // 74: splay.v1.SetCapResponse
-	(*CurtailResponse)(nil),          // 75: splay.v1.CurtailResponse
-	(*EndCurtailmentResponse)(nil),   // 76: splay.v1.EndCurtailmentResponse
-	(*ListCurtailmentsResponse)(nil), // 77: splay.v1.ListCurtailmentsResponse
-	(*SetMeterResponse)(nil),         // 78: splay.v1.SetMeterResponse
-	(*ReportMeterResponse)(nil),      // 79: splay.v1.ReportMeterResponse
-	(*GetWiringResponse)(nil),        // 80: splay.v1.GetWiringResponse
-	(*SetWiringResponse)(nil),        // 81: splay.v1.SetWiringResponse
-	(*SetSwingResponse)(nil),         // 82: splay.v1.SetSwingResponse
-	(*ListCapChangesResponse)(nil),   // 83: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),             // 84: splay.v1.LockResponse
-	(*StallResponse)(nil),            // 85: splay.v1.StallResponse
-	(*ListControllersResponse)(nil),  // 86: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),    // 87: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil), // 88: splay.v1.RemoveControllerResponse
-	(*ListAllocatorsResponse)(nil),   // 89: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorResponse)(nil),     // 90: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorResponse)(nil),  // 91: splay.v1.RemoveAllocatorResponse
-	(*StepDownResponse)(nil),         // 92: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),        // 93: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),           // 94: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),       // 95: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),     // 96: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),      // 97: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),       // 98: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),      // 99: splay.v1.RevokeTokenResponse
-	(*GetKeysResponse)(nil),          // 100: splay.v1.GetKeysResponse
-	(*WhoAmIResponse)(nil),           // 101: splay.v1.WhoAmIResponse
+	(*SetQuotaRequest)(nil),          // 9: splay.v1.SetQuotaRequest
+	(*ListQuotasRequest)(nil),        // 10: splay.v1.ListQuotasRequest
+	(*GetTaskRequest)(nil),           // 11: splay.v1.GetTaskRequest
+	(*AdoptRequest)(nil),             // 12: splay.v1.AdoptRequest
+	(*GetRoomRequest)(nil),           // 13: splay.v1.GetRoomRequest
+	(*ListNodesRequest)(nil),         // 14: splay.v1.ListNodesRequest
+	(*ListGrantsRequest)(nil),        // 15: splay.v1.ListGrantsRequest
+	(*EnrolRequest)(nil),             // 16: splay.v1.EnrolRequest
+	(*DrainNodeRequest)(nil),         // 17: splay.v1.DrainNodeRequest
+	(*RevokeNodeRequest)(nil),        // 18: splay.v1.RevokeNodeRequest
+	(*RemoveNodeRequest)(nil),        // 19: splay.v1.RemoveNodeRequest
+	(*GetSiteRequest)(nil),           // 20: splay.v1.GetSiteRequest
+	(*GetCoherenceRequest)(nil),      // 21: splay.v1.GetCoherenceRequest
+	(*SetCapRequest)(nil),            // 22: splay.v1.SetCapRequest
+	(*SetSwingRequest)(nil),          // 23: splay.v1.SetSwingRequest
+	(*ListCapChangesRequest)(nil),    // 24: splay.v1.ListCapChangesRequest
+	(*LockRequest)(nil),              // 25: splay.v1.LockRequest
+	(*StallRequest)(nil),             // 26: splay.v1.StallRequest
+	(*ListControllersRequest)(nil),   // 27: splay.v1.ListControllersRequest
+	(*AddControllerRequest)(nil),     // 28: splay.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 29: splay.v1.RemoveControllerRequest
+	(*ListAllocatorsRequest)(nil),    // 30: splay.v1.ListAllocatorsRequest
+	(*AddAllocatorRequest)(nil),      // 31: splay.v1.AddAllocatorRequest
+	(*RemoveAllocatorRequest)(nil),   // 32: splay.v1.RemoveAllocatorRequest
+	(*StepDownRequest)(nil),          // 33: splay.v1.StepDownRequest
+	(*TrustDiskRequest)(nil),         // 34: splay.v1.TrustDiskRequest
+	(*BackupRequest)(nil),            // 35: splay.v1.BackupRequest
+	(*ConfirmCapRequest)(nil),        // 36: splay.v1.ConfirmCapRequest
+	(*ReleaseQueueRequest)(nil),      // 37: splay.v1.ReleaseQueueRequest
+	(*CreateTokenRequest)(nil),       // 38: splay.v1.CreateTokenRequest
+	(*ListTokensRequest)(nil),        // 39: splay.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 40: splay.v1.RevokeTokenRequest
+	(*GetKeysRequest)(nil),           // 41: splay.v1.GetKeysRequest
+	(*WhoAmIRequest)(nil),            // 42: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),           // 43: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),         // 44: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),           // 45: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),        // 46: splay.v1.CancelJobResponse
+	(*CancelJobsResponse)(nil),       // 47: splay.v1.CancelJobsResponse
+	(*WaitJobResponse)(nil),          // 48: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),         // 49: splay.v1.ReadLogsResponse
+	(*ListOffsetsResponse)(nil),      // 50: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),       // 51: splay.v1.ListEnergyResponse
+	(*SetQuotaResponse)(nil),         // 52: splay.v1.SetQuotaResponse
+	(*ListQuotasResponse)(nil),       // 53: splay.v1.ListQuotasResponse
+	(*GetTaskResponse)(nil),          // 54: splay.v1.GetTaskResponse
+	(*AdoptResponse)(nil),            // 55: splay.v1.AdoptResponse
+	(*GetRoomResponse)(nil),          // 56: splay.v1.GetRoomResponse
+	(*ListNodesResponse)(nil),        // 57: splay.v1.ListNodesResponse
+	(*ListGrantsResponse)(nil),       // 58: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),            // 59: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),        // 60: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),       // 61: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),       // 62: splay.v1.RemoveNodeResponse
+	(*GetSiteResponse)(nil),          // 63: splay.v1.GetSiteResponse
+	(*GetCoherenceResponse)(nil),     // 64: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),           // 65: splay.v1.SetCapResponse
+	(*SetSwingResponse)(nil),         // 66: splay.v1.SetSwingResponse
+	(*ListCapChangesResponse)(nil),   // 67: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),             // 68: splay.v1.LockResponse
+	(*StallResponse)(nil),            // 69: splay.v1.StallResponse
+	(*ListControllersResponse)(nil),  // 70: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),    // 71: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil), // 72: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),   // 73: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),     // 74: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),  // 75: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),         // 76: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),        // 77: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),           // 78: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),       // 79: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),     // 80: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),      // 81: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),       // 82: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),      // 83: splay.v1.RevokeTokenResponse
+	(*GetKeysResponse)(nil),          // 84: splay.v1.GetKeysResponse
+	(*WhoAmIResponse)(nil),           // 85: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
-	0,   // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
-	1,   // 1: splay.v1.Splay.ListJobs:input_type -> splay.v1.ListJobsRequest
-	2,   // 2: splay.v1.Splay.GetJob:input_type -> splay.v1.GetJobRequest
-	3,   // 3: splay.v1.Splay.CancelJob:input_type -> splay.v1.CancelJobRequest
-	4,   // 4: splay.v1.Splay.CancelJobs:input_type -> splay.v1.CancelJobsRequest
-	5,   // 5: splay.v1.Splay.WaitJob:input_type -> splay.v1.WaitJobRequest
-	6,   // 6: splay.v1.Splay.ReadLogs:input_type -> splay.v1.ReadLogsRequest
-	7,   // 7: splay.v1.Splay.ListOffsets:input_type -> splay.v1.ListOffsetsRequest
-	8,   // 8: splay.v1.Splay.ListEnergy:input_type -> splay.v1.ListEnergyRequest
-	9,   // 9: splay.v1.Splay.ListUsage:input_type -> splay.v1.ListUsageRequest
-	10,  // 10: splay.v1.Splay.SetQuota:input_type -> splay.v1.SetQuotaRequest
-	11,  // 11: splay.v1.Splay.ListQuotas:input_type -> splay.v1.ListQuotasRequest
-	12,  // 12: splay.v1.Splay.GetTask:input_type -> splay.v1.GetTaskRequest
-	13,  // 13: splay.v1.Splay.Adopt:input_type -> splay.v1.AdoptRequest
-	14,  // 14: splay.v1.Splay.GetRoom:input_type -> splay.v1.GetRoomRequest
-	15,  // 15: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
-	16,  // 16: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
-	17,  // 17: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
-	18,  // 18: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
-	19,  // 19: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
-	20,  // 20: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
-	21,  // 21: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
-	22,  // 22: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
-	23,  // 23: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
-	24,  // 24: splay.v1.Splay.Curtail:input_type -> splay.v1.CurtailRequest
-	25,  // 25: splay.v1.Splay.EndCurtailment:input_type -> splay.v1.EndCurtailmentRequest
-	26,  // 26: splay.v1.Splay.ListCurtailments:input_type -> splay.v1.ListCurtailmentsRequest
-	27,  // 27: splay.v1.Splay.SetMeter:input_type -> splay.v1.SetMeterRequest
-	28,  // 28: splay.v1.Splay.ReportMeter:input_type -> splay.v1.ReportMeterRequest
-	29,  // 29: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
-	30,  // 30: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
-	31,  // 31: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
-	32,  // 32: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
-	33,  // 33: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
-	34,  // 34: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
-	35,  // 35: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
-	36,  // 36: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
-	37,  // 37: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
-	38,  // 38: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
-	39,  // 39: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
-	40,  // 40: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
-	41,  // 41: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
-	42,  // 42: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
-	43,  // 43: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
-	44,  // 44: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
-	45,  // 45: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
-	46,  // 46: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
-	47,  // 47: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
-	48,  // 48: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
-	49,  // 49: splay.v1.Splay.GetKeys:input_type -> splay.v1.GetKeysRequest
-	50,  // 50: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	51,  // 51: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	52,  // 52: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	53,  // 53: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	54,  // 54: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	55,  // 55: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
-	56,  // 56: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	57,  // 57: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	58,  // 58: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	59,  // 59: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	60,  // 60: splay.v1.Splay.ListUsage:output_type -> splay.v1.ListUsageResponse
-	61,  // 61: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
-	62,  // 62: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
-	63,  // 63: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	64,  // 64: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
-	65,  // 65: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
-	66,  // 66: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	67,  // 67: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	68,  // 68: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	69,  // 69: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	70,  // 70: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	71,  // 71: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	72,  // 72: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	73,  // 73: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	74,  // 74: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	75,  // 75: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
-	76,  // 76: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
-	77,  // 77: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
-	78,  // 78: splay.v1.Splay.SetMeter:output_type -> splay.v1.SetMeterResponse
-	79,  // 79: splay.v1.Splay.ReportMeter:output_type -> splay.v1.ReportMeterResponse
-	80,  // 80: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
-	81,  // 81: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
-	82,  // 82: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
-	83,  // 83: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	84,  // 84: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	85,  // 85: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
-	86,  // 86: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	87,  // 87: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	88,  // 88: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	89,  // 89: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
-	90,  // 90: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
-	91,  // 91: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
-	92,  // 92: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	93,  // 93: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	94,  // 94: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	95,  // 95: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	96,  // 96: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	97,  // 97: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	98,  // 98: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	99,  // 99: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	100, // 100: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
-	101, // 101: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	51,  // [51:102] is the sub-list for method output_type
-	0,   // [0:51] is the sub-list for method input_type
-	0,   // [0:0] is the sub-list for extension type_name
-	0,   // [0:0] is the sub-list for extension extendee
-	0,   // [0:0] is the sub-list for field type_name
+	0,  // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
+	1,  // 1: splay.v1.Splay.ListJobs:input_type -> splay.v1.ListJobsRequest
+	2,  // 2: splay.v1.Splay.GetJob:input_type -> splay.v1.GetJobRequest
+	3,  // 3: splay.v1.Splay.CancelJob:input_type -> splay.v1.CancelJobRequest
+	4,  // 4: splay.v1.Splay.CancelJobs:input_type -> splay.v1.CancelJobsRequest
+	5,  // 5: splay.v1.Splay.WaitJob:input_type -> splay.v1.WaitJobRequest
+	6,  // 6: splay.v1.Splay.ReadLogs:input_type -> splay.v1.ReadLogsRequest
+	7,  // 7: splay.v1.Splay.ListOffsets:input_type -> splay.v1.ListOffsetsRequest
+	8,  // 8: splay.v1.Splay.ListEnergy:input_type -> splay.v1.ListEnergyRequest
+	9,  // 9: splay.v1.Splay.SetQuota:input_type -> splay.v1.SetQuotaRequest
+	10, // 10: splay.v1.Splay.ListQuotas:input_type -> splay.v1.ListQuotasRequest
+	11, // 11: splay.v1.Splay.GetTask:input_type -> splay.v1.GetTaskRequest
+	12, // 12: splay.v1.Splay.Adopt:input_type -> splay.v1.AdoptRequest
+	13, // 13: splay.v1.Splay.GetRoom:input_type -> splay.v1.GetRoomRequest
+	14, // 14: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
+	15, // 15: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
+	16, // 16: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
+	17, // 17: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
+	18, // 18: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
+	19, // 19: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
+	20, // 20: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
+	21, // 21: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
+	22, // 22: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
+	23, // 23: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
+	24, // 24: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
+	25, // 25: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
+	26, // 26: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
+	27, // 27: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
+	28, // 28: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
+	29, // 29: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
+	30, // 30: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
+	31, // 31: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
+	32, // 32: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
+	33, // 33: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
+	34, // 34: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
+	35, // 35: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
+	36, // 36: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
+	37, // 37: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
+	38, // 38: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
+	39, // 39: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
+	40, // 40: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
+	41, // 41: splay.v1.Splay.GetKeys:input_type -> splay.v1.GetKeysRequest
+	42, // 42: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	43, // 43: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	44, // 44: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	45, // 45: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	46, // 46: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	47, // 47: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
+	48, // 48: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	49, // 49: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	50, // 50: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	51, // 51: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	52, // 52: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
+	53, // 53: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
+	54, // 54: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	55, // 55: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
+	56, // 56: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
+	57, // 57: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	58, // 58: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	59, // 59: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	60, // 60: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	61, // 61: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	62, // 62: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	63, // 63: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	64, // 64: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	65, // 65: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	66, // 66: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	67, // 67: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	68, // 68: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	69, // 69: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
+	70, // 70: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	71, // 71: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	72, // 72: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	73, // 73: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	74, // 74: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	75, // 75: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	76, // 76: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	77, // 77: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	78, // 78: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	79, // 79: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	80, // 80: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	81, // 81: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	82, // 82: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	83, // 83: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	84, // 84: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
+	85, // 85: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	43, // [43:86] is the sub-list for method output_type
+	0,  // [0:43] is the sub-list for method input_type
+	0,  // [0:0] is the sub-list for extension type_name
+	0,  // [0:0] is the sub-list for extension extendee
+	0,  // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_splay_proto_init() }
@@ -307,14 +267,11 @@ func file_splay_v1_splay_proto_init() {
 	}
 	file_splay_v1_adopt_proto_init()
 	file_splay_v1_cluster_proto_init()
-	file_splay_v1_curtail_proto_init()
 	file_splay_v1_job_proto_init()
 	file_splay_v1_key_proto_init()
 	file_splay_v1_node_proto_init()
 	file_splay_v1_quota_proto_init()
 	file_splay_v1_site_proto_init()
-	file_splay_v1_usage_proto_init()
-	file_splay_v1_wiring_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -91,9 +91,7 @@ func (t *trial) checkGrant(at time.Duration, node int, watts site.Watts, expiry 
 		t.failf("node %d has a lease of %v", node, expiry-at)
 	}
 
-	if t.followBook(); t.wired != nil {
-		t.checkWiring(at)
-	}
+	t.followBook()
 	granted, limit := t.Meter.Granted(), min(t.Cap(), m.book.InForce)
 	if granted > limit {
 		t.failf("grants of %d W exceed the cap of %d W", granted, limit)
@@ -121,9 +119,6 @@ func (t *trial) followBook() {
 			t.meter.book = c.State().Book().Clone()
 			if err := t.meter.book.Check(); err != nil {
 				t.failf("%v", err)
-			}
-			if t.wired != nil {
-				t.followWiring(c.State())
 			}
 		}
 	}
@@ -178,7 +173,7 @@ func (t *trial) checkAdmissions(before, after *state.State) {
 	}
 	budget := before.Book().Cap
 	for _, order := range after.CapChanges()[len(before.CapChanges()):] {
-		if order.Feeder == nil && order.Limit == "" {
+		if order.Feeder == nil {
 			budget = max(budget, order.New)
 		}
 	}

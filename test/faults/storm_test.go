@@ -80,9 +80,6 @@ func (t *trial) startStorm() {
 	if t.upgrade.behind > 0 {
 		kinds = append(kinds, slices.Repeat([]fault{{"change a controller's release", true, (*trial).changeRelease}}, 1+len(kinds)/2)...)
 	}
-	if t.wired != nil {
-		kinds = append(kinds, wiredFaults[:pick(t, 0, 1, 3, 4, 4)]...)
-	}
 
 	t.every(2*time.Second, func() { t.Backup(pick(t, t.controllers...)) })
 	t.every(pick(t, 150*ms, 300*ms, 600*ms, 1200*ms), func() {

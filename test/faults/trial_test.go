@@ -44,7 +44,6 @@ type trial struct {
 	// rated trials have a short-time rating and ballast, and faults of those too.
 	rated   bool
 	upgrade upgrade
-	wired   *wired // nil unless the site has a wiring
 
 	controllers []site.ControllerID // all that ever ran
 	allocators  int                 // how many; their ids follow the founders'
@@ -89,11 +88,6 @@ func (t *trial) every(gap time.Duration, do func()) {
 func (t *trial) drawSite() string {
 	nodes, feeders := pick(t, 3, 4, 6), pick(t, 1, 1, 2, 3)
 	each := least
-	if t.wired != nil { // Its limits are to bind before the site's cap does.
-		feeders = pick(t, 1, 2, 3)
-		nodes, each = feeders*pick(t, 3, 4), pick(t, least, 1300, 1600)
-		nodes = max(nodes, 4)
-	}
 	delay, loss := pick(t, 0.2, 0.5, 2, 10, 25), pick(t, 0, 0, 0.01, 0.05)
 	if t.gentle {
 		delay, loss = min(delay, 10), 0
@@ -139,17 +133,11 @@ func (t *trial) run() (err error) {
 	t.say("%s\nwith %d allocators", text, t.allocators)
 	t.controllers = slices.Clone(t.Members())
 	t.startMeter()
-	if t.wired != nil {
-		t.drawWiring()
-	}
 	t.look()
 	t.startClients()
 	t.At(stormFrom, t.startStorm)
 	t.RunUntil(stormUntil)
 	t.heal()
-	if t.wired != nil {
-		t.unwire()
-	}
 	t.awaitRecovery()
 	t.finishUpgrade()
 	t.checkHistories()
@@ -163,9 +151,6 @@ func (t *trial) look() {
 	t.catchUp()
 	t.checkLimits()
 	t.checkDraw()
-	if t.wired != nil {
-		t.checkWiredDraw()
-	}
 	if *story && t.Now()%time.Second < lookEvery && t.Now() < 3*stormUntil {
 		t.say("%s", t.describe())
 	}
@@ -181,7 +166,6 @@ func (t *trial) catchUp() {
 	}
 	if before.State != nil && t.newest.Index > before.Index {
 		t.checkAdmissions(before.State, t.newest.State)
-		t.checkWiredAdmissions(before.State, t.newest.State)
 		t.checkVersion()
 	}
 	if t.newest.Members.Version > before.Members.Version {

@@ -52,10 +52,6 @@ func sound() *record {
 			{0, 9000, change{yes(0.2, 0.3, 0)}, surge{1.25, 0.1}},
 			{wholeSite, 13000, change{yes(5, 6, 0)}, surge{}},
 		},
-		Wirings: []*wiringOrder{
-			{[]limit{{"substation", 1, 16000, []int{0, 1}}, {"row", 2, 8800, []int{0}}, {"bus", 3, 8200, []int{1}}, {"rack", 4, 8200, []int{1}}}, change{yes(0, 0.1, 0)}},
-			{[]limit{{"substation", 1, 16000, []int{0, 1}}, {"row", 2, 8800, []int{0}}, {"bus", 3, 9700, []int{0, 1}}, {"rack", 4, 9700, []int{0, 1}}}, change{yes(2.6, 2.9, 0)}},
-		},
 		Submissions: []*submission{
 			{Key: "a", GPUs: 8, Command: true, Submit: change{{span: at(1, 1.1), Outcome: unknown}, yes(1.2, 1.3, 1), yes(1.4, 1.5, 1)}},
 			{Key: "b", GPUs: 8, Submit: change{yes(1, 1.1, 2)}, Cancel: change{{span: at(8, 8.1), Outcome: acked, State: stopping}}},
@@ -121,12 +117,6 @@ func TestEachPlantedFaultIsCaught(t *testing.T) {
 		{"1 cap", "watts given before they are returned", func(r *record) { r.Holds[1][1].From = at(2.19, 0).From }},
 		{"1 cap", "a feeder over its own cap", func(r *record) { r.Caps[1].Watts = 8000 }},
 		{"1 cap", "a cut said to be in force too soon", func(r *record) { r.Holds[1][1] = hold{at(5.9, 6.3), 3500} }},
-		{"1 wiring", "a substation one watt over", func(r *record) { r.Wirings[0].Limits[0].Watts-- }},
-		{"1 wiring", "a row one watt over", func(r *record) { r.Wirings[0].Limits[1].Watts-- }},
-		{"1 wiring", "a bus one watt over", func(r *record) { r.Wirings[0].Limits[2].Watts-- }},
-		{"1 wiring", "a rack one watt over", func(r *record) { r.Wirings[0].Limits[3].Watts-- }},
-		{"1 wiring", "a move said to be in force too soon", func(r *record) { r.Wirings[1].Tries[0].span = at(2.6, 2.7) }},
-		{"1 wiring", "a rack over its cap without the node that is moving in", func(r *record) { r.Holds[1][1].Until, r.Holds[1][2] = 2.7e9, hold{at(2.7, 2.8), 4901} }},
 		{"1 lease", "a long lease", func(r *record) { r.Holds[1][1].Until += time.Millisecond }},
 		{"1 lease", "a renewal without a majority", func(r *record) { r.Holds[1][2].span = at(20.1, 20.6) }},
 		{"1 draw", "a peak over the rating", func(r *record) { r.Draws[1][0] = draw{at(2, 2.01), 10001, 0} }},

@@ -30,7 +30,6 @@ var checks = []struct {
 	judge func(*record, *verdict)
 }{
 	{"1 cap", checkCaps},
-	{"1 wiring", checkWiring},
 	{"1 lease", checkLeases},
 	{"1 draw", checkDraw},
 	{"1 floor", checkFloors},

@@ -205,7 +205,6 @@ type record struct {
 
 	Submissions []*submission
 	Caps        []*capOrder
-	Wirings     []*wiringOrder
 	JobReads    []jobRead
 	OffsetReads []offsetRead
 	CapReads    []capRead

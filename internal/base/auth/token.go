@@ -18,13 +18,11 @@ type Role string
 
 // The roles.
 const (
-	Viewer    Role = "viewer"   // sees the site and its metrics
-	User      Role = "user"     // also submits jobs, and manages and reads their own
-	Operator  Role = "operator" // also sets caps, membership and tokens, and manages every job
-	Enroller  Role = "enrol"    // may only enrol nodes
-	Curtailer Role = "curtail"  // may only lower the cap for a time, end its own curtailments, and see the site's power
-	Meter     Role = "meter"    // may only report the readings of the site's meter
-	Node      Role = "node"     // speaks for one node
+	Viewer   Role = "viewer"   // sees the site and its metrics
+	User     Role = "user"     // also submits jobs, and manages and reads their own
+	Operator Role = "operator" // also sets caps, membership and tokens, and manages every job
+	Enroller Role = "enrol"    // may only enrol nodes
+	Node     Role = "node"     // speaks for one node
 )
 
 // Claims is what a token says of its bearer. It is no secret.

@@ -30,14 +30,6 @@ func ParseWatts(text string) (float64, error) {
 	return math.Round(number * map[string]float64{"": 1, "k": 1e3, "m": 1e6, "g": 1e9}[strings.ToLower(parts[2])]), nil
 }
 
-// ParseLoad is ParseWatts for a part of a site's load, where a small number with no unit was surely meant to have one.
-func ParseLoad(text string) (float64, error) {
-	if bare, err := strconv.ParseFloat(strings.TrimSpace(text), 64); err == nil && bare > 0 && bare < 1000 {
-		return 0, fmt.Errorf("%q would be watts: write the unit, as in %gMW or %gkW", text, bare, bare)
-	}
-	return ParseWatts(text)
-}
-
 var daysForm = regexp.MustCompile(`^(\d{1,4})d(.*)$`)
 
 // ParseSpan reads 500ms, 2h30m or 7d.

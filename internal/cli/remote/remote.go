@@ -34,7 +34,7 @@ func JobCommands() []*cobra.Command {
 // SiteCommands returns the commands that show and steer the site's power.
 func SiteCommands() []*cobra.Command {
 	return []*cobra.Command{
-		statusCommand(), dashboardCommand(), capCommand(), wiringCommand(), curtailCommand(), meterCommand(), swingCommand(), grantsCommand(), coherenceCommand(), offsetsCommand(), energyCommand(), usageCommand(),
+		statusCommand(), dashboardCommand(), capCommand(), swingCommand(), grantsCommand(), coherenceCommand(), offsetsCommand(), energyCommand(),
 		lockCommand(), stallCommand(), slurmHoldCommand(),
 	}
 }

@@ -14,7 +14,7 @@ import (
 func holds(site *pb.GetSiteResponse) string {
 	switch {
 	case site.GetPowerHeld():
-		return "nodes are at their floors and no job starts; check the restored caps, wiring, curtailments and meter, and run `splay cap confirm WATTS`"
+		return "nodes are at their floors and no job starts; check the restored caps, and run `splay cap confirm WATTS`"
 	case site.GetQueueHeld():
 		return "no job starts; check the restored queue, and run `splay release`"
 	}
@@ -26,8 +26,7 @@ func capConfirmCommand() *cobra.Command {
 		Use:   "confirm WATTS",
 		Short: "After a restore, confirm the caps and let the nodes leave their floors",
 		Long: `A restored cluster has the caps of its backup, which may have been cut since. It keeps every node at
-its floor until you confirm them. Correct the site's and the feeders' caps with "splay cap set" first,
-and order again any curtailment that came after the backup.
+its floor until you confirm them. Correct the site's and the feeders' caps with "splay cap set" first.
 WATTS must be the site's cap.`,
 		Example: "  splay cap confirm 57.5MW",
 		Args:    cobra.RangeArgs(1, 2), // 57.5 MW, as it is printed

@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 	"splay/client"
 	"splay/internal/base/units"
 	"splay/internal/daemon/translate"
-	"splay/internal/power/lease"
 )
 
 func statusCommand() *cobra.Command {
@@ -27,7 +25,7 @@ func statusCommand() *cobra.Command {
 
 var boundNames = map[pb.Bound]string{
 	pb.Bound_BOUND_NONE: "nothing", pb.Bound_BOUND_CAP: "the cap", pb.Bound_BOUND_FEEDER_CAP: "a feeder's cap",
-	pb.Bound_BOUND_PEAKS: "trimmed peaks", pb.Bound_BOUND_SWING_BUDGET: "the swing budget", pb.Bound_BOUND_LIMIT: "a named limit",
+	pb.Bound_BOUND_PEAKS: "trimmed peaks", pb.Bound_BOUND_SWING_BUDGET: "the swing budget",
 }
 
 func status(out io.Writer, site *pb.GetSiteResponse) {
@@ -36,8 +34,6 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 		t.field("Holding", held)
 	}
 	t.field("Cap", siteCap(site))
-	loweringFields(t, site)
-	t.field("Wiring", bindingLimits(site))
 	t.field("Surge rating", surgeInForce(site.GetSurge(), site.GetSurgeInForce()))
 	t.field("Surge in use", surgeInUse(site))
 	if m := site.GetTelemetry(); m != nil {
@@ -82,7 +78,7 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 }
 
 func siteCap(site *pb.GetSiteResponse) string {
-	return cmp.Or(lowered(site), capInForce(site.GetCapW(), site.GetCapInForceW())) + when(site.GetCapInForceW() > 0, "%s", proviso(site, nil))
+	return capInForce(site.GetCapW(), site.GetCapInForceW()) + when(site.GetCapInForceW() > 0, "%s", proviso(site, nil))
 }
 
 func capInForce(ordered, inForce float64) string {
@@ -124,12 +120,10 @@ func capSetCommand() *cobra.Command {
 		Use:     "set WATTS",
 		Short:   "Order a cap, and wait until the grants are under it",
 		Long:    "Order a cap, and wait until the grants are under it. The cap has a surge rating only if\nthis order gives one, since a rating belongs to the equipment and a cut seldom has any.",
-		Example: "  splay cap set 60MW --surge 1.25x10s\n  splay cap set 57.5MW --reason \"grid event\"\n  splay cap set 8MW --feeder 3\n  splay cap set none --feeder 3\n  splay cap set 90kW --limit rack-17",
+		Example: "  splay cap set 60MW --surge 1.25x10s\n  splay cap set 57.5MW --reason \"grid event\"\n  splay cap set 8MW --feeder 3\n  splay cap set none --feeder 3",
 		Args:    cobra.RangeArgs(1, 2), // 57.5 MW, as it is printed
 	}
 	feeder := cmd.Flags().Uint32("feeder", 0, "set this feeder's cap, not the site's")
-	limit := cmd.Flags().String("limit", "", "set the cap of the wiring's limit of this `name`; none gives it its hard limit again")
-	cmd.MarkFlagsMutuallyExclusive("feeder", "limit")
 	reason := cmd.Flags().String("reason", "", "why, for the record")
 	rating := cmd.Flags().String("surge", "none", SurgeUsage)
 	return action(cmd, func(ctx context.Context, s *session) error {
@@ -137,28 +131,23 @@ func capSetCommand() *cobra.Command {
 		if err != nil {
 			return wrong("--surge: %w", err)
 		}
-		request := &pb.SetCapRequest{Reason: *reason, Surge: translate.SurgeMessage(surge), Limit: *limit}
-		if cmd.Flags().Changed("limit") && *limit == "" {
-			return wrong("--limit: the name is empty")
-		}
+		request := &pb.SetCapRequest{Reason: *reason, Surge: translate.SurgeMessage(surge)}
 		if cmd.Flags().Changed("feeder") {
 			request.Feeder = feeder
 		}
-		whose, wholeSite := cmp.Or(*limit, capOf(request.Feeder)), request.Feeder == nil && *limit == ""
-		if text := strings.Join(s.args, " "); text != "none" || wholeSite {
+		whose := capOf(request.Feeder)
+		if text := strings.Join(s.args, " "); text != "none" || request.Feeder == nil {
 			if request.CapW, err = units.ParseWatts(text); err != nil {
 				return wrong("cap: %w", err)
 			}
 			if request.GetCapW() == 0 {
-				return wrong("cap: must be above 0; to remove a feeder's or a limit's cap, write none")
+				return wrong("cap: must be above 0; to remove a feeder's cap, write none")
 			}
 		}
 		response, err := s.SetCap(ctx, request)
 		switch {
 		case client.Unknown(err):
 			return fmt.Errorf("%w; `splay cap history` shows whether it was stored", err)
-		case err != nil && wholeSite && strings.Contains(err.Error(), lease.ErrBelowFloors.Error()):
-			return fmt.Errorf("%w; `splay curtail to` takes any cap, and sheds all that it can", err)
 		case err != nil:
 			return err
 		case !response.GetInForce():
@@ -172,10 +161,7 @@ func capSetCommand() *cobra.Command {
 		if err != nil {
 			s.note("cannot tell whether any node is silent: %v", err)
 		}
-		if left := lowered(site); left != "" && wholeSite {
-			s.note("curtailments or other load leave %s", left)
-		}
-		return s.report(response, "%s cap: %s%s, in force%s%s", whose, cmp.Or(when(*limit != "" && request.GetCapW() == 0, "its hard limit"), capInForce(request.GetCapW(), request.GetCapW())),
+		return s.report(response, "%s cap: %s%s, in force%s%s", whose, capInForce(request.GetCapW(), request.GetCapW()),
 			when(surge.Rated(), " with a surge rating of %v", surge), when(request.GetCapW() > 0, "%s", proviso(site, request.Feeder)),
 			when(response.GetNodes() == 0, "; but it has no nodes"))
 	})
@@ -188,7 +174,7 @@ func capHistoryCommand() *cobra.Command {
 		}, func(out io.Writer, list *pb.ListCapChangesResponse) {
 			t := newTable(out, "TIME", "BY", "OF", "FROM", "TO", "REASON")
 			for _, c := range list.GetChanges() {
-				t.row(instant(c.GetAt()), c.GetBy(), cmp.Or(c.GetLimit(), when(c.GetWiring(), "site (new wiring)"), capOf(c.Feeder)),
+				t.row(instant(c.GetAt()), c.GetBy(), capOf(c.Feeder),
 					capInForce(c.GetFromW(), c.GetFromW()), capInForce(c.GetToW(), c.GetToW())+when(c.GetSurge() != nil, ", %v", translate.Surge(c.GetSurge())), c.GetReason())
 			}
 			t.Flush()

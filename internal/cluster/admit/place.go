@@ -99,21 +99,9 @@ func (p *pool) placeOn(size int, o option, limit int) ([]state.Piece, obstacle) 
 	if need < level.StripeNodes || size <= level.StripeFrom(p.total.capacity, len(p.feeders)) {
 		// Staying on one feeder is worth a node more than the site at large would take.
 		if home := p.home(size, o, min(limit, need+1+need/4)); home != nil {
-			// The limits beneath that feeder may have less room than it has.
-			if p.limits.state != nil {
-				if pieces, obstacle := p.settle(size, option{o.Layout, []*group{home}}, limit); obstacle == none {
-					return pieces, none
-				}
-			} else {
-				o.groups = []*group{home}
-			}
+			o.groups = []*group{home}
 		}
 	}
-	return p.settle(size, o, limit)
-}
-
-// settle takes a job's accelerators from the groups, if that takes no more than the watts that are left and at most limit nodes.
-func (p *pool) settle(size int, o option, limit int) ([]state.Piece, obstacle) {
 	pieces, short := p.gather(size, o)
 	if short > 0 || p.headroom < 0 || len(pieces) > limit {
 		p.release(pieces)
@@ -187,9 +175,6 @@ func (p *pool) gather(size int, o option) (pieces []state.Piece, short int) {
 			need = (short + left - 1) / left
 			least = need
 		}
-		if p.limits.state != nil {
-			defer p.passOver(o.groups, need, least)()
-		}
 		for i, g := range o.groups {
 			node, count := p.offer(g, need)
 			if count < max(least, best.count) {
@@ -235,7 +220,7 @@ func (p *pool) offer(g *group, need int) (site.NodeID, int) {
 	if each := p.nodes[id].each; each > 0 {
 		count = int(min(site.Watts(count), headroom/each))
 	}
-	return id, p.limits.allows(id, count, p.nodes[id].each)
+	return id, count
 }
 
 // lowest returns the first count of slots.

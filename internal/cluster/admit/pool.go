@@ -18,7 +18,6 @@ type pool struct {
 	alive   int
 	// headroom is the site's, in watts.
 	headroom site.Watts
-	limits   limits
 	// edition rises whenever the usable nodes change in any way but what is free on them.
 	edition uint64
 }
@@ -141,7 +140,6 @@ func (p *pool) known(id site.NodeID) bool { return int(id) < len(p.nodes) && p.n
 // setHeadroom reads the watts that are left.
 func (p *pool) setHeadroom(s *state.State) {
 	p.headroom = s.Headroom()
-	p.limits.reset(s)
 	for id := range p.feeders {
 		p.feeders[id].headroom = s.FeederHeadroom(site.FeederID(id))
 	}
@@ -153,7 +151,6 @@ func (p *pool) take(piece state.Piece, sign int) {
 		n.free ^= piece.Slots &^ n.out
 		watts := site.Watts(sign*piece.Slots.Count()) * n.each
 		p.headroom -= watts
-		p.limits.spend(piece.Node, watts)
 		p.feeders[n.group.feeder].headroom -= watts
 	})
 }

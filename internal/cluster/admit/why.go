@@ -40,7 +40,7 @@ func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 		return fmt.Sprintf("nodes: too few of those that are heard from and not drained have the model and the number in service for its %d accelerators", size)
 	case size > a.state.Powerable():
 		return fmt.Sprintf("power: it needs %d accelerators, and the present caps can power %d at %.0f%% of peak",
-			size, a.state.Powerable(), 100*a.state.Least()) + a.state.Lowered(now)
+			size, a.state.Powerable(), 100*a.state.Least())
 	case failed && now < t.at:
 		return fmt.Sprintf("back-off: it %s, and is tried again in %v", job.Reason, roundUp(t.at.Sub(now)))
 	case !u.affords(size):
@@ -65,11 +65,7 @@ func (a *Admitter) explain(now site.Time) (topic, text string) {
 		return "ramp", "has room, but starting it now would raise the site's draw faster than the swing budget allows (see `splay swing`)"
 	case watts:
 		topic = "power"
-		under := "the site's or a feeder's cap"
-		if name := a.pool.limits.last; name != "" {
-			under = "the cap of " + name + ", or another,"
-		}
-		text = fmt.Sprintf("would leave too few watts under %s for every job to compute at %.0f%% of peak", under, 100*a.state.Least()) + a.state.Lowered(now)
+		text = fmt.Sprintf("would leave too few watts under the site's or a feeder's cap for every job to compute at %.0f%% of peak", 100*a.state.Least())
 	default:
 		topic, text = "accelerators", f.lack
 	}

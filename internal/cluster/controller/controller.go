@@ -17,7 +17,6 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
 	"splay/internal/power/ramp"
-	"splay/internal/power/sitemeter"
 	"splay/internal/power/telemetry"
 	"splay/internal/power/wire"
 )
@@ -67,7 +66,6 @@ type Controller struct {
 	// Every controller keeps these up, so that taking the lead stalls nothing.
 	admitter *admit.Admitter
 	ramp     *ramp.Governor
-	gauge    sitemeter.Gauge
 	lead     *leader // nil unless this controller leads
 
 	host      hostLink

@@ -45,10 +45,9 @@ type leader struct {
 	energy    []state.Energy
 	unmetered float64 // jobs owed a turn
 
-	lowering lowering
-	silence  silence
-	pulses   map[site.JobID]pulse
-	stuck    Stuck
+	silence silence
+	pulses  map[site.JobID]pulse
+	stuck   Stuck
 
 	enforceLag time.Duration // of the slowest node
 
@@ -66,7 +65,6 @@ func newLeader(c *Controller) *leader {
 	}
 	c.admitter.TakeOver()
 	c.ramp.TakeOver()
-	c.gauge.TakeOver()
 	for job := range c.state.Jobs(state.Running, state.Stopping) {
 		l.track(job, job.Joules)
 		for _, piece := range job.Placement {
@@ -149,7 +147,6 @@ func (l *leader) hear(news *allocator.News) {
 			l.silence.end(id)
 			h := &node.Hardware
 			l.enforceLag = max(l.enforceLag, h.SensorLag+h.SensorAverage/2+h.Actuation)
-			l.lowering.sensorError = max(l.lowering.sensorError, h.SensorError)
 		}
 	}
 	for _, id := range news.Silent {
@@ -227,8 +224,6 @@ func (l *leader) tend() {
 	l.upgrade()
 	l.admitter.Wake()
 	l.sample()
-	l.curb(now)
-	l.keepForOther(now)
 	l.stopOverruns(now)
 	l.stopLingering(now)
 	l.meterSome()
@@ -261,7 +256,7 @@ func (l *leader) sample() {
 		}
 	}
 	book := l.state.Book()
-	limits := telemetry.Limits{Cap: book.Target() % state.NoCap, CapInForce: book.InForce % state.NoCap, Swing: l.state.Swing().Budget}
+	limits := telemetry.Limits{Cap: book.Cap % state.NoCap, CapInForce: book.InForce % state.NoCap, Swing: l.state.Swing().Budget}
 	if sample, ok := l.site.Sample(feeders, l.admitter.AliveNodes(), limits); ok {
 		l.scatterer.tell(func(p *scatter.Planner) { p.Draw(sample.At, sample.Draw) })
 	}
@@ -361,15 +356,9 @@ func (l *leader) whySlow(job *state.Job, report *wire.Report) string {
 		}
 		last = int(node.Feeder)
 	}
-	if limited, away := l.whyLimited(job, report); limited != "" {
-		capped, elsewhere = limited, away
-	}
 	if elsewhere { // a node that keeps to a much slower one's pace draws as little as in a stall
 		return capped
 	}
 	slow := telemetry.Slow(report, l.rampJob(job, job.Placement).Hardware, bound)
-	if slow != "" && bound == telemetry.ByCap {
-		slow += l.state.Lowered(l.Time(l.now))
-	}
 	return cmp.Or(l.whyStalled(job, report), capped, slow)
 }

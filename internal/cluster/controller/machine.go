@@ -66,7 +66,6 @@ func (m machine) Apply(index uint64, data []byte) {
 	for _, node := range changes.Nodes {
 		m.host.touch(node.ID)
 	}
-	m.host.touched = append(m.host.touched, changes.Rewired...)
 	for _, change := range changes.Jobs {
 		switch job := change.New; {
 		case began(change):
@@ -82,9 +81,6 @@ func (m machine) Apply(index uint64, data []byte) {
 	}
 	if m.lead != nil {
 		m.lead.follow(changes)
-		if command.SetWiring != nil {
-			m.lead.site.Rewired()
-		}
 		if command.Enrol != nil {
 			m.lead.followMode(result.Node)
 		}

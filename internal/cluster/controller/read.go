@@ -8,7 +8,6 @@ import (
 	"splay/internal/cluster/consensus"
 	"splay/internal/cluster/state"
 	"splay/internal/power/scatter"
-	"splay/internal/power/sitemeter"
 	"splay/internal/power/telemetry"
 	"splay/internal/power/wire"
 )
@@ -136,7 +135,6 @@ type SiteNews struct {
 	// Alive counts the nodes that some controller hears.
 	Alive int
 	Stuck Stuck
-	Meter sitemeter.Status
 }
 
 // SiteNews returns the leader's news of the site, or false on another controller.
@@ -144,5 +142,5 @@ func (c *Controller) SiteNews() (SiteNews, bool) {
 	if c.lead == nil {
 		return SiteNews{}, false
 	}
-	return SiteNews{c.lead.site.Picture(), c.lead.scatterer.view, c.ramp.Unit(), c.lead.admitter.AliveNodes(), c.lead.stuck, c.gauge.Status()}, true
+	return SiteNews{c.lead.site.Picture(), c.lead.scatterer.view, c.ramp.Unit(), c.lead.admitter.AliveNodes(), c.lead.stuck}, true
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"splay/internal/base/site"
-	"splay/internal/base/wiring"
 	"splay/internal/cluster/admit"
 	"splay/internal/cluster/state"
 )
@@ -24,10 +23,8 @@ type Site struct {
 	// FeederCap, if not 0, is the cap of each feeder that has one of Nodes.
 	FeederCap site.Watts
 	// Surge is the rating of all those caps.
-	Surge  site.Surge
-	Swing  state.Swing
-	Meter  state.Meter
-	Wiring wiring.Tree
+	Surge site.Surge
+	Swing state.Swing
 	// Least is the least level, as a part of peak. 0 means state.DefaultLeast.
 	Least float64
 	// Nodes[i] is enrolled with id i+1.
@@ -74,12 +71,6 @@ func Build(g Site) (*state.State, error) {
 	apply(g.At, state.Command{SetCap: &state.SetCap{Watts: g.Cap, Surge: g.Surge}})
 	if g.Swing != (state.Swing{}) {
 		apply(g.At, state.Command{SetSwing: &state.SetSwing{Budget: &g.Swing.Budget, Ballast: new(!g.Swing.NoBallast)}})
-	}
-	if len(g.Wiring.Limits) > 0 {
-		apply(g.At, state.Command{SetWiring: &state.SetWiring{Tree: g.Wiring}})
-	}
-	if g.Meter.On() {
-		apply(g.At, state.Command{SetMeter: &g.Meter})
 	}
 	if g.Swing.Ready {
 		apply(g.At, state.Command{SetSwing: &state.SetSwing{Ready: new(true)}})

@@ -240,9 +240,7 @@ func (s *State) changeMode(old, node *Node) *Refusal {
 	}
 	before := s.head.Book.Clone()
 	s.head.Book.Release(old.Feeder, old.Hardware.NodeFloor(), old.Ticket)
-	s.enterLoad(old, -1)
-	err := s.reserve(node)
-	if s.enterLoad(old, +1); err != nil {
+	if err := s.reserve(node); err != nil {
 		s.head.Book = *before
 		return refuse(NeverFits, "node %q cannot change to mode %v, in which it may always draw %v: %v", old.Name, node.Mode, node.Hardware.NodeFloor(), err)
 	}

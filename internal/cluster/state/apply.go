@@ -17,8 +17,6 @@ type Changes struct {
 	Nodes []*Node
 	// Quotas reports that some quota may have changed.
 	Quotas bool
-	// Rewired are the nodes whose [State.Allowances] may have changed.
-	Rewired []site.NodeID
 }
 
 // JobChange is one change of a job. Old is nil for a new job.
@@ -32,7 +30,7 @@ type JobChange struct{ Old, New *Job }
 func (s *State) Apply(c *Command) (Result, Changes) {
 	s.changes = Changes{At: c.At, Jobs: s.changes.Jobs[:0], Nodes: s.changes.Nodes[:0]}
 	if s.version < Newest {
-		s.raise(c.At, c.Needs())
+		s.raise(c.Needs())
 	}
 	if c.Origin.Run != 0 {
 		if c.Origin.Seq <= s.Applied(c.Origin.Run) {
@@ -71,14 +69,6 @@ func (s *State) dispatch(c *Command) Result {
 		return s.claim(c.Claim)
 	case c.SetCap != nil:
 		return s.setCap(c.At, c.By, c.SetCap)
-	case c.SetWiring != nil:
-		return s.setWiring(c.At, c.By, c.SetWiring)
-	case c.Curtail != nil:
-		return s.curtail(c.At, c.By, c.Curtail)
-	case c.EndCurtailment != nil:
-		return s.endCurtailment(c.At, c.By, c.EndCurtailment)
-	case c.SetMeter != nil:
-		return s.setMeter(*c.SetMeter)
 	case c.SetAllocator != nil:
 		return s.setAllocator(c.SetAllocator)
 	case c.SetSwing != nil:
@@ -100,12 +90,6 @@ func (s *State) dispatch(c *Command) Result {
 func (s *State) applyBatch(c *Command) {
 	for i := range c.Cancels {
 		s.cancel(c.At, c.By, &c.Cancels[i])
-	}
-	if c.Curb != nil {
-		s.head.Book.SetCurb(*c.Curb)
-	}
-	if c.Other != nil {
-		s.keepForOther(*c.Other)
 	}
 	for _, change := range c.Recounts {
 		_ = s.head.Book.Apply(change) // a step that is refused came twice or late

@@ -147,9 +147,6 @@ func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
 	next.Attempt, next.Placement, next.Tasks = c.Attempt, c.Placement, len(c.Placement)
 	next.Started, next.Reason, next.ExitCode, next.Offset = max(at, job.Submitted), "", 0, rhythm.Offset{}
 	next.Preempted, next.Abandoned, next.Interrupted = false, false, false
-	if s.Version() >= V2 {
-		next.Entered = at
-	}
 	if next.Skipped = 0; job.TimeLimit > 0 && next.Started.Sub(at) > time.Minute {
 		next.Skipped = at.Sub(next.Started) // it was submitted by a clock that was fast
 	}
@@ -351,7 +348,6 @@ func (s *State) addEnergy(at site.Time, c Energy) {
 	}
 	next := *job
 	next.Joules += c.Joules
-	s.enterEnergy(at, &next, c.Joules)
 	s.jobs.Set(job.ID, &next)
 	user := s.User(job.User)
 	user.Joules += c.Joules

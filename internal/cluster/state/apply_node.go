@@ -28,9 +28,7 @@ func (s *State) enrol(at site.Time, spec *NodeSpec) Result {
 
 // reserve enters the floor of a node that is not yet stored beneath every cap, and gives the node its ticket. After an error nothing has changed.
 func (s *State) reserve(node *Node) (err error) {
-	if err = s.connect(node); err == nil {
-		node.Ticket, err = s.head.Book.Enrol(node.Feeder, node.Hardware.NodeFloor())
-	}
+	node.Ticket, err = s.head.Book.Enrol(node.Feeder, node.Hardware.NodeFloor())
 	return err
 }
 
@@ -80,7 +78,6 @@ func (s *State) revokeNode(at site.Time, id site.NodeID) Result {
 	next := *node
 	next.Revoked, next.Work = true, nil
 	s.putNode(node, &next)
-	s.disconnect(node)
 	for _, task := range node.Assignment.Tasks {
 		if job := s.Job(task.Job); job.State == Running && !job.Adopted() {
 			stopped := *job
@@ -107,7 +104,6 @@ func (s *State) removeNode(at site.Time, id site.NodeID) Result {
 	next := *node
 	next.Removed = true
 	s.putNode(node, &next)
-	s.disconnect(node)
 	return Result{Node: id}
 }
 
@@ -120,6 +116,11 @@ func (s *State) assign(node *Node, tasks []wire.Task) {
 	next.Assignment = wire.Assignment{Version: s.head.Revision, Tasks: tasks}
 	next.Claims = next.heldClaims()
 	s.putNode(node, &next)
+}
+
+// release takes a task off its node.
+func (s *State) release(node *Node, task int) {
+	s.assign(node, slices.Delete(slices.Clone(node.Assignment.Tasks), task, task+1))
 }
 
 // find returns the index of a task, or -1.

@@ -11,7 +11,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"splay/internal/base/site"
-	"splay/internal/base/wiring"
 )
 
 // Format returns the first byte of a command or a snapshot of this version, which is also the number that
@@ -71,14 +70,11 @@ func (s *State) Encode() []byte {
 	out := bytes.NewBuffer([]byte{s.version.Format()})
 	encoder := encoding.NewEncoder(out)
 	put := func(record any) bool { return must(true, encoder.Encode(record)) }
-	head := s.head
-	head.UsageRows = s.usage.Len()
-	put(contents{Head: head, Users: s.users.Len(), Tokens: s.tokens.Len(), Nodes: s.nodes.Len(), Jobs: s.jobs.Len()})
+	put(contents{Head: s.head, Users: s.users.Len(), Tokens: s.tokens.Len(), Nodes: s.nodes.Len(), Jobs: s.jobs.Len()})
 	s.users.Scan(func(_ string, user User) bool { return put(user) })
 	s.tokens.Scan(func(_ string, token Token) bool { return put(token) })
 	s.nodes.Scan(func(_ site.NodeID, node *Node) bool { return put(node) })
 	s.jobs.Scan(func(_ site.JobID, job *Job) bool { return put(job) })
-	s.usage.Scan(func(row *usageRow) bool { return put(row) })
 	return binary.BigEndian.AppendUint32(out.Bytes(), crc32.ChecksumIEEE(out.Bytes()))
 }
 
@@ -112,19 +108,14 @@ func decode(data []byte) (*State, error) {
 	rest, err := decoding.UnmarshalFirst(data[1:end], &c)
 	s := New(c.Head.Least)
 	s.head = c.Head
-	s.head.UsageRows = 0
 	if s.version = Version(data[0]); s.version == V1 {
 		s.version = V0 // until something shows otherwise
 	}
 	s.shows(&s.head)
-	if err == nil {
-		s.wiring, err = wiring.NewIndex(&c.Head.Wiring)
-	}
 	rest, err = each(s, rest, err, c.Users, func(user *User) { s.users.Set(user.Name, *user) })
 	rest, err = each(s, rest, err, c.Tokens, func(token *Token) { s.tokens.Set(token.ID, *token) })
 	rest, err = each(s, rest, err, c.Nodes, func(node *Node) { s.putNode(nil, node) })
-	rest, err = each(s, rest, err, c.Jobs, func(job *Job) { s.putJob(nil, job) })
-	_, err = each(s, rest, err, c.Head.UsageRows, s.putUsage)
+	_, err = each(s, rest, err, c.Jobs, func(job *Job) { s.putJob(nil, job) })
 	if err != nil {
 		return nil, err
 	}

@@ -41,12 +41,6 @@ type Command struct {
 	SetSwing     *SetSwing    `cbor:"33,keyasint,omitempty" since:"1"`
 	SetAllocator *Allocator   `cbor:"34,keyasint,omitempty" since:"1"`
 
-	SetWiring *SetWiring `cbor:"110,keyasint,omitempty" since:"2"`
-
-	Curtail        *Curtail        `cbor:"90,keyasint,omitempty" since:"2"`
-	EndCurtailment *EndCurtailment `cbor:"91,keyasint,omitempty" since:"2"`
-	SetMeter       *Meter          `cbor:"92,keyasint,omitempty" since:"2"`
-
 	// These end the two holds that a restore begins with.
 	ConfirmCap   *ConfirmCap   `cbor:"38,keyasint,omitempty" since:"1"`
 	ReleaseQueue *ReleaseQueue `cbor:"39,keyasint,omitempty" since:"1"`
@@ -55,10 +49,6 @@ type Command struct {
 
 	// Upgrade raises the cluster's version: see [State.Version].
 	Upgrade Version `cbor:"4,keyasint,omitempty" since:"2"`
-
-	// Curb is what the curtailments come to now, and Other what the meter's readings do.
-	Curb  *lease.Curb `cbor:"93,keyasint,omitempty" since:"2"`
-	Other *site.Watts `cbor:"94,keyasint,omitempty" since:"2"`
 
 	Starts   []Start        `cbor:"40,keyasint,omitempty"`
 	Ends     []End          `cbor:"41,keyasint,omitempty"`
@@ -141,8 +131,6 @@ type SetCap struct {
 	Key string `cbor:"4,keyasint,omitempty"`
 	// Surge is this cap's rating. An order that states none leaves none.
 	Surge site.Surge `cbor:"5,keyasint,omitzero" since:"1"`
-	// Limit names a limit of the wiring in place of Feeder. A cap of 0 gives it its hard limit and rating again.
-	Limit string `cbor:"6,keyasint,omitempty" since:"2"`
 }
 
 // SetSwing changes those parts of the [Swing] that it sets.
@@ -208,8 +196,6 @@ type Result struct {
 	Job     site.JobID  // of a Submit
 	Node    site.NodeID // of an Enrol
 	Era     uint64      // of that node
-	// Curtailment is the one that was ordered or ended.
-	Curtailment uint64
 	// SurgeRemoved is the rating that a SetCap with none has taken from a cap.
 	SurgeRemoved site.Surge
 	// Duplicate reports that an earlier command had already done the same.

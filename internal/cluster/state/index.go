@@ -108,7 +108,6 @@ func (s *State) tally(node *Node, sign int) {
 	s.indexWork(node, sign)
 	s.addNode(&s.total, node, sign)
 	s.addNode(&s.feeders[node.Feeder], node, sign)
-	s.enterLoad(node, sign)
 }
 
 func (s *State) addNode(t *Tally, node *Node, sign int) {

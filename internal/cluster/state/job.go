@@ -22,7 +22,7 @@ type Spec struct {
 	TimeLimit time.Duration `cbor:"8,keyasint,omitempty"`
 	// Retries is how often the job is run again after it fails by itself.
 	Retries int `cbor:"9,keyasint,omitempty"`
-	// Labels pick jobs, and group their usage. A simulated job's description goes here.
+	// Labels pick jobs. A simulated job's description goes here.
 	Labels map[string]string `cbor:"10,keyasint,omitempty"`
 
 	Shape Shape `cbor:"11,keyasint,omitempty" since:"1,optional"`
@@ -119,8 +119,6 @@ type Job struct {
 	Offset  rhythm.Offset `cbor:"16,keyasint,omitzero"`
 	Delayed time.Duration `cbor:"17,keyasint,omitempty"`
 	Joules  int64         `cbor:"18,keyasint,omitempty"`
-	// Entered is the time up to which the latest attempt's usage has been entered, or 0 if it began before V2 and none has.
-	Entered site.Time `cbor:"80,keyasint,omitempty" since:"2"`
 	// Events are the latest since the submission, the oldest first.
 	Events []Event `cbor:"19,keyasint,omitempty"`
 

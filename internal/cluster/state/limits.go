@@ -73,12 +73,6 @@ func (c *Command) Check() *Refusal {
 		own = checkText("reason", c.Drain.Reason, MaxTextBytes)
 	case c.SetCap != nil:
 		own = c.SetCap.check()
-	case c.Curtail != nil:
-		own = c.Curtail.check()
-	case c.SetMeter != nil:
-		own = c.SetMeter.check()
-	case c.SetWiring != nil:
-		own = first(checkText("reason", c.SetWiring.Reason, MaxTextBytes), checkText("key", c.SetWiring.Key, MaxNameBytes))
 	case c.SetAllocator != nil:
 		own = c.SetAllocator.check()
 	case c.SetSwing != nil:
@@ -214,10 +208,8 @@ func (n *NodeSpec) check() *Refusal {
 
 func (c *SetCap) check() *Refusal {
 	switch {
-	case c.Watts < 0 || c.Watts >= NoCap || c.Watts == 0 && c.Feeder == nil && c.Limit == "":
+	case c.Watts < 0 || c.Watts >= NoCap || c.Watts == 0 && c.Feeder == nil:
 		return refuse(Invalid, "cap: %v is not between 1 W and 10 TW", c.Watts)
-	case c.Feeder != nil && c.Limit != "":
-		return refuse(Invalid, "limit: give a feeder or a named limit, not both")
 	case c.Feeder != nil && *c.Feeder >= MaxFeeders:
 		return refuse(Invalid, "feeder: %d is not under %d", *c.Feeder, MaxFeeders)
 	case c.Watts == 0 && c.Surge.Rated():
@@ -226,7 +218,7 @@ func (c *SetCap) check() *Refusal {
 	if err := c.Surge.Check(); err != nil {
 		return refuse(Invalid, "surge: %v", err)
 	}
-	return first(checkText("limit", c.Limit, MaxNameBytes), checkText("reason", c.Reason, MaxTextBytes), checkText("key", c.Key, MaxNameBytes))
+	return first(checkText("reason", c.Reason, MaxTextBytes), checkText("key", c.Key, MaxNameBytes))
 }
 
 func checkName(field, name string) *Refusal {

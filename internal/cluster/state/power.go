@@ -17,9 +17,9 @@ func (s *State) SetVoters(voters []site.ControllerID) { s.head.Book.SetVoters(vo
 // Covered reports whether a node's floor is reserved yet. Until then it takes no work.
 func (s *State) Covered(node *Node) bool { return node.Ticket <= s.head.Book.Covered }
 
-// Headroom returns the watts left under the site's target with every
+// Headroom returns the watts left under the site's cap with every
 // running job computing at the least level. A cap cut can make it negative.
-func (s *State) Headroom() site.Watts { return s.head.Book.Target() - s.total.Floors - s.total.Least }
+func (s *State) Headroom() site.Watts { return s.head.Book.Cap - s.total.Floors - s.total.Least }
 
 // FeederHeadroom is Headroom for one feeder, and is vast if that has no cap.
 func (s *State) FeederHeadroom(id site.FeederID) site.Watts {
@@ -33,7 +33,7 @@ func (s *State) FeederHeadroom(id site.FeederID) site.Watts {
 // affords reports whether the caps have room for the pieces at the least level.
 func (s *State) affords(pieces []Piece) bool {
 	var total site.Watts
-	byFeeder, byLimit := map[site.FeederID]site.Watts{}, Spending{}
+	byFeeder := map[site.FeederID]site.Watts{}
 	for _, piece := range pieces {
 		node := s.Node(piece.Node)
 		if node == nil {
@@ -44,29 +44,18 @@ func (s *State) affords(pieces []Piece) bool {
 		if byFeeder[node.Feeder] += need; byFeeder[node.Feeder] > s.FeederHeadroom(node.Feeder) {
 			return false
 		}
-		s.Spend(byLimit, node, need)
-		if _, left := s.Tightest(node, byLimit); left < 0 {
-			return false
-		}
 	}
 	return total <= s.Headroom()
 }
 
 // Powerable returns about how many accelerators the caps would let compute at
 // the least level on an otherwise empty site. It is exact if the nodes are alike.
-func (s *State) Powerable() int { return s.powerable(s.Headroom()) }
-
-// EverPowerable is Powerable with no curtailment and no other load, both of which pass.
-func (s *State) EverPowerable() int {
-	return s.powerable(s.Headroom() + s.head.Book.Cap - s.head.Book.Target())
-}
-
-func (s *State) powerable(siteHeadroom site.Watts) int {
+func (s *State) Powerable() int {
 	feeders := 0
 	for i := range s.feeders {
 		feeders += s.feeders[i].within(s.FeederHeadroom(site.FeederID(i)))
 	}
-	return min(feeders, s.total.within(siteHeadroom), s.total.Accelerators-s.unpowerable())
+	return min(feeders, s.total.within(s.Headroom()))
 }
 
 // within returns about how many of its accelerators could compute at the least level, if they had this headroom now.
@@ -86,7 +75,7 @@ func (s *State) NeverFits(d Demand) *Refusal {
 	if own := s.total.Accelerators - s.total.Adopting; size > own {
 		return refuse(NeverFits, "the job needs %d accelerators, and only %d take jobs from splay's queue; the rest belong to another scheduler", size, own)
 	}
-	if most := s.EverPowerable(); size > most {
+	if most := s.Powerable(); size > most {
 		return refuse(NeverFits, "the job needs %d accelerators, and the caps can power %d at %.0f%% of peak even with no other job",
 			size, most, 100*s.head.Least)
 	}
@@ -118,26 +107,19 @@ func (s *State) setSwing(c *SetSwing) Result {
 
 func (s *State) setCap(at site.Time, by string, c *SetCap) Result {
 	book := &s.head.Book
-	change := CapChange{At: at, By: by, Feeder: c.Feeder, New: c.Watts, Reason: c.Reason, Key: c.Key, Surge: c.Surge, Limit: c.Limit}
+	change := CapChange{At: at, By: by, Feeder: c.Feeder, New: c.Watts, Reason: c.Reason, Key: c.Key, Surge: c.Surge}
 	same := func(known *CapChange) bool {
-		return known.New == c.Watts && known.Surge == c.Surge && reflect.DeepEqual(known.Feeder, c.Feeder) && known.Limit == c.Limit && known.Wiring == 0
+		return known.New == c.Watts && known.Surge == c.Surge && reflect.DeepEqual(known.Feeder, c.Feeder)
 	}
 	if result, known := s.repeats(&change, same); known {
 		return result
 	}
 	var oldSurge site.Surge
-	err := s.checkHard(c)
-	switch {
-	case err != nil:
-	case c.Limit != "":
-		var refusal *Refusal
-		if change.Old, oldSurge, refusal = s.orderLimit(c); refusal != nil {
-			return Result{Refusal: refusal}
-		}
-	case c.Feeder == nil:
+	var err error
+	if c.Feeder == nil {
 		change.Old, oldSurge = book.Cap%NoCap, book.Surge // a first cap replaces none
 		err = book.SetCap(c.Watts, c.Surge)
-	default:
+	} else {
 		if int(*c.Feeder) < len(book.Feeders) {
 			change.Old, oldSurge = book.Feeders[*c.Feeder].Cap, book.Feeders[*c.Feeder].Surge
 		}

@@ -29,10 +29,6 @@ type CapChange struct {
 	Key    string         `cbor:"7,keyasint,omitempty"`
 	// Surge is the rating that came with New.
 	Surge site.Surge `cbor:"8,keyasint,omitzero"`
-	// Limit names the limit whose cap it was, in place of Feeder.
-	Limit string `cbor:"9,keyasint,omitempty" since:"2"`
-	// Wiring is a digest of the tree, if the change was a new wiring and left the site's cap as it was.
-	Wiring uint64 `cbor:"10,keyasint,omitempty" since:"2"`
 }
 
 // Swing is the operator's policy on how far the site's draw may move in a minute.

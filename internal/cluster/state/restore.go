@@ -36,17 +36,14 @@ func (s *State) BeginEra(now site.Time) { s.head.Era = max(s.head.Era+1, uint64(
 // none comes to mean two things. The backup cannot know of an earlier restore
 // from it, so the time tells the two apart: no cluster takes a job a microsecond.
 func (s *State) SkipAhead(now site.Time) {
-	s.raise(now, Newest)
-	s.head.Usage.Restores = appendLatest(s.head.Usage.Restores, Period{From: s.head.Usage.Latest, To: now}, keepRestores)
+	s.raise(Newest)
 	s.BeginEra(now)
 	s.head.LastJob = max(s.head.LastJob+1_000_000_000, site.JobID(s.head.Era))
 	s.head.LastNode += MaxNodes
 	s.head.Revision += 1 << 40
 	s.head.Origins = nil
 	s.head.QueueHeld = true
-	s.head.LastCurtailment = max(s.head.LastCurtailment+1_000_000_000, s.head.Era)
 	s.head.Book.SkipAhead()
-	s.keepForOther(max(s.head.Book.Other, s.head.Meter.Most))
 	for _, node := range s.nodes.Values() {
 		s.assign(node, node.Assignment.Tasks)
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/tidwall/btree"
 
 	"splay/internal/base/site"
-	"splay/internal/base/wiring"
 	"splay/internal/power/lease"
 )
 
@@ -32,7 +31,6 @@ type State struct {
 	nodes  *btree.Map[site.NodeID, *Node]
 	users  *btree.Map[string, User]
 	tokens *btree.Map[string, Token]
-	usage  *btree.BTreeG[*usageRow]
 
 	// The rest is derived from the above.
 	listed      *btree.BTreeG[listKey]
@@ -47,12 +45,6 @@ type State struct {
 	counts      [Cancelled + 1]int
 	activeBytes int // of unfinished jobs' specs
 	recordBytes int // of finished jobs' specs
-
-	wiring     *wiring.Index
-	loads      *btree.Map[int, Load] // by limit
-	scant      *btree.Set[int]       // the limits that cannot power all their accelerators at the least level
-	named      int                   // nodes that the wiring lists
-	usageBytes int
 
 	changes Changes
 }
@@ -90,18 +82,6 @@ type head struct {
 	SpentCapKeys []uint64 `cbor:"22,keyasint,omitempty"`
 	// Quota is the default for every user.
 	Quota Quota `cbor:"30,keyasint,omitzero"`
-
-	Usage UsageBounds `cbor:"80,keyasint,omitzero" since:"2"`
-	// UsageRows is set only in a snapshot, and counts those that follow its jobs.
-	UsageRows int `cbor:"81,keyasint,omitempty" since:"2"`
-
-	Curtailments    []Curtailment `cbor:"50,keyasint,omitempty" since:"2"`
-	LastCurtailment uint64        `cbor:"51,keyasint,omitempty" since:"2"`
-	Meter           Meter         `cbor:"52,keyasint,omitzero" since:"2"`
-
-	// LimitCaps has one entry for each of the Wiring's limits.
-	Wiring    wiring.Tree `cbor:"70,keyasint,omitzero" since:"2"`
-	LimitCaps []limitCap  `cbor:"71,keyasint,omitempty" since:"2"`
 }
 
 // Spread counts, over every start so far, the nodes that the jobs took and the
@@ -121,15 +101,11 @@ func New(least float64) *State {
 		nodes:    new(btree.Map[site.NodeID, *Node]),
 		users:    new(btree.Map[string, User]),
 		tokens:   new(btree.Map[string, Token]),
-		usage:    btree.NewBTreeGOptions((*usageRow).less, btree.Options{NoLocks: true}),
 		listed:   btree.NewBTreeGOptions(listKey.less, btree.Options{NoLocks: true}),
 		keys:     new(btree.Map[string, site.JobID]),
 		finished: new(btree.Map[uint64, site.JobID]),
 		names:    new(btree.Map[string, site.NodeID]),
 		declared: btree.NewBTreeGOptions(member.less, btree.Options{NoLocks: true}),
-		wiring:   unwired,
-		loads:    new(btree.Map[int, Load]),
-		scant:    new(btree.Set[int]),
 	}
 }
 
@@ -140,8 +116,6 @@ func (s *State) Clone() *State {
 	c.jobs, c.nodes, c.users, c.tokens = s.jobs.Copy(), s.nodes.Copy(), s.users.Copy(), s.tokens.Copy()
 	c.listed, c.keys, c.finished, c.names = s.listed.Copy(), s.keys.Copy(), s.finished.Copy(), s.names.Copy()
 	c.declared, c.feeders, c.kinds = s.declared.Copy(), slices.Clone(s.feeders), slices.Clone(s.kinds)
-	c.usage = s.usage.Copy()
-	c.loads, c.scant = s.loads.Copy(), s.scant.Copy()
 	c.head.Book = *s.head.Book.Clone()
 	c.changes = Changes{}
 	return &c

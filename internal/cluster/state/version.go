@@ -4,8 +4,6 @@ import (
 	"reflect"
 	"strconv"
 	"strings"
-
-	"splay/internal/base/site"
 )
 
 // Version numbers what the log and the snapshots can say. A controller halts at an entry of a version
@@ -40,9 +38,8 @@ func (s *State) Version() Version { return s.version }
 func (s *State) SetVersion(v Version) { s.version = v }
 
 // raise brings the state up to a version, unless it is there already.
-func (s *State) raise(at site.Time, v Version) {
+func (s *State) raise(v Version) {
 	if s.version < V2 && v >= V2 {
-		s.head.Usage.Began, s.head.Usage.Latest = at, at
 		for name, use := range s.PastUse() {
 			user := s.User(name)
 			user.Use = use
@@ -89,7 +86,7 @@ type laterField struct {
 // storedTypes are the roots of all that the log and the snapshots hold.
 var storedTypes = []reflect.Type{
 	reflect.TypeFor[Command](), reflect.TypeFor[head](), reflect.TypeFor[User](),
-	reflect.TypeFor[Token](), reflect.TypeFor[Node](), reflect.TypeFor[Job](), reflect.TypeFor[usageRow](),
+	reflect.TypeFor[Token](), reflect.TypeFor[Node](), reflect.TypeFor[Job](),
 }
 
 var laterFields = func() map[reflect.Type][]laterField {

@@ -20,10 +20,7 @@ var (
 	operators = []auth.Role{auth.Operator}
 	users     = []auth.Role{auth.User, auth.Operator}
 	viewers   = []auth.Role{auth.Viewer, auth.User, auth.Operator}
-	everyone  = []auth.Role{auth.Viewer, auth.User, auth.Operator, auth.Enroller, auth.Curtailer, auth.Meter, auth.Node}
-
-	curtailers   = []auth.Role{auth.Curtailer, auth.Operator}
-	powerViewers = append([]auth.Role{auth.Curtailer}, viewers...)
+	everyone  = []auth.Role{auth.Viewer, auth.User, auth.Operator, auth.Enroller, auth.Node}
 )
 
 // allowed says who may make each call. One that is not here is for operators.
@@ -39,20 +36,14 @@ var allowed = map[string][]auth.Role{
 	pb.SplayListOffsetsProcedure:    viewers,
 	pb.SplayListQuotasProcedure:     viewers,
 	pb.SplayListEnergyProcedure:     viewers,
-	pb.SplayListUsageProcedure:      viewers,
 	pb.SplayListNodesProcedure:      viewers,
 	pb.SplayListGrantsProcedure:     viewers,
 	pb.SplayGetRoomProcedure:        viewers,
-	pb.SplayGetWiringProcedure:      viewers,
 	pb.SplayGetCoherenceProcedure:   viewers,
 	pb.SplayListAllocatorsProcedure: viewers,
 	pb.SplayListCapChangesProcedure: viewers,
 
-	pb.SplayGetSiteProcedure:          powerViewers,
-	pb.SplayListCurtailmentsProcedure: powerViewers,
-	pb.SplayCurtailProcedure:          curtailers,
-	pb.SplayEndCurtailmentProcedure:   curtailers,
-	pb.SplayReportMeterProcedure:      {auth.Meter, auth.Operator},
+	pb.SplayGetSiteProcedure: viewers,
 
 	pb.SplayListControllersProcedure: everyone,
 	pb.SplayWhoAmIProcedure:          everyone,
@@ -115,8 +106,8 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 		if err := s.vouch(ctx, who.Claims, (kind == submitting || kind == managing) && !rescue); err != nil {
 			return err
 		}
-		err = next(ctx, spec, weighedBy(ctx, spec, who.pass, stream))
-		if kind == managing && slices.Contains(curtailers, who.Role) && spec.Procedure != pb.SplayReportMeterProcedure {
+		err = next(ctx, spec, weighedBy(ctx, who.pass, stream))
+		if kind == managing && who.Role == auth.Operator {
 			s.Log.InfoContext(ctx, "operator's call", "call", path.Base(spec.Procedure), "by", who.Name, "token", who.ID, "error", err)
 		}
 		return err

@@ -45,18 +45,16 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 	s := start(t)
 	const (
 		anyone = "ListControllers WhoAmI"
-		seeing = anyone + " ListJobs GetJob WaitJob ListOffsets ListQuotas ListEnergy ListUsage ListNodes ListGrants GetSite GetRoom GetCoherence GetWiring ListCapChanges ListCurtailments ListAllocators"
+		seeing = anyone + " ListJobs GetJob WaitJob ListOffsets ListQuotas ListEnergy ListNodes ListGrants GetSite GetRoom GetCoherence ListCapChanges ListAllocators"
 	)
 	methods := pb.File_splay_v1_splay_proto.Services().Get(0).Methods()
 	for token, calls := range map[string]string{
 		"":                                  "",
 		must(auth.New()).Sign(auth.Founder): "",
-		s.Cluster.Sign(auth.NewClaims(auth.Viewer, "v")):    seeing,
-		s.Cluster.Sign(auth.NewClaims(auth.User, "u")):      seeing + " Submit CancelJob CancelJobs ReadLogs",
-		s.Cluster.Sign(auth.NewClaims(auth.Enroller, "e")):  anyone + " Enrol",
-		s.Cluster.Sign(auth.NewClaims(auth.Curtailer, "c")): anyone + " GetSite ListCurtailments Curtail EndCurtailment",
-		s.Cluster.Sign(auth.NewClaims(auth.Meter, "m")):     anyone + " ReportMeter",
-		s.Cluster.Sign(auth.NodeClaims(1)):                  anyone + " Enrol GetTask Adopt",
+		s.Cluster.Sign(auth.NewClaims(auth.Viewer, "v")):   seeing,
+		s.Cluster.Sign(auth.NewClaims(auth.User, "u")):     seeing + " Submit CancelJob CancelJobs ReadLogs",
+		s.Cluster.Sign(auth.NewClaims(auth.Enroller, "e")): anyone + " Enrol",
+		s.Cluster.Sign(auth.NodeClaims(1)):                 anyone + " Enrol GetTask Adopt",
 	} {
 		for i := range methods.Len() {
 			name := string(methods.Get(i).Name())

@@ -60,16 +60,6 @@ func (n news) explain(replicated *state.State, response *pb.GetSiteResponse) {
 // capRaised reports whether the site's cap had just been raised at some time.
 func capRaised(replicated *state.State, at site.Time) bool {
 	return slices.ContainsFunc(replicated.CapChanges(), func(c state.CapChange) bool {
-		return c.Feeder == nil && c.Limit == "" && c.Old > 0 && (c.New > c.Old || c.New == 0) && c.At <= at && at.Sub(c.At) < raiseTakes
+		return c.Feeder == nil && c.Old > 0 && (c.New > c.Old || c.New == 0) && c.At <= at && at.Sub(c.At) < raiseTakes
 	})
-}
-
-// targetRose reports the same of the cap in force, which also rises when a curtailment ends or other load falls.
-func (n news) targetRose(at site.Time) bool {
-	for i := 1; i < len(n.History); i++ {
-		if s := &n.History[i]; s.Cap > n.History[i-1].Cap && s.At <= at && at.Sub(s.At) < raiseTakes {
-			return true
-		}
-	}
-	return false
 }

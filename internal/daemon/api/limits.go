@@ -9,7 +9,6 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
-	"splay/internal/base/wiring"
 	"splay/internal/power/allocator"
 )
 
@@ -19,14 +18,6 @@ const (
 	DefaultPage     = 100
 	MaxPage         = allocator.MaxRead // A page of nodes is one read of their grants.
 )
-
-// mostBytes returns the limit on a call's request. A wiring file's text may take twice its size as JSON.
-func mostBytes(spec connect.Spec) int {
-	if spec.Procedure == pb.SplaySetWiringProcedure {
-		return 2*wiring.MaxFileBytes + MaxRequestBytes
-	}
-	return MaxRequestBytes
-}
 
 // kind sorts calls so that a flood of one sort leaves room for the others.
 type kind int

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"net/http"
 	"path"
 	"slices"
@@ -111,9 +110,6 @@ func (s scraper) Collect(out chan<- prometheus.Metric) {
 		return
 	}
 	m.controller(now, n.leading)
-	if skew, err := s.skew(ctx); err == nil && now.Ready {
-		m.gauge("controller_clock_skew_seconds", "How far the site's clock is ahead of this controller's wall clock.", skew.Seconds())
-	}
 	if n.leading {
 		m.site(now.State, n)
 		m.users(now.State)
@@ -191,8 +187,6 @@ func (m series) site(replicated *state.State, n news) {
 		m.gauge("cap_watts", "The site's cap as last ordered.", site.GetCapW())
 		m.gauge("cap_in_force_watts", "The cap that the grants are known to be under.", site.GetCapInForceW())
 	}
-	m.lowering(site, n, replicated)
-	m.wiring(wiredOf(replicated, n), site)
 	m.with("what", "power").gauge("restore_held", "Whether a restore still holds the power, or the queue.", truth(site.GetPowerHeld()))
 	m.with("what", "queue").gauge("restore_held", "Whether a restore still holds the power, or the queue.", truth(site.GetQueueHeld()))
 	if limit := site.GetSecondLimitW(); limit > 0 {
@@ -245,7 +239,7 @@ func (m series) site(replicated *state.State, n news) {
 		m.gauge("ballast_watts", "The part of the draw that is burnt to hold it up.", t.GetBallastW())
 		m.counter("ballast_energy_joules", "Energy of ballast under this leader. It is billed to no job.", t.GetBallastJ())
 		m.gauge("power_returning", "Whether power is coming back or the cap was raised, so that the bound on the swing does not apply.", truth(t.GetReturning()))
-		for _, bound := range append(slices.Collect(maps.Values(bounds)), pb.Bound_BOUND_LIMIT) {
+		for _, bound := range bounds {
 			m.with("by", label(bound)).gauge("power_held", "1 for what has held the most limits down in the last seconds.", truth(t.GetBound() == bound))
 		}
 		for _, why := range burnings {

@@ -79,9 +79,7 @@ func New(config Config) *Server {
 	server.SetIdentity(config.Identity)
 	s.addGRPCServices(rpc, server.ServeMux)
 	connecthttp.Mount(server.ServeMux, rpc,
-		connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {
-			return []connecthttp.Option{connecthttp.WithReadMaxBytes(mostBytes(spec))}
-		}),
+		connecthttp.WithReadMaxBytes(MaxRequestBytes),
 		connecthttp.WithCompressMinBytes(8<<10),
 		connecthttp.WithCodecs(connectproto.NewBinaryCodec(), &connectproto.JSONCodec{MarshalOptions: pb.JSON}))
 	server.HandleFunc("GET /healthz", s.health)

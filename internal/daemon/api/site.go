@@ -66,7 +66,7 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 		Nodes: uint32(total.Nodes), Gpus: uint32(total.Accelerators), FreeGpus: uint32(total.Accelerators - total.Used),
 		QueuedJobs: uint32(replicated.Count(state.Queued)), RunningJobs: uint32(replicated.Count(state.Running)),
 		StoppingJobs: uint32(replicated.Count(state.Stopping)), Leader: uint32(n.leader),
-		Surge: translate.SurgeMessage(book.SurgeOrdered()), SurgeInForce: translate.SurgeMessage(book.SurgeInForce()),
+		Surge: translate.SurgeMessage(book.Surge), SurgeInForce: translate.SurgeMessage(book.SurgeInForce()),
 		SwingBudgetW: float64(replicated.Swing().Budget), Ballast: !replicated.Swing().NoBallast, Ready: replicated.Swing().Ready,
 		PowerHeld: book.Held, QueueHeld: replicated.QueueHeld(),
 		GpusWithoutBallast: uint32(total.WithoutBallast), GpusOutOfService: uint32(total.OutOfService), ForeignGpus: uint32(total.Foreign),
@@ -110,8 +110,6 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 		response.Telemetry = telemetry
 	}
 	n.explain(replicated, response)
-	wiredOf(replicated, n).summarize(response)
-	n.lowering(replicated, response)
 	var returned site.Time
 	for _, sample := range n.History {
 		age := n.age(sample.At)
@@ -130,7 +128,7 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 			telemetry.SwingBoundHistoryW = append(telemetry.SwingBoundHistoryW, float64(sample.SwingBound))
 		}
 	}
-	telemetry.CapRaised = capRaised(replicated, returned) || n.targetRose(returned)
+	telemetry.CapRaised = capRaised(replicated, returned)
 	return response
 }
 
@@ -182,7 +180,7 @@ func (s *service) SetCap(ctx context.Context, q *pb.SetCapRequest) (*pb.SetCapRe
 	if err := (number{"surge.seconds", new(q.GetSurge().GetSeconds()), 0.001, site.MaxSurgeDuration.Seconds()}).check(); err != nil {
 		return nil, err
 	}
-	order := &state.SetCap{Watts: site.Watts(q.GetCapW()), Surge: translate.Surge(q.GetSurge()), Reason: q.GetReason(), Key: q.GetIdempotencyKey(), Limit: q.GetLimit()}
+	order := &state.SetCap{Watts: site.Watts(q.GetCapW()), Surge: translate.Surge(q.GetSurge()), Reason: q.GetReason(), Key: q.GetIdempotencyKey()}
 	if q.Feeder != nil {
 		if q.GetFeeder() >= lease.MaxFeeders {
 			return nil, invalid("feeder: %d is not under %d", q.GetFeeder(), lease.MaxFeeders)
@@ -195,11 +193,7 @@ func (s *service) SetCap(ctx context.Context, q *pb.SetCapRequest) (*pb.SetCapRe
 	}
 	s.forgetLatest()
 	response := &pb.SetCapResponse{SurgeRemoved: translate.SurgeMessage(result.SurgeRemoved)}
-	response.InForce = s.until(ctx, capPatience, func(now snapshot) (kept bool) {
-		if order.Limit != "" {
-			kept, response.Nodes = limitKept(now.State, order.Limit)
-			return kept
-		}
+	response.InForce = s.until(ctx, capPatience, func(now snapshot) bool {
 		book, tallies := now.State.Book(), now.State.Feeders()
 		if order.Feeder == nil {
 			response.Nodes = uint32(now.State.Total().Nodes)
@@ -225,7 +219,6 @@ func (s *service) ListCapChanges(ctx context.Context, q *pb.ListCapChangesReques
 	}
 	return &pb.ListCapChangesResponse{Freshness: v.freshness, Changes: each(v.State.CapChanges(), func(c state.CapChange) *pb.CapChange {
 		change := &pb.CapChange{At: date(c.At), By: c.By, FromW: float64(c.Old), ToW: float64(c.New), Reason: c.Reason, Surge: translate.SurgeMessage(c.Surge)}
-		change.Limit, change.Wiring = c.Limit, c.Wiring != 0
 		if c.Feeder != nil {
 			change.Feeder = new(uint32(*c.Feeder))
 		}

@@ -16,7 +16,7 @@ import (
 )
 
 // simulatedPrefix begins the labels in which the state keeps a [pb.Simulated].
-const simulatedPrefix = state.SimulatedPrefix
+const simulatedPrefix = "simulated."
 
 const year = 365 * 24 * 3600
 

@@ -90,13 +90,12 @@ func (t *transfer) Flush() {
 type weighed struct {
 	connect.ServerStream
 	transfer *transfer
-	most     int // bytes of the request
 }
 
-func weighedBy(ctx context.Context, spec connect.Spec, p *pass, stream connect.ServerStream) weighed {
+func weighedBy(ctx context.Context, p *pass, stream connect.ServerStream) weighed {
 	t := ctx.Value(transferKey{}).(*transfer)
 	t.pass = p
-	return weighed{stream, t, mostBytes(spec)}
+	return weighed{stream, t}
 }
 
 func (w weighed) Receive(request any) error {
@@ -106,7 +105,7 @@ func (w weighed) Receive(request any) error {
 		return w.transfer.refusal
 	case connect.CodeOf(err) == connect.CodeResourceExhausted:
 		// The library's own code means back-pressure here, and would have clients send it again.
-		return invalid("the request is over the limit of %d KiB", w.most>>10)
+		return invalid("the request is over the limit of %d KiB", MaxRequestBytes>>10)
 	case err != nil:
 		return err
 	}

@@ -11,7 +11,6 @@ declare namespace pb {
     ReadLogs: [ReadLogsRequest, ReadLogsResponse];
     ListOffsets: [ListOffsetsRequest, ListOffsetsResponse];
     ListEnergy: [ListEnergyRequest, ListEnergyResponse];
-    ListUsage: [ListUsageRequest, ListUsageResponse];
     SetQuota: [SetQuotaRequest, SetQuotaResponse];
     ListQuotas: [ListQuotasRequest, ListQuotasResponse];
     GetTask: [GetTaskRequest, GetTaskResponse];
@@ -26,13 +25,6 @@ declare namespace pb {
     GetSite: [GetSiteRequest, GetSiteResponse];
     GetCoherence: [GetCoherenceRequest, GetCoherenceResponse];
     SetCap: [SetCapRequest, SetCapResponse];
-    Curtail: [CurtailRequest, CurtailResponse];
-    EndCurtailment: [EndCurtailmentRequest, EndCurtailmentResponse];
-    ListCurtailments: [ListCurtailmentsRequest, ListCurtailmentsResponse];
-    SetMeter: [SetMeterRequest, SetMeterResponse];
-    ReportMeter: [ReportMeterRequest, ReportMeterResponse];
-    GetWiring: [GetWiringRequest, GetWiringResponse];
-    SetWiring: [SetWiringRequest, SetWiringResponse];
     SetSwing: [SetSwingRequest, SetSwingResponse];
     ListCapChanges: [ListCapChangesRequest, ListCapChangesResponse];
     Lock: [LockRequest, LockResponse];
@@ -72,8 +64,6 @@ declare namespace pb {
   interface ListOffsetsResponse { freshness?: Freshness; offsets: Array<Offset>; next_page_token: string; }
   interface ListEnergyRequest { consistency: string; page_size: number; page_token: string; }
   interface ListEnergyResponse { freshness?: Freshness; users: Array<UserEnergy>; next_page_token: string; }
-  interface ListUsageRequest { consistency: string; page_size: number; page_token: string; from?: string; to?: string; label: string; }
-  interface ListUsageResponse { freshness?: Freshness; rows: Array<Usage>; next_page_token: string; from?: string; to?: string; gaps: Array<UsageGap>; user: string; }
   interface SetQuotaRequest { user: string; gpus?: number; priority?: number; power_priority?: number; reset_others: boolean; }
   interface SetQuotaResponse { quota?: Quota; }
   interface ListQuotasRequest { consistency: string; page_size: number; page_token: string; }
@@ -97,25 +87,11 @@ declare namespace pb {
   interface RemoveNodeRequest { node: string; powered_off: boolean; }
   interface RemoveNodeResponse { }
   interface GetSiteRequest { consistency: string; history_s: number; }
-  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; ready: boolean; gpus_without_ballast: number; gpus_out_of_service: number; foreign_gpus: number; second_limit_w: number; band?: Band; target_w: number; curtailed_w: number; unshed_w: number; curtailments: Array<Curtailment>; meter?: Meter; limits: number; binding_limits: number; binding: Array<string>; }
+  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; ready: boolean; gpus_without_ballast: number; gpus_out_of_service: number; foreign_gpus: number; second_limit_w: number; band?: Band; }
   interface GetCoherenceRequest { }
   interface GetCoherenceResponse { age_s: number; jobs: number; rhythmic_jobs: number; unit_w: number; cohorts: Array<Cohort>; spectrum?: Spectrum; loops: Array<Loop>; orders: number; delayed_s: number; }
-  interface SetCapRequest { cap_w: number; feeder?: number; reason: string; idempotency_key: string; surge?: Surge; limit: string; }
+  interface SetCapRequest { cap_w: number; feeder?: number; reason: string; idempotency_key: string; surge?: Surge; }
   interface SetCapResponse { in_force: boolean; nodes: number; surge_removed?: Surge; silent_floors_w?: number; }
-  interface CurtailRequest { cap_w: number; start?: string; start_in_s: number; ramp_s: number; end?: string; duration_s: number; reason: string; idempotency_key: string; }
-  interface CurtailResponse { curtailment?: Curtailment; in_force: boolean; duplicate: boolean; clock_skew_s: number; silent_floors_w?: number; }
-  interface EndCurtailmentRequest { id: string; }
-  interface EndCurtailmentResponse { curtailment?: Curtailment; }
-  interface ListCurtailmentsRequest { consistency: string; all: boolean; }
-  interface ListCurtailmentsResponse { freshness?: Freshness; curtailments: Array<Curtailment>; }
-  interface SetMeterRequest { settings?: MeterSettings; }
-  interface SetMeterResponse { }
-  interface ReportMeterRequest { watts: number; age_s: number; }
-  interface ReportMeterResponse { meter?: Meter; }
-  interface GetWiringRequest { consistency: string; page_size: number; page_token: string; under: string; levels: number; binding: boolean; }
-  interface GetWiringResponse { freshness?: Freshness; limits: Array<Limit>; next_page_token: string; hard_w: number; hard_surge?: Surge; total: number; unnamed_nodes: number; }
-  interface SetWiringRequest { file: string; dry_run: boolean; reason: string; idempotency_key: string; }
-  interface SetWiringResponse { in_force: boolean; limits: number; added?: Names; removed?: Names; changed?: Names; moved?: Names; unnamed?: Names; unknown?: Names; strays?: Names; repeated: boolean; }
   interface SetSwingRequest { budget_w?: number; ballast?: boolean; second_limit_w?: number; band?: Band; ready?: boolean; }
   interface SetSwingResponse { }
   interface ListCapChangesRequest { consistency: string; }
@@ -165,8 +141,6 @@ declare namespace pb {
   interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; speed: number; }
   interface Offset { job: string; seq: number; delay_s: number; from?: string; total_s: number; }
   interface UserEnergy { user: string; energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; }
-  interface Usage { group: string; name: string; energy_j: number; gpu_s: number; }
-  interface UsageGap { from?: string; to?: string; reason: string; }
   interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; }
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; }
   interface AdoptedTask { job: string; gang: string; }
@@ -177,15 +151,10 @@ declare namespace pb {
   interface Feeder { id: number; cap_w: number; floors_w: number; charge_w: number; controller: number; epoch: string; nodes: number; age_s?: number; draw_w: number; granted_w: number; level: number; cap_in_force_w: number; surge?: Surge; surge_in_force?: Surge; allocator: boolean; silent_floors_w: number; bound: string; }
   interface Surge { ratio: number; seconds: number; }
   interface Band { low_hz: number; high_hz: number; limit_w: number; }
-  interface Curtailment { id: string; cap_w: number; start?: string; ramp_s: number; end?: string; state: string; starts_in_s: number; unshed_w: number; reason: string; by: string; ordered?: string; ended_by: string; }
-  interface Meter { settings?: MeterSettings; kept_w: number; state: string; reading_w?: number; age_s: number; difference_w?: number; }
   interface Cohort { period_s: number; cycles: number; jobs: number; swing_w: number; ripple_w: number; order: Array<number>; chance: number; locked: boolean; scattering: boolean; wheel: Array<number>; }
   interface Spectrum { step_hz: number; amplitude_w: Array<number>; chance_w: Array<number>; lines: Array<Line>; }
   interface Loop { name: string; lag_s: number; period_s: number; attractive_s: Array<number>; compensated: boolean; backed_off: boolean; lag_source: string; corrected: number; }
-  interface MeterSettings { most_w: number; least_w: number; lag_s?: number; patience_s: number; }
-  interface Limit { name: string; parent: string; depth: number; children: number; feeder?: number; hard_w: number; hard_surge?: Surge; cap_w: number; surge?: Surge; cap_in_force_w: number; settling: boolean; nodes: number; floors_w: number; peak_w: number; stray_nodes: number; listed: Array<string>; age_s?: number; granted_w: number; draw_w: number; binding: boolean; }
-  interface Names { count: number; first: Array<string>; }
-  interface CapChange { at?: string; by: string; feeder?: number; from_w: number; to_w: number; reason: string; surge?: Surge; limit: string; wiring: boolean; }
+  interface CapChange { at?: string; by: string; feeder?: number; from_w: number; to_w: number; reason: string; surge?: Surge; }
   interface Controller { id: number; address: string; leader: boolean; voter: boolean; reachable: boolean; applied: string; problem: string; version: string; needs_trust: boolean; waits_for: Array<number>; }
   interface Allocator { id: number; address: string; feeders: Array<number>; up: boolean; nodes: number; overloaded: boolean; version: string; }
   interface Token { id: string; role: string; name: string; expires?: string; issued_by: string; revoked: boolean; key_dropped: boolean; }

@@ -394,7 +394,7 @@ func TestTheTopOfThePageSaysWhatNeedsAnOperator(t *testing.T) {
 		{func(s *pb.GetSiteResponse) {
 			s.Telemetry.DrawW, s.Telemetry.SilentFloorsW = 40_000, 15_000
 		}, ".tile.good:first-child", "9 kW of headroom: it draws 40 kW and up to 15 kW more on silent nodes"},
-		{func(s *pb.GetSiteResponse) { s.CapW, s.TargetW = 1000, 1000 }, ".tile.warn:first-child", "Coming down to its cap"},
+		{func(s *pb.GetSiteResponse) { s.CapW = 1000 }, ".tile.warn:first-child", "Coming down to its cap"},
 		{func(s *pb.GetSiteResponse) { s.Telemetry.Bound = pb.Bound_BOUND_SWING_BUDGET }, "#tiles", "held down byThe swing budget"},
 		{func(s *pb.GetSiteResponse) { s.Telemetry.Returning, s.Telemetry.CapRaised = true, true }, "#tiles", "the cap was raised"},
 		{func(s *pb.GetSiteResponse) { s.Telemetry.StallSwingW = 90_000 }, "#attention", "splay swing ready on burns"},

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"splay/internal/base/site"
-	"splay/internal/base/wiring"
 	"splay/internal/daemon/datagram"
 	"splay/internal/power/allocator"
 	"splay/internal/power/lease"
@@ -91,25 +90,15 @@ func TestADatagramThatCannotBeSentHoldsUpNoOther(t *testing.T) {
 
 // A pong that could not be sent would end every lease of the one who asked.
 func TestTheLargestBookFitsADatagram(t *testing.T) {
-	t.Run("unwired", func(t *testing.T) { fitBook(t, lease.MaxFeeders, 0) })
-	t.Run("wired", func(t *testing.T) { fitBook(t, wiring.MaxFeeders, wiring.MaxTrunks) })
-}
-
-func fitBook(t *testing.T, feeders, trunks int) {
 	const gigawatts = 8e9
 	surge := site.Surge{Ratio: 1.1, Duration: site.MaxSurgeDuration}
 	rating := lease.Rating{Surge: surge, Steps: 160}
 	book := &lease.Book{Allocators: make([]site.ControllerID, lease.MaxAllocators)}
-	var branch lease.Branch
-	for range trunks {
-		book.Trunks = append(book.Trunks, lease.Trunk{Parent: 500, Cap: gigawatts, Strays: 1e6, Kept: true})
-		branch = lease.Branch{Trunk: 500, Bounded: true, Rating: rating, Split: true, Changed: 1 << 34, Opened: 1 << 34, Kept: 1 << 34}
-	}
-	for range feeders {
+	for range lease.MaxFeeders {
 		const each = gigawatts / lease.MaxFeeders
 		book.Feeders = append(book.Feeders, lease.Feeder{
 			Cap: each, InForce: each, Floors: each, Reserved: each, Share: each, Charge: each, Epoch: 1 << 34, Oldest: 1 << 34, Minted: 1 << 34,
-			Primary: lease.Incarnation{ID: 1000, Boot: math.MaxUint64}, Surge: surge, Rating: rating, Loosest: rating, Branch: branch,
+			Primary: lease.Incarnation{ID: 1000, Boot: math.MaxUint64}, Surge: surge, Rating: rating, Loosest: rating,
 		})
 	}
 	var packet bytes.Buffer

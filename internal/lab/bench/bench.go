@@ -55,7 +55,7 @@ type Result struct {
 
 // meter is the records' meter as a site's.
 type meter struct {
-	*draws
+	*record.Meter
 	floors
 }
 
@@ -66,8 +66,8 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 		return nil, err
 	}
 	records := record.NewMeter(s, options.Grants)
-	floors, draws := floors{}, &draws{Meter: records}
-	options.Meter, options.ListGrants = meter{draws, floors}, options.Grants != nil
+	floors := floors{}
+	options.Meter, options.ListGrants = meter{records, floors}, options.Grants != nil
 	bed, err := testbed.Start(ctx, options.Config)
 	if err != nil {
 		return nil, err
@@ -78,9 +78,6 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 		return nil, err
 	}
 	defer users.stop()
-	if s.Site.Meter != nil {
-		users.calls.Go(func() { users.readMeter(rig.NewSiteMeter(s, draws.DrawAt)) })
-	}
 
 	reader, err := startReader(ctx, bed, s, options.Reads)
 	if err != nil {

@@ -20,7 +20,7 @@ type Flow struct {
 	Feeders []FeederStep
 }
 
-// FeederStep is a change in the draw of one feeder, or of one part of it: see [scenario.Scenario.Circuit]. Steps add up without rounding.
+// FeederStep is a change in the draw of one feeder. Steps add up without rounding.
 type FeederStep struct {
 	Feeder site.FeederID
 	Watts  float64

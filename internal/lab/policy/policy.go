@@ -101,9 +101,6 @@ func (d *driver) run(ctx context.Context, name string) (*record.Run, error) {
 		}
 		d.Plant.Advance(now)
 		d.placer.tend(now)
-		if d.scenario.Lowers() {
-			d.divide(now)
-		}
 		for _, domain := range d.domains {
 			d.regulate(now, domain)
 		}

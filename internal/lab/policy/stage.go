@@ -21,11 +21,10 @@ func (d *driver) SetCap(site.Watts) {
 	d.Meter.Cap(now, site.Watts(capW))
 }
 
-// divide gives the domains their parts of the cap. They know the other load exactly, and a curtailment in time to obey it.
+// divide gives the domains their parts of the cap.
 func (d *driver) divide(now time.Duration) {
 	s := d.scenario
 	_, capW := s.Conditions(now)
-	capW = min(s.Left(capW, now-time.Second), s.Left(capW, now+time.Second+d.actuation))
 	accelerators := 0.0
 	for _, domain := range d.domains {
 		accelerators += domain.accelerators
@@ -38,8 +37,6 @@ func (d *driver) divide(now time.Duration) {
 	}
 }
 
-func (d *driver) Rewire(scenario.Rewiring)                {}
-func (d *driver) Curtail(*scenario.Event)                 {}
 func (d *driver) SetNetwork(n scenario.Network)           { d.lag = scenario.Millis(n.TelemetryLagMS) }
 func (d *driver) Cancel(group string)                     { d.placer.cancel(d.now, group) }
 func (d *driver) Lock(group string, clusters int)         { d.Plant.Lock(group, clusters) }

@@ -13,8 +13,8 @@ import (
 // Step is a change in the sums over some nodes' leases. A renewal that changes nothing makes none.
 type Step struct {
 	At     time.Duration
-	Feeder site.FeederID // a circuit: see [scenario.Scenario.Circuit]
-	Watts  site.Watts    // added to the circuit's grants
+	Feeder site.FeederID
+	Watts  site.Watts // added to the circuit's grants
 	// Lapsed is added to the nodes that have lost their lease, and Counted to the
 	// lapses of the row that is under way, which counts each node once.
 	Lapsed, Counted int
@@ -53,7 +53,7 @@ func NewLeases(s *scenario.Scenario, first, count int, grants io.Writer, step fu
 	l := &Leases{step: step, grants: grants, first: first, nodes: make([]holding, count), end: s.Duration()}
 	for i := range l.nodes {
 		hardware := s.HardwareOf(first + i)
-		l.nodes[i] = holding{floor: hardware.NodeFloor(), feeder: s.Circuit(first + i), due: agenda.Never}
+		l.nodes[i] = holding{floor: hardware.NodeFloor(), feeder: s.Feeder(first + i), due: agenda.Never}
 	}
 	return l
 }

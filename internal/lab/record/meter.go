@@ -45,9 +45,6 @@ type Meter struct {
 	longest time.Duration
 	leases  *Leases
 	grants  *bufio.Writer
-
-	feederOf []site.FeederID // by circuit
-	limits   *limits         // nil if the site has no wiring
 }
 
 // NewMeter returns a meter at time 0. If grants is not nil, grants.csv is written
@@ -56,15 +53,11 @@ func NewMeter(s *scenario.Scenario, grants io.Writer) *Meter {
 	m := &Meter{
 		scenario: s, end: s.Duration(), rows: make([]Row, (s.Duration()+Interval-1)/Interval),
 		cap: site.Watts(s.Site.CapW), granted: s.Floors(),
-		feeders: make([]feeder, s.Site.Feeders), feederOf: make([]site.FeederID, s.Circuits()),
-	}
-	if len(s.Site.Wiring) > 0 {
-		m.limits = newLimits(s, len(m.rows))
+		feeders: make([]feeder, s.Site.Feeders),
 	}
 	for i := range s.Site.Nodes {
 		hardware := s.HardwareOf(i)
 		m.feeders[s.Feeder(i)].granted += hardware.NodeFloor()
-		m.feederOf[s.Circuit(i)] = s.Feeder(i)
 	}
 	for i := range m.feeders {
 		m.feeders[i].excessJ = make([]float64, len(m.rows))
@@ -106,10 +99,7 @@ func (m *Meter) Flow(next *plant.Flow) {
 		m.rows[at/Interval].Writes += next.Writes
 	}
 	for _, step := range next.Feeders {
-		if m.limits != nil {
-			m.limits.draw(at, step.Feeder, step.Watts)
-		}
-		feeder := &m.feeders[m.feederOf[step.Feeder]]
+		feeder := &m.feeders[step.Feeder]
 		m.enterDraw(feeder, at)
 		feeder.drawW += step.Watts
 	}
@@ -138,10 +128,7 @@ func (m *Meter) Step(step Step) {
 	if step.Counted > 0 {
 		m.rows[step.At/Interval].LapsedNodes += step.Counted
 	}
-	if m.limits != nil {
-		m.limits.grant(step.At, step.Feeder, step.Watts)
-	}
-	if step.Feeder = m.feederOf[step.Feeder]; step.Watts > 0 {
+	if step.Watts > 0 {
 		m.raised = append(m.raised, step.Feeder)
 	}
 	if feeder := &m.feeders[step.Feeder]; step.Watts != 0 {
@@ -156,11 +143,6 @@ func (m *Meter) List(rows []byte) {
 	if m.grants != nil {
 		_, _ = m.grants.Write(rows) // Finish reports a failed write
 	}
-}
-
-// DrawAt returns the site's mean draw in the last whole row before an instant, or before the latest Flow.
-func (m *Meter) DrawAt(at time.Duration) float64 {
-	return m.rows[max(min(at, m.flow.At, m.end)/Interval-1, 0)].DrawW
 }
 
 // Granted returns the sum of the grants in force at the latest Hold, floors included.
@@ -201,9 +183,6 @@ func (m *Meter) Finish() (*Run, error) {
 		last.BallastW *= float64(Interval) / float64(part)
 	}
 	run := &Run{Scenario: m.scenario, Policy: "splay", Power: m.rows, LongestGrant: m.longest}
-	if m.limits != nil {
-		m.limits.finish(m.end, run)
-	}
 	if m.grants == nil {
 		return run, nil
 	}

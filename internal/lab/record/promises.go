@@ -96,11 +96,9 @@ func (r *Run) judgeCap(s *Summary) Promise {
 	p.Evidence = fmt.Sprintf("grants reached %.2f%% of the cap, and the draw %.2f%%", 100*s.HighestGrantsShare, 100*s.HighestDrawShare)
 	r.everyRow(&p, "grants over the cap", func(_ int, row *Row) bool { return row.GrantedW > row.CapW })
 	r.judgeDrawAgainstCaps(&p)
-	r.judgeLowering(&p)
 	if feederCap := r.Scenario.Site.FeederCapW; feederCap > 0 {
 		r.everyRow(&p, "grants over a feeder's cap", func(_ int, row *Row) bool { return float64(row.FeederGrantedW) > feederCap })
 	}
-	r.judgeLimits(&p)
 	allowed := r.allowedCaps()
 	r.everyRow(&p, "a cap in force above the one ordered", func(i int, row *Row) bool { return float64(row.CapW) > allowed[i] })
 	for _, order := range r.capOrders() {

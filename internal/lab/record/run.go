@@ -66,7 +66,6 @@ type Run struct {
 	LongestGrant time.Duration
 	// FixedLimit is the limit that the policy "fixed" chose.
 	FixedLimit site.Watts
-	Wired      Wired
 }
 
 // Column returns an extra column's values, which it adds, all empty, if need be.

@@ -22,7 +22,7 @@ type allowance struct {
 }
 
 func (r *Run) allowances() []allowance {
-	list := r.loweringAllowances()
+	var list []allowance
 	add := func(when stretch, watts float64) {
 		list = append(list, allowance{stretch{when.from, when.to + recovery}, watts})
 	}

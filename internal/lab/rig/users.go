@@ -18,8 +18,6 @@ type Cluster interface {
 	SetCap(n int, watts site.Watts, stored func())
 	// AwaitCap asks whether the latest order holds, until it does or the answer is no longer wanted.
 	AwaitCap(wanted func() bool, holds func(site.Watts))
-	// Rewire orders a change of the wiring, and calls back once that is in force.
-	Rewire(next scenario.Rewiring, kept func())
 }
 
 // Users are a scenario's users and its operator: what they do, and what they record of it.
@@ -35,8 +33,6 @@ type Users struct {
 	caps    []site.Watts // ordered, and not known to be stored; the first is being sent
 	orders  int
 	inForce site.Watts
-
-	rewirings []scenario.Rewiring // ordered, and not known to be in force; the first is being sent
 }
 
 // NewUsers returns users who keep their records in jobs, and tell meter of the caps.

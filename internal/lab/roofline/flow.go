@@ -79,8 +79,6 @@ func (f *flow) goodput() float64 {
 
 // A flow is a [scenario.Stage] that takes no notice of faults, the network or the jobs' phases.
 
-func (f *flow) Rewire(scenario.Rewiring)            {}
-func (f *flow) Curtail(*scenario.Event)             {}
 func (f *flow) SetNetwork(scenario.Network)         {}
 func (f *flow) Lock(string, int)                    {}
 func (f *flow) Leader() site.ControllerID           { return 1 }
@@ -151,7 +149,7 @@ func (f *flow) work(now, end time.Duration) (done float64) {
 			j.class.cards += j.Group.Accelerators
 		}
 	}
-	f.market.share(f.scenario.Left(f.capW, now))
+	f.market.share(f.capW)
 	for _, j := range f.running {
 		work := min(j.class.speed*(end-max(now, j.Submit)).Seconds(), j.left)
 		if now < j.stalled {

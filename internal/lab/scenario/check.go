@@ -143,7 +143,7 @@ func (c *checker) shape(shape Shape) {
 func (s *Scenario) Check() error {
 	c := &checker{}
 	// Later checks compute with the fields that earlier ones have passed.
-	for _, check := range []func(*checker){s.checkFields, s.checkKinds, s.checkPower, s.checkMeter, s.checkTiers, s.checkGroups, s.checkEvents, s.checkRewirings} {
+	for _, check := range []func(*checker){s.checkFields, s.checkKinds, s.checkPower, s.checkGroups, s.checkEvents} {
 		if check(c); c.problems != nil {
 			break
 		}
@@ -270,8 +270,6 @@ var takes = map[Action][]string{
 	Kill: {"target"}, Pause: {"target"}, StallDisk: {"target"}, Wipe: {"target"}, Rollback: {"target"},
 	PowerOff: {"target"}, BadSensor: {"target"}, ResetLimits: {"target"},
 	HangCard: {"target"}, LoseCard: {"target"}, DeafenCard: {"target"},
-	Curtail: {"cap_w", "ramp_s", "notice_s"}, AddLoad: {"load_w"}, BadMeter: {"fault"},
-	SetLimit: {"limit", "cap_w"}, MoveNode: {"node", "limit"},
 }
 
 func (s *Scenario) checkEvents(c *checker) {
@@ -292,8 +290,6 @@ func (s *Scenario) checkEvents(c *checker) {
 			{"cap_w", e.CapW != 0, true}, {"lag_ms", e.LagMS != nil, true}, {"group", e.Group != "", e.Do != Stall},
 			{"target", e.Target != Target{}, true}, {"clusters", e.Clusters != 0, false}, {"one_way", e.OneWay, false},
 			{"delay_ms", e.DelayMS != nil, false}, {"jitter_ms", e.JitterMS != nil, false}, {"loss", e.Loss != nil, false},
-			{"ramp_s", e.RampS != 0, false}, {"notice_s", e.NoticeS != 0, false}, {"load_w", e.LoadW != 0, true}, {"fault", e.Fault != "", true},
-			{"limit", e.Limit != "", true}, {"node", e.Node != nil, true},
 		} {
 			taken := slices.Contains(fields, field.name)
 			c.need(taken || !field.given, field.name, "%s takes no such field", e.Do)
@@ -309,7 +305,6 @@ func (s *Scenario) checkEvents(c *checker) {
 		named := func(g Group) bool { return g.Name == e.Group }
 		c.need(e.Group == "" || slices.ContainsFunc(s.Groups, named), "group", "no group of jobs is named %.40q", e.Group)
 		s.checkTarget(c, e)
-		s.checkLowering(c, e)
 	}
 }
 

@@ -29,9 +29,6 @@ const (
 	HangCard        Action = "hang_card"
 	LoseCard        Action = "lose_card"
 	DeafenCard      Action = "deafen_card"
-	Curtail         Action = "curtail"
-	AddLoad         Action = "add_load"
-	BadMeter        Action = "bad_meter"
 )
 
 // HitsOneCard reports whether the action is a fault of one card on each of its nodes.
@@ -59,13 +56,6 @@ type Event struct {
 	Clusters int      `json:"clusters,omitzero"`
 	Target   Target   `json:"target,omitzero"`
 	OneWay   bool     `json:"one_way,omitzero"`
-	Limit    string   `json:"limit,omitzero"`
-	Node     *int     `json:"node,omitzero"`
-
-	RampS   float64    `json:"ramp_s,omitzero"`
-	NoticeS float64    `json:"notice_s,omitzero"`
-	LoadW   float64    `json:"load_w,omitzero"`
-	Fault   MeterFault `json:"fault,omitzero"`
 }
 
 // TargetKind is the word with which a target begins.
@@ -112,7 +102,7 @@ type Step struct {
 func (s *Scenario) Steps() []Step {
 	var undone, done []Step
 	for i, e := range s.Events {
-		done = append(done, Step{At: e.Ordered(), Event: i})
+		done = append(done, Step{At: Seconds(e.AtS), Event: i})
 		if e.ForS > 0 {
 			undone = append(undone, Step{At: Seconds(e.AtS + e.ForS), Event: i, Undo: true})
 		}

@@ -10,10 +10,6 @@ import (
 type Stage interface {
 	// SetCap has the operator order a cap. One below the floors is for the stage to refuse.
 	SetCap(watts site.Watts)
-	// Curtail has a curtailment ordered.
-	Curtail(e *Event)
-	// Rewire has the operator order a change of the wiring.
-	Rewire(next Rewiring)
 	// SetNetwork replaces the conditions on every link.
 	SetNetwork(conditions Network)
 	// Cancel cancels those of a group's jobs that have been submitted.
@@ -36,15 +32,14 @@ type Fault struct {
 
 // Player does a scenario's events to a stage.
 type Player struct {
-	scenario  *Scenario
-	stage     Stage
-	undo      map[int]func() // by event
-	rewirings []Rewiring     // yet to be ordered
+	scenario *Scenario
+	stage    Stage
+	undo     map[int]func() // by event
 }
 
 // Play returns a Player, to which the caller hands each of [Scenario.Steps] at its time.
 func (s *Scenario) Play(stage Stage) *Player {
-	return &Player{scenario: s, stage: stage, undo: map[int]func(){}, rewirings: s.Rewirings()[1:]}
+	return &Player{scenario: s, stage: stage, undo: map[int]func(){}}
 }
 
 // Take does one step.
@@ -59,16 +54,10 @@ func (p *Player) Take(step Step) {
 	case e.Do == SetNetwork || e.Do == SetTelemetryLag:
 		conditions, _ := s.Conditions(step.At)
 		p.stage.SetNetwork(conditions)
-	case e.Do == SetLimit || e.Do == MoveNode:
-		p.stage.Rewire(p.rewirings[0])
-		p.rewirings = p.rewirings[1:]
 	case step.Undo:
 		if undo := p.undo[step.Event]; undo != nil {
 			undo()
 		}
-	case e.Do == AddLoad || e.Do == BadMeter: // see Metered
-	case e.Do == Curtail:
-		p.stage.Curtail(e)
 	case e.Do == Cancel:
 		p.stage.Cancel(e.Group)
 	case e.Do == Lock:

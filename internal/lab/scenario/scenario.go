@@ -39,8 +39,6 @@ type Site struct {
 	Surge               *Surge  `json:"surge,omitzero"`        // nil: the draw may never pass the grants
 	SwingW              float64 `json:"swing_w,omitzero"`      // 0: the swing is bounded by 3 U
 	SwingReady          bool    `json:"swing_ready,omitzero"`  // as `splay swing ready on`
-	Meter               *Meter  `json:"meter,omitzero"`        // nil: the cap is the nodes' alone
-	Wiring              []Tier  `json:"wiring,omitzero"`       // from the top
 }
 
 // Surge is the feed's short-time rating: it may carry Ratio times its cap for

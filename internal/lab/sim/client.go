@@ -23,10 +23,8 @@ const (
 // clients are the users' end of the network. They are their [rig.Cluster].
 type clients struct {
 	sender
-	world        *World
-	curtailments int // ordered so far
-	rewirings    int // likewise
-	favourite    int // the member that answered last
+	world     *World
+	favourite int // the member that answered last
 
 	// These give a job's scenario.Job.Index.
 	byID   map[site.JobID]int // once acknowledged

@@ -10,7 +10,6 @@ import (
 	"splay/internal/cluster/controller"
 	"splay/internal/cluster/genesis"
 	"splay/internal/cluster/state"
-	"splay/internal/lab/scenario"
 )
 
 // ErrRefused marks a scenario whose site or first jobs the controllers would not take.
@@ -22,10 +21,10 @@ func (w *World) found() (*state.State, error) {
 	plan := genesis.Site{
 		At: epoch.Add(w.now), Cap: site.Watts(s.Site.CapW), FeederCap: site.Watts(s.Site.FeederCapW),
 		Surge: s.Rating(), Swing: state.Swing{Budget: site.Watts(s.Site.SwingW), NoBallast: !s.HasBallast(), Ready: s.Site.SwingReady},
-		Meter: s.MeterSettings(), Wiring: s.Tree(nil, scenario.NodeName), Behind: w.options.Behind,
+		Behind: w.options.Behind,
 	}
 	for i := range s.Site.Nodes {
-		plan.Nodes = append(plan.Nodes, state.NodeSpec{Name: scenario.NodeName(i), Feeder: s.Feeder(i), Hardware: s.HardwareOf(i)})
+		plan.Nodes = append(plan.Nodes, state.NodeSpec{Name: fmt.Sprint("node-", i), Feeder: s.Feeder(i), Hardware: s.HardwareOf(i)})
 	}
 	for _, job := range w.Jobs {
 		if job.Running {

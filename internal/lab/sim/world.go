@@ -115,9 +115,6 @@ func New(s *scenario.Scenario, options Options) (*World, error) {
 	}
 	w.schedule()
 	w.At(0, w.second)
-	if s.Site.Meter != nil {
-		w.readMeter(rig.NewSiteMeter(s, w.Meter.DrawAt))
-	}
 	return w, w.err
 }
 
@@ -200,10 +197,6 @@ func (w *World) second() {
 	w.Note(w.now, "leader_line_w", line)
 	w.Note(w.now, "leader_expected_w", expected)
 	w.Note(w.now, "leader_unit_w", float64(news.Unit))
-	if book := c.State().Book(); w.scenario.Lowers() {
-		w.Note(w.now, "leader_cap_w", float64(book.InForce))
-		w.Note(w.now, "leader_other_w", float64(book.Other))
-	}
 	if view := news.Coherence; view != nil {
 		w.Note(w.now, "leader_rhythmic_jobs", float64(view.Rhythmic))
 		w.Note(w.now, "leader_delayed_s", view.Delayed.Seconds())

@@ -151,9 +151,8 @@ func Start(ctx context.Context, config Config) (_ *Site, err error) {
 func (s *Site) genesis() (*state.State, error) {
 	sc := s.config.Scenario
 	plan := genesis.Site{
-		At: site.Time(time.Now().UnixNano()), Cap: site.Watts(sc.Site.CapW), FeederCap: site.Watts(sc.Site.FeederCapW), Wiring: sc.Tree(nil, NodeName),
+		At: site.Time(time.Now().UnixNano()), Cap: site.Watts(sc.Site.CapW), FeederCap: site.Watts(sc.Site.FeederCapW),
 		Surge: sc.Rating(), Swing: state.Swing{Budget: site.Watts(sc.Site.SwingW), NoBallast: !sc.HasBallast(), Ready: sc.Site.SwingReady},
-		Meter: sc.MeterSettings(),
 	}
 	for node := range sc.Site.Nodes {
 		plan.Nodes = append(plan.Nodes, state.NodeSpec{
@@ -396,6 +395,3 @@ func (s *Site) Close() error {
 	s.watching.Wait()
 	return err
 }
-
-// NodeName returns the name under which a node is enrolled.
-func NodeName(node int) string { return Name{Agent, node}.String() }

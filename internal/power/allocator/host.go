@@ -6,7 +6,6 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
-	"splay/internal/base/wiring"
 	"splay/internal/power/lease"
 	"splay/internal/power/level"
 	"splay/internal/power/wire"
@@ -25,7 +24,6 @@ type Host struct {
 	ports   Ports
 	voucher *lease.Voucher
 	version uint64 // of the Book that the ledgers have followed
-	listed  uint64 // of the Book that the nodes are as of, at the least
 	clock   clock
 	gate    gate
 
@@ -49,18 +47,17 @@ type Host struct {
 	leader     *leader // nil unless this controller leads
 	reads      []*read
 
-	next       mono.Time
-	round      uint64
-	newcomer   bool // a node has been heard that the leader may think silent
-	witnessed  uint64
-	unbearable float64 // the part of each share that a curtailment rules out, ahead of the leader's word
-	entrusted  int     // the nodes of the feeders that this Host is the primary of
-	ended      []Ended
-	counters   Counters
-	news       News
-	demand     level.Demand
-	reply      wire.Reply
-	message    Message
+	next      mono.Time
+	round     uint64
+	newcomer  bool // a node has been heard that the leader may think silent
+	witnessed uint64
+	entrusted int // the nodes of the feeders that this Host is the primary of
+	ended     []Ended
+	counters  Counters
+	news      News
+	demand    level.Demand
+	reply     wire.Reply
+	message   Message
 }
 
 // leveller is [level.Feeder]. The cap must hold whatever it proposes, so the
@@ -69,7 +66,6 @@ type leveller interface {
 	Serve(now mono.Time, node site.NodeID, hw *site.Hardware, demand *level.Demand, books level.Books) (site.Watts, level.Offer)
 	Steer(now mono.Time, steering level.Steering)
 	Summary(now mono.Time) level.Summary
-	Held(id wiring.ID) (part, level float64)
 }
 
 // feeder is a Host's part in one feeder.
@@ -134,7 +130,6 @@ func (h *Host) Tick(now mono.Time) {
 		}
 	}
 	h.reroute(now)
-	h.unbearable = 1 - h.voucher.Book().Bearable(h.clock.Site(now), shedAhead)
 	if h.round%roundsPerCheck == 0 {
 		if h.gate.check(); h.gate.pace > 0 {
 			h.voucher.Paced(h.self.ID)
@@ -167,7 +162,6 @@ func (h *Host) recount(now mono.Time, ran time.Duration) {
 		if f.serving += ran; !f.ledger.Primary() {
 			f.serving = 0
 		}
-		f.ledger.Witness(now, h.voucher.Witnessed())
 		if !f.ledger.Page().Counting() {
 			continue
 		}
@@ -270,9 +264,6 @@ func (h *Host) Update(now mono.Time, update Update) {
 		h.removeNode(id)
 		h.changes.mark(id, changed)
 	}
-	if update.Book != nil {
-		h.list(update.Book.Version)
-	}
 	if update.Steering != nil {
 		h.broadcast(now, Message{Steering: update.Steering})
 		h.send(now, h.self.ID, Message{Steering: update.Steering})
@@ -304,7 +295,6 @@ func (h *Host) grow(feeders int) {
 	for len(h.feeders) < feeders {
 		id := site.FeederID(len(h.feeders))
 		h.feeders = append(h.feeders, &feeder{id: id, ledger: lease.NewLedger(h.self, id), level: h.newLeveller(), want: -1})
-		h.feeders[id].ledger.Listed(h.listed)
 	}
 }
 

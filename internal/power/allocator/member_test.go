@@ -5,7 +5,6 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
-	"splay/internal/base/wiring"
 	"splay/internal/power/lease"
 	"splay/internal/power/level"
 	"splay/internal/power/wire"
@@ -17,7 +16,6 @@ type member struct {
 	w       *world
 	id      site.NodeID
 	feeder  site.FeederID
-	rack    wiring.ID
 	ticket  uint64
 	clock   localClock
 	holder  *lease.Holder // nil while the agent is dead
@@ -49,7 +47,7 @@ type member struct {
 func (m *member) address() int { return 100 + int(m.id) }
 
 func (m *member) node() Node {
-	return Node{ID: m.id, Feeder: m.feeder, Hardware: hardware, Limits: m.w.racks.path(m)}
+	return Node{ID: m.id, Feeder: m.feeder, Hardware: hardware}
 }
 
 func (m *member) holds() site.Watts {

@@ -94,9 +94,7 @@ func (w *world) misfortune() {
 	case 10:
 		_ = w.book.SetFeederCap(m.feeder, pick[site.Watts](w, 0, 300, 1200), w.anySurge())
 	case 11:
-		if w.racks == nil { // It would reach the Hosts out of order with the allowances.
-			_ = w.enrol(m.feeder)
-		}
+		_ = w.enrol(m.feeder)
 	case 12:
 		// A Steward gone wrong: any primary, any share, at any moment.
 		if page := w.book.Feeders[m.feeder]; p.host != nil {

@@ -79,8 +79,6 @@ type Node struct {
 	Hardware   site.Hardware
 	Assignment wire.Assignment
 	Era        uint64 // for the driver, which derives the node's key from it
-	// Limits are the named limits above it and beneath its feeder, from the lowest.
-	Limits []lease.Allowance
 }
 
 // News is what a Host tells its controller. Every field is optional. Changes,

@@ -28,7 +28,6 @@ type Page struct {
 	Removed []site.NodeID
 	// Next is the From of the next page, or 0 if this is the last. No node has an id from End on.
 	Next, End site.NodeID
-	Listed    uint64 // the Book.Version that it reflects
 }
 
 // replica is how an allocator, which has no Raft log, keeps its copy of the nodes.
@@ -39,7 +38,6 @@ type replica struct {
 	first  uint64 // Applied of this pass's first page, which is the next pass's Since
 	newest uint64 // Applied of the latest page
 	asked  mono.Time
-	listed uint64 // Listed of this pass's first page
 }
 
 // changes is what a controller's Host keeps for the allocators.
@@ -68,7 +66,7 @@ func (h *Host) fetch(now mono.Time, from site.ControllerID, applied uint64) {
 
 func (h *Host) page(fetch Fetch) *Page {
 	at := h.changes.at
-	page := &Page{Fetch: fetch, Applied: h.applied, End: site.NodeID(len(at)), Listed: h.listed}
+	page := &Page{Fetch: fetch, Applied: h.applied, End: site.NodeID(len(at))}
 	for id, size := fetch.From, 0; id < page.End && h.changes.latest > fetch.Since; id++ {
 		switch {
 		case at[id] <= fetch.Since:
@@ -76,8 +74,8 @@ func (h *Host) page(fetch Fetch) *Page {
 			page.Next = id
 			return page
 		case h.node(id) != nil:
-			page.Nodes = append(page.Nodes, h.nodes[id].latest())
-			size += 1 + len(h.nodes[id].Assignment.Tasks) + len(h.nodes[id].Limits)/8
+			page.Nodes = append(page.Nodes, h.nodes[id].Node)
+			size += 1 + len(h.nodes[id].Assignment.Tasks)
 		case fetch.Since != 0:
 			page.Removed = append(page.Removed, id)
 			size++
@@ -92,7 +90,7 @@ func (h *Host) takePage(now mono.Time, from site.ControllerID, page *Page) {
 		return
 	}
 	if r.newest, r.asked = page.Applied, 0; r.next.From == 0 {
-		r.first, r.listed = page.Applied, page.Listed
+		r.first = page.Applied
 	}
 	for i := range page.Nodes {
 		h.setNode(&page.Nodes[i])
@@ -108,6 +106,5 @@ func (h *Host) takePage(now mono.Time, from site.ControllerID, page *Page) {
 		h.removeNode(id)
 	}
 	r.next.Since, h.applied = r.first, r.first
-	h.list(r.listed)
 	h.voucher.SetReady()
 }

@@ -65,7 +65,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 	}
 	summary := f.level.Summary(now)
 	if f.ledger.Primary() && !page.Counting() {
-		load.Frozen = max(page.Share-accounted, f.marooned(now))
+		load.Frozen = max(page.Share-accounted, 0)
 	}
 	if empty := total.Nodes == 0; empty != f.empty {
 		f.empty, f.serving = empty, 0
@@ -78,12 +78,11 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 		From: h.self.ID, Feeder: f.id, At: h.clock.Site(now),
 		Nodes: total.Nodes, Draw: total.Draw, Granted: total.Granted, Level: summary,
 	}
-	reports, meters, limits := f.reports, f.meters, h.sumLimits(now, f)
-	for more := h.role.Leader != 0; more; more = len(reports)+len(meters)+len(limits) > 0 {
-		r, m, l := min(len(reports), perMessage), min(len(meters), perMessage), min(len(limits), perMessage)
+	reports, meters := f.reports, f.meters
+	for more := h.role.Leader != 0; more; more = len(reports)+len(meters) > 0 {
+		r, m := min(len(reports), perMessage), min(len(meters), perMessage)
 		telemetry.Reports, reports = reports[:r], reports[r:]
 		telemetry.Meters, meters = meters[:m], meters[m:]
-		telemetry.Limits, limits = limits[:l], limits[l:]
 		h.ports.Telemetry(h.role.Leader, &telemetry)
 	}
 	f.reports, f.meters = f.reports[:0], f.meters[:0]

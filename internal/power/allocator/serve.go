@@ -30,13 +30,9 @@ const lately = 3 * lease.Renewal
 // An overdue recount aims under its share by the nodes' range over undershoot.
 const undershoot = 25
 
-// A Host sheds for a curtailment by itself from shedAhead before it is due, if the leader has not.
-const shedAhead = 1500 * time.Millisecond
-
 // node is what a Host knows of one enrolled node.
 type node struct {
 	session lease.Session
-	outlet  *lease.Outlet
 	feeder  *feeder
 	floor   site.Watts
 	span    site.Watts // from its floor to its peak
@@ -90,20 +86,18 @@ func (h *Host) setNode(told *Node) {
 	if n == nil {
 		h.grow(int(told.Feeder) + 1)
 		n = &node{feeder: h.feeders[told.Feeder]}
-		n.feeder.nodes, n.outlet = append(n.feeder.nodes, n), n.feeder.ledger.AddOutlet()
+		n.feeder.nodes = append(n.feeder.nodes, n)
 		h.nodes = append(h.nodes, make([]*node, max(int(told.ID)+1-len(h.nodes), 0))...)
 		h.nodes[told.ID] = n
 	}
 	n.Node = *told
 	n.floor = n.Hardware.NodeFloor()
 	n.span = n.Hardware.NodePeak() - n.floor
-	n.feeder.ledger.Connect(n.outlet, n.span, n.Limits)
 }
 
 func (h *Host) removeNode(id site.NodeID) {
 	if n := h.node(id); n != nil {
 		n.feeder.ledger.Forget(&n.session)
-		n.feeder.ledger.Disconnect(n.outlet)
 		n.feeder.nodes = slices.DeleteFunc(n.feeder.nodes, func(other *node) bool { return other == n })
 		h.nodes[id] = nil
 	}
@@ -154,7 +148,6 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		h.counters.Sessions++
 		fallthrough
 	case lease.Served:
-		f.ledger.Meter(now, n.outlet, &n.session, &ask, request.Demand.Leased > lease.Term+lease.Drift)
 		h.listen(now, n, request)
 		n.vetDemand(&h.demand, &request.Demand)
 		h.give(now, n, &h.demand, reply)
@@ -171,8 +164,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 func (h *Host) give(now mono.Time, n *node, demand *level.Demand, reply *wire.Reply) {
 	ledger := n.feeder.ledger
 	books := level.Books{Held: n.session.Held(), Share: ledger.Page().Share, Draw: n.draw}
-	books.Share -= site.Watts(h.unbearable * float64(books.Share))
-	if ledger.Overdue() || h.unbearable > 0 {
+	if ledger.Overdue() {
 		// Limits are rounded, and nodes put off slight changes. Aimed at the share
 		// itself, they could keep the last few watts, and a lower cap waiting, for ever.
 		books.Share = max(books.Share-n.span*site.Watts(len(n.feeder.nodes))/undershoot, 0)
@@ -180,15 +172,9 @@ func (h *Host) give(now mono.Time, n *node, demand *level.Demand, reply *wire.Re
 	if reply.Lease.For > 0 {
 		books.Pool = ledger.Pool(&n.session)
 	}
-	if ledger.Page().Branch.Split {
-		books.Withheld, books.Overdue = max(books.Pool-ledger.Room(n.outlet, &n.session, h.voucher.Since()), 0), ledger.Overdue() || ledger.Unwired()
-		if ledger.Primary() {
-			books.Path = n.outlet.Path
-		}
-	}
 	var watts site.Watts
 	watts, reply.Offer = n.feeder.level.Serve(now, n.ID, &n.Hardware, demand, books)
-	ledger.GiveWithin(n.outlet, &n.session, min(watts, books.Pool, n.span-books.Held), h.voucher.Since())
+	ledger.Give(&n.session, min(watts, books.Pool, n.span-books.Held))
 }
 
 // listen keeps what a request says beside the lease.

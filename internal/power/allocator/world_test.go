@@ -9,7 +9,6 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
-	"splay/internal/base/wiring"
 	"splay/internal/power/lease"
 	"splay/internal/power/level"
 	"splay/internal/power/wire"
@@ -57,7 +56,6 @@ type world struct {
 	lapses int
 	opens  int
 	check  func() // if set, runs after every event too
-	racks  *racks // nil unless the site has a wiring
 
 	alive     map[site.NodeID]bool
 	ended     []Ended
@@ -264,9 +262,6 @@ func (w *world) replicate() {
 	for _, p := range w.hosts[1:] {
 		if host := p.host; !p.allocator && w.reaches(w.leader, p.id) {
 			update := Update{Book: book, Ready: w.now >= p.started+2*w.delay, Applied: w.index, Role: &Role{w.leader, w.term}}
-			for i := 1; w.racks != nil && i < len(w.fleet); i++ {
-				update.Nodes = append(update.Nodes, w.fleet[i].node())
-			}
 			p.applies = max(p.applies, w.now+w.delay+w.upTo(w.jitter))
 			w.after(p.applies-w.now, func() { p.call(host, func(now mono.Time) { host.Update(now, update) }) })
 		}
@@ -438,8 +433,6 @@ func (r *reckless) Serve(_ mono.Time, id site.NodeID, _ *site.Hardware, demand *
 	r.wants[id] = demand.Excess
 	return demand.Falling - books.Held, level.Offer{}
 }
-
-func (r *reckless) Held(wiring.ID) (part, level float64) { return 0, 0 }
 
 func (r *reckless) Steer(mono.Time, level.Steering) {}
 

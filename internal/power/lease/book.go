@@ -11,6 +11,9 @@ import (
 // MaxFeeders is the most feeders that a site may have.
 const MaxFeeders = 512
 
+// NoCap stands for the cap of a site that has not been given one. Every real cap is lower.
+const NoCap = 1e13
+
 // The reasons for which a Book refuses. Each error wraps one of them.
 var (
 	ErrBelowFloors = errors.New("the cap would be below the nodes' floors")
@@ -28,8 +31,8 @@ var (
 type Book struct {
 	// Version rises with every change, so the later of two copies can be told.
 	Version uint64 `cbor:"Version"`
-	// Cap is the site's standing cap, as ordered. InForce is the one that the grants are
-	// known to fit: it follows a higher [Book.Target] at once, a lower one after recounts.
+	// Cap is the site's cap as ordered. InForce is the one that the grants are
+	// known to fit: it follows a higher Cap at once, a lower one after recounts.
 	Cap     site.Watts `cbor:"Cap"`
 	InForce site.Watts `cbor:"InForce"`
 	// Enrolled counts enrolments, and Covered those whose floor is reserved.
@@ -48,11 +51,6 @@ type Book struct {
 	// and AllocatorsSince is the Version at which one was last added or removed.
 	Allocators      []site.ControllerID `cbor:"Allocators,omitempty"`
 	AllocatorsSince uint64              `cbor:"AllocatorsSince,omitempty"`
-	// Curb and Other, which is kept for load that is not the nodes', lower the Target from Cap.
-	Curb  Curb       `cbor:"Curb,omitzero" since:"2"`
-	Other site.Watts `cbor:"Other,omitempty" since:"2"`
-	// Trunks are the named limits that are feeders or lie above them.
-	Trunks []Trunk `cbor:"Trunks,omitempty" since:"2"`
 }
 
 // Feeder is one power domain's page of the Book.
@@ -79,8 +77,6 @@ type Feeder struct {
 	// every epoch's from Minted on.
 	Rating  Rating `cbor:"Rating,omitzero"`
 	Loosest Rating `cbor:"Loosest,omitzero"`
-
-	Branch Branch `cbor:"Branch,omitzero" since:"2"`
 }
 
 // Counting reports whether a recount is under way.
@@ -112,7 +108,6 @@ type Change struct {
 func (b *Book) Clone() *Book {
 	c := *b
 	c.Voters, c.Allocators, c.Feeders = slices.Clone(b.Voters), slices.Clone(b.Allocators), slices.Clone(b.Feeders)
-	c.Trunks = slices.Clone(b.Trunks)
 	return &c
 }
 
@@ -139,7 +134,7 @@ func (b *Book) SetCap(watts site.Watts, surge site.Surge) error {
 	if floors := b.Floors(); watts < floors {
 		return fmt.Errorf("%w: %v is under %v", ErrBelowFloors, watts, floors)
 	}
-	b.Cap, b.Surge = watts, surge
+	b.Cap, b.InForce, b.Surge = watts, max(b.InForce, watts), surge
 	b.settle()
 	return nil
 }
@@ -217,13 +212,13 @@ func (b *Book) Confirm() {
 	b.Version++
 }
 
-// Usable returns the most that floors and new shares may add up to: the Target,
+// Usable returns the most that floors and new shares may add up to: the site's cap,
 // or only the floors while the Book is Held.
 func (b *Book) Usable() site.Watts {
 	if b.Held {
 		return b.Floors()
 	}
-	return b.Target()
+	return b.Cap
 }
 
 // Apply takes a step of a recount.
@@ -239,11 +234,11 @@ func (b *Book) Apply(c Change) error {
 		}
 		f.Epoch, f.Primary, f.Share, f.Charge = c.Epoch, c.Primary, c.Share, max(f.Charge, c.Share)
 		f.Rating = b.nextRating(&f)
-		f.Loosest, f.Branch.Opened = f.Loosest.max(f.Rating), f.Branch.Changed
+		f.Loosest = f.Loosest.max(f.Rating)
 	case c.Step == Close && c.Epoch == f.Epoch && f.Oldest < f.Epoch:
 		f.Oldest = f.Epoch
 	case c.Step == Done && c.Epoch == f.Epoch && f.Oldest == f.Epoch && f.Counting():
-		f.Minted, f.Charge, f.Loosest, f.Branch.Kept = f.Epoch, f.Share, f.Rating, f.Branch.Opened
+		f.Minted, f.Charge, f.Loosest = f.Epoch, f.Share, f.Rating
 	default:
 		return ErrSuperseded
 	}
@@ -256,11 +251,11 @@ func (b *Book) room(f *Feeder) site.Watts {
 	if b.derating() {
 		return 0 // A higher cap must not meet the rating of the one before it.
 	}
-	room := b.Target() - b.Floors() - b.Charges()
+	room := b.Cap - b.Floors() - b.Charges()
 	if f.Cap != 0 {
 		room = min(room, f.Cap-f.Floors-f.Charge)
 	}
-	return max(min(room, b.trunkRoom(f)), 0)
+	return max(room, 0)
 }
 
 // page returns a copy of a feeder's page, which is blank for a new feeder.
@@ -285,13 +280,13 @@ func (b *Book) write(id site.FeederID, f Feeder) {
 // settle ends every change: it puts in force the caps and floors that now fit.
 func (b *Book) settle() {
 	b.Version++
-	floors, target := b.Floors(), b.Target()
-	fits := floors+b.Charges() <= target
+	floors := b.Floors()
+	fits := floors+b.Charges() <= b.Cap
 	for i := range b.Feeders {
 		fits = fits && b.allows(&b.Feeders[i], b.Feeders[i].Loosest, floors)
 	}
-	if fits || target > b.InForce {
-		b.InForce = target
+	if fits {
+		b.InForce = b.Cap
 	}
 	for i := range b.Feeders {
 		if f := &b.Feeders[i]; f.Floors+f.Charge <= f.Cap && b.allows(f, f.Loosest, floors) {
@@ -300,7 +295,7 @@ func (b *Book) settle() {
 			fits = false
 		}
 	}
-	if wired := b.settleWiring(floors); fits && wired {
+	if fits {
 		b.Covered = b.Enrolled
 		for i := range b.Feeders {
 			b.Feeders[i].Reserved = b.Feeders[i].Floors
@@ -321,5 +316,5 @@ func (b *Book) Check() error {
 	if out > b.InForce {
 		return fmt.Errorf("floors and charges of %v exceed the cap of %v", out, b.InForce)
 	}
-	return b.checkTrunks()
+	return nil
 }

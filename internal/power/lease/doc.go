@@ -55,15 +55,6 @@
 // step 4. The Book keeps the floors plus the charges within every cap. A lower cap, or a new
 // node's floor, is in force once the charges fit it.
 //
-// The site's cap here is [Book.Target], which is what curtailments and other load leave of the
-// operator's. A ramp is a lower Target every second, each brought into force by recounts.
-//
-// # Named limits
-//
-// A limit at or above the feeders is a [Trunk], which the Book keeps as it does a cap. One beneath
-// a feeder is a [Limit], which that feeder's primary keeps. A change of those is in force by a
-// recount, which is not done until the nodes fit them.
-//
 // # Ratings
 //
 // Each epoch carries its feeder's surge rating, and a node may use that only while it has a

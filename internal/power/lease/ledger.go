@@ -3,7 +3,6 @@ package lease
 import (
 	"slices"
 
-	"splay/internal/base/mono"
 	"splay/internal/base/site"
 )
 
@@ -15,7 +14,6 @@ type Ledger struct {
 	page     Feeder
 	accounts []*account
 	bequest  Bequest
-	branch
 }
 
 // account is the pool of one epoch.
@@ -37,10 +35,6 @@ type Session struct {
 	account                    *account // nil once the node has left
 	given, returned, overdrawn site.Watts
 	confirmed                  bool // the node knows that the session is open
-
-	// Beneath a [Limit], the node may hold ceiling without being raised. It has been with this server since began.
-	ceiling site.Watts
-	began   mono.Time
 }
 
 // Held returns the most that the node can hold from this session.
@@ -77,9 +71,7 @@ func (l *Ledger) Take(s *Session, ask *Ask) Outcome {
 		s.number = 0
 	}
 	s.serial = ask.Serial
-	var began mono.Time
 	if ask.Session == s.number+1 {
-		began = s.began
 		// The node went straight from here, so what it did not carry is free.
 		l.leave(s, s.Held()-ask.Carried-ask.Overdrawn)
 	} else if ask.Session > s.number {
@@ -94,7 +86,7 @@ func (l *Ledger) Take(s *Session, ask *Ask) Outcome {
 		if !l.open(s, ask) {
 			return Refused
 		}
-		outcome, s.began = Opened, began
+		outcome = Opened
 	}
 	a := s.account
 	if a == nil || ask.Session != s.number || a.epoch < l.page.Minted || ask.Returned > s.given {
@@ -126,7 +118,7 @@ func (l *Ledger) open(s *Session, ask *Ask) bool {
 		}
 		a.recount.count += ask.Carried
 	}
-	*s = Session{serial: s.serial, number: ask.Session, account: a, given: ask.Carried, ceiling: ask.Carried}
+	*s = Session{serial: s.serial, number: ask.Session, account: a, given: ask.Carried}
 	return true
 }
 

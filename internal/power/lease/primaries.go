@@ -69,9 +69,8 @@ func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, load *Loa
 		}
 	}
 
-	// One that lags may never hear of the limits that its recount is to put in force.
 	unfit := !slices.Contains(health.Fit, primary)
-	if (!page.Counting() || unfit && page.Branch.Settling()) && now >= s.moveAt {
+	if !page.Counting() && now >= s.moveAt {
 		// Slow nodes stray from any primary, so an overload from too many feeders outweighs that suspicion.
 		laden := overloaded && s.tooMany(book, book.served(primary))
 		idlest, feeders := s.idlest(book, func(id site.ControllerID) bool { return able(id) && (laden || trusted(id)) })

@@ -30,14 +30,10 @@ func (r Rating) max(s Rating) Rating {
 
 // surge returns the rating that the orders leave a feeder.
 func (b *Book) surge(f *Feeder) site.Surge {
-	surge := b.SurgeOrdered()
-	if f.Cap != 0 {
-		surge = surge.Min(f.Surge)
+	if f.Cap == 0 {
+		return b.Surge
 	}
-	if f.Branch.Bounded {
-		surge = surge.Min(f.Branch.Rating.Surge)
-	}
-	return surge
+	return b.Surge.Min(f.Surge)
 }
 
 // rating returns the highest Rating that the orders allow a feeder, if the site's
@@ -46,18 +42,11 @@ func (b *Book) rating(f *Feeder, surge site.Surge, siteFloors, floors site.Watts
 	if !surge.Rated() {
 		return Rating{}
 	}
-	share := float64(b.Target()) / float64(max(siteFloors, 1))
+	share := float64(b.Cap) / float64(max(siteFloors, 1))
 	if f.Cap != 0 {
 		share = min(share, float64(f.Cap)/float64(max(floors, 1)))
 	}
-	if f.Branch.Bounded {
-		share = min(share, f.Branch.Rating.FloorShare())
-	}
-	return Rating{surge, stepsOf(share)}
-}
-
-func stepsOf(floorShare float64) uint32 {
-	return uint32(min(max(floorShare, 1)*floorShareSteps, math.MaxUint32))
+	return Rating{surge, uint32(min(max(share, 1)*floorShareSteps, math.MaxUint32))}
 }
 
 // allows reports whether the orders allow a feeder's nodes to use a Rating.
@@ -71,7 +60,7 @@ func (b *Book) nextRating(f *Feeder) Rating {
 	if !surge.Rated() || b.Held {
 		return Rating{}
 	}
-	if b.Target() != b.InForce || f.Cap != f.InForce || b.rewiring(f) {
+	if b.Cap != b.InForce || f.Cap != f.InForce {
 		// A higher rating that comes with a cut must not multiply the old grants.
 		surge = surge.Min(f.Rating.Surge)
 	}
@@ -93,7 +82,7 @@ func (b *Book) derating() bool {
 // SurgeInForce returns the rating that the site's nodes are known to keep. It
 // follows a higher Surge at once, and a lower one after recounts.
 func (b *Book) SurgeInForce() site.Surge {
-	surge := b.SurgeOrdered()
+	surge := b.Surge
 	for i := range b.Feeders {
 		surge = surge.Max(b.Feeders[i].Loosest.Surge)
 	}

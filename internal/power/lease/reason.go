@@ -17,6 +17,5 @@ const (
 	ShareFalls    Reason = "its share falls"
 	ShareRises    Reason = "its share rises"
 	RatingChanges Reason = "its surge rating changes"
-	Rewired       Reason = "the limits beneath it have changed"
 	WattsFrozen   Reason = "some of its watts are unaccounted for"
 )

@@ -57,7 +57,6 @@ func (l *Ledger) Follow(book *Book) (minted bool) {
 	if int(l.feeder) >= len(book.Feeders) {
 		return false
 	}
-	l.followReign(&book.Feeders[l.feeder], book.Version)
 	l.page = book.Feeders[l.feeder]
 	// A recount that is done has replaced all older watts.
 	l.accounts = slices.DeleteFunc(l.accounts, func(a *account) bool { return a.epoch < l.page.Minted })
@@ -109,12 +108,9 @@ func (l *Ledger) Recount(now mono.Time, ran time.Duration, witnessed uint64, cen
 	if r.sealAt == 0 && witnessed >= r.closedIn {
 		r.sealAt = now.Add(Term + Drift)
 	}
-	if !r.sealed && r.sealAt != 0 && now >= r.sealAt {
-		r.sealed = true
-		l.seal()
-	}
+	r.sealed = r.sealAt != 0 && now >= r.sealAt
 	change.Step = Done
-	return change, r.sealed && r.count <= r.share && !l.Unwired()
+	return change, r.sealed && r.count <= r.share
 }
 
 // Overdue reports whether the recount here waits for nothing but watts over the

@@ -125,7 +125,6 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 		}
 		waiting, aimed = waiting+pending, aimed+s.goals[i]
 	}
-	over = book.confine(claims, s.goals) || over
 	shares := divide(lessRoom(spare, waiting), claims)
 
 	var total, off site.Watts
@@ -180,8 +179,6 @@ func (s *Steward) inPlace(now mono.Time, book *Book, id site.FeederID, share sit
 		return RatingChanges
 	case share > page.Share && (share == s.goals[id] || !s.freeing(book)):
 		return ShareRises
-	case page.Branch.Settling():
-		return Rewired
 	case lasted(now, w.lots, thawSoon) || lasted(now, w.frozen, thawLate):
 		return WattsFrozen
 	}
@@ -190,7 +187,7 @@ func (s *Steward) inPlace(now mono.Time, book *Book, id site.FeederID, share sit
 
 // cutWaits reports whether a lower cap over a feeder has yet to come into force.
 func (b *Book) cutWaits(page *Feeder) bool {
-	return b.Target() < b.InForce || page.Cap != page.InForce || b.rewiring(page)
+	return b.Cap < b.InForce || page.Cap != page.InForce
 }
 
 // freeing reports whether some feeder's charge is yet to fall to its goal.

@@ -31,9 +31,6 @@ type Ping struct {
 	Boot    uint64
 	Sent    mono.Time
 	Version uint64 // of the sender's Book
-	// Wired says that the sender keeps the limits beneath feeders, as an earlier release does not. While there
-	// are any, that one is neither answered nor heard: it can give no watts, and is given no feeder.
-	Wired bool
 }
 
 // Pong answers a Ping.
@@ -45,7 +42,6 @@ type Pong struct {
 	Book *Book
 	// Voteless marks an allocator's answer, which shows only that it is up.
 	Voteless bool
-	Wired    bool // as in Ping
 }
 
 // Voucher decides how long this controller may extend leases. It keeps the
@@ -156,7 +152,7 @@ func (v *Voucher) Ping(now mono.Time) Ping {
 		v.call(&v.allocators[i], rest)
 	}
 	v.judgeCrowding()
-	return Ping{Boot: v.self.Boot, Sent: now, Version: v.book.Version, Wired: true}
+	return Ping{Boot: v.self.Boot, Sent: now, Version: v.book.Version}
 }
 
 // call is a peer's part in a round. If it is pinged and answers, it rests for so many rounds.
@@ -182,16 +178,16 @@ func (v *Voucher) Mind(id site.ControllerID) {
 
 // Answer returns the pong for a ping, if the Voucher is ready to give one.
 func (v *Voucher) Answer(ping Ping) (Pong, bool) {
-	pong := Pong{Ping: ping, Boot: v.self.Boot, Version: v.book.Version, Voteless: v.voteless, Wired: true}
+	pong := Pong{Ping: ping, Boot: v.self.Boot, Version: v.book.Version, Voteless: v.voteless}
 	if ping.Version < v.book.Version && !v.voteless {
 		pong.Book = v.book
 	}
-	return pong, v.ready && (ping.Wired || !v.book.Split())
+	return pong, v.ready
 }
 
 // Receive takes a pong, and reports whether it is the newest from a peer.
 func (v *Voucher) Receive(now mono.Time, from site.ControllerID, pong *Pong) bool {
-	if pong.Ping.Boot != v.self.Boot || pong.Ping.Sent > now || !pong.Wired && v.book.Split() {
+	if pong.Ping.Boot != v.self.Boot || pong.Ping.Sent > now {
 		return false
 	}
 	if pong.Book != nil && pong.Book.Version > v.book.Version {

@@ -1,11 +1,8 @@
 package level
 
 import (
-	"slices"
-
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
-	"splay/internal/power/lease"
 )
 
 // Feeder levels the nodes of one feeder that one controller serves. It lasts
@@ -21,7 +18,6 @@ type Feeder struct {
 	// reserve is the part of the pool that is kept for jobs about to compute.
 	reserve site.Watts
 	shifts  []Shift // of the node being served
-	tree    tree
 	shelf   shelf
 
 	loops
@@ -64,9 +60,6 @@ type member struct {
 	// joined is when the band began to count it, and joinedWith is what it drew then.
 	joined     mono.Time
 	joinedWith float64
-
-	path    []*lease.Limit // as in Books
-	ceiling ceiling
 }
 
 // NewFeeder returns a Feeder that has heard from no node.
@@ -89,9 +82,6 @@ func (f *Feeder) Serve(now mono.Time, node site.NodeID, hw *site.Hardware, deman
 	if f.arriving() && demand.Line != 0 {
 		offer.Level, offer.Wide, offer.Rest, offer.Line, offer.Fill = demand.Level, demand.Wide, demand.Rest, demand.Line, demand.Fill
 	}
-	if m.ceiling.binds {
-		offer = m.ceiling.lower(offer)
-	}
 	f.shifts = f.market.shift(f.shifts[:0], m.demand.Claims)
 	offer.Shifts = f.shifts
 
@@ -104,9 +94,9 @@ func (f *Feeder) Serve(now mono.Time, node site.NodeID, hw *site.Hardware, deman
 		return demand.Cover.Planned().Grant(cost, hw.NodeFloor(), spare) + demand.Excess - books.Held
 	}
 	pool := min(books.Pool, books.Share-f.held)
-	urgent := max(0, min(short(&essentials, 0), pool, books.Pool-books.Withheld))
+	urgent := max(0, min(short(&essentials, 0), pool))
 	f.reserve = max(0, f.reserve-urgent)
-	give := max(urgent, min(short(&wants, offer.Spare), pool-f.reserve, books.Pool-books.Withheld))
+	give := max(urgent, min(short(&wants, offer.Spare), pool-f.reserve))
 
 	m.held += give
 	f.held += give
@@ -138,9 +128,6 @@ func (f *Feeder) record(now mono.Time, node site.NodeID, hw *site.Hardware, dema
 	m.demand.Claims = claims
 	f.held += books.Held - m.held
 	m.held = books.Held
-	if !slices.Equal(m.path, books.Path) {
-		m.path, f.tree.sorted = books.Path, false
-	}
 
 	before := m.running
 	m.running = 0
@@ -168,7 +155,6 @@ func (f *Feeder) forgetSilent(now mono.Time) {
 			f.band.leave(m.draw, m.joinedWith, now.Sub(m.joined))
 		}
 		delete(f.index, m.id)
-		f.tree.sorted = false
 		last := len(f.nodes) - 1
 		if i != last {
 			*m = f.nodes[last]

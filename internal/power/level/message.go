@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"splay/internal/base/site"
-	"splay/internal/power/lease"
 )
 
 // Demand is what a node could use, now and in the next moments.
@@ -97,11 +96,6 @@ type Books struct {
 	Share site.Watts
 	Draw  site.Watts // what the node has measured, base included
 
-	// Path has the named limits above the node and beneath its feeder, if this allocator is to level within them.
-	Path []*lease.Limit
-	// Withheld is the part of Pool that such limits keep from the node, and Overdue says that a recount waits for watts to be handed back.
-	Withheld site.Watts
-	Overdue  bool
 }
 
 // Summary is an allocator's account of one feeder.

@@ -39,10 +39,8 @@ func (f *Feeder) plan(now mono.Time, books Books) {
 
 	s := &f.survey
 	*s = survey{}
-	f.tree.confine(now, f.nodes, &f.offer, elapsed, books.Overdue)
 	for i := range f.nodes {
-		m, offer := f.tree.confined(&f.nodes[i], &f.offer)
-		s.addNode(m, now, offer)
+		s.addNode(&f.nodes[i], now, &f.offer)
 	}
 	if s.nodes == 0 { // the whole feeder is at its floor
 		f.loops = loops{offer: Offer{Level: lowest, Wide: lowest, Rest: lowest}}

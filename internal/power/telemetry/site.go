@@ -32,7 +32,6 @@ type Site struct {
 	jobs          map[site.JobID]*job
 	started       bool // a job has, since the last sample
 	ballastJoules float64
-	limits        Wiring
 }
 
 // Sample is the whole site at one instant, as measured by its nodes.
@@ -59,7 +58,6 @@ type Sample struct {
 // Picture is a copy of what a Site knows. Any goroutine may read it.
 type Picture struct {
 	Feeders []Feeder
-	Limits  Wiring
 	// History has a sample about every Interval, the oldest first.
 	History []Sample
 	// Swing, SwingBudget and SwingBound are those of the last sample.
@@ -83,7 +81,6 @@ func (s *Site) Record(now site.Time, t *wire.Telemetry) {
 	for i := range t.Reports {
 		s.report(&t.Reports[i])
 	}
-	s.limits.record(t)
 	for _, m := range t.Meters {
 		s.Meter(m)
 	}
@@ -153,7 +150,7 @@ func (s *Site) History() []Sample { return s.history }
 
 // Picture returns what is known now.
 func (s *Site) Picture() Picture {
-	p := Picture{History: slices.Clip(s.history), BallastJoules: s.ballastJoules, Limits: s.limits.copy()} // samples are never overwritten
+	p := Picture{History: slices.Clip(s.history), BallastJoules: s.ballastJoules} // samples are never overwritten
 	for id := range s.feeders {
 		p.Feeders = append(p.Feeders, s.Feeder(site.FeederID(id)))
 	}

@@ -63,12 +63,7 @@ func (s *Site) SlowFeeder(r *wire.Report, h *site.Hardware, id site.FeederID, pa
 	if s.Limiting(id, page) != ByFeederCap {
 		return ""
 	}
-	return slowUnder(r, h, s.LowestLevel(id), fmt.Sprintf("feeder %d is at its cap of %v", id, page.Cap))
-}
-
-// slowUnder says how a cause that allows a level holds back a job, or returns "" if it does not.
-func slowUnder(r *wire.Report, h *site.Hardware, level float64, cause string) string {
-	limit := max(site.Watts(level*float64(h.Peak)), h.Floor)
+	limit := max(site.Watts(s.LowestLevel(id)*float64(h.Peak)), h.Floor)
 	if !throttles(limit, r, h) {
 		return ""
 	}
@@ -76,7 +71,7 @@ func slowUnder(r *wire.Report, h *site.Hardware, level float64, cause string) st
 	if near*float64(r.Limit) <= float64(limit) { // otherwise the reporting node has a higher limit, and its estimate is not the gang's
 		lost = loss(r)
 	}
-	return lost + fmt.Sprintf("%s, which limits the accelerators behind it to about %v of %v", cause, limit, h.Peak)
+	return lost + fmt.Sprintf("feeder %d is at its cap of %v, which limits the accelerators behind it to about %v of %v", id, page.Cap, limit, h.Peak)
 }
 
 // lowest follows a feeder's lowest level of late. The level itself leaps whenever a large job rests.

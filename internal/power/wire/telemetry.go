@@ -2,7 +2,6 @@ package wire
 
 import (
 	"splay/internal/base/site"
-	"splay/internal/base/wiring"
 	"splay/internal/power/level"
 )
 
@@ -21,17 +20,6 @@ type Telemetry struct {
 	// Reports and Meters are those that arrived since the last Telemetry.
 	Reports []Report
 	Meters  []Meter
-	// Limits has each named limit beneath the feeder once a second, from its primary.
-	Limits []LimitLoad
-}
-
-// LimitLoad sums up the nodes that are being served beneath a named limit.
-type LimitLoad struct {
-	ID   wiring.ID
-	Draw site.Watts
-	Held site.Watts // above their floors
-	// Binding is the part of the last seconds in which the limit held jobs back, and Level is what it allowed them then.
-	Binding, Level float32
 }
 
 // Steering is the leader's slow advice to every allocator, once a second.

@@ -20,19 +20,11 @@ function unmeasured({ cap_in_force_w: cap, floors_w: floors, freshness }) {
   };
 }
 
-/** Why the nodes have less than the standing cap, if they do. @type {(site: pb.GetSiteResponse) => string} */
-function lowered({ cap_w: whole, curtailed_w: curtailed, meter: m }) {
-  const causes = [curtailed > 0 && `curtailed to ${watts(curtailed)}`, m?.kept_w && `less ${watts(m.kept_w)} for other load`].filter(
-    Boolean,
-  );
-  return causes.length > 0 && whole > 0 ? ` (${watts(whole)}, ${causes.join(", ")})` : "";
-}
-
 /** @type {(site: pb.GetSiteResponse) => Reading} */
 function standing(site) {
   const { telemetry: t, cap_in_force_w: cap } = site;
-  const ordered = site.target_w || site.cap_w; // a controller of the last release gives no target
-  const cut = `${lowered(site)}${ordered > 0 && (!cap || ordered < cap) ? `; ${watts(ordered)} is ordered and not yet in force` : ""}`;
+  const ordered = site.cap_w;
+  const cut = ordered > 0 && (!cap || ordered < cap) ? `; ${watts(ordered)} is ordered and not yet in force` : "";
   if (!cap) return { value: "Not capped", note: `${t ? `it draws ${watts(t.draw_w)}` : "the draw is not measured"}${cut}`, tone: "warn" };
   if (!t || t.age_s > staleAfter) return unmeasured(site);
   const bar = meter(["granted", t.granted_w / cap], ["draw", t.draw_w / cap]);
@@ -42,8 +34,6 @@ function standing(site) {
       ? ` and up to ${watts(t.silent_floors_w)} more on silent nodes, if they are at their floors, which is not confirmed`
       : "";
   const figures = `it draws ${watts(t.draw_w)}${silent}, with ${watts(t.granted_w)} granted of ${watts(cap)}${cut}`;
-  if (site.unshed_w > 0)
-    return { value: "Cannot shed enough", bar, note: `even the floors are ${watts(site.unshed_w)} too much: ${figures}`, tone: "bad" };
   if (t.draw_w <= cap) {
     if (most > cap) return { value: "Perhaps over its cap", bar, note: figures, tone: "warn" };
     const late = ordered > 0 && most > ordered;
@@ -64,7 +54,6 @@ const boundNames = {
   BOUND_NONE: "Nothing",
   BOUND_CAP: "The cap",
   BOUND_FEEDER_CAP: "A feeder's cap",
-  BOUND_LIMIT: "A limit of the wiring",
   BOUND_PEAKS: "Trimmed peaks",
   BOUND_SWING_BUDGET: "The swing budget",
 };

@@ -2,13 +2,11 @@
 
 import { call, Feed } from "./api.js";
 import { showCoherence, strongest } from "./coherence.js";
-import { showContract } from "./contract.js";
 import { html, show } from "./dom.js";
 import { between, count, several, watts } from "./format.js";
 import { limitTiles } from "./limits.js";
 import { empty, jobLink, markStale, meter, staleLabel, table, tag, tile, usersText } from "./parts.js";
 import { needed, showFeeders, showPower } from "./power.js";
-import { wiringPanel } from "./wiring.js";
 
 const queueRows = 20;
 const badNodeRows = 20;
@@ -159,7 +157,6 @@ export function sitePage() {
   const badNodes = new Feed(2, async () =>
     site.value?.gpus_out_of_service ? call("ListNodes", { out_of_service: true, page_size: badNodeRows }) : undefined,
   );
-  const wiring = wiringPanel(site);
 
   const [powerChanged, coherenceChanged] = [changes(), changes()];
 
@@ -177,8 +174,6 @@ export function sitePage() {
       countTiles(s, stateAge, heardAge),
       controllersTile(controllers.value?.controllers ?? [], controllers.staleness(controllers.value)),
     );
-    showContract(s, stateAge);
-    wiring.draw();
     const late = Math.floor(site.age);
     if (powerChanged(s, late, innerWidth, innerHeight)) {
       showPower(s, late);
@@ -195,5 +190,5 @@ export function sitePage() {
     markStale("feeders-panel", stateAge);
     markStale("queue-panel", queue.staleness(queue.value));
   }
-  return { id: "site", title: "Site", main: site, others: [coherence, controllers, queue, badNodes, wiring.feed], draw };
+  return { id: "site", title: "Site", main: site, others: [coherence, controllers, queue, badNodes], draw };
 }
