@@ -37,8 +37,14 @@ func TestABadNodeTakesFewJobsWithNoRetriesAndComesBackOnceMended(t *testing.T) {
 	broken := true
 	r.fails = func(_ *state.Job, node site.NodeID) bool { return broken && node == 4 }
 	stream := func() { r.topUp(10, "u", of(8), time.Minute) }
-	if r.run(2*time.Hour, stream); r.state.Count(state.Failed) != suspectAfter || !r.state.Node(4).Drained {
+	// The node comes back nine times in two hours, and one job finds each time that it is still bad.
+	if r.run(2*time.Hour, stream); r.state.Count(state.Failed) != suspectAfter+9 || !r.state.Node(4).Drained {
 		t.Errorf("%d jobs have failed, and the node is %+v", r.state.Count(state.Failed), r.state.Node(4))
+	}
+	for job := range r.state.Jobs(state.Done, state.Failed) {
+		if job.Attempt != 1 {
+			t.Errorf("job %d has no retries, and ran %d times", job.ID, job.Attempt)
+		}
 	}
 	broken = false
 	r.run(20*time.Minute, stream)

@@ -94,7 +94,7 @@ func (s *State) cancel(at site.Time, by string, c *Cancel) Result {
 	}
 	if job.Next != Cancelled {
 		next.Lingering = c.Linger && job.State == Running && job.Tasks == len(job.Placement)
-		s.stop(at, &next, Cancelled, reason)
+		s.order(at, &next, byCancel, Cancelled, reason)
 	}
 	s.settle(at, job, &next)
 	return Result{Job: id}
@@ -184,15 +184,19 @@ func (s *State) end(at site.Time, c End) {
 	next := *job
 	next.Tasks--
 	next.Interrupted = job.Interrupted || (job.Preempted || job.Abandoned) && c.Status.State != wire.TaskDone
+	if c.Status.State == wire.TaskUnfit && !job.Adopted() {
+		s.closeUnfit(at, job, node)
+	}
 	switch {
 	case job.Adopted():
 		next.Reason = "its own scheduler knows how it ended"
 	case c.Status.State == wire.TaskDone:
 		s.acquit(node.ID)
+	case s.reportsDecide(job):
+		s.takeReport(at, &next, node, c.Status)
+	// The rest are the rules from before V2, by which old entries must still be applied.
 	case c.Status.State == wire.TaskUnfit:
 		s.endUnfit(at, &next, node)
-	case job.State == Running && c.Status.State == wire.TaskOverran && s.Version() >= V2:
-		s.stopAtLimit(at, &next)
 	case job.State == Running && c.Status.State != wire.TaskFailed:
 		s.lose(at, &next, fmt.Sprintf("lost its task on node %s", node.Name))
 	case job.State == Running:
@@ -207,15 +211,19 @@ func (s *State) end(at site.Time, c End) {
 	s.settle(at, job, &next)
 }
 
-// endUnfit drains a node that could not start a task. Its accelerators
+// closeUnfit drains a node that could not start a task. Its accelerators
 // come free at once, so it would draw in the whole queue.
-func (s *State) endUnfit(at site.Time, job *Job, node *Node) {
+func (s *State) closeUnfit(at site.Time, job *Job, node *Node) {
 	reason := fmt.Sprintf("could not start job %d; its agent's log says why", job.ID)
 	if job.Shape != Unstated {
 		s.setAside(at, SetAside{Node: node.ID, Reason: reason})
 	} else if !node.Drained {
 		s.drain(&Drain{Node: node.ID, Reason: reason})
 	}
+}
+
+// endUnfit stops, before V2, a job whose task could not start.
+func (s *State) endUnfit(at site.Time, job *Job, node *Node) {
 	if job.State != Running {
 		return
 	}
@@ -227,7 +235,7 @@ func (s *State) endUnfit(at site.Time, job *Job, node *Node) {
 	}
 }
 
-// endFailed stops a running job whose task has failed.
+// endFailed stops, before V2, a running job whose task has failed.
 func (s *State) endFailed(at site.Time, job *Job, node *Node, code int32) {
 	reason := fmt.Sprintf("exited with code %d on node %s", code, node.Name)
 	if node.onProbation(at) && len(job.FailedOn) == 0 && job.Shape != Unstated && at.Sub(job.Started) < QuickFailure {
@@ -240,9 +248,13 @@ func (s *State) endFailed(at site.Time, job *Job, node *Node, code int32) {
 	job.blame(node.ID)
 }
 
+// lose stops a job because of one of its nodes.
 func (s *State) lose(at site.Time, job *Job, reason string) {
-	job.Losses++
-	s.stop(at, job, retry(job.Losses, MaxLosses), reason)
+	fate := job.fate(bySilence)
+	if !s.reportsDecide(job) {
+		job.Losses++
+	}
+	s.order(at, job, bySilence, fate, reason)
 }
 
 func retry(used, allowed int) JobState {
@@ -268,16 +280,8 @@ func (s *State) overrun(at site.Time, c Overrun) {
 		return
 	}
 	next := *job
-	s.stopAtLimit(at, &next)
+	s.order(at, &next, byLimit, Failed, job.overdue())
 	s.settle(at, job, &next)
-}
-
-func (s *State) stopAtLimit(at site.Time, job *Job) {
-	reason := fmt.Sprintf("passed its time limit of %v", job.TimeLimit)
-	if job.Grace > 0 {
-		reason = fmt.Sprintf("came within %v of its time limit of %v", job.Grace, job.TimeLimit)
-	}
-	s.stop(at, job, Failed, reason)
 }
 
 func (s *State) failMisfit(at site.Time, id site.JobID) {
@@ -292,7 +296,7 @@ func (s *State) failMisfit(at site.Time, id site.JobID) {
 	}
 }
 
-// stop decides the fate of a job's unstored copy, and asks its tasks to end.
+// stop sets the fate that a job's unstored copy is expected to meet, and asks its tasks to end.
 func (s *State) stop(at site.Time, job *Job, fate JobState, reason string) {
 	job.Next, job.Reason = fate, reason
 	if job.State == Running && job.Tasks > 0 {
@@ -307,6 +311,9 @@ func (s *State) stop(at site.Time, job *Job, fate JobState, reason string) {
 // job is queued again while any part of it may still be running.
 func (s *State) settle(at site.Time, old, job *Job) {
 	if job.Tasks == 0 {
+		if job.Ending != (Ending{}) {
+			job.conclude()
+		}
 		fate := job.Next
 		if fate != Cancelled && (job.Preempted || job.Abandoned) && !job.Interrupted { // it finished before the order reached it
 			fate, job.Reason = Done, ""

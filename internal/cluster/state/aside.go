@@ -7,7 +7,7 @@ import (
 )
 
 // A node that seems to fail jobs is set aside: drained for a time, and then tried again. For Probation after
-// it comes back, or until a task succeeds there, a job that fails quickly on it is not held to be at fault.
+// it comes back, or until a task succeeds there, it is set aside for longer if it fails jobs again.
 const (
 	// QuickFailure is how soon after its start a failure may be the node's doing.
 	QuickFailure = time.Minute

@@ -91,11 +91,12 @@ type Job struct {
 	Key  string `cbor:"3,keyasint,omitempty"` // the idempotency key
 
 	State JobState `cbor:"4,keyasint"`
-	// Next is the state that a Stopping job takes once its tasks have ended.
-	Next JobState `cbor:"5,keyasint,omitempty"`
+	// Next is the state that a Stopping job is expected to take once its tasks have ended. Only Cancelled is certain.
+	Next   JobState `cbor:"5,keyasint,omitempty"`
+	Ending Ending   `cbor:"33,keyasint,omitzero" since:"2"`
 	// Reason is why the job last stopped. Why it waits is the leader's to say.
 	Reason string `cbor:"6,keyasint,omitempty"`
-	// ExitCode is that of the first task to fail in the latest attempt.
+	// ExitCode is that of the first task to fail in the latest attempt, or else to be stopped for good.
 	ExitCode int32 `cbor:"7,keyasint,omitempty"`
 
 	// Started is the start of the latest attempt. A time that has not come is 0.

@@ -23,7 +23,7 @@ func (s *State) preempt(at site.Time, c Preemption) {
 	next := *job
 	next.Preempted = true
 	next.Preemptions++
-	s.stop(at, &next, Queued, fmt.Sprintf("preempted for job %d", urgent.ID))
+	s.order(at, &next, byPreemption, Queued, fmt.Sprintf("preempted for job %d", urgent.ID))
 	s.settle(at, job, &next)
 }
 

@@ -27,7 +27,7 @@ func TestOnlyAJobThatAllowsItIsPreemptedAndOnlyForAHigherPriority(t *testing.T) 
 	r.ok(Command{Preemptions: []Preemption{{Job: yielding, Attempt: 1, For: urgent}}})
 	r.end(yielding, 2, wire.TaskFailed, 143)
 	r.want(yielding, Stopping, "preempted for job 4")
-	r.end(yielding, 3, wire.TaskDone, 0)
+	r.end(yielding, 3, wire.TaskStopped, 0)
 	if r.want(yielding, Queued, "preempted"); r.Job(yielding).Failures+r.Job(yielding).Losses != 0 {
 		t.Errorf("being preempted has cost it an attempt: %+v", r.Job(yielding))
 	}

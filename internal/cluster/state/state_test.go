@@ -125,7 +125,7 @@ func TestANodeThatCannotStartATaskIsDrainedAndCostsNoRetry(t *testing.T) {
 	id := r.ok(submission(8)).Job
 	r.start(id, 1)
 	r.end(id, 1, wire.TaskUnfit, 0)
-	r.want(id, Queued, "lost its task on node n1")
+	r.want(id, Queued, "node n1 could not start its task")
 	if node := r.Node(1); node.Open() || !strings.Contains(node.Reason, "could not start job 1") || r.Total().Used != 0 {
 		t.Errorf("the node is %+v", node)
 	}

@@ -83,12 +83,13 @@ type TaskState uint8
 
 // The ways in which a task ends.
 const (
-	TaskDone    TaskState = iota + 1 // exited with code 0
-	TaskFailed                       // exited otherwise, or could not start
-	TaskStopped                      // ended, or never started, because of Task.Stop
-	TaskLost                         // had started, and is gone with the node's power
-	TaskUnfit                        // never started, because of a fault of the node's that any task would meet
-	TaskOverran                      // ended by its node at its time limit, before any Task.Stop came
+	TaskDone      TaskState = iota + 1 // exited with code 0
+	TaskFailed                         // exited otherwise, or could not start
+	TaskStopped                        // ended because of Task.Stop; from an agent that knows no TaskUnstarted, it may never have started
+	TaskLost                           // had started, and is gone with the node's power
+	TaskUnfit                          // never started, because of a fault of the node's that any task would meet
+	TaskOverran                        // ended by its node at its time limit, before any Task.Stop came
+	TaskUnstarted                      // never started, because Task.Stop came first
 )
 
 // TaskStatus reports a task that has ended and left no process behind.

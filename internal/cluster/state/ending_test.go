@@ -1,0 +1,113 @@
+package state
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/wire"
+)
+
+func TestTheTasksReportsDecideTheOutcome(t *testing.T) {
+	type report struct {
+		how  wire.TaskState
+		code int32
+	}
+	var (
+		done, failed, stopped = report{wire.TaskDone, 0}, report{wire.TaskFailed, 3}, report{wire.TaskStopped, 143}
+		overran, lost         = report{wire.TaskOverran, 7}, report{wire.TaskLost, 0}
+		unfit, unstarted      = report{wire.TaskUnfit, 0}, report{wire.TaskUnstarted, 0}
+
+		none    = Command{}
+		limit   = Command{Overruns: []Overrun{{Job: 1, Attempt: 1}}}
+		preempt = Command{Preemptions: []Preemption{{Job: 1, Attempt: 1, For: 2}}}
+		abandon = Command{Abandons: []Abandon{{Job: 1, Attempt: 1, Node: 2}}}
+		cancel  = Command{Cancel: &Cancel{Job: 1}}
+	)
+	for name, c := range map[string]struct {
+		order            Command
+		reports          [2]report
+		state            JobState
+		reason           string
+		code             int32
+		failures, losses int
+	}{
+		"done before the limit":          {limit, [2]report{done, done}, Done, "", 0, 0, 0},
+		"failed before the limit":        {limit, [2]report{done, failed}, Failed, "code 3", 3, 1, 0},
+		"stopped at the limit":           {limit, [2]report{failed, stopped}, Failed, "time limit", 143, 0, 0},
+		"stopped by its own node":        {none, [2]report{overran, stopped}, Failed, "time limit", 7, 0, 0},
+		"lost before the limit":          {limit, [2]report{stopped, lost}, Queued, "lost its task", 0, 0, 1},
+		"hung until the limit on a loss": {none, [2]report{overran, lost}, Queued, "lost its task", 0, 0, 1},
+		"never started by the limit":     {limit, [2]report{unstarted, unstarted}, Queued, "never started", 0, 0, 1},
+		"failed beside a dead node":      {none, [2]report{failed, unstarted}, Queued, "never started", 0, 0, 1},
+		"failed beside an unfit node":    {none, [2]report{failed, unfit}, Queued, "could not start", 0, 0, 0},
+		"failed before its preemption":   {preempt, [2]report{failed, done}, Failed, "code 3", 3, 1, 0},
+		"lost while it is preempted":     {preempt, [2]report{stopped, lost}, Queued, "preempted", 0, 0, 0},
+		"failed while unheard":           {abandon, [2]report{done, failed}, Failed, "code 3", 3, 1, 0},
+		"overran while unheard":          {abandon, [2]report{overran, overran}, Failed, "time limit", 7, 0, 0},
+		"stopped beside a silent node":   {abandon, [2]report{stopped, failed}, Queued, "fell silent", 0, 0, 1},
+		"cancelled":                      {cancel, [2]report{stopped, lost}, Cancelled, "cancelled", 143, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, reports := range [][2]report{c.reports, {c.reports[1], c.reports[0]}} {
+				if reflect.DeepEqual(c.order, none) && reports[0] == stopped {
+					continue // no task is stopped before there is a cause
+				}
+				r := newRig(t, 2)
+				r.start(r.add(Spec{Accelerators: 16, Preemptible: true, TimeLimit: time.Minute}), 1, 2)
+				r.add(Spec{Accelerators: 8, Priority: 1})
+				r.now = r.now.Add(time.Minute)
+				r.ok(c.order)
+				for i, report := range reports {
+					r.State = must(Decode(r.Encode()))
+					r.end(1, site.NodeID(i+1), report.how, report.code)
+				}
+				r.want(1, c.state, c.reason)
+				if job := r.Job(1); job.ExitCode != c.code || job.Failures != c.failures || job.Losses != c.losses {
+					t.Errorf("after %v the job is %+v", reports, job)
+				}
+			}
+		})
+	}
+}
+
+func TestAGangThatFailsBeforeAllOfItHasStartedIsNotRunAgain(t *testing.T) {
+	r := newRig(t, 2)
+	r.start(r.add(Spec{Accelerators: 16}), 1, 2)
+	r.end(1, 1, wire.TaskFailed, 127)
+	r.end(1, 2, wire.TaskUnstarted, 0)
+	r.want(1, Failed, "code 127")
+}
+
+func TestNodesThatCannotStartATaskNeverFailAJob(t *testing.T) {
+	r := newRig(t, 2*MaxLosses)
+	id := r.add(Spec{Accelerators: 8})
+	for node := range r.Nodes(0) {
+		r.start(id, node.ID)
+		r.end(id, node.ID, wire.TaskUnfit, 0)
+		r.want(id, Queued, "could not start")
+	}
+}
+
+func TestAFailureCountsOnANodeThatWasSetAside(t *testing.T) {
+	r := newRig(t, 1)
+	r.ok(Command{Asides: []SetAside{{Node: 1}}})
+	r.now = r.Node(1).Aside.Until
+	r.ok(Command{Returns: []site.NodeID{1}})
+	r.start(r.add(Spec{Accelerators: 8}), 1)
+	r.end(1, 1, wire.TaskFailed, 1)
+	r.want(1, Failed, "code 1")
+}
+
+func TestAnAttemptThatWasStoppingBeforeV2IsChargedOnce(t *testing.T) {
+	r := newRig(t, 2)
+	r.SetVersion(V1)
+	r.start(r.add(Spec{Accelerators: 16, Retries: 1}), 1, 2)
+	r.end(1, 1, wire.TaskFailed, 1)
+	r.ok(Command{Upgrade: V2})
+	r.end(1, 2, wire.TaskFailed, 1)
+	if r.want(1, Queued, "node n1"); r.Job(1).Failures != 1 {
+		t.Errorf("%+v", r.Job(1))
+	}
+}
