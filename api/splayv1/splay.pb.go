@@ -24,7 +24,7 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x13splay/v1/node.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto2\xc5\x18\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x12splay/v1/job.proto\x1a\x13splay/v1/node.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto2\x80\x18\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
@@ -74,8 +74,7 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"\vCreateToken\x12\x1c.splay.v1.CreateTokenRequest\x1a\x1d.splay.v1.CreateTokenResponse\x12L\n" +
 	"\n" +
 	"ListTokens\x12\x1b.splay.v1.ListTokensRequest\x1a\x1c.splay.v1.ListTokensResponse\"\x03\x90\x02\x01\x12J\n" +
-	"\vRevokeToken\x12\x1c.splay.v1.RevokeTokenRequest\x1a\x1d.splay.v1.RevokeTokenResponse\x12C\n" +
-	"\aGetKeys\x12\x18.splay.v1.GetKeysRequest\x1a\x19.splay.v1.GetKeysResponse\"\x03\x90\x02\x01\x12@\n" +
+	"\vRevokeToken\x12\x1c.splay.v1.RevokeTokenRequest\x1a\x1d.splay.v1.RevokeTokenResponse\x12@\n" +
 	"\x06WhoAmI\x12\x17.splay.v1.WhoAmIRequest\x1a\x18.splay.v1.WhoAmIResponse\"\x03\x90\x02\x01B\x13Z\x11splay/api/splayv1b\x06proto3"
 
 var file_splay_v1_splay_proto_goTypes = []any{
@@ -120,51 +119,49 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*CreateTokenRequest)(nil),       // 38: splay.v1.CreateTokenRequest
 	(*ListTokensRequest)(nil),        // 39: splay.v1.ListTokensRequest
 	(*RevokeTokenRequest)(nil),       // 40: splay.v1.RevokeTokenRequest
-	(*GetKeysRequest)(nil),           // 41: splay.v1.GetKeysRequest
-	(*WhoAmIRequest)(nil),            // 42: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),           // 43: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),         // 44: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),           // 45: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),        // 46: splay.v1.CancelJobResponse
-	(*CancelJobsResponse)(nil),       // 47: splay.v1.CancelJobsResponse
-	(*WaitJobResponse)(nil),          // 48: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),         // 49: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),      // 50: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),       // 51: splay.v1.ListEnergyResponse
-	(*SetQuotaResponse)(nil),         // 52: splay.v1.SetQuotaResponse
-	(*ListQuotasResponse)(nil),       // 53: splay.v1.ListQuotasResponse
-	(*GetTaskResponse)(nil),          // 54: splay.v1.GetTaskResponse
-	(*AdoptResponse)(nil),            // 55: splay.v1.AdoptResponse
-	(*GetRoomResponse)(nil),          // 56: splay.v1.GetRoomResponse
-	(*ListNodesResponse)(nil),        // 57: splay.v1.ListNodesResponse
-	(*ListGrantsResponse)(nil),       // 58: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),            // 59: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),        // 60: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),       // 61: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),       // 62: splay.v1.RemoveNodeResponse
-	(*GetSiteResponse)(nil),          // 63: splay.v1.GetSiteResponse
-	(*GetCoherenceResponse)(nil),     // 64: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),           // 65: splay.v1.SetCapResponse
-	(*SetSwingResponse)(nil),         // 66: splay.v1.SetSwingResponse
-	(*ListCapChangesResponse)(nil),   // 67: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),             // 68: splay.v1.LockResponse
-	(*StallResponse)(nil),            // 69: splay.v1.StallResponse
-	(*ListControllersResponse)(nil),  // 70: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),    // 71: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil), // 72: splay.v1.RemoveControllerResponse
-	(*ListAllocatorsResponse)(nil),   // 73: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorResponse)(nil),     // 74: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorResponse)(nil),  // 75: splay.v1.RemoveAllocatorResponse
-	(*StepDownResponse)(nil),         // 76: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),        // 77: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),           // 78: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),       // 79: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),     // 80: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),      // 81: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),       // 82: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),      // 83: splay.v1.RevokeTokenResponse
-	(*GetKeysResponse)(nil),          // 84: splay.v1.GetKeysResponse
-	(*WhoAmIResponse)(nil),           // 85: splay.v1.WhoAmIResponse
+	(*WhoAmIRequest)(nil),            // 41: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),           // 42: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),         // 43: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),           // 44: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),        // 45: splay.v1.CancelJobResponse
+	(*CancelJobsResponse)(nil),       // 46: splay.v1.CancelJobsResponse
+	(*WaitJobResponse)(nil),          // 47: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),         // 48: splay.v1.ReadLogsResponse
+	(*ListOffsetsResponse)(nil),      // 49: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),       // 50: splay.v1.ListEnergyResponse
+	(*SetQuotaResponse)(nil),         // 51: splay.v1.SetQuotaResponse
+	(*ListQuotasResponse)(nil),       // 52: splay.v1.ListQuotasResponse
+	(*GetTaskResponse)(nil),          // 53: splay.v1.GetTaskResponse
+	(*AdoptResponse)(nil),            // 54: splay.v1.AdoptResponse
+	(*GetRoomResponse)(nil),          // 55: splay.v1.GetRoomResponse
+	(*ListNodesResponse)(nil),        // 56: splay.v1.ListNodesResponse
+	(*ListGrantsResponse)(nil),       // 57: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),            // 58: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),        // 59: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),       // 60: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),       // 61: splay.v1.RemoveNodeResponse
+	(*GetSiteResponse)(nil),          // 62: splay.v1.GetSiteResponse
+	(*GetCoherenceResponse)(nil),     // 63: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),           // 64: splay.v1.SetCapResponse
+	(*SetSwingResponse)(nil),         // 65: splay.v1.SetSwingResponse
+	(*ListCapChangesResponse)(nil),   // 66: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),             // 67: splay.v1.LockResponse
+	(*StallResponse)(nil),            // 68: splay.v1.StallResponse
+	(*ListControllersResponse)(nil),  // 69: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),    // 70: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil), // 71: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),   // 72: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),     // 73: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),  // 74: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),         // 75: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),        // 76: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),           // 77: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),       // 78: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),     // 79: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),      // 80: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),       // 81: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),      // 82: splay.v1.RevokeTokenResponse
+	(*WhoAmIResponse)(nil),           // 83: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
 	0,  // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
@@ -208,53 +205,51 @@ var file_splay_v1_splay_proto_depIdxs = []int32{
 	38, // 38: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
 	39, // 39: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
 	40, // 40: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
-	41, // 41: splay.v1.Splay.GetKeys:input_type -> splay.v1.GetKeysRequest
-	42, // 42: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	43, // 43: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	44, // 44: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	45, // 45: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	46, // 46: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	47, // 47: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
-	48, // 48: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	49, // 49: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	50, // 50: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	51, // 51: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	52, // 52: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
-	53, // 53: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
-	54, // 54: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	55, // 55: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
-	56, // 56: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
-	57, // 57: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	58, // 58: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	59, // 59: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	60, // 60: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	61, // 61: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	62, // 62: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	63, // 63: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	64, // 64: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	65, // 65: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	66, // 66: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
-	67, // 67: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	68, // 68: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	69, // 69: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
-	70, // 70: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	71, // 71: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	72, // 72: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	73, // 73: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
-	74, // 74: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
-	75, // 75: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
-	76, // 76: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	77, // 77: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	78, // 78: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	79, // 79: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	80, // 80: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	81, // 81: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	82, // 82: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	83, // 83: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	84, // 84: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
-	85, // 85: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	43, // [43:86] is the sub-list for method output_type
-	0,  // [0:43] is the sub-list for method input_type
+	41, // 41: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	42, // 42: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	43, // 43: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	44, // 44: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	45, // 45: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	46, // 46: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
+	47, // 47: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	48, // 48: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	49, // 49: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	50, // 50: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	51, // 51: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
+	52, // 52: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
+	53, // 53: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	54, // 54: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
+	55, // 55: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
+	56, // 56: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	57, // 57: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	58, // 58: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	59, // 59: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	60, // 60: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	61, // 61: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	62, // 62: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	63, // 63: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	64, // 64: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	65, // 65: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	66, // 66: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	67, // 67: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	68, // 68: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
+	69, // 69: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	70, // 70: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	71, // 71: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	72, // 72: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	73, // 73: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	74, // 74: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	75, // 75: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	76, // 76: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	77, // 77: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	78, // 78: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	79, // 79: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	80, // 80: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	81, // 81: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	82, // 82: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	83, // 83: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	42, // [42:84] is the sub-list for method output_type
+	0,  // [0:42] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -268,7 +263,6 @@ func file_splay_v1_splay_proto_init() {
 	file_splay_v1_adopt_proto_init()
 	file_splay_v1_cluster_proto_init()
 	file_splay_v1_job_proto_init()
-	file_splay_v1_key_proto_init()
 	file_splay_v1_node_proto_init()
 	file_splay_v1_quota_proto_init()
 	file_splay_v1_site_proto_init()

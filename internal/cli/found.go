@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"splay/internal/base/auth"
 	"splay/internal/base/bounded"
 	"splay/internal/base/site"
 	"splay/internal/base/units"
@@ -35,11 +34,6 @@ func found(cmd *cobra.Command, load loadController, build func(now site.Time, ke
 	first, err := build(site.Time(time.Now().UnixNano()), key.ID())
 	if err != nil {
 		return badInput(err)
-	}
-	for node := range first.Nodes(0) {
-		if node.Key > uint32(key.Newest().Generation()) {
-			return badInput(fmt.Errorf("the cluster's key has been rotated since this %s was written, and node %s would not match it; use the latest", auth.KeyFile, node.Name))
-		}
 	}
 	if err := controllerd.Found(config, controllerd.NewFounding(first.Encode())); err != nil {
 		return daemonError(err)

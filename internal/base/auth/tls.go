@@ -26,82 +26,51 @@ const ControllerName = "controller.splay.invalid"
 
 const controllerPrefix = "controller-"
 
-// keyName is the name by which a client that trusts only one key's authority asks for a certificate
-// of that key. Every other client is shown one of the oldest key that the controller has.
-func keyName(generation Generation) string {
-	if generation == 0 {
-		return ControllerName
-	}
-	return fmt.Sprintf("key-%d.%s", generation, ControllerName)
-}
-
-// Identity is a running controller's certificates. They are made afresh at every
-// start and every change of the keys, and never stored.
+// Identity is a running controller's certificate. It is made afresh at every
+// start, and never stored.
 type Identity struct {
-	Cluster *Cluster
-	// certificates has one for each of [Cluster.Keys].
-	certificates []tls.Certificate
-	trust        trust
+	certificate tls.Certificate
+	trust       trust
 }
 
-// Controller issues a controller's certificates. Clients such as curl may reach
+// Controller issues a controller's certificate. Clients such as curl may reach
 // it at any of hosts, which are names or IP addresses, or on loopback.
 func (c *Cluster) Controller(id site.ControllerID, hosts ...string) (*Identity, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, err
 	}
-	identity := &Identity{Cluster: c}
-	for _, issuer := range c.Keys() {
-		der, err := issuer.issue(fmt.Sprint(controllerPrefix, id), key.Public(),
-			slices.Concat(slices.Compact([]string{ControllerName, keyName(issuer.Generation())}), []string{"localhost", "127.0.0.1", "::1"}, hosts),
-			x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
-		if err != nil {
-			return nil, err
-		}
-		identity.certificates = append(identity.certificates, tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key})
+	der, err := c.issue(fmt.Sprint(controllerPrefix, id), key.Public(),
+		slices.Concat([]string{ControllerName, "localhost", "127.0.0.1", "::1"}, hosts),
+		x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
+	if err != nil {
+		return nil, err
 	}
-	identity.trust, err = parseRoots(c.CA())
-	return identity, err
+	roots, err := parseRoots(c.CA())
+	if err != nil {
+		return nil, err
+	}
+	return &Identity{tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, roots}, nil
 }
 
 // APIServer configures a controller's listener. Callers of the API prove
 // themselves with a token, and other controllers with a certificate: see [Peer].
 func (i *Identity) APIServer() *tls.Config {
-	// TLS takes the first that has the name which the client asks for, or else the first.
-	oldestFirst := slices.Clone(i.certificates)
-	if i.Cluster.Stage() == InUse {
-		slices.Reverse(oldestFirst)
-	}
-	config := i.trust.config(oldestFirst...)
+	config := i.trust.config(i.certificate)
 	config.NextProtos, config.ClientAuth = []string{"h2", "http/1.1"}, tls.VerifyClientCertIfGiven
 	return config
 }
 
-// PeerClient configures a controller's connections to another controller. It shows only the
-// key that signs, so one that has missed a step of a rotation is left out whole.
-func (i *Identity) PeerClient() *tls.Config {
-	config := i.trust.config(i.certificates[0])
-	config.ServerName = i.trust.controller
-	return config
-}
+// PeerClient configures a controller's connections to another controller.
+func (i *Identity) PeerClient() *tls.Config { return i.client(ControllerName) }
 
 // NodeClient configures a controller's connections to one node's server.
-func (i *Identity) NodeClient(node site.NodeID) *tls.Config {
-	config := i.trust.config(i.certificates...)
-	config.ServerName = nodeName(node)
-	return config
-}
+func (i *Identity) NodeClient(node site.NodeID) *tls.Config { return i.client(nodeName(node)) }
 
-// Trusts reports whether a connection that was opened at any time is from a client that a listener would still admit.
-func Trusts(listener *tls.Config, state *tls.ConnectionState) bool {
-	if len(state.PeerCertificates) == 0 {
-		return false
-	}
-	_, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{
-		Roots: listener.ClientCAs, CurrentTime: listener.Time(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-	})
-	return err == nil
+func (i *Identity) client(server string) *tls.Config {
+	config := i.trust.config(i.certificate)
+	config.ServerName = server
+	return config
 }
 
 // Peer returns the controller at the other end of a connection made with
@@ -122,7 +91,7 @@ func Client(ca []byte) (*tls.Config, error) {
 		return nil, err
 	}
 	config := roots.config()
-	config.ServerName = roots.controller
+	config.ServerName = ControllerName
 	return config, nil
 }
 
@@ -139,12 +108,6 @@ type NodeCredential struct {
 
 // String hides the secrets.
 func (n NodeCredential) String() string { return fmt.Sprintf("credential of node %d", n.Node) }
-
-// Generation returns that of the key which issued the credential.
-func (n NodeCredential) Generation() Generation {
-	roots, _ := parseRoots([]byte(n.CA)) // an empty credential is of the first
-	return roots.generation
-}
 
 // Node issues an enrolled node's credential.
 func (c *Cluster) Node(node site.NodeID, era uint64) (NodeCredential, error) {
@@ -169,7 +132,7 @@ func (c *Cluster) Node(node site.NodeID, era uint64) (NodeCredential, error) {
 		Key:   datagrams[:],
 		Certificate: string(pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: der})) +
 			string(pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: keyDER})),
-		CA: string(c.alone().CA()),
+		CA: string(c.CA()),
 	}, nil
 }
 
@@ -203,9 +166,6 @@ func controllersOnly(certificate tls.Certificate, roots trust) *tls.Config {
 type trust struct {
 	roots *x509.CertPool
 	asOf  time.Time
-	// generation is that of the authority, if there is just one, and controller the name to ask a controller for.
-	generation Generation
-	controller string
 }
 
 func (t trust) config(own ...tls.Certificate) *tls.Config {
@@ -223,18 +183,12 @@ func parseRoots(ca []byte) (trust, error) {
 		return trust{}, errors.New("the CA file holds no PEM certificate")
 	}
 	// The file may be a bundle, with several clusters' authorities and others.
-	var ours []*x509.Certificate
 	for block, rest := pem.Decode(ca); block != nil; block, rest = pem.Decode(rest) {
-		if root, err := x509.ParseCertificate(block.Bytes); err == nil && strings.HasPrefix(root.Subject.CommonName, clusterPrefix) {
-			if ours = append(ours, root); t.asOf.IsZero() || root.NotAfter.Before(t.asOf) {
-				t.asOf = root.NotAfter
-			}
+		root, err := x509.ParseCertificate(block.Bytes)
+		if err == nil && strings.HasPrefix(root.Subject.CommonName, clusterPrefix) && (t.asOf.IsZero() || root.NotAfter.Before(t.asOf)) {
+			t.asOf = root.NotAfter
 		}
 	}
-	if len(ours) == 1 {
-		t.generation = generationOf(ours[0].Subject.SerialNumber)
-	}
-	t.controller = keyName(t.generation)
 	return t, nil
 }
 

@@ -23,8 +23,6 @@ type NodeSpec struct {
 	Foreign uint32 `cbor:"21,keyasint,omitempty" since:"2,optional"`
 	// Model is what its accelerators are called, if it knows.
 	Model string `cbor:"7,keyasint,omitempty" since:"1,optional"`
-	// Key is the generation of the cluster's key that issued the node's credential.
-	Key uint32 `cbor:"80,keyasint,omitempty" since:"2,optional"`
 }
 
 // Node is a node's record. It is never changed once the State shows it.

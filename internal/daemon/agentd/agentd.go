@@ -183,11 +183,10 @@ func (m *machine) connect(seeds []string) (*client.Client, error) {
 	return api, err
 }
 
-// keepInTouch checks in, and then reports the cards that are out of service, and renews the credential, until ctx ends.
+// keepInTouch checks in, and then reports the cards that are out of service, until ctx ends.
 func (m *machine) keepInTouch(ctx context.Context, api *client.Client, enrolment *pb.EnrolRequest) {
-	renewing := &renewer{Client: api, machine: m, own: m.record.credential().Generation()}
-	m.checkIn(ctx, renewing, enrolment)
-	m.health.report(ctx, renewing, enrolment)
+	m.checkIn(ctx, api, enrolment)
+	m.health.report(ctx, api, enrolment)
 }
 
 // serveJobs is serve for a node that runs users' commands.
@@ -224,7 +223,7 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 
 // checkIn asks where the controllers are, since all may have moved while the
 // node was off, and tells them where its logs are and which cards are bad. Leases do not wait for it.
-func (m *machine) checkIn(ctx context.Context, api *renewer, enrolment *pb.EnrolRequest) {
+func (m *machine) checkIn(ctx context.Context, api *client.Client, enrolment *pb.EnrolRequest) {
 	defer api.Close()
 	err := persist(ctx, "check in with the controllers", func() error {
 		list, err := api.ListControllers(ctx, &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT})

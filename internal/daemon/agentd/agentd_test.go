@@ -20,7 +20,7 @@ func TestANodeTakesNoListOfControllersFromOneThatIsCutOff(t *testing.T) {
 	m := &machine{rosters: make(chan datagram.Roster, 1)}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	m.checkIn(ctx, &renewer{Client: s.Client(auth.NodeClaims(1), lone), machine: m}, &pb.EnrolRequest{})
+	m.checkIn(ctx, s.Client(auth.NodeClaims(1), lone), &pb.EnrolRequest{})
 	if len(m.rosters) > 0 {
 		t.Errorf("took %+v", <-m.rosters)
 	}

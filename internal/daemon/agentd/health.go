@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "splay/api/splayv1"
+	"splay/client"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/base/wait"
@@ -152,11 +153,11 @@ func (h *health) suspend(accelerator int, until mono.Time) {
 }
 
 // report tells the controllers whenever the cards out of service, or the count of those with
-// foreign work, differ from the enrolment, which they have taken, and when a new credential is due.
-func (h *health) report(ctx context.Context, api *renewer, enrolment *pb.EnrolRequest) {
+// foreign work, differ from the enrolment, which they have taken.
+func (h *health) report(ctx context.Context, api *client.Client, enrolment *pb.EnrolRequest) {
 	for wait.For(ctx, reportEvery) {
 		same := slices.Equal(enrolment.GetOutOfService(), h.outOfService()) && int(enrolment.GetForeignGpus()) == h.foreign.Slots().Count()
-		if same && !api.due() && (h.repeatDue.IsZero() || time.Now().Before(h.repeatDue)) {
+		if same && (h.repeatDue.IsZero() || time.Now().Before(h.repeatDue)) {
 			continue
 		}
 		err := persist(ctx, "report on the accelerators", func() error { return h.enrolAgain(ctx, api, enrolment) })
@@ -168,7 +169,7 @@ func (h *health) report(ctx context.Context, api *renewer, enrolment *pb.EnrolRe
 }
 
 // enrolAgain tells the controllers what the node is like now.
-func (h *health) enrolAgain(ctx context.Context, api *renewer, enrolment *pb.EnrolRequest) error {
+func (h *health) enrolAgain(ctx context.Context, api *client.Client, enrolment *pb.EnrolRequest) error {
 	enrolment.OutOfService, enrolment.ForeignGpus = h.outOfService(), uint32(h.foreign.Slots().Count())
 	stored, err := api.Enrol(ctx, enrolment)
 	if h.repeatDue = (time.Time{}); stored.GetPartial() || stored.GetModel() != enrolment.GetModel() {

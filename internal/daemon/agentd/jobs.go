@@ -24,11 +24,11 @@ type commands struct {
 
 // openCommands finds the tasks that an earlier agent left running, and serves their logs on logs until ctx ends.
 func (m *machine) openCommands(ctx context.Context, config runner.Config, api *client.Client, logs net.Listener) (*commands, error) {
-	err := m.credentials.use(m.record.Credential)
+	secure, err := m.record.Credential.Server()
 	if err != nil {
 		return nil, err
 	}
-	config.Secret = string(m.record.taskSecret())
+	config.Secret = string(m.record.Credential.Key)
 	config.Fetch = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (runner.Spec, error) {
 		task, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Claim: claim, Running: claim == 0})
 		spec := task.GetSpec()
@@ -47,7 +47,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	if c.Runner, err = runner.Open(config); err != nil {
 		return nil, errors.Join(err, c.hook.Close())
 	}
-	go nodelog.Serve(ctx, logs, m.credentials.logs.Load, c.ReadLog)
+	go nodelog.Serve(ctx, logs, secure, c.ReadLog)
 	return c, nil
 }
 

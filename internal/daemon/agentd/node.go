@@ -47,7 +47,7 @@ type socket interface {
 type node struct {
 	config agent.Config
 	clock  clock.Clock
-	keys   func() *datagram.Keys
+	key    datagram.Key
 	inbox  *loop.Loop
 	conn   socket
 
@@ -78,9 +78,9 @@ var release = version.String()
 // inboxSize is ample for the replies that arrive while the loop is held up.
 const inboxSize = 64
 
-func newNode(config agent.Config, c clock.Clock, keys func() *datagram.Keys, conn socket) *node {
+func newNode(config agent.Config, c clock.Clock, key datagram.Key, conn socket) *node {
 	return &node{
-		config: config, clock: c, keys: keys, conn: conn, inbox: loop.New(c, inboxSize, inboxSize),
+		config: config, clock: c, key: key, conn: conn, inbox: loop.New(c, inboxSize, inboxSize),
 		answered: map[site.ControllerID]*datagram.Window{},
 		stamp:    datagram.Stamp{Boot: config.Boot},
 	}
@@ -132,7 +132,7 @@ func (n *node) Send(to site.ControllerID, request *wire.Request) {
 	}
 	datagram.Plain(&n.packet, header, &body)
 	n.answers.sent(now)
-	n.conn.SendTo((*n.keys())[0].Seal(n.packet.Bytes()), address)
+	n.conn.SendTo(n.key.Seal(n.packet.Bytes()), address)
 }
 
 // listen opens replies until the socket is closed.
@@ -148,7 +148,7 @@ func (n *node) listen() {
 		if err != nil || header.Kind != datagram.Reply || header.Boot != n.config.Boot {
 			continue
 		}
-		if _, err := n.keys().Open(buffer[:size], &body); err == nil {
+		if err := n.key.Open(buffer[:size], &body); err == nil {
 			n.inbox.Offer(func(now mono.Time) { n.receive(now, header, &body) })
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -33,9 +32,7 @@ type Identity struct {
 	// Secret is stored before enrolling, so that an enrolment whose answer was lost can be repeated.
 	Secret     string              `json:"secret"`
 	Credential auth.NodeCredential `json:"credential"`
-	// FirstKey is the key of the node's first credential, once that has been renewed.
-	FirstKey []byte          `json:"first_key,omitempty"`
-	Roster   datagram.Roster `json:"controllers"`
+	Roster     datagram.Roster     `json:"controllers"`
 }
 
 // record is what an agent keeps on its disk.
@@ -44,8 +41,6 @@ type record struct {
 	Boot    uint64 `json:"boot"`
 	Identity
 
-	// mu is held to change the record once the agent runs.
-	mu   sync.Mutex
 	path string   // empty if it is kept in memory only
 	lock *os.File // held for the life of the process
 }

@@ -48,10 +48,9 @@ type machine struct {
 	// moved is told where the controllers are now. It may be nil.
 	moved func(datagram.Roster)
 
-	credentials credentials
-	health      health
-	rosters     chan datagram.Roster
-	current     atomic.Pointer[node]
+	health  health
+	rosters chan datagram.Roster
+	current atomic.Pointer[node]
 }
 
 // serve runs the node's agent until ctx ends, and a new one after each restore of the cluster.
@@ -67,20 +66,15 @@ func (m *machine) serve(ctx context.Context) error {
 
 func (m *machine) runAgent(ctx context.Context) error {
 	r := m.record
-	r.mu.Lock()
-	err := r.nextBoot(time.Now())
-	if err == nil && m.credentials.datagrams.Load() == nil {
-		err = m.credentials.use(r.Credential)
-	}
-	if r.mu.Unlock(); err != nil {
+	if err := r.nextBoot(time.Now()); err != nil {
 		return err
 	}
-	config := agent.Config{Node: r.credential().Node, Hardware: m.ceilings.bound(r.Hardware), Boot: r.Boot, Since: m.since, Seed: rand.Uint64()}
+	config := agent.Config{Node: r.Credential.Node, Hardware: m.ceilings.bound(r.Hardware), Boot: r.Boot, Since: m.since, Seed: rand.Uint64()}
 	conn, err := openSocket()
 	if err != nil {
 		return err
 	}
-	n := newNode(config, m.guard.Clock, m.credentials.datagrams.Load, conn)
+	n := newNode(config, m.guard.Clock, datagram.NewKey([32]byte(r.Credential.Key)), conn)
 	n.Sensors, n.Tasks, n.meter, n.timed, n.rosters = m.devices, m.tasks, m.meter, m.timed, m.rosters
 	n.health, n.ceilings = &m.health, m.ceilings
 	m.current.Store(n)
@@ -94,7 +88,6 @@ func (m *machine) runAgent(ctx context.Context) error {
 		group.Go(func() error { return keeper.Run(ctx) })
 	}
 	roster := r.Roster
-	m.credentials.signing.Store(roster.Edition.Key)
 	group.Go(func() error { return n.follow(ctx, roster, m.keep) })
 	n.run(ctx, roster)
 	return group.Wait()
@@ -112,9 +105,6 @@ func (m *machine) keep(roster datagram.Roster) error {
 	if m.moved != nil {
 		m.moved(roster)
 	}
-	m.credentials.signing.Store(roster.Edition.Key)
-	m.record.mu.Lock()
-	defer m.record.mu.Unlock()
 	m.record.Roster = roster
 	return m.record.save()
 }

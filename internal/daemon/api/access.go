@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
 	"path"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
-	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
 )
 
@@ -55,9 +53,8 @@ var allowed = map[string][]auth.Role{
 // caller is who made a call.
 type caller struct {
 	auth.Claims
-	key           auth.Generation // that signed the token
-	authorization string          // the header, to pass on
-	forwarded     bool            // another controller passed the call on
+	authorization string // the header, to pass on
+	forwarded     bool   // another controller passed the call on
 	pass          *pass
 }
 
@@ -83,7 +80,7 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 		info, _ := connect.CallInfoForServerContext(ctx)
 		who, err := s.identify(info.RequestHeader().Get("Authorization"))
 		if err != nil {
-			return s.doubt(ctx, err)
+			return err
 		}
 		who.forwarded = info.RequestHeader().Has(forwardedHeader)
 		roles, listed := allowed[spec.Procedure]
@@ -119,19 +116,11 @@ func (s *service) identify(authorization string) (caller, error) {
 	if !strings.EqualFold(scheme, "Bearer") {
 		return caller{}, connect.NewError(connect.CodeUnauthenticated, `send a token in the header "Authorization: Bearer TOKEN"`)
 	}
-	claims, key, err := s.keys.Load().Recognise(strings.TrimSpace(token), time.Now())
+	claims, err := s.Cluster.Verify(strings.TrimSpace(token), time.Now())
 	if err != nil {
 		return caller{}, connect.NewError(connect.CodeUnauthenticated, err.Error()).WithCause(err)
 	}
-	return caller{Claims: claims, key: key, authorization: authorization}, nil
-}
-
-// doubt sends the bearer of an unknown token on to another controller, if this one is out of touch and so may have missed a new key.
-func (s *service) doubt(ctx context.Context, refusal error) error {
-	if errors.Is(refusal, auth.ErrForeign) && s.trouble(ctx, (*controller.Status).Problem) != "" {
-		return connect.Errorf(connect.CodeUnavailable, "controller %d does not know the token's key, and is out of touch with the others", s.ID)
-	}
-	return refusal
+	return caller{Claims: claims, authorization: authorization}, nil
 }
 
 // vouch checks that a token still stands. A controller that is out of touch may

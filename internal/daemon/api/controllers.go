@@ -171,7 +171,7 @@ func (s *service) Backup(ctx context.Context, q *pb.BackupRequest, stream pb.Spl
 	if v.Index == 0 { // restoring that would lose everything
 		return connect.Errorf(connect.CodeUnavailable, "controller %d started with an empty disk, and has no state to back up", s.ID)
 	}
-	backup := v.State.Backup(s.keys.Load().ID())
+	backup := v.State.Backup(s.Cluster.ID())
 	for piece := range slices.Chunk(backup, backupPiece) {
 		if err := stream.Send(&pb.BackupResponse{Data: piece}); err != nil {
 			return err

@@ -25,7 +25,7 @@ func forward[Q, R any](ctx context.Context, s *service, to consensus.Member, cal
 	ctx, info := connect.NewClientContext(ctx)
 	info.RequestHeader().Set("Authorization", callerOf(ctx).authorization)
 	info.RequestHeader().Set(forwardedHeader, "1")
-	transport := connecthttp.NewTransport(s.keys.Load().peers, "https://"+to.Address, connecthttp.WithCompressors())
+	transport := connecthttp.NewTransport(s.peers, "https://"+to.Address, connecthttp.WithCompressors())
 	return call(pb.NewSplayClient(connect.NewClient(transport)), ctx, request)
 }
 

@@ -197,8 +197,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	if err := checkEnrolment(q); err != nil {
 		return nil, err
 	}
-	proof, keys := Proof(q.GetSecret()), s.keys.Load()
-	held := keys.Generation()
+	proof := Proof(q.GetSecret())
 	switch who := callerOf(ctx); {
 	case who.Role == auth.Node:
 		_, node, err := s.node(ctx, pb.Consistency_CONSISTENCY_STRICT, fmt.Sprint(who.Node))
@@ -208,11 +207,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		if node.Name != q.GetName() {
 			return nil, denied("this token speaks only for %s", node.Name)
 		}
-		// Whoever has the old key can sign any node's token, but does not know its secret.
-		if who.key < held && proof != node.Proof {
-			return nil, denied("only the secret that %s enrolled with can renew its credential", node.Name)
-		}
-		proof, held = node.Proof, who.key
+		proof = node.Proof
 	case len(q.GetSecret()) < minSecret:
 		return nil, invalid("secret: must be at least %d random characters", minSecret)
 	}
@@ -225,13 +220,13 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	}
 	spec := state.NodeSpec{
 		Name: q.GetName(), Address: q.GetAddress(), Feeder: site.FeederID(q.GetFeeder()), Hardware: translate.Hardware(q.GetHardware()), Proof: proof,
-		OutOfService: out, Foreign: q.GetForeignGpus(), Model: q.GetModel(), Mode: site.Mode(q.GetMode()), Key: uint32(held),
+		OutOfService: out, Foreign: q.GetForeignGpus(), Model: q.GetModel(), Mode: site.Mode(q.GetMode()),
 	}
 	result, err := s.propose(ctx, state.Command{Enrol: new(spec)})
 	if err != nil {
 		return nil, err
 	}
-	credential, err := keys.Node(result.Node, result.Era)
+	credential, err := s.Cluster.Node(result.Node, result.Era)
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	pb "splay/api/splayv1"
+	"splay/client"
 	"splay/internal/base/auth"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
@@ -34,11 +35,9 @@ type Backend interface {
 
 // Config is what a Server needs.
 type Config struct {
-	ID site.ControllerID
-	// Identity is the first: see [Server.SetIdentity].
+	ID       site.ControllerID
+	Cluster  *auth.Cluster
 	Identity *auth.Identity
-	// HeldKeys says which keys the controllers and allocators that have lately been heard hold. It may be nil.
-	HeldKeys func() map[site.ControllerID]auth.Held
 	Backend  Backend
 	// Lock throws the simulated fleet into step. It is nil on a real site.
 	Lock func(ctx context.Context, clusters int) error
@@ -65,18 +64,19 @@ type service struct {
 	watchers watchers
 	gate     gate
 	calls    callMetrics
-	keys     atomic.Pointer[keys]
+	peers    *http.Client
+	// nodes holds an *http.Client for each node whose logs have been read.
+	nodes sync.Map
 }
 
 // New returns a Server. It starts no goroutine.
 func New(config Config) *Server {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	s := &service{Config: config, calls: newCallMetrics()}
+	s := &service{Config: config, calls: newCallMetrics(), peers: &http.Client{Transport: client.Transport(config.Identity.PeerClient())}}
 	rpc := connect.NewServer(s.measure, s.admit)
 	pb.RegisterSplayHandler(rpc, s)
 
 	server := &Server{ServeMux: http.NewServeMux(), Registry: s.registry(), service: s}
-	server.SetIdentity(config.Identity)
 	s.addGRPCServices(rpc, server.ServeMux)
 	connecthttp.Mount(server.ServeMux, rpc,
 		connecthttp.WithReadMaxBytes(MaxRequestBytes),

@@ -109,11 +109,10 @@ func (s *service) ReadLogs(ctx context.Context, q *pb.ReadLogsRequest) (*pb.Read
 }
 
 func (s *service) readLog(ctx context.Context, node *state.Node, job site.JobID, attempt uint32, offset int64) (nodelog.Piece, error) {
-	keys := s.keys.Load()
-	connections, ok := keys.nodes.Load(node.ID)
+	connections, ok := s.nodes.Load(node.ID)
 	if !ok {
-		connections, _ = keys.nodes.LoadOrStore(node.ID, &http.Client{
-			Transport:     client.Transport(keys.identity.NodeClient(node.ID)),
+		connections, _ = s.nodes.LoadOrStore(node.ID, &http.Client{
+			Transport:     client.Transport(s.Identity.NodeClient(node.ID)),
 			Timeout:       logPatience,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		})

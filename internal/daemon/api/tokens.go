@@ -37,13 +37,12 @@ func (s *service) CreateToken(ctx context.Context, q *pb.CreateTokenRequest) (*p
 	if ttl > 0 {
 		claims.Expires = time.Now().Add(ttl + time.Second - 1).Unix()
 	}
-	record, keys := recordOf(claims), s.keys.Load()
-	record.Key = uint32(keys.Generation())
+	record := recordOf(claims)
 	if _, err := s.propose(ctx, state.Command{IssueToken: new(record)}); err != nil {
 		return nil, err
 	}
 	record.By = callerOf(ctx).Name
-	return &pb.CreateTokenResponse{Token: tokenOf(record), Secret: keys.Sign(claims)}, nil
+	return &pb.CreateTokenResponse{Token: tokenOf(record), Secret: s.Cluster.Sign(claims)}, nil
 }
 
 func (s *service) ListTokens(ctx context.Context, q *pb.ListTokensRequest) (*pb.ListTokensResponse, error) {
@@ -51,21 +50,15 @@ func (s *service) ListTokens(ctx context.Context, q *pb.ListTokensRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	keys := s.keys.Load()
 	tokens, next := page(q, v.State.Tokens(q.GetPageToken()), func(t state.Token) string { return t.ID })
 	// The founder's token is older than the state, which hears of it only if it is revoked.
 	tokens = slices.DeleteFunc(tokens, func(t state.Token) bool { return t.ID == auth.Founder.ID })
 	if q.GetPageToken() == "" {
 		founder := recordOf(auth.Founder)
-		founder.Revoked, founder.Key = v.State.Revoked(founder.ID), uint32(keys.Generation()) // each key signs it anew
+		founder.Revoked = v.State.Revoked(founder.ID)
 		tokens = slices.Insert(tokens, 0, founder)
 	}
-	rows := each(tokens, func(t state.Token) *pb.Token {
-		row := tokenOf(t)
-		row.KeyDropped = keys.dropped(t.Key)
-		return row
-	})
-	return &pb.ListTokensResponse{Freshness: v.freshness, Tokens: rows, NextPageToken: next}, nil
+	return &pb.ListTokensResponse{Freshness: v.freshness, Tokens: each(tokens, tokenOf), NextPageToken: next}, nil
 }
 
 func (s *service) RevokeToken(ctx context.Context, q *pb.RevokeTokenRequest) (*pb.RevokeTokenResponse, error) {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"splay/internal/base/auth"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/base/version"
@@ -40,12 +39,12 @@ func (p *process) allocate(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := p.takeKeys(cluster); err != nil {
+	identity, err := p.identify(cluster)
+	if err != nil {
 		return err
 	}
 	p.directory = newDirectory(p.config.Peers)
-	p.peers = peer.New(ctx, "", p.keys.Load().identity.PeerClient(), p.directory.address)
-	go p.followKeys(ctx, func(*auth.Identity) {})
+	p.peers = peer.New(ctx, "", identity.PeerClient(), p.directory.address)
 	go p.directory.resolve(ctx)
 	slog.Info("allocator is up", "id", p.config.ID, "listen", p.config.Listen)
 	for err = errRestored; errors.Is(err, errRestored); {

@@ -47,8 +47,8 @@ type process struct {
 	config  *Config
 	outside Surroundings
 
-	keys       atomic.Pointer[keys]
-	others     keyring
+	cluster    *auth.Cluster
+	peerKey    datagram.Key
 	directory  *directory
 	roster     atomic.Pointer[datagram.Roster]
 	membership membership
@@ -75,10 +75,10 @@ func (p *process) run(ctx context.Context) (err error) {
 		return err
 	}
 	host, _, _ := splitAddress(config.Peers[config.ID])
-	if err := p.takeKeys(cluster, host); err != nil {
+	identity, err := p.identify(cluster, host)
+	if err != nil {
 		return err
 	}
-	identity := p.keys.Load().identity
 	disk, stored, err := store.Open(config.DataDir)
 	if err != nil {
 		return err
@@ -124,12 +124,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	}
 	raft.node, control.controller = controller.NewRaft(now, whole, stored, raft), controller.New(now, whole, control)
 
-	handler := p.api(identity, leases)
-	server := p.server(running, handler)
-	go p.followKeys(running, func(identity *auth.Identity) {
-		handler.SetIdentity(identity)
-		control.inbox.Must(control.followMembers)
-	}, host)
+	server := p.server(running, identity, p.api(identity, leases))
 	var planes sync.WaitGroup
 	planes.Go(func() { halt(leases.run(running)) })
 	planes.Go(func() { raft.inbox.Run(running, raft, raftBatch) })
@@ -154,9 +149,15 @@ func (p *process) run(ctx context.Context) (err error) {
 	return err
 }
 
+// identify makes a cluster's key the process's, and issues its certificate. Clients such as curl may reach it at hosts.
+func (p *process) identify(cluster *auth.Cluster, hosts ...string) (*auth.Identity, error) {
+	p.cluster, p.peerKey = cluster, datagram.NewKey(cluster.PeerKey())
+	return cluster.Controller(p.config.ID, hosts...)
+}
+
 func (p *process) api(identity *auth.Identity, leases *leasePlane) *api.Server {
 	handler := api.New(api.Config{
-		ID: p.config.ID, Identity: identity, HeldKeys: p.others.held, Backend: p.control, Lock: p.outside.Lock, Stall: p.outside.Stall, Log: slog.Default(),
+		ID: p.config.ID, Cluster: p.cluster, Identity: identity, Backend: p.control, Lock: p.outside.Lock, Stall: p.outside.Stall, Log: slog.Default(),
 	})
 	counter := func(name, help string, value *atomic.Uint64) {
 		handler.Registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) }))
@@ -167,8 +168,9 @@ func (p *process) api(identity *auth.Identity, leases *leasePlane) *api.Server {
 }
 
 // server returns the server of the API and of the other controllers' streams.
-func (p *process) server(ctx context.Context, handler *api.Server) *http.Server {
-	secure := &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return p.keys.Load().listener, nil }}
+func (p *process) server(ctx context.Context, identity *auth.Identity, handler *api.Server) *http.Server {
+	secure := identity.APIServer()
+	secure.NextProtos = append(secure.NextProtos, peer.Protocol)
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
@@ -184,12 +186,8 @@ func (p *process) server(ctx context.Context, handler *api.Server) *http.Server 
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			peer.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-				keys, end := p.keys.Load(), func() { _ = conn.Close() }
-				defer context.AfterFunc(ctx, end)()
-				defer context.AfterFunc(keys.current, end)()
-				if auth.Trusts(keys.listener, new(conn.ConnectionState())) { // the handshake may have begun under earlier keys
-					slog.Debug("a controller's stream ended", "error", peer.Serve(conn, p.control))
-				}
+				defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+				slog.Debug("a controller's stream ended", "error", peer.Serve(conn, p.control))
 			},
 		},
 	}

@@ -91,7 +91,7 @@ func (l *leasePlane) unlock() {
 	posted := l.outbox
 	l.outbox = nil
 	if l.mu.Unlock(); posted != nil {
-		posted.send(l.keys.Load().peer[0])
+		posted.send(l.peerKey)
 		l.outboxes.Put(posted)
 	}
 }

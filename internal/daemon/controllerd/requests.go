@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"splay/internal/base/auth"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/daemon/datagram"
@@ -27,8 +26,7 @@ var errMisaddressed = errors.New("it is meant for another process, or another po
 
 // session is what the driver keeps of one node.
 type session struct {
-	keys   datagram.Keys
-	from   *keys // which those were derived from
+	key    datagram.Key
 	era    uint64
 	window datagram.Window
 }
@@ -37,9 +35,8 @@ type session struct {
 type exchange struct {
 	arrival datagram.Arrival
 	header  datagram.Header
-	era     uint64       // the node's, as the Host knows it
-	session *session     // nil if the node has none yet
-	key     datagram.Key // that opened the request
+	era     uint64   // the node's, as the Host knows it
+	session *session // nil if the node has none yet
 	request datagram.RequestBody
 	reply   datagram.ReplyBody
 	packet  bytes.Buffer // the reply, not yet sealed
@@ -95,15 +92,10 @@ func (l *leasePlane) admit(now mono.Time, x *exchange) bool {
 // open reports whether a request is genuine.
 func (l *leasePlane) open(x *exchange) bool {
 	// A node enrolled since a restore has a key that its id alone does not give.
-	if held := l.keys.Load(); x.session == nil || x.era != 0 && x.era != x.session.era || x.session.from != held {
-		era := x.era
-		if era == 0 && x.session != nil {
-			era = x.session.era
-		}
-		x.session = &session{keys: datagramKeys(held.Cluster, func(key *auth.Cluster) auth.Key { return key.NodeKey(x.node(), era) }), from: held, era: era}
+	if x.session == nil || x.era != 0 && x.era != x.session.era {
+		x.session = &session{key: datagram.NewKey(l.cluster.NodeKey(x.node(), x.era)), era: x.era}
 	}
-	var err error
-	if x.key, err = x.session.keys.Open(x.arrival.Packet, &x.request); err != nil || x.request.Request == nil || x.request.Request.Node != x.node() {
+	if err := x.session.key.Open(x.arrival.Packet, &x.request); err != nil || x.request.Request == nil || x.request.Request.Node != x.node() {
 		l.reject(x.arrival.From, x.header, cmp.Or(err, datagram.ErrForged))
 		return false
 	}
@@ -141,10 +133,8 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 	node, s, request, reply := x.node(), x.session, &x.request, &x.reply
 	// Two requests may each have made the node's first session, and only one can count.
 	switch known := l.sessions[node]; {
-	case known != nil && known.era == s.era && known.from == s.from:
-		s = known
 	case known != nil && known.era == s.era:
-		s.window, l.sessions[node] = known.window, s
+		s = known
 	case s.era == l.host.Era(node):
 		l.sessions[node] = s
 	default:
@@ -177,7 +167,7 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 
 // queue seals the reply, for sender to send.
 func (l *leasePlane) queue(x *exchange, sender *quiet.Sender) {
-	packet, to := x.key.Seal(x.packet.Bytes()), x.arrival.From
+	packet, to := x.session.key.Seal(x.packet.Bytes()), x.arrival.From
 	switch delay, arrives := l.cross(l.self(), Party{Node: x.node()}); {
 	case !arrives:
 	case delay == 0:

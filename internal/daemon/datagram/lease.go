@@ -1,7 +1,6 @@
 package datagram
 
 import (
-	"cmp"
 	"maps"
 
 	"splay/internal/base/site"
@@ -51,12 +50,10 @@ type Edition struct {
 	Seal uint64 `json:"seal,omitempty"`
 	// Allocators rises whenever those change.
 	Allocators uint64 `json:"allocators,omitzero"`
-	// Key is the generation of the cluster's key that gave the Seal. A node whose credential is of an earlier one renews it.
-	Key uint32 `json:"key,omitzero"`
 }
 
 // Supersedes reports whether e is later than old, or of a cluster restored since.
 func (e Edition) Supersedes(old Edition) bool {
-	return e.Founding != 0 && (e.Founding != old.Founding ||
-		cmp.Or(cmp.Compare(e.Version, old.Version), cmp.Compare(e.Allocators, old.Allocators), cmp.Compare(e.Key, old.Key)) > 0)
+	return e.Founding != 0 && (e.Founding != old.Founding || e.Version > old.Version ||
+		e.Version == old.Version && e.Allocators > old.Allocators)
 }

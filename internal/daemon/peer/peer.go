@@ -60,7 +60,7 @@ const (
 type Transport struct {
 	ctx     context.Context
 	address string
-	dialer  atomic.Pointer[dialer]
+	dialer  tls.Dialer
 	lookup  func(site.ControllerID) string
 
 	mu     sync.Mutex
@@ -99,24 +99,11 @@ type route struct {
 // New returns the transport of the controller at address. It finds the others
 // with lookup, and works until ctx ends.
 func New(ctx context.Context, address string, config *tls.Config, lookup func(site.ControllerID) string) *Transport {
-	t := &Transport{ctx: ctx, address: address, lookup: lookup, queues: map[route]*queue{}}
-	t.Secure(config)
-	return t
-}
-
-// dialer opens streams, which last until replaced is closed.
-type dialer struct {
-	tls.Dialer
-	replaced chan struct{}
-}
-
-// Secure ends every stream, and opens those that follow with another configuration.
-func (t *Transport) Secure(config *tls.Config) {
 	config = config.Clone()
 	config.NextProtos = []string{Protocol}
-	next := &dialer{tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: patience, Control: limitPatience}}, make(chan struct{})}
-	if old := t.dialer.Swap(next); old != nil {
-		close(old.replaced)
+	return &Transport{
+		ctx: ctx, address: address, lookup: lookup, queues: map[route]*queue{},
+		dialer: tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: patience, Control: limitPatience}},
 	}
 }
 
@@ -169,8 +156,7 @@ func (t *Transport) stream(r route, first []byte, q *queue) error {
 	if address == "" {
 		return errors.New("its address is not known")
 	}
-	dialer := t.dialer.Load()
-	conn, err := dialer.DialContext(t.ctx, "tcp", address)
+	conn, err := t.dialer.DialContext(t.ctx, "tcp", address)
 	if err != nil {
 		return err
 	}
@@ -197,8 +183,6 @@ func (t *Transport) stream(r route, first []byte, q *queue) error {
 			q.release(frame)
 		case err := <-ended:
 			return err
-		case <-dialer.replaced:
-			return errors.New("the keys have changed")
 		case <-t.ctx.Done():
 			return t.ctx.Err()
 		}
