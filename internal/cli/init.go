@@ -1,10 +1,9 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"net"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -12,6 +11,14 @@ import (
 	"splay/client"
 	"splay/internal/base/auth"
 )
+
+// initFiles are what init writes. It replaces none, since each may be the only copy.
+var initFiles = []struct{ name, use string }{
+	{auth.KeyFile, "secret: copy it to each controller and nowhere else, and keep a copy safe"},
+	{auth.CAFile, "public: copy it to each node and user"},
+	{auth.TokenFile, "secret: the token of the first operator, " + auth.Founder.Name},
+	{client.ProfileFile, "that operator's settings: give it as --config or $SPLAY_CONFIG"},
+}
 
 func initCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -28,9 +35,12 @@ func initCommand() *cobra.Command {
 				return badInput(fmt.Errorf("--controllers: %q is not host:port", address))
 			}
 		}
-		if _, err := auth.Create(dir); errors.Is(err, fs.ErrExist) {
-			return badInput(fmt.Errorf("%s already holds a cluster's key; nothing was changed", dir))
-		} else if err != nil {
+		for _, file := range initFiles {
+			if _, err := os.Lstat(filepath.Join(dir, file.name)); err == nil {
+				return badInput(fmt.Errorf("%s already holds a cluster's %s; nothing was changed", dir, file.name))
+			}
+		}
+		if _, err := auth.Create(dir); err != nil {
 			return badInput(err)
 		}
 		profile := client.Profile{Controllers: *controllers, CAFile: auth.CAFile, TokenFile: auth.TokenFile}
@@ -38,13 +48,8 @@ func initCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintln(cmd.OutOrStdout(), "Wrote in", dir+":")
-		for _, file := range [][2]string{
-			{auth.KeyFile, "secret: copy it to each controller and nowhere else, and keep a copy safe"},
-			{auth.CAFile, "public: copy it to each node and user"},
-			{auth.TokenFile, "secret: the token of the first operator, " + auth.Founder.Name},
-			{client.ProfileFile, "that operator's settings: give it as --config or $SPLAY_CONFIG"},
-		} {
-			fmt.Fprintf(cmd.OutOrStdout(), "  %-15s %s\n", file[0], file[1])
+		for _, file := range initFiles {
+			fmt.Fprintf(cmd.OutOrStdout(), "  %-15s %s\n", file.name, file.use)
 		}
 		return nil
 	}
