@@ -86,7 +86,7 @@ func (s *service) ListJobs(ctx context.Context, q *pb.ListJobsRequest) (*pb.List
 	if response, ok := fromLeader(ctx, s, pb.SplayClient.ListJobs, q); ok {
 		return response, nil
 	}
-	query, err := queryOf(callerOf(ctx), q.GetUser(), q.GetStates(), q.GetFilter())
+	query, err := queryOf(q.GetUser(), q.GetStates(), q.GetFilter())
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +102,7 @@ func (s *service) ListJobs(ctx context.Context, q *pb.ListJobsRequest) (*pb.List
 	return response, nil
 }
 
-func (s *service) pageOfJobs(ctx context.Context, consistency pb.Consistency, q pageRequest, query state.Query) (v view, jobs []*state.Job, next string, err error) {
+func (s *service) pageOfJobs(ctx context.Context, consistency pb.Consistency, q pageRequest, query search) (v view, jobs []*state.Job, next string, err error) {
 	if query.After, err = pageAfter[site.JobID](q); err != nil {
 		return v, nil, "", err
 	}
@@ -110,8 +110,9 @@ func (s *service) pageOfJobs(ctx context.Context, consistency pb.Consistency, q 
 		return v, nil, "", err
 	}
 	query.Limit = pageSize(q) + 1
-	jobs, next = page(q, slices.Values(v.State.List(query)), func(job *state.Job) string { return fmt.Sprint(job.ID) })
-	return v, jobs, next, nil
+	jobs, err = s.list(ctx, v.State, query)
+	jobs, next = page(q, slices.Values(jobs), func(job *state.Job) string { return fmt.Sprint(job.ID) })
+	return v, jobs, next, err
 }
 
 func (s *service) GetJob(ctx context.Context, q *pb.GetJobRequest) (*pb.GetJobResponse, error) {
@@ -186,7 +187,7 @@ func (s *service) ListOffsets(ctx context.Context, q *pb.ListOffsetsRequest) (*p
 		}
 		return &pb.ListOffsetsResponse{Freshness: v.freshness, Offsets: []*pb.Offset{offsetOf(job)}}, nil
 	}
-	v, jobs, next, err := s.pageOfJobs(ctx, q.GetConsistency(), q, state.Query{States: []state.JobState{state.Running}})
+	v, jobs, next, err := s.pageOfJobs(ctx, q.GetConsistency(), q, search{Query: state.Query{States: []state.JobState{state.Running}}})
 	if err != nil {
 		return nil, err
 	}

@@ -13,9 +13,10 @@ import (
 // maxCancelled is how many jobs one call of CancelJobs ends.
 const maxCancelled = 1000
 
-// queryOf picks the jobs that a filter names. Labels are private, so they match only the jobs that the caller owns.
-func queryOf(who caller, user string, states []pb.JobState, f *pb.JobFilter) (state.Query, error) {
-	query := state.Query{
+// queryOf picks the jobs that a filter names.
+func queryOf(user string, states []pb.JobState, f *pb.JobFilter) (search, error) {
+	query := search{byLabel: len(f.GetLabels()) > 0}
+	query.Query = state.Query{
 		User: user, From: site.JobID(f.GetFromId()), To: site.JobID(f.GetToId()),
 		States: each(states, func(wanted pb.JobState) state.JobState { return state.JobState(wanted) }),
 	}
@@ -31,7 +32,7 @@ func queryOf(who caller, user string, states []pb.JobState, f *pb.JobFilter) (st
 	}
 	query.Match = func(job *state.Job) bool {
 		for name, value := range labels {
-			if has, set := job.Labels[name]; !set || has != value || !who.owns(job) {
+			if has, set := job.Labels[name]; !set || has != value {
 				return false
 			}
 		}
@@ -51,7 +52,7 @@ func (s *service) CancelJobs(ctx context.Context, q *pb.CancelJobsRequest) (*pb.
 	default:
 		return nil, denied("only an operator may cancel someone else's jobs")
 	}
-	query, err := queryOf(who, user, nil, f)
+	query, err := queryOf(user, nil, f)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +67,11 @@ func (s *service) CancelJobs(ctx context.Context, q *pb.CancelJobsRequest) (*pb.
 	for _, in := range []state.JobState{state.Queued, state.Stopping, state.Running} {
 		if len(q.GetStates()) == 0 || slices.Contains(q.GetStates(), pb.JobState(in)) {
 			query.States, query.Limit = []state.JobState{in}, maxCancelled+1-len(jobs)
-			jobs = append(jobs, v.State.List(query)...)
+			found, err := s.list(ctx, v.State, query)
+			if err != nil {
+				return nil, err
+			}
+			jobs = append(jobs, found...)
 		}
 	}
 	response := &pb.CancelJobsResponse{More: len(jobs) > maxCancelled}

@@ -63,6 +63,7 @@ type service struct {
 	recent   recent
 	watchers watchers
 	gate     gate
+	scans    scans
 	calls    callMetrics
 	peers    *http.Client
 	// nodes holds an *http.Client for each node whose logs have been read.
