@@ -777,8 +777,8 @@ func (x *ListGrantsRequest) GetPageToken() string {
 
 type ListGrantsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Stale if any grant is. Each fresh grant is linearizable on its own, so their
-	// sum need not be one that the site held at any instant.
+	// Stale if any grant is. Each fresh grant is linearizable, and a fresh page
+	// fits the caps in force, the site's and each feeder's.
 	Freshness     *Freshness `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	Grants        []*Grant   `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
 	NextPageToken string     `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`

@@ -21,6 +21,7 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/daemon/translate"
 	"splay/internal/power/allocator"
+	"splay/internal/power/lease"
 )
 
 const minSecret = 16
@@ -143,13 +144,22 @@ func nodeOf(node *state.Node) *pb.Node {
 }
 
 func (s *service) ListGrants(ctx context.Context, q *pb.ListGrantsRequest) (*pb.ListGrantsResponse, error) {
+	response, err := pageWithinCaps(func() (*pb.ListGrantsResponse, *lease.Book, error) { return s.pageOfGrants(ctx, q) })
+	if f := response.GetFreshness(); f.GetStale() && q.GetConsistency() == pb.Consistency_CONSISTENCY_STRICT {
+		return nil, connect.NewError(connect.CodeUnavailable, f.GetReason())
+	}
+	return response, err
+}
+
+// pageOfGrants returns what each node held at some instant of the call, and the caps as it began.
+func (s *service) pageOfGrants(ctx context.Context, q *pb.ListGrantsRequest) (*pb.ListGrantsResponse, *lease.Book, error) {
 	v, nodes, next, err := s.pageOfNodes(ctx, q)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	heard, err := s.grants(ctx, nodes, v.asked)
 	if err != nil {
-		return nil, answer(err)
+		return nil, nil, answer(err)
 	}
 	response := &pb.ListGrantsResponse{Freshness: v.freshness, NextPageToken: next}
 	for i, node := range nodes {
@@ -167,14 +177,12 @@ func (s *service) ListGrants(ctx context.Context, q *pb.ListGrantsRequest) (*pb.
 		}
 		response.Grants = append(response.Grants, grant)
 	}
-	if spoiled := markStale(v.freshness, response.GetGrants()); spoiled && q.GetConsistency() == pb.Consistency_CONSISTENCY_STRICT {
-		return nil, connect.NewError(connect.CodeUnavailable, v.freshness.GetReason())
-	}
-	return response, nil
+	markStale(v.freshness, response.GetGrants())
+	return response, v.State.Book(), nil
 }
 
-// markStale makes an answer as old as its oldest stale grant, and reports whether there is one.
-func markStale(f *pb.Freshness, grants []*pb.Grant) bool {
+// markStale makes an answer as old as its oldest stale grant.
+func markStale(f *pb.Freshness, grants []*pb.Grant) {
 	count := 0
 	for _, grant := range grants {
 		if !grant.GetStale() {
@@ -190,7 +198,6 @@ func markStale(f *pb.Freshness, grants []*pb.Grant) bool {
 	if count > 0 && f.GetReason() == "" {
 		f.Reason = fmt.Sprintf("%d of %d nodes did not confirm their grants", count, len(grants))
 	}
-	return count > 0
 }
 
 func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolResponse, error) {
