@@ -1,10 +1,12 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
@@ -52,15 +54,47 @@ func visibleInLog(r rune) rune {
 	return visible(r)
 }
 
+// logReader reads the pieces of a job's output.
+type logReader struct {
+	*session
+	follow bool
+	pinned bool // to one attempt
+}
+
+// read returns the next piece. A follower outlasts any outage of the controllers, and one of the node
+// while the attempt lasts. After that, output that cannot be read ends where it is.
+func (r logReader) read(ctx context.Context, request *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
+	for controllersWork := false; ; {
+		piece, err := r.ReadLogs(ctx, request)
+		gone := client.Code(err) == connect.CodeNotFound
+		if !r.follow || !gone && !client.Temporary(err) || ctx.Err() != nil {
+			return piece, err
+		}
+		now, _ := r.GetJob(ctx, &pb.GetJobRequest{Id: request.GetId(), Consistency: pb.Consistency_CONSISTENCY_STRICT}) // without it, err stands
+		job := now.GetJob()
+		attempt := cmp.Or(request.GetAttempt(), job.GetAttempt())
+		retried := job.GetAttempt() > attempt || job.GetState() == pb.JobState_JOB_STATE_QUEUED && job.GetAttempt() == attempt
+		switch lost := gone || controllersWork; {
+		case lost && retried && !r.pinned:
+			r.note("splay: the rest of attempt %d is left out: %v", attempt, err)
+			return &pb.ReadLogsResponse{Attempt: attempt, End: true, Retried: true}, nil
+		case lost && (retried || job.GetState().Ended()), gone && (r.pinned || job == nil):
+			return nil, err
+		case !gone || !controllersWork:
+			r.note("splay: %v; still trying", err)
+		}
+		if controllersWork = job != nil; !wait.For(ctx, poll) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
 func (s *session) readLogs(ctx context.Context, request *pb.ReadLogsRequest, follow bool, show func(*pb.ReadLogsResponse) error) error {
-	pinned := request.GetAttempt() != 0
+	reader := logReader{session: s, follow: follow, pinned: request.GetAttempt() != 0}
+	pinned := reader.pinned
 	for {
-		piece, err := s.ReadLogs(ctx, request)
-		switch {
-		case follow && client.Temporary(err) && ctx.Err() == nil:
-			s.note("splay: %v; still trying", err)
-			continue
-		case err != nil:
+		piece, err := reader.read(ctx, request)
+		if err != nil {
 			return err
 		}
 		request = &pb.ReadLogsRequest{
@@ -72,7 +106,7 @@ func (s *session) readLogs(ctx context.Context, request *pb.ReadLogsRequest, fol
 			}
 			continue
 		}
-		unbegun := piece.GetNode() == 0 && (piece.GetEnd() || !follow)
+		unbegun := piece.GetNode() == 0 && !piece.GetRetried() && (piece.GetEnd() || !follow)
 		switch {
 		case unbegun && pinned:
 			return fmt.Errorf("job %d has no attempt %d", request.GetId(), piece.GetAttempt())
