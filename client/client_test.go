@@ -32,6 +32,7 @@ type fake struct {
 	pb.UnimplementedSplayHandler
 	behave    func(context.Context) error
 	freshness *pb.Freshness
+	backup    *pb.BackupResponse
 	mu        sync.Mutex
 	keys      []string
 }

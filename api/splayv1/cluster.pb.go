@@ -1000,8 +1000,14 @@ func (x *BackupRequest) GetStale() bool {
 }
 
 type BackupResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// The rest is in the first piece only.
+	Freshness *Freshness `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// Of two stale backups, the one with the greater era, then log_term, then log_index holds more.
+	Era           uint64 `protobuf:"varint,3,opt,name=era,proto3" json:"era,omitempty"`
+	LogTerm       uint64 `protobuf:"varint,4,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	LogIndex      uint64 `protobuf:"varint,5,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1041,6 +1047,34 @@ func (x *BackupResponse) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *BackupResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *BackupResponse) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *BackupResponse) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
+}
+
+func (x *BackupResponse) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
 }
 
 type ConfirmCapRequest struct {
@@ -1760,9 +1794,13 @@ const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\"\x13\n" +
 	"\x11TrustDiskResponse\"%\n" +
 	"\rBackupRequest\x12\x14\n" +
-	"\x05stale\x18\x01 \x01(\bR\x05stale\"$\n" +
+	"\x05stale\x18\x01 \x01(\bR\x05stale\"\xa1\x01\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"(\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x121\n" +
+	"\tfreshness\x18\x02 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x10\n" +
+	"\x03era\x18\x03 \x01(\x04R\x03era\x12\x19\n" +
+	"\blog_term\x18\x04 \x01(\x04R\alogTerm\x12\x1b\n" +
+	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\"(\n" +
 	"\x11ConfirmCapRequest\x12\x13\n" +
 	"\x05cap_w\x18\x01 \x01(\x01R\x04capW\"\x14\n" +
 	"\x12ConfirmCapResponse\"\x15\n" +
@@ -1858,17 +1896,18 @@ var file_splay_v1_cluster_proto_depIdxs = []int32{
 	33, // 3: splay.v1.ListAllocatorsRequest.consistency:type_name -> splay.v1.Consistency
 	34, // 4: splay.v1.ListAllocatorsResponse.freshness:type_name -> splay.v1.Freshness
 	7,  // 5: splay.v1.ListAllocatorsResponse.allocators:type_name -> splay.v1.Allocator
-	35, // 6: splay.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	24, // 7: splay.v1.CreateTokenResponse.token:type_name -> splay.v1.Token
-	33, // 8: splay.v1.ListTokensRequest.consistency:type_name -> splay.v1.Consistency
-	34, // 9: splay.v1.ListTokensResponse.freshness:type_name -> splay.v1.Freshness
-	24, // 10: splay.v1.ListTokensResponse.tokens:type_name -> splay.v1.Token
-	24, // 11: splay.v1.WhoAmIResponse.token:type_name -> splay.v1.Token
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	34, // 6: splay.v1.BackupResponse.freshness:type_name -> splay.v1.Freshness
+	35, // 7: splay.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	24, // 8: splay.v1.CreateTokenResponse.token:type_name -> splay.v1.Token
+	33, // 9: splay.v1.ListTokensRequest.consistency:type_name -> splay.v1.Consistency
+	34, // 10: splay.v1.ListTokensResponse.freshness:type_name -> splay.v1.Freshness
+	24, // 11: splay.v1.ListTokensResponse.tokens:type_name -> splay.v1.Token
+	24, // 12: splay.v1.WhoAmIResponse.token:type_name -> splay.v1.Token
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_cluster_proto_init() }

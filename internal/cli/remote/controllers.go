@@ -133,7 +133,7 @@ func stepDownCommand() *cobra.Command {
 
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "backup FILE", Short: "Save the replicated state; - writes it to standard output", Args: cobra.ExactArgs(1)}
-	stale := cmd.Flags().Bool("stale", false, "take what one controller has, if the cluster has lost its majority")
+	stale := cmd.Flags().Bool("stale", false, "take the most that any controller has, if the cluster has lost its majority")
 	force := cmd.Flags().Bool("force", false, "replace FILE if it exists")
 	return action(cmd, func(ctx context.Context, s *session) error {
 		path := s.args[0]
@@ -183,6 +183,10 @@ func (s *session) backup(ctx context.Context, stale bool) ([]byte, error) {
 			return data, nil
 		} else if err != nil {
 			return nil, err
+		}
+		if f := piece.GetFreshness(); f.GetStale() {
+			s.note("splay: this backup%s may lack acknowledged changes%s: %s", when(f.GetController() != 0, " is controller %d's, and", f.GetController()),
+				when(f.AgeS != nil, " of the last %s", seconds(f.GetAgeS())), f.GetReason())
 		}
 		data = append(data, piece.GetData()...)
 	}

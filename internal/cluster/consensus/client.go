@@ -134,3 +134,25 @@ func (n *Node) serveReads() {
 		n.outbox.add(func(m Machine) { m.Readable(ticket) })
 	}
 }
+
+// Tail is the end of a node's log, committed or not.
+type Tail struct {
+	Commands [][]byte
+	// Term and Index are those of the log's last entry.
+	Term, Index uint64
+}
+
+// Tail returns the commands that follow an index, or none if a snapshot has replaced the first of them.
+func (n *Node) Tail(after uint64) Tail {
+	end := n.log.end()
+	tail := Tail{Term: end.Term, Index: end.Index}
+	if first, _ := n.log.FirstIndex(); first > after+1 {
+		return tail
+	}
+	for _, entry := range n.log.between(after, end.Index) {
+		if !isChange(entry) && len(entry.GetData()) > 0 {
+			tail.Commands = append(tail.Commands, entry.GetData())
+		}
+	}
+	return tail
+}

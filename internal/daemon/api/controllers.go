@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -19,10 +18,7 @@ import (
 	"splay/internal/cluster/state"
 )
 
-const (
-	stepDownPatience = 3 * time.Second
-	backupPiece      = 1 << 20
-)
+const stepDownPatience = 3 * time.Second
 
 func (s *service) ListControllers(ctx context.Context, q *pb.ListControllersRequest) (*pb.ListControllersResponse, error) {
 	v, err := s.readAnyAge(ctx, q.GetConsistency()) // this is how an operator finds out why it has not caught up
@@ -157,25 +153,4 @@ func (s *service) TrustDisk(ctx context.Context, q *pb.TrustDiskRequest) (*pb.Tr
 		return relay(forward(ctx, s, member, pb.SplayClient.TrustDisk, q))
 	}
 	return change(ctx, s, &pb.TrustDiskResponse{}, func(_ mono.Time, c *controller.Controller, done func(error)) { done(c.TrustDisk()) })
-}
-
-func (s *service) Backup(ctx context.Context, q *pb.BackupRequest, stream pb.SplayBackupServerStream) error {
-	consistency := pb.Consistency_CONSISTENCY_STRICT
-	if q.GetStale() {
-		consistency = pb.Consistency_CONSISTENCY_STALE
-	}
-	v, err := s.readAnyAge(ctx, consistency) // the last disk that is left is worth saving
-	if err != nil {
-		return err
-	}
-	if v.Index == 0 { // restoring that would lose everything
-		return connect.Errorf(connect.CodeUnavailable, "controller %d started with an empty disk, and has no state to back up", s.ID)
-	}
-	backup := v.State.Backup(s.Cluster.ID())
-	for piece := range slices.Chunk(backup, backupPiece) {
-		if err := stream.Send(&pb.BackupResponse{Data: piece}); err != nil {
-			return err
-		}
-	}
-	return nil
 }

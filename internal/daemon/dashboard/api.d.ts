@@ -116,7 +116,7 @@ declare namespace pb {
   interface TrustDiskRequest { id: number; }
   interface TrustDiskResponse { }
   interface BackupRequest { stale: boolean; }
-  interface BackupResponse { data: string; }
+  interface BackupResponse { data: string; freshness?: Freshness; era: string; log_term: string; log_index: string; }
   interface ConfirmCapRequest { cap_w: number; }
   interface ConfirmCapResponse { }
   interface ReleaseQueueRequest { }

@@ -1,0 +1,56 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"sync"
+
+	pb "splay/api/splayv1"
+)
+
+// fullestBackup has every controller begin a stale backup, and keeps the one that holds most.
+// Its freshness names the controllers that it could not be compared with.
+func fullestBackup(endpoints []endpoint, open func(int) (*opened, *Error), history *history) *opened {
+	begun, failures := make([]*opened, len(endpoints)), make([]*Error, len(endpoints))
+	var all sync.WaitGroup
+	for index := range endpoints {
+		all.Go(func() { begun[index], failures[index] = open(index) })
+	}
+	all.Wait()
+
+	var uncompared []string
+	for index, failure := range failures {
+		if failure != nil {
+			history.add(&attempt{index: index, failure: failure})
+		}
+		if failure != nil || begun[index].backup().GetFreshness() == nil { // an earlier release does not say what it holds
+			uncompared = append(uncompared, endpoints[index].address)
+		}
+	}
+	if begun = slices.DeleteFunc(begun, func(o *opened) bool { return o == nil }); len(begun) == 0 {
+		return nil
+	}
+	best := slices.MaxFunc(begun, func(a, b *opened) int { return slices.Compare(reach(a.backup()), reach(b.backup())) })
+	for _, other := range begun {
+		if other != best {
+			_ = other.Close()
+		}
+	}
+	piece := best.backup()
+	piece.Freshness = cmp.Or(piece.GetFreshness(), &pb.Freshness{Stale: true, Reason: "it is from " + best.address})
+	if piece.GetFreshness().GetStale() && len(uncompared) > 0 {
+		piece.Freshness.Reason += "; it could not be compared with " + strings.Join(uncompared, ", ")
+	}
+	return best
+}
+
+func (o *opened) backup() *pb.BackupResponse { return o.first.(*pb.BackupResponse) }
+
+// reach orders backups by how much they hold, as Raft orders logs. A fresh one holds all.
+func reach(piece *pb.BackupResponse) []uint64 {
+	if f := piece.GetFreshness(); f != nil && !f.GetStale() {
+		return []uint64{1}
+	}
+	return []uint64{0, piece.GetEra(), piece.GetLogTerm(), piece.GetLogIndex()}
+}

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	pb "splay/api/splayv1"
+)
+
+func (f *fake) Backup(ctx context.Context, _ *pb.BackupRequest, stream pb.SplayBackupServerStream) error {
+	if err := f.take(ctx, ""); err != nil {
+		return err
+	}
+	return stream.Send(f.backup)
+}
+
+func TestAStaleBackupIsOfTheControllerThatHoldsMost(t *testing.T) {
+	holding := func(name string, era, term, index uint64) string {
+		piece := &pb.BackupResponse{Data: []byte(name), Freshness: &pb.Freshness{Stale: true}, Era: era, LogTerm: term, LogIndex: index}
+		return (&fake{behave: works, backup: piece}).start(t, cluster)
+	}
+	down := (&fake{}).start(t, cluster)
+	c := dial(t, time.Minute, holding("behind", 2, 3, 10), holding("deposed", 2, 2, 99), down, holding("most", 2, 3, 20), holding("former", 1, 9, 99))
+	stream := must(c.Backup(t.Context(), &pb.BackupRequest{Stale: true}))
+	defer stream.Close()
+	if piece := must(stream.Receive()); string(piece.GetData()) != "most" || !strings.Contains(piece.GetFreshness().GetReason(), down) {
+		t.Errorf("got %v", piece)
+	}
+}
+
+func TestABackupOutlastsAnElection(t *testing.T) {
+	electing := &fake{backup: &pb.BackupResponse{}}
+	electing.behave = func(ctx context.Context) error {
+		if len(electing.seen()) <= 2 {
+			return says(connect.CodeUnavailable)(ctx)
+		}
+		return nil
+	}
+	stream := must(dial(t, time.Minute, electing.start(t, cluster)).Backup(t.Context(), &pb.BackupRequest{}))
+	defer stream.Close()
+	if _, err := stream.Receive(); err != nil {
+		t.Error(err)
+	}
+}
