@@ -16,9 +16,11 @@ const (
 	mostWatched = 48
 
 	// A job's credit bounds what a planner that is misled, or not obeyed, can
-	// cost it. Credit is counted in cycles and earned at creditRate of the time.
+	// cost it. It is at most mostCredit cycles, and is earned at creditRate of the time.
 	mostCredit = 3.0
 	creditRate = 0.02
+	// overrun is what a delay is charged at, since a job can lose more time than it was ordered to.
+	overrun = 1.3
 
 	// briskMemory is the seconds over which a job that has slowed changes cohort.
 	briskMemory = 120
@@ -52,7 +54,7 @@ type job struct {
 	booked booking       // a delay that waits for its turn to be ordered
 	cures  float64       // the ripple that these are for
 
-	spent   float64   // credit, as of spentAt
+	spent   float64   // seconds of credit, as of spentAt
 	spentAt site.Time // zero if none ever was
 	alarms  [2]alarm  // of its cycle's cohort, and of its rare pauses'
 }
@@ -89,13 +91,29 @@ func (j *job) pace(elapsed time.Duration) {
 	j.brisk += (cycle - j.brisk) * min(elapsed.Seconds()/briskMemory, 1)
 }
 
-func (j *job) credit(now site.Time) float64 {
-	earned := creditRate * now.Sub(j.spentAt).Seconds() / j.cycle().Seconds()
-	return mostCredit - max(j.spent-earned, 0)
+// owed returns the seconds of credit that the job has spent and not yet earned again.
+func (j *job) owed(now site.Time) float64 {
+	return max(j.spent-creditRate*max(now.Sub(j.spentAt).Seconds(), 0), 0)
 }
 
-func (j *job) spend(now site.Time, credit float64) {
-	j.spent, j.spentAt = mostCredit-j.credit(now)+credit, now
+// credit returns the delay that the job can still be given, in its cycles.
+func (j *job) credit(now site.Time) float64 { return mostCredit - j.owed(now)/j.cycle().Seconds() }
+
+func (j *job) spend(now site.Time, cycles float64) {
+	j.spent, j.spentAt = j.owed(now)+cycles*j.cycle().Seconds(), now
+}
+
+// afford shortens the wave's delay to its job's credit. It takes whole cycles off, so that
+// the job keeps its place in the cycle and gives up only some of the distance between pauses.
+func (w *wave) afford(now site.Time, period float64) {
+	cycles, credit := w.delay*period/w.cycle, w.job.credit(now)
+	switch {
+	case cycles <= credit:
+	case credit >= 1:
+		w.delay = math.Mod(cycles, math.Floor(credit)) * w.cycle / period
+	default:
+		w.delay = 0
+	}
 }
 
 // overdue reports whether an order should long have shown in a report made at

@@ -144,7 +144,8 @@ func (c *cohort) queueDelays(now site.Time, cost, unit float64) {
 	slices.SortStableFunc(longest, func(a, b *wave) int { return cmp.Compare(b.delay, a.delay) })
 	for _, w := range longest {
 		j, delay := w.job, w.delay*c.period
-		j.spend(now, cost)
+		// The swing may need a longer delay than the credit covers. Enough is left to break a lock.
+		j.spend(now, max(cost, min(overrun*delay/j.cycle().Seconds(), j.credit(now)-lockReserve)))
 		if delay < 0.1 {
 			continue
 		}

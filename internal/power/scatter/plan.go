@@ -82,11 +82,14 @@ func (p *Planner) consider(now site.Time, c *cohort, unit float64) {
 	after := 0.0
 	for i := range c.parts {
 		c.parts[i].slot(fill)
+		for _, w := range c.parts[i].waves {
+			w.afford(now, c.period)
+		}
 		after += c.parts[i].shapeAfter(c.period, true).variance
 	}
-	var cost, credit float64 // in periods and cycles, weighted by swing
+	var cost, credit float64 // in cycles, weighted by swing
 	for _, w := range c.waves {
-		cost += w.delay * w.swing / c.swing
+		cost += w.delay * c.period / w.cycle * w.swing / c.swing
 		credit += w.job.credit(now) * w.swing / c.swing
 	}
 	price, reserve := 1.0, 0.0
@@ -106,7 +109,7 @@ func (p *Planner) consider(now site.Time, c *cohort, unit float64) {
 	}
 	for _, w := range c.waves {
 		j := w.job
-		j.spend(now, price*cost)
+		j.spend(now, overrun*w.delay*c.period/w.cycle+(price-1)*cost)
 		if c.urgent {
 			j.keptUntil = now.Add(keptCycles * cycle)
 		}

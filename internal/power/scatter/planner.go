@@ -59,6 +59,7 @@ func (p *Planner) Track(id site.JobID, offset rhythm.Offset) {
 	}
 	if j := &p.jobs[i]; offset.Seq > j.offset.Seq {
 		j.offset, j.flying, j.cures = offset, true, math.Inf(1)
+		j.spent, j.spentAt = overrun*offset.Delay.Seconds(), offset.From
 	}
 }
 

@@ -124,6 +124,34 @@ func TestAPlannerThatIsNotObeyedRunsOutOfCredit(t *testing.T) {
 	}
 }
 
+// These jobs' pattern of pauses is 19 s long, and an even spread over it would cost the last of them that much.
+func TestNoJobIsDelayedByMoreThanItsOwnCredit(t *testing.T) {
+	const cycle, length = 2, 130
+	f := newFleet()
+	for _, trainer := range f.add(24, 10, cycle, cycle) {
+		trainer.every, trainer.pause = 8, 3
+	}
+	f.lock(f.trainers, 1)
+	delays, seen := map[site.JobID]float64{}, map[site.JobID]uint32{}
+	for range 2 * length {
+		f.run(0.5)
+		for _, trainer := range f.trainers {
+			if trainer.offset.Seq > seen[trainer.id] {
+				seen[trainer.id] = trainer.offset.Seq
+				delays[trainer.id] += trainer.offset.Delay.Seconds()
+			}
+		}
+	}
+	for id, delay := range delays {
+		if delay > mostCredit*cycle+creditRate*length {
+			t.Errorf("job %d was delayed by %.1f s", id, delay)
+		}
+	}
+	if swing := f.run(60); swing > 3 {
+		t.Errorf("they still swing by %.2f U", swing)
+	}
+}
+
 func TestANewLeaderFinishesTheWork(t *testing.T) {
 	for _, after := range []float64{3, 9, 13} {
 		f := newFleet()
