@@ -115,12 +115,29 @@ func (c *Config) Complete() error {
 	if c.Hardware.BaseW == nil && !c.Simulate {
 		return errors.New("hardware.base_w: required: the most that the node draws beside its accelerators, which the cap must cover too")
 	}
-	if ms, most := c.Hardware.ActuationMS, int(guard.MaxActuation.Milliseconds()); ms != nil && (*ms < 0 || *ms > most) {
+	return c.Hardware.check()
+}
+
+// mostSensorMS bounds a sensor's lag and the time over which it averages.
+const mostSensorMS = 60_000
+
+// check reports the first of the settings that is out of range, among those that an enrolled node may change.
+func (h *Hardware) check() error {
+	within := func(ms *int, most int) bool { return ms == nil || *ms >= 0 && *ms <= most }
+	switch most := int(guard.MaxActuation.Milliseconds()); {
+	case !within(h.ActuationMS, most):
 		return fmt.Errorf("hardware.actuation_ms: must be from 0 to %d, not %d: a node must reach its floor inside a lease of 500 ms, "+
-			"so a slower one could never leave it", most, *ms)
-	}
-	if e := c.Hardware.SensorError; e != nil && !(*e >= 0 && *e < 1) {
-		return fmt.Errorf("hardware.sensor_error: must be a part from 0 to under 1, such as 0.05, not %v", *e)
+			"so a slower one could never leave it", most, *h.ActuationMS)
+	case !within(h.SensorLagMS, mostSensorMS):
+		return fmt.Errorf("hardware.sensor_lag_ms: must be from 0 to %d, not %d", mostSensorMS, *h.SensorLagMS)
+	case !within(h.SensorAverageMS, mostSensorMS):
+		return fmt.Errorf("hardware.sensor_average_ms: must be from 0 to %d, not %d", mostSensorMS, *h.SensorAverageMS)
+	case h.SensorNoise != nil && !(*h.SensorNoise >= 0 && *h.SensorNoise <= 1):
+		return fmt.Errorf("hardware.sensor_noise: must be a part from 0 to 1, such as 0.02, not %v", *h.SensorNoise)
+	case h.SensorError != nil && !(*h.SensorError >= 0 && *h.SensorError < 1):
+		return fmt.Errorf("hardware.sensor_error: must be a part from 0 to under 1, such as 0.05, not %v", *h.SensorError)
+	case h.IdleW != nil && *h.IdleW < 0:
+		return fmt.Errorf("hardware.idle_w: must not be negative, as %v is", *h.IdleW)
 	}
 	return nil
 }

@@ -99,12 +99,12 @@ func (h *health) guarded(now mono.Time, hardware *site.Hardware, status guard.St
 	}
 }
 
-// complete takes each request of the agent's. It returns that, or a copy that also
-// names as bad the cards that are out of service.
-func (h *health) complete(now mono.Time, request *wire.Request) *wire.Request {
+// complete takes each request of the agent's, and the cards that overdraw. It returns
+// the request, or a copy that also names as bad the cards that are out of service.
+func (h *health) complete(now mono.Time, request *wire.Request, overdrawing site.Slots) *wire.Request {
 	h.note(now, h.guard.Hung, hangs)
 	h.note(now, h.guard.Bad&^h.guard.Hung&^h.guard.Changed, fails)
-	h.note(now, request.BadLimits&^h.guard.Bad, overdraws)
+	h.note(now, overdrawing&^h.guard.Bad, overdraws)
 	h.note(now, request.BadSensors, misreads)
 	for i, until := range h.until {
 		if now >= until {

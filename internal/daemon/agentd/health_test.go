@@ -1,7 +1,9 @@
 package agentd
 
 import (
+	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,11 +32,11 @@ func TestWhichFaultsTakeACardOutOfServiceAndForHowLong(t *testing.T) {
 		now, hardware := mono.Time(1), &site.Hardware{Accelerators: 8}
 		h.guarded(now, hardware, c.status)
 		for end := now.Add(c.lasts); now < end; now = now.Add(100 * time.Millisecond) {
-			h.complete(now, &c.request)
+			h.complete(now, &c.request, c.request.BadLimits)
 		}
 		h.guarded(now, hardware, guard.Status{})
 		mended, sound := now, &wire.Request{}
-		for h.complete(now, sound).BadLimits == card && slices.Equal(h.outOfService(), []uint32{2}) {
+		for h.complete(now, sound, 0).BadLimits == card && slices.Equal(h.outOfService(), []uint32{2}) {
 			now = now.Add(time.Second)
 		}
 		if got := now.Sub(mended); got != c.outFor || sound.BadLimits != 0 || h.outOfService() != nil {
@@ -48,6 +50,21 @@ func TestAnActuationThatNoLeaseHasRoomForIsRefused(t *testing.T) {
 		config := Config{Controllers: []string{"c:1"}, Simulate: true, Hardware: Hardware{ActuationMS: &ms}}
 		if err := config.Complete(); (err == nil) != fits {
 			t.Errorf("%d ms: %v", ms, err)
+		}
+	}
+}
+
+func TestASensorSettingOutOfRangeIsRefusedByName(t *testing.T) {
+	for name, hardware := range map[string][]Hardware{
+		"sensor_noise":      {{SensorNoise: new(5.0)}, {SensorNoise: new(-0.1)}, {SensorNoise: new(math.NaN())}, {SensorNoise: new(math.Inf(1))}},
+		"sensor_lag_ms":     {{SensorLagMS: new(-1)}, {SensorLagMS: new(math.MaxInt)}},
+		"sensor_average_ms": {{SensorAverageMS: new(-1)}, {SensorAverageMS: new(math.MaxInt)}},
+	} {
+		for _, wrong := range hardware {
+			config := Config{Controllers: []string{"c:1"}, Simulate: true, Hardware: wrong}
+			if err := config.Complete(); err == nil || !strings.Contains(err.Error(), name) {
+				t.Errorf("%s: %v", name, err)
+			}
 		}
 	}
 }

@@ -110,6 +110,7 @@ func (a *Agent) Receive(now mono.Time, from site.ControllerID, reply *wire.Reply
 // Guarded takes the guard's status.
 func (a *Agent) Guarded(now mono.Time, status guard.Status) {
 	a.status = status
+	a.sensors.cards.Excuse(now, status.Changed)
 	a.holder.Charged(a.grantFor(status.Charged, 0))
 	if status.Seq == a.order.Seq && a.handBack(now) {
 		a.ask(now)
@@ -171,7 +172,11 @@ func (a *Agent) step(now mono.Time) {
 	a.next = min(a.holder.Next(), a.retry)
 	for i := range a.tasks {
 		if t := &a.tasks[i]; !t.ended {
-			a.next = min(a.next, t.due, t.nextReading())
+			due := min(t.due, t.nextReading())
+			if due <= now && t.read != 0 { // a new task is read at once
+				due = now.Add(leastRest)
+			}
+			a.next = min(a.next, due)
 		}
 	}
 }
@@ -227,6 +232,9 @@ func (a *Agent) ask(now mono.Time) {
 
 // writing returns how long it takes to write every accelerator once.
 func (a *Agent) writing() time.Duration { return a.status.WriteTime * time.Duration(a.hw.Accelerators) }
+
+// Overdrawing returns the accelerators that are drawing more than their limits allow, or that keep doing so.
+func (a *Agent) Overdrawing() site.Slots { return a.sensors.cards.Overdrawing }
 
 // Epoch returns the epoch that the node's watts belong to.
 func (a *Agent) Epoch() lease.Epoch { return a.holder.Epoch() }

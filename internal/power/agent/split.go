@@ -81,7 +81,7 @@ func (a *Agent) limit(now mono.Time, i int) bool {
 	}
 	// The sensors time a write from the first large change that they have yet to hear of.
 	if off := next - t.limit; t.written <= t.read && max(off, -off) > t.limit/50 {
-		t.written, t.next = now, min(t.next, now.Add(a.usual.Down))
+		t.written, t.next = now, min(t.next, now.Add(max(a.usual.Down, soonestReading)))
 	}
 	t.limit, t.onPurpose, t.respread = next, onPurpose, false
 	t.rhythm.Limit(now.Add(acts), next, onPurpose)

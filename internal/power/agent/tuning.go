@@ -56,6 +56,13 @@ const (
 	probeTurns = 24
 )
 
+// Nothing that an agent learns or plans can make it spin: it reads a change of limit no
+// sooner than soonestReading after ordering it, and rests for leastRest if a task is due already.
+const (
+	soonestReading = 10 * time.Millisecond
+	leastRest      = time.Millisecond
+)
+
 // Requests.
 const (
 	// maxRetries bounds the extra requests that one job's shortage may cause.

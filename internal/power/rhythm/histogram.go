@@ -12,7 +12,7 @@ type histogram struct {
 	total   float64 // seconds at any draw
 }
 
-func (h *histogram) bin(watts float64) int { return min(int(watts/h.width), bins-1) }
+func (h *histogram) bin(watts float64) int { return min(max(int(watts/h.width), 0), bins-1) }
 
 // add takes some seconds at a level that has lasted so long.
 func (h *histogram) add(watts, seconds, lasted float64) {

@@ -57,11 +57,18 @@ type obedience struct {
 
 	rested bool // the last reading was well under the limit
 
-	// An offence is an unbroken run of readings that are too high.
+	record
+}
+
+// record holds a card's offences, each of which is an unbroken run of readings that are too high.
+type record struct {
+	offences    int
+	offendedFor time.Duration // their total length
 	// The latest lasted from began to offended, and goes on if offending is set.
-	offences        int
 	began, offended mono.Time
 	offending       bool
+	// excused is until when no reading is an offence.
+	excused mono.Time
 }
 
 // unwatched returns the obedience of a card that nothing has been reading. Its first
@@ -104,7 +111,7 @@ func (o *obedience) judge(now mono.Time, watts float64, hw *site.Hardware) {
 		excess = site.Watts(max(watts, o.overshoot*covered) - covered)
 	}
 	// A sound card passes its limit for a moment when its work resumes.
-	offending := charged || o.over == 1 && !o.rested
+	offending := (charged || o.over == 1 && !o.rested) && now >= o.excused
 	if offending {
 		o.offend(now)
 	}
@@ -120,10 +127,12 @@ func (o *obedience) judge(now mono.Time, watts float64, hw *site.Hardware) {
 
 func (o *obedience) offend(now mono.Time) {
 	if now.Sub(o.offended) > blameFor {
-		o.offences = 0
+		o.offences, o.offendedFor = 0, 0
 	}
 	if !o.offending {
 		o.offences, o.began = o.offences+1, now
+	} else {
+		o.offendedFor += now.Sub(o.offended)
 	}
 	o.offended = now
 }

@@ -17,6 +17,8 @@ type Node struct {
 	// Disobedient are those that are slower to act, or draw further over their
 	// limits, than the configured bounds allow.
 	Disobedient site.Slots
+	// Overdrawing are those of them that are over their limits now, or have been for long in all.
+	Overdrawing site.Slots
 	// Excess is what the cards draw beyond what their limits cover.
 	Excess site.Watts
 
@@ -48,6 +50,20 @@ func (n *Node) Release(used site.Slots) {
 		}
 	}
 	n.Disobedient &= used
+	n.Overdrawing &= used
+}
+
+// Excuse takes the cards whose limits somebody else has changed. What they draw until
+// the ordered limit shows again is charged, but is no fault of theirs.
+func (n *Node) Excuse(now mono.Time, slots site.Slots) {
+	for slot := range slots.All {
+		n.cards[slot].record = record{excused: now.Add(n.grace())}
+	}
+}
+
+// grace is for how long a reading may still show a limit that was replaced.
+func (n *Node) grace() time.Duration {
+	return n.hw.Actuation + n.hw.SensorLag + n.hw.SensorAverage + n.Refresh() + lateReading
 }
 
 // Changed returns the last time by which the reading of every one of some cards had changed.

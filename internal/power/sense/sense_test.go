@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"splay/internal/base/device"
+	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/sense"
 )
@@ -227,6 +228,39 @@ func TestACardIsBlamedForALongOrRepeatedOffenceOnly(t *testing.T) {
 		}
 		if blamed := n.learned.Disobedient; (blamed == 1) != c.want || blamed > 1 {
 			t.Errorf("%s: cards %b are blamed", name, blamed)
+		}
+	}
+}
+
+func TestOnlyACardThatKeepsPassingItsOwnLimitIsOverdrawing(t *testing.T) {
+	for name, c := range map[string]struct {
+		times               int
+		lasts               float64
+		reset, blamed, want bool
+	}{
+		"two limits that act late":         {times: 2, lasts: 0.4, blamed: true},
+		"every compute phase":              {times: 5, lasts: 2, blamed: true, want: true},
+		"limits that somebody else raises": {times: 30, lasts: 0.5, reset: true},
+	} {
+		r := newRig(t, 1, 1, "")
+		n, random, factor := r.gang[0], rand.New(rand.NewPCG(1, 1)), 1.0
+		r.limit = 300
+		n.distort = func(_ int, reading device.Reading) device.Reading {
+			reading.Watts = 300*factor + random.Float64()
+			return reading
+		}
+		r.run(2)
+		for range c.times {
+			factor = 2
+			if r.run(c.lasts - 0.2); c.reset {
+				n.learned.Excuse(mono.Time(time.Hour).Add(r.now), all)
+			}
+			r.run(0.2)
+			factor = 1
+			r.run(3)
+		}
+		if got := n.learned; (got.Disobedient != 0) != c.blamed || (got.Overdrawing != 0) != c.want {
+			t.Errorf("%s: cards %b are blamed, and %b are overdrawing", name, got.Disobedient, got.Overdrawing)
 		}
 	}
 }

@@ -105,8 +105,7 @@ func (t *Task) Read(now mono.Time, n *Node, sensors device.Sensors, slots site.S
 
 // poll screens each card's reading, gathers the new ones, and reports whether any card is throttled.
 func (t *Task) poll(now mono.Time, gap time.Duration, n *Node, sensors device.Sensors, limits *Limits) (throttled bool) {
-	hw := n.hw
-	grace := hw.Actuation + hw.SensorLag + hw.SensorAverage + n.Refresh() + lateReading
+	hw, grace := n.hw, n.grace()
 	stale := max(reconfirm, n.Refresh()*3/2)
 	if hw.SensorNoise == 0 { // then a new reading cannot be told from a held one
 		stale = 0
@@ -122,7 +121,7 @@ func (t *Task) poll(now mono.Time, gap time.Duration, n *Node, sensors device.Se
 		}
 		c.follow(now, limits.Cards[m.slot], grace)
 		changed := c.screen(now, reading.Watts, gap < mostRepeat, hw)
-		m.fresh, n.Bad, n.Disobedient = false, n.Bad&^bit, n.Disobedient&^bit
+		m.fresh, n.Bad, n.Disobedient, n.Overdrawing = false, n.Bad&^bit, n.Disobedient&^bit, n.Overdrawing&^bit
 		if !c.believed() {
 			n.Bad |= bit
 			assumed += c.allowed(hw)
@@ -147,6 +146,9 @@ func (t *Task) poll(now mono.Time, gap time.Duration, n *Node, sensors device.Se
 		}
 		if c.disobedient(now) {
 			n.Disobedient |= bit
+			if c.offending || c.offendedFor >= habitual {
+				n.Overdrawing |= bit
+			}
 		}
 		throttled = throttled || c.throttled()
 	}

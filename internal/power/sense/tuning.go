@@ -33,6 +33,8 @@ const (
 	// lasted for longOffence, until it has gone for blameFor without any.
 	blameFor    = time.Minute
 	longOffence = time.Second
+	// Once its offences add up to habitual, it counts as overdrawing between them too.
+	habitual = 5 * time.Second
 )
 
 // The throttle flag.
