@@ -26,9 +26,12 @@ const (
 	maxLine = 64
 	// maxConnections is the most that one job may have open on a node.
 	maxConnections = 256
-	// maxSteps is how many of a job's steps reach the agent in a second, so that
-	// no job can keep the agent from its lease.
+	// maxSteps is how many of a job's steps reach the agent in a second, and how many of
+	// its calls for a turn, so that no job can keep the agent from its lease.
 	maxSteps = 50
+	// maxLines is how many of a job's lines are read in a second, and maxCalls how many
+	// connections are taken from all jobs, so that none can use up the agent's processors.
+	maxLines, maxCalls = 5000, 1000
 	// maxWithin is the longest for which a checkpoint is put off.
 	maxWithin = time.Hour
 )
@@ -61,7 +64,13 @@ type job struct {
 	told      bool      // the agent heard of this step's start
 	release   time.Time // when this step's wait is over
 	turn      time.Time // for its next checkpoint
-	steps     *rate.Limiter
+
+	steps, turns, lines *rate.Limiter
+}
+
+// rested reports whether the job has all of its allowances.
+func (j *job) rested() bool {
+	return j.steps.Tokens() >= maxSteps && j.turns.Tokens() >= maxSteps && j.lines.Tokens() >= maxLines
 }
 
 // Listen opens the socket to every local user, in place of any that an earlier
@@ -91,7 +100,8 @@ func (s *Server) Serve(ctx context.Context, listener *net.UnixListener) {
 	var served sync.WaitGroup
 	defer served.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	for {
+	for calls := rate.NewLimiter(maxCalls, maxCalls); ; {
+		time.Sleep(calls.Reserve().Delay())
 		conn, err := listener.AcceptUnix()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -128,7 +138,7 @@ func (s *Server) join(conn *net.UnixConn) *job {
 	}
 	j := s.jobs[id]
 	if j == nil {
-		j = &job{id: id, steps: rate.NewLimiter(maxSteps, maxSteps)}
+		j = &job{id: id, steps: rate.NewLimiter(maxSteps, maxSteps), turns: rate.NewLimiter(maxSteps, maxSteps), lines: rate.NewLimiter(maxLines, maxLines)}
 		s.jobs[id] = j
 	}
 	if j.connections == maxConnections {
@@ -142,8 +152,8 @@ func (s *Server) leave(j *job) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	j.connections--
-	// A job is remembered until its allowance is whole, or reconnecting would refill it.
-	maps.DeleteFunc(s.jobs, func(_ site.JobID, other *job) bool { return other.connections == 0 && other.steps.Tokens() >= maxSteps })
+	// A job is remembered until its allowances are whole, or reconnecting would refill them.
+	maps.DeleteFunc(s.jobs, func(_ site.JobID, other *job) bool { return other.connections == 0 && other.rested() })
 }
 
 // peerProcess returns 0 if the kernel does not say.
@@ -158,12 +168,29 @@ func peerProcess(conn *net.UnixConn) (pid int) {
 	return pid
 }
 
-func (s *Server) converse(j *job, conn net.Conn) {
+// hungUp reports whether the other end has closed the connection, though lines may be left to read.
+func hungUp(conn *net.UnixConn) bool {
+	polled := []unix.PollFd{{}}
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			polled[0].Fd = int32(fd)
+			_, _ = unix.Poll(polled, 0) // If it fails, the next line asks again.
+		})
+	}
+	return polled[0].Revents&unix.POLLHUP != 0
+}
+
+func (s *Server) converse(j *job, conn *net.UnixConn) {
 	computing := false
 	defer func() { s.move(j, computing, false) }()
 	lines := bufio.NewScanner(conn)
 	lines.Buffer(make([]byte, maxLine), maxLine)
 	for lines.Scan() {
+		if wait := j.lines.Reserve().Delay(); wait > 0 {
+			if time.Sleep(wait); hungUp(conn) {
+				return // What a flood has left unread could take hours.
+			}
+		}
 		switch word := lines.Text(); word {
 		case "compute":
 			wait := s.move(j, computing, true)
@@ -197,7 +224,7 @@ func parseCheckpoint(line string) (within time.Duration, ok bool) {
 func (s *Server) turn(j *job, within time.Duration) time.Duration {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if left := time.Until(j.turn); (left <= 0 || left > within) && j.steps.Allow() {
+	if left := time.Until(j.turn); (left <= 0 || left > within) && j.turns.Allow() {
 		j.turn = time.Now().Add(s.Turn(j.id, within))
 	}
 	return min(max(time.Until(j.turn), 0), within)

@@ -217,3 +217,30 @@ func TestThePythonClient(t *testing.T) {
 		t.Fatalf("edges %v; want %v", a.edges, want)
 	}
 }
+
+func TestAJobsLinesAreReadNoFasterThanItsAllowance(t *testing.T) {
+	a := serve(t, true, 0)
+	began := time.Now()
+	flood := strings.Repeat("exchange\n", maxLines*3/4) + "compute\n"
+	for _, p := range []process{a.dial(t), a.dial(t)} {
+		if reply := p.ask(flood); reply != "wait 0\n" {
+			t.Fatalf("reply %q", reply)
+		}
+	}
+	if took := time.Since(began); took < 490*time.Millisecond {
+		t.Errorf("the lines of a second and a half were read in %v", took)
+	}
+}
+
+func TestFastStepsDoNotCostAJobItsTurn(t *testing.T) {
+	a := serve(t, true, 0)
+	lines := strings.Repeat("compute\nexchange\n", 2*maxSteps) + "checkpoint 3600000000\n"
+	p := a.dial(t)
+	reply := p.ask(lines)
+	for strings.HasPrefix(reply, "wait") {
+		reply = p.ask("")
+	}
+	if !strings.HasPrefix(reply, "turn 1") {
+		t.Errorf("reply %q; want a turn in half an hour", reply)
+	}
+}
