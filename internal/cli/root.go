@@ -9,6 +9,8 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -20,6 +22,7 @@ import (
 	"splay/client"
 	"splay/internal/base/version"
 	"splay/internal/cli/remote"
+	"splay/internal/daemon/spool"
 )
 
 // Exit codes.
@@ -43,11 +46,22 @@ func (e exitError) Unwrap() error { return e.error }
 // badInput marks err as the fault of a flag, an argument or a file.
 func badInput(err error) error { return exitError{exitBadInput, err} }
 
+// daemons are the commands that must go on whatever becomes of their log.
+var daemons = []string{"controller", "allocator", "agent", "guard", "backstop", "slurm-hold"}
+
 // Main runs splay with args and returns its exit code.
 func Main(args []string) int {
+	// A crash then ends in SIGABRT. Go's own exit code for one is exitBadInput, which no service manager restarts.
+	debug.SetTraceback("crash")
+	var stderr io.Writer = os.Stderr
+	if len(args) > 0 && slices.Contains(daemons, args[0]) {
+		log := spool.Stderr()
+		defer log.Flush()
+		stderr = log
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	return Run(ctx, args, os.Stdin, os.Stdout, os.Stderr)
+	return Run(ctx, args, os.Stdin, os.Stdout, stderr)
 }
 
 // Run is Main with its surroundings given.

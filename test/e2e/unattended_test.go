@@ -100,3 +100,45 @@ func TestCalibratePutsStandInCardsBackHoweverItEnds(t *testing.T) {
 		s.eventually(fmt.Sprint("all is as before after ", signal), func() bool { return !loaded() && s.limits(0, 300, 300) })
 	}
 }
+
+func TestStandInCardsAreFlooredWhateverBecomesOfTheLog(t *testing.T) {
+	for name, spoil := range map[string]func(read, write *os.File){
+		"closed": func(read, _ *os.File) { check(read.Close()) },
+		"stalled": func(_, write *os.File) {
+			go func() { _, _ = write.Write(make([]byte, 1<<22)) }()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newCardSite(t)
+			read, write, err := os.Pipe()
+			check(err)
+			defer func() { _, _ = read.Close(), write.Close() }()
+			agent := s.command(t.Context(), "agent --config agent.yaml")
+			agent.Stderr = write
+			check(agent.Start())
+			defer func() { _ = agent.Process.Signal(syscall.SIGTERM); _ = agent.Wait() }()
+			s.shows("nodes", "ready")
+			defer s.busy()()
+			s.eventually("the limits are raised", func() bool { return s.limits(0, 500, 700) })
+
+			spoil(read, write)
+			s.Cards[0].Lost.Store(1) // which both the agent and the guard log
+			s.shows("nodes", "accelerator 0 out of service")
+			check(s.controller.cmd.Process.Signal(syscall.SIGSTOP))
+			defer func() { check(s.controller.cmd.Process.Signal(syscall.SIGCONT)) }()
+			s.eventually("the other cards are floored", func() bool { return s.limits(1, 229, 229) })
+		})
+	}
+}
+
+func TestACrashBesideStandInCardsIsNotTakenForABadConfiguration(t *testing.T) {
+	s := newCardSite(t)
+	s.startAgent()
+	s.eventually("the guard has a backstop", func() bool { return must(pidlock.Holder(filepath.Join(s.dir, "n1", "backstop.lock"))) != 0 })
+	for _, d := range []*daemon{s.agent, s.controller} {
+		if _ = d.end(syscall.SIGABRT); d.cmd.ProcessState.ExitCode() == 2 {
+			t.Errorf("%v exited with 2", d.cmd.Args[1:])
+		}
+	}
+	check(guardd.End(filepath.Join(s.dir, "n1")))
+}

@@ -78,7 +78,7 @@ func (c *Config) keepBackstop(ctx context.Context) {
 func BackstopMain() error {
 	runtime.GOMAXPROCS(Processors(false))
 	// Whatever is aimed at its parent must miss it, be that a signal to all or a kill by name.
-	signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGPIPE)
+	signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM)
 	conn, err := child.Parent()
 	if err != nil {
 		return err

@@ -67,8 +67,8 @@ const (
 // and keeps them there until the next agent replaces it. When ctx ends it floors
 // them and returns. It calls open for accelerators that are supplied.
 func Main(ctx context.Context, open func(Address) (device.Limits, error)) error {
-	// A terminal aims these at the agent and the guard alike, and a closed log would end the guard as it floors.
-	signal.Ignore(syscall.SIGHUP, syscall.SIGTSTP, syscall.SIGPIPE)
+	// A terminal aims these at the agent and the guard alike.
+	signal.Ignore(syscall.SIGHUP, syscall.SIGTSTP)
 	conn, err := child.Parent()
 	if err != nil {
 		return err

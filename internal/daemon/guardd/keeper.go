@@ -157,10 +157,7 @@ func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	defer context.AfterFunc(ctx, func() {
-		process.Signal(syscall.SIGTERM)
-		time.AfterFunc(k.config.Hardware.Actuation+2*time.Second, process.Kill)
-	})()
+	defer context.AfterFunc(ctx, func() { k.dismiss(process.Signal) })()
 	link := child.NewLink(process.Conn, backlog)
 	link.Send(&k.config)
 	tooSlow := time.AfterFunc(startWithin, process.Kill)
@@ -182,6 +179,14 @@ func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 	k.floor()
 	k.inbox.Must(func(mono.Time) { k.process = nil })
 	return answered, process.Err()
+}
+
+// dismiss tells a guard to stop, and later makes it. The agent's loop has ended, so nothing
+// would notice that the guard is frozen, and the keeper floors the node as well.
+func (k *Keeper) dismiss(signal func(syscall.Signal)) {
+	signal(syscall.SIGTERM)
+	time.AfterFunc(k.config.Hardware.Actuation+2*time.Second, func() { signal(syscall.SIGKILL) })
+	k.floor()
 }
 
 // floor sets every card to its floor, all at once, and waits for those that answer in time.

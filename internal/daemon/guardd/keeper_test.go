@@ -2,6 +2,7 @@ package guardd
 
 import (
 	"net"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -86,6 +87,21 @@ func TestAGuardThatFallsBehindGetsTheNewestOrderAndIsNotEnded(t *testing.T) {
 		}
 		if k.process == nil || last != orders || count > 2 {
 			t.Errorf("the guard read %d orders, of which the last was number %d; it was ended: %t", count, last, k.process == nil)
+		}
+	})
+}
+
+func TestAKeeperThatStopsDoesNotWaitForAFrozenGuardToFloor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cards := oneHung{set: make(chan int, 8), recover: make(chan struct{})}
+		defer close(cards.recover)
+		signals := make(chan syscall.Signal, 2)
+		go NewKeeper(Config{Hardware: site.Hardware{Accelerators: 8}}, cards, nil, nil).dismiss(func(s syscall.Signal) { signals <- s })
+		if synctest.Wait(); len(cards.set) != 8 {
+			t.Errorf("%d cards were floored at once", len(cards.set))
+		}
+		if first, second := <-signals, <-signals; first != syscall.SIGTERM || second != syscall.SIGKILL {
+			t.Errorf("the guard got %v and %v", first, second)
 		}
 	})
 }

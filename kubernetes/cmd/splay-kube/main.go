@@ -28,6 +28,7 @@ import (
 	"splay/internal/base/version"
 	"splay/internal/base/wait"
 	"splay/internal/daemon/hold"
+	"splay/internal/daemon/spool"
 	"splay/kubernetes/internal/admission"
 	"splay/kubernetes/internal/podnotes"
 )
@@ -39,7 +40,10 @@ func main() {
 	root.PersistentFlags().StringVar(&o.kubeconfig, "kubeconfig", "", "`file` to reach Kubernetes by, from outside a pod")
 	root.PersistentFlags().StringVar(&o.resource, "resource", "nvidia.com/gpu", "the `name` under which pods ask for accelerators")
 	root.AddCommand(notesCommand(&o), admitCommand(&o))
+	log := spool.Stderr()
+	root.SetErr(log)
 	err := root.ExecuteContext(ctx)
+	log.Flush()
 	if stop(); err != nil {
 		os.Exit(1)
 	}
