@@ -3,10 +3,7 @@ module splay
 go 1.26.8
 
 require (
-	connectrpc.com/connect v1.21.1
 	connectrpc.com/connect/v2 v2.2.0
-	connectrpc.com/grpchealth v1.5.0
-	connectrpc.com/grpcreflect/v2 v2.0.0
 	github.com/NVIDIA/go-nvml v0.13.5-0
 	github.com/anishathalye/porcupine v1.3.1
 	github.com/chromedp/cdproto v0.162.7

@@ -16,7 +16,6 @@ import (
 type analyzeFlags struct {
 	smilog.Options
 	output string
-	plan   planFlags
 }
 
 func analyzeCommand() *cobra.Command {
@@ -27,8 +26,7 @@ func analyzeCommand() *cobra.Command {
 		Long: `Read power logs of nvidia-smi, one for each node and taken at the same time, and report each job's
 period, duty and swing, and how far the jobs are in step. A LOG of - is standard input.`,
 		Example: `  nvidia-smi --query-gpu=timestamp,index,power.draw.instant --format=csv -lms 100 > $(hostname).csv
-  splay analyze *.csv
-  splay analyze *.csv --scenario site.json --cap 2MW --nodes 250 --base 2kW`,
+  splay analyze *.csv`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: f.run,
 	}
@@ -37,7 +35,6 @@ period, duty and swing, and how far the jobs are in step. A LOG of - is standard
 	cmd.Flags().StringArrayVar(&f.Columns, "column", nil, "the `heading` of the power, if it is not evident; repeat it for a column for each GPU")
 	cmd.Flags().StringVar(&f.Unit, "unit", "W", "the `unit` of a power that names none: W, mW or kW")
 	cmd.Flags().StringVarP(&f.output, "output", "o", "text", "`format`: text or json")
-	f.plan.add(cmd)
 	cmd.Flags().SortFlags = false
 	return cmd
 }
@@ -48,10 +45,6 @@ func (f *analyzeFlags) run(cmd *cobra.Command, paths []string) error {
 		return badInput(fmt.Errorf("--output: %q is not text or json", f.output))
 	}
 	if err := distinct(paths); err != nil {
-		return badInput(err)
-	}
-	plan, err := f.plan.parse()
-	if err != nil {
 		return badInput(err)
 	}
 	sources := make([]analyze.Source, len(paths))
@@ -66,10 +59,7 @@ func (f *analyzeFlags) run(cmd *cobra.Command, paths []string) error {
 	if err != nil {
 		return badInput(err)
 	}
-	if err := f.print(cmd, result); err != nil || f.plan.path == "" {
-		return err
-	}
-	return f.plan.write(cmd, result, plan)
+	return f.print(cmd, result)
 }
 
 func (f *analyzeFlags) print(cmd *cobra.Command, result *analyze.Result) error {

@@ -67,7 +67,7 @@ func (f *batchFlags) run(cmd *cobra.Command, path string, do func(*scenario.Scen
 	b.Dir, b.Progress = f.out, func(done float64) { line.show("%.0f%% simulated", 100*done) }
 	report, err := do(s)
 	line.clear()
-	if errors.Is(err, sim.ErrRefused) || errors.Is(err, compare.ErrNotSteady) {
+	if errors.Is(err, sim.ErrRefused) {
 		return badInput(err)
 	} else if err != nil {
 		return err
@@ -88,29 +88,20 @@ func (f *batchFlags) run(cmd *cobra.Command, path string, do func(*scenario.Scen
 
 func compareCommand() *cobra.Command {
 	var f batchFlags
-	var gain bool
 	cmd := &cobra.Command{
 		Use:   "compare SCENARIO --out DIR",
 		Short: "Simulate a scenario under every policy, side by side",
 		Long: `Simulate a scenario under splay and under the usual ways of capping, print the
 results beside the roofline, and plot the draw, the coherence, and goodput
-against swing. Exits 1 only if splay itself broke a promise.
-
-With --gain, find how many more accelerators splay fits behind the same feed,
-with the jobs as fast as under a static cap.`,
-		Example: "  splay compare scenarios/small.json --out compared\n  splay compare site.json --gain --out gain",
+against swing. Exits 1 only if splay itself broke a promise.`,
+		Example: "  splay compare scenarios/small.json --out compared",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return f.run(cmd, args[0], func(s *scenario.Scenario) (findings, error) {
-				if gain {
-					return f.batch.Gain(cmd.Context(), s)
-				}
 				return f.batch.Compare(cmd.Context(), s)
 			})
 		},
 	}
 	f.add(cmd, policy.Names, 3)
-	cmd.Flags().BoolVar(&gain, "gain", false, "find how many more accelerators fit, by simulating larger sites")
-	cmd.MarkFlagsMutuallyExclusive("gain", "policies")
 	return cmd
 }
 

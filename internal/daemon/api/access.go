@@ -84,9 +84,7 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 		}
 		who.forwarded = info.RequestHeader().Has(forwardedHeader)
 		roles, listed := allowed[spec.Procedure]
-		if isReflection(spec) {
-			roles = everyone
-		} else if !listed {
+		if !listed {
 			roles = operators
 		}
 		if !slices.Contains(roles, who.Role) {

@@ -78,7 +78,6 @@ func New(config Config) *Server {
 	pb.RegisterSplayHandler(rpc, s)
 
 	server := &Server{ServeMux: http.NewServeMux(), Registry: s.registry(), service: s}
-	s.addGRPCServices(rpc, server.ServeMux)
 	connecthttp.Mount(server.ServeMux, rpc,
 		connecthttp.WithReadMaxBytes(MaxRequestBytes),
 		connecthttp.WithCompressMinBytes(8<<10),
