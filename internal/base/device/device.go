@@ -34,6 +34,12 @@ type Relative interface {
 	LeastFollowsLimit() bool
 }
 
+// Verifying is Limits whose SetLimit also reads the limit back, which takes time.
+type Verifying interface {
+	// WriteLimit is SetLimit without that read.
+	WriteLimit(accelerator int, limit site.Watts) error
+}
+
 // Simulated is Limits that knows whether a call would block, so that one which
 // would not needs no goroutine.
 type Simulated interface {

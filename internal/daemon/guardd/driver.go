@@ -6,6 +6,7 @@ import (
 	"splay/internal/base/device"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/daemon/clock"
 	"splay/internal/daemon/loop"
 	"splay/internal/power/guard"
 )
@@ -37,7 +38,7 @@ func (d *driver) Start(call guard.Call) (guard.Result, bool) {
 		return d.log(call, call.On(d.limits)), true
 	}
 	go func() {
-		result := call.On(d.limits)
+		result := call.Timed(d.limits, clock.Now)
 		d.inbox.Must(func(now mono.Time) { d.guard.Returned(now, call.Accelerator, d.log(call, result)) })
 	}()
 	return guard.Result{}, false

@@ -192,6 +192,19 @@ func (c *card) watts() float64 {
 
 // SetLimit needs root. It fails unless the card then reads back no higher a limit.
 func (n *node) SetLimit(accelerator int, limit site.Watts) error {
+	if err := n.WriteLimit(accelerator, limit); err != nil {
+		return err
+	}
+	shown, err := n.Limit(accelerator)
+	if err == nil && shown > limit {
+		return fmt.Errorf("accelerator %d took a limit of %v, but reads back %v", accelerator, limit, shown)
+	}
+	return err
+}
+
+var _ device.Verifying = (*node)(nil)
+
+func (n *node) WriteLimit(accelerator int, limit site.Watts) error {
 	c, err := n.card(accelerator)
 	if err != nil {
 		return err
@@ -199,11 +212,7 @@ func (n *node) SetLimit(accelerator int, limit site.Watts) error {
 	if status := c.setLimit(uint32(limit * milliwatts)); status != nvml.SUCCESS {
 		return fmt.Errorf("limit accelerator %d to %v: %w", accelerator, limit, status)
 	}
-	shown, err := n.Limit(accelerator)
-	if err == nil && shown > limit {
-		return fmt.Errorf("accelerator %d took a limit of %v, but reads back %v", accelerator, limit, shown)
-	}
-	return err
+	return nil
 }
 
 func (c *card) setLimit(mw uint32) nvml.Return {

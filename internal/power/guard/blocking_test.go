@@ -180,3 +180,48 @@ func TestSevenCardsAreFlooredInTimeBesideOneThatHangsFor45s(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowReadsNeitherDelayTheFloorNorShortenTheCharge(t *testing.T) {
+	hw := hardware(8)
+	hw.Actuation = 190 * ms
+	r := floored(hw, slowWrites(5*ms), func(r *rig) { r.reads = 7 * ms })
+	r.onStep = func() {
+		if r.exposure() > r.status.Charged {
+			t.Fatalf("charged %d, but the cards can cost %d", r.status.Charged, r.exposure())
+		}
+	}
+	for _, watts := range []site.Watts{2000, 1000, 2000} {
+		r.order(8*1400, long, all(8, watts)...)
+		r.run(time.Second)
+	}
+	r.order(8*1400, 500*ms, all(8, 2000)...)
+	if r.run(500 * ms); r.exposure() != 0 {
+		t.Fatalf("limits are %d at the end of the lease", r.inForce())
+	}
+}
+
+func TestWritesThatWereSlowForATimeDoNotHoldANodeForGood(t *testing.T) {
+	hw := hardware(8)
+	hw.Actuation = 150 * ms
+	for name, slowFrom := range map[string]time.Duration{"at the start": 0, "later": time.Second} {
+		blocks := 200 * ms
+		if slowFrom > 0 {
+			blocks = ms
+		}
+		r := floored(hw, func(r *rig) { r.blocks = func() time.Duration { return blocks } })
+		// With the shorter lease, slow writes also have the flooring begin between two renewals.
+		renew := func(d time.Duration, limits ...site.Watts) {
+			for i := range int(d / (100 * ms)) {
+				r.order(8*1400, 475*ms+slowFrom/100, all(8, limits[i%len(limits)])...)
+				r.run(100 * ms)
+			}
+		}
+		renew(slowFrom, 1500)
+		blocks = 200 * ms
+		renew(10*time.Second, 1200, 1300)
+		blocks = ms
+		if renew(2*time.Second, 1000); !slices.Equal(r.inForce(), all(8, 1000)) {
+			t.Errorf("after slow writes %s, the limits are %d", name, r.inForce())
+		}
+	}
+}

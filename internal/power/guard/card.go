@@ -130,9 +130,9 @@ func (c *card) expire(now mono.Time) {
 
 // returned takes the result of the call. A limit that it wrote, or found, is in force by settled.
 func (c *card) returned(now, settled mono.Time, result *Result) {
-	c.busy, c.hung, c.unreadable = false, false, result.Limit == 0
+	c.busy, c.hung, c.unreadable = false, false, result.Limit == 0 && !result.Unread
 	switch {
-	case c.unreadable:
+	case result.Limit == 0:
 	case result.Limit == c.limit || c.limit != c.lag.last() || !c.lag.explains(result.Limit):
 		c.readBack(settled, result.Limit)
 	case c.started >= c.settled:
@@ -142,7 +142,7 @@ func (c *card) returned(now, settled mono.Time, result *Result) {
 	c.lag.read(now, result.Limit)
 	switch watts := c.call.Watts; c.call.Op {
 	case Check:
-	case SetLimit:
+	case SetLimit, WriteLimit:
 		c.lag.wrote(now, watts, result)
 		if c.unsure = result.Failed; c.unsure {
 			watts = max(watts, c.limit)

@@ -65,6 +65,9 @@ type rig struct {
 	queue  mono.Time // when the latest write returns
 	log    []guard.Call
 
+	// reads is how long each read blocks, on top of a write.
+	reads time.Duration
+
 	relative bool // least draws follow the limits
 
 	writes, ticks int
@@ -145,6 +148,9 @@ func (r *rig) hang(accelerator int, hangs bool) {
 	}
 	if c.returns = r.now; r.blocks != nil && c.call.Op != guard.Check {
 		r.queue = max(r.queue, r.now).Add(r.blocks())
+		if c.call.Op == guard.SetLimit {
+			r.queue = r.queue.Add(3 * r.reads)
+		}
 		c.returns = r.queue
 	}
 }
@@ -216,7 +222,8 @@ func (r *rig) run(d time.Duration) {
 		if returning >= 0 {
 			call := r.cards[returning].call
 			r.cards[returning].call = nil
-			r.guard.Returned(r.now, returning, call.On(r))
+			var clock mono.Time
+			r.guard.Returned(r.now, returning, call.Timed(r, func() mono.Time { clock = clock.Add(r.reads); return clock }))
 			continue
 		}
 		r.guard.Tick(r.now)

@@ -22,6 +22,8 @@ type Guard struct {
 	turn int
 	// waiting says that a write was held back.
 	waiting bool
+	// starved is since when writes have been held back as too slow for the lease, or 0.
+	starved mono.Time
 
 	check   mono.Time // when a card or a write that was held back next needs a look
 	audited mono.Time
@@ -83,6 +85,9 @@ func (g *Guard) Unfloored() (slots site.Slots) {
 // take adopts an order, and reports whether more than its expiry is new.
 func (g *Guard) take(now mono.Time, order *Order) bool {
 	g.cut = order.Expiry.Add(-g.timing.lead(&g.hw))
+	if g.roomToWrite(now) {
+		g.starved = 0
+	}
 	if len(order.Limits) != len(g.cards) {
 		g.cut = now
 		return true
@@ -125,10 +130,10 @@ func (g *Guard) step(now mono.Time, changed bool) {
 			}
 		}
 	}
-	audit := now.Sub(g.audited) >= auditAfter
 	if changed {
 		g.write(now)
 	}
+	audit := now.Sub(g.audited) >= auditAfter
 	if audit {
 		g.audit(now)
 	}
@@ -156,6 +161,10 @@ func (g *Guard) audit(now mono.Time) {
 func (g *Guard) start(now mono.Time, call Call) {
 	c := &g.cards[call.Accelerator]
 	c.busy, c.call, c.started = true, call, now
+	// As a lease ends, the floors wait for no slow read. A later audit reads them back.
+	if g.cut == mono.Never && call.Op == SetLimit && g.timing.slowReads(&g.hw) && !c.bad() && !c.unsure {
+		call.Op, c.timed, g.audited = WriteLimit, false, now
+	}
 	if result, returned := g.ports.Start(call); returned {
 		g.finish(now, c, &result)
 	}
@@ -164,7 +173,7 @@ func (g *Guard) start(now mono.Time, call Call) {
 func (g *Guard) finish(now mono.Time, c *card, result *Result) {
 	if c.writing() {
 		if took := now.Sub(c.started); c.timed && !result.Failed && took < hungAfter {
-			g.timing.add(took)
+			g.timing.add(took, result.Reading)
 		}
 		if c.call.Accelerator == g.turn-1 {
 			g.free = 0

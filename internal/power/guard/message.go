@@ -55,9 +55,10 @@ type Op uint8
 
 // The calls that a guard makes.
 const (
-	Check    Op = iota // nothing more
-	SetLimit           // sets its limit
-	SetLeast           // sets its least draw
+	Check      Op = iota // nothing more
+	SetLimit             // sets its limit
+	SetLeast             // sets its least draw
+	WriteLimit           // sets its limit, and reads nothing before or after
 )
 
 // Call is one use of one card.
@@ -67,24 +68,38 @@ type Call struct {
 	Watts       site.Watts
 }
 
-// On makes the call on a device, and blocks for as long as the device does. It is
-// for the guard's drivers.
-func (c Call) On(dev device.Limits) (result Result) {
-	if limit, err := dev.Limit(c.Accelerator); err == nil {
-		result.Limit = limit
-	} else {
-		result.Err = err
+// On makes the call on a device whose reads take no time. It is for the guard's drivers.
+func (c Call) On(dev device.Limits) Result { return c.Timed(dev, func() mono.Time { return 0 }) }
+
+// readsPerWrite is how many reads a call of SetLimit makes: one before the write, one after it, and the device's own.
+const readsPerWrite = 3
+
+// Timed makes the call on a device, and blocks for as long as the device does.
+func (c Call) Timed(dev device.Limits, now func() mono.Time) (result Result) {
+	read := func() (site.Watts, error) {
+		limit, err := dev.Limit(c.Accelerator)
+		if err != nil {
+			return 0, err
+		}
+		return limit, nil
+	}
+	if result.Unread = c.Op == WriteLimit; !result.Unread {
+		result.Limit, result.Err = read()
 	}
 	var err error
 	switch c.Op {
 	case Check:
 	case SetLimit:
 		err = dev.SetLimit(c.Accelerator, c.Watts)
-		if after, err := dev.Limit(c.Accelerator); err == nil {
-			result.After = after
+		began := now()
+		result.After, _ = read() // If it fails, so will the next call's.
+		result.Reading, result.LeastMoved = readsPerWrite*now().Sub(began), leastFollowsLimit(dev)
+	case WriteLimit:
+		write := dev.SetLimit
+		if verifying, ok := dev.(device.Verifying); ok {
+			write = verifying.WriteLimit
 		}
-		relative, ok := dev.(device.Relative)
-		result.LeastMoved = ok && relative.LeastFollowsLimit()
+		err, result.LeastMoved = write(c.Accelerator, c.Watts), leastFollowsLimit(dev)
 	case SetLeast:
 		err = dev.SetLeast(c.Accelerator, c.Watts)
 	}
@@ -94,11 +109,20 @@ func (c Call) On(dev device.Limits) (result Result) {
 	return result
 }
 
+func leastFollowsLimit(dev device.Limits) bool {
+	relative, ok := dev.(device.Relative)
+	return ok && relative.LeastFollowsLimit()
+}
+
 // Result is the outcome of a call.
 type Result struct {
 	// Limit is what the card read back before any write, and After what it did just
 	// after the write of a limit. Each is 0 if it could not be read.
 	Limit, After site.Watts
+	// Unread says that neither read was tried.
+	Unread bool
+	// Reading is how much of a call of SetLimit went on reads.
+	Reading time.Duration
 	// Failed says that the write returned an error. It may have taken effect even so.
 	Failed bool
 	// LeastMoved says that the write of a limit has changed any least draw that the card had.

@@ -29,6 +29,9 @@ const (
 	firstRetry = 5 * time.Millisecond
 	lastRetry  = 200 * time.Millisecond
 
+	// Writes that have looked too slow for the lease for retimeAfter are timed afresh.
+	retimeAfter = 500 * time.Millisecond
+
 	// cheapWrite is the most that a write may block if a raise is to be made in stages.
 	cheapWrite = time.Millisecond
 	// smoothing is the number of writes that the usual time is a mean of.
@@ -43,19 +46,31 @@ const (
 //
 // into its two parts by timing the writes.
 type timing struct {
-	// usual is the smoothed time that a write blocks. lowest is the least that it
-	// has been: a busy machine makes writes look slower than the cards are.
-	usual, lowest time.Duration
-	measured      bool
+	// usual is the smoothed time that a write blocks, of which reading goes on the reads around it.
+	// lowest is the least that the rest has been: a busy machine makes writes look slower than the cards are.
+	usual, reading, lowest time.Duration
+	measured               bool
+	// doubted says that the next write replaces usual, if it is quicker.
+	doubted bool
 }
 
 // add takes the time of one write. A late one, as after a pause, counts for little.
-func (t *timing) add(took time.Duration) {
+func (t *timing) add(took, reading time.Duration) {
 	if !t.measured {
-		t.usual, t.lowest, t.measured = took, took, true
+		t.usual, t.reading, t.lowest, t.measured = took, reading, took, true
+	}
+	if t.doubted {
+		t.usual, t.doubted = min(t.usual, took), false
 	}
 	t.usual += (min(took, t.late()) - t.usual) / smoothing
-	t.lowest = min(t.lowest, t.usual)
+	t.reading += (min(reading, t.usual) - t.reading) / smoothing
+	t.lowest = min(t.lowest, max(t.usual-t.reading, 0))
+}
+
+// slowReads reports whether the reads around a whole node's writes would use up much of Margin.
+// The operator's bound leaves them out.
+func (t *timing) slowReads(hw *site.Hardware) bool {
+	return time.Duration(hw.Accelerators)*t.reading > Margin/10
 }
 
 // late returns how long a write may hold back the next.

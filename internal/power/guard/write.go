@@ -94,16 +94,29 @@ func (g *Guard) offer(now mono.Time, call Call) {
 	if !c.ready(now, call.Op) {
 		return
 	}
-	// A write that would still block when the flooring is due would delay it.
-	flooring := call.Op == SetLimit && call.Watts == g.hw.Floor
-	if now < g.free || !flooring && now.Add(g.timing.usual) > g.cut {
+	if now < g.free {
 		g.waiting = true
 		return
 	}
-	c.timed = g.free == 0
+	// A write that would still block when the flooring is due would delay it. But only a write can
+	// show that writes have become quicker, so in the end the card gets its floor, which delays nothing.
+	if floor := (Call{call.Accelerator, SetLimit, g.hw.Floor}); call != floor && !g.roomToWrite(now) {
+		if g.starved == 0 {
+			g.starved = now
+		}
+		if now.Sub(g.starved) < retimeAfter {
+			g.waiting = true
+			return
+		}
+		call, g.timing.doubted = floor, true
+	}
+	c.timed, g.starved = g.free == 0, 0
 	g.free, g.turn = now.Add(g.timing.late()), call.Accelerator+1
 	g.start(now, call)
 }
+
+// roomToWrite reports whether a write that began now would be over before the flooring is due.
+func (g *Guard) roomToWrite(now mono.Time) bool { return now.Add(g.timing.usual) <= g.cut }
 
 // highest returns the highest level up to top at which the budget covers every
 // accelerator, or the floor if there is none. Each counts as the lower of the
