@@ -2270,7 +2270,9 @@ type GetTaskResponse struct {
 	// Another claim on the task came first, so its command must not be started again.
 	StartedBefore bool `protobuf:"varint,7,opt,name=started_before,json=startedBefore,proto3" json:"started_before,omitempty"`
 	// How long the command may run before the node stops it by itself; 0 for no limit.
-	StopAfterS    float64 `protobuf:"fixed64,8,opt,name=stop_after_s,json=stopAfterS,proto3" json:"stop_after_s,omitempty"`
+	StopAfterS float64 `protobuf:"fixed64,8,opt,name=stop_after_s,json=stopAfterS,proto3" json:"stop_after_s,omitempty"`
+	// The port on which the gang meets.
+	MasterPort    uint32 `protobuf:"varint,9,opt,name=master_port,json=masterPort,proto3" json:"master_port,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2357,6 +2359,13 @@ func (x *GetTaskResponse) GetStartedBefore() bool {
 func (x *GetTaskResponse) GetStopAfterS() float64 {
 	if x != nil {
 		return x.StopAfterS
+	}
+	return 0
+}
+
+func (x *GetTaskResponse) GetMasterPort() uint32 {
+	if x != nil {
+		return x.MasterPort
 	}
 	return 0
 }
@@ -2550,7 +2559,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05claim\x18\x03 \x01(\x04R\x05claim\x12\x18\n" +
-	"\arunning\x18\x04 \x01(\bR\arunning\"\x8b\x02\n" +
+	"\arunning\x18\x04 \x01(\bR\arunning\"\xac\x02\n" +
 	"\x0fGetTaskResponse\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.splay.v1.JobSpecR\x04spec\x12\x1f\n" +
@@ -2562,7 +2571,9 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tabandoned\x18\x06 \x01(\bR\tabandoned\x12%\n" +
 	"\x0estarted_before\x18\a \x01(\bR\rstartedBefore\x12 \n" +
 	"\fstop_after_s\x18\b \x01(\x01R\n" +
-	"stopAfterS*\xad\x01\n" +
+	"stopAfterS\x12\x1f\n" +
+	"\vmaster_port\x18\t \x01(\rR\n" +
+	"masterPort*\xad\x01\n" +
 	"\bJobState\x12\x19\n" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10JOB_STATE_QUEUED\x10\x01\x12\x15\n" +

@@ -20,6 +20,7 @@ func linuxCommands() []*cobra.Command {
 		unlimitCommand(),
 		calibrateCommand(),
 		observeCommand(),
+		wardCommand(),
 		superviseCommand(),
 		errandCommand(),
 	}

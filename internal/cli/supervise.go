@@ -8,6 +8,16 @@ import (
 	"splay/internal/daemon/runner"
 )
 
+func wardCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "ward",
+		Short:  "Start one task's supervisor, and clear up if it is killed",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE:   func(*cobra.Command, []string) error { return runner.Ward() },
+	}
+}
+
 func superviseCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:    "supervise",

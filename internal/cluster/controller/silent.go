@@ -79,7 +79,7 @@ func (l *leader) requeueSilent() {
 			timeout := job.RequeueAfter / 2
 			seen, abandoned := l.silence.abandoned[job.ID]
 			switch {
-			case timeout == 0 || len(command.Abandons)+len(command.Ends) == maxBatch:
+			case timeout == 0 || !node.TimesOut(&task) || len(command.Abandons)+len(command.Ends) == maxBatch:
 			case abandoned && l.now.Sub(seen) >= timeout+timeout/100+timeoutSlack:
 				command.Ends = append(command.Ends, lost(node.ID, &task))
 			case !abandoned && l.now.Sub(l.silence.since[node.ID]) >= timeout:

@@ -80,6 +80,30 @@ func TestAJobThatAsksIsQueuedAgainOnceItsTaskHasTimedOut(t *testing.T) {
 	}
 }
 
+func TestAJobWaitsForAnAgentThatMayNotKeepItsTimeout(t *testing.T) {
+	c := newCluster(t, 1, testSite(4))
+	id, node := gangLosesANode(c, state.Spec{RequeueAfter: 10 * time.Second})
+	c.do(state.Command{Claim: &state.Claim{Node: node, Job: id, Attempt: 1}})
+	if c.run(time.Minute); c.leader().State().Job(id).State != state.Running {
+		t.Errorf("the job is %+v", c.leader().State().Job(id))
+	}
+}
+
+func TestATimeLimitCountsFromTheFirstCommandsStart(t *testing.T) {
+	c := newCluster(t, 1, testSite(2))
+	command := submit("", 16)
+	command.Submit.Spec.TimeLimit = time.Minute
+	id := c.do(command).Job
+	c.await(id, state.Running)
+	for node := range site.NodeID(2) {
+		c.run(20 * time.Second)
+		c.do(state.Command{Claim: &state.Claim{Node: node + 1, Job: id, Attempt: 1, Nonce: 7}})
+	}
+	if took := c.await(id, state.Stopping); took.Round(time.Second) != 40*time.Second {
+		t.Errorf("it was stopped %v after its second command began", took)
+	}
+}
+
 func TestTheWarningComesAGracePeriodBeforeTheTimeLimit(t *testing.T) {
 	c := newCluster(t, 1, testSite(1))
 	command := submit("", 8)

@@ -146,7 +146,10 @@ func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
 	}
 	next.Attempt, next.Placement, next.Tasks = c.Attempt, c.Placement, len(c.Placement)
 	next.Started, next.Reason, next.ExitCode, next.Offset = max(at, job.Submitted), "", 0, rhythm.Offset{}
-	next.Preempted, next.Abandoned, next.Interrupted = false, false, false
+	next.Preempted, next.Abandoned, next.Interrupted, next.Claimed = false, false, false, false
+	if s.Version() >= V2 {
+		s.choosePort(&next)
+	}
 	if next.Skipped = 0; job.TimeLimit > 0 && next.Started.Sub(at) > time.Minute {
 		next.Skipped = at.Sub(next.Started) // it was submitted by a clock that was fast
 	}

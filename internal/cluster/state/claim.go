@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"splay/internal/base/site"
+	"splay/internal/power/wire"
 )
 
 // Claim is a node's word that it is about to start a task's command. Only the first claim on a task stands,
@@ -12,7 +13,8 @@ type Claim struct {
 	Node    site.NodeID `cbor:"1,keyasint"`
 	Job     site.JobID  `cbor:"2,keyasint"`
 	Attempt uint32      `cbor:"3,keyasint"`
-	// Nonce is random, and the same each time that one claim is repeated.
+	// Nonce is random, and the same each time that one claim is repeated. It is 0 in the claim that a
+	// controller makes for an agent which is too old to make any, and may not know of a job's RequeueAfter.
 	Nonce uint64 `cbor:"4,keyasint"`
 }
 
@@ -30,7 +32,23 @@ func (s *State) claim(c *Claim) Result {
 	next := *node
 	next.Claims = append(slices.Clip(node.Claims), *c)
 	s.putNode(node, &next)
+	if job := s.Job(c.Job); job.TimeLimit > 0 && job.State == Running && !job.Claimed && c.Nonce != 0 {
+		s.countFromClaim(job)
+	}
 	return Result{}
+}
+
+// countFromClaim has a time limit count from now, since the attempt's first command is only about to start.
+// If the clock is wrong, that command's supervisor still keeps the limit.
+func (s *State) countFromClaim(job *Job) {
+	next := *job
+	next.Claimed, next.Skipped = true, max(job.Skipped, s.changes.At.Sub(job.Started))
+	s.putJob(job, &next)
+}
+
+// TimesOut reports whether a task of the node's is sure to end itself once it has no word that it is wanted.
+func (n *Node) TimesOut(task *wire.Task) bool {
+	return !slices.Contains(n.Claims, Claim{Node: n.ID, Job: task.Job, Attempt: task.Attempt})
 }
 
 // heldClaims returns the claims on the tasks that the node is still assigned.

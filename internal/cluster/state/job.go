@@ -113,6 +113,10 @@ type Job struct {
 	Placement []Piece `cbor:"14,keyasint,omitempty"`
 	// Earlier has the nodes of the attempts just before that one, the oldest first: see [Job.NodesOf].
 	Earlier [][]site.NodeID `cbor:"50,keyasint,omitempty" since:"2"`
+	// Port is set if the latest attempt's usual port was taken: see [Job.MasterPort].
+	Port uint16 `cbor:"34,keyasint,omitempty" since:"2"`
+	// Claimed says that some node has claimed its task of the latest attempt.
+	Claimed bool `cbor:"35,keyasint,omitempty" since:"2"`
 	// Tasks counts the pieces not yet known to have ended.
 	Tasks int `cbor:"15,keyasint,omitempty"`
 
@@ -132,7 +136,7 @@ type Job struct {
 	Finish uint64 `cbor:"22,keyasint,omitempty"`
 	// Lingering marks a Stopping job whose tasks have yet to be told.
 	Lingering bool `cbor:"23,keyasint,omitempty"`
-	// Skipped is the time since Started that a time limit does not count: see [Command.Skip].
+	// Skipped is the time since Started that a time limit does not count: the wait for the first [Claim], and any [Command.Skip].
 	Skipped time.Duration `cbor:"24,keyasint,omitempty"`
 	// Gang is set only on a job that another scheduler started: see [Work].
 	Gang string `cbor:"40,keyasint,omitempty"`

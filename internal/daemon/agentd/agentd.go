@@ -64,12 +64,8 @@ func Run(ctx context.Context, config *Config, supply Supplier) error {
 	if err != nil {
 		return err
 	}
-	if !r.enrolled() {
-		if err := clearTasks(ctx, jobs.runner); err != nil {
-			return err
-		}
-	}
-	if err := r.enrol(ctx, config, m.guard.Hardware, m.health.outOfService()); err != nil {
+	accepted := func() error { return clearTasks(ctx, jobs.runner) }
+	if err := r.enrol(ctx, config, m.guard.Hardware, m.health.outOfService(), accepted); err != nil {
 		return err
 	}
 	if r.Mode != config.mode {
@@ -86,8 +82,9 @@ func Run(ctx context.Context, config *Config, supply Supplier) error {
 	return m.serveJobs(ctx, jobs)
 }
 
-// enrol enrols the node, or checks that it is still what it was enrolled as.
-func (r *record) enrol(ctx context.Context, config *Config, hardware site.Hardware, outOfService []uint32) error {
+// enrol enrols the node, or checks that it is still what it was enrolled as. Once the
+// controllers have taken a new enrolment, and before it is stored, it calls accepted.
+func (r *record) enrol(ctx context.Context, config *Config, hardware site.Hardware, outOfService []uint32, accepted func() error) error {
 	if r.enrolled() {
 		if !site.SameNode(r.Mode, r.Hardware, config.mode, hardware) || r.Feeder != config.Feeder || r.Name != config.Name {
 			return fmt.Errorf("%w: the node was enrolled as %q on feeder %d with %+v, and its floor is reserved by that; "+
@@ -111,6 +108,9 @@ func (r *record) enrol(ctx context.Context, config *Config, hardware site.Hardwa
 	request.OutOfService = outOfService
 	var enrolled *pb.EnrolResponse
 	if err := persist(ctx, "enrol", func() (err error) { enrolled, err = api.Enrol(ctx, request); return err }); err != nil {
+		return err
+	}
+	if err := accepted(); err != nil {
 		return err
 	}
 	r.Credential = translate.Credential(enrolled)

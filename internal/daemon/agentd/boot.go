@@ -16,9 +16,10 @@ import (
 const bootFile = "boot"
 
 // nextBoot gives the record a Boot that no earlier agent of this node has used,
-// and stores it. The wall clock keeps the number rising even if the disk goes back.
+// and stores it. The wall clock keeps the number rising even if the disk goes back, or takes nothing.
 func (r *record) nextBoot(now time.Time) error {
-	r.Boot = max(r.Boot+1, uint64(now.UnixMicro()))
+	clock := uint64(now.UnixMicro())
+	r.Boot = max(r.Boot+1, clock)
 	if r.path == "" {
 		return nil
 	}
@@ -29,7 +30,7 @@ func (r *record) nextBoot(now time.Time) error {
 	}
 	copied := durable.Overwrite(path, strconv.AppendUint(nil, r.Boot, 10))
 	if err := r.save(); err != nil {
-		if copied != nil {
+		if copied != nil && r.Boot != clock { // a clock that is behind would give the next agent the same number
 			return errors.Join(err, copied)
 		}
 		slog.Warn("cannot write to the data directory, so no new task may be able to start", "error", err)

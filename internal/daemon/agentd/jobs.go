@@ -3,10 +3,13 @@ package agentd
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net"
 	"os"
 	"time"
+
+	"connectrpc.com/connect/v2"
 
 	pb "splay/api/splayv1"
 	"splay/client"
@@ -31,9 +34,13 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	config.Secret = string(m.record.Credential.Key)
 	config.Fetch = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (runner.Spec, error) {
 		task, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Claim: claim, Running: claim == 0})
+		if client.Code(err) == connect.CodeFailedPrecondition {
+			err = fmt.Errorf("%w: %w", runner.ErrHeld, err)
+		}
 		spec := task.GetSpec()
 		return runner.Spec{
-			User: task.GetUser(), Command: spec.GetCommand(), Env: spec.GetEnv(), Dir: spec.GetDir(), MasterAddr: task.GetMasterAddr(),
+			User: task.GetUser(), Command: spec.GetCommand(), Env: spec.GetEnv(), Dir: spec.GetDir(),
+			MasterAddr: task.GetMasterAddr(), MasterPort: uint16(task.GetMasterPort()),
 			Limits: runner.Limits{MilliCPUs: int64(math.Round(1000 * spec.GetCpus())), MemoryBytes: int64(spec.GetMemoryBytes())},
 			Array:  site.JobID(task.GetArray()), Index: task.GetArrayIndex(),
 			Grace: pb.Duration(spec.GetGraceS()), Timeout: pb.Duration(spec.GetRequeueAfterS()) / 2, Abandoned: task.GetAbandoned(),

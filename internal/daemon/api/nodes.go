@@ -307,16 +307,12 @@ func (s *service) RemoveNode(ctx context.Context, q *pb.RemoveNodeRequest) (*pb.
 	if !q.GetPoweredOff() {
 		return nil, invalid("powered_off: must be true, since the node's floor goes to the others")
 	}
-	_, node, err := s.node(ctx, pb.Consistency_CONSISTENCY_STRICT, q.GetNode())
+	v, node, err := s.node(ctx, pb.Consistency_CONSISTENCY_STRICT, q.GetNode())
 	if err != nil {
 		return nil, err
 	}
-	heard, err := s.grants(ctx, []*state.Node{node}, false)
-	if err != nil {
-		return nil, errNotServing.WithCause(err)
-	}
-	if len(heard.Grants) == 1 && !heard.Grants[0].Stale {
-		return nil, connect.Errorf(connect.CodeFailedPrecondition, "%s is not powered off: its agent has just answered", node.Name)
+	if err := s.confirmOff(ctx, v.Members, node); err != nil {
+		return nil, err
 	}
 	defer s.forgetLatest()
 	_, err = s.propose(ctx, state.Command{RemoveNode: &state.RemoveNode{Node: node.ID}})

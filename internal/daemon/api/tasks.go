@@ -38,7 +38,7 @@ func (s *service) GetTask(ctx context.Context, q *pb.GetTaskRequest) (*pb.GetTas
 	job := v.State.Job(site.JobID(q.GetJob()))
 	// If the node has no trace of a task that the backup shows running, it may have been cancelled long ago.
 	if v.State.QueueHeld() && job.State == state.Running && !q.GetRunning() {
-		return nil, connect.NewError(connect.CodeUnavailable, "no task starts after a restore until an operator runs `splay release`")
+		return nil, connect.NewError(connect.CodeFailedPrecondition, "no task starts after a restore until an operator runs `splay release`")
 	}
 	response := &pb.GetTaskResponse{User: job.User, Spec: wholeSpec(&job.Spec), Array: uint64(job.Array), ArrayIndex: job.Index, Abandoned: job.Abandoned}
 	if first := v.State.Node(job.Placement[0].Node); first != nil {
@@ -47,16 +47,22 @@ func (s *service) GetTask(ctx context.Context, q *pb.GetTaskRequest) (*pb.GetTas
 	if v.State.Version() < state.V2 { // some controller would understand neither a claim nor a task that ends itself
 		return response, nil
 	}
-	if job.TimeLimit > 0 {
+	if response.MasterPort = uint32(job.MasterPort()); job.TimeLimit > 0 {
 		response.StopAfterS = (job.WarnAfter() + limitSlack).Seconds()
 	}
-	if q.GetClaim() != 0 {
+	if q.GetClaim() != 0 || !q.GetRunning() && job.RequeueAfter > 0 && !s.namesRelease(ctx, v.State.Node(id)) {
 		result, err := s.propose(ctx, state.Command{Claim: &state.Claim{Node: id, Job: job.ID, Attempt: job.Attempt, Nonce: q.GetClaim()}})
 		if response.StartedBefore = result.Refusal != nil && result.Refusal.Code == state.Conflict; err != nil && !response.GetStartedBefore() {
 			return nil, err
 		}
 	}
 	return response, nil
+}
+
+// namesRelease reports whether the node's agent is known to say which release it is. Every agent that does so keeps a task's timeout.
+func (s *service) namesRelease(ctx context.Context, node *state.Node) bool {
+	words, _ := s.grants(ctx, []*state.Node{node}, true)
+	return len(words.Grants) == 1 && words.Grants[0].Version != ""
 }
 
 func (s *service) ReadLogs(ctx context.Context, q *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 )
 
 // These values of Config.User name no one account.
@@ -71,6 +73,26 @@ type account struct {
 type ids struct {
 	UID, GID int
 	Groups   []int
+}
+
+// awaitAccount finds the account that runs a user's jobs. It does not wait for ever,
+// since the user database may be on a server that has stopped answering.
+func (c *Config) awaitAccount(ctx context.Context, submitter string) (account, error) {
+	var found account
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		found, err = c.findAccount(c, submitter)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return found, err
+	case <-time.After(c.patience):
+		return account{}, unfitError{fmt.Errorf("the user database has not answered in %v", c.patience)}
+	case <-ctx.Done():
+		return account{}, ctx.Err()
+	}
 }
 
 // account returns the account that runs a user's jobs.

@@ -22,7 +22,8 @@ const (
 	// once no process is left.
 	draftFile  = "result.draft"
 	resultFile = "result.json"
-	lineFile   = "line" // a FIFO that the supervisor reads: see stopMessage
+	lineFile   = "line"   // a FIFO that the supervisor reads: see stopMessage
+	answerFile = "answer" // a FIFO that it writes: see offer
 )
 
 const recordVersion = 1
@@ -40,6 +41,8 @@ type start struct {
 type result struct {
 	State    wire.TaskState `json:"state"`
 	ExitCode int32          `json:"exit_code"`
+	// LogEnd is the offset at which the log would end if the disk had taken all of it.
+	LogEnd int64 `json:"log_end,omitempty"`
 }
 
 type envelope struct {

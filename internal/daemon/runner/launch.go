@@ -16,15 +16,13 @@ import (
 	"splay/internal/power/wire"
 )
 
-// A gang meets on one of these ports, which lie below those that Linux picks
-// for itself. Every rank works out the same one.
-const firstPort, ports = 20000, 12000
-
 // launch is all that a supervisor is told.
 type launch struct {
-	Command   []string
-	Env       map[string]string
-	Dir       string
+	Command []string
+	Env     map[string]string
+	Dir     string
+	// AtHome says that Dir is the account's home, for which the root stands in if it is not there.
+	AtHome    bool
 	Account   *ids // nil to stay the same user
 	Enclosure enclosure
 	// Grace is for a task that is stopped, and Cleanup for what a command leaves behind when it exits.
@@ -38,18 +36,11 @@ type launch struct {
 	Enter bool
 }
 
-func (c *Config) launch(task wire.Task, spec Spec) (launch, error) {
+func (c *Config) launch(task wire.Task, spec Spec, account account) (launch, error) {
 	if len(spec.Command) == 0 {
 		return launch{}, errors.New("the job has no command, and this node's accelerators are not simulated")
 	}
-	account, err := c.account(spec.User)
-	if err != nil {
-		return launch{}, err
-	}
-	dir := spec.Dir
-	if _, err := os.Stat(account.home); err == nil {
-		dir = cmp.Or(dir, account.home)
-	}
+	dir := cmp.Or(spec.Dir, account.home)
 	if !filepath.IsAbs(dir) {
 		dir = "/" + dir
 	}
@@ -60,11 +51,11 @@ func (c *Config) launch(task wire.Task, spec Spec) (launch, error) {
 		"LANG": "C.UTF-8", "PYTHONUNBUFFERED": "1",
 	}
 	maps.Copy(env, spec.Env)
-	maps.Copy(env, c.placement(task, spec.MasterAddr))
+	maps.Copy(env, c.placement(task, spec))
 	if spec.Array != 0 {
 		env["SPLAY_ARRAY_JOB"], env["SPLAY_ARRAY_INDEX"] = fmt.Sprint(spec.Array), fmt.Sprint(spec.Index)
 	}
-	l := launch{Command: spec.Command, Env: env, Dir: dir, Account: account.ids, Grace: cmp.Or(spec.Grace, c.Grace), LogBytes: c.LogBytes}
+	l := launch{Command: spec.Command, Env: env, Dir: dir, AtHome: spec.Dir == "", Account: account.ids, Grace: cmp.Or(spec.Grace, c.Grace), LogBytes: c.LogBytes}
 	l.Cleanup = min(l.Grace, c.Grace)
 	if spec.Timeout > 0 {
 		l.Deadline = spec.asked.Add(spec.Timeout)
@@ -78,7 +69,7 @@ func (c *Config) launch(task wire.Task, spec Spec) (launch, error) {
 // placement returns the variables that tell a task where it is. RANK and
 // WORLD_SIZE suit a command that is one process; torchrun reads the PET_ ones,
 // and sets the others anew for its workers.
-func (c *Config) placement(task wire.Task, master string) map[string]string {
+func (c *Config) placement(task wire.Task, spec Spec) map[string]string {
 	var devices []string
 	for slot := range task.Slots.All {
 		if c.Device != nil {
@@ -103,9 +94,8 @@ func (c *Config) placement(task wire.Task, master string) map[string]string {
 		"NNODES":         task.Nodes,
 		"NODE_RANK":      task.Rank,
 		"NPROC_PER_NODE": len(devices),
-		"MASTER_ADDR":    master,
-		// A retry moves far from its neighbours' ports, in case one was taken.
-		"MASTER_PORT": firstPort + (uint64(task.Job)+5003*uint64(task.Attempt))%ports,
+		"MASTER_ADDR":    spec.MasterAddr,
+		"MASTER_PORT":    cmp.Or(spec.MasterPort, wire.MasterPort(task.Job, task.Attempt)),
 	} {
 		env[name], env["PET_"+name] = fmt.Sprint(value), fmt.Sprint(value)
 	}

@@ -22,13 +22,20 @@ const (
 func (r *Runner) ReadLog(job site.JobID, attempt uint32, offset int64, limit int) (nodelog.Piece, error) {
 	k := key{job, attempt}
 	r.mu.Lock()
-	_, current := r.tasks[k]
+	var ended result
+	t, current := r.tasks[k]
+	if current {
+		ended = t.result
+	}
 	r.mu.Unlock()
 	dir := r.dir(k)
 	if !current && !dir.exists() {
 		return nodelog.Piece{}, fs.ErrNotExist
 	}
-	for _, p := range dir.pieces() {
+	if !current {
+		_ = dir.load(resultFile, &ended) // without it, the log ends with its last piece
+	}
+	for _, p := range append(dir.pieces(), piece{from: ended.LogEnd}) {
 		if offset < p.from {
 			note := fmt.Appendf(nil, "splay: %d bytes of output were dropped here\n", p.from-offset)
 			return nodelog.Piece{Data: note, Next: p.from}, nil
@@ -165,11 +172,16 @@ func (w *logWriter) end() int64 {
 	return last.from + last.size
 }
 
-// Close ends the log. If the disk has no room for a note of what it refused, an
-// empty piece tells readers of the gap.
-func (w *logWriter) Close() {
-	if !w.noteRefused() {
-		_ = os.WriteFile(w.dir.piecePath(w.end()+w.refused), nil, 0o600)
-	}
+// Close ends the log and makes it durable. It returns the [result.LogEnd], which tells
+// readers of whatever the disk has refused or goes on to lose.
+func (w *logWriter) Close() (end int64) {
+	w.noteRefused()
 	w.file.Close()
+	for _, p := range w.kept {
+		if file, err := os.Open(w.dir.piecePath(p.from)); err == nil {
+			_ = file.Sync()
+			file.Close()
+		}
+	}
+	return w.end() + w.refused
 }

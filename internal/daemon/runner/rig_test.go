@@ -20,10 +20,12 @@ import (
 
 // TestMain lets the test binary be its own supervisor.
 func TestMain(m *testing.M) {
-	roles := map[string]func(context.Context) error{"supervise": Supervise, "errand": SuperviseErrand, "call-errand": callErrand}
+	roles := map[string]func(context.Context) error{
+		"ward": func(context.Context) error { return Ward() }, "supervise": Supervise, "errand": SuperviseErrand, "call-errand": callErrand,
+	}
 	if len(os.Args) > 1 && roles[os.Args[1]] != nil {
 		ctx := context.Background()
-		if os.Args[1] == "errand" {
+		if os.Args[1] != "call-errand" {
 			ctx, _ = signal.NotifyContext(ctx, syscall.SIGTERM)
 		}
 		if err := roles[os.Args[1]](ctx); err != nil {

@@ -1,4 +1,4 @@
-// Package runner runs a node's real tasks. Each has a supervisor process and a
+// Package runner runs a node's real tasks. Each has a warden, a supervisor and a
 // directory of its own, so it outlives the agent, and the next agent finds it.
 // The package decides nothing about power, and needs Linux.
 package runner
@@ -27,6 +27,7 @@ type Spec struct {
 	Env        map[string]string
 	Dir        string // the account's home if empty
 	MasterAddr string // the host of rank 0
+	MasterPort uint16 // [wire.MasterPort] if zero
 	Limits     Limits
 	// Array is the id of the first job of the task's array, or 0, and Index is its job's number there.
 	Array site.JobID
@@ -48,8 +49,8 @@ type Spec struct {
 type Config struct {
 	// Dir holds the tasks' records and logs. It must survive a reboot.
 	Dir string
-	// Fetch asks the controllers for a task's command. It is called again until
-	// it succeeds or the task is withdrawn, and for as long as a task with a timeout runs.
+	// Fetch asks the controllers for a task's command. It is called again until it succeeds, the task is
+	// withdrawn or it has failed for half a minute, and for as long as a task with a timeout runs.
 	// Before the start it gives a claim, of which the controllers take only a task's first; later it gives 0.
 	Fetch func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error)
 	// Secret is the node's own, and the same for each of its agents. It lets the runner find the
@@ -68,8 +69,8 @@ type Config struct {
 	// Device names an accelerator in CUDA_VISIBLE_DEVICES. If it is nil, the name is the number.
 	Device func(slot int) string
 
-	// Supervisor is a command that calls [Supervise]; `splay supervise` if nil.
-	Supervisor []string
+	// Warden is a command that calls [Ward]; `splay ward` if nil. Its program must call [Supervise] for the argument "supervise".
+	Warden []string
 	// Grace is the time from SIGTERM to SIGKILL; 10 s if zero.
 	Grace time.Duration
 	// LogBytes is the most that is kept of one task's output; 64 MiB if zero.
@@ -79,7 +80,14 @@ type Config struct {
 
 	// findCgroup is [tasksCgroup] if nil.
 	findCgroup func() (cgroup, error)
+	// patience is how long the node tries for a task's command, and then for its account; 30 s if zero.
+	patience time.Duration
+	// findAccount is [Config.account] if nil.
+	findAccount func(c *Config, submitter string) (account, error)
 }
+
+// ErrHeld is the error of a [Config.Fetch] that the controllers have told to wait. The node is not at fault, so the runner does not give up.
+var ErrHeld = errors.New("the task may not start yet")
 
 // Runner is the Run and Ended half of an agent's ports. Its methods may be
 // called from any goroutine, and those two never wait for a disk or a network.
@@ -115,8 +123,12 @@ func Open(config Config) (*Runner, error) {
 	if config.findCgroup == nil {
 		config.findCgroup = tasksCgroup
 	}
-	if config.Supervisor == nil {
-		config.Supervisor = []string{"/proc/self/exe", "supervise"}
+	config.patience = cmp.Or(config.patience, 30*time.Second)
+	if config.findAccount == nil {
+		config.findAccount = (*Config).account
+	}
+	if config.Warden == nil {
+		config.Warden = []string{"/proc/self/exe", "ward"}
 	}
 	if err := config.check(); err != nil {
 		return nil, err
@@ -128,7 +140,7 @@ func Open(config Config) (*Runner, error) {
 	if parent, err := config.findCgroup(); err == nil {
 		r.cgroups = parent
 	} else if os.Geteuid() == 0 {
-		config.Log.Warn("tasks get no cgroups, so a job that means to can outlive a supervisor that is killed", "error", err)
+		config.Log.Warn("tasks get no cgroups, so a job that means to can outlive its supervisor and warden if both are killed", "error", err)
 	}
 	known, err := r.onDisk()
 	if err != nil {

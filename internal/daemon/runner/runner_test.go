@@ -63,7 +63,11 @@ func TestExitCodes(t *testing.T) {
 
 func TestANodesOwnFaultIsNotTheJobs(t *testing.T) {
 	for name, spoil := range map[string]func(*Config){
-		"no supervisor": func(c *Config) { c.Supervisor = []string{"/no/such"} },
+		"no supervisor": func(c *Config) { c.Warden = []string{"/no/such"} },
+		"no API": func(c *Config) {
+			c.patience, c.Fetch = time.Nanosecond, func(context.Context, site.JobID, uint32, uint64) (Spec, error) { return Spec{}, os.ErrDeadlineExceeded }
+		},
+		"no user database": func(c *Config) { c.patience, c.findAccount = time.Nanosecond, neverAnswers(t) },
 		"no disk": func(c *Config) {
 			fetch := c.Fetch
 			c.Fetch = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error) {
@@ -182,11 +186,11 @@ func TestATaskStoppedBeforeItStartsNeverDoes(t *testing.T) {
 	})
 	r.task.Stop = true
 	r.assign()
-	r.expectEnd(wire.TaskStopped, 0)
+	r.expectEnd(wire.TaskUnstarted, 0)
 	r.Run(nil)
 	r.task.Stop = false
 	r.assign()
-	r.expectEnd(wire.TaskStopped, 0)
+	r.expectEnd(wire.TaskUnstarted, 0)
 	if r.output() != "" {
 		t.Fatalf("the log is %q", r.output())
 	}
@@ -258,7 +262,7 @@ func TestADiskThatGoesBackStartsNothingTwiceAndLeavesNothingRunning(t *testing.T
 		stop, cgroups bool
 		end           wire.TaskState
 	}{
-		"wanted": {false, true, wire.TaskLost}, "with no cgroups": {false, false, wire.TaskLost}, "cancelled": {true, true, wire.TaskStopped},
+		"wanted": {false, true, wire.TaskLost}, "with no cgroups": {false, false, wire.TaskLost}, "cancelled": {true, true, wire.TaskUnstarted},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var first atomic.Uint64

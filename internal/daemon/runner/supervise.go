@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"splay/internal/base/wait"
 	"splay/internal/power/wire"
 )
 
@@ -23,9 +24,11 @@ const (
 	lineDescriptor = 3
 	// here is a supervisor's task directory.
 	here = taskDir(".")
+	// After the command exits, a supervisor looks shutdownLooks times, lookEvery apart, for a SIGTERM of its own.
+	shutdownLooks, lookEvery = 5, 10 * time.Millisecond
 )
 
-// Supervise is the whole of a supervisor process, which a Runner starts in the
+// Supervise is the whole of a supervisor process, which a warden starts in the
 // task's directory. It runs the task, keeps its log, ends whatever the task
 // leaves behind, and records the result. If ctx is done first, the task is lost.
 func Supervise(ctx context.Context) error {
@@ -47,20 +50,16 @@ func Supervise(ctx context.Context) error {
 	if l.Enclosure.Cgroup.ranOutOfMemory() {
 		fmt.Fprintln(log, "splay: the task ran out of memory, and the kernel killed some or all of it")
 	}
-	log.Close()
+	ended.LogEnd = log.Close()
 	l.Enclosure.release()
-	// To go without leaving a result would have the job run again, so a disk that
-	// takes nothing is waited for, unless the task is no longer wanted.
+	// To go without leaving a result would have the job run again, so a disk that takes nothing is waited for.
+	answer, _ := here.openAnswer(unix.O_RDWR) // without it, the agent waits for the disk too
 	for {
 		err := here.conclude(ended)
 		if err == nil || errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		select {
-		case <-time.After(time.Second):
-		case <-told.stopped:
-			return err
-		case <-ctx.Done():
+		if offer(answer, ended); !wait.For(ctx, time.Second) {
 			return err
 		}
 	}
@@ -87,39 +86,87 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		close(empty)
 	}()
 	go func() {
-		_, _ = io.Copy(log, output) // ends at the deadline below, if not before
+		copyOutput(log, output)
 		close(copied)
 	}()
 
-	var ended result
-	grace := l.Cleanup
-	select {
-	case ended.ExitCode = <-exited:
-		if ended.State = wire.TaskDone; ended.ExitCode != 0 {
-			ended.State = wire.TaskFailed
-		}
+	ended, grace := l.await(ctx, pid, exited, told), l.Cleanup
+	drafted, draft := make(chan struct{}), ended
+	stopped := ended.State == wire.TaskStopped || ended.State == wire.TaskOverran
+	if stopped {
+		grace, draft.ExitCode = l.Grace, 128+int32(unix.SIGKILL)
+	}
+	go func() {
 		// The result stands even if this process dies while it clears up. A failure
 		// to write it is tried again afterwards.
-		_ = here.draft(ended)
-	case <-told.stopped:
-		ended.State, grace = wire.TaskStopped, l.Grace
-	case <-alarm(l.StopAt):
-		ended.State, grace = wire.TaskOverran, l.Grace
-		defer fmt.Fprintln(log, "splay: stopped by its node, for its time limit")
-	case <-told.expired:
-		ended.State = wire.TaskLost
-		defer fmt.Fprintln(log, "splay: killed: this node has had no word from the controllers for half of the job's --requeue-after")
-	case <-ctx.Done():
-		ended.State = wire.TaskLost
-	}
-	l.endAll(grace, told.expired, empty)
-	if ended.State == wire.TaskStopped || ended.State == wire.TaskOverran {
+		if draft.State != wire.TaskLost {
+			_ = here.draft(draft)
+		}
+		close(drafted)
+	}()
+	if l.endAll(grace, told.expired, empty); stopped {
 		ended.ExitCode = <-exited
 	}
 	// The task may have passed its output to a process outside itself.
 	_ = output.SetReadDeadline(time.Now().Add(5 * time.Second))
 	<-copied
+	<-drafted
+	switch {
+	case ended.State == wire.TaskOverran:
+		fmt.Fprintln(log, "splay: stopped by its node, for its time limit")
+	case ended.State == wire.TaskLost && ctx.Err() != nil:
+		fmt.Fprintln(log, "splay: lost: the node is shutting down, or the task's supervisor was told to end")
+	case ended.State == wire.TaskLost:
+		fmt.Fprintln(log, "splay: killed: this node has had no word from the controllers for half of the job's --requeue-after")
+	}
 	return ended, nil
+}
+
+// await returns once the command has exited or is to be ended, and says which. The result has an exit code only in the first case.
+func (l *launch) await(ctx context.Context, pid int, exited <-chan int32, told orders) result {
+	var cause wire.TaskState
+	select {
+	case code := <-exited:
+		return ownEnd(ctx, code)
+	case <-told.stopped:
+		cause = wire.TaskStopped
+	case <-alarm(l.StopAt):
+		cause = wire.TaskOverran
+	case <-told.expired:
+		cause = wire.TaskLost
+	case <-ctx.Done():
+		return result{State: wire.TaskLost}
+	}
+	if !running(pid) { // it came to its own end first
+		return ownEnd(ctx, <-exited)
+	}
+	return result{State: cause}
+}
+
+// ownEnd returns the result of a command that has exited with no signal from its supervisor. A shutdown
+// signals every process at once, and the command's answer to that may be noticed before the signal itself.
+// Several short waits are surer than one long one, which would run out while this process had no processor.
+func ownEnd(ctx context.Context, code int32) result {
+	for range shutdownLooks {
+		if !wait.For(ctx, lookEvery) {
+			return result{State: wire.TaskLost}
+		}
+	}
+	if code != 0 {
+		return result{State: wire.TaskFailed, ExitCode: code}
+	}
+	return result{State: wire.TaskDone}
+}
+
+// copyOutput copies a pipe until it is closed or its deadline has passed. What it holds at
+// the deadline is copied too, since a slow disk may have been the reason for the delay.
+func copyOutput(log io.Writer, output *os.File) {
+	if _, err := io.Copy(log, output); !errors.Is(err, os.ErrDeadlineExceeded) {
+		return
+	}
+	_ = output.SetReadDeadline(time.Time{})
+	left, _ := unix.IoctlGetInt(int(output.Fd()), unix.TIOCINQ)
+	_, _ = io.CopyN(log, output, int64(left))
 }
 
 // adoptOrphans makes this process the parent of every descendant that loses its own.
@@ -201,11 +248,11 @@ func (l *launch) endAll(grace time.Duration, expired, empty <-chan struct{}) {
 	for _, pid := range descendants(os.Getpid()) {
 		_ = unix.Kill(pid, unix.SIGTERM) // it may have just ended
 	}
-	for wait := grace; ; wait = pollEvery {
+	for pause := grace; ; pause = pollEvery {
 		select {
 		case <-empty:
 			return
-		case <-time.After(wait):
+		case <-time.After(pause):
 		case <-expired:
 			expired = nil
 		}

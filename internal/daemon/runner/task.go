@@ -23,7 +23,11 @@ import (
 const (
 	pollEvery    = 50 * time.Millisecond
 	fetchTimeout = 10 * time.Second
+	// pollsPerOffer is how many polls pass between two looks for a result that the disk has refused.
+	pollsPerOffer = 10
 )
+
+var errUnwanted = errors.New("the task is no longer wanted")
 
 // unfitError is a fault of the node's that any task would meet.
 type unfitError struct{ error }
@@ -55,6 +59,7 @@ func (t *task) live(ctx context.Context) result {
 		}
 	}
 
+	const tailInDoubt = "; the last of its output may be missing"
 	var started start
 	if err := t.dir.load(startFile, &started); err == nil {
 		t.setSupervisor(started.Supervisor)
@@ -63,12 +68,11 @@ func (t *task) live(ctx context.Context) result {
 	if started.Timeout > 0 {
 		t.runner.workers.Go(func() { t.renew(watching, started.Timeout) })
 	}
-	gone := t.watch(ctx, started.enclosure)
+	ended, gone := t.watch(ctx, started.enclosure)
 	if stopRenewing(); !gone {
-		return result{}
+		return ended
 	}
 	t.setSupervisor(0)
-	var ended result
 	if err := t.dir.load(resultFile, &ended); err == nil {
 		t.log.Info("task ended", "exit_code", ended.ExitCode)
 		return ended
@@ -77,18 +81,18 @@ func (t *task) live(ctx context.Context) result {
 		return result{}
 	}
 	if t.dir.load(draftFile, &ended) == nil && ended.State != 0 {
-		return t.finish(ended, "") // the command had ended before its supervisor went
+		return t.finish(ended, "the node restarted, or the task's supervisor was killed, as the task was ending"+tailInDoubt)
 	}
-	return t.finish(result{State: wire.TaskLost}, "lost: the node restarted, or the task's supervisor was killed")
+	return t.finish(result{State: wire.TaskLost}, "lost: the node restarted, or the task's supervisor was killed"+tailInDoubt)
 }
 
 // startOnce starts a task that the disk does not show, or else returns how it has ended:
 // the zero result if ctx is done first.
 func (t *task) startOnce(ctx context.Context) (ended result, started bool) {
-	spec, wanted := t.fetch(ctx)
+	spec, account, unready := t.prepare(ctx)
 	enclosure := t.runner.enclosureOf(key{t.Job, t.Attempt})
 	// The disk may have gone back under a task that still runs.
-	if ctx.Err() != nil || (!wanted || spec.StartedBefore) && !enclosure.clear(ctx) {
+	if ctx.Err() != nil || (unready != nil || spec.StartedBefore) && !enclosure.clear(ctx) {
 		return result{}, false
 	}
 	// The directory is this node's record that the attempt is spent, so it is on the
@@ -99,10 +103,12 @@ func (t *task) startOnce(ctx context.Context) (ended result, started bool) {
 		err = unfitError{err}
 	case spec.StartedBefore:
 		return t.finish(result{State: wire.TaskLost}, "lost: an earlier agent began this attempt, and this node's disk has no record of it"), false
-	case !wanted:
-		return t.finish(result{State: wire.TaskStopped}, ""), false
+	case errors.Is(unready, errUnwanted):
+		return t.finish(result{State: wire.TaskUnstarted}, ""), false
+	case unready != nil:
+		err = unready
 	default:
-		err = t.begin(spec, enclosure)
+		err = t.begin(spec, account, enclosure)
 	}
 	if _, unfit := errors.AsType[unfitError](err); unfit {
 		return t.finish(result{State: wire.TaskUnfit}, "this node cannot start a task: "+err.Error()), false
@@ -119,31 +125,50 @@ func (t *task) setSupervisor(pid int) {
 	t.supervisor = pid
 }
 
-// fetch claims the task, and asks for its command until it comes, or the task is no longer wanted.
-func (t *task) fetch(ctx context.Context) (Spec, bool) {
+// prepare gets all that must come from outside the node before the task can start.
+// It fails with errUnwanted as soon as the task is to end or ctx is done.
+func (t *task) prepare(ctx context.Context) (spec Spec, found account, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.wanted, cancel)()
-	claim := rand.Uint64() | 1
+	if spec, err = t.fetch(ctx); err == nil {
+		found, err = t.runner.config.awaitAccount(ctx, spec.User)
+	}
+	if ctx.Err() != nil || t.wanted.Err() != nil || spec.Abandoned {
+		err = errUnwanted
+	}
+	return spec, found, err
+}
+
+// fetch claims the task, and asks for its command until it comes. A node that gets leases and
+// cannot reach the API would hold its tasks for ever, so in the end the fault is put down to the node.
+func (t *task) fetch(ctx context.Context) (Spec, error) {
+	config, claim := &t.runner.config, rand.Uint64()|1
+	failingSince := clock.Now()
 	for backoff := pollEvery; t.wanted.Err() == nil; backoff = min(2*backoff, 5*time.Second) {
 		try, done := context.WithTimeout(ctx, fetchTimeout)
 		asked := clock.Now()
-		spec, err := t.runner.config.Fetch(try, t.Job, t.Attempt, claim)
+		spec, err := config.Fetch(try, t.Job, t.Attempt, claim)
 		done()
-		if spec.asked = asked; err == nil {
-			return spec, t.wanted.Err() == nil && !spec.Abandoned
+		switch spec.asked = asked; {
+		case err == nil:
+			return spec, nil
+		case errors.Is(err, ErrHeld):
+			failingSince = clock.Now()
+		case asked.Sub(failingSince) >= config.patience:
+			return Spec{}, unfitError{fmt.Errorf("the controllers have not given it the command in %v: %w", config.patience, err)}
 		}
 		if !wait.For(ctx, backoff) {
 			break
 		}
 		t.log.Warn("asking again for a task's command", "error", err)
 	}
-	return Spec{}, false
+	return Spec{}, errUnwanted
 }
 
 // begin starts the task. An error is the job's fault, unless it is an [unfitError].
-func (t *task) begin(spec Spec, enclosure enclosure) error {
-	launch, err := t.runner.config.launch(t.Task, spec)
+func (t *task) begin(spec Spec, account account, enclosure enclosure) error {
+	launch, err := t.runner.config.launch(t.Task, spec, account)
 	if err != nil {
 		return err
 	}
@@ -168,8 +193,10 @@ func (t *task) start(launch launch, spec Spec) error {
 	if err := t.dir.draft(result{}); err != nil {
 		return err
 	}
-	if err := unix.Mkfifo(t.dir.path(lineFile), 0o600); err != nil {
-		return fmt.Errorf("make %s: %w", t.dir.path(lineFile), err)
+	for _, fifo := range []string{t.dir.path(lineFile), t.dir.path(answerFile)} {
+		if err := unix.Mkfifo(fifo, 0o600); err != nil {
+			return fmt.Errorf("make %s: %w", fifo, err)
+		}
 	}
 	line, err := os.OpenFile(t.dir.path(lineFile), os.O_RDWR, 0)
 	if err != nil {
@@ -177,48 +204,62 @@ func (t *task) start(launch launch, spec Spec) error {
 	}
 	defer line.Close()
 
-	supervisor := exec.Command(config.Supervisor[0], config.Supervisor[1:]...)
-	supervisor.Args[0] = "splay"
-	supervisor.Dir, supervisor.Env = string(t.dir), []string{"GOMAXPROCS=1"}
-	supervisor.ExtraFiles = []*os.File{line}
-	supervisor.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	warden := exec.Command(config.Warden[0], config.Warden[1:]...)
+	warden.Args[0] = wardenName
+	warden.Dir, warden.Env = string(t.dir), []string{"GOMAXPROCS=1"}
+	warden.ExtraFiles = []*os.File{line}
+	warden.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	// The launch goes by pipe, since a job's environment may hold secrets.
-	input, err := supervisor.StdinPipe()
+	input, err := warden.StdinPipe()
 	if err != nil {
 		return err
 	}
-	if err := supervisor.Start(); err != nil {
+	output, err := warden.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := warden.Start(); err != nil {
 		return err
 	}
 	defer func() {
 		input.Close()
-		go supervisor.Wait() //nolint:errcheck // only reaps it: the result is in its file
+		go warden.Wait() //nolint:errcheck // only reaps it: the result is in its file
 	}()
-	t.setSupervisor(supervisor.Process.Pid)
-	if err := t.dir.save(startFile, start{enclosure: launch.Enclosure, Supervisor: supervisor.Process.Pid, Since: t.Since, User: spec.User, Timeout: spec.Timeout}); err != nil {
+	var supervisor int
+	if _, err := fmt.Fscan(output, &supervisor); err != nil {
+		return fmt.Errorf("the task's warden has started no supervisor: %w", err)
+	}
+	t.setSupervisor(supervisor)
+	if err := t.dir.save(startFile, start{enclosure: launch.Enclosure, Supervisor: supervisor, Since: t.Since, User: spec.User, Timeout: spec.Timeout}); err != nil {
 		return err
 	}
 	return json.NewEncoder(input).Encode(launch)
 }
 
-// watch passes on a stop or carries out a kill, and reports whether the supervisor went before ctx
-// was done. The supervisor alone reads the line, so a line with no reader proves
-// that it is gone, which a process id that may have been reused does not.
-func (t *task) watch(ctx context.Context, inside enclosure) bool {
-	for {
+// watch passes on a stop or carries out a kill, until the supervisor and its warden are gone, or it
+// offers a result, or ctx is done. They alone hold the line open, so a line with no reader proves
+// that they are gone, which a process id that may have been reused does not.
+func (t *task) watch(ctx context.Context, inside enclosure) (offered result, gone bool) {
+	for polls := 1; ; polls++ {
 		var message []byte
 		kill := t.killed.Load()
 		if t.wanted.Err() != nil {
 			message = []byte{stopMessage} // repeated at the next poll
 		}
 		if err := t.tell(message); errors.Is(err, unix.ENXIO) || errors.Is(err, unix.ENOENT) {
-			return true
+			return result{}, true
+		}
+		if polls%pollsPerOffer == 0 {
+			if offered, ok := t.dir.offered(); ok {
+				t.log.Warn("task ended, and the disk does not take its result", "exit_code", offered.ExitCode)
+				return offered, false
+			}
 		}
 		if kill {
 			inside.kill()
 		}
 		if !wait.For(ctx, pollEvery) {
-			return false
+			return result{}, false
 		}
 	}
 }
@@ -226,10 +267,10 @@ func (t *task) watch(ctx context.Context, inside enclosure) bool {
 // finish records an end that no supervisor did, and says why in the task's log.
 func (t *task) finish(ended result, why string) result {
 	if why != "" {
-		t.log.Warn("task failed", "reason", why)
+		t.log.Warn("task ended with no supervisor", "reason", why)
 		log := openLog(t.dir, t.runner.config.LogBytes)
 		fmt.Fprintf(log, "splay: %s\n", why)
-		log.Close()
+		ended.LogEnd = log.Close()
 	}
 	if err := t.dir.conclude(ended); err != nil {
 		t.log.Error("cannot record a task's end", "error", err)

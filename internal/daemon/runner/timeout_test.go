@@ -59,7 +59,7 @@ func TestATaskWithATimeoutLivesOnlyWhileItIsWanted(t *testing.T) {
 func TestAnAbandonedTaskNeverStarts(t *testing.T) {
 	spec := shell("exit 7")
 	spec.Abandoned = true
-	newRig(t, spec).expectEnd(wire.TaskStopped, 0)
+	newRig(t, spec).expectEnd(wire.TaskUnstarted, 0)
 }
 
 func TestATaskKnowsItsPlaceInItsArray(t *testing.T) {

@@ -64,6 +64,8 @@ type gate struct {
 
 	entries, evictions int // left until the next check
 
+	strangers strangers
+
 	// These count from the last check.
 	served, late int
 	shortest     time.Duration // wait
@@ -73,6 +75,9 @@ type gate struct {
 // giving to Serve. The driver need not have checked that it is from that node.
 func (h *Host) Admit(now mono.Time, id site.NodeID, waited time.Duration) bool {
 	g, n := &h.gate, h.node(id)
+	if n == nil {
+		g.strangers.note(now, id)
+	}
 	if g.served+g.late == 0 || waited < g.shortest {
 		g.shortest = waited
 	}

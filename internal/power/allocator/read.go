@@ -92,6 +92,8 @@ func (h *Host) answerQuery(now mono.Time, from site.ControllerID, query *Query) 
 				Node: id, Watts: n.floor + n.said, Age: now.Sub(n.spoke), Server: h.self.ID, Epoch: n.epoch,
 				Draw: n.draw, RoundTrip: n.roundTrip, BadSensors: n.badSensors, BadLimits: n.badLimits, Version: n.version,
 			}})
+		} else if at, called := h.gate.strangers.called[id]; called && n == nil {
+			rows = append(rows, Row{Grant: NodeGrant{Node: id, Age: now.Sub(at), Server: h.self.ID}})
 		}
 	}
 	parts := uint8(max(1, (len(rows)+perMessage-1)/perMessage))

@@ -78,6 +78,13 @@ type Task struct {
 	Kill bool `cbor:"Kill,omitempty" since:"2"`
 }
 
+// MasterPort returns the port on which an attempt meets, unless another on its first node has that one. It lies
+// below those that Linux picks for itself. A retry moves far from its neighbours' ports, in case one was taken.
+func MasterPort(job site.JobID, attempt uint32) uint16 {
+	const first, ports = 20000, 12000
+	return uint16(first + (uint64(job)+5003*uint64(attempt))%ports)
+}
+
 // TaskState is how a task ended.
 type TaskState uint8
 

@@ -1,0 +1,89 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/wait"
+	"splay/internal/cluster/consensus"
+	"splay/internal/cluster/state"
+)
+
+const (
+	// listenFor is how long a node must go unheard before it is removed. An agent with no lease calls at least once a second.
+	listenFor   = 2500 * time.Millisecond
+	listenEvery = 100 * time.Millisecond
+)
+
+// confirmOff fails unless the node says nothing for listenFor, by the word of a majority of the voters. Any
+// server that can give a lease is heard by a majority too, so one of them would have the node's word from it.
+func (s *service) confirmOff(ctx context.Context, members consensus.Membership, node *state.Node) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var (
+		listeners sync.WaitGroup
+		heard     atomic.Bool
+		witnesses atomic.Int32
+	)
+	voters := members.Voters()
+	for _, id := range voters {
+		member, _ := members.Find(id)
+		listeners.Go(func() {
+			if spoke, err := s.listen(ctx, member, node); spoke {
+				heard.Store(true)
+				stop()
+			} else if err == nil {
+				witnesses.Add(1)
+			}
+		})
+	}
+	switch listeners.Wait(); {
+	case heard.Load():
+		return connect.Errorf(connect.CodeFailedPrecondition, "%s is not powered off: its agent has just called", node.Name)
+	case int(witnesses.Load()) <= len(voters)/2:
+		return connect.Errorf(connect.CodeUnavailable, "cannot tell whether %s is silent: only %d of %d controllers have answered", node.Name, witnesses.Load(), len(voters))
+	}
+	return nil
+}
+
+// listen reports whether a controller learns of any word from the node within listenFor.
+func (s *service) listen(ctx context.Context, member consensus.Member, node *state.Node) (bool, error) {
+	for began := time.Now(); ; {
+		listened := time.Since(began)
+		grant, err := s.lastWord(ctx, member, node)
+		switch {
+		case grant != nil && grant.AgeS != nil && pb.Duration(grant.GetAgeS()) < listened:
+			return true, nil
+		case listened >= listenFor:
+			return false, err
+		case !wait.For(ctx, listenEvery):
+			return false, ctx.Err()
+		}
+	}
+}
+
+// lastWord returns the latest that any server within a controller's reach has heard from the node.
+func (s *service) lastWord(ctx context.Context, member consensus.Member, node *state.Node) (*pb.Grant, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*forwardPatience)
+	defer cancel()
+	var (
+		q        = &pb.ListGrantsRequest{Node: fmt.Sprint(node.ID), Consistency: pb.Consistency_CONSISTENCY_STALE}
+		response *pb.ListGrantsResponse
+		err      error
+	)
+	if member.ID == s.ID {
+		response, err = s.ListGrants(ctx, q)
+	} else {
+		response, err = forward(ctx, s, member, pb.SplayClient.ListGrants, q)
+	}
+	if len(response.GetGrants()) == 0 {
+		return nil, err
+	}
+	return response.GetGrants()[0], err
+}
