@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"connectrpc.com/connect/v2"
+
+	pb "splay/api/splayv1"
 )
 
 // Error is a call that did not succeed.
@@ -15,9 +17,13 @@ type Error struct {
 	// false, nothing changed.
 	Unknown bool
 
-	answered  bool // a controller said so
-	untrusted bool // the server's certificate is not the cluster's
+	answered  bool   // a controller said so
+	untrusted bool   // the server's certificate is not the cluster's
+	ticket    string // the answer's [pb.TicketHeader]
 }
+
+func (e *Error) overtaken() bool { return e.ticket == pb.Overtaken }
+func (e *Error) drawn() bool     { return e.ticket != "" && !e.overtaken() }
 
 func (e *Error) Error() string {
 	if e.Unknown {
@@ -29,7 +35,7 @@ func (e *Error) Error() string {
 // weight ranks the failures of one call by how much they tell the user.
 func (e *Error) weight() int {
 	switch {
-	case !Temporary(e):
+	case !Temporary(e) || e.overtaken():
 		return 2
 	case e.answered:
 		return 1

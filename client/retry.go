@@ -56,6 +56,7 @@ func waitOf(request any) time.Duration {
 // attempt is one try at one controller.
 type attempt struct {
 	index    int
+	ticket   string
 	sent     atomic.Bool // it got a connection, so the controller may have the request
 	response proto.Message
 	failure  *Error
@@ -63,8 +64,8 @@ type attempt struct {
 }
 
 // call tries the controllers in turn, at most one attempt at each at a time,
-// until one succeeds or refuses for good, or the time is up.
-func (p *pool) call(ctx context.Context, spec connect.Spec, request any, response proto.Message) error {
+// until one succeeds or refuses for good, or the time is up. Each attempt carries the ticket, unless that is empty.
+func (p *pool) call(ctx context.Context, spec connect.Spec, request any, response proto.Message, ticket string, timeout time.Duration) error {
 	var (
 		endpoints        = *p.endpoints.Load()
 		wait, repeatable = patience(spec.Procedure, request)
@@ -74,7 +75,7 @@ func (p *pool) call(ctx context.Context, spec connect.Spec, request any, respons
 		history          = newHistory(spec, len(endpoints))
 		pause            = firstPause
 	)
-	trying, stopTrying := context.WithTimeout(ctx, p.config.Timeout+waitOf(request))
+	trying, stopTrying := context.WithTimeout(ctx, timeout+waitOf(request))
 	defer stopTrying()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -82,7 +83,7 @@ func (p *pool) call(ctx context.Context, spec connect.Spec, request any, respons
 		for range endpoints {
 			index := next
 			if next = (next + 1) % len(endpoints); running[index] == nil {
-				a := &attempt{index: index, response: response.ProtoReflect().New().Interface()}
+				a := &attempt{index: index, ticket: ticket, response: response.ProtoReflect().New().Interface()}
 				running[index] = a
 				go func() { p.try(ctx, endpoints[index], spec, request, a); finished <- a }()
 				return
@@ -102,12 +103,16 @@ func (p *pool) call(ctx context.Context, spec connect.Spec, request any, respons
 			if running[a.index] = nil; a.failure == nil {
 				return p.accept(a, response)
 			}
+			if a.failure.drawn() { // then every controller asks for a ticket, so no attempt so far can take effect
+				p.preferred.Store(int64(a.index))
+				return a.failure
+			}
 			if a.cutOff && history.stale == nil {
 				time.AfterFunc(hopeFor, stopTrying)
 			}
 			history.add(a)
 			switch {
-			case !Temporary(a.failure) || a.failure.Unknown && !repeatable || history.astray(),
+			case !Temporary(a.failure) || a.failure.overtaken() || a.failure.Unknown && !repeatable || history.astray(),
 				history.stale != nil && history.failures >= len(endpoints) && !slices.ContainsFunc(running, underWay):
 				stopTrying()
 			case history.failures%len(endpoints) != 0 && a.failure.Code != connect.CodeResourceExhausted:
@@ -134,6 +139,9 @@ func (p *pool) call(ctx context.Context, spec connect.Spec, request any, respons
 			history.add(a)
 		}
 	}
+	if Temporary(history.best) { // the next call begins with one that this may not have reached
+		p.preferred.Store(int64(next))
+	}
 	if history.stale != nil && Temporary(history.best) {
 		proto.Merge(response, history.stale)
 		return nil
@@ -152,6 +160,9 @@ func (p *pool) accept(a *attempt, response proto.Message) error {
 func (p *pool) try(ctx context.Context, to endpoint, spec connect.Spec, request any, a *attempt) {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { a.sent.Store(true) }})
 	ctx, info := p.authorize(ctx)
+	if a.ticket != "" {
+		info.RequestHeader().Set(pb.TicketHeader, a.ticket)
+	}
 	strict := needsUpgrade(request)
 	if strict {
 		to.Client = to.strict
@@ -183,7 +194,7 @@ func classify(err error, address string, info *connect.CallInfo, sent bool) *Err
 	}
 	switch {
 	case answered && pb.Refusal(code):
-		return &Error{Code: code, Message: message, answered: true}
+		return &Error{Code: code, Message: message, answered: true, ticket: info.ResponseHeader().Get(pb.TicketHeader)}
 	case errors.Is(err, context.Canceled):
 		message = "no answer in time"
 	}
@@ -244,6 +255,6 @@ func (h *history) verdict() *Error {
 	}
 	// A later refusal does not undo an earlier attempt, unless no controller could
 	// ever have taken the request.
-	verdict.Unknown = h.changes && h.unknown && verdict.Code != connect.CodeInvalidArgument
+	verdict.Unknown = h.changes && h.unknown && verdict.Code != connect.CodeInvalidArgument && !verdict.drawn()
 	return &verdict
 }

@@ -47,7 +47,7 @@ func (s *stream) Receive(response any) error {
 		return io.EOF
 	case s.spec.StreamType == connect.StreamTypeUnary:
 		// A try that has lost to another may still read the request after the call, when its caller may change it.
-		return s.pool.call(s.ctx, s.spec, proto.Clone(s.request.(proto.Message)), response.(proto.Message))
+		return s.pool.unary(s.ctx, s.spec, proto.Clone(s.request.(proto.Message)), response.(proto.Message))
 	}
 	var err error
 	if s.open, err = s.pool.begin(s.ctx, s.spec, s.request, response.(proto.Message)); err != nil {

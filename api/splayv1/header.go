@@ -16,6 +16,18 @@ var JSON = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true
 // and holds its id. An error without it came from the network, not from splay.
 const ControllerHeader = "Splay-Controller"
 
+// TicketHeader ties the copies of one change together, so that it is made at most once and
+// never after a later one. A caller sends NewTicket. If the change needs a ticket, it is refused
+// with one in the same header, and the caller sends that with every copy. A copy that
+// comes too late is refused with Overtaken.
+const TicketHeader = "Splay-Ticket"
+
+// The values of TicketHeader that are no ticket.
+const (
+	NewTicket = "new"
+	Overtaken = "overtaken"
+)
+
 // Refusal reports whether an error with this code, from a controller, means
 // that the call changed nothing.
 func Refusal(code connect.Code) bool {

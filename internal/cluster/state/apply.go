@@ -42,14 +42,22 @@ func (s *State) Apply(c *Command) (Result, Changes) {
 	if refusal := c.Check(); refusal != nil {
 		return Result{Refusal: refusal}, s.changes
 	}
-	result := s.dispatch(c)
+	if c.Bearer != "" && s.Revoked(c.Bearer) {
+		return refused(Forbidden, "the token has been revoked"), s.changes
+	}
+	result := s.dispatchInTurn(c)
 	s.retire()
 	return result, s.changes
 }
 
 func (s *State) dispatch(c *Command) Result {
 	switch {
+	case c.DrawTicket:
+		return Result{Ticket: s.drawTicket()}
 	case c.Submit != nil:
+		if refusal := s.unfair(c.Submit); refusal != nil {
+			return Result{Refusal: refusal}
+		}
 		return s.submit(c.At, c.Submit)
 	case c.Cancel != nil:
 		return s.cancel(c.At, c.By, c.Cancel)
@@ -100,6 +108,7 @@ func (s *State) applyBatch(c *Command) {
 		}
 	}
 	for _, end := range c.Ends {
+		s.outdateWork(end)
 		s.end(c.At, end)
 	}
 	if c.Skip != 0 {

@@ -70,11 +70,14 @@ func (s *State) Encode() []byte {
 	out := bytes.NewBuffer([]byte{s.version.Format()})
 	encoder := encoding.NewEncoder(out)
 	put := func(record any) bool { return must(true, encoder.Encode(record)) }
-	put(contents{Head: s.head, Users: s.users.Len(), Tokens: s.tokens.Len(), Nodes: s.nodes.Len(), Jobs: s.jobs.Len()})
+	head := s.head
+	head.Marks = s.marks.Len()
+	put(contents{Head: head, Users: s.users.Len(), Tokens: s.tokens.Len(), Nodes: s.nodes.Len(), Jobs: s.jobs.Len()})
 	s.users.Scan(func(_ string, user User) bool { return put(user) })
 	s.tokens.Scan(func(_ string, token Token) bool { return put(token) })
 	s.nodes.Scan(func(_ site.NodeID, node *Node) bool { return put(node) })
 	s.jobs.Scan(func(_ site.JobID, job *Job) bool { return put(job) })
+	s.marks.Scan(func(_ string, m mark) bool { return put(m) })
 	return binary.BigEndian.AppendUint32(out.Bytes(), crc32.ChecksumIEEE(out.Bytes()))
 }
 
@@ -108,6 +111,7 @@ func decode(data []byte) (*State, error) {
 	rest, err := decoding.UnmarshalFirst(data[1:end], &c)
 	s := New(c.Head.Least)
 	s.head = c.Head
+	s.head.Marks = 0
 	if s.version = Version(data[0]); s.version == V1 {
 		s.version = V0 // until something shows otherwise
 	}
@@ -115,7 +119,8 @@ func decode(data []byte) (*State, error) {
 	rest, err = each(s, rest, err, c.Users, func(user *User) { s.users.Set(user.Name, *user) })
 	rest, err = each(s, rest, err, c.Tokens, func(token *Token) { s.tokens.Set(token.ID, *token) })
 	rest, err = each(s, rest, err, c.Nodes, func(node *Node) { s.putNode(nil, node) })
-	_, err = each(s, rest, err, c.Jobs, func(job *Job) { s.putJob(nil, job) })
+	rest, err = each(s, rest, err, c.Jobs, func(job *Job) { s.putJob(nil, job) })
+	_, err = each(s, rest, err, c.Head.Marks, s.putMark)
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,13 @@ type Command struct {
 	// At and Origin are set by the proposing controller.
 	At     site.Time `cbor:"2,keyasint,omitempty"`
 	Origin Origin    `cbor:"3,keyasint,omitzero"`
+	// Bearer is the id of the token that asked. The command is refused if that has been revoked.
+	Bearer string `cbor:"5,keyasint,omitempty" since:"2,optional"`
+	// Ticket is the same in every copy of a change. DrawTicket asks for one, and does nothing else.
+	Ticket     Ticket `cbor:"6,keyasint,omitzero" since:"2"`
+	DrawTicket bool   `cbor:"7,keyasint,omitempty" since:"2"`
+	// Member only uses the Ticket, for a change to this controller's membership that Raft is then to make.
+	Member site.ControllerID `cbor:"8,keyasint,omitempty" since:"2"`
 
 	Submit *Submit `cbor:"10,keyasint,omitempty"`
 	Cancel *Cancel `cbor:"11,keyasint,omitempty"`
@@ -86,6 +93,8 @@ type Submit struct {
 	// Array, if set, queues one job for each of these rising indexes, all or none. Their ids
 	// follow one another, and the first is the result and holds the Key.
 	Array []uint32 `cbor:"3,keyasint,omitempty" since:"1"`
+	// From, if set, has the applier check [State.OverShare].
+	From Submitter `cbor:"4,keyasint,omitempty" since:"2,optional"`
 }
 
 // count returns how many jobs the submission makes.
@@ -198,6 +207,10 @@ type Result struct {
 	Era     uint64      // of that node
 	// SurgeRemoved is the rating that a SetCap with none has taken from a cap.
 	SurgeRemoved site.Surge
+	// Ticket is the one that was drawn.
+	Ticket Ticket
+	// repeated is the mark that an earlier copy with the same ticket left.
+	repeated *mark
 	// Duplicate reports that an earlier command had already done the same.
 	Duplicate bool
 }
@@ -213,6 +226,7 @@ const (
 	Conflict  // the state of the job or node rules it out
 	Full      // a stated limit is reached; it may pass later
 	Forbidden // the user's quota or role rules it out
+	Overtaken // a change that began later has been made: see [Ticket]
 )
 
 // Refusal says why a command changed nothing.

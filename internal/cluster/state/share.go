@@ -13,12 +13,27 @@ const (
 	reserveParts = 32
 )
 
+// Submitter is the role in which a job is submitted.
+type Submitter uint8
+
+// The roles.
+const (
+	FromUser Submitter = iota + 1
+	FromOperator
+)
+
+func (s *State) unfair(c *Submit) *Refusal {
+	if c.From == 0 {
+		return nil
+	}
+	return s.OverShare(c, c.From == FromOperator)
+}
+
 // OverShare refuses a submission that would leave too little of the queue for others,
 // or that takes a priority which its user may not. An operator may give any priority.
 //
-// It is asked before the command is proposed. The applier does not ask it, so that a
-// log replays as it was first applied, and controllers of two releases agree. The
-// caller must therefore bound the bytes that it has proposed and not yet seen applied.
+// Asking before the command is proposed keeps a flood out of the log. The applier asks again
+// from V2 on. Until then the caller must bound what it has proposed and not yet seen applied.
 func (s *State) OverShare(c *Submit, byOperator bool) *Refusal {
 	if c.Key != "" && s.JobByKey(c.Spec.User, c.Key) != nil {
 		return nil // a repeat takes no room

@@ -31,6 +31,7 @@ type State struct {
 	nodes  *btree.Map[site.NodeID, *Node]
 	users  *btree.Map[string, User]
 	tokens *btree.Map[string, Token]
+	marks  *btree.Map[string, mark]
 
 	// The rest is derived from the above.
 	listed      *btree.BTreeG[listKey]
@@ -82,6 +83,11 @@ type head struct {
 	SpentCapKeys []uint64 `cbor:"22,keyasint,omitempty"`
 	// Quota is the default for every user.
 	Quota Quota `cbor:"30,keyasint,omitzero"`
+
+	// Tickets counts those that have been drawn.
+	Tickets uint64 `cbor:"40,keyasint,omitempty" since:"2"`
+	// Marks is set only in a snapshot, and counts those that follow its jobs.
+	Marks int `cbor:"41,keyasint,omitempty" since:"2"`
 }
 
 // Spread counts, over every start so far, the nodes that the jobs took and the
@@ -101,6 +107,7 @@ func New(least float64) *State {
 		nodes:    new(btree.Map[site.NodeID, *Node]),
 		users:    new(btree.Map[string, User]),
 		tokens:   new(btree.Map[string, Token]),
+		marks:    new(btree.Map[string, mark]),
 		listed:   btree.NewBTreeGOptions(listKey.less, btree.Options{NoLocks: true}),
 		keys:     new(btree.Map[string, site.JobID]),
 		finished: new(btree.Map[uint64, site.JobID]),
@@ -116,6 +123,7 @@ func (s *State) Clone() *State {
 	c.jobs, c.nodes, c.users, c.tokens = s.jobs.Copy(), s.nodes.Copy(), s.users.Copy(), s.tokens.Copy()
 	c.listed, c.keys, c.finished, c.names = s.listed.Copy(), s.keys.Copy(), s.finished.Copy(), s.names.Copy()
 	c.declared, c.feeders, c.kinds = s.declared.Copy(), slices.Clone(s.feeders), slices.Clone(s.kinds)
+	c.marks = s.marks.Copy()
 	c.head.Book = *s.head.Book.Clone()
 	c.changes = Changes{}
 	return &c
@@ -191,6 +199,12 @@ func (s *State) Users(after string) iter.Seq[User] { return valuesAfter(s.users,
 // Tokens yields the tokens whose ids follow after, in order.
 func (s *State) Tokens(after string) iter.Seq[Token] { return valuesAfter(s.tokens, after) }
 
+// Token returns a token's record, which is empty if there is none.
+func (s *State) Token(id string) Token {
+	token, _ := s.tokens.Get(id)
+	return token
+}
+
 // HasToken reports whether a token is on record, revoked or not.
 func (s *State) HasToken(id string) bool {
 	_, known := s.tokens.Get(id)
@@ -198,10 +212,7 @@ func (s *State) HasToken(id string) bool {
 }
 
 // Revoked reports whether a token was withdrawn.
-func (s *State) Revoked(id string) bool {
-	token, _ := s.tokens.Get(id)
-	return token.Revoked
-}
+func (s *State) Revoked(id string) bool { return s.Token(id).Revoked }
 
 // CapChanges returns the latest changes of any cap, the oldest first.
 func (s *State) CapChanges() []CapChange { return s.head.CapChanges }

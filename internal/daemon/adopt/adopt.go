@@ -51,6 +51,8 @@ type Adopter struct {
 	// declared is the work of the last call that was answered, and told says that no call has been made since.
 	declared []Work
 	told     bool
+	// withdraw ends the call that is under way, if it lists an adopted job that is not in this work. It may be nil.
+	withdraw func([]Work)
 
 	// The rest belongs to the goroutine that declares.
 	asked   time.Time
@@ -93,7 +95,7 @@ func (a *Adopter) markEnded() {
 	for i := range a.tasks {
 		t := &a.tasks[i]
 		if gang, known := a.gangs[t.Job]; known && a.seen {
-			here := slices.ContainsFunc(a.work, func(w Work) bool { return w.Gang == gang })
+			here := hasGang(a.work, gang)
 			ousted := slices.ContainsFunc(a.work, func(w Work) bool { return w.Gang != gang && w.Slots&t.Slots != 0 })
 			t.ended = t.ended || !here || ousted && a.heard()
 		}
@@ -138,17 +140,26 @@ func (a *Adopter) found(work []Work) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.work, a.seen = work, true
+	// A call's retries would adopt a job again after its end. The controllers refuse the copies already sent.
+	if a.withdraw != nil {
+		a.withdraw(work)
+	}
 	a.markEnded()
 }
 
 // declare calls the controllers if they have something to hear or to explain.
 func (a *Adopter) declare(ctx context.Context, now time.Time, declare Declare) error {
-	work, request := a.request(now)
+	call, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	work, request := a.request(now, hangUp)
 	if request == nil {
 		return nil
 	}
-	response, err := declare(ctx, request)
-	if err != nil {
+	response, err := declare(call, request)
+	switch {
+	case err != nil && call.Err() != nil: // the next call has the present work
+		return nil
+	case err != nil:
 		return err
 	}
 	a.mu.Lock()
@@ -162,7 +173,7 @@ func (a *Adopter) declare(ctx context.Context, now time.Time, declare Declare) e
 }
 
 // request returns the call that is due, if one is.
-func (a *Adopter) request(now time.Time) ([]Work, *pb.AdoptRequest) {
+func (a *Adopter) request(now time.Time, hangUp func()) ([]Work, *pb.AdoptRequest) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	request, waiting := &pb.AdoptRequest{}, map[string]time.Time{}
@@ -185,5 +196,17 @@ func (a *Adopter) request(now time.Time) ([]Work, *pb.AdoptRequest) {
 		return nil, nil
 	}
 	a.asked, a.fresh, a.told = now, false, false
-	return a.work, request
+	listed, adopted := a.work, a.gangs
+	a.withdraw = func(present []Work) {
+		for _, gang := range adopted {
+			if hasGang(listed, gang) && !hasGang(present, gang) {
+				hangUp()
+			}
+		}
+	}
+	return listed, request
+}
+
+func hasGang(work []Work, gang string) bool {
+	return slices.ContainsFunc(work, func(w Work) bool { return w.Gang == gang })
 }

@@ -56,6 +56,7 @@ type caller struct {
 	authorization string // the header, to pass on
 	forwarded     bool   // another controller passed the call on
 	pass          *pass
+	turn          *turn // of a change
 }
 
 type callerKey struct{}
@@ -69,6 +70,9 @@ func callerOf(ctx context.Context) caller {
 func (c caller) owns(job *state.Job) bool {
 	return c.Role == auth.Operator || c.Role == auth.User && c.Name == job.User
 }
+
+// sign makes a command the caller's.
+func (c caller) sign(command *state.Command) { command.By, command.Bearer = c.Name, c.ID }
 
 func denied(format string, args ...any) error {
 	return connect.Errorf(connect.CodePermissionDenied, format, args...)
@@ -96,13 +100,18 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 		}
 		defer who.pass.leave()
 
+		if kind == managing || spec.Procedure == pb.SplayCancelJobsProcedure {
+			if who.turn, err = s.arrive(ctx, info); err != nil {
+				return err
+			}
+		}
 		ctx = context.WithValue(ctx, callerKey{}, who)
 		rescue := spec.Procedure == pb.SplayTrustDiskProcedure || spec.Procedure == pb.SplayBackupProcedure // these need no majority
 		if err := s.vouch(ctx, who.Claims, (kind == submitting || kind == managing) && !rescue); err != nil {
 			return err
 		}
 		err = next(ctx, spec, weighedBy(ctx, who.pass, stream))
-		if kind == managing && who.Role == auth.Operator {
+		if kind == managing && who.Role == auth.Operator && !ticketDrawn(info) {
 			s.Log.InfoContext(ctx, "operator's call", "call", path.Base(spec.Procedure), "by", who.Name, "token", who.ID, "error", err)
 		}
 		return err

@@ -63,14 +63,20 @@ func await[T any](ctx context.Context, s *service, begin func(now mono.Time, c *
 
 // propose carries out a command in the caller's name.
 func (s *service) propose(ctx context.Context, command state.Command) (state.Result, error) {
-	who := callerOf(ctx)
-	command.By = who.Name
+	callerOf(ctx).sign(&command)
 	if refusal := command.Check(); refusal != nil {
 		return state.Result{}, answer(refusal)
 	}
-	return outcome(await(ctx, s, func(now mono.Time, c *controller.Controller, done func(state.Result, error)) {
+	if command.NeedsTicket() {
+		return outcome(s.commitInTurn(ctx, command))
+	}
+	return outcome(s.commit(ctx, command))
+}
+
+func (s *service) commit(ctx context.Context, command state.Command) (state.Result, error) {
+	return await(ctx, s, func(now mono.Time, c *controller.Controller, done func(state.Result, error)) {
 		c.Propose(now, &command, done)
-	}))
+	})
 }
 
 // outcome makes an error of a command's refusal.

@@ -79,6 +79,9 @@ func (s *service) AddController(ctx context.Context, q *pb.AddControllerRequest)
 	if err := checkAddress(q.GetAddress()); err != nil {
 		return nil, err
 	}
+	if err := s.takeTurnForMember(ctx, site.ControllerID(q.GetId())); err != nil {
+		return nil, err
+	}
 	return change(ctx, s, &pb.AddControllerResponse{}, func(now mono.Time, c *controller.Controller, done func(error)) {
 		if c.State().Allocators()[site.ControllerID(q.GetId())] != "" {
 			done(connect.Errorf(connect.CodeFailedPrecondition, "id: %d is an allocator's", q.GetId()))
@@ -102,6 +105,9 @@ func (s *service) RemoveController(ctx context.Context, q *pb.RemoveControllerRe
 	}
 	if id == s.ID && len(v.Members.Members) > 1 { // it might never hear of its own removal
 		return nil, connect.NewError(connect.CodeUnavailable, "the leader cannot remove itself; ask another")
+	}
+	if err := s.takeTurnForMember(ctx, id); err != nil {
+		return nil, err
 	}
 	return change(ctx, s, &pb.RemoveControllerResponse{}, func(now mono.Time, c *controller.Controller, done func(error)) {
 		c.RemoveController(now, id, done)

@@ -25,6 +25,14 @@ func forward[Q, R any](ctx context.Context, s *service, to consensus.Member, cal
 	ctx, info := connect.NewClientContext(ctx)
 	info.RequestHeader().Set("Authorization", callerOf(ctx).authorization)
 	info.RequestHeader().Set(forwardedHeader, "1")
+	if t := callerOf(ctx).turn; t != nil && !t.bare {
+		info.RequestHeader().Set(pb.TicketHeader, t.info.RequestHeader().Get(pb.TicketHeader))
+		defer func() {
+			if text := info.ResponseHeader().Get(pb.TicketHeader); text != "" {
+				t.info.ResponseHeader().Set(pb.TicketHeader, text)
+			}
+		}()
+	}
 	transport := connecthttp.NewTransport(s.peers, "https://"+to.Address, connecthttp.WithCompressors())
 	return call(pb.NewSplayClient(connect.NewClient(transport)), ctx, request)
 }

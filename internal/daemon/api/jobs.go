@@ -34,7 +34,16 @@ func (s *service) Submit(ctx context.Context, q *pb.SubmitRequest) (*pb.SubmitRe
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.submit(ctx, &state.Submit{Spec: spec, Key: q.GetIdempotencyKey(), Array: q.GetArray()})
+	job := &state.Submit{Spec: spec, Key: q.GetIdempotencyKey(), Array: q.GetArray(), From: state.FromUser}
+	if who.Role == auth.Operator {
+		job.From = state.FromOperator
+	}
+	result, err := s.submit(ctx, job)
+	if result.Refusal != nil && result.Refusal.Code == state.Forbidden { // this controller may not yet know of a higher quota
+		if _, err = s.read(ctx, pb.Consistency_CONSISTENCY_STRICT); err == nil {
+			result, err = s.submit(ctx, job)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +55,8 @@ func (s *service) Submit(ctx context.Context, q *pb.SubmitRequest) (*pb.SubmitRe
 // controller has an outcome for it, even if the caller hangs up.
 func (s *service) submit(ctx context.Context, job *state.Submit) (state.Result, error) {
 	who := callerOf(ctx)
-	command := &state.Command{Submit: job, By: who.Name}
+	command := &state.Command{Submit: job}
+	who.sign(command)
 	if refusal := command.Check(); refusal != nil {
 		return state.Result{}, answer(refusal)
 	}

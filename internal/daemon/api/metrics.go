@@ -46,6 +46,9 @@ func (s *service) measure(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		began := time.Now()
 		err := next(ctx, spec, stream)
+		if info, _ := connect.CallInfoForServerContext(ctx); ticketDrawn(info) {
+			return err
+		}
 		method, code := "unknown", "ok"
 		if spec.Schema != nil {
 			method = path.Base(spec.Procedure)

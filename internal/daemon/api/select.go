@@ -56,12 +56,19 @@ func (s *service) CancelJobs(ctx context.Context, q *pb.CancelJobsRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
+	ticket, err := s.ticket(ctx)
+	if err != nil {
+		return nil, err
+	}
 	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
 	if err != nil {
 		return nil, err
 	}
 	named := query.Match
-	query.Match = func(job *state.Job) bool { return named(job) && !job.IsCancelled(q.GetNow()) && !job.Adopted() }
+	query.Match = func(job *state.Job) bool {
+		later := ticket.Number != 0 && job.ID > ticket.LastJob
+		return !later && named(job) && !job.IsCancelled(q.GetNow()) && !job.Adopted()
+	}
 	var jobs []*state.Job
 	// The queued go first, or they would start in the room that the running ones leave.
 	for _, in := range []state.JobState{state.Queued, state.Stopping, state.Running} {
@@ -79,8 +86,13 @@ func (s *service) CancelJobs(ctx context.Context, q *pb.CancelJobsRequest) (*pb.
 	for _, job := range jobs[:min(len(jobs), maxCancelled)] {
 		command.Cancels, response.Ids = append(command.Cancels, state.Cancel{Job: job.ID, Kill: q.GetNow()}), append(response.Ids, uint64(job.ID))
 	}
-	if len(jobs) > 0 {
-		_, err = s.propose(ctx, command)
+	if len(jobs) == 0 && ticket.Number == 0 { // a ticket is used up even on no job, or a late copy might find one
+		return response, nil
+	}
+	result, err := s.propose(ctx, command)
+	if first, repeat := result.Cancelled(); repeat {
+		response.Ids = each(first, func(id site.JobID) uint64 { return uint64(id) })
+		response.More = len(first) == maxCancelled
 	}
 	return response, err
 }

@@ -2,13 +2,19 @@ package api
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/base32"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
+	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/base/version"
+	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
 )
 
@@ -37,12 +43,35 @@ func (s *service) CreateToken(ctx context.Context, q *pb.CreateTokenRequest) (*p
 	if ttl > 0 {
 		claims.Expires = time.Now().Add(ttl + time.Second - 1).Unix()
 	}
-	record := recordOf(claims)
-	if _, err := s.propose(ctx, state.Command{IssueToken: new(record)}); err != nil {
+	record, err := s.issue(ctx, claims)
+	if err != nil {
 		return nil, err
 	}
-	record.By = callerOf(ctx).Name
+	claims.ID, claims.Expires = record.ID, int64(record.Expires)/int64(time.Second)
 	return &pb.CreateTokenResponse{Token: tokenOf(record), Secret: s.Cluster.Sign(claims)}, nil
+}
+
+// issue records a token. Its id comes from the call's ticket, so every copy of the call gives the same token.
+func (s *service) issue(ctx context.Context, claims auth.Claims) (state.Token, error) {
+	record := recordOf(claims)
+	record.By = callerOf(ctx).Name
+	ticket, err := s.ticket(ctx)
+	if err != nil {
+		return record, err
+	}
+	if ticket.Number != 0 {
+		sum := sha256.Sum256(fmt.Append(nil, ticket.Era, ticket.Number))
+		record.ID = strings.ToLower(base32.StdEncoding.EncodeToString(sum[:]))[:len(claims.ID)]
+	}
+	result, err := s.propose(ctx, state.Command{IssueToken: new(record)})
+	if result.Refusal == nil || result.Refusal.Code != state.Conflict {
+		return record, err
+	}
+	known, lookErr := look(ctx, s, func(_ mono.Time, c *controller.Controller) state.Token { return c.State().Token(record.ID) })
+	if lookErr != nil || known.Role == record.Role && known.Name == record.Name && known.By == record.By {
+		return known, lookErr
+	}
+	return record, err
 }
 
 func (s *service) ListTokens(ctx context.Context, q *pb.ListTokensRequest) (*pb.ListTokensResponse, error) {

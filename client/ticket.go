@@ -1,0 +1,38 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	pb "splay/api/splayv1"
+)
+
+// racing is how soon a change must be overtaken to count as having only lost a race, and to be begun again.
+// A slower one is refused, since whoever made the later change may be relying on it by now.
+const racing = time.Second
+
+// unary makes a call with one answer. A change goes under a ticket if the controllers ask for one: see [pb.TicketHeader].
+func (p *pool) unary(ctx context.Context, spec connect.Spec, request any, response proto.Message) error {
+	if spec.IdempotencyLevel == connect.IdempotencyNoSideEffects {
+		return p.call(ctx, spec, request, response, "", p.config.Timeout)
+	}
+	deadline := time.Now().Add(p.config.Timeout)
+	for ticket := pb.NewTicket; ; {
+		began := time.Now()
+		err := p.call(ctx, spec, request, response, ticket, time.Until(deadline))
+		switch failure, failed := errors.AsType[*Error](err); {
+		case !failed || failure.Unknown:
+			return err
+		case failure.drawn() && ticket == pb.NewTicket:
+			ticket = failure.ticket
+		case failure.overtaken() && time.Since(began) < racing && time.Now().Before(deadline):
+			ticket = pb.NewTicket
+		default:
+			return err
+		}
+	}
+}

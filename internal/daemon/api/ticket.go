@@ -1,0 +1,140 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/controller"
+	"splay/internal/cluster/state"
+)
+
+// promptly is how long the caller of a change without a ticket is taken to be still waiting. After
+// that it may have given up, or had its answer elsewhere, and its hanging up may have been lost.
+const promptly = 250 * time.Millisecond
+
+const ticketFormat = "%d-%d-%d"
+
+// ticketDrawn reports whether a call's answer only carries a new ticket. That is a step of the change, not a failure.
+func ticketDrawn(info *connect.CallInfo) bool {
+	text := info.ResponseHeader().Get(pb.TicketHeader)
+	return text != "" && text != pb.Overtaken
+}
+
+// turn is a call's place among the changes: see [state.Ticket] and [pb.TicketHeader].
+type turn struct {
+	info   *connect.CallInfo
+	ticket state.Ticket
+	// bare says that the caller knows nothing of tickets, so this controller draws one for it.
+	bare bool
+	// Of a bare call: the tickets that there were when it arrived, and until when its caller is surely waiting.
+	before uint64
+	fresh  time.Time
+}
+
+// arrive notes the place of a change that has just come.
+func (s *service) arrive(ctx context.Context, info *connect.CallInfo) (*turn, error) {
+	t := &turn{info: info}
+	switch text := info.RequestHeader().Get(pb.TicketHeader); text {
+	case pb.NewTicket:
+	case "":
+		began := time.Now()
+		now, err := look(ctx, s, func(now mono.Time, c *controller.Controller) snapshot { return snapshot{View: c.Stale(now)} })
+		if err != nil {
+			return nil, err
+		}
+		if t.bare, t.before = true, now.State.Tickets(); now.inTouch() { // otherwise it may have been frozen, with the call in its socket
+			t.fresh = began.Add(promptly)
+		}
+	default:
+		if _, err := fmt.Sscanf(text+"\n", ticketFormat+"\n", &t.ticket.Era, &t.ticket.Number, &t.ticket.LastJob); err != nil || t.ticket.Number == 0 {
+			return nil, invalid("%s: %.64q is neither %q nor a ticket from an earlier answer", pb.TicketHeader, text, pb.NewTicket)
+		}
+	}
+	return t, nil
+}
+
+// ticket returns the call's ticket, which is none until every controller has been upgraded.
+// A caller that asks for one gets it with an error, and calls again.
+func (s *service) ticket(ctx context.Context) (state.Ticket, error) {
+	t := callerOf(ctx).turn
+	if t.ticket.Number != 0 {
+		return t.ticket, nil
+	}
+	// Without a majority this refuses plainly, and leaves nothing in the log.
+	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
+	if err != nil || v.State.Version() < state.V2 {
+		return state.Ticket{}, err
+	}
+	drawn, err := s.prepare(ctx, state.Command{DrawTicket: true})
+	if t.ticket = drawn.Ticket; err != nil || t.bare {
+		return t.ticket, answer(err)
+	}
+	t.info.ResponseHeader().Set(pb.TicketHeader, fmt.Sprintf(ticketFormat, t.ticket.Era, t.ticket.Number, t.ticket.LastJob))
+	return state.Ticket{}, connect.Errorf(connect.CodeFailedPrecondition, "send the call again, with the %s header of this answer", pb.TicketHeader)
+}
+
+// prepare is commit for a command that only readies a change, so that doubt about it leaves none about the change.
+func (s *service) prepare(ctx context.Context, command state.Command) (state.Result, error) {
+	result, err := s.commit(ctx, command)
+	if errors.Is(err, controller.ErrUnknown) {
+		err = controller.ErrUnavailable
+	}
+	return result, err
+}
+
+// commitInTurn carries out a command under the call's ticket.
+func (s *service) commitInTurn(ctx context.Context, command state.Command) (result state.Result, err error) {
+	t, commit := callerOf(ctx).turn, s.commit
+	if command.Member != 0 {
+		commit = s.prepare
+	}
+	for {
+		if command.Ticket, err = s.ticket(ctx); err != nil {
+			return result, err
+		}
+		if result.Refusal, err = s.cameLate(ctx, t, &command); err == nil && result.Refusal == nil {
+			result, err = commit(ctx, command)
+		}
+		if err != nil || result.Refusal == nil || result.Refusal.Code != state.Overtaken {
+			return result, err
+		}
+		if !time.Now().Before(t.fresh) {
+			return result, t.overtaken(&command, result.Refusal)
+		}
+		t.ticket = state.Ticket{} // it only lost a race
+	}
+}
+
+// cameLate refuses a bare call that was overtaken while it waited for its ticket.
+func (s *service) cameLate(ctx context.Context, t *turn, command *state.Command) (*state.Refusal, error) {
+	if !t.bare || time.Now().Before(t.fresh) {
+		return nil, nil
+	}
+	return look(ctx, s, func(_ mono.Time, c *controller.Controller) *state.Refusal {
+		return c.State().Overtaken(command, t.before)
+	})
+}
+
+func (t *turn) overtaken(command *state.Command, refusal *state.Refusal) error {
+	t.info.ResponseHeader().Set(pb.TicketHeader, pb.Overtaken)
+	if command.Enrol != nil || command.Adopt != nil { // a node just says again what is so now
+		return connect.NewError(connect.CodeUnavailable, refusal.Reason)
+	}
+	return connect.NewError(connect.CodeFailedPrecondition, refusal.Reason)
+}
+
+// takeTurnForMember refuses a late copy of a change to a controller's membership.
+func (s *service) takeTurnForMember(ctx context.Context, id site.ControllerID) error {
+	ticket, err := s.ticket(ctx)
+	if ticket.Number != 0 && err == nil {
+		_, err = s.propose(ctx, state.Command{Member: id})
+	}
+	return err
+}
