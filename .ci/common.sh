@@ -10,6 +10,10 @@ work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 chmod 755 "$work" # for jobs that run under another id
 
+# How many tests may run in real time beside each other.
+# shellcheck disable=SC2034 # the scripts that read this file use it
+at_once=$((($(nproc) + 7) / 8))
+
 steps=100 # so that the logs' names sort in order
 running=()
 
@@ -51,11 +55,11 @@ verdict() {
 # live AT_ONCE PROGRAM PATTERN [FLAG...] runs some of the tests in a build of test/e2e, so many at once.
 # Each has a network of its own. Their files are in memory, or in the folder that $files names.
 live() {
-	local at_once=$1 program=$2 tests
+	local most=$1 program=$2 tests
 	tests=$("$program" -test.list '^Test' | grep -P "$3") || step false "no test of $program matches $3"
 	shift 3
 	for test in $tests; do
-		while (($(jobs -rp | wc -l) >= at_once)); do
+		while (($(jobs -rp | wc -l) >= most)); do
 			sleep 0.2
 		done
 		step isolated "$program" -test.run "^$test\$" "$@"
