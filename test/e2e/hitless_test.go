@@ -13,13 +13,14 @@ import (
 	"splay/client"
 	"splay/internal/base/auth"
 	"splay/internal/base/site"
+	"splay/internal/lab/freeze"
 	"splay/internal/lab/plant"
 	"splay/internal/lab/record"
 	"splay/internal/lab/scenario"
 	"splay/internal/lab/testbed"
 )
 
-var hitless = flag.Bool("hitless", false, "run the test that needs a machine with cores to spare")
+var hitless = flag.Bool("hitless", false, "run the test that needs a machine with cores to spare; .ci/run sets it")
 
 // lapses counts, by the plant's meter, the leases that ran out before they were renewed.
 type lapses struct{ count atomic.Int64 }
@@ -43,6 +44,7 @@ func TestOperationsCostNoLease(t *testing.T) {
 	s, err := scenario.Parse([]byte(`{"duration_s": 3600, "site": {"cap_w": 600000, "nodes": 50, "accelerators_per_node": 8, "feeders": 4},
 		"jobs": [{"name": "load", "count": 100, "accelerators": 4}]}`))
 	must(err)
+	freezes := freeze.Watch(t.Context())
 	meter, keys := new(lapses), filepath.Join(sh.dir, "splay")
 	bed, err := testbed.Start(t.Context(), testbed.Config{Scenario: s, Dir: sh.dir, Credentials: keys, Meter: meter})
 	must(err)
@@ -71,9 +73,10 @@ func TestOperationsCostNoLease(t *testing.T) {
 		t.Logf("%-34s %5d ms, %d leases lapsed", what, took.Milliseconds(), lapsed)
 		return lapsed
 	}
+	// harmless requires that an operation costs no lease, unless the whole machine stood still during it.
 	harmless := func(what string, do func()) {
 		t.Helper()
-		if step(what, do) > 0 {
+		if before := len(freezes.SoFar()); step(what, do) > 0 && len(freezes.SoFar()) == before {
 			t.Errorf("%s cost a lease", what)
 		}
 	}

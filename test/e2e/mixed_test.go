@@ -19,6 +19,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/daemon/clock"
+	"splay/internal/lab/freeze"
 )
 
 // A mixedSite starts with these nodes, of 8 accelerators each, and has room for one more. Its cap binds.
@@ -36,7 +37,7 @@ type mixedSite struct {
 	running   map[string]*daemon
 	grantLogs []string       // one for each run of an agent
 	latestLog map[int]string // by node
-	freezes   *freezes
+	freezes   *freeze.Watcher
 
 	stopLoad func()
 	mu       sync.Mutex
@@ -48,7 +49,7 @@ func newMixedSite(t *testing.T, controllers, allocators int) *mixedSite {
 	if *release == "" {
 		t.Skip("needs -release")
 	}
-	s := &mixedSite{shell: newShell(t), old: *release, running: map[string]*daemon{}, latestLog: map[int]string{}, freezes: watchForFreezes(t)}
+	s := &mixedSite{shell: newShell(t), old: *release, running: map[string]*daemon{}, latestLog: map[int]string{}, freezes: freeze.Watch(t.Context())}
 	s.lan, s.next = newLAN(s.shell, controllers), s.shell.command(t.Context(), "").Path
 	var addresses, peers []string
 	for id := 1; id <= controllers; id++ {
@@ -228,7 +229,7 @@ func (s *mixedSite) meter() (lapsed int, watts, most int64) {
 		grants := s.grantsIn(log)
 		for i, g := range grants {
 			if i+1 < len(grants) {
-				if grants[i+1].from > g.until && !s.freezes.explain(mono.Time(g.until)) {
+				if grants[i+1].from > g.until && !s.freezes.SoFar().Explain(mono.Time(g.until)) {
 					lapsed++
 				}
 				g.until = min(g.until, grants[i+1].from)
@@ -238,7 +239,7 @@ func (s *mixedSite) meter() (lapsed int, watts, most int64) {
 	}
 	for _, log := range s.latestLog {
 		grants := s.grantsIn(log)
-		if end := grants[len(grants)-1].until; end < now && !s.freezes.explain(mono.Time(end)) {
+		if end := grants[len(grants)-1].until; end < now && !s.freezes.SoFar().Explain(mono.Time(end)) {
 			lapsed++
 		}
 	}
@@ -309,5 +310,5 @@ func (s *mixedSite) judge() {
 		s.Errorf("%d W were granted above the floors", most)
 	}
 	s.matches("nodes", fmt.Sprintf(`(?s)(ready.*){%d}`, mixedNodes+1))
-	s.Logf("%d jobs were acknowledged, and the machine froze %d times", len(s.acked), len(s.freezes.sofar()))
+	s.Logf("%d jobs were acknowledged, and the machine froze %d times", len(s.acked), len(s.freezes.SoFar()))
 }

@@ -83,7 +83,9 @@ func sound() *record {
 		},
 		Tasks:  []task{{at(2, 7), "a", 1, 0, 4, true}, {at(2, 7.5), "a", 1, 1, 4, true}},
 		Final:  []finalJob{{jobView{1, done, 1, 8, 2}, "a", "", ""}, {jobView{2, cancelled, 1, 8, 2}, "b", "", ""}},
-		Faults: []fault{{at(20, 25), "outage", noNode, true}},
+		Faults: []fault{{at(20, 25), "outage", noNode, true}, {at(3, 19), "a node is off", 1, false}},
+
+		OutagesKnown: true,
 	}
 }
 
@@ -119,6 +121,7 @@ func TestEachPlantedFaultIsCaught(t *testing.T) {
 		{"1 cap", "a cut said to be in force too soon", func(r *record) { r.Holds[1][1] = hold{at(5.9, 6.3), 3500} }},
 		{"1 lease", "a long lease", func(r *record) { r.Holds[1][1].Until += time.Millisecond }},
 		{"1 lease", "a renewal without a majority", func(r *record) { r.Holds[1][2].span = at(20.1, 20.6) }},
+		{"1 lapses", "a gap on a sound node", func(r *record) { r.Holds[0] = append(r.Holds[0], hold{at(3.1, 3.6), 0}) }},
 		{"1 draw", "a peak over the rating", func(r *record) { r.Draws[1][0] = draw{at(2, 2.01), 10001, 0} }},
 		{"1 draw", "a peak over a feeder's rating", func(r *record) { r.Draws[0][0] = draw{at(2, 2.01), 11251, 0}; r.Draws[1][0].Watts = floorW }},
 		{"1 draw", "a debt over the rating", func(r *record) { r.Draws[1][0], r.Draws[1][1].From = draw{at(2, 2.15), 10000, 0}, 2.15e9 }},

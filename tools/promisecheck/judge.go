@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"splay/internal/base/mono"
 )
 
 // verdict is what one check found.
@@ -31,6 +33,7 @@ var checks = []struct {
 }{
 	{"1 cap", checkCaps},
 	{"1 lease", checkLeases},
+	{"1 lapses", checkLapses},
 	{"1 draw", checkDraw},
 	{"1 floor", checkFloors},
 	{"2 kept", checkKept},
@@ -79,10 +82,7 @@ func report(w io.Writer, r *record) bool {
 	for _, what := range slices.Sorted(maps.Keys(faults)) {
 		fmt.Fprintf(w, "    %d × %s\n", faults[what], what)
 	}
-	fmt.Fprintln(w, "Outside outages and a node's own faults:")
-	lapsed := r.lapses()
-	fmt.Fprintln(w, "    leases that lapsed:", len(lapsed), lapsed[:min(shown, len(lapsed))])
-	fmt.Fprintln(w, "    longest wait between acknowledgements:", r.longestSilence())
+	fmt.Fprintln(w, "The longest wait between acknowledgements, outside outages:", r.longestSilence())
 	return held
 }
 
@@ -97,21 +97,28 @@ func (r *record) excused(s span, node int) bool {
 	})
 }
 
-// lapses returns the spans in which some node was without the lease that it once had.
-func (r *record) lapses() (lapses []span) {
+// checkLapses requires that no node is without the lease that it once had, unless there is an outage,
+// the node itself is at fault, or the whole machine stood still.
+func checkLapses(r *record, v *verdict) {
+	if !r.OutagesKnown {
+		v.saw("%d leases, since --outages has not said when there was no majority", 0)
+		return
+	}
+	leases := 0
 	for node, holds := range r.Holds {
 		var leased instant // until
 		for _, h := range holds {
 			if h.Until <= h.From {
 				continue
 			}
-			if gap := (span{leased, h.From}); leased > r.Load.From && leased < h.From && !r.excused(gap, node) {
-				lapses = append(lapses, gap)
+			gap := span{leased, h.From}
+			if leased > r.Load.From && leased < h.From && !r.excused(gap, node) && !r.Freezes.Explain(mono.Time(leased)) {
+				v.breach("node %d had no lease during %v", node, gap)
 			}
-			leased = h.Until
+			leased, leases = h.Until, leases+1
 		}
 	}
-	return lapses
+	v.saw("%d leases; this machine stood still %d times", leases, len(r.Freezes))
 }
 
 // longestSilence returns the longest span in which no submission was acknowledged.

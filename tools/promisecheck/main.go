@@ -109,7 +109,7 @@ func rejudge(path string, outages []float64) (*record, error) {
 		if outage.From >= outage.Until || !outage.within(r.Load) {
 			return nil, fmt.Errorf("--outages: %.3f to %.3f is not a span within the load", outages[i], outages[i+1])
 		}
-		r.Faults = append(r.Faults, fault{outage, "an outage", noNode, true})
+		r.Faults, r.OutagesKnown = append(r.Faults, fault{outage, "an outage", noNode, true}), true
 	}
 	return r, nil
 }

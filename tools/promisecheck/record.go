@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "splay/api/splayv1"
+	"splay/internal/lab/freeze"
 )
 
 // An instant is the time since the run began. Clients, agents and tasks share a
@@ -218,6 +219,9 @@ type record struct {
 	Final    []finalJob
 	Unlisted bool // Final is empty for want of an answer
 	Faults   []fault
+	// OutagesKnown says that Faults has every outage, and Freezes are the times for which this machine stood still.
+	OutagesKnown bool
+	Freezes      freeze.Spans
 	// Troubles are the processes that ended by themselves, or did not recover from a fault.
 	Troubles []string
 }

@@ -13,6 +13,7 @@ import (
 	"splay/client"
 	"splay/internal/base/mono"
 	"splay/internal/daemon/clock"
+	"splay/internal/lab/freeze"
 )
 
 // options are a run's settings.
@@ -114,6 +115,7 @@ func execute(ctx context.Context, o options) (*record, error) {
 	defer stop()
 	slog.Info("the load begins", "for", o.duration, "unix", time.Now().Unix())
 	r.Load = span{r.now(), r.now() + o.duration}
+	freezes := freeze.Watch(ctx)
 	var faults sync.WaitGroup
 	faults.Go(func() { fleet.disturb(loading) })
 	if own != nil {
@@ -126,6 +128,10 @@ func execute(ctx context.Context, o options) (*record, error) {
 		r.Final, r.Unlisted = nil, true
 		r.trouble("the jobs could not be listed at the end: %v", err)
 	}
+	for _, s := range freezes.SoFar() {
+		r.Freezes = append(r.Freezes, freeze.Span{From: s.From - r.zero, Until: s.Until - r.zero})
+	}
+	r.OutagesKnown = own != nil
 	return &r.record, errors.Join(r.readTraces(), fleet.readMeters())
 }
 

@@ -1,9 +1,11 @@
-package e2e
+// Package freeze notices when the whole machine stands still, which a virtual machine's host can make it do.
+// No lease outlasts that, and none may, so a check that allows no lapse must tell it from a fault of splay's.
+package freeze
 
 import (
+	"context"
 	"slices"
 	"sync"
-	"testing"
 	"time"
 
 	"splay/internal/base/mono"
@@ -11,44 +13,48 @@ import (
 	"splay/internal/power/lease"
 )
 
-// leastFreeze is half a lease. A machine that stands still for less must cost none.
-const leastFreeze = lease.Term / 2
+// Least is half a lease. A machine that stands still for less must cost none.
+const Least = lease.Term / 2
 
-// freezes are the times for which the test's own process, and so the whole machine, stood still.
-// A virtual machine's host can do that. No lease outlasts it, and none may.
-type freezes struct {
+// Span is a time for which the watching process did not run.
+type Span struct{ From, Until mono.Time }
+
+// Spans are the freezes of a run, in order.
+type Spans []Span
+
+// Explain reports whether a freeze took [Least] or more out of the lease that ended at a time.
+func (spans Spans) Explain(end mono.Time) bool {
+	return slices.ContainsFunc(spans, func(s Span) bool {
+		return min(s.Until, end).Sub(max(s.From, end.Add(-lease.Term))) >= Least
+	})
+}
+
+// Watcher records freezes. Any goroutine may use it.
+type Watcher struct {
 	mu    sync.Mutex
 	ran   mono.Time // when the process was last seen to run
-	spans []freeze
+	spans Spans
 }
 
-type freeze struct{ from, until mono.Time }
-
-func watchForFreezes(t *testing.T) *freezes {
-	f := &freezes{ran: clock.Now()}
+// Watch returns a Watcher that works until ctx ends.
+func Watch(ctx context.Context) *Watcher {
+	w := &Watcher{ran: clock.Now()}
 	go func() {
-		for tick := time.Tick(5 * time.Millisecond); t.Context().Err() == nil; <-tick {
-			f.sofar()
+		for tick := time.Tick(5 * time.Millisecond); ctx.Err() == nil; <-tick {
+			w.SoFar()
 		}
 	}()
-	return f
+	return w
 }
 
-// sofar returns the freezes up to now, including one that has only just ended.
-func (f *freezes) sofar() []freeze {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+// SoFar returns the freezes up to now, including one that has only just ended.
+func (w *Watcher) SoFar() Spans {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	now := clock.Now()
-	if now.Sub(f.ran) >= leastFreeze {
-		f.spans = append(f.spans, freeze{f.ran, now})
+	if now.Sub(w.ran) >= Least {
+		w.spans = append(w.spans, Span{w.ran, now})
 	}
-	f.ran = now
-	return f.spans
-}
-
-// explain reports whether a freeze took [leastFreeze] or more out of the lease that ended at a time.
-func (f *freezes) explain(end mono.Time) bool {
-	return slices.ContainsFunc(f.sofar(), func(s freeze) bool {
-		return min(s.until, end).Sub(max(s.from, end.Add(-lease.Term))) >= leastFreeze
-	})
+	w.ran = now
+	return w.spans
 }
