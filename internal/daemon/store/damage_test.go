@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"go.etcd.io/bbolt"
 	"golang.org/x/sys/unix"
 
 	"splay/internal/cluster/consensus"
@@ -66,6 +67,23 @@ func TestAFlippedBitIsRefusedOrHarmless(t *testing.T) {
 	}
 	if t.Logf("%d flips were refused, in %d bytes", refused, len(whole)); refused == 0 {
 		t.Error("none was refused")
+	}
+}
+
+func TestAShortFileIsNewOrDamaged(t *testing.T) {
+	for pages := 1; pages < 4; pages++ {
+		unused, used := t.TempDir(), t.TempDir()
+		db, err := bbolt.Open(filepath.Join(unused, "raft.db"), 0o600, nil)
+		check(t, errors.Join(err, db.Close()))
+		write(t, used, sample()...)
+		for _, dir := range []string{unused, used} {
+			check(t, os.Truncate(filepath.Join(dir, "raft.db"), int64(pages*os.Getpagesize())))
+		}
+		write(t, unused, sample()...)
+		wantStored(t, unused, sample()...)
+		if _, _, err := store.Open(used); !errors.Is(err, store.ErrDamaged) {
+			t.Errorf("a database that was cut to %d pages gives %v", pages, err)
+		}
 	}
 }
 

@@ -104,8 +104,12 @@ func guarded(use func() error) (err error) {
 
 // read checks every page and every record before the database is opened for writing.
 func (d *Disk) read() (stored consensus.Stored, formatted bool, err error) {
-	if info, err := os.Stat(filepath.Join(d.dir, databaseName)); err != nil || info.Size() == 0 {
+	path := filepath.Join(d.dir, databaseName)
+	switch info, err := os.Stat(path); {
+	case err != nil || info.Size() == 0:
 		return stored, false, os.MkdirAll(d.dir, 0o700)
+	case info.Size() < int64(newPages*os.Getpagesize()):
+		return stored, false, discardIfUnused(path)
 	}
 	err = guarded(func() error {
 		db, err := d.open(bbolt.Options{ReadOnly: true})

@@ -29,6 +29,7 @@ const (
 	bucketHeaderBytes = 16
 	metaBytes         = 56 // between a meta page's header and its FNV-1a checksum
 	metaPages         = 2
+	newPages          = 4 // in a database to which nothing has been written
 
 	branchPage    = 0x01
 	leafPage      = 0x02
@@ -36,6 +37,20 @@ const (
 )
 
 var native = binary.NativeEndian
+
+// discardIfUnused empties a file that is too short for a database, if that is because a full disk cut
+// its creation short. Its first meta page then ends in transaction 0, which the first commit overwrites.
+func discardIfUnused(path string) error {
+	const end = pageHeaderBytes + metaBytes
+	data, err := os.ReadFile(path)
+	switch {
+	case err != nil:
+		return err
+	case len(data) < end || native.Uint64(data[end-8:]) != 0:
+		return fmt.Errorf("%s, of only %d bytes, is %w", databaseName, len(data), ErrDamaged)
+	}
+	return os.Truncate(path, 0)
+}
 
 // checkMetas requires both meta pages to be whole. bbolt would pass over a damaged one in
 // silence, and so forget the last transaction. Each lies in one sector, so no power cut tears it.
