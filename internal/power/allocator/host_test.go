@@ -198,6 +198,15 @@ func TestTheLeaderLearnsWhichNodesAreAlive(t *testing.T) {
 	expect(0)
 }
 
+func TestACandidateThatReachesNoVoterDeposesNobody(t *testing.T) {
+	w := calm(t, plain())
+	w.hosts[w.leader%3+1].update(Update{Role: &Role{Term: w.term + 1}, Applied: w.index})
+	w.run(time.Second)
+	if w.hosts[w.leader].host.leader == nil {
+		t.Error("the leader's Host has given up its duties")
+	}
+}
+
 func TestALeadersOwnTroubleSilencesNoNode(t *testing.T) {
 	w := calm(t, plain())
 	w.check = func() {

@@ -51,10 +51,13 @@ func (h *Host) takeStatus(now mono.Time, from lease.Incarnation, asked mono.Time
 	}
 }
 
-// takeRole keeps the latest word on who leads, which a controller with a stalled
-// disk may have only from the other Hosts.
+// HearsMajority reports whether most voters have answered this Host within the term of a lease.
+func (h *Host) HearsMajority(now mono.Time) bool { return h.voucher.Vouch(now) > 0 }
+
+// takeRole keeps the latest word on who leads, which a controller with a stalled disk may have only
+// from the other Hosts. A term with no leader says nothing: its candidate may never reach a voter.
 func (h *Host) takeRole(role Role) {
-	if role.Term > h.role.Term || role.Term == h.role.Term && h.role.Leader == 0 {
+	if role.Leader != 0 && role.Term > h.role.Term {
 		h.role, h.newcomer = role, h.newcomer || role.Leader != h.role.Leader
 	}
 	switch {
