@@ -55,6 +55,7 @@ type cluster struct {
 	cut                map[[2]site.ControllerID]bool
 	snapshotBytes      int
 	encode             bool // pass messages through their encoding
+	addressed          bool // messages go by address, and not by id
 
 	commands  uint64
 	history   map[uint64]uint64 // index to digest of all commands up to it
@@ -65,19 +66,23 @@ type cluster struct {
 	trace     uint64 // digest of every delivery
 }
 
-func newCluster(seed uint64, size int) *cluster {
+func newCluster(seed uint64, size int) *cluster { return newClusterOf(seed, size, false) }
+
+func newClusterOf(seed uint64, size int, addressed bool) *cluster {
 	c := &cluster{
-		random: rand.New(rand.NewPCG(seed, 0)), now: 1,
+		addressed: addressed,
+		random:    rand.New(rand.NewPCG(seed, 0)), now: 1,
 		delay: ms / 4, jitter: ms / 4, sync: ms, snapshotBytes: 8 << 10,
 		cut:     map[[2]site.ControllerID]bool{},
 		history: map[uint64]uint64{}, indexOf: map[uint64]uint64{}, leaders: map[uint64]site.ControllerID{},
 	}
-	var ids []site.ControllerID
+	var founders []consensus.Member
 	for range size {
-		ids = append(ids, c.addHost().id)
+		h := c.addHost()
+		founders = append(founders, consensus.Member{ID: h.id, Address: h.address()})
 	}
 	for _, h := range c.hosts {
-		_ = h.disk.Write(consensus.Found(7, consensus.Founders(ids...), 0, make([]byte, 8)))
+		_ = h.disk.Write(consensus.Found(7, founders, 0, make([]byte, 8)))
 		h.start()
 	}
 	return c
@@ -85,8 +90,25 @@ func newCluster(seed uint64, size int) *cluster {
 
 func (c *cluster) addHost() *host {
 	h := &host{cluster: c, id: site.ControllerID(len(c.hosts) + 1)}
-	c.hosts = append(c.hosts, h)
+	h.machine, c.hosts = h.id, append(c.hosts, h)
 	return h
+}
+
+// addTwin returns a new machine with the id of another.
+func (c *cluster) addTwin(of *host) *host {
+	h := c.addHost()
+	h.id = of.id
+	return h
+}
+
+// at returns the machine with a controller of this id at this address, if there is one.
+func (c *cluster) at(id site.ControllerID, address string) *host {
+	for _, h := range c.hosts {
+		if h.id == id && (!c.addressed || h.address() == address) {
+			return h
+		}
+	}
+	return nil
 }
 
 func (c *cluster) failf(format string, args ...any) {
@@ -134,7 +156,7 @@ func (c *cluster) others(but ...*host) []*host {
 }
 
 func (c *cluster) separate(a, b *host, cut bool) {
-	c.cut[[2]site.ControllerID{a.id, b.id}], c.cut[[2]site.ControllerID{b.id, a.id}] = cut, cut
+	c.cut[[2]site.ControllerID{a.machine, b.machine}], c.cut[[2]site.ControllerID{b.machine, a.machine}] = cut, cut
 }
 
 // commit proposes through h, as a client would, until h has applied a command.
@@ -154,10 +176,12 @@ type host struct {
 	*cluster
 
 	id      site.ControllerID
+	machine site.ControllerID // its place in hosts, from 1
 	disk    store.Memory
-	stalled mono.Time // the disk, until
-	paused  mono.Time // the process, until
-	stuck   bool      // the machine collects nothing
+	stalled mono.Time     // the disk, until
+	paused  mono.Time     // the process, until
+	slower  time.Duration // its disk is, at each write
+	stuck   bool          // the machine collects nothing
 
 	node    *consensus.Node
 	timer   mono.Time
@@ -172,12 +196,23 @@ type host struct {
 
 type read struct{ ticket, atLeast uint64 }
 
-func (h *host) start() {
-	*h = host{cluster: h.cluster, id: h.id, disk: h.disk, stalled: h.stalled, timer: mono.Never}
-	config := consensus.Config{Self: h.id, Boot: h.random.Uint64() | 1, SnapshotBytes: h.snapshotBytes}
-	for _, other := range h.hosts {
-		config.Peers = append(config.Peers, other.id)
+func (h *host) address() string {
+	if !h.addressed {
+		return ""
 	}
+	return fmt.Sprint("m", h.machine)
+}
+
+func (h *host) start() { h.startWith(h.hosts...) }
+
+// startWith starts the controller with these peers in its configuration.
+func (h *host) startWith(peers ...*host) {
+	*h = host{cluster: h.cluster, id: h.id, machine: h.machine, disk: h.disk, stalled: h.stalled, timer: mono.Never}
+	config := consensus.Config{Self: h.id, Boot: h.random.Uint64() | 1, SnapshotBytes: h.snapshotBytes, Addresses: map[site.ControllerID]string{}}
+	for _, other := range peers {
+		config.Peers, config.Addresses[other.id] = append(config.Peers, other.id), other.address()
+	}
+	config.Addresses[h.id] = h.address()
 	h.node = consensus.New(h.now, config, h.disk.Load(), h)
 	h.wake()
 }
@@ -227,7 +262,8 @@ func (h *host) read() {
 }
 
 func (h *host) Send(m *consensus.Message) {
-	if h.cut[[2]site.ControllerID{m.From, m.To}] || h.random.Float64() < h.loss {
+	to := h.at(m.To, m.Address)
+	if to == nil || h.cut[[2]site.ControllerID{h.machine, to.machine}] || h.random.Float64() < h.loss {
 		return
 	}
 	if h.encode {
@@ -238,18 +274,18 @@ func (h *host) Send(m *consensus.Message) {
 		h.sentBytes += len(data)
 		h.trace = fold(h.trace, binary.BigEndian.AppendUint64(data, uint64(h.now)))
 	}
+	m.Origin = h.address()
 	for again := true; again; again = h.random.Float64() < h.repeat {
 		delay := h.delay + h.upTo(h.jitter)
 		if h.random.Float64() < h.late {
 			delay += h.upTo(2 * time.Second)
 		}
-		to := h.hosts[m.To-1]
 		h.after(delay, func() { to.later(0, func() { to.node.Receive(to.now, m) }) })
 	}
 }
 
 func (h *host) Write(b *consensus.Batch) {
-	h.later(max(h.stalled.Sub(h.now), 0)+h.sync/2+h.upTo(h.sync), func() {
+	h.later(max(h.stalled.Sub(h.now), 0)+h.slower+h.sync/2+h.upTo(h.sync), func() {
 		err := h.disk.Write(b)
 		h.later(0, func() { h.node.Written(h.now, b, err) })
 	})

@@ -27,6 +27,8 @@ const (
 	// that a majority was in reach and still too slow, as with slow disks.
 	campaignTime = 200 * time.Millisecond
 	maxDoublings = 4
+	// maxPassed is how many turns in a row a node that is unfit to lead leaves to the others.
+	maxPassed    = 4
 	handOverTime = 2 * quorumBeats * heartbeat
 )
 
@@ -37,6 +39,7 @@ type election struct {
 	due       mono.Time // of a leader's heartbeat, or the others' next step
 	replea    mono.Time // when a candidate asks again those that have not answered; else zero
 	doublings int
+	passed    int       // turns that it has had since it last knew a leader
 	handOver  mono.Time // no transfer before this
 	retired   bool
 
@@ -112,6 +115,7 @@ func (n *Node) tickElection() {
 		n.raft.Tick()
 		n.expireSnapshots()
 		n.promoteLearners()
+		n.tellSilent()
 		if !n.fit() {
 			n.handOn()
 		}
@@ -123,7 +127,9 @@ func (n *Node) tickElection() {
 			n.doublings = min(n.doublings+1, maxDoublings)
 		}
 		n.awaitElection()
-		if n.fit() {
+		// Its log may be the only one that the others can vote for. It can win without its own
+		// disk, and hands the lead on once they have that log.
+		if n.passed++; n.fit() || n.passed > maxPassed && n.standing == Current && !n.retired {
 			must(n.raft.Campaign())
 		}
 	}
@@ -134,6 +140,9 @@ func (n *Node) changeRole(soft *raft.SoftState) {
 	outbid := n.role != raft.StateFollower && soft.RaftState == raft.StateFollower && n.raft.BasicStatus().GetTerm() > n.ballot.Term
 	n.role, n.lead = soft.RaftState, controllerOf(soft.Lead)
 	n.dropPleas()
+	if n.lead != 0 {
+		n.passed = 0
+	}
 	switch {
 	case n.leading():
 		n.doublings, n.handOver, n.changing, n.election.due = 0, 0, false, n.now.Add(heartbeat)

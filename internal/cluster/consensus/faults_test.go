@@ -71,7 +71,11 @@ func (s *storm) mayDamage(victim *host) bool {
 
 func (s *storm) strike() {
 	h, other, span := s.pick(), s.pick(), s.upTo(1500*ms)
-	switch kind := s.random.IntN(13); kind {
+	kinds := 13
+	if s.addressed {
+		kinds = 16
+	}
+	switch kind := s.random.IntN(kinds); kind {
 	case 0, 1, 2, 3:
 		s.say("crash %d", h.id)
 		h.crash()
@@ -96,7 +100,7 @@ func (s *storm) strike() {
 		}
 	case 5:
 		s.say("cut %d to %d for %v", h.id, other.id, 2*span)
-		link := [2]site.ControllerID{h.id, other.id}
+		link := [2]site.ControllerID{h.machine, other.machine}
 		s.cut[link] = true
 		s.after(2*span, func() { s.cut[link] = false })
 	case 6:
@@ -113,7 +117,7 @@ func (s *storm) strike() {
 		s.backups[h] = h.disk.Clone()
 	case 10:
 		s.say("add %d", other.id)
-		h.later(0, func() { _ = h.node.Add(other.id, "") })
+		h.later(0, func() { _ = h.node.Move(other.id, other.address()) }) // or move it back
 	case 11:
 		s.say("remove %d", other.id)
 		h.later(0, func() {
@@ -131,6 +135,24 @@ func (s *storm) strike() {
 				}
 			}
 		}
+	default:
+		s.move(h, other, kind == 13)
+	}
+}
+
+// move starts a second process for a controller, on an empty disk or a copy, and leaves the first running.
+func (s *storm) move(via, old *host, copied bool) {
+	if !s.mayDamage(nil) {
+		return
+	}
+	twin := s.addTwin(old)
+	if s.damaged[twin] = true; copied {
+		twin.disk = old.disk.Clone()
+	}
+	s.say("move %d to %s", old.id, twin.address())
+	twin.start()
+	for try := range time.Duration(3) {
+		via.later(try*100*ms, func() { _ = via.node.Move(twin.id, twin.address()) })
 	}
 }
 
@@ -147,18 +169,18 @@ func (s *storm) heal() {
 	whole := func() bool {
 		members := s.members()
 		return !slices.ContainsFunc(members.Members, func(m consensus.Member) bool {
-			h := s.hosts[m.ID-1]
+			h := s.at(m.ID, m.Address)
 			return !m.Voter || h.members.Version != members.Version || h.standing() != consensus.Current
 		})
 	}
 	if !s.until(5*time.Second, whole) {
 		s.failf("the members did not all come back:%s", s.describe())
 	}
-	for _, id := range s.members().Voters() {
-		h := s.hosts[id-1]
+	for _, m := range s.members().Members {
+		h := s.at(m.ID, m.Address)
 		h.read()
 		if !s.commit(h, 3*time.Second) || !s.until(time.Second, func() bool { return len(h.reads) == 0 }) {
-			s.failf("controller %d makes no progress:%s", id, s.describe())
+			s.failf("controller %d makes no progress:%s", m.ID, s.describe())
 		}
 	}
 }
@@ -166,18 +188,18 @@ func (s *storm) heal() {
 func (s *storm) describe() string {
 	var text strings.Builder
 	for _, h := range s.others() {
-		fmt.Fprintf(&text, "\n%d: %+v", h.id, h.node.Status())
+		fmt.Fprintf(&text, "\n%d %s: %+v", h.id, h.address(), h.node.Status())
 	}
 	return text.String()
 }
 
-func runStorm(seed uint64, encode bool) (c *cluster, failure any) {
+func runStorm(seed uint64, encode, moves bool) (c *cluster, failure any) {
 	defer func() {
 		if !*verbose {
 			failure = recover()
 		}
 	}()
-	c = newCluster(seed, 3+2*int(seed%2))
+	c = newClusterOf(seed, 3+2*int(seed%2), moves)
 	s := &storm{cluster: c, backups: map[*host]store.Memory{}, damaged: map[*host]bool{}}
 	s.addHost().start()
 	s.encode = encode
@@ -200,14 +222,18 @@ func runStorm(seed uint64, encode bool) (c *cluster, failure any) {
 	return c, nil
 }
 
-func TestFaults(t *testing.T) {
+func TestFaults(t *testing.T) { storms(t, false) }
+
+func TestMovesAmongFaults(t *testing.T) { storms(t, true) }
+
+func storms(t *testing.T, moves bool) {
 	var next atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := next.Add(1) - 1; n < *seeds && !t.Failed(); n = next.Add(1) - 1 {
-				if _, failure := runStorm(*firstSeed+n, false); failure != nil {
-					t.Errorf("seed %d (replay with -run TestFaults -seeds 1 -seed SEED -story): %v", *firstSeed+n, failure)
+				if _, failure := runStorm(*firstSeed+n, false, moves); failure != nil {
+					t.Errorf("seed %d (replay with -run %s -seeds 1 -seed SEED -story): %v", *firstSeed+n, t.Name(), failure)
 				}
 			}
 		})
@@ -217,11 +243,11 @@ func TestFaults(t *testing.T) {
 
 func TestASeedReplaysByteForByte(t *testing.T) {
 	for seed := range uint64(10) {
-		first, failure := runStorm(seed, true)
+		first, failure := runStorm(seed, true, false)
 		if failure != nil {
 			t.Fatalf("seed %d: %v", seed, failure)
 		}
-		if second, _ := runStorm(seed, true); first.trace != second.trace {
+		if second, _ := runStorm(seed, true, false); first.trace != second.trace {
 			t.Errorf("seed %d sent other messages the second time", seed)
 		}
 	}

@@ -107,6 +107,7 @@ const (
 	remove  verb = 2
 	promote verb = 3 // let a learner vote
 	readmit verb = 4 // move a member to a new seat, as a learner
+	move    verb = 5 // readmit a member at a new address
 )
 
 // change is one step from a membership to the next. It names the version that it
@@ -144,6 +145,8 @@ func (m Membership) after(c change) (Membership, error) {
 		return m, fmt.Errorf("controller %d is the only voter", c.ID)
 	case c.Verb == readmit:
 		member.Voter, member.Seat, member.Claim = false, version, c.Claim
+	case c.Verb == move:
+		member = Member{ID: c.ID, Address: c.Address, Seat: version}
 	}
 	members := slices.DeleteFunc(slices.Clone(m.Members), func(other Member) bool { return other.ID == c.ID })
 	if c.Verb != remove {

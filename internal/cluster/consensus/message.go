@@ -14,9 +14,12 @@ import (
 // simulator may deliver the pointer itself, any number of times.
 type Message struct {
 	From, To site.ControllerID
-	// Address is the receiver's, if the sender knows one. It is for the sender's
-	// driver, which may not have heard of that controller yet, and is not encoded.
+	// Address is the only one to which the driver may send it, if the sender knows one. Stray says
+	// that the cluster's controller To is not there. Neither is encoded.
 	Address string
+	Stray   bool
+	// Origin is the address that the sender gives as its own. The receiver's driver sets it.
+	Origin string
 
 	envelope envelope
 	raft     *raftpb.Message
@@ -28,7 +31,7 @@ type envelope struct {
 	Boot    uint64    `cbor:"2,keyasint"`
 	// Pass must be the last Issue that the receiver sent: see [peer].
 	Pass  uint64 `cbor:"3,keyasint"`
-	Issue uint64 `cbor:"4,keyasint"`
+	Issue uint64 `cbor:"4,keyasint"` // 0 in a stray message
 	// Settled and Fit say how the sender is: see [Node.Settle] and [Node.fit].
 	Settled uint64 `cbor:"5,keyasint"`
 	Fit     bool   `cbor:"6,keyasint"`
@@ -41,6 +44,10 @@ type envelope struct {
 	Change   *change   `cbor:"10,keyasint,omitempty"`
 	// Members goes with a snapshot.
 	Members *Membership `cbor:"11,keyasint,omitempty"`
+	// Wants is as in [Node.wants].
+	Wants uint64 `cbor:"14,keyasint,omitempty"`
+	// Tidings go with a question, or alone: see [Node.takeTidings].
+	Tidings *Membership `cbor:"13,keyasint,omitempty"`
 }
 
 // forward carries a follower's proposals to the leader.

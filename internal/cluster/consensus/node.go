@@ -31,11 +31,10 @@ type Node struct {
 	offered  map[uint64]Membership
 	distrust bool
 
-	queue      []command
-	requested  *change
-	changing   bool // this leader has proposed a change, and not applied it
-	settled    uint64
-	beatCommit uint64
+	queue     []command
+	requested *change
+	changing  bool // this leader has proposed a change, and not applied it
+	settled   uint64
 
 	rejoin
 	election
@@ -64,7 +63,7 @@ func New(now mono.Time, config Config, stored Stored, ports Ports) *Node {
 	n.writer = writer{open: pending{batch: new(Batch)}, snapshot: n.log.snapshot.Index}
 	for _, id := range config.Peers {
 		if id != config.Self {
-			n.peer(id)
+			n.peer(id).address = config.Addresses[id]
 		}
 	}
 	n.suspect()
@@ -151,8 +150,15 @@ func (n *Node) Status() Status {
 	}
 	if n.standing == Asking || n.standing == Behind {
 		status.Awaited, status.MostlyEmpty = n.awaited(), n.mostlyEmpty()
+		status.Foreign = n.foreigners(status.Awaited)
 		stuck := n.standing == Asking || n.lead == 0 && n.log.end().before(n.mark)
 		status.NeedsTrust = stuck && len(status.Awaited) > 0 && !n.empty()
+	}
+	self, _ := n.newest.Find(n.config.Self)
+	applied, _ := n.members.Find(n.config.Self)
+	status.Votes = n.standing == Current && self.Voter && applied.Voter
+	if own := n.config.Addresses[self.ID]; own != "" && own != self.Address {
+		status.ListedAt = self.Address
 	}
 	if n.leading() {
 		status.Matched = map[site.ControllerID]uint64{}

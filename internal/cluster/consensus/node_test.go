@@ -229,6 +229,19 @@ func TestReplacingTheLeader(t *testing.T) {
 	mustCommit(t, newcomer, time.Second)
 }
 
+func TestALearnerWithASlowDiskGetsItsVoteUnderLoad(t *testing.T) {
+	c, leader := running(t, 1, 3)
+	newcomer := c.addHost()
+	newcomer.start()
+	newcomer.slower = 300 * ms
+	for end := c.now.Add(5 * time.Second); len(leader.members.Voters()) < 4; c.run(10 * ms) {
+		leader.later(0, func() { _ = leader.node.Add(newcomer.id, "") })
+		if leader.propose(); c.now > end {
+			t.Fatal("it is still a learner")
+		}
+	}
+}
+
 func TestARemovalThatWouldStopTheClusterIsRefused(t *testing.T) {
 	c, leader := running(t, 1, 3)
 	c.others(leader)[0].crash()

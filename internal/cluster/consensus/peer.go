@@ -22,10 +22,15 @@ import (
 type peer struct {
 	id      site.ControllerID
 	address string
+	moves   uint64 // is added to the round in which it is asked, so that no answer from an earlier address counts
 
 	boot   uint64 // the last one heard
 	issued uint64 // the pass that it must show
 	pass   uint64 // the pass to show it
+
+	called  mono.Time // when a process that names its address last sent anything
+	foreign mono.Time // when one of another cluster did
+	told    mono.Time // see [Node.tellSilent]
 
 	heard   mono.Time
 	settled uint64
@@ -40,6 +45,10 @@ type peer struct {
 	forwards    serial.Window // those taken from it
 	snapshotDue mono.Time
 	reprobe     mono.Time // see [Node.mayProbe]
+	fed         uint64    // the last index that [Node.feed] has sent it
+	fedAt       mono.Time
+	goal        uint64 // the index that it must store to become a voter
+	goalSet     mono.Time
 }
 
 func (n *Node) peer(id site.ControllerID) *peer {
@@ -54,11 +63,12 @@ func (n *Node) peer(id site.ControllerID) *peer {
 func (n *Node) alive(id site.ControllerID) bool { return n.heardWithin(id, leaderSilence) }
 
 func (n *Node) heardWithin(id site.ControllerID, span time.Duration) bool {
-	if id == n.config.Self {
-		return true
-	}
-	heard := n.peer(id).heard
-	return heard != 0 && n.now.Sub(heard) < span
+	return id == n.config.Self || n.within(n.peer(id).heard, span)
+}
+
+// within reports whether something has happened, and less than span ago.
+func (n *Node) within(then mono.Time, span time.Duration) bool {
+	return then != 0 && n.now.Sub(then) < span
 }
 
 // CommonVersion returns the lowest [Config.Version] among the members, learners included. It is 0
@@ -81,19 +91,24 @@ func (n *Node) CommonVersion() uint8 {
 
 func (n *Node) send(p *peer, e envelope, m *raftpb.Message) {
 	e.Cluster, e.Boot, e.Pass, e.Issue = n.ballot.Cluster, n.config.Boot, p.pass, p.issued
-	e.Settled, e.Fit, e.Version = n.settled, n.fit(), n.config.Version
+	e.Settled, e.Fit, e.Version, e.Wants = n.settled, n.fit(), n.config.Version, n.wants()
 	n.ports.Send(&Message{From: n.config.Self, To: p.id, Address: p.address, envelope: e, raft: m})
 }
 
 // Receive takes a peer's message.
 func (n *Node) Receive(now mono.Time, m *Message) {
-	e := &m.envelope
-	foreign := e.Cluster != 0 && n.ballot.Cluster != 0 && e.Cluster != n.ballot.Cluster
-	if foreign || m.To != n.config.Self || m.From == n.config.Self {
+	if m.To != n.config.Self || m.From == n.config.Self {
 		return
 	}
 	n.now, n.urgent = now, true
-	p := n.peer(m.From)
+	e, p := &m.envelope, n.peer(m.From)
+	if foreign := e.Cluster != 0 && n.ballot.Cluster != 0 && e.Cluster != n.ballot.Cluster; foreign && !n.defect(e.Tidings) {
+		p.foreign = now
+		return
+	}
+	if n.takeTidings(e); e.Issue == 0 || !n.locate(p, m) {
+		return
+	}
 	if p.pass = e.Issue; e.Boot != p.boot {
 		p.boot, p.issued = e.Boot, n.random.Uint64()
 		p.forwards, p.fit, p.version = serial.Window{}, false, 0
@@ -112,6 +127,9 @@ func (n *Node) Receive(now mono.Time, m *Message) {
 		return
 	}
 	p.heard, p.settled, p.fit, p.version = now, e.Settled, e.Fit, e.Version
+	if e.Wants != 0 && n.leading() {
+		n.feed(p, e.Wants)
+	}
 	switch {
 	case n.raft == nil:
 	case m.raft != nil:

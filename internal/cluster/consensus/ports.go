@@ -15,6 +15,8 @@ type Config struct {
 	// Peers are the controllers to ask when the disk is empty and so names none.
 	// It may include Self.
 	Peers []site.ControllerID
+	// Addresses say where to look for Peers until a membership does, and where Self is.
+	Addresses map[site.ControllerID]string
 	// Boot differs at every start of this controller, and is not zero. It need
 	// not rise: a random number will do. It also seeds the election timer.
 	Boot uint64
@@ -78,8 +80,14 @@ func (s Standing) String() string {
 type Status struct {
 	Cluster  ClusterID
 	Standing Standing
+	// Votes says that it is Current, and has applied the change that made it a voter.
+	Votes bool
 	// Awaited are the controllers whose silence keeps this one Asking.
 	Awaited []site.ControllerID
+	// Foreign are those of Awaited under whose ids a controller of another cluster is calling.
+	Foreign []site.ControllerID
+	// ListedAt is its address in Members, if that is not the one in its [Config].
+	ListedAt string
 	// NeedsTrust says that its disk holds a log, and that it cannot go on until they answer, a
 	// leader readmits it, or [Node.TrustDisk] is called.
 	NeedsTrust bool

@@ -9,6 +9,9 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
+// maxAppend bounds the bytes of entries in one message.
+const maxAppend = 1 << 20
+
 // quiet is the library's logger. It still panics when the library does.
 type quiet struct{ raft.Logger }
 
@@ -26,7 +29,7 @@ func (n *Node) startRaft(seat Member, term uint64) {
 		Storage:                   n.log,
 		Applied:                   n.applied.Index,
 		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             1 << 20,
+		MaxSizePerMsg:             maxAppend,
 		MaxUncommittedEntriesSize: maxUncommitted,
 		MaxInflightMsgs:           512,
 		MaxInflightBytes:          16 << 20,
@@ -194,7 +197,11 @@ func (n *Node) stored(responses []*raftpb.Message) {
 			}
 			n.afterWrite(m)
 		default:
-			n.afterWrite(m)
+			if m.GetIndex() == 0 { // it only tells a leader of a higher term, as after a start
+				n.route(m)
+			} else {
+				n.afterWrite(m)
+			}
 		}
 	}
 }

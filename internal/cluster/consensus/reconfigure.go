@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"go.etcd.io/raft/v3"
@@ -14,7 +15,7 @@ import (
 )
 
 // ErrNoMajority refuses a change of membership that would stop the cluster.
-var ErrNoMajority = errors.New("too few of the remaining controllers are answering")
+var ErrNoMajority = errors.New("too few of the remaining controllers are answering and can write")
 
 // Settle says that this controller no longer counts majorities by a membership
 // older than version. The next change waits until a majority have said so.
@@ -23,11 +24,28 @@ func (n *Node) Settle(version uint64) { n.settled = max(n.settled, version) }
 // Add proposes a new member, which votes once it has caught up, or a new address
 // for a present one. Like a command it may be lost: call it again until the
 // membership shows it.
-func (n *Node) Add(id site.ControllerID, address string) error {
-	if member, ok := n.members.Find(id); ok && member.Address == address {
-		return nil
+func (n *Node) Add(id site.ControllerID, address string) error { return n.place(add, id, address) }
+
+// Move is Add, but a member that changes its address gets a new seat, so that nothing which runs at
+// an earlier address can ever count as it again. An earlier release cannot apply that change.
+func (n *Node) Move(id site.ControllerID, address string) error {
+	if member, _ := n.members.Find(id); member.Address == "" || member.Voter && len(n.members.Voters()) == 1 {
+		return n.Add(id, address)
 	}
-	return n.request(change{After: n.members.Version, Verb: add, ID: id, Address: address})
+	return n.place(move, id, address)
+}
+
+func (n *Node) place(how verb, id site.ControllerID, address string) error {
+	for _, member := range n.members.Members {
+		switch {
+		case member.Address != address:
+		case member.ID == id:
+			return nil
+		case address != "":
+			return fmt.Errorf("%s is the address of controller %d", address, member.ID)
+		}
+	}
+	return n.request(change{After: n.members.Version, Verb: how, ID: id, Address: address})
 }
 
 // Remove proposes to remove a member. Call it again until the membership shows it.
@@ -35,25 +53,53 @@ func (n *Node) Remove(id site.ControllerID) error {
 	return n.request(change{After: n.members.Version, Verb: remove, ID: id})
 }
 
+// Dispensable returns why the others could not do without this node's vote, or nil.
+func (n *Node) Dispensable() error {
+	return n.check(change{After: n.members.Version, Verb: remove, ID: n.config.Self})
+}
+
 // request hands c to the next tick, in place of any that is waiting.
 func (n *Node) request(c change) error {
+	err := n.check(c)
+	if err == nil {
+		n.requested, n.urgent = &c, true
+	}
+	return err
+}
+
+// check returns why c must not be proposed. Only a leader can tell whether it would stop the cluster.
+func (n *Node) check(c change) error {
 	if n.lead == 0 {
 		return ErrNoLeader
 	}
 	next, err := n.members.after(c)
-	if err != nil {
+	if err != nil || !n.leading() {
 		return err
 	}
-	if n.leading() && c.Verb == remove && !next.majority(n.alive) {
-		return fmt.Errorf("removing controller %d: %w", c.ID, ErrNoMajority)
+	// A change that takes a voter away can wait in the log until that very voter commits it.
+	// So it is logged only if most voters can store entries without that one.
+	was, _ := n.members.Find(c.ID)
+	patience := leaderSilence
+	switch {
+	case !was.Voter, c.Verb == promote:
+		return nil
+	case c.Verb == add && (was.Address == "" || len(next.Voters()) == 1):
+		return nil
+	case c.Verb == readmit:
+		patience = readmitAfter / 2
 	}
-	// Logged without a majority, a new seat would wait until the operator trusted the old
-	// one, and then take away the very vote that had restored the majority.
-	if c.Verb == readmit && !next.majority(func(id site.ControllerID) bool { return n.heardWithin(id, readmitAfter/2) }) {
-		return ErrNoMajority
+	if !next.majority(func(id site.ControllerID) bool { return id != c.ID && n.stores(id, patience) }) {
+		return fmt.Errorf("without controller %d, %w", c.ID, ErrNoMajority)
 	}
-	n.requested, n.urgent = &c, true
 	return nil
+}
+
+// stores reports whether a controller has said within span that it can do a voter's work.
+func (n *Node) stores(id site.ControllerID, span time.Duration) bool {
+	if id == n.config.Self {
+		return n.fit()
+	}
+	return n.heardWithin(id, span) && n.peer(id).fit
 }
 
 // proposeChange proposes the waiting change, or drops it if this is no time for one.
@@ -64,8 +110,8 @@ func (n *Node) proposeChange() {
 	case c == nil || n.lead == 0:
 	case !n.leading():
 		n.send(n.peer(n.lead), envelope{Change: c}, nil)
-	case c.Verb == remove && c.ID == n.config.Self:
-		n.handOn() // the next leader removes this one
+	case (c.Verb == remove || c.Verb == move) && c.ID == n.config.Self:
+		n.handOn() // the next leader makes the change
 	case n.steady() && n.members.majority(n.hasSettled):
 		context, err := cbor.Marshal(c)
 		must(err)
@@ -86,16 +132,24 @@ func (n *Node) hasSettled(id site.ControllerID) bool {
 	return n.peer(id).settled >= n.members.Version
 }
 
-// promoteLearners lets a learner vote once it has stored all that was committed a
-// heartbeat ago.
+// catchUpTime is how far a learner may lag and still be given a vote. It is longer than a
+// round trip and two writes of a disk that does not count as stalled.
+const catchUpTime = 2 * time.Second
+
+// promoteLearners lets a learner vote once it has stored, within catchUpTime, all that was committed at its start.
 func (n *Node) promoteLearners() {
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		learner := controllerOf(id)
-		if progress.IsLearner && progress.Match >= max(n.beatCommit, 1) && n.alive(learner) && n.peer(learner).fit {
-			_ = n.request(change{After: n.members.Version, Verb: promote, ID: learner})
+		if !progress.IsLearner {
+			return
+		}
+		p := n.peer(controllerOf(id))
+		if !n.within(p.goalSet, catchUpTime) {
+			p.goal, p.goalSet = n.ballot.Commit, n.now
+		}
+		if progress.Match >= p.goal && n.stores(p.id, leaderSilence) {
+			_ = n.request(change{After: n.members.Version, Verb: promote, ID: p.id})
 		}
 	})
-	n.beatCommit = n.ballot.Commit
 }
 
 func decodeChange(e *raftpb.Entry) change {

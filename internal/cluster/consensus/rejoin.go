@@ -62,7 +62,8 @@ type rejoin struct {
 	began    mono.Time // of the round
 	due      mono.Time
 	mark     position
-	trusted  bool // the operator has excused the silent
+	trusted  bool      // the operator has excused the silent
+	loyal    mono.Time // see [Node.defect]
 	// witnessed is the version of the latest membership that an outsider has seen committed.
 	witnessed uint64
 }
@@ -103,12 +104,14 @@ func (n *Node) answerQuestions() {
 }
 
 func (n *Node) answered(p *peer, cluster ClusterID, a *answer) {
-	if a.Round != n.round {
+	if a.Round != n.round+p.moves {
 		return
 	}
 	p.answer = a
-	if n.ballot.Cluster == 0 {
-		n.ballot.Cluster = cluster
+	n.join(cluster)
+	// A cluster that has a leader, or has only just been founded, is worth waiting for.
+	if _, member := a.Members.Find(n.config.Self); member && n.empty() && (a.Leads || a.End.Term == 1) {
+		n.stayLoyal()
 	}
 	n.hear(a.Members)
 	n.Witness(a.Witnessed.Cluster, a.Witnessed.Version)
@@ -122,7 +125,7 @@ func (n *Node) hear(members Membership) {
 	n.newest = members
 	for _, member := range members.Members {
 		if member.ID != n.config.Self {
-			n.peer(member.ID).address = member.Address
+			n.relocate(n.peer(member.ID), member.Address)
 		}
 	}
 }
@@ -229,11 +232,12 @@ func (n *Node) ask() {
 	}
 	awaited := n.awaited()
 	overdue := n.standing == Asking && n.now.Sub(n.began) >= readmitAfter
-	// The configuration may name only former members, so an empty disk asks whoever of its cluster has called.
-	anyone := n.empty() && n.ballot.Cluster != 0
+	// The disk and the configuration may name only former members, so it also asks whoever of its cluster has called.
+	anyone := (n.empty() || n.standing == Asking) && n.ballot.Cluster != 0
 	for _, p := range n.peers {
 		if _, member := n.newest.Find(p.id); member || anyone || slices.Contains(awaited, p.id) || slices.Contains(n.config.Peers, p.id) {
-			n.send(p, envelope{Question: &question{Round: n.round, Witnessed: edition{n.ballot.Cluster, n.witnessed}}}, nil)
+			q := &question{Round: n.round + p.moves, Witnessed: edition{n.ballot.Cluster, n.witnessed}}
+			n.send(p, envelope{Question: q, Tidings: n.tidings()}, nil)
 		}
 		if overdue && p.answer != nil && p.answer.Leads {
 			n.send(p, envelope{Change: &change{After: n.newest.Version, Verb: readmit, ID: n.config.Self, Claim: n.config.Boot}}, nil)

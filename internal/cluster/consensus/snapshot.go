@@ -37,7 +37,7 @@ func (n *Node) capture() {
 		s.restage = 0
 		n.ports.Write(&Batch{Stage: n.log.snapshot})
 	}
-	worthwhile := s.grown > max(n.config.SnapshotBytes, len(n.log.snapshot.Data))
+	worthwhile := s.grown > max(n.config.SnapshotBytes, len(n.log.snapshot.Data)) || n.choked()
 	if s.taking != nil || !s.wanted && !worthwhile || n.applied.Index <= n.log.snapshot.Index {
 		return
 	}
@@ -64,7 +64,14 @@ func (n *Node) Captured(index uint64, snapshot []byte) {
 	if !s.staging {
 		s.staging, s.restage = true, n.now
 	}
+	if n.choked() {
+		n.writer.adopt(taken)
+	}
 }
+
+// choked reports whether the disk takes nothing, and no more entries may wait for it. A snapshot
+// then takes their place without being staged first, so that the node can go on applying.
+func (n *Node) choked() bool { return n.writer.congested() && n.writer.trouble(n.now) != nil }
 
 func (n *Node) staged(snapshot *Snapshot, err error) {
 	s := &n.snapshots

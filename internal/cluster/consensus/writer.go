@@ -77,7 +77,10 @@ func (w *writer) adopt(s *Snapshot) {
 	b := w.edit()
 	b.Snapshot = s
 	if len(b.Entries) > 0 && b.Entries[0].Index <= s.Index {
-		b.Reset, b.Entries = true, b.Entries[s.Index+1-b.Entries[0].Index:]
+		b.Reset, b.Entries, w.open.bytes = true, b.Entries[s.Index+1-b.Entries[0].Index:], 0
+		for _, e := range b.Entries {
+			w.open.bytes += len(e.Data) + entryOverhead
+		}
 	}
 }
 

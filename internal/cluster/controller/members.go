@@ -8,23 +8,35 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
+	"splay/internal/cluster/state"
 )
 
 // ReformTimeout bounds the wait for a change of membership.
 const ReformTimeout = 10 * time.Second
 
+// refuseAfter is how long a change waits for enough voters to be well. A new leader has yet to hear them all.
+const refuseAfter = 700 * time.Millisecond
+
 // reform is a change of membership that is proposed until it shows.
 type reform struct {
-	propose  func(*consensus.Node) error
-	shows    func() bool
-	deadline mono.Time
-	done     func(error)
+	propose func(*consensus.Node) error
+	shows   func() bool
+	began   mono.Time
+	done    func(error)
+
+	version uint64 // of the membership that it is proposed against
+	offered bool   // a try may be in the log, so no refusal is final
 }
 
 // AddController makes a controller a member, which votes once it has caught up,
 // or gives a member a new address. It calls done exactly once.
 func (c *Controller) AddController(now mono.Time, id site.ControllerID, address string, done func(error)) {
-	c.beginReform(now, done, func(n *consensus.Node) error { return n.Add(id, address) }, func() bool {
+	c.beginReform(now, done, func(n *consensus.Node) error {
+		if c.state.Version() < state.V2 {
+			return n.Add(id, address)
+		}
+		return n.Move(id, address)
+	}, func() bool {
 		member, found := c.members.Find(id)
 		return found && member.Address == address
 	})
@@ -36,6 +48,19 @@ func (c *Controller) RemoveController(now mono.Time, id site.ControllerID, done 
 		_, found := c.members.Find(id)
 		return !found
 	})
+}
+
+// Yield hands on the lead if the others could do without this controller, or says why they
+// could not. It calls done exactly once, and with nil when another leads. No membership changes.
+func (c *Controller) Yield(now mono.Time, done func(error)) {
+	self := c.config.Consensus.Self
+	c.beginReform(now, done, func(n *consensus.Node) error {
+		if err := n.Dispensable(); err != nil {
+			return err
+		}
+		n.StepAside()
+		return consensus.ErrNoLeader // nothing has been proposed
+	}, func() bool { return c.role.Leader != 0 && c.role.Leader != self })
 }
 
 // Retire hands on the lead, and stands for no more elections. Call it before a
@@ -63,28 +88,50 @@ func (c *Controller) beginReform(now mono.Time, done func(error), propose func(*
 			done(err)
 			return
 		}
-		c.reforms = append(c.reforms, &reform{propose, shows, c.now.Add(ReformTimeout), done})
+		c.reforms = append(c.reforms, &reform{propose: propose, shows: shows, began: c.now, done: done, version: c.members.Version})
 	})
 }
 
 func (c *Controller) tendReforms() {
 	for _, r := range slices.Clone(c.reforms) {
-		var err error
-		switch {
-		case r.shows():
-		case c.now >= r.deadline:
-			err = ErrUnknown
-		default:
-			// A refusal may come of this very change, if Raft has applied it and the state has not.
-			var ahead bool
-			c.ports.Raft(func(n *consensus.Node) { err, ahead = r.propose(n), n.HasCalls() })
-			if err == nil || ahead || errors.Is(err, consensus.ErrNoLeader) || errors.Is(err, consensus.ErrBusy) {
-				continue
-			}
+		if over, err := c.pursue(r); over {
+			c.reforms = slices.DeleteFunc(c.reforms, func(other *reform) bool { return other == r })
+			r.done(err)
 		}
-		c.reforms = slices.DeleteFunc(c.reforms, func(other *reform) bool { return other == r })
-		r.done(err)
 	}
+}
+
+// pursue proposes a reform again, unless it has an outcome.
+func (c *Controller) pursue(r *reform) (over bool, err error) {
+	switch {
+	case r.shows():
+		return true, nil
+	case c.members.Version > r.version+1:
+		// It may have been made and then undone by a later order, which another try would overturn.
+		return true, r.abandoned()
+	case c.members.Version > r.version:
+		r.version, r.offered = c.members.Version, false // another change has taken its place
+	}
+	waited := c.now.Sub(r.began)
+	if waited >= ReformTimeout {
+		return true, r.abandoned()
+	}
+	err = fromRaft(c, func(n *consensus.Node) error {
+		if n.Members().Version != r.version {
+			return consensus.ErrBusy // until the state has caught up with Raft
+		}
+		return r.propose(n)
+	})
+	r.offered = r.offered || err == nil
+	passing := errors.Is(err, consensus.ErrNoLeader) || errors.Is(err, consensus.ErrBusy) || errors.Is(err, consensus.ErrNoMajority) && waited < refuseAfter
+	return !r.offered && !passing, err
+}
+
+func (r *reform) abandoned() error {
+	if r.offered {
+		return ErrUnknown
+	}
+	return ErrUnavailable
 }
 
 // settleMembers lets Raft change its voters again once the Hosts, which count

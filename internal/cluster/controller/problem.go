@@ -13,6 +13,15 @@ const InTouch = 2 * time.Second
 // Problem says why the controller cannot serve and what to do about it, or nothing if it can.
 // The text follows "controller N". The log, the health check and the API all give it.
 func (s *Status) Problem() string {
+	problem := s.hindrance()
+	if problem != "" && s.ListedAt != "" && s.Leader == 0 {
+		problem += fmt.Sprintf("; the cluster looks for it at %s, which is not its address in `peers`: "+
+			"switch it off if another has taken its place, and otherwise see `splay controllers add`", s.ListedAt)
+	}
+	return problem
+}
+
+func (s *Status) hindrance() string {
 	switch {
 	case s.Disk != nil:
 		return "cannot write to its disk: " + s.Disk.Error()
@@ -23,6 +32,8 @@ func (s *Status) Problem() string {
 		return "is not a member of the cluster: see `splay controllers add`"
 	case s.Cluster == 0:
 		return fmt.Sprintf("has an empty disk, and waits for a cluster (silent: %v): if this is a new one, stop one of its controllers and run `splay controller found` there", s.Awaited)
+	case len(s.Foreign) > 0:
+		return fmt.Sprintf("waits for controllers %v, which belong to another cluster: after a restore, start every controller but the restored one on an empty directory", s.Foreign)
 	case s.MostlyEmpty:
 		return "waits because most controllers' disks are empty, and the rest may be out of date: " +
 			"check that these are the present members, and then restore a backup or see `splay controllers trust-disk --help`"
@@ -34,6 +45,8 @@ func (s *Status) Problem() string {
 		return "has not caught up since it started"
 	case s.Age >= InTouch:
 		return fmt.Sprintf("has not heard from a majority for %v", s.Age.Round(time.Second))
+	case !s.Votes:
+		return "is catching up, and has no vote yet"
 	}
 	return ""
 }

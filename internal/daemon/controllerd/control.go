@@ -8,16 +8,8 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/cluster/controller"
-	"splay/internal/daemon/codec"
 	"splay/internal/daemon/loop"
 	"splay/internal/power/allocator"
-	"splay/internal/power/wire"
-)
-
-// The first byte of a frame between controllers says what the rest is.
-const (
-	consensusFrame = iota + 1
-	telemetryFrame
 )
 
 const (
@@ -110,34 +102,3 @@ func (c *controlPlane) Aside(work, done func()) {
 
 // Halt implements [controller.Ports].
 func (c *controlPlane) Halt(err error) { c.halt(err) }
-
-// Met implements [peer.Receiver].
-func (c *controlPlane) Met(from site.ControllerID, address string) { c.directory.set(from, address) }
-
-// Frame implements [peer.Receiver].
-func (c *controlPlane) Frame(from site.ControllerID, frame []byte) {
-	c.arrive(from, func() { c.take(from, frame) })
-}
-
-// take decodes a frame and queues it for its loop.
-func (c *controlPlane) take(from site.ControllerID, frame []byte) {
-	if len(frame) == 0 {
-		return
-	}
-	var err error
-	switch frame[0] {
-	case consensusFrame:
-		var m consensus.Message
-		if err = m.UnmarshalBinary(frame[1:]); err == nil && m.From == from {
-			c.raft.deliver(func(now mono.Time, n *consensus.Node) { n.Receive(now, &m) })
-		}
-	case telemetryFrame:
-		var telemetry wire.Telemetry
-		if err = codec.Decode(frame[1:], &telemetry); err == nil {
-			c.inbox.Offer(func(now mono.Time) { c.controller.Telemetry(now, &telemetry) })
-		}
-	}
-	if err != nil {
-		slog.Warn("cannot read a controller's message", "controller", from, "error", err)
-	}
-}

@@ -120,7 +120,8 @@ func (p *process) run(ctx context.Context) (err error) {
 	now, boot, date := p.outside.Clock.Now(), leases.boot, site.Time(time.Now().UnixNano())
 	leases.host = allocator.New(now, allocator.Config{ID: config.ID, Boot: boot, Clock: date}, leases)
 	whole := controller.Config{
-		Consensus: consensus.Config{Self: config.ID, Peers: slices.Sorted(maps.Keys(config.Peers)), Boot: boot}, Clock: date,
+		Consensus: consensus.Config{Self: config.ID, Peers: slices.Sorted(maps.Keys(config.Peers)), Addresses: config.Peers, Boot: boot},
+		Clock:     date,
 	}
 	raft.node, control.controller = controller.NewRaft(now, whole, stored, raft), controller.New(now, whole, control)
 
@@ -187,7 +188,7 @@ func (p *process) server(ctx context.Context, identity *auth.Identity, handler *
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			peer.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 				defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-				slog.Debug("a controller's stream ended", "error", peer.Serve(conn, p.control))
+				slog.Debug("a controller's stream ended", "error", peer.Serve(conn, &stream{control: p.control}))
 			},
 		},
 	}

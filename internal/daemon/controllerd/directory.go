@@ -10,28 +10,42 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/daemon/datagram"
+	"splay/internal/daemon/peer"
 )
 
 // resolveEvery is how often the other controllers' names are looked up again.
 const resolveEvery = 10 * time.Second
 
-// directory knows where the other controllers are: from the configuration at
-// first, and then from the membership and from their own word.
+// directory knows where the other controllers and the allocators are: from the configuration at first.
+// After that a controller has the former from its Raft node, and all else comes from the roster.
 type directory struct {
 	mu      sync.RWMutex
 	names   map[site.ControllerID]string
+	strays  map[site.ControllerID]string // where [peer.Strays] leads
 	pings   map[site.ControllerID]netip.AddrPort
 	changed chan struct{}
 }
 
 func newDirectory(peers map[site.ControllerID]string) *directory {
-	return &directory{names: maps.Clone(peers), pings: map[site.ControllerID]netip.AddrPort{}, changed: make(chan struct{}, 1)}
+	return &directory{
+		names: maps.Clone(peers), strays: map[site.ControllerID]string{}, pings: map[site.ControllerID]netip.AddrPort{}, changed: make(chan struct{}, 1),
+	}
 }
 
-func (d *directory) address(id site.ControllerID) string {
+// address is a [peer.Lookup].
+func (d *directory) address(id site.ControllerID, lane peer.Lane) string {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
+	if lane == peer.Strays {
+		return d.strays[id]
+	}
 	return d.names[id]
+}
+
+func (d *directory) setStray(id site.ControllerID, address string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.strays[id] = address
 }
 
 func (d *directory) pingAddress(id site.ControllerID) netip.AddrPort {
@@ -41,12 +55,13 @@ func (d *directory) pingAddress(id site.ControllerID) netip.AddrPort {
 }
 
 func (d *directory) set(id site.ControllerID, address string) {
-	if address == "" || address == d.address(id) {
+	if address == "" || address == d.address(id, peer.Consensus) {
 		return
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.names[id] = address
+	delete(d.pings, id) // whoever is still at the old address is not that controller
 	select {
 	case d.changed <- struct{}{}:
 	default:

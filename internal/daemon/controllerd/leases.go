@@ -117,11 +117,14 @@ func (l *leasePlane) update(_ mono.Time, update allocator.Update) {
 }
 
 // rosterAfter returns the roster if it supersedes an edition. The caller holds mu.
-// A controller left over from before a restore is never ready, and so cannot lure
-// anybody back. An allocator may be, so it speaks only of the same founding.
-func (l *leasePlane) rosterAfter(edition datagram.Edition) *datagram.Roster {
+// Foundings have no order, so only a controller that hears a majority speaks of its own
+// to those of another. One that is left over from before a restore then lures nobody back.
+func (l *leasePlane) rosterAfter(now mono.Time, edition datagram.Edition) *datagram.Roster {
 	roster := l.roster.Load()
-	if l.host.Ready() && !l.membership.superseded.Load() && roster.Edition.Supersedes(edition) && (l.control != nil || edition.Founding == roster.Edition.Founding) {
+	if !l.host.Ready() || l.membership.superseded.Load() || !roster.Edition.Supersedes(edition) {
+		return nil
+	}
+	if edition.Founding == roster.Edition.Founding || l.control != nil && l.host.HearsMajority(now) {
 		return roster
 	}
 	return nil
@@ -131,10 +134,12 @@ func (l *leasePlane) rosterAfter(edition datagram.Edition) *datagram.Roster {
 func (l *leasePlane) Telemetry(to site.ControllerID, telemetry *wire.Telemetry) {
 	frame := bytes.NewBuffer([]byte{telemetryFrame})
 	codec.Append(frame, telemetry)
+	founding := l.roster.Load().Edition.Founding
 	send := func() {
 		if to == l.config.ID && l.control != nil {
-			go l.control.take(to, frame.Bytes())
+			go l.control.take(to, "", frame.Bytes())
 		} else {
+			l.peers.Send(to, peer.Telemetry, encodeFounding(founding))
 			l.peers.Send(to, peer.Telemetry, frame.Bytes())
 		}
 	}

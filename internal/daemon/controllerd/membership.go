@@ -55,7 +55,11 @@ func (c *controlPlane) followMembers(now mono.Time) {
 }
 
 func (p *process) publish(roster *datagram.Roster) {
-	for id, address := range roster.Servers() {
+	servers := roster.Allocators // a controller's Raft node may know of later addresses than its state
+	if p.control == nil {
+		servers = roster.Servers()
+	}
+	for id, address := range servers {
 		p.directory.set(id, address)
 	}
 	p.roster.Store(roster)

@@ -44,9 +44,9 @@ func (l *leasePlane) openPing(header datagram.Header, packet []byte, address net
 		var edition datagram.Edition
 		if l.peerKey.Open(packet, &edition) == nil {
 			return func() {
-				l.mu.Lock()
+				now := l.lock()
 				defer l.unlock()
-				if later := l.rosterAfter(edition); later != nil {
+				if later := l.rosterAfter(now, edition); later != nil {
 					l.post(datagram.Header{Kind: datagram.Listing, To: header.From, Stamp: header.Stamp}, later, address)
 				}
 			}

@@ -3,6 +3,7 @@ package controllerd
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"splay/internal/base/mono"
@@ -30,6 +31,8 @@ type raftPlane struct {
 	// mu is held for every call of the node, and never during a system call.
 	mu   sync.Mutex
 	node *consensus.Node
+	// listed is the membership that the directory was last told of.
+	listed []consensus.Member
 }
 
 // use calls the node from any goroutine.
@@ -56,6 +59,12 @@ func (r *raftPlane) Tick(now mono.Time) {
 	r.use(func(n *consensus.Node) {
 		n.Tick(now)
 		called = n.HasCalls()
+		if members := n.Members().Members; !slices.Equal(members, r.listed) {
+			r.listed = members
+			for _, member := range members {
+				r.directory.set(member.ID, member.Address)
+			}
+		}
 	})
 	if called {
 		r.called.Raise()
@@ -64,7 +73,11 @@ func (r *raftPlane) Tick(now mono.Time) {
 
 // Send implements [consensus.Ports].
 func (r *raftPlane) Send(m *consensus.Message) {
-	if r.directory.address(m.To) == "" {
+	lane := peer.Consensus
+	if m.Stray {
+		lane = peer.Strays
+		r.directory.setStray(m.To, m.Address)
+	} else {
 		r.directory.set(m.To, m.Address)
 	}
 	send := func(lane peer.Lane) {
@@ -78,7 +91,7 @@ func (r *raftPlane) Send(m *consensus.Message) {
 	if m.Bulky() {
 		go send(peer.Snapshots)
 	} else {
-		send(peer.Consensus)
+		send(lane)
 	}
 }
 

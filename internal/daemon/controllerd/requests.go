@@ -144,7 +144,7 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 		l.rejected.Add(1)
 		return false
 	}
-	*reply = datagram.ReplyBody{Roster: l.rosterAfter(request.Roster)}
+	*reply = datagram.ReplyBody{Roster: l.rosterAfter(now, request.Roster)}
 	switch {
 	case !l.mayServe(request.Roster) || !l.host.Ready():
 	case !l.host.Enrolled(node) || s.era != l.host.Era(node):

@@ -39,11 +39,13 @@ const (
 	Consensus Lane = iota
 	Telemetry
 	Snapshots
+	// Strays leads to a process that has called under a controller's id from elsewhere.
+	Strays
 	lanes
 )
 
 // backlog is how many messages may wait in each lane.
-var backlog = [lanes]int{Consensus: 4096, Telemetry: 256, Snapshots: 1}
+var backlog = [lanes]int{Consensus: 4096, Telemetry: 512, Snapshots: 1, Strays: 1}
 
 const (
 	// backlogBytes is the most that may already wait in a lane to which a frame is added.
@@ -56,12 +58,15 @@ const (
 	redial   = 50 * time.Millisecond
 )
 
+// Lookup returns the address to which a lane leads. Once that changes, nothing more goes to the one before.
+type Lookup func(site.ControllerID, Lane) string
+
 // Transport is one controller's outgoing streams.
 type Transport struct {
 	ctx     context.Context
 	address string
 	dialer  tls.Dialer
-	lookup  func(site.ControllerID) string
+	lookup  Lookup
 
 	mu     sync.Mutex
 	queues map[route]*queue
@@ -98,7 +103,7 @@ type route struct {
 
 // New returns the transport of the controller at address. It finds the others
 // with lookup, and works until ctx ends.
-func New(ctx context.Context, address string, config *tls.Config, lookup func(site.ControllerID) string) *Transport {
+func New(ctx context.Context, address string, config *tls.Config, lookup Lookup) *Transport {
 	config = config.Clone()
 	config.NextProtos = []string{Protocol}
 	return &Transport{
@@ -152,7 +157,7 @@ func (t *Transport) pump(r route, q *queue) {
 
 // stream sends first and then the queue on one connection, until that fails.
 func (t *Transport) stream(r route, first []byte, q *queue) error {
-	address := t.lookup(r.to)
+	address := t.lookup(r.to, r.lane)
 	if address == "" {
 		return errors.New("its address is not known")
 	}
@@ -172,6 +177,9 @@ func (t *Transport) stream(r route, first []byte, q *queue) error {
 	w := bufio.NewWriterSize(conn, 64<<10)
 	writeFrame(w, []byte(t.address))
 	for frame := first; ; {
+		if t.lookup(r.to, r.lane) != address {
+			return errors.New("its address has changed")
+		}
 		writeFrame(w, frame)
 		if len(q.frames) == 0 {
 			if err := w.Flush(); err != nil {
@@ -195,10 +203,10 @@ func writeFrame(w *bufio.Writer, frame []byte) {
 	_, _ = w.Write(frame)
 }
 
-// Receiver takes what other controllers send. Its methods may block their own stream.
+// Receiver takes what another controller sends on one stream. Its methods may block that stream.
 type Receiver interface {
-	// Met tells the address at which a controller says that it can be reached.
-	Met(from site.ControllerID, address string)
+	// Met tells the address at which the controller says that it can be reached.
+	Met(address string)
 	// Frame hands over one message.
 	Frame(from site.ControllerID, frame []byte)
 }
@@ -214,7 +222,7 @@ func Serve(conn *tls.Conn, to Receiver) error {
 	if err != nil {
 		return err
 	}
-	to.Met(from, string(address))
+	to.Met(string(address))
 	for {
 		frame, err := readFrame(r)
 		if err != nil {

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"crypto/tls"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 
 type mailbox chan string
 
-func (m mailbox) Met(site.ControllerID, string) {}
+func (m mailbox) Met(string) {}
 func (m mailbox) Frame(from site.ControllerID, frame []byte) {
 	if from == 1 {
 		m <- string(frame)
@@ -50,7 +51,7 @@ func pair(t *testing.T, box mailbox) *Transport {
 			}()
 		}
 	}()
-	return New(t.Context(), "here", identity(t, cluster, 1).PeerClient(), func(site.ControllerID) string { return listener.Addr().String() })
+	return New(t.Context(), "here", identity(t, cluster, 1).PeerClient(), func(site.ControllerID, Lane) string { return listener.Addr().String() })
 }
 
 func TestFramesArriveInOrderAndOnlyAtTheirController(t *testing.T) {
@@ -75,6 +76,29 @@ func TestFramesArriveInOrderAndOnlyAtTheirController(t *testing.T) {
 	case got := <-box:
 		t.Errorf("got %q", got)
 	case <-time.After(200 * time.Millisecond):
+	}
+}
+
+func TestNothingGoesToAnAddressThatHasChanged(t *testing.T) {
+	box := make(mailbox, 1)
+	transport := pair(t, box)
+	var moved atomic.Bool
+	asked, lookup := make(chan struct{}, 8), transport.lookup
+	transport.lookup = func(id site.ControllerID, lane Lane) string {
+		if moved.Load() {
+			asked <- struct{}{}
+			return ""
+		}
+		return lookup(id, lane)
+	}
+	transport.Send(2, Consensus, []byte("before"))
+	<-box
+	moved.Store(true)
+	transport.Send(2, Consensus, []byte("after"))
+	select {
+	case <-asked:
+	case got := <-box:
+		t.Errorf("got %q", got)
 	}
 }
 

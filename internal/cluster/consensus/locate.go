@@ -1,0 +1,115 @@
+package consensus
+
+import (
+	"time"
+
+	"splay/internal/base/site"
+)
+
+// Two processes may run under one id, as when a controller is moved while its old machine is only
+// cut off. The one that counts is at the address in the newest committed membership. A node sends
+// its pass to no other, and draws a new pass when that address changes, so it heeds no other.
+//
+// A node that was down may hold no address that is still right. So whoever calls it without
+// being answered brings tidings, which are the membership as the caller has applied it.
+
+// loyalFor is the least time that an empty disk gives one cluster to take it in.
+const loyalFor = time.Second
+
+// Members returns the newest membership that the node has heard to be committed.
+func (n *Node) Members() Membership { return n.newest }
+
+// relocate takes a peer's address. Nothing that came from the one before counts any longer.
+func (n *Node) relocate(p *peer, address string) {
+	if p.address != "" && p.address != address {
+		p.moves++
+		p.issued, p.heard, p.called, p.question, p.answer = n.random.Uint64(), 0, 0, nil, nil
+	}
+	p.address = address
+}
+
+// locate takes note of where a message says that it comes from, and reports whether to read on.
+//
+// A member that names another address than the membership's may only spell it differently, and then
+// shows the pass like any other. So it is ignored only while a process that names the right one is calling.
+func (n *Node) locate(p *peer, m *Message) bool {
+	if m.Origin == "" {
+		return true
+	}
+	if _, member := n.newest.Find(p.id); !member {
+		n.relocate(p, m.Origin)
+	}
+	if m.Origin == p.address {
+		p.called = n.now
+		return true
+	}
+	if e := &m.envelope; e.Question != nil && e.Tidings != nil { // an earlier release sends none, and reads none
+		n.ports.Send(&Message{
+			From: n.config.Self, To: p.id, Address: m.Origin, Stray: true, envelope: envelope{Cluster: n.ballot.Cluster, Tidings: n.tidings()},
+		})
+	}
+	return !n.within(p.called, leaderSilence)
+}
+
+func (n *Node) tidings() *Membership {
+	if n.standing == Superseded {
+		return &Membership{}
+	}
+	return new(n.members)
+}
+
+// tellSilent sends a leader's tidings to the members that do not answer it.
+func (n *Node) tellSilent() {
+	for _, member := range n.members.Members {
+		if n.alive(member.ID) {
+			continue
+		}
+		if p := n.peer(member.ID); !n.within(p.told, checkEvery) {
+			p.told = n.now
+			n.send(p, envelope{Tidings: n.tidings()}, nil)
+		}
+	}
+}
+
+// takeTidings heeds them unless the node has a leader, whose log tells it all in order.
+func (n *Node) takeTidings(e *envelope) {
+	if e.Tidings != nil && e.Tidings.Version != 0 && n.asks() {
+		n.join(e.Cluster)
+		n.hear(*e.Tidings)
+	}
+}
+
+// join makes a node that has no cluster one of this cluster's.
+func (n *Node) join(cluster ClusterID) {
+	if n.ballot.Cluster == 0 && cluster != 0 {
+		n.ballot.Cluster = cluster
+		n.stayLoyal()
+	}
+}
+
+// stayLoyal draws its span, so that empty disks which take turns between two clusters soon meet in one.
+func (n *Node) stayLoyal() { n.loyal = n.now.Add(loyalFor + n.jitter(loyalFor)) }
+
+// defect leaves the present cluster for the one that has sent these tidings, if the node holds
+// nothing of the first, which has had its time, and is a member of the second. It reports whether it did.
+func (n *Node) defect(tidings *Membership) bool {
+	if tidings == nil || !n.empty() || n.lead != 0 || n.now < n.loyal {
+		return false
+	}
+	if _, member := tidings.Find(n.config.Self); !member {
+		return false
+	}
+	n.ballot.Cluster, n.newest, n.witnessed = 0, Membership{}, 0
+	n.suspect()
+	return true
+}
+
+// foreigners returns those of the ids under which a controller of another cluster has called lately.
+func (n *Node) foreigners(ids []site.ControllerID) (found []site.ControllerID) {
+	for _, id := range ids {
+		if n.within(n.peer(id).foreign, time.Second) {
+			found = append(found, id)
+		}
+	}
+	return found
+}

@@ -1,0 +1,129 @@
+package consensus_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/consensus"
+	"splay/internal/daemon/store"
+)
+
+// addressed is [running] for a cluster whose messages go by address.
+func addressed(t *testing.T, size int) (*cluster, *host) {
+	t.Helper()
+	c := newClusterOf(1, size, true)
+	mustCommit(t, c.hosts[0], 2*time.Second)
+	c.run(time.Second)
+	return c, c.leader()
+}
+
+// seat has via make h a voter at its address.
+func seat(t *testing.T, via, h *host) {
+	t.Helper()
+	for range 50 {
+		via.later(0, func() { _ = via.node.Move(h.id, h.address()) })
+		if via.run(100 * ms); h.node.Status().Votes && h.node.Status().ListedAt == "" {
+			return
+		}
+	}
+	t.Fatalf("controller %d has no vote at %s: %+v", h.id, h.address(), h.node.Status())
+}
+
+func TestTheOldMachineOfAMovedControllerCountsForNothing(t *testing.T) {
+	c, old := addressed(t, 3)
+	left, right := c.others(old)[0], c.others(old)[1]
+	twin := c.addTwin(old)
+	for _, h := range c.hosts {
+		c.separate(old, h, true)
+	}
+	c.run(time.Second)
+	twin.start()
+	seat(t, left, twin)
+	clear(c.cut)
+	c.run(time.Second)
+	if status := old.node.Status(); status.ListedAt != twin.address() || status.Votes {
+		t.Errorf("the old machine has not been told: %+v", status)
+	}
+
+	for _, a := range []*host{left, twin} {
+		c.separate(a, old, true)
+		c.separate(a, right, true)
+	}
+	mustCommit(t, left, 2*time.Second)
+	if c.commit(right, 3*time.Second) {
+		t.Error("both sides of a partition commit")
+	}
+}
+
+func TestACopyOfAControllerDisturbsNobody(t *testing.T) {
+	c, leader := addressed(t, 3)
+	c.others(leader)[0].crash()
+	needed, term := c.others(leader)[0], leader.node.Status().Term
+	c.addTwin(needed).start()
+	for range 500 {
+		mustCommit(t, leader, 10*ms)
+	}
+	if now := leader.node.Status().Term; now != term {
+		t.Errorf("the term went from %d to %d", term, now)
+	}
+}
+
+func TestAMemberRejoinsThoughItKnowsNoRightAddress(t *testing.T) {
+	for name, successor := range map[string]func(*host) *host{
+		"replaced": func(old *host) *host { return old.addHost() },
+		"moved":    func(old *host) *host { return old.addTwin(old) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := addressed(t, 5)
+			founders, absent := slices.Clone(c.hosts), c.hosts[0]
+			absent.crash()
+			c.run(time.Second)
+			via := founders[4]
+			for _, old := range founders[1:] {
+				h := successor(old)
+				h.start()
+				seat(t, via, h)
+				if via = h; h.id != old.id {
+					voters := slices.DeleteFunc(h.members.Voters(), func(id site.ControllerID) bool { return id == old.id })
+					insist(t, h, func() error { return h.node.Remove(old.id) }, voters...)
+				}
+				old.crash()
+			}
+			absent.startWith(founders...)
+			mustCommit(t, absent, 3*time.Second)
+		})
+	}
+}
+
+func TestEmptyDisksLeaveTheOldClusterForTheRestoredOne(t *testing.T) {
+	c, _ := addressed(t, 3)
+	last := c.hosts[0]
+	index, backup := last.applied, last.snapshot()
+	c.hosts[1].disk, c.hosts[2].disk = store.Memory{}, store.Memory{}
+	var founders []consensus.Member
+	for _, h := range c.hosts {
+		founders = append(founders, consensus.Member{ID: h.id, Address: h.address()})
+		h.start()
+	}
+	c.run(time.Second)
+
+	last.disk = store.Memory{}
+	_ = last.disk.Write(consensus.Found(8, founders, index, backup))
+	clear(c.leaders)
+	last.start()
+	mustCommit(t, c.hosts[2], 5*time.Second)
+}
+
+func TestAControllerOfAnotherClusterIsNamed(t *testing.T) {
+	c, leader := addressed(t, 3)
+	restored := c.others(leader)[0]
+	restored.disk = store.Memory{}
+	_ = restored.disk.Write(consensus.Found(8, leader.members.Members, leader.applied, leader.snapshot()))
+	restored.start()
+	c.run(time.Second)
+	if foreign := restored.node.Status().Foreign; !slices.Contains(foreign, leader.id) {
+		t.Errorf("it names %v, and not %d", foreign, leader.id)
+	}
+}

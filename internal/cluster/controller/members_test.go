@@ -1,0 +1,79 @@
+package controller
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"splay/internal/cluster/consensus"
+)
+
+func TestARemovalThatIsRefusedIsNotMade(t *testing.T) {
+	for delay := range 12 {
+		c := newCluster(t, 1, testSite(1))
+		leader, gone := c.leader(), c.follower()
+		var outcome error
+		leader.RemoveController(c.now, gone.id, func(err error) { outcome = err })
+		c.until("it is proposed", func() bool { return len(leader.reforms) == 1 })
+		c.run(leader.chores.Sub(c.now) - time.Duration(delay)*time.Millisecond)
+		for _, m := range c.members {
+			m.disk.Full = m != leader
+		}
+		c.run(2 * time.Second)
+		for _, m := range c.members {
+			m.disk.Full = false
+		}
+		c.run(ReformTimeout)
+		if _, member := c.leader().Members().Find(gone.id); !member && outcome != nil && !errors.Is(outcome, ErrUnknown) {
+			t.Fatalf("controller %d was removed after the refusal %q", gone.id, outcome)
+		}
+	}
+}
+
+func TestALateAdditionDoesNotUndoARemoval(t *testing.T) {
+	c := newCluster(t, 1, testSite(1))
+	leader, slow, fresh := c.leader(), c.follower(), c.add()
+	slow.AddController(c.now, fresh.id, "new", func(error) {})
+	c.until("it is taken up", func() bool { return len(slow.reforms) == 1 })
+	slow.stuck = true
+	listed := func() bool { _, found := leader.Members().Find(fresh.id); return found }
+	leader.AddController(c.now, fresh.id, "new", func(error) {})
+	c.until("the addition", listed)
+	leader.RemoveController(c.now, fresh.id, func(error) {})
+	c.until("the removal", func() bool { return !listed() })
+	slow.stuck = false
+	if c.run(2 * time.Second); listed() {
+		t.Error("it is a member again")
+	}
+}
+
+func TestALeaderYieldsOnlyIfTheOthersCanDoWithoutIt(t *testing.T) {
+	c := newCluster(t, 1, testSite(1))
+	yield := func() (outcome error) {
+		answered := false
+		c.leader().Yield(c.now, func(err error) { outcome, answered = err, true })
+		c.until("an answer", func() bool { return answered })
+		return outcome
+	}
+	first := c.leader()
+	if err := yield(); err != nil || first.Leading() {
+		t.Fatalf("with all well it got %v", err)
+	}
+	c.run(time.Second)
+	c.follower().cut = true
+	c.run(time.Second)
+	if err := yield(); !errors.Is(err, consensus.ErrNoMajority) {
+		t.Errorf("with one cut off it got %v", err)
+	}
+}
+
+func TestAControllerIsNotReadyBeforeItVotes(t *testing.T) {
+	c := newCluster(t, 1, testSite(1))
+	fresh := c.add()
+	fresh.start()
+	c.leader().AddController(c.now, fresh.id, "new", func(error) {})
+	c.until("it is ready", func() bool { status := fresh.Status(c.now); return status.Problem() == "" })
+	if self, _ := fresh.Members().Find(fresh.id); !self.Voter {
+		t.Error("it is still a learner")
+	}
+}
