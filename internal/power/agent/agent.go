@@ -204,7 +204,7 @@ func (a *Agent) ask(now mono.Time) {
 	r.Tasks = a.ports.Ended(r.Tasks[:0])
 	a.retire(now, r.Tasks)
 	d := &a.demand
-	d.Falling, d.Excess, d.Leased = a.falling(now), a.sensors.excess, 0
+	d.Falling, d.Excess, d.Leased = a.falling(now), a.excess(), 0
 	d.Lead, d.Linger = (a.usual.Up+a.usual.Down+trip)/2, max(a.hw.Actuation-a.usual.Down, 0)
 	d.Line, d.Level, d.Wide, d.Rest, d.Fill = a.offer.Line, a.offer.Level, a.offer.Wide, a.offer.Rest, a.offer.Fill
 	inJobs, idle := a.burning(now)

@@ -25,6 +25,7 @@ type rig struct {
 	given    site.Watts
 	leaseFor time.Duration
 	stuck    site.Watts // what the guard says is not yet down
+	failedAt site.Watts // the limit at which accelerator 0 has failed, or 0
 	overdraw float64    // what accelerator 0 draws beyond its limit
 
 	request  wire.Request
@@ -74,7 +75,8 @@ func (r *rig) run(d time.Duration) {
 			}})
 		}
 		limits := r.order.Limits
-		r.agent.Guarded(r.now, guard.Status{Seq: r.order.Seq, Charged: max(limits[0]+limits[1]-1200, r.stuck)})
+		failed := max(r.failedAt-limits[0], 0)
+		r.agent.Guarded(r.now, guard.Status{Seq: r.order.Seq, Charged: max(limits[0]+limits[1]-1200+failed, r.stuck), Stuck: failed})
 	}
 }
 
@@ -125,5 +127,16 @@ func TestADeviceOverItsLimitIsChargedWhatItDraws(t *testing.T) {
 	r.expect(t, 1800, 1300, 1300)
 	if got := r.request.Demand.Excess; got != 400 {
 		t.Errorf("asks for an excess of %v", got)
+	}
+}
+
+func TestTheLevellerIsToldThatAFailedAcceleratorsWattsWillNotFall(t *testing.T) {
+	r := newRig()
+	r.run(time.Second)
+	r.level, r.failedAt = 0.5, 1500
+	r.run(2 * time.Second)
+	r.expect(t, 1300, 1000, 1000)
+	if d := r.request.Demand; d.Excess != 500 || d.Falling != 0 {
+		t.Errorf("asks for an excess of %v, with %v falling", d.Excess, d.Falling)
 	}
 }

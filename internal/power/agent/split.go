@@ -36,7 +36,7 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 	}
 	a.demand.IdleLimit = idle
 	budget := a.demand.Cover.Limits(held, hw.NodeFloor())
-	if usable := max(budget-a.sensors.excess, 0); a.cost(wanted) > usable {
+	if usable := max(budget-a.excess(), 0); a.cost(wanted) > usable {
 		// Ballast on idle accelerators waits for watts that no job is using.
 		if a.demand.IdleLimit = min(idle, a.idleLimit); a.cost(floor) > usable {
 			a.demand.IdleLimit = 0
@@ -57,7 +57,7 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 		changed = a.limit(now, i) || changed
 	}
 	changed = a.burn(now) || changed
-	if expiry > now && (changed || expiry != a.order.Expiry || budget > a.order.Budget && a.orderedCost+a.falling(now) > a.order.Budget) {
+	if expiry > now && (changed || expiry != a.order.Expiry || budget > a.order.Budget && a.orderedCost+a.falling(now)+a.status.Stuck > a.order.Budget) {
 		a.order.Seq++
 		a.order.Budget, a.order.Expiry = budget, expiry
 		a.ports.Order(&a.order)
@@ -131,9 +131,12 @@ func (a *Agent) cost(tier int) site.Watts {
 // ordered returns the watts above the floor that the latest order costs.
 func (a *Agent) ordered() site.Watts { return a.orderedCost }
 
-// falling returns the watts that are tied up in limits above the ordered ones.
+// excess returns the watts that no order can free: those of accelerators that draw over their limits, or are stuck at higher ones.
+func (a *Agent) excess() site.Watts { return a.sensors.excess + a.status.Stuck }
+
+// falling returns the watts that are tied up in limits on their way down to the ordered ones.
 func (a *Agent) falling(now mono.Time) site.Watts {
-	tied := a.status.Charged
+	tied := a.status.Charged - a.status.Stuck
 	if a.status.Seq != a.order.Seq {
 		tied = a.demand.Cost(&a.hw, func(i int) site.Watts {
 			if t := &a.tasks[i]; now < t.settles {
@@ -149,12 +152,12 @@ func (a *Agent) falling(now mono.Time) site.Watts {
 // free, and reports whether that is worth a request at once.
 func (a *Agent) handBack(now mono.Time) bool {
 	held, expiry := a.holder.Held(now)
-	limits := max(a.status.Charged, a.ordered())
+	limits := max(a.status.Charged-a.status.Stuck, a.ordered())
 	// The node keeps what it was given toward a raise that it could not make yet.
 	if a.retry != mono.Never || a.cost(essential) > limits {
 		limits = max(limits, a.cost(essential))
 	}
-	free := held - a.demand.Cover.Planned().Grant(limits, a.hw.NodeFloor(), a.offer.Spare) - a.sensors.excess
+	free := held - a.demand.Cover.Planned().Grant(limits, a.hw.NodeFloor(), a.offer.Spare) - a.excess()
 	// Watts sent to an allocator that has stopped answering are frozen with it.
 	// The node's own jobs can use them in the meantime.
 	unanswered := a.asked != 0 && now.Sub(a.asked) > 2*a.holder.RoundTrip()+10*time.Millisecond

@@ -184,7 +184,7 @@ func (g *Guard) finish(now mono.Time, c *card, result *Result) {
 
 // account brings the status and the next check up to date.
 func (g *Guard) account(now mono.Time) {
-	var charged, ordered site.Watts
+	var charged, ordered, stuck site.Watts
 	status := Status{Seq: g.status.Seq, WriteTime: g.timing.usual}
 	if g.check = mono.Never; g.waiting && g.free > now {
 		g.check = g.free
@@ -197,6 +197,7 @@ func (g *Guard) account(now mono.Time) {
 		g.check = min(g.check, c.next(now))
 		if c.bad() {
 			status.Bad |= 1 << i
+			stuck += max(charge-c.want, 0)
 		}
 		if c.hung {
 			status.Hung |= 1 << i
@@ -206,6 +207,7 @@ func (g *Guard) account(now mono.Time) {
 		}
 	}
 	status.Charged = max(g.aboveFloor(charged), min(g.aboveFloor(ordered), g.budget))
+	status.Stuck = min(g.hw.Cost(stuck), status.Charged)
 	g.status = status
 }
 

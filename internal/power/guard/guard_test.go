@@ -162,3 +162,14 @@ func BenchmarkOrder(b *testing.B) {
 		})
 	}
 }
+
+func TestAFailedCardsChargeIsToldApartFromOneThatIsFalling(t *testing.T) {
+	r := floored(hardware(2))
+	r.order(2800, long, 2000, 2000)
+	r.run(100 * ms)
+	r.cards[0].failWrites = true
+	r.order(2800, long, 1500, 1500)
+	if r.run(ms); r.status.Charged != 2800 || r.status.Stuck != 500 {
+		t.Fatalf("status %+v", r.status)
+	}
+}

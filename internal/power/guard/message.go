@@ -48,6 +48,8 @@ type Status struct {
 	Hung, Changed site.Slots
 	// WriteTime is the smoothed time for which one write blocks.
 	WriteTime time.Duration
+	// Stuck is the part of Charged that Bad accelerators cost beyond their ordered limits. No order frees it.
+	Stuck site.Watts
 }
 
 // Op is what a call does to a card, after reading its limit back.

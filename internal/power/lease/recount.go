@@ -110,14 +110,21 @@ func (l *Ledger) Recount(now mono.Time, ran time.Duration, witnessed uint64, cen
 	}
 	r.sealed = r.sealAt != 0 && now >= r.sealAt
 	change.Step = Done
-	return change, r.sealed && r.count <= r.share
+	return change, r.sealed && r.count <= r.share && !l.uncovered()
 }
 
 // Overdue reports whether the recount here waits for nothing but watts over the
 // share to be handed back.
 func (l *Ledger) Overdue() bool {
 	a := l.find(l.page.Epoch)
-	return a != nil && a.recount != nil && a.recount.sealed && a.recount.count > a.recount.share
+	return a != nil && a.recount != nil && a.recount.sealed && (a.recount.count > a.recount.share || l.uncovered())
+}
+
+// uncovered reports whether this primary's recount would lower the feeder's charge under what its
+// nodes hold and overdraw. The watts that it frees would go to others while they are still drawn here.
+func (l *Ledger) uncovered() bool {
+	a := l.find(l.page.Epoch)
+	return l.page.Share < l.page.Charge && a.recount.count-a.pool+a.overdrawn > a.recount.share
 }
 
 // burn destroys pooled watts while the count is over the share.

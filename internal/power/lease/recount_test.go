@@ -243,3 +243,18 @@ func TestAFloorIsCoveredOnlyOnceItsWattsAreFree(t *testing.T) {
 		t.Fatal("not covered after the recount")
 	}
 }
+
+func TestDoneWaitsForRoomForWhatIsOverdrawn(t *testing.T) {
+	r := newRig(t)
+	sound, failed := r.join(r.a, 300), r.join(r.a, 0)
+	failed.Charged(200)
+	r.open(r.a, 400)
+	r.finish(r.a, 2*time.Second, sound, failed)
+	if charge := r.book.Feeders[0].Charge; charge != 1000 {
+		t.Fatalf("the charge is %v while 500 W are drawn", charge)
+	}
+	sound.Return(100)
+	if r.finish(r.a, Renewal, sound, failed); r.book.Feeders[0].Counting() {
+		t.Fatal("the recount is not done")
+	}
+}
