@@ -65,7 +65,8 @@ func (h *Host) lead(now mono.Time) {
 	l.loads = l.loads[:0]
 	for _, f := range h.feeders {
 		load, page := lease.Load{Census: f.census(now), Want: f.want}, f.ledger.Page()
-		if primary := f.load(page.Primary, now); primary.Epoch == page.Epoch {
+		primary := f.load(page.Primary, now)
+		if load.Reached = primary.Total.Nodes; primary.Epoch == page.Epoch {
 			load.Frozen = primary.Frozen
 		}
 		l.loads = append(l.loads, load)

@@ -13,6 +13,13 @@ const (
 	// that is relieved of a feeder, it then gets none for avoidFor.
 	astrayFor = 500 * time.Millisecond
 	avoidFor  = time.Minute
+	// One that any node has not reached for strayFor loses only that feeder, for as long. A recount waits
+	// longer than that for such a node, and would leave it at its floor.
+	strayFor = 1500 * time.Millisecond
+	// At most mostTries other servers are tried for it in that time.
+	mostTries = 3
+	// The controllers could serve a site of up to smallSite nodes without its allocators.
+	smallSite = 2000
 
 	// One feeder moves in each moveEvery to even the load, and one from each server that needs relief.
 	moveEvery = time.Second
@@ -32,7 +39,7 @@ func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, load *Loa
 		if within(now, s.began, muster) && slices.ContainsFunc(book.Allocators, starting) {
 			return Incarnation{}, ""
 		}
-		idlest, _ := s.idlest(book, func(site.ControllerID) bool { return true })
+		idlest, _ := s.idlest(book, s.voucher.Servers(), func(site.ControllerID) bool { return true })
 		return idlest, NewFeeder
 	}
 	if s.voucher.Down(page.Primary) {
@@ -44,21 +51,36 @@ func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, load *Loa
 	}
 
 	// Moving a feeder to one that is overloaded would only cost its nodes their places.
+	w := &s.watches[id]
+	reachable := func(id site.ControllerID) bool { return !within(now, w.missed[id], avoidFor) }
 	able := func(id site.ControllerID) bool {
-		return slices.Contains(health.Fit, id) && !slices.Contains(health.Overloaded, id)
+		return slices.Contains(health.Fit, id) && !slices.Contains(health.Overloaded, id) && reachable(id)
 	}
 	trusted := func(id site.ControllerID) bool { return !within(now, s.deposed[id], avoidFor) }
 	rested := func(id site.ControllerID) bool { return able(id) && trusted(id) && !s.voucher.Strained(id) }
-	if lasted(now, s.watches[id].straying, astrayFor) {
-		s.deposed[primary] = now
-		if idlest, _ := s.idlest(book, rested); idlest.ID != 0 {
-			return idlest, NodesAstray
+	many, strained := lasted(now, w.straying, astrayFor), s.voucher.Strained(primary)
+	if many || lasted(now, w.stray, strayFor) && !strained {
+		if w.missed[primary] = now; many {
+			s.deposed[primary] = now
+		}
+		var next Incarnation
+		if many || w.tried(now) <= mostTries {
+			next, _ = s.idlest(book, s.voucher.Servers(), rested)
+		}
+		// The controllers are spared a large site's feeders, unless nobody else can serve one at all.
+		if next.ID == 0 && !strained && (load.Reached == 0 || book.Enrolled <= smallSite) {
+			next, _ = s.idlest(book, book.Voters, func(id site.ControllerID) bool {
+				return !s.voucher.Strained(id) && reachable(id) && !slices.Contains(s.voucher.Servers(), id)
+			})
+		}
+		if next.ID != 0 {
+			return next, NodesAstray
 		}
 	}
 
 	overloaded := slices.Contains(health.Overloaded, primary)
 	// A recount ends the leases of the nodes that a strained primary has driven away.
-	stranding := page.Counting() && load.Strays > 0 && s.voucher.Strained(primary)
+	stranding := page.Counting() && load.Strays > 0 && strained
 	if overloaded || stranding {
 		if relief := s.relief(book, rested); relief.ID != 0 {
 			if !stranding && (book.served(primary) == 1 || within(now, s.deposed[primary], moveEvery)) {
@@ -73,7 +95,7 @@ func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, load *Loa
 	if !page.Counting() && now >= s.moveAt {
 		// Slow nodes stray from any primary, so an overload from too many feeders outweighs that suspicion.
 		laden := overloaded && s.tooMany(book, book.served(primary))
-		idlest, feeders := s.idlest(book, func(id site.ControllerID) bool { return able(id) && (laden || trusted(id)) })
+		idlest, feeders := s.idlest(book, s.voucher.Servers(), func(id site.ControllerID) bool { return able(id) && (laden || trusted(id)) })
 		if idlest.ID != 0 && (unfit || book.served(primary) > feeders+1) {
 			if s.moveAt = now.Add(moveEvery); unfit {
 				return idlest, PrimaryUnfit
@@ -84,9 +106,19 @@ func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, load *Loa
 	return page.Primary, ""
 }
 
+// tried returns how many servers have lately been out of some node's reach.
+func (w *watch) tried(now mono.Time) (servers int) {
+	for _, at := range w.missed {
+		if within(now, at, avoidFor) {
+			servers++
+		}
+	}
+	return servers
+}
+
 // relief returns the rested server that should take a feeder from a strained one, if any.
 func (s *Steward) relief(book *Book, rested func(site.ControllerID) bool) Incarnation {
-	idlest, feeders := s.idlest(book, rested)
+	idlest, feeders := s.idlest(book, s.voucher.Servers(), rested)
 	if s.voucher.Crowded() || s.tooMany(book, feeders+1) {
 		return Incarnation{}
 	}
@@ -99,8 +131,8 @@ func (s *Steward) tooMany(book *Book, feeders int) bool {
 }
 
 // idlest returns the candidate that is up and has the fewest feeders, if any.
-func (s *Steward) idlest(book *Book, candidate func(site.ControllerID) bool) (best Incarnation, feeders int) {
-	for _, id := range s.voucher.Servers() {
+func (s *Steward) idlest(book *Book, among []site.ControllerID, candidate func(site.ControllerID) bool) (best Incarnation, feeders int) {
+	for _, id := range among {
 		who, up := s.voucher.Hears(id)
 		if !up || !candidate(id) {
 			continue

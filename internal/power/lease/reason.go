@@ -8,7 +8,7 @@ const (
 	NewFeeder     Reason = "the feeder is new"
 	Restored      Reason = "the cluster has been restored"
 	PrimaryDown   Reason = "its primary is down"
-	NodesAstray   Reason = "many nodes cannot reach its primary"
+	NodesAstray   Reason = "some nodes cannot reach its primary"
 	PrimaryUnfit  Reason = "its primary lags, or is no longer to serve"
 	PrimaryBusy   Reason = "its primary has more feeders than another"
 	PrimarySlow   Reason = "its primary is overloaded, and others are not"

@@ -48,7 +48,7 @@ func (v *Voucher) Peers() []site.ControllerID { return v.ids }
 func (v *Voucher) Servers() []site.ControllerID {
 	running := 0
 	for i := range v.allocators {
-		if a := &v.allocators[i]; a.Boot != 0 && a.missed < missedDown {
+		if a := &v.allocators[i]; a.Boot != 0 && !a.lost() {
 			running++
 		}
 	}

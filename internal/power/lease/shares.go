@@ -15,6 +15,21 @@ type claim struct {
 	want   float64 // negative if unknown
 	floors float64
 	limit  site.Watts
+	stuck  site.Watts // as in Load
+}
+
+// divideAboveStuck gives each claim its stuck watts, as far as total goes, and divides the rest.
+func divideAboveStuck(total site.Watts, claims []claim) []site.Watts {
+	for i := range claims {
+		c := &claims[i]
+		c.stuck = max(min(c.stuck, c.limit, total), 0)
+		c.limit, total = c.limit-c.stuck, total-c.stuck
+	}
+	shares := divide(total, claims)
+	for i := range shares {
+		shares[i] += claims[i].stuck
+	}
+	return shares
 }
 
 // divide splits total among the claims, all of it unless their limits forbid.

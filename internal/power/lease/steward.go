@@ -36,6 +36,10 @@ type Load struct {
 	Frozen site.Watts
 	// Want is the latest settled demand; it is negative if there never was one.
 	Want site.Watts
+	// Stuck is what its nodes' bad accelerators cost beyond their ordered limits. No level lowers that.
+	Stuck site.Watts
+	// Reached is how many nodes the primary is serving.
+	Reached int
 }
 
 // Health is what the leader hears of those who can serve feeders.
@@ -62,9 +66,13 @@ type Steward struct {
 
 // watch times one feeder's troubles. An instant is 0 while there is none.
 type watch struct {
-	epoch                  Epoch
-	opened, proposed       mono.Time
-	frozen, lots, straying mono.Time
+	epoch            Epoch
+	opened, proposed mono.Time
+	frozen, lots     mono.Time
+	// straying is since when many of its nodes have been served by others, and stray since when any has.
+	straying, stray mono.Time
+	// missed has when each server was last found to be out of some node's reach. It outlasts an epoch.
+	missed map[site.ControllerID]mono.Time
 }
 
 // NewSteward returns a Steward that judges controllers by what voucher hears.
@@ -77,7 +85,7 @@ func (s *Steward) Plan(now mono.Time, loads []Load, health *Health) []Change {
 	book := s.voucher.Book()
 	note(&s.began, now, true)
 	for len(s.watches) < len(book.Feeders) {
-		s.watches = append(s.watches, watch{})
+		s.watches = append(s.watches, watch{missed: map[site.ControllerID]mono.Time{}})
 		s.goals = append(s.goals, book.Feeders[len(s.goals)].Share)
 	}
 	s.aim(now, book, loads)
@@ -114,24 +122,25 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	// room for those too, a stream of enrolments would outrun every recount.
 	spare := book.Usable() - book.Floors()
 	var waiting, aimed site.Watts
-	var over bool
+	var over, short bool
 	claims := make([]claim, len(book.Feeders))
 	for i, f := range book.Feeders {
 		pending := f.Floors - f.Reserved
-		claims[i] = claim{want: float64(loads[i].Want), floors: float64(f.Floors), limit: math.MaxInt64}
+		claims[i] = claim{want: float64(loads[i].Want), floors: float64(f.Floors), stuck: loads[i].Stuck, limit: math.MaxInt64}
 		if f.Cap != 0 {
 			claims[i].limit = lessRoom(f.Cap-f.Floors, pending)
 			over = over || s.goals[i] > f.Cap-f.Floors
 		}
 		waiting, aimed = waiting+pending, aimed+s.goals[i]
 	}
-	shares := divide(lessRoom(spare, waiting), claims)
+	shares := divideAboveStuck(lessRoom(spare, waiting), claims)
 
 	var total, off site.Watts
 	for i, share := range shares {
 		total, off = total+share, max(off, share-s.goals[i], s.goals[i]-share)
+		short = short || s.goals[i] < min(share, loads[i].Stuck)
 	}
-	drifted := float64(off)*float64(len(shares)) > deadband*float64(total) && now >= s.reshareAt
+	drifted := (short || float64(off)*float64(len(shares)) > deadband*float64(total)) && now >= s.reshareAt
 	if over || aimed > spare || drifted || total > aimed && (s.settled(now) || aimed == 0) {
 		s.goals, s.reshareAt = shares, now.Add(reshareEvery)
 	}
@@ -202,12 +211,13 @@ func (s *Steward) freeing(book *Book) bool {
 
 func (w *watch) observe(now mono.Time, page *Feeder, load *Load) {
 	if w.epoch != page.Epoch {
-		*w = watch{epoch: page.Epoch, opened: now}
+		*w = watch{epoch: page.Epoch, opened: now, missed: w.missed}
 	}
 	frozen := !page.Counting() && load.Frozen > 0
 	note(&w.frozen, now, frozen)
 	note(&w.lots, now, frozen && float64(load.Frozen) > thawPart*float64(page.Share))
 	note(&w.straying, now, load.astray())
+	note(&w.stray, now, load.Strays > 0)
 }
 
 // note keeps in since the instant from which a condition has held.

@@ -18,6 +18,10 @@ const (
 	missedDown  = 10
 )
 
+// A peer that answers, but can extend no lease, counts as down once it has said so adriftAfter
+// times in a row to one that hears a majority.
+const adriftAfter = 20
+
 // An allocator pings another only in every distantRounds, unless it has missed an answer or the two are
 // a feeder's primary and standby. Otherwise a large tier would spend a tenth of its datagrams on pings.
 const distantRounds = 4
@@ -42,6 +46,8 @@ type Pong struct {
 	Book *Book
 	// Voteless marks an allocator's answer, which shows only that it is up.
 	Voteless bool
+	// Adrift says that the sender does not hear a majority of the controllers.
+	Adrift bool
 }
 
 // Voucher decides how long this controller may extend leases. It keeps the
@@ -69,6 +75,7 @@ type peer struct {
 	version  uint64
 	missed   int // rounds since that answer came
 	idle     int // rounds for which it need not be pinged
+	adrift   int // answers in a row that said so
 	strained int // rounds for which it has yet to count as strained
 }
 
@@ -178,11 +185,22 @@ func (v *Voucher) Mind(id site.ControllerID) {
 
 // Answer returns the pong for a ping, if the Voucher is ready to give one.
 func (v *Voucher) Answer(ping Ping) (Pong, bool) {
-	pong := Pong{Ping: ping, Boot: v.self.Boot, Version: v.book.Version, Voteless: v.voteless}
+	pong := Pong{Ping: ping, Boot: v.self.Boot, Version: v.book.Version, Voteless: v.voteless, Adrift: v.adrift()}
 	if ping.Version < v.book.Version && !v.voteless {
 		pong.Book = v.book
 	}
 	return pong, v.ready
+}
+
+// adrift reports whether the voters that answer this process are no majority.
+func (v *Voucher) adrift() bool {
+	heard := 0
+	for i := range v.voters {
+		if p := &v.voters[i]; p.Boot != 0 && p.missed < missedQuiet {
+			heard++
+		}
+	}
+	return 2*heard <= len(v.voters)
 }
 
 // Receive takes a pong, and reports whether it is the newest from a peer.
@@ -202,6 +220,9 @@ func (v *Voucher) Receive(now mono.Time, from site.ControllerID, pong *Pong) boo
 	}
 	peer.Boot, peer.answered, peer.missed = pong.Boot, pong.Ping.Sent, 0
 	peer.version = max(peer.version, pong.Version)
+	if peer.adrift++; !pong.Adrift || v.adrift() {
+		peer.adrift = 0
+	}
 	v.tally()
 	return true
 }
@@ -236,7 +257,7 @@ func (v *Voucher) Vouch(now mono.Time) time.Duration {
 // Witnessed returns the latest Book.Version that a majority are known to have.
 func (v *Voucher) Witnessed() uint64 { return v.witnessed }
 
-// Hears returns a peer's latest incarnation, and whether it answers pings.
+// Hears returns a peer's latest incarnation, and whether it answers pings and can extend leases.
 func (v *Voucher) Hears(id site.ControllerID) (Incarnation, bool) {
 	peer := v.peer(id)
 	if peer == nil {
@@ -245,13 +266,16 @@ func (v *Voucher) Hears(id site.ControllerID) (Incarnation, bool) {
 	return peer.Incarnation, peer.up()
 }
 
-func (p *peer) up() bool { return p.Boot != 0 && p.missed < missedQuiet }
+func (p *peer) up() bool { return p.Boot != 0 && p.missed < missedQuiet && p.adrift < adriftAfter }
+
+// lost reports whether the peer has long been silent, or unable to extend a lease.
+func (p *peer) lost() bool { return p.missed >= missedDown || p.adrift >= adriftAfter }
 
 // Down reports whether an incarnation should be given up: it has been replaced,
-// has been removed, or has long been silent.
+// has been removed, or is lost.
 func (v *Voucher) Down(who Incarnation) bool {
 	peer := v.peer(who.ID)
-	return peer == nil || peer.missed >= missedDown || peer.Boot != 0 && peer.Boot != who.Boot
+	return peer == nil || peer.lost() || peer.Boot != 0 && peer.Boot != who.Boot
 }
 
 // Paced records that a server, which may be this one, is overloaded and is slowing its nodes down.
