@@ -30,6 +30,7 @@ type cluster struct {
 	// chaos is the chance that a message is lost, and that it is repeated late.
 	chaos  float64
 	silent map[site.NodeID]bool
+	deaf   bool // a new leader's Host cannot tell who is silent
 	stopwatch
 }
 
@@ -151,6 +152,11 @@ func (m *member) playHost(u allocator.Update) {
 			if !m.cluster.silent[node.ID] {
 				news.Alive = append(news.Alive, node.ID)
 			}
+			m.later(int(allocator.Silence.Milliseconds()), func() {
+				if m.cluster.silent[node.ID] && !m.cluster.deaf {
+					m.News(m.cluster.now, allocator.News{Silent: []site.NodeID{node.ID}})
+				}
+			})
 		}
 	}
 	m.later(1, func() { m.cluster.time(stateLoop, func() { m.News(m.cluster.now, news) }) })

@@ -68,7 +68,10 @@ func newLeader(c *Controller) *leader {
 	for job := range c.state.Jobs(state.Running, state.Stopping) {
 		l.track(job, job.Joules)
 		for _, piece := range job.Placement {
-			l.silence.begin(piece.Node, c.now) // until it is heard
+			// Only the Host can tell that a node is silent, since this controller may be the one that hears nothing.
+			if node := c.state.Node(piece.Node); node != nil && node.Revoked { // of which it says nothing
+				l.silence.begin(node.ID, c.now)
+			}
 		}
 	}
 	return l

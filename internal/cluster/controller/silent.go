@@ -48,7 +48,7 @@ func (s *silence) end(id site.NodeID) {
 }
 
 // silentWithTasks returns the nodes that have been silent for at least so long and hold tasks from splay's
-// own queue, in order of id. A new leader has heard no node yet, and looks none of them up on that account.
+// own queue, in order of id.
 func (l *leader) silentWithTasks(least time.Duration) (nodes []*state.Node) {
 	for i, since := range l.silence.since {
 		if l.now.Sub(since) < least {

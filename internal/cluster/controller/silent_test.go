@@ -80,6 +80,18 @@ func TestAJobThatAsksIsQueuedAgainOnceItsTaskHasTimedOut(t *testing.T) {
 	}
 }
 
+func TestALeaderThatHearsNothingGivesUpOnNoJob(t *testing.T) {
+	c := newCluster(t, 1, testSite(1))
+	command := submit("", 8)
+	command.Submit.Spec.RequeueAfter = 10 * time.Second
+	id := c.do(command).Job
+	c.await(id, state.Running)
+	c.silent[1], c.deaf, c.leader().Controller = true, true, nil
+	if c.run(time.Minute); c.leader().State().Job(id).State != state.Running {
+		t.Errorf("the job is %+v", c.leader().State().Job(id))
+	}
+}
+
 func TestAJobWaitsForAnAgentThatMayNotKeepItsTimeout(t *testing.T) {
 	c := newCluster(t, 1, testSite(4))
 	id, node := gangLosesANode(c, state.Spec{RequeueAfter: 10 * time.Second})

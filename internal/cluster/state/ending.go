@@ -39,7 +39,7 @@ type Ending struct {
 	// Obeyed says that the order cut some task short, and StopCode is the first exit code of such a task that is not 0.
 	Obeyed   bool  `cbor:"2,keyasint,omitempty"`
 	StopCode int32 `cbor:"3,keyasint,omitempty"`
-	// Reported is the first cause that a task has reported, or the first that is a node's fault if there is one.
+	// Reported is the cause, of those that tasks have reported, that best explains the rest.
 	Reported Cause  `cbor:"4,keyasint,omitempty"`
 	Reason   string `cbor:"5,keyasint,omitempty"`
 	Code     int32  `cbor:"6,keyasint,omitempty"`
@@ -81,7 +81,7 @@ func (s *State) takeReport(at site.Time, job *Job, node *Node, status wire.TaskS
 // report enters a cause that a task has reported, and stops the gang if it is still running.
 func (s *State) report(at site.Time, job *Job, node *Node, cause Cause, code int32, reason string) {
 	ending := &job.Ending
-	if ending.Reported != 0 && (ending.Reported.nodesFault() || !cause.nodesFault()) {
+	if !job.explains(cause) {
 		return
 	}
 	if ending.Reported == byFailure && ending.Ordered == 0 { // the node that was blamed is cleared
@@ -96,6 +96,18 @@ func (s *State) report(at site.Time, job *Job, node *Node, cause Cause, code int
 	}
 	job.ExitCode = code
 	s.stop(at, job, job.fate(cause), reason)
+}
+
+// explains reports whether a cause that a task reports takes the place of the one that is known.
+func (j *Job) explains(cause Cause) bool {
+	switch known := j.Ending.Reported; {
+	case known == byFailure && cause == byLimit:
+		// A task fails when its peer is stopped, and after an outage either may be heard first.
+		return j.Since().Sub(j.Started) >= j.WarnAfter()
+	case known != 0:
+		return cause.nodesFault() && !known.nodesFault()
+	}
+	return true
 }
 
 // fate returns the state that a job takes if its attempt ends by a cause.
@@ -132,10 +144,12 @@ func (j *Job) conclude() {
 	}
 	j.Next, j.Reason, j.ExitCode, j.Ending = j.fate(cause), reason, code, Ending{}
 	j.Interrupted = cause != 0
-	if cause == byFailure {
+	switch cause {
+	case byFailure:
 		j.Failures++
-	} else if cause == bySilence || cause == byLoss {
+	case bySilence, byLoss:
 		j.Losses++
+	default:
 	}
 }
 

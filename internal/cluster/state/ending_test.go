@@ -37,6 +37,7 @@ func TestTheTasksReportsDecideTheOutcome(t *testing.T) {
 		"failed before the limit":        {limit, [2]report{done, failed}, Failed, "code 3", 3, 1, 0},
 		"stopped at the limit":           {limit, [2]report{failed, stopped}, Failed, "time limit", 143, 0, 0},
 		"stopped by its own node":        {none, [2]report{overran, stopped}, Failed, "time limit", 7, 0, 0},
+		"failed as its peer overran":     {none, [2]report{failed, overran}, Failed, "time limit", 7, 0, 0},
 		"lost before the limit":          {limit, [2]report{stopped, lost}, Queued, "lost its task", 0, 0, 1},
 		"hung until the limit on a loss": {none, [2]report{overran, lost}, Queued, "lost its task", 0, 0, 1},
 		"never started by the limit":     {limit, [2]report{unstarted, unstarted}, Queued, "never started", 0, 0, 1},
@@ -78,6 +79,15 @@ func TestAGangThatFailsBeforeAllOfItHasStartedIsNotRunAgain(t *testing.T) {
 	r.end(1, 1, wire.TaskFailed, 127)
 	r.end(1, 2, wire.TaskUnstarted, 0)
 	r.want(1, Failed, "code 127")
+}
+
+func TestAnEarlyFailureStandsThoughAPeerHangsUntilTheLimit(t *testing.T) {
+	r := newRig(t, 2)
+	r.start(r.add(Spec{Accelerators: 16, TimeLimit: time.Hour, Retries: 1}), 1, 2)
+	r.end(1, 1, wire.TaskFailed, 1)
+	r.now = r.now.Add(time.Hour)
+	r.end(1, 2, wire.TaskOverran, 143)
+	r.want(1, Queued, "code 1")
 }
 
 func TestNodesThatCannotStartATaskNeverFailAJob(t *testing.T) {

@@ -32,3 +32,14 @@ func TestAnAgentStartsOnAFullDiskAndNeverReusesABoot(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAgentStartsOnADiskThatTakesNothingOnlyIfItsClockIsAhead(t *testing.T) {
+	stored := time.Now()
+	for step, starts := range map[time.Duration]bool{time.Hour: true, -time.Hour: false} {
+		r := &record{path: filepath.Join(t.TempDir(), "missing", recordFile)} // no write there can succeed
+		r.Boot = uint64(stored.UnixMicro())
+		if err := r.nextBoot(stored.Add(step)); err == nil != starts {
+			t.Errorf("with the clock moved by %v, the error is %v", step, err)
+		}
+	}
+}

@@ -1,10 +1,14 @@
 package runner
 
 import (
+	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 func TestAStoppedTaskHasItsOwnGracePeriod(t *testing.T) {
@@ -54,6 +58,23 @@ func TestATaskWithATimeoutLivesOnlyWhileItIsWanted(t *testing.T) {
 			r.expectGone(pids)
 		})
 	}
+}
+
+// A frozen machine may resume the task before its supervisor.
+func TestAFrozenTaskWritesNothingAfterItsDeadline(t *testing.T) {
+	spec := shell(`echo $$; until [ -e overdue ]; do sleep 0.02; done; : >late; exec sleep 1000`)
+	spec.Timeout = 10 * time.Second
+	r := newRig(t, spec)
+	supervisor := parentOf(r.pids(1)[0])
+	must(t, syscall.Kill(supervisor, syscall.SIGSTOP))
+	defer syscall.Kill(supervisor, syscall.SIGCONT) //nolint:errcheck // it may have gone
+	spec.Abandoned = true
+	r.describe(spec)
+	time.Sleep(spec.Timeout)
+	r.touch("overdue")
+	time.Sleep(time.Second)
+	_, err := os.Stat(filepath.Join(r.scratch, "late"))
+	openbug.Expect(t, "a frozen machine resumes beside the next attempt", err == nil, "the task wrote a file after its deadline")
 }
 
 func TestAnAbandonedTaskNeverStarts(t *testing.T) {
