@@ -46,6 +46,7 @@ type leader struct {
 	unmetered float64 // jobs owed a turn
 
 	silence silence
+	fencer  fencer
 	pulses  map[site.JobID]pulse
 	stuck   Stuck
 
@@ -61,7 +62,7 @@ func newLeader(c *Controller) *leader {
 		Controller: c, scatterer: newScatterer(), site: telemetry.New(),
 		deadlines: btree.NewBTreeGOptions(deadline.less, btree.Options{NoLocks: true}),
 		admitFrom: c.now.Add(rollCall), nextPlan: c.now, nextSteer: c.now, nextWatch: c.now,
-		silence: newSilence(), pulses: map[site.JobID]pulse{},
+		silence: newSilence(), fencer: newFencer(c), pulses: map[site.JobID]pulse{},
 	}
 	c.admitter.TakeOver()
 	c.ramp.TakeOver()
@@ -102,7 +103,7 @@ func (l *leader) track(job *state.Job, written int64) {
 // follow takes what a command changed.
 func (l *leader) follow(changes state.Changes) {
 	for _, node := range changes.Nodes {
-		if node.Revoked {
+		if l.fencer.follow(l.now, node); node.Revoked {
 			l.silence.begin(node.ID, l.now)
 		}
 	}

@@ -33,21 +33,20 @@ func (c *cluster) stuck() Stuck {
 func TestAGangIsQueuedAgainOnlyOnceItsSilentNodeIsFenced(t *testing.T) {
 	c := newCluster(t, 1, testSite(4))
 	id, node := gangLosesANode(c, state.Spec{})
-	var orders []Fence
-	took := c.until("an order", func() bool { orders = c.leader().Fences(c.now, 10*time.Second, 1); return len(orders) > 0 })
-	if job := c.leader().State().Job(id); took < 10*time.Second || orders[0].Node.ID != node || job.State != state.Stopping {
-		t.Fatalf("after %v, node %d is to be fenced, and the job is %v", took, orders[0].Node.ID, job.State)
+	order, took := c.awaitFence()
+	if job := c.leader().State().Job(id); took < 10*time.Second || order.Node.ID != node || job.State != state.Stopping {
+		t.Fatalf("after %v, node %d is to be fenced, and the job is %v", took, order.Node.ID, job.State)
 	}
 	c.endAll(wire.TaskStopped)
 	if c.run(2 * time.Minute); c.leader().State().Job(id).State != state.Stopping || c.stuck() != (Stuck{Silent: 1, Stopping: 1}) {
 		t.Fatalf("with the command failing, the job is %v, and %+v", c.leader().State().Job(id).State, c.stuck())
 	}
-	if len(c.leader().Fences(c.now, 10*time.Second, 1)) != 1 {
+	if _, took := c.awaitFence(); took > 100*time.Millisecond {
 		t.Error("the order is not repeated")
 	}
-	c.leader().Fenced(c.now, orders[0])
+	c.leader().Fenced(c.now, order)
 	c.await(id, state.Running)
-	c.follower().Fenced(c.now, orders[0])
+	c.follower().Fenced(c.now, order)
 	if c.run(time.Second); c.leader().State().Job(id).Tasks != 2 || c.stuck() != (Stuck{}) {
 		t.Errorf("late word of the fencing has left the next attempt %+v", c.leader().State().Job(id))
 	}

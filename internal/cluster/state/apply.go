@@ -74,7 +74,7 @@ func (s *State) dispatch(c *Command) Result {
 	case c.Adopt != nil:
 		return s.adopt(c.At, c.Adopt)
 	case c.Claim != nil:
-		return s.claim(c.Claim)
+		return s.claim(c.At, c.Claim)
 	case c.SetCap != nil:
 		return s.setCap(c.At, c.By, c.SetCap)
 	case c.SetAllocator != nil:
@@ -134,6 +134,9 @@ func (s *State) applyBatch(c *Command) {
 	}
 	for _, abandon := range c.Abandons {
 		s.abandon(c.At, abandon)
+	}
+	for _, fence := range c.Fences {
+		s.setFence(fence)
 	}
 	for _, aside := range c.Asides {
 		s.setAside(c.At, aside)

@@ -18,7 +18,7 @@ type Claim struct {
 	Nonce uint64 `cbor:"4,keyasint"`
 }
 
-func (s *State) claim(c *Claim) Result {
+func (s *State) claim(at site.Time, c *Claim) Result {
 	node := s.Node(c.Node)
 	if node == nil || !node.Holds(c.Job, c.Attempt) {
 		return refused(NotFound, "there is no task of job %d, attempt %d, on node %d", c.Job, c.Attempt, c.Node)
@@ -33,16 +33,16 @@ func (s *State) claim(c *Claim) Result {
 	next.Claims = append(slices.Clip(node.Claims), *c)
 	s.putNode(node, &next)
 	if job := s.Job(c.Job); job.TimeLimit > 0 && job.State == Running && !job.Claimed && c.Nonce != 0 {
-		s.countFromClaim(job)
+		s.countFromClaim(at, job)
 	}
 	return Result{}
 }
 
 // countFromClaim has a time limit count from now, since the attempt's first command is only about to start.
 // If the clock is wrong, that command's supervisor still keeps the limit.
-func (s *State) countFromClaim(job *Job) {
+func (s *State) countFromClaim(at site.Time, job *Job) {
 	next := *job
-	next.Claimed, next.Skipped = true, max(job.Skipped, s.changes.At.Sub(job.Started))
+	next.Claimed, next.Skipped = true, max(job.Skipped, at.Sub(job.Started))
 	s.putJob(job, &next)
 }
 

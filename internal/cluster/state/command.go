@@ -73,6 +73,7 @@ type Command struct {
 	Preemptions []Preemption `cbor:"70,keyasint,omitempty" since:"1"`
 	Abandons    []Abandon    `cbor:"71,keyasint,omitempty" since:"1"`
 	Asides      []SetAside   `cbor:"72,keyasint,omitempty" since:"1"`
+	Fences      []SetFence   `cbor:"74,keyasint,omitempty" since:"2"`
 	// Returns are nodes whose time aside is over.
 	Returns []site.NodeID `cbor:"73,keyasint,omitempty" since:"1"`
 }

@@ -41,6 +41,8 @@ type Node struct {
 	Reason  string `cbor:"5,keyasint,omitempty"`
 	// Aside is set if splay itself drained it.
 	Aside Aside `cbor:"10,keyasint,omitzero"`
+	// Fencing is set while a command may be powering the node off.
+	Fencing Fencing `cbor:"12,keyasint,omitzero" since:"2"`
 	// Revoked ends the node's leases and placements. Its floor stays reserved.
 	Revoked bool `cbor:"6,keyasint,omitempty"`
 	// Removed is set only in a Change: the node was declared off and is gone.
@@ -54,7 +56,9 @@ type Node struct {
 }
 
 // Open reports whether jobs may be placed on the node, if it is heard from.
-func (n *Node) Open() bool { return !n.Drained && !n.Revoked && !n.Removed && n.Mode == site.Schedule }
+func (n *Node) Open() bool {
+	return !n.Drained && !n.Revoked && !n.Removed && !n.BeingFenced() && n.Mode == site.Schedule
+}
 
 // Free returns the accelerators that no task holds.
 func (n *Node) Free() site.Slots {

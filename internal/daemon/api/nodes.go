@@ -124,6 +124,9 @@ func nodeOf(node *state.Node) *pb.Node {
 		Reason: node.Reason, FreeGpus: uint32(node.Usable().Count()), FloorW: float64(node.Hardware.NodeFloor()),
 		OutOfService: indexes(node.OutOfService), Model: node.ModelName(), AsideUntil: date(node.Aside.Until), Mode: pb.NodeMode(node.Mode),
 	}
+	if m.GetReason() == "" && node.BeingFenced() {
+		m.Reason = "takes no job while the fencing command may still power it off"
+	}
 	if m.GetReason() == "" && node.OutOfService != 0 {
 		m.Reason = "accelerator " + strings.Trim(fmt.Sprint(m.GetOutOfService()), "[]") + " out of service; the agent's log says why"
 	}

@@ -11,7 +11,6 @@ import (
 	"splay/internal/base/wait"
 	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
-	"splay/internal/daemon/clock"
 	"splay/internal/daemon/runner"
 )
 
@@ -29,8 +28,6 @@ func (c *controlPlane) fence(ctx context.Context) {
 	after, running := time.Duration(c.config.FenceAfterS)*time.Second, make(chan struct{}, maxFencing)
 	for wait.For(ctx, fenceEvery) {
 		var orders []controller.Fence
-		// The time counts from before the order, and ends before the order is repeated.
-		deadline := clock.Now().Add(controller.FenceTimeout - time.Second)
 		if c.Do(ctx, func(now mono.Time, c *controller.Controller) { orders = c.Fences(now, after, maxFencing-len(running)) }) != nil {
 			continue
 		}
@@ -39,7 +36,7 @@ func (c *controlPlane) fence(ctx context.Context) {
 			go func() {
 				defer func() { <-running }()
 				slog.Warn("fencing a silent node", "node", order.Node.Name)
-				if err := c.config.powerOff(order.Node, deadline).Run(ctx); err != nil {
+				if err := c.config.powerOff(order.Node, order.Deadline).Run(ctx); err != nil {
 					slog.Error("cannot fence a node, so its jobs wait", "node", order.Node.Name, "error", err)
 					return
 				}

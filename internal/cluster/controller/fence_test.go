@@ -1,0 +1,85 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/power/allocator"
+	"splay/internal/power/wire"
+)
+
+const fenceAfter = 10 * time.Second
+
+func (c *cluster) awaitFence() (order Fence, took time.Duration) {
+	took = c.until("an order", func() bool {
+		orders := c.leader().Fences(c.now, fenceAfter, 1)
+		if len(orders) > 0 {
+			order = orders[0]
+		}
+		return len(orders) > 0
+	})
+	return order, took
+}
+
+// expectNoFence plays a driver for a time, in which no node may be given up on.
+func (c *cluster) expectNoFence(span time.Duration) {
+	c.Helper()
+	for range span / time.Second {
+		orders := c.leader().Fences(c.now, fenceAfter, 9)
+		if c.run(time.Second); len(orders) > 0 || c.leader().State().Count(state.Stopping) > 0 {
+			c.Fatalf("%d jobs are stopped, and the orders are %+v", c.leader().State().Count(state.Stopping), orders)
+		}
+	}
+}
+
+func (c *cluster) hearAgain(node site.NodeID) {
+	delete(c.silent, node)
+	c.leader().News(c.now, allocator.News{Alive: []site.NodeID{node}})
+}
+
+func TestTheLastNodeBackFromAnOutageIsNotFenced(t *testing.T) {
+	c := newCluster(t, 1, testSite(4))
+	_, first := gangLosesANode(c, state.Spec{})
+	gangLosesANode(c, state.Spec{})
+	c.expectNoFence(3 * fenceAfter)
+	c.hearAgain(first)
+	c.expectNoFence(fenceAfter - 2*time.Second)
+	c.awaitFence()
+}
+
+func TestIdleNodesShowAnOutageTooUnlessTheyAreDrained(t *testing.T) {
+	c := newCluster(t, 1, testSite(4))
+	gangLosesANode(c, state.Spec{})
+	var idle site.NodeID
+	for node := range c.leader().State().Nodes(0) {
+		if len(node.Assignment.Tasks) == 0 {
+			idle = node.ID
+		}
+	}
+	c.leader().News(c.now, allocator.News{Silent: []site.NodeID{idle}})
+	c.expectNoFence(3 * fenceAfter)
+	c.do(state.Command{Drain: &state.Drain{Node: idle, Reason: "switched off"}})
+	c.awaitFence()
+}
+
+func TestANodeThatComesBackTakesNoJobWhileItMayBePoweredOff(t *testing.T) {
+	for _, end := range []string{"success", "no word", "a new leader"} {
+		c := newCluster(t, 1, testSite(2))
+		id, node := gangLosesANode(c, state.Spec{})
+		order, _ := c.awaitFence()
+		c.hearAgain(node)
+		c.endAll(wire.TaskStopped)
+		c.await(id, state.Queued)
+		if end == "a new leader" {
+			c.leader().cut = true
+		}
+		if c.run(10 * time.Second); end == "success" {
+			c.leader().Fenced(c.now, order)
+		}
+		if c.await(id, state.Running); c.now < order.Deadline != (end == "success") {
+			t.Errorf("with %s, the node took a job %v after the command's deadline", end, c.now.Sub(order.Deadline))
+		}
+	}
+}

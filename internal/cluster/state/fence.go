@@ -1,0 +1,34 @@
+package state
+
+import "splay/internal/base/site"
+
+// Fencing names one run of the command that powers a node off. The node takes no job while it bears
+// one, since it may come back at any time before the command acts.
+type Fencing struct {
+	// By is the controller that runs the command, and Run that controller's [Origin.Run].
+	By  site.ControllerID `cbor:"1,keyasint"`
+	Run uint64            `cbor:"2,keyasint"`
+	At  site.Time         `cbor:"3,keyasint"`
+}
+
+// SetFence closes a node for a Fencing, unless it bears another. With Lift it opens the node again, if it bears this one.
+type SetFence struct {
+	Node    site.NodeID `cbor:"1,keyasint"`
+	Fencing Fencing     `cbor:"2,keyasint"`
+	Lift    bool        `cbor:"3,keyasint,omitempty"`
+}
+
+// BeingFenced reports whether a command to power the node off may yet act.
+func (n *Node) BeingFenced() bool { return n.Fencing != Fencing{} }
+
+func (s *State) setFence(c SetFence) {
+	from, to := Fencing{}, c.Fencing
+	if c.Lift {
+		from, to = to, from
+	}
+	if node := s.Node(c.Node); node != nil && node.Fencing == from {
+		next := *node
+		next.Fencing = to
+		s.putNode(node, &next)
+	}
+}
