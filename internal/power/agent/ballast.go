@@ -106,17 +106,30 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 			least = was
 		}
 		changed = a.burner.set(now, slot, min(least, a.hw.Peak), &a.hw) || changed
-		a.burner.cards[slot].kept = now.Add(a.sensing() + a.usual.Up + 3*lease.Renewal)
 		fill = others
 	}
 	return changed
 }
 
+// standInForEnd has the accelerators of a task that has ended burn its mean draw until the allocator can have
+// answered, if the fall from jobs that end counts against the budget. A sweep can end faster than that answer comes.
+func (a *Agent) standInForEnd(now mono.Time, t *task, claim *level.Claim) {
+	if a.offer.Deepest == 0 || !a.hw.Burns() {
+		return
+	}
+	mean := site.Watts(t.rhythm.MeanDraw(claim.ComputeLimit(&a.offer, &a.hw)))
+	for slot := range t.Slots.All {
+		c := &a.burner.cards[slot]
+		c.last, c.kept = min(max(mean, a.burner.least[slot]), a.hw.Peak), now.Add(a.sensing()+a.usual.Up+2*lease.Renewal)
+	}
+	a.burner.active = max(a.burner.active, now.Add(lease.Renewal))
+}
+
 // idleLeast returns the least draw that an accelerator with no job should have.
 func (a *Agent) idleLeast(now mono.Time, slot int) site.Watts {
 	least := level.IdleLeast(a.request.Node, &a.offer, &a.hw)
-	if now < a.burner.cards[slot].kept && a.offer.Deepest > 0 {
-		least = max(least, a.burner.least[slot])
+	if c := &a.burner.cards[slot]; now < c.kept {
+		least = max(least, c.last)
 	}
 	if least <= a.hw.Idle {
 		return 0

@@ -19,7 +19,8 @@ type burner struct {
 // burning is one accelerator's ballast.
 type burning struct {
 	idle bool
-	// kept is until when it keeps the least draw of a job that has ended.
+	// last is the draw of a job that has ended, which it burns until kept.
+	last site.Watts
 	kept mono.Time
 	// fades is when a reading can no longer show a higher least draw than the present one.
 	fades mono.Time

@@ -108,6 +108,7 @@ func (a *Agent) retire(now mono.Time, ended []wire.TaskStatus) {
 	for _, status := range ended {
 		for i := range a.tasks {
 			if t := &a.tasks[i]; t.Job == status.Job && t.Attempt == status.Attempt && !t.ended {
+				a.standInForEnd(now, t, &a.demand.Claims[i])
 				t.ended, t.standing, t.ownLeast, t.due = true, false, 0, mono.Never
 				a.demand.Claims[i] = level.Claim{Job: t.Job}
 				a.floorIdle()

@@ -14,6 +14,7 @@ import (
 // Rounds of pings between the slower duties.
 const (
 	roundsPerReport = 4  // 100 ms
+	roundsPerMemory = 20 // 500 ms
 	roundsPerRoll   = 20 // 500 ms
 	roundsPerSecond = 40
 )
@@ -66,6 +67,8 @@ type leveller interface {
 	Serve(now mono.Time, node site.NodeID, hw *site.Hardware, demand *level.Demand, books level.Books) (site.Watts, level.Offer)
 	Steer(now mono.Time, steering level.Steering)
 	Summary(now mono.Time) level.Summary
+	Memory(now mono.Time) *level.Memory
+	Remember(now mono.Time, memory *level.Memory)
 }
 
 // feeder is a Host's part in one feeder.
@@ -219,6 +222,9 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 		if int(load.Feeder) < len(h.feeders) {
 			h.feeders[load.Feeder].takeLoad(now, sender, m.Sent, load)
 		}
+	}
+	if m.Memory != nil && int(m.Memory.Feeder) < len(h.feeders) {
+		h.feeders[m.Memory.Feeder].level.Remember(now, &m.Memory.Level)
 	}
 	if m.Steering != nil && from == h.role.Leader && h.peer(from).advance(m.Boot, m.Sent) {
 		for i, steering := range m.Steering.Feeders[:min(len(m.Steering.Feeders), len(h.feeders))] {

@@ -7,6 +7,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/lease"
+	"splay/internal/power/level"
 	"splay/internal/power/wire"
 )
 
@@ -38,6 +39,14 @@ type Message struct {
 
 	Fetch *Fetch // from an allocator to a controller
 	Page  *Page
+
+	Memory *Memory // to all, twice a second for each feeder
+}
+
+// Memory is what the Host that serves a feeder leaves to the next.
+type Memory struct {
+	Feeder site.FeederID
+	Level  level.Memory
 }
 
 // Status is how a controller stands.

@@ -14,6 +14,9 @@ import (
 // of the demand is believed.
 const settling = 4 * time.Second
 
+// passOnFor is for how long a feeder's new primary is sent the Memory of its last.
+const passOnFor = 300 * time.Millisecond
+
 // heardLoad is a Load, with whose it is and when it came.
 type heardLoad struct {
 	Load
@@ -30,6 +33,7 @@ func (h *Host) report(now mono.Time) {
 	if h.round%roundsPerRoll == 0 || h.newcomer && h.role.Leader != 0 && h.round%2 == 0 {
 		h.sendRoll(now)
 	}
+	h.sendMemories(now)
 	if h.round%roundsPerReport != 0 {
 		return
 	}
@@ -46,6 +50,26 @@ func (h *Host) report(now mono.Time) {
 	for chunk := range chunks(loads) {
 		h.broadcast(now, Message{Loads: chunk})
 		h.send(now, h.self.ID, Message{Loads: chunk})
+	}
+}
+
+// sendMemories tells every Host what it would need to take over this one's feeders, a few in each round.
+// A new primary may have only just started, so the others pass on to it what they have.
+func (h *Host) sendMemories(now mono.Time) {
+	for i, f := range h.feeders {
+		turn, primary := h.round+uint64(i), f.ledger.Primary()
+		passing := !primary && f.route.Up && now.Sub(f.unsettled) < passOnFor && turn%roundsPerReport == 0
+		if !passing && (!primary || turn%roundsPerMemory != 0) {
+			continue
+		}
+		switch memory := f.level.Memory(now); {
+		case memory == nil:
+		case passing:
+			h.send(now, f.route.Primary.ID, Message{Memory: &Memory{f.id, *memory}})
+		default:
+			f.level.Remember(now, memory)
+			h.broadcast(now, Message{Memory: &Memory{f.id, *memory}})
+		}
 	}
 }
 

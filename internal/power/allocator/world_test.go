@@ -436,6 +436,10 @@ func (r *reckless) Serve(_ mono.Time, id site.NodeID, _ *site.Hardware, demand *
 
 func (r *reckless) Steer(mono.Time, level.Steering) {}
 
+func (r *reckless) Memory(mono.Time) *level.Memory { return nil }
+
+func (r *reckless) Remember(mono.Time, *level.Memory) {}
+
 func (r *reckless) Summary(mono.Time) (summary level.Summary) {
 	for _, want := range r.wants {
 		summary.Want += want

@@ -8,6 +8,7 @@ type ballast struct {
 	// standing is what is left of the last fill, which is let down slowly.
 	standing float64
 	idle     float64 // as Offer.Least
+	idleDraw float64 // what that burns
 	deepest  float64 // as in Offer
 }
 
@@ -28,9 +29,15 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 
 	// Accelerators with no job replace the mean draw of the jobs that have gone. No level lowers
 	// their limits, so they take no more than the share, which might otherwise not come into force.
-	if missing := f.band.bottom - f.anchor.unlimited; missing > 0 && r.idle.peak > 0 {
-		b.idle = min((r.idle.idle+missing)/r.idle.peak, r.idle.afforded(r.share)-coarsestStep, 1)
-		o.beside += max(b.idle*r.idle.peak-r.idle.idle, 0)
+	// New jobs are taken to compute all the time, so room is kept for their first rests.
+	missing := f.band.bottom - f.anchor.unlimited
+	if missing > 0 && f.band.sinceStart < firstRestS {
+		missing += firstRestMargin * f.band.widest
+	}
+	if missing > 0 && r.idle.peak > 0 {
+		b.idle = min((r.idle.idle+missing)/r.idle.peak, r.idle.afforded(r.limit-r.floors)-coarsestStep, 1)
+		b.idleDraw = max(b.idle*r.idle.peak-r.idle.idle, 0)
+		o.beside += b.idleDraw
 	}
 
 	// Readiness goes by the trend, so that it costs no writes while nothing happens.

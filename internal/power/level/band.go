@@ -59,16 +59,12 @@ type second struct {
 	running, ended, part float64
 }
 
-// begin starts the history from the last allocator's, unless the feeder's power is only now returning.
+// begin starts the history as if the feeder had always drawn what it does now.
 func (b *band) begin(r *round) {
-	low, high := r.measured, r.measured
-	if r.Highest > 0 && !r.returning() {
-		low, high = min(low, float64(r.Lowest)), max(high, float64(r.Highest))
-	}
 	for i := range b.seconds {
-		b.seconds[i] = second{low: low, high: high, running: r.running, part: 1}
+		b.seconds[i] = second{low: r.measured, high: r.measured, running: r.running, part: 1}
 	}
-	b.begun, b.top, b.sinceStart = true, high, Window.Seconds()
+	b.begun, b.top, b.lowest, b.sinceStart = true, r.measured, r.measured, Window.Seconds()
 }
 
 // join adds a node whose lease begins to the history, as if it had always drawn what it does now.

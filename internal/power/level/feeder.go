@@ -20,6 +20,8 @@ type Feeder struct {
 	shifts  []Shift // of the node being served
 	shelf   shelf
 
+	inherited inheritance
+
 	loops
 }
 
@@ -103,10 +105,10 @@ func (f *Feeder) Serve(now mono.Time, node site.NodeID, hw *site.Hardware, deman
 	return give, offer
 }
 
-// arriving reports whether the nodes are still on their way to this allocator, or whether
-// they come from another and the leader has not yet said where that one's band was.
+// arriving reports whether the nodes are still on their way to this allocator, or whether they come
+// from another and neither the leader nor that one has yet said where its band was.
 func (f *Feeder) arriving() bool {
-	unadvised := f.steering.Part == 0 && f.target.height > 0 && !f.band.begun
+	unadvised := (f.steering.Part == 0 || f.inherited.Nodes == 0) && f.target.height > 0 && !f.band.begun
 	return f.age < arrival.Seconds() || unadvised && f.age < adviceTakes.Seconds()
 }
 
@@ -164,7 +166,7 @@ func (f *Feeder) forgetSilent(now mono.Time) {
 		f.nodes = f.nodes[:last]
 	}
 	if len(f.nodes) == 0 {
-		f.loops = loops{}
+		f.loops, f.inherited.due = loops{}, true
 	}
 }
 

@@ -190,7 +190,7 @@ type Steering struct {
 	Part float64
 	// Limit is the operator's swing budget for the site, or 0 if there is none.
 	Limit site.Watts
-	// Lowest and Highest are what the feeder's allocator last reported. One that takes over starts from them.
+	// Lowest and Highest are what the feeder's allocator last reported. Only allocators of the last release read them.
 	Lowest, Highest site.Watts
 	// Squares is the sum of Summary.Squares over the other feeders.
 	Squares float64

@@ -32,7 +32,8 @@ type observer struct {
 // A prediction is made at an age of the feeder.
 type prediction struct {
 	age     float64
-	watts   float64 // the draw beside the fixed one and the bias
+	watts   float64 // the draw beside the fixed one, the bias and idle
+	idle    float64 // the ballast of accelerators with no job
 	open    float64 // (1 − F) × S
 	running float64 // the summed peak of the accelerators that it is of
 }
@@ -71,7 +72,7 @@ func (o *observer) compare(r *round, calm float64) {
 		return
 	}
 	// Jobs and nodes that have gone since are no surprise.
-	miss := r.measured - r.fixed - p.watts*r.running/max(p.running, 1)
+	miss := r.measured - r.fixed - p.idle - p.watts*r.running/max(p.running, 1)
 	o.seconds += r.elapsed
 	o.bias += (miss - o.bias) * weight(r.elapsed, min(o.seconds/2, biasMemoryS))
 	// Nor is a large edge that comes a little early or late, which foreseen allows for.

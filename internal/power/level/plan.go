@@ -52,11 +52,12 @@ func (f *Feeder) plan(now mono.Time, books Books) {
 	f.reserve = site.Watts(reserve)
 	f.meanReserve += (reserve - f.meanReserve) * elapsed / 2
 	if f.arriving() {
-		f.carry()
+		f.carry(now)
 		f.summarize(elapsed, decision{})
 		return
 	}
 	r := f.newRound(elapsed, books)
+	f.inherit(now, &r)
 	f.summarize(elapsed, f.decide(&r))
 	if f.market.due(now) {
 		f.shelf.tidy(f.nodes)
@@ -64,8 +65,8 @@ func (f *Feeder) plan(now mono.Time, books Books) {
 	}
 }
 
-// carry takes over what the nodes brought from their last allocator.
-func (f *Feeder) carry() {
+// carry takes over what the nodes brought from their last allocator, and the ballast that it had them burn.
+func (f *Feeder) carry(now mono.Time) {
 	o := &f.offer
 	o.Level, o.Wide, o.Rest = lowest, lowest, lowest
 	for i := range f.nodes {
@@ -73,6 +74,9 @@ func (f *Feeder) carry() {
 			o.Level, o.Wide, o.Rest, o.Fill, f.target.height = d.Level, d.Wide, d.Rest, d.Fill, float64(d.Line)
 			break
 		}
+	}
+	if m := &f.inherited; m.fresh(now) {
+		o.Least, o.Readiness, o.Cushion = m.Least, m.Readiness, m.Cushion
 	}
 	o.Mean, f.target.level, f.envelope = o.Level, float64(o.Level), envelope{float64(o.Level), float64(o.Fill)}
 }
@@ -130,7 +134,7 @@ func (f *Feeder) decide(r *round) (d decision) {
 	f.envelope = envelope{level, max(o.fillFor(level, w.bottom), burn.standing)}
 
 	d.expected = o.draw(f.envelope, 0)
-	f.observer.predict(prediction{r.age, d.expected - f.observer.bias - r.fixed, (1 - f.envelope.fill) * o.swing.watts(level), r.running})
+	f.observer.predict(prediction{r.age, d.expected - f.observer.bias - r.fixed - burn.idleDraw, burn.idleDraw, (1 - f.envelope.fill) * o.swing.watts(level), r.running})
 	f.market.noteBound(f.target.level < afforded, weight(r.elapsed, min(r.age, meanMemoryS)))
 	f.publish(r, &o, &hold, &burn)
 

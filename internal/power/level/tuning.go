@@ -11,6 +11,8 @@ const (
 	arrival = 150 * time.Millisecond
 	// adviceTakes is how long an allocator that has just started waits for the leader's advice.
 	adviceTakes = time.Second
+	// memoryLasts is for how long another allocator's Memory is worth going on from.
+	memoryLasts = 10 * time.Second
 	// silence is how long a node may go without asking before it is forgotten.
 	silence = 350 * time.Millisecond
 )
@@ -147,6 +149,8 @@ const (
 	onsetRate = 0.7
 	// resumeMargin is the part of the budget that is kept under the top while all jobs are stalled.
 	resumeMargin = 0.12
+	// For firstRestS after a start, idle accelerators hold the draw firstRestMargin of the budget above the bottom.
+	firstRestS, firstRestMargin = 6, 0.15
 	// deepestFall is the part of an operator's budget by which one job may fall.
 	deepestFall = 0.7
 	// readinessCost is the part of the draw that may be burnt against a stall that has not

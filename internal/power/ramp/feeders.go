@@ -85,6 +85,8 @@ func (f *feeders) total() *wire.Telemetry {
 		one := &f.of(site.FeederID(id)).Level
 		sum.Offered += one.Offered * float64(one.Running)
 		sum.Lowest += cmp.Or(one.Lowest, one.Expected)
+		sum.Highest += one.Highest
+		sum.Fixed += one.Fixed
 		sum.Deviation += one.Deviation
 		sum.Dip += one.Dip
 		sum.Returning += one.Returning

@@ -106,7 +106,7 @@ func (g *Governor) Fits(now site.Time, job Job) bool {
 	added := sizeOf(job)
 	after := g.sum.plus(added, 1)
 	budget := g.startBudget(after)
-	if free(after, budget) || g.outage.refills(now, added) {
+	if g.unpaced(after, budget) || g.outage.refills(now, added) {
 		return true
 	}
 	if g.started > now || g.spaced > now.Add(level.Window) { // the clock was set back
@@ -161,6 +161,13 @@ func (g *Governor) hasRoom(now site.Time, jobs size, budget float64) bool {
 // free reports whether jobs are so few that they keep the budget even if all go
 // from idle to peak at once.
 func free(jobs size, budget float64) bool { return jobs.peak-jobs.idle <= 0.93*budget }
+
+// unpaced reports whether jobs may start and stop all at once. They may not if an operator's
+// budget is being spent on the fall from jobs that have gone.
+func (g *Governor) unpaced(jobs size, budget float64) bool {
+	seen := &g.feeders.total().Level
+	return free(jobs, budget) && (g.policy.Budget == 0 || float64(seen.Highest-seen.Fixed) <= budget)
+}
 
 // startBudget returns the budget for a minute in which a job starts. Nothing is
 // known of that job yet, so every swing counts as from floor to peak at least.

@@ -27,7 +27,7 @@ type stopping struct {
 // and counts them as doing so.
 func (g *Governor) Stops(now site.Time, jobs []site.JobID) int {
 	budget := g.startBudget(g.sum)
-	if len(jobs) == 0 || free(g.sum, budget) {
+	if len(jobs) == 0 || g.unpaced(g.sum, budget) {
 		return len(jobs)
 	}
 	s := &g.stopping

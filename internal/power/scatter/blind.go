@@ -39,7 +39,8 @@ func (p *Planner) considerBlind(now site.Time, cohorts []*cohort) {
 	for i := range p.jobs {
 		j := &p.jobs[i]
 		own := j.swing()
-		if j.blindness > 0.5 && now.Sub(j.reported) < silence {
+		// A new job has had no time to show a rhythm, and a step in the draw as it starts looks like a line.
+		if j.blindness > 0.5 && now.Sub(j.first) >= leastSamples*sampleInterval && now.Sub(j.reported) < silence {
 			own = max(own, hiddenSwing*j.size*float64(j.model.High))
 			blind, swing = append(blind, j), swing+own
 		}

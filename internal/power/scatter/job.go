@@ -34,6 +34,7 @@ type job struct {
 	size     float64
 	model    rhythm.Model
 	reported site.Time // when model was made; 0 if never
+	first    site.Time // of its first report
 	// blindness is the share of its latest reports that had no rhythm.
 	blindness float64
 	// resumed is when its lone pause ended, as first reported: later delays move model.Start.

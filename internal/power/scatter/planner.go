@@ -1,6 +1,7 @@
 package scatter
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -91,6 +92,7 @@ func (p *Planner) Report(now site.Time, feeder site.FeederID, report *wire.Repor
 	}
 	j := &p.jobs[i]
 	elapsed := report.At.Sub(j.reported)
+	j.first = cmp.Or(j.first, report.At)
 	if m := &report.Rhythm; m.Step < j.model.Step || j.model.Watched == 0 {
 		j.resumed = m.Start.Add(-time.Duration(m.Step) * (m.Compute + m.Exchange))
 	}

@@ -1,0 +1,50 @@
+package sim
+
+import "testing"
+
+// keepsSwing runs scenarios on a site of 20 nodes. Each gives the rest of its site, and then its other fields.
+func keepsSwing(t *testing.T, scenarios map[string][2]string) {
+	t.Helper()
+	t.Parallel()
+	for name, parts := range scenarios {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			got := judged(t, `{"site": {"nodes": 20, "accelerators_per_node": 8, %s}, %s}`, parts[0], parts[1])
+			if !got.Held() || got.WindowsJudged == 0 {
+				t.Error(got.Promises)
+			}
+		})
+	}
+}
+
+func TestANewAllocatorHoldsTheSameBand(t *testing.T) {
+	keepsSwing(t, map[string][2]string{
+		"after jobs have ended": {`"cap_w": 320000`, `"duration_s": 120, "settle_s": 58,
+			"jobs": [{"name": "stay", "count": 25, "accelerators": 2}, {"name": "go", "count": 55, "accelerators": 2}],
+			"events": [{"at_s": 44, "do": "cancel", "group": "go"}, {"at_s": 68, "do": "kill", "target": "leader", "for_s": 6}]`},
+		"after a ramp": {`"cap_w": 320000`, `"duration_s": 150, "settle_s": 88,
+			"jobs": [{"name": "old", "count": 60, "accelerators": 2, "exchange_w": 1450},
+				{"name": "new", "count": 20, "accelerators": 2, "exchange_w": 1450, "submit_s": 42}],
+			"events": [{"at_s": 91, "do": "kill", "target": "leader", "for_s": 6}]`},
+		"while idle cards burn": {`"cap_w": 320000, "swing_w": 75000`, `"duration_s": 110, "settle_s": 45,
+			"jobs": [{"name": "go", "count": 80, "accelerators": 2}],
+			"events": [{"at_s": 48, "do": "cancel", "group": "go"}, {"at_s": 70, "do": "kill", "target": "leader", "for_s": 6}]`},
+		"in a stall, when it has only just started": {`"cap_w": 320000, "feeders": 3`, `"duration_s": 110, "settle_s": 45,
+			"jobs": [{"name": "all", "count": 80, "accelerators": 2}],
+			"events": [{"at_s": 60, "do": "stall", "for_s": 22}, {"at_s": 63, "do": "kill", "target": "leader", "for_s": 3},
+				{"at_s": 73, "do": "kill", "target": "leader", "for_s": 3}]`},
+	})
+}
+
+func TestAnOperatorsBudgetHoldsAsOneSweepFollowsAnother(t *testing.T) {
+	const tight = `"cap_w": 320000, "swing_w": 80000`
+	keepsSwing(t, map[string][2]string{
+		"the first is cancelled": {tight, `"duration_s": 110, "settle_s": 45,
+			"jobs": [{"name": "first", "count": 80, "accelerators": 2, "period_s": 3},
+				{"name": "second", "count": 80, "accelerators": 2, "period_s": 3, "submit_s": 78}],
+			"events": [{"at_s": 50, "do": "cancel", "group": "first"}]`},
+		"the first ends within a second": {tight, `"duration_s": 100, "settle_s": 35,
+			"jobs": [{"name": "first", "count": 40, "accelerators": 4, "period_s": 2, "duty": 0.8, "jitter": 0.002, "work_s": 38},
+				{"name": "second", "count": 80, "accelerators": 2, "period_s": 3, "submit_s": 15}]`},
+	})
+}
