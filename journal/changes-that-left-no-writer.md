@@ -15,4 +15,4 @@
 
 **Not covered.** A voter that fails after the check and before the new learner is promoted can still leave no majority, until it is back.
 
-**Tests.** `TestNoChangeLeavesAMajorityThatCannotWrite`, `TestARestartBesideAFullDiskKeepsItsVote`, `TestTrustEndsTheWaitOfAFollowerThatRestartedAfterTheOtherDied` and `TestALearnerWithASlowDiskGetsItsVoteUnderLoad` in `consensus`; `TestAControllerIsNotReadyBeforeItVotes` in `controller`.
+**Tests.** `TestNoChangeLeavesAMajorityThatCannotWrite`, `TestARestartBesideAFullDiskKeepsItsVote`, `TestTrustEndsTheWaitOfAFollowerThatRestartedAfterTheOtherDied` and `TestALearnerWithASlowDiskGetsItsVoteUnderLoad` in `consensus`; `TestAControllerIsNotReadyBeforeItVotes` in `controller`; `TestTrustIsGivenThroughAControllerWithAnEmptyDisk` and `TestMistakenChangesOfMembershipAreRefused` in `test/e2e`.

@@ -12,4 +12,4 @@ Reading the code showed one more. Each try named the membership of that moment, 
 
 **Cost.** A refusal for want of a majority takes 0.7 s, since a new leader has yet to hear everyone.
 
-**Tests.** `TestARemovalThatIsRefusedIsNotMade`, `TestALateAdditionDoesNotUndoARemoval` and `TestALeaderYieldsOnlyIfTheOthersCanDoWithoutIt` in `controller`.
+**Tests.** `TestARemovalThatIsRefusedIsNotMade`, `TestALateAdditionDoesNotUndoARemoval` and `TestALeaderYieldsOnlyIfTheOthersCanDoWithoutIt` in `controller`; `TestTheOnlyControllerIsReplacedThroughItself` and `TestMistakenChangesOfMembershipAreRefused` in `test/e2e`.

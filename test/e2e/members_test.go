@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // five holds the configurations of five controllers. The first founders of them found a
@@ -55,6 +56,13 @@ func (f *five) kill(ids ...int) {
 	}
 }
 
+func (f *five) awaitVoters(count int) {
+	f.eventually("all have caught up", func() bool {
+		output, _ := f.try("controllers")
+		return strings.Count(output, "follower") == count-1 && !strings.Contains(output, " has ") && !strings.Contains(output, "does not")
+	})
+}
+
 // copyDir replaces one directory with a copy of another.
 func (f *five) copyDir(to, from string) {
 	to, from = filepath.Join(f.dir, to), filepath.Join(f.dir, from)
@@ -66,10 +74,7 @@ func (f *five) copyDir(to, from string) {
 func TestOneCommandEndsTheWaitAfterAPowerCutThatLeavesOneDown(t *testing.T) {
 	const command = "splay controllers trust-disk"
 	f := newFive(t, 5)
-	f.eventually("all five have caught up", func() bool {
-		output, _ := f.try("controllers")
-		return strings.Count(output, "follower") == 4 && !strings.Contains(output, " has ") && !strings.Contains(output, "does not")
-	})
+	f.awaitVoters(5)
 	f.run("cap set 40kW")
 	f.kill(1, 2, 3, 4, 5)
 	f.boot(1, 2)
@@ -79,6 +84,37 @@ func TestOneCommandEndsTheWaitAfterAPowerCutThatLeavesOneDown(t *testing.T) {
 	f.eventually("the log names the command", func() bool { return strings.Contains(f.running[4].output(), command) })
 	f.shows("controllers trust-disk", "controllers [1 2 3 4] go on without [5]")
 	f.shows("status --strict", "40 kW")
+}
+
+func TestTrustIsGivenThroughAControllerWithAnEmptyDisk(t *testing.T) {
+	f := newFive(t, 5)
+	f.awaitVoters(5)
+	f.kill(1, 2, 3, 4, 5)
+	if err := os.RemoveAll(filepath.Join(f.dir, "c4")); err != nil {
+		t.Fatal(err)
+	}
+	f.boot(1, 2, 3, 4)
+	f.shows("controllers trust-disk --controllers "+f.addresses[3], "go on without [5]")
+	f.shows("status --strict", "50 kW")
+}
+
+func TestTheOnlyControllerIsReplacedThroughItself(t *testing.T) {
+	f := newFive(t, 1)
+	f.boot(2)
+	f.shows("controllers replace 1 2 "+f.addresses[1]+" --controllers "+f.addresses[0], "controller 1 is removed")
+}
+
+func TestMistakenChangesOfMembershipAreRefused(t *testing.T) {
+	f := newFive(t, 3)
+	f.awaitVoters(3)
+	f.refuses("controllers replace 2 3 "+f.addresses[3], "there is a controller 3 already")
+	f.refuses("controllers add 4 "+f.addresses[2], "is the address of controller 3")
+	f.kill(3)
+	f.shows("controllers --strict", "does not answer")
+	time.Sleep(time.Second) // at least, for the leader to miss it
+	for _, change := range []string{"remove 1", "remove 2", "add 1 " + f.addresses[3], "add 2 " + f.addresses[3]} {
+		f.refuses("controllers "+change, "too few of the remaining controllers")
+	}
 }
 
 // Controllers 4 and 5 replace 1 and 2. Then 1, 2 and 3 come back from images that are older than that.

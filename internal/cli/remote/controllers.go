@@ -8,9 +8,11 @@ import (
 	"os"
 	"path/filepath"
 
+	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 
 	pb "splay/api/splayv1"
+	"splay/client"
 	"splay/internal/base/auth"
 	"splay/internal/base/wait"
 )
@@ -91,22 +93,47 @@ func replaceControllerCommand() *cobra.Command {
 		} else if member == nil {
 			return fmt.Errorf("there is no controller %d", old)
 		}
+		// It is a member at this very address if an earlier try got that far.
+		if member, err := s.controller(ctx, id); err != nil {
+			return err
+		} else if member != nil && member.GetAddress() != s.args[2] {
+			return fmt.Errorf("there is a controller %d already, at %s: give the new one an id of its own", id, member.GetAddress())
+		}
 		if err := s.addController(ctx, s.args[1], s.args[2]); err != nil {
 			return err
 		}
 		s.note("waiting for controller %d to run and catch up", id)
-		for {
-			member, err := s.controller(ctx, id)
-			switch {
-			case err != nil:
-				return err
-			case member.GetVoter():
-				return s.removeController(ctx, s.args[0])
-			case !wait.For(ctx, poll):
-				return ctx.Err()
-			}
+		err := s.awaitVote(ctx, id)
+		if err == nil {
+			err = s.removeController(ctx, s.args[0])
 		}
+		return unfinished(err, "controller %d is added, and %d may be a member still; run this again", id, old)
 	})
+}
+
+func (s *session) awaitVote(ctx context.Context, id uint32) error {
+	for {
+		switch member, err := s.controller(ctx, id); {
+		case err != nil || member.GetVoter():
+			return err
+		case member == nil:
+			return fmt.Errorf("controller %d has been removed again", id)
+		case !wait.For(ctx, poll):
+			return ctx.Err()
+		}
+	}
+}
+
+// unfinished returns the failure, if any, of a command's later step. It is no refusal, since an earlier step has been made.
+func unfinished(err error, format string, args ...any) error {
+	if err == nil {
+		return nil
+	}
+	cause := err.Error()
+	if failure, ok := errors.AsType[*client.Error](err); ok {
+		cause = failure.Message
+	}
+	return &client.Error{Code: connect.CodeUnknown, Unknown: true, Message: fmt.Sprintf(format, args...) + ": " + cause}
 }
 
 // controller returns a member, or nil.

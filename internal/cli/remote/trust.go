@@ -53,10 +53,13 @@ func (s *session) trustWaitingDisks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, id := range waiting {
+	for i, id := range waiting {
 		_, err := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: id})
 		// Once a majority are trusted, their leader lets the rest in, which then refuse.
 		if failure, ok := errors.AsType[*client.Error](err); err != nil && (!ok || failure.Code != connect.CodeFailedPrecondition) {
+			if i > 0 {
+				return unfinished(err, "controllers %v are trusted, but perhaps not %d", waiting[:i], id)
+			}
 			return fmt.Errorf("controller %d: %w", id, err)
 		}
 	}

@@ -79,15 +79,25 @@ func (s *service) AddController(ctx context.Context, q *pb.AddControllerRequest)
 	if err := checkAddress(q.GetAddress()); err != nil {
 		return nil, err
 	}
-	if err := s.takeTurnForMember(ctx, site.ControllerID(q.GetId())); err != nil {
+	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
+	if err != nil {
+		return nil, err
+	}
+	id := site.ControllerID(q.GetId())
+	if member, _ := v.Members.Find(id); member.Address != "" && member.Address != q.GetAddress() {
+		if response, passed, err := unseat(ctx, s, v, id, pb.SplayClient.AddController, q); passed {
+			return response, err
+		}
+	}
+	if err := s.takeTurnForMember(ctx, id); err != nil {
 		return nil, err
 	}
 	return change(ctx, s, &pb.AddControllerResponse{}, func(now mono.Time, c *controller.Controller, done func(error)) {
-		if c.State().Allocators()[site.ControllerID(q.GetId())] != "" {
-			done(connect.Errorf(connect.CodeFailedPrecondition, "id: %d is an allocator's", q.GetId()))
+		if c.State().Allocators()[id] != "" {
+			done(connect.Errorf(connect.CodeFailedPrecondition, "id: %d is an allocator's", id))
 			return
 		}
-		c.AddController(now, site.ControllerID(q.GetId()), q.GetAddress(), done)
+		c.AddController(now, id, q.GetAddress(), done)
 	})
 }
 
@@ -100,11 +110,8 @@ func (s *service) RemoveController(ctx context.Context, q *pb.RemoveControllerRe
 	if _, member := v.Members.Find(id); !member {
 		return nil, v.missing("controller %d", id)
 	}
-	if leader, ok := s.leaderElsewhere(ctx); ok && leader.ID != id { // only it knows who is alive
-		return relay(forward(ctx, s, leader, pb.SplayClient.RemoveController, q))
-	}
-	if id == s.ID && len(v.Members.Members) > 1 { // it might never hear of its own removal
-		return nil, connect.NewError(connect.CodeUnavailable, "the leader cannot remove itself; ask another")
+	if response, passed, err := unseat(ctx, s, v, id, pb.SplayClient.RemoveController, q); passed {
+		return response, err
 	}
 	if err := s.takeTurnForMember(ctx, id); err != nil {
 		return nil, err
@@ -112,6 +119,29 @@ func (s *service) RemoveController(ctx context.Context, q *pb.RemoveControllerRe
 	return change(ctx, s, &pb.RemoveControllerResponse{}, func(now mono.Time, c *controller.Controller, done func(error)) {
 		c.RemoveController(now, id, done)
 	})
+}
+
+// unseat passes on a call that takes a controller's vote away, unless this controller is the one to carry it out.
+// That is the leader, which alone knows who is well. It would never hear of the loss of its own vote, so it first hands on the lead.
+func unseat[Q, R any](ctx context.Context, s *service, v view, id site.ControllerID, call method[Q, R], q Q) (response R, passed bool, err error) {
+	leader, passed := s.leaderElsewhere(ctx)
+	switch {
+	case passed && leader.ID == id && v.State.Version() < state.V2: // an earlier release would not hand on the lead
+		return response, false, nil
+	case !passed && id == s.ID && len(v.Members.Voters()) > 1:
+		passed = true
+		leader, err = await(ctx, s, func(now mono.Time, c *controller.Controller, done func(consensus.Member, error)) {
+			c.Yield(now, func(err error) {
+				heir, _ := c.Members().Find(c.Leader())
+				done(heir, err)
+			})
+		})
+	}
+	if !passed || err != nil {
+		return response, passed, answer(err)
+	}
+	response, err = relay(forward(ctx, s, leader, call, q))
+	return response, true, err
 }
 
 // change is await for a change that has no result of its own.
@@ -152,9 +182,13 @@ func (s *service) TrustDisk(ctx context.Context, q *pb.TrustDiskRequest) (*pb.Tr
 		if err != nil {
 			return nil, err
 		}
-		member, known := now.Members.Find(id)
+		member, known := now.status.Members.Find(id) // which even an empty disk has heard of
 		if !known || callerOf(ctx).forwarded {
-			return nil, connect.Errorf(connect.CodeNotFound, "controller %d does not know where controller %d is; call that one directly", s.ID, id)
+			code := connect.CodeUnavailable // another may know
+			if now.inTouch() {
+				code = connect.CodeNotFound
+			}
+			return nil, connect.Errorf(code, "controller %d does not know where controller %d is; call that one directly", s.ID, id)
 		}
 		return relay(forward(ctx, s, member, pb.SplayClient.TrustDisk, q))
 	}
