@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "splay/api/splayv1"
-	"splay/internal/base/units"
 )
 
 func tokensCommand() *cobra.Command {
@@ -50,11 +49,11 @@ func createTokenCommand() *cobra.Command {
 	return action(cmd, func(ctx context.Context, s *session) error {
 		request := &pb.CreateTokenRequest{Name: s.args[0], Role: *role, NeverExpires: *ttl == "never"}
 		if cmd.Flags().Changed("ttl") && !request.GetNeverExpires() {
-			span, err := units.ParseSpan(*ttl)
+			span, err := parseNonZero(*ttl)
 			if err != nil {
 				return wrong("--ttl: %w", err)
 			}
-			request.TtlS, request.NeverExpires = span.Seconds(), span == 0
+			request.TtlS = span.Seconds()
 		}
 		response, err := s.CreateToken(ctx, request)
 		if err != nil {
