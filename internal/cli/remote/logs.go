@@ -91,12 +91,16 @@ func (r logReader) read(ctx context.Context, request *pb.ReadLogsRequest) (*pb.R
 
 func (s *session) readLogs(ctx context.Context, request *pb.ReadLogsRequest, follow bool, show func(*pb.ReadLogsResponse) error) error {
 	reader := logReader{session: s, follow: follow, pinned: request.GetAttempt() != 0}
-	pinned := reader.pinned
+	pinned, stale := reader.pinned, false
 	for {
 		piece, err := reader.read(ctx, request)
 		if err != nil {
 			return err
 		}
+		if !stale {
+			annotate(s.cmd.ErrOrStderr(), piece)
+		}
+		stale = piece.GetFreshness().GetStale()
 		request = &pb.ReadLogsRequest{
 			Id: request.GetId(), Rank: request.GetRank(), Attempt: piece.GetAttempt(), Node: piece.GetNode(), Offset: piece.GetNextOffset(),
 		}

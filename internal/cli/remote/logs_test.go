@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"io"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,4 +58,20 @@ func TestFollowingOutputGetsPastALostNode(t *testing.T) {
 			}
 		}
 	})
+}
+
+// cutOff is a controller that has not heard of a job's start.
+type cutOff struct{ pb.SplayClient }
+
+func (cutOff) ReadLogs(context.Context, *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
+	return &pb.ReadLogsResponse{Attempt: 1, Freshness: &pb.Freshness{Stale: true}}, nil
+}
+
+func TestStaleWordOfAJobsOutputIsMarked(t *testing.T) {
+	var notes strings.Builder
+	s := &session{Client: &client.Client{SplayClient: cutOff{}}, cmd: &cobra.Command{}}
+	s.cmd.SetErr(&notes)
+	if err := s.readLogs(t.Context(), &pb.ReadLogsRequest{Id: 1}, false, nil); err != nil || !strings.Contains(notes.String(), "stale") {
+		t.Errorf("got %v, and %q", err, &notes)
+	}
 }
