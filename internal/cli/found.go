@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"splay/internal/base/auth"
 	"splay/internal/base/bounded"
 	"splay/internal/base/site"
 	"splay/internal/base/units"
@@ -22,7 +23,7 @@ import (
 type loadController func() (*controllerd.Config, error)
 
 // found writes the state that build returns to the controller's empty data directory.
-func found(cmd *cobra.Command, load loadController, build func(now site.Time, keyID uint64) (*state.State, error)) error {
+func found(cmd *cobra.Command, load loadController, build func(now site.Time, key *auth.Cluster) (*state.State, error)) error {
 	config, err := load()
 	if err != nil {
 		return err
@@ -31,7 +32,7 @@ func found(cmd *cobra.Command, load loadController, build func(now site.Time, ke
 	if err != nil {
 		return daemonError(err)
 	}
-	first, err := build(site.Time(time.Now().UnixNano()), key.ID())
+	first, err := build(site.Time(time.Now().UnixNano()), key)
 	if err != nil {
 		return badInput(err)
 	}
@@ -65,8 +66,8 @@ func foundCommand(load loadController) *cobra.Command {
 		if err != nil {
 			return badInput(fmt.Errorf("--surge: %w", err))
 		}
-		return found(cmd, load, func(now site.Time, keyID uint64) (*state.State, error) {
-			return genesis.Found(genesis.Site{At: now, Cap: site.Watts(watts), Surge: surge, Least: *least}, keyID)
+		return found(cmd, load, func(now site.Time, key *auth.Cluster) (*state.State, error) {
+			return genesis.Found(genesis.Site{At: now, Cap: site.Watts(watts), Surge: surge, Least: *least}, key.ID())
 		})
 	}
 	return cmd
@@ -95,8 +96,11 @@ the backup is forgotten, and nodes enrolled since then have no floor reserved.
 			if err != nil {
 				return badInput(err)
 			}
-			if err := found(cmd, load, func(now site.Time, keyID uint64) (*state.State, error) {
-				first, err := genesis.Restore(backup, now, keyID)
+			if err := found(cmd, load, func(now site.Time, key *auth.Cluster) (*state.State, error) {
+				if backup, err = key.OpenBackup(backup); err != nil {
+					return nil, fmt.Errorf("%s: %w", args[0], err)
+				}
+				first, err := genesis.Restore(backup, now, key.ID())
 				if err != nil {
 					return nil, fmt.Errorf("%s: %w", args[0], err)
 				}

@@ -34,7 +34,11 @@ func (s *service) Backup(ctx context.Context, q *pb.BackupRequest, stream pb.Spl
 		saved = held.Replay()
 		response.Era, response.LogTerm, response.LogIndex = saved.Era(), held.Term, held.Index
 	}
-	for piece := range slices.Chunk(saved.Backup(s.Cluster.ID()), backupPiece) {
+	backup := saved.Backup(s.Cluster.ID())
+	if v.Stale { // the caller's token may have been revoked
+		backup = s.Cluster.SealBackup(backup)
+	}
+	for piece := range slices.Chunk(backup, backupPiece) {
 		response.Data = piece
 		if err := stream.Send(response); err != nil {
 			return err

@@ -143,6 +143,10 @@ func (s *service) GetJob(ctx context.Context, q *pb.GetJobRequest) (*pb.GetJobRe
 	}
 	if callerOf(ctx).owns(job) {
 		response.Job.Spec = wholeSpec(&job.Spec)
+		if v.Stale && v.Age >= controller.InTouch && len(job.Env) > 0 { // the caller's token may have been revoked
+			response.Job.Spec.Env = nil
+			v.freshness.Reason += "; the job's environment is left out"
+		}
 	}
 	for _, event := range job.Events {
 		text := event.State.String()
