@@ -48,6 +48,7 @@ type pool struct {
 	http      *http.Client
 	endpoints atomic.Pointer[[]endpoint]
 	preferred atomic.Int64
+	changed   atomic.Bool
 }
 
 // Do implements [connecthttp.HTTPClient].

@@ -20,6 +20,17 @@ func (p *pool) unary(ctx context.Context, spec connect.Spec, request any, respon
 	if spec.IdempotencyLevel == connect.IdempotencyNoSideEffects {
 		return p.call(ctx, spec, request, response, "", p.config.Timeout)
 	}
+	err := p.change(ctx, spec, request, response)
+	if err == nil || Unknown(err) {
+		p.changed.Store(true)
+	}
+	return err
+}
+
+// Changed reports whether any call of this client has made a change, or may have.
+func (c *Client) Changed() bool { return c.pool.changed.Load() }
+
+func (p *pool) change(ctx context.Context, spec connect.Spec, request any, response proto.Message) error {
 	deadline := time.Now().Add(p.config.Timeout)
 	for ticket := pb.NewTicket; ; {
 		began := time.Now()

@@ -104,7 +104,7 @@ func TestAUsersDay(t *testing.T) {
 	sh.expect("submit --gpus 1 --priority 9999 -- train", exitBadInput, "priority")
 	sh.expect("cap set 50kW", exitFailed, "may not")
 	sh.expect("cancel 6 x", exitBadInput, `"x"`)
-	sh.expect("cancel 1 6", exitFailed, "job 1 belongs to default", "job 6 is cancelled")
+	sh.expect("cancel 1 6", exitUnknown, "job 1 belongs to default", "job 6 is cancelled")
 	sh.expect("wait 5 6", exitJobFailed, "job 5 is done", "job 6 did not succeed")
 	sh.expect("logs -f 6", 0)
 	sh.expect("logs 5 --attempt 2", exitFailed, "job 5 has no attempt 2")
@@ -192,10 +192,13 @@ func TestExitCodesWhenAControllerIsCutOff(t *testing.T) {
 	sh.expect("jobs", 0, "stale (", "job-4")
 	sh.expect("jobs --strict --timeout 2s", exitUnavailable)
 	sh.expect("submit --gpus 32 --timeout 1s -- train", exitUnavailable, "majority")
-	sh.expect("backup - --stale", 0, "job-4")
+	saved := sh.expect("backup - --stale", 0, "may lack acknowledged changes")
+	if backup, err := site.Cluster.OpenBackup([]byte(saved)); err != nil || !bytes.Contains(backup, []byte("job-4")) {
+		t.Errorf("the stale backup lacks a job: %v", err)
+	}
 	gone := httptest.NewServer(nil)
 	gone.Close()
-	sh.expect("backup - --controllers "+site.Addresses[leader-1]+","+gone.Listener.Addr().String(), exitUnavailable, "majority")
+	sh.expect("backup - --timeout 3s --controllers "+site.Addresses[leader-1]+","+gone.Listener.Addr().String(), exitUnavailable, "majority")
 }
 
 func TestWaitReportsEachOfManyJobsInOrder(t *testing.T) {

@@ -29,7 +29,7 @@ import (
 const (
 	exitFailed      = 1 // refused, failed, or a promise broke
 	exitBadInput    = 2 // nothing was changed
-	exitUnknown     = 3 // a change may or may not have been made
+	exitUnknown     = 3 // a change may have been made, in whole or in part
 	exitUnavailable = 4 // nothing was changed, and it is worth trying again
 	exitJobFailed   = 5 // a job that was waited for failed or was cancelled
 	exitInterrupted = 130
@@ -91,7 +91,11 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		fmt.Fprintf(stderr, "See %s --help.\n", cmd.CommandPath())
 		return exitBadInput
 	}
-	return exitCode(ctx, err)
+	code := exitCode(ctx, err)
+	if code == exitUnknown && !client.Unknown(err) {
+		fmt.Fprintln(stderr, "Part or all of what was asked may have been done.")
+	}
+	return code
 }
 
 func rootCommand(stdout io.Writer) *cobra.Command {
@@ -111,10 +115,10 @@ func rootCommand(stdout io.Writer) *cobra.Command {
 		}
 		root.AddCommand(members...)
 	}
-	group("Run splay", append(linuxCommands(), analyzeCommand())...)
-	group("Jobs", remote.JobCommands()...)
-	group("Power", remote.SiteCommands()...)
-	group("Machines and credentials", append(remote.ClusterCommands(), initCommand(), recoverCommand())...)
+	group("Run splay", append(linuxCommands(), interruptible(analyzeCommand())...)...)
+	group("Jobs", interruptible(remote.JobCommands()...)...)
+	group("Power", interruptible(remote.SiteCommands()...)...)
+	group("Machines and credentials", append(interruptible(remote.ClusterCommands()...), initCommand(), recoverCommand())...)
 	root.AddCommand(&cobra.Command{
 		Use:   "version",
 		Short: "Print the version",
@@ -171,6 +175,7 @@ func noteBeginning(cmd *cobra.Command, begun *bool) {
 func exitCode(ctx context.Context, err error) int {
 	exit, own := errors.AsType[exitError](err)
 	_, input := errors.AsType[remote.InputError](err)
+	_, changed := errors.AsType[remote.ChangedError](err)
 	switch {
 	case own:
 		return exit.code
@@ -178,6 +183,10 @@ func exitCode(ctx context.Context, err error) int {
 		return exitUnknown
 	case ctx.Err() != nil:
 		return exitInterrupted
+	case errors.Is(err, remote.ErrJobFailed) && changed:
+		return exitJobFailed
+	case changed:
+		return exitUnknown
 	case input || client.Code(err) == connect.CodeInvalidArgument:
 		return exitBadInput
 	case client.Temporary(err):

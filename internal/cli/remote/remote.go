@@ -21,6 +21,11 @@ type InputError struct{ error }
 
 func (e InputError) Unwrap() error { return e.error }
 
+// ChangedError is the failure of a command that has changed something, or may have.
+type ChangedError struct{ error }
+
+func (e ChangedError) Unwrap() error { return e.error }
+
 func wrong(format string, args ...any) error { return InputError{fmt.Errorf(format, args...)} }
 
 // ErrJobFailed reports that a job which was waited for failed or was cancelled.
@@ -89,7 +94,10 @@ func action(cmd *cobra.Command, act func(context.Context, *session) error) *cobr
 			return InputError{err}
 		}
 		defer c.Close()
-		return act(cmd.Context(), &session{c, cmd, args, o.output == "json", o.output})
+		if err = act(cmd.Context(), &session{c, cmd, args, o.output == "json", o.output}); err != nil && c.Changed() {
+			return ChangedError{err}
+		}
+		return err
 	}
 	return cmd
 }
