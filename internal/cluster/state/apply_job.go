@@ -14,7 +14,7 @@ func (s *State) submit(at site.Time, c *Submit) Result {
 	job := Job{ID: s.head.LastJob + 1, Spec: c.Spec, Key: c.Key, State: Queued, Submitted: at}
 	if c.Key != "" {
 		job.Digest = c.digest()
-		if known := s.JobByKey(job.User, c.Key); known != nil {
+		if known := s.submittedAs(job.User, c.Key); known != nil {
 			if !c.repeats(known) {
 				return refused(Conflict, "key %q already names job %d, which is a different job", c.Key, known.ID)
 			}
@@ -48,11 +48,9 @@ func (c *Submit) digest() uint64 {
 // repeats reports whether a job was made by the same request. One whose shape
 // is unstated was stored without the defaults that the request is given now.
 func (c *Submit) repeats(known *Job) bool {
-	asked := *c
-	if known.Shape == Unstated {
-		asked.Spec.Shape, asked.Spec.PowerPriority = Unstated, known.PowerPriority
-	}
-	return asked.digest() == known.Digest
+	earlier := *c
+	earlier.Spec.Shape, earlier.Spec.PowerPriority = Unstated, known.PowerPriority
+	return c.digest() == known.Digest || known.Shape == Unstated && earlier.digest() == known.Digest
 }
 
 func (s *State) queueFull(c *Submit) *Refusal {
@@ -81,6 +79,8 @@ func (s *State) cancel(at site.Time, by string, c *Cancel) Result {
 		return Result{Job: id, Duplicate: true}
 	case job.State.Finished():
 		return refused(Conflict, "job %d has already finished: %v", id, job.State)
+	case len(c.Only) > 0 && !slices.Contains(c.Only, job.State):
+		return refused(Conflict, "job %d is %v by now", id, job.State)
 	case job.Adopted():
 		return refused(Conflict, "splay did not start job %d (%s), and cannot end it; cancel it where it was started", id, job.Name)
 	}

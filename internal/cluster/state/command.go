@@ -110,6 +110,8 @@ type Cancel struct {
 	Linger bool `cbor:"2,keyasint,omitempty"`
 	// Kill gives the tasks no grace period, or ends the one that they have.
 	Kill bool `cbor:"3,keyasint,omitempty" since:"2"`
+	// Only, if set, is the states in which the job is to be cancelled.
+	Only []JobState `cbor:"4,keyasint,omitempty" since:"2,optional"`
 }
 
 // Drain keeps new jobs off a node, or with Undo lets them on again.
@@ -210,8 +212,8 @@ type Result struct {
 	SurgeRemoved site.Surge
 	// Ticket is the one that was drawn.
 	Ticket Ticket
-	// repeated is the mark that an earlier copy with the same ticket left.
-	repeated *mark
+	// made is the mark that a list of cancellations has left, or that its first copy did.
+	made *mark
 	// Duplicate reports that an earlier command had already done the same.
 	Duplicate bool
 }

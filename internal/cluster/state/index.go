@@ -71,7 +71,7 @@ func (s *State) retire() {
 		_, id, _ := s.finished.Min()
 		job, _ := s.jobs.Delete(id)
 		s.indexJob(job, -1)
-		s.keys.Delete(userKey(job.User, job.Key))
+		s.forgetKey(job)
 	}
 }
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -28,5 +29,26 @@ func TestNoTwoStoredFieldsShareAKey(t *testing.T) {
 	}
 	for _, root := range storedTypes {
 		check(root)
+	}
+}
+
+func TestAnothersJobsDoNotFreeAUsersKey(t *testing.T) {
+	r := newRig(t, 1)
+	mine := submission(1)
+	mine.Submit.Key = "mine"
+	first := r.ok(mine).Job
+	r.ok(Command{Cancel: &Cancel{Job: first}})
+	for i := range KeepRecords + KeepOutcomes + KeepJobKeys {
+		result, _ := r.Apply(&Command{Submit: &Submit{Key: fmt.Sprint(i), Spec: Spec{User: "bob", Accelerators: 1}}})
+		r.Apply(&Command{Cancel: &Cancel{Job: result.Job}})
+	}
+	r.State = must(Decode(r.Encode()))
+	if again := r.ok(mine); !r.Forgotten(first) || again.Job != first || !again.Duplicate {
+		t.Errorf("the key of job %d gave %+v", first, again)
+	}
+	mine.Submit.Spec.Accelerators++
+	r.refuses(mine, Conflict, "a different job")
+	if r.submittedAs("bob", "0") != nil || r.submittedAs("bob", "1") == nil {
+		t.Error("room should be made by bob's oldest key, and by it alone")
 	}
 }

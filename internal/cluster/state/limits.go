@@ -39,10 +39,11 @@ const (
 
 	// The latest KeepRecords finished jobs are kept whole, as far as their specs
 	// fit KeepRecordBytes. The KeepOutcomes before them are Trimmed; older ones
-	// are forgotten, and their idempotency keys with them.
+	// are forgotten, but for KeepJobKeys of their idempotency keys.
 	KeepRecords     = 50_000
 	KeepRecordBytes = 64 << 20
 	KeepOutcomes    = 200_000
+	KeepJobKeys     = 250_000
 
 	MaxNodes       = 200_000
 	MaxFeeders     = lease.MaxFeeders

@@ -35,7 +35,7 @@ func (s *State) unfair(c *Submit) *Refusal {
 // Asking before the command is proposed keeps a flood out of the log. The applier asks again
 // from V2 on. Until then the caller must bound what it has proposed and not yet seen applied.
 func (s *State) OverShare(c *Submit, byOperator bool) *Refusal {
-	if c.Key != "" && s.JobByKey(c.Spec.User, c.Key) != nil {
+	if c.Key != "" && s.submittedAs(c.Spec.User, c.Key) != nil {
 		return nil // a repeat takes no room
 	}
 	if refusal := s.overPriority(&c.Spec); refusal != nil && !byOperator {

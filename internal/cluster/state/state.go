@@ -32,6 +32,7 @@ type State struct {
 	users  *btree.Map[string, User]
 	tokens *btree.Map[string, Token]
 	marks  *btree.Map[string, mark]
+	spent  spentKeys
 
 	// The rest is derived from the above.
 	listed      *btree.BTreeG[listKey]
@@ -86,8 +87,9 @@ type head struct {
 
 	// Tickets counts those that have been drawn.
 	Tickets uint64 `cbor:"40,keyasint,omitempty" since:"2"`
-	// Marks is set only in a snapshot, and counts those that follow its jobs.
-	Marks int `cbor:"41,keyasint,omitempty" since:"2"`
+	// Marks and SpentKeys are set only in a snapshot, and count those that follow its jobs.
+	Marks     int `cbor:"41,keyasint,omitempty" since:"2"`
+	SpentKeys int `cbor:"42,keyasint,omitempty" since:"2"`
 }
 
 // Spread counts, over every start so far, the nodes that the jobs took and the
@@ -108,6 +110,7 @@ func New(least float64) *State {
 		users:    new(btree.Map[string, User]),
 		tokens:   new(btree.Map[string, Token]),
 		marks:    new(btree.Map[string, mark]),
+		spent:    newSpentKeys(),
 		listed:   btree.NewBTreeGOptions(listKey.less, btree.Options{NoLocks: true}),
 		keys:     new(btree.Map[string, site.JobID]),
 		finished: new(btree.Map[uint64, site.JobID]),
@@ -123,7 +126,7 @@ func (s *State) Clone() *State {
 	c.jobs, c.nodes, c.users, c.tokens = s.jobs.Copy(), s.nodes.Copy(), s.users.Copy(), s.tokens.Copy()
 	c.listed, c.keys, c.finished, c.names = s.listed.Copy(), s.keys.Copy(), s.finished.Copy(), s.names.Copy()
 	c.declared, c.feeders, c.kinds = s.declared.Copy(), slices.Clone(s.feeders), slices.Clone(s.kinds)
-	c.marks = s.marks.Copy()
+	c.marks, c.spent = s.marks.Copy(), s.spent.clone()
 	c.head.Book = *s.head.Book.Clone()
 	c.changes = Changes{}
 	return &c

@@ -24,7 +24,7 @@ type Ticket struct {
 type mark struct {
 	Subject string `cbor:"1,keyasint,omitempty" since:"2"`
 	Ticket  uint64 `cbor:"2,keyasint,omitempty" since:"2"`
-	// Jobs are those that a list of cancellations named, to answer a repeat with.
+	// Jobs are those that a list of cancellations ended, to answer a repeat with.
 	Jobs []site.JobID `cbor:"3,keyasint,omitempty" since:"2"`
 }
 
@@ -131,7 +131,7 @@ func (s *State) dispatchInTurn(c *Command) Result {
 	}
 	own, _ := s.subjects(c)
 	if last := s.markOf(own); last.Ticket == number && c.Enrol == nil { // an enrolment answers its own repeat
-		return Result{Duplicate: true, repeated: &last}
+		return Result{Duplicate: true, made: &last}
 	}
 	var leaving *Node
 	if c.RemoveNode != nil {
@@ -143,7 +143,10 @@ func (s *State) dispatchInTurn(c *Command) Result {
 	}
 	made := mark{Subject: own, Ticket: number}
 	for _, cancel := range c.Cancels {
-		made.Jobs = append(made.Jobs, cancel.Job)
+		if job := s.Job(cancel.Job); job != nil && job.IsCancelled(cancel.Kill) {
+			made.Jobs = append(made.Jobs, job.ID)
+		}
+		result.made = &made
 	}
 	s.putMark(&made)
 	switch {
@@ -158,12 +161,12 @@ func (s *State) dispatchInTurn(c *Command) Result {
 	return result
 }
 
-// Cancelled returns the jobs that the first copy of a list of cancellations named, if this was a repeat.
-func (r Result) Cancelled() (jobs []site.JobID, repeat bool) {
-	if r.repeated == nil {
+// Cancelled returns the jobs that a list of cancellations ended, which is known only if it had a ticket.
+func (r Result) Cancelled() (jobs []site.JobID, known bool) {
+	if r.made == nil {
 		return nil, false
 	}
-	return r.repeated.Jobs, true
+	return r.made.Jobs, true
 }
 
 // outdateWork is for a task that is about to end. If it was adopted, the lists of work

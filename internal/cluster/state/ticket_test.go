@@ -109,3 +109,14 @@ func TestAChangeIsJudgedByTheQuotasAndTokensThatStandWhenItIsApplied(t *testing.
 	plain.Submit.From = FromUser
 	r.refuses(plain, Full, "kept for operators")
 }
+
+func TestAJobThatStartsMeanwhileIsNotCancelledAsQueued(t *testing.T) {
+	r := newRig(t, 1)
+	starts, waits := r.ok(submission(8)).Job, r.ok(submission(8)).Job
+	cancel := r.ticketed(Command{Cancels: []Cancel{{Job: starts, Only: []JobState{Queued}}, {Job: waits, Only: []JobState{Queued}}}})
+	r.start(starts, 1)
+	if got, _ := r.ok(cancel).Cancelled(); !slices.Equal(got, []site.JobID{waits}) {
+		t.Errorf("jobs %v are said to be cancelled", got)
+	}
+	r.want(starts, Running, "")
+}

@@ -86,7 +86,7 @@ type laterField struct {
 // storedTypes are the roots of all that the log and the snapshots hold.
 var storedTypes = []reflect.Type{
 	reflect.TypeFor[Command](), reflect.TypeFor[head](), reflect.TypeFor[User](),
-	reflect.TypeFor[Token](), reflect.TypeFor[Node](), reflect.TypeFor[Job](), reflect.TypeFor[mark](),
+	reflect.TypeFor[Token](), reflect.TypeFor[Node](), reflect.TypeFor[Job](), reflect.TypeFor[mark](), reflect.TypeFor[spentKey](),
 }
 
 var laterFields = func() map[reflect.Type][]laterField {

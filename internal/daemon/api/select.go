@@ -70,9 +70,13 @@ func (s *service) CancelJobs(ctx context.Context, q *pb.CancelJobsRequest) (*pb.
 		return !later && named(job) && !job.IsCancelled(q.GetNow()) && !job.Adopted()
 	}
 	var jobs []*state.Job
+	var only []state.JobState
 	// The queued go first, or they would start in the room that the running ones leave.
 	for _, in := range []state.JobState{state.Queued, state.Stopping, state.Running} {
 		if len(q.GetStates()) == 0 || slices.Contains(q.GetStates(), pb.JobState(in)) {
+			if len(q.GetStates()) > 0 {
+				only = append(only, in)
+			}
 			query.States, query.Limit = []state.JobState{in}, maxCancelled+1-len(jobs)
 			found, err := s.list(ctx, v.State, query)
 			if err != nil {
@@ -84,15 +88,17 @@ func (s *service) CancelJobs(ctx context.Context, q *pb.CancelJobsRequest) (*pb.
 	response := &pb.CancelJobsResponse{More: len(jobs) > maxCancelled}
 	var command state.Command
 	for _, job := range jobs[:min(len(jobs), maxCancelled)] {
-		command.Cancels, response.Ids = append(command.Cancels, state.Cancel{Job: job.ID, Kill: q.GetNow()}), append(response.Ids, uint64(job.ID))
+		command.Cancels = append(command.Cancels, state.Cancel{Job: job.ID, Kill: q.GetNow(), Only: only})
+		response.Ids = append(response.Ids, uint64(job.ID))
 	}
 	if len(jobs) == 0 && ticket.Number == 0 { // a ticket is used up even on no job, or a late copy might find one
 		return response, nil
 	}
 	result, err := s.propose(ctx, command)
-	if first, repeat := result.Cancelled(); repeat {
-		response.Ids = each(first, func(id site.JobID) uint64 { return uint64(id) })
-		response.More = len(first) == maxCancelled
+	if ended, known := result.Cancelled(); known {
+		response.Ids = each(ended, func(id site.JobID) uint64 { return uint64(id) })
+		left := func(job *state.Job) bool { return !slices.Contains(ended, job.ID) }
+		response.More = response.GetMore() || result.Duplicate && slices.ContainsFunc(jobs, left)
 	}
 	return response, err
 }
