@@ -31,5 +31,5 @@ func TestQuotasAreSetAndManyNodesDrained(t *testing.T) {
 	sh.expect("quota", 0, "(default) 8", "oncall any 0 100 0")
 	sh.expect("submit --gpus 9 --work 1s", 1, "may hold 8")
 	sh.expect("quota set oncall --reset", 0, "oncall may hold 8")
-	sh.expect("drain node-[0-1] nowhere node-3 --reason firmware", 1, "node-0 takes no", "node-1 takes no", "node-3 takes no", "nowhere")
+	sh.expect("drain node-[0-1] nowhere node-3 --reason firmware", exitUnknown, "node-0 takes no", "node-1 takes no", "node-3 takes no", "nowhere")
 }
