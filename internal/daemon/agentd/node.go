@@ -63,6 +63,9 @@ type node struct {
 	// rosters takes each roster that a controller sends, for follow.
 	rosters chan datagram.Roster
 
+	// outlived is told when a rival has gone.
+	outlived func()
+
 	// The rest belongs to the loop.
 	agent     *agent.Agent
 	edition   datagram.Edition
@@ -71,6 +74,7 @@ type node struct {
 	stamp     datagram.Stamp
 	packet    bytes.Buffer
 	answers   answers
+	rival     rival
 }
 
 var release = version.String()
@@ -163,6 +167,9 @@ func (n *node) receive(now mono.Time, header datagram.Header, body *datagram.Rep
 		return
 	}
 	n.answers.got(body)
+	if n.rival.gone(now, body) {
+		n.outlived()
+	}
 	if body.Roster != nil && body.Roster.Edition.Supersedes(n.edition) {
 		select {
 		case n.rosters <- *body.Roster:

@@ -53,14 +53,19 @@ type machine struct {
 	current atomic.Pointer[node]
 }
 
-// serve runs the node's agent until ctx ends, and a new one after each restore of the cluster.
+// serve runs the node's agent until ctx ends, and a new one after each restore of the cluster, or when a rival has gone.
 func (m *machine) serve(ctx context.Context) error {
 	for {
-		if err := m.runAgent(ctx); !errors.Is(err, errRestored) {
+		err := m.runAgent(ctx)
+		switch n := m.current.Load(); {
+		case errors.Is(err, errRestored):
+			m.since = 0
+		case errors.Is(err, errRivalGone):
+			m.record.Boot, m.since = n.rival.boot, max(m.since, n.agent.Assigned())
+		default:
 			return err
 		}
-		slog.Warn("starting afresh: " + errRestored.Error())
-		m.since = 0
+		slog.Warn("starting afresh: " + err.Error())
 	}
 }
 
@@ -77,6 +82,9 @@ func (m *machine) runAgent(ctx context.Context) error {
 	n := newNode(config, m.guard.Clock, datagram.NewKey([32]byte(r.Credential.Key)), conn)
 	n.Sensors, n.Tasks, n.meter, n.timed, n.rosters = m.devices, m.tasks, m.meter, m.timed, m.rosters
 	n.health, n.ceilings = &m.health, m.ceilings
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	n.outlived = func() { end(errRivalGone) }
 	m.current.Store(n)
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -90,7 +98,10 @@ func (m *machine) runAgent(ctx context.Context) error {
 	roster := r.Roster
 	group.Go(func() error { return n.follow(ctx, roster, m.keep) })
 	n.run(ctx, roster)
-	return group.Wait()
+	if err := group.Wait(); err != nil || !errors.Is(context.Cause(ctx), errRivalGone) {
+		return err
+	}
+	return errRivalGone
 }
 
 func openSocket() (socket, error) {

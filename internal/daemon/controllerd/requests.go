@@ -22,6 +22,9 @@ const (
 	refusalEvery = 10 * time.Second
 )
 
+// rivalSilence is longer than any agent that runs goes without asking its feeder's primary.
+const rivalSilence = 2 * time.Second
+
 var errMisaddressed = errors.New("it is meant for another process, or another port")
 
 // session is what the driver keeps of one node.
@@ -29,6 +32,7 @@ type session struct {
 	key    datagram.Key
 	era    uint64
 	window datagram.Window
+	heard  mono.Time // when the window last accepted a request
 }
 
 // exchange is one request on its way to a reply. Its memory is used again for the next.
@@ -140,12 +144,19 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 	default:
 		return false
 	}
-	if !s.window.Accept(x.header.Stamp) {
-		l.rejected.Add(1)
+	accepted := s.window.Accept(x.header.Stamp)
+	if accepted {
+		s.heard = now
+	} else if l.rejected.Add(1); x.header.Boot == s.window.Boot() {
 		return false
 	}
 	*reply = datagram.ReplyBody{Roster: l.rosterAfter(now, request.Roster)}
 	switch {
+	case !accepted:
+		*reply = datagram.ReplyBody{
+			Refusal: "another agent has been started as this node, from a copy of its data directory",
+			Rival:   s.window.Boot(), RivalGone: now.Sub(s.heard) > rivalSilence,
+		}
 	case !l.mayServe(request.Roster) || !l.host.Ready():
 	case !l.host.Enrolled(node) || s.era != l.host.Era(node):
 		reply.Refusal = "the node is not enrolled: it has been revoked or removed, or was enrolled after the backup that the site was restored from"

@@ -23,6 +23,10 @@ type ReplyBody struct {
 	Roster *Roster
 	// Refusal says why there is no Reply, if the node is to blame.
 	Refusal string
+	// Rival is the later boot of another agent that has asked as this node, and so shuts
+	// this one out. RivalGone says that the sender has not heard that one for some time.
+	Rival     uint64
+	RivalGone bool
 }
 
 // Roster says where the controllers and the allocators are.

@@ -8,6 +8,9 @@ type Window struct {
 	seqs serial.Window
 }
 
+// Boot returns the latest of the sender's boots that has been accepted.
+func (w *Window) Boot() uint64 { return w.boot }
+
 // Accept reports whether stamp is new, and remembers it. Call it only for a
 // datagram that has been opened, or a forgery would shut the sender out.
 func (w *Window) Accept(stamp Stamp) bool {

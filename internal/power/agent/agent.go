@@ -236,5 +236,8 @@ func (a *Agent) writing() time.Duration { return a.status.WriteTime * time.Durat
 // Overdrawing returns the accelerators that are drawing more than their limits allow, or that keep doing so.
 func (a *Agent) Overdrawing() site.Slots { return a.sensors.cards.Overdrawing }
 
+// Assigned returns the version of the assignment whose tasks run.
+func (a *Agent) Assigned() uint64 { return a.running }
+
 // Epoch returns the epoch that the node's watts belong to.
 func (a *Agent) Epoch() lease.Epoch { return a.holder.Epoch() }
