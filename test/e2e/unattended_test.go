@@ -142,3 +142,17 @@ func TestACrashBesideStandInCardsIsNotTakenForABadConfiguration(t *testing.T) {
 	}
 	check(guardd.End(filepath.Join(s.dir, "n1")))
 }
+
+func TestStandInCardsAreFlooredWhenAgentAndGuardFreezeTogether(t *testing.T) {
+	s := newCardSite(t)
+	dir := filepath.Join(s.dir, "n1")
+	s.startAgent()
+	s.eventually("the guard has a backstop", func() bool { return must(pidlock.Holder(filepath.Join(dir, "backstop.lock"))) != 0 })
+	defer s.busy()()
+	s.eventually("the limits are raised", func() bool { return s.limits(0, 500, 700) })
+	for _, pid := range []int{s.agent.cmd.Process.Pid, must(guardd.PID(dir))} {
+		check(syscall.Kill(pid, syscall.SIGSTOP))
+		defer func() { _ = syscall.Kill(pid, syscall.SIGCONT) }()
+	}
+	s.eventually("the cards are floored", func() bool { return s.limits(0, 229, 229) })
+}

@@ -5,22 +5,29 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"syscall"
+	"time"
 
+	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/base/wait"
 	"splay/internal/daemon/child"
+	"splay/internal/daemon/clock"
 	"splay/internal/daemon/nvml"
 	"splay/internal/daemon/pidlock"
+	"splay/internal/power/guard"
 )
 
 // A backstop is a process that sleeps until its parent dies, then sets the node's limits and exits.
 // It covers the death of a guard together with its agent, and that of `splay calibrate`.
+// It also sets them, and goes on, when a guard has not begun to by its deadline, as when it is frozen with its agent.
 
 // backstopConfig is what a backstop's parent sends first.
 type backstopConfig struct {
@@ -29,14 +36,20 @@ type backstopConfig struct {
 	Ballast nvml.Ballast // the way of any least draw that is to be cleared
 }
 
-// backstopReady goes from the backstop once it holds its lock, and comes back to arm it.
+// backstopReady goes from the backstop once it holds its lock, and the first deadline arms it.
 // So [End], which ends the parent first, finds every backstop that can still write a limit.
 type backstopReady struct{}
+
+// backstopDeadline is when the backstop is to set the limits, unless another follows.
+type backstopDeadline struct{ At mono.Time }
 
 func backstopLockPath(dir string) string { return filepath.Join(dir, "backstop.lock") }
 
 // Backstop is the parent's side of a backstop.
-type Backstop struct{ process *child.Process }
+type Backstop struct {
+	process *child.Process
+	link    *child.Link
+}
 
 // StartBackstop returns once a backstop stands by to set these limits, and to clear any least draw.
 // The caller must hold [Lock].
@@ -53,22 +66,51 @@ func StartBackstop(dir string, limits []site.Watts, ballast nvml.Ballast) (*Back
 	if err := link.Receive(new(backstopReady)); err != nil {
 		return nil, fmt.Errorf("the backstop did not start: %w", errors.Join(err, process.Err()))
 	}
-	link.Send(new(backstopReady))
+	link.Send(&backstopDeadline{mono.Never})
 	go child.Each(link, func(*backstopReady) {})
-	return &Backstop{process}, nil
+	return &Backstop{process, link}, nil
 }
 
 // Dismiss ends the backstop without its setting any limit.
 func (b *Backstop) Dismiss() { b.process.Signal(syscall.SIGKILL) }
 
-// keepBackstop has a backstop stand by to floor the node until ctx ends.
-func (c *Config) keepBackstop(ctx context.Context) {
+// backed is a guard that keeps its backstop's deadline just behind its own.
+type backed struct {
+	*guard.Guard
+	backstop atomic.Pointer[Backstop]
+	told     mono.Time
+}
+
+func (b *backed) Order(now mono.Time, order *guard.Order) {
+	b.Guard.Order(now, order)
+	b.tell()
+}
+
+func (b *backed) Tick(now mono.Time) {
+	b.Guard.Tick(now)
+	b.tell()
+}
+
+func (b *backed) tell() {
+	deadline := mono.Never
+	if cut := b.Cut(); cut != mono.Never {
+		deadline = cut.Add(guard.Margin)
+	}
+	if backstop := b.backstop.Load(); backstop != nil && deadline != b.told {
+		b.told = deadline
+		backstop.link.Supersede(&backstopDeadline{deadline})
+	}
+}
+
+// keepBackstop has a backstop stand by to floor the node until ctx ends, and stores each in current.
+func (c *Config) keepBackstop(ctx context.Context, current *atomic.Pointer[Backstop]) {
 	floors := slices.Repeat([]site.Watts{c.Hardware.Floor}, c.Hardware.Accelerators)
 	_ = wait.Repeat(ctx, restartGap, "the guard has no backstop for now", func() error { // no error here is fatal
 		backstop, err := StartBackstop(c.Dir, floors, c.Ballast)
 		if err != nil {
 			return err
 		}
+		current.Store(backstop)
 		defer context.AfterFunc(ctx, backstop.Dismiss)()
 		return backstop.process.Err()
 	})
@@ -95,7 +137,7 @@ func BackstopMain() error {
 	}
 	defer func() { _ = lock.Close() }()
 	link.Send(new(backstopReady))
-	if err := link.Receive(new(backstopReady)); err != nil {
+	if err := link.Receive(new(backstopDeadline)); err != nil {
 		return fmt.Errorf("the backstop was not armed: %w", err)
 	}
 	node, err := nvml.Open()
@@ -104,7 +146,12 @@ func BackstopMain() error {
 	}
 	node.UseBallast(config.Ballast)
 
-	child.Each(link, func(*backstopReady) {})
+	late := time.AfterFunc(math.MaxInt64, func() {
+		err := nvml.SetLimits(node, config.Limits)
+		slog.Warn("the guard is late as its lease ends, and its backstop has floored the node", "error", err)
+	})
+	child.Each(link, func(deadline *backstopDeadline) { late.Reset(deadline.At.Sub(clock.Now())) })
+	late.Stop()
 	err = nvml.SetLimits(node, config.Limits)
 	slog.Warn("the process in charge of the limits has died, and its backstop has set them", "limits", config.Limits)
 	return err

@@ -105,12 +105,13 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 	var backstop sync.WaitGroup
 	defer backstop.Wait()
 	defer stop()
+	g := new(backed)
 	if !supplied {
-		backstop.Go(func() { config.keepBackstop(running) })
+		backstop.Go(func() { config.keepBackstop(running, &g.backstop) })
 	}
 
 	inbox := loop.New(config.Clock, inboxSize, 0)
-	g := New(config.Clock.Now(), config.Hardware, limits, inbox, func(status guard.Status) { link.Supersede(&status) })
+	g.Guard = New(config.Clock.Now(), config.Hardware, limits, inbox, func(status guard.Status) { link.Supersede(&status) })
 	order := func(order *guard.Order) { inbox.Must(func(now mono.Time) { g.Order(now, order) }) }
 	order(&guard.Order{}) // answered with a status, which says that the guard is up
 	floor := &guard.Order{Seq: math.MaxUint64}

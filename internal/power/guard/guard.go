@@ -45,7 +45,10 @@ func New(now mono.Time, hw site.Hardware, ports Ports) *Guard {
 }
 
 // Next returns when Tick is due.
-func (g *Guard) Next() mono.Time { return min(g.cut, g.check, g.audited.Add(auditBy)) }
+func (g *Guard) Next() mono.Time { return min(g.cut, g.check, g.audited.Add(AuditBy)) }
+
+// Cut returns when the guard is to begin flooring the node, or Never if it has begun.
+func (g *Guard) Cut() mono.Time { return g.cut }
 
 // Tick does whatever is due, and sends the status if it has changed.
 func (g *Guard) Tick(now mono.Time) { g.stepAndTell(now, false) }

@@ -15,9 +15,9 @@ const (
 	MaxActuation = 350 * time.Millisecond
 
 	// Every limit is read back with the first order after auditAfter, so that a
-	// busy guard needs no wake-up for it, and by auditBy in any case.
+	// busy guard needs no wake-up for it, and by AuditBy in any case.
 	auditAfter = 200 * time.Millisecond
-	auditBy    = 350 * time.Millisecond
+	AuditBy    = 350 * time.Millisecond
 
 	// A write that has blocked for twice the usual time and lateBy more no longer
 	// holds back the next card's. After hungAfter, any call makes its card bad.
