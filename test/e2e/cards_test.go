@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -155,4 +156,27 @@ func TestCalibratingStandInCardsTurnsBallastOn(t *testing.T) {
 	s.write("agent.yaml", s.config+"  base_w: 2500\n"+section)
 	s.startAgent()
 	ballast(true)
+}
+
+func TestANodeOfStandInCardsIsServedAgainOnceACopyOfItsAgentHasGone(t *testing.T) {
+	s := newCardSite(t)
+	s.startAgent()
+	s.write("copy/node.json", string(must(os.ReadFile(filepath.Join(s.dir, "n1", "node.json")))))
+	s.write("copy.yaml", strings.Replace(s.config, "hook: '@", "hook: '@copy", 1)+"  base_w: 2500\n")
+	copied := s.start(fmt.Sprint("agent --config copy.yaml --data-dir copy --listen 127.0.0.1:", freePort(t)))
+	s.logs("another agent has been started as this node")
+	copied.stop()
+	defer s.busy()()
+	s.eventually("the limits are raised", func() bool { return s.limits(0, 500, 700) })
+}
+
+func TestAnAgentOfStandInCardsThatEnrolsAgainEndsATaskThatWasBeingRenewed(t *testing.T) {
+	s := newCardSite(t)
+	s.startAgent()
+	s.run("submit --gpus 1 --requeue-after 1h -- sh -c", "trap 'sleep 1; exit' TERM; echo began; sleep 300 & wait")
+	s.shows("logs 1", "began")
+	s.agent.stop()
+	check(os.Remove(filepath.Join(s.dir, "n1", "node.json")))
+	s.agent = s.start("agent --config agent.yaml --name n2")
+	s.logs("agent is up")
 }

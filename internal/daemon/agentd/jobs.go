@@ -61,6 +61,9 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 // clearTasks ends and forgets the tasks of an earlier enrolment, whose job ids
 // might otherwise be taken for attempts already run.
 func clearTasks(ctx context.Context, config runner.Config) error {
+	config.Fetch = func(context.Context, site.JobID, uint32, uint64) (runner.Spec, error) {
+		return runner.Spec{Abandoned: true}, nil // No controller knows of them.
+	}
 	old, err := runner.Open(config)
 	if err != nil {
 		return err
