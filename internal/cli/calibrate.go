@@ -33,8 +33,9 @@ section of its agent's configuration.
 
 Run it as root on an idle node whose agent is stopped. COMMAND must keep every
 accelerator steadily busy until it is ended. For about a minute the node draws up
-to its peak, outside any lease, so the feed must have room for that. The limits are
-put back however it ends.
+to its peak. If it is enrolled, the controllers first reserve that under the cap, until
+its agent starts again. Otherwise the feed must have room for it. The limits are put
+back however it ends.
 
 It also tries each way of ballast, and records in the data directory the one that
 works. An agent uses ballast only on the accelerators that this record names.`,
@@ -51,7 +52,11 @@ works. An agent uses ballast only on the accelerators that this record names.`,
 		if _, err := exec.LookPath(args[0]); err != nil {
 			return badInput(err)
 		}
-		bench, found, err := openBench()
+		node, err := nvml.Open()
+		if err != nil {
+			return err
+		}
+		bench, found, err := openBench(node)
 		if err != nil {
 			return err
 		}
@@ -63,6 +68,9 @@ works. An agent uses ballast only on the accelerators that this record names.`,
 			return fmt.Errorf("stop the node's agent first: %w", err)
 		}
 		defer func() { _ = lock.Close() }()
+		if err := agentd.BorrowPeak(cmd.Context(), *dir, node); err != nil {
+			return fmt.Errorf("the node would draw its peak, which the cap does not cover: %w", err)
+		}
 		backstop, err := startBackstop(*dir, bench)
 		if err != nil {
 			return err
@@ -111,11 +119,7 @@ func startBackstop(dir string, bench *calibrate.Bench) (*guardd.Backstop, error)
 }
 
 // openBench opens the node's accelerators, all of which must answer.
-func openBench() (*calibrate.Bench, *nvml.Survey, error) {
-	node, err := nvml.Open()
-	if err != nil {
-		return nil, nil, err
-	}
+func openBench(node nvml.Node) (*calibrate.Bench, *nvml.Survey, error) {
 	found, err := nvml.Find(node)
 	if err != nil {
 		return nil, nil, err

@@ -48,19 +48,19 @@ goes by the mode in which the controllers count it, and any other by its file.`,
 		if mode, enrolled := agentd.EnrolledMode(dir); enrolled {
 			shadow = mode == site.Shadow
 		}
-		switch {
-		case shadow:
+		if shadow {
 			fmt.Fprintln(cmd.OutOrStdout(), "no limit was set: this node's mode is shadow")
-			return nil
-		case guardd.Unlimited(dir):
-			fmt.Fprintln(cmd.OutOrStdout(), "no limit was set:", guardd.ErrUnlimited)
 			return nil
 		}
 		node, err := nvml.Open()
 		if err != nil {
 			return err
 		}
-		floored, err := nvml.Floor(node, agentd.OwnLimits(dir))
+		floored, err := agentd.Floor(dir, node)
+		if errors.Is(err, guardd.ErrUnlimited) {
+			fmt.Fprintln(cmd.OutOrStdout(), "no limit was set:", err)
+			return nil
+		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%d of %d accelerators are at their lowest limit\n", floored, node.Count())
 		return err
 	}
@@ -76,8 +76,8 @@ func unlimitCommand() *cobra.Command {
 It ends the node's agent and guard, and no job. It needs no controller. From then on,
 even after a reboot, "splay floor" does nothing and an agent starts only in mode shadow.
 
-It then asks the controllers to count the node at its peak. If they do not answer, or
-the cap has no room, it warns that the site's cap no longer holds for this node.`,
+It first asks the controllers to count the node at its peak, for up to 5 s. If they do not
+answer, or the cap has no room, it goes on, and warns that the cap no longer holds for this node.`,
 		Args: cobra.NoArgs,
 	}
 	glance := nodeFlags(cmd)
@@ -97,12 +97,12 @@ the cap has no room, it warns that the site's cap no longer holds for this node.
 			}
 			return err
 		}
-		restored, err := agentd.Unlimit(config.DataDir, node)
+		var untold error
+		restored, err := agentd.Unlimit(config.DataDir, node, func() {
+			untold = agentd.ReservePeak(cmd.Context(), config.DataDir, node, config.Controllers)
+		})
 		fmt.Fprintf(cmd.OutOrStdout(), "%d of %d accelerators have their limits back\n", restored, node.Count())
-		if restored == 0 {
-			return err
-		}
-		if untold := agentd.ReservePeak(cmd.Context(), config.DataDir, config.Controllers); untold != nil {
+		if restored > 0 && untold != nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The cap no longer holds for this node, which the controllers may still count at its floor: %v.\n"+
 				"Make sure that the feed has room, and run this again when that is mended.\n", untold)
 		}

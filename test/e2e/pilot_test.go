@@ -207,3 +207,35 @@ func TestWorkOnStandInCardsThatIsNeitherStartedNorAdoptedIsReported(t *testing.T
 	f.write("end-foreign", "")
 	f.eventually("nothing is foreign", func() bool { return must(f.GetSite(t.Context(), &pb.GetSiteRequest{})).GetForeignGpus() == 0 })
 }
+
+func TestTheCapCoversWhatStandInCardsCanDrawWhenSplayDoesNotLimitThem(t *testing.T) {
+	s := newCardSite(t)
+	const floors, peaks = "4424", "8380"
+	reserves := func(watts string) {
+		t.Helper()
+		s.matches("status -o json", `"floors_w":\s*`+watts)
+	}
+	governed := s.config + "  base_w: 2500\n  peak_w: 500\n"
+	s.write("agent.yaml", "mode: shadow\n"+governed)
+	s.startAgent()
+	reserves(peaks)
+	s.agent.stop()
+	s.write("agent.yaml", governed)
+	s.startAgent()
+	s.logs("agent is up")
+	reserves(floors)
+	s.agent.stop()
+
+	s.run("cap set 5kW")
+	if output, code := s.try("calibrate --data-dir n1 -- false"); code != 1 || !strings.Contains(output, "the cap does not cover") {
+		t.Errorf("calibrating with no room: exit code %d\n%s", code, output)
+	}
+	s.run("cap set 20kW")
+	s.try("calibrate --data-dir n1 -- false")
+	reserves(peaks)
+	s.startAgent()
+	reserves(floors)
+
+	s.run("unlimit --config agent.yaml")
+	reserves(peaks)
+}

@@ -18,11 +18,11 @@ var Modes = [...]string{Schedule: "schedule", Adopt: "adopt", Shadow: "shadow"}
 
 func (m Mode) String() string { return Modes[m] }
 
-// SameNode reports whether hardware in a mode is what a node was enrolled with. The floor
-// may differ if exactly one of the two modes is the shadow, in which it is the peak.
+// SameNode reports whether hardware in a mode is what a node was enrolled with. The floor and the
+// peak may differ if either mode is the shadow, in which both are the most that the accelerators can draw.
 func SameNode(was Mode, enrolled Hardware, mode Mode, hardware Hardware) bool {
-	if (was == Shadow) != (mode == Shadow) {
-		hardware.Floor = enrolled.Floor
+	if was == Shadow || mode == Shadow {
+		hardware.Floor, hardware.Peak = enrolled.Floor, enrolled.Peak
 	}
 	return enrolled.SameFloor(&hardware)
 }

@@ -140,6 +140,23 @@ func TestANodeInTheShadowIsChargedItsPeakAndItsJobsAreNotMoved(t *testing.T) {
 	}
 }
 
+func TestANodeInTheShadowMayHaveAnotherPeakThanWhenItIsGoverned(t *testing.T) {
+	r := newAdoptingRig(t, 2)
+	shadow := func(peak site.Watts) Command {
+		c := r.inMode(1, site.Shadow)
+		c.Enrol.Hardware.Peak, c.Enrol.Hardware.Floor = peak, peak
+		return c
+	}
+	for _, peak := range []site.Watts{1500, 1800} {
+		if r.ok(shadow(peak)); r.Book().Floors() != 8*(peak+600) {
+			t.Errorf("with a peak of %v the floors are %v", peak, r.Book().Floors())
+		}
+	}
+	r.ok(r.inMode(1, site.Adopt))
+	r.SetVersion(V1)
+	r.refuses(shadow(1500), Conflict, "other hardware")
+}
+
 func TestAdoptionWaitsForEveryControllerToBeUpgraded(t *testing.T) {
 	for _, c := range []Command{newRig(t, 1).inMode(1, site.Adopt), {Adopt: &Adopt{Node: 1}}} {
 		if c.For(V0).Needs() == V0 {

@@ -38,13 +38,14 @@ func (s *State) enrolAgain(known *Node, spec *NodeSpec) Result {
 		return refused(Conflict, "another machine is enrolled as %q; if that one is powered off for good, remove it first", spec.Name)
 	case known.Revoked:
 		return refused(Conflict, "node %q is revoked; power it off and remove it before enrolling it again", spec.Name)
-	case known.Feeder != spec.Feeder || !site.SameNode(known.Mode, known.Hardware, spec.Mode, spec.Hardware):
+	case known.Feeder != spec.Feeder || !site.SameNode(known.Mode, known.Hardware, spec.Mode, spec.Hardware) ||
+		s.version < V2 && known.Hardware.Peak != spec.Hardware.Peak:
 		return refused(Conflict, "node %q is enrolled with another feeder or other hardware; power it off and remove it first", spec.Name)
 	}
 	if known.NodeSpec != *spec {
 		next := *known
 		next.NodeSpec = *spec
-		if spec.Mode != known.Mode {
+		if spec.Mode != known.Mode || spec.Hardware.Peak != known.Hardware.Peak {
 			if refusal := s.changeMode(known, &next); refusal != nil {
 				return Result{Refusal: refusal}
 			}

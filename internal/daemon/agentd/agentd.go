@@ -73,7 +73,10 @@ func Run(ctx context.Context, config *Config, supply Supplier) error {
 			return err
 		}
 	}
-	r.Hardware = m.guard.Hardware // the controllers hear of any change when the node checks in
+	if r.Hardware.Peak != m.guard.Hardware.Peak {
+		m.changePeak(ctx, config)
+	}
+	r.Hardware = m.guard.Hardware // the controllers hear of any other change when the node checks in
 	slog.Info("agent is up", "node", r.Credential.Node, "name", r.Name, "feeder", r.Feeder, "mode", r.Mode,
 		"gpus", r.Hardware.Accelerators, "floor", r.Hardware.NodeFloor())
 	if r.Mode != site.Schedule {

@@ -54,7 +54,7 @@ func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig
 		if m.ceilings, err = findCeilings(config, node, found, &hardware); err != nil {
 			return err
 		}
-	} else if !governed(config.DataDir) {
+	} else if hardware.Peak = ungovernedPeak(config.DataDir, node, found); !governed(config.DataDir) {
 		go warnIfFloored(node, found.Cards[0]) // a card may hang
 	}
 	m.devices, m.guard.Hardware = realCards{nvml.Poll(ctx, node), node}, inMode(config.mode, hardware)

@@ -23,18 +23,18 @@ func inMode(mode site.Mode, hardware site.Hardware) site.Hardware {
 }
 
 // untouched stands in for the limits of a node in the shadow, and reaches no accelerator.
-type untouched site.Watts
+type untouched struct{ hardware *site.Hardware }
 
 func (untouched) SetLimit(int, site.Watts) error  { return nil }
 func (untouched) SetLeast(int, site.Watts) error  { return nil }
-func (u untouched) Limit(int) (site.Watts, error) { return site.Watts(u), nil }
+func (u untouched) Limit(int) (site.Watts, error) { return u.hardware.Peak, nil }
 func (untouched) Blocks(int, bool) bool           { return false }
 
 // enterShadow leaves the machine its sensors only. It needs no guard's process then, and
 // ends any that an earlier agent left holding the floor.
 func (m *machine) enterShadow() error {
 	dir := m.guard.Dir
-	m.devices, m.guard.Dir = realCards{m.devices, untouched(m.guard.Hardware.Peak)}, ""
+	m.devices, m.guard.Dir = realCards{m.devices, untouched{&m.guard.Hardware}}, ""
 	return guardd.End(dir)
 }
 
@@ -71,6 +71,17 @@ func (m *machine) changeMode(ctx context.Context, config *Config) error {
 	}
 	m.record.Identity = next
 	return m.record.save()
+}
+
+// changePeak has the controllers reserve another peak for a node that stays in the shadow. If they
+// refuse, it goes on with the one that they have, since stopping would not lower its draw.
+func (m *machine) changePeak(ctx context.Context, config *Config) {
+	hardware, reserved := &m.guard.Hardware, m.record.Hardware.Peak
+	if _, err := m.enrolInMode(ctx, site.Shadow, *hardware, config.Controllers, ""); err != nil {
+		slog.Error("the cap does not count this node at what it can draw; restart its agent when that is mended",
+			"limit", hardware.Peak, "reserved", reserved, "error", err)
+		hardware.Peak, hardware.Floor = reserved, reserved
+	}
 }
 
 // enrolInMode enrols the node again in another mode, and returns what it then is.

@@ -34,6 +34,13 @@ func governed(dir string) bool {
 // OwnLimits returns the record of the site's own limits on the node whose directory is dir.
 func OwnLimits(dir string) *nvml.OwnLimits { return nvml.OpenOwnLimits(dir, governed(dir)) }
 
+// ungovernedPeak returns the highest limit that a card may have while splay sets none, whatever
+// hardware.peak_w says: the one that it boots with, or the site's own.
+func ungovernedPeak(dir string, node nvml.Node, found *nvml.Survey) site.Watts {
+	own, _ := OwnLimits(dir).Each(node, found) // they are known even if they cannot be put on record
+	return max(found.Hardware.Peak, slices.Max(own))
+}
+
 // ceilings has the highest limit that splay gives each card, or is nil if that is the node's peak.
 type ceilings []site.Watts
 

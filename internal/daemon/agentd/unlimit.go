@@ -27,18 +27,36 @@ func govern(dir string) (*os.File, error) {
 	return lock, err
 }
 
+// floorLock is held by `splay floor` while it writes.
+func floorLock(dir string) string { return filepath.Join(dir, "floor.lock") }
+
+// Floor is [nvml.Floor], unless an operator has taken the limits back. It locks and then looks, as govern does.
+func Floor(dir string, node nvml.Node) (int, error) {
+	if lock, err := pidlock.Hold(floorLock(dir)); err == nil { // nothing may keep a node from its floor
+		defer func() { _ = lock.Close() }()
+	}
+	if guardd.Unlimited(dir) {
+		return 0, guardd.ErrUnlimited
+	}
+	return nvml.Floor(node, OwnLimits(dir))
+}
+
 // Unlimit takes a node's accelerators away from splay for good, and gives them the limits that they had.
-// It needs no controller, and no agent that answers. It returns how many it has set.
-func Unlimit(dir string, node nvml.Node) (int, error) {
-	own := OwnLimits(dir)
+// It needs no controller, and no agent that answers. It calls reserve, which may wait, before it raises
+// any limit. It returns how many it has set.
+func Unlimit(dir string, node nvml.Node, reserve func()) (int, error) {
+	own, leased := OwnLimits(dir), governed(dir)
 	if err := guardd.MarkUnlimited(dir, guardd.GivenBack(dir)); err != nil {
 		return 0, err
 	}
-	// Asked to stop, either would floor the node as it went.
-	agentErr := pidlock.End(governorLock(dir))
-	guardErr := guardd.End(dir)
+	// Asked to stop, the agent or the guard would floor the node as it went.
+	endErr := errors.Join(pidlock.End(governorLock(dir)), guardd.End(dir), pidlock.End(floorLock(dir)))
+	if leased {
+		_, _ = nvml.Floor(node, own) // The lease ends meanwhile. Restore names any card that fails.
+	}
+	reserve()
 	restored, err := nvml.Restore(node, own)
-	if err := errors.Join(agentErr, guardErr, err); err != nil {
+	if err := errors.Join(endErr, err); err != nil {
 		return restored, err
 	}
 	return restored, guardd.MarkUnlimited(dir, true)
@@ -56,12 +74,25 @@ func UndoUnlimit(dir string, node nvml.Node) error {
 	return guardd.ClearUnlimited(dir)
 }
 
-// tellWithin is how long ReservePeak tries.
-const tellWithin = 3 * time.Second
+// tellWithin is how long the controllers have to reserve a node's peak.
+const tellWithin = 5 * time.Second
 
-// ReservePeak has the controllers put a node that [Unlimit] has taken back into the shadow,
+// ReservePeak has the controllers put a node that [Unlimit] takes back into the shadow,
 // where the cap covers its peak. Seeds are controllers to try besides those on record.
-func ReservePeak(ctx context.Context, dir string, seeds []string) error {
+func ReservePeak(ctx context.Context, dir string, node nvml.Node, seeds []string) error {
+	return reservePeak(ctx, dir, node, seeds, func(r *record, next Identity) error {
+		r.Identity = next
+		return r.save()
+	})
+}
+
+// BorrowPeak is ReservePeak for a node that stays governed. The controllers count it at its floor
+// again when its agent next checks in.
+func BorrowPeak(ctx context.Context, dir string, node nvml.Node) error {
+	return reservePeak(ctx, dir, node, nil, func(*record, Identity) error { return nil })
+}
+
+func reservePeak(ctx context.Context, dir string, node nvml.Node, seeds []string, reserved func(*record, Identity) error) error {
 	if mode, enrolled := EnrolledMode(dir); !enrolled || mode == site.Shadow {
 		return nil
 	}
@@ -70,15 +101,19 @@ func ReservePeak(ctx context.Context, dir string, seeds []string) error {
 		return err
 	}
 	defer func() { _ = r.lock.Close() }()
+	found, err := nvml.Find(node)
+	if err != nil {
+		return err
+	}
+	hardware := r.Hardware
+	hardware.Peak = ungovernedPeak(dir, node, found)
 	ctx, cancel := context.WithTimeout(ctx, tellWithin)
 	defer cancel()
-	m := &machine{record: r}
-	next, err := m.enrolInMode(ctx, site.Shadow, inMode(site.Shadow, r.Hardware), seeds, "")
+	next, err := (&machine{record: r}).enrolInMode(ctx, site.Shadow, inMode(site.Shadow, hardware), seeds, "")
 	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("no controller answered in %v", tellWithin)
+		return fmt.Errorf("the controllers did not reserve its peak in %v", tellWithin)
 	} else if err != nil {
 		return err
 	}
-	r.Identity = next
-	return r.save()
+	return reserved(r, next)
 }
