@@ -43,6 +43,9 @@ func (s *service) CreateToken(ctx context.Context, q *pb.CreateTokenRequest) (*p
 	if ttl > 0 {
 		claims.Expires = time.Now().Add(ttl + time.Second - 1).Unix()
 	}
+	if err := s.checkNamesake(ctx, claims.Name); err != nil {
+		return nil, err
+	}
 	record, err := s.issue(ctx, claims)
 	if err != nil {
 		return nil, err

@@ -3,8 +3,6 @@ package runner
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"splay/internal/base/auth"
 )
 
 // These values of Config.User name no one account.
@@ -29,8 +29,6 @@ const (
 const (
 	// firstUser is the lowest id of an account that belongs to a person.
 	firstUser = 1000
-	// Private ids lie above the range that systemd gives to containers, and below 2³¹.
-	firstPrivate, privateIDs = 0x7000_0000, 0x0ff0_0000
 	// noHome is by convention a directory that does not exist.
 	noHome = "/nonexistent"
 )
@@ -45,7 +43,7 @@ var hasPrivateIDs = sync.OnceValue(func() bool {
 	lines, err := os.ReadFile("/proc/self/uid_map")
 	for line := range strings.Lines(string(lines)) {
 		var first, outside, count int64
-		if _, err := fmt.Sscan(line, &first, &outside, &count); err == nil && first <= firstPrivate && first+count >= firstPrivate+privateIDs {
+		if _, err := fmt.Sscan(line, &first, &outside, &count); err == nil && first <= auth.FirstPrivateID && first+count >= auth.FirstPrivateID+auth.PrivateIDs {
 			return true
 		}
 	}
@@ -130,17 +128,10 @@ func (c *Config) ownAccount(submitter string) (account, error) {
 	return account{name: strconv.Itoa(os.Geteuid()), home: cmp.Or(os.Getenv("HOME"), "/")}, nil
 }
 
-// privateID follows from the name alone, so that a user's files on a shared file
-// system are theirs from every node. It must never change.
-func privateID(submitter string) int {
-	sum := sha256.Sum256([]byte(submitter))
-	return firstPrivate + int(binary.BigEndian.Uint64(sum[:])%privateIDs)
-}
-
 // privateAccount refuses an id that is somebody else's. Among 1,000 users, two
 // share an id with a chance of 0.2%.
 func (c *Config) privateAccount(submitter string) (account, error) {
-	id := privateID(submitter)
+	id := auth.PrivateID(submitter)
 	if taken, err := user.LookupId(strconv.Itoa(id)); err == nil && taken.Username != submitter {
 		return account{}, fmt.Errorf("%w: the id %d of user %s is that of the account %s", ErrAccount, id, submitter, taken.Username)
 	}

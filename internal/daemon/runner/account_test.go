@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"splay/internal/base/auth"
 	"splay/internal/power/wire"
 )
 
@@ -28,7 +29,7 @@ func TestAJobCannotReadTheAgentsFiles(t *testing.T) {
 	spec.Env = map[string]string{}
 	r := newRig(t, as("alice", spec), func(c *Config) { spec.Env["TASKS"] = c.Dir })
 	r.expectEnd(wire.TaskDone, 0)
-	r.expectOutput(fmt.Sprintf("%d\n%[1]d\n0 1 2 3\n", privateID("alice"))) // the last is ls's own
+	r.expectOutput(fmt.Sprintf("%d\n%[1]d\n0 1 2 3\n", auth.PrivateID("alice"))) // the last is ls's own
 
 	if _, err := Open(Config{Dir: t.TempDir(), User: "root"}); err == nil {
 		t.Error("root is accepted as the job user")
@@ -61,11 +62,11 @@ func TestUsersAreKeptApartByDefault(t *testing.T) {
 
 func TestAPrivateIDIsStableAndNeverShared(t *testing.T) {
 	// Users' files carry this number.
-	if id := privateID("alice"); id != 1935540399 {
+	if id := auth.PrivateID("alice"); id != 1935540399 {
 		t.Errorf("alice's id is now %d", id)
 	}
 	c := &Config{Dir: t.TempDir()}
-	must(t, os.Symlink("user:namesake", filepath.Join(c.Dir, fmt.Sprint("uid-", privateID("bob")))))
+	must(t, os.Symlink("user:namesake", filepath.Join(c.Dir, fmt.Sprint("uid-", auth.PrivateID("bob")))))
 	if _, err := c.privateAccount("bob"); !errors.Is(err, ErrAccount) || !strings.Contains(err.Error(), "namesake") {
 		t.Errorf("with his id taken, bob gets %v", err)
 	}

@@ -32,7 +32,7 @@ func (n *Node) Run(tasks []wire.Task) {
 		case t != nil:
 		case spec.Stop:
 			t = &task{Task: spec, node: n}
-			t.end(wire.TaskStopped)
+			t.end(wire.TaskUnstarted)
 		default:
 			t = &task{Task: spec, node: n}
 			fresh = append(fresh, t)
