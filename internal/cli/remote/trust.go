@@ -49,6 +49,9 @@ func (s *session) trustWaitingDisks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if leader := servingLeader(list.GetControllers()); leader != 0 {
+		return s.report(&pb.TrustDiskResponse{}, "no controller waits for trust, and controller %d leads", leader)
+	}
 	waiting, silent, err := disksToTrust(list.GetControllers())
 	if err != nil {
 		return err
@@ -64,6 +67,19 @@ func (s *session) trustWaitingDisks(ctx context.Context) error {
 		}
 	}
 	return s.report(&pb.TrustDiskResponse{}, "controllers %v go on without %v; start or replace those", waiting, silent)
+}
+
+// servingLeader returns the leader if it has a majority and nobody waits, as when they have mended themselves.
+func servingLeader(controllers []*pb.Controller) (leader uint32) {
+	for _, c := range controllers {
+		if c.GetNeedsTrust() {
+			return 0
+		}
+		if c.GetLeader() && c.GetReachable() && c.GetProblem() == "" {
+			leader = c.GetId()
+		}
+	}
+	return leader
 }
 
 // disksToTrust returns the controllers that wait and those that do not answer, or why it is no time to trust any.

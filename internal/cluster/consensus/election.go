@@ -42,6 +42,7 @@ type election struct {
 	passed    int       // turns that it has had since it last knew a leader
 	handOver  mono.Time // no transfer before this
 	retired   bool
+	deaf      bool
 
 	announced     site.ControllerID // as the machine has it
 	announcedTerm uint64
@@ -55,6 +56,9 @@ func (n *Node) Retire() {
 		n.election.due = n.now
 	}
 }
+
+// SetDeaf says whether the rest of this controller is cut off from the others, though Raft is not. It is then unfit to lead.
+func (n *Node) SetDeaf(deaf bool) { n.deaf = deaf }
 
 // StepAside hands on the lead once, if this node has it and another is fit for it.
 func (n *Node) StepAside() {
@@ -71,7 +75,7 @@ func (n *Node) established() bool { return n.leading() && n.applied.Term == n.ba
 
 // fit reports whether the node would make a good leader.
 func (n *Node) fit() bool {
-	return n.standing == Current && !n.retired && n.writer.trouble(n.now) == nil && n.machineRuns()
+	return n.standing == Current && !n.retired && n.writer.trouble(n.now) == nil && n.machineRuns() && !n.deaf
 }
 
 func (n *Node) jitter(most time.Duration) time.Duration {

@@ -73,25 +73,12 @@ func (s *storm) strike() {
 	h, other, span := s.pick(), s.pick(), s.upTo(1500*ms)
 	kinds := 13
 	if s.addressed {
-		kinds = 16
+		kinds = 20
 	}
 	switch kind := s.random.IntN(kinds); kind {
 	case 0, 1, 2, 3:
 		s.say("crash %d", h.id)
-		h.crash()
-		if backup, ok := s.backups[h]; kind < 2 && s.mayDamage(h) {
-			h.disk, s.damaged[h] = store.Memory{}, true
-			if ok && kind == 0 {
-				h.disk = backup.Clone()
-			}
-			s.say("damage %d (%d)", h.id, kind)
-		}
-		s.after(span>>(4*s.random.IntN(3)), func() {
-			if h.node == nil {
-				s.say("start %d", h.id)
-				h.start()
-			}
-		})
+		s.restart(h, kind, span)
 	case 4:
 		s.say("isolate %d for %v", h.id, span)
 		for _, peer := range s.hosts {
@@ -135,9 +122,36 @@ func (s *storm) strike() {
 				}
 			}
 		}
-	default:
+	case 13, 14, 15:
 		s.move(h, other, kind == 13)
+	default:
+		s.say("stop %d", h.id)
+		h.later(0, func() {
+			h.node.Retire()
+			h.later(span/16, func() {
+				h.node.Depart()
+				s.after(span/8, func() { s.restart(h, kind-16, span) })
+			})
+		})
 	}
+}
+
+// restart rolls the disk back meanwhile if kind is 0, and wipes it if kind is 1.
+func (s *storm) restart(h *host, kind int, span time.Duration) {
+	h.crash()
+	if backup, ok := s.backups[h]; kind < 2 && s.mayDamage(h) {
+		h.disk, s.damaged[h] = store.Memory{}, true
+		if ok && kind == 0 {
+			h.disk = backup.Clone()
+		}
+		s.say("damage %d (%d)", h.id, kind)
+	}
+	s.after(span>>(4*s.random.IntN(3)), func() {
+		if h.node == nil {
+			s.say("start %d", h.id)
+			h.start()
+		}
+	})
 }
 
 // move starts a second process for a controller, on an empty disk or a copy, and leaves the first running.
@@ -224,6 +238,7 @@ func runStorm(seed uint64, encode, moves bool) (c *cluster, failure any) {
 
 func TestFaults(t *testing.T) { storms(t, false) }
 
+// TestMovesAmongFaults adds moves and orderly stops.
 func TestMovesAmongFaults(t *testing.T) { storms(t, true) }
 
 func storms(t *testing.T, moves bool) {

@@ -4,12 +4,13 @@ import "splay/internal/base/site"
 
 // Controllers that were removed long ago can come back with old or empty disks, and be all
 // the voters of a membership that none of them knows to be over. They would form a second
-// cluster under the first one's id. Two rules stop that:
+// cluster under the first one's id. Three rules stop that:
 //
 //   - If most voters' disks are empty, a disk that has restarted is not taken as the
 //     cluster's history without the operator's word: see [Node.mostlyEmpty].
 //   - Anyone who has seen a later membership can say so: see [Node.Witness]. That also
 //     covers disks that were rolled back, which look whole.
+//   - The true leader says so itself, at the former members' addresses: see [Node.tellSilent].
 
 // edition names one committed membership of one cluster.
 type edition struct {
@@ -81,6 +82,16 @@ func (n *Node) heedWitnesses() (stay bool) {
 		n.standing, n.mark = Behind, position{}
 	}
 	return false
+}
+
+// overwrote reports whether the node has applied a later history in which another's last applied entry has no
+// place. That takes more lost disks than the cluster can bear, or misplaced trust. It cannot always tell.
+func (n *Node) overwrote(theirs position) bool {
+	if theirs.Index == 0 || n.applied.Term <= theirs.Term {
+		return false
+	}
+	term, err := n.log.Term(min(theirs.Index, n.applied.Index))
+	return err == nil && term != theirs.Term
 }
 
 func (n *Node) empty() bool { return n.log.end().Index == 0 }

@@ -1,11 +1,14 @@
 package consensus_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"splay/internal/cluster/consensus"
 	"splay/internal/daemon/store"
+	"splay/test/openbug"
 )
 
 // replaced returns a cluster in which 4 and 5 have replaced 1 and 2, and the disks of 1 to 3 from before.
@@ -126,6 +129,78 @@ func TestASecondClusterHasNoLeaderEvenIfOneOfItsVotersIsSilent(t *testing.T) {
 	if c.run(ms); c.commit(leader, 3*time.Second) {
 		t.Error("it committed")
 	}
+}
+
+// revived returns a cluster in which 4 to 6 have replaced 1 to 3, and those have then come
+// back from images, cut off from the rest, and elected a leader.
+func revived(t *testing.T) (c *cluster, old []*host) {
+	t.Helper()
+	c, _ = addressed(t, 3)
+	old = slices.Clone(c.hosts)
+	var images []store.Memory
+	for _, h := range old {
+		images = append(images, h.disk.Clone())
+	}
+	via := old[2]
+	for _, h := range old {
+		added := c.addHost()
+		added.start()
+		seat(t, via, added)
+		via = added
+		insist(t, via, func() error { return via.node.Remove(h.id) }, via.members.Voters()[1:]...)
+		h.crash()
+	}
+	c.run(time.Second)
+	for _, a := range old {
+		for _, b := range c.hosts[3:] {
+			c.separate(a, b, true)
+		}
+	}
+	clear(c.leaders)
+	revive(c, images...)
+	c.run(2 * time.Second)
+	return c, old
+}
+
+func leads(hosts []*host) bool {
+	return slices.ContainsFunc(hosts, func(h *host) bool { return h.leader == h.id })
+}
+
+func TestTheLeaderStopsFormerMembersThatItCanReach(t *testing.T) {
+	c, old := revived(t)
+	clear(c.cut)
+	if c.run(2 * time.Second); leads(old) || c.commit(old[0], 3*time.Second) {
+		t.Errorf("they go on:%s", (&storm{cluster: c}).describe())
+	}
+	mustCommit(t, c.hosts[3], time.Second)
+}
+
+func TestFormerMembersThatNobodyReachesAreNoCluster(t *testing.T) {
+	_, old := revived(t)
+	openbug.Expect(t, "former members that return from images run as a second cluster", leads(old), "they have a leader")
+}
+
+func TestAControllerSaysWhenTheOthersHaveLostWhatItHolds(t *testing.T) {
+	c, holder := running(t, 1, 3)
+	others := c.others(holder)
+	images := []store.Memory{others[0].disk.Clone(), others[1].disk.Clone()}
+	index := holder.applied
+	for range 10 {
+		mustCommit(t, holder, time.Second)
+	}
+	holder.crash()
+	maps.DeleteFunc(c.history, func(i, _ uint64) bool { return i > index }) // which is lost
+	c.newest = index
+	for i, h := range others {
+		h.disk = images[i]
+		h.start()
+		h.later(100*ms, func() { _ = h.node.TrustDisk() })
+	}
+	c.await(t, 2*time.Second, "a leader", func() bool { return c.leader() != nil })
+	holder.start()
+	holder.stuck = true // or its history would be checked
+	c.await(t, time.Second, "it says so", func() bool { return holder.node.Status().Diverged })
+	mustCommit(t, others[0], time.Second)
 }
 
 // The change is committed, and seen by a node, just before all who hold it lose their memory of that.

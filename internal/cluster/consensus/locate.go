@@ -13,8 +13,10 @@ import (
 // A node that was down may hold no address that is still right. So whoever calls it without
 // being answered brings tidings, which are the membership as the caller has applied it.
 
-// loyalFor is the least time that an empty disk gives one cluster to take it in.
-const loyalFor = time.Second
+const (
+	loyalFor    = time.Second // the least time that an empty disk gives one cluster to take it in
+	remindEvery = time.Second // a former member
+)
 
 // Members returns the newest membership that the node has heard to be committed.
 func (n *Node) Members() Membership { return n.newest }
@@ -58,13 +60,12 @@ func (n *Node) tidings() *Membership {
 	return new(n.members)
 }
 
-// tellSilent sends a leader's tidings to the members that do not answer it.
+// tellSilent sends a leader's tidings to the members that do not answer it, and to the
+// former members whose addresses it still has, in case they come back from old disks.
 func (n *Node) tellSilent() {
-	for _, member := range n.members.Members {
-		if n.alive(member.ID) {
-			continue
-		}
-		if p := n.peer(member.ID); !n.within(p.told, checkEvery) {
+	for _, p := range n.peers {
+		_, member := n.members.Find(p.id)
+		if member && !n.alive(p.id) && !n.within(p.told, checkEvery) || !member && p.address != "" && !n.within(p.told, remindEvery) {
 			p.told = n.now
 			n.send(p, envelope{Tidings: n.tidings()}, nil)
 		}
@@ -72,10 +73,17 @@ func (n *Node) tellSilent() {
 }
 
 // takeTidings heeds them unless the node has a leader, whose log tells it all in order.
+// But if they leave the node out, that leader may be a second cluster's.
 func (n *Node) takeTidings(e *envelope) {
-	if e.Tidings != nil && e.Tidings.Version != 0 && n.asks() {
+	switch {
+	case e.Tidings == nil || e.Tidings.Version == 0:
+	case n.asks():
 		n.join(e.Cluster)
 		n.hear(*e.Tidings)
+	default:
+		if _, member := e.Tidings.Find(n.config.Self); !member {
+			n.Witness(e.Cluster, e.Tidings.Version)
+		}
 	}
 }
 

@@ -42,6 +42,7 @@ type Node struct {
 	outbox    outbox
 	snapshots snapshots
 	reads     reads
+	leaving   leaving
 }
 
 // New returns a node that starts from what its disk holds.
@@ -78,6 +79,9 @@ func (n *Node) Next() mono.Time {
 	if n.urgent {
 		return n.now
 	}
+	if n.leaving.departed {
+		return n.now.Add(heartbeat)
+	}
 	next := min(cmp.Or(n.writer.retry, mono.Never), cmp.Or(n.snapshots.restage, mono.Never))
 	if n.raft != nil {
 		next = min(next, n.election.due, cmp.Or(n.replea, mono.Never))
@@ -93,7 +97,10 @@ func (n *Node) Next() mono.Time {
 
 // Tick does whatever is due.
 func (n *Node) Tick(now mono.Time) {
-	n.now = now
+	if n.now = now; n.leaving.departed {
+		n.sayFarewell()
+		return
+	}
 	if n.applied.Index < n.log.snapshot.Index {
 		n.replay()
 	}
@@ -141,10 +148,16 @@ func (n *Node) replay() {
 // Standing returns how far the node has come in rejoining its cluster.
 func (n *Node) Standing() Standing { return n.standing }
 
+func (n *Node) votes() bool {
+	heard, _ := n.newest.Find(n.config.Self)
+	applied, _ := n.members.Find(n.config.Self)
+	return n.standing == Current && heard.Voter && applied.Voter
+}
+
 // Status returns the node's view of itself and its cluster.
 func (n *Node) Status() Status {
 	status := Status{
-		Cluster: n.ballot.Cluster, Standing: n.standing, Leader: n.announced, Term: n.ballot.Term,
+		Cluster: n.ballot.Cluster, Standing: n.standing, Votes: n.votes(), Diverged: n.diverged, Leader: n.announced, Term: n.ballot.Term,
 		Last: n.log.end().Index, Applied: n.outbox.index, Snapshot: n.writer.snapshot,
 		Members: n.newest, Disk: cmp.Or(n.writer.trouble(n.now), n.snapshots.failure),
 	}
@@ -155,8 +168,6 @@ func (n *Node) Status() Status {
 		status.NeedsTrust = stuck && len(status.Awaited) > 0 && !n.empty()
 	}
 	self, _ := n.newest.Find(n.config.Self)
-	applied, _ := n.members.Find(n.config.Self)
-	status.Votes = n.standing == Current && self.Voter && applied.Voter
 	if own := n.config.Addresses[self.ID]; own != "" && own != self.Address {
 		status.ListedAt = self.Address
 	}

@@ -37,6 +37,7 @@ type peer struct {
 	fit     bool
 	version uint8
 
+	keepsake keepsake
 	question *question       // not answered yet
 	answer   *answer         // to this node's current round
 	plea     *raftpb.Message // this node's request for its vote, until it answers
@@ -116,12 +117,13 @@ func (n *Node) Receive(now mono.Time, m *Message) {
 	switch {
 	case e.Question != nil:
 		p.question = e.Question
+		p.noteAsker()
 		return
 	case e.Answer != nil:
 		n.answered(p, e.Cluster, e.Answer)
 		return
 	case e.Pass != p.issued:
-		if m.raft != nil || e.Forward != nil || e.Change != nil {
+		if m.raft != nil || e.Forward != nil || e.Change != nil || e.Farewell != nil {
 			n.send(p, envelope{}, nil)
 		}
 		return
@@ -131,6 +133,10 @@ func (n *Node) Receive(now mono.Time, m *Message) {
 		n.feed(p, e.Wants)
 	}
 	switch {
+	case e.Farewell != nil:
+		n.keepFarewell(p, *e.Farewell)
+	case e.Kept:
+		n.leaving.words = nil
 	case n.raft == nil:
 	case m.raft != nil:
 		n.step(m.raft, e.Members)

@@ -82,6 +82,8 @@ type Status struct {
 	Standing Standing
 	// Votes says that it is Current, and has applied the change that made it a voter.
 	Votes bool
+	// Diverged says that it is Superseded because it holds committed entries that the cluster has lost.
+	Diverged bool
 	// Awaited are the controllers whose silence keeps this one Asking.
 	Awaited []site.ControllerID
 	// Foreign are those of Awaited under whose ids a controller of another cluster is calling.

@@ -11,13 +11,14 @@ import (
 
 // A node whose disk came back empty or old has forgotten votes and entries that
 // others count on, and cannot tell. So every start is suspect, and Raft runs only
-// after one of two things:
+// after one of three things:
 //
 //   - Every other voter has told it their term and the end of their log. It starts
 //     above all those terms, and until its log reaches the best of those ends, its
 //     mark, it neither stands nor votes for a candidate short of the mark.
 //   - A leader has committed a new seat for this very boot. That takes only a
 //     majority, and the old seat is simply a node that never comes back.
+//   - The last boot's farewell shows that the disk is current: see [Node.Depart].
 
 const (
 	askEvery     = 50 * time.Millisecond  // while Raft waits for the answers
@@ -36,8 +37,9 @@ func (p position) before(q position) bool {
 }
 
 type question struct {
-	Round     uint64  `cbor:"Round"`
-	Witnessed edition `cbor:"Witnessed,omitzero"`
+	Round     uint64   `cbor:"Round"`
+	Witnessed edition  `cbor:"Witnessed,omitzero"`
+	Applied   position `cbor:"Applied,omitzero"`
 }
 
 type answer struct {
@@ -51,6 +53,9 @@ type answer struct {
 	// Unproven and Witnessed are as in [Node.unproven] and [Node.Witness].
 	Unproven  bool    `cbor:"Unproven,omitempty"`
 	Witnessed edition `cbor:"Witnessed,omitzero"`
+	// Farewell and Lost are as in [Node.bequest] and [Node.overwrote].
+	Farewell *farewell `cbor:"Farewell,omitempty"`
+	Lost     bool      `cbor:"Lost,omitempty"`
 }
 
 // rejoin is a node's progress back into its cluster.
@@ -63,6 +68,7 @@ type rejoin struct {
 	due      mono.Time
 	mark     position
 	trusted  bool      // the operator has excused the silent
+	diverged bool      // see [Status.Diverged]
 	loyal    mono.Time // see [Node.defect]
 	// witnessed is the version of the latest membership that an outsider has seen committed.
 	witnessed uint64
@@ -77,6 +83,8 @@ func (n *Node) TrustDisk() error {
 		return errors.New("this controller is not waiting for anyone")
 	case n.standing == Outside:
 		return errors.New("this controller is not a member of the cluster")
+	case n.diverged:
+		return errors.New("the cluster has gone on without changes that this controller holds, so it cannot take part with this disk")
 	case n.standing == Superseded:
 		return errors.New("this controller's disk is known to be out of date: nodes have seen a later membership")
 	case n.newest.Version == 0:
@@ -97,6 +105,7 @@ func (n *Node) answerQuestions() {
 		if n.standing != Superseded { // which answers as an empty disk does
 			a.Term, a.End, a.Leads, a.Unproven = n.ballot.Term, n.log.end(), n.leading(), n.unproven()
 			a.Members, a.Next = n.members, n.nextMembers()
+			a.Farewell, a.Lost = n.bequest(p), n.overwrote(p.question.Applied)
 		}
 		n.send(p, envelope{Answer: a}, nil)
 		p.question = nil
@@ -112,6 +121,10 @@ func (n *Node) answered(p *peer, cluster ClusterID, a *answer) {
 	// A cluster that has a leader, or has only just been founded, is worth waiting for.
 	if _, member := a.Members.Find(n.config.Self); member && n.empty() && (a.Leads || a.End.Term == 1) {
 		n.stayLoyal()
+	}
+	if member, _ := n.newest.Find(p.id); a.Lost && member.Voter && a.Members.Version >= n.newest.Version {
+		n.stopRaft()
+		n.standing, n.diverged = Superseded, true
 	}
 	n.hear(a.Members)
 	n.Witness(a.Witnessed.Cluster, a.Witnessed.Version)
@@ -202,6 +215,7 @@ func (n *Node) advanceStanding() {
 		n.standing, n.mark = Behind, position{}
 		n.startRaft(seat, n.ballot.Term)
 	}
+	n.trusted = n.trusted || n.confirmed()
 	if n.standing != Current && (n.trusted || len(n.awaited()) == 0 && !n.mostlyEmpty()) {
 		term, end := n.highest()
 		if n.standing == Asking {
@@ -222,6 +236,8 @@ func (n *Node) advanceStanding() {
 // leader may have been removed or moved to another seat without hearing of it.
 func (n *Node) asks() bool { return n.standing != Current || n.lead == 0 }
 
+func (n *Node) overdue() bool { return n.standing == Asking && n.now.Sub(n.began) >= readmitAfter }
+
 func (n *Node) ask() {
 	if !n.asks() || n.now < n.rejoin.due {
 		return
@@ -231,15 +247,14 @@ func (n *Node) ask() {
 		n.rejoin.due = n.now.Add(askEvery)
 	}
 	awaited := n.awaited()
-	overdue := n.standing == Asking && n.now.Sub(n.began) >= readmitAfter
 	// The disk and the configuration may name only former members, so it also asks whoever of its cluster has called.
 	anyone := (n.empty() || n.standing == Asking) && n.ballot.Cluster != 0
 	for _, p := range n.peers {
 		if _, member := n.newest.Find(p.id); member || anyone || slices.Contains(awaited, p.id) || slices.Contains(n.config.Peers, p.id) {
-			q := &question{Round: n.round + p.moves, Witnessed: edition{n.ballot.Cluster, n.witnessed}}
+			q := &question{Round: n.round + p.moves, Witnessed: edition{n.ballot.Cluster, n.witnessed}, Applied: n.applied}
 			n.send(p, envelope{Question: q, Tidings: n.tidings()}, nil)
 		}
-		if overdue && p.answer != nil && p.answer.Leads {
+		if n.overdue() && p.answer != nil && p.answer.Leads {
 			n.send(p, envelope{Change: &change{After: n.newest.Version, Verb: readmit, ID: n.config.Self, Claim: n.config.Boot}}, nil)
 		}
 	}

@@ -149,6 +149,8 @@ type Status struct {
 	Ready bool
 	// Age is how far behind its state may be, if it is Ready.
 	Age time.Duration
+	// Deaf reports that no majority answers its pings, though one answers Raft.
+	Deaf bool
 	// Pending counts the commands that await their outcome here.
 	Pending  int
 	Counters allocator.Counters
@@ -156,7 +158,7 @@ type Status struct {
 
 // Status returns the controller's view of itself.
 func (c *Controller) Status(now mono.Time) Status {
-	return Status{fromRaft(c, (*consensus.Node).Status), c.reads.ready, now.Sub(c.reads.confirmed), len(c.proposals.pending), c.host.counters}
+	return Status{fromRaft(c, (*consensus.Node).Status), c.reads.ready, now.Sub(c.reads.confirmed), c.host.deaf(), len(c.proposals.pending), c.host.counters}
 }
 
 // Time returns the site time of a local instant.

@@ -5,6 +5,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/cluster/consensus"
 	"splay/internal/power/allocator"
 )
 
@@ -18,7 +19,14 @@ type hostLink struct {
 	answers   map[uint64]func(allocator.Answer)
 	witnessed uint64
 	counters  allocator.Counters
+	unheard   int // counters in a row by which it was deaf while Raft was in touch
 }
+
+// deafAfter is how many of the Host's counters, which come once a second, show that its pings
+// fail where Raft does not. It outlasts [InTouch], so that a partition of both is not taken for that.
+const deafAfter = 3
+
+func (h *hostLink) deaf() bool { return h.unheard >= deafAfter }
 
 func (h *hostLink) touch(id site.NodeID) { h.touched = append(h.touched, id) }
 
@@ -29,7 +37,7 @@ func (c *Controller) News(now mono.Time, news allocator.News) {
 		c.clock = *news.Clock
 	}
 	if news.Counters != nil {
-		c.host.counters = *news.Counters
+		c.takeCounters(*news.Counters)
 	}
 	if news.Witnessed > c.host.witnessed {
 		c.host.witnessed = news.Witnessed
@@ -43,6 +51,18 @@ func (c *Controller) News(now mono.Time, news allocator.News) {
 	}
 	if c.lead != nil {
 		c.lead.hear(&news)
+	}
+}
+
+// takeCounters also keeps a controller from leading while its Host is deaf, since it then hears of no node.
+func (c *Controller) takeCounters(counters allocator.Counters) {
+	h := &c.host
+	was := h.deaf()
+	if h.counters, h.unheard = counters, h.unheard+1; !counters.Deaf || c.now.Sub(c.reads.confirmed) >= InTouch {
+		h.unheard = 0
+	}
+	if h.deaf() != was {
+		c.ports.Raft(func(n *consensus.Node) { n.SetDeaf(!was) })
 	}
 }
 

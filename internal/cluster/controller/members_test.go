@@ -2,10 +2,12 @@ package controller
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"splay/internal/cluster/consensus"
+	"splay/internal/power/allocator"
 )
 
 func TestARemovalThatIsRefusedIsNotMade(t *testing.T) {
@@ -64,6 +66,25 @@ func TestALeaderYieldsOnlyIfTheOthersCanDoWithoutIt(t *testing.T) {
 	c.run(time.Second)
 	if err := yield(); !errors.Is(err, consensus.ErrNoMajority) {
 		t.Errorf("with one cut off it got %v", err)
+	}
+}
+
+func TestALeaderWhosePingsFailHandsOnTheLead(t *testing.T) {
+	c := newCluster(t, 1, testSite(1))
+	deaf := c.leader()
+	report := func(counters allocator.Counters) string {
+		for range 5 {
+			deaf.News(c.now, allocator.News{Counters: &counters})
+			c.run(time.Second)
+		}
+		status := deaf.Status(c.now)
+		return status.Problem()
+	}
+	if problem := report(allocator.Counters{Deaf: true}); deaf.Leading() || !strings.Contains(problem, "pings") {
+		t.Errorf("controller %d leads, and %d says %q", deaf.Leader(), deaf.id, problem)
+	}
+	if problem := report(allocator.Counters{}); problem != "" {
+		t.Errorf("once they pass, it says %q", problem)
 	}
 }
 

@@ -25,6 +25,9 @@ func (s *Status) hindrance() string {
 	switch {
 	case s.Disk != nil:
 		return "cannot write to its disk: " + s.Disk.Error()
+	case s.Diverged:
+		return "has stopped, because the others have lost acknowledged changes that it holds: " +
+			"save those by running `splay backup --stale` with only this one in --controllers, and then start it on an empty directory"
 	case s.Standing == consensus.Superseded:
 		return "has stopped, because nodes have seen a later membership than it and its peers hold: " +
 			"switch it off if it was removed, and otherwise start it on an empty directory with the present controllers as its peers"
@@ -45,6 +48,8 @@ func (s *Status) hindrance() string {
 		return "has not caught up since it started"
 	case s.Age >= InTouch:
 		return fmt.Sprintf("has not heard from a majority for %v", s.Age.Round(time.Second))
+	case s.Deaf:
+		return "gets no answer to its pings, so it neither serves leases nor leads: check that UDP passes between the controllers, on the port after each one's own"
 	case !s.Votes:
 		return "is catching up, and has no vote yet"
 	}

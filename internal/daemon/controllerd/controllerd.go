@@ -36,8 +36,11 @@ import (
 	"splay/internal/power/allocator"
 )
 
-// handOver is the longest that a stopping leader waits for a successor.
-const handOver = 2 * time.Second
+// The longest that a stopping controller waits for a successor, if it leads, and then for its farewell to be kept.
+const (
+	handOver     = 2 * time.Second
+	farewellTime = 500 * time.Millisecond
+)
 
 // ErrCredentials reports that the cluster's key cannot be read, or is another cluster's.
 var ErrCredentials = errors.New("credentials")
@@ -141,6 +144,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	select {
 	case <-ctx.Done():
 		control.retire(running)
+		control.depart(running)
 	case <-running.Done():
 		err = context.Cause(running)
 	}
@@ -206,5 +210,14 @@ func (c *controlPlane) retire(ctx context.Context) {
 		}) != nil {
 			return
 		}
+	}
+}
+
+// depart leaves the leader the word that lets this controller's next start trust its disk.
+func (c *controlPlane) depart(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, farewellTime)
+	defer cancel()
+	for done := false; c.inbox.Do(ctx, func(mono.Time) { done = c.controller.Depart() }) == nil && !done; {
+		time.Sleep(time.Millisecond)
 	}
 }

@@ -177,6 +177,7 @@ type Counters struct {
 	Primaries  int           // feeders that this Host is the primary of
 	Frozen     site.Watts    // of those feeders' shares, neither in the pool nor with a served node
 	Pace       time.Duration // what the nodes are told; 0 unless this Host is overloaded
+	Deaf       bool          // it is ready, and no majority answers its pings
 	Allocators []Allocator   // as in the Book
 }
 

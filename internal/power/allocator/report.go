@@ -186,7 +186,7 @@ func (f *feeder) total(now mono.Time) (sum FeederTotal) {
 
 func (h *Host) count(now mono.Time) *Counters {
 	counters := h.counters
-	counters.Pace = h.gate.pace
+	counters.Pace, counters.Deaf = h.gate.pace, h.Ready() && !h.HearsMajority(now)
 	for _, f := range h.feeders {
 		load := f.load(h.self, now)
 		counters.Nodes += load.Total.Nodes
