@@ -57,6 +57,10 @@ func (t *trial) startClients() {
 	if !t.gentle && t.seed%2 == 0 {
 		t.every(200*ms, t.fence)
 	}
+	if t.fencing {
+		t.At(stormFrom+ms, func() { t.strandNode(t.upTo(5 * time.Second)) })
+		t.every(50*ms, t.fence)
+	}
 	t.every(700*ms, t.offsetJob)
 	t.every(150*ms, func() { t.read(pick(t, t.controllers...), func(bool) {}) })
 	t.every(500*ms, t.readStale)

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"testing"
 	"time"
 
 	"splay/internal/base/mono"
@@ -13,6 +14,10 @@ import (
 
 // fenceAfter is short, so that fencing meets the other faults within a storm.
 const fenceAfter = 200 * ms
+
+func TestFenceSearch(t *testing.T) {
+	search(t, []string{"nodes fenced", "jobs run again"}, func(t *trial) { t.fencing, t.gentle = true, false })
+}
 
 // drawSpec makes a job urgent, or preemptible and long enough to be met, or neither.
 func (t *trial) drawSpec(group *scenario.Group) state.Spec {

@@ -42,7 +42,9 @@ type trial struct {
 	// gentle trials hit one controller at a time on a sound network, and no node may notice.
 	gentle bool
 	// rated trials have a short-time rating and ballast, and faults of those too.
-	rated   bool
+	rated bool
+	// fencing trials strand a node for most of the storm, and have an eager driver to fence it.
+	fencing bool
 	upgrade upgrade
 
 	controllers []site.ControllerID // all that ever ran
