@@ -34,8 +34,8 @@ func (m machine) Restore(index uint64, snapshot []byte) {
 	m.state, m.frozen, m.applied, m.lead = restored, nil, index, nil
 	m.admitter, m.ramp = admit.New(restored), ramp.New()
 	m.setPolicy()
+	m.led.logged = restored.LastLed()
 	for job := range restored.Jobs(state.Running, state.Stopping) {
-		m.led.logged = max(m.led.logged, job.CountedFrom())
 		if whole(job) {
 			m.ramp.Started(job.Started, m.rampJob(job, job.Placement))
 		}

@@ -12,7 +12,7 @@ import (
 // When every controller has restarted, the site clock starts again from one
 // machine's wall clock, and nobody can tell a long outage from a clock that is
 // wrong. So time limits count only the time that a controller saw pass: a larger step
-// of the site clock than this, in either direction, is skipped.
+// of the site clock than this, in either direction, is skipped. A command's supervisor keeps its limit meanwhile.
 //
 // While a job runs, the log shows the time at least every energyEvery.
 const longestStep = energyEvery + 30*time.Second
@@ -37,9 +37,9 @@ type ledTime struct {
 	live   bool       // this process has run under a leader, or as one
 }
 
-// read takes the time from a command. Only those that a leader makes are sure to bear the site time.
+// read takes the time from a command.
 func (t *ledTime) read(command *state.Command) {
-	if len(command.Starts)+len(command.Energy) > 0 || command.Skip != 0 {
+	if command.BearsSiteTime() {
 		t.logged = command.At
 	}
 }

@@ -96,6 +96,9 @@ func (s *State) dispatch(c *Command) Result {
 
 // applyBatch carries out the lists in a command. An item that no longer applies is skipped.
 func (s *State) applyBatch(c *Command) {
+	if c.BearsSiteTime() && s.Version() >= V2 {
+		s.head.Led = c.At
+	}
 	for i := range c.Cancels {
 		s.cancel(c.At, c.By, &c.Cancels[i])
 	}
@@ -127,7 +130,7 @@ func (s *State) applyBatch(c *Command) {
 		s.setOffset(&c.Offsets[i])
 	}
 	for _, energy := range c.Energy {
-		s.addEnergy(c.At, energy)
+		s.addEnergy(energy)
 	}
 	for _, preemption := range c.Preemptions {
 		s.preempt(c.At, preemption)

@@ -267,6 +267,20 @@ func retry(used, allowed int) JobState {
 	return Failed
 }
 
+// BearsSiteTime reports whether only a leader makes such a command, so that At is sure to be the site time.
+func (c *Command) BearsSiteTime() bool { return len(c.Starts)+len(c.Energy) > 0 || c.Skip != 0 }
+
+// LastLed returns the latest site time that the state knows a leader to have seen, while any job is placed.
+func (s *State) LastLed() (at site.Time) {
+	if s.head.Led != 0 {
+		return s.head.Led
+	}
+	for job := range s.Jobs(Running, Stopping) {
+		at = max(at, job.CountedFrom())
+	}
+	return at
+}
+
 func (s *State) skip(step time.Duration) {
 	for _, job := range slices.Collect(s.Jobs(Running)) {
 		if job.TimeLimit > 0 {
@@ -351,7 +365,7 @@ func (s *State) setOffset(c *SetOffset) {
 	s.putJob(job, &next)
 }
 
-func (s *State) addEnergy(at site.Time, c Energy) {
+func (s *State) addEnergy(c Energy) {
 	job := s.Job(c.Job)
 	if job == nil || c.Joules <= 0 {
 		return

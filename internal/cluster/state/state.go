@@ -85,6 +85,9 @@ type head struct {
 	// Quota is the default for every user.
 	Quota Quota `cbor:"30,keyasint,omitzero"`
 
+	// Led is the time of the latest command that [Command.BearsSiteTime], or 0 if that came before V2.
+	Led site.Time `cbor:"31,keyasint,omitempty" since:"2"`
+
 	// Tickets counts those that have been drawn.
 	Tickets uint64 `cbor:"40,keyasint,omitempty" since:"2"`
 	// Marks and SpentKeys are set only in a snapshot, and count those that follow its jobs.

@@ -34,7 +34,9 @@ func TestATaskIsLostWithItsSupervisor(t *testing.T) {
 		r := newRig(t, shell(family+`(env -i setsid sh -c 'echo $$; exec sleep 600' &); wait`), kind)
 		pids := r.pids(4)
 		r.Close()
-		must(t, syscall.Kill(parentOf(pids[0]), syscall.SIGKILL))
+		supervisor := parentOf(pids[0])
+		must(t, syscall.Kill(parentOf(supervisor), syscall.SIGKILL)) // or else the warden would clear up
+		must(t, syscall.Kill(supervisor, syscall.SIGKILL))
 		r.open()
 		r.assign()
 		r.expectEnd(wire.TaskLost, 0)
