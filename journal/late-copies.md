@@ -10,7 +10,7 @@ The client sends a change to a second controller when the first is silent, and a
 
 A change first draws a number from the log, its ticket, and every copy carries it. The applier marks each subject, such as the site's cap or a node's drain, with the ticket of its latest change. It skips a copy with that ticket and refuses one with an earlier ticket. A token's id comes from its ticket, and a ticket holds the latest job's id, which bounds `CancelJobs`. A change of membership uses its ticket before Raft is asked.
 
-The client gets its ticket as the answer to its first try, so a controller of the last release, which just carries the call out, needs no special case. For a caller that knows nothing of tickets the controller draws one, and refuses the call if its subject has changed since it arrived. A change that is overtaken quickly and is not in doubt has only lost a race, and is begun again.
+The client gets its ticket as the answer to its first try, so a controller of the last release, which just carries the call out, needs no special case. For a caller that knows nothing of tickets the controller draws one, and refuses the call if its subject has changed since it arrived. A controller that has just been frozen dates such calls from before the freeze. A change that is overtaken quickly and is not in doubt has only lost a race, and is begun again.
 
 The applier now also checks priorities, shares and the caller's token. The end of an adopted task outdates its node's earlier tickets, and the agent hangs up on a call that lists the ended job.
 
@@ -30,4 +30,4 @@ A request without a ticket that is held up before it reaches any controller cann
 
 ## The tests
 
-`TestALateCopyNeverUndoesALaterChange` and the others in `internal/cluster/state/ticket_test.go` show the applier's part. `TestTheCopiesOfACallAreOneChange` and `TestACallWithNoTicketIsRefusedIfALaterOneOvertakesIt` show the API's, `TestEveryCopyOfAChangeCarriesItsTicket` the client's, and `TestACallThatWaitsDoesNotAdoptAnEndedJobAgain` the agent's.
+`TestALateCopyNeverUndoesALaterChange` and the others in `internal/cluster/state/ticket_test.go` show the applier's part. `TestTheCopiesOfACallAreOneChange` and `TestACallWithNoTicketIsRefusedIfALaterOneOvertakesIt` show the API's, `TestACallThatAFrozenControllerFindsIsAsOldAsTheFreeze` the controller's, `TestEveryCopyOfAChangeCarriesItsTicket` the client's, and `TestACallThatWaitsDoesNotAdoptAnEndedJobAgain` the agent's.

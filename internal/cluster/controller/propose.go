@@ -40,9 +40,10 @@ var (
 // again is always safe, and one that a later one has overtaken is known to be
 // lost for good and can be given a new number.
 type proposals struct {
-	pending []*proposal // by rising Seq
-	seq     uint64
-	sent    mono.Time // when the oldest was last sent or the one before it answered
+	pending     []*proposal // by rising Seq
+	seq         uint64
+	sent        mono.Time // when the oldest was last sent or the one before it answered
+	wakefulness wakefulness
 }
 
 type proposal struct {
@@ -147,6 +148,7 @@ func (c *Controller) answerProposal(seq uint64, result state.Result) {
 }
 
 func (c *Controller) tendProposals() {
+	c.proposals.wakefulness.beat(c.now, c.state.Tickets())
 	c.giveUp(func(p *proposal) bool { return c.now >= p.deadline || c.stranded() })
 	// A leader's own log loses nothing; what a follower forwards can be lost.
 	if c.lead == nil && c.now.Sub(c.proposals.sent) >= resendAfter {

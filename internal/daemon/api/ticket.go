@@ -44,13 +44,14 @@ func (s *service) arrive(ctx context.Context, info *connect.CallInfo) (*turn, er
 	switch text := info.RequestHeader().Get(pb.TicketHeader); text {
 	case pb.NewTicket:
 	case "":
-		began := time.Now()
-		now, err := look(ctx, s, func(now mono.Time, c *controller.Controller) snapshot { return snapshot{View: c.Stale(now)} })
-		if err != nil {
-			return nil, err
-		}
-		if t.bare, t.before = true, now.State.Tickets(); now.inTouch() { // otherwise it may have been frozen, with the call in its socket
-			t.fresh = began.Add(promptly)
+		t.bare, t.fresh = true, time.Now().Add(promptly)
+		if err := s.Backend.Do(ctx, func(now mono.Time, c *controller.Controller) {
+			var delayed bool
+			if t.before, delayed = c.Arrival(now); delayed {
+				t.fresh = time.Time{}
+			}
+		}); err != nil {
+			return nil, errNotServing.WithCause(err)
 		}
 	default:
 		if _, err := fmt.Sscanf(text+"\n", ticketFormat+"\n", &t.ticket.Era, &t.ticket.Number, &t.ticket.LastJob); err != nil || t.ticket.Number == 0 {
@@ -124,7 +125,8 @@ func (s *service) cameLate(ctx context.Context, t *turn, command *state.Command)
 
 func (t *turn) overtaken(command *state.Command, refusal *state.Refusal) error {
 	t.info.ResponseHeader().Set(pb.TicketHeader, pb.Overtaken)
-	if command.Enrol != nil || command.Adopt != nil { // a node just says again what is so now
+	// A bare call may only seem late, and a node just says again what is so now. If they still wait, both should repeat.
+	if t.bare || command.Enrol != nil || command.Adopt != nil {
 		return connect.NewError(connect.CodeUnavailable, refusal.Reason)
 	}
 	return connect.NewError(connect.CodeFailedPrecondition, refusal.Reason)
