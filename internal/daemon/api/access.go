@@ -86,6 +86,7 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 		if err != nil {
 			return err
 		}
+		countConnection(ctx, who)
 		who.forwarded = info.RequestHeader().Has(forwardedHeader)
 		roles, listed := allowed[spec.Procedure]
 		if !listed {
