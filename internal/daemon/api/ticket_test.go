@@ -100,7 +100,10 @@ func TestACallWithNoTicketIsRefusedIfALaterOneOvertakesIt(t *testing.T) {
 		time.Sleep(300 * time.Millisecond) // so that it is no mere race
 		must(send.Write([]byte(`"gpus": 512}`)))
 	}()
-	response := must(transport.RoundTrip(request))
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer response.Body.Close()
 	text, quotas := must(io.ReadAll(response.Body)), must(c.ListQuotas(t.Context(), &pb.ListQuotasRequest{Consistency: strict})).GetQuotas()
 	if !bytes.Contains(text, []byte("overtook")) || quotas[1].GetGpus() != 8 {
