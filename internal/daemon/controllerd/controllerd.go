@@ -138,7 +138,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	if len(config.FenceCommand) > 0 {
 		go control.fence(running)
 	}
-	go func() { halt(server.ServeTLS(listener, "", "")) }()
+	go func() { halt(server.ServeTLS(api.Limit(listener, api.RoomForConnections()), "", "")) }()
 	slog.Info("controller is up", "id", config.ID, "listen", config.Listen, "empty_disk", stored.Snapshot == nil)
 
 	select {
@@ -184,13 +184,14 @@ func (p *process) server(ctx context.Context, identity *auth.Identity, handler *
 		front = network.Gate(p.self(), handler)
 	}
 	return &http.Server{
-		Handler: front, TLSConfig: secure, Protocols: &protocols,
+		Handler: front, TLSConfig: secure, Protocols: &protocols, ConnContext: api.WithConnection,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		// A stream's own deadline cannot end it while its whole connection is stalled.
 		HTTP2:    &http.HTTP2Config{WriteByteTimeout: api.TransferPatience},
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			peer.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+				api.Exempt(conn) // Serve ends it at once unless it is a controller's
 				defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 				slog.Debug("a controller's stream ended", "error", peer.Serve(conn, &stream{control: p.control}))
 			},
