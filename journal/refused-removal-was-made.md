@@ -8,8 +8,8 @@
 | Removing the leader while a follower was dead ended with "outcome unknown". | A follower proposed it, and the leader dropped its refusal. | The call goes to the leader, which refuses it, or hands on the lead and passes the call to its successor. A move takes the same path. |
 | Replacing a site's only controller exited with 4, which says that nothing changed, and left two voters. | The leader would not remove itself, and `replace` returned that error bare. | The removal now succeeds. Any failure after the first step of `replace` or `trust-disk` exits with 3. |
 
-Reading the code showed one more. Each try named the membership of that moment, so a controller that had stalled could add a member again after a later order had removed it. A change is now given up if the membership has moved on by more than one step unseen.
+Reading the code showed one more. Each try named the membership of that moment, so a controller that had stalled could add a member again after a later order had removed it. A change is now given up if that member has been changed otherwise, or the membership has moved on by more than one step unseen.
 
 **Cost.** A refusal for want of a majority takes 0.7 s, since a new leader has yet to hear everyone.
 
-**Tests.** `TestARemovalThatIsRefusedIsNotMade`, `TestALateAdditionDoesNotUndoARemoval` and `TestALeaderYieldsOnlyIfTheOthersCanDoWithoutIt` in `controller`; `TestTheOnlyControllerIsReplacedThroughItself` and `TestMistakenChangesOfMembershipAreRefused` in `test/e2e`.
+**Tests.** `TestARemovalThatIsRefusedIsNotMade`, `TestALateAdditionUndoesNoLaterOrder` and `TestALeaderYieldsOnlyIfTheOthersCanDoWithoutIt` in `controller`; `TestTheOnlyControllerIsReplacedThroughItself` and `TestMistakenChangesOfMembershipAreRefused` in `test/e2e`.

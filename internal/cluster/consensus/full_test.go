@@ -48,19 +48,29 @@ func TestARestartBesideAFullDiskKeepsItsVote(t *testing.T) {
 	mustCommit(t, sound, time.Second)
 }
 
+// keepLogs restarts the controllers so that none compacts its log, and so none is sent a snapshot.
+func keepLogs(h *host) {
+	h.snapshotBytes = 1 << 30
+	for _, h := range h.hosts {
+		h.start()
+	}
+	h.run(3 * time.Second)
+}
+
 func TestAFullDiskGoesOnApplying(t *testing.T) {
 	for name, test := range map[string]struct {
 		commands, bytes int
 		restart         func(*host)
 	}{
 		"past Raft's window":        {1500, 0, func(*host) {}},
-		"past what may wait for it": {100, 1 << 20, func(*host) {}},
+		"past what may wait for it": {100, 1 << 20, keepLogs},
 		"after a restart":           {100, 0, (*host).start},
 		"from an empty directory":   {100, 0, func(h *host) { h.disk = store.Memory{Full: true}; h.start() }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			leader, sound, full := oneFull(t)
+			_, _, full := oneFull(t)
 			test.restart(full)
+			leader, sound := full.others(full)[0], full.others(full)[1]
 			for range test.commands {
 				leader.commands++
 				command := append(binary.BigEndian.AppendUint64(nil, leader.commands), make([]byte, test.bytes)...)

@@ -19,19 +19,20 @@ const refuseAfter = 700 * time.Millisecond
 
 // reform is a change of membership that is proposed until it shows.
 type reform struct {
+	id      site.ControllerID
 	propose func(*consensus.Node) error
 	shows   func() bool
 	began   mono.Time
 	done    func(error)
 
-	version uint64 // of the membership that it is proposed against
-	offered bool   // a try may be in the log, so no refusal is final
+	members consensus.Membership // that it is proposed against
+	offered bool                 // a try may be in the log, so no refusal is final
 }
 
 // AddController makes a controller a member, which votes once it has caught up,
 // or gives a member a new address. It calls done exactly once.
 func (c *Controller) AddController(now mono.Time, id site.ControllerID, address string, done func(error)) {
-	c.beginReform(now, done, func(n *consensus.Node) error {
+	c.beginReform(now, id, done, func(n *consensus.Node) error {
 		if c.state.Version() < state.V2 {
 			return n.Add(id, address)
 		}
@@ -44,7 +45,7 @@ func (c *Controller) AddController(now mono.Time, id site.ControllerID, address 
 
 // RemoveController ends a controller's membership. It calls done exactly once.
 func (c *Controller) RemoveController(now mono.Time, id site.ControllerID, done func(error)) {
-	c.beginReform(now, done, func(n *consensus.Node) error { return n.Remove(id) }, func() bool {
+	c.beginReform(now, id, done, func(n *consensus.Node) error { return n.Remove(id) }, func() bool {
 		_, found := c.members.Find(id)
 		return !found
 	})
@@ -54,7 +55,7 @@ func (c *Controller) RemoveController(now mono.Time, id site.ControllerID, done 
 // could not. It calls done exactly once, and with nil when another leads. No membership changes.
 func (c *Controller) Yield(now mono.Time, done func(error)) {
 	self := c.config.Consensus.Self
-	c.beginReform(now, done, func(n *consensus.Node) error {
+	c.beginReform(now, self, done, func(n *consensus.Node) error {
 		if err := n.Dispensable(); err != nil {
 			return err
 		}
@@ -85,13 +86,13 @@ func (c *Controller) Witness(cluster consensus.ClusterID, version uint64) {
 func (c *Controller) Standing() consensus.Standing { return fromRaft(c, (*consensus.Node).Standing) }
 
 // beginReform reads first, so that an old membership is not taken for the change.
-func (c *Controller) beginReform(now mono.Time, done func(error), propose func(*consensus.Node) error, shows func() bool) {
+func (c *Controller) beginReform(now mono.Time, id site.ControllerID, done func(error), propose func(*consensus.Node) error, shows func() bool) {
 	c.Read(now, func(_ View, err error) {
 		if err != nil {
 			done(err)
 			return
 		}
-		c.reforms = append(c.reforms, &reform{propose: propose, shows: shows, began: c.now, done: done, version: c.members.Version})
+		c.reforms = append(c.reforms, &reform{id: id, propose: propose, shows: shows, began: c.now, done: done, members: c.members})
 	})
 }
 
@@ -109,18 +110,22 @@ func (c *Controller) pursue(r *reform) (over bool, err error) {
 	switch {
 	case r.shows():
 		return true, nil
-	case c.members.Version > r.version+1:
+	case c.members.Version > r.members.Version+1:
 		// It may have been made and then undone by a later order, which another try would overturn.
 		return true, r.abandoned()
-	case c.members.Version > r.version:
-		r.version, r.offered = c.members.Version, false // another change has taken its place
+	case c.members.Version > r.members.Version: // another change has taken its place
+		was, _ := r.members.Find(r.id)
+		if is, _ := c.members.Find(r.id); is.ID != was.ID || is.Address != was.Address {
+			return true, ErrUnavailable // that may be a later order
+		}
+		r.members, r.offered = c.members, false
 	}
 	waited := c.now.Sub(r.began)
 	if waited >= ReformTimeout {
 		return true, r.abandoned()
 	}
 	err = fromRaft(c, func(n *consensus.Node) error {
-		if n.Members().Version != r.version {
+		if n.Members().Version != r.members.Version {
 			return consensus.ErrBusy // until the state has caught up with Raft
 		}
 		return r.propose(n)

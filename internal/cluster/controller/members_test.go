@@ -32,20 +32,27 @@ func TestARemovalThatIsRefusedIsNotMade(t *testing.T) {
 	}
 }
 
-func TestALateAdditionDoesNotUndoARemoval(t *testing.T) {
-	c := newCluster(t, 1, testSite(1))
-	leader, slow, fresh := c.leader(), c.follower(), c.add()
-	slow.AddController(c.now, fresh.id, "new", func(error) {})
-	c.until("it is taken up", func() bool { return len(slow.reforms) == 1 })
-	slow.stuck = true
-	listed := func() bool { _, found := leader.Members().Find(fresh.id); return found }
-	leader.AddController(c.now, fresh.id, "new", func(error) {})
-	c.until("the addition", listed)
-	leader.RemoveController(c.now, fresh.id, func(error) {})
-	c.until("the removal", func() bool { return !listed() })
-	slow.stuck = false
-	if c.run(2 * time.Second); listed() {
-		t.Error("it is a member again")
+func TestALateAdditionUndoesNoLaterOrder(t *testing.T) {
+	// Each order is the address of a new controller, or its removal.
+	for _, orders := range [][]string{{"first", ""}, {"second"}} {
+		c := newCluster(t, 1, testSite(1))
+		leader, slow, fresh := c.leader(), c.follower(), c.add()
+		slow.AddController(c.now, fresh.id, "first", func(error) {})
+		c.until("it is taken up", func() bool { return len(slow.reforms) == 1 })
+		slow.stuck = true
+		for _, address := range orders {
+			if address == "" {
+				leader.RemoveController(c.now, fresh.id, func(error) {})
+			} else {
+				leader.AddController(c.now, fresh.id, address, func(error) {})
+			}
+			c.run(500 * time.Millisecond)
+		}
+		slow.stuck = false
+		c.run(2 * time.Second)
+		if member, _ := leader.Members().Find(fresh.id); member.Address != orders[len(orders)-1] {
+			t.Errorf("after the orders %q, it is at %q", orders, member.Address)
+		}
 	}
 }
 
