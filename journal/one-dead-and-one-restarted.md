@@ -16,7 +16,7 @@
 | Give the farewell to both peers. | One could confirm a second boot after the other had confirmed the first. |
 | Let the farewell stand in for an empty or older disk too. | Safe by the same argument, but it would widen the gap below. |
 
-**Cost.** A stop takes a write and a round trip longer, and at most 0.5 s if the leader does not answer or is of an earlier release. The site is at its floor while only one controller runs.
+**Cost.** A stop takes a write and a round trip longer, and at most 0.5 s if the leader does not answer. The site is at its floor while only one controller runs.
 
 **A gap.** A boot that the operator trusts asks nobody. If it is cut off from the farewell's keeper, and is rolled back to an image of that very stop within the 10 minutes, while the third is silent, the keeper confirms the image.
 

@@ -44,7 +44,8 @@ func (n *Node) Depart() (done bool) {
 	if l := &n.leaving; !l.departed {
 		l.departed, n.urgent = true, true
 		version := n.members.Version
-		if n.votes() && n.lead != 0 && !n.leading() && len(n.members.Voters()) == 3 && n.nextMembers().Version == version {
+		kept := n.lead != 0 && !n.leading() && n.peer(n.lead).version >= n.config.Version // an earlier release keeps none
+		if kept && n.votes() && len(n.members.Voters()) == 3 && n.nextMembers().Version == version {
 			l.keeper, l.words = n.peer(n.lead), &farewell{version, n.ballot.Term, n.log.end()}
 		}
 		n.stopRaft()

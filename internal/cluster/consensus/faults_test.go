@@ -165,8 +165,8 @@ func (s *storm) move(via, old *host, copied bool) {
 	}
 	s.say("move %d to %s", old.id, twin.address())
 	twin.start()
-	for try := range time.Duration(3) {
-		via.later(try*100*ms, func() { _ = via.node.Move(twin.id, twin.address()) })
+	for _, delay := range []time.Duration{0, 100 * ms, 200 * ms} {
+		via.later(delay, func() { _ = via.node.Move(twin.id, twin.address()) })
 	}
 }
 
