@@ -852,8 +852,11 @@ type EnrolRequest struct {
 	// How many run work that splay did not start, if the node does not adopt it. A node enrols again when that changes.
 	ForeignGpus uint32 `protobuf:"varint,21,opt,name=foreign_gpus,json=foreignGpus,proto3" json:"foreign_gpus,omitempty"`
 	// What its accelerators are called.
-	Model         string   `protobuf:"bytes,30,opt,name=model,proto3" json:"model,omitempty"`
-	Mode          NodeMode `protobuf:"varint,20,opt,name=mode,proto3,enum=splay.v1.NodeMode" json:"mode,omitempty"`
+	Model string   `protobuf:"bytes,30,opt,name=model,proto3" json:"model,omitempty"`
+	Mode  NodeMode `protobuf:"varint,20,opt,name=mode,proto3,enum=splay.v1.NodeMode" json:"mode,omitempty"`
+	// The founding from which the node has its assignment, if it runs no task but those. After a restore a node
+	// gets no job until it has named the restored cluster here.
+	SettledIn     uint64 `protobuf:"varint,60,opt,name=settled_in,json=settledIn,proto3" json:"settled_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -951,6 +954,13 @@ func (x *EnrolRequest) GetMode() NodeMode {
 	return NodeMode_NODE_MODE_UNSPECIFIED
 }
 
+func (x *EnrolRequest) GetSettledIn() uint64 {
+	if x != nil {
+		return x.SettledIn
+	}
+	return 0
+}
+
 type EnrolResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -962,7 +972,9 @@ type EnrolResponse struct {
 	// The model as it is stored.
 	Model string `protobuf:"bytes,30,opt,name=model,proto3" json:"model,omitempty"`
 	// Part of the request was not stored, because some controller has yet to be upgraded. Repeat it later.
-	Partial       bool `protobuf:"varint,31,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,31,opt,name=partial,proto3" json:"partial,omitempty"`
+	// The cluster has been restored, and waits for a request with settled_in.
+	Unsettled     bool `protobuf:"varint,60,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1042,6 +1054,13 @@ func (x *EnrolResponse) GetModel() string {
 func (x *EnrolResponse) GetPartial() bool {
 	if x != nil {
 		return x.Partial
+	}
+	return false
+}
+
+func (x *EnrolResponse) GetUnsettled() bool {
+	if x != nil {
+		return x.Unsettled
 	}
 	return false
 }
@@ -1398,7 +1417,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x12ListGrantsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12'\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0f.splay.v1.GrantR\x06grants\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xa3\x02\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xc2\x02\n" +
 	"\fEnrolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -1408,7 +1427,9 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x0eout_of_service\x18\x06 \x03(\rR\foutOfService\x12!\n" +
 	"\fforeign_gpus\x18\x15 \x01(\rR\vforeignGpus\x12\x14\n" +
 	"\x05model\x18\x1e \x01(\tR\x05model\x12&\n" +
-	"\x04mode\x18\x14 \x01(\x0e2\x12.splay.v1.NodeModeR\x04mode\"\xbe\x01\n" +
+	"\x04mode\x18\x14 \x01(\x0e2\x12.splay.v1.NodeModeR\x04mode\x12\x1d\n" +
+	"\n" +
+	"settled_in\x18< \x01(\x04R\tsettledIn\"\xdc\x01\n" +
 	"\rEnrolResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12!\n" +
@@ -1416,7 +1437,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\vcertificate\x18\x04 \x01(\tR\vcertificate\x12\x0e\n" +
 	"\x02ca\x18\x05 \x01(\tR\x02ca\x12\x14\n" +
 	"\x05model\x18\x1e \x01(\tR\x05model\x12\x18\n" +
-	"\apartial\x18\x1f \x01(\bR\apartial\"R\n" +
+	"\apartial\x18\x1f \x01(\bR\apartial\x12\x1c\n" +
+	"\tunsettled\x18< \x01(\bR\tunsettled\"R\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +

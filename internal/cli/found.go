@@ -5,6 +5,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -100,7 +101,7 @@ the backup is forgotten, and nodes enrolled since then have no floor reserved.
 				if backup, err = key.OpenBackup(backup); err != nil {
 					return nil, fmt.Errorf("%s: %w", args[0], err)
 				}
-				first, err := genesis.Restore(backup, now, key.ID())
+				first, err := genesis.Restore(backup, now, key.ID(), rand.Uint64())
 				if err != nil {
 					return nil, fmt.Errorf("%s: %w", args[0], err)
 				}

@@ -91,7 +91,7 @@ func (r logReader) read(ctx context.Context, request *pb.ReadLogsRequest) (*pb.R
 
 func (s *session) readLogs(ctx context.Context, request *pb.ReadLogsRequest, follow bool, show func(*pb.ReadLogsResponse) error) error {
 	reader := logReader{session: s, follow: follow, pinned: request.GetAttempt() != 0}
-	pinned, stale := reader.pinned, false
+	pinned, stale, begun := reader.pinned, false, false
 	for {
 		piece, err := reader.read(ctx, request)
 		if err != nil {
@@ -101,6 +101,10 @@ func (s *session) readLogs(ctx context.Context, request *pb.ReadLogsRequest, fol
 			annotate(s.cmd.ErrOrStderr(), piece)
 		}
 		stale = piece.GetFreshness().GetStale()
+		if pinned && piece.GetAttempt() != request.GetAttempt() {
+			return fmt.Errorf("job %d has no attempt %d, since a restore passed over it", request.GetId(), request.GetAttempt())
+		}
+		begun = begun || piece.GetNode() != 0
 		request = &pb.ReadLogsRequest{
 			Id: request.GetId(), Rank: request.GetRank(), Attempt: piece.GetAttempt(), Node: piece.GetNode(), Offset: piece.GetNextOffset(),
 		}
@@ -114,7 +118,7 @@ func (s *session) readLogs(ctx context.Context, request *pb.ReadLogsRequest, fol
 		switch {
 		case unbegun && pinned:
 			return fmt.Errorf("job %d has no attempt %d", request.GetId(), piece.GetAttempt())
-		case unbegun && piece.GetAttempt() == 1:
+		case unbegun && !begun:
 			s.note("job %d has not started", request.GetId())
 			return nil
 		case piece.GetEnd() && piece.GetRetried() && follow && !pinned:

@@ -23,9 +23,10 @@ type Admitter struct {
 	state *state.State
 	pool  pool
 	queue queue
-	// parked and backingOff hold the queued jobs that are not in the queue.
+	// parked, backingOff and inDoubt hold the queued jobs that are not in the queue.
 	parked     *btree.BTreeG[parking]
 	backingOff *btree.BTreeG[timed]
+	inDoubt    btree.Set[site.JobID]
 	// placed holds the placed jobs by their start, and ends those that are sure to end by the latest time that they will.
 	placed, ends *btree.BTreeG[timed]
 	victims      *btree.BTreeG[victim]
@@ -92,6 +93,12 @@ func (a *Admitter) Follow(changes state.Changes) {
 		}
 		a.followJob(c.New, +1, changes.At)
 	}
+	if a.inDoubt.Len() > 0 && a.state.Total().Unsettled == 0 {
+		for _, id := range a.inDoubt.Keys() {
+			a.offer(a.state.Job(id))
+		}
+		a.inDoubt.Clear()
+	}
 	if changes.Quotas {
 		a.followQuotas()
 	}
@@ -133,12 +140,16 @@ func (a *Admitter) followJob(job *state.Job, sign int, at site.Time) {
 
 func (a *Admitter) followQueued(e entry, job *state.Job, sign int) {
 	a.misfits.count(job.Demand(), sign)
-	if until, failed := backoff(job); failed {
-		mark(a.backingOff, until, sign)
-	} else if sign > 0 {
-		a.enqueue(e)
-	}
-	if sign < 0 {
+	switch {
+	case sign > 0 && a.state.InDoubt(job):
+		a.inDoubt.Insert(job.ID)
+	case sign > 0:
+		a.offer(job)
+	default:
+		if until, failed := backoff(job); failed {
+			a.backingOff.Delete(until)
+		}
+		a.inDoubt.Delete(job.ID)
 		a.queue.remove(e)
 		a.parked.Delete(parking{e, job.Demand()})
 		delete(a.hurried, e.id)
@@ -146,6 +157,15 @@ func (a *Admitter) followQueued(e entry, job *state.Job, sign int) {
 		if a.front.id == e.id { // it may come back, and must then wait its turn
 			a.front = front{}
 		}
+	}
+}
+
+// offer lets a queued job compete for a start, once any back-off is over.
+func (a *Admitter) offer(job *state.Job) {
+	if until, failed := backoff(job); failed {
+		a.backingOff.Set(until)
+	} else {
+		a.enqueue(a.entry(job))
 	}
 }
 

@@ -280,3 +280,21 @@ func TestAnAcceleratorOutOfServiceGetsNoJobUntilItIsBack(t *testing.T) {
 		t.Fatal("the job of eight still waits")
 	}
 }
+
+func TestAJobInDoubtAfterARestoreHoldsBackNoOther(t *testing.T) {
+	r := newRig(t, 2, 8, 1)
+	old := r.submit("alice", 0, 8, time.Minute)
+	r.state.SkipAhead(r.now, 0)
+	r.Admitter = New(r.state)
+	r.apply(state.Command{ConfirmCap: &state.ConfirmCap{Watts: r.state.Book().Cap}})
+	r.apply(state.Command{ReleaseQueue: &state.ReleaseQueue{}})
+	checkIn := func(id site.NodeID) {
+		r.SetAlive(id, true)
+		r.apply(state.Command{Enrol: new(r.state.Node(id).NodeSpec), Settles: true})
+	}
+	checkIn(1)
+	r.await(r.submit("alice", 0, 8, time.Minute), time.Second, nil)
+	r.waits(old, "restore: a later attempt may still be running on node")
+	checkIn(2)
+	r.await(old, time.Second, nil)
+}

@@ -265,6 +265,6 @@ func (r *round) startAs(e entry, w want) obstacle {
 	r.spread.Nodes += len(pieces)
 	r.spread.Fewest += r.state.Fewest(e.size)
 	r.pieces += len(pieces)
-	r.plan.Starts = append(r.plan.Starts, state.Start{Job: e.id, Attempt: job.Attempt + 1, Placement: pieces})
+	r.plan.Starts = append(r.plan.Starts, state.Start{Job: e.id, Attempt: job.NextAttempt(), Placement: pieces})
 	return none
 }

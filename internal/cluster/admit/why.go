@@ -34,6 +34,9 @@ func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 	size, u := job.Accelerators, a.entry(job).user
 	next, _ := u.jobs.Min()
 	switch t, failed := backoff(job); {
+	case a.state.InDoubt(job):
+		return fmt.Sprintf("restore: a later attempt may still be running on node %s, which has yet to check in or to stop its tasks from after the backup; "+
+			"if it is powered off, remove it", a.state.FirstUnsettled().Name)
 	case size > a.pool.total.capacity:
 		return fmt.Sprintf("nodes: it needs %d accelerators, and those that are heard from and not drained have %d in service", size, a.pool.total.capacity)
 	case (job.Shape == state.Even || job.Model != "") && !a.pool.couldHold(size, a.pool.options(a.state, job.Demand()), nil):

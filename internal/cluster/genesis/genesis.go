@@ -108,8 +108,8 @@ func CheckKey(stored, atHand uint64) error {
 }
 
 // Restore returns the founding state of a new cluster that carries on from a backup.
-// It holds the power and the queue: see [state.ConfirmCap] and [state.ReleaseQueue].
-func Restore(backup []byte, now site.Time, keyID uint64) (*state.State, error) {
+// It holds the power and the queue: see [state.ConfirmCap] and [state.ReleaseQueue]. luck must be random.
+func Restore(backup []byte, now site.Time, keyID, luck uint64) (*state.State, error) {
 	s, err := state.Decode(backup)
 	if err != nil {
 		return nil, fmt.Errorf("not a backup that can be restored: %w", err)
@@ -117,6 +117,6 @@ func Restore(backup []byte, now site.Time, keyID uint64) (*state.State, error) {
 	if err := CheckKey(s.KeyID(), keyID); err != nil {
 		return nil, err
 	}
-	s.SkipAhead(now)
+	s.SkipAhead(now, luck)
 	return s, nil
 }

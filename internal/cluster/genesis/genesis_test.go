@@ -105,7 +105,7 @@ func TestRestoreReusesNoID(t *testing.T) {
 	backup := old.Encode()
 	submit := &state.Command{Submit: &state.Submit{Spec: state.Spec{User: "u", Accelerators: 1}}}
 	lost, _ := old.Apply(submit)
-	restored, err := Restore(backup, 0, 0)
+	restored, err := Restore(backup, 0, 0, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -119,10 +119,10 @@ func TestRestoreReusesNoID(t *testing.T) {
 
 func TestABackupIsRestoredOnlyWithItsOwnKey(t *testing.T) {
 	backup := must(Build(describe(2, 8, 1))).Backup(1)
-	if _, err := Restore(backup, 1e18, 2); err == nil || !strings.Contains(err.Error(), "key") {
+	if _, err := Restore(backup, 1e18, 2, 0); err == nil || !strings.Contains(err.Error(), "key") {
 		t.Errorf("with another key: %v", err)
 	}
-	if id := state.KeyIDOf(must(Restore(backup, 1e18, 1)).Encode()); id != 1 {
+	if id := state.KeyIDOf(must(Restore(backup, 1e18, 1, 0)).Encode()); id != 1 {
 		t.Errorf("the restored state names the key %d", id)
 	}
 }
@@ -144,7 +144,7 @@ func TestABackupOfTheFirstReleaseIsRestoredWhole(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s, err := Restore(backup, 1e18, 7)
+	s, err := Restore(backup, 1e18, 7, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

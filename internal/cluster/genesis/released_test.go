@@ -35,7 +35,7 @@ func TestTheLastReleasesDirectoryAndBackupOpenWhole(t *testing.T) {
 		t.Errorf("cluster %d has the members %s, want %s", cluster, got, members)
 	}
 
-	restored := must(Restore(backup, 1e18, state.KeyIDOf(backup)))
+	restored := must(Restore(backup, 1e18, state.KeyIDOf(backup), 0))
 	if c.State().Version() != state.V1 || restored.Version() != state.Newest {
 		t.Errorf("the directory is of version %d, and the restored cluster of %d", c.State().Version(), restored.Version())
 	}

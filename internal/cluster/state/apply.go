@@ -63,6 +63,8 @@ func (s *State) dispatch(c *Command) Result {
 		return s.cancel(c.At, c.By, c.Cancel)
 	case c.SetQuota != nil:
 		return s.setQuota(c.SetQuota)
+	case c.Enrol != nil && c.Settles:
+		return s.checkIn(c.At, c.Enrol)
 	case c.Enrol != nil:
 		return s.enrol(c.At, c.Enrol)
 	case c.Drain != nil:

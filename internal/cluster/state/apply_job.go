@@ -119,7 +119,7 @@ func askToStop(task *wire.Task) { task.Stop = true }
 // whose jobs are already running, calls it directly.
 func (s *State) Place(at site.Time, c *Start) bool {
 	job := s.Job(c.Job)
-	if job == nil || job.State != Queued || c.Attempt != job.Attempt+1 ||
+	if job == nil || job.State != Queued || c.Attempt != job.NextAttempt() || s.InDoubt(job) ||
 		!s.vacant(c.Placement, job.Accelerators) || !s.shaped(c.Placement, job.Demand()) || !s.withinQuota(job) {
 		return false
 	}

@@ -33,7 +33,9 @@ type Command struct {
 
 	// Enrol adds a node. With a known name and the same proof it returns the same
 	// id and updates what the node's floor does not depend on.
-	Enrol      *NodeSpec   `cbor:"20,keyasint,omitempty"`
+	Enrol *NodeSpec `cbor:"20,keyasint,omitempty"`
+	// Settles goes with Enrol, from a node that runs nothing but what this cluster has assigned to it.
+	Settles    bool        `cbor:"61,keyasint,omitempty" since:"2,optional"`
 	Drain      *Drain      `cbor:"21,keyasint,omitempty"`
 	RevokeNode *RevokeNode `cbor:"22,keyasint,omitempty"`
 	RemoveNode *RemoveNode `cbor:"23,keyasint,omitempty"`

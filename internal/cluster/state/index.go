@@ -118,6 +118,9 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	t.Used += sign * used
 	t.OutOfService += sign * node.OutOfService.Count()
 	t.Foreign += sign * int(node.Foreign)
+	if node.Unsettled {
+		t.Unsettled += sign
+	}
 	if !h.Burns() {
 		t.WithoutBallast += sign * h.Accelerators
 	}

@@ -104,7 +104,9 @@ type Job struct {
 	Started   site.Time `cbor:"9,keyasint,omitempty"`
 	Ended     site.Time `cbor:"10,keyasint,omitempty"`
 
-	// Attempt counts the starts so far. Failures of them were the job's own
+	// Gap is the attempts that the latest restore passed over.
+	Gap Gap `cbor:"60,keyasint,omitzero" since:"2"`
+	// Attempt numbers the latest start. Failures of the starts were the job's own
 	// doing, and Losses a node's.
 	Attempt  uint32 `cbor:"11,keyasint,omitempty"`
 	Failures int    `cbor:"12,keyasint,omitempty"`

@@ -45,6 +45,9 @@ type Node struct {
 	Fencing Fencing `cbor:"12,keyasint,omitzero" since:"2"`
 	// Revoked ends the node's leases and placements. Its floor stays reserved.
 	Revoked bool `cbor:"6,keyasint,omitempty"`
+	// Unsettled marks a node that has yet to check in after a restore, and Unreserved one whose floor then did not fit.
+	Unsettled  bool `cbor:"60,keyasint,omitempty" since:"2"`
+	Unreserved bool `cbor:"61,keyasint,omitempty" since:"2"`
 	// Removed is set only in a Change: the node was declared off and is gone.
 	Removed bool `cbor:"-"`
 
@@ -57,7 +60,7 @@ type Node struct {
 
 // Open reports whether jobs may be placed on the node, if it is heard from.
 func (n *Node) Open() bool {
-	return !n.Drained && !n.Revoked && !n.Removed && !n.BeingFenced() && n.Mode == site.Schedule
+	return !n.Drained && !n.Revoked && !n.Removed && !n.BeingFenced() && !n.Unsettled && n.Mode == site.Schedule
 }
 
 // Free returns the accelerators that no task holds.
@@ -75,6 +78,8 @@ func (n *Node) Usable() site.Slots { return n.Free() &^ n.OutOfService }
 // Tally sums up the nodes of a feeder or of the site.
 type Tally struct {
 	Nodes, Accelerators int
+	// Unsettled counts the nodes that have yet to check in after a restore.
+	Unsettled int
 	// Used counts the accelerators that tasks hold.
 	Used int
 	// OutOfService counts those that their nodes have found bad.

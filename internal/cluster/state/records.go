@@ -13,6 +13,8 @@ type Token struct {
 	By      string    `cbor:"5,keyasint,omitempty"`
 	Issued  site.Time `cbor:"6,keyasint,omitempty"`
 	Revoked bool      `cbor:"7,keyasint,omitempty"`
+	// Restored marks a token that came from a backup: see [State.Unvetted].
+	Restored bool `cbor:"60,keyasint,omitempty" since:"2"`
 }
 
 // CapChange records who changed a cap.

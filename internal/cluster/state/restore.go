@@ -1,6 +1,10 @@
 package state
 
-import "splay/internal/base/site"
+import (
+	"slices"
+
+	"splay/internal/base/site"
+)
 
 // A restored state is out of date by an unknown amount: a cap may have been cut since the
 // backup, and its queued jobs may have been cancelled or run. So it holds both the power and
@@ -31,26 +35,53 @@ func (s *State) Backup(keyID uint64) []byte {
 // credentials unlike those of any other cluster with the same key.
 func (s *State) BeginEra(now site.Time) { s.head.Era = max(s.head.Era+1, uint64(now)/1000) }
 
+// A restore passes over a random number of job ids, and of thousands of attempts, up to these.
+const (
+	jobsAtRandom     = 10_000_000_000_000
+	attemptsAtRandom = 10_000
+)
+
 // SkipAhead readies a backup for founding a new cluster, and begins both holds. Ids and
 // versions that the old cluster gave out after the backup was made are passed over, so that
 // none comes to mean two things. The backup cannot know of an earlier restore
-// from it, so the time tells the two apart: no cluster takes a job a microsecond.
-func (s *State) SkipAhead(now site.Time) {
+// from it, so luck, which must be random, tells the two apart. An assignment's version must also be
+// higher than any of that other restore's, so it follows the time: no cluster makes one a nanosecond.
+func (s *State) SkipAhead(now site.Time, luck uint64) {
 	s.raise(Newest)
+	s.head.Era += luck % 1_000_000 // which counts only if the clock is behind
 	s.BeginEra(now)
-	s.head.LastJob = max(s.head.LastJob+1_000_000_000, site.JobID(s.head.Era))
+	s.head.LastJob = max(s.head.LastJob+1_000_000_000, site.JobID(s.head.Era)) + site.JobID(luck%jobsAtRandom)
 	s.head.LastNode += MaxNodes
-	s.head.Revision += 1 << 40
+	s.head.Revision = max(s.head.Revision+1<<30, uint64(now))
 	s.head.Origins = nil
 	s.head.QueueHeld = true
 	s.head.Book.SkipAhead()
 	for _, node := range s.nodes.Values() {
-		s.assign(node, node.Assignment.Tasks)
+		next := *node
+		next.Unsettled, next.Unreserved = true, false
+		s.putNode(node, &next)
+		s.assign(&next, node.Assignment.Tasks)
+	}
+	for _, job := range slices.Collect(s.Jobs(Queued, Running, Stopping)) {
+		if !job.Adopted() {
+			s.putJob(job, job.skipping(1000*uint32(1+luck%attemptsAtRandom)))
+		}
+	}
+	for _, token := range s.tokens.Values() {
+		token.Restored = true
+		s.tokens.Set(token.ID, token)
 	}
 }
 
 // QueueHeld reports whether no job may start. The hold on the power is the Book's.
 func (s *State) QueueHeld() bool { return s.head.QueueHeld }
+
+// Unvetted reports whether a token came from the backup, and the holds still stand. It may have been
+// revoked since, so it must not be the one to end them.
+func (s *State) Unvetted(id string) bool {
+	token, _ := s.tokens.Get(id)
+	return token.Restored && s.head.QueueHeld
+}
 
 func (s *State) confirmCap(at site.Time, by string, watts site.Watts) Result {
 	book := &s.head.Book
@@ -59,6 +90,9 @@ func (s *State) confirmCap(at site.Time, by string, watts site.Watts) Result {
 		return refused(Conflict, "the site's cap is %v, not %v; if that is wrong, change it first with `splay cap set`", book.Cap, watts)
 	case !book.Held:
 		return Result{Duplicate: true}
+	}
+	if node := s.firstNode(func(node *Node) bool { return node.Unreserved }); node != nil {
+		return refused(Conflict, "node %q has gone into the shadow since the backup, and the caps have no room for its peak; raise them, or change its mode", node.Name)
 	}
 	book.Confirm()
 	s.recordCapChange(CapChange{At: at, By: by, Old: book.Cap, New: book.Cap, Surge: book.Surge, Reason: "confirmed after a restore"})

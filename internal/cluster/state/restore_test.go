@@ -12,13 +12,14 @@ func TestARestoredStateHoldsUntilTheOperatorHasSpoken(t *testing.T) {
 	r := newRig(t, 2)
 	r.ok(Command{SetCap: &SetCap{Watts: 123_456}})
 	job := r.ok(submission(8)).Job
-	r.SkipAhead(1e18)
+	r.SkipAhead(1e18, 0)
 	r.State = must(Decode(r.Encode())) // the holds outlast a restart
+	r.checksIn(1, 2)
 
 	// try proposes a share and a start, and reports which of them took effect.
 	try := func() string {
 		r.ok(Command{Recounts: []lease.Change{{Step: lease.Open, Epoch: r.Book().Feeders[0].Epoch + 1, Share: 1000}}})
-		r.ok(Command{Starts: []Start{{Job: job, Attempt: 1, Placement: []Piece{{Node: 1, Slots: 0xff}}}}})
+		r.ok(Command{Starts: []Start{{Job: job, Attempt: r.Job(job).NextAttempt(), Placement: []Piece{{Node: 1, Slots: 0xff}}}}})
 		return fmt.Sprint(r.Book().Charges(), ", ", r.Job(job).State)
 	}
 	for _, step := range []struct {

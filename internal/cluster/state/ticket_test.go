@@ -68,7 +68,7 @@ func TestALaterChangeIsNeverRefusedForAnEarlierOneOrAnothersSubject(t *testing.T
 func TestATicketDoesNotOutlastARestore(t *testing.T) {
 	r := newRig(t, 1)
 	release := r.ticketed(Command{ConfirmCap: &ConfirmCap{Watts: 12_000}})
-	r.SkipAhead(r.now)
+	r.SkipAhead(r.now, 0)
 	r.refuses(release, Overtaken, "restored")
 }
 

@@ -39,7 +39,7 @@ func (m *machine) serveAdopted(ctx context.Context, config *Config, jobs jobsCon
 			return api.Adopt(ctx, request)
 		})
 	}()
-	go m.keepInTouch(ctx, api, identity.enrolment(config.Advertise))
+	go m.keepInTouch(ctx, api, identity, config.Advertise)
 	return m.serve(ctx)
 }
 

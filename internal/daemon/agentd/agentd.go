@@ -186,10 +186,11 @@ func (m *machine) connect(seeds []string) (*client.Client, error) {
 	return api, err
 }
 
-// keepInTouch checks in, and then reports the cards that are out of service, until ctx ends.
-func (m *machine) keepInTouch(ctx context.Context, api *client.Client, enrolment *pb.EnrolRequest) {
-	m.checkIn(ctx, api, enrolment)
-	m.health.report(ctx, api, enrolment)
+// keepInTouch checks in, and then reports each change of the node, until ctx ends.
+func (m *machine) keepInTouch(ctx context.Context, api *client.Client, identity Identity, address string) {
+	r := &reporter{machine: m, api: api, enrolment: identity.enrolment(address), toldIn: identity.Roster.Edition.Founding}
+	m.checkIn(ctx, r)
+	r.report(ctx)
 }
 
 // serveJobs is serve for a node that runs users' commands.
@@ -204,7 +205,7 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 		return err
 	}
 	defer commands.Close()
-	m.since = max(m.since, commands.Since())
+	m.since, m.strays = max(m.since, commands.Since()), commands.Strays
 	edge := Edge(m.edge)
 	if m.tasks = commands; m.work != nil {
 		m.tasks, edge = m.work.WithCommands(ctx, commands, api, edge)
@@ -213,7 +214,7 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 		m.watchForeign(ctx, config)
 	}
 	go commands.serveHook(ctx, edge, m.turn)
-	go m.keepInTouch(ctx, api, identity.enrolment(config.address))
+	go m.keepInTouch(ctx, api, identity, config.address)
 
 	err = m.serve(ctx)
 	if config.endTasks {
@@ -226,10 +227,10 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 
 // checkIn asks where the controllers are, since all may have moved while the
 // node was off, and tells them where its logs are and which cards are bad. Leases do not wait for it.
-func (m *machine) checkIn(ctx context.Context, api *client.Client, enrolment *pb.EnrolRequest) {
-	defer api.Close()
+func (m *machine) checkIn(ctx context.Context, r *reporter) {
+	defer r.api.Close()
 	err := persist(ctx, "check in with the controllers", func() error {
-		list, err := api.ListControllers(ctx, &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT})
+		list, err := r.api.ListControllers(ctx, &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT})
 		if err != nil {
 			return err
 		}
@@ -241,7 +242,7 @@ func (m *machine) checkIn(ctx context.Context, api *client.Client, enrolment *pb
 		case m.rosters <- roster:
 		case <-ctx.Done():
 		}
-		return m.health.enrolAgain(ctx, api, enrolment)
+		return r.enrolAgain(ctx)
 	})
 	if err != nil && ctx.Err() == nil {
 		slog.Error("the controllers refuse this node", "error", err)

@@ -20,7 +20,7 @@ func TestANodeTakesNoListOfControllersFromOneThatIsCutOff(t *testing.T) {
 	m := &machine{rosters: make(chan datagram.Roster, 1)}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	m.checkIn(ctx, s.Client(auth.NodeClaims(1), lone), &pb.EnrolRequest{})
+	m.checkIn(ctx, &reporter{machine: m, api: s.Client(auth.NodeClaims(1), lone), enrolment: &pb.EnrolRequest{}})
 	if len(m.rosters) > 0 {
 		t.Errorf("took %+v", <-m.rosters)
 	}

@@ -1,17 +1,12 @@
 package agentd
 
 import (
-	"context"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	pb "splay/api/splayv1"
-	"splay/client"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
-	"splay/internal/base/wait"
 	"splay/internal/daemon/adopt"
 	"splay/internal/power/guard"
 	"splay/internal/power/wire"
@@ -29,10 +24,6 @@ const (
 	// else would keep it out, since an idle card passes no limit.
 	deafAfter = 5 * time.Second
 	deafFor   = time.Hour
-	// reportEvery is how often the cards out of service are compared with those last reported.
-	reportEvery = 250 * time.Millisecond
-	// repeatEvery is how often the enrolment is repeated to controllers that are not all upgraded, and so drop part of it.
-	repeatEvery = 30 * time.Second
 )
 
 // The faults of a card, as they are logged.
@@ -52,9 +43,6 @@ type health struct {
 	condemned, suspended, silent atomic.Uint64
 	// foreign finds nothing unless the node is in mode schedule.
 	foreign adopt.Foreign
-
-	// repeatDue is when to repeat the enrolment, or zero if all of it is stored. It belongs to the goroutine that reports.
-	repeatDue time.Time
 
 	guard  guard.Status
 	slow   bool
@@ -150,30 +138,4 @@ func (h *health) suspend(accelerator int, until mono.Time) {
 	if h.suspended.Or(1<<accelerator)&(1<<accelerator) == 0 {
 		slog.Error("an accelerator is out of service", "accelerator", accelerator)
 	}
-}
-
-// report tells the controllers whenever the cards out of service, or the count of those with
-// foreign work, differ from the enrolment, which they have taken.
-func (h *health) report(ctx context.Context, api *client.Client, enrolment *pb.EnrolRequest) {
-	for wait.For(ctx, reportEvery) {
-		same := slices.Equal(enrolment.GetOutOfService(), h.outOfService()) && int(enrolment.GetForeignGpus()) == h.foreign.Slots().Count()
-		if same && (h.repeatDue.IsZero() || time.Now().Before(h.repeatDue)) {
-			continue
-		}
-		err := persist(ctx, "report on the accelerators", func() error { return h.enrolAgain(ctx, api, enrolment) })
-		if err != nil && ctx.Err() == nil {
-			slog.Error("the controllers refuse this node's word", "error", err)
-		}
-		api.Close()
-	}
-}
-
-// enrolAgain tells the controllers what the node is like now.
-func (h *health) enrolAgain(ctx context.Context, api *client.Client, enrolment *pb.EnrolRequest) error {
-	enrolment.OutOfService, enrolment.ForeignGpus = h.outOfService(), uint32(h.foreign.Slots().Count())
-	stored, err := api.Enrol(ctx, enrolment)
-	if h.repeatDue = (time.Time{}); stored.GetPartial() || stored.GetModel() != enrolment.GetModel() {
-		h.repeatDue = time.Now().Add(repeatEvery)
-	}
-	return err
 }

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"splay/internal/base/device"
@@ -56,6 +57,8 @@ type node struct {
 	guard    guardian
 	ceilings ceilings
 	health   *health
+	// assignedIn is the machine's.
+	assignedIn *atomic.Uint64
 	// meter takes what Holding is told; it may be nil.
 	meter func(watts site.Watts, expiry mono.Time)
 	// timed takes the round trip of each reply; it may be nil.

@@ -47,6 +47,10 @@ type machine struct {
 	guard guardd.Config
 	// moved is told where the controllers are now. It may be nil.
 	moved func(datagram.Roster)
+	// strays reports whether a task that is not assigned still has a process. It is nil on a node that starts none.
+	strays func() bool
+	// assignedIn is the founding of the cluster that the latest assignment came from, or 0.
+	assignedIn atomic.Uint64
 
 	health  health
 	rosters chan datagram.Roster
@@ -81,7 +85,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	}
 	n := newNode(config, m.guard.Clock, datagram.NewKey([32]byte(r.Credential.Key)), conn)
 	n.Sensors, n.Tasks, n.meter, n.timed, n.rosters = m.devices, m.tasks, m.meter, m.timed, m.rosters
-	n.health, n.ceilings = &m.health, m.ceilings
+	n.health, n.ceilings, n.assignedIn = &m.health, m.ceilings, &m.assignedIn
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	n.outlived = func() { end(errRivalGone) }

@@ -127,6 +127,9 @@ func nodeOf(node *state.Node) *pb.Node {
 	if m.GetReason() == "" && node.BeingFenced() {
 		m.Reason = "takes no job while the fencing command may still power it off"
 	}
+	if m.GetReason() == "" && node.Unsettled {
+		m.Reason = "restore: it gets no job until it has stopped its tasks from after the backup and checked in, which an agent of an earlier release never does"
+	}
 	if m.GetReason() == "" && node.OutOfService != 0 {
 		m.Reason = "accelerator " + strings.Trim(fmt.Sprint(m.GetOutOfService()), "[]") + " out of service; the agent's log says why"
 	}
@@ -232,7 +235,11 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		Name: q.GetName(), Address: q.GetAddress(), Feeder: site.FeederID(q.GetFeeder()), Hardware: translate.Hardware(q.GetHardware()), Proof: proof,
 		OutOfService: out, Foreign: q.GetForeignGpus(), Model: q.GetModel(), Mode: site.Mode(q.GetMode()),
 	}
-	result, err := s.propose(ctx, state.Command{Enrol: new(spec)})
+	status, err := s.status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.propose(ctx, state.Command{Enrol: new(spec), Settles: q.GetSettledIn() != 0 && q.GetSettledIn() == uint64(status.Cluster)})
 	if err != nil {
 		return nil, err
 	}
@@ -240,15 +247,15 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	if err != nil {
 		return nil, err
 	}
-	stored, _ := look(ctx, s, func(_ mono.Time, c *controller.Controller) state.NodeSpec { // if it is empty, the node only asks again
+	stored, _ := look(ctx, s, func(_ mono.Time, c *controller.Controller) state.Node { // if it is empty, the node only asks again
 		if node := c.State().Node(result.Node); node != nil {
-			return node.NodeSpec
+			return *node
 		}
-		return state.NodeSpec{}
+		return state.Node{}
 	})
 	return &pb.EnrolResponse{
 		Node: uint32(credential.Node), Token: credential.Token, DatagramKey: credential.Key, Certificate: credential.Certificate, Ca: credential.CA,
-		Model: stored.Model, Partial: stored != spec,
+		Model: stored.Model, Partial: stored.NodeSpec != spec, Unsettled: stored.Unsettled,
 	}, nil
 }
 

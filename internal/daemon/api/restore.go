@@ -2,21 +2,46 @@ package api
 
 import (
 	"context"
+	"time"
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 )
 
+// checkInPatience is how long a confirmation of the cap waits for nodes that have yet to check in.
+const checkInPatience = 2 * time.Second
+
 func (s *service) ConfirmCap(ctx context.Context, q *pb.ConfirmCapRequest) (*pb.ConfirmCapResponse, error) {
 	if err := (number{"cap_w", &q.CapW, 1, state.NoCap}).check(); err != nil {
 		return nil, err
 	}
+	if err := s.vet(ctx); err != nil {
+		return nil, err
+	}
+	// A node that checks in may have a higher floor than the backup shows.
+	s.until(ctx, checkInPatience, func(now snapshot) bool { return now.State.Total().Unsettled == 0 || !now.State.Book().Held })
 	_, err := s.propose(ctx, state.Command{ConfirmCap: &state.ConfirmCap{Watts: site.Watts(q.GetCapW())}})
 	return &pb.ConfirmCapResponse{}, err
 }
 
 func (s *service) ReleaseQueue(ctx context.Context, _ *pb.ReleaseQueueRequest) (*pb.ReleaseQueueResponse, error) {
+	if err := s.vet(ctx); err != nil {
+		return nil, err
+	}
 	_, err := s.propose(ctx, state.Command{ReleaseQueue: &state.ReleaseQueue{}})
 	return &pb.ReleaseQueueResponse{}, err
+}
+
+// vet refuses a caller whose token may have been revoked after the backup, while a restore's holds stand.
+func (s *service) vet(ctx context.Context) error {
+	now, err := s.latest(ctx)
+	if err != nil || !now.State.Unvetted(callerOf(ctx).ID) {
+		return err
+	}
+	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT) // the holds may just have ended
+	if err == nil && v.State.Unvetted(callerOf(ctx).ID) {
+		return denied("this token comes from the backup, and may have been revoked since; until `splay release`, use operator.token or one from `splay recover-token`")
+	}
+	return err
 }

@@ -37,8 +37,8 @@ func (s *service) GetTask(ctx context.Context, q *pb.GetTaskRequest) (*pb.GetTas
 	}
 	job := v.State.Job(site.JobID(q.GetJob()))
 	// If the node has no trace of a task that the backup shows running, it may have been cancelled long ago.
-	if v.State.QueueHeld() && job.State == state.Running && !q.GetRunning() {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, "no task starts after a restore until an operator runs `splay release`")
+	if (v.State.QueueHeld() || v.State.InDoubt(job)) && job.State == state.Running && !q.GetRunning() {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, "no task starts after a restore until an operator runs `splay release` and every node has checked in")
 	}
 	response := &pb.GetTaskResponse{User: job.User, Spec: wholeSpec(&job.Spec), Array: uint64(job.Array), ArrayIndex: job.Index, Abandoned: job.Abandoned}
 	if first := v.State.Node(job.Placement[0].Node); first != nil {
@@ -72,6 +72,9 @@ func (s *service) ReadLogs(ctx context.Context, q *pb.ReadLogsRequest) (*pb.Read
 		return nil, err
 	}
 	attempt := cmp.Or(q.GetAttempt(), job.Attempt, 1)
+	if q.GetNode() == 0 {
+		attempt = job.Gap.Past(attempt)
+	}
 	nodes := job.NodesOf(attempt)
 	response := &pb.ReadLogsResponse{Freshness: v.freshness, Attempt: attempt, NextOffset: q.GetOffset()}
 	switch {

@@ -23,6 +23,9 @@ import (
 const enrolTTL = 24 * time.Hour
 
 func (s *service) CreateToken(ctx context.Context, q *pb.CreateTokenRequest) (*pb.CreateTokenResponse, error) {
+	if err := s.vet(ctx); err != nil {
+		return nil, err
+	}
 	claims := auth.NewRecordedClaims(auth.Role(q.GetRole()), q.GetName())
 	switch {
 	case claims.Role == auth.Node || !slices.Contains(everyone, claims.Role):

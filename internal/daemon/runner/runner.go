@@ -211,6 +211,18 @@ func (r *Runner) Ended(into []wire.TaskStatus) []wire.TaskStatus {
 	return into
 }
 
+// Strays reports whether a task that the latest Run did not list may still have a process.
+func (r *Runner) Strays() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, t := range r.tasks {
+		if !t.listed && t.result.State == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // Since is for [splay/internal/power/agent.Config].
 func (r *Runner) Since() (since uint64) {
 	r.mu.Lock()

@@ -1,0 +1,82 @@
+package agentd
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	pb "splay/api/splayv1"
+	"splay/client"
+	"splay/internal/base/wait"
+	"splay/internal/power/wire"
+)
+
+const (
+	// reportEvery is how often the node is compared with what it last reported.
+	reportEvery = 250 * time.Millisecond
+	// repeatEvery is how often the enrolment is repeated to controllers that have refused it, or that are
+	// not all upgraded and so drop part of it.
+	repeatEvery = 10 * time.Second
+)
+
+// Run implements [agent.Ports], and notes which founding of the cluster the assignment came from.
+func (n *node) Run(tasks []wire.Task) {
+	n.Tasks.Run(tasks)
+	n.assignedIn.Store(n.edition.Founding)
+}
+
+// reporter keeps the controllers' record of the node true.
+type reporter struct {
+	machine   *machine
+	api       *client.Client
+	enrolment *pb.EnrolRequest // as it was last sent
+
+	toldIn    uint64    // the founding that it was sent in
+	unsettled bool      // the controllers wait for the node's word that it runs nothing of a former founding's
+	repeatDue time.Time // zero if all of it is stored
+}
+
+// report enrols the node again whenever the controllers' record may differ from it, until ctx ends.
+func (r *reporter) report(ctx context.Context) {
+	for wait.For(ctx, reportEvery) {
+		if !r.due() {
+			continue
+		}
+		if err := persist(ctx, "report on the node", func() error { return r.enrolAgain(ctx) }); err != nil && ctx.Err() == nil {
+			slog.Error("the controllers refuse this node's word", "error", err)
+		}
+		r.api.Close()
+	}
+}
+
+func (r *reporter) due() bool {
+	h, founding := &r.machine.health, r.machine.assignedIn.Load()
+	return !slices.Equal(r.enrolment.GetOutOfService(), h.outOfService()) || int(r.enrolment.GetForeignGpus()) != h.foreign.Slots().Count() ||
+		founding != 0 && founding != r.toldIn ||
+		r.unsettled && r.enrolment.GetSettledIn() != r.settledIn() ||
+		!r.repeatDue.IsZero() && time.Now().After(r.repeatDue)
+}
+
+// settledIn returns the founding that the node has its assignment from, or 0 if it has none or runs other tasks too.
+func (r *reporter) settledIn() uint64 {
+	founding := r.machine.assignedIn.Load()
+	if r.machine.strays != nil && r.machine.strays() {
+		return 0
+	}
+	return founding
+}
+
+// enrolAgain tells the controllers what the node is like now.
+func (r *reporter) enrolAgain(ctx context.Context) error {
+	h, e := &r.machine.health, r.enrolment
+	r.toldIn = cmp.Or(r.machine.assignedIn.Load(), r.toldIn)
+	e.OutOfService, e.ForeignGpus, e.SettledIn = h.outOfService(), uint32(h.foreign.Slots().Count()), r.settledIn()
+	stored, err := r.api.Enrol(ctx, e)
+	r.unsettled, r.repeatDue = stored.GetUnsettled(), time.Time{}
+	if err != nil || r.unsettled || stored.GetPartial() || stored.GetModel() != e.GetModel() {
+		r.repeatDue = time.Now().Add(repeatEvery)
+	}
+	return err
+}
