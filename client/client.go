@@ -49,6 +49,8 @@ type pool struct {
 	endpoints atomic.Pointer[[]endpoint]
 	preferred atomic.Int64
 	changed   atomic.Bool
+	// hedge is [hedgeAfter], unless a test has lengthened it.
+	hedge time.Duration
 }
 
 // Do implements [connecthttp.HTTPClient].
@@ -79,7 +81,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("ca: %w", err)
 	}
-	p := &pool{config: config, http: &http.Client{Transport: Transport(secure)}}
+	p := &pool{config: config, http: &http.Client{Transport: Transport(secure)}, hedge: hedgeAfter}
 	c := &Client{SplayClient: pb.NewSplayClient(connect.NewClient(p)), pool: p}
 	c.SetControllers(config.Controllers)
 	p.preferred.Store(mathrand.Int64N(int64(len(config.Controllers))))

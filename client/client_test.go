@@ -139,7 +139,11 @@ func TestOutcomesOfASubmission(t *testing.T) {
 				fakes = append(fakes, &fake{behave: behave})
 				addresses = append(addresses, fakes[len(fakes)-1].start(t, cluster))
 			}
-			response, err := dial(t, 3*time.Second, addresses...).Submit(t.Context(), &pb.SubmitRequest{})
+			c := dial(t, 3*time.Second, addresses...)
+			if !strings.Contains(test.name, "frozen") {
+				c.pool.hedge = time.Hour // so only the first controller's answer, however slow, brings in the second
+			}
+			response, err := c.Submit(t.Context(), &pb.SubmitRequest{})
 			if Code(err) != test.code || Unknown(err) != test.unknown || err == nil && response.GetId() != 7 {
 				t.Errorf("got %v, %v (code %v)", response, err, Code(err))
 			}

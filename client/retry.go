@@ -33,18 +33,18 @@ const (
 
 // patience returns how long one controller gets to itself, and whether the call
 // may be sent again after it may have arrived.
-func patience(procedure string, request any) (wait time.Duration, repeatable bool) {
+func (p *pool) patience(procedure string, request any) (wait time.Duration, repeatable bool) {
 	switch procedure {
 	case pb.SplayStepDownProcedure, pb.SplayLockProcedure, pb.SplayStallProcedure:
 		return time.Hour, false
 	case pb.SplayAddControllerProcedure, pb.SplayRemoveControllerProcedure, pb.SplayRemoveNodeProcedure, pb.SplaySetCapProcedure:
 		return time.Second, true
 	case pb.SplayListGrantsProcedure, pb.SplayReadLogsProcedure, pb.SplayCreateTokenProcedure:
-		return 3 * hedgeAfter, true
+		return 3 * p.hedge, true
 	case pb.SplayWaitJobProcedure:
 		return waitOf(request) + 2*time.Second, true
 	}
-	return hedgeAfter, true
+	return p.hedge, true
 }
 
 // waitOf returns how long a request asks the controller to wait.
@@ -68,7 +68,7 @@ type attempt struct {
 func (p *pool) call(ctx context.Context, spec connect.Spec, request any, response proto.Message, ticket string, timeout time.Duration) error {
 	var (
 		endpoints        = *p.endpoints.Load()
-		wait, repeatable = patience(spec.Procedure, request)
+		wait, repeatable = p.patience(spec.Procedure, request)
 		running          = make([]*attempt, len(endpoints))
 		finished         = make(chan *attempt, len(endpoints))
 		next             = int(p.preferred.Load()) % len(endpoints)

@@ -38,7 +38,10 @@ With stalls of 400 ms and more, `bench` and `promisecheck` report a broken lease
 | the client was still encoding a request, for a controller that had lost the race, after the call had returned | The client sends a copy. |
 | the client sent a wiring to a second controller after 250 ms, which found it stored and answered that nothing had changed | The first controller gets 10 s. |
 
+## A refusal that was too slow
+
+`TestOutcomesOfASubmission` wanted a refusal to be final. On a busy core the first fake controller took over 250 ms to refuse, so the client rightly asked the second, which agreed. The test was wrong. Its client now waits for the first answer in every case that is not about a frozen controller. That is stricter, since a client that ignored a temporary refusal used to pass by hedging. It passed 30 runs of 30 on one core beside four busy loops.
+
 ## The order of CI
 
-The steps used to run one after another. All that keeps the processors busy now runs first and at once, so the tests in real time that follow have a quieter machine than before. Those of `test/e2e` mostly sleep, and run eight at a time on 32 cores, each in a network of its own.
-Their times add up to about 4 minutes, and they end in 37 s.
+Compilers, linters, simulations and tests in real time now run one after another, and at most one live test for every eight cores is started at once. Starting all the tests under the race detector together had once left a virtual machine with half of a second's processor time, and leases lapsed as they must. CI ends by the README's own command, which takes one package at a time.
