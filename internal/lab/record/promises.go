@@ -16,7 +16,7 @@ const (
 	cutAfterFault = 5 * time.Second  // or this soon after a fault that was in its way
 	relapse       = 10 * time.Second // how long after a fault nodes may still be without a lease
 	mostSpread    = 1.5
-	// A network with more loss, or a longer one-way trip, may cost leases at any time.
+	// A network with a longer one-way trip may cost leases at any time, and one with more loss when a controller fails.
 	soundLoss, soundDelayMS = 0.001, 25
 	// rounding is the part by which sums of draws, and drifting clocks, may be off.
 	rounding = 1e-6
@@ -175,25 +175,15 @@ func (r *Run) judgeLeases(s *Summary) Promise {
 // lapsesExplained returns, by row, whether a fault may have cost leases. That of
 // one controller may not.
 func (r *Run) lapsesExplained() []bool {
-	n := &r.Scenario.Network
-	explained := slices.Repeat([]bool{n.Loss > soundLoss || n.DelayMS+n.JitterMS > soundDelayMS}, len(r.Power))
-	explain := func(from, to time.Duration) {
-		for i := r.rowAt(max(0, from-1)); from <= to && i < r.rowAt(to+Interval); i++ {
-			explained[i] = true
+	explained, faults := make([]bool, len(r.Power)), r.pathFaults()
+	for e, when := range r.events {
+		if e.Target.HitsNodes() {
+			faults = append(faults, when)
 		}
 	}
-	var single []stretch // faults of one controller
-	for e, when := range r.events {
-		switch controllers := e.Target.ControllerCount(); {
-		case (e.Do == scenario.Wipe || e.Do == scenario.Rollback) && r.downsMajority(e):
-			explain(when.from, agenda.Never)
-		case e.Do == scenario.SetNetwork || e.Target.HitsNodes() || controllers > 1 || r.downsMajority(e):
-			explain(when.from, when.to+relapse)
-		case controllers == 1:
-			for _, other := range single {
-				explain(max(when.from, other.from), min(when.to, other.to)+relapse)
-			}
-			single = append(single, when)
+	for _, fault := range faults {
+		for i := r.rowAt(max(0, fault.from-1)); i < r.rowAt(fault.to+relapse+Interval); i++ {
+			explained[i] = true
 		}
 	}
 	return explained

@@ -105,6 +105,18 @@ func doubleCards(r *Run) {
 	}
 }
 
+// gentle narrows the jobs' swings, so that U is 2 kW.
+func gentle(r *Run) { r.Jobs[0].Group.ExchangeW = 1500 }
+
+// queued adds a job that waits from 20 s until 110 s.
+func queued(r *Run) {
+	r.Jobs = append(r.Jobs, Job{Job: r.Jobs[0].Job, Nodes: 1, Acked: 20 * time.Second, Started: 110 * time.Second, Ended: Never, State: Running})
+}
+
+func delay(ms float64) func(*Run) {
+	return event(scenario.Event{AtS: 50, ForS: 100, Do: scenario.SetNetwork, DelayMS: &ms})
+}
+
 func event(e scenario.Event) func(*Run) { return func(r *Run) { r.happen(e) } }
 
 func end(state State) func(*Run) {
@@ -166,13 +178,15 @@ func TestEachCheckCanFailAndEachExcuseHolds(t *testing.T) {
 		"a feeder's debt":          {changes{rated, row(9, func(r *Row) { r.FeederDebtJ = 40001 })}, "a feeder's debt"},
 		"lapsed above the floor":   {changes{rated, row(9, func(r *Row) { r.LapsedOverFloorW = 1 })}, "over its floor"},
 
-		"a lapse":                          {changes{lapsed(600, 601, 1)}, "no fault to explain it"},
-		"a lapse with one controller down": {changes{lapsed(600, 601, 1), event(fault(scenario.Kill, scenario.Leader, 0))}, "no fault to explain it"},
-		"a lapse with two down":            {changes{lapsed(600, 601, 1), event(fault(scenario.Kill, scenario.Leader, 0)), event(fault(scenario.Pause, scenario.Follower, 0))}, ""},
-		"a lapse in a stall":               {changes{lapsed(600, 601, 1), event(scenario.Event{AtS: 50, ForS: 20, Do: scenario.Stall})}, "no fault to explain it"},
-		"a lapse soon after a fault":       {changes{lapsed(1600, 1601, 1), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, ""},
-		"a lapse long after a fault":       {changes{lapsed(1601, 1602, 1), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, "no fault to explain it"},
-		"a lapse on a lossy network":       {changes{lapsed(600, 601, 1), func(r *Run) { r.Scenario.Network.Loss = 0.002 }}, ""},
+		"a lapse":                                  {changes{lapsed(600, 601, 1)}, "no fault to explain it"},
+		"a lapse with one controller down":         {changes{lapsed(600, 601, 1), event(fault(scenario.Kill, scenario.Leader, 0))}, "no fault to explain it"},
+		"a lapse with two down":                    {changes{lapsed(600, 601, 1), event(fault(scenario.Kill, scenario.Leader, 0)), event(fault(scenario.Pause, scenario.Follower, 0))}, ""},
+		"a lapse in a stall":                       {changes{lapsed(600, 601, 1), event(scenario.Event{AtS: 50, ForS: 20, Do: scenario.Stall})}, "no fault to explain it"},
+		"a lapse soon after a fault":               {changes{lapsed(1600, 1601, 1), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, ""},
+		"a lapse long after a fault":               {changes{lapsed(1601, 1602, 1), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, "no fault to explain it"},
+		"a lapse on a lossy network":               {changes{lapsed(600, 601, 1), func(r *Run) { r.Scenario.Network.Loss = 0.02 }}, ""},
+		"a lapse at a slight loss":                 {changes{lapsed(600, 601, 1), func(r *Run) { r.Scenario.Network.Loss = 0.002 }}, "no fault to explain it"},
+		"a lapse on a network that is still quick": {changes{lapsed(600, 601, 1), delay(1)}, "no fault to explain it"},
 
 		"work that no job did": {changes{row(9, func(r *Row) { r.Work += 5 })}, "1605 accelerator-seconds of work, and the jobs 1600"},
 		"too fast":             {changes{func(r *Run) { r.progress(206) }}, "faster than full speed"},
@@ -198,22 +212,34 @@ func TestEachCheckCanFailAndEachExcuseHolds(t *testing.T) {
 		"3 U":                    {changes{spike(18000)}, "3.00 U in the minute from 40.1 s"},
 		"before settling":        {changes{func(r *Run) { r.Power[99].DrawW += 20000 }}, ""},
 		"one controller's fault": {changes{spike(18000), event(fault(scenario.Kill, scenario.Leader, 0))}, "3.00 U"},
-		"two controllers' faults": {
-			changes{spike(18000), event(fault(scenario.Kill, scenario.Leader, 0)), event(fault(scenario.StallDisk, scenario.Follower, 0))}, "",
+		"two controllers' faults that cost no lease": {
+			changes{spike(18000), event(fault(scenario.Kill, scenario.Leader, 0)), event(fault(scenario.StallDisk, scenario.Follower, 0))}, "3.00 U",
 		},
-		"a node's fault":              {changes{spike(25900), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, ""},
-		"more than a node's":          {changes{spike(26000), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, "3.00 U"},
-		"a lock":                      {changes{spike(20000), event(scenario.Event{AtS: 80, Do: scenario.Lock})}, ""},
-		"long after a lock":           {changes{spike(20000), event(scenario.Event{AtS: 60, Do: scenario.Lock})}, "3.33 U"},
-		"a stall":                     {changes{spike(18000), event(scenario.Event{AtS: 95, ForS: 10, Do: scenario.Stall})}, "3.00 U"},
-		"a looser limit":              {changes{spike(20000), swingLimit(20001)}, ""},
-		"a tighter limit":             {changes{spike(1000), swingLimit(1000)}, "where the operator set 1 kW"},
-		"a limit and a node's fault":  {changes{spike(8900), swingLimit(1000), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, ""},
-		"a limit and a job that ends": {changes{end(Done), fall, swingLimit(20000)}, "where the operator set"},
-		"larger cards":                {changes{spike(35900), doubleCards}, ""},
-		"3 U of larger cards":         {changes{spike(36000), doubleCards}, "3.00 U"},
-		"a job ends":                  {changes{end(Done), fall}, ""},
-		"a fall with no job ending":   {changes{fall}, "3.50 U"},
+		"two that cost every lease": {
+			changes{spike(20000), lapse(fault(scenario.Kill, scenario.Controllers, 2), 4)}, "",
+		},
+		"a slow network that costs no lease": {changes{spike(18000), delay(200)}, "3.00 U"},
+		"one that costs a lease":             {changes{spike(24000), delay(200), lapsed(990, 995, 1)}, ""},
+		"more than that lease":               {changes{spike(26000), delay(200), lapsed(990, 995, 1)}, "8 kW for lost leases; that leaves 3.00 U"},
+		"more than a lock":                   {changes{spike(30000), event(scenario.Event{AtS: 80, Do: scenario.Lock})}, "12 kW for jobs that were thrown into step"},
+		"a cut":                              {changes{spike(18000), cutInForceAt(500), func(r *Run) { r.Power[700], r.Power[1000] = r.Power[1000], r.Power[700] }}, ""},
+		"a change of a slack cap":            {changes{spike(18000), event(scenario.Event{AtS: 95, Do: scenario.SetCap, CapW: 90000})}, "3.00 U"},
+		"gentle jobs, as one starts":         {changes{spike(6000), gentle, func(r *Run) { r.Jobs[0].Started = 99 * time.Second; r.progress(100) }}, "3.00 U"},
+		"a job ends with another queued":     {changes{end(Done), fall, queued}, "3.50 U"},
+		"the same with no ballast":           {changes{end(Done), fall, queued, func(r *Run) { r.Scenario.Accelerator.Ballast = false }}, ""},
+		"a node's fault":                     {changes{spike(25900), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, ""},
+		"more than a node's":                 {changes{spike(26000), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, "3.00 U"},
+		"a lock":                             {changes{spike(20000), event(scenario.Event{AtS: 80, Do: scenario.Lock})}, ""},
+		"long after a lock":                  {changes{spike(20000), event(scenario.Event{AtS: 60, Do: scenario.Lock})}, "3.33 U"},
+		"a stall":                            {changes{spike(18000), event(scenario.Event{AtS: 95, ForS: 10, Do: scenario.Stall})}, "3.00 U"},
+		"a looser limit":                     {changes{spike(20000), swingLimit(20001)}, ""},
+		"a tighter limit":                    {changes{spike(1000), swingLimit(1000)}, "where the operator set 1 kW"},
+		"a limit and a node's fault":         {changes{spike(8900), swingLimit(1000), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, ""},
+		"a limit and a job that ends":        {changes{end(Done), fall, swingLimit(20000)}, "where the operator set"},
+		"larger cards":                       {changes{spike(35900), doubleCards}, ""},
+		"3 U of larger cards":                {changes{spike(36000), doubleCards}, "3.00 U"},
+		"a job ends":                         {changes{end(Done), fall}, ""},
+		"a fall with no job ending":          {changes{fall}, "3.50 U"},
 	} {
 		r := sound(t)
 		for _, change := range c.changes {
@@ -225,6 +251,20 @@ func TestEachCheckCanFailAndEachExcuseHolds(t *testing.T) {
 		}
 		if summary.Held() != (c.breach == "") || !strings.Contains(text.String(), c.breach) {
 			t.Errorf("%s: want %q, got\n%s", name, c.breach, text)
+		}
+	}
+}
+
+func TestASwingThatIsExcusedIsNotSaidToHaveHeld(t *testing.T) {
+	r, text := sound(t), &strings.Builder{}
+	spike(24000)(r)
+	r.happen(fault(scenario.BadSensor, scenario.Nodes, 1))
+	if err := r.Judge().Print(text); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{"swing  excused", "24 kW or 4.00 U", "8 kW for faults of nodes", "at most 2.67 U"} {
+		if !strings.Contains(text.String(), want) {
+			t.Errorf("want %q in\n%s", want, text)
 		}
 	}
 }

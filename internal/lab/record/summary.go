@@ -17,6 +17,8 @@ type Promise struct {
 	Name     string   `json:"name"`
 	Evidence string   `json:"evidence"`
 	Breaches []string `json:"breaches"` // empty if it held
+	// Excused says that it held only by allowances, which Evidence names.
+	Excused bool `json:"excused,omitzero"`
 }
 
 func (p *Promise) breach(format string, args ...any) {
@@ -39,7 +41,8 @@ type Summary struct {
 	// greatest that is left after the allowances, in units of its window's U.
 	SwingW        float64 `json:"swing_w"`
 	SwingUnits    float64 `json:"swing_units"`
-	UnitW         float64 `json:"unit_w"` // the highest U
+	RawSwingUnits float64 `json:"raw_swing_units"` // with no allowance, and of every window
+	UnitW         float64 `json:"unit_w"`          // the highest U
 	WindowsJudged int     `json:"windows_judged"`
 	// SwingWithFaultsW counts the windows that are not judged too.
 	SwingWithFaultsW float64 `json:"swing_with_faults_w"`
@@ -164,8 +167,10 @@ func (s *Summary) Print(w io.Writer) error {
 		verdict, why := "held", promise.Evidence
 		if len(promise.Breaches) > 0 {
 			verdict, why = "BROKEN", strings.Join(promise.Breaches, "; ")
+		} else if promise.Excused {
+			verdict = "excused"
 		}
-		fmt.Fprintf(&text, "  %-5s  %-6s  %s\n", promise.Name, verdict, why)
+		fmt.Fprintf(&text, "  %-5s  %-7s %s\n", promise.Name, verdict, why)
 	}
 	_, err := io.WriteString(w, text.String())
 	return err

@@ -1,9 +1,11 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"splay/internal/base/site"
@@ -12,62 +14,23 @@ import (
 
 const (
 	windowRows = int(time.Minute / Interval)
-	recovery   = 30 * time.Second
+	// noticed is how long after its acknowledgement a queued job can be expected to take the place of one that ends.
+	noticed = time.Second
 )
 
-// allowance is swing that no scheduler could have prevented; +Inf where windows are not judged.
-type allowance struct {
-	stretch
-	watts float64
-}
-
-func (r *Run) allowances() []allowance {
-	var list []allowance
-	add := func(when stretch, watts float64) {
-		list = append(list, allowance{stretch{when.from, when.to + recovery}, watts})
-	}
-	for _, order := range r.capOrders() {
-		add(stretch{order.at, order.at}, math.Abs(order.to-order.from))
-	}
-	sc := r.Scenario
-	var single []stretch // faults of one controller
-	kinds := sc.AllKinds()
-	for i := range sc.Events {
-		e := &sc.Events[i]
-		when := stretchOf(e)
-		switch controllers := e.Target.ControllerCount(); {
-		case e.Do == scenario.SetNetwork || e.Do == scenario.Lock || controllers > 1:
-			add(when, math.Inf(1))
-		case e.Target.HitsNodes():
-			span := 0.0
-			for _, node := range sc.TargetNodes(i) {
-				kind := &kinds[sc.KindOf(node)]
-				span += kind.NodeBaseW + float64(sc.Site.AcceleratorsPerNode)*kind.Accelerator.PeakW
-			}
-			add(when, span)
-		case controllers == 1:
-			for _, other := range single {
-				if other.touches(when) {
-					add(stretch{max(when.from, other.from), min(when.to, other.to)}, math.Inf(1))
-				}
-			}
-			single = append(single, when)
-		}
-	}
-	return list
-}
-
-// load is what the jobs that run in a row add up to.
+// load is what the jobs of a row add up to.
 type load struct {
-	steady   float64 // Σ s²
-	starting float64 // the same, with s as in a window in which a job starts
-	demand   float64 // Σ accelerators × (compute − idle)
-	starts   bool
+	squares float64 // Σ s² of those that run
+	demand  float64 // Σ accelerators × (compute − idle)
+	held    float64 // the most that their limits can cost above the floors
+	waiting float64 // the demand of those that are queued, if ballast can hold their place
 }
 
-// spanOf returns a job's s, its s in a window in which a job starts, and its draw
-// in compute above idle. Each is a sum over the cards that it last ran on.
-func (r *Run) spanOf(job *Job, kinds []scenario.Kind) (swing, wide, demand float64) {
+// size is a job's s, and its parts of load.demand and load.held.
+type size struct{ swing, demand, held float64 }
+
+// sizeOf returns sums over the cards that a job last ran on.
+func (r *Run) sizeOf(job *Job, kinds []scenario.Kind) (s size) {
 	group, left := job.Group, job.Group.Accelerators
 	for i, kind := range slices.Backward(kinds) {
 		cards := int(job.Cards[i])
@@ -75,56 +38,99 @@ func (r *Run) spanOf(job *Job, kinds []scenario.Kind) (swing, wide, demand float
 			cards = left
 		}
 		left -= cards
-		size, scale, device := float64(cards), r.Scenario.Scale(&kind), &kind.Accelerator
-		swing += size * scale * group.SwingW() / float64(group.Accelerators)
-		wide += size * (device.PeakW - device.FloorW)
-		demand += size * (scale*group.ComputeW - device.IdleW)
+		n, scale, device := float64(cards), r.Scenario.Scale(&kind), &kind.Accelerator
+		s.swing += n * scale * group.SwingW() / float64(group.Accelerators)
+		s.demand += n * (scale*group.ComputeW - device.IdleW)
+		s.held += n * (device.PeakW - device.FloorW) * (1 + device.Overshoot)
 	}
-	return swing, max(swing, wide), demand
+	return s
 }
 
 func (r *Run) loads() []load {
-	kinds := r.Scenario.AllKinds()
+	kinds, ballast := r.Scenario.AllKinds(), r.Scenario.HasBallast()
 	loads := make([]load, len(r.Power)+1)
 	for _, job := range r.Jobs {
-		if job.Started == Never {
-			continue
+		s, left := r.sizeOf(&job, kinds), r.until(job)
+		if job.Started != Never {
+			add := func(at time.Duration, sign float64) {
+				l := &loads[r.rowAt(at)]
+				l.squares += sign * s.swing * s.swing
+				l.demand += sign * s.demand
+				l.held += sign * s.held
+			}
+			add(job.Started, 1)
+			add(left+Interval, -1)
+			left = job.Started
 		}
-		swing, wide, demand := r.spanOf(&job, kinds)
-		add := func(at time.Duration, sign float64) {
-			l := &loads[r.rowAt(at)]
-			l.steady += sign * swing * swing
-			l.starting += sign * wide * wide
-			l.demand += sign * demand
-		}
-		add(job.Started, 1)
-		add(r.until(job)+Interval, -1)
-		if job.Started > 0 {
-			loads[r.rowAt(job.Started)].starts = true
+		if ballast && job.Acked != Never && job.Acked+noticed < left {
+			loads[r.rowAt(job.Acked+noticed)].waiting += s.demand
+			loads[r.rowAt(left)].waiting -= s.demand
 		}
 	}
 	for i := 1; i < len(loads); i++ {
-		loads[i].steady += loads[i-1].steady
-		loads[i].starting += loads[i-1].starting
-		loads[i].demand += loads[i-1].demand
+		l, before := &loads[i], loads[i-1]
+		*l = load{l.squares + before.squares, l.demand + before.demand, l.held + before.held, l.waiting + before.waiting}
 	}
 	return loads
 }
 
-// window returns the swing in the minute from a row on, its U, and the deepest
-// fall in what its jobs ask for.
-func (r *Run) window(first int, loads []load) (swing, unit, fall float64) {
-	low, high, top := math.Inf(1), 0.0, load{demand: math.Inf(-1)}
+// A minute is one window of the swing. Its U is the highest in it.
+type minute struct {
+	from        time.Duration
+	swing, unit float64
+	allowed     [excuses]float64
+}
+
+// minuteFrom measures the window that begins with a row.
+func (r *Run) minuteFrom(first int, loads []load, allowances []allowance) minute {
+	m := minute{from: startOf(first)}
+	low, high, squares, demand := math.Inf(1), 0.0, 0.0, 0.0
 	for i := first; i < first+windowRows; i++ {
 		low, high = min(low, r.Power[i].DrawW), max(high, r.Power[i].DrawW)
 		l := &loads[i]
-		top = load{max(top.steady, l.steady), max(top.starting, l.starting), max(top.demand, l.demand), top.starts || l.starts}
-		fall = max(fall, top.demand-l.demand)
+		squares, demand = max(squares, l.squares), max(demand, l.demand)
+		m.allowed[endedJobs] = max(m.allowed[endedJobs], demand-l.demand-l.waiting)
 	}
-	if top.starts {
-		top.steady = top.starting
+	m.swing, m.unit = high-low, site.Unit(squares)
+	if r.Scenario.Site.SwingW > 0 {
+		m.allowed[endedJobs] = 0
 	}
-	return high - low, site.Unit(top.steady), fall
+	for _, a := range allowances {
+		if a.from < startOf(first+windowRows) && m.from < a.to {
+			m.allowed[a.why] += a.watts
+		}
+	}
+	return m
+}
+
+// left returns the swing that the allowances do not cover.
+func (m *minute) left() float64 {
+	left := m.swing
+	for _, allowed := range m.allowed {
+		left -= allowed
+	}
+	return max(left, 0)
+}
+
+// describe gives the minute's whole swing, and names each allowance that it has.
+func (m *minute) describe(inUnits bool) string {
+	text := watts(m.swing).String()
+	if inUnits {
+		text += fmt.Sprintf(" or %.2f U", m.swing/m.unit)
+	}
+	text += fmt.Sprintf(" in the minute from %.1f s", m.from.Seconds())
+	var named []string
+	for why, allowed := range m.allowed {
+		if math.IsInf(allowed, 1) {
+			return text + ", which is not judged because every node lost its lease"
+		} else if allowed >= 1 {
+			named = append(named, fmt.Sprintf("%v for %s", watts(allowed), excuseNames[why]))
+		}
+	}
+	if len(named) > 0 {
+		text += ", with an allowance of " + strings.Join(named, " and ")
+	}
+	return text
 }
 
 // Swing returns the highest minus the lowest mean draw of the rows between two instants.
@@ -137,43 +143,50 @@ func (r *Run) Swing(from, to time.Duration) float64 {
 }
 
 func (r *Run) judgeSwing(s *Summary) Promise {
-	p, loads, allowances := Promise{Name: "swing"}, r.loads(), r.allowances()
-	var worst, worstBeyond time.Duration
-	beyond := 0.0 // the greatest swing that is left after the allowances for faults
+	p, loads, limit := Promise{Name: "swing"}, r.loads(), r.Scenario.Site.SwingW
+	allowances := r.allowances(loads)
+	// widest is the worst minute as it was, and worst is the worst after allowances. Their parts are of their bounds.
+	var widest, worst minute
+	widestPart, worstPart := -1.0, 0.0
 	for first := r.settledRow(); first+windowRows <= len(r.Power); first++ {
-		allowed := 0.0
-		for _, a := range allowances {
-			if a.from < startOf(first+windowRows) && startOf(first) < a.to {
-				allowed += a.watts
-			}
+		m := r.minuteFrom(first, loads, allowances)
+		if s.SwingWithFaultsW = max(s.SwingWithFaultsW, m.swing); !math.IsInf(m.allowed[lostLeases], 1) {
+			s.WindowsJudged++
+			s.SwingW, s.UnitW = max(s.SwingW, m.swing), max(s.UnitW, m.unit)
 		}
-		swing, unit, fall := r.window(first, loads)
-		if s.SwingWithFaultsW = max(s.SwingWithFaultsW, swing); math.IsInf(allowed, 1) {
-			continue
+		bound := limit
+		if m.unit > 1 { // where no job swings there is no U to measure by
+			s.SwingUnits, s.RawSwingUnits = max(s.SwingUnits, m.left()/m.unit), max(s.RawSwingUnits, m.swing/m.unit)
+			bound = cmp.Or(limit, site.SwingUnits*m.unit)
 		}
-		if swing-allowed > beyond {
-			beyond, worstBeyond = swing-allowed, startOf(first)
+		if bound > 0 && m.swing/bound > widestPart {
+			widest, widestPart = m, m.swing/bound
 		}
-		s.WindowsJudged++
-		s.SwingW, s.UnitW = max(s.SwingW, swing), max(s.UnitW, unit)
-		// Where no job swings there is no U to measure by.
-		if units := (swing - fall - allowed) / unit; unit > 1 && units > s.SwingUnits {
-			s.SwingUnits, worst = units, startOf(first)
+		if bound > 0 && m.left()/bound > worstPart {
+			worst, worstPart = m, m.left()/bound
 		}
 	}
-	if limit := r.Scenario.Site.SwingW; limit > 0 {
-		p.Evidence = fmt.Sprintf("%v in the worst minute; after allowances, %v of the %v set", watts(s.SwingW), watts(beyond), watts(limit))
-		if beyond >= limit {
-			p.breach("%v in the minute from %.1f s, where the operator set %v", watts(beyond), worstBeyond.Seconds(), watts(limit))
-		}
-	} else {
-		p.Evidence = fmt.Sprintf("%v in the worst minute; after allowances, %.2f U of the %d U promised", watts(s.SwingW), s.SwingUnits, site.SwingUnits)
-		if s.SwingUnits >= site.SwingUnits {
-			p.breach("%.2f U in the minute from %.1f s; %v in the worst minute", s.SwingUnits, worst.Seconds(), watts(s.SwingW))
-		}
+	left, bound := fmt.Sprintf("%.2f U", worstPart*site.SwingUnits), fmt.Sprintf("%d U is promised", site.SwingUnits)
+	if limit > 0 {
+		left, bound = watts(worst.left()).String(), "the operator set "+watts(limit).String()
 	}
-	if s.WindowsJudged == 0 {
+	switch {
+	case r.settledRow()+windowRows > len(r.Power):
 		p.Evidence = "no whole minute to judge"
+	case widestPart < 0:
+		p.Evidence = fmt.Sprintf("%v in the worst minute, and no U to measure by, since no job swings", watts(s.SwingWithFaultsW))
+	case widestPart > worstPart:
+		p.Evidence = fmt.Sprintf("%s; after allowances at most %s, where %s", widest.describe(limit == 0), left, bound)
+	default:
+		p.Evidence = fmt.Sprintf("%s, where %s", widest.describe(limit == 0), bound)
+	}
+	p.Excused = widestPart >= 1 && worstPart < 1
+	if worstPart >= 1 {
+		text := worst.describe(limit == 0)
+		if worst.left() < worst.swing {
+			text += "; that leaves " + left
+		}
+		p.breach("%s, where %s", text, bound)
 	}
 	return p
 }

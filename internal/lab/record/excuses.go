@@ -1,0 +1,152 @@
+package record
+
+import (
+	"math"
+	"time"
+
+	"splay/internal/lab/scenario"
+)
+
+// recovery is how long after its cause an allowance lasts.
+const recovery = 30 * time.Second
+
+// An excuse names a change of the draw that does not count against the swing's bound.
+type excuse int
+
+const (
+	endedJobs excuse = iota
+	changedCap
+	faultyNodes
+	lostLeases
+	thrownIntoStep
+	excuses
+)
+
+var excuseNames = [excuses]string{
+	endedJobs:      "jobs that ended and were not replaced",
+	changedCap:     "a change of the cap",
+	faultyNodes:    "faults of nodes",
+	lostLeases:     "lost leases",
+	thrownIntoStep: "jobs that were thrown into step",
+}
+
+// An allowance is the most by which an event can move the draw. It is +Inf while no node has a lease.
+type allowance struct {
+	stretch
+	watts float64
+	why   excuse
+}
+
+func (r *Run) allowances(loads []load) []allowance {
+	var list []allowance
+	add := func(when stretch, watts float64, why excuse) {
+		list = append(list, allowance{stretch{when.from, when.to + recovery}, watts, why})
+	}
+	for _, order := range r.capOrders() {
+		need := r.mostNeeded(loads, stretch{order.at, order.at + recovery})
+		add(stretch{order.at, order.at}, math.Abs(min(order.to, need)-min(order.from, need)), changedCap)
+	}
+	sc := r.Scenario
+	kinds := sc.AllKinds()
+	for i := range sc.Events {
+		switch e := &sc.Events[i]; {
+		case e.Do == scenario.Lock:
+			add(stretchOf(e), r.groupSwing(e.Group, kinds), thrownIntoStep)
+		case e.Target.HitsNodes():
+			span := 0.0
+			for _, node := range sc.TargetNodes(i) {
+				span += r.nodePeak(&kinds[sc.KindOf(node)])
+			}
+			add(stretchOf(e), span, faultyNodes)
+		}
+	}
+	largest := 0.0
+	for i := range kinds {
+		largest = max(largest, r.nodePeak(&kinds[i]))
+	}
+	for _, fault := range r.pathFaults() {
+		if when, nodes := r.lapsesIn(stretch{fault.from, fault.to + relapse}); nodes >= sc.Site.Nodes {
+			add(when, math.Inf(1), lostLeases)
+		} else if nodes > 0 {
+			add(when, float64(nodes)*largest, lostLeases)
+		}
+	}
+	return list
+}
+
+func (r *Run) nodePeak(kind *scenario.Kind) float64 {
+	return kind.NodeBaseW + float64(r.Scenario.Site.AcceleratorsPerNode)*kind.Accelerator.PeakW
+}
+
+// mostNeeded returns the cap above which no job that runs in a stretch can be held down.
+func (r *Run) mostNeeded(loads []load, when stretch) float64 {
+	most := 0.0
+	for _, l := range loads[r.rowAt(when.from) : r.rowAt(when.to)+1] {
+		most = max(most, l.held)
+	}
+	return float64(r.Scenario.Floors()) + most
+}
+
+// groupSwing returns the sum of the swings of a group's jobs, or of all if none is named.
+func (r *Run) groupSwing(name string, kinds []scenario.Kind) (sum float64) {
+	for i := range r.Jobs {
+		if job := &r.Jobs[i]; name == "" || job.Group.Name == name {
+			sum += r.sizeOf(job, kinds).swing
+		}
+	}
+	return sum
+}
+
+// pathFaults returns the times in which the network, or several controllers at once, may cost nodes their leases.
+func (r *Run) pathFaults() (faults []stretch) {
+	if r.unsound(r.Scenario.Network) {
+		faults = append(faults, stretch{0, r.Scenario.Duration()})
+	}
+	var single []stretch // faults of one controller
+	for e, when := range r.events {
+		switch controllers := e.Target.ControllerCount(); {
+		case e.Do == scenario.SetNetwork:
+			if network, _ := r.Scenario.Conditions(when.from); r.unsound(network) {
+				faults = append(faults, when)
+			}
+		case (e.Do == scenario.Wipe || e.Do == scenario.Rollback) && r.downsMajority(e):
+			faults = append(faults, stretch{when.from, r.Scenario.Duration()})
+		case controllers > 1 || r.downsMajority(e):
+			faults = append(faults, when)
+		case controllers == 1:
+			if network, _ := r.Scenario.Conditions(when.from); network.Loss > soundLoss {
+				faults = append(faults, when)
+			}
+			for _, other := range single {
+				if both := (stretch{max(when.from, other.from), min(when.to, other.to)}); both.from <= both.to+relapse {
+					faults = append(faults, both)
+				}
+			}
+			single = append(single, when)
+		}
+	}
+	return faults
+}
+
+// unsound reports whether a network can cost a lease by itself. One is lost only if at least three
+// renewals in a row are, and that must have a chance of one in a hundred over the whole run.
+func (r *Run) unsound(n scenario.Network) bool {
+	renewals := float64(r.Scenario.Site.Nodes * len(r.Power))
+	return n.DelayMS+n.JitterMS > soundDelayMS || n.Loss > soundLoss && renewals*math.Pow(2*n.Loss, 3) > 0.01
+}
+
+// lapsesIn returns from when to when nodes had no lease in a stretch, and how many times one lost it.
+func (r *Run) lapsesIn(within stretch) (when stretch, nodes int) {
+	before := 0
+	for i := r.rowAt(within.from); i < r.rowAt(within.to); i++ {
+		lapsed := r.Power[i].LapsedNodes
+		if lapsed > 0 && nodes == 0 {
+			when.from = startOf(i)
+		}
+		if lapsed > 0 {
+			when.to = startOf(i + 1)
+		}
+		nodes, before = nodes+max(lapsed-before, 0), lapsed
+	}
+	return when, nodes
+}
