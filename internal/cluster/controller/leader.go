@@ -244,12 +244,27 @@ func (l *leader) tend() {
 	}
 	if l.now >= l.nextSteer {
 		l.nextSteer = l.now.Add(steerEvery - telemetry.Interval/2)
+		l.ramp.SetWaiting(l.waiting())
 		l.host.update.Steering = &wire.Steering{Feeders: l.ramp.Steering(now, len(l.state.Feeders()), l.state.Book().Usable())}
 		if len(l.energy) > 0 {
 			l.post(&state.Command{Energy: l.energy})
 			l.energy = l.energy[:0]
 		}
 	}
+}
+
+// waiting returns about how many accelerators the queued jobs ask for, judging a long queue by its head.
+func (l *leader) waiting() int {
+	jobs, accelerators := 0, 0
+	for job := range l.state.Jobs(state.Queued) {
+		if jobs, accelerators = jobs+1, accelerators+job.Accelerators; jobs == maxBatch {
+			break
+		}
+	}
+	if jobs == 0 || l.state.QueueHeld() {
+		return 0
+	}
+	return accelerators * l.state.Count(state.Queued) / jobs
 }
 
 func (l *leader) sample() {

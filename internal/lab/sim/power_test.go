@@ -43,18 +43,11 @@ func TestPowerControlBeatsAStaticCapAndKeepsThePromises(t *testing.T) {
 }
 
 func TestAnEmptySiteFillsWithinTheSwingPromise(t *testing.T) {
-	for name, exchange := range map[string]int{"wide swings": 500, "gentle swings": 1800} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			run, err := Run(t.Context(), parse(t, `{"duration_s": 500, "site": {"cap_w": 480000, "nodes": 30, "accelerators_per_node": 8},
-				"jobs": [{"name": "a", "count": 60, "accelerators": 4, "exchange_w": %d, "submit_s": [0, 1]}]}`, exchange), Options{})
-			if err != nil {
-				t.Fatal(err)
-			}
-			if got := run.Judge(); !got.Held() || got.Jobs["running"] != 60 || got.LateGoodput < 0.9 {
-				t.Errorf("broke %v; jobs %v; goodput at the end %.3f", got.Broken(), got.Jobs, got.LateGoodput)
-			}
-		})
+	t.Parallel()
+	got := judged(t, `{"duration_s": 500, "site": {"cap_w": 480000, "nodes": 30, "accelerators_per_node": 8},
+		"jobs": [{"name": "a", "count": 60, "accelerators": 4, "submit_s": [0, 1]}]}`)
+	if !got.Held() || got.Jobs["running"] != 60 || got.LateGoodput < 0.9 {
+		t.Errorf("broke %v; jobs %v; goodput at the end %.3f", got.Broken(), got.Jobs, got.LateGoodput)
 	}
 }
 

@@ -48,3 +48,46 @@ func TestAnOperatorsBudgetHoldsAsOneSweepFollowsAnother(t *testing.T) {
 				{"name": "second", "count": 80, "accelerators": 2, "period_s": 3, "submit_s": 15}]`},
 	})
 }
+
+func TestJobsThatComeAndGoKeepThreeUWithNoAllowance(t *testing.T) {
+	t.Parallel()
+	const sweep = `{"name": "new", "count": 40, "accelerators": 2, "period_s": 3, "exchange_w": %[2]d, "submit_s": 52}`
+	for name, c := range map[string]struct {
+		old, sweep, running int
+		events              string
+	}{
+		"a gentle sweep beside gentle jobs": {old: 1400, sweep: 1400, running: 65},
+		"a gentle sweep beside wide ones":   {old: 500, sweep: 1400, running: 80},
+		"a slack cap is raised":             {old: 500, sweep: 500, running: 80, events: `{"at_s": 55, "do": "set_cap", "cap_w": 800000}`},
+		"a slack cap is cut":                {old: 500, sweep: 500, running: 80, events: `{"at_s": 55, "do": "set_cap", "cap_w": 400000}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			got := judged(t, `{"duration_s": 180, "settle_s": 45, "site": {"cap_w": 640000, "nodes": 20, "accelerators_per_node": 8},
+				"jobs": [{"name": "old", "count": 40, "accelerators": 2, "exchange_w": %[1]d}, `+sweep+`], "events": [%[3]s]}`, c.old, c.sweep, c.events)
+			if !got.Held() || got.RawSwingUnits >= 3 || got.Jobs["running"] < c.running {
+				t.Errorf("swung by %.2f U; jobs %v", got.RawSwingUnits, got.Jobs)
+			}
+		})
+	}
+}
+
+func TestBallastHoldsThePlaceOfQueuedJobs(t *testing.T) {
+	t.Parallel()
+	got := judged(t, `{"duration_s": 130, "settle_s": 45, "site": {"cap_w": 320000, "nodes": 20, "accelerators_per_node": 8},
+		"jobs": [{"name": "first", "count": 80, "accelerators": 2, "period_s": 3, "work_s": 58},
+			{"name": "second", "count": 80, "accelerators": 2, "period_s": 3, "submit_s": 25}]}`)
+	if !got.Held() || got.RawSwingUnits >= 3 || got.Jobs["running"] != 80 {
+		t.Errorf("swung by %.2f U; jobs %v", got.RawSwingUnits, got.Jobs)
+	}
+}
+
+// Gentle jobs leave the draw little room to rise. Their swings are known once the first have run.
+func TestGentleJobsGoOnFillingAnEmptySiteWithinThePromise(t *testing.T) {
+	t.Parallel()
+	got := judged(t, `{"duration_s": 1500, "settle_s": 120, "site": {"cap_w": 160000, "nodes": 10, "accelerators_per_node": 8},
+		"jobs": [{"name": "a", "count": 30, "accelerators": 2, "exchange_w": 1400, "submit_s": [0, 1]}]}`)
+	if !got.Held() || got.Jobs["running"] != 30 || got.SlowestJob < 0.8 {
+		t.Errorf("swung by %.2f U; jobs %v, of which the slowest ran at %.2f", got.RawSwingUnits, got.Jobs, got.SlowestJob)
+	}
+}

@@ -114,7 +114,7 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 // standInForEnd has the accelerators of a task that has ended burn its mean draw until the allocator can have
 // answered, if the fall from jobs that end counts against the budget. A sweep can end faster than that answer comes.
 func (a *Agent) standInForEnd(now mono.Time, t *task, claim *level.Claim) {
-	if a.offer.Deepest == 0 || !a.hw.Burns() {
+	if !a.offer.Bridge || !a.hw.Burns() {
 		return
 	}
 	mean := site.Watts(t.rhythm.MeanDraw(claim.ComputeLimit(&a.offer, &a.hw)))

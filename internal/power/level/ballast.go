@@ -10,18 +10,21 @@ type ballast struct {
 	idle     float64 // as Offer.Least
 	idleDraw float64 // what that burns
 	deepest  float64 // as in Offer
+	bridge   bool    // as in Offer
 }
 
 // prepare returns the round's ballast, and allows for it in the outlook and the window.
 func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
-	// An operator's budget still bounds the fall after the last jobs have ended.
-	allowed := r.Ballast && (!r.Free || r.Limit > 0 && f.band.highest-r.fixed > r.width)
+	// However few jobs are left, the fall from those that have ended may still have to be held.
+	falling := r.bridges() && f.band.highest-r.fixed > f.band.widest
+	allowed := r.Ballast && (!r.Free || falling)
 	if allowed {
 		b.deepest = deepestFall * float64(r.Limit)
+		b.bridge = r.bridges()
 	}
 	// Jobs whose whole swing fits the budget cannot fall through it, except by ending.
 	// While power is returning, too few swings have been seen to say what the band is.
-	if !allowed || r.Limit == 0 && r.swings <= r.width || r.returning() || f.band.releasedFor > 0 {
+	if !allowed || r.Limit == 0 && r.swings <= r.width && !falling || r.returning() || f.band.releasedFor > 0 {
 		w.bottom = math.Inf(-1)
 		return b
 	}

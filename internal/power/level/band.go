@@ -1,6 +1,7 @@
 package level
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -19,7 +20,8 @@ const Window = time.Minute
 // Each feeder keeps its own part from its own nodes' readings, so the site's swing
 // does not depend on how late telemetry is.
 type band struct {
-	seconds [Window/time.Second + 1]second // a ring
+	// seconds is a ring. It has one to spare, since a start moves what came before it back by one.
+	seconds [Window/time.Second + 2]second
 	age     float64
 	begun   bool
 
@@ -55,7 +57,7 @@ type second struct {
 	// minutes that reach from then to a job's start.
 	budget, startBudget float64
 	// running is the highest summed peak of the running accelerators since then,
-	// and ended is its deepest fall from there. They drew a part of that peak.
+	// and ended is its deepest fall from there that no queued job would replace. They drew a part of that peak.
 	running, ended, part float64
 }
 
@@ -88,10 +90,11 @@ func (b *band) shift(watts, earlier float64, recent time.Duration) {
 }
 
 // steer takes what changed in the leader's advice. A raised cap is used as quickly
-// as power returns after an outage, and nothing is burnt to undo a cut.
-func (b *band) steer(old, next *Steering) {
+// as power returns after an outage, and nothing is burnt to undo a cut. Neither counts
+// above need, where the cap holds no job down.
+func (b *band) steer(old, next *Steering, need float64) {
 	if old.Cap > 0 && next.Cap != old.Cap {
-		change := b.limit * float64(next.Cap-old.Cap) / float64(old.Cap)
+		change := min(b.limit*float64(next.Cap)/float64(old.Cap), need) - min(b.limit, need)
 		b.credit, b.lapses = max(b.credit+change, 0), b.age+recovery.Seconds()
 		for i := range b.seconds {
 			b.seconds[i].high += min(change, 0)
@@ -155,7 +158,7 @@ func (b *band) noteLost(r *round, draw, highest float64) {
 // broken with no regard for the swing.
 func (b *band) noteRelease(r *round, w *wobble, apart, fill, alarm float64) {
 	// Shares also move between feeders, most of all after a stall, and that is no cut.
-	cut := b.limit-r.limit > max(cutFrom*b.limit, r.width/2) && alarm < troubled
+	cut := min(b.limit, r.need)-r.limit > max(cutFrom*b.limit, r.width/2) && alarm < troubled
 	if cut {
 		w.seconds = 0 // or the trend would lag the fall, which would count as a wobble that all feeders share
 	}
@@ -189,7 +192,7 @@ func (b *band) moveEdges(r *round, highest float64) (middle float64) {
 // window returns the edges to hold now. They are the band's, widened by what cancels between the feeders.
 func (b *band) window(r *round, a *anchor, middle, apart float64) window {
 	// The leader's advice may be older than the latest starts, so the jobs are counted here too.
-	if r.Free && r.recovering == 0 && r.running*r.budget <= r.width*Budget(r.Limit, r.startSquares+r.Squares) {
+	if r.Free && r.recovering == 0 && r.running*r.budget <= r.width*Budget(r.Limit, r.startSquares()+r.Squares) {
 		return window{b.bottom, math.Inf(1), middle}
 	}
 	// A band can rise only as its lows do, so one that holds the jobs down has those filled.
@@ -215,13 +218,13 @@ func (b *band) forget(low, high float64) {
 // review lifts the history's lows, brings its budgets up to date, and sets the bottom and the
 // extremes from it. It returns the top that the history allows.
 func (b *band) review(r *round, lift float64) (top float64) {
-	top, part := math.Inf(1), r.width/max(r.budget, 1)
+	top, part := math.Inf(1), cmp.Or(r.Part, 1)
 	b.bottom, b.lowest, b.highest, b.widest = 0, top, 0, 0
 	for i := range b.seconds {
 		h := &b.seconds[i]
 		h.low += lift
 		h.budget, h.running = max(h.budget, r.budget), max(h.running, r.running)
-		h.ended = max(h.ended, h.running-r.running)
+		h.ended = max(h.ended, h.running-r.running-float64(r.Waiting))
 		// A start's budget is for the rise alone. A low that came after it would be in later minutes too, which have none.
 		width := part * max(h.budget, h.startBudget)
 		top, b.bottom = min(top, h.low+r.use*width), max(b.bottom, h.high-r.use*part*h.budget-h.part*h.ended)
@@ -248,7 +251,7 @@ func (b *band) record(r *round, w *wobble, apart float64) {
 	}
 	now := b.back(0)
 	now.low, now.high = min(now.low, low), max(now.high, high)
-	// The promise excuses the fall from jobs that end, unless the operator set the budget.
+	// The fall from jobs that end and are not replaced is let through, unless the operator set the budget.
 	if r.Limit == 0 {
 		now.part = max(now.part, min((high-r.fixed)/max(r.running, 1), 1))
 	}
@@ -256,11 +259,13 @@ func (b *band) record(r *round, w *wobble, apart float64) {
 		b.sinceStart, b.startedFree = 0, r.Free && r.Limit == 0
 	}
 	// What came before a start joins the second before, since only that has the start's budget.
+	now.startBudget = 0
 	if b.sinceStart += r.elapsed; b.starting() || b.startedFree && b.sinceStart < 2*startTakes.Seconds() {
 		before := b.back(1)
 		before.low, before.high = min(before.low, now.low), max(before.high, now.high)
 		now.low, now.high = low, high
-		b.started(0, Budget(r.Limit, r.startSquares+r.Squares))
+		now.startBudget = Budget(r.Limit, r.startSquares()+r.Squares)
+		b.started(0, now.startBudget)
 	}
 }
 

@@ -172,7 +172,7 @@ func (f *Feeder) forgetSilent(now mono.Time) {
 
 // Steer takes the leader's latest advice.
 func (f *Feeder) Steer(_ mono.Time, steering Steering) {
-	f.band.steer(&f.steering, &steering)
+	f.band.steer(&f.steering, &steering, f.need())
 	if steering.Cap > f.steering.Cap {
 		f.target.seconds = 0
 	}

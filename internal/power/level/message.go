@@ -79,6 +79,8 @@ type Offer struct {
 	Readiness float32
 	// Cushion, times a job's StandInFall, is a standing fill of its own. The quickest jobs are the cheapest to make ready.
 	Cushion float32
+	// Bridge says that the fall from jobs that end counts against the budget.
+	Bridge bool
 }
 
 // Shift is what one job adds to the level, for the work that a watt buys it.
@@ -114,8 +116,8 @@ type Summary struct {
 	Running site.Watts
 	// Swings is the sum of the jobs' swings as far as they were seen, and
 	// Squares the sum of their squares. Spans is the same with each swing taken
-	// as from floor to peak, and StartSquares with the larger of the two. A job
-	// counts by the part of it that is on this feeder.
+	// as from floor to peak. StartSquares is what the budget goes by as jobs start: Spans while
+	// few have shown a swing, and then Squares or a small least. A job counts by the part of it that is on this feeder.
 	Swings                       site.Watts
 	Squares, Spans, StartSquares float64
 	// Lag is the mean Demand.Lead, plus half a renewal.
@@ -208,6 +210,8 @@ type Steering struct {
 	Ready bool
 	// Steady goes from 1 to 0 as the recent sums of the feeders' dips come to be deeper than chance makes them.
 	Steady float64
+	// Waiting is the summed peak of the queued jobs. So much of the fall from jobs that end will come back.
+	Waiting site.Watts
 }
 
 // Budget returns the most by which a site's draw may swing in a minute: the

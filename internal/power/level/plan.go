@@ -19,6 +19,8 @@ type round struct {
 	limit float64 // what the feeder may draw: its floors and its share of the cap
 	// budget is the site's swing budget, and width is the feeder's part of it.
 	budget, width float64
+	// need is the limit from which the jobs could use no more.
+	need float64
 	// use is the part of that which the band takes.
 	use float64
 
@@ -90,6 +92,7 @@ func (f *Feeder) newRound(elapsed float64, books Books) round {
 		budget: max(Budget(steering.Limit, s.squares+steering.Squares), float64(steering.Steepest)),
 		writes: max(s.mean(s.writing).Seconds()-freeWriting, 0),
 	}
+	r.need = f.need()
 	r.width = cmp.Or(steering.Part, 1) * r.budget
 	r.use = bandUse - quickMargin*s.draw.quickness() - averageMargin*min(s.mean(s.averaging).Seconds(), 1)
 	r.follow = weight(elapsed, min(targetSmoothing*r.writes, mostSmoothingS))
@@ -101,6 +104,12 @@ func (f *Feeder) newRound(elapsed float64, books Books) round {
 	}
 	return r
 }
+
+// need returns round.need.
+func (f *Feeder) need() float64 { return slackFrom * (f.survey.floors + float64(f.summary.Want)) }
+
+// bridges reports whether the fall from jobs that end counts against the budget.
+func (s *Steering) bridges() bool { return s.Limit > 0 || s.Waiting > 0 }
 
 // trending returns the gain of a mean over some cycles. It is higher while the feeder is young.
 func (r *round) trending() float64 { return weight(r.elapsed, min(r.age/4, wobbleMemoryS)) }
@@ -229,7 +238,7 @@ func (f *Feeder) summarize(elapsed float64, d decision) {
 		Fixed:     site.Watts(s.fixed + s.unleased),
 		Running:   site.Watts(s.running),
 		Swings:    site.Watts(s.swings),
-		Squares:   s.squares, Spans: s.spans, StartSquares: s.startSquares,
+		Squares:   s.squares, Spans: s.spans, StartSquares: s.startSquares(),
 		Lag:    s.mean(s.lead) + lease.Renewal/2,
 		Lowest: site.Watts(f.band.lowest), Highest: site.Watts(f.band.highest),
 		Ballast:   site.Watts(s.ballast),

@@ -35,8 +35,9 @@ type fleet struct {
 
 	lead, sensing, averaging, writing time.Duration // sums over the nodes
 
-	swings, squares, spans, startSquares float64 // as in Summary
-	localSquares                         float64 // the part of squares from jobs that are not striped
+	swings, squares, spans float64 // as in Summary
+	shownSpans             float64 // the part of spans from jobs that have shown a swing
+	localSquares           float64 // the part of squares from jobs that are not striped
 }
 
 // capacity is what some accelerators draw when idle, and the sums of their lowest and highest limits.
@@ -132,10 +133,18 @@ func (f *fleet) addSizes(b *bid) {
 	f.swings += n * seen
 	f.squares += size * seen * seen
 	f.spans += size * span * span
-	f.startSquares += size * max(seen*seen, span*span)
+	if seen > 0 {
+		f.shownSpans += size * span * span
+	}
 	if !b.striped {
 		f.localSquares += size * seen * seen
 	}
+}
+
+// startSquares returns Summary.StartSquares.
+func (f *fleet) startSquares() float64 {
+	known := clamp((f.shownSpans/max(f.spans, 1)-fewShown)/(mostShown-fewShown), 0, 1)
+	return max(f.squares, f.spans*mix(1, faintestSwing*faintestSwing, known))
 }
 
 // chance returns three standard deviations of the draw of jobs that are out of step, at the most.

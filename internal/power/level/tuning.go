@@ -110,6 +110,13 @@ const (
 	fewFeeders, manyFeeders = 4.0, 10.0
 	aloneDepth              = 2.2
 	aloneMemoryS            = 40
+	// As the jobs that have shown a swing go from fewShown to mostShown of all, the budget for starts comes to go by those swings.
+	fewShown, mostShown = 0.3, 0.5
+	// faintestSwing is the least part of the way from floor to peak by which jobs are taken to swing
+	// as others start. A site of jobs that hardly swing would otherwise never fill.
+	faintestSwing = 0.1
+	// slackFrom is the part of what the jobs could use from which more of the cap makes no difference to them.
+	slackFrom = 1.1
 	// steepestRise is the part by which the top may rise in a second.
 	steepestRise = 0.15
 	// startTakes is how long after its task is assigned a job may be starting.

@@ -86,6 +86,7 @@ func (f *feeders) total() *wire.Telemetry {
 		sum.Offered += one.Offered * float64(one.Running)
 		sum.Lowest += cmp.Or(one.Lowest, one.Expected)
 		sum.Highest += one.Highest
+		sum.Ballast += one.Ballast
 		sum.Fixed += one.Fixed
 		sum.Deviation += one.Deviation
 		sum.Dip += one.Dip

@@ -25,6 +25,8 @@ const (
 	admissible, gentleBurst = 0.7, 0.2
 	// dilutedEntry is the lowest mean draw, as a part of peak, at which jobs are admitted.
 	dilutedEntry = 0.45
+	// entryDepth is how far under peak that draw is for jobs that swing from floor to peak.
+	entryDepth = 0.6
 	// staleAfter is the age at which telemetry no longer shows what room there is.
 	staleAfter = 10 * time.Second
 )
@@ -42,6 +44,9 @@ type Governor struct {
 	started  site.Time // when a job last did
 
 	policy Policy
+	// waiting is the accelerators that the queued jobs ask for, and peak is that of the last to get a job.
+	waiting int
+	peak    site.Watts
 }
 
 // Policy is what the operator has set.
@@ -78,12 +83,19 @@ func New() *Governor { return &Governor{jobs: map[site.JobID]size{}} }
 // SetPolicy takes the operator's latest policy.
 func (g *Governor) SetPolicy(policy Policy) { g.policy = policy }
 
+// SetWaiting takes the number of accelerators that the queued jobs ask for.
+func (g *Governor) SetWaiting(accelerators int) { g.waiting = accelerators }
+
+// Waiting returns about the summed peak of the queued jobs.
+func (g *Governor) Waiting() site.Watts { return site.Watts(g.waiting) * g.peak }
+
 // Started records a job that the replicated state shows running since at.
 // Recording one again changes nothing, so the leader may do it as it proposes.
 func (g *Governor) Started(at site.Time, job Job) {
 	if _, known := g.jobs[job.ID]; !known {
 		g.jobs[job.ID] = sizeOf(job)
 		g.sum, g.started = g.sum.plus(sizeOf(job), 1), max(g.started, at)
+		g.peak = job.Hardware.Peak
 	}
 }
 
@@ -147,9 +159,14 @@ func (g *Governor) hasRoom(now site.Time, jobs size, budget float64) bool {
 		s := &g.feeders.of(site.FeederID(id)).Level
 		need += min(float64(s.Expected), float64(s.Fixed)+entry*float64(s.Running))
 	}
-	// Jobs that hardly swing start a few at a time. A minute with no start has the budget
+	// Jobs that have hardly shown a swing start a few at a time. A minute with no start has the budget
 	// of their swings alone, and the last jobs' own rise to full draw would break that.
-	burst := admissible + (gentleBurst-admissible)*(entry-dilutedEntry)/(1-dilutedEntry)
+	burst := admissible
+	if g.policy.Budget == 0 {
+		const gentle, wide = 0.2, 0.5
+		shown := math.Sqrt(seen.Level.Squares / max(seen.Level.StartSquares, 1))
+		burst = gentleBurst + (admissible-gentleBurst)*min(max((shown-gentle)/(wide-gentle), 0), 1)
+	}
 	for age, low := range g.feeders.draws.lows(seen.At) {
 		if need > float64(low)+budget*(burst+(admissible-burst)*age.Seconds()/level.Window.Seconds()) && age > now.Sub(g.started) {
 			return false
@@ -162,15 +179,15 @@ func (g *Governor) hasRoom(now site.Time, jobs size, budget float64) bool {
 // from idle to peak at once.
 func free(jobs size, budget float64) bool { return jobs.peak-jobs.idle <= 0.93*budget }
 
-// unpaced reports whether jobs may start and stop all at once. They may not if an operator's
+// unpaced reports whether jobs may start and stop all at once. They may not if the
 // budget is being spent on the fall from jobs that have gone.
 func (g *Governor) unpaced(jobs size, budget float64) bool {
 	seen := &g.feeders.total().Level
-	return free(jobs, budget) && (g.policy.Budget == 0 || float64(seen.Highest-seen.Fixed) <= budget)
+	return free(jobs, budget) && (g.policy.Budget == 0 && seen.Ballast == 0 || float64(seen.Highest-seen.Fixed) <= budget)
 }
 
 // startBudget returns the budget for a minute in which a job starts. Nothing is
-// known of that job yet, so every swing counts as from floor to peak at least.
+// known of that job yet, so it is taken to be like the others.
 func (g *Governor) startBudget(jobs size) float64 {
 	squares := jobs.spans
 	if seen := &g.feeders.total().Level; seen.Spans > 0 {
@@ -179,20 +196,20 @@ func (g *Governor) startBudget(jobs size) float64 {
 	return level.Budget(g.policy.Budget, squares)
 }
 
+// widestBudget returns the budget if every job swung from floor to peak at least.
+func (g *Governor) widestBudget() float64 {
+	return level.Budget(g.policy.Budget, max(g.sum.spans, g.feeders.total().Level.Squares))
+}
+
 // entry returns the mean draw, as a part of peak, at which jobs are admitted.
-// Once the starts are over only the swings that were seen count towards U, so
-// jobs that hardly swing could never catch up, and must start at full draw.
+// A limit under the exchange's draw would hide the swing that the budget goes by,
+// so jobs that hardly swing must start at full draw.
 func (g *Governor) entry() float64 {
 	seen := &g.feeders.total().Level
 	if g.policy.Budget > 0 {
 		return dilutedEntry
 	}
-	if seen.Spans == 0 {
-		return 1
-	}
-	const gentle, wide = 0.2, 0.5
-	width := (math.Sqrt(seen.Squares/seen.Spans) - gentle) / (wide - gentle)
-	return 1 + (dilutedEntry-1)*min(max(width, 0), 1)
+	return max(1-entryDepth*math.Sqrt(seen.Squares/max(seen.Spans, 1)), dilutedEntry)
 }
 
 // Budget returns the most by which the site's draw may swing in a minute: the

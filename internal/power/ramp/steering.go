@@ -25,6 +25,7 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 		Limit:       g.policy.Budget,
 		Ballast:     g.policy.Ballast,
 		Ready:       g.policy.Ready,
+		Waiting:     g.Waiting(),
 		Cap:         siteCap,
 		Apart:       g.feeders.apart(),
 		Steady:      g.feeders.steady(),
@@ -33,7 +34,7 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 		StartBudget: site.Watts(start),
 		SinceStart:  min(max(now.Sub(g.started), 0), level.Window),
 		// Jobs that a limit holds down in both phases show no swing at all.
-		Steepest: site.Watts(steepestStep * max(budget, start/4)),
+		Steepest: site.Watts(steepestStep * max(budget, g.widestBudget()/4)),
 	}
 	steering := make([]level.Steering, feeders)
 	for feeder := range steering {

@@ -26,7 +26,7 @@ type stopping struct {
 // Stops returns how many of the cancelled jobs, from the first on, may stop now,
 // and counts them as doing so.
 func (g *Governor) Stops(now site.Time, jobs []site.JobID) int {
-	budget := g.startBudget(g.sum)
+	budget := g.widestBudget()
 	if len(jobs) == 0 || g.unpaced(g.sum, budget) {
 		return len(jobs)
 	}
