@@ -47,7 +47,8 @@ func (f floors) trials(hits []hit, end time.Duration) map[string][]time.Duration
 func (f floors) toFloor(node int, from, until time.Duration, first bool) (took time.Duration, tried bool) {
 	above := false
 	for i, at := range f[node] {
-		if at > until {
+		// If it was at its floor as its guard was hit, it is the next guard that raises it.
+		if at > until || first && !above && at >= from {
 			break
 		}
 		if above = i%2 == 0; !above && at >= from {

@@ -42,6 +42,8 @@ type Agent struct {
 	// orderedCost is what order costs above the floor, and idleLimit is its limit for idle accelerators.
 	orderedCost, idleLimit site.Watts
 	status                 guard.Status
+	// unheeded is when the first order since the guard's last status was sent, or 0.
+	unheeded mono.Time
 
 	request wire.Request
 	asked   mono.Time // when the oldest unanswered request was sent; 0 if none is
@@ -109,7 +111,7 @@ func (a *Agent) Receive(now mono.Time, from site.ControllerID, reply *wire.Reply
 
 // Guarded takes the guard's status.
 func (a *Agent) Guarded(now mono.Time, status guard.Status) {
-	a.status = status
+	a.status, a.unheeded = status, 0
 	a.sensors.cards.Excuse(now, status.Changed)
 	a.holder.Charged(a.grantFor(status.Charged, 0))
 	if status.Seq == a.order.Seq && a.handBack(now) {
@@ -139,7 +141,9 @@ func (a *Agent) step(now mono.Time) {
 	a.spend(now)
 	held, expiry := a.holder.Held(now)
 	switch {
-	case expiry <= now:
+	// A node whose guard is silent has been floored, as if its lease had ended. If the leveller did
+	// not know, it would raise the level to make up the draw, and the next guard would apply all of that.
+	case expiry <= now || a.unheeded != 0 && now.Sub(a.unheeded) >= unguardedAfter:
 		a.leased, a.offer = 0, level.Offer{}
 	case a.leased == 0 || a.expiry <= now:
 		a.leased = now

@@ -21,12 +21,13 @@ type rig struct {
 	agent *agent.Agent
 	now   mono.Time
 
-	level    float32
-	given    site.Watts
-	leaseFor time.Duration
-	stuck    site.Watts // what the guard says is not yet down
-	failedAt site.Watts // the limit at which accelerator 0 has failed, or 0
-	overdraw float64    // what accelerator 0 draws beyond its limit
+	level     float32
+	given     site.Watts
+	leaseFor  time.Duration
+	stuck     site.Watts // what the guard says is not yet down
+	failedAt  site.Watts // the limit at which accelerator 0 has failed, or 0
+	guardless bool
+	overdraw  float64 // what accelerator 0 draws beyond its limit
 
 	request  wire.Request
 	answered bool
@@ -73,6 +74,9 @@ func (r *rig) run(d time.Duration) {
 				Serial: ask.Serial, Sent: ask.Sent, Session: ask.Session, Boot: 1, Oldest: 1, For: r.leaseFor, Given: r.given,
 				Route: lease.Route{Epoch: 1, Primary: lease.Incarnation{ID: 1, Boot: 1}},
 			}})
+		}
+		if r.guardless {
+			continue
 		}
 		limits := r.order.Limits
 		failed := max(r.failedAt-limits[0], 0)
@@ -139,4 +143,17 @@ func TestTheLevellerIsToldThatAFailedAcceleratorsWattsWillNotFall(t *testing.T) 
 	if d := r.request.Demand; d.Excess != 500 || d.Falling != 0 {
 		t.Errorf("asks for an excess of %v, with %v falling", d.Excess, d.Falling)
 	}
+}
+
+func TestANodeWhoseGuardIsSilentCountsAsFlooredUntilOneAnswers(t *testing.T) {
+	r := newRig()
+	r.run(time.Second)
+	r.guardless = true
+	r.run(time.Second)
+	if r.expect(t, 1800, 600, 600); r.request.Demand.Leased != 0 {
+		t.Errorf("the leveller is told that the node has had its watts for %v", r.request.Demand.Leased)
+	}
+	r.guardless, r.given = false, 3600
+	r.run(time.Second)
+	r.expect(t, 1800, 1500, 1500)
 }

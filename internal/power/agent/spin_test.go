@@ -46,7 +46,7 @@ func runQuick(t *testing.T, hw site.Hardware, period float64) {
 		if n.agent.Tick(n.now); n.agent.Next() <= n.now {
 			t.Fatalf("with a period of %v s, the agent is still due after its tick at %v", period, time.Duration(n.now)-time.Hour)
 		}
-		if n.asked {
+		if n.agent.Guarded(n.now, guard.Status{}); n.asked {
 			n.asked = false
 			n.agent.Receive(n.now, 1, &wire.Reply{Assignment: &assignment, Offer: level.Offer{Level: 0.7}, Lease: lease.Grant{
 				Serial: n.ask.Serial, Sent: n.ask.Sent, Session: n.ask.Session, Boot: 1, Oldest: 1, For: 400 * time.Millisecond, Given: 1e6,

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"time"
 
 	"splay/internal/base/mono"
@@ -60,6 +61,7 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 	if expiry > now && (changed || expiry != a.order.Expiry || budget > a.order.Budget && a.orderedCost+a.falling(now)+a.status.Stuck > a.order.Budget) {
 		a.order.Seq++
 		a.order.Budget, a.order.Expiry = budget, expiry
+		a.unheeded = cmp.Or(a.unheeded, now)
 		a.ports.Order(&a.order)
 	}
 }

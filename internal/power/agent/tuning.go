@@ -63,6 +63,10 @@ const (
 	leastRest      = time.Millisecond
 )
 
+// unguardedAfter is how long an order goes unanswered before the node counts as floored.
+// The agent's driver has floored it by then.
+const unguardedAfter = 250 * time.Millisecond
+
 // Requests.
 const (
 	// maxRetries bounds the extra requests that one job's shortage may cause.
