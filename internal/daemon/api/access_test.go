@@ -200,3 +200,15 @@ func TestANodesLife(t *testing.T) {
 		t.Errorf("the floors were %v, then %v", reserved, released)
 	}
 }
+
+func TestAnEnrolmentIsAnsweredOnlyOnceItsFloorIsReserved(t *testing.T) {
+	s := start(t)
+	enrolled := must(s.Client(auth.NewClaims(auth.Enroller, "rack")).Enrol(t.Context(), &pb.EnrolRequest{
+		Name: "new", Secret: "0123456789abcdef", Hardware: &pb.Hardware{Gpus: 2, PeakW: 700, FloorW: 200, IdleW: 70, ActuationMs: 50},
+	}))
+	s.With(func(w *sim.World) {
+		if state := w.Controller(w.Leader()).State(); !state.Covered(state.Node(site.NodeID(enrolled.GetNode()))) {
+			t.Error("the other nodes may still hold the watts of its floor")
+		}
+	})
+}

@@ -243,6 +243,14 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	if err != nil {
 		return nil, err
 	}
+	// A node that enters the shadow raises its limits on this answer.
+	s.forgetLatest()
+	if !s.until(ctx, capPatience, func(now snapshot) bool {
+		node := now.State.Node(result.Node)
+		return node != nil && now.State.Covered(node)
+	}) {
+		return nil, connect.Errorf(connect.CodeUnavailable, "%s is listed, but other nodes have yet to hand back the watts for its floor; ask again", q.GetName())
+	}
 	credential, err := s.Cluster.Node(result.Node, result.Era)
 	if err != nil {
 		return nil, err
