@@ -66,7 +66,7 @@ func (h *Host) lead(now mono.Time) {
 	for _, f := range h.feeders {
 		load, page := lease.Load{Census: f.census(now), Want: f.want}, f.ledger.Page()
 		primary := f.load(page.Primary, now)
-		if load.Reached = primary.Total.Nodes; primary.Epoch == page.Epoch {
+		if load.Reached, load.Stuck = primary.Total.Nodes, primary.Stuck; primary.Epoch == page.Epoch {
 			load.Frozen = primary.Frozen
 		}
 		l.loads = append(l.loads, load)

@@ -27,7 +27,8 @@ type member struct {
 	counted time.Duration
 
 	most, want site.Watts
-	steady     bool // it always wants its most
+	failed     site.Slots // its bad accelerators, which are stuck at its most
+	steady     bool       // it always wants its most
 	actuation  time.Duration
 	charged    site.Watts
 	lowering   bool
@@ -116,7 +117,7 @@ func (m *member) step() {
 			w.fail("node %d keeps asking: %+v after %+v", m.id, ask, m.ask)
 		}
 		m.ask = ask
-		request := &wire.Request{Node: m.id, Lease: ask, Demand: level.Demand{Falling: m.want, Excess: m.most, Leased: w.now - m.since}, Tasks: m.tasks, Assigned: m.assigned}
+		request := &wire.Request{Node: m.id, Lease: ask, Demand: level.Demand{Falling: m.want, Excess: m.most, Leased: w.now - m.since}, Tasks: m.tasks, Assigned: m.assigned, BadLimits: m.failed}
 		for _, id := range controllers {
 			m.send(w.hosts[id], request)
 		}

@@ -83,6 +83,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 			total.Nodes++
 			total.Granted += n.floor + n.session.Held()
 			total.Draw += n.draw
+			load.Stuck += n.stuck
 			total.Age = max(total.Age, now.Sub(n.heard))
 			accounted += n.session.Held()
 		}

@@ -46,6 +46,7 @@ type node struct {
 	roundTrip  time.Duration
 	badSensors site.Slots
 	badLimits  site.Slots
+	stuck      site.Watts // its excess, if it has bad accelerators
 
 	// The last of those words that can be dated, which a session's first cannot.
 	spoke mono.Time
@@ -150,6 +151,9 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 	case lease.Served:
 		h.listen(now, n, request)
 		n.vetDemand(&h.demand, &request.Demand)
+		if n.stuck = 0; n.badLimits != 0 {
+			n.stuck = min(h.demand.Excess, n.span)
+		}
 		h.give(now, n, &h.demand, reply)
 		reply.Lease.Session, reply.Lease.Given = ask.Session, n.session.Given()
 		reply.Lease.Again = n.spoke < n.wanted && now.Sub(n.wanted) < ReadTimeout

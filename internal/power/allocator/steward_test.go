@@ -82,6 +82,20 @@ func TestSharesFollowDemand(t *testing.T) {
 	w.expectNoLapse()
 }
 
+func TestAFeederKeepsTheWattsOfItsFailedAccelerators(t *testing.T) {
+	w := calm(t, plain())
+	for _, m := range w.fleet[1:] {
+		if m.feeder == 0 {
+			m.most, m.failed = 300, 1
+		}
+	}
+	w.makeSteady()
+	w.must(w.book.SetCap(800+1500, site.Surge{}))
+	if w.run(10 * time.Second); w.shares()[0] < 1200 {
+		t.Errorf("the shares are %v, and the first feeder cannot go under 1200 W", w.shares())
+	}
+}
+
 func TestALowerCapIsInForceWithinTwoSeconds(t *testing.T) {
 	s := plain()
 	s.delay = 25 * ms
