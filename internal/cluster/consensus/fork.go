@@ -28,7 +28,7 @@ func (n *Node) Witness(cluster ClusterID, version uint64) {
 		return
 	}
 	n.witnessed = version
-	if n.outdated() {
+	if version > n.members.Version { // a change that is only in the log may yet be replaced
 		n.newRound() // only answers that are given from now on show what the others lack
 		n.rejoin.due, n.urgent = n.now, true
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/daemon/store"
 	"splay/test/openbug"
@@ -220,4 +221,29 @@ func TestAWitnessRetiresNoDiskOfTheTrueCluster(t *testing.T) {
 	holder.start()
 	ignorant.later(0, func() { ignorant.node.Witness(7, 2) })
 	mustCommit(t, ignorant, 2*time.Second)
+}
+
+// A deposed leader's own change passes for the one that a node has seen, until its successor's log replaces it.
+func TestAWitnessRetiresNoDiskOnAnswersFromBeforeItsWord(t *testing.T) {
+	c, first := running(t, 1, 3)
+	first.paused = c.now.Add(time.Second) // so that the next leader has asked the others, and been answered
+	c.run(2 * time.Second)
+	deposed := c.leader()
+	others, added := c.others(deposed), c.addHost()
+	for _, h := range others {
+		c.cut[[2]site.ControllerID{deposed.id, h.id}] = true
+	}
+	deposed.later(0, func() { _ = deposed.node.Add(added.id, "") })
+	c.run(ms)
+	deposed.paused = c.now.Add(3 * time.Second)
+	c.run(time.Second)
+	for _, h := range others {
+		c.separate(deposed, h, true)
+	}
+	others[0].later(0, func() { _ = others[0].node.Add(added.id, "") })
+	c.await(t, time.Second, "the change is committed", func() bool { return others[0].members.Version == 2 })
+	deposed.node.Witness(7, 2)
+	c.run(3 * time.Second)
+	clear(c.cut)
+	mustCommit(t, deposed, 2*time.Second)
 }
