@@ -49,6 +49,16 @@ func TestTheLastNodeBackFromAnOutageIsNotFenced(t *testing.T) {
 	c.awaitFence()
 }
 
+func TestANodeThatAnOverloadedServerMayBeSheddingIsNotGivenUpOn(t *testing.T) {
+	c := newCluster(t, 1, testSite(4))
+	gangLosesANode(c, state.Spec{RequeueAfter: 2 * fenceAfter})
+	for range 3 * fenceAfter / time.Second {
+		c.leader().News(c.now, allocator.News{Clock: &c.leader().clock, Unsure: true})
+		c.expectNoFence(time.Second)
+	}
+	c.awaitFence()
+}
+
 func TestIdleNodesShowAnOutageTooUnlessTheyAreDrained(t *testing.T) {
 	c := newCluster(t, 1, testSite(4))
 	gangLosesANode(c, state.Spec{})

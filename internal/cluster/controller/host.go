@@ -50,7 +50,9 @@ func (c *Controller) News(now mono.Time, news allocator.News) {
 		}
 	}
 	if c.lead != nil {
-		c.lead.hear(&news)
+		if c.lead.hear(&news); news.Clock != nil {
+			c.lead.silence.pass(now, news.Unsure)
+		}
 	}
 }
 

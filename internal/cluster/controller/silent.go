@@ -18,9 +18,12 @@ const timeoutSlack = 2 * time.Second
 
 // silence is what the leader knows of the nodes that it does not hear.
 type silence struct {
-	since       []mono.Time              // by node; mono.Never for one that is heard
+	since       []mono.Time              // by node, less unsure; mono.Never for one that is heard
 	abandoned   map[site.JobID]mono.Time // when this leader first saw the placed attempt so
 	requeueable int                      // placed jobs that have asked to be queued again
+	// unsure sums the time, up to passed, in which a live node might not have been heard. No silence counts it.
+	unsure time.Duration
+	passed mono.Time
 }
 
 func newSilence() silence {
@@ -31,7 +34,20 @@ func (s *silence) begin(id site.NodeID, now mono.Time) {
 	for int(id) >= len(s.since) {
 		s.since = append(s.since, mono.Never)
 	}
-	s.since[id] = min(s.since[id], now)
+	s.since[id] = min(s.since[id], now.Add(-s.unsure))
+}
+
+// pass takes the Host's word on the time since its last.
+func (s *silence) pass(now mono.Time, unsure bool) {
+	if unsure && s.passed != 0 {
+		s.unsure += now.Sub(s.passed)
+	}
+	s.passed = now
+}
+
+// length returns for how long a node is known to have been silent, which is negative if it is heard.
+func (s *silence) length(id site.NodeID, now mono.Time) time.Duration {
+	return now.Add(-s.unsure).Sub(s.since[id])
 }
 
 func (s *silence) end(id site.NodeID) {
@@ -43,8 +59,8 @@ func (s *silence) end(id site.NodeID) {
 // silentWithTasks returns the nodes that have been silent for at least so long and hold tasks from splay's
 // own queue, in order of id.
 func (l *leader) silentWithTasks(least time.Duration) (nodes []*state.Node) {
-	for i, since := range l.silence.since {
-		if l.now.Sub(since) < least {
+	for i := range l.silence.since {
+		if l.silence.length(site.NodeID(i), l.now) < least {
 			continue
 		}
 		if node := l.state.Node(site.NodeID(i)); node == nil {
@@ -75,7 +91,7 @@ func (l *leader) requeueSilent() {
 			case timeout == 0 || !node.TimesOut(&task) || len(command.Abandons)+len(command.Ends) == maxBatch:
 			case abandoned && l.now.Sub(seen) >= timeout+timeout/100+timeoutSlack:
 				command.Ends = append(command.Ends, lost(node.ID, &task))
-			case !abandoned && l.now.Sub(l.silence.since[node.ID]) >= timeout:
+			case !abandoned && l.silence.length(node.ID, l.now) >= timeout:
 				command.Abandons = append(command.Abandons, state.Abandon{Job: job.ID, Attempt: job.Attempt, Node: node.ID})
 			}
 		}

@@ -14,8 +14,8 @@ import (
 // wrong. So time limits count only the time that a controller saw pass: a larger step
 // of the site clock than this, in either direction, is skipped. A command's supervisor keeps its limit meanwhile.
 //
-// While a job runs, the log shows the time at least every energyEvery.
-const longestStep = energyEvery + 30*time.Second
+// While a job runs, the log shows the time at least every energyEvery, which is well under this.
+const longestStep = state.LongestStep
 
 type deadline struct {
 	at      site.Time
@@ -54,9 +54,10 @@ func (t *ledTime) at(now mono.Time) site.Time {
 	return t.logged
 }
 
-// followClock has the time limits skip any large step of the site clock.
+// followClock has the time limits skip any large step of the site clock, and any step across a restart of every controller.
 func (l *leader) followClock() {
-	if step := l.Time(l.now).Sub(l.led.at(l.now)); step.Abs() > longestStep && l.deadlines.Len() > 0 {
+	step, restarted := l.Time(l.now).Sub(l.led.at(l.now)), !l.led.live && l.state.Version() >= state.V2
+	if (step.Abs() > longestStep || restarted && step != 0) && l.deadlines.Len() > 0 {
 		l.skip(step)
 	}
 	l.led.keep(l.clock)

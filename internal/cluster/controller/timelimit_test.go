@@ -27,3 +27,20 @@ func TestARestartFromASnapshotGivesAJobNoMoreTime(t *testing.T) {
 		t.Errorf("after 121 s the job is %+v", c.leader().State().Job(id))
 	}
 }
+
+func TestAShortStepOfTheClockTakesNoTimeFromACommand(t *testing.T) {
+	c := newCluster(t, 1, testSite(1))
+	command := submit("", 8)
+	command.Submit.Spec.TimeLimit = time.Minute
+	id := c.do(command).Job
+	c.await(id, state.Running)
+	c.do(state.Command{Claim: &state.Claim{Node: 1, Job: id, Attempt: 1, Nonce: 7}})
+	c.clockError = time.Minute
+	for _, m := range c.members {
+		m.start()
+	}
+	c.until("a leader", func() bool { return c.leader() != nil })
+	if took := c.await(id, state.Stopping); took.Round(time.Second) != time.Minute {
+		t.Errorf("it was stopped after %v", took)
+	}
+}

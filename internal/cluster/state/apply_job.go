@@ -281,9 +281,15 @@ func (s *State) LastLed() (at site.Time) {
 	return at
 }
 
+// LongestStep is the longest step of the site clock that may be time which really passed since the log's last entry.
+const LongestStep = 90 * time.Second
+
+// skip leaves a step out of the time limits. A short one may be real, and so is left
+// out only for the jobs whose supervisors keep the limit, and will stop them on time.
 func (s *State) skip(step time.Duration) {
+	short := s.Version() >= V2 && step.Abs() <= LongestStep
 	for _, job := range slices.Collect(s.Jobs(Running)) {
-		if job.TimeLimit > 0 {
+		if job.TimeLimit > 0 && (job.Claimed || !short) {
 			next := *job
 			next.Skipped += step
 			s.putJob(job, &next)

@@ -60,12 +60,15 @@ func (r *Runner) dir(k key) taskDir {
 }
 
 // onDisk returns the attempts that have a directory.
-func (r *Runner) onDisk() ([]key, error) {
+func (r *Runner) onDisk() ([]key, error) { return r.named("") }
+
+// named returns the attempts for which the runner's directory has a name with this suffix.
+func (r *Runner) named(suffix string) ([]key, error) {
 	entries, err := os.ReadDir(r.config.Dir)
 	var keys []key
 	for _, entry := range entries {
 		var k key
-		if _, err := fmt.Sscanf(entry.Name()+"\n", dirName+"\n", &k.job, &k.attempt); err == nil {
+		if _, err := fmt.Sscanf(entry.Name()+"\n", dirName+suffix+"\n", &k.job, &k.attempt); err == nil {
 			keys = append(keys, k)
 		}
 	}

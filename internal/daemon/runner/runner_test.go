@@ -71,7 +71,7 @@ func TestANodesOwnFaultIsNotTheJobs(t *testing.T) {
 		"no disk": func(c *Config) {
 			fetch := c.Fetch
 			c.Fetch = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error) {
-				_ = os.Remove(c.Dir)
+				_ = os.RemoveAll(c.Dir)
 				return fetch(ctx, job, attempt, claim)
 			}
 		},

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"sync/atomic"
@@ -98,7 +97,7 @@ func (t *task) startOnce(ctx context.Context) (ended result, started bool) {
 	// The directory is this node's record that the attempt is spent, so it is on the
 	// disk before anything runs.
 	err := t.dir.create()
-	switch {
+	switch t.dir.dropClaim(); {
 	case err != nil:
 		err = unfitError{err}
 	case spec.StartedBefore:
@@ -143,7 +142,7 @@ func (t *task) prepare(ctx context.Context) (spec Spec, found account, err error
 // fetch claims the task, and asks for its command until it comes. A node that gets leases and
 // cannot reach the API would hold its tasks for ever, so in the end the fault is put down to the node.
 func (t *task) fetch(ctx context.Context) (Spec, error) {
-	config, claim := &t.runner.config, rand.Uint64()|1
+	config, claim := &t.runner.config, t.dir.claim()
 	failingSince := clock.Now()
 	for backoff := pollEvery; t.wanted.Err() == nil; backoff = min(2*backoff, 5*time.Second) {
 		try, done := context.WithTimeout(ctx, fetchTimeout)

@@ -54,10 +54,7 @@ func (r *Runner) tidy(now time.Time) {
 	var total int64
 	keys, _ := r.onDisk()
 	for _, k := range keys {
-		r.mu.Lock()
-		assigned := r.tasks[k] != nil || !r.told
-		r.mu.Unlock()
-		dir := r.dir(k)
+		assigned, dir := r.mayBeAssigned(k), r.dir(k)
 		switch info, err := os.Stat(dir.path(resultFile)); {
 		case assigned || err != nil:
 		case now.Sub(info.ModTime()) > keepEnded:
@@ -68,7 +65,19 @@ func (r *Runner) tidy(now time.Time) {
 			}
 		}
 	}
+	claimed, _ := r.named(claimSuffix)
+	for _, k := range claimed {
+		if !r.mayBeAssigned(k) {
+			r.dir(k).dropClaim()
+		}
+	}
 	dropFairly(logs, total-keepLogs*r.config.LogBytes)
+}
+
+func (r *Runner) mayBeAssigned(k key) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.tasks[k] != nil || !r.told
 }
 
 // dropFairly frees excess bytes, each time by dropping the oldest log of the user

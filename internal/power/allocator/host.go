@@ -149,13 +149,21 @@ func (h *Host) Tick(now mono.Time) {
 
 	if h.round%roundsPerReport == 0 {
 		clock := h.clock.Clock
-		h.news.Clock = &clock
+		h.news.Clock, h.news.Unsure = &clock, h.leader != nil && (ran == 0 || h.anyShedding())
 	}
 	if h.round%roundsPerSecond == 0 {
 		h.news.Counters = h.count(now)
 	}
 	h.round++
 	h.tell()
+}
+
+// anyShedding reports whether the leader hears of a server that may be turning nodes away.
+func (h *Host) anyShedding() bool {
+	return slices.ContainsFunc(h.leader.health.Overloaded, func(id site.ControllerID) bool {
+		_, heard := h.voucher.Hears(id)
+		return heard || id == h.self.ID
+	})
 }
 
 // recount advances the recounts, whether as primary or by giving up old pools.

@@ -93,6 +93,8 @@ type News struct {
 	// that none has heard for Silence. A new leader is told of every node: at once
 	// if it is alive, and after Silence if it is not.
 	Alive, Silent []site.NodeID
+	// Unsure, which comes with Clock, says that a node may at present be Silent through no fault of its own.
+	Unsure bool
 	// Witnessed is a Book.Version that a majority of its voters have. The voters
 	// must not change again until it has reached Book.VotersSince.
 	Witnessed uint64

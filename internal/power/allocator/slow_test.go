@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -37,6 +38,18 @@ func TestAnOverloadedServerIsRelievedAndLeftToRest(t *testing.T) {
 	}
 	w.until(40*time.Second, "it has a second feeder again", func() bool { return w.feedersOf(slow) > 1 })
 	w.expectNoLapse()
+}
+
+func TestTheLeaderIsUnsureOfSilenceWhileAServerIsOverloaded(t *testing.T) {
+	w := calm(t, wide())
+	unsure := func() bool { return slices.ContainsFunc(w.hosts[1:], func(p *process) bool { return p.unsure }) }
+	if unsure() {
+		t.Error("it is unsure on a calm site")
+	}
+	if w.overload(time.Second, w.primaryOf(0)); !unsure() {
+		t.Error("it is sure in an overload")
+	}
+	w.until(time.Minute, "it is sure again", func() bool { return !unsure() })
 }
 
 func TestNoFeederMovesWhileMostServersAreOverloaded(t *testing.T) {

@@ -323,6 +323,7 @@ func (w *world) settle() {
 
 // process is a controller or an allocator.
 type process struct {
+	unsure    bool // as it last told
 	w         *world
 	id        site.ControllerID
 	host      *Host // nil while dead
@@ -421,7 +422,7 @@ func (p *process) Tell(news News) {
 		delete(w.answers, answer.ID)
 	}
 	if news.Clock != nil {
-		p.site = *news.Clock
+		p.site, p.unsure = *news.Clock, news.Unsure
 	}
 }
 
