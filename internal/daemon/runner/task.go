@@ -130,7 +130,7 @@ func (t *task) prepare(ctx context.Context) (spec Spec, found account, err error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.wanted, cancel)()
-	if spec, err = t.fetch(ctx); err == nil {
+	if spec, err = t.fetch(ctx); err == nil && !spec.Abandoned {
 		found, err = t.runner.config.awaitAccount(ctx, spec.User)
 	}
 	if ctx.Err() != nil || t.wanted.Err() != nil || spec.Abandoned {
