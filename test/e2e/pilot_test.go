@@ -4,7 +4,9 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -238,4 +240,44 @@ func TestTheCapCoversWhatStandInCardsCanDrawWhenSplayDoesNotLimitThem(t *testing
 
 	s.run("unlimit --config agent.yaml")
 	reserves(peaks)
+}
+
+func TestSplaysLimitsOnStandInCardsAreNeverTakenForTheSites(t *testing.T) {
+	s := newCardSite(t)
+	s.write("agent.yaml", s.config+"  base_w: 2500\n  floor_w: 300\n")
+	s.startAgent()
+	s.eventually("the cards are floored", func() bool { return s.limits(0, 300, 300) })
+	s.agent.stop()
+	check(os.Remove(filepath.Join(s.dir, "n1", "node.json")))
+	s.Cards[0].Lost.Store(1)
+	if s.try("unlimit --config agent.yaml"); !s.limits(1, 700, 700) {
+		t.Fatal("the floor was taken for the site's limit")
+	}
+
+	s.setLimits(400)
+	s.run("unlimit --undo --config agent.yaml")
+	s.try("floor --config agent.yaml")
+	if s.try("unlimit --config agent.yaml"); !s.limits(1, 400, 400) {
+		t.Error("beside a lost card, the site's limits were not recorded")
+	}
+}
+
+func TestStandInCardsThatNeverLeftTheShadowGetTheirLimitsBack(t *testing.T) {
+	nvmltest.Install(t)
+	f := newFleet(t, 1, "shadow", 14_000)
+	f.byHand("n1", "a", "0,1", 2)
+	f.running(1)
+	f.agents["n1"].stop()
+	f.configureNode(f.address, "n1", fmt.Sprintf("hardware: {base_w: %d}", baseW))
+	if f.finishes("agent", 2, "put that mode back"); !f.firstNodeIsAt(peakW) {
+		t.Error("a change of mode that was refused left the cards floored")
+	}
+
+	_ = f.controller.cmd.Process.Signal(syscall.SIGSTOP)
+	f.startAgent("n1", "adopt")
+	f.eventually("the node is floored", func() bool { return f.firstNodeIsAt(200) })
+	_ = f.agents["n1"].end(syscall.SIGKILL)
+	_ = f.controller.cmd.Process.Signal(syscall.SIGCONT)
+	f.startAgent("n1", "shadow")
+	f.eventually("the limits are back", func() bool { return f.firstNodeIsAt(peakW) })
 }

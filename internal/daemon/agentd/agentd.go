@@ -68,10 +68,13 @@ func Run(ctx context.Context, config *Config, supply Supplier) error {
 	if err := r.enrol(ctx, config, m.guard.Hardware, m.health.outOfService(), accepted); err != nil {
 		return err
 	}
-	if r.Mode != config.mode {
+	if r.Mode != config.mode || r.Mode == site.Shadow && OwnLimits(config.DataDir).Taken() {
 		if err := m.changeMode(ctx, config); err != nil {
 			return err
 		}
+	}
+	if r.Mode != site.Shadow {
+		m.takeLimits(config.DataDir)
 	}
 	if r.Hardware.Peak != m.guard.Hardware.Peak {
 		m.changePeak(ctx, config)

@@ -47,27 +47,35 @@ func warnIfFloored(node nvml.Node, card nvml.Card) {
 
 // changeMode has the controllers take an enrolled node's new mode, before it acts in it.
 // Real cards are floored first, since the controllers count them so either now or next.
-// They get their own limits back once the cap covers a node in the shadow.
+// They get their own limits back once the cap covers a node in the shadow, even if it never left that.
 func (m *machine) changeMode(ctx context.Context, config *Config) error {
 	dir := config.DataDir
 	ours := m.cards != nil && !guardd.Unlimited(dir)
-	if ours {
-		if _, err := nvml.Floor(m.cards, OwnLimits(dir)); err != nil {
+	giveBack := func() {
+		if _, err := nvml.Restore(m.cards, OwnLimits(dir)); err != nil {
+			slog.Error("not every accelerator has its limit back; `splay unlimit` tries again", "error", err)
+		}
+	}
+	if ours && m.record.Mode != config.mode {
+		own := OwnLimits(dir)
+		m.takeLimits(dir)
+		if _, err := nvml.Floor(m.cards, own); err != nil {
 			slog.Error("not every accelerator could be floored", "error", err)
 		}
 		time.Sleep(m.guard.Hardware.Actuation)
 	}
 	next, err := m.enrolInMode(ctx, config.mode, m.guard.Hardware, config.Controllers, config.Advertise)
 	if _, refused := errors.AsType[*client.Error](err); refused {
+		if ours && m.record.Mode == site.Shadow && config.mode != site.Shadow && !client.Unknown(err) {
+			giveBack()
+		}
 		return fmt.Errorf("%w: %w", ErrConfig, err)
 	} else if err != nil {
 		return err
 	}
 	// The record comes last, so that the next agent finishes what one that dies here has begun.
 	if ours && config.mode == site.Shadow {
-		if _, err := nvml.Restore(m.cards, OwnLimits(dir)); err != nil {
-			slog.Error("not every accelerator has its limit back; `splay unlimit` tries again", "error", err)
-		}
+		giveBack()
 	}
 	m.record.Identity = next
 	return m.record.save()

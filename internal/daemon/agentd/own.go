@@ -34,6 +34,16 @@ func governed(dir string) bool {
 // OwnLimits returns the record of the site's own limits on the node whose directory is dir.
 func OwnLimits(dir string) *nvml.OwnLimits { return nvml.OpenOwnLimits(dir, governed(dir)) }
 
+// takeLimits records that the limits of real cards are splay's from now on.
+func (m *machine) takeLimits(dir string) {
+	if m.cards == nil {
+		return
+	}
+	if err := OwnLimits(dir).Take(); err != nil {
+		slog.Warn("cannot record that the limits are splay's; run splay floor before deleting "+recordFile, "error", err)
+	}
+}
+
 // ungovernedPeak returns the highest limit that a card may have while splay sets none, whatever
 // hardware.peak_w says: the one that it boots with, or the site's own.
 func ungovernedPeak(dir string, node nvml.Node, found *nvml.Survey) site.Watts {

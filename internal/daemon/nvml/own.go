@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"splay/internal/base/bounded"
@@ -19,11 +20,18 @@ import (
 // A card that had its default limit is not in it.
 const ownFile = "own-limits.json"
 
+// takenFile exists while some card's limit may be splay's, and lists by UUID those that have been given back.
+// So that is known even without the node's enrolment.
+const takenFile = "limits-taken.json"
+
 // OwnLimits is the record of the limits that a node's cards had before splay set any.
 type OwnLimits struct {
 	dir string
-	// look says that the cards may still have those limits.
+	// look says that the cards may still have those limits. So may those that are in back.
 	look bool
+	// taken says that takenFile exists, and back is its list.
+	taken bool
+	back  []string
 
 	mu     sync.Mutex
 	limits map[string]site.Watts
@@ -38,37 +46,59 @@ func OpenOwnLimits(dir string, governed bool) *OwnLimits {
 	if o.err = readJSON(filepath.Join(dir, ownFile), &o.limits); o.limits == nil {
 		o.limits = map[string]site.Watts{}
 	}
+	// A list that cannot be read has no card in it.
+	if err := readJSON(filepath.Join(dir, takenFile), &o.back); err != nil || o.back != nil {
+		o.look, o.taken = false, true
+	}
 	return o
+}
+
+// Taken reports whether splay has set limits that it has not given back.
+func (o *OwnLimits) Taken() bool { return o.taken }
+
+// Take records that splay is about to set the cards' limits.
+func (o *OwnLimits) Take() error { return o.write(takenFile, []string{}) }
+
+// gaveBack records the cards that have their own limits again, which may be all.
+func (o *OwnLimits) gaveBack(uuids []string, all bool) error {
+	if !all {
+		return o.write(takenFile, append([]string{}, uuids...))
+	}
+	if err := os.Remove(filepath.Join(o.dir, takenFile)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // of returns a card's own limit, or with an error the one on record.
 func (o *OwnLimits) of(node Node, accelerator int, card Card) (site.Watts, error) {
 	var present site.Watts
 	var err error
-	if o.look {
+	look := o.look || slices.Contains(o.back, card.UUID)
+	if look {
 		present, err = node.Limit(accelerator)
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	own := cmp.Or(o.limits[card.UUID], card.Standard)
-	if !o.look || err != nil || present == own || card.Floored(present) {
+	if !look || err != nil || present == own || card.Floored(present) {
 		return own, err
 	}
 	if o.limits[card.UUID] = present; present == card.Standard {
 		delete(o.limits, card.UUID)
 	}
 	if o.err == nil {
-		o.err = o.save()
+		o.err = o.write(ownFile, o.limits)
 	}
 	return present, nil
 }
 
-func (o *OwnLimits) save() error {
-	data, err := json.Marshal(o.limits)
+func (o *OwnLimits) write(name string, record any) error {
+	data, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.MkdirAll(o.dir, 0o700), durable.WriteFile(filepath.Join(o.dir, ownFile), data, 0o600))
+	return errors.Join(os.MkdirAll(o.dir, 0o700), durable.WriteFile(filepath.Join(o.dir, name), data, 0o600))
 }
 
 func (o *OwnLimits) failure() error {

@@ -15,7 +15,7 @@ func Floor(node Node, own *OwnLimits) (int, error) {
 		_, _ = own.of(node, accelerator, card) // a card is floored even if its limit cannot be read
 		return errors.Join(node.SetLimit(accelerator, card.Lowest), node.Persist(accelerator), node.SetLeast(accelerator, 0))
 	})
-	return floored, errors.Join(err, own.failure())
+	return len(floored), errors.Join(err, own.failure())
 }
 
 // Restore gives every card that answers its own limit, and no least draw. It returns what Floor does.
@@ -31,7 +31,10 @@ func Restore(node Node, own *OwnLimits) (int, error) {
 		}
 		return errors.Join(node.SetLeast(accelerator, 0), node.SetLimit(accelerator, limit))
 	})
-	return restored, errors.Join(err, own.failure())
+	if !own.look {
+		err = errors.Join(err, own.gaveBack(restored, err == nil))
+	}
+	return len(restored), errors.Join(err, own.failure())
 }
 
 // SetLimits gives every card that answers a limit, and no least draw.
@@ -42,18 +45,18 @@ func SetLimits(node Node, limits []site.Watts) error {
 	return err
 }
 
-func setAll(node Node, set func(accelerator int, card Card) error) (int, error) {
-	_, errs := each(node.Count(), func(accelerator int) (Card, error) {
+// setAll returns the UUIDs of the cards that it has set.
+func setAll(node Node, set func(accelerator int, card Card) error) (done []string, _ error) {
+	cards, errs := each(node.Count(), func(accelerator int) (Card, error) {
 		card, err := node.Describe(accelerator)
 		if err != nil {
 			return card, err
 		}
 		return card, set(accelerator, card)
 	})
-	done := 0
-	for _, err := range errs {
+	for i, err := range errs {
 		if err == nil {
-			done++
+			done = append(done, cards[i].UUID)
 		}
 	}
 	return done, errors.Join(errs...)
