@@ -1,6 +1,6 @@
 # A copy of an agent shut its node out
 
-Found by an independent tester (a model). An agent that ran for 5 s on a copy of `node.json` left the real node down for good, and the real node's log blamed the network.
+Found by an independent tester (a model). An agent that ran for 5 s on a copy of `node.json` left the real node down for good, and the real node's log blamed the network. A node that came back on an older disk, with its date behind, was shut out in the same way.
 
 **Cause.** To refuse replays, a server hears only the latest boot of a node's agent, and the copy's was later.
 

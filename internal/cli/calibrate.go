@@ -82,11 +82,17 @@ works. An agent uses ballast only on the accelerators that this record names.`,
 		ctx, fail := context.WithCancelCause(ctx)
 		defer fail(nil)
 		begun := time.Now()
-		bench.Cycles, bench.Load = *cycles, (&load{command: args, output: cmd.ErrOrStderr(), ended: fail}).set
+		bench.Cycles, bench.Load = *cycles, (&load{until: ctx.Done(), command: args, output: cmd.ErrOrStderr(), ended: fail}).set
 		bench.Now = func() time.Duration { return time.Since(begun) }
-		bench.Sleep = func(d time.Duration) error { wait.For(ctx, d); return context.Cause(ctx) }
+		hung := time.AfterFunc(hungAfter, func() { fail(errCardHangs) })
+		defer hung.Stop()
+		bench.Sleep = func(d time.Duration) error {
+			hung.Reset(hungAfter)
+			wait.For(ctx, d)
+			return context.Cause(ctx)
+		}
 		bench.Progress = func(text string) { fmt.Fprintln(cmd.ErrOrStderr(), text) }
-		report, err := bench.Run()
+		report, err := runBench(ctx, bench, backstop)
 		if err != nil {
 			return err
 		}
@@ -97,6 +103,32 @@ works. An agent uses ballast only on the accelerators that this record names.`,
 		return found.RecordBallast(*dir, nvml.Ballast(report.Way))
 	}
 	return cmd
+}
+
+// hungAfter is how long the calls to the cards between two samples may take.
+const hungAfter = time.Minute
+
+var errCardHangs = errors.New("an accelerator does not answer")
+
+// runBench runs a bench, which cannot end while a card hangs. If it is late to once ctx has ended,
+// the backstop puts back the limits of the cards that answer.
+func runBench(ctx context.Context, bench *calibrate.Bench, backstop *guardd.Backstop) (*calibrate.Report, error) {
+	var report *calibrate.Report
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		report, err = bench.Run()
+		done <- err
+	}()
+	late := make(chan struct{})
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(loadGrace+time.Second, func() { close(late) }) })()
+	select {
+	case err := <-done:
+		return report, err
+	case <-late:
+		backstop.Trigger()
+		return nil, fmt.Errorf("%w; the others have their limits back", errCardHangs)
+	}
 }
 
 // untilDetached returns a context that also ends when the terminal goes, unless this runs under nohup,
@@ -139,6 +171,7 @@ func openBench(node nvml.Node) (*calibrate.Bench, *nvml.Survey, error) {
 // load is the operator's command, with every process that it starts.
 type load struct {
 	command []string
+	until   <-chan struct{} // ends it, even if nothing stops it
 	output  io.Writer
 	ended   func(error) // is told if it ends by itself
 	stop    func()
@@ -162,6 +195,13 @@ func (l *load) set(on bool) error {
 		return err
 	}
 	gone := make(chan struct{})
+	go func() {
+		select {
+		case <-l.until:
+			cancel()
+		case <-gone:
+		}
+	}()
 	go func() {
 		defer close(gone)
 		if err := cmd.Wait(); ctx.Err() == nil {

@@ -156,3 +156,24 @@ func TestStandInCardsAreFlooredWhenAgentAndGuardFreezeTogether(t *testing.T) {
 	}
 	s.eventually("the cards are floored", func() bool { return s.limits(0, 229, 229) })
 }
+
+func TestCalibratePutsStandInCardsBackBesideOneThatHangs(t *testing.T) {
+	s := &cardSite{Driver: nvmltest.Install(t), shell: newShell(t)}
+	s.setLimits(300)
+	load := fmt.Sprintf("trap 'rm %s; kill $!' TERM; touch %[1]s; sleep 300 & wait", s.Load)
+	calibrate := s.launch(s.command(t.Context(), "calibrate --data-dir n1 -- sh -c", load))
+	s.eventually("the load runs at the peak", func() bool { _, err := os.Stat(s.Load); return err == nil && s.limits(0, 700, 700) })
+	s.Cards[0].Hung.Store(1)
+	defer s.Cards[0].Hung.Store(0)
+	check(calibrate.cmd.Process.Signal(syscall.SIGTERM))
+	s.eventually("the others are as before", func() bool { return s.limits(1, 300, 300) })
+}
+
+func TestAGuardOfStandInCardsDoesNotOutliveBothItsAgentAndItsDirectory(t *testing.T) {
+	s := newCardSite(t)
+	s.startAgent()
+	s.eventually("the guard is up", func() bool { return must(pidlock.Holder(filepath.Join(s.dir, "n1", "backstop.lock"))) != 0 })
+	_ = s.agent.end(syscall.SIGKILL)
+	check(os.RemoveAll(filepath.Join(s.dir, "n1")))
+	s.eventually("no guard is left", func() bool { return !strings.Contains(strings.Join(s.processes(), ""), "splay guard") })
+}

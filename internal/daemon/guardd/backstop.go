@@ -74,6 +74,15 @@ func StartBackstop(dir string, limits []site.Watts, ballast nvml.Ballast) (*Back
 // Dismiss ends the backstop without its setting any limit.
 func (b *Backstop) Dismiss() { b.process.Signal(syscall.SIGKILL) }
 
+// Trigger has the backstop set the limits now, and waits until it has. A card that hangs holds up no other.
+func (b *Backstop) Trigger() {
+	_ = b.process.Conn.Close()
+	select {
+	case <-b.process.Done():
+	case <-time.After(startWithin):
+	}
+}
+
 // backed is a guard that keeps its backstop's deadline just behind its own.
 type backed struct {
 	*guard.Guard

@@ -4,6 +4,7 @@ package guardd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -61,6 +62,8 @@ const (
 	backlog = 1
 	// inboxSize is how many orders and results of calls may wait for the guard's loop.
 	inboxSize = 64
+	// lockPoll is how often a guard with no agent looks whether its lock can still be found.
+	lockPoll = 250 * time.Millisecond
 )
 
 // Main is the whole of a guard's process. If its agent goes, it floors the limits
@@ -114,11 +117,18 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 	g.Guard = New(config.Clock.Now(), config.Hardware, limits, inbox, func(status guard.Status) { link.Supersede(&status) })
 	order := func(order *guard.Order) { inbox.Must(func(now mono.Time) { g.Order(now, order) }) }
 	order(&guard.Order{}) // answered with a status, which says that the guard is up
+	ctx, leave := context.WithCancel(ctx)
+	defer leave()
 	floor := &guard.Order{Seq: math.MaxUint64}
 	go func() {
 		child.Each(link, order)
 		order(floor)
 		slog.Warn("the agent has gone; holding the limits at the floor")
+		for isAt(lock, lockPath(config.Dir)) {
+			time.Sleep(lockPoll)
+		}
+		slog.Warn("the data directory has gone, so no later agent could end this guard; stopping")
+		leave()
 	}()
 	go inbox.Run(running, g, 1)
 
@@ -133,6 +143,13 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 			return fmt.Errorf("accelerators %v could not be set to their floor of %v", slices.Collect(left.All), config.Hardware.Floor)
 		}
 	}
+}
+
+// isAt reports whether an open file is still the one at path. It takes an error that leaves that in doubt for yes.
+func isAt(file *os.File, path string) bool {
+	open, openErr := file.Stat()
+	named, err := os.Stat(path)
+	return !errors.Is(err, os.ErrNotExist) && (openErr != nil || err != nil || os.SameFile(open, named))
 }
 
 func (c *Config) openNVML() (device.Limits, error) {

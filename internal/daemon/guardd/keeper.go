@@ -12,6 +12,8 @@ import (
 
 	"splay/internal/base/device"
 	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/base/wait"
 	"splay/internal/daemon/child"
 	"splay/internal/daemon/loop"
 	"splay/internal/daemon/pidlock"
@@ -47,6 +49,7 @@ type Keeper struct {
 	process *child.Process // nil while no guard is up
 	link    *child.Link
 	latest  guard.Order
+	absent  guard.Status // what answers the orders, if it is Absent
 	looked  mono.Time
 	silence time.Duration
 	standIn time.Duration // standInAfter, or what the lease leaves
@@ -76,10 +79,23 @@ func (k *Keeper) Order(order *guard.Order) {
 
 // Next returns when Tick is due.
 func (k *Keeper) Next() mono.Time {
+	if k.owesAnswer() {
+		return 0
+	}
 	if k.process == nil {
 		return mono.Never
 	}
 	return k.looked.Add(k.gap())
+}
+
+func (k *Keeper) owesAnswer() bool { return k.absent.Absent && k.absent.Seq != k.latest.Seq }
+
+// answerAlone has the keeper answer orders until a guard is up, so that the agent can hand its watts
+// back. No card can be raised, and those that could not be floored are charged at the peak.
+func (k *Keeper) answerAlone(unfloored site.Slots) {
+	hw := &k.config.Hardware
+	stuck := hw.Cost(site.Watts(unfloored.Count()) * (hw.Peak - hw.Floor))
+	k.absent = guard.Status{Absent: true, Charged: stuck, Stuck: stuck, Bad: 1<<hw.Accelerators - 1}
 }
 
 // gap returns the time from one look to the next.
@@ -95,6 +111,10 @@ func (k *Keeper) gap() time.Duration {
 
 // Tick looks at how long the guard has been silent. It may be called early.
 func (k *Keeper) Tick(now mono.Time) {
+	if k.owesAnswer() {
+		k.absent.Seq = k.latest.Seq
+		k.status(now, k.absent)
+	}
 	if k.process == nil {
 		return
 	}
@@ -126,7 +146,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		// A guard that is stuck in the driver dies only when its call returns. It starts
 		// no other, so the floor need not wait for that.
-		err := End(k.config.Dir, k.floor)
+		err := End(k.config.Dir, func() { k.floor() })
 		if errors.Is(err, pidlock.ErrLingers) {
 			slog.Error("the node stays at its floor", "error", err)
 			continue
@@ -137,11 +157,11 @@ func (k *Keeper) Run(ctx context.Context) error {
 		if ctx.Err() == nil {
 			slog.Error("the guard has gone; the node is at its floor until another is up", "error", err)
 		}
-		if !answered {
-			select {
-			case <-ctx.Done():
-			case <-time.After(restartGap):
-			}
+		if answered {
+			continue
+		}
+		if unfloored := k.floor(); wait.For(ctx, restartGap) { // in which the floors take effect
+			k.inbox.Must(func(mono.Time) { k.answerAlone(unfloored) })
 		}
 	}
 	return nil
@@ -169,7 +189,7 @@ func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 		k.inbox.Must(func(now mono.Time) {
 			// No order goes to a guard before it is watched.
 			if first {
-				k.process, k.link = process, link
+				k.process, k.link, k.absent = process, link, guard.Status{}
 				link.Supersede(&k.latest)
 			}
 			k.looked, k.silence = now, 0
@@ -190,28 +210,34 @@ func (k *Keeper) dismiss(signal func(syscall.Signal)) {
 }
 
 // floor sets every card to its floor, all at once, and waits for those that answer in time.
-func (k *Keeper) floor() {
-	done, calls := make(chan struct{}, len(k.flooring)), 0
+// It returns the cards that it has not seen to take it.
+func (k *Keeper) floor() (unfloored site.Slots) {
+	done, calls := make(chan site.Slots, len(k.flooring)), 0
+	unfloored = 1<<len(k.flooring) - 1
 	for i := range k.flooring {
 		if !k.flooring[i].CompareAndSwap(false, true) {
 			continue // it hangs in an earlier call, which floors it if it ever returns
 		}
 		calls++
 		go func() {
+			floored := site.Slots(1) << i
 			if err := k.limits.SetLimit(i, k.config.Hardware.Floor); err != nil {
+				floored = 0
 				slog.Error("cannot floor an accelerator", "accelerator", i, "error", err)
 			}
 			k.flooring[i].Store(false)
-			done <- struct{}{}
+			done <- floored
 		}()
 	}
 	for late := time.After(lease.Term); calls > 0; calls-- {
 		select {
-		case <-done:
+		case floored := <-done:
+			unfloored &^= floored
 		case <-late:
-			return
+			return unfloored
 		}
 	}
+	return unfloored
 }
 
 // PID returns the process id of the guard of the node whose directory is dir, or 0 if it has none.

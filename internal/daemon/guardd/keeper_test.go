@@ -105,3 +105,18 @@ func TestAKeeperThatStopsDoesNotWaitForAFrozenGuardToFloor(t *testing.T) {
 		}
 	})
 }
+
+func TestWhileNoGuardCanStartTheKeeperAnswersForWhatItHasFloored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cards := oneHung{set: make(chan int, 2), recover: make(chan struct{})}
+		defer close(cards.recover)
+		var got guard.Status
+		k := NewKeeper(Config{Hardware: site.Hardware{Accelerators: 2, Floor: 200, Peak: 700}}, cards, nil, func(_ mono.Time, s guard.Status) { got = s })
+		k.answerAlone(k.floor())
+		k.Order(&guard.Order{Seq: 7})
+		k.Tick(k.Next())
+		if want := (guard.Status{Seq: 7, Absent: true, Charged: 500, Stuck: 500, Bad: 0b11}); got != want || k.Next() != mono.Never {
+			t.Errorf("got %+v, want %+v", got, want)
+		}
+	})
+}

@@ -111,7 +111,9 @@ func (a *Agent) Receive(now mono.Time, from site.ControllerID, reply *wire.Reply
 
 // Guarded takes the guard's status.
 func (a *Agent) Guarded(now mono.Time, status guard.Status) {
-	a.status, a.unheeded = status, 0
+	if a.status = status; !status.Absent {
+		a.unheeded = 0
+	}
 	a.sensors.cards.Excuse(now, status.Changed)
 	a.holder.Charged(a.grantFor(status.Charged, 0))
 	if status.Seq == a.order.Seq && a.handBack(now) {

@@ -171,7 +171,7 @@ func (a *Agent) handBack(now mono.Time) bool {
 	held, _ = a.holder.Held(now)
 	a.hold(held, expiry)
 	a.order.Budget = min(a.order.Budget, a.demand.Cover.Limits(held, a.hw.NodeFloor()))
-	if float64(free) < worthHurrying*float64(a.hw.NodePeak()) || a.offer.Spare > 0 {
+	if float64(free) < worthHurrying*float64(a.hw.NodePeak()) || a.offer.Spare > 0 || a.status.Absent {
 		return false
 	}
 	a.holder.Hurry()

@@ -50,6 +50,8 @@ type Status struct {
 	WriteTime time.Duration
 	// Stuck is the part of Charged that Bad accelerators cost beyond their ordered limits. No order frees it.
 	Stuck site.Watts
+	// Absent marks a status that the agent's driver gives while no guard can start, and it holds the floor itself.
+	Absent bool
 }
 
 // Op is what a call does to a card, after reading its limit back.
