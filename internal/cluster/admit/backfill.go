@@ -125,7 +125,7 @@ func (r *round) startAny(jobs []turn, allowed func(entry) bool) {
 // It is not known which feeders will be asked for the watts, so all are.
 func (r *round) keep(w want, pieces []state.Piece) (undo func()) {
 	var need site.Watts
-	if r.outlook.powerable < r.state.Total().Accelerators {
+	if r.state.CapsBind() {
 		for _, g := range w.groups() {
 			need = max(need, site.Watts(w.size)*g.each)
 		}

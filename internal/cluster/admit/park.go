@@ -27,19 +27,26 @@ func (a parking) less(b parking) bool { return cmp.Or(kindOrder(a, b), cmp.Compa
 
 // outlook is all that decides which jobs are parked, but for the quotas.
 type outlook struct {
-	edition   uint64
-	powerable int
+	edition uint64
+	// watts is what the caps would leave on an empty site, with the site's last.
+	watts []site.Watts
 }
 
 // possible reports whether a job could start if every other job ended.
 func (r *round) possible(p parking) bool {
-	return p.size <= min(r.outlook.powerable, p.user.quota) && r.pool.couldHold(p.size, r.pool.options(r.state, p.demand), nil)
+	return p.size <= p.user.quota && r.couldRun(p.size, r.pool.options(r.state, p.demand), nil)
+}
+
+// couldRun reports whether a job would have accelerators and watts if every other ended, without some of the nodes.
+func (a *Admitter) couldRun(size int, options []option, without []site.NodeID) bool {
+	return a.pool.couldHold(size, options, without) && a.couldPower(size, options, without)
 }
 
 // unpark queues again the parked jobs that have become possible.
 func (r *round) unpark() {
-	now := outlook{r.pool.edition, r.state.Powerable()}
-	if now == r.outlook {
+	empty := r.state.WhenEmpty(nil)
+	now := outlook{r.pool.edition, append(empty.Feeders, empty.Site)}
+	if now.edition == r.outlook.edition && slices.Equal(now.watts, r.outlook.watts) {
 		return
 	}
 	r.outlook = now

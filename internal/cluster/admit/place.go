@@ -96,16 +96,23 @@ func (p *pool) placeOn(size int, o option, limit int) ([]state.Piece, obstacle) 
 	case need > limit:
 		return nil, fragments
 	}
+	preferred := o
 	if need < level.StripeNodes || size <= level.StripeFrom(p.total.capacity, len(p.feeders)) {
 		// Staying on one feeder is worth a node more than the site at large would take.
 		if home := p.home(size, o, min(limit, need+1+need/4)); home != nil {
-			o.groups = []*group{home}
+			preferred.groups = []*group{home}
 		}
 	}
-	pieces, short := p.gather(size, o)
-	if short > 0 || p.headroom < 0 || len(pieces) > limit {
+	pieces, short := p.gather(size, preferred)
+	if short > 0 || p.headroom < 0 {
 		p.release(pieces)
-		return nil, watts
+		if pieces = p.cheapest(size, o); pieces == nil {
+			return nil, watts
+		}
+	}
+	if len(pieces) > limit { // the caps spread it, and may do so even on an empty site
+		p.release(pieces)
+		return nil, fragments
 	}
 	return pieces, none
 }
@@ -217,8 +224,8 @@ func (p *pool) offer(g *group, need int) (site.NodeID, int) {
 	}
 	id := g.byFree[free][len(g.byFree[free])-1]
 	count := min(free, need)
-	if each := p.nodes[id].each; each > 0 {
-		count = int(min(site.Watts(count), headroom/each))
+	if g.each > 0 {
+		count = int(min(site.Watts(count), headroom/g.each))
 	}
 	return id, count
 }

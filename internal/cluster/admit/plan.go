@@ -169,7 +169,7 @@ func (r *round) parkFront() bool {
 		return false
 	}
 	f.stranded = cmp.Or(f.stranded, r.now)
-	if f.obstacle != none && f.size <= r.outlook.powerable && r.now.Sub(f.stranded).Abs() < outagePatience {
+	if f.obstacle != none && r.now.Sub(f.stranded).Abs() < outagePatience && r.state.NeverFits(r.state.Job(f.id).Demand()) == nil {
 		return false
 	}
 	r.park(f.entry)

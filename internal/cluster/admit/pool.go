@@ -25,7 +25,6 @@ type pool struct {
 type node struct {
 	group       *group // nil for an id that is not in use
 	free, out   site.Slots
-	each        site.Watts // what an accelerator needs above its floor
 	open, alive bool
 	at          int // place in its group's byFree
 }
@@ -43,7 +42,8 @@ type stock struct {
 type class struct {
 	feeder site.FeederID
 	model  string
-	size   int // accelerators in service
+	size   int        // accelerators in service
+	each   site.Watts // what an accelerator needs above its floor
 }
 
 // group is the nodes of one class.
@@ -51,7 +51,6 @@ type group struct {
 	class
 	stock
 	byFree [site.MaxAccelerators + 1][]site.NodeID
-	each   site.Watts // the most of any of its nodes
 }
 
 type feeder struct {
@@ -74,11 +73,10 @@ func (p *pool) update(s *state.State, record *state.Node) {
 	for len(p.nodes) <= int(record.ID) {
 		p.nodes = append(p.nodes, node{})
 	}
-	g := p.group(class{record.Feeder, record.ModelName(), h.Accelerators - record.OutOfService.Count()})
+	g := p.group(class{record.Feeder, record.ModelName(), h.Accelerators - record.OutOfService.Count(), s.LeastWatts(h)})
 	p.edit(record.ID, func(n *node) {
-		n.group, n.free, n.out, n.each = g, record.Usable(), record.OutOfService, s.LeastWatts(h)
+		n.group, n.free, n.out = g, record.Usable(), record.OutOfService
 		n.open, n.alive = record.Open() && s.Covered(record), n.alive && !record.Removed && !record.Revoked
-		g.each = max(g.each, n.each)
 	})
 	p.widest = max(p.widest, h.Accelerators)
 }
@@ -149,7 +147,7 @@ func (p *pool) setHeadroom(s *state.State) {
 func (p *pool) take(piece state.Piece, sign int) {
 	p.edit(piece.Node, func(n *node) {
 		n.free ^= piece.Slots &^ n.out
-		watts := site.Watts(sign*piece.Slots.Count()) * n.each
+		watts := site.Watts(sign*piece.Slots.Count()) * n.group.each
 		p.headroom -= watts
 		p.feeders[n.group.feeder].headroom -= watts
 	})

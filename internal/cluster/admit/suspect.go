@@ -142,7 +142,7 @@ func (a *Admitter) avoided(now site.Time, job *state.Job, options []option) (nod
 	}
 	slices.Sort(nodes)
 	nodes = slices.DeleteFunc(slices.Compact(nodes), func(id site.NodeID) bool { return !a.pool.known(id) })
-	if len(nodes) == 0 || !a.pool.couldHold(job.Accelerators, options, nodes) {
+	if len(nodes) == 0 || !a.couldRun(job.Accelerators, options, nodes) {
 		return nil
 	}
 	return nodes

@@ -2,6 +2,7 @@ package admit
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"splay/internal/base/site"
@@ -41,9 +42,12 @@ func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 		return fmt.Sprintf("nodes: it needs %d accelerators, and those that are heard from and not drained have %d in service", size, a.pool.total.capacity)
 	case (job.Shape == state.Even || job.Model != "") && !a.pool.couldHold(size, a.pool.options(a.state, job.Demand()), nil):
 		return fmt.Sprintf("nodes: too few of those that are heard from and not drained have the model and the number in service for its %d accelerators", size)
-	case size > a.state.Powerable():
-		return fmt.Sprintf("power: it needs %d accelerators, and the present caps can power %d at %.0f%% of peak",
-			size, a.state.Powerable(), 100*a.state.Least())
+	case a.state.CapsBind() && !a.couldPower(size, a.pool.options(a.state, job.Demand()), nil):
+		if refusal := a.state.NeverFits(job.Demand()); refusal != nil {
+			return "power: it" + strings.TrimPrefix(refusal.Reason, "the job")
+		}
+		return fmt.Sprintf("power: it needs %d accelerators, and the caps cannot power them at %.0f%% of peak on the nodes that are heard from and not drained",
+			size, 100*a.state.Least())
 	case failed && now < t.at:
 		return fmt.Sprintf("back-off: it %s, and is tried again in %v", job.Reason, roundUp(t.at.Sub(now)))
 	case !u.affords(size):

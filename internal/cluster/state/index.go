@@ -83,12 +83,14 @@ func (s *State) putNode(old, node *Node) {
 	} else {
 		s.tally(old, -1)
 	}
-	if old == nil || node.Removed || old.Model != node.Model || old.Mode != node.Mode {
+	if old == nil || node.Removed || old.Model != node.Model || old.Mode != node.Mode || old.Hardware != node.Hardware {
 		if old != nil {
 			s.countKind(old, -1)
+			s.countLot(old, -1)
 		}
 		if !node.Removed {
 			s.countKind(node, +1)
+			s.countLot(node, +1)
 		}
 	}
 	if node.Removed {

@@ -48,9 +48,9 @@ func (s *State) affords(pieces []Piece) bool {
 	return total <= s.Headroom()
 }
 
-// Powerable returns about how many accelerators the caps would let compute at
-// the least level on an otherwise empty site. It is exact if the nodes are alike.
-func (s *State) Powerable() int {
+// meanPowerable returns how many accelerators of the mean kind the caps would power on an
+// otherwise empty site. Jobs were refused by it before V2, and old entries must still be applied so.
+func (s *State) meanPowerable() int {
 	feeders := 0
 	for i := range s.feeders {
 		feeders += s.feeders[i].within(s.FeederHeadroom(site.FeederID(i)))
@@ -75,11 +75,16 @@ func (s *State) NeverFits(d Demand) *Refusal {
 	if own := s.total.Accelerators - s.total.Adopting; size > own {
 		return refuse(NeverFits, "the job needs %d accelerators, and only %d take jobs from splay's queue; the rest belong to another scheduler", size, own)
 	}
-	if most := s.Powerable(); size > most {
-		return refuse(NeverFits, "the job needs %d accelerators, and the caps can power %d at %.0f%% of peak even with no other job",
-			size, most, 100*s.head.Least)
+	if s.version < V2 {
+		if most := s.meanPowerable(); size > most {
+			return s.tooFewWatts(size, most)
+		}
+		return s.misshapen(d)
 	}
-	return s.misshapen(d)
+	if refusal := s.misshapen(d); refusal != nil {
+		return refusal
+	}
+	return s.unpowerable(d)
 }
 
 // Swing returns the operator's policy on the swing.

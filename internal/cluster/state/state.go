@@ -44,6 +44,7 @@ type State struct {
 	total       Tally
 	sizes       [site.MaxAccelerators + 1]int32 // how many nodes have each number of accelerators
 	kinds       []nodeKind
+	lots        []stocked // in the order of Cheaper
 	counts      [Cancelled + 1]int
 	activeBytes int // of unfinished jobs' specs
 	recordBytes int // of finished jobs' specs
@@ -130,6 +131,7 @@ func (s *State) Clone() *State {
 	c.listed, c.keys, c.finished, c.names = s.listed.Copy(), s.keys.Copy(), s.finished.Copy(), s.names.Copy()
 	c.declared, c.feeders, c.kinds = s.declared.Copy(), slices.Clone(s.feeders), slices.Clone(s.kinds)
 	c.marks, c.spent = s.marks.Copy(), s.spent.clone()
+	c.lots = slices.Clone(s.lots)
 	c.head.Book = *s.head.Book.Clone()
 	c.changes = Changes{}
 	return &c

@@ -1,0 +1,93 @@
+package admit
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// enrolPeak enrols a node of 8 whose accelerators need peak/2 − 100 W above their floors.
+func (r *rig) enrolPeak(model string, peak site.Watts, feeder site.FeederID) site.NodeID {
+	id := r.apply(state.Command{Enrol: &state.NodeSpec{
+		Name: fmt.Sprint("n", r.state.Total().Nodes), Feeder: feeder, Model: model, Hardware: site.Hardware{Accelerators: 8, Peak: peak, Floor: 100},
+	}}).Node
+	r.SetAlive(id, true)
+	return id
+}
+
+func emptyRig(t *testing.T) *rig {
+	r := newRig(t, 1, 1, 1)
+	r.Admitter = New(state.New(state.DefaultLeast))
+	return r
+}
+
+// leaveFeeder sets a feeder's cap to some watts over its floors.
+func (r *rig) leaveFeeder(id site.FeederID, watts site.Watts) {
+	r.apply(state.Command{SetCap: &state.SetCap{Feeder: &id, Watts: r.state.Feeders()[id].Floors + watts}})
+}
+
+func TestAJobThatNoFeederCanPowerIsRefusedOrHoldsNobodyBack(t *testing.T) {
+	r := newRig(t, 2, 8, 2)
+	r.shape = state.Even
+	r.submit("resident", 0, 16, time.Second)
+	r.tick()
+	large := r.submit("big", 0, 8, 0)
+	r.leaveFeeder(0, 5*400)
+	r.leaveFeeder(1, 5*400)
+	if r.state.NeverFits(r.state.Job(large).Demand()) == nil {
+		t.Error("another such job would be taken")
+	}
+	r.await(r.submit("small", 0, 1, time.Second), 2*time.Second, nil)
+	r.waits(large, "power: it needs 8 accelerators of one model in equal parts")
+	r.leaveFeeder(1, 8*400)
+	r.await(large, 2*time.Second, nil)
+}
+
+func TestAJobOnCheapAcceleratorsIsNotJudgedByTheMean(t *testing.T) {
+	for _, model := range []string{"small", ""} {
+		for _, shape := range []state.Shape{state.Even, state.Split} {
+			r := emptyRig(t)
+			r.enrolPeak("large", 1000, 0)
+			r.enrolPeak("small", 400, 0)
+			r.setCap(r.state.Total().Floors + 900)
+			r.await(r.add(state.Spec{Accelerators: 8, Model: model, Shape: shape}, 0), time.Second, nil)
+		}
+	}
+}
+
+// On any site, with some nodes down, a job that is taken either starts alone or lets another pass. With all nodes up it starts.
+func TestEveryJobThatIsTakenStartsOnAnEmptySite(t *testing.T) {
+	taken := 0
+	for seed := range uint64(1500) {
+		r, pick := emptyRig(t), rand.New(rand.NewPCG(seed, 0)).IntN
+		nodes := 3 + pick(5)
+		for i := range nodes {
+			r.enrolPeak([]string{"a", "a", "b"}[pick(3)], site.Watts(400+300*pick(3)), site.FeederID(i%3))
+		}
+		for id := range site.FeederID(3) {
+			r.leaveFeeder(id, site.Watts(400+pick(4000)))
+		}
+		r.setCap(r.state.Total().Floors + site.Watts(400+pick(8000)))
+		spec := state.Spec{Accelerators: 2 + pick(20), Shape: []state.Shape{state.Even, state.Split}[pick(2)], Model: []string{"", "a"}[pick(2)]}
+		if spec.Shape == state.Even {
+			spec.Nodes = min(pick(4), spec.Accelerators)
+		}
+		if r.state.NeverFits(spec.Demand()) != nil {
+			continue
+		}
+		taken++
+		down := site.NodeID(1 + pick(nodes))
+		r.SetAlive(down, false)
+		job := r.add(spec, time.Second)
+		r.await(r.submit("other", 0, 1, time.Second), scatteredFor+3*time.Second, nil)
+		r.SetAlive(down, true)
+		r.await(job, scatteredFor+3*time.Second, nil)
+	}
+	if taken < 300 {
+		t.Errorf("only %d jobs were taken", taken)
+	}
+}
