@@ -8,31 +8,33 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/lab/scenario"
+	"splay/internal/power/guard"
 )
 
-// resetExcuse is how long after reset_limits the draw is not judged.
-const resetExcuse = time.Second
+// cardExcuse is how long a card that could not be lowered is excused after it has recovered.
+const cardExcuse = time.Second
 
 // excuses returns, by row, the watts of the draw that no scheduler could have
-// prevented: all of it just after limits were reset, and the range of each card
+// prevented: all of it until a guard must have undone a reset of the limits, and the range of each card
 // that cannot be lowered. If oneNode, it counts one node's cards alone.
 func (r *Run) excuses(oneNode bool) []float64 {
-	excused, widest := make([]float64, len(r.Power)), 0.0
+	excused, widest, actuation := make([]float64, len(r.Power)), 0.0, time.Duration(0)
 	for _, kind := range r.Scenario.AllKinds() {
 		a := &kind.Accelerator
 		widest = max(widest, (a.PeakW-a.FloorW)*(1+a.Overshoot))
+		actuation = max(actuation, scenario.Millis(a.ActuationMS))
 	}
 	for e, when := range r.events {
 		watts := widest
 		switch {
 		case e.Do == scenario.ResetLimits:
-			watts, when = math.Inf(1), stretch{max(0, when.from-Interval), when.to + resetExcuse}
+			watts, when = math.Inf(1), stretch{max(0, when.from-Interval), when.to + guard.AuditBy + actuation}
 		case !e.Do.HitsOneCard():
 			continue
 		case oneNode:
-			when.to += resetExcuse
+			when.to += cardExcuse
 		default:
-			watts, when.to = widest*float64(r.nodesHit(e)), when.to+resetExcuse
+			watts, when.to = widest*float64(r.nodesHit(e)), when.to+cardExcuse
 		}
 		for i := r.rowAt(when.from + Interval - 1); i < r.rowAt(when.to+Interval); i++ {
 			excused[i] += watts
