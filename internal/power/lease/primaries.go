@@ -51,36 +51,20 @@ func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, load *Loa
 	}
 
 	// Moving a feeder to one that is overloaded would only cost its nodes their places.
-	w := &s.watches[id]
-	reachable := func(id site.ControllerID) bool { return !within(now, w.missed[id], avoidFor) }
 	able := func(id site.ControllerID) bool {
-		return slices.Contains(health.Fit, id) && !slices.Contains(health.Overloaded, id) && reachable(id)
+		return slices.Contains(health.Fit, id) && !slices.Contains(health.Overloaded, id)
 	}
-	trusted := func(id site.ControllerID) bool { return !within(now, s.deposed[id], avoidFor) }
+	trusted := func(server site.ControllerID) bool {
+		return !within(now, max(s.deposed[server], s.watches[id].missed[server]), avoidFor)
+	}
 	rested := func(id site.ControllerID) bool { return able(id) && trusted(id) && !s.voucher.Strained(id) }
-	many, strained := lasted(now, w.straying, astrayFor), s.voucher.Strained(primary)
-	if many || lasted(now, w.stray, strayFor) && !strained {
-		if w.missed[primary] = now; many {
-			s.deposed[primary] = now
-		}
-		var next Incarnation
-		if many || w.tried(now) <= mostTries {
-			next, _ = s.idlest(book, s.voucher.Servers(), rested)
-		}
-		// The controllers are spared a large site's feeders, unless nobody else can serve one at all.
-		if next.ID == 0 && !strained && (load.Reached == 0 || book.Enrolled <= smallSite) {
-			next, _ = s.idlest(book, book.Voters, func(id site.ControllerID) bool {
-				return !s.voucher.Strained(id) && reachable(id) && !slices.Contains(s.voucher.Servers(), id)
-			})
-		}
-		if next.ID != 0 {
-			return next, NodesAstray
-		}
+	if next := s.withinReach(now, book, id, load, rested); next.ID != 0 {
+		return next, NodesAstray
 	}
 
 	overloaded := slices.Contains(health.Overloaded, primary)
 	// A recount ends the leases of the nodes that a strained primary has driven away.
-	stranding := page.Counting() && load.Strays > 0 && strained
+	stranding := page.Counting() && load.Strays > 0 && s.voucher.Strained(primary)
 	if overloaded || stranding {
 		if relief := s.relief(book, rested); relief.ID != 0 {
 			if !stranding && (book.served(primary) == 1 || within(now, s.deposed[primary], moveEvery)) {
@@ -104,6 +88,28 @@ func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, load *Loa
 		}
 	}
 	return page.Primary, ""
+}
+
+// withinReach returns who should take a feeder from a primary that some of its nodes cannot reach, if anybody should.
+func (s *Steward) withinReach(now mono.Time, book *Book, id site.FeederID, load *Load, rested func(site.ControllerID) bool) (next Incarnation) {
+	w, primary := &s.watches[id], book.Feeders[id].Primary.ID
+	many, strained := lasted(now, w.straying, astrayFor), s.voucher.Strained(primary)
+	if !many && (strained || !lasted(now, w.stray, strayFor)) {
+		return Incarnation{}
+	}
+	if w.missed[primary] = now; many {
+		s.deposed[primary] = now
+	}
+	if many || w.tried(now) <= mostTries {
+		next, _ = s.idlest(book, s.voucher.Servers(), rested)
+	}
+	// The controllers are spared a large site's feeders, unless nobody else can serve one at all.
+	if next.ID == 0 && !strained && (load.Reached == 0 || book.Enrolled <= smallSite) {
+		next, _ = s.idlest(book, book.Voters, func(id site.ControllerID) bool {
+			return !s.voucher.Strained(id) && !within(now, w.missed[id], avoidFor) && !slices.Contains(s.voucher.Servers(), id)
+		})
+	}
+	return next
 }
 
 // tried returns how many servers have lately been out of some node's reach.
