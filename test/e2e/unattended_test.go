@@ -14,6 +14,7 @@ import (
 	"splay/internal/daemon/guardd"
 	"splay/internal/daemon/nvml/nvmltest"
 	"splay/internal/daemon/pidlock"
+	"splay/test/openbug"
 )
 
 // These tests are of cards that could be left at full power with no agent to lower them.
@@ -176,4 +177,25 @@ func TestAGuardOfStandInCardsDoesNotOutliveBothItsAgentAndItsDirectory(t *testin
 	_ = s.agent.end(syscall.SIGKILL)
 	check(os.RemoveAll(filepath.Join(s.dir, "n1")))
 	s.eventually("no guard is left", func() bool { return !strings.Contains(strings.Join(s.processes(), ""), "splay guard") })
+}
+
+func TestStandInCardsAreFlooredWhenAllOfANodesProcessesDieTogether(t *testing.T) {
+	s := newCardSite(t)
+	dir := filepath.Join(s.dir, "n1")
+	backstop := func() int { return must(pidlock.Holder(filepath.Join(dir, "backstop.lock"))) }
+	s.startAgent()
+	s.eventually("the guard has a backstop", func() bool { return backstop() != 0 })
+	defer s.busy()()
+	s.eventually("the limits are raised", func() bool { return s.limits(0, 500, 700) })
+	pids := []int{backstop(), must(guardd.PID(dir)), s.agent.cmd.Process.Pid}
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		for _, pid := range pids {
+			check(syscall.Kill(pid, signal))
+		}
+	}
+	_ = s.agent.cmd.Wait()
+	s.shows("nodes", "down")
+	raised := !s.limits(0, 229, 229)
+	s.startAgent()
+	openbug.Expect(t, "cards keep their limits when nothing on the node can lower them", raised, "the node is down, and its cards are above their floor")
 }

@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/lab/record"
 	"splay/internal/lab/scenario"
+	"splay/test/openbug"
 )
 
 const crowd = 300 // nodes
@@ -173,4 +174,19 @@ func TestAFullStandbyKeepsItsOwnNodes(t *testing.T) {
 			t.Errorf("only %d nodes kept leases", crowd-most)
 		}
 	})
+}
+
+func TestAnOverloadWithLongStallsMakesNoNodeComeAndGo(t *testing.T) {
+	t.Parallel()
+	w, controllers, full := crowded(t, 1, 40)
+	w.Starve(2*full, controllers...)
+	stall(w, 150*time.Millisecond)
+	breaks, flapped := countBreaks(w), 0
+	finish(t, w)
+	for _, count := range breaks {
+		if count > 1 {
+			flapped++
+		}
+	}
+	openbug.Expect(t, "nodes come and go in an overload with stalls", flapped > 0, "%d nodes lost their leases more than once", flapped)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/test/openbug"
 )
 
 // tiered returns a calm world of one feeder, which three allocators can serve.
@@ -49,4 +50,19 @@ func TestAPrimaryThatHearsOnlyTheLeaderIsReplaced(t *testing.T) {
 		w.cut[[2]int{int(id), int(w.primaryOf(0).id)}] = id != w.leader
 	}
 	w.serveOn()
+}
+
+func TestNodesThatHaveNoServerInCommonKeepTheirWatts(t *testing.T) {
+	s := plain()
+	s.feeders, s.nodes, s.cap = 1, 40, 20_000
+	w := calm(t, s)
+	w.makeSteady()
+	for id := 1; id <= s.controllers; id++ {
+		w.sever(w.fleet[id].address(), id, true)
+	}
+	w.run(10 * time.Second)
+	w.must(w.book.SetCap(100_000, site.Surge{}))
+	w.run(20 * time.Second)
+	held := min(w.fleet[1].holds(), w.fleet[2].holds(), w.fleet[3].holds())
+	openbug.Expect(t, "a node stays at its floor if no server reaches all of its feeder", held == 0, "a node holds nothing under a slack cap")
 }
