@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -106,7 +105,7 @@ func TestACallWithNoTicketIsRefusedIfALaterOneOvertakesIt(t *testing.T) {
 	}
 	defer response.Body.Close()
 	text, quotas := must(io.ReadAll(response.Body)), must(c.ListQuotas(t.Context(), &pb.ListQuotasRequest{Consistency: strict})).GetQuotas()
-	if !bytes.Contains(text, []byte("overtook")) || quotas[1].GetGpus() != 8 {
+	if response.StatusCode != http.StatusServiceUnavailable || quotas[1].GetGpus() != 8 {
 		t.Errorf("got %s, and the quotas %v", text, quotas)
 	}
 }
