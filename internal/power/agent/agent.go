@@ -98,7 +98,7 @@ func (a *Agent) Tick(now mono.Time) {
 // Receive takes a controller's reply.
 func (a *Agent) Receive(now mono.Time, from site.ControllerID, reply *wire.Reply) {
 	if a.holder.Receive(now, from, &reply.Lease) {
-		a.offer, a.asked = reply.Offer, 0
+		a.offer, a.asked = reply.Offer.Translated(), 0
 		a.offer.Shifts = nil
 		a.takeShifts(reply.Offer.Shifts)
 		a.clock.Set(now, reply.Clock.Add(a.holder.RoundTrip()/2))
@@ -214,7 +214,7 @@ func (a *Agent) ask(now mono.Time) {
 	d.Lead, d.Linger = (a.usual.Up+a.usual.Down+trip)/2, max(a.hw.Actuation-a.usual.Down, 0)
 	d.Line, d.Level, d.Wide, d.Rest, d.Fill = a.offer.Line, a.offer.Level, a.offer.Wide, a.offer.Rest, a.offer.Fill
 	inJobs, idle := a.burning(now)
-	d.Writing, d.Ballast = a.writing(), inJobs+idle
+	d.Writing, d.Ballast, d.Burn, d.Fills = a.writing(), inJobs+idle, inJobs+idle, true
 	if a.leased != 0 {
 		d.Leased = now.Sub(a.leased) + 1
 	}

@@ -188,10 +188,11 @@ func (c *Claim) cushion(offer *Offer, hw *site.Hardware) float64 {
 
 // Fill returns the part of its swing that the offer asks the claim to burn while it rests.
 func (c *Claim) Fill(offer *Offer, hw *site.Hardware) float64 {
-	if offer.Fill == 0 && offer.Cushion == 0 || !hw.Burns() {
+	asked := c.fillAsked(offer, hw)
+	if asked == 0 && offer.Cushion == 0 || !hw.Burns() {
 		return 0
 	}
-	fill := mix(c.cushion(offer, hw), 1, float64(offer.Fill))
+	fill := mix(c.cushion(offer, hw), 1, asked)
 	return min(fillStep*math.Floor(fill/fillStep+c.Job.Fraction()), 1)
 }
 

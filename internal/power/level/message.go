@@ -28,12 +28,14 @@ type Demand struct {
 	Writing time.Duration
 	// Ballast is the part of the node's measured draw that does no work.
 	Ballast site.Watts
-	// Nothing reads this. It keeps the later fields in their places on the wire.
+	// Burn is Ballast again, for allocators of the last release.
 	Burn site.Watts
 	// IdleLimit is the limit that accelerators with no job need for their ballast.
 	IdleLimit site.Watts
 	// Fill is that of the node's latest offer, like Line.
 	Fill float32
+	// Fills is set unless the node is of the last release, which knows only Offer.Least.
+	Fills bool
 }
 
 // Offer tells a node how to split its grant among its jobs.
@@ -67,7 +69,7 @@ type Offer struct {
 
 	// Least is the least draw of every accelerator that has no job, as a part of its peak.
 	Least float32
-	// Nothing reads these three. They keep the later fields in their places on the wire.
+	// These three are the last release's.
 	StandIn, Stalled bool
 	Resume           float32
 	// Deepest, if not 0, is the most by which the draw may fall when one job rests or ends.
@@ -81,6 +83,8 @@ type Offer struct {
 	Cushion float32
 	// Bridge says that the fall from jobs that end counts against the budget.
 	Bridge bool
+	// Fills is set unless the allocator is of the last release: see Translated.
+	Fills bool
 }
 
 // Shift is what one job adds to the level, for the work that a watt buys it.
@@ -213,6 +217,9 @@ type Steering struct {
 	// Waiting is the summed peak of the queued jobs. So much of the fall from jobs that end will come back.
 	Waiting site.Watts
 }
+
+// Need returns the cap from which a feeder's jobs could use no more, given its floors and its Summary.Want.
+func Need(floors, want site.Watts) site.Watts { return site.Watts(slackFrom * float64(floors+want)) }
 
 // Budget returns the most by which a site's draw may swing in a minute: the
 // operator's limit if that is not 0, or else 3 U, where U² is squares.

@@ -20,7 +20,7 @@ func (f *Feeder) publish(r *round, o *outlook, hold *curve, burn *ballast) {
 		Static: float32(r.installed.afforded(r.limit - r.floors)),
 		Price:  float32(f.market.price),
 		Least:  float32(burn.idle), Deepest: site.Watts(burn.deepest), Readiness: float32(burn.standIn), Cushion: float32(burn.cushion),
-		Bridge: burn.bridge,
+		Bridge: burn.bridge, Fills: true,
 	}
 	if f.envelope.fill > 0 {
 		last.Fill = float32(f.envelope.fill / o.burnable)

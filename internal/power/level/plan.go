@@ -78,7 +78,7 @@ func (f *Feeder) carry(now mono.Time) {
 		}
 	}
 	if m := &f.inherited; m.fresh(now) {
-		o.Least, o.Readiness, o.Cushion = m.Least, m.Readiness, m.Cushion
+		o.Least, o.Readiness, o.Cushion, o.Fills = m.Least, m.Readiness, m.Cushion, true
 	}
 	o.Mean, f.target.level, f.envelope = o.Level, float64(o.Level), envelope{float64(o.Level), float64(o.Fill)}
 }
@@ -106,7 +106,7 @@ func (f *Feeder) newRound(elapsed float64, books Books) round {
 }
 
 // need returns round.need.
-func (f *Feeder) need() float64 { return slackFrom * (f.survey.floors + float64(f.summary.Want)) }
+func (f *Feeder) need() float64 { return float64(Need(site.Watts(f.survey.floors), f.summary.Want)) }
 
 // bridges reports whether the fall from jobs that end counts against the budget.
 func (s *Steering) bridges() bool { return s.Limit > 0 || s.Waiting > 0 }
