@@ -20,9 +20,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: A lower cap was ordered, and the grants are not yet known to be under it.
+      - alert: SplaySwingBroken
+        expr: splay_swing_watts > splay_swing_bound_watts unless splay_power_returning == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The draw swung by {{ $value | humanize }}W in a minute, which is over its budget and any allowances. See `splay swing`.
       - alert: SplaySwingOverBound
         expr: splay_swing_watts > splay_swing_bound_watts unless splay_power_returning == 1
-        for: 2m # one step in the draw, such as a cut in a feeder's cap, stays in the swing for a minute
+        for: 2m # one step in the draw stays in the swing for a minute, and is only warned of
         labels: {severity: page}
         annotations:
           summary: The swing is over its budget of watts a minute, allowances included. See `splay swing` and `splay coherence`.

@@ -30,13 +30,14 @@ tests:
           - {labels: '{alertname="SplayDrawOverCap"}', value: 1}
           - {labels: '{alertname="SplayFeederDrawOverCap"}', value: 1}
           - {labels: '{alertname="SplayCapNotInForce"}', value: 1}
+          - {labels: '{alertname="SplaySwingBroken"}', value: 1}
           - {labels: '{alertname="SplaySwingOverBound"}', value: 1}
           - {labels: '{alertname="SplayCohortLocked"}', value: 1}
           - {labels: '{alertname="SplayLoopBackedOff"}', value: 1}
           - {labels: '{alertname="SplayTelemetryLate"}', value: 1}
           - {labels: '{alertname="SplayControllerNotReady"}', value: 1}
           - {labels: '{alertname="SplayNodesSilent"}', value: 1}
-  - name: a lock that is broken within two minutes
+  - name: a lock that is broken within two minutes warns, and pages nobody
     interval: 1m
     input_series:
       - {series: 'splay_controller_leader', values: '1x20'}
@@ -47,7 +48,7 @@ tests:
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 2m45s
-        exp_samples: []
+        exp_samples: [{labels: '{alertname="SplaySwingBroken"}', value: 1}]
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 3m
         exp_samples: []

@@ -462,14 +462,14 @@ func (x *GetSiteResponse) GetBand() *Band {
 
 type Telemetry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Of the oldest feeder's latest report.
+	// Of the oldest feeder's latest report, or the time for which this leader has waited for a feeder's first.
 	AgeS float64 `protobuf:"fixed64,1,opt,name=age_s,json=ageS,proto3" json:"age_s,omitempty"`
 	// As measured by the nodes that are heard. The others may draw up to silent_floors_w more.
 	DrawW float64 `protobuf:"fixed64,2,opt,name=draw_w,json=drawW,proto3" json:"draw_w,omitempty"`
 	// Every node's floor is part of it, whether or not the node is heard.
 	GrantedW float64 `protobuf:"fixed64,3,opt,name=granted_w,json=grantedW,proto3" json:"granted_w,omitempty"`
-	// Highest minus lowest measured draw in the last 60 s, and the promise's bound on it: 3 U or the
-	// operator's limit, plus the peak of jobs that ended unreplaced and any change in the cap.
+	// Highest minus lowest measured draw in the last 60 s, and the bound on which the alerts fire:
+	// swing_budget_w plus the three allowances below.
 	SwingW      float64 `protobuf:"fixed64,4,opt,name=swing_w,json=swingW,proto3" json:"swing_w,omitempty"`
 	SwingBoundW float64 `protobuf:"fixed64,5,opt,name=swing_bound_w,json=swingBoundW,proto3" json:"swing_bound_w,omitempty"`
 	// Nodes that hold a lease.
@@ -524,9 +524,14 @@ type Telemetry struct {
 	// although ballast is allowed; otherwise 0. See GetSiteResponse.ready.
 	StallSwingW float64 `protobuf:"fixed64,32,opt,name=stall_swing_w,json=stallSwingW,proto3" json:"stall_swing_w,omitempty"`
 	// What returning and returned_s tell of is a raised cap, and not a start or an outage.
-	CapRaised     bool `protobuf:"varint,33,opt,name=cap_raised,json=capRaised,proto3" json:"cap_raised,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CapRaised bool `protobuf:"varint,33,opt,name=cap_raised,json=capRaised,proto3" json:"cap_raised,omitempty"`
+	// The allowances in swing_bound_w: the peak of jobs that ended and were not replaced, changes of
+	// caps that hold jobs down, and swings of jobs that are not known yet or are as faint as noise.
+	SwingAllowedEndedW  float64 `protobuf:"fixed64,34,opt,name=swing_allowed_ended_w,json=swingAllowedEndedW,proto3" json:"swing_allowed_ended_w,omitempty"`
+	SwingAllowedCapW    float64 `protobuf:"fixed64,35,opt,name=swing_allowed_cap_w,json=swingAllowedCapW,proto3" json:"swing_allowed_cap_w,omitempty"`
+	SwingAllowedUnseenW float64 `protobuf:"fixed64,36,opt,name=swing_allowed_unseen_w,json=swingAllowedUnseenW,proto3" json:"swing_allowed_unseen_w,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Telemetry) Reset() {
@@ -788,6 +793,27 @@ func (x *Telemetry) GetCapRaised() bool {
 		return x.CapRaised
 	}
 	return false
+}
+
+func (x *Telemetry) GetSwingAllowedEndedW() float64 {
+	if x != nil {
+		return x.SwingAllowedEndedW
+	}
+	return 0
+}
+
+func (x *Telemetry) GetSwingAllowedCapW() float64 {
+	if x != nil {
+		return x.SwingAllowedCapW
+	}
+	return 0
+}
+
+func (x *Telemetry) GetSwingAllowedUnseenW() float64 {
+	if x != nil {
+		return x.SwingAllowedUnseenW
+	}
+	return 0
 }
 
 type Feeder struct {
@@ -2250,7 +2276,8 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x13gpus_out_of_service\x18\x16 \x01(\rR\x10gpusOutOfService\x12!\n" +
 	"\fforeign_gpus\x18( \x01(\rR\vforeignGpus\x12$\n" +
 	"\x0esecond_limit_w\x18\x17 \x01(\x01R\fsecondLimitW\x12\"\n" +
-	"\x04band\x18\x18 \x01(\v2\x0e.splay.v1.BandR\x04band\"\xb4\t\n" +
+	"\x04band\x18\x18 \x01(\v2\x0e.splay.v1.BandR\x04band\"\xcb\n" +
+	"\n" +
 	"\tTelemetry\x12\x13\n" +
 	"\x05age_s\x18\x01 \x01(\x01R\x04ageS\x12\x15\n" +
 	"\x06draw_w\x18\x02 \x01(\x01R\x05drawW\x12\x1b\n" +
@@ -2289,7 +2316,10 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x0eburning_reason\x18\x1f \x01(\tR\rburningReason\x12\"\n" +
 	"\rstall_swing_w\x18  \x01(\x01R\vstallSwingW\x12\x1d\n" +
 	"\n" +
-	"cap_raised\x18! \x01(\bR\tcapRaisedB\r\n" +
+	"cap_raised\x18! \x01(\bR\tcapRaised\x121\n" +
+	"\x15swing_allowed_ended_w\x18\" \x01(\x01R\x12swingAllowedEndedW\x12-\n" +
+	"\x13swing_allowed_cap_w\x18# \x01(\x01R\x10swingAllowedCapW\x123\n" +
+	"\x16swing_allowed_unseen_w\x18$ \x01(\x01R\x13swingAllowedUnseenWB\r\n" +
 	"\v_returned_sB\x13\n" +
 	"\x11_band_amplitude_w\"\x8d\x04\n" +
 	"\x06Feeder\x12\x0e\n" +

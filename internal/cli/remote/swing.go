@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "splay/api/splayv1"
+	"splay/internal/base/site"
 	"splay/internal/base/units"
 )
 
@@ -26,16 +27,7 @@ func swingFields(t table, site *pb.GetSiteResponse) {
 		t.field("Swing budget", "3 U a minute, which follows the jobs")
 	}
 	if m != nil {
-		swing, allowance := watts(m.GetSwingW())+" in the last minute", m.GetSwingBoundW()-m.GetSwingBudgetW()
-		switch {
-		case m.GetReturning() && m.GetCapRaised():
-			swing += "; no bound applies while the draw rises to a raised cap"
-		case m.GetReturning():
-			swing += "; no bound applies while power is returning"
-		case allowance > 0:
-			swing += "; the bound is " + watts(m.GetSwingBoundW()) + ", with allowances for jobs that ended, changes of the cap and noise"
-		}
-		t.field("Swing", swing)
+		t.field("Swing", measuredSwing(m, site.GetSwingBudgetW() == 0))
 	}
 	if stall := m.GetStallSwingW(); stall > 0 {
 		t.field("If every job stalled", fmt.Sprintf("the draw could swing by about %s, where the budget is %s; ", watts(stall), watts(m.GetSwingBudgetW()))+
@@ -53,6 +45,34 @@ func swingFields(t table, site *pb.GetSiteResponse) {
 	if why := m.GetBurningReason(); why != "" {
 		t.field("Burning", why)
 	}
+}
+
+// measuredSwing gives the whole swing, says whether it is over the budget, and names each allowance.
+func measuredSwing(m *pb.Telemetry, inUnits bool) string {
+	swing, budget := m.GetSwingW(), m.GetSwingBudgetW()
+	text := watts(swing) + " in the last minute"
+	if inUnits && budget > 0 {
+		text += fmt.Sprintf(" (%.1f U)", site.SwingUnits*swing/budget)
+	}
+	switch {
+	case m.GetReturning() && m.GetCapRaised():
+		return text + "; no bound applies while the draw rises to a raised cap"
+	case m.GetReturning():
+		return text + "; no bound applies while power is returning"
+	case swing <= budget:
+		return text
+	}
+	var named []string
+	allow := func(allowed float64, why string) {
+		if allowed > 0 {
+			named = append(named, watts(allowed)+" for "+why)
+		}
+	}
+	allow(m.GetSwingAllowedEndedW(), "jobs that ended and were not replaced")
+	allow(m.GetSwingAllowedCapW(), "a change of a cap")
+	allow(m.GetSwingAllowedUnseenW(), "swings that are not known yet or are as faint as noise")
+	text += when(swing > m.GetSwingBoundW(), ", OVER the budget") + when(swing <= m.GetSwingBoundW(), ", over the budget but excused")
+	return text + when(len(named) > 0, "; the allowances are %s", strings.Join(named, " and "))
 }
 
 // watched shows a measurement beside its alert level, if it has one.

@@ -7,6 +7,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/power/allocator"
+	"splay/internal/power/wire"
 )
 
 // hostLink gathers what the Host has yet to be told, and what it has said.
@@ -18,6 +19,7 @@ type hostLink struct {
 	lastRead  uint64
 	answers   map[uint64]func(allocator.Answer)
 	witnessed uint64
+	minute    []wire.Second // the latest from any leader
 	counters  allocator.Counters
 	unheard   int // counters in a row by which it was deaf while Raft was in touch
 }
@@ -35,6 +37,9 @@ func (c *Controller) News(now mono.Time, news allocator.News) {
 	c.now = now
 	if news.Clock != nil {
 		c.clock = *news.Clock
+	}
+	if news.Minute != nil {
+		c.host.minute = news.Minute
 	}
 	if news.Counters != nil {
 		c.takeCounters(*news.Counters)

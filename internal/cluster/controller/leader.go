@@ -66,6 +66,7 @@ func newLeader(c *Controller) *leader {
 	}
 	c.admitter.TakeOver()
 	c.ramp.TakeOver()
+	l.site.Inherit(c.host.minute)
 	for job := range c.state.Jobs(state.Running, state.Stopping) {
 		l.track(job, job.Joules)
 		for _, piece := range job.Placement {
@@ -245,7 +246,7 @@ func (l *leader) tend() {
 	if l.now >= l.nextSteer {
 		l.nextSteer = l.now.Add(steerEvery - telemetry.Interval/2)
 		l.ramp.SetWaiting(l.waiting())
-		l.host.update.Steering = &wire.Steering{Feeders: l.ramp.Steering(now, len(l.state.Feeders()), l.state.Book().Usable())}
+		l.host.update.Steering = &wire.Steering{Feeders: l.ramp.Steering(now, len(l.state.Feeders()), l.state.Book().Usable()), Minute: l.site.Minute()}
 		if len(l.energy) > 0 {
 			l.post(&state.Command{Energy: l.energy})
 			l.energy = l.energy[:0]
@@ -276,6 +277,15 @@ func (l *leader) sample() {
 	}
 	book := l.state.Book()
 	limits := telemetry.Limits{Cap: book.Cap % state.NoCap, CapInForce: book.InForce % state.NoCap, Swing: l.state.Swing().Budget}
+	for _, page := range book.Feeders {
+		limits.Feeders = append(limits.Feeders, telemetry.FeederLimits{Cap: page.Cap, Floors: page.Floors})
+	}
+	if total := l.state.Total(); !l.state.Swing().NoBallast && total.WithoutBallast < total.Accelerators {
+		if limits.Replaced = l.ramp.Waiting(); limits.Swing > 0 {
+			limits.Replaced = state.NoCap
+		}
+	}
+	l.site.Expect(l.Time(l.now), feeders)
 	if sample, ok := l.site.Sample(feeders, l.admitter.AliveNodes(), limits); ok {
 		l.scatterer.tell(func(p *scatter.Planner) { p.Draw(sample.At, sample.Draw) })
 	}

@@ -225,13 +225,16 @@ func (m series) site(replicated *state.State, n news) {
 		break
 	}
 	m.gauge("queue_oldest_seconds", "Time since the oldest queued job was submitted.", oldest)
+	if t := site.GetTelemetry(); t != nil || n.UnheardSince != 0 {
+		m.gauge("telemetry_age_seconds", "Age of the oldest feeder's latest telemetry.", max(t.GetAgeS(), n.unheard()))
+	}
 	if t := site.GetTelemetry(); t != nil {
 		m.gauge("draw_watts", "The site's draw as its nodes measure it.", t.GetDrawW())
 		m.gauge("silent_floors_watts", "The most that the nodes which are not heard can draw besides.", t.GetSilentFloorsW())
 		m.gauge("granted_watts", "The sum of the grants as last reported, floors included.", t.GetGrantedW())
 		m.gauge("swing_watts", "Highest minus lowest measured draw in the last minute.", t.GetSwingW())
 		m.gauge("swing_budget_watts", "The most that the draw may move in a minute, by which starts and limits are paced.", t.GetSwingBudgetW())
-		m.gauge("swing_bound_watts", "The swing budget, plus the swing that no scheduler can prevent.", t.GetSwingBoundW())
+		m.gauge("swing_bound_watts", "The swing budget, plus the allowances that `splay swing` names.", t.GetSwingBoundW())
 		m.gauge("steepest_second_watts", "The greatest change of the draw within one second of the last minute.", t.GetSteepestSecondW())
 		if t.BandAmplitudeW != nil {
 			m.gauge("band_amplitude_watts", "The amplitude of the draw's strongest oscillation in the operator's band.", t.GetBandAmplitudeW())
@@ -249,7 +252,6 @@ func (m series) site(replicated *state.State, n news) {
 			m.with("why", label(why.name)).gauge("ballast_burning", "1 for the reason for most of the last seconds' ballast.", truth(t.GetBurning() == why.name))
 		}
 		m.gauge("stall_swing_watts", "About how far a stall of every job would swing, if that is over the budget; otherwise 0.", t.GetStallSwingW())
-		m.gauge("telemetry_age_seconds", "Age of the oldest feeder's latest telemetry.", t.GetAgeS())
 	}
 	for _, f := range site.GetFeeders() {
 		m := m.with("feeder", strconv.Itoa(int(f.GetId())))

@@ -42,6 +42,14 @@ func (s *service) news(ctx context.Context) (news, error) {
 
 func (n news) age(of site.Time) float64 { return max(0, n.at.Sub(of).Seconds()) }
 
+// unheard returns the seconds for which the leader has waited for a feeder's first telemetry.
+func (n news) unheard() float64 {
+	if n.UnheardSince == 0 {
+		return 0
+	}
+	return n.age(n.UnheardSince)
+}
+
 func (s *service) GetSite(ctx context.Context, q *pb.GetSiteRequest) (*pb.GetSiteResponse, error) {
 	if response, ok := fromLeader(ctx, s, pb.SplayClient.GetSite, q); ok {
 		return response, nil
@@ -77,6 +85,8 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 		SwingBudgetW: float64(n.SwingBudget), SteepestSecondW: float64(n.SteepestSecond()), PeakDrawW: float64(n.PeakDraw()),
 		BandAmplitudeW: n.amplitude(replicated.Swing().Band), BallastJ: math.Round(n.BallastJoules), SurgeUsed: n.SurgeUsed(book.SurgeInForce()),
 	}
+	telemetry.SwingAllowedEndedW, telemetry.SwingAllowedCapW = float64(n.Allowed.Ended), float64(n.Allowed.Cap)
+	telemetry.SwingAllowedUnseenW, telemetry.AgeS = float64(n.Allowed.Unseen), n.unheard()
 	silent := silentFloors(replicated, n.Feeders)
 	for id, page := range book.Feeders {
 		feeder := &pb.Feeder{

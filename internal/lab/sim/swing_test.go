@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+	"time"
+)
 
 // keepsSwing runs scenarios on a site of 20 nodes. Each gives the rest of its site, and then its other fields.
 func keepsSwing(t *testing.T, scenarios map[string][2]string) {
@@ -89,5 +93,42 @@ func TestGentleJobsGoOnFillingAnEmptySiteWithinThePromise(t *testing.T) {
 		"jobs": [{"name": "a", "count": 30, "accelerators": 2, "exchange_w": 1400, "submit_s": [0, 1]}]}`)
 	if !got.Held() || got.Jobs["running"] != 30 || got.SlowestJob < 0.8 {
 		t.Errorf("swung by %.2f U; jobs %v, of which the slowest ran at %.2f", got.RawSwingUnits, got.Jobs, got.SlowestJob)
+	}
+}
+
+// steadySite returns a site of 40 jobs that has run for 100 s.
+func steadySite(t *testing.T, capW int, events string) watched {
+	t.Helper()
+	w, err := New(parse(t, `{"duration_s": 200, "site": {"cap_w": %d, "nodes": 10, "accelerators_per_node": 8},
+		"jobs": [{"name": "stay", "count": 10, "accelerators": 2}, {"name": "go", "count": 30, "accelerators": 2}], "events": [%s]}`, capW, events), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.RunUntil(100 * time.Second)
+	return watched{w}
+}
+
+func TestANewLeaderGivesTheSwingOfTheWholeMinute(t *testing.T) {
+	t.Parallel()
+	w := steadySite(t, 160_000, `{"at_s": 100, "do": "cancel", "group": "go"}, {"at_s": 120, "do": "kill", "target": "leader"}`)
+	w.RunUntil(119 * time.Second)
+	before := w.site()
+	w.RunUntil(126 * time.Second)
+	if after := w.site(); after.Swing < before.Swing*9/10 || after.Allowed.Ended != before.Allowed.Ended || before.Swing < before.SwingBudget {
+		t.Errorf("the swing was %v with %+v allowed, and after the election is %v with %+v", before.Swing, before.Allowed, after.Swing, after.Allowed)
+	}
+	if w.RunUntil(180 * time.Second); w.site().Swing > w.site().SwingBudget {
+		t.Errorf("over a minute after the fall the swing is still %v", w.site().Swing)
+	}
+}
+
+func TestOnlyACapThatBindsWidensTheReportedBound(t *testing.T) {
+	t.Parallel()
+	for capW, binds := range map[int]bool{300_000: false, 100_000: true} {
+		w := steadySite(t, 400_000, fmt.Sprintf(`{"at_s": 101, "do": "set_cap", "cap_w": %d}`, capW))
+		w.RunUntil(110 * time.Second)
+		if news := w.site(); news.Allowed.Cap > 0 != binds || news.Allowed.Cap > 100_000 || news.Swing > news.SwingBound {
+			t.Errorf("after a cut to %d W the swing is %v, and its bound %v with %+v allowed", capW, news.Swing, news.SwingBound, news.Allowed)
+		}
 	}
 }

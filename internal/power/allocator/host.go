@@ -235,6 +235,9 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 		h.feeders[m.Memory.Feeder].level.Remember(now, &m.Memory.Level)
 	}
 	if m.Steering != nil && from == h.role.Leader && h.peer(from).advance(m.Boot, m.Sent) {
+		if len(m.Steering.Minute) > 0 && h.replica == nil {
+			h.news.Minute = slices.Clone(m.Steering.Minute)
+		}
 		for i, steering := range m.Steering.Feeders[:min(len(m.Steering.Feeders), len(h.feeders))] {
 			f := h.feeders[i]
 			f.level.Steer(now, steering)
@@ -360,7 +363,7 @@ func (h *Host) tell() {
 	if witnessed := h.voucher.Witnessed(); witnessed > h.witnessed {
 		h.witnessed, n.Witnessed = witnessed, witnessed
 	}
-	if len(n.Changes)+len(n.Ended)+len(n.Alive)+len(n.Silent)+len(n.Answers) > 0 || n.Witnessed != 0 || n.Clock != nil || n.Counters != nil {
+	if len(n.Changes)+len(n.Ended)+len(n.Alive)+len(n.Silent)+len(n.Answers) > 0 || n.Witnessed != 0 || n.Clock != nil || n.Counters != nil || n.Minute != nil {
 		h.ports.Tell(*n)
 		*n = News{}
 	}

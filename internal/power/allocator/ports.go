@@ -102,6 +102,8 @@ type News struct {
 	Clock    *site.Clock // ten times a second
 	Counters *Counters   // once a second
 	Answers  []Answer
+	// Minute is the leader's latest, as in wire.Steering.
+	Minute []wire.Second
 }
 
 // Silence is how long a node goes unheard before it is reported silent.

@@ -31,6 +31,7 @@ type Feeder struct {
 	Line, Expected site.Watts
 	// Returning, Ballast and Relief are as in level.Summary.
 	Returning, Ballast, Relief site.Watts
+	want                       site.Watts
 	load                       load
 	causes                     causes
 }
@@ -105,6 +106,7 @@ func (f *feeder) sum() Feeder {
 		if w != main && f.moving() {
 			continue
 		}
+		sum.want += w.plan.Want
 		sum.Line += w.plan.Line
 		sum.Expected += w.plan.Expected
 		sum.Returning += w.plan.Returning

@@ -3,6 +3,7 @@
 package telemetry
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,6 +28,10 @@ const (
 type Site struct {
 	feeders       []feeder
 	history       []Sample
+	earlier       []Sample        // stand for the last leader's history
+	allowed       Allowances      // of the last sample
+	limits        Limits          // as of the last sample
+	unheardSince  site.Time       // as in Picture
 	ages          []time.Duration // a ring
 	heard         int
 	jobs          map[site.JobID]*job
@@ -47,12 +52,13 @@ type Sample struct {
 	Cap site.Watts
 	// Swing is the highest draw less the lowest in the SwingWindow up to At, among the samples
 	// that cover as many nodes. The window begins anew once power has returned.
-	// SwingBudget is what the ramp keeps it to, and SwingBound is what is promised of it.
+	// SwingBudget is what is promised of it, and SwingBound is that with the allowances.
 	Swing, SwingBudget, SwingBound site.Watts
 
-	ordered site.Watts // the cap as last ordered
-	load    load
-	started bool // a job has, since the sample before
+	replaced  site.Watts // as in Limits
+	capsMoved site.Watts // since the sample before
+	load      load
+	started   bool // a job has, since the sample before
 }
 
 // Picture is a copy of what a Site knows. Any goroutine may read it.
@@ -62,6 +68,10 @@ type Picture struct {
 	History []Sample
 	// Swing, SwingBudget and SwingBound are those of the last sample.
 	Swing, SwingBudget, SwingBound site.Watts
+	// Allowed is what SwingBound adds to SwingBudget.
+	Allowed Allowances
+	// UnheardSince is since when a feeder whose nodes are alive has sent no telemetry at all; 0 if none is such.
+	UnheardSince site.Time
 	// BallastJoules is the energy of ballast in all the time that the Site has heard of.
 	BallastJoules float64
 	// AgeMedian and AgeP99 are of recent telemetry, on arrival.
@@ -107,11 +117,20 @@ func (s *Site) AllocateLag() (lag time.Duration) {
 	return lag
 }
 
+// Expect takes the feeders whose nodes are alive.
+func (s *Site) Expect(now site.Time, feeders []site.FeederID) {
+	if slices.ContainsFunc(feeders, func(id site.FeederID) bool { return s.Feeder(id).At == 0 }) {
+		s.unheardSince = cmp.Or(s.unheardSince, now)
+	} else {
+		s.unheardSince = 0
+	}
+}
+
 // Sample adds the feeders' latest words to the history. It does not if nothing
 // is new, or if the words do not add up to the nodes that are alive, as while
 // nodes start or change allocators.
 func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample, bool) {
-	sample := Sample{Cap: limits.CapInForce, ordered: limits.Cap, started: s.started}
+	sample := Sample{Cap: limits.CapInForce, replaced: limits.Replaced, started: s.started}
 	var latest site.Time
 	var returning site.Watts
 	for _, id := range feeders {
@@ -139,9 +158,11 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 	for len(s.history) > 0 && sample.At.Sub(s.history[0].At) > History {
 		s.history = s.history[1:]
 	}
-	s.history, s.started = append(s.history, sample), false
+	sample.capsMoved = s.capsMoved(&limits)
+	s.history, s.started, s.limits = append(s.history, sample), false, limits
 	last := &s.history[len(s.history)-1]
-	last.Swing, last.SwingBudget, last.SwingBound = swing(s.history, limits.Swing)
+	last.Swing, last.SwingBudget, s.allowed = swing(s.window(), limits.Swing)
+	last.SwingBound = last.SwingBudget + s.allowed.Ended + s.allowed.Cap + s.allowed.Unseen
 	return *last, true
 }
 
@@ -150,7 +171,7 @@ func (s *Site) History() []Sample { return s.history }
 
 // Picture returns what is known now.
 func (s *Site) Picture() Picture {
-	p := Picture{History: slices.Clip(s.history), BallastJoules: s.ballastJoules} // samples are never overwritten
+	p := Picture{History: slices.Clip(s.history), BallastJoules: s.ballastJoules, Allowed: s.allowed, UnheardSince: s.unheardSince} // samples are never overwritten
 	for id := range s.feeders {
 		p.Feeders = append(p.Feeders, s.Feeder(site.FeederID(id)))
 	}

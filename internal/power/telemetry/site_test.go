@@ -141,3 +141,16 @@ func TestSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestAFeederThatHasNeverReportedIsLate(t *testing.T) {
+	s, both := New(), []site.FeederID{0, 1}
+	s.Record(epoch, &wire.Telemetry{At: epoch, Nodes: 1, Draw: 1000})
+	s.Expect(epoch, both)
+	if s.Expect(epoch.Add(time.Minute), both); s.Picture().UnheardSince != epoch {
+		t.Errorf("it is unheard since %v, want %v", s.Picture().UnheardSince, epoch)
+	}
+	s.Record(epoch, &wire.Telemetry{Feeder: 1, At: epoch, Nodes: 1, Draw: 1000})
+	if s.Expect(epoch.Add(time.Minute), both); s.Picture().UnheardSince != 0 {
+		t.Error("it is still unheard after its first report")
+	}
+}

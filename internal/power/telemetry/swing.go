@@ -1,10 +1,13 @@
 package telemetry
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/power/level"
+	"splay/internal/power/wire"
 )
 
 const (
@@ -13,12 +16,31 @@ const (
 	// nodes that come and go are allowed for by a least bound of driftShare of the draw.
 	noiseShare = 0.05
 	driftShare = 0.01
+	// capTakes is how long after its order a change of a cap may still be moving the draw.
+	capTakes = 5 * time.Second
 )
 
 // Limits are what the operator has set. Each is 0 if there is none.
 type Limits struct {
 	Cap, CapInForce site.Watts
 	Swing           site.Watts // in place of 3 U
+	// Feeders has each feeder's own cap and its floors.
+	Feeders []FeederLimits
+	// Replaced is how much of the peak of jobs that end is to be replaced by ballast.
+	Replaced site.Watts
+}
+
+// FeederLimits are a feeder's cap, or 0, and the sum of its nodes' floors.
+type FeederLimits struct{ Cap, Floors site.Watts }
+
+// Allowances are what the swing's bound adds to its budget.
+type Allowances struct {
+	// Ended is the deepest fall in the jobs' summed peak that ballast was not to replace.
+	Ended site.Watts
+	// Cap is how far caps have moved where they hold jobs down.
+	Cap site.Watts
+	// Unseen is for swings that are not known yet as jobs start, or are too faint to tell from noise.
+	Unseen site.Watts
 }
 
 // load is what the running jobs add up to.
@@ -32,39 +54,98 @@ func (a load) plus(b load) load {
 	return load{a.peak + b.peak, a.squares + b.squares, a.spans + b.spans, a.startSquares + b.startSquares}
 }
 
-// swing returns the swing in the window that ends with the last sample, its budget, and its bound:
-//
-//	bound = budget + the deepest fall in the jobs' peak + the change in the cap
-//
-// The budget is the ramp's, with U at its highest in the window.
-// If a job started in the window, every job counts as swinging from floor to peak at least.
-// The other two terms are swing that no scheduler can prevent.
-func swing(history []Sample, limit site.Watts) (swing, budget, bound site.Watts) {
+// capsMoved returns how far the caps have moved since the last sample, as far as the jobs can tell.
+func (s *Site) capsMoved(limits *Limits) (moved site.Watts) {
+	change := func(old, next, need site.Watts) site.Watts {
+		old, next = min(cmp.Or(old, need), need), min(cmp.Or(next, need), need)
+		return max(old-next, next-old)
+	}
+	var all site.Watts
+	for id, f := range limits.Feeders {
+		need := level.Need(f.Floors, s.Feeder(site.FeederID(id)).want)
+		if all += need; id < len(s.limits.Feeders) {
+			moved += change(s.limits.Feeders[id].Cap, f.Cap, need)
+		}
+	}
+	if len(s.history) > 0 {
+		moved += change(s.limits.Cap, limits.Cap, all)
+	}
+	return moved
+}
+
+// swing returns the swing in the window that ends with the last sample, its budget, and the allowances.
+// The budget is the operator's, or 3 U with U at its highest in the window.
+func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowed Allowances) {
 	last := history[len(history)-1]
-	low, high, leastCap, mostCap := last.Draw, last.Draw, last.ordered, last.ordered
+	low, high := last.Draw, last.Draw
 	var squares, startSquares, noise float64
-	var fall site.Watts
-	leastPeak, started := last.load.peak, false
+	leastPeak, started := last.load.peak+last.replaced, false
 	for _, s := range slices.Backward(history) {
-		if last.At.Sub(s.At) > SwingWindow || s.Returning && !last.Returning {
+		age := last.At.Sub(s.At)
+		if age > SwingWindow+capTakes || s.Returning && !last.Returning {
 			break
+		}
+		if allowed.Cap += s.capsMoved; age > SwingWindow {
+			continue
 		}
 		if started = started || s.started; !alike(s.Nodes, last.Nodes) {
 			continue
 		}
 		low, high = min(low, s.Draw), max(high, s.Draw)
-		leastCap, mostCap = min(leastCap, s.ordered), max(mostCap, s.ordered, s.Cap)
 		squares, startSquares = max(squares, s.load.squares), max(startSquares, s.load.startSquares)
 		noise = max(noise, noiseShare*noiseShare*s.load.spans)
-		leastPeak = min(leastPeak, s.load.peak)
-		fall = max(fall, s.load.peak-leastPeak)
+		leastPeak = min(leastPeak, s.load.peak+s.replaced)
+		allowed.Ended = max(allowed.Ended, s.load.peak-leastPeak)
 	}
 	if started {
-		squares = max(squares, startSquares)
+		noise = max(noise, startSquares)
 	}
-	budget = site.Watts(level.Budget(limit, squares))
-	if bound = budget; limit == 0 {
-		bound = max(budget, site.Watts(level.Budget(0, noise)), site.Watts(driftShare*float64(high)))
+	if budget = site.Watts(level.Budget(limit, squares)); limit == 0 {
+		allowed.Unseen = max(site.Watts(max(level.Budget(0, noise), driftShare*float64(high)))-budget, 0)
 	}
-	return high - low, budget, bound + fall + mostCap - leastCap
+	return high - low, budget, allowed
+}
+
+// window returns the samples from which the swing is taken, with an earlier leader's before this one's.
+func (s *Site) window() []Sample {
+	if n := len(s.earlier); n > 0 && len(s.history) > 0 && s.history[len(s.history)-1].At.Sub(s.earlier[n-1].At) > SwingWindow+capTakes {
+		s.earlier = nil
+	}
+	if len(s.earlier) == 0 {
+		return s.history
+	}
+	return slices.Concat(s.earlier, s.history)
+}
+
+// Minute sums up the swing's window by the second, for the next leader.
+func (s *Site) Minute() (minute []wire.Second) {
+	samples := s.window()
+	for i := range samples {
+		sample := &samples[i]
+		if samples[len(samples)-1].At.Sub(sample.At) > SwingWindow+capTakes {
+			continue
+		}
+		if n := len(minute); n == 0 || sample.At.Sub(minute[n-1].At) >= time.Second {
+			minute = append(minute, wire.Second{At: sample.At, Low: sample.Draw})
+		}
+		m := &minute[len(minute)-1]
+		m.Nodes, m.Low, m.High = sample.Nodes, min(m.Low, sample.Draw), max(m.High, sample.Draw)
+		m.Peak, m.Replaced, m.CapsMoved = max(m.Peak, sample.load.peak), sample.replaced, m.CapsMoved+sample.capsMoved
+		m.Squares, m.Spans, m.StartSquares = sample.load.squares, sample.load.spans, sample.load.startSquares
+		m.Started, m.Returning = m.Started || sample.started, m.Returning || sample.Returning
+	}
+	return minute
+}
+
+// Inherit takes the last leader's Minute, so that an election hides no swing. Call it before the first Sample.
+func (s *Site) Inherit(minute []wire.Second) {
+	for _, m := range minute {
+		low := Sample{
+			At: m.At, Nodes: m.Nodes, Draw: m.Low, Returning: m.Returning,
+			load: load{m.Peak, m.Squares, m.Spans, m.StartSquares}, replaced: m.Replaced, started: m.Started,
+		}
+		high := low
+		high.Draw, high.capsMoved = m.High, m.CapsMoved
+		s.earlier = append(s.earlier, low, high)
+	}
 }

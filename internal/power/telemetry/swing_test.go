@@ -8,24 +8,26 @@ import (
 )
 
 func TestTheBoundOnTheSwing(t *testing.T) {
-	steady := Sample{Nodes: 1, Draw: 50_000, Cap: 90_000, ordered: 90_000, load: load{peak: 80_000, squares: 1e6, spans: 4e6, startSquares: 4e6}}
+	steady := Sample{Nodes: 1, Draw: 50_000, Cap: 90_000, load: load{peak: 80_000, squares: 1e6, spans: 4e6, startSquares: 4e6}}
 	for name, c := range map[string]struct {
 		change              func(before, now *Sample)
 		limit, want, budget site.Watts
 	}{
 		"3 U":                   {func(_, _ *Sample) {}, 0, 3000, 3000},
 		"the operator's limit":  {func(_, _ *Sample) {}, 1200, 1200, 1200},
-		"a job started":         {func(before, _ *Sample) { before.started = true }, 0, 6000, 6000},
+		"a job started":         {func(before, _ *Sample) { before.started = true }, 0, 6000, 3000},
 		"but over a minute ago": {func(before, _ *Sample) { before.started, before.At = true, before.At.Add(-time.Minute) }, 0, 3000, 3000},
 		"jobs ended":            {func(_, now *Sample) { now.load.peak, now.load.squares = 70_000, 1 }, 0, 13_000, 3000},
-		"the cap was cut":       {func(_, now *Sample) { now.ordered = 85_000 }, 0, 8000, 3000},
+		"with as many queued":   {func(_, now *Sample) { now.load.peak, now.replaced = 70_000, 10_000 }, 0, 3000, 3000},
+		"the cap was cut":       {func(_, now *Sample) { now.capsMoved = 5000 }, 0, 8000, 3000},
 		"no swing is seen":      {func(before, now *Sample) { before.load.squares, now.load.squares, now.load.spans = 0, 0, 1e8 }, 0, 1500, 0},
 		"no job runs":           {func(before, now *Sample) { before.load, now.load = load{}, load{} }, 0, 500, 0},
 	} {
 		history := []Sample{steady, steady}
 		history[0].At, history[1].At = epoch, epoch.Add(time.Second)
 		c.change(&history[0], &history[1])
-		if _, budget, bound := swing(history, c.limit); bound != c.want || budget != c.budget {
+		_, budget, allowed := swing(history, c.limit)
+		if bound := budget + allowed.Ended + allowed.Cap + allowed.Unseen; bound != c.want || budget != c.budget {
 			t.Errorf("%s: the bound is %v and the budget %v, want %v and %v", name, bound, budget, c.want, c.budget)
 		}
 	}

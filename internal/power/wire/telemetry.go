@@ -25,4 +25,19 @@ type Telemetry struct {
 // Steering is the leader's slow advice to every allocator, once a second.
 type Steering struct {
 	Feeders []level.Steering // by feeder
+	// Minute is for the next leader, so that it can give the swing of a whole minute. The oldest comes first.
+	Minute []Second
+}
+
+// Second sums up the leader's samples of the site in one second.
+type Second struct {
+	At        site.Time
+	Nodes     int
+	Low, High site.Watts // of the draw
+	// Peak is the running jobs', of which ballast would replace so much. CapsMoved is how far caps that bind did.
+	Peak, Replaced, CapsMoved site.Watts
+	// These are as in level.Summary.
+	Squares, Spans, StartSquares float64
+	// Started says that a job did, and Returning that power was.
+	Started, Returning bool
 }

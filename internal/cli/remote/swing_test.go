@@ -1,0 +1,23 @@
+package remote
+
+import (
+	"strings"
+	"testing"
+
+	pb "splay/api/splayv1"
+)
+
+func TestTheSwingIsGivenWholeWithEachAllowanceNamed(t *testing.T) {
+	for want, m := range map[string]*pb.Telemetry{
+		"20 kW in the last minute (2.0 U)": {SwingW: 20e3, SwingBudgetW: 30e3, SwingBoundW: 30e3},
+		"(5.0 U), OVER the budget":         {SwingW: 50e3, SwingBudgetW: 30e3, SwingBoundW: 30e3},
+		"(5.0 U), over the budget but excused; the allowances are 25 kW for jobs that ended and were not replaced": {
+			SwingW: 50e3, SwingBudgetW: 30e3, SwingBoundW: 55e3, SwingAllowedEndedW: 25e3,
+		},
+		"OVER the budget; the allowances are 5 kW for a change of a cap": {SwingW: 50e3, SwingBudgetW: 30e3, SwingBoundW: 35e3, SwingAllowedCapW: 5e3},
+	} {
+		if got := measuredSwing(m, true); !strings.HasSuffix(got, want) {
+			t.Errorf("got %q, want it to end with %q", got, want)
+		}
+	}
+}
