@@ -94,7 +94,7 @@ func TestALeaderThatHearsNothingGivesUpOnNoJob(t *testing.T) {
 func TestAJobWaitsForAnAgentThatMayNotKeepItsTimeout(t *testing.T) {
 	c := newCluster(t, 1, testSite(4))
 	id, node := gangLosesANode(c, state.Spec{RequeueAfter: 10 * time.Second})
-	c.do(state.Command{Claim: &state.Claim{Node: node, Job: id, Attempt: 1}})
+	c.do(state.Command{Claim: &state.Claim{Node: node, Job: id, Attempt: 1, NoTimeout: true}})
 	if c.run(time.Minute); c.leader().State().Job(id).State != state.Running {
 		t.Errorf("the job is %+v", c.leader().State().Job(id))
 	}

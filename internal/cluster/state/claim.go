@@ -14,8 +14,10 @@ type Claim struct {
 	Job     site.JobID  `cbor:"2,keyasint"`
 	Attempt uint32      `cbor:"3,keyasint"`
 	// Nonce is random, and the same each time that one claim is repeated. It is 0 in the claim that a
-	// controller makes for an agent which is too old to make any, and may not know of a job's RequeueAfter.
+	// controller makes for an agent which is too old to make any. That only sets [Node.OldAgent], unless it has NoTimeout.
 	Nonce uint64 `cbor:"4,keyasint"`
+	// NoTimeout says that the agent may not know of a job's RequeueAfter either.
+	NoTimeout bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (s *State) claim(at site.Time, c *Claim) Result {
@@ -30,7 +32,9 @@ func (s *State) claim(at site.Time, c *Claim) Result {
 		return refused(Conflict, "node %s has already started its task of job %d, attempt %d", node.Name, c.Job, c.Attempt)
 	}
 	next := *node
-	next.Claims = append(slices.Clip(node.Claims), *c)
+	if next.OldAgent = c.Nonce == 0; !next.OldAgent || c.NoTimeout {
+		next.Claims = append(slices.Clip(node.Claims), *c)
+	}
 	s.putNode(node, &next)
 	if job := s.Job(c.Job); job.TimeLimit > 0 && job.State == Running && !job.Claimed && c.Nonce != 0 {
 		s.countFromClaim(at, job)
@@ -48,7 +52,17 @@ func (s *State) countFromClaim(at site.Time, job *Job) {
 
 // TimesOut reports whether a task of the node's is sure to end itself once it has no word that it is wanted.
 func (n *Node) TimesOut(task *wire.Task) bool {
-	return !slices.Contains(n.Claims, Claim{Node: n.ID, Job: task.Job, Attempt: task.Attempt})
+	return !slices.Contains(n.Claims, Claim{Node: n.ID, Job: task.Job, Attempt: task.Attempt, NoTimeout: true})
+}
+
+// CannotKill refuses [Cancel.Kill] for a job with a command that runs under an agent which would ignore it.
+func (s *State) CannotKill(job *Job) *Refusal {
+	for _, piece := range job.Placement {
+		if node := s.Node(piece.Node); len(job.Command) > 0 && node != nil && node.OldAgent && node.Holds(job.ID, job.Attempt) {
+			return refuse(Conflict, "job %d cannot be killed at once until the agent of node %s is upgraded; it can be cancelled with its grace period", job.ID, node.Name)
+		}
+	}
+	return nil
 }
 
 // heldClaims returns the claims on the tasks that the node is still assigned.

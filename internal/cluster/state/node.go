@@ -54,6 +54,8 @@ type Node struct {
 	Assignment wire.Assignment `cbor:"7,keyasint"`
 	// Claims are on the assigned tasks that the node has started.
 	Claims []Claim `cbor:"11,keyasint,omitempty" since:"2"`
+	// OldAgent says that the node has asked for a task as agents did before V2, and has not enrolled again since.
+	OldAgent bool `cbor:"13,keyasint,omitempty" since:"2"`
 	// Work is what a node that adopts jobs last said it had found.
 	Work []Work `cbor:"20,keyasint,omitempty"`
 }

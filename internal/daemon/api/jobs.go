@@ -78,9 +78,12 @@ func (s *service) submit(ctx context.Context, job *state.Submit) (state.Result, 
 }
 
 func (s *service) CancelJob(ctx context.Context, q *pb.CancelJobRequest) (*pb.CancelJobResponse, error) {
-	_, job, err := s.ownJob(ctx, pb.Consistency_CONSISTENCY_STRICT, q.GetId())
+	v, job, err := s.ownJob(ctx, pb.Consistency_CONSISTENCY_STRICT, q.GetId())
 	if err != nil {
 		return nil, err
+	}
+	if refusal := v.State.CannotKill(job); refusal != nil && q.GetNow() {
+		return nil, answer(refusal)
 	}
 	if _, err := s.propose(ctx, state.Command{Cancel: &state.Cancel{Job: job.ID, Kill: q.GetNow()}}); err != nil {
 		return nil, err

@@ -50,8 +50,11 @@ func (s *service) GetTask(ctx context.Context, q *pb.GetTaskRequest) (*pb.GetTas
 	if response.MasterPort = uint32(job.MasterPort()); job.TimeLimit > 0 {
 		response.StopAfterS = (job.WarnAfter() + limitSlack).Seconds()
 	}
-	if q.GetClaim() != 0 || !q.GetRunning() && job.RequeueAfter > 0 && !s.namesRelease(ctx, v.State.Node(id)) {
-		result, err := s.propose(ctx, state.Command{Claim: &state.Claim{Node: id, Job: job.ID, Attempt: job.Attempt, Nonce: q.GetClaim()}})
+	claim := &state.Claim{Node: id, Job: job.ID, Attempt: job.Attempt, Nonce: q.GetClaim()}
+	node, old := v.State.Node(id), q.GetClaim() == 0 && !q.GetRunning()
+	claim.NoTimeout = old && job.RequeueAfter > 0 && !s.namesRelease(ctx, node)
+	if claim.Nonce != 0 || claim.NoTimeout || old && !node.OldAgent {
+		result, err := s.propose(ctx, state.Command{Claim: claim})
 		if response.StartedBefore = result.Refusal != nil && result.Refusal.Code == state.Conflict; err != nil && !response.GetStartedBefore() {
 			return nil, err
 		}

@@ -3,6 +3,8 @@ package api_test
 import (
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
 	"splay/internal/base/site"
@@ -17,9 +19,20 @@ func TestEveryControllerKnowsThatATaskWasStartedBefore(t *testing.T) {
 		claim  uint64
 		before bool
 	}{{0, false}, {7, false}, {7, false}, {8, true}, {0, false}} {
-		task := must(s.Client(node, site.ControllerID(1+i%3)).GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Claim: call.claim}))
+		task := must(s.Client(node, site.ControllerID(1+i%3)).GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Claim: call.claim, Running: call.claim == 0}))
 		if task.GetStartedBefore() != call.before || task.GetStopAfterS() != 541 {
 			t.Errorf("call %d, with claim %d, gets %v", i, call.claim, task)
 		}
 	}
+}
+
+func TestNoJobIsKilledAtOnceUnderAnAgentThatWouldIgnoreIt(t *testing.T) {
+	s := start(t)
+	ctx, c := t.Context(), s.Client(auth.Founder)
+	id := submit(t, c, &pb.JobSpec{Gpus: 1, Command: []string{"train"}, GraceS: 60})
+	agent := s.Client(auth.NodeClaims(site.NodeID(placed(t, c, id).GetPlacement()[0].GetNode())))
+	must(agent.GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1}))
+	refused(t, errOf(c.CancelJob(ctx, &pb.CancelJobRequest{Id: id, Now: true})), connect.CodeFailedPrecondition, "is upgraded")
+	must(agent.GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Claim: 7}))
+	must(c.CancelJob(ctx, &pb.CancelJobRequest{Id: id, Now: true}))
 }
