@@ -60,7 +60,8 @@ func (n *Node) enqueue(c command) error {
 // propose hands on the queue as one batch. The library's own forwarding is not
 // used, because a repeated message would repeat its commands.
 func (n *Node) propose() {
-	if n.leading() && !n.steady() {
+	// Raft would drop them while it hands on the lead, which may fail.
+	if n.leading() && (!n.steady() || n.raft.BasicStatus().LeadTransferee != 0) {
 		return
 	}
 	commands := make([][]byte, 0, len(n.queue))
@@ -77,7 +78,7 @@ func (n *Node) propose() {
 		for i, data := range commands {
 			entries[i] = &raftpb.Entry{Data: data}
 		}
-		_ = n.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: entries}) // dropped during a transfer
+		_ = n.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: entries}) // dropped if too much is uncommitted
 	default:
 		p := n.peer(n.lead)
 		p.forwarded++

@@ -357,6 +357,18 @@ func TestALeadersOwnCommandReachesNoSuccessor(t *testing.T) {
 	}
 }
 
+func TestAFailedHandOverLosesNoCommand(t *testing.T) {
+	c, leader := running(t, 1, 3)
+	term, heir := leader.node.Status().Term, c.others(leader)[0]
+	heir.crash()
+	leader.later(0, leader.node.StepAside)
+	c.run(100 * ms)
+	c.commands++
+	command := c.commands
+	leader.later(0, func() { _ = leader.node.ProposeAsLeader(term, binary.BigEndian.AppendUint64(nil, command)) })
+	c.await(t, time.Second, "it is applied", func() bool { return leader.command == command })
+}
+
 func TestCommandsDoNotPileUpForAStuckMachine(t *testing.T) {
 	c, leader := running(t, 1, 1)
 	leader.stuck = true
