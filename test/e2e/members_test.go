@@ -117,6 +117,29 @@ func TestMistakenChangesOfMembershipAreRefused(t *testing.T) {
 	}
 }
 
+func TestANodeFindsTheRestoredClusterThatItsFileNamedEarly(t *testing.T) {
+	f := newFive(t, 1)
+	f.write("enrol.token", regexp.MustCompile(`splay1\.\S+`).FindString(f.run("token create nodes --role enrol")))
+	startAgent := func(controller string) *daemon {
+		f.write("n.yaml", fmt.Sprintf(`{controllers: ["%s"], ca_file: splay/ca.pem, token_file: enrol.token, name: n, data_dir: n,
+listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true}`, controller, freePort(t), filepath.Base(filepath.Dir(f.dir))))
+		return f.start("agent --config n.yaml")
+	}
+	agent := startAgent(f.addresses[0])
+	f.shows("grants --strict n", " kW")
+	f.run("backup saved")
+	agent.stop()
+	startAgent(f.addresses[1])
+	f.shows("grants --strict n", " kW")
+	time.Sleep(time.Second) // so that it has most likely checked in, without which it finds the new cluster in any case
+
+	f.kill(1)
+	f.write("c2.yaml", fmt.Sprintf(`{id: 2, listen: "%s", data_dir: c2, credentials: splay, peers: {2: "%[1]s"}}`, f.addresses[1]))
+	f.run("controller restore saved --config c2.yaml")
+	f.boot(2)
+	f.shows("grants --strict n", " kW")
+}
+
 // Controllers 4 and 5 replace 1 and 2. Then 1, 2 and 3 come back from images that are older than that.
 func TestANodeStopsFormerMembersThatComeBackFromImages(t *testing.T) {
 	f := newFive(t, 3)

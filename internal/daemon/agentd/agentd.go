@@ -181,7 +181,9 @@ type jobsConfig struct {
 // connect returns the enrolled node's client, which follows the controllers as they move.
 func (m *machine) connect(seeds []string) (*client.Client, error) {
 	addresses := func(roster datagram.Roster) []string {
-		return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(seeds), maps.Values(roster.Addresses)))))
+		all := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(seeds), maps.Values(roster.Addresses)))))
+		m.otherSeeds.Store(len(all) > len(roster.Addresses))
+		return all
 	}
 	r := m.record
 	api, err := client.New(client.Config{Controllers: addresses(r.Roster), CA: []byte(r.Credential.CA), Token: r.Credential.Token})
@@ -193,6 +195,7 @@ func (m *machine) connect(seeds []string) (*client.Client, error) {
 func (m *machine) keepInTouch(ctx context.Context, api *client.Client, identity Identity, address string) {
 	r := &reporter{machine: m, api: api, enrolment: identity.enrolment(address), toldIn: identity.Roster.Edition.Founding}
 	m.checkIn(ctx, r)
+	go m.seek(ctx, api)
 	r.report(ctx)
 }
 
@@ -233,17 +236,8 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 func (m *machine) checkIn(ctx context.Context, r *reporter) {
 	defer r.api.Close()
 	err := persist(ctx, "check in with the controllers", func() error {
-		list, err := r.api.ListControllers(ctx, &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT})
-		if err != nil {
+		if err := m.findControllers(ctx, r.api); err != nil {
 			return err
-		}
-		roster := datagram.Roster{Addresses: map[site.ControllerID]string{}}
-		for _, controller := range list.GetControllers() {
-			roster.Addresses[site.ControllerID(controller.GetId())] = controller.GetAddress()
-		}
-		select {
-		case m.rosters <- roster:
-		case <-ctx.Done():
 		}
 		return r.enrolAgain(ctx)
 	})

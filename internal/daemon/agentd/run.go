@@ -47,6 +47,8 @@ type machine struct {
 	guard guardd.Config
 	// moved is told where the controllers are now. It may be nil.
 	moved func(datagram.Roster)
+	// otherSeeds says that the configuration names a controller's address that the roster does not.
+	otherSeeds atomic.Bool
 	// strays reports whether a task that is not assigned still has a process. It is nil on a node that starts none.
 	strays func() bool
 	// assignedIn is the founding of the cluster that the latest assignment came from, or 0.
