@@ -36,16 +36,17 @@ type Admitter struct {
 	covered uint64        // the lease book's, as last seen
 	young   []site.NodeID // nodes whose floor is not covered yet
 
-	front   front
-	waits   map[site.JobID]*wait // of the queued jobs for which room has been kept
-	hurried map[site.JobID]hurry // of the queued jobs that have preempted others
-	passed  int                  // accelerators started ahead of the oldest job
-	paced   site.Time            // when the front job last waited for the ramp, or 0
-	vain    vainWait
-	ranked  site.Time // when the users' use was last renewed
-	outlook outlook   // as it was when the parked jobs were last looked at
-	awake   bool
-	changed bool // some job or node has, since jobs to preempt or backfill were last looked for
+	front    front
+	waits    map[site.JobID]*wait // of the queued jobs for which room has been kept
+	hurried  map[site.JobID]hurry // of the queued jobs that have preempted others
+	harmless timed                // the latest job that was found to preempt nothing, and when
+	passed   int                  // accelerators started ahead of the oldest job
+	paced    site.Time            // when the front job last waited for the ramp, or 0
+	vain     vainWait
+	ranked   site.Time // when the users' use was last renewed
+	outlook  outlook   // as it was when the parked jobs were last looked at
+	awake    bool
+	changed  bool // some job or node has, since jobs to preempt or backfill were last looked for
 
 	misfits  misfits
 	suspects suspects

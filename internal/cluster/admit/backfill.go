@@ -23,6 +23,10 @@ func (r *round) backfill(claims []claim) {
 		ahead = append(ahead, c.entry)
 	}
 	others := slices.DeleteFunc(r.queue.first(), func(t turn) bool { return slices.Contains(ahead, t.entry) })
+	if elder := r.elder(); elder.id != 0 && elder != f.entry && r.hasPreempted(f.entry) {
+		// Each new victim would let one more job pass the oldest.
+		others = slices.DeleteFunc(others, func(t turn) bool { return t.preemptible && t.priority >= elder.priority })
+	}
 	pass := func(allowed func(entry) bool) {
 		r.startAny(others, func(e entry) bool { return allowed(e) && r.leavesQuota(e, ahead) })
 	}
@@ -122,18 +126,34 @@ func (r *round) startAny(jobs []turn, allowed func(entry) bool) {
 }
 
 // keep sets aside what is free of the pieces, and a job's watts, and returns a function that undoes it.
-// It is not known which feeders will be asked for the watts, so all are.
 func (r *round) keep(w want, pieces []state.Piece) (undo func()) {
-	var need site.Watts
+	return r.setAside(w, pieces, func(need, _ site.Watts) site.Watts { return need })
+}
+
+// keepFree is keep for all that is free and that a job could use. What comes free afterwards is not kept.
+func (r *round) keepFree(w want) (undo func()) {
+	return r.setAside(w, r.allUsable(w), func(need, left site.Watts) site.Watts { return min(need, max(left, 0)) })
+}
+
+// setAside withholds the pieces, and takes some of what a job needs from the watts that are left. It is
+// not known which of the feeders that it could use will be asked for them, so all are.
+func (r *round) setAside(w want, pieces []state.Piece, part func(need, left site.Watts) site.Watts) (undo func()) {
+	taken := map[*site.Watts]site.Watts{}
 	if r.state.CapsBind() {
 		for _, g := range w.groups() {
-			need = max(need, site.Watts(w.size)*g.each)
+			for _, left := range []*site.Watts{&r.pool.headroom, &r.pool.feeders[g.feeder].headroom} {
+				taken[left] = max(taken[left], part(site.Watts(w.size)*g.each, *left))
+			}
 		}
 	}
-	r.pool.spend(need)
+	for left, watts := range taken {
+		*left -= watts
+	}
 	giveBack := r.pool.withhold(pieces)
 	return func() {
 		giveBack()
-		r.pool.spend(-need)
+		for left, watts := range taken {
+			*left += watts
+		}
 	}
 }

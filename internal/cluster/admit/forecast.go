@@ -26,10 +26,11 @@ func (r *round) ending() (jobs []*state.Job) {
 }
 
 // vacate makes the pool look as if placed jobs had ended, or with sign -1 undoes that.
+// A silent node cannot say that its task has ended, so that task keeps its watts.
 func (r *round) vacate(sign int, jobs ...*state.Job) {
 	for _, job := range jobs {
 		for _, piece := range job.Placement {
-			if job.Tasks == len(job.Placement) || r.holds(piece.Node, job) {
+			if r.Alive(piece.Node) && (job.Tasks == len(job.Placement) || r.holds(piece.Node, job)) {
 				r.pool.take(piece, -sign)
 			}
 		}
@@ -82,6 +83,40 @@ func (r *round) forecast(w want, jobs []*state.Job) (count int, pieces []state.P
 		}
 	}
 	return count, pieces
+}
+
+// foresee works out the latest that the front job will have room, or can make it by preempting. Its room is lent only
+// until then, so that time does not recede: jobs that it may preempt never hide the end of those that it must wait for.
+func (r *round) foresee(w want, ending []*state.Job) {
+	f := &r.front
+	look := func(jobs []*state.Job) (due site.Time, room []state.Piece) {
+		count, room := r.forecast(w, jobs)
+		if room != nil && count > 0 {
+			end, _ := latestEnd(jobs[count-1])
+			due = end.at
+		}
+		return due, room
+	}
+	f.due, f.room = look(ending)
+	f.thenPreempts = false
+	victims := r.below(f.priority, nil)
+	if len(victims) == 0 {
+		return
+	}
+	r.vacate(+1, victims...)
+	defer r.vacate(-1, victims...)
+	if due, room := look(without(ending, victims)); due != 0 && (f.due == 0 || due < f.due) {
+		f.due, f.room, f.thenPreempts = due, room, true
+	}
+}
+
+// without returns the jobs that are not among the others.
+func without(jobs, others []*state.Job) []*state.Job {
+	skip := map[site.JobID]bool{}
+	for _, job := range others {
+		skip[job.ID] = true
+	}
+	return slices.DeleteFunc(slices.Clone(jobs), func(job *state.Job) bool { return skip[job.ID] })
 }
 
 // onNodesOf reports of a placed job whether it shares a node with the pieces.

@@ -12,7 +12,7 @@ import (
 // it stays at the front until it starts or a job of a higher priority comes.
 type front struct {
 	entry
-	senior   bool // it is there by age, and only a job that can preempt displaces it
+	senior   bool // it is there by age, and only a job that preempts displaces it
 	obstacle obstacle
 
 	since  site.Time
@@ -23,6 +23,8 @@ type front struct {
 	// due is the latest that it will have room, or 0 if that is not known. Otherwise room is where that will be.
 	due  site.Time
 	room []state.Piece
+	// thenPreempts says that some of that room is held by jobs which it will preempt at due.
+	thenPreempts bool
 	// lendFrom is when any job may begin to take its room unless more comes free first, or 0 for never.
 	lendFrom site.Time
 	// awaitsLike says that smaller jobs may pass it for now, as it waits for the end of one of its own size.
@@ -124,11 +126,7 @@ func (r *round) run() {
 func (r *round) lookAhead() {
 	f, w, ending := &r.front, r.wantOf(r.front.entry), r.ending()
 	f.lack = r.describeLack(w)
-	count, room := r.forecast(w, ending)
-	if f.due, f.room = 0, room; room != nil && count > 0 {
-		end, _ := latestEnd(ending[count-1])
-		f.due = end.at
-	}
+	r.foresee(w, ending)
 	r.followWait(w)
 	f.awaitsLike = f.due == 0 && r.awaitsItsLike()
 	if claims := r.preempt(ending); r.plan.Empty() {
@@ -141,13 +139,12 @@ func (r *round) lookAhead() {
 func (r *round) choose() {
 	f, next := &r.front, r.queue.fairest()
 	senior, waiting := false, r.queue.ready(f.entry)
-	switch oldest := r.queue.oldest(); {
-	case waiting && f.senior && (next.priority <= f.priority || !r.urgent(next)):
+	switch oldest := r.elder(); {
+	case waiting && f.senior && (next.priority <= f.priority || !r.preempts(next)):
 		return
 	case waiting && (next.id == 0 || f.priority >= next.priority):
 		next = f.entry
-	case !waiting && oldest.id != 0 && r.passed >= passedBy*oldest.size && !r.urgent(next) &&
-		r.now.Sub(r.state.Job(oldest.id).Submitted) >= seniority:
+	case !waiting && oldest.id != 0 && (next.priority <= oldest.priority || !r.preempts(next)):
 		next, senior = oldest, true
 	}
 	if !senior && next.id != 0 && r.filling() {
@@ -158,6 +155,15 @@ func (r *round) choose() {
 	if next != f.entry || !waiting {
 		*f = front{entry: next, senior: senior, since: r.now}
 	}
+}
+
+// elder returns the oldest job if its turn has come, or else none.
+func (r *round) elder() entry {
+	oldest := r.queue.oldest()
+	if oldest.id == 0 || r.passed < passedBy*oldest.size || r.now.Sub(r.state.Job(oldest.id).Submitted) < seniority {
+		return entry{}
+	}
+	return oldest
 }
 
 // parkFront parks the front job if it could not start even on an empty site, and reports whether it did.

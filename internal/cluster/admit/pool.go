@@ -153,14 +153,6 @@ func (p *pool) take(piece state.Piece, sign int) {
 	})
 }
 
-// spend takes watts from the headroom of the site and of every feeder.
-func (p *pool) spend(watts site.Watts) {
-	p.headroom -= watts
-	for id := range p.feeders {
-		p.feeders[id].headroom -= watts
-	}
-}
-
 func (p *pool) release(pieces []state.Piece) {
 	for _, piece := range pieces {
 		p.take(piece, -1)

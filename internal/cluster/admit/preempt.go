@@ -25,6 +25,25 @@ func (a *Admitter) urgent(e entry) bool {
 	return e.id != 0 && (ok && lowest.priority < e.priority || a.hasPreempted(e))
 }
 
+// preempts reports whether a queued job has preempted others, or would do so at the front:
+// it lacks room, and the jobs that it may preempt hold enough.
+func (r *round) preempts(e entry) bool {
+	switch {
+	case r.hasPreempted(e):
+		return true
+	case !r.urgent(e) || r.harmless.id == e.id && r.now.Sub(r.harmless.at).Abs() < lookEvery:
+		return false
+	}
+	gone := r.leaving(r.ending())
+	r.vacate(+1, gone...)
+	defer r.vacate(-1, gone...)
+	if count, pieces := r.forecast(r.wantOf(e), r.below(e.priority, gone)); count > 0 && pieces != nil {
+		return true
+	}
+	r.harmless = timed{r.now, e.id}
+	return false
+}
+
 func (a *Admitter) hasPreempted(e entry) bool {
 	_, found := a.hurried[e.id]
 	return found
@@ -32,6 +51,12 @@ func (a *Admitter) hasPreempted(e entry) bool {
 
 // A fence holds the groups that a job may not preempt on, because what came free there would be kept for a job ahead of it.
 type fence map[*group]bool
+
+func (f fence) add(groups []*group) {
+	for _, g := range groups {
+		f[g] = true
+	}
+}
 
 // outside returns where the job may go without crossing a fence.
 func (w want) outside(closed fence) want {
@@ -80,7 +105,7 @@ type claim struct {
 // It returns the claims of the front job and of those that have preempted.
 func (r *round) preempt(ending []*state.Job) (claims []claim) {
 	f := &r.front
-	if !r.urgent(f.entry) && len(r.hurried) == 0 {
+	if !r.urgent(f.entry) && !r.urgent(r.queue.fairest()) && len(r.hurried) == 0 {
 		return nil
 	}
 	gone := r.leaving(ending)
@@ -92,8 +117,12 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 	}()
 	line := slices.DeleteFunc(r.queue.first(), func(t turn) bool { return t.id == f.id || !r.urgent(t.entry) })
 	promised, closed, tried := map[*user]int{}, fence{}, 0
+	var behindSenior []*group // closed only to the jobs that do not outrank it
 	for _, t := range slices.Insert(line, 0, turn{entry: f.entry}) {
 		h, hurried := r.hurried[t.id]
+		if t.priority <= f.priority {
+			closed.add(behindSenior)
+		}
 		if !hurried || t.id == f.id {
 			h.closed = closed
 		}
@@ -106,10 +135,13 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		}
 		victims, enough := r.victimsFor(w, r.below(t.priority, gone))
 		if !enough {
-			if !f.stalled(r.now) {
-				for _, g := range w.groups() {
-					closed[g] = true
-				}
+			switch {
+			case f.stalled(r.now):
+			case t.id == f.id && f.senior: // a job of a higher priority leaves it what is free, but may make room of its own
+				behindSenior = w.groups()
+				defer r.keepFree(w)()
+			default:
+				closed.add(w.groups())
 				defer r.keep(w, nil)()
 			}
 			continue
@@ -136,19 +168,17 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 	return claims
 }
 
-// below returns the jobs that one of this priority may preempt, but for those that are gone, the cheapest first.
+// below returns the jobs that one of this priority may preempt, the cheapest
+// first. It leaves out those that are gone, and those whose nodes are all silent.
 func (r *round) below(priority int32, gone []*state.Job) (jobs []*state.Job) {
-	skip := map[site.JobID]bool{}
-	for _, job := range gone {
-		skip[job.ID] = true
-	}
+	heard := func(piece state.Piece) bool { return r.Alive(piece.Node) }
 	r.victims.Scan(func(v victim) bool {
-		if v.priority < priority && !skip[v.id] {
-			jobs = append(jobs, r.state.Job(v.id))
+		if job := r.state.Job(v.id); v.priority < priority && slices.ContainsFunc(job.Placement, heard) {
+			jobs = append(jobs, job)
 		}
 		return v.priority < priority
 	})
-	return jobs
+	return without(jobs, gone)
 }
 
 // victimsFor picks from the candidates the jobs that must end for another to fit, and vacates them.

@@ -55,7 +55,7 @@ func (a *Admitter) followSuccess(job *state.Job) {
 		run := s.streaks[id]
 		if run != nil && !run.confirmed && (slices.Contains(job.FailedOn, id) || alike(job, run.job)) {
 			run.confirmed = true
-			s.accuse(id)
+			a.accuse(id)
 		}
 	}
 }
@@ -83,7 +83,7 @@ func (a *Admitter) followFailure(at site.Time, job *state.Job, id site.NodeID) {
 	}
 	run.confirmed = run.confirmed || run.job.User != job.User
 	run.count, run.last, run.job = run.count+1, at, job
-	s.accuse(id)
+	a.accuse(id)
 	if u := a.entry(job).user; run.count >= suspectAfter {
 		maps.DeleteFunc(u.avoid, func(other site.NodeID, until site.Time) bool { return until <= at || s.aside[other] })
 		if u.avoid == nil || len(u.avoid) >= min(a.mostSuspects(), maxAvoided) && u.avoid[id] == 0 {
@@ -107,9 +107,12 @@ func (a *Admitter) outlived(at site.Time, failed *state.Job, id site.NodeID, sin
 	return false
 }
 
-func (s *suspects) accuse(id site.NodeID) {
-	if run := s.streaks[id]; run.confirmed && run.count >= suspectAfter && !s.aside[id] {
-		s.due[id] = true
+// accuse makes a node due to be set aside if it has failed enough jobs. One that
+// is closed already cannot be set aside, and would only use up another's place.
+func (a *Admitter) accuse(id site.NodeID) {
+	run, node := a.suspects.streaks[id], a.state.Node(id)
+	if run.confirmed && run.count >= suspectAfter && node != nil && node.Open() {
+		a.suspects.due[id] = true
 	}
 }
 

@@ -77,6 +77,8 @@ func (a *Admitter) explain(now site.Time) (topic, text string) {
 		topic, text = "accelerators", f.lack
 	}
 	switch {
+	case f.thenPreempts:
+		text += fmt.Sprintf("; by the running jobs' time limits it can preempt the rest of those in its way within %v", roundUp(f.due.Sub(now)))
 	case f.due != 0 && a.hasPreempted(f.entry):
 		text += fmt.Sprintf("; the jobs that it preempted end within %v", roundUp(f.due.Sub(now)))
 	case f.due != 0:
