@@ -3,12 +3,14 @@ package yamlfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v4"
 )
@@ -21,6 +23,10 @@ func Decode(data []byte, into any) error {
 	}
 	if json.Valid(data) {
 		data = jsonEscape.ReplaceAllFunc(data, joinSurrogates)
+		data = lineBreak.ReplaceAllFunc(data, func(raw []byte) []byte { return fmt.Appendf(nil, `\u%04x`, bytes.Runes(raw)[0]) })
+	} else if at := lineBreak.FindIndex(data); at != nil && utf8.Valid(data) {
+		return fmt.Errorf(`line %d: YAML takes the character U+%04X for the end of a line; write it as \u%04[2]x, in double quotes`,
+			1+bytes.Count(data[:at[0]], []byte("\n")), bytes.Runes(data[at[0]:at[1]])[0])
 	}
 	var document yaml.Node
 	err := yaml.Load(data, &document)
@@ -29,6 +35,7 @@ func Decode(data []byte, into any) error {
 		if err := checkSize(&document); err != nil {
 			return err
 		}
+		keepNullKeys(&document)
 		readAsDecimal(&document, into)
 		err = document.Load(into, yaml.WithKnownFields())
 	}
@@ -46,6 +53,20 @@ func Decode(data []byte, into any) error {
 		return fmt.Errorf("line %d: %s", one.Mark.Line, explain(one.Message))
 	}
 	return err
+}
+
+// lineBreak matches the characters that end a line in the library's YAML, and in neither JSON nor an editor.
+var lineBreak = regexp.MustCompile(`[\x{85}\x{2028}\x{2029}]`)
+
+// keepNullKeys makes text of keys such as NULL and ~, which the library would skip with their values.
+func keepNullKeys(node *yaml.Node) {
+	for i, child := range node.Content {
+		if node.Kind == yaml.MappingNode && i%2 == 0 && child.ShortTag() == "!!null" {
+			text := cmp.Or(child.Alias, child).Value
+			node.Content[i] = &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: text, Line: child.Line, Column: child.Column}
+		}
+		keepNullKeys(child)
+	}
 }
 
 // jsonEscape matches each escape in JSON, and a surrogate pair as one.

@@ -2,11 +2,15 @@ package remote
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v4"
@@ -19,16 +23,16 @@ import (
 
 // jobFile is a job as a person writes it, in YAML or JSON or as flags.
 type jobFile struct {
-	Name     string            `yaml:"name"`
-	GPUs     uint32            `yaml:"gpus"`
-	Priority int32             `yaml:"priority"`
-	Command  command           `yaml:"command"`
-	Env      map[string]string `yaml:"env"`
-	Dir      string            `yaml:"dir"`
-	Time     string            `yaml:"time"`
-	Retries  uint32            `yaml:"retries"`
-	Labels   map[string]string `yaml:"labels"`
-	Array    string            `yaml:"array"`
+	Name     string  `yaml:"name"`
+	GPUs     uint32  `yaml:"gpus"`
+	Priority int32   `yaml:"priority"`
+	Command  command `yaml:"command"`
+	Env      pairs   `yaml:"env"`
+	Dir      string  `yaml:"dir"`
+	Time     string  `yaml:"time"`
+	Retries  uint32  `yaml:"retries"`
+	Labels   pairs   `yaml:"labels"`
+	Array    string  `yaml:"array"`
 
 	Nodes uint32  `yaml:"nodes"`
 	Split bool    `yaml:"split"`
@@ -71,6 +75,23 @@ func (c *command) UnmarshalYAML(node *yaml.Node) error {
 	return nil
 }
 
+// pairs is names, each with its text.
+type pairs map[string]string
+
+// UnmarshalYAML refuses a value such as NULL or ~, which the library would make empty.
+func (p *pairs) UnmarshalYAML(node *yaml.Node) error {
+	var values map[string]yaml.Node
+	if node.Load(&values) == nil {
+		for _, name := range slices.Sorted(maps.Keys(values)) {
+			value := values[name]
+			if text := cmp.Or(value.Alias, &value).Value; value.ShortTag() == "!!null" && text != "" {
+				return fmt.Errorf("the value of %s is %s, which is not text; put it in quotes", name, text)
+			}
+		}
+	}
+	return node.Load((*map[string]string)(p))
+}
+
 // readJobFile reads the file at path, or stdin if that is "-". A relative dir
 // in a file is relative to the file.
 func readJobFile(path string, stdin io.Reader) (job jobFile, err error) {
@@ -87,9 +108,36 @@ func readJobFile(path string, stdin io.Reader) (job jobFile, err error) {
 		return job, fmt.Errorf("%s: %w", name, err)
 	}
 	if job.Dir != "" && !filepath.IsAbs(job.Dir) {
-		job.Dir = filepath.Join(filepath.Dir(path), job.Dir)
+		beside, _ := filepath.Split(path)
+		job.Dir = beside + job.Dir // Join would take ".." out as text
 	}
 	return job, nil
+}
+
+// absolute is filepath.Abs, except that it names the directory which the kernel
+// would find. That differs where ".." follows a symbolic link.
+func absolute(dir string) (string, error) {
+	if !filepath.IsAbs(dir) {
+		here, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		dir = here + "/" + dir
+	}
+	last := strings.LastIndex(dir+"/", "/../")
+	if last < 0 {
+		return filepath.Clean(dir), nil
+	}
+	head, tail := dir[:last+len("/..")], dir[last+len("/.."):]
+	found, err := filepath.EvalSymlinks(head)
+	if err != nil { // it may exist only on the nodes, which will follow it themselves
+		return dir, nil //nolint:nilerr
+	}
+	// The name as written is kept where it is right, since the nodes may know only that one.
+	if written, _ := filepath.EvalSymlinks(filepath.Clean(head)); written == found {
+		found = head
+	}
+	return filepath.Join(found, tail), nil
 }
 
 // request returns the job, or the array of them.
@@ -143,7 +191,7 @@ func (j *jobFile) spec() (*pb.JobSpec, error) {
 	}
 	var err error
 	if len(j.Command) > 0 {
-		spec.Dir, err = filepath.Abs(j.Dir)
+		spec.Dir, err = absolute(j.Dir)
 	}
 	return spec, err
 }

@@ -137,9 +137,9 @@ func (o *submitFlags) request(cmd *cobra.Command, args []string) (*pb.SubmitRequ
 				return nil, fmt.Errorf("--env: %q is not set here; give NAME=VALUE", name)
 			}
 		}
-		put(&job.Env, name, value)
+		put((*map[string]string)(&job.Env), name, value)
 	}
-	if err := putLabels(&job.Labels, o.labels); err != nil {
+	if err := putLabels((*map[string]string)(&job.Labels), o.labels); err != nil {
 		return nil, err
 	}
 	if job.Name == "" && len(files) == 1 && files[0] != "-" {
