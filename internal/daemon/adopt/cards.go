@@ -25,12 +25,16 @@ const (
 	// answerWithin is how long the first answers are waited for. Until they have come,
 	// an agent that has restarted cannot tell which of its jobs have ended.
 	answerWithin = 3 * time.Second
+	// unseenFor is how long a list that cannot be renewed is believed about processes that the agent cannot see.
+	unseenFor = 20 * time.Second
 )
 
 // Cards follows the processes that compute on a node's accelerators.
 type Cards struct {
 	mu    sync.Mutex
 	users [][]process // by accelerator
+	// listed is when each accelerator last gave its processes.
+	listed []time.Time
 }
 
 // process is a process on an accelerator, and the work that it would be if no note covered it.
@@ -41,9 +45,9 @@ type process struct {
 }
 
 // WatchCards asks each of count accelerators for its processes until ctx ends, each on a goroutine
-// of its own. One that hangs or fails keeps its last list. node makes the gangs' names unique.
+// of its own. One that hangs or fails keeps those of its last list that still live. node makes the gangs' names unique.
 func WatchCards(ctx context.Context, node site.NodeID, count int, list func(accelerator int) ([]int, error)) *Cards {
-	c, answered := &Cards{users: make([][]process, count)}, make(chan struct{}, count)
+	c, answered := &Cards{users: make([][]process, count), listed: make([]time.Time, count)}, make(chan struct{}, count)
 	for i := range count {
 		go func() {
 			if err := c.refresh(node, i, list); err != nil {
@@ -71,7 +75,9 @@ func (c *Cards) refresh(node site.NodeID, accelerator int, list func(int) ([]int
 		return err
 	}
 	var users []process
-	known := c.users[accelerator] // only this goroutine writes it
+	c.mu.Lock()
+	known := c.users[accelerator]
+	c.mu.Unlock()
 	for _, pid := range pids {
 		// A process stays in the gang that it was first seen in, even if its parent ends.
 		if i := slices.IndexFunc(known, func(p process) bool { return p.pid == pid }); i >= 0 {
@@ -82,8 +88,23 @@ func (c *Cards) refresh(node site.NodeID, accelerator int, list func(int) ([]int
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.users[accelerator] = users
+	c.users[accelerator], c.listed[accelerator] = users, time.Now()
 	return nil
+}
+
+// prune takes the processes that have gone out of each list that is out of date. The caller holds c.mu.
+func (c *Cards) prune(now time.Time) {
+	for i, users := range c.users {
+		if age := now.Sub(c.listed[i]); age > 2*listEvery {
+			c.users[i] = slices.DeleteFunc(slices.Clone(users), func(p process) bool {
+				if p.started == 0 {
+					return age > unseenFor
+				}
+				stat := statOf(p.pid)
+				return stat.Starttime != p.started || stat.State == "Z" && stat.NumThreads <= 1
+			})
+		}
+	}
 }
 
 // isGuard reports whether a process is the agent's child. That is its guard, which may burn ballast.
@@ -118,6 +139,7 @@ func describe(node site.NodeID, pid int, stat procfs.ProcStat) process {
 func (c *Cards) AddTo(work []Work) []Work {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.prune(time.Now())
 	for i, users := range c.users {
 		if len(users) > 0 {
 			found := slices.MinFunc(users, func(a, b process) int { return cmp.Or(cmp.Compare(a.started, b.started), a.pid-b.pid) }).Work

@@ -14,25 +14,35 @@ import (
 // at most that much of the count with it.
 const meterEvery = 3 * time.Second
 
+// bridgeFor is how long an accelerator that gives no believable reading is taken to draw as the others do, or last did.
+const bridgeFor = 3 * time.Second
+
 // meter counts the energy of one task's accelerators. It sends its total, not
 // what is new, so a lost or repeated datagram does not change the bill.
 type meter struct {
 	accelerators float64
 	joules       float64
 	until        mono.Time // how far it has counted
+	whole        mono.Time // when every accelerator was last believed
 	sent         mono.Time
 	stopped      bool // the task has ended
 }
 
 func newMeter(now mono.Time, slots site.Slots) meter {
-	return meter{accelerators: float64(slots.Count()), until: now, sent: now}
+	return meter{accelerators: float64(slots.Count()), until: now, whole: now, sent: now}
 }
 
-// countEnergy takes the mean draw of the accelerators that can be believed. One
-// reading covers a lease term at most: what the agent did not see is not billed.
-func (t *task) countEnergy(now mono.Time, watts float64) {
-	if m := &t.meter; !m.stopped {
-		m.joules += watts * m.accelerators * min(now.Sub(m.until), lease.Term).Seconds()
+// countEnergy takes the mean draw of the accelerators that can be believed, and their number.
+// One reading covers a lease term at most: what the agent did not see is not billed.
+func (t *task) countEnergy(now mono.Time, watts float64, believed int) {
+	m, billed := &t.meter, float64(believed)
+	if billed == m.accelerators {
+		m.whole = now
+	} else if now.Sub(m.whole) < bridgeFor {
+		billed = m.accelerators
+	}
+	if !m.stopped {
+		m.joules += watts * billed * min(now.Sub(m.until), lease.Term).Seconds()
 		m.until = now
 	}
 }

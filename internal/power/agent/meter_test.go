@@ -16,12 +16,13 @@ import (
 type meteredNode struct {
 	servedNode
 	broken bool
+	lost   site.Slots
 	ended  []wire.TaskStatus
 	meter  wire.Meter // the latest sent
 }
 
 func (n *meteredNode) Read(accelerator int) device.Reading {
-	if n.broken {
+	if n.broken || n.lost&(1<<accelerator) != 0 {
 		return device.Reading{Watts: math.MaxUint32}
 	}
 	return device.Reading{Watts: 400 * float64(accelerator+1)}
@@ -61,5 +62,26 @@ func TestAMeterCountsEveryAcceleratorUntilItsTaskEnds(t *testing.T) {
 	run(30)
 	if m := n.meter; m.Job != 7 || m.Rank != 1 || m.Boot != 2 || math.Abs(float64(m.Joules)/want-1) > 0.02 {
 		t.Errorf("the last meter is %+v, want %.0f J", m, want)
+	}
+}
+
+func TestAnAcceleratorThatGivesNoReadingIsNotBilledOn(t *testing.T) {
+	for lost, watts := range map[site.Slots]float64{0b10: 400, 0b11: 0} {
+		n := &meteredNode{servedNode: servedNode{now: mono.Time(time.Hour)}}
+		n.agent = agent.New(n.now, agent.Config{
+			Node: 1, Controllers: []site.ControllerID{1}, Hardware: site.Hardware{Accelerators: 2, Peak: 2000, Floor: 600, Idle: 300},
+		}, n)
+		billAfter := func(span time.Duration) float64 {
+			for end := n.now.Add(span); n.now < end; {
+				n.serve(wire.Assignment{Version: 1, Tasks: []wire.Task{{Job: 7, Attempt: 1, Slots: 3, Nodes: 1, Size: 2}}})
+			}
+			return float64(n.meter.Joules)
+		}
+		billAfter(5 * time.Second)
+		n.lost = lost
+		before := billAfter(10 * time.Second)
+		if rise := billAfter(time.Minute) - before; math.Abs(rise-60*watts) > 4*watts {
+			t.Errorf("with the accelerators %b lost, a minute cost %.0f J, want %.0f J", lost, rise, 60*watts)
+		}
 	}
 }

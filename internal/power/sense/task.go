@@ -19,6 +19,8 @@ type Task struct {
 	Measured float64
 	// Burnt is the sum of the cards' ballast, which those two leave out.
 	Burnt float64
+	// Believed counts the cards whose readings are believed.
+	Believed int
 	// Blind is set while no card is believed.
 	Blind bool
 
@@ -153,7 +155,7 @@ func (t *Task) poll(now mono.Time, gap time.Duration, n *Node, sensors device.Se
 		throttled = throttled || c.throttled()
 	}
 	t.Watts, t.Blind = (measured+assumed)/float64(len(t.members)), believed == 0
-	if !t.Blind {
+	if t.Believed = believed; !t.Blind {
 		t.Measured = measured / float64(believed)
 		n.flag.weigh()
 	}
