@@ -58,7 +58,7 @@ func New(s *state.State) *Admitter {
 		state: s, pool: pool{classes: map[class]*group{}}, queue: newQueue(), covered: s.Book().Covered,
 		waits: map[site.JobID]*wait{}, hurried: map[site.JobID]hurry{}, placed: newTree(timed.less),
 		parked: newTree(parking.less), backingOff: newTree(timed.less), ends: newTree(timed.less), victims: newTree(victim.less),
-		misfits:  misfits{demands: map[state.Demand]wanted{}},
+		misfits:  misfits{demands: map[request]wanted{}},
 		suspects: suspects{map[site.NodeID]*streak{}, map[site.NodeID]bool{}, map[site.NodeID]bool{}},
 	}
 	for node := range s.Nodes(0) {
@@ -140,7 +140,7 @@ func (a *Admitter) followJob(job *state.Job, sign int, at site.Time) {
 }
 
 func (a *Admitter) followQueued(e entry, job *state.Job, sign int) {
-	a.misfits.count(job.Demand(), sign)
+	a.misfits.count(job, sign)
 	switch {
 	case sign > 0 && a.state.InDoubt(job):
 		a.inDoubt.Insert(job.ID)

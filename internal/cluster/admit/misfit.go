@@ -7,64 +7,88 @@ import (
 	"splay/internal/cluster/state"
 )
 
-const (
-	// MisfitGrace is how long a queued job may be too large for the site, after nodes
-	// were removed or a cap was cut, before it is failed.
-	MisfitGrace = 24 * time.Hour
-	misfitEvery = time.Minute
-)
+const misfitEvery = time.Minute
 
-// misfits follows which queued jobs could not fit the site, even empty and with every node up.
+// misfits follows which queued jobs could not fit the site or their users' quotas, even with no other job and every node up.
 type misfits struct {
-	demands map[state.Demand]wanted
+	demands map[request]wanted
 	checked site.Time
+	// clean says that the last check found no job that does not fit, or is noted as such.
+	clean bool
 }
+
+// request is all that decides whether a job fits.
+type request struct {
+	state.Demand
+	user string
+}
+
+func requestOf(job *state.Job) request { return request{job.Demand(), job.User} }
 
 type wanted struct {
 	jobs  int
-	since site.Time // when it was first seen not to fit, or 0
+	since site.Time // when this leader first saw that it does not fit, or 0
 }
 
-func (m *misfits) count(d state.Demand, sign int) {
-	w := m.demands[d]
+func (m *misfits) count(job *state.Job, sign int) {
+	r := requestOf(job)
+	w := m.demands[r]
 	w.jobs += sign
-	if m.demands[d] = w; w.jobs == 0 {
-		delete(m.demands, d)
+	if m.demands[r] = w; w.jobs == 0 {
+		delete(m.demands, r)
 	}
 }
 
-// Misfits returns up to limit of the queued jobs that have not fitted at any check in the last MisfitGrace.
+// Misfits returns up to limit of the queued jobs that have ceased to fit, fit again, or have not fitted for state.MisfitGrace.
 func (a *Admitter) Misfits(now site.Time, limit int) (ids []site.JobID) {
 	m := &a.misfits
 	if now.Sub(m.checked).Abs() < misfitEvery {
 		return nil
 	}
 	m.checked = now
-	expired := map[state.Demand]bool{}
-	for d, w := range m.demands {
-		switch {
-		case a.state.NeverFits(d) == nil:
-			w.since = 0
-		case w.since == 0:
-			w.since = now
-		case now.Sub(w.since) >= MisfitGrace:
-			expired[d] = true
-		}
-		m.demands[d] = w
-	}
-	if len(expired) == 0 {
+	if allFit := a.checkFit(now); allFit && m.clean {
 		return nil
 	}
+	m.clean = true
 	for job := range a.state.Jobs(state.Queued) {
-		if len(ids) < limit && expired[job.Demand()] {
+		since := m.demands[requestOf(job)].since
+		m.clean = m.clean && since == 0 && job.Misfit == 0
+		due := job.MisfitDue(now, since == 0)
+		if a.state.Version() < state.V2 { // the state keeps no time, and would fail the job at once
+			due = since != 0 && now.Sub(since) >= state.MisfitGrace
+		}
+		if due {
 			ids = append(ids, job.ID)
+		}
+		if len(ids) == limit { // the rest follow in a second
+			m.checked = now.Add(time.Second - misfitEvery)
+			break
 		}
 	}
 	return ids
 }
 
+// checkFit brings the requests up to date, and reports whether all of them fit.
+func (a *Admitter) checkFit(now site.Time) (all bool) {
+	all = true
+	fits := map[state.Demand]bool{}
+	for r, w := range a.misfits.demands {
+		if _, known := fits[r.Demand]; !known {
+			fits[r.Demand] = a.state.NeverFits(r.Demand) == nil
+		}
+		if fits[r.Demand] && (r.Accelerators <= a.state.Allowance(r.user).Accelerators || a.state.Version() < state.V2) {
+			w.since = 0
+		} else if all = false; w.since == 0 {
+			w.since = now
+		}
+		a.misfits.demands[r] = w
+	}
+	return all
+}
+
 func (m *misfits) forget() {
-	for d, w := range m.demands {
-		m.demands[d] = wanted{jobs: w.jobs}
+	m.clean = false
+	for r, w := range m.demands {
+		m.demands[r] = wanted{jobs: w.jobs}
 	}
 }

@@ -44,3 +44,59 @@ func TestAGangIsBilledWhatItsMetersShowThroughAChangeOfLeader(t *testing.T) {
 		t.Errorf("the job has %d J and its user %d J, want 102 s of 17 kW", got, s.User("ada").Joules)
 	}
 }
+
+func TestANewLeaderBillsInFullAfterSomeMeterHasStopped(t *testing.T) {
+	for _, stop := range []string{"a rank ends", "a rank ends and its meter comes late", "an agent restarts", "the job is retried"} {
+		c := newCluster(t, 1, testSite(2))
+		command := submit("", 16)
+		command.Submit.Spec.Retries = 1
+		id := c.do(command).Job
+		c.await(id, state.Running)
+		var meters [2]wire.Meter
+		var used int64
+		draw := func(seconds int, ranks ...int) {
+			for range seconds {
+				m := c.leader()
+				for _, rank := range ranks {
+					meters[rank].Job, meters[rank].Attempt, meters[rank].Rank = id, m.State().Job(id).Attempt, uint32(rank)
+					meters[rank].Joules += 1000
+					used += 1000
+				}
+				m.Telemetry(c.now, &wire.Telemetry{From: 1, At: m.Time(c.now), Meters: meters[:]})
+				c.run(time.Second)
+			}
+		}
+		end := func(how wire.TaskState, ranks ...int) {
+			for job, i := c.leader().State().Job(id), 0; i < len(ranks); i++ {
+				status := wire.TaskStatus{Job: id, Attempt: job.Attempt, State: how}
+				c.leader().News(c.now, allocator.News{Ended: []allocator.Ended{{Node: job.Placement[ranks[i]].Node, Status: status, Meter: meters[ranks[i]]}}})
+			}
+		}
+		draw(100, 0, 1)
+		running := []int{0, 1}
+		switch stop {
+		case "a rank ends", "a rank ends and its meter comes late":
+			end(wire.TaskDone, 0)
+			if running = running[1:]; stop == "a rank ends" {
+				meters[0] = wire.Meter{}
+			}
+		case "an agent restarts":
+			meters[0] = wire.Meter{Boot: 1}
+		default:
+			end(wire.TaskLost, 0, 1)
+			c.run(5 * time.Second)
+			meters = [2]wire.Meter{}
+		}
+		draw(100, running...)
+		if c.leader().JobNews(id).Joules == 0 {
+			t.Fatalf("%s: nothing is pending", stop)
+		}
+		c.leader().Controller = nil
+		c.run(30 * time.Second)
+		draw(2, running...)
+		end(wire.TaskDone, running...)
+		if c.await(id, state.Done); c.leader().State().Job(id).Joules != used {
+			t.Errorf("%s: the bill is %d J, want %d J", stop, c.leader().State().Job(id).Joules, used)
+		}
+	}
+}

@@ -37,13 +37,14 @@ type leader struct {
 	scatterer scatterer
 	site      *telemetry.Site
 
-	starting  bool         // a batch of starts awaits its outcome
-	lingering []site.JobID // cancelled jobs that await their turn to stop
-	deadlines *btree.BTreeG[deadline]
-	skipping  int        // steps of the clock that the deadlines have yet to skip
-	metered   site.JobID // the last job whose energy was written
-	energy    []state.Energy
-	unmetered float64 // jobs owed a turn
+	starting     bool         // a batch of starts awaits its outcome
+	lingering    []site.JobID // cancelled jobs that await their turn to stop
+	deadlines    *btree.BTreeG[deadline]
+	skipping     int        // steps of the clock that the deadlines have yet to skip
+	metered      site.JobID // the last job whose energy was written
+	energy       []state.Energy
+	closedMeters []state.ClosedMeter // to be written with it
+	unmetered    float64             // jobs owed a turn
 
 	silence silence
 	fencer  fencer
@@ -68,7 +69,7 @@ func newLeader(c *Controller) *leader {
 	c.ramp.TakeOver()
 	l.site.Inherit(c.host.minute)
 	for job := range c.state.Jobs(state.Running, state.Stopping) {
-		l.track(job, job.Joules)
+		l.track(job, job.Joules-job.Unmetered)
 		for _, piece := range job.Placement {
 			// Only the Host can tell that a node is silent, since this controller may be the one that hears nothing.
 			if node := c.state.Node(piece.Node); node != nil && node.Revoked { // of which it says nothing
@@ -86,7 +87,13 @@ func (l *leader) track(job *state.Job, written int64) {
 		p.Track(job.ID, job.Offset)
 		p.Watch(job.ID, shadowed)
 	})
-	l.site.Track(l.Time(l.now), telemetry.Attempt{Job: job.ID, Number: job.Attempt, Nodes: len(job.Placement), Written: written})
+	attempt := telemetry.Attempt{Job: job.ID, Number: job.Attempt, Nodes: len(job.Placement), Written: written}
+	for rank, piece := range job.Placement {
+		if node := l.state.Node(piece.Node); job.Tasks < len(job.Placement) && (node == nil || !node.Holds(job.ID, job.Attempt)) {
+			attempt.Ended = append(attempt.Ended, rank)
+		}
+	}
+	l.site.Track(l.Time(l.now), attempt)
 	if job.Lingering {
 		l.lingering = append(l.lingering, job.ID)
 	}
@@ -174,11 +181,16 @@ func (l *leader) end(batch []allocator.Ended) {
 		if node := l.state.Node(ended.Node); node != nil && node.Holds(ended.Status.Job, ended.Status.Attempt) {
 			command.Ends = append(command.Ends, state.End{Node: ended.Node, Status: ended.Status})
 			l.site.Meter(ended.Meter)
-			l.meter(ended.Status.Job, l.site.TakeJoules(ended.Status.Job))
+			for _, task := range node.Assignment.Tasks {
+				if task.Job == ended.Status.Job {
+					l.site.CloseMeter(task.Job, int(task.Rank))
+				}
+			}
+			l.bill(l.state.Job(ended.Status.Job))
 		}
 	}
 	if len(command.Ends) > 0 {
-		command.Energy, l.energy = l.energy, nil
+		command.Energy, command.ClosedMeters, l.energy, l.closedMeters = l.energy, l.closedMeters, nil, nil
 		l.post(&command)
 	}
 }
@@ -247,9 +259,9 @@ func (l *leader) tend() {
 		l.nextSteer = l.now.Add(steerEvery - telemetry.Interval/2)
 		l.ramp.SetWaiting(l.waiting())
 		l.host.update.Steering = &wire.Steering{Feeders: l.ramp.Steering(now, len(l.state.Feeders()), l.state.Book().Usable()), Minute: l.site.Minute()}
-		if len(l.energy) > 0 {
-			l.post(&state.Command{Energy: l.energy})
-			l.energy = l.energy[:0]
+		if len(l.energy)+len(l.closedMeters) > 0 {
+			l.post(&state.Command{Energy: l.energy, ClosedMeters: l.closedMeters})
+			l.energy, l.closedMeters = l.energy[:0], nil
 		}
 	}
 }
@@ -310,12 +322,20 @@ func (l *leader) meterSome() {
 	l.unmetered -= float64(turns)
 	jobs := l.state.List(state.Query{States: []state.JobState{state.Running}, After: l.metered, Limit: turns})
 	for _, job := range jobs {
-		l.meter(job.ID, l.site.TakeJoules(job.ID))
+		l.bill(job)
 		l.metered = job.ID
 	}
 	if len(jobs) < turns {
 		l.metered = 0
 		l.unmetered += float64(turns - len(jobs))
+	}
+}
+
+// bill takes what a placed job's meters have shown, for the next command that writes energy.
+func (l *leader) bill(job *state.Job) {
+	l.meter(job.ID, l.site.TakeJoules(job.ID))
+	if joules := l.site.TakeClosed(job.ID); joules > 0 && l.state.Version() >= state.V2 {
+		l.closedMeters = append(l.closedMeters, state.ClosedMeter{Job: job.ID, Attempt: job.Attempt, Joules: joules})
 	}
 }
 

@@ -123,7 +123,7 @@ func (s *State) applyBatch(c *Command) {
 		s.overrun(c.At, overrun)
 	}
 	for _, id := range c.Misfits {
-		s.failMisfit(c.At, id)
+		s.judgeMisfit(c.At, id)
 	}
 	for _, id := range c.Stops {
 		s.dismiss(id)
@@ -133,6 +133,9 @@ func (s *State) applyBatch(c *Command) {
 	}
 	for _, energy := range c.Energy {
 		s.addEnergy(energy)
+	}
+	for _, closed := range c.ClosedMeters {
+		s.closeMeter(closed)
 	}
 	for _, preemption := range c.Preemptions {
 		s.preempt(c.At, preemption)

@@ -149,6 +149,7 @@ func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
 	next.Preempted, next.Abandoned, next.Interrupted, next.Claimed = false, false, false, false
 	if s.Version() >= V2 {
 		s.choosePort(&next)
+		next.Misfit, next.Unmetered = 0, job.Joules
 	}
 	if next.Skipped = 0; job.TimeLimit > 0 && next.Started.Sub(at) > time.Minute {
 		next.Skipped = at.Sub(next.Started) // it was submitted by a clock that was fast
@@ -307,18 +308,6 @@ func (s *State) overrun(at site.Time, c Overrun) {
 	s.settle(at, job, &next)
 }
 
-func (s *State) failMisfit(at site.Time, id site.JobID) {
-	job := s.Job(id)
-	if job == nil || job.State != Queued || s.head.QueueHeld { // a restored cap may be too low as well
-		return
-	}
-	if refusal := s.NeverFits(job.Demand()); refusal != nil {
-		next := *job
-		s.stop(at, &next, Failed, "no longer fits: "+refusal.Reason)
-		s.settle(at, job, &next)
-	}
-}
-
 // stop sets the fate that a job's unstored copy is expected to meet, and asks its tasks to end.
 func (s *State) stop(at site.Time, job *Job, fate JobState, reason string) {
 	job.Next, job.Reason = fate, reason
@@ -382,6 +371,14 @@ func (s *State) addEnergy(c Energy) {
 	user := s.User(job.User)
 	user.Joules += c.Joules
 	s.users.Set(user.Name, user)
+}
+
+func (s *State) closeMeter(c ClosedMeter) {
+	if job := s.Job(c.Job); job != nil && job.Attempt == c.Attempt && job.State.Placed() && c.Joules > 0 {
+		next := *job
+		next.Unmetered = min(job.Unmetered+c.Joules, job.Joules)
+		s.jobs.Set(job.ID, &next)
+	}
 }
 
 // editTasks changes each task of a job that has not ended.

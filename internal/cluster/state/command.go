@@ -65,7 +65,9 @@ type Command struct {
 	Offsets  []SetOffset    `cbor:"43,keyasint,omitempty"`
 	Energy   []Energy       `cbor:"44,keyasint,omitempty"`
 	Recounts []lease.Change `cbor:"45,keyasint,omitempty"`
-	// Misfits are queued jobs to fail because the site has shrunk under them.
+	// ClosedMeters follow the Energy that they counted.
+	ClosedMeters []ClosedMeter `cbor:"49,keyasint,omitempty" since:"2,optional"`
+	// Misfits are queued jobs to judge again, because the site or a quota has changed under them: see [Job.MisfitDue].
 	Misfits []site.JobID `cbor:"46,keyasint,omitempty"`
 	// Stops are lingering jobs whose turn to stop has come.
 	Stops []site.JobID `cbor:"47,keyasint,omitempty"`
@@ -201,6 +203,14 @@ type Energy struct {
 	_      struct{} `cbor:",toarray"`
 	Job    site.JobID
 	Joules int64
+}
+
+// ClosedMeter adds to [Job.Unmetered] what a meter had counted when its task ended or its agent restarted.
+type ClosedMeter struct {
+	_       struct{} `cbor:",toarray"`
+	Job     site.JobID
+	Attempt uint32
+	Joules  int64
 }
 
 // Result is what came of a Command.

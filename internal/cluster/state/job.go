@@ -126,6 +126,10 @@ type Job struct {
 	Offset  rhythm.Offset `cbor:"16,keyasint,omitzero"`
 	Delayed time.Duration `cbor:"17,keyasint,omitempty"`
 	Joules  int64         `cbor:"18,keyasint,omitempty"`
+	// Unmetered is the part of Joules that no running task's meter shows. A new leader bills what those show beyond the rest.
+	Unmetered int64 `cbor:"70,keyasint,omitempty" since:"2"`
+	// Misfit is since when a queued job has been one that would be refused, or 0.
+	Misfit site.Time `cbor:"71,keyasint,omitempty" since:"2"`
 	// Events are the latest since the submission, the oldest first.
 	Events []Event `cbor:"19,keyasint,omitempty"`
 

@@ -1,6 +1,7 @@
 package telemetry
 
 import (
+	"math"
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
 )
@@ -16,9 +17,10 @@ type Attempt struct {
 	Job    site.JobID
 	Number uint32
 	Nodes  int
-	// Written is the job's stored energy in joules if the attempt began under an
-	// earlier leader, and otherwise 0.
+	// Written is the stored joules that the meters of its running tasks have counted.
 	Written int64
+	// Ended are the ranks whose tasks have ended, and have been billed in full.
+	Ended []int
 }
 
 // Track makes the Site keep a job's reports and count its energy.
@@ -27,6 +29,9 @@ func (s *Site) Track(now site.Time, a Attempt) {
 	s.jobs[a.Job] = &job{
 		phases: Phases{first: stepOf(now), end: stepOf(now)},
 		bill:   bill{attempt: a.Number, meters: make([]reading, a.Nodes), written: a.Written},
+	}
+	for _, rank := range a.Ended {
+		s.jobs[a.Job].bill.meters[rank] = reading{heard: true, boot: math.MaxUint64} // so that any reading is too old
 	}
 }
 
