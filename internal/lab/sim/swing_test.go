@@ -132,3 +132,14 @@ func TestOnlyACapThatBindsWidensTheReportedBound(t *testing.T) {
 		}
 	}
 }
+
+// slowLock has no ballast, and jobs that all rest from the 17th second of every 24 until they are scattered.
+const slowLock = `{"duration_s": 190, "settle_s": %d, "site": {"cap_w": 320000, "nodes": 20, "accelerators_per_node": 8}, "accelerator": {"ballast": false},
+	"jobs": [{"name": "a", "count": 80, "accelerators": 2, "period_s": 24, "duty": 0.7, "start": "locked"}]}`
+
+func TestLimitsAloneKeepTheSwingOnceDipsRecur(t *testing.T) {
+	t.Parallel()
+	if got := judged(t, slowLock, 60); !got.Held() || got.Goodput < 0.6 {
+		t.Error(got.Promises)
+	}
+}

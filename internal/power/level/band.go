@@ -45,6 +45,8 @@ type band struct {
 	gathering  float64
 	sinceStart float64 // seconds
 
+	dips dips
+
 	limit float64 // the feeder's floors and share
 	// credit is how much further the draw may rise because the cap did, until the age lapses.
 	credit, lapses float64
@@ -139,6 +141,9 @@ func (b *band) move(r *round, w *wobble, a *anchor, apart, fill, alarm float64) 
 	highest := a.unlimited + mix(anchorReach, burningReach, min(fill/burningFill, 1))*r.width
 	b.noteLost(r, w.draw-apart, highest)
 	b.noteRelease(r, w, apart, fill, alarm)
+	if b.releasedFor <= 0 {
+		b.dips.watch(r, w.draw+apart, min(b.bottom-outsideUse*r.width, a.afforded-deepDip*r.width-r.chanceDip()*r.many()))
+	}
 	b.record(r, w, apart)
 	if r.returning() || b.lostFor > 0 || b.releasedFor > 0 {
 		b.excuse(r, w, a)
@@ -241,7 +246,11 @@ func (b *band) record(r *round, w *wobble, apart float64) {
 	// A draw that is far out of the band has broken the budget already. Holding the jobs
 	// down, or burning watts, for the minutes that it takes to come back would not mend that.
 	margin := outsideUse * r.width
-	low, high = max(low, b.bottom-margin), min(high, b.top+margin)
+	if high = min(high, b.top+margin); b.dips.recur() {
+		b.forget(0, low+r.use*r.width)
+	} else {
+		low = max(low, b.bottom-margin)
+	}
 	// Power that is returning is outside the budget, and waits for no dip to be forgotten.
 	if r.returning() || b.releasedFor > 0 {
 		low = max(low, b.top-r.use*r.width)

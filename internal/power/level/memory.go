@@ -29,6 +29,8 @@ type Memory struct {
 	Usual, Over, Under    float64
 	// Least, Readiness and Cushion are as in Offer.
 	Least, Readiness, Cushion float32
+	// SinceDip and RecurFor are as in dips.
+	SinceDip, RecurFor float64
 }
 
 // Second is one second of a band's history, with the fields of second.
@@ -56,7 +58,7 @@ func (f *Feeder) Memory(now mono.Time) *Memory {
 	m := &Memory{
 		Seconds: make([]Second, len(b.seconds)), Nodes: f.survey.nodes, Draw: f.wobble.draw,
 		Top: b.top, Bottom: b.bottom, LostFor: b.lostFor, ReleasedFor: b.releasedFor, SinceStart: b.sinceStart,
-		Credit: b.credit, CreditFor: b.lapses - b.age,
+		Credit: b.credit, CreditFor: b.lapses - b.age, SinceDip: b.dips.since, RecurFor: b.dips.recurFor,
 		Paused: f.stall.usual, Spread: f.stall.spread, Alarm: f.stall.alarm,
 		Usual: f.observer.usual, Over: f.observer.over, Under: f.observer.under,
 		Least: f.offer.Least, Readiness: f.offer.Readiness, Cushion: f.offer.Cushion,
@@ -103,6 +105,7 @@ func (b *band) resume(m *Memory, ago time.Duration, part float64) {
 	*b = band{
 		begun: true, lowest: math.Inf(1), top: m.Top, bottom: m.Bottom, credit: m.Credit, lapses: m.CreditFor - ago.Seconds(),
 		lostFor: m.LostFor - ago.Seconds(), releasedFor: m.ReleasedFor - ago.Seconds(), sinceStart: m.SinceStart + ago.Seconds(),
+		dips: dips{m.SinceDip, m.RecurFor - ago.Seconds()},
 	}
 	for back := range b.seconds {
 		s := m.Seconds[min(max(back-int(ago/time.Second), 0), len(m.Seconds)-1)]

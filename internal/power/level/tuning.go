@@ -117,6 +117,9 @@ const (
 	faintestSwing = 0.1
 	// slackFrom is the part of what the jobs could use from which more of the cap makes no difference to them.
 	slackFrom = 1.1
+	// A dip goes deepDip under the anchor. Dips recur if they are from quickestDipsS to slowestDipsS apart.
+	deepDip                     = 1.2
+	quickestDipsS, slowestDipsS = 8, 90
 	// steepestRise is the part by which the top may rise in a second.
 	steepestRise = 0.15
 	// startTakes is how long after its task is assigned a job may be starting.

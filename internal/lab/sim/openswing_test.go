@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"splay/test/openbug"
+)
+
+// stillSwings runs a scenario in which the swing is known to pass 3 U. No other promise may break.
+func stillSwings(t *testing.T, bug, scenario string) {
+	t.Helper()
+	t.Parallel()
+	got := judged(t, "%s", scenario)
+	if slices.ContainsFunc(got.Broken(), func(promise string) bool { return promise != "swing" }) {
+		t.Fatal(got.Promises)
+	}
+	openbug.Expect(t, bug, got.RawSwingUnits >= 3, "the draw swung by %.2f U", got.RawSwingUnits)
+}
+
+const twentyNodes = `"site": {"cap_w": 320000, "nodes": 20, "accelerators_per_node": 8}`
+
+func TestTheFirstSharedPausesKeepTheSwingWithoutBallast(t *testing.T) {
+	stillSwings(t, "a shared pause with no ballast", fmt.Sprintf(slowLock, 35))
+}
+
+func TestTheFirstGentleJobsOnAnEmptySiteKeepTheSwing(t *testing.T) {
+	stillSwings(t, "the first jobs start before their swings are known", `{"duration_s": 70, `+twentyNodes+`,
+		"jobs": [{"name": "a", "count": 40, "accelerators": 4, "exchange_w": 1800, "submit_s": 5}]}`)
+}
+
+func TestJobsThatEndInOneInstantKeepTheSwing(t *testing.T) {
+	stillSwings(t, "a sweep ends faster than ballast can act", `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
+		"jobs": [{"name": "first", "count": 80, "accelerators": 2, "period_s": 3, "duty": 0.7, "jitter": 0.002, "exchange_w": 1400, "work_s": 57},
+			{"name": "second", "count": 80, "accelerators": 2, "exchange_w": 1400, "submit_s": 25}]}`)
+}
+
+func TestJobsThatEndWithNoneQueuedKeepTheSwing(t *testing.T) {
+	stillSwings(t, "the fall from jobs that nothing replaces", `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
+		"jobs": [{"name": "stay", "count": 20, "accelerators": 2}, {"name": "go", "count": 60, "accelerators": 2}],
+		"events": [{"at_s": 50, "do": "cancel", "group": "go"}]}`)
+}
+
+func TestPowerReturnsWithinTheSwing(t *testing.T) {
+	stillSwings(t, "power returns faster than the budget", `{"duration_s": 70, "settle_s": 1, `+twentyNodes+`,
+		"jobs": [{"name": "a", "count": 80, "accelerators": 2}]}`)
+}
+
+func TestAStallOfVeryQuickJobsKeepsTheSwing(t *testing.T) {
+	stillSwings(t, "a stall's onset is quicker than ballast", `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
+		"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100},
+		"jobs": [{"name": "a", "count": 160, "accelerators": 1, "period_s": [0.4, 0.6]}], "events": [{"at_s": 70, "do": "stall", "for_s": 6}]}`)
+}
+
+// U goes by the exchanges, and the nodes take a deeper dip within the compute phase for one.
+func TestJobsThatDipWhileTheyComputeKeepTheSwing(t *testing.T) {
+	stillSwings(t, "dips in the compute phase widen the band", `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
+		"jobs": [{"name": "a", "count": 40, "accelerators": 4, "exchange_w": 1650, "shape": [[0.25, 0.6], [0.75, 1]]}]}`)
+}
