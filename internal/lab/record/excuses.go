@@ -131,8 +131,8 @@ func (r *Run) pathFaults() (faults []stretch) {
 // unsound reports whether a network can cost a lease by itself. One is lost only if at least three
 // renewals in a row are, and that must have a chance of one in a hundred over the whole run.
 func (r *Run) unsound(n scenario.Network) bool {
-	renewals := float64(r.Scenario.Site.Nodes * len(r.Power))
-	return n.DelayMS+n.JitterMS > soundDelayMS || n.Loss > soundLoss && renewals*math.Pow(2*n.Loss, 3) > 0.01
+	renewals, lost := float64(r.Scenario.Site.Nodes*len(r.Power)), 2*n.Loss
+	return n.DelayMS+n.JitterMS > soundDelayMS || n.Loss > soundLoss && renewals*lost*lost*lost > 0.01
 }
 
 // lapsesIn returns from when to when nodes had no lease in a stretch, and how many times one lost it.
