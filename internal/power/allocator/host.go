@@ -83,10 +83,11 @@ type feeder struct {
 	meters    []wire.Meter
 	visited   bool // a node has been served since the last survey
 
-	empty   bool          // no node is being served
-	serving time.Duration // vouched running time as its primary, since empty last changed
-	loads   []heardLoad   // the latest from each Host, this one included
-	want    site.Watts
+	empty    bool          // no node is being served
+	serving  time.Duration // vouched running time as its primary, since empty last changed
+	loads    []heardLoad   // the latest from each Host, this one included
+	want     site.Watts
+	standing standing
 }
 
 // New returns a Host that is not ready.

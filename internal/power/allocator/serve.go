@@ -91,7 +91,9 @@ func (h *Host) setNode(told *Node) {
 		h.nodes = append(h.nodes, make([]*node, max(int(told.ID)+1-len(h.nodes), 0))...)
 		h.nodes[told.ID] = n
 	}
+	n.feeder.standing.add(&n.Node, -1)
 	n.Node = *told
+	n.feeder.standing.add(&n.Node, +1)
 	n.floor = n.Hardware.NodeFloor()
 	n.span = n.Hardware.NodePeak() - n.floor
 }
@@ -99,6 +101,7 @@ func (h *Host) setNode(told *Node) {
 func (h *Host) removeNode(id site.NodeID) {
 	if n := h.node(id); n != nil {
 		n.feeder.ledger.Forget(&n.session)
+		n.feeder.standing.add(&n.Node, -1)
 		n.feeder.nodes = slices.DeleteFunc(n.feeder.nodes, func(other *node) bool { return other == n })
 		h.nodes[id] = nil
 	}

@@ -79,6 +79,7 @@ func TestAllIsDividedWithinTheLimitsAndEqualsGetTheSame(t *testing.T) {
 		claims := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) claim {
 			return claim{
 				want:   rapid.SampledFrom([]float64{-1, 0, 1e3, 7e6}).Draw(t, "want"),
+				favour: rapid.SampledFrom([]float64{0, 0, -0.3, 0.1, 2}).Draw(t, "favour"),
 				floors: rapid.SampledFrom([]float64{0, 600, 3e6}).Draw(t, "floors"),
 				limit:  rapid.SampledFrom([]site.Watts{0, 999, 5e6, math.MaxInt64}).Draw(t, "limit"),
 			}

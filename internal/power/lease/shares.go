@@ -2,6 +2,7 @@ package lease
 
 import (
 	"math"
+	"slices"
 
 	"splay/internal/base/site"
 )
@@ -10,9 +11,13 @@ import (
 // credited with, so that a job can begin there before the shares have followed.
 const leastClaim = 0.1
 
+// leastPart is the part of an even share that no feeder goes under for its jobs' low priorities.
+const leastPart = 0.25
+
 // claim is one feeder's case for a share.
 type claim struct {
 	want   float64 // negative if unknown
+	favour float64 // as in Load
 	floors float64
 	limit  site.Watts
 	stuck  site.Watts // as in Load
@@ -33,8 +38,8 @@ func divideAboveStuck(total site.Watts, claims []claim) []site.Watts {
 }
 
 // divide splits total among the claims, all of it unless their limits forbid.
-// Under a cap that binds, each gets the same part of what it wants. Otherwise
-// each gets what it wants, and the rest goes by size.
+// Under a cap that binds, each gets the same part of what it wants, but for its
+// favour. Otherwise each gets what it wants, and the rest goes by size.
 func divide(total site.Watts, claims []claim) []site.Watts {
 	var knownWant, knownFloors, floors, wanted float64
 	for _, c := range claims {
@@ -56,6 +61,9 @@ func divide(total site.Watts, claims []claim) []site.Watts {
 			weights[i] = max(c.want, leastClaim*c.floors)
 			wanted += weights[i]
 		}
+	}
+	if float64(total) < wanted && slices.ContainsFunc(claims, func(c claim) bool { return c.favour != 0 }) {
+		applyFavour(weights, claims, float64(total), float64(total)/wanted)
 	}
 	for i, c := range claims {
 		weights[i] += max(float64(total)-wanted, 0) * c.floors / floors
@@ -94,4 +102,33 @@ func divide(total site.Watts, claims []claim) []site.Watts {
 		}
 	}
 	return shares
+}
+
+// applyFavour turns wants into shares of total, which is the part even of their sum. Each becomes
+//
+//	want × clamp(level + favour, leastPart × even, 1)
+//
+// at the one level that uses up the total, just as jobs' limits within a feeder follow from its level.
+func applyFavour(wants []float64, claims []claim, total, even float64) {
+	share := func(i int, level float64) float64 {
+		return wants[i] * min(max(level+claims[i].favour, leastPart*even), 1)
+	}
+	var low, high float64
+	for _, c := range claims {
+		low, high = min(low, -c.favour), max(high, 1-c.favour)
+	}
+	for range 30 {
+		level, sum := (low+high)/2, 0.0
+		for i := range wants {
+			sum += min(share(i, level), float64(claims[i].limit))
+		}
+		if sum < total {
+			low = level
+		} else {
+			high = level
+		}
+	}
+	for i := range wants {
+		wants[i] = share(i, high)
+	}
 }

@@ -36,6 +36,8 @@ type Load struct {
 	Frozen site.Watts
 	// Want is the latest settled demand; it is negative if there never was one.
 	Want site.Watts
+	// Favour is the part of Want that its jobs' power priorities add to its share when watts are short. It may be negative.
+	Favour float64
 	// Stuck is what its nodes' bad accelerators cost beyond their ordered limits. No level lowers that.
 	Stuck site.Watts
 	// Reached is how many nodes the primary is serving.
@@ -126,7 +128,7 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	claims := make([]claim, len(book.Feeders))
 	for i, f := range book.Feeders {
 		pending := f.Floors - f.Reserved
-		claims[i] = claim{want: float64(loads[i].Want), floors: float64(f.Floors), stuck: loads[i].Stuck, limit: math.MaxInt64}
+		claims[i] = claim{want: float64(loads[i].Want), favour: loads[i].Favour, floors: float64(f.Floors), stuck: loads[i].Stuck, limit: math.MaxInt64}
 		if f.Cap != 0 {
 			claims[i].limit = lessRoom(f.Cap-f.Floors, pending)
 			over = over || s.goals[i] > f.Cap-f.Floors

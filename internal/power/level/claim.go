@@ -115,11 +115,16 @@ func (c *Claim) bonus() float64 {
 	if c.Probing {
 		return probeBonus
 	}
-	if c.Priority == 0 {
-		return float64(c.Shift + c.Probe)
+	return PriorityBonus(c.Priority) + float64(c.Shift+c.Probe)
+}
+
+// PriorityBonus returns what a power priority adds to the level.
+func PriorityBonus(priority int32) float64 {
+	if priority == 0 {
+		return 0
 	}
-	p := float64(c.Priority)
-	return mostBonus*p/(max(p, -p)+1) + float64(c.Shift+c.Probe)
+	p := float64(priority)
+	return mostBonus * p / (max(p, -p) + 1)
 }
 
 // top is the highest limit that the claim takes while it computes.
