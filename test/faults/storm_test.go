@@ -7,7 +7,6 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
-	"splay/internal/cluster/state"
 	"splay/internal/lab/scenario"
 	"splay/internal/lab/sim"
 )
@@ -135,11 +134,6 @@ func (t *trial) heal() {
 	t.followBook()
 	t.meter.healed = t.meter.book
 	t.tidyUp()
-	if t.scenario.Site.SwingW > 0 { // under so tight a budget, one job would start a minute
-		t.after(20*time.Second, func() {
-			t.Propose(state.Command{SetSwing: &state.SetSwing{Budget: new(site.Watts)}}, func(state.Result) {})
-		})
-	}
 }
 
 // victim picks a controller or an allocator, favouring the leader and the feeders' primaries.

@@ -21,8 +21,11 @@ const (
 
 	stormFrom  = 500 * ms
 	stormUntil = 10 * time.Second
-	// recoveryTime allows for the ramp, which may hold each start back for a minute.
-	recoveryTime = 5 * time.Minute
+	// A trial lasts at most recoveryTime after the storm. Its jobs must finish within finishTime, not counting
+	// their waits for the ramp, which may hold a start back for rampWait: here one job is often a whole swing budget.
+	recoveryTime = time.Hour
+	finishTime   = 3 * time.Minute
+	rampWait     = 63 * time.Second
 	lookEvery    = 20 * ms
 
 	peak, floor, least = 2000, 900, 1000 // an accelerator's watts
@@ -207,7 +210,6 @@ func (t *trial) awaitRecovery() {
 		{10 * time.Second, t.unwell},
 		{20 * time.Second, t.unpowered},
 		{time.Minute, t.starved},
-		{recoveryTime - time.Second, t.unfinished},
 	} {
 		for missing := stage.missing(); missing != ""; missing = stage.missing() {
 			if t.Now() > stormUntil+stage.within {
@@ -216,7 +218,25 @@ func (t *trial) awaitRecovery() {
 			t.RunUntil(t.Now() + 100*ms)
 		}
 	}
+	t.awaitJobs()
 	t.readAll()
+}
+
+func (t *trial) awaitJobs() {
+	const step = 100 * ms
+	deadline, starts, paced := stormUntil+finishTime, t.newest.State.Spread(), time.Duration(0)
+	for missing := t.unfinished(); missing != ""; missing = t.unfinished() {
+		if now := t.newest.State.Spread(); now != starts {
+			starts, paced = now, 0
+		}
+		if strings.Contains(missing, "faster than the swing budget allows") {
+			deadline, paced = deadline+step, paced+step
+		}
+		if t.Now() > min(deadline, recoveryTime) || paced > rampWait {
+			t.failf("%v after healing, and %v after the ramp began to hold the next start, %s", t.Now()-stormUntil, paced, missing)
+		}
+		t.RunUntil(t.Now() + step)
+	}
 }
 
 func (t *trial) countUp() {
