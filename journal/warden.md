@@ -14,4 +14,4 @@ The supervisor alone kept the deadline and adopted the orphans, and the kernel's
 The warden holds the task's line open until no process is left, so the agent reports nothing before then. Its name has no "splay" in it. It costs one more idle process for each task.
 Killing the warden, the supervisor and the agent together still leaves the workers until an agent starts, and with no cgroups a worker that hides can then stay.
 
-`TestNoProcessOutlivesAKilledSupervisorThoughThereIsNoAgent` shows the fix.
+`TestNoProcessOutlivesAKilledSupervisorThoughThereIsNoAgent` shows the fix, and `TestNoProcessOutlivesItsSupervisorWardenAndAgent`, which is marked as expected to fail, shows what is left.
