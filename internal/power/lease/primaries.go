@@ -33,7 +33,6 @@ const (
 // primary returns who should serve a feeder and, if that is a change, why.
 func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, load *Load, health *Health) (Incarnation, Reason) {
 	page := &book.Feeders[id]
-	primary := page.Primary.ID
 	if page.Epoch == 0 {
 		starting := func(id site.ControllerID) bool { _, up := s.voucher.Hears(id); return !up }
 		if within(now, s.began, muster) && slices.ContainsFunc(book.Allocators, starting) {
@@ -44,12 +43,18 @@ func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, load *Loa
 	}
 	if s.voucher.Down(page.Primary) {
 		standby := s.voucher.Route(id).Standby // Its nodes are there already.
-		if primary == 0 {
+		if page.Primary.ID == 0 {
 			return standby, Restored
 		}
 		return standby, PrimaryDown
 	}
+	return s.better(now, book, id, load, health)
+}
 
+// better returns who should serve a feeder whose primary is up and, if that is a change, why.
+func (s *Steward) better(now mono.Time, book *Book, id site.FeederID, load *Load, health *Health) (Incarnation, Reason) {
+	page := &book.Feeders[id]
+	primary := page.Primary.ID
 	// Moving a feeder to one that is overloaded would only cost its nodes their places.
 	able := func(id site.ControllerID) bool {
 		return slices.Contains(health.Fit, id) && !slices.Contains(health.Overloaded, id)
@@ -75,19 +80,26 @@ func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, load *Loa
 		}
 	}
 
-	unfit := !slices.Contains(health.Fit, primary)
 	if !page.Counting() && now >= s.moveAt {
 		// Slow nodes stray from any primary, so an overload from too many feeders outweighs that suspicion.
 		laden := overloaded && s.tooMany(book, book.served(primary))
-		idlest, feeders := s.idlest(book, s.voucher.Servers(), func(id site.ControllerID) bool { return able(id) && (laden || trusted(id)) })
-		if idlest.ID != 0 && (unfit || book.served(primary) > feeders+1) {
-			if s.moveAt = now.Add(moveEvery); unfit {
-				return idlest, PrimaryUnfit
-			}
-			return idlest, PrimaryBusy
-		}
+		return s.evenOut(now, book, page.Primary, !slices.Contains(health.Fit, primary), func(id site.ControllerID) bool {
+			return able(id) && (laden || trusted(id))
+		})
 	}
 	return page.Primary, ""
+}
+
+// evenOut returns the idlest candidate in place of a primary that is unfit, or has two feeders more.
+func (s *Steward) evenOut(now mono.Time, book *Book, primary Incarnation, unfit bool, candidate func(site.ControllerID) bool) (Incarnation, Reason) {
+	idlest, feeders := s.idlest(book, s.voucher.Servers(), candidate)
+	if idlest.ID == 0 || !unfit && book.served(primary.ID) <= feeders+1 {
+		return primary, ""
+	}
+	if s.moveAt = now.Add(moveEvery); unfit {
+		return idlest, PrimaryUnfit
+	}
+	return idlest, PrimaryBusy
 }
 
 // withinReach returns who should take a feeder from a primary that some of its nodes cannot reach, if anybody should.
