@@ -143,3 +143,12 @@ func TestLimitsAloneKeepTheSwingOnceDipsRecur(t *testing.T) {
 		t.Error(got.Promises)
 	}
 }
+
+func TestARaisedCapThatHeldJobsDownIsUsedAtOnce(t *testing.T) {
+	t.Parallel()
+	got := judged(t, `{"duration_s": 130, "settle_s": 90, "site": {"cap_w": 330000, "nodes": 40, "accelerators_per_node": 8},
+		"jobs": [{"name": "a", "count": 320, "accelerators": 1}], "events": [{"at_s": 70.1, "do": "set_cap", "cap_w": 900000}]}`)
+	if got.Goodput < 0.97 {
+		t.Fail()
+	}
+}

@@ -47,7 +47,8 @@ type band struct {
 
 	dips dips
 
-	limit float64 // the feeder's floors and share
+	// limit is the feeder's floors and share, and steered is what that was when the last advice came.
+	limit, steered float64
 	// credit is how much further the draw may rise because the cap did, until the age lapses.
 	credit, lapses float64
 }
@@ -95,8 +96,10 @@ func (b *band) shift(watts, earlier float64, recent time.Duration) {
 // as power returns after an outage, and nothing is burnt to undo a cut. Neither counts
 // above need, where the cap holds no job down.
 func (b *band) steer(old, next *Steering, need float64) {
-	if old.Cap > 0 && next.Cap != old.Cap {
-		change := min(b.limit*float64(next.Cap)/float64(old.Cap), need) - min(b.limit, need)
+	// The share may have followed a new cap before the advice told of it.
+	was := cmp.Or(b.steered, b.limit)
+	if b.steered = b.limit; old.Cap > 0 && next.Cap != old.Cap {
+		change := min(was*float64(next.Cap)/float64(old.Cap), need) - min(was, need)
 		b.credit, b.lapses = max(b.credit+change, 0), b.age+recovery.Seconds()
 		for i := range b.seconds {
 			b.seconds[i].high += min(change, 0)
