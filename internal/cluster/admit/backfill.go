@@ -50,6 +50,11 @@ func (r *round) backfill(claims []claim) {
 			defer r.keep(c.want, c.pieces)()
 		}
 	}
+	if len(claims) > 0 { // a job that took these watts would only be preempted for them
+		for _, blocked := range claims[len(claims)-1].behind {
+			defer r.keep(blocked, nil)()
+		}
+	}
 	pass(func(e entry) bool {
 		return r.endsWithin(e, spare) || f.due == 0 && r.soonRepaid(e) || f.awaitsLike && e.priority >= f.priority && e.size < f.size
 	})

@@ -98,6 +98,8 @@ type claim struct {
 	want   want
 	pieces []state.Piece
 	due    site.Time
+	// behind holds the jobs ahead of it that cannot make room. Its victims had to leave their watts too.
+	behind []want
 }
 
 // preempt makes room for the front job, and then for the next few, so that their victims' grace periods
@@ -117,6 +119,7 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 	}()
 	line := slices.DeleteFunc(r.queue.first(), func(t turn) bool { return t.id == f.id || !r.urgent(t.entry) })
 	promised, closed, tried := map[*user]int{}, fence{}, 0
+	var blocked []want
 	var behindSenior []*group // closed only to the jobs that do not outrank it
 	for _, t := range slices.Insert(line, 0, turn{entry: f.entry}) {
 		h, hurried := r.hurried[t.id]
@@ -138,10 +141,11 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 			switch {
 			case f.stalled(r.now):
 			case t.id == f.id && f.senior: // a job of a higher priority leaves it what is free, but may make room of its own
-				behindSenior = w.groups()
+				behindSenior, blocked = w.groups(), append(blocked, w)
 				defer r.keepFree(w)()
 			default:
 				closed.add(w.groups())
+				blocked = append(blocked, w)
 				defer r.keep(w, nil)()
 			}
 			continue
@@ -157,7 +161,7 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 			r.hurried[t.id] = hurry{maps.Clone(h.closed), pieces, h.by}
 		}
 		if hurried || t.id == f.id {
-			c := claim{t.entry, w, pieces, r.now}
+			c := claim{t.entry, w, pieces, r.now, blocked}
 			if i := slices.IndexFunc(gone, onNodesOf(pieces)); i >= 0 {
 				end, _ := latestEnd(gone[i])
 				c.due = end.at

@@ -138,3 +138,17 @@ func TestADrainedSuspectLeavesItsPlaceAsideToAnother(t *testing.T) {
 		t.Error("the third node has failed three jobs of two users, and is not set aside")
 	}
 }
+
+func TestAVictimIsNotBackfilledIntoWattsThatItWasPreemptedFor(t *testing.T) {
+	r := twoModels(t)
+	r.setCap(r.state.Total().Floors + 21*400)
+	r.add(state.Spec{Accelerators: 12, Model: "h100", TimeLimit: time.Hour}, 0)
+	r.add(state.Spec{Accelerators: 2, Model: "a100", Preemptible: true, Grace: time.Minute}, 0)
+	quick := r.add(state.Spec{Accelerators: 2, Model: "a100", Preemptible: true, Grace: time.Second, TimeLimit: 10 * time.Minute}, 0)
+	r.tick()
+	r.add(state.Spec{User: "big", Accelerators: 8, Model: "h100", Priority: 3}, 0)
+	r.await(r.add(state.Spec{User: "oncall", Accelerators: 1, Model: "a100", Priority: 2}, 0), time.Minute+3*time.Second, nil)
+	if times := r.state.Job(quick).Preemptions; times != 1 {
+		t.Errorf("a job was preempted %d times", times)
+	}
+}
