@@ -130,8 +130,8 @@ func absolute(dir string) (string, error) {
 	}
 	head, tail := dir[:last+len("/..")], dir[last+len("/.."):]
 	found, err := filepath.EvalSymlinks(head)
-	if err != nil { // it may exist only on the nodes, which will follow it themselves
-		return dir, nil //nolint:nilerr
+	if err != nil {
+		return dir, nil //nolint:nilerr // it may exist only on the nodes, which will follow it themselves
 	}
 	// The name as written is kept where it is right, since the nodes may know only that one.
 	if written, _ := filepath.EvalSymlinks(filepath.Clean(head)); written == found {

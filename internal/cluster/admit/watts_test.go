@@ -11,12 +11,11 @@ import (
 )
 
 // enrolPeak enrols a node of 8 whose accelerators need peak/2 − 100 W above their floors.
-func (r *rig) enrolPeak(model string, peak site.Watts, feeder site.FeederID) site.NodeID {
+func (r *rig) enrolPeak(model string, peak site.Watts, feeder site.FeederID) {
 	id := r.apply(state.Command{Enrol: &state.NodeSpec{
 		Name: fmt.Sprint("n", r.state.Total().Nodes), Feeder: feeder, Model: model, Hardware: site.Hardware{Accelerators: 8, Peak: peak, Floor: 100},
 	}}).Node
 	r.SetAlive(id, true)
-	return id
 }
 
 func emptyRig(t *testing.T) *rig {

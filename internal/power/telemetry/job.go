@@ -2,6 +2,7 @@ package telemetry
 
 import (
 	"math"
+
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
 )
