@@ -30,7 +30,8 @@ class _Agent:
     """This process's connection to its node's agent."""
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # a signal handler may call in on the thread that holds it
+        self._talking = False
         self._socket: socket.socket | None = None
         self._retry_at = float("-inf")
         self.turn: float | None = None  # when the checkpoint that is due may be taken
@@ -41,17 +42,29 @@ class _Agent:
         if not address or time.monotonic() < self._retry_at:
             return 0.0
         with self._lock:
+            # A handler's call goes without the agent: the next reply is for the call that it interrupted.
+            if self._talking or time.monotonic() < self._retry_at:
+                return 0.0
             try:
-                if self._socket is None:
-                    self._socket = socket.socket(socket.AF_UNIX)
-                    self._socket.settimeout(_REPLY_S)
-                    self._socket.connect("\0" + address[1:] if address[0] == "@" else address)
-                self._socket.sendall(line, socket.MSG_NOSIGNAL)
-                return _parse(self._socket.recv(_LONGEST_LINE), reply) if reply else 0.0
+                self._talking = True
+                return self._talk(address, line, reply)
             except (OSError, ValueError):
                 self.close()
                 self._retry_at = time.monotonic() + _RETRY_S
                 return 0.0
+            except BaseException:  # a handler has raised, and the unread reply would pass for the next one
+                self.close()
+                raise
+            finally:
+                self._talking = False
+
+    def _talk(self, address: str, line: bytes, reply: bytes | None) -> float:
+        if self._socket is None:
+            self._socket = socket.socket(socket.AF_UNIX)
+            self._socket.settimeout(_REPLY_S)
+            self._socket.connect("\0" + address[1:] if address[0] == "@" else address)
+        self._socket.sendall(line, socket.MSG_NOSIGNAL)
+        return _parse(self._socket.recv(_LONGEST_LINE), reply) if reply else 0.0
 
     def close(self) -> None:
         if self._socket is not None:
@@ -101,11 +114,12 @@ def checkpoint(within: float = 120.0) -> bool:
     """
     if not within >= 0:
         raise ValueError(f"within must be 0 or more seconds, not {within}")
-    if _agent.turn is None:
+    turn = _agent.turn  # read once, since a signal handler or another thread may take it
+    if turn is None:
         within = min(within, _LONGEST_WITHIN_S)
         until = _agent.tell(b"checkpoint %d\n" % (within * 1e6), reply=b"turn")
-        _agent.turn = time.monotonic() + min(until, within)
-    if time.monotonic() < _agent.turn:
+        turn = _agent.turn = time.monotonic() + min(until, within)
+    if time.monotonic() < turn:
         return False
     _agent.turn = None
     return True

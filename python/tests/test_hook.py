@@ -91,6 +91,34 @@ class HookTest(unittest.TestCase):
         self.assertEqual([splay.compute() for _ in range(3)], [60, 0, 0])
         agent.finish()
 
+    def interrupt_a_reply(self, handler):
+        """Run handler as a signal's would be, on the thread that is waiting for the next reply."""
+        recv, pending = socket.socket.recv, [handler]
+
+        def interrupted(connection, size):
+            reply = recv(connection, size)
+            if pending:
+                pending.pop()()
+            return reply
+
+        self.patch(mock.patch.object(socket.socket, "recv", interrupted))
+
+    def test_a_signal_handler_may_call_during_a_call(self):
+        agent, answers = FakeAgent(self.address, b"wait 1000\n"), []
+        self.interrupt_a_reply(lambda: answers.append(splay.checkpoint()))
+        loop = threading.Thread(target=lambda: answers.append(splay.compute()), daemon=True)
+        loop.start()
+        loop.join(60)
+        self.assertEqual(answers, [True, 0.001])
+        agent.finish()
+
+    def test_a_signal_handler_that_raises_leaves_no_reply_for_the_next_call(self):
+        agent = FakeAgent(self.address, b"wait 1000\n")
+        self.interrupt_a_reply(mock.Mock(side_effect=KeyboardInterrupt))
+        self.assertRaises(KeyboardInterrupt, splay.compute)
+        self.assertIsNone(splay._agent._socket)
+        agent.finish()
+
     def test_a_forked_child_drops_the_connection(self):
         agent = FakeAgent(self.address, b"wait 0\n")
         splay.compute()

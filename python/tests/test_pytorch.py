@@ -29,13 +29,25 @@ class PyTorchTest(unittest.TestCase):
         self.steps.append(line.decode().strip())
         return 0.0
 
-    def test_the_exchange_is_marked_once_and_before_the_last_all_reduce(self):
+    def join_world(self):
         folder = tempfile.TemporaryDirectory()
         self.addCleanup(folder.cleanup)
         distributed.init_process_group(
             "gloo", init_method=f"file://{folder.name}/store", rank=0, world_size=1
         )
         self.addCleanup(distributed.destroy_process_group)
+
+    def test_gradients_are_averaged_over_the_models_own_group(self):
+        self.join_world()
+        group = distributed.new_group([0])
+        model = nn.parallel.DistributedDataParallel(nn.Linear(1, 1), process_group=group)
+        model.register_comm_hook(None, splay.pytorch.ddp_hook())
+        all_reduce = self.patch(mock.patch.object(distributed, "all_reduce", wraps=distributed.all_reduce))
+        model(torch.ones(1)).backward()
+        self.assertIs(all_reduce.call_args.kwargs["group"], group)
+
+    def test_the_exchange_is_marked_once_and_before_the_last_all_reduce(self):
+        self.join_world()
         layers = nn.Sequential(*(nn.Linear(600, 600) for _ in range(3)))
         model = nn.parallel.DistributedDataParallel(layers, bucket_cap_mb=1)
 
