@@ -32,7 +32,7 @@ type Result struct {
 	rhythmic int   // whole jobs with a rhythm
 }
 
-// Job is the GPUs of one log that move together, or one that moves alone.
+// Job is the GPUs of one node that move together, or one that moves alone.
 type Job struct {
 	// Number counts from 1, and is the same for the logs of nodes that seem to run one job.
 	Number int      `json:"job"`
@@ -70,10 +70,6 @@ func Analyze(sources []Source) (*Result, error) {
 	if last <= first {
 		return nil, errors.New("the logs hold a single instant; record a minute or more with -lms 100")
 	}
-	looks := make([]time.Duration, min(mostLooks, (last-first)/time.Second+1))
-	for i := range looks {
-		looks[i] = first + (last-first)/time.Duration(len(looks))*time.Duration(i+1)
-	}
 
 	r := &Result{Seconds: (last - first).Seconds(), Notes: []string{}}
 	for _, s := range sources {
@@ -83,7 +79,7 @@ func Analyze(sources []Source) (*Result, error) {
 			r.Notes = append(r.Notes, s.Name+": "+note)
 		}
 	}
-	if i := slices.IndexFunc(sources, func(s Source) bool { return s.Undated }); i >= 0 && len(sources) > 1 {
+	if i := slices.IndexFunc(sources, func(s Source) bool { return s.Undated }); i >= 0 && (len(sources) > 1 || sources[i].Joined) {
 		for i := range r.Jobs {
 			r.Jobs[i].Number = i + 1
 		}
@@ -92,7 +88,11 @@ func Analyze(sources []Source) (*Result, error) {
 		return r, nil
 	}
 	whole := joinNodes(r.Jobs)
-	r.whole, r.rhythmic, r.Site = whole, countRhythmic(whole), measureSite(whole, looks)
+	r.whole, r.rhythmic, r.Site = whole, countRhythmic(whole), measureSite(whole, first, last)
+	if s := r.Site; s != nil && s.whole < 0.9*r.Seconds {
+		r.Notes = append(r.Notes, fmt.Sprintf("the logs span %.0f s, and were added up over the %.0f s that enough of them cover; "+
+			"for %.0f s of that some GPU has no readings, and counts at its mean draw", r.Seconds, s.seconds, s.seconds-s.whole))
+	}
 	switch {
 	case r.Site == nil:
 		r.Notes = append(r.Notes, "the logs share no time, so they were not added up; check the machines' clocks and time zones")
@@ -107,7 +107,7 @@ func findJobs(s Source) []Job {
 	var jobs []Job
 	for _, gpu := range s.GPUs {
 		t := newTrack(gpu)
-		i := slices.IndexFunc(jobs, func(j Job) bool { return t.movesWith(j.tracks[0]) })
+		i := slices.IndexFunc(jobs, func(j Job) bool { return t.node == j.tracks[0].node && t.movesWith(j.tracks[0]) })
 		if i < 0 {
 			i, jobs = len(jobs), append(jobs, Job{Source: s.Name})
 		}
@@ -120,7 +120,7 @@ func (j *Job) add(t *track) {
 	j.GPUs, j.tracks = append(j.GPUs, t.name), append(j.tracks, t)
 	j.High, j.Low = j.High+t.high, j.Low+t.low
 	if b := t.beat; b != nil && (j.beat == nil || b.lasted > j.beat.lasted) {
-		j.beat, j.Steady = b, min(b.lasted.Seconds()/span(t.busy).Seconds(), 1)
+		j.beat, j.Steady = b, min(b.lasted.Seconds()/t.worked.Seconds(), 1)
 		j.Period, j.Duty = b.period.Seconds(), b.compute.Seconds()/b.period.Seconds()
 		j.Every, j.Pause = b.every, b.pause.Seconds()
 	}

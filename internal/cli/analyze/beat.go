@@ -32,10 +32,10 @@ func findBeat(samples []smilog.Sample, bottom, top float64) *beat {
 		return nil
 	}
 	var found []*beat
-	sums := newSums(samples)
+	sums, logged := newSums(samples), span(samples)
 	for _, height := range thresholds {
 		pulses := findPulses(samples, bottom+height*(top-bottom), min(height, 1-height)*(top-bottom)/4)
-		for dip := gap * 3 / 4; dip < span(samples)/leastCycles; dip += dip / 2 {
+		for dip := gap * 3 / 4; dip < logged/leastCycles; dip += dip / 2 {
 			cycles := cyclesOf(debounce(pulses, dip))
 			for range 2 { // the commonest period, and the commonest of the rest
 				b := fitBeat(cycles, gap)
@@ -44,7 +44,7 @@ func findBeat(samples []smilog.Sample, bottom, top float64) *beat {
 				}
 				var total float64
 				b.explained, total = sums.variance(b.cycles)
-				if b.explained >= leastExplained*total && b.lasted.Seconds() >= leastSteady*span(samples).Seconds() {
+				if b.explained >= leastExplained*total && b.lasted.Seconds() >= leastSteady*logged.Seconds() {
 					found = append(found, b)
 				}
 				cycles = slices.DeleteFunc(cycles, func(c cycle) bool { return b.at(c.start) != nil })

@@ -79,8 +79,18 @@ func (r *Result) verdict() string {
 			100*r.Site.InStep)
 	case r.rhythmic < leastTelling:
 		return fmt.Sprintf("Telling a lock from chance takes %d jobs with a rhythm, and these logs have %d. Add more nodes' logs.", leastTelling, r.rhythmic)
+	case r.Site.judged == 0:
+		return "Coherence is unknown: no job kept a rhythm in the time that the logs share."
+	case slices.ContainsFunc(r.Site.Cohorts, r.Site.suspect):
+		return "Coherence is unknown: some jobs are close in phase, but those of one period are too few, or too unequal, " +
+			"to tell a lock from chance. Add more nodes' logs."
 	}
 	return "Not in step: the phases are as spread as chance would have them."
+}
+
+// suspect reports whether a cohort looks locked, and is large enough to matter.
+func (s *Site) suspect(c Cohort) bool {
+	return slices.Max(c.Order) >= closeOrder && c.Ripple > s.Unit/2
 }
 
 func watts(w float64) site.Watts { return site.Watts(math.Round(w)) }

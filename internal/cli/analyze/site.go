@@ -1,7 +1,6 @@
 package analyze
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -17,7 +16,7 @@ const (
 	window   = time.Minute
 )
 
-// Site is all the jobs together, over the time that every log covers.
+// Site is all the jobs together, over the time that enough of the logs cover.
 type Site struct {
 	Mean float64 `json:"mean_w"`
 	// Swing is the highest draw minus the lowest in the worst minute, and Unit
@@ -29,6 +28,9 @@ type Site struct {
 	// Cohorts and Lines are as they stood when the cohorts rippled most.
 	Cohorts []Cohort `json:"cohorts"`
 	Lines   []Line   `json:"lines"`
+
+	seconds, whole float64 // that were added up, and those of them that lack no GPU
+	judged         int     // looks at which some job had a rhythm
 }
 
 // Cohort is a [scatter.Cohort] of two jobs or more.
@@ -49,12 +51,21 @@ type Line struct {
 	Chance    float64 `json:"chance_w"`
 }
 
-func measureSite(jobs []Job, looks []time.Duration) *Site {
-	from, draw := sum(jobs)
-	if len(draw) == 0 {
+func measureSite(jobs []Job, first, last time.Duration) *Site {
+	stretches, whole := sum(jobs, first, last)
+	if len(stretches) == 0 {
 		return nil
 	}
-	s := &Site{Swing: swing(draw), Unit: unit(jobs), Cohorts: []Cohort{}, Lines: []Line{}}
+	s := &Site{Unit: unit(jobs), Cohorts: []Cohort{}, Lines: []Line{}}
+	var draw []float64
+	var times []time.Duration
+	for _, part := range stretches {
+		s.Swing, draw = max(s.Swing, swing(part.draw)), append(draw, part.draw...)
+		for i := range part.draw {
+			times = append(times, part.from+time.Duration(i)*gridStep)
+		}
+	}
+	s.seconds, s.whole = float64(len(draw))*gridStep.Seconds(), float64(whole)*gridStep.Seconds()
 	for _, watts := range draw {
 		s.Mean += watts / float64(len(draw))
 	}
@@ -66,12 +77,11 @@ func measureSite(jobs []Job, looks []time.Duration) *Site {
 	var worst *scatter.View
 	var most site.Watts
 	drawn, judged, locked := 0, 0, 0
-	for _, at := range looks {
-		if at < from || at > from+time.Duration(len(draw))*gridStep {
-			continue
-		}
+	looks := min(mostLooks, int(s.seconds)+1)
+	for look := range looks {
+		at := times[(len(times)-1)*(look+1)/looks]
 		// The time before any rhythm began would show in the spectrum as a slow line.
-		for ; drawn < len(draw) && from+time.Duration(drawn)*gridStep <= at; drawn++ {
+		for ; drawn < len(draw) && times[drawn] <= at; drawn++ {
 			if judged > 0 {
 				planner.Draw(site.Time(time.Duration(drawn)*gridStep), site.Watts(draw[drawn]))
 			}
@@ -93,7 +103,7 @@ func measureSite(jobs []Job, looks []time.Duration) *Site {
 		}
 	}
 	if worst != nil {
-		s.InStep = float64(locked) / float64(judged)
+		s.InStep, s.judged = float64(locked)/float64(judged), judged
 		s.take(worst)
 	}
 	return s
@@ -141,33 +151,59 @@ func (s *Site) take(view *scatter.View) {
 	}
 }
 
-// sum adds up the GPUs' draws on the grid, from when all have begun until one ends.
-func sum(jobs []Job) (from time.Duration, draw []float64) {
-	until := time.Duration(math.MaxInt64)
+// stretch is the summed draw on the grid from an instant on.
+type stretch struct {
+	from time.Duration
+	draw []float64
+}
+
+// sum adds up the GPUs' draws wherever more than half of them have readings, or enough jobs to show a lock.
+// A GPU that has none then counts at its mean. whole is how many points of the grid lack no GPU.
+func sum(jobs []Job, first, last time.Duration) (stretches []stretch, whole int) {
+	place := func(at time.Duration) int { return int((at - first + gridStep - 1) / gridStep) }
+	// These hold the changes at each point, until they are accumulated.
+	size := place(last) + 2
+	draw, gpus, logged := make([]float64, size), make([]int, size), make([]int, size)
+	all := 0
 	for _, j := range jobs {
-		for _, t := range j.tracks {
-			from, until = max(from, t.all[0].At), min(until, t.all[len(t.all)-1].At)
-		}
-	}
-	if until <= from {
-		return 0, nil
-	}
-	draw = make([]float64, (until-from)/gridStep+1)
-	for _, j := range jobs {
-		for _, t := range j.tracks {
-			before := 0.0
+		for i, t := range j.tracks {
+			mean := 0.0
 			for _, s := range t.all {
-				if place := (max(s.At-from, 0) + gridStep - 1) / gridStep; int(place) < len(draw) {
-					draw[place] += s.Watts - before
+				mean += s.Watts / float64(len(t.all))
+			}
+			all, draw[0] = all+1, draw[0]+mean
+			for _, run := range unbroken(t.all) {
+				before, from, until := mean, place(run[0].At), place(run[len(run)-1].At+1)
+				for _, s := range run {
+					draw[place(s.At)] += s.Watts - before
+					before = s.Watts
 				}
-				before = s.Watts
+				draw[until] += mean - before
+				gpus[from]++
+				gpus[until]--
+				if i == 0 && j.beat != nil {
+					logged[from]++
+					logged[until]--
+				}
 			}
 		}
 	}
-	for i := 1; i < len(draw); i++ {
-		draw[i] += draw[i-1]
+	from := 0
+	for i := range draw {
+		if i > 0 {
+			draw[i], gpus[i], logged[i] = draw[i]+draw[i-1], gpus[i]+gpus[i-1], logged[i]+logged[i-1]
+		}
+		if gpus[i] == all {
+			whole++
+		}
+		if 2*gpus[i] <= all && logged[i] < leastTelling {
+			if i > from {
+				stretches = append(stretches, stretch{first + time.Duration(from)*gridStep, draw[from:i]})
+			}
+			from = i + 1
+		}
 	}
-	return from, draw
+	return stretches, whole
 }
 
 // swing returns the widest range of the draw in any window, moved a second at a time.

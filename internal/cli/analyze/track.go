@@ -13,15 +13,17 @@ import (
 
 // track is one GPU's readings while it was at work, and what they show.
 type track struct {
-	name      string
-	all, busy []smilog.Sample // busy leaves out the idle time at both ends
-	high, low float64         // the typical draw in each phase
-	beat      *beat           // nil if there is no steady rhythm
+	name, node string
+	all, busy  []smilog.Sample // busy leaves out the idle time at both ends
+	high, low  float64         // the typical draw in each phase
+	worked     time.Duration   // the span of busy
+	beat       *beat           // nil if there is no steady rhythm
 }
 
 func newTrack(gpu smilog.GPU) *track {
-	t := &track{name: gpu.Name, all: updates(gpu.Samples)}
+	t := &track{name: gpu.Name, node: gpu.Node, all: updates(gpu.Samples)}
 	t.busy = trimIdle(t.all)
+	t.worked = span(t.busy)
 	watts := sortedWatts(t.busy)
 	t.high, t.low = median(watts), median(watts)
 	bottom, top, wide := extent(watts)
@@ -93,8 +95,24 @@ func extent(sorted []float64) (bottom, top float64, wide bool) {
 
 func median[T any](sorted []T) T { return sorted[len(sorted)/2] }
 
-// span is how long the samples last.
-func span(samples []smilog.Sample) time.Duration { return samples[len(samples)-1].At - samples[0].At }
+// unbroken divides samples where the logging stopped for a while.
+func unbroken(samples []smilog.Sample) (runs [][]smilog.Sample) {
+	longest, from := max(leastBreak, breakReadings*smilog.Gap(samples)), 0
+	for i := 1; i <= len(samples); i++ {
+		if i == len(samples) || samples[i].At-samples[i-1].At > longest {
+			runs, from = append(runs, samples[from:i]), i
+		}
+	}
+	return runs
+}
+
+// span is how long the samples last, without the breaks in them.
+func span(samples []smilog.Sample) (total time.Duration) {
+	for _, run := range unbroken(samples) {
+		total += run[len(run)-1].At - run[0].At
+	}
+	return total
+}
 
 // movesWith reports whether two GPUs rise and fall together, as those of one job do.
 func (t *track) movesWith(other *track) bool {
@@ -102,7 +120,7 @@ func (t *track) movesWith(other *track) bool {
 		return t.beat.startsWith(other.beat)
 	}
 	from, until := max(t.busy[0].At, other.busy[0].At), min(t.busy[len(t.busy)-1].At, other.busy[len(other.busy)-1].At)
-	if until <= from || t.high == t.low || other.high == other.low || 2*(until-from) < max(span(t.busy), span(other.busy)) {
+	if until <= from || t.high == t.low || other.high == other.low || 2*(until-from) < max(t.worked, other.worked) {
 		return false
 	}
 	var own, others [mostLooks]float64

@@ -7,6 +7,9 @@ const (
 	mostLooks = 600
 	// sensorRefresh is just under the time in which a GPU's sensor changes.
 	sensorRefresh = 95 * time.Millisecond
+	// Logging has stopped if no reading comes for leastBreak, and for breakReadings times the usual gap.
+	leastBreak    = 5 * time.Second
+	breakReadings = 10
 
 	// outlierShare of the readings at each end are left out of a GPU's range.
 	outlierShare = 0.01
@@ -40,8 +43,10 @@ const (
 	mostLags = 64
 	// leastTelling is the fewest jobs in step that the cohorts' test can tell from chance.
 	leastTelling = 7
+	// A cohort with an order parameter of closeOrder is as good as in step, whether or not chance could explain it.
+	closeOrder = 0.8
 	// If lockedShare of the rows with a rhythm start together, they are taken for a lock and not for one job.
-	lockedShare = 0.75
+	lockedShare = 0.6
 
 	// longestLine is the longest period that a minute's spectrum resolves.
 	longestLine = 20 * time.Second

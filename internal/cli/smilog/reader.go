@@ -19,7 +19,8 @@ type reader struct {
 	layout  *layout
 	clock   clock
 	log     Log
-	index   map[string]int
+	index   map[string]int // of the GPUs of the latest part
+	part    part
 
 	// unknown is the latest line of words before any layout: a title, or a header that names no power.
 	unknown []string
@@ -62,7 +63,7 @@ func (r *reader) row(line int, cells []string) error {
 	// The header comes again wherever logging was restarted.
 	if numbers == 0 && filled > 0 {
 		if header, err := fromHeader(cells, r.options.Columns); header != nil || err != nil {
-			r.layout = header
+			r.layout, r.part.headed = header, true
 			return err
 		}
 	}
@@ -138,7 +139,13 @@ func (r *reader) reading(at time.Duration, cells []string, p *power) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", cmp.Or(p.heading, "power"), err)
 	}
-	gpu, err := r.gpu(r.layout.name(cells, p))
+	name, node := r.layout.name(cells, p), ""
+	if r.layout.host >= 0 {
+		node = cells[r.layout.host]
+	} else if r.layout.time >= 0 {
+		r.followParts(name, Sample{at, watts})
+	}
+	gpu, err := r.gpu(name, node)
 	if err != nil {
 		return err
 	}
@@ -158,14 +165,14 @@ func (r *reader) reading(at time.Duration, cells []string, p *power) error {
 	return nil
 }
 
-func (r *reader) gpu(name string) (*GPU, error) {
+func (r *reader) gpu(name, node string) (*GPU, error) {
 	i, ok := r.index[name]
 	if !ok {
 		if i = len(r.log.GPUs); i == MaxGPUs {
 			return nil, fmt.Errorf("more than the limit of %d GPUs in one file", MaxGPUs)
 		}
 		name = strings.Clone(name)
-		r.index[name], r.log.GPUs = i, append(r.log.GPUs, GPU{Name: name})
+		r.index[name], r.log.GPUs = i, append(r.log.GPUs, GPU{Name: name, Node: cmp.Or(strings.Clone(node), r.part.name())})
 	}
 	return &r.log.GPUs[i], nil
 }
@@ -202,6 +209,7 @@ func (r *reader) finish() (*Log, error) {
 	}
 	column, _, _ := strings.Cut(r.layout.powers[0].heading, "[")
 	r.log.Column, r.log.Undated = strings.ToLower(strings.TrimSpace(column)), r.clock.undated
+	r.log.Joined = r.part.earlier > 0
 	return &r.log, nil
 }
 
@@ -211,10 +219,21 @@ func (r *reader) sortGPUs() error {
 	if len(gpus) > 64 && len(gpus) == r.readings {
 		return errors.New("every row names another GPU; if the index column only numbers the rows, rename it")
 	}
-	if len(gpus) == 1 && (gpus[0].Name == "" || r.layout.guessed) {
-		if gpus = unweave(gpus[0].Samples); len(gpus) > 1 {
-			r.note("no index column: took the rows to be %d GPUs in turn", len(gpus))
+	if r.part.earlier > 0 {
+		r.note("the times go back and overlap: took the file to be the logs of %d nodes, one after another", r.part.earlier+1)
+	}
+	if len(gpus) == r.part.earlier+1 && (gpus[0].Name == "" || r.layout.guessed) {
+		var woven []GPU
+		for _, whole := range gpus {
+			for _, gpu := range unweave(whole.Samples) {
+				gpu.Node = whole.Node
+				woven = append(woven, gpu)
+			}
 		}
+		if len(woven) > len(gpus) {
+			r.note("no index column: took the rows to be %d GPUs in turn", len(woven))
+		}
+		gpus = woven
 	}
 	for i := range gpus {
 		gpu := &gpus[i]

@@ -33,7 +33,9 @@ type Sample struct {
 
 // GPU is one accelerator's readings, in order of time.
 type GPU struct {
-	Name    string
+	Name string
+	// Node tells the machines of one file apart. It is empty if the file is of one.
+	Node    string
 	Samples []Sample
 }
 
@@ -45,6 +47,8 @@ type Log struct {
 	// Undated reports that the times count from an unknown instant, so that they
 	// cannot be set beside another log's.
 	Undated bool
+	// Joined reports that it is several logs, one after another, which name no hosts.
+	Joined bool
 	// Notes say what was left out or inferred.
 	Notes []string
 }
@@ -86,7 +90,8 @@ func Read(from io.Reader, options Options) (*Log, error) {
 	if !slices.Contains(start, '\n') { // a spreadsheet's "Macintosh" CSV
 		lines = transform.NewReader(text, runes.Map(returnToNewline))
 	}
-	row := &io.LimitedReader{R: lines}
+	end := &tail{Reader: lines}
+	row := &io.LimitedReader{R: end}
 	table := csv.NewReader(row)
 	table.Comma, table.FieldsPerRecord, table.LazyQuotes, table.ReuseRecord = delimiter(string(start)), -1, true, true
 	table.TrimLeadingSpace = table.Comma != '\t'
@@ -95,27 +100,50 @@ func Read(from io.Reader, options Options) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A row waits for the next to be read, since the last may have been cut short.
+	var held []string
+	var line int
 	for {
 		row.N = maxRowBytes
 		cells, err := table.Read()
 		if row.N == 0 {
 			return nil, fmt.Errorf("a row is longer than the limit of %d MiB; this is not a log, or a quote in it is never closed", maxRowBytes>>20)
 		}
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if err != nil {
+		last := errors.Is(err, io.EOF)
+		if err != nil && !last {
 			return nil, err
 		}
-		line, _ := table.FieldPos(0)
-		if err := r.row(line, cells); err != nil {
-			return nil, fmt.Errorf("line %d: %w", line, err)
+		if last && end.last != '\n' && end.last != '\r' && r.readings > 0 {
+			r.strayed(line)
+		} else if held != nil {
+			if err := r.row(line, held); err != nil {
+				return nil, fmt.Errorf("line %d: %w", line, err)
+			}
 		}
+		if last {
+			break
+		}
+		line, _ = table.FieldPos(0)
+		held = append(held[:0], cells...)
 	}
 	if limited.N == 0 {
 		return nil, fmt.Errorf("larger than the limit of %d GiB; cut it with head or tail", MaxBytes>>30)
 	}
 	return r.finish()
+}
+
+// tail remembers the last byte that was read.
+type tail struct {
+	io.Reader
+	last byte
+}
+
+func (t *tail) Read(into []byte) (int, error) {
+	n, err := t.Reader.Read(into)
+	if n > 0 {
+		t.last = into[n-1]
+	}
+	return n, err
 }
 
 // maxRowBytes bounds one row, which is held whole in memory.

@@ -20,7 +20,7 @@ func TestTheSameLogSavedInManyWays(t *testing.T) {
 	at := func(ms int) time.Duration {
 		return time.Duration(time.Date(2025, 3, 15, 0, 0, 0, 0, time.UTC).UnixNano()) + time.Duration(ms)*time.Millisecond
 	}
-	want := []GPU{{"0", []Sample{{at(-100), 650.25}, {at(0), 150.5}}}, {"1", []Sample{{at(-99), 70}, {at(1), 71}}}}
+	want := []GPU{{Name: "0", Samples: []Sample{{at(-100), 650.25}, {at(0), 150.5}}}, {Name: "1", Samples: []Sample{{at(-99), 70}, {at(1), 71}}}}
 	log := header + rows
 	replaced := func(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(log) }
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(replaced("\n", "\r\n"))
@@ -88,7 +88,7 @@ func TestWhatCannotBeReadSaysWhy(t *testing.T) {
 }
 
 func TestLogsWithoutDatesOrWithAColumnForEachGPU(t *testing.T) {
-	want := []GPU{{"0", []Sample{{0, 600}, {time.Second, 200}}}, {"1", []Sample{{0, 70}, {time.Second, 80}}}}
+	want := []GPU{{Name: "0", Samples: []Sample{{0, 600}, {time.Second, 200}}}, {Name: "1", Samples: []Sample{{0, 70}, {time.Second, 80}}}}
 	const wide = "0,600,70\n1,200,80\n"
 	for text, options := range map[string]Options{
 		"time_s,GPU 0,GPU 1\n" + wide:                                                                                {},

@@ -1,0 +1,85 @@
+package analyze
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"splay/internal/cli/smilog"
+)
+
+const header = "timestamp, index, power.draw.instant [W]\n"
+
+// rows writes a node's log from one second to another. Each row begins with prefix.
+func rows(prefix string, node, gpus int, from, to float64, draw load) string {
+	var text strings.Builder
+	for t := from + 0.001*float64(node); t < to; t += 0.1 {
+		at := time.Unix(1.7e9, int64(t*1e9)).UTC().Format("2006/01/02 15:04:05.000")
+		for gpu := range gpus {
+			fmt.Fprintf(&text, "%s%s, %d, %.2f W\n", prefix, at, gpu, draw(t)+math.Sin(37*t))
+		}
+	}
+	return text.String()
+}
+
+func analyzedFiles(t *testing.T, files ...string) (*Result, string) {
+	t.Helper()
+	var sources []Source
+	for i, file := range files {
+		log, err := smilog.Read(strings.NewReader(file), smilog.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		sources = append(sources, Source{fmt.Sprint(i), log})
+	}
+	return analyzed(t, sources...)
+}
+
+func tenNodes(log func(node int) string) (files []string) {
+	for node := range 10 {
+		files = append(files, log(node))
+	}
+	return files
+}
+
+var together = pulses(3, 0.7, 0.01, 650, 150)
+
+func TestALockIsFoundHoweverItsLogsWereKept(t *testing.T) {
+	for name, files := range map[string][]string{
+		"one ends before the lock": tenNodes(func(node int) string {
+			return header + rows("", node, 1, 0, min(30+1000*float64(node), 150), func(t float64) float64 {
+				if t < 42 {
+					t += 0.3 * float64(node)
+				}
+				return together(t)
+			})
+		}),
+		"restarted": tenNodes(func(node int) string {
+			return header + rows("", node, 1, 0, 60, together) + header + rows("", node, 1, 900, 960, together)
+		}),
+		"one file with hosts": {"hostname, " + header + strings.Join(tenNodes(func(node int) string {
+			return rows(fmt.Sprintf("n%d, ", node), node, 1, 0, 60, together)
+		}), "")},
+		"joined": {strings.Join(tenNodes(func(node int) string { return header + rows("", node, 1, 0, 60, together) }), "")},
+	} {
+		if r, text := analyzedFiles(t, files...); len(r.Jobs) != 10 || r.Site.InStep < 0.5 || math.Abs(r.Site.Mean-5000) > 200 {
+			t.Errorf("%s:\n%s", name, text)
+		}
+	}
+}
+
+func TestJobsInStepAreNotClearedForBeingUnequal(t *testing.T) {
+	_, text := analyzedFiles(t, tenNodes(func(node int) string { return header + rows("", node, max(8>>(node/2), 1), 0, 60, together) })...)
+	if strings.Contains(text, "Not in step") {
+		t.Error(text)
+	}
+}
+
+func TestALastRowThatIsCutShortIsLeftOut(t *testing.T) {
+	whole := header + rows("", 0, 1, 0, 61, together)
+	if r, text := analyzedFiles(t, whole[:len(whole)-8]); math.Abs(r.Site.Swing-500) > 5 || !strings.Contains(text, "not whole rows") {
+		t.Error(text)
+	}
+}

@@ -1,0 +1,9 @@
+# `analyze` missed locks in logs that were not tidy
+
+**Found by** an independent tester (a model). Ten nodes in step were called "Not in step" if one log ended early, if all were in one file, or if the jobs were of unequal size. A log that was restarted showed no rhythm, and a last row that was cut short counted as a reading.
+
+**Cause.** Only the time common to every GPU was judged, and a reading was held across any gap. GPUs were grouped by file and not by node. The verdict counted all jobs, where the test is by cohort and weighted by swing. Rows were checked only for their number of cells.
+
+**Fix.** The sum covers whatever time enough logs share, and leaves breaks out. GPUs are grouped by host, and a file whose times go back over themselves is taken for several nodes' logs. A cohort that looks locked and is too small to test gets no verdict. A last row with no end of line is left out, which costs a whole file that ends so its last reading.
+
+**Test.** `coverage_test.go` in `analyze`.
