@@ -136,8 +136,9 @@ func (m *machine) edge(job site.JobID, compute bool) (wait time.Duration) {
 }
 
 // turn returns how long a job should go on working before it takes a checkpoint.
+// A node in the shadow changes nothing that a job does.
 func (m *machine) turn(job site.JobID, within time.Duration) (until time.Duration) {
-	if n := m.current.Load(); n != nil {
+	if n := m.current.Load(); n != nil && m.record.Mode != site.Shadow {
 		// An agent that is stopping lets it go ahead.
 		_ = n.inbox.Do(context.Background(), func(now mono.Time) { until = n.agent.Turn(now, job, within) })
 	}
