@@ -4,6 +4,6 @@
 
 **Cause.** Only the time common to every GPU was judged, and a reading was held across any gap. GPUs were grouped by file and not by node. The verdict counted all jobs, where the test is by cohort and weighted by swing. Rows were checked only for their number of cells.
 
-**Fix.** The sum covers whatever time enough logs share, and leaves breaks out. GPUs are grouped by host, and a file whose times go back over themselves is taken for several nodes' logs. A cohort that looks locked and is too small to test gets no verdict. A last row with no end of line is left out, which costs a whole file that ends so its last reading.
+**Fix.** The sum covers whatever time enough logs share, and leaves breaks out. GPUs are grouped by host, and a file whose times go back over themselves is taken for several nodes' logs. Rows that start together count as a lock once they are 60% of those with a rhythm, where it was 75%, so one job of that size is now reported as in step. A cohort that looks locked and is too small to test gets no verdict. A last row with no end of line is left out, which costs a whole file that ends so its last reading.
 
 **Test.** `coverage_test.go` in `analyze`.

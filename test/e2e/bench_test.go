@@ -140,6 +140,20 @@ func TestAFrozenOrKilledGuardIsReplaced(t *testing.T) {
 	}
 }
 
+func TestAGuardsCrashFailsABenchOfJobsThatCallTheHookAtOnce(t *testing.T) {
+	sh := newShell(t)
+	sh.write("s.json", `{"duration_s": 15, "site": {"cap_w": 16000, "nodes": 1, "accelerators_per_node": 8, "controllers": 1},
+		"jobs": [{"name": "locked", "count": 4, "accelerators": 2, "hook": true, "start": "locked"}]}`)
+	bench := sh.start("bench s.json --out run")
+	sh.eventually("the guard runs", func() bool { return strings.Contains(strings.Join(sh.processes(), ""), "splay guard") })
+	// A process that has only just begun dies of the signal with no word, so each new guard gets one.
+	sh.eventually("the run fails", func() bool {
+		sh.signalOne("splay guard", syscall.SIGABRT)
+		time.Sleep(time.Second)
+		return strings.Contains(bench.output(), "its guard crashed")
+	})
+}
+
 func TestAKilledBenchLeavesNoProcess(t *testing.T) {
 	sh := newShell(t)
 	sh.write("s.json", strings.Replace(eventful, `"duration_s": 9`, `"duration_s": 900`, 1))

@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -153,12 +156,27 @@ func (d *daemon) stop() {
 }
 
 // processes returns the command lines of the processes that run in the shell's directory.
-func (sh shell) processes() (lines []string) {
+func (sh shell) processes() []string { return slices.Collect(maps.Values(sh.commandLines())) }
+
+// signalOne signals one of the shell's processes whose command line holds text, if there is any.
+func (sh shell) signalOne(text string, signal syscall.Signal) {
+	for pid, line := range sh.commandLines() {
+		if strings.Contains(line, text) {
+			_ = syscall.Kill(pid, signal) // it may have ended
+			return
+		}
+	}
+}
+
+// commandLines returns those of the shell's processes, by their ids.
+func (sh shell) commandLines() map[int]string {
+	lines := map[int]string{}
 	links, _ := filepath.Glob("/proc/[0-9]*/cwd")
 	for _, link := range links {
 		if dir, _ := os.Readlink(link); strings.HasPrefix(dir, sh.dir) {
 			line, _ := os.ReadFile(filepath.Join(filepath.Dir(link), "cmdline"))
-			lines = append(lines, string(bytes.ReplaceAll(line, []byte{0}, []byte(" "))))
+			pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(link)))
+			lines[pid] = string(bytes.ReplaceAll(line, []byte{0}, []byte(" ")))
 		}
 	}
 	return lines

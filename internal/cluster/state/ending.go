@@ -27,10 +27,12 @@ const (
 	byFailure
 	byUnfitNode
 	byLoss
+	// byNodeStop is a node that ended the task on purpose with no order, as those of `splay up` do when it stops.
+	byNodeStop
 )
 
 // nodesFault reports whether the cause lies with a node. That explains any failure of the gang's other tasks.
-func (c Cause) nodesFault() bool { return c == byUnfitNode || c == byLoss }
+func (c Cause) nodesFault() bool { return c == byUnfitNode || c == byLoss || c == byNodeStop }
 
 // Ending is what is known so far of how a Stopping attempt ends.
 type Ending struct {
@@ -71,6 +73,8 @@ func (s *State) takeReport(at site.Time, job *Job, node *Node, status wire.TaskS
 		s.report(at, job, node, byLimit, status.ExitCode, job.overdue())
 	case how == wire.TaskUnstarted && (ending.Ordered == byLimit || at.Sub(job.Started) >= startPatience):
 		s.report(at, job, node, byLoss, 0, fmt.Sprintf("node %s never started its task", node.Name))
+	case how == wire.TaskStopped && job.State == Running:
+		s.report(at, job, node, byNodeStop, 0, fmt.Sprintf("node %s stopped its task", node.Name))
 	case how == wire.TaskLost || job.State == Running:
 		s.report(at, job, node, byLoss, 0, fmt.Sprintf("lost its task on node %s", node.Name))
 	default:
@@ -121,7 +125,7 @@ func (j *Job) fate(cause Cause) JobState {
 		return retry(j.Failures+1, j.Retries)
 	case bySilence, byLoss:
 		return retry(j.Losses+1, MaxLosses)
-	case byPreemption, byUnfitNode:
+	case byPreemption, byUnfitNode, byNodeStop:
 		return Queued
 	}
 	return Done

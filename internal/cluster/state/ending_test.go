@@ -121,3 +121,13 @@ func TestAnAttemptThatWasStoppingBeforeV2IsChargedOnce(t *testing.T) {
 		t.Errorf("%+v", r.Job(1))
 	}
 }
+
+func TestANodeThatStopsATaskOnPurposeNeverFailsItsJob(t *testing.T) {
+	r := newRig(t, 1)
+	id := r.add(Spec{Accelerators: 8})
+	for range 2 * MaxLosses {
+		r.start(id, 1)
+		r.end(id, 1, wire.TaskStopped, 143)
+		r.want(id, Queued, "stopped its task")
+	}
+}

@@ -199,6 +199,9 @@ func (m *machine) keepInTouch(ctx context.Context, api *client.Client, identity 
 	r.report(ctx)
 }
 
+// endTasksWithin is twice the usual grace period.
+const endTasksWithin = 20 * time.Second
+
 // serveJobs is serve for a node that runs users' commands.
 func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 	identity := m.record.Identity
@@ -224,7 +227,7 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 
 	err = m.serve(ctx)
 	if config.endTasks {
-		stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*config.runner.Grace)
+		stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), endTasksWithin)
 		defer cancel()
 		err = errors.Join(err, commands.Stop(stopping))
 	}

@@ -61,18 +61,23 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 // clearTasks ends and forgets the tasks of an earlier enrolment, whose job ids
 // might otherwise be taken for attempts already run.
 func clearTasks(ctx context.Context, config runner.Config) error {
+	if err := EndTasks(ctx, config); err != nil {
+		return err
+	}
+	return os.RemoveAll(config.Dir)
+}
+
+// EndTasks ends the tasks that an agent has left running, and returns once they have no process.
+func EndTasks(ctx context.Context, config runner.Config) error {
 	config.Fetch = func(context.Context, site.JobID, uint32, uint64) (runner.Spec, error) {
-		return runner.Spec{Abandoned: true}, nil // No controller knows of them.
+		return runner.Spec{Abandoned: true}, nil // No controller is asked.
 	}
 	old, err := runner.Open(config)
 	if err != nil {
 		return err
 	}
-	err = old.Stop(ctx)
-	if old.Close(); err != nil {
-		return err
-	}
-	return os.RemoveAll(config.Dir)
+	defer old.Close()
+	return old.Stop(ctx)
 }
 
 // serveHook answers the commands' calls of the hook until ctx ends.

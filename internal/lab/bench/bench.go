@@ -113,7 +113,7 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 	outcomes, err := bed.Outcomes()
 	final, costsErr := costsOf(bed)
 	// The audit asks what the controllers remember, so every fault is undone for it.
-	if err := cmp.Or(err, costsErr, events.heal()); err != nil {
+	if err := cmp.Or(bed.Crashed(), err, costsErr, events.heal()); err != nil {
 		return nil, err
 	}
 	run, err := records.Finish()

@@ -98,11 +98,17 @@ func (a *Agents) serveCommands(ctx context.Context, guest *agentd.Guest, identit
 	if err != nil {
 		return err
 	}
-	return guest.ServeCommands(ctx, runner.Config{
-		Dir: filepath.Join(a.Dir, "tasks"), Owner: auth.Founder.Name, Grace: 2 * time.Second,
-		Hook: fmt.Sprintf("@splay-hook-%x", sha256.Sum256([]byte(identity.Credential.Token)))[:40],
-	}, logs)
+	config := commandsIn(a.Dir)
+	config.Hook = fmt.Sprintf("@splay-hook-%x", sha256.Sum256([]byte(identity.Credential.Token)))[:40]
+	return guest.ServeCommands(ctx, config, logs)
 }
+
+func commandsIn(dir string) runner.Config {
+	return runner.Config{Dir: filepath.Join(dir, "tasks"), Owner: auth.Founder.Name}
+}
+
+// EndCommands ends the users' commands of the node whose directory is dir, and whose agent is not running.
+func EndCommands(ctx context.Context, dir string) error { return agentd.EndTasks(ctx, commandsIn(dir)) }
 
 // OpenLimits gives a guard's process the accelerators that this package gave its agent.
 func OpenLimits(address guardd.Address) (device.Limits, error) {

@@ -18,6 +18,8 @@ type Step struct {
 	// Lapsed is added to the nodes that have lost their lease, and Counted to the
 	// lapses of the row that is under way, which counts each node once.
 	Lapsed, Counted int
+	// Joined is added to the nodes that have ever had a lease.
+	Joined int
 	// Longest, unless it is 0, is how long a grant was good for, which is longer than any before.
 	Longest time.Duration
 }
@@ -72,6 +74,9 @@ func (l *Leases) Hold(at time.Duration, node int, watts site.Watts, expiry time.
 	}
 	var step Step
 	h := &l.nodes[i]
+	if !h.leased && !h.lapsed {
+		step.Joined = 1
+	}
 	if h.lapsed {
 		h.lapsed, h.counted, step.Lapsed = false, max(h.counted, rowsBefore(l.now)), -1
 	}

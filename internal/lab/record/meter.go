@@ -22,12 +22,15 @@ type Row struct {
 	BallastW, LapsedOverFloorW     float64
 	FeederPeakW, FeederDebtJ       float64
 	Writes, LapsedNodes            int
+	// AbsentNodes have not yet had a lease when the row begins. They are not in power.csv.
+	AbsentNodes int
 }
 
 // Meter builds the rows of power.csv. It has three inputs (Flow, Cap, and either Hold or Step).
 // Each comes in its own time order, and they may run ahead of one another.
 type Meter struct {
 	scenario *scenario.Scenario
+	joined   int // the nodes that have had a lease
 	end      time.Duration
 	rows     []Row
 
@@ -125,6 +128,7 @@ func (m *Meter) Hold(at time.Duration, node int, watts site.Watts, expiry time.D
 func (m *Meter) Step(step Step) {
 	m.moveTo(step.At)
 	m.lapsed, m.longest = m.lapsed+step.Lapsed, max(m.longest, step.Longest)
+	m.joined += step.Joined
 	if step.Counted > 0 {
 		m.rows[step.At/Interval].LapsedNodes += step.Counted
 	}
@@ -163,7 +167,7 @@ func (m *Meter) moveTo(at time.Duration) {
 	}
 	for ; startOf(m.opened) < at; m.opened++ {
 		row := &m.rows[m.opened]
-		row.GrantedW, row.LapsedNodes = m.granted, m.lapsed
+		row.GrantedW, row.LapsedNodes, row.AbsentNodes = m.granted, m.lapsed, m.scenario.Site.Nodes-m.joined
 		for i := range m.feeders {
 			row.FeederGrantedW = max(row.FeederGrantedW, m.feeders[i].granted)
 		}

@@ -168,7 +168,7 @@ func (r *Run) judgeLeases(s *Summary) Promise {
 			cutOff[i] = max(cutOff[i], nodes)
 		}
 	}
-	r.everyRow(&p, "nodes that were cut off kept their leases", func(i int, row *Row) bool { return row.LapsedNodes < cutOff[i] })
+	r.everyRow(&p, "nodes that were cut off kept their leases", func(i int, row *Row) bool { return row.LapsedNodes+row.AbsentNodes < cutOff[i] })
 	return p
 }
 

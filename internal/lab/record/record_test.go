@@ -359,6 +359,8 @@ func TestMeterFindsEveryPeakAndLapse(t *testing.T) {
 				feeders[node/2] += watts[node]
 			} else if expiry[node] > 0 {
 				lapsed[node] = true
+			} else if now%Interval == 0 {
+				want[now/Interval].AbsentNodes++
 			}
 		}
 		row := &want[now/Interval]

@@ -144,7 +144,7 @@ func (m *merger) flush() time.Duration {
 	m.steps.take(through, func(_ int, at time.Duration, n *numbers) {
 		m.meter.Step(record.Step{
 			At: at, Feeder: site.FeederID(n[stepFeeder]), Watts: site.Watts(n[stepWatts]),
-			Lapsed: int(n[stepLapsed]), Counted: int(n[stepCounted]), Longest: time.Duration(n[stepLongest]),
+			Lapsed: int(n[stepLapsed]), Counted: int(n[stepCounted]), Longest: time.Duration(n[stepLongest]), Joined: int(n[stepJoined]),
 		})
 	})
 	return through

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -81,13 +82,13 @@ func (e ExitError) Error() string {
 type process struct {
 	*child.Process
 	link   *child.Link
-	held   any  // its configuration, until it may have it
-	doomed bool // it has been told to end
+	held   func() // gives it its configuration, until it has had it
+	doomed bool   // it has been told to end
 }
 
 func (p *process) release() {
 	if p.held != nil {
-		p.link.Send(p.held)
+		p.held()
 		p.held = nil
 	}
 }
@@ -97,7 +98,7 @@ const stopWithin = 8 * time.Second
 
 func (m *Machine) dir(name Name) string { return filepath.Join(m.plan.Dir, name.String()) }
 
-func (m *Machine) start(name Name, config any, backlog int) (*process, error) {
+func (m *Machine) start(name Name, backlog int) (*process, error) {
 	logPath := m.dir(name) + ".log"
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
@@ -108,7 +109,7 @@ func (m *Machine) start(name Name, config any, backlog int) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &process{Process: started, link: child.NewLink(started.Conn, backlog), held: config}
+	p := &process{Process: started, link: child.NewLink(started.Conn, backlog)}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.processes[name] = p
@@ -122,6 +123,36 @@ func (m *Machine) start(name Name, config any, backlog int) (*process, error) {
 		}
 	}()
 	return p, nil
+}
+
+// stackDump is a line of what Go writes as a process crashes.
+var stackDump = regexp.MustCompile(`(?m)^goroutine \d+ .*\]:$`)
+
+// Crashes returns those of the processes that agents start, such as guards. An agent replaces
+// its guard and goes on, so the crash shows only in the log that they share.
+func (m *Machine) Crashes(_ None, crashes *[]ExitError) error {
+	for _, name := range m.names(Agent) {
+		text, err := os.ReadFile(m.dir(name) + ".log")
+		if err != nil {
+			return err
+		}
+		if at := stackDump.FindIndex(text); at != nil {
+			*crashes = append(*crashes, ExitError{name, "its guard crashed", string(text[max(0, at[0]-1000):min(len(text), at[0]+3000)])})
+		}
+	}
+	return nil
+}
+
+// Crashed returns an error for each guard that has crashed.
+func (s *Site) Crashed() error {
+	return s.each(func(m *remote) error {
+		var crashes []ExitError
+		err := m.call("Crashes", None(true), &crashes)
+		for _, crash := range crashes {
+			err = errors.Join(err, fmt.Errorf("%s: %s; its log has:\n%s", crash.Name, crash.How, crash.Log))
+		}
+		return err
+	})
 }
 
 // AgentStart starts an agent process. The machine fills in Board and Since, and Dir if it is to have one.
@@ -146,16 +177,19 @@ func (m *Machine) StartAgents(starts []AgentStart, _ *None) error {
 				start.Since = append(start.Since, physics.Node(start.First+i).Since())
 			}
 		})
-		p, err := m.start(name, &start.Agents, 64*len(start.Nodes))
+		p, err := m.start(name, 64*len(start.Nodes))
 		if err != nil {
 			return err
 		}
-		if !start.Hold {
-			m.mu.Lock()
-			p.release()
-			m.mu.Unlock()
+		m.mu.Lock()
+		p.held = func() { // An agent takes its first message for its configuration, so the plant gets the link only after that.
+			p.link.Send(&start.Agents)
+			go m.plant.Serve(p.link, start.First, len(start.Nodes))
 		}
-		go m.plant.Serve(p.link, start.First, len(start.Nodes))
+		if !start.Hold {
+			p.release()
+		}
+		m.mu.Unlock()
 	}
 	return nil
 }
@@ -164,13 +198,13 @@ func (m *Machine) StartAgents(starts []AgentStart, _ *None) error {
 func (m *Machine) StartController(rig harness.Controller, _ *None) error {
 	id := rig.Config.ID
 	rig.Config.DataDir, rig.Config.Credentials = m.dir(seatedName(id)), m.credentials
-	p, err := m.start(seatedName(id), &rig, 1024)
+	p, err := m.start(seatedName(id), 1024)
 	if err != nil {
 		return err
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	p.release()
+	p.link.Send(&rig)
 	go child.Each(p.link, func(news *harness.News) {
 		m.mu.Lock()
 		defer m.mu.Unlock()

@@ -10,8 +10,10 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
+	pb "splay/api/splayv1"
 	"splay/client"
 	"splay/internal/base/auth"
 	"splay/internal/base/mono"
@@ -282,7 +284,49 @@ func (s *Site) startControllers(ctx context.Context) error {
 			return err
 		}
 	}
+	if s.config.Resume {
+		var err error
+		if ids, err = s.dropRemoved(ctx, ids); err != nil {
+			return err
+		}
+	}
 	return s.AwaitReady(ctx, ids...)
+}
+
+// dropRemoved stops and unseats those of the controllers and allocators that an operator
+// has removed, which would never be ready. It returns the rest.
+func (s *Site) dropRemoved(ctx context.Context, ids []site.ControllerID) (members []site.ControllerID, err error) {
+	cluster, err := s.Client(startWithin)
+	if err != nil {
+		return nil, err
+	}
+	defer cluster.Close()
+	strict := pb.Consistency_CONSISTENCY_STRICT
+	controllers, err := cluster.ListControllers(ctx, &pb.ListControllersRequest{Consistency: strict})
+	var allocators *pb.ListAllocatorsResponse
+	if err == nil {
+		allocators, err = cluster.ListAllocators(ctx, &pb.ListAllocatorsRequest{Consistency: strict})
+	}
+	if err != nil {
+		select {
+		case exit := <-s.Exits:
+			return nil, exit
+		default:
+			return nil, fmt.Errorf("the controllers are not ready: %w", err)
+		}
+	}
+	for _, id := range ids {
+		if slices.ContainsFunc(controllers.GetControllers(), func(c *pb.Controller) bool { return c.GetId() == uint32(id) }) ||
+			slices.ContainsFunc(allocators.GetAllocators(), func(a *pb.Allocator) bool { return a.GetId() == uint32(id) }) {
+			members = append(members, id)
+			continue
+		}
+		if err := s.Signal(syscall.SIGKILL, seatedName(id)); err != nil {
+			return nil, err
+		}
+		s.Unseat(id)
+	}
+	return members, nil
 }
 
 // AwaitReady waits until the controllers have caught up since they last started.

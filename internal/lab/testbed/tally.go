@@ -48,6 +48,7 @@ const (
 	stepLapsed
 	stepCounted
 	stepLongest
+	stepJoined
 )
 
 // tally sums one machine's readings. It follows each node's lease, so that the caller, which
@@ -80,7 +81,7 @@ func newTally(s *scenario.Scenario, first, count int, listGrants bool) *tally {
 		t.lapses += max(step.Lapsed, 0)
 		t.steps.add(step.At, &numbers{
 			stepFeeder: int64(step.Feeder), stepWatts: int64(step.Watts),
-			stepLapsed: int64(step.Lapsed), stepCounted: int64(step.Counted), stepLongest: int64(step.Longest),
+			stepLapsed: int64(step.Lapsed), stepCounted: int64(step.Counted), stepLongest: int64(step.Longest), stepJoined: int64(step.Joined),
 		})
 	})
 	return t

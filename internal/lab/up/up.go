@@ -11,10 +11,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"splay/client"
@@ -22,6 +25,7 @@ import (
 	"splay/internal/base/bounded"
 	"splay/internal/base/site"
 	"splay/internal/daemon/dashboard"
+	"splay/internal/lab/harness"
 	"splay/internal/lab/scenario"
 	"splay/internal/lab/testbed"
 )
@@ -79,13 +83,17 @@ func Run(ctx context.Context, options Options, out io.Writer) (err error) {
 		return err
 	}
 	defer func() {
-		if err = errors.Join(err, bed.Close()); err == nil {
+		if err = errors.Join(err, bed.Close(), endCommands(context.WithoutCancel(ctx), &config)); err == nil {
 			fmt.Fprintf(out, "\nStopped. The state is in %s; start again to carry on, or delete it.\n", dir)
 		}
 	}()
 	profile := client.Profile{CAFile: auth.CAFile, TokenFile: auth.TokenFile}
-	for id := range site.ControllerID(config.Scenario.Site.Controllers) {
-		profile.Controllers = append(profile.Controllers, bed.Addresses()[id+1])
+	addresses := bed.Addresses()
+	for _, id := range slices.Sorted(maps.Keys(addresses)) {
+		profile.Controllers = append(profile.Controllers, addresses[id])
+	}
+	if len(addresses) == 0 {
+		return errors.New("every controller that splay up started has been removed; delete " + dir + " to start afresh")
 	}
 	profilePath := filepath.Join(dir, client.ProfileFile)
 	if err := profile.Write(profilePath); err != nil {
@@ -105,6 +113,17 @@ func Run(ctx context.Context, options Options, out io.Writer) (err error) {
 		return err
 	}
 	return supervise(ctx, bed, config.Scenario, out)
+}
+
+// endCommands ends the users' commands that no agent has, because it was down or was stopped before their grace ran out.
+func endCommands(ctx context.Context, config *testbed.Config) error {
+	var nodes errgroup.Group
+	for node := range config.Scenario.Site.Nodes {
+		nodes.Go(func() error {
+			return harness.EndCommands(ctx, filepath.Join(config.Dir, testbed.Name{Role: testbed.Agent, N: node}.String()))
+		})
+	}
+	return nodes.Wait()
 }
 
 func openDashboard(profilePath string) (*dashboard.Gateway, error) {
