@@ -49,6 +49,12 @@ func Unknown(err error) bool {
 	return ok && failure.Unknown
 }
 
+// Answered reports whether err is a controller's own answer, as opposed to its silence.
+func Answered(err error) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return ok && failure.answered
+}
+
 // Code returns the code of a call's error, or 0 for any other error and for nil.
 func Code(err error) connect.Code {
 	if failure, ok := errors.AsType[*Error](err); ok {

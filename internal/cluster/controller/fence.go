@@ -93,14 +93,14 @@ func (l *leader) watchFences() {
 }
 
 // manySilent reports whether so many nodes are silent that the network is the more likely cause.
-// An idle node that is out of use may well have been switched off, and is not counted.
+// An idle node that is out of use or was fenced may well have been switched off, and is not counted.
 func (l *leader) manySilent() bool {
 	allowed, silent := max(1, l.state.Total().Nodes/fenceDivisor), 0
 	for i, since := range l.silence.since {
 		if since == mono.Never {
 			continue
 		}
-		if node := l.state.Node(site.NodeID(i)); node != nil && (len(node.Assignment.Tasks) > 0 || !node.Drained && !node.Revoked) {
+		if node := l.state.Node(site.NodeID(i)); node != nil && (len(node.Assignment.Tasks) > 0 || !node.Drained && !node.Revoked && !node.Off) {
 			silent++
 		}
 	}
@@ -169,7 +169,7 @@ func (c *Controller) Fenced(now mono.Time, order Fence) {
 		command.Ends = append(command.Ends, lost(order.Node.ID, &task))
 	}
 	if order.Node.BeingFenced() {
-		command.Fences = []state.SetFence{{Node: order.Node.ID, Fencing: order.Node.Fencing, Lift: true}}
+		command.Fences = []state.SetFence{{Node: order.Node.ID, Fencing: order.Node.Fencing, Lift: true, Off: true}}
 	}
 	c.post(&command, false)
 }

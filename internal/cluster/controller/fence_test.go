@@ -93,3 +93,21 @@ func TestANodeThatComesBackTakesNoJobWhileItMayBePoweredOff(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatWasFencedIsNoSignOfAnOutage(t *testing.T) {
+	c := newCluster(t, 1, testSite(4))
+	id, node := gangLosesANode(c, state.Spec{})
+	order, _ := c.awaitFence()
+	c.endAll(wire.TaskStopped)
+	c.leader().Fenced(c.now, order)
+	c.until("the next attempt", func() bool { return c.leader().State().Job(id).Attempt == 2 })
+	second := c.leader().State().Job(id).Placement[1].Node
+	c.silent[second] = true
+	c.leader().News(c.now, allocator.News{Silent: []site.NodeID{second}})
+	if order, _ = c.awaitFence(); order.Node.ID != second {
+		t.Errorf("node %d is to be fenced", order.Node.ID)
+	}
+	if c.do(state.Command{Enrol: new(c.leader().State().Node(node).NodeSpec)}); c.leader().State().Node(node).Off {
+		t.Error("a node whose agent has started again counts as off")
+	}
+}

@@ -235,7 +235,11 @@ func (s *State) changeMode(old, node *Node) *Refusal {
 	if node.Mode == site.Schedule {
 		node.Work = nil
 	}
-	if old.Hardware.NodeFloor() == node.Hardware.NodeFloor() {
+	switch freed := old.Hardware.NodeFloor() - node.Hardware.NodeFloor(); {
+	case freed == 0:
+		return nil
+	case freed > 0 && s.version >= V2: // what is reserved already covers it
+		s.head.Book.Release(old.Feeder, freed, old.Ticket)
 		return nil
 	}
 	before := s.head.Book.Clone()

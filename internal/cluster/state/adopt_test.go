@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"splay/internal/base/site"
+	"splay/internal/power/lease"
 	"splay/internal/power/wire"
 )
 
@@ -244,5 +245,17 @@ func BenchmarkAdoptingAGangOf2000Nodes(b *testing.B) {
 		if s.Job(1).Tasks != nodes {
 			b.Fatal(s.Job(1).Tasks)
 		}
+	}
+}
+
+func TestALowerFloorWaitsForNoRecount(t *testing.T) {
+	r := newRig(t, 2)
+	r.ok(Command{SetCap: &SetCap{Watts: 100_000}})
+	r.ok(r.inMode(1, site.Shadow))
+	r.ok(Command{Recounts: []lease.Change{{Step: lease.Open, Feeder: 1, Epoch: 1, Share: 5000}}})
+	r.ok(Command{SetCap: &SetCap{Feeder: new(site.FeederID(1)), Watts: r.Book().Feeders[1].Floors + 1}}) // which stays pending
+	r.ok(r.inMode(1, site.Adopt))
+	if page := r.Book().Feeders[0]; !r.Covered(r.Node(1)) || page.Reserved != hardware.NodeFloor() || page.Floors != page.Reserved {
+		t.Errorf("the node has ticket %d of %d covered, and its feeder's page is %+v", r.Node(1).Ticket, r.Book().Covered, page)
 	}
 }

@@ -42,9 +42,9 @@ func (s *State) enrolAgain(known *Node, spec *NodeSpec) Result {
 		s.version < V2 && known.Hardware.Peak != spec.Hardware.Peak:
 		return refused(Conflict, "node %q is enrolled with another feeder or other hardware; power it off and remove it first", spec.Name)
 	}
-	if known.NodeSpec != *spec || known.OldAgent { // an agent enrols again as it starts
+	if known.NodeSpec != *spec || known.OldAgent || known.Off { // an agent enrols again as it starts
 		next := *known
-		next.NodeSpec, next.OldAgent = *spec, false
+		next.NodeSpec, next.OldAgent, next.Off = *spec, false, false
 		if spec.Mode != known.Mode || spec.Hardware.Peak != known.Hardware.Peak {
 			if refusal := s.changeMode(known, &next); refusal != nil {
 				return Result{Refusal: refusal}

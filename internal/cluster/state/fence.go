@@ -16,6 +16,8 @@ type SetFence struct {
 	Node    site.NodeID `cbor:"1,keyasint"`
 	Fencing Fencing     `cbor:"2,keyasint"`
 	Lift    bool        `cbor:"3,keyasint,omitempty"`
+	// Off says that the command succeeded.
+	Off bool `cbor:"4,keyasint,omitempty" since:"2"`
 }
 
 // BeingFenced reports whether a command to power the node off may yet act.
@@ -28,7 +30,7 @@ func (s *State) setFence(c SetFence) {
 	}
 	if node := s.Node(c.Node); node != nil && node.Fencing == from {
 		next := *node
-		next.Fencing = to
+		next.Fencing, next.Off = to, c.Off
 		s.putNode(node, &next)
 	}
 }

@@ -58,7 +58,7 @@ func (s *State) SkipAhead(now site.Time, luck uint64) {
 	s.head.Book.SkipAhead()
 	for _, node := range s.nodes.Values() {
 		next := *node
-		next.Unsettled, next.Unreserved = true, false
+		next.Unsettled, next.Unreserved = !node.Revoked, false // a revoked node was given no further task
 		s.putNode(node, &next)
 		s.assign(&next, node.Assignment.Tasks)
 	}

@@ -128,3 +128,14 @@ func TestANodeThatChangedItsModeAfterABackup(t *testing.T) {
 	r.ok(shadowed)
 	r.release()
 }
+
+func TestANodeThatWasRevokedBeforeABackupHoldsNoJob(t *testing.T) {
+	r := newRig(t, 2)
+	job := r.ok(submission(8)).Job
+	r.ok(Command{RevokeNode: &RevokeNode{Node: 2}})
+	r = r.restored(r.now, 1)
+	r.release()
+	if r.checksIn(1); !r.startsOn(job, 1) {
+		t.Error("the job waits for a node that can never check in")
+	}
+}

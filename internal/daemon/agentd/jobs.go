@@ -3,13 +3,10 @@ package agentd
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"net"
 	"os"
 	"time"
-
-	"connectrpc.com/connect/v2"
 
 	pb "splay/api/splayv1"
 	"splay/client"
@@ -34,9 +31,6 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	config.Secret = string(m.record.Credential.Key)
 	config.Fetch = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (runner.Spec, error) {
 		task, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Claim: claim, Running: claim == 0})
-		if client.Code(err) == connect.CodeFailedPrecondition {
-			err = fmt.Errorf("%w: %w", runner.ErrHeld, err)
-		}
 		spec := task.GetSpec()
 		return runner.Spec{
 			User: task.GetUser(), Command: spec.GetCommand(), Env: spec.GetEnv(), Dir: spec.GetDir(),
@@ -45,7 +39,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 			Array:  site.JobID(task.GetArray()), Index: task.GetArrayIndex(),
 			Grace: pb.Duration(spec.GetGraceS()), Timeout: pb.Duration(spec.GetRequeueAfterS()) / 2, Abandoned: task.GetAbandoned(),
 			StopAfter: pb.Duration(task.GetStopAfterS()), StartedBefore: task.GetStartedBefore(),
-		}, err
+		}, m.excuse(err)
 	}
 	c := &commands{}
 	if c.hook, err = hook.Listen(config.Hook); err != nil {

@@ -66,6 +66,9 @@ type node struct {
 	// rosters takes each roster that a controller sends, for follow.
 	rosters chan datagram.Roster
 
+	// expiry is the mono.Time at which the node's lease ends.
+	expiry atomic.Int64
+
 	// outlived is told when a rival has gone.
 	outlived func()
 
@@ -120,6 +123,7 @@ func (n *node) guarded(now mono.Time, status guard.Status) {
 func (n *node) Order(order *guard.Order) { n.guard.Order(n.ceilings.apply(order)) }
 
 func (n *node) Holding(watts site.Watts, expiry mono.Time) {
+	n.expiry.Store(int64(expiry))
 	if n.meter != nil {
 		n.meter(watts, expiry)
 	}

@@ -13,11 +13,15 @@ import (
 )
 
 // EnrolledMode returns the mode in which the controllers count the node whose directory is dir.
-// A node whose record cannot be read may be counted at its floor, and is taken to be.
+// A node whose record cannot be read may be counted at its floor, and is taken to be. So is one
+// that has begun to leave the shadow, since the controllers may have taken that without answering.
 func EnrolledMode(dir string) (mode site.Mode, enrolled bool) {
 	r, err := readRecord(dir)
 	if err != nil {
 		return site.Schedule, true
+	}
+	if r.Mode == site.Shadow && nvml.OpenOwnLimits(dir, true).AllTaken() {
+		return site.Adopt, r.enrolled()
 	}
 	return r.Mode, r.enrolled()
 }
@@ -39,7 +43,7 @@ func (m *machine) takeLimits(dir string) {
 	if m.cards == nil {
 		return
 	}
-	if err := OwnLimits(dir).Take(); err != nil {
+	if err := OwnLimits(dir).Take(m.guard.Hardware.Floor); err != nil {
 		slog.Warn("cannot record that the limits are splay's; run splay floor before deleting "+recordFile, "error", err)
 	}
 }

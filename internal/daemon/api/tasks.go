@@ -59,6 +59,8 @@ func (s *service) GetTask(ctx context.Context, q *pb.GetTaskRequest) (*pb.GetTas
 			return nil, err
 		}
 	}
+	// A command that is yet to begin must not, once its job has been told to stop.
+	response.Abandoned = job.Abandoned || claim.Nonce != 0 && job.State != state.Running
 	return response, nil
 }
 

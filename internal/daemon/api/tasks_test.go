@@ -8,6 +8,7 @@ import (
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
 	"splay/internal/base/site"
+	"splay/internal/lab/sim"
 )
 
 func TestEveryControllerKnowsThatATaskWasStartedBefore(t *testing.T) {
@@ -35,4 +36,20 @@ func TestNoJobIsKilledAtOnceUnderAnAgentThatWouldIgnoreIt(t *testing.T) {
 	refused(t, errOf(c.CancelJob(ctx, &pb.CancelJobRequest{Id: id, Now: true})), connect.CodeFailedPrecondition, "is upgraded")
 	must(agent.GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Claim: 7}))
 	must(c.CancelJob(ctx, &pb.CancelJobRequest{Id: id, Now: true}))
+}
+
+func TestNoCommandBeginsAfterItsJobWasToldToStop(t *testing.T) {
+	s := start(t)
+	ctx, c := t.Context(), s.Client(auth.Founder)
+	id := submit(t, c, &pb.JobSpec{Gpus: 1})
+	node := site.NodeID(placed(t, c, id).GetPlacement()[0].GetNode())
+	s.Cut(sim.NodeProcess(int(node) - 1)) // so that its own agent cannot end the task
+	must(c.CancelJob(ctx, &pb.CancelJobRequest{Id: id}))
+	agent := s.Client(auth.NodeClaims(node))
+	if must(agent.GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Running: true})).GetAbandoned() {
+		t.Error("a task that runs is denied its grace period")
+	}
+	if !must(agent.GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Claim: 7})).GetAbandoned() {
+		t.Error("a task that has not begun is let begin")
+	}
 }

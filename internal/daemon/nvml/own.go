@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,18 +21,22 @@ import (
 // A card that had its default limit is not in it.
 const ownFile = "own-limits.json"
 
-// takenFile exists while some card's limit may be splay's, and lists by UUID those that have been given back.
-// So that is known even without the node's enrolment.
+// takenFile exists while some card's limit may be splay's. So that is known even without the node's enrolment.
 const takenFile = "limits-taken.json"
+
+// taking is what takenFile holds.
+type taking struct {
+	// Floor is the limit that splay leaves a card with. Once it no longer governs the node, a higher one is the site's.
+	Floor site.Watts `json:"floor_w"`
+	// Back lists by UUID the cards that have been given back.
+	Back []string `json:"back"`
+}
 
 // OwnLimits is the record of the limits that a node's cards had before splay set any.
 type OwnLimits struct {
-	dir string
-	// look says that the cards may still have those limits. So may those that are in back.
-	look bool
-	// taken says that takenFile exists, and back is its list.
-	taken bool
-	back  []string
+	dir      string
+	governed bool
+	taken    *taking // nil if there is no takenFile
 
 	mu     sync.Mutex
 	limits map[string]site.Watts
@@ -42,27 +47,29 @@ type OwnLimits struct {
 // OpenOwnLimits reads the record in an agent's directory. Unless splay governs the
 // node, each card's present limit is put on record before anything is done with it.
 func OpenOwnLimits(dir string, governed bool) *OwnLimits {
-	o := &OwnLimits{dir: dir, look: !governed}
+	o := &OwnLimits{dir: dir, governed: governed}
 	if o.err = readJSON(filepath.Join(dir, ownFile), &o.limits); o.limits == nil {
 		o.limits = map[string]site.Watts{}
 	}
-	// A list that cannot be read has no card in it.
-	if err := readJSON(filepath.Join(dir, takenFile), &o.back); err != nil || o.back != nil {
-		o.look, o.taken = false, true
+	if err := readJSON(filepath.Join(dir, takenFile), &o.taken); err != nil {
+		o.taken = &taking{Floor: math.MaxInt64} // any limit may be splay's
 	}
 	return o
 }
 
 // Taken reports whether splay has set limits that it has not given back.
-func (o *OwnLimits) Taken() bool { return o.taken }
+func (o *OwnLimits) Taken() bool { return o.taken != nil }
 
-// Take records that splay is about to set the cards' limits.
-func (o *OwnLimits) Take() error { return o.write(takenFile, []string{}) }
+// AllTaken reports whether splay has set limits, and has given back none of them.
+func (o *OwnLimits) AllTaken() bool { return o.taken != nil && len(o.taken.Back) == 0 }
+
+// Take records that splay is about to set the cards' limits, and that it leaves them at floor.
+func (o *OwnLimits) Take(floor site.Watts) error { return o.write(takenFile, taking{Floor: floor}) }
 
 // gaveBack records the cards that have their own limits again, which may be all.
 func (o *OwnLimits) gaveBack(uuids []string, all bool) error {
 	if !all {
-		return o.write(takenFile, append([]string{}, uuids...))
+		return o.write(takenFile, taking{Floor: cmp.Or(o.taken, new(taking)).Floor, Back: uuids})
 	}
 	if err := os.Remove(filepath.Join(o.dir, takenFile)); !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -74,9 +81,11 @@ func (o *OwnLimits) gaveBack(uuids []string, all bool) error {
 func (o *OwnLimits) of(node Node, accelerator int, card Card) (site.Watts, error) {
 	var present site.Watts
 	var err error
-	look := o.look || slices.Contains(o.back, card.UUID)
+	back := o.taken != nil && slices.Contains(o.taken.Back, card.UUID)
+	look := back || !o.governed
 	if look {
 		present, err = node.Limit(accelerator)
+		look = back || o.taken == nil || present > o.taken.Floor
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -31,7 +31,7 @@ func Restore(node Node, own *OwnLimits) (int, error) {
 		}
 		return errors.Join(node.SetLeast(accelerator, 0), node.SetLimit(accelerator, limit))
 	})
-	if !own.look {
+	if own.governed || own.Taken() {
 		err = errors.Join(err, own.gaveBack(restored, err == nil))
 	}
 	return len(restored), errors.Join(err, own.failure())

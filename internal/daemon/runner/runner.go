@@ -86,7 +86,7 @@ type Config struct {
 	findAccount func(c *Config, submitter string) (account, error)
 }
 
-// ErrHeld is the error of a [Config.Fetch] that the controllers have told to wait. The node is not at fault, so the runner does not give up.
+// ErrHeld is the error of a [Config.Fetch] for which the node is not at fault, so the runner does not give up.
 var ErrHeld = errors.New("the task may not start yet")
 
 // Runner is the Run and Ended half of an agent's ports. Its methods may be

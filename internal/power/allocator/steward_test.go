@@ -296,3 +296,18 @@ func TestALowerCapDoesNotWaitForTheLastWatts(t *testing.T) {
 	w.must(w.book.SetCap(4000, site.Surge{}))
 	w.until(2*time.Second, "the cap is in force", func() bool { return w.book.InForce == 4000 })
 }
+
+func TestANodeThatFitsBesideFailedAcceleratorsIsCovered(t *testing.T) {
+	w := calm(t, plain())
+	for _, m := range w.fleet[1:] {
+		if m.most = 0; m.feeder == 0 {
+			m.most, m.failed = 300, 1
+		}
+	}
+	w.makeSteady()
+	w.must(w.book.SetCap(800+1400, site.Surge{}))
+	w.run(10 * time.Second)
+	w.must(w.enrol(1))
+	w.fleet[len(w.fleet)-1].most = 0
+	w.until(10*time.Second, "the new floor is covered", func() bool { return w.book.Covered == w.book.Enrolled })
+}

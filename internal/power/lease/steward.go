@@ -123,19 +123,19 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	// Nodes that wait for their floors are likely to be followed by more. Without
 	// room for those too, a stream of enrolments would outrun every recount.
 	spare := book.Usable() - book.Floors()
-	var waiting, aimed site.Watts
+	var waiting, aimed, stuck site.Watts
 	var over, short bool
 	claims := make([]claim, len(book.Feeders))
 	for i, f := range book.Feeders {
 		pending := f.Floors - f.Reserved
 		claims[i] = claim{want: float64(loads[i].Want), favour: loads[i].Favour, floors: float64(f.Floors), stuck: loads[i].Stuck, limit: math.MaxInt64}
 		if f.Cap != 0 {
-			claims[i].limit = lessRoom(f.Cap-f.Floors, pending)
+			claims[i].limit = lessRoom(f.Cap-f.Floors, pending, loads[i].Stuck)
 			over = over || s.goals[i] > f.Cap-f.Floors
 		}
-		waiting, aimed = waiting+pending, aimed+s.goals[i]
+		waiting, aimed, stuck = waiting+pending, aimed+s.goals[i], stuck+loads[i].Stuck
 	}
-	shares := divideAboveStuck(lessRoom(spare, waiting), claims)
+	shares := divideAboveStuck(lessRoom(spare, waiting, stuck), claims)
 
 	var total, off site.Watts
 	for i, share := range shares {
@@ -151,8 +151,11 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 // settled reports whether nodes have stopped enrolling.
 func (s *Steward) settled(now mono.Time) bool { return !within(now, s.enrolledAt, enrolling) }
 
-// lessRoom returns spare less room for twice the pending floors, but at least half.
-func lessRoom(spare, pending site.Watts) site.Watts { return max(spare-2*pending, spare/2) }
+// lessRoom returns spare less room for twice the pending floors, but at least half. It keeps what
+// failed accelerators hold, since no recount to a lower share could end.
+func lessRoom(spare, pending, stuck site.Watts) site.Watts {
+	return max(spare-2*pending, spare/2, min(stuck, spare))
+}
 
 // tend returns the open that a feeder needs now, if any.
 func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, health *Health) (Change, bool) {

@@ -1,0 +1,30 @@
+package agentd
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	pb "splay/api/splayv1"
+	"splay/client"
+	"splay/internal/base/auth"
+	"splay/internal/daemon/runner"
+	"splay/internal/lab/apitest"
+)
+
+func TestANodeIsBlamedOnlyIfItAloneCannotReachTheAPI(t *testing.T) {
+	_, refusal := apitest.Start(t).Client(auth.NodeClaims(1)).GetTask(t.Context(), &pb.GetTaskRequest{Job: 99, Attempt: 1})
+	silence := &client.Error{Message: "no controller answered"}
+	for _, c := range []struct {
+		lease  time.Duration
+		err    error
+		blamed bool
+	}{{time.Hour, silence, true}, {-time.Second, silence, false}, {time.Hour, refusal, false}} {
+		m, n := new(machine), new(node)
+		n.Holding(0, n.clock.Now().Add(c.lease))
+		m.current.Store(n)
+		if got := m.excuse(c.err); errors.Is(got, runner.ErrHeld) == c.blamed {
+			t.Errorf("with a lease of %v, %q becomes %q", c.lease, c.err, got)
+		}
+	}
+}
