@@ -129,7 +129,6 @@ func (s *storm) strike() {
 		h.later(0, func() {
 			h.node.Retire()
 			h.later(span/16, func() {
-				h.node.Depart()
 				s.after(span/8, func() { s.restart(h, kind-16, span) })
 			})
 		})

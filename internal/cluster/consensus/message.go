@@ -46,9 +46,6 @@ type envelope struct {
 	Members *Membership `cbor:"11,keyasint,omitempty"`
 	// Wants is as in [Node.wants].
 	Wants uint64 `cbor:"14,keyasint,omitempty"`
-	// Farewell is answered with Kept: see [Node.Depart].
-	Farewell *farewell `cbor:"15,keyasint,omitempty"`
-	Kept     bool      `cbor:"16,keyasint,omitempty"`
 	// Tidings go with a question, or alone: see [Node.takeTidings].
 	Tidings *Membership `cbor:"13,keyasint,omitempty"`
 }

@@ -42,7 +42,6 @@ type Node struct {
 	outbox    outbox
 	snapshots snapshots
 	reads     reads
-	leaving   leaving
 }
 
 // New returns a node that starts from what its disk holds.
@@ -79,9 +78,6 @@ func (n *Node) Next() mono.Time {
 	if n.urgent {
 		return n.now
 	}
-	if n.leaving.departed {
-		return n.now.Add(heartbeat)
-	}
 	next := min(cmp.Or(n.writer.retry, mono.Never), cmp.Or(n.snapshots.restage, mono.Never))
 	if n.raft != nil {
 		next = min(next, n.election.due, cmp.Or(n.replea, mono.Never))
@@ -97,10 +93,7 @@ func (n *Node) Next() mono.Time {
 
 // Tick does whatever is due.
 func (n *Node) Tick(now mono.Time) {
-	if n.now = now; n.leaving.departed {
-		n.sayFarewell()
-		return
-	}
+	n.now = now
 	if n.applied.Index < n.log.snapshot.Index {
 		n.replay()
 	}

@@ -37,7 +37,6 @@ type peer struct {
 	fit     bool
 	version uint8
 
-	keepsake keepsake
 	question *question       // not answered yet
 	answer   *answer         // to this node's current round
 	plea     *raftpb.Message // this node's request for its vote, until it answers
@@ -117,13 +116,12 @@ func (n *Node) Receive(now mono.Time, m *Message) {
 	switch {
 	case e.Question != nil:
 		p.question = e.Question
-		p.noteAsker()
 		return
 	case e.Answer != nil:
 		n.answered(p, e.Cluster, e.Answer)
 		return
 	case e.Pass != p.issued:
-		if m.raft != nil || e.Forward != nil || e.Change != nil || e.Farewell != nil {
+		if m.raft != nil || e.Forward != nil || e.Change != nil {
 			n.send(p, envelope{}, nil)
 		}
 		return
@@ -133,10 +131,6 @@ func (n *Node) Receive(now mono.Time, m *Message) {
 		n.feed(p, e.Wants)
 	}
 	switch {
-	case e.Farewell != nil:
-		n.keepFarewell(p, *e.Farewell)
-	case e.Kept:
-		n.leaving.words = nil
 	case n.raft == nil:
 	case m.raft != nil:
 		n.step(m.raft, e.Members)

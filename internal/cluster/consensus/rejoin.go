@@ -11,14 +11,13 @@ import (
 
 // A node whose disk came back empty or old has forgotten votes and entries that
 // others count on, and cannot tell. So every start is suspect, and Raft runs only
-// after one of three things:
+// after one of two things:
 //
 //   - Every other voter has told it their term and the end of their log. It starts
 //     above all those terms, and until its log reaches the best of those ends, its
 //     mark, it neither stands nor votes for a candidate short of the mark.
 //   - A leader has committed a new seat for this very boot. That takes only a
 //     majority, and the old seat is simply a node that never comes back.
-//   - The last boot's farewell shows that the disk is current: see [Node.Depart].
 
 const (
 	askEvery     = 50 * time.Millisecond  // while Raft waits for the answers
@@ -53,9 +52,8 @@ type answer struct {
 	// Unproven and Witnessed are as in [Node.unproven] and [Node.Witness].
 	Unproven  bool    `cbor:"Unproven,omitempty"`
 	Witnessed edition `cbor:"Witnessed,omitzero"`
-	// Farewell and Lost are as in [Node.bequest] and [Node.overwrote].
-	Farewell *farewell `cbor:"Farewell,omitempty"`
-	Lost     bool      `cbor:"Lost,omitempty"`
+	// Lost is as in [Node.overwrote].
+	Lost bool `cbor:"Lost,omitempty"`
 }
 
 // rejoin is a node's progress back into its cluster.
@@ -105,7 +103,7 @@ func (n *Node) answerQuestions() {
 		if n.standing != Superseded { // which answers as an empty disk does
 			a.Term, a.End, a.Leads, a.Unproven = n.ballot.Term, n.log.end(), n.leading(), n.unproven()
 			a.Members, a.Next = n.members, n.nextMembers()
-			a.Farewell, a.Lost = n.bequest(p), n.overwrote(p.question.Applied)
+			a.Lost = n.overwrote(p.question.Applied)
 		}
 		n.send(p, envelope{Answer: a}, nil)
 		p.question = nil
@@ -215,7 +213,6 @@ func (n *Node) advanceStanding() {
 		n.standing, n.mark = Behind, position{}
 		n.startRaft(seat, n.ballot.Term)
 	}
-	n.trusted = n.trusted || n.confirmed()
 	if n.standing != Current && (n.trusted || len(n.awaited()) == 0 && !n.mostlyEmpty()) {
 		term, end := n.highest()
 		if n.standing == Asking {

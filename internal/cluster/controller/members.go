@@ -68,9 +68,6 @@ func (c *Controller) Yield(now mono.Time, done func(error)) {
 // planned stop.
 func (c *Controller) Retire() { c.ports.Raft((*consensus.Node).Retire) }
 
-// Depart is [consensus.Node.Depart].
-func (c *Controller) Depart() (done bool) { return fromRaft(c, (*consensus.Node).Depart) }
-
 // StepAside hands on the lead once, if this controller has it.
 func (c *Controller) StepAside() { c.ports.Raft((*consensus.Node).StepAside) }
 

@@ -36,11 +36,8 @@ import (
 	"splay/internal/power/allocator"
 )
 
-// The longest that a stopping controller waits for a successor, if it leads, and then for its farewell to be kept.
-const (
-	handOver     = 2 * time.Second
-	farewellTime = 500 * time.Millisecond
-)
+// handOver is the longest that a stopping leader waits for a successor.
+const handOver = 2 * time.Second
 
 // ErrCredentials reports that the cluster's key cannot be read, or is another cluster's.
 var ErrCredentials = errors.New("credentials")
@@ -144,7 +141,6 @@ func (p *process) run(ctx context.Context) (err error) {
 	select {
 	case <-ctx.Done():
 		control.retire(running)
-		control.depart(running)
 	case <-running.Done():
 		err = context.Cause(running)
 	}
@@ -211,14 +207,5 @@ func (c *controlPlane) retire(ctx context.Context) {
 		}) != nil {
 			return
 		}
-	}
-}
-
-// depart leaves the leader the word that lets this controller's next start trust its disk.
-func (c *controlPlane) depart(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, farewellTime)
-	defer cancel()
-	for done := false; c.inbox.Do(ctx, func(mono.Time) { done = c.controller.Depart() }) == nil && !done; {
-		time.Sleep(time.Millisecond)
 	}
 }
