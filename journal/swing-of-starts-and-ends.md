@@ -12,7 +12,13 @@ Two smaller faults were in the way. A start moved the latest low back by a secon
 
 **Cost.** Gentle jobs come in more slowly, as the promise demands: the sweep above has 0.63 of goodput over its first 80 s, where it had 0.85. On 40 generated sites the mean goodput fell by 0.001, and the worst by 0.012. Ballast that holds the place of queued jobs was 6% of the energy over the two minutes around a sweep's end. An operator whose grid allows more can set a budget.
 
-**What failed.** Taking new jobs to be like the old ones swung by 3.3 U when a gentle sweep joined wide jobs. Going by the seen swings as soon as any job had shown one stopped a site of jobs with no swing from filling, since one false reading was enough. Admitting a job whenever the band had caught up gained nothing, because the band itself is what sets the pace.
+| goodput, swing after allowances, ballast | before | after |
+|---|---|---|
+| `halvard` | 0.9780, 0.71 U, 0.00% | 0.9781, 0.61 U, 0.00% |
+| `rough` | 0.9437, 1.13 U, 0.00% | 0.9438, 1.13 U, 0.00% |
+| `many-small` | 0.9686, 0.92 U, 0.06% | 0.9686, 0.87 U, 0.06% |
+
+**What failed.** Crediting a raised cap from the present share lost the credit whenever the share had moved before the leader's advice came; `TestARaisedCapThatHeldJobsDownIsUsedAtOnce` shows that. Taking new jobs to be like the old ones swung by 3.3 U when a gentle sweep joined wide jobs. Going by the seen swings as soon as any job had shown one stopped a site of jobs with no swing from filling, since one false reading was enough. Admitting a job whenever the band had caught up gained nothing, because the band itself is what sets the pace.
 
 **What is left.** The first jobs on an empty site start before any swing is known. Jobs that all end within about 0.2 s fall faster than a least draw can act. The fall from jobs that nothing replaces is not held under the default budget: on a site that empties, U goes to 0 and the ballast could never be put out.
 

@@ -58,3 +58,9 @@ func TestJobsThatDipWhileTheyComputeKeepTheSwing(t *testing.T) {
 	stillSwings(t, "dips in the compute phase widen the band", `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
 		"jobs": [{"name": "a", "count": 40, "accelerators": 4, "exchange_w": 1650, "shape": [[0.25, 0.6], [0.75, 1]]}]}`)
 }
+
+func TestLikeJobsThatALimitHardlySlowsKeepTheSwingAfterAStall(t *testing.T) {
+	stillSwings(t, "the draw dips as a stall's lock is broken", `{"duration_s": 115, "settle_s": 50,
+		"site": {"cap_w": 640000, "nodes": 40, "accelerators_per_node": 8}, "events": [{"at_s": 60, "do": "stall", "for_s": 20}],
+		"jobs": [{"name": "a", "count": 320, "accelerators": 1, "period_s": 4, "duty": 0.7, "speed_curve": [[0, 0], [0.3, 0.7], [0.5, 0.9], [1, 1]]}]}`)
+}

@@ -58,6 +58,11 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 	b.standIn = max(b.standIn, f.stall.alarm)
 	o.below = max(o.below, max(-f.observer.surprise, 0)+f.stall.alarm*r.draw.part(min(b.fall, r.draw.onset.fall)))
 
+	// Jobs that resume together do so under limits that are new to them, so they may end together sooner than foreseen.
+	if f.stall.bunched > bunchedFrom {
+		o.below = max(o.below, f.stall.bunched)
+	}
+
 	o.unburnt = max(-f.observer.surprise*r.draw.all-o.busy.watts(f.envelope.level), 0) * (1 - f.envelope.fill)
 
 	b.standing = f.envelope.fill * (1 - weight(r.elapsed, releaseS+min(riseSmoothing*r.writes, mostSmoothingS)))

@@ -215,3 +215,22 @@ func TestBallastThatFallsShortIsMadeUpAtOnce(t *testing.T) {
 		t.Errorf("the draw fell from %v to %v", before, after)
 	}
 }
+
+// A fill is free while the jobs compute, and their first end after a stall may come sooner than foreseen.
+func TestTheFillStaysUpThroughTheFirstCycleAfterAStall(t *testing.T) {
+	b := newBench(t, 1800, computing(), computing())
+	b.hw.Ballast = true
+	b.feeder.Steer(b.now, Steering{Limit: 100_000, Ballast: true})
+	b.run(90 * time.Second)
+	stalled := resting()
+	stalled.Paused, stalled.Resting = true, 0
+	b.become(0, stalled)
+	b.run(10 * time.Second)
+	b.become(0, computing())
+	if b.run(4 * time.Second); b.nodes[0].offer.Fill < 0.5 {
+		t.Errorf("4 s after the stall the fill is %v", b.nodes[0].offer.Fill)
+	}
+	if b.run(time.Minute); b.nodes[0].offer.Fill != 0 {
+		t.Errorf("a minute later it is still %v", b.nodes[0].offer.Fill)
+	}
+}

@@ -12,6 +12,8 @@ type stallWatch struct {
 	paused float64
 	// alarm goes from 0 to 1 as the missing draw passes what chance explains, and fades slowly.
 	alarm float64
+	// bunched is the part of the jobs' swing that a stall has lately put in step.
+	bunched float64
 }
 
 // resuming returns the swing of the paused jobs that may all resume at once.
@@ -32,6 +34,7 @@ func (w *stallWatch) watch(r *round, unexplained float64) {
 	w.spread += (min(math.Abs(off), r.chance()/stallDeviations) - w.spread) * gain
 	w.paused = max(excess, 0)
 	w.alarm = clamp((w.paused+unexplained)/max(stallPart*r.width, stallAlone*r.many()*r.chanceDip(), 1), w.alarm*(1-weight(r.elapsed, alarmMemoryS)), 1)
+	w.bunched = max(w.bunched*(1-weight(r.elapsed, bunchedMemoryS)), w.alarm*r.draw.part(w.paused))
 	if w.alarm < 0.01 {
 		w.alarm = 0
 	}
