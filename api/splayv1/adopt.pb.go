@@ -269,7 +269,9 @@ func (x *AdoptedTask) GetGang() string {
 }
 
 type GetRoomRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks for the response's nodes.
+	Nodes         bool `protobuf:"varint,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,17 +306,27 @@ func (*GetRoomRequest) Descriptor() ([]byte, []int) {
 	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{4}
 }
 
+func (x *GetRoomRequest) GetNodes() bool {
+	if x != nil {
+		return x.Nodes
+	}
+	return false
+}
+
 // GetRoomResponse is never stale: the call fails instead.
 type GetRoomResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	// All the site's accelerators.
 	Gpus uint32 `protobuf:"varint,2,opt,name=gpus,proto3" json:"gpus,omitempty"`
-	// How many of them the caps would let compute at the least level, all at once.
+	// How many of them the caps would let compute at the least level, all at once: those in use,
+	// and then the free ones of other schedulers, of which those that need most count first.
 	// It is 0 while a restored cluster holds its queue.
 	PowerableGpus uint32 `protobuf:"varint,3,opt,name=powerable_gpus,json=powerableGpus,proto3" json:"powerable_gpus,omitempty"`
 	// How many of them running jobs hold.
-	UsedGpus      uint32 `protobuf:"varint,4,opt,name=used_gpus,json=usedGpus,proto3" json:"used_gpus,omitempty"`
+	UsedGpus uint32 `protobuf:"varint,4,opt,name=used_gpus,json=usedGpus,proto3" json:"used_gpus,omitempty"`
+	// The nodes in modes adopt and shadow, if they were asked for. An earlier release lists none.
+	Nodes         []*NodeRoom `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +389,94 @@ func (x *GetRoomResponse) GetUsedGpus() uint32 {
 	return 0
 }
 
+func (x *GetRoomResponse) GetNodes() []*NodeRoom {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// NodeRoom is the use of one of another scheduler's nodes.
+type NodeRoom struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// It is in mode shadow, so its jobs need no watts beyond those that it reserves.
+	Shadow bool `protobuf:"varint,2,opt,name=shadow,proto3" json:"shadow,omitempty"`
+	// The leader does not hear it, so its jobs may have ended.
+	Silent bool `protobuf:"varint,3,opt,name=silent,proto3" json:"silent,omitempty"`
+	// No job should start on it, because its feeder's cap could not power the job.
+	Closed bool `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
+	// How many of its accelerators each gang holds.
+	Gangs         map[string]uint32 `protobuf:"bytes,5,rep,name=gangs,proto3" json:"gangs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeRoom) Reset() {
+	*x = NodeRoom{}
+	mi := &file_splay_v1_adopt_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeRoom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeRoom) ProtoMessage() {}
+
+func (x *NodeRoom) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_adopt_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeRoom.ProtoReflect.Descriptor instead.
+func (*NodeRoom) Descriptor() ([]byte, []int) {
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *NodeRoom) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NodeRoom) GetShadow() bool {
+	if x != nil {
+		return x.Shadow
+	}
+	return false
+}
+
+func (x *NodeRoom) GetSilent() bool {
+	if x != nil {
+		return x.Silent
+	}
+	return false
+}
+
+func (x *NodeRoom) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *NodeRoom) GetGangs() map[string]uint32 {
+	if x != nil {
+		return x.Gangs
+	}
+	return nil
+}
+
 var File_splay_v1_adopt_proto protoreflect.FileDescriptor
 
 const file_splay_v1_adopt_proto_rawDesc = "" +
@@ -397,13 +497,25 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\x05tasks\x18\x01 \x03(\v2\x15.splay.v1.AdoptedTaskR\x05tasks\"3\n" +
 	"\vAdoptedTask\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
-	"\x04gang\x18\x02 \x01(\tR\x04gang\"\x10\n" +
-	"\x0eGetRoomRequest\"\x9c\x01\n" +
+	"\x04gang\x18\x02 \x01(\tR\x04gang\"&\n" +
+	"\x0eGetRoomRequest\x12\x14\n" +
+	"\x05nodes\x18\x01 \x01(\bR\x05nodes\"\xc6\x01\n" +
 	"\x0fGetRoomResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x12\n" +
 	"\x04gpus\x18\x02 \x01(\rR\x04gpus\x12%\n" +
 	"\x0epowerable_gpus\x18\x03 \x01(\rR\rpowerableGpus\x12\x1b\n" +
-	"\tused_gpus\x18\x04 \x01(\rR\busedGpusB\x13Z\x11splay/api/splayv1b\x06proto3"
+	"\tused_gpus\x18\x04 \x01(\rR\busedGpus\x12(\n" +
+	"\x05nodes\x18\x05 \x03(\v2\x12.splay.v1.NodeRoomR\x05nodes\"\xd5\x01\n" +
+	"\bNodeRoom\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06shadow\x18\x02 \x01(\bR\x06shadow\x12\x16\n" +
+	"\x06silent\x18\x03 \x01(\bR\x06silent\x12\x16\n" +
+	"\x06closed\x18\x04 \x01(\bR\x06closed\x123\n" +
+	"\x05gangs\x18\x05 \x03(\v2\x1d.splay.v1.NodeRoom.GangsEntryR\x05gangs\x1a8\n" +
+	"\n" +
+	"GangsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x13Z\x11splay/api/splayv1b\x06proto3"
 
 var (
 	file_splay_v1_adopt_proto_rawDescOnce sync.Once
@@ -417,7 +529,7 @@ func file_splay_v1_adopt_proto_rawDescGZIP() []byte {
 	return file_splay_v1_adopt_proto_rawDescData
 }
 
-var file_splay_v1_adopt_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_splay_v1_adopt_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_splay_v1_adopt_proto_goTypes = []any{
 	(*Work)(nil),            // 0: splay.v1.Work
 	(*AdoptRequest)(nil),    // 1: splay.v1.AdoptRequest
@@ -425,17 +537,21 @@ var file_splay_v1_adopt_proto_goTypes = []any{
 	(*AdoptedTask)(nil),     // 3: splay.v1.AdoptedTask
 	(*GetRoomRequest)(nil),  // 4: splay.v1.GetRoomRequest
 	(*GetRoomResponse)(nil), // 5: splay.v1.GetRoomResponse
-	(*Freshness)(nil),       // 6: splay.v1.Freshness
+	(*NodeRoom)(nil),        // 6: splay.v1.NodeRoom
+	nil,                     // 7: splay.v1.NodeRoom.GangsEntry
+	(*Freshness)(nil),       // 8: splay.v1.Freshness
 }
 var file_splay_v1_adopt_proto_depIdxs = []int32{
 	0, // 0: splay.v1.AdoptRequest.work:type_name -> splay.v1.Work
 	3, // 1: splay.v1.AdoptResponse.tasks:type_name -> splay.v1.AdoptedTask
-	6, // 2: splay.v1.GetRoomResponse.freshness:type_name -> splay.v1.Freshness
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 2: splay.v1.GetRoomResponse.freshness:type_name -> splay.v1.Freshness
+	6, // 3: splay.v1.GetRoomResponse.nodes:type_name -> splay.v1.NodeRoom
+	7, // 4: splay.v1.NodeRoom.gangs:type_name -> splay.v1.NodeRoom.GangsEntry
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_adopt_proto_init() }
@@ -450,7 +566,7 @@ func file_splay_v1_adopt_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_adopt_proto_rawDesc), len(file_splay_v1_adopt_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,9 +2,12 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	pb "splay/api/splayv1"
+	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
 )
 
@@ -36,15 +39,39 @@ func (s *service) Adopt(ctx context.Context, q *pb.AdoptRequest) (*pb.AdoptRespo
 	return response, nil
 }
 
-func (s *service) GetRoom(ctx context.Context, _ *pb.GetRoomRequest) (*pb.GetRoomResponse, error) {
+func (s *service) GetRoom(ctx context.Context, q *pb.GetRoomRequest) (*pb.GetRoomResponse, error) {
+	if q.GetNodes() { // only the leader knows which are silent
+		if response, ok := fromLeader(ctx, s, pb.SplayClient.GetRoom, q); ok {
+			return response, nil
+		}
+	}
 	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
 	if err != nil {
 		return nil, err
 	}
-	total := v.State.Total()
+	total, room := v.State.Total(), v.State.Room()
 	response := &pb.GetRoomResponse{Freshness: v.freshness, Gpus: uint32(total.Accelerators), UsedGpus: uint32(total.Used)}
 	if !v.State.QueueHeld() {
-		response.PowerableGpus = uint32(v.State.Powerable())
+		response.PowerableGpus = uint32(room.Powerable)
+	}
+	if !q.GetNodes() {
+		return response, nil
+	}
+	nodes := slices.DeleteFunc(slices.Collect(v.State.Nodes(0)), func(node *state.Node) bool { return node.Mode == site.Schedule })
+	silent, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) []bool {
+		return each(nodes, func(node *state.Node) bool { return c.Leading() && !c.Alive(node.ID) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	for i, node := range nodes {
+		gangs := map[string]uint32{}
+		for _, task := range node.Assignment.Tasks {
+			gangs[v.State.Job(task.Job).Gang] += uint32(task.Slots.Count())
+		}
+		response.Nodes = append(response.Nodes, &pb.NodeRoom{
+			Name: node.Name, Shadow: node.Mode == site.Shadow, Silent: silent[i], Closed: room.Closed[node.ID], Gangs: gangs,
+		})
 	}
 	return response, nil
 }

@@ -1,0 +1,83 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"splay/internal/base/site"
+	"splay/test/openbug"
+)
+
+// roomRig has a node in mode adopt on each of these feeders.
+func roomRig(t *testing.T, feeders ...site.FeederID) *rig {
+	t.Helper()
+	r := &rig{TB: t, State: New(DefaultLeast), now: 1e18}
+	r.ok(Command{SetCap: &SetCap{Watts: 1_000_000}})
+	for i, feeder := range feeders {
+		r.ok(Command{Enrol: &NodeSpec{Name: fmt.Sprint("n", i+1), Feeder: feeder, Hardware: hardware, Mode: site.Adopt}})
+	}
+	return r
+}
+
+// capFor sets the cap of a feeder, or of the site, to power so many accelerators.
+func (r *rig) capFor(feeder *site.FeederID, accelerators site.Watts) {
+	r.Helper()
+	floors := r.total.Floors
+	if feeder != nil {
+		floors = r.feeders[*feeder].Floors
+	}
+	r.ok(Command{SetCap: &SetCap{Feeder: feeder, Watts: floors + accelerators*r.LeastWatts(&hardware) + 1}})
+}
+
+func (r *rig) wantRoom(powerable int, closed ...site.NodeID) {
+	r.Helper()
+	if room := r.Room(); room.Powerable != powerable || !slices.Equal(slices.Sorted(maps.Keys(room.Closed)), closed) {
+		r.Errorf("the room is %+v, want %d with %v closed", room, powerable, closed)
+	}
+}
+
+func TestTheRoomHoldsWhicheverNodesTheOtherSchedulerTakes(t *testing.T) {
+	r := roomRig(t, 0, 0, 0, 0)
+	r.wantRoom(32)
+	r.ok(r.inMode(3, site.Shadow))
+	r.ok(r.inMode(4, site.Shadow))
+	r.capFor(nil, 4)
+	r.wantRoom(4)
+	r.declare(3, false, found("watched", 0xff, 1))
+	r.wantRoom(12)
+	r.declare(1, false, found("governed", 0x3f, 1))
+	r.wantRoom(12)
+	r.capFor(nil, 16)
+	r.wantRoom(32)
+}
+
+func TestNodesThatTheirFeederCannotPowerAreClosed(t *testing.T) {
+	first, second := new(site.FeederID(0)), new(site.FeederID(1))
+	r := roomRig(t, 0, 0, 1, 1)
+	r.capFor(second, 10)
+	r.wantRoom(26, 4)
+	r.declare(4, false, found("a", 0x0f, 1))
+	r.wantRoom(26, 3)
+	r.capFor(nil, 10) // the site's count now keeps the feeder's cap too
+	r.wantRoom(10)
+
+	// Neither feeder can power a whole node, and that does not stop the site.
+	r = roomRig(t, 0, 1)
+	r.capFor(first, 4)
+	r.capFor(second, 3)
+	r.wantRoom(4, 2)
+	r.declare(1, false, found("a", 0x0f, 1))
+	r.wantRoom(7, 1)
+}
+
+// A hold only reads the room, so the watts that it gives out are not taken until the job shows on its nodes.
+func TestTheQueueLeavesTheWattsThatAnotherSchedulerWasGiven(t *testing.T) {
+	r := roomRig(t, 0, 0)
+	r.ok(r.inMode(2, site.Schedule))
+	r.capFor(nil, 8)
+	r.wantRoom(8)
+	openbug.Expect(t, "splay's queue may spend the watts of another scheduler's job that is starting",
+		r.affords([]Piece{{Node: 2, Slots: 0xff}}), "the queue may start 8 accelerators beside the 8 that were offered")
+}
