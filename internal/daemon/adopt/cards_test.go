@@ -23,7 +23,7 @@ func TestAnAcceleratorThatFailsOrHangsKeepsOnlyProcessesThatLive(t *testing.T) {
 			t.Fatal(err)
 		}
 		var answered [2]atomic.Bool
-		cards := WatchCards(t.Context(), 1, 2, func(i int) ([]int, error) {
+		cards := WatchCards(t.Context(), 1, 2, "", func(i int) ([]int, error) {
 			if !answered[i].Swap(true) {
 				return [][]int{{lives}, {ends}}[i], nil
 			}

@@ -1,6 +1,7 @@
 package adopt
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -109,7 +110,7 @@ func TestOneLaunchersWorkersAreOneJobUnlessANoteSaysOtherwise(t *testing.T) {
 	a, b := launch(t), launch(t)
 	guard := statOf(b[0]).PPID // a child of this process, as a guard is of its agent
 	on := [][]int{{a[0]}, {a[1]}, {b[0], guard}, {b[1]}, {guard}, nil}
-	cards := WatchCards(t.Context(), 1, len(on), func(i int) ([]int, error) { return on[i], nil })
+	cards := WatchCards(t.Context(), 1, len(on), "", func(i int) ([]int, error) { return on[i], nil })
 	var slots []int
 	for _, w := range cards.AddTo([]Work{part("noted", 0b1000, 1)}) {
 		if slots = append(slots, int(w.Slots)); w.Members != 1 || w.Total != 1 || w.User == state.UnknownUser {
@@ -121,5 +122,41 @@ func TestOneLaunchersWorkersAreOneJobUnlessANoteSaysOtherwise(t *testing.T) {
 	}
 	if cards.HeldBy(a[1]) != 0b0010 || cards.HeldBy(os.Getpid()) != 0 {
 		t.Errorf("a worker holds %b, and a stranger %b", cards.HeldBy(a[1]), cards.HeldBy(os.Getpid()))
+	}
+}
+
+func TestAJobKeepsItsGangThroughARestartOfTheAgent(t *testing.T) {
+	pid := launch(t)[0]
+	first := describe(1, pid, statOf(pid))
+	first.Gang, first.Slots = "node/1/a parent that has ended", 1
+	file := filepath.Join(t.TempDir(), "processes.json")
+	if err := (&Cards{users: [][]process{{first}}, file: file}).save(); err != nil {
+		t.Fatal(err)
+	}
+	work := WatchCards(t.Context(), 1, 1, file, func(int) ([]int, error) { return []int{pid}, nil }).AddTo(nil)
+	if len(work) != 1 || work[0].Gang != first.Gang {
+		t.Errorf("%+v", work)
+	}
+}
+
+func TestANoteGoesOnlyWhenSlurmSaysThatItsJobHas(t *testing.T) {
+	for answer, stays := range map[string]bool{
+		"7 RUNNING 0": true, "8 FAILED 0\n7 SUSPENDED 0": true, "error: Unable to contact slurm controller": true,
+		"7 NODE_FAIL 0": false, "7 RUNNING 1": false, "error: Invalid job id specified": false,
+	} {
+		dir, now := t.TempDir(), time.Now()
+		if err := os.WriteFile(filepath.Join(dir, "slurm-7.job"), []byte("gang=slurm/c/7/0\ngpus=0"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		s := Sweeper{Notes: Notes{Dir: dir, Cards: []string{""}}, Busy: new(Cards).Busy, Squeue: func(context.Context, string, string) (string, error) {
+			if strings.HasPrefix(answer, "error") {
+				return answer, os.ErrInvalid
+			}
+			return answer, nil
+		}}
+		_, _ = s.sweep(t.Context(), now), s.sweep(t.Context(), now.Add(askSoonest))
+		if got := readNotes(t, dir); (got != nil) != stays {
+			t.Errorf("after %q the work is %+v", answer, got)
+		}
 	}
 }

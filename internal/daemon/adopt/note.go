@@ -30,44 +30,59 @@ type Notes struct {
 	// Cards names the node's accelerators by UUID. One whose UUID is not known has an empty name.
 	Cards []string
 
-	refused map[string]bool // the files that the last Read could not use
+	refused map[string]error // the files that the last Read could not use
+}
+
+// note is one file's part of the work.
+type note struct {
+	Work
+	path      string
+	written   time.Time
+	slurmConf string // where Slurm's commands find their configuration, if the note says
 }
 
 // Read returns the work that the notes describe. Notes of one gang are added up. If two gangs claim
 // an accelerator the newer note has it, since the older is likely one whose epilog never ran.
 func (n *Notes) Read() ([]Work, error) {
-	entries, err := os.ReadDir(n.Dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	notes, refused, err := n.list()
+	if err != nil {
 		return nil, err
 	}
-	type note struct {
-		Work
-		written time.Time
-	}
-	var notes []note
-	refused := map[string]bool{}
-	for _, entry := range entries {
-		info, err := entry.Info()
-		if err != nil || !info.Mode().IsRegular() || !strings.HasSuffix(entry.Name(), noteSuffix) {
-			continue
-		}
-		path := filepath.Join(n.Dir, entry.Name())
-		switch work, err := n.read(path); {
-		case err == nil:
-			notes = append(notes, note{work, info.ModTime()})
-		case !errors.Is(err, fs.ErrNotExist):
-			if refused[path] = true; !n.refused[path] {
-				slog.Warn("a note cannot be used, so its job is adopted without a name", "file", path, "error", err)
-			}
+	for path, err := range refused {
+		if n.refused[path] == nil {
+			slog.Warn("a note cannot be used, so its job is adopted without a name", "file", path, "error", err)
 		}
 	}
 	n.refused = refused
-	slices.SortStableFunc(notes, func(a, b note) int { return b.written.Compare(a.written) })
 	var work []Work
 	for _, note := range notes {
 		work = add(work, note.Work)
 	}
 	return work, nil
+}
+
+// list returns the notes, the newest first, and why each of the other files cannot be used.
+func (n *Notes) list() (notes []note, refused map[string]error, _ error) {
+	entries, err := os.ReadDir(n.Dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
+	}
+	refused = map[string]error{}
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil || !info.Mode().IsRegular() || !strings.HasSuffix(entry.Name(), noteSuffix) {
+			continue
+		}
+		found := note{path: filepath.Join(n.Dir, entry.Name()), written: info.ModTime()}
+		switch err := n.read(&found); {
+		case err == nil:
+			notes = append(notes, found)
+		case !errors.Is(err, fs.ErrNotExist):
+			refused[found.path] = err
+		}
+	}
+	slices.SortStableFunc(notes, func(a, b note) int { return b.written.Compare(a.written) })
+	return notes, refused, nil
 }
 
 // add gives more those of its accelerators that no work has, and joins it to its gang.
@@ -87,31 +102,32 @@ func add(work []Work, more Work) []Work {
 	return work
 }
 
-func (n *Notes) read(path string) (Work, error) {
-	data, err := bounded.ReadFile(path, bounded.Small)
+func (n *Notes) read(w *note) error {
+	data, err := bounded.ReadFile(w.path, bounded.Small)
 	if err != nil {
-		return Work{}, err
+		return err
 	}
 	fields := map[string]string{}
 	for line := range strings.Lines(string(data)) {
 		name, value, _ := strings.Cut(line, "=")
 		fields[strings.TrimSpace(name)] = strings.TrimSpace(value)
 	}
-	w := Work{Gang: fields["gang"], Name: printable(fields["name"]), User: cmp.Or(printable(fields["user"]), state.UnknownUser), Members: 1}
-	if w.Gang == "" || w.Gang != printable(w.Gang) {
-		return w, fmt.Errorf("gang: must be 1 to %d bytes of plain text", state.MaxNameBytes)
+	w.slurmConf = fields["slurm_conf"]
+	w.Work = Work{Gang: fields["gang"], Name: Printable(fields["name"]), User: cmp.Or(Printable(fields["user"]), state.UnknownUser), Members: 1}
+	if w.Gang == "" || w.Gang != Printable(w.Gang) {
+		return fmt.Errorf("gang: must be 1 to %d bytes of plain text", state.MaxNameBytes)
 	}
 	total, err := strconv.ParseUint(cmp.Or(fields["members"], "0"), 10, 31)
 	if err != nil {
-		return w, fmt.Errorf("members: %.32q is not a count", fields["members"])
+		return fmt.Errorf("members: %.32q is not a count", fields["members"])
 	}
 	priority, err := strconv.Atoi(cmp.Or(fields["priority"], "0"))
 	if err != nil {
-		return w, fmt.Errorf("priority: %.32q is not a whole number", fields["priority"])
+		return fmt.Errorf("priority: %.32q is not a whole number", fields["priority"])
 	}
 	w.Total, w.Priority = int(total), int32(min(max(priority, -state.MaxPriority), state.MaxPriority))
 	w.Slots, err = n.slots(fields["gpus"])
-	return w, err
+	return err
 }
 
 func (n *Notes) slots(list string) (slots site.Slots, _ error) {
@@ -128,9 +144,9 @@ func (n *Notes) slots(list string) (slots site.Slots, _ error) {
 	return slots, nil
 }
 
-// printable makes a name one that the controllers take. They refuse a declaration as a whole, so
+// Printable makes a name one that the controllers take. They refuse a declaration as a whole, so
 // one user's odd name would otherwise keep every new job of the node at its floor.
-func printable(name string) string {
+func Printable(name string) string {
 	name = strings.Map(func(r rune) rune {
 		if unicode.IsControl(r) {
 			return ' '

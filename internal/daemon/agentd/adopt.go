@@ -2,6 +2,7 @@ package agentd
 
 import (
 	"context"
+	"path/filepath"
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/site"
@@ -27,7 +28,8 @@ func (m *machine) serveAdopted(ctx context.Context, config *Config, jobs jobsCon
 		m.tasks = m.work.WithAdopted(adopter)
 	}
 	go func() {
-		cards := adopt.WatchCards(ctx, identity.Credential.Node, identity.Hardware.Accelerators, processes)
+		cards := adopt.WatchCards(ctx, identity.Credential.Node, identity.Hardware.Accelerators, filepath.Join(config.DataDir, "processes.json"), processes)
+		go (&adopt.Sweeper{Notes: *notes, Busy: cards.Busy, Squeue: adopt.Squeue}).Run(ctx)
 		// The driver says which processes compute on a job's accelerators, so a job can speak only for itself.
 		jobOf := func(pid int) (site.JobID, bool) { return adopter.JobOn(cards.HeldBy(pid)) }
 		go (&hook.Server{JobOf: jobOf, Edge: m.edge, Turn: m.turn}).Serve(ctx, listener)

@@ -1,6 +1,13 @@
 // Package gang names the annotations by which a pod says what job it is part of.
 package gang
 
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"splay/internal/daemon/adopt"
+)
+
 // Keys are the names of one set of those annotations.
 type Keys struct {
 	// ID is the same on all a job's pods, and unlike any other job's in the namespace.
@@ -18,3 +25,13 @@ var (
 	// Checks are those that the admission check sets.
 	Checks = Keys{ID: "splay/workload", Name: "splay/workload-name", Pods: "splay/workload-pods"}
 )
+
+// Name returns what splay calls the gang that has an id in a namespace. The id is a user's text, and an agent
+// refuses a note whose gang is too long or not plain. That would lose the job its user and its priority.
+func Name(namespace, id string) string {
+	name := "kubernetes/" + namespace + "/" + id
+	if name != adopt.Printable(name) {
+		return fmt.Sprintf("kubernetes/%s/%.16x", namespace, sha256.Sum256([]byte(id)))
+	}
+	return name
+}

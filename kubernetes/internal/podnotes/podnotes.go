@@ -16,9 +16,12 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/labels"
+	"k8s.io/apimachinery/pkg/types"
 	listers "k8s.io/client-go/listers/core/v1"
 	podresources "k8s.io/kubelet/pkg/apis/podresources/v1"
 
+	"splay/internal/daemon/adopt"
 	"splay/kubernetes/internal/gang"
 )
 
@@ -29,6 +32,8 @@ const (
 	answerWithin = 10 * time.Second
 	// prefix begins the name of each note that is this package's to remove.
 	prefix = "pod-"
+	// unchanged stands for a note that is left as it is, if there is one.
+	unchanged = ""
 )
 
 // Writer keeps a directory of notes in line with a node's pods.
@@ -50,12 +55,24 @@ func (w *Writer) Update(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("ask the kubelet: %w", err)
 	}
+	held := map[types.NamespacedName][]string{}
+	for _, pod := range list.GetPodResources() {
+		held[types.NamespacedName{Namespace: pod.GetNamespace(), Name: pod.GetName()}] = w.cards(pod)
+	}
+	pods, err := w.Pods.List(labels.Everything())
+	if err != nil {
+		return err
+	}
 	notes := map[string]string{}
-	for _, held := range list.GetPodResources() {
-		// Before version 1.34 the kubelet also lists pods that have ended.
-		pod, err := w.Pods.Pods(held.GetNamespace()).Get(held.GetName())
-		if cards := w.cards(held); err == nil && len(cards) > 0 && pod.Status.Phase != corev1.PodSucceeded && pod.Status.Phase != corev1.PodFailed {
+	for _, pod := range pods {
+		switch cards := held[types.NamespacedName{Namespace: pod.Namespace, Name: pod.Name}]; {
+		case pod.Status.Phase == corev1.PodSucceeded || pod.Status.Phase == corev1.PodFailed:
+			// Before version 1.34 the kubelet also lists pods that have ended.
+		case len(cards) > 0:
 			notes[prefix+string(pod.UID)+".job"] = w.note(pod, cards)
+		default:
+			// A kubelet that has just started lists no pods, and a pod keeps its accelerators until it ends.
+			notes[prefix+string(pod.UID)+".job"] = unchanged
 		}
 	}
 	return w.store(notes)
@@ -91,9 +108,8 @@ func (w *Writer) note(pod *corev1.Pod, cards []string) string {
 		id, members = named, count(pod.Annotations[gang.Users.Pods])
 	}
 	name = cmp.Or(pod.Annotations[gang.Users.Name], name)
-	oneLine := strings.NewReplacer("\n", " ").Replace
-	return fmt.Sprintf("gang=kubernetes/%s/%s\nname=%s\nuser=%[1]s\nmembers=%[4]d\npriority=%d\ngpus=%s\n",
-		pod.Namespace, oneLine(id), oneLine(name), members, w.Priorities[pod.Spec.PriorityClassName], strings.Join(cards, ","))
+	return fmt.Sprintf("gang=%s\nname=%s\nuser=%s\nmembers=%d\npriority=%d\ngpus=%s\n",
+		gang.Name(pod.Namespace, id), adopt.Printable(name), pod.Namespace, members, w.Priorities[pod.Spec.PriorityClassName], strings.Join(cards, ","))
 }
 
 // count reads a number of pods, and gives 0, which means not known, for anything else.
@@ -114,6 +130,9 @@ func (w *Writer) store(notes map[string]string) error {
 	}
 	for name, note := range notes {
 		path := filepath.Join(w.Dir, name)
+		if note == unchanged {
+			continue
+		}
 		if old, _ := os.ReadFile(path); string(old) == note {
 			continue
 		}

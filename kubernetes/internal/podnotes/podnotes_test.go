@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -80,5 +81,21 @@ func TestTheAgentReadsTheGangsThatThePodsMake(t *testing.T) {
 	k.pods, k.err = nil, errors.New("restarting")
 	check("while the kubelet is down", want)
 	k.err = nil
+	check("while the kubelet has yet to learn its pods", want)
+	if err := pods.Replace(nil, ""); err != nil {
+		t.Fatal(err)
+	}
 	check("once the pods have gone", want[4:])
+}
+
+func TestNoAnnotationTakesAPodsUserOrPriority(t *testing.T) {
+	w := Writer{Dir: t.TempDir(), Priorities: map[string]int{"": -10}}
+	for _, text := range []string{strings.Repeat("x", 120), strings.Repeat("x", 2<<20), "a\tb", "a\x00"} {
+		pod := &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Namespace: "ada", Annotations: map[string]string{gang.Users.ID: text, gang.Users.Name: text}}}
+		failed := w.store(map[string]string{"pod-a.job": w.note(pod, []string{"A"})})
+		got, err := (&adopt.Notes{Dir: w.Dir, Cards: []string{"A"}}).Read()
+		if errors.Join(failed, err) != nil || len(got) != 1 || got[0].User != "ada" || got[0].Priority != -10 {
+			t.Errorf("%.20q: %+v (%v, %v)", text, got, failed, err)
+		}
+	}
 }
