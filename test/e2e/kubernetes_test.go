@@ -188,6 +188,19 @@ func TestKubernetesJobsAreNamedHeldAndBilledAndOutliveSplay(t *testing.T) {
 	s.training(1)
 }
 
+func TestKubernetesWorkloadThatIsTooLargeLeavesItsQuotaToOthers(t *testing.T) {
+	nvmltest.Install(t)
+	s := newKubeSite(t, 3, 9500) // which powers 17 of the 24 accelerators
+	s.apply(strings.Replace(queues, "nominalQuota: 1000", "nominalQuota: 24", 1))
+	s.train("huge", shape{3, 8, 2}, "main", "urgent")
+	s.eventually("the huge job has the quota", func() bool { return strings.Contains(s.tool("kubectl get workloads --output json"), "a higher cap") })
+	s.train("small", shape{1, 1, 2}, "main", "")
+	s.pods("small", "1//")
+	s.write("end-small", "")
+	s.run("cap set 20kW")
+	s.pods("huge", "3//")
+}
+
 func TestKubernetesJobsAreKeptUnderTheCapAndOutOfStep(t *testing.T) {
 	nvmltest.Install(t)
 	s := newKubeSite(t, lockNodes, lockCapW)

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -105,6 +107,8 @@ func TestSlurmsJobsAreNamedHeldAndBilledAndOutliveSplay(t *testing.T) {
 	for options, want := range map[string]string{
 		"--gres gpu": "splay:1", "--ntasks 3 --gpus-per-task 2": "splay:6", "--ntasks 4 --ntasks-per-node 2 --gres gpu:3": "splay:6",
 		"--gpus 8 --licenses splay:1": "splay:8", "--ntasks 2": "(null)", "--gpus 2 --licenses a": "splay:2,a",
+		"--nodes 2 --exclusive": "splay:16", "--ntasks 16 --ntasks-per-gpu 2": "splay:8", "--nodes 2 --gres gpu:5 --gpus-per-node 5": "splay:10",
+		"--nodes 1-3 --gres gpu:2": "splay:6", "--ntasks 32 --gres gpu:8": "splay:16",
 		// This Slurm takes "a|b" for one licence's name. Later ones take it for a choice, and refuse it in a list.
 		"--gpus 2 --licenses a|b": "a|b",
 	} {
@@ -112,6 +116,13 @@ func TestSlurmsJobsAreNamedHeldAndBilledAndOutliveSplay(t *testing.T) {
 		s.sees("squeue --noheader --format %W --jobs "+job, want+"\n")
 		s.tool("scancel " + job)
 	}
+
+	changed := strings.TrimSpace(s.tool("sbatch --parsable --hold --wrap true --gres gpu:4"))
+	for _, change := range []string{"NumNodes=3-3", "Licenses=splay:1"} {
+		s.tool("scontrol update JobId=" + changed + " " + change)
+		s.sees("squeue --noheader --format %W --jobs "+changed, "splay:12\n")
+	}
+	s.tool("scancel " + changed)
 
 	uneven := s.train("uneven", 2, 2, "--gpus 5 --partition urgent")
 	s.state(uneven, "RUNNING:None")
@@ -230,6 +241,16 @@ func TestSlurmIsToldOfBadNodesAndOfTimeLost(t *testing.T) {
 	nvmltest.Install(t)
 	s := newSlurmSite(t, 3, 20_000)
 	s.start("slurm-hold")
+	reserved := func(want string) {
+		t.Helper()
+		s.eventually("the reserved nodes are "+want, func() bool {
+			var all []string
+			for _, found := range regexp.MustCompile(`ReservationName=(\S+) .* Nodes=(n\S+)`).FindAllStringSubmatch(s.tool("scontrol --oneliner show reservations"), -1) {
+				all = append(all, found[1]+":"+found[2])
+			}
+			return strings.Join(slices.Sorted(slices.Values(all)), " ") == want
+		})
+	}
 	const reasons, limits = "sinfo --noheader --list-reasons --sort N --format %N:%E", "squeue --noheader --sort i --format %l"
 	s.train("first", 1, 2, "--gpus 1 --nodelist n1 --time 5")
 	s.train("third", 1, 2, "--gpus 1 --nodelist n3 --time 5")
@@ -238,21 +259,30 @@ func TestSlurmIsToldOfBadNodesAndOfTimeLost(t *testing.T) {
 
 	_ = s.agents["n1"].end(syscall.SIGKILL)
 	s.cards["n2"][5].Lost.Store(1)
-	s.sees(reasons, "n1:splay: its agent is silent, so its accelerators are at their floor\nn2:splay: accelerator 5 is out of service\n")
+	reserved("splay-bad-accelerator:n2 splay-silent-agent:n1")
 	s.sees(limits, "6:00\n5:00\n5:00\n")
+	kept := strings.TrimSpace(s.tool("sbatch --parsable --nodelist n1 --wrap true"))
+	s.eventually("no job starts on the silent node", func() bool {
+		state := s.tool("squeue --noheader --format %T:%r --jobs " + kept)
+		return strings.HasPrefix(state, "PENDING:") && state != "PENDING:None\n"
+	})
+	s.tool("scancel " + kept)
 
-	// Only splay's own drains are undone.
+	// No drain is undone.
 	s.tool("scontrol update NodeName=n2 State=DRAIN Reason=mine")
 	s.cards["n2"][5].Lost.Store(0)
 	s.agents["n2"].stop()
 	s.startAgent("n2", "adopt")
 	s.eventually("the card is back", func() bool { return !strings.Contains(s.run("nodes"), "out of service") })
 	s.startAgent("n1", "adopt")
+	reserved("")
 	s.sees(reasons, "n2:mine\n")
 
-	// With no controller every node is at its floor, and none is drained for it.
+	// With no controller every node is at its floor, and no job starts.
 	_ = s.controller.end(syscall.SIGKILL)
 	s.eventually("the time limit grows", func() bool { return strings.HasSuffix(s.tool(limits), "\n6:00\n5:00\n") })
+	s.sees("scontrol --oneliner show licenses splay", "LicenseName=splay Total=24 Used=2 Free=22 Reserved=24 Remote=no\n")
+	reserved("")
 	s.sees(reasons, "n2:mine\n")
 }
 

@@ -21,11 +21,11 @@ func slurmHoldCommand() *cobra.Command {
 
 Each job takes one licence for each accelerator. This keeps those that cannot be
 powered in a reservation of the same name, and keeps room for the job that is next.
-It drains a node whose agent is silent or which has a bad accelerator, and raises the
-time limits of jobs that run at the floor.
+It reserves a node whose feeder has no watts for it, whose agent is silent or which has
+a bad accelerator, and raises the time limits of jobs that run at the floor.
 
 Run it as Slurm's own user, where scontrol works; a viewer's token is enough. When it
-stops, the reservation and the drains stay as they are.`,
+stops, and while the controllers do not answer, it withholds every licence.`,
 	}
 	licence := cmd.Flags().String("licence", "splay", "the licence's `name` in slurm.conf")
 	return action(cmd, func(ctx context.Context, s *session) error {
@@ -37,6 +37,7 @@ stops, the reservation and the drains stay as they are.`,
 			})
 		})
 		slurm := &hold.Licence{Name: *licence, Slurm: hold.Exec}
+		defer slurm.Close(ctx)
 		return hold.Run(ctx, s.Client, func(room *pb.GetRoomResponse) error {
 			err := slurm.Resize(ctx, time.Now(), room)
 			if errors.Is(err, hold.ErrNoLicence) || errors.Is(err, exec.ErrNotFound) {

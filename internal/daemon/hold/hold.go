@@ -7,6 +7,7 @@ package hold
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -19,23 +20,29 @@ import (
 const (
 	// Every is how often the room is worked out.
 	Every = time.Second
-	// settle is how long an admitted job may take to show up on its nodes.
+	// settle is how long splay and the scheduler may disagree on whether a job runs.
 	settle = 5 * time.Second
 	// Unbounded is the allowance of a site whose caps can power all its accelerators.
 	Unbounded = math.MaxInt32
 )
 
 // Run calls update with the site's room, about once a second, until ctx ends or an error is fatal.
-// While the controllers do not answer it calls nothing, so that no more is admitted than they last allowed.
+// Once the controllers have not answered for a while, the room is nil, and nothing should start.
 func Run(ctx context.Context, splay *client.Client, update func(*pb.GetRoomResponse) error) error {
-	return wait.Repeat(ctx, Every, "what is held stays as it is for now", func() error {
-		switch room, err := splay.GetRoom(ctx, &pb.GetRoomRequest{}); {
+	heard := time.Now()
+	return wait.Repeat(ctx, Every, "the hold is not up to date", func() error {
+		asking, cancel := context.WithTimeout(ctx, steadyFor)
+		defer cancel()
+		switch room, err := splay.GetRoom(asking, &pb.GetRoomRequest{Nodes: true}); {
 		case err == nil:
+			heard = time.Now()
 			return update(room)
-		case client.Temporary(err) || client.Unknown(err):
-			return err
-		default:
+		case !client.Temporary(err) && !client.Unknown(err) && asking.Err() == nil:
 			return wait.Fatal(err)
+		case ctx.Err() == nil && time.Since(heard) >= steadyFor:
+			return errors.Join(errors.New("the controllers do not answer, so no job may start"), update(nil))
+		default:
+			return err
 		}
 	})
 }
@@ -43,10 +50,10 @@ func Run(ctx context.Context, splay *client.Client, update func(*pb.GetRoomRespo
 // Allowance works out how many accelerators the jobs that a scheduler admits may have between them:
 //
 //	allowed = powerable − others
-//	others  = max over the last settle of (in use − admitted), and at least 0
+//	others  = max over the last settle of (in use − own), and at least 0
 //
-// The others are work that did not ask. Taking the maximum keeps a job that has been
-// admitted, and is not yet in use, from hiding them.
+// The others are work that did not ask. Taking the maximum covers the moment in which splay and the
+// scheduler disagree on a job that starts or ends.
 type Allowance struct{ others []sample }
 
 type sample struct {
@@ -54,11 +61,11 @@ type sample struct {
 	gpus int
 }
 
-// Update takes the site's room and the accelerators of the jobs admitted so far, and returns the allowance.
-func (a *Allowance) Update(now time.Time, room *pb.GetRoomResponse, admitted int) int {
+// Update takes the site's room, and how many of the accelerators in use are the admitted jobs' own. It returns the allowance.
+func (a *Allowance) Update(now time.Time, room *pb.GetRoomResponse, own int) int {
 	a.others = slices.DeleteFunc(a.others, func(s sample) bool { return now.Sub(s.at) >= settle })
-	a.others = append(a.others, sample{now, int(room.GetUsedGpus()) - admitted})
-	if room.GetPowerableGpus() >= room.GetGpus() {
+	a.others = append(a.others, sample{now, int(room.GetUsedGpus()) - own})
+	if powersAll(room) {
 		return Unbounded
 	}
 	others := 0
@@ -67,3 +74,16 @@ func (a *Allowance) Update(now time.Time, room *pb.GetRoomResponse, admitted int
 	}
 	return max(int(room.GetPowerableGpus())-others, 0)
 }
+
+// WhenEmpty returns what the last Update's allowance would be once all the admitted jobs had ended.
+// No room is kept for a job that needs more, since that could stop every other for as long as the others run.
+func (a *Allowance) WhenEmpty(room *pb.GetRoomResponse) int {
+	if powersAll(room) {
+		return Unbounded
+	}
+	lasting := slices.MinFunc(a.others, func(a, b sample) int { return a.gpus - b.gpus }).gpus
+	return max(int(room.GetPowerableGpus())-max(lasting, 0), 0)
+}
+
+// powersAll reports whether the caps can power every accelerator of the site.
+func powersAll(room *pb.GetRoomResponse) bool { return room.GetPowerableGpus() >= room.GetGpus() }

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -18,14 +21,16 @@ const (
 	nextSuffix  = "-next"
 	nextLasts   = "2" // minutes
 	nextRenewal = 30 * time.Second
+
+	// feederSuffix ends the name of the reservation of the nodes whose feeders have no watts left for them.
+	feederSuffix = "-feeder-cap"
 )
 
 // ErrNoLicence reports that Slurm is not set up for holding.
 var ErrNoLicence = errors.New("no such licence in Slurm")
 
 // Licence holds Slurm's starts with a licence, of which a job takes one for each accelerator. Those that
-// cannot be powered are kept in a reservation of the same name, which holds no node. It stays
-// as it is when this process or the controllers are gone.
+// cannot be powered are kept in a reservation of the same name, which holds no node.
 type Licence struct {
 	Name  string
 	Slurm Slurm
@@ -33,9 +38,11 @@ type Licence struct {
 	allowance Allowance
 	turns     turns
 	renewed   time.Time
+	watching  bool // every node of the last room was in the shadow, where jobs need nothing of splay
+	repaid    bool // no job is known to be without its licences: see loan.go
 }
 
-// Resize makes the reservations fit the site's room and Slurm's queue.
+// Resize makes the reservations fit the site's room and Slurm's queue. With a nil room, no job may start.
 func (l *Licence) Resize(ctx context.Context, now time.Time, room *pb.GetRoomResponse) error {
 	licences, err := l.Slurm.show(ctx, "licenses", "LicenseName")
 	if err != nil {
@@ -55,23 +62,79 @@ func (l *Licence) Resize(ctx context.Context, now time.Time, room *pb.GetRoomRes
 		return err
 	}
 	base, next := reservations[l.Name], reservations[l.Name+nextSuffix]
-	allowed := min(l.allowance.Update(now, room, used), total)
-	if err := l.withhold(ctx, base, total-allowed); err != nil {
-		return err
+	if room == nil {
+		if l.watching {
+			return l.repay(ctx)
+		}
+		return errors.Join(l.withhold(ctx, base, total), l.repay(ctx))
+	}
+	l.watching = len(room.GetNodes()) > 0 && !slices.ContainsFunc(room.GetNodes(), func(n *pb.NodeRoom) bool { return !n.GetShadow() })
+
+	unseen, closed, err := l.compare(ctx, room)
+	if err != nil {
+		return errors.Join(err, l.withhold(ctx, base, total))
+	}
+	// The feeders come first, since the licences that are then let go may be meant for other nodes.
+	err = l.Slurm.reserveNodes(ctx, l.Name+feederSuffix, reservations, closed)
+	allowed := min(l.allowance.Update(now, room, used-unseen), total)
+	if failed := l.withhold(ctx, base, total-allowed); failed != nil {
+		return errors.Join(err, failed)
 	}
 
 	reserved, _ := strconv.Atoi(own["Reserved"])
 	foreign := max(reserved-l.size(base)-l.size(next), 0) // somebody else reserves these
-	whenEmpty := min(max(allowed, int(room.GetPowerableGpus())), total) - foreign
-	kept := 0
+	whenEmpty := min(l.allowance.WhenEmpty(room), total) - foreign
+	var queue []pending
 	if allowed -= foreign; allowed-used < int(room.GetGpus()) { // otherwise no job can be short of licences
-		queue, err := l.queue(ctx, licences)
-		if err != nil {
-			return err
+		var failed error
+		if queue, failed = l.queue(ctx, licences); failed != nil {
+			return errors.Join(err, failed)
 		}
-		kept = l.turns.keep(now, queue, used, allowed, whenEmpty)
 	}
-	return l.keep(ctx, now, next, kept)
+	if powersAll(room) && foreign == 0 && len(queue) > 0 && l.Slurm.preempts(ctx) {
+		return errors.Join(err, l.keep(ctx, now, next, 0), l.lend(ctx, queue, allowed-used))
+	}
+	return errors.Join(err, l.repay(ctx), l.keep(ctx, now, next, l.turns.keep(now, queue, used, allowed, whenEmpty)))
+}
+
+// Close withholds every licence, since nothing will follow the caps from now on. ctx may have ended.
+func (l *Licence) Close(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), steadyFor)
+	defer cancel()
+	if err := l.Resize(ctx, time.Now(), nil); err != nil && !errors.Is(err, ErrNoLicence) && !errors.Is(err, exec.ErrNotFound) {
+		slog.Warn("Slurm may go on starting jobs", "error", err)
+	}
+}
+
+// compare sets what Slurm has given out on each node beside what splay finds there. It returns how many
+// more accelerators are taken than splay counts, and Slurm's names for the nodes that are closed.
+// A job that has yet to show counts, with licences or without. One that Slurm has given up with its node does not.
+func (l *Licence) compare(ctx context.Context, room *pb.GetRoomResponse) (unseen int, closed []string, _ error) {
+	if powersAll(room) || len(room.GetNodes()) == 0 {
+		return 0, nil, nil
+	}
+	nodes := map[string]*pb.NodeRoom{}
+	for _, node := range room.GetNodes() {
+		nodes[node.GetName()] = node
+	}
+	hosts, err := l.Slurm.hosts(ctx, maps.Keys(nodes))
+	given := map[*pb.NodeRoom]int{} // one of splay's nodes may be several of Slurm's
+	for _, h := range hosts {
+		if node := nodes[h.node]; node != nil {
+			if given[node] += h.used; node.GetClosed() {
+				closed = append(closed, h.name)
+			}
+		}
+	}
+	for node, more := range given {
+		for _, gpus := range node.GetGangs() {
+			more -= int(gpus)
+		}
+		if more > 0 && !node.GetShadow() || more < 0 && node.GetSilent() {
+			unseen += more
+		}
+	}
+	return unseen, closed, err
 }
 
 // size returns how many licences a reservation holds now.
@@ -120,7 +183,17 @@ func (l *Licence) reserve(ctx context.Context, name string, old record, count in
 			return err
 		}
 	}
-	return l.Slurm.change(ctx, "create", "reservation", name, size, "StartTime=now", "Duration="+duration, "Users=root", "Flags=LICENSE_ONLY")
+	create := func(size string) error {
+		return l.Slurm.change(ctx, "create", "reservation", name, size, "StartTime=now", "Duration="+duration, "Users=root", "Flags=LICENSE_ONLY")
+	}
+	if create(size) == nil {
+		return nil
+	}
+	// Slurm makes no reservation that takes their sum past the total, but it lets one grow.
+	if err := create("Licenses=" + l.Name + ":0"); err != nil {
+		return err
+	}
+	return l.Slurm.change(ctx, "update", name, size)
 }
 
 // counts reads a list of licences, such as "splay:8,matlab".

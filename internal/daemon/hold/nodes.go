@@ -3,10 +3,8 @@ package hold
 import (
 	"context"
 	"errors"
-	"fmt"
-	"log/slog"
+	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	pb "splay/api/splayv1"
@@ -21,14 +19,16 @@ const (
 	// told. An agent's restart and an election are over sooner.
 	steadyFor = 5 * time.Second
 
-	silent = "its agent is silent, so its accelerators are at their floor"
+	// The faults, each of which ends the name of a reservation.
+	silent  = "-silent-agent"
+	badCard = "-bad-accelerator"
 )
 
-// Nodes tells Slurm what is wrong with the nodes that splay governs. It drains those on which a new job
-// would crawl or fail, and gives more time to the jobs that run at the floor. It acts only on what the
-// controllers have said, and drains nothing for a failure of splay as a whole.
+// Nodes tells Slurm what is wrong with the nodes that splay governs. It reserves those on which a new job
+// would crawl or fail, and gives more time to the jobs that run at the floor. It reserves
+// nothing for a failure of splay as a whole.
 type Nodes struct {
-	// Name begins the reason of each drain that is this one's to undo.
+	// Name begins the names of its reservations.
 	Name  string
 	Slurm Slurm
 
@@ -77,31 +77,35 @@ func (n *Nodes) Update(ctx context.Context, now time.Time, nodes []*pb.Node) err
 	}
 	n.governed, n.heard, n.lapsed = governed, now, false
 
-	hosts, err := n.hosts(ctx)
+	hosts, err := n.Slurm.hosts(ctx, maps.Keys(governed))
 	if err != nil {
 		return err
 	}
 	var floored []string
 	for _, h := range hosts {
-		if h.fault == silent && now.Sub(h.since) >= steadyFor {
+		if c := governed[h.node]; c.fault == silent && now.Sub(c.since) >= steadyFor {
 			floored = append(floored, h.name)
 		}
 	}
-	return errors.Join(n.drain(ctx, now, hosts), n.limits.extend(ctx, n.Slurm, now, floored))
+	return errors.Join(n.setAside(ctx, now, hosts), n.limits.extend(ctx, n.Slurm, now, floored))
 }
 
 // Outage says that the controllers did not answer. If that lasts, every governed node is at its floor.
+// If they have never said which those are, all are taken to be.
 func (n *Nodes) Outage(ctx context.Context, now time.Time) error {
-	if n.lapsed = true; n.governed == nil || now.Sub(n.heard) < steadyFor {
+	if n.heard.IsZero() {
+		n.heard = now
+	}
+	if n.lapsed = true; now.Sub(n.heard) < steadyFor {
 		return nil
 	}
-	hosts, err := n.hosts(ctx)
+	hosts, err := n.Slurm.hosts(ctx, maps.Keys(n.governed))
 	if err != nil {
 		return err
 	}
 	var floored []string
 	for _, h := range hosts {
-		if h.governed {
+		if h.node != "" || n.governed == nil {
 			floored = append(floored, h.name)
 		}
 	}
@@ -113,52 +117,17 @@ func faultOf(node *pb.Node) string {
 	case state == pb.NodeState_NODE_STATE_DOWN || state == pb.NodeState_NODE_STATE_REVOKED:
 		return silent
 	case len(node.GetOutOfService()) > 0:
-		return "accelerator " + strings.Trim(fmt.Sprint(node.GetOutOfService()), "[]") + " is out of service"
+		return badCard
 	}
 	return ""
 }
 
-// host is one of Slurm's nodes.
-type host struct {
-	name     string
-	reason   string // why Slurm keeps jobs off it, or ""
-	governed bool
-	condition
-}
-
-// hosts returns Slurm's nodes. One is splay's if its name or its host's is the same in splay, with or without a domain.
-func (n *Nodes) hosts(ctx context.Context) (hosts []host, _ error) {
-	rows, err := n.Slurm.table(ctx, "sinfo", []string{"NodeList", "NodeHost", "Reason"}, "--Node")
-	short := map[string]string{}
-	for name := range n.governed {
-		first, _, _ := strings.Cut(name, ".")
-		if _, shared := short[first]; shared {
-			name = ""
-		}
-		short[first] = name
+// setAside keeps the nodes that have each fault in a reservation. A node stays where it is until its condition is steady.
+func (n *Nodes) setAside(ctx context.Context, now time.Time, hosts []host) error {
+	reservations, err := n.Slurm.show(ctx, "reservations", "ReservationName")
+	if err != nil {
+		return err
 	}
-	listed := map[string]bool{} // a node has a row in each of its partitions
-	for _, row := range rows {
-		if listed[row[0]] {
-			continue
-		}
-		h := host{name: row[0]}
-		if listed[h.name] = true; row[2] != "none" {
-			h.reason = row[2]
-		}
-		for _, name := range []string{row[0], row[1], short[row[0]], short[row[1]]} {
-			if h.condition, h.governed = n.governed[name]; h.governed {
-				break
-			}
-		}
-		hosts = append(hosts, h)
-	}
-	return hosts, err
-}
-
-// drain drains the nodes that have a fault, and undoes that for those that no longer do.
-// It leaves alone a node that is drained or down for somebody else's reason.
-func (n *Nodes) drain(ctx context.Context, now time.Time, hosts []host) (err error) {
 	quiet := 0
 	for _, c := range n.governed {
 		if c.fault == silent {
@@ -167,28 +136,26 @@ func (n *Nodes) drain(ctx context.Context, now time.Time, hosts []host) (err err
 	}
 	// That is a failure of splay or of its network, which must not stop the site.
 	widespread := 2*quiet > len(n.governed)
-	if widespread && slices.ContainsFunc(hosts, func(h host) bool { return h.fault == silent && now.Sub(h.since) >= steadyFor }) {
-		err = errors.New("most agents are silent, so no node is drained for that")
-	}
-	prefix, changes := n.Name+": ", map[string][]string{}
-	for _, h := range hosts {
-		had, ours := strings.CutPrefix(h.reason, prefix)
-		if (ours || had == "") && had != h.fault && now.Sub(h.since) >= steadyFor && (h.fault != silent || !widespread) {
-			changes[h.fault] = append(changes[h.fault], h.name)
+	var failures error
+	for _, fault := range []string{silent, badCard} {
+		had, failed := n.Slurm.reserved(ctx, reservations[n.Name+fault])
+		if failed != nil {
+			return failed
 		}
-	}
-	for fault, all := range changes {
-		change, message := []string{"State=DRAIN", "Reason=" + prefix + fault}, "nodes are drained in Slurm: "+fault
-		if fault == "" {
-			change, message = []string{"State=UNDRAIN"}, "nodes take Slurm's jobs again"
-		}
-		for names := range slices.Chunk(all, mostNames) {
-			list := strings.Join(names, ",")
-			failed := n.Slurm.change(ctx, append([]string{"update", "NodeName=" + list}, change...)...)
-			if err = errors.Join(err, failed); failed == nil {
-				slog.Info(message, "nodes", list)
+		var nodes []string
+		for _, h := range hosts {
+			c := n.governed[h.node]
+			aside, steady := slices.Contains(had, h.name), now.Sub(c.since) >= steadyFor
+			if steady && c.fault == silent && widespread {
+				err = errors.New("most agents are silent, so no node is reserved for that")
+			} else if steady {
+				aside = c.fault == fault
+			}
+			if aside {
+				nodes = append(nodes, h.name)
 			}
 		}
+		failures = errors.Join(failures, n.Slurm.reserveNodes(ctx, n.Name+fault, reservations, nodes))
 	}
-	return err
+	return errors.Join(err, failures)
 }

@@ -16,12 +16,18 @@ import (
 type fakeSlurm struct {
 	answers map[string]string
 	changes []string
+	refused string // a change that fails
 }
 
 func (f *fakeSlurm) run(_ context.Context, program string, args ...string) (string, error) {
+	if slices.Contains(args, "hostnames") {
+		return strings.ReplaceAll(args[len(args)-1], ",", "\n"), nil
+	}
 	if program == "scontrol" && !slices.Contains(args, "show") {
 		change, _, _ := strings.Cut(strings.Join(args, " "), " StartTime")
-		f.changes = append(f.changes, change)
+		if f.changes = append(f.changes, change); change == f.refused {
+			return "", errors.New("refused")
+		}
 		return "", nil
 	}
 	for _, word := range append(args, program) {
@@ -172,22 +178,22 @@ func (r *nodesRig) silence(nodes ...int) {
 	}
 }
 
-func TestOnlyALastingFaultOfAGovernedNodeDrainsIt(t *testing.T) {
+func TestOnlyALastingFaultOfAGovernedNodeReservesIt(t *testing.T) {
 	r := newNodesRig(t)
 	r.silence(0, 1, 4)
 	r.nodes[2].OutOfService = []uint32{5}
 	r.after(0, "")
 	r.after(steadyFor-1, "")
-	r.after(1, "update NodeName=n1,n2 State=DRAIN Reason=splay: "+silent+"; update NodeName=n3 State=DRAIN Reason=splay: accelerator 5 is out of service")
+	r.after(1, "create reservation ReservationName=splay-bad-accelerator Nodes=n3; create reservation ReservationName=splay-silent-agent Nodes=n1,n2")
 
-	// n1 is mended, n2 and n4 have been drained by somebody else, and n5 was drained before it entered the shadow.
-	r.answers["sinfo"] = "n1|n1|splay: " + silent + "\nn2|n2|fans\nn3|host3|splay: accelerator 5 is out of service\nn4|n4|a|b\nn5|n5|splay: " + silent + "\n"
-	r.nodes[0].State = pb.NodeState_NODE_STATE_READY
-	r.after(nodesEvery, "update NodeName=n5 State=UNDRAIN")
-	r.after(steadyFor, "update NodeName=n1,n5 State=UNDRAIN")
+	// n1 and n3 are mended, and n5 was reserved before it entered the shadow.
+	r.answers["reservations"] = "ReservationName=splay-silent-agent Nodes=n1,n2,n5 State=ACTIVE\nReservationName=splay-bad-accelerator Nodes=n3 State=ACTIVE\n"
+	r.nodes[0].State, r.nodes[2].OutOfService = pb.NodeState_NODE_STATE_READY, nil
+	r.after(nodesEvery, "update ReservationName=splay-silent-agent Nodes=n1,n2")
+	r.after(steadyFor, "delete ReservationName=splay-bad-accelerator; update ReservationName=splay-silent-agent Nodes=n2")
 }
 
-func TestAFailureOfSplayAsAWholeDrainsNoNode(t *testing.T) {
+func TestAFailureOfSplayAsAWholeReservesNoNode(t *testing.T) {
 	r := newNodesRig(t)
 	r.silence(0, 1, 2)
 	r.after(0, "")
@@ -212,9 +218,6 @@ func TestJobsGetBackTheTimeThatTheyLoseAtTheFloor(t *testing.T) {
 	}
 	limits("5:00", "1-02:03:00")
 	nodes := r.nodes
-	r.nodes = nil
-	r.after(time.Minute, "") // it has never heard of a governed node
-	r.nodes = nodes
 	r.after(0, "")
 
 	r.nodes = nil
@@ -228,4 +231,85 @@ func TestJobsGetBackTheTimeThatTheyLoseAtTheFloor(t *testing.T) {
 	limits("9:00", "1-02:07:00")
 	r.nodes = nodes
 	r.after(time.Hour, "")
+}
+
+func TestAServiceThatStartsDuringAnOutageExtendsLimits(t *testing.T) {
+	r := newNodesRig(t)
+	r.answers["--nodelist=n1,n2,n3,n4,n5"], r.answers["squeue"], r.nodes = "1|N/A|gres:gpu:8|N/A|N/A\n", "1|5:00\n", nil
+	r.after(0, "")
+	r.after(steadyFor, "update JobId=1 TimeLimit=6")
+}
+
+func TestSlurmsNodesAreComparedWithSplays(t *testing.T) {
+	const large, withheld = "1|batch|5|Licenses|splay:16\n", "update ReservationName=splay Licenses=splay:"
+	busy := map[string]uint32{"a": 8}
+	// The caps power 17 of 24, and splay finds 8 in use on n1.
+	for name, c := range map[string]struct {
+		n1                   *pb.NodeRoom
+		sinfo, queue, refuse string
+		licences             int
+		want                 string
+	}{
+		"a licensed job":               {n1: &pb.NodeRoom{Gangs: busy}, sinfo: "n1|n1|gpu:a:5(IDX:0,2-5),gpu:(null):3(IDX:N/A),nic:1", licences: 8, want: withheld + "7"},
+		"a slow start hides no others": {n1: &pb.NodeRoom{Gangs: busy}, sinfo: "n1|n1|gpu:0\nn2|n2|gpu:8", licences: 8, want: withheld + "15"},
+		"a start with no licence":      {n1: &pb.NodeRoom{Gangs: busy}, sinfo: "n1|n1|gpu:8\nn2|n2|gpu:4", licences: 8, want: withheld + "11"},
+		"a dead node's job has gone":   {n1: &pb.NodeRoom{Gangs: busy, Silent: true}, sinfo: "n1|n1|gpu:0", queue: large, want: withheld + "7"},
+		"only the agent is dead":       {n1: &pb.NodeRoom{Gangs: busy, Silent: true}, sinfo: "n1|n1|gpu:8", want: withheld + "15"},
+		"no room for what cannot fit":  {n1: &pb.NodeRoom{Gangs: busy}, sinfo: "n1|n1|gpu:0", queue: large, want: withheld + "15"},
+		"a feeder is spent": {
+			n1: &pb.NodeRoom{Gangs: busy, Closed: true}, sinfo: "n1|n1|gpu:8", licences: 8,
+			want: "create reservation ReservationName=splay-feeder-cap Nodes=n1; " + withheld + "7",
+		},
+		"Slurm refuses to make a large reservation": {
+			n1: &pb.NodeRoom{Gangs: busy}, sinfo: "n1|n1|gpu:8", licences: 8, queue: large, refuse: "create reservation ReservationName=splay-next Licenses=splay:17",
+			want: "create reservation ReservationName=splay-next Licenses=splay:0; create reservation ReservationName=splay-next Licenses=splay:17; " +
+				withheld + "7; update ReservationName=splay-next Licenses=splay:17",
+		},
+	} {
+		slurm := fakeSlurm{refused: c.refuse, answers: map[string]string{
+			"licenses":     fmt.Sprintf("LicenseName=splay Total=24 Used=%d\n", c.licences),
+			"reservations": "ReservationName=splay Licenses=splay:0 State=ACTIVE\n",
+			"sinfo":        c.sinfo, "squeue": c.queue,
+		}}
+		c.n1.Name = "n1"
+		room := &pb.GetRoomResponse{Gpus: 24, PowerableGpus: 17, UsedGpus: 8, Nodes: []*pb.NodeRoom{c.n1, {Name: "n2"}}}
+		err := (&Licence{Name: "splay", Slurm: slurm.run}).Resize(t.Context(), time.Now(), room)
+		if did := slurm.did(); did != c.want || err != nil {
+			t.Errorf("%s: did %q, with %v", name, did, err)
+		}
+	}
+}
+
+func TestNothingStartsWithoutSplayUnlessItOnlyWatches(t *testing.T) {
+	for shadow, want := range map[bool]string{false: "create reservation ReservationName=splay Licenses=splay:24", true: ""} {
+		slurm := fakeSlurm{answers: map[string]string{"licenses": "LicenseName=splay Total=24 Used=0\n"}}
+		l := Licence{Name: "splay", Slurm: slurm.run}
+		err := l.Resize(t.Context(), time.Now(), &pb.GetRoomResponse{Gpus: 24, PowerableGpus: 24, Nodes: []*pb.NodeRoom{{Shadow: shadow}}})
+		l.Close(t.Context())
+		if did := slurm.did(); did != want || err != nil {
+			t.Errorf("did %q, with %v", did, err)
+		}
+	}
+}
+
+func TestAJobThatMayPreemptIsExcusedItsLicencesWhileTheCapsPowerAll(t *testing.T) {
+	slurm := fakeSlurm{answers: map[string]string{
+		"licenses": "LicenseName=splay Total=24 Used=24\n", "config": "PreemptType = preempt/qos\n",
+	}}
+	for i, step := range []struct {
+		powerable         uint32
+		licences, comment string
+		want              string
+	}{
+		{24, "splay:2", "own", "update JobId=4 Licenses=splay:0 AdminComment=splay-owes=2 own"},
+		{24, "splay:0", "splay-owes=2 own", ""},
+		{0, "splay:0", "splay-owes=2 own", "create reservation ReservationName=splay Licenses=splay:24; update JobId=4 Licenses=splay:2 AdminComment=own"},
+	} {
+		slurm.answers["--states=PENDING"] = "4|urgent|9|Licenses|" + step.licences + "\n5|urgent|8|Licenses|splay:1\n"
+		slurm.answers["--licenses=splay"] = "4|" + step.licences + "|" + step.comment + "\n5|splay:1|(null)\n"
+		err := (&Licence{Name: "splay", Slurm: slurm.run}).Resize(t.Context(), time.Now(), &pb.GetRoomResponse{Gpus: 24, PowerableGpus: step.powerable, UsedGpus: 24})
+		if did := slurm.did(); did != step.want || err != nil {
+			t.Errorf("step %d: did %q, with %v", i, did, err)
+		}
+	}
 }

@@ -19,7 +19,7 @@ const passOverFor = 10 * time.Minute
 
 // pending is a job in Slurm's queue that asks for the licence.
 type pending struct {
-	id             string
+	id, partition  string
 	tier, priority int
 	need           int
 	reason         string // Slurm's, for which it waits
@@ -36,8 +36,9 @@ func (l *Licence) queue(ctx context.Context, licences map[string]record) ([]pend
 	var queue []pending
 	for _, row := range rows {
 		asked := counts(row[4])
-		job := pending{id: row[0], need: asked[l.Name], reason: row[3]}
-		if delete(asked, l.Name); job.need == 0 || whole(job.id) != job.id || lacksAny(asked, licences) {
+		job := pending{id: row[0], partition: row[1], need: asked[l.Name], reason: row[3]}
+		_, asks := asked[l.Name] // for none, while it is excused
+		if delete(asked, l.Name); !asks || whole(job.id) != job.id || lacksAny(asked, licences) {
 			continue
 		}
 		job.priority, _ = strconv.Atoi(row[2])

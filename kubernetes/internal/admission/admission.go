@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -33,6 +34,14 @@ import (
 // ControllerName is the spec.controllerName of the checks that this package answers.
 const ControllerName = "splay/power"
 
+const (
+	// answerFor is how long one reading of the room is acted on. What is left then waits for the next.
+	answerFor = hold.Every
+	// asideFor is how long Kueue is told to leave a workload that is too large. That is renewed for as long
+	// as it is, because each time that it took its quota again it could preempt others for nothing.
+	asideFor = 10 * time.Minute
+)
+
 // Controller answers the checks. Its listers are caches, which may lag.
 type Controller struct {
 	API               dynamic.Interface
@@ -43,15 +52,37 @@ type Controller struct {
 	// passed holds the version that each workload had before it was passed, for as long as the
 	// cache shows that version. Without it the workload's watts could be given out again.
 	passed map[types.UID]string
+	// gangs holds those of splay's running jobs that are or were workloads.
+	gangs map[string]bool
 }
 
-// claim is a workload that has its quota, and so waits only for its checks.
+// claim is a workload that has one of this controller's checks.
 type claim struct {
 	*workload
 	check, gpus, pods int
 }
 
-// Update passes the workloads that fit the site's room, and tells the others why they wait.
+func (w claim) state() checkState { return w.Status.Checks[w.check] }
+
+// verdict is what a check should say.
+type verdict struct {
+	claim
+	state, why string
+}
+
+// sorted are the workloads that have not finished.
+type sorted struct {
+	// admitted have been passed, and run or are about to. waiting have their quota, and are in their turn.
+	admitted, waiting []claim
+	// aside gave up their quota, because they were too large.
+	aside []claim
+	// settled need no reading of the room.
+	settled []verdict
+	// smallest is the size of the smallest that waits for quota.
+	smallest int
+}
+
+// Update passes the workloads that fit the site's room, and tells the others why they wait. With a nil room none fits.
 func (c *Controller) Update(ctx context.Context, now time.Time, room *pb.GetRoomResponse) error {
 	names, err := c.activate(ctx)
 	if err != nil {
@@ -61,74 +92,199 @@ func (c *Controller) Update(ctx context.Context, now time.Time, room *pb.GetRoom
 	if err != nil {
 		return err
 	}
-	waiting, admitted := c.sort(workloads, names)
-	allowed := c.allowance.Update(now, room, admitted)
-	for i, why := range decide(waiting, admitted, allowed, int(room.GetPowerableGpus())) {
-		err = errors.Join(err, c.answer(ctx, now, waiting[i], why))
+	all, admitted := c.sort(now, workloads, names), 0
+	for _, w := range all.admitted {
+		admitted += w.gpus
+	}
+	var verdicts []verdict
+	whenEmpty := 0
+	if room != nil {
+		allowed := c.allowance.Update(now, room, c.own(room, workloads, all.admitted))
+		whenEmpty = c.allowance.WhenEmpty(room)
+		verdicts = decide(&all, allowed-admitted, whenEmpty)
+	} else {
+		for _, w := range all.waiting {
+			verdicts = append(verdicts, verdict{w, pending, "waiting for splay's controllers, which do not answer"})
+			if w.gpus == 0 {
+				verdicts[len(verdicts)-1] = verdict{w, ready, fits}
+			}
+		}
+	}
+
+	// Passes are taken back before any is given, and both come before mere changes of reason.
+	verdicts = append(all.settled, verdicts...)
+	slices.SortStableFunc(verdicts, func(a, b verdict) int { return a.urgency() - b.urgency() })
+	ctx, cancel := context.WithTimeout(ctx, 2*answerFor) // for a write that is under way at the end
+	defer cancel()
+	end := time.Now().Add(answerFor)
+	for _, v := range verdicts {
+		if time.Now().Before(end) {
+			err = errors.Join(err, c.answer(ctx, now, v))
+		}
+	}
+	for _, w := range all.aside {
+		if time.Now().Before(end) && room != nil {
+			err = errors.Join(err, c.requeue(ctx, now, w, w.gpus <= whenEmpty))
+		}
 	}
 	return err
 }
 
-// sort returns the workloads that wait, in their turn, and the accelerators of those that have passed.
-func (c *Controller) sort(workloads []*workload, checks []string) (waiting []claim, admitted int) {
-	passed := map[types.UID]string{}
-	for _, w := range workloads {
-		i := w.check(checks)
-		if i < 0 || !w.holdsQuota() {
+func (v verdict) urgency() int {
+	switch was := v.claim.state().State; {
+	case was == v.state:
+		return 2
+	case was == ready:
+		return 0
+	}
+	return 1
+}
+
+func (c *Controller) sort(now time.Time, workloads []*workload, checks []string) sorted {
+	all, passed := sorted{smallest: math.MaxInt}, map[types.UID]string{}
+	for _, workload := range workloads {
+		w := claim{workload: workload, check: workload.check(checks)}
+		if w.is("Finished") {
 			continue
 		}
-		gpus, pods := w.size(c.Resource)
-		switch state := w.Status.Checks[i].State; {
+		if w.gpus, w.pods = w.size(c.Resource); w.wantsQuota(now) {
+			all.smallest = min(all.smallest, w.gpus)
+		}
+		if w.check < 0 {
+			continue
+		}
+		switch state := w.state(); {
 		case c.passed[w.UID] == w.ResourceVersion:
-			passed[w.UID], admitted = w.ResourceVersion, admitted+gpus
-		case state == ready:
-			admitted += gpus
-		case state == pending:
-			waiting = append(waiting, claim{w, i, gpus, pods})
+			passed[w.UID], all.admitted = w.ResourceVersion, append(all.admitted, w)
+		case !w.holdsQuota() && state.State == ready: // Kueue would honour that pass whenever the quota came
+			all.settled = append(all.settled, verdict{w, pending, "waiting for quota"})
+		case !w.holdsQuota():
+			if state.RetryAfter > 0 && !w.is("QuotaReserved") && w.Status.Requeue.At.After(now) {
+				all.aside = append(all.aside, w)
+			}
+		case w.is("Admitted") && state.State == ready:
+			all.admitted = append(all.admitted, w)
+		case w.is("Admitted"): // its accelerators count as those of any work that did not ask
+			all.settled = append(all.settled, verdict{w, pending, "it was running before its queue had this check"})
+		case state.State == pending || state.State == ready:
+			all.waiting = append(all.waiting, w)
 		}
 	}
 	c.passed = passed
-	slices.SortFunc(waiting, func(a, b claim) int {
-		return cmp.Or(cmp.Compare(b.Spec.Priority, a.Spec.Priority), a.CreationTimestamp.Compare(b.CreationTimestamp.Time), cmp.Compare(a.UID, b.UID))
+	slices.SortFunc(all.waiting, func(a, b claim) int {
+		return cmp.Or(cmp.Compare(b.state().State, a.state().State), // Ready comes first
+			cmp.Compare(b.Spec.Priority, a.Spec.Priority), a.CreationTimestamp.Compare(b.CreationTimestamp.Time), cmp.Compare(a.UID, b.UID))
 	})
-	return waiting, admitted
+	return all
 }
 
-// decide returns why each claim must wait, or "" if it may start. One that does not fit keeps
-// what comes free from those behind it, unless it would not fit even an empty site.
-func decide(waiting []claim, admitted, allowed, powerable int) []string {
-	reasons, blocked := make([]string, len(waiting)), false
-	for i, w := range waiting {
-		switch {
-		case w.gpus == 0:
-		case !blocked && admitted+w.gpus <= allowed:
-			admitted += w.gpus
-		case w.gpus > powerable:
-			reasons[i] = fmt.Sprintf("waiting for a higher cap: it needs %d accelerators, and the caps can power %d", w.gpus, powerable)
-		case blocked:
-			reasons[i] = "waiting for power, behind a workload that is older or has a higher priority"
-		default:
-			reasons[i], blocked = fmt.Sprintf("waiting for power for its %d accelerators", w.gpus), true
+// own returns how many of the accelerators that splay finds in use are not other work's. Those are the
+// admitted workloads', and those of any workload on a silent node, where Kubernetes knows better what runs.
+func (c *Controller) own(room *pb.GetRoomResponse, workloads []*workload, admitted []claim) (own int) {
+	if len(room.GetNodes()) == 0 { // the controllers are of an earlier release
+		for _, w := range admitted {
+			own += w.gpus
+		}
+		return own
+	}
+	named := map[string]bool{}
+	for _, w := range workloads {
+		for _, name := range w.gangs() {
+			named[name] = true
 		}
 	}
-	return reasons
+	found, gangs := map[string]int{}, map[string]bool{}
+	for _, node := range room.GetNodes() {
+		for name, gpus := range node.GetGangs() {
+			if gangs[name] = named[name] || c.gangs[name]; gangs[name] && node.GetSilent() {
+				own += int(gpus)
+			} else {
+				found[name] += int(gpus)
+			}
+		}
+	}
+	c.gangs = gangs
+	for _, w := range admitted {
+		for _, name := range w.gangs() {
+			shown := min(w.gpus, found[name])
+			own, w.gpus, found[name] = own+shown, w.gpus-shown, found[name]-shown
+		}
+	}
+	return own
+}
+
+// fits is the message of a pass.
+const fits = "the caps can power it"
+
+// decide judges the workloads that wait, given the accelerators that may still start. One that does not fit keeps
+// what comes free from those behind it, unless it would not fit even if every workload ended. Then it gives up
+// its quota, if one that could run waits for quota.
+//
+// This check answers last. Another may take hours, and a pass would stand whatever became of the caps or of splay.
+func decide(all *sorted, free, whenEmpty int) []verdict {
+	verdicts, blocked := make([]verdict, len(all.waiting)), false
+	for i, w := range all.waiting {
+		v := verdict{claim: w, state: pending}
+		switch room := w.gpus == 0 || !blocked && w.gpus <= free; {
+		case room && w.gpus > 0 && w.awaitsOthers(w.check):
+			v.why = fits + " now; waiting for its other checks"
+		case room:
+			v.state, v.why, free = ready, fits, free-w.gpus
+		case w.gpus > whenEmpty:
+			v.why = fmt.Sprintf("waiting for a higher cap: it needs %d accelerators, and the caps can power %d beside other work", w.gpus, whenEmpty)
+			if all.smallest <= whenEmpty {
+				v.state = retry
+			}
+		case w.awaitsOthers(w.check):
+			v.why = "waiting for power, and for its other checks"
+		case blocked:
+			v.why = "waiting for power, behind a workload that is older or has a higher priority"
+		default:
+			v.why, blocked = fmt.Sprintf("waiting for power for its %d accelerators", w.gpus), true
+		}
+		verdicts[i] = v
+	}
+	return verdicts
 }
 
 // answer writes a workload's check, if that changes it.
-func (c *Controller) answer(ctx context.Context, now time.Time, w claim, why string) error {
-	state := w.Status.Checks[w.check]
-	if why != "" && why == state.Message {
+func (c *Controller) answer(ctx context.Context, now time.Time, v verdict) error {
+	was := v.claim.state()
+	if was.State == v.state && (was.Message == v.why || v.state == ready) {
 		return nil
 	}
-	if state.Message = why; why == "" {
-		state.State, state.Message, state.Changed, state.Updates = ready, "the caps can power it", metav1.NewTime(now), w.annotations()
+	state := checkState{Name: was.Name, State: v.state, Message: v.why, Changed: metav1.NewTime(now)}
+	changes := []change{{"replace", "/status/admissionChecks/" + strconv.Itoa(v.check), &state}}
+	switch v.state {
+	case was.State:
+		state.Changed = was.Changed
+	case ready:
+		state.Updates = v.annotations()
+	case retry:
+		// Given the state Retry and a delay, Kueue 0.17 leaves the quota taken until the delay is over.
+		// So this writes what Kueue would on that eviction, and the delay with it.
+		state.State, state.RetryAfter = pending, int32(asideFor/time.Second)
+		meta.SetStatusCondition(&v.Status.Conditions, metav1.Condition{Type: "Evicted", Status: metav1.ConditionTrue, Reason: "AdmissionCheck", Message: v.why})
+		v.Status.Requeue.At = metav1.NewTime(now.Add(asideFor))
+		changes = append(changes, change{"replace", "/status/conditions", v.Status.Conditions}, change{"add", "/status/requeueState", v.Status.Requeue})
 	}
-	err := c.patch(ctx, Workloads, &w.ObjectMeta, "replace", "/status/admissionChecks/"+strconv.Itoa(w.check), state)
-	if why == "" && err == nil {
-		c.passed[w.UID] = w.ResourceVersion
-		slog.Info("a workload may start", "namespace", w.Namespace, "name", w.Name, "gpus", w.gpus)
+	err := c.patch(ctx, Workloads, &v.ObjectMeta, changes...)
+	if v.state == ready && err == nil {
+		c.passed[v.UID] = v.ResourceVersion
+		slog.Info("a workload may start", "namespace", v.Namespace, "name", v.Name, "gpus", v.gpus)
 	}
 	return err
+}
+
+// requeue has a workload that was set aside go back into Kueue's queue now, or else stay out of it for longer.
+func (c *Controller) requeue(ctx context.Context, now time.Time, w claim, fits bool) error {
+	at := now
+	if !fits {
+		if at = now.Add(asideFor); w.Status.Requeue.At.After(now.Add(asideFor / 2)) {
+			return nil
+		}
+	}
+	return c.patch(ctx, Workloads, &w.ObjectMeta, change{"replace", "/status/requeueState/requeueAt", metav1.NewTime(at)})
 }
 
 // annotations returns what the workload's pods need for their nodes to put its gang together.
@@ -140,7 +296,7 @@ func (w claim) annotations() (updates []podSetUpdate) {
 	for _, set := range w.Status.Admission.PodSets {
 		annotations := map[string]string{gang.Checks.ID: string(w.UID), gang.Checks.Name: name, gang.Checks.Pods: strconv.Itoa(w.pods)}
 		// A copy of a running job has these already, and Kueue would fail it for a second value.
-		for key := range w.annotationsOf(set.Name) {
+		for key := range w.spec(set.Name).Template.Annotations {
 			delete(annotations, key)
 		}
 		updates = append(updates, podSetUpdate{set.Name, annotations})
@@ -158,18 +314,22 @@ func (c *Controller) activate(ctx context.Context) (names []string, _ error) {
 		names = append(names, check.Name)
 		active := metav1.Condition{Type: "Active", Status: metav1.ConditionTrue, Reason: "Active", Message: "splay answers this check"}
 		if meta.SetStatusCondition(&check.Status.Conditions, active) {
-			err = errors.Join(err, c.patch(ctx, Checks, &check.ObjectMeta, "add", "/status", check.Status))
+			err = errors.Join(err, c.patch(ctx, Checks, &check.ObjectMeta, change{"add", "/status", check.Status}))
 		}
 	}
 	return names, err
 }
 
-// patch adds or replaces one part of an object's status, unless the object has changed since it was read.
-func (c *Controller) patch(ctx context.Context, resource schema.GroupVersionResource, object *metav1.ObjectMeta, verb, path string, value any) error {
-	patch, err := json.Marshal([]map[string]any{
-		{"op": "replace", "path": "/metadata/resourceVersion", "value": object.ResourceVersion},
-		{"op": verb, "path": path, "value": value},
-	})
+// change is one step of a JSON patch.
+type change struct {
+	Op    string `json:"op"`
+	Path  string `json:"path"`
+	Value any    `json:"value"`
+}
+
+// patch changes an object's status, unless the object has changed since it was read.
+func (c *Controller) patch(ctx context.Context, resource schema.GroupVersionResource, object *metav1.ObjectMeta, changes ...change) error {
+	patch, err := json.Marshal(append([]change{{"replace", "/metadata/resourceVersion", object.ResourceVersion}}, changes...))
 	if err == nil {
 		_, err = c.API.Resource(resource).Namespace(object.Namespace).Patch(ctx, object.Name, types.JSONPatchType, patch, metav1.PatchOptions{}, "status")
 	}

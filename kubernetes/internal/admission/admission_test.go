@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
@@ -14,6 +15,7 @@ import (
 	"k8s.io/client-go/tools/cache"
 
 	pb "splay/api/splayv1"
+	"splay/test/openbug"
 )
 
 // rig is a Controller whose caches never catch up with what it writes.
@@ -21,7 +23,9 @@ type rig struct {
 	Controller
 	*testing.T
 	workloads cache.Indexer
+	nodes     []*pb.NodeRoom
 	passes    []string
+	patches   []string
 }
 
 func newRig(t *testing.T) *rig {
@@ -32,6 +36,8 @@ func newRig(t *testing.T) *rig {
 	api := fake.NewSimpleDynamicClient(runtime.NewScheme())
 	api.PrependReactor("patch", "*", func(action clienttesting.Action) (bool, runtime.Object, error) {
 		patch := action.(clienttesting.PatchAction)
+		r.patches = append(r.patches, patch.GetName()+" "+string(patch.GetPatch()))
+		time.Sleep(20 * time.Millisecond) // as the client paces itself
 		if text := string(patch.GetPatch()); strings.Contains(text, `"Ready"`) && strings.Contains(text, "admissionChecks/1") {
 			r.passes = append(r.passes, patch.GetName())
 		} else if patch.GetName() == "other" {
@@ -53,17 +59,24 @@ func (r *rig) add(to cache.Indexer, object string) {
 	}
 }
 
-func (r *rig) workload(name string, priority, gpus int, state, condition string) {
-	r.add(r.workloads, fmt.Sprintf(`{"kind": "Workload", "metadata": {"name": %q, "uid": %[1]q, "resourceVersion": "1"}, "spec": {"priority": %d}, "status": {
+// workload adds one that has its quota. edits are pairs of a text in its JSON and what replaces that.
+func (r *rig) workload(name string, priority, gpus int, state, condition string, edits ...string) {
+	r.add(r.workloads, strings.NewReplacer(edits...).Replace(fmt.Sprintf(`{"kind": "Workload", "metadata": {"name": %q, "uid": %[1]q, "resourceVersion": "1"}, "spec": {"priority": %d}, "status": {
 		"admission": {"podSetAssignments": [{"name": "main", "count": 1, "resourceUsage": {"nvidia.com/gpu": "%d"}}]},
-		"admissionChecks": [{"name": "other", "state": "Pending"}, {"name": "splay", "state": %q}],
-		"conditions": [{"type": "QuotaReserved", "status": "True"}, {"type": %q, "status": "True"}]}}`, name, priority, gpus, state, condition))
+		"admissionChecks": [{"name": "other", "state": "Ready"}, {"name": "splay", "state": %q}],
+		"conditions": [{"type": "QuotaReserved", "status": "True"}, {"type": %q, "status": "True"}]}}`, name, priority, gpus, state, condition)))
 }
 
 func (r *rig) wantPassed(powerable uint32, want ...string) {
 	r.Helper()
-	r.passes = nil
-	if err := r.Update(r.Context(), time.Now(), &pb.GetRoomResponse{Gpus: 64, PowerableGpus: powerable}); err != nil || !slices.Equal(r.passes, want) {
+	r.passes, r.patches = nil, nil
+	room := &pb.GetRoomResponse{Gpus: 64, PowerableGpus: powerable, Nodes: r.nodes}
+	for _, node := range r.nodes {
+		for _, gpus := range node.GetGangs() {
+			room.UsedGpus += gpus
+		}
+	}
+	if err := r.Update(r.Context(), time.Now(), room); err != nil || !slices.Equal(r.passes, want) {
 		r.Errorf("with power for %d, %v passed (%v); want %v", powerable, r.passes, err, want)
 	}
 }
@@ -88,4 +101,98 @@ func TestACacheThatLagsGivesOutNoWattsTwice(t *testing.T) {
 	r.wantPassed(8, "a")
 	r.workload("urgent", 1, 8, pending, "")
 	r.wantPassed(8)
+}
+
+func (r *rig) wantPatch(name, text string) {
+	r.Helper()
+	if !slices.ContainsFunc(r.patches, func(p string) bool { return strings.HasPrefix(p, name+" ") && strings.Contains(p, text) }) {
+		r.Errorf("%s was not given %s: %q", name, text, r.patches)
+	}
+}
+
+// asks gives a workload a spec of two pods with so many accelerators each.
+func asks(each int) string {
+	return fmt.Sprintf(`"podSets": [{"name": "main", "count": 2, "template": {"spec": {"containers": [{"resources": {"limits": {"nvidia.com/gpu": "%d"}}}]}}}], "priority"`, each)
+}
+
+func TestAPassIsGivenLastAndStandsOnlyWhileItIsRight(t *testing.T) {
+	r := newRig(t)
+	r.workload("evicted", 0, 1, pending, "Evicted")
+	r.workload("queued", 0, 1, ready, "", "QuotaReserved", "Requeued")
+	r.workload("provisioning", 0, 1, pending, "", `"other", "state": "Ready"`, `"other", "state": "Pending"`)
+	r.workload("cut", 0, 16, ready, "")
+	r.wantPassed(8)
+	r.wantPatch("queued", pending)
+	r.wantPatch("cut", "waiting for a higher cap")
+}
+
+func TestOneReadingOfTheRoomIsNotActedOnForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, began := newRig(t), time.Now()
+		for i := range 200 {
+			r.workload(fmt.Sprint("w", i), 0, 1, pending, "")
+		}
+		if err := r.Update(t.Context(), began, &pb.GetRoomResponse{Gpus: 64, PowerableGpus: 64}); err != nil || len(r.passes) == 0 || time.Since(began) > 2*time.Second {
+			t.Errorf("%d passed in %v (%v)", len(r.passes), time.Since(began), err)
+		}
+	})
+}
+
+func TestEachAcceleratorIsCountedOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		state, gang string
+		silent      bool
+		edits       []string
+		need        uint32 // for 4 more, beside a workload of 8 and a gang of 8
+	}{
+		"it runs":                    {state: ready, gang: "kubernetes//long", need: 12},
+		"it has yet to start":        {state: ready, gang: "other", need: 20},
+		"it ran before the check":    {state: pending, gang: "kubernetes//job", need: 12},
+		"it was evicted from a dead": {state: pending, gang: "kubernetes//long", silent: true, edits: []string{"Admitted", "Evicted"}, need: 4},
+		"half its pods have ended": {state: ready, gang: "other", need: 16, edits: []string{
+			`"priority"`, asks(4), `"count": 1`, `"count": 2`, `"admission"`, `"reclaimablePods": [{"name": "main", "count": 1}], "admission"`,
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.nodes = []*pb.NodeRoom{{Silent: c.silent, Gangs: map[string]uint32{c.gang: 8}}}
+			r.workload("long", 1, 8, c.state, "Admitted", c.edits...)
+			r.workload("next", 0, 4, pending, "")
+			r.wantPassed(c.need - 1)
+			r.wantPassed(c.need, "next")
+		})
+	}
+}
+
+func TestAWorkloadThatIsTooLargeGivesUpItsQuotaUntilItFits(t *testing.T) {
+	r := newRig(t)
+	noQuota := []string{"QuotaReserved", "Requeued", "podSetAssignments", "none"}
+	r.workload("huge", 0, 24, pending, "")
+	r.wantPassed(17)
+	r.wantPatch("huge", pending)
+	r.workload("small", 0, 0, pending, "", append(noQuota, `"priority"`, asks(1))...)
+	r.wantPassed(17)
+	r.wantPatch("huge", "Evicted")
+
+	requeue := fmt.Sprintf(`"requeueState": {"requeueAt": %q}, "admission"`, time.Now().Add(asideFor/2).Format(time.RFC3339))
+	r.workload("huge", 0, 0, pending, "", append(noQuota, `"priority"`, asks(12), `"admission"`, requeue, `"splay",`, `"splay", "requeueAfterSeconds": 600,`)...)
+	for powerable, after := range map[uint32]time.Duration{17: asideFor, 24: 0} {
+		now := time.Now()
+		if err := r.Update(t.Context(), now, &pb.GetRoomResponse{Gpus: 64, PowerableGpus: powerable}); err != nil {
+			t.Fatal(err)
+		}
+		r.wantPatch("huge", now.Add(after).UTC().Format(time.RFC3339))
+	}
+}
+
+// The check cannot say where a workload's pods go, and Kubernetes is not told which nodes are closed.
+func TestAWorkloadIsKeptOffAFeederThatCannotPowerIt(t *testing.T) {
+	r := newRig(t)
+	r.workload("a", 0, 8, pending, "")
+	room := &pb.GetRoomResponse{Gpus: 16, PowerableGpus: 8, Nodes: []*pb.NodeRoom{{Name: "open"}, {Name: "spent", Closed: true}}}
+	if err := r.Update(t.Context(), time.Now(), room); err != nil {
+		t.Fatal(err)
+	}
+	openbug.Expect(t, "Kueue's workloads may start on a feeder that cannot power them",
+		len(r.passes) > 0 && !strings.Contains(strings.Join(r.patches, ""), "nodeSelector"), "it was passed for any node")
 }

@@ -1,0 +1,9 @@
+# The hold stopped Slurm's preemption
+
+An independent tester (a model) found that an urgent job on a full site waited for licences, under a cap that powered every accelerator.
+
+**Cause.** Slurm 22.05 does not preempt for licences, and the manual had said to make as many as there are accelerators.
+
+**Fix.** The manual now asks for a million. On other sites the first job in each partition's line is excused its licences while the caps power all. Taking them from running jobs would let a requeued one start unheld.
+
+**Tests.** `TestAJobThatMayPreemptIsExcusedItsLicencesWhileTheCapsPowerAll`.
