@@ -16,26 +16,26 @@ type Room struct {
 	Closed map[site.NodeID]bool
 }
 
-// lot is a set of accelerators that are alike for the caps.
-type lot struct {
-	kind   lotKind
+// batch is a set of accelerators that are alike for the caps.
+type batch struct {
+	kind   batchKind
 	each   site.Watts
 	feeder site.FeederID
 }
 
-// lotKind is the order in which lots are given watts.
-type lotKind int
+// batchKind is the order in which batches are given watts.
+type batchKind int
 
 const (
-	inUse      lotKind = iota
-	freeOthers         // on another scheduler's nodes
+	inUse      batchKind = iota
+	freeOthers           // on another scheduler's nodes
 	freeOwn
 )
 
 // Room counts the accelerators in use first, and then the free ones. Those that need most come first,
 // so the count holds for the site's cap whichever of them the other scheduler takes.
 func (s *State) Room() Room {
-	lots, governed := map[lot]int{}, make([][]*Node, len(s.feeders))
+	batches, governed := map[batch]int{}, make([][]*Node, len(s.feeders))
 	for node := range s.Nodes(0) {
 		free, each, kind := node.Free().Count(), s.LeastWatts(&node.Hardware), freeOthers
 		switch {
@@ -44,10 +44,10 @@ func (s *State) Room() Room {
 		case each > 0:
 			governed[node.Feeder] = append(governed[node.Feeder], node)
 		}
-		lots[lot{inUse, each, node.Feeder}] += node.Hardware.Accelerators - free
-		lots[lot{kind, each, node.Feeder}] += free
+		batches[batch{inUse, each, node.Feeder}] += node.Hardware.Accelerators - free
+		batches[batch{kind, each, node.Feeder}] += free
 	}
-	room := Room{Powerable: s.powered(lots), Closed: map[site.NodeID]bool{}}
+	room := Room{Powerable: s.powered(batches), Closed: map[site.NodeID]bool{}}
 
 	stuck, widest, widestSpare := true, []*Node(nil), 0
 	for id, nodes := range governed {
@@ -78,17 +78,17 @@ func (s *State) Room() Room {
 	return room
 }
 
-// powered gives the lots their watts in order, and returns how many accelerators got them.
-func (s *State) powered(lots map[lot]int) (count int) {
+// powered gives the batches their watts in order, and returns how many accelerators got them.
+func (s *State) powered(batches map[batch]int) (count int) {
 	left, feeders := s.Headroom()+s.total.Least, make([]site.Watts, len(s.feeders))
 	for id := range feeders {
 		feeders[id] = s.FeederHeadroom(site.FeederID(id)) + s.feeders[id].Least
 	}
 	spent := false
-	for _, l := range slices.SortedFunc(maps.Keys(lots), func(a, b lot) int {
+	for _, l := range slices.SortedFunc(maps.Keys(batches), func(a, b batch) int {
 		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(b.each, a.each), cmp.Compare(a.feeder, b.feeder))
 	}) {
-		n := lots[l]
+		n := batches[l]
 		switch {
 		case l.kind == inUse && l.each == 0:
 		case spent:

@@ -192,23 +192,6 @@ func (s *State) CapsBind() bool {
 	return s.Headroom()+s.total.Least < s.total.LeastFull
 }
 
-// Powerable returns how many accelerators another scheduler may have in use at once. It cannot be
-// told which to use, so they are taken to be those that need the most watts, of the site and of each feeder.
-func (s *State) Powerable() int {
-	room := s.WhenEmpty(nil)
-	onSite, onFeeders := 0, 0
-	take := func(watts *site.Watts, lot Lot) int {
-		count := afford(*watts, lot.Each, lot.Nodes*lot.Size)
-		*watts -= site.Watts(lot.Nodes*lot.Size) * lot.Each // once it is negative, no cheaper lot counts
-		return count
-	}
-	for _, lot := range slices.Backward(s.lots) {
-		onSite += take(&room.Site, lot.Lot)
-		onFeeders += take(&room.Feeders[lot.Feeder], lot.Lot)
-	}
-	return min(onSite, onFeeders)
-}
-
 // unpowerable refuses a job for which the site has the nodes, if the caps could not power it on any of them even with no other job.
 func (s *State) unpowerable(d Demand) *Refusal {
 	if !s.CapsBind() {

@@ -71,8 +71,8 @@ func TestAnotherSchedulersRoomIsCountedInTheDearestAccelerators(t *testing.T) {
 		s.Apply(&Command{Enrol: &NodeSpec{Name: name, Mode: site.Adopt, Hardware: site.Hardware{Accelerators: 8, Peak: peak, Floor: 100}}})
 	}
 	for spare, want := range map[site.Watts]int{1000: 2, 3300: 9, 4000: 16} {
-		if s.Apply(&Command{SetCap: &SetCap{Watts: s.Total().Floors + spare}}); s.Powerable() != want {
-			t.Errorf("%v power %d accelerators, want %d", spare, s.Powerable(), want)
+		if s.Apply(&Command{SetCap: &SetCap{Watts: s.Total().Floors + spare}}); s.Room().Powerable != want {
+			t.Errorf("%v power %d accelerators, want %d", spare, s.Room().Powerable, want)
 		}
 	}
 }
