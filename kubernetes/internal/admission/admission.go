@@ -131,10 +131,10 @@ func (c *Controller) Update(ctx context.Context, now time.Time, room *pb.GetRoom
 }
 
 func (v verdict) urgency() int {
-	switch was := v.claim.state().State; {
-	case was == v.state:
+	switch v.claim.state().State {
+	case v.state:
 		return 2
-	case was == ready:
+	case ready:
 		return 0
 	}
 	return 1
