@@ -159,7 +159,7 @@ func (c *Controller) sort(now time.Time, workloads []*workload, checks []string)
 		case !w.holdsQuota() && state.State == ready: // Kueue would honour that pass whenever the quota came
 			all.settled = append(all.settled, verdict{w, pending, "waiting for quota"})
 		case !w.holdsQuota():
-			if state.RetryAfter > 0 && !w.is("QuotaReserved") && w.Status.Requeue.At.After(now) {
+			if state.RetryAfter > 0 && !w.is("QuotaReserved") && !w.Status.Requeue.At.IsZero() {
 				all.aside = append(all.aside, w)
 			}
 		case w.is("Admitted") && state.State == ready:
@@ -278,13 +278,14 @@ func (c *Controller) answer(ctx context.Context, now time.Time, v verdict) error
 
 // requeue has a workload that was set aside go back into Kueue's queue now, or else stay out of it for longer.
 func (c *Controller) requeue(ctx context.Context, now time.Time, w claim, fits bool) error {
-	at := now
-	if !fits {
-		if at = now.Add(asideFor); w.Status.Requeue.At.After(now.Add(asideFor / 2)) {
-			return nil
-		}
+	const path = "/status/requeueState/requeueAt"
+	switch {
+	case fits: // Kueue waits until the time is gone, and cannot remove one that another has written
+		return c.patch(ctx, Workloads, &w.ObjectMeta, change{Op: "remove", Path: path})
+	case w.Status.Requeue.At.After(now.Add(asideFor / 2)):
+		return nil
 	}
-	return c.patch(ctx, Workloads, &w.ObjectMeta, change{"replace", "/status/requeueState/requeueAt", metav1.NewTime(at)})
+	return c.patch(ctx, Workloads, &w.ObjectMeta, change{"replace", path, metav1.NewTime(now.Add(asideFor))})
 }
 
 // annotations returns what the workload's pods need for their nodes to put its gang together.
@@ -324,7 +325,7 @@ func (c *Controller) activate(ctx context.Context) (names []string, _ error) {
 type change struct {
 	Op    string `json:"op"`
 	Path  string `json:"path"`
-	Value any    `json:"value"`
+	Value any    `json:"value,omitempty"`
 }
 
 // patch changes an object's status, unless the object has changed since it was read.

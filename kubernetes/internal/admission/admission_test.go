@@ -176,12 +176,12 @@ func TestAWorkloadThatIsTooLargeGivesUpItsQuotaUntilItFits(t *testing.T) {
 
 	requeue := fmt.Sprintf(`"requeueState": {"requeueAt": %q}, "admission"`, time.Now().Add(asideFor/2).Format(time.RFC3339))
 	r.workload("huge", 0, 0, pending, "", append(noQuota, `"priority"`, asks(12), `"admission"`, requeue, `"splay",`, `"splay", "requeueAfterSeconds": 600,`)...)
-	for powerable, after := range map[uint32]time.Duration{17: asideFor, 24: 0} {
-		now := time.Now()
+	now := time.Now()
+	for powerable, want := range map[uint32]string{17: now.Add(asideFor).UTC().Format(time.RFC3339), 24: "remove"} {
 		if err := r.Update(t.Context(), now, &pb.GetRoomResponse{Gpus: 64, PowerableGpus: powerable}); err != nil {
 			t.Fatal(err)
 		}
-		r.wantPatch("huge", now.Add(after).UTC().Format(time.RFC3339))
+		r.wantPatch("huge", want)
 	}
 }
 
