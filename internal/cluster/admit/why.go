@@ -107,6 +107,12 @@ func (r *round) describeLack(w want) string {
 	} else if o.Nodes > 1 {
 		text = fmt.Sprintf("needs %d accelerators on each of %d nodes, and has room on %d", o.Each, o.Nodes, r.pool.ready(&sum, o.Layout))
 	}
+	for node := range r.state.Nodes(0) {
+		if node.Drained && !node.Removed && node.Usable() != 0 {
+			text += fmt.Sprintf(", apart from drained nodes such as %s", node.Name)
+			break
+		}
+	}
 	if len(w.avoided) > 0 {
 		if node := r.state.Node(w.avoided[0].Node); node != nil {
 			text += fmt.Sprintf(", apart from %d of the nodes, such as %s, where jobs have just failed", len(w.avoided), node.Name)

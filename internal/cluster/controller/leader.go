@@ -364,7 +364,7 @@ func (l *leader) why(job *state.Job, report *wire.Report) string {
 	for _, piece := range job.Placement {
 		node := l.state.Node(piece.Node)
 		switch {
-		case node == nil || !node.Holds(job.ID, job.Attempt) || l.admitter.Alive(node.ID) && !node.Revoked:
+		case node == nil || !node.Holds(job.ID, job.Attempt) || (l.admitter.Alive(node.ID) || l.now < l.admitFrom) && !node.Revoked:
 		case job.Abandoned && job.RequeueAfter > 0:
 			return fmt.Sprintf("waiting up to %v for its task on node %s, which is silent, to time itself out", job.RequeueAfter/2+timeoutSlack, node.Name)
 		case job.State == state.Stopping:

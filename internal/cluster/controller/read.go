@@ -101,7 +101,7 @@ type JobNews struct {
 	// Why says why a queued job waits, or why a placed one is slow or slow to
 	// stop. It is empty for a job at full speed, and for a finished one.
 	Why string
-	// Report is the job's latest; its At is 0 if there is none.
+	// Report is the job's latest, with the draw of its last whole cycle if it has a rhythm; its At is 0 if there is none.
 	Report wire.Report
 	Phases telemetry.Phases
 	// Joules is the energy used beyond what the job's record shows.
@@ -116,8 +116,10 @@ func (c *Controller) JobNews(id site.JobID) JobNews {
 		return JobNews{}
 	}
 	report, _ := c.lead.site.Report(id)
-	if c.lead.pulses[id].stalled() > 0 { // the estimate is of a job that computes
+	if p := c.lead.pulses[id]; p.stalled() > 0 { // the estimate is of a job that computes
 		report.Speed = 0
+	} else if p.draw > 0 {
+		report.Draw = p.draw
 	}
 	return JobNews{c.lead.why(job, &report), report, c.lead.site.Phases(id), c.lead.site.Joules(id)}
 }

@@ -67,11 +67,21 @@ func (s *service) GetSite(ctx context.Context, q *pb.GetSiteRequest) (*pb.GetSit
 	return response, nil
 }
 
+// freeAccelerators counts those that no task holds, apart from bad ones and those of nodes that are out of use.
+func freeAccelerators(replicated *state.State) (free int) {
+	for node := range replicated.Nodes(0) {
+		if !node.Drained && !node.Revoked && !node.Removed && !node.BeingFenced() {
+			free += node.Usable().Count()
+		}
+	}
+	return free
+}
+
 func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteResponse {
 	book, total := replicated.Book(), replicated.Total()
 	response := &pb.GetSiteResponse{
 		CapW: float64(book.Cap % state.NoCap), CapInForceW: float64(book.InForce % state.NoCap), FloorsW: float64(total.Floors),
-		Nodes: uint32(total.Nodes), Gpus: uint32(total.Accelerators), FreeGpus: uint32(total.Accelerators - total.Used),
+		Nodes: uint32(total.Nodes), Gpus: uint32(total.Accelerators), FreeGpus: uint32(freeAccelerators(replicated)),
 		QueuedJobs: uint32(replicated.Count(state.Queued)), RunningJobs: uint32(replicated.Count(state.Running)),
 		StoppingJobs: uint32(replicated.Count(state.Stopping)), Leader: uint32(n.leader),
 		Surge: translate.SurgeMessage(book.Surge), SurgeInForce: translate.SurgeMessage(book.SurgeInForce()),

@@ -210,6 +210,40 @@ func TestANewTabIsSignedInByTheOthers(t *testing.T) {
 	p.await("sessionStorage.length === 0")
 }
 
+func TestSigningOutReachesATabThatWasElsewhere(t *testing.T) {
+	t.Parallel()
+	p := newTab(t)
+	link := openGateway(t, apitest.Start(t).Client(auth.Founder)).Link
+	address, _, _ := strings.Cut(link, "#")
+	p.open(link)
+	p.see("#link", "live")
+	p.open(address + "icon.svg")
+
+	other := &tab{t: t}
+	p.do(func(ctx context.Context) (err error) {
+		other.driver, err = p.another(ctx)
+		return err
+	})
+	other.open(link)
+	other.see("#link", "live")
+	other.press("#leave", enter)
+	p.await(`localStorage.getItem("left") !== null`)
+	p.open(address)
+	p.await(`sessionStorage.length === 0 && !document.querySelector("#login").hidden`)
+}
+
+func TestACapThatIsOnlyOrderedIsShownAsSuch(t *testing.T) {
+	t.Parallel()
+	p := newTab(t)
+	cluster := &edited{SplayClient: apitest.Start(t).Client(auth.Founder)}
+	cluster.edit.Store(new(func(site *pb.GetSiteResponse) {
+		site.CapW, site.Telemetry, site.Feeders[0].CapW = 50_000, nil, 20_000
+	}))
+	p.open(openGateway(t, cluster).Link)
+	p.see("#tiles", "50 kW is ordered and not yet in force")
+	p.see("#feeders", "none; 20 kW ordered")
+}
+
 func TestALoweredCapIsDrawnFromWhenItCameIntoForce(t *testing.T) {
 	t.Parallel()
 	p := newTab(t)

@@ -235,3 +235,49 @@ func TestAControllerThatPausesDoesNotWidenTheBoundOnTheSwing(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobsDrawIsThatOfAWholeCycle(t *testing.T) {
+	t.Parallel()
+	for _, period := range []float64{3.5, 7} {
+		w := watch(t, `{"duration_s": 120, "site": {"cap_w": 50000, "nodes": 1, "accelerators_per_node": 8},
+			"jobs": [{"name": "j", "count": 1, "accelerators": 8, "period_s": %v, "duty": 0.8}]}`, period)
+		least, most := site.Watts(math.MaxInt32), site.Watts(0)
+		for second := 90; second < 120; second++ {
+			w.RunUntil(time.Duration(second) * time.Second)
+			least, most = min(least, w.job(0).Report.Draw), max(most, w.job(0).Report.Draw)
+		}
+		if least < most*3/4 {
+			t.Errorf("with a period of %v s, a steady job is said to draw from %v to %v", period, least, most)
+		}
+	}
+}
+
+func TestAJobThatStaysStalledIsPossiblyHung(t *testing.T) {
+	t.Parallel()
+	w := watch(t, `{"duration_s": 450, "site": {"cap_w": 32000, "nodes": 3, "accelerators_per_node": 8},
+		"jobs": [{"name": "j", "count": 12, "accelerators": 2, "period_s": [2, 4]}], "events": [{"at_s": 60, "do": "stall", "for_s": 390}]}`)
+	for second := 80; second <= 420; second += 10 {
+		w.RunUntil(time.Duration(second) * time.Second)
+		for job := range 12 {
+			news := w.job(job)
+			if hung := strings.HasPrefix(news.Why, "possibly hung"); news.Report.Speed != 0 || !hung && (second == 420 || !strings.HasPrefix(news.Why, "stalled")) {
+				t.Fatalf("at %d s job %d has a speed of %v and is told %q", second, job, news.Report.Speed, news.Why)
+			}
+		}
+	}
+}
+
+func TestANewLeaderCallsNoSoundNodeSilent(t *testing.T) {
+	t.Parallel()
+	w := watch(t, fullSite, 200_000, "", "", `{"at_s": 20, "do": "kill", "target": "leader"}`)
+	for at := 20 * time.Second; at < 24*time.Second; at += 10 * time.Millisecond {
+		if w.RunUntil(at); w.Leader() == 0 || w.Controller(w.Leader()) == nil {
+			continue
+		}
+		for job := range 48 {
+			if why := w.job(job).Why; strings.Contains(why, "silent") {
+				t.Fatalf("at %v job %d is told %q", at, job, why)
+			}
+		}
+	}
+}

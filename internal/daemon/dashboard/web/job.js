@@ -56,7 +56,7 @@ function rhythmTiles({ rhythm: r, offset }, stale) {
 /** @type {(id: string) => import("./main.js").Page} */
 export function jobPage(id) {
   const feed = new Feed(0.5, async () => {
-    if (!/^\d{1,18}$/.test(id)) throw new Failure("invalid_argument", `“${id.slice(0, 40)}” is not a job's number`);
+    if (!/^[1-9]\d{0,17}$/.test(id)) throw new Failure("invalid_argument", `“${id.slice(0, 40)}” is not a job's number`);
     return call("GetJob", { id });
   });
 

@@ -83,7 +83,7 @@ export function jobsPage(query) {
             jobs,
             [
               ["Job", jobLink],
-              ["Name", (job) => usersText(job.spec?.name)],
+              ["Name", (job) => usersText(`${job.spec?.name ?? ""}${job.array === "0" ? "" : `[${job.array_index}]`}`)],
               ["User", (job) => usersText(job.user)],
               ["State", stateTag],
               ["GPUs", (job) => count(job.spec?.gpus ?? 0), "number"],

@@ -10,12 +10,16 @@ import { meter, tile } from "./parts.js";
 const heardOnly = (t) => (t.silent_floors_w > 0 ? "; this leaves out silent nodes" : "");
 
 /** What is known when nothing measures the draw. The grants are under the cap whoever leads. @type {(site: pb.GetSiteResponse) => Reading} */
-function unmeasured({ cap_in_force_w: cap, floors_w: floors, freshness }) {
+function unmeasured({ cap_w: ordered, cap_in_force_w: cap, floors_w: floors, freshness }) {
+  const cut = ordered > 0 && ordered < cap;
+  const room = cut
+    ? `; ${watts(ordered)} is ordered and not yet in force, and leaves ${watts(ordered - floors)}`
+    : `, or ${watts(cap - floors)}`;
   const why = freshness?.stale ? "With no majority, nodes fall to their floors" : "Nodes with no lease are at their floors";
   return {
     value: "Granted under its cap",
     bar: meter(["granted", floors / cap]),
-    note: `The draw is not measured. ${why}: ${watts(floors)} of ${watts(cap)}, or ${watts(cap - floors)} of headroom.`,
+    note: `The draw is not measured. ${why}: ${watts(floors)} of ${watts(cap)}${room} of headroom.`,
     tone: "warn",
   };
 }

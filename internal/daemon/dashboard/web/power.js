@@ -117,6 +117,12 @@ function load({ age_s, draw_w, granted_w, charge_w }) {
   return meter(["granted", granted_w / charge_w], ["draw", draw_w / charge_w]);
 }
 
+/** @type {(feeder: pb.Feeder) => string} */
+function capOf({ cap_w: ordered, cap_in_force_w: cap }) {
+  if (!ordered) return "–";
+  return cap && cap <= ordered ? watts(ordered) : `${cap ? watts(cap) : "none"}; ${watts(ordered)} ordered`;
+}
+
 /** @type {(feeders: pb.Feeder[]) => void} */
 export function showFeeders(feeders) {
   show("feeders-note", feeders.some((f) => f.silent_floors_w > 0) && "; a range allows for silent nodes");
@@ -130,7 +136,7 @@ export function showFeeders(feeders) {
       ["Load", load, "wide"],
       ["Draw", ifHeard((f) => watts(f.draw_w) + (f.silent_floors_w > 0 ? ` to ${watts(f.draw_w + f.silent_floors_w)}` : "")), "number"],
       ["Share", (f) => watts(f.charge_w), "number"],
-      ["Cap", (f) => (f.cap_w ? watts(f.cap_w) : "–"), "number"],
+      ["Cap", capOf, "number"],
       ["Level", ifHeard((f) => percent(f.level)), "number"],
       ["Nodes", (f) => count(f.nodes), "number"],
       ["By", (f) => html("span", { title: `allocated by controller ${f.controller}` }, `c${f.controller}`), "number"],

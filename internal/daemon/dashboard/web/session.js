@@ -5,15 +5,27 @@ const tabs = new BroadcastChannel("session");
 /** A controller serves the page over TLS and takes tokens. A gateway does not, and takes only its link's key. */
 export const viaGateway = location.protocol === "http:";
 
-export const token = () => sessionStorage.getItem("token");
+/** Names the latest signing out. A tab that was showing another page then has heard no message, so each token is kept with this. */
+const lastLeft = () => localStorage.getItem("left") ?? "";
+
+export function token() {
+  if ((sessionStorage.getItem("left") ?? "") !== lastLeft()) forget();
+  return sessionStorage.getItem("token");
+}
 
 /** @type {(secret: string) => void} */
-export const keep = (secret) => sessionStorage.setItem("token", secret);
+export const keep = (secret) => {
+  sessionStorage.setItem("left", lastLeft());
+  sessionStorage.setItem("token", secret);
+};
 
-export const forget = () => sessionStorage.removeItem("token");
+export const forget = () => {
+  for (const key of ["token", "left"]) sessionStorage.removeItem(key);
+};
 
 /** Signs out of every tab. */
 export function leave() {
+  localStorage.setItem("left", `${Date.now()} ${Math.random()}`);
   tabs.postMessage({ leave: true });
   forget();
   location.reload();
@@ -34,5 +46,7 @@ export function share(signedIn) {
       signedIn();
     }
   });
+  // A page that comes back from the browser's cache still shows what it last drew.
+  addEventListener("pageshow", ({ persisted }) => persisted && !token() && location.reload());
   if (asking) tabs.postMessage({ ask: true });
 }
