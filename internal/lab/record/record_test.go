@@ -355,11 +355,12 @@ func TestMeterFindsEveryPeakAndLapse(t *testing.T) {
 				watts[node], expiry[node] = site.Watts(random.IntN(5000)), now+time.Duration(1+random.IntN(150))*ms
 				m.Hold(now, node, watts[node], expiry[node])
 			}
-			if now < expiry[node] {
+			switch {
+			case now < expiry[node]:
 				feeders[node/2] += watts[node]
-			} else if expiry[node] > 0 {
+			case expiry[node] > 0:
 				lapsed[node] = true
-			} else if now%Interval == 0 {
+			case now%Interval == 0:
 				want[now/Interval].AbsentNodes++
 			}
 		}
