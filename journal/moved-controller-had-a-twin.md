@@ -13,7 +13,7 @@
 
 - The address is the one in the newest membership that the node has heard to be committed. A caller's word counts only for an id that is not a member, and only within the cluster.
 - The pass that a peer must show goes to that address alone, and is drawn again when the address changes. An open stream to the old address is closed.
-- A move gives a new seat. It is a new kind of entry, so until the cluster is in format 2 a move changes only the address.
+- A move ends in a [new seat](death-during-a-move.md). It is a new kind of entry, so until the cluster is in format 2 a move changes only the address.
 - Questions carry the asker's membership, and a leader sends its own to each silent member four times a second. So a member that knows no right address is told one, and a process at the wrong address is told that.
 - Telemetry follows a frame that names its cluster, and is dropped if that is another.
 
@@ -23,8 +23,8 @@
 | Keep the seat, and rely on the address alone. | Enough for one move. A move back to a machine that has run on would give the seat to a log that lacks what the other machine acknowledged. |
 | Forget all answers of a round when any address changes. | Two processes that called under one id which was not a member kept everybody asking for ever (seed 609 of the storm with moves). Only that peer's answer is forgotten now. |
 
-**Cost.** A moved controller has no vote until it has caught up. A controller that is started at a new address is no longer found until `splay controllers add` names that address.
+**Cost.** A moved controller briefly has no vote once it has arrived. A controller that is started at a new address is no longer found until `splay controllers add` names that address.
 
-**Not covered.** Two live machines behind one name, as after a change in DNS, are one address to splay.
+**Not covered.** Two live machines behind one name, as after a change in DNS, are one address to splay. And without a majority no address can be changed, so a good disk in a spare machine restores none until that machine has the old name or address. An independent tester (a model) found that, and `TestADiskAtANewAddressRestoresAMajority` shows it. Taking a caller's word for its address would bring back the twin, if the old machine is only cut off.
 
 **Tests.** `TestTheOldMachineOfAMovedControllerCountsForNothing`, `TestACopyOfAControllerDisturbsNobody`, `TestAMemberRejoinsThoughItKnowsNoRightAddress` and the storm `TestMovesAmongFaults` in `consensus`; `TestNothingGoesToAnAddressThatHasChanged` in `peer`; `TestTelemetryIsTakenOnlyFromThisCluster` in `controllerd`.

@@ -119,6 +119,7 @@ func (n *Node) tickElection() {
 		n.raft.Tick()
 		n.expireSnapshots()
 		n.promoteLearners()
+		n.reseatArrivals()
 		n.tellSilent()
 		if !n.fit() {
 			n.handOn()

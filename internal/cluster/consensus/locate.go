@@ -46,11 +46,16 @@ func (n *Node) locate(p *peer, m *Message) bool {
 		return true
 	}
 	if e := &m.envelope; e.Question != nil && e.Tidings != nil { // an earlier release sends none, and reads none
-		n.ports.Send(&Message{
-			From: n.config.Self, To: p.id, Address: m.Origin, Stray: true, envelope: envelope{Cluster: n.ballot.Cluster, Tidings: n.tidings()},
-		})
+		n.tellStray(p.id, m.Origin)
 	}
 	return !n.within(p.called, leaderSilence)
+}
+
+// tellStray sends tidings to an address that is no member's.
+func (n *Node) tellStray(id site.ControllerID, address string) {
+	n.ports.Send(&Message{
+		From: n.config.Self, To: id, Address: address, Stray: true, envelope: envelope{Cluster: n.ballot.Cluster, Tidings: n.tidings()},
+	})
 }
 
 func (n *Node) tidings() *Membership {
@@ -64,10 +69,13 @@ func (n *Node) tidings() *Membership {
 // former members whose addresses it still has, in case they come back from old disks.
 func (n *Node) tellSilent() {
 	for _, p := range n.peers {
-		_, member := n.members.Find(p.id)
-		if member && !n.alive(p.id) && !n.within(p.told, checkEvery) || !member && p.address != "" && !n.within(p.told, remindEvery) {
+		switch _, member := n.members.Find(p.id); {
+		case member && !n.alive(p.id) && !n.within(p.told, checkEvery):
 			p.told = n.now
 			n.send(p, envelope{Tidings: n.tidings()}, nil)
+		case !member && p.address != "" && !n.within(p.told, remindEvery):
+			p.told = n.now
+			n.tellStray(p.id, p.address)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/daemon/store"
+	"splay/test/openbug"
 )
 
 // addressed is [running] for a cluster whose messages go by address.
@@ -55,6 +56,58 @@ func TestTheOldMachineOfAMovedControllerCountsForNothing(t *testing.T) {
 	if c.commit(right, 3*time.Second) {
 		t.Error("both sides of a partition commit")
 	}
+}
+
+// carry stops a controller, starts its disk on another machine, and trusts it there.
+func carry(from, to *host) {
+	from.crash()
+	to.disk = from.disk.Clone()
+	to.start()
+	to.later(time.Second, func() { _ = to.node.TrustDisk() })
+}
+
+func TestADeathDuringAMoveNeedsOnlyTrust(t *testing.T) {
+	for name, before := range map[string]bool{"just before it": true, "after it": false} {
+		t.Run(name, func(t *testing.T) {
+			c, leader := addressed(t, 3)
+			old, third := c.others(leader)[0], c.others(leader)[1]
+			moved := c.addTwin(old)
+			if before {
+				third.crash()
+			}
+			leader.later(0, func() { _ = leader.node.Move(moved.id, moved.address()) })
+			c.run(time.Second)
+			third.crash()
+			carry(old, moved)
+			mustCommit(t, moved, 5*time.Second)
+		})
+	}
+}
+
+func TestAMoveBackGivesTheSeatToNoMachineThatHasRunOn(t *testing.T) {
+	c, leader := addressed(t, 3)
+	old, third := c.others(leader)[0], c.others(leader)[1]
+	seatOf := func() uint64 { member, _ := leader.members.Find(old.id); return member.Seat }
+	twin := c.addTwin(old)
+	first := seatOf()
+	for _, to := range []*host{twin, old} {
+		leader.later(0, func() { _ = leader.node.Move(to.id, to.address()) })
+		c.run(time.Second)
+	}
+	second := seatOf()
+	twin.start()
+	seat(t, third, twin)
+	if c.run(time.Second); second == first || seatOf() == second || !twin.node.Status().Votes {
+		t.Errorf("its seat was %d, %d after a move and back, and %d after an arrival: %+v", first, second, seatOf(), twin.node.Status())
+	}
+}
+
+func TestADiskAtANewAddressRestoresAMajority(t *testing.T) {
+	c, leader := addressed(t, 3)
+	c.others(leader)[0].crash()
+	old := c.others(leader)[0]
+	carry(old, c.addTwin(old))
+	openbug.Expect(t, "a controller at a new address cannot restore a majority", !c.commit(leader, 10*time.Second), "nothing was committed")
 }
 
 func TestACopyOfAControllerDisturbsNobody(t *testing.T) {

@@ -27,6 +27,8 @@ type Member struct {
 	Seat uint64 `cbor:"Seat" json:"Seat"`
 	// Claim is the boot that the seat was made for, if any.
 	Claim uint64 `cbor:"Claim" json:"Claim"`
+	// Moved says that its address has changed under this seat: see [Node.Move].
+	Moved bool `cbor:"Moved,omitempty" json:"Moved,omitzero"`
 }
 
 func (m Member) raftID() uint64 { return m.Seat<<32 | uint64(m.ID) }
@@ -107,7 +109,7 @@ const (
 	remove  verb = 2
 	promote verb = 3 // let a learner vote
 	readmit verb = 4 // move a member to a new seat, as a learner
-	move    verb = 5 // readmit a member at a new address
+	move    verb = 5 // give a member a new address, and a new seat if it has moved in this one before
 )
 
 // change is one step from a membership to the next. It names the version that it
@@ -144,7 +146,9 @@ func (m Membership) after(c change) (Membership, error) {
 	case member.Voter && len(m.Voters()) == 1:
 		return m, fmt.Errorf("controller %d is the only voter", c.ID)
 	case c.Verb == readmit:
-		member.Voter, member.Seat, member.Claim = false, version, c.Claim
+		member.Voter, member.Seat, member.Claim, member.Moved = false, version, c.Claim, false
+	case c.Verb == move && !member.Moved:
+		member.Address, member.Claim, member.Moved = c.Address, 0, true
 	case c.Verb == move:
 		member = Member{ID: c.ID, Address: c.Address, Seat: version}
 	}

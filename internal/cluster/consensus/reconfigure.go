@@ -26,8 +26,12 @@ func (n *Node) Settle(version uint64) { n.settled = max(n.settled, version) }
 // membership shows it.
 func (n *Node) Add(id site.ControllerID, address string) error { return n.place(add, id, address) }
 
-// Move is Add, but a member that changes its address gets a new seat, so that nothing which runs at
-// an earlier address can ever count as it again. An earlier release cannot apply that change.
+// Move is Add, but nothing that runs on at a member's earlier address can ever count as it again.
+// An earlier release cannot apply that change.
+//
+// The member keeps its seat and its vote on the way, since the others may come to need them. That is safe
+// once, as no process at the new address has run in that seat. So it gets a new seat when it has
+// arrived, or when it is moved again, which may be back to a machine that has run on.
 func (n *Node) Move(id site.ControllerID, address string) error {
 	if member, _ := n.members.Find(id); member.Address == "" || member.Voter && len(n.members.Voters()) == 1 {
 		return n.Add(id, address)
@@ -150,6 +154,16 @@ func (n *Node) promoteLearners() {
 			_ = n.request(change{After: n.members.Version, Verb: promote, ID: p.id})
 		}
 	})
+}
+
+// reseatArrivals readmits a moved member once it is fit at its new address, if the others can do without it meanwhile.
+// Any sooner, a voter that has just died might still count as well.
+func (n *Node) reseatArrivals() {
+	for _, member := range n.members.Members {
+		if member.Moved && member.ID != n.config.Self && n.stores(member.ID, leaderSilence) && n.requested == nil {
+			_ = n.request(change{After: n.members.Version, Verb: readmit, ID: member.ID, Claim: n.peer(member.ID).boot})
+		}
+	}
 }
 
 func decodeChange(e *raftpb.Entry) change {

@@ -133,6 +133,10 @@ func (n *Node) hear(members Membership) {
 	if members.Version <= n.newest.Version {
 		return
 	}
+	was, _ := n.newest.Find(n.config.Self)
+	if is, _ := members.Find(n.config.Self); is.Address != was.Address || is.Moved && is.Seat != was.Seat {
+		n.newRound() // another process may have held the seat since the answers so far
+	}
 	n.newest = members
 	for _, member := range members.Members {
 		if member.ID != n.config.Self {

@@ -30,7 +30,7 @@ func TestTheLastReleasesDirectoryAndBackupOpenWhole(t *testing.T) {
 	if !bytes.Equal(c.State().Encode(), backup) {
 		t.Error("the directory's snapshot and log do not give the backup, byte for byte")
 	}
-	const members = "{1 [{1 127.0.0.1:7600 true 1 0} {2 127.0.0.1:7602 true 1 0} {3 127.0.0.1:7604 true 1 0}]}"
+	const members = "{1 [{1 127.0.0.1:7600 true 1 0 false} {2 127.0.0.1:7602 true 1 0 false} {3 127.0.0.1:7604 true 1 0 false}]}"
 	if got, cluster := fmt.Sprint(c.Members()), c.Status(0).Cluster; got != members || cluster != 4669902089739847943 {
 		t.Errorf("cluster %d has the members %s, want %s", cluster, got, members)
 	}

@@ -71,15 +71,20 @@ func (r *raftPlane) Tick(now mono.Time) {
 	}
 }
 
+// route returns a lane that leads to m's address. A former controller's id may be an allocator's now, whose address must stay.
+func (r *raftPlane) route(m *consensus.Message) peer.Lane {
+	listed := func(member consensus.Member) bool { return member.ID == m.To }
+	if m.Stray || r.roster.Load().Allocators[m.To] != "" && !slices.ContainsFunc(r.listed, listed) {
+		r.directory.setStray(m.To, m.Address)
+		return peer.Strays
+	}
+	r.directory.set(m.To, m.Address)
+	return peer.Consensus
+}
+
 // Send implements [consensus.Ports].
 func (r *raftPlane) Send(m *consensus.Message) {
-	lane := peer.Consensus
-	if m.Stray {
-		lane = peer.Strays
-		r.directory.setStray(m.To, m.Address)
-	} else {
-		r.directory.set(m.To, m.Address)
-	}
+	lane := r.route(m)
 	send := func(lane peer.Lane) {
 		data, err := m.MarshalBinary()
 		if err != nil {

@@ -7,9 +7,11 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/cluster/consensus"
 	"splay/internal/daemon/codec"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/loop"
+	"splay/internal/daemon/peer"
 	"splay/internal/power/allocator"
 	"splay/internal/power/lease"
 	"splay/internal/power/wire"
@@ -21,6 +23,15 @@ func founded() *process {
 	p.control = &controlPlane{process: p, inbox: loop.New(p.outside.Clock, 1, 1)}
 	p.roster.Store(&datagram.Roster{Edition: datagram.Edition{Founding: 7, Version: 1}})
 	return p
+}
+
+func TestAMessageToAFormerControllerMovesNoAllocator(t *testing.T) {
+	p := founded()
+	p.publish(&datagram.Roster{Allocators: map[site.ControllerID]string{4: "a4:7600"}})
+	lane := (&raftPlane{process: p}).route(&consensus.Message{To: 4, Address: "c4:7600"})
+	if sent, pinged := p.directory.address(4, lane), p.directory.address(4, peer.Consensus); sent != "c4:7600" || pinged != "a4:7600" {
+		t.Errorf("the message goes to %s, and the allocator is looked for at %s", sent, pinged)
+	}
 }
 
 func TestTelemetryIsTakenOnlyFromThisCluster(t *testing.T) {
