@@ -4,8 +4,9 @@ import (
 	"flag"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"splay/client"
 	"splay/internal/base/auth"
 	"splay/internal/base/site"
+	"splay/internal/daemon/clock"
 	"splay/internal/lab/freeze"
 	"splay/internal/lab/plant"
 	"splay/internal/lab/record"
@@ -22,13 +24,29 @@ import (
 
 var hitless = flag.Bool("hitless", false, "run the test that needs a machine with cores to spare; .ci/run sets it")
 
-// lapses counts, by the plant's meter, the leases that ran out before they were renewed.
-type lapses struct{ count atomic.Int64 }
+// lapses lists, by the plant's meter, when each lease ran out before it was renewed.
+type lapses struct {
+	mu sync.Mutex
+	at []time.Duration
+}
 
 func (*lapses) Flow(*plant.Flow)               {}
 func (*lapses) List([]byte)                    {}
 func (*lapses) Floor(time.Duration, int, bool) {}
-func (l *lapses) Step(step record.Step)        { l.count.Add(int64(max(step.Lapsed, 0))) }
+
+func (l *lapses) Step(step record.Step) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.at = append(l.at, slices.Repeat([]time.Duration{step.At}, max(step.Lapsed, 0))...)
+}
+
+// take returns the lapses since it was last called.
+func (l *lapses) take() (at []time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at, l.at = l.at, nil
+	return at
+}
 
 func TestOperationsCostNoLease(t *testing.T) {
 	if !*hitless {
@@ -57,10 +75,11 @@ func TestOperationsCostNoLease(t *testing.T) {
 		must(profile.Write(filepath.Join(keys, client.ProfileFile)))
 	}
 	// step does an operation, gives its effects time to show, and returns the lapses.
-	step := func(what string, do func()) int64 {
+	step := func(what string, do func()) []time.Duration {
 		t.Helper()
 		tellClients()
-		lapsed, began := meter.count.Load(), time.Now()
+		meter.take()
+		began := time.Now()
 		do()
 		took := time.Since(began)
 		time.Sleep(3 * time.Second)
@@ -69,14 +88,15 @@ func TestOperationsCostNoLease(t *testing.T) {
 		if renewals = bed.Quality().Renewals - renewals; renewals < 8*s.Site.Nodes {
 			t.Errorf("after %s: only %d renewals a second", what, renewals)
 		}
-		lapsed = meter.count.Load() - lapsed
-		t.Logf("%-34s %5d ms, %d leases lapsed", what, took.Milliseconds(), lapsed)
+		lapsed := meter.take()
+		t.Logf("%-34s %5d ms, %d leases lapsed", what, took.Milliseconds(), len(lapsed))
 		return lapsed
 	}
-	// harmless requires that an operation costs no lease, unless the whole machine stood still during it.
+	// harmless requires that an operation costs no lease, but for one that the whole machine stood still in.
 	harmless := func(what string, do func()) {
 		t.Helper()
-		if before := len(freezes.SoFar()); step(what, do) > 0 && len(freezes.SoFar()) == before {
+		zero := clock.Now().Add(-bed.Now())
+		if slices.ContainsFunc(step(what, do), func(at time.Duration) bool { return !freezes.SoFar().Explain(zero.Add(at)) }) {
 			t.Errorf("%s cost a lease", what)
 		}
 	}
@@ -148,8 +168,8 @@ func TestOperationsCostNoLease(t *testing.T) {
 		must(bed.AwaitReady(t.Context(), ids...))
 		sh.run("cap confirm 600kW")
 		sh.run("release")
-	}); lapsed < int64(s.Site.Nodes) {
-		t.Errorf("the meter saw only %d lapses", lapsed)
+	}); len(lapsed) < s.Site.Nodes {
+		t.Errorf("the meter saw only %d lapses", len(lapsed))
 	}
 	sh.shows("status", "100 running")
 }
