@@ -377,7 +377,9 @@ type Job struct {
 	// How many of its attempts were stopped for other jobs.
 	Preemptions uint32 `protobuf:"varint,15,opt,name=preemptions,proto3" json:"preemptions,omitempty"`
 	// Set only on a job that another scheduler started: the name that its nodes know it by.
-	Gang          string `protobuf:"bytes,20,opt,name=gang,proto3" json:"gang,omitempty"`
+	Gang string `protobuf:"bytes,20,opt,name=gang,proto3" json:"gang,omitempty"`
+	// When its latest attempt ended and it went back to the queue, if it did.
+	Requeued      *timestamppb.Timestamp `protobuf:"bytes,25,opt,name=requeued,proto3" json:"requeued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +524,13 @@ func (x *Job) GetGang() string {
 		return x.Gang
 	}
 	return ""
+}
+
+func (x *Job) GetRequeued() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Requeued
+	}
+	return nil
 }
 
 // Placement is one node's part of a job.
@@ -2406,7 +2415,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tSimulated\x12\x19\n" +
 	"\bperiod_s\x18\x01 \x01(\x01R\aperiodS\x12\x12\n" +
 	"\x04duty\x18\x02 \x01(\x01R\x04duty\x12\x15\n" +
-	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\x89\x04\n" +
+	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\xc1\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -2425,7 +2434,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\varray_index\x18\x0e \x01(\rR\n" +
 	"arrayIndex\x12 \n" +
 	"\vpreemptions\x18\x0f \x01(\rR\vpreemptions\x12\x12\n" +
-	"\x04gang\x18\x14 \x01(\tR\x04gang\"d\n" +
+	"\x04gang\x18\x14 \x01(\tR\x04gang\x126\n" +
+	"\brequeued\x18\x19 \x01(\v2\x1a.google.protobuf.TimestampR\brequeued\"d\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x1b\n" +
@@ -2644,41 +2654,42 @@ var file_splay_v1_job_proto_depIdxs = []int32{
 	33, // 5: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
 	33, // 6: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
 	33, // 7: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	33, // 8: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
-	33, // 9: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
-	1,  // 10: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
-	32, // 11: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
-	34, // 12: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
-	0,  // 13: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
-	10, // 14: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
-	35, // 15: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
-	3,  // 16: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
-	34, // 17: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
-	35, // 18: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
-	3,  // 19: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
-	4,  // 20: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
-	5,  // 21: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
-	6,  // 22: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
-	7,  // 23: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
-	0,  // 24: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
-	0,  // 25: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
-	10, // 26: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
-	0,  // 27: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
-	35, // 28: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
-	3,  // 29: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
-	35, // 30: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
-	34, // 31: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
-	35, // 32: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
-	7,  // 33: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
-	34, // 34: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
-	35, // 35: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
-	27, // 36: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
-	1,  // 37: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	33, // 8: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
+	33, // 9: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
+	33, // 10: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
+	1,  // 11: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
+	32, // 12: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
+	34, // 13: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
+	0,  // 14: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
+	10, // 15: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
+	35, // 16: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
+	3,  // 17: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
+	34, // 18: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
+	35, // 19: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
+	3,  // 20: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
+	4,  // 21: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
+	5,  // 22: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
+	6,  // 23: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
+	7,  // 24: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
+	0,  // 25: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
+	0,  // 26: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
+	10, // 27: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
+	0,  // 28: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
+	35, // 29: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
+	3,  // 30: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
+	35, // 31: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
+	34, // 32: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
+	35, // 33: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
+	7,  // 34: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
+	34, // 35: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
+	35, // 36: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
+	27, // 37: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
+	1,  // 38: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_job_proto_init() }

@@ -48,7 +48,9 @@ func jobsCommand() *cobra.Command {
 // elapsed is how long the latest attempt has run.
 func elapsed(job *pb.Job) string {
 	end := time.Now()
-	if job.GetEnded() != nil {
+	if job.GetRequeued() != nil {
+		end = job.GetRequeued().AsTime()
+	} else if job.GetEnded() != nil {
 		end = job.GetEnded().AsTime()
 	}
 	ran := job.GetStarted() != nil && job.GetState() != pb.JobState_JOB_STATE_QUEUED

@@ -276,8 +276,20 @@ func jobOf(job *state.Job, news controller.JobNews) *pb.Job {
 		Submitted: date(job.Submitted), Started: date(job.Started), Ended: date(job.Ended),
 		Attempt: job.Attempt, ExitCode: job.ExitCode, Nodes: uint32(len(job.Placement)), EnergyJ: float64(job.Joules + news.Joules),
 		Array: uint64(job.Array), ArrayIndex: job.Index, Preemptions: uint32(job.Preemptions),
-		Gang: job.Gang,
+		Gang: job.Gang, Requeued: date(requeued(job)),
 	}
+}
+
+// requeued returns when the job's latest attempt sent it back to the queue, or 0.
+func requeued(job *state.Job) (at site.Time) {
+	for _, event := range job.Events {
+		if event.State == state.Running {
+			at = 0
+		} else if event.State == state.Queued && job.Attempt > 0 && at == 0 {
+			at = event.At
+		}
+	}
+	return at
 }
 
 func offsetOf(job *state.Job) *pb.Offset {

@@ -24,7 +24,8 @@ const tones = { running: "good", queued: "warn", stopping: "warn", failed: "bad"
 export const stateTag = (job) => tag(stateOf(job), tones[stateOf(job)]);
 
 /** How long a job has waited, or else how long it has run. @type {(job: pb.Job) => string} */
-export const duration = (job) => (stateOf(job) === "queued" ? between(job.submitted) : between(job.started, job.ended));
+export const duration = (job) =>
+  stateOf(job) === "queued" ? between(job.requeued ?? job.submitted) : between(job.started, job.requeued ?? job.ended);
 
 export const typedUser = () => input("user").value.trim();
 

@@ -86,7 +86,7 @@ const queueTable = (jobs) =>
       ["Job", jobLink],
       ["User", (job) => usersText(job.user)],
       ["GPUs", (job) => count(job.spec?.gpus ?? 0), "number"],
-      ["For", (job) => between(job.submitted), "number"],
+      ["For", (job) => between(job.requeued ?? job.submitted), "number"],
       ["Why it waits", (job) => job.reason, "wide"],
     ],
     (job) => job.id,
