@@ -31,3 +31,15 @@ A request without a ticket that is held up before it reaches any controller cann
 ## The tests
 
 `TestALateCopyNeverUndoesALaterChange` and the others in `internal/cluster/state/ticket_test.go` show the applier's part. `TestTheCopiesOfACallAreOneChange` and `TestACallWithNoTicketIsRefusedIfALaterOneOvertakesIt` show the API's, `TestACallThatAFrozenControllerFindsIsAsOldAsTheFreeze` the controller's, `TestEveryCopyOfAChangeCarriesItsTicket` the client's, and `TestACallThatWaitsDoesNotAdoptAnEndedJobAgain` the agent's.
+
+## What the tickets brought in
+
+Independent testers (models) found three faults in the first version.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A program sent a cut of the cap under a ticket that it had used for another cap. The cut was acknowledged and not made. | The applier takes any second use of a ticket for a repeat. | The ticket's text ends in a digest of its numbers, the caller, the procedure and the request, and a controller refuses any other request under it. A digest in the mark would not have done, since the copies of one `CancelJobs` rightly make different commands. | `TestATicketServesOnlyTheCallThatDrewIt` |
+| Two unrelated cancellations by filter of one user refused each other as overtaken. So did changes to different parts of a quota or of the swing, and two confirmations of a cap. | Their subjects were too wide. | Each list of cancellations is its own subject, and so is each part of a quota or of the swing. A user's marks are bounded at about 1,000 lists or 32,768 jobs, and a ticket older than those is refused. | `TestChangesThatTouchNothingInCommonPassInAnyOrder`, `TestAListOfCancellationsThatIsForgottenIsNotMadeAgain` |
+| The later pages and ranges of one `splay cancel` ended jobs that were submitted after it began. | Each page is a change, with a ticket and a latest job of its own. | The command reads the newest job's id first, and bounds every page by it. That costs one read, and works with controllers of the last release too. | `TestACancellationEndsNoJobThatCameAfterItBegan` |
+
+The other subjects were read for being too narrow, and none was. The enrolment of a new node still gives way to any later removal, since a removed node leaves no mark of its own, and its agent simply asks again.

@@ -2,6 +2,8 @@ package state
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"splay/internal/base/site"
 )
@@ -39,6 +41,17 @@ const (
 	anyRemoval = "removal"
 )
 
+// confirmation is the subject of the end of a restore's hold on the power.
+const confirmation = "holds"
+
+// No list of cancellations undoes another, so each is a subject of its own. A user's latest
+// are remembered, up to keepCancelled jobs, with each list counting as listWeight more.
+const (
+	cancelling    = "cancel "
+	keepCancelled = 32768
+	listWeight    = 32
+)
+
 // Era names the cluster's founding or its latest restore. A later one has a greater era.
 func (s *State) Era() uint64 { return s.head.Era }
 
@@ -56,38 +69,76 @@ func (c *Command) NeedsTicket() bool {
 }
 
 // subjects returns what a command changes, and another subject whose later change rules it out. Either may be empty.
-func (s *State) subjects(c *Command) (own, other string) {
+// Commands that cannot undo each other must share none.
+func (s *State) subjects(c *Command) (own []string, other string) {
+	one := func(parts ...any) []string { return []string{fmt.Sprint(parts...)} }
 	switch {
 	case c.SetCap != nil && c.SetCap.Feeder != nil:
-		return fmt.Sprint("cap ", *c.SetCap.Feeder), ""
+		return one("cap ", *c.SetCap.Feeder), ""
 	case c.SetCap != nil:
-		return "cap", ""
+		return one("cap"), ""
 	case c.SetSwing != nil:
-		return "swing", ""
+		w := c.SetSwing
+		return partsOf("swing", w.Budget != nil, w.Ballast != nil, w.Second != nil, w.Band != nil, w.Ready != nil), ""
 	case c.SetQuota != nil:
-		return "quota " + c.SetQuota.User, ""
+		q, all := c.SetQuota.Quota, c.SetQuota.Reset
+		return partsOf("quota "+c.SetQuota.User, all || q.Accelerators != nil, all || q.Priority != nil, all || q.PowerPriority != nil), ""
 	case c.SetAllocator != nil:
-		return fmt.Sprint("allocator ", c.SetAllocator.ID), ""
+		return one("allocator ", c.SetAllocator.ID), ""
 	case c.Member != 0:
-		return fmt.Sprint("controller ", c.Member), ""
-	case c.ConfirmCap != nil || c.ReleaseQueue != nil:
-		return "holds", ""
+		return one("controller ", c.Member), ""
+	case c.ConfirmCap != nil && s.head.Book.Held:
+		return one(confirmation), ""
+	case c.ReleaseQueue != nil: // it was to be refused if it began before the cap was confirmed
+		return nil, confirmation
 	case c.Enrol != nil && s.NodeByName(c.Enrol.Name) == nil:
-		return enrolling + c.Enrol.Name, anyRemoval
+		return one(enrolling, c.Enrol.Name), anyRemoval
 	case c.Enrol != nil:
-		return enrolling + c.Enrol.Name, ""
+		return one(enrolling, c.Enrol.Name), ""
 	case c.Adopt != nil:
-		return s.nodeSubject(adopting, c.Adopt.Node), ""
+		return one(s.nodeSubject(adopting, c.Adopt.Node)), ""
 	case c.Drain != nil: // the name that the caller gave may have gone to a new node
-		return s.nodeSubject(draining, c.Drain.Node), s.nodeSubject(joining, c.Drain.Node)
+		return one(s.nodeSubject(draining, c.Drain.Node)), s.nodeSubject(joining, c.Drain.Node)
 	case c.RevokeNode != nil:
-		return "", s.nodeSubject(joining, c.RevokeNode.Node)
+		return nil, s.nodeSubject(joining, c.RevokeNode.Node)
 	case c.RemoveNode != nil: // a node that has enrolled again is no longer off
-		return "", s.nodeSubject(enrolling, c.RemoveNode.Node)
-	case c.IssueToken != nil: // its id comes from its ticket
-		return "", ""
+		return nil, s.nodeSubject(enrolling, c.RemoveNode.Node)
+	case c.IssueToken != nil, c.ConfirmCap != nil: // a token's id comes from its ticket, and a hold ends only once
+		return nil, ""
 	}
-	return "cancel " + c.By, ""
+	return one(listsOf(c.By), fmt.Sprintf("%016x", c.Ticket.Number)), cancelling + c.By
+}
+
+// partsOf returns a subject for each part of a whole that is set. The parts' order is stored.
+func partsOf(whole string, set ...bool) (subjects []string) {
+	for part, is := range set {
+		if is {
+			subjects = append(subjects, fmt.Sprint(whole, "/", part))
+		}
+	}
+	return subjects
+}
+
+// listsOf begins the subject of each of a user's lists of cancellations. They sort by their tickets.
+func listsOf(user string) string { return cancelling + user + "\x00" }
+
+// forgetLists drops the marks of a user's oldest lists of cancellations, and rules out their tickets and all before.
+func (s *State) forgetLists(user string) {
+	var old []mark
+	prefix, weight := listsOf(user), 0
+	s.marks.Descend(prefix+"~", func(subject string, m mark) bool {
+		if !strings.HasPrefix(subject, prefix) {
+			return false
+		}
+		if weight += listWeight + len(m.Jobs); weight > keepCancelled {
+			old = append(old, m)
+		}
+		return true
+	})
+	for _, m := range old {
+		s.marks.Delete(m.Subject)
+		s.putMark(&mark{Subject: cancelling + user, Ticket: m.Ticket + 1})
+	}
 }
 
 func (s *State) nodeSubject(kind string, id site.NodeID) string {
@@ -100,7 +151,7 @@ func (s *State) nodeSubject(kind string, id site.NodeID) string {
 // Overtaken refuses a command if a change that rules it out has been made with a ticket after this number.
 func (s *State) Overtaken(c *Command, number uint64) *Refusal {
 	own, other := s.subjects(c)
-	if s.markOf(own).Ticket > number || s.markOf(other).Ticket > number {
+	if slices.ContainsFunc(append(own, other), func(subject string) bool { return s.markOf(subject).Ticket > number }) {
 		return refuse(Overtaken, "a later change overtook this one while it was on its way; check that it is still wanted")
 	}
 	return nil
@@ -129,9 +180,11 @@ func (s *State) dispatchInTurn(c *Command) Result {
 	if refusal := s.Overtaken(c, number); refusal != nil {
 		return Result{Refusal: refusal}
 	}
-	own, _ := s.subjects(c)
-	if last := s.markOf(own); last.Ticket == number && c.Enrol == nil { // an enrolment answers its own repeat
-		return Result{Duplicate: true, made: &last}
+	own, other := s.subjects(c)
+	for _, subject := range own {
+		if last := s.markOf(subject); last.Ticket == number && c.Enrol == nil { // an enrolment answers its own repeat
+			return Result{Duplicate: true, made: &last}
+		}
 	}
 	var leaving *Node
 	if c.RemoveNode != nil {
@@ -141,15 +194,19 @@ func (s *State) dispatchInTurn(c *Command) Result {
 	if result.Refusal != nil {
 		return result
 	}
-	made := mark{Subject: own, Ticket: number}
+	made := mark{Ticket: number}
 	for _, cancel := range c.Cancels {
 		if job := s.Job(cancel.Job); job != nil && job.IsCancelled(cancel.Kill) {
 			made.Jobs = append(made.Jobs, job.ID)
 		}
 		result.made = &made
 	}
-	s.putMark(&made)
+	for _, made.Subject = range own {
+		s.putMark(&made)
+	}
 	switch {
+	case other == cancelling+c.By:
+		s.forgetLists(c.By)
 	case c.Enrol != nil && !result.Duplicate:
 		s.putMark(&mark{Subject: joining + c.Enrol.Name, Ticket: number})
 	case leaving != nil:

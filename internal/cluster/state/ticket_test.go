@@ -25,6 +25,8 @@ func TestALateCopyNeverUndoesALaterChange(t *testing.T) {
 		"cap, set as it was":    {{SetCap: &SetCap{Watts: 90_000}}, {SetCap: &SetCap{Watts: 24_000}}},
 		"feeder's cap":          {{SetCap: &SetCap{Feeder: feeder}}, {SetCap: &SetCap{Watts: 9000, Feeder: feeder}}},
 		"quota":                 {{SetQuota: &SetQuota{User: "ada", Reset: true}}, {SetQuota: &SetQuota{User: "ada", Quota: Quota{Accelerators: new(8)}}}},
+		"reset of a quota":      {{SetQuota: &SetQuota{User: "ada", Quota: Quota{Priority: new(int32(9))}}}, {SetQuota: &SetQuota{User: "ada", Reset: true}}},
+		"part of the swing":     {{SetSwing: &SetSwing{Ballast: new(true), Ready: new(true)}}, {SetSwing: &SetSwing{Ready: new(false)}}},
 		"swing":                 {{SetSwing: &SetSwing{Ballast: new(true)}}, {SetSwing: &SetSwing{Ballast: new(false)}}},
 		"drain":                 {{Drain: &Drain{Node: 1, Undo: true}}, {Drain: &Drain{Node: 1, Reason: "smoke"}}},
 		"allocator":             {{SetAllocator: &Allocator{ID: 101, Address: "a:1"}}, {SetAllocator: &Allocator{ID: 101}}},
@@ -38,6 +40,9 @@ func TestALateCopyNeverUndoesALaterChange(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 2)
+			if name == "holds" {
+				r.SkipAhead(r.now, 0)
+			}
 			late := r.ticketed(changes[0])
 			for _, later := range changes[1:] {
 				r.ok(r.ticketed(later))
@@ -119,4 +124,44 @@ func TestAJobThatStartsMeanwhileIsNotCancelledAsQueued(t *testing.T) {
 		t.Errorf("jobs %v are said to be cancelled", got)
 	}
 	r.want(starts, Running, "")
+}
+
+func TestChangesThatTouchNothingInCommonPassInAnyOrder(t *testing.T) {
+	quota := func(q Quota) Command { return Command{SetQuota: &SetQuota{User: "ada", Quota: q}} }
+	for name, changes := range map[string][]Command{
+		"cancellations": {{By: "ada", Cancels: []Cancel{{Job: 1}}}, {By: "ada", Cancels: []Cancel{{Job: 2}}}, {By: "ada"}},
+		"quota":         {quota(Quota{Accelerators: new(8)}), quota(Quota{Priority: new(int32(1))}), quota(Quota{PowerPriority: new(int32(1))})},
+		"swing":         {{SetSwing: &SetSwing{Ballast: new(false)}}, {SetSwing: &SetSwing{Budget: new(site.Watts(900))}}, {SetSwing: &SetSwing{Ready: new(true)}}},
+		"holds":         {{ConfirmCap: &ConfirmCap{Watts: 24_000}}, {ConfirmCap: &ConfirmCap{Watts: 24_000}}, {ReleaseQueue: &ReleaseQueue{}}, {ReleaseQueue: &ReleaseQueue{}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			r.ok(submission(1))
+			r.ok(submission(1))
+			for i := range changes {
+				changes[i] = r.ticketed(changes[i])
+			}
+			for range 2 { // and each may be repeated after the others
+				for _, change := range slices.Backward(changes) {
+					r.ok(change)
+				}
+			}
+		})
+	}
+}
+
+func TestAListOfCancellationsThatIsForgottenIsNotMadeAgain(t *testing.T) {
+	r := newRig(t, 1)
+	job := r.ok(submission(1)).Job
+	first, others := r.ticketed(Command{By: "ada"}), r.ticketed(Command{By: "ad", Cancels: []Cancel{{Job: job}}})
+	r.ok(first)
+	for range 2 * keepCancelled / listWeight {
+		r.ok(r.ticketed(Command{By: "ada"}))
+	}
+	if r.State = must(Decode(r.Encode())); r.marks.Len() > keepCancelled/listWeight+1 {
+		t.Errorf("%d lists are remembered", r.marks.Len())
+	}
+	first.Cancels = []Cancel{{Job: job}}
+	r.refuses(first, Overtaken, "later change")
+	r.ok(others)
 }

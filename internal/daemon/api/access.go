@@ -111,7 +111,10 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 		if err := s.vouch(ctx, who.Claims, (kind == submitting || kind == managing) && !rescue); err != nil {
 			return err
 		}
-		err = next(ctx, spec, weighedBy(ctx, who.pass, stream))
+		if stream = weighedBy(ctx, who.pass, stream); who.turn != nil {
+			stream = inTurn{stream, spec.Procedure, who}
+		}
+		err = next(ctx, spec, stream)
 		if kind == managing && who.Role == auth.Operator && !ticketDrawn(info) {
 			s.Log.InfoContext(ctx, "operator's call", "call", path.Base(spec.Procedure), "by", who.Name, "token", who.ID, "error", err)
 		}

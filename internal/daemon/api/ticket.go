@@ -2,11 +2,14 @@ package api
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/mono"
@@ -19,7 +22,8 @@ import (
 // that it may have given up, or had its answer elsewhere, and its hanging up may have been lost.
 const promptly = 250 * time.Millisecond
 
-const ticketFormat = "%d-%d-%d"
+// ticketFormat is a [state.Ticket] and its seal.
+const ticketFormat = "%d-%d-%d-%x"
 
 // ticketDrawn reports whether a call's answer only carries a new ticket. That is a step of the change, not a failure.
 func ticketDrawn(info *connect.CallInfo) bool {
@@ -31,6 +35,9 @@ func ticketDrawn(info *connect.CallInfo) bool {
 type turn struct {
 	info   *connect.CallInfo
 	ticket state.Ticket
+	// sealed is the seal that the ticket came with, and call a digest of who asks for what.
+	sealed uint64
+	call   [sha256.Size]byte
 	// bare says that the caller knows nothing of tickets, so this controller draws one for it.
 	bare bool
 	// Of a bare call: the tickets that there were when it arrived, and until when its caller is surely waiting.
@@ -54,11 +61,40 @@ func (s *service) arrive(ctx context.Context, info *connect.CallInfo) (*turn, er
 			return nil, errNotServing.WithCause(err)
 		}
 	default:
-		if _, err := fmt.Sscanf(text+"\n", ticketFormat+"\n", &t.ticket.Era, &t.ticket.Number, &t.ticket.LastJob); err != nil || t.ticket.Number == 0 {
+		if _, err := fmt.Sscanf(text+"\n", ticketFormat+"\n", &t.ticket.Era, &t.ticket.Number, &t.ticket.LastJob, &t.sealed); err != nil || t.ticket.Number == 0 {
 			return nil, invalid("%s: %.64q is neither %q nor a ticket from an earlier answer", pb.TicketHeader, text, pb.NewTicket)
 		}
 	}
 	return t, nil
+}
+
+// seal ties a ticket to the call that drew it. The applier takes any second use of a
+// ticket for a repeat, so another request under it would be answered as made, and not be.
+func (t *turn) seal() uint64 {
+	sum := sha256.Sum256(fmt.Append(t.call[:], t.ticket.Era, t.ticket.Number, t.ticket.LastJob))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// inTurn is the stream of a change. It refuses a request whose ticket was drawn by another.
+type inTurn struct {
+	connect.ServerStream
+	procedure string
+	who       caller
+}
+
+func (s inTurn) Receive(request any) error {
+	t := s.who.turn
+	if err := s.ServerStream.Receive(request); err != nil || t.bare {
+		return err
+	}
+	call, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(fmt.Appendf(nil, "%s %q", s.procedure, s.who.Name), request.(proto.Message))
+	if err != nil {
+		return invalid("%v", err)
+	}
+	if t.call = sha256.Sum256(call); t.ticket.Number != 0 && t.sealed != t.seal() {
+		return invalid("%s: this ticket was drawn for another request; each change needs its own, so send %q", pb.TicketHeader, pb.NewTicket)
+	}
+	return nil
 }
 
 // ticket returns the call's ticket, which is none until every controller has been upgraded.
@@ -77,7 +113,7 @@ func (s *service) ticket(ctx context.Context) (state.Ticket, error) {
 	if t.ticket = drawn.Ticket; err != nil || t.bare {
 		return t.ticket, answer(err)
 	}
-	t.info.ResponseHeader().Set(pb.TicketHeader, fmt.Sprintf(ticketFormat, t.ticket.Era, t.ticket.Number, t.ticket.LastJob))
+	t.info.ResponseHeader().Set(pb.TicketHeader, fmt.Sprintf(ticketFormat, t.ticket.Era, t.ticket.Number, t.ticket.LastJob, t.seal()))
 	return state.Ticket{}, connect.Errorf(connect.CodeFailedPrecondition, "send the call again, with the %s header of this answer", pb.TicketHeader)
 }
 

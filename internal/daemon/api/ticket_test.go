@@ -52,7 +52,7 @@ type answered[R any] struct {
 func untilAnswered[R any](t *testing.T, send func() (R, error)) (got answered[R]) {
 	eventually(t, "the controller answers", func() bool {
 		got.response, got.err = send()
-		return got.err == nil || connect.CodeOf(got.err) == connect.CodeFailedPrecondition
+		return got.err == nil || slices.Contains([]connect.Code{connect.CodeFailedPrecondition, connect.CodeInvalidArgument}, connect.CodeOf(got.err))
 	})
 	return got
 }
@@ -80,6 +80,19 @@ func TestTheCopiesOfACallAreOneChange(t *testing.T) {
 	must(c.SetCap(t.Context(), &pb.SetCapRequest{CapW: 50_000}))
 	if _, err := raise(); err == nil || must(c.GetSite(t.Context(), &pb.GetSiteRequest{Consistency: strict})).GetCapW() != 50_000 {
 		t.Errorf("a late copy has undone the cut: %v", err)
+	}
+}
+
+func TestATicketServesOnlyTheCallThatDrewIt(t *testing.T) {
+	s := start(t)
+	c, direct := s.Client(auth.Founder), plain(t, s)
+	order := &pb.SetCapRequest{CapW: 90_000}
+	send := copies(t, s, direct.SetCap, order)
+	must(send())
+	order.CapW = 50_000
+	_, err := send()
+	if refused := connect.CodeOf(err) == connect.CodeInvalidArgument; !refused || must(c.GetSite(t.Context(), &pb.GetSiteRequest{Consistency: strict})).GetCapW() != 90_000 {
+		t.Errorf("a cut under a used ticket: %v", err)
 	}
 }
 
