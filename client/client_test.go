@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -131,26 +132,37 @@ func TestOutcomesOfASubmission(t *testing.T) {
 		{"a refusal does not undo an earlier try", behaviours{dies, says(refused)}, refused, true},
 		{"but bad input is bad everywhere", behaviours{dies, says(connect.CodeInvalidArgument)}, connect.CodeInvalidArgument, false},
 	} {
-		t.Run(test.name, func(t *testing.T) {
-			t.Parallel()
-			var fakes []*fake
-			var addresses []string
-			for _, behave := range test.controllers {
-				fakes = append(fakes, &fake{behave: behave})
-				addresses = append(addresses, fakes[len(fakes)-1].start(t, cluster))
+		for _, hedged := range []bool{false, true} {
+			if !hedged && strings.Contains(test.name, "frozen") { // only hedging gets past a frozen controller
+				continue
 			}
-			c := dial(t, 3*time.Second, addresses...)
-			if !strings.Contains(test.name, "frozen") {
-				c.pool.hedge = time.Hour // so only the first controller's answer, however slow, brings in the second
-			}
-			response, err := c.Submit(t.Context(), &pb.SubmitRequest{})
-			if Code(err) != test.code || Unknown(err) != test.unknown || err == nil && response.GetId() != 7 {
-				t.Errorf("got %v, %v (code %v)", response, err, Code(err))
-			}
-			if keys := slices.Compact(append(fakes[0].seen(), fakes[1].seen()...)); len(keys) > 1 || slices.Contains(keys, "") {
-				t.Errorf("the tries had keys %q", keys)
-			}
-		})
+			t.Run(fmt.Sprint(test.name, ", hedged ", hedged), func(t *testing.T) {
+				t.Parallel()
+				first, second := &fake{behave: test.controllers[0]}, &fake{behave: test.controllers[1]}
+				if hedged && test.name == "a refusal is final" {
+					// On a busy machine the hedge may rightly go out before the refusal comes. So the second
+					// must not be asked before the hedge is due, and then leaves the outcome to the first.
+					began := time.Now()
+					second.behave = func(ctx context.Context) error {
+						if time.Since(began) < hedgeAfter {
+							t.Error("the second controller was asked before the first had had its time")
+						}
+						return says(connect.CodeUnavailable)(ctx)
+					}
+				}
+				c := dial(t, 3*time.Second, first.start(t, cluster), second.start(t, cluster))
+				if !hedged {
+					c.pool.hedge = time.Hour // so only the first controller's answer, however slow, brings in the second
+				}
+				response, err := c.Submit(t.Context(), &pb.SubmitRequest{})
+				if Code(err) != test.code || Unknown(err) != test.unknown || err == nil && response.GetId() != 7 {
+					t.Errorf("got %v, %v (code %v)", response, err, Code(err))
+				}
+				if keys := slices.Compact(append(first.seen(), second.seen()...)); len(keys) > 1 || slices.Contains(keys, "") {
+					t.Errorf("the tries had keys %q", keys)
+				}
+			})
+		}
 	}
 }
 

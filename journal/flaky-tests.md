@@ -40,7 +40,11 @@ With stalls of 400 ms and more, `bench` and `promisecheck` report a broken lease
 
 ## A refusal that was too slow
 
-`TestOutcomesOfASubmission` wanted a refusal to be final. On a busy core the first fake controller took over 250 ms to refuse, so the client rightly asked the second, which agreed. The test was wrong. Its client now waits for the first answer in every case that is not about a frozen controller. That is stricter, since a client that ignored a temporary refusal used to pass by hedging. It passed 30 runs of 30 on one core beside four busy loops.
+`TestOutcomesOfASubmission` wanted a refusal to be final. On a busy core the first fake controller took over 250 ms to refuse, so the client rightly asked the second, which agreed. The test was wrong.
+
+The first repair switched hedging off in every case that is not about a frozen controller, and called that stricter. An independent checker (a model) judged it slightly easier, and was right: it caught a client that ignores a temporary refusal, but no longer ran ten cases as users do.
+
+Every case now runs with the default hedging, and all but the frozen ones also run without. In the hedged case of a final refusal, the second controller fails the test if it is asked before the hedge is due. If it is asked later, it has no majority, so the first one's refusal must still be the outcome. A slow machine can only make it later.
 
 ## The order of CI
 
