@@ -7,3 +7,5 @@ Found by an independent tester (a model). With the reader of the agent's log gon
 **Fix.** Package `spool` takes the log of every daemon, and its last error too. It queues up to 1 MB, then drops lines and says how many. SIGPIPE is caught and not ignored, since jobs would inherit an ignored signal. A daemon that exits waits a second for its log. Moving each floor before its log line was not enough, since the loop would still have frozen on the line. The cost is that a stalled reader loses lines, and a process that is killed may lose its last.
 
 **Tests.** `TestAStalledReaderHoldsUpNobodyAndLearnsWhatItMissed`, and `TestStandInCardsAreFlooredWhateverBecomesOfTheLog` on real processes.
+
+**A flag before the command.** Another tester found that `splay --config FILE agent` wrote its log directly again, since the spool was chosen by the first argument. It is now chosen by the command that the parser finds. `TestADaemonIsKnownWhereverItsFlagsStand` shows it.

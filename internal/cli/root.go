@@ -49,12 +49,21 @@ func badInput(err error) error { return exitError{exitBadInput, err} }
 // daemons are the commands that must go on whatever becomes of their log.
 var daemons = []string{"controller", "allocator", "agent", "guard", "backstop", "slurm-hold"}
 
+// runsDaemon reports whether args name one of the daemons. Flags may come before the name.
+func runsDaemon(root *cobra.Command, args []string) bool {
+	cmd, _, _ := root.Find(args) // Run reports what is wrong with them
+	for cmd.HasParent() && cmd.Parent() != root {
+		cmd = cmd.Parent()
+	}
+	return slices.Contains(daemons, cmd.Name())
+}
+
 // Main runs splay with args and returns its exit code.
 func Main(args []string) int {
 	// A crash then ends in SIGABRT. Go's own exit code for one is exitBadInput, which no service manager restarts.
 	debug.SetTraceback("crash")
 	var stderr io.Writer = os.Stderr
-	if len(args) > 0 && slices.Contains(daemons, args[0]) {
+	if runsDaemon(rootCommand(io.Discard), args) {
 		log := spool.Stderr()
 		defer log.Flush()
 		stderr = log
