@@ -86,11 +86,14 @@ func (s *service) CancelJobs(ctx context.Context, q *pb.CancelJobsRequest) (*pb.
 		}
 	}
 	response := &pb.CancelJobsResponse{More: len(jobs) > maxCancelled}
-	var command state.Command
-	for _, job := range jobs[:min(len(jobs), maxCancelled)] {
-		if refusal := v.State.CannotKill(job); refusal != nil && q.GetNow() {
-			return nil, answer(refusal)
+	page := jobs[:min(len(jobs), maxCancelled)]
+	if q.GetNow() {
+		if err := s.checkKill(ctx, v.State, page...); err != nil {
+			return nil, err
 		}
+	}
+	var command state.Command
+	for _, job := range page {
 		command.Cancels = append(command.Cancels, state.Cancel{Job: job.ID, Kill: q.GetNow(), Only: only})
 		response.Ids = append(response.Ids, uint64(job.ID))
 	}

@@ -54,6 +54,7 @@ type Site struct {
 	t     testing.TB
 	mu    sync.Mutex
 	world *sim.World
+	first func(mono.Time, *controller.Controller)
 }
 
 // Start returns a site that has settled, and stops it when the test ends.
@@ -129,6 +130,11 @@ func (s *Site) With(use func(*sim.World)) {
 	use(s.world)
 }
 
+// BeforeEachLook has a server call first whenever it turns to its controller, to tell that what the simulator cannot.
+func (s *Site) BeforeEachLook(first func(mono.Time, *controller.Controller)) {
+	s.With(func(*sim.World) { s.first = first })
+}
+
 // Leader returns the latest leader.
 func (s *Site) Leader() (id site.ControllerID) {
 	s.With(func(w *sim.World) { id = w.Leader() })
@@ -182,6 +188,9 @@ func (b backend) Do(_ context.Context, step func(mono.Time, *controller.Controll
 	done := make(chan struct{})
 	b.site.With(func(w *sim.World) {
 		sim.Call(w, b.id, time.Second, func(c *controller.Controller, now mono.Time, _ func(struct{})) {
+			if b.site.first != nil {
+				b.site.first(now, c)
+			}
 			step(now, c)
 			close(done)
 		}, func(struct{}, bool) {})

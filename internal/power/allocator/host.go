@@ -96,7 +96,7 @@ func New(now mono.Time, config Config, ports Ports) *Host {
 	h := &Host{self: self, ports: ports, voucher: lease.NewVoucher(self), next: now, spareFrom: spareFrom}
 	h.newLeveller = func() leveller { return level.NewFeeder() }
 	if config.Allocator {
-		h.voucher, h.replica, h.release = lease.NewVoteless(self), &replica{}, config.Version
+		h.voucher, h.replica, h.release, h.vocabulary = lease.NewVoteless(self), &replica{}, config.Version, relaysKill
 	}
 	h.clock.Set(now, config.Clock)
 	return h
@@ -262,7 +262,7 @@ func (h *Host) Update(now mono.Time, update Update) {
 		h.follow(now)
 	}
 	if update.Ready {
-		h.vocabulary = update.Vocabulary
+		h.vocabulary = max(h.vocabulary, update.Vocabulary)
 		h.voucher.SetReady()
 	}
 	if update.Controllers != nil {

@@ -58,9 +58,12 @@ type Status struct {
 	Pace  time.Duration // as in lease.Grant
 	// Version is an allocator's [Config.Version].
 	Version string
-	// Vocabulary is a controller's [Update.Vocabulary].
+	// Vocabulary is a controller's [Update.Vocabulary]. An allocator's is relaysKill, or 0 in an earlier release.
 	Vocabulary uint32
 }
+
+// relaysKill is the Vocabulary from which a Host passes [wire.Task.Kill] on to the nodes.
+const relaysKill = 2
 
 // Load is one Host's account of one feeder.
 type Load struct {

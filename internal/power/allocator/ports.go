@@ -193,4 +193,5 @@ type Allocator struct {
 	Nodes   int // being served
 	Pace    time.Duration
 	Version string
+	Old     bool // it drops [wire.Task.Kill] from the assignments that it passes on
 }
