@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 	"sync"
@@ -11,11 +12,11 @@ import (
 
 // fullestBackup has every controller begin a stale backup, and keeps the one that holds most.
 // Its freshness names the controllers that it could not be compared with.
-func fullestBackup(endpoints []endpoint, open func(int) (*opened, *Error), history *history) *opened {
+func fullestBackup(trying context.Context, endpoints []endpoint, open opener, history *history) *opened {
 	begun, failures := make([]*opened, len(endpoints)), make([]*Error, len(endpoints))
 	var all sync.WaitGroup
 	for index := range endpoints {
-		all.Go(func() { begun[index], failures[index] = open(index) })
+		all.Go(func() { begun[index], failures[index] = open(trying, index) })
 	}
 	all.Wait()
 

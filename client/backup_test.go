@@ -46,3 +46,23 @@ func TestABackupOutlastsAnElection(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestABackupKeepsItsTimeoutAndPassesOverAFrozenController(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	backup := func(stale bool, timeout time.Duration, second *fake) error {
+		c := dial(t, timeout, (&fake{behave: hangs}).start(t, cluster), second.start(t, cluster))
+		stream := must(c.Backup(ctx, &pb.BackupRequest{Stale: stale}))
+		defer stream.Close()
+		_, err := stream.Receive()
+		return err
+	}
+	for _, stale := range []bool{false, true} {
+		if err := backup(stale, 100*time.Millisecond, &fake{behave: hangs}); !Temporary(err) || ctx.Err() != nil {
+			t.Errorf("stale %v: got %v, and %v", stale, err, ctx.Err())
+		}
+	}
+	if err := backup(false, time.Hour, &fake{behave: works, backup: &pb.BackupResponse{}}); err != nil {
+		t.Error(err)
+	}
+}

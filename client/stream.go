@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -70,6 +72,7 @@ type opened struct {
 	address string
 	info    *connect.CallInfo
 	first   proto.Message
+	cancel  context.CancelFunc
 }
 
 func (o *opened) failure(err error) error {
@@ -79,48 +82,91 @@ func (o *opened) failure(err error) error {
 	return classify(err, o.address, o.info, false)
 }
 
+// Close also frees the stream's context.
+func (o *opened) Close() error {
+	defer o.cancel()
+	return o.ClientStream.Close()
+}
+
 // open has one controller begin a streamed response, whose messages are of the same type as like.
-func (p *pool) open(ctx context.Context, to endpoint, spec connect.Spec, request any, like proto.Message) (*opened, *Error) {
+// It gives up if trying ends first. After that only ctx ends the stream.
+func (p *pool) open(ctx, trying context.Context, to endpoint, spec connect.Spec, request any, like proto.Message) (*opened, *Error) {
+	ctx, cancel := context.WithCancel(ctx)
+	inTime := context.AfterFunc(trying, cancel)
 	ctx, info := p.authorize(ctx)
 	stream, err := to.CallServerStream(ctx, spec, request)
 	if err == nil {
-		o := &opened{stream, to.address, info, like.ProtoReflect().New().Interface()}
-		if err = stream.Receive(o.first); err == nil {
+		o := &opened{stream, to.address, info, like.ProtoReflect().New().Interface(), cancel}
+		if err = stream.Receive(o.first); err == nil && inTime() {
 			return o, nil
 		}
 		_ = stream.Close()
 	}
-	return nil, classify(err, to.address, info, false)
+	cancel()
+	return nil, classify(cmp.Or(err, context.Canceled), to.address, info, false)
 }
+
+// opener is [pool.open] for one request and the controller with this index.
+type opener func(trying context.Context, index int) (*opened, *Error)
 
 // begin goes round the controllers until one begins a streamed response or refuses for good, or the time is up.
 func (p *pool) begin(ctx context.Context, spec connect.Spec, request any, like proto.Message) (*opened, error) {
 	endpoints := *p.endpoints.Load()
-	history, deadline := newHistory(spec, len(endpoints)), time.Now().Add(p.config.Timeout)
-	open := func(index int) (*opened, *Error) { return p.open(ctx, endpoints[index], spec, request, like) }
-	round := firstToBegin
+	history := newHistory(spec, len(endpoints))
+	trying, stopTrying := context.WithTimeout(ctx, p.config.Timeout)
+	defer stopTrying()
+	open := func(trying context.Context, index int) (*opened, *Error) {
+		return p.open(ctx, trying, endpoints[index], spec, request, like)
+	}
+	round := p.firstToBegin
 	if backup, _ := request.(*pb.BackupRequest); backup.GetStale() {
 		round = fullestBackup
 	}
 	for {
-		if o := round(endpoints, open, history); o != nil {
+		if o := round(trying, endpoints, open, history); o != nil {
 			return o, nil
 		}
-		if !Temporary(history.best) || history.astray() || time.Now().After(deadline) || !wait.For(ctx, lastPause) {
+		if !Temporary(history.best) || history.astray() || !wait.For(trying, lastPause) {
 			return nil, history.verdict()
 		}
 	}
 }
 
-func firstToBegin(endpoints []endpoint, open func(int) (*opened, *Error), history *history) *opened {
+// streamPatience is the longest that a controller has to itself to begin a stream, which may be much work.
+const streamPatience = 3 * time.Second
+
+// firstToBegin asks the controllers in turn, and the next as well if one is slow, so that the time reaches for all.
+func (p *pool) firstToBegin(trying context.Context, endpoints []endpoint, open opener, history *history) (first *opened) {
+	trying, stopTrying := context.WithCancel(trying)
+	defer stopTrying()
+	var (
+		all      sync.WaitGroup
+		mu       sync.Mutex
+		patience = min(streamPatience, p.config.Timeout/time.Duration(len(endpoints)))
+	)
 	for index := range endpoints {
-		o, failure := open(index)
-		if failure == nil {
-			return o
-		}
-		if history.add(&attempt{index: index, failure: failure}); !Temporary(failure) {
+		slow, ended := context.WithTimeout(trying, patience)
+		all.Go(func() {
+			defer ended()
+			o, failure := open(trying, index)
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case failure != nil:
+				history.add(&attempt{index: index, failure: failure})
+			case first == nil:
+				first = o
+			default:
+				_ = o.Close()
+			}
+			if failure == nil || !Temporary(failure) {
+				stopTrying()
+			}
+		})
+		if <-slow.Done(); trying.Err() != nil {
 			break
 		}
 	}
-	return nil
+	all.Wait()
+	return first
 }

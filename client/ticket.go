@@ -21,7 +21,8 @@ func (p *pool) unary(ctx context.Context, spec connect.Spec, request any, respon
 		return p.call(ctx, spec, request, response, "", p.config.Timeout)
 	}
 	err := p.change(ctx, spec, request, response)
-	if err == nil || Unknown(err) {
+	cancelled, list := response.(*pb.CancelJobsResponse)
+	if err == nil && (!list || len(cancelled.GetIds()) > 0) || Unknown(err) {
 		p.changed.Store(true)
 	}
 	return err

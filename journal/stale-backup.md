@@ -6,6 +6,8 @@ The client took the first controller in its list that answered, and went round t
 
 A controller without a majority now applies the rest of its log to a copy of its state, and says where that log ends. The client asks every controller, and keeps the answer with the latest era, term and index, which is Raft's own order. The command says whose backup it is, how old it may be, and which controllers could not be compared. Every backup keeps trying until `--timeout`.
 
-A stale backup now waits for the slowest controller, which is 3 s for a silent one. It may hold a change whose caller was told that the outcome is unknown. The first piece of a backup has four new fields.
+A stale backup now waits for the slowest controller, which is 3 s for a silent one, but not past `--timeout`. It may hold a change whose caller was told that the outcome is unknown. The first piece of a backup has four new fields.
 
 `TestAStaleBackupIsOfTheControllerThatHoldsMost`, `TestASalvageHoldsAnAcknowledgedJobThatIsOnlyInTheLog` and `TestABackupOutlastsAnElection` show it.
+
+Another tester found that `backup --timeout 3s` took 6 s beside two frozen controllers. The time was checked only between rounds, and a round asked one controller after another. Now the time also ends a try that has not begun its stream, and a slow controller brings in the next one beside it. So a site whose backup takes longer than `--timeout` to begin needs a longer one. `TestABackupKeepsItsTimeoutAndPassesOverAFrozenController` shows it.

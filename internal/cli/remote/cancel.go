@@ -1,10 +1,12 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -91,9 +93,15 @@ func cancelCommand() *cobra.Command {
 		if len(ids) == 0 {
 			ids = []idRange{{}}
 		}
+		newest := sync.OnceValues(func() (uint64, error) { return s.newestJob(ctx) })
+		if slices.ContainsFunc(ids[1:], func(r idRange) bool { return r.first != r.last }) {
+			if _, err := newest(); err != nil { // before anything is cancelled, which may make a script submit again
+				return err
+			}
+		}
 		return tryEach(ctx, ids, func(r idRange) error {
 			if r.first != r.last || picked.names() || len(picked.states) > 0 {
-				return s.cancelAll(ctx, picked, r, *now)
+				return s.cancelAll(ctx, picked, r, *now, newest)
 			}
 			response, err := s.CancelJob(ctx, &pb.CancelJobRequest{Id: r.first, Now: *now})
 			if err != nil {
@@ -107,12 +115,27 @@ func cancelCommand() *cobra.Command {
 // names reports whether the flags are enough to say which jobs are meant.
 func (s *selector) names() bool { return s.user != "" || s.array != 0 || len(s.labels) > 0 }
 
-func (s *session) cancelAll(ctx context.Context, picked *selector, ids idRange, now bool) error {
+// newestJob returns the highest id of any job, or 0.
+func (s *session) newestJob(ctx context.Context) (uint64, error) {
+	list, err := s.ListJobs(ctx, &pb.ListJobsRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT, NewestFirst: true, PageSize: 1})
+	if len(list.GetJobs()) == 0 {
+		return 0, err
+	}
+	return list.GetJobs()[0].GetId(), nil
+}
+
+// cancelAll takes as many calls as it needs. Each is a change of its own, so newest keeps out the jobs that come meanwhile.
+func (s *session) cancelAll(ctx context.Context, picked *selector, ids idRange, now bool, newest func() (uint64, error)) error {
 	states, filter, err := picked.parse(ids)
 	if err != nil {
 		return err
 	}
-	all := &pb.CancelJobsResponse{More: true}
+	last, err := newest()
+	if err != nil {
+		return err
+	}
+	filter.ToId = min(cmp.Or(ids.last, last), last)
+	all := &pb.CancelJobsResponse{More: last >= max(1, ids.first)}
 	for all.GetMore() {
 		some, err := s.CancelJobs(ctx, &pb.CancelJobsRequest{User: picked.user, States: states, Filter: filter, Now: now})
 		if err != nil {

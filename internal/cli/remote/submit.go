@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -93,10 +94,13 @@ func (o *submitFlags) submit(ctx context.Context, s *session) error {
 	default:
 		err = s.report(response, "submitted %s", what)
 	}
-	if err != nil || !o.wait {
+	if err == nil && o.wait {
+		err = s.await(ctx, []idRange{ids})
+	}
+	if err == nil || errors.Is(err, ErrJobFailed) {
 		return err
 	}
-	return s.await(ctx, []idRange{ids})
+	return fmt.Errorf("%w; submitted %s all the same, which the same command with --key %s would not submit again", err, what, key)
 }
 
 // request lays the flags over the file.
