@@ -21,4 +21,4 @@ A second tester found that a node which was revoked before the backup held those
 
 **The tests** are `TestNoJobOfABackupStartsUntilEveryNodeHasCheckedIn`, `TestANodeThatChangedItsModeAfterABackup`, `TestAJobInDoubtAfterARestoreHoldsBackNoOther` and `TestARestoredClusterWaitsForTheTasksThatItHasForgotten`.
 
-**Still open.** A node that was enrolled after the backup cannot check in, since its key belongs to an id that the restored cluster does not know. Its floor is not reserved. If it is silent, nothing can know of it. If it calls, the lease plane could recognise it by the backup's era and block `cap confirm`, which has not been built. `TestTheFloorOfANodeThatIsNewerThanABackupIsReserved` shows it.
+A node that was enrolled after the backup cannot check in, and has [an entry of its own](restore-forgot-a-node.md).

@@ -1080,7 +1080,9 @@ func (x *BackupResponse) GetLogIndex() uint64 {
 type ConfirmCapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Must equal the site's cap as ordered.
-	CapW          float64 `protobuf:"fixed64,1,opt,name=cap_w,json=capW,proto3" json:"cap_w,omitempty"`
+	CapW float64 `protobuf:"fixed64,1,opt,name=cap_w,json=capW,proto3" json:"cap_w,omitempty"`
+	// Go ahead even while a node that the backup does not list is calling.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1122,6 +1124,13 @@ func (x *ConfirmCapRequest) GetCapW() float64 {
 	return 0
 }
 
+func (x *ConfirmCapRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type ConfirmCapResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1159,7 +1168,9 @@ func (*ConfirmCapResponse) Descriptor() ([]byte, []int) {
 }
 
 type ReleaseQueueRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Go ahead even while a node that the backup does not list is calling.
+	Force         bool `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1192,6 +1203,13 @@ func (x *ReleaseQueueRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReleaseQueueRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseQueueRequest) Descriptor() ([]byte, []int) {
 	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ReleaseQueueRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type ReleaseQueueResponse struct {
@@ -1800,11 +1818,13 @@ const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\tfreshness\x18\x02 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x10\n" +
 	"\x03era\x18\x03 \x01(\x04R\x03era\x12\x19\n" +
 	"\blog_term\x18\x04 \x01(\x04R\alogTerm\x12\x1b\n" +
-	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\"(\n" +
+	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\">\n" +
 	"\x11ConfirmCapRequest\x12\x13\n" +
-	"\x05cap_w\x18\x01 \x01(\x01R\x04capW\"\x14\n" +
-	"\x12ConfirmCapResponse\"\x15\n" +
-	"\x13ReleaseQueueRequest\"\x16\n" +
+	"\x05cap_w\x18\x01 \x01(\x01R\x04capW\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\x14\n" +
+	"\x12ConfirmCapResponse\"+\n" +
+	"\x13ReleaseQueueRequest\x12\x14\n" +
+	"\x05force\x18\x01 \x01(\bR\x05force\"\x16\n" +
 	"\x14ReleaseQueueResponse\"\xac\x01\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +

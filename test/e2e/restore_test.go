@@ -27,8 +27,8 @@ func TestOneBackupRestoredTwice(t *testing.T) {
 		}
 		sh.run("controller " + how + flags(1))
 		controllers = []*daemon{sh.start("controller" + flags(1)), sh.start("controller" + flags(2)), sh.start("controller" + flags(3))}
-		sh.run("cap confirm 50kW")
-		sh.run("release")
+		sh.run("cap confirm 50kW --force") // a forgotten node is left running
+		sh.run("release --force")
 	}
 	startAgent := func(name string) *daemon {
 		sh.write(name+".yaml", fmt.Sprintf(`{controllers: ["%s"], ca_file: splay/ca.pem, token_file: enrol.token, name: %s, data_dir: %[2]s,

@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,23 +18,29 @@ func (s *single) restoreAndRelease() {
 	s.run("release")
 }
 
-// The backup shows a job waiting. It then begins on one node, where it outlasts SIGTERM until it is let go.
-func TestARestoredClusterWaitsForTheTasksThatItHasForgotten(t *testing.T) {
-	s := newSingle(t)
-	s.token("enrol", "enrol")
-	s.run("swing set 10MW")
+// stubbornJob writes the script "job", which outlasts SIGTERM until the file "end" exists.
+// It returns a function that lists the starts and ends of its attempts.
+func (s *single) stubbornJob() func() []string {
 	s.write("job", `echo "$SPLAY_ATTEMPT" >>starts; trap "" TERM; until [ -e end ]; do sleep 0.1; done; echo ended >>starts`)
 	s.write("starts", "")
 	for _, name := range []string{"job", "starts"} { // for jobs that run under another id
 		if err := os.Chmod(filepath.Join(s.dir, name), 0o666); err != nil {
-			t.Fatal(err)
+			s.Fatal(err)
 		}
 	}
-	t.Cleanup(func() { s.write("end", "") })
-	starts := func() []string {
+	s.Cleanup(func() { s.write("end", "") })
+	return func() []string {
 		text, _ := os.ReadFile(filepath.Join(s.dir, "starts"))
 		return strings.Fields(string(text))
 	}
+}
+
+// The backup shows a job waiting, which then begins on one node.
+func TestARestoredClusterWaitsForTheTasksThatItHasForgotten(t *testing.T) {
+	s := newSingle(t)
+	s.token("enrol", "enrol")
+	s.run("swing set 10MW")
+	starts := s.stubbornJob()
 	for _, name := range []string{"busy", "idle"} {
 		s.agent(name)
 		s.shows("nodes --node "+name, "ready")
@@ -70,18 +78,80 @@ func TestATokenFromABackupEndsNoHold(t *testing.T) {
 	s.run("token create new --role operator --token-file old.token")
 }
 
-func TestTheFloorOfANodeThatIsNewerThanABackupIsReserved(t *testing.T) {
+func TestARestoreWaitsForANodeThatIsNewerThanItsBackup(t *testing.T) {
+	s := newSingle(t)
+	s.token("enrol", "enrol")
+	s.run("swing set 10MW")
+	starts := s.stubbornJob()
+	s.agent("known")
+	s.shows("nodes", "ready")
+	s.run("drain --reason test known")
+	job := strings.TrimSpace(s.run("submit --gpus 8 --grace 5m --parsable -- sh job"))
+	s.run("backup saved")
+	later := s.agent("later")
+	s.eventually("the job begins", func() bool { return len(starts()) == 1 })
+
+	s.found("restore saved")
+	s.eventually("the node learns that it is forgotten", func() bool { return strings.Contains(later.output(), "stopping every task") })
+	s.refuses("cap confirm 50kW", `"later"`)
+	s.run("cap confirm 50kW --force")
+	s.refuses("release", `"later"`)
+
+	later.stop()
+	if err := os.Remove(filepath.Join(s.dir, "later", "node.json")); err != nil {
+		t.Fatal(err)
+	}
+	s.agent("later")
+	s.shows("nodes", "later")
+	s.run("release")
+	s.run("drain --undo known")
+	s.shows("describe "+job, "may still be running on node later")
+	s.write("end", "")
+	s.run("wait " + job)
+	if got := starts(); len(got) != 4 || got[0] != "1" || got[1] != "ended" || got[2] == "1" {
+		t.Errorf("the attempts' starts and ends were %v", got)
+	}
+}
+
+func TestANodeThatARestoreForgotStopsItsTasks(t *testing.T) {
+	s := newSingle(t)
+	s.token("enrol", "enrol")
+	s.run("backup saved")
+	s.agent("later")
+	s.shows("nodes", "ready")
+	s.run("submit --gpus 1 -- sleep 98765")
+	runs := func() bool {
+		return slices.ContainsFunc(s.processes(), func(line string) bool { return strings.Contains(line, "98765") })
+	}
+	s.eventually("the job begins", runs)
+	s.found("restore saved")
+	s.eventually("the job ends", func() bool { return !runs() })
+}
+
+func TestANodeOfAnotherClusterHoldsUpNoRestore(t *testing.T) {
+	s := newSingle(t)
+	s.token("enrol", "enrol")
+	s.agent("stranger")
+	s.shows("nodes", "ready")
+	s.wipe()
+	s.run("init other --controllers " + s.address)
+	s.write("c.yaml", fmt.Sprintf("{id: 1, listen: %q, data_dir: c, credentials: other, peers: {1: %[1]q}}", s.address))
+	s.found("found --cap 50kW")
+	const other = " --ca-file other/ca.pem --token-file other/operator.token"
+	s.run("backup saved" + other)
+	s.found("restore saved")
+	s.run("cap confirm 50kW" + other)
+}
+
+func TestTheFloorOfASilentNodeThatIsNewerThanABackupIsReserved(t *testing.T) {
 	s := newSingle(t)
 	s.token("enrol", "enrol")
 	s.run("backup saved")
 	later := s.agent("later")
 	s.shows("nodes", "ready")
+	later.stop()
 	s.found("restore saved")
-	s.eventually("the node calls the restored cluster", func() bool {
-		return strings.Contains(s.controller.output(), "refused a request for a lease")
-	})
 	_, code := s.try("cap confirm 50kW")
 	unlisted := !strings.Contains(s.run("nodes"), "later")
-	later.stop()
-	openbug.Expect(t, "a node that is newer than a backup", code == 0 && unlisted, "the cap was confirmed without the floor of a node that is running")
+	openbug.Expect(t, "a silent node that is newer than a backup", code == 0 && unlisted, "the cap was confirmed without the floor of a node that is powered on")
 }

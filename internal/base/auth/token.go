@@ -77,6 +77,15 @@ func (c *Cluster) Sign(claims Claims) string {
 	return tokenPrefix + tokenEncoding.EncodeToString(body) + "." + tokenEncoding.EncodeToString(c.derive("token", body))
 }
 
+// Era returns the era that the node's own token names.
+func (n NodeCredential) Era() uint64 {
+	text, _, _ := strings.Cut(strings.TrimPrefix(n.Token, tokenPrefix), ".")
+	body, _ := tokenEncoding.DecodeString(text)
+	var claims Claims
+	_ = json.Unmarshal(body, &claims) // a damaged token is refused wherever it is shown
+	return claims.Era
+}
+
 // Verify returns the claims of a token that this cluster signed and that has
 // not expired. The caller checks that it still stands: see [Claims.NeedsRecord].
 func (c *Cluster) Verify(token string, now time.Time) (Claims, error) {

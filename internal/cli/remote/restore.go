@@ -21,6 +21,10 @@ func holds(site *pb.GetSiteResponse) string {
 	return ""
 }
 
+func forgottenFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("force", false, "go ahead even while a node that the backup does not list is calling")
+}
+
 func capConfirmCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "confirm WATTS",
@@ -31,12 +35,13 @@ WATTS must be the site's cap.`,
 		Example: "  splay cap confirm 57.5MW",
 		Args:    cobra.RangeArgs(1, 2), // 57.5 MW, as it is printed
 	}
+	force := forgottenFlag(cmd)
 	return action(cmd, func(ctx context.Context, s *session) error {
 		capW, err := units.ParseWatts(strings.Join(s.args, " "))
 		if err != nil {
 			return wrong("cap: %w", err)
 		}
-		response, err := s.ConfirmCap(ctx, &pb.ConfirmCapRequest{CapW: capW})
+		response, err := s.ConfirmCap(ctx, &pb.ConfirmCapRequest{CapW: capW, Force: *force})
 		if err != nil {
 			return err
 		}
@@ -51,8 +56,9 @@ func releaseCommand() *cobra.Command {
 		Long: `A restored cluster has the queue of its backup, whose jobs may have been cancelled or run since.
 It starts no job until you release the queue. Cancel those that are not wanted first.`,
 	}
+	force := forgottenFlag(cmd)
 	return action(cmd, func(ctx context.Context, s *session) error {
-		response, err := s.ReleaseQueue(ctx, &pb.ReleaseQueueRequest{})
+		response, err := s.ReleaseQueue(ctx, &pb.ReleaseQueueRequest{Force: *force})
 		if err != nil {
 			return err
 		}

@@ -16,6 +16,7 @@ func (s *State) enrol(at site.Time, spec *NodeSpec) Result {
 		return refused(Full, "the site already has %d nodes", MaxNodes)
 	}
 	node := &Node{ID: s.head.LastNode + 1, NodeSpec: *spec, Enrolled: at, Era: s.head.Era}
+	node.Unsettled = s.head.QueueHeld && s.version >= V2 // it may be a forgotten node, with its tasks still ending
 	if err := s.reserve(node); err != nil {
 		return refused(NeverFits, "node %q cannot be enrolled: %v", spec.Name, err)
 	}

@@ -41,6 +41,9 @@ const (
 	attemptsAtRandom = 10_000
 )
 
+// jobsSkipped is the least that a restore adds to the last job id, and more than any cluster gives out.
+const jobsSkipped = 1_000_000_000
+
 // SkipAhead readies a backup for founding a new cluster, and begins both holds. Ids and
 // versions that the old cluster gave out after the backup was made are passed over, so that
 // none comes to mean two things. The backup cannot know of an earlier restore
@@ -50,7 +53,7 @@ func (s *State) SkipAhead(now site.Time, luck uint64) {
 	s.raise(Newest)
 	s.head.Era += luck % 1_000_000 // which counts only if the clock is behind
 	s.BeginEra(now)
-	s.head.LastJob = max(s.head.LastJob+1_000_000_000, site.JobID(s.head.Era)) + site.JobID(luck%jobsAtRandom)
+	s.head.LastJob = max(s.head.LastJob+jobsSkipped, site.JobID(s.head.Era)) + site.JobID(luck%jobsAtRandom)
 	s.head.LastNode += MaxNodes
 	s.head.Revision = max(s.head.Revision+1<<30, uint64(now))
 	s.head.Origins = nil
@@ -71,6 +74,13 @@ func (s *State) SkipAhead(now site.Time, luck uint64) {
 		token.Restored = true
 		s.tokens.Set(token.ID, token)
 	}
+}
+
+// Forgot reports whether this cluster was restored from a backup that lacks a node which was enrolled before
+// the restore, or has removed that node since. No later state of the cluster can have it either.
+func (s *State) Forgot(id site.NodeID, era uint64) bool {
+	node := s.Node(id)
+	return s.head.LastJob >= jobsSkipped && era < s.head.Era && (node == nil || node.Era != era)
 }
 
 // QueueHeld reports whether no job may start. The hold on the power is the Book's.

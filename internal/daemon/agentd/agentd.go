@@ -183,6 +183,7 @@ func (m *machine) connect(seeds []string) (*client.Client, error) {
 	addresses := func(roster datagram.Roster) []string {
 		all := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(seeds), maps.Values(roster.Addresses)))))
 		m.otherSeeds.Store(len(all) > len(roster.Addresses))
+		m.addresses.Store(new(slices.Clone(all)))
 		return all
 	}
 	r := m.record

@@ -24,6 +24,7 @@ const (
 // Run implements [agent.Ports], and notes which founding of the cluster the assignment came from.
 func (n *node) Run(tasks []wire.Task) {
 	n.Tasks.Run(tasks)
+	n.hailing.assigned = append(n.hailing.assigned[:0], tasks...)
 	n.assignedIn.Store(n.edition.Founding)
 }
 

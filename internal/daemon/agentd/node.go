@@ -69,6 +69,8 @@ type node struct {
 	// expiry is the mono.Time at which the node's lease ends.
 	expiry atomic.Int64
 
+	hailing hailing
+
 	// outlived is told when a rival has gone.
 	outlived func()
 
@@ -154,13 +156,18 @@ func (n *node) listen() {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		var body datagram.ReplyBody
-		header, err := datagram.Peek(buffer[:size])
-		if err != nil || header.Kind != datagram.Reply || header.Boot != n.config.Boot {
-			continue
-		}
-		if err := n.key.Open(buffer[:size], &body); err == nil {
-			n.inbox.Offer(func(now mono.Time) { n.receive(now, header, &body) })
+		switch header, err := datagram.Peek(buffer[:size]); {
+		case err != nil || header.Boot != n.config.Boot:
+		case header.Kind == datagram.Reply:
+			var body datagram.ReplyBody
+			if n.key.Open(buffer[:size], &body) == nil {
+				n.inbox.Offer(func(now mono.Time) { n.receive(now, header, &body) })
+			}
+		case header.Kind == datagram.Disowning:
+			var by datagram.Roster
+			if n.key.Open(buffer[:size], &by) == nil {
+				n.inbox.Offer(func(mono.Time) { n.disowned(&by) })
+			}
 		}
 	}
 }
@@ -187,6 +194,7 @@ func (n *node) receive(now mono.Time, header datagram.Header, body *datagram.Rep
 		}
 	}
 	if body.Reply != nil {
+		n.served()
 		n.agent.Receive(now, from, body.Reply)
 		if n.timed != nil {
 			n.timed(now.Sub(body.Reply.Lease.Sent))

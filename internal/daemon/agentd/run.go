@@ -47,6 +47,8 @@ type machine struct {
 	guard guardd.Config
 	// moved is told where the controllers are now. It may be nil.
 	moved func(datagram.Roster)
+	// addresses are the controllers', from the configuration and the roster. It is nil on a node that calls no API.
+	addresses atomic.Pointer[[]string]
 	// otherSeeds says that the configuration names a controller's address that the roster does not.
 	otherSeeds atomic.Bool
 	// strays reports whether a task that is not assigned still has a process. It is nil on a node that starts none.
@@ -103,6 +105,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	}
 	roster := r.Roster
 	group.Go(func() error { return n.follow(ctx, roster, m.keep) })
+	go n.hail(ctx, r.Name, r.Credential.Era(), &m.addresses)
 	n.run(ctx, roster)
 	if err := group.Wait(); err != nil || !errors.Is(context.Cause(ctx), errRivalGone) {
 		return err

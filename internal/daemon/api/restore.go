@@ -19,14 +19,20 @@ func (s *service) ConfirmCap(ctx context.Context, q *pb.ConfirmCapRequest) (*pb.
 	if err := s.vet(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.refuseForgotten(ctx, q.GetForce(), func(st *state.State) bool { return st.Book().Held }); err != nil {
+		return nil, err
+	}
 	// A node that checks in may have a higher floor than the backup shows.
 	s.until(ctx, checkInPatience, func(now snapshot) bool { return now.State.Total().Unsettled == 0 || !now.State.Book().Held })
 	_, err := s.propose(ctx, state.Command{ConfirmCap: &state.ConfirmCap{Watts: site.Watts(q.GetCapW())}})
 	return &pb.ConfirmCapResponse{}, err
 }
 
-func (s *service) ReleaseQueue(ctx context.Context, _ *pb.ReleaseQueueRequest) (*pb.ReleaseQueueResponse, error) {
+func (s *service) ReleaseQueue(ctx context.Context, q *pb.ReleaseQueueRequest) (*pb.ReleaseQueueResponse, error) {
 	if err := s.vet(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.refuseForgotten(ctx, q.GetForce(), func(st *state.State) bool { return st.QueueHeld() && !st.Book().Held }); err != nil {
 		return nil, err
 	}
 	_, err := s.propose(ctx, state.Command{ReleaseQueue: &state.ReleaseQueue{}})

@@ -64,6 +64,7 @@ type service struct {
 	watchers watchers
 	gate     gate
 	scans    scans
+	hails    hails
 	calls    callMetrics
 	peers    *http.Client
 	// nodes holds an *http.Client for each node whose logs have been read.

@@ -125,7 +125,10 @@ func (p *process) run(ctx context.Context) (err error) {
 	}
 	raft.node, control.controller = controller.NewRaft(now, whole, stored, raft), controller.New(now, whole, control)
 
-	server := p.server(running, identity, p.api(identity, leases))
+	handler := p.api(identity, leases)
+	server := p.server(running, identity, handler)
+	leases.hails = make(chan datagram.Arrival, hailBacklog)
+	go leases.answerHails(running, handler)
 	var planes sync.WaitGroup
 	planes.Go(func() { halt(leases.run(running)) })
 	planes.Go(func() { raft.inbox.Run(running, raft, raftBatch) })

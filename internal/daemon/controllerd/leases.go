@@ -36,6 +36,7 @@ type leasePlane struct {
 	leases   *datagram.Socket
 	pings    *datagram.Socket
 	outboxes sync.Pool
+	hails    chan datagram.Arrival // nil in an allocator
 
 	// mu is held for every call of the Host, and never during a cipher or a call on a socket.
 	mu       sync.Mutex

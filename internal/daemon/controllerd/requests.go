@@ -74,6 +74,10 @@ func (w *worker) answer(batch []datagram.Arrival) {
 // peek begins an exchange, and reports whether the datagram claims to be a request to this process.
 func (l *leasePlane) peek(x *exchange, arrival *datagram.Arrival) bool {
 	header, err := datagram.Peek(arrival.Packet)
+	if err == nil && header.Kind == datagram.Hail {
+		l.passHail(*arrival)
+		return false
+	}
 	if err == nil && (header.To != uint32(l.config.ID) || header.Kind != datagram.Request) {
 		err = errMisaddressed
 	}

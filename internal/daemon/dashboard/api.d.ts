@@ -117,9 +117,9 @@ declare namespace pb {
   interface TrustDiskResponse { }
   interface BackupRequest { stale: boolean; }
   interface BackupResponse { data: string; freshness?: Freshness; era: string; log_term: string; log_index: string; }
-  interface ConfirmCapRequest { cap_w: number; }
+  interface ConfirmCapRequest { cap_w: number; force: boolean; }
   interface ConfirmCapResponse { }
-  interface ReleaseQueueRequest { }
+  interface ReleaseQueueRequest { force: boolean; }
   interface ReleaseQueueResponse { }
   interface CreateTokenRequest { role: string; name: string; ttl_s: number; never_expires: boolean; }
   interface CreateTokenResponse { token?: Token; secret: string; }

@@ -38,11 +38,13 @@ type Kind uint8
 
 // The kinds of datagram.
 const (
-	Request Kind = iota + 1 // from a node to a controller
-	Reply                   // from a controller to a node
-	Ping                    // between controllers and allocators, either way
-	Enquiry                 // from an allocator to a controller; its body is the Edition that it has
-	Listing                 // the answer, if there is a later one; its body is the Roster
+	Request   Kind = iota + 1 // from a node to a controller
+	Reply                     // from a controller to a node
+	Ping                      // between controllers and allocators, either way
+	Enquiry                   // from an allocator to a controller; its body is the Edition that it has
+	Listing                   // the answer, if there is a later one; its body is the Roster
+	Hail                      // from a node that gets no lease to any controller: see [HailBody]
+	Disowning                 // the answer of a restored cluster that has forgotten the node; its body is the Roster
 )
 
 // Stamp names one datagram of one start of its sender. A reply carries the

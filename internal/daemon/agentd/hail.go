@@ -1,0 +1,89 @@
+package agentd
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/wait"
+	"splay/internal/daemon/datagram"
+	"splay/internal/power/wire"
+)
+
+// A cluster that was restored from a backup older than this node cannot open the node's requests. So a node that
+// nobody serves hails one controller after another. If one disowns it, it stops its tasks, which that cluster may
+// start again elsewhere, and from then on hails them all, so that none lets an operator overlook it.
+
+const hailEvery = time.Second
+
+// forgotten is what the node's log says once it is disowned.
+const forgotten = "the cluster was restored from a backup that does not list this node; delete " + recordFile + " and restart the agent with a new enrol token"
+
+// hailing is what a node's loop shares with [node.hail].
+type hailing struct {
+	served atomic.Bool                     // since the last look
+	by     atomic.Pointer[datagram.Roster] // the cluster that has disowned the node, or nil
+	// assigned belongs to the loop. It has the tasks of the latest Run.
+	assigned []wire.Task
+}
+
+// hail hails the controllers at the addresses that known has, while the node is not served, until ctx ends.
+func (n *node) hail(ctx context.Context, name string, era uint64, known *atomic.Pointer[[]string]) {
+	resolved, since := map[string]netip.AddrPort{}, time.Now()
+	for turn := rand.N(1 << 16); wait.For(ctx, hailEvery); turn++ {
+		all := known.Load()
+		if n.hailing.served.Swap(false) || all == nil || len(*all) == 0 {
+			continue
+		}
+		addresses := []string{(*all)[turn%len(*all)]}
+		if by := n.hailing.by.Load(); by != nil {
+			addresses = slices.AppendSeq(addresses, maps.Values(by.Addresses))
+		}
+		if time.Since(since) > resolveEvery {
+			clear(resolved)
+			since = time.Now()
+		}
+		for _, address := range addresses {
+			to, ok := resolved[address]
+			if !ok {
+				to, _ = datagram.Resolve(ctx, address) // follow says so if it fails
+				resolved[address] = to
+			}
+			if to.IsValid() {
+				n.inbox.Offer(func(mono.Time) { n.sendHail(name, era, to) })
+			}
+		}
+	}
+}
+
+func (n *node) sendHail(name string, era uint64, to netip.AddrPort) {
+	n.stamp.Seq++
+	datagram.Plain(&n.packet, datagram.Header{Kind: datagram.Hail, From: uint32(n.config.Node), Stamp: n.stamp}, &datagram.HailBody{Name: name})
+	n.conn.SendTo(datagram.WithEra(n.key.Seal(n.packet.Bytes()), era), to)
+}
+
+// disowned takes the answer to a hail. One that comes while some cluster serves the node is late.
+func (n *node) disowned(by *datagram.Roster) {
+	if n.hailing.served.Load() {
+		return
+	}
+	n.answers.refusal = forgotten
+	if n.hailing.by.Swap(by) == nil {
+		slog.Error("stopping every task: " + forgotten)
+		n.Tasks.Run(nil)
+	}
+}
+
+// served notes a reply. If the node was disowned, the cluster that serves it must hear how its tasks ended.
+func (n *node) served() {
+	n.hailing.served.Store(true)
+	if n.hailing.by.Swap(nil) != nil {
+		n.Tasks.Run(n.hailing.assigned)
+	}
+}

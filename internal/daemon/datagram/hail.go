@@ -1,0 +1,20 @@
+package datagram
+
+import "encoding/binary"
+
+// HailBody is the body of a [Hail].
+//
+// A node's key depends on its era, which a cluster that has no record of the node cannot know.
+// So the era follows the sealed datagram in the clear. A wrong one gives a key that opens nothing.
+type HailBody struct{ Name string }
+
+const eraSize = 8
+
+// WithEra completes a sealed Hail.
+func WithEra(sealed []byte, era uint64) []byte { return binary.BigEndian.AppendUint64(sealed, era) }
+
+// CutEra undoes WithEra, on a packet that [Peek] has accepted.
+func CutEra(packet []byte) (sealed []byte, era uint64) {
+	end := len(packet) - eraSize
+	return packet[:end], binary.BigEndian.Uint64(packet[end:])
+}
