@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"connectrpc.com/connect/v2"
+
 	pb "splay/api/splayv1"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
@@ -22,7 +24,10 @@ func (s *service) Adopt(ctx context.Context, q *pb.AdoptRequest) (*pb.AdoptRespo
 	// A node also calls only to learn what its tasks are, which needs no entry in the log.
 	if err == nil && !v.State.Settled(command) {
 		if _, err = s.propose(ctx, state.Command{Adopt: command}); err == nil {
-			v, err = s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
+			if v, err = s.read(ctx, pb.Consistency_CONSISTENCY_STRICT); err != nil { // a refusal would say that nothing has changed
+				_, cause := pb.Status(err)
+				err = connect.Errorf(connect.CodeUnknown, "the work is listed, but cannot be read back: %s", cause)
+			}
 		}
 	}
 	if err != nil {

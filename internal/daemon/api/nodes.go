@@ -249,7 +249,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		node := now.State.Node(result.Node)
 		return node != nil && now.State.Covered(node)
 	}) {
-		return nil, connect.Errorf(connect.CodeUnavailable, "%s is listed, but other nodes have yet to hand back the watts for its floor; ask again", q.GetName())
+		return nil, connect.Errorf(connect.CodeDeadlineExceeded, "%s is listed, but other nodes have yet to hand back the watts for its floor; ask again", q.GetName())
 	}
 	credential, err := s.Cluster.Node(result.Node, result.Era)
 	if err != nil {
