@@ -14,3 +14,14 @@ The controllers know nothing of a new node but its token and its own word, so th
 What narrows it is that the token expires after a day by default, that it can be revoked, and that a made-up node shows in `splay nodes`.
 
 `TestAnEnrolTokenCannotMakeUpANode` shows it, and is marked as expected to fail.
+
+A second attempt looked at the fencing command's host alone, and at bounds that need no new step.
+
+| option | why not |
+|---|---|
+| Withhold a host that another node or a controller has | Another name for the same machine evades it, and machines that splay does not know are not covered. |
+| Pass the address that the enrolment came from | Behind a NAT that is the gateway, which the command would then power off. |
+| Pass a host only once its log server has shown the node's certificate | Most commands find the machine by the node's name, which is just as much its own choice. |
+| Refuse an enrolment whose floor leaves the running jobs too little | It refuses every true node that joins a busy site. |
+
+Each fails for one reason: only the site's inventory knows which machines exist, so a fix must make the operator name them.

@@ -27,20 +27,23 @@ func initCommand() *cobra.Command {
 		Example: "  splay init site --controllers c1:7600,c2:7600,c3:7600",
 		Args:    cobra.ExactArgs(1),
 	}
-	controllers := cmd.Flags().StringSlice("controllers", nil, "the controllers' `host:port`, comma-separated, for "+client.ProfileFile)
+	controllers := cmd.Flags().StringSlice("controllers", nil, "the controllers' `host:port`, comma-separated, for "+client.ProfileFile+" and "+auth.CAFile)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		dir := args[0]
+		var hosts []string
 		for _, address := range *controllers {
-			if _, _, err := net.SplitHostPort(address); err != nil {
+			host, _, err := net.SplitHostPort(address)
+			if err != nil {
 				return badInput(fmt.Errorf("--controllers: %q is not host:port", address))
 			}
+			hosts = append(hosts, host)
 		}
 		for _, file := range initFiles {
 			if _, err := os.Lstat(filepath.Join(dir, file.name)); err == nil {
 				return badInput(fmt.Errorf("%s already holds a cluster's %s; nothing was changed", dir, file.name))
 			}
 		}
-		if _, err := auth.Create(dir); err != nil {
+		if _, err := auth.Create(dir, hosts...); err != nil {
 			return badInput(err)
 		}
 		profile := client.Profile{Controllers: *controllers, CAFile: auth.CAFile, TokenFile: auth.TokenFile}

@@ -113,7 +113,7 @@ func handshake(t *testing.T, server, client *tls.Config) (tls.ConnectionState, e
 }
 
 func TestWhoMayTalkToWhom(t *testing.T) {
-	c := must(New())
+	c := must(New("c1.example", "192.0.2.1"))
 	one, two, stranger := must(c.Controller(1, "c1.example", "192.0.2.1")), must(c.Controller(2)), must(must(New()).Controller(2))
 	node := must(must(c.Node(5, 0)).Server())
 	user := must(Client(c.CA()))
@@ -131,9 +131,14 @@ func TestWhoMayTalkToWhom(t *testing.T) {
 		{"a user to a controller", one.APIServer(), user, true, false},
 		{"a user, by host name", one.APIServer(), named(user, "c1.example"), true, false},
 		{"a user, by address", one.APIServer(), named(user, "192.0.2.1"), true, false},
-		{"a controller to a node", node, one.NodeClient(5), true, true},
-		{"a controller to the wrong node", node, one.NodeClient(6), false, false},
-		{"a user to a node", node, named(user, nodeName(5)), false, false},
+		{"a controller to a node", node, one.NodeClient(5, 0), true, true},
+		{"a controller to a node of its era", must(must(c.Node(5, 7)).Server()), one.NodeClient(5, 7), true, true},
+		{"a controller of the last release to such a node", must(must(c.Node(5, 7)).Server()), one.NodeClient(5, 0), true, true},
+		{"a controller to a node of another era", must(must(c.Node(5, 6)).Server()), one.NodeClient(5, 7), false, false},
+		{"a controller to a node that names no era", node, one.NodeClient(5, 7), false, false},
+		{"a user to a controller at a host that came later", must(c.Controller(3, "c3.example")).APIServer(), user, true, false},
+		{"a controller to the wrong node", node, one.NodeClient(6, 0), false, false},
+		{"a user to a node", node, named(user, nodeName(5, 0)), false, false},
 		{"a node's certificate as a controller's server", node, user, false, false},
 		{"a node's certificate as a controller's client", one.APIServer(), named(user, ControllerName, node.Certificates...), false, false},
 		{"a user to another cluster", stranger.APIServer(), user, false, false},

@@ -29,7 +29,7 @@ func TestAWrongClockShutsNobodyOut(t *testing.T) {
 			if _, err := handshake(t, controller.APIServer(), agent); err != nil {
 				t.Error("an agent calls a controller:", err)
 			}
-			if _, err := handshake(t, node, controller.NodeClient(5)); err != nil {
+			if _, err := handshake(t, node, controller.NodeClient(5, 0)); err != nil {
 				t.Error("a controller reads a log:", err)
 			}
 		})

@@ -65,8 +65,8 @@ type Cluster struct {
 	secret Key
 }
 
-// New makes a cluster's credentials in memory.
-func New() (*Cluster, error) {
+// New makes a cluster's credentials in memory. Its authority can vouch for hosts, and for no other public name or address.
+func New(hosts ...string) (*Cluster, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, err
@@ -83,6 +83,7 @@ func New() (*Cluster, error) {
 		BasicConstraintsValid: true,
 		KeyUsage:              x509.KeyUsageCertSign,
 	}
+	constrain(template, hosts)
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return nil, err
@@ -91,14 +92,14 @@ func New() (*Cluster, error) {
 	return c, err
 }
 
-// Create makes a cluster's credentials and writes CAFile, KeyFile and TokenFile
+// Create is [New], and writes CAFile, KeyFile and TokenFile
 // in dir. It fails with [fs.ErrExist] rather than replace a cluster's key.
-func Create(dir string) (*Cluster, error) {
+func Create(dir string, hosts ...string) (*Cluster, error) {
 	keyPath := filepath.Join(dir, KeyFile)
 	if _, err := os.Stat(keyPath); err == nil {
 		return nil, &fs.PathError{Op: "create", Path: keyPath, Err: fs.ErrExist}
 	}
-	c, err := New()
+	c, err := New(hosts...)
 	if err != nil {
 		return nil, err
 	}

@@ -22,7 +22,7 @@ import (
 
 // ControllerName is in every controller's certificate and in no other, so that
 // splay's own clients can check a controller at whatever address they reach it.
-const ControllerName = "controller.splay.invalid"
+const ControllerName = "controller." + ownDomain
 
 const controllerPrefix = "controller-"
 
@@ -34,19 +34,20 @@ type Identity struct {
 }
 
 // Controller issues a controller's certificate. Clients such as curl may reach
-// it at any of hosts, which are names or IP addresses, or on loopback.
+// it on loopback, or at those of hosts, which are names or IP addresses, that the authority can vouch for.
 func (c *Cluster) Controller(id site.ControllerID, hosts ...string) (*Identity, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, err
 	}
-	der, err := c.issue(fmt.Sprint(controllerPrefix, id), key.Public(),
-		slices.Concat([]string{ControllerName, "localhost", "127.0.0.1", "::1"}, hosts),
-		x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
+	roots, err := parseRoots(c.CA())
 	if err != nil {
 		return nil, err
 	}
-	roots, err := parseRoots(c.CA())
+	hosts = slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return !c.vouchesFor(host, roots) })
+	der, err := c.issue(fmt.Sprint(controllerPrefix, id), key.Public(),
+		slices.Concat([]string{ControllerName, "localhost", "127.0.0.1", "::1"}, hosts),
+		x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
 	if err != nil {
 		return nil, err
 	}
@@ -64,8 +65,11 @@ func (i *Identity) APIServer() *tls.Config {
 // PeerClient configures a controller's connections to another controller.
 func (i *Identity) PeerClient() *tls.Config { return i.client(ControllerName) }
 
-// NodeClient configures a controller's connections to one node's server.
-func (i *Identity) NodeClient(node site.NodeID) *tls.Config { return i.client(nodeName(node)) }
+// NodeClient configures a controller's connections to one node's server, which must have been
+// enrolled in this era. Era 0 takes any, and is for a node whose certificate may be too old to name one.
+func (i *Identity) NodeClient(node site.NodeID, era uint64) *tls.Config {
+	return i.client(nodeName(node, era))
+}
 
 func (i *Identity) client(server string) *tls.Config {
 	config := i.trust.config(i.certificate)
@@ -120,7 +124,7 @@ func (c *Cluster) Node(node site.NodeID, era uint64) (NodeCredential, error) {
 		return NodeCredential{}, err
 	}
 	// It is no client certificate, so it opens neither a peer's port nor another node's.
-	der, err := c.issue(nodeName(node), key.Public(), []string{nodeName(node)}, x509.ExtKeyUsageServerAuth)
+	der, err := c.issue(nodeName(node, 0), key.Public(), slices.Compact([]string{nodeName(node, 0), nodeName(node, era)}), x509.ExtKeyUsageServerAuth)
 	if err != nil {
 		return NodeCredential{}, err
 	}
@@ -149,7 +153,13 @@ func (n NodeCredential) Server() (*tls.Config, error) {
 	return controllersOnly(certificate, roots), nil
 }
 
-func nodeName(node site.NodeID) string { return fmt.Sprintf("node-%d.splay.invalid", node) }
+// nodeName has the era in it, since other clusters with this key give out the same ids.
+func nodeName(node site.NodeID, era uint64) string {
+	if era == 0 {
+		return fmt.Sprintf("node-%d.%s", node, ownDomain)
+	}
+	return fmt.Sprintf("node-%d.era-%d.%s", node, era, ownDomain)
+}
 
 // controllersOnly relies on controllers alone holding client certificates.
 func controllersOnly(certificate tls.Certificate, roots trust) *tls.Config {

@@ -89,6 +89,9 @@ type head struct {
 	// Led is the time of the latest command that [Command.BearsSiteTime], or 0 if that came before V2.
 	Led site.Time `cbor:"31,keyasint,omitempty" since:"2"`
 
+	// CertifiedFrom is the first era in which every node's certificate names its era, or 0 if there is none yet.
+	CertifiedFrom uint64 `cbor:"48,keyasint,omitempty" since:"2"`
+
 	// Tickets counts those that have been drawn.
 	Tickets uint64 `cbor:"40,keyasint,omitempty" since:"2"`
 	// Marks and SpentKeys are set only in a snapshot, and count those that follow its jobs.

@@ -107,7 +107,7 @@ func (s *service) ReadLogs(ctx context.Context, q *pb.ReadLogsRequest) (*pb.Read
 		return nil, connect.Errorf(connect.CodeNotFound, "node %d, which has the output, is removed or revoked, or serves no logs", response.GetNode())
 	}
 	ended := attempt < job.Attempt || !job.State.Placed()
-	piece, err := s.readLog(ctx, node, job.ID, attempt, int64(q.GetOffset()))
+	piece, err := s.readLog(ctx, node, v.State.CertifiedEra(node), job.ID, attempt, int64(q.GetOffset()))
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && !ended: // not started yet
 		return response, nil
@@ -122,11 +122,11 @@ func (s *service) ReadLogs(ctx context.Context, q *pb.ReadLogsRequest) (*pb.Read
 	return response, nil
 }
 
-func (s *service) readLog(ctx context.Context, node *state.Node, job site.JobID, attempt uint32, offset int64) (nodelog.Piece, error) {
+func (s *service) readLog(ctx context.Context, node *state.Node, era uint64, job site.JobID, attempt uint32, offset int64) (nodelog.Piece, error) {
 	connections, ok := s.nodes.Load(node.ID)
 	if !ok {
 		connections, _ = s.nodes.LoadOrStore(node.ID, &http.Client{
-			Transport:     client.Transport(s.Identity.NodeClient(node.ID)),
+			Transport:     client.Transport(s.Identity.NodeClient(node.ID, era)),
 			Timeout:       logPatience,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		})

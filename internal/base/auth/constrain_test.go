@@ -1,0 +1,21 @@
+package auth
+
+import (
+	"crypto/x509"
+	"testing"
+)
+
+func TestTheKeyCannotPoseAsAWebsite(t *testing.T) {
+	c := must(New("c1.site.example", "dev", "C_2", "192.0.2.1", "2001:db8::1", "invalid", "localhost", "no name", "", "c3."))
+	roots := must(parseRoots(c.CA()))
+	for host, want := range map[string]bool{
+		ControllerName: true, "localhost": true, "::1": true, "10.1.2.3": true,
+		"c1.site.example": true, "dev": true, "c_2": true, "192.0.2.1": true, "2001:db8::1": true,
+		"bank.example": false, "site.example": false, "mail.site.example": false, "bank.dev": false, "192.0.2.2": false, "2001:db8::2": false,
+	} {
+		leaf := must(x509.ParseCertificate(must(c.issue(host, c.caKey.Public(), []string{host}, x509.ExtKeyUsageServerAuth))))
+		if _, err := leaf.Verify(x509.VerifyOptions{DNSName: host, Roots: roots.roots}); (err == nil) != want {
+			t.Errorf("%s: %v", host, err)
+		}
+	}
+}
