@@ -25,6 +25,6 @@
 
 **Cost.** A moved controller briefly has no vote once it has arrived. A controller that is started at a new address is no longer found until `splay controllers add` names that address.
 
-**Not covered.** Two live machines behind one name, as after a change in DNS, are one address to splay. And without a majority no address can be changed, so a good disk in a spare machine restores none until that machine has the old name or address. An independent tester (a model) found that, and `TestADiskAtANewAddressRestoresAMajority` shows it. Taking a caller's word for its address would bring back the twin, if the old machine is only cut off.
+**Not covered.** Two live machines behind one name, as after a change in DNS, are one address to splay. Without a majority, an address changes only [on the operator's word](carried-disk.md).
 
 **Tests.** `TestTheOldMachineOfAMovedControllerCountsForNothing`, `TestACopyOfAControllerDisturbsNobody`, `TestAMemberRejoinsThoughItKnowsNoRightAddress` and the storm `TestMovesAmongFaults` in `consensus`; `TestNothingGoesToAnAddressThatHasChanged` in `peer`; `TestTelemetryIsTakenOnlyFromThisCluster` in `controllerd`.

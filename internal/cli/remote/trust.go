@@ -25,7 +25,10 @@ untrue, acknowledged jobs may be lost. With no ID it covers every controller tha
 its disk, and does nothing unless that restores a majority.
 
 If most disks are empty, give the ID of the controller whose disk is left. Make sure first that it is
-still a member: the disk of one that was removed would found a second cluster.`,
+still a member: the disk of one that was removed would found a second cluster.
+
+If a disk has been carried to a new address, give its ID, and only that address in --controllers.
+Make sure first that nothing runs at the old address: both would count as that controller.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	return action(cmd, func(ctx context.Context, s *session) error {

@@ -120,6 +120,7 @@ func (n *Node) tickElection() {
 		n.expireSnapshots()
 		n.promoteLearners()
 		n.reseatArrivals()
+		n.listCarried()
 		n.tellSilent()
 		if !n.fit() {
 			n.handOn()

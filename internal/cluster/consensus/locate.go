@@ -9,6 +9,7 @@ import (
 // Two processes may run under one id, as when a controller is moved while its old machine is only
 // cut off. The one that counts is at the address in the newest committed membership. A node sends
 // its pass to no other, and draws a new pass when that address changes, so it heeds no other.
+// Only the operator can overrule that: see carry.go.
 //
 // A node that was down may hold no address that is still right. So whoever calls it without
 // being answered brings tidings, which are the membership as the caller has applied it.
@@ -38,8 +39,10 @@ func (n *Node) locate(p *peer, m *Message) bool {
 	if m.Origin == "" {
 		return true
 	}
-	if _, member := n.newest.Find(p.id); !member {
+	if listed, member := n.newest.Find(p.id); !member {
 		n.relocate(p, m.Origin)
+	} else if !n.within(p.called, leaderSilence) && !n.alive(p.id) {
+		n.relocate(p, n.whereabouts(listed, m))
 	}
 	if m.Origin == p.address {
 		p.called = n.now

@@ -8,7 +8,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/daemon/store"
-	"splay/test/openbug"
 )
 
 // addressed is [running] for a cluster whose messages go by address.
@@ -107,7 +106,54 @@ func TestADiskAtANewAddressRestoresAMajority(t *testing.T) {
 	c.others(leader)[0].crash()
 	old := c.others(leader)[0]
 	carry(old, c.addTwin(old))
-	openbug.Expect(t, "a controller at a new address cannot restore a majority", !c.commit(leader, 10*time.Second), "nothing was committed")
+	mustCommit(t, leader, 10*time.Second)
+}
+
+func TestTheAddressesOfCarriedDisksAreCommitted(t *testing.T) {
+	for seed := range uint64(40) {
+		c := newClusterOf(seed, 3+2*int(seed%2), true)
+		mustCommit(t, c.hosts[0], 2*time.Second)
+		c.run(time.Second)
+		founders, survivor := slices.Clone(c.hosts), c.hosts[0]
+		for _, h := range founders[1:] {
+			h.crash()
+		}
+		if seed%4 < 2 {
+			survivor.start()
+			survivor.later(2*time.Second, func() { _ = survivor.node.TrustDisk() })
+		}
+		var carried []*host
+		for _, old := range founders[1 : 1+len(founders)/2] {
+			carried = append(carried, c.addTwin(old))
+			carry(old, carried[len(carried)-1])
+		}
+		c.run(6 * time.Second)
+		for _, h := range carried {
+			mustCommit(t, h, time.Second)
+			if member, _ := survivor.members.Find(h.id); member.Address != h.address() || !member.Voter {
+				t.Errorf("seed %d: controller %d is at %s, and listed as %+v", seed, h.id, h.address(), member)
+			}
+		}
+	}
+}
+
+// The original may be on the other side of a partition, and so only the operator's word lets the copy count.
+func TestACopyAtANewAddressMakesNoMajorityByItself(t *testing.T) {
+	c, leader := addressed(t, 3)
+	original, third := c.others(leader)[0], c.others(leader)[1]
+	copied := c.addTwin(original)
+	copied.disk = original.disk.Clone()
+	copied.start()
+	copied.later(time.Second, func() { _ = copied.node.TrustDisk() }) // which has lapsed by the time of the partition
+	c.run(10 * time.Second)
+	for _, h := range []*host{original, third} {
+		c.separate(h, leader, true)
+		c.separate(h, copied, true)
+	}
+	mustCommit(t, third, 3*time.Second)
+	if c.commit(leader, 10*time.Second) {
+		t.Error("both sides of a partition commit")
+	}
 }
 
 func TestACopyOfAControllerDisturbsNobody(t *testing.T) {

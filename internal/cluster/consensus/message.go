@@ -44,6 +44,8 @@ type envelope struct {
 	Change   *change   `cbor:"10,keyasint,omitempty"`
 	// Members goes with a snapshot.
 	Members *Membership `cbor:"11,keyasint,omitempty"`
+	// Carried is as in [Node.carriedIn].
+	Carried uint64 `cbor:"15,keyasint,omitempty"`
 	// Wants is as in [Node.wants].
 	Wants uint64 `cbor:"14,keyasint,omitempty"`
 	// Tidings go with a question, or alone: see [Node.takeTidings].

@@ -92,6 +92,7 @@ func (n *Node) CommonVersion() uint8 {
 func (n *Node) send(p *peer, e envelope, m *raftpb.Message) {
 	e.Cluster, e.Boot, e.Pass, e.Issue = n.ballot.Cluster, n.config.Boot, p.pass, p.issued
 	e.Settled, e.Fit, e.Version, e.Wants = n.settled, n.fit(), n.config.Version, n.wants()
+	e.Carried = n.carriedIn()
 	n.ports.Send(&Message{From: n.config.Self, To: p.id, Address: p.address, envelope: e, raft: m})
 }
 
@@ -105,6 +106,9 @@ func (n *Node) Receive(now mono.Time, m *Message) {
 	if foreign := e.Cluster != 0 && n.ballot.Cluster != 0 && e.Cluster != n.ballot.Cluster; foreign && !n.defect(e.Tidings) {
 		p.foreign = now
 		return
+	}
+	if e.Issue == 0 {
+		n.strayed = now
 	}
 	if n.takeTidings(e); e.Issue == 0 || !n.locate(p, m) {
 		return

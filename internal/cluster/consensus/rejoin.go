@@ -70,6 +70,7 @@ type rejoin struct {
 	loyal    mono.Time // see [Node.defect]
 	// witnessed is the version of the latest membership that an outsider has seen committed.
 	witnessed uint64
+	carriage
 }
 
 // TrustDisk is the operator's word that this controller's disk is current, so
@@ -87,6 +88,9 @@ func (n *Node) TrustDisk() error {
 		return errors.New("this controller's disk is known to be out of date: nodes have seen a later membership")
 	case n.newest.Version == 0:
 		return errors.New("this controller's disk is empty and no other has answered: restore from a backup instead")
+	case n.misplaced():
+		n.carried = n.now
+		return nil
 	}
 	n.trusted, n.urgent = true, true
 	return nil
@@ -134,8 +138,12 @@ func (n *Node) hear(members Membership) {
 		return
 	}
 	was, _ := n.newest.Find(n.config.Self)
-	if is, _ := members.Find(n.config.Self); is.Address != was.Address || is.Moved && is.Seat != was.Seat {
+	is, _ := members.Find(n.config.Self)
+	if is.Address != was.Address || is.Moved && is.Seat != was.Seat {
 		n.newRound() // another process may have held the seat since the answers so far
+	}
+	if is.Address != was.Address || is.Seat != was.Seat {
+		n.carried = 0
 	}
 	n.newest = members
 	for _, member := range members.Members {
@@ -217,6 +225,7 @@ func (n *Node) advanceStanding() {
 		n.standing, n.mark = Behind, position{}
 		n.startRaft(seat, n.ballot.Term)
 	}
+	n.trustCarried()
 	if n.standing != Current && (n.trusted || len(n.awaited()) == 0 && !n.mostlyEmpty()) {
 		term, end := n.highest()
 		if n.standing == Asking {

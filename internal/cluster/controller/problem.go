@@ -16,7 +16,7 @@ func (s *Status) Problem() string {
 	problem := s.hindrance()
 	if problem != "" && s.ListedAt != "" && s.Leader == 0 {
 		problem += fmt.Sprintf("; the cluster looks for it at %s, which is not its address in `peers`: "+
-			"switch it off if another has taken its place, and otherwise give it that address or, while the others have a leader, see `splay controllers add`", s.ListedAt)
+			"switch it off if another has taken its place, and otherwise see `splay controllers add` or, if the others have no leader, `splay controllers trust-disk --help`", s.ListedAt)
 	}
 	return problem
 }

@@ -1,0 +1,73 @@
+package consensus
+
+import (
+	"time"
+
+	"splay/internal/base/mono"
+)
+
+// A disk may be carried to a new address while there is no majority to commit that. The others cannot tell it from
+// a copy whose original runs on out of their sight, so it takes the operator's word that the disk is current.
+// The node then says so in every message. Those with no leader, who hear nothing from its listed address, use the
+// new one, and the leader that they elect commits it.
+
+// carryFor is how long the operator's word waits for another controller to take it up.
+const carryFor = 5 * time.Second
+
+// carriage is a node's progress in being found at an address that is not listed.
+type carriage struct {
+	strayed mono.Time // when it was last told that it is at such an address
+	carried mono.Time // when the operator trusted it there, or 0
+}
+
+// misplaced reports whether the others have this node's messages, and send their answers elsewhere.
+func (n *Node) misplaced() bool {
+	return n.standing == Asking && n.within(n.strayed, time.Second) && !n.anyAnswer()
+}
+
+func (n *Node) anyAnswer() bool {
+	for _, p := range n.peers {
+		if p.answer != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// carriedIn returns the version of the membership whose address for this node the operator has overruled, or 0.
+func (n *Node) carriedIn() uint64 {
+	if n.carried == 0 || n.standing == Asking && !n.within(n.carried, carryFor) {
+		return 0
+	}
+	return n.newest.Version
+}
+
+// trustCarried trusts a carried disk once the others have had time to say what it may lack.
+func (n *Node) trustCarried() {
+	if n.standing == Asking && n.carriedIn() != 0 && !n.within(n.carried, readmitAfter) && n.anyAnswer() {
+		n.trusted = true
+	}
+}
+
+// whereabouts returns the address to use for a member that has fallen silent at the present one.
+func (n *Node) whereabouts(member Member, m *Message) string {
+	if n.lead == 0 && m.envelope.Carried >= n.newest.Version {
+		return m.Origin
+	}
+	return member.Address
+}
+
+// listCarried has a leader commit the address of a carried disk. It needs no [Node.check], since that member can help.
+func (n *Node) listCarried() {
+	for _, member := range n.members.Members {
+		address := member.Address
+		if member.ID == n.config.Self && n.carriedIn() != 0 {
+			address = n.config.Addresses[member.ID]
+		} else if member.ID != n.config.Self && n.alive(member.ID) {
+			address = n.peer(member.ID).address
+		}
+		if address != member.Address && n.members.Version == n.newest.Version {
+			n.requested = &change{After: n.members.Version, Verb: add, ID: member.ID, Address: address}
+		}
+	}
+}
