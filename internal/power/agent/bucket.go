@@ -64,12 +64,16 @@ func (a *Agent) spend(now mono.Time) {
 	b.at, b.backdatedJ = now, 0
 }
 
-// backdate charges a change in the readings from the middle of the gap before it was read. Cards are read less often
-// in a rest than near its beginning, so a reading that counted only from its own time would miss some of every start.
-func (a *Agent) backdate(change float64, gap time.Duration) {
-	if gap <= 2*lease.Renewal { // a longer gap was charged at the peak
-		a.bucket.backdatedJ += change / (1 - a.hw.SensorError) * gap.Seconds() / 2
+// backdate charges a change in the readings of some accelerators for the gap before it was read. Nothing says when
+// in the gap an edge came, and the readings are timed by the edges, so any guess would err the same way in every cycle.
+// The higher reading therefore counts for the whole gap. What may be noise counts from its middle.
+func (a *Agent) backdate(before, after float64, accelerators int, gap time.Duration) {
+	if gap > 2*lease.Renewal { // it was charged at the peak
+		return
 	}
+	noise := noiseKept * a.hw.SensorNoise * max(before, after) * math.Sqrt(2/float64(accelerators))
+	edge := max(math.Abs(after-before)-noise, 0)
+	a.bucket.backdatedJ += (after - before + edge) / (1 - a.hw.SensorError) * gap.Seconds() / 2
 }
 
 // account takes the node's draw, and sets the cover that the bucket allows.

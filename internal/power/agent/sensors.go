@@ -79,7 +79,7 @@ func (a *Agent) read(now mono.Time, t *task) {
 	before, wasBlind := t.drawn(), t.blind()
 	sample, fresh := t.cards.Read(now, s.cards, a.ports, t.Slots, limits)
 	if !wasBlind && !t.blind() {
-		a.backdate(t.drawn()-before, now.Sub(t.read))
+		a.backdate(before, t.drawn(), t.Slots.Count(), now.Sub(t.read))
 	}
 	if t.replaced = 0; fresh {
 		t.rhythm.Keep(t.Job, a.clock.Site(now))
