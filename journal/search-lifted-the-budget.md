@@ -6,4 +6,6 @@ With the budget left in place, 3 seeds of 400 missed the deadline of five minute
 
 The search now leaves the budget alone. It fails if the ramp holds the next start for over 63 s, or if the jobs take over three minutes apart from such waits. The pace itself stands: where a budget is about as small as one job, one job starts a minute.
 
+That was right only under a budget that an operator has set. Under the default budget the slow starts were [a bug](cap-hid-the-swings.md), which the longer deadline hid, so those seeds have their five minutes again.
+
 `TestRatedSearch` checks it.

@@ -9,12 +9,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 var (
 	seeds     = flag.Int64("seeds", 200, "how many seeds to run")
 	firstSeed = flag.Int64("seed", 1, "the first of them")
 	story     = flag.Bool("story", false, "print the site, each fault, and the controllers' state each second")
+	linger    = flag.Duration("linger", 0, "go on for this long after each seed's jobs have finished")
 	enough    = flag.Int64("failures", 5, "stop after this many failures")
 )
 
@@ -52,6 +54,7 @@ func search(t *testing.T, mustHappen []string, prepare func(*trial)) {
 		workers.Go(func() {
 			for n := next.Add(1) - 1; n < *seeds && failures.Load() < *enough; n = next.Add(1) - 1 {
 				trial := newTrial(*firstSeed + n)
+				trial.lingers = *linger
 				prepare(trial)
 				if err := trial.run(); err != nil {
 					failures.Add(1)
@@ -100,5 +103,27 @@ func TestARaiseForIdleBallastIsChargedAtOnce(t *testing.T) {
 	trial.rated = true
 	if err := trial.run(); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// These nodes never stop borrowing, so the least error in what they are charged adds up.
+func TestANodeThatBorrowsForMinutesKeepsItsRating(t *testing.T) {
+	for _, seed := range []int64{42, 59, 92} {
+		trial := newTrial(seed)
+		trial.rated, trial.lingers = true, 5*time.Minute
+		if err := trial.run(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// The cap holds these jobs near their floors, and the sensors read low, so little of any swing shows.
+func TestJobsStartSoonUnderACapThatHidesTheirSwings(t *testing.T) {
+	for _, seed := range []int64{41, 755} {
+		trial := newTrial(seed)
+		trial.rated = true
+		if err := trial.run(); err != nil || trial.Now() > time.Minute {
+			t.Errorf("seed %d ran for %v: %v", seed, trial.Now(), err)
+		}
 	}
 }

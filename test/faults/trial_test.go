@@ -26,7 +26,9 @@ const (
 	recoveryTime = time.Hour
 	finishTime   = 3 * time.Minute
 	rampWait     = 63 * time.Second
-	lookEvery    = 20 * ms
+	// drainTime counts those waits too. It applies wherever no operator has set a budget.
+	drainTime = 5*time.Minute - time.Second
+	lookEvery = 20 * ms
 
 	peak, floor, least = 2000, 900, 1000 // an accelerator's watts
 )
@@ -49,6 +51,8 @@ type trial struct {
 	// fencing trials strand a node for most of the storm, and have an eager driver to fence it.
 	fencing bool
 	upgrade upgrade
+	// lingers is for how long the trial goes on after its jobs have finished.
+	lingers time.Duration
 
 	controllers []site.ControllerID // all that ever ran
 	allocators  int                 // how many; their ids follow the founders'
@@ -144,6 +148,9 @@ func (t *trial) run() (err error) {
 	t.RunUntil(stormUntil)
 	t.heal()
 	t.awaitRecovery()
+	if t.lingers > 0 {
+		t.RunUntil(t.Now() + t.lingers)
+	}
 	t.finishUpgrade()
 	t.checkHistories()
 	t.countUp()
@@ -225,6 +232,10 @@ func (t *trial) awaitRecovery() {
 func (t *trial) awaitJobs() {
 	const step = 100 * ms
 	deadline, starts, paced := stormUntil+finishTime, t.newest.State.Spread(), time.Duration(0)
+	latest := recoveryTime
+	if t.scenario.Site.SwingW == 0 {
+		latest = stormUntil + drainTime
+	}
 	for missing := t.unfinished(); missing != ""; missing = t.unfinished() {
 		if now := t.newest.State.Spread(); now != starts {
 			starts, paced = now, 0
@@ -232,7 +243,7 @@ func (t *trial) awaitJobs() {
 		if strings.Contains(missing, "faster than the swing budget allows") {
 			deadline, paced = deadline+step, paced+step
 		}
-		if t.Now() > min(deadline, recoveryTime) || paced > rampWait {
+		if t.Now() > min(deadline, latest) || paced > rampWait {
 			t.failf("%v after healing, and %v after the ramp began to hold the next start, %s", t.Now()-stormUntil, paced, missing)
 		}
 		t.RunUntil(t.Now() + step)

@@ -31,6 +31,7 @@ type task struct {
 	probed  mono.Time
 	rest    site.Watts // the exchange's draw when one last stood out; 0 if none has
 	highest site.Watts
+	tried   site.Watts // the highest limit that it has had
 	valued  mono.Time // when its Worth was last worked out
 	profile profile   // as of then
 	margins margins

@@ -49,6 +49,9 @@ const clip = 0.97
 // highestNoise is by how many deviations of a reading the highest draw that was seen is taken to be too high.
 const highestNoise = 1.5
 
+// filledLimit is the part of a limit from which a job's draw may have been held down by it.
+const filledLimit = 0.9
+
 // Jobs that were running before the node's lease began take turns to show their swing.
 const (
 	probeFrom  = 12 * time.Second // of the lease

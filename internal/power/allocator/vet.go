@@ -79,7 +79,7 @@ func (n *node) vetDemand(into, said *level.Demand) {
 		confine(&c.Worth.Draw, 0, implausible)
 		confine(&c.Worth.Hold, 0, implausible)
 		confine(&c.Short, 0, level.MostExtra+1)
-		for _, watts := range [...]*site.Watts{&c.Need, &c.Rest, &c.RestDraw, &c.Ceiling, &c.Swing, &c.Bend} {
+		for _, watts := range [...]*site.Watts{&c.Need, &c.Rest, &c.RestDraw, &c.Ceiling, &c.Swing, &c.Hidden, &c.Bend} {
 			confine(watts, 0, implausible*hw.Peak)
 		}
 		for _, d := range [...]*time.Duration{&c.Hold.From, &c.Hold.Until, &c.Compute.From, &c.Compute.Until, &c.Next, &c.Cycle, &c.Stairs.Up, &c.Stairs.Down} {

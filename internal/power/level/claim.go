@@ -65,6 +65,8 @@ type Claim struct {
 	Next time.Duration
 	// Cycle is its period, as far as that is known.
 	Cycle time.Duration
+	// Hidden is how much more than Swing its swing may be, because it has drawn all that any limit has let it.
+	Hidden site.Watts
 }
 
 // Worth is what a job gains and costs for each unit of level, around its mean limit.

@@ -37,6 +37,7 @@ type fleet struct {
 
 	swings, squares, spans float64 // as in Summary
 	shownSpans             float64 // the part of spans from jobs that have shown a swing
+	hiddenSquares          float64 // what squares may lack of those jobs, because of their limits
 	localSquares           float64 // the part of squares from jobs that are not striped
 }
 
@@ -134,7 +135,9 @@ func (f *fleet) addSizes(b *bid) {
 	f.squares += size * seen * seen
 	f.spans += size * span * span
 	if seen > 0 {
+		most := max(min(seen+float64(b.Hidden), span), seen)
 		f.shownSpans += size * span * span
+		f.hiddenSquares += size * (most*most - seen*seen)
 	}
 	if !b.striped {
 		f.localSquares += size * seen * seen
@@ -144,7 +147,7 @@ func (f *fleet) addSizes(b *bid) {
 // startSquares returns Summary.StartSquares.
 func (f *fleet) startSquares() float64 {
 	known := clamp((f.shownSpans/max(f.spans, 1)-fewShown)/(mostShown-fewShown), 0, 1)
-	return max(f.squares, f.spans*mix(1, faintestSwing*faintestSwing, known))
+	return max(f.squares+f.hiddenSquares, f.spans*mix(1, faintestSwing*faintestSwing, known))
 }
 
 // chance returns three standard deviations of the draw of jobs that are out of step, at the most.

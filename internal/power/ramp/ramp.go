@@ -27,6 +27,8 @@ const (
 	dilutedEntry = 0.45
 	// entryDepth is how far under peak that draw is for jobs that swing from floor to peak.
 	entryDepth = 0.6
+	// borrowed is the part of its peak that the newest job may lack of that draw.
+	borrowed = 0.15
 	// staleAfter is the age at which telemetry no longer shows what room there is.
 	staleAfter = 10 * time.Second
 )
@@ -125,7 +127,7 @@ func (g *Governor) Fits(now site.Time, job Job) bool {
 		g.started, g.spaced = min(g.started, now), now
 	}
 	// A job that is too large for any room starts after a minute in which nothing did.
-	if g.spaced > now || !g.hasRoom(now, after, budget) && now.Sub(g.started) < level.Window {
+	if g.spaced > now || !g.hasRoom(now, after, added, budget) && now.Sub(g.started) < level.Window {
 		return false
 	}
 	// Even jobs that only replace others are not started all at once: they would be in step.
@@ -148,13 +150,15 @@ func (g *Governor) spacing(jobs size, budget float64) time.Duration {
 
 // hasRoom reports whether the jobs could all draw the entry level, or what they do
 // now if that is less, within a budget of the last minute's lowest draw.
-func (g *Governor) hasRoom(now site.Time, jobs size, budget float64) bool {
+func (g *Governor) hasRoom(now site.Time, jobs, added size, budget float64) bool {
 	seen, entry := g.feeders.total(), g.entry()
 	if g.feeders.first == 0 || now.Sub(seen.At).Abs() > staleAfter {
 		return false
 	}
 	// Telemetry does not show the latest starts yet.
 	need := max(jobs.peak-float64(seen.Level.Running), 0) * max(entry-jobs.idle/jobs.peak, 0.05)
+	// The newest job may take some of its room from the others. On a small site, its rise is much of a minute's budget.
+	need -= added.peak * min(entry-dilutedEntry, borrowed)
 	for id := range g.feeders.words {
 		s := &g.feeders.of(site.FeederID(id)).Level
 		need += min(float64(s.Expected), float64(s.Fixed)+entry*float64(s.Running))
