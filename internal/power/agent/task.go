@@ -32,8 +32,8 @@ type task struct {
 	rest    site.Watts // the exchange's draw when one last stood out; 0 if none has
 	highest site.Watts
 	tried   site.Watts // the highest limit that it has had
-	valued  mono.Time // when its Worth was last worked out
-	profile profile   // as of then
+	valued  mono.Time  // when its Worth was last worked out
+	profile profile    // as of then
 	margins margins
 	lateness
 	crossings
