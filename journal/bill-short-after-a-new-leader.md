@@ -4,6 +4,20 @@ An independent tester (a model) let one rank of a gang end early, and restarted 
 
 A new leader bills what the tasks' meters show beyond the job's stored energy. That energy also held the counts of meters that were gone: of ranks that had ended, of earlier attempts, and of agents that had restarted. They cancelled up to a minute of the running tasks' energy.
 
-The job's record now says how much of its energy no running meter shows, and a new leader ignores late readings of ranks that have ended. It costs one stored number for each job, from version 2. If an agent restarts in the same minute as the leader changes, up to that minute can still go unbilled.
+The job's record now says how much of its energy no running meter shows, and a new leader ignores late readings of ranks that have ended. It costs one stored number for each job, from version 2.
 
 `TestANewLeaderBillsInFullAfterSomeMeterHasStopped` shows it.
+
+## The agent and the leader together
+
+Another tester restarted a job's agent together with the leader. In a repeat on real processes with simulated accelerators, the bill fell from 1.42 MJ to 0.04 MJ. What the leader had not yet stored was only in its memory and in the agent's.
+
+The agent now writes each count that it sends to `meters.json`, off its loop and without a sync, and the next agent goes on from there under the same boot number. So the controllers see one meter, and those of the last release do too. A file is used only by the very next agent, and is deleted if it cannot be written, since an old count would bill nothing until it had caught up. It costs a small write every 3 s for each task. Storing every reading in the log instead would have cost twenty times the entries.
+
+`TestAMeterGoesOnFromTheLastAgentsCount` and `TestMetersPassOnlyToTheVeryNextAgent` show it.
+
+## A count that dips
+
+The tester also saw the site's energy dip after a change of leader. The stored totals did not dip in a repeat. A new leader's scrape could take them from a look that was up to 50 ms older than its lead, and now takes a fresh one.
+
+What does dip is a running job's figure, which adds the leader's unstored count to the stored one. It falls to the stored part until the new leader has heard the meters, which took 4 s. Nothing is lost. Showing only the stored part would make it a minute late always, and a copy of the meters on the other servers would still leave the election itself. `TestARunningJobsEnergyDoesNotFallAtAChangeOfLeader` shows it, and is expected to fail.

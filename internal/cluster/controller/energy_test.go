@@ -7,6 +7,7 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 func TestAGangIsBilledWhatItsMetersShowThroughAChangeOfLeader(t *testing.T) {
@@ -99,4 +100,17 @@ func TestANewLeaderBillsInFullAfterSomeMeterHasStopped(t *testing.T) {
 			t.Errorf("%s: the bill is %d J, want %d J", stop, c.leader().State().Job(id).Joules, used)
 		}
 	}
+}
+
+func TestARunningJobsEnergyDoesNotFallAtAChangeOfLeader(t *testing.T) {
+	c := newCluster(t, 1, testSite(2))
+	id := c.do(submit("", 8)).Job
+	c.await(id, state.Running)
+	shown := func() int64 { return c.leader().State().Job(id).Joules + c.leader().JobNews(id).Joules }
+	m := c.leader()
+	m.Telemetry(c.now, &wire.Telemetry{From: 1, At: m.Time(c.now), Meters: []wire.Meter{{Job: id, Attempt: 1, Joules: 1000}}})
+	before := shown()
+	m.Controller = nil
+	c.run(30 * time.Second)
+	openbug.Expect(t, "a running job's energy falls for a moment at a change of leader", shown() < before, "it fell from %d J to %d J", before, shown())
 }

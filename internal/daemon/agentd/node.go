@@ -57,6 +57,7 @@ type node struct {
 	guard    guardian
 	ceilings ceilings
 	health   *health
+	counts   *counts
 	// assignedIn is the machine's.
 	assignedIn *atomic.Uint64
 	// meter takes what Holding is told; it may be nil.
@@ -145,6 +146,7 @@ func (n *node) Send(to site.ControllerID, request *wire.Request) {
 	}
 	datagram.Plain(&n.packet, header, &body)
 	n.answers.sent(now)
+	n.counts.sent(request.Meters)
 	n.conn.SendTo(n.key.Seal(n.packet.Bytes()), address)
 }
 

@@ -78,18 +78,20 @@ func (m *machine) serve(ctx context.Context) error {
 }
 
 func (m *machine) runAgent(ctx context.Context) error {
-	r := m.record
+	r, lastBoot := m.record, m.record.Boot
 	if err := r.nextBoot(time.Now()); err != nil {
 		return err
 	}
-	config := agent.Config{Node: r.Credential.Node, Hardware: m.ceilings.bound(r.Hardware), Boot: r.Boot, Since: m.since, Seed: rand.Uint64()}
+	counts := takeCounts(r.countsPath(), lastBoot, r.Boot)
+	defer counts.keep(r.countsPath())()
+	config := agent.Config{Node: r.Credential.Node, Hardware: m.ceilings.bound(r.Hardware), Boot: r.Boot, Since: m.since, Meters: counts.now().Meters, Seed: rand.Uint64()}
 	conn, err := openSocket()
 	if err != nil {
 		return err
 	}
 	n := newNode(config, m.guard.Clock, datagram.NewKey([32]byte(r.Credential.Key)), conn)
 	n.Sensors, n.Tasks, n.meter, n.timed, n.rosters = m.devices, m.tasks, m.meter, m.timed, m.rosters
-	n.health, n.ceilings, n.assignedIn = &m.health, m.ceilings, &m.assignedIn
+	n.health, n.ceilings, n.assignedIn, n.counts = &m.health, m.ceilings, &m.assignedIn, counts
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	n.outlived = func() { end(errRivalGone) }

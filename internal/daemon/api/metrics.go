@@ -104,8 +104,9 @@ func (scraper) Describe(chan<- *prometheus.Desc) {}
 func (s scraper) Collect(out chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), healthPatience)
 	defer cancel()
-	now, err := s.latest(ctx)
 	n, newsErr := s.news(ctx)
+	s.forgetLatest() // a look from before it led may lack energy that the last leader has reported
+	now, err := s.latest(ctx)
 	m := series{out: out}
 	m.with("version", version.String()).gauge("build_info", "Always 1.", 1)
 	m.gauge("controller_ready", "Whether this controller can serve.", truth(err == nil && newsErr == nil && now.status.Problem() == ""))

@@ -23,8 +23,9 @@ type Agent struct {
 	// assigned is the latest assignment, and running the version whose tasks run.
 	assigned wire.Assignment
 	running  uint64
-	since    uint64 // as in Config
-	boot     uint64 // as in Config
+	since    uint64       // as in Config
+	boot     uint64       // as in Config
+	carried  []wire.Meter // Config.Meters
 	tasks    []task
 	demand   level.Demand // its Claims are by task
 	bucket   bucket
@@ -57,11 +58,12 @@ type Agent struct {
 // New returns an agent that holds nothing.
 func New(now mono.Time, config Config, ports Ports) *Agent {
 	a := &Agent{
-		hw:     config.Hardware,
-		ports:  ports,
-		burner: newBurner(config.Hardware.Accelerators),
-		since:  config.Since,
-		boot:   config.Boot,
+		hw:      config.Hardware,
+		ports:   ports,
+		burner:  newBurner(config.Hardware.Accelerators),
+		since:   config.Since,
+		boot:    config.Boot,
+		carried: config.Meters,
 		holder: lease.NewHolder(now, lease.HolderConfig{
 			Controllers: config.Controllers,
 			Boot:        config.Boot,

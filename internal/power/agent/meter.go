@@ -56,5 +56,10 @@ func (a *Agent) appendMeter(meters []wire.Meter, now mono.Time, t *task, ended [
 		return meters
 	}
 	m.sent = now
-	return append(meters, wire.Meter{Job: t.Job, Attempt: t.Attempt, Rank: t.Rank, Boot: a.boot, Joules: int64(m.joules)})
+	count := wire.Meter{Job: t.Job, Attempt: t.Attempt, Rank: t.Rank, Boot: a.boot}
+	if i := slices.IndexFunc(a.carried, count.SameTask); i >= 0 {
+		count = a.carried[i]
+	}
+	count.Joules += int64(m.joules)
+	return append(meters, count)
 }

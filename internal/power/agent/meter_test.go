@@ -85,3 +85,17 @@ func TestAnAcceleratorThatGivesNoReadingIsNotBilledOn(t *testing.T) {
 		}
 	}
 }
+
+func TestAMeterGoesOnFromTheLastAgentsCount(t *testing.T) {
+	n := &meteredNode{servedNode: servedNode{now: mono.Time(time.Hour)}}
+	n.agent = agent.New(n.now, agent.Config{
+		Node: 1, Controllers: []site.ControllerID{1}, Boot: 9, Hardware: site.Hardware{Accelerators: 2, Peak: 2000, Floor: 600, Idle: 300},
+		Meters: []wire.Meter{{Job: 7, Attempt: 1, Boot: 1, Joules: 5e6}, {Job: 7, Attempt: 2, Boot: 2, Joules: 1e6}},
+	}, n)
+	for end := n.now.Add(10 * time.Second); n.now < end; {
+		n.serve(wire.Assignment{Version: 1, Tasks: []wire.Task{{Job: 7, Attempt: 2, Slots: 3, Nodes: 1, Size: 2}}})
+	}
+	if m := n.meter; m.Boot != 2 || m.Joules < 1e6+7*1200 || m.Joules > 1e6+10*1200 {
+		t.Errorf("the meter is %+v", m)
+	}
+}

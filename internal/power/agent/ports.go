@@ -18,6 +18,8 @@ type Config struct {
 	// Since is the highest Since of the tasks that the node is already running. An
 	// older assignment, from a controller that lags, would end them and is ignored.
 	Since uint64
+	// Meters are the last that the agent before this one sent. Their tasks' counts go on from them.
+	Meters []wire.Meter
 	// Seed spreads the nodes' renewals over time.
 	Seed uint64
 }

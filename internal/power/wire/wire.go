@@ -130,7 +130,12 @@ type Meter struct {
 	Job     site.JobID
 	Attempt uint32
 	Rank    uint32
-	// Boot is that of the agent that counted. One that restarts counts from 0 again.
+	// Boot is that of the agent that began the count. One that restarts without it counts from 0 again.
 	Boot   uint64
 	Joules int64
+}
+
+// SameTask reports whether both meters are of one task.
+func (m Meter) SameTask(other Meter) bool {
+	return m.Job == other.Job && m.Attempt == other.Attempt && m.Rank == other.Rank
 }

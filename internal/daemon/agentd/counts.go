@@ -1,0 +1,114 @@
+package agentd
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"splay/internal/base/bounded"
+	"splay/internal/base/site"
+	"splay/internal/power/wire"
+)
+
+const (
+	countsFile = "meters.json"
+	// keepCounts leaves room for the running tasks, and for as many that have just ended.
+	keepCounts = 2 * site.MaxAccelerators
+	// countsPatience is how long an agent that ends waits for its disk.
+	countsPatience = time.Second
+)
+
+// counts carries the tasks' meters from one agent to the next. The leader holds a minute or more
+// of them only in its memory, so that energy would be lost if both restarted.
+type counts struct {
+	mu      sync.Mutex
+	kept    keptCounts
+	changed chan struct{}
+}
+
+type keptCounts struct {
+	// Boot is that of the agent that kept them. If another has run since, the leader may have had a later count from that.
+	Boot   uint64       `json:"boot"`
+	Meters []wire.Meter `json:"meters"` // the latest sent is the last
+}
+
+// countsPath returns "" for a record that is kept in memory only.
+func (r *record) countsPath() string {
+	if r.path == "" {
+		return ""
+	}
+	return filepath.Join(filepath.Dir(r.path), countsFile)
+}
+
+// takeCounts returns the counts for the agent of this boot. They are those at path if the agent of the last boot left them.
+func takeCounts(path string, last, boot uint64) *counts {
+	c := &counts{changed: make(chan struct{}, 1)}
+	if data, err := bounded.ReadFile(path, bounded.Small); err != nil || json.Unmarshal(data, &c.kept) != nil || c.kept.Boot != last {
+		c.kept.Meters = nil
+	}
+	if c.kept.Boot = boot; len(c.kept.Meters) > 0 {
+		c.changed <- struct{}{}
+	}
+	return c
+}
+
+func (c *counts) now() keptCounts {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return keptCounts{c.kept.Boot, slices.Clone(c.kept.Meters)}
+}
+
+// sent takes the meters of a request. It never waits for the disk.
+func (c *counts) sent(meters []wire.Meter) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, m := range meters {
+		if slices.Contains(c.kept.Meters, m) {
+			continue
+		}
+		others := slices.DeleteFunc(c.kept.Meters, m.SameTask)
+		c.kept.Meters = append(others[max(0, len(others)+1-keepCounts):], m)
+		select {
+		case c.changed <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// keep writes each change to path, until the function that it returns is called.
+func (c *counts) keep(path string) (stop func()) {
+	if path == "" {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		for ctx.Err() == nil || len(c.changed) > 0 {
+			select {
+			case <-c.changed:
+				c.write(path)
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return func() {
+		cancel()
+		select {
+		case <-ended:
+		case <-time.After(countsPatience):
+		}
+	}
+}
+
+// write does not sync, since a power cut ends the tasks too.
+func (c *counts) write(path string) {
+	data, _ := json.Marshal(c.now()) // numbers always encode
+	if draft := path + ".new"; os.WriteFile(draft, data, 0o600) != nil || os.Rename(draft, path) != nil {
+		_ = os.Remove(path) // a count that went on from an old one would bill nothing until it had caught up
+	}
+}
