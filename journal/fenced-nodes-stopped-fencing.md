@@ -6,6 +6,8 @@
 
 **The cause.** The first counted as silent, and two silent nodes of four look like a fault of the network.
 
-**The fix.** A successful fencing marks the node as off until its agent next enrols, and such a node is not counted. It costs one stored field.
+**The fix.** A successful fencing marks the node as off until it is heard again, and such a node is not counted. It costs one stored field.
 
-**The test** is `TestANodeThatWasFencedIsNoSignOfAnOutage`.
+At first only an enrolment cleared the mark. Another independent tester (a model) had the command wait for the node to boot, so that the agent enrolled before the mark was set. The running node then showed no outage, and a busy one was powered off while half of the site was silent. The leader now clears the mark of any node that it hears.
+
+**The tests** are `TestANodeThatWasFencedIsNoSignOfAnOutage` and `TestAFencedNodeThatIsHeardAgainShowsAnOutage`.

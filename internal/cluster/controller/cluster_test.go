@@ -40,6 +40,7 @@ type member struct {
 	stuck   bool // its state's loop takes no turn, while Raft's does
 	cluster *cluster
 	id      site.ControllerID
+	address string // in its own configuration
 	disk    store.Memory
 	cut     bool
 	severed *member                         // the one peer that it cannot reach
@@ -88,6 +89,9 @@ func (m *member) start() {
 	c := m.cluster
 	m.nodes = map[site.NodeID]wire.Assignment{}
 	config := consensus.Config{Self: m.id, Peers: []site.ControllerID{1, 2, 3}, Boot: c.random.Uint64() | 1, SnapshotBytes: 4096}
+	if m.address != "" {
+		config.Addresses = map[site.ControllerID]string{m.id: m.address}
+	}
 	whole := Config{Consensus: config, Clock: site.Time(c.now).Add(c.clockError), Behind: m.behind}
 	m.raft, m.Controller = NewRaft(c.now, whole, m.disk.Load(), m), New(c.now, whole, m)
 }

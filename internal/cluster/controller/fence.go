@@ -32,6 +32,7 @@ type fencer struct {
 	doubted, watched mono.Time
 	own              map[site.NodeID]ownFence
 	closed           map[site.NodeID]closure
+	off              map[site.NodeID]bool
 }
 
 // ownFence is a fencing that this leader has begun.
@@ -48,7 +49,7 @@ type closure struct {
 }
 
 func newFencer(c *Controller) fencer {
-	f := fencer{doubted: c.now, watched: c.now, own: map[site.NodeID]ownFence{}, closed: map[site.NodeID]closure{}}
+	f := fencer{doubted: c.now, watched: c.now, own: map[site.NodeID]ownFence{}, closed: map[site.NodeID]closure{}, off: map[site.NodeID]bool{}}
 	for node := range c.state.Nodes(0) {
 		f.follow(c.now, node)
 	}
@@ -56,6 +57,9 @@ func newFencer(c *Controller) fencer {
 }
 
 func (f *fencer) follow(now mono.Time, node *state.Node) {
+	if delete(f.off, node.ID); node.Off && !node.Removed {
+		f.off[node.ID] = true
+	}
 	switch {
 	case node.Removed || !node.BeingFenced():
 		if was, closed := f.closed[node.ID]; closed && f.own[node.ID].Fencing == was.Fencing {
@@ -67,7 +71,7 @@ func (f *fencer) follow(now mono.Time, node *state.Node) {
 	}
 }
 
-// watchFences opens the nodes that no command can power off any more.
+// watchFences opens the nodes that no command can power off any more, and notes those that are on again.
 func (l *leader) watchFences() {
 	f := &l.fencer
 	if l.now.Sub(f.watched) > 4*watchEvery { // this process was paused, and heard nobody
@@ -79,12 +83,18 @@ func (l *leader) watchFences() {
 	for _, id := range slices.Sorted(maps.Keys(f.closed)) {
 		closed, own, self := f.closed[id], f.own[id], &l.config.Consensus
 		needless := own.Fencing == closed.Fencing && !own.ordered && l.admitter.Alive(id)
-		killed := closed.By == self.Self && closed.Run != self.Boot // a command ends with the process that ran it
+		// A command ends with the process that ran it, and only one process has an address.
+		killed := closed.By == self.Self && closed.From == self.Addresses[self.Self] && closed.Run != self.Boot
 		if needless {
 			f.own[id] = ownFence{Fencing: own.Fencing, began: own.began.Add(-FenceTimeout)} // it can no longer be ordered
 		}
 		if needless || killed || l.now.Sub(closed.seen) >= FenceTimeout {
 			lifts = append(lifts, state.SetFence{Node: id, Fencing: closed.Fencing, Lift: true})
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(f.off)) {
+		if l.admitter.Alive(id) {
+			lifts = append(lifts, state.SetFence{Node: id, Lift: true})
 		}
 	}
 	if len(lifts) > 0 {
@@ -144,7 +154,7 @@ func (l *leader) fence(node *state.Node, command *state.Command) []Fence {
 	own, begun := l.fencer.own[node.ID]
 	if !begun && !node.BeingFenced() {
 		self := &l.config.Consensus
-		own = ownFence{Fencing: state.Fencing{By: self.Self, Run: self.Boot, At: l.Time(l.now)}, began: l.now}
+		own = ownFence{Fencing: state.Fencing{By: self.Self, Run: self.Boot, At: l.Time(l.now), From: self.Addresses[self.Self]}, began: l.now}
 		l.fencer.own[node.ID], begun = own, true
 	}
 	switch {

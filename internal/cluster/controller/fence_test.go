@@ -111,3 +111,40 @@ func TestANodeThatWasFencedIsNoSignOfAnOutage(t *testing.T) {
 		t.Error("a node whose agent has started again counts as off")
 	}
 }
+
+func TestAFencedNodeThatIsHeardAgainShowsAnOutage(t *testing.T) {
+	c := newCluster(t, 1, testSite(4))
+	id, node := gangLosesANode(c, state.Spec{})
+	order, _ := c.awaitFence()
+	c.hearAgain(node) // before the command has ended
+	c.endAll(wire.TaskStopped)
+	c.until("the next attempt", func() bool { return c.leader().State().Job(id).Attempt == 2 })
+	c.leader().Fenced(c.now, order)
+	c.run(2 * time.Second)
+	c.leader().News(c.now, allocator.News{Silent: []site.NodeID{node, c.leader().State().Job(id).Placement[1].Node}})
+	c.expectNoFence(3 * fenceAfter)
+}
+
+func TestOnlyARestartAtTheSameAddressEndsAFencingCommand(t *testing.T) {
+	for _, moved := range []bool{false, true} {
+		c := newCluster(t, 1, testSite(2))
+		_, node := gangLosesANode(c, state.Spec{})
+		fencer := c.leader()
+		order, _ := c.awaitFence()
+		if moved {
+			fencer.address = "elsewhere"
+		}
+		fencer.start()
+		for range 10 {
+			if c.run(2 * time.Second); !fencer.Leading() {
+				c.leader().StepAside()
+			}
+		}
+		if !fencer.Leading() || c.now >= order.Deadline {
+			t.Fatal("the controller did not lead again within the command's time")
+		}
+		if closed := fencer.State().Node(node).BeingFenced(); closed != moved {
+			t.Errorf("with moved %v, closed is %v", moved, closed)
+		}
+	}
+}

@@ -9,6 +9,8 @@ type Fencing struct {
 	By  site.ControllerID `cbor:"1,keyasint"`
 	Run uint64            `cbor:"2,keyasint"`
 	At  site.Time         `cbor:"3,keyasint"`
+	// From is the controller's address. One that is moved may run at two.
+	From string `cbor:"4,keyasint,omitempty" since:"2"`
 }
 
 // SetFence closes a node for a Fencing, unless it bears another. With Lift it opens the node again, if it bears this one.
@@ -16,7 +18,7 @@ type SetFence struct {
 	Node    site.NodeID `cbor:"1,keyasint"`
 	Fencing Fencing     `cbor:"2,keyasint"`
 	Lift    bool        `cbor:"3,keyasint,omitempty"`
-	// Off says that the command succeeded.
+	// Off says that the command succeeded. To lift no Fencing, without Off, says that the node has been heard again.
 	Off bool `cbor:"4,keyasint,omitempty" since:"2"`
 }
 

@@ -45,7 +45,7 @@ type Node struct {
 	Fencing Fencing `cbor:"12,keyasint,omitzero" since:"2"`
 	// Revoked ends the node's leases and placements. Its floor stays reserved.
 	Revoked bool `cbor:"6,keyasint,omitempty"`
-	// Off marks a node that has been fenced, and whose agent has not started since.
+	// Off marks a node that has been fenced, and has not been heard since.
 	Off bool `cbor:"62,keyasint,omitempty" since:"2"`
 	// Unsettled marks a node that has yet to check in after a restore, and Unreserved one whose floor then did not fit.
 	Unsettled  bool `cbor:"60,keyasint,omitempty" since:"2"`
