@@ -48,13 +48,12 @@ class _Agent:
             try:
                 self._talking = True
                 return self._talk(address, line, reply)
-            except (OSError, ValueError):
-                self.close()
+            except BaseException as error:
+                self.close()  # an unread reply would pass for the next one
+                if not _is_the_connections(error):
+                    raise
                 self._retry_at = time.monotonic() + _RETRY_S
                 return 0.0
-            except BaseException:  # a handler has raised, and the unread reply would pass for the next one
-                self.close()
-                raise
             finally:
                 self._talking = False
 
@@ -70,6 +69,18 @@ class _Agent:
         if self._socket is not None:
             self._socket.close()
             self._socket = None
+
+
+def _is_the_connections(error: BaseException) -> bool:
+    """Tell a failure of the connection from what a signal handler raised meanwhile.
+
+    The two may be of one type, such as TimeoutError, but a handler leaves its frame in the traceback.
+    """
+    own = {name.partition(".")[0] for name in (__name__, socket.socket.__module__)}  # gevent has its own sockets
+    trace = error.__traceback__
+    while trace is not None and trace.tb_frame.f_globals.get("__name__", "").partition(".")[0] in own:
+        trace = trace.tb_next
+    return trace is None and isinstance(error, (OSError, ValueError))
 
 
 def _parse(line: bytes, expected: bytes) -> float:

@@ -119,6 +119,15 @@ class HookTest(unittest.TestCase):
         self.assertIsNone(splay._agent._socket)
         agent.finish()
 
+    def test_what_a_signal_handler_raises_is_not_taken_for_the_agents_fault(self):
+        for error in TimeoutError("timed out"), ConnectionResetError(104, "reset"), ValueError():
+            with self.subTest(error=error):
+                agent = FakeAgent(self.address, b"wait 1000\n")
+                self.interrupt_a_reply(mock.Mock(side_effect=error))
+                self.assertRaises(type(error), splay.compute)
+                agent.finish()
+                os.unlink(self.address)
+
     def test_a_forked_child_drops_the_connection(self):
         agent = FakeAgent(self.address, b"wait 0\n")
         splay.compute()
