@@ -36,3 +36,9 @@ A task that finished on a node which is fenced or removed before it can say so s
 ## Tests
 
 `TestTheTasksReportsDecideTheOutcome` and the others in `internal/cluster/state/ending_test.go`, and `TestATimeLimitCountsFromTheFirstCommandsStart`.
+
+## During an upgrade
+
+Another tester (a model) showed that the fix waited for the upgrade's last step. While the cluster still writes format 1, the order to stop decides, so a job that finished in time during an outage was failed for time.
+
+The applier cannot change until then, but the leader can. It now gives the order only once a node that holds the job has been heard after the deadline, and has had half a second to report an end. So in format 1 a time limit is enforced up to a second later, and not at all while every node of the job is silent, when none could obey. `TestUntilAnUpgradeEndsNoJobIsFailedForTimeUnheard` shows it.

@@ -148,6 +148,13 @@ func (m *member) playHost(u allocator.Update) {
 	for _, id := range u.Removed {
 		delete(m.nodes, id)
 	}
+	for _, read := range u.Reads {
+		answer := allocator.Answer{ID: read.ID}
+		for _, id := range read.Nodes {
+			answer.Grants = append(answer.Grants, allocator.NodeGrant{Node: id, Stale: m.cluster.silent[id]})
+		}
+		news.Answers = append(news.Answers, answer)
+	}
 	if u.Book != nil {
 		news.Witnessed = u.Book.Version
 	}

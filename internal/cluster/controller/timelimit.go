@@ -2,11 +2,13 @@ package controller
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/internal/power/allocator"
 )
 
 // When every controller has restarted, the site clock starts again from one
@@ -20,6 +22,11 @@ const longestStep = state.LongestStep
 type deadline struct {
 	at      site.Time
 	overrun state.Overrun
+
+	// These are used before V2: see [leader.witness].
+	asked   bool
+	witness site.NodeID
+	from    mono.Time // when any report of the witness's would have come
 }
 
 func (a deadline) less(b deadline) bool {
@@ -27,7 +34,7 @@ func (a deadline) less(b deadline) bool {
 }
 
 func deadlineOf(job *state.Job) deadline {
-	return deadline{job.CountedFrom().Add(job.WarnAfter()), state.Overrun{Job: job.ID, Attempt: job.Attempt}}
+	return deadline{at: job.CountedFrom().Add(job.WarnAfter()), overrun: state.Overrun{Job: job.ID, Attempt: job.Attempt}}
 }
 
 // ledTime is what a controller knows of the site time under the latest leader.
@@ -78,13 +85,68 @@ func (l *leader) stopOverruns(now site.Time) {
 		return
 	}
 	var overruns []state.Overrun
+	var unproven []deadline
 	l.deadlines.Scan(func(d deadline) bool {
-		if d.at <= now {
+		switch {
+		case d.at > now:
+			return false
+		case l.state.Version() >= state.V2 || l.now >= d.from && l.holds(d.witness, d.overrun):
 			overruns = append(overruns, d.overrun)
+		case !d.asked && l.now >= d.from:
+			unproven = append(unproven, d)
 		}
-		return d.at <= now && len(overruns) < maxBatch
+		return len(overruns) < maxBatch
 	})
 	if len(overruns) > 0 {
 		l.post(&state.Command{Overruns: overruns})
 	}
+	for len(unproven) > 0 {
+		unproven = l.witness(unproven)
+	}
+}
+
+func (l *leader) holds(id site.NodeID, attempt state.Overrun) bool {
+	node := l.state.Node(id)
+	return node != nil && node.Holds(attempt.Job, attempt.Attempt)
+}
+
+// reportPatience is long enough for a node that is heard to have repeated a report that was lost.
+const reportPatience = 500 * time.Millisecond
+
+// witness looks for a node that still runs each overdue job, and returns the deadlines that did not fit in one read.
+// Before V2 the order to stop decides the outcome, and a node that is unheard may have finished in time.
+func (l *leader) witness(due []deadline) (rest []deadline) {
+	var nodes []site.NodeID
+	var counts []int // of nodes, by deadline
+	for _, d := range due {
+		before := len(nodes)
+		for _, piece := range l.state.Job(d.overrun.Job).Placement {
+			if len(nodes)-before < allocator.MaxRead && l.holds(piece.Node, d.overrun) {
+				nodes = append(nodes, piece.Node)
+			}
+		}
+		if len(nodes) > allocator.MaxRead {
+			nodes = nodes[:before]
+			break
+		}
+		d.asked, counts = true, append(counts, len(nodes)-before)
+		l.deadlines.Set(d)
+	}
+	l.Grants(l.now, nodes, false, func(answer allocator.Answer) {
+		grants := answer.Grants
+		for i, count := range counts {
+			own := grants[:min(count, len(grants))]
+			grants = grants[len(own):]
+			d, stands := l.deadlines.Get(due[i])
+			if !stands {
+				continue
+			}
+			d.asked, d.witness = false, 0
+			if heard := slices.IndexFunc(own, func(g allocator.NodeGrant) bool { return !g.Stale }); heard >= 0 {
+				d.witness, d.from = own[heard].Node, l.now.Add(reportPatience)
+			}
+			l.deadlines.Set(d)
+		}
+	})
+	return due[len(counts):]
 }

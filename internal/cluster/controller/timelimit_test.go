@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/internal/power/allocator"
+	"splay/internal/power/wire"
 )
 
 func TestARestartFromASnapshotGivesAJobNoMoreTime(t *testing.T) {
@@ -42,5 +45,34 @@ func TestAShortStepOfTheClockTakesNoTimeFromACommand(t *testing.T) {
 	c.until("a leader", func() bool { return c.leader() != nil })
 	if took := c.await(id, state.Stopping); took.Round(time.Second) != time.Minute {
 		t.Errorf("it was stopped after %v", took)
+	}
+}
+
+func TestUntilAnUpgradeEndsNoJobIsFailedForTimeUnheard(t *testing.T) {
+	for _, finished := range []bool{true, false} {
+		c := oldCluster(t, state.V1)
+		command := submit("", 16)
+		command.Submit.Spec.TimeLimit = 6 * time.Second
+		id := c.do(command).Job
+		c.await(id, state.Running)
+		done := func(node site.NodeID) {
+			c.leader().News(c.now, allocator.News{Ended: []allocator.Ended{{Node: node, Status: wire.TaskStatus{Job: id, Attempt: 1, State: wire.TaskDone}}}})
+		}
+		c.silent[1], c.silent[2] = true, true
+		c.run(20 * time.Second)
+		if c.silent[1] = false; !finished {
+			if took := c.await(id, state.Stopping); took > time.Second {
+				t.Errorf("it ran on for %v after one of its nodes was heard", took)
+			}
+			continue
+		}
+		c.run(200 * time.Millisecond) // the report is a little behind
+		done(1)
+		c.run(10 * time.Second)
+		c.silent[2] = false
+		done(2)
+		if c.run(time.Second); c.leader().State().Job(id).State != state.Done {
+			t.Errorf("a job that finished in time is %+v", c.leader().State().Job(id))
+		}
 	}
 }
