@@ -220,6 +220,9 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 	if m.tasks = commands; m.work != nil {
 		m.tasks, edge = m.work.WithCommands(ctx, commands, api, edge)
 	}
+	if late, ok := m.tasks.(Laggard); ok {
+		m.strays = func() bool { return late.Behind() || commands.Strays() }
+	}
 	if config.notes != "" {
 		m.watchForeign(ctx, config)
 	}

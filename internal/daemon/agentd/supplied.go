@@ -43,6 +43,12 @@ type Work interface {
 	WithAdopted(adopted Tasks) Tasks
 }
 
+// Laggard is [Tasks] that act on a list some time after they are given it.
+type Laggard interface {
+	// Behind reports whether the latest list has yet to be acted on.
+	Behind() bool
+}
+
 func (m *machine) use(s *Supplied) {
 	m.devices, m.tasks, m.work, m.meter, m.timed = s.Devices, s.Work, s.Work, s.Holding, s.RoundTrip
 	m.guard.Hardware, m.guard.Supplied = s.Hardware, s.Address

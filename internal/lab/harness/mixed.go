@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "splay/api/splayv1"
@@ -36,7 +37,7 @@ func (w work) play(tasks []wire.Task, profiles map[site.JobID]liveplant.Profile)
 func (w work) WithAdopted(tasks agentd.Tasks) agentd.Tasks { return adopted{tasks, w} }
 
 func (w work) WithCommands(ctx context.Context, commands agentd.Tasks, api *client.Client, edge agentd.Edge) (agentd.Tasks, agentd.Edge) {
-	m := &mixed{commands: commands, plant: w, api: api, latest: make(chan []wire.Task, 1)}
+	m := &mixed{commands: commands, plant: w, api: api, latest: make(chan list, 1)}
 	go m.sort(ctx)
 	return m, m.drive(edge)
 }
@@ -62,18 +63,28 @@ type mixed struct {
 	commands agentd.Tasks
 	plant    work
 	api      *client.Client
-	latest   chan []wire.Task
+	latest   chan list
+	// given numbers the latest list from the agent, and handed the latest that has been handed on.
+	given, handed atomic.Uint64
 
 	mu       sync.Mutex
 	profiles map[site.JobID]liveplant.Profile // of the tasks handed on
 }
+
+type list struct {
+	number uint64
+	tasks  []wire.Task
+}
+
+// Behind implements [agentd.Laggard].
+func (m *mixed) Behind() bool { return m.handed.Load() != m.given.Load() }
 
 func (m *mixed) Run(tasks []wire.Task) {
 	select {
 	case <-m.latest:
 	default:
 	}
-	m.latest <- slices.Clone(tasks)
+	m.latest <- list{m.given.Add(1), slices.Clone(tasks)}
 }
 
 func (m *mixed) Ended(into []wire.TaskStatus) []wire.TaskStatus {
@@ -86,15 +97,16 @@ func (m *mixed) Ended(into []wire.TaskStatus) []wire.TaskStatus {
 // sort hands on each list of tasks once it knows which have commands. Handing on
 // part of a list would end the rest.
 func (m *mixed) sort(ctx context.Context) {
-	var tasks []wire.Task
+	var next list
 	var retry <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case tasks = <-m.latest:
+		case next = <-m.latest:
 		case <-retry:
 		}
+		tasks := next.tasks
 		profiles, err := m.describe(ctx, tasks)
 		if retry = nil; err != nil {
 			slog.Warn("asking again what a task is", "error", err)
@@ -105,6 +117,7 @@ func (m *mixed) sort(ctx context.Context) {
 		m.profiles = profiles
 		m.commands.Run(slices.DeleteFunc(slices.Clone(tasks), func(t wire.Task) bool { return !profiles[t.Job].Driven }))
 		m.plant.play(tasks, profiles)
+		m.handed.Store(next.number)
 		m.mu.Unlock()
 	}
 }
@@ -114,7 +127,8 @@ func (m *mixed) describe(ctx context.Context, tasks []wire.Task) (map[site.JobID
 	for _, task := range tasks {
 		profile, known := m.profiles[task.Job] // only this goroutine writes it
 		if !known {
-			answer, err := m.api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(task.Job), Attempt: task.Attempt})
+			// This only reads. The runner asks again, with its claim, before any command begins.
+			answer, err := m.api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(task.Job), Attempt: task.Attempt, Running: true})
 			if err != nil {
 				return nil, err
 			}
