@@ -72,7 +72,7 @@ func (s *State) cancel(at site.Time, by string, c *Cancel) Result {
 	id, job := c.Job, s.Job(c.Job)
 	switch {
 	case s.Forgotten(id):
-		return refused(NotFound, "job %d is no longer on record", id)
+		return Result{Refusal: s.WhyForgotten(id)}
 	case job == nil:
 		return refused(NotFound, "there is no job %d", id)
 	case job.IsCancelled(c.Kill):

@@ -53,7 +53,9 @@ func (s *State) SkipAhead(now site.Time, luck uint64) {
 	s.raise(Newest)
 	s.head.Era += luck % 1_000_000 // which counts only if the clock is behind
 	s.BeginEra(now)
+	first := s.head.LastJob + 1
 	s.head.LastJob = max(s.head.LastJob+jobsSkipped, site.JobID(s.head.Era)) + site.JobID(luck%jobsAtRandom)
+	s.head.PassedOver = append(slices.Clip(s.head.PassedOver), [2]site.JobID{first, s.head.LastJob})
 	s.head.LastNode += MaxNodes
 	s.head.Revision = max(s.head.Revision+1<<30, uint64(now))
 	s.head.Origins = nil
@@ -61,7 +63,7 @@ func (s *State) SkipAhead(now site.Time, luck uint64) {
 	s.head.Book.SkipAhead()
 	for _, node := range s.nodes.Values() {
 		next := *node
-		next.Unsettled, next.Unreserved = !node.Revoked, false // a revoked node was given no further task
+		next.Unsettled, next.Unreserved = node.Unsettled || !node.Revoked, false // a revoked node was given no further task
 		s.putNode(node, &next)
 		s.assign(&next, node.Assignment.Tasks)
 	}
@@ -81,6 +83,19 @@ func (s *State) SkipAhead(now site.Time, luck uint64) {
 func (s *State) Forgot(id site.NodeID, era uint64) bool {
 	node := s.Node(id)
 	return s.head.LastJob >= jobsSkipped && era < s.head.Era && (node == nil || node.Era != era)
+}
+
+// PassedOver reports whether a restore passed over a job id. If there was such a job, it came after the backup.
+func (s *State) PassedOver(id site.JobID) bool {
+	return slices.ContainsFunc(s.head.PassedOver, func(ids [2]site.JobID) bool { return ids[0] <= id && id <= ids[1] })
+}
+
+// WhyForgotten says what became of a job that is [State.Forgotten].
+func (s *State) WhyForgotten(id site.JobID) *Refusal {
+	if s.PassedOver(id) {
+		return refuse(NotFound, "job %d is not in the backup that this cluster was restored from; if there was such a job, it is lost, and may not have finished", id)
+	}
+	return refuse(NotFound, "job %d ended too long ago to be remembered", id)
 }
 
 // QueueHeld reports whether no job may start. The hold on the power is the Book's.

@@ -139,3 +139,29 @@ func TestANodeThatWasRevokedBeforeABackupHoldsNoJob(t *testing.T) {
 		t.Error("the job waits for a node that can never check in")
 	}
 }
+
+func TestANodeThatWasRevokedBeforeItCheckedInHoldsJobsThroughAnotherRestore(t *testing.T) {
+	r := newRig(t, 2)
+	job := r.ok(submission(8)).Job
+	r = r.restored(r.now, 1)
+	r.ok(Command{RevokeNode: &RevokeNode{Node: 2}})
+	r = r.restored(r.now, 2)
+	r.release()
+	if r.checksIn(1); r.startsOn(job, 1) {
+		t.Error("the job starts, though the revoked node may be running it")
+	}
+}
+
+func TestAJobThatARestoreLostIsNotSaidToHaveEnded(t *testing.T) {
+	r := newRig(t, 1)
+	kept := r.ok(submission(1)).Job
+	r = r.restored(r.now, 1)
+	later := r.ok(submission(1)).Job
+	r = r.restored(r.now, 2)
+	for id, lost := range map[site.JobID]bool{kept: false, kept + 1: true, later - 1: true, later: false, later + 1: true, r.ok(submission(1)).Job: false} {
+		if r.State = must(Decode(r.Encode())); r.PassedOver(id) != lost {
+			t.Errorf("job %d is passed over: %v", id, !lost)
+		}
+	}
+	r.refuses(Command{Cancel: &Cancel{Job: kept + 1}}, NotFound, "restored")
+}

@@ -92,6 +92,9 @@ type head struct {
 	// CertifiedFrom is the first era in which every node's certificate names its era, or 0 if there is none yet.
 	CertifiedFrom uint64 `cbor:"48,keyasint,omitempty" since:"2"`
 
+	// PassedOver holds the first and the last job id that each restore passed over.
+	PassedOver [][2]site.JobID `cbor:"49,keyasint,omitempty" since:"2"`
+
 	// Tickets counts those that have been drawn.
 	Tickets uint64 `cbor:"40,keyasint,omitempty" since:"2"`
 	// Marks and SpentKeys are set only in a snapshot, and count those that follow its jobs.

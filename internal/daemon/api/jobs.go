@@ -254,7 +254,7 @@ func (s *service) job(ctx context.Context, consistency pb.Consistency, id uint64
 	job := v.State.Job(site.JobID(id))
 	switch {
 	case v.State.Forgotten(site.JobID(id)):
-		return v, nil, connect.Errorf(connect.CodeNotFound, "job %d ended too long ago to be remembered", id)
+		return v, nil, answer(v.State.WhyForgotten(site.JobID(id)))
 	case job == nil:
 		return v, nil, v.missing("job %d", id)
 	}
