@@ -12,3 +12,7 @@
 **Cost.** The leader's advice is about 3 kB longer. The seconds between one leader's last advice and the next one's first sample are not seen.
 
 **Tests.** `TestANewLeaderGivesTheSwingOfTheWholeMinute` and `TestOnlyACapThatBindsWidensTheReportedBound` in `internal/lab/sim`, `TestAFeederThatHasNeverReportedIsLate` in `internal/power/telemetry`, `TestTheSwingIsGivenWholeWithEachAllowanceNamed` in `internal/cli/remote`, and `monitoring/alerts_test.yml`.
+
+## One lost node hid the minute's swing
+
+A tester (a model) killed one of 24 agents after a stall, and the swing in `splay status` fell under its budget at once. Only samples that covered as many nodes as the latest were compared. Now the samples of each count of nodes are compared among themselves, and the widest swing is given. `TestALostNodeHidesNoSwing` in `internal/power/telemetry` shows it.

@@ -77,9 +77,15 @@ func (s *Site) capsMoved(limits *Limits) (moved site.Watts) {
 // The budget is the operator's, or 3 U with U at its highest in the window.
 func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowed Allowances) {
 	last := history[len(history)-1]
-	low, high := last.Draw, last.Draw
+	// Nodes that come and go are no swing, so only samples that cover as many are compared.
+	type extremes struct {
+		nodes                int
+		low, high, leastPeak site.Watts
+	}
+	var groups []extremes
 	var squares, startSquares, noise float64
-	leastPeak, started := last.load.peak+last.replaced, false
+	var high site.Watts
+	started := false
 	for _, s := range slices.Backward(history) {
 		age := last.At.Sub(s.At)
 		if age > SwingWindow+capTakes || s.Returning && !last.Returning {
@@ -88,14 +94,16 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 		if allowed.Cap += s.capsMoved; age > SwingWindow {
 			continue
 		}
-		if started = started || s.started; !alike(s.Nodes, last.Nodes) {
-			continue
+		at := slices.IndexFunc(groups, func(e extremes) bool { return alike(s.Nodes, e.nodes) })
+		if at < 0 {
+			at, groups = len(groups), append(groups, extremes{s.Nodes, s.Draw, s.Draw, s.load.peak + s.replaced})
 		}
-		low, high = min(low, s.Draw), max(high, s.Draw)
+		e := &groups[at]
+		e.low, e.high, e.leastPeak = min(e.low, s.Draw), max(e.high, s.Draw), min(e.leastPeak, s.load.peak+s.replaced)
+		swing, high, started = max(swing, e.high-e.low), max(high, s.Draw), started || s.started
 		squares, startSquares = max(squares, s.load.squares), max(startSquares, s.load.startSquares)
 		noise = max(noise, noiseShare*noiseShare*s.load.spans)
-		leastPeak = min(leastPeak, s.load.peak+s.replaced)
-		allowed.Ended = max(allowed.Ended, s.load.peak-leastPeak)
+		allowed.Ended = max(allowed.Ended, s.load.peak-e.leastPeak)
 	}
 	if started {
 		noise = max(noise, startSquares)
@@ -103,7 +111,7 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 	if budget = site.Watts(level.Budget(limit, squares)); limit == 0 {
 		allowed.Unseen = max(site.Watts(max(level.Budget(0, noise), driftShare*float64(high)))-budget, 0)
 	}
-	return high - low, budget, allowed
+	return swing, budget, allowed
 }
 
 // window returns the samples from which the swing is taken, with an earlier leader's before this one's.

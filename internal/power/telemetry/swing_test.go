@@ -32,3 +32,13 @@ func TestTheBoundOnTheSwing(t *testing.T) {
 		}
 	}
 }
+
+func TestALostNodeHidesNoSwing(t *testing.T) {
+	history := []Sample{{Nodes: 24, Draw: 300_000}, {Nodes: 24, Draw: 100_000}, {Nodes: 23, Draw: 96_000}}
+	for i := range history {
+		history[i].At = epoch.Add(time.Duration(i) * time.Second)
+	}
+	if got, _, _ := swing(history, 0); got != 200_000 {
+		t.Errorf("the swing is %v", got)
+	}
+}
