@@ -13,3 +13,7 @@
 **What failed.** Holding 0.9 cycles of the credit back left jobs that pause every second cycle in step, at 5.9 U. Without the charge for shifts the worst job still lost 9.8 s.
 
 **Test.** `TestNoJobIsDelayedByMoreThanItsOwnCredit` in `internal/power/scatter`.
+
+## The credit then left a lock in place
+
+Another tester (a model) found that jobs with a cycle of 2 s, whose every fourth exchange is 8 s longer, stayed at 4.7 U with no ballast. No delay of three cycles can spread a pause of four. While the site is past its budget, such a cohort now gets its whole delay, and gets no more until it has earned a cycle of credit again. It swings by 1.9 U. `TestALockWhosePausesOutlastTheCreditIsBroken` in `internal/lab/sim` shows it.

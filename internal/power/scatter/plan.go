@@ -80,10 +80,14 @@ func (p *Planner) consider(now site.Time, c *cohort, unit float64) {
 
 	fill := max(1-min(leftRipple+c.period/leftPeriod, mostLeft)*unit/c.swing, 0.5)
 	after := 0.0
+	// Delays within the credit cannot spread a lull that is longer than they are. The swing comes first.
+	overdrawn := c.urgent && p.breached == now && c.waves[0].lull() > mostCredit*c.waves[0].cycle
 	for i := range c.parts {
 		c.parts[i].slot(fill)
 		for _, w := range c.parts[i].waves {
-			w.afford(now, c.period)
+			if !overdrawn {
+				w.afford(now, c.period)
+			}
 		}
 		after += c.parts[i].shapeAfter(c.period, true).variance
 	}
@@ -95,6 +99,9 @@ func (p *Planner) consider(now site.Time, c *cohort, unit float64) {
 	price, reserve := 1.0, 0.0
 	if !c.urgent {
 		price, reserve = tidyPrice, lockReserve
+	}
+	if overdrawn { // but only once, until the credit has been earned again
+		reserve = lockReserve - cost
 	}
 	if credit-price*cost < reserve || after > max(c.shape.variance, c.apart)/2 {
 		return
