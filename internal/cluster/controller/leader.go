@@ -13,6 +13,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
+	"splay/internal/power/ramp"
 	"splay/internal/power/scatter"
 	"splay/internal/power/telemetry"
 	"splay/internal/power/wire"
@@ -266,11 +267,14 @@ func (l *leader) tend() {
 	}
 }
 
-// waiting returns about how many accelerators the queued jobs ask for, judging a long queue by its head.
+// waiting returns about how many accelerators ballast is to hold for the queued jobs, judging a long queue by its head.
 func (l *leader) waiting() int {
 	jobs, accelerators := 0, 0
 	for job := range l.state.Jobs(state.Queued) {
-		if jobs, accelerators = jobs+1, accelerators+job.Accelerators; jobs == maxBatch {
+		if ramp.HoldsPlace(job.Accelerators, l.state.Total().Accelerators) {
+			accelerators += job.Accelerators
+		}
+		if jobs++; jobs == maxBatch {
 			break
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/lab/scenario"
+	"splay/internal/power/ramp"
 )
 
 const (
@@ -62,7 +63,7 @@ func (r *Run) loads() []load {
 			add(left+Interval, -1)
 			left = job.Started
 		}
-		if ballast && job.Acked != Never && job.Acked+noticed < left {
+		if ballast && ramp.HoldsPlace(job.Group.Accelerators, r.Scenario.Accelerators()) && job.Acked != Never && job.Acked+noticed < left {
 			loads[r.rowAt(job.Acked+noticed)].waiting += s.demand
 			loads[r.rowAt(left)].waiting -= s.demand
 		}

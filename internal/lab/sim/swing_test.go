@@ -152,3 +152,51 @@ func TestARaisedCapThatHeldJobsDownIsUsedAtOnce(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestAnOperatorsBudgetHoldsAsFeedersEmptyInTurn(t *testing.T) {
+	const sweep = `"duration_s": 110, "settle_s": 45, "jobs": [{"name": "sweep", "count": 80, "accelerators": 2, "work_s": [50, 80]}]`
+	keepsSwing(t, map[string][2]string{
+		"two":  {`"cap_w": 320000, "swing_w": 75000, "feeders": 2`, sweep},
+		"four": {`"cap_w": 320000, "swing_w": 75000, "feeders": 4`, sweep},
+	})
+}
+
+func TestBallastComesDownByTheBudgetOnceTheQueueIsCancelled(t *testing.T) {
+	keepsSwing(t, map[string][2]string{
+		"few jobs are left": {`"cap_w": 320000`, `"duration_s": 120, "settle_s": 42,
+			"jobs": [{"name": "long", "count": 4, "accelerators": 2}, {"name": "sweep", "count": 76, "accelerators": 2, "work_s": [50, 50.5]},
+				{"name": "next", "count": 76, "accelerators": 2, "submit_s": 30}],
+			"events": [{"at_s": 56, "do": "cancel", "group": "next"}]`},
+	})
+}
+
+func TestNothingIsBurntForAJobThatWaitsForTheWholeSite(t *testing.T) {
+	t.Parallel()
+	got := judged(t, `{"duration_s": 130, "settle_s": 42, `+twentyNodes+`,
+		"jobs": [{"name": "long", "count": 4, "accelerators": 2}, {"name": "sweep", "count": 76, "accelerators": 2, "work_s": [45, 65]},
+			{"name": "large", "count": 1, "accelerators": 160, "submit_s": 30}],
+		"events": [{"at_s": 120, "do": "cancel", "group": "large"}]}`)
+	if !got.Held() || got.BallastShare > 0.01 {
+		t.Errorf("burnt %.1f%%: %v", 100*got.BallastShare, got.Promises)
+	}
+}
+
+func TestTheSwingHoldsThroughLongAndTroubledStalls(t *testing.T) {
+	const jobs = `"settle_s": 42, "jobs": [{"name": "all", "count": 80, "accelerators": 2}]`
+	keepsSwing(t, map[string][2]string{
+		"of three minutes": {`"cap_w": 320000`, `"duration_s": 260, ` + jobs + `, "events": [{"at_s": 45, "do": "stall", "for_s": 200}]`},
+		"of half the jobs for five minutes": {`"cap_w": 320000`, `"duration_s": 370, "settle_s": 42,
+			"jobs": [{"name": "stuck", "count": 40, "accelerators": 2}, {"name": "free", "count": 40, "accelerators": 2}],
+			"events": [{"at_s": 45, "do": "stall", "group": "stuck", "for_s": 310}]`},
+		"in which agents restart": {`"cap_w": 320000`, `"duration_s": 110, ` + jobs + `,
+			"events": [{"at_s": 60, "do": "stall", "for_s": 30}, {"at_s": 70, "do": "kill", "target": "nodes:4", "for_s": 1}]`},
+	})
+}
+
+func TestALockWhosePausesOutlastTheCreditIsBroken(t *testing.T) {
+	keepsSwing(t, map[string][2]string{
+		"on every fourth cycle": {`"cap_w": 320000`, `"duration_s": 240, "settle_s": 170, "accelerator": {"ballast": false},
+			"jobs": [{"name": "sweep", "count": 80, "accelerators": 2, "period_s": 2, "duty": 0.7, "jitter": 0.005, "start": "locked",
+				"long_pause": {"every": 4, "seconds": 8}}]`},
+	})
+}

@@ -43,7 +43,7 @@ func (a *Agent) steady(now mono.Time, t *task, claim *level.Claim, f *rhythm.For
 	t.compute, t.hold, t.lateness = always, always, lateness{}
 	// Through a long pause the readings show one level, which is then no compute phase.
 	claim.Rest, claim.RestDraw = max(a.hw.Peak/2, f.Rest), min(f.RestDraw, site.Watts(draw))
-	if t.rest > 0 && f.RestDraw >= f.Need && !t.blind() {
+	if t.rest > 0 && (f.RestDraw >= f.Need || t.resting && now.Sub(t.since) > level.Window) && !t.blind() {
 		claim.Rest, claim.RestDraw = max(a.hw.Peak/2, site.Watts(gangGap*float64(t.rest))), t.rest
 		draw = float64(min(t.highest, claim.ComputeLimit(&a.offer, &a.hw)))
 	}

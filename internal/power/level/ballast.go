@@ -1,6 +1,9 @@
 package level
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 // ballast is what a feeder burns, or is ready to, whatever its jobs do in the next moment.
 type ballast struct {
@@ -16,7 +19,8 @@ type ballast struct {
 // prepare returns the round's ballast, and allows for it in the outlook and the window.
 func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 	// However few jobs are left, the fall from those that have ended may still have to be held.
-	falling := r.bridges() && f.band.highest-r.fixed > f.band.widest
+	// Ballast that holds it already comes down by the budget too, even if no job waits any more.
+	falling := (r.bridges() || f.offer.Least > 0 && r.budget > 0) && f.band.highest-r.fixed > f.band.widest
 	allowed := r.Ballast && (!r.Free || falling)
 	if allowed {
 		b.deepest = deepestFall * float64(r.Limit)
@@ -34,6 +38,10 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 	// their limits, so they take no more than the share, which might otherwise not come into force.
 	// New jobs are taken to compute all the time, so room is kept for their first rests.
 	missing := f.band.bottom - f.anchor.unlimited
+	// One feeder of several does not record the peaks that others may have cancelled, so it comes down more slowly.
+	if f.offer.Least > 0 || r.bridges() && f.band.back(len(f.band.seconds)-1).running-r.running > r.width {
+		missing += (1 - cmp.Or(r.Part, 1)) * sharedFallMargin * f.band.widest
+	}
 	if missing > 0 && f.band.sinceStart < firstRestS {
 		missing += firstRestMargin * f.band.widest
 	}

@@ -77,7 +77,13 @@ func (b *band) join(watts float64) { b.shift(watts, watts, 0) }
 
 // leave takes a node out again that joined some time ago. If the seconds before that lost
 // more than they were given, a node whose lease comes and goes would move the band each time.
-func (b *band) leave(watts, joinedWith float64, ago time.Duration) { b.shift(-watts, -joinedWith, ago) }
+// Its jobs leave too, or their draw would be let through a second time, as that of jobs that have ended.
+func (b *band) leave(m *member, ago time.Duration) {
+	b.shift(-m.draw, -m.joinedWith, ago)
+	for i := range b.seconds {
+		b.seconds[i].running -= m.running
+	}
+}
 
 // shift moves the present and the recent seconds by watts, and the seconds before those by earlier.
 func (b *band) shift(watts, earlier float64, recent time.Duration) {
@@ -265,7 +271,7 @@ func (b *band) record(r *round, w *wobble, apart float64) {
 	now.low, now.high = min(now.low, low), max(now.high, high)
 	// The fall from jobs that end and are not replaced is let through, unless the operator set the budget.
 	if r.Limit == 0 {
-		now.part = max(now.part, min((high-r.fixed)/max(r.running, 1), 1))
+		now.part = max(now.part, min((high-r.fixed-r.idleBallast)/max(r.running, 1), 1))
 	}
 	if b.admitted > 0 {
 		b.sinceStart, b.startedFree = 0, r.Free && r.Limit == 0

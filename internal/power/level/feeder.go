@@ -127,7 +127,7 @@ func (f *Feeder) record(now mono.Time, node site.NodeID, hw *site.Hardware, dema
 	m := &f.nodes[i]
 	wasLeased := m.demand.Leased > 0
 	if wasLeased && demand.Leased == 0 {
-		f.band.leave(m.draw, m.joinedWith, now.Sub(m.joined))
+		f.band.leave(m, now.Sub(m.joined))
 	}
 	claims := append(m.demand.Claims[:0], demand.Claims...)
 	m.heard, m.hw, m.demand, m.draw = now, *hw, *demand, float64(books.Draw)
@@ -158,7 +158,7 @@ func (f *Feeder) forgetSilent(now mono.Time) {
 		}
 		f.held -= m.held
 		if m.demand.Leased > 0 {
-			f.band.leave(m.draw, m.joinedWith, now.Sub(m.joined))
+			f.band.leave(m, now.Sub(m.joined))
 		}
 		delete(f.index, m.id)
 		last := len(f.nodes) - 1

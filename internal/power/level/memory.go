@@ -31,6 +31,8 @@ type Memory struct {
 	Least, Readiness, Cushion float32
 	// SinceDip and RecurFor are as in dips.
 	SinceDip, RecurFor float64
+	// Stuck and Before are the stallWatch's too.
+	Stuck, Before float64
 }
 
 // Second is one second of a band's history, with the fields of second.
@@ -59,7 +61,7 @@ func (f *Feeder) Memory(now mono.Time) *Memory {
 		Seconds: make([]Second, len(b.seconds)), Nodes: f.survey.nodes, Draw: f.wobble.draw,
 		Top: b.top, Bottom: b.bottom, LostFor: b.lostFor, ReleasedFor: b.releasedFor, SinceStart: b.sinceStart,
 		Credit: b.credit, CreditFor: b.lapses - b.age, SinceDip: b.dips.since, RecurFor: b.dips.recurFor,
-		Paused: f.stall.usual, Spread: f.stall.spread, Alarm: f.stall.alarm,
+		Paused: f.stall.usual, Spread: f.stall.spread, Alarm: f.stall.alarm, Stuck: f.stall.stuck, Before: f.stall.before,
 		Usual: f.observer.usual, Over: f.observer.over, Under: f.observer.under,
 		Least: f.offer.Least, Readiness: f.offer.Readiness, Cushion: f.offer.Cushion,
 	}
@@ -95,7 +97,7 @@ func (f *Feeder) inherit(now mono.Time, r *round) {
 		return
 	}
 	f.band.resume(&m.Memory, now.Sub(m.at), min(float64(r.nodes)/float64(m.Nodes), 1))
-	f.stall = stallWatch{usual: m.Paused, spread: m.Spread, alarm: m.Alarm}
+	f.stall = stallWatch{usual: m.Paused, spread: m.Spread, alarm: m.Alarm, stuck: m.Stuck, before: m.Before}
 	f.observer.usual, f.observer.over, f.observer.under = m.Usual, m.Over, m.Under
 	f.readiness.standIn, f.readiness.cushion = float64(m.Readiness), float64(m.Cushion)
 }

@@ -21,6 +21,8 @@ type round struct {
 	budget, width float64
 	// need is the limit from which the jobs could use no more.
 	need float64
+	// idleBallast is what the last round had the accelerators with no job burn.
+	idleBallast float64
 	// use is the part of that which the band takes.
 	use float64
 
@@ -92,7 +94,7 @@ func (f *Feeder) newRound(elapsed float64, books Books) round {
 		budget: max(Budget(steering.Limit, s.squares+steering.Squares), float64(steering.Steepest)),
 		writes: max(s.mean(s.writing).Seconds()-freeWriting, 0),
 	}
-	r.need = f.need()
+	r.need, r.idleBallast = f.need(), max(float64(f.offer.Least)*s.idle.peak-s.idle.idle, 0)
 	r.width = cmp.Or(steering.Part, 1) * r.budget
 	r.use = bandUse - quickMargin*s.draw.quickness() - averageMargin*min(s.mean(s.averaging).Seconds(), 1)
 	r.follow = weight(elapsed, min(targetSmoothing*r.writes, mostSmoothingS))

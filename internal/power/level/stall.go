@@ -14,11 +14,14 @@ type stallWatch struct {
 	alarm float64
 	// bunched is the part of the jobs' swing that a stall has lately put in step.
 	bunched float64
+	// stuck is the part that has been paused ever since a stall began, beyond the part that was usual before.
+	// A long stall comes to pass for the usual, and its jobs still resume together.
+	stuck, before float64
 }
 
 // resuming returns the swing of the paused jobs that may all resume at once.
 func (w *stallWatch) resuming(d *drawing) float64 {
-	return min(max(2*w.paused, w.alarm*d.paused, math.Sqrt(d.pausedSquares)), d.paused)
+	return min(max(2*w.paused, w.stuck*d.all, w.alarm*d.paused, math.Sqrt(d.pausedSquares)), d.paused)
 }
 
 // watch takes the draw that is missing without any job's saying so.
@@ -35,6 +38,14 @@ func (w *stallWatch) watch(r *round, unexplained float64) {
 	w.paused = max(excess, 0)
 	w.alarm = clamp((w.paused+unexplained)/max(stallPart*r.width, stallAlone*r.many()*r.chanceDip(), 1), w.alarm*(1-weight(r.elapsed, alarmMemoryS)), 1)
 	w.bunched = max(w.bunched*(1-weight(r.elapsed, bunchedMemoryS)), w.alarm*r.draw.part(w.paused))
+	if w.stuck == 0 {
+		w.before = r.draw.part(w.usual)
+	}
+	if beyond := max(r.draw.part(r.draw.paused)-w.before, 0); w.alarm == 1 && !r.returning() {
+		w.stuck = beyond
+	} else {
+		w.stuck = min(w.stuck, beyond)
+	}
 	if w.alarm < 0.01 {
 		w.alarm = 0
 	}

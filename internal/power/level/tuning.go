@@ -163,6 +163,8 @@ const (
 	resumeMargin = 0.12
 	// For firstRestS after a start, idle accelerators hold the draw firstRestMargin of the budget above the bottom.
 	firstRestS, firstRestMargin = 6, 0.15
+	// sharedFallMargin is the same while jobs end on a site of many feeders.
+	sharedFallMargin = 0.15
 	// deepestFall is the part of an operator's budget by which one job may fall.
 	deepestFall = 0.7
 	// readinessCost is the part of the draw that may be burnt against a stall that has not

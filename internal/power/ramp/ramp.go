@@ -45,6 +45,8 @@ type Governor struct {
 	spaced   site.Time // when the starts so far will have had their time
 	started  site.Time // when a job last did
 
+	weights []float64 // by which the feeders last shared the budget
+
 	policy Policy
 	// waiting is the accelerators that the queued jobs ask for, and peak is that of the last to get a job.
 	waiting int
@@ -85,6 +87,10 @@ func New() *Governor { return &Governor{jobs: map[site.JobID]size{}} }
 // SetPolicy takes the operator's latest policy.
 func (g *Governor) SetPolicy(policy Policy) { g.policy = policy }
 
+// HoldsPlace reports whether ballast should replace jobs that end while a job of some accelerators is queued
+// on a site of so many. A job of over an eighth of the site may wait for hours, and so few fit that they cannot swing by 3 U.
+func HoldsPlace(accelerators, whole int) bool { return 8*accelerators <= whole }
+
 // SetWaiting takes the number of accelerators that the queued jobs ask for.
 func (g *Governor) SetWaiting(accelerators int) { g.waiting = accelerators }
 
@@ -110,7 +116,7 @@ func (g *Governor) Ended(_ site.Time, job site.JobID) {
 }
 
 // TakeOver forgets the telemetry of an earlier term in the lead.
-func (g *Governor) TakeOver() { g.feeders = feeders{} }
+func (g *Governor) TakeOver() { g.feeders, g.weights = feeders{}, nil }
 
 // Observe takes an allocator's telemetry.
 func (g *Governor) Observe(t *wire.Telemetry) { g.feeders.observe(t, g.policy.Budget) }

@@ -10,6 +10,9 @@ import (
 // steepestStep is the part of the budget by which one job's limits may change at once.
 const steepestStep = 0.2
 
+// peakPerBallast is about the summed peak of the jobs that a watt of ballast replaces.
+const peakPerBallast = 1.5
+
 // Steering returns the advice for each of the site's feeders, or none until they have been heard from.
 func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []level.Steering {
 	seen := &g.feeders.total().Level
@@ -36,15 +39,41 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 		// Jobs that a limit holds down in both phases show no swing at all.
 		Steepest: site.Watts(steepestStep * max(budget, g.widestBudget()/4)),
 	}
+	parts := g.parts(feeders)
 	steering := make([]level.Steering, feeders)
 	for feeder := range steering {
 		s, own := all, g.feeders.of(site.FeederID(feeder)).Level
 		s.Rise = site.Watts(math.Ceil(g.outage.rise(now, site.FeederID(feeder))))
 		s.Lowest, s.Highest, s.Squares = own.Lowest, own.Highest, seen.Squares-own.Squares
-		// A feeder with no job has a little, so that it can take its first.
-		little := 0.01*float64(seen.Running) + 1
-		s.Part = (float64(own.Running) + little/float64(feeders)) / (float64(seen.Running) + little)
+		s.Part = parts[feeder]
 		steering[feeder] = s
 	}
 	return steering
+}
+
+// parts shares the budget among the feeders by their running jobs. While ballast replaces jobs that have
+// ended, no feeder's weight falls: it has spent its part on that fall, and needs it to go on coming down.
+func (g *Governor) parts(feeders int) []float64 {
+	falling, known := false, len(g.weights) == feeders
+	for feeder := range site.FeederID(feeders) {
+		falling = falling || g.feeders.of(feeder).Level.Burning == level.ForEndedJobs
+	}
+	weights, sum := make([]float64, feeders), 0.0
+	for feeder := range weights {
+		own := &g.feeders.of(site.FeederID(feeder)).Level
+		switch weights[feeder] = float64(own.Running); {
+		case falling && known:
+			weights[feeder] = max(weights[feeder], g.weights[feeder])
+		case falling: // a new leader goes by the draw
+			weights[feeder] += peakPerBallast * float64(own.Ballast)
+		}
+		sum += weights[feeder]
+	}
+	g.weights = weights
+	// A feeder with no job has a little, so that it can take its first.
+	parts, little := make([]float64, feeders), 0.01*sum+1
+	for feeder, weight := range weights {
+		parts[feeder] = (weight + little/float64(feeders)) / (sum + little)
+	}
+	return parts
 }

@@ -1,0 +1,13 @@
+# Ballast held the place of a job that could not start, and then went out at once
+
+**Found by** an independent tester (a model), on real processes with simulated accelerators. All figures are simulated.
+
+**How it showed.** A job that needed the whole site waited for a few long ones, or for a drained node. As the other jobs ended, ballast took their place at nearly full power, and came down by 7 kW a minute. When the job was cancelled, 200 kW went out in one step, which was 33 U.
+
+**Causes.** Every queued job counted as about to replace those that ended. And a site of few jobs was allowed ballast only while something was queued.
+
+**Fix.** No place is held for a job of over an eighth of the site. It may wait for hours, and at most seven such jobs fit, which cannot swing by 3 U even in step. The verdict counts the same jobs, so it now names that fall as one of jobs that were not replaced. Ballast that is lit comes down by the budget for as long as any job runs. It no longer counts as the draw of jobs that end later, which had let too much of a second fall through.
+
+**What is left.** Smaller jobs that wait for a quota still have their place held. If few jobs are left, their 3 U is small, and that ballast burns for long.
+
+**Tests.** `TestNothingIsBurntForAJobThatWaitsForTheWholeSite` and `TestBallastComesDownByTheBudgetOnceTheQueueIsCancelled` in `internal/lab/sim`.
