@@ -23,18 +23,39 @@ func TestTheFleetShowsALockAndScattersItInHalfAMinute(t *testing.T) {
 		}
 		w.RunUntil(thrown)
 		w.Plant.Lock("", 1)
-		var lockedAt []int
-		for second := 1; second <= 40; second++ {
-			w.RunUntil(w.Now() + time.Second)
-			news, _ := w.Controller(w.Leader()).SiteNews()
-			if slices.ContainsFunc(news.Coherence.Cohorts, func(c scatter.Cohort) bool { return c.Locked }) {
-				lockedAt = append(lockedAt, second)
-			}
-		}
+		lockedAt := secondsLocked(w)
 		if len(lockedAt) < 3 || slices.Max(lockedAt) >= 30 {
 			t.Errorf("thrown into step at %v, the fleet showed as locked %v seconds later", thrown, lockedAt)
 		}
 	}
+}
+
+func TestThreeClustersShowAsALock(t *testing.T) {
+	s, err := scenario.Parse(fleet)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, err := sim.New(s, sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.RunUntil(40 * time.Second)
+	w.Plant.Lock("", 3)
+	if lockedAt := secondsLocked(w); len(lockedAt) < 3 || slices.Max(lockedAt) >= 30 {
+		t.Errorf("the fleet showed as locked %v seconds later", lockedAt)
+	}
+}
+
+// secondsLocked runs a world for 40 s, and returns the seconds at which some cohort showed as locked.
+func secondsLocked(w *sim.World) (lockedAt []int) {
+	for second := 1; second <= 40; second++ {
+		w.RunUntil(w.Now() + time.Second)
+		news, _ := w.Controller(w.Leader()).SiteNews()
+		if slices.ContainsFunc(news.Coherence.Cohorts, func(c scatter.Cohort) bool { return c.Locked }) {
+			lockedAt = append(lockedAt, second)
+		}
+	}
+	return lockedAt
 }
 
 func TestBallastHoldsTheDrawUpDuringAStallAndIsBilledToNoJob(t *testing.T) {

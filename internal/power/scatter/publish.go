@@ -40,13 +40,20 @@ func (c *cohort) describe(unit float64) Cohort {
 	described := Cohort{
 		Period: seconds(c.period), Cycles: c.waves[0].pulses, Jobs: len(c.waves),
 		Swing: site.Watts(c.swing), Ripple: site.Watts(c.shape.ripple), Chance: math.Sqrt(c.square) / c.swing,
-		Locked: c.locked(unit), Scattering: c.scattering(),
+		Scattering: c.scattering(),
 	}
 	if c.waves[0].rare {
 		described.Cycles = c.waves[0].job.model.Every
 	}
 	described.Order, described.Wheel = c.coherence()
+	described.Locked = c.locked(unit) || c.clustered(slices.Max(described.Order[:])/described.Chance, unit)
 	return described
+}
+
+// clustered reports a lock in several clusters, given how many times chance the highest order parameter is.
+// Their swings partly cancel, so that the variance alone could be chance's, but no such order could.
+func (c *cohort) clustered(order, unit float64) bool {
+	return order > 3.5 && c.shape.variance > c.chance && c.shape.ripple > unit/2
 }
 
 func newLoop(name string, lag time.Duration, source LagSource, period time.Duration) Loop {
