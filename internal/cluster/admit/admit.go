@@ -215,6 +215,19 @@ func (a *Admitter) Alive(id site.NodeID) bool {
 	return int(id) < len(a.pool.nodes) && a.pool.nodes[id].alive
 }
 
+// Down returns the nodes that are not heard from, in order of id.
+func (a *Admitter) Down() (ids []site.NodeID) {
+	if a.pool.alive == a.state.Total().Nodes {
+		return nil
+	}
+	for id := range a.pool.nodes {
+		if n := &a.pool.nodes[id]; n.group != nil && !n.alive {
+			ids = append(ids, site.NodeID(id))
+		}
+	}
+	return ids
+}
+
 // FeederAlive reports whether any of a feeder's nodes is heard from.
 func (a *Admitter) FeederAlive(id site.FeederID) bool {
 	return int(id) < len(a.pool.feeders) && a.pool.feeders[id].alive > 0

@@ -127,6 +127,14 @@ func (c *Controller) JobNews(id site.JobID) JobNews {
 // Alive reports whether this controller leads and some controller hears the node.
 func (c *Controller) Alive(id site.NodeID) bool { return c.lead != nil && c.lead.admitter.Alive(id) }
 
+// Down returns the nodes that no controller hears, in order of id. Only a leader knows, once it has called the roll.
+func (c *Controller) Down() []site.NodeID {
+	if c.lead == nil || c.lead.now < c.lead.admitFrom {
+		return nil
+	}
+	return c.lead.admitter.Down()
+}
+
 // SiteNews is what only the leader knows of the site. Any goroutine may read it.
 type SiteNews struct {
 	telemetry.Picture

@@ -210,7 +210,7 @@ func (m series) site(replicated *state.State, n news) {
 	m.gauge("gpus", "Enrolled accelerators.", float64(site.GetGpus()))
 	m.gauge("gpus_out_of_service", "Accelerators that hang, fail or ignore their limit.", float64(site.GetGpusOutOfService()))
 	m.gauge("gpus_foreign", "Accelerators whose work splay neither started nor adopts, and so holds at the floor.", float64(site.GetForeignGpus()))
-	m.gauge("gpus_free", "Accelerators that no job holds.", float64(site.GetFreeGpus()))
+	m.gauge("gpus_free", "Accelerators in service that no job holds, on nodes that are up and in use.", float64(site.GetFreeGpus()))
 	for s := state.Queued; s <= state.Cancelled; s++ {
 		m.with("state", s.String()).gauge("jobs", "Jobs that are remembered.", float64(replicated.Count(s)))
 	}

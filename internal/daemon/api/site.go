@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -31,12 +32,13 @@ type news struct {
 	leader  site.ControllerID
 	at      site.Time
 	running int // jobs
+	down    []site.NodeID
 }
 
 func (s *service) news(ctx context.Context) (news, error) {
 	return look(ctx, s, func(now mono.Time, c *controller.Controller) news {
 		known, leading := c.SiteNews()
-		return news{known, leading, c.Leader(), c.Time(now), c.State().Count(state.Running)}
+		return news{known, leading, c.Leader(), c.Time(now), c.State().Count(state.Running), c.Down()}
 	})
 }
 
@@ -67,10 +69,11 @@ func (s *service) GetSite(ctx context.Context, q *pb.GetSiteRequest) (*pb.GetSit
 	return response, nil
 }
 
-// freeAccelerators counts those that no task holds, apart from bad ones and those of nodes that are out of use.
-func freeAccelerators(replicated *state.State) (free int) {
+// freeAccelerators counts those that no task holds, apart from bad ones and those of nodes that are down or out of use.
+func freeAccelerators(replicated *state.State, down []site.NodeID) (free int) {
 	for node := range replicated.Nodes(0) {
-		if !node.Drained && !node.Revoked && !node.Removed && !node.BeingFenced() {
+		_, isDown := slices.BinarySearch(down, node.ID)
+		if !isDown && !node.Drained && !node.Revoked && !node.Removed && !node.BeingFenced() && !node.Unsettled {
 			free += node.Usable().Count()
 		}
 	}
@@ -81,7 +84,7 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 	book, total := replicated.Book(), replicated.Total()
 	response := &pb.GetSiteResponse{
 		CapW: float64(book.Cap % state.NoCap), CapInForceW: float64(book.InForce % state.NoCap), FloorsW: float64(total.Floors),
-		Nodes: uint32(total.Nodes), Gpus: uint32(total.Accelerators), FreeGpus: uint32(freeAccelerators(replicated)),
+		Nodes: uint32(total.Nodes), Gpus: uint32(total.Accelerators), FreeGpus: uint32(freeAccelerators(replicated, n.down)),
 		QueuedJobs: uint32(replicated.Count(state.Queued)), RunningJobs: uint32(replicated.Count(state.Running)),
 		StoppingJobs: uint32(replicated.Count(state.Stopping)), Leader: uint32(n.leader),
 		Surge: translate.SurgeMessage(book.Surge), SurgeInForce: translate.SurgeMessage(book.SurgeInForce()),
