@@ -8,8 +8,8 @@
 
 Committing a move only when something answers at the new address was rejected, because scripts run `add` first.
 
-**Cost.** A stored member has one more optional field, from format 2. A moved controller is without a vote for a moment just after it has become ready.
+**Cost.** A stored member has one more optional field, from format 2.
 
-**Not covered.** A death in that moment, as during any readmission, or after a second move of a controller that has not yet arrived, leaves no majority until the dead one is back.
+**Not covered.** A death after a second move of a controller that has not yet arrived leaves no majority until the dead one is back. A death during the readmission has [an entry of its own](death-during-a-readmission.md).
 
 **Tests.** `TestADeathDuringAMoveNeedsOnlyTrust`, `TestAMoveBackGivesTheSeatToNoMachineThatHasRunOn` and the storm `TestMovesAmongFaults`, all in `consensus`.

@@ -56,6 +56,8 @@ type cluster struct {
 	snapshotBytes      int
 	encode             bool // pass messages through their encoding
 	addressed          bool // messages go by address, and not by id
+	keepVotes          bool // as in the latest format
+	unsettled          bool // no machine takes a new membership as settled
 
 	commands  uint64
 	history   map[uint64]uint64 // index to digest of all commands up to it
@@ -337,7 +339,12 @@ func (h *host) Readable(ticket uint64) {
 
 func (h *host) Reconfigured(members consensus.Membership) {
 	h.members = members
-	h.node.Settle(members.Version)
+	if !h.unsettled {
+		h.node.Settle(members.Version)
+	}
+	if h.keepVotes {
+		h.node.KeepVotes()
+	}
 }
 
 func (h *host) Led(leader site.ControllerID, term uint64) {

@@ -206,13 +206,14 @@ func (s *storm) describe() string {
 	return text.String()
 }
 
-func runStorm(seed uint64, encode, moves bool) (c *cluster, failure any) {
+func runStorm(seed uint64, encode, moves, keepVotes bool) (c *cluster, failure any) {
 	defer func() {
 		if !*verbose {
 			failure = recover()
 		}
 	}()
 	c = newClusterOf(seed, 3+2*int(seed%2), moves)
+	c.keepVotes = keepVotes
 	s := &storm{cluster: c, backups: map[*host]store.Memory{}, damaged: map[*host]bool{}}
 	s.addHost().start()
 	s.encode = encode
@@ -235,18 +236,22 @@ func runStorm(seed uint64, encode, moves bool) (c *cluster, failure any) {
 	return c, nil
 }
 
-func TestFaults(t *testing.T) { storms(t, false) }
+func TestFaults(t *testing.T) { storms(t, false, false) }
 
 // TestMovesAmongFaults adds moves and orderly stops.
-func TestMovesAmongFaults(t *testing.T) { storms(t, true) }
+func TestMovesAmongFaults(t *testing.T) { storms(t, true, false) }
 
-func storms(t *testing.T, moves bool) {
+// These are the same in the latest format, in which a readmitted voter keeps its vote.
+func TestKeptVotesAmongFaults(t *testing.T) { storms(t, false, true) }
+func TestKeptVotesAmongMoves(t *testing.T)  { storms(t, true, true) }
+
+func storms(t *testing.T, moves, keepVotes bool) {
 	var next atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := next.Add(1) - 1; n < *seeds && !t.Failed(); n = next.Add(1) - 1 {
-				if _, failure := runStorm(*firstSeed+n, false, moves); failure != nil {
+				if _, failure := runStorm(*firstSeed+n, false, moves, keepVotes); failure != nil {
 					t.Errorf("seed %d (replay with -run %s -seeds 1 -seed SEED -story): %v", *firstSeed+n, t.Name(), failure)
 				}
 			}
@@ -257,11 +262,11 @@ func storms(t *testing.T, moves bool) {
 
 func TestASeedReplaysByteForByte(t *testing.T) {
 	for seed := range uint64(10) {
-		first, failure := runStorm(seed, true, false)
+		first, failure := runStorm(seed, true, false, false)
 		if failure != nil {
 			t.Fatalf("seed %d: %v", seed, failure)
 		}
-		if second, _ := runStorm(seed, true, false); first.trace != second.trace {
+		if second, _ := runStorm(seed, true, false, false); first.trace != second.trace {
 			t.Errorf("seed %d sent other messages the second time", seed)
 		}
 	}

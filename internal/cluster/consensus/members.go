@@ -110,6 +110,7 @@ const (
 	promote verb = 3 // let a learner vote
 	readmit verb = 4 // move a member to a new seat, as a learner
 	move    verb = 5 // give a member a new address, and a new seat if it has moved in this one before
+	reseat  verb = 6 // move a member to a new seat, with its vote
 )
 
 // change is one step from a membership to the next. It names the version that it
@@ -147,6 +148,8 @@ func (m Membership) after(c change) (Membership, error) {
 		return m, fmt.Errorf("controller %d is the only voter", c.ID)
 	case c.Verb == readmit:
 		member.Voter, member.Seat, member.Claim, member.Moved = false, version, c.Claim, false
+	case c.Verb == reseat:
+		member.Seat, member.Claim, member.Moved = version, c.Claim, false
 	case c.Verb == move && !member.Moved:
 		member.Address, member.Claim, member.Moved = c.Address, 0, true
 	case c.Verb == move:

@@ -35,6 +35,8 @@ type Node struct {
 	requested *change
 	changing  bool // this leader has proposed a change, and not applied it
 	settled   uint64
+	// keepsVotes is set by [Node.KeepVotes].
+	keepsVotes bool
 
 	rejoin
 	election
@@ -144,7 +146,7 @@ func (n *Node) Standing() Standing { return n.standing }
 func (n *Node) votes() bool {
 	heard, _ := n.newest.Find(n.config.Self)
 	applied, _ := n.members.Find(n.config.Self)
-	return n.standing == Current && heard.Voter && applied.Voter
+	return n.standing == Current && heard.Voter && applied.Voter && applied.Seat == heard.Seat
 }
 
 // Status returns the node's view of itself and its cluster.

@@ -24,3 +24,63 @@ func TestTrustEndsTheWaitOfAFollowerThatRestartedAfterTheOtherDied(t *testing.T)
 		}
 	}
 }
+
+// One of five is dead, and a second is readmitted. A third dies at each moment of that, and three are still up.
+func TestADeathDuringAReadmissionLeavesAMajority(t *testing.T) {
+	for _, victim := range []string{"the leader", "a follower"} {
+		for gap := 280 * ms; gap < 500*ms; gap += 2 * ms {
+			c := newCluster(1, 5)
+			c.keepVotes = true
+			mustCommit(t, c.hosts[0], 2*time.Second)
+			c.run(time.Second)
+			leader := c.leader()
+			followers := c.others(leader)
+			back, dying := followers[1], followers[2]
+			if victim == "the leader" {
+				dying = leader
+			}
+			followers[0].crash()
+			back.start()
+			c.run(gap)
+			dying.crash()
+			c.run(2 * time.Second)
+			if back.node.Status().NeedsTrust {
+				back.later(0, func() { _ = back.node.TrustDisk() })
+			}
+			if !c.commit(followers[3], 5*time.Second) {
+				t.Errorf("%s died %v after the restart, and the rest are stuck with the members %v", victim, gap, back.members)
+			}
+		}
+	}
+}
+
+// With one of five dead and a link cut, most of the other voters hear no majority of four, and so never settle.
+func TestAReadmittedControllerGetsItsVoteBackThoughNobodySettles(t *testing.T) {
+	c, leader := running(t, 1, 5)
+	c.others(leader)[0].crash()
+	c.unsettled = true
+	back := c.others(leader)[0]
+	back.start()
+	back.await(t, 2*time.Second, "it votes", func() bool { return back.node.Status().Votes })
+}
+
+// Otherwise one who has applied the change and one who has not could each count its vote.
+func TestANewSeatOfARunningVoterBeginsInALaterTerm(t *testing.T) {
+	c := newClusterOf(1, 3, true)
+	c.keepVotes = true
+	mustCommit(t, c.hosts[0], 2*time.Second)
+	c.run(time.Second)
+	leader := c.leader()
+	old := c.others(leader)[0]
+	moved := c.addTwin(old)
+	leader.later(0, func() { _ = leader.node.Move(moved.id, moved.address()) })
+	c.run(time.Second)
+	old.crash()
+	moved.start()
+	moved.await(t, 2*time.Second, "it votes", func() bool { return moved.node.Status().Votes })
+	before := moved.node.Status().Term
+	c.run(time.Second)
+	if member, _ := moved.members.Find(moved.id); member.Moved || moved.node.Status().Term <= before {
+		t.Errorf("it has gone from term %d to %d, as %+v", before, moved.node.Status().Term, member)
+	}
+}

@@ -21,6 +21,13 @@ var ErrNoMajority = errors.New("too few of the remaining controllers are answeri
 // older than version. The next change waits until a majority have said so.
 func (n *Node) Settle(version uint64) { n.settled = max(n.settled, version) }
 
+// KeepVotes says that every member can apply, and always will, a readmission that does not take the member's vote away.
+//
+// That is as safe as a change of one voter. The old seat is dead once the change is committed, so a majority of the
+// old seats is then drawn from the others alone, and meets every majority of the new. If the old seat has helped to
+// commit the change, the new one is the same process with the same log, and starts in a later term.
+func (n *Node) KeepVotes() { n.keepsVotes = true }
+
 // Add proposes a new member, which votes once it has caught up, or a new address
 // for a present one. Like a command it may be lost: call it again until the
 // membership shows it.
@@ -66,6 +73,9 @@ func (n *Node) Dispensable() error {
 func (n *Node) request(c change) error {
 	err := n.check(c)
 	if err == nil {
+		if c.Verb == readmit && n.keepsVotes {
+			c.Verb = reseat
+		}
 		n.requested, n.urgent = &c, true
 	}
 	return err
@@ -116,11 +126,18 @@ func (n *Node) proposeChange() {
 		n.send(n.peer(n.lead), envelope{Change: c}, nil)
 	case (c.Verb == remove || c.Verb == move) && c.ID == n.config.Self:
 		n.handOn() // the next leader makes the change
-	case n.steady() && n.members.majority(n.hasSettled):
+	case n.steady() && (n.members.majority(n.hasSettled) || n.returnsVote(*c)):
 		context, err := cbor.Marshal(c)
 		must(err)
 		n.changing = n.raft.ProposeConfChange(&raftpb.ConfChange{Context: context}) == nil // not during a transfer
 	}
+}
+
+// returnsVote reports whether c promotes the member that the latest change readmitted. That brings back the voters
+// from before, so it need not wait for the others to settle, which they may be unable to do without that vote.
+func (n *Node) returnsVote(c change) bool {
+	member, _ := n.members.Find(c.ID)
+	return c.Verb == promote && member.Claim != 0 && member.Seat == n.members.Version
 }
 
 // steady reports whether the node leads, with no change of membership in its log

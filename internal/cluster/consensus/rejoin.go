@@ -223,7 +223,11 @@ func (n *Node) advanceStanding() {
 	}
 	if n.standing == Asking && seat.Claim == n.config.Boot {
 		n.standing, n.mark = Behind, position{}
-		n.startRaft(seat, n.ballot.Term)
+		term := n.ballot.Term
+		if seat.Voter && n.seat.Seat != 0 {
+			term++ // it may have voted from its last seat
+		}
+		n.startRaft(seat, term)
 	}
 	n.trustCarried()
 	if n.standing != Current && (n.trusted || len(n.awaited()) == 0 && !n.mostlyEmpty()) {

@@ -26,7 +26,12 @@ func fromRaft[T any](c *Controller, ask func(*consensus.Node) T) (answer T) {
 
 // followRaft takes all that the node has decided since the last time.
 func (c *Controller) followRaft() {
-	fromRaft(c, func(n *consensus.Node) consensus.Calls { return n.Collect(c.now) }).Make(machine{c})
+	fromRaft(c, func(n *consensus.Node) consensus.Calls {
+		if c.members.Version > 0 && c.state.Version() >= state.V2 { // until it has members, the state is only a blank
+			n.KeepVotes()
+		}
+		return n.Collect(c.now)
+	}).Make(machine{c})
 }
 
 // send gives Raft a command. A duty is the leader's own: it reaches the log only

@@ -1,0 +1,26 @@
+# A readmission took a vote away that the cluster then needed
+
+**Found by** a model that read the source, and reproduced in virtual time. An independent tester (a model) found the second fault on real processes.
+
+- Of five controllers one was dead, and a second restarted. A third died while the second was being readmitted. Three were up with sound disks, and not even `trust-disk` gave them a majority.
+- With one of five dead and the link between two others cut, a restarted controller stayed a learner for good, and the dead one could not be removed.
+
+**Cause.** A readmission made the controller a learner, and a second change gave its vote back. In between there were four voters, of whom three were needed. The second change also waited until most voters had heard a majority of those four.
+
+**Fix.** From format 2, one entry moves a voter to its new seat with its vote. The set of voting controllers does not change, so the leases have nothing to settle.
+
+To swap one voter for another is unsafe in Raft, but the old seat here is dead. A majority of the old seats is then three of the other four, a majority of the new has at least two of them, and those meet. If the old seat helped to commit the swap, as a moved or trusted controller does, the new seat is the same process with the same log. It then starts in a later term, so that it cannot vote twice in one.
+
+Before format 2 a readmission still takes two steps, but the second no longer waits, since it only brings back the earlier voters.
+
+| option | verdict |
+|---|---|
+| Joint consensus | It needs the old majority twice, so the window stays. |
+| Let `trust-disk` promote a learner | Nothing could commit that. |
+| Swap the seat in one entry | Chosen. 5,000 seeds of each storm were safe, and recovered by themselves. |
+
+**Cost.** A new kind of entry, from format 2. The arrival of a moved controller causes one more election, of two round trips.
+
+**Not covered.** Before format 2 the first fault remains. In format 2, a leader that dies after it has told only the readmitted controller of the commit leaves the others counting the old seat, until one of the dead returns.
+
+**Tests.** `TestADeathDuringAReadmissionLeavesAMajority`, `TestAReadmittedControllerGetsItsVoteBackThoughNobodySettles`, `TestANewSeatOfARunningVoterBeginsInALaterTerm` and the storms `TestKeptVotesAmongFaults` and `TestKeptVotesAmongMoves`, all in `consensus`.
