@@ -3,6 +3,7 @@ package runner
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -75,19 +76,51 @@ type ids struct {
 
 // awaitAccount finds the account that runs a user's jobs. It does not wait for ever,
 // since the user database may be on a server that has stopped answering.
+//
+// That is the node's fault, unless the database answers about others and still not about this user.
+// Such a job would otherwise go round the site for ever, and have each node set aside.
 func (c *Config) awaitAccount(ctx context.Context, submitter string) (account, error) {
+	find := func() (account, error) { return c.findAccount(c, submitter) }
+	found, err := lookUpWithin(ctx, c.patience, find)
+	if !errors.Is(err, errNoAnswer) {
+		return found, err
+	}
+	others := func() error {
+		_, err := lookUpWithin(ctx, c.patience/probeDivisor, func() (account, error) { c.probeAccounts(); return account{}, nil })
+		return err
+	}
+	if others() == nil {
+		if found, err = lookUpWithin(ctx, c.patience, find); !errors.Is(err, errNoAnswer) {
+			return found, err
+		}
+		if others() == nil {
+			return account{}, fmt.Errorf("%w: the user database answers, but has twice said nothing of the account for %s in %v", ErrAccount, submitter, c.patience)
+		}
+	}
+	return account{}, unfitError{fmt.Errorf("%w in %v", errNoAnswer, c.patience)}
+}
+
+// A sound user database answers in 1/probeDivisor of the runner's patience.
+const probeDivisor = 10
+
+var errNoAnswer = errors.New("the user database has not answered")
+
+// probeAccounts asks about a name that no file or cache has, and so waits for every server of the user database.
+func probeAccounts() { _, _ = user.Lookup("splay-" + strings.ToLower(rand.Text()[:12])) }
+
+func lookUpWithin(ctx context.Context, patience time.Duration, find func() (account, error)) (account, error) {
 	var found account
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		found, err = c.findAccount(c, submitter)
+		found, err = find()
 		done <- err
 	}()
 	select {
 	case err := <-done:
 		return found, err
-	case <-time.After(c.patience):
-		return account{}, unfitError{fmt.Errorf("the user database has not answered in %v", c.patience)}
+	case <-time.After(patience):
+		return account{}, errNoAnswer
 	case <-ctx.Done():
 		return account{}, ctx.Err()
 	}

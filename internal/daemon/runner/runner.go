@@ -84,6 +84,8 @@ type Config struct {
 	patience time.Duration
 	// findAccount is [Config.account] if nil.
 	findAccount func(c *Config, submitter string) (account, error)
+	// probeAccounts is [probeAccounts] if nil.
+	probeAccounts func()
 }
 
 // ErrHeld is the error of a [Config.Fetch] for which the node is not at fault, so the runner does not give up.
@@ -126,6 +128,9 @@ func Open(config Config) (*Runner, error) {
 	config.patience = cmp.Or(config.patience, 30*time.Second)
 	if config.findAccount == nil {
 		config.findAccount = (*Config).account
+	}
+	if config.probeAccounts == nil {
+		config.probeAccounts = probeAccounts
 	}
 	if config.Warden == nil {
 		config.Warden = []string{"/proc/self/exe", "ward"}
