@@ -25,6 +25,8 @@
 
 **Cost.** A moved controller briefly has no vote once it has arrived. A controller that is started at a new address is no longer found until `splay controllers add` names that address.
 
+An independent tester (a model) later found that the old machine still spoke for its id in `splay controllers`, so a `trust-disk` that reached it was refused. A controller that is listed elsewhere now leaves both to whatever answers at the listed address: `TestTrustIsGivenThroughTheOldMachineOfAMovedController`.
+
 **Not covered.** Two live machines behind one name, as after a change in DNS, are one address to splay. Without a majority, an address changes only [on the operator's word](carried-disk.md).
 
 **Tests.** `TestTheOldMachineOfAMovedControllerCountsForNothing`, `TestACopyOfAControllerDisturbsNobody`, `TestAMemberRejoinsThoughItKnowsNoRightAddress` and the storm `TestMovesAmongFaults` in `consensus`; `TestNothingGoesToAnAddressThatHasChanged` in `peer`; `TestTelemetryIsTakenOnlyFromThisCluster` in `controllerd`.

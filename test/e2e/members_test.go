@@ -86,6 +86,20 @@ func TestOneCommandEndsTheWaitAfterAPowerCutThatLeavesOneDown(t *testing.T) {
 	f.shows("status --strict", "40 kW")
 }
 
+func TestTrustIsGivenThroughTheOldMachineOfAMovedController(t *testing.T) {
+	f := newFive(t, 3)
+	f.awaitVoters(3)
+	f.write("c4.yaml", fmt.Sprintf("{id: 1, listen: %q, data_dir: c4, credentials: splay, peers: {1: %[1]q, 2: %q, 3: %q}}", f.addresses[3], f.addresses[1], f.addresses[2]))
+	f.run("controllers add 1 " + f.addresses[3])
+	f.boot(4)
+	f.eventually("it has a new seat", func() bool { return strings.Contains(f.running[4].output(), `membership version=3`) })
+	f.run("cap set 40kW --controllers " + f.addresses[3])
+	f.kill(1, 2, 3, 4)
+	f.boot(1, 2, 4)
+	f.shows("controllers trust-disk --controllers "+f.addresses[0], "controllers [1 2] go on without [3]")
+	f.shows("status --strict --controllers "+f.addresses[3], "40 kW")
+}
+
 func TestTrustIsGivenThroughAControllerWithAnEmptyDisk(t *testing.T) {
 	f := newFive(t, 5)
 	f.awaitVoters(5)

@@ -41,6 +41,7 @@ func (s *service) ListControllers(ctx context.Context, q *pb.ListControllersRequ
 		row := &pb.Controller{Id: uint32(member.ID), Address: member.Address, Voter: member.Voter, Leader: member.ID == status.Leader}
 		response.Controllers = append(response.Controllers, row)
 		switch {
+		case member.ID == s.ID && q.GetProbe() && s.supplanted(ctx, &status, row):
 		case member.ID == s.ID:
 			row.Reachable, row.Applied, row.Problem, row.Version = true, status.Applied, status.Problem(), version.String()
 			row.NeedsTrust, row.WaitsFor = status.NeedsTrust, each(status.Awaited, func(id site.ControllerID) uint32 { return uint32(id) })
@@ -50,6 +51,18 @@ func (s *service) ListControllers(ctx context.Context, q *pb.ListControllersRequ
 	}
 	probes.Wait()
 	return response, nil
+}
+
+// supplanted reports whether this controller is listed at another address than its own, where something answers
+// under its id. This may then be the old machine of one that has moved, so row is filled in by the other.
+func (s *service) supplanted(ctx context.Context, status *controller.Status, row *pb.Controller) bool {
+	if status.ListedAt == "" || callerOf(ctx).forwarded {
+		return false
+	}
+	if s.probe(ctx, consensus.Member{ID: s.ID, Address: status.ListedAt}, row); row.GetReachable() {
+		row.Address = status.ListedAt
+	}
+	return row.GetReachable()
 }
 
 // probe fills in what a controller says of itself.
@@ -177,11 +190,11 @@ func (s *service) StepDown(ctx context.Context, q *pb.StepDownRequest) (*pb.Step
 }
 
 func (s *service) TrustDisk(ctx context.Context, q *pb.TrustDiskRequest) (*pb.TrustDiskResponse, error) {
-	if id := site.ControllerID(q.GetId()); id != s.ID {
-		now, err := s.latest(ctx)
-		if err != nil {
-			return nil, err
-		}
+	now, err := s.latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if id := site.ControllerID(q.GetId()); id != s.ID || s.supplanted(ctx, &now.status, &pb.Controller{Id: q.GetId()}) {
 		member, known := now.status.Members.Find(id) // which even an empty disk has heard of
 		if !known || callerOf(ctx).forwarded {
 			code := connect.CodeUnavailable // another may know
