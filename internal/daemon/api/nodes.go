@@ -239,6 +239,9 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	if err != nil {
 		return nil, err
 	}
+	if response, answered, err := s.turnAway(ctx, q, proof, status.Counters.Stuck); answered {
+		return response, err
+	}
 	result, err := s.propose(ctx, state.Command{Enrol: new(spec), Settles: q.GetSettledIn() != 0 && q.GetSettledIn() == uint64(status.Cluster)})
 	if err != nil {
 		return nil, err

@@ -183,6 +183,7 @@ type Counters struct {
 	Pace       time.Duration // what the nodes are told; 0 unless this Host is overloaded
 	Deaf       bool          // it is ready, and no majority answers its pings
 	Allocators []Allocator   // as in the Book
+	Stuck      []site.Watts  // by feeder, as in [lease.Load]; nil unless this Host's controller leads
 }
 
 // Allocator is how one allocator looks from a Host.

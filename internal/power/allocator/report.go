@@ -196,6 +196,11 @@ func (h *Host) count(now mono.Time) *Counters {
 			counters.Primaries++
 		}
 	}
+	if h.leader != nil {
+		for _, load := range h.leader.loads {
+			counters.Stuck = append(counters.Stuck, load.Stuck)
+		}
+	}
 	for _, id := range h.voucher.Book().Allocators {
 		who, up := h.voucher.Hears(id)
 		a := Allocator{ID: id, Up: up, Pace: h.peer(id).pace, Version: h.peer(id).version, Old: h.peer(id).old}

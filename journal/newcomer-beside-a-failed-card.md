@@ -1,0 +1,15 @@
+# A new node waited for ever beside a failed card
+
+**Found by** a model that read the source, and reproduced on real processes with stand-in cards.
+
+**How it showed.** A node whose floor fitted the cap, but not beside the watts of a card that had failed at a high limit, was listed and never answered. Every later node waited behind it.
+
+**Cause.** The replicated state judges an enrolment by the floors alone. The floor is covered only once a recount has freed its watts, and no recount frees a failed card's.
+
+**Fix.** When such a node asks again, the leader, which hears of those watts, takes it off the list and refuses it. It has had no credential yet, so nothing else knows of it. While any card is out of service, the other controllers pass these repeats to the leader.
+
+Refusing the first try was built, and failed on real processes. A failed card's watts are reported as what it holds beyond its ordered limit, so they show in full only once the recount has lowered that limit.
+
+**Not covered.** An enrolled node that goes into the shadow beside such a card still waits, until the card is reset, the cap is raised or its mode is put back.
+
+**Test.** `TestANodeThatDoesNotFitBesideAFailedAcceleratorIsRefused`.
