@@ -37,6 +37,11 @@ func found(cmd *cobra.Command, load loadController, build func(now site.Time, ke
 	if err != nil {
 		return badInput(err)
 	}
+	for id := range config.Peers {
+		if first.Allocators()[id] != "" {
+			return badInput(fmt.Errorf("peers: %d is the id of an allocator in the backup; give that controller another", id))
+		}
+	}
 	if err := controllerd.Found(config, controllerd.NewFounding(first.Encode())); err != nil {
 		return daemonError(err)
 	}
