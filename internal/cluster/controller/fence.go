@@ -103,18 +103,30 @@ func (l *leader) watchFences() {
 }
 
 // manySilent reports whether so many nodes are silent that the network is the more likely cause.
-// An idle node that is out of use or was fenced may well have been switched off, and is not counted.
+// An idle node that is out of use or was fenced may well have been switched off, so it counts neither among
+// the silent nor in the whole.
 func (l *leader) manySilent() bool {
-	allowed, silent := max(1, l.state.Total().Nodes/fenceDivisor), 0
+	counts := func(node *state.Node) bool {
+		return node != nil && (len(node.Assignment.Tasks) > 0 || !node.Drained && !node.Revoked && !node.Off)
+	}
+	silent := 0
 	for i, since := range l.silence.since {
-		if since == mono.Never {
-			continue
-		}
-		if node := l.state.Node(site.NodeID(i)); node != nil && (len(node.Assignment.Tasks) > 0 || !node.Drained && !node.Revoked && !node.Off) {
+		if since != mono.Never && counts(l.state.Node(site.NodeID(i))) {
 			silent++
 		}
 	}
-	return silent > allowed
+	if silent <= 1 {
+		return false
+	}
+	lacking := silent * fenceDivisor
+	for node := range l.state.Nodes(0) {
+		if counts(node) {
+			if lacking--; lacking == 0 {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // Fences gives up on the jobs of nodes that have been silent for after, and returns up to limit nodes to power off.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -146,5 +147,20 @@ func TestOnlyARestartAtTheSameAddressEndsAFencingCommand(t *testing.T) {
 		if closed := fencer.State().Node(node).BeingFenced(); closed != moved {
 			t.Errorf("with moved %v, closed is %v", moved, closed)
 		}
+	}
+}
+
+func TestAnOutageOfAllTheWorkingNodesOfAMostlyDrainedSiteFencesNone(t *testing.T) {
+	c := newCluster(t, 1, testSite(12))
+	id, _ := gangLosesANode(c, state.Spec{})
+	for _, node := range slices.Collect(c.leader().State().Nodes(0)) {
+		if len(node.Assignment.Tasks) == 0 {
+			c.do(state.Command{Drain: &state.Drain{Node: node.ID, Reason: "switched off"}})
+		}
+		c.silent[node.ID] = true
+		c.leader().News(c.now, allocator.News{Silent: []site.NodeID{node.ID}})
+	}
+	if c.expectNoFence(3 * fenceAfter); c.leader().State().Job(id).Abandoned {
+		t.Error("the job was given up on")
 	}
 }
