@@ -129,12 +129,12 @@ func (c *card) expire(now mono.Time) {
 }
 
 // returned takes the result of the call. A limit that it wrote, or found, is in force by settled.
-func (c *card) returned(now, settled mono.Time, result *Result) {
+func (c *card) returned(now, settled mono.Time, floor site.Watts, result *Result) {
 	c.busy, c.hung, c.unreadable = false, false, result.Limit == 0 && !result.Unread
 	switch {
 	case result.Limit == 0:
 	case result.Limit == c.limit || c.limit != c.lag.last() || !c.lag.explains(result.Limit):
-		c.readBack(settled, result.Limit)
+		c.readBack(settled, result.Limit, floor)
 	case c.started >= c.settled:
 		// The write is overdue. It is made again, since a reset may have swallowed it.
 		c.changed, c.unsure = true, true
@@ -160,8 +160,9 @@ func (c *card) returned(now, settled mono.Time, result *Result) {
 	}
 }
 
-// readBack looks for somebody else's hand in the limit that the card shows.
-func (c *card) readBack(settled mono.Time, shown site.Watts) {
+// readBack looks for somebody else's hand in the limit that the card shows. The floor is no
+// sign of one, since the agent and the backstop set it whenever the guard is late.
+func (c *card) readBack(settled mono.Time, shown, floor site.Watts) {
 	switch {
 	case shown == c.limit:
 		c.changed = c.changed && c.started < c.settled
@@ -169,7 +170,7 @@ func (c *card) readBack(settled mono.Time, shown site.Watts) {
 		c.replace(max(c.limit, shown), settled)
 	default:
 		c.replace(shown, settled)
-		c.changed = true
+		c.changed = c.changed || shown != floor
 	}
 }
 

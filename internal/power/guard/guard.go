@@ -151,9 +151,9 @@ func (g *Guard) audit(now mono.Time) {
 	news := false
 	for i := range g.cards {
 		if c := &g.cards[i]; !c.busy {
-			wasBad := c.bad() || c.lag.behind()
+			was, wasBad := c.limit, c.bad() || c.lag.behind()
 			g.start(now, Call{Accelerator: i, Op: Check})
-			news = news || wasBad || c.bad()
+			news = news || wasBad || c.bad() || c.limit != was
 		}
 	}
 	if news {
@@ -182,7 +182,7 @@ func (g *Guard) finish(now mono.Time, c *card, result *Result) {
 			g.free = 0
 		}
 	}
-	c.returned(now, now.Add(g.timing.delay(&g.hw)), result)
+	c.returned(now, now.Add(g.timing.delay(&g.hw)), g.hw.Floor, result)
 }
 
 // account brings the status and the next check up to date.

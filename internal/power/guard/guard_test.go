@@ -173,3 +173,26 @@ func TestAFailedCardsChargeIsToldApartFromOneThatIsFalling(t *testing.T) {
 		t.Fatalf("status %+v", r.status)
 	}
 }
+
+// The agent and the backstop floor a node whose guard is late, with or without the lease having ended.
+func TestAFloorThatWasSetForALateGuardIsNoFaultOfACard(t *testing.T) {
+	for _, lease := range []time.Duration{long, 200 * ms} {
+		r := floored(hardware(2))
+		r.order(2800, lease, 2000, 2000)
+		r.run(100 * ms)
+		for i := range r.cards {
+			_ = r.SetLimit(i, r.hw.Floor)
+		}
+		r.advance(r.now.Add(300 * ms))
+		r.onStep = func() {
+			if r.status.Bad|r.status.Changed != 0 {
+				t.Fatalf("with a lease of %v, the status is %+v", lease, r.status)
+			}
+		}
+		r.guard.Tick(r.now)
+		r.onStep()
+		r.order(2800, long, 2000, 2000)
+		r.run(60 * ms)
+		r.expect(t, 2800, 2000, 2000)
+	}
+}
