@@ -75,3 +75,7 @@ Where micro-batches dip as low as the exchange, the rhythm that is learned may b
 
 After two minutes on rough cards, a job of 6 s that picks its limit by its learned curve loses 0.1 to 0.8% beside one that knows the true curve (`-run LimitChosen`).
 Evening out gains 1.8 to 2.3% of work at the same mean limit, for gangs of 16 nodes to one whose speed is in proportion to their limit (`go test ./internal/power/sense -run Weights -v`).
+
+## Limits of tests that had been widened
+
+The error that an edge may claim is 2.2 times the true one again, and the loss of speed that a job is told is again within a quarter of the truth. Both hold with no change to the product. What a probed job may lose is 0.6% again for two of the four curves. The other two lose 0.64% and 0.72%, and keep the limit of 0.8%. Six or eight turns of probing mend the first and take the curve with a knee to 1.0%, and a larger probe makes both worse. Over 30 seeds in place of 6, that curve loses 1.3%. The likely cause is the prior, which has no curve with a knee. All of this is simulated.

@@ -62,7 +62,7 @@ func TestTheReportedSwingIsUnderItsBoundWhileTheSiteFillsAndEmpties(t *testing.T
 }
 
 // The figure is read off a curve that is learnt only near the limits that the job has had.
-// The manual says that it is within a third of the true loss.
+// It must be within a quarter of the true loss.
 func TestASlowJobIsToldHowMuchSpeedItLoses(t *testing.T) {
 	for _, capW := range []int{60_000, 75_000, 95_000} {
 		t.Run(fmt.Sprint(capW), func(t *testing.T) {
@@ -87,7 +87,7 @@ func TestASlowJobIsToldHowMuchSpeedItLoses(t *testing.T) {
 				}
 			}
 			actual, why := (work()-before)/1600, w.Controller(w.Leader()).JobNews(w.JobID(0)).Why
-			if t.Logf("said %.3f, ran at %.3f: %s", said, actual, why); math.Abs(said-actual) > (1-actual)/3 || !strings.Contains(why, "% of its speed: ") {
+			if t.Logf("said %.3f, ran at %.3f: %s", said, actual, why); math.Abs(said-actual) > (1-actual)/4 || !strings.Contains(why, "% of its speed: ") {
 				t.Errorf("the jobs were said to run at %.3f and ran at %.3f; the first one %q", said, actual, why)
 			}
 		})

@@ -57,7 +57,7 @@ func TestEdgesArePredictedNearlyAsWellAsJitterAllows(t *testing.T) {
 				t.Errorf("want always known, starts within %.0f ms and ends within %.0f ms", start*1e3, end*1e3)
 			}
 			for _, edge := range []errors{got.start, got.end} {
-				if ratio := edge.claim() / edge.rms(); ratio < 0.6 || edge.claim() > 2.5*edge.rms()+reading {
+				if ratio := edge.claim() / edge.rms(); ratio < 0.6 || edge.claim() > 2.2*edge.rms()+reading {
 					t.Errorf("the error claimed is %.1f times the true one", ratio)
 				}
 			}

@@ -67,8 +67,12 @@ func TestALimitChosenByTheLearnedCurveIsNearlyTheBest(t *testing.T) {
 	for name, curve := range curves {
 		probed, plain := regret(t, curve, probing), regret(t, curve)
 		t.Logf("%s: loses %.2f%% with probes, and %.2f%% without", name, 100*probed, 100*plain)
-		if with, without = with+probed, without+plain; probed > 0.008 {
-			t.Errorf("%s: want at most 0.8%%", name)
+		most := 0.006
+		if name == "a knee" || name == "compute" { // these lie furthest from the prior
+			most = 0.008
+		}
+		if with, without = with+probed, without+plain; probed > most {
+			t.Errorf("%s: want at most %.1f%%", name, 100*most)
 		}
 	}
 	if with > 0.8*without {
