@@ -23,3 +23,7 @@ Two smaller faults were in the way. A start moved the latest low back by a secon
 **What is left.** The first jobs on an empty site start before any swing is known. Jobs that all end within about 0.2 s fall faster than a least draw can act. The fall from jobs that nothing replaces is not held under the default budget: on a site that empties, U goes to 0 and the ballast could never be put out.
 
 **Tests.** `TestJobsThatComeAndGoKeepThreeUWithNoAllowance`, `TestBallastHoldsThePlaceOfQueuedJobs` and `TestGentleJobsGoOnFillingAnEmptySiteWithinThePromise` in `internal/lab/sim`.
+
+## A slack cap beside feeders' caps
+
+A tester (a model) cut a site's cap that lay above the sum of its feeders' caps, during a stall, and the draw fell by 5.1 U. Each feeder had taken its limit to move in proportion to the site's cap. The leader's advice now carries the feeder's own cap, in a new field at its end, and a change counts only under that. The site swings by 2.6 U. `TestACapAboveTheFeedersCapsMovesNoBand` in `internal/lab/sim` shows it.

@@ -20,3 +20,7 @@ The verdict gives the whole swing first and names each allowance. A swing that p
 **Cost.** Some scenarios that passed now break, such as the first minute of gentle jobs on an empty site.
 
 **Tests.** `TestEachCheckCanFailAndEachExcuseHolds` and `TestASwingThatIsExcusedIsNotSaidToHaveHeld` in `internal/lab/record`.
+
+## Brief lapses added up to the whole site
+
+A tester (a model) saw a stall's 9.3 U excused "because every node lost its lease", on a network where at most 2 of 24 nodes had none at once. The verdict had counted lapses over the whole run, and taken the count for a number of nodes. Each minute now has an allowance for the most nodes that had no lease at once, in it or in the 30 s before. `TestBriefLapsesOfAFewNodesExcuseNoStall` in `internal/lab/sim` shows it.

@@ -259,7 +259,12 @@ func (l *leader) tend() {
 	if l.now >= l.nextSteer {
 		l.nextSteer = l.now.Add(steerEvery - telemetry.Interval/2)
 		l.ramp.SetWaiting(l.waiting())
-		l.host.update.Steering = &wire.Steering{Feeders: l.ramp.Steering(now, len(l.state.Feeders()), l.state.Book().Usable()), Minute: l.site.Minute()}
+		book := l.state.Book()
+		feeders := l.ramp.Steering(now, len(l.state.Feeders()), book.Usable())
+		for id := range min(len(feeders), len(book.Feeders)) {
+			feeders[id].FeederCap = book.Feeders[id].Cap
+		}
+		l.host.update.Steering = &wire.Steering{Feeders: feeders, Minute: l.site.Minute()}
 		if len(l.energy)+len(l.closedMeters) > 0 {
 			l.post(&state.Command{Energy: l.energy, ClosedMeters: l.closedMeters})
 			l.energy, l.closedMeters = l.energy[:0], nil

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"iter"
 	"math"
 	"time"
 
@@ -65,10 +66,12 @@ func (r *Run) allowances(loads []load) []allowance {
 		largest = max(largest, r.nodePeak(&kinds[i]))
 	}
 	for _, fault := range r.pathFaults() {
-		if when, nodes := r.lapsesIn(stretch{fault.from, fault.to + relapse}); nodes >= sc.Site.Nodes {
-			add(when, math.Inf(1), lostLeases)
-		} else if nodes > 0 {
-			add(when, float64(nodes)*largest, lostLeases)
+		for when, nodes := range r.lapsesIn(stretch{fault.from, fault.to + relapse}) {
+			if nodes >= sc.Site.Nodes {
+				add(when, math.Inf(1), lostLeases)
+			} else {
+				add(when, float64(nodes)*largest, lostLeases)
+			}
 		}
 	}
 	return list
@@ -135,18 +138,17 @@ func (r *Run) unsound(n scenario.Network) bool {
 	return n.DelayMS+n.JitterMS > soundDelayMS || n.Loss > soundLoss && renewals*lost*lost*lost > 0.01
 }
 
-// lapsesIn returns from when to when nodes had no lease in a stretch, and how many times one lost it.
-func (r *Run) lapsesIn(within stretch) (when stretch, nodes int) {
-	before := 0
-	for i := r.rowAt(within.from); i < r.rowAt(within.to); i++ {
-		lapsed := r.Power[i].LapsedNodes
-		if lapsed > 0 && nodes == 0 {
-			when.from = startOf(i)
+// lapsesIn yields each part of a stretch in which some nodes had no lease, and the most that had none at once.
+func (r *Run) lapsesIn(within stretch) iter.Seq2[stretch, int] {
+	return func(yield func(stretch, int) bool) {
+		for i, end := r.rowAt(within.from), r.rowAt(within.to); i < end; i++ {
+			from, most := i, 0
+			for ; i < end && r.Power[i].LapsedNodes > 0; i++ {
+				most = max(most, r.Power[i].LapsedNodes)
+			}
+			if most > 0 && !yield(stretch{startOf(from), startOf(i)}, most) {
+				return
+			}
 		}
-		if lapsed > 0 {
-			when.to = startOf(i + 1)
-		}
-		nodes, before = nodes+max(lapsed-before, 0), lapsed
 	}
-	return when, nodes
 }

@@ -97,7 +97,11 @@ func (r *Run) minuteFrom(first int, loads []load, allowances []allowance) minute
 		m.allowed[endedJobs] = 0
 	}
 	for _, a := range allowances {
-		if a.from < startOf(first+windowRows) && m.from < a.to {
+		switch {
+		case a.from >= startOf(first+windowRows) || m.from >= a.to:
+		case a.why == lostLeases: // the draw of nodes that lapse in turn does not add up
+			m.allowed[a.why] = max(m.allowed[a.why], a.watts)
+		default:
 			m.allowed[a.why] += a.watts
 		}
 	}

@@ -200,3 +200,23 @@ func TestALockWhosePausesOutlastTheCreditIsBroken(t *testing.T) {
 				"long_pause": {"every": 4, "seconds": 8}}]`},
 	})
 }
+
+func TestACapAboveTheFeedersCapsMovesNoBand(t *testing.T) {
+	t.Parallel()
+	got := judged(t, `{"duration_s": 110, "settle_s": 45,
+		"site": {"cap_w": 640000, "nodes": 20, "accelerators_per_node": 8, "feeders": 4, "feeder_cap_w": 62500},
+		"jobs": [{"name": "all", "count": 80, "accelerators": 2}],
+		"events": [{"at_s": 60, "do": "stall", "for_s": 20}, {"at_s": 70, "do": "set_cap", "cap_w": 330000}]}`)
+	if got.RawSwingUnits >= 3 {
+		t.Errorf("swung by %.2f U", got.RawSwingUnits)
+	}
+}
+
+func TestBriefLapsesOfAFewNodesExcuseNoStall(t *testing.T) {
+	t.Parallel()
+	got := judged(t, `{"duration_s": 130, "settle_s": 45, `+twentyNodes+`, "accelerator": {"ballast": false}, "network": {"loss": 0.5},
+		"jobs": [{"name": "all", "count": 80, "accelerators": 2}], "events": [{"at_s": 80, "do": "stall", "for_s": 10}]}`)
+	if got.RawSwingUnits < 6 || got.SwingUnits < 3 {
+		t.Errorf("a swing of %.2f U is %.2f U after allowances", got.RawSwingUnits, got.SwingUnits)
+	}
+}

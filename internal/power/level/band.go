@@ -105,7 +105,15 @@ func (b *band) steer(old, next *Steering, need float64) {
 	// The share may have followed a new cap before the advice told of it.
 	was := cmp.Or(b.steered, b.limit)
 	if b.steered = b.limit; old.Cap > 0 && next.Cap != old.Cap {
-		change := min(was*float64(next.Cap)/float64(old.Cap), need) - min(was, need)
+		will := was * float64(next.Cap) / float64(old.Cap)
+		// A feeder that its own cap holds has less than its part of the site's.
+		if own := float64(next.FeederCap); own > 0 {
+			if was >= (1-cutFrom)*own {
+				will = max(will, min(next.Part*float64(next.Cap), was))
+			}
+			will = min(will, max(own, was))
+		}
+		change := min(will, need) - min(was, need)
 		b.credit, b.lapses = max(b.credit+change, 0), b.age+recovery.Seconds()
 		for i := range b.seconds {
 			b.seconds[i].high += min(change, 0)

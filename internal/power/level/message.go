@@ -216,6 +216,8 @@ type Steering struct {
 	Steady float64
 	// Waiting is the summed peak of the queued jobs. So much of the fall from jobs that end will come back.
 	Waiting site.Watts
+	// FeederCap is the feeder's own cap, or 0.
+	FeederCap site.Watts
 }
 
 // Need returns the cap from which a feeder's jobs could use no more, given its floors and its Summary.Want.
