@@ -7,3 +7,5 @@
 **Fix.** The sum covers whatever time enough logs share, and leaves breaks out. GPUs are grouped by host, and a file whose times go back over themselves is taken for several nodes' logs. Rows that start together count as a lock once they are 60% of those with a rhythm, where it was 75%, so one job of that size is now reported as in step. A cohort that looks locked and is too small to test gets no verdict. A last row with no end of line is left out, which costs a whole file that ends so its last reading.
 
 **Test.** `coverage_test.go` in `analyze`.
+
+**Later.** An independent tester (a model) found three faults in that fix. Joined logs were read as one node if the first began over a minute late, because only a jump back of under a minute began a new node. Now any jump does, and two parts that never overlap are put together again. A row that was cut short, with the next header on its line, failed the whole file, and is now skipped. Most healthy fleets of 8 to 32 jobs got no verdict, since any two jobs that were close in phase withheld it. Now the close cohorts must ripple by more than U between them. The same file has the tests.

@@ -62,6 +62,16 @@ func TestALockIsFoundHoweverItsLogsWereKept(t *testing.T) {
 		"one file with hosts": {"hostname, " + header + strings.Join(tenNodes(func(node int) string {
 			return rows(fmt.Sprintf("n%d, ", node), node, 1, 0, 60, together)
 		}), "")},
+		"joined, and the first began late": {strings.Join(tenNodes(func(node int) string {
+			return header + rows("", node, 1, max(90-100*float64(node), 0), 150, together)
+		}), "")},
+		"joined, and each is cut short": {strings.Join(tenNodes(func(node int) string {
+			whole := header + rows("", node, 1, 0, 60, together)
+			return whole[:len(whole)-1-4*node]
+		}), "")},
+		"restarted, and joined out of order": tenNodes(func(node int) string {
+			return header + rows("", node, 1, 900, 960, together) + header + rows("", node, 1, 0, 60, together)
+		}),
 		"joined": {strings.Join(tenNodes(func(node int) string { return header + rows("", node, 1, 0, 60, together) }), "")},
 	} {
 		if r, text := analyzedFiles(t, files...); len(r.Jobs) != 10 || r.Site.InStep < 0.5 || math.Abs(r.Site.Mean-5000) > 200 {
@@ -73,6 +83,15 @@ func TestALockIsFoundHoweverItsLogsWereKept(t *testing.T) {
 func TestJobsInStepAreNotClearedForBeingUnequal(t *testing.T) {
 	_, text := analyzedFiles(t, tenNodes(func(node int) string { return header + rows("", node, max(8>>(node/2), 1), 0, 60, together) })...)
 	if strings.Contains(text, "Not in step") {
+		t.Error(text)
+	}
+}
+
+func TestIndependentJobsAreClearedThoughTwoAreInStep(t *testing.T) {
+	_, text := analyzedFiles(t, tenNodes(func(node int) string {
+		return header + rows("", node, 1, 0, 60, pulses(2*math.Pow(1.17, float64(max(node, 1))), 0.7, 0.01+0.2*float64(node), 650, 150))
+	})...)
+	if !strings.Contains(text, "Not in step") {
 		t.Error(text)
 	}
 }

@@ -81,16 +81,23 @@ func (r *Result) verdict() string {
 		return fmt.Sprintf("Telling a lock from chance takes %d jobs with a rhythm, and these logs have %d. Add more nodes' logs.", leastTelling, r.rhythmic)
 	case r.Site.judged == 0:
 		return "Coherence is unknown: no job kept a rhythm in the time that the logs share."
-	case slices.ContainsFunc(r.Site.Cohorts, r.Site.suspect):
+	case r.Site.suspect():
 		return "Coherence is unknown: some jobs are close in phase, but those of one period are too few, or too unequal, " +
 			"to tell a lock from chance. Add more nodes' logs."
 	}
 	return "Not in step: the phases are as spread as chance would have them."
 }
 
-// suspect reports whether a cohort looks locked, and is large enough to matter.
-func (s *Site) suspect(c Cohort) bool {
-	return slices.Max(c.Order) >= closeOrder && c.Ripple > s.Unit/2
+// suspect reports whether the cohorts that look locked ripple by more than all the jobs would by chance.
+// Among independent jobs, some two or three nearly always look locked for a while.
+func (s *Site) suspect() bool {
+	squares := 0.0
+	for _, c := range s.Cohorts {
+		if slices.Max(c.Order) >= closeOrder {
+			squares += c.Ripple * c.Ripple
+		}
+	}
+	return squares > s.Unit*s.Unit
 }
 
 func watts(w float64) site.Watts { return site.Watts(math.Round(w)) }

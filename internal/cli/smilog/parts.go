@@ -9,17 +9,14 @@ import (
 
 // part is one node's log, in a file that names no hosts and may be several logs joined.
 type part struct {
-	earlier          int           // how many came before it
-	first, last, end time.Duration // its first, its most recently read and its latest time
-	headed           bool          // a header has come since its last reading
+	earlier          int            // how many came before it
+	first, last, end time.Duration  // its first, its most recently read and its latest time
+	headed           bool           // a header has come since its last reading
+	index            map[string]int // of its GPUs in the log
 }
 
-const (
-	// leastOverlap is further than a clock is stepped back, or than rows are out of order.
-	leastOverlap = 5 * time.Second
-	// headStart is how much earlier than the one before it a log may be seen to begin.
-	headStart = time.Minute
-)
+// leastOverlap is further than a clock is stepped back, or than rows are out of order.
+const leastOverlap = 5 * time.Second
 
 func (p *part) name() string {
 	if p.earlier == 0 {
@@ -28,27 +25,40 @@ func (p *part) name() string {
 	return fmt.Sprint("part ", p.earlier+1)
 }
 
-// followParts begins a new part at a reading that goes back over the time which the present one has covered.
+// followParts begins a new part at a reading that goes back into the time which the present one has covered, or jumps to before it.
 func (r *reader) followParts(name string, s Sample) {
 	p := &r.part
-	from := p.first
-	if s.At < p.last-leastOverlap {
-		from -= headStart
+	back := s.At >= p.first && s.At < p.end-leastOverlap || s.At < p.last-leastOverlap
+	if len(p.index) > 0 && p.end-p.first > leastOverlap && back && r.isAnothers(name, s) {
+		r.endPart()
+		r.before, *p = *p, part{earlier: p.earlier + 1, index: map[string]int{}}
 	}
-	if len(r.index) > 0 && p.end-p.first > leastOverlap && s.At >= from && s.At < p.end-leastOverlap && r.isAnothers(name, s) {
-		clear(r.index)
-		p.earlier++
-	}
-	if len(r.index) == 0 {
+	if len(p.index) == 0 {
 		p.first, p.end = s.At, s.At
 	}
 	p.last, p.end, p.headed = s.At, max(p.end, s.At), false
 }
 
+// endPart joins the present part to the one before, if it ended before that began. The two are then one node's logs, out of order.
+func (r *reader) endPart() {
+	p, before := r.part, r.before
+	if p.earlier == 0 || p.end > before.first+leastOverlap {
+		return
+	}
+	from := len(r.log.GPUs) - len(p.index)
+	gpus := slices.Clone(r.log.GPUs[from:])
+	r.log.GPUs, r.part = r.log.GPUs[:from], before
+	r.part.first = p.first
+	for _, gpu := range gpus {
+		into, _ := r.gpu(gpu.Name, "") // there are no more GPUs than there were
+		into.Samples = append(gpu.Samples, into.Samples...)
+	}
+}
+
 // isAnothers reports whether a reading of an earlier time is another node's. It is not if
 // the file only goes on to its next GPU, or repeats itself.
 func (r *reader) isAnothers(name string, s Sample) bool {
-	i, known := r.index[name]
+	i, known := r.part.index[name]
 	if !known {
 		return r.part.headed
 	}

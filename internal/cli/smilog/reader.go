@@ -19,8 +19,9 @@ type reader struct {
 	layout  *layout
 	clock   clock
 	log     Log
-	index   map[string]int // of the GPUs of the latest part
-	part    part
+	header  []string // the latest, if the layout came from one
+	// part is the latest, and before the one that came before it.
+	part, before part
 
 	// unknown is the latest line of words before any layout: a title, or a header that names no power.
 	unknown []string
@@ -33,7 +34,7 @@ type reader struct {
 }
 
 func newReader(options Options) (*reader, error) {
-	r := &reader{options: options, index: map[string]int{}}
+	r := &reader{options: options, part: part{index: map[string]int{}}}
 	if r.unit = map[string]float64{"": 1, "W": 1, "mW": 1e-3, "kW": 1e3}[options.Unit]; r.unit == 0 {
 		return nil, fmt.Errorf("--unit: %q is not W, mW or kW", options.Unit)
 	}
@@ -60,10 +61,17 @@ func (r *reader) row(line int, cells []string) error {
 			numbers++
 		}
 	}
+	// A row that was cut short has the header of the next log on its line.
+	if cut := len(cells) - len(r.header); len(r.header) > 1 && cut >= 0 && slices.Equal(cells[cut+1:], r.header[1:]) &&
+		strings.HasSuffix(cells[cut], r.header[0]) && (cut > 0 || cells[0] != r.header[0]) {
+		r.strayed(line)
+		r.part.headed = true
+		return nil
+	}
 	// The header comes again wherever logging was restarted.
 	if numbers == 0 && filled > 0 {
 		if header, err := fromHeader(cells, r.options.Columns); header != nil || err != nil {
-			r.layout, r.part.headed = header, true
+			r.layout, r.header, r.part.headed = header, slices.Clone(cells), true
 			return err
 		}
 	}
@@ -166,13 +174,13 @@ func (r *reader) reading(at time.Duration, cells []string, p *power) error {
 }
 
 func (r *reader) gpu(name, node string) (*GPU, error) {
-	i, ok := r.index[name]
+	i, ok := r.part.index[name]
 	if !ok {
 		if i = len(r.log.GPUs); i == MaxGPUs {
 			return nil, fmt.Errorf("more than the limit of %d GPUs in one file", MaxGPUs)
 		}
 		name = strings.Clone(name)
-		r.index[name], r.log.GPUs = i, append(r.log.GPUs, GPU{Name: name, Node: cmp.Or(strings.Clone(node), r.part.name())})
+		r.part.index[name], r.log.GPUs = i, append(r.log.GPUs, GPU{Name: name, Node: cmp.Or(strings.Clone(node), r.part.name())})
 	}
 	return &r.log.GPUs[i], nil
 }
@@ -188,6 +196,7 @@ func (r *reader) finish() (*Log, error) {
 	if 10*r.huge > r.readings {
 		return nil, fmt.Errorf("%d of %d readings are over %d W, which no GPU draws; if they are milliwatts, give --unit mW", r.huge, r.readings, mostWatts)
 	}
+	r.endPart()
 	if err := r.sortGPUs(); err != nil {
 		return nil, err
 	}
