@@ -7,3 +7,5 @@
 **Fix.** A stack dump in a node's log fails the run at its end. The plant gets a link only after the configuration. The meter counts the nodes that have yet to get a lease, which adds a number to the stream between a bench's machines.
 
 **Test.** `TestAGuardsCrashFailsABenchOfJobsThatCallTheHookAtOnce` in `test/e2e`, and `TestANodeThatNeverHadALeaseHasNotKeptOne` in `sim`.
+
+**Later.** An independent tester (a model) found that a guard which was killed with SIGKILL, and so left no dump, still passed. A run now fails if more of a node's guards died of a signal than the scenario and the agent had ended. `TestAGuardThatNobodyMeantToKillHasCrashed` in `testbed` shows it.

@@ -42,7 +42,9 @@ type Machine struct {
 
 	mu        sync.Mutex
 	processes map[Name]*process
-	report    Report
+	// guardsKilled counts the kills that each guard has been sent.
+	guardsKilled map[Name]int
+	report       Report
 }
 
 // None is the argument or result of a procedure that has none.
@@ -83,7 +85,7 @@ func ServeMachine(ctx context.Context, credentials string) error {
 	if err != nil {
 		return err
 	}
-	m := &Machine{ctx: context.WithoutCancel(ctx), credentials: credentials, processes: map[Name]*process{}}
+	m := &Machine{ctx: context.WithoutCancel(ctx), credentials: credentials, processes: map[Name]*process{}, guardsKilled: map[Name]int{}}
 	if m.lifeline, m.keepAlive, err = os.Pipe(); err != nil {
 		return err
 	}

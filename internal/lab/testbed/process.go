@@ -125,8 +125,13 @@ func (m *Machine) start(name Name, backlog int) (*process, error) {
 	return p, nil
 }
 
-// stackDump is a line of what Go writes as a process crashes.
-var stackDump = regexp.MustCompile(`(?m)^goroutine \d+ .*\]:$`)
+var (
+	// stackDump is a line of what Go writes as a process crashes.
+	stackDump = regexp.MustCompile(`(?m)^goroutine \d+ .*\]:$`)
+	// An agent logs guardKilled for any guard that a signal ends, and guardEnded before it ends a frozen one itself.
+	guardKilled = regexp.MustCompile(`the guard has gone.*signal: `)
+	guardEnded  = regexp.MustCompile(`the guard does not answer; ending it`)
+)
 
 // Crashes returns those of the processes that agents start, such as guards. An agent replaces
 // its guard and goes on, so the crash shows only in the log that they share.
@@ -136,7 +141,14 @@ func (m *Machine) Crashes(_ None, crashes *[]ExitError) error {
 		if err != nil {
 			return err
 		}
-		if at := stackDump.FindIndex(text); at != nil {
+		m.mu.Lock()
+		meant := m.guardsKilled[Name{Guard, name.N}] + len(guardEnded.FindAllIndex(text, -1))
+		m.mu.Unlock()
+		at := stackDump.FindIndex(text)
+		if killed := guardKilled.FindAllIndex(text, -1); at == nil && len(killed) > meant {
+			at = killed[meant]
+		}
+		if at != nil {
 			*crashes = append(*crashes, ExitError{name, "its guard crashed", string(text[max(0, at[0]-1000):min(len(text), at[0]+3000)])})
 		}
 	}
@@ -287,6 +299,11 @@ func (m *Machine) signalGuard(name Name, signal syscall.Signal) error {
 	pid, err := m.pid(name)
 	if pid == 0 {
 		return err
+	}
+	if signal == syscall.SIGKILL {
+		m.mu.Lock()
+		m.guardsKilled[name]++
+		m.mu.Unlock()
 	}
 	if err := syscall.Kill(pid, signal); !errors.Is(err, syscall.ESRCH) {
 		return err
