@@ -7,3 +7,5 @@ An independent tester (a model) found that `--exclusive`, `--ntasks-per-gpu` and
 **Fix.** It counts the most that the job may get, reading the nodes' accelerators from `slurm.conf`, and counts again when a waiting job changes. A job with a range of nodes now waits for the top of its range. Correcting jobs from `slurm-hold` would come too late, since they may start at once.
 
 **Tests.** `TestSlurmsJobsAreNamedHeldAndBilledAndOutliveSplay`.
+
+**Later.** An independent tester (a model) got 16 accelerators for 2 licences with `NumTasks=2`, and 12 for 4 with `ReqNodeList`. A job that was shrunk with `NumNodes=1` kept 24 licences and never started. Slurm's `_update_job` does not count accelerators again when only the tasks change, and `NumNodes=1` leaves the job a range of 1 to 3. The plugin now never lowers the tasks, counts named nodes and processors, and lowers both ends of a fixed number of nodes. What a job's record hides now grows with its `Gres` too, and is bounded by what its nodes have. A job whose nodes follow from `--ntasks-per-node` still keeps its licences when its `Gres` is lowered, because its record looks like that of an exclusive job. The same test covers these.

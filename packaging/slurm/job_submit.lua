@@ -84,18 +84,23 @@ local function hardware(list)
 	return known.lists[list][1], known.lists[list][2]
 end
 
--- most_in returns the most accelerators that a job may get in a partition.
+-- most_in returns the most accelerators that a job may get in a partition, and the most on one of its nodes.
 local function most_in(partition, job)
 	local on_node, in_all = hardware(partition.nodes or "")
 	local per_node, tasks = given(job.ntasks_per_node), given(job.num_tasks)
-	local nodes = given(job.max_nodes) or given(job.min_nodes) or tasks and per_node and math.ceil(tasks / per_node)
-	local count = math.max(gpus(job.tres_per_job), (tasks or (nodes or 1) * (per_node or 1)) * gpus(job.tres_per_task))
+	local nodes = given(job.max_nodes)
+	if not nodes then
+		local named = 0
+		each_host(job.req_nodes or "", function() named = named + 1 end)
+		nodes = math.max(1, named, given(job.min_nodes) or 1, tasks and per_node and math.ceil(tasks / per_node) or 1)
+	end
+	local count = math.max(gpus(job.tres_per_job), (tasks or nodes * (per_node or 1)) * gpus(job.tres_per_task))
 	if given(job.ntasks_per_tres) then
 		count = math.max(count, math.ceil((tasks or 1) / job.ntasks_per_tres))
 	end
-	if not nodes then -- Slurm chooses, and takes at least as many as hold the job's processors and accelerators
+	if not given(job.max_nodes) then -- Slurm chooses, and takes at least as many as hold the job's processors and accelerators
 		local cpus = math.max(given(job.min_cpus) or 1, (tasks or 1) * (given(job.cpus_per_task) or 1))
-		nodes = math.max(1, given(partition.total_cpus) and math.ceil(cpus * partition.total_nodes / partition.total_cpus) or 1,
+		nodes = math.max(nodes, given(partition.total_cpus) and math.ceil(cpus * partition.total_nodes / partition.total_cpus) or 1,
 			on_node > 0 and math.ceil(count / on_node) or 1)
 	end
 	nodes = math.min(nodes, given(partition.total_nodes) or nodes)
@@ -103,17 +108,18 @@ local function most_in(partition, job)
 	if job.shared == slurm.JOB_SHARED_NONE or partition.max_share == 0 then -- it gets all that its nodes have
 		count = math.max(count, math.min(nodes * on_node, in_all))
 	end
-	return count
+	return count, on_node
 end
 
 local function most_gpus(job, partitions)
-	local count
+	local count, on_node
 	for name, partition in pairs(partitions or {}) do
 		if job.partition and ("," .. job.partition .. ","):find("," .. name .. ",", 1, true) or not job.partition and partition.flag_default == 1 then
-			count = math.max(count or 0, most_in(partition, job))
+			local here, on_each = most_in(partition, job)
+			count, on_node = math.max(count or 0, here), math.max(on_node or 0, on_each)
 		end
 	end
-	return count or most_in({}, job)
+	return count or most_in({}, job), on_node or 0
 end
 
 -- split returns how many of splay's licences a list has, and its other items.
@@ -142,7 +148,7 @@ local function set_licences(job, list, count)
 end
 
 local function add_splay_licences(job, partitions)
-	set_licences(job, job.licenses, most_gpus(job, partitions))
+	set_licences(job, job.licenses, (most_gpus(job, partitions)))
 end
 
 -- update_splay_licences counts again when a job that waits is changed.
@@ -151,6 +157,10 @@ local function update_splay_licences(change, job, partitions)
 	if job.job_state % 256 ~= 0 or change.admin_comment then
 		return
 	end
+	-- "NumNodes=1" would leave a job of 3 nodes the range 1-3, and the licences of 3. Here it means what "sbatch -N 1" does.
+	if given(change.min_nodes) and not given(change.max_nodes) and change.min_nodes < job.min_nodes and job.min_nodes == job.max_nodes then
+		change.max_nodes = change.min_nodes
+	end
 	local had = split(job.licenses)
 	local before, after, changed = {}, {}, change.licenses ~= nil
 	for _, field in ipairs({ "partition", "tres_per_job", "tres_per_node", "tres_per_socket", "tres_per_task", "min_nodes", "max_nodes", "min_cpus" }) do
@@ -158,7 +168,7 @@ local function update_splay_licences(change, job, partitions)
 	end
 	before.num_tasks = gpus(job.tres_per_task) > 0 and math.ceil(had / gpus(job.tres_per_task)) or nil
 	for _, field in ipairs({ "partition", "tres_per_job", "tres_per_node", "tres_per_socket", "tres_per_task", "min_nodes", "max_nodes", "min_cpus",
-		"num_tasks", "ntasks_per_node", "sockets_per_node", "shared" }) do
+		"num_tasks", "ntasks_per_node", "cpus_per_task", "sockets_per_node", "shared", "req_nodes" }) do
 		local value = change[field]
 		if type(value) == "number" and not (field == "shared" and value == slurm.JOB_SHARED_NONE) then
 			value = given(value)
@@ -168,13 +178,22 @@ local function update_splay_licences(change, job, partitions)
 	if not changed then
 		return
 	end
-	after.max_nodes = math.max(given(after.max_nodes) or 0, given(after.min_nodes) or 0)
-	local count = most_gpus(after, partitions)
-	-- A job's record does not show all that it asked for, such as whole nodes. What is hidden grows with the job.
-	if had > most_gpus(before, partitions) then
-		local nodes = math.max(given(before.max_nodes) or 1, given(before.min_nodes) or 1)
+	-- Slurm keeps the accelerators that it counted for the tasks at first, and gives each node a task.
+	if before.num_tasks then
+		after.num_tasks = math.max(after.num_tasks, before.num_tasks, given(after.min_nodes) or 1)
+	end
+	local function nodes(request) return math.max(given(request.max_nodes) or 1, given(request.min_nodes) or 1) end
+	local shown, count, on_node = most_gpus(before, partitions), most_gpus(after, partitions)
+	-- A job's record does not show all that it asked for, such as whole nodes. What is hidden grows with the job,
+	-- up to all that its nodes have. Without a limit on those, it may have one for each processor or accelerator.
+	if had > shown then
 		local tasks = before.num_tasks or given(before.min_cpus) or 1
-		count = math.max(count, math.ceil(had * math.max(1, after.max_nodes / nodes, (after.num_tasks or 0) / tasks)))
+		local hidden = math.ceil(had * math.max(1, nodes(after) / nodes(before), (after.num_tasks or 0) / tasks, shown > 0 and count / shown or 1))
+		local widest = given(after.max_nodes) or math.max(nodes(after), given(after.min_cpus) or 1, after.num_tasks or 1, gpus(after.tres_per_job))
+		if on_node > 0 then
+			hidden = math.min(hidden, math.max(widest * on_node, given(after.max_nodes) and 0 or had))
+		end
+		count = math.max(count, hidden)
 	end
 	set_licences(change, change.licenses or job.licenses, count)
 end

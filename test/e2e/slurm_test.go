@@ -117,12 +117,25 @@ func TestSlurmsJobsAreNamedHeldAndBilledAndOutliveSplay(t *testing.T) {
 		s.tool("scancel " + job)
 	}
 
-	changed := strings.TrimSpace(s.tool("sbatch --parsable --hold --wrap true --gres gpu:4"))
-	for _, change := range []string{"NumNodes=3-3", "Licenses=splay:1"} {
-		s.tool("scontrol update JobId=" + changed + " " + change)
-		s.sees("squeue --noheader --format %W --jobs "+changed, "splay:12\n")
+	for _, c := range [][]string{ // a job's options, the licences that it should have, and the changes after each of which it should
+		{"--gres gpu:4", "splay:12", "NumNodes=3-3", "Licenses=splay:1"},
+		{"--gres gpu:4", "splay:12", "ReqNodeList=n[1-3]", "Licenses=splay:1"},
+		{"--gres gpu:4", "splay:12", "NumCPUs=48"},
+		{"--ntasks 16 --gpus-per-task 1", "splay:16", "NumTasks=2"},
+		{"--ntasks 3 --ntasks-per-node 1 --gres gpu:1", "splay:24", "Gres=gpu:8"},
+		{"--exclusive --gres gpu:1", "splay:8", "Gres=gpu:8"},
+		{"--nodes 3 --gres gpu:8", "splay:8", "NumNodes=1"},
+		{"--nodes 3 --exclusive", "splay:16", "NumNodes=2"},
+	} {
+		job := strings.TrimSpace(s.tool("sbatch --parsable --hold --wrap true " + c[0]))
+		for _, change := range c[2:] {
+			s.tool("scontrol update JobId=" + job + " " + change)
+			if got := strings.TrimSpace(s.tool("squeue --noheader --format %W --jobs " + job)); got != c[1] {
+				t.Errorf("%s, after %s: %s, want %s", c[0], change, got, c[1])
+			}
+		}
+		s.tool("scancel " + job)
 	}
-	s.tool("scancel " + changed)
 
 	uneven := s.train("uneven", 2, 2, "--gpus 5 --partition urgent")
 	s.state(uneven, "RUNNING:None")
