@@ -4,6 +4,6 @@ An independent tester (a model) found that with half the nodes in the shadow, Sl
 
 **Cause.** `GetRoom` divided the spare watts by the mean need of all accelerators.
 
-**Fix.** It counts those that need most first, and names the nodes that their feeders cannot power, which `slurm-hold` reserves. Whole nodes are closed, so less than a node's watts may go unused on each feeder. Kueue's check cannot choose nodes, so that half is still open.
+**Fix.** It counts those that need most first, and names the nodes that their feeders cannot power, which `slurm-hold` reserves. [The choice of nodes](slurm-closed-nodes.md) later moved into the hold. Kueue's check cannot choose nodes, so that half is still open.
 
 **Tests.** `TestTheRoomHoldsWhicheverNodesTheOtherSchedulerTakes` and `TestNodesThatTheirFeederCannotPowerAreClosed`.

@@ -7,3 +7,5 @@ An independent tester (a model) found that an urgent job on a full site waited f
 **Fix.** The manual now asks for a million. On other sites the first job in each partition's line is excused its licences while the caps power all. Taking them from running jobs would let a requeued one start unheld.
 
 **Tests.** `TestAJobThatMayPreemptIsExcusedItsLicencesWhileTheCapsPowerAll`.
+
+**Later.** An independent tester (a model) found that an array with a step never preempted, since `scontrol` refuses the name `3_[1-99:2]` that `squeue` prints. Only an array's first task is now excused, which Slurm then lists by itself. `TestOneTaskOfAnArrayIsExcused` shows it.

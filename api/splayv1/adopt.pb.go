@@ -323,10 +323,14 @@ type GetRoomResponse struct {
 	// and then the free ones of other schedulers, of which those that need most count first.
 	// It is 0 while a restored cluster holds its queue.
 	PowerableGpus uint32 `protobuf:"varint,3,opt,name=powerable_gpus,json=powerableGpus,proto3" json:"powerable_gpus,omitempty"`
-	// How many of them running jobs hold.
+	// How many of them running jobs use.
 	UsedGpus uint32 `protobuf:"varint,4,opt,name=used_gpus,json=usedGpus,proto3" json:"used_gpus,omitempty"`
 	// The nodes in modes adopt and shadow, if they were asked for. An earlier release lists none.
-	Nodes         []*NodeRoom `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []*NodeRoom `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// What the site's cap leaves once those in use are at the least level. It is negative after a deep cut.
+	SpareW float64 `protobuf:"fixed64,6,opt,name=spare_w,json=spareW,proto3" json:"spare_w,omitempty"`
+	// The same for each feeder that has a cap.
+	FeederSpareW  map[uint32]float64 `protobuf:"bytes,7,rep,name=feeder_spare_w,json=feederSpareW,proto3" json:"feeder_spare_w,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +400,20 @@ func (x *GetRoomResponse) GetNodes() []*NodeRoom {
 	return nil
 }
 
+func (x *GetRoomResponse) GetSpareW() float64 {
+	if x != nil {
+		return x.SpareW
+	}
+	return 0
+}
+
+func (x *GetRoomResponse) GetFeederSpareW() map[uint32]float64 {
+	if x != nil {
+		return x.FeederSpareW
+	}
+	return nil
+}
+
 // NodeRoom is the use of one of another scheduler's nodes.
 type NodeRoom struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -404,10 +422,12 @@ type NodeRoom struct {
 	Shadow bool `protobuf:"varint,2,opt,name=shadow,proto3" json:"shadow,omitempty"`
 	// The leader does not hear it, so its jobs may have ended.
 	Silent bool `protobuf:"varint,3,opt,name=silent,proto3" json:"silent,omitempty"`
-	// No job should start on it, because its feeder's cap could not power the job.
-	Closed bool `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
-	// How many of its accelerators each gang holds.
-	Gangs         map[string]uint32 `protobuf:"bytes,5,rep,name=gangs,proto3" json:"gangs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// How many of its accelerators each gang uses.
+	Gangs  map[string]uint32 `protobuf:"bytes,5,rep,name=gangs,proto3" json:"gangs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Feeder uint32            `protobuf:"varint,6,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	Gpus   uint32            `protobuf:"varint,7,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	// How many of the spare watts each of its accelerators takes once it is in use.
+	LeastW        float64 `protobuf:"fixed64,8,opt,name=least_w,json=leastW,proto3" json:"least_w,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,18 +483,32 @@ func (x *NodeRoom) GetSilent() bool {
 	return false
 }
 
-func (x *NodeRoom) GetClosed() bool {
-	if x != nil {
-		return x.Closed
-	}
-	return false
-}
-
 func (x *NodeRoom) GetGangs() map[string]uint32 {
 	if x != nil {
 		return x.Gangs
 	}
 	return nil
+}
+
+func (x *NodeRoom) GetFeeder() uint32 {
+	if x != nil {
+		return x.Feeder
+	}
+	return 0
+}
+
+func (x *NodeRoom) GetGpus() uint32 {
+	if x != nil {
+		return x.Gpus
+	}
+	return 0
+}
+
+func (x *NodeRoom) GetLeastW() float64 {
+	if x != nil {
+		return x.LeastW
+	}
+	return 0
 }
 
 var File_splay_v1_adopt_proto protoreflect.FileDescriptor
@@ -499,23 +533,30 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04gang\x18\x02 \x01(\tR\x04gang\"&\n" +
 	"\x0eGetRoomRequest\x12\x14\n" +
-	"\x05nodes\x18\x01 \x01(\bR\x05nodes\"\xc6\x01\n" +
+	"\x05nodes\x18\x01 \x01(\bR\x05nodes\"\xf3\x02\n" +
 	"\x0fGetRoomResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x12\n" +
 	"\x04gpus\x18\x02 \x01(\rR\x04gpus\x12%\n" +
 	"\x0epowerable_gpus\x18\x03 \x01(\rR\rpowerableGpus\x12\x1b\n" +
 	"\tused_gpus\x18\x04 \x01(\rR\busedGpus\x12(\n" +
-	"\x05nodes\x18\x05 \x03(\v2\x12.splay.v1.NodeRoomR\x05nodes\"\xd5\x01\n" +
+	"\x05nodes\x18\x05 \x03(\v2\x12.splay.v1.NodeRoomR\x05nodes\x12\x17\n" +
+	"\aspare_w\x18\x06 \x01(\x01R\x06spareW\x12Q\n" +
+	"\x0efeeder_spare_w\x18\a \x03(\v2+.splay.v1.GetRoomResponse.FeederSpareWEntryR\ffeederSpareW\x1a?\n" +
+	"\x11FeederSpareWEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x88\x02\n" +
 	"\bNodeRoom\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shadow\x18\x02 \x01(\bR\x06shadow\x12\x16\n" +
-	"\x06silent\x18\x03 \x01(\bR\x06silent\x12\x16\n" +
-	"\x06closed\x18\x04 \x01(\bR\x06closed\x123\n" +
-	"\x05gangs\x18\x05 \x03(\v2\x1d.splay.v1.NodeRoom.GangsEntryR\x05gangs\x1a8\n" +
+	"\x06silent\x18\x03 \x01(\bR\x06silent\x123\n" +
+	"\x05gangs\x18\x05 \x03(\v2\x1d.splay.v1.NodeRoom.GangsEntryR\x05gangs\x12\x16\n" +
+	"\x06feeder\x18\x06 \x01(\rR\x06feeder\x12\x12\n" +
+	"\x04gpus\x18\a \x01(\rR\x04gpus\x12\x17\n" +
+	"\aleast_w\x18\b \x01(\x01R\x06leastW\x1a8\n" +
 	"\n" +
 	"GangsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x13Z\x11splay/api/splayv1b\x06proto3"
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\x05B\x13Z\x11splay/api/splayv1b\x06proto3"
 
 var (
 	file_splay_v1_adopt_proto_rawDescOnce sync.Once
@@ -529,7 +570,7 @@ func file_splay_v1_adopt_proto_rawDescGZIP() []byte {
 	return file_splay_v1_adopt_proto_rawDescData
 }
 
-var file_splay_v1_adopt_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_splay_v1_adopt_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_splay_v1_adopt_proto_goTypes = []any{
 	(*Work)(nil),            // 0: splay.v1.Work
 	(*AdoptRequest)(nil),    // 1: splay.v1.AdoptRequest
@@ -538,20 +579,22 @@ var file_splay_v1_adopt_proto_goTypes = []any{
 	(*GetRoomRequest)(nil),  // 4: splay.v1.GetRoomRequest
 	(*GetRoomResponse)(nil), // 5: splay.v1.GetRoomResponse
 	(*NodeRoom)(nil),        // 6: splay.v1.NodeRoom
-	nil,                     // 7: splay.v1.NodeRoom.GangsEntry
-	(*Freshness)(nil),       // 8: splay.v1.Freshness
+	nil,                     // 7: splay.v1.GetRoomResponse.FeederSpareWEntry
+	nil,                     // 8: splay.v1.NodeRoom.GangsEntry
+	(*Freshness)(nil),       // 9: splay.v1.Freshness
 }
 var file_splay_v1_adopt_proto_depIdxs = []int32{
 	0, // 0: splay.v1.AdoptRequest.work:type_name -> splay.v1.Work
 	3, // 1: splay.v1.AdoptResponse.tasks:type_name -> splay.v1.AdoptedTask
-	8, // 2: splay.v1.GetRoomResponse.freshness:type_name -> splay.v1.Freshness
+	9, // 2: splay.v1.GetRoomResponse.freshness:type_name -> splay.v1.Freshness
 	6, // 3: splay.v1.GetRoomResponse.nodes:type_name -> splay.v1.NodeRoom
-	7, // 4: splay.v1.NodeRoom.gangs:type_name -> splay.v1.NodeRoom.GangsEntry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 4: splay.v1.GetRoomResponse.feeder_spare_w:type_name -> splay.v1.GetRoomResponse.FeederSpareWEntry
+	8, // 5: splay.v1.NodeRoom.gangs:type_name -> splay.v1.NodeRoom.GangsEntry
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_adopt_proto_init() }
@@ -566,7 +609,7 @@ func file_splay_v1_adopt_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_adopt_proto_rawDesc), len(file_splay_v1_adopt_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

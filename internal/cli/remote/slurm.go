@@ -21,7 +21,7 @@ func slurmHoldCommand() *cobra.Command {
 
 Each job takes one licence for each accelerator. This keeps those that cannot be
 powered in a reservation of the same name, and keeps room for the job that is next.
-It reserves a node whose feeder has no watts for it, whose agent is silent or which has
+It reserves a node that the caps have no watts for, whose agent is silent or which has
 a bad accelerator, and raises the time limits of jobs that run at the floor.
 
 Run it as Slurm's own user, where scontrol works; a viewer's token is enough. When it

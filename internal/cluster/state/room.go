@@ -12,8 +12,11 @@ import (
 type Room struct {
 	// Powerable is how many accelerators may be in use at once, with all at the least level.
 	Powerable int
-	// Closed holds the nodes on which no job should start, because their feeders could not power it.
-	Closed map[site.NodeID]bool
+	// Used is how many are in use. An adopted job keeps those of a pod that has ended, and they do not count.
+	Used int
+	// Spare is what the site's cap leaves once those are at the least level, and FeederSpare what each feeder's does, if it has one.
+	Spare       site.Watts
+	FeederSpare map[site.FeederID]site.Watts
 }
 
 // batch is a set of accelerators that are alike for the caps.
@@ -35,47 +38,42 @@ const (
 // Room counts the accelerators in use first, and then the free ones. Those that need most come first,
 // so the count holds for the site's cap whichever of them the other scheduler takes.
 func (s *State) Room() Room {
-	batches, governed := map[batch]int{}, make([][]*Node, len(s.feeders))
+	room, batches := Room{Spare: s.Headroom(), FeederSpare: map[site.FeederID]site.Watts{}}, map[batch]int{}
 	for node := range s.Nodes(0) {
-		free, each, kind := node.Free().Count(), s.LeastWatts(&node.Hardware), freeOthers
-		switch {
-		case node.Mode == site.Schedule:
-			kind = freeOwn
-		case each > 0:
-			governed[node.Feeder] = append(governed[node.Feeder], node)
+		held, each, kind := node.Hardware.Accelerators-node.Free().Count(), s.LeastWatts(&node.Hardware), freeOwn
+		used := held
+		if node.Mode != site.Schedule {
+			used, kind = 0, freeOthers
+			for _, count := range s.Gangs(node) {
+				used += count
+			}
 		}
-		batches[batch{inUse, each, node.Feeder}] += node.Hardware.Accelerators - free
-		batches[batch{kind, each, node.Feeder}] += free
-	}
-	room := Room{Powerable: s.powered(batches), Closed: map[site.NodeID]bool{}}
-
-	stuck, widest, widestSpare := true, []*Node(nil), 0
-	for id, nodes := range governed {
-		headroom, spare := s.FeederHeadroom(site.FeederID(id)), 0
-		if len(nodes) == 0 {
-			continue
-		}
-		dearest := site.Watts(0)
-		for _, node := range nodes {
-			dearest, spare = max(dearest, s.LeastWatts(&node.Hardware)), spare+node.Free().Count()
-		}
-		// If the feeder can power as many as may be in use on the whole site, the count alone keeps its cap.
-		if site.Watts(room.Powerable)*dearest > headroom+s.feeders[id].Least {
-			s.closeBeyond(headroom, nodes, room.Closed)
-		}
-		stuck = stuck && !slices.ContainsFunc(nodes, func(n *Node) bool { return n.Free() != 0 && !room.Closed[n.ID] })
-		if spare = min(spare, int(headroom/dearest)); spare > widestSpare {
-			widest, widestSpare = nodes, spare
+		batches[batch{inUse, each, node.Feeder}] += used
+		batches[batch{kind, each, node.Feeder}] += node.Hardware.Accelerators - used
+		idle := site.Watts(held-used) * each
+		room.Used, room.Spare = room.Used+used, room.Spare+idle
+		if s.head.Book.Feeders[node.Feeder].Cap != 0 {
+			if _, begun := room.FeederSpare[node.Feeder]; !begun {
+				room.FeederSpare[node.Feeder] = s.FeederHeadroom(node.Feeder)
+			}
+			room.FeederSpare[node.Feeder] += idle
 		}
 	}
-	// No feeder has watts for all that is free on one of its nodes. One is opened, and the count keeps its cap.
-	if stuck && widestSpare > 0 {
-		room.Powerable = min(room.Powerable, s.total.Used+widestSpare)
-		for _, node := range widest {
-			delete(room.Closed, node.ID)
-		}
-	}
+	room.Powerable = s.powered(batches)
 	return room
+}
+
+// Gangs returns how many accelerators each adopted job uses on a node.
+func (s *State) Gangs(node *Node) map[string]int {
+	gangs := map[string]int{}
+	for _, task := range node.Assignment.Tasks {
+		gang, slots := s.Job(task.Job).Gang, task.Slots
+		if i := slices.IndexFunc(node.Work, func(w Work) bool { return w.Gang == gang }); i >= 0 && node.Work[i].Slots&^slots == 0 {
+			slots = node.Work[i].Slots
+		}
+		gangs[gang] += slots.Count()
+	}
+	return gangs
 }
 
 // powered gives the batches their watts in order, and returns how many accelerators got them.
@@ -103,16 +101,4 @@ func (s *State) powered(batches map[batch]int) (count int) {
 		feeders[l.feeder] -= site.Watts(n) * l.each
 	}
 	return count
-}
-
-// closeBeyond closes those of a feeder's nodes whose free accelerators its headroom does not cover. The fullest stay open.
-func (s *State) closeBeyond(headroom site.Watts, nodes []*Node, closed map[site.NodeID]bool) {
-	slices.SortStableFunc(nodes, func(a, b *Node) int { return a.Free().Count() - b.Free().Count() })
-	for _, node := range nodes {
-		if need := site.Watts(node.Free().Count()) * s.LeastWatts(&node.Hardware); need <= headroom {
-			headroom -= need
-		} else {
-			closed[node.ID] = true
-		}
-	}
 }

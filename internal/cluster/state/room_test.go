@@ -3,7 +3,6 @@ package state
 import (
 	"fmt"
 	"maps"
-	"slices"
 	"testing"
 
 	"splay/internal/base/site"
@@ -31,10 +30,10 @@ func (r *rig) capFor(feeder *site.FeederID, accelerators site.Watts) {
 	r.ok(Command{SetCap: &SetCap{Feeder: feeder, Watts: floors + accelerators*r.LeastWatts(&hardware) + 1}})
 }
 
-func (r *rig) wantRoom(powerable int, closed ...site.NodeID) {
+func (r *rig) wantRoom(powerable int) {
 	r.Helper()
-	if room := r.Room(); room.Powerable != powerable || !slices.Equal(slices.Sorted(maps.Keys(room.Closed)), closed) {
-		r.Errorf("the room is %+v, want %d with %v closed", room, powerable, closed)
+	if room := r.Room(); room.Powerable != powerable {
+		r.Errorf("the room is %+v, want %d", room, powerable)
 	}
 }
 
@@ -53,23 +52,19 @@ func TestTheRoomHoldsWhicheverNodesTheOtherSchedulerTakes(t *testing.T) {
 	r.wantRoom(32)
 }
 
-func TestNodesThatTheirFeederCannotPowerAreClosed(t *testing.T) {
-	first, second := new(site.FeederID(0)), new(site.FeederID(1))
-	r := roomRig(t, 0, 0, 1, 1)
-	r.capFor(second, 10)
-	r.wantRoom(26, 4)
-	r.declare(4, false, found("a", 0x0f, 1))
-	r.wantRoom(26, 3)
-	r.capFor(nil, 10) // the site's count now keeps the feeder's cap too
-	r.wantRoom(10)
-
-	// Neither feeder can power a whole node, and that does not stop the site.
-	r = roomRig(t, 0, 1)
-	r.capFor(first, 4)
-	r.capFor(second, 3)
-	r.wantRoom(4, 2)
-	r.declare(1, false, found("a", 0x0f, 1))
-	r.wantRoom(7, 1)
+func TestTheRoomLeavesOutTheAcceleratorsOfPodsThatHaveEnded(t *testing.T) {
+	r := roomRig(t, 0, 1)
+	r.capFor(nil, 12)
+	r.capFor(new(site.FeederID(1)), 9)
+	for _, slots := range []site.Slots{0xff, 0x03} {
+		r.declare(2, false, found("sweep", slots, 1))
+		used, each := slots.Count(), r.LeastWatts(&hardware)
+		room := r.Room()
+		if room.Powerable != 12 || room.Used != used || r.Gangs(r.Node(2))["sweep"] != used || room.Spare != site.Watts(12-used)*each+1 ||
+			!maps.Equal(room.FeederSpare, map[site.FeederID]site.Watts{1: site.Watts(9-used)*each + 1}) {
+			t.Errorf("with %d in use, the room is %+v", used, room)
+		}
+	}
 }
 
 // A hold only reads the room, so the watts that it gives out are not taken until the job shows on its nodes.

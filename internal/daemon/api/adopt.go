@@ -54,8 +54,14 @@ func (s *service) GetRoom(ctx context.Context, q *pb.GetRoomRequest) (*pb.GetRoo
 	if err != nil {
 		return nil, err
 	}
-	total, room := v.State.Total(), v.State.Room()
-	response := &pb.GetRoomResponse{Freshness: v.freshness, Gpus: uint32(total.Accelerators), UsedGpus: uint32(total.Used)}
+	room := v.State.Room()
+	response := &pb.GetRoomResponse{
+		Freshness: v.freshness, Gpus: uint32(v.State.Total().Accelerators), UsedGpus: uint32(room.Used),
+		SpareW: float64(room.Spare), FeederSpareW: map[uint32]float64{},
+	}
+	for feeder, spare := range room.FeederSpare {
+		response.FeederSpareW[uint32(feeder)] = float64(spare)
+	}
 	if !v.State.QueueHeld() {
 		response.PowerableGpus = uint32(room.Powerable)
 	}
@@ -71,11 +77,12 @@ func (s *service) GetRoom(ctx context.Context, q *pb.GetRoomRequest) (*pb.GetRoo
 	}
 	for i, node := range nodes {
 		gangs := map[string]uint32{}
-		for _, task := range node.Assignment.Tasks {
-			gangs[v.State.Job(task.Job).Gang] += uint32(task.Slots.Count())
+		for gang, count := range v.State.Gangs(node) {
+			gangs[gang] = uint32(count)
 		}
 		response.Nodes = append(response.Nodes, &pb.NodeRoom{
-			Name: node.Name, Shadow: node.Mode == site.Shadow, Silent: silent[i], Closed: room.Closed[node.ID], Gangs: gangs,
+			Name: node.Name, Shadow: node.Mode == site.Shadow, Silent: silent[i], Gangs: gangs,
+			Feeder: uint32(node.Feeder), Gpus: uint32(node.Hardware.Accelerators), LeastW: float64(v.State.LeastWatts(&node.Hardware)),
 		})
 	}
 	return response, nil

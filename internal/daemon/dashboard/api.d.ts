@@ -72,7 +72,7 @@ declare namespace pb {
   interface AdoptRequest { work: Array<Work>; overdue: boolean; }
   interface AdoptResponse { tasks: Array<AdoptedTask>; }
   interface GetRoomRequest { nodes: boolean; }
-  interface GetRoomResponse { freshness?: Freshness; gpus: number; powerable_gpus: number; used_gpus: number; nodes: Array<NodeRoom>; }
+  interface GetRoomResponse { freshness?: Freshness; gpus: number; powerable_gpus: number; used_gpus: number; nodes: Array<NodeRoom>; spare_w: number; feeder_spare_w: Record<string, number>; }
   interface ListNodesRequest { consistency: string; node: string; page_size: number; page_token: string; probe: boolean; out_of_service: boolean; }
   interface ListNodesResponse { freshness?: Freshness; nodes: Array<Node>; next_page_token: string; }
   interface ListGrantsRequest { consistency: string; node: string; page_size: number; page_token: string; }
@@ -141,7 +141,7 @@ declare namespace pb {
   interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; }
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; }
   interface AdoptedTask { job: string; gang: string; }
-  interface NodeRoom { name: string; shadow: boolean; silent: boolean; closed: boolean; gangs: Record<string, number>; }
+  interface NodeRoom { name: string; shadow: boolean; silent: boolean; gangs: Record<string, number>; feeder: number; gpus: number; least_w: number; }
   interface Node { id: number; name: string; address: string; feeder: number; hardware?: Hardware; state: string; reason: string; free_gpus: number; jobs: Array<string>; floor_w: number; out_of_service: Array<number>; model: string; aside_until?: string; mode: string; version: string; }
   interface Grant { node: number; node_name: string; feeder: number; watts: number; floor_w: number; draw_w: number; stale: boolean; age_s?: number; controller: number; bad_sensors: Array<number>; bad_limits: Array<number>; }
   interface Hardware { gpus: number; base_w: number; peak_w: number; floor_w: number; idle_w: number; overshoot: number; actuation_ms: number; sensor_lag_ms: number; sensor_average_ms: number; sensor_noise: number; sensor_error: number; ballast: boolean; }

@@ -57,14 +57,16 @@ func Run(ctx context.Context, splay *client.Client, update func(*pb.GetRoomRespo
 type Allowance struct{ others []sample }
 
 type sample struct {
-	at   time.Time
-	gpus int
+	at            time.Time
+	gpus, lasting int
 }
 
-// Update takes the site's room, and how many of the accelerators in use are the admitted jobs' own. It returns the allowance.
-func (a *Allowance) Update(now time.Time, room *pb.GetRoomResponse, own int) int {
+// Update takes the site's room, and how many of the accelerators in use are the admitted jobs' own. It returns
+// the allowance. Of the others, those that are leaving belong to jobs that the scheduler is stopping.
+func (a *Allowance) Update(now time.Time, room *pb.GetRoomResponse, own, leaving int) int {
 	a.others = slices.DeleteFunc(a.others, func(s sample) bool { return now.Sub(s.at) >= settle })
-	a.others = append(a.others, sample{now, int(room.GetUsedGpus()) - own})
+	inUse := int(room.GetUsedGpus())
+	a.others = append(a.others, sample{now, inUse - own, inUse - own - leaving})
 	if powersAll(room) {
 		return Unbounded
 	}
@@ -75,13 +77,13 @@ func (a *Allowance) Update(now time.Time, room *pb.GetRoomResponse, own int) int
 	return max(int(room.GetPowerableGpus())-others, 0)
 }
 
-// WhenEmpty returns what the last Update's allowance would be once all the admitted jobs had ended.
+// WhenEmpty returns what the last Update's allowance would be once all the admitted and leaving jobs had ended.
 // No room is kept for a job that needs more, since that could stop every other for as long as the others run.
 func (a *Allowance) WhenEmpty(room *pb.GetRoomResponse) int {
 	if powersAll(room) {
 		return Unbounded
 	}
-	lasting := slices.MinFunc(a.others, func(a, b sample) int { return a.gpus - b.gpus }).gpus
+	lasting := slices.MinFunc(a.others, func(a, b sample) int { return a.lasting - b.lasting }).lasting
 	return max(int(room.GetPowerableGpus())-max(lasting, 0), 0)
 }
 

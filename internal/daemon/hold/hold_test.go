@@ -25,7 +25,7 @@ func TestAJobThatIsAdmittedButNotYetRunningHidesNoOtherWork(t *testing.T) {
 	} {
 		now = now.Add(step.after)
 		room := &pb.GetRoomResponse{Gpus: 32, PowerableGpus: uint32(step.powerable), UsedGpus: uint32(step.used)}
-		if got := a.Update(now, room, step.admitted); got != step.want {
+		if got := a.Update(now, room, step.admitted, 0); got != step.want {
 			t.Errorf("step %d: %d are allowed, want %d", i, got, step.want)
 		}
 	}

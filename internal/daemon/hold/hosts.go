@@ -16,13 +16,19 @@ type host struct {
 	name string
 	node string // its name in splay, or ""
 	used int    // the accelerators that Slurm has given to jobs
+
+	partitions []string
+	unusable   bool // it can take no new job, even if splay does not reserve it
 }
+
+// usable matches the states of a node that can take a job. A "*" marks one that does not respond.
+var usable = regexp.MustCompile(`^(idle|mix|comp|resv|plnd)[^*]*$`)
 
 var bracketed = regexp.MustCompile(`\([^)]*\)`)
 
 // hosts returns Slurm's nodes. One is among splay's if its name or its host's is the same there, with or without a domain.
 func (s Slurm) hosts(ctx context.Context, nodes iter.Seq[string]) (hosts []host, _ error) {
-	rows, err := s.table(ctx, "sinfo", []string{"NodeList", "NodeHost", "GresUsed"}, "--Node")
+	rows, err := s.table(ctx, "sinfo", []string{"NodeList", "NodeHost", "GresUsed", "StateCompact", "PartitionName"}, "--Node")
 	whole, short := map[string]string{}, map[string]string{}
 	for name := range nodes {
 		whole[name] = name
@@ -32,12 +38,17 @@ func (s Slurm) hosts(ctx context.Context, nodes iter.Seq[string]) (hosts []host,
 		}
 		short[first] = name
 	}
-	listed := map[string]bool{} // a node has a row in each of its partitions
+	listed := map[string]int{} // a node has a row in each of its partitions
 	for _, row := range rows {
-		if !listed[row[0]] {
-			listed[row[0]] = true
-			hosts = append(hosts, host{row[0], cmp.Or(whole[row[0]], whole[row[1]], short[row[0]], short[row[1]]), gpusIn(row[2])})
+		if _, ok := listed[row[0]]; !ok {
+			listed[row[0]] = len(hosts)
+			hosts = append(hosts, host{
+				name: row[0], node: cmp.Or(whole[row[0]], whole[row[1]], short[row[0]], short[row[1]]),
+				used: gpusIn(row[2]), unusable: !usable.MatchString(row[3]),
+			})
 		}
+		h := &hosts[listed[row[0]]]
+		h.partitions = append(h.partitions, row[4])
 	}
 	return hosts, err
 }
@@ -58,19 +69,25 @@ func (s Slurm) reserved(ctx context.Context, reservation record) ([]string, erro
 	if reservation["State"] != "ACTIVE" {
 		return nil, nil
 	}
-	names, err := s(ctx, "scontrol", "show", "hostnames", reservation["Nodes"])
+	return s.expand(ctx, reservation["Nodes"])
+}
+
+// expand returns the names in a list such as "n[1-3]".
+func (s Slurm) expand(ctx context.Context, list string) ([]string, error) {
+	if list == "" || list == "(null)" {
+		return nil, nil
+	}
+	names, err := s(ctx, "scontrol", "show", "hostnames", list)
 	return strings.Fields(names), err
 }
 
-// reserveNodes has a reservation keep new jobs off just these nodes. The jobs that they have run on.
+// reserveNodes has a reservation keep new jobs off just these nodes, in place of those that it had. The jobs that they have run on.
 //
 // A drain would not do. Slurm has one drain for each node and keeps only its first reason, so ending
 // splay's could end that of a failed health check, and a drained node does not return to service by itself.
-func (s Slurm) reserveNodes(ctx context.Context, name string, reservations map[string]record, nodes []string) error {
-	old := reservations[name]
-	had, err := s.reserved(ctx, old)
-	if err != nil || slices.Equal(slices.Sorted(slices.Values(had)), slices.Sorted(slices.Values(nodes))) {
-		return err
+func (s Slurm) reserveNodes(ctx context.Context, name string, old record, had, nodes []string) (err error) {
+	if slices.Equal(slices.Sorted(slices.Values(had)), slices.Sorted(slices.Values(nodes))) {
+		return nil
 	}
 	key, list := "ReservationName="+name, strings.Join(nodes, ",")
 	if len(had) > 0 && len(nodes) > 0 {

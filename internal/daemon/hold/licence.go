@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -22,8 +21,11 @@ const (
 	nextLasts   = "2" // minutes
 	nextRenewal = 30 * time.Second
 
-	// feederSuffix ends the name of the reservation of the nodes whose feeders have no watts left for them.
-	feederSuffix = "-feeder-cap"
+	// closedSuffix ends the name of the reservation of the nodes that no watts are left for: see place.go.
+	closedSuffix = "-no-watts"
+	// shadowSuffix ends the name of an empty reservation, which says that every node was in the shadow when the
+	// controllers last answered. Jobs there need nothing of splay. It is kept in Slurm so that it outlasts this process.
+	shadowSuffix = "-shadow"
 )
 
 // ErrNoLicence reports that Slurm is not set up for holding.
@@ -37,8 +39,8 @@ type Licence struct {
 
 	allowance Allowance
 	turns     turns
+	openings  openings
 	renewed   time.Time
-	watching  bool // every node of the last room was in the shadow, where jobs need nothing of splay
 	repaid    bool // no job is known to be without its licences: see loan.go
 }
 
@@ -63,38 +65,72 @@ func (l *Licence) Resize(ctx context.Context, now time.Time, room *pb.GetRoomRes
 	}
 	base, next := reservations[l.Name], reservations[l.Name+nextSuffix]
 	if room == nil {
-		if l.watching {
+		if reservations[l.Name+shadowSuffix] != nil {
 			return l.repay(ctx)
 		}
-		return errors.Join(l.withhold(ctx, base, total), l.repay(ctx))
+		// No node need be closed then, and the operator has one reservation to delete.
+		if err = l.withhold(ctx, base, total); err == nil && reservations[l.Name+closedSuffix] != nil {
+			err = l.Slurm.change(ctx, "delete", "ReservationName="+l.Name+closedSuffix)
+		}
+		return errors.Join(err, l.repay(ctx))
 	}
-	l.watching = len(room.GetNodes()) > 0 && !slices.ContainsFunc(room.GetNodes(), func(n *pb.NodeRoom) bool { return !n.GetShadow() })
+	noted := l.noteShadow(ctx, room, reservations[l.Name+shadowSuffix])
 
-	unseen, closed, err := l.compare(ctx, room)
+	site, err := l.survey(ctx, room)
 	if err != nil {
 		return errors.Join(err, l.withhold(ctx, base, total))
 	}
-	// The feeders come first, since the licences that are then let go may be meant for other nodes.
-	err = l.Slurm.reserveNodes(ctx, l.Name+feederSuffix, reservations, closed)
-	allowed := min(l.allowance.Update(now, room, used-unseen), total)
-	if failed := l.withhold(ctx, base, total-allowed); failed != nil {
-		return errors.Join(err, failed)
-	}
-
+	allowed := min(l.allowance.Update(now, room, used-site.unseen, 0), total)
 	reserved, _ := strconv.Atoi(own["Reserved"])
 	foreign := max(reserved-l.size(base)-l.size(next), 0) // somebody else reserves these
-	whenEmpty := min(l.allowance.WhenEmpty(room), total) - foreign
+	free, risky := allowed-foreign-used, site.atRisk(allowed, used)
 	var queue []pending
-	if allowed -= foreign; allowed-used < int(room.GetGpus()) { // otherwise no job can be short of licences
-		var failed error
-		if queue, failed = l.queue(ctx, licences); failed != nil {
-			return errors.Join(err, failed)
-		}
+	if free < int(room.GetGpus()) { // otherwise no job can be short of licences
+		queue, err = l.queue(ctx, licences)
 	}
-	if powersAll(room) && foreign == 0 && len(queue) > 0 && l.Slurm.preempts(ctx) {
-		return errors.Join(err, l.keep(ctx, now, next, 0), l.lend(ctx, queue, allowed-used))
+	held := slices.DeleteFunc(slices.Clone(queue), func(job pending) bool { return !job.held })
+	lends, kept := powersAll(room) && foreign == 0 && len(held) > 0 && l.Slurm.preempts(ctx), 0
+	if err != nil {
+		kept = l.size(next)
+	} else if !lends {
+		kept = l.turns.keep(now, held, used, allowed-foreign, min(l.allowance.WhenEmpty(room), total)-foreign)
 	}
-	return errors.Join(err, l.repay(ctx), l.keep(ctx, now, next, l.turns.keep(now, queue, used, allowed, whenEmpty)))
+	closed, excess, failed := l.place(ctx, now, site, risky, reservations, queue, free-kept)
+	err = errors.Join(noted, err, failed)
+
+	// What is taken away goes first, so that at no moment is more on offer than before or after.
+	name := l.Name + closedSuffix
+	had, failed := l.Slurm.reserved(ctx, reservations[name])
+	both := slices.Compact(slices.Sorted(slices.Values(slices.Concat(had, closed))))
+	if failed == nil {
+		failed = l.Slurm.reserveNodes(ctx, name, reservations[name], had, both)
+	}
+	steps := []func() error{
+		func() error { return l.withhold(ctx, base, total-allowed+excess) },
+		func() error { return l.keep(ctx, now, next, kept) },
+	}
+	if kept > l.size(next) {
+		slices.Reverse(steps)
+	}
+	if failed = errors.Join(failed, steps[0](), steps[1]()); failed == nil {
+		failed = l.Slurm.reserveNodes(ctx, name, reservations[name], both, closed)
+	}
+	if lends {
+		return errors.Join(err, failed, l.lend(ctx, held, free))
+	}
+	return errors.Join(err, failed, l.repay(ctx))
+}
+
+// noteShadow has the reservation that shadowSuffix names exist only while every node is in the shadow.
+func (l *Licence) noteShadow(ctx context.Context, room *pb.GetRoomResponse, note record) error {
+	watching := len(room.GetNodes()) > 0 && !slices.ContainsFunc(room.GetNodes(), func(n *pb.NodeRoom) bool { return !n.GetShadow() })
+	switch {
+	case watching && note["State"] != "ACTIVE":
+		return l.reserve(ctx, l.Name+shadowSuffix, note, 0, "UNLIMITED")
+	case !watching && note != nil:
+		return l.Slurm.change(ctx, "delete", "ReservationName="+l.Name+shadowSuffix)
+	}
+	return nil
 }
 
 // Close withholds every licence, since nothing will follow the caps from now on. ctx may have ended.
@@ -104,37 +140,6 @@ func (l *Licence) Close(ctx context.Context) {
 	if err := l.Resize(ctx, time.Now(), nil); err != nil && !errors.Is(err, ErrNoLicence) && !errors.Is(err, exec.ErrNotFound) {
 		slog.Warn("Slurm may go on starting jobs", "error", err)
 	}
-}
-
-// compare sets what Slurm has given out on each node beside what splay finds there. It returns how many
-// more accelerators are taken than splay counts, and Slurm's names for the nodes that are closed.
-// A job that has yet to show counts, with licences or without. One that Slurm has given up with its node does not.
-func (l *Licence) compare(ctx context.Context, room *pb.GetRoomResponse) (unseen int, closed []string, _ error) {
-	if powersAll(room) || len(room.GetNodes()) == 0 {
-		return 0, nil, nil
-	}
-	nodes := map[string]*pb.NodeRoom{}
-	for _, node := range room.GetNodes() {
-		nodes[node.GetName()] = node
-	}
-	hosts, err := l.Slurm.hosts(ctx, maps.Keys(nodes))
-	given := map[*pb.NodeRoom]int{} // one of splay's nodes may be several of Slurm's
-	for _, h := range hosts {
-		if node := nodes[h.node]; node != nil {
-			if given[node] += h.used; node.GetClosed() {
-				closed = append(closed, h.name)
-			}
-		}
-	}
-	for node, more := range given {
-		for _, gpus := range node.GetGangs() {
-			more -= int(gpus)
-		}
-		if more > 0 && !node.GetShadow() || more < 0 && node.GetSilent() {
-			unseen += more
-		}
-	}
-	return unseen, closed, err
 }
 
 // size returns how many licences a reservation holds now.

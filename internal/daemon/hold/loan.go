@@ -64,11 +64,17 @@ func (l *Licence) excuse(ctx context.Context, excused map[string]bool) error {
 			list = append(list, fmt.Sprintf("%s:%d", name, count))
 		}
 		slices.Sort(list)
-		job, _, throttled := strings.Cut(row[0], "%") // as in 7_[1-9%2]
-		if throttled {
-			job += "]"
-		}
-		err = errors.Join(err, l.Slurm.change(ctx, "update", "JobId="+job, "Licenses="+strings.Join(list, ","), "AdminComment="+comment))
+		err = errors.Join(err, l.Slurm.change(ctx, "update", "JobId="+firstTask(row[0]), "Licenses="+strings.Join(list, ","), "AdminComment="+comment))
 	}
 	return err
+}
+
+// firstTask names the first task of an array, such as 7_1 for 7_[1-99:2%4]. scontrol does not read
+// every list that squeue prints. Slurm gives a task that is changed a record of its own.
+func firstTask(job string) string {
+	array, tasks, listed := strings.Cut(job, "[")
+	if end := strings.IndexAny(tasks, "-,%]"); listed && end >= 0 {
+		return array + tasks[:end]
+	}
+	return job
 }

@@ -91,13 +91,18 @@ func (n *Nodes) Update(ctx context.Context, now time.Time, nodes []*pb.Node) err
 }
 
 // Outage says that the controllers did not answer. If that lasts, every governed node is at its floor.
-// If they have never said which those are, all are taken to be.
+// If they have never said which those are, all are taken to be, unless an earlier process noted that all are in the shadow.
 func (n *Nodes) Outage(ctx context.Context, now time.Time) error {
 	if n.heard.IsZero() {
 		n.heard = now
 	}
 	if n.lapsed = true; now.Sub(n.heard) < steadyFor {
 		return nil
+	}
+	if n.governed == nil {
+		if reservations, err := n.Slurm.show(ctx, "reservations", "ReservationName"); err != nil || reservations[n.Name+shadowSuffix] != nil {
+			return err
+		}
 	}
 	hosts, err := n.Slurm.hosts(ctx, maps.Keys(n.governed))
 	if err != nil {
@@ -155,7 +160,7 @@ func (n *Nodes) setAside(ctx context.Context, now time.Time, hosts []host) error
 				nodes = append(nodes, h.name)
 			}
 		}
-		failures = errors.Join(failures, n.Slurm.reserveNodes(ctx, n.Name+fault, reservations, nodes))
+		failures = errors.Join(failures, n.Slurm.reserveNodes(ctx, n.Name+fault, reservations[n.Name+fault], had, nodes))
 	}
 	return errors.Join(err, failures)
 }

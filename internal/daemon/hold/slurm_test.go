@@ -74,7 +74,7 @@ func TestTheReservationIsChangedOnlyWhenItMustBe(t *testing.T) {
 
 func TestRoomIsKeptForTheFirstJobThatLacksIt(t *testing.T) {
 	// The caps power 20, and 14 are in use.
-	const large, small = "1|batch|5|Licenses|splay:16\n", "2|batch|9|Licenses|splay:2\n"
+	const large, small = "1|batch|5|Licenses||splay:16\n", "2|batch|9|Licenses||splay:2\n"
 	for name, c := range map[string]struct {
 		queue string
 		kept  int
@@ -82,11 +82,11 @@ func TestRoomIsKeptForTheFirstJobThatLacksIt(t *testing.T) {
 		"all fit":                      {small, 0},
 		"a large job":                  {large, 20},
 		"a higher priority goes first": {large + small, 4},
-		"a higher tier goes first":     {small + "1|batch,urgent|5|Licenses|splay:16\n", 20},
-		"it could never fit":           {"1|batch|5|Licenses|splay:21\n", 0},
-		"it is held":                   {"1|batch|5|JobHeldUser|splay:16\n", 0},
-		"it lacks another licence":     {"1|batch|5|Licenses|splay:16,matlab\n", 0},
-		"it is heterogeneous":          {"1+0|batch|5|Resources|splay:16\n", 0},
+		"a higher tier goes first":     {small + "1|batch,urgent|5|Licenses||splay:16\n", 20},
+		"it could never fit":           {"1|batch|5|Licenses||splay:21\n", 0},
+		"it is held":                   {"1|batch|5|JobHeldUser||splay:16\n", 0},
+		"it lacks another licence":     {"1|batch|5|Licenses||splay:16,matlab\n", 0},
+		"it is heterogeneous":          {"1+0|batch|5|Resources||splay:16\n", 0},
 	} {
 		slurm := fakeSlurm{answers: map[string]string{
 			"licenses":     "LicenseName=splay Total=1000 Used=14 Reserved=980\nLicenseName=matlab Total=1 Used=1 Free=0\n",
@@ -149,7 +149,7 @@ type nodesRig struct {
 func newNodesRig(t *testing.T) *nodesRig {
 	t.Helper()
 	r := &nodesRig{T: t, now: time.Now()}
-	r.answers = map[string]string{"sinfo": "n1|n1|none\nn1|n1|none\nn2|n2|none\nn3|host3|none\nn4|n4|none\nn5|n5|none\n"}
+	r.answers = map[string]string{"sinfo": "n1|n1|none|mix|batch\nn1|n1|none|mix|batch\nn2|n2|none|mix|batch\nn3|host3|none|mix|batch\nn4|n4|none|mix|batch\nn5|n5|none|mix|batch\n"}
 	r.Nodes = Nodes{Name: "splay", Slurm: r.run}
 	for _, name := range []string{"n1", "n2.example", "host3", "n4", "n5"} {
 		r.nodes = append(r.nodes, &pb.Node{Name: name, Mode: pb.NodeMode_NODE_MODE_ADOPT, State: pb.NodeState_NODE_STATE_READY})
@@ -241,7 +241,7 @@ func TestAServiceThatStartsDuringAnOutageExtendsLimits(t *testing.T) {
 }
 
 func TestSlurmsNodesAreComparedWithSplays(t *testing.T) {
-	const large, withheld = "1|batch|5|Licenses|splay:16\n", "update ReservationName=splay Licenses=splay:"
+	const large, withheld = "1|batch|5|Licenses||splay:16\n", "update ReservationName=splay Licenses=splay:"
 	busy := map[string]uint32{"a": 8}
 	// The caps power 17 of 24, and splay finds 8 in use on n1.
 	for name, c := range map[string]struct {
@@ -250,18 +250,14 @@ func TestSlurmsNodesAreComparedWithSplays(t *testing.T) {
 		licences             int
 		want                 string
 	}{
-		"a licensed job":               {n1: &pb.NodeRoom{Gangs: busy}, sinfo: "n1|n1|gpu:a:5(IDX:0,2-5),gpu:(null):3(IDX:N/A),nic:1", licences: 8, want: withheld + "7"},
-		"a slow start hides no others": {n1: &pb.NodeRoom{Gangs: busy}, sinfo: "n1|n1|gpu:0\nn2|n2|gpu:8", licences: 8, want: withheld + "15"},
-		"a start with no licence":      {n1: &pb.NodeRoom{Gangs: busy}, sinfo: "n1|n1|gpu:8\nn2|n2|gpu:4", licences: 8, want: withheld + "11"},
-		"a dead node's job has gone":   {n1: &pb.NodeRoom{Gangs: busy, Silent: true}, sinfo: "n1|n1|gpu:0", queue: large, want: withheld + "7"},
-		"only the agent is dead":       {n1: &pb.NodeRoom{Gangs: busy, Silent: true}, sinfo: "n1|n1|gpu:8", want: withheld + "15"},
-		"no room for what cannot fit":  {n1: &pb.NodeRoom{Gangs: busy}, sinfo: "n1|n1|gpu:0", queue: large, want: withheld + "15"},
-		"a feeder is spent": {
-			n1: &pb.NodeRoom{Gangs: busy, Closed: true}, sinfo: "n1|n1|gpu:8", licences: 8,
-			want: "create reservation ReservationName=splay-feeder-cap Nodes=n1; " + withheld + "7",
-		},
+		"a licensed job":               {n1: &pb.NodeRoom{Gangs: busy}, sinfo: "n1|n1|gpu:a:5(IDX:0,2-5),gpu:(null):3(IDX:N/A),nic:1|mix|batch", licences: 8, want: withheld + "7"},
+		"a slow start hides no others": {n1: &pb.NodeRoom{Gangs: busy}, sinfo: "n1|n1|gpu:0|mix|batch\nn2|n2|gpu:8|mix|batch", licences: 8, want: withheld + "15"},
+		"a start with no licence":      {n1: &pb.NodeRoom{Gangs: busy}, sinfo: "n1|n1|gpu:8|mix|batch\nn2|n2|gpu:4|mix|batch", licences: 8, want: withheld + "11"},
+		"a dead node's job has gone":   {n1: &pb.NodeRoom{Gangs: busy, Silent: true}, sinfo: "n1|n1|gpu:0|mix|batch", queue: large, want: withheld + "7"},
+		"only the agent is dead":       {n1: &pb.NodeRoom{Gangs: busy, Silent: true}, sinfo: "n1|n1|gpu:8|mix|batch", want: withheld + "15"},
+		"no room for what cannot fit":  {n1: &pb.NodeRoom{Gangs: busy}, sinfo: "n1|n1|gpu:0|mix|batch", queue: large, want: withheld + "15"},
 		"Slurm refuses to make a large reservation": {
-			n1: &pb.NodeRoom{Gangs: busy}, sinfo: "n1|n1|gpu:8", licences: 8, queue: large, refuse: "create reservation ReservationName=splay-next Licenses=splay:17",
+			n1: &pb.NodeRoom{Gangs: busy}, sinfo: "n1|n1|gpu:8|mix|batch", licences: 8, queue: large, refuse: "create reservation ReservationName=splay-next Licenses=splay:17",
 			want: "create reservation ReservationName=splay-next Licenses=splay:0; create reservation ReservationName=splay-next Licenses=splay:17; " +
 				withheld + "7; update ReservationName=splay-next Licenses=splay:17",
 		},
@@ -281,13 +277,46 @@ func TestSlurmsNodesAreComparedWithSplays(t *testing.T) {
 }
 
 func TestNothingStartsWithoutSplayUnlessItOnlyWatches(t *testing.T) {
-	for shadow, want := range map[bool]string{false: "create reservation ReservationName=splay Licenses=splay:24", true: ""} {
-		slurm := fakeSlurm{answers: map[string]string{"licenses": "LicenseName=splay Total=24 Used=0\n"}}
-		l := Licence{Name: "splay", Slurm: slurm.run}
-		err := l.Resize(t.Context(), time.Now(), &pb.GetRoomResponse{Gpus: 24, PowerableGpus: 24, Nodes: []*pb.NodeRoom{{Shadow: shadow}}})
-		l.Close(t.Context())
-		if did := slurm.did(); did != want || err != nil {
-			t.Errorf("did %q, with %v", did, err)
+	const stopped = "create reservation ReservationName=splay Licenses=splay:24"
+	slurm := fakeSlurm{answers: map[string]string{"licenses": "LicenseName=splay Total=24 Used=0\n"}}
+	for i, step := range []struct {
+		shadow       bool
+		want, closed string
+	}{
+		{false, "", stopped},
+		{true, "create reservation ReservationName=splay-shadow Licenses=splay:0", ""},
+		{true, "", ""},
+		{false, "delete ReservationName=splay-shadow", stopped},
+	} {
+		room := &pb.GetRoomResponse{Gpus: 24, PowerableGpus: 24, Nodes: []*pb.NodeRoom{{Shadow: step.shadow}}}
+		err := (&Licence{Name: "splay", Slurm: slurm.run}).Resize(t.Context(), time.Now(), room)
+		did := slurm.did()
+		if slurm.answers["reservations"] = ""; step.shadow {
+			slurm.answers["reservations"] = shadowNote
+		}
+		(&Licence{Name: "splay", Slurm: slurm.run}).Close(t.Context()) // as after a restart
+		if closed := slurm.did(); did != step.want || closed != step.closed || err != nil {
+			t.Errorf("step %d: did %q and then %q, with %v", i, did, closed, err)
+		}
+	}
+}
+
+const shadowNote = "ReservationName=splay-shadow Licenses=splay:0 State=ACTIVE\n"
+
+func TestAServiceThatStartsDuringAnOutageLeavesJobsInTheShadowAlone(t *testing.T) {
+	r := newNodesRig(t)
+	r.answers["--nodelist=n1,n2,n3,n4,n5"], r.answers["squeue"], r.nodes = "1|N/A|gres:gpu:8|N/A|N/A\n", "1|5:00\n", nil
+	r.answers["reservations"] = shadowNote
+	r.after(0, "")
+	r.after(steadyFor, "")
+}
+
+func TestOneTaskOfAnArrayIsExcused(t *testing.T) {
+	for _, name := range []string{"4_[11-99:2]", "4_[11,13,17-19,2...]", "4_[11-20%2]", "4_[11%2]", "4_[11]", "4_11"} {
+		slurm := fakeSlurm{answers: map[string]string{"squeue": name + "|splay:2|(null)\n"}}
+		err := (&Licence{Name: "splay", Slurm: slurm.run}).excuse(t.Context(), map[string]bool{name: true})
+		if did := slurm.did(); !strings.HasPrefix(did, "update JobId=4_11 ") || err != nil {
+			t.Errorf("%s: did %q, with %v", name, did, err)
 		}
 	}
 }
@@ -305,7 +334,7 @@ func TestAJobThatMayPreemptIsExcusedItsLicencesWhileTheCapsPowerAll(t *testing.T
 		{24, "splay:0", "splay-owes=2 own", ""},
 		{0, "splay:0", "splay-owes=2 own", "create reservation ReservationName=splay Licenses=splay:24; update JobId=4 Licenses=splay:2 AdminComment=own"},
 	} {
-		slurm.answers["--states=PENDING"] = "4|urgent|9|Licenses|" + step.licences + "\n5|urgent|8|Licenses|splay:1\n"
+		slurm.answers["--states=PENDING"] = "4|urgent|9|Licenses||" + step.licences + "\n5|urgent|8|Licenses||splay:1\n"
 		slurm.answers["--licenses=splay"] = "4|" + step.licences + "|" + step.comment + "\n5|splay:1|(null)\n"
 		err := (&Licence{Name: "splay", Slurm: slurm.run}).Resize(t.Context(), time.Now(), &pb.GetRoomResponse{Gpus: 24, PowerableGpus: step.powerable, UsedGpus: 24})
 		if did := slurm.did(); did != step.want || err != nil {

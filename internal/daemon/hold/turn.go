@@ -17,28 +17,31 @@ import (
 // passOverFor is how long no room is kept for a job that had room, and was then held by something else.
 const passOverFor = 10 * time.Minute
 
-// pending is a job in Slurm's queue that asks for the licence.
+// pending is a job in Slurm's queue.
 type pending struct {
 	id, partition  string
 	tier, priority int
 	need           int
 	reason         string // Slurm's, for which it waits
+	nodes          string // those that it names
+	// held says that it asks for the licence. That leaves out a heterogeneous job: only
+	// Slurm's backfill starts those, and others would take their room first.
+	held bool
 }
 
-// queue returns the jobs that ask for the licence and lack no other, in the order in which Slurm tries them.
-// It leaves out heterogeneous ones: only Slurm's backfill starts those, and others would take their room first.
+// queue returns the jobs that lack no other licence, in the order in which Slurm tries them.
 func (l *Licence) queue(ctx context.Context, licences map[string]record) ([]pending, error) {
-	rows, err := l.Slurm.table(ctx, "squeue", []string{"JobArrayID", "Partition", "PriorityLong", "Reason", "Licenses"}, "--states=PENDING", "--sort=V,i")
+	rows, err := l.Slurm.table(ctx, "squeue", []string{"JobArrayID", "Partition", "PriorityLong", "Reason", "ReqNodes", "Licenses"}, "--states=PENDING", "--sort=V,i")
 	if err != nil || len(rows) == 0 {
 		return nil, err
 	}
 	partitions, err := l.Slurm.show(ctx, "partitions", "PartitionName")
 	var queue []pending
 	for _, row := range rows {
-		asked := counts(row[4])
-		job := pending{id: row[0], partition: row[1], need: asked[l.Name], reason: row[3]}
+		asked := counts(row[5])
 		_, asks := asked[l.Name] // for none, while it is excused
-		if delete(asked, l.Name); !asks || whole(job.id) != job.id || lacksAny(asked, licences) {
+		job := pending{id: row[0], partition: row[1], need: asked[l.Name], reason: row[3], nodes: row[4], held: asks && whole(row[0]) == row[0]}
+		if delete(asked, l.Name); lacksAny(asked, licences) {
 			continue
 		}
 		job.priority, _ = strconv.Atoi(row[2])

@@ -99,7 +99,8 @@ func (c *Controller) Update(ctx context.Context, now time.Time, room *pb.GetRoom
 	var verdicts []verdict
 	whenEmpty := 0
 	if room != nil {
-		allowed := c.allowance.Update(now, room, c.own(room, workloads, all.admitted))
+		own, leaving := c.own(room, workloads, all.admitted)
+		allowed := c.allowance.Update(now, room, own, leaving)
 		whenEmpty = c.allowance.WhenEmpty(room)
 		verdicts = decide(&all, allowed-admitted, whenEmpty)
 	} else {
@@ -180,17 +181,18 @@ func (c *Controller) sort(now time.Time, workloads []*workload, checks []string)
 
 // own returns how many of the accelerators that splay finds in use are not other work's. Those are the
 // admitted workloads', and those of any workload on a silent node, where Kubernetes knows better what runs.
-func (c *Controller) own(room *pb.GetRoomResponse, workloads []*workload, admitted []claim) (own int) {
+// Of the rest, those that are leaving belong to the pods of workloads that were evicted, have finished or are gone.
+func (c *Controller) own(room *pb.GetRoomResponse, workloads []*workload, admitted []claim) (own, leaving int) {
 	if len(room.GetNodes()) == 0 { // the controllers are of an earlier release
 		for _, w := range admitted {
 			own += w.gpus
 		}
-		return own
+		return own, 0
 	}
-	named := map[string]bool{}
+	named, running := map[string]bool{}, map[string]bool{}
 	for _, w := range workloads {
 		for _, name := range w.gangs() {
-			named[name] = true
+			named[name], running[name] = true, running[name] || w.is("Admitted") && w.holdsQuota() && !w.is("Finished")
 		}
 	}
 	found, gangs := map[string]int{}, map[string]bool{}
@@ -208,9 +210,15 @@ func (c *Controller) own(room *pb.GetRoomResponse, workloads []*workload, admitt
 		for _, name := range w.gangs() {
 			shown := min(w.gpus, found[name])
 			own, w.gpus, found[name] = own+shown, w.gpus-shown, found[name]-shown
+			running[name] = false // any more are those of pods that it has replaced
 		}
 	}
-	return own
+	for name, gpus := range found {
+		if gangs[name] && !running[name] {
+			leaving += gpus
+		}
+	}
+	return own, leaving
 }
 
 // fits is the message of a pass.

@@ -185,11 +185,20 @@ func TestAWorkloadThatIsTooLargeGivesUpItsQuotaUntilItFits(t *testing.T) {
 	}
 }
 
-// The check cannot say where a workload's pods go, and Kubernetes is not told which nodes are closed.
+func TestAWorkloadKeepsItsQuotaWhileItsVictimStops(t *testing.T) {
+	r := newRig(t)
+	r.nodes = []*pb.NodeRoom{{Gangs: map[string]uint32{"kubernetes//victim": 2}}}
+	r.workload("victim", 0, 0, pending, "", "QuotaReserved", "Requeued", "podSetAssignments", "none", `"priority"`, asks(1))
+	r.workload("urgent", 9, 7, pending, "")
+	r.wantPassed(7)
+	r.wantPatch("urgent", "waiting for power for its 7")
+}
+
+// The check cannot say where a workload's pods go, and Kubernetes is not told which nodes lack watts.
 func TestAWorkloadIsKeptOffAFeederThatCannotPowerIt(t *testing.T) {
 	r := newRig(t)
 	r.workload("a", 0, 8, pending, "")
-	room := &pb.GetRoomResponse{Gpus: 16, PowerableGpus: 8, Nodes: []*pb.NodeRoom{{Name: "open"}, {Name: "spent", Closed: true}}}
+	room := &pb.GetRoomResponse{Gpus: 16, PowerableGpus: 8, FeederSpareW: map[uint32]float64{1: 0}, Nodes: []*pb.NodeRoom{{Name: "open"}, {Name: "spent", Feeder: 1}}}
 	if err := r.Update(t.Context(), time.Now(), room); err != nil {
 		t.Fatal(err)
 	}

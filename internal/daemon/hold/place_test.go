@@ -1,0 +1,204 @@
+package hold
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	pb "splay/api/splayv1"
+	"splay/test/openbug"
+)
+
+// placeRig has four nodes of eight accelerators, of which each needs 100 W. The first
+// two are on one feeder and the others on a second, and each feeder can power 12.
+type placeRig struct {
+	*testing.T
+	Licence
+	now    time.Time
+	room   *pb.GetRoomResponse
+	given  [4]int // by Slurm
+	states [4]string
+	queue  string
+
+	reservations map[string]record
+	// check is called after each change.
+	check func()
+}
+
+func newPlaceRig(t *testing.T) *placeRig {
+	t.Helper()
+	r := &placeRig{T: t, now: time.Now(), states: [4]string{"idle", "idle", "idle", "idle"}, reservations: map[string]record{}, check: func() {}}
+	r.Licence = Licence{Name: "splay", Slurm: r.run}
+	r.room = &pb.GetRoomResponse{Gpus: 32, PowerableGpus: 24, SpareW: 10_000, FeederSpareW: map[uint32]float64{0: 1200, 1: 1200}}
+	for i := range uint32(4) {
+		r.room.Nodes = append(r.room.Nodes, &pb.NodeRoom{Name: fmt.Sprint("n", i+1), Feeder: i / 2, Gpus: 8, LeastW: 100, Gangs: map[string]uint32{}})
+	}
+	return r
+}
+
+// start has Slurm start a job on a node, and splay find it.
+func (r *placeRig) start(node, gpus int) {
+	n := r.room.GetNodes()[node-1]
+	watts := float64(gpus) * n.GetLeastW()
+	r.given[node-1] += gpus
+	n.Gangs["job"] += uint32(gpus)
+	r.room.UsedGpus += uint32(gpus)
+	if r.room.SpareW -= watts; r.room.FeederSpareW != nil {
+		r.room.FeederSpareW[n.GetFeeder()] -= watts
+	}
+}
+
+func (r *placeRig) used() int { return r.given[0] + r.given[1] + r.given[2] + r.given[3] }
+
+func (r *placeRig) run(_ context.Context, program string, args ...string) (output string, _ error) {
+	switch last := args[len(args)-1]; {
+	case program == "sinfo":
+		for i, state := range r.states {
+			output += fmt.Sprintf("n%d|localhost|gpu:%d|%s|batch\n", i+1, r.given[i], state)
+		}
+		return output + "n2||||debug\nn4||||debug\n", nil
+	case slices.Contains(args, "--states=PENDING"):
+		return r.queue, nil
+	case slices.Contains(args, "hostnames"):
+		return strings.ReplaceAll(last, ",", "\n"), nil
+	case last == "licenses":
+		return fmt.Sprintf("LicenseName=splay Total=1000 Used=%d\n", r.used()), nil
+	case last == "reservations":
+		for name, fields := range r.reservations {
+			output += fmt.Sprintf("ReservationName=%s Nodes=%s Licenses=%s State=ACTIVE\n", name, fields["Nodes"], fields["Licenses"])
+		}
+	case program == "scontrol" && !slices.Contains(args, "show"):
+		fields := record{}
+		for _, arg := range args {
+			name, value, _ := strings.Cut(arg, "=")
+			fields[name] = value
+		}
+		if r.reservations[fields["ReservationName"]] = fields; args[0] == "delete" {
+			delete(r.reservations, fields["ReservationName"])
+		}
+		r.check()
+	}
+	return output, nil
+}
+
+// offer returns the free licences and the closed nodes.
+func (r *placeRig) offer() string {
+	free := 1000 - r.used()
+	for _, fields := range r.reservations {
+		free -= counts(fields["Licenses"])["splay"]
+	}
+	return strings.TrimSpace(strconv.Itoa(free) + " " + r.reservations["splay"+closedSuffix]["Nodes"])
+}
+
+func (r *placeRig) after(d time.Duration, want string) {
+	r.Helper()
+	r.now = r.now.Add(d)
+	if err := r.Resize(r.Context(), r.now, r.room); err != nil || r.offer() != want {
+		r.Errorf("the offer is %q (%v), want %q", r.offer(), err, want)
+	}
+}
+
+func TestNodesThatTheirFeederCannotPowerAreClosed(t *testing.T) {
+	r := newPlaceRig(t)
+	r.after(0, "24 n2,n4")
+	r.start(4, 4)
+	r.after(Every, "20 n2,n3")
+	r.room.PowerableGpus, r.room.SpareW = 10, 600 // the site's count now keeps the feeders' caps too
+	r.after(Every, "6")
+
+	// The licences of a job that ends are good on any feeder, so no node stays open that is beyond its feeder's watts.
+	r = newPlaceRig(t)
+	r.start(1, 8)
+	r.start(3, 8)
+	r.after(0, "8 n2,n4")
+}
+
+func TestNoNodeStaysClosedOnceEveryLicenceIsWithheld(t *testing.T) {
+	r := newPlaceRig(t)
+	r.after(0, "24 n2,n4")
+	r.room = nil
+	r.after(Every, "0")
+}
+
+func TestAFeedersWattsGoToTheNodesThatSlurmCanUse(t *testing.T) {
+	r := newPlaceRig(t)
+	r.states[0], r.reservations["splay"+badCard] = "drain", record{"Nodes": "n3"}
+	r.after(0, "24 n1,n3")
+
+	// Slurm has taken its job from a dead node, whose watts come free on that node's feeder only.
+	r = newPlaceRig(t)
+	r.start(1, 8)
+	r.start(3, 8)
+	r.room.Nodes[2].Silent, r.given[2], r.states[2] = true, 0, "down*"
+	r.after(0, "16 n2,n3")
+}
+
+func TestLicencesFromTheShadowStartNothingThatLacksWatts(t *testing.T) {
+	r := newPlaceRig(t)
+	r.room.FeederSpareW, r.room.SpareW, r.room.PowerableGpus = nil, 400, 4
+	for _, node := range r.room.GetNodes()[1:] {
+		node.Shadow, node.LeastW = true, 0
+	}
+	r.after(0, "4")
+	r.start(2, 8)
+	r.room.PowerableGpus = 12
+	r.after(Every, "4 n1")
+	r.queue = "1|batch|5|Resources|n1|splay:2\n"
+	r.after(Every, "4")
+}
+
+func TestAJobThatNeedsClosedNodesIsGivenAnOpening(t *testing.T) {
+	r := newPlaceRig(t)
+	r.after(0, "24 n2,n4")
+	r.check = func() {
+		if !slices.Contains([]string{"24 n2,n4", "12 n2,n4", "12", "24 n1,n2,n3,n4", "24 n1,n3"}, r.offer()) {
+			t.Errorf("for a moment the offer is %q", r.offer())
+		}
+	}
+	r.queue = "1|batch|5|Resources||splay:3\n2|debug|4|ReqNodeNotAvail, May be reserved for other job||splay:16\n3|batch|3|Dependency||splay:1\n"
+	r.after(Every, "12")
+	r.after(openFor-1, "12")
+	r.after(1, "24 n2,n4")
+	r.after(openFor, "24 n1,n3") // no one feeder can power the second job
+	r.after(openFor, "24 n2,n4")
+	r.after(openFor, "24 n2,n4")
+	r.after(reopenAfter, "12")
+	r.queue = ""
+	r.after(Every, "24 n2,n4")
+
+	// Neither feeder can power a whole node, and that does not stop the site.
+	r = newPlaceRig(t)
+	r.room.PowerableGpus, r.room.FeederSpareW = 7, map[uint32]float64{0: 400, 1: 300}
+	r.after(0, "7 n1,n2,n3,n4")
+	r.queue = "1|batch|5|Resources||splay:4\n"
+	r.after(Every, "4 n3,n4")
+}
+
+// A reservation takes whole nodes, and a licence is good on any.
+func TestAJobThatTakesPartsOfNodesOnSeveralFeedersStarts(t *testing.T) {
+	r := newPlaceRig(t)
+	r.queue = "1|batch|5|Resources||splay:15\n" // five on each of three nodes
+	fewest := 4
+	for range 100 {
+		r.now = r.now.Add(Every)
+		if err := r.Resize(t.Context(), r.now, r.room); err != nil {
+			t.Fatal(err)
+		}
+		fewest = min(fewest, strings.Count(r.offer(), "n"))
+	}
+	openbug.Expect(t, "Slurm's job may wait for ever for nodes that are closed", fewest > 1, "three nodes were never open")
+}
+
+func TestAJobThatEndsDuringAnOpeningPaysForNoStartElsewhere(t *testing.T) {
+	r := newPlaceRig(t)
+	r.start(1, 8)
+	r.start(3, 8)
+	r.queue = "1|batch|5|Resources||splay:4\n"
+	r.after(0, "4")
+	r.given[2] = 0
+	openbug.Expect(t, "Slurm may start a job over a feeder's budget during an opening", r.offer() == "12", "12 licences are free for n2, whose feeder can power 4")
+}
