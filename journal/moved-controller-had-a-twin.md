@@ -27,6 +27,8 @@
 
 An independent tester (a model) later found that the old machine still spoke for its id in `splay controllers`, so a `trust-disk` that reached it was refused. A controller that is listed elsewhere now leaves both to whatever answers at the listed address: `TestTrustIsGivenThroughTheOldMachineOfAMovedController`.
 
+The same tester found that the old machine kept voiding the pass of a new one that spelt its address differently, since neither named the listed address. A spelling under which the pass has been shown now counts as that address: `TestACopyDisturbsNoMemberThatSpellsItsAddressDifferently`.
+
 **Not covered.** Two live machines behind one name, as after a change in DNS, are one address to splay. Without a majority, an address changes only [on the operator's word](carried-disk.md).
 
 **Tests.** `TestTheOldMachineOfAMovedControllerCountsForNothing`, `TestACopyOfAControllerDisturbsNobody`, `TestAMemberRejoinsThoughItKnowsNoRightAddress` and the storm `TestMovesAmongFaults` in `consensus`; `TestNothingGoesToAnAddressThatHasChanged` in `peer`; `TestTelemetryIsTakenOnlyFromThisCluster` in `controllerd`.

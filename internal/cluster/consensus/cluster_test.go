@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"cmp"
 	"container/heap"
 	"encoding/binary"
 	"fmt"
@@ -179,6 +180,7 @@ type host struct {
 
 	id      site.ControllerID
 	machine site.ControllerID // its place in hosts, from 1
+	spelt   string            // how this boot spells its address, if not as the others do
 	disk    store.Memory
 	stalled mono.Time     // the disk, until
 	paused  mono.Time     // the process, until
@@ -276,7 +278,7 @@ func (h *host) Send(m *consensus.Message) {
 		h.sentBytes += len(data)
 		h.trace = fold(h.trace, binary.BigEndian.AppendUint64(data, uint64(h.now)))
 	}
-	m.Origin = h.address()
+	m.Origin = cmp.Or(h.spelt, h.address())
 	for again := true; again; again = h.random.Float64() < h.repeat {
 		delay := h.delay + h.upTo(h.jitter)
 		if h.random.Float64() < h.late {

@@ -25,7 +25,7 @@ func (n *Node) Members() Membership { return n.newest }
 // relocate takes a peer's address. Nothing that came from the one before counts any longer.
 func (n *Node) relocate(p *peer, address string) {
 	if p.address != "" && p.address != address {
-		p.moves++
+		p.moves, p.spelling = p.moves+1, ""
 		p.issued, p.heard, p.called, p.question, p.answer = n.random.Uint64(), 0, 0, nil, nil
 	}
 	p.address = address
@@ -34,7 +34,7 @@ func (n *Node) relocate(p *peer, address string) {
 // locate takes note of where a message says that it comes from, and reports whether to read on.
 //
 // A member that names another address than the membership's may only spell it differently, and then
-// shows the pass like any other. So it is ignored only while a process that names the right one is calling.
+// shows the pass like any other. So it is ignored only while another process, which has done either, is calling.
 func (n *Node) locate(p *peer, m *Message) bool {
 	if m.Origin == "" {
 		return true
@@ -44,7 +44,10 @@ func (n *Node) locate(p *peer, m *Message) bool {
 	} else if !n.within(p.called, leaderSilence) && !n.alive(p.id) {
 		n.relocate(p, n.whereabouts(listed, m))
 	}
-	if m.Origin == p.address {
+	if m.Origin != p.address && m.envelope.Pass == p.issued {
+		p.spelling = m.Origin
+	}
+	if m.Origin == p.address || m.Origin == p.spelling {
 		p.called = n.now
 		return true
 	}

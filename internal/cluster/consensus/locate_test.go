@@ -169,6 +169,18 @@ func TestACopyOfAControllerDisturbsNobody(t *testing.T) {
 	}
 }
 
+func TestACopyDisturbsNoMemberThatSpellsItsAddressDifferently(t *testing.T) {
+	c, leader := addressed(t, 3)
+	c.others(leader)[0].crash()
+	needed := c.others(leader)[0]
+	needed.spelt = "by its number"
+	c.run(time.Second)
+	c.addTwin(needed).start()
+	for range 500 {
+		mustCommit(t, leader, 10*ms)
+	}
+}
+
 func TestAMemberRejoinsThoughItKnowsNoRightAddress(t *testing.T) {
 	for name, successor := range map[string]func(*host) *host{
 		"replaced": func(old *host) *host { return old.addHost() },

@@ -20,9 +20,10 @@ import (
 // messages that show it, and draws a new one whenever it hears another boot.
 // A dead boot cannot learn that one; a live boot learns it from the next message.
 type peer struct {
-	id      site.ControllerID
-	address string
-	moves   uint64 // is added to the round in which it is asked, so that no answer from an earlier address counts
+	id       site.ControllerID
+	address  string
+	spelling string // another name for it, under which a process has shown the pass
+	moves    uint64 // is added to the round in which it is asked, so that no answer from an earlier address counts
 
 	boot   uint64 // the last one heard
 	issued uint64 // the pass that it must show
