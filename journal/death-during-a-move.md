@@ -8,6 +8,8 @@
 
 Committing a move only when something answers at the new address was rejected, because scripts run `add` first.
 
+An independent tester (a model) then found that a move to an empty directory left no step that worked. The survivor was not waiting, so trust in it was refused, and the empty disk waited for the dead controller. Trust in one disk now also ends the wait of the empty voters that have heard from it: `TestTrustInTheOneDiskThatIsLeftEndsTheWaitOfAnEmptyOne`.
+
 **Cost.** A stored member has one more optional field, from format 2.
 
 **Not covered.** A death after a second move of a controller that has not yet arrived leaves no majority until the dead one is back. A death during the readmission has [an entry of its own](death-during-a-readmission.md).

@@ -100,6 +100,24 @@ func TestTrustIsGivenThroughTheOldMachineOfAMovedController(t *testing.T) {
 	f.shows("status --strict --controllers "+f.addresses[3], "40 kW")
 }
 
+func TestTrustInTheOneDiskThatIsLeftEndsTheWaitOfAnEmptyOne(t *testing.T) {
+	for name, restarts := range map[string][]int{"it has run on": nil, "it has restarted": {1}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFive(t, 3)
+			f.awaitVoters(3)
+			f.kill(append(restarts, 2, 3)...)
+			if err := os.RemoveAll(filepath.Join(f.dir, "c2")); err != nil {
+				t.Fatal(err)
+			}
+			f.boot(append(restarts, 2)...)
+			f.shows("controllers --stale --controllers "+f.addresses[0], "has an empty disk, and waits to hear from a leader or from controllers [3]")
+			f.shows("controllers trust-disk", "give its ID")
+			f.shows("controllers trust-disk 1", "controllers [2] copy it")
+			f.shows("status --strict", "50 kW")
+		})
+	}
+}
+
 func TestTrustIsGivenThroughAControllerWithAnEmptyDisk(t *testing.T) {
 	f := newFive(t, 5)
 	f.awaitVoters(5)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
@@ -24,7 +25,7 @@ This is your word that the waiting controllers' disks were neither wiped nor rol
 untrue, acknowledged jobs may be lost. With no ID it covers every controller that waits with a log on
 its disk, and does nothing unless that restores a majority.
 
-If most disks are empty, give the ID of the controller whose disk is left. Make sure first that it is
+If most disks are empty or lost, give the ID of the controller whose disk is left. Make sure first that it is
 still a member: the disk of one that was removed would found a second cluster.
 
 If a disk has been carried to a new address, give its ID, and only that address in --controllers.
@@ -39,12 +40,47 @@ Make sure first that nothing runs at the old address: both would count as that c
 		if err != nil {
 			return err
 		}
-		response, err := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: id})
-		if err != nil {
-			return err
-		}
-		return s.report(response, "controller %d trusts its disk", id)
+		return s.trustOneDisk(ctx, id)
 	})
+}
+
+// trustOneDisk also ends the wait of the empty disks that can copy this one, since it may need their votes.
+func (s *session) trustOneDisk(ctx context.Context, id uint32) error {
+	_, refusal := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: id})
+	if refusal != nil && !strings.Contains(refusal.Error(), "not waiting") {
+		return refusal
+	}
+	list, _ := s.ListControllers(ctx, &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STALE, Probe: true})
+	empty := waitingEmpty(list.GetControllers(), id)
+	for _, other := range empty {
+		_, err := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: other})
+		if err != nil && client.Code(err) != connect.CodeFailedPrecondition { // a leader may have let it in meanwhile
+			return unfinished(err, "controller %d trusts its disk, but controller %d may still wait", id, other)
+		}
+	}
+	switch {
+	case len(empty) > 0:
+		return s.report(&pb.TrustDiskResponse{}, "controller %d trusts its disk, and controllers %v copy it", id, empty)
+	case refusal != nil:
+		return refusal
+	}
+	return s.report(&pb.TrustDiskResponse{}, "controller %d trusts its disk", id)
+}
+
+// waitingEmpty returns the voters with empty disks that have heard from all who are up, the source among them, and wait for the rest.
+func waitingEmpty(controllers []*pb.Controller, source uint32) (ids []uint32) {
+	up := func(id uint32) bool {
+		return slices.ContainsFunc(controllers, func(c *pb.Controller) bool { return c.GetId() == id && c.GetReachable() })
+	}
+	if !slices.ContainsFunc(controllers, func(c *pb.Controller) bool { return c.GetId() == source && c.GetVoter() && c.GetApplied() > 0 }) {
+		return nil
+	}
+	for _, c := range controllers {
+		if c.GetVoter() && c.GetApplied() == 0 && len(c.GetWaitsFor()) > 0 && !slices.ContainsFunc(c.GetWaitsFor(), up) {
+			ids = append(ids, c.GetId())
+		}
+	}
+	return ids
 }
 
 func (s *session) trustWaitingDisks(ctx context.Context) error {
@@ -112,6 +148,9 @@ func disksToTrust(controllers []*pb.Controller) (waiting, silent []uint32, err e
 		}
 	}
 	switch {
+	case 2*whole <= voters && slices.ContainsFunc(controllers, func(c *pb.Controller) bool { return len(waitingEmpty(controllers, c.GetId())) > 0 }):
+		return nil, nil, fmt.Errorf("only %d of the %d voters answer and have a log on their disks, which is no majority: "+
+			"start more of them, or if you are sure that one's disk is current, give its ID", whole, voters)
 	case len(waiting) == 0:
 		return nil, nil, errors.New("no controller waits for a silent one; `splay controllers` shows how each is")
 	case 2*whole <= voters:
