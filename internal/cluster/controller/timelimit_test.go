@@ -76,3 +76,18 @@ func TestUntilAnUpgradeEndsNoJobIsFailedForTimeUnheard(t *testing.T) {
 		}
 	}
 }
+
+func TestATimeLimitCountsFromTheLastRepeatOfAClaim(t *testing.T) {
+	c := newCluster(t, 1, testSite(1))
+	command := submit("", 8)
+	command.Submit.Spec.TimeLimit = time.Minute
+	id := c.do(command).Job
+	c.await(id, state.Running)
+	for _, heldUp := range []time.Duration{40 * time.Second, 0} {
+		c.do(state.Command{Claim: &state.Claim{Node: 1, Job: id, Attempt: 1, Nonce: 7}})
+		c.run(heldUp)
+	}
+	if took := c.await(id, state.Stopping); took.Round(time.Second) != time.Minute {
+		t.Errorf("it was stopped after %v", took)
+	}
+}

@@ -26,6 +26,9 @@ func (s *State) claim(at site.Time, c *Claim) Result {
 		return refused(NotFound, "there is no task of job %d, attempt %d, on node %d", c.Job, c.Attempt, c.Node)
 	}
 	switch i := slices.IndexFunc(node.Claims, func(other Claim) bool { return other.Job == c.Job && other.Attempt == c.Attempt }); {
+	case i >= 0 && node.Claims[i] == *c && c.Nonce != 0 && s.Job(c.Job).timed(): // its command has been held up
+		s.countFromClaim(at, s.Job(c.Job))
+		return Result{}
 	case i >= 0 && node.Claims[i] == *c:
 		return Result{Duplicate: true}
 	case i >= 0:
@@ -36,14 +39,17 @@ func (s *State) claim(at site.Time, c *Claim) Result {
 		next.Claims = append(slices.Clip(node.Claims), *c)
 	}
 	s.putNode(node, &next)
-	if job := s.Job(c.Job); job.TimeLimit > 0 && job.State == Running && !job.Claimed && c.Nonce != 0 {
+	if job := s.Job(c.Job); job.timed() && !job.Claimed && c.Nonce != 0 {
 		s.countFromClaim(at, job)
 	}
 	return Result{}
 }
 
-// countFromClaim has a time limit count from now, since the attempt's first command is only about to start.
-// If the clock is wrong, that command's supervisor still keeps the limit.
+// timed reports whether the job is running against a time limit.
+func (j *Job) timed() bool { return j.TimeLimit > 0 && j.State == Running }
+
+// countFromClaim has a time limit count from now, since a command of the attempt is only about to start.
+// If the clock is wrong, or another began earlier, that command's supervisor still keeps the limit.
 func (s *State) countFromClaim(at site.Time, job *Job) {
 	next := *job
 	next.Claimed, next.Skipped = true, max(job.Skipped, at.Sub(job.Started))

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"splay/internal/base/mono"
-	"splay/internal/daemon/clock"
 	"splay/internal/power/wire"
 )
 
@@ -59,9 +58,6 @@ func (c *Config) launch(task wire.Task, spec Spec, account account) (launch, err
 	l.Cleanup = min(l.Grace, c.Grace)
 	if spec.Timeout > 0 {
 		l.Deadline = spec.asked.Add(spec.Timeout)
-	}
-	if spec.StopAfter > 0 {
-		l.StopAt = clock.Now().Add(spec.StopAfter)
 	}
 	return l, nil
 }

@@ -41,6 +41,7 @@ type task struct {
 	wanted context.Context // done once the task is to end
 	stop   context.CancelFunc
 	killed atomic.Bool // it is to end with no grace period
+	claim  uint64      // set before its command begins
 
 	// The runner's lock guards these.
 	listed     bool
@@ -89,6 +90,7 @@ func (t *task) live(ctx context.Context) result {
 // the zero result if ctx is done first.
 func (t *task) startOnce(ctx context.Context) (ended result, started bool) {
 	spec, account, unready := t.prepare(ctx)
+	defer t.keepClaiming(ctx, spec)()
 	enclosure := t.runner.enclosureOf(key{t.Job, t.Attempt})
 	// The disk may have gone back under a task that still runs.
 	if ctx.Err() != nil || (unready != nil || spec.StartedBefore) && !enclosure.clear(ctx) {
@@ -102,12 +104,13 @@ func (t *task) startOnce(ctx context.Context) (ended result, started bool) {
 		err = unfitError{err}
 	case spec.StartedBefore:
 		return t.finish(result{State: wire.TaskLost}, "lost: an earlier agent began this attempt, and this node's disk has no record of it"), false
-	case errors.Is(unready, errUnwanted):
-		return t.finish(result{State: wire.TaskUnstarted}, ""), false
 	case unready != nil:
 		err = unready
 	default:
-		err = t.begin(spec, account, enclosure)
+		err = t.begin(ctx, spec, account, enclosure)
+	}
+	if errors.Is(err, errUnwanted) {
+		return t.finish(result{State: wire.TaskUnstarted}, ""), false
 	}
 	if _, unfit := errors.AsType[unfitError](err); unfit {
 		return t.finish(result{State: wire.TaskUnfit}, "this node cannot start a task: "+err.Error()), false
@@ -131,6 +134,7 @@ func (t *task) prepare(ctx context.Context) (spec Spec, found account, err error
 	defer cancel()
 	defer context.AfterFunc(t.wanted, cancel)()
 	if spec, err = t.fetch(ctx); err == nil && !spec.Abandoned {
+		defer t.keepClaiming(ctx, spec)()
 		found, err = t.runner.config.awaitAccount(ctx, spec.User)
 	}
 	if ctx.Err() != nil || t.wanted.Err() != nil || spec.Abandoned {
@@ -142,12 +146,13 @@ func (t *task) prepare(ctx context.Context) (spec Spec, found account, err error
 // fetch claims the task, and asks for its command until it comes. A node that gets leases and
 // cannot reach the API would hold its tasks for ever, so in the end the fault is put down to the node.
 func (t *task) fetch(ctx context.Context) (Spec, error) {
-	config, claim := &t.runner.config, t.dir.claim()
+	config := &t.runner.config
+	t.claim = t.dir.claim()
 	failingSince := clock.Now()
 	for backoff := pollEvery; t.wanted.Err() == nil; backoff = min(2*backoff, 5*time.Second) {
 		try, done := context.WithTimeout(ctx, fetchTimeout)
 		asked := clock.Now()
-		spec, err := config.Fetch(try, t.Job, t.Attempt, claim)
+		spec, err := config.Fetch(try, t.Job, t.Attempt, t.claim)
 		done()
 		switch spec.asked = asked; {
 		case err == nil:
@@ -166,7 +171,7 @@ func (t *task) fetch(ctx context.Context) (Spec, error) {
 }
 
 // begin starts the task. An error is the job's fault, unless it is an [unfitError].
-func (t *task) begin(spec Spec, account account, enclosure enclosure) error {
+func (t *task) begin(ctx context.Context, spec Spec, account account, enclosure enclosure) error {
 	launch, err := t.runner.config.launch(t.Task, spec, account)
 	if err != nil {
 		return err
@@ -179,15 +184,17 @@ func (t *task) begin(spec Spec, account account, enclosure enclosure) error {
 		enclosure.release()
 		return err
 	}
-	if err := t.start(launch, spec); err != nil {
-		enclosure.release()
+	if err := t.start(ctx, launch, spec); err != nil {
+		if enclosure.release(); errors.Is(err, errUnwanted) {
+			return err
+		}
 		return unfitError{err}
 	}
 	return nil
 }
 
 // start hands the task to a new supervisor.
-func (t *task) start(launch launch, spec Spec) error {
+func (t *task) start(ctx context.Context, launch launch, spec Spec) error {
 	config := &t.runner.config
 	if err := t.dir.draft(result{}); err != nil {
 		return err
@@ -232,7 +239,12 @@ func (t *task) start(launch launch, spec Spec) error {
 	if err := t.dir.save(startFile, start{enclosure: launch.Enclosure, Supervisor: supervisor, Since: t.Since, User: spec.User, Timeout: spec.Timeout}); err != nil {
 		return err
 	}
-	return json.NewEncoder(input).Encode(launch)
+	return t.handOver(ctx, spec, func() error {
+		if spec.StopAfter > 0 {
+			launch.StopAt = clock.Now().Add(spec.StopAfter)
+		}
+		return json.NewEncoder(input).Encode(launch)
+	})
 }
 
 // watch passes on a stop or carries out a kill, until the supervisor and its warden are gone, or it

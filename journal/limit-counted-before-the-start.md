@@ -1,0 +1,11 @@
+# A time limit ran before its command began
+
+An independent tester (a model) slowed a node's syncs, and in recorded runs paused its agent and slowed a link. A job that needed 2 s of its 6 failed for time, sometimes with an empty log.
+
+The leader counts a limit from the node's claim, and the node may begin the command much later.
+
+A node whose claim is over a second old when all is ready now repeats it, and the state counts from the repeat. If the job has been told to stop by then, the command never begins, and the job is queued again. If the repeat fails or is slow, the command begins after 2 s at most, and the node goes on repeating. The supervisor's own deadline is set last, and still bounds every command. That alone was not enough: where the syncs took longer than the whole limit, the job was queued again and again. So the node also repeats the claim every quarter of the limit while it readies the task. The cost is a few more entries in the log for a late start.
+
+Having the node ignore an early order was not possible, since an order to stop does not say why it was given.
+
+`TestATimeLimitCountsFromTheLastRepeatOfAClaim`, `TestACommandThatIsHeldUpPastItsStopNeverBegins` and `TestACommandThatBeginsLateRepeatsItsClaimUntilItIsHeard` show it.
