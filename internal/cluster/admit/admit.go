@@ -86,7 +86,7 @@ func (a *Admitter) Follow(changes state.Changes) {
 			continue
 		}
 		if c.Old != nil {
-			a.followJob(c.Old, -1, changes.At)
+			a.followJob(c.Old, -1, c.New.HeldUntil(changes.At))
 			if c.Old.State == state.Running && c.New.State != state.Running {
 				a.followAttempt(changes.At, c.Old, c.New)
 				a.turnover.ended(changes.At, c.Old)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"splay/internal/cluster/state"
+	"splay/internal/power/wire"
 )
 
 func (r *rig) setQuota(user string, accelerators int) {
@@ -66,6 +67,11 @@ func TestARestartForgetsNoUse(t *testing.T) {
 		"preempted more often than its events show": {state.V2, state.V2, preempted(state.MaxEvents)},
 		"before the upgrade":                        {state.V1, state.V1, preempted(3)},
 		"across the upgrade":                        {state.V1, state.V2, preempted(3)},
+		"ended long before that was heard": {state.V2, state.V2, func(r *rig) {
+			preempted(0)(r)
+			r.run(time.Hour, nil)
+			r.apply(state.Command{Ends: []state.End{{Node: 1, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskDone, Ago: 50 * time.Minute}}}})
+		}},
 		"retried and then cancelled in the queue": {state.V2, state.V2, func(r *rig) {
 			preempted(1)(r)
 			r.apply(state.Command{Cancel: &state.Cancel{Job: 1}})

@@ -185,7 +185,7 @@ func (s *State) gather(at site.Time, w *Work, overdue bool, displaced *Job) {
 	if running != nil {
 		s.vacate(running)
 		*job = *running
-		job.State, job.Tasks, job.Accelerators = Queued, 0, size
+		job.State, job.Tasks, job.TasksEnded, job.Accelerators = Queued, 0, 0, size
 	} else if s.head.LastJob++; s.users.Len() >= MaxUsers {
 		if _, known := s.users.Get(job.User); !known {
 			job.User = UnknownUser

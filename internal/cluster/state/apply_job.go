@@ -149,7 +149,7 @@ func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
 	next.Preempted, next.Abandoned, next.Interrupted, next.Claimed = false, false, false, false
 	if s.Version() >= V2 {
 		s.choosePort(&next)
-		next.Misfit, next.Unmetered = 0, job.Joules
+		next.Misfit, next.Unmetered, next.TasksEnded = 0, job.Joules, 0
 	}
 	if next.Skipped = 0; job.TimeLimit > 0 && next.Started.Sub(at) > time.Minute {
 		next.Skipped = at.Sub(next.Started) // it was submitted by a clock that was fast
@@ -187,6 +187,9 @@ func (s *State) end(at site.Time, c End) {
 	job := s.Job(c.Status.Job)
 	next := *job
 	next.Tasks--
+	if s.Version() >= V2 {
+		next.TasksEnded = max(job.TasksEnded, job.Started, at.Add(-max(c.Status.Ago, 0)))
+	}
 	next.Interrupted = job.Interrupted || (job.Preempted || job.Abandoned) && c.Status.State != wire.TaskDone
 	if c.Status.State == wire.TaskUnfit && !job.Adopted() {
 		s.closeUnfit(at, job, node)
@@ -334,10 +337,14 @@ func (s *State) settle(at site.Time, old, job *Job) {
 			fate = Done
 		}
 		job.Next = 0
+		ended := at
+		if old.State.Placed() && job.TasksEnded != 0 && fate.Finished() {
+			ended, at = job.TasksEnded, max(job.TasksEnded, job.Since()) // the events stay in order
+		}
 		job.enter(at, fate, job.Reason)
 		if fate.Finished() {
 			s.head.Finishes++
-			job.Finish, job.Ended = s.head.Finishes, max(at, job.Started, job.Submitted)
+			job.Finish, job.Ended = s.head.Finishes, max(ended, job.Started, job.Submitted)
 		}
 	}
 	s.putJob(old, job)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"reflect"
 	"testing"
 	"time"
@@ -129,5 +130,39 @@ func TestANodeThatStopsATaskOnPurposeNeverFailsItsJob(t *testing.T) {
 		r.start(id, 1)
 		r.end(id, 1, wire.TaskStopped, 143)
 		r.want(id, Queued, "stopped its task")
+	}
+}
+
+func TestAnAttemptEndsWhenItsLastTaskDidAndNotWhenThatIsHeard(t *testing.T) {
+	for name, c := range map[string]struct {
+		agos [2]time.Duration
+		ran  time.Duration
+	}{
+		"the last is heard first": {[2]time.Duration{50 * time.Minute, 55 * time.Minute}, 10 * time.Minute},
+		"the last is heard last":  {[2]time.Duration{55 * time.Minute, 50 * time.Minute}, 10 * time.Minute},
+		"one does not say":        {[2]time.Duration{0, 50 * time.Minute}, time.Hour},
+		"before the start":        {[2]time.Duration{math.MaxInt64, 2 * time.Hour}, 0},
+		"in the future":           {[2]time.Duration{-time.Hour, math.MinInt64}, time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			r.start(r.add(Spec{Accelerators: 16}), 1, 2)
+			r.now = r.Job(1).Started.Add(time.Hour)
+			for i, ago := range c.agos {
+				r.State = must(Decode(r.Encode()))
+				command := Command{Ends: []End{{Node: site.NodeID(i + 1), Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskDone, Ago: ago}}}}
+				if command.For(V1).Needs() > V1 {
+					t.Error("the report would wait for an upgrade")
+				}
+				r.ok(command)
+			}
+			job := r.Job(1)
+			if ran := job.Ended.Sub(job.Started); job.State != Done || (ran-c.ran).Abs() > 5*time.Second || job.Since() != job.Ended {
+				t.Errorf("it ran for %v: %+v", ran, job)
+			}
+			if got, want := r.User(job.User).Use, (Use{}).withAttempt(16, job.Started, job.Ended); got != want {
+				t.Errorf("its user's use is %v, not %v", got, want)
+			}
+		})
 	}
 }

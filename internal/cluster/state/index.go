@@ -14,7 +14,7 @@ func (s *State) putJob(old, job *Job) {
 	case old != nil:
 		s.indexJob(old, -1)
 		if old.State.Placed() && !job.State.Placed() {
-			s.chargeAttempt(s.changes.At, old)
+			s.chargeAttempt(job.HeldUntil(s.changes.At), old)
 		}
 	}
 	s.indexJob(job, +1)

@@ -121,6 +121,8 @@ type Job struct {
 	Claimed bool `cbor:"35,keyasint,omitempty" since:"2"`
 	// Tasks counts the pieces not yet known to have ended.
 	Tasks int `cbor:"15,keyasint,omitempty"`
+	// TasksEnded is when the last of the others ended, which may be long before the cluster heard of it.
+	TasksEnded site.Time `cbor:"80,keyasint,omitempty" since:"2"`
 
 	// Offset is the latest order to fall back, and Delayed the sum of all.
 	Offset  rhythm.Offset `cbor:"16,keyasint,omitzero"`

@@ -33,6 +33,14 @@ func (u Use) withAttempt(accelerators int, from, to site.Time) Use {
 	return u.Charged(0, accelerators, from).Charged(accelerators, -accelerators, max(from, to))
 }
 
+// HeldUntil returns how far to charge for a job that was placed until it took its present state, at the given time.
+func (j *Job) HeldUntil(changed site.Time) site.Time {
+	if j.State.Placed() || j.TasksEnded == 0 {
+		return changed
+	}
+	return j.TasksEnded
+}
+
 // chargeAttempt enters a placed job's attempt, which ends at the given time, in its user's record.
 func (s *State) chargeAttempt(at site.Time, job *Job) {
 	if s.version >= V2 {

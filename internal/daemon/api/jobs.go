@@ -308,7 +308,7 @@ func requeued(job *state.Job) (at site.Time) {
 		if event.State == state.Running {
 			at = 0
 		} else if event.State == state.Queued && job.Attempt > 0 && at == 0 {
-			at = event.At
+			at = job.HeldUntil(event.At)
 		}
 	}
 	return at

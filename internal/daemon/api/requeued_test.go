@@ -16,4 +16,8 @@ func TestAJobSaysWhenItsLatestAttemptSentItBackToTheQueue(t *testing.T) {
 	if got := jobOf(job, controller.JobNews{}).GetRequeued(); got.AsTime().UnixNano() != 5 {
 		t.Errorf("it was requeued at %v", got)
 	}
+	job.State, job.TasksEnded = state.Cancelled, 3
+	if got := jobOf(job, controller.JobNews{}).GetRequeued(); got.AsTime().UnixNano() != 3 {
+		t.Errorf("its tasks ended at 3, unheard, and its attempt at %v", got)
+	}
 }

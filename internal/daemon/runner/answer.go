@@ -17,7 +17,7 @@ func (d taskDir) openAnswer(mode int) (int, error) {
 
 // offer writes a result to the FIFO, where it stays for as long as the descriptor is open.
 func offer(answer int, ended result) {
-	data, _ := json.Marshal(ended)                // it has only numbers
+	data, _ := json.Marshal(ended)                // it has only numbers and a string
 	_, _ = unix.Write(answer, append(data, '\n')) // a FIFO that is full holds the result already
 }
 

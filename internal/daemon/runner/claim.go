@@ -21,8 +21,7 @@ func (d taskDir) claim() uint64 {
 		seed = []byte(rand.Text())
 		_ = os.WriteFile(string(d)+claimSuffix, seed, 0o600) // without it, a restart just now loses the attempt
 	}
-	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	sum := sha256.Sum256(append(seed, boot...))
+	sum := sha256.Sum256(append(seed, bootID()...))
 	return binary.BigEndian.Uint64(sum[:]) | 1
 }
 

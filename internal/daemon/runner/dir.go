@@ -7,10 +7,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"splay/internal/base/bounded"
 	"splay/internal/base/durable"
+	"splay/internal/base/mono"
+	"splay/internal/daemon/clock"
 	"splay/internal/power/wire"
 )
 
@@ -43,6 +46,26 @@ type result struct {
 	ExitCode int32          `json:"exit_code"`
 	// LogEnd is the offset at which the log would end if the disk had taken all of it.
 	LogEnd int64 `json:"log_end,omitempty"`
+	// At is when the task had no process left, on the clock of the boot that Boot names. Only a supervisor sets them.
+	At   mono.Time `json:"at,omitempty"`
+	Boot string    `json:"boot,omitempty"`
+}
+
+// bootID names the kernel's present boot. It is empty if that cannot be read.
+var bootID = sync.OnceValue(func() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id)
+})
+
+// ago returns how long ago the task ended, at least. The time of day is not used, since it may have been set meanwhile.
+func (r result) ago() time.Duration {
+	switch {
+	case r.Boot == "" || bootID() == "":
+		return 0
+	case r.Boot != bootID():
+		return time.Duration(clock.Now())
+	}
+	return clock.Now().Sub(r.At)
 }
 
 type envelope struct {

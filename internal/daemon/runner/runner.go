@@ -210,7 +210,7 @@ func (r *Runner) Ended(into []wire.TaskStatus) []wire.TaskStatus {
 	defer r.mu.Unlock()
 	for _, k := range r.listed {
 		if result := r.tasks[k].result; result.State != 0 {
-			into = append(into, wire.TaskStatus{Job: k.job, Attempt: k.attempt, State: result.State, ExitCode: result.ExitCode})
+			into = append(into, wire.TaskStatus{Job: k.job, Attempt: k.attempt, State: result.State, ExitCode: result.ExitCode, Ago: result.ago()})
 		}
 	}
 	return into

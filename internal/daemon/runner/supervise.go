@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"splay/internal/base/wait"
+	"splay/internal/daemon/clock"
 	"splay/internal/power/wire"
 )
 
@@ -50,6 +51,7 @@ func Supervise(ctx context.Context) error {
 	if l.Enclosure.Cgroup.ranOutOfMemory() {
 		fmt.Fprintln(log, "splay: the task ran out of memory, and the kernel killed some or all of it")
 	}
+	ended.At, ended.Boot = clock.Now(), bootID()
 	ended.LogEnd = log.Close()
 	l.Enclosure.release()
 	// To go without leaving a result would have the job run again, so a disk that takes nothing is waited for.

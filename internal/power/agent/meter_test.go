@@ -18,7 +18,8 @@ type meteredNode struct {
 	broken bool
 	lost   site.Slots
 	ended  []wire.TaskStatus
-	meter  wire.Meter // the latest sent
+	meter  wire.Meter        // the latest sent
+	told   []wire.TaskStatus // likewise
 }
 
 func (n *meteredNode) Read(accelerator int) device.Reading {
@@ -34,6 +35,7 @@ func (n *meteredNode) Ended(into []wire.TaskStatus) []wire.TaskStatus {
 
 func (n *meteredNode) Send(to site.ControllerID, r *wire.Request) {
 	n.servedNode.Send(to, r)
+	n.told = append(n.told[:0], r.Tasks...)
 	if len(r.Meters) > 0 {
 		n.meter = r.Meters[0]
 	}
@@ -97,5 +99,21 @@ func TestAMeterGoesOnFromTheLastAgentsCount(t *testing.T) {
 	}
 	if m := n.meter; m.Boot != 2 || m.Joules < 1e6+7*1200 || m.Joules > 1e6+10*1200 {
 		t.Errorf("the meter is %+v", m)
+	}
+}
+
+func TestARepeatedReportSaysHowLongAgoTheTaskEnded(t *testing.T) {
+	n := &meteredNode{servedNode: servedNode{now: mono.Time(time.Hour)}}
+	n.agent = agent.New(n.now, agent.Config{
+		Node: 1, Controllers: []site.ControllerID{1}, Hardware: site.Hardware{Accelerators: 2, Peak: 2000, Floor: 600, Idle: 300},
+	}, n)
+	for range 2 {
+		for end := n.now.Add(30 * time.Second); n.now < end; {
+			n.serve(wire.Assignment{Version: 1, Tasks: []wire.Task{{Job: 7, Attempt: 1, Slots: 3, Nodes: 1, Size: 2}}})
+		}
+		n.ended = []wire.TaskStatus{{Job: 7, Attempt: 1, State: wire.TaskDone, Ago: time.Minute}}
+	}
+	if len(n.told) != 1 || (n.told[0].Ago-90*time.Second).Abs() > 2*time.Second {
+		t.Errorf("the last report is %+v", n.told)
 	}
 }

@@ -24,6 +24,7 @@ type task struct {
 	again         mono.Time // when it will compute again after that; 0 if that is not known
 	started       bool      // the forecast's phase was seen to begin
 	ended         bool
+	endedAt       mono.Time
 	predicted     bool // the plan rests on a forecast of its edges
 
 	// probed is when its first moments at full power end, and highest is the most
@@ -105,10 +106,17 @@ func (a *Agent) assign(now mono.Time) {
 
 // retire gives up the claims of the tasks that have ended. They stay assigned for a
 // moment yet, and their fall would pass for that of a job that has stalled.
+// It brings the age of each status up to date, for no controller may hear of it for a long time.
 func (a *Agent) retire(now mono.Time, ended []wire.TaskStatus) {
-	for _, status := range ended {
+	for e := range ended {
+		status := &ended[e]
 		for i := range a.tasks {
-			if t := &a.tasks[i]; t.Job == status.Job && t.Attempt == status.Attempt && !t.ended {
+			switch t := &a.tasks[i]; {
+			case t.Job != status.Job || t.Attempt != status.Attempt:
+			case t.ended:
+				status.Ago = now.Sub(t.endedAt)
+			default:
+				t.endedAt = now.Add(-status.Ago)
 				a.standInForEnd(now, t, &a.demand.Claims[i])
 				t.ended, t.standing, t.ownLeast, t.due = true, false, 0, mono.Never
 				a.demand.Claims[i] = level.Claim{Job: t.Job}

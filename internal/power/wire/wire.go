@@ -105,6 +105,8 @@ type TaskStatus struct {
 	Attempt  uint32     `cbor:"Attempt"`
 	State    TaskState  `cbor:"State"`
 	ExitCode int32      `cbor:"ExitCode"`
+	// Ago is how long before the report the task ended, at least. It grows as the report is repeated.
+	Ago time.Duration `cbor:"Ago,omitempty" since:"2,optional"`
 }
 
 // Report is a job's rhythm as one of its nodes sees it.
