@@ -40,6 +40,12 @@ type Verifying interface {
 	WriteLimit(accelerator int, limit site.Watts) error
 }
 
+// Stepwise is Limits whose SetLeast may make several writes, and so block for longer than a limit can wait.
+type Stepwise interface {
+	// StepLeast makes one of those writes, and reports whether it must be called again. A least draw of 0 takes one.
+	StepLeast(accelerator int, watts site.Watts) (unfinished bool, err error)
+}
+
 // Simulated is Limits that knows whether a call would block, so that one which
 // would not needs no goroutine.
 type Simulated interface {

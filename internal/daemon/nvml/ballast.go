@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"splay/internal/base/device"
 	"splay/internal/base/site"
 	"splay/internal/daemon/filler"
 )
@@ -23,39 +24,46 @@ func (n *node) UseBallast(way Ballast) { n.way = way }
 func (n *node) LeastFollowsLimit() bool { return true }
 
 // SetLeast needs root for the power floor.
-func (n *node) SetLeast(accelerator int, watts site.Watts) error {
+func (n *node) SetLeast(accelerator int, watts site.Watts) (err error) {
+	for unfinished := true; unfinished; {
+		unfinished, err = n.StepLeast(accelerator, watts)
+	}
+	return err
+}
+
+var _ device.Stepwise = (*node)(nil)
+
+func (n *node) StepLeast(accelerator int, watts site.Watts) (unfinished bool, err error) {
 	c, err := n.card(accelerator)
 	if err != nil {
-		return err
+		return false, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := n.holdLeast(accelerator, c, watts); err != nil {
-		return fmt.Errorf("give accelerator %d a least draw of %v: %w", accelerator, watts, err)
+	switch {
+	case n.way == PowerFloor && n.library.Extensions().LookupSymbol("nvmlDevicePowerSmoothingSetState") != nil:
+		err = errors.New("the driver has no power smoothing") // a call that it lacks would end the process
+	case n.way == PowerFloor:
+		unfinished, err = c.stepPowerFloor(watts)
+	case n.way == Filler:
+		err = n.fill(accelerator, c, watts)
+	case watts > 0:
+		err = errors.New("splay calibrate has not shown that ballast works here")
 	}
-	return nil
+	if err != nil {
+		return false, fmt.Errorf("give accelerator %d a least draw of %v: %w", accelerator, watts, err)
+	}
+	return unfinished, nil
 }
 
-func (n *node) holdLeast(accelerator int, c *card, least site.Watts) error {
-	switch {
-	case n.way == PowerFloor:
-		// A call that the driver lacks would end the process.
-		if err := n.library.Extensions().LookupSymbol("nvmlDevicePowerSmoothingSetState"); err != nil {
-			return errors.New("the driver has no power smoothing")
-		}
-		return c.setPowerFloor(least)
-	case n.way == Filler:
-		if c.filler == nil {
-			open := func() (filler.Kernel, error) { return filler.OpenCUDA(cudaDriver, c.UUID) }
-			c.filler = filler.Start(open, c.watts, float64(c.Standard))
-		}
-		if least == 0 {
-			return c.filler.Set(0)
-		}
-		limit, err := n.Limit(accelerator)
-		return errors.Join(err, c.filler.Set(int64(min(float64(least), underLimit*float64(limit)))))
-	case least > 0:
-		return errors.New("splay calibrate has not shown that ballast works here")
+func (n *node) fill(accelerator int, c *card, least site.Watts) error {
+	if c.filler == nil {
+		open := func() (filler.Kernel, error) { return filler.OpenCUDA(cudaDriver, c.UUID) }
+		c.filler = filler.Start(open, c.watts, float64(c.Standard))
 	}
-	return nil
+	if least == 0 {
+		return c.filler.Set(0)
+	}
+	limit, err := n.Limit(accelerator)
+	return errors.Join(err, c.filler.Set(int64(min(float64(least), underLimit*float64(limit)))))
 }

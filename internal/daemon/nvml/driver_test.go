@@ -13,6 +13,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/daemon/nvml/nvmltest"
+	"splay/internal/power/guard"
 )
 
 func eventually(t *testing.T, what string, holds func() bool) {
@@ -114,6 +115,8 @@ func TestOnAStandInDriver(t *testing.T) {
 	})
 
 	t.Run("the power floor follows the limit, and spares a worn circuit", func(t *testing.T) { holdsAPowerFloor(t, cards, reopen) })
+	t.Run("a guard's call makes one write", func(t *testing.T) { stepsToAPowerFloor(t, &cards[4], reopen(PowerFloor)) })
+	t.Run("the site's own smoothing is left alone", func(t *testing.T) { leavesOwnSmoothing(t, &cards[4], reopen(PowerFloor)) })
 
 	t.Run("flooring clears the power floor that a killed guard has left", func(t *testing.T) { clearsWhatIsLeft(t, cards, reopen) })
 
@@ -182,5 +185,40 @@ func holdsAPowerFloor(t *testing.T, cards *[8]nvmltest.Card, reopen func(Ballast
 	cards[5].SmoothingLife.Store(9)
 	if err := n.SetLeast(5, 350); err == nil || cards[5].Smoothing.Load() != 0 {
 		t.Errorf("a worn circuit is used: %v", err)
+	}
+}
+
+// The limit and the least draw both change on the way.
+func stepsToAPowerFloor(t *testing.T, card *nvmltest.Card, n Node) {
+	card.SmoothingLife.Store(100)
+	for _, change := range []struct{ limit, least site.Watts }{{500, 350}, {700, 420}} {
+		must(t, n.SetLimit(4, 700))
+		call := guard.Call{Accelerator: 4, Op: guard.SetLeast, Watts: 350}
+		for step, more := 0, true; more; step++ {
+			card.SmoothingCalls.Store(0)
+			result := call.On(n)
+			if calls := card.SmoothingCalls.Load(); result.Err != nil || calls > 2 || step > 20 {
+				t.Fatalf("step %d made %d calls, where there is room for a read and a write: %v", step, calls, result.Err)
+			}
+			if more = result.Unfinished; step == 0 && change.limit != 700 {
+				must(t, n.SetLimit(4, change.limit))
+			}
+			call.Watts = change.least
+		}
+		if percent := card.FloorPercent.Load(); percent != uint32(100*change.least/change.limit) || card.Smoothing.Load() != 1 {
+			t.Errorf("after %+v the floor is %d%%, and smoothing is %d", change, percent, card.Smoothing.Load())
+		}
+	}
+	must(t, n.SetLeast(4, 0))
+}
+
+func leavesOwnSmoothing(t *testing.T, card *nvmltest.Card, n Node) {
+	card.SmoothingLife.Store(100)
+	card.Preset.Store(1)
+	card.Smoothing.Store(1)
+	defer card.Smoothing.Store(0)
+	must(t, n.SetLeast(4, 0)) // as every guard does first
+	if err := n.SetLeast(4, 350); err == nil || card.Smoothing.Load() != 1 || card.Preset.Load() != 1 {
+		t.Errorf("smoothing is %d with preset %d: %v", card.Smoothing.Load(), card.Preset.Load(), err)
 	}
 }

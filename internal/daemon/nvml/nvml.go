@@ -58,10 +58,15 @@ type card struct {
 	Card
 	handle nvml.Device
 	scope  uint32
+	// limitMoved says that a limit has been written since the power floor was worked out.
+	limitMoved atomic.Bool
 
 	mu       sync.Mutex // for the rest, which is ballast
 	filler   *filler.Filler
 	prepared bool // the profile of its power smoothing has splay's ramps
+	// steps are the writes that are left of a power floor of planned watts.
+	steps   []func() error
+	planned site.Watts
 }
 
 func (n *node) Count() int { return len(n.cards) }
@@ -209,6 +214,7 @@ func (n *node) WriteLimit(accelerator int, limit site.Watts) error {
 	if err != nil {
 		return err
 	}
+	defer c.limitMoved.Store(true)
 	if status := c.setLimit(uint32(limit * milliwatts)); status != nvml.SUCCESS {
 		return fmt.Errorf("limit accelerator %d to %v: %w", accelerator, limit, status)
 	}

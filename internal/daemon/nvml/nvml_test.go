@@ -11,6 +11,8 @@ import (
 
 	"github.com/NVIDIA/go-nvml/pkg/nvml"
 	"github.com/NVIDIA/go-nvml/pkg/nvml/mock"
+
+	"splay/test/openbug"
 )
 
 // hopper is a mock card. It has no call for averaged power, so using one panics.
@@ -163,4 +165,32 @@ func TestBallastIsProvenOnlyForTheCardsThatWereTried(t *testing.T) {
 	if proven("a", "b") != Filler || proven("a", "") != Filler || proven("a", "c") != "" {
 		t.Error("want it proven with a card lost, and not with one replaced")
 	}
+}
+
+func TestTheLastPresetOfPowerSmoothingIsGivenBack(t *testing.T) {
+	const own = 10_000
+	hysteresis, device := float64(own), newHopper().mock().(*mock.Device)
+	n := mustOpen(t, newHopper()).(*node)
+	n.UseBallast(PowerFloor)
+	n.cards[0].Store(&card{Card: Card{Standard: 700}, handle: device})
+	device.GetFieldValuesFunc = func(fields []nvml.FieldValue) nvml.Return {
+		for i := range fields {
+			if fields[i].ValueType = uint32(nvml.VALUE_TYPE_UNSIGNED_INT); fields[i].FieldId != nvml.FI_PWR_SMOOTHING_ENABLED {
+				fields[i].Value[0] = 90
+			}
+		}
+		return nvml.SUCCESS
+	}
+	device.PowerSmoothingUpdatePresetProfileParamFunc = func(p *nvml.PowerSmoothingProfile) nvml.Return {
+		if p.ParamId == nvml.POWER_SMOOTHING_PROFILE_PARAM_RAMP_DOWN_HYSTERESIS {
+			hysteresis = p.Value
+		}
+		return nvml.SUCCESS
+	}
+	device.PowerSmoothingActivatePresetProfileFunc = func(*nvml.PowerSmoothingProfile) nvml.Return { return nvml.SUCCESS }
+	device.PowerSmoothingSetStateFunc = func(*nvml.PowerSmoothingState) nvml.Return { return nvml.SUCCESS }
+	must(t, n.SetLeast(0, 350))
+	_, err := Restore(n, OpenOwnLimits(t.TempDir(), true))
+	must(t, err)
+	openbug.Expect(t, "the last preset of power smoothing is not restored", hysteresis != own, "its hysteresis is %v ms, and was %v", hysteresis, own)
 }

@@ -21,54 +21,74 @@ const (
 	rampRate = 50_000 * milliwatts
 )
 
-// setPowerFloor uses the power smoothing of Blackwell and later, whose floor is a percentage
-// of the ceiling that the card applies now.
-// While a floor stands, changing it takes three calls.
-func (c *card) setPowerFloor(watts site.Watts) error {
+// stepPowerFloor makes one write toward a power floor, and reports whether more are needed. It finishes
+// the floor that it has begun before it turns to another, so that a stream of changes cannot starve it.
+func (c *card) stepPowerFloor(watts site.Watts) (unfinished bool, err error) {
 	if watts == 0 {
-		return c.smooth(false)
+		c.steps = nil
+		values, status := c.fields(nvml.POWER_SCOPE_GPU, nvml.FI_PWR_SMOOTHING_ENABLED, nvml.FI_PWR_SMOOTHING_ACTIVE_PRESET_PROFILE)
+		if status == nvml.SUCCESS && sitesOwn(values[0], values[1]) {
+			return false, nil
+		}
+		return false, c.smooth(false)
 	}
-	values, status := c.fields(nvml.POWER_SCOPE_GPU, nvml.FI_PWR_SMOOTHING_ENABLED,
+	if len(c.steps) == 0 {
+		c.limitMoved.Store(false)
+		if c.steps, err = c.planPowerFloor(watts); err != nil {
+			return false, err
+		}
+		c.planned = watts
+	}
+	if err := c.steps[0](); err != nil {
+		c.steps = nil
+		return false, err
+	}
+	c.steps = c.steps[1:]
+	return len(c.steps) > 0 || c.planned != watts || c.limitMoved.Load(), nil
+}
+
+// sitesOwn reports whether somebody else has switched power smoothing on, which splay then leaves alone.
+func sitesOwn(enabled, preset float64) bool { return enabled != 0 && preset != profile }
+
+// planPowerFloor uses the power smoothing of Blackwell and later, whose floor is a percentage
+// of the ceiling that the card applies now. While a floor stands, changing it takes two writes.
+func (c *card) planPowerFloor(watts site.Watts) (steps []func() error, _ error) {
+	values, status := c.fields(nvml.POWER_SCOPE_GPU, nvml.FI_PWR_SMOOTHING_ENABLED, nvml.FI_PWR_SMOOTHING_ACTIVE_PRESET_PROFILE,
 		nvml.FI_PWR_SMOOTHING_HW_CIRCUITRY_PERCENT_LIFETIME_REMAINING, nvml.FI_PWR_SMOOTHING_APPLIED_TMP_CEIL,
 		nvml.FI_PWR_SMOOTHING_MIN_PERCENT_TMP_FLOOR_SETTING, nvml.FI_PWR_SMOOTHING_MAX_PERCENT_TMP_FLOOR_SETTING)
 	if status != nvml.SUCCESS {
-		return fmt.Errorf("read its power smoothing: %w", status)
+		return nil, fmt.Errorf("read its power smoothing: %w", status)
 	}
-	on, life, ceiling, least, most := values[0] != 0, values[1], values[2], values[3], values[4]
-	if life < leastLifePercent {
-		return errors.Join(fmt.Errorf("only %.0f%% of its power smoothing's lifetime is left", life), c.smooth(false))
+	on, life, ceiling, least, most := values[0] != 0, values[2], values[3], values[4], values[5]
+	switch {
+	case sitesOwn(values[0], values[1]):
+		return nil, fmt.Errorf("its power smoothing is already on, with preset %.0f", values[1])
+	case life < leastLifePercent:
+		return nil, errors.Join(fmt.Errorf("only %.0f%% of its power smoothing's lifetime is left", life), c.smooth(false))
 	}
-	if !on || !c.prepared {
-		if err := c.prepareProfile(); err != nil {
-			return err
-		}
+	write := func(call func(*nvml.PowerSmoothingProfile) nvml.Return, id uint32, value float64) {
+		steps = append(steps, func() error {
+			if status := call(profileParam(id, value)); status != nvml.SUCCESS {
+				return fmt.Errorf("set its power smoothing: %w", status)
+			}
+			// The hysteresis is the last of what is prepared.
+			c.prepared = c.prepared || id == nvml.POWER_SMOOTHING_PROFILE_PARAM_RAMP_DOWN_HYSTERESIS
+			return nil
+		})
 	}
-	floor := profileParam(nvml.POWER_SMOOTHING_PROFILE_PARAM_PERCENT_TMP_FLOOR, min(max(100*float64(watts)/ceiling, least), most))
-	if status = c.handle.PowerSmoothingUpdatePresetProfileParam(floor); status == nvml.SUCCESS {
-		status = c.handle.PowerSmoothingActivatePresetProfile(floor)
+	update := c.handle.PowerSmoothingUpdatePresetProfileParam
+	if !on || !c.prepared { // the preset's own ramps and hysteresis may be seconds long
+		write(update, nvml.POWER_SMOOTHING_PROFILE_PARAM_RAMP_UP_RATE, rampRate)
+		write(update, nvml.POWER_SMOOTHING_PROFILE_PARAM_RAMP_DOWN_RATE, rampRate)
+		write(update, nvml.POWER_SMOOTHING_PROFILE_PARAM_RAMP_DOWN_HYSTERESIS, 0)
 	}
-	if status != nvml.SUCCESS {
-		return fmt.Errorf("set its power floor: %w", status)
+	percent := min(max(100*float64(watts)/ceiling, least), most)
+	write(update, nvml.POWER_SMOOTHING_PROFILE_PARAM_PERCENT_TMP_FLOOR, percent)
+	write(c.handle.PowerSmoothingActivatePresetProfile, nvml.POWER_SMOOTHING_PROFILE_PARAM_PERCENT_TMP_FLOOR, percent)
+	if !on {
+		steps = append(steps, func() error { return c.smooth(true) })
 	}
-	if on {
-		return nil
-	}
-	return c.smooth(true)
-}
-
-// prepareProfile replaces the preset's own ramps and hysteresis, which may be seconds long.
-func (c *card) prepareProfile() error {
-	for _, param := range []*nvml.PowerSmoothingProfile{
-		profileParam(nvml.POWER_SMOOTHING_PROFILE_PARAM_RAMP_UP_RATE, rampRate),
-		profileParam(nvml.POWER_SMOOTHING_PROFILE_PARAM_RAMP_DOWN_RATE, rampRate),
-		profileParam(nvml.POWER_SMOOTHING_PROFILE_PARAM_RAMP_DOWN_HYSTERESIS, 0),
-	} {
-		if status := c.handle.PowerSmoothingUpdatePresetProfileParam(param); status != nvml.SUCCESS {
-			return fmt.Errorf("set the ramps of its power smoothing: %w", status)
-		}
-	}
-	c.prepared = true
-	return nil
+	return steps, nil
 }
 
 func profileParam(id uint32, value float64) *nvml.PowerSmoothingProfile {

@@ -225,3 +225,23 @@ func TestWritesThatWereSlowForATimeDoNotHoldANodeForGood(t *testing.T) {
 		}
 	}
 }
+
+func TestALeastDrawOfManyWritesIsFinishedUnlessTheLeaseEnds(t *testing.T) {
+	for lease := 300 * ms; lease < 2*time.Second; lease += 37 * ms {
+		r := slow(8)
+		r.order(8*1400, long, all(8, 2000)...)
+		r.run(time.Second)
+		r.leastSteps, r.least = 5, all(8, 500)
+		r.order(8*1400, lease, all(8, 2000)...)
+		r.run(min(lease, 490*ms))
+		for i := range r.cards {
+			if lease > time.Second && r.cards[i].least != 500 {
+				t.Fatalf("card %d has a least draw of %v", i, r.cards[i].least)
+			}
+		}
+		r.run(max(lease-490*ms, 0))
+		if got := r.inForce(); !slices.Equal(got, all(8, 600)) {
+			t.Fatalf("the limits are %d when a lease of %v ends", got, lease)
+		}
+	}
+}

@@ -153,7 +153,7 @@ func (c *card) returned(now, settled mono.Time, floor site.Watts, result *Result
 			c.least = unknownLeast
 		}
 	case SetLeast:
-		if c.least = watts; result.Failed {
+		if c.least = watts; result.Failed || result.Unfinished {
 			c.least = unknownLeast
 		}
 		c.leastRetry.note(now, result.Failed)

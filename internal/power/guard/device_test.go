@@ -25,6 +25,7 @@ type card struct {
 	pending []change
 	asked   site.Watts
 	least   site.Watts
+	stepped int // writes toward the next least draw
 
 	delay      time.Duration // from the return of a write until it is in force
 	lags       bool          // it reads back the limit in force
@@ -69,6 +70,9 @@ type rig struct {
 	reads time.Duration
 
 	relative bool // least draws follow the limits
+
+	// leastSteps is how many writes a least draw takes besides the last.
+	leastSteps int
 
 	writes, ticks int
 	onWrite       func(accelerator int, watts site.Watts)
@@ -164,6 +168,15 @@ func (r *rig) SetLeast(accelerator int, watts site.Watts) error {
 	}
 	c.least = watts
 	return nil
+}
+
+func (r *rig) StepLeast(accelerator int, watts site.Watts) (bool, error) {
+	c := &r.cards[accelerator]
+	if c.stepped++; watts > 0 && c.stepped <= r.leastSteps {
+		return true, nil
+	}
+	c.stepped = 0
+	return false, r.SetLeast(accelerator, watts)
 }
 
 func (r *rig) SetLimit(accelerator int, watts site.Watts) error {

@@ -105,7 +105,11 @@ func (c Call) Timed(dev device.Limits, now func() mono.Time) (result Result) {
 		}
 		err, result.LeastMoved = write(c.Accelerator, c.Watts), leastFollowsLimit(dev)
 	case SetLeast:
-		err = dev.SetLeast(c.Accelerator, c.Watts)
+		if stepwise, ok := dev.(device.Stepwise); ok {
+			result.Unfinished, err = stepwise.StepLeast(c.Accelerator, c.Watts)
+		} else {
+			err = dev.SetLeast(c.Accelerator, c.Watts)
+		}
 	}
 	if err != nil {
 		result.Failed, result.Err = true, err
@@ -129,6 +133,8 @@ type Result struct {
 	Reading time.Duration
 	// Failed says that the write returned an error. It may have taken effect even so.
 	Failed bool
+	// Unfinished says that a least draw needs another call.
+	Unfinished bool
 	// LeastMoved says that the write of a limit has changed any least draw that the card had.
 	LeastMoved bool
 	// Err is the error of the write, or else of the read. It is only for the log.

@@ -34,6 +34,8 @@ type Card struct {
 	PID atomic.Uint32
 	// These are the preset's ramps in mW/s and its hysteresis, and a count of the calls about smoothing.
 	RampUp, RampDown, HysteresisMS, SmoothingCalls atomic.Uint32
+	// Preset is the active one.
+	Preset atomic.Uint32
 
 	earlierMW, writtenMS atomic.Uint32
 	_                    [2]uint32

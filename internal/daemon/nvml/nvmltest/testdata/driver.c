@@ -16,7 +16,7 @@
 struct nvmlDevice_st {
 	volatile unsigned limit_mw, wants_w, lost, hung, deaf, write_ms, xid, mig, module, persistent;
 	volatile unsigned smoothing_life, smoothing, floor_percent, no_cuda, launches, pid;
-	volatile unsigned ramp_up, ramp_down, hysteresis_ms, smoothing_calls;
+	volatile unsigned ramp_up, ramp_down, hysteresis_ms, smoothing_calls, preset;
 	volatile unsigned earlier_mw, written_ms, burst_us, burnt_ms;
 };
 typedef struct nvmlDevice_st card;
@@ -182,6 +182,7 @@ static nvmlReturn_t read_field(card *c, nvmlFieldValue_t *f) {
 	if (!c->smoothing_life) return NVML_ERROR_NOT_SUPPORTED;
 	switch (f->fieldId) {
 	case NVML_FI_PWR_SMOOTHING_ENABLED: *value = c->smoothing; return NVML_SUCCESS;
+	case NVML_FI_PWR_SMOOTHING_ACTIVE_PRESET_PROFILE: *value = c->preset; return NVML_SUCCESS;
 	case NVML_FI_PWR_SMOOTHING_APPLIED_TMP_CEIL: *value = c->limit_mw / 1000; return NVML_SUCCESS;
 	case NVML_FI_PWR_SMOOTHING_MIN_PERCENT_TMP_FLOOR_SETTING: *value = 0; return NVML_SUCCESS;
 	case NVML_FI_PWR_SMOOTHING_MAX_PERCENT_TMP_FLOOR_SETTING: *value = 90; return NVML_SUCCESS;
@@ -216,6 +217,7 @@ nvmlReturn_t nvmlDevicePowerSmoothingUpdatePresetProfileParam(nvmlDevice_t devic
 nvmlReturn_t nvmlDevicePowerSmoothingActivatePresetProfile(nvmlDevice_t device, nvmlPowerSmoothingProfile_t *p) {
 	ENTER(device);
 	c->smoothing_calls++;
+	c->preset = p->profileId;
 	return p->profileId < NVML_POWER_SMOOTHING_MAX_NUM_PROFILES ? NVML_SUCCESS : NVML_ERROR_INVALID_ARGUMENT;
 }
 
