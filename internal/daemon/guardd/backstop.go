@@ -22,6 +22,7 @@ import (
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/nvml"
 	"splay/internal/daemon/pidlock"
+	"splay/internal/daemon/priority"
 	"splay/internal/power/guard"
 )
 
@@ -135,6 +136,7 @@ func BackstopMain() error {
 		return err
 	}
 	child.Name("backstop")
+	priority.Raise(priority.Backstop)
 	link := child.NewLink(conn, backlog)
 	var config backstopConfig
 	if err := link.Receive(&config); err != nil {

@@ -25,6 +25,7 @@ import (
 	"splay/internal/daemon/loop"
 	"splay/internal/daemon/nvml"
 	"splay/internal/daemon/pidlock"
+	"splay/internal/daemon/priority"
 	"splay/internal/power/guard"
 )
 
@@ -83,6 +84,9 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 	}
 	supplied := config.Supplied != Address{}
 	runtime.GOMAXPROCS(Processors(supplied))
+	if !supplied {
+		priority.Raise(priority.Guard)
+	}
 	if config.ExitWithStdin {
 		child.ExitWithStdin()
 	}

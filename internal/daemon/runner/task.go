@@ -16,6 +16,7 @@ import (
 
 	"splay/internal/base/wait"
 	"splay/internal/daemon/clock"
+	"splay/internal/daemon/priority"
 	"splay/internal/power/wire"
 )
 
@@ -224,7 +225,7 @@ func (t *task) start(ctx context.Context, launch launch, spec Spec) error {
 	if err != nil {
 		return err
 	}
-	if err := warden.Start(); err != nil {
+	if err := priority.Start(warden); err != nil {
 		return err
 	}
 	defer func() {

@@ -1,0 +1,20 @@
+# Jobs starved the guard
+
+**Found by** a reviewer (a model), who read the source. Tests on crowded processors then logged that the guard was late.
+
+**How it showed.** On two processors and stand-in cards, a job spun in 300 processes, each with a session of its own. In 14 s the guard was logged as late 20 times, and another user's cards were at their floor in 206 of 280 looks. The backstop was starved too, and the cap rests on one of them running. The same processes in one session did no harm there, since the kernel's autogroups share processors by session.
+
+**Cause.** Every thread of the agent, the guard and the backstop had the ordinary policy and a niceness of 0, even as root. Only the systemd unit gave them -10. That counts only within one session or cgroup, and a job is in neither of theirs. Where it does count, it is worth nine busy threads.
+
+**Fix.** On real cards the three put all their threads in `SCHED_RR`, each above the one that it covers for. The same job then made the guard late 0 times, and floored the cards in 0 looks.
+
+- Raising one locked thread was rejected, since Go's timers, poller and collector run on the others.
+- `SCHED_RESET_ON_FORK` on the whole process was rejected, since it resets new threads too. It is set only on a thread that starts a warden or `squeue`, so no task is in real time even for a moment.
+- A cgroup's weight was rejected, since it needs the cpu controller and does nothing about Slurm's jobs.
+- A process that has used over half of a processor in a second leaves real time until it uses less. At first the threads left one by one, with allocations between. On one processor those still in real time then spun in wait for the first, and the change took over 3 s. It is now one loop of raw calls, and a process that spun from its start was out after 1.0 to 1.7 s.
+
+**Cost.** Under systemd, a warden and a supervisor no longer inherit the niceness of -10.
+
+**Not covered.** A node that refuses real time logs so, and has only the niceness. An agent that is kept very busy leaves real time and can then be starved, which costs the node its lease but leaves the guard as it is. Simulated nodes are not raised. Nothing was run under systemd.
+
+**Tests.** `TestTheDaemonsOfStandInCardsRunInRealTimeAndJobsDoNot` and `TestAProcessIsInRealTimeOnlyWhileItMostlySleeps`.
