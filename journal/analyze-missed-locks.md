@@ -8,4 +8,4 @@
 
 **Test.** `coverage_test.go` in `analyze`.
 
-**Later.** An independent tester (a model) found three faults in that fix. Joined logs were read as one node if the first began over a minute late, because only a jump back of under a minute began a new node. Now any jump does, and two parts that never overlap are put together again. A row that was cut short, with the next header on its line, failed the whole file, and is now skipped. Most healthy fleets of 8 to 32 jobs got no verdict, since any two jobs that were close in phase withheld it. Now the close cohorts must ripple by more than U between them. The same file has the tests.
+**Later.** An independent tester (a model) found three faults in that fix. Joined logs were read as one node if the first began over a minute late, because only a jump back of under a minute began a new node. Now any jump does, and two parts that never overlap are put together again. A row that was cut short, with the next header on its line, failed the whole file, and is now skipped. Most healthy fleets of 8 to 32 jobs got no verdict, since any two jobs that were close in phase withheld it. Now the cohorts that are close in their first harmonic must ripple by more than U between them. With any harmonic, 10 of 25 made-up healthy fleets still got no verdict. The same file has the tests.

@@ -93,7 +93,7 @@ func (r *Result) verdict() string {
 func (s *Site) suspect() bool {
 	squares := 0.0
 	for _, c := range s.Cohorts {
-		if slices.Max(c.Order) >= closeOrder {
+		if c.Order[0] >= closeOrder {
 			squares += c.Ripple * c.Ripple
 		}
 	}

@@ -61,9 +61,7 @@ func (r *reader) row(line int, cells []string) error {
 			numbers++
 		}
 	}
-	// A row that was cut short has the header of the next log on its line.
-	if cut := len(cells) - len(r.header); len(r.header) > 1 && cut >= 0 && slices.Equal(cells[cut+1:], r.header[1:]) &&
-		strings.HasSuffix(cells[cut], r.header[0]) && (cut > 0 || cells[0] != r.header[0]) {
+	if r.endsInHeader(cells) {
 		r.strayed(line)
 		r.part.headed = true
 		return nil
@@ -96,6 +94,13 @@ func (r *reader) row(line int, cells []string) error {
 		return nil
 	}
 	return r.sample(line, cells, filled)
+}
+
+// endsInHeader reports whether a line is a row that was cut short, and then the header of the next log.
+func (r *reader) endsInHeader(cells []string) bool {
+	cut := len(cells) - len(r.header)
+	return len(r.header) > 1 && cut >= 0 && slices.Equal(cells[cut+1:], r.header[1:]) &&
+		strings.HasSuffix(cells[cut], r.header[0]) && (cut > 0 || cells[0] != r.header[0])
 }
 
 // noPower says why no column of power was found.
