@@ -10,3 +10,9 @@ An independent tester (a model) found that a node in the shadow with `peak_w: 50
 - `floor` looks for the mark of `unlimit` under a lock, whose holder `unlimit` ends.
 
 **Tests.** `TestTheCapCoversWhatStandInCardsCanDrawWhenSplayDoesNotLimitThem`, `TestANodeInTheShadowMayHaveAnotherPeakThanWhenItIsGoverned` and `TestAFloorThatIsUnderWayLeavesAnUnlimitedNodeAlone`.
+
+## What that brought in
+
+A model that read the source found two faults, which repeated with stand-in cards. Both commands enrolled the node with no model and no bad cards, and so erased them from its record. And a node that was being calibrated counted as another scheduler's, so a job that needed it was refused as never fitting.
+
+An enrolment now says that it comes from a command, and the controllers keep what only the agent knows. For `calibrate` the record also keeps the node's usual hardware, and a job is refused only if it would not fit with that node back. This is one more optional field, from format 2. The tests are `TestANodeOfStandInCardsIsKnownAndAwaitedWhileItCalibrates` and `TestAJobWaitsForANodeThatIsBeingCalibrated`.

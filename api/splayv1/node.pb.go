@@ -856,7 +856,11 @@ type EnrolRequest struct {
 	Mode  NodeMode `protobuf:"varint,20,opt,name=mode,proto3,enum=splay.v1.NodeMode" json:"mode,omitempty"`
 	// The founding from which the node has its assignment, if it runs no task but those. After a restore a node
 	// gets no job until it has named the restored cluster here.
-	SettledIn     uint64 `protobuf:"varint,60,opt,name=settled_in,json=settledIn,proto3" json:"settled_in,omitempty"`
+	SettledIn uint64 `protobuf:"varint,60,opt,name=settled_in,json=settledIn,proto3" json:"settled_in,omitempty"`
+	// The caller is a command on the node and not its agent, so the model and the state of the accelerators stay as they are.
+	ByCommand bool `protobuf:"varint,61,opt,name=by_command,json=byCommand,proto3" json:"by_command,omitempty"`
+	// With by_command: the node goes into the shadow only until its agent starts again, so jobs may wait for it.
+	Lent          bool `protobuf:"varint,62,opt,name=lent,proto3" json:"lent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -959,6 +963,20 @@ func (x *EnrolRequest) GetSettledIn() uint64 {
 		return x.SettledIn
 	}
 	return 0
+}
+
+func (x *EnrolRequest) GetByCommand() bool {
+	if x != nil {
+		return x.ByCommand
+	}
+	return false
+}
+
+func (x *EnrolRequest) GetLent() bool {
+	if x != nil {
+		return x.Lent
+	}
+	return false
 }
 
 type EnrolResponse struct {
@@ -1417,7 +1435,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x12ListGrantsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12'\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0f.splay.v1.GrantR\x06grants\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xc2\x02\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xf5\x02\n" +
 	"\fEnrolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -1429,7 +1447,10 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x05model\x18\x1e \x01(\tR\x05model\x12&\n" +
 	"\x04mode\x18\x14 \x01(\x0e2\x12.splay.v1.NodeModeR\x04mode\x12\x1d\n" +
 	"\n" +
-	"settled_in\x18< \x01(\x04R\tsettledIn\"\xdc\x01\n" +
+	"settled_in\x18< \x01(\x04R\tsettledIn\x12\x1d\n" +
+	"\n" +
+	"by_command\x18= \x01(\bR\tbyCommand\x12\x12\n" +
+	"\x04lent\x18> \x01(\bR\x04lent\"\xdc\x01\n" +
 	"\rEnrolResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12!\n" +

@@ -27,3 +27,29 @@ func TestANodeThatDoesNotFitBesideAFailedAcceleratorIsRefused(t *testing.T) {
 		t.Error("the node is still listed")
 	}
 }
+
+func TestANodeOfStandInCardsIsKnownAndAwaitedWhileItCalibrates(t *testing.T) {
+	s := newCardSite(t)
+	s.write("agent.yaml", s.config+"  base_w: 2500\n  model: Q100\n")
+	s.startAgent()
+	s.Cards[7].XID.Store(48)
+	s.shows("nodes", "accelerator 7 out of service")
+	s.agent.stop()
+	unchanged := func() {
+		t.Helper()
+		if nodes := s.run("nodes -o json"); !strings.Contains(nodes, "SHADOW") || !strings.Contains(nodes, "Q100") || !strings.Contains(nodes, "accelerator 7 out") {
+			t.Errorf("want it in the shadow, with its model and its bad card:\n%s", nodes)
+		}
+	}
+	s.try("calibrate --data-dir n1 -- false")
+	unchanged()
+	s.run("submit --gpus 4 --model Q100 -- true")
+	s.startAgent()
+	s.run("wait 1")
+	s.Cards[7].XID.Store(48)
+	s.shows("nodes", "accelerator 7 out of service")
+	s.agent.stop()
+	s.run("unlimit --config agent.yaml")
+	unchanged()
+	s.refuses("submit --gpus 4 -- true", "only 0 take jobs")
+}

@@ -123,6 +123,9 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	if node.Unsettled {
 		t.Unsettled += sign
 	}
+	if node.Lent() {
+		t.Lent += sign
+	}
 	if !h.Burns() {
 		t.WithoutBallast += sign * h.Accelerators
 	}

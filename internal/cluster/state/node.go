@@ -23,6 +23,8 @@ type NodeSpec struct {
 	Foreign uint32 `cbor:"21,keyasint,omitempty" since:"2,optional"`
 	// Model is what its accelerators are called, if it knows.
 	Model string `cbor:"7,keyasint,omitempty" since:"1,optional"`
+	// LentFrom is set while a node that takes jobs from the queue is in the shadow only to be calibrated. It is its usual Hardware.
+	LentFrom site.Hardware `cbor:"22,keyasint,omitzero" since:"2,optional"`
 }
 
 // Node is a node's record. It is never changed once the State shows it.
@@ -84,6 +86,8 @@ type Tally struct {
 	Nodes, Accelerators int
 	// Unsettled counts the nodes that have yet to check in after a restore.
 	Unsettled int
+	// Lent counts those that are being calibrated.
+	Lent int
 	// Used counts the accelerators that tasks hold.
 	Used int
 	// OutOfService counts those that their nodes have found bad.

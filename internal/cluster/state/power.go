@@ -68,6 +68,14 @@ func (t *Tally) within(headroom site.Watts) int {
 
 // NeverFits says why a job could not start even on an empty site with every node up, or returns nil.
 func (s *State) NeverFits(d Demand) *Refusal {
+	refusal := s.doesNotFit(d)
+	if refusal != nil && s.total.Lent > 0 {
+		return s.withLentBack().doesNotFit(d)
+	}
+	return refusal
+}
+
+func (s *State) doesNotFit(d Demand) *Refusal {
 	size := d.Accelerators
 	if size > s.total.Accelerators {
 		return refuse(NeverFits, "the job needs %d accelerators, and the site has %d", size, s.total.Accelerators)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	pb "splay/api/splayv1"
 	"splay/client"
 	"splay/internal/base/site"
 	"splay/internal/daemon/guardd"
@@ -96,13 +97,17 @@ func (m *machine) changePeak(ctx context.Context, config *Config) {
 func (m *machine) enrolInMode(ctx context.Context, mode site.Mode, hardware site.Hardware, seeds []string, address string) (Identity, error) {
 	next := m.record.Identity
 	next.Mode, next.Hardware = mode, hardware
+	return next, m.enrolAs(ctx, next.enrolment(address), seeds)
+}
+
+func (m *machine) enrolAs(ctx context.Context, request *pb.EnrolRequest, seeds []string) error {
 	api, err := m.connect(seeds)
 	if err != nil {
-		return next, err
+		return err
 	}
 	defer api.Close()
-	return next, persist(ctx, "change to mode "+mode.String(), func() error {
-		_, err := api.Enrol(ctx, next.enrolment(address))
+	return persist(ctx, "change to mode "+site.Mode(request.GetMode()).String(), func() error {
+		_, err := api.Enrol(ctx, request)
 		return err
 	})
 }

@@ -80,19 +80,16 @@ const tellWithin = 5 * time.Second
 // ReservePeak has the controllers put a node that [Unlimit] takes back into the shadow,
 // where the cap covers its peak. Seeds are controllers to try besides those on record.
 func ReservePeak(ctx context.Context, dir string, node nvml.Node, seeds []string) error {
-	return reservePeak(ctx, dir, node, seeds, func(r *record, next Identity) error {
-		r.Identity = next
-		return r.save()
-	})
+	return reservePeak(ctx, dir, node, seeds, false)
 }
 
 // BorrowPeak is ReservePeak for a node that stays governed. The controllers count it at its floor
 // again when its agent next checks in.
 func BorrowPeak(ctx context.Context, dir string, node nvml.Node) error {
-	return reservePeak(ctx, dir, node, nil, func(*record, Identity) error { return nil })
+	return reservePeak(ctx, dir, node, nil, true)
 }
 
-func reservePeak(ctx context.Context, dir string, node nvml.Node, seeds []string, reserved func(*record, Identity) error) error {
+func reservePeak(ctx context.Context, dir string, node nvml.Node, seeds []string, lent bool) error {
 	if mode, enrolled := EnrolledMode(dir); !enrolled || mode == site.Shadow {
 		return nil
 	}
@@ -109,11 +106,14 @@ func reservePeak(ctx context.Context, dir string, node nvml.Node, seeds []string
 	hardware.Peak = ungovernedPeak(dir, node, found)
 	ctx, cancel := context.WithTimeout(ctx, tellWithin)
 	defer cancel()
-	next, err := (&machine{record: r}).enrolInMode(ctx, site.Shadow, inMode(site.Shadow, hardware), seeds, "")
+	r.Mode, r.Hardware = site.Shadow, inMode(site.Shadow, hardware)
+	request := r.enrolment("")
+	request.ByCommand, request.Lent = true, lent
+	err = (&machine{record: r}).enrolAs(ctx, request, seeds)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("the controllers did not reserve its peak in %v", tellWithin)
-	} else if err != nil {
+	} else if err != nil || lent {
 		return err
 	}
-	return reserved(r, next)
+	return r.save()
 }

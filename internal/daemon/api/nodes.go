@@ -211,6 +211,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		return nil, err
 	}
 	proof := Proof(q.GetSecret())
+	var known *state.Node
 	switch who := callerOf(ctx); {
 	case who.Role == auth.Node:
 		_, node, err := s.node(ctx, pb.Consistency_CONSISTENCY_STRICT, fmt.Sprint(who.Node))
@@ -220,7 +221,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		if node.Name != q.GetName() {
 			return nil, denied("this token speaks only for %s", node.Name)
 		}
-		proof = node.Proof
+		known, proof = node, node.Proof
 	case len(q.GetSecret()) < minSecret:
 		return nil, invalid("secret: must be at least %d random characters", minSecret)
 	}
@@ -234,6 +235,9 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	spec := state.NodeSpec{
 		Name: q.GetName(), Address: q.GetAddress(), Feeder: site.FeederID(q.GetFeeder()), Hardware: translate.Hardware(q.GetHardware()), Proof: proof,
 		OutOfService: out, Foreign: q.GetForeignGpus(), Model: q.GetModel(), Mode: site.Mode(q.GetMode()),
+	}
+	if known != nil && q.GetByCommand() {
+		keepFacts(&spec, known, q.GetLent())
 	}
 	status, err := s.status(ctx)
 	if err != nil {
@@ -268,6 +272,18 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		Node: uint32(credential.Node), Token: credential.Token, DatagramKey: credential.Key, Certificate: credential.Certificate, Ca: credential.CA,
 		Model: stored.Model, Partial: stored.NodeSpec != spec, Unsettled: stored.Unsettled,
 	}, nil
+}
+
+// keepFacts completes an enrolment with what only the node's agent knows.
+func keepFacts(spec *state.NodeSpec, known *state.Node, lent bool) {
+	spec.Model, spec.OutOfService = known.Model, known.OutOfService
+	switch {
+	case !lent || spec.Mode != site.Shadow:
+	case known.Mode == site.Schedule:
+		spec.LentFrom = known.Hardware
+	default:
+		spec.LentFrom = known.LentFrom
+	}
 }
 
 // Proof is what the state keeps of the secret that a node enrols with.
