@@ -221,10 +221,13 @@ func (l *leader) admit() {
 		l.ramp.Started(now, candidate)
 		return true
 	})
-	if plan.Empty() {
+	if plan.Preemptions = l.pace(now, plan.Preemptions); plan.Empty() {
 		return
 	}
 	l.starting = true
+	if len(plan.Preemptions) > 0 { // the feeders must know before the draw falls
+		l.steer(now, plan.Preemptions)
+	}
 	command := state.Command{Starts: plan.Starts, Preemptions: plan.Preemptions}
 	l.enqueue(&proposal{command: command, duty: true, deadline: l.now.Add(Timeout), done: func(state.Result, error) {
 		l.starting = false
@@ -234,6 +237,19 @@ func (l *leader) admit() {
 			}
 		}
 	}})
+}
+
+// pace returns the preemptions that the swing allows now. One job's victims stop together, and the admitter plans the others' again.
+func (l *leader) pace(now site.Time, preemptions []state.Preemption) []state.Preemption {
+	victims := make([]site.JobID, len(preemptions))
+	for i, p := range preemptions {
+		victims[i] = p.Job
+	}
+	due := l.ramp.Stops(now, victims)
+	for due > 0 && due < len(preemptions) && preemptions[due].For == preemptions[due-1].For {
+		due++
+	}
+	return preemptions[:due]
 }
 
 // tend does the periodic work, every telemetry.Interval.
@@ -258,18 +274,32 @@ func (l *leader) tend() {
 	}
 	if l.now >= l.nextSteer {
 		l.nextSteer = l.now.Add(steerEvery - telemetry.Interval/2)
-		l.ramp.SetWaiting(l.waiting())
-		book := l.state.Book()
-		feeders := l.ramp.Steering(now, len(l.state.Feeders()), book.Usable())
-		for id := range min(len(feeders), len(book.Feeders)) {
-			feeders[id].FeederCap = book.Feeders[id].Cap
-		}
-		l.host.update.Steering = &wire.Steering{Feeders: feeders, Minute: l.site.Minute()}
+		l.steer(now, nil)
 		if len(l.energy)+len(l.closedMeters) > 0 {
 			l.post(&state.Command{Energy: l.energy, ClosedMeters: l.closedMeters})
 			l.energy, l.closedMeters = l.energy[:0], nil
 		}
 	}
+}
+
+// steer advises the feeders. Ballast holds the place of jobs that are preempted, or are about to be, as it does for queued ones.
+func (l *leader) steer(now site.Time, preempting []state.Preemption) {
+	waiting := l.waiting()
+	for _, p := range preempting {
+		waiting += l.state.Job(p.Job).Accelerators
+	}
+	for job := range l.state.Jobs(state.Stopping) {
+		if job.Preempted {
+			waiting += job.Accelerators
+		}
+	}
+	l.ramp.SetWaiting(waiting)
+	book := l.state.Book()
+	feeders := l.ramp.Steering(now, len(l.state.Feeders()), book.Usable())
+	for id := range min(len(feeders), len(book.Feeders)) {
+		feeders[id].FeederCap = book.Feeders[id].Cap
+	}
+	l.host.update.Steering = &wire.Steering{Feeders: feeders, Minute: l.site.Minute()}
 }
 
 // waiting returns about how many accelerators ballast is to hold for the queued jobs, judging a long queue by its head.

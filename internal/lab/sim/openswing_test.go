@@ -64,3 +64,14 @@ func TestLikeJobsThatALimitHardlySlowsKeepTheSwingAfterAStall(t *testing.T) {
 		"site": {"cap_w": 640000, "nodes": 40, "accelerators_per_node": 8}, "events": [{"at_s": 60, "do": "stall", "for_s": 20}],
 		"jobs": [{"name": "a", "count": 320, "accelerators": 1, "period_s": 4, "duty": 0.7, "speed_curve": [[0, 0], [0.3, 0.7], [0.5, 0.9], [1, 1]]}]}`)
 }
+
+func TestAnOperatorsBudgetHoldsAsManySmallFeedersEmpty(t *testing.T) {
+	t.Parallel()
+	got := judged(t, `{"duration_s": 130, "settle_s": 45,
+		"site": {"cap_w": 384000, "nodes": 24, "accelerators_per_node": 8, "feeders": 12, "swing_w": 80000},
+		"jobs": [{"name": "sweep", "count": 96, "accelerators": 2, "work_s": [50, 80]}]}`)
+	if got.SwingW > 100_000 {
+		t.Fatal(got.Promises)
+	}
+	openbug.Expect(t, "small feeders miss a peak that they share", got.SwingW >= 80_000, "the draw swung by %.0f W", got.SwingW)
+}

@@ -220,3 +220,13 @@ func TestBriefLapsesOfAFewNodesExcuseNoStall(t *testing.T) {
 		t.Errorf("a swing of %.2f U is %.2f U after allowances", got.RawSwingUnits, got.SwingUnits)
 	}
 }
+
+func TestAnUrgentSweepPreemptsWithinTheSwing(t *testing.T) {
+	t.Parallel()
+	got := judged(t, `{"duration_s": 110, "settle_s": 42, `+twentyNodes+`,
+		"jobs": [{"name": "low", "count": 80, "accelerators": 2, "preemptible": true},
+			{"name": "urgent", "count": 32, "accelerators": 4, "priority": 5, "submit_s": 70}]}`)
+	if !got.Held() || got.RawSwingUnits >= 3 || got.Jobs["running"] != 48 {
+		t.Errorf("swung by %.2f U; jobs %v", got.RawSwingUnits, got.Jobs)
+	}
+}

@@ -1,0 +1,15 @@
+# An urgent sweep's preemptions swung the site by 5 to 8 U
+
+**Found by** an independent tester (a model). All figures are simulated.
+
+**How it showed.** Sixty urgent jobs arrived on a full site of preemptible ones. All their victims stopped in one instant, the draw fell by over half, and no ballast was lit. The urgent jobs then came in on the ramp, which took over a minute if they swung gently.
+
+**Causes.** Preemptions had no pace. And the feeders heard that anything was queued only with the leader's next advice, by when they had let the fall through.
+
+**Fix.** Preemptions take the pace of cancelled jobs' stops, and one job's victims stop together. The leader advises the feeders as it proposes them, and counts the victims as queued. The same sweeps swing by 1.9 to 2.3 U, and all their jobs have started within about 8 s.
+
+**Cost.** The later jobs of an urgent sweep begin their victims' grace periods some seconds later.
+
+**What failed.** The early advice alone left a dip of 0.2 s, and 4.9 to 7.3 U.
+
+**Test.** `TestAnUrgentSweepPreemptsWithinTheSwing` in `internal/lab/sim`.
