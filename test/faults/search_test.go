@@ -127,3 +127,12 @@ func TestJobsStartSoonUnderACapThatHidesTheirSwings(t *testing.T) {
 		}
 	}
 }
+
+// A job starts on an empty feeder, and at its floor already draws more than the feeder's part of the budget allows.
+func TestABandUnderTheJobsFloorsRises(t *testing.T) {
+	trial := newTrial(112)
+	trial.rated = true
+	if err := trial.run(); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -161,12 +161,26 @@ func (b *band) move(r *round, w *wobble, a *anchor, apart, fill, alarm float64) 
 	if b.releasedFor <= 0 {
 		b.dips.watch(r, w.draw+apart, min(b.bottom-outsideUse*r.width, a.afforded-deepDip*r.width-r.chanceDip()*r.many()))
 	}
+	b.reachFloors(r, w.draw)
 	b.record(r, w, apart)
 	if r.returning() || b.lostFor > 0 || b.releasedFor > 0 {
 		b.excuse(r, w, a)
 	}
 	middle := b.moveEdges(r, highest)
 	return b.window(r, a, middle, apart)
+}
+
+// reachFloors lifts the history until the top is at what the jobs have drawn under their floors, which no limit
+// can lower. A band under that would never be filled, and so would hold them at their floors for ever.
+func (b *band) reachFloors(r *round, draw float64) {
+	drawn := min(draw-r.ballast, r.fixed+r.running*r.installed.floor/max(r.installed.peak, 1))
+	if drawn <= b.top {
+		return
+	}
+	for i := range b.seconds {
+		b.seconds[i].low = max(b.seconds[i].low, drawn-r.use*r.width)
+	}
+	b.top = drawn
 }
 
 // noteLost marks the minute as lost if the draw is far above the band, and above the highest that the top may be.
