@@ -3,6 +3,7 @@ package analyze
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -69,6 +70,9 @@ func TestALockIsFoundHoweverItsLogsWereKept(t *testing.T) {
 			whole := header + rows("", node, 1, 0, 60, together)
 			return whole[:len(whole)-1-4*node]
 		}), "")},
+		"joined with no headers, and each is cut short": {strings.Join(tenNodes(func(node int) string {
+			return rows("", node, 1, 0, 60, together) + "2023/11/1"
+		}), "")},
 		"restarted, and joined out of order": tenNodes(func(node int) string {
 			return header + rows("", node, 1, 900, 960, together) + header + rows("", node, 1, 0, 60, together)
 		}),
@@ -99,6 +103,44 @@ func TestIndependentJobsAreClearedThoughTwoAreInStep(t *testing.T) {
 func TestALastRowThatIsCutShortIsLeftOut(t *testing.T) {
 	whole := header + rows("", 0, 1, 0, 61, together)
 	if r, text := analyzedFiles(t, whole[:len(whole)-8]); math.Abs(r.Site.Swing-500) > 5 || !strings.Contains(text, "not whole rows") {
+		t.Error(text)
+	}
+}
+
+func TestIndependentFleetsAreCleared(t *testing.T) {
+	random, unknown := rand.New(rand.NewPCG(1, 2)), 0
+	const fleets = 12
+	for fleet := range fleets {
+		var files []string
+		for node := range 8 + 8*(fleet%4) {
+			files = append(files, header+rows("", node, 1, 0, 120, pulses(2+4*random.Float64(), 0.7, 6*random.Float64(), 650, 150)))
+		}
+		if _, text := analyzedFiles(t, files...); !strings.Contains(text, "Not in step") {
+			unknown++
+		}
+	}
+	if unknown > fleets/4 {
+		t.Errorf("%d of %d fleets were not cleared", unknown, fleets)
+	}
+}
+
+func TestAFewJobsInStepAmongManyAreNotCleared(t *testing.T) {
+	var files []string
+	for node := range 24 {
+		period := 3 * math.Pow(1.06, max(float64(node-3), 0))
+		files = append(files, header+rows("", node, 1, 0, 120, pulses(period, 0.7, 0.2*float64(node%4)/3, 650, 150)))
+	}
+	if _, text := analyzedFiles(t, files...); strings.Contains(text, "Not in step") {
+		t.Error(text)
+	}
+}
+
+func TestSeveralSmallLocksAreNotCleared(t *testing.T) {
+	var files []string
+	for node := range 12 {
+		files = append(files, header+rows("", node, 1, 0, 120, pulses(2+float64(node/3), 0.7, 0.01+0.12*float64(node%3), 650, 150)))
+	}
+	if _, text := analyzedFiles(t, files...); strings.Contains(text, "Not in step") {
 		t.Error(text)
 	}
 }

@@ -88,14 +88,23 @@ func (r *Result) verdict() string {
 	return "Not in step: the phases are as spread as chance would have them."
 }
 
-// suspect reports whether the cohorts that look locked ripple by more than all the jobs would by chance.
-// Among independent jobs, some two or three nearly always look locked for a while.
+// suspect reports whether a cohort of some size looks locked, or smaller ones that do ripple by more than all the jobs
+// would by chance. The cohorts are those of the worst instant, at which some two or three independent jobs nearly
+// always look locked, and a few more are close in one harmonic or another.
 func (s *Site) suspect() bool {
 	squares := 0.0
 	for _, c := range s.Cohorts {
-		if c.Order[0] >= closeOrder {
-			squares += c.Ripple * c.Ripple
+		order := c.Order[min(c.cycles, len(c.Order))-1]
+		if c.Jobs >= leastTelling {
+			order = slices.Max(c.Order)
 		}
+		if order < closeOrder {
+			continue
+		}
+		if c.Jobs >= leastSuspect && c.Ripple > s.Unit/2 {
+			return true
+		}
+		squares += c.Ripple * c.Ripple
 	}
 	return squares > s.Unit*s.Unit
 }

@@ -42,6 +42,8 @@ type Cohort struct {
 	Order  []float64 `json:"order"`
 	Chance float64   `json:"chance"`
 	Locked bool      `json:"locked"`
+
+	cycles int // in a Period
 }
 
 // Line is a [scatter.Line].
@@ -136,7 +138,7 @@ func (s *Site) take(view *scatter.View) {
 	for _, c := range view.Cohorts {
 		if c.Jobs > 1 {
 			s.Cohorts = append(s.Cohorts, Cohort{
-				c.Period.Seconds(), c.Jobs, float64(c.Swing), float64(c.Ripple), c.Order[:], c.Chance, c.Locked,
+				c.Period.Seconds(), c.Jobs, float64(c.Swing), float64(c.Ripple), c.Order[:], c.Chance, c.Locked, max(c.Cycles, 1),
 			})
 		}
 	}

@@ -45,6 +45,8 @@ const (
 	leastTelling = 7
 	// A cohort with an order parameter of closeOrder is as good as in step, whether or not chance could explain it.
 	closeOrder = 0.8
+	// Such a cohort withholds the verdict by itself if it has leastSuspect jobs.
+	leastSuspect = 4
 	// If lockedShare of the rows with a rhythm start together, they are taken for a lock and not for one job.
 	lockedShare = 0.6
 

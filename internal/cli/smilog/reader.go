@@ -12,6 +12,8 @@ import (
 var errNoPower = errors.New("no power.draw column; log with " +
 	"`nvidia-smi --query-gpu=timestamp,index,power.draw.instant --format=csv -lms 100`, or name a headerless log's fields with --query")
 
+var errTooManyGPUs = fmt.Errorf("more than the limit of %d GPUs in one file", MaxGPUs)
+
 // reader turns a log's rows into samples.
 type reader struct {
 	options Options
@@ -31,6 +33,9 @@ type reader struct {
 	huge       int // those of the blank that are more than a GPU draws, but not a failed sensor's
 	stray      int // lines that are no row, such as the driver's messages
 	firstStray int
+	// unreadable counts those of the stray that look like rows, and whyUnreadable is the first one's error.
+	unreadable    int
+	whyUnreadable error
 }
 
 func newReader(options Options) (*reader, error) {
@@ -93,7 +98,19 @@ func (r *reader) row(line int, cells []string) error {
 		r.strayed(line)
 		return nil
 	}
-	return r.sample(line, cells, filled)
+	return r.excuse(line, r.sample(line, cells, filled))
+}
+
+// excuse skips a row that cannot be read, unless no row has been. It may be a row that was cut short and the first of the next log.
+func (r *reader) excuse(line int, err error) error {
+	if err == nil || r.readings == 0 || errors.Is(err, errTooManyGPUs) {
+		return err
+	}
+	if r.unreadable++; r.unreadable == 1 {
+		r.whyUnreadable = fmt.Errorf("line %d: %w", line, err)
+	}
+	r.strayed(line)
+	return nil
 }
 
 // endsInHeader reports whether a line is a row that was cut short, and then the header of the next log.
@@ -182,7 +199,7 @@ func (r *reader) gpu(name, node string) (*GPU, error) {
 	i, ok := r.part.index[name]
 	if !ok {
 		if i = len(r.log.GPUs); i == MaxGPUs {
-			return nil, fmt.Errorf("more than the limit of %d GPUs in one file", MaxGPUs)
+			return nil, errTooManyGPUs
 		}
 		name = strings.Clone(name)
 		r.part.index[name], r.log.GPUs = i, append(r.log.GPUs, GPU{Name: name, Node: cmp.Or(strings.Clone(node), r.part.name())})
@@ -197,6 +214,10 @@ func (r *reader) note(format string, args ...any) {
 func (r *reader) finish() (*Log, error) {
 	if r.layout == nil {
 		return nil, r.noPower()
+	}
+	// So many are no accident, and to leave them out would bend the result.
+	if 100*r.unreadable > r.readings {
+		return nil, r.whyUnreadable
 	}
 	if 10*r.huge > r.readings {
 		return nil, fmt.Errorf("%d of %d readings are over %d W, which no GPU draws; if they are milliwatts, give --unit mW", r.huge, r.readings, mostWatts)

@@ -153,3 +153,10 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestManyUnreadableRowsAreRefused(t *testing.T) {
+	text := header + rows + "2025/03/15 00:00:01.000, 0, 70,5\n"
+	if _, err := Read(strings.NewReader(text), Options{}); err == nil || !strings.Contains(err.Error(), "line 6: 4 fields") {
+		t.Errorf("got %v", err)
+	}
+}
