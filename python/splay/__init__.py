@@ -76,7 +76,8 @@ def _is_the_connections(error: BaseException) -> bool:
 
     The two may be of one type, such as TimeoutError, but a handler leaves its frame in the traceback.
     """
-    own = {name.partition(".")[0] for name in (__name__, socket.socket.__module__)}  # gevent has its own sockets
+    # gevent and its like put sockets of their own in place of the standard ones.
+    own = {name.partition(".")[0] for name in (__name__, socket.socket.__module__)}
     trace = error.__traceback__
     while trace is not None and trace.tb_frame.f_globals.get("__name__", "").partition(".")[0] in own:
         trace = trace.tb_next
