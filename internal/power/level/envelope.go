@@ -44,6 +44,15 @@ func (o *outlook) fillFor(level, bottom float64) float64 {
 	return min((bottom-low)/max(o.draw(envelope{level, 1}, 0)-low, 1), o.burnable)
 }
 
+// fillable returns the level under which no fill can hold the draw up to bottom. Jobs that all
+// start together at that level take the draw no higher than bottom, so it is safe to rise to at once.
+func (o *outlook) fillable(bottom float64) float64 {
+	if o.burnable == 0 {
+		return lowest
+	}
+	return highestWithin(bottom, func(level float64) float64 { return o.draw(envelope{level, 1}, 0) })
+}
+
 // levelFor returns the highest level at which the draw cannot pass the window's
 // top, with the fill that its bottom needs there, and at least the given one.
 func (o *outlook) levelFor(w window, leastFill float64) float64 {

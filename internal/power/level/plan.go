@@ -141,7 +141,7 @@ func (f *Feeder) decide(r *round) (d decision) {
 	target := f.target.aim(r, &o, f.envelope, w, covered, afforded)
 
 	level, bound := o.least(bounds{Unbound: highest, ByGrants: afforded, ByTarget: f.target.level, ByBand: max(o.levelFor(w, burn.standing), f.onsetLevel(r))})
-	level = min(level, mix(f.envelope.level, level, f.rise(r)))
+	level = min(level, max(mix(f.envelope.level, level, f.rise(r)), o.fillable(w.bottom)))
 	f.envelope = envelope{level, max(o.fillFor(level, w.bottom), burn.standing)}
 
 	d.expected = o.draw(f.envelope, 0)
