@@ -51,7 +51,7 @@ type Sample struct {
 	// Cap is the one in force; 0 if none is.
 	Cap site.Watts
 	// Swing is the highest draw less the lowest in the SwingWindow up to At, among the samples
-	// that cover as many nodes as each other. The window begins anew once power has returned.
+	// that cover as many nodes as each other. Once power has returned, none is compared across its return.
 	// SwingBudget is what is promised of it, and SwingBound is that with the allowances.
 	Swing, SwingBudget, SwingBound site.Watts
 

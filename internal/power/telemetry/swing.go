@@ -18,6 +18,8 @@ const (
 	driftShare = 0.01
 	// capTakes is how long after its order a change of a cap may still be moving the draw.
 	capTakes = 5 * time.Second
+	// leaseTakes is how long before their power begins to return nodes may have been heard at their floors.
+	leaseTakes = 5 * time.Second
 )
 
 // Limits are what the operator has set. Each is 0 if there is none.
@@ -85,11 +87,18 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 	var groups []extremes
 	var squares, startSquares, noise float64
 	var high site.Watts
-	started := false
+	started, until := false, last.At
 	for _, s := range slices.Backward(history) {
 		age := last.At.Sub(s.At)
-		if age > SwingWindow+capTakes || s.Returning && !last.Returning {
+		if age > SwingWindow+capTakes {
 			break
+		}
+		// An outage and the return from it are no swing either. What came before them is compared with itself.
+		if s.Returning && !last.Returning {
+			groups, until = nil, s.At.Add(-leaseTakes)
+		}
+		if s.At > until {
+			continue
 		}
 		if allowed.Cap += s.capsMoved; age > SwingWindow {
 			continue

@@ -42,3 +42,16 @@ func TestALostNodeHidesNoSwing(t *testing.T) {
 		t.Errorf("the swing is %v", got)
 	}
 }
+
+func TestPowerThatHasReturnedHidesNoEarlierSwing(t *testing.T) {
+	at := func(second int, draw site.Watts, returning bool) Sample {
+		return Sample{At: epoch.Add(time.Duration(second) * time.Second), Nodes: 24, Draw: draw, Returning: returning}
+	}
+	history := []Sample{
+		at(0, 300_000, false), at(5, 200_000, false), at(15, 300_000, false),
+		at(20, 50_000, false), at(21, 60_000, true), at(45, 310_000, true), at(47, 320_000, false),
+	}
+	if got, _, _ := swing(history, 0); got != 100_000 {
+		t.Errorf("the swing is %v", got)
+	}
+}
