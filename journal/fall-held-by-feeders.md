@@ -12,6 +12,6 @@
 
 **What failed.** A margin in the feeder's own U vanished with the jobs, and left 85 kW.
 
-**What is left.** On twelve feeders of two nodes each, two runs of four passed the budget, at 81 and 82 kW.
+**What is left.** On twelve feeders of two nodes each, two runs of four passed the budget, at 81 and 82 kW. `TestAnOperatorsBudgetHoldsAsManySmallFeedersEmpty` shows it.
 
 **Test.** `TestAnOperatorsBudgetHoldsAsFeedersEmptyInTurn` in `internal/lab/sim`.
