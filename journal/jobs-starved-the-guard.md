@@ -13,7 +13,9 @@
 - A cgroup's weight was rejected, since it needs the cpu controller and does nothing about Slurm's jobs.
 - A process that has used over half of a processor in a second leaves real time until it uses less. At first the threads left one by one, with allocations between. On one processor those still in real time then spun in wait for the first, and the change took over 3 s. It is now one loop of raw calls, and a process that spun from its start was out after 1.0 to 1.7 s.
 
-**Cost.** Under systemd, a warden and a supervisor no longer inherit the niceness of -10.
+**Cost.** On stand-in cards in a virtual machine, an agent takes about 13% of a processor, where it took about 5%. Most of that is Go's monitor thread, which sleeps for 20 µs at a time and has no timer slack in real time. Polling the cards from a timerfd gained nothing. So many stand-in nodes on few processors now starve a controller beside them: with 24 nodes and six busy loops on three processors, it gave no leases.
+
+Under systemd, a warden and a supervisor no longer inherit the niceness of -10.
 
 **Not covered.** A node that refuses real time logs so, and has only the niceness. An agent that is kept very busy leaves real time and can then be starved, which costs the node its lease but leaves the guard as it is. Simulated nodes are not raised. Nothing was run under systemd.
 
