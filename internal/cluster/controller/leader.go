@@ -86,6 +86,7 @@ func (l *leader) track(job *state.Job, written int64) {
 	shadowed := l.state.Shadowed(job)
 	l.scatterer.tell(func(p *scatter.Planner) {
 		p.Track(job.ID, job.Offset)
+		p.Charge(job.ID, job.Delayed, job.Started)
 		p.Watch(job.ID, shadowed)
 	})
 	attempt := telemetry.Attempt{Job: job.ID, Number: job.Attempt, Nodes: len(job.Placement), Written: written}

@@ -58,6 +58,8 @@ type job struct {
 	spent   float64   // seconds of credit, as of spentAt
 	spentAt site.Time // zero if none ever was
 	alarms  [2]alarm  // of its cycle's cohort, and of its rare pauses'
+	// inherited reports that spent was worked out from an earlier leader's orders, before the job's cycle was known.
+	inherited bool
 }
 
 // alarm is when a cohort was first found wanting, and its ripple then. The zero alarm is none.

@@ -64,6 +64,16 @@ func (p *Planner) Track(id site.JobID, offset rhythm.Offset) {
 	}
 }
 
+// Charge takes the sum of all the delays that a tracked job has had, and when it started. A new leader calls
+// it after Track, so that no job is given the credit again that it has spent and not had the time to earn.
+func (p *Planner) Charge(id site.JobID, delayed time.Duration, started site.Time) {
+	if i, ok := p.index[id]; ok && p.jobs[i].offset.Seq > 0 {
+		j := &p.jobs[i]
+		j.spent = max(j.spent, overrun*delayed.Seconds()-creditRate*j.spentAt.Sub(started).Seconds())
+		j.inherited = true
+	}
+}
+
 // Watch says whether a tracked job is only to be measured, and given no order.
 func (p *Planner) Watch(id site.JobID, only bool) {
 	if i, ok := p.index[id]; ok {
@@ -101,6 +111,9 @@ func (p *Planner) Report(now site.Time, feeder site.FeederID, report *wire.Repor
 	fresh := min(elapsed.Seconds(), 3) / knownMemory
 	if j.blindness *= 1 - fresh; j.model.Known && j.size > 0 && plausible(&j.model, report.At) {
 		j.pace(elapsed)
+		if j.inherited { // shifts may have been far longer than the credit, and were not charged in full
+			j.spent, j.inherited = min(j.spent, overrun*mostCredit*j.cycle().Seconds()), false
+		}
 	} else {
 		j.model = rhythm.Model{High: j.model.High, Low: j.model.Low}
 		j.blindness, j.alarms = j.blindness+fresh, [2]alarm{}

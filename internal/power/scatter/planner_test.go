@@ -388,3 +388,23 @@ func BenchmarkPlan(b *testing.B) {
 		f.Plan(f.now)
 	}
 }
+
+func TestANewLeaderChargesEarlierDelaysUpToAWholeCredit(t *testing.T) {
+	for name, c := range map[string]struct {
+		last, delayed, ran time.Duration
+		owed               float64
+	}{
+		"several orders":  {time.Second, 4 * time.Second, 50 * time.Second, overrun*4 - creditRate*50},
+		"over a long run": {time.Second, 4 * time.Second, time.Hour, overrun},
+		"a long shift":    {time.Minute, time.Minute, 50 * time.Second, overrun * mostCredit * 2},
+	} {
+		p, now := New(), site.Time(2*time.Hour)
+		p.Track(1, rhythm.Offset{Seq: 3, Delay: c.last, From: now})
+		p.Charge(1, c.delayed, now.Add(-c.ran))
+		model := rhythm.Model{Known: true, Compute: time.Second, Exchange: time.Second, Start: now, High: high, Low: low, Rest: low}
+		p.Report(now, 0, &wire.Report{Job: 1, Size: 1, At: now, Rhythm: model})
+		if owed := p.jobs[0].owed(now); math.Abs(owed-c.owed) > 1e-6 {
+			t.Errorf("%s: it owes %.2f s, want %.2f s", name, owed, c.owed)
+		}
+	}
+}
