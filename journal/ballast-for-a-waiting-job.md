@@ -8,6 +8,8 @@
 
 **Fix.** No place is held for a job of over an eighth of the site. It may wait for hours, and at most seven such jobs fit, which cannot swing by 3 U even in step. The verdict counts the same jobs, so it now names that fall as one of jobs that were not replaced. Ballast that is lit comes down by the budget for as long as any job runs. It no longer counts as the draw of jobs that end later, which had let too much of a second fall through.
 
-**What is left.** Smaller jobs that wait for a quota still have their place held. If few jobs are left, their 3 U is small, and that ballast burns for long.
+Smaller jobs count only if the admitter would let them compete. That leaves out those that wait for nodes, a model or a cap, or for the end of a back-off, and a user's jobs count up to their quota.
 
-**Tests.** `TestNothingIsBurntForAJobThatWaitsForTheWholeSite` and `TestBallastComesDownByTheBudgetOnceTheQueueIsCancelled` in `internal/lab/sim`.
+**What is left.** A user whose running jobs fill their quota still has up to a quota's worth of places held, since the queued jobs would start if those ended. If few jobs are left, their 3 U is small, and that ballast burns for long. A run's verdict does not know why a job waits, so it does not excuse the fall beside a small job that cannot start.
+
+**Tests.** `TestNothingIsBurntForAJobThatWaitsForTheWholeSite` and `TestBallastComesDownByTheBudgetOnceTheQueueIsCancelled` in `internal/lab/sim`, and `TestOnlyJobsThatCouldStartContend` in `internal/cluster/admit`.

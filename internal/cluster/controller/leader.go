@@ -303,21 +303,13 @@ func (l *leader) steer(now site.Time, preempting []state.Preemption) {
 	l.host.update.Steering = &wire.Steering{Feeders: feeders, Minute: l.site.Minute()}
 }
 
-// waiting returns about how many accelerators ballast is to hold for the queued jobs, judging a long queue by its head.
+// waiting returns about how many accelerators ballast is to hold for the queued jobs.
 func (l *leader) waiting() int {
-	jobs, accelerators := 0, 0
-	for job := range l.state.Jobs(state.Queued) {
-		if ramp.HoldsPlace(job.Accelerators, l.state.Total().Accelerators) {
-			accelerators += job.Accelerators
-		}
-		if jobs++; jobs == maxBatch {
-			break
-		}
-	}
-	if jobs == 0 || l.state.QueueHeld() {
+	if l.state.QueueHeld() {
 		return 0
 	}
-	return accelerators * l.state.Count(state.Queued) / jobs
+	whole := l.state.Total().Accelerators
+	return l.admitter.Contending(func(size int) bool { return ramp.HoldsPlace(size, whole) })
 }
 
 func (l *leader) sample() {
