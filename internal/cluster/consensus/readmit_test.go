@@ -3,6 +3,8 @@ package consensus_test
 import (
 	"testing"
 	"time"
+
+	"splay/internal/cluster/consensus"
 )
 
 // A leader that has not yet noticed the loss of its majority could log a new seat for the restarted
@@ -82,5 +84,21 @@ func TestANewSeatOfARunningVoterBeginsInALaterTerm(t *testing.T) {
 	c.run(time.Second)
 	if member, _ := moved.members.Find(moved.id); member.Moved || moved.node.Status().Term <= before {
 		t.Errorf("it has gone from term %d to %d, as %+v", before, moved.node.Status().Term, member)
+	}
+}
+
+func TestASeatThatWasMadeForAnEarlierBootIsNotTaken(t *testing.T) {
+	c, leader := running(t, 1, 5)
+	c.others(leader)[0].crash()
+	back := c.others(leader)[0]
+	back.start()
+	back.await(t, 2*time.Second, "it votes", func() bool { return back.node.Status().Votes })
+	c.run(time.Second)
+	for _, h := range c.others(back) {
+		c.separate(back, h, true)
+	}
+	back.start()
+	if c.run(time.Second); back.standing() != consensus.Asking {
+		t.Errorf("with no word from anybody, it is %v", back.standing())
 	}
 }
