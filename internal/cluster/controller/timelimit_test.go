@@ -8,6 +8,7 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 func TestARestartFromASnapshotGivesAJobNoMoreTime(t *testing.T) {
@@ -90,4 +91,21 @@ func TestATimeLimitCountsFromTheLastRepeatOfAClaim(t *testing.T) {
 	if took := c.await(id, state.Stopping); took.Round(time.Second) != time.Minute {
 		t.Errorf("it was stopped after %v", took)
 	}
+}
+
+// The supervisor of a task that began before V2 has no limit to keep.
+func TestAJobFromBeforeAnUpgradeKeepsItsLimitThroughALongOutage(t *testing.T) {
+	c := oldCluster(t, state.V1)
+	command := submit("", 8)
+	command.Submit.Spec.TimeLimit = time.Minute
+	id := c.do(command).Job
+	c.await(id, state.Running)
+	c.clockError = 2 * time.Minute // which is how an outage of that length looks
+	for _, m := range c.members {
+		m.behind = 0
+		m.start()
+	}
+	c.until("a leader", func() bool { return c.leader() != nil })
+	took := c.await(id, state.Stopping)
+	openbug.Expect(t, "a job from before an upgrade outlives its limit", took > 5*time.Second, "it ran on for %v", took)
 }
