@@ -8,6 +8,6 @@
 
 **Fix.** Beyond the sensors' noise, the higher of two readings counts for the whole gap. On 300 nodes the account then erred high by at least 9 W.
 
-**Cost.** A node is charged about 1% more than it draws where jobs have periods of a second, and less where they are slower. Sites with no rating are not touched.
+**Cost.** A node is charged about 1% more than it draws where jobs have periods of a second, and less where they are slower. The goodput of `rough-surge` fell from 0.9877 to 0.9839. Sites with no rating are not touched.
 
 **Test.** `TestANodeThatBorrowsForMinutesKeepsItsRating` in `test/faults`. The search's new flag `-linger 5m` keeps every seed running.
