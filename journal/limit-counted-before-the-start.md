@@ -6,6 +6,8 @@ The leader counts a limit from the node's claim, and the node may begin the comm
 
 A node whose claim is over a second old when all is ready now repeats it, and the state counts from the repeat. If the job has been told to stop by then, the command never begins, and the job is queued again. If the repeat fails or is slow, the command begins after 2 s at most, and the node goes on repeating. The supervisor's own deadline is set last, and still bounds every command. That alone was not enough: where the syncs took longer than the whole limit, the job was queued again and again. So the node also repeats the claim every quarter of the limit while it readies the task. The cost is a few more entries in the log for a late start.
 
+At first any node's repeat moved the whole gang's count. Another independent tester (a model) made one rank 8 s late: the prompt rank was then killed by its own supervisor before the late one had been warned, and their joint checkpoint was lost. Each claim now keeps its time, and the limit counts from the oldest. `TestAGangsTimeLimitCountsFromItsFirstCommand` shows that.
+
 Having the node ignore an early order was not possible, since an order to stop does not say why it was given.
 
 `TestATimeLimitCountsFromTheLastRepeatOfAClaim`, `TestACommandThatIsHeldUpPastItsStopNeverBegins` and `TestACommandThatBeginsLateRepeatsItsClaimUntilItIsHeard` show it.

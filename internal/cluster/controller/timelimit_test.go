@@ -109,3 +109,24 @@ func TestAJobFromBeforeAnUpgradeKeepsItsLimitThroughALongOutage(t *testing.T) {
 	took := c.await(id, state.Stopping)
 	openbug.Expect(t, "a job from before an upgrade outlives its limit", took > 5*time.Second, "it ran on for %v", took)
 }
+
+func TestAGangsTimeLimitCountsFromItsFirstCommand(t *testing.T) {
+	for want, late := range map[time.Duration][]site.NodeID{20 * time.Second: {2}, time.Minute: {1, 2}} {
+		c := newCluster(t, 1, testSite(2))
+		command := submit("", 16)
+		command.Submit.Spec.TimeLimit = time.Minute
+		id := c.do(command).Job
+		c.await(id, state.Running)
+		claim := func(nodes ...site.NodeID) {
+			for _, node := range nodes {
+				c.do(state.Command{Claim: &state.Claim{Node: node, Job: id, Attempt: 1, Nonce: 7}})
+			}
+		}
+		claim(1, 2)
+		c.run(40 * time.Second)
+		claim(late...)
+		if took := c.await(id, state.Stopping); took.Round(time.Second) != want {
+			t.Errorf("with nodes %v late, it was stopped %v after they began", late, took)
+		}
+	}
+}

@@ -18,6 +18,8 @@ type Claim struct {
 	Nonce uint64 `cbor:"4,keyasint"`
 	// NoTimeout says that the agent may not know of a job's RequeueAfter either.
 	NoTimeout bool `cbor:"5,keyasint,omitempty"`
+	// At is when the claim was last made. The applier sets it, for a job with a time limit.
+	At site.Time `cbor:"6,keyasint,omitempty"`
 }
 
 func (s *State) claim(at site.Time, c *Claim) Result {
@@ -25,32 +27,49 @@ func (s *State) claim(at site.Time, c *Claim) Result {
 	if node == nil || !node.Holds(c.Job, c.Attempt) {
 		return refused(NotFound, "there is no task of job %d, attempt %d, on node %d", c.Job, c.Attempt, c.Node)
 	}
-	switch i := slices.IndexFunc(node.Claims, func(other Claim) bool { return other.Job == c.Job && other.Attempt == c.Attempt }); {
-	case i >= 0 && node.Claims[i] == *c && c.Nonce != 0 && s.Job(c.Job).timed(): // its command has been held up
-		s.countFromClaim(at, s.Job(c.Job))
-		return Result{}
-	case i >= 0 && node.Claims[i] == *c:
-		return Result{Duplicate: true}
-	case i >= 0:
+	job, stored, next := s.Job(c.Job), *c, *node
+	counts := job.timed() && c.Nonce != 0
+	if counts {
+		stored.At = at
+	}
+	i := node.claimOn(c.Job, c.Attempt)
+	switch {
+	case i < 0:
+		if next.OldAgent = c.Nonce == 0; !next.OldAgent || c.NoTimeout {
+			next.Claims = append(slices.Clip(node.Claims), stored)
+		}
+	case node.Claims[i].Nonce != c.Nonce || node.Claims[i].NoTimeout != c.NoTimeout:
 		return refused(Conflict, "node %s has already started its task of job %d, attempt %d", node.Name, c.Job, c.Attempt)
+	case !counts:
+		return Result{Duplicate: true}
+	default: // its command has been held up
+		next.Claims = slices.Clone(node.Claims)
+		next.Claims[i] = stored
 	}
-	next := *node
-	if next.OldAgent = c.Nonce == 0; !next.OldAgent || c.NoTimeout {
-		next.Claims = append(slices.Clip(node.Claims), *c)
-	}
-	s.putNode(node, &next)
-	if job := s.Job(c.Job); job.timed() && !job.Claimed && c.Nonce != 0 {
-		s.countFromClaim(at, job)
+	if s.putNode(node, &next); counts && (i >= 0 || !job.Claimed) {
+		s.countFromClaims(at, job)
 	}
 	return Result{}
+}
+
+// claimOn returns the index of the node's claim on an attempt, or -1.
+func (n *Node) claimOn(job site.JobID, attempt uint32) int {
+	return slices.IndexFunc(n.Claims, func(c Claim) bool { return c.Job == job && c.Attempt == attempt })
 }
 
 // timed reports whether the job is running against a time limit.
 func (j *Job) timed() bool { return j.TimeLimit > 0 && j.State == Running }
 
-// countFromClaim has a time limit count from now, since a command of the attempt is only about to start.
-// If the clock is wrong, or another began earlier, that command's supervisor still keeps the limit.
-func (s *State) countFromClaim(at site.Time, job *Job) {
+// countFromClaims has a time limit count from the oldest claim that stands, which is that of the attempt's first command.
+// If the clock is wrong, that command's supervisor still keeps the limit.
+func (s *State) countFromClaims(at site.Time, job *Job) {
+	for _, piece := range job.Placement {
+		if node := s.Node(piece.Node); node != nil {
+			if i := node.claimOn(job.ID, job.Attempt); i >= 0 && node.Claims[i].At != 0 {
+				at = min(at, node.Claims[i].At)
+			}
+		}
+	}
 	next := *job
 	next.Claimed, next.Skipped = true, max(job.Skipped, at.Sub(job.Started))
 	s.putJob(job, &next)
