@@ -14,6 +14,8 @@ So 3 and 4 passed the lead between them some 290 times, and 1 could get it only 
 | delay the other followers' links | It needs netem, and is still a lottery. |
 | cut a leader from the one before it while it steps down | Chosen. It adds a fault and eases nothing. |
 
+That was not enough. On busy cores 2 runs of 12 still failed, later, where the test wants controller 5 to lead: the three with the oldest seats passed the lead round among themselves. All of those run the new release, so there the ring does help. Among equals a leader now hands on to the next id, and `TestRepeatedHandOversReachEveryController` shows it.
+
 ## Stalls
 
 Each live test was run while all of its processes were stopped now and then, as a virtual machine's host may do.

@@ -126,7 +126,7 @@ listen: "%s:%d", advertise: "%[4]s:%[5]d", hook: "@%[2]s", simulate: true, grant
 }
 
 // lead has one leader after another step down, until a controller leads. Among followers that have
-// stored as much, the lead goes to the one that has had its seat the longest. Two could therefore
+// stored as much, the old release picks the one that has had its seat the longest. Two could therefore
 // hand it back and forth for ever, so a leader that steps down is cut from the one before it.
 func (s *mixedSite) lead(id int) {
 	s.Helper()

@@ -173,15 +173,18 @@ func (n *Node) dropPleas() {
 	}
 }
 
-// handOn gives the lead to the fit voter that has stored the most.
+// handOn gives the lead to the fit voter that has stored the most. Among equals it goes round the ring of ids,
+// so that repeated hand-overs reach every controller.
 func (n *Node) handOn() {
 	if n.now < n.handOver {
 		return
 	}
 	var heir, most uint64
+	ahead := func(id uint64) site.ControllerID { return controllerOf(id) - n.config.Self } // which wraps around
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		controller := controllerOf(id)
-		if controller != n.config.Self && !progress.IsLearner && n.alive(controller) && n.peer(controller).fit && progress.Match > most {
+		better := progress.Match > most || heir != 0 && progress.Match == most && ahead(id) < ahead(heir)
+		if controller != n.config.Self && !progress.IsLearner && n.alive(controller) && n.peer(controller).fit && better {
 			heir, most = id, progress.Match
 		}
 	})

@@ -357,9 +357,21 @@ func TestALeadersOwnCommandReachesNoSuccessor(t *testing.T) {
 	}
 }
 
+func TestRepeatedHandOversReachEveryController(t *testing.T) {
+	c, leader := running(t, 1, 5)
+	for range 5 {
+		heir := c.hosts[int(leader.id)%5]
+		leader.later(0, leader.node.StepAside)
+		if c.run(2 * time.Second); leader.node.Status().Leader != heir.id {
+			t.Fatalf("%d handed the lead to %d", leader.id, leader.node.Status().Leader)
+		}
+		leader = heir
+	}
+}
+
 func TestAFailedHandOverLosesNoCommand(t *testing.T) {
 	c, leader := running(t, 1, 3)
-	term, heir := leader.node.Status().Term, c.others(leader)[0]
+	term, heir := leader.node.Status().Term, c.hosts[leader.id%3]
 	heir.crash()
 	leader.later(0, leader.node.StepAside)
 	c.run(100 * ms)
