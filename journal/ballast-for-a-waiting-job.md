@@ -10,6 +10,6 @@
 
 Smaller jobs count only if the admitter would let them compete. That leaves out those that wait for nodes, a model or a cap, or for the end of a back-off, and a user's jobs count up to their quota.
 
-**What is left.** A user whose running jobs fill their quota still has up to a quota's worth of places held, since the queued jobs would start if those ended. If few jobs are left, their 3 U is small, and that ballast burns for long. A run's verdict does not know why a job waits, so it does not excuse the fall beside a small job that cannot start.
+**What is left.** A user whose running jobs fill their quota still has up to a quota's worth of places held, since the queued jobs would start if those ended. `TestJobsThatWaitForTheirUsersQuotaDoNotContend` shows that, and is expected to fail. If few jobs are left, their 3 U is small, and that ballast burns for long. A run's verdict does not know why a job waits, so it does not excuse the fall beside a small job that cannot start.
 
 **Tests.** `TestNothingIsBurntForAJobThatWaitsForTheWholeSite` and `TestBallastComesDownByTheBudgetOnceTheQueueIsCancelled` in `internal/lab/sim`, and `TestOnlyJobsThatCouldStartContend` in `internal/cluster/admit`.

@@ -14,6 +14,6 @@
 
 **Cost.** One optional field in the controllers' messages. A wrong `trust-disk` at a copy can now make a second majority, where it did nothing.
 
-**Not covered.** If every surviving disk has a new address, none can reach another. Give one its old address, or restore from `splay backup --stale`.
+**Not covered.** If every surviving disk has a new address, none can reach another. Give one its old address, or restore from `splay backup --stale`. `TestDisksThatAllHaveNewAddressesRestoreAMajority` shows the fault, and is expected to fail.
 
 **Tests.** `TestADiskAtANewAddressRestoresAMajority`, `TestTheAddressesOfCarriedDisksAreCommitted` and `TestACopyAtANewAddressMakesNoMajorityByItself` in `consensus`.

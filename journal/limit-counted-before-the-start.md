@@ -10,4 +10,6 @@ At first any node's repeat moved the whole gang's count. Another independent tes
 
 Having the node ignore an early order was not possible, since an order to stop does not say why it was given.
 
+Until an upgrade is finished there are no claims, so the limit still counts from the placement, and a job whose node is unheard just then can fail for time. An independent tester (a model) found that on real processes. `TestUntilAnUpgradeEndsALateCommandHasItsWholeLimit` shows it, and is expected to fail.
+
 `TestATimeLimitCountsFromTheLastRepeatOfAClaim`, `TestACommandThatIsHeldUpPastItsStopNeverBegins` and `TestACommandThatBeginsLateRepeatsItsClaimUntilItIsHeard` show it.

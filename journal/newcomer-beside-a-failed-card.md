@@ -10,6 +10,6 @@
 
 Refusing the first try was built, and failed on real processes. A failed card's watts are reported as what it holds beyond its ordered limit, so they show in full only once the recount has lowered that limit.
 
-**Not covered.** An enrolled node that goes into the shadow beside such a card still waits, until the card is reset, the cap is raised or its mode is put back.
+**Not covered.** An enrolled node that goes into the shadow beside such a card still waits, until the card is reset, the cap is raised or its mode is put back. `TestANodeThatEntersTheShadowBesideFailedAcceleratorsIsAnswered` in `allocator` shows that its peak is never covered, and is expected to fail.
 
 **Test.** `TestANodeThatDoesNotFitBesideAFailedAcceleratorIsRefused`.

@@ -17,3 +17,5 @@
 ## The credit then left a lock in place
 
 Another tester (a model) found that jobs with a cycle of 2 s, whose every fourth exchange is 8 s longer, stayed at 4.7 U with no ballast. No delay of three cycles can spread a pause of four. While the site is past its budget, such a cohort now gets its whole delay, and gets no more until it has earned a cycle of credit again. It swings by 1.9 U. `TestALockWhosePausesOutlastTheCreditIsBroken` in `internal/lab/sim` shows it.
+
+Such a lock, like a shift for a rare pause, still costs a job more than its credit. `TestLongPausesAreSpreadWithinTheCredit` shows both, and is expected to fail.

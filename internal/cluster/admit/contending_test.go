@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"splay/internal/cluster/state"
+	"splay/test/openbug"
 )
 
 func TestOnlyJobsThatCouldStartContend(t *testing.T) {
@@ -28,4 +29,20 @@ func TestOnlyJobsThatCouldStartContend(t *testing.T) {
 	contending(4, "under a quota of 4")
 	r.setQuota("ada", 1)
 	contending(0, "under a quota that none fits")
+}
+
+// Ballast holds the place of what contends, though the end of other users' jobs cannot start these.
+func TestJobsThatWaitForTheirUsersQuotaDoNotContend(t *testing.T) {
+	r := newRig(t, 3, 8, 1)
+	r.setQuota("ada", 8)
+	r.await(r.submit("ada", 0, 8, 24*time.Hour), time.Minute, nil)
+	for range 4 {
+		r.submit("ada", 0, 2, 0)
+	}
+	r.run(time.Minute, nil)
+	if queued := r.state.Count(state.Queued); queued != 4 {
+		t.Fatalf("%d jobs are queued", queued)
+	}
+	held := r.Contending(func(int) bool { return true })
+	openbug.Expect(t, "ballast holds places for jobs that wait for a quota", held > 0, "%d accelerators contend", held)
 }

@@ -8,6 +8,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/daemon/store"
+	"splay/test/openbug"
 )
 
 // addressed is [running] for a cluster whose messages go by address.
@@ -237,4 +238,19 @@ func TestAControllerOfAnotherClusterIsNamed(t *testing.T) {
 	if foreign := restored.node.Status().Foreign; !slices.Contains(foreign, leader.id) {
 		t.Errorf("it names %v, and not %d", foreign, leader.id)
 	}
+}
+
+func TestDisksThatAllHaveNewAddressesRestoreAMajority(t *testing.T) {
+	c, _ := addressed(t, 3)
+	founders := slices.Clone(c.hosts)
+	for _, h := range founders {
+		h.crash()
+	}
+	carried := []*host{c.addTwin(founders[0]), c.addTwin(founders[1])}
+	for i, h := range carried {
+		h.disk = founders[i].disk.Clone()
+		h.startWith(carried[0], carried[1], founders[2])
+		h.later(time.Second, func() { _ = h.node.TrustDisk() })
+	}
+	openbug.Expect(t, "no majority returns if every surviving disk has a new address", !c.commit(carried[0], 30*time.Second), "two of three disks are trusted, and nothing was committed")
 }

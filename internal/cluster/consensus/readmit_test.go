@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"splay/internal/cluster/consensus"
+	"splay/test/openbug"
 )
 
 // A leader that has not yet noticed the loss of its majority could log a new seat for the restarted
@@ -101,4 +102,20 @@ func TestASeatThatWasMadeForAnEarlierBootIsNotTaken(t *testing.T) {
 	if c.run(time.Second); back.standing() != consensus.Asking {
 		t.Errorf("with no word from anybody, it is %v", back.standing())
 	}
+}
+
+// Before format 2 a readmission takes the vote away for a moment, and the third death falls in that moment.
+func TestADeathDuringAReadmissionLeavesAMajorityBeforeFormat2(t *testing.T) {
+	c, leader := running(t, 1, 5)
+	followers := c.others(leader)
+	back := followers[1]
+	followers[0].crash()
+	back.start()
+	c.await(t, 2*time.Second, "its readmission begins", func() bool {
+		member, _ := leader.members.Find(back.id)
+		return !member.Voter || back.node.Status().Votes
+	})
+	followers[2].crash()
+	back.later(2*time.Second, func() { _ = back.node.TrustDisk() })
+	openbug.Expect(t, "before format 2, a death during a readmission leaves no majority", !c.commit(leader, 30*time.Second), "three of five are up, and nothing was committed")
 }

@@ -12,6 +12,7 @@ import (
 	"splay/internal/power/allocator"
 	"splay/internal/power/rhythm"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 // gangLosesANode starts a gang on two nodes, and silences the second.
@@ -178,5 +179,54 @@ func TestAJobIsToldOfItsOwnBadCard(t *testing.T) {
 		if why := c.leader().JobNews(id).Why; !strings.HasPrefix(why, step.want) || step.want == "" && why != "" {
 			t.Errorf("with cards %08b bad, the reason is %q", step.bad, why)
 		}
+	}
+}
+
+// The status counts as free the accelerators of every node that Down leaves out.
+func TestANodeThatIsDownStaysSoAtAChangeOfLeader(t *testing.T) {
+	c := newCluster(t, 1, testSite(2))
+	old := c.leader()
+	c.silent[2] = true
+	old.News(c.now, allocator.News{Silent: []site.NodeID{2}})
+	if !slices.Contains(old.Down(), 2) {
+		t.Fatal("the silent node is not down")
+	}
+	old.Controller = nil
+	c.until("a leader", func() bool { return c.leader() != nil })
+	took := c.until("the node to be down", func() bool { return slices.Contains(c.leader().Down(), 2) })
+	openbug.Expect(t, "a down node's accelerators count as free after an election", took > 0, "the new leader took it for up for %v", took)
+}
+
+// The node is down for a minute, either before its command begins or from the moment at which the task is lost.
+func TestRunningTimeLeavesOutTheTimeThatANodeWasDown(t *testing.T) {
+	const work, outage = 5 * time.Second, time.Minute
+	for name, lost := range map[string]bool{"a wait for the node": false, "a lost task": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, testSite(1))
+			id := c.do(submit("", 8)).Job
+			c.await(id, state.Running)
+			down := func() {
+				c.silent[1] = true
+				c.leader().News(c.now, allocator.News{Silent: []site.NodeID{1}})
+				c.run(outage)
+				c.silent[1] = false
+				c.leader().News(c.now, allocator.News{Alive: []site.NodeID{1}})
+			}
+			if !lost {
+				down()
+			}
+			c.do(state.Command{Claim: &state.Claim{Node: 1, Job: id, Attempt: 1, Nonce: 7}})
+			c.run(work)
+			how := wire.TaskDone
+			if lost {
+				down()
+				how = wire.TaskLost
+			}
+			c.endAll(how)
+			c.until("the attempt's end", func() bool { return c.leader().State().Job(id).State != state.Running })
+			job := c.leader().State().Job(id)
+			ran := job.Since().Sub(job.Started)
+			openbug.Expect(t, "running time counts the time that a node was down", ran > outage, "a command of %v ran for %v", work, ran)
+		})
 	}
 }

@@ -130,3 +130,24 @@ func TestAGangsTimeLimitCountsFromItsFirstCommand(t *testing.T) {
 		}
 	}
 }
+
+// Before V2 there are no claims, so the limit counts from the placement.
+func TestUntilAnUpgradeEndsALateCommandHasItsWholeLimit(t *testing.T) {
+	c := oldCluster(t, state.V1)
+	command := submit("", 16)
+	command.Submit.Spec.TimeLimit = 5 * time.Second
+	id := c.do(command).Job
+	c.await(id, state.Running)
+	hear := func(heard bool, news allocator.News) {
+		c.silent[1], c.silent[2] = !heard, !heard
+		c.leader().News(c.now, news)
+	}
+	hear(false, allocator.News{Silent: []site.NodeID{1, 2}})
+	c.run(8 * time.Second)
+	hear(true, allocator.News{Alive: []site.NodeID{1, 2}}) // only now do they learn of the job
+	c.run(2 * time.Second)
+	c.endAll(wire.TaskDone)
+	c.run(time.Second)
+	job := c.leader().State().Job(id)
+	openbug.Expect(t, "during an upgrade a late command fails for time", job.State == state.Failed, "a command that took 2 s has failed: %s", job.Reason)
+}

@@ -6,6 +6,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 // restored returns a rig on a restore of the state, which has been stored once.
@@ -164,4 +165,15 @@ func TestAJobThatARestoreLostIsNotSaidToHaveEnded(t *testing.T) {
 		}
 	}
 	r.refuses(Command{Cancel: &Cancel{Job: kept + 1}}, NotFound, "restored")
+}
+
+func TestANodeThatIsRevokedBeforeItChecksInHoldsNoJob(t *testing.T) {
+	r := newRig(t, 2)
+	job := r.ok(submission(8)).Job
+	r = r.restored(r.now, 1)
+	r.ok(Command{RevokeNode: &RevokeNode{Node: 2}})
+	r.release()
+	r.checksIn(1)
+	r.Apply(&Command{Enrol: new(r.Node(2).NodeSpec), Settles: true}) // it has no task, and says so
+	openbug.Expect(t, "a node that is revoked before it checks in holds a backup's jobs", !r.startsOn(job, 1), "the job waits for the node's removal")
 }

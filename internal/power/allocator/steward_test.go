@@ -8,6 +8,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/level"
+	"splay/test/openbug"
 )
 
 // calm returns a settled world in which every lapse is counted.
@@ -310,4 +311,28 @@ func TestANodeThatFitsBesideFailedAcceleratorsIsCovered(t *testing.T) {
 	w.must(w.enrol(1))
 	w.fleet[len(w.fleet)-1].most = 0
 	w.until(10*time.Second, "the new floor is covered", func() bool { return w.book.Covered == w.book.Enrolled })
+}
+
+// A node that goes into the shadow enrols again with its peak for its floor, and is answered once that is covered.
+func TestANodeThatEntersTheShadowBesideFailedAcceleratorsIsAnswered(t *testing.T) {
+	w := calm(t, plain())
+	for _, m := range w.fleet[1:] {
+		if m.most = 0; m.feeder == 0 {
+			m.most, m.failed = 300, 1
+		}
+	}
+	w.makeSteady()
+	w.must(w.book.SetCap(800+1400, site.Surge{}))
+	w.run(10 * time.Second)
+	m := w.fleet[2]
+	w.book.Release(m.feeder, hardware.NodeFloor(), m.ticket)
+	ticket, err := w.book.Enrol(m.feeder, 1000)
+	if err != nil {
+		return // a refusal is an answer
+	}
+	w.run(time.Minute)
+	waits := w.book.Covered < ticket
+	w.must(w.book.SetCap(1700+1400, site.Surge{}))
+	w.until(10*time.Second, "a higher cap covers the peak", func() bool { return w.book.Covered == ticket })
+	openbug.Expect(t, "a node that enters the shadow beside a failed card waits for ever", waits, "after a minute its peak was neither covered nor refused")
 }

@@ -11,6 +11,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/power/rhythm"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 const twins = 400
@@ -125,13 +126,8 @@ func TestAPlannerThatIsNotObeyedRunsOutOfCredit(t *testing.T) {
 }
 
 // These jobs' pattern of pauses is 19 s long, and an even spread over it would cost the last of them that much.
-func TestNoJobIsDelayedByMoreThanItsOwnCredit(t *testing.T) {
-	const cycle, length = 2, 130
-	f := newFleet()
-	for _, trainer := range f.add(24, 10, cycle, cycle) {
-		trainer.every, trainer.pause = 8, 3
-	}
-	f.lock(f.trainers, 1)
+// worstDelay runs for so many seconds, and returns the most seconds of delay that one job was given in all.
+func (f *fleet) worstDelay(length int) (worst float64) {
 	delays, seen := map[site.JobID]float64{}, map[site.JobID]uint32{}
 	for range 2 * length {
 		f.run(0.5)
@@ -139,13 +135,22 @@ func TestNoJobIsDelayedByMoreThanItsOwnCredit(t *testing.T) {
 			if trainer.offset.Seq > seen[trainer.id] {
 				seen[trainer.id] = trainer.offset.Seq
 				delays[trainer.id] += trainer.offset.Delay.Seconds()
+				worst = max(worst, delays[trainer.id])
 			}
 		}
 	}
-	for id, delay := range delays {
-		if delay > mostCredit*cycle+creditRate*length {
-			t.Errorf("job %d was delayed by %.1f s", id, delay)
-		}
+	return worst
+}
+
+func TestNoJobIsDelayedByMoreThanItsOwnCredit(t *testing.T) {
+	const cycle, length = 2, 130
+	f := newFleet()
+	for _, trainer := range f.add(24, 10, cycle, cycle) {
+		trainer.every, trainer.pause = 8, 3
+	}
+	f.lock(f.trainers, 1)
+	if worst := f.worstDelay(length); worst > mostCredit*cycle+creditRate*length {
+		t.Errorf("a job was delayed by %.1f s", worst)
 	}
 	if swing := f.run(60); swing > 3 {
 		t.Errorf("they still swing by %.2f U", swing)
@@ -406,5 +411,21 @@ func TestANewLeaderChargesEarlierDelaysUpToAWholeCredit(t *testing.T) {
 		if owed := p.jobs[0].owed(now); math.Abs(owed-c.owed) > 1e-6 {
 			t.Errorf("%s: it owes %.2f s, want %.2f s", name, owed, c.owed)
 		}
+	}
+}
+
+func TestLongPausesAreSpreadWithinTheCredit(t *testing.T) {
+	const cycle, length = 2, 180
+	for name, every := range map[string]int{"a lock": 4, "a checkpoint": 40} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet()
+			for _, trainer := range f.add(40, 10, cycle, cycle) {
+				trainer.every, trainer.pause = every, 8
+			}
+			f.lock(f.trainers, 1)
+			worst := f.worstDelay(length)
+			const credit = mostCredit*cycle + creditRate*length
+			openbug.Expect(t, "long pauses cost a job more than its credit", worst > credit, "a job was delayed by %.1f s, with a credit of %.1f s", worst, credit)
+		})
 	}
 }
