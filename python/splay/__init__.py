@@ -12,10 +12,13 @@ No call holds a job up when no agent is there, and none raises for that.
 
 from __future__ import annotations
 
+import inspect
 import os
+import signal
 import socket
 import threading
 import time
+import traceback
 
 __all__ = ["checkpoint", "compute", "exchange"]
 
@@ -76,12 +79,20 @@ def _is_the_connections(error: BaseException) -> bool:
 
     The two may be of one type, such as TimeoutError, but a handler leaves its frame in the traceback.
     """
-    # gevent and its like put sockets of their own in place of the standard ones.
-    own = {name.partition(".")[0] for name in (__name__, socket.socket.__module__)}
-    trace = error.__traceback__
-    while trace is not None and trace.tb_frame.f_globals.get("__name__", "").partition(".")[0] in own:
-        trace = trace.tb_next
-    return trace is None and isinstance(error, (OSError, ValueError))
+    if not isinstance(error, (OSError, ValueError)):
+        return False
+    # Other frames may be those of a library that wraps the socket. A handler may be any callable,
+    # and may have removed itself, so it is also known by its argument: the frame that it interrupted.
+    installed = [getattr(signal.getsignal(number), "__code__", None) for number in signal.valid_signals()]
+    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
+    for interrupted, frame in zip(frames, frames[1:]):
+        names, rest, _, values = inspect.getargvalues(frame)
+        arguments = [values.get(name) for name in names]
+        if rest and isinstance(values.get(rest), tuple):
+            arguments += values[rest]
+        if frame.f_code in installed or any(argument is interrupted for argument in arguments):
+            return False
+    return True
 
 
 def _parse(line: bytes, expected: bytes) -> float:

@@ -1,4 +1,5 @@
 import os
+import signal
 import socket
 import tempfile
 import threading
@@ -123,10 +124,29 @@ class HookTest(unittest.TestCase):
         for error in TimeoutError("timed out"), ConnectionResetError(104, "reset"), ValueError():
             with self.subTest(error=error):
                 agent = FakeAgent(self.address, b"wait 1000\n")
-                self.interrupt_a_reply(mock.Mock(side_effect=error))
+                self.addCleanup(
+                    signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, mock.Mock(side_effect=error))
+                )
+                self.interrupt_a_reply(lambda: signal.raise_signal(signal.SIGUSR1))
                 self.assertRaises(type(error), splay.compute)
                 agent.finish()
                 os.unlink(self.address)
+
+    def test_a_handler_that_drops_its_arguments_is_still_known(self):
+        def handler(number, frame):
+            del number, frame
+            raise TimeoutError
+
+        agent = FakeAgent(self.address, b"wait 1000\n")
+        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, handler))
+        self.interrupt_a_reply(lambda: signal.raise_signal(signal.SIGUSR1))
+        self.assertRaises(TimeoutError, splay.compute)
+        agent.finish()
+
+    def test_an_absent_agent_raises_nothing_through_a_wrapped_socket(self):
+        connect = socket.socket.connect
+        self.patch(mock.patch.object(socket.socket, "connect", lambda *arguments: connect(*arguments)))
+        self.assertEqual(splay.compute(), 0)
 
     def test_a_forked_child_drops_the_connection(self):
         agent = FakeAgent(self.address, b"wait 0\n")
