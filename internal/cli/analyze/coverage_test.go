@@ -76,6 +76,12 @@ func TestALockIsFoundHoweverItsLogsWereKept(t *testing.T) {
 		"restarted, and joined out of order": tenNodes(func(node int) string {
 			return header + rows("", node, 1, 900, 960, together) + header + rows("", node, 1, 0, 60, together)
 		}),
+		"restarted twice, and joined with the second first": tenNodes(func(node int) string {
+			return header + rows("", node, 1, 200, 260, together) + header + rows("", node, 1, 0, 60, together) + header + rows("", node, 1, 400, 460, together)
+		}),
+		"one row has an old time": tenNodes(func(node int) string {
+			return header + rows("", node, 1, 0, 60, together) + rows("", node, 1, -9000, -8999.95, together) + rows("", node, 1, 60, 120, together)
+		}),
 		"joined": {strings.Join(tenNodes(func(node int) string { return header + rows("", node, 1, 0, 60, together) }), "")},
 	} {
 		if r, text := analyzedFiles(t, files...); len(r.Jobs) != 10 || r.Site.InStep < 0.5 || math.Abs(r.Site.Mean-5000) > 200 {
@@ -141,6 +147,33 @@ func TestSeveralSmallLocksAreNotCleared(t *testing.T) {
 		files = append(files, header+rows("", node, 1, 0, 120, pulses(2+float64(node/3), 0.7, 0.01+0.12*float64(node%3), 650, 150)))
 	}
 	if _, text := analyzedFiles(t, files...); strings.Contains(text, "Not in step") {
+		t.Error(text)
+	}
+}
+
+func TestOnlyALargeCohortIsSuspectedForAHigherHarmonic(t *testing.T) {
+	for _, c := range []struct {
+		jobs  int
+		order []float64
+		want  bool
+	}{
+		{3, []float64{0.95, 0.8}, true},
+		{3, []float64{0.3, 0.98}, false},
+		{8, []float64{0.05, 0.98}, true},
+	} {
+		s := Site{Unit: 1000, Cohorts: []Cohort{{Jobs: c.jobs, Ripple: 1400, Order: c.order, cycles: 1}}}
+		if s.suspect() != c.want {
+			t.Errorf("%d jobs with the orders %v: suspected is %v", c.jobs, c.order, !c.want)
+		}
+	}
+}
+
+func TestTheEndsOfAShortLogAreNoLock(t *testing.T) {
+	random, files := rand.New(rand.NewPCG(1, 2)), []string(nil)
+	for node := range 120 {
+		files = append(files, header+rows("", node%50, 1, 0, 40, pulses(3+0.01*random.NormFloat64(), 0.7, 3*random.Float64(), 650, 150)))
+	}
+	if _, text := analyzedFiles(t, files...); strings.Contains(text, "IN STEP") {
 		t.Error(text)
 	}
 }

@@ -89,7 +89,7 @@ func measureSite(jobs []Job, first, last time.Duration) *Site {
 			}
 		}
 		view := lookAt(planner, jobs, site.Time(at))
-		if view.Rhythmic == 0 {
+		if view.Rhythmic == 0 || atAnEdge(jobs, at) {
 			continue
 		}
 		if judged++; slices.ContainsFunc(view.Cohorts, func(c scatter.Cohort) bool { return c.Locked }) {
@@ -109,6 +109,22 @@ func measureSite(jobs []Job, first, last time.Duration) *Site {
 		s.take(worst)
 	}
 	return s
+}
+
+// atAnEdge reports whether many jobs are about to begin their first whole cycle, or have just ended their last.
+// Those that have a rhythm then were picked by their phase, and would look locked.
+func atAnEdge(jobs []Job, at time.Duration) bool {
+	keeping, missing := 0, 0
+	for i := range jobs {
+		switch b := jobs[i].beat; {
+		case b == nil || len(b.cycles) == 0:
+		case b.at(at) != nil:
+			keeping++
+		case b.at(at+b.period) == &b.cycles[0] || b.at(at-b.period) == &b.cycles[len(b.cycles)-1]:
+			missing++
+		}
+	}
+	return 4*missing > keeping
 }
 
 // unit returns the jobs' U.

@@ -39,19 +39,25 @@ func (r *reader) followParts(name string, s Sample) {
 	p.last, p.end, p.headed = s.At, max(p.end, s.At), false
 }
 
-// endPart joins the present part to the one before, if it ended before that began. The two are then one node's logs, out of order.
+// endPart joins the present part to the one before, if it has no reading within that one's time. The two are then one node's logs, out of order.
 func (r *reader) endPart() {
 	p, before := r.part, r.before
-	if p.earlier == 0 || p.end > before.first+leastOverlap {
+	if p.earlier == 0 {
 		return
 	}
 	from := len(r.log.GPUs) - len(p.index)
 	gpus := slices.Clone(r.log.GPUs[from:])
+	margin := min(leastOverlap, (before.end-before.first)/4)
+	within := func(s Sample) bool { return s.At > before.first+margin && s.At < before.end-margin }
+	if p.end > before.first+leastOverlap && slices.ContainsFunc(gpus, func(gpu GPU) bool { return slices.ContainsFunc(gpu.Samples, within) }) {
+		return
+	}
 	r.log.GPUs, r.part = r.log.GPUs[:from], before
-	r.part.first = p.first
+	r.part.first, r.part.end = min(p.first, before.first), max(p.end, before.end)
 	for _, gpu := range gpus {
 		into, _ := r.gpu(gpu.Name, "") // there are no more GPUs than there were
 		into.Samples = append(gpu.Samples, into.Samples...)
+		slices.SortStableFunc(into.Samples, byTime)
 	}
 }
 
@@ -63,6 +69,8 @@ func (r *reader) isAnothers(name string, s Sample) bool {
 		return r.part.headed
 	}
 	samples := r.log.GPUs[i].Samples
-	at, found := slices.BinarySearchFunc(samples, s, func(a, b Sample) int { return cmp.Compare(a.At, b.At) })
+	at, found := slices.BinarySearchFunc(samples, s, byTime)
 	return s.At < samples[len(samples)-1].At-leastOverlap && (!found || samples[at] != s)
 }
+
+func byTime(a, b Sample) int { return cmp.Compare(a.At, b.At) }
