@@ -52,6 +52,29 @@ func TestTheRoomHoldsWhicheverNodesTheOtherSchedulerTakes(t *testing.T) {
 	r.wantRoom(32)
 }
 
+// The test of which nodes are closed under these caps is in package hold.
+func TestTheRoomCountsOnlyWhatEachFeederCanPower(t *testing.T) {
+	first, second := new(site.FeederID(0)), new(site.FeederID(1))
+	r := roomRig(t, 0, 0, 1, 1)
+	r.capFor(second, 10)
+	r.wantRoom(26)
+	r.declare(4, false, found("a", 0x0f, 1))
+	r.wantRoom(26)
+	r.capFor(nil, 10)
+	r.wantRoom(10)
+
+	// Neither feeder can power a whole node. The count is of both, and a start on one is bounded by its spare watts.
+	r = roomRig(t, 0, 1)
+	r.capFor(first, 4)
+	r.capFor(second, 3)
+	r.wantRoom(7)
+	if spare, each := r.Room().FeederSpare, r.LeastWatts(&hardware); int(spare[0]/each) != 4 || int(spare[1]/each) != 3 {
+		t.Errorf("the feeders have %v to spare, want the watts of 4 and 3", spare)
+	}
+	r.declare(1, false, found("a", 0x0f, 1))
+	r.wantRoom(7)
+}
+
 func TestTheRoomLeavesOutTheAcceleratorsOfPodsThatHaveEnded(t *testing.T) {
 	r := roomRig(t, 0, 1)
 	r.capFor(nil, 12)
