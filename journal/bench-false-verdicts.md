@@ -9,3 +9,5 @@
 **Test.** `TestAGuardsCrashFailsABenchOfJobsThatCallTheHookAtOnce` in `test/e2e`, and `TestANodeThatNeverHadALeaseHasNotKeptOne` in `sim`.
 
 **Later.** An independent tester (a model) found that a guard which was killed with SIGKILL, and so left no dump, still passed. A run now fails if more of a node's guards died of a signal than the scenario and the agent had ended. `TestAGuardThatNobodyMeantToKillHasCrashed` in `testbed` shows it.
+
+Another independent tester (a model) got a broken lease promise from a `power_off` that ended within a `pause`. The new agent ran, and the judge took it to be frozen. A process that was ended now stays down until the pause is over, and the judge is as it was. `TestAProcessThatIsEndedInAPauseStaysDownUntilThatEnds` shows it.

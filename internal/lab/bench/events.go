@@ -20,10 +20,11 @@ type events struct {
 	bed     *testbed.Site
 	users   *users
 	network scenario.Network
-	active  map[int]hit // by place in struck
-	struck  []hit       // every fault so far
-	guards  bool        // as in Options
-	err     error       // the first that a step has met
+	active  map[int]hit    // by place in struck
+	struck  []hit          // every fault so far
+	down    []testbed.Name // those that a past fault ended, and that have yet to be started
+	guards  bool           // as in Options
+	err     error          // the first that a step has met
 }
 
 // hit is a fault and the processes that it struck.
@@ -111,7 +112,9 @@ func (e *events) undo(key int) error {
 	free := e.spared(h.names, h.Do)
 	switch h.Do {
 	case scenario.Pause:
-		return e.bed.Signal(syscall.SIGCONT, free...)
+		if err := e.bed.Signal(syscall.SIGCONT, free...); err != nil {
+			return err
+		}
 	case scenario.Isolate, scenario.StallDisk:
 		return e.impose()
 	case scenario.ResetLimits:
@@ -126,7 +129,20 @@ func (e *events) undo(key int) error {
 		}
 	default:
 	}
-	return e.bed.Start(e.spared(h.names, fatal...)...)
+	return e.bed.Start(e.toStart(h)...)
+}
+
+// toStart returns the processes to start once a fault is undone. One that was ended
+// stays down while it is meant to be paused, since a new process would run.
+func (e *events) toStart(undone hit) []testbed.Name {
+	if slices.Contains(fatal, undone.Do) {
+		e.down = append(e.down, undone.names...)
+	}
+	names := slices.DeleteFunc(e.spared(e.spared(undone.names, fatal...), scenario.Pause), func(name testbed.Name) bool {
+		return !slices.Contains(e.down, name)
+	})
+	e.down = slices.DeleteFunc(e.down, func(name testbed.Name) bool { return slices.Contains(names, name) })
+	return names
 }
 
 // heal undoes every fault.
