@@ -17,3 +17,5 @@ An independent tester (a model) found six faults in the first fix for feeders' c
 **Still open.** A job that ends during an opening can still pay for a start elsewhere. A job that is too large for any one feeder needs nodes that can be powered whole. `TestAJobThatEndsDuringAnOpeningPaysForNoStartElsewhere` and `TestAJobThatTakesPartsOfNodesOnSeveralFeedersStarts` show them.
 
 **Tests.** `place_test.go` in `hold`.
+
+**Later.** An independent tester (a model) found two jobs that never started on an idle site. With two kinds of accelerator, a cap was taken to power only as many as it could of the dearest kind, though there were fewer of those. It now counts the free ones, dearest first, and closes no node while no licence is in use and it can power them all. With three nodes on a feeder, every opening tried the second, and now they take turns. `TestNoNodeIsClosedToAJobThatTheCapPowersOnUnlikeAccelerators` and `TestEachClosedNodeHasItsTurn` show these. The feeders take their turns together, so some combinations of nodes are still never open, which `TestAJobThatNeedsOneSetOfNodesOnSeveralFeedersStarts` shows.

@@ -28,7 +28,7 @@ func (l *Licence) lend(ctx context.Context, queue []pending, free int) error {
 	lines, excused := map[string]bool{}, map[string]bool{}
 	for _, job := range queue {
 		if !lines[job.partition] && slices.Contains(inLine, job.reason) {
-			lines[job.partition], excused[job.id] = true, job.need == 0 || job.need > free
+			lines[job.partition], excused[firstTask(job.id)] = true, job.need == 0 || job.need > free
 		}
 	}
 	return l.excuse(ctx, excused)
@@ -44,10 +44,11 @@ func (l *Licence) repay(ctx context.Context) error {
 	return err
 }
 
-// excuse makes these the only jobs that are excused.
+// excuse makes these the only jobs and tasks that are excused.
 func (l *Licence) excuse(ctx context.Context, excused map[string]bool) error {
 	l.repaid = false
-	rows, err := l.Slurm.table(ctx, "squeue", []string{"JobArrayID", "Licenses", "admin_comment"}, "--licenses="+l.Name)
+	// Without --array, squeue folds a task that waits into its array's row, which shows no debt.
+	rows, err := l.Slurm.table(ctx, "squeue", []string{"JobArrayID", "Licenses", "admin_comment"}, "--array", "--licenses="+l.Name)
 	for _, row := range rows {
 		asked, comment := counts(row[1]), row[2]
 		switch debt, owing := strings.CutPrefix(comment, owes); {
@@ -64,7 +65,7 @@ func (l *Licence) excuse(ctx context.Context, excused map[string]bool) error {
 			list = append(list, fmt.Sprintf("%s:%d", name, count))
 		}
 		slices.Sort(list)
-		err = errors.Join(err, l.Slurm.change(ctx, "update", "JobId="+firstTask(row[0]), "Licenses="+strings.Join(list, ","), "AdminComment="+comment))
+		err = errors.Join(err, l.Slurm.change(ctx, "update", "JobId="+row[0], "Licenses="+strings.Join(list, ","), "AdminComment="+comment))
 	}
 	return err
 }

@@ -35,10 +35,22 @@ type survey struct {
 }
 
 // supply is one cap. Its watts are those that bring accelerators to the least level.
-type supply struct{ spare, taken, dearest float64 }
+type supply struct {
+	spare, taken, dearest float64
+	free                  []float64 // what each accelerator that Slurm could still give out would need
+}
 
-// powers returns how many more of its dearest accelerators it can power.
-func (s *supply) powers() int { return int(max(s.spare, 0) / s.dearest) }
+// powers returns how many more accelerators it can power, whichever of the free ones are taken.
+func (s *supply) powers() int {
+	left := max(s.spare, 0)
+	slices.Sort(s.free)
+	for i, each := range slices.Backward(s.free) {
+		if left -= each; left < 0 {
+			return len(s.free) - 1 - i
+		}
+	}
+	return len(s.free) + int(left/s.dearest)
+}
 
 // berth is one of splay's nodes, which may be several of Slurm's.
 type berth struct {
@@ -88,17 +100,22 @@ func (l *Licence) survey(ctx context.Context, room *pb.GetRoomResponse) (*survey
 		for _, c := range b.caps {
 			c.spare, c.taken, c.dearest = c.spare-float64(taken-found)*each, c.taken+float64(taken)*each, max(c.dearest, each)
 		}
-		if b.free = float64(max(int(node.GetGpus())-taken, 0)) * each; len(b.hosts) > 0 {
+		idle := max(int(node.GetGpus())-taken, 0)
+		if b.free = float64(idle) * each; len(b.hosts) > 0 {
 			s.nodes = append(s.nodes, b)
+			for _, c := range b.caps {
+				c.free = append(c.free, slices.Repeat([]float64{each}, idle)...)
+			}
 		}
 	}
 	return s, err
 }
 
 // atRisk returns the caps that could not power all the licences that are allowed, of which so many are used.
+// While none is used, none can pass from a cheap accelerator to a dear one.
 func (s *survey) atRisk(allowed, used int) []*supply {
 	return slices.DeleteFunc(slices.Clone(s.caps), func(c *supply) bool {
-		return float64(allowed)*c.dearest <= max(c.spare+min(c.taken, float64(used)*c.dearest), 0)
+		return float64(allowed)*c.dearest <= max(c.spare+min(c.taken, float64(used)*c.dearest), 0) || used == 0 && allowed <= c.powers()
 	})
 }
 
@@ -137,6 +154,27 @@ type openings struct {
 	last  request
 	began time.Time
 	had   map[request]time.Time // when each that waits last had its turn
+
+	// tried counts the past openings in which a closed host was opened for a request. opened are those of the latest.
+	tried  map[request]map[string]int
+	opened []string
+}
+
+// tries returns how often each host has been opened for a request in the openings that are over.
+func (o *openings) tries(now time.Time, r request) map[string]int {
+	tried := map[request]map[string]int{}
+	for waiting := range o.had {
+		if tried[waiting] = o.tried[waiting]; tried[waiting] == nil {
+			tried[waiting] = map[string]int{}
+		}
+	}
+	if o.tried = tried; now.Sub(o.began) >= openFor && tried[o.last] != nil {
+		for _, name := range o.opened {
+			tried[o.last][name]++
+		}
+		o.opened = nil
+	}
+	return tried[r]
 }
 
 // forNodes are the beginnings of the reasons of a job that may be waiting for a closed node.
@@ -190,9 +228,10 @@ func (l *Licence) place(ctx context.Context, now time.Time, s *survey, risky []*
 			short = append(short, c)
 		}
 	}
-	// The job did not start on the nodes that were open, so the others are tried.
+	// The job did not start on the nodes that were open, so the others are tried, each in its turn.
+	tries := l.openings.tries(now, r)
 	instead := s.closeBeyond(short, func(h host) int {
-		return 8*one(!slices.Contains(named, h.name)) + 4*one(!suits(h)) + 2*rank(h) + one(!closed[h.name])
+		return (8*one(!slices.Contains(named, h.name))+4*one(!suits(h))+2*rank(h)+one(!closed[h.name]))<<24 + tries[h.name]
 	})
 	if !slices.ContainsFunc(s.nodes, func(b *berth) bool {
 		return slices.ContainsFunc(b.hosts, func(h host) bool { return closed[h.name] && !instead[h.name] && suits(h) })
@@ -200,7 +239,7 @@ func (l *Licence) place(ctx context.Context, now time.Time, s *survey, risky []*
 		return slices.Sorted(maps.Keys(closed)), 0, err
 	}
 	if o := &l.openings; now.Sub(o.began) >= openFor {
-		o.last, o.began = r, now
+		o.last, o.began, o.opened = r, now, slices.DeleteFunc(slices.Collect(maps.Keys(closed)), func(name string) bool { return instead[name] })
 	}
 	return slices.Sorted(maps.Keys(instead)), free - offer, err
 }

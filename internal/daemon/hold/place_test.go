@@ -3,6 +3,7 @@ package hold
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -115,6 +116,69 @@ func TestNodesThatTheirFeederCannotPowerAreClosed(t *testing.T) {
 	r.start(1, 8)
 	r.start(3, 8)
 	r.after(0, "8 n2,n4")
+
+	// Neither feeder can power a whole node. Once the first is spent, the second has its turn.
+	r = newPlaceRig(t)
+	r.room.PowerableGpus, r.room.FeederSpareW = 7, map[uint32]float64{0: 400, 1: 300}
+	r.queue = "1|batch|5|Resources||splay:4\n"
+	r.after(0, "4 n3,n4")
+	r.start(1, 4)
+	r.queue = "2|batch|5|Resources||splay:3\n"
+	r.after(2*openFor, "3 n1,n2")
+}
+
+func TestNoNodeIsClosedToAJobThatTheCapPowersOnUnlikeAccelerators(t *testing.T) {
+	r := newPlaceRig(t)
+	r.room.FeederSpareW, r.room.SpareW, r.room.PowerableGpus = nil, 1000, 12
+	for _, node := range r.room.GetNodes()[1:] {
+		node.LeastW = 50
+	}
+	r.after(0, "12")
+	r.queue = "1|batch|5|Resources||splay:12\n"
+	r.after(Every, "12")
+
+	// The licences of a job on cheap accelerators could pass to dear ones, so a node is closed but for an opening.
+	r.start(4, 4)
+	r.room.PowerableGpus, r.room.SpareW, r.queue = 14, 900, ""
+	r.after(Every, "10 n1,n3")
+	r.queue = "2|batch|5|Resources||splay:10\n"
+	r.after(Every, "10")
+}
+
+// offersInTurn returns the offers that a job of two whole nodes meets, where each feeder has three nodes and can power one.
+func offersInTurn(t *testing.T) map[string]bool {
+	t.Helper()
+	r, offers := newPlaceRig(t), map[string]bool{}
+	r.room.Gpus, r.queue = 48, "1|batch|5|Resources||splay:16\n"
+	for i := range uint32(2) {
+		r.room.Nodes = append(r.room.Nodes, &pb.NodeRoom{Name: fmt.Sprint("n", i+5), Feeder: i, Gpus: 8, LeastW: 100})
+	}
+	r.Slurm = func(ctx context.Context, program string, args ...string) (string, error) {
+		output, err := r.run(ctx, program, args...)
+		if program == "sinfo" {
+			output += "n5|localhost|gpu:0|idle|batch\nn6|localhost|gpu:0|idle|batch\n"
+		}
+		return output, err
+	}
+	for range 600 {
+		r.now = r.now.Add(time.Second)
+		if err := r.Resize(t.Context(), r.now, r.room); err != nil {
+			t.Fatal(err)
+		}
+		offers[r.offer()] = true
+	}
+	return offers
+}
+
+func TestEachClosedNodeHasItsTurn(t *testing.T) {
+	want := map[string]bool{"24 n2,n4,n5,n6": true, "24 n1,n3,n5,n6": true, "24 n1,n2,n3,n4": true}
+	if offers := offersInTurn(t); !maps.Equal(offers, want) {
+		t.Errorf("the offers were %v, want %v", offers, want)
+	}
+}
+
+func TestAJobThatNeedsOneSetOfNodesOnSeveralFeedersStarts(t *testing.T) {
+	openbug.Expect(t, "Slurm's job may wait for ever for nodes that are never open together", !offersInTurn(t)["24 n2,n3,n4,n5"], "n1 and n6 were never open together")
 }
 
 func TestNoNodeStaysClosedOnceEveryLicenceIsWithheld(t *testing.T) {

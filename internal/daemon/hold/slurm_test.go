@@ -314,9 +314,21 @@ func TestAServiceThatStartsDuringAnOutageLeavesJobsInTheShadowAlone(t *testing.T
 func TestOneTaskOfAnArrayIsExcused(t *testing.T) {
 	for _, name := range []string{"4_[11-99:2]", "4_[11,13,17-19,2...]", "4_[11-20%2]", "4_[11%2]", "4_[11]", "4_11"} {
 		slurm := fakeSlurm{answers: map[string]string{"squeue": name + "|splay:2|(null)\n"}}
-		err := (&Licence{Name: "splay", Slurm: slurm.run}).excuse(t.Context(), map[string]bool{name: true})
-		if did := slurm.did(); !strings.HasPrefix(did, "update JobId=4_11 ") || err != nil {
-			t.Errorf("%s: did %q, with %v", name, did, err)
+		l, queue := Licence{Name: "splay", Slurm: slurm.run}, []pending{{id: name, need: 2, reason: "Licenses"}}
+		for _, step := range []struct {
+			first string // the task's own row, which only --array shows
+			queue []pending
+			want  string
+		}{
+			{"splay:2|(null)", queue, "update JobId=4_11 Licenses=splay:0 AdminComment=splay-owes=2 "},
+			{"splay:0|splay-owes=2", queue, ""},
+			{"splay:0|splay-owes=2", nil, "update JobId=4_11 Licenses=splay:2 AdminComment="},
+		} {
+			slurm.answers["--array"] = "4_11|" + step.first + "\n4_13|splay:2|(null)\n"
+			err := l.lend(t.Context(), step.queue, 0)
+			if did := slurm.did(); did != step.want || err != nil {
+				t.Errorf("%s: did %q, with %v", name, did, err)
+			}
 		}
 	}
 }
