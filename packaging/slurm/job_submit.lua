@@ -147,8 +147,16 @@ local function set_licences(job, list, count)
 	job.licenses = table.concat(licences, ",")
 end
 
+-- MAY_SHRINK is the AdminComment of a job on a fixed number of nodes that would fit on fewer. Its record does not show that.
+local MAY_SHRINK = "splay-may-shrink"
+
 local function add_splay_licences(job, partitions)
-	set_licences(job, job.licenses, (most_gpus(job, partitions)))
+	local count = most_gpus(job, partitions)
+	set_licences(job, job.licenses, count)
+	if count > 0 and (given(job.min_nodes) or 1) > 1 and job.min_nodes == job.max_nodes and not job.admin_comment
+		and not (given(job.num_tasks) or given(job.ntasks_per_node) or job.tres_per_job or job.req_nodes) then
+		job.admin_comment = MAY_SHRINK
+	end
 end
 
 -- update_splay_licences counts again when a job that waits is changed.
@@ -158,7 +166,8 @@ local function update_splay_licences(change, job, partitions)
 		return
 	end
 	-- "NumNodes=1" would leave a job of 3 nodes the range 1-3, and the licences of 3. Here it means what "sbatch -N 1" does.
-	if given(change.min_nodes) and not given(change.max_nodes) and change.min_nodes < job.min_nodes and job.min_nodes == job.max_nodes then
+	if given(change.min_nodes) and not given(change.max_nodes) and change.min_nodes < job.min_nodes and job.min_nodes == job.max_nodes
+		and (job.admin_comment or ""):find(MAY_SHRINK, 1, true) then
 		change.max_nodes = change.min_nodes
 	end
 	local had = split(job.licenses)
@@ -168,7 +177,7 @@ local function update_splay_licences(change, job, partitions)
 	end
 	before.num_tasks = gpus(job.tres_per_task) > 0 and math.ceil(had / gpus(job.tres_per_task)) or nil
 	for _, field in ipairs({ "partition", "tres_per_job", "tres_per_node", "tres_per_socket", "tres_per_task", "min_nodes", "max_nodes", "min_cpus",
-		"num_tasks", "ntasks_per_node", "cpus_per_task", "sockets_per_node", "shared", "req_nodes" }) do
+		"num_tasks", "ntasks_per_node", "cpus_per_task", "sockets_per_node", "shared", "req_nodes", "pn_min_cpus" }) do
 		local value = change[field]
 		if type(value) == "number" and not (field == "shared" and value == slurm.JOB_SHARED_NONE) then
 			value = given(value)
@@ -182,7 +191,19 @@ local function update_splay_licences(change, job, partitions)
 	if before.num_tasks then
 		after.num_tasks = math.max(after.num_tasks, before.num_tasks, given(after.min_nodes) or 1)
 	end
-	local function nodes(request) return math.max(given(request.max_nodes) or 1, given(request.min_nodes) or 1) end
+	-- A job with no limit on its nodes may have named them, which its record does not show.
+	if not given(after.max_nodes) then
+		after.min_nodes = math.max(after.min_nodes or 1, before.min_nodes or 1)
+	end
+	local function nodes(request)
+		local named = 0
+		each_host(request.req_nodes or "", function() named = named + 1 end)
+		return math.max(given(request.max_nodes) or 1, given(request.min_nodes) or 1, named)
+	end
+	-- Slurm fills the processors that a node must have with tasks.
+	if after.pn_min_cpus and before.num_tasks then
+		after.num_tasks = math.max(after.num_tasks, math.ceil(before.num_tasks * after.pn_min_cpus * nodes(after) / (given(before.min_cpus) or 1)))
+	end
 	local shown, count, on_node = most_gpus(before, partitions), most_gpus(after, partitions)
 	-- A job's record does not show all that it asked for, such as whole nodes. What is hidden grows with the job,
 	-- up to all that its nodes have. Without a limit on those, it may have one for each processor or accelerator.

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"splay/internal/daemon/nvml/nvmltest"
+	"splay/test/openbug"
 )
 
 // These tests run a real Slurm, with the scripts of packaging/slurm. As root, with Slurm installed:
@@ -126,6 +127,10 @@ func TestSlurmsJobsAreNamedHeldAndBilledAndOutliveSplay(t *testing.T) {
 		{"--exclusive --gres gpu:1", "splay:8", "Gres=gpu:8"},
 		{"--nodes 3 --gres gpu:8", "splay:8", "NumNodes=1"},
 		{"--nodes 3 --exclusive", "splay:16", "NumNodes=2"},
+		{"--nodes 2 --ntasks-per-node 1 --gres gpu:8", "splay:16", "NumNodes=1"}, // its two tasks still need two nodes
+		{"--exclusive --gres gpu:1", "splay:24", "ReqNodeList=n[1-3]"},
+		{"--ntasks 4 --gpus-per-task 1", "splay:16", "MinCPUsNode=16"},
+		{"--nodelist n1,n2 --gres gpu:2", "splay:4", "NumNodes=1"},
 	} {
 		job := strings.TrimSpace(s.tool("sbatch --parsable --hold --wrap true " + c[0]))
 		for _, change := range c[2:] {
@@ -202,6 +207,18 @@ print(word.decode(), end="")
 		now := s.running(2)
 		return now["slurm-"+orphan].GetNodes() == 2 && now["slurm-"+wide].GetId() == jobs["slurm-"+wide].GetId()
 	})
+}
+
+func TestSlurmsJobThatAsksForFewerAcceleratorsGivesUpItsLicences(t *testing.T) {
+	nvmltest.Install(t)
+	s := newSlurmSite(t, 3, 9500)
+	job := strings.TrimSpace(s.tool("sbatch --parsable --hold --wrap true --ntasks 3 --ntasks-per-node 1 --gres gpu:8"))
+	s.tool("scontrol update JobId=" + job + " Gres=gpu:1")
+	got := strings.TrimSpace(s.tool("squeue --noheader --format %W --jobs " + job))
+	if counted := []string{"splay:3", "splay:24"}; !slices.Contains(counted, got) {
+		t.Fatalf("the job has %s, want one of %v", got, counted)
+	}
+	openbug.Expect(t, "a job that is sized by its tasks keeps its licences when its Gres is lowered", got != "splay:3", "it has %s for 3 accelerators", got)
 }
 
 func TestSlurmsJobsOnANodeWithNoModeAreReported(t *testing.T) {
