@@ -20,3 +20,14 @@ Under systemd, a warden and a supervisor no longer inherit the niceness of -10.
 **Not covered.** A node that refuses real time logs so, and has only the niceness. An agent that is kept very busy leaves real time and can then be starved, which costs the node its lease but leaves the guard as it is. Simulated nodes are not raised. Nothing was run under systemd.
 
 **Tests.** `TestTheDaemonsOfStandInCardsRunInRealTimeAndJobsDoNot` and `TestAProcessIsInRealTimeOnlyWhileItMostlySleeps`.
+
+## The agent was taken out of real time again
+
+An independent tester (a model) confirmed the gain for the cap. Beside 150 busy sessions on one processor, with the agent frozen, the floor had come after up to 614 ms and now came within 300 ms. But the agent's part brought in two faults, each of which floored the node for about 0.8 s in plain use:
+
+- A warden was made ordinary before its `exec`, while its parent waited for it and another of the agent's threads spun in real time.
+- Serving a large log took the agent over its allowance. As it returned to real time, its first raised thread spun in wait for the one that was raising the rest.
+
+A log reader could also take the agent out of real time at will, and it used 13% of a processor where it had used 5%. The cap does not rest on the agent, so only the guard and the backstop are now raised, and a thread that raises the others rises first.
+
+**Still open.** Busy jobs can starve the agent, as before. It would have to start tasks and serve logs from another process to run in real time safely. `TestTheAgentOfStandInCardsIsAheadOfBusyJobs` is expected to fail, and the test of the fix is now `TestTheGuardOfStandInCardsRunsInRealTimeAndJobsDoNot`.

@@ -15,6 +15,7 @@ import (
 
 	"splay/internal/daemon/guardd"
 	"splay/internal/daemon/pidlock"
+	"splay/test/openbug"
 )
 
 // scheduledAs reports whether every thread of a process has a real-time priority, which may be none.
@@ -28,7 +29,7 @@ func scheduledAs(pid int, priority uint32) bool {
 	return len(threads) > 0
 }
 
-func TestTheDaemonsOfStandInCardsRunInRealTimeAndJobsDoNot(t *testing.T) {
+func needRealTime(t *testing.T) {
 	allowed := make(chan error)
 	go func() {
 		runtime.LockOSThread() // so that the thread ends here
@@ -37,13 +38,25 @@ func TestTheDaemonsOfStandInCardsRunInRealTimeAndJobsDoNot(t *testing.T) {
 	if err := <-allowed; err != nil {
 		t.Skip("nothing may run in real time here:", err)
 	}
+}
+
+// The kernel shares processors among sessions, so enough busy ones starve any process that is not in real time.
+func TestTheAgentOfStandInCardsIsAheadOfBusyJobs(t *testing.T) {
+	needRealTime(t)
+	s := newCardSite(t)
+	s.startAgent()
+	s.shows("nodes", "ready")
+	openbug.Expect(t, "busy jobs can starve the agent", scheduledAs(s.agent.cmd.Process.Pid, 0), "none of its threads is in real time")
+}
+
+func TestTheGuardOfStandInCardsRunsInRealTimeAndJobsDoNot(t *testing.T) {
+	needRealTime(t)
 	s := newCardSite(t)
 	s.startAgent()
 	dir := filepath.Join(s.dir, "n1")
 	s.run("submit --gpus 1 -- sleep 300")
-	s.eventually("the agent, the guard and the backstop are in real time, each ahead of the last", func() bool {
-		return scheduledAs(s.agent.cmd.Process.Pid, 1) && scheduledAs(must(guardd.PID(dir)), 2) &&
-			scheduledAs(must(pidlock.Holder(filepath.Join(dir, "backstop.lock"))), 3)
+	s.eventually("the guard is in real time, and the backstop ahead of it", func() bool {
+		return scheduledAs(must(guardd.PID(dir)), 1) && scheduledAs(must(pidlock.Holder(filepath.Join(dir, "backstop.lock"))), 2)
 	})
 	s.eventually("the task's warden, supervisor and command are not", func() bool {
 		ordinary := 0

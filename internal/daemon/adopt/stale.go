@@ -14,7 +14,6 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/base/wait"
-	"splay/internal/daemon/priority"
 )
 
 // Slurm runs no epilog for a job that ends while slurmd is down, so its note would stay for ever.
@@ -39,13 +38,8 @@ func Squeue(ctx context.Context, conf, job string) (string, error) {
 	if conf != "" {
 		cmd.Env = append(os.Environ(), "SLURM_CONF="+conf)
 	}
-	var output strings.Builder
-	cmd.Stdout, cmd.Stderr = &output, &output
-	err := priority.Start(cmd)
-	if err == nil {
-		err = cmd.Wait()
-	}
-	return output.String(), err
+	output, err := cmd.CombinedOutput()
+	return string(output), err
 }
 
 // Sweeper removes the notes of Slurm's jobs that have ended.

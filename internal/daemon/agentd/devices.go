@@ -10,7 +10,6 @@ import (
 	"splay/internal/base/device"
 	"splay/internal/base/site"
 	"splay/internal/daemon/nvml"
-	"splay/internal/daemon/priority"
 )
 
 // realCards are NVML's accelerators, with sensors that do not block.
@@ -52,7 +51,6 @@ func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig
 	}
 	m.watchCards(ctx, node, found)
 	if m.cards = node; config.mode != site.Shadow {
-		priority.Raise(priority.Agent)
 		if m.ceilings, err = findCeilings(config, node, found, &hardware); err != nil {
 			return err
 		}

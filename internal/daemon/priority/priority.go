@@ -1,4 +1,4 @@
-// Package priority puts a node's daemons ahead of its jobs with the kernel's scheduler.
+// Package priority puts a node's guard and backstop ahead of its jobs with the kernel's scheduler.
 //
 // No niceness does that. It counts only within one cgroup or session, of which a job has its own, and enough
 // busy threads outweigh any. So a daemon runs in real time, with all of its threads, since Go's runtime moves
@@ -7,14 +7,10 @@ package priority
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
-	"os/exec"
 	"runtime"
 	"strconv"
-	"sync"
-	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -28,7 +24,6 @@ type Rank uint32
 // The ranks.
 const (
 	ordinary Rank = iota
-	Agent
 	Guard
 	Backstop
 )
@@ -41,21 +36,14 @@ const (
 	niceness = -10
 )
 
-var (
-	raised atomic.Bool
-	// changing is held while any thread's scheduling is changed.
-	changing sync.Mutex
-)
-
 // Raise gives this process a rank for the rest of its life, or logs why it cannot have it.
-// The process must then use [Start] for any other that is not one of these daemons.
+// Any process that it starts inherits the rank.
 func Raise(rank Rank) {
 	if err := setAll(rank); err != nil {
 		_ = setAll(ordinary) // which takes fewer rights
-		slog.Warn("this process may not run in real time, so jobs that keep every processor busy can floor the node", "error", err)
+		slog.Warn("this process may not run in real time, so jobs that keep every processor busy can make the floor late", "error", err)
 		return
 	}
-	raised.Store(true)
 	go ration(rank, time.Tick(period), used, setAll)
 }
 
@@ -86,8 +74,6 @@ func used() time.Duration {
 
 // setAll gives every thread a rank. A new thread takes after the one that made it, so it goes on until it finds no more.
 func setAll(rank Rank) error {
-	changing.Lock()
-	defer changing.Unlock()
 	for done := map[int]bool{}; ; {
 		entries, err := os.ReadDir("/proc/self/task")
 		if err != nil {
@@ -107,7 +93,7 @@ func setAll(rank Rank) error {
 		if len(threads) == 0 {
 			return nil
 		}
-		if err := apply(threads); err != 0 {
+		if err := apply(threads, rank != ordinary); err != 0 {
 			return err
 		}
 	}
@@ -120,15 +106,10 @@ type thread struct {
 	nice int32
 }
 
-// plan leaves a thread any flag from [Start].
 func plan(id int, rank Rank) (thread, error) {
-	was, err := unix.SchedGetAttr(id, 0)
-	if err != nil {
-		return thread{}, err
-	}
 	inverse, err := unix.Getpriority(unix.PRIO_PROCESS, id)
 	t := thread{id: id, nice: int32(20 - inverse)}
-	t.attr = unix.SchedAttr{Size: unix.SizeofSchedAttr, Policy: unix.SCHED_RR, Priority: uint32(rank), Flags: was.Flags & unix.SCHED_FLAG_RESET_ON_FORK}
+	t.attr = unix.SchedAttr{Size: unix.SizeofSchedAttr, Policy: unix.SCHED_RR, Priority: uint32(rank)}
 	if rank == ordinary {
 		t.attr.Policy, t.attr.Nice = unix.SCHED_NORMAL, min(t.nice, niceness)
 	}
@@ -136,13 +117,15 @@ func plan(id int, rank Rank) (thread, error) {
 }
 
 // apply changes the threads in one go, with nothing that would let the runtime stop it. While only some are in
-// real time, those can spin in wait for the others, and keep them from running. So its own thread is the last to fall.
-func apply(threads []thread) (failure unix.Errno) {
+// real time, those can spin in wait for the others, and keep them from running. So its own thread is the first to rise and the last to fall.
+func apply(threads []thread, rising bool) (failure unix.Errno) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	self := unix.Gettid()
-	for _, last := range [...]bool{false, true} {
+	for _, own := range [...]bool{rising, !rising} {
 		for i := range threads {
 			t := &threads[i]
-			if (t.id == self) != last {
+			if (t.id == self) != own {
 				continue
 			}
 			_, _, err := unix.RawSyscall(unix.SYS_SCHED_SETATTR, uintptr(t.id), uintptr(unsafe.Pointer(&t.attr)), 0)
@@ -156,34 +139,4 @@ func apply(threads []thread) (failure unix.Errno) {
 		}
 	}
 	return failure
-}
-
-// Start starts a command that does not have this process's rank, even for its first instruction.
-// The command must ask for no death signal.
-func Start(cmd *exec.Cmd) error {
-	if !raised.Load() {
-		return cmd.Start()
-	}
-	result := make(chan error)
-	go func() {
-		// The thread ends with this goroutine. Until then the runtime makes no other from it, which would lose its rank too.
-		runtime.LockOSThread()
-		if err := resetOnFork(); err != nil {
-			result <- fmt.Errorf("keep a new process out of real time: %w", err)
-			return
-		}
-		result <- cmd.Start()
-	}()
-	return <-result
-}
-
-func resetOnFork() error {
-	changing.Lock()
-	defer changing.Unlock()
-	attr, err := unix.SchedGetAttr(0, 0)
-	if err != nil {
-		return err
-	}
-	attr.Flags |= unix.SCHED_FLAG_RESET_ON_FORK
-	return unix.SchedSetAttr(0, attr, 0)
 }

@@ -16,7 +16,6 @@ import (
 
 	"splay/internal/base/wait"
 	"splay/internal/daemon/clock"
-	"splay/internal/daemon/priority"
 	"splay/internal/power/wire"
 )
 
@@ -225,7 +224,7 @@ func (t *task) start(ctx context.Context, launch launch, spec Spec) error {
 	if err != nil {
 		return err
 	}
-	if err := priority.Start(warden); err != nil {
+	if err := warden.Start(); err != nil {
 		return err
 	}
 	defer func() {
