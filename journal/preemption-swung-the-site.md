@@ -13,3 +13,9 @@
 **What failed.** The early advice alone left a dip of 0.2 s, and 4.9 to 7.3 U.
 
 **Test.** `TestAnUrgentSweepPreemptsWithinTheSwing` in `internal/lab/sim`.
+
+## The pace was hardly used
+
+Another independent tester (a model) found, on real processes, that 64 urgent jobs took 68 s to warn victims that used their grace, and that urgent jobs of a node each waited 10 s again and again. The leader dropped the preemptions that were not due, and the admitter searched again only after a second, or after 10 s if nothing had changed, while the pace can be used only 150 ms at a time. The first test hid this, since its victims stop at once and each start brings a new search.
+
+The leader now tells the admitter when it puts preemptions off, and the search runs again at the next tick. That costs a search every tick for as long as preemptions wait. The tests are `TestVictimsThatUseTheirGraceAreAllToldAtThePaceOfStops` in `internal/cluster/controller` and `TestUrgentJobsOfANodeEachStartAtThePaceOfStops` in `internal/lab/sim`.

@@ -202,6 +202,9 @@ func (a *Admitter) TakeOver() {
 // Wake makes the next Plan try again although nothing has changed but the time.
 func (a *Admitter) Wake() { a.awake = true }
 
+// Defer takes note that some of the last plan's preemptions were not yet due, so that they are soon planned again.
+func (a *Admitter) Defer(now site.Time) { a.front.looked = now.Add(lookAgain - lookAnyway) }
+
 // SetAlive records whether a node is heard from. Jobs go only to those that are.
 func (a *Admitter) SetAlive(id site.NodeID, alive bool) {
 	if a.state.Node(id) != nil {

@@ -10,7 +10,9 @@ const (
 	// or every lookAnyway if only the time has changed. It looks at about lookDepth queued jobs, shared among the users.
 	lookEvery  = time.Second
 	lookAnyway = 10 * time.Second
-	lookDepth  = 1024
+	// lookAgain is how soon it runs after preemptions were put off: at the leader's next tick.
+	lookAgain = 50 * time.Millisecond
+	lookDepth = 1024
 	// maxUrgent is how many jobs one search preempts for, and maxPruned how many running jobs it tries one by one.
 	maxUrgent = 64
 	maxPruned = 64

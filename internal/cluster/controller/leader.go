@@ -250,6 +250,9 @@ func (l *leader) pace(now site.Time, preemptions []state.Preemption) []state.Pre
 	for due > 0 && due < len(preemptions) && preemptions[due].For == preemptions[due-1].For {
 		due++
 	}
+	if due < len(preemptions) {
+		l.admitter.Defer(now)
+	}
 	return preemptions[:due]
 }
 
