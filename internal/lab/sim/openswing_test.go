@@ -75,3 +75,11 @@ func TestAnOperatorsBudgetHoldsAsManySmallFeedersEmpty(t *testing.T) {
 	}
 	openbug.Expect(t, "small feeders miss a peak that they share", got.SwingW >= 80_000, "the draw swung by %.0f W", got.SwingW)
 }
+
+func TestBallastThatOutlastsItsQueueGoesOutWithinTheSwing(t *testing.T) {
+	stillSwings(t, "ballast goes out faster than the last job's budget", `{"duration_s": 220, "settle_s": 150,
+		"site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+		"jobs": [{"name": "last", "count": 1, "accelerators": 1, "exchange_w": 1400}, {"name": "sweep", "count": 47, "accelerators": 2, "work_s": [40, 60]},
+			{"name": "large", "count": 1, "accelerators": 96, "submit_s": 10}, {"name": "next", "count": 45, "accelerators": 2, "submit_s": 11}],
+		"events": [{"at_s": 78, "do": "cancel", "group": "next"}]}`)
+}

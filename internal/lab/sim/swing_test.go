@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"splay/internal/lab/record"
 )
 
 // keepsSwing runs scenarios on a site of 20 nodes. Each gives the rest of its site, and then its other fields.
@@ -228,5 +230,40 @@ func TestAnUrgentSweepPreemptsWithinTheSwing(t *testing.T) {
 			{"name": "urgent", "count": 32, "accelerators": 4, "priority": 5, "submit_s": 70}]}`)
 	if !got.Held() || got.RawSwingUnits >= 3 || got.Jobs["running"] != 48 {
 		t.Errorf("swung by %.2f U; jobs %v", got.RawSwingUnits, got.Jobs)
+	}
+}
+
+func TestUrgentJobsOfANodeEachStartAtThePaceOfStops(t *testing.T) {
+	t.Parallel()
+	run, err := Run(t.Context(), parse(t, `{"duration_s": 65, "settle_s": 30, "site": {"cap_w": 384000, "nodes": 24, "accelerators_per_node": 8},
+		"jobs": [{"name": "low", "count": 24, "accelerators": 8, "preemptible": true},
+			{"name": "urgent", "count": 24, "accelerators": 8, "priority": 5, "submit_s": 45}]}`), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, job := range run.Jobs {
+		if job.Group.Name == "urgent" && job.Started == record.Never {
+			t.Fatal("an urgent job had not started after 20 s")
+		}
+	}
+}
+
+func TestBallastGoesOutInMinutesWhenOneSmallJobIsLeftAndNoneWaits(t *testing.T) {
+	t.Parallel()
+	for _, exchange := range []int{200, 500} {
+		run, err := Run(t.Context(), parse(t, `{"duration_s": 400, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+			"jobs": [{"name": "notebook", "count": 1, "accelerators": 1, "compute_w": 500, "exchange_w": %d},
+				{"name": "sweep", "count": 47, "accelerators": 2, "work_s": [40, 60]},
+				{"name": "large", "count": 1, "accelerators": 96, "submit_s": 10}, {"name": "next", "count": 45, "accelerators": 2, "submit_s": 11}],
+			"events": [{"at_s": 78, "do": "cancel", "group": "next"}]}`, exchange), Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		burnt := func(seconds int) float64 {
+			return run.Power[time.Duration(seconds)*time.Second/record.Interval].BallastW
+		}
+		if lit, soon, late := burnt(77), burnt(90), burnt(395); lit < 20_000 || soon < lit/2 || late > 1000 {
+			t.Errorf("burnt %.0f W before the queue was cancelled, %.0f W soon after, and %.0f W after five minutes", lit, soon, late)
+		}
 	}
 }

@@ -45,6 +45,9 @@ type band struct {
 	gathering  float64
 	sinceStart float64 // seconds
 
+	// shedding is by how many watts a second the highs are lowered, to put out ballast that no job waits for.
+	shedding float64
+
 	dips dips
 
 	// limit is the feeder's floors and share, and steered is what that was when the last advice came.
@@ -162,6 +165,7 @@ func (b *band) move(r *round, w *wobble, a *anchor, apart, fill, alarm float64) 
 		b.dips.watch(r, w.draw+apart, min(b.bottom-outsideUse*r.width, a.afforded-deepDip*r.width-r.chanceDip()*r.many()))
 	}
 	b.reachFloors(r, w.draw)
+	b.shed(r)
 	b.record(r, w, apart)
 	if r.returning() || b.lostFor > 0 || b.releasedFor > 0 {
 		b.excuse(r, w, a)
@@ -181,6 +185,20 @@ func (b *band) reachFloors(r *round, draw float64) {
 		b.seconds[i].low = max(b.seconds[i].low, drawn-r.use*r.width)
 	}
 	b.top = drawn
+}
+
+// shed lets ballast down that holds no job's place, if the budget of the few jobs that are left would keep it burning for long.
+func (b *band) shed(r *round) {
+	if r.bridges() || r.idleBallast == 0 {
+		b.shedding = 0
+		return
+	}
+	if r.idleBallast > shedFrom*r.width {
+		b.shedding = max(b.shedding, r.idleBallast/shedS)
+	}
+	for i := range b.seconds {
+		b.seconds[i].high -= b.shedding * r.elapsed
+	}
 }
 
 // noteLost marks the minute as lost if the draw is far above the band, and above the highest that the top may be.

@@ -165,6 +165,8 @@ const (
 	firstRestS, firstRestMargin = 6, 0.15
 	// sharedFallMargin is the same while jobs end on a site of many feeders.
 	sharedFallMargin = 0.15
+	// Ballast of over shedFrom default budgets goes out within shedS once no job waits.
+	shedFrom, shedS = 20, 300
 	// deepestFall is the part of an operator's budget by which one job may fall.
 	deepestFall = 0.7
 	// readinessCost is the part of the draw that may be burnt against a stall that has not
