@@ -875,8 +875,10 @@ func (x *StepDownResponse) GetLeader() uint32 {
 }
 
 type TrustDiskRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The disk has been carried to a new address, and nothing runs at the listed one.
+	Carried       bool `protobuf:"varint,2,opt,name=carried,proto3" json:"carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -916,6 +918,13 @@ func (x *TrustDiskRequest) GetId() uint32 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *TrustDiskRequest) GetCarried() bool {
+	if x != nil {
+		return x.Carried
+	}
+	return false
 }
 
 type TrustDiskResponse struct {
@@ -1807,9 +1816,10 @@ const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\x17RemoveAllocatorResponse\"\x11\n" +
 	"\x0fStepDownRequest\"*\n" +
 	"\x10StepDownResponse\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\rR\x06leader\"\"\n" +
+	"\x06leader\x18\x01 \x01(\rR\x06leader\"<\n" +
 	"\x10TrustDiskRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\"\x13\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
+	"\acarried\x18\x02 \x01(\bR\acarried\"\x13\n" +
 	"\x11TrustDiskResponse\"%\n" +
 	"\rBackupRequest\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\"\xa1\x01\n" +

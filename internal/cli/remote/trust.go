@@ -28,25 +28,29 @@ its disk, and does nothing unless that restores a majority.
 If most disks are empty or lost, give the ID of the controller whose disk is left. Make sure first that it is
 still a member: the disk of one that was removed would found a second cluster.
 
-If a disk has been carried to a new address, give its ID, and only that address in --controllers.
+If a disk has been carried to a new address, give its ID and --carried, and only that address in --controllers.
 Make sure first that nothing runs at the old address: both would count as that controller.`,
 		Args: cobra.MaximumNArgs(1),
 	}
+	carried := cmd.Flags().Bool("carried", false, "the disk is at a new address, and nothing runs at the old one")
 	return action(cmd, func(ctx context.Context, s *session) error {
 		if len(s.args) == 0 {
+			if *carried {
+				return errors.New("--carried needs the ID of the controller whose disk was carried")
+			}
 			return s.trustWaitingDisks(ctx)
 		}
 		id, err := parseID[uint32]("controller", s.args[0])
 		if err != nil {
 			return err
 		}
-		return s.trustOneDisk(ctx, id)
+		return s.trustOneDisk(ctx, id, *carried)
 	})
 }
 
 // trustOneDisk also ends the wait of the empty disks that can copy this one, since it may need their votes.
-func (s *session) trustOneDisk(ctx context.Context, id uint32) error {
-	_, refusal := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: id})
+func (s *session) trustOneDisk(ctx context.Context, id uint32, carried bool) error {
+	_, refusal := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: id, Carried: carried})
 	if refusal != nil && !strings.Contains(refusal.Error(), "not waiting") {
 		return refusal
 	}
@@ -154,7 +158,8 @@ func disksToTrust(controllers []*pb.Controller) (waiting, silent []uint32, err e
 	case len(waiting) == 0:
 		return nil, nil, errors.New("no controller waits for a silent one; `splay controllers` shows how each is")
 	case 2*whole <= voters:
-		return nil, nil, fmt.Errorf("only %d of the %d voters answer and have a log on their disks, which is no majority: start more of them, or restore a backup", whole, voters)
+		return nil, nil, fmt.Errorf("only %d of the %d voters answer and have a log on their disks, which is no majority: "+
+			"start more of them, see --carried for a disk at a new address, or, only if most disks are lost, restore a backup", whole, voters)
 	}
 	return waiting, silent, nil
 }

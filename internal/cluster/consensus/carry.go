@@ -1,13 +1,15 @@
 package consensus
 
 import (
+	"errors"
 	"time"
 
 	"splay/internal/base/mono"
+	"splay/internal/base/site"
 )
 
 // A disk may be carried to a new address while there is no majority to commit that. The others cannot tell it from
-// a copy whose original runs on out of their sight, so it takes the operator's word that the disk is current.
+// a copy whose original runs on out of their sight, so it takes the operator's word that it was carried.
 // The node then says so in every message. Those with no leader, who hear nothing from its listed address, use the
 // new one, and the leader that they elect commits it.
 
@@ -18,6 +20,42 @@ const carryFor = 5 * time.Second
 type carriage struct {
 	strayed mono.Time // when it was last told that it is at such an address
 	carried mono.Time // when the operator trusted it there, or 0
+	left    bool      // it has seen its id go from its own address to another
+}
+
+// TrustCarriedDisk is [Node.TrustDisk] with the further word that nothing runs at this controller's listed address.
+func (n *Node) TrustCarriedDisk() error {
+	if err := n.trustable(); err != nil {
+		return err
+	}
+	switch {
+	case n.misplaced():
+		n.carried = n.now
+		return nil
+	case n.standing == Asking && !n.anyAnswer():
+		return errors.New("this controller has heard from no other: start one at its listed address, and try again")
+	}
+	return n.TrustDisk()
+}
+
+// replaced reports whether the node knows of a move that its disk did not follow. Another machine may then be voting under its id.
+func (n *Node) replaced() bool {
+	was, _ := n.members.Find(n.config.Self)
+	is, _ := n.newest.Find(n.config.Self)
+	return n.left || is.Address != was.Address || was.Moved && is.Seat != was.Seat
+}
+
+// carriedTo returns the addresses that the node has taken up in place of listed ones.
+func (n *Node) carriedTo() (addresses map[site.ControllerID]string) {
+	for _, p := range n.peers {
+		if member, ok := n.newest.Find(p.id); ok && p.address != "" && p.address != member.Address {
+			if addresses == nil {
+				addresses = map[site.ControllerID]string{}
+			}
+			addresses[p.id] = p.address
+		}
+	}
+	return addresses
 }
 
 // misplaced reports whether the others have this node's messages, and send their answers elsewhere.

@@ -58,12 +58,62 @@ func TestTheOldMachineOfAMovedControllerCountsForNothing(t *testing.T) {
 	}
 }
 
+func TestNoTrustRevivesTheOldMachineOfAMovedController(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		c, left := addressed(t, 3)
+		old, right := c.others(left)[0], c.others(left)[1]
+		twin := c.addTwin(old)
+		twin.start()
+		seat(t, left, twin)
+		c.run(time.Second)
+		for _, a := range []*host{left, twin} {
+			c.separate(a, old, true)
+			c.separate(a, right, true)
+		}
+		if restarts {
+			old.crash()
+			old.start()
+		}
+		old.later(3*time.Second, func() {
+			if old.node.TrustDisk() == nil || old.node.TrustCarriedDisk() == nil {
+				t.Errorf("restarts %v: the old machine is trusted", restarts)
+			}
+		})
+		mustCommit(t, left, 2*time.Second)
+		if c.commit(right, 10*time.Second) {
+			t.Errorf("restarts %v: both sides of a partition commit", restarts)
+		}
+	}
+}
+
+func TestACarryTakesItsOwnWordAndShowsInTheStatus(t *testing.T) {
+	c, survivor := addressed(t, 3)
+	old := c.others(survivor)[0]
+	for _, h := range c.hosts {
+		h.crash()
+	}
+	spare := c.addTwin(old)
+	spare.disk = old.disk.Clone()
+	survivor.start()
+	spare.start()
+	spare.later(time.Second, func() { _ = spare.node.TrustDisk() })
+	if c.run(3 * time.Second); len(survivor.node.Status().CarriedTo) > 0 {
+		t.Fatal("plain trust has moved a controller")
+	}
+	spare.later(0, func() { _ = spare.node.TrustCarriedDisk() })
+	if c.run(10 * time.Second); survivor.node.Status().CarriedTo[old.id] != spare.address() {
+		t.Fatalf("the survivor does not say where the disk is: %+v", survivor.node.Status())
+	}
+	survivor.later(0, func() { _ = survivor.node.TrustDisk() })
+	mustCommit(t, survivor, 5*time.Second)
+}
+
 // carry stops a controller, starts its disk on another machine, and trusts it there.
 func carry(from, to *host) {
 	from.crash()
 	to.disk = from.disk.Clone()
 	to.start()
-	to.later(time.Second, func() { _ = to.node.TrustDisk() })
+	to.later(time.Second, func() { _ = to.node.TrustCarriedDisk() })
 }
 
 func TestADeathDuringAMoveNeedsOnlyTrust(t *testing.T) {
@@ -145,7 +195,7 @@ func TestACopyAtANewAddressMakesNoMajorityByItself(t *testing.T) {
 	copied := c.addTwin(original)
 	copied.disk = original.disk.Clone()
 	copied.start()
-	copied.later(time.Second, func() { _ = copied.node.TrustDisk() }) // which has lapsed by the time of the partition
+	copied.later(time.Second, func() { _ = copied.node.TrustCarriedDisk() }) // which has lapsed by the time of the partition
 	c.run(10 * time.Second)
 	for _, h := range []*host{original, third} {
 		c.separate(h, leader, true)

@@ -166,6 +166,7 @@ func (n *Node) Status() Status {
 	if own := n.config.Addresses[self.ID]; own != "" && own != self.Address {
 		status.ListedAt = self.Address
 	}
+	status.CarriedTo = n.carriedTo()
 	if n.leading() {
 		status.Matched = map[site.ControllerID]uint64{}
 		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {

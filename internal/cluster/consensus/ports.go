@@ -90,6 +90,8 @@ type Status struct {
 	Foreign []site.ControllerID
 	// ListedAt is its address in Members, if that is not the one in its [Config].
 	ListedAt string
+	// CarriedTo has the addresses of carried disks that are in use, and not yet in Members.
+	CarriedTo map[site.ControllerID]string
 	// NeedsTrust says that its disk holds a log, and that it cannot go on until they answer, a
 	// leader readmits it, or [Node.TrustDisk] is called.
 	NeedsTrust bool

@@ -77,6 +77,18 @@ type rejoin struct {
 // that it stops waiting for the silent ones. If that is untrue, acknowledged
 // commands may be lost.
 func (n *Node) TrustDisk() error {
+	if err := n.trustable(); err != nil {
+		return err
+	}
+	if n.misplaced() {
+		return errors.New("the others look for this controller at another address; if its disk was carried here and nothing runs there, add --carried")
+	}
+	n.trusted, n.urgent = true, true
+	return nil
+}
+
+// trustable says why the operator's word cannot help this node, if it cannot.
+func (n *Node) trustable() error {
 	switch {
 	case n.standing == Current:
 		return errors.New("this controller is not waiting for anyone")
@@ -88,11 +100,9 @@ func (n *Node) TrustDisk() error {
 		return errors.New("this controller's disk is known to be out of date: nodes have seen a later membership")
 	case n.newest.Version == 0:
 		return errors.New("this controller's disk is empty and no other has answered: restore from a backup instead")
-	case n.misplaced():
-		n.carried = n.now
-		return nil
+	case n.misplaced() && n.replaced():
+		return errors.New("this controller has moved to another address without this disk, so this machine no longer counts: switch it off")
 	}
-	n.trusted, n.urgent = true, true
 	return nil
 }
 
@@ -145,6 +155,7 @@ func (n *Node) hear(members Membership) {
 	if is.Address != was.Address || is.Seat != was.Seat {
 		n.carried = 0
 	}
+	n.left = n.left || is.Address != was.Address && was.Address != "" && was.Address == n.config.Addresses[n.config.Self]
 	n.newest = members
 	for _, member := range members.Members {
 		if member.ID != n.config.Self {

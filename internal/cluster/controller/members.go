@@ -74,6 +74,9 @@ func (c *Controller) StepAside() { c.ports.Raft((*consensus.Node).StepAside) }
 // TrustDisk is [consensus.Node.TrustDisk].
 func (c *Controller) TrustDisk() error { return fromRaft(c, (*consensus.Node).TrustDisk) }
 
+// TrustCarriedDisk is [consensus.Node.TrustCarriedDisk].
+func (c *Controller) TrustCarriedDisk() error { return fromRaft(c, (*consensus.Node).TrustCarriedDisk) }
+
 // Witness is [consensus.Node.Witness].
 func (c *Controller) Witness(cluster consensus.ClusterID, version uint64) {
 	c.ports.Raft(func(n *consensus.Node) { n.Witness(cluster, version) })

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -46,6 +47,7 @@ func (s *service) ListControllers(ctx context.Context, q *pb.ListControllersRequ
 			row.Reachable, row.Applied, row.Problem, row.Version = true, status.Applied, status.Problem(), version.String()
 			row.NeedsTrust, row.WaitsFor = status.NeedsTrust, each(status.Awaited, func(id site.ControllerID) uint32 { return uint32(id) })
 		case q.GetProbe():
+			member.Address = cmp.Or(status.CarriedTo[member.ID], member.Address)
 			probes.Go(func() { s.probe(ctx, member, row) })
 		}
 	}
@@ -203,7 +205,12 @@ func (s *service) TrustDisk(ctx context.Context, q *pb.TrustDiskRequest) (*pb.Tr
 			}
 			return nil, connect.Errorf(code, "controller %d does not know where controller %d is; call that one directly", s.ID, id)
 		}
+		member.Address = cmp.Or(now.status.CarriedTo[id], member.Address)
 		return relay(forward(ctx, s, member, pb.SplayClient.TrustDisk, q))
 	}
-	return change(ctx, s, &pb.TrustDiskResponse{}, func(_ mono.Time, c *controller.Controller, done func(error)) { done(c.TrustDisk()) })
+	trust := (*controller.Controller).TrustDisk
+	if q.GetCarried() {
+		trust = (*controller.Controller).TrustCarriedDisk
+	}
+	return change(ctx, s, &pb.TrustDiskResponse{}, func(_ mono.Time, c *controller.Controller, done func(error)) { done(trust(c)) })
 }

@@ -113,7 +113,7 @@ declare namespace pb {
   interface RemoveAllocatorResponse { }
   interface StepDownRequest { }
   interface StepDownResponse { leader: number; }
-  interface TrustDiskRequest { id: number; }
+  interface TrustDiskRequest { id: number; carried: boolean; }
   interface TrustDiskResponse { }
   interface BackupRequest { stale: boolean; }
   interface BackupResponse { data: string; freshness?: Freshness; era: string; log_term: string; log_index: string; }
