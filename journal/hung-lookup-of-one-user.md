@@ -12,4 +12,6 @@ A limit on a job's unfit attempts was rejected, because an outage of the databas
 
 **Cost.** A node whose database is down takes 3 s longer to say so. An account that takes over 30 s to look up fails its jobs.
 
+**The first fix failed sound jobs.** An independent tester (a model) made one node's database of groups hang for everybody. The made-up name was asked of the accounts alone, so each job was blamed. The probe now asks for groups too, and a job is blamed only under `job_user: "@submitter"`, since otherwise the lookup is not one user's. The first fix had also changed a case of `TestANodesOwnFaultIsNotTheJobs`, which is back as it was, beside a new one for a shared account. No test in the repository makes the real database of groups hang.
+
 **Test.** `TestALookupThatHangsForOneUserIsNotTheNodesFault`.

@@ -77,7 +77,7 @@ type ids struct {
 // awaitAccount finds the account that runs a user's jobs. It does not wait for ever,
 // since the user database may be on a server that has stopped answering.
 //
-// That is the node's fault, unless the database answers about others and still not about this user.
+// That is the node's fault, unless jobs run as their submitters, and the database answers about others and still not about this one.
 // Such a job would otherwise go round the site for ever, and have each node set aside.
 func (c *Config) awaitAccount(ctx context.Context, submitter string) (account, error) {
 	find := func() (account, error) { return c.findAccount(c, submitter) }
@@ -89,7 +89,7 @@ func (c *Config) awaitAccount(ctx context.Context, submitter string) (account, e
 		_, err := lookUpWithin(ctx, c.patience/probeDivisor, func() (account, error) { c.probeAccounts(); return account{}, nil })
 		return err
 	}
-	if others() == nil {
+	if c.probeAccounts != nil && others() == nil {
 		if found, err = lookUpWithin(ctx, c.patience, find); !errors.Is(err, errNoAnswer) {
 			return found, err
 		}
@@ -106,7 +106,12 @@ const probeDivisor = 10
 var errNoAnswer = errors.New("the user database has not answered")
 
 // probeAccounts asks about a name that no file or cache has, and so waits for every server of the user database.
-func probeAccounts() { _, _ = user.Lookup("splay-" + strings.ToLower(rand.Text()[:12])) }
+// It asks both of the questions that [lookUp] does, since groups may have other servers than accounts.
+func probeAccounts() {
+	nobody := user.User{Username: "splay-" + strings.ToLower(rand.Text()[:12]), Gid: "65534"}
+	_, _ = user.Lookup(nobody.Username)
+	_, _ = nobody.GroupIds()
+}
 
 func lookUpWithin(ctx context.Context, patience time.Duration, find func() (account, error)) (account, error) {
 	var found account

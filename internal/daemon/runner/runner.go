@@ -84,7 +84,7 @@ type Config struct {
 	patience time.Duration
 	// findAccount is [Config.account] if nil.
 	findAccount func(c *Config, submitter string) (account, error)
-	// probeAccounts is [probeAccounts] if nil.
+	// probeAccounts is nil unless each submitter has an account of their own to look up.
 	probeAccounts func()
 }
 
@@ -129,7 +129,7 @@ func Open(config Config) (*Runner, error) {
 	if config.findAccount == nil {
 		config.findAccount = (*Config).account
 	}
-	if config.probeAccounts == nil {
+	if config.User == Submitter && os.Geteuid() == 0 {
 		config.probeAccounts = probeAccounts
 	}
 	if config.Warden == nil {

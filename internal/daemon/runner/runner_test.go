@@ -67,9 +67,8 @@ func TestANodesOwnFaultIsNotTheJobs(t *testing.T) {
 		"no API": func(c *Config) {
 			c.patience, c.Fetch = time.Nanosecond, func(context.Context, site.JobID, uint32, uint64) (Spec, error) { return Spec{}, os.ErrDeadlineExceeded }
 		},
-		"no user database": func(c *Config) {
-			c.patience, c.findAccount, c.probeAccounts = time.Nanosecond, neverAnswers(t), func() { <-t.Context().Done() }
-		},
+		"no user database": func(c *Config) { c.patience, c.findAccount = time.Nanosecond, neverAnswers(t) },
+		"no answer about the account that all jobs share": func(c *Config) { c.patience, c.findAccount = 300*time.Millisecond, neverAnswers(t) },
 		"no disk": func(c *Config) {
 			fetch := c.Fetch
 			c.Fetch = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error) {
