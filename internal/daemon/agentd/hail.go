@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -17,8 +16,8 @@ import (
 )
 
 // A cluster that was restored from a backup older than this node cannot open the node's requests. So a node that
-// nobody serves hails one controller after another. If one disowns it, it stops its tasks, which that cluster may
-// start again elsewhere, and from then on hails them all, so that none lets an operator overlook it.
+// nobody serves hails every controller that it knows of. If one disowns it, it stops its tasks, which that cluster may
+// start again elsewhere, and from then on hails that cluster's too, so that none lets an operator overlook it.
 
 const hailEvery = time.Second
 
@@ -36,12 +35,12 @@ type hailing struct {
 // hail hails the controllers at the addresses that known has, while the node is not served, until ctx ends.
 func (n *node) hail(ctx context.Context, name string, era uint64, known *atomic.Pointer[[]string]) {
 	resolved, since := map[string]netip.AddrPort{}, time.Now()
-	for turn := rand.N(1 << 16); wait.For(ctx, hailEvery); turn++ {
+	for wait.For(ctx, hailEvery) {
 		all := known.Load()
 		if n.hailing.served.Swap(false) || all == nil || len(*all) == 0 {
 			continue
 		}
-		addresses := []string{(*all)[turn%len(*all)]}
+		addresses := slices.Clone(*all)
 		if by := n.hailing.by.Load(); by != nil {
 			addresses = slices.AppendSeq(addresses, maps.Values(by.Addresses))
 		}
@@ -49,7 +48,7 @@ func (n *node) hail(ctx context.Context, name string, era uint64, known *atomic.
 			clear(resolved)
 			since = time.Now()
 		}
-		for _, address := range addresses {
+		for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
 			to, ok := resolved[address]
 			if !ok {
 				to, _ = datagram.Resolve(ctx, address) // follow says so if it fails
