@@ -10,6 +10,8 @@
 
 Refusing the first try was built, and failed on real processes. A failed card's watts are reported as what it holds beyond its ordered limit, so they show in full only once the recount has lowered that limit.
 
+An independent tester (a model) found that the refused agent exited with 3, so its unit restarted it every second and each try sent the site to its floors. It now exits with 2, which the unit does not restart, so an operator must start it once there is room.
+
 **Not covered.** An enrolled node that goes into the shadow beside such a card still waits, until the card is reset, the cap is raised or its mode is put back. `TestANodeThatEntersTheShadowBesideFailedAcceleratorsIsAnswered` in `allocator` shows that its peak is never covered, and is expected to fail.
 
 **Test.** `TestANodeThatDoesNotFitBesideAFailedAcceleratorIsRefused`.

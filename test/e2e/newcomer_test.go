@@ -26,6 +26,9 @@ func TestANodeThatDoesNotFitBesideAFailedAcceleratorIsRefused(t *testing.T) {
 	if _ = second.end(0); strings.Contains(s.run("nodes"), "n2") {
 		t.Error("the node is still listed")
 	}
+	if code := second.cmd.ProcessState.ExitCode(); code != 2 {
+		t.Errorf("it exited with %d, after which its unit starts it again: %s", code, second.output())
+	}
 }
 
 func TestANodeOfStandInCardsIsKnownAndAwaitedWhileItCalibrates(t *testing.T) {

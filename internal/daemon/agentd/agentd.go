@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	pb "splay/api/splayv1"
@@ -114,6 +115,9 @@ func (r *record) enrol(ctx context.Context, config *Config, hardware site.Hardwa
 	request.OutOfService = outOfService
 	var enrolled *pb.EnrolResponse
 	if err := persist(ctx, "enrol", func() (err error) { enrolled, err = api.Enrol(ctx, request); return err }); err != nil {
+		if refusal, ok := errors.AsType[*client.Error](err); ok && strings.Contains(refusal.Message, translate.CrowdedOut) {
+			return fmt.Errorf("%w: %s, and then start this agent again", ErrConfig, refusal.Message)
+		}
 		return err
 	}
 	if err := accepted(); err != nil {

@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/auth"
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/internal/daemon/translate"
 	"splay/internal/power/lease"
 )
 
@@ -39,7 +40,7 @@ func (s *service) turnAway(ctx context.Context, q *pb.EnrolRequest, proof string
 	}
 	s.forgetLatest()
 	return nil, true, connect.Errorf(connect.CodeFailedPrecondition,
-		"the caps have no room for the floor of %s, since failed accelerators hold %v; reset those, which `splay nodes` lists, or raise the cap", node.Name, held)
+		"the caps have no room for the floor of %s, %s %v; reset those, which `splay nodes` lists, or raise the cap", node.Name, translate.CrowdedOut, held)
 }
 
 // crowdsOut returns the stuck watts under the feeder's cap or the site's, if they and the floors pass it, or else 0.
