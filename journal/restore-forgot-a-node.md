@@ -6,7 +6,7 @@
 
 **The cause.** A node's key depends on its era, which only its record has. So the restored cluster could not tell the node's requests from forgeries, and the node could not tell the cluster from one that was down.
 
-**The fix.** A node that nobody serves hails one controller a second, with a datagram that carries its era in the clear and is sealed with its key. A restored controller that is in touch with a majority, and has no record of that node of an earlier era, disowns it. The node stops its tasks, and hails all of that cluster's controllers from then on. `cap confirm` and `release` listen for 2.5 s, and refuse while such a node calls. A node that enrols while the queue is held is unsettled, so the backup's jobs also wait for the grace period of its old tasks.
+**The fix.** A node that nobody serves hails its controllers every second, with a datagram that carries its era in the clear and is sealed with its key. A restored controller that is in touch with a majority, and has no record of that node of an earlier era, disowns it. The node stops its tasks, and hails all of that cluster's controllers from then on. `cap confirm` and `release` listen for 2.5 s, and refuse while such a node calls. A node that enrols while the queue is held is unsettled, so the backup's jobs also wait for the grace period of its old tasks.
 
 | option | verdict |
 |---|---|
