@@ -65,6 +65,8 @@ Two sites run the same jobs side by side. Over 60 s the differences, adopted les
 The test threw both sites' jobs into step as the measurement began. In the next 3 s a site lost from 5 to 11% of its speed, against 3.6% otherwise, by where its jobs had been. The submitted jobs always start a little sooner, so the two sites got different jumps: over 8 runs the mean difference was −0.0019.
 In 8 later windows of the same runs, when the sites had been in step before the jump, it was 0.0000, so adopted jobs recover no more slowly. The jump now comes 6 s before the measurement. What is left has a standard deviation of about 0.0013.
 
+In 14 later runs the differences were within 0.0038, with a mean of −0.0007. Each job's speed differs by up to 0.04 between runs on either site, probably by what has been learnt of its curve in the first minute. One more run, on a machine with four times as many runnable threads as processors, failed with −0.0060. The limit and the window were left as they are.
+
 The first test of a lock threw the jobs into step once and waited for offsets. It took up to 44 s, because on the ramp unequal limits often parted the jobs before any offset was needed. The test now holds them together until one is ordered.
 
 With several copies of that test at once on a loaded machine, Slurm's steps sometimes hung on one node. A stall of the disk under the mapped cards was the first guess, and it was wrong: with the files in memory one run in 80 still failed. Its slurmd (22.05.8) had died of a corrupt heap while it launched eight jobs' steps at once.
