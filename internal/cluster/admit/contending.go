@@ -3,15 +3,13 @@ package admit
 // sampled is how many of a user's queued jobs stand for all of them in Contending.
 const sampled = 64
 
-// Contending returns about how many accelerators the queued jobs could take if running ones ended, counting
-// only the sizes that pass. That leaves out the jobs that are parked, backing off or in doubt, and what lies beyond a quota.
-func (a *Admitter) Contending(passes func(size int) bool) (accelerators int) {
+// Contending returns about how many accelerators the queued jobs could take if running ones ended.
+// That leaves out the jobs that are parked, backing off or in doubt, and what lies beyond a quota.
+func (a *Admitter) Contending() (accelerators int) {
 	for _, u := range a.queue.users {
 		jobs, sum := 0, 0
 		u.jobs.Scan(func(e entry) bool {
-			if passes(e.size) {
-				sum += e.size
-			}
+			sum += e.size
 			jobs++
 			return jobs < sampled
 		})

@@ -13,7 +13,7 @@ func TestOnlyJobsThatCouldStartContend(t *testing.T) {
 	contending := func(want int, when string) {
 		t.Helper()
 		r.run(time.Second, nil)
-		if got := r.Contending(func(int) bool { return true }); got != want {
+		if got := r.Contending(); got != want {
 			t.Errorf("%s, %d accelerators contend, want %d", when, got, want)
 		}
 	}
@@ -43,6 +43,6 @@ func TestJobsThatWaitForTheirUsersQuotaDoNotContend(t *testing.T) {
 	if queued := r.state.Count(state.Queued); queued != 4 {
 		t.Fatalf("%d jobs are queued", queued)
 	}
-	held := r.Contending(func(int) bool { return true })
+	held := r.Contending()
 	openbug.Expect(t, "ballast holds places for jobs that wait for a quota", held > 0, "%d accelerators contend", held)
 }

@@ -13,7 +13,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
-	"splay/internal/power/ramp"
 	"splay/internal/power/scatter"
 	"splay/internal/power/telemetry"
 	"splay/internal/power/wire"
@@ -311,8 +310,7 @@ func (l *leader) waiting() int {
 	if l.state.QueueHeld() {
 		return 0
 	}
-	whole := l.state.Total().Accelerators
-	return l.admitter.Contending(func(size int) bool { return ramp.HoldsPlace(size, whole) })
+	return l.admitter.Contending()
 }
 
 func (l *leader) sample() {

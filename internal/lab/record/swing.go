@@ -10,7 +10,6 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/lab/scenario"
-	"splay/internal/power/ramp"
 )
 
 const (
@@ -63,7 +62,7 @@ func (r *Run) loads() []load {
 			add(left+Interval, -1)
 			left = job.Started
 		}
-		if ballast && ramp.HoldsPlace(job.Group.Accelerators, r.Scenario.Accelerators()) && job.Acked != Never && job.Acked+noticed < left {
+		if ballast && job.Acked != Never && job.Acked+noticed < left {
 			loads[r.rowAt(job.Acked+noticed)].waiting += s.demand
 			loads[r.rowAt(left)].waiting -= s.demand
 		}

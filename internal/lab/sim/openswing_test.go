@@ -81,5 +81,5 @@ func TestBallastThatOutlastsItsQueueGoesOutWithinTheSwing(t *testing.T) {
 		"site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
 		"jobs": [{"name": "last", "count": 1, "accelerators": 1, "exchange_w": 1400}, {"name": "sweep", "count": 47, "accelerators": 2, "work_s": [40, 60]},
 			{"name": "large", "count": 1, "accelerators": 96, "submit_s": 10}, {"name": "next", "count": 45, "accelerators": 2, "submit_s": 11}],
-		"events": [{"at_s": 78, "do": "cancel", "group": "next"}]}`)
+		"events": [{"at_s": 78, "do": "cancel", "group": "next"}, {"at_s": 78, "do": "cancel", "group": "large"}]}`)
 }

@@ -87,10 +87,6 @@ func New() *Governor { return &Governor{jobs: map[site.JobID]size{}} }
 // SetPolicy takes the operator's latest policy.
 func (g *Governor) SetPolicy(policy Policy) { g.policy = policy }
 
-// HoldsPlace reports whether ballast should replace jobs that end while a job of some accelerators is queued
-// on a site of so many. A job of over an eighth of the site may wait for hours, and so few fit that they cannot swing by 3 U.
-func HoldsPlace(accelerators, whole int) bool { return 8*accelerators <= whole }
-
 // SetWaiting takes the number of accelerators that the queued jobs ask for.
 func (g *Governor) SetWaiting(accelerators int) { g.waiting = accelerators }
 
