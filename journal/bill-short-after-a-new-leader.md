@@ -20,4 +20,4 @@ The agent now writes each count that it sends to `meters.json`, off its loop and
 
 The tester also saw the site's energy dip after a change of leader. The stored totals did not dip in a repeat. A new leader's scrape could take them from a look that was up to 50 ms older than its lead, and now takes a fresh one.
 
-What does dip is a running job's figure, which adds the leader's unstored count to the stored one. It falls to the stored part until the new leader has heard the meters, which took 4 s. Nothing is lost. Showing only the stored part would make it a minute late always, and a copy of the meters on the other servers would still leave the election itself. `TestARunningJobsEnergyDoesNotFallAtAChangeOfLeader` shows it, and is expected to fail.
+What does dip is a running job's figure, which adds the leader's unstored count to the stored one. It falls to the stored part until the new leader has heard the meters, which took 4 s. Nothing is lost. [A read now stores the figure that it shows](energy-fell-at-an-election.md).

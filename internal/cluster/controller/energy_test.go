@@ -7,7 +7,6 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 func TestAGangIsBilledWhatItsMetersShowThroughAChangeOfLeader(t *testing.T) {
@@ -106,11 +105,23 @@ func TestARunningJobsEnergyDoesNotFallAtAChangeOfLeader(t *testing.T) {
 	c := newCluster(t, 1, testSite(2))
 	id := c.do(submit("", 8)).Job
 	c.await(id, state.Running)
-	shown := func() int64 { return c.leader().State().Job(id).Joules + c.leader().JobNews(id).Joules }
+	shown := func() int64 { // as the API reads it
+		m, stored := c.leader(), false
+		m.StoreEnergy(c.now, []*state.Job{m.State().Job(id)}, func() { stored = true })
+		c.until("the energy to be stored", func() bool { return stored })
+		return m.State().Job(id).Joules
+	}
 	m := c.leader()
 	m.Telemetry(c.now, &wire.Telemetry{From: 1, At: m.Time(c.now), Meters: []wire.Meter{{Job: id, Attempt: 1, Joules: 1000}}})
 	before := shown()
 	m.Controller = nil
 	c.run(30 * time.Second)
-	openbug.Expect(t, "a running job's energy falls for a moment at a change of leader", shown() < before, "it fell from %d J to %d J", before, shown())
+	if after := shown(); before != 1000 || after != before {
+		t.Errorf("it showed %d J and then %d J, want 1000 J", before, after)
+	}
+	m = c.leader()
+	m.Telemetry(c.now, &wire.Telemetry{From: 1, At: m.Time(c.now), Meters: []wire.Meter{{Job: id, Attempt: 1, Joules: 1500}}})
+	if got := shown(); got != 1500 {
+		t.Errorf("the meter shows 1500 J, and the job %d J", got)
+	}
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"time"
 
 	"splay/internal/base/mono"
@@ -104,7 +105,7 @@ type JobNews struct {
 	// Report is the job's latest, with the draw of its last whole cycle if it has a rhythm; its At is 0 if there is none.
 	Report wire.Report
 	Phases telemetry.Phases
-	// Joules is the energy used beyond what the job's record shows.
+	// Joules is the energy used beyond what the job's record shows. It goes with the lead: see [Controller.StoreEnergy].
 	Joules int64
 }
 
@@ -124,15 +125,48 @@ func (c *Controller) JobNews(id site.JobID) JobNews {
 	return JobNews{c.lead.why(job, &report), report, c.lead.site.Phases(id), c.lead.site.Joules(id)}
 }
 
+// StoreEnergy has a leader write down all the energy that it has heard of for some jobs. It calls done exactly
+// once within Timeout, when their records show it or that has failed. A figure that is taken from a record never falls.
+func (c *Controller) StoreEnergy(now mono.Time, jobs []*state.Job, done func()) {
+	c.now = now
+	l, unstored := c.lead, false
+	for _, asked := range jobs {
+		if job := c.state.Job(asked.ID); l != nil && placed(job) {
+			l.bill(job)
+			unstored = len(l.energy) > 0
+		}
+	}
+	if !unstored {
+		done()
+		return
+	}
+	command := state.Command{Energy: l.energy, ClosedMeters: l.closedMeters}
+	l.energy, l.closedMeters = nil, nil
+	l.enqueue(&proposal{command: command, duty: true, deadline: now.Add(Timeout), done: func(_ state.Result, err error) {
+		if errors.Is(err, ErrBusy) { // Raft never took it
+			l.energy, l.closedMeters = append(l.energy, command.Energy...), append(l.closedMeters, command.ClosedMeters...)
+		}
+		done()
+	}})
+}
+
 // Alive reports whether this controller leads and some controller hears the node.
 func (c *Controller) Alive(id site.NodeID) bool { return c.lead != nil && c.lead.admitter.Alive(id) }
 
-// Down returns the nodes that no controller hears, in order of id. Only a leader knows, once it has called the roll.
+// Down returns the nodes that this leader does not know any controller to hear, in order of id. Another controller knows of none.
 func (c *Controller) Down() []site.NodeID {
-	if c.lead == nil || c.lead.now < c.lead.admitFrom {
+	if c.lead == nil {
 		return nil
 	}
 	return c.lead.admitter.Down()
+}
+
+// RollCall returns for how much longer a new leader may take a live node for down.
+func (c *Controller) RollCall(now mono.Time) time.Duration {
+	if c.lead == nil {
+		return 0
+	}
+	return max(c.lead.admitFrom.Sub(now), 0)
 }
 
 // SiteNews is what only the leader knows of the site. Any goroutine may read it.

@@ -194,7 +194,12 @@ func TestANodeThatIsDownStaysSoAtAChangeOfLeader(t *testing.T) {
 	old.Controller = nil
 	c.until("a leader", func() bool { return c.leader() != nil })
 	took := c.until("the node to be down", func() bool { return slices.Contains(c.leader().Down(), 2) })
-	openbug.Expect(t, "a down node's accelerators count as free after an election", took > 0, "the new leader took it for up for %v", took)
+	if took > 0 {
+		t.Errorf("the new leader took it for up for %v", took)
+	}
+	if c.run(c.leader().RollCall(c.now)); !slices.Equal(c.leader().Down(), []site.NodeID{2}) {
+		t.Errorf("after the roll call, %v are down", c.leader().Down())
+	}
 }
 
 // The node is down for a minute, either before its command begins or from the moment at which the task is lost.

@@ -69,7 +69,7 @@ func (s *service) GetRoom(ctx context.Context, q *pb.GetRoomRequest) (*pb.GetRoo
 		return response, nil
 	}
 	nodes := slices.DeleteFunc(slices.Collect(v.State.Nodes(0)), func(node *state.Node) bool { return node.Mode == site.Schedule })
-	silent, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) []bool {
+	silent, err := lookAfterRollCall(ctx, s, func(_ mono.Time, c *controller.Controller) []bool {
 		return each(nodes, func(node *state.Node) bool { return c.Leading() && !c.Alive(node.ID) })
 	})
 	if err != nil {

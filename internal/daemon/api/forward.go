@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 
 	pb "splay/api/splayv1"
+	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 )
 
@@ -44,6 +45,16 @@ func (s *service) leaderElsewhere(ctx context.Context) (consensus.Member, bool) 
 		return consensus.Member{}, false
 	}
 	return now.Members.Find(now.status.Leader)
+}
+
+// ledByAnotherThan reports whether a call should by now go to a leader other than the one that was tried.
+func (s *service) ledByAnotherThan(ctx context.Context, tried site.ControllerID) bool {
+	status, err := s.status(ctx)
+	if err != nil || status.Leader == tried || status.Leader == s.ID {
+		return false
+	}
+	s.forgetLatest()
+	return true
 }
 
 // fromLeader has the leader answer a read, since it alone has the telemetry. If

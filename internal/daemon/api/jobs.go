@@ -131,7 +131,7 @@ func (s *service) ListJobs(ctx context.Context, q *pb.ListJobsRequest) (*pb.List
 		return nil, err
 	}
 	response := &pb.ListJobsResponse{Freshness: v.freshness, NextPageToken: next}
-	for i, news := range s.newsOf(ctx, jobs...) {
+	for i, news := range s.newsOf(ctx, v, jobs...) {
 		response.Jobs = append(response.Jobs, jobOf(jobs[i], news))
 	}
 	return response, nil
@@ -158,7 +158,7 @@ func (s *service) GetJob(ctx context.Context, q *pb.GetJobRequest) (*pb.GetJobRe
 	if err != nil {
 		return nil, err
 	}
-	news := s.newsOf(ctx, job)[0]
+	news := s.newsOf(ctx, v, job)[0]
 	response := &pb.GetJobResponse{
 		Freshness: v.freshness,
 		Job:       jobOf(job, news),
@@ -269,9 +269,21 @@ func (s *service) ownJob(ctx context.Context, consistency pb.Consistency, id uin
 	return v, job, err
 }
 
+// energyPatience is how long a read waits for its jobs' latest energy to be stored. It is well within forwardPatience.
+const energyPatience = 200 * time.Millisecond
+
 // newsOf returns the leader's news of each job that is still as it was read. The
 // news is optional, so a failure only leaves it empty.
-func (s *service) newsOf(ctx context.Context, jobs ...*state.Job) []controller.JobNews {
+//
+// Its energy is only what has been stored since the view, since the rest would be missing after a change of leader.
+func (s *service) newsOf(ctx context.Context, v view, jobs ...*state.Job) []controller.JobNews {
+	if !v.Stale {
+		patient, cancel := context.WithTimeout(ctx, energyPatience)
+		defer cancel()
+		_, _ = await(patient, s, func(now mono.Time, c *controller.Controller, done func(struct{}, error)) {
+			c.StoreEnergy(now, jobs, func() { done(struct{}{}, nil) })
+		})
+	}
 	news := make([]controller.JobNews, len(jobs))
 	_ = s.Backend.Do(ctx, func(_ mono.Time, c *controller.Controller) {
 		for i, job := range jobs {
@@ -281,7 +293,7 @@ func (s *service) newsOf(ctx context.Context, jobs ...*state.Job) []controller.J
 				news[i].Why = "waiting; only the leader knows for what"
 			case now != nil && now.State == job.State && now.Attempt == job.Attempt:
 				news[i] = c.JobNews(job.ID)
-				news[i].Joules += now.Joules - job.Joules
+				news[i].Joules = now.Joules - job.Joules
 			}
 		}
 	})

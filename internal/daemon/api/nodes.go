@@ -83,7 +83,7 @@ func (s *service) ListNodes(ctx context.Context, q *pb.ListNodesRequest) (*pb.Li
 	if err != nil {
 		return nil, err
 	}
-	heard, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) []bool {
+	heard, err := lookAfterRollCall(ctx, s, func(_ mono.Time, c *controller.Controller) []bool {
 		if !c.Leading() {
 			return nil
 		}

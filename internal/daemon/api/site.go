@@ -36,7 +36,7 @@ type news struct {
 }
 
 func (s *service) news(ctx context.Context) (news, error) {
-	return look(ctx, s, func(now mono.Time, c *controller.Controller) news {
+	return lookAfterRollCall(ctx, s, func(now mono.Time, c *controller.Controller) news {
 		known, leading := c.SiteNews()
 		return news{known, leading, c.Leader(), c.Time(now), c.State().Count(state.Running), c.Down()}
 	})
@@ -53,12 +53,19 @@ func (n news) unheard() float64 {
 }
 
 func (s *service) GetSite(ctx context.Context, q *pb.GetSiteRequest) (*pb.GetSiteResponse, error) {
+	tried, _ := s.leaderElsewhere(ctx)
 	if response, ok := fromLeader(ctx, s, pb.SplayClient.GetSite, q); ok {
 		return response, nil
 	}
 	v, err := s.read(ctx, q.GetConsistency())
 	if err != nil {
 		return nil, err
+	}
+	// The read may have outlasted an election, and only the winner knows which nodes are down.
+	if !v.Stale && s.ledByAnotherThan(ctx, tried.ID) {
+		if response, ok := fromLeader(ctx, s, pb.SplayClient.GetSite, q); ok {
+			return response, nil
+		}
 	}
 	n, err := s.news(ctx)
 	if err != nil {
