@@ -68,7 +68,7 @@ live() {
 
 # isolated runs a test, and holds its own lines back until the logs of its daemons have been printed.
 isolated() {
-	env -C test/e2e ../../tools/isolated env ${files:+"TMPDIR=$files"} "$@" -test.v -test.timeout 8m 2>&1 |
+	env -C test/e2e ../../tools/isolated env ${files:+"TMPDIR=$files"} "$@" -test.v -test.timeout 12m 2>&1 |
 		awk '/^    / { held = held $0 "\n"; next } /^--- / { printf "%s", held; held = "" } { print } END { printf "%s", held }'
 }
 

@@ -8,6 +8,7 @@ import (
 	"math"
 	"os/exec"
 	"strings"
+	"testing"
 	"time"
 
 	pb "splay/api/splayv1"
@@ -82,10 +83,11 @@ func (f *fleet) breaksALock(start func(name string)) {
 	}
 }
 
-// The site of matchesSplaysOwn, which could draw 24,400 W, and how long it runs.
+// The site of a race, which could draw 24,400 W, how long it runs, and how many races are run.
 const (
 	raceNodes, raceCapW = 4, 21_000
 	warmUp, measureFor  = 30 * time.Second, 60 * time.Second
+	races               = 3
 )
 
 type shape struct {
@@ -93,8 +95,22 @@ type shape struct {
 	periodS     float64
 }
 
-// matchesSplaysOwn fills the site, and beside it a twin whose jobs are submitted to splay, and compares their goodput.
-func (f *fleet) matchesSplaysOwn(start func(name string, job shape)) {
+// matchesSplaysOwn compares the goodput of adopted and submitted jobs over races on fresh sites. Two sites that run
+// the same jobs differ by about 0.002 by chance, since each learns its jobs for itself, so the mean is judged.
+func matchesSplaysOwn(t *testing.T, race func(t *testing.T) (lead float64)) {
+	mean := 0.0
+	for i := range races {
+		if !t.Run(fmt.Sprint("race", i+1), func(t *testing.T) { mean += race(t) / races }) {
+			return
+		}
+	}
+	if t.Logf("adopted less submitted: %+.4f", mean); !(math.Abs(mean) <= 0.005) {
+		t.Error("the goodputs differ by more than 0.005")
+	}
+}
+
+// race fills the site, and beside it a twin whose jobs are submitted to splay. It returns by how much its own goodput is higher.
+func (f *fleet) race(start func(name string, job shape)) float64 {
 	own := newFleet(f.T, raceNodes, "schedule", raceCapW)
 	jobs := []shape{{2, 8, 3.1}, {1, 4, 2.3}, {1, 4, 1.9}, {1, 2, 2.7}, {1, 2, 1.7}, {1, 2, 3.7}, {1, 2, 2.1}}
 	for i, job := range jobs {
@@ -116,7 +132,8 @@ func (f *fleet) matchesSplaysOwn(start func(name string, job shape)) {
 	time.Sleep(measureFor)
 	a, o := f.read(), own.read()
 	f.Logf("goodput %.4f adopted, and %.4f submitted to splay; limits of %.0f W and %.0f W at most", a.goodput(), o.goodput(), a.highestW, o.highestW)
-	if !(math.Abs(a.goodput()-o.goodput()) <= 0.005) || max(a.highestW, o.highestW) > raceCapW {
-		f.Error("the goodputs differ by more than 0.005, or the limits passed the cap")
+	if max(a.highestW, o.highestW) > raceCapW {
+		f.Error("the limits passed the cap")
 	}
+	return a.goodput() - o.goodput()
 }

@@ -209,8 +209,10 @@ func TestKubernetesJobsAreKeptUnderTheCapAndOutOfStep(t *testing.T) {
 
 func TestKubernetesJobsAreAsFastAsSplaysOwn(t *testing.T) {
 	nvmltest.Install(t)
-	s := newKubeSite(t, raceNodes, raceCapW)
-	s.matchesSplaysOwn(func(name string, job shape) { s.train(name, job, "main", "") })
+	matchesSplaysOwn(t, func(t *testing.T) float64 {
+		s := newKubeSite(t, raceNodes, raceCapW)
+		return s.race(func(name string, job shape) { s.train(name, job, "main", "") })
+	})
 }
 
 func TestKubernetesJobsKeepTheirOwnNamesAndOutliveTheirPods(t *testing.T) {

@@ -324,8 +324,10 @@ func TestSlurmsJobsAreKeptUnderTheCapAndOutOfStep(t *testing.T) {
 
 func TestSlurmsJobsAreAsFastAsSplaysOwn(t *testing.T) {
 	nvmltest.Install(t)
-	s := newSlurmSite(t, raceNodes, raceCapW)
-	s.matchesSplaysOwn(func(name string, job shape) {
-		s.train(name, job.nodes, job.periodS, fmt.Sprint("--gpus-per-node ", job.each))
+	matchesSplaysOwn(t, func(t *testing.T) float64 {
+		s := newSlurmSite(t, raceNodes, raceCapW)
+		return s.race(func(name string, job shape) {
+			s.train(name, job.nodes, job.periodS, fmt.Sprint("--gpus-per-node ", job.each))
+		})
 	})
 }
