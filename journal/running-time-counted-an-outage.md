@@ -8,8 +8,8 @@
 
 The field is the last of its struct on the wire, and optional in the log. So an agent, supervisor, allocator or controller of c5e4e74 leaves it out, and the job then ends as it did before. A job's record grows by 11 bytes.
 
-**Rejected.** Reporting how long the task ran needs no clock to survive a reboot, but dates the end too early if the task started late. The result file's time of day can be wrong by any amount.
+**Rejected.** The result file's time of day can be wrong by any amount.
 
-**What remains.** After a reboot the task is known only to have ended before that boot. A lost task, an adopted or simulated job that ends while its agent is down, and the wait of a placed job for a node that is down still count in full. `TestRunningTimeLeavesOutTheTimeThatANodeWasDown` shows the first and the last of these, and is expected to fail.
+Reboots, lost tasks and late starts are in [a later entry](running-time-across-a-reboot.md).
 
 **Tests.** `TestAnAttemptEndsWhenItsLastTaskDidAndNotWhenThatIsHeard` in `state`, `TestARepeatedReportSaysHowLongAgoTheTaskEnded` in `agent`, `TestTheNextAgentKnowsHowLongAgoATaskEnded` in `runner`, and a case of `TestARestartForgetsNoUse` in `admit`.

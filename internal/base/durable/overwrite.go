@@ -14,7 +14,12 @@ const sector = 512
 // file has been written, writing it again takes no new space, and so works on a
 // full disk unless the file system copies on write. The name of a new file is
 // durable only after [SyncDir].
-func Overwrite(path string, text []byte) error {
+func Overwrite(path string, text []byte) error { return overwrite(path, text, true) }
+
+// OverwriteLazily is Overwrite with no sync, so a power cut may bring an earlier text back.
+func OverwriteLazily(path string, text []byte) error { return overwrite(path, text, false) }
+
+func overwrite(path string, text []byte, sync bool) error {
 	if len(text) > sector {
 		return fmt.Errorf("%s: %d bytes do not fit in a sector", path, len(text))
 	}
@@ -24,6 +29,8 @@ func Overwrite(path string, text []byte) error {
 	}
 	padded := bytes.Repeat([]byte{' '}, sector)
 	copy(padded, text)
-	_, err = file.Write(padded)
-	return errors.Join(err, file.Sync(), file.Close())
+	if _, err = file.Write(padded); sync {
+		err = errors.Join(err, file.Sync())
+	}
+	return errors.Join(err, file.Close())
 }

@@ -222,16 +222,34 @@ func TestRunningTimeLeavesOutTheTimeThatANodeWasDown(t *testing.T) {
 			}
 			c.do(state.Command{Claim: &state.Claim{Node: 1, Job: id, Attempt: 1, Nonce: 7}})
 			c.run(work)
-			how := wire.TaskDone
+			status := wire.TaskStatus{Job: id, Attempt: 1, State: wire.TaskDone}
 			if lost {
 				down()
-				how = wire.TaskLost
+				status.State, status.Ran = wire.TaskLost, work
 			}
-			c.endAll(how)
+			c.leader().News(c.now, allocator.News{Ended: []allocator.Ended{{Node: 1, Status: status}}})
 			c.until("the attempt's end", func() bool { return c.leader().State().Job(id).State != state.Running })
 			job := c.leader().State().Job(id)
-			ran := job.Since().Sub(job.Started)
-			openbug.Expect(t, "running time counts the time that a node was down", ran > outage, "a command of %v ran for %v", work, ran)
+			if ran := job.HeldUntil(job.Since()).Sub(job.RunningFrom()); ran.Round(time.Second) != work {
+				t.Errorf("a command of %v ran for %v", work, ran)
+			}
 		})
 	}
+}
+
+// No report says when the task ended. The same goes for an adopted job that ends while its agent is down.
+func TestRunningTimeEndsWhenANodeThatNeverReturnsDied(t *testing.T) {
+	const outage = time.Minute
+	c := newCluster(t, 1, testSite(2))
+	id := c.do(submit("", 16)).Job
+	c.await(id, state.Running)
+	c.silent[1], c.silent[2] = true, true
+	c.leader().News(c.now, allocator.News{Silent: []site.NodeID{1, 2}})
+	c.run(outage)
+	c.do(state.Command{RemoveNode: &state.RemoveNode{Node: 1}})
+	c.do(state.Command{RemoveNode: &state.RemoveNode{Node: 2}})
+	c.await(id, state.Queued)
+	job := c.leader().State().Job(id)
+	ran := job.HeldUntil(job.Since()).Sub(job.RunningFrom())
+	openbug.Expect(t, "running time counts until a dead node is removed", ran >= outage, "a task that died at once ran for %v", ran)
 }

@@ -149,7 +149,7 @@ func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
 	next.Preempted, next.Abandoned, next.Interrupted, next.Claimed = false, false, false, false
 	if s.Version() >= V2 {
 		s.choosePort(&next)
-		next.Misfit, next.Unmetered, next.TasksEnded = 0, job.Joules, 0
+		next.Misfit, next.Unmetered, next.TasksEnded, next.Begun = 0, job.Joules, 0, 0
 	}
 	if next.Skipped = 0; job.TimeLimit > 0 && next.Started.Sub(at) > time.Minute {
 		next.Skipped = at.Sub(next.Started) // it was submitted by a clock that was fast
@@ -188,7 +188,7 @@ func (s *State) end(at site.Time, c End) {
 	next := *job
 	next.Tasks--
 	if s.Version() >= V2 {
-		next.TasksEnded = max(job.TasksEnded, job.Started, at.Add(-max(c.Status.Ago, 0)))
+		next.TasksEnded = max(job.TasksEnded, job.RunningFrom(), node.endOf(at, job, c.Status))
 	}
 	next.Interrupted = job.Interrupted || (job.Preempted || job.Abandoned) && c.Status.State != wire.TaskDone
 	if c.Status.State == wire.TaskUnfit && !job.Adopted() {

@@ -18,7 +18,7 @@ type Claim struct {
 	Nonce uint64 `cbor:"4,keyasint"`
 	// NoTimeout says that the agent may not know of a job's RequeueAfter either.
 	NoTimeout bool `cbor:"5,keyasint,omitempty"`
-	// At is when the claim was last made. The applier sets it, for a job with a time limit.
+	// At is when the claim was last made. The applier sets it, and takes note of a repeat only for a job with a time limit.
 	At site.Time `cbor:"6,keyasint,omitempty"`
 }
 
@@ -29,7 +29,7 @@ func (s *State) claim(at site.Time, c *Claim) Result {
 	}
 	job, stored, next := s.Job(c.Job), *c, *node
 	counts := job.timed() && c.Nonce != 0
-	if counts {
+	if c.Nonce != 0 {
 		stored.At = at
 	}
 	i := node.claimOn(c.Job, c.Attempt)
@@ -46,10 +46,37 @@ func (s *State) claim(at site.Time, c *Claim) Result {
 		next.Claims = slices.Clone(node.Claims)
 		next.Claims[i] = stored
 	}
+	late := c.Nonce != 0 && at.Sub(job.Started) >= startPatience && !s.mayHaveBegun(job)
 	if s.putNode(node, &next); counts && (i >= 0 || !job.Claimed) {
 		s.countFromClaims(at, job)
 	}
+	if late {
+		begun := *s.Job(c.Job)
+		begun.Begun = at
+		s.jobs.Set(begun.ID, &begun)
+	}
 	return Result{}
+}
+
+// mayHaveBegun reports whether any command of a placed job's attempt may have been started.
+func (s *State) mayHaveBegun(job *Job) bool {
+	return job.Begun != 0 || job.State != Running || job.Tasks < len(job.Placement) || slices.ContainsFunc(job.Placement, func(piece Piece) bool {
+		node := s.Node(piece.Node)
+		return node == nil || node.OldAgent || node.claimOn(job.ID, job.Attempt) >= 0
+	})
+}
+
+// endOf returns when the node's task in a job ended, by a report that is entered at the given time.
+func (n *Node) endOf(at site.Time, job *Job, status wire.TaskStatus) site.Time {
+	at = at.Add(-max(status.Ago, 0))
+	began := job.RunningFrom()
+	if i := n.claimOn(job.ID, job.Attempt); i >= 0 {
+		began = max(began, n.Claims[i].At)
+	}
+	if status.Ran > 0 && status.Ran < at.Sub(began) {
+		return began.Add(status.Ran)
+	}
+	return at
 }
 
 // claimOn returns the index of the node's claim on an attempt, or -1.

@@ -104,6 +104,9 @@ type Job struct {
 	Started   site.Time `cbor:"9,keyasint,omitempty"`
 	Ended     site.Time `cbor:"10,keyasint,omitempty"`
 
+	// Begun is when the latest attempt's first command began, if it had to wait for its node: see [Job.RunningFrom].
+	Begun site.Time `cbor:"81,keyasint,omitempty" since:"2"`
+
 	// Gap is the attempts that the latest restore passed over.
 	Gap Gap `cbor:"60,keyasint,omitzero" since:"2"`
 	// Attempt numbers the latest start. Failures of the starts were the job's own
@@ -177,6 +180,9 @@ func (j *Job) Since() site.Time {
 	}
 	return j.Events[len(j.Events)-1].At
 }
+
+// RunningFrom returns the site time from which the latest attempt's running time counts.
+func (j *Job) RunningFrom() site.Time { return max(j.Started, j.Begun) }
 
 // CountedFrom returns the site time from which the latest attempt's time limit counts.
 func (j *Job) CountedFrom() site.Time { return j.Started.Add(j.Skipped) }

@@ -307,7 +307,7 @@ func jobOf(job *state.Job, news controller.JobNews) *pb.Job {
 	}
 	return &pb.Job{
 		Id: uint64(job.ID), User: job.User, Spec: publicSpec(&job.Spec), State: pb.JobState(job.State), Reason: reason,
-		Submitted: date(job.Submitted), Started: date(job.Started), Ended: date(job.Ended),
+		Submitted: date(job.Submitted), Started: date(job.RunningFrom()), Ended: date(job.Ended),
 		Attempt: job.Attempt, ExitCode: job.ExitCode, Nodes: uint32(len(job.Placement)), EnergyJ: float64(job.Joules + news.Joules),
 		Array: uint64(job.Array), ArrayIndex: job.Index, Preemptions: uint32(job.Preemptions),
 		Gang: job.Gang, Requeued: date(requeued(job)),

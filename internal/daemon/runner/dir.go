@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"splay/internal/base/bounded"
 	"splay/internal/base/durable"
 	"splay/internal/base/mono"
+	"splay/internal/base/wait"
 	"splay/internal/daemon/clock"
 	"splay/internal/power/wire"
 )
@@ -21,8 +23,8 @@ import (
 const (
 	startFile = "start.json"
 	// draftFile is made before the task starts, so that its result needs no free
-	// space. It takes the result as soon as that is known, and becomes resultFile
-	// once no process is left.
+	// space. It counts the running time, takes the result as soon as that is known,
+	// and becomes resultFile once no process is left.
 	draftFile  = "result.draft"
 	resultFile = "result.json"
 	lineFile   = "line"   // a FIFO that the supervisor reads: see stopMessage
@@ -49,6 +51,8 @@ type result struct {
 	// At is when the task had no process left, on the clock of the boot that Boot names. Only a supervisor sets them.
 	At   mono.Time `json:"at,omitempty"`
 	Boot string    `json:"boot,omitempty"`
+	// Ran is how long the task had run when this was written, which needs no clock to outlast a boot.
+	Ran time.Duration `json:"ran,omitempty"`
 }
 
 // bootID names the kernel's present boot. It is empty if that cannot be read.
@@ -57,15 +61,13 @@ var bootID = sync.OnceValue(func() string {
 	return string(id)
 })
 
-// ago returns how long ago the task ended, at least. The time of day is not used, since it may have been set meanwhile.
-func (r result) ago() time.Duration {
-	switch {
-	case r.Boot == "" || bootID() == "":
-		return 0
-	case r.Boot != bootID():
-		return time.Duration(clock.Now())
+// timing returns how long ago the task ended, or if that is not known how long it ran. The time of day is not used,
+// since it may have been set meanwhile. Nor is the age of a later boot: in a container, that is the host's.
+func (r result) timing() (ago, ran time.Duration) {
+	if r.Boot == "" || r.Boot != bootID() {
+		return 0, r.Ran
 	}
-	return clock.Now().Sub(r.At)
+	return clock.Now().Sub(r.At), 0
 }
 
 type envelope struct {
@@ -134,6 +136,23 @@ func (d taskDir) draft(ended result) error {
 		return err
 	}
 	return durable.Overwrite(d.path(draftFile), data)
+}
+
+// countEvery is how often a supervisor writes down how long its task has run.
+const countEvery = time.Second
+
+// keepCount drafts the running time, for the case that the task is lost, until the function that it returns has returned.
+// It does not sync, so a power cut loses what the kernel had yet to write.
+func (d taskDir) keepCount(began mono.Time) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var counting sync.WaitGroup
+	counting.Go(func() {
+		for wait.For(ctx, countEvery) {
+			data, _ := json.Marshal(envelope{recordVersion, result{Ran: clock.Now().Sub(began)}}) // numbers always encode
+			_ = durable.OverwriteLazily(d.path(draftFile), data)                                  // the last count stands
+		}
+	})
+	return func() { cancel(); counting.Wait() }
 }
 
 // conclude records the result of a task that has no process left.

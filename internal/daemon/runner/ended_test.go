@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,12 +24,31 @@ func TestTheNextAgentKnowsHowLongAgoATaskEnded(t *testing.T) {
 	}
 }
 
-func TestATaskOfAnEarlierBootEndedBeforeThisOne(t *testing.T) {
-	up := time.Duration(clock.Now())
-	if ago := (result{At: clock.Now().Add(time.Hour), Boot: "earlier"}).ago(); ago < up {
-		t.Errorf("it ended %v ago, on a machine that has been up for %v", ago, up)
+func TestATaskOfAnotherBootIsTimedByHowLongItRan(t *testing.T) {
+	if ago, ran := (result{At: 1, Boot: "earlier", Ran: time.Minute}).timing(); ago != 0 || ran != time.Minute {
+		t.Errorf("a task that ran for a minute ended %v ago, after %v", ago, ran)
 	}
-	if ago := (result{}).ago(); ago != 0 {
-		t.Errorf("a result with no time is %v old", ago)
+	if ago, ran := (result{}).timing(); ago != 0 || ran != 0 {
+		t.Errorf("a result with no time is %v old, and ran for %v", ago, ran)
+	}
+}
+
+func TestALostTaskSaysHowLongItRan(t *testing.T) {
+	began := clock.Now()
+	r := newRig(t, shell("echo $PPID; sleep 1000"))
+	supervisor, dir := r.pids(1)[0], r.dir(key{r.task.Job, r.task.Attempt})
+	r.await("the first count", func() bool {
+		var counted result
+		return dir.load(draftFile, &counted) == nil && counted.Ran >= countEvery
+	})
+	r.Close()
+	must(t, syscall.Kill(supervisor, syscall.SIGKILL))
+	r.await("the supervisor's end", func() bool { return !running(supervisor) })
+	most := clock.Now().Sub(began)
+	r.open()
+	r.assign()
+	r.expectEnd(wire.TaskLost, 0)
+	if ran := r.Ended(nil)[0].Ran; ran < countEvery || ran > most {
+		t.Errorf("it ran for %v to %v, and is said to have run for %v", countEvery, most, ran)
 	}
 }

@@ -210,7 +210,8 @@ func (r *Runner) Ended(into []wire.TaskStatus) []wire.TaskStatus {
 	defer r.mu.Unlock()
 	for _, k := range r.listed {
 		if result := r.tasks[k].result; result.State != 0 {
-			into = append(into, wire.TaskStatus{Job: k.job, Attempt: k.attempt, State: result.State, ExitCode: result.ExitCode, Ago: result.ago()})
+			ago, ran := result.timing()
+			into = append(into, wire.TaskStatus{Job: k.job, Attempt: k.attempt, State: result.State, ExitCode: result.ExitCode, Ago: ago, Ran: ran})
 		}
 	}
 	return into

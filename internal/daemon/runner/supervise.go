@@ -92,7 +92,10 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		close(copied)
 	}()
 
+	began := clock.Now()
+	stopCounting := here.keepCount(began)
 	ended, grace := l.await(ctx, pid, exited, told), l.Cleanup
+	ended.Ran = clock.Now().Sub(began)
 	drafted, draft := make(chan struct{}), ended
 	stopped := ended.State == wire.TaskStopped || ended.State == wire.TaskOverran
 	if stopped {
@@ -101,7 +104,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	go func() {
 		// The result stands even if this process dies while it clears up. A failure
 		// to write it is tried again afterwards.
-		if draft.State != wire.TaskLost {
+		if stopCounting(); draft.State != wire.TaskLost {
 			_ = here.draft(draft)
 		}
 		close(drafted)
@@ -113,6 +116,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	_ = output.SetReadDeadline(time.Now().Add(5 * time.Second))
 	<-copied
 	<-drafted
+	ended.Ran = clock.Now().Sub(began)
 	switch {
 	case ended.State == wire.TaskOverran:
 		fmt.Fprintln(log, "splay: stopped by its node, for its time limit")

@@ -83,7 +83,7 @@ func (t *task) live(ctx context.Context) result {
 	if t.dir.load(draftFile, &ended) == nil && ended.State != 0 {
 		return t.finish(ended, "the node restarted, or the task's supervisor was killed, as the task was ending"+tailInDoubt)
 	}
-	return t.finish(result{State: wire.TaskLost}, "lost: the node restarted, or the task's supervisor was killed"+tailInDoubt)
+	return t.finish(result{State: wire.TaskLost, Ran: ended.Ran}, "lost: the node restarted, or the task's supervisor was killed"+tailInDoubt)
 }
 
 // startOnce starts a task that the disk does not show, or else returns how it has ended:
@@ -196,7 +196,7 @@ func (t *task) begin(ctx context.Context, spec Spec, account account, enclosure 
 // start hands the task to a new supervisor.
 func (t *task) start(ctx context.Context, launch launch, spec Spec) error {
 	config := &t.runner.config
-	if err := t.dir.draft(result{}); err != nil {
+	if err := t.dir.draft(result{Ran: 1}); err != nil { // 0 would mean that nobody has counted
 		return err
 	}
 	for _, fifo := range []string{t.dir.path(lineFile), t.dir.path(answerFile)} {

@@ -307,3 +307,14 @@ func TestShardsKeepAGangTogether(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEndSaysHowLongAgoItWas(t *testing.T) {
+	b := newBench(Config{Scenario: scenarioWith(t, ``, ``)})
+	b.Node(0).Run(member(0, 1))
+	b.Advance(time.Second)
+	b.Node(0).SetPower(false)
+	b.Advance(time.Minute)
+	if ended := b.Node(0).Ended(nil); len(ended) != 1 || ended[0].Ago != 59*time.Second {
+		t.Errorf("got %+v, want an end 59 s ago", ended)
+	}
+}

@@ -12,9 +12,10 @@ import (
 // task is a node's part of a gang.
 type task struct {
 	wire.Task
-	node  *Node
-	gang  *gang
-	ended wire.TaskState // 0 until it has
+	node    *Node
+	gang    *gang
+	ended   wire.TaskState // 0 until it has
+	endedAt time.Duration
 }
 
 // Run makes these the node's tasks, as in agent.Ports. A gang runs once all its
@@ -71,7 +72,7 @@ func (n *Node) Ended(into []wire.TaskStatus) []wire.TaskStatus {
 	}
 	for _, t := range n.listed {
 		if t.ended != 0 {
-			into = append(into, wire.TaskStatus{Job: t.Job, Attempt: t.Attempt, State: t.ended})
+			into = append(into, wire.TaskStatus{Job: t.Job, Attempt: t.Attempt, State: t.ended, Ago: n.now() - t.endedAt})
 		}
 	}
 	return into
@@ -116,7 +117,7 @@ func (t *task) leave(how wire.TaskState) {
 
 func (t *task) end(how wire.TaskState) {
 	if t.ended == 0 {
-		t.ended = how
+		t.ended, t.endedAt = how, t.node.now()
 		t.node.ends++
 		t.node.live = slices.DeleteFunc(t.node.live, func(other *task) bool { return other == t })
 	}

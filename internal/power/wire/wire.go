@@ -107,6 +107,8 @@ type TaskStatus struct {
 	ExitCode int32      `cbor:"ExitCode"`
 	// Ago is how long before the report the task ended, at least. It grows as the report is repeated.
 	Ago time.Duration `cbor:"Ago,omitempty" since:"2,optional"`
+	// Ran is how long the task is known to have run. It is set only if the node cannot tell when it ended.
+	Ran time.Duration `cbor:"Ran,omitempty" since:"2,optional"`
 }
 
 // Report is a job's rhythm as one of its nodes sees it.
