@@ -10,6 +10,6 @@ At first any node's repeat moved the whole gang's count. Another independent tes
 
 Having the node ignore an early order was not possible, since an order to stop does not say why it was given.
 
-Until an upgrade is finished there are no claims, so the limit still counts from the placement, and a job whose node is unheard just then can fail for time. An independent tester (a model) found that on real processes. `TestUntilAnUpgradeEndsALateCommandHasItsWholeLimit` shows it, and is expected to fail.
+Until an upgrade is finished there are no claims, so the state counts the limit from the placement, and a job whose node was unheard just then failed for time. An independent tester (a model) found that on real processes. A node learns of a job only in the answer to a request. So if the leader knows that none of a job's nodes has been heard since the placement, it now counts from the return of the first. `TestUntilAnUpgradeEndsALateCommandHasItsWholeLimit` shows that. It is kept in the leader's memory, since format 1 has no place for it that c5e4e74 would apply alike. So a change of leader loses it, and it misses a node that was heard in the half second before the placement, or is silent for under 2 s. A wider window would give a second limit to jobs that had begun. `TestUntilAnUpgradeEndsANewLeaderKnowsThatACommandIsLate` shows the first of these, and is expected to fail.
 
 `TestATimeLimitCountsFromTheLastRepeatOfAClaim`, `TestACommandThatIsHeldUpPastItsStopNeverBegins` and `TestACommandThatBeginsLateRepeatsItsClaimUntilItIsHeard` show it.

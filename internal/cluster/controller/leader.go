@@ -40,8 +40,9 @@ type leader struct {
 	starting     bool         // a batch of starts awaits its outcome
 	lingering    []site.JobID // cancelled jobs that await their turn to stop
 	deadlines    *btree.BTreeG[deadline]
-	skipping     int        // steps of the clock that the deadlines have yet to skip
-	metered      site.JobID // the last job whose energy was written
+	waited       map[site.JobID]time.Duration // what a time limit leaves out before V2
+	skipping     int                          // steps of the clock that the deadlines have yet to skip
+	metered      site.JobID                   // the last job whose energy was written
 	energy       []state.Energy
 	closedMeters []state.ClosedMeter // to be written with it
 	unmetered    float64             // jobs owed a turn
@@ -63,7 +64,7 @@ func newLeader(c *Controller) *leader {
 		Controller: c, scatterer: newScatterer(), site: telemetry.New(),
 		deadlines: btree.NewBTreeGOptions(deadline.less, btree.Options{NoLocks: true}),
 		admitFrom: c.now.Add(rollCall), nextPlan: c.now, nextSteer: c.now, nextWatch: c.now,
-		silence: newSilence(), fencer: newFencer(c), pulses: map[site.JobID]pulse{},
+		silence: newSilence(), fencer: newFencer(c), pulses: map[site.JobID]pulse{}, waited: map[site.JobID]time.Duration{},
 	}
 	c.admitter.TakeOver()
 	c.ramp.TakeOver()
@@ -105,7 +106,7 @@ func (l *leader) track(job *state.Job, written int64) {
 		l.silence.abandoned[job.ID] = l.now
 	}
 	if job.TimeLimit > 0 && job.State == state.Running {
-		l.deadlines.Set(deadlineOf(job))
+		l.deadlines.Set(l.deadlineOf(job))
 	}
 }
 
@@ -135,10 +136,13 @@ func (l *leader) follow(changes state.Changes) {
 			l.lingering = append(l.lingering, job.ID)
 		}
 		if placed(change.Old) && job.State != state.Running {
-			l.deadlines.Delete(deadlineOf(change.Old))
+			l.deadlines.Delete(l.deadlineOf(change.Old))
 		} else if placed(change.Old) && job.Skipped != change.Old.Skipped {
-			l.deadlines.Delete(deadlineOf(change.Old))
-			l.deadlines.Set(deadlineOf(job))
+			l.deadlines.Delete(l.deadlineOf(change.Old))
+			l.deadlines.Set(l.deadlineOf(job))
+		}
+		if ceased(change) {
+			delete(l.waited, job.ID)
 		}
 	}
 }
@@ -157,6 +161,7 @@ func (l *leader) hear(news *allocator.News) {
 	for _, id := range news.Alive {
 		l.admitter.SetAlive(id, true)
 		if node := l.state.Node(id); node != nil && !node.Revoked {
+			l.excuseWait(node)
 			l.silence.end(id)
 			h := &node.Hardware
 			l.enforceLag = max(l.enforceLag, h.SensorLag+h.SensorAverage/2+h.Actuation)

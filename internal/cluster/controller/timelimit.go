@@ -33,8 +33,26 @@ func (a deadline) less(b deadline) bool {
 	return a.at < b.at || a.at == b.at && a.overrun.Job < b.overrun.Job
 }
 
-func deadlineOf(job *state.Job) deadline {
-	return deadline{at: job.CountedFrom().Add(job.WarnAfter()), overrun: state.Overrun{Job: job.ID, Attempt: job.Attempt}}
+func (l *leader) deadlineOf(job *state.Job) deadline {
+	return deadline{at: job.CountedFrom().Add(l.waited[job.ID] + job.WarnAfter()), overrun: state.Overrun{Job: job.ID, Attempt: job.Attempt}}
+}
+
+// excuseWait has a time limit count from now if a node that is heard again is the first to learn of the job.
+// From V2 on, the node's claim does that.
+func (l *leader) excuseWait(node *state.Node) {
+	if l.state.Version() >= state.V2 {
+		return
+	}
+	for _, task := range node.Assignment.Tasks {
+		job := l.state.Job(task.Job)
+		wait := l.Time(l.now).Sub(job.CountedFrom())
+		mayKnow := func(piece state.Piece) bool { return !l.silence.covers(piece.Node, l.now, wait) }
+		if job.TimeLimit > 0 && job.State == state.Running && wait > 0 && !slices.ContainsFunc(job.Placement, mayKnow) {
+			l.deadlines.Delete(l.deadlineOf(job))
+			l.waited[job.ID] = wait
+			l.deadlines.Set(l.deadlineOf(job))
+		}
+	}
 }
 
 // ledTime is what a controller knows of the site time under the latest leader.

@@ -93,8 +93,8 @@ func TestATimeLimitCountsFromTheLastRepeatOfAClaim(t *testing.T) {
 	}
 }
 
-// The supervisor of a task that began before V2 has no limit to keep.
-func TestAJobFromBeforeAnUpgradeKeepsItsLimitThroughALongOutage(t *testing.T) {
+// Before V2 no node is told a limit to keep.
+func TestUntilAnUpgradeEndsAJobKeepsItsLimitThroughALongOutage(t *testing.T) {
 	c := oldCluster(t, state.V1)
 	command := submit("", 8)
 	command.Submit.Spec.TimeLimit = time.Minute
@@ -102,12 +102,11 @@ func TestAJobFromBeforeAnUpgradeKeepsItsLimitThroughALongOutage(t *testing.T) {
 	c.await(id, state.Running)
 	c.clockError = 2 * time.Minute // which is how an outage of that length looks
 	for _, m := range c.members {
-		m.behind = 0
 		m.start()
 	}
 	c.until("a leader", func() bool { return c.leader() != nil })
 	took := c.await(id, state.Stopping)
-	openbug.Expect(t, "a job from before an upgrade outlives its limit", took > 5*time.Second, "it ran on for %v", took)
+	openbug.Expect(t, "during an upgrade a job outlives its limit", took > 5*time.Second, "it ran on for %v", took)
 }
 
 func TestAGangsTimeLimitCountsFromItsFirstCommand(t *testing.T) {
@@ -131,8 +130,8 @@ func TestAGangsTimeLimitCountsFromItsFirstCommand(t *testing.T) {
 	}
 }
 
-// Before V2 there are no claims, so the limit counts from the placement.
-func TestUntilAnUpgradeEndsALateCommandHasItsWholeLimit(t *testing.T) {
+// placeUnheard places a job with a limit of 5 s before V2, whose nodes fall silent after the given time, and stay so for 8 s.
+func placeUnheard(t *testing.T, after time.Duration, meanwhile func(*cluster)) (*cluster, site.JobID) {
 	c := oldCluster(t, state.V1)
 	command := submit("", 16)
 	command.Submit.Spec.TimeLimit = 5 * time.Second
@@ -142,12 +141,35 @@ func TestUntilAnUpgradeEndsALateCommandHasItsWholeLimit(t *testing.T) {
 		c.silent[1], c.silent[2] = !heard, !heard
 		c.leader().News(c.now, news)
 	}
+	c.run(after)
 	hear(false, allocator.News{Silent: []site.NodeID{1, 2}})
+	meanwhile(c)
 	c.run(8 * time.Second)
-	hear(true, allocator.News{Alive: []site.NodeID{1, 2}}) // only now do they learn of the job
+	hear(true, allocator.News{Alive: []site.NodeID{1, 2}})
+	return c, id
+}
+
+func finishInTwoSeconds(c *cluster, id site.JobID) *state.Job {
 	c.run(2 * time.Second)
 	c.endAll(wire.TaskDone)
 	c.run(time.Second)
-	job := c.leader().State().Job(id)
+	return c.leader().State().Job(id)
+}
+
+// Before V2 there are no claims, so the state counts a limit from the placement.
+func TestUntilAnUpgradeEndsALateCommandHasItsWholeLimit(t *testing.T) {
+	if job := finishInTwoSeconds(placeUnheard(t, 0, func(*cluster) {})); job.State != state.Done {
+		t.Errorf("a command that took 2 s is %v: %s", job.State, job.Reason)
+	}
+	for after, want := range map[time.Duration]time.Duration{allocator.Silence - time.Second: 5 * time.Second, allocator.Silence + time.Second: 0} {
+		c, id := placeUnheard(t, after, func(*cluster) {})
+		if took := c.await(id, state.Stopping); took < want || took > want+time.Second {
+			t.Errorf("with its nodes found silent after %v, it was stopped %v after their return, want %v", after, took, want)
+		}
+	}
+}
+
+func TestUntilAnUpgradeEndsANewLeaderKnowsThatACommandIsLate(t *testing.T) {
+	job := finishInTwoSeconds(placeUnheard(t, 0, func(c *cluster) { c.leader().Controller = nil }))
 	openbug.Expect(t, "during an upgrade a late command fails for time", job.State == state.Failed, "a command that took 2 s has failed: %s", job.Reason)
 }

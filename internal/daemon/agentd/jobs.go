@@ -39,6 +39,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 			Array:  site.JobID(task.GetArray()), Index: task.GetArrayIndex(),
 			Grace: pb.Duration(spec.GetGraceS()), Timeout: pb.Duration(spec.GetRequeueAfterS()) / 2, Abandoned: task.GetAbandoned(),
 			StopAfter: pb.Duration(task.GetStopAfterS()), StartedBefore: task.GetStartedBefore(),
+			LimitUntold: spec.GetTimeLimitS() > 0 && task.GetStopAfterS() == 0,
 		}, m.excuse(err)
 	}
 	c := &commands{}

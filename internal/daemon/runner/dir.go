@@ -40,6 +40,9 @@ type start struct {
 	Since      uint64        `json:"since"`             // as in [wire.Task]
 	User       string        `json:"user,omitempty"`    // who submitted the job
 	Timeout    time.Duration `json:"timeout,omitempty"` // as in [Spec]
+	// LimitTold says that the supervisor keeps the job's time limit, if it has one. If not, Overran says that an agent has stopped the task for it.
+	LimitTold bool `json:"limit_told,omitempty"`
+	Overran   bool `json:"overran,omitempty"`
 }
 
 // result is the content of resultFile.

@@ -39,6 +39,8 @@ type Spec struct {
 	Abandoned bool
 	// StopAfter, if set, is how long the command runs before its supervisor stops it, with or without an agent.
 	StopAfter time.Duration
+	// LimitUntold says that the job has a time limit, for which the controllers can give no StopAfter until their upgrade ends.
+	LimitUntold bool
 	// StartedBefore answers a claim: an earlier one was taken, though this node's disk does not show it.
 	StartedBefore bool
 
@@ -50,7 +52,7 @@ type Config struct {
 	// Dir holds the tasks' records and logs. It must survive a reboot.
 	Dir string
 	// Fetch asks the controllers for a task's command. It is called again until it succeeds, the task is
-	// withdrawn or it has failed for half a minute, and for as long as a task with a timeout runs.
+	// withdrawn or it has failed for half a minute, and for as long as a task with a timeout or an untold limit runs.
 	// Before the start it gives a claim, of which the controllers take only a task's first; later it gives 0.
 	Fetch func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error)
 	// Secret is the node's own, and the same for each of its agents. It lets the runner find the
@@ -283,6 +285,9 @@ func (r *Runner) add(assigned wire.Task) *task {
 	r.tasks[k] = t
 	r.workers.Go(func() {
 		result, logBytes := t.live(r.ctx), t.dir.logBytes()
+		if t.overran.Load() && result.State == wire.TaskStopped {
+			result.State = wire.TaskOverran
+		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		t.result, t.logBytes, t.supervisor = result, logBytes, 0

@@ -38,10 +38,11 @@ type task struct {
 	dir    taskDir
 	log    *slog.Logger
 
-	wanted context.Context // done once the task is to end
-	stop   context.CancelFunc
-	killed atomic.Bool // it is to end with no grace period
-	claim  uint64      // set before its command begins
+	wanted  context.Context // done once the task is to end
+	stop    context.CancelFunc
+	killed  atomic.Bool // it is to end with no grace period
+	overran atomic.Bool // an agent has stopped it for its time limit
+	claim   uint64      // set before its command begins
 
 	// The runner's lock guards these.
 	listed     bool
@@ -67,6 +68,11 @@ func (t *task) live(ctx context.Context) result {
 	watching, stopRenewing := context.WithCancel(ctx)
 	if started.Timeout > 0 {
 		t.runner.workers.Go(func() { t.renew(watching, started.Timeout) })
+	}
+	if t.overran.Store(started.Overran); started.Overran {
+		t.stop()
+	} else if !started.LimitTold {
+		t.runner.workers.Go(func() { t.keepLimit(watching, started) })
 	}
 	ended, gone := t.watch(ctx, started.enclosure)
 	if stopRenewing(); !gone {
@@ -236,7 +242,7 @@ func (t *task) start(ctx context.Context, launch launch, spec Spec) error {
 		return fmt.Errorf("the task's warden has started no supervisor: %w", err)
 	}
 	t.setSupervisor(supervisor)
-	if err := t.dir.save(startFile, start{enclosure: launch.Enclosure, Supervisor: supervisor, Since: t.Since, User: spec.User, Timeout: spec.Timeout}); err != nil {
+	if err := t.dir.save(startFile, start{enclosure: launch.Enclosure, Supervisor: supervisor, Since: t.Since, User: spec.User, Timeout: spec.Timeout, LimitTold: !spec.LimitUntold}); err != nil {
 		return err
 	}
 	return t.handOver(ctx, spec, func() error {
