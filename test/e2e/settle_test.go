@@ -93,9 +93,11 @@ func TestARestoreWaitsForANodeThatIsNewerThanItsBackup(t *testing.T) {
 
 	s.found("restore saved")
 	s.eventually("the node learns that it is forgotten", func() bool { return strings.Contains(later.output(), "stopping every task") })
-	s.refuses("cap confirm 50kW", `"later"`)
-	s.run("cap confirm 50kW --force")
+	s.run("cap set 6kW") // one node's floor fits, and two do not
+	s.refuses("cap confirm 6kW", `"later"`)
+	s.run("cap confirm 6kW --force")
 	s.refuses("release", `"later"`)
+	s.run("cap set 50kW")
 
 	later.stop()
 	if err := os.Remove(filepath.Join(s.dir, "later", "node.json")); err != nil {
@@ -111,6 +113,73 @@ func TestARestoreWaitsForANodeThatIsNewerThanItsBackup(t *testing.T) {
 	if got := starts(); len(got) != 4 || got[0] != "1" || got[1] != "ended" || got[2] == "1" {
 		t.Errorf("the attempts' starts and ends were %v", got)
 	}
+}
+
+// The backup shows a job waiting, which then begins on a node that the restored cluster does not serve.
+func TestAJobOfABackupWaitsOnlyForTheTaskOfADisownedNode(t *testing.T) {
+	for _, how := range []string{"forgotten", "revoked"} {
+		t.Run(how, func(t *testing.T) {
+			s := newSingle(t)
+			s.token("enrol", "enrol")
+			s.run("swing set 10MW")
+			starts := s.stubbornJob()
+			drained := func(name string) {
+				s.agent(name)
+				s.shows("nodes --node "+name, "ready")
+				s.run("drain --reason test " + name)
+			}
+			if drained("known"); how == "revoked" {
+				drained("disowned")
+			}
+			job := strings.TrimSpace(s.run("submit --gpus 8 --grace 5m --parsable -- sh job"))
+			s.run("backup saved")
+			if how == "revoked" {
+				s.run("drain --undo disowned")
+			} else {
+				s.agent("disowned")
+			}
+			s.eventually("the job begins", func() bool { return len(starts()) == 1 })
+
+			if s.found("restore saved"); how == "revoked" {
+				s.run("nodes revoke disowned")
+			}
+			s.run("cap confirm 50kW")
+			s.run("release")
+			s.run("drain --undo known")
+			s.shows("describe "+job, "may still be running on node disowned")
+			s.refuses("nodes remove disowned --powered-off", "is not powered off")
+			if got := starts(); len(got) != 1 {
+				t.Errorf("while the first attempt ran, the starts and ends were %v", got)
+			}
+			s.write("end", "")
+			s.run("wait " + job)
+			if got := starts(); len(got) != 4 || got[0] != "1" || got[1] != "ended" || got[2] == "1" {
+				t.Errorf("the attempts' starts and ends were %v", got)
+			}
+		})
+	}
+}
+
+func TestOnlyAForgottenNodeItselfTakesOverItsRecord(t *testing.T) {
+	s := newSingle(t)
+	s.token("enrol", "enrol")
+	s.run("backup saved")
+	later := s.agent("later")
+	s.shows("nodes", "ready")
+	s.restoreAndRelease()
+	s.shows("nodes --node later", "node.json")
+	s.refuses("cap set 1kW", "floors")
+
+	s.write("twin.yaml", fmt.Sprintf(`{controllers: ["%s"], ca_file: splay/ca.pem, token_file: enrol.token, name: later, data_dir: twin,
+listen: "127.0.0.1:%d", same_user: true, simulate: true}`, s.address, freePort(t)))
+	s.refuses("agent --config twin.yaml", "another machine is running")
+
+	later.stop()
+	if err := os.Remove(filepath.Join(s.dir, "later", "node.json")); err != nil {
+		t.Fatal(err)
+	}
+	s.agent("later")
+	s.run("submit --gpus 8 --wait -- true")
 }
 
 func TestANodeThatARestoreForgotStopsItsTasks(t *testing.T) {

@@ -22,7 +22,7 @@ func holds(site *pb.GetSiteResponse) string {
 }
 
 func forgottenFlag(cmd *cobra.Command) *bool {
-	return cmd.Flags().Bool("force", false, "go ahead even while a node that the backup does not list is calling")
+	return cmd.Flags().Bool("force", false, "do not listen for nodes that the backup does not list, and reserve nothing for them")
 }
 
 func capConfirmCommand() *cobra.Command {

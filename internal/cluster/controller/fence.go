@@ -107,7 +107,7 @@ func (l *leader) watchFences() {
 // the silent nor in the whole.
 func (l *leader) manySilent() bool {
 	counts := func(node *state.Node) bool {
-		return node != nil && (len(node.Assignment.Tasks) > 0 || !node.Drained && !node.Revoked && !node.Off)
+		return node != nil && (len(node.Assignment.Tasks) > 0 || !node.Drained && !node.Revoked && !node.Off && !node.Forgotten())
 	}
 	silent := 0
 	for i, since := range l.silence.since {

@@ -63,6 +63,10 @@ func (s *State) dispatch(c *Command) Result {
 		return s.cancel(c.At, c.By, c.Cancel)
 	case c.SetQuota != nil:
 		return s.setQuota(c.SetQuota)
+	case c.Enrol != nil && c.Former != Former{} && c.Settles:
+		return s.settleDisowned(c.Enrol.Name, c.Former)
+	case c.Enrol != nil && c.Former != Former{}:
+		return s.listFormer(c.At, c.Enrol, c.Former)
 	case c.Enrol != nil && c.Settles:
 		return s.checkIn(c.At, c.Enrol)
 	case c.Enrol != nil:

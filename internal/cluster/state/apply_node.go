@@ -35,7 +35,7 @@ func (s *State) reserve(node *Node) (err error) {
 
 func (s *State) enrolAgain(known *Node, spec *NodeSpec) Result {
 	switch {
-	case known.Proof != spec.Proof:
+	case known.Proof != spec.Proof && !known.Forgotten():
 		return refused(Conflict, "another machine is enrolled as %q; if that one is powered off for good, remove it first", spec.Name)
 	case known.Revoked:
 		return refused(Conflict, "node %q is revoked; power it off and remove it before enrolling it again", spec.Name)
@@ -43,9 +43,12 @@ func (s *State) enrolAgain(known *Node, spec *NodeSpec) Result {
 		s.version < V2 && known.Hardware.Peak != spec.Hardware.Peak:
 		return refused(Conflict, "node %q is enrolled with another feeder or other hardware; power it off and remove it first", spec.Name)
 	}
-	if known.NodeSpec != *spec || known.OldAgent || known.Off { // an agent enrols again as it starts
+	if known.NodeSpec != *spec || known.OldAgent || known.Off || known.Forgotten() { // an agent enrols again as it starts
 		next := *known
-		next.NodeSpec, next.OldAgent, next.Off = *spec, false, false
+		next.NodeSpec, next.OldAgent, next.Off, next.Former = *spec, false, false, Former{}
+		if known.Forgotten() && !known.Drained {
+			next.Reason = ""
+		}
 		if spec.Mode != known.Mode || spec.Hardware.Peak != known.Hardware.Peak {
 			if refusal := s.changeMode(known, &next); refusal != nil {
 				return Result{Refusal: refusal}

@@ -41,6 +41,10 @@ type Command struct {
 	RemoveNode *RemoveNode `cbor:"23,keyasint,omitempty"`
 	Adopt      *Adopt      `cbor:"60,keyasint,omitempty" since:"1"`
 
+	// Former goes with Enrol, from a node that a restore has forgotten. It lists the node. With Settles it only settles
+	// the node, which may also be a revoked one.
+	Former Former `cbor:"63,keyasint,omitzero" since:"2"`
+
 	// Claim is a node's own, as Adopt is.
 	Claim *Claim `cbor:"24,keyasint,omitempty" since:"2"`
 

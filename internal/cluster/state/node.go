@@ -52,6 +52,8 @@ type Node struct {
 	// Unsettled marks a node that has yet to check in after a restore, and Unreserved one whose floor then did not fit.
 	Unsettled  bool `cbor:"60,keyasint,omitempty" since:"2"`
 	Unreserved bool `cbor:"61,keyasint,omitempty" since:"2"`
+	// Former is set on a node that a restore had forgotten, until it enrols again.
+	Former Former `cbor:"63,keyasint,omitzero" since:"2"`
 	// Removed is set only in a Change: the node was declared off and is gone.
 	Removed bool `cbor:"-"`
 
@@ -66,7 +68,7 @@ type Node struct {
 
 // Open reports whether jobs may be placed on the node, if it is heard from.
 func (n *Node) Open() bool {
-	return !n.Drained && !n.Revoked && !n.Removed && !n.BeingFenced() && !n.Unsettled && n.Mode == site.Schedule
+	return !n.Drained && !n.Revoked && !n.Removed && !n.BeingFenced() && !n.Unsettled && !n.Forgotten() && n.Mode == site.Schedule
 }
 
 // Free returns the accelerators that no task holds.

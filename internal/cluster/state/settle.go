@@ -27,10 +27,20 @@ func (s *State) firstNode(matches func(*Node) bool) *Node {
 	return nil
 }
 
+func (s *State) markSettled(node *Node) {
+	next := *node
+	next.Unsettled = false
+	s.putNode(node, &next)
+}
+
 // checkIn is enrol for a node that has its assignment from this cluster, and runs nothing else.
 func (s *State) checkIn(at site.Time, spec *NodeSpec) Result {
 	node := s.NodeByName(spec.Name)
-	if node == nil || !node.Unsettled || node.Proof != spec.Proof || node.Revoked {
+	if node == nil || !node.Unsettled || node.Proof != spec.Proof {
+		return s.enrol(at, spec)
+	}
+	if node.Revoked { // it is refused as ever, but holds no job back
+		s.markSettled(node)
 		return s.enrol(at, spec)
 	}
 	// A node comes to or leaves the queue only when it is empty, so the tasks that the backup shows are long over.

@@ -6,7 +6,6 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 // restored returns a rig on a restore of the state, which has been stored once.
@@ -175,5 +174,7 @@ func TestANodeThatIsRevokedBeforeItChecksInHoldsNoJob(t *testing.T) {
 	r.release()
 	r.checksIn(1)
 	r.Apply(&Command{Enrol: new(r.Node(2).NodeSpec), Settles: true}) // it has no task, and says so
-	openbug.Expect(t, "a node that is revoked before it checks in holds a backup's jobs", !r.startsOn(job, 1), "the job waits for the node's removal")
+	if !r.startsOn(job, 1) {
+		t.Error("the job waits for the node's removal")
+	}
 }

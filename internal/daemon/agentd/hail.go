@@ -17,23 +17,24 @@ import (
 
 // A cluster that was restored from a backup older than this node cannot open the node's requests. So a node that
 // nobody serves hails every controller that it knows of. If one disowns it, it stops its tasks, which that cluster may
-// start again elsewhere, and from then on hails that cluster's too, so that none lets an operator overlook it.
+// start again elsewhere, and from then on hails that cluster's too, so that none overlooks it or its tasks.
 
 const hailEvery = time.Second
 
 // forgotten is what the node's log says once it is disowned.
-const forgotten = "the cluster was restored from a backup that does not list this node; delete " + recordFile + " and restart the agent with a new enrol token"
+const forgotten = "the cluster was restored from a backup, and has forgotten or revoked this node; to enrol it again, delete " + recordFile + " and restart the agent with a new enrol token"
 
 // hailing is what a node's loop shares with [node.hail].
 type hailing struct {
 	served atomic.Bool                     // since the last look
 	by     atomic.Pointer[datagram.Roster] // the cluster that has disowned the node, or nil
+	strays func() bool                     // the machine's
 	// assigned belongs to the loop. It has the tasks of the latest Run.
 	assigned []wire.Task
 }
 
 // hail hails the controllers at the addresses that known has, while the node is not served, until ctx ends.
-func (n *node) hail(ctx context.Context, name string, era uint64, known *atomic.Pointer[[]string]) {
+func (n *node) hail(ctx context.Context, self datagram.HailBody, era uint64, known *atomic.Pointer[[]string]) {
 	resolved, since := map[string]netip.AddrPort{}, time.Now()
 	for wait.For(ctx, hailEvery) {
 		all := known.Load()
@@ -55,15 +56,18 @@ func (n *node) hail(ctx context.Context, name string, era uint64, known *atomic.
 				resolved[address] = to
 			}
 			if to.IsValid() {
-				n.inbox.Offer(func(mono.Time) { n.sendHail(name, era, to) })
+				n.inbox.Offer(func(mono.Time) { n.sendHail(self, era, to) })
 			}
 		}
 	}
 }
 
-func (n *node) sendHail(name string, era uint64, to netip.AddrPort) {
+func (n *node) sendHail(body datagram.HailBody, era uint64, to netip.AddrPort) {
+	if by := n.hailing.by.Load(); by != nil && (n.hailing.strays == nil || !n.hailing.strays()) {
+		body.SettledIn = by.Edition.Founding
+	}
 	n.stamp.Seq++
-	datagram.Plain(&n.packet, datagram.Header{Kind: datagram.Hail, From: uint32(n.config.Node), Stamp: n.stamp}, &datagram.HailBody{Name: name})
+	datagram.Plain(&n.packet, datagram.Header{Kind: datagram.Hail, From: uint32(n.config.Node), Stamp: n.stamp}, &body)
 	n.conn.SendTo(datagram.WithEra(n.key.Seal(n.packet.Bytes()), era), to)
 }
 

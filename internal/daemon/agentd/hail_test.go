@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"splay/internal/daemon/clock"
+	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/loop"
 )
 
@@ -24,7 +25,7 @@ func TestAnUnservedNodeHailsEveryAddressAtOnce(t *testing.T) {
 		n := &node{inbox: loop.New(clock.Clock{}, inboxSize, inboxSize)} // which never runs, so nothing is sent
 		ctx, cancel := context.WithTimeout(t.Context(), hailEvery+time.Millisecond)
 		defer cancel()
-		n.hail(ctx, "n1", 0, &known)
+		n.hail(ctx, datagram.HailBody{Name: "n1"}, 0, &known)
 		hails := inboxSize
 		for n.inbox.Offer(nil) {
 			hails--

@@ -92,6 +92,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	n := newNode(config, m.guard.Clock, datagram.NewKey([32]byte(r.Credential.Key)), conn)
 	n.Sensors, n.Tasks, n.meter, n.timed, n.rosters = m.devices, m.tasks, m.meter, m.timed, m.rosters
 	n.health, n.ceilings, n.assignedIn, n.counts = &m.health, m.ceilings, &m.assignedIn, counts
+	n.hailing.strays = m.strays
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	n.outlived = func() { end(errRivalGone) }
@@ -107,7 +108,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	}
 	roster := r.Roster
 	group.Go(func() error { return n.follow(ctx, roster, m.keep) })
-	go n.hail(ctx, r.Name, r.Credential.Era(), &m.addresses)
+	go n.hail(ctx, datagram.HailBody{Name: r.Name, Feeder: r.Feeder, Mode: r.Mode, Hardware: r.Hardware}, r.Credential.Era(), &m.addresses)
 	n.run(ctx, roster)
 	if err := group.Wait(); err != nil || !errors.Is(context.Cause(ctx), errRivalGone) {
 		return err

@@ -18,12 +18,17 @@ import (
 //
 // Those watts show in full only once a recount has lowered every other limit, so no first try can be judged.
 // Only the leader knows them, so it is asked to answer.
+//
+// It also answers a new machine that asks for the name of a forgotten node.
 func (s *service) turnAway(ctx context.Context, q *pb.EnrolRequest, proof string, stuck []site.Watts) (_ *pb.EnrolResponse, answered bool, _ error) {
 	now, err := s.latest(ctx)
 	if err != nil {
 		return nil, true, err
 	}
 	node := now.State.NodeByName(q.GetName())
+	if err := s.keepName(ctx, node); err != nil {
+		return nil, true, err
+	}
 	if node == nil || node.Proof != proof || now.State.Covered(node) || callerOf(ctx).Role == auth.Node {
 		return nil, false, nil
 	}

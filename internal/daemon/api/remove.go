@@ -24,6 +24,14 @@ const (
 // confirmOff fails unless the node says nothing for listenFor, by the word of a majority of the voters. Any
 // server that can give a lease is heard by a majority too, so one of them would have the node's word from it.
 func (s *service) confirmOff(ctx context.Context, members consensus.Membership, node *state.Node) error {
+	if calls, err := s.stillCalls(ctx, node); calls {
+		return errNotOff(node)
+	} else if err != nil {
+		return err
+	}
+	if err := s.takeTicket(ctx); err != nil {
+		return err
+	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var (
@@ -45,11 +53,15 @@ func (s *service) confirmOff(ctx context.Context, members consensus.Membership, 
 	}
 	switch listeners.Wait(); {
 	case heard.Load():
-		return connect.Errorf(connect.CodeFailedPrecondition, "%s is not powered off: its agent has just called", node.Name)
+		return errNotOff(node)
 	case int(witnesses.Load()) <= len(voters)/2:
 		return connect.Errorf(connect.CodeUnavailable, "cannot tell whether %s is silent: only %d of %d controllers have answered", node.Name, witnesses.Load(), len(voters))
 	}
 	return nil
+}
+
+func errNotOff(node *state.Node) error {
+	return connect.Errorf(connect.CodeFailedPrecondition, "%s is not powered off: its agent has just called", node.Name)
 }
 
 // listen reports whether a controller learns of any word from the node within listenFor.

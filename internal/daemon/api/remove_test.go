@@ -12,6 +12,15 @@ import (
 	"splay/internal/lab/sim"
 )
 
+// A caller that listened first would do so again under its ticket. A live node is refused, so it gets one only if that comes first.
+func TestARemovalDrawsItsTicketBeforeItListens(t *testing.T) {
+	s := start(t)
+	_, err := copies(t, s, plain(t, s).RemoveNode, &pb.RemoveNodeRequest{Node: "1", PoweredOff: true})()
+	if connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("a live node's removal gave %v", err)
+	}
+}
+
 func TestALiveNodeIsNotRemovedThroughAControllerThatCannotReachItsServer(t *testing.T) {
 	s := start(t)
 	for _, grant := range must(s.Client(auth.Founder).ListGrants(t.Context(), &pb.ListGrantsRequest{})).GetGrants() {

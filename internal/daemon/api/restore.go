@@ -19,7 +19,10 @@ func (s *service) ConfirmCap(ctx context.Context, q *pb.ConfirmCapRequest) (*pb.
 	if err := s.vet(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.refuseForgotten(ctx, q.GetForce(), func(st *state.State) bool { return st.Book().Held }); err != nil {
+	if err := s.takeTicket(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.listForgotten(ctx, q.GetForce(), func(st *state.State) bool { return st.Book().Held }); err != nil {
 		return nil, err
 	}
 	// A node that checks in may have a higher floor than the backup shows.
@@ -32,7 +35,7 @@ func (s *service) ReleaseQueue(ctx context.Context, q *pb.ReleaseQueueRequest) (
 	if err := s.vet(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.refuseForgotten(ctx, q.GetForce(), func(st *state.State) bool { return st.QueueHeld() && !st.Book().Held }); err != nil {
+	if err := s.listForgotten(ctx, q.GetForce(), func(st *state.State) bool { return st.QueueHeld() && !st.Book().Held }); err != nil {
 		return nil, err
 	}
 	_, err := s.propose(ctx, state.Command{ReleaseQueue: &state.ReleaseQueue{}})

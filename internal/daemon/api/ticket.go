@@ -117,6 +117,15 @@ func (s *service) ticket(ctx context.Context) (state.Ticket, error) {
 	return state.Ticket{}, connect.Errorf(connect.CodeFailedPrecondition, "send the call again, with the %s header of this answer", pb.TicketHeader)
 }
 
+// takeTicket is for a change that waits before it is proposed. A caller that is sent back for its ticket would otherwise wait twice.
+func (s *service) takeTicket(ctx context.Context) error {
+	if t := callerOf(ctx).turn; t.bare {
+		return nil
+	}
+	_, err := s.ticket(ctx)
+	return err
+}
+
 // prepare is commit for a command that only readies a change, so that doubt about it leaves none about the change.
 func (s *service) prepare(ctx context.Context, command state.Command) (state.Result, error) {
 	result, err := s.commit(ctx, command)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"splay/internal/base/site"
+	"splay/internal/cluster/state"
 	"splay/internal/daemon/api"
 	"splay/internal/daemon/datagram"
 )
@@ -25,13 +26,9 @@ func (l *leasePlane) passHail(arrival datagram.Arrival) {
 	}
 }
 
-// answerHails tells each node that a restore has forgotten that it is, and the API that it calls, until ctx ends.
+// answerHails tells each node that a restored cluster disowns that it does, and the API that it calls, until ctx ends.
 func (l *leasePlane) answerHails(ctx context.Context, server *api.Server) {
-	type caller struct {
-		node site.NodeID
-		era  uint64
-	}
-	windows, sender := map[caller]*datagram.Window{}, l.leases.NewSender()
+	windows, sender := map[state.Former]*datagram.Window{}, l.leases.NewSender()
 	for {
 		var arrival datagram.Arrival
 		select {
@@ -41,24 +38,24 @@ func (l *leasePlane) answerHails(ctx context.Context, server *api.Server) {
 		}
 		header, _ := datagram.Peek(arrival.Packet)
 		sealed, era := datagram.CutEra(arrival.Packet)
-		who := caller{site.NodeID(header.From), era}
-		if _, arrives := l.cross(Party{Node: who.node}, l.self()); !arrives || !server.Forgot(ctx, who.node, era) {
+		who := state.Former{Node: site.NodeID(header.From), Era: era}
+		if _, arrives := l.cross(Party{Node: who.Node}, l.self()); !arrives || !server.Disowns(ctx, who) {
 			continue
 		}
 		var body datagram.HailBody
-		key := datagram.NewKey(l.cluster.NodeKey(who.node, era))
+		key := datagram.NewKey(l.cluster.NodeKey(who.Node, era))
 		if err := key.Open(sealed, &body); err != nil {
 			l.reject(arrival.From, header, err)
 			continue
 		}
 		if windows[who] == nil {
 			windows[who] = new(datagram.Window)
-			slog.Warn("a node that the backup does not list is running, and its floor is not reserved", "name", body.Name, "from", arrival.From)
+			slog.Warn("a node that the backup does not list, or that is revoked, is running; it is told to stop its tasks", "name", body.Name, "from", arrival.From)
 		}
 		if !windows[who].Accept(header.Stamp) {
 			continue
 		}
-		server.Hailed(who.node, body.Name)
+		server.Hailed(ctx, who, state.NodeSpec{Name: body.Name, Feeder: body.Feeder, Mode: body.Mode, Hardware: body.Hardware}, body.SettledIn)
 		var packet bytes.Buffer
 		datagram.Plain(&packet, datagram.Header{Kind: datagram.Disowning, From: uint32(l.config.ID), To: header.From, Stamp: header.Stamp}, l.roster.Load())
 		sender.SendTo(key.Seal(packet.Bytes()), arrival.From)

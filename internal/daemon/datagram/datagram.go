@@ -44,7 +44,7 @@ const (
 	Enquiry                   // from an allocator to a controller; its body is the Edition that it has
 	Listing                   // the answer, if there is a later one; its body is the Roster
 	Hail                      // from a node that gets no lease to any controller: see [HailBody]
-	Disowning                 // the answer of a restored cluster that has forgotten the node; its body is the Roster
+	Disowning                 // the answer of a restored cluster that has forgotten or revoked the node; its body is the Roster
 )
 
 // Stamp names one datagram of one start of its sender. A reply carries the

@@ -1,12 +1,24 @@
 package datagram
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"splay/internal/base/site"
+)
 
 // HailBody is the body of a [Hail].
 //
 // A node's key depends on its era, which a cluster that has no record of the node cannot know.
 // So the era follows the sealed datagram in the clear. A wrong one gives a key that opens nothing.
-type HailBody struct{ Name string }
+type HailBody struct {
+	// The node as it was enrolled.
+	Name     string
+	Feeder   site.FeederID
+	Mode     site.Mode
+	Hardware site.Hardware
+	// SettledIn is the founding of the cluster that has disowned the node, once no task has a process, and otherwise 0.
+	SettledIn uint64
+}
 
 const eraSize = 8
 
