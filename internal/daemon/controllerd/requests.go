@@ -25,7 +25,10 @@ const (
 // rivalSilence is longer than any agent that runs goes without asking its feeder's primary.
 const rivalSilence = 2 * time.Second
 
-var errMisaddressed = errors.New("it is meant for another process, or another port")
+var (
+	errMisaddressed = errors.New("it is meant for another process, or another port")
+	errUnknownNode  = errors.New("this process knows no such node: it is revoked, removed, of another cluster, or only just enrolled")
+)
 
 // session is what the driver keeps of one node.
 type session struct {
@@ -40,6 +43,8 @@ type exchange struct {
 	arrival datagram.Arrival
 	header  datagram.Header
 	era     uint64   // the node's, as the Host knows it
+	unknown bool     // the Host has no record of the node, and so may lack its era
+	ready   bool     // the Host has caught up since it started
 	session *session // nil if the node has none yet
 	request datagram.RequestBody
 	reply   datagram.ReplyBody
@@ -94,6 +99,7 @@ func (l *leasePlane) admit(now mono.Time, x *exchange) bool {
 		return false
 	}
 	x.era, x.session = l.host.Era(x.node()), l.sessions[x.node()]
+	x.unknown, x.ready = !l.host.Enrolled(x.node()), l.host.Ready()
 	return true
 }
 
@@ -104,7 +110,13 @@ func (l *leasePlane) open(x *exchange) bool {
 		x.session = &session{key: datagram.NewKey(l.cluster.NodeKey(x.node(), x.era)), era: x.era}
 	}
 	if err := x.session.key.Open(x.arrival.Packet, &x.request); err != nil || x.request.Request == nil || x.request.Request.Node != x.node() {
-		l.reject(x.arrival.From, x.header, cmp.Or(err, datagram.ErrForged))
+		switch {
+		case !x.ready: // its key may be one that the Host has yet to learn of
+		case x.unknown:
+			l.reject(x.arrival.From, x.header, errUnknownNode)
+		default:
+			l.reject(x.arrival.From, x.header, cmp.Or(err, datagram.ErrForged))
+		}
 		return false
 	}
 	return true
