@@ -21,6 +21,6 @@ Before format 2 a readmission still takes two steps, but the second no longer wa
 
 **Cost.** A new kind of entry, from format 2. The arrival of a moved controller causes one more election, of two round trips.
 
-**Not covered.** Before format 2 the first fault remains. `TestADeathDuringAReadmissionLeavesAMajorityBeforeFormat2` shows that, and is expected to fail. In format 2, a leader that dies after it has told only the readmitted controller of the commit leaves the others counting the old seat, until one of the dead returns.
+**Not covered.** Before format 2 the first fault remains. `TestADeathDuringAReadmissionLeavesAMajorityBeforeFormat2` shows that, and is expected to fail. A gap that was left in format 2 has [its own entry](readmission-known-to-one.md).
 
 **Tests.** `TestADeathDuringAReadmissionLeavesAMajority`, `TestAReadmittedControllerGetsItsVoteBackThoughNobodySettles`, `TestANewSeatOfARunningVoterBeginsInALaterTerm` and the storms `TestKeptVotesAmongFaults` and `TestKeptVotesAmongMoves`, all in `consensus`.

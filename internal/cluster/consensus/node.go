@@ -37,6 +37,7 @@ type Node struct {
 	settled   uint64
 	// keepsVotes is set by [Node.KeepVotes].
 	keepsVotes bool
+	reseated   position // see [Node.commitReseat]
 
 	rejoin
 	election
@@ -110,6 +111,7 @@ func (n *Node) Tick(now mono.Time) {
 			n.distrust = false
 			n.suspect()
 		}
+		n.commitReseat()
 		n.advanceStanding()
 		n.announce()
 		n.serveReads()

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/test/openbug"
 )
@@ -54,6 +55,43 @@ func TestADeathDuringAReadmissionLeavesAMajority(t *testing.T) {
 				t.Errorf("%s died %v after the restart, and the rest are stuck with the members %v", victim, gap, back.members)
 			}
 		}
+	}
+}
+
+// One of five is dead. The leader's last word to two others is the entry that readmits a fourth, which alone hears that it is committed.
+func TestALeaderThatToldOnlyTheReadmittedControllerLeavesAMajority(t *testing.T) {
+	begin := func() (c *cluster, leader *host, followers []*host) {
+		c = newCluster(1, 5)
+		c.keepVotes = true
+		mustCommit(t, c.hosts[0], 2*time.Second)
+		c.run(time.Second)
+		leader = c.leader()
+		followers = c.others(leader)
+		followers[0].crash()
+		followers[1].start()
+		return c, leader, followers
+	}
+	c, leader, _ := begin()
+	began, version := c.now, leader.members.Version
+	c.await(t, time.Second, "the readmission", func() bool { return leader.members.Version > version })
+	committed, shown := c.now.Sub(began), 0
+	for early := ms / 4; early < 5*ms; early += ms / 4 {
+		c, leader, followers := begin()
+		c.run(committed - early)
+		for _, h := range followers[2:] {
+			c.cut[[2]site.ControllerID{leader.machine, h.machine}] = true
+		}
+		seated := c.until(100*ms, func() bool { return followers[1].standing() != consensus.Asking })
+		if !seated || followers[2].members.Version > version {
+			continue
+		}
+		shown++
+		if leader.crash(); !c.commit(followers[3], 5*time.Second) {
+			t.Errorf("cut off %v before the commit, the rest are stuck with the members %v", early, followers[3].members)
+		}
+	}
+	if shown == 0 {
+		t.Error("the others always heard of the commit")
 	}
 }
 

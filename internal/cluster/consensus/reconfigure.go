@@ -225,6 +225,9 @@ func (n *Node) applyChange(c change) {
 		// Store the commit index now, or the next start would wait for a removed member.
 		n.writer.edit()
 	}
+	if c.Verb == reseat {
+		n.noteReseat(n.applied)
+	}
 	n.reconfigured(next)
 }
 

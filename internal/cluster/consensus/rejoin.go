@@ -54,6 +54,8 @@ type answer struct {
 	Witnessed edition `cbor:"Witnessed,omitzero"`
 	// Lost is as in [Node.overwrote].
 	Lost bool `cbor:"Lost,omitempty"`
+	// Reseated is as in [Node.commitReseat].
+	Reseated position `cbor:"Reseated,omitzero"`
 }
 
 // rejoin is a node's progress back into its cluster.
@@ -116,7 +118,7 @@ func (n *Node) answerQuestions() {
 		a := &answer{Round: p.question.Round, Witnessed: edition{n.ballot.Cluster, n.witnessed}}
 		if n.standing != Superseded { // which answers as an empty disk does
 			a.Term, a.End, a.Leads, a.Unproven = n.ballot.Term, n.log.end(), n.leading(), n.unproven()
-			a.Members, a.Next = n.members, n.nextMembers()
+			a.Members, a.Next, a.Reseated = n.members, n.nextMembers(), n.reseated
 			a.Lost = n.overwrote(p.question.Applied)
 		}
 		n.send(p, envelope{Answer: a}, nil)
@@ -139,6 +141,7 @@ func (n *Node) answered(p *peer, cluster ClusterID, a *answer) {
 		n.standing, n.diverged = Superseded, true
 	}
 	n.hear(a.Members)
+	n.noteReseat(a.Reseated)
 	n.Witness(a.Witnessed.Cluster, a.Witnessed.Version)
 }
 
