@@ -1,9 +1,23 @@
 package auth
 
 import (
+	"crypto/rand"
 	"crypto/x509"
 	"testing"
+
+	"splay/test/openbug"
 )
+
+func TestAnEarlierReleasesKeyCannotPoseAsAWebsite(t *testing.T) {
+	c := must(New())
+	old := &x509.Certificate{ // as c5e4e74 made it
+		Subject: c.ca.Subject, NotBefore: c.ca.NotBefore, NotAfter: c.ca.NotAfter,
+		IsCA: true, MaxPathLenZero: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
+	}
+	c.ca = must(x509.ParseCertificate(must(x509.CreateCertificate(rand.Reader, old, old, c.caKey.Public(), c.caKey))))
+	roots := must(parseRoots(c.CA()))
+	openbug.Expect(t, "an earlier release's ca.pem vouches for any website", c.vouchesFor("bank.example", roots), "it vouches for bank.example")
+}
 
 func TestTheKeyCannotPoseAsAWebsite(t *testing.T) {
 	c := must(New("c1.site.example", "dev", "C_2", "192.0.2.1", "2001:db8::1", "invalid", "localhost", "no name", "", "c3."))
