@@ -179,7 +179,7 @@ func (p *Plant) step() {
 			n.above = above
 			p.readout.Floors = append(p.readout.Floors, Floor{now, p.first + i, above})
 		}
-		if ended = n.Ended(ended[:0]); !slices.EqualFunc(ended, n.ended, sameEnd) && n.tell(&toAgent{Node: p.first + i, Ended: ended}) {
+		if ended = n.Ended(ended[:0]); !slices.Equal(ended, n.ended) && n.tell(&toAgent{Node: p.first + i, Ended: n.Dated(ended)}) {
 			n.ended = slices.Clone(ended)
 		}
 	}
@@ -239,10 +239,4 @@ func (p *Plant) SetPower(index int, on bool) {
 		p.nodes[index-p.first].Leased(p.now, 0)
 		p.readout.Holds = append(p.readout.Holds, Hold{At: p.now, Node: index})
 	}
-}
-
-// sameEnd leaves out the age of an end, which the agent keeps up itself.
-func sameEnd(a, b wire.TaskStatus) bool {
-	a.Ago = b.Ago
-	return a == b
 }

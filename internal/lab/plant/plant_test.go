@@ -314,7 +314,7 @@ func TestAnEndSaysHowLongAgoItWas(t *testing.T) {
 	b.Advance(time.Second)
 	b.Node(0).SetPower(false)
 	b.Advance(time.Minute)
-	if ended := b.Node(0).Ended(nil); len(ended) != 1 || ended[0].Ago != 59*time.Second {
+	if ended := b.Node(0).Dated(b.Node(0).Ended(nil)); len(ended) != 1 || ended[0].Ago != 59*time.Second {
 		t.Errorf("got %+v, want an end 59 s ago", ended)
 	}
 }

@@ -72,10 +72,19 @@ func (n *Node) Ended(into []wire.TaskStatus) []wire.TaskStatus {
 	}
 	for _, t := range n.listed {
 		if t.ended != 0 {
-			into = append(into, wire.TaskStatus{Job: t.Job, Attempt: t.Attempt, State: t.ended, Ago: n.now() - t.endedAt})
+			into = append(into, wire.TaskStatus{Job: t.Job, Attempt: t.Attempt, State: t.ended})
 		}
 	}
 	return into
+}
+
+// Dated returns a copy of what Ended has given, with how long ago each task ended, for an agent that may have been away.
+func (n *Node) Dated(ended []wire.TaskStatus) []wire.TaskStatus {
+	dated := slices.Clone(ended)
+	for i, status := range ended {
+		dated[i].Ago = n.now() - n.known[attempt{status.Job, status.Attempt}].endedAt
+	}
+	return dated
 }
 
 // SoonestEnd returns an instant before which Ended has no news, unless Run is called or a node loses its power.
