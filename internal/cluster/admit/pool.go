@@ -137,17 +137,18 @@ func (p *pool) known(id site.NodeID) bool { return int(id) < len(p.nodes) && p.n
 
 // setHeadroom reads the watts that are left.
 func (p *pool) setHeadroom(s *state.State) {
-	p.headroom = s.Headroom()
+	p.headroom = s.Spare()
 	for id := range p.feeders {
-		p.feeders[id].headroom = s.FeederHeadroom(site.FeederID(id))
+		p.feeders[id].headroom = s.FeederSpare(site.FeederID(id))
 	}
 }
 
 // take uses up a piece's accelerators and watts, or with sign -1 gives them back.
 func (p *pool) take(piece state.Piece, sign int) {
 	p.edit(piece.Node, func(n *node) {
-		n.free ^= piece.Slots &^ n.out
-		watts := site.Watts(sign*piece.Slots.Count()) * n.group.each
+		sound := piece.Slots &^ n.out // the others keep their watts, with a job or without
+		n.free ^= sound
+		watts := site.Watts(sign*sound.Count()) * n.group.each
 		p.headroom -= watts
 		p.feeders[n.group.feeder].headroom -= watts
 	})

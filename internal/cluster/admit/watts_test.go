@@ -3,6 +3,7 @@ package admit
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,5 +89,52 @@ func TestEveryJobThatIsTakenStartsOnAnEmptySite(t *testing.T) {
 	}
 	if taken < 300 {
 		t.Errorf("only %d jobs were taken", taken)
+	}
+}
+
+// fail takes some of a node's accelerators out of service, and puts the others back.
+func (r *rig) fail(id site.NodeID, slots site.Slots) {
+	spec := r.state.Node(id).NodeSpec
+	spec.OutOfService = slots
+	r.apply(state.Command{Enrol: &spec})
+}
+
+// A sound accelerator needs 400 W above its floor, and a failed one may hold 900 W.
+func TestNoJobStartsOnTheWattsOfFailedAccelerators(t *testing.T) {
+	for name, leave := range map[string]func(*rig, site.Watts){
+		"site":   func(r *rig, watts site.Watts) { r.setCap(r.state.Total().Floors + watts) },
+		"feeder": func(r *rig, watts site.Watts) { r.leaveFeeder(0, watts) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := emptyRig(t)
+			r.enrolPeak("", 1000, 0)
+			leave(r, 4*900+4*400-1)
+			first := r.submit("ada", 0, 4, 5*time.Second)
+			r.await(first, time.Second, nil)
+			r.fail(1, r.state.Job(first).Placement[0].Slots)
+			large := r.submit("bob", 0, 4, 0)
+			r.await(r.submit("eve", 0, 3, time.Second), time.Second, nil)
+			if r.run(state.MisfitGrace+2*misfitEvery, nil); r.state.Job(large).State != state.Queued || r.started(large) {
+				t.Fatalf("a job with too few watts is %v", r.state.Job(large).State)
+			}
+			if why := r.why(large); !strings.Contains(why, "kept for accelerators that are out of service") {
+				t.Errorf("it waits for %q", why)
+			}
+			r.fail(1, 0)
+			r.await(large, time.Second, nil)
+		})
+	}
+}
+
+func TestJobsThatEachFitBesideFailedAcceleratorsDoNotAllStart(t *testing.T) {
+	r := emptyRig(t)
+	r.enrolPeak("", 1000, 0)
+	r.setCap(r.state.Total().Floors + 2*900 + 3*400)
+	r.fail(1, 0b11)
+	for range 6 {
+		r.submit("ada", 0, 1, 0)
+	}
+	if r.run(time.Minute, nil); r.state.Count(state.Running) != 3 {
+		t.Errorf("%d jobs run, want 3", r.state.Count(state.Running))
 	}
 }

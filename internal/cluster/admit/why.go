@@ -46,14 +46,22 @@ func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 		if refusal := a.state.NeverFits(job.Demand()); refusal != nil {
 			return "power: it" + strings.TrimPrefix(refusal.Reason, "the job")
 		}
-		return fmt.Sprintf("power: it needs %d accelerators, and the caps cannot power them at %.0f%% of peak on the nodes that are heard from and not drained",
-			size, 100*a.state.Least())
+		return fmt.Sprintf("power: it needs %d accelerators, and the caps cannot power them at %.0f%% of peak on the nodes that are heard from and not drained%s",
+			size, 100*a.state.Least(), a.besideFailed())
 	case failed && now < t.at:
 		return fmt.Sprintf("back-off: it %s, and is tried again in %v", job.Reason, roundUp(t.at.Sub(now)))
 	case !u.affords(size):
 		return fmt.Sprintf("quota: it needs %d accelerators, and user %s holds %d of the %d allowed", size, u.name, u.held, u.quota)
 	case !u.affords(next.size) && job.ID != a.front.id:
 		return fmt.Sprintf("quota: job %d is ahead; that needs %d accelerators, and user %s holds %d of the %d allowed", next.id, next.size, u.name, u.held, u.quota)
+	}
+	return ""
+}
+
+// besideFailed ends a sentence about too few watts, if accelerators that are out of service have some.
+func (a *Admitter) besideFailed() string {
+	if watts := a.state.FailedWatts(); watts > 0 {
+		return fmt.Sprintf(", beside the %v kept for accelerators that are out of service", watts)
 	}
 	return ""
 }
@@ -72,7 +80,8 @@ func (a *Admitter) explain(now site.Time) (topic, text string) {
 		return "ramp", "has room, but starting it now would raise the site's draw faster than the swing budget allows (see `splay swing`)"
 	case watts:
 		topic = "power"
-		text = fmt.Sprintf("would leave too few watts under the site's or a feeder's cap for every job to compute at %.0f%% of peak", 100*a.state.Least())
+		text = fmt.Sprintf("would leave too few watts under the site's or a feeder's cap for every job to compute at %.0f%% of peak%s",
+			100*a.state.Least(), a.besideFailed())
 	default:
 		topic, text = "accelerators", f.lack
 	}

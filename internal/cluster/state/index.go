@@ -108,6 +108,7 @@ func (s *State) tally(node *Node, sign int) {
 	}
 	s.sizes[node.Hardware.Accelerators] += int32(sign)
 	s.indexWork(node, sign)
+	s.countFailed(node, sign)
 	s.addNode(&s.total, node, sign)
 	s.addNode(&s.feeders[node.Feeder], node, sign)
 }

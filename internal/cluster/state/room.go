@@ -38,7 +38,8 @@ const (
 // Room counts the accelerators in use first, and then the free ones. Those that need most come first,
 // so the count holds for the site's cap whichever of them the other scheduler takes.
 func (s *State) Room() Room {
-	room, batches := Room{Spare: s.Headroom(), FeederSpare: map[site.FeederID]site.Watts{}}, map[batch]int{}
+	room, batches := Room{Spare: s.Spare(), FeederSpare: map[site.FeederID]site.Watts{}}, map[batch]int{}
+	unusable := 0
 	for node := range s.Nodes(0) {
 		held, each, kind := node.Hardware.Accelerators-node.Free().Count(), s.LeastWatts(&node.Hardware), freeOwn
 		used := held
@@ -48,18 +49,26 @@ func (s *State) Room() Room {
 				used += count
 			}
 		}
-		batches[batch{inUse, each, node.Feeder}] += used
-		batches[batch{kind, each, node.Feeder}] += node.Hardware.Accelerators - used
-		idle := site.Watts(held-used) * each
+		// Those that are out of service have their watts already. If a task has let go of some of its own, they may be these.
+		failedHeld := (node.OutOfService &^ node.Free()).Count()
+		failedInUse := max(failedHeld-(held-used), 0)
+		failedIdle := node.OutOfService.Count() - failedInUse
+		batches[batch{inUse, 0, node.Feeder}] += failedInUse
+		batches[batch{inUse, each, node.Feeder}] += used - failedInUse
+		batches[batch{kind, each, node.Feeder}] += node.Hardware.Accelerators - used - failedIdle
+		unusable += failedIdle
+		idle := site.Watts(held-failedHeld-(used-failedInUse)) * each
 		room.Used, room.Spare = room.Used+used, room.Spare+idle
 		if s.head.Book.Feeders[node.Feeder].Cap != 0 {
 			if _, begun := room.FeederSpare[node.Feeder]; !begun {
-				room.FeederSpare[node.Feeder] = s.FeederHeadroom(node.Feeder)
+				room.FeederSpare[node.Feeder] = s.FeederSpare(node.Feeder)
 			}
 			room.FeederSpare[node.Feeder] += idle
 		}
 	}
-	room.Powerable = s.powered(batches)
+	if room.Powerable = s.powered(batches); room.Powerable+unusable == s.total.Accelerators {
+		room.Powerable = s.total.Accelerators // which says that the caps do not bind
+	}
 	return room
 }
 
@@ -78,11 +87,8 @@ func (s *State) Gangs(node *Node) map[string]int {
 
 // powered gives the batches their watts in order, and returns how many accelerators got them.
 func (s *State) powered(batches map[batch]int) (count int) {
-	left, feeders := s.Headroom()+s.total.Least, make([]site.Watts, len(s.feeders))
-	for id := range feeders {
-		feeders[id] = s.FeederHeadroom(site.FeederID(id)) + s.feeders[id].Least
-	}
-	spent := false
+	empty := s.WhenEmpty(nil)
+	left, feeders, spent := empty.Site, empty.Feeders, false
 	for _, l := range slices.SortedFunc(maps.Keys(batches), func(a, b batch) int {
 		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(b.each, a.each), cmp.Compare(a.feeder, b.feeder))
 	}) {

@@ -99,3 +99,31 @@ func TestTheQueueLeavesTheWattsThatAnotherSchedulerWasGiven(t *testing.T) {
 	openbug.Expect(t, "splay's queue may spend the watts of another scheduler's job that is starting",
 		r.affords([]Piece{{Node: 2, Slots: 0xff}}), "the queue may start 8 accelerators beside the 8 that were offered")
 }
+
+func TestTheRoomLeavesOutTheWattsOfFailedAccelerators(t *testing.T) {
+	for _, feeder := range []*site.FeederID{nil, new(site.FeederID(0))} {
+		r := roomRig(t, 0, 0)
+		spec := r.Node(1).NodeSpec
+		spec.OutOfService = 0b11
+		r.ok(Command{Enrol: &spec})
+		r.wantRoom(16)
+
+		each, held := r.LeastWatts(&hardware), 2*hardware.Cost(hardware.Peak-hardware.Floor)
+		r.ok(Command{SetCap: &SetCap{Feeder: feeder, Watts: r.total.Floors + held + 5*each}})
+		want := func(powerable int, spare site.Watts) {
+			t.Helper()
+			room := r.Room()
+			if feeder != nil {
+				room.Spare = room.FeederSpare[*feeder]
+			}
+			if room.Powerable != powerable || room.Spare != spare {
+				t.Errorf("the room is %+v, want %d accelerators and %v", room, powerable, spare)
+			}
+		}
+		want(5, 5*each)
+		r.declare(1, false, found("a", 0b1111, 1))
+		want(7, 3*each)
+		r.declare(1, false, found("a", 0b1100, 1))
+		want(5, 3*each)
+	}
+}

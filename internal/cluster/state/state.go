@@ -35,19 +35,21 @@ type State struct {
 	spent  spentKeys
 
 	// The rest is derived from the above.
-	listed      *btree.BTreeG[listKey]
-	keys        *btree.Map[string, site.JobID] // by userKey
-	finished    *btree.Map[uint64, site.JobID] // by Job.Finish
-	names       *btree.Map[string, site.NodeID]
-	declared    *btree.BTreeG[member]
-	feeders     []Tally
-	total       Tally
-	sizes       [site.MaxAccelerators + 1]int32 // how many nodes have each number of accelerators
-	kinds       []nodeKind
-	lots        []stocked // in the order of Cheaper
-	counts      [Cancelled + 1]int
-	activeBytes int // of unfinished jobs' specs
-	recordBytes int // of finished jobs' specs
+	listed        *btree.BTreeG[listKey]
+	keys          *btree.Map[string, site.JobID] // by userKey
+	finished      *btree.Map[uint64, site.JobID] // by Job.Finish
+	names         *btree.Map[string, site.NodeID]
+	declared      *btree.BTreeG[member]
+	feeders       []Tally
+	total         Tally
+	failed        failed
+	feedersFailed []failed
+	sizes         [site.MaxAccelerators + 1]int32 // how many nodes have each number of accelerators
+	kinds         []nodeKind
+	lots          []stocked // in the order of Cheaper
+	counts        [Cancelled + 1]int
+	activeBytes   int // of unfinished jobs' specs
+	recordBytes   int // of finished jobs' specs
 
 	changes Changes
 }
@@ -136,6 +138,7 @@ func (s *State) Clone() *State {
 	c.jobs, c.nodes, c.users, c.tokens = s.jobs.Copy(), s.nodes.Copy(), s.users.Copy(), s.tokens.Copy()
 	c.listed, c.keys, c.finished, c.names = s.listed.Copy(), s.keys.Copy(), s.finished.Copy(), s.names.Copy()
 	c.declared, c.feeders, c.kinds = s.declared.Copy(), slices.Clone(s.feeders), slices.Clone(s.kinds)
+	c.feedersFailed = slices.Clone(s.feedersFailed)
 	c.marks, c.spent = s.marks.Copy(), s.spent.clone()
 	c.lots = slices.Clone(s.lots)
 	c.head.Book = *s.head.Book.Clone()

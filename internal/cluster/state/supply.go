@@ -162,8 +162,8 @@ func (s *State) countLot(node *Node, sign int) {
 	}
 }
 
-// WhenEmpty returns the lots with the watts that the caps would leave them if no job ran.
-func (s *State) WhenEmpty(lots []Lot) Supply {
+// whenEmptyAndSound returns the lots with the watts that the caps would leave them if no job ran and no accelerator had failed.
+func (s *State) whenEmptyAndSound(lots []Lot) Supply {
 	supply := Supply{Lots: lots, Site: s.Headroom() + s.total.Least, Feeders: make([]site.Watts, len(s.feeders))}
 	for id := range s.feeders {
 		supply.Feeders[id] = s.FeederHeadroom(site.FeederID(id)) + s.feeders[id].Least
@@ -179,22 +179,22 @@ func (s *State) supply(suits func(model string) bool) Supply {
 			lots = append(lots, lot.Lot)
 		}
 	}
-	return s.WhenEmpty(lots)
+	return s.whenEmptyAndSound(lots)
 }
 
-// CapsBind reports whether some cap is too low for every accelerator under it to compute at the least level.
-func (s *State) CapsBind() bool {
-	for id := range s.feeders {
-		if t := &s.feeders[id]; s.FeederHeadroom(site.FeederID(id))+t.Least < t.LeastFull {
+// binds reports whether the watts of an empty site are too few for every accelerator under some cap to compute at the least level.
+func (s *State) binds(empty Supply) bool {
+	for id, watts := range empty.Feeders {
+		if watts < s.feeders[id].LeastFull {
 			return true
 		}
 	}
-	return s.Headroom()+s.total.Least < s.total.LeastFull
+	return empty.Site < s.total.LeastFull
 }
 
 // unpowerable refuses a job for which the site has the nodes, if the caps could not power it on any of them even with no other job.
 func (s *State) unpowerable(d Demand) *Refusal {
-	if !s.CapsBind() {
+	if !s.binds(s.whenEmptyAndSound(nil)) {
 		return nil
 	}
 	if _, short := s.supply(d.Allows).fill(d.Accelerators); short > 0 {

@@ -1,0 +1,49 @@
+package state
+
+import "splay/internal/base/site"
+
+// An accelerator that is out of service may be stuck at any limit, or may ignore the one that it has.
+// The leases charge it for that, so those who choose what to start count it at its peak.
+// The applier does not: a job waits for such watts, and is never refused for them.
+
+// failed sums up the accelerators that are out of service under one cap.
+type failed struct {
+	// peaks is what they need above their floors to be at their peaks.
+	peaks site.Watts
+	// least is the part of [Tally.Least] that is for those of them which tasks hold.
+	least site.Watts
+}
+
+// countFailed enters a node's accelerators that are out of service, or with sign -1 takes them out.
+func (s *State) countFailed(node *Node, sign int) {
+	s.feedersFailed = append(s.feedersFailed, make([]failed, len(s.feeders)-len(s.feedersFailed))...)
+	h, out := &node.Hardware, node.OutOfService
+	for _, f := range [...]*failed{&s.failed, &s.feedersFailed[node.Feeder]} {
+		f.peaks += site.Watts(sign*out.Count()) * h.Cost(h.Peak-h.Floor)
+		f.least += site.Watts(sign*(out&^node.Free()).Count()) * s.LeastWatts(h)
+	}
+}
+
+// Spare is [State.Headroom] with every accelerator that is out of service at its peak.
+func (s *State) Spare() site.Watts { return s.Headroom() + s.failed.least - s.failed.peaks }
+
+// FeederSpare is Spare for one feeder.
+func (s *State) FeederSpare(id site.FeederID) site.Watts {
+	return s.FeederHeadroom(id) + s.feedersFailed[id].least - s.feedersFailed[id].peaks
+}
+
+// FailedWatts returns the watts that are kept for the accelerators that are out of service.
+func (s *State) FailedWatts() site.Watts { return s.failed.peaks }
+
+// WhenEmpty returns the lots with the watts that would be spare for them if no job ran.
+func (s *State) WhenEmpty(lots []Lot) Supply {
+	supply := s.whenEmptyAndSound(lots)
+	supply.Site -= s.failed.peaks
+	for id, f := range s.feedersFailed {
+		supply.Feeders[id] -= f.peaks
+	}
+	return supply
+}
+
+// CapsBind reports whether some cap may be too low for every accelerator in service under it to compute at the least level.
+func (s *State) CapsBind() bool { return s.binds(s.WhenEmpty(nil)) }

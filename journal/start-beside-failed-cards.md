@@ -1,0 +1,15 @@
+# Jobs were admitted on watts that failed cards held
+
+**Found by** an independent tester (a model). Four cards fell off the bus at 700 W under a cap that bound. The next job started on the other four, and sat at the floor of 229 W, where the least level is 350 W.
+
+**Cause.** The leases charge a bad card at the highest limit that it may have. Admission subtracted only floors and the running jobs' least levels, and so did the room that Slurm and Kueue are given.
+
+**Fix.** `state/failed.go` counts each accelerator that is out of service at its peak, under the site's cap and its feeder's. The admitter and `Room` take their watts from there. A job that cannot be powered beside such cards holds nobody back, and its reason names them. The applier's rules are unchanged, so old logs replay alike, and no job is refused or failed for a card that a reset may bring back.
+
+**Why not the leases' own figure.** The leader knows the stuck watts, but only as what a card costs beyond its ordered limit. They show after the card's job has ended and its limit has been ordered down, up to a second later, and a waiting job starts before that. A new leader also begins without them. The list of cards that are out of service is replicated, and is there first.
+
+**Cost.** A card that failed at a low limit is counted at its peak too, and so is one on a node that is switched off but not removed. At the default least level that is the share of about four sound cards of this kind. It delays jobs only where a cap is near the least level of the whole site.
+
+**Not covered.** A card goes out of service a second after it fails. A job that starts in that second is slowed like one that was already running.
+
+**Tests.** `TestNoJobStartsOnTheWattsOfFailedAccelerators` and `TestJobsThatEachFitBesideFailedAcceleratorsDoNotAllStart` in `admit`, and `TestTheRoomLeavesOutTheWattsOfFailedAccelerators` in `state`.
