@@ -14,7 +14,7 @@
 
 **Cost.** One optional field in the controllers' messages. A wrong `trust-disk --carried` at a copy can now make a second majority, where it did nothing.
 
-**Not covered.** If every surviving disk has a new address, none can reach another. Give one its old address, or restore from `splay backup --stale`. `TestDisksThatAllHaveNewAddressesRestoreAMajority` shows the fault, and is expected to fail.
+**Not covered at first.** Two carried disks could not reach each other, which [a later fix](two-carried-disks.md) mends.
 
 **The first fix made two clusters.** It took any `trust-disk ID` for a carry. An independent tester (a model) sent one to the old machine of a moved controller during a partition, and both sides acknowledged a job 1. A carry now takes its own field and flag, and a machine that knows of a move which its disk did not follow refuses even that. So a disk that missed a committed move can be trusted only at the address of that move. `TestNoTrustRevivesTheOldMachineOfAMovedController` shows it.
 

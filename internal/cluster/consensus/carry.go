@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 // a copy whose original runs on out of their sight, so it takes the operator's word that it was carried.
 // The node then says so in every message. Those with no leader, who hear nothing from its listed address, use the
 // new one, and the leader that they elect commits it.
+//
+// Two carried disks would each call the other's listed address. So they also hail the address that a third has taken
+// up, or else the one in their configuration. A hail holds no pass, and each still takes only the other's own word.
 
 // carryFor is how long the operator's word waits for another controller to take it up.
 const carryFor = 5 * time.Second
@@ -20,6 +24,7 @@ const carryFor = 5 * time.Second
 type carriage struct {
 	strayed mono.Time // when it was last told that it is at such an address
 	carried mono.Time // when the operator trusted it there, or 0
+	found   mono.Time // when another last called it there, while that word stood
 	left    bool      // it has seen its id go from its own address to another
 }
 
@@ -33,7 +38,7 @@ func (n *Node) TrustCarriedDisk() error {
 		n.carried = n.now
 		return nil
 	case n.standing == Asking && !n.anyAnswer():
-		return errors.New("this controller has heard from no other: start one at its listed address, and try again")
+		return errors.New("this controller has heard from no other: start one at its listed address, or put the new address of one in peers, and try again")
 	}
 	return n.TrustDisk()
 }
@@ -74,10 +79,39 @@ func (n *Node) anyAnswer() bool {
 
 // carriedIn returns the version of the membership whose address for this node the operator has overruled, or 0.
 func (n *Node) carriedIn() uint64 {
-	if n.carried == 0 || n.standing == Asking && !n.within(n.carried, carryFor) {
+	if n.carried == 0 || n.standing == Asking && !n.within(max(n.carried, n.found), carryFor) {
 		return 0
 	}
 	return n.newest.Version
+}
+
+// beFound takes a message that is no stray's. Its sender has taken up the operator's word, and may yet need one of its own.
+func (n *Node) beFound(e *envelope) {
+	if n.carriedIn() != 0 {
+		n.found = n.now
+	}
+	for _, p := range n.peers {
+		p.rumour = cmp.Or(e.CarriedTo[p.id], p.rumour)
+	}
+}
+
+// hail looks for a silent member at another address, if this node is not at its own listed one and has no leader.
+func (n *Node) hail(p *peer) {
+	self, _ := n.newest.Find(n.config.Self)
+	if own := n.config.Addresses[n.config.Self]; own == "" || own == self.Address || n.lead != 0 || n.replaced() {
+		return
+	}
+	listed, member := n.newest.Find(p.id)
+	if address := cmp.Or(p.rumour, n.config.Addresses[p.id], listed.Address); member && address != listed.Address && address != p.address && n.silent(p) {
+		n.tellStray(p.id, address)
+	}
+}
+
+// takeHail takes up the address of a carried disk from a message that is a stray's.
+func (n *Node) takeHail(p *peer, m *Message) {
+	if listed, member := n.newest.Find(p.id); member && m.Origin != "" && m.envelope.Carried != 0 && n.silent(p) {
+		n.relocate(p, n.whereabouts(listed, m))
+	}
 }
 
 // trustCarried trusts a carried disk once the others have had time to say what it may lack.

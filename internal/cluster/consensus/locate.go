@@ -25,7 +25,7 @@ func (n *Node) Members() Membership { return n.newest }
 // relocate takes a peer's address. Nothing that came from the one before counts any longer.
 func (n *Node) relocate(p *peer, address string) {
 	if p.address != "" && p.address != address {
-		p.moves, p.spelling = p.moves+1, ""
+		p.moves, p.spelling, p.rumour = p.moves+1, "", ""
 		p.issued, p.heard, p.called, p.question, p.answer = n.random.Uint64(), 0, 0, nil, nil
 	}
 	p.address = address
@@ -41,7 +41,7 @@ func (n *Node) locate(p *peer, m *Message) bool {
 	}
 	if listed, member := n.newest.Find(p.id); !member {
 		n.relocate(p, m.Origin)
-	} else if !n.within(p.called, leaderSilence) && !n.alive(p.id) {
+	} else if n.silent(p) {
 		n.relocate(p, n.whereabouts(listed, m))
 	}
 	if m.Origin != p.address && m.envelope.Pass == p.issued {
@@ -60,7 +60,8 @@ func (n *Node) locate(p *peer, m *Message) bool {
 // tellStray sends tidings to an address that is no member's.
 func (n *Node) tellStray(id site.ControllerID, address string) {
 	n.ports.Send(&Message{
-		From: n.config.Self, To: id, Address: address, Stray: true, envelope: envelope{Cluster: n.ballot.Cluster, Tidings: n.tidings()},
+		From: n.config.Self, To: id, Address: address, Stray: true,
+		envelope: envelope{Cluster: n.ballot.Cluster, Tidings: n.tidings(), Carried: n.carriedIn()},
 	})
 }
 

@@ -8,7 +8,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/daemon/store"
-	"splay/test/openbug"
 )
 
 // addressed is [running] for a cluster whose messages go by address.
@@ -290,17 +289,76 @@ func TestAControllerOfAnotherClusterIsNamed(t *testing.T) {
 	}
 }
 
+// The operator's words may be far apart, and each disk needs its own.
 func TestDisksThatAllHaveNewAddressesRestoreAMajority(t *testing.T) {
-	c, _ := addressed(t, 3)
-	founders := slices.Clone(c.hosts)
-	for _, h := range founders {
-		h.crash()
+	for _, between := range []time.Duration{0, time.Minute} {
+		c, _ := addressed(t, 3)
+		founders := slices.Clone(c.hosts)
+		for _, h := range founders {
+			h.crash()
+		}
+		carried := []*host{c.addTwin(founders[0]), c.addTwin(founders[1])}
+		for i, h := range carried {
+			h.disk = founders[i].disk.Clone()
+			h.startWith(carried[0], carried[1], founders[2])
+			h.later(time.Second+time.Duration(i)*between, func() {
+				if err := h.node.TrustCarriedDisk(); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		if c.commit(carried[0], time.Second+between-ms) {
+			t.Errorf("%v between the words: a disk counts without one", between)
+		}
+		mustCommit(t, carried[0], 30*time.Second)
+		c.run(time.Second)
+		for _, h := range carried {
+			if status := h.node.Status(); status.ListedAt != "" || !status.Votes {
+				t.Errorf("%v between the words: controller %d is %+v", between, h.id, status)
+			}
+		}
 	}
-	carried := []*host{c.addTwin(founders[0]), c.addTwin(founders[1])}
-	for i, h := range carried {
-		h.disk = founders[i].disk.Clone()
-		h.startWith(carried[0], carried[1], founders[2])
+}
+
+func TestTwoCarriedDisksMeetThroughOneThatIsBehindThem(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newClusterOf(seed, 5, true)
+		c.encode = true
+		mustCommit(t, c.hosts[0], 2*time.Second)
+		founders, behind := slices.Clone(c.hosts), c.hosts[2]
+		behind.crash()
+		mustCommit(t, c.hosts[0], 5*time.Second)
+		c.run(time.Second)
+		for _, h := range founders {
+			h.crash()
+		}
+		behind.startWith(founders...)
+		for _, old := range founders[:2] {
+			h := c.addTwin(old)
+			h.disk = old.disk.Clone()
+			h.startWith(founders...)
+			h.later(time.Duration(old.id)*10*time.Second, func() { _ = h.node.TrustCarriedDisk() })
+		}
+		behind.later(30*time.Second, func() { _ = behind.node.TrustDisk() })
+		c.run(30 * time.Second)
+		mustCommit(t, behind, 5*time.Second)
+	}
+}
+
+func TestCopiesThatFindEachOtherMakeNoMajorityByThemselves(t *testing.T) {
+	c, leader := addressed(t, 3)
+	originals := c.others(leader)
+	copies := []*host{c.addTwin(originals[0]), c.addTwin(originals[1])}
+	for i, h := range copies {
+		h.disk = originals[i].disk.Clone()
+		h.startWith(copies[0], copies[1], leader)
+		for _, other := range c.hosts[:3] {
+			c.separate(h, other, true)
+		}
 		h.later(time.Second, func() { _ = h.node.TrustDisk() })
 	}
-	openbug.Expect(t, "no majority returns if every surviving disk has a new address", !c.commit(carried[0], 30*time.Second), "two of three disks are trusted, and nothing was committed")
+	mustCommit(t, leader, time.Second)
+	if c.commit(copies[0], 30*time.Second) {
+		t.Error("both sides of a partition commit")
+	}
 }

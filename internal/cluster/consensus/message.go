@@ -46,6 +46,8 @@ type envelope struct {
 	Members *Membership `cbor:"11,keyasint,omitempty"`
 	// Carried is as in [Node.carriedIn].
 	Carried uint64 `cbor:"15,keyasint,omitempty"`
+	// CarriedTo goes with an answer, and is as in [Node.carriedTo].
+	CarriedTo map[site.ControllerID]string `cbor:"16,keyasint,omitempty"`
 	// Wants is as in [Node.wants].
 	Wants uint64 `cbor:"14,keyasint,omitempty"`
 	// Tidings go with a question, or alone: see [Node.takeTidings].

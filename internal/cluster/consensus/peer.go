@@ -32,6 +32,7 @@ type peer struct {
 	called  mono.Time // when a process that names its address last sent anything
 	foreign mono.Time // when one of another cluster did
 	told    mono.Time // see [Node.tellSilent]
+	rumour  string    // the address at which another controller has last found it
 
 	heard   mono.Time
 	settled uint64
@@ -63,6 +64,9 @@ func (n *Node) peer(id site.ControllerID) *peer {
 // alive reports whether a controller has been heard lately.
 func (n *Node) alive(id site.ControllerID) bool { return n.heardWithin(id, leaderSilence) }
 
+// silent reports whether nothing has come from a peer's present address lately.
+func (n *Node) silent(p *peer) bool { return !n.within(p.called, leaderSilence) && !n.alive(p.id) }
+
 func (n *Node) heardWithin(id site.ControllerID, span time.Duration) bool {
 	return id == n.config.Self || n.within(n.peer(id).heard, span)
 }
@@ -93,8 +97,13 @@ func (n *Node) CommonVersion() uint8 {
 func (n *Node) send(p *peer, e envelope, m *raftpb.Message) {
 	e.Cluster, e.Boot, e.Pass, e.Issue = n.ballot.Cluster, n.config.Boot, p.pass, p.issued
 	e.Settled, e.Fit, e.Version, e.Wants = n.settled, n.fit(), n.config.Version, n.wants()
-	e.Carried = n.carriedIn()
+	if e.Carried = n.carriedIn(); e.Answer != nil {
+		e.CarriedTo = n.carriedTo()
+	}
 	n.ports.Send(&Message{From: n.config.Self, To: p.id, Address: p.address, envelope: e, raft: m})
+	if e.Question != nil {
+		n.hail(p)
+	}
 }
 
 // Receive takes a peer's message.
@@ -111,9 +120,14 @@ func (n *Node) Receive(now mono.Time, m *Message) {
 	if e.Issue == 0 {
 		n.strayed = now
 	}
-	if n.takeTidings(e); e.Issue == 0 || !n.locate(p, m) {
+	if n.takeTidings(e); e.Issue == 0 {
+		n.takeHail(p, m)
 		return
 	}
+	if !n.locate(p, m) {
+		return
+	}
+	n.beFound(e)
 	if p.pass = e.Issue; e.Boot != p.boot {
 		p.boot, p.issued = e.Boot, n.random.Uint64()
 		p.forwards, p.fit, p.version = serial.Window{}, false, 0
