@@ -118,6 +118,24 @@ func TestTrustInTheOneDiskThatIsLeftEndsTheWaitOfAnEmptyOne(t *testing.T) {
 	}
 }
 
+func TestAnOperatorsOwnTokenEndsTheWaitOfAnEmptyDisk(t *testing.T) {
+	f := newFive(t, 3)
+	f.awaitVoters(3)
+	f.write("olga.token", regexp.MustCompile(`splay1\.\S+`).FindString(f.run("tokens create olga --role operator")))
+	const own = " --token-file olga.token"
+	f.shows("status --stale --controllers "+f.addresses[0]+own, "50 kW")
+	f.kill(2, 3)
+	if err := os.RemoveAll(filepath.Join(f.dir, "c2")); err != nil {
+		t.Fatal(err)
+	}
+	f.boot(2)
+	f.shows("controllers --stale --controllers "+f.addresses[0], "has an empty disk, and waits to hear from a leader or from controllers [3]")
+	f.shows("controllers trust-disk 2 --timeout 3s --controllers "+f.addresses[1]+own, "has no record of this token")
+	f.shows("controllers trust-disk"+own, "give its ID")
+	f.shows("controllers trust-disk 1"+own, "controllers [2] copy it")
+	f.shows("status --strict"+own, "50 kW")
+}
+
 func TestTrustIsGivenThroughAControllerWithAnEmptyDisk(t *testing.T) {
 	f := newFive(t, 5)
 	f.awaitVoters(5)

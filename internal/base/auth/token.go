@@ -36,6 +36,8 @@ type Claims struct {
 	// Direct marks a token that a holder of the cluster's key signed without asking the
 	// controllers, which therefore have no record of it.
 	Direct bool `json:"direct,omitempty"`
+	// Seconded marks a controller's copy of a token that it has on record, for another controller that may not.
+	Seconded bool `json:"seconded,omitempty"`
 }
 
 // NeedsRecord reports whether the token counts only while the replicated state lists it.

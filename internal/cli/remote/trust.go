@@ -54,7 +54,10 @@ func (s *session) trustOneDisk(ctx context.Context, id uint32, carried bool) err
 	if refusal != nil && !strings.Contains(refusal.Error(), "not waiting") {
 		return refusal
 	}
-	list, _ := s.ListControllers(ctx, &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STALE, Probe: true})
+	list, err := s.ListControllers(ctx, &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STALE, Probe: true})
+	if err != nil && refusal == nil {
+		return unfinished(err, "controller %d trusts its disk, but those with empty disks may still wait", id)
+	}
 	empty := waitingEmpty(list.GetControllers(), id)
 	for _, other := range empty {
 		_, err := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: other})

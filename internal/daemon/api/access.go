@@ -107,8 +107,7 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 			}
 		}
 		ctx = context.WithValue(ctx, callerKey{}, who)
-		rescue := spec.Procedure == pb.SplayTrustDiskProcedure || spec.Procedure == pb.SplayBackupProcedure // these need no majority
-		if err := s.vouch(ctx, who.Claims, (kind == submitting || kind == managing) && !rescue); err != nil {
+		if err := s.vouchFor(ctx, who.Claims, spec.Procedure, kind == submitting || kind == managing); err != nil {
 			return err
 		}
 		if stream = weighedBy(ctx, who.pass, stream); who.turn != nil {
@@ -132,6 +131,42 @@ func (s *service) identify(authorization string) (caller, error) {
 		return caller{}, connect.NewError(connect.CodeUnauthenticated, err.Error()).WithCause(err)
 	}
 	return caller{Claims: claims, authorization: authorization}, nil
+}
+
+// vouchFor is vouch, with the exceptions for the calls that need no majority, since they help to restore one.
+//
+// A controller that has not caught up may lack the token's record. It then lists the controllers and
+// trusts its disk on the word of another that has the record, and does nothing else on that word.
+func (s *service) vouchFor(ctx context.Context, claims auth.Claims, procedure string, changes bool) error {
+	secondable := procedure == pb.SplayTrustDiskProcedure || procedure == pb.SplayListControllersProcedure
+	if !secondable && procedure != pb.SplayBackupProcedure {
+		return s.vouch(ctx, claims, changes)
+	}
+	now, err := s.latest(ctx)
+	if err != nil {
+		return err
+	}
+	behind := !now.Ready && claims.Role != auth.Node && unheardOf(claims, now.State)
+	if behind && secondable && claims.Seconded {
+		return nil
+	}
+	err = s.vouch(ctx, claims, false)
+	if behind && claims.Role == auth.Operator && connect.CodeOf(err) == connect.CodeUnavailable {
+		code, message := pb.Status(err)
+		return connect.Errorf(code, "%s; it has no record of this token, so until a majority is back "+
+			"use operator.token or one from `splay recover-token`", message)
+	}
+	return err
+}
+
+// seconded returns a context in which the caller's calls are passed on with this controller's word for its token.
+func (s *service) seconded(ctx context.Context) context.Context {
+	who := callerOf(ctx)
+	if who.NeedsRecord() {
+		who.Seconded = true
+		who.authorization = "Bearer " + s.Cluster.Sign(who.Claims)
+	}
+	return context.WithValue(ctx, callerKey{}, who)
 }
 
 // vouch checks that a token still stands. A controller that is out of touch may

@@ -99,6 +99,13 @@ func TestAJobIsPrivateToItsOwnerAndItsNodes(t *testing.T) {
 	must(s.Client(auth.Founder).CancelJob(ctx, &pb.CancelJobRequest{Id: id}))
 }
 
+func TestAControllerThatHasCaughtUpTakesNoOthersWordForAToken(t *testing.T) {
+	s := start(t)
+	claims := auth.NewRecordedClaims(auth.Operator, "forgotten")
+	claims.Seconded = true
+	refused(t, errOf(s.Client(claims).TrustDisk(t.Context(), &pb.TrustDiskRequest{Id: 1})), connect.CodeUnauthenticated, "not on record")
+}
+
 func TestARevokedTokenWorksNowhere(t *testing.T) {
 	s := start(t)
 	ctx, operator := t.Context(), s.Client(auth.Founder)

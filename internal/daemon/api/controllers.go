@@ -71,7 +71,7 @@ func (s *service) supplanted(ctx context.Context, status *controller.Status, row
 func (s *service) probe(ctx context.Context, member consensus.Member, row *pb.Controller) {
 	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
 	defer cancel()
-	list, err := forward(ctx, s, member, pb.SplayClient.ListControllers, &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STALE})
+	list, err := forward(s.seconded(ctx), s, member, pb.SplayClient.ListControllers, &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STALE})
 	row.Reachable, row.Problem = err == nil, "has not yet heard that it is a member"
 	if err != nil {
 		row.Problem = fmt.Sprintf("does not answer controller %d", s.ID)
@@ -206,7 +206,7 @@ func (s *service) TrustDisk(ctx context.Context, q *pb.TrustDiskRequest) (*pb.Tr
 			return nil, connect.Errorf(code, "controller %d does not know where controller %d is; call that one directly", s.ID, id)
 		}
 		member.Address = cmp.Or(now.status.CarriedTo[id], member.Address)
-		return relay(forward(ctx, s, member, pb.SplayClient.TrustDisk, q))
+		return relay(forward(s.seconded(ctx), s, member, pb.SplayClient.TrustDisk, q))
 	}
 	trust := (*controller.Controller).TrustDisk
 	if q.GetCarried() {
