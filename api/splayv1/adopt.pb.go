@@ -327,7 +327,8 @@ type GetRoomResponse struct {
 	UsedGpus uint32 `protobuf:"varint,4,opt,name=used_gpus,json=usedGpus,proto3" json:"used_gpus,omitempty"`
 	// The nodes in modes adopt and shadow, if they were asked for. An earlier release lists none.
 	Nodes []*NodeRoom `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// What the site's cap leaves once those in use are at the least level. It is negative after a deep cut.
+	// What the site's cap leaves once those in use are at the least level, and those that are out of
+	// service at their peak. It is negative after a deep cut.
 	SpareW float64 `protobuf:"fixed64,6,opt,name=spare_w,json=spareW,proto3" json:"spare_w,omitempty"`
 	// The same for each feeder that has a cap.
 	FeederSpareW  map[uint32]float64 `protobuf:"bytes,7,rep,name=feeder_spare_w,json=feederSpareW,proto3" json:"feeder_spare_w,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
