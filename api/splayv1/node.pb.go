@@ -860,7 +860,9 @@ type EnrolRequest struct {
 	// The caller is a command on the node and not its agent, so the model and the state of the accelerators stay as they are.
 	ByCommand bool `protobuf:"varint,61,opt,name=by_command,json=byCommand,proto3" json:"by_command,omitempty"`
 	// With by_command: the node goes into the shadow only until its agent starts again, so jobs may wait for it.
-	Lent          bool `protobuf:"varint,62,opt,name=lent,proto3" json:"lent,omitempty"`
+	Lent bool `protobuf:"varint,62,opt,name=lent,proto3" json:"lent,omitempty"`
+	// The certificate of its log server names its era, so the controllers are to take no other.
+	Certified     bool `protobuf:"varint,63,opt,name=certified,proto3" json:"certified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +981,13 @@ func (x *EnrolRequest) GetLent() bool {
 	return false
 }
 
+func (x *EnrolRequest) GetCertified() bool {
+	if x != nil {
+		return x.Certified
+	}
+	return false
+}
+
 type EnrolResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -992,7 +1001,9 @@ type EnrolResponse struct {
 	// Part of the request was not stored, because some controller has yet to be upgraded. Repeat it later.
 	Partial bool `protobuf:"varint,31,opt,name=partial,proto3" json:"partial,omitempty"`
 	// The cluster has been restored, and waits for a request with settled_in.
-	Unsettled     bool `protobuf:"varint,60,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	Unsettled bool `protobuf:"varint,60,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	// As it is stored. It is dropped, without partial, while some controller has yet to be upgraded.
+	Certified     bool `protobuf:"varint,63,opt,name=certified,proto3" json:"certified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1090,13 @@ func (x *EnrolResponse) GetPartial() bool {
 func (x *EnrolResponse) GetUnsettled() bool {
 	if x != nil {
 		return x.Unsettled
+	}
+	return false
+}
+
+func (x *EnrolResponse) GetCertified() bool {
+	if x != nil {
+		return x.Certified
 	}
 	return false
 }
@@ -1435,7 +1453,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x12ListGrantsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12'\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0f.splay.v1.GrantR\x06grants\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xf5\x02\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x93\x03\n" +
 	"\fEnrolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -1450,7 +1468,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"settled_in\x18< \x01(\x04R\tsettledIn\x12\x1d\n" +
 	"\n" +
 	"by_command\x18= \x01(\bR\tbyCommand\x12\x12\n" +
-	"\x04lent\x18> \x01(\bR\x04lent\"\xdc\x01\n" +
+	"\x04lent\x18> \x01(\bR\x04lent\x12\x1c\n" +
+	"\tcertified\x18? \x01(\bR\tcertified\"\xfa\x01\n" +
 	"\rEnrolResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12!\n" +
@@ -1459,7 +1478,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x02ca\x18\x05 \x01(\tR\x02ca\x12\x14\n" +
 	"\x05model\x18\x1e \x01(\tR\x05model\x12\x18\n" +
 	"\apartial\x18\x1f \x01(\bR\apartial\x12\x1c\n" +
-	"\tunsettled\x18< \x01(\bR\tunsettled\"R\n" +
+	"\tunsettled\x18< \x01(\bR\tunsettled\x12\x1c\n" +
+	"\tcertified\x18? \x01(\bR\tcertified\"R\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +

@@ -153,6 +153,12 @@ func (n NodeCredential) Server() (*tls.Config, error) {
 	return controllersOnly(certificate, roots), nil
 }
 
+// NamesEra reports whether the node's certificate tells it from the nodes of other eras that have its id.
+func (n NodeCredential) NamesEra() bool {
+	certificate, err := tls.X509KeyPair([]byte(n.Certificate), []byte(n.Certificate))
+	return err == nil && n.Era() != 0 && slices.Contains(certificate.Leaf.DNSNames, nodeName(n.Node, n.Era()))
+}
+
 // nodeName has the era in it, since other clusters with this key give out the same ids.
 func nodeName(node site.NodeID, era uint64) string {
 	if era == 0 {

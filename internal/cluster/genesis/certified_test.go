@@ -36,6 +36,21 @@ func TestNodesThatShareAnIDAreAskedForDifferentCertificates(t *testing.T) {
 	}
 }
 
+func TestAnOldNodeIsAskedForItsEraOnceItsAgentHasSuchACertificate(t *testing.T) {
+	s := must(Build(Site{At: 2e18, Cap: 9000}))
+	s.BeginEra(2e18) // as c5e4e74 founded a cluster
+	node := enrolled(s, "old")
+	for _, certified := range []bool{true, false} { // the agent is upgraded, and rolled back
+		spec := node.NodeSpec
+		spec.Certified = certified
+		s.Apply(&state.Command{Enrol: &spec})
+		s = must(state.Decode(s.Encode()))
+		if era := s.CertifiedEra(s.Node(node.ID)); (era == node.Era) != certified {
+			t.Errorf("a node of era %d that is certified: %v is asked for era %d", node.Era, certified, era)
+		}
+	}
+}
+
 func TestANodeOfAnEarlierReleasesClusterCannotBePosedAs(t *testing.T) {
 	s := must(Restore(must(os.ReadFile(releasedBackup)), 2e18, 1, 0))
 	for node := range s.Nodes(0) {

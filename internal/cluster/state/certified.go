@@ -9,8 +9,9 @@ func (s *State) CertifyEra() {
 }
 
 // CertifiedEra returns the era that a node's certificate is sure to name, or 0.
+// A node that an earlier release enrolled says so itself, once its agent has been upgraded.
 func (s *State) CertifiedEra(node *Node) uint64 {
-	if s.head.CertifiedFrom == 0 || node.Era < s.head.CertifiedFrom {
+	if !node.Certified && (s.head.CertifiedFrom == 0 || node.Era < s.head.CertifiedFrom) {
 		return 0
 	}
 	return node.Era

@@ -25,6 +25,8 @@ type NodeSpec struct {
 	Model string `cbor:"7,keyasint,omitempty" since:"1,optional"`
 	// LentFrom is set while a node that takes jobs from the queue is in the shadow only to be calibrated. It is its usual Hardware.
 	LentFrom site.Hardware `cbor:"22,keyasint,omitzero" since:"2,optional"`
+	// Certified says that the certificate of its log server names its era: see [State.CertifiedEra].
+	Certified bool `cbor:"23,keyasint,omitempty" since:"2,optional"`
 }
 
 // Node is a node's record. It is never changed once the State shows it.

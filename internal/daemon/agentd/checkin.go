@@ -10,6 +10,7 @@ import (
 	pb "splay/api/splayv1"
 	"splay/client"
 	"splay/internal/base/wait"
+	"splay/internal/daemon/translate"
 	"splay/internal/power/wire"
 )
 
@@ -19,6 +20,8 @@ const (
 	// repeatEvery is how often the enrolment is repeated to controllers that have refused it, or that are
 	// not all upgraded and so drop part of it.
 	repeatEvery = 10 * time.Second
+	// certifyEvery is the same for the word that its certificate names its era. It is long, since every node repeats that during an upgrade.
+	certifyEvery = 5 * time.Minute
 )
 
 // Run implements [agent.Ports], and notes which founding of the cluster the assignment came from.
@@ -55,6 +58,7 @@ func (r *reporter) report(ctx context.Context) {
 func (r *reporter) due() bool {
 	h, founding := &r.machine.health, r.machine.assignedIn.Load()
 	return !slices.Equal(r.enrolment.GetOutOfService(), h.outOfService()) || int(r.enrolment.GetForeignGpus()) != h.foreign.Slots().Count() ||
+		r.enrolment.GetCertified() != r.machine.certificate.namesEra.Load() ||
 		founding != 0 && founding != r.toldIn ||
 		r.unsettled && r.enrolment.GetSettledIn() != r.settledIn() ||
 		!r.repeatDue.IsZero() && time.Now().After(r.repeatDue)
@@ -74,8 +78,12 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 	h, e := &r.machine.health, r.enrolment
 	r.toldIn = cmp.Or(r.machine.assignedIn.Load(), r.toldIn)
 	e.OutOfService, e.ForeignGpus, e.SettledIn = h.outOfService(), uint32(h.foreign.Slots().Count()), r.settledIn()
+	e.Certified = r.machine.certificate.namesEra.Load()
 	stored, err := r.api.Enrol(ctx, e)
 	r.unsettled, r.repeatDue = stored.GetUnsettled(), time.Time{}
+	if issued := translate.Credential(stored); err == nil && e.GetAddress() != "" && issued.Era() != 0 && !stored.GetCertified() {
+		err, r.repeatDue = r.machine.certificate.offer(issued), time.Now().Add(certifyEvery)
+	}
 	if err != nil || r.unsettled || stored.GetPartial() || stored.GetModel() != e.GetModel() {
 		r.repeatDue = time.Now().Add(repeatEvery)
 	}

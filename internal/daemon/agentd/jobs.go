@@ -24,7 +24,7 @@ type commands struct {
 
 // openCommands finds the tasks that an earlier agent left running, and serves their logs on logs until ctx ends.
 func (m *machine) openCommands(ctx context.Context, config runner.Config, api *client.Client, logs net.Listener) (*commands, error) {
-	secure, err := m.record.Credential.Server()
+	err := m.certificate.offer(m.record.Credential)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +49,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	if c.Runner, err = runner.Open(config); err != nil {
 		return nil, errors.Join(err, c.hook.Close())
 	}
-	go nodelog.Serve(ctx, logs, secure, c.ReadLog)
+	go nodelog.Serve(ctx, logs, m.certificate.listener(), c.ReadLog)
 	return c, nil
 }
 

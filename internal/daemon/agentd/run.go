@@ -56,6 +56,8 @@ type machine struct {
 	// assignedIn is the founding of the cluster that the latest assignment came from, or 0.
 	assignedIn atomic.Uint64
 
+	certificate certificate
+
 	health  health
 	rosters chan datagram.Roster
 	current atomic.Pointer[node]

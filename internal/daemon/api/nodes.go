@@ -234,7 +234,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	}
 	spec := state.NodeSpec{
 		Name: q.GetName(), Address: q.GetAddress(), Feeder: site.FeederID(q.GetFeeder()), Hardware: translate.Hardware(q.GetHardware()), Proof: proof,
-		OutOfService: out, Foreign: q.GetForeignGpus(), Model: q.GetModel(), Mode: site.Mode(q.GetMode()),
+		OutOfService: out, Foreign: q.GetForeignGpus(), Model: q.GetModel(), Mode: site.Mode(q.GetMode()), Certified: q.GetCertified(),
 	}
 	if known != nil && q.GetByCommand() {
 		keepFacts(&spec, known, q.GetLent())
@@ -268,15 +268,16 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		}
 		return state.Node{}
 	})
+	spec.Certified = stored.Certified
 	return &pb.EnrolResponse{
 		Node: uint32(credential.Node), Token: credential.Token, DatagramKey: credential.Key, Certificate: credential.Certificate, Ca: credential.CA,
-		Model: stored.Model, Partial: stored.NodeSpec != spec, Unsettled: stored.Unsettled,
+		Model: stored.Model, Partial: stored.NodeSpec != spec, Unsettled: stored.Unsettled, Certified: stored.Certified,
 	}, nil
 }
 
 // keepFacts completes an enrolment with what only the node's agent knows.
 func keepFacts(spec *state.NodeSpec, known *state.Node, lent bool) {
-	spec.Model, spec.OutOfService = known.Model, known.OutOfService
+	spec.Model, spec.OutOfService, spec.Certified = known.Model, known.OutOfService, known.Certified
 	switch {
 	case !lent || spec.Mode != site.Shadow:
 	case known.Mode == site.Schedule:

@@ -123,9 +123,10 @@ func (s *service) ReadLogs(ctx context.Context, q *pb.ReadLogsRequest) (*pb.Read
 }
 
 func (s *service) readLog(ctx context.Context, node *state.Node, era uint64, job site.JobID, attempt uint32, offset int64) (nodelog.Piece, error) {
-	connections, ok := s.nodes.Load(node.ID)
+	server := [2]uint64{uint64(node.ID), era}
+	connections, ok := s.nodes.Load(server)
 	if !ok {
-		connections, _ = s.nodes.LoadOrStore(node.ID, &http.Client{
+		connections, _ = s.nodes.LoadOrStore(server, &http.Client{
 			Transport:     client.Transport(s.Identity.NodeClient(node.ID, era)),
 			Timeout:       logPatience,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
