@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"splay/internal/base/durable"
 	"splay/internal/base/wait"
 	"splay/internal/daemon/agentd"
 	"splay/internal/daemon/calibrate"
@@ -60,7 +61,7 @@ works. An agent uses ballast only on the accelerators that this record names.`,
 		if err != nil {
 			return err
 		}
-		if err := os.MkdirAll(*dir, 0o700); err != nil {
+		if err := durable.MkdirAll(*dir); err != nil {
 			return badInput(fmt.Errorf("--data-dir: %w", err))
 		}
 		lock, err := guardd.Lock(*dir)

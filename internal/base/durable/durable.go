@@ -34,3 +34,25 @@ func SyncDir(dir string) error {
 	}
 	return errors.Join(file.Sync(), file.Close())
 }
+
+// Remove deletes the file at path, if there is one, so that a power cut cannot bring it back.
+func Remove(path string) error {
+	if err := os.Remove(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return SyncDir(filepath.Dir(path))
+}
+
+// MkdirAll makes a directory that only its owner can use, and any above it, and makes their names durable.
+func MkdirAll(dir string) error {
+	parent := filepath.Dir(filepath.Clean(dir))
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
+		return os.MkdirAll(dir, 0o700)
+	}
+	if err := errors.Join(MkdirAll(parent), os.MkdirAll(dir, 0o700)); err != nil {
+		return err
+	}
+	return SyncDir(parent)
+}

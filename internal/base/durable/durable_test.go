@@ -23,3 +23,16 @@ func TestAWriteReplacesTheFileOrLeavesNothingBehind(t *testing.T) {
 		t.Errorf("writing over a directory gave %v, and left %v", err, entries)
 	}
 }
+
+func TestADirectoryIsMadeAndAFileRemovedAnyNumberOfTimes(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "a", "b")
+	file := filepath.Join(dir, "file")
+	for _, err := range []error{Remove(file), MkdirAll(dir), WriteFile(file, nil, 0o600), MkdirAll(dir), Remove(file), Remove(file)} {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if entries, err := os.ReadDir(dir); err != nil || len(entries) > 0 {
+		t.Errorf("the directory holds %v: %v", entries, err)
+	}
+}

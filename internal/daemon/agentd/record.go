@@ -12,6 +12,7 @@ import (
 
 	"splay/internal/base/auth"
 	"splay/internal/base/bounded"
+	"splay/internal/base/durable"
 	"splay/internal/base/site"
 	"splay/internal/daemon/datagram"
 )
@@ -47,7 +48,7 @@ type record struct {
 
 // openRecord claims dir for this process, and reads its record if it has one.
 func openRecord(dir string) (*record, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
 	lock, err := os.OpenFile(filepath.Join(dir, "agent.lock"), os.O_RDWR|os.O_CREATE, 0o600)

@@ -2,11 +2,11 @@ package guardd
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 
 	"splay/internal/base/auth"
+	"splay/internal/base/durable"
 )
 
 // ErrUnlimited is why nothing of splay's sets a limit on a node that an operator has taken back.
@@ -34,13 +34,8 @@ func MarkUnlimited(dir string, givenBack bool) error {
 	if !givenBack {
 		text = []byte("Not every accelerator has its limit back. Run splay unlimit again.\n")
 	}
-	return errors.Join(os.MkdirAll(dir, 0o700), auth.WriteSecret(unlimitedPath(dir), text))
+	return errors.Join(durable.MkdirAll(dir), auth.WriteSecret(unlimitedPath(dir), text))
 }
 
 // ClearUnlimited lets splay limit a node again.
-func ClearUnlimited(dir string) error {
-	if err := os.Remove(unlimitedPath(dir)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
+func ClearUnlimited(dir string) error { return durable.Remove(unlimitedPath(dir)) }

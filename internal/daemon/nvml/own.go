@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -71,10 +70,7 @@ func (o *OwnLimits) gaveBack(uuids []string, all bool) error {
 	if !all {
 		return o.write(takenFile, taking{Floor: cmp.Or(o.taken, new(taking)).Floor, Back: uuids})
 	}
-	if err := os.Remove(filepath.Join(o.dir, takenFile)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return durable.Remove(filepath.Join(o.dir, takenFile))
 }
 
 // of returns a card's own limit, or with an error the one on record.
@@ -107,7 +103,7 @@ func (o *OwnLimits) write(name string, record any) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.MkdirAll(o.dir, 0o700), durable.WriteFile(filepath.Join(o.dir, name), data, 0o600))
+	return errors.Join(durable.MkdirAll(o.dir), durable.WriteFile(filepath.Join(o.dir, name), data, 0o600))
 }
 
 func (o *OwnLimits) failure() error {

@@ -2,9 +2,10 @@ package nvml
 
 import (
 	"encoding/json"
-	"os"
 	"path/filepath"
 	"slices"
+
+	"splay/internal/base/durable"
 )
 
 // proofFile, in an agent's directory, says that ballast was seen to work on the node.
@@ -21,7 +22,7 @@ func (s *Survey) RecordBallast(dir string, way Ballast) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, proofFile), data, 0o600)
+	return durable.WriteFile(filepath.Join(dir, proofFile), data, 0o600)
 }
 
 // ProvenBallast returns the way that is on record for every card that answers, or "".
