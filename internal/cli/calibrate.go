@@ -72,6 +72,15 @@ works. An agent uses ballast only on the accelerators that this record names.`,
 		if err := agentd.BorrowPeak(cmd.Context(), *dir, node); err != nil {
 			return fmt.Errorf("the node would draw its peak, which the cap does not cover: %w", err)
 		}
+		own := agentd.OwnLimits(*dir)
+		if err := own.KeepPresets(node); err != nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "the presets of power smoothing may not be given back:", err)
+		}
+		defer func() {
+			if err := own.GiveBackPresets(node); err != nil {
+				fmt.Fprintln(cmd.ErrOrStderr(), "not every accelerator has its preset of power smoothing back:", err)
+			}
+		}()
 		backstop, err := startBackstop(*dir, bench)
 		if err != nil {
 			return err

@@ -46,6 +46,12 @@ func (m *machine) takeLimits(dir string) {
 	if err := OwnLimits(dir).Take(m.guard.Hardware.Floor); err != nil {
 		slog.Warn("cannot record that the limits are splay's; run splay floor before deleting "+recordFile, "error", err)
 	}
+	if m.guard.Ballast != nvml.PowerFloor {
+		return
+	}
+	if err := OwnLimits(dir).KeepPresets(m.cards); err != nil {
+		slog.Warn("cannot record the presets of power smoothing, so splay unlimit may not give them back", "error", err)
+	}
 }
 
 // ungovernedPeak returns the highest limit that a card may have while splay sets none, whatever

@@ -41,8 +41,8 @@ func (n *node) StepLeast(accelerator int, watts site.Watts) (unfinished bool, er
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
-	case n.way == PowerFloor && n.library.Extensions().LookupSymbol("nvmlDevicePowerSmoothingSetState") != nil:
-		err = errors.New("the driver has no power smoothing") // a call that it lacks would end the process
+	case n.way == PowerFloor && !n.hasSmoothing():
+		err = errors.New("the driver has no power smoothing")
 	case n.way == PowerFloor:
 		unfinished, err = c.stepPowerFloor(watts)
 	case n.way == Filler:

@@ -62,6 +62,10 @@ type Node interface {
 	// UseBallast says how SetLeast works, and comes before any call of it. Without
 	// it, SetLeast takes only 0.
 	UseBallast(way Ballast)
+	// Preset returns what a power floor would write over, or nil if the card can be given none.
+	Preset(accelerator int) (*Preset, error)
+	// SetPreset puts that back, and switches off a power floor that stands.
+	SetPreset(accelerator int, preset Preset) error
 	// Processes returns the ids of the processes that compute on a card.
 	Processes(accelerator int) ([]int, error)
 	// Watch reports the cards' Xid errors until ctx ends.

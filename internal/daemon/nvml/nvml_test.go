@@ -11,8 +11,6 @@ import (
 
 	"github.com/NVIDIA/go-nvml/pkg/nvml"
 	"github.com/NVIDIA/go-nvml/pkg/nvml/mock"
-
-	"splay/test/openbug"
 )
 
 // hopper is a mock card. It has no call for averaged power, so using one panics.
@@ -167,30 +165,62 @@ func TestBallastIsProvenOnlyForTheCardsThatWereTried(t *testing.T) {
 	}
 }
 
+// NVML does not say which preset the fields read, so the mock has it both ways.
 func TestTheLastPresetOfPowerSmoothingIsGivenBack(t *testing.T) {
-	const own = 10_000
-	hysteresis, device := float64(own), newHopper().mock().(*mock.Device)
-	n := mustOpen(t, newHopper()).(*node)
-	n.UseBallast(PowerFloor)
-	n.cards[0].Store(&card{Card: Card{Standard: 700}, handle: device})
-	device.GetFieldValuesFunc = func(fields []nvml.FieldValue) nvml.Return {
-		for i := range fields {
-			if fields[i].ValueType = uint32(nvml.VALUE_TYPE_UNSIGNED_INT); fields[i].FieldId != nvml.FI_PWR_SMOOTHING_ENABLED {
-				fields[i].Value[0] = 90
+	type smoothing struct {
+		on, active uint32
+		presets    [nvml.POWER_SMOOTHING_MAX_NUM_PROFILES][4]uint32
+	}
+	for _, byScope := range []bool{false, true} {
+		own := smoothing{active: 1}
+		for i := range uint32(len(own.presets)) {
+			own.presets[i] = [4]uint32{10 + i, 200 + i, 3000 + i, 10_000 + i}
+		}
+		now, device := own, newHopper().mock().(*mock.Device)
+		n := mustOpen(t, newHopper()).(*node)
+		n.UseBallast(PowerFloor)
+		n.cards[0].Store(&card{Card: Card{UUID: "GPU-1", Standard: 700}, handle: device})
+		device.GetFieldValuesFunc = func(fields []nvml.FieldValue) nvml.Return {
+			for i, field := range fields {
+				value, preset := uint32(90), now.active
+				if byScope {
+					preset = field.ScopeId
+				}
+				switch id := field.FieldId; {
+				case id == nvml.FI_PWR_SMOOTHING_ENABLED:
+					value = now.on
+				case id == nvml.FI_PWR_SMOOTHING_ACTIVE_PRESET_PROFILE:
+					value = now.active
+				case id >= 260 && id <= 263: // NVML_FI_PWR_SMOOTHING_PROFILE_* in nvml.h
+					value = now.presets[preset][id-260]
+				}
+				fields[i].ValueType = uint32(nvml.VALUE_TYPE_UNSIGNED_INT)
+				binary.NativeEndian.PutUint32(fields[i].Value[:], value)
 			}
+			return nvml.SUCCESS
 		}
-		return nvml.SUCCESS
-	}
-	device.PowerSmoothingUpdatePresetProfileParamFunc = func(p *nvml.PowerSmoothingProfile) nvml.Return {
-		if p.ParamId == nvml.POWER_SMOOTHING_PROFILE_PARAM_RAMP_DOWN_HYSTERESIS {
-			hysteresis = p.Value
+		device.PowerSmoothingUpdatePresetProfileParamFunc = func(p *nvml.PowerSmoothingProfile) nvml.Return {
+			now.presets[p.ProfileId][p.ParamId] = uint32(p.Value)
+			return nvml.SUCCESS
 		}
-		return nvml.SUCCESS
+		device.PowerSmoothingActivatePresetProfileFunc = func(p *nvml.PowerSmoothingProfile) nvml.Return { now.active = p.ProfileId; return nvml.SUCCESS }
+		device.PowerSmoothingSetStateFunc = func(s *nvml.PowerSmoothingState) nvml.Return { now.on = s.State; return nvml.SUCCESS }
+
+		dir := t.TempDir()
+		for range 2 { // the second agent finds splay's values
+			before := now
+			if must(t, OpenOwnLimits(dir, true).KeepPresets(n)); now != before {
+				t.Errorf("a look changed %v to %v", before, now)
+			}
+			must(t, n.SetLeast(0, 350))
+		}
+		for range 2 { // the second time, there is nothing to give back
+			_, err := Restore(n, OpenOwnLimits(dir, true))
+			if must(t, err); now != own {
+				t.Errorf("it has %v, and had %v", now, own)
+			}
+			own.presets[profile][0]++
+			now = own
+		}
 	}
-	device.PowerSmoothingActivatePresetProfileFunc = func(*nvml.PowerSmoothingProfile) nvml.Return { return nvml.SUCCESS }
-	device.PowerSmoothingSetStateFunc = func(*nvml.PowerSmoothingState) nvml.Return { return nvml.SUCCESS }
-	must(t, n.SetLeast(0, 350))
-	_, err := Restore(n, OpenOwnLimits(t.TempDir(), true))
-	must(t, err)
-	openbug.Expect(t, "the last preset of power smoothing is not restored", hysteresis != own, "its hysteresis is %v ms, and was %v", hysteresis, own)
 }

@@ -18,7 +18,7 @@ func Floor(node Node, own *OwnLimits) (int, error) {
 	return len(floored), errors.Join(err, own.failure())
 }
 
-// Restore gives every card that answers its own limit, and no least draw. It returns what Floor does.
+// Restore gives every card that answers its own limit and preset, and no least draw. It returns what Floor does.
 func Restore(node Node, own *OwnLimits) (int, error) {
 	if err := own.failure(); err != nil {
 		return 0, err
@@ -34,7 +34,7 @@ func Restore(node Node, own *OwnLimits) (int, error) {
 	if own.governed || own.Taken() {
 		err = errors.Join(err, own.gaveBack(restored, err == nil))
 	}
-	return len(restored), errors.Join(err, own.failure())
+	return len(restored), errors.Join(err, own.GiveBackPresets(node), own.failure())
 }
 
 // SetLimits gives every card that answers a limit, and no least draw.

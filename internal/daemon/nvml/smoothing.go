@@ -91,6 +91,80 @@ func (c *card) planPowerFloor(watts site.Watts) (steps []func() error, _ error) 
 	return steps, nil
 }
 
+// presetParams are the parameters that splay writes, in the order of [Preset.Params], and presetFields read them.
+var (
+	presetParams = [...]uint32{
+		nvml.POWER_SMOOTHING_PROFILE_PARAM_PERCENT_TMP_FLOOR, nvml.POWER_SMOOTHING_PROFILE_PARAM_RAMP_UP_RATE,
+		nvml.POWER_SMOOTHING_PROFILE_PARAM_RAMP_DOWN_RATE, nvml.POWER_SMOOTHING_PROFILE_PARAM_RAMP_DOWN_HYSTERESIS,
+	}
+	presetFields = [...]uint32{
+		nvml.FI_PWR_SMOOTHING_PROFILE_PERCENT_TMP_FLOOR, nvml.FI_PWR_SMOOTHING_PROFILE_RAMP_UP_RATE,
+		nvml.FI_PWR_SMOOTHING_PROFILE_RAMP_DOWN_RATE, nvml.FI_PWR_SMOOTHING_PROFILE_RAMP_DOWN_HYST_VAL,
+	}
+)
+
+// Preset makes the last preset the active one while it reads. NVML does not say whether the
+// fields are those of the active preset or of the one that the scope names, and so both are the same.
+func (n *node) Preset(accelerator int) (*Preset, error) {
+	c, err := n.card(accelerator)
+	if err != nil {
+		return nil, err
+	}
+	state, status := c.fields(nvml.POWER_SCOPE_GPU, nvml.FI_PWR_SMOOTHING_ENABLED, nvml.FI_PWR_SMOOTHING_ACTIVE_PRESET_PROFILE)
+	if status != nvml.SUCCESS || sitesOwn(state[0], state[1]) || !n.hasSmoothing() {
+		return nil, nil // planPowerFloor stops at the same
+	}
+	preset := &Preset{Active: uint32(state[1])}
+	if err := c.activate(profile); err != nil {
+		return nil, err
+	}
+	values, status := c.fields(profile, presetFields[:]...)
+	if err := c.activate(preset.Active); err != nil {
+		return nil, err
+	} else if status != nvml.SUCCESS {
+		return nil, fmt.Errorf("read accelerator %d's last preset of power smoothing: %w", accelerator, status)
+	}
+	copy(preset.Params[:], values)
+	return preset, nil
+}
+
+func (n *node) SetPreset(accelerator int, preset Preset) error {
+	c, err := n.card(accelerator)
+	if err != nil || !n.hasSmoothing() {
+		return err
+	}
+	state, status := c.fields(nvml.POWER_SCOPE_GPU, nvml.FI_PWR_SMOOTHING_ACTIVE_PRESET_PROFILE)
+	if status != nvml.SUCCESS {
+		return fmt.Errorf("read accelerator %d's power smoothing: %w", accelerator, status)
+	}
+	if state[0] == profile { // or else the site has chosen another since
+		if err := c.smooth(false); err != nil {
+			return err
+		}
+		err = c.activate(preset.Active)
+	}
+	for i, id := range presetParams {
+		if status := c.handle.PowerSmoothingUpdatePresetProfileParam(profileParam(id, preset.Params[i])); status != nvml.SUCCESS {
+			err = errors.Join(err, fmt.Errorf("put back accelerator %d's last preset of power smoothing: %w", accelerator, status))
+		}
+	}
+	return err
+}
+
+// hasSmoothing reports whether the driver has the calls. One that it lacks would end the process.
+func (n *node) hasSmoothing() bool {
+	return n.library.Extensions().LookupSymbol("nvmlDevicePowerSmoothingSetState") == nil
+}
+
+func (c *card) activate(preset uint32) error {
+	param := profileParam(0, 0)
+	param.ProfileId = preset
+	if status := c.handle.PowerSmoothingActivatePresetProfile(param); status != nvml.SUCCESS {
+		return fmt.Errorf("choose preset %d of its power smoothing: %w", preset, status)
+	}
+	return nil
+}
+
 func profileParam(id uint32, value float64) *nvml.PowerSmoothingProfile {
 	param := nvml.PowerSmoothingProfile{ProfileId: profile, ParamId: id, Value: value}
 	param.Version = nvml.STRUCT_VERSION(param, 1)

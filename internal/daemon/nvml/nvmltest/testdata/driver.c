@@ -183,6 +183,10 @@ static nvmlReturn_t read_field(card *c, nvmlFieldValue_t *f) {
 	switch (f->fieldId) {
 	case NVML_FI_PWR_SMOOTHING_ENABLED: *value = c->smoothing; return NVML_SUCCESS;
 	case NVML_FI_PWR_SMOOTHING_ACTIVE_PRESET_PROFILE: *value = c->preset; return NVML_SUCCESS;
+	case NVML_FI_PWR_SMOOTHING_PROFILE_PERCENT_TMP_FLOOR: *value = c->floor_percent; return NVML_SUCCESS;
+	case NVML_FI_PWR_SMOOTHING_PROFILE_RAMP_UP_RATE: *value = c->ramp_up; return NVML_SUCCESS;
+	case NVML_FI_PWR_SMOOTHING_PROFILE_RAMP_DOWN_RATE: *value = c->ramp_down; return NVML_SUCCESS;
+	case NVML_FI_PWR_SMOOTHING_PROFILE_RAMP_DOWN_HYST_VAL: *value = c->hysteresis_ms; return NVML_SUCCESS;
 	case NVML_FI_PWR_SMOOTHING_APPLIED_TMP_CEIL: *value = c->limit_mw / 1000; return NVML_SUCCESS;
 	case NVML_FI_PWR_SMOOTHING_MIN_PERCENT_TMP_FLOOR_SETTING: *value = 0; return NVML_SUCCESS;
 	case NVML_FI_PWR_SMOOTHING_MAX_PERCENT_TMP_FLOOR_SETTING: *value = 90; return NVML_SUCCESS;
