@@ -12,6 +12,6 @@ Refusing the first try was built, and failed on real processes. A failed card's 
 
 An independent tester (a model) found that the refused agent exited with 3, so its unit restarted it every second and each try sent the site to its floors. It now exits with 2, which the unit does not restart, so an operator must start it once there is room.
 
-**Not covered.** An enrolled node that goes into the shadow beside such a card still waits, until the card is reset, the cap is raised or its mode is put back. `TestANodeThatEntersTheShadowBesideFailedAcceleratorsIsAnswered` in `allocator` shows that its peak is never covered, and is expected to fail.
+**An enrolled node that went into the shadow** beside such a card waited in the same way. The leader cannot undo that change, since it cannot tell whether the node's limits have been raised, as `splay unlimit` does whatever the answer. So it answers the repeats with the reason and changes nothing. An agent whose cards are still at their floor then enrols again in its old mode, which frees the watts, and exits with 2. A node that has been unlimited goes on asking, since it may draw its peak. So does an agent of c5e4e74.
 
-**Test.** `TestANodeThatDoesNotFitBesideAFailedAcceleratorIsRefused`.
+**Tests.** `TestANodeThatDoesNotFitBesideAFailedAcceleratorIsRefused` and `TestANodeThatEntersTheShadowBesideFailedAcceleratorsIsAnswered`.

@@ -56,3 +56,32 @@ func TestANodeOfStandInCardsIsKnownAndAwaitedWhileItCalibrates(t *testing.T) {
 	unchanged()
 	s.refuses("submit --gpus 4 -- true", "only 0 take jobs")
 }
+
+func TestANodeThatEntersTheShadowBesideFailedAcceleratorsIsAnswered(t *testing.T) {
+	s := newCardSite(t)
+	s.startAgent()
+	seeds, _, _ := strings.Cut(s.config, "\n")
+	start := func(mode string) *daemon {
+		s.write("n2.yaml", fmt.Sprintf("%s\nca_file: splay/ca.pem\ntoken_file: enrol.token\nname: n2\ndata_dir: n2\nmode: %s\nhook: '@%s-n2'\nsimulate: true\n"+
+			"hardware: {gpus: 1, base_w: 100, idle_w: 50, floor_w: 200, peak_w: 1000, overshoot: 0.05}", seeds, mode, s.hookPrefix()))
+		return s.start("agent --config n2.yaml")
+	}
+	second := start("adopt")
+	s.eventually("it is heard", func() bool { return strings.Count(s.run("nodes -o json"), "NODE_STATE_READY") == 2 })
+	second.stop()
+	defer s.busy()()
+	s.eventually("the limits are raised", func() bool { return s.limits(0, 600, 700) })
+	s.Cards[0].Lost.Store(1)
+	defer s.Cards[0].Lost.Store(0)
+	s.shows("nodes", "accelerator 0 out of service")
+	s.try("cap set 5625W") // a floor of 4,424 W, a peak of 1,150 W, and 51 W more
+
+	second = start("shadow")
+	s.eventually("it is refused", func() bool { return strings.Contains(second.output(), "start this agent again") })
+	if _ = second.end(0); strings.Contains(s.run("nodes -o json"), "SHADOW") {
+		t.Error("the node is still listed in the shadow")
+	}
+	if code := second.cmd.ProcessState.ExitCode(); code != 2 || !strings.Contains(second.output(), "failed accelerators hold") {
+		t.Errorf("it exited with %d: %s", code, second.output())
+	}
+}

@@ -1,10 +1,13 @@
 package agentd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
+	"strings"
 	"time"
 
 	pb "splay/api/splayv1"
@@ -12,6 +15,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/daemon/guardd"
 	"splay/internal/daemon/nvml"
+	"splay/internal/daemon/translate"
 )
 
 // inMode returns hardware as a mode uses it. In the shadow a node may draw its peak at any time,
@@ -66,6 +70,12 @@ func (m *machine) changeMode(ctx context.Context, config *Config) error {
 		time.Sleep(m.guard.Hardware.Actuation)
 	}
 	next, err := m.enrolInMode(ctx, config.mode, m.guard.Hardware, config.Controllers, config.Advertise)
+	if errors.Is(err, errCrowdedOut) { // its peak would stay reserved, and keep every other node low
+		if _, err := m.enrolInMode(ctx, m.record.Mode, m.record.Hardware, config.Controllers, config.Advertise); err != nil {
+			return err
+		}
+		return fmt.Errorf("%w: %w, and then start this agent again", ErrConfig, err)
+	}
 	if _, refused := errors.AsType[*client.Error](err); refused {
 		if ours && m.record.Mode == site.Shadow && config.mode != site.Shadow && !client.Unknown(err) {
 			giveBack()
@@ -106,8 +116,20 @@ func (m *machine) enrolAs(ctx context.Context, request *pb.EnrolRequest, seeds [
 		return err
 	}
 	defer api.Close()
-	return persist(ctx, "change to mode "+site.Mode(request.GetMode()).String(), func() error {
+	var crowded error
+	err = persist(ctx, "change to mode "+site.Mode(request.GetMode()).String(), func() error {
 		_, err := api.Enrol(ctx, request)
+		if failure, ok := errors.AsType[*client.Error](err); ok && strings.Contains(failure.Message, translate.CrowdedOut) && m.staysAtFloor() {
+			crowded, err = fmt.Errorf("%w: %s", errCrowdedOut, failure.Message), nil
+		}
 		return err
 	})
+	return cmp.Or(err, crowded)
+}
+
+var errCrowdedOut = errors.New("the node cannot go into the shadow")
+
+// staysAtFloor reports whether the node can give up a change into the shadow, since nothing has raised its limits.
+func (m *machine) staysAtFloor() bool {
+	return m.record.Mode != site.Shadow && !guardd.Unlimited(filepath.Dir(m.record.path))
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 
@@ -19,6 +20,8 @@ import (
 // Those watts show in full only once a recount has lowered every other limit, so no first try can be judged.
 // Only the leader knows them, so it is asked to answer.
 //
+// An enrolled node that asks again for the shadow is only told so. Its agent puts its mode back, if its limits are still splay's.
+//
 // It also answers a new machine that asks for the name of a forgotten node.
 func (s *service) turnAway(ctx context.Context, q *pb.EnrolRequest, proof string, stuck []site.Watts) (_ *pb.EnrolResponse, answered bool, _ error) {
 	now, err := s.latest(ctx)
@@ -29,7 +32,8 @@ func (s *service) turnAway(ctx context.Context, q *pb.EnrolRequest, proof string
 	if err := s.keepName(ctx, node); err != nil {
 		return nil, true, err
 	}
-	if node == nil || node.Proof != proof || now.State.Covered(node) || callerOf(ctx).Role == auth.Node {
+	enrolled := callerOf(ctx).Role == auth.Node
+	if node == nil || node.Proof != proof || now.State.Covered(node) || enrolled && !repeatsShadow(q, node) {
 		return nil, false, nil
 	}
 	if leader, elsewhere := s.leaderElsewhere(ctx); elsewhere && now.State.Total().OutOfService > 0 {
@@ -40,12 +44,22 @@ func (s *service) turnAway(ctx context.Context, q *pb.EnrolRequest, proof string
 	if held == 0 {
 		return nil, false, nil
 	}
+	if enrolled {
+		return nil, true, connect.Errorf(connect.CodeDeadlineExceeded,
+			"the caps have no room for the peak of %s, %s %v; reset those, which `splay nodes` lists, or raise the cap", node.Name, translate.CrowdedOut, held)
+	}
 	if _, err := outcome(s.commit(ctx, state.Command{RemoveNode: &state.RemoveNode{Node: node.ID}})); err != nil {
 		return nil, true, err
 	}
 	s.forgetLatest()
 	return nil, true, connect.Errorf(connect.CodeFailedPrecondition,
 		"the caps have no room for the floor of %s, %s %v; reset those, which `splay nodes` lists, or raise the cap", node.Name, translate.CrowdedOut, held)
+}
+
+// repeatsShadow reports whether an agent asks for the shadow, and says nothing that the state lacks.
+func repeatsShadow(q *pb.EnrolRequest, node *state.Node) bool {
+	return site.Mode(q.GetMode()) == site.Shadow && node.Mode == site.Shadow && !q.GetByCommand() && q.GetSettledIn() == 0 &&
+		translate.Hardware(q.GetHardware()) == node.Hardware && q.GetForeignGpus() == node.Foreign && slices.Equal(q.GetOutOfService(), indexes(node.OutOfService))
 }
 
 // crowdsOut returns the stuck watts under the feeder's cap or the site's, if they and the floors pass it, or else 0.

@@ -112,7 +112,7 @@ func (n *node) Preset(accelerator int) (*Preset, error) {
 	}
 	state, status := c.fields(nvml.POWER_SCOPE_GPU, nvml.FI_PWR_SMOOTHING_ENABLED, nvml.FI_PWR_SMOOTHING_ACTIVE_PRESET_PROFILE)
 	if status != nvml.SUCCESS || sitesOwn(state[0], state[1]) || !n.hasSmoothing() {
-		return nil, nil // planPowerFloor stops at the same
+		return nil, nil //nolint:nilerr // a power floor stops at the same, before any write
 	}
 	preset := &Preset{Active: uint32(state[1])}
 	if err := c.activate(profile); err != nil {

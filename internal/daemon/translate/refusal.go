@@ -1,5 +1,5 @@
 package translate
 
-// CrowdedOut is in the refusal of a new node that does not fit beside failed accelerators.
+// CrowdedOut is in the answer to a node whose floor does not fit beside failed accelerators.
 // Its agent must not try again by itself, since every try sends the site to its floors.
 const CrowdedOut = "since failed accelerators hold"

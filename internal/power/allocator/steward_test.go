@@ -8,7 +8,6 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/level"
-	"splay/test/openbug"
 )
 
 // calm returns a settled world in which every lapse is counted.
@@ -313,8 +312,8 @@ func TestANodeThatFitsBesideFailedAcceleratorsIsCovered(t *testing.T) {
 	w.until(10*time.Second, "the new floor is covered", func() bool { return w.book.Covered == w.book.Enrolled })
 }
 
-// A node that goes into the shadow enrols again with its peak for its floor, and is answered once that is covered.
-func TestANodeThatEntersTheShadowBesideFailedAcceleratorsIsAnswered(t *testing.T) {
+// A node that goes into the shadow enrols again with its peak for its floor, which no recount may cover with a failed card's watts.
+func TestAPeakIsCoveredOnlyOnceItFitsBesideFailedAccelerators(t *testing.T) {
 	w := calm(t, plain())
 	for _, m := range w.fleet[1:] {
 		if m.most = 0; m.feeder == 0 {
@@ -327,12 +326,10 @@ func TestANodeThatEntersTheShadowBesideFailedAcceleratorsIsAnswered(t *testing.T
 	m := w.fleet[2]
 	w.book.Release(m.feeder, hardware.NodeFloor(), m.ticket)
 	ticket, err := w.book.Enrol(m.feeder, 1000)
-	if err != nil {
-		return // a refusal is an answer
+	w.must(err)
+	if w.run(time.Minute); w.book.Covered >= ticket {
+		t.Error("the peak is covered by watts that the failed accelerators hold")
 	}
-	w.run(time.Minute)
-	waits := w.book.Covered < ticket
 	w.must(w.book.SetCap(1700+1400, site.Surge{}))
 	w.until(10*time.Second, "a higher cap covers the peak", func() bool { return w.book.Covered == ticket })
-	openbug.Expect(t, "a node that enters the shadow beside a failed card waits for ever", waits, "after a minute its peak was neither covered nor refused")
 }
