@@ -13,6 +13,7 @@ No call holds a job up when no agent is there, and none raises for that.
 from __future__ import annotations
 
 import inspect
+import math
 import os
 import signal
 import socket
@@ -135,11 +136,11 @@ def checkpoint(within: float = 120.0) -> bool:
     If not, go on training and ask again after the next step. The answer is yes at
     most `within` seconds after the first time of asking. It never sleeps.
     """
-    if not within >= 0:
-        raise ValueError(f"within must be 0 or more seconds, not {within}")
+    if math.isnan(within):
+        raise ValueError("within must be a number of seconds, not nan")
     turn = _agent.turn  # read once, since a signal handler or another thread may take it
     if turn is None:
-        within = min(within, _LONGEST_WITHIN_S)
+        within = min(max(within, 0), _LONGEST_WITHIN_S)
         until = _agent.tell(b"checkpoint %d\n" % (within * 1e6), reply=b"turn")
         turn = _agent.turn = time.monotonic() + min(until, within)
     if time.monotonic() < turn:

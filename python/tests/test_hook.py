@@ -65,6 +65,11 @@ class HookTest(unittest.TestCase):
         self.assertEqual(agent.finish(), [b"checkpoint 60000000\n"] * 3)
         self.sleep.assert_not_called()
 
+    def test_a_checkpoint_whose_deadline_has_passed_goes_ahead(self):
+        agent = FakeAgent(self.address, b"turn 30000000\n")
+        self.assertTrue(splay.checkpoint(within=-0.5))
+        self.assertEqual(agent.finish(), [b"checkpoint 0\n"])
+
     def test_a_checkpoint_goes_ahead_with_no_agent(self):
         self.assertTrue(splay.checkpoint())
         self.assertRaises(ValueError, splay.checkpoint, float("nan"))
