@@ -3,17 +3,34 @@ groups:
   - name: splay-power
     rules:
       - alert: SplayDrawOverCap
-        expr: splay_draw_watts > splay_cap_in_force_watts
+        # Under a surge rating the draw is over the cap for about half of the time.
+        expr: |
+          (splay_draw_watts > splay_cap_in_force_watts unless splay_surge_ratio)
+          or splay_draw_watts > splay_cap_in_force_watts * splay_surge_ratio
+          or min_over_time(splay_surge_used_ratio[2m]) > 1
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: The measured draw is over the cap. Look for bad limits in `splay grants`, and check the nodes' configured overshoot and base draw.
+          summary: The measured draw is over the cap, and over any surge rating. Look for bad limits in `splay grants`, and check the nodes' configured overshoot and base draw.
       - alert: SplayFeederDrawOverCap
-        expr: splay_feeder_draw_watts > splay_feeder_cap_watts
+        expr: |
+          (splay_feeder_draw_watts > splay_feeder_cap_watts unless splay_feeder_surge_ratio)
+          or splay_feeder_draw_watts > splay_feeder_cap_watts * splay_feeder_surge_ratio
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: Feeder {{ $labels.feeder }} draws more than its cap.
+          summary: Feeder {{ $labels.feeder }} draws more than its cap, and than any surge rating allows.
+      - alert: SplayMeanDrawOverCap
+        # The 3% allows for the error in a mean of few scrapes.
+        expr: |
+          avg_over_time((splay_draw_watts / splay_cap_in_force_watts)[10m:])
+            > 1.03 + (splay_surge_ratio - 1) * splay_surge_seconds / 600
+          or avg_over_time((splay_feeder_draw_watts / splay_feeder_cap_watts)[10m:])
+            > 1.03 + (splay_feeder_surge_ratio - 1) * splay_feeder_surge_seconds / 600
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: The mean draw of the site, or of the feeder in this alert's labels, is further over the cap than its surge rating allows.
       - alert: SplayCapNotInForce
         expr: splay_cap_in_force_watts > splay_cap_watts
         for: 30s

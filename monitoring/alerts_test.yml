@@ -208,3 +208,32 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 80m
         exp_samples: [{labels: '{alertname="SplayBallastBurning"}', value: 1}]
+  - name: a rated site and feeder at their caps, then just over for good, then past their ratings
+    interval: 1m
+    input_series:
+      - {series: 'splay_controller_leader', values: '1x70'}
+      - {series: 'splay_controller_ready', values: '1x70'}
+      - {series: 'splay_cap_in_force_watts', values: '100x70'}
+      - {series: 'splay_surge_ratio', values: '1.25x70'}
+      - {series: 'splay_surge_seconds', values: '10x70'}
+      - {series: 'splay_feeder_cap_watts{feeder="0"}', values: '100x70'}
+      - {series: 'splay_feeder_surge_ratio{feeder="0"}', values: '1.25x70'}
+      - {series: 'splay_feeder_surge_seconds{feeder="0"}', values: '10x70'}
+      - {series: 'splay_draw_watts', values: '102x9 97x4 102x14 106x19 110x9 130x10'}
+      - {series: 'splay_feeder_draw_watts{feeder="0"}', values: '102x9 97x4 102x14 106x29 130x10'}
+      - {series: 'splay_surge_used_ratio', values: '0.3x9 1.2 0.3x38 1.5x9 0.3x10'}
+    promql_expr_test:
+      - expr: count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[30m]))
+        eval_time: 30m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 49m
+        exp_samples: [{labels: '{alertname="SplayMeanDrawOverCap"}', value: 2}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="SplayMeanDrawOverCap"})
+        eval_time: 55m
+        exp_samples: [{labels: '{alertname="SplayDrawOverCap"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="SplayMeanDrawOverCap"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="SplayDrawOverCap"}', value: 1}
+          - {labels: '{alertname="SplayFeederDrawOverCap"}', value: 1}

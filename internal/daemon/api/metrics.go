@@ -190,6 +190,7 @@ func (m series) site(replicated *state.State, n news) {
 	if site.GetCapInForceW() > 0 {
 		m.gauge("cap_watts", "The site's cap as last ordered.", site.GetCapW())
 		m.gauge("cap_in_force_watts", "The cap that the grants are known to be under.", site.GetCapInForceW())
+		m.rating("", site.GetSurgeInForce())
 	}
 	m.with("what", "power").gauge("restore_held", "Whether a restore still holds the power, or the queue.", truth(site.GetPowerHeld()))
 	m.with("what", "queue").gauge("restore_held", "Whether a restore still holds the power, or the queue.", truth(site.GetQueueHeld()))
@@ -259,12 +260,21 @@ func (m series) site(replicated *state.State, n news) {
 		m.gauge("feeder_share_watts", "The most that the feeder's nodes can hold, floors included.", f.GetChargeW())
 		if f.GetCapW() > 0 {
 			m.gauge("feeder_cap_watts", "The feeder's own cap as last ordered.", f.GetCapW())
+			m.rating("feeder_", f.GetSurgeInForce())
 		}
 		if f.AgeS != nil {
 			m.gauge("feeder_draw_watts", "The feeder's measured draw.", f.GetDrawW())
 			m.gauge("feeder_granted_watts", "The sum of the feeder's grants as last reported.", f.GetGrantedW())
 			m.gauge("feeder_level_ratio", "The limit of a computing accelerator, over its peak.", f.GetLevel())
 		}
+	}
+}
+
+// rating reports a surge rating, if there is one.
+func (m series) rating(prefix string, surge *pb.Surge) {
+	if surge != nil {
+		m.gauge(prefix+"surge_ratio", "How many times its cap the feed may carry, by the surge rating in force.", surge.GetRatio())
+		m.gauge(prefix+"surge_seconds", "For how long it may carry that.", surge.GetSeconds())
 	}
 }
 

@@ -260,3 +260,19 @@ func TestMetricsAreWellFormedAndOnlyTheLeadersCoverTheSite(t *testing.T) {
 		t.Errorf("without a token: %d", status)
 	}
 }
+
+func TestTheMetricsGiveTheRatingsInForce(t *testing.T) {
+	s := start(t)
+	token := s.Cluster.Sign(auth.Founder)
+	if _, text := fetch(t, s, s.Leader(), token, "/metrics", ""); strings.Contains(text, "surge_ratio") {
+		t.Errorf("with no rating:\n%s", text)
+	}
+	fetch(t, s, 1, token, "/splay.v1.Splay/SetCap", `{"cap_w": 64000, "surge": {"ratio": 1.25, "seconds": 10}}`)
+	fetch(t, s, 1, token, "/splay.v1.Splay/SetCap", `{"feeder": 0, "cap_w": 40000, "surge": {"ratio": 1.5, "seconds": 5}}`)
+	_, text := fetch(t, s, s.Leader(), token, "/metrics", "")
+	for _, line := range []string{"surge_ratio 1.25", "surge_seconds 10", `feeder_surge_ratio{feeder="0"} 1.5`, `feeder_surge_seconds{feeder="0"} 5`} {
+		if !strings.Contains(text, "\nsplay_"+line+"\n") {
+			t.Errorf("there is no %s in\n%s", line, text)
+		}
+	}
+}
