@@ -1782,7 +1782,9 @@ type ReadLogsResponse struct {
 	Retried bool   `protobuf:"varint,5,opt,name=retried,proto3" json:"retried,omitempty"`
 	Node    uint32 `protobuf:"varint,6,opt,name=node,proto3" json:"node,omitempty"`
 	// Of what is said about the job; the output itself is the node's.
-	Freshness     *Freshness `protobuf:"bytes,7,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Freshness *Freshness `protobuf:"bytes,7,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// The offset that the output had reached, or 0 if the node did not say.
+	Written       uint64 `protobuf:"varint,8,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1864,6 +1866,13 @@ func (x *ReadLogsResponse) GetFreshness() *Freshness {
 		return x.Freshness
 	}
 	return nil
+}
+
+func (x *ReadLogsResponse) GetWritten() uint64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
 }
 
 type ListOffsetsRequest struct {
@@ -2528,7 +2537,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04node\x18\x05 \x01(\rR\x04node\"\xd4\x01\n" +
+	"\x04node\x18\x05 \x01(\rR\x04node\"\xee\x01\n" +
 	"\x10ReadLogsResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
@@ -2537,7 +2546,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\bR\x03end\x12\x18\n" +
 	"\aretried\x18\x05 \x01(\bR\aretried\x12\x12\n" +
 	"\x04node\x18\x06 \x01(\rR\x04node\x121\n" +
-	"\tfreshness\x18\a \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\"\x9b\x01\n" +
+	"\tfreshness\x18\a \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x18\n" +
+	"\awritten\x18\b \x01(\x04R\awritten\"\x9b\x01\n" +
 	"\x12ListOffsetsRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x1b\n" +

@@ -92,6 +92,7 @@ func (r logReader) read(ctx context.Context, request *pb.ReadLogsRequest) (*pb.R
 func (s *session) readLogs(ctx context.Context, request *pb.ReadLogsRequest, follow bool, show func(*pb.ReadLogsResponse) error) error {
 	reader := logReader{session: s, follow: follow, pinned: request.GetAttempt() != 0}
 	pinned, stale, begun := reader.pinned, false, false
+	var until uint64 // without follow, the output that there was at first
 	for {
 		piece, err := reader.read(ctx, request)
 		if err != nil {
@@ -109,7 +110,8 @@ func (s *session) readLogs(ctx context.Context, request *pb.ReadLogsRequest, fol
 			Id: request.GetId(), Rank: request.GetRank(), Attempt: piece.GetAttempt(), Node: piece.GetNode(), Offset: piece.GetNextOffset(),
 		}
 		if len(piece.GetData()) > 0 {
-			if err := show(piece); err != nil {
+			until = cmp.Or(until, piece.GetWritten())
+			if err := show(piece); err != nil || !follow && until != 0 && piece.GetNextOffset() >= until {
 				return err
 			}
 			continue

@@ -75,3 +75,26 @@ func TestStaleWordOfAJobsOutputIsMarked(t *testing.T) {
 		t.Errorf("got %v, and %q", err, &notes)
 	}
 }
+
+// chattyJob has written three bytes, and writes two more for each that is read, up to 99.
+type chattyJob struct{ pb.SplayClient }
+
+func (chattyJob) ReadLogs(_ context.Context, q *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
+	if q.GetOffset() == 99 {
+		return &pb.ReadLogsResponse{Attempt: 1, Node: 1, End: true}, nil
+	}
+	return &pb.ReadLogsResponse{Attempt: 1, Node: 1, Data: []byte("x"), NextOffset: q.GetOffset() + 1, Written: min(3+2*q.GetOffset(), 99)}, nil
+}
+
+func TestOnlyAFollowerReadsWhatIsWrittenLater(t *testing.T) {
+	for follow, want := range map[bool]int{false: 3, true: 99} {
+		s, got := &session{Client: &client.Client{SplayClient: chattyJob{}}, cmd: &cobra.Command{}}, 0
+		err := s.readLogs(t.Context(), &pb.ReadLogsRequest{Id: 1}, follow, func(piece *pb.ReadLogsResponse) error {
+			got += len(piece.GetData())
+			return nil
+		})
+		if got != want || err != nil {
+			t.Errorf("with follow %v, got %d bytes and %v, want %d", follow, got, err, want)
+		}
+	}
+}

@@ -116,7 +116,7 @@ func (s *service) ReadLogs(ctx context.Context, q *pb.ReadLogsRequest) (*pb.Read
 	case err != nil:
 		return nil, connect.Errorf(connect.CodeUnavailable, "node %s, which has the output, cannot be read: %v", node.Name, err)
 	}
-	response.Data, response.NextOffset = piece.Data, uint64(piece.Next)
+	response.Data, response.NextOffset, response.Written = piece.Data, uint64(piece.Next), uint64(piece.Written)
 	response.End = ended && len(piece.Data) == 0
 	response.Retried = response.GetEnd() && (attempt < job.Attempt || job.State == state.Queued)
 	return response, nil

@@ -58,7 +58,7 @@ declare namespace pb {
   interface WaitJobRequest { id: string; while_state: string; timeout_s: number; }
   interface WaitJobResponse { freshness?: Freshness; job?: Job; }
   interface ReadLogsRequest { id: string; rank: number; attempt: number; offset: string; node: number; }
-  interface ReadLogsResponse { data: string; next_offset: string; attempt: number; end: boolean; retried: boolean; node: number; freshness?: Freshness; }
+  interface ReadLogsResponse { data: string; next_offset: string; attempt: number; end: boolean; retried: boolean; node: number; freshness?: Freshness; written: string; }
   interface ListOffsetsRequest { consistency: string; job: string; page_size: number; page_token: string; }
   interface ListOffsetsResponse { freshness?: Freshness; offsets: Array<Offset>; next_page_token: string; }
   interface ListEnergyRequest { consistency: string; page_size: number; page_token: string; }

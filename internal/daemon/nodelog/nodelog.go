@@ -29,6 +29,8 @@ type Piece struct {
 	// Next is where the following piece begins. It is further on than the length
 	// of Data accounts for if the node has dropped old output.
 	Next int64 `json:"next"`
+	// Written is how far the output had come. It is 0 from an agent of c5e4e74.
+	Written int64 `json:"written"`
 }
 
 // Source reads at most limit bytes of a task's output, from offset. It returns

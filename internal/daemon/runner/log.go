@@ -35,20 +35,24 @@ func (r *Runner) ReadLog(job site.JobID, attempt uint32, offset int64, limit int
 	if !current {
 		_ = dir.load(resultFile, &ended) // without it, the log ends with its last piece
 	}
-	for _, p := range append(dir.pieces(), piece{from: ended.LogEnd}) {
+	pieces, written := append(dir.pieces(), piece{from: ended.LogEnd}), int64(0)
+	for _, p := range pieces {
+		written = max(written, p.from+p.size)
+	}
+	for _, p := range pieces {
 		if offset < p.from {
 			note := fmt.Appendf(nil, "splay: %d bytes of output were dropped here\n", p.from-offset)
-			return nodelog.Piece{Data: note, Next: p.from}, nil
+			return nodelog.Piece{Data: note, Next: p.from, Written: written}, nil
 		}
 		if left := p.from + p.size - offset; left > 0 {
 			data, err := dir.readPiece(p.from, offset, min(left, int64(limit)))
 			if errors.Is(err, fs.ErrNotExist) {
 				continue // dropped just now
 			}
-			return nodelog.Piece{Data: data, Next: offset + int64(len(data))}, err
+			return nodelog.Piece{Data: data, Next: offset + int64(len(data)), Written: written}, err
 		}
 	}
-	return nodelog.Piece{Next: offset}, nil
+	return nodelog.Piece{Next: offset, Written: written}, nil
 }
 
 type piece struct{ from, size int64 }
