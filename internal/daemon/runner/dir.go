@@ -103,6 +103,20 @@ func (r *Runner) named(suffix string) ([]key, error) {
 	return keys, err
 }
 
+func (r *Runner) isSpent(k key) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.spent[k]
+}
+
+func (r *Runner) setSpent(k key, spent bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if delete(r.spent, k); spent {
+		r.spent[k] = true
+	}
+}
+
 func (d taskDir) path(name string) string { return filepath.Join(string(d), name) }
 
 // exists errs toward true, so that a failing disk starts nothing twice.

@@ -84,6 +84,8 @@ type Config struct {
 	findCgroup func() (cgroup, error)
 	// patience is how long the node tries for a task's command, and then for its account; 30 s if zero.
 	patience time.Duration
+	// diskPatience is how long a start waits for the disk; 30 s if zero.
+	diskPatience time.Duration
 	// findAccount is [Config.account] if nil.
 	findAccount func(c *Config, submitter string) (account, error)
 	// probeAccounts is nil unless each submitter has an account of their own to look up.
@@ -105,6 +107,7 @@ type Runner struct {
 
 	mu         sync.Mutex
 	tasks      map[key]*task // those that are listed or have not ended
+	spent      map[key]bool  // the attempts that have a directory, which a failing disk cannot tell
 	listed     []key
 	told       bool  // Run has been called
 	endedBytes int64 // of output, since the last early tidy
@@ -128,6 +131,7 @@ func Open(config Config) (*Runner, error) {
 		config.findCgroup = tasksCgroup
 	}
 	config.patience = cmp.Or(config.patience, 30*time.Second)
+	config.diskPatience = cmp.Or(config.diskPatience, 30*time.Second)
 	if config.findAccount == nil {
 		config.findAccount = (*Config).account
 	}
@@ -143,7 +147,7 @@ func Open(config Config) (*Runner, error) {
 	if err := errors.Join(os.MkdirAll(config.Dir, 0o700), os.Chmod(config.Dir, 0o700)); err != nil {
 		return nil, fmt.Errorf("task directory: %w", err)
 	}
-	r := &Runner{config: config, tasks: map[key]*task{}, untidy: make(chan struct{}, 1)}
+	r := &Runner{config: config, tasks: map[key]*task{}, spent: map[key]bool{}, untidy: make(chan struct{}, 1)}
 	if parent, err := config.findCgroup(); err == nil {
 		r.cgroups = parent
 	} else if os.Geteuid() == 0 {
@@ -157,7 +161,7 @@ func Open(config Config) (*Runner, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, k := range known {
-		if !r.dir(k).ended() {
+		if r.spent[k] = true; !r.dir(k).ended() {
 			var started start
 			_ = r.dir(k).load(startFile, &started) // without it, the task is lost anyway
 			r.add(wire.Task{Job: k.job, Attempt: k.attempt, Since: started.Since})
@@ -288,9 +292,7 @@ func (r *Runner) add(assigned wire.Task) *task {
 		if t.overran.Load() && result.State == wire.TaskStopped {
 			result.State = wire.TaskOverran
 		}
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		t.result, t.logBytes, t.supervisor = result, logBytes, 0
+		t.end(result, logBytes)
 	})
 	return t
 }

@@ -40,9 +40,10 @@ type task struct {
 
 	wanted  context.Context // done once the task is to end
 	stop    context.CancelFunc
-	killed  atomic.Bool // it is to end with no grace period
-	overran atomic.Bool // an agent has stopped it for its time limit
-	claim   uint64      // set before its command begins
+	killed  atomic.Bool  // it is to end with no grace period
+	overran atomic.Bool  // an agent has stopped it for its time limit
+	claim   uint64       // set before its command begins
+	phase   atomic.Int32 // of its start: see [task.timeDisk]
 
 	// The runner's lock guards these.
 	listed     bool
@@ -54,7 +55,7 @@ type task struct {
 // live sees the task through from wherever its directory says that it has got
 // to. It returns the zero result if ctx is done first.
 func (t *task) live(ctx context.Context) result {
-	if !t.dir.exists() {
+	if !t.runner.isSpent(key{t.Job, t.Attempt}) || !t.dir.exists() {
 		if ended, started := t.startOnce(ctx); !started {
 			return ended
 		}
@@ -95,16 +96,22 @@ func (t *task) live(ctx context.Context) result {
 // startOnce starts a task that the disk does not show, or else returns how it has ended:
 // the zero result if ctx is done first.
 func (t *task) startOnce(ctx context.Context) (ended result, started bool) {
+	k := key{t.Job, t.Attempt}
+	enclosure := t.runner.enclosureOf(k)
+	claimed := t.timeDisk(ctx, enclosure)
+	t.claim = t.dir.claim()
+	claimed()
 	spec, account, unready := t.prepare(ctx)
 	defer t.keepClaiming(ctx, spec)()
-	enclosure := t.runner.enclosureOf(key{t.Job, t.Attempt})
 	// The disk may have gone back under a task that still runs.
 	if ctx.Err() != nil || (unready != nil || spec.StartedBefore) && !enclosure.clear(ctx) {
 		return result{}, false
 	}
+	defer t.timeDisk(ctx, enclosure)()
 	// The directory is this node's record that the attempt is spent, so it is on the
 	// disk before anything runs.
 	err := t.dir.create()
+	t.runner.setSpent(k, err == nil)
 	switch t.dir.dropClaim(); {
 	case err != nil:
 		err = unfitError{err}
@@ -114,6 +121,9 @@ func (t *task) startOnce(ctx context.Context) (ended result, started bool) {
 		err = unready
 	default:
 		err = t.begin(ctx, spec, account, enclosure)
+	}
+	if t.phase.Load() == givenUp {
+		err = errStalled
 	}
 	if errors.Is(err, errUnwanted) {
 		return t.finish(result{State: wire.TaskUnstarted}, ""), false
@@ -131,6 +141,16 @@ func (t *task) setSupervisor(pid int) {
 	t.runner.mu.Lock()
 	defer t.runner.mu.Unlock()
 	t.supervisor = pid
+}
+
+// end makes a task's result known, unless it has one already.
+func (t *task) end(ended result, logBytes int64) {
+	t.runner.mu.Lock()
+	defer t.runner.mu.Unlock()
+	if t.result.State == 0 {
+		t.result = ended
+	}
+	t.logBytes, t.supervisor = logBytes, 0
 }
 
 // prepare gets all that must come from outside the node before the task can start.
@@ -153,7 +173,6 @@ func (t *task) prepare(ctx context.Context) (spec Spec, found account, err error
 // cannot reach the API would hold its tasks for ever, so in the end the fault is put down to the node.
 func (t *task) fetch(ctx context.Context) (Spec, error) {
 	config := &t.runner.config
-	t.claim = t.dir.claim()
 	failingSince := clock.Now()
 	for backoff := pollEvery; t.wanted.Err() == nil; backoff = min(2*backoff, 5*time.Second) {
 		try, done := context.WithTimeout(ctx, fetchTimeout)
@@ -246,6 +265,9 @@ func (t *task) start(ctx context.Context, launch launch, spec Spec) error {
 		return err
 	}
 	return t.handOver(ctx, spec, func() error {
+		if !t.phase.CompareAndSwap(readying, handedOver) {
+			return errStalled
+		}
 		if spec.StopAfter > 0 {
 			launch.StopAt = clock.Now().Add(spec.StopAfter)
 		}

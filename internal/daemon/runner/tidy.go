@@ -58,7 +58,7 @@ func (r *Runner) tidy(now time.Time) {
 		switch info, err := os.Stat(dir.path(resultFile)); {
 		case assigned || err != nil:
 		case now.Sub(info.ModTime()) > keepEnded:
-			_ = os.RemoveAll(string(dir))
+			r.setSpent(k, os.RemoveAll(string(dir)) != nil)
 		default:
 			if bytes := dir.logBytes(); bytes > 0 {
 				logs, total = append(logs, endedLog{dir, info.ModTime(), bytes}), total+bytes

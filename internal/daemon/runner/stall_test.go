@@ -1,0 +1,63 @@
+package runner
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"splay/internal/power/wire"
+)
+
+func TestADiskThatAnswersOnlyWithErrorsMakesItsNodeUnfit(t *testing.T) {
+	r := newRig(t, shell("true"))
+	r.expectEnd(wire.TaskDone, 0)
+	must(t, os.RemoveAll(r.config.Dir))
+	must(t, os.Symlink(r.config.Dir, r.config.Dir)) // no path through a loop can be looked up
+	defer os.Remove(r.config.Dir)
+	r.next(shell("true"))
+	r.expectEnd(wire.TaskUnfit, 0)
+}
+
+// stalledRig's task waits just before its hand-over until thaw is called, since its warden is slow to open a FIFO.
+func stalledRig(t *testing.T, patience time.Duration) (r *rig, thaw func()) {
+	fifo := filepath.Join(t.TempDir(), "stall")
+	must(t, unix.Mkfifo(fifo, 0o600))
+	self, err := os.Executable()
+	must(t, err)
+	r = newRig(t, shell("touch began"), func(c *Config) {
+		c.diskPatience, c.Warden = patience, []string{"/bin/sh", "-c", `: <"$1"; exec "$0" ward`, self, fifo}
+	})
+	thaw = func() {
+		writer, err := os.OpenFile(fifo, os.O_RDWR, 0)
+		must(t, err)
+		r.await("the record of the end", r.dir(key{12, 1}).ended)
+		must(t, writer.Close())
+	}
+	t.Cleanup(thaw)
+	return r, thaw
+}
+
+func TestATaskThatItsDiskHoldsUpIsGivenBackAndNeverBegins(t *testing.T) {
+	r, thaw := stalledRig(t, time.Second)
+	r.expectEnd(wire.TaskUnfit, 0)
+	thaw()
+	r.Close()
+	r.open()
+	r.assign()
+	r.expectEnd(wire.TaskUnfit, 0)
+	r.expectOutput("its disk does not answer")
+	if _, err := os.Stat(filepath.Join(r.scratch, "began")); err == nil {
+		t.Error("it began")
+	}
+}
+
+func TestAStopEndsATaskThatItsDiskHoldsUp(t *testing.T) {
+	r, _ := stalledRig(t, time.Hour)
+	r.await("the directory", r.dir(key{12, 1}).exists)
+	r.task.Stop = true
+	r.assign()
+	r.expectEnd(wire.TaskUnfit, 0)
+}
