@@ -14,10 +14,13 @@ func TestACallThatAFrozenControllerFindsIsAsOldAsTheFreeze(t *testing.T) {
 	if _, err := c.leader().try(state.Command{DrawTicket: true}); err != nil {
 		t.Fatal(err)
 	}
+	if _, err := c.leader().try(submit("later", 1)); err != nil {
+		t.Fatal(err)
+	}
 	c.run(time.Second)
 	expect := func(when string, want uint64) {
-		if tickets, delayed := frozen.Arrival(c.now); tickets != want || delayed != (want == 0) {
-			t.Errorf("%s, a call comes after %d tickets; delayed: %v", when, tickets, delayed)
+		if place, delayed := frozen.Arrival(c.now); place.Number != want || uint64(place.LastJob) != want || delayed != (want == 0) {
+			t.Errorf("%s, a call comes after %+v; delayed: %v", when, place, delayed)
 		}
 	}
 	expect("as it wakes", 0)

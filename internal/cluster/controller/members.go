@@ -87,7 +87,11 @@ func (c *Controller) Standing() consensus.Standing { return fromRaft(c, (*consen
 
 // beginReform reads first, so that an old membership is not taken for the change.
 func (c *Controller) beginReform(now mono.Time, id site.ControllerID, done func(error), propose func(*consensus.Node) error, shows func() bool) {
+	before := c.state.Tickets()
 	c.Read(now, func(_ View, err error) {
+		if err == nil && c.state.Overtaken(&state.Command{Member: id}, before) != nil {
+			err = ErrUnavailable // a later order came while this controller was held up
+		}
 		if err != nil {
 			done(err)
 			return

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"splay/internal/cluster/consensus"
+	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
 )
 
@@ -53,6 +54,25 @@ func TestALateAdditionUndoesNoLaterOrder(t *testing.T) {
 		if member, _ := leader.Members().Find(fresh.id); member.Address != orders[len(orders)-1] {
 			t.Errorf("after the orders %q, it is at %q", orders, member.Address)
 		}
+	}
+}
+
+func TestARemovalThatIsHeldUpAfterItsTurnGivesWayToALaterOrder(t *testing.T) {
+	c := newCluster(t, 1, testSite(1))
+	leader, slow, fresh := c.leader(), c.follower(), c.add()
+	leader.AddController(c.now, fresh.id, "there", func(error) {})
+	c.run(2 * time.Second)
+	slow.stuck = true
+	drawn, _ := leader.try(state.Command{DrawTicket: true})
+	if result, err := leader.try(state.Command{Member: fresh.id, Ticket: drawn.Ticket}); err != nil || result.Refusal != nil {
+		t.Fatal(err, result.Refusal)
+	}
+	slow.stuck = false
+	var outcome error
+	slow.RemoveController(c.now, fresh.id, func(err error) { outcome = err })
+	c.run(ReformTimeout)
+	if _, member := leader.Members().Find(fresh.id); !member || !errors.Is(outcome, ErrUnavailable) {
+		t.Errorf("the removal gave %v; still a member: %v", outcome, member)
 	}
 }
 

@@ -148,7 +148,7 @@ func (c *Controller) answerProposal(seq uint64, result state.Result) {
 }
 
 func (c *Controller) tendProposals() {
-	c.proposals.wakefulness.beat(c.now, c.state.Tickets())
+	c.proposals.wakefulness.beat(c.now, c.state.Latest())
 	c.giveUp(func(p *proposal) bool { return c.now >= p.deadline || c.stranded() })
 	// A leader's own log loses nothing; what a follower forwards can be lost.
 	if c.lead == nil && c.now.Sub(c.proposals.sent) >= resendAfter {

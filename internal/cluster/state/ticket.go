@@ -58,9 +58,14 @@ func (s *State) Era() uint64 { return s.head.Era }
 // Tickets returns the number of the latest ticket.
 func (s *State) Tickets() uint64 { return s.head.Tickets }
 
+// Latest returns the latest ticket, with the latest job. It only dates a call, and no command may carry it.
+func (s *State) Latest() Ticket {
+	return Ticket{Era: s.head.Era, Number: s.head.Tickets, LastJob: s.head.LastJob}
+}
+
 func (s *State) drawTicket() Ticket {
 	s.head.Tickets++
-	return Ticket{Era: s.head.Era, Number: s.head.Tickets, LastJob: s.head.LastJob}
+	return s.Latest()
 }
 
 // NeedsTicket reports whether a late copy of the command could undo a later change.

@@ -104,10 +104,7 @@ func (s *service) AddController(ctx context.Context, q *pb.AddControllerRequest)
 			return response, err
 		}
 	}
-	if err := s.takeTurnForMember(ctx, id); err != nil {
-		return nil, err
-	}
-	return change(ctx, s, &pb.AddControllerResponse{}, func(now mono.Time, c *controller.Controller, done func(error)) {
+	return changeMember(ctx, s, id, &pb.AddControllerResponse{}, func(now mono.Time, c *controller.Controller, done func(error)) {
 		if c.State().Allocators()[id] != "" {
 			done(connect.Errorf(connect.CodeFailedPrecondition, "id: %d is an allocator's", id))
 			return
@@ -128,10 +125,7 @@ func (s *service) RemoveController(ctx context.Context, q *pb.RemoveControllerRe
 	if response, passed, err := unseat(ctx, s, v, id, pb.SplayClient.RemoveController, q); passed {
 		return response, err
 	}
-	if err := s.takeTurnForMember(ctx, id); err != nil {
-		return nil, err
-	}
-	return change(ctx, s, &pb.RemoveControllerResponse{}, func(now mono.Time, c *controller.Controller, done func(error)) {
+	return changeMember(ctx, s, id, &pb.RemoveControllerResponse{}, func(now mono.Time, c *controller.Controller, done func(error)) {
 		c.RemoveController(now, id, done)
 	})
 }
@@ -168,6 +162,9 @@ func change[R any](ctx context.Context, s *service, response R, begin func(mono.
 }
 
 func (s *service) StepDown(ctx context.Context, q *pb.StepDownRequest) (*pb.StepDownResponse, error) {
+	if err := callerOf(ctx).turn.refuseIfDelayed(); err != nil {
+		return nil, err
+	}
 	if leader, ok := s.leaderElsewhere(ctx); ok {
 		return relay(forward(ctx, s, leader, pb.SplayClient.StepDown, q))
 	}
@@ -192,6 +189,9 @@ func (s *service) StepDown(ctx context.Context, q *pb.StepDownRequest) (*pb.Step
 }
 
 func (s *service) TrustDisk(ctx context.Context, q *pb.TrustDiskRequest) (*pb.TrustDiskResponse, error) {
+	if err := callerOf(ctx).turn.refuseIfDelayed(); err != nil {
+		return nil, err
+	}
 	now, err := s.latest(ctx)
 	if err != nil {
 		return nil, err

@@ -2,18 +2,30 @@ package api
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 
 	pb "splay/api/splayv1"
+	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
+	"splay/internal/cluster/controller"
 )
 
 // forwardedHeader marks a call that a controller passed on, so that it goes no further.
 const forwardedHeader = "Splay-Forwarded"
+
+// arrivedHeader passes on the place of a call without a ticket: the number of tickets that came before it.
+const arrivedHeader = "Splay-Arrived"
+
+// overtakenError is another controller's refusal of a call that came late.
+type overtakenError struct{ error }
+
+func (e overtakenError) Unwrap() error { return e.error }
 
 // forwardPatience is how long a read waits for another controller.
 const forwardPatience = 500 * time.Millisecond
@@ -22,20 +34,37 @@ const forwardPatience = 500 * time.Millisecond
 type method[Q, R any] func(pb.SplayClient, context.Context, Q) (R, error)
 
 // forward makes the caller's call, with the caller's token, on another controller.
-func forward[Q, R any](ctx context.Context, s *service, to consensus.Member, call method[Q, R], request Q) (R, error) {
+func forward[Q, R any](ctx context.Context, s *service, to consensus.Member, call method[Q, R], request Q) (response R, err error) {
 	ctx, info := connect.NewClientContext(ctx)
 	info.RequestHeader().Set("Authorization", callerOf(ctx).authorization)
 	info.RequestHeader().Set(forwardedHeader, "1")
-	if t := callerOf(ctx).turn; t != nil && !t.bare {
-		info.RequestHeader().Set(pb.TicketHeader, t.info.RequestHeader().Get(pb.TicketHeader))
+	if t := callerOf(ctx).turn; t != nil {
+		if t.bare {
+			info.RequestHeader().Set(arrivedHeader, fmt.Sprint(s.placeOf(ctx, t)))
+		} else {
+			info.RequestHeader().Set(pb.TicketHeader, t.info.RequestHeader().Get(pb.TicketHeader))
+		}
 		defer func() {
-			if text := info.ResponseHeader().Get(pb.TicketHeader); text != "" {
+			text := info.ResponseHeader().Get(pb.TicketHeader)
+			if text != "" {
 				t.info.ResponseHeader().Set(pb.TicketHeader, text)
+			}
+			if text == pb.Overtaken && err != nil {
+				err = overtakenError{err}
 			}
 		}()
 	}
 	transport := connecthttp.NewTransport(s.peers, "https://"+to.Address, connecthttp.WithCompressors())
 	return call(pb.NewSplayClient(connect.NewClient(transport)), ctx, request)
+}
+
+// placeOf returns how many tickets came before a bare call. If its caller still waits, all so far may count.
+func (s *service) placeOf(ctx context.Context, t *turn) uint64 {
+	tickets, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) uint64 { return c.State().Tickets() })
+	if err != nil || t.mayBeAbandoned() {
+		return t.before.Number
+	}
+	return tickets
 }
 
 // leaderElsewhere returns the leader, if it is known and the call should go to it.
@@ -79,7 +108,7 @@ func relay[R any](response R, err error) (R, error) {
 		return response, nil
 	}
 	code, message := pb.Status(err)
-	if code == connect.CodeUnavailable { // which may be the network's word, not the controller's
+	if _, late := errors.AsType[overtakenError](err); code == connect.CodeUnavailable && !late { // which may be the network's word, not the controller's
 		code = connect.CodeUnknown
 	}
 	return response, connect.NewError(code, message)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -40,25 +41,28 @@ type turn struct {
 	call   [sha256.Size]byte
 	// bare says that the caller knows nothing of tickets, so this controller draws one for it.
 	bare bool
-	// Of a bare call: the tickets that there were when it arrived, and until when its caller is surely waiting.
-	before uint64
-	fresh  time.Time
+	// Of a call that came with no ticket: the tickets and jobs that there were when it arrived,
+	// and whether it may have lain in this controller's sockets for long.
+	before  state.Ticket
+	delayed bool
+	// fresh is until when the caller of a bare call is surely waiting.
+	fresh time.Time
 }
 
 // arrive notes the place of a change that has just come.
 func (s *service) arrive(ctx context.Context, info *connect.CallInfo) (*turn, error) {
 	t := &turn{info: info}
 	switch text := info.RequestHeader().Get(pb.TicketHeader); text {
-	case pb.NewTicket:
-	case "":
-		t.bare, t.fresh = true, time.Now().Add(promptly)
-		if err := s.Backend.Do(ctx, func(now mono.Time, c *controller.Controller) {
-			var delayed bool
-			if t.before, delayed = c.Arrival(now); delayed {
-				t.fresh = time.Time{}
-			}
-		}); err != nil {
+	case pb.NewTicket, "":
+		fresh := time.Now().Add(promptly)
+		if err := s.Backend.Do(ctx, func(now mono.Time, c *controller.Controller) { t.before, t.delayed = c.Arrival(now) }); err != nil {
 			return nil, errNotServing.WithCause(err)
+		}
+		t.bare = text == ""
+		if before, err := strconv.ParseUint(info.RequestHeader().Get(arrivedHeader), 10, 64); err == nil {
+			t.before.Number = min(t.before.Number, before)
+		} else if t.bare && !t.delayed {
+			t.fresh = fresh
 		}
 	default:
 		if _, err := fmt.Sscanf(text+"\n", ticketFormat+"\n", &t.ticket.Era, &t.ticket.Number, &t.ticket.LastJob, &t.sealed); err != nil || t.ticket.Number == 0 {
@@ -66,6 +70,17 @@ func (s *service) arrive(ctx context.Context, info *connect.CallInfo) (*turn, er
 		}
 	}
 	return t, nil
+}
+
+// mayBeAbandoned reports whether the call is bare, and its caller may have given it up by now.
+func (t *turn) mayBeAbandoned() bool { return t.bare && !time.Now().Before(t.fresh) }
+
+// refuseIfDelayed is for a change that has no place in the log, so that nothing shows what has overtaken it.
+func (t *turn) refuseIfDelayed() error {
+	if t.delayed {
+		return connect.NewError(connect.CodeUnavailable, "this controller has just been held up, so the call may be an old one; check that it is still wanted")
+	}
+	return nil
 }
 
 // seal ties a ticket to the call that drew it. The applier takes any second use of a
@@ -160,11 +175,11 @@ func (s *service) commitInTurn(ctx context.Context, command state.Command) (resu
 
 // cameLate refuses a bare call that was overtaken while it waited for its ticket.
 func (s *service) cameLate(ctx context.Context, t *turn, command *state.Command) (*state.Refusal, error) {
-	if !t.bare || time.Now().Before(t.fresh) {
+	if !t.mayBeAbandoned() {
 		return nil, nil
 	}
 	return look(ctx, s, func(_ mono.Time, c *controller.Controller) *state.Refusal {
-		return c.State().Overtaken(command, t.before)
+		return c.State().Overtaken(command, t.before.Number)
 	})
 }
 
@@ -177,11 +192,21 @@ func (t *turn) overtaken(command *state.Command, refusal *state.Refusal) error {
 	return connect.NewError(connect.CodeFailedPrecondition, refusal.Reason)
 }
 
-// takeTurnForMember refuses a late copy of a change to a controller's membership.
-func (s *service) takeTurnForMember(ctx context.Context, id site.ControllerID) error {
+// changeMember is [change] for a controller's membership. It refuses a late copy.
+func changeMember[R any](ctx context.Context, s *service, id site.ControllerID, response R, begin func(mono.Time, *controller.Controller, func(error))) (R, error) {
+	command := state.Command{Member: id}
 	ticket, err := s.ticket(ctx)
 	if ticket.Number != 0 && err == nil {
-		_, err = s.propose(ctx, state.Command{Member: id})
+		_, err = s.propose(ctx, command)
 	}
-	return err
+	if err != nil {
+		return response, err
+	}
+	return change(ctx, s, response, func(now mono.Time, c *controller.Controller, done func(error)) {
+		if number := callerOf(ctx).turn.ticket.Number; number != 0 && c.State().Overtaken(&command, number) != nil {
+			done(controller.ErrUnavailable) // it was held up after its turn
+			return
+		}
+		begin(now, c, done)
+	})
 }
