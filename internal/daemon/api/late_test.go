@@ -31,7 +31,10 @@ func expectOvertaken(t *testing.T, s *apitest.Site, to site.ControllerID, proced
 		time.Sleep(300 * time.Millisecond) // so that it is no mere race
 		must(send.Write([]byte(text)))
 	}()
-	response := must(transport.RoundTrip(request))
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer response.Body.Close()
 	if answer := must(io.ReadAll(response.Body)); response.StatusCode != http.StatusServiceUnavailable || response.Header.Get(pb.TicketHeader) != pb.Overtaken {
 		t.Errorf("the late call was answered %s: %s", response.Status, answer)
