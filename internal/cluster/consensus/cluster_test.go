@@ -216,7 +216,7 @@ func (h *host) startWith(peers ...*host) {
 	for _, other := range peers {
 		config.Peers, config.Addresses[other.id] = append(config.Peers, other.id), other.address()
 	}
-	config.Addresses[h.id] = h.address()
+	config.Addresses[h.id], config.Clock = h.address(), site.Time(h.now)
 	h.node = consensus.New(h.now, config, h.disk.Load(), h)
 	h.wake()
 }

@@ -84,16 +84,6 @@ func (n *Node) heedWitnesses() (stay bool) {
 	return false
 }
 
-// overwrote reports whether the node has applied a later history in which another's last applied entry has no
-// place. That takes more lost disks than the cluster can bear, or misplaced trust. It cannot always tell.
-func (n *Node) overwrote(theirs position) bool {
-	if theirs.Index == 0 || n.applied.Term <= theirs.Term {
-		return false
-	}
-	term, err := n.log.Term(min(theirs.Index, n.applied.Index))
-	return err == nil && term != theirs.Term
-}
-
 func (n *Node) empty() bool { return n.log.end().Index == 0 }
 
 // unproven reports whether the disk holds more than a founding, and nobody has vouched for it since the start.

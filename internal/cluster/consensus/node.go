@@ -20,6 +20,7 @@ type Node struct {
 	ports  Ports
 	random *rand.Rand
 	now    mono.Time
+	clock  site.Clock
 	urgent bool
 
 	raft     *raft.RawNode // nil while Asking
@@ -56,6 +57,7 @@ func New(now mono.Time, config Config, stored Stored, ports Ports) *Node {
 		now:    now, urgent: true,
 		ballot: stored.Ballot, offered: map[uint64]Membership{},
 	}
+	n.clock.Set(now, config.Clock)
 	n.log = &memoryLog{node: n}
 	n.log.reset(cmp.Or(stored.Snapshot, &Snapshot{}))
 	entries := make([]*raftpb.Entry, len(stored.Entries))

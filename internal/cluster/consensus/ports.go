@@ -25,6 +25,8 @@ type Config struct {
 	SnapshotBytes int
 	// Version says which commands the Machine can read: see [Node.CommonVersion].
 	Version uint8
+	// Clock is about the date at the start. It only orders histories that have parted: see [Node.leap].
+	Clock site.Time
 }
 
 // Ports is the driver's side of a node. No method blocks or calls back into the

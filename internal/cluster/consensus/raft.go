@@ -88,6 +88,10 @@ func (n *Node) step(m *raftpb.Message, members *Membership) {
 			n.distrust = true // the leader counts on entries that a trusted disk had lost
 			return
 		}
+		if current && n.contradicts(m) {
+			n.distrust = true // so that it asks, and hears that the others have lost what it holds
+			return
+		}
 		if len(m.GetEntries()) > 0 && n.congested() {
 			return
 		}

@@ -247,7 +247,9 @@ func (n *Node) advanceStanding() {
 	if n.standing != Current && (n.trusted || len(n.awaited()) == 0 && !n.mostlyEmpty()) {
 		term, end := n.highest()
 		if n.standing == Asking {
-			n.standing, n.mark = Behind, end
+			if n.standing, n.mark = Behind, end; n.trusted {
+				term = n.leap(term)
+			}
 			n.startRaft(seat, term+1)
 		} else if end.before(n.mark) {
 			n.mark = end // the entries at the old mark were never committed, and are gone

@@ -12,6 +12,7 @@ func NewRaft(now mono.Time, config Config, stored consensus.Stored, ports consen
 	if config.version() >= state.V2 { // earlier releases name none
 		config.Consensus.Version = uint8(config.version())
 	}
+	config.Consensus.Clock = config.Clock
 	return consensus.New(now, config.Consensus, stored, ports)
 }
 
