@@ -136,6 +136,26 @@ func TestAnOperatorsOwnTokenEndsTheWaitOfAnEmptyDisk(t *testing.T) {
 	f.shows("status --strict"+own, "50 kW")
 }
 
+func TestARevokedFirstTokenTrustsNoEmptyDisk(t *testing.T) {
+	f := newFive(t, 3)
+	f.awaitVoters(3)
+	f.write("olga.token", regexp.MustCompile(`splay1\.\S+`).FindString(f.run("tokens create olga --role operator")))
+	f.run("tokens revoke founder --token-file olga.token")
+	f.shows("whoami --controllers "+f.addresses[0], "has been revoked")
+	f.kill(2, 3)
+	if err := os.RemoveAll(filepath.Join(f.dir, "c2")); err != nil {
+		t.Fatal(err)
+	}
+	f.boot(2)
+	empty := " --timeout 3s --controllers " + f.addresses[1]
+	const waits = "has an empty disk, and waits to hear from a leader or from controllers [3]"
+	f.shows("controllers --stale"+empty, waits)
+	f.shows("controllers trust-disk 2"+empty, "has been revoked")
+	f.kill(1)
+	f.shows("controllers trust-disk 2"+empty, "no controller with a log answers")
+	f.shows("controllers --stale"+empty, waits)
+}
+
 func TestTrustIsGivenThroughAControllerWithAnEmptyDisk(t *testing.T) {
 	f := newFive(t, 5)
 	f.awaitVoters(5)

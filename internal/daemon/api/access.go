@@ -1,10 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -49,6 +52,9 @@ var allowed = map[string][]auth.Role{
 	pb.SplayAdoptProcedure:           {auth.Node},
 	pb.SplayGetTaskProcedure:         {auth.Node},
 }
+
+// tokenRevoked is a refusal that controllers of every release also read from each other.
+const tokenRevoked = "the token has been revoked"
 
 // caller is who made a call.
 type caller struct {
@@ -156,7 +162,43 @@ func (s *service) vouchFor(ctx context.Context, claims auth.Claims, procedure st
 		return connect.Errorf(code, "%s; it has no record of this token, so until a majority is back "+
 			"use operator.token or one from `splay recover-token`", message)
 	}
+	if err == nil && procedure == pb.SplayTrustDiskProcedure && !now.inTouch() && !claims.Direct {
+		return s.askAfterToken(ctx, now)
+	}
 	return err
+}
+
+// askAfterToken shows the caller's token to the other controllers, since this one may have missed its revocation.
+// An empty disk knows of no revocation at all, so it needs the word of a controller that has a log.
+func (s *service) askAfterToken(ctx context.Context, now snapshot) error {
+	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+	defer cancel()
+	var revoked, vouched atomic.Bool
+	var asking sync.WaitGroup
+	for _, member := range now.status.Members.Members {
+		if member.ID == s.ID {
+			continue
+		}
+		member.Address = cmp.Or(now.status.CarriedTo[member.ID], member.Address)
+		asking.Go(func() {
+			list, err := forward(ctx, s, member, pb.SplayClient.ListControllers, &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STALE})
+			if err != nil {
+				if _, message := pb.Status(err); message == tokenRevoked {
+					revoked.Store(true)
+				}
+			} else if slices.ContainsFunc(list.GetControllers(), func(c *pb.Controller) bool { return c.GetApplied() > 0 }) {
+				vouched.Store(true)
+			}
+		})
+	}
+	switch asking.Wait(); {
+	case revoked.Load():
+		return connect.NewError(connect.CodeUnauthenticated, tokenRevoked)
+	case now.Index == 0 && len(now.status.Members.Members) > 0 && !vouched.Load():
+		return connect.Errorf(connect.CodeUnavailable, "controller %d has an empty disk, and no controller with a log answers to say that "+
+			"this token stands; start one, or use a token from `splay recover-token`", s.ID)
+	}
+	return nil
 }
 
 // seconded returns a context in which the caller's calls are passed on with this controller's word for its token.
@@ -205,7 +247,7 @@ func standing(claims auth.Claims, replicated *state.State) error {
 	case node && replicated.Node(claims.Node).Revoked:
 		return connect.Errorf(connect.CodeUnauthenticated, "node %d has been revoked", claims.Node)
 	case replicated.Revoked(claims.ID):
-		return connect.NewError(connect.CodeUnauthenticated, "the token has been revoked")
+		return connect.NewError(connect.CodeUnauthenticated, tokenRevoked)
 	}
 	return nil
 }
