@@ -172,7 +172,10 @@ nvmlReturn_t nvmlDeviceGetCurrentClocksEventReasons(nvmlDevice_t device, unsigne
 static nvmlReturn_t read_field(card *c, nvmlFieldValue_t *f) {
 	unsigned *value = &f->value.uiVal;
 	f->valueType = NVML_VALUE_TYPE_UNSIGNED_INT;
-	if (f->scopeId != (c->module ? NVML_POWER_SCOPE_MODULE : NVML_POWER_SCOPE_GPU)) return NVML_ERROR_NOT_SUPPORTED;
+	// The scope of a preset's field names the preset. Only the last one is kept here.
+	int of_preset = f->fieldId >= NVML_FI_PWR_SMOOTHING_PROFILE_PERCENT_TMP_FLOOR && f->fieldId <= NVML_FI_PWR_SMOOTHING_PROFILE_RAMP_DOWN_HYST_VAL;
+	unsigned scope = of_preset ? NVML_POWER_SMOOTHING_MAX_NUM_PROFILES - 1 : c->module ? NVML_POWER_SCOPE_MODULE : NVML_POWER_SCOPE_GPU;
+	if (f->scopeId != scope) return NVML_ERROR_NOT_SUPPORTED;
 	switch (f->fieldId) {
 	case NVML_FI_DEV_POWER_INSTANT: *value = draw_mw(c); return NVML_SUCCESS;
 	case NVML_FI_DEV_POWER_MIN_LIMIT: *value = LOWEST_MW; return NVML_SUCCESS;
