@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
 	"splay/internal/power/wire"
@@ -123,5 +124,32 @@ func TestARunningJobsEnergyDoesNotFallAtAChangeOfLeader(t *testing.T) {
 	m.Telemetry(c.now, &wire.Telemetry{From: 1, At: m.Time(c.now), Meters: []wire.Meter{{Job: id, Attempt: 1, Joules: 1500}}})
 	if got := shown(); got != 1500 {
 		t.Errorf("the meter shows 1500 J, and the job %d J", got)
+	}
+}
+
+func TestAnAdoptedJobIsBilledInFullAsItsMembersChange(t *testing.T) {
+	g := testSite(1)
+	g.Nodes[0].Mode = site.Adopt
+	c := newCluster(t, 1, g)
+	declare := func(slots site.Slots) {
+		c.do(state.Command{Adopt: &state.Adopt{Node: 1, Overdue: true, Work: []state.Work{{Gang: "g", User: "ada", Slots: slots, Members: 1}}}})
+	}
+	read := func(attempt uint32, joules int64) {
+		m := c.leader()
+		m.Telemetry(c.now, &wire.Telemetry{From: 1, At: m.Time(c.now), Meters: []wire.Meter{{Job: 1, Attempt: attempt, Joules: joules}}})
+		c.run(time.Second)
+	}
+	declare(0b01)
+	read(1, 1000)
+	declare(0b11)
+	c.run(time.Second)
+	read(1, 1500)
+	read(1, 1500)
+	c.leader().Controller = nil
+	c.run(30 * time.Second)
+	read(1, 1500)
+	read(2, 200)
+	if c.run(2 * energyEvery); c.leader().State().Job(1).Joules != 1700 {
+		t.Errorf("the bill is %d J, want 1700 J", c.leader().State().Job(1).Joules)
 	}
 }

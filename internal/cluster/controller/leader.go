@@ -123,7 +123,11 @@ func (l *leader) follow(changes state.Changes) {
 		case began(change):
 			l.track(job, 0)
 		case ceased(change):
-			l.meter(job.ID, l.site.End(job.ID))
+			if job.Adopted() { // a change of its members takes its tasks away at once
+				l.site.EndLater(l.Time(l.now), job.ID)
+			} else {
+				l.meter(job.ID, l.site.End(job.ID))
+			}
 			l.scatterer.tell(func(p *scatter.Planner) { p.Ended(job.ID) })
 			delete(l.pulses, job.ID)
 			delete(l.silence.abandoned, job.ID)
@@ -283,6 +287,7 @@ func (l *leader) tend() {
 	if l.now >= l.nextSteer {
 		l.nextSteer = l.now.Add(steerEvery - telemetry.Interval/2)
 		l.steer(now, nil)
+		l.site.TakeLate(now, l.billLate)
 		if len(l.energy)+len(l.closedMeters) > 0 {
 			l.post(&state.Command{Energy: l.energy, ClosedMeters: l.closedMeters})
 			l.energy, l.closedMeters = l.energy[:0], nil
@@ -372,7 +377,20 @@ func (l *leader) meterSome() {
 // bill takes what a placed job's meters have shown, for the next command that writes energy.
 func (l *leader) bill(job *state.Job) {
 	l.meter(job.ID, l.site.TakeJoules(job.ID))
-	if joules := l.site.TakeClosed(job.ID); joules > 0 && l.state.Version() >= state.V2 {
+	l.unmeter(job, l.site.TakeClosed(job.ID))
+}
+
+// billLate takes energy of an attempt that is over, which the meters of a later one will not show.
+func (l *leader) billLate(id site.JobID, joules int64) {
+	l.meter(id, joules)
+	if job := l.state.Job(id); placed(job) {
+		l.unmeter(job, joules)
+	}
+}
+
+// unmeter takes note of billed energy that no running meter of a placed job shows.
+func (l *leader) unmeter(job *state.Job, joules int64) {
+	if joules > 0 && l.state.Version() >= state.V2 {
 		l.closedMeters = append(l.closedMeters, state.ClosedMeter{Job: job.ID, Attempt: job.Attempt, Joules: joules})
 	}
 }

@@ -26,6 +26,7 @@ type Agent struct {
 	since    uint64       // as in Config
 	boot     uint64       // as in Config
 	carried  []wire.Meter // Config.Meters
+	closed   []closedMeter
 	tasks    []task
 	demand   level.Demand // its Claims are by task
 	bucket   bucket
@@ -156,6 +157,7 @@ func (a *Agent) step(now mono.Time) {
 		a.hold(held, expiry)
 		// Only a lease shows that a majority of the controllers is there to start a job.
 		if a.running != a.assigned.Version {
+			a.closeMeters(now)
 			a.assign(now)
 		}
 	}
@@ -230,6 +232,7 @@ func (a *Agent) ask(now mono.Time) {
 		r.Reports = t.report(r.Reports, now, &a.clock)
 		r.Meters = a.appendMeter(r.Meters, now, t, r.Tasks)
 	}
+	r.Meters = a.appendClosed(r.Meters)
 	for _, controller := range controllers {
 		a.ports.Send(controller, r)
 	}

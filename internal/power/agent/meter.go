@@ -56,10 +56,45 @@ func (a *Agent) appendMeter(meters []wire.Meter, now mono.Time, t *task, ended [
 		return meters
 	}
 	m.sent = now
+	return append(meters, a.count(t))
+}
+
+func (a *Agent) count(t *task) wire.Meter {
 	count := wire.Meter{Job: t.Job, Attempt: t.Attempt, Rank: t.Rank, Boot: a.boot}
 	if i := slices.IndexFunc(a.carried, count.SameTask); i >= 0 {
 		count = a.carried[i]
 	}
-	count.Joules += int64(m.joules)
-	return append(meters, count)
+	count.Joules += int64(t.meter.joules)
+	return count
+}
+
+// closedRepeats is how many requests carry a closedMeter, since any may be lost.
+const closedRepeats = 5
+
+// closedMeter is the last count of a task that was withdrawn before it had ended, as an adopted job's is when its members change.
+type closedMeter struct {
+	wire.Meter
+	sent int
+}
+
+// closeMeters takes the last counts of the running tasks that the latest assignment lacks.
+func (a *Agent) closeMeters(now mono.Time) {
+	for i := range a.tasks {
+		t := &a.tasks[i]
+		if !t.meter.stopped && !slices.ContainsFunc(a.assigned.Tasks, func(next wire.Task) bool { return next.Job == t.Job && next.Attempt == t.Attempt }) {
+			t.countEnergy(now, t.cards.Measured, t.cards.Believed)
+			a.closed = append(a.closed, closedMeter{Meter: a.count(t)})
+		}
+	}
+}
+
+// appendClosed appends those counts, as far as a request has room.
+func (a *Agent) appendClosed(meters []wire.Meter) []wire.Meter {
+	for i := range a.closed {
+		if a.closed[i].sent++; len(meters) < site.MaxAccelerators {
+			meters = append(meters, a.closed[i].Meter)
+		}
+	}
+	a.closed = slices.DeleteFunc(a.closed, func(m closedMeter) bool { return m.sent == closedRepeats })
+	return meters
 }

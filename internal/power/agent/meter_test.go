@@ -117,3 +117,18 @@ func TestARepeatedReportSaysHowLongAgoTheTaskEnded(t *testing.T) {
 		t.Errorf("the last report is %+v", n.told)
 	}
 }
+
+func TestAWithdrawnTasksMeterIsSentOnceMore(t *testing.T) {
+	n := &meteredNode{servedNode: servedNode{now: mono.Time(time.Hour)}}
+	n.agent = agent.New(n.now, agent.Config{
+		Node: 1, Controllers: []site.ControllerID{1}, Hardware: site.Hardware{Accelerators: 2, Peak: 2000, Floor: 600, Idle: 300},
+	}, n)
+	for attempt := uint32(1); attempt <= 3; attempt++ {
+		for end := n.now.Add(2 * time.Second); n.now < end; {
+			n.serve(wire.Assignment{Version: uint64(attempt), Tasks: []wire.Task{{Job: 7, Attempt: attempt, Slots: 3, Nodes: 1, Size: 2}}})
+		}
+	}
+	if m := n.meter; m.Attempt != 2 || m.Joules < 2200 || m.Joules > 2600 {
+		t.Errorf("the meter is %+v, want 2 s of 1200 W in attempt 2", m)
+	}
+}

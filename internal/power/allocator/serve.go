@@ -53,7 +53,8 @@ type node struct {
 	said  site.Watts
 
 	version string
-	wanted  mono.Time // when a read last asked it to confirm
+	wanted  mono.Time    // when a read last asked it to confirm
+	former  []wire.Meter // name the latest tasks that it no longer has
 	Node
 }
 
@@ -92,6 +93,7 @@ func (h *Host) setNode(told *Node) {
 		h.nodes[told.ID] = n
 	}
 	n.feeder.standing.add(&n.Node, -1)
+	n.keepFormer(told.Assignment.Tasks)
 	n.Node = *told
 	n.feeder.standing.add(&n.Node, +1)
 	n.floor = n.Hardware.NodeFloor()

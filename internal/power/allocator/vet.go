@@ -106,11 +106,24 @@ func (n *node) vetReports(into, said []wire.Report, now site.Time) []wire.Report
 	return into
 }
 
-// vetMeters appends, within bounds, the meters of the node's own tasks.
+// keepFormer takes note of the tasks that the node's next assignment lacks, whose last meters are yet to come.
+func (n *node) keepFormer(next []wire.Task) {
+	for _, t := range n.Assignment.Tasks {
+		if !slices.ContainsFunc(next, func(u wire.Task) bool { return u.Job == t.Job && u.Attempt == t.Attempt }) {
+			n.former = append(n.former, wire.Meter{Job: t.Job, Attempt: t.Attempt, Rank: t.Rank})
+		}
+	}
+	n.former = slices.Delete(n.former, 0, max(len(n.former)-n.Hardware.Accelerators-spareFormer, 0))
+}
+
+// spareFormer is how many former tasks a node has on record beyond one for each accelerator.
+const spareFormer = 2
+
+// vetMeters appends, within bounds, the meters of the node's own tasks, and of its former ones.
 func (n *node) vetMeters(into, said []wire.Meter) []wire.Meter {
 	for _, m := range said[:min(len(said), site.MaxAccelerators)] {
 		own := func(t wire.Task) bool { return t.Job == m.Job && t.Attempt == m.Attempt && t.Rank == m.Rank }
-		if slices.ContainsFunc(n.Assignment.Tasks, own) && m.Joules >= 0 && m.Joules <= int64(n.mostDraw())*longestRunSeconds {
+		if (slices.ContainsFunc(n.Assignment.Tasks, own) || slices.ContainsFunc(n.former, m.SameTask)) && m.Joules >= 0 && m.Joules <= int64(n.mostDraw())*longestRunSeconds {
 			into = append(into, m)
 		}
 	}

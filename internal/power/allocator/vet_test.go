@@ -120,6 +120,25 @@ func TestANodeBillsOnlyItsOwnTasks(t *testing.T) {
 	}
 }
 
+func TestAFormerTasksMeterIsPassedOn(t *testing.T) {
+	l := newLone(t, 2, 1)
+	node := l.host.node(1).Node
+	for attempt := range uint32(2) {
+		node.Assignment = wire.Assignment{Version: 2 + uint64(attempt), Tasks: []wire.Task{{Job: 1, Attempt: 1 + attempt, Rank: 3}}}
+		l.host.Update(l.now, Update{Nodes: []Node{node}})
+	}
+	var got []wire.Meter
+	l.telemetry = func(told *wire.Telemetry) { got = append(got, told.Meters...) }
+	former := wire.Meter{Job: 1, Attempt: 1, Rank: 3, Joules: 500}
+	l.requests[0].Meters = []wire.Meter{{Job: 1, Attempt: 1, Joules: 9}, former}
+	l.requests[0].Lease.Serial.Seq++
+	l.host.Serve(l.now, &l.requests[0])
+	l.requests[0].Meters = nil
+	if l.run(time.Second); !slices.Equal(got, []wire.Meter{former}) {
+		t.Errorf("the leader got %+v, want %+v", got, former)
+	}
+}
+
 func TestOneNodesStatusesLeaveRoomForTheOthers(t *testing.T) {
 	l := newLone(t, 2, 1)
 	l.requests[0].Tasks = make([]wire.TaskStatus, maxEnded)

@@ -31,11 +31,14 @@ func (b *bill) close(r *reading) {
 
 // Meter takes a reading of one task's meter, in any order and any number of times.
 func (s *Site) Meter(m wire.Meter) {
-	j := s.jobs[m.Job]
-	if j == nil || m.Attempt != j.bill.attempt || int(m.Rank) >= len(j.bill.meters) {
+	b := s.late.bills[attemptOf{m.Job, m.Attempt}]
+	if j := s.jobs[m.Job]; j != nil && m.Attempt == j.bill.attempt {
+		b = &j.bill
+	}
+	if b == nil || int(m.Rank) >= len(b.meters) {
 		return
 	}
-	b, last := &j.bill, &j.bill.meters[m.Rank]
+	last := &b.meters[m.Rank]
 	switch {
 	case !last.heard:
 		// Nobody knows which nodes the stored energy came from, but the sum is the same.

@@ -35,6 +35,7 @@ type Site struct {
 	ages          []time.Duration // a ring
 	heard         int
 	jobs          map[site.JobID]*job
+	late          lateBills
 	started       bool // a job has, since the last sample
 	ballastJoules float64
 }
@@ -79,7 +80,9 @@ type Picture struct {
 }
 
 // New returns a Site that has heard nothing.
-func New() *Site { return &Site{jobs: map[site.JobID]*job{}} }
+func New() *Site {
+	return &Site{jobs: map[site.JobID]*job{}, late: lateBills{bills: map[attemptOf]*bill{}}}
+}
 
 // Record takes one allocator's telemetry, in any order.
 func (s *Site) Record(now site.Time, t *wire.Telemetry) {
