@@ -29,7 +29,7 @@ comes 3 s or more after the placement. A time limit counts from the first claim 
 A node that was set aside is still tried with a real job, and that job now pays for a failure. In the simulated two hours of `TestABadNodeTakesFewJobsWithNoRetriesAndComesBackOnceMended`, a bad node takes 12 jobs
 with no retries, where it took 3 and ran others twice. Keeping such jobs off the node was rejected, since a site where nobody asks for retries would then never get the node back.
 
-Reports carry no times, so one case stays ambiguous. If one rank of a gang has failed unheard and another is then stopped by an order, the order is taken for the cause.
+Reports carried no times at first, so if one rank of a gang had failed unheard and another was then stopped by an order, the order was taken for the cause. [That was mended later](gang-failure-overruled.md).
 
 A task that finished on a node which is fenced or removed before it can say so still runs again. The controllers see the same silence as from a task that was cut short, so no rule can tell the two apart.
 

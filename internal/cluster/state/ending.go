@@ -45,6 +45,8 @@ type Ending struct {
 	Reported Cause  `cbor:"4,keyasint,omitempty"`
 	Reason   string `cbor:"5,keyasint,omitempty"`
 	Code     int32  `cbor:"6,keyasint,omitempty"`
+	// FailedFirst says that the failure which is Reported came before the time limit and before any preemption.
+	FailedFirst bool `cbor:"7,keyasint,omitempty"`
 }
 
 // reportsDecide reports whether the outcome of the job's attempt is left to [Job.conclude].
@@ -66,6 +68,14 @@ func (s *State) takeReport(at site.Time, job *Job, node *Node, status wire.TaskS
 	ending := &job.Ending
 	switch how := status.State; {
 	case how == wire.TaskFailed:
+		if job.failedFirst(at, node, status) {
+			if ending.Reported == byLimit && ending.Ordered == 0 {
+				job.blame(node.ID)
+			}
+			if ending.FailedFirst = true; ending.Reported == byLimit || ending.Reported == byFailure && ending.Ordered != 0 {
+				ending.Reported = 0 // what was heard sooner came later
+			}
+		}
 		s.report(at, job, node, byFailure, status.ExitCode, fmt.Sprintf("exited with code %d on node %s", status.ExitCode, node.Name))
 	case how == wire.TaskUnfit:
 		s.report(at, job, node, byUnfitNode, 0, fmt.Sprintf("node %s could not start its task", node.Name))
@@ -80,6 +90,19 @@ func (s *State) takeReport(at site.Time, job *Job, node *Node, status wire.TaskS
 	default:
 		ending.Obeyed, ending.StopCode = ending.Ordered != 0, cmp.Or(ending.StopCode, status.ExitCode)
 	}
+}
+
+// failedFirst reports whether a failure is the first to be dated before anything that could have stopped another rank.
+// An order for silence is left out, since the outage behind it may be why the task failed.
+func (j *Job) failedFirst(at site.Time, node *Node, status wire.TaskStatus) bool {
+	if j.Ending.FailedFirst || j.Ending.Ordered == bySilence || status.Ago <= 0 && status.Ran <= 0 {
+		return false
+	}
+	failed := node.endOf(at, j, status)
+	if status.Ran > 0 { // which is counted from the claim, and the command began later
+		failed = failed.Add(startPatience)
+	}
+	return (j.Ending.Ordered == 0 || failed < j.Since()) && (j.TimeLimit == 0 || failed.Sub(j.CountedFrom()) < j.WarnAfter())
 }
 
 // report enters a cause that a task has reported, and stops the gang if it is still running.
@@ -107,7 +130,7 @@ func (j *Job) explains(cause Cause) bool {
 	switch known := j.Ending.Reported; {
 	case known == byFailure && cause == byLimit:
 		// A task fails when its peer is stopped, and after an outage either may be heard first.
-		return j.Since().Sub(j.Started) >= j.WarnAfter()
+		return !j.Ending.FailedFirst && j.Since().Sub(j.Started) >= j.WarnAfter()
 	case known != 0:
 		return cause.nodesFault() && !known.nodesFault()
 	}
@@ -140,7 +163,7 @@ func (j *Job) conclude() {
 		cause, reason, code = byCancel, j.Reason, cmp.Or(e.Code, e.StopCode)
 	case e.Reported.nodesFault() && (e.Ordered == byPreemption || e.Ordered == bySilence):
 		cause, reason = e.Ordered, j.Reason
-	case e.Obeyed && !e.Reported.nodesFault(): // a task that failed meanwhile may only have missed its peers
+	case e.Obeyed && !e.Reported.nodesFault() && !e.FailedFirst: // a task that failed meanwhile may only have missed its peers
 		cause, reason, code = e.Ordered, j.Reason, 0
 		if cause == byLimit {
 			code = e.StopCode

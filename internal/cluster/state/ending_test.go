@@ -166,3 +166,53 @@ func TestAnAttemptEndsWhenItsLastTaskDidAndNotWhenThatIsHeard(t *testing.T) {
 		})
 	}
 }
+
+func TestAGangsFailureStandsIfItCameBeforeTheStop(t *testing.T) {
+	var (
+		limit   = Command{Overruns: []Overrun{{Job: 1, Attempt: 1}}}
+		preempt = Command{Preemptions: []Preemption{{Job: 1, Attempt: 1, For: 2}}}
+		abandon = Command{Abandons: []Abandon{{Job: 1, Attempt: 1, Node: 2}}}
+	)
+	// The limit is 10 minutes, and the reports are heard after 20.
+	for name, c := range map[string]struct {
+		order    Command
+		at       time.Duration
+		peer     wire.TaskState
+		ago, ran time.Duration
+		state    JobState
+		reason   string
+		code     int32
+	}{
+		"before the limit's order":           {limit, 10 * time.Minute, wire.TaskStopped, 15 * time.Minute, 0, Failed, "code 3", 3},
+		"before the limit, and a reboot":     {limit, 10 * time.Minute, wire.TaskStopped, 0, 5 * time.Minute, Failed, "code 3", 3},
+		"before the limit that a node keeps": {Command{}, 0, wire.TaskOverran, 15 * time.Minute, 0, Failed, "code 3", 3},
+		"after the limit that a node keeps":  {Command{}, 0, wire.TaskOverran, 9 * time.Minute, 0, Failed, "time limit", 143},
+		"between the limit and a late order": {limit, 15 * time.Minute, wire.TaskOverran, 9 * time.Minute, 0, Failed, "time limit", 143},
+		"before a preemption":                {preempt, 5 * time.Minute, wire.TaskStopped, 16 * time.Minute, 0, Failed, "code 3", 3},
+		"after a preemption":                 {preempt, 5 * time.Minute, wire.TaskStopped, 14 * time.Minute, 0, Queued, "preempted", 0},
+		"before its peer is lost":            {limit, 10 * time.Minute, wire.TaskLost, 15 * time.Minute, 0, Queued, "lost its task", 0},
+		"as a node fell silent":              {abandon, 5 * time.Minute, wire.TaskStopped, 16 * time.Minute, 0, Queued, "fell silent", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ends := []End{
+				{Node: 1, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: c.peer, ExitCode: 143}},
+				{Node: 2, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskFailed, ExitCode: 3, Ago: c.ago, Ran: c.ran}},
+			}
+			for first := range ends {
+				r := newRig(t, 2)
+				r.start(r.add(Spec{Accelerators: 16, Preemptible: true, TimeLimit: 10 * time.Minute}), 1, 2)
+				r.add(Spec{Accelerators: 8, Priority: 1})
+				r.now = r.Job(1).Started.Add(c.at)
+				r.ok(c.order)
+				r.now = r.Job(1).Started.Add(20 * time.Minute)
+				for _, end := range []End{ends[first], ends[1-first]} {
+					r.State = must(Decode(r.Encode()))
+					r.ok(Command{Ends: []End{end}})
+				}
+				if r.want(1, c.state, c.reason); r.Job(1).ExitCode != c.code || (r.Job(1).Failures == 1) != (c.code == 3) {
+					t.Errorf("with node %d heard first, the job is %+v", first+1, r.Job(1))
+				}
+			}
+		})
+	}
+}
