@@ -9,6 +9,7 @@ import (
 
 	"splay/internal/base/device"
 	"splay/internal/base/site"
+	"splay/internal/daemon/guardd"
 	"splay/internal/daemon/nvml"
 )
 
@@ -49,6 +50,7 @@ func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig
 	for _, card := range found.Cards {
 		m.record.Model = cmp.Or(m.record.Model, card.Model)
 	}
+	guardd.ReserveThreads(node.Count())
 	m.watchCards(ctx, node, found)
 	if m.cards = node; config.mode != site.Shadow {
 		if m.ceilings, err = findCeilings(config, node, found, &hardware); err != nil {

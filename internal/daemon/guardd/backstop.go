@@ -147,6 +147,7 @@ func BackstopMain() error {
 		return err
 	}
 	defer func() { _ = lock.Close() }()
+	ReserveThreads(len(config.Limits))
 	link.Send(new(backstopReady))
 	if err := link.Receive(new(backstopDeadline)); err != nil {
 		return fmt.Errorf("the backstop was not armed: %w", err)
@@ -156,6 +157,7 @@ func BackstopMain() error {
 		return err
 	}
 	node.UseBallast(config.Ballast)
+	priority.LockMemory()
 
 	late := time.AfterFunc(math.MaxInt64, func() {
 		err := nvml.SetLimits(node, config.Limits)

@@ -26,6 +26,7 @@ import (
 	"splay/internal/daemon/nvml"
 	"splay/internal/daemon/pidlock"
 	"splay/internal/daemon/priority"
+	"splay/internal/daemon/threads"
 	"splay/internal/power/guard"
 )
 
@@ -56,6 +57,13 @@ func Processors(simulated bool) int {
 		return 1
 	}
 	return 4
+}
+
+// ReserveThreads makes all the threads that an agent, a guard or a backstop needs for real accelerators.
+// Each may have a read, a write and a filler kernel blocked in the driver, and a task blocked on the disk.
+func ReserveThreads(accelerators int) {
+	const perAccelerator, others = 4, 8
+	threads.Reserve(Processors(false) + perAccelerator*accelerators + others)
 }
 
 const (
@@ -165,6 +173,8 @@ func (c *Config) openNVML() (device.Limits, error) {
 		return nil, fmt.Errorf("the driver counts %d accelerators, and the agent %d", node.Count(), c.Hardware.Accelerators)
 	}
 	node.UseBallast(c.Ballast)
+	ReserveThreads(node.Count())
+	priority.LockMemory()
 	return node, nil
 }
 

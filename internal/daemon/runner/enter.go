@@ -58,6 +58,9 @@ func (l *launch) enter(ctx context.Context) int {
 	for name, value := range l.Env {
 		env = append(env, name+"="+value)
 	}
+	if err := leaveProcessIDs(); err != nil { // last, since the limit holds for this process's threads too
+		return fail(cannotStart, "cannot start: %v", err)
+	}
 	err := unix.Exec(program, l.Command, env)
 	if errors.Is(err, unix.ENOEXEC) { // a script with no "#!" line
 		err = unix.Exec("/bin/sh", append([]string{"sh", "--", program}, l.Command[1:]...), env)

@@ -17,6 +17,7 @@ import (
 
 	"splay/internal/base/wait"
 	"splay/internal/daemon/clock"
+	"splay/internal/daemon/threads"
 	"splay/internal/power/wire"
 )
 
@@ -27,6 +28,8 @@ const (
 	here = taskDir(".")
 	// After the command exits, a supervisor looks shutdownLooks times, lookEvery apart, for a SIGTERM of its own.
 	shutdownLooks, lookEvery = 5, 10 * time.Millisecond
+	// supervisorThreads is one for each goroutine of a supervisor that can block, and some to spare.
+	supervisorThreads = 12
 )
 
 // Supervise is the whole of a supervisor process, which a warden starts in the
@@ -41,6 +44,7 @@ func Supervise(ctx context.Context) error {
 		os.Exit(l.enter(ctx))
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte("splay"), 0) // for top, which would show "exe"
+	threads.Reserve(supervisorThreads)
 	told := takeOrders(os.NewFile(lineDescriptor, lineFile), l.Deadline)
 	log := openLog(here, l.LogBytes)
 	ended, err := supervise(ctx, l, log, told)
@@ -78,8 +82,11 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		return result{}, err
 	}
 	dropFavours()
-	pid, output, err := l.start()
-	if err != nil {
+	pid, output, err := l.start(told)
+	if errors.Is(err, errExpired) {
+		fmt.Fprintln(log, "splay: not started: this node has had no word from the controllers for half of the job's --requeue-after")
+		return result{State: wire.TaskLost}, nil
+	} else if err != nil {
 		return result{}, err
 	}
 	exited, empty, copied := make(chan int32, 1), make(chan struct{}), make(chan struct{})
@@ -196,7 +203,7 @@ func dropFavours() {
 }
 
 // start starts the process that becomes the command, and returns its id and its output.
-func (l *launch) start() (int, *os.File, error) {
+func (l *launch) start(told orders) (int, *os.File, error) {
 	input, feed, err := os.Pipe()
 	if err != nil {
 		return 0, nil, err
@@ -219,6 +226,11 @@ func (l *launch) start() (int, *os.File, error) {
 	})
 	if err != nil {
 		return 0, nil, err
+	}
+	// Nothing that can wait for a disk lies between this look and the supervisor's watch on the deadline.
+	if told.overdue() {
+		killDescendants()
+		return 0, nil, errExpired
 	}
 	inner := *l
 	inner.Enter = true

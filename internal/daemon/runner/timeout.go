@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -54,12 +55,23 @@ func (t *task) tell(message []byte) error {
 	return err
 }
 
+// errExpired says that a task's deadline passed while the task was being readied.
+var errExpired = errors.New("the task's deadline has passed")
+
 // orders is a supervisor's end of the line. Each channel is closed when its time comes.
-type orders struct{ stopped, expired chan struct{} }
+type orders struct {
+	stopped, expired chan struct{}
+	deadline         *atomic.Int64 // nil if there is none
+}
+
+// overdue reports whether the deadline has passed, which expired shows only once another goroutine has run.
+func (o orders) overdue() bool {
+	return o.deadline != nil && clock.Now() >= mono.Time(o.deadline.Load())
+}
 
 // takeOrders reads a line for as long as the process lives. A deadline of 0 is none.
 func takeOrders(line io.Reader, first mono.Time) orders {
-	o := orders{make(chan struct{}), make(chan struct{})}
+	o := orders{stopped: make(chan struct{}), expired: make(chan struct{})}
 	var deadline atomic.Int64
 	deadline.Store(int64(first))
 	go func() {
@@ -74,6 +86,7 @@ func takeOrders(line io.Reader, first mono.Time) orders {
 		}
 	}()
 	if first != 0 {
+		o.deadline = &deadline
 		go func() {
 			sleepUntil(func() mono.Time { return mono.Time(deadline.Load()) })
 			close(o.expired)
