@@ -10,6 +10,6 @@
 
 **Cost.** `short-stall` burns 2.8% where it burnt 2.4%, and its goodput fell from 0.9452 to 0.9443.
 
-**What is left.** Like jobs with an unusual speed curve still swing by 3.4 to 5.2 U some 12 to 18 s after a long stall. The delays that break their lock are the likely cause. On four such sites this fix made one better and two worse. `TestLikeJobsThatALimitHardlySlowsKeepTheSwingAfterAStall` shows it, and `TestAStallOfVeryQuickJobsKeepsTheSwing` shows a stall's onset.
+**What is left.** Like jobs with an unusual speed curve still swing by 3.4 to 5.2 U some 12 to 18 s after a long stall. The delays that break their lock are the likely cause. On four such sites this fix made one better and two worse. That was [fixed later](delays-took-the-floor-away.md). `TestAStallOfVeryQuickJobsKeepsTheSwing` shows a stall's onset.
 
 **Test.** `TestTheFillStaysUpThroughTheFirstCycleAfterAStall` in `internal/power/level`.

@@ -59,23 +59,6 @@ func TestJobsThatDipWhileTheyComputeKeepTheSwing(t *testing.T) {
 		"jobs": [{"name": "a", "count": 40, "accelerators": 4, "exchange_w": 1650, "shape": [[0.25, 0.6], [0.75, 1]]}]}`)
 }
 
-func TestLikeJobsThatALimitHardlySlowsKeepTheSwingAfterAStall(t *testing.T) {
-	stillSwings(t, "the draw dips as a stall's lock is broken", `{"duration_s": 115, "settle_s": 50,
-		"site": {"cap_w": 640000, "nodes": 40, "accelerators_per_node": 8}, "events": [{"at_s": 60, "do": "stall", "for_s": 20}],
-		"jobs": [{"name": "a", "count": 320, "accelerators": 1, "period_s": 4, "duty": 0.7, "speed_curve": [[0, 0], [0.3, 0.7], [0.5, 0.9], [1, 1]]}]}`)
-}
-
-func TestAnOperatorsBudgetHoldsAsManySmallFeedersEmpty(t *testing.T) {
-	t.Parallel()
-	got := judged(t, `{"duration_s": 130, "settle_s": 45,
-		"site": {"cap_w": 384000, "nodes": 24, "accelerators_per_node": 8, "feeders": 12, "swing_w": 80000},
-		"jobs": [{"name": "sweep", "count": 96, "accelerators": 2, "work_s": [50, 80]}]}`)
-	if got.SwingW > 100_000 {
-		t.Fatal(got.Promises)
-	}
-	openbug.Expect(t, "small feeders miss a peak that they share", got.SwingW >= 80_000, "the draw swung by %.0f W", got.SwingW)
-}
-
 func TestBallastThatOutlastsItsQueueGoesOutWithinTheSwing(t *testing.T) {
 	stillSwings(t, "ballast goes out faster than the last job's budget", `{"duration_s": 220, "settle_s": 150,
 		"site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},

@@ -19,7 +19,9 @@ type delay struct {
 	rate   float64
 	slowed stretch
 	begun  bool
-	hooked mono.Time // when the job last called its hook; 0 if never
+	// deferred is when it last had to wait for its turn; 0 if never.
+	deferred mono.Time
+	hooked   mono.Time // when the job last called its hook; 0 if never
 	// resumes is when a job that is waiting in its hook will compute; 0 if none is.
 	resumes mono.Time
 	// paid is when the last of the delay accrued, and applied is the latest
@@ -78,7 +80,7 @@ func (a *Agent) Turn(now mono.Time, job site.JobID, within time.Duration) time.D
 // fallBack holds the claim under a ceiling for as long as the job owes a delay.
 // A raise takes notice to act.
 func (a *Agent) fallBack(now mono.Time, t *task, claim *level.Claim, f *rhythm.Forecast, notice time.Duration) {
-	claim.Ceiling = 0
+	claim.Ceiling, claim.Owes = 0, false
 	if t.resumes != 0 {
 		t.wait(now, claim, notice)
 		return
@@ -92,7 +94,7 @@ func (a *Agent) fallBack(now mono.Time, t *task, claim *level.Claim, f *rhythm.F
 	t.slowed = stretch{}
 	timed := f.Known || f.Rough
 	// A job whose limit cannot slow it is not pursued for ever.
-	if t.owed < settled || now.Sub(t.from) > longestPursuit+4*t.order.Delay {
+	if t.owed < settled || now.Sub(max(t.from, t.deferred)) > longestPursuit+4*t.order.Delay {
 		t.owed = 0
 		if !timed && now > t.paid || f.Started && f.Start > t.paid {
 			t.applied = t.order.Seq
@@ -119,6 +121,10 @@ func (a *Agent) fallBack(now mono.Time, t *task, claim *level.Claim, f *rhythm.F
 		compute.from, startError = t.from, 0
 	} else if !t.begun && t.hooked != 0 && now.Sub(t.hooked) < time.Minute && now < compute.from.Add(time.Second) {
 		return // it will wait in its hook instead
+	}
+	if claim.Owes = true; !claim.HasTurn(&a.offer, &a.hw) {
+		t.deferred = now
+		return
 	}
 	// The ceiling comes down when the limit would have gone up, and spares the exchange.
 	// But it ends the job's ballast, so under a fill it waits until the jobs that are in step have started.

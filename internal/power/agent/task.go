@@ -159,6 +159,7 @@ func (t *task) report(reports []wire.Report, now mono.Time, clock *site.Clock) [
 		Trail:   t.rhythm.Trail(now),
 
 		Predicted: t.predicted,
+		Deferred:  t.deferred > t.reported,
 	}
 	if t.computing > 0 {
 		report.Limit = site.Watts(t.limits / t.computing)

@@ -67,6 +67,8 @@ type Claim struct {
 	Cycle time.Duration
 	// Hidden is how much more than Swing its swing may be, because it has drawn all that any limit has let it.
 	Hidden site.Watts
+	// Owes says that the job has a delay to serve, for which it takes a Ceiling whenever it computes and has its turn.
+	Owes bool
 }
 
 // Worth is what a job gains and costs for each unit of level, around its mean limit.

@@ -31,6 +31,7 @@ type drawing struct {
 	// burst is by how much the paused jobs' highest draws are above their c.
 	burst float64
 	onset onset
+	turns turns
 	// ahead is weighted by b in each step.
 	ahead [aheadSlots]float64
 
@@ -47,6 +48,7 @@ func (d *drawing) add(b *bid) {
 	}
 	d.gauge(b, busy)
 	d.sum(b, busy)
+	d.turns.add(b)
 }
 
 // gauge adds a job that computes with the probability busy to the gauges. Its cushion counts as what it rests at.

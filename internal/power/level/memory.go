@@ -33,6 +33,8 @@ type Memory struct {
 	SinceDip, RecurFor float64
 	// Stuck and Before are the stallWatch's too.
 	Stuck, Before float64
+	// Deferred is as in Offer.
+	Deferred float32
 }
 
 // Second is one second of a band's history, with the fields of second.
@@ -63,7 +65,7 @@ func (f *Feeder) Memory(now mono.Time) *Memory {
 		Credit: b.credit, CreditFor: b.lapses - b.age, SinceDip: b.dips.since, RecurFor: b.dips.recurFor,
 		Paused: f.stall.usual, Spread: f.stall.spread, Alarm: f.stall.alarm, Stuck: f.stall.stuck, Before: f.stall.before,
 		Usual: f.observer.usual, Over: f.observer.over, Under: f.observer.under,
-		Least: f.offer.Least, Readiness: f.offer.Readiness, Cushion: f.offer.Cushion,
+		Least: f.offer.Least, Readiness: f.offer.Readiness, Cushion: f.offer.Cushion, Deferred: f.offer.Deferred,
 	}
 	for ago := range m.Seconds {
 		s := b.back(ago)

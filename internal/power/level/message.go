@@ -85,6 +85,8 @@ type Offer struct {
 	Bridge bool
 	// Fills is set unless the allocator is of the last release: see Translated.
 	Fills bool
+	// Deferred is the part of the jobs that must wait before they serve a delay: see Claim.HasTurn.
+	Deferred float32
 }
 
 // Shift is what one job adds to the level, for the work that a watt buys it.

@@ -80,7 +80,7 @@ func (f *Feeder) carry(now mono.Time) {
 		}
 	}
 	if m := &f.inherited; m.fresh(now) {
-		o.Least, o.Readiness, o.Cushion, o.Fills = m.Least, m.Readiness, m.Cushion, true
+		o.Least, o.Readiness, o.Cushion, o.Deferred, o.Fills = m.Least, m.Readiness, m.Cushion, m.Deferred, true
 	}
 	o.Mean, f.target.level, f.envelope = o.Level, float64(o.Level), envelope{float64(o.Level), float64(o.Fill)}
 }
@@ -148,6 +148,7 @@ func (f *Feeder) decide(r *round) (d decision) {
 	f.observer.predict(prediction{r.age, d.expected - f.observer.bias - r.fixed - burn.idleDraw, burn.idleDraw, (1 - f.envelope.fill) * o.swing.watts(level), r.running})
 	f.market.noteBound(f.target.level < afforded, weight(r.elapsed, min(r.age, meanMemoryS)))
 	f.publish(r, &o, &hold, &burn)
+	f.offer.Deferred = float32(f.deferred(r, &o, w.bottom))
 
 	unlimited := o.draw(envelope{highest, f.envelope.fill}, 0)
 	d.want = max(hold.watts(highest)-r.hold.relief, unlimited-r.floors)

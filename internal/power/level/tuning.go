@@ -128,6 +128,11 @@ const (
 	probeOverS = 2
 )
 
+// Delays. Those that are served at once may withhold turnsRoom of the watts between the bottom and the highest draw that
+// the feeder can reach. That is at least fewestTurns of its part of the budget, and at most mostTurns of it, because jobs
+// that are in step drop to their floors together, a moment before the others can be raised.
+const turnsRoom, fewestTurns, mostTurns = 0.5, 0.5, 1.3
+
 // The measurements.
 const (
 	// wobbleMemoryS is the time constant of the draw's trend.
@@ -165,6 +170,8 @@ const (
 	firstRestS, firstRestMargin = 6, 0.15
 	// sharedFallMargin is the same while jobs end on a site of many feeders.
 	sharedFallMargin = 0.15
+	// sharedDip is how much more is kept there for the dips of the jobs that are left, in the site's U.
+	sharedDip = 0.8
 	// Ballast of over shedFrom default budgets goes out within shedS once no job waits.
 	shedFrom, shedS = 20, 300
 	// deepestFall is the part of an operator's budget by which one job may fall.

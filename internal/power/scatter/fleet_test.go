@@ -47,6 +47,7 @@ type fleet struct {
 	lag      time.Duration
 	level    bool // ballast keeps the measured draw flat
 	deaf     bool // orders are lost
+	deferred bool // the feeders give no job its turn
 	transit  []wire.Report
 	draws    []float64 // a mean for each 100 ms
 	ordered  int
@@ -126,7 +127,7 @@ func (f *fleet) run(length float64) float64 {
 func (f *fleet) communicate() {
 	for i := len(f.draws) % 10; i < len(f.trainers); i += 10 {
 		t := f.trainers[i]
-		f.transit = append(f.transit, wire.Report{Job: t.id, Size: t.size, At: f.now, Rhythm: t.model, Applied: t.applied})
+		f.transit = append(f.transit, wire.Report{Job: t.id, Size: t.size, At: f.now, Rhythm: t.model, Applied: t.applied, Deferred: f.deferred})
 	}
 	for len(f.transit) > 0 && f.transit[0].At.Add(f.lag) <= f.now {
 		f.Report(f.now, f.trainers[f.transit[0].Job-1].feeder, &f.transit[0])
@@ -194,7 +195,7 @@ func (f *fleet) flip(t *trainer, at site.Time) {
 	if t.withheld <= 1e-9 {
 		t.applied = t.begun
 	}
-	if t.offset.Seq > t.begun && at > t.offset.From {
+	if t.offset.Seq > t.begun && at > t.offset.From && !f.deferred {
 		// The agent thinks the floor a little faster than it is.
 		t.begun, t.withheld = t.offset.Seq, t.offset.Delay.Seconds()/(1-floorSpeed-0.02)
 	}

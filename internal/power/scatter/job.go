@@ -54,6 +54,8 @@ type job struct {
 	flying bool          // model does not reflect it yet
 	booked booking       // a delay that waits for its turn to be ordered
 	cures  float64       // the ripple that these are for
+	// deferred is when its feeder last made it wait for its turn to serve a delay.
+	deferred site.Time
 
 	spent   float64   // seconds of credit, as of spentAt
 	spentAt site.Time // zero if none ever was
@@ -123,7 +125,7 @@ func (w *wave) afford(now site.Time, period float64) {
 // at, even where the floor is too high to slow a job much: it was lost.
 func (j *job) overdue(at site.Time) bool {
 	o := &j.offset
-	return at > o.From.Add(5*o.Delay+3*j.cycle()+j.model.Pause+2*time.Second)
+	return at > max(o.From, j.deferred).Add(5*o.Delay+3*j.cycle()+j.model.Pause+2*time.Second)
 }
 
 // startAfter predicts the first start of compute after t.

@@ -121,6 +121,9 @@ func (p *Planner) Report(now site.Time, feeder site.FeederID, report *wire.Repor
 			j.booked = booking{}
 		}
 	}
+	if report.Deferred {
+		j.deferred = report.At
+	}
 	if report.Applied >= j.offset.Seq || j.overdue(report.At) {
 		j.flying = false
 	}

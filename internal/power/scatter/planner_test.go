@@ -115,6 +115,21 @@ func TestALockOutlastsOrdersThatAreLost(t *testing.T) {
 	}
 }
 
+func TestJobsThatWaitForTheirTurnsAreNotOrderedAgain(t *testing.T) {
+	f := newFleet()
+	f.lock(f.add(100, 10, 3, 3), 1)
+	f.deferred = true
+	f.run(120)
+	if f.ordered == 0 || f.ordered > 100 {
+		t.Errorf("100 jobs got %d orders", f.ordered)
+	}
+	f.deferred = false
+	f.run(30)
+	if swing := f.run(30); swing > 1.7 {
+		t.Errorf("once they had had their turns, the jobs swung by %.2f U", swing)
+	}
+}
+
 func TestAPlannerThatIsNotObeyedRunsOutOfCredit(t *testing.T) {
 	f := newFleet()
 	f.lock(f.add(100, 10, 3, 3), 1)

@@ -127,6 +127,8 @@ type Report struct {
 	Predicted bool
 	// Speed is the job's estimated speed under Limit, as a part of its speed with no limit; 0 if unknown.
 	Speed float32
+	// Deferred reports that the job has had to wait for its turn to serve a delay since the last report.
+	Deferred bool
 }
 
 // Meter is the energy that one task's accelerators have used.
