@@ -278,3 +278,13 @@ func TestTheSwingHoldsWhileALargeJobCollectsRoom(t *testing.T) {
 		t.Errorf("swung by %.2f U: %v", got.RawSwingUnits, got.Promises)
 	}
 }
+
+func TestAnOperatorsBudgetHoldsAsManySmallFeedersEmpty(t *testing.T) {
+	t.Parallel()
+	got := judged(t, `{"duration_s": 130, "settle_s": 45,
+		"site": {"cap_w": 384000, "nodes": 24, "accelerators_per_node": 8, "feeders": 12, "swing_w": 80000},
+		"jobs": [{"name": "sweep", "count": 96, "accelerators": 2, "work_s": [50, 80]}]}`)
+	if !got.Held() || got.SwingW >= 80_000 {
+		t.Error(got.Promises)
+	}
+}

@@ -3,6 +3,8 @@ package level
 import (
 	"cmp"
 	"math"
+
+	"splay/internal/base/site"
 )
 
 // ballast is what a feeder burns, or is ready to, whatever its jobs do in the next moment.
@@ -39,8 +41,11 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 	// New jobs are taken to compute all the time, so room is kept for their first rests.
 	missing := f.band.bottom - f.anchor.unlimited
 	// One feeder of several does not record the peaks that others may have cancelled, so it comes down more slowly.
+	// Nor does it fill the dips that they may cancel, so its mean leaves room for its part of the site's.
 	if f.offer.Least > 0 || r.bridges() && f.band.back(len(f.band.seconds)-1).running-r.running > r.width {
-		missing += (1 - cmp.Or(r.Part, 1)) * sharedFallMargin * f.band.widest
+		part := cmp.Or(r.Part, 1)
+		unit := min(part*site.Unit(r.squares+r.Squares), f.band.widest/site.SwingUnits)
+		missing += (1 - part) * (sharedFallMargin*f.band.widest + sharedDip*unit)
 	}
 	if missing > 0 && f.band.sinceStart < firstRestS {
 		missing += firstRestMargin * f.band.widest
