@@ -1,0 +1,29 @@
+# Why the other bugs of the swing are open
+
+A developer (a model) went through the known issues of the swing, and tried a fix where one seemed possible. All figures are simulated. The tests are in `internal/lab/sim`, unless another package is named.
+
+## No controller can prevent these
+
+**The first gentle jobs** (`TestTheFirstGentleJobsOnAnEmptySiteKeepTheSwing`). An accelerator goes from idle to at least its floor when its job starts, and no limit is lower. If that rise is r and the job's swing is s, the first job on an empty site breaks the promise whenever s < r ÷ 3. Nothing shows s until the job has run above its exchange's draw. Ballast cannot prepare the way, since U is 0 while nothing runs. The test's jobs are just above that bound, so one attempt took every new job to swing by a tenth of its range, and gave it no probe. The site still swung by 6.0 U where it swings by 18, and ran two jobs after 70 s where it runs six. A site of ordinary jobs lost 0.09 of its goodput over its first five minutes.
+
+**Dips in the compute phase** (`TestJobsThatDipWhileTheyComputeKeepTheSwing`). The test's job goes through 1,200, 2,000 and 1,650 W, and the last is its exchange. A job whose exchange is the 1,200 W draws the same trace, and has 2.3 times the U. With no hook, a node cannot tell the two apart by their draws. To be safe for both, U would have to go by the shallowest step of every job. That is a few percent of peak for most real jobs, so a healthy site would burn ballast all the time. This was reasoned, and not built.
+
+**A sweep that ends in one instant** (`TestJobsThatEndInOneInstantKeepTheSwing`). The ends cannot be foreseen, and the draw is down by 67 kW within 0.2 s. A standing least draw just under the exchange's would be free, but would leave N times a job's swing to fall, against a budget of 3 √N times it. Only burning through every exchange would do.
+
+**The first shared pauses with no ballast** are explained in [their own entry](swing-without-ballast.md).
+
+**Ballast that outlasts its queue, and ballast for a job that waits for the whole site,** are two sides of [one choice](ballast-for-a-waiting-job.md). In `TestNothingIsBurntForAJobThatWaitsForTheWholeSite`, 76 of 80 jobs end and nothing can start, so only ballast can keep the swing that the test also demands.
+
+## A controller could prevent these, at a price that was not paid
+
+**Returning power** (`TestPowerReturnsWithinTheSwing`). With the ramp of 26 s taken out, the band alone brings the power back, and the test's site swings by 2.4 U where it swings by 6.8. It then takes 160 s to return, where it takes 16, and the time grows as √N. Every lapse of the leases, however brief, would cost that much. Every scenario also begins at the floors, so `small` fell from 0.974 to 0.928. `TestPowerReturnsOnARamp` in `internal/power/level` demands full power after 25 s under a budget of 1 kW, and the verdict allows 30 s. No code can pass both those and this test, so the change was not kept.
+
+**Jobs that end with none queued** (`TestJobsThatEndWithNoneQueuedKeepTheSwing`). With every fall held as if jobs were queued, the test's site swings by 2.6 U where it swings by 7.2. It burns ballast for six minutes, which is 20% of its energy over a quarter of an hour. That cannot mend the whole kind, since U goes to 0 as a site empties, and every site would burn by default whenever its work ran out. It was not kept. A budget that the operator sets has the same effect today.
+
+**Jobs that wait for a quota** (`TestJobsThatWaitForTheirUsersQuotaDoNotContend` in `internal/cluster/admit`). If they did not count, a user's sweep that is followed by their own next one would fall as if nothing were queued, since the feeder lets a fall through before the leader can say that the quota is free. Counting them only for a moment after each end would avoid that. But all that it would gain is to put out ballast that keeps the promise, and let the draw fall as in the last case. It was not built.
+
+**The onset of a stall of very quick jobs** (`TestAStallOfVeryQuickJobsKeepsTheSwing`). The draw passes the bottom before any answer can act, so only ballast that burns all the time helps. With `splay swing ready on`, two seeds swung by 2.3 and 3.1 U where they swing by 3.7 and 4.3, and burnt 3 to 5 points more. On the test's own seed the draw also stayed 16 kW under the bottom through the stall, because the forecast's bias outlived the jobs that had caused it. Filling the whole of the missing draw mended that, but four seeds then swung by 4.0 to 4.8 U at the onset, against 3.5 to 4.5, so it was dropped.
+
+## A slow start that is no bug
+
+96 jobs of one accelerator, under a cap of 160 kW, may not all have started after 200 s on an idle site. That is the ramp. The budget is 4.5 kW × √N a minute, starts may take 0.7 of it, and each job adds about 600 W, so the last can start after about 220 s. All ran within 300 s, and the site swung by 2.5 U.
