@@ -6,6 +6,6 @@ A revoked node gets no answer and may call no API, so it could neither learn of 
 
 A restored controller now disowns such a node when it hails, as it does a forgotten one. The node stops all its tasks, and its next hail after their last process has ended settles it. `TestANodeThatIsRevokedBeforeItChecksInHoldsNoJob` and `TestAJobOfABackupWaitsOnlyForTheTaskOfADisownedNode` show the fix.
 
-Nothing else in its record changes, since a revoked key could then reserve every spare watt. So a revoked node that went into the shadow after the backup has only its old floor reserved. `TestThePeakOfARevokedNodeThatEnteredTheShadowAfterABackupIsReserved` shows that, and is expected to fail.
+Nothing else in its record changes, since a revoked key could then reserve every spare watt. Its peak is reserved instead, [like that of any node which has not reported](unreported-node-after-a-restore.md).
 
 The tester also saw the opposite fault in the source. A second restore took every revoked node for settled, so it let those jobs start. It now keeps the doubt. `TestANodeThatWasRevokedBeforeItCheckedInHoldsJobsThroughAnotherRestore` shows it.

@@ -1090,7 +1090,7 @@ type ConfirmCapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Must equal the site's cap as ordered.
 	CapW float64 `protobuf:"fixed64,1,opt,name=cap_w,json=capW,proto3" json:"cap_w,omitempty"`
-	// Do not listen for nodes that the backup does not list, and reserve nothing for them.
+	// Reserve nothing for nodes that the backup does not list, and only the floors of those that have not reported since the restore.
 	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -64,6 +64,26 @@ func TestARestoredClusterWaitsForTheTasksThatItHasForgotten(t *testing.T) {
 	}
 }
 
+func TestARestoreCountsANodeWithNoAgentAtItsPeak(t *testing.T) {
+	s := newSingle(t)
+	s.token("enrol", "enrol")
+	agent := s.agent("quiet")
+	s.shows("nodes", "ready")
+	s.run("backup saved")
+	agent.stop()
+	s.found("restore saved")
+	s.run("cap set 6kW") // its floor fits, and its peak does not
+	s.refuses("cap confirm 6kW", `"quiet"`)
+	s.run("cap set 50kW")
+	s.run("cap confirm 50kW")
+	s.shows("nodes", "its peak is reserved")
+	s.refuses("cap set 6kW", "floors")
+	s.agent("quiet")
+	s.run("release")
+	s.run("submit --gpus 8 --wait -- true")
+	s.run("cap set 6kW")
+}
+
 func TestATokenFromABackupEndsNoHold(t *testing.T) {
 	s := newSingle(t)
 	s.token("old", "operator")

@@ -21,21 +21,17 @@ func holds(site *pb.GetSiteResponse) string {
 	return ""
 }
 
-func forgottenFlag(cmd *cobra.Command) *bool {
-	return cmd.Flags().Bool("force", false, "do not listen for nodes that the backup does not list, and reserve nothing for them")
-}
-
 func capConfirmCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "confirm WATTS",
 		Short: "After a restore, confirm the caps and let the nodes leave their floors",
 		Long: `A restored cluster has the caps of its backup, which may have been cut since. It keeps every node at
 its floor until you confirm them. Correct the site's and the feeders' caps with "splay cap set" first.
-WATTS must be the site's cap.`,
+WATTS must be the site's cap. A node that has not reported since the restore has its peak reserved.`,
 		Example: "  splay cap confirm 57.5MW",
 		Args:    cobra.RangeArgs(1, 2), // 57.5 MW, as it is printed
 	}
-	force := forgottenFlag(cmd)
+	force := cmd.Flags().Bool("force", false, "reserve nothing for nodes that the backup does not list, and only the floors of those that have not reported")
 	return action(cmd, func(ctx context.Context, s *session) error {
 		capW, err := units.ParseWatts(strings.Join(s.args, " "))
 		if err != nil {
@@ -56,7 +52,7 @@ func releaseCommand() *cobra.Command {
 		Long: `A restored cluster has the queue of its backup, whose jobs may have been cancelled or run since.
 It starts no job until you release the queue. Cancel those that are not wanted first.`,
 	}
-	force := forgottenFlag(cmd)
+	force := cmd.Flags().Bool("force", false, "do not listen for nodes that the backup does not list, and reserve nothing for them")
 	return action(cmd, func(ctx context.Context, s *session) error {
 		response, err := s.ReleaseQueue(ctx, &pb.ReleaseQueueRequest{Force: *force})
 		if err != nil {

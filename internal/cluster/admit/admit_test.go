@@ -286,7 +286,7 @@ func TestAJobInDoubtAfterARestoreHoldsBackNoOther(t *testing.T) {
 	old := r.submit("alice", 0, 8, time.Minute)
 	r.state.SkipAhead(r.now, 0)
 	r.Admitter = New(r.state)
-	r.apply(state.Command{ConfirmCap: &state.ConfirmCap{Watts: r.state.Book().Cap}})
+	r.apply(state.Command{ConfirmCap: &state.ConfirmCap{Watts: r.state.Book().Cap, Force: true}})
 	r.apply(state.Command{ReleaseQueue: &state.ReleaseQueue{}})
 	checkIn := func(id site.NodeID) {
 		r.SetAlive(id, true)

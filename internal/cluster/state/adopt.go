@@ -235,17 +235,7 @@ func (s *State) changeMode(old, node *Node) *Refusal {
 	if node.Mode == site.Schedule {
 		node.Work = nil
 	}
-	switch freed := old.Hardware.NodeFloor() - node.Hardware.NodeFloor(); {
-	case freed == 0:
-		return nil
-	case freed > 0 && s.version >= V2: // what is reserved already covers it
-		s.head.Book.Release(old.Feeder, freed, old.Ticket)
-		return nil
-	}
-	before := s.head.Book.Clone()
-	s.head.Book.Release(old.Feeder, old.Hardware.NodeFloor(), old.Ticket)
-	if err := s.reserve(node); err != nil {
-		s.head.Book = *before
+	if err := s.reserveAnew(old, node); err != nil {
 		return refuse(NeverFits, "node %q cannot change to mode %v, in which it may always draw %v: %v", old.Name, node.Mode, node.Hardware.NodeFloor(), err)
 	}
 	return nil

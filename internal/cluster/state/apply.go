@@ -88,7 +88,7 @@ func (s *State) dispatch(c *Command) Result {
 	case c.SetSwing != nil:
 		return s.setSwing(c.SetSwing)
 	case c.ConfirmCap != nil:
-		return s.confirmCap(c.At, c.By, c.ConfirmCap.Watts)
+		return s.confirmCap(c.At, c.By, c.ConfirmCap)
 	case c.ReleaseQueue != nil:
 		return s.releaseQueue()
 	case c.IssueToken != nil:

@@ -29,7 +29,25 @@ func (s *State) enrol(at site.Time, spec *NodeSpec) Result {
 
 // reserve enters the floor of a node that is not yet stored beneath every cap, and gives the node its ticket. After an error nothing has changed.
 func (s *State) reserve(node *Node) (err error) {
-	node.Ticket, err = s.head.Book.Enrol(node.Feeder, node.Hardware.NodeFloor())
+	node.Ticket, err = s.head.Book.Enrol(node.Feeder, node.Reserved())
+	return err
+}
+
+// reserveAnew replaces what is reserved for a node by what its unstored copy needs. After an error nothing has changed.
+func (s *State) reserveAnew(old, node *Node) error {
+	switch freed := old.Reserved() - node.Reserved(); {
+	case freed == 0:
+		return nil
+	case freed > 0 && s.version >= V2: // what is reserved already covers it
+		s.head.Book.Release(old.Feeder, freed, old.Ticket)
+		return nil
+	}
+	before := s.head.Book.Clone()
+	s.head.Book.Release(old.Feeder, old.Reserved(), old.Ticket)
+	err := s.reserve(node)
+	if err != nil {
+		s.head.Book = *before
+	}
 	return err
 }
 
@@ -43,9 +61,10 @@ func (s *State) enrolAgain(known *Node, spec *NodeSpec) Result {
 		s.version < V2 && known.Hardware.Peak != spec.Hardware.Peak:
 		return refused(Conflict, "node %q is enrolled with another feeder or other hardware; power it off and remove it first", spec.Name)
 	}
-	if known.NodeSpec != *spec || known.OldAgent || known.Off || known.Forgotten() { // an agent enrols again as it starts
+	if known.NodeSpec != *spec || known.OldAgent || known.Off || known.Forgotten() || known.Unreported { // an agent enrols again as it starts
 		next := *known
 		next.NodeSpec, next.OldAgent, next.Off, next.Former = *spec, false, false, Former{}
+		next.Unreported, next.Margin = false, 0
 		if known.Forgotten() && !known.Drained {
 			next.Reason = ""
 		}
@@ -53,6 +72,8 @@ func (s *State) enrolAgain(known *Node, spec *NodeSpec) Result {
 			if refusal := s.changeMode(known, &next); refusal != nil {
 				return Result{Refusal: refusal}
 			}
+		} else if known.Margin > 0 {
+			s.head.Book.Release(known.Feeder, known.Reserved()-next.Reserved(), known.Ticket)
 		}
 		s.putNode(known, &next)
 	}
@@ -105,7 +126,7 @@ func (s *State) removeNode(at site.Time, id site.NodeID) Result {
 		s.end(at, End{Node: id, Status: wire.TaskStatus{Job: task.Job, Attempt: task.Attempt, State: wire.TaskLost}})
 	}
 	node = s.Node(id)
-	s.head.Book.Release(node.Feeder, node.Hardware.NodeFloor(), node.Ticket)
+	s.head.Book.Release(node.Feeder, node.Reserved(), node.Ticket)
 	next := *node
 	next.Removed = true
 	s.putNode(node, &next)

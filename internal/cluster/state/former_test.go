@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"splay/internal/base/site"
-	"splay/test/openbug"
 )
 
 // forgetting returns a restored rig with a queued job, and the command that lists a node which is newer than its backup.
@@ -48,16 +47,4 @@ func TestAForgottenNodeNeedsRoomAndAFreeName(t *testing.T) {
 	r.refuses(Command{Enrol: new(r.Node(1).NodeSpec), Former: list.Former}, Conflict, "another node")
 	r.ok(Command{SetCap: &SetCap{Watts: r.Book().Floors() + 1}})
 	r.refuses(list, NeverFits, "floors")
-}
-
-func TestThePeakOfARevokedNodeThatEnteredTheShadowAfterABackupIsReserved(t *testing.T) {
-	r := newRig(t, 1)
-	r = r.restored(r.now, 1)
-	r.ok(Command{RevokeNode: &RevokeNode{Node: 1}})
-	shadowed := r.inMode(1, site.Shadow)
-	shadowed.Settles = true
-	r.try(shadowed)
-	confirmed := r.try(Command{ConfirmCap: &ConfirmCap{Watts: r.Book().Cap}}).Refusal == nil
-	floors, peak := r.Book().Floors(), shadowed.Enrol.Hardware.NodeFloor()
-	openbug.Expect(t, "a revoked node's peak after a restore", confirmed && floors < peak, "%v is reserved, and it may draw %v", floors, peak)
 }

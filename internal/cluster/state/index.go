@@ -124,8 +124,8 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	if node.Unsettled {
 		t.Unsettled += sign
 	}
-	if node.Lent() {
-		t.Lent += sign
+	if node.passing() {
+		t.Passing += sign
 	}
 	if !h.Burns() {
 		t.WithoutBallast += sign * h.Accelerators
@@ -133,7 +133,7 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	if node.Mode != site.Schedule {
 		t.Adopting += sign * h.Accelerators
 	}
-	t.Floors += site.Watts(sign) * h.NodeFloor()
+	t.Floors += site.Watts(sign) * node.Reserved()
 	t.Least += site.Watts(sign*used) * each
 	t.LeastFull += site.Watts(sign*h.Accelerators) * each
 }

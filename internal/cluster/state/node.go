@@ -54,6 +54,9 @@ type Node struct {
 	// Unsettled marks a node that has yet to check in after a restore, and Unreserved one whose floor then did not fit.
 	Unsettled  bool `cbor:"60,keyasint,omitempty" since:"2"`
 	Unreserved bool `cbor:"61,keyasint,omitempty" since:"2"`
+	// Unreported marks a node that has not said what it is like since a restore. Margin is what is reserved for it above its floor meanwhile.
+	Unreported bool       `cbor:"64,keyasint,omitempty" since:"2"`
+	Margin     site.Watts `cbor:"65,keyasint,omitempty" since:"2"`
 	// Former is set on a node that a restore had forgotten, until it enrols again.
 	Former Former `cbor:"63,keyasint,omitzero" since:"2"`
 	// Removed is set only in a Change: the node was declared off and is gone.
@@ -90,8 +93,8 @@ type Tally struct {
 	Nodes, Accelerators int
 	// Unsettled counts the nodes that have yet to check in after a restore.
 	Unsettled int
-	// Lent counts those that are being calibrated.
-	Lent int
+	// Passing counts those with more than their usual floors reserved for a while: they are being calibrated, or have a margin.
+	Passing int
 	// Used counts the accelerators that tasks hold.
 	Used int
 	// OutOfService counts those that their nodes have found bad.
@@ -102,7 +105,7 @@ type Tally struct {
 	WithoutBallast int
 	// Adopting counts those of the nodes that take no job from the queue.
 	Adopting int
-	// Floors is the sum of the nodes' floors. Least is what the used accelerators
+	// Floors is the sum of the nodes' floors and margins. Least is what the used accelerators
 	// need above that to compute at the least level all at once.
 	Floors, Least site.Watts
 	// LeastFull is what Least would be with every accelerator used.

@@ -69,8 +69,8 @@ func (t *Tally) within(headroom site.Watts) int {
 // NeverFits says why a job could not start even on an empty site with every node up, or returns nil.
 func (s *State) NeverFits(d Demand) *Refusal {
 	refusal := s.doesNotFit(d)
-	if refusal != nil && s.total.Lent > 0 {
-		return s.withLentBack().doesNotFit(d)
+	if refusal != nil && s.total.Passing > 0 {
+		return s.withUsualFloors().doesNotFit(d)
 	}
 	return refusal
 }

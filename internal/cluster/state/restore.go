@@ -13,6 +13,8 @@ import (
 // ConfirmCap is an operator's word that the caps as ordered are right, the site's being Watts.
 type ConfirmCap struct {
 	Watts site.Watts `cbor:"1,keyasint"`
+	// Force is the operator's word that the nodes which have not reported are at their floors.
+	Force bool `cbor:"2,keyasint,omitempty" since:"2,optional"`
 }
 
 // ReleaseQueue is an operator's word that the queued jobs are still wanted.
@@ -64,6 +66,7 @@ func (s *State) SkipAhead(now site.Time, luck uint64) {
 	for _, node := range s.nodes.Values() {
 		next := *node
 		next.Unsettled, next.Unreserved = node.Unsettled || !node.Revoked, false // a revoked node was given no further task
+		next.Unreported = node.Unreported || !node.Revoked
 		s.putNode(node, &next)
 		s.assign(&next, node.Assignment.Tasks)
 	}
@@ -108,8 +111,8 @@ func (s *State) Unvetted(id string) bool {
 	return token.Restored && s.head.QueueHeld
 }
 
-func (s *State) confirmCap(at site.Time, by string, watts site.Watts) Result {
-	book := &s.head.Book
+func (s *State) confirmCap(at site.Time, by string, c *ConfirmCap) Result {
+	book, watts := &s.head.Book, c.Watts
 	switch {
 	case max(watts-book.Cap, book.Cap-watts) > book.Cap/10_000: // a cap is printed to five digits
 		return refused(Conflict, "the site's cap is %v, not %v; if that is wrong, change it first with `splay cap set`", book.Cap, watts)
@@ -118,6 +121,11 @@ func (s *State) confirmCap(at site.Time, by string, watts site.Watts) Result {
 	}
 	if node := s.firstNode(func(node *Node) bool { return node.Unreserved }); node != nil {
 		return refused(Conflict, "node %q has gone into the shadow since the backup, and the caps have no room for its peak; raise them, or change its mode", node.Name)
+	}
+	if !c.Force {
+		if refusal := s.reserveMargins(); refusal != nil {
+			return Result{Refusal: refusal}
+		}
 	}
 	book.Confirm()
 	s.recordCapChange(CapChange{At: at, By: by, Old: book.Cap, New: book.Cap, Surge: book.Surge, Reason: "confirmed after a restore"})

@@ -15,8 +15,9 @@ func (r *rig) restored(now site.Time, luck uint64) *rig {
 	return &rig{TB: r.TB, State: must(Decode(s.Encode())), now: r.now}
 }
 
+// release ends both holds, and reserves nothing for the nodes that have not reported.
 func (r *rig) release() {
-	r.ok(Command{ConfirmCap: &ConfirmCap{Watts: r.Book().Cap}})
+	r.ok(Command{ConfirmCap: &ConfirmCap{Watts: r.Book().Cap, Force: true}})
 	r.ok(Command{ReleaseQueue: &ReleaseQueue{}})
 }
 

@@ -31,7 +31,7 @@ func TestALateCopyNeverUndoesALaterChange(t *testing.T) {
 		"drain":                 {{Drain: &Drain{Node: 1, Undo: true}}, {Drain: &Drain{Node: 1, Reason: "smoke"}}},
 		"allocator":             {{SetAllocator: &Allocator{ID: 101, Address: "a:1"}}, {SetAllocator: &Allocator{ID: 101}}},
 		"member":                {{Member: 4}, {Member: 4}},
-		"holds":                 {{ReleaseQueue: &ReleaseQueue{}}, {ConfirmCap: &ConfirmCap{Watts: 24_000}}},
+		"holds":                 {{ReleaseQueue: &ReleaseQueue{}}, {ConfirmCap: &ConfirmCap{Watts: 24_000, Force: true}}},
 		"enrolment":             {enrol(0), enrol(1)},
 		"enrolment, then gone":  {enrol(0), remove},
 		"removal, then back on": {remove, enrol(0)},

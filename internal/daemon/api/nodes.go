@@ -136,6 +136,9 @@ func nodeOf(node *state.Node) *pb.Node {
 	if m.GetReason() == "" && node.Foreign > 0 {
 		m.Reason = fmt.Sprintf("work that splay did not start is held at the floor on %d of its accelerators; to govern it, set mode: adopt", node.Foreign)
 	}
+	if node.Margin > 0 {
+		m.Reason = strings.TrimPrefix(m.GetReason()+"; its peak is reserved until its agent reports after the restore, or it is removed", "; ")
+	}
 	for _, task := range node.Assignment.Tasks {
 		m.Jobs = append(m.Jobs, uint64(task.Job))
 	}

@@ -25,9 +25,9 @@ func (s *service) ConfirmCap(ctx context.Context, q *pb.ConfirmCapRequest) (*pb.
 	if err := s.listForgotten(ctx, q.GetForce(), func(st *state.State) bool { return st.Book().Held }); err != nil {
 		return nil, err
 	}
-	// A node that checks in may have a higher floor than the backup shows.
+	// A node that checks in may have a higher floor than the backup shows, and one that does not has its peak reserved.
 	s.until(ctx, checkInPatience, func(now snapshot) bool { return now.State.Total().Unsettled == 0 || !now.State.Book().Held })
-	_, err := s.propose(ctx, state.Command{ConfirmCap: &state.ConfirmCap{Watts: site.Watts(q.GetCapW())}})
+	_, err := s.propose(ctx, state.Command{ConfirmCap: &state.ConfirmCap{Watts: site.Watts(q.GetCapW()), Force: q.GetForce()}})
 	return &pb.ConfirmCapResponse{}, err
 }
 

@@ -28,7 +28,7 @@ func silentFloors(replicated *state.State, heard []telemetry.Feeder) []site.Watt
 	}
 	floors := make([][]site.Watts, len(tallies))
 	for node := range replicated.Nodes(0) {
-		floors[node.Feeder] = append(floors[node.Feeder], node.Hardware.NodeFloor())
+		floors[node.Feeder] = append(floors[node.Feeder], node.Reserved())
 	}
 	for id, count := range missing {
 		slices.Sort(floors[id])
