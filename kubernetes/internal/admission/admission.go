@@ -125,7 +125,7 @@ func (c *Controller) Update(ctx context.Context, now time.Time, room *pb.GetRoom
 	}
 	for _, w := range all.aside {
 		if time.Now().Before(end) && room != nil {
-			err = errors.Join(err, c.requeue(ctx, now, w, w.gpus <= whenEmpty))
+			err = errors.Join(err, c.requeue(ctx, now, w, w.sizeOnReturn() <= whenEmpty))
 		}
 	}
 	return err
@@ -149,7 +149,7 @@ func (c *Controller) sort(now time.Time, workloads []*workload, checks []string)
 			continue
 		}
 		if w.gpus, w.pods = w.size(c.Resource); w.wantsQuota(now) {
-			all.smallest = min(all.smallest, w.gpus)
+			all.smallest = min(all.smallest, w.leastSize(c.Resource))
 		}
 		if w.check < 0 {
 			continue
@@ -221,8 +221,23 @@ func (c *Controller) own(room *pb.GetRoomResponse, workloads []*workload, admitt
 	return own, leaving
 }
 
-// fits is the message of a pass.
-const fits = "the caps can power it"
+const (
+	// fits is the message of a pass.
+	fits = "the caps can power it"
+	// tooLarge is the message of a workload that may be set aside. It is read back, so its words must stay.
+	tooLarge = "waiting for a higher cap: it needs %d accelerators, and the caps can power %d beside other work"
+)
+
+// sizeOnReturn returns the size that a workload which was set aside is expected to be admitted with. Kueue may have
+// admitted it in part, and forgets that on eviction, so only the check's message shows it. Its least size would not do:
+// Kueue admits as much as the quota allows, so it would return too large, again and again.
+func (w claim) sizeOnReturn() int {
+	var admitted, powered int
+	if _, err := fmt.Sscanf(w.state().Message, tooLarge, &admitted, &powered); err != nil {
+		return w.gpus
+	}
+	return min(admitted, w.gpus)
+}
 
 // decide judges the workloads that wait, given the accelerators that may still start. One that does not fit keeps
 // what comes free from those behind it, unless it would not fit even if every workload ended. Then it gives up
@@ -239,7 +254,7 @@ func decide(all *sorted, free, whenEmpty int) []verdict {
 		case room:
 			v.state, v.why, free = ready, fits, free-w.gpus
 		case w.gpus > whenEmpty:
-			v.why = fmt.Sprintf("waiting for a higher cap: it needs %d accelerators, and the caps can power %d beside other work", w.gpus, whenEmpty)
+			v.why = fmt.Sprintf(tooLarge, w.gpus, whenEmpty)
 			if all.smallest <= whenEmpty {
 				v.state = retry
 			}

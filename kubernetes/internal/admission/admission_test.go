@@ -205,3 +205,50 @@ func TestAWorkloadIsKeptOffAFeederThatCannotPowerIt(t *testing.T) {
 	openbug.Expect(t, "Kueue's workloads may start on a feeder that cannot power them",
 		len(r.passes) > 0 && !strings.Contains(strings.Join(r.patches, ""), "nodeSelector"), "it was passed for any node")
 }
+
+func TestAcceleratorsThatKueueCountsUnderAnotherNameAreHeld(t *testing.T) {
+	const card = `"resources": {"limits": {"nvidia.com/gpu": "3"}}`
+	for inits, need := range map[string]uint32{
+		"": 4, "{" + card + "}": 6, "{" + card + `, "restartPolicy": "Always"}`: 10, "{" + card + `, "restartPolicy": "Always"}, {` + card + "}": 12,
+	} {
+		r := newRig(t)
+		spec := strings.Replace(asks(2), `"containers"`, `"initContainers": [`+inits+`], "containers"`, 1)
+		r.workload("a", 0, 1, pending, "", `"priority"`, spec, `"count": 1`, `"count": 2`, "nvidia.com/gpu", "example.com/credits")
+		if err := r.Update(t.Context(), time.Now(), nil); err != nil || len(r.passes) > 0 {
+			t.Errorf("%v passed while splay was down (%v)", r.passes, err)
+		}
+		r.wantPassed(need - 1)
+		r.wantPassed(need, "a")
+		r.wantPatch("a", `"splay/workload-pods":"2"`)
+	}
+}
+
+func TestAWorkloadThatWasAdmittedInPartReturnsWhenThatPartFits(t *testing.T) {
+	r := newRig(t)
+	noQuota, partial := []string{"QuotaReserved", "Requeued", "podSetAssignments", "none"}, strings.Replace(asks(4), `"count": 2`, `"count": 6, "minCount": 2`, 1)
+	r.workload("big", 0, 16, pending, "", `"priority"`, partial, `"count": 1`, `"count": 4`)
+	r.workload("next", 0, 0, pending, "", append(noQuota, `"priority"`, partial)...) // of which a part could run
+	r.wantPassed(8)
+	const why = "waiting for a higher cap: it needs 16 accelerators, and the caps can power 8 beside other work"
+	r.wantPatch("big", "Evicted")
+	r.wantPatch("big", why)
+
+	requeue := fmt.Sprintf(`"requeueState": {"requeueAt": %q}, "admission"`, time.Now().Add(asideFor).Format(time.RFC3339))
+	r.workload("big", 0, 0, pending, "", append(noQuota, `"priority"`, partial, `"admission"`, requeue, `"splay",`, `"splay", "requeueAfterSeconds": 600, "message": "`+why+`",`)...)
+	if r.wantPassed(15); strings.Contains(strings.Join(r.patches, ""), "remove") {
+		t.Error("it returned to take the same quota again")
+	}
+	r.wantPassed(16)
+	r.wantPatch("big", "remove")
+}
+
+// The controllers count the accelerators that are powered wherever the pods go: here six, on the governed node.
+func TestAWorkloadThatOnlyNodesInTheShadowCanPowerStarts(t *testing.T) {
+	r := newRig(t)
+	r.workload("a", 0, 8, pending, "")
+	room := &pb.GetRoomResponse{Gpus: 16, PowerableGpus: 6, SpareW: 600, Nodes: []*pb.NodeRoom{{Name: "governed", Gpus: 8, LeastW: 100}, {Name: "watched", Gpus: 8, Shadow: true}}}
+	if err := r.Update(t.Context(), time.Now(), room); err != nil {
+		t.Fatal(err)
+	}
+	openbug.Expect(t, "Kueue's workload may wait for watts that nodes in the shadow do not need", len(r.passes) == 0, "it was not passed")
+}

@@ -61,14 +61,19 @@ type workload struct {
 type podSetSpec struct {
 	Name     string `json:"name"`
 	Count    int    `json:"count"`
+	MinCount int    `json:"minCount"` // if Kueue may admit fewer
 	Template struct {
 		metav1.ObjectMeta `json:"metadata"`
 		Spec              struct {
-			Containers []struct {
-				Resources corev1.ResourceRequirements `json:"resources"`
-			} `json:"containers"`
+			InitContainers []container `json:"initContainers"`
+			Containers     []container `json:"containers"`
 		} `json:"spec"`
 	} `json:"template"`
+}
+
+type container struct {
+	Resources     corev1.ResourceRequirements   `json:"resources"`
+	RestartPolicy corev1.ContainerRestartPolicy `json:"restartPolicy"`
 }
 
 type podSet struct {
@@ -134,25 +139,53 @@ func (w *workload) left(podSet string, most int) int {
 	return most
 }
 
-// size returns the accelerators that the workload still needs, and how many pods have any.
+// size returns the accelerators that the workload still needs, and how many of its admitted pods have any.
+// Kueue's own count has the defaults of a LimitRange, but lacks a resource that it is set to exclude or replace.
 func (w *workload) size(resource corev1.ResourceName) (gpus, pods int) {
+	if len(w.Status.Admission.PodSets) == 0 {
+		return w.asked(resource, func(set *podSetSpec) int { return set.Count }), 0
+	}
 	for _, set := range w.Status.Admission.PodSets {
-		if usage := set.Usage[resource]; usage.Value() > 0 && set.Count > 0 {
+		usage := set.Usage[resource]
+		if all := max(int(usage.Value()), w.spec(set.Name).each(resource)*set.Count); all > 0 && set.Count > 0 {
 			left := w.left(set.Name, set.Count)
-			gpus, pods = gpus+int(usage.Value())*left/set.Count, pods+left
+			gpus, pods = gpus+all*left/set.Count, pods+left
 		}
 	}
-	if len(w.Status.Admission.PodSets) > 0 {
-		return gpus, pods
-	}
+	return gpus, pods
+}
+
+// leastSize returns the fewest accelerators that Kueue may admit the workload with.
+func (w *workload) leastSize(resource corev1.ResourceName) int {
+	return w.asked(resource, func(set *podSetSpec) int { return cmp.Or(set.MinCount, set.Count) })
+}
+
+// asked returns the accelerators that the workload's spec asks for, with so many pods of each set at once.
+func (w *workload) asked(resource corev1.ResourceName, count func(*podSetSpec) int) (gpus int) {
 	for i := range w.Spec.PodSets {
 		set := &w.Spec.PodSets[i]
-		for _, container := range set.Template.Spec.Containers {
-			limit, request := container.Resources.Limits[resource], container.Resources.Requests[resource]
-			gpus += int(max(limit.Value(), request.Value())) * w.left(set.Name, set.Count)
+		gpus += set.each(resource) * w.left(set.Name, count(set))
+	}
+	return gpus
+}
+
+// each returns the accelerators of one pod. An init container ends before the next starts, unless it is a sidecar.
+func (s *podSetSpec) each(resource corev1.ResourceName) int {
+	running, most := 0, 0
+	for _, c := range s.Template.Spec.InitContainers {
+		if most = max(most, running+c.asks(resource)); c.RestartPolicy == corev1.ContainerRestartPolicyAlways {
+			running += c.asks(resource)
 		}
 	}
-	return gpus, 0
+	for _, c := range s.Template.Spec.Containers {
+		running += c.asks(resource)
+	}
+	return max(most, running)
+}
+
+func (c container) asks(resource corev1.ResourceName) int {
+	limit, request := c.Resources.Limits[resource], c.Resources.Requests[resource]
+	return int(max(limit.Value(), request.Value()))
 }
 
 // gangs returns what splay calls the workload's pods, once the check has passed it. A name may be repeated.
