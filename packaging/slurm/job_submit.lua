@@ -4,7 +4,7 @@
 -- add_splay_licences and update_splay_licences from your own two functions.
 
 local LICENCE = "splay"
--- A plugin is not told the nodes' accelerators, so they are read from slurm.conf, which is beside this file.
+-- A plugin is not told each node's accelerators and processors, so they are read from slurm.conf, which is beside this file.
 local DIRECTORY = debug.getinfo(1, "S").source:match("^@(.*/)") or "/etc/slurm/"
 
 -- given returns a number of the request, or nil if the user left it out.
@@ -48,7 +48,16 @@ local function each_host(list, visit)
 	end
 end
 
--- read_nodes notes the accelerators of each node in a file of Slurm's configuration, and in those that it includes.
+-- settings returns those of a line such as "nodename=a cpus=4", with the defaults for the rest.
+local function settings(line, defaults)
+	local node = setmetatable({}, { __index = defaults })
+	for key, value in line:gmatch("(%w+)=(%S+)") do
+		node[key == "procs" and "cpus" or key] = tonumber(value) or value
+	end
+	return node
+end
+
+-- read_nodes notes the settings of each node in a file of Slurm's configuration, and in those that it includes.
 local function read_nodes(path, nodes)
 	local file = io.open(path:match("^/") and path or DIRECTORY .. path)
 	if not file then
@@ -58,35 +67,79 @@ local function read_nodes(path, nodes)
 	file:close()
 	for line in text:gsub("#[^\n]*", ""):gsub("\\%s*\n", " "):gmatch("[^\n]+") do
 		local lower = line:lower():gsub('"', "")
-		local names, gres = lower:match("^%s*nodename=(%S+)"), lower:match("%sgres=(%S+)")
+		local names = lower:match("^%s*nodename=(%S+)")
 		if lower:match("^%s*include%s") then
 			read_nodes(line:match("^%s*%S+%s+(%S*)"), nodes)
 		elseif names then
-			each_host(names, function(name) nodes[name] = gres and gpus(gres) or nodes.default or 0 end)
+			local node = settings(lower, nodes.default)
+			each_host(names, function(name) nodes[name] = node end)
 		end
 	end
 end
 
--- hardware returns the most accelerators on one of a list of nodes, and the sum on all. It keeps what it has read for a minute.
+-- processors_of returns a node's processors. Slurm takes a number that is left out for 1.
+local function processors_of(node)
+	local function count(key) return tonumber(node[key]) or 1 end
+	local sockets = node.socketsperboard and count("boards") * count("socketsperboard") or tonumber(node.sockets) or count("boards")
+	return tonumber(node.cpus) or sockets * count("corespersocket") * count("threadspercore")
+end
+
+-- hardware returns the most accelerators on one of a partition's nodes, the sum on all, and the nodes, of which those with
+-- most processors come first. One that slurm.conf lacks is taken to have the mean. It keeps what it has read for a minute.
 local known = { at = 0 }
-local function hardware(list)
+local function hardware(partition)
+	local list = partition.nodes or ""
 	if math.abs(os.time() - known.at) >= 60 then
 		known = { at = os.time(), nodes = {}, lists = {} }
 		read_nodes("slurm.conf", known.nodes)
 	end
 	if not known.lists[list] then
-		local most, sum = 0, 0
+		local most, sum, nodes = 0, 0, {}
 		each_host(list:lower(), function(name)
-			most, sum = math.max(most, known.nodes[name] or 0), sum + (known.nodes[name] or 0)
+			local node = known.nodes[name]
+			local count = node and gpus(tostring(node.gres))
+			most, sum = math.max(most, count or 0), sum + (count or 0)
+			table.insert(nodes, { name = name, gpus = count or math.huge,
+				cpus = node and processors_of(node) or (given(partition.total_cpus) or 1) / (given(partition.total_nodes) or 1) })
 		end)
-		known.lists[list] = { most, sum }
+		table.sort(nodes, function(a, b) return a.cpus > b.cpus end)
+		known.lists[list] = { most, sum, nodes }
 	end
-	return known.lists[list][1], known.lists[list][2]
+	return known.lists[list][1], known.lists[list][2], known.lists[list][3]
 end
 
--- most_in returns the most accelerators that a job may get in a partition, and the most on one of its nodes.
-local function most_in(partition, job)
-	local on_node, in_all = hardware(partition.nodes or "")
+-- fewest returns how few of some nodes can give a job so many processors. The nodes that it names come first, and no task is split.
+local function fewest(nodes, job, cpus)
+	local named, excluded, count = {}, {}, 0
+	each_host((job.req_nodes or ""):lower(), function(name) named[name] = true end)
+	each_host((job.exc_nodes or ""):lower(), function(name) excluded[name] = true end)
+	local per_task, per_node = given(job.cpus_per_task) or 1, gpus(job.tres_per_node)
+	local function take(node)
+		count, cpus = count + 1, cpus - math.floor(node.cpus / per_task) * per_task
+	end
+	for _, node in ipairs(next(named) and nodes or {}) do
+		if named[node.name] then
+			take(node)
+		end
+	end
+	for _, node in ipairs(nodes) do
+		if cpus <= 0 then
+			break
+		elseif not named[node.name] and not excluded[node.name] and node.cpus >= per_task and node.gpus >= per_node then
+			take(node)
+		end
+	end
+	return count
+end
+
+-- processors returns how many a job needs, unless it overcommits them.
+local function processors(job)
+	return math.max(given(job.min_cpus) or 1, (given(job.num_tasks) or 1) * (given(job.cpus_per_task) or 1))
+end
+
+-- most_in returns the most accelerators that a job of so many processors may get in a partition, and the most on one of its nodes.
+local function most_in(partition, job, cpus)
+	local on_node, in_all, largest_first = hardware(partition)
 	local per_node, tasks = given(job.ntasks_per_node), given(job.num_tasks)
 	local nodes = given(job.max_nodes)
 	if not nodes then
@@ -99,9 +152,7 @@ local function most_in(partition, job)
 		count = math.max(count, math.ceil((tasks or 1) / job.ntasks_per_tres))
 	end
 	if not given(job.max_nodes) then -- Slurm chooses, and takes at least as many as hold the job's processors and accelerators
-		local cpus = math.max(given(job.min_cpus) or 1, (tasks or 1) * (given(job.cpus_per_task) or 1))
-		nodes = math.max(nodes, given(partition.total_cpus) and math.ceil(cpus * partition.total_nodes / partition.total_cpus) or 1,
-			on_node > 0 and math.ceil(count / on_node) or 1)
+		nodes = math.max(nodes, fewest(largest_first, job, cpus), on_node > 0 and math.ceil(count / on_node) or 1)
 	end
 	nodes = math.min(nodes, given(partition.total_nodes) or nodes)
 	count = math.max(count, nodes * gpus(job.tres_per_node), nodes * (given(job.sockets_per_node) or 1) * gpus(job.tres_per_socket))
@@ -111,15 +162,15 @@ local function most_in(partition, job)
 	return count, on_node
 end
 
-local function most_gpus(job, partitions)
+local function most_gpus(job, partitions, cpus)
 	local count, on_node
 	for name, partition in pairs(partitions or {}) do
 		if job.partition and ("," .. job.partition .. ","):find("," .. name .. ",", 1, true) or not job.partition and partition.flag_default == 1 then
-			local here, on_each = most_in(partition, job)
+			local here, on_each = most_in(partition, job, cpus)
 			count, on_node = math.max(count or 0, here), math.max(on_node or 0, on_each)
 		end
 	end
-	return count or most_in({}, job), on_node or 0
+	return count or most_in({}, job, cpus), on_node or 0
 end
 
 -- split returns how many of splay's licences a list has, and its other items.
@@ -151,7 +202,8 @@ end
 local MAY_SHRINK = "splay-may-shrink"
 
 local function add_splay_licences(job, partitions)
-	local count = most_gpus(job, partitions)
+	-- A plugin is not told of --overcommit, but the commands then ask for fewer processors than tasks.
+	local count = most_gpus(job, partitions, given(job.min_cpus) or processors(job))
 	set_licences(job, job.licenses, count)
 	if count > 0 and (given(job.min_nodes) or 1) > 1 and job.min_nodes == job.max_nodes and not job.admin_comment
 		and not (given(job.num_tasks) or given(job.ntasks_per_node) or job.tres_per_job or job.req_nodes) then
@@ -204,7 +256,7 @@ local function update_splay_licences(change, job, partitions)
 	if after.pn_min_cpus and before.num_tasks then
 		after.num_tasks = math.max(after.num_tasks, math.ceil(before.num_tasks * after.pn_min_cpus * nodes(after) / (given(before.min_cpus) or 1)))
 	end
-	local shown, count, on_node = most_gpus(before, partitions), most_gpus(after, partitions)
+	local shown, count, on_node = most_gpus(before, partitions, processors(before)), most_gpus(after, partitions, processors(after))
 	-- A job's record does not show all that it asked for, such as whole nodes. What is hidden grows with the job,
 	-- up to all that its nodes have. Without a limit on those, it may have one for each processor or accelerator.
 	if had > shown then

@@ -28,7 +28,8 @@ import (
 // slurmSite is a fleet whose nodes are Slurm's.
 type slurmSite struct{ *fleet }
 
-func newSlurmSite(t *testing.T, nodes int, capW int) slurmSite {
+// newSlurmSite starts one. edits are pairs of a text in its slurm.conf and what replaces that.
+func newSlurmSite(t *testing.T, nodes int, capW int, edits ...string) slurmSite {
 	t.Helper()
 	s := slurmSite{newFleet(t, nodes, "adopt", capW)}
 	for _, name := range []string{"splay-note", "job_submit.lua"} {
@@ -37,7 +38,7 @@ func newSlurmSite(t *testing.T, nodes int, capW int) slurmSite {
 	s.write("splay.conf", fmt.Sprintf("NOTES=%s/$SLURMD_NODENAME/notes HOOK=@%s-$SLURMD_NODENAME PRIORITIES=urgent=10\n", s.dir, s.hookPrefix()))
 	s.write("munge.key", rand.Text()+rand.Text())
 	s.write("gres.conf", "Name=gpu File="+s.dir+"/gpu[0-7]\n")
-	s.write("slurm.conf", strings.NewReplacer("$DIR", s.dir, "$N", fmt.Sprint(nodes), "$GPUS", fmt.Sprint(8*nodes)).Replace(`
+	s.write("slurm.conf", strings.NewReplacer(append(edits, "$DIR", s.dir, "$N", fmt.Sprint(nodes), "$GPUS", fmt.Sprint(8*nodes))...).Replace(`
 Prolog=$DIR/splay-note
 Epilog=$DIR/splay-note
 TaskProlog=$DIR/splay-note
@@ -207,6 +208,27 @@ print(word.decode(), end="")
 		now := s.running(2)
 		return now["slurm-"+orphan].GetNodes() == 2 && now["slurm-"+wide].GetId() == jobs["slurm-"+wide].GetId()
 	})
+}
+
+func TestSlurmsJobOnUnequalNodesWaitsForTheFewestThatHoldIt(t *testing.T) {
+	nvmltest.Install(t)
+	s := newSlurmSite(t, 4, 20_000, "NodeName=n[1-$N] NodeHostname=localhost NodeAddr=127.0.0.1 Port=[7001-700$N] CPUs=16 Gres=gpu:8", `
+NodeName=DEFAULT Sockets=2 CoresPerSocket=8 Gres=gpu:8
+NodeName=n[1-2] NodeHostname=localhost NodeAddr=127.0.0.1 Port=[7001-7002]
+NodeName=n3 NodeHostname=localhost NodeAddr=127.0.0.1 Port=7003 CoresPerSocket=16 ThreadsPerCore=2
+NodeName=n4 NodeHostname=localhost NodeAddr=127.0.0.1 Port=7004 CPUs=128 CoresPerSocket=64 Gres=gpu:1
+NodeSet=small Nodes=n[1-2]
+PartitionName=small Nodes=small`)
+	for options, want := range map[string]string{
+		"--cpus-per-task 60": "splay:8", "--ntasks 60": "splay:8", "--ntasks 60 --nodelist n3": "splay:8", "--cpus-per-task 60 --exclusive": "splay:8",
+		"--ntasks 80": "splay:16", "--ntasks 96": "splay:24", "--ntasks 48 --nodelist n1": "splay:16", "--ntasks 32 --exclude n3": "splay:16",
+		"--ntasks 8 --cpus-per-task 10": "splay:24", "--ntasks 32 --partition small": "splay:16", "--ntasks 32 --partition small --overcommit": "splay:8",
+	} {
+		job := strings.TrimSpace(s.tool("sbatch --parsable --hold --wrap true --gres gpu:8 " + options))
+		if got := strings.TrimSpace(s.tool("squeue --noheader --format %W --jobs " + job)); got != want {
+			t.Errorf("%s: %s, want %s", options, got, want)
+		}
+	}
 }
 
 func TestSlurmsJobThatAsksForFewerAcceleratorsGivesUpItsLicences(t *testing.T) {
