@@ -87,7 +87,7 @@ func (n *Nodes) Update(ctx context.Context, now time.Time, nodes []*pb.Node) err
 			floored = append(floored, h.name)
 		}
 	}
-	return errors.Join(n.setAside(ctx, now, hosts), n.limits.extend(ctx, n.Slurm, now, floored))
+	return errors.Join(n.setAside(ctx, now, hosts), n.limits.extend(ctx, n.Slurm, n.Name, now, floored))
 }
 
 // Outage says that the controllers did not answer. If that lasts, every governed node is at its floor.
@@ -114,7 +114,7 @@ func (n *Nodes) Outage(ctx context.Context, now time.Time) error {
 			floored = append(floored, h.name)
 		}
 	}
-	return n.limits.extend(ctx, n.Slurm, now, floored)
+	return n.limits.extend(ctx, n.Slurm, n.Name, now, floored)
 }
 
 func faultOf(node *pb.Node) string {

@@ -2,6 +2,7 @@ package hold
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -213,6 +214,66 @@ func TestLicencesFromTheShadowStartNothingThatLacksWatts(t *testing.T) {
 	r.after(Every, "4 n1")
 	r.queue = "1|batch|5|Resources|n1|splay:2\n"
 	r.after(Every, "4")
+}
+
+// newMixedRig has n1 and n3 governed, with watts for so many accelerators, and n2 and n4 in the shadow.
+func newMixedRig(t *testing.T, powerable uint32) *placeRig {
+	t.Helper()
+	r := newPlaceRig(t)
+	r.room.FeederSpareW, r.room.SpareW, r.room.PowerableGpus = nil, 100*float64(powerable), powerable
+	for _, i := range []int{1, 3} {
+		r.room.Nodes[i].Shadow, r.room.Nodes[i].LeastW = true, 0
+	}
+	return r
+}
+
+func TestAJobThatLacksLicencesIsOfferedTheNodesInTheShadow(t *testing.T) {
+	r := newMixedRig(t, 6)
+	r.after(0, "6")
+	r.check = func() {
+		if !slices.Contains([]string{"6", "6 n1,n3", "16 n1,n3"}, r.offer()) {
+			t.Errorf("for a moment the offer is %q", r.offer())
+		}
+	}
+	r.queue = "1|batch|5|Licenses|n2|splay:8\n"
+	r.after(Every, "16 n1,n3")
+	r.after(openFor, "6")
+	for _, job := range []string{"batch|5|Licenses|n1|splay:8", "batch|5|Licenses||splay:17", "other|5|Licenses||splay:8", "batch|5|Dependency||splay:8"} {
+		r.queue = "2|" + job + "\n"
+		r.after(reopenAfter, "6")
+	}
+	r.queue, r.room.SpareW = "1|batch|5|Licenses|n2|splay:8\n", -1 // the cap is under the floors and the peaks
+	r.after(reopenAfter, "6 n1,n3")
+
+	r = newMixedRig(t, 9)
+	r.queue = "1|batch|5|Licenses||splay:24\n"
+	r.after(0, "24 n3")
+}
+
+func TestAWideOpeningNeedsItsNodesClosed(t *testing.T) {
+	r := newMixedRig(t, 6)
+	r.queue = "1|batch|5|Licenses||splay:8\n"
+	r.Slurm = func(ctx context.Context, program string, args ...string) (string, error) {
+		if slices.Contains(args, "ReservationName=splay"+closedSuffix) {
+			return "", errors.New("refused")
+		}
+		return r.run(ctx, program, args...)
+	}
+	if err := r.Resize(t.Context(), r.now, r.room); err == nil || r.offer() != "6" {
+		t.Errorf("the offer is %q (%v)", r.offer(), err)
+	}
+}
+
+func TestAWideOpeningTakesNoWattsThatAreKeptForTheNextJob(t *testing.T) {
+	r := newMixedRig(t, 12)
+	r.start(1, 4)
+	const small = "2|debug|4|Licenses||splay:2\n"
+	r.queue = "1|other|5|Licenses||splay:12\n" + small
+	r.after(0, "-4") // the first job has its turn, and can use no node in the shadow
+	r.after(Every, "16 n1,n3")
+	r.queue = "1|other|5|ReqNodeNotAvail||splay:12\n" + small
+	r.after(Every, "16 n1,n3")
+	r.after(openFor, "-4")
 }
 
 func TestAJobThatNeedsClosedNodesIsGivenAnOpening(t *testing.T) {

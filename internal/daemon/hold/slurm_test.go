@@ -112,6 +112,16 @@ func TestRoomStaysKeptWhileJobsThatHaveEndedStillShow(t *testing.T) {
 	}
 }
 
+func TestJobsThatLackNodesKeepNoLaterJobWaiting(t *testing.T) {
+	queue := []pending{{id: "1", need: 2, reason: "Resources"}, {id: "2", need: 2, reason: "Priority"}, {id: "3", need: 16, reason: "Licenses"}, {id: "4", need: 8, reason: "Licenses"}}
+	// With 2 in use the third job lacks licences, and those of the first two stay free. With 16 the first lacks them.
+	for used, want := range map[int]int{0: 0, 2: 11, 16: 17} {
+		if got := new(turns).keep(time.Now(), queue, used, 17, 17); got != want {
+			t.Errorf("with %d in use, %d are kept, want %d", used, got, want)
+		}
+	}
+}
+
 func TestAJobThatCannotUseItsRoomIsPassedOverForATime(t *testing.T) {
 	var turns turns
 	now := time.Now()
@@ -212,7 +222,7 @@ func TestAFailureOfSplayAsAWholeReservesNoNode(t *testing.T) {
 
 func TestJobsGetBackTheTimeThatTheyLoseAtTheFloor(t *testing.T) {
 	r := newNodesRig(t)
-	r.answers["--nodelist=n1,n2,n3,n4"] = "1|N/A|gres:gpu:8|N/A|N/A\n2|N/A|N/A|N/A|N/A\n3+1|gres:gpu:1|N/A|N/A|N/A\n4|gres:gpu:1|N/A|N/A|N/A\n"
+	r.answers["--nodelist=n1,n2,n3,n4"] = strings.ReplaceAll("1|N/A|gres:gpu:8|N/A|N/A\n2|N/A|N/A|N/A|N/A\n3+1|gres:gpu:1|N/A|N/A|N/A\n4|gres:gpu:1|N/A|N/A|N/A\n", "\n", "|cpu=1|(null)\n")
 	limits := func(first, third string) {
 		r.answers["squeue"] = fmt.Sprintf("1|%s\n2|5:00\n3+0|%s\n3+1|%[2]s\n4|UNLIMITED\n5|5:00\n", first, third)
 	}
@@ -233,9 +243,18 @@ func TestJobsGetBackTheTimeThatTheyLoseAtTheFloor(t *testing.T) {
 	r.after(time.Hour, "")
 }
 
+func TestJobsThatNameNoAcceleratorsGetTheirTimeBackToo(t *testing.T) {
+	r := newNodesRig(t)
+	rows := "1|cpu=16|splay:8\n2|cpu=16,gres/gpu=8|a|b\n3|cpu=1,license/gpuview=1|gpuview,splay2\n"
+	r.answers["--nodelist=n1,n2,n3,n4,n5"] = strings.ReplaceAll(rows, "|cpu", "|N/A|N/A|N/A|N/A|cpu")
+	r.answers["squeue"], r.nodes = "1|5:00\n2|5:00\n3|5:00\n", nil
+	r.after(0, "")
+	r.after(steadyFor, "update JobId=1,2 TimeLimit=6")
+}
+
 func TestAServiceThatStartsDuringAnOutageExtendsLimits(t *testing.T) {
 	r := newNodesRig(t)
-	r.answers["--nodelist=n1,n2,n3,n4,n5"], r.answers["squeue"], r.nodes = "1|N/A|gres:gpu:8|N/A|N/A\n", "1|5:00\n", nil
+	r.answers["--nodelist=n1,n2,n3,n4,n5"], r.answers["squeue"], r.nodes = "1|N/A|gres:gpu:8|N/A|N/A|cpu=1|(null)\n", "1|5:00\n", nil
 	r.after(0, "")
 	r.after(steadyFor, "update JobId=1 TimeLimit=6")
 }
@@ -305,7 +324,7 @@ const shadowNote = "ReservationName=splay-shadow Licenses=splay:0 State=ACTIVE\n
 
 func TestAServiceThatStartsDuringAnOutageLeavesJobsInTheShadowAlone(t *testing.T) {
 	r := newNodesRig(t)
-	r.answers["--nodelist=n1,n2,n3,n4,n5"], r.answers["squeue"], r.nodes = "1|N/A|gres:gpu:8|N/A|N/A\n", "1|5:00\n", nil
+	r.answers["--nodelist=n1,n2,n3,n4,n5"], r.answers["squeue"], r.nodes = "1|N/A|gres:gpu:8|N/A|N/A|cpu=1|(null)\n", "1|5:00\n", nil
 	r.answers["reservations"] = shadowNote
 	r.after(0, "")
 	r.after(steadyFor, "")

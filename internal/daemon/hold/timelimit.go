@@ -34,7 +34,7 @@ type account struct {
 }
 
 // extend takes the names of the nodes that are at their floors now.
-func (t *timeLimits) extend(ctx context.Context, slurm Slurm, now time.Time, floored []string) error {
+func (t *timeLimits) extend(ctx context.Context, slurm Slurm, licence string, now time.Time, floored []string) error {
 	if len(floored) == 0 {
 		t.last = time.Time{}
 		return nil
@@ -46,7 +46,7 @@ func (t *timeLimits) extend(ctx context.Context, slurm Slurm, now time.Time, flo
 	if elapsed < extendEvery {
 		return nil
 	}
-	slowed, err := slowedJobs(ctx, slurm, floored)
+	slowed, err := slowedJobs(ctx, slurm, licence, floored)
 	if err != nil {
 		return err
 	}
@@ -99,17 +99,19 @@ func minutes(limit string) (sum int, ok bool) {
 	return sum, true
 }
 
-// slowedJobs returns the jobs that have accelerators, and run on any of some nodes.
-func slowedJobs(ctx context.Context, slurm Slurm, nodes []string) (map[string]bool, error) {
+// slowedJobs returns the jobs that have accelerators, and run on any of some nodes. A job may get them without
+// naming any, as by --exclusive. It then has the licence, and Slurm shows what it got only if it accounts for accelerators.
+func slowedJobs(ctx context.Context, slurm Slurm, licence string, nodes []string) (map[string]bool, error) {
+	columns := []string{"JobArrayID", "tres-per-job", "tres-per-node", "tres-per-socket", "tres-per-task", "tres-alloc", "Licenses"}
 	slowed := map[string]bool{}
 	for names := range slices.Chunk(nodes, mostNames) {
-		rows, err := slurm.table(ctx, "squeue", []string{"JobArrayID", "tres-per-job", "tres-per-node", "tres-per-socket", "tres-per-task"},
-			"--states=RUNNING", "--nodelist="+strings.Join(names, ","))
+		rows, err := slurm.table(ctx, "squeue", columns, "--states=RUNNING", "--nodelist="+strings.Join(names, ","))
 		if err != nil {
 			return nil, err
 		}
 		for _, row := range rows {
-			if strings.Contains(strings.Join(row[1:], ","), "gpu") {
+			_, licensed := counts(row[6])[licence]
+			if licensed || strings.Contains(strings.Join(row[1:5], ","), "gpu") || strings.Contains(row[5], "gres/gpu") {
 				slowed[whole(row[0])] = true
 			}
 		}

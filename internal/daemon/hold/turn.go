@@ -74,16 +74,20 @@ type turns struct {
 	passedOver map[string]time.Time // until when
 }
 
+// lackNodes are those of the reasons in line that more licences would not end.
+var lackNodes = []string{"Priority", "Resources"}
+
 // keep returns how many licences to reserve. That is none if every job in line fits within those allowed.
 // Otherwise it leaves free only those of the jobs ahead of the first that does not. A job that needs
-// more than an empty site would allow does not count.
+// more than an empty site would allow does not count. One that lacks nodes may do so for days,
+// so a later job need not fit beside it.
 func (t *turns) keep(now time.Time, queue []pending, used, allowed, whenEmpty int) int {
 	offered := t.offered
 	if t.offered = map[string]bool{}; t.passedOver == nil {
 		t.passedOver = map[string]time.Time{}
 	}
 	maps.DeleteFunc(t.passedOver, func(_ string, until time.Time) bool { return now.After(until) })
-	ahead := 0
+	ahead, starting := 0, 0 // the licences of the jobs that fit, and of those among them that lack nothing else
 	for _, job := range queue {
 		_, passed := t.passedOver[job.id]
 		switch {
@@ -92,12 +96,14 @@ func (t *turns) keep(now time.Time, queue []pending, used, allowed, whenEmpty in
 				t.passedOver[job.id] = now.Add(passOverFor)
 			}
 		case passed || job.need > whenEmpty:
-		case used+ahead+job.need <= allowed:
-			ahead, t.offered[job.id] = ahead+job.need, true
+		case used+starting+job.need <= allowed:
+			if ahead, t.offered[job.id] = ahead+job.need, true; !slices.Contains(lackNodes, job.reason) {
+				starting += job.need
+			}
 		case ahead == 0: // the licences that come free before the next look are kept too
 			return whenEmpty
 		default:
-			return allowed - used - ahead
+			return max(allowed-used-ahead, 0)
 		}
 	}
 	return 0
