@@ -1,0 +1,9 @@
+# The check passed everything when Kueue counted accelerators under another name
+
+An independent tester (a model) set Kueue to replace `nvidia.com/gpu` with credits. A Job of 24 accelerators was then admitted on a site that powered 8.
+
+**Cause.** The check read only the admission's `resourceUsage`. Kueue's `totalRequestsFromPodSets` works that out after it has dropped the excluded resources and applied the transformations, so the check found no accelerators.
+
+**Fix.** A set of pods needs the larger of Kueue's count and what its template asks for. The template is counted as Kubernetes does, with sidecars and init containers, which were left out before. The template alone would not do, since it lacks the defaults of a LimitRange. The fix costs nothing. Accelerators that come only from a LimitRange and are also hidden by Kueue show in neither place, and are counted once they run.
+
+**Test.** `TestAcceleratorsThatKueueCountsUnderAnotherNameAreHeld`.
