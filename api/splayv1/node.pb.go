@@ -446,8 +446,10 @@ type Grant struct {
 	// The controller that the node told.
 	Controller uint32 `protobuf:"varint,9,opt,name=controller,proto3" json:"controller,omitempty"`
 	// Accelerators whose readings cannot be believed, and whose limit is not what was set.
-	BadSensors    []uint32 `protobuf:"varint,10,rep,packed,name=bad_sensors,json=badSensors,proto3" json:"bad_sensors,omitempty"`
-	BadLimits     []uint32 `protobuf:"varint,11,rep,packed,name=bad_limits,json=badLimits,proto3" json:"bad_limits,omitempty"`
+	BadSensors []uint32 `protobuf:"varint,10,rep,packed,name=bad_sensors,json=badSensors,proto3" json:"bad_sensors,omitempty"`
+	BadLimits  []uint32 `protobuf:"varint,11,rep,packed,name=bad_limits,json=badLimits,proto3" json:"bad_limits,omitempty"`
+	// The node asked for a lease at most this long ago, whether or not it was served. Unset if no call is known.
+	CalledS       *float64 `protobuf:"fixed64,12,opt,name=called_s,json=calledS,proto3,oneof" json:"called_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +559,13 @@ func (x *Grant) GetBadLimits() []uint32 {
 		return x.BadLimits
 	}
 	return nil
+}
+
+func (x *Grant) GetCalledS() float64 {
+	if x != nil && x.CalledS != nil {
+		return *x.CalledS
+	}
+	return 0
 }
 
 type ListNodesRequest struct {
@@ -1413,7 +1422,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\vaside_until\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"asideUntil\x12&\n" +
 	"\x04mode\x18\x14 \x01(\x0e2\x12.splay.v1.NodeModeR\x04mode\x12\x18\n" +
-	"\aversion\x18\f \x01(\tR\aversion\"\xb0\x02\n" +
+	"\aversion\x18\f \x01(\tR\aversion\"\xdd\x02\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12\x16\n" +
@@ -1430,8 +1439,10 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	" \x03(\rR\n" +
 	"badSensors\x12\x1d\n" +
 	"\n" +
-	"bad_limits\x18\v \x03(\rR\tbadLimitsB\b\n" +
-	"\x06_age_s\"\xd7\x01\n" +
+	"bad_limits\x18\v \x03(\rR\tbadLimits\x12\x1e\n" +
+	"\bcalled_s\x18\f \x01(\x01H\x01R\acalledS\x88\x01\x01B\b\n" +
+	"\x06_age_sB\v\n" +
+	"\t_called_s\"\xd7\x01\n" +
 	"\x10ListNodesRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1b\n" +

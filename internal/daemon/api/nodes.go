@@ -184,6 +184,9 @@ func (s *service) pageOfGrants(ctx context.Context, q *pb.ListGrantsRequest) (*p
 		if g.Server != 0 {
 			grant.AgeS = new(g.Age.Seconds())
 		}
+		if g.Called > 0 {
+			grant.CalledS = new(g.Called.Seconds())
+		}
 		response.Grants = append(response.Grants, grant)
 	}
 	markStale(v.freshness, response.GetGrants())

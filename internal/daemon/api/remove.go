@@ -69,8 +69,9 @@ func (s *service) listen(ctx context.Context, member consensus.Member, node *sta
 	for began := time.Now(); ; {
 		listened := time.Since(began)
 		grant, err := s.lastWord(ctx, member, node)
+		during := func(ago *float64) bool { return ago != nil && pb.Duration(*ago) < listened }
 		switch {
-		case grant != nil && grant.AgeS != nil && pb.Duration(grant.GetAgeS()) < listened:
+		case grant != nil && (during(grant.CalledS) || during(grant.AgeS)): // a server of an earlier release gives only the age
 			return true, nil
 		case listened >= listenFor:
 			return false, err

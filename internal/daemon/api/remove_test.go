@@ -41,3 +41,20 @@ func TestALiveNodeIsNotRemovedThroughAControllerThatCannotReachItsServer(t *test
 	}
 	t.Fatal("the leader serves every node")
 }
+
+func TestANodeThatCallsAndHearsNoAnswerIsNotRemoved(t *testing.T) {
+	s := start(t)
+	c := s.Client(auth.Founder)
+	s.With(func(w *sim.World) {
+		w.Link = func(_, to sim.Process, _ *rand.Rand) sim.Fate {
+			index, isNode := to.Node()
+			return sim.Fate{Drop: isNode && index == 0}
+		}
+	})
+	must(c.SetCap(t.Context(), &pb.SetCapRequest{CapW: 50_000})) // the recount ends its session
+	eventually(t, "its grant is old", func() bool {
+		grant := must(c.ListGrants(t.Context(), &pb.ListGrantsRequest{Node: "1"})).GetGrants()[0]
+		return grant.AgeS == nil || grant.GetAgeS() > 2
+	})
+	refused(t, errOf(c.RemoveNode(t.Context(), &pb.RemoveNodeRequest{Node: "1", PoweredOff: true})), connect.CodeFailedPrecondition, "not powered off")
+}

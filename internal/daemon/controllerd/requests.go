@@ -166,6 +166,7 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 	} else if l.rejected.Add(1); x.header.Boot == s.window.Boot() {
 		return false
 	}
+	l.host.NoteCall(now, node)
 	*reply = datagram.ReplyBody{Roster: l.rosterAfter(now, request.Roster)}
 	switch {
 	case !accepted:

@@ -94,6 +94,7 @@ func (h *Host) Admit(now mono.Time, id site.NodeID, waited time.Duration) bool {
 		g.served++
 		return true
 	}
+	h.NoteCall(now, id) // on trust, since it is not opened
 	h.counters.Shed++
 	return false
 }

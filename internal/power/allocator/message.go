@@ -101,7 +101,7 @@ type Rows struct {
 }
 
 // Row is a node's last word to a Host. The node spoke after the instant Echo on
-// that Host's clock.
+// that Host's clock. A Row whose Grant has no Server tells only when the node called.
 type Row struct {
 	Grant NodeGrant
 	Echo  mono.Time

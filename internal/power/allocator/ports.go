@@ -156,6 +156,10 @@ type NodeGrant struct {
 	RoundTrip             time.Duration
 	BadSensors, BadLimits site.Slots
 	Version               string // of its agent
+
+	// Called is how long ago, at most, a Host had a request from the node, even one that it did not serve.
+	// It is 0 if none is known.
+	Called time.Duration
 }
 
 // FeederTotal sums what a feeder's nodes last said. It is always stale.

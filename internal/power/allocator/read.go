@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"slices"
+	"time"
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
@@ -10,6 +11,9 @@ import (
 
 // maxReads is how many reads may wait at once. More are answered at once, stale.
 const maxReads = 256
+
+// ancient is the Age of a Row with no Server. An earlier release takes it for a word, and must prefer any other.
+const ancient = 100 * 365 * 24 * time.Hour
 
 // read is a Read that waits for nodes to confirm.
 //
@@ -22,6 +26,7 @@ type read struct {
 	deadline mono.Time
 	marks    map[lease.Incarnation]mono.Time
 	words    map[site.NodeID]word
+	calls    map[site.NodeID]mono.Time    // no later than when each node last called
 	unheard  map[site.ControllerID]uint64 // marks the parts of each Host's answer that have yet to come
 }
 
@@ -33,7 +38,7 @@ type word struct {
 
 func (h *Host) beginRead(now mono.Time, told Read) {
 	r := &read{Read: told, began: now, deadline: now.Add(ReadTimeout), marks: map[lease.Incarnation]mono.Time{}, words: map[site.NodeID]word{}}
-	r.unheard = map[site.ControllerID]uint64{}
+	r.unheard, r.calls = map[site.ControllerID]uint64{}, map[site.NodeID]mono.Time{}
 	if told.Stale {
 		r.deadline = now.Add(lease.Renewal)
 	}
@@ -87,13 +92,13 @@ func (h *Host) answerQuery(now mono.Time, from site.ControllerID, query *Query) 
 		if n != nil && query.Hurry {
 			n.wanted = now + 1
 		}
-		if n != nil && n.spoke != 0 {
+		if called := h.sinceCall(now, id); n != nil && n.spoke != 0 {
 			rows = append(rows, Row{Echo: n.spoke, Grant: NodeGrant{
 				Node: id, Watts: n.floor + n.said, Age: now.Sub(n.spoke), Server: h.self.ID, Epoch: n.epoch,
-				Draw: n.draw, RoundTrip: n.roundTrip, BadSensors: n.badSensors, BadLimits: n.badLimits, Version: n.version,
+				Draw: n.draw, RoundTrip: n.roundTrip, BadSensors: n.badSensors, BadLimits: n.badLimits, Version: n.version, Called: called,
 			}})
-		} else if at, called := h.gate.strangers.called[id]; called && n == nil {
-			rows = append(rows, Row{Grant: NodeGrant{Node: id, Age: now.Sub(at), Server: h.self.ID}})
+		} else if called > 0 {
+			rows = append(rows, Row{Grant: NodeGrant{Node: id, Age: ancient, Called: called}})
 		}
 	}
 	parts := uint8(max(1, (len(rows)+perMessage-1)/perMessage))
@@ -102,6 +107,18 @@ func (h *Host) answerQuery(now mono.Time, from site.ControllerID, query *Query) 
 		h.send(now, from, Message{Rows: &Rows{Boot: query.Boot, Read: query.Read, Asked: query.Sent, Rows: rows[:n], Part: part, Parts: parts}})
 		rows = rows[n:]
 	}
+}
+
+// sinceCall returns this Host's own [NodeGrant.Called].
+func (h *Host) sinceCall(now mono.Time, id site.NodeID) time.Duration {
+	at := h.gate.strangers.called[id]
+	if n := h.node(id); n != nil {
+		at = max(at, n.called)
+	}
+	if at == 0 {
+		return 0
+	}
+	return max(now.Sub(at), 1)
 }
 
 func (h *Host) takeRows(now mono.Time, from lease.Incarnation, sent mono.Time, rows *Rows) {
@@ -115,6 +132,13 @@ func (h *Host) takeRows(now mono.Time, from lease.Incarnation, sent mono.Time, r
 		mark, r.marks[from] = sent, sent
 	}
 	for _, row := range rows.Rows {
+		called := rows.Asked.Add(-row.Grant.Called)
+		if last, known := r.calls[row.Grant.Node]; row.Grant.Called > 0 && (!known || called > last) {
+			r.calls[row.Grant.Node] = called
+		}
+		if row.Grant.Server == 0 {
+			continue
+		}
 		heard := word{row.Grant, rows.Asked.Add(-row.Grant.Age)}
 		heard.grant.Stale = row.Echo <= mark
 		if best, ok := r.words[row.Grant.Node]; !ok || best.grant.Stale && (!heard.grant.Stale || heard.at > best.at) {
@@ -158,6 +182,9 @@ func (h *Host) finishRead(now mono.Time, r *read) {
 			}
 		} else if n := h.node(id); n != nil {
 			grant.Watts = n.floor
+		}
+		if at, known := r.calls[id]; known {
+			grant.Called = now.Sub(at)
 		}
 		answer.Grants[i] = grant
 	}

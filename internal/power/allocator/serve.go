@@ -39,6 +39,8 @@ type node struct {
 
 	answered mono.Time // when this Host last answered it, as its server or not; 0 once evicted
 
+	called mono.Time // when a request of its last came, whatever became of it
+
 	// Its last word to this Host as its server.
 	heard      mono.Time
 	epoch      lease.Epoch
@@ -67,6 +69,13 @@ func (h *Host) node(id site.NodeID) *node {
 
 // Enrolled reports whether a node may have a lease.
 func (h *Host) Enrolled(id site.NodeID) bool { return h.node(id) != nil }
+
+// NoteCall records a request of an enrolled node's, which shows that it is not powered off. Serve does that itself.
+func (h *Host) NoteCall(now mono.Time, id site.NodeID) {
+	if n := h.node(id); n != nil {
+		n.called = now
+	}
+}
 
 // SetVersion notes the release that a node says its agent is, if that is short and printable.
 func (h *Host) SetVersion(id site.NodeID, version string) {
@@ -118,6 +127,7 @@ func (n *node) served(now mono.Time) bool {
 // checked that the request is from the node that it names. The reply is valid
 // until the next call.
 func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
+	h.NoteCall(now, request.Node)
 	n, ask := h.node(request.Node), request.Lease
 	if n == nil || !h.voucher.Ready() || ask.Carried > n.span {
 		h.counters.Ignored++
