@@ -68,7 +68,7 @@ In 8 later windows of the same runs, when the sites had been in step before the 
 In 14 later runs the differences were within 0.0038, with a mean of −0.0007. Each job's speed differs by up to 0.04 between runs on either site, probably by what has been learnt of its curve in the first minute. One more run, on a machine with four times as many runnable threads as processors, failed with −0.0060.
 
 About one run in 20 still failed on a busy machine, so 24 sites were traced every 2 ms. What the steady limits cost hardly varied (0.028 to 0.031). All the rest was time that a job computed under its resting limit, at an edge: 0.003 to 0.010, on adopted and submitted sites alike, and it lasted through the window. Each site settles on its own shares for the gang that is half of it and for the two jobs of four cards. The jump was not the cause: with no jump, and with each pair of jobs begun in the same instant, that loss had the same spread.
-The difference of one pair thus has a deviation of 0.002 about a mean of −0.001, and a limit of 0.005 fails by chance. The test now judges the mean of three pairs of fresh sites, with the same jobs, warm-up, window and limit. A longer window would average away a loss that comes early in every run, and this does not. Each pair must still keep to the cap.
+The difference of one pair thus has a deviation of 0.002 about a mean of −0.001, and a limit of 0.005 fails by chance. The test now judges the mean of three pairs of fresh sites, with the same jobs, warm-up, window and limit. A longer window would average away a loss that comes early in every run, and this does not. Each pair must still keep to the cap. An independent tester (a model) judged that this catches a steady loss more surely, but would pass one bad pair, so on that advice no pair may differ by over 0.008. A loss of 0.005 to 0.008 in one pair alone now passes.
 
 The first test of a lock threw the jobs into step once and waited for offsets. It took up to 44 s, because on the ramp unequal limits often parted the jobs before any offset was needed. The test now holds them together until one is ordered.
 

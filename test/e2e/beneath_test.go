@@ -132,8 +132,9 @@ func (f *fleet) race(start func(name string, job shape)) float64 {
 	time.Sleep(measureFor)
 	a, o := f.read(), own.read()
 	f.Logf("goodput %.4f adopted, and %.4f submitted to splay; limits of %.0f W and %.0f W at most", a.goodput(), o.goodput(), a.highestW, o.highestW)
-	if max(a.highestW, o.highestW) > raceCapW {
-		f.Error("the limits passed the cap")
+	lead := a.goodput() - o.goodput()
+	if !(math.Abs(lead) <= 0.008) || max(a.highestW, o.highestW) > raceCapW {
+		f.Error("the goodputs differ by more than chance explains, or the limits passed the cap")
 	}
-	return a.goodput() - o.goodput()
+	return lead
 }
