@@ -12,4 +12,6 @@ If no controller that is up has the record, as when the token was among the last
 
 **Cost.** One optional claim in tokens between controllers. An earlier release ignores it, and refuses as before.
 
-**Tests.** `TestAnOperatorsOwnTokenEndsTheWaitOfAnEmptyDisk` in `test/e2e`, and `TestAControllerThatHasCaughtUpTakesNoOthersWordForAToken` in `api`.
+**Later.** The seconding of `TrustDisk` was undone: see [seconded-token-was-revoked.md](seconded-token-was-revoked.md).
+
+**Tests.** `TestAnOperatorsOwnTokenTrustsNoEmptyDiskAndIsToldWhichDoes` in `test/e2e`, and `TestAControllerThatHasCaughtUpTakesNoOthersWordForAToken` in `api`.

@@ -118,7 +118,8 @@ func TestTrustInTheOneDiskThatIsLeftEndsTheWaitOfAnEmptyOne(t *testing.T) {
 	}
 }
 
-func TestAnOperatorsOwnTokenEndsTheWaitOfAnEmptyDisk(t *testing.T) {
+// Controller 1 cannot know that the token was not revoked by the other two.
+func TestAnOperatorsOwnTokenTrustsNoEmptyDiskAndIsToldWhichDoes(t *testing.T) {
 	f := newFive(t, 3)
 	f.awaitVoters(3)
 	f.write("olga.token", regexp.MustCompile(`splay1\.\S+`).FindString(f.run("tokens create olga --role operator")))
@@ -132,7 +133,12 @@ func TestAnOperatorsOwnTokenEndsTheWaitOfAnEmptyDisk(t *testing.T) {
 	f.shows("controllers --stale --controllers "+f.addresses[0], "has an empty disk, and waits to hear from a leader or from controllers [3]")
 	f.shows("controllers trust-disk 2 --timeout 3s --controllers "+f.addresses[1]+own, "has no record of this token")
 	f.shows("controllers trust-disk"+own, "give its ID")
-	f.shows("controllers trust-disk 1"+own, "controllers [2] copy it")
+	for _, id := range []string{"2", "1"} {
+		if output, code := f.try("controllers trust-disk " + id + " --controllers " + f.addresses[0] + own); code == 0 || !strings.Contains(output, "use operator.token") {
+			t.Fatalf("trust-disk %s exits with %d: %s", id, code, output)
+		}
+	}
+	f.shows("controllers trust-disk 1", "controllers [2] copy it")
 	f.shows("status --strict"+own, "50 kW")
 }
 

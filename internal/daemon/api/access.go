@@ -141,11 +141,11 @@ func (s *service) identify(authorization string) (caller, error) {
 
 // vouchFor is vouch, with the exceptions for the calls that need no majority, since they help to restore one.
 //
-// A controller that has not caught up may lack the token's record. It then lists the controllers and
-// trusts its disk on the word of another that has the record, and does nothing else on that word.
+// A controller that has not caught up may lack the token's record. It then lists the controllers on the word
+// of another that has the record. It changes nothing on that word, since the other may have missed a revocation.
 func (s *service) vouchFor(ctx context.Context, claims auth.Claims, procedure string, changes bool) error {
-	secondable := procedure == pb.SplayTrustDiskProcedure || procedure == pb.SplayListControllersProcedure
-	if !secondable && procedure != pb.SplayBackupProcedure {
+	secondable := procedure == pb.SplayListControllersProcedure
+	if !secondable && procedure != pb.SplayTrustDiskProcedure && procedure != pb.SplayBackupProcedure {
 		return s.vouch(ctx, claims, changes)
 	}
 	now, err := s.latest(ctx)
@@ -159,6 +159,9 @@ func (s *service) vouchFor(ctx context.Context, claims auth.Claims, procedure st
 	err = s.vouch(ctx, claims, false)
 	if behind && claims.Role == auth.Operator && connect.CodeOf(err) == connect.CodeUnavailable {
 		code, message := pb.Status(err)
+		if procedure == pb.SplayTrustDiskProcedure && callerOf(ctx).forwarded { // no other controller can carry it out
+			code = connect.CodePermissionDenied
+		}
 		return connect.Errorf(code, "%s; it has no record of this token, so until a majority is back "+
 			"use operator.token or one from `splay recover-token`", message)
 	}

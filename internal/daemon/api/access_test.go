@@ -104,6 +104,8 @@ func TestAControllerThatHasCaughtUpTakesNoOthersWordForAToken(t *testing.T) {
 	claims := auth.NewRecordedClaims(auth.Operator, "forgotten")
 	claims.Seconded = true
 	refused(t, errOf(s.Client(claims).TrustDisk(t.Context(), &pb.TrustDiskRequest{Id: 1})), connect.CodeUnauthenticated, "not on record")
+	refused(t, errOf(s.Client(claims).ListControllers(t.Context(), &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STALE})),
+		connect.CodeUnauthenticated, "not on record")
 }
 
 func TestARevokedTokenWorksNowhere(t *testing.T) {

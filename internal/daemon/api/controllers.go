@@ -206,7 +206,7 @@ func (s *service) TrustDisk(ctx context.Context, q *pb.TrustDiskRequest) (*pb.Tr
 			return nil, connect.Errorf(code, "controller %d does not know where controller %d is; call that one directly", s.ID, id)
 		}
 		member.Address = cmp.Or(now.status.CarriedTo[id], member.Address)
-		return relay(forward(s.seconded(ctx), s, member, pb.SplayClient.TrustDisk, q))
+		return relay(forward(ctx, s, member, pb.SplayClient.TrustDisk, q))
 	}
 	trust := (*controller.Controller).TrustDisk
 	if q.GetCarried() {
