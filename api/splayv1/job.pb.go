@@ -2290,7 +2290,9 @@ type GetTaskResponse struct {
 	// How long the command may run before the node stops it by itself; 0 for no limit.
 	StopAfterS float64 `protobuf:"fixed64,8,opt,name=stop_after_s,json=stopAfterS,proto3" json:"stop_after_s,omitempty"`
 	// The port on which the gang meets.
-	MasterPort    uint32 `protobuf:"varint,9,opt,name=master_port,json=masterPort,proto3" json:"master_port,omitempty"`
+	MasterPort uint32 `protobuf:"varint,9,opt,name=master_port,json=masterPort,proto3" json:"master_port,omitempty"`
+	// How much of stop_after_s the attempt has used. It falls if the task that claimed first turns out to have been held up.
+	CountedS      float64 `protobuf:"fixed64,10,opt,name=counted_s,json=countedS,proto3" json:"counted_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2384,6 +2386,13 @@ func (x *GetTaskResponse) GetStopAfterS() float64 {
 func (x *GetTaskResponse) GetMasterPort() uint32 {
 	if x != nil {
 		return x.MasterPort
+	}
+	return 0
+}
+
+func (x *GetTaskResponse) GetCountedS() float64 {
+	if x != nil {
+		return x.CountedS
 	}
 	return 0
 }
@@ -2579,7 +2588,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05claim\x18\x03 \x01(\x04R\x05claim\x12\x18\n" +
-	"\arunning\x18\x04 \x01(\bR\arunning\"\xac\x02\n" +
+	"\arunning\x18\x04 \x01(\bR\arunning\"\xc9\x02\n" +
 	"\x0fGetTaskResponse\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.splay.v1.JobSpecR\x04spec\x12\x1f\n" +
@@ -2593,7 +2602,9 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\fstop_after_s\x18\b \x01(\x01R\n" +
 	"stopAfterS\x12\x1f\n" +
 	"\vmaster_port\x18\t \x01(\rR\n" +
-	"masterPort*\xad\x01\n" +
+	"masterPort\x12\x1b\n" +
+	"\tcounted_s\x18\n" +
+	" \x01(\x01R\bcountedS*\xad\x01\n" +
 	"\bJobState\x12\x19\n" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10JOB_STATE_QUEUED\x10\x01\x12\x15\n" +

@@ -38,7 +38,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 			Limits: runner.Limits{MilliCPUs: int64(math.Round(1000 * spec.GetCpus())), MemoryBytes: int64(spec.GetMemoryBytes())},
 			Array:  site.JobID(task.GetArray()), Index: task.GetArrayIndex(),
 			Grace: pb.Duration(spec.GetGraceS()), Timeout: pb.Duration(spec.GetRequeueAfterS()) / 2, Abandoned: task.GetAbandoned(),
-			StopAfter: pb.Duration(task.GetStopAfterS()), StartedBefore: task.GetStartedBefore(),
+			StopAfter: pb.Duration(task.GetStopAfterS()), Counted: pb.Duration(task.GetCountedS()), StartedBefore: task.GetStartedBefore(),
 			LimitUntold: spec.GetTimeLimitS() > 0 && task.GetStopAfterS() == 0,
 		}, m.excuse(err)
 	}

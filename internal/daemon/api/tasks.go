@@ -49,6 +49,9 @@ func (s *service) GetTask(ctx context.Context, q *pb.GetTaskRequest) (*pb.GetTas
 	}
 	if response.MasterPort = uint32(job.MasterPort()); job.TimeLimit > 0 {
 		response.StopAfterS = (job.WarnAfter() + limitSlack).Seconds()
+		if job.Claimed {
+			response.CountedS = max(v.At.Sub(job.CountedFrom()), 0).Seconds()
+		}
 	}
 	claim := &state.Claim{Node: id, Job: job.ID, Attempt: job.Attempt, Nonce: q.GetClaim()}
 	node, old := v.State.Node(id), q.GetClaim() == 0 && !q.GetRunning()

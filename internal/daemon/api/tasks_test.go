@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -51,5 +52,22 @@ func TestNoCommandBeginsAfterItsJobWasToldToStop(t *testing.T) {
 	}
 	if !must(agent.GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Claim: 7})).GetAbandoned() {
 		t.Error("a task that has not begun is let begin")
+	}
+}
+
+func TestATaskIsToldHowMuchOfItsLimitIsUsed(t *testing.T) {
+	s := start(t)
+	ctx, c := t.Context(), s.Client(auth.Founder)
+	id := submit(t, c, &pb.JobSpec{Gpus: 1, TimeLimitS: 36000})
+	agent := s.Client(auth.NodeClaims(site.NodeID(placed(t, c, id).GetPlacement()[0].GetNode())))
+	counted := func(claim uint64) float64 {
+		return must(agent.GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Claim: claim, Running: claim == 0})).GetCountedS()
+	}
+	if before := counted(7); before != 0 {
+		t.Errorf("%v s are counted before the first claim", before)
+	}
+	s.With(func(w *sim.World) { w.RunUntil(w.Now() + 5*time.Second) })
+	if after := counted(0); after < 4.9 {
+		t.Errorf("%v s are counted 5 s after it", after)
 	}
 }

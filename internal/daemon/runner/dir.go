@@ -43,6 +43,8 @@ type start struct {
 	// LimitTold says that the supervisor keeps the job's time limit, if it has one. If not, Overran says that an agent has stopped the task for it.
 	LimitTold bool `json:"limit_told,omitempty"`
 	Overran   bool `json:"overran,omitempty"`
+	// SharedLimit says that the time limit is a gang's, and that the supervisor knows a limitMessage.
+	SharedLimit bool `json:"shared_limit,omitempty"`
 }
 
 // result is the content of resultFile.

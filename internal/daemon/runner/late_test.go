@@ -22,6 +22,9 @@ func lateRig(t *testing.T, script string, again func(*Spec) error) *rig {
 		fetch := c.Fetch
 		c.Fetch = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error) {
 			spec, _ := fetch(ctx, job, attempt, claim)
+			if claim == 0 { // a running task asks for its gang's limit
+				return spec, nil
+			}
 			if first.CompareAndSwap(0, claim) {
 				time.Sleep(lateStart + 50*time.Millisecond)
 				return spec, nil

@@ -39,6 +39,8 @@ type Spec struct {
 	Abandoned bool
 	// StopAfter, if set, is how long the command runs before its supervisor stops it, with or without an agent.
 	StopAfter time.Duration
+	// Counted is how much of StopAfter has passed since the first command of the gang began, by the controllers' count.
+	Counted time.Duration
 	// LimitUntold says that the job has a time limit, for which the controllers can give no StopAfter until their upgrade ends.
 	LimitUntold bool
 	// StartedBefore answers a claim: an earlier one was taken, though this node's disk does not show it.
@@ -52,7 +54,7 @@ type Config struct {
 	// Dir holds the tasks' records and logs. It must survive a reboot.
 	Dir string
 	// Fetch asks the controllers for a task's command. It is called again until it succeeds, the task is
-	// withdrawn or it has failed for half a minute, and for as long as a task with a timeout or an untold limit runs.
+	// withdrawn or it has failed for half a minute, and for as long as a task with a timeout or a time limit runs.
 	// Before the start it gives a claim, of which the controllers take only a task's first; later it gives 0.
 	Fetch func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error)
 	// Secret is the node's own, and the same for each of its agents. It lets the runner find the

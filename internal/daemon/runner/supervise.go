@@ -45,7 +45,7 @@ func Supervise(ctx context.Context) error {
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte("splay"), 0) // for top, which would show "exe"
 	threads.Reserve(supervisorThreads)
-	told := takeOrders(os.NewFile(lineDescriptor, lineFile), l.Deadline)
+	told := takeOrders(os.NewFile(lineDescriptor, lineFile), l.Deadline, l.StopAt)
 	log := openLog(here, l.LogBytes)
 	ended, err := supervise(ctx, l, log, told)
 	if err != nil {
@@ -101,7 +101,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 
 	began := clock.Now()
 	stopCounting := here.keepCount(began)
-	ended, grace := l.await(ctx, pid, exited, told), l.Cleanup
+	ended, grace := await(ctx, pid, exited, told), l.Cleanup
 	ended.Ran = clock.Now().Sub(began)
 	drafted, draft := make(chan struct{}), ended
 	stopped := ended.State == wire.TaskStopped || ended.State == wire.TaskOverran
@@ -136,14 +136,14 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 }
 
 // await returns once the command has exited or is to be ended, and says which. The result has an exit code only in the first case.
-func (l *launch) await(ctx context.Context, pid int, exited <-chan int32, told orders) result {
+func await(ctx context.Context, pid int, exited <-chan int32, told orders) result {
 	var cause wire.TaskState
 	select {
 	case code := <-exited:
 		return ownEnd(ctx, code)
 	case <-told.stopped:
 		cause = wire.TaskStopped
-	case <-alarm(l.StopAt):
+	case <-told.overran:
 		cause = wire.TaskOverran
 	case <-told.expired:
 		cause = wire.TaskLost

@@ -29,7 +29,7 @@ func TestACommandThatAShutdownEndsIsLost(t *testing.T) {
 	for range 100 { // a select takes either of two events that are both there
 		exited := make(chan int32, 1)
 		exited <- 0
-		if ended := new(launch).await(ctx, os.Getpid(), exited, orders{}); ended.State != wire.TaskLost {
+		if ended := await(ctx, os.Getpid(), exited, orders{}); ended.State != wire.TaskLost {
 			t.Fatalf("it ended as %+v", ended)
 		}
 	}
@@ -40,7 +40,7 @@ func TestACommandThatExitsAsItIsToldToStopKeepsItsResult(t *testing.T) {
 	told, exited := orders{stopped: make(chan struct{})}, make(chan int32)
 	close(told.stopped)
 	go func() { exited <- 0 }()
-	if ended := new(launch).await(t.Context(), gone, exited, told); ended.State != wire.TaskDone {
+	if ended := await(t.Context(), gone, exited, told); ended.State != wire.TaskDone {
 		t.Errorf("it ended as %+v", ended)
 	}
 }

@@ -74,6 +74,8 @@ func (t *task) live(ctx context.Context) result {
 		t.stop()
 	} else if !started.LimitTold {
 		t.runner.workers.Go(func() { t.keepLimit(watching, started) })
+	} else if started.SharedLimit {
+		t.runner.workers.Go(func() { t.followGang(watching) })
 	}
 	ended, gone := t.watch(ctx, started.enclosure)
 	if stopRenewing(); !gone {
@@ -261,7 +263,11 @@ func (t *task) start(ctx context.Context, launch launch, spec Spec) error {
 		return fmt.Errorf("the task's warden has started no supervisor: %w", err)
 	}
 	t.setSupervisor(supervisor)
-	if err := t.dir.save(startFile, start{enclosure: launch.Enclosure, Supervisor: supervisor, Since: t.Since, User: spec.User, Timeout: spec.Timeout, LimitTold: !spec.LimitUntold}); err != nil {
+	started := start{
+		enclosure: launch.Enclosure, Supervisor: supervisor, Since: t.Since, User: spec.User, Timeout: spec.Timeout,
+		LimitTold: !spec.LimitUntold, SharedLimit: spec.StopAfter > 0 && t.Nodes > 1,
+	}
+	if err := t.dir.save(startFile, started); err != nil {
 		return err
 	}
 	return t.handOver(ctx, spec, func() error {

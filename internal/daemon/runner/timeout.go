@@ -25,6 +25,7 @@ import (
 const (
 	stopMessage  = 0
 	renewMessage = 1 // which eight bytes of a mono.Time follow
+	limitMessage = 2 // likewise: the time limit, which counts only if it is before the launch's
 )
 
 // renewalsPerTimeout is how often a task asks whether it is still wanted.
@@ -37,9 +38,13 @@ func (t *task) renew(ctx context.Context, timeout time.Duration) {
 		deadline := clock.Now().Add(timeout)
 		spec, err := t.runner.config.Fetch(try, t.Job, t.Attempt, 0)
 		if done(); err == nil && !spec.Abandoned {
-			_ = t.tell(binary.BigEndian.AppendUint64([]byte{renewMessage}, uint64(deadline))) // the next renewal makes up for it
+			_ = t.tellTime(renewMessage, deadline) // the next renewal makes up for it
 		}
 	}
+}
+
+func (t *task) tellTime(kind byte, at mono.Time) error {
+	return t.tell(binary.BigEndian.AppendUint64([]byte{kind}, uint64(at)))
 }
 
 // tell writes a message to the task's supervisor. It fails with ENXIO or ENOENT if there is none.
@@ -60,8 +65,8 @@ var errExpired = errors.New("the task's deadline has passed")
 
 // orders is a supervisor's end of the line. Each channel is closed when its time comes.
 type orders struct {
-	stopped, expired chan struct{}
-	deadline         *atomic.Int64 // nil if there is none
+	stopped, expired, overran chan struct{}
+	deadline                  *atomic.Int64 // nil if there is none
 }
 
 // overdue reports whether the deadline has passed, which expired shows only once another goroutine has run.
@@ -69,18 +74,23 @@ func (o orders) overdue() bool {
 	return o.deadline != nil && clock.Now() >= mono.Time(o.deadline.Load())
 }
 
-// takeOrders reads a line for as long as the process lives. A deadline of 0 is none.
-func takeOrders(line io.Reader, first mono.Time) orders {
-	o := orders{stopped: make(chan struct{}), expired: make(chan struct{})}
-	var deadline atomic.Int64
+// takeOrders reads a line for as long as the process lives. A time of 0 is none.
+func takeOrders(line io.Reader, first, stopAt mono.Time) orders {
+	o := orders{stopped: make(chan struct{}), expired: make(chan struct{}), overran: make(chan struct{})}
+	var deadline, limit atomic.Int64
+	limit.Store(int64(stopAt))
 	deadline.Store(int64(first))
 	go func() {
 		messages, stop := bufio.NewReader(line), sync.OnceFunc(func() { close(o.stopped) })
 		for kind, err := messages.ReadByte(); err == nil; kind, err = messages.ReadByte() {
 			var next int64
-			if kind == stopMessage {
+			switch {
+			case kind == stopMessage:
 				stop()
-			} else if binary.Read(messages, binary.BigEndian, &next) == nil {
+			case binary.Read(messages, binary.BigEndian, &next) != nil:
+			case kind == limitMessage:
+				limit.Store(min(int64(stopAt), next))
+			default:
 				deadline.Store(max(deadline.Load(), next))
 			}
 		}
@@ -90,6 +100,12 @@ func takeOrders(line io.Reader, first mono.Time) orders {
 		go func() {
 			sleepUntil(func() mono.Time { return mono.Time(deadline.Load()) })
 			close(o.expired)
+		}()
+	}
+	if stopAt != 0 {
+		go func() {
+			sleepUntil(func() mono.Time { return mono.Time(limit.Load()) })
+			close(o.overran)
 		}()
 	}
 	return o
