@@ -99,6 +99,11 @@ func (c *Controller) updateHost() {
 			})
 		}
 	}
+	if len(h.touched) > 0 {
+		for _, tally := range c.state.Feeders() {
+			u.Least = append(u.Least, tally.Least)
+		}
+	}
 	u.Applied, u.Vocabulary = c.applied, uint32(c.config.version())
 	changed := u.Applied != h.update.Applied || u.Ready || u.Book != nil || u.Role != nil || u.Steering != nil ||
 		len(h.touched) > 0 || len(u.Reads) > 0

@@ -87,6 +87,7 @@ type feeder struct {
 	serving  time.Duration // vouched running time as its primary, since empty last changed
 	loads    []heardLoad   // the latest from each Host, this one included
 	want     site.Watts
+	least    site.Watts // as in [Update]
 	standing standing
 }
 
@@ -281,6 +282,10 @@ func (h *Host) Update(now mono.Time, update Update) {
 	for _, id := range update.Removed {
 		h.removeNode(id)
 		h.changes.mark(id, changed)
+	}
+	h.grow(len(update.Least))
+	for id, least := range update.Least {
+		h.feeders[id].least = least
 	}
 	if update.Steering != nil {
 		h.broadcast(now, Message{Steering: update.Steering})

@@ -64,7 +64,7 @@ func (h *Host) lead(now mono.Time) {
 	}
 	l.loads = l.loads[:0]
 	for _, f := range h.feeders {
-		load, page := lease.Load{Census: f.census(now), Want: f.want, Favour: f.standing.favour()}, f.ledger.Page()
+		load, page := lease.Load{Census: f.census(now), Want: f.want, Least: f.least, Favour: f.standing.favour()}, f.ledger.Page()
 		primary := f.load(page.Primary, now)
 		if load.Reached, load.Stuck = primary.Total.Nodes, primary.Stuck; primary.Epoch == page.Epoch {
 			load.Frozen = primary.Frozen

@@ -58,6 +58,8 @@ type Update struct {
 	// Nodes are new or changed, and Removed are no longer enrolled.
 	Nodes   []Node
 	Removed []site.NodeID
+	// Least is by feeder, as in [lease.Load], and comes with every change of a node.
+	Least []site.Watts
 	// Steering is given to the leader's Host, which passes it to the others.
 	Steering *wire.Steering
 	Reads    []Read

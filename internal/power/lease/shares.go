@@ -21,6 +21,7 @@ type claim struct {
 	floors float64
 	limit  site.Watts
 	stuck  site.Watts // as in Load
+	least  site.Watts // as in Load
 }
 
 // divideAboveStuck gives each claim its stuck watts, as far as total goes, and divides the rest.
@@ -30,7 +31,7 @@ func divideAboveStuck(total site.Watts, claims []claim) []site.Watts {
 		c.stuck = max(min(c.stuck, c.limit, total), 0)
 		c.limit, total = c.limit-c.stuck, total-c.stuck
 	}
-	shares := divide(total, claims)
+	shares := divideAboveLeast(total, claims)
 	for i := range shares {
 		shares[i] += claims[i].stuck
 	}

@@ -38,6 +38,8 @@ type Load struct {
 	Want site.Watts
 	// Favour is the part of Want that its jobs' power priorities add to its share when watts are short. It may be negative.
 	Favour float64
+	// Least is what its jobs need, above the floors, to compute at the least level. They were admitted on that.
+	Least site.Watts
 	// Stuck is what its nodes' bad accelerators cost beyond their ordered limits. No level lowers that.
 	Stuck site.Watts
 	// Reached is how many nodes the primary is serving.
@@ -128,7 +130,7 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	claims := make([]claim, len(book.Feeders))
 	for i, f := range book.Feeders {
 		pending := f.Floors - f.Reserved
-		claims[i] = claim{want: float64(loads[i].Want), favour: loads[i].Favour, floors: float64(f.Floors), stuck: loads[i].Stuck, limit: math.MaxInt64}
+		claims[i] = claim{want: float64(loads[i].Want), favour: loads[i].Favour, floors: float64(f.Floors), stuck: loads[i].Stuck, least: loads[i].Least, limit: math.MaxInt64}
 		if f.Cap != 0 {
 			claims[i].limit = lessRoom(f.Cap-f.Floors, pending, loads[i].Stuck)
 			over = over || s.goals[i] > f.Cap-f.Floors
@@ -140,7 +142,8 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	var total, off site.Watts
 	for i, share := range shares {
 		total, off = total+share, max(off, share-s.goals[i], s.goals[i]-share)
-		short = short || s.goals[i] < min(share, loads[i].Stuck)
+		admitted := loads[i].Stuck + loads[i].Least
+		short = short || s.goals[i] < min(share, loads[i].Stuck) || s.goals[i] < admitted && admitted <= share
 	}
 	drifted := (short || float64(off)*float64(len(shares)) > deadband*float64(total)) && now >= s.reshareAt
 	if over || aimed > spare || drifted || total > aimed && (s.settled(now) || aimed == 0) {
