@@ -60,7 +60,7 @@ func startFirefox(t testing.TB) driver {
 	err = cmp.Or(
 		s.call(ctx, "session.new", object{"capabilities": object{"alwaysMatch": object{"acceptInsecureCerts": true}}}, nil),
 		s.call(ctx, "session.subscribe", object{"events": []string{"log.entryAdded"}}, nil),
-		s.call(ctx, "script.addPreloadScript", object{"functionDeclaration": reportBreaches}, nil))
+		s.call(ctx, "script.addPreloadScript", object{"functionDeclaration": reportBreaches, "sandbox": "breaches"}, nil))
 	first, tabErr := s.another(ctx)
 	if err = cmp.Or(err, tabErr); err != nil {
 		t.Fatal(err)
@@ -68,7 +68,7 @@ func startFirefox(t testing.TB) driver {
 	return first
 }
 
-// reportBreaches logs the breaches of a page's policy, for which BiDi has no event.
+// reportBreaches logs the breaches of a page's policy, for which BiDi has no event. Firefox 140 runs it only in a sandbox.
 const reportBreaches = `() => addEventListener("securitypolicyviolation", (e) => console.error("breach of", e.violatedDirective))`
 
 func (s *session) call(ctx context.Context, method string, params object, result any) error {
