@@ -18,7 +18,9 @@
 
 The other four sites went from 3.1 to 4.4 U to at most 2.8 U. With 0.35 of the room, 3,000 jobs on 3 feeders swung by 2.78 U.
 
-**Cost.** Such a lock lasts longer, and ballast burns while it does. The 3,000 jobs were spread 60 s after the stall. Over the 110 s around the stall of the 1,000, ballast rose from 12.6% to 14.4% of the energy, and goodput fell from 0.815 to 0.812. The jobs of 7 s burnt 23% where they burnt 20%. `halvard` has 0.9781, 0.67 U and no ballast, `rough` 0.9438, 1.13 U and none, and `many-small` 0.9685, 0.86 U and 0.06%, so their goodput is within 0.0001 of what it was. Those three ran with 0.35 of the room. A claim, an offer, a report and an allocator's memory each have a new field at their end. A node or an allocator of the last release ignores it, and behaves as before.
+On real processes with simulated accelerators, 192 jobs of 7 s swung by 5.15 U before. They now swung by 2.48 and 2.50 U on two seeds, and by 3.26 U on the first seed, which ran on a badly overloaded machine as the run before did. That dip came at the second rest after the stall, before any delay, when ballast acted about 0.2 s late.
+
+**Cost.** `twins-harmonic` burns 0.88% where 0.40% was last published, which misses its target of 0.5%. Such a lock lasts longer, and ballast burns while it does. The 3,000 jobs were spread 60 s after the stall. Over the 110 s around the stall of the 1,000, ballast rose from 12.6% to 14.4% of the energy, and goodput fell from 0.815 to 0.812. The jobs of 7 s burnt 23% where they burnt 20%. `halvard` has 0.9781, 0.67 U and no ballast, `rough` 0.9438, 1.13 U and none, and `many-small` 0.9685, 0.86 U and 0.06%, so their goodput is within 0.0001 of what it was. Those three ran with 0.35 of the room. A claim, an offer, a report and an allocator's memory each have a new field at their end. A node or an allocator of the last release ignores it, and behaves as before.
 
 **What failed.** Half of the room, with no bound by the budget, left 3.11 U on 1,000 jobs. The bound matters because jobs in step drop to their floors about 0.1 s before the others can be raised. Spreading those drops over 0.8 s instead of 0.3 gave 3.23 U. With 0.35 of the room, the lock of `TestTheWholeStackBreaksALock` was not spread in time.
 

@@ -24,6 +24,16 @@ A developer (a model) went through the known issues of the swing, and tried a fi
 
 **The onset of a stall of very quick jobs** (`TestAStallOfVeryQuickJobsKeepsTheSwing`). The draw passes the bottom before any answer can act, so only ballast that burns all the time helps. With `splay swing ready on`, two seeds swung by 2.3 and 3.1 U where they swing by 3.7 and 4.3, and burnt 3 to 5 points more. On the test's own seed the draw also stayed 16 kW under the bottom through the stall, because the forecast's bias outlived the jobs that had caused it. Filling the whole of the missing draw mended that, but four seeds then swung by 4.0 to 4.8 U at the onset, against 3.5 to 4.5, so it was dropped.
 
+## Generated sites
+
+Of 687 fresh sites, three broke the swing promise, and all three do so with and without [the turns at delays](delays-took-the-floor-away.md).
+
+| seed | swing | kind |
+|---|---|---|
+| 700112 | 3.45 U | Jobs of 0.74 s all stall, and half of the swing has no known rhythm. `splay swing ready on` leaves 3.33 U, so the onset of such jobs seems to be underestimated. |
+| 700155 | 3.01 U | A job of 64 accelerators ends in a dip, with the next one queued, and the draw falls before ballast acts. |
+| 700869 | 3.11 U | Nothing happens on this site. Its largest jobs dip under their exchanges while they compute, which is the likely cause, and was not traced. |
+
 ## A slow start that is no bug
 
 96 jobs of one accelerator, under a cap of 160 kW, may not all have started after 200 s on an idle site. That is the ramp. The budget is 4.5 kW × √N a minute, starts may take 0.7 of it, and each job adds about 600 W, so the last can start after about 220 s. All ran within 300 s, and the site swung by 2.5 U.
