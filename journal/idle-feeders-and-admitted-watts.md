@@ -10,4 +10,6 @@ A plain bound would have ended power priorities between feeders on a full site, 
 
 It costs a job that starts on an idle feeder of a full site its first watts, until the shares follow. Nothing stored or sent has changed, and the shares follow the new rule as soon as an upgraded controller leads.
 
+In simulation, `halvard` (goodput 0.978, swing 0.61 U) and `rough` (0.944, 1.13 U) gave the same figures before and after, with no ballast. Six runs of 32 nodes on eight feeders, with few jobs, churn or a deep cut, kept every promise, and their goodput moved by at most 0.0005. With churn under a tight cap the swing rose from 1.24 and 1.46 U to 1.43 and 1.66 U, with ballast under 0.3%.
+
 `TestIdleFeedersHoldNoWattsThatAJobWasAdmittedOn`, `TestEveryFeederGetsTheWattsThatItsJobsWereAdmittedOn` and `TestAShareThatIsJustShortOfTheLeastLevelIsRaised` show the fix.
