@@ -147,7 +147,9 @@ type ListControllersRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Consistency Consistency            `protobuf:"varint,1,opt,name=consistency,proto3,enum=splay.v1.Consistency" json:"consistency,omitempty"`
 	// Ask each controller how it is.
-	Probe         bool `protobuf:"varint,2,opt,name=probe,proto3" json:"probe,omitempty"`
+	Probe bool `protobuf:"varint,2,opt,name=probe,proto3" json:"probe,omitempty"`
+	// Also list the nodes that a restore has forgotten and that have just called this controller. Controllers ask each other this.
+	Forgotten     bool `protobuf:"varint,3,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,14 +198,22 @@ func (x *ListControllersRequest) GetProbe() bool {
 	return false
 }
 
+func (x *ListControllersRequest) GetForgotten() bool {
+	if x != nil {
+		return x.Forgotten
+	}
+	return false
+}
+
 type ListControllersResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Freshness   *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	Controllers []*Controller          `protobuf:"bytes,2,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	// The format that the cluster writes, and the newest that the answering controller knows. The first
 	// is lower until every controller has been upgraded. An earlier release sets neither.
-	Format        uint32 `protobuf:"varint,3,opt,name=format,proto3" json:"format,omitempty"`
-	NewestFormat  uint32 `protobuf:"varint,4,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	Format        uint32           `protobuf:"varint,3,opt,name=format,proto3" json:"format,omitempty"`
+	NewestFormat  uint32           `protobuf:"varint,4,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	Forgotten     []*ForgottenNode `protobuf:"bytes,5,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +276,76 @@ func (x *ListControllersResponse) GetNewestFormat() uint32 {
 	return 0
 }
 
+func (x *ListControllersResponse) GetForgotten() []*ForgottenNode {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
+}
+
+// ForgottenNode is a node that was enrolled after the backup that the cluster was restored from.
+type ForgottenNode struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The credential that it calls with.
+	Node uint32 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Era  uint64 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	// What it says of itself. Only an operator is told.
+	Enrolment     *EnrolRequest `protobuf:"bytes,3,opt,name=enrolment,proto3" json:"enrolment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgottenNode) Reset() {
+	*x = ForgottenNode{}
+	mi := &file_splay_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgottenNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgottenNode) ProtoMessage() {}
+
+func (x *ForgottenNode) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgottenNode.ProtoReflect.Descriptor instead.
+func (*ForgottenNode) Descriptor() ([]byte, []int) {
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ForgottenNode) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *ForgottenNode) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *ForgottenNode) GetEnrolment() *EnrolRequest {
+	if x != nil {
+		return x.Enrolment
+	}
+	return nil
+}
+
 type AddControllerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -276,7 +356,7 @@ type AddControllerRequest struct {
 
 func (x *AddControllerRequest) Reset() {
 	*x = AddControllerRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[3]
+	mi := &file_splay_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +368,7 @@ func (x *AddControllerRequest) String() string {
 func (*AddControllerRequest) ProtoMessage() {}
 
 func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[3]
+	mi := &file_splay_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +381,7 @@ func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddControllerRequest.ProtoReflect.Descriptor instead.
 func (*AddControllerRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AddControllerRequest) GetId() uint32 {
@@ -326,7 +406,7 @@ type AddControllerResponse struct {
 
 func (x *AddControllerResponse) Reset() {
 	*x = AddControllerResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[4]
+	mi := &file_splay_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +418,7 @@ func (x *AddControllerResponse) String() string {
 func (*AddControllerResponse) ProtoMessage() {}
 
 func (x *AddControllerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[4]
+	mi := &file_splay_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +431,7 @@ func (x *AddControllerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddControllerResponse.ProtoReflect.Descriptor instead.
 func (*AddControllerResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 type RemoveControllerRequest struct {
@@ -363,7 +443,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[5]
+	mi := &file_splay_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +455,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[5]
+	mi := &file_splay_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +468,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RemoveControllerRequest) GetId() uint32 {
@@ -406,7 +486,7 @@ type RemoveControllerResponse struct {
 
 func (x *RemoveControllerResponse) Reset() {
 	*x = RemoveControllerResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[6]
+	mi := &file_splay_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +498,7 @@ func (x *RemoveControllerResponse) String() string {
 func (*RemoveControllerResponse) ProtoMessage() {}
 
 func (x *RemoveControllerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[6]
+	mi := &file_splay_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +511,7 @@ func (x *RemoveControllerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveControllerResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 // Allocator is a process that serves leases in the controllers' place, and has no vote.
@@ -452,7 +532,7 @@ type Allocator struct {
 
 func (x *Allocator) Reset() {
 	*x = Allocator{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[7]
+	mi := &file_splay_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +544,7 @@ func (x *Allocator) String() string {
 func (*Allocator) ProtoMessage() {}
 
 func (x *Allocator) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[7]
+	mi := &file_splay_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +557,7 @@ func (x *Allocator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allocator.ProtoReflect.Descriptor instead.
 func (*Allocator) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Allocator) GetId() uint32 {
@@ -538,7 +618,7 @@ type ListAllocatorsRequest struct {
 
 func (x *ListAllocatorsRequest) Reset() {
 	*x = ListAllocatorsRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[8]
+	mi := &file_splay_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +630,7 @@ func (x *ListAllocatorsRequest) String() string {
 func (*ListAllocatorsRequest) ProtoMessage() {}
 
 func (x *ListAllocatorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[8]
+	mi := &file_splay_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +643,7 @@ func (x *ListAllocatorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAllocatorsRequest.ProtoReflect.Descriptor instead.
 func (*ListAllocatorsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListAllocatorsRequest) GetConsistency() Consistency {
@@ -583,7 +663,7 @@ type ListAllocatorsResponse struct {
 
 func (x *ListAllocatorsResponse) Reset() {
 	*x = ListAllocatorsResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[9]
+	mi := &file_splay_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +675,7 @@ func (x *ListAllocatorsResponse) String() string {
 func (*ListAllocatorsResponse) ProtoMessage() {}
 
 func (x *ListAllocatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[9]
+	mi := &file_splay_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +688,7 @@ func (x *ListAllocatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAllocatorsResponse.ProtoReflect.Descriptor instead.
 func (*ListAllocatorsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListAllocatorsResponse) GetFreshness() *Freshness {
@@ -636,7 +716,7 @@ type AddAllocatorRequest struct {
 
 func (x *AddAllocatorRequest) Reset() {
 	*x = AddAllocatorRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[10]
+	mi := &file_splay_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +728,7 @@ func (x *AddAllocatorRequest) String() string {
 func (*AddAllocatorRequest) ProtoMessage() {}
 
 func (x *AddAllocatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[10]
+	mi := &file_splay_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +741,7 @@ func (x *AddAllocatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddAllocatorRequest.ProtoReflect.Descriptor instead.
 func (*AddAllocatorRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddAllocatorRequest) GetId() uint32 {
@@ -686,7 +766,7 @@ type AddAllocatorResponse struct {
 
 func (x *AddAllocatorResponse) Reset() {
 	*x = AddAllocatorResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[11]
+	mi := &file_splay_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +778,7 @@ func (x *AddAllocatorResponse) String() string {
 func (*AddAllocatorResponse) ProtoMessage() {}
 
 func (x *AddAllocatorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[11]
+	mi := &file_splay_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +791,7 @@ func (x *AddAllocatorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddAllocatorResponse.ProtoReflect.Descriptor instead.
 func (*AddAllocatorResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 type RemoveAllocatorRequest struct {
@@ -723,7 +803,7 @@ type RemoveAllocatorRequest struct {
 
 func (x *RemoveAllocatorRequest) Reset() {
 	*x = RemoveAllocatorRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[12]
+	mi := &file_splay_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +815,7 @@ func (x *RemoveAllocatorRequest) String() string {
 func (*RemoveAllocatorRequest) ProtoMessage() {}
 
 func (x *RemoveAllocatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[12]
+	mi := &file_splay_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +828,7 @@ func (x *RemoveAllocatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveAllocatorRequest.ProtoReflect.Descriptor instead.
 func (*RemoveAllocatorRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RemoveAllocatorRequest) GetId() uint32 {
@@ -766,7 +846,7 @@ type RemoveAllocatorResponse struct {
 
 func (x *RemoveAllocatorResponse) Reset() {
 	*x = RemoveAllocatorResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[13]
+	mi := &file_splay_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +858,7 @@ func (x *RemoveAllocatorResponse) String() string {
 func (*RemoveAllocatorResponse) ProtoMessage() {}
 
 func (x *RemoveAllocatorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[13]
+	mi := &file_splay_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +871,7 @@ func (x *RemoveAllocatorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveAllocatorResponse.ProtoReflect.Descriptor instead.
 func (*RemoveAllocatorResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type StepDownRequest struct {
@@ -802,7 +882,7 @@ type StepDownRequest struct {
 
 func (x *StepDownRequest) Reset() {
 	*x = StepDownRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[14]
+	mi := &file_splay_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +894,7 @@ func (x *StepDownRequest) String() string {
 func (*StepDownRequest) ProtoMessage() {}
 
 func (x *StepDownRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[14]
+	mi := &file_splay_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +907,7 @@ func (x *StepDownRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepDownRequest.ProtoReflect.Descriptor instead.
 func (*StepDownRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 type StepDownResponse struct {
@@ -839,7 +919,7 @@ type StepDownResponse struct {
 
 func (x *StepDownResponse) Reset() {
 	*x = StepDownResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[15]
+	mi := &file_splay_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +931,7 @@ func (x *StepDownResponse) String() string {
 func (*StepDownResponse) ProtoMessage() {}
 
 func (x *StepDownResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[15]
+	mi := &file_splay_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +944,7 @@ func (x *StepDownResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepDownResponse.ProtoReflect.Descriptor instead.
 func (*StepDownResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StepDownResponse) GetLeader() uint32 {
@@ -885,7 +965,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[16]
+	mi := &file_splay_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +977,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[16]
+	mi := &file_splay_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +990,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TrustDiskRequest) GetId() uint32 {
@@ -935,7 +1015,7 @@ type TrustDiskResponse struct {
 
 func (x *TrustDiskResponse) Reset() {
 	*x = TrustDiskResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[17]
+	mi := &file_splay_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1027,7 @@ func (x *TrustDiskResponse) String() string {
 func (*TrustDiskResponse) ProtoMessage() {}
 
 func (x *TrustDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[17]
+	mi := &file_splay_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1040,7 @@ func (x *TrustDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskResponse.ProtoReflect.Descriptor instead.
 func (*TrustDiskResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 type BackupRequest struct {
@@ -973,7 +1053,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[18]
+	mi := &file_splay_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1065,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[18]
+	mi := &file_splay_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1078,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupRequest) GetStale() bool {
@@ -1023,7 +1103,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[19]
+	mi := &file_splay_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1115,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[19]
+	mi := &file_splay_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1128,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -1098,7 +1178,7 @@ type ConfirmCapRequest struct {
 
 func (x *ConfirmCapRequest) Reset() {
 	*x = ConfirmCapRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[20]
+	mi := &file_splay_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1190,7 @@ func (x *ConfirmCapRequest) String() string {
 func (*ConfirmCapRequest) ProtoMessage() {}
 
 func (x *ConfirmCapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[20]
+	mi := &file_splay_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1203,7 @@ func (x *ConfirmCapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmCapRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmCapRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConfirmCapRequest) GetCapW() float64 {
@@ -1148,7 +1228,7 @@ type ConfirmCapResponse struct {
 
 func (x *ConfirmCapResponse) Reset() {
 	*x = ConfirmCapResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[21]
+	mi := &file_splay_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1240,7 @@ func (x *ConfirmCapResponse) String() string {
 func (*ConfirmCapResponse) ProtoMessage() {}
 
 func (x *ConfirmCapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[21]
+	mi := &file_splay_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1253,7 @@ func (x *ConfirmCapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmCapResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmCapResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 type ReleaseQueueRequest struct {
@@ -1186,7 +1266,7 @@ type ReleaseQueueRequest struct {
 
 func (x *ReleaseQueueRequest) Reset() {
 	*x = ReleaseQueueRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[22]
+	mi := &file_splay_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1278,7 @@ func (x *ReleaseQueueRequest) String() string {
 func (*ReleaseQueueRequest) ProtoMessage() {}
 
 func (x *ReleaseQueueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[22]
+	mi := &file_splay_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1291,7 @@ func (x *ReleaseQueueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseQueueRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseQueueRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReleaseQueueRequest) GetForce() bool {
@@ -1229,7 +1309,7 @@ type ReleaseQueueResponse struct {
 
 func (x *ReleaseQueueResponse) Reset() {
 	*x = ReleaseQueueResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[23]
+	mi := &file_splay_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1321,7 @@ func (x *ReleaseQueueResponse) String() string {
 func (*ReleaseQueueResponse) ProtoMessage() {}
 
 func (x *ReleaseQueueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[23]
+	mi := &file_splay_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1334,7 @@ func (x *ReleaseQueueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseQueueResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseQueueResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 // Token describes a bearer token, without its secret.
@@ -1273,7 +1353,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[24]
+	mi := &file_splay_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1365,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[24]
+	mi := &file_splay_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1378,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Token) GetId() string {
@@ -1358,7 +1438,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[25]
+	mi := &file_splay_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1450,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[25]
+	mi := &file_splay_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1463,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateTokenRequest) GetRole() string {
@@ -1425,7 +1505,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[26]
+	mi := &file_splay_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1517,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[26]
+	mi := &file_splay_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1530,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -1478,7 +1558,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[27]
+	mi := &file_splay_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1570,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[27]
+	mi := &file_splay_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1583,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListTokensRequest) GetConsistency() Consistency {
@@ -1538,7 +1618,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[28]
+	mi := &file_splay_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1630,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[28]
+	mi := &file_splay_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1643,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListTokensResponse) GetFreshness() *Freshness {
@@ -1596,7 +1676,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[29]
+	mi := &file_splay_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1688,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[29]
+	mi := &file_splay_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1701,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -1639,7 +1719,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[30]
+	mi := &file_splay_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1731,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[30]
+	mi := &file_splay_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1744,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 type WhoAmIRequest struct {
@@ -1675,7 +1755,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[31]
+	mi := &file_splay_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1767,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[31]
+	mi := &file_splay_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1780,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 type WhoAmIResponse struct {
@@ -1714,7 +1794,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_splay_v1_cluster_proto_msgTypes[32]
+	mi := &file_splay_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1806,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_cluster_proto_msgTypes[32]
+	mi := &file_splay_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1819,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_splay_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WhoAmIResponse) GetToken() *Token {
@@ -1760,7 +1840,7 @@ var File_splay_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x16splay/v1/cluster.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\x8e\x02\n" +
+	"\x16splay/v1/cluster.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x13splay/v1/node.proto\"\x8e\x02\n" +
 	"\n" +
 	"Controller\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -1774,15 +1854,21 @@ const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\vneeds_trust\x18\t \x01(\bR\n" +
 	"needsTrust\x12\x1b\n" +
 	"\twaits_for\x18\n" +
-	" \x03(\rR\bwaitsFor\"g\n" +
+	" \x03(\rR\bwaitsFor\"\x85\x01\n" +
 	"\x16ListControllersRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x14\n" +
-	"\x05probe\x18\x02 \x01(\bR\x05probe\"\xc1\x01\n" +
+	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x1c\n" +
+	"\tforgotten\x18\x03 \x01(\bR\tforgotten\"\xf8\x01\n" +
 	"\x17ListControllersResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x126\n" +
 	"\vcontrollers\x18\x02 \x03(\v2\x14.splay.v1.ControllerR\vcontrollers\x12\x16\n" +
 	"\x06format\x18\x03 \x01(\rR\x06format\x12#\n" +
-	"\rnewest_format\x18\x04 \x01(\rR\fnewestFormat\"@\n" +
+	"\rnewest_format\x18\x04 \x01(\rR\fnewestFormat\x125\n" +
+	"\tforgotten\x18\x05 \x03(\v2\x17.splay.v1.ForgottenNodeR\tforgotten\"k\n" +
+	"\rForgottenNode\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03era\x124\n" +
+	"\tenrolment\x18\x03 \x01(\v2\x16.splay.v1.EnrolRequestR\tenrolment\"@\n" +
 	"\x14AddControllerRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x17\n" +
@@ -1880,64 +1966,68 @@ func file_splay_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_splay_v1_cluster_proto_rawDescData
 }
 
-var file_splay_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_splay_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_splay_v1_cluster_proto_goTypes = []any{
 	(*Controller)(nil),               // 0: splay.v1.Controller
 	(*ListControllersRequest)(nil),   // 1: splay.v1.ListControllersRequest
 	(*ListControllersResponse)(nil),  // 2: splay.v1.ListControllersResponse
-	(*AddControllerRequest)(nil),     // 3: splay.v1.AddControllerRequest
-	(*AddControllerResponse)(nil),    // 4: splay.v1.AddControllerResponse
-	(*RemoveControllerRequest)(nil),  // 5: splay.v1.RemoveControllerRequest
-	(*RemoveControllerResponse)(nil), // 6: splay.v1.RemoveControllerResponse
-	(*Allocator)(nil),                // 7: splay.v1.Allocator
-	(*ListAllocatorsRequest)(nil),    // 8: splay.v1.ListAllocatorsRequest
-	(*ListAllocatorsResponse)(nil),   // 9: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorRequest)(nil),      // 10: splay.v1.AddAllocatorRequest
-	(*AddAllocatorResponse)(nil),     // 11: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorRequest)(nil),   // 12: splay.v1.RemoveAllocatorRequest
-	(*RemoveAllocatorResponse)(nil),  // 13: splay.v1.RemoveAllocatorResponse
-	(*StepDownRequest)(nil),          // 14: splay.v1.StepDownRequest
-	(*StepDownResponse)(nil),         // 15: splay.v1.StepDownResponse
-	(*TrustDiskRequest)(nil),         // 16: splay.v1.TrustDiskRequest
-	(*TrustDiskResponse)(nil),        // 17: splay.v1.TrustDiskResponse
-	(*BackupRequest)(nil),            // 18: splay.v1.BackupRequest
-	(*BackupResponse)(nil),           // 19: splay.v1.BackupResponse
-	(*ConfirmCapRequest)(nil),        // 20: splay.v1.ConfirmCapRequest
-	(*ConfirmCapResponse)(nil),       // 21: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueRequest)(nil),      // 22: splay.v1.ReleaseQueueRequest
-	(*ReleaseQueueResponse)(nil),     // 23: splay.v1.ReleaseQueueResponse
-	(*Token)(nil),                    // 24: splay.v1.Token
-	(*CreateTokenRequest)(nil),       // 25: splay.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 26: splay.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 27: splay.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 28: splay.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 29: splay.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 30: splay.v1.RevokeTokenResponse
-	(*WhoAmIRequest)(nil),            // 31: splay.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),           // 32: splay.v1.WhoAmIResponse
-	(Consistency)(0),                 // 33: splay.v1.Consistency
-	(*Freshness)(nil),                // 34: splay.v1.Freshness
-	(*timestamppb.Timestamp)(nil),    // 35: google.protobuf.Timestamp
+	(*ForgottenNode)(nil),            // 3: splay.v1.ForgottenNode
+	(*AddControllerRequest)(nil),     // 4: splay.v1.AddControllerRequest
+	(*AddControllerResponse)(nil),    // 5: splay.v1.AddControllerResponse
+	(*RemoveControllerRequest)(nil),  // 6: splay.v1.RemoveControllerRequest
+	(*RemoveControllerResponse)(nil), // 7: splay.v1.RemoveControllerResponse
+	(*Allocator)(nil),                // 8: splay.v1.Allocator
+	(*ListAllocatorsRequest)(nil),    // 9: splay.v1.ListAllocatorsRequest
+	(*ListAllocatorsResponse)(nil),   // 10: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorRequest)(nil),      // 11: splay.v1.AddAllocatorRequest
+	(*AddAllocatorResponse)(nil),     // 12: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorRequest)(nil),   // 13: splay.v1.RemoveAllocatorRequest
+	(*RemoveAllocatorResponse)(nil),  // 14: splay.v1.RemoveAllocatorResponse
+	(*StepDownRequest)(nil),          // 15: splay.v1.StepDownRequest
+	(*StepDownResponse)(nil),         // 16: splay.v1.StepDownResponse
+	(*TrustDiskRequest)(nil),         // 17: splay.v1.TrustDiskRequest
+	(*TrustDiskResponse)(nil),        // 18: splay.v1.TrustDiskResponse
+	(*BackupRequest)(nil),            // 19: splay.v1.BackupRequest
+	(*BackupResponse)(nil),           // 20: splay.v1.BackupResponse
+	(*ConfirmCapRequest)(nil),        // 21: splay.v1.ConfirmCapRequest
+	(*ConfirmCapResponse)(nil),       // 22: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueRequest)(nil),      // 23: splay.v1.ReleaseQueueRequest
+	(*ReleaseQueueResponse)(nil),     // 24: splay.v1.ReleaseQueueResponse
+	(*Token)(nil),                    // 25: splay.v1.Token
+	(*CreateTokenRequest)(nil),       // 26: splay.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 27: splay.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 28: splay.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 29: splay.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 30: splay.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 31: splay.v1.RevokeTokenResponse
+	(*WhoAmIRequest)(nil),            // 32: splay.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),           // 33: splay.v1.WhoAmIResponse
+	(Consistency)(0),                 // 34: splay.v1.Consistency
+	(*Freshness)(nil),                // 35: splay.v1.Freshness
+	(*EnrolRequest)(nil),             // 36: splay.v1.EnrolRequest
+	(*timestamppb.Timestamp)(nil),    // 37: google.protobuf.Timestamp
 }
 var file_splay_v1_cluster_proto_depIdxs = []int32{
-	33, // 0: splay.v1.ListControllersRequest.consistency:type_name -> splay.v1.Consistency
-	34, // 1: splay.v1.ListControllersResponse.freshness:type_name -> splay.v1.Freshness
+	34, // 0: splay.v1.ListControllersRequest.consistency:type_name -> splay.v1.Consistency
+	35, // 1: splay.v1.ListControllersResponse.freshness:type_name -> splay.v1.Freshness
 	0,  // 2: splay.v1.ListControllersResponse.controllers:type_name -> splay.v1.Controller
-	33, // 3: splay.v1.ListAllocatorsRequest.consistency:type_name -> splay.v1.Consistency
-	34, // 4: splay.v1.ListAllocatorsResponse.freshness:type_name -> splay.v1.Freshness
-	7,  // 5: splay.v1.ListAllocatorsResponse.allocators:type_name -> splay.v1.Allocator
-	34, // 6: splay.v1.BackupResponse.freshness:type_name -> splay.v1.Freshness
-	35, // 7: splay.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	24, // 8: splay.v1.CreateTokenResponse.token:type_name -> splay.v1.Token
-	33, // 9: splay.v1.ListTokensRequest.consistency:type_name -> splay.v1.Consistency
-	34, // 10: splay.v1.ListTokensResponse.freshness:type_name -> splay.v1.Freshness
-	24, // 11: splay.v1.ListTokensResponse.tokens:type_name -> splay.v1.Token
-	24, // 12: splay.v1.WhoAmIResponse.token:type_name -> splay.v1.Token
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 3: splay.v1.ListControllersResponse.forgotten:type_name -> splay.v1.ForgottenNode
+	36, // 4: splay.v1.ForgottenNode.enrolment:type_name -> splay.v1.EnrolRequest
+	34, // 5: splay.v1.ListAllocatorsRequest.consistency:type_name -> splay.v1.Consistency
+	35, // 6: splay.v1.ListAllocatorsResponse.freshness:type_name -> splay.v1.Freshness
+	8,  // 7: splay.v1.ListAllocatorsResponse.allocators:type_name -> splay.v1.Allocator
+	35, // 8: splay.v1.BackupResponse.freshness:type_name -> splay.v1.Freshness
+	37, // 9: splay.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	25, // 10: splay.v1.CreateTokenResponse.token:type_name -> splay.v1.Token
+	34, // 11: splay.v1.ListTokensRequest.consistency:type_name -> splay.v1.Consistency
+	35, // 12: splay.v1.ListTokensResponse.freshness:type_name -> splay.v1.Freshness
+	25, // 13: splay.v1.ListTokensResponse.tokens:type_name -> splay.v1.Token
+	25, // 14: splay.v1.WhoAmIResponse.token:type_name -> splay.v1.Token
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_cluster_proto_init() }
@@ -1946,13 +2036,14 @@ func file_splay_v1_cluster_proto_init() {
 		return
 	}
 	file_splay_v1_common_proto_init()
+	file_splay_v1_node_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_cluster_proto_rawDesc), len(file_splay_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

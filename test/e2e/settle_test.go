@@ -202,6 +202,23 @@ listen: "127.0.0.1:%d", same_user: true, simulate: true}`, s.address, freePort(t
 	s.run("submit --gpus 8 --wait -- true")
 }
 
+func TestARefusedConfirmationListsNoNode(t *testing.T) {
+	s := newSingle(t)
+	s.token("enrol", "enrol")
+	s.run("backup saved")
+	for _, name := range []string{"later-a", "later-b"} {
+		s.agent(name)
+		s.shows("nodes --node "+name, "ready")
+	}
+	s.found("restore saved")
+	s.refuses("cap confirm 40kW", "not 40 kW")
+	s.run("cap set 6kW") // one node's floor fits, and two do not
+	s.refuses("cap confirm 6kW", `"later-b"`)
+	if nodes := s.run("nodes"); strings.Contains(nodes, "later") {
+		t.Errorf("the refused commands have left:\n%s", nodes)
+	}
+}
+
 func TestANodeThatARestoreForgotStopsItsTasks(t *testing.T) {
 	s := newSingle(t)
 	s.token("enrol", "enrol")

@@ -12,10 +12,15 @@ func (s *State) enrol(at site.Time, spec *NodeSpec) Result {
 	if known := s.NodeByName(spec.Name); known != nil {
 		return s.enrolAgain(known, spec)
 	}
+	return s.enrolNew(at, spec, 0)
+}
+
+// enrolNew lists a node whose name is free, and reserves its floor and a margin above that.
+func (s *State) enrolNew(at site.Time, spec *NodeSpec, margin site.Watts) Result {
 	if s.total.Nodes >= MaxNodes {
 		return refused(Full, "the site already has %d nodes", MaxNodes)
 	}
-	node := &Node{ID: s.head.LastNode + 1, NodeSpec: *spec, Enrolled: at, Era: s.head.Era}
+	node := &Node{ID: s.head.LastNode + 1, NodeSpec: *spec, Enrolled: at, Era: s.head.Era, Margin: margin}
 	node.Unsettled = s.head.QueueHeld && s.version >= V2 // it may be a forgotten node, with its tasks still ending
 	if err := s.reserve(node); err != nil {
 		return refused(NeverFits, "node %q cannot be enrolled: %v", spec.Name, err)

@@ -18,6 +18,9 @@ type failed struct {
 func (s *State) countFailed(node *Node, sign int) {
 	s.feedersFailed = append(s.feedersFailed, make([]failed, len(s.feeders)-len(s.feedersFailed))...)
 	h, out := &node.Hardware, node.OutOfService
+	if node.Margin > 0 { // the whole node is reserved at its peak
+		out &^= node.Free()
+	}
 	for _, f := range [...]*failed{&s.failed, &s.feedersFailed[node.Feeder]} {
 		f.peaks += site.Watts(sign*out.Count()) * h.Cost(h.Peak-h.Floor)
 		f.least += site.Watts(sign*(out&^node.Free()).Count()) * s.LeastWatts(h)

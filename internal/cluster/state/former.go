@@ -34,7 +34,14 @@ func (s *State) listFormer(at site.Time, spec *NodeSpec, who Former) Result {
 	if s.NodeByName(spec.Name) != nil {
 		return refused(Conflict, "another node is listed as %q", spec.Name)
 	}
-	result := s.enrol(at, spec)
+	var margin site.Watts
+	if spec.OutOfService != 0 { // those may be stuck at any limit, and no lease charges for them
+		margin = spec.Hardware.NodePeak() - spec.Hardware.NodeFloor()
+	}
+	result := s.enrolNew(at, spec, margin)
+	if result.Refusal != nil && margin > 0 {
+		return refused(result.Refusal.Code, "it has accelerators out of service, so it counts at its peak: %s", result.Refusal.Reason)
+	}
 	if node := s.Node(result.Node); node != nil {
 		next := *node
 		next.Former, next.Unsettled, next.Reason = who, true, forgottenReason

@@ -48,3 +48,19 @@ func TestAForgottenNodeNeedsRoomAndAFreeName(t *testing.T) {
 	r.ok(Command{SetCap: &SetCap{Watts: r.Book().Floors() + 1}})
 	r.refuses(list, NeverFits, "floors")
 }
+
+func TestAForgottenNodeWithFailedAcceleratorsHasItsPeakReserved(t *testing.T) {
+	r, _, list := forgetting(t)
+	list.Enrol.OutOfService = 0b1111
+	floor, peak := r.Book().Floors(), list.Enrol.Hardware.NodePeak()
+	r.ok(Command{SetCap: &SetCap{Watts: floor + peak - 1}})
+	r.refuses(list, NeverFits, "out of service")
+	r.ok(Command{SetCap: &SetCap{Watts: floor + peak}})
+	r.ok(list)
+	if r.State = must(Decode(r.Encode())); r.Book().Floors() != floor+peak || r.FailedWatts() != 0 {
+		t.Errorf("%v are reserved, and %v more are kept for the accelerators", r.Book().Floors(), r.FailedWatts())
+	}
+	if r.ok(Command{Enrol: list.Enrol}); r.Book().Floors() != 2*floor || r.FailedWatts() == 0 {
+		t.Errorf("once it has enrolled again %v are reserved, and %v more are kept", r.Book().Floors(), r.FailedWatts())
+	}
+}

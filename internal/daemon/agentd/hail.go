@@ -66,6 +66,7 @@ func (n *node) sendHail(body datagram.HailBody, era uint64, to netip.AddrPort) {
 	if by := n.hailing.by.Load(); by != nil && (n.hailing.strays == nil || !n.hailing.strays()) {
 		body.SettledIn = by.Edition.Founding
 	}
+	body.OutOfService = n.health.out()
 	n.stamp.Seq++
 	datagram.Plain(&n.packet, datagram.Header{Kind: datagram.Hail, From: uint32(n.config.Node), Stamp: n.stamp}, &body)
 	n.conn.SendTo(datagram.WithEra(n.key.Seal(n.packet.Bytes()), era), to)

@@ -67,9 +67,14 @@ func (h *health) condemn(accelerator int, why any) {
 // sound reports whether every card is there for CUDA to count.
 func (h *health) sound() bool { return h.condemned.Load()|h.silent.Load() == 0 }
 
-// outOfService returns the cards that are to get no new job.
-func (h *health) outOfService() (cards []uint32) {
-	for i := range site.Slots(h.condemned.Load() | h.suspended.Load()).All {
+// out returns the cards that are to get no new job.
+func (h *health) out() site.Slots { return site.Slots(h.condemned.Load() | h.suspended.Load()) }
+
+// outOfService is out as a list.
+func (h *health) outOfService() []uint32 { return listed(h.out()) }
+
+func listed(slots site.Slots) (cards []uint32) {
+	for i := range slots.All {
 		cards = append(cards, uint32(i))
 	}
 	return cards
@@ -101,7 +106,7 @@ func (h *health) complete(now mono.Time, request *wire.Request, overdrawing site
 			slog.Info("an accelerator is back in service", "accelerator", i)
 		}
 	}
-	if out := site.Slots(h.condemned.Load() | h.suspended.Load()); out&^request.BadLimits != 0 {
+	if out := h.out(); out&^request.BadLimits != 0 {
 		request = new(*request)
 		request.BadLimits |= out
 	}

@@ -37,6 +37,9 @@ func (s *service) ListControllers(ctx context.Context, q *pb.ListControllersRequ
 		return nil, s.notCaughtUp(ctx)
 	}
 	response := &pb.ListControllersResponse{Freshness: v.freshness, Format: uint32(v.State.Version().Format()), NewestFormat: uint32(state.Newest)}
+	if q.GetForgotten() {
+		response.Forgotten = each(s.hails.since(time.Now().Add(-listenFor)), callerOf(ctx).forgottenNode)
+	}
 	var probes sync.WaitGroup
 	for _, member := range v.Members.Members {
 		row := &pb.Controller{Id: uint32(member.ID), Address: member.Address, Voter: member.Voter, Leader: member.ID == status.Leader}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,8 +14,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "splay/api/splayv1"
+	"splay/internal/base/auth"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
 	"splay/internal/base/wait"
+	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
+	"splay/internal/daemon/translate"
 )
 
 const (
@@ -46,7 +52,7 @@ func (h *hails) note(who state.Former, spec state.NodeSpec) {
 	h.last[who] = hail{who, spec, time.Now()}
 }
 
-// since returns those that have called since then, in the order of their names.
+// since returns those that have called since then.
 func (h *hails) since(then time.Time) (calls []hail) {
 	h.Lock()
 	defer h.Unlock()
@@ -55,8 +61,29 @@ func (h *hails) since(then time.Time) (calls []hail) {
 			calls = append(calls, last)
 		}
 	}
-	slices.SortFunc(calls, func(a, b hail) int { return strings.Compare(a.spec.Name, b.spec.Name) })
 	return calls
+}
+
+// forgottenNode returns as much of a hail as the caller may see.
+func (c caller) forgottenNode(call hail) *pb.ForgottenNode {
+	m, spec := &pb.ForgottenNode{Node: uint32(call.who.Node), Era: call.who.Era}, &call.spec
+	if c.Role == auth.Operator {
+		m.Enrolment = &pb.EnrolRequest{
+			Name: spec.Name, Feeder: uint32(spec.Feeder), Mode: pb.NodeMode(spec.Mode),
+			Hardware: translate.HardwareMessage(spec.Hardware), OutOfService: indexes(spec.OutOfService),
+		}
+	}
+	return m
+}
+
+// hailOf undoes forgottenNode.
+func hailOf(m *pb.ForgottenNode) hail {
+	e := m.GetEnrolment()
+	spec := state.NodeSpec{Name: e.GetName(), Feeder: site.FeederID(e.GetFeeder()), Mode: site.Mode(e.GetMode()), Hardware: translate.Hardware(e.GetHardware())}
+	for _, accelerator := range e.GetOutOfService() {
+		spec.OutOfService |= 1 << accelerator
+	}
+	return hail{who: state.Former{Node: site.NodeID(m.GetNode()), Era: m.GetEra()}, spec: spec}
 }
 
 // Disowns reports whether a node must stop its tasks because a restore has forgotten it, or because it was revoked
@@ -94,7 +121,8 @@ func (s *Server) Hailed(ctx context.Context, who state.Former, spec state.NodeSp
 	}()
 }
 
-// hearForgotten returns the forgotten nodes that call within listenFor.
+// hearForgotten returns the forgotten nodes that call any controller within listenFor, in the order of their names.
+// It fails unless a majority of the voters say whom they have heard.
 func (s *service) hearForgotten(ctx context.Context) ([]hail, error) {
 	if err := s.takeTicket(ctx); err != nil {
 		return nil, err
@@ -103,12 +131,43 @@ func (s *service) hearForgotten(ctx context.Context) ([]hail, error) {
 	if !wait.For(ctx, listenFor) {
 		return nil, errNotServing.WithCause(ctx.Err())
 	}
-	return s.hails.since(began), nil
+	calls := s.hails.since(began)
+	now, err := s.latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	members := now.status.Members.Members
+	heard, silent := make([][]hail, len(members)), make([]error, len(members))
+	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+	defer cancel()
+	var asking sync.WaitGroup
+	for i, member := range members {
+		if member.ID != s.ID {
+			asking.Go(func() {
+				list, err := forward(ctx, s, member, pb.SplayClient.ListControllers, &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STALE, Forgotten: true})
+				heard[i], silent[i] = each(list.GetForgotten(), hailOf), err
+			})
+		}
+	}
+	asking.Wait()
+	witnesses, voters := 0, len(now.status.Members.Voters())
+	for i, member := range members {
+		if calls = append(calls, heard[i]...); member.Voter && silent[i] == nil {
+			witnesses++
+		}
+	}
+	if witnesses <= voters/2 {
+		return nil, connect.Errorf(connect.CodeUnavailable, "cannot tell which nodes are calling: only %d of %d controllers have answered", witnesses, voters)
+	}
+	slices.SortStableFunc(calls, func(a, b hail) int {
+		return cmp.Or(strings.Compare(a.spec.Name, b.spec.Name), cmp.Compare(a.who.Node, b.who.Node), cmp.Compare(a.who.Era, b.who.Era))
+	})
+	return slices.CompactFunc(calls, func(a, b hail) bool { return a.who == b.who }), nil
 }
 
-// listForgotten lists the forgotten nodes that are calling, if a hold is about to end. That reserves their floors, and
-// keeps the backup's jobs waiting for their tasks. It fails if one of them cannot be listed.
-func (s *service) listForgotten(ctx context.Context, force bool, ends func(*state.State) bool) error {
+// listForgotten lists the forgotten nodes that are calling, if change is about to end a hold. That reserves their floors, and
+// keeps the backup's jobs waiting for their tasks. It lists none if one of them or the change would be refused.
+func (s *service) listForgotten(ctx context.Context, change state.Command, force bool, ends func(*state.State) bool) error {
 	if force {
 		return nil
 	}
@@ -117,30 +176,64 @@ func (s *service) listForgotten(ctx context.Context, force bool, ends func(*stat
 		return err
 	}
 	calls, err := s.hearForgotten(ctx)
-	if err != nil {
+	calls = slices.DeleteFunc(calls, func(call hail) bool { return v.State.Caller(call.spec.Name, call.who) != nil })
+	if err != nil || len(calls) == 0 {
+		return err
+	}
+	if err := s.rehearse(ctx, calls, change); err != nil {
 		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(hailsAtOnce)
-	refusals := make([]string, len(calls))
+	refusals := make([]*state.Refusal, len(calls))
 	for i, call := range calls {
-		if v.State.Caller(call.spec.Name, call.who) != nil {
-			continue
-		}
 		group.Go(func() error {
-			command := state.Command{Enrol: &call.spec, Former: call.who}
+			command := call.listing()
 			callerOf(ctx).sign(&command)
 			result, err := s.prepare(ctx, command)
-			if result.Refusal != nil {
-				refusals[i] = fmt.Sprintf("%.128q (%s)", call.spec.Name, result.Refusal.Reason)
-			}
+			refusals[i] = result.Refusal
 			return err
 		})
 	}
 	err = group.Wait()
-	s.forgetLatest()
-	if refusals = slices.DeleteFunc(refusals, func(text string) bool { return text == "" }); err != nil || len(refusals) == 0 {
+	if s.forgetLatest(); err != nil {
 		return answer(err)
+	}
+	return unlisted(calls, refusals)
+}
+
+func (h hail) listing() state.Command { return state.Command{Enrol: &h.spec, Former: h.who} }
+
+// rehearse lists the nodes and makes the change in a copy of the state, and returns what is refused there.
+func (s *service) rehearse(ctx context.Context, calls []hail, change state.Command) error {
+	if _, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT); err != nil {
+		return err
+	}
+	trial, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) *state.State { return c.State().Clone() })
+	if err != nil {
+		return err
+	}
+	apply := func(command state.Command) state.Result {
+		result, _ := trial.Apply(&command)
+		return result
+	}
+	if err := unlisted(calls, each(calls, func(call hail) *state.Refusal { return apply(call.listing()).Refusal })); err != nil {
+		return err
+	}
+	_, err = outcome(apply(change), nil)
+	return err
+}
+
+// unlisted returns an error that names the nodes whose listing was refused, if there are any.
+func unlisted(calls []hail, results []*state.Refusal) error {
+	var refusals []string
+	for i, refusal := range results {
+		if refusal != nil {
+			refusals = append(refusals, fmt.Sprintf("%.128q (%s)", calls[i].spec.Name, refusal.Reason))
+		}
+	}
+	if len(refusals) == 0 {
+		return nil
 	}
 	if more := len(refusals) - mostNamed; more > 0 {
 		refusals = append(refusals[:mostNamed], fmt.Sprintf("and %d more", more))

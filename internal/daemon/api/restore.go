@@ -22,12 +22,13 @@ func (s *service) ConfirmCap(ctx context.Context, q *pb.ConfirmCapRequest) (*pb.
 	if err := s.takeTicket(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.listForgotten(ctx, q.GetForce(), func(st *state.State) bool { return st.Book().Held }); err != nil {
-		return nil, err
-	}
 	// A node that checks in may have a higher floor than the backup shows, and one that does not has its peak reserved.
 	s.until(ctx, checkInPatience, func(now snapshot) bool { return now.State.Total().Unsettled == 0 || !now.State.Book().Held })
-	_, err := s.propose(ctx, state.Command{ConfirmCap: &state.ConfirmCap{Watts: site.Watts(q.GetCapW()), Force: q.GetForce()}})
+	confirm := state.Command{ConfirmCap: &state.ConfirmCap{Watts: site.Watts(q.GetCapW()), Force: q.GetForce()}}
+	if err := s.listForgotten(ctx, confirm, q.GetForce(), func(st *state.State) bool { return st.Book().Held }); err != nil {
+		return nil, err
+	}
+	_, err := s.propose(ctx, confirm)
 	return &pb.ConfirmCapResponse{}, err
 }
 
@@ -35,10 +36,11 @@ func (s *service) ReleaseQueue(ctx context.Context, q *pb.ReleaseQueueRequest) (
 	if err := s.vet(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.listForgotten(ctx, q.GetForce(), func(st *state.State) bool { return st.QueueHeld() && !st.Book().Held }); err != nil {
+	release := state.Command{ReleaseQueue: &state.ReleaseQueue{}}
+	if err := s.listForgotten(ctx, release, q.GetForce(), func(st *state.State) bool { return st.QueueHeld() && !st.Book().Held }); err != nil {
 		return nil, err
 	}
-	_, err := s.propose(ctx, state.Command{ReleaseQueue: &state.ReleaseQueue{}})
+	_, err := s.propose(ctx, release)
 	return &pb.ReleaseQueueResponse{}, err
 }
 

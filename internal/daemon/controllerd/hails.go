@@ -55,7 +55,7 @@ func (l *leasePlane) answerHails(ctx context.Context, server *api.Server) {
 		if !windows[who].Accept(header.Stamp) {
 			continue
 		}
-		server.Hailed(ctx, who, state.NodeSpec{Name: body.Name, Feeder: body.Feeder, Mode: body.Mode, Hardware: body.Hardware}, body.SettledIn)
+		server.Hailed(ctx, who, state.NodeSpec{Name: body.Name, Feeder: body.Feeder, Mode: body.Mode, Hardware: body.Hardware, OutOfService: body.OutOfService}, body.SettledIn)
 		var packet bytes.Buffer
 		datagram.Plain(&packet, datagram.Header{Kind: datagram.Disowning, From: uint32(l.config.ID), To: header.From, Stamp: header.Stamp}, l.roster.Load())
 		sender.SendTo(key.Seal(packet.Bytes()), arrival.From)

@@ -18,6 +18,8 @@ type HailBody struct {
 	Hardware site.Hardware
 	// SettledIn is the founding of the cluster that has disowned the node, once no task has a process, and otherwise 0.
 	SettledIn uint64
+	// OutOfService are its accelerators that are out of service now, and so may be above their floors.
+	OutOfService site.Slots
 }
 
 const eraSize = 8

@@ -1,0 +1,6 @@
+package api
+
+import "splay/internal/cluster/state"
+
+// NoteHail has the server hear a forgotten node, which a simulated site cannot have.
+func (s *Server) NoteHail(who state.Former, spec state.NodeSpec) { s.service.hails.note(who, spec) }
