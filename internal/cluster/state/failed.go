@@ -3,7 +3,8 @@ package state
 import "splay/internal/base/site"
 
 // An accelerator that is out of service may be stuck at any limit, or may ignore the one that it has.
-// The leases charge it for that, so those who choose what to start count it at its peak.
+// The leases charge it for that, so those who choose what to start count it at its peak,
+// unless no task holds it and its node knows that it is at its floor.
 // The applier does not: a job waits for such watts, and is never refused for them.
 
 // failed sums up the accelerators that are out of service under one cap.
@@ -17,7 +18,7 @@ type failed struct {
 // countFailed enters a node's accelerators that are out of service, or with sign -1 takes them out.
 func (s *State) countFailed(node *Node, sign int) {
 	s.feedersFailed = append(s.feedersFailed, make([]failed, len(s.feeders)-len(s.feedersFailed))...)
-	h, out := &node.Hardware, node.OutOfService
+	h, out := &node.Hardware, node.OutOfService&^(node.Floored&node.Free())
 	if node.Margin > 0 { // the whole node is reserved at its peak
 		out &^= node.Free()
 	}
@@ -27,7 +28,7 @@ func (s *State) countFailed(node *Node, sign int) {
 	}
 }
 
-// Spare is [State.Headroom] with every accelerator that is out of service at its peak.
+// Spare is [State.Headroom] less what is kept for the accelerators that are out of service.
 func (s *State) Spare() site.Watts { return s.Headroom() + s.failed.least - s.failed.peaks }
 
 // FeederSpare is Spare for one feeder.

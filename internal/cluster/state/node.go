@@ -17,6 +17,8 @@ type NodeSpec struct {
 	Proof string `cbor:"5,keyasint,omitempty"`
 	// OutOfService are the accelerators that the node has found bad. They get no new job.
 	OutOfService site.Slots `cbor:"6,keyasint,omitempty" since:"1"`
+	// Floored are those of them whose limits it knows to be at the floor.
+	Floored site.Slots `cbor:"8,keyasint,omitempty" since:"2,optional"`
 	// Mode says whether the node takes jobs from the queue, or adopts those that it finds.
 	Mode site.Mode `cbor:"20,keyasint,omitempty" since:"1"`
 	// Foreign counts the accelerators that run work which splay did not start, if the node does not adopt it.

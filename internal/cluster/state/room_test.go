@@ -127,3 +127,15 @@ func TestTheRoomLeavesOutTheWattsOfFailedAccelerators(t *testing.T) {
 		want(5, 3*each)
 	}
 }
+
+func TestNoWattsAreKeptForIdleAcceleratorsThatFailedAtTheirFloors(t *testing.T) {
+	r := roomRig(t, 0, 0)
+	spec, each := r.Node(1).NodeSpec, r.LeastWatts(&hardware)
+	spec.OutOfService, spec.Floored = 0b111, 0b011
+	r.ok(Command{Enrol: &spec})
+	r.ok(Command{SetCap: &SetCap{Watts: r.total.Floors + hardware.Cost(hardware.Peak-hardware.Floor) + 5*each}})
+	if r.State = must(Decode(r.Encode())); r.Spare() != 5*each {
+		t.Errorf("%v are spare, want %v", r.Spare(), 5*each)
+	}
+	r.wantRoom(5)
+}

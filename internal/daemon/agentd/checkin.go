@@ -58,6 +58,7 @@ func (r *reporter) report(ctx context.Context) {
 func (r *reporter) due() bool {
 	h, founding := &r.machine.health, r.machine.assignedIn.Load()
 	return !slices.Equal(r.enrolment.GetOutOfService(), h.outOfService()) || int(r.enrolment.GetForeignGpus()) != h.foreign.Slots().Count() ||
+		!slices.Equal(r.enrolment.GetFloored(), h.floored()) ||
 		r.enrolment.GetCertified() != r.machine.certificate.namesEra.Load() ||
 		founding != 0 && founding != r.toldIn ||
 		r.unsettled && r.enrolment.GetSettledIn() != r.settledIn() ||
@@ -78,7 +79,7 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 	h, e := &r.machine.health, r.enrolment
 	r.toldIn = cmp.Or(r.machine.assignedIn.Load(), r.toldIn)
 	e.OutOfService, e.ForeignGpus, e.SettledIn = h.outOfService(), uint32(h.foreign.Slots().Count()), r.settledIn()
-	e.Certified = r.machine.certificate.namesEra.Load()
+	e.Floored, e.Certified = h.floored(), r.machine.certificate.namesEra.Load()
 	stored, err := r.api.Enrol(ctx, e)
 	r.unsettled, r.repeatDue = stored.GetUnsettled(), time.Time{}
 	if issued := translate.Credential(stored); err == nil && e.GetAddress() != "" && issued.Era() != 0 && !stored.GetCertified() {

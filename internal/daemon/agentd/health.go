@@ -36,13 +36,18 @@ const (
 )
 
 // health follows which of a node's cards are bad, logs each fault, and decides
-// which cards are out of service. guarded and complete belong to the agent's loop.
+// which cards are out of service. ordered, guarded and complete belong to the agent's loop.
 type health struct {
 	// condemned are out of service until the agent restarts, suspended until they
 	// have behaved for a time, and silent do not answer the guard just now.
 	condemned, suspended, silent atomic.Uint64
+	// low are known to be at the floor, and deaf have overdrawn since they were last in service.
+	low, deaf atomic.Uint64
 	// foreign finds nothing unless the node is in mode schedule.
 	foreign adopt.Foreign
+
+	lowOrdered site.Slots // by the order with orderSeq
+	orderSeq   uint64
 
 	guard  guard.Status
 	slow   bool
@@ -80,9 +85,29 @@ func listed(slots site.Slots) (cards []uint32) {
 	return cards
 }
 
+// floored returns the cards that are out of service and can draw no more than their floors.
+func (h *health) floored() []uint32 { return listed(h.out() & site.Slots(h.low.Load()&^h.deaf.Load())) }
+
+// ordered takes each order on its way to the guard.
+func (h *health) ordered(hardware *site.Hardware, order *guard.Order) {
+	h.lowOrdered, h.orderSeq = 0, order.Seq
+	for i, limit := range order.Limits {
+		if limit <= hardware.Floor {
+			h.lowOrdered |= 1 << i
+		}
+	}
+	h.low.And(uint64(h.lowOrdered))
+}
+
 // guarded takes the guard's status.
 func (h *health) guarded(now mono.Time, hardware *site.Hardware, status guard.Status) {
 	h.guard = status
+	if status.Seq == h.orderSeq {
+		h.low.Store(uint64(h.lowOrdered))
+	}
+	if status.Stuck > 0 { // it does not say which of them
+		h.low.And(^uint64(status.Bad))
+	}
 	h.silent.Store(uint64(status.Hung | status.Bad&^status.Changed))
 	h.note(now, status.Changed, changed)
 	if writes := time.Duration(hardware.Accelerators) * status.WriteTime; writes > hardware.Actuation && !h.slow {
@@ -99,6 +124,7 @@ func (h *health) complete(now mono.Time, request *wire.Request, overdrawing site
 	h.note(now, h.guard.Bad&^h.guard.Hung&^h.guard.Changed, fails)
 	h.note(now, overdrawing&^h.guard.Bad, overdraws)
 	h.note(now, request.BadSensors, misreads)
+	h.deaf.Store(uint64(site.Slots(h.deaf.Load())&h.out() | overdrawing))
 	for i, until := range h.until {
 		if now >= until {
 			delete(h.until, i)

@@ -68,3 +68,29 @@ func TestASensorSettingOutOfRangeIsRefusedByName(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyACardThatIsKnownToBeAtItsFloorIsReportedSo(t *testing.T) {
+	var h health
+	hardware := &site.Hardware{Accelerators: 3, Floor: 100}
+	want := func(when string, cards ...uint32) {
+		t.Helper()
+		if got := h.floored(); !slices.Equal(got, cards) {
+			t.Errorf("%s, %v are floored; want %v", when, got, cards)
+		}
+	}
+	h.condemned.Store(0b011)
+	want("before any order")
+	h.ordered(hardware, &guard.Order{Seq: 1, Limits: []site.Watts{100, 700, 100}})
+	h.guarded(1, hardware, guard.Status{Seq: 1, Bad: 0b011})
+	want("with one still at a job's limit", 0)
+	h.ordered(hardware, &guard.Order{Seq: 2, Limits: []site.Watts{100, 100, 100}})
+	h.guarded(2, hardware, guard.Status{Seq: 1, Bad: 0b011})
+	want("before the guard has the lowering", 0)
+	h.guarded(3, hardware, guard.Status{Seq: 2, Bad: 0b010, Stuck: 600})
+	want("with that one stuck", 0)
+	h.guarded(4, hardware, guard.Status{Seq: 2})
+	want("once it is down", 0, 1)
+	h.complete(5, &wire.Request{}, 0b001)
+	h.complete(6, &wire.Request{}, 0)
+	want("after one has overdrawn", 1)
+}

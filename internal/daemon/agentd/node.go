@@ -123,7 +123,10 @@ func (n *node) guarded(now mono.Time, status guard.Status) {
 	n.agent.Guarded(now, status)
 }
 
-func (n *node) Order(order *guard.Order) { n.guard.Order(n.ceilings.apply(order)) }
+func (n *node) Order(order *guard.Order) {
+	n.health.ordered(&n.config.Hardware, order)
+	n.guard.Order(n.ceilings.apply(order))
+}
 
 func (n *node) Holding(watts site.Watts, expiry mono.Time) {
 	n.expiry.Store(int64(expiry))

@@ -231,16 +231,18 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	case len(q.GetSecret()) < minSecret:
 		return nil, invalid("secret: must be at least %d random characters", minSecret)
 	}
-	var out site.Slots
+	var out, floored site.Slots
 	for _, accelerator := range q.GetOutOfService() {
 		if accelerator >= min(q.GetHardware().GetGpus(), site.MaxAccelerators) {
 			return nil, invalid("out_of_service: the node has no accelerator %d", accelerator)
 		}
-		out |= 1 << accelerator
+		if out |= 1 << accelerator; slices.Contains(q.GetFloored(), accelerator) {
+			floored |= 1 << accelerator
+		}
 	}
 	spec := state.NodeSpec{
 		Name: q.GetName(), Address: q.GetAddress(), Feeder: site.FeederID(q.GetFeeder()), Hardware: translate.Hardware(q.GetHardware()), Proof: proof,
-		OutOfService: out, Foreign: q.GetForeignGpus(), Model: q.GetModel(), Mode: site.Mode(q.GetMode()), Certified: q.GetCertified(),
+		OutOfService: out, Floored: floored, Foreign: q.GetForeignGpus(), Model: q.GetModel(), Mode: site.Mode(q.GetMode()), Certified: q.GetCertified(),
 	}
 	if known != nil && q.GetByCommand() {
 		keepFacts(&spec, known, q.GetLent())
@@ -283,7 +285,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 
 // keepFacts completes an enrolment with what only the node's agent knows.
 func keepFacts(spec *state.NodeSpec, known *state.Node, lent bool) {
-	spec.Model, spec.OutOfService, spec.Certified = known.Model, known.OutOfService, known.Certified
+	spec.Model, spec.OutOfService, spec.Floored, spec.Certified = known.Model, known.OutOfService, known.Floored, known.Certified
 	switch {
 	case !lent || spec.Mode != site.Shadow:
 	case known.Mode == site.Schedule:

@@ -77,7 +77,7 @@ declare namespace pb {
   interface ListNodesResponse { freshness?: Freshness; nodes: Array<Node>; next_page_token: string; }
   interface ListGrantsRequest { consistency: string; node: string; page_size: number; page_token: string; }
   interface ListGrantsResponse { freshness?: Freshness; grants: Array<Grant>; next_page_token: string; }
-  interface EnrolRequest { name: string; address: string; feeder: number; hardware?: Hardware; secret: string; out_of_service: Array<number>; foreign_gpus: number; model: string; mode: string; settled_in: string; by_command: boolean; lent: boolean; certified: boolean; }
+  interface EnrolRequest { name: string; address: string; feeder: number; hardware?: Hardware; secret: string; out_of_service: Array<number>; floored: Array<number>; foreign_gpus: number; model: string; mode: string; settled_in: string; by_command: boolean; lent: boolean; certified: boolean; }
   interface EnrolResponse { node: number; token: string; datagram_key: string; certificate: string; ca: string; model: string; partial: boolean; unsettled: boolean; certified: boolean; }
   interface DrainNodeRequest { node: string; reason: string; undo: boolean; }
   interface DrainNodeResponse { node?: Node; }
@@ -99,8 +99,8 @@ declare namespace pb {
   interface LockResponse { }
   interface StallRequest { seconds: number; }
   interface StallResponse { }
-  interface ListControllersRequest { consistency: string; probe: boolean; }
-  interface ListControllersResponse { freshness?: Freshness; controllers: Array<Controller>; format: number; newest_format: number; }
+  interface ListControllersRequest { consistency: string; probe: boolean; forgotten: boolean; }
+  interface ListControllersResponse { freshness?: Freshness; controllers: Array<Controller>; format: number; newest_format: number; forgotten: Array<ForgottenNode>; }
   interface AddControllerRequest { id: number; address: string; }
   interface AddControllerResponse { }
   interface RemoveControllerRequest { id: number; }
@@ -154,6 +154,7 @@ declare namespace pb {
   interface Loop { name: string; lag_s: number; period_s: number; attractive_s: Array<number>; compensated: boolean; backed_off: boolean; lag_source: string; corrected: number; }
   interface CapChange { at?: string; by: string; feeder?: number; from_w: number; to_w: number; reason: string; surge?: Surge; }
   interface Controller { id: number; address: string; leader: boolean; voter: boolean; reachable: boolean; applied: string; problem: string; version: string; needs_trust: boolean; waits_for: Array<number>; }
+  interface ForgottenNode { node: number; era: string; enrolment?: EnrolRequest; }
   interface Allocator { id: number; address: string; feeders: Array<number>; up: boolean; nodes: number; overloaded: boolean; version: string; }
   interface Token { id: string; role: string; name: string; expires?: string; issued_by: string; revoked: boolean; }
   interface Simulated { period_s: number; duty: number; work_s: number; }
