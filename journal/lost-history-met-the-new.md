@@ -9,7 +9,7 @@
 
 **Fix.** A trusted start leaps by 2^20 terms, and to at least the date in microseconds (`consensus/lost.go`). A higher term is always safe in Raft. The date orders two histories that have both leapt, as when the stale disk also missed an earlier `trust-disk`.
 
-The test then showed a third form. A holder that was only cut off has no reason to ask the others once it hears their leader, and Raft does not compare what it has committed. It now notices a later term at an index that it has applied, and asks again as after a start. It does not stop on that sign alone, so a mistaken one costs only a rejoin.
+The test then showed a third form. A holder that was only cut off has no reason to ask the others once it hears their leader, and Raft does not compare what it has committed. It now notices a later term at an index that it has applied, and asks again as after a start. It stops on that sign alone only if it repeats: see [what happened without that](lost-history-deposed-leaders.md).
 
 **What was not done.** A fixed leap alone fails the case of the earlier trust. A random one keeps two histories apart, but stops the wrong side half of the time.
 

@@ -105,7 +105,7 @@ func (s *session) trustWaitingDisks(ctx context.Context) error {
 	for i, id := range waiting {
 		_, err := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: id})
 		// Once a majority are trusted, their leader lets the rest in, which then refuse.
-		if failure, ok := errors.AsType[*client.Error](err); err != nil && (!ok || failure.Code != connect.CodeFailedPrecondition) {
+		if err != nil && (client.Code(err) != connect.CodeFailedPrecondition || strings.Contains(err.Error(), "out of date")) {
 			if i > 0 {
 				return unfinished(err, "controllers %v are trusted, but perhaps not %d", waiting[:i], id)
 			}

@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"bytes"
 	"cmp"
 	"container/heap"
 	"encoding/binary"
@@ -56,6 +57,7 @@ type cluster struct {
 	cut                map[[2]site.ControllerID]bool
 	snapshotBytes      int
 	encode             bool // pass messages through their encoding
+	unaware            bool // no encoded answer says that a history is lost, as in earlier releases
 	addressed          bool // messages go by address, and not by id
 	keepVotes          bool // as in the latest format
 	unsettled          bool // no machine takes a new membership as settled
@@ -272,6 +274,9 @@ func (h *host) Send(m *consensus.Message) {
 	}
 	if h.encode {
 		data, err := m.MarshalBinary()
+		if h.unaware {
+			data = bytes.Replace(data, []byte("Lost\xf5"), []byte("Lost\xf4"), 1) // CBOR's true and false
+		}
 		if m = new(consensus.Message); err != nil || m.UnmarshalBinary(data) != nil {
 			h.failf("a message did not survive its encoding")
 		}

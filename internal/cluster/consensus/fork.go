@@ -41,9 +41,13 @@ func (n *Node) outdated() bool {
 
 // forked reports whether the newest membership that the node has heard of is known to have a
 // successor, which none of its voters holds. A majority of them once stored that successor.
-func (n *Node) forked() bool {
+func (n *Node) forked() bool { return n.stranded() && len(n.awaited()) == 0 }
+
+// stranded reports whether that membership is known to have a successor, which neither the node nor any
+// that has answered holds. None of them can lead, whatever the operator trusts.
+func (n *Node) stranded() bool {
 	version := n.newest.Version
-	if n.witnessed <= version || n.nextMembers().Version > version || len(n.awaited()) > 0 {
+	if n.witnessed <= version || n.nextMembers().Version > version {
 		return false
 	}
 	for _, p := range n.peers {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"splay/internal/base/site"
 )
 
 // If the operator trusts a disk that is not current, the cluster goes on from an earlier point, and a silent
@@ -37,4 +39,31 @@ func (n *Node) contradicts(m *raftpb.Message) bool {
 	snapshot := m.GetSnapshot().GetMetadata()
 	return later(m.GetLogTerm(), m.GetIndex()) || later(snapshot.GetTerm(), snapshot.GetIndex()) ||
 		slices.ContainsFunc(m.GetEntries(), func(e *raftpb.Entry) bool { return later(e.GetTerm(), e.GetIndex()) })
+}
+
+// disowned reports whether a peer's answer shows that the cluster has lost what this node has applied. A voter with an
+// older membership may have strayed into a second cluster, so its word counts only once the rest are no majority.
+func (n *Node) disowned(p *peer) bool {
+	if member, _ := n.newest.Find(p.id); !p.answer.Lost || !member.Voter {
+		return false
+	}
+	return p.answer.Members.Version >= n.newest.Version || !n.newest.majority(func(id site.ControllerID) bool {
+		return id == n.config.Self || n.peer(id).answer == nil || !n.peer(id).answer.Lost
+	})
+}
+
+// doubt meets a leader whose log contradicts the node's. The first time it asks the others, which also stops a leader
+// that is a former member. Each rejoin deposes a leader, so it stops if it is contradicted again with nothing new applied.
+func (n *Node) doubt() {
+	if n.doubted == n.applied && !n.distrust {
+		n.diverge()
+		return
+	}
+	n.doubted, n.distrust = n.applied, true
+}
+
+// diverge stops the node until its next start.
+func (n *Node) diverge() {
+	n.stopRaft()
+	n.standing, n.diverged, n.distrust = Superseded, true, false
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/cluster/consensus"
 	"splay/internal/daemon/store"
 )
 
@@ -71,5 +72,91 @@ func TestTheHolderOfALostHistoryStopsAndTheRestGoOn(t *testing.T) {
 			}
 			mustCommit(t, stale, 3*time.Second)
 		}
+	}
+}
+
+// losing returns five controllers of which the first has missed ten commands, and a readmission if asked.
+// The next two have just started on empty disks. The last two hold what was missed, and are cut off from the rest.
+func losing(t *testing.T, seed uint64, readmission bool) (*cluster, []*host) {
+	t.Helper()
+	c, leader := running(t, seed, 5)
+	c.run(time.Second)
+	hosts := append(c.others(leader), leader)
+	stale, index := hosts[0], hosts[0].applied
+	for _, h := range hosts[1:] {
+		c.separate(stale, h, true)
+	}
+	if readmission {
+		hosts[1].start()
+		c.run(3 * time.Second)
+	}
+	for range 10 {
+		mustCommit(t, leader, time.Second)
+	}
+	c.run(time.Second)
+	if missed := leader.members.Version > stale.members.Version; missed != readmission {
+		t.Fatalf("seed %d:%s", seed, (&storm{cluster: c}).describe())
+	}
+
+	clear(c.cut)
+	for _, holder := range hosts[3:] {
+		holder.stuck = true // or its history would be checked
+		for _, h := range hosts[:3] {
+			c.separate(holder, h, true)
+		}
+	}
+	c.run(time.Millisecond)
+	maps.DeleteFunc(c.history, func(i, _ uint64) bool { return i > index }) // which is lost
+	clear(c.leaders)
+	c.newest, hosts[1].disk, hosts[2].disk = index, store.Memory{}, store.Memory{}
+	for _, h := range hosts[:3] {
+		h.start()
+	}
+	c.run(time.Second)
+	return c, hosts
+}
+
+func TestTheHoldersOfALostHistoryDoNotDeposeLeadersForEver(t *testing.T) {
+	for seed := range uint64(16) {
+		unaware, restart := seed&1 != 0, seed&2 != 0
+		c, hosts := losing(t, seed, !unaware)
+		c.encode, c.unaware = true, unaware
+		for _, h := range hosts[:3] {
+			h.later(0, func() { _ = h.node.TrustDisk() })
+		}
+		mustCommit(t, hosts[0], 3*time.Second)
+		term := hosts[0].node.Status().Term
+		clear(c.cut)
+		for _, h := range hosts[3:] {
+			if restart {
+				h.start()
+				h.stuck = true
+			}
+		}
+		c.run(3 * time.Second)
+		if unaware {
+			term += 12 // each holder rejoins at most twice
+		}
+		for i, h := range hosts {
+			if status := h.node.Status(); status.Diverged != (i >= 3) || status.Term > term {
+				t.Fatalf("seed %d, the term should be at most %d:%s", seed, term, (&storm{cluster: c}).describe())
+			}
+		}
+		mustCommit(t, hosts[0], time.Second)
+	}
+}
+
+func TestADiskThatLacksAWitnessedMembershipIsTrustedOnlyBesideOneThatHoldsIt(t *testing.T) {
+	c, hosts := losing(t, 1, true)
+	stale, holder := hosts[0], hosts[4]
+	stale.later(0, func() { stale.node.Witness(7, holder.members.Version) })
+	if c.run(time.Second); stale.node.TrustDisk() == nil {
+		t.Fatal("it took the operator's word, and can never lead")
+	}
+	for _, h := range hosts[:3] {
+		c.separate(holder, h, false)
+	}
+	if c.run(time.Second); stale.standing() != consensus.Asking || stale.node.TrustDisk() != nil {
+		t.Errorf("it cannot be trusted to vote for the holder:%s", (&storm{cluster: c}).describe())
 	}
 }

@@ -89,7 +89,7 @@ func (n *Node) step(m *raftpb.Message, members *Membership) {
 			return
 		}
 		if current && n.contradicts(m) {
-			n.distrust = true // so that it asks, and hears that the others have lost what it holds
+			n.doubt()
 			return
 		}
 		if len(m.GetEntries()) > 0 && n.congested() {

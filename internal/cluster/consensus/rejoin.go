@@ -69,6 +69,7 @@ type rejoin struct {
 	mark     position
 	trusted  bool      // the operator has excused the silent
 	diverged bool      // see [Status.Diverged]
+	doubted  position  // see [Node.doubt]
 	loyal    mono.Time // see [Node.defect]
 	// witnessed is the version of the latest membership that an outsider has seen committed.
 	witnessed uint64
@@ -100,6 +101,9 @@ func (n *Node) trustable() error {
 		return errors.New("the cluster has gone on without changes that this controller holds, so it cannot take part with this disk")
 	case n.standing == Superseded:
 		return errors.New("this controller's disk is known to be out of date: nodes have seen a later membership")
+	case n.newest.Version > 0 && n.stranded():
+		return errors.New("this controller's disk is known to be out of date: nodes have seen a later membership than it and those that answer it hold; " +
+			"start a controller that holds it, or else restore a backup")
 	case n.newest.Version == 0:
 		return errors.New("this controller's disk is empty and no other has answered: restore from a backup instead")
 	case n.misplaced() && n.replaced():
@@ -136,9 +140,8 @@ func (n *Node) answered(p *peer, cluster ClusterID, a *answer) {
 	if _, member := a.Members.Find(n.config.Self); member && n.empty() && (a.Leads || a.End.Term == 1) {
 		n.stayLoyal()
 	}
-	if member, _ := n.newest.Find(p.id); a.Lost && member.Voter && a.Members.Version >= n.newest.Version {
-		n.stopRaft()
-		n.standing, n.diverged = Superseded, true
+	if n.disowned(p) {
+		n.diverge()
 	}
 	n.hear(a.Members)
 	n.noteReseat(a.Reseated)
