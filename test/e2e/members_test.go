@@ -162,6 +162,21 @@ func TestARevokedFirstTokenTrustsNoEmptyDisk(t *testing.T) {
 	f.shows("controllers --stale"+empty, waits)
 }
 
+func TestARevocationJustBeforeAPowerCutIsKnownWithoutAMajority(t *testing.T) {
+	f := newFive(t, 3)
+	f.awaitVoters(3)
+	f.run("tokens revoke founder")
+	f.kill(1, 2, 3)
+	f.boot(1)
+	f.boot(2)
+	// Neither can commit without trust, which is refused if either of them knows.
+	f.eventually("one of the two knows of the revocation", func() bool {
+		first, _ := f.try("controllers --stale --timeout 2s --controllers " + f.addresses[0])
+		second, _ := f.try("controllers --stale --timeout 2s --controllers " + f.addresses[1])
+		return strings.Contains(first+second, "has been revoked")
+	})
+}
+
 func TestTrustIsGivenThroughAControllerWithAnEmptyDisk(t *testing.T) {
 	f := newFive(t, 5)
 	f.awaitVoters(5)

@@ -106,7 +106,12 @@ func (s *service) RevokeToken(ctx context.Context, q *pb.RevokeTokenRequest) (*p
 		return nil, v.missing("token with that id")
 	}
 	defer s.forgetLatest()
-	_, err = s.propose(ctx, state.Command{RevokeToken: &state.RevokeToken{ID: q.GetId()}})
+	revoke := state.Command{RevokeToken: &state.RevokeToken{ID: q.GetId()}}
+	if _, err = s.propose(ctx, revoke); err == nil {
+		// A disk records that an entry is committed only with the next one, and TrustDisk judges tokens
+		// by what restarted disks record. The revocation stands even if this repeat fails.
+		_, _ = s.commit(ctx, revoke)
+	}
 	return &pb.RevokeTokenResponse{}, err
 }
 
