@@ -6,4 +6,6 @@
 
 **The fix.** The metrics give the ratings in force. A rated feed pages when it passes the rating's height, and the site also when it has used more than the rating's energy for two minutes: one step, such as a cut, stays in that figure for a minute. A feeder has no such figure, so `SplayMeanDrawOverCap` compares a mean over ten minutes with what the rating allows. The cost is that a small lasting excess on a rated feed pages after 10 to 20 minutes, and one under 3% of a feeder's cap does not.
 
-**The tests** are the last case of `monitoring/alerts_test.yml`, and `TestTheMetricsGiveTheRatingsInForce`.
+A [later fix](paging-a-long-rating.md) replaced that rule.
+
+**The tests** are the case of a rated site and feeder in `monitoring/alerts_test.yml`, and `TestTheMetricsGiveTheRatingsInForce`.

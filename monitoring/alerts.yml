@@ -20,17 +20,6 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Feeder {{ $labels.feeder }} draws more than its cap, and than any surge rating allows.
-      - alert: SplayMeanDrawOverCap
-        # The 3% allows for the error in a mean of few scrapes.
-        expr: |
-          avg_over_time((splay_draw_watts / splay_cap_in_force_watts)[10m:])
-            > 1.03 + (splay_surge_ratio - 1) * splay_surge_seconds / 600
-          or avg_over_time((splay_feeder_draw_watts / splay_feeder_cap_watts)[10m:])
-            > 1.03 + (splay_feeder_surge_ratio - 1) * splay_feeder_surge_seconds / 600
-        for: 10m
-        labels: {severity: page}
-        annotations:
-          summary: The mean draw of the site, or of the feeder in this alert's labels, is further over the cap than its surge rating allows.
       - alert: SplayCapNotInForce
         expr: splay_cap_in_force_watts > splay_cap_watts
         for: 30s
@@ -83,6 +72,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Telemetry is late. The cap still holds, but the alerts on draw and swing are blind.
+  # A rating may last for days, so the energy drawn beyond the cap is carried from one evaluation to the next.
+  - name: splay-surge
+    interval: 1m # the 60 below
+    rules:
+      # The mean draw over the cap, as a part of the cap. The 3% allows for the error in a mean of few scrapes.
+      - record: splay:excess:ratio
+        expr: |
+          avg_over_time((max without (instance) (
+            (splay_draw_watts / splay_cap_in_force_watts and splay_surge_ratio)
+            or (splay_feeder_draw_watts / splay_feeder_cap_watts and splay_feeder_surge_ratio)
+          ))[10m:]) - 1.03
+      # Its sum, less what has since been left unused, in seconds of the whole cap.
+      - record: splay:excess:seconds
+        expr: clamp_min(last_over_time(splay:excess:seconds[1h]) + 60 * splay:excess:ratio, 0) or 0 * splay:excess:ratio
+      - alert: SplayMeanDrawOverCap
+        expr: |
+          splay:excess:seconds > max without (instance) (
+            (splay_surge_ratio - 1) * splay_surge_seconds or (splay_feeder_surge_ratio - 1) * splay_feeder_surge_seconds
+          ) and splay:excess:ratio > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: The mean draw of the site, or of the feeder in this alert's labels, is further over the cap than its surge rating allows.
   - name: splay-cluster
     rules:
       - alert: SplayNoLeader

@@ -237,3 +237,31 @@ tests:
         exp_samples:
           - {labels: '{alertname="SplayDrawOverCap"}', value: 1}
           - {labels: '{alertname="SplayFeederDrawOverCap"}', value: 1}
+  - name: long ratings, which are idle for an hour, then spent across a change of leader, and then kept
+    interval: 1m
+    input_series:
+      - {series: 'splay_cap_in_force_watts{instance="a"}', values: '100x69 stale'}
+      - {series: 'splay_surge_ratio{instance="a"}', values: '1.25x69 stale'}
+      - {series: 'splay_surge_seconds{instance="a"}', values: '600x69 stale'}
+      - {series: 'splay_draw_watts{instance="a"}', values: '50x59 123x9 stale'}
+      - {series: 'splay_cap_in_force_watts{instance="b"}', values: '_x70 100x130'}
+      - {series: 'splay_surge_ratio{instance="b"}', values: '_x70 1.25x130'}
+      - {series: 'splay_surge_seconds{instance="b"}', values: '_x70 600x130'}
+      - {series: 'splay_draw_watts{instance="b"}', values: '_x70 123x109 100x20'}
+      - {series: 'splay_feeder_cap_watts{feeder="0"}', values: '100x200'}
+      - {series: 'splay_feeder_surge_ratio{feeder="0"}', values: '1.25x200'}
+      - {series: 'splay_feeder_surge_seconds{feeder="0"}', values: '3600x200'}
+      - {series: 'splay_feeder_draw_watts{feeder="0"}', values: '50x59 123x119 100x20'}
+    promql_expr_test:
+      - expr: count by (feeder) (max_over_time(ALERTS{alertstate="firing", alertname=~".*DrawOverCap"}[80m]))
+        eval_time: 80m
+        exp_samples: []
+      - expr: count by (feeder) (ALERTS{alertstate="firing", alertname="SplayMeanDrawOverCap"})
+        eval_time: 95m
+        exp_samples: [{labels: '{}', value: 1}]
+      - expr: count by (feeder) (ALERTS{alertstate="firing", alertname="SplayMeanDrawOverCap"})
+        eval_time: 160m
+        exp_samples: [{labels: '{}', value: 1}, {labels: '{feeder="0"}', value: 1}]
+      - expr: count by (feeder) (ALERTS{alertstate="firing", alertname=~".*DrawOverCap"})
+        eval_time: 195m
+        exp_samples: []
