@@ -10,4 +10,4 @@ Two other designs were considered and not built. Refusing whenever a node is mis
 
 It costs the watts between floor and peak of each such node, and a cap cannot be set below them. An agent of an earlier release reports only as it starts. Format 2 has three more fields. The peak is the one in the backup, so a node whose own limits are above that is still undercounted until it reports.
 
-`TestThePeakOfANodeIsReservedUntilItReportsAfterARestore`, `TestACapIsNotConfirmedWithoutRoomForThePeaksOfUnreportedNodes`, `TestAJobWaitsForTheWattsOfAnUnreportedNode` and `TestThePeakOfARevokedNodeThatEnteredTheShadowAfterABackupIsReserved` show the fix, and `TestARestoreCountsANodeWithNoAgentAtItsPeak` does on real processes. Older tests of the state that confirm a cap before any node has reported now force it, which leaves them in the state that they had before.
+`TestThePeakOfANodeIsReservedUntilItReportsAfterARestore`, `TestACapIsNotConfirmedWithoutRoomForThePeaksOfUnreportedNodes`, `TestAJobWaitsForTheWattsOfAnUnreportedNode` and `TestThePeakOfARevokedNodeThatEnteredTheShadowAfterABackupIsReserved` show the fix, and `TestARestoreCountsANodeWithNoAgentAtItsPeak` does on real processes. Older tests of the state that confirm a cap before any node has reported now force it, which leaves them in the state that they had before. So does `TestOperationsCostNoLease`, whose stand-in agents never report.
