@@ -216,3 +216,21 @@ func TestAGangsFailureStandsIfItCameBeforeTheStop(t *testing.T) {
 		})
 	}
 }
+
+func TestAFailureAtAPeersLimitIsNotTheCauseThoughTheControllersSkippedTime(t *testing.T) {
+	ends := []End{
+		{Node: 1, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskOverran, ExitCode: 143, Ago: time.Second}},
+		{Node: 2, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskFailed, ExitCode: 1, Ago: time.Second}},
+	}
+	for first := range ends {
+		r := newRig(t, 2)
+		r.start(r.add(Spec{Accelerators: 16, Retries: 1, TimeLimit: 10 * time.Minute}), 1, 2)
+		r.ok(Command{Claim: &Claim{Node: 1, Job: 1, Attempt: 1, Nonce: 7}})
+		r.ok(Command{Skip: time.Minute})
+		r.now = r.Job(1).Started.Add(10*time.Minute + 2*time.Second)
+		r.ok(Command{Ends: []End{ends[first], ends[1-first]}})
+		if r.want(1, Failed, "time limit"); r.Job(1).Failures != 0 || len(r.Job(1).FailedOn) != 0 {
+			t.Errorf("with node %d heard first, the job is %+v", first+1, r.Job(1))
+		}
+	}
+}
