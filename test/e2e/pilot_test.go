@@ -195,6 +195,20 @@ func TestAPilotKeepsUnderTheSitesOwnLimitsOnStandInCardsAndPutsThemBack(t *testi
 	_ = f.agents["n1"].cmd.Wait()
 }
 
+// A restore may have undone the first, so the second must reach the controllers or say that it has not.
+func TestASecondUnlimitOfStandInCardsTellsTheControllersAgain(t *testing.T) {
+	nvmltest.Install(t)
+	f := newFleet(t, 1, "adopt", 14_000)
+	f.eventually("the node is floored", func() bool { return f.firstNodeIsAt(floorW) })
+	f.finishes("unlimit", 0, "8 of 8")
+	_ = f.agents["n1"].cmd.Wait()
+	if floors := must(f.GetSite(t.Context(), &pb.GetSiteRequest{})).GetFloorsW(); floors < baseW+8*peakW {
+		t.Fatalf("after the first the cap reserves %.0f W", floors)
+	}
+	_ = f.controller.end(syscall.SIGKILL)
+	f.finishes("unlimit", 0, "The cap no longer holds")
+}
+
 func TestWorkOnStandInCardsThatIsNeitherStartedNorAdoptedIsReported(t *testing.T) {
 	nvmltest.Install(t)
 	f := newFleet(t, 1, "schedule", 10_000)

@@ -46,6 +46,8 @@ type record struct {
 	lock *os.File // held for the life of the process
 }
 
+var errInUse = errors.New("another agent is using")
+
 // openRecord claims dir for this process, and reads its record if it has one.
 func openRecord(dir string) (*record, error) {
 	if err := durable.MkdirAll(dir); err != nil {
@@ -56,7 +58,7 @@ func openRecord(dir string) (*record, error) {
 		return nil, err
 	}
 	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("another agent is using %s", dir), lock.Close())
+		return nil, errors.Join(fmt.Errorf("%w %s", errInUse, dir), lock.Close())
 	}
 	r, err := readRecord(dir)
 	if err != nil {

@@ -90,11 +90,15 @@ func BorrowPeak(ctx context.Context, dir string, node nvml.Node) error {
 }
 
 func reservePeak(ctx context.Context, dir string, node nvml.Node, seeds []string, lent bool) error {
-	if mode, enrolled := EnrolledMode(dir); !enrolled || mode == site.Shadow {
+	mode, enrolled := EnrolledMode(dir)
+	if !enrolled || lent && mode == site.Shadow {
 		return nil
 	}
+	// A node that is in the shadow says so again, since the controllers may have been restored from an older backup.
 	r, err := openRecord(dir)
-	if err != nil {
+	if mode == site.Shadow && errors.Is(err, errInUse) {
+		return nil // its agent does that
+	} else if err != nil {
 		return err
 	}
 	defer func() { _ = r.lock.Close() }()
