@@ -270,6 +270,10 @@ func (t *task) start(ctx context.Context, launch launch, spec Spec) error {
 	if err := t.dir.save(startFile, started); err != nil {
 		return err
 	}
+	// A slow disk or user database may have used up the first deadline.
+	if spec.Timeout > 0 && clock.Now().Sub(spec.asked) > spec.Timeout/renewalsPerTimeout {
+		launch.Deadline = max(launch.Deadline, t.askDeadline(ctx, spec.Timeout, repeatPatience))
+	}
 	return t.handOver(ctx, spec, func() error {
 		if !t.phase.CompareAndSwap(readying, handedOver) {
 			return errStalled

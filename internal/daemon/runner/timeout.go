@@ -34,13 +34,21 @@ const renewalsPerTimeout = 8
 // renew keeps putting off the task's deadline, until ctx is done.
 func (t *task) renew(ctx context.Context, timeout time.Duration) {
 	for again := true; again; again = wait.For(ctx, timeout/renewalsPerTimeout) {
-		try, done := context.WithTimeout(ctx, min(timeout/2, fetchTimeout))
-		deadline := clock.Now().Add(timeout)
-		spec, err := t.runner.config.Fetch(try, t.Job, t.Attempt, 0)
-		if done(); err == nil && !spec.Abandoned {
+		if deadline := t.askDeadline(ctx, timeout, fetchTimeout); deadline != 0 {
 			_ = t.tellTime(renewMessage, deadline) // the next renewal makes up for it
 		}
 	}
+}
+
+// askDeadline returns a new deadline, or 0 unless the controllers say in time that the task is not abandoned.
+func (t *task) askDeadline(ctx context.Context, timeout, patience time.Duration) mono.Time {
+	ctx, done := context.WithTimeout(ctx, min(timeout/2, patience))
+	defer done()
+	deadline := clock.Now().Add(timeout)
+	if spec, err := t.runner.config.Fetch(ctx, t.Job, t.Attempt, 0); err != nil || spec.Abandoned {
+		return 0
+	}
+	return deadline
 }
 
 func (t *task) tellTime(kind byte, at mono.Time) error {
