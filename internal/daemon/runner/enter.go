@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -20,6 +21,20 @@ const (
 	cannotStart = 126
 	notFound    = 127
 )
+
+// readyDescriptor is where a supervisor's child inherits a pipe, to which it writes just before it becomes the command.
+const readyDescriptor = 3
+
+// abortedUnready reports whether a supervisor's child, which has exited with this code, was aborted by Go's runtime
+// before it became the command, as it is when it can get no thread. Any other early end may be the job's own doing.
+func abortedUnready(code int32, ready io.Reader) bool {
+	const fatalError = 2
+	if code != fatalError && code != 128+int32(unix.SIGABRT) {
+		return false
+	}
+	_, err := ready.Read(make([]byte, 1))
+	return errors.Is(err, io.EOF)
+}
 
 // enter turns this process, a supervisor's only child, into the task's command.
 // No shell comes between, so the command gets its environment exactly as given.
@@ -59,6 +74,10 @@ func (l *launch) enter(ctx context.Context) int {
 		env = append(env, name+"="+value)
 	}
 	if err := leaveProcessIDs(); err != nil { // last, since the limit holds for this process's threads too
+		return fail(cannotStart, "cannot start: %v", err)
+	}
+	unix.CloseOnExec(readyDescriptor)
+	if _, err := unix.Write(readyDescriptor, []byte{1}); err != nil {
 		return fail(cannotStart, "cannot start: %v", err)
 	}
 	err := unix.Exec(program, l.Command, env)

@@ -24,6 +24,7 @@ func TestMain(m *testing.M) {
 		"ward": func(context.Context) error { return Ward() }, "supervise": Supervise, "errand": SuperviseErrand, "call-errand": callErrand,
 	}
 	if len(os.Args) > 1 && roles[os.Args[1]] != nil {
+		abortIfAsked()
 		ctx := context.Background()
 		if os.Args[1] != "call-errand" {
 			ctx, _ = signal.NotifyContext(ctx, syscall.SIGTERM)

@@ -82,8 +82,13 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		return result{}, err
 	}
 	dropFavours()
-	pid, output, err := l.start(told)
-	if errors.Is(err, errExpired) {
+	ready, readyEnd, err := os.Pipe()
+	if err != nil {
+		return result{}, err
+	}
+	defer ready.Close()
+	pid, output, err := l.start(told, readyEnd)
+	if readyEnd.Close(); errors.Is(err, errExpired) {
 		fmt.Fprintln(log, "splay: not started: this node has had no word from the controllers for half of the job's --requeue-after")
 		return result{State: wire.TaskLost}, nil
 	} else if err != nil {
@@ -102,6 +107,9 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	began := clock.Now()
 	stopCounting := here.keepCount(began)
 	ended, grace := await(ctx, pid, exited, told), l.Cleanup
+	if abortedUnready(ended.ExitCode, ready) && !l.Enclosure.Cgroup.ranOutOfMemory() {
+		ended = result{State: wire.TaskUnfit}
+	}
 	ended.Ran = clock.Now().Sub(began)
 	drafted, draft := make(chan struct{}), ended
 	stopped := ended.State == wire.TaskStopped || ended.State == wire.TaskOverran
@@ -125,6 +133,8 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	<-drafted
 	ended.Ran = clock.Now().Sub(began)
 	switch {
+	case ended.State == wire.TaskUnfit:
+		fmt.Fprintln(log, "splay: this node cannot start a task: it may have no process ids or memory left")
 	case ended.State == wire.TaskOverran:
 		fmt.Fprintln(log, "splay: stopped by its node, for its time limit")
 	case ended.State == wire.TaskLost && ctx.Err() != nil:
@@ -203,7 +213,7 @@ func dropFavours() {
 }
 
 // start starts the process that becomes the command, and returns its id and its output.
-func (l *launch) start(told orders) (int, *os.File, error) {
+func (l *launch) start(told orders, ready *os.File) (int, *os.File, error) {
 	input, feed, err := os.Pipe()
 	if err != nil {
 		return 0, nil, err
@@ -221,7 +231,7 @@ func (l *launch) start(told orders) (int, *os.File, error) {
 		}
 	}
 	process, err := os.StartProcess("/proc/self/exe", os.Args, &os.ProcAttr{
-		Files: []*os.File{input, sink, sink},
+		Files: []*os.File{input, sink, sink, readyDescriptor: ready},
 		Sys:   &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL},
 	})
 	if err != nil {

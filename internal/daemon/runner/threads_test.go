@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"testing"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"splay/internal/power/wire"
 )
 
 // A process that asks for a thread aborts if some job has taken every process id.
@@ -48,4 +51,34 @@ func TestATaskCannotTakeEveryProcessID(t *testing.T) {
 	if all := min(uint64(numbers(ids)[0]), agent.Cur); limits.Processes > all-all/4 {
 		t.Errorf("its account may have %d processes of %d", limits.Processes, all)
 	}
+}
+
+// abortVariable has a supervisor's child end with a fatal error of the runtime's, as one does that can get no thread.
+const abortVariable = "SPLAY_TEST_ABORT"
+
+func abortIfAsked() {
+	if os.Getenv(abortVariable) == "" || os.Args[1] != "supervise" {
+		return
+	}
+	if string(procFile(os.Getppid(), "comm")) != wardenName+"\n" {
+		debug.SetMaxThreads(1)
+	}
+}
+
+func TestATaskThatGetsNoThreadBeforeItsCommandMakesItsNodeUnfit(t *testing.T) {
+	self, err := os.Executable()
+	must(t, err)
+	r := newRig(t, shell("true"), func(c *Config) {
+		c.Warden = []string{"/bin/sh", "-c", abortVariable + `=1 exec "$0" ward`, self}
+	})
+	r.expectEnd(wire.TaskUnfit, 0)
+	r.expectOutput("thread exhaustion")
+	r.expectOutput("this node cannot start a task")
+}
+
+func TestACommandThatEndsAsAnAbortedStartDoesHasFailed(t *testing.T) {
+	r := newRig(t, shell("exit 2"))
+	r.expectEnd(wire.TaskFailed, 2)
+	r.next(shell("ulimit -c 0; kill -ABRT $$"))
+	r.expectEnd(wire.TaskFailed, 134)
 }
