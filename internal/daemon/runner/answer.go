@@ -3,12 +3,16 @@ package runner
 import (
 	"bytes"
 	"encoding/json"
+	"io"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // A full file system that copies on write refuses even to overwrite the draft of a result. The supervisor
 // then stays, and keeps offering the result through a FIFO, which needs no space, until the disk takes it.
+// It does the same if the disk has stalled.
 
 // openAnswer opens the task's FIFO for answers without waiting for its other end.
 func (d taskDir) openAnswer(mode int) (int, error) {
@@ -19,6 +23,31 @@ func (d taskDir) openAnswer(mode int) (int, error) {
 func offer(answer int, ended result) {
 	data, _ := json.Marshal(ended)                // it has only numbers and a string
 	_, _ = unix.Write(answer, append(data, '\n')) // a FIFO that is full holds the result already
+}
+
+// offerAfter keeps offering a result once patience has run out, for as long as the process lives, which
+// is until the disk has taken it. logEnd lets readers of the log know of the output that is held up.
+func (d taskDir) offerAfter(patience time.Duration, ended result, logEnd func() int64) {
+	time.Sleep(patience)
+	answer, err := d.openAnswer(unix.O_RDWR)
+	if err != nil {
+		return // the agent waits for the disk too
+	}
+	for ; ; time.Sleep(time.Second) {
+		ended.LogEnd = logEnd()
+		offer(answer, ended)
+	}
+}
+
+// tally counts the bytes that a writer has been given, those of a call that has not returned included.
+type tally struct {
+	io.Writer
+	bytes atomic.Int64
+}
+
+func (t *tally) Write(data []byte) (int, error) {
+	t.bytes.Add(int64(len(data)))
+	return t.Writer.Write(data)
 }
 
 // offered takes the result that the task's supervisor offers, if there is one.

@@ -31,6 +31,8 @@ type launch struct {
 	// StopAt, if set, is when the task is stopped for its time limit.
 	StopAt   mono.Time
 	LogBytes int64
+	// EndPatience is how long the result of a task with no process left waits for the disk.
+	EndPatience time.Duration
 	// Enter is set in the copy that a supervisor hands to its child.
 	Enter bool
 }
@@ -55,7 +57,7 @@ func (c *Config) launch(task wire.Task, spec Spec, account account) (launch, err
 		env["SPLAY_ARRAY_JOB"], env["SPLAY_ARRAY_INDEX"] = fmt.Sprint(spec.Array), fmt.Sprint(spec.Index)
 	}
 	l := launch{Command: spec.Command, Env: env, Dir: dir, AtHome: spec.Dir == "", Account: account.ids, Grace: cmp.Or(spec.Grace, c.Grace), LogBytes: c.LogBytes}
-	l.Cleanup = min(l.Grace, c.Grace)
+	l.Cleanup, l.EndPatience = min(l.Grace, c.Grace), c.endPatience
 	if spec.Timeout > 0 {
 		l.Deadline = spec.asked.Add(spec.Timeout)
 	}

@@ -86,8 +86,8 @@ type Config struct {
 	findCgroup func() (cgroup, error)
 	// patience is how long the node tries for a task's command, and then for its account; 30 s if zero.
 	patience time.Duration
-	// diskPatience is how long a start waits for the disk; 30 s if zero.
-	diskPatience time.Duration
+	// diskPatience is how long a start waits for the disk, and endPatience how long a result does; 30 s if zero.
+	diskPatience, endPatience time.Duration
 	// findAccount is [Config.account] if nil.
 	findAccount func(c *Config, submitter string) (account, error)
 	// probeAccounts is nil unless each submitter has an account of their own to look up.
@@ -134,6 +134,7 @@ func Open(config Config) (*Runner, error) {
 	}
 	config.patience = cmp.Or(config.patience, 30*time.Second)
 	config.diskPatience = cmp.Or(config.diskPatience, 30*time.Second)
+	config.endPatience = cmp.Or(config.endPatience, 30*time.Second)
 	if config.findAccount == nil {
 		config.findAccount = (*Config).account
 	}

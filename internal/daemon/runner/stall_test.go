@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"splay/internal/daemon/clock"
 	"splay/internal/power/wire"
 )
 
@@ -60,4 +61,29 @@ func TestAStopEndsATaskThatItsDiskHoldsUp(t *testing.T) {
 	r.task.Stop = true
 	r.assign()
 	r.expectEnd(wire.TaskUnfit, 0)
+}
+
+func TestADiskThatStallsUnderATaskNeitherHoldsNorMisdatesItsEnd(t *testing.T) {
+	r := newRig(t, shell(`touch began; until [ -e finish ]; do sleep 0.02; done; echo accuracy; exit 3`), func(c *Config) { c.endPatience = time.Second })
+	r.await("the command", func() bool { return r.touched("began") })
+	dir := r.dir(key{12, 1})
+	must(t, unix.Mkfifo(dir.piecePath(0), 0o600)) // the first write to the log waits for a reader
+	thaw := func() {
+		reader, err := os.OpenFile(dir.piecePath(0), os.O_RDWR, 0)
+		must(t, err)
+		r.await("the record of the end", dir.ended)
+		must(t, reader.Close())
+	}
+	t.Cleanup(thaw)
+	r.touch("finish")
+	r.expectEnd(wire.TaskFailed, 3)
+	r.expectOutput("bytes of output were dropped")
+
+	stalled := clock.Now()
+	thaw()
+	var stored result
+	must(t, dir.load(resultFile, &stored))
+	if stored.ExitCode != 3 || stored.At == 0 || stored.At > stalled {
+		t.Errorf("the disk came back after %v, and has the result %+v", stalled, stored)
+	}
 }

@@ -55,7 +55,9 @@ func Supervise(ctx context.Context) error {
 	if l.Enclosure.Cgroup.ranOutOfMemory() {
 		fmt.Fprintln(log, "splay: the task ran out of memory, and the kernel killed some or all of it")
 	}
-	ended.At, ended.Boot = clock.Now(), bootID()
+	if ended.At == 0 { // it never began
+		ended.At, ended.Boot = clock.Now(), bootID()
+	}
 	ended.LogEnd = log.Close()
 	l.Enclosure.release()
 	// To go without leaving a result would have the job run again, so a disk that takes nothing is waited for.
@@ -99,8 +101,9 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		reap(pid, exited)
 		close(empty)
 	}()
+	counted := &tally{Writer: log}
 	go func() {
-		copyOutput(log, output)
+		copyOutput(counted, output)
 		close(copied)
 	}()
 
@@ -127,11 +130,14 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	if l.endAll(grace, told.expired, empty); stopped {
 		ended.ExitCode = <-exited
 	}
+	// The end is dated before anything waits for the disk.
+	ended.At, ended.Boot = clock.Now(), bootID()
+	ended.Ran = ended.At.Sub(began)
+	go here.offerAfter(l.EndPatience, ended, func() int64 { return counted.bytes.Load() + unread(output) })
 	// The task may have passed its output to a process outside itself.
 	_ = output.SetReadDeadline(time.Now().Add(5 * time.Second))
 	<-copied
 	<-drafted
-	ended.Ran = clock.Now().Sub(began)
 	switch {
 	case ended.State == wire.TaskUnfit:
 		fmt.Fprintln(log, "splay: this node cannot start a task: it may have no process ids or memory left")
@@ -188,8 +194,13 @@ func copyOutput(log io.Writer, output *os.File) {
 		return
 	}
 	_ = output.SetReadDeadline(time.Time{})
-	left, _ := unix.IoctlGetInt(int(output.Fd()), unix.TIOCINQ)
-	_, _ = io.CopyN(log, output, int64(left))
+	_, _ = io.CopyN(log, output, unread(output))
+}
+
+// unread returns how many bytes a pipe holds.
+func unread(pipe *os.File) int64 {
+	left, _ := unix.IoctlGetInt(int(pipe.Fd()), unix.TIOCINQ)
+	return int64(left)
 }
 
 // adoptOrphans makes this process the parent of every descendant that loses its own.
