@@ -132,6 +132,34 @@ local function fewest(nodes, job, cpus)
 	return count
 end
 
+-- NARROWING are the fields of a request that may keep it off a large node, or off some of that node's processors.
+local NARROWING = { "features", "reservation", "min_mem_per_node", "min_mem_per_cpu", "mem_per_tres", "pn_min_tmp_disk", "contiguous",
+	"sockets_per_node", "cores_per_socket", "threads_per_core", "ntasks_per_socket", "ntasks_per_core", "core_spec" }
+
+-- narrowed reports whether a job asks more of its nodes than fewest heeds, such as a feature or a model of accelerator.
+local function narrowed(job)
+	for _, field in ipairs(NARROWING) do
+		local value = job[field]
+		if type(value) == "string" and value ~= "" or type(value) == "number" and given(value) then
+			return true
+		end
+	end
+	for _, field in ipairs({ "tres_per_job", "tres_per_node", "tres_per_socket", "tres_per_task" }) do
+		for item in (job[field] or ""):gmatch("[^,]+") do
+			if not item:gsub("^gres[:/]", ""):match("^gpu[:=]?%d*$") then
+				return true
+			end
+		end
+	end
+	return job.from_record
+end
+
+-- by_mean returns how many nodes of a partition's mean size give a job so many processors, with a task on each.
+local function by_mean(partition, job, cpus)
+	local nodes = given(partition.total_cpus) and math.ceil(cpus * partition.total_nodes / partition.total_cpus) or 1
+	return math.min(nodes, math.ceil(cpus / (given(job.cpus_per_task) or 1)))
+end
+
 -- processors returns how many a job needs, unless it overcommits them.
 local function processors(job)
 	return math.max(given(job.min_cpus) or 1, (given(job.num_tasks) or 1) * (given(job.cpus_per_task) or 1))
@@ -152,7 +180,8 @@ local function most_in(partition, job, cpus)
 		count = math.max(count, math.ceil((tasks or 1) / job.ntasks_per_tres))
 	end
 	if not given(job.max_nodes) then -- Slurm chooses, and takes at least as many as hold the job's processors and accelerators
-		nodes = math.max(nodes, fewest(largest_first, job, cpus), on_node > 0 and math.ceil(count / on_node) or 1)
+		nodes = math.max(nodes, fewest(largest_first, job, cpus), narrowed(job) and by_mean(partition, job, cpus) or 1,
+			on_node > 0 and math.ceil(count / on_node) or 1)
 	end
 	nodes = math.min(nodes, given(partition.total_nodes) or nodes)
 	count = math.max(count, nodes * gpus(job.tres_per_node), nodes * (given(job.sockets_per_node) or 1) * gpus(job.tres_per_socket))
@@ -223,13 +252,14 @@ local function update_splay_licences(change, job, partitions)
 		change.max_nodes = change.min_nodes
 	end
 	local had = split(job.licenses)
-	local before, after, changed = {}, {}, change.licenses ~= nil
+	-- A job's record does not show all that narrows its choice of nodes.
+	local before, after, changed = { from_record = true }, { from_record = true }, change.licenses ~= nil or narrowed(change)
 	for _, field in ipairs({ "partition", "tres_per_job", "tres_per_node", "tres_per_socket", "tres_per_task", "min_nodes", "max_nodes", "min_cpus" }) do
 		before[field] = job[field]
 	end
 	before.num_tasks = gpus(job.tres_per_task) > 0 and math.ceil(had / gpus(job.tres_per_task)) or nil
 	for _, field in ipairs({ "partition", "tres_per_job", "tres_per_node", "tres_per_socket", "tres_per_task", "min_nodes", "max_nodes", "min_cpus",
-		"num_tasks", "ntasks_per_node", "cpus_per_task", "sockets_per_node", "shared", "req_nodes", "pn_min_cpus" }) do
+		"num_tasks", "ntasks_per_node", "cpus_per_task", "sockets_per_node", "shared", "req_nodes", "exc_nodes", "pn_min_cpus" }) do
 		local value = change[field]
 		if type(value) == "number" and not (field == "shared" and value == slurm.JOB_SHARED_NONE) then
 			value = given(value)

@@ -224,11 +224,53 @@ PartitionName=small Nodes=small`)
 		"--ntasks 80": "splay:16", "--ntasks 96": "splay:24", "--ntasks 48 --nodelist n1": "splay:16", "--ntasks 32 --exclude n3": "splay:16",
 		"--ntasks 8 --cpus-per-task 10": "splay:24", "--ntasks 32 --partition small": "splay:16", "--ntasks 32 --partition small --overcommit": "splay:8",
 	} {
-		job := strings.TrimSpace(s.tool("sbatch --parsable --hold --wrap true --gres gpu:8 " + options))
-		if got := strings.TrimSpace(s.tool("squeue --noheader --format %W --jobs " + job)); got != want {
+		if got := s.licencesOf(options, ""); got != want {
 			t.Errorf("%s: %s, want %s", options, got, want)
 		}
 	}
+}
+
+// newOldAndNewSite has a node of 64 processors with the feature "new", and three of 16 with "old" and more memory.
+func newOldAndNewSite(t *testing.T) slurmSite {
+	t.Helper()
+	nvmltest.Install(t)
+	return newSlurmSite(t, 4, 20_000, "NodeName=n[1-$N] NodeHostname=localhost NodeAddr=127.0.0.1 Port=[7001-700$N] CPUs=16 Gres=gpu:8", `
+NodeName=n1 NodeHostname=localhost NodeAddr=127.0.0.1 Port=7001 CPUs=64 Gres=gpu:8 Features=new RealMemory=100
+NodeName=n[2-4] NodeHostname=localhost NodeAddr=127.0.0.1 Port=[7002-7004] CPUs=16 Gres=gpu:8 Features=old RealMemory=200`)
+}
+
+// licencesOf returns those of a held job of 8 accelerators on each node, after a change to it, if any.
+func (s slurmSite) licencesOf(options, change string) string {
+	job := strings.TrimSpace(s.tool("sbatch --parsable --hold --wrap true --gres gpu:8 " + options))
+	if change != "" {
+		s.tool("scontrol update JobId=" + job + " " + change)
+	}
+	return strings.TrimSpace(s.tool("squeue --noheader --format %W --jobs " + job))
+}
+
+func TestSlurmsJobThatIsKeptOffTheLargestNodeIsNotSizedByIt(t *testing.T) {
+	s := newOldAndNewSite(t)
+	for _, c := range []struct{ options, change, want string }{
+		{"--ntasks 32", "", "splay:8"},
+		{"--ntasks 32", "TimeLimit=5", "splay:8"},
+		{"--ntasks 32 --constraint old", "", "splay:16"},
+		{"--ntasks 32 --mem 150", "", "splay:16"},
+		{"--cpus-per-task 48 --constraint new", "", "splay:8"},
+		{"--ntasks 32", "Features=old", "splay:16"},
+		{"--ntasks 48", "ExcNodeList=n1", "splay:24"},
+		{"--ntasks 32 --constraint old", "Partition=batch", "splay:16"},
+	} {
+		if got := s.licencesOf(c.options, c.change); got != c.want {
+			t.Errorf("%s, then %q: %s, want %s", c.options, c.change, got, c.want)
+		}
+	}
+}
+
+func TestSlurmsJobWithAConstraintIsSizedByTheNodesThatSuitIt(t *testing.T) {
+	s := newOldAndNewSite(t)
+	small, large := s.licencesOf("--ntasks 48 --constraint old", ""), s.licencesOf("--ntasks 48 --constraint new", "")
+	openbug.Expect(t, "a constrained job is sized by the partition's mean node", small != "splay:24" || large != "splay:8",
+		"a job of 24 accelerators has %s, and one of 8 has %s", small, large)
 }
 
 func TestSlurmsJobThatAsksForFewerAcceleratorsGivesUpItsLicences(t *testing.T) {

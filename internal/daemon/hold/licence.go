@@ -90,16 +90,12 @@ func (l *Licence) Resize(ctx context.Context, now time.Time, room *pb.GetRoomRes
 	}
 	held := slices.DeleteFunc(slices.Clone(queue), func(job pending) bool { return !job.held })
 	lends, kept := powersAll(room) && foreign == 0 && len(held) > 0 && l.Slurm.preempts(ctx), 0
-	switch {
-	case err != nil:
+	if err != nil {
 		kept = l.size(next)
-	case lends:
-	case l.openings.misleads(now) && !powersAll(room):
-		kept = l.openings.kept
-	default:
+	} else if !lends {
 		kept = l.turns.keep(now, held, used, allowed-foreign, min(l.allowance.WhenEmpty(room), total)-foreign)
 	}
-	closed, excess, failed := l.place(ctx, now, site, risky, reservations, queue, free-kept, kept)
+	closed, excess, failed := l.place(ctx, now, site, risky, reservations, queue, free-kept)
 	err = errors.Join(noted, err, failed)
 
 	// What is taken away goes first, so that at no moment is more on offer than before or after.
@@ -109,13 +105,8 @@ func (l *Licence) Resize(ctx context.Context, now time.Time, room *pb.GetRoomRes
 	if failed == nil {
 		failed = l.Slurm.reserveNodes(ctx, name, reservations[name], had, both)
 	}
-	if failed != nil { // a wide opening is safe only with its nodes closed
-		excess = max(excess, 0)
-	}
-	withheld := total - allowed + excess
-	kept = max(kept+min(withheld, 0), 0) // slurm.conf may have too few licences for both
 	steps := []func() error{
-		func() error { return l.withhold(ctx, base, max(withheld, 0)) },
+		func() error { return l.withhold(ctx, base, total-allowed+excess) },
 		func() error { return l.keep(ctx, now, next, kept) },
 	}
 	if kept > l.size(next) {

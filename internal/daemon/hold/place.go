@@ -32,7 +32,6 @@ type survey struct {
 	unseen int
 	caps   []*supply
 	nodes  []*berth // those whose jobs need watts
-	paid   []*berth // those whose jobs need none, as in the shadow
 }
 
 // supply is one cap. Its watts are those that bring accelerators to the least level.
@@ -57,8 +56,7 @@ func (s *supply) powers() int {
 type berth struct {
 	hosts []host
 	caps  []*supply
-	idle  int     // its free accelerators
-	free  float64 // the watts that they would need
+	free  float64 // the watts that its free accelerators would need
 }
 
 // survey sets what Slurm has given out on each node beside what splay finds there. A job that has yet to show
@@ -94,7 +92,6 @@ func (l *Licence) survey(ctx context.Context, room *pb.GetRoomResponse) (*survey
 			taken = given
 		}
 		if s.unseen += taken - found; each == 0 {
-			b.idle, s.paid = max(int(node.GetGpus())-max(taken, given), 0), append(s.paid, b)
 			continue
 		}
 		if feeder := feeders[node.GetFeeder()]; feeder != nil {
@@ -103,11 +100,11 @@ func (l *Licence) survey(ctx context.Context, room *pb.GetRoomResponse) (*survey
 		for _, c := range b.caps {
 			c.spare, c.taken, c.dearest = c.spare-float64(taken-found)*each, c.taken+float64(taken)*each, max(c.dearest, each)
 		}
-		b.idle = max(int(node.GetGpus())-taken, 0)
-		if b.free = float64(b.idle) * each; len(b.hosts) > 0 {
+		idle := max(int(node.GetGpus())-taken, 0)
+		if b.free = float64(idle) * each; len(b.hosts) > 0 {
 			s.nodes = append(s.nodes, b)
 			for _, c := range b.caps {
-				c.free = append(c.free, slices.Repeat([]float64{each}, b.idle)...)
+				c.free = append(c.free, slices.Repeat([]float64{each}, idle)...)
 			}
 		}
 	}
@@ -161,18 +158,6 @@ type openings struct {
 	// tried counts the past openings in which a closed host was opened for a request. opened are those of the latest.
 	tried  map[request]map[string]int
 	opened []string
-
-	// wide says that the latest offered more licences than are allowed. kept were then reserved for the next job.
-	wide bool
-	kept int
-}
-
-// begin starts a request's opening, unless it has begun.
-func (o *openings) begin(now time.Time, r request, closed, instead map[string]bool) {
-	if now.Sub(o.began) >= openFor {
-		o.last, o.began, o.wide = r, now, false
-		o.opened = slices.DeleteFunc(slices.Collect(maps.Keys(closed)), func(name string) bool { return instead[name] })
-	}
 }
 
 // tries returns how often each host has been opened for a request in the openings that are over.
@@ -195,21 +180,20 @@ func (o *openings) tries(now time.Time, r request) map[string]int {
 // forNodes are the beginnings of the reasons of a job that may be waiting for a closed node.
 var forNodes = []string{"Resources", "Priority", "ReqNodeNotAvail", "Nodes required", "Reservation"}
 
-// whose returns the request whose opening it is, if any. Of those that fit the free licences and the accelerators
-// that are paid for, that is the one which has waited longest for a turn. It keeps the turn until it starts, for openFor at most.
-func (o *openings) whose(now time.Time, queue []pending, free, paid int) (next request, ok bool) {
+// whose returns the request whose opening it is, if any. Of those that fit the free licences, that is the one
+// which has waited longest for a turn. It keeps the turn until it starts, for openFor at most.
+func (o *openings) whose(now time.Time, queue []pending, free int) (next request, ok bool) {
 	had := map[request]time.Time{}
 	for _, job := range queue {
 		r := request{job.partition, job.nodes, job.need}
-		if had[r] = o.had[r]; r.need > max(free, 0)+paid {
+		if had[r] = o.had[r]; r.need > max(free, 0) {
 			continue
 		}
 		switch since := now.Sub(o.began); {
 		case since < openFor && r == o.last:
 			next, ok = r, true
 		case since < 2*openFor, now.Sub(had[r]) < reopenAfter, ok && !had[r].Before(had[next]):
-		case r.need > max(free, 0) && job.reason == "Licenses",
-			slices.ContainsFunc(forNodes, func(reason string) bool { return strings.HasPrefix(job.reason, reason) }):
+		case slices.ContainsFunc(forNodes, func(reason string) bool { return strings.HasPrefix(job.reason, reason) }):
 			next, ok = r, true
 		}
 	}
@@ -220,16 +204,14 @@ func (o *openings) whose(now time.Time, queue []pending, free, paid int) (next r
 }
 
 // place returns the hosts to close under the caps that are at risk, and how many of the free licences must be withheld for that to do.
-// That number is negative in a wide opening. The free licences do not include those that are kept for the next job.
-func (l *Licence) place(ctx context.Context, now time.Time, s *survey, risky []*supply, reservations map[string]record, queue []pending, free, kept int) ([]string, int, error) {
-	paid := s.paidFor(func(h host) bool { return !h.unusable })
-	if len(risky) == 0 && (paid == 0 || len(queue) == 0) {
+func (l *Licence) place(ctx context.Context, now time.Time, s *survey, risky []*supply, reservations map[string]record, queue []pending, free int) ([]string, int, error) {
+	if len(risky) == 0 {
 		return nil, 0, nil
 	}
 	aside, err := l.reservedOtherwise(ctx, reservations)
 	rank := func(h host) int { return one(h.unusable || aside[h.name]) }
 	closed := s.closeBeyond(risky, rank)
-	r, waits := l.openings.whose(now, queue, free, paid)
+	r, waits := l.openings.whose(now, queue, free)
 	if !waits || err != nil {
 		return slices.Sorted(maps.Keys(closed)), 0, err
 	}
@@ -237,20 +219,6 @@ func (l *Licence) place(ctx context.Context, now time.Time, s *survey, risky []*
 	named, err := l.Slurm.expand(ctx, r.nodes)
 	suits := func(h host) bool {
 		return !h.unusable && slices.ContainsFunc(strings.Split(r.partition, ","), func(p string) bool { return slices.Contains(h.partitions, p) })
-	}
-	// The job did not start on the nodes that were open, so the others are tried, each in its turn.
-	tries := l.openings.tries(now, r)
-	order := func(h host) int {
-		return (8*one(!slices.Contains(named, h.name))+4*one(!suits(h))+2*rank(h)+one(!closed[h.name]))<<24 + tries[h.name]
-	}
-	if r.need > max(free, 0) {
-		instead, offer := s.widely(order, suits, kept > 0)
-		if err != nil || offer < r.need || slices.ContainsFunc(named, func(name string) bool { return instead[name] }) {
-			return slices.Sorted(maps.Keys(closed)), 0, err
-		}
-		l.openings.begin(now, r, s.allClosed(), instead)
-		l.openings.wide, l.openings.kept = true, kept
-		return slices.Sorted(maps.Keys(instead)), free - offer, nil
 	}
 	offer, short := free, []*supply(nil)
 	for _, c := range risky {
@@ -260,13 +228,19 @@ func (l *Licence) place(ctx context.Context, now time.Time, s *survey, risky []*
 			short = append(short, c)
 		}
 	}
-	instead := s.closeBeyond(short, order)
+	// The job did not start on the nodes that were open, so the others are tried, each in its turn.
+	tries := l.openings.tries(now, r)
+	instead := s.closeBeyond(short, func(h host) int {
+		return (8*one(!slices.Contains(named, h.name))+4*one(!suits(h))+2*rank(h)+one(!closed[h.name]))<<24 + tries[h.name]
+	})
 	if !slices.ContainsFunc(s.nodes, func(b *berth) bool {
 		return slices.ContainsFunc(b.hosts, func(h host) bool { return closed[h.name] && !instead[h.name] && suits(h) })
 	}) {
 		return slices.Sorted(maps.Keys(closed)), 0, err
 	}
-	l.openings.begin(now, r, closed, instead)
+	if o := &l.openings; now.Sub(o.began) >= openFor {
+		o.last, o.began, o.opened = r, now, slices.DeleteFunc(slices.Collect(maps.Keys(closed)), func(name string) bool { return instead[name] })
+	}
 	return slices.Sorted(maps.Keys(instead)), free - offer, err
 }
 

@@ -2,7 +2,6 @@ package hold
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -87,13 +86,18 @@ func (r *placeRig) run(_ context.Context, program string, args ...string) (outpu
 	return output, nil
 }
 
-// offer returns the free licences and the closed nodes.
-func (r *placeRig) offer() string {
+// free returns the licences that a job could take.
+func (r *placeRig) free() int {
 	free := 1000 - r.used()
 	for _, fields := range r.reservations {
 		free -= counts(fields["Licenses"])["splay"]
 	}
-	return strings.TrimSpace(strconv.Itoa(free) + " " + r.reservations["splay"+closedSuffix]["Nodes"])
+	return free
+}
+
+// offer returns the free licences and the closed nodes.
+func (r *placeRig) offer() string {
+	return strings.TrimSpace(strconv.Itoa(r.free()) + " " + r.reservations["splay"+closedSuffix]["Nodes"])
 }
 
 func (r *placeRig) after(d time.Duration, want string) {
@@ -227,53 +231,49 @@ func newMixedRig(t *testing.T, powerable uint32) *placeRig {
 	return r
 }
 
+// mostFree returns the most licences that are free at any moment of two minutes.
+func (r *placeRig) mostFree() (most int) {
+	r.Helper()
+	for range 120 {
+		r.now = r.now.Add(time.Second)
+		if err := r.Resize(r.Context(), r.now, r.room); err != nil {
+			r.Fatal(err)
+		}
+		most = max(most, r.free())
+	}
+	return most
+}
+
 func TestAJobThatLacksLicencesIsOfferedTheNodesInTheShadow(t *testing.T) {
 	r := newMixedRig(t, 6)
-	r.after(0, "6")
-	r.check = func() {
-		if !slices.Contains([]string{"6", "6 n1,n3", "16 n1,n3"}, r.offer()) {
-			t.Errorf("for a moment the offer is %q", r.offer())
-		}
-	}
 	r.queue = "1|batch|5|Licenses|n2|splay:8\n"
-	r.after(Every, "16 n1,n3")
-	r.after(openFor, "6")
-	for _, job := range []string{"batch|5|Licenses|n1|splay:8", "batch|5|Licenses||splay:17", "other|5|Licenses||splay:8", "batch|5|Dependency||splay:8"} {
-		r.queue = "2|" + job + "\n"
-		r.after(reopenAfter, "6")
-	}
-	r.queue, r.room.SpareW = "1|batch|5|Licenses|n2|splay:8\n", -1 // the cap is under the floors and the peaks
-	r.after(reopenAfter, "6 n1,n3")
-
-	r = newMixedRig(t, 9)
-	r.queue = "1|batch|5|Licenses||splay:24\n"
-	r.after(0, "24 n3")
+	most := r.mostFree()
+	openbug.Expect(t, "Slurm's job waits for licences on idle nodes in the shadow", most < 8, "a job of 8 accelerators was offered %d", most)
 }
 
-func TestAWideOpeningNeedsItsNodesClosed(t *testing.T) {
-	r := newMixedRig(t, 6)
-	r.queue = "1|batch|5|Licenses||splay:8\n"
-	r.Slurm = func(ctx context.Context, program string, args ...string) (string, error) {
-		if slices.Contains(args, "ReservationName=splay"+closedSuffix) {
-			return "", errors.New("refused")
-		}
-		return r.run(ctx, program, args...)
-	}
-	if err := r.Resize(t.Context(), r.now, r.room); err == nil || r.offer() != "6" {
-		t.Errorf("the offer is %q (%v)", r.offer(), err)
+func TestNodesInTheShadowFreeNoLicenceWhileARestoredClusterHoldsItsQueue(t *testing.T) {
+	r := newMixedRig(t, 16)
+	r.room.PowerableGpus, r.queue = 0, "1|batch|5|Licenses||splay:8\n"
+	if most := r.mostFree(); most > 0 {
+		t.Errorf("%d licences were free", most)
 	}
 }
 
-func TestAWideOpeningTakesNoWattsThatAreKeptForTheNextJob(t *testing.T) {
-	r := newMixedRig(t, 12)
+func TestNodesInTheShadowFreeNoLicenceForAReservationThatOverlapsClosedNodes(t *testing.T) {
+	r := newMixedRig(t, 2)
+	r.reservations["operators"], r.queue = record{"Nodes": "n1"}, "1|batch|5|Licenses||splay:8\n"
+	if most := r.mostFree(); most > 2 {
+		t.Errorf("%d licences were free, and the cap powers 2", most)
+	}
+}
+
+func TestLaterJobsAreNotOfferedTheNodesInTheShadowThatTheFirstNeeds(t *testing.T) {
+	r := newMixedRig(t, 16)
 	r.start(1, 4)
-	const small = "2|debug|4|Licenses||splay:2\n"
-	r.queue = "1|other|5|Licenses||splay:12\n" + small
-	r.after(0, "-4") // the first job has its turn, and can use no node in the shadow
-	r.after(Every, "16 n1,n3")
-	r.queue = "1|other|5|ReqNodeNotAvail||splay:12\n" + small
-	r.after(Every, "16 n1,n3")
-	r.after(openFor, "-4")
+	r.queue = "1|batch|5|Licenses|n1,n2|splay:16\n2|batch|4|Licenses||splay:2\n"
+	if most := r.mostFree(); most > 0 {
+		t.Errorf("%d licences were free", most)
+	}
 }
 
 func TestAJobThatNeedsClosedNodesIsGivenAnOpening(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "splay/api/splayv1"
+	"splay/test/openbug"
 )
 
 // fakeSlurm answers a command with the text under the first of its words that has any, and records the changes.
@@ -120,6 +121,25 @@ func TestJobsThatLackNodesKeepNoLaterJobWaiting(t *testing.T) {
 			t.Errorf("with %d in use, %d are kept, want %d", used, got, want)
 		}
 	}
+}
+
+func TestALargeJobBehindOneThatLacksNodesIsNotStarved(t *testing.T) {
+	// The caps power 17. The first job never gets its node, and there is always a job of 2 accelerators and 8 s to come.
+	queue := []pending{{id: "1", need: 2, reason: "Resources"}, {id: "2", need: 16, reason: "Licenses"}, {id: "3", need: 2, reason: "Licenses"}}
+	var turns turns
+	began, ends, started := time.Now(), []int{8}, false // ends are the seconds at which the small jobs end
+	for second := 0; second < 3600 && !started; second++ {
+		kept := turns.keep(began.Add(time.Duration(second)*time.Second), queue, 2*len(ends), 17, 17)
+		ends = slices.DeleteFunc(ends, func(end int) bool { return end <= second })
+		free := 17 - 2*len(ends) - kept
+		if queue[0].reason = "Resources"; free < 2 {
+			queue[0].reason = "Licenses"
+		}
+		if started = free >= 16; free >= 2 {
+			ends = append(ends, second+8)
+		}
+	}
+	openbug.Expect(t, "small jobs starve a large one behind a job that lacks nodes", !started, "it had not started after an hour")
 }
 
 func TestAJobThatCannotUseItsRoomIsPassedOverForATime(t *testing.T) {
