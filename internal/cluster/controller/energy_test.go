@@ -46,6 +46,22 @@ func TestAGangIsBilledWhatItsMetersShowThroughAChangeOfLeader(t *testing.T) {
 	}
 }
 
+func TestAnEndBillsOnlyTheNodesOwnRank(t *testing.T) {
+	c := newCluster(t, 1, testSite(2))
+	id := c.do(submit("", 16)).Job
+	c.await(id, state.Running)
+	var news allocator.News
+	for rank, piece := range c.leader().State().Job(id).Placement {
+		meter := wire.Meter{Job: id, Attempt: 1, Joules: 1000 << rank} // both name rank 0
+		news.Ended = append(news.Ended, allocator.Ended{Node: piece.Node, Status: wire.TaskStatus{Job: id, Attempt: 1, State: wire.TaskDone}, Meter: meter})
+	}
+	c.leader().News(c.now, news)
+	c.await(id, state.Done)
+	if got := c.leader().State().Job(id).Joules; got != 1000 {
+		t.Errorf("the job has %d J, want the 1000 J of rank 0", got)
+	}
+}
+
 func TestANewLeaderBillsInFullAfterSomeMeterHasStopped(t *testing.T) {
 	for _, stop := range []string{"a rank ends", "a rank ends and its meter comes late", "an agent restarts", "the job is retried"} {
 		c := newCluster(t, 1, testSite(2))

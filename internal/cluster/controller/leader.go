@@ -190,9 +190,11 @@ func (l *leader) end(batch []allocator.Ended) {
 	for _, ended := range batch {
 		if node := l.state.Node(ended.Node); node != nil && node.Holds(ended.Status.Job, ended.Status.Attempt) {
 			command.Ends = append(command.Ends, state.End{Node: ended.Node, Status: ended.Status})
-			l.site.Meter(ended.Meter)
 			for _, task := range node.Assignment.Tasks {
 				if task.Job == ended.Status.Job {
+					if ended.Meter.Rank == task.Rank {
+						l.site.Meter(ended.Meter)
+					}
 					l.site.CloseMeter(task.Job, int(task.Rank))
 				}
 			}

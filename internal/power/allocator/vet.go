@@ -123,17 +123,22 @@ const spareFormer = 2
 func (n *node) vetMeters(into, said []wire.Meter) []wire.Meter {
 	for _, m := range said[:min(len(said), site.MaxAccelerators)] {
 		own := func(t wire.Task) bool { return t.Job == m.Job && t.Attempt == m.Attempt && t.Rank == m.Rank }
-		if (slices.ContainsFunc(n.Assignment.Tasks, own) || slices.ContainsFunc(n.former, m.SameTask)) && m.Joules >= 0 && m.Joules <= int64(n.mostDraw())*longestRunSeconds {
+		if (slices.ContainsFunc(n.Assignment.Tasks, own) || slices.ContainsFunc(n.former, m.SameTask)) && n.couldCount(m) {
 			into = append(into, m)
 		}
 	}
 	return into
 }
 
-// finalMeter returns the meter of a task that has ended, or the zero Meter if the node sent none.
+func (n *node) couldCount(m wire.Meter) bool {
+	return m.Joules >= 0 && m.Joules <= int64(n.mostDraw())*longestRunSeconds
+}
+
+// finalMeter returns the meter of a task that has ended, or the zero Meter if the node sent none. A Host that is
+// behind may not know the task, but the end that it passes on closes the bill. So it leaves the rank for the leader to check.
 func (n *node) finalMeter(said []wire.Meter, ended wire.TaskStatus) wire.Meter {
-	for _, m := range n.vetMeters(nil, said) {
-		if m.Job == ended.Job && m.Attempt == ended.Attempt {
+	for _, m := range append(n.vetMeters(nil, said), said[:min(len(said), site.MaxAccelerators)]...) {
+		if m.Job == ended.Job && m.Attempt == ended.Attempt && n.couldCount(m) {
 			return m
 		}
 	}

@@ -120,6 +120,19 @@ func TestANodeBillsOnlyItsOwnTasks(t *testing.T) {
 	}
 }
 
+// The node got its task from another server, and this one is behind.
+func TestTheEndOfAnUnknownTaskIsPassedOnWithItsMeter(t *testing.T) {
+	l := newLone(t, 2, 1)
+	final := wire.Meter{Job: 1, Attempt: 1, Rank: 3, Joules: 500}
+	l.requests[0].Meters = []wire.Meter{{Job: 1, Attempt: 1, Rank: 3, Joules: 1 << 62}, {Job: 2, Joules: 9}, final}
+	l.requests[0].Tasks = []wire.TaskStatus{{Job: 1, Attempt: 1, State: wire.TaskDone}}
+	l.requests[0].Lease.Serial.Seq++
+	l.host.Serve(l.now, &l.requests[0])
+	if ended := l.host.ended; len(ended) != 1 || ended[0].Meter != final {
+		t.Errorf("the task's end is passed on as %+v", ended)
+	}
+}
+
 func TestAFormerTasksMeterIsPassedOn(t *testing.T) {
 	l := newLone(t, 2, 1)
 	node := l.host.node(1).Node
