@@ -7,6 +7,7 @@ import (
 
 	"splay/internal/cluster/consensus"
 	"splay/internal/daemon/store"
+	"splay/test/openbug"
 )
 
 // A stale controller misses some commands. Then one of the others falls silent, the other loses its disk, and the operator trusts what is left.
@@ -144,6 +145,26 @@ func TestTheHoldersOfALostHistoryDoNotDeposeLeadersForEver(t *testing.T) {
 		}
 		mustCommit(t, hosts[0], time.Second)
 	}
+}
+
+func TestTheHolderOfALostHistoryStopsAfterTheRestHaveCompactedTheirLogs(t *testing.T) {
+	c, hosts := losing(t, 1, false)
+	for _, h := range hosts[:3] {
+		h.later(0, func() { _ = h.node.TrustDisk() })
+	}
+	for range 2000 {
+		mustCommit(t, hosts[0], 3*time.Second)
+	}
+	holder := hosts[4]
+	held := holder.applied
+	clear(c.cut)
+	c.run(5 * time.Second)
+	mustCommit(t, hosts[0], 3*time.Second)
+	overwritten := holder.node.Status().Snapshot > held
+	if overwritten == holder.node.Status().Diverged {
+		t.Fatalf("it should either stop or follow:%s", (&storm{cluster: c}).describe())
+	}
+	openbug.Expect(t, "a lost history is overwritten in silence once the others have compacted past it", overwritten, "its holder took their snapshot")
 }
 
 func TestADiskThatLacksAWitnessedMembershipIsTrustedOnlyBesideOneThatHoldsIt(t *testing.T) {

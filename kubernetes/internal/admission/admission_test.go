@@ -223,6 +223,17 @@ func TestAcceleratorsThatKueueCountsUnderAnotherNameAreHeld(t *testing.T) {
 	}
 }
 
+// The pods get an accelerator each from their namespace's LimitRange, which the template does not show.
+func TestDefaultAcceleratorsThatKueueCountsUnderAnotherNameAreHeld(t *testing.T) {
+	r := newRig(t)
+	spec := strings.Replace(asks(1), `"limits": {"nvidia.com/gpu": "1"}`, "", 1)
+	r.workload("a", 0, 2, pending, "", `"priority"`, spec, `"count": 1`, `"count": 2`, "nvidia.com/gpu", "example.com/credits")
+	if err := r.Update(t.Context(), time.Now(), &pb.GetRoomResponse{Gpus: 64, PowerableGpus: 1}); err != nil {
+		t.Fatal(err)
+	}
+	openbug.Expect(t, "Kueue's workload is not held for accelerators that only a LimitRange names", len(r.passes) > 0, "two pods were passed with power for one")
+}
+
 func TestAWorkloadThatWasAdmittedInPartReturnsWhenThatPartFits(t *testing.T) {
 	r := newRig(t)
 	noQuota, partial := []string{"QuotaReserved", "Requeued", "podSetAssignments", "none"}, strings.Replace(asks(4), `"count": 2`, `"count": 6, "minCount": 2`, 1)

@@ -1,0 +1,25 @@
+# Gaps that fixes left
+
+Several entries end with a case that their fix does not cover. A developer (a model) went through them. The tests named here are expected to fail. They use stand-ins for the other parts, and no further fix was built.
+
+| case | why it is open | test |
+|---|---|---|
+| [A lost history that the others have compacted past](lost-history-met-the-new.md) | The index at which the histories parted is gone with the log, so a fix must store it. | `TestTheHolderOfALostHistoryStopsAfterTheRestHaveCompactedTheirLogs` |
+| [A gang's rank in an outage](late-rank-outlived-limit.md) | The rank cannot tell an old claim that began a command from one that did not. Trusting the claim's own answer would mend the late stop and widen the early one. | `TestARankKeepsItsTimeInAnOutageIfTheFirstWasHeldUp`, `TestALateRankThatGetsNoAnswerKeepsItsGangsLimit` |
+| [Two leaking accounts](no-process-ids.md) | Only a cgroup bounds their sum. | `TestTwoAccountsCannotTakeEveryProcessID` |
+| [Accelerators from a LimitRange](kueue-transformed-resource.md) | The check would have to read every namespace's LimitRanges, with new rights. | `TestDefaultAcceleratorsThatKueueCountsUnderAnotherNameAreHeld` |
+| [An exclusive job with no licence](slurm-exclusive-time-limit.md) | The columns that are read show it as a job of processors alone. | `TestAnExclusiveJobWithNoLicenceGetsItsTimeBack` |
+| [The use of a long rating](paging-a-long-rating.md) | The leader keeps five minutes of the draw, and a longer sum would be lost at each election. | `TestTheSurgeUsedCountsAllOfALongRating` |
+
+Two cases are assumptions, which the promises now state. Nobody can count [a card as failed](start-beside-failed-cards.md) before its failure is known, or know the limits of [a node that has left splay and is silent after a restore](unreported-node-after-a-restore.md).
+
+## Two generated sites
+
+Both have causes that the known issues list. The figures are simulated.
+
+- Seed 700112 swings by 3.45 U, and by 2.30 U without its stall. Its jobs have cycles of 0.74 s and its accelerators act within 64 ms, so the known issue no longer speaks of half a second or of slow accelerators.
+- Seed 700869 swings by 3.11 U, and by 2.28 U if its two kinds of largest job do not dip while they compute. At 100 s the leader takes U for 16.9 kW with those dips and 15.3 kW without, where it is 16.0 kW. The site also holds, at 2.81 U, if its sweep does not start in step.
+
+## The test of an old job's limit
+
+[That fix](old-job-outlives-its-limit.md) left its scenario with only a test of the runner. `TestUpgradeAfterALongOutageKeepsAnOldJobsLimit` runs it on real processes, from the last release. It waits out the 95 s of the outage, so only `.ci/upgrade` runs it.
