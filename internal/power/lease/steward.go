@@ -27,6 +27,9 @@ const (
 
 	// Room is kept for more nodes until none has enrolled for enrolling.
 	enrolling = 1500 * time.Millisecond
+
+	// Watts that leave a feeder's floors stay in its share for keepFreed.
+	keepFreed = 5 * time.Second
 )
 
 // Load is what the allocators report of one feeder.
@@ -58,6 +61,7 @@ type Health struct {
 type Steward struct {
 	voucher *Voucher
 	watches []watch
+	freed   []freed
 	deposed map[site.ControllerID]mono.Time // when each last lost a feeder for serving it badly
 
 	goals              []site.Watts // the shares being worked toward
@@ -77,6 +81,25 @@ type watch struct {
 	straying, stray mono.Time
 	// missed has when each server was last found to be out of some node's reach. It outlasts an epoch.
 	missed map[site.ControllerID]mono.Time
+}
+
+// freed follows one feeder's floors. They fall when a node whose peak was reserved reports,
+// which is before its leases show what its failed accelerators cost.
+type freed struct {
+	floors, kept site.Watts
+	at           mono.Time
+}
+
+// beyond returns how much more the feeder's failed accelerators may cost than is reported of them.
+func (f *freed) beyond(now mono.Time, floors, reported site.Watts) site.Watts {
+	if !within(now, f.at, keepFreed) {
+		f.kept = 0
+	}
+	if floors < f.floors {
+		f.kept, f.at = max(f.kept, reported)+f.floors-floors, now
+	}
+	f.floors = floors
+	return max(f.kept-reported, 0)
 }
 
 // NewSteward returns a Steward that judges controllers by what voucher hears.
@@ -137,7 +160,15 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 		}
 		waiting, aimed, stuck = waiting+pending, aimed+s.goals[i], stuck+loads[i].Stuck
 	}
-	shares := divideAboveStuck(lessRoom(spare, waiting, stuck), claims)
+	for len(s.freed) < len(book.Feeders) {
+		s.freed = append(s.freed, freed{})
+	}
+	divided := lessRoom(spare, waiting, stuck)
+	for i, f := range book.Feeders { // what is known to be stuck comes first
+		kept := min(s.freed[i].beyond(now, f.Floors, loads[i].Stuck), max(divided-stuck, 0))
+		claims[i].stuck, stuck = claims[i].stuck+kept, stuck+kept
+	}
+	shares := divideAboveStuck(divided, claims)
 
 	var total, off site.Watts
 	for i, share := range shares {

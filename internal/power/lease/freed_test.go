@@ -1,0 +1,39 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+// afterAReport frees 4 kW of the second feeder's floors while the first wants every watt.
+// It returns a function that gives the first feeder's goal so long afterwards. That goal was 1 kW.
+func afterAReport() func(after time.Duration, first, second site.Watts) site.Watts {
+	book := &Book{Version: 1, Cap: 9000, Feeders: []Feeder{{Floors: 2000, Reserved: 2000}, {Floors: 6000, Reserved: 6000}}}
+	s := &Steward{goals: []site.Watts{1000, 0}}
+	goal := func(after time.Duration, first, second site.Watts) site.Watts {
+		s.aim(mono.Time(time.Minute+after), book, []Load{{Want: 9000, Stuck: first}, {Stuck: second}})
+		return s.goals[0]
+	}
+	goal(-time.Second, 0, 0)
+	book.Release(1, 4000, 0)
+	return goal
+}
+
+func TestWattsThatLeaveAFeedersFloorsWaitForItsFailedAccelerators(t *testing.T) {
+	goal := afterAReport()
+	if got := goal(0, 0, 0); got > 1000 {
+		t.Errorf("before the node is charged, the other feeder is to have %v", got)
+	}
+	if got := goal(3*time.Second, 0, 3000); got > 2000 {
+		t.Errorf("once it is charged, the other feeder is to have %v", got)
+	}
+	if got := goal(10*time.Second, 0, 3000); got < 1900 || got > 2000 {
+		t.Errorf("in the end the other feeder is to have %v", got)
+	}
+	if got := afterAReport()(0, 3000, 0); got != 3000 {
+		t.Errorf("a feeder with 3 kW known to be stuck is to have %v", got)
+	}
+}
