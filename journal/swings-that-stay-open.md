@@ -26,13 +26,23 @@ A developer (a model) went through the known issues of the swing, and tried a fi
 
 ## Generated sites
 
-Of 687 fresh sites, three broke the swing promise, and all three do so with and without [the turns at delays](delays-took-the-floor-away.md).
+Of the 1,000 fresh sites from seed 700001 to 701000, seven broke the swing promise. The first 317 ran before [the turns at delays](delays-took-the-floor-away.md) and the fix for feeders that empty. Seeds 700112, 700155 and 700869 broke with and without those turns. The last column is after [the fixes for the end of a large job](end-of-the-largest-job.md).
 
-| seed | swing | kind |
-|---|---|---|
-| 700112 | 3.45 U | Jobs of 0.74 s all stall, and half of the swing has no known rhythm. `splay swing ready on` leaves 3.33 U, so the onset of such jobs seems to be underestimated. |
-| 700155 | 3.01 U | A job of 64 accelerators ends in a dip, with the next one queued, and the draw falls before ballast acts. |
-| 700869 | 3.11 U | Nothing happens on this site. Its largest jobs dip under their exchanges while they compute, which is the likely cause, and was not traced. |
+| seed | swing | kind | after |
+|---|---|---|---|
+| 700112 | 3.45 U | Jobs of 0.74 s all stall, and half of the swing has no known rhythm. `splay swing ready on` leaves 3.33 U, so the onset of such jobs seems to be underestimated. | 3.45 U |
+| 700155 | 3.01 U | A job of 64 accelerators ends with the next one queued. The draw dips, and ballast takes it to the minute's highest 0.3 s later. | 2.92 U |
+| 700572 | 3.15 U | The largest job ends on a ramp, and the dip that it leaves kept the old budget. | 2.44 U |
+| 700592 | 3.13 U | A job of 128 accelerators starts, and shows no swing for 7 s or more. | 3.22 U |
+| 700681 | 3.36 U | The largest job ends, and its accelerators burn 33 kW in a minute whose U no longer counts it. | 2.43 U |
+| 700696 | 3.33 U | The draw dips as jobs of about 0.5 s serve 4 s of delays in all. | 3.11 U |
+| 700869 | 3.11 U | Its largest jobs [dip under their exchanges while they compute](gaps-that-fixes-left.md). | 3.11 U |
+
+An outside referee passed 700155, 700572 and 700592. In any minute in which a job starts, it takes every job to swing from floor to peak. splay's promise makes no such exception, so its own verdict is the right one.
+
+**A large job that starts beside small ones** (700592, `TestALargeJobThatStartsBesideSmallOnesKeepsTheSwing`). The budget for starts goes by the swings seen only once half of the jobs have shown one, weighted by the squares of their sizes. One large newcomer took that part from 1 to 0.37, so a feeder's U for starts went from 17 to 38 kW, where it turned out to be 23. The choice is the same as for the first gentle jobs: a narrower guess would hold every large job near its floor until its first exchange. No fix was tried.
+
+**Delays of very quick jobs** (700696, `TestDelaysOfVeryQuickJobsKeepTheSwing`). In the second after a round of delays began, a feeder drew up to 65 kW less than its forecast, with a part of the budget of 95 kW. The fill answered 0.6 s after the first delay, by which time the draw was under the bottom. The likely reason is that the nodes lose the edges of a job whose delay is about as long as its cycle and the accelerator's answer. That was not confirmed, and no fix was tried. Of 12 runs of sites like the test's, two swung by 3.00 and 3.29 U, and both had their lowest draw within a second of a round of delays.
 
 ## A slow start that is no bug
 

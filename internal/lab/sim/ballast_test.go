@@ -143,3 +143,14 @@ func TestAControllersFaultInAStallKeepsTheSwing(t *testing.T) {
 		})
 	}
 }
+
+// The minutes after the large job's end have less than half the U, and the job that waits cannot start.
+func TestBallastMakesNoSpikeWhenTheLargestJobEnds(t *testing.T) {
+	t.Parallel()
+	got := judged(t, `{"duration_s": 130, "settle_s": 42, `+twentyNodes+`,
+		"jobs": [{"name": "big", "count": 1, "accelerators": 32, "work_s": 60.9}, {"name": "a", "count": 64, "accelerators": 2, "exchange_w": 1200},
+			{"name": "waits", "count": 1, "accelerators": 128, "submit_s": 10}]}`)
+	if len(got.Broken()) > 0 || got.BallastShare > 0.003 {
+		t.Errorf("%.2f%% was ballast: %v", 100*got.BallastShare, got.Promises)
+	}
+}

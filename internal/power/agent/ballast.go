@@ -111,13 +111,17 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 	return changed
 }
 
-// standInForEnd has the accelerators of a task that has ended burn its mean draw until the allocator can have
+// standInForEnd has the accelerators of a task that has ended burn its mean compute draw until the allocator can have
 // answered, if the fall from jobs that end counts against the budget. A sweep can end faster than that answer comes.
 func (a *Agent) standInForEnd(now mono.Time, t *task, claim *level.Claim) {
 	if !a.offer.Bridge || !a.hw.Burns() {
 		return
 	}
 	mean := site.Watts(t.rhythm.MeanDraw(claim.ComputeLimit(&a.offer, &a.hw)))
+	// The budget has had room for a large job's rests. Its compute draw would be a spike in minutes whose U no longer counts it.
+	if claim.Dominates(&a.offer) {
+		mean = min(mean, t.naturalRest)
+	}
 	for slot := range t.Slots.All {
 		c := &a.burner.cards[slot]
 		c.last, c.kept = min(max(mean, a.burner.least[slot]), a.hw.Peak), now.Add(a.sensing()+a.usual.Up+2*lease.Renewal)

@@ -281,7 +281,12 @@ func (b *band) review(r *round, lift float64) (top float64) {
 		h.ended = max(h.ended, h.running-r.running-float64(r.Waiting))
 		// A start's budget is for the rise alone. A low that came after it would be in later minutes too, which have none.
 		width := part * max(h.budget, h.startBudget)
-		top, b.bottom = min(top, h.low+r.use*width), max(b.bottom, h.high-r.use*part*h.budget-h.part*h.ended)
+		// A high keeps the budget from before a job's end in its second, or ballast would hold that job's peak.
+		fall := h.budget
+		if before := &b.seconds[(i+len(b.seconds)-1)%len(b.seconds)]; h.running > r.running {
+			fall = max(fall, before.budget)
+		}
+		top, b.bottom = min(top, h.low+r.use*width), max(b.bottom, h.high-r.use*part*fall-h.part*h.ended)
 		b.lowest, b.highest, b.widest = min(b.lowest, h.low), max(b.highest, h.high), max(b.widest, width)
 	}
 	return top
@@ -312,6 +317,10 @@ func (b *band) record(r *round, w *wobble, apart float64) {
 	// The fall from jobs that end and are not replaced is let through, unless the operator set the budget.
 	if r.Limit == 0 {
 		now.part = max(now.part, min((high-r.fixed-r.idleBallast)/max(r.running, 1), 1))
+		// The dip that a job's end leaves lies in minutes whose U no longer counts that job.
+		if b.back(1).running > r.running {
+			now.budget = r.budget
+		}
 	}
 	if b.admitted > 0 {
 		b.sinceStart, b.startedFree = 0, r.Free && r.Limit == 0

@@ -1,6 +1,7 @@
 package level
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -232,5 +233,26 @@ func TestTheFillStaysUpThroughTheFirstCycleAfterAStall(t *testing.T) {
 	}
 	if b.run(time.Minute); b.nodes[0].offer.Fill != 0 {
 		t.Errorf("a minute later it is still %v", b.nodes[0].offer.Fill)
+	}
+}
+
+func TestADipAfterUFellHasTheSmallerBudget(t *testing.T) {
+	b := newBench(t, 2000, computing(), computing())
+	b.feeder.Steer(b.now, Steering{Squares: 130_000 * 130_000})
+	b.run(90 * time.Second)
+	// A job's end, the fall of U and the whole dip are in one second of the history.
+	for _, part := math.Modf(b.feeder.band.age); part < 0.05 || part > 0.2; _, part = math.Modf(b.feeder.band.age) {
+		b.run(100 * time.Millisecond)
+	}
+	b.feeder.Steer(b.now, Steering{Squares: 20_000 * 20_000})
+	b.become(34, resting())
+	b.become(39, Claim{})
+	b.run(400 * time.Millisecond)
+	dip, _ := b.draw()
+	b.become(34, computing())
+	b.become(39, Claim{})
+	b.run(20 * time.Second)
+	if draw, _ := b.draw(); draw-dip > 60_000 {
+		t.Errorf("the draw rose from %v to %v, with a budget of 60 kW", dip, draw)
 	}
 }

@@ -172,6 +172,12 @@ func (c *Claim) wide(offer *Offer, hw *site.Hardware) bool {
 	return offer.WideFrom > 0 && c.Size >= StripeNodes*hw.Accelerators && site.Watts(c.Size)*hw.Peak > offer.WideFrom
 }
 
+// Dominates reports whether the job makes up so much of U that the default swing budget falls when it ends.
+// Offer.Steepest is at least 0.6 U then, so no more than two jobs do.
+func (c *Claim) Dominates(offer *Offer) bool {
+	return offer.Deepest == 0 && offer.Steepest > 0 && site.Watts(c.Size)*c.Swing > offer.Steepest
+}
+
 // ComputeLimit returns the claim's limit for a compute phase.
 func (c *Claim) ComputeLimit(offer *Offer, hw *site.Hardware) site.Watts {
 	level := offer.Level
