@@ -12,4 +12,4 @@
 
 **What is left.** A node that reports and is then not served for 5 s is undercounted until it is, and a new leader does not know of the wait. Keeping the reservation until the node is served needs a new entry in the log, for which there was no time.
 
-**Tests.** `TestWattsThatLeaveAFeedersFloorsWaitForItsFailedAccelerators`.
+**Tests.** `TestWattsThatLeaveAFeedersFloorsWaitForItsFailedAccelerators`, and `TestANodeThatReportsAndFallsSilentKeepsItsPeak`, which is expected to fail.

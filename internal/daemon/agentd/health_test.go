@@ -11,6 +11,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/power/guard"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 func TestWhichFaultsTakeACardOutOfServiceAndForHowLong(t *testing.T) {
@@ -93,4 +94,14 @@ func TestOnlyACardThatIsKnownToBeAtItsFloorIsReportedSo(t *testing.T) {
 	h.complete(5, &wire.Request{}, 0b001)
 	h.complete(6, &wire.Request{}, 0)
 	want("after one has overdrawn", 1)
+}
+
+// A new guard cannot read a lost card's limit, so it reports the card as stuck whatever the last one left it at.
+func TestACardThatFailedAtItsFloorIsReportedSoAfterARestart(t *testing.T) {
+	var h health
+	hardware := &site.Hardware{Accelerators: 2, Floor: 100, Peak: 700}
+	h.condemned.Store(0b01)
+	h.ordered(hardware, &guard.Order{Seq: 1, Limits: []site.Watts{100, 100}})
+	h.guarded(1, hardware, guard.Status{Seq: 1, Bad: 0b01, Stuck: 600})
+	openbug.Expect(t, "a restart forgets that a failed card is at its floor", len(h.floored()) == 0, "the card counts at its peak")
 }

@@ -6,6 +6,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/test/openbug"
 )
 
 // afterAReport frees 4 kW of the second feeder's floors while the first wants every watt.
@@ -36,4 +37,11 @@ func TestWattsThatLeaveAFeedersFloorsWaitForItsFailedAccelerators(t *testing.T) 
 	if got := afterAReport()(0, 3000, 0); got != 3000 {
 		t.Errorf("a feeder with 3 kW known to be stuck is to have %v", got)
 	}
+}
+
+func TestANodeThatReportsAndFallsSilentKeepsItsPeak(t *testing.T) {
+	goal := afterAReport()
+	goal(0, 0, 0)
+	got := goal(time.Minute, 0, 0)
+	openbug.Expect(t, "a reserved peak is freed before the node is charged", got > 1000, "the other feeder is to have %v, though the node was never served", got)
 }
