@@ -167,6 +167,45 @@ func TestTheHolderOfALostHistoryStopsAfterTheRestHaveCompactedTheirLogs(t *testi
 	openbug.Expect(t, "a lost history is overwritten in silence once the others have compacted past it", overwritten, "its holder took their snapshot")
 }
 
+// restartBesideHolders trusts the first disk of [losing], restarts the leader that results, and then starts the holders.
+// It returns the other three once the holders have stopped.
+func restartBesideHolders(t *testing.T, readmission bool) (*cluster, []*host) {
+	t.Helper()
+	c, hosts := losing(t, 1, readmission)
+	rest, holders := hosts[:3], hosts[3:]
+	for _, h := range holders {
+		h.crash()
+	}
+	clear(c.cut)
+	for _, h := range rest {
+		h.later(0, func() { _ = h.node.TrustDisk() })
+	}
+	mustCommit(t, rest[0], 3*time.Second)
+	c.run(2 * time.Second)
+	c.leader().start()
+	c.run(time.Second)
+	for _, h := range holders {
+		h.start()
+		h.stuck = true // or its history would be checked
+	}
+	c.await(t, 5*time.Second, "the holders stop", func() bool { return holders[0].node.Status().Diverged && holders[1].node.Status().Diverged })
+	return c, rest
+}
+
+func TestALostMembershipDoesNotStopAMajorityThatHasNoLeader(t *testing.T) {
+	_, rest := restartBesideHolders(t, false)
+	mustCommit(t, rest[0], 5*time.Second)
+
+	c, rest := restartBesideHolders(t, true)
+	stopped := !c.commit(rest[0], 30*time.Second)
+	for _, h := range rest { // the way out that the README gives
+		h.start()
+		c.run(2 * time.Second)
+	}
+	mustCommit(t, rest[0], 5*time.Second)
+	openbug.Expect(t, "the holders of a lost membership stop a majority that has no leader", stopped, "nothing was committed until all three had restarted")
+}
+
 func TestADiskThatLacksAWitnessedMembershipIsTrustedOnlyBesideOneThatHoldsIt(t *testing.T) {
 	c, hosts := losing(t, 1, true)
 	stale, holder := hosts[0], hosts[4]
