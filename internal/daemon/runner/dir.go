@@ -114,6 +114,7 @@ func (r *Runner) isSpent(k key) bool {
 func (r *Runner) setSpent(k key, spent bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	delete(r.logEnds, k)
 	if delete(r.spent, k); spent {
 		r.spent[k] = true
 	}

@@ -22,7 +22,7 @@ const (
 func (r *Runner) ReadLog(job site.JobID, attempt uint32, offset int64, limit int) (nodelog.Piece, error) {
 	k := key{job, attempt}
 	r.mu.Lock()
-	var ended result
+	ended := result{LogEnd: r.logEnds[k]}
 	t, current := r.tasks[k]
 	if current {
 		ended = t.result
@@ -33,7 +33,7 @@ func (r *Runner) ReadLog(job site.JobID, attempt uint32, offset int64, limit int
 		return nodelog.Piece{}, fs.ErrNotExist
 	}
 	if !current {
-		_ = dir.load(resultFile, &ended) // without it, the log ends with its last piece
+		_ = dir.load(resultFile, &ended) // which a failing disk may not have taken
 	}
 	pieces, written := append(dir.pieces(), piece{from: ended.LogEnd}), int64(0)
 	for _, p := range pieces {

@@ -110,6 +110,7 @@ type Runner struct {
 	mu         sync.Mutex
 	tasks      map[key]*task // those that are listed or have not ended
 	spent      map[key]bool  // the attempts that have a directory, which a failing disk cannot tell
+	logEnds    map[key]int64 // of spent attempts that are no longer in tasks, since a stalled disk may lack their results
 	listed     []key
 	told       bool  // Run has been called
 	endedBytes int64 // of output, since the last early tidy
@@ -150,7 +151,7 @@ func Open(config Config) (*Runner, error) {
 	if err := errors.Join(os.MkdirAll(config.Dir, 0o700), os.Chmod(config.Dir, 0o700)); err != nil {
 		return nil, fmt.Errorf("task directory: %w", err)
 	}
-	r := &Runner{config: config, tasks: map[key]*task{}, spent: map[key]bool{}, untidy: make(chan struct{}, 1)}
+	r := &Runner{config: config, tasks: map[key]*task{}, spent: map[key]bool{}, logEnds: map[key]int64{}, untidy: make(chan struct{}, 1)}
 	if parent, err := config.findCgroup(); err == nil {
 		r.cgroups = parent
 	} else if os.Geteuid() == 0 {
@@ -207,6 +208,9 @@ func (r *Runner) Run(tasks []wire.Task) {
 			t.stop()
 			if t.result.State != 0 {
 				delete(r.tasks, k)
+				if r.spent[k] {
+					r.logEnds[k] = t.result.LogEnd
+				}
 				r.noteOutput(t.logBytes)
 			}
 		}

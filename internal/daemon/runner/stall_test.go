@@ -78,6 +78,8 @@ func TestADiskThatStallsUnderATaskNeitherHoldsNorMisdatesItsEnd(t *testing.T) {
 	r.touch("finish")
 	r.expectEnd(wire.TaskFailed, 3)
 	r.expectOutput("bytes of output were dropped")
+	r.Run(nil) // the controllers have its end
+	r.expectOutput("bytes of output were dropped")
 
 	stalled := clock.Now()
 	thaw()
