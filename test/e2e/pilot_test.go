@@ -209,6 +209,20 @@ func TestASecondUnlimitOfStandInCardsTellsTheControllersAgain(t *testing.T) {
 	f.finishes("unlimit", 0, "The cap no longer holds")
 }
 
+func TestUnlimitOfStandInCardsDoesNotRelyOnAnAgentInTheShadow(t *testing.T) {
+	nvmltest.Install(t)
+	f := newFleet(t, 1, "shadow", 14_000)
+	f.byHand("n1", "a", "0,1", 2)
+	f.running(1)
+	f.finishes("unlimit", 0, "8 of 8")
+	f.running(1)
+	agent := f.agents["n1"].cmd.Process
+	_ = agent.Signal(syscall.SIGSTOP)
+	defer func() { _ = agent.Signal(syscall.SIGCONT) }()
+	_ = f.controller.end(syscall.SIGKILL)
+	f.finishes("unlimit", 0, "The cap no longer holds")
+}
+
 func TestWorkOnStandInCardsThatIsNeitherStartedNorAdoptedIsReported(t *testing.T) {
 	nvmltest.Install(t)
 	f := newFleet(t, 1, "schedule", 10_000)

@@ -96,12 +96,15 @@ func reservePeak(ctx context.Context, dir string, node nvml.Node, seeds []string
 	}
 	// A node that is in the shadow says so again, since the controllers may have been restored from an older backup.
 	r, err := openRecord(dir)
-	if mode == site.Shadow && errors.Is(err, errInUse) {
-		return nil // its agent does that
-	} else if err != nil {
+	besideAgent := mode == site.Shadow && errors.Is(err, errInUse)
+	if besideAgent { // It may be hung or cut off. The record stays the agent's, so it is only read.
+		r, err = readRecord(dir)
+	} else if err == nil {
+		defer func() { _ = r.lock.Close() }()
+	}
+	if err != nil {
 		return err
 	}
-	defer func() { _ = r.lock.Close() }()
 	found, err := nvml.Find(node)
 	if err != nil {
 		return err
@@ -116,7 +119,7 @@ func reservePeak(ctx context.Context, dir string, node nvml.Node, seeds []string
 	err = (&machine{record: r}).enrolAs(ctx, request, seeds)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("the controllers did not reserve its peak in %v", tellWithin)
-	} else if err != nil || lent {
+	} else if err != nil || lent || besideAgent {
 		return err
 	}
 	return r.save()
