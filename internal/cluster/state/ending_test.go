@@ -8,6 +8,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 func TestTheTasksReportsDecideTheOutcome(t *testing.T) {
@@ -233,4 +234,22 @@ func TestAFailureAtAPeersLimitIsNotTheCauseThoughTheControllersSkippedTime(t *te
 			t.Errorf("with node %d heard first, the job is %+v", first+1, r.Job(1))
 		}
 	}
+}
+
+func TestAGangsFailureStandsAfterASlowStart(t *testing.T) {
+	r := newRig(t, 2)
+	r.start(r.add(Spec{Accelerators: 16, Retries: 1, TimeLimit: 20 * time.Second}), 1, 2)
+	for _, after := range []time.Duration{0, 12 * time.Second} { // the commands are held up, so their claims are repeated
+		r.now = r.Job(1).Started.Add(after)
+		r.ok(Command{Claim: &Claim{Node: 1, Job: 1, Attempt: 1, Nonce: 7}})
+		r.ok(Command{Claim: &Claim{Node: 2, Job: 1, Attempt: 1, Nonce: 8}})
+	}
+	r.now = r.now.Add(25 * time.Second)
+	r.ok(Command{Ends: []End{
+		{Node: 1, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskOverran, ExitCode: 143, Ago: 5 * time.Second}},
+		{Node: 2, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskFailed, ExitCode: 3, Ago: 15 * time.Second}},
+	}})
+	job := r.Job(1)
+	openbug.Expect(t, "a gang's failure after a slow start is taken for its time limit", job.State != Queued,
+		"a rank failed at 10 s of 20 s, and the job is %v: %s", job.State, job.Reason)
 }
