@@ -29,7 +29,7 @@ func TestMain(m *testing.M) {
 		if os.Args[1] != "call-errand" {
 			ctx, _ = signal.NotifyContext(ctx, syscall.SIGTERM)
 		}
-		if err := roles[os.Args[1]](ctx); err != nil {
+		if err := roles[os.Args[1]](missASignalIfAsked(ctx)); err != nil {
 			fmt.Fprintln(os.Stderr, err)
 			os.Exit(1)
 		}

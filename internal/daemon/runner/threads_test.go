@@ -57,12 +57,13 @@ func TestATaskCannotTakeEveryProcessID(t *testing.T) {
 const abortVariable = "SPLAY_TEST_ABORT"
 
 func abortIfAsked() {
-	if os.Getenv(abortVariable) == "" || os.Args[1] != "supervise" {
-		return
-	}
-	if string(procFile(os.Getppid(), "comm")) != wardenName+"\n" {
+	if os.Getenv(abortVariable) != "" && isSupervisorsChild() {
 		debug.SetMaxThreads(1)
 	}
+}
+
+func isSupervisorsChild() bool {
+	return os.Args[1] == "supervise" && string(procFile(os.Getppid(), "comm")) != wardenName+"\n"
 }
 
 func TestATaskThatGetsNoThreadBeforeItsCommandMakesItsNodeUnfit(t *testing.T) {
