@@ -45,3 +45,27 @@ func TestANodeThatReportsAndFallsSilentKeepsItsPeak(t *testing.T) {
 	got := goal(time.Minute, 0, 0)
 	openbug.Expect(t, "a reserved peak is freed before the node is charged", got > 1000, "the other feeder is to have %v, though the node was never served", got)
 }
+
+func TestReplacingNodesTakesNoWattsFromOtherFeeders(t *testing.T) {
+	for name, c := range map[string]struct {
+		newcomer site.FeederID
+		least    site.Watts
+	}{"on the same feeder": {1, 0}, "on the job's feeder": {0, 2900}} {
+		book := &Book{Version: 1, Cap: 23_000, Feeders: []Feeder{{Floors: 10_000, Reserved: 10_000}, {Floors: 10_000, Reserved: 10_000}}}
+		s, now := &Steward{goals: []site.Watts{3000, 0}}, mono.Time(time.Minute)
+		aim := func() {
+			now = now.Add(reshareEvery)
+			s.aim(now, book, []Load{{Want: 90_000, Least: c.least}, {}})
+		}
+		aim()
+		for swap := range 3 {
+			book.Release(1, 2000, 0)
+			aim()
+			f := &book.Feeders[c.newcomer]
+			f.Floors, f.Reserved, book.Version = f.Floors+2000, f.Reserved+2000, book.Version+1
+			if aim(); s.goals[0] < 2900 {
+				t.Errorf("%s: after swap %d the job's feeder is to have %v", name, swap, s.goals[0])
+			}
+		}
+	}
+}

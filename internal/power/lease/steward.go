@@ -86,20 +86,21 @@ type watch struct {
 // freed follows one feeder's floors. They fall when a node whose peak was reserved reports,
 // which is before its leases show what its failed accelerators cost.
 type freed struct {
-	floors, kept site.Watts
-	at           mono.Time
+	floors site.Watts
+	high   site.Watts // the most that they and the stuck watts came to before the recent falls
+	at     mono.Time
 }
 
 // beyond returns how much more the feeder's failed accelerators may cost than is reported of them.
 func (f *freed) beyond(now mono.Time, floors, reported site.Watts) site.Watts {
 	if !within(now, f.at, keepFreed) {
-		f.kept = 0
+		f.high = 0
 	}
 	if floors < f.floors {
-		f.kept, f.at = max(f.kept, reported)+f.floors-floors, now
+		f.high, f.at = max(f.high, f.floors+reported), now
 	}
 	f.floors = floors
-	return max(f.kept-reported, 0)
+	return max(f.high-floors-reported, 0)
 }
 
 // NewSteward returns a Steward that judges controllers by what voucher hears.
@@ -148,7 +149,7 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	// Nodes that wait for their floors are likely to be followed by more. Without
 	// room for those too, a stream of enrolments would outrun every recount.
 	spare := book.Usable() - book.Floors()
-	var waiting, aimed, stuck site.Watts
+	var waiting, aimed, stuck, least site.Watts
 	var over, short bool
 	claims := make([]claim, len(book.Feeders))
 	for i, f := range book.Feeders {
@@ -158,14 +159,14 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 			claims[i].limit = lessRoom(f.Cap-f.Floors, pending, loads[i].Stuck)
 			over = over || s.goals[i] > f.Cap-f.Floors
 		}
-		waiting, aimed, stuck = waiting+pending, aimed+s.goals[i], stuck+loads[i].Stuck
+		waiting, aimed, stuck, least = waiting+pending, aimed+s.goals[i], stuck+loads[i].Stuck, least+loads[i].Least
 	}
 	for len(s.freed) < len(book.Feeders) {
 		s.freed = append(s.freed, freed{})
 	}
 	divided := lessRoom(spare, waiting, stuck)
-	for i, f := range book.Feeders { // what is known to be stuck comes first
-		kept := min(s.freed[i].beyond(now, f.Floors, loads[i].Stuck), max(divided-stuck, 0))
+	for i, f := range book.Feeders { // what is known to be stuck comes first, and what jobs were admitted on
+		kept := min(s.freed[i].beyond(now, f.Floors, loads[i].Stuck), max(divided-stuck-least, 0))
 		claims[i].stuck, stuck = claims[i].stuck+kept, stuck+kept
 	}
 	shares := divideAboveStuck(divided, claims)
