@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -29,14 +30,23 @@ func eventually(t *testing.T, what string, done func() bool) {
 	}
 }
 
-func awaitBrood(t *testing.T, dir string) (pids []int) {
+// startBrood has run start an errand with a brood, and returns the brood and a call that waits for the errand's end.
+// A busy machine may use up the limit before there is a brood to kill. That errand shows nothing, so another gets longer.
+func startBrood(t *testing.T, limit time.Duration, run func(dir string, limit time.Duration) (wait func() error)) (pids []int, wait func() error) {
 	t.Helper()
-	eventually(t, "the errand's processes", func() bool {
-		text, _ := os.ReadFile(filepath.Join(dir, "pids"))
-		pids = numbers(text)
-		return len(pids) == 3
-	})
-	return pids
+	for ; len(pids) != 3; limit *= 2 {
+		dir, deadline := t.TempDir(), clock.Now().Add(limit)
+		wait = sync.OnceValue(run(dir, limit))
+		eventually(t, "the errand's processes", func() bool {
+			text, _ := os.ReadFile(filepath.Join(dir, "pids"))
+			pids = numbers(text)
+			return len(pids) == 3 || clock.Now() >= deadline
+		})
+		if len(pids) != 3 && (wait() == nil || limit > time.Minute) {
+			t.Fatalf("with no brood after %v, the errand ended with %v", limit, wait())
+		}
+	}
+	return pids, wait
 }
 
 func TestAnErrandThatSucceedsMayLeaveAHelper(t *testing.T) {
@@ -61,15 +71,17 @@ func TestAnErrandThatDoesNotSucceedLeavesNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			dir, ended := t.TempDir(), make(chan error)
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			go func() { ended <- errand(dir, brood+c.script, c.limit).Run(ctx) }()
-			pids := awaitBrood(t, dir)
+			pids, wait := startBrood(t, c.limit, func(dir string, limit time.Duration) func() error {
+				ended := make(chan error, 1)
+				go func() { ended <- errand(dir, brood+c.script, limit).Run(ctx) }()
+				return func() error { return <-ended }
+			})
 			if c.cancel {
 				cancel()
 			}
-			if err := <-ended; err == nil || !strings.Contains(err.Error(), c.says) {
+			if err := wait(); err == nil || !strings.Contains(err.Error(), c.says) {
 				t.Errorf("it ended with %v", err)
 			}
 			(&rig{t: t}).expectGone(pids)
@@ -78,14 +90,16 @@ func TestAnErrandThatDoesNotSucceedLeavesNothing(t *testing.T) {
 }
 
 func TestAnErrandIsEndedWithoutItsCaller(t *testing.T) {
-	for signal, limit := range map[syscall.Signal]string{syscall.SIGKILL: "1h", syscall.SIGSTOP: "3s"} {
+	for signal, limit := range map[syscall.Signal]time.Duration{syscall.SIGKILL: time.Hour, syscall.SIGSTOP: 3 * time.Second} {
 		t.Run(signal.String(), func(t *testing.T) {
 			t.Parallel()
-			dir := t.TempDir()
-			caller := exec.Command("/proc/self/exe", "call-errand", dir, limit)
-			must(t, caller.Start())
-			defer func() { _, _ = caller.Process.Kill(), caller.Wait() }()
-			pids := awaitBrood(t, dir)
+			var caller *exec.Cmd
+			pids, wait := startBrood(t, limit, func(dir string, limit time.Duration) func() error {
+				caller = exec.CommandContext(t.Context(), "/proc/self/exe", "call-errand", dir, limit.String())
+				must(t, caller.Start())
+				return caller.Wait
+			})
+			defer func() { _, _ = caller.Process.Kill(), wait() }()
 			must(t, caller.Process.Signal(signal))
 			for _, pid := range pids {
 				eventually(t, "the errand to be killed", func() bool { return !running(pid) })
