@@ -1,13 +1,15 @@
-# A stop that comes as a task starts can lose its SIGTERM
+# A stop that came as a task started could lose its SIGTERM
 
-This bug is open.
+**Found by** an independent tester (a model), in plain use on a busy machine. Of 1,566 jobs that were cancelled within 150 ms of their start, 3 got no signal and ran on. None of 1,741 did when the command had begun first. Such a command kept its accelerators for the whole grace period, and was then killed unwarned. If it finished in that time it still counted as stopped: in the tester's record, a job that had exited with 0 was run again.
 
-**Found by** an independent tester (a model), in plain use on a busy machine. Of 1,566 jobs that were cancelled within 150 ms of their start, 3 got no signal and ran on. None of 1,741 did when the command had begun first. Such a command keeps its accelerators for the whole grace period, and is then killed unwarned. If it finishes in that time it still counts as stopped: in the tester's record, a job that had exited with 0 was run again.
+**Cause.** The supervisor sent SIGTERM once. Until it becomes the command, the supervisor's child is a Go program that catches that signal. `enter` resets the handlers and then looks at its context, but a signal that was caught reaches the context only through another goroutine, which may not have run yet. Go's handler may also take the signal on a thread that the exec then ends.
 
-**Cause.** This comes from reading the code, and was not traced in a real run. `endAll` (`runner/supervise.go`) sends SIGTERM once. Until it becomes the command, the supervisor's child is a Go program that catches that signal. `enter` (`runner/enter.go`) resets the handlers and then looks at its context, but a signal that was caught reaches the context only through another goroutine, which may not have run yet. Go's handler may also take the signal on a thread that the exec then ends.
+The same loss had a second cause. The supervisor listed the task's processes and then signalled each, so one that was forked in between got nothing, and ran until the grace period ended. A shell that has just begun is likely to be forking.
 
-**The likeliest fix.** If the SIGTERM went out before the child's ready pipe closed, the supervisor sends it again once the pipe has closed, which is at the exec. That covers both ways of losing it. It must not be repeated otherwise, since many programs take a second SIGTERM as an order to quit at once. In a scratch build that simply repeated the signal after half a second, the bug no longer showed in the test. There was no time to write the exact rule and test it on real processes.
+**Fix.** If the child's ready pipe is still open when the signal goes out, the supervisor sends it again once the pipe closes, which is at the exec. The signal now goes to each of the task's process groups, which a fork cannot outrun.
 
-**The way out.** None is known. A short `--grace` bounds the delay.
+**Not chosen.** Repeating the signal always would make many programs quit at once, without saving. Sending it only after the exec would leave a child that waits for a dead file server in place for the whole grace period.
 
-**Test.** `TestAStopThatComesAsACommandBeginsSendsItSIGTERM` in `runner` is expected to fail. It forces the race: the child waits for the signal, and goes on with a context that has not heard of it. So it shows that the supervisor does not make up for a lost signal, and not how often one is lost.
+**Cost.** If the supervisor loses its processor between its look at the pipe and the signal, a command that is a few milliseconds old can get two signals.
+
+**Tests.** `TestAStopThatComesAsACommandBeginsSendsItSIGTERM`, `TestAStopReachesAProcessThatIsForkedMeanwhile` and `TestACommandThatHasBegunGetsOneSIGTERM` in `runner`. The tester's case passes on real processes.

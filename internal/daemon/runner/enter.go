@@ -36,6 +36,16 @@ func abortedUnready(code int32, ready io.Reader) bool {
 	return errors.Is(err, io.EOF)
 }
 
+// entered reports whether a supervisor's child has become the command or has exited, either of which closes its end of the pipe.
+func entered(ready *os.File) bool {
+	pipe := []unix.PollFd{{Fd: int32(ready.Fd())}}
+	for {
+		if _, err := unix.Poll(pipe, 0); !errors.Is(err, unix.EINTR) {
+			return pipe[0].Revents&unix.POLLHUP != 0
+		}
+	}
+}
+
 // enter turns this process, a supervisor's only child, into the task's command.
 // No shell comes between, so the command gets its environment exactly as given.
 // If enter returns, it has said why on standard error, and returns the exit code.
@@ -44,7 +54,7 @@ func (l *launch) enter(ctx context.Context) int {
 		fmt.Fprintf(os.Stderr, "splay: "+format+"\n", args...)
 		return code
 	}
-	// A stop that comes before the command has begun must not be lost.
+	// A task that is already stopped need not begin. A signal that is missed here is repeated: see [askToEnd].
 	if signal.Reset(); ctx.Err() != nil {
 		return 128 + int(unix.SIGTERM)
 	}

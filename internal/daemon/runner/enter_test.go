@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 // unheardVariable has a supervisor's child wait for a SIGTERM, and go on before that has reached its context.
@@ -37,12 +37,29 @@ func TestAStopThatComesAsACommandBeginsSendsItSIGTERM(t *testing.T) {
 	r.pids(1)
 	r.task.Stop = true
 	r.assign()
-	r.await("the end", func() bool { return len(r.Ended(nil)) > 0 })
-	want := 128 + int32(syscall.SIGTERM)
-	killed := r.Ended(nil)[0].ExitCode == 128+int32(syscall.SIGKILL)
-	if killed {
-		want = 128 + int32(syscall.SIGKILL)
+	r.expectEnd(wire.TaskStopped, 128+int32(syscall.SIGTERM))
+}
+
+// The command keeps forking, and a child that got no SIGTERM would outlast the test's patience.
+func TestAStopReachesAProcessThatIsForkedMeanwhile(t *testing.T) {
+	spec := shell(`sleep 600 & echo $$; while :; do last=$!; sleep 600 & kill -9 $last; wait $last; done 2>/dev/null`)
+	spec.Grace = 70 * time.Second
+	r := newRig(t, spec)
+	r.pids(1)
+	r.task.Stop = true
+	r.assign()
+	r.expectEnd(wire.TaskStopped, 128+int32(syscall.SIGTERM))
+}
+
+func TestACommandThatHasBegunGetsOneSIGTERM(t *testing.T) {
+	spec := shell(`trap 'echo term' TERM; echo $$; while :; do sleep 600 & wait; done`)
+	spec.Grace = time.Second
+	r := newRig(t, spec)
+	r.pids(1)
+	r.task.Stop = true
+	r.assign()
+	r.expectEnd(wire.TaskStopped, 128+int32(syscall.SIGKILL))
+	if strings.Count(r.output(), "term") > 1 {
+		t.Errorf("the log is %q", r.output())
 	}
-	r.expectEnd(wire.TaskStopped, want)
-	openbug.Expect(t, "a stop that comes as a task starts can lose its SIGTERM", killed, "the command ran unwarned until it was killed")
 }

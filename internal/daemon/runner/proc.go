@@ -95,6 +95,18 @@ func killWithGroup(pid int) bool {
 	return killed
 }
 
+// signalGroups signals the process group of each of a task's processes, once. That
+// reaches the children that they have forked since they were listed too.
+func signalGroups(pids []int, signal unix.Signal) {
+	signalled := map[int]bool{unix.Getpgrp(): true}
+	for _, pid := range pids {
+		if group, _ := unix.Getpgid(pid); group > 1 && !signalled[group] {
+			signalled[group] = true
+			_ = unix.Kill(-group, signal) // it may have just ended
+		}
+	}
+}
+
 // running reports whether a process has a thread that has not ended.
 func running(pid int) bool {
 	fields := status(pid)

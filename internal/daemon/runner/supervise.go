@@ -127,6 +127,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		}
 		close(drafted)
 	}()
+	askToEnd(pid, ready)
 	if l.endAll(grace, told.expired, empty); stopped {
 		ended.ExitCode = <-exited
 	}
@@ -281,12 +282,24 @@ func reap(pid int, exited chan<- int32) {
 	}
 }
 
-// endAll asks the task's processes to end, and after the grace period, or once the
-// task has expired, kills them until empty is closed.
-func (l *launch) endAll(grace time.Duration, expired, empty <-chan struct{}) {
-	for _, pid := range descendants(os.Getpid()) {
-		_ = unix.Kill(pid, unix.SIGTERM) // it may have just ended
+// askToEnd sends the task's processes SIGTERM. A child that is not yet the command may catch the signal and
+// still go on, so it gets another as it becomes the command. No other process gets two, since
+// many programs take a second for an order to quit at once.
+func askToEnd(child int, ready *os.File) {
+	if entered(ready) {
+		signalGroups(descendants(os.Getpid()), unix.SIGTERM)
+		return
 	}
+	_ = unix.Kill(-child, unix.SIGTERM)
+	go func() {
+		if _, err := io.Copy(io.Discard, ready); err == nil {
+			_ = unix.Kill(-child, unix.SIGTERM) // it may have just ended
+		}
+	}()
+}
+
+// endAll waits out the grace period, or until the task has expired, and then kills its processes until empty is closed.
+func (l *launch) endAll(grace time.Duration, expired, empty <-chan struct{}) {
 	for pause := grace; ; pause = pollEvery {
 		select {
 		case <-empty:
