@@ -32,6 +32,9 @@ const (
 	// maxLines is how many of a job's lines are read in a second, and maxCalls how many
 	// connections are taken from all jobs, so that none can use up the agent's processors.
 	maxLines, maxCalls = 5000, 1000
+	// batch is how many lines a connection may read for one wait, once its job is over maxLines.
+	// To wake for each line would cost the agent several times what reading it does.
+	batch = 25
 	// maxWithin is the longest for which a checkpoint is put off.
 	maxWithin = time.Hour
 )
@@ -180,13 +183,32 @@ func hungUp(conn *net.UnixConn) bool {
 	return polled[0].Revents&unix.POLLHUP != 0
 }
 
+// pace keeps one connection within its job's allowance of lines.
+type pace struct {
+	allowance *rate.Limiter
+	paid      int // lines that the last wait has paid for
+}
+
+// next returns how long to wait before one more line is taken.
+func (p *pace) next(now time.Time) time.Duration {
+	if p.paid > 0 {
+		p.paid--
+		return 0
+	}
+	if p.allowance.AllowN(now, 1) {
+		return 0
+	}
+	p.paid = batch - 1
+	return p.allowance.ReserveN(now, batch).DelayFrom(now)
+}
+
 func (s *Server) converse(j *job, conn *net.UnixConn) {
 	computing := false
 	defer func() { s.move(j, computing, false) }()
-	lines := bufio.NewScanner(conn)
+	lines, reading := bufio.NewScanner(bufio.NewReader(conn)), pace{allowance: j.lines}
 	lines.Buffer(make([]byte, maxLine), maxLine)
 	for lines.Scan() {
-		if wait := j.lines.Reserve().Delay(); wait > 0 {
+		if wait := reading.next(time.Now()); wait > 0 {
 			if time.Sleep(wait); hungUp(conn) {
 				return // What a flood has left unread could take hours.
 			}

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"splay/internal/base/site"
 )
 
@@ -229,6 +231,30 @@ func TestAJobsLinesAreReadNoFasterThanItsAllowance(t *testing.T) {
 	}
 	if took := time.Since(began); took < 490*time.Millisecond {
 		t.Errorf("the lines of a second and a half were read in %v", took)
+	}
+}
+
+func TestAFloodOfLinesSeldomWakesTheAgent(t *testing.T) {
+	const seconds = 10
+	began, allowance := time.Now(), rate.NewLimiter(maxLines, maxLines)
+	paces, due := make([]pace, 128), make([]time.Duration, 128)
+	for i := range paces {
+		paces[i].allowance = allowance
+	}
+	lines, wakes := 0, 0
+	for now := time.Duration(0); now < seconds*time.Second; now = slices.Min(due) {
+		i := slices.Index(due, now)
+		wait := paces[i].next(began.Add(now))
+		if due[i] += wait; wait > 0 {
+			wakes++
+		}
+		lines++
+	}
+	if want := (seconds + 1) * maxLines; lines < want*99/100 || lines > want+len(paces) {
+		t.Errorf("%d lines were read in %d s; want the %d of the allowance", lines, seconds, want)
+	}
+	if wakes > seconds*250 {
+		t.Errorf("one job woke the agent %d times a second", wakes/seconds)
 	}
 }
 
