@@ -67,6 +67,9 @@ func TestAPilotGoesFromTheShadowToGoverning(t *testing.T) {
 
 	for i, agent := range agents {
 		agent.stop()
+		if log := agent.output(); !strings.Contains(log, `agent has stopped why="terminated`) {
+			t.Errorf("the log does not say why the agent stopped:\n%s", log)
+		}
 		agents[i] = start(fmt.Sprint("n", i+1), "adopt")
 	}
 	sh.matches("nodes", `(?s)adopt.*adopt`)

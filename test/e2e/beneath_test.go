@@ -135,6 +135,9 @@ func (f *fleet) race(start func(name string, job shape)) float64 {
 	lead := a.goodput() - o.goodput()
 	if !(math.Abs(lead) <= 0.008) || max(a.highestW, o.highestW) > raceCapW {
 		f.Error("the goodputs differ by more than chance explains, or the limits passed the cap")
+		for _, site := range []*fleet{f, own} {
+			f.Log("\n" + site.run("nodes") + site.run("jobs"))
+		}
 	}
 	return lead
 }

@@ -83,6 +83,11 @@ func Run(ctx context.Context, config *Config, supply Supplier) error {
 	r.Hardware = m.guard.Hardware // the controllers hear of any other change when the node checks in
 	slog.Info("agent is up", "node", r.Credential.Node, "name", r.Name, "feeder", r.Feeder, "mode", r.Mode,
 		"gpus", r.Hardware.Accelerators, "floor", r.Hardware.NodeFloor())
+	defer func() {
+		if why := context.Cause(ctx); why != nil {
+			slog.Info("agent has stopped", "why", why)
+		}
+	}()
 	if r.Mode != site.Schedule {
 		return m.serveAdopted(ctx, config, jobs)
 	}
