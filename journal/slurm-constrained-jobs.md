@@ -10,6 +10,6 @@ An independent tester (a model) had nodes of 64, 16, 16 and 16 processors. A job
 
 **Cost.** Such a job of many tasks may again wait for more licences than it will use.
 
-**Still open.** The mean is not exact. On those nodes 48 tasks get 16 licences, where the old nodes need 24 and the new one needs 8. Limits that come from the partition, such as `DefMemPerCPU`, are not heeded either.
+**Later.** The mean is not exact. On those nodes 48 tasks got 16 licences, where the old nodes need 24 and the new one needs 8. The plugin now reads each node's features and memory from `slurm.conf`, and counts only the nodes that suit the job. It keeps to the mean for a constraint with counts or brackets, for one that no node in the file meets, and for the other fields. [What is still open](slurm-busy-large-node.md) has its own entry.
 
-**Tests.** `TestSlurmsJobThatIsKeptOffTheLargestNodeIsNotSizedByIt`, and `TestSlurmsJobWithAConstraintIsSizedByTheNodesThatSuitIt`, which is expected to fail. Both need a real Slurm to run the plugin.
+**Tests.** `TestSlurmsJobThatIsKeptOffTheLargestNodeIsNotSizedByIt`, and `TestSlurmsJobWithAConstraintIsSizedByTheNodesThatSuitIt`. Both need a real Slurm to run the plugin.

@@ -99,13 +99,43 @@ local function hardware(partition)
 			local node = known.nodes[name]
 			local count = node and gpus(tostring(node.gres))
 			most, sum = math.max(most, count or 0), sum + (count or 0)
-			table.insert(nodes, { name = name, gpus = count or math.huge,
+			table.insert(nodes, { name = name, gpus = count or math.huge, settings = node,
 				cpus = node and processors_of(node) or (given(partition.total_cpus) or 1) / (given(partition.total_nodes) or 1) })
 		end)
 		table.sort(nodes, function(a, b) return a.cpus > b.cpus end)
 		known.lists[list] = { most, sum, nodes }
 	end
 	return known.lists[list][1], known.lists[list][2], known.lists[list][3]
+end
+
+-- has_features reports whether a node meets a constraint such as "a&(b|c)", which Slurm reads from left to right.
+local function has_features(node, constraint)
+	local features, meets = "," .. tostring(node.features or node.feature) .. ",", true
+	local flat = constraint:gsub("%b()", function(part) return has_features(node, part:sub(2, -2)) and "<yes>" or "<no>" end)
+	for operator, name in flat:gmatch("([&|,]?)([^&|,]+)") do
+		local has = name == "<yes>" or features:find("," .. name .. ",", 1, true) ~= nil
+		meets = operator == "|" and (meets or has) or operator ~= "|" and meets and has
+	end
+	return meets
+end
+
+-- suiting returns those of some nodes that have a job's features and memory. It returns nil if slurm.conf does not show
+-- which they are: the constraint counts nodes or chooses among sets of them, a node is missing, or none suits the job.
+local function suiting(nodes, job)
+	local constraint, suited = (job.features or ""):lower(), {}
+	if constraint:find("[*[]") then
+		return nil
+	end
+	for _, node in ipairs(nodes) do
+		if not node.settings then
+			return nil
+		end
+		local memory = (tonumber(node.settings.realmemory) or 1) - (tonumber(node.settings.memspeclimit) or 0)
+		if has_features(node.settings, constraint) and memory >= (given(job.min_mem_per_node) or 0) then
+			table.insert(suited, node)
+		end
+	end
+	return suited[1] and suited
 end
 
 -- fewest returns how few of some nodes can give a job so many processors. The nodes that it names come first, and no task is split.
@@ -132,11 +162,11 @@ local function fewest(nodes, job, cpus)
 	return count
 end
 
--- NARROWING are the fields of a request that may keep it off a large node, or off some of that node's processors.
-local NARROWING = { "features", "reservation", "min_mem_per_node", "min_mem_per_cpu", "mem_per_tres", "pn_min_tmp_disk", "contiguous",
+-- NARROWING are the other fields of a request that may keep it off a large node, or off some of that node's processors.
+local NARROWING = { "reservation", "min_mem_per_cpu", "mem_per_tres", "pn_min_tmp_disk", "contiguous",
 	"sockets_per_node", "cores_per_socket", "threads_per_core", "ntasks_per_socket", "ntasks_per_core", "core_spec" }
 
--- narrowed reports whether a job asks more of its nodes than fewest heeds, such as a feature or a model of accelerator.
+-- narrowed reports whether a job asks more of its nodes than suiting and fewest heed, such as a reservation or a model of accelerator.
 local function narrowed(job)
 	for _, field in ipairs(NARROWING) do
 		local value = job[field]
@@ -180,7 +210,8 @@ local function most_in(partition, job, cpus)
 		count = math.max(count, math.ceil((tasks or 1) / job.ntasks_per_tres))
 	end
 	if not given(job.max_nodes) then -- Slurm chooses, and takes at least as many as hold the job's processors and accelerators
-		nodes = math.max(nodes, fewest(largest_first, job, cpus), narrowed(job) and by_mean(partition, job, cpus) or 1,
+		local suited = suiting(largest_first, job)
+		nodes = math.max(nodes, fewest(suited or largest_first, job, cpus), (narrowed(job) or not suited) and by_mean(partition, job, cpus) or 1,
 			on_node > 0 and math.ceil(count / on_node) or 1)
 	end
 	nodes = math.min(nodes, given(partition.total_nodes) or nodes)
@@ -227,16 +258,31 @@ local function set_licences(job, list, count)
 	job.licenses = table.concat(licences, ",")
 end
 
--- MAY_SHRINK is the AdminComment of a job on a fixed number of nodes that would fit on fewer. Its record does not show that.
-local MAY_SHRINK = "splay-may-shrink"
+-- These words in a job's AdminComment stand for what its record does not show. MAY_SHRINK marks a job on a fixed number
+-- of nodes that would fit on fewer, and WHOLE one that takes its nodes whole. The number after NODES is how many its tasks need.
+local MAY_SHRINK, WHOLE, NODES = "splay-may-shrink", "splay-whole-nodes", "splay-nodes="
+
+local function mark(job, word) job.admin_comment = job.admin_comment and job.admin_comment .. " " .. word or word end
+
+-- marked returns what follows a word in a job's AdminComment, or nil if that lacks the word.
+local function marked(job, word) return (job.admin_comment or ""):match(word:gsub("%-", "%%-") .. "(%d*)") end
 
 local function add_splay_licences(job, partitions)
 	-- A plugin is not told of --overcommit, but the commands then ask for fewer processors than tasks.
 	local count = most_gpus(job, partitions, given(job.min_cpus) or processors(job))
 	set_licences(job, job.licenses, count)
-	if count > 0 and (given(job.min_nodes) or 1) > 1 and job.min_nodes == job.max_nodes and not job.admin_comment
+	if count == 0 then
+		return
+	end
+	if (given(job.min_nodes) or 1) > 1 and job.min_nodes == job.max_nodes
 		and not (given(job.num_tasks) or given(job.ntasks_per_node) or job.tres_per_job or job.req_nodes) then
-		job.admin_comment = MAY_SHRINK
+		mark(job, MAY_SHRINK)
+	end
+	if job.shared == slurm.JOB_SHARED_NONE then
+		mark(job, WHOLE)
+	end
+	if given(job.num_tasks) and given(job.ntasks_per_node) and not given(job.max_nodes) then
+		mark(job, string.format("%s%d", NODES, math.ceil(job.num_tasks / job.ntasks_per_node)))
 	end
 end
 
@@ -248,26 +294,37 @@ local function update_splay_licences(change, job, partitions)
 	end
 	-- "NumNodes=1" would leave a job of 3 nodes the range 1-3, and the licences of 3. Here it means what "sbatch -N 1" does.
 	if given(change.min_nodes) and not given(change.max_nodes) and change.min_nodes < job.min_nodes and job.min_nodes == job.max_nodes
-		and (job.admin_comment or ""):find(MAY_SHRINK, 1, true) then
+		and marked(job, MAY_SHRINK) then
 		change.max_nodes = change.min_nodes
 	end
 	local had = split(job.licenses)
 	-- A job's record does not show all that narrows its choice of nodes.
 	local before, after, changed = { from_record = true }, { from_record = true }, change.licenses ~= nil or narrowed(change)
-	for _, field in ipairs({ "partition", "tres_per_job", "tres_per_node", "tres_per_socket", "tres_per_task", "min_nodes", "max_nodes", "min_cpus" }) do
+	for _, field in ipairs({ "partition", "tres_per_job", "tres_per_node", "tres_per_socket", "tres_per_task", "min_nodes", "max_nodes", "min_cpus",
+		"features", "min_mem_per_node" }) do
 		before[field] = job[field]
 	end
+	local only_gres = not changed
 	before.num_tasks = gpus(job.tres_per_task) > 0 and math.ceil(had / gpus(job.tres_per_task)) or nil
 	for _, field in ipairs({ "partition", "tres_per_job", "tres_per_node", "tres_per_socket", "tres_per_task", "min_nodes", "max_nodes", "min_cpus",
-		"num_tasks", "ntasks_per_node", "cpus_per_task", "sockets_per_node", "shared", "req_nodes", "exc_nodes", "pn_min_cpus" }) do
+		"num_tasks", "ntasks_per_node", "cpus_per_task", "sockets_per_node", "shared", "req_nodes", "exc_nodes", "pn_min_cpus", "features", "min_mem_per_node" }) do
 		local value = change[field]
 		if type(value) == "number" and not (field == "shared" and value == slurm.JOB_SHARED_NONE) then
 			value = given(value)
 		end
 		after[field], changed = value or before[field], changed or value ~= nil
+		only_gres = only_gres and (value == nil or field == "tres_per_node")
 	end
 	if not changed then
 		return
+	end
+	if marked(job, WHOLE) then
+		before.shared, after.shared = slurm.JOB_SHARED_NONE, slurm.JOB_SHARED_NONE
+	end
+	-- That number of nodes holds only until another change, after which it no longer explains the job's licences.
+	local for_tasks = tonumber(marked(job, NODES) or "")
+	if only_gres and for_tasks and had == for_tasks * gpus(before.tres_per_node) then
+		before.min_nodes = math.max(before.min_nodes or 1, for_tasks)
 	end
 	-- Slurm keeps the accelerators that it counted for the tasks at first, and gives each node a task.
 	if before.num_tasks then
@@ -287,7 +344,7 @@ local function update_splay_licences(change, job, partitions)
 		after.num_tasks = math.max(after.num_tasks, math.ceil(before.num_tasks * after.pn_min_cpus * nodes(after) / (given(before.min_cpus) or 1)))
 	end
 	local shown, count, on_node = most_gpus(before, partitions, processors(before)), most_gpus(after, partitions, processors(after))
-	-- A job's record does not show all that it asked for, such as whole nodes. What is hidden grows with the job,
+	-- A job's record does not show all that it asked for, such as its tasks. What is hidden grows with the job,
 	-- up to all that its nodes have. Without a limit on those, it may have one for each processor or accelerator.
 	if had > shown then
 		local tasks = before.num_tasks or given(before.min_cpus) or 1

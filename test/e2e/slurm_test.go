@@ -268,21 +268,49 @@ func TestSlurmsJobThatIsKeptOffTheLargestNodeIsNotSizedByIt(t *testing.T) {
 
 func TestSlurmsJobWithAConstraintIsSizedByTheNodesThatSuitIt(t *testing.T) {
 	s := newOldAndNewSite(t)
-	small, large := s.licencesOf("--ntasks 48 --constraint old", ""), s.licencesOf("--ntasks 48 --constraint new", "")
-	openbug.Expect(t, "a constrained job is sized by the partition's mean node", small != "splay:24" || large != "splay:8",
-		"a job of 24 accelerators has %s, and one of 8 has %s", small, large)
+	for _, c := range []struct{ options, change, want string }{
+		{"--constraint old", "", "splay:24"},
+		{"--constraint new", "", "splay:8"},
+		{"--constraint old|new", "", "splay:8"},
+		{"--constraint (new|old)&old", "", "splay:24"},
+		{"--mem 150", "", "splay:24"},
+		{"--mem 50", "", "splay:8"},
+		{"", "Features=old", "splay:24"},
+		{"", "MinMemoryNode=150", "splay:24"},
+		{"--constraint old", "Partition=batch", "splay:24"},
+	} {
+		if got := s.licencesOf("--ntasks 48 "+c.options, c.change); got != c.want {
+			t.Errorf("%s, then %q: %s, want %s", c.options, c.change, got, c.want)
+		}
+	}
+}
+
+func TestSlurmsJobThatIsSpreadOverSmallNodesHasTheirLicences(t *testing.T) {
+	s := newOldAndNewSite(t)
+	submit := func(options string) string {
+		return strings.TrimSpace(s.tool("sbatch --parsable "+options+" --wrap", "until [ -e end ]; do sleep 1; done"))
+	}
+	s.state(submit("--nodelist n1 --cpus-per-task 40"), "RUNNING:None")
+	job := submit("--ntasks 32 --gres gpu:8")
+	s.state(job, "RUNNING:None")
+	var nodes, licences int
+	must(fmt.Sscanf(s.tool("squeue --noheader --format %D,%W --jobs "+job), "%d,splay:%d", &nodes, &licences))
+	openbug.Expect(t, "a job is sized by the largest node though that is busy", licences < 8*nodes, "it has %d licences for %d accelerators", licences, 8*nodes)
 }
 
 func TestSlurmsJobThatAsksForFewerAcceleratorsGivesUpItsLicences(t *testing.T) {
 	nvmltest.Install(t)
-	s := newSlurmSite(t, 3, 9500)
-	job := strings.TrimSpace(s.tool("sbatch --parsable --hold --wrap true --ntasks 3 --ntasks-per-node 1 --gres gpu:8"))
-	s.tool("scontrol update JobId=" + job + " Gres=gpu:1")
-	got := strings.TrimSpace(s.tool("squeue --noheader --format %W --jobs " + job))
-	if counted := []string{"splay:3", "splay:24"}; !slices.Contains(counted, got) {
-		t.Fatalf("the job has %s, want one of %v", got, counted)
+	s := newSlurmSite(t, 3, 9500, "PartitionName=urgent", "PartitionName=whole Nodes=ALL OverSubscribe=EXCLUSIVE\nPartitionName=urgent")
+	const byTasks = "--ntasks 3 --ntasks-per-node 1"
+	for options, want := range map[string]string{
+		byTasks: "splay:3",
+		// These get all that their nodes have, whatever they ask for.
+		byTasks + " --exclusive": "splay:24", byTasks + " --partition whole": "splay:24", "--nodes 2 --exclusive": "splay:16",
+	} {
+		if got := s.licencesOf(options, "Gres=gpu:1"); got != want {
+			t.Errorf("%s: %s, want %s", options, got, want)
+		}
 	}
-	openbug.Expect(t, "a job that is sized by its tasks keeps its licences when its Gres is lowered", got != "splay:3", "it has %s for 3 accelerators", got)
 }
 
 func TestSlurmsJobsOnANodeWithNoModeAreReported(t *testing.T) {
