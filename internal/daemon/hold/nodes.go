@@ -81,10 +81,10 @@ func (n *Nodes) Update(ctx context.Context, now time.Time, nodes []*pb.Node) err
 	if err != nil {
 		return err
 	}
-	var floored []string
+	var floored []host
 	for _, h := range hosts {
 		if c := governed[h.node]; c.fault == silent && now.Sub(c.since) >= steadyFor {
-			floored = append(floored, h.name)
+			floored = append(floored, h)
 		}
 	}
 	return errors.Join(n.setAside(ctx, now, hosts), n.limits.extend(ctx, n.Slurm, n.Name, now, floored))
@@ -108,10 +108,10 @@ func (n *Nodes) Outage(ctx context.Context, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	var floored []string
+	var floored []host
 	for _, h := range hosts {
 		if h.node != "" || n.governed == nil {
-			floored = append(floored, h.name)
+			floored = append(floored, h)
 		}
 	}
 	return n.limits.extend(ctx, n.Slurm, n.Name, now, floored)

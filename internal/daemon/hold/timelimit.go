@@ -33,8 +33,8 @@ type account struct {
 	limit, asked int           // its limit, and by how much Slurm was then asked to raise that, in minutes
 }
 
-// extend takes the names of the nodes that are at their floors now.
-func (t *timeLimits) extend(ctx context.Context, slurm Slurm, licence string, now time.Time, floored []string) error {
+// extend takes the nodes that are at their floors now.
+func (t *timeLimits) extend(ctx context.Context, slurm Slurm, licence string, now time.Time, floored []host) error {
 	if len(floored) == 0 {
 		t.last = time.Time{}
 		return nil
@@ -100,21 +100,34 @@ func minutes(limit string) (sum int, ok bool) {
 }
 
 // slowedJobs returns the jobs that have accelerators, and run on any of some nodes. A job may get them without
-// naming any, as by --exclusive. It then has the licence, and Slurm shows what it got only if it accounts for accelerators.
-func slowedJobs(ctx context.Context, slurm Slurm, licence string, nodes []string) (map[string]bool, error) {
-	columns := []string{"JobArrayID", "tres-per-job", "tres-per-node", "tres-per-socket", "tres-per-task", "tres-alloc", "Licenses"}
-	slowed := map[string]bool{}
-	for names := range slices.Chunk(nodes, mostNames) {
-		rows, err := slurm.table(ctx, "squeue", columns, "--states=RUNNING", "--nodelist="+strings.Join(names, ","))
-		if err != nil {
-			return nil, err
-		}
-		for _, row := range rows {
-			_, licensed := counts(row[6])[licence]
-			if licensed || strings.Contains(strings.Join(row[1:5], ","), "gpu") || strings.Contains(row[5], "gres/gpu") {
-				slowed[whole(row[0])] = true
-			}
+// naming any. It then has the licence, or Slurm accounts for accelerators, or else it has whole nodes where some are in use.
+func slowedJobs(ctx context.Context, slurm Slurm, licence string, hosts []host) (map[string]bool, error) {
+	var all, inUse []string
+	for _, h := range hosts {
+		if all = append(all, h.name); h.used > 0 {
+			inUse = append(inUse, h.name)
 		}
 	}
-	return slowed, nil
+	slowed := map[string]bool{}
+	find := func(nodes, columns []string, has func(row []string) bool) error {
+		for names := range slices.Chunk(nodes, mostNames) {
+			rows, err := slurm.table(ctx, "squeue", columns, "--states=RUNNING", "--nodelist="+strings.Join(names, ","))
+			if err != nil {
+				return err
+			}
+			for _, row := range rows {
+				if has(row) {
+					slowed[whole(row[0])] = true
+				}
+			}
+		}
+		return nil
+	}
+	return slowed, errors.Join(
+		find(all, []string{"JobArrayID", "tres-per-job", "tres-per-node", "tres-per-socket", "tres-per-task", "tres-alloc", "Licenses"}, func(row []string) bool {
+			_, licensed := counts(row[6])[licence]
+			return licensed || strings.Contains(strings.Join(row[1:5], ","), "gpu") || strings.Contains(row[5], "gres/gpu")
+		}),
+		find(inUse, []string{"JobArrayID", "OverSubscribe"}, func(row []string) bool { return row[1] == "NO" }),
+	)
 }
