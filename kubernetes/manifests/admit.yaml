@@ -14,6 +14,7 @@ metadata: {name: splay-admit}
 rules:
   - {apiGroups: [kueue.x-k8s.io], resources: [workloads, admissionchecks], verbs: [list, watch]}
   - {apiGroups: [kueue.x-k8s.io], resources: [workloads/status, admissionchecks/status], verbs: [patch]}
+  - {apiGroups: [""], resources: [limitranges], verbs: [list, watch]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding

@@ -118,6 +118,7 @@ func admitCommand(o *options) *cobra.Command {
 		c := &admission.Controller{
 			API: api, Resource: corev1.ResourceName(o.resource),
 			Workloads: caches.ForResource(admission.Workloads).Lister(), Checks: caches.ForResource(admission.Checks).Lister(),
+			LimitRanges: caches.ForResource(admission.LimitRanges).Lister(),
 		}
 		caches.Start(ctx.Done())
 		caches.WaitForCacheSync(ctx.Done())

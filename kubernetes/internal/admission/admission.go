@@ -44,9 +44,9 @@ const (
 
 // Controller answers the checks. Its listers are caches, which may lag.
 type Controller struct {
-	API               dynamic.Interface
-	Workloads, Checks cache.GenericLister
-	Resource          corev1.ResourceName
+	API                            dynamic.Interface
+	Workloads, Checks, LimitRanges cache.GenericLister
+	Resource                       corev1.ResourceName
 
 	allowance hold.Allowance
 	// passed holds the version that each workload had before it was passed, for as long as the
@@ -91,6 +91,17 @@ func (c *Controller) Update(ctx context.Context, now time.Time, room *pb.GetRoom
 	workloads, err := list[workload](c.Workloads)
 	if err != nil {
 		return err
+	}
+	ranges, err := list[corev1.LimitRange](c.LimitRanges)
+	if err != nil {
+		return err
+	}
+	byNamespace := map[string][]*corev1.LimitRange{}
+	for _, r := range ranges {
+		byNamespace[r.Namespace] = append(byNamespace[r.Namespace], r)
+	}
+	for _, w := range workloads {
+		w.takeDefaults(c.Resource, byNamespace[w.Namespace])
 	}
 	all, admitted := c.sort(now, workloads, names), 0
 	for _, w := range all.admitted {

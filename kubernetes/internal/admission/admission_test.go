@@ -23,6 +23,7 @@ type rig struct {
 	Controller
 	*testing.T
 	workloads cache.Indexer
+	ranges    cache.Indexer
 	nodes     []*pb.NodeRoom
 	passes    []string
 	patches   []string
@@ -31,6 +32,7 @@ type rig struct {
 func newRig(t *testing.T) *rig {
 	t.Helper()
 	r, checks := &rig{T: t, workloads: cache.NewIndexer(cache.MetaNamespaceKeyFunc, nil)}, cache.NewIndexer(cache.MetaNamespaceKeyFunc, nil)
+	r.ranges = cache.NewIndexer(cache.MetaNamespaceKeyFunc, nil)
 	r.add(checks, `{"kind": "AdmissionCheck", "metadata": {"name": "splay"}, "spec": {"controllerName": "splay/power"}}`)
 	r.add(checks, `{"kind": "AdmissionCheck", "metadata": {"name": "other"}, "spec": {"controllerName": "other"}}`)
 	api := fake.NewSimpleDynamicClient(runtime.NewScheme())
@@ -48,6 +50,7 @@ func newRig(t *testing.T) *rig {
 	r.Controller = Controller{
 		API: api, Resource: "nvidia.com/gpu",
 		Workloads: cache.NewGenericLister(r.workloads, Workloads.GroupResource()), Checks: cache.NewGenericLister(checks, Checks.GroupResource()),
+		LimitRanges: cache.NewGenericLister(r.ranges, LimitRanges.GroupResource()),
 	}
 	return r
 }
@@ -228,10 +231,12 @@ func TestDefaultAcceleratorsThatKueueCountsUnderAnotherNameAreHeld(t *testing.T)
 	r := newRig(t)
 	spec := strings.Replace(asks(1), `"limits": {"nvidia.com/gpu": "1"}`, "", 1)
 	r.workload("a", 0, 2, pending, "", `"priority"`, spec, `"count": 1`, `"count": 2`, "nvidia.com/gpu", "example.com/credits")
-	if err := r.Update(t.Context(), time.Now(), &pb.GetRoomResponse{Gpus: 64, PowerableGpus: 1}); err != nil {
-		t.Fatal(err)
-	}
-	openbug.Expect(t, "Kueue's workload is not held for accelerators that only a LimitRange names", len(r.passes) > 0, "two pods were passed with power for one")
+	const limits = `{"kind": "LimitRange", "metadata": {"name": "gpus", "namespace": %q}, "spec": {"limits": [{"type": "Container", "default": {"nvidia.com/gpu": "%d"}}]}}`
+	r.add(r.ranges, fmt.Sprintf(limits, "", 1))
+	r.add(r.ranges, fmt.Sprintf(limits, "another", 8))
+	r.workload("none", 0, 0, pending, "", `"priority"`, asks(0))
+	r.wantPassed(1, "none")
+	r.wantPassed(2, "a")
 }
 
 func TestAWorkloadThatWasAdmittedInPartReturnsWhenThatPartFits(t *testing.T) {

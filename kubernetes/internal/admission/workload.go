@@ -20,6 +20,9 @@ var (
 	Checks    = Workloads.GroupVersion().WithResource("admissionchecks")
 )
 
+// LimitRanges give a namespace's containers their default resources.
+var LimitRanges = corev1.SchemeGroupVersion.WithResource("limitranges")
+
 // The states of a check that are used. A verdict of Retry takes a workload's quota, and would stop one that runs.
 const (
 	pending = "Pending"
@@ -139,8 +142,32 @@ func (w *workload) left(podSet string, most int) int {
 	return most
 }
 
+// takeDefaults gives each container that does not name the resource what its namespace's LimitRanges would.
+// Kubernetes does not say which of several counts, so the largest does.
+func (w *workload) takeDefaults(resource corev1.ResourceName, ranges []*corev1.LimitRange) {
+	var most container
+	for _, r := range ranges {
+		for _, item := range r.Spec.Limits {
+			given := container{Resources: corev1.ResourceRequirements{Limits: item.Default, Requests: item.DefaultRequest}}
+			if item.Type == corev1.LimitTypeContainer && given.asks(resource) > most.asks(resource) {
+				most = given
+			}
+		}
+	}
+	for _, set := range w.Spec.PodSets {
+		for _, containers := range [][]container{set.Template.Spec.InitContainers, set.Template.Spec.Containers} {
+			for i, c := range containers {
+				_, limited := c.Resources.Limits[resource]
+				if _, requested := c.Resources.Requests[resource]; !limited && !requested {
+					containers[i].Resources = most.Resources
+				}
+			}
+		}
+	}
+}
+
 // size returns the accelerators that the workload still needs, and how many of its admitted pods have any.
-// Kueue's own count has the defaults of a LimitRange, but lacks a resource that it is set to exclude or replace.
+// Kueue's own count has the pods' overhead, but lacks a resource that it is set to exclude or replace.
 func (w *workload) size(resource corev1.ResourceName) (gpus, pods int) {
 	if len(w.Status.Admission.PodSets) == 0 {
 		return w.asked(resource, func(set *podSetSpec) int { return set.Count }), 0
