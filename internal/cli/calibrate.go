@@ -43,7 +43,7 @@ works. An agent uses ballast only on the accelerators that this record names.`,
 		Example: "  splay calibrate -- python3 burn.py",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	dir := cmd.Flags().String("data-dir", agentd.DefaultDataDir, "the agent's data `directory`")
+	glance := nodeFlags(cmd)
 	cycles := cmd.Flags().Int("cycles", 12, "how many times to step the limits down and up")
 	cmd.Flags().SetInterspersed(false)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -53,6 +53,11 @@ works. An agent uses ballast only on the accelerators that this record names.`,
 		if _, err := exec.LookPath(args[0]); err != nil {
 			return badInput(err)
 		}
+		config, err := glance()
+		if err != nil {
+			return err
+		}
+		dir := config.DataDir
 		node, err := nvml.Open()
 		if err != nil {
 			return err
@@ -61,18 +66,18 @@ works. An agent uses ballast only on the accelerators that this record names.`,
 		if err != nil {
 			return err
 		}
-		if err := durable.MkdirAll(*dir); err != nil {
-			return badInput(fmt.Errorf("--data-dir: %w", err))
+		if err := durable.MkdirAll(dir); err != nil {
+			return badInput(fmt.Errorf("the data directory: %w", err))
 		}
-		lock, err := guardd.Lock(*dir)
+		lock, err := guardd.Lock(dir)
 		if err != nil {
 			return fmt.Errorf("stop the node's agent first: %w", err)
 		}
 		defer func() { _ = lock.Close() }()
-		if err := agentd.BorrowPeak(cmd.Context(), *dir, node); err != nil {
+		if err := agentd.BorrowPeak(cmd.Context(), dir, node, config.Controllers); err != nil {
 			return fmt.Errorf("the node would draw its peak, which the cap does not cover: %w", err)
 		}
-		own := agentd.OwnLimits(*dir)
+		own := agentd.OwnLimits(dir)
 		if err := own.KeepPresets(node); err != nil {
 			fmt.Fprintln(cmd.ErrOrStderr(), "the presets of power smoothing may not be given back:", err)
 		}
@@ -81,7 +86,7 @@ works. An agent uses ballast only on the accelerators that this record names.`,
 				fmt.Fprintln(cmd.ErrOrStderr(), "not every accelerator has its preset of power smoothing back:", err)
 			}
 		}()
-		backstop, err := startBackstop(*dir, bench)
+		backstop, err := startBackstop(dir, bench)
 		if err != nil {
 			return err
 		}
@@ -110,7 +115,7 @@ works. An agent uses ballast only on the accelerators that this record names.`,
 		if report.Hardware.Actuation > guard.MaxActuation {
 			return fmt.Errorf("a lease has room for an actuation of %v, so splay cannot run this node", guard.MaxActuation)
 		}
-		return found.RecordBallast(*dir, nvml.Ballast(report.Way))
+		return found.RecordBallast(dir, nvml.Ballast(report.Way))
 	}
 	return cmd
 }

@@ -257,8 +257,10 @@ func TestTheCapCoversWhatStandInCardsCanDrawWhenSplayDoesNotLimitThem(t *testing
 	s.agent.stop()
 
 	s.run("cap set 5kW")
-	if output, code := s.try("calibrate --data-dir n1 -- false"); code != 1 || !strings.Contains(output, "the cap does not cover") {
-		t.Errorf("calibrating with no room: exit code %d\n%s", code, output)
+	for _, flag := range []string{"--data-dir n1", "--config agent.yaml"} {
+		if output, code := s.try("calibrate " + flag + " -- false"); code != 1 || !strings.Contains(output, "the cap does not cover") {
+			t.Errorf("calibrating with %s and no room: exit code %d\n%s", flag, code, output)
+		}
 	}
 	s.run("cap set 20kW")
 	s.try("calibrate --data-dir n1 -- false")

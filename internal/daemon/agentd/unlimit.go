@@ -85,8 +85,8 @@ func ReservePeak(ctx context.Context, dir string, node nvml.Node, seeds []string
 
 // BorrowPeak is ReservePeak for a node that stays governed. The controllers count it at its floor
 // again when its agent next checks in.
-func BorrowPeak(ctx context.Context, dir string, node nvml.Node) error {
-	return reservePeak(ctx, dir, node, nil, true)
+func BorrowPeak(ctx context.Context, dir string, node nvml.Node, seeds []string) error {
+	return reservePeak(ctx, dir, node, seeds, true)
 }
 
 func reservePeak(ctx context.Context, dir string, node nvml.Node, seeds []string, lent bool) error {
