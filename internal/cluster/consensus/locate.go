@@ -89,12 +89,14 @@ func (n *Node) tellSilent() {
 
 // takeTidings heeds them unless the node has a leader, whose log tells it all in order.
 // But if they leave the node out, that leader may be a second cluster's.
-func (n *Node) takeTidings(e *envelope) {
+func (n *Node) takeTidings(p *peer, e *envelope) {
 	switch {
 	case e.Tidings == nil || e.Tidings.Version == 0:
 	case n.asks():
 		n.join(e.Cluster)
-		n.hear(*e.Tidings)
+		if e.Question == nil || !n.obsolete(p, *e.Tidings, e.Question.Applied) {
+			n.hear(*e.Tidings, p.id)
+		}
 	default:
 		if _, member := e.Tidings.Find(n.config.Self); !member {
 			n.Witness(e.Cluster, e.Tidings.Version)

@@ -32,6 +32,21 @@ func (n *Node) overwrote(theirs position) bool {
 	return err == nil && term != theirs.Term
 }
 
+// obsolete reports whether a fellow voter's membership belongs to a history that the node has overwritten.
+// One that leaves the node out counts all the same, since the node may be in a second cluster of former members.
+func (n *Node) obsolete(p *peer, members Membership, applied position) bool {
+	sender, _ := n.members.Find(p.id)
+	_, listed := members.Find(n.config.Self)
+	return sender.Voter && listed && n.overwrote(applied)
+}
+
+// unhear forgets, as a restart would, a membership that was heard from a peer whose history has turned out to be lost.
+func (n *Node) unhear(p *peer) {
+	if n.informant == p.id {
+		n.takeForNewest(n.members, n.config.Self)
+	}
+}
+
 // contradicts reports whether a leader's log has a later term than this node has applied, at an index that it has
 // applied. Raft would not look: it takes whatever is committed here to match.
 func (n *Node) contradicts(m *raftpb.Message) bool {

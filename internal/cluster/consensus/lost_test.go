@@ -167,12 +167,11 @@ func TestTheHolderOfALostHistoryStopsAfterTheRestHaveCompactedTheirLogs(t *testi
 	openbug.Expect(t, "a lost history is overwritten in silence once the others have compacted past it", overwritten, "its holder took their snapshot")
 }
 
-// restartBesideHolders trusts the first disk of [losing], restarts the leader that results, and then starts the holders.
-// It returns the other three once the holders have stopped.
-func restartBesideHolders(t *testing.T, readmission bool) (*cluster, []*host) {
+// outliveHolders stops the holders of [losing], trusts the other three disks, and lets those commit.
+func outliveHolders(t *testing.T, seed uint64, readmission bool) (c *cluster, rest, holders []*host) {
 	t.Helper()
-	c, hosts := losing(t, 1, readmission)
-	rest, holders := hosts[:3], hosts[3:]
+	c, hosts := losing(t, seed, readmission)
+	rest, holders = hosts[:3], hosts[3:]
 	for _, h := range holders {
 		h.crash()
 	}
@@ -182,28 +181,64 @@ func restartBesideHolders(t *testing.T, readmission bool) (*cluster, []*host) {
 	}
 	mustCommit(t, rest[0], 3*time.Second)
 	c.run(2 * time.Second)
-	c.leader().start()
-	c.run(time.Second)
+	return c, rest, holders
+}
+
+// awaitStop starts the holders of a lost history, and waits until they have stopped.
+func awaitStop(t *testing.T, holders ...*host) {
+	t.Helper()
 	for _, h := range holders {
 		h.start()
 		h.stuck = true // or its history would be checked
 	}
-	c.await(t, 5*time.Second, "the holders stop", func() bool { return holders[0].node.Status().Diverged && holders[1].node.Status().Diverged })
-	return c, rest
+	for _, h := range holders {
+		h.await(t, 5*time.Second, "a holder stops", func() bool { return h.node.Status().Diverged })
+	}
 }
 
 func TestALostMembershipDoesNotStopAMajorityThatHasNoLeader(t *testing.T) {
-	_, rest := restartBesideHolders(t, false)
-	mustCommit(t, rest[0], 5*time.Second)
-
-	c, rest := restartBesideHolders(t, true)
-	stopped := !c.commit(rest[0], 30*time.Second)
-	for _, h := range rest { // the way out that the README gives
-		h.start()
-		c.run(2 * time.Second)
+	faults := map[string]func(rest []*host){
+		"the leader restarts": func(rest []*host) { rest[0].cluster.leader().start() },
+		"all restart": func(rest []*host) {
+			for _, h := range rest {
+				h.start()
+			}
+		},
+		"the readmitted one loses its disk": func(rest []*host) { // so it cannot tell which history is lost
+			rest[1].disk = store.Memory{}
+			rest[1].start()
+		},
 	}
-	mustCommit(t, rest[0], 5*time.Second)
-	openbug.Expect(t, "the holders of a lost membership stop a majority that has no leader", stopped, "nothing was committed until all three had restarted")
+	for name, fault := range faults {
+		for seed := range uint64(16) {
+			c, rest, holders := outliveHolders(t, seed, seed%4 != 0)
+			c.encode = true
+			fault(rest)
+			c.run(time.Duration(seed&1) * time.Second)
+			if awaitStop(t, holders...); !c.commit(rest[0], 5*time.Second) {
+				t.Fatalf("%s, seed %d:%s", name, seed, (&storm{cluster: c}).describe())
+			}
+		}
+	}
+}
+
+// The other holder stays down, so a controller that left its seat for the lost one would have to wait for trust.
+func TestALostMembershipUnseatsNobodyDuringAnElection(t *testing.T) {
+	for seed := range uint64(8) {
+		c, rest, holders := outliveHolders(t, seed, true)
+		part := func(cut bool) {
+			for i, h := range rest {
+				c.separate(h, rest[(i+1)%len(rest)], cut)
+			}
+		}
+		part(true)
+		c.run(2 * time.Second)
+		awaitStop(t, holders[0])
+		c.run(time.Second)
+		if part(false); !c.commit(rest[0], 5*time.Second) {
+			t.Fatalf("seed %d:%s", seed, (&storm{cluster: c}).describe())
+		}
+	}
 }
 
 func TestADiskThatLacksAWitnessedMembershipIsTrustedOnlyBesideOneThatHoldsIt(t *testing.T) {

@@ -50,6 +50,8 @@ type envelope struct {
 	CarriedTo map[site.ControllerID]string `cbor:"16,keyasint,omitempty"`
 	// Wants is as in [Node.wants].
 	Wants uint64 `cbor:"14,keyasint,omitempty"`
+	// Diverged is as in [Status.Diverged].
+	Diverged bool `cbor:"17,keyasint,omitempty"`
 	// Tidings go with a question, or alone: see [Node.takeTidings].
 	Tidings *Membership `cbor:"13,keyasint,omitempty"`
 }

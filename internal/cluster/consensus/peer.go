@@ -97,7 +97,7 @@ func (n *Node) CommonVersion() uint8 {
 func (n *Node) send(p *peer, e envelope, m *raftpb.Message) {
 	e.Cluster, e.Boot, e.Pass, e.Issue = n.ballot.Cluster, n.config.Boot, p.pass, p.issued
 	e.Settled, e.Fit, e.Version, e.Wants = n.settled, n.fit(), n.config.Version, n.wants()
-	if e.Carried = n.carriedIn(); e.Answer != nil {
+	if e.Carried, e.Diverged = n.carriedIn(), n.diverged; e.Answer != nil {
 		e.CarriedTo = n.carriedTo()
 	}
 	n.ports.Send(&Message{From: n.config.Self, To: p.id, Address: p.address, envelope: e, raft: m})
@@ -120,7 +120,10 @@ func (n *Node) Receive(now mono.Time, m *Message) {
 	if e.Issue == 0 {
 		n.strayed = now
 	}
-	if n.takeTidings(e); e.Issue == 0 {
+	if e.Diverged {
+		n.unhear(p)
+	}
+	if n.takeTidings(p, e); e.Issue == 0 {
 		n.takeHail(p, m)
 		return
 	}

@@ -233,6 +233,6 @@ func (n *Node) applyChange(c change) {
 
 func (n *Node) reconfigured(members Membership) {
 	n.members = members
-	n.hear(members)
+	n.hear(members, n.config.Self)
 	n.outbox.add(func(m Machine) { m.Reconfigured(members) })
 }

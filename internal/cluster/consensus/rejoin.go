@@ -53,7 +53,8 @@ type answer struct {
 	Unproven  bool    `cbor:"Unproven,omitempty"`
 	Witnessed edition `cbor:"Witnessed,omitzero"`
 	// Lost is as in [Node.overwrote].
-	Lost bool `cbor:"Lost,omitempty"`
+	Lost    bool     `cbor:"Lost,omitempty"`
+	Applied position `cbor:"Applied,omitzero"`
 	// Reseated is as in [Node.commitReseat].
 	Reseated position `cbor:"Reseated,omitzero"`
 }
@@ -71,6 +72,8 @@ type rejoin struct {
 	diverged bool      // see [Status.Diverged]
 	doubted  position  // see [Node.doubt]
 	loyal    mono.Time // see [Node.defect]
+	// informant is the controller on whose word the node has taken newest.
+	informant site.ControllerID
 	// witnessed is the version of the latest membership that an outsider has seen committed.
 	witnessed uint64
 	carriage
@@ -123,7 +126,7 @@ func (n *Node) answerQuestions() {
 		if n.standing != Superseded { // which answers as an empty disk does
 			a.Term, a.End, a.Leads, a.Unproven = n.ballot.Term, n.log.end(), n.leading(), n.unproven()
 			a.Members, a.Next, a.Reseated = n.members, n.nextMembers(), n.reseated
-			a.Lost = n.overwrote(p.question.Applied)
+			a.Lost, a.Applied = n.overwrote(p.question.Applied), n.applied
 		}
 		n.send(p, envelope{Answer: a}, nil)
 		p.question = nil
@@ -143,16 +146,21 @@ func (n *Node) answered(p *peer, cluster ClusterID, a *answer) {
 	if n.disowned(p) {
 		n.diverge()
 	}
-	n.hear(a.Members)
+	if !n.obsolete(p, a.Members, a.Applied) {
+		n.hear(a.Members, p.id)
+	}
 	n.noteReseat(a.Reseated)
 	n.Witness(a.Witnessed.Cluster, a.Witnessed.Version)
 }
 
-// hear takes note of a committed membership.
-func (n *Node) hear(members Membership) {
-	if members.Version <= n.newest.Version {
-		return
+// hear takes note of a membership that a controller has applied.
+func (n *Node) hear(members Membership, from site.ControllerID) {
+	if members.Version > n.newest.Version {
+		n.takeForNewest(members, from)
 	}
+}
+
+func (n *Node) takeForNewest(members Membership, from site.ControllerID) {
 	was, _ := n.newest.Find(n.config.Self)
 	is, _ := members.Find(n.config.Self)
 	if is.Address != was.Address || is.Moved && is.Seat != was.Seat {
@@ -162,7 +170,7 @@ func (n *Node) hear(members Membership) {
 		n.carried = 0
 	}
 	n.left = n.left || is.Address != was.Address && was.Address != "" && was.Address == n.config.Addresses[n.config.Self]
-	n.newest = members
+	n.newest, n.informant = members, from
 	for _, member := range members.Members {
 		if member.ID != n.config.Self {
 			n.relocate(n.peer(member.ID), member.Address)
