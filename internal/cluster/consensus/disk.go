@@ -18,6 +18,16 @@ type Snapshot struct {
 	Index, Term uint64
 	Members     Membership
 	Data        []byte
+	// Leaps are those of the history up to Index. Earlier releases record none.
+	Leaps []Leap
+}
+
+// Leap is a place at which a history went on from a trusted disk: the entry at Index, of the
+// term From, is followed by one of the far later term To.
+type Leap struct {
+	Index uint64 `cbor:"Index" json:"Index"`
+	From  uint64 `cbor:"From" json:"From"`
+	To    uint64 `cbor:"To" json:"To"`
 }
 
 // Ballot is the small part of a node's durable state. It holds no vote, because

@@ -22,6 +22,18 @@ func (n *Node) leap(heard uint64) uint64 {
 	return max(heard+leastLeap, uint64(max(n.clock.Site(n.now).Sub(0)/time.Microsecond, 0)))
 }
 
+// noteLeap records a leap, if the next entry to be applied makes one with this term. The record outlives the log.
+func (n *Node) noteLeap(term uint64) {
+	if term >= n.applied.Term+leastLeap {
+		n.leaps = append(slices.Clip(n.leaps), Leap{Index: n.applied.Index, From: n.applied.Term, To: term})
+	}
+}
+
+// leaptOver reports whether a position lies within a leap, where the history that made it has no entry.
+func leaptOver(leaps []Leap, p position) bool {
+	return slices.ContainsFunc(leaps, func(l Leap) bool { return position{Term: l.From, Index: l.Index}.before(p) && p.Term < l.To })
+}
+
 // overwrote reports whether the node has applied a later history in which another's last applied entry has no
 // place. That takes more lost disks than the cluster can bear, or misplaced trust. It cannot always tell.
 func (n *Node) overwrote(theirs position) bool {
@@ -29,7 +41,7 @@ func (n *Node) overwrote(theirs position) bool {
 		return false
 	}
 	term, err := n.log.Term(min(theirs.Index, n.applied.Index))
-	return err == nil && term != theirs.Term
+	return err == nil && term != theirs.Term || leaptOver(n.leaps, theirs)
 }
 
 // obsolete reports whether a fellow voter's membership belongs to a history that the node has overwritten.
@@ -48,11 +60,11 @@ func (n *Node) unhear(p *peer) {
 }
 
 // contradicts reports whether a leader's log has a later term than this node has applied, at an index that it has
-// applied. Raft would not look: it takes whatever is committed here to match.
-func (n *Node) contradicts(m *raftpb.Message) bool {
+// applied, or its snapshot has leapt over that entry. Raft would not look: it takes whatever is committed here to match.
+func (n *Node) contradicts(m *raftpb.Message, leaps []Leap) bool {
 	later := func(term, index uint64) bool { return term > n.applied.Term && index <= n.applied.Index }
 	snapshot := m.GetSnapshot().GetMetadata()
-	return later(m.GetLogTerm(), m.GetIndex()) || later(snapshot.GetTerm(), snapshot.GetIndex()) ||
+	return later(m.GetLogTerm(), m.GetIndex()) || later(snapshot.GetTerm(), snapshot.GetIndex()) || leaptOver(leaps, n.applied) ||
 		slices.ContainsFunc(m.GetEntries(), func(e *raftpb.Entry) bool { return later(e.GetTerm(), e.GetIndex()) })
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"splay/internal/cluster/consensus"
 	"splay/internal/daemon/store"
-	"splay/test/openbug"
 )
 
 // A stale controller misses some commands. Then one of the others falls silent, the other loses its disk, and the operator trusts what is left.
@@ -148,23 +147,61 @@ func TestTheHoldersOfALostHistoryDoNotDeposeLeadersForEver(t *testing.T) {
 }
 
 func TestTheHolderOfALostHistoryStopsAfterTheRestHaveCompactedTheirLogs(t *testing.T) {
-	c, hosts := losing(t, 1, false)
-	for _, h := range hosts[:3] {
-		h.later(0, func() { _ = h.node.TrustDisk() })
+	for seed := range uint64(8) {
+		holderRestarts, restRestart, restAreCopies := seed&1 != 0, seed&2 != 0, seed&4 != 0
+		c, hosts := losing(t, seed, false)
+		c.encode = true
+		rest, holder, held := hosts[:3], hosts[4], hosts[4].applied
+		trust := func() {
+			for _, h := range rest {
+				h.later(time.Second, func() { _ = h.node.TrustDisk() })
+			}
+			mustCommit(t, rest[0], 5*time.Second)
+			c.run(2 * time.Second)
+		}
+		trust()
+		for range 2000 {
+			mustCommit(t, rest[0], 3*time.Second)
+		}
+		for _, h := range rest {
+			if restAreCopies {
+				h.disk = store.Memory{}
+			}
+			if restAreCopies || restRestart {
+				h.start()
+				trust()
+			}
+		}
+		term := rest[0].node.Status().Term
+		if clear(c.cut); holderRestarts {
+			holder.start()
+			holder.stuck = true
+		}
+		c.run(5 * time.Second)
+		mustCommit(t, rest[0], 3*time.Second)
+		if status := holder.node.Status(); status.Snapshot > held || !status.Diverged || rest[0].node.Status().Term != term {
+			t.Fatalf("seed %d:%s", seed, (&storm{cluster: c}).describe())
+		}
 	}
-	for range 2000 {
-		mustCommit(t, hosts[0], 3*time.Second)
+}
+
+// A controller that merely fell behind holds nothing that a leap has lost.
+func TestAControllerThatMissedALeapFollows(t *testing.T) {
+	for seed := range uint64(8) {
+		c, leader := running(t, seed, 3)
+		absent, restarted := c.others(leader)[0], c.others(leader)[1]
+		c.run(time.Second)
+		if absent.crash(); seed&1 != 0 {
+			mustCommit(t, leader, time.Second)
+		}
+		restarted.start()
+		restarted.later(time.Second, func() { _ = restarted.node.TrustDisk() })
+		for range 2000 {
+			mustCommit(t, leader, 3*time.Second)
+		}
+		absent.start()
+		mustCommit(t, absent, 3*time.Second)
 	}
-	holder := hosts[4]
-	held := holder.applied
-	clear(c.cut)
-	c.run(5 * time.Second)
-	mustCommit(t, hosts[0], 3*time.Second)
-	overwritten := holder.node.Status().Snapshot > held
-	if overwritten == holder.node.Status().Diverged {
-		t.Fatalf("it should either stop or follow:%s", (&storm{cluster: c}).describe())
-	}
-	openbug.Expect(t, "a lost history is overwritten in silence once the others have compacted past it", overwritten, "its holder took their snapshot")
 }
 
 // outliveHolders stops the holders of [losing], trusts the other three disks, and lets those commit.

@@ -42,8 +42,9 @@ type envelope struct {
 	Answer   *answer   `cbor:"8,keyasint,omitempty"`
 	Forward  *forward  `cbor:"9,keyasint,omitempty"`
 	Change   *change   `cbor:"10,keyasint,omitempty"`
-	// Members goes with a snapshot.
+	// Members and Leaps go with a snapshot.
 	Members *Membership `cbor:"11,keyasint,omitempty"`
+	Leaps   []Leap      `cbor:"18,keyasint,omitempty"`
 	// Carried is as in [Node.carriedIn].
 	Carried uint64 `cbor:"15,keyasint,omitempty"`
 	// CarriedTo goes with an answer, and is as in [Node.carriedTo].

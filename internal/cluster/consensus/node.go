@@ -27,9 +27,10 @@ type Node struct {
 	log      *memoryLog
 	ballot   Ballot
 	applied  position
-	members  Membership // as of applied
-	peers    []*peer    // in order of id
-	offered  map[uint64]Membership
+	members  Membership          // as of applied
+	leaps    []Leap              // likewise
+	peers    []*peer             // in order of id
+	offered  map[uint64]Snapshot // what came beside each snapshot that Raft has yet to judge
 	distrust bool
 
 	queue     []command
@@ -55,7 +56,7 @@ func New(now mono.Time, config Config, stored Stored, ports Ports) *Node {
 		config: config, ports: ports, outbox: outbox{collected: now},
 		random: rand.New(rand.NewPCG(config.Boot, uint64(config.Self))), //nolint:gosec // seeded, so that runs replay
 		now:    now, urgent: true,
-		ballot: stored.Ballot, offered: map[uint64]Membership{},
+		ballot: stored.Ballot, offered: map[uint64]Snapshot{},
 	}
 	n.clock.Set(now, config.Clock)
 	n.log = &memoryLog{node: n}

@@ -155,7 +155,7 @@ func (n *Node) Receive(now mono.Time, m *Message) {
 	switch {
 	case n.raft == nil:
 	case m.raft != nil:
-		n.step(m.raft, e.Members)
+		n.step(m.raft, e)
 	case !n.leading():
 	case e.Forward != nil && p.forwards.Accept(e.Forward.Serial):
 		for _, command := range e.Forward.Commands {

@@ -49,7 +49,7 @@ func (n *Node) stopRaft() {
 }
 
 // step gives Raft a peer's message, unless it must not see it.
-func (n *Node) step(m *raftpb.Message, members *Membership) {
+func (n *Node) step(m *raftpb.Message, e *envelope) {
 	if m.GetTo() != n.seat.raftID() {
 		return
 	}
@@ -88,15 +88,15 @@ func (n *Node) step(m *raftpb.Message, members *Membership) {
 			n.distrust = true // the leader counts on entries that a trusted disk had lost
 			return
 		}
-		if current && n.contradicts(m) {
+		if current && n.contradicts(m, e.Leaps) {
 			n.doubt()
 			return
 		}
 		if len(m.GetEntries()) > 0 && n.congested() {
 			return
 		}
-		if members != nil {
-			n.offered[m.GetSnapshot().GetMetadata().GetIndex()] = *members
+		if e.Members != nil {
+			n.offered[m.GetSnapshot().GetMetadata().GetIndex()] = Snapshot{Members: *e.Members, Leaps: e.Leaps}
 		}
 	default:
 	}
@@ -211,6 +211,7 @@ func (n *Node) stored(responses []*raftpb.Message) {
 }
 
 func (n *Node) apply(e *raftpb.Entry) {
+	n.noteLeap(e.GetTerm())
 	n.applied = position{Term: e.GetTerm(), Index: e.GetIndex()}
 	n.snapshots.grown += len(e.GetData()) + entryOverhead
 	switch {

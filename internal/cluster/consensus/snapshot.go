@@ -42,7 +42,7 @@ func (n *Node) capture() {
 		return
 	}
 	s.grown = 0
-	s.taking = &Snapshot{Index: n.applied.Index, Term: n.applied.Term, Members: n.members}
+	s.taking = &Snapshot{Index: n.applied.Index, Term: n.applied.Term, Members: n.members, Leaps: n.leaps}
 	index := n.applied.Index
 	n.outbox.add(func(m Machine) { m.Capture(index) })
 }
@@ -89,7 +89,8 @@ func (n *Node) staged(snapshot *Snapshot, err error) {
 // install takes a snapshot that Raft has accepted from the leader.
 func (n *Node) install(received *raftpb.Snapshot) {
 	index := received.GetMetadata().GetIndex()
-	s := &Snapshot{Index: index, Term: received.GetMetadata().GetTerm(), Members: n.offered[index], Data: received.GetData()}
+	s := new(n.offered[index])
+	s.Index, s.Term, s.Data = index, received.GetMetadata().GetTerm(), received.GetData()
 	n.log.reset(s)
 	n.writer.install(s)
 }
@@ -97,7 +98,7 @@ func (n *Node) install(received *raftpb.Snapshot) {
 // restore brings the machine up to the log's snapshot.
 func (n *Node) restore() {
 	s := n.log.snapshot
-	n.applied, n.snapshots.grown = position{Term: s.Term, Index: s.Index}, 0
+	n.applied, n.leaps, n.snapshots.grown = position{Term: s.Term, Index: s.Index}, s.Leaps, 0
 	n.outbox.add(func(m Machine) { m.Restore(s.Index, s.Data) })
 	n.reconfigured(s.Members)
 }
@@ -109,7 +110,7 @@ func (n *Node) sendSnapshot(p *peer, m *raftpb.Message) {
 		return
 	}
 	p.snapshotDue = n.now.Add(snapshotPatience + time.Duration(len(s.Data))*time.Second/slowestTransfer)
-	n.send(p, envelope{Members: &s.Members}, m)
+	n.send(p, envelope{Members: &s.Members, Leaps: s.Leaps}, m)
 }
 
 // expireSnapshots lets the leader try again. Raft ignores the report about a

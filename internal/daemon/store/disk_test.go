@@ -74,7 +74,7 @@ func TestTheDiskAgreesWithTheSimulatedOne(t *testing.T) {
 		var batches []*consensus.Batch
 		if random.IntN(4) == 0 {
 			first += 1 + random.Uint64N(last-first+3)
-			b.Snapshot = &consensus.Snapshot{Index: first, Term: term, Data: fmt.Append(nil, "state ", first)}
+			b.Snapshot = &consensus.Snapshot{Index: first, Term: term, Data: fmt.Append(nil, "state ", first), Leaps: []consensus.Leap{{Index: first, From: 1, To: term}}}
 			if b.Reset = first > last || random.IntN(4) == 0; b.Reset {
 				last = first
 			} else {

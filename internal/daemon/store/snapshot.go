@@ -28,6 +28,7 @@ type snapshotRecord struct {
 	Index    uint64               `json:"Index"`
 	Term     uint64               `json:"Term"`
 	Members  consensus.Membership `json:"Members"`
+	Leaps    []consensus.Leap     `json:"Leaps,omitempty"`
 	File     string               `json:"File"`
 	Checksum uint32               `json:"Checksum"`
 }
@@ -60,7 +61,7 @@ func (d *Disk) stage(s *consensus.Snapshot) (snapshotRecord, error) {
 		return record, err
 	}
 	record = snapshotRecord{
-		Index: s.Index, Term: s.Term, Members: s.Members,
+		Index: s.Index, Term: s.Term, Members: s.Members, Leaps: s.Leaps,
 		File: filepath.Base(file.Name()), Checksum: crc32.Checksum(s.Data, castagnoli),
 	}
 	d.files.Lock()
@@ -80,7 +81,7 @@ func (d *Disk) readSnapshot(record snapshotRecord) (*consensus.Snapshot, error) 
 	if errors.Is(err, fs.ErrNotExist) || err == nil && crc32.Checksum(data, castagnoli) != record.Checksum {
 		err = fmt.Errorf("%s is missing or %w", record.File, ErrDamaged)
 	}
-	return &consensus.Snapshot{Index: record.Index, Term: record.Term, Members: record.Members, Data: data}, err
+	return &consensus.Snapshot{Index: record.Index, Term: record.Term, Members: record.Members, Leaps: record.Leaps, Data: data}, err
 }
 
 // sweep removes the snapshots older than the one in force. Any that it cannot
