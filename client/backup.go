@@ -12,11 +12,18 @@ import (
 
 // fullestBackup has every controller begin a stale backup, and keeps the one that holds most.
 // Its freshness names the controllers that it could not be compared with.
-func fullestBackup(trying context.Context, endpoints []endpoint, open opener, history *history) *opened {
-	begun, failures := make([]*opened, len(endpoints)), make([]*Error, len(endpoints))
+func (p *pool) fullestBackup(trying context.Context, endpoints []endpoint, open opener, history *history) *opened {
+	begun, failures := make([]*offer, len(endpoints)), make([]*Error, len(endpoints))
 	var all sync.WaitGroup
 	for index := range endpoints {
-		all.Go(func() { begun[index], failures[index] = open(trying, index) })
+		all.Go(func() {
+			account := make(chan *pb.ListControllersResponse, 1)
+			all.Go(func() { account <- p.ownAccount(trying, endpoints[index]) })
+			first, failure := open(trying, index)
+			if failures[index] = failure; failure == nil {
+				begun[index] = &offer{first, <-account}
+			}
+		})
 	}
 	all.Wait()
 
@@ -25,14 +32,14 @@ func fullestBackup(trying context.Context, endpoints []endpoint, open opener, hi
 		if failure != nil {
 			history.add(&attempt{index: index, failure: failure})
 		}
-		if failure != nil || begun[index].backup().GetFreshness() == nil { // an earlier release does not say what it holds
+		if failure != nil || begun[index].earlier() {
 			uncompared = append(uncompared, endpoints[index].address)
 		}
 	}
-	if begun = slices.DeleteFunc(begun, func(o *opened) bool { return o == nil }); len(begun) == 0 {
+	if begun = slices.DeleteFunc(begun, func(o *offer) bool { return o == nil }); len(begun) == 0 {
 		return nil
 	}
-	best := slices.MaxFunc(begun, func(a, b *opened) int { return slices.Compare(reach(a.backup()), reach(b.backup())) })
+	best := fullest(begun)
 	for _, other := range begun {
 		if other != best {
 			_ = other.Close()
@@ -43,10 +50,48 @@ func fullestBackup(trying context.Context, endpoints []endpoint, open opener, hi
 	if piece.GetFreshness().GetStale() && len(uncompared) > 0 {
 		piece.Freshness.Reason += "; it could not be compared with " + strings.Join(uncompared, ", ")
 	}
-	return best
+	return best.opened
 }
 
-func (o *opened) backup() *pb.BackupResponse { return o.first.(*pb.BackupResponse) }
+// offer is a backup that has begun, and what its controller says of itself, if anything.
+type offer struct {
+	*opened
+	account *pb.ListControllersResponse
+}
+
+func (p *pool) ownAccount(ctx context.Context, of endpoint) *pb.ListControllersResponse {
+	ctx, _ = p.authorize(ctx)
+	account, _ := pb.NewSplayClient(of.Client).ListControllers(ctx, &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STALE})
+	return account
+}
+
+func (o *offer) backup() *pb.BackupResponse { return o.first.(*pb.BackupResponse) }
+
+// earlier reports whether it is an earlier release's, which saves only what it has applied, and does not say where its log ends.
+func (o *offer) earlier() bool { return o.backup().GetFreshness() == nil }
+
+func (o *offer) applied() (index uint64) {
+	for _, row := range o.account.GetControllers() { // only its own has any
+		index = max(index, row.GetApplied())
+	}
+	return index
+}
+
+// fullest returns the offer that holds most. What is applied is committed, so an earlier release's holds all that counts
+// of any log which ends no later. But it cannot be of a cluster that has gone on to format 2.
+func fullest(offers []*offer) *offer {
+	best := slices.MaxFunc(offers, func(a, b *offer) int { return slices.Compare(reach(a.backup()), reach(b.backup())) })
+	if !best.earlier() && !best.backup().GetFreshness().GetStale() || best.account.GetFormat() > 1 {
+		return best
+	}
+	end := best.backup().GetLogIndex()
+	for _, o := range offers {
+		if o.earlier() && o.applied() >= end {
+			best, end = o, o.applied()
+		}
+	}
+	return best
+}
 
 // reach orders backups by how much they hold, as Raft orders logs. A fresh one holds all.
 func reach(piece *pb.BackupResponse) []uint64 {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"testing"
@@ -29,6 +30,35 @@ func TestAStaleBackupIsOfTheControllerThatHoldsMost(t *testing.T) {
 	defer stream.Close()
 	if piece := must(stream.Receive()); string(piece.GetData()) != "most" || !strings.Contains(piece.GetFreshness().GetReason(), down) {
 		t.Errorf("got %v", piece)
+	}
+}
+
+func (f *fake) ListControllers(context.Context, *pb.ListControllersRequest) (*pb.ListControllersResponse, error) {
+	return cmp.Or(f.account, &pb.ListControllersResponse{}), nil
+}
+
+func TestAStaleBackupDuringAnUpgradeIsOfAnEarlierReleaseThatHoldsMost(t *testing.T) {
+	earlier := func(name string, applied uint64) string {
+		account := &pb.ListControllersResponse{Controllers: []*pb.Controller{{Applied: applied}, {}}}
+		return (&fake{behave: works, backup: &pb.BackupResponse{Data: []byte(name)}, account: account}).start(t, cluster)
+	}
+	upgraded := func(format uint32, stale bool, index uint64) string {
+		piece := &pb.BackupResponse{Data: []byte("upgraded"), Freshness: &pb.Freshness{Stale: stale}, Era: 1, LogTerm: 2, LogIndex: index}
+		return (&fake{behave: works, backup: piece, account: &pb.ListControllersResponse{Format: format}}).start(t, cluster)
+	}
+	behind, ahead := earlier("behind", 10), earlier("ahead", 20)
+	for i, c := range []struct{ third, want string }{
+		{earlier("between", 15), "ahead"},
+		{upgraded(1, true, 15), "ahead"},
+		{upgraded(1, true, 21), "upgraded"},
+		{upgraded(1, false, 0), "upgraded"},
+		{upgraded(2, true, 15), "upgraded"}, // so the others are from before a restore
+	} {
+		stream := must(dial(t, time.Minute, behind, ahead, c.third).Backup(t.Context(), &pb.BackupRequest{Stale: true}))
+		if got := string(must(stream.Receive()).GetData()); got != c.want {
+			t.Errorf("case %d: got the backup of %q, want that of %q", i, got, c.want)
+		}
+		_ = stream.Close()
 	}
 }
 

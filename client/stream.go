@@ -120,7 +120,7 @@ func (p *pool) begin(ctx context.Context, spec connect.Spec, request any, like p
 	}
 	round := p.firstToBegin
 	if backup, _ := request.(*pb.BackupRequest); backup.GetStale() {
-		round = fullestBackup
+		round = p.fullestBackup
 	}
 	for {
 		if o := round(trying, endpoints, open, history); o != nil {
