@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"splay/test/openbug"
 )
 
 // five holds the configurations of five controllers. The first founders of them found a
@@ -175,6 +177,23 @@ func TestARevocationJustBeforeAPowerCutIsKnownWithoutAMajority(t *testing.T) {
 		second, _ := f.try("controllers --stale --timeout 2s --controllers " + f.addresses[1])
 		return strings.Contains(first+second, "has been revoked")
 	})
+}
+
+func TestARevocationThatOnlySilentControllersHoldStopsTrust(t *testing.T) {
+	f := newFive(t, 3)
+	f.awaitVoters(3)
+	f.kill(1)
+	f.write("olga.token", regexp.MustCompile(`splay1\.\S+`).FindString(f.run("tokens create olga --role operator")))
+	f.run("tokens revoke founder --token-file olga.token")
+	f.kill(2, 3)
+	if err := os.RemoveAll(filepath.Join(f.dir, "c2")); err != nil {
+		t.Fatal(err)
+	}
+	f.boot(1)
+	f.boot(2)
+	f.shows("controllers --stale --controllers "+f.addresses[0], "has an empty disk, and waits to hear from a leader or from controllers [3]")
+	output, code := f.try("controllers trust-disk 1 --controllers " + f.addresses[0])
+	openbug.Expect(t, "a revoked operator.token trusts a disk that missed its revocation", code == 0, output)
 }
 
 func TestTrustIsGivenThroughAControllerWithAnEmptyDisk(t *testing.T) {

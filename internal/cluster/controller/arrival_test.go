@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"splay/internal/cluster/state"
-	"splay/test/openbug"
 )
 
 func TestACallThatAFrozenControllerFindsIsAsOldAsTheFreeze(t *testing.T) {
@@ -30,18 +29,4 @@ func TestACallThatAFrozenControllerFindsIsAsOldAsTheFreeze(t *testing.T) {
 	expect("just after it has caught up", 0)
 	c.run(time.Second)
 	expect("later", 1)
-}
-
-func TestAStarvedControllerTakesSomeCallForANewOne(t *testing.T) {
-	c := newCluster(t, 1, testSite(1))
-	starved, refused := c.follower(), true
-	for range 5 {
-		starved.stuck = true
-		c.run(350 * time.Millisecond)
-		starved.stuck = false
-		c.run(250 * time.Millisecond)
-		_, delayed := starved.Arrival(c.now)
-		refused = refused && delayed
-	}
-	openbug.Expect(t, "a starved controller refuses every trust-disk", refused, "every call that came after it woke was taken for an old one")
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/tidwall/btree"
 )
@@ -113,14 +114,24 @@ func (c *connection) Close() error {
 	return c.Conn.Close()
 }
 
-type connectionKey struct{}
+type (
+	connectionKey struct{}
+	acceptedKey   struct{}
+)
 
 // WithConnection is the ConnContext of a server whose listener has a [Limit].
 func WithConnection(ctx context.Context, conn net.Conn) context.Context {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
-	return context.WithValue(ctx, connectionKey{}, conn)
+	return context.WithValue(context.WithValue(ctx, connectionKey{}, conn), acceptedKey{}, time.Now())
+}
+
+// justConnected reports whether a call's connection was accepted less than [promptly] ago. The TLS
+// handshake came after that and needed an answer from here, so the call was sent later still.
+func justConnected(ctx context.Context) bool {
+	accepted, _ := ctx.Value(acceptedKey{}).(time.Time)
+	return time.Since(accepted) < promptly
 }
 
 // Exempt takes another controller's stream out of the [Limit]'s count.

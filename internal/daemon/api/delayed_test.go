@@ -10,7 +10,7 @@ import (
 )
 
 func TestAControllerThatHasJustWokenNeitherTrustsADiskNorStepsDown(t *testing.T) {
-	s, ctx := &service{}, context.WithValue(t.Context(), callerKey{}, caller{turn: &turn{delayed: true}})
+	s, ctx := &service{}, context.WithValue(t.Context(), callerKey{}, caller{turn: &turn{info: new(connect.CallInfo), delayed: true}})
 	_, trusted := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: 1})
 	_, stepped := s.StepDown(ctx, &pb.StepDownRequest{})
 	if connect.CodeOf(trusted) != connect.CodeUnavailable || connect.CodeOf(stepped) != connect.CodeUnavailable {

@@ -4,3 +4,6 @@ import "splay/internal/cluster/state"
 
 // NoteHail has the server hear a forgotten node, which a simulated site cannot have.
 func (s *Server) NoteHail(who state.Former, spec state.NodeSpec) { s.service.hails.note(who, spec) }
+
+// Config returns what the server was made with.
+func (s *Server) Config() Config { return s.service.Config }

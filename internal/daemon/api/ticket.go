@@ -45,6 +45,8 @@ type turn struct {
 	// and whether it may have lain in this controller's sockets for long.
 	before  state.Ticket
 	delayed bool
+	// newlySent says that its connection shows it not to have lain there, though before still dates from the delay.
+	newlySent bool
 	// fresh is until when the caller of a bare call is surely waiting.
 	fresh time.Time
 }
@@ -58,7 +60,7 @@ func (s *service) arrive(ctx context.Context, info *connect.CallInfo) (*turn, er
 		if err := s.Backend.Do(ctx, func(now mono.Time, c *controller.Controller) { t.before, t.delayed = c.Arrival(now) }); err != nil {
 			return nil, errNotServing.WithCause(err)
 		}
-		t.bare = text == ""
+		t.bare, t.newlySent = text == "", justConnected(ctx)
 		if before, err := strconv.ParseUint(info.RequestHeader().Get(arrivedHeader), 10, 64); err == nil {
 			t.before.Number = min(t.before.Number, before)
 		} else if t.bare && !t.delayed {
@@ -76,8 +78,10 @@ func (s *service) arrive(ctx context.Context, info *connect.CallInfo) (*turn, er
 func (t *turn) mayBeAbandoned() bool { return t.bare && !time.Now().Before(t.fresh) }
 
 // refuseIfDelayed is for a change that has no place in the log, so that nothing shows what has overtaken it.
+// The refusal ends the connection, so that a caller who still waits shows it by connecting again.
 func (t *turn) refuseIfDelayed() error {
-	if t.delayed {
+	if t.delayed && !t.newlySent {
+		t.info.ResponseHeader().Set("Connection", "close")
 		return connect.NewError(connect.CodeUnavailable, "this controller has just been held up, so the call may be an old one; check that it is still wanted")
 	}
 	return nil

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
 	"splay/internal/base/mono"
@@ -107,12 +109,15 @@ func (s *service) RevokeToken(ctx context.Context, q *pb.RevokeTokenRequest) (*p
 	}
 	defer s.forgetLatest()
 	revoke := state.Command{RevokeToken: &state.RevokeToken{ID: q.GetId()}}
-	if _, err = s.propose(ctx, revoke); err == nil {
-		// A disk records that an entry is committed only with the next one, and TrustDisk judges tokens
-		// by what restarted disks record. The revocation stands even if this repeat fails.
-		_, _ = s.commit(ctx, revoke)
+	if _, err := s.propose(ctx, revoke); err != nil {
+		return nil, err
 	}
-	return &pb.RevokeTokenResponse{}, err
+	// A disk records that an entry is committed only with the next one, and TrustDisk judges tokens
+	// by what restarted disks record. So the revocation is not whole until it has been repeated.
+	if _, err := s.commit(ctx, revoke); err != nil {
+		return nil, connect.NewError(connect.CodeUnknown, "the token is revoked, but controllers that restart without a majority may not know it; revoke it again").WithCause(err)
+	}
+	return &pb.RevokeTokenResponse{}, nil
 }
 
 func (s *service) WhoAmI(ctx context.Context, _ *pb.WhoAmIRequest) (*pb.WhoAmIResponse, error) {
