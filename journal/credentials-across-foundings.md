@@ -25,4 +25,4 @@ This is still so. A thief's copy is the same bytes as the operator's, and a foun
 | Revoke it when a node of an earlier era hails | The thief can act before any node does, and one stolen node's key would lock the operator out of a new site. |
 | `found` makes the first token, and `init` none | This would end it, but every script that installs a site would have to fetch the token from a controller. |
 
-`TestARevokedFirstTokenStaysRevokedInASecondFounding` shows it, and is expected to fail.
+The last release documents that `init`'s token works after a founding with its key. A second founding has the same inputs as that first one, so no fix is possible that keeps such scripts working. `TestARevokedFirstTokenStaysRevokedInASecondFounding` shows it, and is expected to fail.

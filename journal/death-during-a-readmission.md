@@ -21,6 +21,8 @@ Before format 2 a readmission still takes two steps, but the second no longer wa
 
 **Cost.** A new kind of entry, from format 2. The arrival of a moved controller causes one more election, of two round trips.
 
-**Not covered.** Before format 2 the first fault remains. `TestADeathDuringAReadmissionLeavesAMajorityBeforeFormat2` shows that, and is expected to fail. A gap that was left in format 2 has [its own entry](readmission-known-to-one.md).
+**No fix is possible before format 2**, where the first fault remains. The dead controller may return on c5e4e74, and any other may be rolled back to it, so the log can hold only the changes which that release applies alike: add, remove, promote and readmit. It takes the new entry for a change that leaves the old seat in place, so the members would count different voters. Of its four, every one that gives a new seat gives it without a vote, and Raft takes one change at a time, so a death can always fall between two entries. The only other course is to readmit nobody while one is dead. That leaves three voters of five until an operator comes, where a readmission leaves three of four for milliseconds. `TestADeathDuringAReadmissionLeavesAMajorityBeforeFormat2` shows the fault, and is expected to fail.
+
+A gap that was left in format 2 has [its own entry](readmission-known-to-one.md).
 
 **Tests.** `TestADeathDuringAReadmissionLeavesAMajority`, `TestAReadmittedControllerGetsItsVoteBackThoughNobodySettles`, `TestANewSeatOfARunningVoterBeginsInALaterTerm` and the storms `TestKeptVotesAmongFaults` and `TestKeptVotesAmongMoves`, all in `consensus`.

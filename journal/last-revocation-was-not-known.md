@@ -10,6 +10,6 @@
 
 **Cost.** A revocation takes one more commit.
 
-**Not covered.** If the majority is lost between the two commits, the revocation is still answered as made, since it is, and the gap remains for it.
+At first a revocation was answered as made even if the second commit failed, which left the gap for a power cut between the two. Its outcome is now unknown then, so clients repeat it, and the command exits with 3 if no repeat succeeds. `TestARevocationWhoseRepeatFailsIsNotAnsweredAsMade` in `api` shows that.
 
 **Test.** `TestARevocationJustBeforeAPowerCutIsKnownWithoutAMajority` in `test/e2e`.

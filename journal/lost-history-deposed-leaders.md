@@ -13,6 +13,6 @@
 
 **Cost.** Beside a majority of an earlier release, each holder still causes up to two elections at each start.
 
-**Not covered.** A controller that has no leader while a holder is asking may hear of the lost membership and take it for the newest. It cannot tell that from being a former member itself. [That can stop the cluster](lost-membership-stopped-a-majority.md).
+**Not covered then.** A controller that had no leader while a holder was asking could take the lost membership for the newest. That has [its own fix](lost-membership-stopped-a-majority.md).
 
 **Test.** `TestTheHoldersOfALostHistoryDoNotDeposeLeadersForEver` in `consensus`. It fails without either part.

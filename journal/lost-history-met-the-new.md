@@ -15,6 +15,6 @@ The test then showed a third form. A holder that was only cut off has no reason 
 
 **Cost.** After a `trust-disk`, Raft's term has 16 digits in the logs and in `splay_raft_term`. No format changes, and earlier releases take such terms.
 
-**Not covered.** If the new history has been compacted past the holder's end, the holder takes its snapshot and says nothing, as before. If both histories have leapt, a clock that is wrong by more than the time between the two can still stop the wrong side.
+**Not covered.** A history that has been compacted past the holder's end needed [a further fix](lost-history-was-overwritten.md). If both histories have leapt, a clock that is wrong by more than the time between the two can still stop the wrong side.
 
 **Test.** `TestTheHolderOfALostHistoryStopsAndTheRestGoOn` in `consensus`. It fails without any one of the leap, the date and the new check.

@@ -8,6 +8,6 @@
 
 **Cost.** `trust-disk` takes up to a second longer for each controller while another does not answer.
 
-**Not covered.** A revocation that only silent controllers hold cannot be known.
+**No fix is possible** for a revocation that only silent controllers hold. Those that answer hold just what they would if it had never been made, and the last release documents that `operator.token` then restores the majority. To refuse the one is to refuse the other. A revocation is on a majority of disks, so this also takes a disk that was wiped or rolled back. `TestARevocationThatOnlySilentControllersHoldStopsTrust` shows it, and is expected to fail.
 
-**Test.** `TestARevokedFirstTokenTrustsNoEmptyDisk` in `test/e2e`.
+**Test.** `TestARevokedFirstTokenTrustsNoEmptyDisk` in `test/e2e`. It fails without the fix.

@@ -7,7 +7,7 @@
 Both are now narrower.
 
 - **A second cluster** was stopped only by a node that called one of its addresses. The true leader now also sends its membership once a second to every former member whose address it has, from its configuration or from the memberships that it has seen since it started. A receiver that is left out of it treats that as a witness, and its cluster loses its leader for good.
-- **Lost history** went unreported, and the controller that still held it took part with a log that Raft could not mend. Each question now names the asker's last applied entry. A voter that has applied another entry in its place, under a later term, says so. The asker then stops taking part, keeps its disk, and tells the operator to save it with `splay backup --stale`. This is not seen once the others have compacted their logs past that entry.
+- **Lost history** went unreported, and the controller that still held it took part with a log that Raft could not mend. Each question now names the asker's last applied entry. A voter that has applied another entry in its place, under a later term, says so. The asker then stops taking part, keeps its disk, and tells the operator to save it with `splay backup --stale`. It took [a further fix](lost-history-was-overwritten.md) to see this once the others have compacted their logs past that entry.
 
 **Cost.** A leader tries one connection a second to each former member that it knows of.
 
