@@ -12,4 +12,6 @@ Having the node ignore an early order was not possible, since an order to stop d
 
 Until an upgrade is finished there are no claims, so the state counts the limit from the placement, and a job whose node was unheard just then failed for time. An independent tester (a model) found that on real processes. A node learns of a job only in the answer to a request. So if the leader knows that none of a job's nodes has been heard since the placement, it now counts from the return of the first. `TestUntilAnUpgradeEndsALateCommandHasItsWholeLimit` shows that. It is kept in the leader's memory, since format 1 has no place for it that c5e4e74 would apply alike. So a change of leader loses it, and it misses a node that was heard in the half second before the placement, or is silent for under 2 s. A wider window would give a second limit to jobs that had begun. `TestUntilAnUpgradeEndsANewLeaderKnowsThatACommandIsLate` shows the first of these, and is expected to fail.
 
+No full fix is possible before format 2. A controller of c5e4e74 may lead at any time, and it counts from the placement. The only entry of format 1 that moves a limit moves those of all jobs, so nothing can be logged that would hold it back for one. An upgraded successor sees the same state whether the node fell silent before it learned of the job or after. Only the node's first request on its return tells them apart, and that may go to a server of c5e4e74, which does not pass it on. Passing it on where both are upgraded would narrow the bug at the price of a new message that is useless once the upgrade ends, and was not built.
+
 `TestATimeLimitCountsFromTheLastRepeatOfAClaim`, `TestACommandThatIsHeldUpPastItsStopNeverBegins` and `TestACommandThatBeginsLateRepeatsItsClaimUntilItIsHeard` show it.

@@ -10,4 +10,6 @@
 
 **Still open.** Under format 1 a task that its node stops is lost, and the job runs again, which is worse than running late. So after a long outage in the middle of an upgrade, the job runs on until the upgrade ends. `TestUntilAnUpgradeEndsAJobKeepsItsLimitThroughALongOutage` shows that, and is expected to fail.
 
+No full fix is possible. In format 1 a controller of c5e4e74 may be the first to lead after the outage, and it logs the step as skipped. From then on every applier, that release's included, ignores an order to stop the job for time before its shifted deadline. So even a leader to which the node had told the true age could use only what format 1 has: a skip back, which takes the time from every job, or a cancellation, which records a false outcome. An upgraded leader could hold the skip back and ask the nodes, but an old one that took over would then count the step, and kill healthy jobs if a clock was wrong.
+
 **The test** of the fix is `TestAJobFromBeforeAnUpgradeKeepsItsLimitThroughALongOutage` in `runner`.
