@@ -59,7 +59,10 @@ func TestAStarvedControllerTakesSomeCallForANewOne(t *testing.T) {
 	plain := func(procedure, body string) string {
 		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+address+procedure, strings.NewReader(body)))
 		request.Header = http.Header{"Authorization": {"Bearer " + s.Cluster.Sign(auth.Founder)}, "Content-Type": {"application/json"}}
-		response := must(transport.RoundTrip(request))
+		response, err := transport.RoundTrip(request)
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer response.Body.Close()
 		return string(must(io.ReadAll(response.Body)))
 	}
