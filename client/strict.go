@@ -32,7 +32,10 @@ func needsUpgrade(request any) bool {
 	case *pb.ListNodesRequest:
 		return q.GetOutOfService()
 	case *pb.EnrolRequest:
-		return q.GetMode() != pb.NodeMode_NODE_MODE_UNSPECIFIED
+		// These come from a node that is enrolled already. Controllers that know the modes may lack them, and
+		// must take the rest.
+		optional := q.GetByCommand() || q.GetCertified() || q.GetSettledIn() != 0 || q.GetForeignGpus() != 0 || len(q.GetFloored()) > 0
+		return q.GetMode() != pb.NodeMode_NODE_MODE_UNSPECIFIED && !optional
 	}
 	return false
 }

@@ -79,7 +79,13 @@ func TestEveryOptionThatTheLastReleaseLacksWaitsForTheUpgrade(t *testing.T) {
 			t.Errorf("%T{%v} would be misread", request, request)
 		}
 	}
-	for _, request := range []proto.Message{&pb.SetCapRequest{CapW: 1}, &pb.ListJobsRequest{Filter: &pb.JobFilter{}}, &pb.EnrolRequest{Model: "H100"}} {
+	const adopt, shadow = pb.NodeMode_NODE_MODE_ADOPT, pb.NodeMode_NODE_MODE_SHADOW
+	for _, request := range []proto.Message{
+		&pb.SetCapRequest{CapW: 1}, &pb.ListJobsRequest{Filter: &pb.JobFilter{}}, &pb.EnrolRequest{Model: "H100"},
+		&pb.EnrolRequest{Mode: adopt, SettledIn: 1}, &pb.EnrolRequest{Mode: adopt, Floored: []uint32{3}},
+		&pb.EnrolRequest{Mode: adopt, Certified: true}, &pb.EnrolRequest{Mode: shadow, ForeignGpus: 1},
+		&pb.EnrolRequest{Mode: shadow, ByCommand: true, Lent: true},
+	} {
 		if needsUpgrade(request) {
 			t.Errorf("%T{%v} would wait for nothing", request, request)
 		}
