@@ -3,8 +3,27 @@ package smilog
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
+
+// likelyGPUs is the most that one node is likely to have.
+const likelyGPUs = 16
+
+// cards counts how often the card behind a GPU's name changes, as its uuid or serial tells.
+type cards struct {
+	latest  map[string]string
+	changes int
+}
+
+func (c *cards) see(name, card string) {
+	if was, seen := c.latest[name]; was != card {
+		if seen {
+			c.changes++
+		}
+		c.latest[strings.Clone(name)] = strings.Clone(card)
+	}
+}
 
 // checkDistinct refuses readings that often differ at one instant: they are of
 // several GPUs, or their timestamps have been rounded.

@@ -13,6 +13,7 @@ import (
 // layout says which cells of a row hold what. A missing one is at −1.
 type layout struct {
 	date, time, gpu, host int
+	unique                int           // what names a GPU among those of all nodes
 	tick                  time.Duration // the unit that the time's heading gives, if any
 	powers                []power       // one, or one for each GPU
 	width, needed         int           // cells in a row, and up to the last that is read
@@ -55,8 +56,9 @@ var (
 		"gpu index", "index", "gpu id", "gpu idx", "uuid", "gpu uuid", "pci bus id", "gpu bus id", "serial", "gpu serial",
 		"gpu", "idx", "device index", "device id", "device",
 	}
-	hostNames = []heading{"hostname", "host", "node"}
-	gpuColumn = regexp.MustCompile(`^gpu [0-9]+$`)
+	uniqueNames = []heading{"uuid", "gpu uuid", "serial", "gpu serial"}
+	hostNames   = []heading{"hostname", "host name", "host", "nodename", "node name", "node", "node id", "machine"}
+	gpuColumn   = regexp.MustCompile(`^gpu [0-9]+$`)
 )
 
 // number returns the number in a heading, which tells one GPU's column from another's.
@@ -121,7 +123,7 @@ func fromHeader(cells, chosen []string) (*layout, error) {
 		}
 		return -1
 	}
-	l := &layout{date: -1, time: -1, gpu: first(gpuNames), host: first(hostNames)}
+	l := &layout{date: -1, time: -1, gpu: first(gpuNames), host: first(hostNames), unique: first(uniqueNames)}
 	if err := l.findPowers(cells, headings, chosen); err != nil || len(l.powers) == 0 {
 		return nil, err
 	}
@@ -190,7 +192,7 @@ var errNoHeader = errors.New("no header, and the fields cannot be told apart; gi
 // fromRow works out the layout of a log with no header from a row that has its
 // units. It returns nothing for a line with no timestamp, which may be a title.
 func fromRow(cells []string) (*layout, error) {
-	l := &layout{date: -1, time: -1, gpu: -1, host: -1, guessed: true}
+	l := &layout{date: -1, time: -1, gpu: -1, host: -1, unique: -1, guessed: true}
 	numbers := 0
 	for i, cell := range cells {
 		_, isDate := parseDate(cell)

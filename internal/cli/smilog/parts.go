@@ -12,6 +12,7 @@ type part struct {
 	earlier          int            // how many came before it
 	first, last, end time.Duration  // its first, its most recently read and its latest time
 	headed           bool           // a header has come since its last reading
+	woven            bool           // its GPUs take turns, so it does not list them one after another
 	index            map[string]int // of its GPUs in the log
 }
 
@@ -35,6 +36,9 @@ func (r *reader) followParts(name string, s Sample) {
 	}
 	if len(p.index) == 0 {
 		p.first, p.end = s.At, s.At
+	}
+	if i, known := p.index[name]; known && i < len(r.log.GPUs)-1 {
+		p.woven = true
 	}
 	p.last, p.end, p.headed = s.At, max(p.end, s.At), false
 }
@@ -66,7 +70,7 @@ func (r *reader) endPart() {
 func (r *reader) isAnothers(name string, s Sample) bool {
 	i, known := r.part.index[name]
 	if !known {
-		return r.part.headed
+		return r.part.headed || r.part.woven
 	}
 	samples := r.log.GPUs[i].Samples
 	at, found := slices.BinarySearchFunc(samples, s, byTime)

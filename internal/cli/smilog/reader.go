@@ -28,6 +28,7 @@ type reader struct {
 	// unknown is the latest line of words before any layout: a title, or a header that names no power.
 	unknown []string
 
+	cards      cards
 	readings   int
 	blank      int // readings that the driver could not give
 	huge       int // those of the blank that are more than a GPU draws, but not a failed sensor's
@@ -39,7 +40,7 @@ type reader struct {
 }
 
 func newReader(options Options) (*reader, error) {
-	r := &reader{options: options, part: part{index: map[string]int{}}}
+	r := &reader{options: options, part: part{index: map[string]int{}}, cards: cards{latest: map[string]string{}}}
 	if r.unit = map[string]float64{"": 1, "W": 1, "mW": 1e-3, "kW": 1e3}[options.Unit]; r.unit == 0 {
 		return nil, fmt.Errorf("--unit: %q is not W, mW or kW", options.Unit)
 	}
@@ -179,6 +180,9 @@ func (r *reader) reading(at time.Duration, cells []string, p *power) error {
 	if err != nil {
 		return err
 	}
+	if u := r.layout.unique; u >= 0 && u < len(cells) {
+		r.cards.see(name, cells[u])
+	}
 	if r.layout.time < 0 {
 		at, r.clock.undated = time.Duration(len(gpu.Samples))*r.options.Interval, true
 	}
@@ -222,9 +226,16 @@ func (r *reader) finish() (*Log, error) {
 	if 10*r.huge > r.readings {
 		return nil, fmt.Errorf("%d of %d readings are over %d W, which no GPU draws; if they are milliwatts, give --unit mW", r.huge, r.readings, mostWatts)
 	}
+	if 10*r.cards.changes > r.readings {
+		return nil, errors.New("one index stands for several GPUs, so the rows are of several nodes; add a hostname column, or give each node a file")
+	}
 	r.endPart()
 	if err := r.sortGPUs(); err != nil {
 		return nil, err
+	}
+	r.log.Joined = slices.ContainsFunc(r.log.GPUs, func(gpu GPU) bool { return gpu.Node != r.log.GPUs[0].Node })
+	if !r.log.Joined && r.layout.host < 0 && len(r.log.GPUs) > likelyGPUs {
+		r.note("took the %d GPUs to be one node's, where jobs in step look like one job; if they are not, add a hostname column", len(r.log.GPUs))
 	}
 	if r.clock.unitless {
 		// Outside these, they are likelier to be milliseconds, or a spreadsheet's days.
@@ -244,7 +255,6 @@ func (r *reader) finish() (*Log, error) {
 	}
 	column, _, _ := strings.Cut(r.layout.powers[0].heading, "[")
 	r.log.Column, r.log.Undated = strings.ToLower(strings.TrimSpace(column)), r.clock.undated
-	r.log.Joined = r.part.earlier > 0
 	return &r.log, nil
 }
 

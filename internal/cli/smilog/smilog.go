@@ -47,7 +47,7 @@ type Log struct {
 	// Undated reports that the times count from an unknown instant, so that they
 	// cannot be set beside another log's.
 	Undated bool
-	// Joined reports that it is several logs, one after another, which name no hosts.
+	// Joined reports that it holds the readings of several nodes.
 	Joined bool
 	// Notes say what was left out or inferred.
 	Notes []string

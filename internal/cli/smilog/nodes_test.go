@@ -1,0 +1,63 @@
+package smilog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// fleet returns 20 s of the rows of some nodes with two GPUs each, node by node. The format is given the time, the node and the GPU.
+func fleet(nodes int, format string) (rows []string) {
+	for node := range nodes {
+		for tick := range 200 {
+			for gpu := range 2 {
+				rows = append(rows, fmt.Sprintf(format, float64(tick)/10+float64(node)/1000, node, gpu))
+			}
+		}
+	}
+	return rows
+}
+
+func TestTheNodesOfOneFileAreToldApart(t *testing.T) {
+	const byUUID = "2025/03/14 10:00:%06.3f, GPU-%d-%d, 300 W\n"
+	for name, text := range map[string]string{
+		"undated, with hosts": "time_s,hostname,index,power_w\n" + strings.Join(fleet(3, "%.3f,n%d,%d,300\n"), ""),
+		"another heading":     "time_s,node_name,index,power_w\n" + strings.Join(fleet(3, "%.3f,n%d,%d,300\n"), ""),
+		"uuids and no header": strings.Join(fleet(3, byUUID), ""),
+		"uuids and a header":  "timestamp, uuid, power.draw [W]\n" + strings.Join(fleet(3, byUUID), ""),
+	} {
+		log, err := Read(strings.NewReader(text), Options{})
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		nodes := map[string]int{}
+		for _, gpu := range log.GPUs {
+			nodes[gpu.Node]++
+		}
+		if len(nodes) != 3 || len(log.GPUs) != 6 || !log.Joined {
+			t.Errorf("%s: the nodes' GPUs are %v, and joined is %v; want three nodes of two", name, nodes, log.Joined)
+		}
+	}
+}
+
+func TestMixedRowsOfUnnamedNodesAreNotSilentlyOneNodes(t *testing.T) {
+	mixed := func(nodes int, format string) string {
+		return strings.Join(slices.Sorted(slices.Values(fleet(nodes, format))), "")
+	}
+	const header, row = "timestamp, index, uuid, power.draw [W]\n", "2025/03/14 10:00:%06.3[1]f, %[3]d, GPU-%[2]d-%[3]d, 300 W\n"
+	if _, err := Read(strings.NewReader(header+mixed(3, row)), Options{}); err == nil || !strings.Contains(err.Error(), "hostname") {
+		t.Errorf("one index for three cards: %v", err)
+	}
+	replaced := mixed(1, row) + strings.NewReplacer("10:00:", "11:00:", "GPU-0-1", "GPU-9-1").Replace(mixed(1, row))
+	if log, err := Read(strings.NewReader(header+replaced), Options{}); err != nil || len(log.GPUs) != 2 || log.Joined {
+		t.Errorf("a card that was replaced: %v", err)
+	}
+	log, err := Read(strings.NewReader(mixed(9, "2025/03/14 10:00:%06.3f, GPU-%d-%d, 300 W\n")), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !strings.Contains(strings.Join(log.Notes, "\n"), "18 GPUs to be one node's") {
+		t.Errorf("the notes are %q", log.Notes)
+	}
+}
