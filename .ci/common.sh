@@ -57,6 +57,7 @@ verdict() {
 live() {
 	local most=$1 program=$2 tests
 	tests=$("$program" -test.list '^Test' | grep -P "$3") || step false "no test of $program matches $3"
+	tests=$(awk '{ print !/AsFastAs/, $0 }' <<<"$tests" | sort -sk1,1 | cut -d' ' -f2) # the longest first
 	shift 3
 	for test in $tests; do
 		while (($(jobs -rp | wc -l) >= most)); do
