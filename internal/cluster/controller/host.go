@@ -91,7 +91,11 @@ func (c *Controller) updateHost() {
 	}
 	slices.Sort(h.touched)
 	for _, id := range slices.Compact(h.touched) {
-		if node := c.state.Node(id); node == nil || node.Revoked {
+		node := c.state.Node(id)
+		if node != nil && node.FailedWatts() > 0 {
+			u.Failed = append(u.Failed, allocator.Failed{Node: id, Feeder: node.Feeder, Watts: node.FailedWatts()})
+		}
+		if node == nil || node.Revoked {
 			u.Removed = append(u.Removed, id)
 		} else {
 			u.Nodes = append(u.Nodes, allocator.Node{

@@ -15,6 +15,19 @@ type failed struct {
 	least site.Watts
 }
 
+// toPeaks returns what some of the node's accelerators need above their floors to be at their peaks.
+func (n *Node) toPeaks(slots site.Slots) site.Watts {
+	return site.Watts(slots.Count()) * n.Hardware.Cost(n.Hardware.Peak-n.Hardware.Floor)
+}
+
+// FailedWatts returns what the node may draw above [Node.Reserved] with no lease.
+func (n *Node) FailedWatts() site.Watts {
+	if n.Margin > 0 {
+		return 0
+	}
+	return n.toPeaks(n.OutOfService &^ n.Floored)
+}
+
 // countFailed enters a node's accelerators that are out of service, or with sign -1 takes them out.
 func (s *State) countFailed(node *Node, sign int) {
 	s.feedersFailed = append(s.feedersFailed, make([]failed, len(s.feeders)-len(s.feedersFailed))...)
@@ -23,7 +36,7 @@ func (s *State) countFailed(node *Node, sign int) {
 		out &^= node.Free()
 	}
 	for _, f := range [...]*failed{&s.failed, &s.feedersFailed[node.Feeder]} {
-		f.peaks += site.Watts(sign*out.Count()) * h.Cost(h.Peak-h.Floor)
+		f.peaks += site.Watts(sign) * node.toPeaks(out)
 		f.least += site.Watts(sign*(out&^node.Free()).Count()) * s.LeastWatts(h)
 	}
 }

@@ -36,6 +36,7 @@ type Host struct {
 	peers   []*peer
 
 	changes changes // of a controller's nodes
+	failed  map[site.NodeID]Failed
 	// Only an allocator has these.
 	replica     *replica
 	controllers []site.ControllerID
@@ -94,7 +95,7 @@ type feeder struct {
 // New returns a Host that is not ready.
 func New(now mono.Time, config Config, ports Ports) *Host {
 	self := lease.Incarnation{ID: config.ID, Boot: config.Boot}
-	h := &Host{self: self, ports: ports, voucher: lease.NewVoucher(self), next: now, spareFrom: spareFrom}
+	h := &Host{self: self, ports: ports, voucher: lease.NewVoucher(self), next: now, spareFrom: spareFrom, failed: map[site.NodeID]Failed{}}
 	h.newLeveller = func() leveller { return level.NewFeeder() }
 	if config.Allocator {
 		h.voucher, h.replica, h.release, h.vocabulary = lease.NewVoteless(self), &replica{}, config.Version, relaysKill
@@ -278,10 +279,15 @@ func (h *Host) Update(now mono.Time, update Update) {
 	for i := range update.Nodes {
 		h.setNode(&update.Nodes[i])
 		h.changes.mark(update.Nodes[i].ID, changed)
+		delete(h.failed, update.Nodes[i].ID)
 	}
 	for _, id := range update.Removed {
 		h.removeNode(id)
 		h.changes.mark(id, changed)
+		delete(h.failed, id)
+	}
+	for _, failed := range update.Failed {
+		h.failed[failed.Node] = failed
 	}
 	h.grow(len(update.Least))
 	for id, least := range update.Least {

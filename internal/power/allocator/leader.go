@@ -71,6 +71,11 @@ func (h *Host) lead(now mono.Time) {
 		}
 		l.loads = append(l.loads, load)
 	}
+	for id, failed := range h.failed {
+		if int(failed.Feeder) < len(l.loads) && !l.hears(id) {
+			l.loads[failed.Feeder].Unheard += failed.Watts
+		}
+	}
 	h.news.Changes = append(h.news.Changes, l.steward.Plan(now, l.loads, &l.health)...)
 }
 
@@ -115,6 +120,11 @@ func (h *Host) callRoll() {
 			h.news.Silent = append(h.news.Silent, n.ID)
 		}
 	}
+}
+
+// hears reports whether a node was in the latest rolls.
+func (l *leader) hears(id site.NodeID) bool {
+	return int(id) < len(l.roll) && l.roll[id].alive && l.ran-l.roll[id].heard <= lease.HeardWithin
 }
 
 // presence returns a node's entry. Silence counts from when it is first looked for.

@@ -60,12 +60,21 @@ type Update struct {
 	Removed []site.NodeID
 	// Least is by feeder, as in [lease.Load], and comes with every change of a node.
 	Least []site.Watts
+	// Failed comes with every change of a node that has such watts, even a revoked one.
+	Failed []Failed
 	// Steering is given to the leader's Host, which passes it to the others.
 	Steering *wire.Steering
 	Reads    []Read
 
 	// Controllers is all that an allocator's Host is ever told: whom to ask for a Book.
 	Controllers []site.ControllerID
+}
+
+// Failed is what a node's failed accelerators may cost above their floors, by its last report.
+type Failed struct {
+	Node   site.NodeID
+	Feeder site.FeederID
+	Watts  site.Watts
 }
 
 // Role is Raft's leadership as this controller sees it.

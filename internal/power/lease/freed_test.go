@@ -6,7 +6,6 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
-	"splay/test/openbug"
 )
 
 // afterAReport frees 4 kW of the second feeder's floors while the first wants every watt.
@@ -39,11 +38,19 @@ func TestWattsThatLeaveAFeedersFloorsWaitForItsFailedAccelerators(t *testing.T) 
 	}
 }
 
+// The node reports 4 kW of failed accelerators as its margin goes, and is never served.
 func TestANodeThatReportsAndFallsSilentKeepsItsPeak(t *testing.T) {
-	goal := afterAReport()
-	goal(0, 0, 0)
-	got := goal(time.Minute, 0, 0)
-	openbug.Expect(t, "a reserved peak is freed before the node is charged", got > 1000, "the other feeder is to have %v, though the node was never served", got)
+	book := &Book{Version: 1, Cap: 9000, Feeders: []Feeder{{Floors: 2000, Reserved: 2000}, {Floors: 6000, Reserved: 6000}}}
+	s, now := &Steward{goals: []site.Watts{1000, 0}}, mono.Time(time.Minute)
+	s.aim(now, book, []Load{{Want: 9000}, {}})
+	book.Release(1, 4000, 0)
+	for _, leader := range []*Steward{s, {goals: []site.Watts{1000, 0}, began: now}} {
+		for _, after := range []time.Duration{0, time.Second, time.Minute} {
+			if leader.aim(now.Add(after), book, []Load{{Want: 9000}, {Unheard: 4000}}); leader.goals[0]+leader.goals[1] > 1000 {
+				t.Errorf("after %v the feeders are to have %v, though the node was never served", after, leader.goals)
+			}
+		}
+	}
 }
 
 func TestReplacingNodesTakesNoWattsFromOtherFeeders(t *testing.T) {

@@ -32,6 +32,9 @@ const (
 	keepFreed = 5 * time.Second
 )
 
+// HeardWithin is how soon the leader hears of every node that is being served.
+const HeardWithin = 600 * time.Millisecond
+
 // Load is what the allocators report of one feeder.
 type Load struct {
 	Census
@@ -45,6 +48,9 @@ type Load struct {
 	Least site.Watts
 	// Stuck is what its nodes' bad accelerators cost beyond their ordered limits. No level lowers that.
 	Stuck site.Watts
+	// Unheard is what the failed accelerators of its silent nodes may cost. No lease charges for
+	// that, so it is left out of every share, as a floor is.
+	Unheard site.Watts
 	// Reached is how many nodes the primary is serving.
 	Reached int
 }
@@ -65,6 +71,7 @@ type Steward struct {
 	deposed map[site.ControllerID]mono.Time // when each last lost a feeder for serving it badly
 
 	goals              []site.Watts // the shares being worked toward
+	unheard            site.Watts   // the sum over the loads that they were last checked against
 	version            uint64       // of the Book that goals were last checked against
 	enrolled           uint64
 	enrolledAt         mono.Time
@@ -83,8 +90,8 @@ type watch struct {
 	missed map[site.ControllerID]mono.Time
 }
 
-// freed follows one feeder's floors. They fall when a node whose peak was reserved reports,
-// which is before its leases show what its failed accelerators cost.
+// freed follows one feeder's floors and unheard watts. They fall when a node whose peak was reserved reports,
+// or a silent one returns, which is before its leases show what its failed accelerators cost.
 type freed struct {
 	floors site.Watts
 	high   site.Watts // the most that they and the stuck watts came to before the recent falls
@@ -141,6 +148,13 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 		return
 	}
 	s.version, s.checkAt = book.Version, now.Add(Renewal)
+	s.unheard = 0
+	for i := range book.Feeders {
+		s.unheard += loads[i].Unheard
+	}
+	if s.unheard > 0 && within(now, s.began, HeardWithin) {
+		return // A new leader has yet to hear of those nodes, and the last one's shares suit them either way.
+	}
 	if book.Enrolled != s.enrolled && s.enrolled != 0 {
 		s.enrolledAt = now
 	}
@@ -148,7 +162,7 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 
 	// Nodes that wait for their floors are likely to be followed by more. Without
 	// room for those too, a stream of enrolments would outrun every recount.
-	spare := book.Usable() - book.Floors()
+	spare := max(book.Usable()-book.Floors()-s.unheard, 0)
 	var waiting, aimed, stuck, least site.Watts
 	var over, short bool
 	claims := make([]claim, len(book.Feeders))
@@ -156,8 +170,9 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 		pending := f.Floors - f.Reserved
 		claims[i] = claim{want: float64(loads[i].Want), favour: loads[i].Favour, floors: float64(f.Floors), stuck: loads[i].Stuck, least: loads[i].Least, limit: math.MaxInt64}
 		if f.Cap != 0 {
-			claims[i].limit = lessRoom(f.Cap-f.Floors, pending, loads[i].Stuck)
-			over = over || s.goals[i] > f.Cap-f.Floors
+			own := max(f.Cap-f.Floors-loads[i].Unheard, 0)
+			claims[i].limit = lessRoom(own, pending, loads[i].Stuck)
+			over = over || s.goals[i] > own
 		}
 		waiting, aimed, stuck, least = waiting+pending, aimed+s.goals[i], stuck+loads[i].Stuck, least+loads[i].Least
 	}
@@ -166,7 +181,7 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	}
 	divided := lessRoom(spare, waiting, stuck)
 	for i, f := range book.Feeders { // what is known to be stuck comes first, and what jobs were admitted on
-		kept := min(s.freed[i].beyond(now, f.Floors, loads[i].Stuck), max(divided-stuck-least, 0))
+		kept := min(s.freed[i].beyond(now, f.Floors+loads[i].Unheard, loads[i].Stuck), max(divided-stuck-least, 0))
 		claims[i].stuck, stuck = claims[i].stuck+kept, stuck+kept
 	}
 	shares := divideAboveStuck(divided, claims)
@@ -199,21 +214,24 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 	if page.Epoch == 0 && page.Floors == 0 || within(now, w.proposed, repropose) {
 		return Change{}, false
 	}
-	change := Change{Step: Open, Feeder: id, Epoch: page.Epoch + 1, Share: min(s.goals[id], page.Charge+book.room(page))}
+	room := min(book.room(page), max(book.Cap-book.Floors()-book.Charges()-s.unheard, 0))
+	change := Change{Step: Open, Feeder: id, Epoch: page.Epoch + 1, Share: min(s.goals[id], page.Charge+room)}
 	if change.Primary, change.Reason = s.primary(now, book, id, load, health); change.Primary == page.Primary {
-		change.Reason = s.inPlace(now, book, id, change.Share)
+		change.Reason = s.inPlace(now, book, id, load, change.Share)
 	}
 	return change, change.Primary.ID != 0 && change.Reason != ""
 }
 
 // inPlace returns why a feeder that keeps its primary should be recounted for a share now, if it should.
-func (s *Steward) inPlace(now mono.Time, book *Book, id site.FeederID, share site.Watts) Reason {
+func (s *Steward) inPlace(now mono.Time, book *Book, id site.FeederID, load *Load, share site.Watts) Reason {
 	page, w := &book.Feeders[id], &s.watches[id]
 	if page.Counting() {
-		// Only a lower cap or rating is worth starting over for.
+		// Only a lower cap or rating is worth starting over for, or watts that a silent node may still draw.
 		switch {
 		case book.cutWaits(page) && share < page.Share:
 			return CapCut
+		case load.Unheard > 0 && share < page.Share:
+			return ShareFalls
 		case !page.Rating.Surge.Within(book.surge(page)):
 			return RatingChanges
 		case lasted(now, w.opened, stuck):
