@@ -8,6 +8,6 @@
 
 **What was not done.** A longer window lets idle hours pay for a later overdraw, and no window suits both seconds and days. A sum in the leader would be lost at each election.
 
-**Cost.** The page comes about 15 minutes after the rating is spent, and a lasting excess under 3% of the cap still needs `surge_used_ratio` to show it. The sum starts again if Prometheus is down for an hour. `surge_used_ratio` still counts only five minutes of energy, which the reference now says.
+**Cost.** The page comes about 15 minutes after the rating is spent, and a lasting excess under 3% of the cap still needs `surge_used_ratio` to show it. The sum starts again if Prometheus is down for an hour. `surge_used_ratio` counted only five minutes of energy until [a later fix](surge-used-forgot-energy.md).
 
 **Test.** The case of long ratings in `monitoring/alerts_test.yml`.

@@ -54,18 +54,9 @@ func (p *Picture) SurgeUsed(rating site.Surge) (used float64) {
 	if !rating.Rated() {
 		return 0
 	}
-	var joules float64
-	first := len(p.History) - len(p.lastMinute())
-	for i, s := range p.History {
-		if s.Cap == 0 {
-			continue
-		}
-		over := float64(s.Draw - s.Cap)
-		if i > 0 {
-			joules = max(joules+over*min(s.At.Sub(p.History[i-1].At), longestBridge).Seconds(), 0)
-		}
-		if i >= first {
-			used = max(used, max(over, joules/rating.Duration.Seconds())/((rating.Ratio-1)*float64(s.Cap)))
+	for _, s := range p.lastMinute() {
+		if s.Cap != 0 {
+			used = max(used, max(float64(s.Draw-s.Cap), s.joules/rating.Duration.Seconds())/((rating.Ratio-1)*float64(s.Cap)))
 		}
 	}
 	return used

@@ -6,7 +6,6 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 // A fifth over the cap for 15 minutes is 1.2 times the energy of the rating.
@@ -14,13 +13,17 @@ func TestTheSurgeUsedCountsAllOfALongRating(t *testing.T) {
 	s := New()
 	for elapsed := time.Duration(0); elapsed <= 15*time.Minute; elapsed += Interval {
 		at := epoch.Add(elapsed)
+		if elapsed == 10*time.Minute { // another leader takes over
+			minute := s.Minute()
+			s = New()
+			s.Inherit(minute)
+		}
 		s.Record(at, &wire.Telemetry{At: at, Nodes: 1, Draw: 12_000})
 		s.Sample(both[:1], 1, Limits{Cap: 10_000, CapInForce: 10_000})
 	}
 	picture := s.Picture()
 	used := picture.SurgeUsed(site.Surge{Ratio: 1.25, Duration: 10 * time.Minute})
-	if used < 0.79 || used > 1.21 {
-		t.Fatalf("%.2f is used, which is neither the height's share nor the energy's", used)
+	if used < 1.19 || used > 1.21 {
+		t.Errorf("%.2f is used, want 1.2", used)
 	}
-	openbug.Expect(t, "the surge used leaves out energy from over five minutes ago", used < 1.19, "it shows %.2f, want 1.2", used)
 }

@@ -59,7 +59,8 @@ type Sample struct {
 	replaced  site.Watts // as in Limits
 	capsMoved site.Watts // since the sample before
 	load      load
-	started   bool // a job has, since the sample before
+	started   bool    // a job has, since the sample before
+	joules    float64 // drawn over the cap up to At, less what has since been left unused under it
 }
 
 // Picture is a copy of what a Site knows. Any goroutine may read it.
@@ -161,12 +162,29 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 	for len(s.history) > 0 && sample.At.Sub(s.history[0].At) > History {
 		s.history = s.history[1:]
 	}
-	sample.capsMoved = s.capsMoved(&limits)
+	sample.capsMoved, sample.joules = s.capsMoved(&limits), s.joulesAt(&sample)
 	s.history, s.started, s.limits = append(s.history, sample), false, limits
 	last := &s.history[len(s.history)-1]
 	last.Swing, last.SwingBudget, s.allowed = swing(s.window(), limits.Swing)
 	last.SwingBound = last.SwingBudget + s.allowed.Ended + s.allowed.Cap + s.allowed.Unseen
 	return *last, true
+}
+
+// joulesAt carries the energy over the cap on to a new sample, from the one before or from a recent leader's last.
+func (s *Site) joulesAt(sample *Sample) float64 {
+	before := s.history
+	if len(before) == 0 {
+		before = s.earlier
+	}
+	if len(before) == 0 || sample.Cap == 0 {
+		return 0
+	}
+	last := &before[len(before)-1]
+	gap := max(sample.At.Sub(last.At), 0)
+	if gap > SwingWindow { // the nodes have most likely been at their floors
+		return 0
+	}
+	return max(last.joules+float64(sample.Draw-sample.Cap)*min(gap, longestBridge).Seconds(), 0)
 }
 
 // History returns the samples, the oldest first. The caller must not change them.

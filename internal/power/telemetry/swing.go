@@ -151,15 +151,18 @@ func (s *Site) Minute() (minute []wire.Second) {
 		m.Squares, m.Spans, m.StartSquares = sample.load.squares, sample.load.spans, sample.load.startSquares
 		m.Started, m.Returning = m.Started || sample.started, m.Returning || sample.Returning
 	}
+	if n := len(minute); n > 0 {
+		minute[n-1].Joules = int64(samples[len(samples)-1].joules)
+	}
 	return minute
 }
 
-// Inherit takes the last leader's Minute, so that an election hides no swing. Call it before the first Sample.
+// Inherit takes the last leader's Minute, so that an election hides no swing and no use of a rating. Call it before the first Sample.
 func (s *Site) Inherit(minute []wire.Second) {
 	for _, m := range minute {
 		low := Sample{
 			At: m.At, Nodes: m.Nodes, Draw: m.Low, Returning: m.Returning,
-			load: load{m.Peak, m.Squares, m.Spans, m.StartSquares}, replaced: m.Replaced, started: m.Started,
+			load: load{m.Peak, m.Squares, m.Spans, m.StartSquares}, replaced: m.Replaced, started: m.Started, joules: float64(m.Joules),
 		}
 		high := low
 		high.Draw, high.capsMoved = m.High, m.CapsMoved

@@ -40,4 +40,6 @@ type Second struct {
 	Squares, Spans, StartSquares float64
 	// Started says that a job did, and Returning that power was.
 	Started, Returning bool
+	// Joules is the energy drawn over the cap, less what has since been left unused. Only the latest Second has it.
+	Joules int64
 }
