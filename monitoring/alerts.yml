@@ -21,11 +21,14 @@ groups:
         annotations:
           summary: Feeder {{ $labels.feeder }} draws more than its cap, and than any surge rating allows.
       - alert: SplayCapNotInForce
-        expr: splay_cap_in_force_watts > splay_cap_watts
+        # Until a first cap is in force, the site has no such series and a feeder has 0.
+        expr: |
+          (splay_cap_watts unless splay_cap_in_force_watts <= splay_cap_watts)
+          or splay_feeder_cap_watts != splay_feeder_cap_in_force_watts
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: A lower cap was ordered, and the grants are not yet known to be under it.
+          summary: A lower cap was ordered{{ with $labels.feeder }} for feeder {{ . }}{{ end }}, and the grants are not yet known to be under it.
       - alert: SplaySwingBroken
         expr: splay_swing_watts > splay_swing_bound_watts unless splay_power_returning == 1
         labels: {severity: warning}

@@ -265,3 +265,20 @@ tests:
       - expr: count by (feeder) (ALERTS{alertstate="firing", alertname=~".*DrawOverCap"})
         eval_time: 195m
         exp_samples: []
+  - name: a site's first cap, a feeder's first and a feeder's cut are not in force
+    interval: 1m
+    input_series:
+      - {series: 'splay_cap_watts', values: '100x9'}
+      - {series: 'splay_cap_in_force_watts', values: '_x5 100x4'}
+      - {series: 'splay_feeder_cap_watts{feeder="0"}', values: '40x9'}
+      - {series: 'splay_feeder_cap_in_force_watts{feeder="0"}', values: '0x4 40x4'}
+      - {series: 'splay_feeder_cap_watts{feeder="1"}', values: '40x9'}
+      - {series: 'splay_feeder_cap_in_force_watts{feeder="1"}', values: '50x4 40x4'}
+      - {series: 'splay_feeder_cap_watts{feeder="2"}', values: '40x9'} # from an earlier release
+    promql_expr_test:
+      - expr: count by (feeder) (ALERTS{alertstate="firing", alertname="SplayCapNotInForce"})
+        eval_time: 3m
+        exp_samples: [{labels: '{}', value: 1}, {labels: '{feeder="0"}', value: 1}, {labels: '{feeder="1"}', value: 1}]
+      - expr: count by (feeder) (ALERTS{alertstate="firing", alertname="SplayCapNotInForce"})
+        eval_time: 7m
+        exp_samples: []
