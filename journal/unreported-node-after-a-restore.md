@@ -8,6 +8,6 @@ A restore now marks every node as unreported, and any enrolment that is accepted
 
 Two other designs were considered and not built. Refusing whenever a node is missing would make `--force` routine on a large site, where some node is always down. Using the existing mark for checking in would hold back the watts of a node that has reported and is only waiting for a task's grace, and a revoked node clears that mark without saying what it is like.
 
-It costs the watts between floor and peak of each such node, and a cap cannot be set below them. An agent of an earlier release reports only as it starts. Format 2 has three more fields. The peak is the one in the backup, so a node whose own limits are above that is still undercounted until it reports.
+It costs the watts between floor and peak of each such node, and a cap cannot be set below them. An agent of an earlier release reports only as it starts. Format 2 has three more fields. A node whose own limits were above its peak was undercounted until [a later fix](confirmation-left-watts-out.md).
 
 `TestThePeakOfANodeIsReservedUntilItReportsAfterARestore`, `TestACapIsNotConfirmedWithoutRoomForThePeaksOfUnreportedNodes`, `TestAJobWaitsForTheWattsOfAnUnreportedNode` and `TestThePeakOfARevokedNodeThatEnteredTheShadowAfterABackupIsReserved` show the fix, and `TestARestoreCountsANodeWithNoAgentAtItsPeak` does on real processes. Older tests of the state that confirm a cap before any node has reported now force it, which leaves them in the state that they had before. So does `TestOperationsCostNoLease`, whose stand-in agents never report.

@@ -1170,7 +1170,8 @@ type ConfirmCapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Must equal the site's cap as ordered.
 	CapW float64 `protobuf:"fixed64,1,opt,name=cap_w,json=capW,proto3" json:"cap_w,omitempty"`
-	// Reserve nothing for nodes that the backup does not list, and only the floors of those that have not reported since the restore.
+	// Go ahead without a node that the backup does not list, if it does not fit. If the peaks of the nodes that have not reported
+	// since the restore do not all fit, reserve only their floors. Nothing that is already reserved is freed.
 	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -873,9 +873,11 @@ type EnrolRequest struct {
 	// With by_command: the node goes into the shadow only until its agent starts again, so jobs may wait for it.
 	Lent bool `protobuf:"varint,62,opt,name=lent,proto3" json:"lent,omitempty"`
 	// The certificate of its log server names its era, so the controllers are to take no other.
-	Certified     bool `protobuf:"varint,63,opt,name=certified,proto3" json:"certified,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Certified bool `protobuf:"varint,63,opt,name=certified,proto3" json:"certified,omitempty"`
+	// The highest limit that an accelerator gets when splay gives it back, if that is above the hardware's peak.
+	UngovernedPeakW float64 `protobuf:"fixed64,64,opt,name=ungoverned_peak_w,json=ungovernedPeakW,proto3" json:"ungoverned_peak_w,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EnrolRequest) Reset() {
@@ -1004,6 +1006,13 @@ func (x *EnrolRequest) GetCertified() bool {
 		return x.Certified
 	}
 	return false
+}
+
+func (x *EnrolRequest) GetUngovernedPeakW() float64 {
+	if x != nil {
+		return x.UngovernedPeakW
+	}
+	return 0
 }
 
 type EnrolResponse struct {
@@ -1473,7 +1482,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x12ListGrantsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12'\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0f.splay.v1.GrantR\x06grants\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xad\x03\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xd9\x03\n" +
 	"\fEnrolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -1490,7 +1499,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"by_command\x18= \x01(\bR\tbyCommand\x12\x12\n" +
 	"\x04lent\x18> \x01(\bR\x04lent\x12\x1c\n" +
-	"\tcertified\x18? \x01(\bR\tcertified\"\xfa\x01\n" +
+	"\tcertified\x18? \x01(\bR\tcertified\x12*\n" +
+	"\x11ungoverned_peak_w\x18@ \x01(\x01R\x0fungovernedPeakW\"\xfa\x01\n" +
 	"\rEnrolResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12!\n" +

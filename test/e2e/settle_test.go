@@ -219,6 +219,24 @@ func TestARefusedConfirmationListsNoNode(t *testing.T) {
 	}
 }
 
+func TestAForcedConfirmationReservesAllThatFits(t *testing.T) {
+	s := newSingle(t)
+	s.token("enrol", "enrol")
+	quiet := s.agent("quiet")
+	s.shows("nodes", "ready")
+	s.run("backup saved")
+	quiet.stop()
+	later := s.agent("later")
+	s.shows("nodes --node later", "ready")
+
+	s.found("restore saved")
+	s.eventually("the node learns that it is forgotten", func() bool { return strings.Contains(later.output(), "stopping every task") })
+	s.run("cap confirm 50kW --force")
+	if nodes := s.run("nodes"); !strings.Contains(nodes, "its peak is reserved") || !strings.Contains(nodes, "later") {
+		t.Errorf("there was room for one node's peak and the other's floor, and the nodes are:\n%s", nodes)
+	}
+}
+
 func TestANodeThatARestoreForgotStopsItsTasks(t *testing.T) {
 	s := newSingle(t)
 	s.token("enrol", "enrol")

@@ -31,7 +31,7 @@ WATTS must be the site's cap. A node that has not reported since the restore has
 		Example: "  splay cap confirm 57.5MW",
 		Args:    cobra.RangeArgs(1, 2), // 57.5 MW, as it is printed
 	}
-	force := cmd.Flags().Bool("force", false, "reserve nothing for nodes that the backup does not list, and only the floors of those that have not reported")
+	force := cmd.Flags().Bool("force", false, "go ahead without the floors and peaks that do not fit the caps; it frees none that is already reserved")
 	return action(cmd, func(ctx context.Context, s *session) error {
 		capW, err := units.ParseWatts(strings.Join(s.args, " "))
 		if err != nil {

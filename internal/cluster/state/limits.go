@@ -186,6 +186,8 @@ func (n *NodeSpec) check() *Refusal {
 		return refuse(Invalid, "accelerators: %d is not between 1 and %d", h.Accelerators, site.MaxAccelerators)
 	case h.Floor < 0 || h.Peak < max(h.Floor, 1) || h.Peak > 1e6:
 		return refuse(Invalid, "peak and floor: need 0 ≤ floor ≤ peak ≤ 1 MW, not %v and %v", h.Floor, h.Peak)
+	case n.Ungoverned < 0 || n.Ungoverned > 1e6:
+		return refuse(Invalid, "ungoverned peak: %v is not between 0 and 1 MW", n.Ungoverned)
 	case h.Base < 0 || h.Base > 1e7 || h.Idle < 0:
 		return refuse(Invalid, "base and idle: %v and %v are out of range", h.Base, h.Idle)
 	case !(h.Overshoot >= 0 && h.Overshoot <= 10):

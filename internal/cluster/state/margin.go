@@ -9,14 +9,21 @@ import "splay/internal/base/site"
 // Reserved returns what the caps keep for the node whatever it is granted.
 func (n *Node) Reserved() site.Watts { return n.Hardware.NodeFloor() + n.Margin }
 
+// ungovernedPeak returns what the node may draw once it has left splay's limits.
+func (n *Node) ungovernedPeak() site.Watts {
+	h := n.Hardware
+	h.Peak = max(h.Peak, n.Ungoverned)
+	return h.NodePeak()
+}
+
 // reserveMargins reserves the peak of every node that has not reported. After a refusal nothing has changed.
 func (s *State) reserveMargins() *Refusal {
 	var nodes []*Node
 	var total site.Watts
 	for node := range s.Nodes(0) {
-		if node.Unreported && node.Reserved() < node.Hardware.NodePeak() {
+		if node.Unreported && node.Reserved() < node.ungovernedPeak() {
 			next := *node
-			next.Margin = node.Hardware.NodePeak() - node.Hardware.NodeFloor()
+			next.Margin = node.ungovernedPeak() - node.Hardware.NodeFloor()
 			nodes, total = append(nodes, &next), total+next.Margin
 		}
 	}
@@ -33,4 +40,31 @@ func (s *State) reserveMargins() *Refusal {
 		s.putNode(s.Node(next.ID), next)
 	}
 	return nil
+}
+
+// CrowdedMargins says why the reserved peaks under some cap do not fit beside the failed accelerators under it, or returns nil.
+// The applier does not ask, since holding the power would not lower that draw.
+func (s *State) CrowdedMargins() *Refusal {
+	type load struct{ margins, failed site.Watts }
+	var total load
+	feeders := make([]load, len(s.head.Book.Feeders))
+	for node := range s.Nodes(0) {
+		for _, l := range [...]*load{&total, &feeders[node.Feeder]} {
+			l.margins, l.failed = l.margins+node.Margin, l.failed+node.FailedWatts()
+		}
+	}
+	judge := func(l load, spare site.Watts) *Refusal {
+		if l.margins == 0 || l.failed <= spare {
+			return nil
+		}
+		return refuse(Conflict, "the caps have no room for the peaks that are reserved after the restore beside failed accelerators, which may hold %v; "+
+			"reset those, which `splay nodes` lists, start the missing agents, remove nodes that are powered off, or use --force", l.failed)
+	}
+	refusal := judge(total, s.head.Book.Cap-s.total.Floors)
+	for id, page := range s.head.Book.Feeders {
+		if page.Cap != 0 {
+			refusal = first(refusal, judge(feeders[id], page.Cap-page.Floors))
+		}
+	}
+	return refusal
 }

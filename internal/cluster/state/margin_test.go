@@ -97,3 +97,35 @@ func TestAJobWaitsForTheWattsOfAnUnreportedNode(t *testing.T) {
 		t.Error("the job still waits")
 	}
 }
+
+func TestTheLimitsThatANodeWouldGetBackAreReservedAfterARestore(t *testing.T) {
+	r := newRig(t, 1)
+	spec, ungoverned := r.Node(1).NodeSpec, hardware
+	ungoverned.Peak += 200
+	spec.Ungoverned = ungoverned.Peak
+	r.ok(Command{Enrol: &spec})
+	r.ok(Command{SetCap: &SetCap{Watts: ungoverned.NodePeak()}})
+	r.reserves(hardware.NodeFloor())
+	r = r.restored(r.now, 1)
+	r.confirms()
+	r.reserves(ungoverned.NodePeak())
+	r.ok(Command{Enrol: &spec})
+	r.reserves(hardware.NodeFloor())
+}
+
+func TestReservedPeaksMustFitBesideFailedAccelerators(t *testing.T) {
+	needed := hardware.NodeFloor() + hardware.Cost(hardware.Peak-hardware.Floor) + hardware.NodePeak()
+	for _, feeder := range []*site.FeederID{nil, new(site.FeederID(0))} {
+		for watts, fits := range map[site.Watts]bool{needed: true, needed - 1: false} {
+			r := roomRig(t, 0, 0)
+			r = r.restored(r.now, 1)
+			spec := r.Node(1).NodeSpec
+			spec.OutOfService, spec.Floored = 0b11, 0b01
+			r.ok(Command{Enrol: &spec})
+			r.ok(Command{SetCap: &SetCap{Feeder: feeder, Watts: watts}})
+			if r.confirms(); (r.CrowdedMargins() == nil) != fits {
+				t.Errorf("under %v, where %v are needed: %v", watts, needed, r.CrowdedMargins())
+			}
+		}
+	}
+}

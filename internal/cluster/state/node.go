@@ -29,6 +29,8 @@ type NodeSpec struct {
 	LentFrom site.Hardware `cbor:"22,keyasint,omitzero" since:"2,optional"`
 	// Certified says that the certificate of its log server names its era: see [State.CertifiedEra].
 	Certified bool `cbor:"23,keyasint,omitempty" since:"2,optional"`
+	// Ungoverned is the highest limit that an accelerator gets when splay gives it back, if that is above the Hardware's peak.
+	Ungoverned site.Watts `cbor:"24,keyasint,omitempty" since:"2,optional"`
 }
 
 // Node is a node's record. It is never changed once the State shows it.

@@ -80,6 +80,7 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 	r.toldIn = cmp.Or(r.machine.assignedIn.Load(), r.toldIn)
 	e.OutOfService, e.ForeignGpus, e.SettledIn = h.outOfService(), uint32(h.foreign.Slots().Count()), r.settledIn()
 	e.Floored, e.Certified = h.floored(), r.machine.certificate.namesEra.Load()
+	e.UngovernedPeakW = float64(r.machine.ungoverned)
 	stored, err := r.api.Enrol(ctx, e)
 	r.unsettled, r.repeatDue = stored.GetUnsettled(), time.Time{}
 	if issued := translate.Credential(stored); err == nil && e.GetAddress() != "" && issued.Era() != 0 && !stored.GetCertified() {

@@ -56,6 +56,9 @@ func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig
 		if m.ceilings, err = findCeilings(config, node, found, &hardware); err != nil {
 			return err
 		}
+		if peak := ungovernedPeak(config.DataDir, node, found); peak > hardware.Peak {
+			m.ungoverned = peak
+		}
 	} else if hardware.Peak = ungovernedPeak(config.DataDir, node, found); !governed(config.DataDir) {
 		go warnIfFloored(node, found.Cards[0]) // a card may hang
 	}

@@ -37,11 +37,13 @@ type machine struct {
 	// cards are the same devices if they are real, and otherwise nil.
 	cards    nvml.Node
 	ceilings ceilings
-	tasks    Tasks
-	work     Work   // nil on real accelerators
-	since    uint64 // as in agent.Config
-	meter    func(watts site.Watts, expiry mono.Time)
-	timed    func(time.Duration)
+	// ungoverned is the highest limit that a card gets back from splay, or 0 unless that is above the node's peak.
+	ungoverned site.Watts
+	tasks      Tasks
+	work       Work   // nil on real accelerators
+	since      uint64 // as in agent.Config
+	meter      func(watts site.Watts, expiry mono.Time)
+	timed      func(time.Duration)
 	// guard says how to start the guard's process. If its Dir is empty, the guard
 	// shares the agent's loop instead, and so cannot outlive it.
 	guard guardd.Config

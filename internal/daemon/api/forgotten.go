@@ -165,22 +165,20 @@ func (s *service) hearForgotten(ctx context.Context) ([]hail, error) {
 	return slices.CompactFunc(calls, func(a, b hail) bool { return a.who == b.who }), nil
 }
 
-// listForgotten lists the forgotten nodes that are calling, if change is about to end a hold. That reserves their floors, and
-// keeps the backup's jobs waiting for their tasks. It lists none if one of them or the change would be refused.
-func (s *service) listForgotten(ctx context.Context, change state.Command, force bool, ends func(*state.State) bool) error {
-	if force {
-		return nil
-	}
+// listForgotten lists the forgotten nodes that are calling, if a change is about to end a hold. That reserves their floors, and
+// keeps the backup's jobs waiting for their tasks. It lists none if try, which makes the change in a copy of the state, is refused.
+// Nor does it if one of the nodes is, except that force goes ahead without such a node.
+func (s *service) listForgotten(ctx context.Context, force bool, ends func(*state.State) bool, try func(*state.State) *state.Refusal) error {
 	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
 	if err != nil || !ends(v.State) {
 		return err
 	}
 	calls, err := s.hearForgotten(ctx)
-	calls = slices.DeleteFunc(calls, func(call hail) bool { return v.State.Caller(call.spec.Name, call.who) != nil })
-	if err != nil || len(calls) == 0 {
+	if err != nil && !force {
 		return err
 	}
-	if err := s.rehearse(ctx, calls, change); err != nil {
+	calls = slices.DeleteFunc(calls, func(call hail) bool { return v.State.Caller(call.spec.Name, call.who) != nil })
+	if calls, err = s.rehearse(ctx, calls, force, try); err != nil || len(calls) == 0 {
 		return err
 	}
 	var group errgroup.Group
@@ -199,33 +197,42 @@ func (s *service) listForgotten(ctx context.Context, change state.Command, force
 	if s.forgetLatest(); err != nil {
 		return answer(err)
 	}
-	return unlisted(calls, refusals)
+	return unlisted(calls, refusals, nil)
 }
 
 func (h hail) listing() state.Command { return state.Command{Enrol: &h.spec, Former: h.who} }
 
-// rehearse lists the nodes and makes the change in a copy of the state, and returns what is refused there.
-func (s *service) rehearse(ctx context.Context, calls []hail, change state.Command) error {
+// rehearse lists the nodes and makes the change in a copy of the state. It returns the nodes that are listed there, or all that
+// is refused, so that an operator who forces the change knows what that passes over.
+func (s *service) rehearse(ctx context.Context, calls []hail, force bool, try func(*state.State) *state.Refusal) (listed []hail, _ error) {
 	if _, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT); err != nil {
-		return err
+		return nil, err
 	}
 	trial, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) *state.State { return c.State().Clone() })
 	if err != nil {
-		return err
+		return nil, err
 	}
-	apply := func(command state.Command) state.Result {
-		result, _ := trial.Apply(&command)
-		return result
+	refusals := make([]*state.Refusal, len(calls))
+	for i, call := range calls {
+		if refusals[i] = refusalOf(trial, call.listing()); refusals[i] == nil {
+			listed = append(listed, call)
+		}
 	}
-	if err := unlisted(calls, each(calls, func(call hail) *state.Refusal { return apply(call.listing()).Refusal })); err != nil {
-		return err
+	refusal := try(trial)
+	if err := unlisted(calls, refusals, refusal); err != nil && !force {
+		return nil, err
 	}
-	_, err = outcome(apply(change), nil)
-	return err
+	_, err = outcome(state.Result{Refusal: refusal}, nil)
+	return listed, err
 }
 
-// unlisted returns an error that names the nodes whose listing was refused, if there are any.
-func unlisted(calls []hail, results []*state.Refusal) error {
+func refusalOf(trial *state.State, command state.Command) *state.Refusal {
+	result, _ := trial.Apply(&command)
+	return result.Refusal
+}
+
+// unlisted returns an error that names the nodes whose listing was refused, if there are any. It adds what else is refused.
+func unlisted(calls []hail, results []*state.Refusal, also *state.Refusal) error {
 	var refusals []string
 	for i, refusal := range results {
 		if refusal != nil {
@@ -238,9 +245,13 @@ func unlisted(calls []hail, results []*state.Refusal) error {
 	if more := len(refusals) - mostNamed; more > 0 {
 		refusals = append(refusals[:mostNamed], fmt.Sprintf("and %d more", more))
 	}
+	var besides string
+	if also != nil {
+		besides = "; besides, " + also.Reason
+	}
 	return connect.Errorf(connect.CodeFailedPrecondition,
 		"nodes that the backup does not list are running, and their floors cannot be reserved: %s; "+
-			"correct the caps, power the nodes off, or delete their node.json and restart their agents with a new enrol token", strings.Join(refusals, ", "))
+			"correct the caps, power the nodes off, or delete their node.json and restart their agents with a new enrol token%s", strings.Join(refusals, ", "), besides)
 }
 
 // stillCalls reports whether a node is listed by its former credential, and calls with it. Its record

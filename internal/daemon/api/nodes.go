@@ -243,6 +243,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	spec := state.NodeSpec{
 		Name: q.GetName(), Address: q.GetAddress(), Feeder: site.FeederID(q.GetFeeder()), Hardware: translate.Hardware(q.GetHardware()), Proof: proof,
 		OutOfService: out, Floored: floored, Foreign: q.GetForeignGpus(), Model: q.GetModel(), Mode: site.Mode(q.GetMode()), Certified: q.GetCertified(),
+		Ungoverned: site.Watts(q.GetUngovernedPeakW()),
 	}
 	if known != nil && q.GetByCommand() {
 		keepFacts(&spec, known, q.GetLent())
@@ -286,6 +287,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 // keepFacts completes an enrolment with what only the node's agent knows.
 func keepFacts(spec *state.NodeSpec, known *state.Node, lent bool) {
 	spec.Model, spec.OutOfService, spec.Floored, spec.Certified = known.Model, known.OutOfService, known.Floored, known.Certified
+	spec.Ungoverned = known.Ungoverned
 	switch {
 	case !lent || spec.Mode != site.Shadow:
 	case known.Mode == site.Schedule:
@@ -306,6 +308,8 @@ func checkEnrolment(q *pb.EnrolRequest) error {
 		return invalid("feeder: %d is not under %d", q.GetFeeder(), state.MaxFeeders)
 	case uint32(q.GetMode()) > uint32(site.Shadow):
 		return invalid("mode: %d is not known", q.GetMode())
+	case !(q.GetUngovernedPeakW() >= 0 && q.GetUngovernedPeakW() < state.NoCap):
+		return invalid("ungoverned_peak_w: %v is out of range", q.GetUngovernedPeakW())
 	case q.GetAddress() != "":
 		return checkAddress(q.GetAddress())
 	}

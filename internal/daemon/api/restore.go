@@ -24,11 +24,22 @@ func (s *service) ConfirmCap(ctx context.Context, q *pb.ConfirmCapRequest) (*pb.
 	}
 	// A node that checks in may have a higher floor than the backup shows, and one that does not has its peak reserved.
 	s.until(ctx, checkInPatience, func(now snapshot) bool { return now.State.Total().Unsettled == 0 || !now.State.Book().Held })
-	confirm := state.Command{ConfirmCap: &state.ConfirmCap{Watts: site.Watts(q.GetCapW()), Force: q.GetForce()}}
-	if err := s.listForgotten(ctx, confirm, q.GetForce(), func(st *state.State) bool { return st.Book().Held }); err != nil {
+	confirm := &state.ConfirmCap{Watts: site.Watts(q.GetCapW())}
+	try := func(trial *state.State) *state.Refusal {
+		refusal := refusalOf(trial, state.Command{ConfirmCap: confirm})
+		switch {
+		case !q.GetForce() && refusal == nil:
+			return trial.CrowdedMargins()
+		case q.GetForce() && refusal != nil: // peaks that fit are reserved even so, since the force may be meant for another node
+			confirm.Force = true
+			return refusalOf(trial, state.Command{ConfirmCap: confirm})
+		}
+		return refusal
+	}
+	if err := s.listForgotten(ctx, q.GetForce(), func(st *state.State) bool { return st.Book().Held }, try); err != nil {
 		return nil, err
 	}
-	_, err := s.propose(ctx, confirm)
+	_, err := s.propose(ctx, state.Command{ConfirmCap: confirm})
 	return &pb.ConfirmCapResponse{}, err
 }
 
@@ -37,8 +48,11 @@ func (s *service) ReleaseQueue(ctx context.Context, q *pb.ReleaseQueueRequest) (
 		return nil, err
 	}
 	release := state.Command{ReleaseQueue: &state.ReleaseQueue{}}
-	if err := s.listForgotten(ctx, release, q.GetForce(), func(st *state.State) bool { return st.QueueHeld() && !st.Book().Held }); err != nil {
-		return nil, err
+	if !q.GetForce() {
+		ends := func(st *state.State) bool { return st.QueueHeld() && !st.Book().Held }
+		if err := s.listForgotten(ctx, false, ends, func(trial *state.State) *state.Refusal { return refusalOf(trial, release) }); err != nil {
+			return nil, err
+		}
 	}
 	_, err := s.propose(ctx, release)
 	return &pb.ReleaseQueueResponse{}, err
