@@ -8,6 +8,6 @@
 
 **Cost.** One optional field in a node's record, which waits for format 2, and at times a second enrolment after a card fails. The guard gives only the sum of the stuck watts, so while one of a node's cards is stuck high, all that it cannot reach count at their peaks.
 
-**Not covered.** A card that failed above its floor counts until it is reset or its node is removed, even if the node is off, since a silent node may still be powered. The job's reason names such cards.
+**Still open.** A card that failed above its floor counts until it is reset or its node is removed, even if the node is off. No fix is possible without the operator's word, which `splay nodes remove` is: a node that is off and one that is cut off send the same nothing, and the second still draws. Even a fenced node may have been powered on again, with the card at its default limit. The job's reason names such cards. `TestFailedAcceleratorsOfANodeThatIsSwitchedOffHoldNoJobBack` is expected to fail.
 
 **Tests.** `TestOnlyACardThatIsKnownToBeAtItsFloorIsReportedSo` in `agentd`, and `TestNoWattsAreKeptForIdleAcceleratorsThatFailedAtTheirFloors` in `state`.

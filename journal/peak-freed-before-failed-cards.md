@@ -10,6 +10,6 @@
 
 **Cost.** Watts from a node that is removed or leaves the shadow reach other feeders 5 s later. Nothing stored changes.
 
-**What is left.** A node that reports and is then not served for 5 s is undercounted until it is, and a new leader does not know of the wait. Keeping the reservation until the node is served needs a new entry in the log, for which there was no time.
+**What was left.** A node that reported and was then not served for 5 s was undercounted, and a new leader did not know of the wait. [A later fix](silent-nodes-failed-cards.md) ended both.
 
-**Tests.** `TestWattsThatLeaveAFeedersFloorsWaitForItsFailedAccelerators`, and `TestANodeThatReportsAndFallsSilentKeepsItsPeak`, which is expected to fail.
+**Tests.** `TestWattsThatLeaveAFeedersFloorsWaitForItsFailedAccelerators`.

@@ -45,6 +45,7 @@ type member struct {
 	cut     bool
 	severed *member                         // the one peer that it cannot reach
 	nodes   map[site.NodeID]wire.Assignment // as its Host has been told
+	failed  []allocator.Failed              // in the latest update that changed a node
 	halted  error
 	behind  state.Version
 }
@@ -144,6 +145,9 @@ func (m *member) playHost(u allocator.Update) {
 	var news allocator.News
 	for _, node := range u.Nodes {
 		m.nodes[node.ID] = node.Assignment
+	}
+	if len(u.Nodes)+len(u.Removed) > 0 {
+		m.failed = u.Failed
 	}
 	for _, id := range u.Removed {
 		delete(m.nodes, id)

@@ -105,3 +105,11 @@ func TestACardThatFailedAtItsFloorIsReportedSoAfterARestart(t *testing.T) {
 	h.guarded(1, hardware, guard.Status{Seq: 1, Bad: 0b01, Stuck: 600})
 	openbug.Expect(t, "a restart forgets that a failed card is at its floor", len(h.floored()) == 0, "the card counts at its peak")
 }
+
+// Until the node names a card, the controllers neither keep jobs off it nor keep its watts.
+func TestACardCountsAsFailedFromItsFirstFault(t *testing.T) {
+	var h health
+	h.guarded(1, &site.Hardware{Accelerators: 2}, guard.Status{Bad: 0b01, Stuck: 600})
+	h.complete(1, &wire.Request{BadLimits: 0b01}, 0)
+	openbug.Expect(t, "a card counts as sound for a second after it fails", h.outOfService() == nil, "it is still in service")
+}

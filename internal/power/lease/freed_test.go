@@ -6,6 +6,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/test/openbug"
 )
 
 // afterAReport frees 4 kW of the second feeder's floors while the first wants every watt.
@@ -75,4 +76,15 @@ func TestReplacingNodesTakesNoWattsFromOtherFeeders(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestACutDuringAHoldComesIntoForceBesideFailedAccelerators(t *testing.T) {
+	r := newRig(t)
+	failed := r.join(r.a, 0)
+	failed.Charged(200)
+	r.book.Held = true
+	r.must(r.book.SetCap(r.book.Floors()+500, site.Surge{}))
+	r.open(r.a, 0)
+	r.finish(r.a, 5*time.Second, failed)
+	openbug.Expect(t, "a cut waits for the end of a hold", r.book.InForce != r.book.Cap, "%v is in force, and %v has room for the 200 W that are stuck", r.book.InForce, r.book.Cap)
 }

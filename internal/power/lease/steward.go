@@ -152,7 +152,7 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	for i := range book.Feeders {
 		s.unheard += loads[i].Unheard
 	}
-	if s.unheard > 0 && within(now, s.began, HeardWithin) {
+	if s.unheard > 0 && !book.Held && within(now, s.began, HeardWithin) {
 		return // A new leader has yet to hear of those nodes, and the last one's shares suit them either way.
 	}
 	if book.Enrolled != s.enrolled && s.enrolled != 0 {
