@@ -4,7 +4,6 @@ Several entries end with a case that their fix does not cover. A developer (a mo
 
 | case | why it is open | test |
 |---|---|---|
-| [A gang's rank in an outage](late-rank-outlived-limit.md) | The rank cannot tell an old claim that began a command from one that did not. Trusting the claim's own answer would mend the late stop and widen the early one. | `TestARankKeepsItsTimeInAnOutageIfTheFirstWasHeldUp`, `TestALateRankThatGetsNoAnswerKeepsItsGangsLimit` |
 | [Two leaking accounts](no-process-ids.md) | Only a cgroup bounds their sum. | `TestTwoAccountsCannotTakeEveryProcessID` |
 <<<<<<< HEAD
 | [The use of a long rating](paging-a-long-rating.md) | The leader keeps five minutes of the draw, and a longer sum would be lost at each election. | `TestTheSurgeUsedCountsAllOfALongRating` |

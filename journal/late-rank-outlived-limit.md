@@ -12,6 +12,6 @@
 
 **Cost.** One more read for each rank of a gang with a limit, and some 30 over a day's limit for a late rank.
 
-**What is left.** If the controllers or the agent go between a late rank's start and its first answer, which is one call, it keeps the whole limit as before. If they go while the oldest claim is still that of a held-up rank, and stay away until the limit, the late rank counts from that claim, as the leader did when it was last heard.
+**What is left.** If the controllers or the agent go between a late rank's start and its first answer, which is one call, it keeps the whole limit as before. If they go while the oldest claim is still that of a held-up rank, and stay away until the limit, the late rank counts from that claim, as the leader did when it was last heard. [A later fix](late-rank-regains-time.md) mended both.
 
 **Tests.** `TestALateRankKeepsItsGangsLimitWithNoAgent` and `TestALateRankGetsItsTimeBackIfTheFirstWasHeldUp` in `runner`, and `TestATaskIsToldHowMuchOfItsLimitIsUsed` in `api`.

@@ -2210,7 +2210,9 @@ type GetTaskRequest struct {
 	// If set, the node is about to start the command. It is a random number, which a repeat of the call keeps.
 	Claim uint64 `protobuf:"varint,3,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The task is running, and the node asks only whether it is still wanted.
-	Running       bool `protobuf:"varint,4,opt,name=running,proto3" json:"running,omitempty"`
+	Running bool `protobuf:"varint,4,opt,name=running,proto3" json:"running,omitempty"`
+	// How long the running task's command has run. The ranks of a gang with a time limit give it.
+	RanS          float64 `protobuf:"fixed64,5,opt,name=ran_s,json=ranS,proto3" json:"ran_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2273,6 +2275,13 @@ func (x *GetTaskRequest) GetRunning() bool {
 	return false
 }
 
+func (x *GetTaskRequest) GetRanS() float64 {
+	if x != nil {
+		return x.RanS
+	}
+	return 0
+}
+
 // GetTaskResponse is what a node needs to run its part of a job.
 type GetTaskResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2291,7 +2300,7 @@ type GetTaskResponse struct {
 	StopAfterS float64 `protobuf:"fixed64,8,opt,name=stop_after_s,json=stopAfterS,proto3" json:"stop_after_s,omitempty"`
 	// The port on which the gang meets.
 	MasterPort uint32 `protobuf:"varint,9,opt,name=master_port,json=masterPort,proto3" json:"master_port,omitempty"`
-	// How much of stop_after_s the attempt has used. It falls if the task that claimed first turns out to have been held up.
+	// How much of stop_after_s the attempt has used, by the ran_s of its ranks. It is 0 until one has given that.
 	CountedS      float64 `protobuf:"fixed64,10,opt,name=counted_s,json=countedS,proto3" json:"counted_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2583,12 +2592,13 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\vqueued_jobs\x18\x03 \x01(\rR\n" +
 	"queuedJobs\x12!\n" +
 	"\frunning_jobs\x18\x04 \x01(\rR\vrunningJobs\x12\x12\n" +
-	"\x04gpus\x18\x05 \x01(\rR\x04gpus\"l\n" +
+	"\x04gpus\x18\x05 \x01(\rR\x04gpus\"\x81\x01\n" +
 	"\x0eGetTaskRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05claim\x18\x03 \x01(\x04R\x05claim\x12\x18\n" +
-	"\arunning\x18\x04 \x01(\bR\arunning\"\xc9\x02\n" +
+	"\arunning\x18\x04 \x01(\bR\arunning\x12\x13\n" +
+	"\x05ran_s\x18\x05 \x01(\x01R\x04ranS\"\xc9\x02\n" +
 	"\x0fGetTaskResponse\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.splay.v1.JobSpecR\x04spec\x12\x1f\n" +

@@ -81,6 +81,8 @@ func (s *State) dispatch(c *Command) Result {
 		return s.adopt(c.At, c.Adopt)
 	case c.Claim != nil:
 		return s.claim(c.At, c.Claim)
+	case c.Progress != nil:
+		return s.progress(c.At, c.Progress)
 	case c.SetCap != nil:
 		return s.setCap(c.At, c.By, c.SetCap)
 	case c.SetAllocator != nil:

@@ -45,8 +45,9 @@ type Command struct {
 	// the node, which may also be a revoked one.
 	Former Former `cbor:"63,keyasint,omitzero" since:"2"`
 
-	// Claim is a node's own, as Adopt is.
-	Claim *Claim `cbor:"24,keyasint,omitempty" since:"2"`
+	// Claim and Progress are a node's own, as Adopt is.
+	Claim    *Claim    `cbor:"24,keyasint,omitempty" since:"2"`
+	Progress *Progress `cbor:"25,keyasint,omitempty" since:"2"`
 
 	SetCap       *SetCap      `cbor:"30,keyasint,omitempty"`
 	IssueToken   *Token       `cbor:"31,keyasint,omitempty"`

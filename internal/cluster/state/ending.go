@@ -102,7 +102,7 @@ func (j *Job) failedFirst(at site.Time, node *Node, status wire.TaskStatus) bool
 	if status.Ran > 0 { // which is counted from the claim, and the command began later
 		failed = failed.Add(startPatience)
 	}
-	from := min(j.CountedFrom(), j.RunningFrom()) // supervisors count the time that the controllers have skipped
+	from := min(j.CountedFrom(), max(j.RunningFrom(), j.Onset.Earliest)) // supervisors count the time that the controllers have skipped
 	return (j.Ending.Ordered == 0 || failed < j.Since()) && (j.TimeLimit == 0 || failed.Sub(from) < j.WarnAfter())
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 func TestTheTasksReportsDecideTheOutcome(t *testing.T) {
@@ -244,12 +243,11 @@ func TestAGangsFailureStandsAfterASlowStart(t *testing.T) {
 		r.ok(Command{Claim: &Claim{Node: 1, Job: 1, Attempt: 1, Nonce: 7}})
 		r.ok(Command{Claim: &Claim{Node: 2, Job: 1, Attempt: 1, Nonce: 8}})
 	}
+	r.ok(Command{Progress: &Progress{Node: 1, Job: 1, Attempt: 1, Ran: time.Millisecond}})
 	r.now = r.now.Add(25 * time.Second)
 	r.ok(Command{Ends: []End{
 		{Node: 1, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskOverran, ExitCode: 143, Ago: 5 * time.Second}},
 		{Node: 2, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskFailed, ExitCode: 3, Ago: 15 * time.Second}},
 	}})
-	job := r.Job(1)
-	openbug.Expect(t, "a gang's failure after a slow start is taken for its time limit", job.State != Queued,
-		"a rank failed at 10 s of 20 s, and the job is %v: %s", job.State, job.Reason)
+	r.want(1, Queued, "code 3")
 }

@@ -106,6 +106,8 @@ type Job struct {
 
 	// Begun is when the latest attempt's first command began, if it had to wait for its node: see [Job.RunningFrom].
 	Begun site.Time `cbor:"81,keyasint,omitempty" since:"2"`
+	// Onset is kept for a gang with a time limit.
+	Onset Onset `cbor:"82,keyasint,omitzero" since:"2"`
 
 	// Gap is the attempts that the latest restore passed over.
 	Gap Gap `cbor:"60,keyasint,omitzero" since:"2"`

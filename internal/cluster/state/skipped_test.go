@@ -4,17 +4,71 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/base/site"
+	"splay/internal/power/wire"
 	"splay/test/openbug"
 )
 
+// claimedGang has a job of two ranks, of which the first has been claimed. report has a rank
+// say how long it has run, given when it began by the present clock, and returns the onset.
+func claimedGang(t *testing.T) (r *rig, report func(site.NodeID, site.Time) site.Time) {
+	r = newRig(t, 2)
+	r.start(r.add(Spec{Accelerators: 16, Retries: 1, TimeLimit: 10 * time.Minute}), 1, 2)
+	r.ok(Command{Claim: &Claim{Node: 1, Job: 1, Attempt: 1, Nonce: 7}})
+	return r, func(node site.NodeID, began site.Time) site.Time {
+		ran := r.now.Add(time.Second).Sub(began) // each command takes the rig a second
+		r.ok(Command{Progress: &Progress{Node: node, Job: 1, Attempt: 1, Ran: ran}})
+		r.State = must(Decode(r.Encode()))
+		return r.Job(1).Onset.At
+	}
+}
+
 // A late rank goes by the latest count that the controllers have given it.
 func TestALateRankKeepsItsGangsLimitAcrossARestart(t *testing.T) {
-	r := newRig(t, 2)
-	r.start(r.add(Spec{Accelerators: 16, TimeLimit: 10 * time.Minute}), 1, 2)
-	r.ok(Command{Claim: &Claim{Node: 1, Job: 1, Attempt: 1, Nonce: 7}})
+	r, report := claimedGang(t)
+	first := report(1, r.now)
 	r.now = r.now.Add(time.Minute)
 	r.ok(Command{Skip: time.Minute})
 	r.ok(Command{Claim: &Claim{Node: 2, Job: 1, Attempt: 1, Nonce: 8}})
-	late := r.Job(1).CountedFrom().Sub(r.Node(1).Claims[0].At)
+	report(1, first)
+	if late := report(2, r.now).Sub(first); late != 0 {
+		t.Errorf("its limit ends %v after the first rank's", late)
+	}
+}
+
+func TestAWrongClockTakesNoTimeFromALateRank(t *testing.T) {
+	for _, step := range []time.Duration{time.Hour, -time.Hour} {
+		r, report := claimedGang(t)
+		first := report(1, r.now).Add(step)
+		r.now = r.now.Add(time.Minute + step)
+		r.ok(Command{Skip: step})
+		for i, onset := range []site.Time{report(2, r.now), report(1, first), report(2, first.Add(time.Minute))} {
+			if onset != first {
+				t.Errorf("after a step of %v and %d reports, the onset is off by %v", step, i+1, onset.Sub(first))
+			}
+		}
+	}
+}
+
+func TestANewAttemptHasNoOnset(t *testing.T) {
+	r, report := claimedGang(t)
+	report(1, r.now)
+	r.ok(Command{Ends: []End{
+		{Node: 1, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskFailed, ExitCode: 1}},
+		{Node: 2, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskStopped}},
+	}})
+	r.start(1, 1, 2)
+	if onset := report(1, r.now); onset != 0 { // which is a late report of the first attempt
+		t.Errorf("it began at %v", onset)
+	}
+}
+
+// The first rank's agent is down, so it says nothing after the restart.
+func TestALateRankKeepsItsGangsLimitThoughTheFirstIsUnheard(t *testing.T) {
+	r, report := claimedGang(t)
+	first := report(1, r.now)
+	r.now = r.now.Add(time.Minute)
+	r.ok(Command{Skip: time.Minute})
+	late := report(2, r.now).Sub(first)
 	openbug.Expect(t, "a late rank gets the time that the controllers skipped", late > 0, "its limit ends %v after the first rank's", late)
 }

@@ -29,8 +29,8 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 		return nil, err
 	}
 	config.Secret = string(m.record.Credential.Key)
-	config.Fetch = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (runner.Spec, error) {
-		task, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Claim: claim, Running: claim == 0})
+	ask := func(ctx context.Context, q *pb.GetTaskRequest) (runner.Spec, error) {
+		task, err := api.GetTask(ctx, q)
 		spec := task.GetSpec()
 		return runner.Spec{
 			User: task.GetUser(), Command: spec.GetCommand(), Env: spec.GetEnv(), Dir: spec.GetDir(),
@@ -41,6 +41,12 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 			StopAfter: pb.Duration(task.GetStopAfterS()), Counted: pb.Duration(task.GetCountedS()), StartedBefore: task.GetStartedBefore(),
 			LimitUntold: spec.GetTimeLimitS() > 0 && task.GetStopAfterS() == 0,
 		}, m.excuse(err)
+	}
+	config.Fetch = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (runner.Spec, error) {
+		return ask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Claim: claim, Running: claim == 0})
+	}
+	config.Report = func(ctx context.Context, job site.JobID, attempt uint32, ran time.Duration) (runner.Spec, error) {
+		return ask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Running: true, RanS: ran.Seconds()})
 	}
 	c := &commands{}
 	if c.hook, err = hook.Listen(config.Hook); err != nil {

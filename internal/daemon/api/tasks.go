@@ -49,8 +49,11 @@ func (s *service) GetTask(ctx context.Context, q *pb.GetTaskRequest) (*pb.GetTas
 	}
 	if response.MasterPort = uint32(job.MasterPort()); job.TimeLimit > 0 {
 		response.StopAfterS = (job.WarnAfter() + limitSlack).Seconds()
-		if job.Claimed {
-			response.CountedS = max(v.At.Sub(job.CountedFrom()), 0).Seconds()
+		onset, err := s.onset(ctx, v, job, q)
+		if err != nil {
+			return nil, err
+		} else if onset != (state.Onset{}) {
+			response.CountedS = max(v.At.Sub(onset.At), 0).Seconds()
 		}
 	}
 	claim := &state.Claim{Node: id, Job: job.ID, Attempt: job.Attempt, Nonce: q.GetClaim()}
@@ -65,6 +68,16 @@ func (s *service) GetTask(ctx context.Context, q *pb.GetTaskRequest) (*pb.GetTas
 	// A command that is yet to begin must not, once its job has been told to stop.
 	response.Abandoned = job.Abandoned || claim.Nonce != 0 && job.State != state.Running
 	return response, nil
+}
+
+// onset returns when the job's first command began, once any news of that in the request is stored.
+func (s *service) onset(ctx context.Context, v view, job *state.Job, q *pb.GetTaskRequest) (state.Onset, error) {
+	report := &state.Progress{Node: callerOf(ctx).Node, Job: job.ID, Attempt: job.Attempt, Ran: pb.Duration(q.GetRanS())}
+	if onset, news := v.State.OnsetAfter(v.At, report); news && q.GetRanS() > 0 {
+		_, err := s.propose(ctx, state.Command{Progress: report})
+		return onset, err
+	}
+	return job.Onset, nil
 }
 
 // namesRelease reports whether the node's agent is known to say which release it is. Every agent that does so keeps a task's timeout.

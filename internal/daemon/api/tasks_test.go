@@ -66,8 +66,26 @@ func TestATaskIsToldHowMuchOfItsLimitIsUsed(t *testing.T) {
 	if before := counted(7); before != 0 {
 		t.Errorf("%v s are counted before the first claim", before)
 	}
+	must(agent.GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Running: true, RanS: 0.001}))
 	s.With(func(w *sim.World) { w.RunUntil(w.Now() + 5*time.Second) })
 	if after := counted(0); after < 4.9 {
-		t.Errorf("%v s are counted 5 s after it", after)
+		t.Errorf("%v s are counted 5 s after its command began", after)
+	}
+}
+
+// The oldest claim is that of a rank which never began. The other keeps what it is told here if the controllers then go.
+func TestARankKeepsItsTimeInAnOutageIfTheFirstWasHeldUp(t *testing.T) {
+	s := start(t)
+	ctx, c := t.Context(), s.Client(auth.Founder)
+	id := submit(t, c, &pb.JobSpec{Gpus: 16, TimeLimitS: 36000})
+	pieces := placed(t, c, id).GetPlacement()
+	counted := func(rank int, claim uint64, ran float64) float64 {
+		agent := s.Client(auth.NodeClaims(site.NodeID(pieces[rank].GetNode())))
+		return must(agent.GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Claim: claim, Running: claim == 0, RanS: ran})).GetCountedS()
+	}
+	counted(0, 7, 0)
+	s.With(func(w *sim.World) { w.RunUntil(w.Now() + 5*time.Second) })
+	if atClaim, atStart := counted(1, 8, 0), counted(1, 0, 0.001); atClaim != 0 || atStart > 0.01 {
+		t.Errorf("%v s are counted at the first command's claim, and %v s as it begins", atClaim, atStart)
 	}
 }

@@ -1,36 +1,65 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"splay/internal/base/mono"
 	"splay/internal/base/wait"
 	"splay/internal/daemon/clock"
 )
 
-// A gang's time limit counts from its first command, so a rank that begins late has less of it left. The
-// controllers count from the oldest claim, and start anew if that task turns out to have been held up.
-// So a late rank goes on asking, and its supervisor keeps the latest answer.
+// A gang's time limit counts from its first command, so a rank that begins late has less of it left. Every rank
+// tells the controllers how long it has run, and they answer with the longest. They lose that count when they
+// all restart, until the first rank tells them again. So each rank goes on asking, and its supervisor keeps the latest answer.
 
 // leastNotice is the soonest that an answer stops a task. It leaves time for
 // another, since one that is given just as the site's clock steps is wrong.
 const leastNotice = 3 * time.Second
 
-// followGang tells the supervisor when the gang's limit ends, until the task is found not to be late or ctx is done.
+// noteCount takes the end of the gang's limit from an answer that has just come.
+func (t *task) noteCount(spec Spec) {
+	end := mono.Never
+	if spec.Counted > 0 {
+		end = clock.Now().Add(spec.StopAfter - spec.Counted)
+	}
+	t.gangEnd.Store(int64(end))
+}
+
+// tellGangEnd passes the latest answer on to the supervisor. Repeating an answer does not renew the notice.
+func (t *task) tellGangEnd() error {
+	end := max(mono.Time(t.gangEnd.Load()), min(cmp.Or(t.toldEnd, mono.Never), clock.Now().Add(leastNotice)))
+	err := t.tellTime(limitMessage, end)
+	if err == nil {
+		t.toldEnd = end
+	}
+	return err
+}
+
+// followGang keeps the controllers and the supervisor up to date, until the task is to end or ctx is done.
 func (t *task) followGang(ctx context.Context) {
-	began := clock.Now()
+	config := &t.runner.config
+	var counted result
+	if _ = t.dir.load(draftFile, &counted); config.Report == nil || t.tell(nil) != nil { // with no count, it is taken to have just begun
+		return
+	}
+	began := clock.Now().Add(-counted.Ran)
+	var soonest mono.Time // of the ends that were told and have not passed
 	for pause := lateStart; t.wanted.Err() == nil; {
 		try, done := context.WithTimeout(ctx, fetchTimeout)
-		spec, err := t.runner.config.Fetch(try, t.Job, t.Attempt, 0)
-		done()
-		now, left := clock.Now(), max(spec.StopAfter-spec.Counted, leastNotice)
-		switch age := now.Sub(began); {
-		case err != nil || spec.StopAfter == 0 || t.tellTime(limitMessage, now.Add(left)) != nil:
+		spec, err := config.Report(try, t.Job, t.Attempt, max(clock.Now().Sub(began), 1))
+		if done(); err == nil {
+			t.noteCount(spec)
+			err = t.tellGangEnd()
+		}
+		if now := clock.Now(); err != nil {
 			pause = min(2*pause, askLimitEvery)
-		case spec.Counted <= age+lateStart:
-			return
-		default:
-			pause = max(min(age, left/2), lateStart)
+		} else {
+			if end := min(t.toldEnd, began.Add(spec.StopAfter)); end < soonest || soonest < now {
+				soonest = end
+			}
+			pause = max(min(now.Sub(began), soonest.Sub(now)/4), lateStart)
 		}
 		if !wait.For(ctx, pause) {
 			return

@@ -9,38 +9,49 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
-// stoppedInAnOutage runs a rank whose gang has a second of its limit left, by the count from the oldest claim. The
-// controllers answer its claim and so many questions, and then go down. It reports whether the rank was stopped for time.
-func stoppedInAnOutage(t *testing.T, answers int32) bool {
-	spec := shell(`echo $$; exec sleep 600`)
+// The gang has a second of its limit left. The controllers answer the rank's claim, and then go down.
+func TestALateRankThatGetsNoAnswerKeepsItsGangsLimit(t *testing.T) {
+	spec := shell(`exec sleep 600`)
 	spec.StopAfter, spec.Counted = time.Hour, time.Hour-time.Second
-	var asked atomic.Int32
 	r := newRig(t, spec, func(c *Config) {
-		fetch := c.Fetch
-		c.Fetch = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error) {
-			if claim == 0 && asked.Add(1) > answers {
-				return Spec{}, errors.New("no controller answers")
-			}
-			return fetch(ctx, job, attempt, claim)
+		c.Report = func(context.Context, site.JobID, uint32, time.Duration) (Spec, error) {
+			return Spec{}, errors.New("no controller answers")
 		}
 	})
-	r.await("a question", func() bool { return asked.Load() > 0 })
-	if time.Sleep(leastNotice + 2*time.Second); len(r.Ended(nil)) == 0 {
-		return false
-	}
 	r.expectEnd(wire.TaskOverran, 143)
-	return true
 }
 
-// The oldest claim is that of a rank which never began, and the controllers go before it can claim again.
-func TestARankKeepsItsTimeInAnOutageIfTheFirstWasHeldUp(t *testing.T) {
-	openbug.Expect(t, "a rank can count from a claim that began nothing", stoppedInAnOutage(t, 1), "the first command of the gang was stopped within seconds, with a limit of an hour")
+// The leader, which has skipped a restart, gives no order to stop.
+func TestALateRankThatKeepsGettingAnswersIsStopped(t *testing.T) {
+	r, _ := lateRank(t, func(int32) time.Duration { return time.Hour })
+	r.expectEnd(wire.TaskOverran, 143)
 }
 
-// The oldest claim is that of a rank which began at once.
-func TestALateRankThatGetsNoAnswerKeepsItsGangsLimit(t *testing.T) {
-	openbug.Expect(t, "a late rank that gets no answer has the whole limit", !stoppedInAnOutage(t, 0), "it runs on after its gang's limit")
+func TestANewAgentSaysHowLongARankHasRun(t *testing.T) {
+	spec := shell(`exec sleep 600`)
+	spec.StopAfter = time.Hour
+	reports, since := new(atomic.Pointer[chan time.Duration]), time.Now()
+	reports.Store(new(chan time.Duration))
+	r := newRig(t, spec, func(c *Config) {
+		c.Report = func(_ context.Context, _ site.JobID, _ uint32, ran time.Duration) (Spec, error) {
+			select {
+			case *reports.Load() <- ran:
+			default:
+			}
+			return spec, nil
+		}
+	})
+	var counted result
+	r.await("a count", func() bool { return r.dir(key{12, 1}).load(draftFile, &counted) == nil && counted.Ran > time.Second })
+	r.Close()
+	first := make(chan time.Duration, 1)
+	reports.Store(&first)
+	r.open()
+	r.assign()
+	r.await("a report", func() bool { return len(first) > 0 })
+	if ran := <-first; ran < counted.Ran || ran > time.Since(since) {
+		t.Errorf("it says %v, after the supervisor had counted %v", ran, counted.Ran)
+	}
 }

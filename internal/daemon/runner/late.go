@@ -27,10 +27,13 @@ func (t *task) repeatClaim(ctx context.Context, patience time.Duration) error {
 	ctx, done := context.WithTimeout(ctx, patience)
 	defer done()
 	spec, err := t.runner.config.Fetch(ctx, t.Job, t.Attempt, t.claim)
-	if err == nil && spec.Abandoned {
+	if err != nil {
+		return err
+	}
+	if t.noteCount(spec); spec.Abandoned {
 		return errUnwanted
 	}
-	return err
+	return nil
 }
 
 // keepClaiming repeats the claim until ready is called, so that a short limit does not pass while the task is readied.

@@ -64,6 +64,9 @@ func newRig(t *testing.T, spec Spec, adjust ...func(*Config)) *rig {
 		Grace:    200 * time.Millisecond,
 		Log:      slog.New(slog.DiscardHandler),
 	}
+	r.config.Report = func(ctx context.Context, job site.JobID, attempt uint32, _ time.Duration) (Spec, error) {
+		return r.config.Fetch(ctx, job, attempt, 0)
+	}
 	for _, f := range adjust {
 		f(&r.config)
 	}

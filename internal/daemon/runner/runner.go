@@ -39,7 +39,7 @@ type Spec struct {
 	Abandoned bool
 	// StopAfter, if set, is how long the command runs before its supervisor stops it, with or without an agent.
 	StopAfter time.Duration
-	// Counted is how much of StopAfter has passed since the first command of the gang began, by the controllers' count.
+	// Counted is how much of StopAfter has passed since the first command of the gang began. It is 0 until some rank has reported.
 	Counted time.Duration
 	// LimitUntold says that the job has a time limit, for which the controllers can give no StopAfter until their upgrade ends.
 	LimitUntold bool
@@ -57,6 +57,8 @@ type Config struct {
 	// withdrawn or it has failed for half a minute, and for as long as a task with a timeout or a time limit runs.
 	// Before the start it gives a claim, of which the controllers take only a task's first; later it gives 0.
 	Fetch func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error)
+	// Report, if set, is a Fetch for a running rank of a gang with a time limit, which says how long its command has run.
+	Report func(ctx context.Context, job site.JobID, attempt uint32, ran time.Duration) (Spec, error)
 	// Secret is the node's own, and the same for each of its agents. It lets the runner find the
 	// processes of a task that Dir does not show. It is random if empty.
 	Secret string

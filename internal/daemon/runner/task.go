@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"splay/internal/base/mono"
 	"splay/internal/base/wait"
 	"splay/internal/daemon/clock"
 	"splay/internal/power/wire"
@@ -44,6 +45,8 @@ type task struct {
 	overran atomic.Bool  // an agent has stopped it for its time limit
 	claim   uint64       // set before its command begins
 	phase   atomic.Int32 // of its start: see [task.timeDisk]
+	gangEnd atomic.Int64 // a mono.Time: when the gang's limit ends, by the controllers' latest answer
+	toldEnd mono.Time    // what the supervisor was last told of that
 
 	// The runner's lock guards these.
 	listed     bool
@@ -183,6 +186,7 @@ func (t *task) fetch(ctx context.Context) (Spec, error) {
 		done()
 		switch spec.asked = asked; {
 		case err == nil:
+			t.noteCount(spec)
 			return spec, nil
 		case errors.Is(err, ErrHeld):
 			failingSince = clock.Now()
@@ -280,6 +284,9 @@ func (t *task) start(ctx context.Context, launch launch, spec Spec) error {
 		}
 		if spec.StopAfter > 0 {
 			launch.StopAt = clock.Now().Add(spec.StopAfter)
+		}
+		if started.SharedLimit {
+			_ = t.tellGangEnd() // followGang tells it again
 		}
 		return json.NewEncoder(input).Encode(launch)
 	})

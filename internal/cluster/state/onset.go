@@ -1,0 +1,63 @@
+package state
+
+import (
+	"time"
+
+	"splay/internal/base/site"
+)
+
+// A claim does not show that a command has begun, since its node may be held up. So the ranks of a gang with a
+// time limit say how long their commands have run, and the late ones take their limit from the earliest.
+// A report is always somewhat old, so it errs toward a late onset, which stops nobody early.
+
+// onsetSlack is the least change in an [Onset] that is worth an entry in the log.
+const onsetSlack = 500 * time.Millisecond
+
+// Progress is a node's word on how long its task's command has run.
+type Progress struct {
+	Node    site.NodeID   `cbor:"1,keyasint"`
+	Job     site.JobID    `cbor:"2,keyasint"`
+	Attempt uint32        `cbor:"3,keyasint"`
+	Ran     time.Duration `cbor:"4,keyasint"`
+}
+
+// Onset is when an attempt's first command began, as far as its nodes have said. It is zero until one has.
+type Onset struct {
+	// At moves with every [Command.Skip], until a report dates it by the new clock.
+	At site.Time `cbor:"1,keyasint"`
+	// Node gave At, and alone may move it later.
+	Node site.NodeID `cbor:"2,keyasint"`
+	// Earliest is the least that any report has given, with no time skipped.
+	Earliest site.Time `cbor:"3,keyasint"`
+}
+
+// OnsetAfter returns what a report that is made at the given time would leave of its job's onset, and whether that is news.
+func (s *State) OnsetAfter(at site.Time, c *Progress) (onset Onset, news bool) {
+	job := s.Job(c.Job)
+	if job == nil || !job.timed() || !s.holds(c) {
+		return Onset{}, false
+	}
+	// The report may have been dated before the clock stepped forward.
+	began := max(max(at, s.head.Led).Add(-max(c.Ran, 0)), min(job.RunningFrom(), job.CountedFrom()))
+	switch change := began.Sub(job.Onset.At); {
+	case job.Onset == Onset{}:
+		return Onset{At: began, Node: c.Node, Earliest: began}, true
+	case change < -onsetSlack, change > onsetSlack && c.Node == job.Onset.Node:
+		return Onset{At: began, Node: c.Node, Earliest: min(began, job.Onset.Earliest)}, true
+	}
+	return job.Onset, false
+}
+
+func (s *State) holds(c *Progress) bool {
+	node := s.Node(c.Node)
+	return node != nil && node.Holds(c.Job, c.Attempt)
+}
+
+func (s *State) progress(at site.Time, c *Progress) Result {
+	if onset, news := s.OnsetAfter(at, c); news {
+		next := *s.Job(c.Job)
+		next.Onset = onset
+		s.jobs.Set(next.ID, &next)
+	}
+	return Result{}
+}
