@@ -10,4 +10,6 @@
 
 **Cost.** After 30 s a task now counts as ended before its log is on the disk, as it already did on a disk that gives errors. A power cut can then lose the last of that log. A task that writes much output to a stalled disk still waits for it, and a stall that also blocks opening the FIFO still holds the job.
 
+A later reading of the code found no wrong answer in the first two. After a power cut the task has no result on the disk, so the next agent adds to its log that the last of the output may be missing. The wait loses nothing, and the only way to end it is to drop output that the disk may yet take.
+
 **Test.** `TestADiskThatStallsUnderATaskNeitherHoldsNorMisdatesItsEnd`.
