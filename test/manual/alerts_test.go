@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -27,5 +28,16 @@ func TestEveryAlertHasItsAdvice(t *testing.T) {
 	rules, advised := names(t, "monitoring/alerts.yml", `- alert: (\w+)`), names(t, page, `(?m)^### (\w+)$`)
 	if len(rules) == 0 || !slices.Equal(rules, advised) {
 		t.Errorf("the rules are\n%v\nbut %s has headings for\n%v", rules, page, advised)
+	}
+}
+
+func TestTheManualSaysWhichAlertsPage(t *testing.T) {
+	const page = "docs/tasks/alerts.md"
+	section := names(t, page, `(?s)## Alerts that page(.*)## Warnings`)[0]
+	pages := names(t, "monitoring/alerts.yml", `- alert: (\w+)\n(?: {8}.*\n)*? {8}labels: \{severity: page\}`)
+	for _, alert := range names(t, page, `(?m)^### (\w+)$`) {
+		if listed := strings.Contains(section, "### "+alert+"\n"); listed != slices.Contains(pages, alert) {
+			t.Errorf("%s is listed as paging: %v, but its rule says otherwise", alert, listed)
+		}
 	}
 }
