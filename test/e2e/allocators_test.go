@@ -109,3 +109,26 @@ listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true, hardware: 
 		return strings.Contains(agent.output(), why) && slices.ContainsFunc(controllers, func(c *daemon) bool { return strings.Contains(c.output(), why) })
 	})
 }
+
+func TestAnAllocatorServesARestoredClusterThatLacksTheControllersOfItsFile(t *testing.T) {
+	sh := newShell(t)
+	addresses, flags := sh.prepareControllers()
+	sh.run("controller found --cap 20kW" + flags(1))
+	controllers := []*daemon{sh.start("controller" + flags(1)), sh.start("controller" + flags(2)), sh.start("controller" + flags(3))}
+	address := fmt.Sprint("127.0.0.1:", freePort(t))
+	sh.write("allocator.yaml", fmt.Sprintf("{id: 101, listen: %q, credentials: splay, controllers: {1: %q}}", address, addresses[0]))
+	sh.start("allocator --config allocator.yaml")
+	sh.run("allocators add 101", address)
+	sh.matches("allocators", `101 +\S+ +up`)
+	sh.run("backup saved")
+	for i, controller := range controllers {
+		_ = controller.end(syscall.SIGKILL)
+		if err := os.RemoveAll(filepath.Join(sh.dir, fmt.Sprint("c", i+1))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	sh.write("controller.yaml", fmt.Sprintf("{credentials: splay, peers: {2: %q}}", addresses[1]))
+	sh.run("controller restore saved" + flags(2))
+	sh.start("controller" + flags(2))
+	sh.matches("allocators", `101 +\S+ +up`)
+}

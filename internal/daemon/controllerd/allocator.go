@@ -20,8 +20,12 @@ import (
 // enquireEvery is how often an allocator asks the controllers whether the roster has changed.
 const enquireEvery = 100 * time.Millisecond
 
-// errRestored ends an allocator's Host, whose Book means nothing to the new cluster.
-var errRestored = errors.New("the cluster has been restored from a backup")
+// restoredError ends an allocator's Host, whose Book means nothing to the new cluster.
+type restoredError struct {
+	controllers map[site.ControllerID]string // of the new cluster
+}
+
+func (*restoredError) Error() string { return "the cluster has been restored from a backup" }
 
 // RunAllocator is an allocator: a controller's lease plane with nothing beside it.
 // It stores nothing, and to stop it costs no lease.
@@ -34,7 +38,7 @@ func (s Surroundings) RunAllocator(ctx context.Context, config *AllocatorConfig)
 	return (&process{config: config.config(), outside: s}).allocate(ctx)
 }
 
-func (p *process) allocate(ctx context.Context) (err error) {
+func (p *process) allocate(ctx context.Context) error {
 	cluster, err := p.config.Key()
 	if err != nil {
 		return err
@@ -47,15 +51,24 @@ func (p *process) allocate(ctx context.Context) (err error) {
 	p.peers = peer.New(ctx, "", identity.PeerClient(), p.directory.address)
 	go p.directory.resolve(ctx)
 	slog.Info("allocator is up", "id", p.config.ID, "listen", p.config.Listen)
-	for err = errRestored; errors.Is(err, errRestored); {
-		if err = p.allocateForOneFounding(ctx); errors.Is(err, errRestored) {
-			slog.Warn("starting afresh: " + err.Error())
+	for seeds := p.config.Peers; ; {
+		err := p.allocateForOneFounding(ctx, seeds)
+		restored, ok := errors.AsType[*restoredError](err)
+		if !ok {
+			return err
+		}
+		slog.Warn("starting afresh: " + err.Error())
+		// The controllers of the file may all have been replaced since it was read.
+		seeds = maps.Clone(p.config.Peers)
+		for id, address := range restored.controllers {
+			seeds[id] = address
+			p.directory.set(id, address)
 		}
 	}
-	return err
 }
 
-func (p *process) allocateForOneFounding(ctx context.Context) error {
+// allocateForOneFounding serves the cluster that it hears of from seeds.
+func (p *process) allocateForOneFounding(ctx context.Context, seeds map[site.ControllerID]string) error {
 	running, halt := context.WithCancelCause(ctx)
 	defer halt(nil)
 	l := newLeasePlane(p)
@@ -70,13 +83,13 @@ func (p *process) allocateForOneFounding(ctx context.Context) error {
 		switch old := p.roster.Load().Edition; {
 		case !roster.Edition.Supersedes(old):
 		case old.Founding != 0 && old.Founding != roster.Edition.Founding:
-			halt(errRestored)
+			halt(&restoredError{roster.Addresses})
 		default:
 			p.publish(roster)
 			l.update(now, allocator.Update{Controllers: slices.Sorted(maps.Keys(roster.Addresses))})
 		}
 	}
-	go l.enquire(running)
+	go l.enquire(running, seeds)
 	if err := l.run(running); err != nil || ctx.Err() != nil {
 		return err
 	}
@@ -84,12 +97,12 @@ func (p *process) allocateForOneFounding(ctx context.Context) error {
 }
 
 // enquire keeps asking for the roster, and says why the allocator serves nobody, while that is so.
-func (l *leasePlane) enquire(ctx context.Context) {
+func (l *leasePlane) enquire(ctx context.Context, seeds map[site.ControllerID]string) {
 	var standing Standing
 	explain := time.Now().Add(explainAfter)
 	for ok := true; ok; ok = wait.For(ctx, enquireEvery) {
 		roster := l.roster.Load()
-		controllers := maps.Clone(l.config.Peers)
+		controllers := maps.Clone(seeds)
 		maps.Copy(controllers, roster.Addresses)
 		l.mu.Lock()
 		for id := range controllers {
