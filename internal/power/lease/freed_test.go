@@ -39,6 +39,20 @@ func TestWattsThatLeaveAFeedersFloorsWaitForItsFailedAccelerators(t *testing.T) 
 	}
 }
 
+// The jobs of both feeders are under the least level, and the freed watts may be stuck all the same.
+func TestJobsUnderTheLeastLevelGetNoneOfTheFreedWatts(t *testing.T) {
+	book := &Book{Version: 1, Cap: 9000, Feeders: []Feeder{{Floors: 2000, Reserved: 2000}, {Floors: 6000, Reserved: 6000}}}
+	s, loads := &Steward{goals: []site.Watts{1000, 0}}, []Load{{Want: 9000, Least: 3000}, {Want: 9000, Least: 3000}}
+	now := mono.Time(time.Minute)
+	s.aim(now, book, loads)
+	book.Release(1, 4000, 0)
+	for end := now.Add(keepFreed); now < end; now = now.Add(Renewal) {
+		if s.aim(now, book, loads); s.goals[0] > 1000 {
+			t.Fatalf("before the node is charged, the other feeder is to have %v", s.goals[0])
+		}
+	}
+}
+
 // The node reports 4 kW of failed accelerators as its margin goes, and is never served.
 func TestANodeThatReportsAndFallsSilentKeepsItsPeak(t *testing.T) {
 	book := &Book{Version: 1, Cap: 9000, Feeders: []Feeder{{Floors: 2000, Reserved: 2000}, {Floors: 6000, Reserved: 6000}}}

@@ -96,6 +96,7 @@ type freed struct {
 	floors site.Watts
 	high   site.Watts // the most that they and the stuck watts came to before the recent falls
 	at     mono.Time
+	kept   site.Watts // of its latest claim
 }
 
 // beyond returns how much more the feeder's failed accelerators may cost than is reported of them.
@@ -174,15 +175,19 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 			claims[i].limit = lessRoom(own, pending, loads[i].Stuck)
 			over = over || s.goals[i] > own
 		}
-		waiting, aimed, stuck, least = waiting+pending, aimed+s.goals[i], stuck+loads[i].Stuck, least+loads[i].Least
+		waiting, aimed, stuck = waiting+pending, aimed+s.goals[i], stuck+loads[i].Stuck
 	}
 	for len(s.freed) < len(book.Feeders) {
 		s.freed = append(s.freed, freed{})
 	}
+	// What is known to be stuck comes first, and then what jobs already have of the watts that they were admitted on.
+	for i := range book.Feeders {
+		least += min(loads[i].Least, max(s.goals[i]-loads[i].Stuck-s.freed[i].kept, 0))
+	}
 	divided := lessRoom(spare, waiting, stuck)
-	for i, f := range book.Feeders { // what is known to be stuck comes first, and what jobs were admitted on
+	for i, f := range book.Feeders {
 		kept := min(s.freed[i].beyond(now, f.Floors+loads[i].Unheard, loads[i].Stuck), max(divided-stuck-least, 0))
-		claims[i].stuck, stuck = claims[i].stuck+kept, stuck+kept
+		claims[i].stuck, stuck, s.freed[i].kept = claims[i].stuck+kept, stuck+kept, kept
 	}
 	shares := divideAboveStuck(divided, claims)
 
