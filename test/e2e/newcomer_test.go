@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	pb "splay/api/splayv1"
+	"splay/internal/daemon/nvml/nvmltest"
 )
 
 func TestANodeThatDoesNotFitBesideAFailedAcceleratorIsRefused(t *testing.T) {
@@ -83,5 +86,25 @@ func TestANodeThatEntersTheShadowBesideFailedAcceleratorsIsAnswered(t *testing.T
 	}
 	if code := second.cmd.ProcessState.ExitCode(); code != 2 || !strings.Contains(second.output(), "failed accelerators hold") {
 		t.Errorf("it exited with %d: %s", code, second.output())
+	}
+}
+
+func TestACalibrationThatIsRefusedBesideFailedAcceleratorsReservesNothing(t *testing.T) {
+	nvmltest.Install(t)
+	f := newFleet(t, 2, "adopt", 2*baseW+1924+5880+100) // one node's floor, the other's peak, and 100 W more
+	f.agents["n1"].stop()
+	f.agents["n2"].stop()
+	f.cards["n2"][0].Lost.Store(1) // a new agent charges it at its peak
+	f.startAgent("n2", "adopt")
+	f.shows("nodes", "accelerator 0 out of service")
+	f.matches("grants n2", "confirmed")
+	floors := must(f.GetSite(t.Context(), &pb.GetSiteRequest{})).GetFloorsW()
+
+	calibration := f.on("n1", "calibrate --config n1.yaml -- false")
+	if _ = calibration.end(0); !strings.Contains(calibration.output(), "did not reserve its peak") {
+		t.Fatalf("it said: %s", calibration.output())
+	}
+	if after := must(f.GetSite(t.Context(), &pb.GetSiteRequest{})).GetFloorsW(); after != floors {
+		t.Errorf("the floors were %v W, and are %v W", floors, after)
 	}
 }

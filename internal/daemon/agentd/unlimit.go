@@ -84,7 +84,7 @@ func ReservePeak(ctx context.Context, dir string, node nvml.Node, seeds []string
 }
 
 // BorrowPeak is ReservePeak for a node that stays governed. The controllers count it at its floor
-// again when its agent next checks in.
+// again when its agent next checks in, or at once if they do not reserve the peak in time.
 func BorrowPeak(ctx context.Context, dir string, node nvml.Node, seeds []string) error {
 	return reservePeak(ctx, dir, node, seeds, true)
 }
@@ -109,18 +109,30 @@ func reservePeak(ctx context.Context, dir string, node nvml.Node, seeds []string
 	if err != nil {
 		return err
 	}
-	hardware := r.Hardware
-	hardware.Peak = ungovernedPeak(dir, node, found)
-	ctx, cancel := context.WithTimeout(ctx, tellWithin)
-	defer cancel()
-	r.Mode, r.Hardware = site.Shadow, inMode(site.Shadow, hardware)
-	request := r.enrolment("")
-	request.ByCommand, request.Lent = true, lent
-	err = (&machine{record: r}).enrolAs(ctx, request, seeds)
+	m, shadowed := &machine{record: r}, r.Identity
+	shadowed.Hardware.Peak = ungovernedPeak(dir, node, found)
+	shadowed.Mode, shadowed.Hardware = site.Shadow, inMode(site.Shadow, shadowed.Hardware)
+	err = m.tell(ctx, &shadowed, seeds, lent)
+	unanswered := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)
 	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("the controllers did not reserve its peak in %v", tellWithin)
-	} else if err != nil || lent || besideAgent {
+		err = fmt.Errorf("the controllers did not reserve its peak in %v; they may be out of reach, or failed accelerators may hold the watts", tellWithin)
+	}
+	// A peak that waits for its watts keeps every other node low.
+	if unanswered && lent && m.staysAtFloor() && m.tell(context.WithoutCancel(ctx), &r.Identity, seeds, false) != nil {
+		return fmt.Errorf("%w; if they have listed the peak, that lasts until the node's agent starts", err)
+	}
+	if err != nil || lent || besideAgent {
 		return err
 	}
+	r.Identity = shadowed
 	return r.save()
+}
+
+// tell enrols the node again on behalf of a command.
+func (m *machine) tell(ctx context.Context, as *Identity, seeds []string, lent bool) error {
+	ctx, cancel := context.WithTimeout(ctx, tellWithin)
+	defer cancel()
+	request := as.enrolment("")
+	request.ByCommand, request.Lent = true, lent
+	return m.enrolAs(ctx, request, seeds)
 }
