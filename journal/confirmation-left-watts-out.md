@@ -14,4 +14,4 @@ The first two fixes are in the trial that the API makes on a copy of the state. 
 
 **Cost.** A forced confirmation now listens for 2.5 s too. An operator can no longer waive peaks that fit, and must start the agent or remove the node. A node's record has one more optional field, from format 2. Agents of earlier releases do not fill it.
 
-**Tests.** `TestReservedPeaksMustFitBesideFailedAccelerators` and `TestTheLimitsThatANodeWouldGetBackAreReservedAfterARestore` in `state`, and `TestAForcedConfirmationReservesAllThatFits` in `test/e2e`.
+**Tests.** `TestReservedPeaksMustFitBesideFailedAccelerators` and `TestTheLimitsThatANodeWouldGetBackAreReservedAfterARestore` in `state`, and in `test/e2e` `TestAForcedConfirmationReservesAllThatFits`, `TestAConfirmationCountsFailedAcceleratorsAndTheLimitsThatANodeGetsBack` and `TestABackupKnowsTheLimitsThatStandInCardsWouldGetBack`.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	pb "splay/api/splayv1"
+	"splay/internal/cluster/state"
 	"splay/internal/daemon/nvml/nvmltest"
 )
 
@@ -270,6 +271,18 @@ func TestTheCapCoversWhatStandInCardsCanDrawWhenSplayDoesNotLimitThem(t *testing
 
 	s.run("unlimit --config agent.yaml")
 	reserves(peaks)
+}
+
+func TestABackupKnowsTheLimitsThatStandInCardsWouldGetBack(t *testing.T) {
+	s := newCardSite(t)
+	s.write("agent.yaml", s.config+"  base_w: 2500\n  peak_w: 500\n")
+	s.startAgent()
+	s.eventually("a backup has them", func() bool {
+		s.run("backup saved")
+		backup := must(state.Decode(must(os.ReadFile(filepath.Join(s.dir, "saved")))))
+		check(os.Remove(filepath.Join(s.dir, "saved")))
+		return backup.NodeByName("n1").Ungoverned == 700
+	})
 }
 
 func TestSplaysLimitsOnStandInCardsAreNeverTakenForTheSites(t *testing.T) {

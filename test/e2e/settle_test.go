@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	pb "splay/api/splayv1"
+	"splay/client"
 	"splay/test/openbug"
 )
 
@@ -235,6 +237,35 @@ func TestAForcedConfirmationReservesAllThatFits(t *testing.T) {
 	if nodes := s.run("nodes"); !strings.Contains(nodes, "its peak is reserved") || !strings.Contains(nodes, "later") {
 		t.Errorf("there was room for one node's peak and the other's floor, and the nodes are:\n%s", nodes)
 	}
+}
+
+func TestAConfirmationCountsFailedAcceleratorsAndTheLimitsThatANodeGetsBack(t *testing.T) {
+	s := newSingle(t)
+	config, err := client.Profile{
+		Controllers: []string{s.address}, CAFile: filepath.Join(s.dir, "splay", "ca.pem"), TokenFile: filepath.Join(s.dir, "splay", "operator.token"),
+	}.Config()
+	if err != nil {
+		t.Fatal(err)
+	}
+	enrol := func(q *pb.EnrolRequest) {
+		api, err := client.New(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer api.Close()
+		q.Secret, q.Hardware = strings.Repeat(q.GetName(), 4), &pb.Hardware{Gpus: 1, FloorW: 1000, PeakW: 2000}
+		if _, err := api.Enrol(t.Context(), q); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.shows("cap --strict", "50 kW")
+	enrol(&pb.EnrolRequest{Name: "quiet", UngovernedPeakW: 3000})
+	enrol(&pb.EnrolRequest{Name: "failed"})
+	s.run("backup saved")
+	s.found("restore saved")
+	s.run("cap set 4999W")
+	enrol(&pb.EnrolRequest{Name: "failed", OutOfService: []uint32{0}})
+	s.refuses("cap confirm 4999W", "beside failed accelerators")
 }
 
 func TestANodeThatARestoreForgotStopsItsTasks(t *testing.T) {
