@@ -63,3 +63,20 @@ func TestANewLeaderTakesNoWattsForAFailedNodeThatIsServed(t *testing.T) {
 	w.replaceLeader()
 	w.run(5 * time.Second)
 }
+
+// The first feeder's nodes never hand back their watts, so all that the second could get are the silent node's.
+func TestAShareDoesNotRiseIntoTheWattsOfASilentNode(t *testing.T) {
+	w, m := withFailedNode(t, plain())
+	w.isolate(m.address(), true)
+	w.run(10 * time.Second)
+	w.makeSteady()
+	w.run(10 * time.Second)
+	first := w.book.Feeders[0]
+	w.must(w.book.SetFeederCap(0, first.Floors+m.most+first.Share-400, site.Surge{}))
+	w.check = func() {
+		if held := w.held(); held > 3000 {
+			w.fail("the others hold %v of 4 kW", held)
+		}
+	}
+	w.run(10 * time.Second)
+}

@@ -102,3 +102,13 @@ func TestACutDuringAHoldComesIntoForceBesideFailedAccelerators(t *testing.T) {
 	r.finish(r.a, 5*time.Second, failed)
 	openbug.Expect(t, "a cut waits for the end of a hold", r.book.InForce != r.book.Cap, "%v is in force, and %v has room for the 200 W that are stuck", r.book.InForce, r.book.Cap)
 }
+
+func TestANewLeaderWaitsToHearOfANodeBeforeItTakesItsWatts(t *testing.T) {
+	book := &Book{Version: 1, Cap: 5000, Feeders: []Feeder{{Floors: 2000, Reserved: 2000}}}
+	s := &Steward{goals: []site.Watts{3000}, began: mono.Time(time.Minute)}
+	for i, want := range []site.Watts{3000, 2000} {
+		if s.aim(s.began.Add(time.Duration(i)*HeardWithin), book, []Load{{Want: 9000, Unheard: 1000}}); s.goals[0] != want {
+			t.Errorf("after %v the feeder is to have %v, want %v", time.Duration(i)*HeardWithin, s.goals[0], want)
+		}
+	}
+}
