@@ -16,7 +16,7 @@ A minute's U is its highest, so the minute that begins just after the largest jo
 
 A job whose swing is over 0.6 U stands in with only its exchange's draw, for which the budget has always had room. At most two jobs can be that large, so a sweep is held as before. The low of a second in which a job ends, or of the next, now has the budget of that second's end. Neither applies under an operator's budget, which does not fall with U. No message or stored form changed.
 
-`TestBallastMakesNoSpikeWhenTheLargestJobEnds` in `internal/lab/sim` swings by 2.2 U where it swung by 4.8. `TestADipAfterUFellHasTheSmallerBudget` in `internal/power/level` shows the second cause. Sixty other generated sites all held, with the same mean goodput and ballast. The cost is that the draw rises more slowly for a minute after such a dip: the sites of this entry lost up to 0.002 of their goodput.
+`TestBallastMakesNoSpikeWhenTheLargestJobEnds` in `internal/lab/sim` swings by 2.2 U where it swung by 4.8. `TestADipAfterUFellHasTheSmallerBudget` in `internal/power/level` shows the second cause. One of the two fails if any of the three changes is taken out. Sixty other generated sites all held, with the same mean goodput and ballast. The cost is that the draw rises more slowly for a minute after such a dip: the sites of this entry lost up to 0.002 of their goodput.
 
 ## What failed
 

@@ -53,6 +53,20 @@ controller was paused for up to 80 ms, or slowed by up to a fifth for 400 ms, an
 With steady capacity no node now flaps in 100 seeds at 150% and 300%. The price is that a server carries fewer: about 160 of 300 nodes at 300%, where it carried 190. That is the slack which the flapping had been eating.
 Pauses of 80 ms or more, twice a second, in an overload of 180% or more, still make a few nodes lower their limits more than once.
 
+### Long stalls are still open
+
+`TestAnOverloadWithLongStallsMakesNoNodeComeAndGo` has stalls of 150 ms at 200%, and is expected to fail. A developer (a model) tried these on its one seed, of 300 simulated nodes.
+
+| change | nodes that lost a lease more than once | most nodes without a lease |
+|---|---|---|
+| none | 46 | 101 |
+| The door shuts at a pace of 70 ms. | 31 | 118 |
+| A node counts as a holder for 375 ms, so that one break puts it out. | 31 | 148 |
+| An overloaded server lets in no node for its feeder's having just moved. | 46 | 101 |
+| all three | 20 | 169 |
+
+None ends the flapping, and each that lessens it leaves more nodes at their floors. None was kept.
+
 ## Live, once a request was cheap
 
 `tools/overload` leaves three controllers a set part of one core, with 1,480 nodes. Three runs each, in turn:

@@ -9,3 +9,14 @@ Found by an independent tester (a model), in two forms. One node of ten could no
 We did not have the primary lend watts to the standby, since the node would still lose them at every recount. So a node still stays at its floor if no one server is in reach of it and of all the rest of its feeder.
 
 **Tests.** `TestAFeederLeavesAPrimaryThatOneNodeCannotReach` and `TestControllersServeNodesThatReachNoAllocator`.
+
+## Lending was then tried
+
+`TestNodesThatHaveNoServerInCommonKeepTheirWatts` shows what is left, and is expected to fail. A developer (a model) built a prototype in which the primary lends an even part of its pool to each server that has strays, as a total that only grows within an epoch. It ran for three simulated minutes on the allocator's model, with 40 nodes of which three each missed another controller.
+
+| cap | part of the time with one of the three at its floor, without loans | with loans |
+|---|---|---|
+| slack, or tight with demand that comes and goes | 93% | under 1% |
+| tight, with every node busy | 100% | 100% |
+
+The marked test passed, but the prototype was not kept. A stray still lost its lease once a minute, because only a primary takes watts into a new epoch, so its job would rise and fall where it now stays low. Under a tight cap the pool is empty, and the primary's level knows nothing of the strays. A whole fix needs both: a standby that counts for the primary in a recount, and one level across two servers. The first changes the rule on which the cap rests, and the bug errs on the cap's safe side.
