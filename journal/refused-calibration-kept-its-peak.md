@@ -10,4 +10,4 @@
 
 **Cost.** With the controllers down, the refusal takes 10 s where it took 5. Other nodes are still held low for the 5 s of the wait.
 
-**Test.** `TestACalibrationThatIsRefusedBesideFailedAcceleratorsReservesNothing`, on stand-in cards.
+**Test.** `TestACalibrationThatIsRefusedBesideFailedStandInCardsReservesNothing`, on stand-in cards.

@@ -89,7 +89,7 @@ func TestANodeThatEntersTheShadowBesideFailedAcceleratorsIsAnswered(t *testing.T
 	}
 }
 
-func TestACalibrationThatIsRefusedBesideFailedAcceleratorsReservesNothing(t *testing.T) {
+func TestACalibrationThatIsRefusedBesideFailedStandInCardsReservesNothing(t *testing.T) {
 	nvmltest.Install(t)
 	f := newFleet(t, 2, "adopt", 2*baseW+1924+5880+100) // one node's floor, the other's peak, and 100 W more
 	f.agents["n1"].stop()
