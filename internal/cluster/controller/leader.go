@@ -189,7 +189,7 @@ func (l *leader) end(batch []allocator.Ended) {
 	var command state.Command
 	for _, ended := range batch {
 		if node := l.state.Node(ended.Node); node != nil && node.Holds(ended.Status.Job, ended.Status.Attempt) {
-			command.Ends = append(command.Ends, state.End{Node: ended.Node, Status: ended.Status})
+			command.Ends = append(command.Ends, state.End{Node: ended.Node, Status: l.aged(&ended)})
 			for _, task := range node.Assignment.Tasks {
 				if task.Job == ended.Status.Job {
 					if ended.Meter.Rank == task.Rank {
@@ -205,6 +205,15 @@ func (l *leader) end(batch []allocator.Ended) {
 		command.Energy, command.ClosedMeters, l.energy, l.closedMeters = l.energy, l.closedMeters, nil, nil
 		l.post(&command)
 	}
+}
+
+// aged adds to a report's age the time for which it was held up, as in the socket of a process that was paused.
+func (l *leader) aged(ended *allocator.Ended) wire.TaskStatus {
+	status := ended.Status
+	if held := l.Time(l.now).Sub(ended.Made); ended.Made != 0 && held >= stall {
+		status.Ago += held
+	}
+	return status
 }
 
 func (l *leader) observe(t *wire.Telemetry) {

@@ -173,3 +173,20 @@ func TestUntilAnUpgradeEndsANewLeaderKnowsThatACommandIsLate(t *testing.T) {
 	job := finishInTwoSeconds(placeUnheard(t, 0, func(c *cluster) { c.leader().Controller = nil }))
 	openbug.Expect(t, "during an upgrade a late command fails for time", job.State == state.Failed, "a command that took 2 s has failed: %s", job.Reason)
 }
+
+func TestAReportThatWasHeldUpIsDatedByWhenItWasMade(t *testing.T) {
+	c := newCluster(t, 1, testSite(2))
+	command := submit("", 16)
+	command.Submit.Spec.TimeLimit, command.Submit.Spec.Retries = 20*time.Second, 1
+	id := c.do(command).Job
+	c.await(id, state.Running)
+	c.run(4 * time.Second)
+	failed := allocator.Ended{Node: 1, Status: wire.TaskStatus{Job: id, Attempt: 1, State: wire.TaskFailed, ExitCode: 3, Ago: time.Millisecond}, Made: c.leader().Time(c.now)}
+	c.run(25 * time.Second)
+	c.leader().News(c.now, allocator.News{Ended: []allocator.Ended{
+		failed, {Node: 2, Status: wire.TaskStatus{Job: id, Attempt: 1, State: wire.TaskOverran, ExitCode: 143, Ago: 9 * time.Second}},
+	}})
+	if c.run(5 * time.Second); c.leader().State().Job(id).Attempt != 2 {
+		t.Errorf("a gang that failed after 4 s of its 20 is %+v", c.leader().State().Job(id))
+	}
+}

@@ -19,6 +19,8 @@ type Agent struct {
 	ports  Ports
 	holder *lease.Holder
 	clock  site.Clock
+	// ahead is a site clock that is never behind, however long the latest request or its reply was on its way.
+	ahead site.Clock
 
 	// assigned is the latest assignment, and running the version whose tasks run.
 	assigned wire.Assignment
@@ -105,6 +107,7 @@ func (a *Agent) Receive(now mono.Time, from site.ControllerID, reply *wire.Reply
 		a.offer.Shifts = nil
 		a.takeShifts(reply.Offer.Shifts)
 		a.clock.Set(now, reply.Clock.Add(a.holder.RoundTrip()/2))
+		a.ahead.Set(reply.Lease.Sent, reply.Clock)
 	}
 	if next := reply.Assignment; next != nil && next.Version > a.assigned.Version && next.Version >= a.since {
 		a.assigned = wire.Assignment{Version: next.Version, Tasks: append(a.assigned.Tasks[:0], next.Tasks...)}
@@ -213,6 +216,9 @@ func (a *Agent) ask(now mono.Time) {
 	r.BadSensors, r.BadLimits = a.sensors.bad, a.status.Bad|a.sensors.disobedient
 	r.Tasks = a.ports.Ended(r.Tasks[:0])
 	a.retire(now, r.Tasks)
+	if r.Made = 0; len(r.Tasks) > 0 && a.ahead != (site.Clock{}) {
+		r.Made = a.ahead.Site(now)
+	}
 	d := &a.demand
 	d.Falling, d.Excess, d.Leased = a.falling(now), a.excess(), 0
 	d.Lead, d.Linger = (a.usual.Up+a.usual.Down+trip)/2, max(a.hw.Actuation-a.usual.Down, 0)

@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/agent"
+	"splay/internal/power/lease"
 	"splay/internal/power/wire"
 )
 
@@ -20,6 +21,7 @@ type meteredNode struct {
 	ended  []wire.TaskStatus
 	meter  wire.Meter        // the latest sent
 	told   []wire.TaskStatus // likewise
+	made   site.Time
 }
 
 func (n *meteredNode) Read(accelerator int) device.Reading {
@@ -35,7 +37,7 @@ func (n *meteredNode) Ended(into []wire.TaskStatus) []wire.TaskStatus {
 
 func (n *meteredNode) Send(to site.ControllerID, r *wire.Request) {
 	n.servedNode.Send(to, r)
-	n.told = append(n.told[:0], r.Tasks...)
+	n.told, n.made = append(n.told[:0], r.Tasks...), r.Made
 	if len(r.Meters) > 0 {
 		n.meter = r.Meters[0]
 	}
@@ -115,6 +117,30 @@ func TestARepeatedReportSaysHowLongAgoTheTaskEnded(t *testing.T) {
 	}
 	if len(n.told) != 1 || (n.told[0].Ago-90*time.Second).Abs() > 2*time.Second {
 		t.Errorf("the last report is %+v", n.told)
+	}
+}
+
+func TestAReportIsNotDatedEarlyByAReplyThatWasHeldUp(t *testing.T) {
+	n := &meteredNode{servedNode: servedNode{now: mono.Time(time.Hour)}}
+	n.agent = agent.New(n.now, agent.Config{
+		Node: 1, Controllers: []site.ControllerID{1}, Hardware: site.Hardware{Accelerators: 2, Peak: 2000, Floor: 600, Idle: 300},
+	}, n)
+	n.serve(wire.Assignment{Version: 1, Tasks: []wire.Task{{Job: 7, Attempt: 1, Slots: 3, Nodes: 1, Size: 2}}})
+	ask := func() {
+		for last := n.ask.Serial; n.ask.Serial == last; {
+			n.now = max(n.now.Add(time.Millisecond), n.agent.Next())
+			n.agent.Tick(n.now)
+		}
+	}
+	ask()
+	var clock site.Clock
+	clock.Set(n.now, 1e18)
+	reply := wire.Reply{Clock: clock.Site(n.now), Lease: lease.Grant{Serial: n.ask.Serial, Sent: n.ask.Sent, Session: n.ask.Session, Boot: 1}}
+	n.now = n.now.Add(25 * time.Second)
+	n.agent.Receive(n.now, 1, &reply)
+	n.ended = []wire.TaskStatus{{Job: 7, Attempt: 1, State: wire.TaskDone}}
+	if ask(); n.made != clock.Site(n.now) {
+		t.Errorf("the report is dated %v from when it was made", n.made.Sub(clock.Site(n.now)))
 	}
 }
 

@@ -228,9 +228,9 @@ func TestAssignmentsGoDownAndStatusesUp(t *testing.T) {
 	node := m.node()
 	node.Assignment = wire.Assignment{Version: 7, Tasks: []wire.Task{{Job: 5}}}
 	w.primaryOf(m.feeder).update(Update{Nodes: []Node{node}})
-	m.tasks = []wire.TaskStatus{{Job: 4, State: wire.TaskDone}}
+	m.tasks, m.made = []wire.TaskStatus{{Job: 4, State: wire.TaskDone}}, 9
 	w.run(150 * ms)
-	if m.assigned != 7 || !slices.Contains(w.ended, Ended{Node: m.id, Status: m.tasks[0]}) {
+	if m.assigned != 7 || !slices.Contains(w.ended, Ended{Node: m.id, Status: m.tasks[0], Made: m.made}) {
 		t.Errorf("the node has version %d, and the leader was told of %v", m.assigned, w.ended)
 	}
 }

@@ -42,6 +42,7 @@ type member struct {
 	floorShare float64
 
 	tasks    []wire.TaskStatus
+	made     site.Time
 	assigned uint64
 }
 
@@ -117,7 +118,7 @@ func (m *member) step() {
 			w.fail("node %d keeps asking: %+v after %+v", m.id, ask, m.ask)
 		}
 		m.ask = ask
-		request := &wire.Request{Node: m.id, Lease: ask, Demand: level.Demand{Falling: m.want, Excess: m.most, Leased: w.now - m.since}, Tasks: m.tasks, Assigned: m.assigned, BadLimits: m.failed}
+		request := &wire.Request{Node: m.id, Lease: ask, Demand: level.Demand{Falling: m.want, Excess: m.most, Leased: w.now - m.since}, Tasks: m.tasks, Made: m.made, Assigned: m.assigned, BadLimits: m.failed}
 		for _, id := range controllers {
 			m.send(w.hosts[id], request)
 		}

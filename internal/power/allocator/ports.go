@@ -126,6 +126,8 @@ type Ended struct {
 	Status wire.TaskStatus
 	// Meter is the task's final count. Telemetry would bring it only after the job has ended.
 	Meter wire.Meter
+	// Made is as in [wire.Request].
+	Made site.Time
 }
 
 // MaxRead is the most nodes that one Read may name.

@@ -216,7 +216,7 @@ func (h *Host) listen(now mono.Time, n *node, request *wire.Request) {
 	}
 	for _, status := range request.Tasks[:min(len(request.Tasks), site.MaxAccelerators)] {
 		if len(h.ended) < maxEnded {
-			h.ended = append(h.ended, Ended{n.ID, status, n.finalMeter(request.Meters, status)})
+			h.ended = append(h.ended, Ended{n.ID, status, n.finalMeter(request.Meters, status), request.Made})
 		}
 	}
 }

@@ -41,6 +41,8 @@ type Request struct {
 	BadLimits site.Slots
 	// Meters holds those that are due, and always those of the ended Tasks.
 	Meters []Meter
+	// Made comes with Tasks, and is a site time no earlier than the one from which their ages count. It is 0 if none is known.
+	Made site.Time
 }
 
 // Reply answers one Request.
