@@ -3,6 +3,7 @@ package agentd
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net"
 	"os"
@@ -32,6 +33,9 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	ask := func(ctx context.Context, q *pb.GetTaskRequest) (runner.Spec, error) {
 		task, err := api.GetTask(ctx, q)
 		spec := task.GetSpec()
+		if err == nil && m.work != nil && len(spec.GetCommand()) == 0 { // it was given to the runner while nobody could tell
+			return runner.Spec{}, fmt.Errorf("%w: it is for the simulated accelerators to play", runner.ErrHeld)
+		}
 		return runner.Spec{
 			User: task.GetUser(), Command: spec.GetCommand(), Env: spec.GetEnv(), Dir: spec.GetDir(),
 			MasterAddr: task.GetMasterAddr(), MasterPort: uint16(task.GetMasterPort()),

@@ -94,8 +94,10 @@ func (m *mixed) Ended(into []wire.TaskStatus) []wire.TaskStatus {
 	return m.commands.Ended(append(into, played...))
 }
 
-// sort hands on each list of tasks once it knows which have commands. Handing on
-// part of a list would end the rest.
+// describeTimeout is the longest that a list waits for the API.
+const describeTimeout = 5 * time.Second
+
+// sort hands on each list of tasks once it has asked which have commands, and asks again until it knows.
 func (m *mixed) sort(ctx context.Context) {
 	var next list
 	var retry <-chan time.Time
@@ -106,23 +108,34 @@ func (m *mixed) sort(ctx context.Context) {
 		case next = <-m.latest:
 		case <-retry:
 		}
-		tasks := next.tasks
-		profiles, err := m.describe(ctx, tasks)
+		profiles, err := m.describe(ctx, next.tasks)
 		if retry = nil; err != nil {
 			slog.Warn("asking again what a task is", "error", err)
 			retry = time.After(250 * time.Millisecond)
-			continue
 		}
-		m.mu.Lock()
-		m.profiles = profiles
-		m.commands.Run(slices.DeleteFunc(slices.Clone(tasks), func(t wire.Task) bool { return !profiles[t.Job].Driven }))
-		m.plant.play(tasks, profiles)
-		m.handed.Store(next.number)
-		m.mu.Unlock()
+		m.hand(next, profiles)
 	}
 }
 
-func (m *mixed) describe(ctx context.Context, tasks []wire.Task) (map[site.JobID]liveplant.Profile, error) {
+// hand gives the runner every task that may have a command. So one that the API does not describe
+// is stopped or given up as on any other node, and holds up no other task.
+func (m *mixed) hand(next list, profiles map[site.JobID]liveplant.Profile) {
+	unknown := func(t wire.Task) bool { _, known := profiles[t.Job]; return !known }
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.profiles = profiles
+	m.commands.Run(slices.DeleteFunc(slices.Clone(next.tasks), func(t wire.Task) bool { return !unknown(t) && !profiles[t.Job].Driven }))
+	if m.handed.Load() == 0 && slices.ContainsFunc(next.tasks, unknown) {
+		return // The plant may be playing it for an earlier agent, and would end it if it were left out.
+	}
+	m.plant.play(slices.DeleteFunc(slices.Clone(next.tasks), unknown), profiles)
+	m.handed.Store(next.number)
+}
+
+// describe returns the profiles that it could get, and why it lacks any other.
+func (m *mixed) describe(ctx context.Context, tasks []wire.Task) (_ map[site.JobID]liveplant.Profile, failed error) {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
 	profiles := map[site.JobID]liveplant.Profile{}
 	for _, task := range tasks {
 		profile, known := m.profiles[task.Job] // only this goroutine writes it
@@ -130,7 +143,8 @@ func (m *mixed) describe(ctx context.Context, tasks []wire.Task) (map[site.JobID
 			// This only reads. The runner asks again, with its claim, before any command begins.
 			answer, err := m.api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(task.Job), Attempt: task.Attempt, Running: true})
 			if err != nil {
-				return nil, err
+				failed = err
+				continue
 			}
 			simulated := answer.GetSpec().GetSimulated()
 			profile = liveplant.Profile{PeriodS: simulated.GetPeriodS(), Duty: simulated.GetDuty(), WorkS: simulated.GetWorkS()}
@@ -140,7 +154,7 @@ func (m *mixed) describe(ctx context.Context, tasks []wire.Task) (map[site.JobID
 		}
 		profiles[task.Job] = profile
 	}
-	return profiles, nil
+	return profiles, failed
 }
 
 // drive makes a real job's simulated accelerators follow its calls of the hook.
