@@ -108,6 +108,7 @@ func (l *leader) stopOverruns(now site.Time) {
 		switch {
 		case d.at > now:
 			return false
+		case l.awaitsClaim(now, l.state.Job(d.overrun.Job)):
 		case l.state.Version() >= state.V2 || l.now >= d.from && l.holds(d.witness, d.overrun):
 			overruns = append(overruns, d.overrun)
 		case !d.asked && l.now >= d.from:
@@ -121,6 +122,15 @@ func (l *leader) stopOverruns(now site.Time) {
 	for len(unproven) > 0 {
 		unproven = l.witness(unproven)
 	}
+}
+
+// claimPatience outlasts a node's tries to get a task's command.
+const claimPatience = time.Minute
+
+// awaitsClaim reports whether no command of a job has begun, and its nodes may yet say that they cannot start one.
+// That costs the job nothing and sets the node aside, which a stop for a short time limit would forestall.
+func (l *leader) awaitsClaim(now site.Time, job *state.Job) bool {
+	return l.state.Version() >= state.V2 && len(job.Command) > 0 && now.Sub(job.CountedFrom()) < claimPatience && !l.state.MayHaveBegun(job)
 }
 
 func (l *leader) holds(id site.NodeID, attempt state.Overrun) bool {

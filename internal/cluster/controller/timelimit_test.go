@@ -190,3 +190,26 @@ func TestAReportThatWasHeldUpIsDatedByWhenItWasMade(t *testing.T) {
 		t.Errorf("a gang that failed after 4 s of its 20 is %+v", c.leader().State().Job(id))
 	}
 }
+
+func TestAShortTimeLimitLeavesANodeTimeToSayThatItCannotStartATask(t *testing.T) {
+	for name, test := range map[string]struct {
+		claim *state.Claim
+		want  time.Duration
+	}{
+		"no claim":     {nil, claimPatience},
+		"a claim":      {&state.Claim{Node: 1, Job: 1, Attempt: 1, Nonce: 7}, 5 * time.Second},
+		"an old agent": {&state.Claim{Node: 1, Job: 1, Attempt: 1}, 5 * time.Second},
+	} {
+		c := newCluster(t, 1, testSite(1))
+		command := submit("", 8)
+		command.Submit.Spec.TimeLimit, command.Submit.Spec.Command = 5*time.Second, []string{"true"}
+		id := c.do(command).Job
+		c.await(id, state.Running)
+		if test.claim != nil {
+			c.do(state.Command{Claim: test.claim})
+		}
+		if took := c.await(id, state.Stopping); took.Round(time.Second) != test.want {
+			t.Errorf("with %s it was stopped after %v", name, took)
+		}
+	}
+}

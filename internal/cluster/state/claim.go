@@ -46,7 +46,7 @@ func (s *State) claim(at site.Time, c *Claim) Result {
 		next.Claims = slices.Clone(node.Claims)
 		next.Claims[i] = stored
 	}
-	late := c.Nonce != 0 && at.Sub(job.Started) >= startPatience && !s.mayHaveBegun(job)
+	late := c.Nonce != 0 && at.Sub(job.Started) >= startPatience && !s.MayHaveBegun(job)
 	if s.putNode(node, &next); counts && (i >= 0 || !job.Claimed) {
 		s.countFromClaims(at, job)
 	}
@@ -58,8 +58,8 @@ func (s *State) claim(at site.Time, c *Claim) Result {
 	return Result{}
 }
 
-// mayHaveBegun reports whether any command of a placed job's attempt may have been started.
-func (s *State) mayHaveBegun(job *Job) bool {
+// MayHaveBegun reports whether any command of a placed job's attempt may have been started.
+func (s *State) MayHaveBegun(job *Job) bool {
 	return job.Begun != 0 || job.State != Running || job.Tasks < len(job.Placement) || slices.ContainsFunc(job.Placement, func(piece Piece) bool {
 		node := s.Node(piece.Node)
 		return node == nil || node.OldAgent || node.claimOn(job.ID, job.Attempt) >= 0
