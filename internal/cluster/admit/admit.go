@@ -37,6 +37,7 @@ type Admitter struct {
 	young   []site.NodeID // nodes whose floor is not covered yet
 
 	front    front
+	steps    []planStep
 	waits    map[site.JobID]*wait // of the queued jobs for which room has been kept
 	hurried  map[site.JobID]hurry // of the queued jobs that have preempted others
 	harmless timed                // the latest job that was found to preempt nothing, and when
@@ -50,6 +51,7 @@ type Admitter struct {
 
 	misfits  misfits
 	suspects suspects
+	losses   map[site.JobID][]loss // of the jobs that have not finished
 }
 
 // New returns an Admitter that has heard of no node being alive.
@@ -58,6 +60,7 @@ func New(s *state.State) *Admitter {
 		state: s, pool: pool{classes: map[class]*group{}}, queue: newQueue(), covered: s.Book().Covered,
 		waits: map[site.JobID]*wait{}, hurried: map[site.JobID]hurry{}, placed: newTree(timed.less),
 		parked: newTree(parking.less), backingOff: newTree(timed.less), ends: newTree(timed.less), victims: newTree(victim.less),
+		losses:   map[site.JobID][]loss{},
 		misfits:  misfits{demands: map[request]wanted{}},
 		suspects: suspects{map[site.NodeID]*streak{}, map[site.NodeID]bool{}, map[site.NodeID]bool{}},
 	}
@@ -81,6 +84,12 @@ func (a *Admitter) Follow(changes state.Changes) {
 	for _, node := range changes.Nodes {
 		a.followNode(node)
 	}
+	lostQuickly := map[site.JobID]bool{} // however late that is heard, which is no success of their nodes'
+	for _, lost := range changes.Losses {
+		if a.followLoss(changes.At, lost) {
+			lostQuickly[lost.Job.ID] = true
+		}
+	}
 	for _, c := range changes.Jobs {
 		if c.Old != nil && c.Old.State == c.New.State && c.Old.Skipped == c.New.Skipped {
 			continue
@@ -88,11 +97,15 @@ func (a *Admitter) Follow(changes state.Changes) {
 		if c.Old != nil {
 			a.followJob(c.Old, -1, c.New.HeldUntil(changes.At))
 			if c.Old.State == state.Running && c.New.State != state.Running {
-				a.followAttempt(changes.At, c.Old, c.New)
+				if !lostQuickly[c.New.ID] {
+					a.followAttempt(changes.At, c.Old, c.New)
+				}
 				a.turnover.ended(changes.At, c.Old)
 			}
 		}
-		a.followJob(c.New, +1, changes.At)
+		if a.followJob(c.New, +1, changes.At); c.New.State.Finished() {
+			delete(a.losses, c.New.ID)
+		}
 	}
 	if a.inDoubt.Len() > 0 && a.state.Total().Unsettled == 0 {
 		for _, id := range a.inDoubt.Keys() {
@@ -194,7 +207,7 @@ func (a *Admitter) TakeOver() {
 			a.pool.edit(site.NodeID(id), func(n *node) { n.alive = false })
 		}
 	}
-	a.front = front{}
+	a.front, a.steps = front{}, nil
 	clear(a.waits)
 	a.misfits.forget()
 }

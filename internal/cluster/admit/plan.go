@@ -2,7 +2,6 @@ package admit
 
 import (
 	"cmp"
-	"math"
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
@@ -40,6 +39,14 @@ type vainWait struct {
 	size int
 }
 
+// A planStep is one of the last plan's starts, and whose turn it was just before.
+type planStep struct {
+	job     site.JobID
+	attempt uint32
+	front   front
+	passed  int
+}
+
 // Ramp reports whether a job may start so now, and if so counts it as started.
 type Ramp func(job *state.Job, placement []state.Piece) bool
 
@@ -67,7 +74,7 @@ type round struct {
 // Plan returns the next jobs to start or to preempt. It does not assume that they
 // will: apply the plan, or give it up, before planning again.
 func (a *Admitter) Plan(now site.Time, ramp Ramp) Plan {
-	if !a.awake || a.state.Count(state.Queued) == 0 || a.pool.total.capacity == 0 {
+	if a.rewind(); !a.awake || a.state.Count(state.Queued) == 0 || a.pool.total.capacity == 0 {
 		return Plan{}
 	}
 	a.awake = false
@@ -85,6 +92,17 @@ func (a *Admitter) Plan(now site.Time, ramp Ramp) Plan {
 		a.queue.add(e)
 	}
 	return r.plan
+}
+
+// rewind gives the turn back to the first job of the last plan that has not started.
+func (a *Admitter) rewind() {
+	for _, step := range a.steps {
+		if job := a.state.Job(step.job); job != nil && job.State == state.Queued && job.NextAttempt() == step.attempt {
+			a.front, a.passed = step.front, step.passed
+			break
+		}
+	}
+	a.steps = a.steps[:0]
 }
 
 func (r *round) run() {
@@ -234,9 +252,7 @@ func (w want) groups() (groups []*group) {
 func (r *round) wantOf(e entry) want {
 	job := r.state.Job(e.id)
 	w := want{size: e.size, options: r.pool.options(r.state, job.Demand())}
-	for _, id := range r.avoided(r.now, job, w.options) {
-		w.avoided = append(w.avoided, state.Piece{Node: id, Slots: math.MaxUint64})
-	}
+	w.avoided = wholeNodes(r.avoided(r.now, job, w.options))
 	return w
 }
 
@@ -253,15 +269,16 @@ func (r *round) startAs(e entry, w want) obstacle {
 	if !e.user.affords(e.size) {
 		return quota
 	}
-	pieces, obstacle := r.place(w, r.mostNodes(e))
+	job := r.state.Job(e.id)
+	pieces, obstacle := r.placeAnew(job, w, r.mostNodes(e))
 	if obstacle != none {
 		return obstacle
 	}
-	job := r.state.Job(e.id)
 	if !r.ramp(job, pieces) {
 		r.pool.release(pieces)
 		return ramp
 	}
+	r.steps = append(r.steps, planStep{e.id, job.NextAttempt(), r.front, r.passed})
 	if r.passed += e.size; e == r.queue.oldest() {
 		r.passed = 0
 	}

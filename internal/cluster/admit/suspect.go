@@ -51,9 +51,10 @@ func (a *Admitter) followSuccess(job *state.Job) {
 			a.clear(piece.Node)
 		}
 	}
-	for _, id := range slices.Concat(job.FailedOn, slices.Collect(maps.Keys(u.avoid))) {
+	wronged := append(a.lostOn(job, false), job.FailedOn...)
+	for _, id := range slices.Concat(wronged, slices.Collect(maps.Keys(u.avoid))) {
 		run := s.streaks[id]
-		if run != nil && !run.confirmed && (slices.Contains(job.FailedOn, id) || alike(job, run.job)) {
+		if run != nil && !run.confirmed && (slices.Contains(wronged, id) || alike(job, run.job)) {
 			run.confirmed = true
 			a.accuse(id)
 		}
@@ -129,6 +130,11 @@ func (s *suspects) followNode(node *state.Node) {
 
 func (a *Admitter) mostSuspects() int { return max(1, a.state.Total().Nodes/suspectDivisor) }
 
+// failedOn returns the nodes that have failed a job.
+func (a *Admitter) failedOn(job *state.Job) []site.NodeID {
+	return append(a.lostOn(job, true), job.FailedOn...)
+}
+
 // avoided returns the nodes that a job keeps off, which are none if it could never run without them.
 func (a *Admitter) avoided(now site.Time, job *state.Job, options []option) (nodes []site.NodeID) {
 	for id, until := range a.entry(job).user.avoid {
@@ -136,8 +142,8 @@ func (a *Admitter) avoided(now site.Time, job *state.Job, options []option) (nod
 			nodes = append(nodes, id)
 		}
 	}
-	if len(job.FailedOn) > 0 && now.Sub(job.Since()).Abs() < avoidFor {
-		nodes = append(nodes, job.FailedOn...)
+	if failed := a.failedOn(job); len(failed) > 0 && now.Sub(job.Since()).Abs() < avoidFor {
+		nodes = append(nodes, failed...)
 		// A retry is too dear to spend on a node whose last job failed too.
 		if len(a.suspects.streaks) <= min(a.mostSuspects(), maxAvoided) {
 			nodes = slices.AppendSeq(nodes, maps.Keys(a.suspects.streaks))

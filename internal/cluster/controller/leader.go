@@ -227,7 +227,7 @@ func (l *leader) observe(t *wire.Telemetry) {
 }
 
 // admit proposes the next batch of starts or preemptions. With only one under way at a time,
-// each is planned on the very state that it will be applied to.
+// each is planned on the state that it will be applied to, but for requests that are already in the log.
 func (l *leader) admit() {
 	if l.starting || l.now < l.admitFrom || l.state.QueueHeld() {
 		return
@@ -248,7 +248,7 @@ func (l *leader) admit() {
 	if len(plan.Preemptions) > 0 { // the feeders must know before the draw falls
 		l.steer(now, plan.Preemptions)
 	}
-	command := state.Command{Starts: plan.Starts, Preemptions: plan.Preemptions}
+	command := state.Command{Starts: plan.Starts, InOrder: len(plan.Starts) > 1, Preemptions: plan.Preemptions}
 	l.enqueue(&proposal{command: command, duty: true, deadline: l.now.Add(Timeout), done: func(state.Result, error) {
 		l.starting = false
 		for _, start := range plan.Starts {

@@ -15,8 +15,17 @@ type Changes struct {
 	At    site.Time
 	Jobs  []JobChange
 	Nodes []*Node
+	// Losses are the tasks that were lost, never started, or given up with a silent node.
+	Losses []Loss
 	// Quotas reports that some quota may have changed.
 	Quotas bool
+}
+
+// Loss is a task that a node has lost at the time Ended. Job is as it was until that was known.
+type Loss struct {
+	Job   *Job
+	Node  site.NodeID
+	Ended site.Time
 }
 
 // JobChange is one change of a job. Old is nil for a new job.
@@ -114,8 +123,9 @@ func (s *State) applyBatch(c *Command) {
 		_ = s.head.Book.Apply(change) // a step that is refused came twice or late
 	}
 	for i := range c.Starts {
-		if !s.head.QueueHeld && s.affords(c.Starts[i].Placement) {
-			s.Place(c.At, &c.Starts[i])
+		started := !s.head.QueueHeld && s.affords(c.Starts[i].Placement) && s.Place(c.At, &c.Starts[i])
+		if !started && c.InOrder {
+			break
 		}
 	}
 	for _, end := range c.Ends {

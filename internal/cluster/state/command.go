@@ -70,6 +70,8 @@ type Command struct {
 	Offsets  []SetOffset    `cbor:"43,keyasint,omitempty"`
 	Energy   []Energy       `cbor:"44,keyasint,omitempty"`
 	Recounts []lease.Change `cbor:"45,keyasint,omitempty"`
+	// InOrder skips all the Starts after one that is skipped, so that none takes the turn of a job ahead of it.
+	InOrder bool `cbor:"50,keyasint,omitempty" since:"2,optional"`
 	// ClosedMeters follow the Energy that they counted.
 	ClosedMeters []ClosedMeter `cbor:"49,keyasint,omitempty" since:"2,optional"`
 	// Misfits are queued jobs to judge again, because the site or a quota has changed under them: see [Job.MisfitDue].

@@ -82,11 +82,11 @@ func (s *State) takeReport(at site.Time, job *Job, node *Node, status wire.TaskS
 	case how == wire.TaskOverran && ending.Ordered != byLimit:
 		s.report(at, job, node, byLimit, status.ExitCode, job.overdue())
 	case how == wire.TaskUnstarted && (ending.Ordered == byLimit || at.Sub(job.Started) >= startPatience):
-		s.report(at, job, node, byLoss, 0, fmt.Sprintf("node %s never started its task", node.Name))
+		s.reportLoss(at, job, node, status, fmt.Sprintf("node %s never started its task", node.Name))
 	case how == wire.TaskStopped && job.State == Running:
 		s.report(at, job, node, byNodeStop, 0, fmt.Sprintf("node %s stopped its task", node.Name))
 	case how == wire.TaskLost || job.State == Running:
-		s.report(at, job, node, byLoss, 0, fmt.Sprintf("lost its task on node %s", node.Name))
+		s.reportLoss(at, job, node, status, fmt.Sprintf("lost its task on node %s", node.Name))
 	default:
 		ending.Obeyed, ending.StopCode = ending.Ordered != 0, cmp.Or(ending.StopCode, status.ExitCode)
 	}
@@ -124,6 +124,12 @@ func (s *State) report(at site.Time, job *Job, node *Node, cause Cause, code int
 	}
 	job.ExitCode = code
 	s.stop(at, job, job.fate(cause), reason)
+}
+
+// reportLoss is [State.report] for a task that its node has lost.
+func (s *State) reportLoss(at site.Time, job *Job, node *Node, status wire.TaskStatus, reason string) {
+	s.changes.Losses = append(s.changes.Losses, Loss{s.Job(job.ID), node.ID, node.endOf(at, job, status)})
+	s.report(at, job, node, byLoss, 0, reason)
 }
 
 // explains reports whether a cause that a task reports takes the place of the one that is known.

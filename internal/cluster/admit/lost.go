@@ -1,0 +1,65 @@
+package admit
+
+import (
+	"math"
+	"slices"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// One lost task says little of a node, which may have been restarted with all the others. So the job prefers
+// other nodes, but does not wait for one. Only a node that soon loses it again has failed it.
+
+// loss is where and when one of a job's attempts first lost a task.
+type loss struct {
+	node    site.NodeID
+	attempt uint32
+	at      site.Time
+	again   bool // the node had lost an attempt within [state.Probation] before
+}
+
+// followLoss takes a lost task, and reports whether it was lost soon after its start.
+func (a *Admitter) followLoss(at site.Time, lost state.Loss) (quick bool) {
+	job, earlier := lost.Job, a.losses[lost.Job.ID]
+	if len(earlier) == 0 || earlier[len(earlier)-1].attempt != job.Attempt {
+		again := slices.ContainsFunc(earlier, func(l loss) bool { return l.node == lost.Node && at.Sub(l.at).Abs() < state.Probation })
+		a.losses[job.ID] = append(earlier, loss{lost.Node, job.Attempt, at, again})
+	}
+	quick = lost.Ended.Sub(job.Started) < state.QuickFailure
+	anywhere := slices.ContainsFunc(earlier, func(l loss) bool { return l.node != lost.Node })
+	// The tasks that a node had at one time count as one, since a single restart loses them all.
+	if run := a.suspects.streaks[lost.Node]; quick && !anywhere && (run == nil || job.Started >= run.last) {
+		a.followFailure(at, job, lost.Node)
+	}
+	return quick
+}
+
+// lostOn returns the nodes that have lost a job's attempts, or only those that have done so again.
+func (a *Admitter) lostOn(job *state.Job, again bool) (nodes []site.NodeID) {
+	for _, l := range a.losses[job.ID] {
+		if (l.again || !again) && a.pool.known(l.node) {
+			nodes = append(nodes, l.node)
+		}
+	}
+	return nodes
+}
+
+// placeAnew is [round.place], away from the nodes that have lost the job if there is room elsewhere.
+func (r *round) placeAnew(job *state.Job, w want, mostNodes int) ([]state.Piece, obstacle) {
+	if lost := r.lostOn(job, false); len(lost) > 0 {
+		away := w
+		away.avoided = slices.Concat(w.avoided, wholeNodes(lost))
+		if pieces, obstacle := r.place(away, mostNodes); obstacle == none {
+			return pieces, none
+		}
+	}
+	return r.place(w, mostNodes)
+}
+
+func wholeNodes(nodes []site.NodeID) (pieces []state.Piece) {
+	for _, id := range nodes {
+		pieces = append(pieces, state.Piece{Node: id, Slots: math.MaxUint64})
+	}
+	return pieces
+}

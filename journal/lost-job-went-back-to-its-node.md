@@ -1,0 +1,15 @@
+# A node that kept losing a job was given it until it failed
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** A node rebooted whenever it was loaded. A job went back to it six times and failed, while a healthy node was idle. The node was never set aside.
+
+**Cause.** Only a failure or an unfit node was blamed. Placement takes the node that was freed last, which is the one that has just lost the job.
+
+**Fix.** The applier tells the admitter of each loss, and stores nothing more, so no entry is applied differently. The job then prefers other nodes, and keeps off one that has lost it twice within an hour as off one that failed it. A loss within a minute of the start, by the node's own record, counts toward setting the node aside. The tasks that a node had at one time count once, and a job that was lost on other nodes too does not count.
+
+**Not chosen.** Entering the node in `Job.FailedOn` would change what old entries do. It would also leave a job waiting for 10 minutes beside its idle node after any single reboot on a full site.
+
+**Cost.** On a full site, a job can wait 10 minutes after two reboots of its node within an hour. The record is in each controller's memory, as that of suspect nodes is, so a leader that has just started from a snapshot learns it again from the next losses.
+
+**Tests.** Those of `internal/cluster/admit/lost_test.go`.
