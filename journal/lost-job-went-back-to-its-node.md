@@ -6,10 +6,12 @@
 
 **Cause.** Only a failure or an unfit node was blamed. Placement takes the node that was freed last, which is the one that has just lost the job.
 
-**Fix.** The applier tells the admitter of each loss, and stores nothing more, so no entry is applied differently. The job then prefers other nodes, and keeps off one that has lost it twice within an hour as off one that failed it. A loss within a minute of the start, by the node's own record, counts toward setting the node aside. The tasks that a node had at one time count once, and a job that was lost on other nodes too does not count.
+**Fix.** The applier tells the admitter of each loss, and stores nothing more, so no entry is applied differently. The job then prefers other nodes, and keeps off one that has lost it twice within an hour: for 30 s, and four times as long after each further loss, up to 10 minutes. A loss within a minute of the start, by the node's own record, counts toward setting the node aside. The tasks that a node had at one time count once, and a job that was lost on other nodes too does not count.
+
+**Tried.** A wait of 10 minutes from the second loss on failed 2 of 800 trials of the simulated fault search, in which a job still waited beside its idle node 3 minutes after all had healed. So did keeping all of a user's jobs off the node for 10 minutes, as after three failures.
 
 **Not chosen.** Entering the node in `Job.FailedOn` would change what old entries do. It would also leave a job waiting for 10 minutes beside its idle node after any single reboot on a full site.
 
-**Cost.** On a full site, a job can wait 10 minutes after two reboots of its node within an hour. The record is in each controller's memory, as that of suspect nodes is, so a leader that has just started from a snapshot learns it again from the next losses.
+**Cost.** On a full site, a job can wait 30 s after two reboots of its node within an hour. The record is in each controller's memory, as that of suspect nodes is, so a leader that has just started from a snapshot learns it again from the next losses.
 
 **Tests.** Those of `internal/cluster/admit/lost_test.go`.

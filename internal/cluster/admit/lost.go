@@ -3,42 +3,58 @@ package admit
 import (
 	"math"
 	"slices"
+	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 )
 
 // One lost task says little of a node, which may have been restarted with all the others. So the job prefers
-// other nodes, but does not wait for one. Only a node that soon loses it again has failed it.
+// other nodes, but does not wait for one. It waits only if a node soon loses it again, and longer each time.
 
 // loss is where and when one of a job's attempts first lost a task.
 type loss struct {
 	node    site.NodeID
 	attempt uint32
 	at      site.Time
-	again   bool // the node had lost an attempt within [state.Probation] before
+	wait    time.Duration // for which the job keeps off the node
 }
 
 // followLoss takes a lost task, and reports whether it was lost soon after its start.
 func (a *Admitter) followLoss(at site.Time, lost state.Loss) (quick bool) {
 	job, earlier := lost.Job, a.losses[lost.Job.ID]
 	if len(earlier) == 0 || earlier[len(earlier)-1].attempt != job.Attempt {
-		again := slices.ContainsFunc(earlier, func(l loss) bool { return l.node == lost.Node && at.Sub(l.at).Abs() < state.Probation })
-		a.losses[job.ID] = append(earlier, loss{lost.Node, job.Attempt, at, again})
+		latest := loss{node: lost.Node, attempt: job.Attempt, at: at}
+		for _, l := range earlier {
+			if l.node == lost.Node && at.Sub(l.at).Abs() < state.Probation {
+				latest.wait = min(max(firstLossWait, lossWaitGrowth*l.wait), avoidFor)
+			}
+		}
+		a.losses[job.ID] = append(earlier, latest)
 	}
 	quick = lost.Ended.Sub(job.Started) < state.QuickFailure
 	anywhere := slices.ContainsFunc(earlier, func(l loss) bool { return l.node != lost.Node })
 	// The tasks that a node had at one time count as one, since a single restart loses them all.
 	if run := a.suspects.streaks[lost.Node]; quick && !anywhere && (run == nil || job.Started >= run.last) {
-		a.followFailure(at, job, lost.Node)
+		a.extend(at, job, lost.Node, true)
 	}
 	return quick
 }
 
-// lostOn returns the nodes that have lost a job's attempts, or only those that have done so again.
-func (a *Admitter) lostOn(job *state.Job, again bool) (nodes []site.NodeID) {
+// lostOn returns the nodes that have lost a job's attempts.
+func (a *Admitter) lostOn(job *state.Job) (nodes []site.NodeID) {
 	for _, l := range a.losses[job.ID] {
-		if (l.again || !again) && a.pool.known(l.node) {
+		if a.pool.known(l.node) {
+			nodes = append(nodes, l.node)
+		}
+	}
+	return nodes
+}
+
+// barred returns those of them that it still keeps off.
+func (a *Admitter) barred(now site.Time, job *state.Job) (nodes []site.NodeID) {
+	for _, l := range a.losses[job.ID] {
+		if now.Sub(job.Since()).Abs() < l.wait {
 			nodes = append(nodes, l.node)
 		}
 	}
@@ -47,7 +63,7 @@ func (a *Admitter) lostOn(job *state.Job, again bool) (nodes []site.NodeID) {
 
 // placeAnew is [round.place], away from the nodes that have lost the job if there is room elsewhere.
 func (r *round) placeAnew(job *state.Job, w want, mostNodes int) ([]state.Piece, obstacle) {
-	if lost := r.lostOn(job, false); len(lost) > 0 {
+	if lost := r.lostOn(job); len(lost) > 0 {
 		away := w
 		away.avoided = slices.Concat(w.avoided, wholeNodes(lost))
 		if pieces, obstacle := r.place(away, mostNodes); obstacle == none {

@@ -31,20 +31,24 @@ func TestALostJobPrefersAnotherNode(t *testing.T) {
 	}
 }
 
-func TestAJobWaitsForAnotherNodeOnlyOnceItsOwnHasLostItTwice(t *testing.T) {
+func TestAJobWaitsLongerForAnotherNodeEachTimeThatItsOwnLosesIt(t *testing.T) {
 	r := newRig(t, 2, 8, 1)
 	id := r.submit("u", 0, 8, 0)
 	r.submit("u", 0, 8, 5*time.Minute)
 	r.tick()
 	bad := r.nodeOf(id)
-	for _, want := range []state.JobState{state.Running, state.Queued} {
+	for _, want := range []time.Duration{0, 30 * time.Second, 2 * time.Minute, 150 * time.Second} {
 		r.reportAll(bad, wire.TaskLost)
-		if r.run(time.Minute, nil); r.state.Job(id).State != want {
-			t.Fatalf("it is %+v", r.state.Job(id))
+		lost := r.now
+		for r.state.Job(id).State == state.Queued {
+			r.tick()
+		}
+		if waited := r.now.Sub(lost); waited.Round(time.Second) != want {
+			t.Errorf("it waited %v, not %v", waited, want)
 		}
 	}
-	if r.run(4*time.Minute, nil); r.state.Job(id).State != state.Running || r.nodeOf(id) == bad {
-		t.Errorf("it is %+v", r.state.Job(id))
+	if job := r.state.Job(id); job.State != state.Running || r.nodeOf(id) == bad {
+		t.Errorf("once the other node is free it is %+v", job)
 	}
 }
 

@@ -51,10 +51,9 @@ func (a *Admitter) followSuccess(job *state.Job) {
 			a.clear(piece.Node)
 		}
 	}
-	wronged := append(a.lostOn(job, false), job.FailedOn...)
-	for _, id := range slices.Concat(wronged, slices.Collect(maps.Keys(u.avoid))) {
+	for _, id := range slices.Concat(job.FailedOn, slices.Collect(maps.Keys(u.avoid))) {
 		run := s.streaks[id]
-		if run != nil && !run.confirmed && (slices.Contains(wronged, id) || alike(job, run.job)) {
+		if run != nil && !run.confirmed && (slices.Contains(job.FailedOn, id) || alike(job, run.job)) {
 			run.confirmed = true
 			a.accuse(id)
 		}
@@ -74,7 +73,8 @@ func (a *Admitter) clear(id site.NodeID) {
 	delete(a.suspects.due, id)
 }
 
-func (a *Admitter) followFailure(at site.Time, job *state.Job, id site.NodeID) {
+// extend adds a job to a node's streak. If sure is set, the job is known not to be at fault.
+func (a *Admitter) extend(at site.Time, job *state.Job, id site.NodeID, sure bool) *streak {
 	s := &a.suspects
 	run := s.streaks[id]
 	if run == nil || at.Sub(run.last) > state.Probation || a.outlived(at, job, id, run.first) {
@@ -82,9 +82,14 @@ func (a *Admitter) followFailure(at site.Time, job *state.Job, id site.NodeID) {
 		run = &streak{first: job.Started, job: job}
 		s.streaks[id] = run
 	}
-	run.confirmed = run.confirmed || run.job.User != job.User
+	run.confirmed = run.confirmed || sure || run.job.User != job.User
 	run.count, run.last, run.job = run.count+1, at, job
 	a.accuse(id)
+	return run
+}
+
+func (a *Admitter) followFailure(at site.Time, job *state.Job, id site.NodeID) {
+	s, run := &a.suspects, a.extend(at, job, id, false)
 	if u := a.entry(job).user; run.count >= suspectAfter {
 		maps.DeleteFunc(u.avoid, func(other site.NodeID, until site.Time) bool { return until <= at || s.aside[other] })
 		if u.avoid == nil || len(u.avoid) >= min(a.mostSuspects(), maxAvoided) && u.avoid[id] == 0 {
@@ -130,20 +135,16 @@ func (s *suspects) followNode(node *state.Node) {
 
 func (a *Admitter) mostSuspects() int { return max(1, a.state.Total().Nodes/suspectDivisor) }
 
-// failedOn returns the nodes that have failed a job.
-func (a *Admitter) failedOn(job *state.Job) []site.NodeID {
-	return append(a.lostOn(job, true), job.FailedOn...)
-}
-
 // avoided returns the nodes that a job keeps off, which are none if it could never run without them.
 func (a *Admitter) avoided(now site.Time, job *state.Job, options []option) (nodes []site.NodeID) {
+	nodes = a.barred(now, job)
 	for id, until := range a.entry(job).user.avoid {
 		if now < until && until.Sub(now) <= 2*avoidFor {
 			nodes = append(nodes, id)
 		}
 	}
-	if failed := a.failedOn(job); len(failed) > 0 && now.Sub(job.Since()).Abs() < avoidFor {
-		nodes = append(nodes, failed...)
+	if len(job.FailedOn) > 0 && now.Sub(job.Since()).Abs() < avoidFor {
+		nodes = append(nodes, job.FailedOn...)
 		// A retry is too dear to spend on a node whose last job failed too.
 		if len(a.suspects.streaks) <= min(a.mostSuspects(), maxAvoided) {
 			nodes = slices.AppendSeq(nodes, maps.Keys(a.suspects.streaks))
