@@ -14,4 +14,4 @@
 
 **Cost.** On a full site, a job can wait 30 s after two reboots of its node within an hour. The record is in each controller's memory, as that of suspect nodes is, so a leader that has just started from a snapshot learns it again from the next losses.
 
-**Tests.** Those of `internal/cluster/admit/lost_test.go`.
+**Tests.** Those of `internal/cluster/admit/lost_test.go`. The new placements changed the course of `TestRatedSearch`, which then never saw a bucket half spent, as it must. Only 6 of 1,200 trials did, so any change had about one chance in three of failing it. Each trial now goes on for another minute under the same checks, and 17 of the 200 get there.

@@ -38,7 +38,10 @@ var mustHappenIfRated = []string{
 
 func TestSearch(t *testing.T) { search(t, mustHappen, func(*trial) {}) }
 
-func TestRatedSearch(t *testing.T) { search(t, mustHappenIfRated, func(t *trial) { t.rated = true }) }
+// A bucket takes time to spend, so each trial goes on for a minute after its jobs have finished.
+func TestRatedSearch(t *testing.T) {
+	search(t, mustHappenIfRated, func(t *trial) { t.rated, t.lingers = true, max(t.lingers, time.Minute) })
+}
 
 func TestUpgradeSearch(t *testing.T) { search(t, mustHappenInUpgrades, (*trial).startOld) }
 
