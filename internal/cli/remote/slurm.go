@@ -31,10 +31,15 @@ stops, and while the controllers do not answer, it withholds every licence.`,
 	return action(cmd, func(ctx context.Context, s *session) error {
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
-		go (&hold.Nodes{Name: *licence, Slurm: hold.Exec}).Run(ctx, func(ctx context.Context) (*pb.ListNodesResponse, error) {
-			return pages(0, func(size uint32, token string) (*pb.ListNodesResponse, error) {
+		go (&hold.Nodes{Name: *licence, Slurm: hold.Exec}).Run(ctx, func(ctx context.Context) ([]*pb.Node, bool, error) {
+			list, err := pages(0, func(size uint32, token string) (*pb.ListNodesResponse, error) {
 				return s.ListNodes(ctx, &pb.ListNodesRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT, PageSize: size, PageToken: token})
 			})
+			if err != nil {
+				return nil, false, err
+			}
+			site, err := s.GetSite(ctx, &pb.GetSiteRequest{})
+			return list.GetNodes(), site.GetPowerHeld(), err
 		})
 		slurm := &hold.Licence{Name: *licence, Slurm: hold.Exec}
 		defer slurm.Close(ctx)

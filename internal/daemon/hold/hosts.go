@@ -19,10 +19,15 @@ type host struct {
 
 	partitions []string
 	unusable   bool // it can take no new job, even if splay does not reserve it
+	full       bool // it is unusable only because all its processors are taken
+	asleep     bool // Slurm's power saving has switched it off, or is switching it off or on
 }
 
 // usable matches the states of a node that can take a job. A "*" marks one that does not respond.
 var usable = regexp.MustCompile(`^(idle|mix|comp|resv|plnd)[^*]*$`)
+
+// full matches the states of a node that has no processor left, and responds.
+var full = regexp.MustCompile(`^alloc[^*]*$`)
 
 var bracketed = regexp.MustCompile(`\([^)]*\)`)
 
@@ -45,6 +50,7 @@ func (s Slurm) hosts(ctx context.Context, nodes iter.Seq[string]) (hosts []host,
 			hosts = append(hosts, host{
 				name: row[0], node: cmp.Or(whole[row[0]], whole[row[1]], short[row[0]], short[row[1]]),
 				used: gpusIn(row[2]), unusable: !usable.MatchString(row[3]),
+				full: full.MatchString(row[3]), asleep: strings.ContainsAny(row[3], "~%#"),
 			})
 		}
 		h := &hosts[listed[row[0]]]

@@ -36,6 +36,7 @@ type Nodes struct {
 	governed map[string]condition
 	heard    time.Time
 	lapsed   bool // a call has failed since heard
+	held     bool // a restore keeps every node at its floor
 	limits   timeLimits
 }
 
@@ -43,16 +44,18 @@ type Nodes struct {
 type condition struct {
 	fault string
 	since time.Time
+	bad   bool // it has a bad accelerator, or had when it fell silent
 }
 
-// Run follows the nodes until ctx ends. list returns them all.
-func (n *Nodes) Run(ctx context.Context, list func(context.Context) (*pb.ListNodesResponse, error)) {
+// Run follows the nodes until ctx ends. list returns them all, and whether a restore holds the power.
+func (n *Nodes) Run(ctx context.Context, list func(context.Context) (_ []*pb.Node, held bool, _ error)) {
 	_ = wait.Repeat(ctx, nodesEvery, "Slurm has not been told all that is wrong with its nodes", func() error { // no error here is fatal
 		asking, cancel := context.WithTimeout(ctx, steadyFor)
 		defer cancel()
-		switch response, err := list(asking); {
+		switch nodes, held, err := list(asking); {
 		case err == nil:
-			return n.Update(ctx, time.Now(), response.GetNodes())
+			n.held = held
+			return n.Update(ctx, time.Now(), nodes)
 		case client.Temporary(err) || client.Unknown(err) || asking.Err() != nil:
 			return n.Outage(ctx, time.Now())
 		default:
@@ -71,8 +74,9 @@ func (n *Nodes) Update(ctx context.Context, now time.Time, nodes []*pb.Node) err
 		last, known := n.governed[node.GetName()]
 		// Only the leader knows which nodes are heard from, so without it nothing is steady.
 		if fault := faultOf(node); !known || fault != last.fault || n.lapsed || node.GetState() == pb.NodeState_NODE_STATE_UNSPECIFIED {
-			last = condition{fault, now}
+			last = condition{fault: fault, since: now}
 		}
+		last.bad = len(node.GetOutOfService()) > 0
 		governed[node.GetName()] = last
 	}
 	n.governed, n.heard, n.lapsed = governed, now, false
@@ -83,7 +87,7 @@ func (n *Nodes) Update(ctx context.Context, now time.Time, nodes []*pb.Node) err
 	}
 	var floored []host
 	for _, h := range hosts {
-		if c := governed[h.node]; c.fault == silent && now.Sub(c.since) >= steadyFor {
+		if c, ok := governed[h.node]; ok && n.held || c.fault == silent && now.Sub(c.since) >= steadyFor {
 			floored = append(floored, h)
 		}
 	}
@@ -128,14 +132,18 @@ func faultOf(node *pb.Node) string {
 }
 
 // setAside keeps the nodes that have each fault in a reservation. A node stays where it is until its condition is steady.
+// One that Slurm has switched off is not reserved for its silence, since Slurm would then never switch it on.
 func (n *Nodes) setAside(ctx context.Context, now time.Time, hosts []host) error {
 	reservations, err := n.Slurm.show(ctx, "reservations", "ReservationName")
 	if err != nil {
 		return err
 	}
-	quiet := 0
-	for _, c := range n.governed {
-		if c.fault == silent {
+	quiet, asleep := 0, map[string]bool{}
+	for _, h := range hosts {
+		asleep[h.node] = h.asleep
+	}
+	for name, c := range n.governed {
+		if c.fault == silent && !asleep[name] {
 			quiet++
 		}
 	}
@@ -151,9 +159,12 @@ func (n *Nodes) setAside(ctx context.Context, now time.Time, hosts []host) error
 		for _, h := range hosts {
 			c := n.governed[h.node]
 			aside, steady := slices.Contains(had, h.name), now.Sub(c.since) >= steadyFor
-			if steady && c.fault == silent && widespread {
+			switch {
+			case h.asleep:
+				aside = fault == badCard && c.bad
+			case steady && c.fault == silent && widespread:
 				err = errors.New("most agents are silent, so no node is reserved for that")
-			} else if steady {
+			case steady:
 				aside = c.fault == fault
 			}
 			if aside {

@@ -217,8 +217,9 @@ func (l *Licence) place(ctx context.Context, now time.Time, s *survey, risky []*
 	}
 
 	named, err := l.Slurm.expand(ctx, r.nodes)
+	preempts := l.Slurm.preempts(ctx)
 	suits := func(h host) bool {
-		return !h.unusable && slices.ContainsFunc(strings.Split(r.partition, ","), func(p string) bool { return slices.Contains(h.partitions, p) })
+		return (!h.unusable || h.full && preempts) && slices.ContainsFunc(strings.Split(r.partition, ","), func(p string) bool { return slices.Contains(h.partitions, p) })
 	}
 	offer, short := free, []*supply(nil)
 	for _, c := range risky {

@@ -186,6 +186,44 @@ func TestAJobThatNeedsOneSetOfNodesOnSeveralFeedersStarts(t *testing.T) {
 	openbug.Expect(t, "Slurm's job may wait for ever for nodes that are never open together", !offersInTurn(t)["24 n2,n3,n4,n5"], "n1 and n6 were never open together")
 }
 
+func TestAJobWithNoAcceleratorsIsGivenAnOpening(t *testing.T) {
+	r := newPlaceRig(t)
+	r.start(1, 8)
+	r.queue = "1|batch|5|Resources||(null)\n"
+	r.after(0, "4") // all that the first feeder can still power
+	r.after(openFor, "16 n2,n4")
+}
+
+func TestAFullNodeIsOpenedOnlyIfSlurmPreempts(t *testing.T) {
+	for config, want := range map[string]string{"preempt/none": "24 n2,n4", "preempt/partition_prio": "12"} {
+		r := newPlaceRig(t)
+		r.states[1], r.states[3], r.queue = "alloc", "alloc", "1|batch|5|Resources||splay:2\n"
+		r.Slurm = func(ctx context.Context, program string, args ...string) (string, error) {
+			if slices.Contains(args, "config") {
+				return "PreemptType = " + config, nil
+			}
+			return r.run(ctx, program, args...)
+		}
+		r.after(0, want)
+	}
+}
+
+// The cap powers 16. A job of one or two nodes has one, and the licences of two.
+func TestLicencesThatARunningJobDoesNotUseAreOffered(t *testing.T) {
+	r := newPlaceRig(t)
+	r.room.FeederSpareW, r.room.SpareW, r.room.PowerableGpus = nil, 1600, 16
+	r.start(1, 8)
+	r.Slurm = func(ctx context.Context, program string, args ...string) (string, error) {
+		output, err := r.run(ctx, program, args...)
+		return strings.Replace(output, "Used=8", "Used=16", 1), err
+	}
+	if err := r.Resize(t.Context(), r.now, r.room); err != nil {
+		t.Fatal(err)
+	}
+	free := r.free() - 8
+	openbug.Expect(t, "Slurm's job keeps licences for accelerators that it did not get", free < 8, "%d licences are free, with watts for 8", free)
+}
+
 func TestNoNodeStaysClosedOnceEveryLicenceIsWithheld(t *testing.T) {
 	r := newPlaceRig(t)
 	r.after(0, "24 n2,n4")

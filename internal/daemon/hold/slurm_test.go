@@ -253,6 +253,33 @@ func TestOnlyALastingFaultOfAGovernedNodeReservesIt(t *testing.T) {
 	r.after(steadyFor, "delete ReservationName=splay-bad-accelerator; update ReservationName=splay-silent-agent Nodes=n2")
 }
 
+func TestANodeThatSlurmHasSwitchedOffIsNotReservedForItsSilence(t *testing.T) {
+	for _, state := range []string{"idle~", "idle%", "mix#"} {
+		r := newNodesRig(t)
+		r.answers["sinfo"] = fmt.Sprintf("n1|n1|none|%s|batch\nn2|n2|none|%[1]s|batch\nn3|host3|none|%[1]s|batch\nn4|n4|none|idle|batch\n", state)
+		r.answers["reservations"] = "ReservationName=splay-silent-agent Nodes=n1 State=ACTIVE\nReservationName=splay-bad-accelerator Nodes=n3 State=ACTIVE\n"
+		r.silence(0, 1, 2, 3)
+		r.nodes[2].OutOfService = []uint32{5}
+		r.after(0, "delete ReservationName=splay-silent-agent")
+		r.after(steadyFor, "update ReservationName=splay-silent-agent Nodes=n4")
+	}
+}
+
+func TestJobsGetTheirTimeBackWhileARestoreHoldsThePower(t *testing.T) {
+	for held, want := range map[bool]string{false: "", true: "update JobId=1 TimeLimit=6"} {
+		r := newNodesRig(t)
+		r.answers["--nodelist=n1,n2,n3,n4"], r.answers["squeue"] = "1|N/A|gres:gpu:8|N/A|N/A|cpu=1|(null)\n", "1|5:00\n"
+		ctx, stop := context.WithCancel(t.Context())
+		r.Nodes.Run(ctx, func(context.Context) ([]*pb.Node, bool, error) {
+			stop()
+			return r.nodes, held, nil
+		})
+		if did := r.did(); did != want {
+			t.Errorf("held is %v: did %q, want %q", held, did, want)
+		}
+	}
+}
+
 func TestAFailureOfSplayAsAWholeReservesNoNode(t *testing.T) {
 	r := newNodesRig(t)
 	r.silence(0, 1, 2)

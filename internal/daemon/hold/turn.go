@@ -39,7 +39,7 @@ func (l *Licence) queue(ctx context.Context, licences map[string]record) ([]pend
 	partitions, err := l.Slurm.show(ctx, "partitions", "PartitionName")
 	var queue []pending
 	for _, row := range rows {
-		asked := counts(row[5])
+		asked := counts(strings.TrimPrefix(row[5], "(null)"))
 		_, asks := asked[l.Name] // for none, while it is excused
 		job := pending{id: row[0], partition: row[1], need: asked[l.Name], reason: row[3], nodes: row[4], held: asks && whole(row[0]) == row[0]}
 		if delete(asked, l.Name); lacksAny(asked, licences) {
