@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -111,4 +112,25 @@ func signalGroups(pids []int, signal unix.Signal) {
 func running(pid int) bool {
 	fields := status(pid)
 	return len(fields) > 0 && string(fields[0]) != "Z" || len(numbered(fmt.Sprintf("/proc/%d/task", pid))) > 1
+}
+
+// exiting reports whether a process will run no more of its program. The kernel
+// may take seconds to free its memory or to dump it, and no signal reaches it meanwhile.
+func exiting(pid int) bool {
+	over := func() bool { return !slices.ContainsFunc(numbered(fmt.Sprintf("/proc/%d/task", pid)), goesOn) }
+	// One pass misses a thread that begins meanwhile, or that takes the first one's id in an exec.
+	return !goesOn(pid) && over() && over()
+}
+
+// goesOn reports whether a thread is neither ending nor has been killed, as all the others are when one ends its process.
+func goesOn(thread int) bool {
+	const flagsField, pendingField = 6, 28
+	const ending, killed = 0x4, 0x400 // PF_EXITING and PF_SIGNALED
+	fields := status(thread)
+	if len(fields) <= pendingField {
+		return false
+	}
+	flags, _ := strconv.ParseUint(string(fields[flagsField]), 10, 64)
+	pending, _ := strconv.ParseUint(string(fields[pendingField]), 10, 64)
+	return flags&(ending|killed) == 0 && pending&(1<<(unix.SIGKILL-1)) == 0
 }

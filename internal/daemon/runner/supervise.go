@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -96,7 +97,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	} else if err != nil {
 		return result{}, err
 	}
-	exited, empty, copied := make(chan int32, 1), make(chan struct{}), make(chan struct{})
+	exited, empty, copied := &exit{done: make(chan struct{})}, make(chan struct{}), make(chan struct{})
 	go func() {
 		reap(pid, exited)
 		close(empty)
@@ -109,12 +110,17 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 
 	began := clock.Now()
 	stopCounting := here.keepCount(began)
-	ended, grace := await(ctx, pid, exited, told), l.Cleanup
+	ended, ordered := await(ctx, exited, told)
+	if ordered && !askToEnd(pid, ready) {
+		// It came to its own end first. Its exit may still wait for another of the task's processes, so the order holds for those.
+		l.endAll(l.Grace, told.expired, exited.done)
+		ended = ownEnd(ctx, exited.code)
+	}
 	if abortedUnready(ended.ExitCode, ready) && !l.Enclosure.Cgroup.ranOutOfMemory() {
 		ended = result{State: wire.TaskUnfit}
 	}
 	ended.Ran = clock.Now().Sub(began)
-	drafted, draft := make(chan struct{}), ended
+	drafted, draft, grace := make(chan struct{}), ended, l.Cleanup
 	stopped := ended.State == wire.TaskStopped || ended.State == wire.TaskOverran
 	if stopped {
 		grace, draft.ExitCode = l.Grace, 128+int32(unix.SIGKILL)
@@ -127,9 +133,11 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		}
 		close(drafted)
 	}()
-	askToEnd(pid, ready)
+	if !ordered {
+		askToEnd(pid, ready)
+	}
 	if l.endAll(grace, told.expired, empty); stopped {
-		ended.ExitCode = <-exited
+		ended.ExitCode = exited.code
 	}
 	// The end is dated before anything waits for the disk.
 	ended.At, ended.Boot = clock.Now(), bootID()
@@ -152,25 +160,27 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	return ended, nil
 }
 
-// await returns once the command has exited or is to be ended, and says which. The result has an exit code only in the first case.
-func await(ctx context.Context, pid int, exited <-chan int32, told orders) result {
-	var cause wire.TaskState
+// exit is the command's end. Its code is set before done is closed.
+type exit struct {
+	done chan struct{}
+	code int32
+}
+
+// await returns once the command has exited, the supervisor is told to end, or an order has come
+// to end the task. The result has an exit code only in the first case, and ordered reports the last.
+func await(ctx context.Context, exited *exit, told orders) (ended result, ordered bool) {
 	select {
-	case code := <-exited:
-		return ownEnd(ctx, code)
+	case <-exited.done:
+		return ownEnd(ctx, exited.code), false
 	case <-told.stopped:
-		cause = wire.TaskStopped
+		return result{State: wire.TaskStopped}, true
 	case <-told.overran:
-		cause = wire.TaskOverran
+		return result{State: wire.TaskOverran}, true
 	case <-told.expired:
-		cause = wire.TaskLost
+		return result{State: wire.TaskLost}, true
 	case <-ctx.Done():
-		return result{State: wire.TaskLost}
+		return result{State: wire.TaskLost}, false
 	}
-	if !running(pid) { // it came to its own end first
-		return ownEnd(ctx, <-exited)
-	}
-	return result{State: cause}
 }
 
 // ownEnd returns the result of a command that has exited with no signal from its supervisor. A shutdown
@@ -263,8 +273,8 @@ func (l *launch) start(told orders, ready *os.File) (int, *os.File, error) {
 	return process.Pid, output, nil
 }
 
-// reap collects children until there are none, and sends the exit code of one.
-func reap(pid int, exited chan<- int32) {
+// reap collects children until there are none, and records the exit of one.
+func reap(pid int, exited *exit) {
 	for {
 		var status unix.WaitStatus
 		child, err := unix.Wait4(-1, &status, unix.WALL, nil)
@@ -272,23 +282,31 @@ func reap(pid int, exited chan<- int32) {
 		case errors.Is(err, unix.ECHILD):
 			return
 		case child != pid:
+			continue
 		case status.Signaled():
-			exited <- 128 + int32(status.Signal())
-			pid = 0
+			exited.code = 128 + int32(status.Signal())
 		default:
-			exited <- int32(status.ExitStatus())
-			pid = 0
+			exited.code = int32(status.ExitStatus())
 		}
+		pid = 0
+		close(exited.done)
 	}
 }
 
 // askToEnd sends the task's processes SIGTERM. A child that is not yet the command may catch the signal and
 // still go on, so it gets another as it becomes the command. No other process gets two, since
 // many programs take a second for an order to quit at once.
-func askToEnd(child int, ready *os.File) {
+// It reports whether the child was still able to take the signal.
+func askToEnd(child int, ready *os.File) (reached bool) {
 	if entered(ready) {
-		signalGroups(descendants(os.Getpid()), unix.SIGTERM)
-		return
+		// The search of all processes is slow, so it comes first, and nothing lies between the look at the child and its signal.
+		pids := descendants(os.Getpid())
+		if i := slices.Index(pids, child); i >= 0 {
+			pids[0], pids[i] = child, pids[0]
+			reached = !exiting(child)
+		}
+		signalGroups(pids, unix.SIGTERM)
+		return reached
 	}
 	_ = unix.Kill(-child, unix.SIGTERM)
 	go func() {
@@ -296,6 +314,7 @@ func askToEnd(child int, ready *os.File) {
 			_ = unix.Kill(-child, unix.SIGTERM) // it may have just ended
 		}
 	}()
+	return true
 }
 
 // endAll waits out the grace period, or until the task has expired, and then kills its processes until empty is closed.

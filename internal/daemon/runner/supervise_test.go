@@ -27,21 +27,11 @@ func TestACommandThatAShutdownEndsIsLost(t *testing.T) {
 	ctx, signalled := context.WithCancel(t.Context())
 	signalled()
 	for range 100 { // a select takes either of two events that are both there
-		exited := make(chan int32, 1)
-		exited <- 0
-		if ended := await(ctx, os.Getpid(), exited, orders{}); ended.State != wire.TaskLost {
+		exited := &exit{done: make(chan struct{})}
+		close(exited.done)
+		if ended, _ := await(ctx, exited, orders{}); ended.State != wire.TaskLost {
 			t.Fatalf("it ended as %+v", ended)
 		}
-	}
-}
-
-func TestACommandThatExitsAsItIsToldToStopKeepsItsResult(t *testing.T) {
-	const gone = 1 << 30 // above any process id
-	told, exited := orders{stopped: make(chan struct{})}, make(chan int32)
-	close(told.stopped)
-	go func() { exited <- 0 }()
-	if ended := await(t.Context(), gone, exited, told); ended.State != wire.TaskDone {
-		t.Errorf("it ended as %+v", ended)
 	}
 }
 
