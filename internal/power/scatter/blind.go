@@ -38,9 +38,12 @@ func (p *Planner) considerBlind(now site.Time, cohorts []*cohort) {
 	var swing, squares, explained float64
 	for i := range p.jobs {
 		j := &p.jobs[i]
+		if j.silent(now) {
+			continue
+		}
 		own := j.swing()
 		// A new job has had no time to show a rhythm, and a step in the draw as it starts looks like a line.
-		if j.blindness > 0.5 && now.Sub(j.first) >= leastSamples*sampleInterval && now.Sub(j.reported) < silence {
+		if j.blindness > 0.5 && now.Sub(j.first) >= leastSamples*sampleInterval {
 			own = max(own, hiddenSwing*j.size*float64(j.model.High))
 			blind, swing = append(blind, j), swing+own
 		}

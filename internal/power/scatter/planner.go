@@ -14,7 +14,7 @@ import (
 // Interval is how often Plan should be called.
 const Interval = 500 * time.Millisecond
 
-// silence is how long after its last report a job's rhythm is disregarded.
+// silence is how long after its last report a job is disregarded.
 const silence = 30 * time.Second
 
 // Order is an offset for one job.
@@ -175,19 +175,21 @@ func (p *Planner) View() *View { return p.view }
 func (p *Planner) survey(now site.Time) *View {
 	view := &View{At: now}
 	var squares, ages float64
+	silent := false
 	p.waves = p.waves[:0]
 	for i := range p.jobs {
 		j := &p.jobs[i]
 		if j.reported == 0 {
 			continue
 		}
-		age := min(now.Sub(j.reported), silence)
+		if j.silent(now) {
+			j.booked, silent = booking{}, true
+			continue
+		}
 		view.Jobs++
-		ages += age.Seconds()
+		ages += now.Sub(j.reported).Seconds()
 		squares += j.swing() * j.swing()
-		if age == silence {
-			j.booked = booking{}
-		} else if j.model.Known {
+		if j.model.Known {
 			view.Rhythmic++
 			if j.predicted {
 				view.Predicted++
@@ -197,5 +199,11 @@ func (p *Planner) survey(now site.Time) *View {
 	}
 	view.Unit = site.Watts(site.Unit(squares))
 	p.age = seconds(ages / float64(max(view.Jobs, 1)))
+	if silent && view.Jobs == 0 { // it may be the telemetry that has stopped
+		p.age = silence
+	}
 	return view
 }
+
+// silent reports whether a job's last report is too old to say anything of it, as when its node is dead.
+func (j *job) silent(now site.Time) bool { return now.Sub(j.reported) >= silence }

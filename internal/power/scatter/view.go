@@ -18,7 +18,7 @@ const (
 // so any goroutine may read it.
 type View struct {
 	At site.Time
-	// Jobs counts those that have reported, and Rhythmic those with a known rhythm.
+	// Jobs counts those that have lately reported, and Rhythmic those with a known rhythm.
 	// Predicted counts those whose limits are set ahead of their edges.
 	Jobs, Rhythmic, Predicted int
 	// Unit is the root of the jobs' summed squared swings.
