@@ -60,9 +60,8 @@ func (j *Job) Swing() float64 { return j.High - j.Low }
 func Analyze(sources []Source) (*Result, error) {
 	first, last := time.Duration(math.MaxInt64), time.Duration(0)
 	for _, s := range sources {
-		for _, gpu := range s.GPUs {
-			first, last = min(first, gpu.Samples[0].At), max(last, gpu.Samples[len(gpu.Samples)-1].At)
-		}
+		from, to := s.times()
+		first, last = min(first, from), max(last, to)
 	}
 	if last-first > MaxSpan {
 		return nil, fmt.Errorf("the timestamps span %.0f days, over the limit of %.0f", (last-first).Hours()/24, MaxSpan.Hours()/24)
@@ -72,6 +71,7 @@ func Analyze(sources []Source) (*Result, error) {
 	}
 
 	r := &Result{Seconds: (last - first).Seconds(), Notes: []string{}}
+	sources = joinRotated(sources)
 	for _, s := range sources {
 		jobs := findJobs(s)
 		r.Jobs = append(r.Jobs, jobs...)

@@ -1,0 +1,108 @@
+package analyze
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"splay/internal/cli/smilog"
+)
+
+// longestRotation is the longest that logging stops between two files of one log.
+const longestRotation = time.Minute
+
+// joinRotated makes one source of the files that continue each other, whose GPUs would otherwise count once for each file.
+// Nodes often rotate their logs at the same time, and then only the files' names tell which goes with which.
+func joinRotated(sources []Source) (joined []Source) {
+	type link struct {
+		before, after, alike int
+		gap                  time.Duration
+	}
+	firsts, lasts := make([]time.Duration, len(sources)), make([]time.Duration, len(sources))
+	for i, s := range sources {
+		firsts[i], lasts[i] = s.times()
+	}
+	var links []link
+	for i, before := range sources {
+		for j, after := range sources {
+			// A rotation may cut a round of readings in two, or repeat one.
+			gap := firsts[j] - lasts[i]
+			if gap > -time.Second && gap <= longestRotation && firsts[j] > firsts[i]+time.Second && before.hasGPUsOf(after) {
+				links = append(links, link{i, j, likeness(before.Name, after.Name), gap})
+			}
+		}
+	}
+	// A short file is not passed over for the one after it, so gaps are compared first, but only coarsely.
+	slices.SortStableFunc(links, func(a, b link) int {
+		return cmp.Or(cmp.Compare(a.gap/leastBreak, b.gap/leastBreak), cmp.Compare(b.alike, a.alike), cmp.Compare(a.gap, b.gap))
+	})
+	next, continues := map[int]int{}, make([]bool, len(sources))
+	for _, l := range links {
+		if _, taken := next[l.before]; !taken && !continues[l.after] {
+			next[l.before], continues[l.after] = l.after, true
+		}
+	}
+	for i, s := range sources {
+		if continues[i] {
+			continue
+		}
+		var rest []Source
+		for j, more := next[i]; more; j, more = next[j] {
+			rest = append(rest, sources[j])
+		}
+		joined = append(joined, s.continuedBy(rest))
+	}
+	return joined
+}
+
+// times returns those of a source's first and last readings.
+func (s Source) times() (first, last time.Duration) {
+	first = math.MaxInt64
+	for _, gpu := range s.GPUs {
+		first, last = min(first, gpu.Samples[0].At), max(last, gpu.Samples[len(gpu.Samples)-1].At)
+	}
+	return first, last
+}
+
+func (s Source) find(gpu smilog.GPU) int {
+	return slices.IndexFunc(s.GPUs, func(own smilog.GPU) bool { return own.Name == gpu.Name && own.Node == gpu.Node })
+}
+
+// hasGPUsOf reports whether two dated sources name the same GPUs.
+func (s Source) hasGPUsOf(other Source) bool {
+	return !s.Undated && !other.Undated && len(s.GPUs) == len(other.GPUs) &&
+		!slices.ContainsFunc(other.GPUs, func(gpu smilog.GPU) bool { return s.find(gpu) < 0 })
+}
+
+// likeness counts the bytes that two names share at their start and at their end.
+func likeness(a, b string) (shared int) {
+	for ; a != "" && b != "" && a[0] == b[0]; a, b = a[1:], b[1:] {
+		shared++
+	}
+	for ; a != "" && b != "" && a[len(a)-1] == b[len(b)-1]; a, b = a[:len(a)-1], b[:len(b)-1] {
+		shared++
+	}
+	return shared
+}
+
+// continuedBy returns a source with the readings of later ones after its own.
+func (s Source) continuedBy(rest []Source) Source {
+	log := *s.Log
+	log.GPUs, log.Notes = slices.Clone(log.GPUs), slices.Clone(log.Notes)
+	for i := range log.GPUs {
+		log.GPUs[i].Samples = slices.Clip(log.GPUs[i].Samples)
+	}
+	for _, later := range rest {
+		for _, gpu := range later.GPUs {
+			samples := &log.GPUs[s.find(gpu)].Samples
+			*samples = append(*samples, gpu.Samples[firstFrom(gpu.Samples, (*samples)[len(*samples)-1].At+1):]...)
+		}
+		log.Notes = append(log.Notes, fmt.Sprintf("%s begins as it ends, and is taken to continue it", later.Name))
+		for _, note := range later.Notes {
+			log.Notes = append(log.Notes, later.Name+": "+note)
+		}
+	}
+	return Source{s.Name, &log}
+}

@@ -1,0 +1,13 @@
+# `splay analyze` counted a node once for each file of its log
+
+**Found by** an independent tester (a model), as a lead. With each node's log rotated into two files, the mean draw was doubled and U was too large, which made the swing look smaller in units of U.
+
+**Cause.** Each file was taken for a node of its own. A GPU with no readings counts at its mean draw, so every file added its node's draw for the whole time, and its jobs' swings to U.
+
+**Fix.** A file that has the same GPUs as another, and begins within a minute after that one ends, is joined to it, and a note says so. Nodes often rotate at the same time, so among files that follow about as closely, the one whose name is most alike is taken. A wrong pairing would mix two nodes' rhythms, but leave the summed draw right.
+
+**Not chosen.** Counting a GPU with no readings as 0 would make the end of every log a swing. Joining across any gap would hide a node whose clock or time zone is wrong, which the command warns of.
+
+**Cost.** Two different nodes whose logs happen to follow each other within a minute are taken for one, unless the logs name their hosts.
+
+**Test.** `TestRotatedLogsShowWhatTheWholeOnesDo` in `analyze`.
