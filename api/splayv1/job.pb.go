@@ -364,10 +364,11 @@ type Job struct {
 	// leader's opinion, and is not linearizable.
 	Reason    string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	Submitted *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=submitted,proto3" json:"submitted,omitempty"`
-	Started   *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=started,proto3" json:"started,omitempty"`
-	Ended     *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=ended,proto3" json:"ended,omitempty"`
-	Attempt   uint32                 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	ExitCode  int32                  `protobuf:"varint,10,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	// The start of its latest attempt, or for an adopted job the time at which it was adopted.
+	Started  *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=started,proto3" json:"started,omitempty"`
+	Ended    *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=ended,proto3" json:"ended,omitempty"`
+	Attempt  uint32                 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	ExitCode int32                  `protobuf:"varint,10,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// How many nodes it has, or had.
 	Nodes   uint32  `protobuf:"varint,11,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	EnergyJ float64 `protobuf:"fixed64,12,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
@@ -654,7 +655,8 @@ func (x *Event) GetText() string {
 	return ""
 }
 
-// Rhythm is a running job's latest telemetry. It is never linearizable.
+// Rhythm is a running job's latest telemetry. It is never linearizable. All but
+// draw_w is what its first node sees, and swing_w takes the other nodes to swing alike.
 type Rhythm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	AgeS  float64                `protobuf:"fixed64,1,opt,name=age_s,json=ageS,proto3" json:"age_s,omitempty"`
@@ -665,7 +667,8 @@ type Rhythm struct {
 	// Where it is in its cycle now, from 0 at the start of compute up to 1.
 	Phase  float64 `protobuf:"fixed64,5,opt,name=phase,proto3" json:"phase,omitempty"`
 	SwingW float64 `protobuf:"fixed64,6,opt,name=swing_w,json=swingW,proto3" json:"swing_w,omitempty"`
-	DrawW  float64 `protobuf:"fixed64,7,opt,name=draw_w,json=drawW,proto3" json:"draw_w,omitempty"`
+	// The recent mean draw of all its nodes.
+	DrawW float64 `protobuf:"fixed64,7,opt,name=draw_w,json=drawW,proto3" json:"draw_w,omitempty"`
 	// Its limit while computing, as a part of the accelerator's peak.
 	Level float64 `protobuf:"fixed64,8,opt,name=level,proto3" json:"level,omitempty"`
 	// Whether its first node saw it computing at each of the latest steps, steady or

@@ -107,6 +107,8 @@ type JobNews struct {
 	Phases telemetry.Phases
 	// Joules is the energy used beyond what the job's record shows. It goes with the lead: see [Controller.StoreEnergy].
 	Joules int64
+	// Draw is that of all its nodes. It means nothing until there is a Report.
+	Draw site.Watts
 }
 
 // JobNews returns the leader's news of a job, in constant time for a small job.
@@ -122,7 +124,27 @@ func (c *Controller) JobNews(id site.JobID) JobNews {
 	} else if p.draw > 0 {
 		report.Draw = p.draw
 	}
-	return JobNews{c.lead.why(job, &report), report, c.lead.site.Phases(id), c.lead.site.Joules(id)}
+	return JobNews{c.lead.why(job, &report), report, c.lead.site.Phases(id), c.lead.site.Joules(id), c.lead.drawOf(job, &report)}
+}
+
+// drawOf adds up the draw of a job's tasks. Only the first reports it. The others' meters
+// show theirs, and until they do, each of their accelerators is taken to draw as the first's.
+func (l *leader) drawOf(job *state.Job, first *wire.Report) (draw site.Watts) {
+	var cycle time.Duration
+	if m := &first.Rhythm; m.Known && l.pulses[job.ID].stalled() == 0 {
+		cycle = m.Compute + m.Exchange
+	}
+	for rank, piece := range job.Placement {
+		if node := l.state.Node(piece.Node); node == nil || !node.Holds(job.ID, job.Attempt) {
+			continue
+		}
+		metered, known := l.site.TaskDraw(job.ID, rank, cycle)
+		if rank == 0 || !known {
+			metered = site.Watts(piece.Slots.Count()) * first.Draw
+		}
+		draw += metered
+	}
+	return draw
 }
 
 // StoreEnergy has a leader write down all the energy that it has heard of for some jobs. It calls done exactly

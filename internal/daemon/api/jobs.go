@@ -307,11 +307,20 @@ func jobOf(job *state.Job, news controller.JobNews) *pb.Job {
 	}
 	return &pb.Job{
 		Id: uint64(job.ID), User: job.User, Spec: publicSpec(&job.Spec), State: pb.JobState(job.State), Reason: reason,
-		Submitted: date(job.Submitted), Started: date(job.RunningFrom()), Ended: date(job.Ended),
+		Submitted: date(job.Submitted), Started: date(started(job)), Ended: date(job.Ended),
 		Attempt: job.Attempt, ExitCode: job.ExitCode, Nodes: uint32(len(job.Placement)), EnergyJ: float64(job.Joules + news.Joules),
 		Array: uint64(job.Array), ArrayIndex: job.Index, Preemptions: uint32(job.Preemptions),
 		Gang: job.Gang, Requeued: date(requeued(job)),
 	}
+}
+
+// started returns when the job's running time began. An adopted job never
+// stops: it has run since it was found, and a new attempt is only a change of members.
+func started(job *state.Job) site.Time {
+	if job.Adopted() {
+		return job.Submitted
+	}
+	return job.RunningFrom()
 }
 
 // requeued returns when the job's latest attempt sent it back to the queue, or 0.
@@ -340,7 +349,7 @@ func rhythmOf(v view, job *state.Job, news controller.JobNews) *pb.Rhythm {
 	}
 	size := float64(job.Accelerators)
 	r := &pb.Rhythm{
-		AgeS: max(0, v.At.Sub(report.At).Seconds()), SwingW: size * float64(model.High-model.Low), DrawW: size * float64(report.Draw),
+		AgeS: max(0, v.At.Sub(report.At).Seconds()), SwingW: size * float64(model.High-model.Low), DrawW: float64(news.Draw),
 		Computing: news.Phases.Computing(), StepS: rhythm.TrailStep.Seconds(), Speed: float64(report.Speed),
 	}
 	if node := v.State.Node(job.Placement[0].Node); node != nil {

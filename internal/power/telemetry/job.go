@@ -11,6 +11,7 @@ type job struct {
 	report wire.Report
 	phases Phases
 	bill   bill
+	counts []counts // by rank
 }
 
 // Attempt is one attempt at a job, as a leader first meets it.
@@ -30,6 +31,7 @@ func (s *Site) Track(now site.Time, a Attempt) {
 	s.jobs[a.Job] = &job{
 		phases: Phases{first: stepOf(now), end: stepOf(now)},
 		bill:   bill{attempt: a.Number, meters: make([]reading, a.Nodes), written: a.Written},
+		counts: make([]counts, a.Nodes),
 	}
 	for _, rank := range a.Ended {
 		s.jobs[a.Job].bill.meters[rank] = reading{heard: true, boot: math.MaxUint64} // so that any reading is too old

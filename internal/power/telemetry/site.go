@@ -97,6 +97,7 @@ func (s *Site) Record(now site.Time, t *wire.Telemetry) {
 	}
 	for _, m := range t.Meters {
 		s.Meter(m)
+		s.keepCount(t.At, m)
 	}
 
 	for len(s.feeders) <= int(t.Feeder) {

@@ -1,0 +1,41 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"splay/internal/cluster/state"
+	"splay/internal/power/rhythm"
+	"splay/internal/power/wire"
+)
+
+func TestAGangsDrawIsThatOfAllItsNodes(t *testing.T) {
+	c := newCluster(t, 1, testSite(2))
+	id := c.do(submit("", 16)).Job
+	c.await(id, state.Running)
+	m := c.leader()
+	attempt := m.State().Job(id).Attempt
+	// The first node draws 70 W an accelerator. The second draws 9 kW for half of a cycle of 4 s, and 1 kW for the rest.
+	cycle := rhythm.Model{Known: true, Compute: 2 * time.Second, Exchange: 2 * time.Second, High: 80, Low: 60}
+	var joules int64
+	for second := range int64(60) {
+		now := m.Time(c.now)
+		news := &wire.Telemetry{From: 1, At: now, Reports: []wire.Report{{Job: id, Size: 16, At: now, Rhythm: cycle, Draw: 70, Trail: 1}}}
+		if joules += 1000 + 8000*(second/2%2); second%3 == 0 {
+			news.Meters = []wire.Meter{{Job: id, Attempt: attempt, Rank: 1, Boot: 1, Joules: joules}}
+			if second > 30 { // its agent has restarted
+				news.Meters[0].Boot, news.Meters[0].Joules = 2, joules-150_000
+			}
+		}
+		m.Telemetry(c.now, news)
+		switch draw := m.JobNews(id).Draw; {
+		case second < 3 && draw != 16*70:
+			t.Errorf("with only the first node heard, it draws %v", draw)
+		case second >= 12 && second <= 30 || second >= 45:
+			if draw < 5500 || draw > 5620 {
+				t.Errorf("after %d s it draws %v, want 5.56 kW", second, draw)
+			}
+		}
+		c.run(time.Second)
+	}
+}

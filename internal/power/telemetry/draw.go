@@ -1,0 +1,67 @@
+package telemetry
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/wire"
+)
+
+const (
+	// keepCounts is how many readings of a meter are kept. They come every few seconds.
+	keepCounts = 16
+	// leastApart is the least time between two of them. One that comes sooner is a repeat.
+	leastApart = time.Second
+	// leastSpan is the time over which a draw is taken, if that much has been heard.
+	leastSpan = 5 * time.Second
+)
+
+// counts are the latest readings of one task's meter, the oldest first. All are of one boot.
+type counts struct {
+	boot uint64
+	kept []count
+}
+
+type count struct {
+	at     site.Time
+	joules int64
+}
+
+// keepCount takes a reading of a meter, and the time at which it was passed on.
+func (s *Site) keepCount(at site.Time, m wire.Meter) {
+	j := s.jobs[m.Job]
+	if j == nil || m.Attempt != j.bill.attempt || int(m.Rank) >= len(j.counts) {
+		return
+	}
+	c := &j.counts[m.Rank]
+	if m.Boot > c.boot {
+		*c = counts{boot: m.Boot}
+	}
+	if n := len(c.kept); m.Boot < c.boot || n > 0 && (at.Sub(c.kept[n-1].at) < leastApart || m.Joules < c.kept[n-1].joules) {
+		return
+	}
+	if len(c.kept) == keepCounts {
+		c.kept = slices.Delete(c.kept, 0, 1)
+	}
+	c.kept = append(c.kept, count{at, m.Joules})
+}
+
+// TaskDraw returns the recent mean draw of one of a job's tasks, once its meter has been read twice.
+// If the job has a cycle, the mean is over nearly a whole number of them, as far as the readings allow.
+func (s *Site) TaskDraw(id site.JobID, rank int, cycle time.Duration) (draw site.Watts, known bool) {
+	j := s.jobs[id]
+	if j == nil || rank >= len(j.counts) || len(j.counts[rank].kept) < 2 {
+		return 0, false
+	}
+	kept := j.counts[rank].kept
+	last := kept[len(kept)-1]
+	for _, from := range slices.Backward(kept[:len(kept)-1]) {
+		span := last.at.Sub(from.at)
+		draw = site.Watts(float64(last.joules-from.joules) / span.Seconds())
+		if span >= leastSpan && (span-span.Round(cycle)).Abs() <= span/20 {
+			break
+		}
+	}
+	return draw, true
+}

@@ -1,0 +1,13 @@
+# A gang's draw was its first node's, multiplied
+
+**Found by** an independent tester (a model), with no fault. `splay describe` and the job's page gave 1.1 kW for a job whose second node worked while its first idled, and which drew and was billed for 5.8 kW.
+
+**Cause.** Only a job's first node reports, and the API multiplied that node's draw for one accelerator by the job's size.
+
+**Fix.** Every node already sends its task's energy meter about every 3 s. The leader keeps the last 16 readings of each, and adds each other node's mean draw to the first's. The mean is over at least 5 s, and over nearly a whole number of the job's cycles if the readings allow it. A task that has ended counts for nothing. No message or stored record changes.
+
+**Not chosen.** A report from every node would multiply the telemetry by the size of the gangs, for a figure that is only displayed. The rhythm and the level therefore remain the first node's, which are what the planner acts on, and the schema now says so.
+
+**Cost.** The leader keeps about 300 bytes for each task. For the first few seconds of a job or of a leader, the other nodes are taken to draw as the first does.
+
+**Test.** `TestAGangsDrawIsThatOfAllItsNodes` in `controller`.
