@@ -11,6 +11,7 @@ import (
 
 	"splay/internal/base/bounded"
 	"splay/internal/base/site"
+	"splay/internal/power/agent"
 	"splay/internal/power/wire"
 )
 
@@ -18,6 +19,8 @@ const (
 	countsFile = "meters.json"
 	// keepCounts leaves room for the running tasks, and for as many that have just ended.
 	keepCounts = 2 * site.MaxAccelerators
+	// countEvery is how often the running tasks' counts are kept. An agent that is killed loses at most that much of what it measured.
+	countEvery = 500 * time.Millisecond
 	// countsPatience is how long an agent that ends waits for its disk.
 	countsPatience = time.Second
 )
@@ -33,7 +36,7 @@ type counts struct {
 type keptCounts struct {
 	// Boot is that of the agent that kept them. If another has run since, the leader may have had a later count from that.
 	Boot   uint64       `json:"boot"`
-	Meters []wire.Meter `json:"meters"` // the latest sent is the last
+	Meters []wire.Meter `json:"meters"` // the latest to change is the last
 }
 
 // countsPath returns "" for a record that is kept in memory only.
@@ -56,14 +59,20 @@ func takeCounts(path string, last, boot uint64) *counts {
 	return c
 }
 
+// inherit takes the counts of an earlier agent in this process, which need no disk. If a rival has had the last
+// boot, the leader may heed only later boots than that. So a running task must count afresh, and only final counts are taken.
+func (c *counts) inherit(from keptCounts, last uint64, ended []wire.TaskStatus) {
+	c.update(slices.DeleteFunc(from.Meters, func(m wire.Meter) bool { return from.Boot != last && !agent.HasEnded(m, ended) }))
+}
+
 func (c *counts) now() keptCounts {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return keptCounts{c.kept.Boot, slices.Clone(c.kept.Meters)}
 }
 
-// sent takes the meters of a request. It never waits for the disk.
-func (c *counts) sent(meters []wire.Meter) {
+// update takes later counts. It never waits for the disk.
+func (c *counts) update(meters []wire.Meter) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, m := range meters {

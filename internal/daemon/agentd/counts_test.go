@@ -15,7 +15,7 @@ func TestMetersPassOnlyToTheVeryNextAgent(t *testing.T) {
 	run := func(last, boot uint64, sent ...wire.Meter) []wire.Meter {
 		c := takeCounts(path, last, boot)
 		found := c.now().Meters
-		c.sent(sent)
+		c.update(sent)
 		c.write(path)
 		return found
 	}
@@ -39,5 +39,17 @@ func TestMetersPassOnlyToTheVeryNextAgent(t *testing.T) {
 	run(9, 10)
 	if found := run(9, 11); found != nil {
 		t.Errorf("after a failed write there are %v", found)
+	}
+}
+
+func TestAnAgentInTheSameProcessInheritsCountsWithoutTheDisk(t *testing.T) {
+	running, final := wire.Meter{Job: 1, Attempt: 1, Boot: 5, Joules: 10}, wire.Meter{Job: 2, Attempt: 1, Boot: 5, Joules: 20}
+	const own, rivals = 5, 8
+	for last, want := range map[uint64][]wire.Meter{own: {running, final}, rivals: {final}} {
+		c := takeCounts("", last, 9)
+		c.inherit(keptCounts{own, []wire.Meter{running, final}}, last, []wire.TaskStatus{{Job: 2, Attempt: 1}})
+		if got := c.now().Meters; !slices.Equal(got, want) {
+			t.Errorf("after boot %d there are %v", last, got)
+		}
 	}
 }

@@ -84,6 +84,7 @@ type node struct {
 	packet    bytes.Buffer
 	answers   answers
 	rival     rival
+	counted   mono.Time // when counts last had the running tasks' meters
 }
 
 var release = version.String()
@@ -107,6 +108,7 @@ func (n *node) run(ctx context.Context, roster datagram.Roster) {
 	n.agent = agent.New(n.clock.Now(), n.config, n)
 	go n.listen()
 	n.inbox.Run(ctx, n, 1)
+	n.counts.update(n.agent.Meters(nil))
 }
 
 func (n *node) Next() mono.Time { return min(n.agent.Next(), n.guard.Next()) }
@@ -115,6 +117,10 @@ func (n *node) Tick(now mono.Time) {
 	n.guard.Tick(now)
 	if n.agent.Next() <= now {
 		n.agent.Tick(now)
+	}
+	if now.Sub(n.counted) >= countEvery {
+		n.counted = now
+		n.counts.update(n.agent.Meters(nil))
 	}
 }
 
@@ -149,7 +155,7 @@ func (n *node) Send(to site.ControllerID, request *wire.Request) {
 	}
 	datagram.Plain(&n.packet, header, &body)
 	n.answers.sent(now)
-	n.counts.sent(request.Meters)
+	n.counts.update(request.Meters)
 	n.conn.SendTo(n.key.Seal(n.packet.Bytes()), address)
 }
 

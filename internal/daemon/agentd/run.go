@@ -87,6 +87,9 @@ func (m *machine) runAgent(ctx context.Context) error {
 		return err
 	}
 	counts := takeCounts(r.countsPath(), lastBoot, r.Boot)
+	if last := m.current.Load(); last != nil {
+		counts.inherit(last.counts.now(), lastBoot, m.tasks.Ended(nil))
+	}
 	defer counts.keep(r.countsPath())()
 	config := agent.Config{Node: r.Credential.Node, Hardware: m.ceilings.bound(r.Hardware), Boot: r.Boot, Since: m.since, Meters: counts.now().Meters, Seed: rand.Uint64()}
 	conn, err := openSocket()

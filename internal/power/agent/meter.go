@@ -51,12 +51,17 @@ func (t *task) countEnergy(now mono.Time, watts float64, believed int) {
 // ended, its final count goes with every request, as its status does.
 func (a *Agent) appendMeter(meters []wire.Meter, now mono.Time, t *task, ended []wire.TaskStatus) []wire.Meter {
 	m := &t.meter
-	m.stopped = m.stopped || slices.ContainsFunc(ended, func(s wire.TaskStatus) bool { return s.Job == t.Job && s.Attempt == t.Attempt })
+	m.stopped = m.stopped || HasEnded(wire.Meter{Job: t.Job, Attempt: t.Attempt}, ended)
 	if !m.stopped && now.Sub(m.sent) < meterEvery {
 		return meters
 	}
 	m.sent = now
 	return append(meters, a.count(t))
+}
+
+// HasEnded reports whether a meter's task is among the ended.
+func HasEnded(m wire.Meter, ended []wire.TaskStatus) bool {
+	return slices.ContainsFunc(ended, func(s wire.TaskStatus) bool { return s.Job == m.Job && s.Attempt == m.Attempt })
 }
 
 func (a *Agent) count(t *task) wire.Meter {
@@ -66,6 +71,14 @@ func (a *Agent) count(t *task) wire.Meter {
 	}
 	count.Joules += int64(t.meter.joules)
 	return count
+}
+
+// Meters appends the count of each of the node's tasks as it stands, for the next agent's Config.
+func (a *Agent) Meters(into []wire.Meter) []wire.Meter {
+	for i := range a.tasks {
+		into = append(into, a.count(&a.tasks[i]))
+	}
+	return into
 }
 
 // closedRepeats is how many requests carry a closedMeter, since any may be lost.
@@ -88,8 +101,14 @@ func (a *Agent) closeMeters(now mono.Time) {
 	}
 }
 
-// appendClosed appends those counts, as far as a request has room.
+// appendClosed appends those counts, as far as a request has room. Until its first assignment an agent
+// has no tasks, but may report the ends of the last agent's. An end closes a bill, so their counts go too.
 func (a *Agent) appendClosed(meters []wire.Meter) []wire.Meter {
+	for _, m := range a.carried {
+		if len(a.tasks) == 0 && HasEnded(m, a.request.Tasks) {
+			meters = append(meters, m)
+		}
+	}
 	for i := range a.closed {
 		if a.closed[i].sent++; len(meters) < site.MaxAccelerators {
 			meters = append(meters, a.closed[i].Meter)
