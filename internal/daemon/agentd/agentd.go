@@ -225,6 +225,7 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 	}
 	defer commands.Close()
 	m.since, m.strays = max(m.since, commands.Since()), commands.Strays
+	m.vacated = commands.Vacated
 	edge := Edge(m.edge)
 	if m.tasks = commands; m.work != nil {
 		m.tasks, edge = m.work.WithCommands(ctx, commands, api, edge)

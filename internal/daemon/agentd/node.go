@@ -58,8 +58,9 @@ type node struct {
 	ceilings ceilings
 	health   *health
 	counts   *counts
-	// assignedIn is the machine's.
+	// assignedIn and vacated are the machine's.
 	assignedIn *atomic.Uint64
+	vacated    func(job site.JobID, attempt uint32) bool
 	// meter takes what Holding is told; it may be nil.
 	meter func(watts site.Watts, expiry mono.Time)
 	// timed takes the round trip of each reply; it may be nil.
@@ -119,7 +120,9 @@ func (n *node) Tick(now mono.Time) {
 		n.agent.Tick(now)
 	}
 	if now.Sub(n.counted) >= countEvery {
-		n.counted = now
+		if n.counted = now; n.vacated != nil {
+			n.agent.StopMeters(n.vacated)
+		}
 		n.counts.update(n.agent.Meters(nil))
 	}
 }

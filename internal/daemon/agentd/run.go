@@ -55,6 +55,8 @@ type machine struct {
 	otherSeeds atomic.Bool
 	// strays reports whether a task that is not assigned still has a process. It is nil on a node that starts none.
 	strays func() bool
+	// vacated reports whether a task's processes have all gone. It too is nil on a node that starts none.
+	vacated func(job site.JobID, attempt uint32) bool
 	// assignedIn is the founding of the cluster that the latest assignment came from, or 0.
 	assignedIn atomic.Uint64
 
@@ -99,7 +101,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	n := newNode(config, m.guard.Clock, datagram.NewKey([32]byte(r.Credential.Key)), conn)
 	n.Sensors, n.Tasks, n.meter, n.timed, n.rosters = m.devices, m.tasks, m.meter, m.timed, m.rosters
 	n.health, n.ceilings, n.assignedIn, n.counts = &m.health, m.ceilings, &m.assignedIn, counts
-	n.hailing.strays = m.strays
+	n.hailing.strays, n.vacated = m.strays, m.vacated
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	n.outlived = func() { end(errRivalGone) }

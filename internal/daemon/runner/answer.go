@@ -25,13 +25,20 @@ func offer(answer int, ended result) {
 	_, _ = unix.Write(answer, append(data, '\n')) // a FIFO that is full holds the result already
 }
 
+// vacatedLine tells the agent that the task has no process left, while its result waits for the disk.
+const vacatedLine = "vacated\n"
+
 // offerAfter keeps offering a result once patience has run out, for as long as the process lives, which
 // is until the disk has taken it. logEnd lets readers of the log know of the output that is held up.
+// Until then it offers vacatedLine.
 func (d taskDir) offerAfter(patience time.Duration, ended result, logEnd func() int64) {
-	time.Sleep(patience)
+	due := time.Now().Add(patience)
 	answer, err := d.openAnswer(unix.O_RDWR)
 	if err != nil {
 		return // the agent waits for the disk too
+	}
+	for ; time.Now().Before(due); time.Sleep(min(time.Second, time.Until(due))) {
+		_, _ = unix.Write(answer, []byte(vacatedLine)) // a FIFO that is full holds it already
 	}
 	for ; ; time.Sleep(time.Second) {
 		ended.LogEnd = logEnd()
@@ -50,19 +57,20 @@ func (t *tally) Write(data []byte) (int, error) {
 	return t.Writer.Write(data)
 }
 
-// offered takes the result that the task's supervisor offers, if there is one.
-func (d taskDir) offered() (ended result, ok bool) {
+// offered takes the result that the task's supervisor offers, if there is one, and reports whether it has said that no process is left.
+func (d taskDir) offered() (ended result, ok, vacated bool) {
 	answer, err := d.openAnswer(unix.O_RDONLY)
 	if err != nil {
-		return result{}, false
+		return result{}, false, false
 	}
 	defer unix.Close(answer)
 	data := make([]byte, 1024)
 	n, _ := unix.Read(answer, data)
 	for line := range bytes.Lines(data[:max(n, 0)]) { // an earlier read may have cut the first
 		if json.Unmarshal(line, &ended) == nil {
-			return ended, true
+			return ended, true, true
 		}
+		vacated = vacated || string(line) == vacatedLine
 	}
-	return result{}, false
+	return result{}, false, vacated
 }

@@ -232,6 +232,14 @@ func (r *Runner) Ended(into []wire.TaskStatus) []wire.TaskStatus {
 	return into
 }
 
+// Vacated reports whether an attempt is known to have no process left. A stalled disk may keep it from Ended for much longer.
+func (r *Runner) Vacated(job site.JobID, attempt uint32) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t := r.tasks[key{job, attempt}]
+	return t != nil && t.vacated.Load()
+}
+
 // Strays reports whether a task that the latest Run did not list may still have a process.
 func (r *Runner) Strays() bool {
 	r.mu.Lock()

@@ -89,3 +89,24 @@ func TestADiskThatStallsUnderATaskNeitherHoldsNorMisdatesItsEnd(t *testing.T) {
 		t.Errorf("the disk came back after %v, and has the result %+v", stalled, stored)
 	}
 }
+
+func TestATaskIsKnownToHaveNoProcessWhileItsEndWaitsForTheDisk(t *testing.T) {
+	r := newRig(t, shell(`touch began; until [ -e finish ]; do sleep 0.02; done; echo accuracy`), func(c *Config) { c.endPatience = time.Hour })
+	r.await("the command", func() bool { return r.touched("began") })
+	dir := r.dir(key{12, 1})
+	must(t, unix.Mkfifo(dir.piecePath(0), 0o600)) // the first write to the log waits for a reader
+	t.Cleanup(func() {
+		reader, err := os.OpenFile(dir.piecePath(0), os.O_RDWR, 0)
+		must(t, err)
+		r.await("the record of the end", dir.ended)
+		must(t, reader.Close())
+	})
+	if r.Vacated(12, 1) {
+		t.Error("it was said to have no process while it ran")
+	}
+	r.touch("finish")
+	r.await("word that no process is left", func() bool { return r.Vacated(12, 1) })
+	if ended := r.Ended(nil); len(ended) > 0 {
+		t.Errorf("it was reported as %+v before its log was stored", ended)
+	}
+}

@@ -43,6 +43,7 @@ type task struct {
 	stop    context.CancelFunc
 	killed  atomic.Bool  // it is to end with no grace period
 	overran atomic.Bool  // an agent has stopped it for its time limit
+	vacated atomic.Bool  // it has no process left, though its result may be yet to come
 	claim   uint64       // set before its command begins
 	phase   atomic.Int32 // of its start: see [task.timeDisk]
 	gangEnd atomic.Int64 // a mono.Time: when the gang's limit ends, by the controllers' latest answer
@@ -306,9 +307,11 @@ func (t *task) watch(ctx context.Context, inside enclosure) (offered result, gon
 			return result{}, true
 		}
 		if polls%pollsPerOffer == 0 {
-			if offered, ok := t.dir.offered(); ok {
+			if offered, ok, vacated := t.dir.offered(); ok {
 				t.log.Warn("task ended, and the disk does not take its result", "exit_code", offered.ExitCode)
 				return offered, false
+			} else if vacated {
+				t.vacated.Store(true)
 			}
 		}
 		if kill {

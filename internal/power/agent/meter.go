@@ -81,6 +81,14 @@ func (a *Agent) Meters(into []wire.Meter) []wire.Meter {
 	return into
 }
 
+// StopMeters ends the count of each task that has left its accelerators, though its end cannot be reported yet.
+func (a *Agent) StopMeters(vacated func(job site.JobID, attempt uint32) bool) {
+	for i := range a.tasks {
+		t := &a.tasks[i]
+		t.meter.stopped = t.meter.stopped || vacated(t.Job, t.Attempt)
+	}
+}
+
 // closedRepeats is how many requests carry a closedMeter, since any may be lost.
 const closedRepeats = 5
 

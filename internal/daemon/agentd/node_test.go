@@ -1,0 +1,69 @@
+package agentd
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"splay/internal/base/device"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/agent"
+	"splay/internal/power/guard"
+	"splay/internal/power/lease"
+	"splay/internal/power/wire"
+)
+
+// steadyNode is a node with one task that draws 1000 W, and a controller that answers at once.
+type steadyNode struct {
+	node *node
+	now  mono.Time
+	ask  lease.Ask // the latest
+}
+
+func (*steadyNode) Read(int) device.Reading                        { return device.Reading{Watts: 1000} }
+func (s *steadyNode) Send(_ site.ControllerID, r *wire.Request)    { s.ask = r.Lease }
+func (*steadyNode) Order(*guard.Order)                             {}
+func (*steadyNode) Holding(site.Watts, mono.Time)                  {}
+func (*steadyNode) Run([]wire.Task)                                {}
+func (*steadyNode) Ended(into []wire.TaskStatus) []wire.TaskStatus { return into }
+func (*steadyNode) Next() mono.Time                                { return mono.Never }
+func (*steadyNode) Tick(mono.Time)                                 {}
+
+func newSteadyNode() *steadyNode {
+	s := &steadyNode{now: mono.Time(time.Hour)}
+	config := agent.Config{Node: 1, Controllers: []site.ControllerID{1}, Boot: 1, Hardware: site.Hardware{Accelerators: 1, Peak: 2000, Floor: 1200, Idle: 300}}
+	s.node = &node{agent: agent.New(s.now, config, s), guard: s, counts: takeCounts("", 0, 1)}
+	return s
+}
+
+// keptAfter lets time pass, and returns the joules that the next agent would go on from.
+func (s *steadyNode) keptAfter(span time.Duration) (joules float64) {
+	assignment := wire.Assignment{Version: 1, Tasks: []wire.Task{{Job: 7, Attempt: 1, Slots: 1, Nodes: 1, Size: 1}}}
+	for end := s.now.Add(span); s.now < end; s.now = max(s.now.Add(time.Millisecond), s.node.Next()) {
+		s.node.Tick(s.now)
+		s.node.agent.Receive(s.now, 1, &wire.Reply{Assignment: &assignment, Lease: lease.Grant{
+			Serial: s.ask.Serial, Sent: s.ask.Sent, Session: s.ask.Session, Boot: 1, Oldest: 1, For: 400 * time.Millisecond,
+			Route: lease.Route{Epoch: 1, Primary: lease.Incarnation{ID: 1, Boot: 1}},
+		}})
+	}
+	for _, m := range s.node.counts.now().Meters {
+		joules += float64(m.Joules)
+	}
+	return joules
+}
+
+func TestAShortTasksCountIsKeptBeforeItIsSent(t *testing.T) {
+	if kept := newSteadyNode().keptAfter(2500 * time.Millisecond); kept < 1800 || kept > 2600 {
+		t.Errorf("after 2.5 s of 1000 W, %.0f J are kept", kept)
+	}
+}
+
+func TestATaskWithNoProcessLeftIsNotBilledWhileItsEndIsHeldUp(t *testing.T) {
+	s := newSteadyNode()
+	s.keptAfter(5 * time.Second)
+	s.node.vacated = func(job site.JobID, attempt uint32) bool { return job == 7 && attempt == 1 }
+	if kept := s.keptAfter(30 * time.Second); math.Abs(kept-5000) > 700 {
+		t.Errorf("5 s of 1000 W were counted as %.0f J", kept)
+	}
+}
