@@ -8,6 +8,7 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 func TestAGangIsBilledWhatItsMetersShowThroughAChangeOfLeader(t *testing.T) {
@@ -168,4 +169,26 @@ func TestAnAdoptedJobIsBilledInFullAsItsMembersChange(t *testing.T) {
 	if c.run(2 * energyEvery); c.leader().State().Job(1).Joules != 1700 {
 		t.Errorf("the bill is %d J, want 1700 J", c.leader().State().Job(1).Joules)
 	}
+}
+
+func TestUntilAnUpgradeEndsANewLeaderBillsAGangInFull(t *testing.T) {
+	c := oldCluster(t, state.V1)
+	id := c.do(submit("", 16)).Job
+	c.await(id, state.Running)
+	end := func(rank uint32) {
+		job := c.leader().State().Job(id)
+		c.leader().News(c.now, allocator.News{Ended: []allocator.Ended{{
+			Node:   job.Placement[rank].Node,
+			Status: wire.TaskStatus{Job: id, Attempt: job.Attempt, State: wire.TaskDone},
+			Meter:  wire.Meter{Job: id, Attempt: job.Attempt, Rank: rank, Joules: 6000},
+		}}})
+		c.run(time.Second)
+	}
+	end(0)
+	c.leader().Controller = nil
+	c.run(30 * time.Second)
+	end(1)
+	c.await(id, state.Done)
+	bill := c.leader().State().Job(id).Joules
+	openbug.Expect(t, "during an upgrade a gang's bill is short", bill != 12000, "two ranks of 6000 J were billed %d J", bill)
 }

@@ -16,6 +16,7 @@ import (
 	"splay/client"
 	"splay/internal/base/auth"
 	"splay/internal/lab/apitest"
+	"splay/test/openbug"
 )
 
 // plain returns the founder's client of the leader, which neither retries nor follows a ticket.
@@ -121,4 +122,19 @@ func TestACallWithNoTicketIsRefusedIfALaterOneOvertakesIt(t *testing.T) {
 	if response.StatusCode != http.StatusServiceUnavailable || quotas[1].GetGpus() != 8 {
 		t.Errorf("got %s, and the quotas %v", text, quotas)
 	}
+}
+
+// Nothing in such a call says when it was made, so to hold it up on the way is just to send it later.
+func TestACallWithNoTicketThatIsHeldUpOnTheWayUndoesNothing(t *testing.T) {
+	s := start(t)
+	c, direct := s.Client(auth.Founder), plain(t, s)
+	arrive := func() (*pb.SetCapResponse, error) {
+		ctx, info := connect.NewClientContext(t.Context())
+		info.RequestHeader().Set("Authorization", "Bearer "+s.Cluster.Sign(auth.Founder))
+		return direct.SetCap(ctx, &pb.SetCapRequest{CapW: 90_000})
+	}
+	must(c.SetCap(t.Context(), &pb.SetCapRequest{CapW: 50_000}))
+	untilAnswered(t, arrive)
+	watts := must(c.GetSite(t.Context(), &pb.GetSiteRequest{Consistency: strict})).GetCapW()
+	openbug.Expect(t, "a late call with no ticket undoes a later change", watts != 50_000, "after a cut to 50 kW the cap is %v W", watts)
 }
