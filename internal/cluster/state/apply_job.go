@@ -215,6 +215,7 @@ func (s *State) end(at site.Time, c End) {
 		next.FailedOn = job.FailedOn[:max(0, len(job.FailedOn)-1)]
 		s.lose(at, &next, fmt.Sprintf("lost its task on node %s", node.Name))
 	}
+	next.dateBeginning(at, c.Status)
 	s.settle(at, job, &next)
 }
 

@@ -79,6 +79,23 @@ func (n *Node) endOf(at site.Time, job *Job, status wire.TaskStatus) site.Time {
 	return at
 }
 
+// dateBeginning takes the report of a task that an unstored job no longer counts. A command may be
+// held up after its claim, so the running time is corrected once all have said when they began.
+func (j *Job) dateBeginning(at site.Time, status wire.TaskStatus) {
+	var began site.Time
+	if status.Lasted > 0 {
+		began = at.Add(-max(status.Ago, 0)).Add(-status.Lasted)
+	}
+	if j.Tasks+1 < len(j.Placement) {
+		began = min(began, j.FirstBegan)
+	}
+	if j.FirstBegan = 0; j.Tasks > 0 {
+		j.FirstBegan = began
+	} else if began > j.RunningFrom().Add(startPatience) && began <= j.TasksEnded {
+		j.Begun = began
+	}
+}
+
 // claimOn returns the index of the node's claim on an attempt, or -1.
 func (n *Node) claimOn(job site.JobID, attempt uint32) int {
 	return slices.IndexFunc(n.Claims, func(c Claim) bool { return c.Job == job && c.Attempt == attempt })

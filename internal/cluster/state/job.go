@@ -106,6 +106,8 @@ type Job struct {
 
 	// Begun is when the latest attempt's first command began, if it had to wait for its node: see [Job.RunningFrom].
 	Begun site.Time `cbor:"81,keyasint,omitempty" since:"2"`
+	// FirstBegan is when the first command began of the tasks that have ended while others run, or 0 if one did not say.
+	FirstBegan site.Time `cbor:"89,keyasint,omitempty" since:"2"`
 	// Onset is kept for a gang with a time limit.
 	Onset Onset `cbor:"82,keyasint,omitzero" since:"2"`
 

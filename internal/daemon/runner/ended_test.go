@@ -24,6 +24,15 @@ func TestTheNextAgentKnowsHowLongAgoATaskEnded(t *testing.T) {
 	}
 }
 
+func TestAnEndedTaskSaysHowLongItLasted(t *testing.T) {
+	began := clock.Now()
+	r := newRig(t, shell("sleep 0.2"))
+	r.expectEnd(wire.TaskDone, 0)
+	if lasted := r.Ended(nil)[0].Lasted; lasted <= 0 || lasted > clock.Now().Sub(began) {
+		t.Errorf("it is said to have lasted %v", lasted)
+	}
+}
+
 func TestATaskOfAnotherBootIsTimedByHowLongItRan(t *testing.T) {
 	if ago, ran := (result{At: 1, Boot: "earlier", Ran: time.Minute}).timing(); ago != 0 || ran != time.Minute {
 		t.Errorf("a task that ran for a minute ended %v ago, after %v", ago, ran)

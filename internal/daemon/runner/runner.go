@@ -226,7 +226,11 @@ func (r *Runner) Ended(into []wire.TaskStatus) []wire.TaskStatus {
 	for _, k := range r.listed {
 		if result := r.tasks[k].result; result.State != 0 {
 			ago, ran := result.timing()
-			into = append(into, wire.TaskStatus{Job: k.job, Attempt: k.attempt, State: result.State, ExitCode: result.ExitCode, Ago: ago, Ran: ran})
+			status := wire.TaskStatus{Job: k.job, Attempt: k.attempt, State: result.State, ExitCode: result.ExitCode, Ago: ago, Ran: ran}
+			if ago > 0 {
+				status.Lasted = result.Ran
+			}
+			into = append(into, status)
 		}
 	}
 	return into

@@ -111,6 +111,8 @@ type TaskStatus struct {
 	Ago time.Duration `cbor:"Ago,omitempty" since:"2,optional"`
 	// Ran is how long the task is known to have run. It is set only if the node cannot tell when it ended.
 	Ran time.Duration `cbor:"Ran,omitempty" since:"2,optional"`
+	// Lasted is how long the task ran, if Ago is known and it had a command.
+	Lasted time.Duration `cbor:"Lasted,omitempty" since:"2,optional"`
 }
 
 // Report is a job's rhythm as one of its nodes sees it.
