@@ -1,11 +1,14 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/fxamacker/cbor/v2"
 
 	pb "splay/api/splayv1"
 )
@@ -77,16 +80,33 @@ func (o *offer) applied() (index uint64) {
 	return index
 }
 
-// fullest returns the offer that holds most. What is applied is committed, so an earlier release's holds all that counts
-// of any log which ends no later. But it cannot be of a cluster that has gone on to format 2.
+// era names the founding or the latest restore. An earlier release tells it only in the snapshot, which begins with a byte
+// each for its format, an array and a map. The map's pairs are read one by one, since it may be longer than a piece.
+func (o *offer) era() (era uint64) {
+	if !o.earlier() {
+		return o.backup().GetEra()
+	}
+	const headers, eraKey = 3, 11
+	data := o.backup().GetData()
+	pairs := cbor.NewDecoder(bytes.NewReader(data[min(headers, len(data)):]))
+	for key := 0; pairs.Decode(&key) == nil; {
+		if key == eraKey && pairs.Decode(&era) == nil || pairs.Skip() != nil {
+			break
+		}
+	}
+	return era
+}
+
+// fullest returns the offer that holds most. What is applied is committed, so an
+// earlier release's holds all that counts of any log of its era which ends no later.
 func fullest(offers []*offer) *offer {
-	best := slices.MaxFunc(offers, func(a, b *offer) int { return slices.Compare(reach(a.backup()), reach(b.backup())) })
-	if !best.earlier() && !best.backup().GetFreshness().GetStale() || best.account.GetFormat() > 1 {
+	best := slices.MaxFunc(offers, func(a, b *offer) int { return slices.Compare(a.reach(), b.reach()) })
+	if !best.earlier() && !best.backup().GetFreshness().GetStale() {
 		return best
 	}
 	end := best.backup().GetLogIndex()
 	for _, o := range offers {
-		if o.earlier() && o.applied() >= end {
+		if o.earlier() && o.era() == best.era() && o.applied() >= end {
 			best, end = o, o.applied()
 		}
 	}
@@ -94,9 +114,10 @@ func fullest(offers []*offer) *offer {
 }
 
 // reach orders backups by how much they hold, as Raft orders logs. A fresh one holds all.
-func reach(piece *pb.BackupResponse) []uint64 {
+func (o *offer) reach() []uint64 {
+	piece := o.backup()
 	if f := piece.GetFreshness(); f != nil && !f.GetStale() {
 		return []uint64{1}
 	}
-	return []uint64{0, piece.GetEra(), piece.GetLogTerm(), piece.GetLogIndex()}
+	return []uint64{0, o.era(), piece.GetLogTerm(), piece.GetLogIndex()}
 }

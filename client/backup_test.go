@@ -1,8 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +14,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	pb "splay/api/splayv1"
+	"splay/internal/cluster/state"
 )
 
 func (f *fake) Backup(ctx context.Context, _ *pb.BackupRequest, stream pb.SplayBackupServerStream) error {
@@ -38,25 +43,33 @@ func (f *fake) ListControllers(context.Context, *pb.ListControllersRequest) (*pb
 }
 
 func TestAStaleBackupDuringAnUpgradeIsOfAnEarlierReleaseThatHoldsMost(t *testing.T) {
-	earlier := func(name string, applied uint64) string {
+	founded := must(os.ReadFile("../internal/cluster/genesis/testdata/c5e4e74/backup"))
+	era := must(state.Decode(founded)).Era()
+	restored := bytes.Replace(founded, binary.BigEndian.AppendUint64(nil, era), binary.BigEndian.AppendUint64(nil, era+1), 1)
+	earlier := func(name string, snapshot []byte, applied uint64) string {
 		account := &pb.ListControllersResponse{Controllers: []*pb.Controller{{Applied: applied}, {}}}
-		return (&fake{behave: works, backup: &pb.BackupResponse{Data: []byte(name)}, account: account}).start(t, cluster)
+		piece := &pb.BackupResponse{Data: slices.Concat(snapshot, []byte(name))}
+		return (&fake{behave: works, backup: piece, account: account}).start(t, cluster)
 	}
-	upgraded := func(format uint32, stale bool, index uint64) string {
-		piece := &pb.BackupResponse{Data: []byte("upgraded"), Freshness: &pb.Freshness{Stale: stale}, Era: 1, LogTerm: 2, LogIndex: index}
-		return (&fake{behave: works, backup: piece, account: &pb.ListControllersResponse{Format: format}}).start(t, cluster)
+	upgraded := func(era uint64, stale bool, index uint64) string {
+		piece := &pb.BackupResponse{Data: []byte("upgraded"), Freshness: &pb.Freshness{Stale: stale}, Era: era, LogTerm: 2, LogIndex: index}
+		return (&fake{behave: works, backup: piece}).start(t, cluster)
 	}
-	behind, ahead := earlier("behind", 10), earlier("ahead", 20)
+	behind, ahead := earlier("behind", founded, 10), earlier("ahead", founded, 20)
 	for i, c := range []struct{ third, want string }{
-		{earlier("between", 15), "ahead"},
-		{upgraded(1, true, 15), "ahead"},
-		{upgraded(1, true, 21), "upgraded"},
-		{upgraded(1, false, 0), "upgraded"},
-		{upgraded(2, true, 15), "upgraded"}, // so the others are from before a restore
+		{earlier("between", founded, 15), "ahead"},
+		{upgraded(era, true, 15), "ahead"},
+		{upgraded(era, true, 21), "upgraded"},
+		{upgraded(0, false, 0), "upgraded"},
+
+		// Some are left over from before a restore.
+		{upgraded(era+1, true, 15), "upgraded"},
+		{upgraded(era-1, true, 99), "ahead"},
+		{earlier("restored", restored, 5), "restored"},
 	} {
 		stream := must(dial(t, time.Minute, behind, ahead, c.third).Backup(t.Context(), &pb.BackupRequest{Stale: true}))
-		if got := string(must(stream.Receive()).GetData()); got != c.want {
-			t.Errorf("case %d: got the backup of %q, want that of %q", i, got, c.want)
+		if got := must(stream.Receive()).GetData(); !bytes.HasSuffix(got, []byte(c.want)) {
+			t.Errorf("case %d: got the backup that ends in %q, want that of %q", i, got[len(got)-8:], c.want)
 		}
 		_ = stream.Close()
 	}

@@ -4,8 +4,8 @@
 
 **Cause.** A backup from c5e4e74 does not say where its log ends, so the client ranked it last, and took the first in its list if all were old.
 
-**Fix** (`client/backup.go`). The client also asks each controller what it has applied, which every release tells. What is applied is committed, so an old controller's backup is taken if it reaches the end of the best other log. A restore starts the indexes again, but also moves the cluster to format 2, so an old controller never beats one of that format.
+**Fix** (`client/backup.go`). The client also asks each controller what it has applied, which every release tells. What is applied is committed, so an old controller's backup is taken if it reaches the end of the best other log. A restore starts the indexes again. This fix told one by the cluster's format, which was [not enough](stale-backup-took-a-leftover.md).
 
-**Cost.** One more small call to each controller. An old controller tells neither its era nor its log's last term, and saves only what it has applied, so the command still says that it could not compare that one in full.
+**Cost.** One more small call to each controller. An old controller does not tell its log's last term, and saves only what it has applied, so the command still says that it could not compare that one in full.
 
 **Test.** `TestAStaleBackupDuringAnUpgradeIsOfAnEarlierReleaseThatHoldsMost` in `client`.
