@@ -9,6 +9,7 @@ import (
 // A claim does not show that a command has begun, since its node may be held up. So the ranks of a gang with a
 // time limit say how long their commands have run, and the late ones take their limit from the earliest.
 // A report is always somewhat old, so it errs toward a late onset, which stops nobody early.
+// One that was held up looks like a step of the site clock, so it takes two that agree to move an onset later.
 
 // onsetSlack is the least change in an [Onset] that is worth an entry in the log.
 const onsetSlack = 500 * time.Millisecond
@@ -29,6 +30,9 @@ type Onset struct {
 	Node site.NodeID `cbor:"2,keyasint"`
 	// Earliest is the least that any report has given, with no time skipped.
 	Earliest site.Time `cbor:"3,keyasint"`
+	// Later is what Node's last report gave, if that was after At, and LaterRan is that report's [Progress.Ran].
+	Later    site.Time     `cbor:"4,keyasint,omitempty"`
+	LaterRan time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 // OnsetAfter returns what a report that is made at the given time would leave of its job's onset, and whether that is news.
@@ -39,13 +43,21 @@ func (s *State) OnsetAfter(at site.Time, c *Progress) (onset Onset, news bool) {
 	}
 	// The report may have been dated before the clock stepped forward.
 	began := max(max(at, s.head.Led).Add(-max(c.Ran, 0)), min(job.RunningFrom(), job.CountedFrom()))
-	switch change := began.Sub(job.Onset.At); {
-	case job.Onset == Onset{}:
-		return Onset{At: began, Node: c.Node, Earliest: began}, true
-	case change < -onsetSlack, change > onsetSlack && c.Node == job.Onset.Node:
-		return Onset{At: began, Node: c.Node, Earliest: min(began, job.Onset.Earliest)}, true
+	onset = job.Onset
+	own := c.Node == onset.Node
+	// Copies of one report may be let through together, so they do not confirm each other.
+	confirms := began.Sub(onset.Later).Abs() <= onsetSlack && (c.Ran-onset.LaterRan).Abs() > onsetSlack
+	switch change := began.Sub(onset.At); {
+	case onset == Onset{}:
+		onset = Onset{At: began, Node: c.Node, Earliest: began}
+	case change < -onsetSlack, own && change > onsetSlack && confirms:
+		onset = Onset{At: began, Node: c.Node, Earliest: min(began, onset.Earliest)}
+	case own && change > onsetSlack:
+		onset.Later, onset.LaterRan = began, c.Ran
+	case own:
+		onset.Later, onset.LaterRan = 0, 0
 	}
-	return job.Onset, false
+	return onset, onset != job.Onset
 }
 
 func (s *State) holds(c *Progress) bool {

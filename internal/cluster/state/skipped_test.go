@@ -50,6 +50,33 @@ func TestAWrongClockTakesNoTimeFromALateRank(t *testing.T) {
 	}
 }
 
+func TestAReportThatWasHeldUpGivesALateRankNoTime(t *testing.T) {
+	r, report := claimedGang(t)
+	first := report(1, r.now)
+	r.now = r.now.Add(time.Minute)
+	for i, held := range []time.Duration{9 * time.Second, 0, 9 * time.Second, 4 * time.Second, 0} {
+		if late := report(1, first.Add(held)).Sub(first); late != 0 {
+			t.Errorf("report %d, held up for %v, moved the onset by %v", i, held, late)
+		}
+	}
+	copied := Progress{Node: 1, Job: 1, Attempt: 1, Ran: time.Second}
+	r.ok(Command{Progress: &copied})
+	if onset, _ := r.OnsetAfter(r.now, &copied); onset.At != first {
+		t.Errorf("two copies of a report moved the onset by %v", onset.At.Sub(first))
+	}
+}
+
+// The site clock has gained on the ranks' clocks, with no step that the leader skips.
+func TestTwoReportsThatAgreeMoveAnOnsetLater(t *testing.T) {
+	r, report := claimedGang(t)
+	first := report(1, r.now).Add(5 * time.Second)
+	r.now = r.now.Add(time.Minute)
+	report(1, first)
+	if early := first.Sub(report(1, first)); early != 0 {
+		t.Errorf("a late rank is stopped %v early", early)
+	}
+}
+
 func TestANewAttemptHasNoOnset(t *testing.T) {
 	r, report := claimedGang(t)
 	report(1, r.now)

@@ -37,6 +37,15 @@ func (t *task) tellGangEnd() error {
 	return err
 }
 
+// pauseAfter returns the wait before the next report. One that took long was out of date, so
+// another follows soon. That is not done twice running, since the controllers may be overloaded.
+func pauseAfter(lastPause, took, usual time.Duration) time.Duration {
+	if took > lateStart && lastPause > lateStart {
+		return lateStart
+	}
+	return max(usual, lateStart)
+}
+
 // followGang keeps the controllers and the supervisor up to date, until the task is to end or ctx is done.
 func (t *task) followGang(ctx context.Context) {
 	config := &t.runner.config
@@ -48,7 +57,8 @@ func (t *task) followGang(ctx context.Context) {
 	var soonest mono.Time // of the ends that were told and have not passed
 	for pause := lateStart; t.wanted.Err() == nil; {
 		try, done := context.WithTimeout(ctx, fetchTimeout)
-		spec, err := config.Report(try, t.Job, t.Attempt, max(clock.Now().Sub(began), 1))
+		asked := clock.Now()
+		spec, err := config.Report(try, t.Job, t.Attempt, max(asked.Sub(began), 1))
 		if done(); err == nil {
 			t.noteCount(spec)
 			err = t.tellGangEnd()
@@ -59,7 +69,7 @@ func (t *task) followGang(ctx context.Context) {
 			if end := min(t.toldEnd, began.Add(spec.StopAfter)); end < soonest || soonest < now {
 				soonest = end
 			}
-			pause = max(min(now.Sub(began), soonest.Sub(now)/4), lateStart)
+			pause = pauseAfter(pause, now.Sub(asked), min(now.Sub(began), soonest.Sub(now)/4))
 		}
 		if !wait.For(ctx, pause) {
 			return

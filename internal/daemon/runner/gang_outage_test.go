@@ -29,6 +29,17 @@ func TestALateRankThatKeepsGettingAnswersIsStopped(t *testing.T) {
 	r.expectEnd(wire.TaskOverran, 143)
 }
 
+func TestAReportThatTookLongIsFollowedByAnotherOnce(t *testing.T) {
+	pause := time.Hour
+	for i, c := range []struct{ took, want time.Duration }{
+		{time.Millisecond, time.Hour}, {9 * time.Second, lateStart}, {9 * time.Second, time.Hour},
+	} {
+		if pause = pauseAfter(pause, c.took, time.Hour); pause != c.want {
+			t.Errorf("after report %d, which took %v, it waits %v", i, c.took, pause)
+		}
+	}
+}
+
 func TestANewAgentSaysHowLongARankHasRun(t *testing.T) {
 	spec := shell(`exec sleep 600`)
 	spec.StopAfter = time.Hour
