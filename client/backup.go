@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
 
+	"connectrpc.com/connect/v2"
 	"github.com/fxamacker/cbor/v2"
 
 	pb "splay/api/splayv1"
@@ -43,10 +45,20 @@ func (p *pool) fullestBackup(trying context.Context, endpoints []endpoint, open 
 		return nil
 	}
 	best := fullest(begun)
+	if rival := slices.IndexFunc(begun, best.mayLack); rival >= 0 {
+		history.best = &Error{Code: connect.CodeFailedPrecondition, answered: true, Message: fmt.Sprintf(
+			"%s and %s run different releases, and either may hold acknowledged changes that the other lacks; "+
+				"save each by naming it alone with --controllers, and restore the one that was with the majority last",
+			best.address, begun[rival].address)}
+		best = nil
+	}
 	for _, other := range begun {
 		if other != best {
 			_ = other.Close()
 		}
+	}
+	if best == nil {
+		return nil
 	}
 	piece := best.backup()
 	piece.Freshness = cmp.Or(piece.GetFreshness(), &pb.Freshness{Stale: true, Reason: "it is from " + best.address})
@@ -111,6 +123,12 @@ func fullest(offers []*offer) *offer {
 		}
 	}
 	return best
+}
+
+// mayLack reports whether an earlier release has applied entries that o's log only reaches. That
+// log may be a deposed leader's, with other entries there, and the earlier release tells no term.
+func (o *offer) mayLack(other *offer) bool {
+	return o.backup().GetFreshness().GetStale() && other.earlier() && other.era() == o.era() && other.applied() > o.applied()
 }
 
 // reach orders backups by how much they hold, as Raft orders logs. A fresh one holds all.

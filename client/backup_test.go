@@ -53,7 +53,8 @@ func TestAStaleBackupDuringAnUpgradeIsOfAnEarlierReleaseThatHoldsMost(t *testing
 	}
 	upgraded := func(era uint64, stale bool, index uint64) string {
 		piece := &pb.BackupResponse{Data: []byte("upgraded"), Freshness: &pb.Freshness{Stale: stale}, Era: era, LogTerm: 2, LogIndex: index}
-		return (&fake{behave: works, backup: piece}).start(t, cluster)
+		account := &pb.ListControllersResponse{Controllers: []*pb.Controller{{Applied: min(index, 20)}}}
+		return (&fake{behave: works, backup: piece, account: account}).start(t, cluster)
 	}
 	behind, ahead := earlier("behind", founded, 10), earlier("ahead", founded, 20)
 	for i, c := range []struct{ third, want string }{
@@ -72,6 +73,20 @@ func TestAStaleBackupDuringAnUpgradeIsOfAnEarlierReleaseThatHoldsMost(t *testing
 			t.Errorf("case %d: got the backup that ends in %q, want that of %q", i, got[len(got)-8:], c.want)
 		}
 		_ = stream.Close()
+	}
+}
+
+func TestAStaleBackupDoesNotPreferALogThatMayBeADeposedLeaders(t *testing.T) {
+	offering := func(piece *pb.BackupResponse, applied uint64) string {
+		account := &pb.ListControllersResponse{Controllers: []*pb.Controller{{Applied: applied}}}
+		return (&fake{behave: works, backup: piece, account: account}).start(t, cluster)
+	}
+	deposed := offering(&pb.BackupResponse{Freshness: &pb.Freshness{Stale: true}, LogTerm: 2, LogIndex: 30}, 10)
+	earlier, down := offering(&pb.BackupResponse{}, 20), (&fake{}).start(t, cluster)
+	stream := must(dial(t, time.Minute, deposed, earlier, down).Backup(t.Context(), &pb.BackupRequest{Stale: true}))
+	defer stream.Close()
+	if piece, err := stream.Receive(); err == nil || Temporary(err) || !strings.Contains(err.Error(), earlier) {
+		t.Errorf("got %v, and %v", piece, err)
 	}
 }
 
