@@ -28,9 +28,13 @@ func (t *task) noteCount(spec Spec) {
 }
 
 // tellGangEnd passes the latest answer on to the supervisor. Repeating an answer does not renew the notice.
-func (t *task) tellGangEnd() error {
+func (t *task) tellGangEnd() error { return t.passGangEnd(t.tellLimit) }
+
+func (t *task) tellLimit(end mono.Time) error { return t.tellTime(limitMessage, end) }
+
+func (t *task) passGangEnd(tell func(mono.Time) error) error {
 	end := max(mono.Time(t.gangEnd.Load()), min(cmp.Or(t.toldEnd, mono.Never), clock.Now().Add(leastNotice)))
-	err := t.tellTime(limitMessage, end)
+	err := tell(end)
 	if err == nil {
 		t.toldEnd = end
 	}
@@ -48,12 +52,18 @@ func pauseAfter(lastPause, took, usual time.Duration) time.Duration {
 
 // followGang keeps the controllers and the supervisor up to date, until the task is to end or ctx is done.
 func (t *task) followGang(ctx context.Context) {
-	config := &t.runner.config
 	var counted result
-	if _ = t.dir.load(draftFile, &counted); config.Report == nil || t.tell(nil) != nil { // with no count, it is taken to have just begun
+	if _ = t.dir.load(draftFile, &counted); t.tell(nil) == nil { // with no count, it is taken to have just begun
+		t.keepReporting(ctx, clock.Now().Add(-counted.Ran), t.tellLimit)
+	}
+}
+
+// keepReporting says how long ago the command began, and tells each answer to whatever keeps the task's limit.
+func (t *task) keepReporting(ctx context.Context, began mono.Time, tell func(mono.Time) error) {
+	config := &t.runner.config
+	if config.Report == nil {
 		return
 	}
-	began := clock.Now().Add(-counted.Ran)
 	var soonest mono.Time // of the ends that were told and have not passed
 	for pause := lateStart; t.wanted.Err() == nil; {
 		try, done := context.WithTimeout(ctx, fetchTimeout)
@@ -61,7 +71,7 @@ func (t *task) followGang(ctx context.Context) {
 		spec, err := config.Report(try, t.Job, t.Attempt, max(asked.Sub(began), 1))
 		if done(); err == nil {
 			t.noteCount(spec)
-			err = t.tellGangEnd()
+			err = t.passGangEnd(tell)
 		}
 		if now := clock.Now(); err != nil {
 			pause = min(2*pause, askLimitEvery)

@@ -25,7 +25,22 @@ func (t *task) keepLimit(ctx context.Context, started start) {
 		return
 	}
 	limit := t.askLimit(ctx)
-	if limit == 0 || !waitUntil(ctx, began.Add(limit)) || t.wanted.Err() != nil {
+	if limit == 0 {
+		return
+	}
+	gangEnds := make(chan mono.Time)
+	if t.Nodes != 1 { // it is 0 for a task that was found on the disk
+		t.runner.workers.Go(func() {
+			t.keepReporting(ctx, began, func(end mono.Time) error {
+				select {
+				case gangEnds <- end:
+				case <-ctx.Done():
+				}
+				return nil
+			})
+		})
+	}
+	if !waitUntil(ctx, began.Add(limit), gangEnds) || t.wanted.Err() != nil {
 		return
 	}
 	t.overran.Store(true)
@@ -46,10 +61,14 @@ func (t *task) askLimit(ctx context.Context) time.Duration {
 	return 0
 }
 
-// waitUntil reports whether the machine's clock reached a time before ctx was done.
-func waitUntil(ctx context.Context, deadline mono.Time) bool {
-	for now := clock.Now(); now < deadline; now = clock.Now() {
-		if !wait.For(ctx, clock.Sleep(now, deadline)) {
+// waitUntil reports whether the machine's clock reached a task's own end, or the latest word of its gang's, before ctx was done.
+func waitUntil(ctx context.Context, own mono.Time, gangEnds <-chan mono.Time) bool {
+	for now, deadline := clock.Now(), own; now < deadline; now = clock.Now() {
+		select {
+		case <-time.After(clock.Sleep(now, deadline)):
+		case end := <-gangEnds:
+			deadline = min(own, end)
+		case <-ctx.Done():
 			return false
 		}
 	}

@@ -1,9 +1,11 @@
 package runner
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/daemon/clock"
 	"splay/internal/power/wire"
 )
@@ -33,4 +35,22 @@ func TestAJobFromBeforeAnUpgradeKeepsItsLimitThroughALongOutage(t *testing.T) {
 	if r.expectGone(pids); clock.Now().Sub(before) < limit-10*time.Millisecond {
 		t.Error("it was stopped early")
 	}
+}
+
+// The first rank began an hour before this one.
+func TestALateRankFromBeforeAnUpgradeKeepsItsGangsLimit(t *testing.T) {
+	spec := shell("echo $$; exec sleep 1000")
+	spec.LimitUntold = true
+	r := newRig(t, spec, func(c *Config) {
+		c.Report = func(context.Context, site.JobID, uint32, time.Duration) (Spec, error) {
+			return Spec{StopAfter: time.Hour, Counted: time.Hour}, nil
+		}
+	})
+	r.pids(1)
+	r.Close()
+	spec.LimitUntold, spec.StopAfter = false, time.Hour
+	r.describe(spec)
+	r.open()
+	r.assign()
+	r.expectEnd(wire.TaskOverran, 143)
 }
