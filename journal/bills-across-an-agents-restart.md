@@ -1,6 +1,6 @@
 # A short job was billed next to nothing when its agent was killed
 
-**Found by** an independent tester (a model), as a lead. In a repeat on real processes with simulated accelerators, the agent was killed about 2.5 s into a job of 3 s, which was billed 345 J.
+**Found by** an independent tester (a model), as a lead. In a repeat on real processes with simulated accelerators, the agent was killed about 2.5 s into a job of 3 s, which was billed 345 J. After the fix it was billed 31 kJ.
 
 **Cause.** A meter is sent every 3 s, and only what had been sent was kept for the next agent. Even an agent that was stopped in good order dropped the rest.
 
