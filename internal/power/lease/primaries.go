@@ -106,7 +106,9 @@ func (s *Steward) evenOut(now mono.Time, book *Book, primary Incarnation, unfit 
 func (s *Steward) withinReach(now mono.Time, book *Book, id site.FeederID, load *Load, rested func(site.ControllerID) bool) (next Incarnation) {
 	w, primary := &s.watches[id], book.Feeders[id].Primary.ID
 	many, strained := lasted(now, w.straying, astrayFor), s.voucher.Strained(primary)
-	if !many && (strained || !lasted(now, w.stray, strayFor)) {
+	// When most servers are strained, nodes stray from all of them, and the first to recover would get every feeder.
+	driven := strained && s.voucher.Crowded() && load.Reached > 0
+	if driven || !many && (strained || !lasted(now, w.stray, strayFor)) {
 		return Incarnation{}
 	}
 	if w.missed[primary] = now; many {
