@@ -67,6 +67,10 @@ func (e *Estimator) Model(clock *site.Clock) Model {
 	if rest := e.restDraw(c); rest > 0 {
 		m.Rest = site.Watts(min(rest, high))
 		m.Low = m.Rest
+		// Dips that are deeper than the exchange may have been taken for it first.
+		if c == e.draw.cycle {
+			m.Low = max(m.Low, site.Watts(min(e.levels.likeliest, high)))
+		}
 	}
 	if unfilled := e.levels.unfilled; unfilled > 0 {
 		m.Low = min(m.Low, site.Watts(unfilled))

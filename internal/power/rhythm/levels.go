@@ -54,6 +54,7 @@ type levels struct {
 	histogram   histogram
 	faded       float64 // when it last was
 	rest        float64 // the exchange's draw; 0 while none stands out
+	likeliest   float64 // the level that is best now, which becomes rest only if it is far better
 	spread      float64 // how far above it quiet readings typically lie
 	rested      float64 // when the draw was last that low
 	unfilled    float64 // rest under a slow sensor, before ballast raised it,
@@ -127,7 +128,7 @@ func (l *levels) take(r reading, level plateau, c *cycle) (moved bool) {
 		l.summit.take(top, level, l)
 	}
 	if c.phase == quiet && isQuiet && c.known() && r.at-c.since-c.waited > 2*c.rests.exchange.mean {
-		if level.samples > 2 {
+		if level.samples > 2 && r.lasted > longestDip {
 			l.paused = level.mean
 		}
 		if c.rests.step >= rarePause || float64(c.rests.step)*(c.length+c.rests.exchange.mean) > longestCycle {
@@ -192,6 +193,7 @@ func (l *levels) chooseRest() (moved bool) {
 	if l.rest > 0 {
 		l.rest = h.centre(l.rest, band)
 	}
+	l.likeliest = level
 	before, after := h.under(&h.lasting, l.rest*(1+band)), h.under(&h.lasting, level*(1+band))
 	moved = math.Abs(level-l.rest) > l.hysteresis()*l.rest && min(before, after) < 0.85*max(before, after)
 	margin := betterLevel
@@ -201,7 +203,9 @@ func (l *levels) chooseRest() (moved bool) {
 	if best == 0 || moved && best <= margin*h.worth(high, l.rest*(1+band)) {
 		return false
 	}
-	l.rest = level
+	if l.rest = level; moved { // what passed for a pause may have been the exchange
+		l.paused = 0
+	}
 	return moved
 }
 

@@ -1,6 +1,7 @@
 package rhythm_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -196,5 +197,14 @@ func TestTheIdleTimeBeforeAJobWorksIsNoExchange(t *testing.T) {
 	}
 	if m := e.Model(&site.Clock{}); m.Low < 1800 {
 		t.Errorf("a job that has only computed swings from %v to %v", m.Low, m.High)
+	}
+}
+
+// Such a job is often taken at first to rest in its dips, and its exchanges for pauses.
+func TestDipsThatWereFirstTakenForTheExchangeDoNotWidenTheSwing(t *testing.T) {
+	for n := range 12 {
+		r := warm(t, rough, level(0.9), batches(8), seed(n), job(fields{"period_s": 3 + float64(n)/4, "duty": 0.88, "compute_w": 630, "exchange_w": 445}))
+		r.run(90)
+		near(t, fmt.Sprint("Low with seed ", n), float64(r.model().Low), 445, 20)
 	}
 }
