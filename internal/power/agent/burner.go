@@ -46,6 +46,16 @@ func (b *burner) set(now mono.Time, accelerator int, least site.Watts, hw *site.
 	return least != was
 }
 
+// shows reports whether a reading of any of the accelerators may show ballast.
+func (b *burner) shows(slots site.Slots) bool {
+	for slot := range slots.All {
+		if b.shown[slot] > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // burning returns the node's ballast. Accelerators with no job are not read, and count at their least draws.
 func (a *Agent) burning(now mono.Time) (inJobs, idle site.Watts) {
 	if now >= a.burner.active {

@@ -14,13 +14,14 @@ import (
 type crossings struct {
 	resting bool
 	since   mono.Time // when that last changed
-	// cycle is the mean time between the starts of its rests, and rested is when the last began.
+	// cycle is the usual time between the starts of its rests, and rested is when the last began.
 	cycle  time.Duration
 	rested mono.Time
 }
 
 // cross takes how far the draw is from the exchange's level to the compute phase's.
-// While ballast may hide the phases, their crossings do not time the cycle.
+// While ballast may hide the phases, their crossings do not time the cycle. A brief rest can also fall between
+// two readings, so a long time says less than a short one. Too long a cycle would understate a stall's onset.
 func (c *crossings) cross(now mono.Time, height float64, masked bool) {
 	if c.resting && height < 0.4 || !c.resting && height > 0.2 {
 		return
@@ -28,8 +29,9 @@ func (c *crossings) cross(now mono.Time, height float64, masked bool) {
 	if c.resting, c.since = !c.resting, now; c.resting {
 		if last := now.Sub(c.rested); c.cycle == 0 {
 			c.cycle = last
-		} else if !masked || last > c.cycle {
-			c.cycle += (min(last, 2*c.cycle) - c.cycle) / 4
+		} else if !masked {
+			off := min(last, 2*c.cycle) - c.cycle
+			c.cycle += min(off, off/cycleSkew) / 4
 		}
 		c.rested = now
 	}
@@ -56,7 +58,7 @@ func (a *Agent) steady(now mono.Time, t *task, claim *level.Claim, f *rhythm.For
 	}
 	// A job that computes under a low limit draws no more than that allows.
 	reach := min(swing, float64(t.limit-claim.RestDraw))
-	t.cross(now, (t.watts-float64(claim.RestDraw))/max(reach, 4*a.hw.SensorNoise*draw, 1), now < a.burner.active)
+	t.cross(now, (t.watts-float64(claim.RestDraw))/max(reach, 4*a.hw.SensorNoise*draw, 1), a.burner.shows(t.Slots))
 
 	lag := a.hw.SensorLag + lease.Renewal/2 + notice
 	trust := float32(min(max(float64(slowLoop-lag)/float64(slowLoop-quickLoop), 0), 1))

@@ -59,6 +59,13 @@ const (
 	probeTurns = 24
 )
 
+// widestProbe is the most, in Offer.Steepest, by which a new job's limits may range for it to be probed
+// at once. The others are lowered and raised again a moment apart from it, which makes a spike and a dip.
+const widestProbe = 3
+
+// cycleSkew is how many times more slowly a cycle that is timed by crossings rises than it falls.
+const cycleSkew = 4
+
 // Nothing that an agent learns or plans can make it spin: it reads a change of limit no
 // sooner than soonestReading after ordering it, and rests for leastRest if a task is due already.
 const (
@@ -96,6 +103,10 @@ const (
 const (
 	// leastStep is the part of peak by which a least draw must be off to be written again.
 	leastStep = 0.02
+	// A job keeps a least draw ready for its end if its Claim.EndFall is over readyToEnd of its swing. No more than ten jobs can be that large.
+	readyToEnd = 0.7
+	// freeLeast is the part of an exchange's draw up to which a least draw burns nothing, noise included.
+	freeLeast = 0.9
 	// pauseStep is the part of peak by which a paused job's least draw is let down at a time.
 	pauseStep = 0.12
 	// freeWitnessFrom is the number of a task's accelerators from which its witness never stands in.
