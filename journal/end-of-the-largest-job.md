@@ -27,4 +27,4 @@ A job whose swing is over 0.6 U stands in with only its exchange's draw, for whi
 
 ## What is left
 
-Three equal large jobs that end together are each under 0.6 U, and still swing by 8 to 11 U (`TestTheLargestJobsThatEndTogetherKeepTheSwing`). They swung by 3.7 to 4.6 U with the lower stand-in, so that would not mend them either. Of ten runs in which one large job ended, two still swung by 3.1 U.
+Three equal large jobs that end together are each under 0.6 U, and still swing by 8 to 11 U (`TestTheLargestJobsThatEndTogetherKeepTheSwing`). They swung by 3.7 to 4.6 U with the lower stand-in, so that would not mend them either. Of ten runs in which one large job ended, two still swung by 3.1 U. Both were [fixed later](largest-jobs-end-together.md).

@@ -20,7 +20,7 @@ A developer (a model) went through the known issues of the swing, and tried a fi
 
 **Jobs that end with none queued** (`TestJobsThatEndWithNoneQueuedKeepTheSwing`). With every fall held as if jobs were queued, the test's site swings by 2.6 U where it swings by 7.2. It burns ballast for six minutes, which is 20% of its energy over a quarter of an hour. That cannot mend the whole kind, since U goes to 0 as a site empties, and every site would burn by default whenever its work ran out. It was not kept. A budget that the operator sets has the same effect today.
 
-**Jobs that wait for a quota** (`TestJobsThatWaitForTheirUsersQuotaDoNotContend` in `internal/cluster/admit`). If they did not count, a user's sweep that is followed by their own next one would fall as if nothing were queued, since the feeder lets a fall through before the leader can say that the quota is free. Counting them only for a moment after each end would avoid that. But all that it would gain is to put out ballast that keeps the promise, and let the draw fall as in the last case. It was not built.
+**Jobs that wait for a quota** (`TestJobsThatWaitForTheirUsersQuotaDoNotContend` in `internal/cluster/admit`). A build that counted only what the quota has room for now was tried on 20 nodes. Where a user's sweep filled their quota and their next one waited, the site swung by 5.5 U where it swings by 2.5, because the feeder lets the fall through before the leader can say that the quota is free. Where another user's jobs ended, it burnt nothing where it burns 16%, and swung by 5.8 U where it swings by 2.5. Counting the jobs for a moment after each of their user's ends would mend only the first. In the second nothing can start, so ballast is all that keeps the promise, and no code can both put it out and keep the swing. The change was not kept.
 
 **The onset of a stall of very quick jobs** (`TestAStallOfVeryQuickJobsKeepsTheSwing`). The draw passes the bottom before any answer can act, so only ballast that burns all the time helps. With `splay swing ready on`, two seeds swung by 2.3 and 3.1 U where they swing by 3.7 and 4.3, and burnt 3 to 5 points more. On the test's own seed the draw also stayed 16 kW under the bottom through the stall, because the forecast's bias outlived the jobs that had caused it. Filling the whole of the missing draw mended that, but four seeds then swung by 4.0 to 4.8 U at the onset, against 3.5 to 4.5, so it was dropped.
 
@@ -40,9 +40,27 @@ Of the 1,000 fresh sites from seed 700001 to 701000, seven broke the swing promi
 
 An outside referee passed 700155, 700572 and 700592. In any minute in which a job starts, it takes every job to swing from floor to peak. splay's promise makes no such exception, so its own verdict is the right one.
 
-**A large job that starts beside small ones** (700592, `TestALargeJobThatStartsBesideSmallOnesKeepsTheSwing`). The budget for starts goes by the swings seen only once half of the jobs have shown one, weighted by the squares of their sizes. One large newcomer took that part from 1 to 0.37, so a feeder's U for starts went from 17 to 38 kW, where it turned out to be 23. The choice is the same as for the first gentle jobs: a narrower guess would hold every large job near its floor until its first exchange. No fix was tried.
+The other four were fixed later: [700112](onset-of-unseen-rests.md), [700592](large-job-beside-small-ones.md), [700696](delays-of-quick-jobs.md) and [700869](dips-outlived-their-mistake.md).
 
-**Delays of very quick jobs** (700696, `TestDelaysOfVeryQuickJobsKeepTheSwing`). In the second after a round of delays began, a feeder drew up to 65 kW less than its forecast, with a part of the budget of 95 kW. The fill answered 0.6 s after the first delay, by which time the draw was under the bottom. The likely reason is that the nodes lose the edges of a job whose delay is about as long as its cycle and the accelerator's answer. That was not confirmed, and no fix was tried. Of 12 runs of sites like the test's, two swung by 3.00 and 3.29 U, and both had their lowest draw within a second of a round of delays.
+## What the later fixes cost
+
+These are the four together, with [the fix for large jobs that end](largest-jobs-end-together.md). Each cell gives the goodput, the swing after allowances and the ballast. The runs were made while every delay counted half a second more, which [now holds only for quick jobs](delays-of-quick-jobs.md), so they are likely to overstate the cost to the locks.
+
+| scenario | before | after |
+|---|---|---|
+| `halvard` | 0.9781, 0.67 U, 0.00% | 0.9780, 0.54 U, 0.00% |
+| `rough` | 0.9438, 1.13 U, 0.00% | 0.9437, 1.17 U, 0.00% |
+| `many-small` | 0.9685, 0.86 U, 0.06% | 0.9685, 0.83 U, 0.06% |
+| `short-stall` | 0.9443, 2.56 U, 2.82% | 0.9440, 2.58 U, 2.78% |
+| `twins-lag` | 0.9818, 0.62 U, 0.00% | 0.9824, 0.42 U, 0.00% |
+| `twins-locked` | 0.9933, 1.02 U, 0.42% | 0.9932, 0.91 U, 0.42% |
+| `twins-harmonic` | 0.9769, 0.85 U, 0.88% | 0.9764, 1.02 U, 0.92% |
+| `twins-second-cycle` | 0.9984, 0.89 U, 0.00% | 0.9982, 0.66 U, 0.00% |
+| `twins-slow-path` | 0.9741, 0.69 U, 0.00% | 0.9739, 0.67 U, 0.00% |
+| `rough-twins` | 0.9678, 2.12 U, 1.53% | 0.9701, 2.02 U, 1.56% |
+| seeds 700001 to 700064 and the four: mean, worst, mean | 0.9268, 3.45 U, 0.19% | 0.9266, 2.90 U, 0.21% |
+
+On the final code the four swing by 2.90, 2.53, 2.69 and 2.98 U. Any change of the control moves such a figure by 0.1 U, and builds on the way had the first and the last at 3.01 to 3.02 U. So their kinds are narrowed and not closed, and both stay in the known issues. A band that was narrower by up to 0.05 of the budget where surprises are large took another 0.1 U off both kinds, and burnt 0.1% more of the energy. It was not kept, since it mends no cause and would use up the room for ballast on the mean site.
 
 ## A slow start that is no bug
 

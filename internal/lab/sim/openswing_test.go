@@ -66,24 +66,3 @@ func TestBallastThatOutlastsItsQueueGoesOutWithinTheSwing(t *testing.T) {
 			{"name": "large", "count": 1, "accelerators": 96, "submit_s": 10}, {"name": "next", "count": 45, "accelerators": 2, "submit_s": 11}],
 		"events": [{"at_s": 78, "do": "cancel", "group": "next"}, {"at_s": 78, "do": "cancel", "group": "large"}]}`)
 }
-
-func TestALargeJobThatStartsBesideSmallOnesKeepsTheSwing(t *testing.T) {
-	stillSwings(t, "a large job starts before its swing is known", `{"duration_s": 110, "settle_s": 42, `+twentyNodes+`,
-		"jobs": [{"name": "a", "count": 32, "accelerators": 2, "compute_w": 1700, "exchange_w": 1300},
-			{"name": "big", "count": 1, "accelerators": 32, "compute_w": 1700, "exchange_w": 1300, "period_s": 12, "submit_s": 45}]}`)
-}
-
-func TestTheLargestJobsThatEndTogetherKeepTheSwing(t *testing.T) {
-	stillSwings(t, "U falls with the jobs that end", `{"duration_s": 130, "settle_s": 42, `+twentyNodes+`,
-		"jobs": [{"name": "big", "count": 3, "accelerators": 32, "exchange_w": 1500, "work_s": 60.1}, {"name": "a", "count": 32, "accelerators": 2, "exchange_w": 1200},
-			{"name": "waits", "count": 1, "accelerators": 128, "submit_s": 10}]}`)
-}
-
-// The lowest draw comes within a second of a round of delays.
-func TestDelaysOfVeryQuickJobsKeepTheSwing(t *testing.T) {
-	stillSwings(t, "delays move quick jobs sooner than ballast can follow", `{"seed": 3, "duration_s": 125, "settle_s": 60,
-		"site": {"cap_w": 520000, "nodes": 40, "accelerators_per_node": 8}, "accelerator": {"actuation_ms": 250, "sensor_lag_ms": 100},
-		"actual": {"sensor_lag_ms": 140, "sensor_hold_ms": 100, "flag_missed": 0.35, "flag_false": 0.05,
-			"write_ms": [4, 15], "actuation_ms": [25, 100], "raise_extra_ms": 150},
-		"jobs": [{"name": "a", "count": 160, "accelerators": 2, "period_s": 0.5, "jitter": 0.03, "start": "locked"}]}`)
-}

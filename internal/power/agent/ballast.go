@@ -8,8 +8,8 @@ import (
 	"splay/internal/power/sense"
 )
 
-// restrain gives a job that is too large to rest or end within the operator's swing
-// budget a least draw of its own, and claims that as what it rests at.
+// restrain gives a job that is too large to rest or end within the swing budget a least draw
+// of its own. Under an operator's budget, it claims that as what the job rests at.
 func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.Watts) {
 	// Ballast that was taken for the job's own draw would teach it a higher rest, and then get none.
 	if now < a.burner.active && t.naturalRest > 0 {
@@ -24,6 +24,9 @@ func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.
 	// No card draws twice its peak, so for most jobs the mean draw need not be worked out.
 	if deepest := a.offer.Deepest; deepest > 0 && a.hw.Burns() && deepest < 2*a.hw.Peak*site.Watts(t.Size) {
 		least = site.Watts(t.rhythm.MeanDraw(limit)) - deepest/site.Watts(t.Size)
+	} else if fall := claim.EndFall(&a.offer); float64(fall) > readyToEnd*float64(claim.Swing) && a.offer.Bridge && a.hw.Burns() && claim.Foreseen && !claim.Paused {
+		// Under the exchange's draw it burns nothing, and the job's end then leaves no dip while ballast is written.
+		least = min(site.Watts(t.rhythm.MeanDraw(limit))-fall, site.Watts(freeLeast*float64(t.naturalRest)))
 	}
 	if least <= a.hw.Idle {
 		t.ownLeast = 0
@@ -31,6 +34,9 @@ func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.
 	}
 	if off := least - t.ownLeast; float64(max(off, -off)) > leastStep*float64(a.hw.Peak) {
 		t.ownLeast = least
+	}
+	if a.offer.Deepest == 0 {
+		return
 	}
 	// The feeder's fill is ready for a rest that is foreseen, so the least draw is there only while it is free.
 	if claim.Foreseen {
@@ -111,17 +117,13 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 	return changed
 }
 
-// standInForEnd has the accelerators of a task that has ended burn its mean compute draw until the allocator can have
-// answered, if the fall from jobs that end counts against the budget. A sweep can end faster than that answer comes.
+// standInForEnd has the accelerators of a task that has ended burn its mean compute draw, less its Claim.EndFall, until the
+// allocator can have answered, if the fall from jobs that end counts against the budget. A sweep can end faster than that answer comes.
 func (a *Agent) standInForEnd(now mono.Time, t *task, claim *level.Claim) {
 	if !a.offer.Bridge || !a.hw.Burns() {
 		return
 	}
-	mean := site.Watts(t.rhythm.MeanDraw(claim.ComputeLimit(&a.offer, &a.hw)))
-	// The budget has had room for a large job's rests. Its compute draw would be a spike in minutes whose U no longer counts it.
-	if claim.Dominates(&a.offer) {
-		mean = min(mean, t.naturalRest)
-	}
+	mean := site.Watts(t.rhythm.MeanDraw(claim.ComputeLimit(&a.offer, &a.hw))) - claim.EndFall(&a.offer)
 	for slot := range t.Slots.All {
 		c := &a.burner.cards[slot]
 		c.last, c.kept = min(max(mean, a.burner.least[slot]), a.hw.Peak), now.Add(a.sensing()+a.usual.Up+2*lease.Renewal)

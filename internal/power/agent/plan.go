@@ -37,7 +37,7 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	}
 	t.started, t.predicted = forecast.Started, forecast.Known
 	t.due = now.Add(2 * lease.Renewal)
-	claim.Probing, claim.Probe = a.probing(now, t), float32(forecast.Probe)
+	claim.Probing, claim.Probe = a.probing(now, t, claim), float32(forecast.Probe)
 	if most := float32(a.offer.Steepest) / float32(site.Watts(t.Size)*a.hw.Peak); most > 0 {
 		claim.Probe = min(max(claim.Probe, -most/2), most/2)
 	}
@@ -88,15 +88,22 @@ func (a *Agent) weigh(now mono.Time, t *task, claim *level.Claim, forecast *rhyt
 
 // probing reports whether the job is to have its peak for a moment, so that its whole
 // swing shows. A new job has it at once. One that was running already has two turns,
-// which go by the site's clock so that a gang's members have them together.
-func (a *Agent) probing(now mono.Time, t *task) bool {
+// which go by the site's clock so that a gang's members have them together. So does a new job whose
+// probe would not fit the budget, once it has shown an exchange: it can then rise by no more than its swing.
+func (a *Agent) probing(now mono.Time, t *task, claim *level.Claim) bool {
 	if a.offer.Deepest > 0 { // an operator's budget does not go by the swings, and a large job's probe could break it
 		return false
+	}
+	if now < t.probed && a.offer.Steepest > 0 && site.Watts(t.Size)*(a.hw.Peak-a.hw.Floor) > widestProbe*a.offer.Steepest {
+		t.probed, t.unshown = 0, now
+	}
+	if t.unshown != 0 && claim.Swing == 0 {
+		t.unshown = now
 	}
 	if t.probed != 0 || a.leased == 0 {
 		return now < t.probed
 	}
 	turn := (uint64(a.clock.Site(now))/uint64(probeTurn) + uint64(t.Job)) % probeTurns
-	waited := now.Sub(a.leased) - probeFrom
+	waited := now.Sub(max(a.leased, t.unshown)) - probeFrom
 	return turn == 0 && waited > 0 && waited < 2*probeTurns*probeTurn
 }

@@ -36,6 +36,8 @@ type task struct {
 	valued  mono.Time  // when its Worth was last worked out
 	profile profile    // as of then
 	margins margins
+	// unshown is the last time that it had shown no swing, if it was too large for those first moments.
+	unshown mono.Time
 	lateness
 	crossings
 

@@ -20,10 +20,11 @@ const Window = time.Minute
 // Each feeder keeps its own part from its own nodes' readings, so the site's swing
 // does not depend on how late telemetry is.
 type band struct {
-	// seconds is a ring. It has one to spare, since a start moves what came before it back by one.
+	// seconds is a ring. It has one to spare, since a start or an end moves what came before it back by one.
 	seconds [Window/time.Second + 2]second
 	age     float64
 	begun   bool
+	running float64 // as in fleet, at the last move
 
 	// widest is the feeder's part of the window's highest budget.
 	widest float64
@@ -246,7 +247,7 @@ func (b *band) moveEdges(r *round, highest float64) (middle float64) {
 // window returns the edges to hold now. They are the band's, widened by what cancels between the feeders.
 func (b *band) window(r *round, a *anchor, middle, apart float64) window {
 	// The leader's advice may be older than the latest starts, so the jobs are counted here too.
-	if r.Free && r.recovering == 0 && r.running*r.budget <= r.width*Budget(r.Limit, r.startSquares()+r.Squares) {
+	if r.Free && r.recovering == 0 && r.running*r.budget <= r.width*Budget(r.Limit, r.startSquares(r.Shown)+r.Squares) {
 		return window{b.bottom, math.Inf(1), middle}
 	}
 	// A band can rise only as its lows do, so one that holds the jobs down has those filled.
@@ -281,12 +282,7 @@ func (b *band) review(r *round, lift float64) (top float64) {
 		h.ended = max(h.ended, h.running-r.running-float64(r.Waiting))
 		// A start's budget is for the rise alone. A low that came after it would be in later minutes too, which have none.
 		width := part * max(h.budget, h.startBudget)
-		// A high keeps the budget from before a job's end in its second, or ballast would hold that job's peak.
-		fall := h.budget
-		if before := &b.seconds[(i+len(b.seconds)-1)%len(b.seconds)]; h.running > r.running {
-			fall = max(fall, before.budget)
-		}
-		top, b.bottom = min(top, h.low+r.use*width), max(b.bottom, h.high-r.use*part*fall-h.part*h.ended)
+		top, b.bottom = min(top, h.low+r.use*width), max(b.bottom, h.high-r.use*part*h.budget-h.part*h.ended)
 		b.lowest, b.highest, b.widest = min(b.lowest, h.low), max(b.highest, h.high), max(b.widest, width)
 	}
 	return top
@@ -300,7 +296,11 @@ func (b *band) record(r *round, w *wobble, apart float64) {
 	// A draw that is far out of the band has broken the budget already. Holding the jobs
 	// down, or burning watts, for the minutes that it takes to come back would not mend that.
 	margin := outsideUse * r.width
-	if high = min(high, b.top+margin); b.dips.recur() {
+	// But nodes that stand in for ended jobs may burn more than the top asks, and the draw must come down from there.
+	if r.Limit > 0 || r.idleBallast == 0 || b.back(1).running <= r.running {
+		high = min(high, b.top+margin)
+	}
+	if b.dips.recur() {
 		b.forget(0, low+r.use*r.width)
 	} else {
 		low = max(low, b.bottom-margin)
@@ -313,11 +313,16 @@ func (b *band) record(r *round, w *wobble, apart float64) {
 		*b.back(0) = second{low: low, high: high}
 	}
 	now := b.back(0)
+	// The draw from before a job's end keeps the budget that counted that job.
+	if r.running < b.running && r.Limit == 0 {
+		b.divide(low, high)
+	}
+	b.running = r.running
 	now.low, now.high = min(now.low, low), max(now.high, high)
 	// The fall from jobs that end and are not replaced is let through, unless the operator set the budget.
 	if r.Limit == 0 {
 		now.part = max(now.part, min((high-r.fixed-r.idleBallast)/max(r.running, 1), 1))
-		// The dip that a job's end leaves lies in minutes whose U no longer counts that job.
+		// The dip and the ballast that follow a job's end lie in minutes whose U no longer counts that job.
 		if b.back(1).running > r.running {
 			now.budget = r.budget
 		}
@@ -328,12 +333,17 @@ func (b *band) record(r *round, w *wobble, apart float64) {
 	// What came before a start joins the second before, since only that has the start's budget.
 	now.startBudget = 0
 	if b.sinceStart += r.elapsed; b.starting() || b.startedFree && b.sinceStart < 2*startTakes.Seconds() {
-		before := b.back(1)
-		before.low, before.high = min(before.low, now.low), max(before.high, now.high)
-		now.low, now.high = low, high
-		now.startBudget = Budget(r.Limit, r.startSquares()+r.Squares)
+		b.divide(low, high)
+		now.startBudget = Budget(r.Limit, r.startSquares(r.Shown)+r.Squares)
 		b.started(0, now.startBudget)
 	}
+}
+
+// divide adds the present second's extremes so far to those of the second before, and begins them anew.
+func (b *band) divide(low, high float64) {
+	now, before := b.back(0), b.back(1)
+	before.low, before.high = min(before.low, now.low), max(before.high, now.high)
+	now.low, now.high = low, high
 }
 
 // lift returns how far power that is returning lifts the history. It does not go ahead of the

@@ -172,10 +172,15 @@ func (c *Claim) wide(offer *Offer, hw *site.Hardware) bool {
 	return offer.WideFrom > 0 && c.Size >= StripeNodes*hw.Accelerators && site.Watts(c.Size)*hw.Peak > offer.WideFrom
 }
 
-// Dominates reports whether the job makes up so much of U that the default swing budget falls when it ends.
-// Offer.Steepest is at least 0.6 U then, so no more than two jobs do.
-func (c *Claim) Dominates(offer *Offer) bool {
-	return offer.Deepest == 0 && offer.Steepest > 0 && site.Watts(c.Size)*c.Swing > offer.Steepest
+// EndFall returns how far each of the job's accelerators is to fall at once when it ends. The default budget
+// falls with the job, so what is let through later would count against a smaller one. Each job therefore
+// takes its part of the fall that the budget allows now, which is s² ÷ U² of endFall × U for a swing of s.
+func (c *Claim) EndFall(offer *Offer) site.Watts {
+	if offer.Deepest > 0 || offer.Steepest == 0 {
+		return 0
+	}
+	swing, unit := float64(c.Swing), float64(offer.Steepest)/(SteepestStep*site.SwingUnits)
+	return site.Watts(endFall * swing * swing * float64(c.Size) / unit)
 }
 
 // ComputeLimit returns the claim's limit for a compute phase.

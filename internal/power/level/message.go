@@ -151,6 +151,8 @@ type Summary struct {
 	Unready site.Watts
 	// Dip is how far the jobs' own draw is under its mean.
 	Dip site.Watts
+	// Jobs counts the jobs, each by the part of it that is on this feeder, and ShownJobs those that have shown a swing.
+	Jobs, ShownJobs float64
 }
 
 // Bound names what holds a feeder's level down.
@@ -220,7 +222,12 @@ type Steering struct {
 	Waiting site.Watts
 	// FeederCap is the feeder's own cap, or 0.
 	FeederCap site.Watts
+	// Shown is the part of the site's jobs that have shown a swing.
+	Shown float64
 }
+
+// SteepestStep is the part of the budget that Steering.Steepest is, at the least.
+const SteepestStep = 0.2
 
 // Need returns the cap from which a feeder's jobs could use no more, given its floors and its Summary.Want.
 func Need(floors, want site.Watts) site.Watts { return site.Watts(slackFrom * float64(floors+want)) }

@@ -36,13 +36,18 @@ func (y *readiness) move(r *round, room, spend float64) {
 	o := &r.draw.onset
 	y.standIn = clamp((o.fall-room+standInMargin*r.width)/max(o.fall-o.standInFall, 1), 0, 1)
 	// The stall may find the draw in a dip. Unless the operator asks for readiness, the cushion
-	// leaves that to chance, and counts on some of the band's margin too.
+	// leaves that to chance, and counts on some of the band's margin too, unless it is cheap not to.
 	dip, spare := r.chance()/6*math.Sqrt(r.width/max(r.budget, 1)), (1-r.use)*r.width/2
 	if r.Ready {
 		spare = -2 * dip
 	}
-	cushion := max(o.standInFall-room-spare, 0) / max(o.cushioned, 1)
-	cushion *= clamp((1-cushion*o.burnt/spend)/cushionFade, 0, 1)
+	enough := func(room float64) float64 { return max(o.standInFall-room, 0) / max(o.cushioned, 1) }
+	cushion := enough(room + spare)
+	if afforded := clamp((1-cushion*o.burnt/spend)/cushionFade, 0, 1); afforded < 1 {
+		cushion *= afforded
+	} else {
+		cushion = max(cushion, min(enough(room-dip), spareCost*spend/max(o.burnt, 1)))
+	}
 	y.cushion += (min(cushion, mostCushions) - y.cushion) * weight(r.elapsed, wobbleMemoryS)
 	if cushion == 0 && y.cushion < fillStep {
 		y.cushion = 0

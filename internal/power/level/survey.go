@@ -39,6 +39,7 @@ type fleet struct {
 	shownSpans             float64 // the part of spans from jobs that have shown a swing
 	hiddenSquares          float64 // what squares may lack of those jobs, because of their limits
 	localSquares           float64 // the part of squares from jobs that are not striped
+	jobs, shownJobs        float64 // as in Summary
 }
 
 // capacity is what some accelerators draw when idle, and the sums of their lowest and highest limits.
@@ -134,7 +135,9 @@ func (f *fleet) addSizes(b *bid) {
 	f.swings += n * seen
 	f.squares += size * seen * seen
 	f.spans += size * span * span
-	if seen > 0 {
+	job := n / max(float64(b.Size), 1)
+	if f.jobs += job; seen > 0 {
+		f.shownJobs += job
 		most := max(min(seen+float64(b.Hidden), span), seen)
 		f.shownSpans += size * span * span
 		f.hiddenSquares += size * (most*most - seen*seen)
@@ -144,9 +147,10 @@ func (f *fleet) addSizes(b *bid) {
 	}
 }
 
-// startSquares returns Summary.StartSquares.
-func (f *fleet) startSquares() float64 {
-	known := clamp((f.shownSpans/max(f.spans, 1)-fewShown)/(mostShown-fewShown), 0, 1)
+// startSquares returns Summary.StartSquares, given Steering.Shown. By their sizes alone, one large newcomer would
+// outweigh all the jobs that are known, and the site would pass for one that is filling from empty.
+func (f *fleet) startSquares(shown float64) float64 {
+	known := clamp((max(f.shownSpans/max(f.spans, 1), shown)-fewShown)/(mostShown-fewShown), 0, 1)
 	return max(f.squares+f.hiddenSquares, f.spans*mix(1, faintestSwing*faintestSwing, known))
 }
 

@@ -174,11 +174,15 @@ const (
 	sharedDip = 0.8
 	// Ballast of over shedFrom default budgets goes out within shedS once no job waits.
 	shedFrom, shedS = 20, 300
+	// endFall is how far, in U, the draw would fall at once if every job ended while others wait. The rest of the band is for the wobble.
+	endFall = 2.3
 	// deepestFall is the part of an operator's budget by which one job may fall.
 	deepestFall = 0.7
 	// readinessCost is the part of the draw that may be burnt against a stall that has not
 	// begun, unless Steering.Ready is set.
 	readinessCost = 0.007
+	// Up to spareCost of that is spent on leaving nothing to chance, nor to the band's margin.
+	spareCost = 0.7
 	// A cushion fades away over the last cushionFade of that cost.
 	cushionFade = 0.3
 	// mostCushions bounds Offer.Cushion, and mostCushion the fill that it gives one job.

@@ -97,6 +97,8 @@ func (f *feeders) total() *wire.Telemetry {
 		sum.Squares += one.Squares
 		sum.Spans += one.Spans
 		sum.StartSquares += one.StartSquares
+		sum.Jobs += one.Jobs
+		sum.ShownJobs += one.ShownJobs
 	}
 	sum.Offered /= max(float64(sum.Running), 1)
 	return &f.sum

@@ -7,9 +7,6 @@ import (
 	"splay/internal/power/level"
 )
 
-// steepestStep is the part of the budget by which one job's limits may change at once.
-const steepestStep = 0.2
-
 // peakPerBallast is about the summed peak of the jobs that a watt of ballast replaces.
 const peakPerBallast = 1.5
 
@@ -24,20 +21,22 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 	}
 	start, budget := g.startBudget(g.sum), float64(g.Budget())
 	all := level.Steering{
-		Free:        free(g.sum, start) && (g.policy.Budget > 0 || float64(seen.Swings) <= 0.93*budget),
-		Limit:       g.policy.Budget,
-		Ballast:     g.policy.Ballast,
-		Ready:       g.policy.Ready,
-		Waiting:     g.Waiting(),
-		Cap:         siteCap,
-		Apart:       g.feeders.apart(),
-		Steady:      g.feeders.steady(),
-		Level:       g.feeders.level,
-		WideFrom:    level.StripeFrom(site.Watts(g.sum.peak), feeders),
-		StartBudget: site.Watts(start),
+		Free:     free(g.sum, start) && (g.policy.Budget > 0 || float64(seen.Swings) <= 0.93*budget),
+		Limit:    g.policy.Budget,
+		Ballast:  g.policy.Ballast,
+		Ready:    g.policy.Ready,
+		Waiting:  g.Waiting(),
+		Cap:      siteCap,
+		Apart:    g.feeders.apart(),
+		Steady:   g.feeders.steady(),
+		Level:    g.feeders.level,
+		WideFrom: level.StripeFrom(site.Watts(g.sum.peak), feeders),
+		// A job that has only just started is not in the telemetry, and may not be like the others.
+		StartBudget: site.Watts(min(start, level.Budget(g.policy.Budget, seen.StartSquares))),
+		Shown:       seen.ShownJobs / max(seen.Jobs, 1),
 		SinceStart:  min(max(now.Sub(g.started), 0), level.Window),
 		// Jobs that a limit holds down in both phases show no swing at all.
-		Steepest: site.Watts(steepestStep * max(budget, g.widestBudget()/4)),
+		Steepest: site.Watts(level.SteepestStep * max(budget, g.widestBudget()/4)),
 	}
 	parts := g.parts(feeders)
 	steering := make([]level.Steering, feeders)

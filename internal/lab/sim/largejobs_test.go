@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+)
+
+// keepsThreeU runs scenarios in which no promise may break, and the swing has no allowance.
+func keepsThreeU(t *testing.T, scenarios map[string]string) {
+	t.Helper()
+	t.Parallel()
+	for name, scenario := range scenarios {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if got := judged(t, "%s", scenario); !got.Held() || got.RawSwingUnits >= 3 || got.WindowsJudged == 0 {
+				t.Errorf("swung by %.2f U: %v", got.RawSwingUnits, got.Promises)
+			}
+		})
+	}
+}
+
+func TestALargeJobThatStartsBesideSmallOnesKeepsTheSwing(t *testing.T) {
+	beside := func(small string, size, feeders int) string {
+		return fmt.Sprintf(`{"duration_s": 110, "settle_s": 42, "site": {"cap_w": 320000, "nodes": 20, "accelerators_per_node": 8, "feeders": %d},
+			"jobs": [{"name": "a", "count": 32, "accelerators": 2, %s},
+				{"name": "big", "count": 1, "accelerators": %d, "compute_w": 1700, "exchange_w": 1300, "period_s": 12, "submit_s": 45}]}`, feeders, small, size)
+	}
+	keepsThreeU(t, map[string]string{
+		"as gentle":         beside(`"compute_w": 1700, "exchange_w": 1300`, 32, 1),
+		"that swing widely": beside(`"exchange_w": 500`, 32, 1),
+		"on two feeders":    beside(`"exchange_w": 500`, 64, 2),
+	})
+}
+
+func TestALargeGentleJobReachesFullSpeedBesideSmallOnes(t *testing.T) {
+	t.Parallel()
+	got := judged(t, `{"duration_s": 420, "settle_s": 42, `+twentyNodes+`,
+		"jobs": [{"name": "a", "count": 32, "accelerators": 2, "compute_w": 1700, "exchange_w": 1300},
+			{"name": "big", "count": 1, "accelerators": 32, "compute_w": 1700, "exchange_w": 1300, "period_s": 12, "submit_s": 45}]}`)
+	// The jobs have 0.6 of the site.
+	if !got.Held() || got.RawSwingUnits >= 3 || got.LateGoodput < 0.595 {
+		t.Errorf("swung by %.2f U, and the goodput came to %.3f", got.RawSwingUnits, got.LateGoodput)
+	}
+}
+
+func TestTheLargestJobsThatEndTogetherKeepTheSwing(t *testing.T) {
+	ending := func(seed int, big string, small int) string {
+		return fmt.Sprintf(`{"seed": %d, "duration_s": 130, "settle_s": 42, %s,
+			"jobs": [{"name": "big", %s}, {"name": "a", "count": %d, "accelerators": 2, "exchange_w": 1200},
+				{"name": "waits", "count": 1, "accelerators": 128, "submit_s": 10}]}`, seed, twentyNodes, big, small)
+	}
+	keepsThreeU(t, map[string]string{
+		"three":               ending(1, `"count": 3, "accelerators": 32, "exchange_w": 1500, "work_s": 60.1`, 32),
+		"two of them at once": ending(3, `"count": 3, "accelerators": 32, "exchange_w": 1500, "work_s": 61.7`, 32),
+		"one, a minute after": ending(3, `"count": 1, "accelerators": 64, "exchange_w": 1200, "work_s": 61.7`, 48),
+	})
+}
