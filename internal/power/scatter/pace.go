@@ -13,9 +13,9 @@ const (
 	excessUse = 0.55
 	// withheldPart is the part of its highest draw that a job gives up for each second of delay, about.
 	withheldPart = 0.8
-	// A job whose cycle is under quickCycle does so for longer, by the difference. Its node loses its edges while the
-	// limit is lowered and raised again, and the dip is over before other jobs can make up for it.
-	quickCycle = time.Second
+	// A job whose cycle is under quickCycle does so for longer, by the difference up to regain. Its node loses its edges
+	// while the limit is lowered and raised again, and the dip is over before other jobs can make up for it.
+	quickCycle, regain = 1500 * time.Millisecond, 500 * time.Millisecond
 
 	// A site whose draw moved by lostAt budgets in the last lostFor has no swing left to keep.
 	// Its locks are broken at once, if that takes no longer than lostFor.
@@ -47,7 +47,7 @@ func (p *Planner) release(now site.Time, budget float64) (orders []Order) {
 			continue
 		}
 		if paced {
-			lasts := j.booked.delay + max(quickCycle-j.cycle(), 0)
+			lasts := j.booked.delay + min(max(quickCycle-j.cycle(), 0), regain)
 			p.pace.until = p.pace.until.Add(seconds(lasts.Seconds() * j.size * float64(j.model.High) * withheldPart / watts))
 		}
 		orders = append(orders, j.order(now))
