@@ -60,7 +60,7 @@ These are the four together, with [the fix for large jobs that end](largest-jobs
 | `rough-twins` | 0.9678, 2.12 U, 1.53% | 0.9701, 2.02 U, 1.56% |
 | seeds 700001 to 700064 and the four: mean, worst, mean | 0.9268, 3.45 U, 0.19% | 0.9266, 2.90 U, 0.21% |
 
-On the final code the four swing by 2.90, 2.53, 2.69 and 2.98 U. Any change of the control moves such a figure by 0.1 U, and builds on the way had the first and the last at 3.01 to 3.02 U. So their kinds are narrowed and not closed, and both stay in the known issues. A band that was narrower by up to 0.05 of the budget where surprises are large took another 0.1 U off both kinds, and burnt 0.1% more of the energy. It was not kept, since it mends no cause and would use up the room for ballast on the mean site.
+On the final code the four swing by 2.90, 2.53, 2.60 and 2.98 U. Any change of the control moves such a figure by 0.1 U, and builds on the way had the first and the last at 3.01 to 3.02 U. So their kinds are narrowed and not closed, and both stay in the known issues. A band that was narrower by up to 0.05 of the budget where surprises are large took another 0.1 U off both kinds, and burnt 0.1% more of the energy. It was not kept, since it mends no cause and would use up the room for ballast on the mean site.
 
 ## A slow start that is no bug
 
