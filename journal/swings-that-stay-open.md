@@ -62,6 +62,8 @@ These are the four together, with [the fix for large jobs that end](largest-jobs
 
 On the final code the four swing by 2.90, 2.53, 2.60 and 2.98 U. Any change of the control moves such a figure by 0.1 U, and builds on the way had the first and the last at 3.01 to 3.02 U. So their kinds are narrowed and not closed, and both stay in the known issues. A band that was narrower by up to 0.05 of the budget where surprises are large took another 0.1 U off both kinds, and burnt 0.1% more of the energy. It was not kept, since it mends no cause and would use up the room for ballast on the mean site.
 
+On real processes, a sweep was cancelled under an operator's budget of 90 kW. One of three runs swung by 108 kW, with its lowest draw 9 s after the cancellation, while other work shared its processors. No lease had lapsed. The other two held, as did one run without these fixes. The cause was not found.
+
 ## A slow start that is no bug
 
 96 jobs of one accelerator, under a cap of 160 kW, may not all have started after 200 s on an idle site. That is the ramp. The budget is 4.5 kW × √N a minute, starts may take 0.7 of it, and each job adds about 600 W, so the last can start after about 220 s. All ran within 300 s, and the site swung by 2.5 U.
