@@ -12,8 +12,10 @@ A report shows that a command has begun, which a claim does not. That mends two 
 
 **Not chosen.** Counting without the skip would let a wrong clock stop the rank early, which is worse than late. The leader's own order to stop still goes by the claims and the skip, so that no report can end a whole gang early.
 
-**Cost.** Format 2 gains a command and a field of the job. A gang with a limit adds at least one entry to the log, and at most about one for each rank at its start and after a restart. Every rank now asks until its end, some 50 times over a day's limit, where only late ranks did. A first rank whose agent is of c5e4e74 reports nothing, but such a gang has no new agents either.
+**Cost.** Format 2 gains a command and a field of the job. A gang with a limit adds at least one entry to the log, and at most about one for each rank at its start and after a restart. Every rank now asks until its end, some 50 times over a day's limit, where only late ranks did. A first rank whose agent is of c5e4e74 reports nothing, so it counts as unheard.
 
 **Still open.** If the first rank is not heard after its command begins, or after the controllers restart, a late rank runs past the limit, by no more than it was late. Before any report, a first rank that began and one that is held up look the same to everybody else. After a restart, so do a long outage and a clock that is fast. Any rule that stops the late rank on time in the one case stops it early in the other. A rank that was told its end before the restart could keep it, but an answer that is given just as the clock steps is wrong, and the rank cannot tell which answer that was. `TestALateRankKeepsItsGangsLimitThoughTheFirstIsUnheard` is expected to fail.
+
+The same happens if the first rank has ended before the controllers restart, since nobody is left to date the onset again. `TestALateRankKeepsItsGangsLimitThoughTheFirstHasEnded` is expected to fail. One fix is untried: the state could keep how much later each rank began, so that any rank's report dates the onset.
 
 **Tests.** `TestALateRankKeepsItsGangsLimitAcrossARestart` and `TestAWrongClockTakesNoTimeFromALateRank` in `state`, `TestARankKeepsItsTimeInAnOutageIfTheFirstWasHeldUp` in `api`, and `TestALateRankThatGetsNoAnswerKeepsItsGangsLimit`, `TestALateRankThatKeepsGettingAnswersIsStopped` and `TestANewAgentSaysHowLongARankHasRun` in `runner`.

@@ -99,3 +99,16 @@ func TestALateRankKeepsItsGangsLimitThoughTheFirstIsUnheard(t *testing.T) {
 	late := report(2, r.now).Sub(first)
 	openbug.Expect(t, "a late rank gets the time that the controllers skipped", late > 0, "its limit ends %v after the first rank's", late)
 }
+
+func TestALateRankKeepsItsGangsLimitThoughTheFirstHasEnded(t *testing.T) {
+	r, report := claimedGang(t)
+	first := report(1, r.now)
+	r.now = r.now.Add(time.Minute)
+	r.ok(Command{Claim: &Claim{Node: 2, Job: 1, Attempt: 1, Nonce: 8}})
+	second := report(2, r.now).Add(time.Minute)
+	r.ok(Command{Ends: []End{{Node: 1, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskDone}}}})
+	r.now = r.now.Add(30 * time.Second)
+	r.ok(Command{Skip: 30 * time.Second})
+	late := report(2, second).Sub(first)
+	openbug.Expect(t, "a rank that outlives the first gets the time that the controllers skipped", late > 0, "its limit ends %v after the first rank's", late)
+}
