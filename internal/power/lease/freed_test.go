@@ -92,6 +92,35 @@ func TestReplacingNodesTakesNoWattsFromOtherFeeders(t *testing.T) {
 	}
 }
 
+func TestFreedWattsAreHandedOutThoughRemovalsGoOn(t *testing.T) {
+	book := &Book{Version: 1, Cap: 22_000, Feeders: []Feeder{{Floors: 2000, Reserved: 2000}, {Floors: 20_000, Reserved: 20_000}}}
+	s, loads, now := &Steward{goals: []site.Watts{0, 0}}, []Load{{Want: 90_000, Least: 1500}, {}}, mono.Time(time.Minute)
+	s.aim(now, book, loads)
+	for removed := range site.Watts(8) {
+		book.Release(1, 2000, 0)
+		s.aim(now, book, loads)
+		// The last two removals are less than keepFreed old.
+		if want := 2000 * max(removed-1, 0); s.goals[0] > want || s.goals[0] < want*9/10 {
+			t.Errorf("after %d removals the job's feeder is to have %v, want %v", removed+1, s.goals[0], want)
+		}
+		now = now.Add(keepFreed * 3 / 5)
+	}
+}
+
+// The recount was opened without a silent node's 3 kW, and that node is back.
+func TestARecountStartsOverWhenASilentNodesWattsReturn(t *testing.T) {
+	for _, c := range []struct {
+		opened, stuck site.Watts
+		want          Reason
+	}{{2000, 3000, ShareRises}, {3500, 3000, ShareRises}, {4000, 3000, ""}, {500, 0, ""}} {
+		book := &Book{Cap: 9000, InForce: 9000, Feeders: []Feeder{{Floors: 2000, Epoch: 2, Minted: 1, Share: c.opened, Charge: c.opened + 3000}}}
+		s := &Steward{watches: make([]watch, 1)}
+		if got := s.inPlace(1, book, 0, &Load{Stuck: c.stuck, Least: 1000}, c.opened+3000); got != c.want {
+			t.Errorf("with a share of %v and %v stuck, the reason to start over is %q, want %q", c.opened, c.stuck, got, c.want)
+		}
+	}
+}
+
 func TestACutDuringAHoldComesIntoForceBesideFailedAccelerators(t *testing.T) {
 	r := newRig(t)
 	failed := r.join(r.a, 0)

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"splay/internal/base/mono"
@@ -94,21 +95,28 @@ type watch struct {
 // or a silent one returns, which is before its leases show what its failed accelerators cost.
 type freed struct {
 	floors site.Watts
-	high   site.Watts // the most that they and the stuck watts came to before the recent falls
-	at     mono.Time
+	falls  []fall     // those of the last keepFreed
 	kept   site.Watts // of its latest claim
+}
+
+// fall has what a feeder's floors, unheard and stuck watts came to before they fell.
+type fall struct {
+	from site.Watts
+	at   mono.Time
 }
 
 // beyond returns how much more the feeder's failed accelerators may cost than is reported of them.
 func (f *freed) beyond(now mono.Time, floors, reported site.Watts) site.Watts {
-	if !within(now, f.at, keepFreed) {
-		f.high = 0
-	}
+	f.falls = slices.DeleteFunc(f.falls, func(old fall) bool { return !within(now, old.at, keepFreed) })
 	if floors < f.floors {
-		f.high, f.at = max(f.high, f.floors+reported), now
+		f.falls = append(f.falls, fall{f.floors + reported, now})
 	}
 	f.floors = floors
-	return max(f.high-floors-reported, 0)
+	var most site.Watts
+	for _, recent := range f.falls {
+		most = max(most, recent.from-floors-reported)
+	}
+	return most
 }
 
 // NewSteward returns a Steward that judges controllers by what voucher hears.
@@ -232,11 +240,15 @@ func (s *Steward) inPlace(now mono.Time, book *Book, id site.FeederID, load *Loa
 	page, w := &book.Feeders[id], &s.watches[id]
 	if page.Counting() {
 		// Only a lower cap or rating is worth starting over for, or watts that a silent node may still draw.
+		// So is room for the watts of one that has returned, which would otherwise come from the feeder's other nodes.
+		reaches := func(need site.Watts) bool { return page.Share < need && need <= share }
 		switch {
 		case book.cutWaits(page) && share < page.Share:
 			return CapCut
 		case load.Unheard > 0 && share < page.Share:
 			return ShareFalls
+		case load.Stuck > 0 && (reaches(load.Stuck) || reaches(load.Stuck+load.Least)):
+			return ShareRises
 		case !page.Rating.Surge.Within(book.surge(page)):
 			return RatingChanges
 		case lasted(now, w.opened, stuck):
