@@ -99,7 +99,7 @@ func (c *Controller) updateHost() {
 			u.Removed = append(u.Removed, id)
 		} else {
 			u.Nodes = append(u.Nodes, allocator.Node{
-				ID: id, Feeder: node.Feeder, Hardware: node.Hardware, Assignment: node.Assignment, Era: node.Era,
+				ID: id, Feeder: node.Feeder, Hardware: node.Hardware, Assignment: node.Assignment, Era: node.Era, Counted: node.Counted(),
 			})
 		}
 	}

@@ -28,6 +28,14 @@ func (n *Node) FailedWatts() site.Watts {
 	return n.toPeaks(n.OutOfService &^ n.Floored)
 }
 
+// Counted returns the accelerators that [Node.Reserved] and [Node.FailedWatts] cover between them, if they have failed.
+func (n *Node) Counted() site.Slots {
+	if n.Margin > 0 {
+		return ^site.Slots(0)
+	}
+	return n.OutOfService
+}
+
 // countFailed enters a node's accelerators that are out of service, or with sign -1 takes them out.
 func (s *State) countFailed(node *Node, sign int) {
 	s.feedersFailed = append(s.feedersFailed, make([]failed, len(s.feeders)-len(s.feedersFailed))...)

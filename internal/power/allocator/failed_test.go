@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/power/lease"
+	"splay/test/openbug"
 )
 
 // withFailedNode returns a busy world in which node 1 is stuck at 1 kW above its floor, and every controller knows it.
@@ -79,4 +81,81 @@ func TestAShareDoesNotRiseIntoTheWattsOfASilentNode(t *testing.T) {
 		}
 	}
 	w.run(10 * time.Second)
+}
+
+// withNewFault returns a busy world in which node 1 has just told its server of a fault, at 1 kW above its floor.
+// The record knows nothing of it.
+func withNewFault(t *testing.T, s setup) (*world, *member) {
+	w := calm(t, s)
+	m := w.fleet[1]
+	m.steady = true
+	w.run(5*time.Second + w.upTo(time.Second))
+	w.until(time.Minute, "it holds its watts", func() bool { return m.holds() == m.most })
+	m.failed = ^site.Slots(0)
+	w.run(lease.Renewal * 3 / 2)
+	return w, m
+}
+
+func TestNobodyGetsTheWattsOfAFaultInANodesLastRenewal(t *testing.T) {
+	for seed := range uint64(24) {
+		s := plain()
+		s.seed, s.feeders = seed, 1+int(seed%2)
+		w, m := withNewFault(t, s)
+		room := s.cap - w.book.Floors()
+		w.isolate(m.address(), true)
+		w.check = func() {
+			if others := w.held() - m.holds(); others > room-m.most {
+				w.fail("the others hold %v of %v, and the silent node may draw %v", others, room, m.most)
+			}
+		}
+		w.run(10 * time.Second)
+		for _, p := range w.hosts[1:] { // No one process has to remember it.
+			w.replaceLeader()
+			w.run(2 * time.Second)
+			p.start()
+			w.run(5 * time.Second)
+		}
+
+		w.check, m.failed = nil, 0
+		w.isolate(m.address(), false)
+		w.settle()
+	}
+}
+
+func TestAFaultThatHasPassedOrIsCountedCostsNoWatts(t *testing.T) {
+	for _, counted := range []bool{false, true} {
+		s := plain()
+		s.feeders = 1
+		w, m := withNewFault(t, s)
+		w.check = func() { w.expectShares(4000) }
+		w.run(time.Second)
+		if counted { // as at its floor
+			node := m.node()
+			node.Counted = m.failed
+			for _, p := range w.hosts[1:] {
+				p.update(Update{Nodes: []Node{node}})
+			}
+		} else {
+			m.failed = 0
+			w.run(2 * time.Second)
+		}
+		w.isolate(m.address(), true)
+		for range w.controllers {
+			w.run(5 * time.Second)
+			w.replaceLeader()
+		}
+	}
+}
+
+func TestNobodyGetsTheWattsOfAFaultAfterANodesLastRenewal(t *testing.T) {
+	s := plain()
+	w := calm(t, s)
+	m := w.fleet[1]
+	m.steady = true
+	w.until(time.Minute, "it holds its watts", func() bool { return m.holds() == m.most })
+	w.isolate(m.address(), true)
+	m.failed = 1 // while its lease lasts
+	w.run(10 * time.Second)
+	left := s.cap - w.book.Floors() - w.book.Charges()
+	openbug.Expect(t, "a fault that no controller has heard of is charged to nobody", left < m.most, "%v are kept for %v that are stuck", left, m.most)
 }

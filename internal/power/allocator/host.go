@@ -37,6 +37,10 @@ type Host struct {
 
 	changes changes // of a controller's nodes
 	failed  map[site.NodeID]Failed
+
+	faults   map[site.NodeID]Fault // of enrolled nodes
+	faultsAt mono.Time             // when any was last sent or received
+
 	// Only an allocator has these.
 	replica     *replica
 	controllers []site.ControllerID
@@ -96,6 +100,7 @@ type feeder struct {
 func New(now mono.Time, config Config, ports Ports) *Host {
 	self := lease.Incarnation{ID: config.ID, Boot: config.Boot}
 	h := &Host{self: self, ports: ports, voucher: lease.NewVoucher(self), next: now, spareFrom: spareFrom, failed: map[site.NodeID]Failed{}}
+	h.faults = map[site.NodeID]Fault{}
 	h.newLeveller = func() leveller { return level.NewFeeder() }
 	if config.Allocator {
 		h.voucher, h.replica, h.release, h.vocabulary = lease.NewVoteless(self), &replica{}, config.Version, relaysKill
@@ -205,6 +210,7 @@ func (h *Host) Receive(now mono.Time, from site.ControllerID, message *Message) 
 func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 	sender := lease.Incarnation{ID: from, Boot: m.Boot}
 	if m.Ping != nil {
+		h.greet(now, sender)
 		if pong, ready := h.voucher.Answer(*m.Ping); ready {
 			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.applied, h.clock.reading(now), h.gate.pace, h.release, h.vocabulary}})
 		}
@@ -246,6 +252,7 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 			f.level.Steer(now, steering)
 		}
 	}
+	h.takeFaults(now, m)
 	if h.leader != nil {
 		h.takeForLeader(now, m)
 	}

@@ -76,6 +76,11 @@ func (h *Host) lead(now mono.Time) {
 			l.loads[failed.Feeder].Unheard += failed.Watts
 		}
 	}
+	for id, fault := range h.faults {
+		if n := h.nodes[id]; !l.hears(id) {
+			l.loads[n.feeder.id].Unheard += fault.watts(n)
+		}
+	}
 	h.news.Changes = append(h.news.Changes, l.steward.Plan(now, l.loads, &l.health)...)
 }
 

@@ -32,7 +32,7 @@ type Message struct {
 	// These go to the leader.
 	Changes []lease.Change
 	Ended   []Ended
-	Heard   *Heard
+	Heard   *Heard // and to all while there are Faults
 
 	Query *Query
 	Rows  *Rows
@@ -41,6 +41,16 @@ type Message struct {
 	Page  *Page
 
 	Memory *Memory // to all, twice a second for each feeder
+
+	Faults []Fault // to all, after each roll
+}
+
+// Fault is what a node's last renewal said of accelerators that the record does not count as failed.
+type Fault struct {
+	Node site.NodeID
+	Bad  site.Slots
+	// Most is what the whole node could then draw above its floor.
+	Most site.Watts
 }
 
 // Memory is what the Host that serves a feeder leaves to the next.
@@ -80,6 +90,11 @@ type Load struct {
 type Heard struct {
 	First site.NodeID
 	Bits  []uint64
+}
+
+func (r *Heard) has(id site.NodeID) bool {
+	i := int(id) - int(r.First)
+	return i >= 0 && i/64 < len(r.Bits) && r.Bits[i/64]&(1<<(i%64)) != 0
 }
 
 // Query asks what a Host last heard from some nodes.

@@ -20,6 +20,7 @@ type peer struct {
 	// The latest steering that it sent.
 	boot    uint64
 	steered mono.Time
+	greeted uint64 // the Boot of its last Ping
 }
 
 func (h *Host) peer(id site.ControllerID) *peer {

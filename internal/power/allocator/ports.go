@@ -90,6 +90,8 @@ type Node struct {
 	Hardware   site.Hardware
 	Assignment wire.Assignment
 	Era        uint64 // for the driver, which derives the node's key from it
+	// Counted are the accelerators whose faults the record already allows for.
+	Counted site.Slots
 }
 
 // News is what a Host tells its controller. Every field is optional. Changes,

@@ -126,12 +126,16 @@ func (h *Host) sendRoll(now mono.Time) {
 			if n != nil && n.heard != 0 && now.Sub(n.heard) <= roundsPerRoll*lease.PingEvery {
 				bits = append(bits, make([]uint64, i/64+1-len(bits))...)
 				bits[i/64] |= 1 << (i % 64)
+				h.noteFault(n)
 			}
 		}
 		if bits != nil {
-			h.send(now, h.role.Leader, Message{Heard: &Heard{site.NodeID(first), bits}})
+			heard := &Heard{site.NodeID(first), bits}
+			h.send(now, h.role.Leader, Message{Heard: heard})
+			h.shareRoll(now, heard)
 		}
 	}
+	h.sendFaults(now)
 }
 
 func (f *feeder) takeLoad(now mono.Time, from lease.Incarnation, sent mono.Time, load Load) {

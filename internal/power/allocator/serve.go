@@ -115,6 +115,7 @@ func (h *Host) removeNode(id site.NodeID) {
 		n.feeder.standing.add(&n.Node, -1)
 		n.feeder.nodes = slices.DeleteFunc(n.feeder.nodes, func(other *node) bool { return other == n })
 		h.nodes[id] = nil
+		delete(h.faults, id)
 	}
 }
 

@@ -121,6 +121,19 @@ func TestARecountStartsOverWhenASilentNodesWattsReturn(t *testing.T) {
 	}
 }
 
+// The first feeder's silent node may draw 1 kW, and each feeder is to give up half of that.
+func TestASilentNodesWattsAreNotMintedBeforeOtherFeedersMakeRoom(t *testing.T) {
+	page := Feeder{Floors: 400, Reserved: 400, Epoch: 1, Minted: 1, Share: 2000, Charge: 2000}
+	book := &Book{Cap: 4800, InForce: 4800, Feeders: []Feeder{page, page}}
+	s := &Steward{unheard: 1000}
+	for _, c := range [][2]site.Watts{{2000, 1000}, {1500, 500}} {
+		book.Feeders[1].Charge = c[0]
+		if got := s.withheld(1, book, &book.Feeders[0], &Load{Unheard: 1000}); got != c[1] {
+			t.Errorf("while the other feeder is charged %v, %v are withheld; want %v", c[0], got, c[1])
+		}
+	}
+}
+
 func TestACutDuringAHoldComesIntoForceBesideFailedAccelerators(t *testing.T) {
 	r := newRig(t)
 	failed := r.join(r.a, 0)

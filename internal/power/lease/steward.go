@@ -227,12 +227,22 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 	if page.Epoch == 0 && page.Floors == 0 || within(now, w.proposed, repropose) {
 		return Change{}, false
 	}
-	room := min(book.room(page), max(book.Cap-book.Floors()-book.Charges()-s.unheard, 0))
+	room := min(book.room(page), max(book.Cap-book.Floors()-book.Charges()-s.unheard, 0)) - s.withheld(now, book, page, load)
 	change := Change{Step: Open, Feeder: id, Epoch: page.Epoch + 1, Share: min(s.goals[id], page.Charge+room)}
 	if change.Primary, change.Reason = s.primary(now, book, id, load, health); change.Primary == page.Primary {
 		change.Reason = s.inPlace(now, book, id, load, change.Share)
 	}
 	return change, change.Primary.ID != 0 && change.Reason != ""
+}
+
+// withheld returns how much of a feeder's charge must not be minted again yet. Its silent nodes may
+// still draw that, and the other feeders have not made their part of the room for it.
+func (s *Steward) withheld(now mono.Time, book *Book, page *Feeder, load *Load) site.Watts {
+	if load.Unheard == 0 || within(now, s.began, HeardWithin) {
+		return 0
+	}
+	over := book.sum(func(f *Feeder) site.Watts { return f.Reserved + f.Charge }) + s.unheard - book.InForce
+	return max(min(over, load.Unheard, page.Charge), 0)
 }
 
 // inPlace returns why a feeder that keeps its primary should be recounted for a share now, if it should.
