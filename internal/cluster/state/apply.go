@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"splay/internal/base/site"
+	"splay/internal/power/lease"
 )
 
 // keepOrigins is how many runs of controllers are remembered. A command would
@@ -120,7 +121,9 @@ func (s *State) applyBatch(c *Command) {
 		s.cancel(c.At, c.By, &c.Cancels[i])
 	}
 	for _, change := range c.Recounts {
-		_ = s.head.Book.Apply(change) // a step that is refused came twice or late
+		if change.Step != lease.Keep || s.Version() >= V2 {
+			_ = s.head.Book.Apply(change) // a step that is refused came twice or late
+		}
 	}
 	for i := range c.Starts {
 		started := !s.head.QueueHeld && s.affords(c.Starts[i].Placement) && s.Place(c.At, &c.Starts[i])

@@ -67,7 +67,7 @@ type Feeder struct {
 	Minted  Epoch       `cbor:"Minted"` // the latest whose recount was done
 	Primary Incarnation `cbor:"Primary"`
 	// Share is what Epoch is to hold. Charge is the most that may be out, which
-	// is the highest share from Minted on.
+	// is the highest share from Minted on, or what [Keep] has left.
 	Share  site.Watts `cbor:"Share"`
 	Charge site.Watts `cbor:"Charge"`
 
@@ -90,6 +90,8 @@ const (
 	Open  Step = iota + 1 // names the next epoch's primary and share
 	Close                 // ends all older epochs
 	Done                  // lowers the charge to the share, and lets the primary mint
+	// Keep stands for Done while the Book is Held, and leaves the charge at what failed accelerators overdraw.
+	Keep
 )
 
 // Change is a step of a recount, as proposed to Raft. Applying one twice, or
@@ -99,7 +101,7 @@ type Change struct {
 	Feeder  site.FeederID `cbor:"Feeder"`
 	Epoch   Epoch         `cbor:"Epoch"`
 	Primary Incarnation   `cbor:"Primary"` // of Open
-	Share   site.Watts    `cbor:"Share"`   // of Open
+	Share   site.Watts    `cbor:"Share"`   // of Open, or the charge that Keep leaves
 	// Reason is for the log of the leader that proposes an Open. It is not replicated.
 	Reason Reason `cbor:"-"`
 }
@@ -227,6 +229,10 @@ func (b *Book) Apply(c Change) error {
 		return fmt.Errorf("%w: %d", ErrFeeder, c.Feeder)
 	}
 	f := b.Feeders[c.Feeder]
+	charge := f.Share
+	if c.Step == Keep && f.Share <= c.Share && c.Share <= f.Charge {
+		c.Step, charge = Done, c.Share
+	}
 	switch {
 	case c.Step == Open && c.Epoch == f.Epoch+1:
 		if c.Share < 0 || c.Share > f.Charge+b.room(&f) || b.Held && c.Share > 0 {
@@ -238,7 +244,7 @@ func (b *Book) Apply(c Change) error {
 	case c.Step == Close && c.Epoch == f.Epoch && f.Oldest < f.Epoch:
 		f.Oldest = f.Epoch
 	case c.Step == Done && c.Epoch == f.Epoch && f.Oldest == f.Epoch && f.Counting():
-		f.Minted, f.Charge, f.Loosest = f.Epoch, f.Share, f.Rating
+		f.Minted, f.Charge, f.Loosest = f.Epoch, charge, f.Rating
 	default:
 		return ErrSuperseded
 	}

@@ -6,7 +6,6 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
-	"splay/test/openbug"
 )
 
 // afterAReport frees 4 kW of the second feeder's floors while the first wants every watt.
@@ -142,7 +141,29 @@ func TestACutDuringAHoldComesIntoForceBesideFailedAccelerators(t *testing.T) {
 	r.must(r.book.SetCap(r.book.Floors()+500, site.Surge{}))
 	r.open(r.a, 0)
 	r.finish(r.a, 5*time.Second, failed)
-	openbug.Expect(t, "a cut waits for the end of a hold", r.book.InForce != r.book.Cap, "%v is in force, and %v has room for the 200 W that are stuck", r.book.InForce, r.book.Cap)
+	if r.book.InForce != r.book.Cap {
+		t.Fatalf("%v is in force, and %v has room for the 200 W that are stuck", r.book.InForce, r.book.Cap)
+	}
+	if pools := r.a.Pools(); pools != 0 {
+		t.Errorf("%v can be leased during the hold", pools)
+	}
+
+	s, page := &Steward{watches: make([]watch, 1)}, &r.book.Feeders[0]
+	recounts := func(stuck site.Watts) bool { return s.inPlace(r.now, &r.book, 0, &Load{Stuck: stuck}, 0) != "" }
+	if recounts(0) {
+		t.Error("it is counted again, though nothing waits")
+	}
+	r.must(r.book.SetCap(r.book.Floors()+100, site.Surge{}))
+	if r.book.InForce == r.book.Cap || recounts(200) {
+		t.Errorf("a cut with no room for the stuck watts does not wait quietly: %+v", r.book)
+	}
+	if !recounts(0) {
+		t.Error("once the accelerator is reset, nothing frees its watts for the cut")
+	}
+	r.must(r.book.SetCap(r.book.InForce, site.Surge{}))
+	if r.book.Confirm(); !recounts(0) {
+		t.Errorf("after the hold the charge stays at %v", page.Charge)
+	}
 }
 
 func TestANewLeaderWaitsToHearOfANodeBeforeItTakesItsWatts(t *testing.T) {

@@ -25,6 +25,7 @@ type recount struct {
 	confirmed int
 	waited    time.Duration
 	pressed   bool // a lower cap or rating is waiting
+	held      bool // as in the Book
 
 	closedIn uint64    // a Book.Version that holds the close
 	sealAt   mono.Time // when the last lease of an older epoch has surely ended
@@ -70,6 +71,7 @@ func (l *Ledger) Follow(book *Book) (minted bool) {
 			a.recount = &recount{share: l.page.Share, bequests: map[Incarnation]site.Watts{}}
 		}
 		a.recount.pressed = book.cutWaits(&l.page) || book.derating()
+		a.recount.held = book.Held
 		if a.recount.closedIn == 0 && l.page.Oldest == a.epoch {
 			a.recount.closedIn = book.Version
 		}
@@ -110,6 +112,10 @@ func (l *Ledger) Recount(now mono.Time, ran time.Duration, witnessed uint64, cen
 	}
 	r.sealed = r.sealAt != 0 && now >= r.sealAt
 	change.Step = Done
+	if r.held && l.uncovered() { // No share can cover those watts, so the charge alone does.
+		change.Step, change.Share = Keep, min(l.find(l.page.Epoch).drawn(), l.page.Charge)
+		return change, r.sealed && r.count <= r.share
+	}
 	return change, r.sealed && r.count <= r.share && !l.uncovered()
 }
 
@@ -124,8 +130,11 @@ func (l *Ledger) Overdue() bool {
 // nodes hold and overdraw. The watts that it frees would go to others while they are still drawn here.
 func (l *Ledger) uncovered() bool {
 	a := l.find(l.page.Epoch)
-	return l.page.Share < l.page.Charge && a.recount.count-a.pool+a.overdrawn > a.recount.share
+	return l.page.Share < l.page.Charge && a.drawn() > a.recount.share
 }
+
+// drawn returns what the nodes of a recount hold and overdraw.
+func (a *account) drawn() site.Watts { return a.recount.count - a.pool + a.overdrawn }
 
 // burn destroys pooled watts while the count is over the share.
 func (a *account) burn() {

@@ -267,7 +267,7 @@ func (s *Steward) inPlace(now mono.Time, book *Book, id site.FeederID, load *Loa
 		return ""
 	}
 	switch {
-	case share < page.Share:
+	case share < page.Share || book.keepsTooMuch(page, load, share):
 		return ShareFalls
 	case page.Rating != book.nextRating(page) && (s.settled(now) || !book.allows(page, page.Rating, book.Floors())):
 		return RatingChanges
@@ -277,6 +277,13 @@ func (s *Steward) inPlace(now mono.Time, book *Book, id site.FeederID, load *Loa
 		return WattsFrozen
 	}
 	return ""
+}
+
+// keepsTooMuch reports whether the charge that [Keep] left is to be counted again: when the hold
+// has ended, or when a cut or a floor waits for watts that are no longer stuck.
+func (b *Book) keepsTooMuch(page *Feeder, load *Load, share site.Watts) bool {
+	waits := b.cutWaits(page) || b.Covered < b.Enrolled
+	return page.Charge > share && (!b.Held || waits && page.Charge > load.Stuck+load.Unheard)
 }
 
 // cutWaits reports whether a lower cap over a feeder has yet to come into force.
