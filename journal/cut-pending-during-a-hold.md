@@ -1,11 +1,19 @@
-# A cut stays pending during a restore's hold
+# A cut stayed pending during a restore's hold
 
-**Found by** a developer (a model), on real processes with stand-in cards. The bug is open.
+**Found by** a developer (a model), on real processes with stand-in cards.
 
 **How it showed.** Six cards were stuck high at a restore. `splay cap set` to a cap with room for them exited with 3, and the cap came into force only after `splay cap confirm`.
 
-**Cause.** During the hold every share is 0, and a recount that lowers a feeder's charge [waits until what its nodes overdraw fits the share](failed-card-watts.md). It shows if the node is served before the restored cluster's first recount ends.
+**Cause.** During the hold every share is 0, and a recount that lowers a feeder's charge [waits until what its nodes overdraw fits the share](failed-card-watts.md). It showed if the node was served before the restored cluster's first recount ended.
 
-**Why it is open.** The error is on the cap's safe side, and the next step of the restore ends it. A primary that ended its recount whenever its own overdraw fitted the cap could put a cap in force that two feeders pass together. Letting a share cover the stuck watts during the hold changes a rule of the applier. Neither was built.
+**Fix.** Such a recount ends with a step of its own, `Keep`, which mints nothing and lowers the charge only to what the nodes overdraw. The Book then decides as always whether a cap is in force. The leader counts again when the hold ends, or when a cut or a floor waits for watts that are no longer stuck.
 
-**Test.** `TestACutDuringAHoldComesIntoForceBesideFailedAccelerators`, which is expected to fail.
+| option | verdict |
+|---|---|
+| End the recount when the feeder's own overdraw fits the cap | Two feeders could pass the cap together, and a second, deeper cut would be in force at once. |
+| Let a share cover the stuck watts | A share can be leased, which the hold forbids. |
+| Keep them in the charge | Chosen. |
+
+**Cost.** The log has a new step. The applier refuses it before format 2, as earlier releases do, so during an upgrade the cut still waits for the confirmation.
+
+**Tests.** `TestACutDuringAHoldComesIntoForceBesideFailedAccelerators` and `TestARecountKeepsStuckWattsOnlyFromFormat2`.

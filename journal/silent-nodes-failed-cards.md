@@ -16,6 +16,6 @@
 
 **Cost.** Such cards count at their peaks, so [a node that was switched off](idle-failed-cards-stopped-the-queue.md) slows running jobs under a tight cap until it is removed. A lost roll lowers the shares for a few seconds, and a cut that comes with an election waits up to 600 ms more. Both happen only while a card is stuck above its floor. A cut still takes a silent node's limits on trust, as `splay cap set` says.
 
-**What is left.** The record names a card [a second after it fails](start-beside-failed-cards.md).
+**What is left.** The record names a card [a second after it fails](start-beside-failed-cards.md), so [the last renewal counts too](fault-in-a-last-renewal.md).
 
 **Tests.** `TestNobodyGetsTheWattsOfASilentNodesFailedAccelerators` and `TestANewLeaderTakesNoWattsForAFailedNodeThatIsServed` in `allocator`, `TestEveryHostIsToldWhatANodesFailedAcceleratorsMayCost` in `controller`, and `TestANodeThatReportsAndFallsSilentKeepsItsPeak` in `lease`. The last used to give the steward no word of the failed cards, and now gives it what the leader does.

@@ -10,6 +10,6 @@
 
 **Cost.** A card that failed at a low limit is counted at its peak too, and so is one on a node that is switched off but not removed. At the default least level that is the share of about four sound cards of this kind. It delays jobs only where a cap is near the least level of the whole site.
 
-**Still open.** A card goes out of service a second after it fails. A job that starts in that second is slowed like one that was already running, and [a node that falls silent](silent-nodes-failed-cards.md) in it is undercounted. No design closes the gap, since a start can be committed while the news is on its way. Reporting the first fault would narrow it to about a third of a second, but would make every passing error of a driver two entries in the log, and a test of the agent rules that out. `TestACardCountsAsFailedFromItsFirstFault` is expected to fail.
+**Still open.** A card goes out of service a second after it fails. A job that starts in that second is slowed like one that was already running. [The cap no longer depends on that second](fault-in-a-last-renewal.md). No design closes the gap, since a start can be committed while the news is on its way. Reporting the first fault would narrow it to about a third of a second, but would make every passing error of a driver two entries in the log, and a test of the agent rules that out. `TestACardCountsAsFailedFromItsFirstFault` is expected to fail.
 
 **Tests.** `TestNoJobStartsOnTheWattsOfFailedAccelerators` and `TestJobsThatEachFitBesideFailedAcceleratorsDoNotAllStart` in `admit`, and `TestTheRoomLeavesOutTheWattsOfFailedAccelerators` in `state`.

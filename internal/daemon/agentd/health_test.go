@@ -106,7 +106,7 @@ func TestACardThatFailedAtItsFloorIsReportedSoAfterARestart(t *testing.T) {
 	openbug.Expect(t, "a restart forgets that a failed card is at its floor", len(h.floored()) == 0, "the card counts at its peak")
 }
 
-// Until the node names a card, the controllers neither keep jobs off it nor keep its watts.
+// Until the node names a card, the controllers start jobs on it, and on its watts.
 func TestACardCountsAsFailedFromItsFirstFault(t *testing.T) {
 	var h health
 	h.guarded(1, &site.Hardware{Accelerators: 2}, guard.Status{Bad: 0b01, Stuck: 600})
