@@ -4,9 +4,9 @@
 
 **How it showed.** Six cards were stuck high at a restore. `splay cap set` to a cap with room for them exited with 3, and the cap came into force only after `splay cap confirm`.
 
-**Cause.** During the hold every share is 0, and a recount that lowers a feeder's charge [waits until what its nodes overdraw fits the share](failed-card-watts.md). It showed if the node was served before the restored cluster's first recount ended.
+**Cause.** During the hold every share is 0, and a recount that lowers a feeder's charge [waits until what its nodes overdraw fits the share](failed-card-watts.md). It showed if the node was served before the restored cluster's first recount ended. If it was served later, the charge was already 0, and a cut with no room for the stuck watts was said to be in force.
 
-**Fix.** Such a recount ends with a step of its own, `Keep`, which mints nothing and lowers the charge only to what the nodes overdraw. The Book then decides as always whether a cap is in force. The leader counts again when the hold ends, or when a cut or a floor waits for watts that are no longer stuck.
+**Fix.** Such a recount ends with a step of its own, `Keep`, which mints nothing and sets the charge to what the nodes overdraw. The Book then decides as always whether a cap is in force. The leader counts again when more watts are stuck than are charged, when the hold ends, or when a cut or a floor waits for watts that are no longer stuck.
 
 | option | verdict |
 |---|---|
@@ -16,4 +16,4 @@
 
 **Cost.** The log has a new step. The applier refuses it before format 2, as earlier releases do, so during an upgrade the cut still waits for the confirmation.
 
-**Tests.** `TestACutDuringAHoldComesIntoForceBesideFailedAccelerators` and `TestARecountKeepsStuckWattsOnlyFromFormat2`.
+**Tests.** `TestACutDuringAHoldComesIntoForceBesideFailedAccelerators`, `TestACutDuringAHoldWaitsForRoomForFailedAccelerators` and `TestARecountKeepsStuckWattsOnlyFromFormat2`.

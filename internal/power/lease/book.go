@@ -90,7 +90,7 @@ const (
 	Open  Step = iota + 1 // names the next epoch's primary and share
 	Close                 // ends all older epochs
 	Done                  // lowers the charge to the share, and lets the primary mint
-	// Keep stands for Done while the Book is Held, and leaves the charge at what failed accelerators overdraw.
+	// Keep stands for Done while the Book is Held, and sets the charge to what failed accelerators overdraw, as far as the caps allow.
 	Keep
 )
 
@@ -230,8 +230,8 @@ func (b *Book) Apply(c Change) error {
 	}
 	f := b.Feeders[c.Feeder]
 	charge := f.Share
-	if c.Step == Keep && f.Share <= c.Share && c.Share <= f.Charge {
-		c.Step, charge = Done, c.Share
+	if c.Step == Keep && c.Share >= f.Share {
+		c.Step, charge = Done, min(c.Share, f.Charge+b.room(&f))
 	}
 	switch {
 	case c.Step == Open && c.Epoch == f.Epoch+1:

@@ -54,7 +54,7 @@
 // A feeder's charge is the highest share that may still be out: it rises at step 1 and falls at
 // step 4. The Book keeps the floors plus the charges within every cap. A lower cap, or a new
 // node's floor, is in force once the charges fit it. While a restored Book is held, every share
-// is 0, and step 4 lowers the charge only to what the nodes overdraw.
+// is 0, and step 4 sets the charge to what the nodes overdraw.
 //
 // # Ratings
 //

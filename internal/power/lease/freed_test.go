@@ -166,6 +166,37 @@ func TestACutDuringAHoldComesIntoForceBesideFailedAccelerators(t *testing.T) {
 	}
 }
 
+// The node was first heard after the restored cluster's first recount.
+func TestACutDuringAHoldWaitsForRoomForFailedAccelerators(t *testing.T) {
+	r := newRig(t)
+	r.book.Held = true
+	r.open(r.a, 0)
+	r.finish(r.a, 2*time.Second)
+	failed := r.join(r.a, 0)
+	failed.Charged(200)
+	s := &Steward{watches: make([]watch, 1)}
+	for range 2 {
+		if s.inPlace(r.now, &r.book, 0, &Load{Stuck: 200}, 0) != "" {
+			r.open(r.a, 0)
+			r.finish(r.a, 2*time.Second, failed)
+		}
+	}
+	r.must(r.book.SetCap(r.book.Floors()+100, site.Surge{}))
+	if page := r.book.Feeders[0]; r.book.InForce == r.book.Cap || page.Epoch != 3 {
+		t.Errorf("with 200 W stuck, %v is in force and the feeder is %+v", r.book.InForce, page)
+	}
+}
+
+// An accelerator that ignores its limit is reported as stuck, but no lease is overdrawn.
+func TestAHoldIsNotRecountedOverAndOverForTheSameStuckWatts(t *testing.T) {
+	book := &Book{Cap: 9000, InForce: 9000, Held: true, Feeders: []Feeder{{Floors: 2000, Epoch: 2, Minted: 2}}}
+	s, load := &Steward{watches: make([]watch, 1)}, &Load{Stuck: 200}
+	s.watches[0].observe(1, &book.Feeders[0], load)
+	if reason := s.inPlace(mono.Time(thawLate/2), book, 0, load, 0); reason != "" {
+		t.Errorf("it is recounted because %s", reason)
+	}
+}
+
 func TestANewLeaderWaitsToHearOfANodeBeforeItTakesItsWatts(t *testing.T) {
 	book := &Book{Version: 1, Cap: 5000, Feeders: []Feeder{{Floors: 2000, Reserved: 2000}}}
 	s := &Steward{goals: []site.Watts{3000}, began: mono.Time(time.Minute)}

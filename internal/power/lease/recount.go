@@ -112,8 +112,8 @@ func (l *Ledger) Recount(now mono.Time, ran time.Duration, witnessed uint64, cen
 	}
 	r.sealed = r.sealAt != 0 && now >= r.sealAt
 	change.Step = Done
-	if r.held && l.uncovered() { // No share can cover those watts, so the charge alone does.
-		change.Step, change.Share = Keep, min(l.find(l.page.Epoch).drawn(), l.page.Charge)
+	if drawn := l.find(l.page.Epoch).drawn(); r.held && drawn > r.share { // No share can cover those watts, so the charge alone does.
+		change.Step, change.Share = Keep, drawn
 		return change, r.sealed && r.count <= r.share
 	}
 	return change, r.sealed && r.count <= r.share && !l.uncovered()

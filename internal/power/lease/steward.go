@@ -85,6 +85,7 @@ type watch struct {
 	epoch            Epoch
 	opened, proposed mono.Time
 	frozen, lots     mono.Time
+	stuck            site.Watts // as the epoch opened
 	// straying is since when many of its nodes have been served by others, and stray since when any has.
 	straying, stray mono.Time
 	// missed has when each server was last found to be out of some node's reach. It outlasts an epoch.
@@ -273,11 +274,16 @@ func (s *Steward) inPlace(now mono.Time, book *Book, id site.FeederID, load *Loa
 		return RatingChanges
 	case share > page.Share && (share == s.goals[id] || !s.freeing(book)):
 		return ShareRises
+	case book.Held && exceeds(min(load.Stuck, page.Charge+book.room(page)), page.Charge) &&
+		(exceeds(load.Stuck, w.stuck) || lasted(now, w.opened, thawLate)): // No recount finds what is drawn over a limit.
+		return ShareRises
 	case lasted(now, w.lots, thawSoon) || lasted(now, w.frozen, thawLate):
 		return WattsFrozen
 	}
 	return ""
 }
+
+func exceeds(a, b site.Watts) bool { return float64(a) > (1+deadband)*float64(b) }
 
 // keepsTooMuch reports whether the charge that [Keep] left is to be counted again: when the hold
 // has ended, or when a cut or a floor waits for watts that are no longer stuck.
@@ -303,7 +309,7 @@ func (s *Steward) freeing(book *Book) bool {
 
 func (w *watch) observe(now mono.Time, page *Feeder, load *Load) {
 	if w.epoch != page.Epoch {
-		*w = watch{epoch: page.Epoch, opened: now, missed: w.missed}
+		*w = watch{epoch: page.Epoch, opened: now, stuck: load.Stuck, missed: w.missed}
 	}
 	frozen := !page.Counting() && load.Frozen > 0
 	note(&w.frozen, now, frozen)
