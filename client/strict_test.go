@@ -84,7 +84,7 @@ func TestEveryOptionThatTheLastReleaseLacksWaitsForTheUpgrade(t *testing.T) {
 		&pb.SetCapRequest{CapW: 1}, &pb.ListJobsRequest{Filter: &pb.JobFilter{}}, &pb.EnrolRequest{Model: "H100"},
 		&pb.EnrolRequest{Mode: adopt, SettledIn: 1}, &pb.EnrolRequest{Mode: adopt, Floored: []uint32{3}},
 		&pb.EnrolRequest{Mode: adopt, Certified: true}, &pb.EnrolRequest{Mode: shadow, ForeignGpus: 1},
-		&pb.EnrolRequest{Mode: shadow, ByCommand: true, Lent: true},
+		&pb.EnrolRequest{Mode: shadow, ByCommand: true, Lent: true}, &pb.EnrolRequest{Mode: adopt, UngovernedPeakW: 3000},
 	} {
 		if needsUpgrade(request) {
 			t.Errorf("%T{%v} would wait for nothing", request, request)
