@@ -97,15 +97,33 @@ func killWithGroup(pid int) bool {
 }
 
 // signalGroups signals the process group of each of a task's processes, once. That
-// reaches the children that they have forked since they were listed too.
-func signalGroups(pids []int, signal unix.Signal) {
+// reaches the children that they have forked since they were listed too. A second list finds those
+// that have made groups of their own. Any that began after the signal are left out, since a handler may have started them.
+func signalGroups(pids []int, listAgain func() []int, signal unix.Signal) {
 	signalled := map[int]bool{unix.Getpgrp(): true}
-	for _, pid := range pids {
-		if group, _ := unix.Getpgid(pid); group > 1 && !signalled[group] {
-			signalled[group] = true
-			_ = unix.Kill(-group, signal) // it may have just ended
+	send := func(pids []int) {
+		for _, pid := range pids {
+			if group, _ := unix.Getpgid(pid); group > 1 && !signalled[group] {
+				signalled[group] = true
+				_ = unix.Kill(-group, signal) // it may have just ended
+			}
 		}
 	}
+	before := latestID()
+	if send(pids); before == 0 {
+		return
+	}
+	pids = listAgain()
+	now := latestID()
+	// Ids are given out in a circle, as unsigned numbers wrap.
+	send(slices.DeleteFunc(pids, func(pid int) bool { return uint(pid-before-1) < uint(now-before) }))
+}
+
+// latestID returns the process id that the kernel gave out last, or 0 if it does not say.
+func latestID() int {
+	text, _ := os.ReadFile("/proc/sys/kernel/ns_last_pid")
+	id, _ := strconv.Atoi(string(bytes.TrimSpace(text)))
+	return id
 }
 
 // running reports whether a process has a thread that has not ended.

@@ -298,20 +298,21 @@ func reap(pid int, exited *exit) {
 // many programs take a second for an order to quit at once.
 // It reports whether the child was still able to take the signal.
 func askToEnd(child int, ready *os.File) (reached bool) {
+	list := func() []int { return descendants(os.Getpid()) }
 	if entered(ready) {
 		// The search of all processes is slow, so it comes first, and nothing lies between the look at the child and its signal.
-		pids := descendants(os.Getpid())
+		pids := list()
 		if i := slices.Index(pids, child); i >= 0 {
 			pids[0], pids[i] = child, pids[0]
 			reached = !exiting(child)
 		}
-		signalGroups(pids, unix.SIGTERM)
+		signalGroups(pids, list, unix.SIGTERM)
 		return reached
 	}
 	_ = unix.Kill(-child, unix.SIGTERM)
 	go func() {
 		if _, err := io.Copy(io.Discard, ready); err == nil {
-			_ = unix.Kill(-child, unix.SIGTERM) // it may have just ended
+			signalGroups([]int{child}, list, unix.SIGTERM) // On a busy node the command may have run for a while by now.
 		}
 	}()
 	return true
