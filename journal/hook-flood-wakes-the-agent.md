@@ -6,10 +6,12 @@
 
 **Cause.** The lines were bounded, but each one over the allowance cost a timer, a wake-up and a poll, and every seventh a read. The agent took 31% of a processor, and a process that busy waits its turn behind the jobs. The guard was logged as late, though it runs in real time, since the agent was late to read its answers.
 
-**Fix.** A connection that is over its job's allowance waits once for 25 lines, and reads 4 KiB at a time. The allowance is the same. The same 8 runs then passed.
+**Fix.** A connection that is over its job's allowance, and has lines piled up, waits once for 25 lines, and reads 4 KiB at a time. The allowance is the same. The same 8 runs then passed.
 
-With 50 lines to a wait, the agent took 12% of a processor, and 6 runs of 8 passed, with at most 27 looks at the floor. So such crowding can still cost a node a lease now and then, which is the open bug in [the entry on starving](jobs-starved-the-guard.md). Fifty was not kept, since eight processes could then wait 80 ms for a line, and the Python hook gives up after 100.
+With 50 lines to a wait, the agent took 12% of a processor, and 6 runs of 8 passed, with at most 27 looks at the floor. So such crowding can still cost a node a lease now and then, which is the open bug in [the entry on starving](jobs-starved-the-guard.md).
 
-**Cost.** A job that marks steps shorter than about 3 ms is slowed as much as before, but in pauses of up to 40 ms for eight processes.
+At first every connection over the allowance waited for 25 lines. An independent tester (a model) showed that 32 processes with steps of 4 ms then waited over 100 ms for a reply, and the Python hook gave up. Such processes have no lines piled up, so they now wait for one line at a time, as before.
 
-**Test.** `TestAFloodOfLinesSeldomWakesTheAgent`.
+**Cost.** 4 KiB for each connection.
+
+**Tests.** `TestAFloodOfLinesSeldomWakesTheAgent` and `TestProcessesThatAwaitTheirRepliesAreNotKeptWaitingLong`.

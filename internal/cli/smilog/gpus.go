@@ -10,19 +10,24 @@ import (
 // likelyGPUs is the most that one node is likely to have.
 const likelyGPUs = 16
 
-// cards counts how often the card behind a GPU's name changes, as its uuid or serial tells.
+// cards counts how often the card behind a GPU's name changes to one that was there before, as its uuid or serial tells.
 type cards struct {
 	latest  map[string]string
+	known   map[string]bool
 	changes int
 }
 
 func (c *cards) see(name, card string) {
-	if was, seen := c.latest[name]; was != card {
-		if seen {
-			c.changes++
-		}
-		c.latest[strings.Clone(name)] = strings.Clone(card)
+	if c.latest[name] == card {
+		return
 	}
+	card = strings.Clone(card)
+	if c.known[card] {
+		c.changes++
+	} else if len(c.known) < MaxGPUs {
+		c.known[card] = true
+	}
+	c.latest[strings.Clone(name)] = card
 }
 
 // checkDistinct refuses readings that often differ at one instant: they are of

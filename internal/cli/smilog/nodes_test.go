@@ -24,6 +24,7 @@ func TestTheNodesOfOneFileAreToldApart(t *testing.T) {
 	for name, text := range map[string]string{
 		"undated, with hosts": "time_s,hostname,index,power_w\n" + strings.Join(fleet(3, "%.3f,n%d,%d,300\n"), ""),
 		"another heading":     "time_s,node_name,index,power_w\n" + strings.Join(fleet(3, "%.3f,n%d,%d,300\n"), ""),
+		"a machine's model":   "timestamp, uuid, power.draw [W], machine\n" + strings.Join(fleet(3, strings.Replace(byUUID, "\n", ", x86_64\n", 1)), ""),
 		"uuids and no header": strings.Join(fleet(3, byUUID), ""),
 		"uuids and a header":  "timestamp, uuid, power.draw [W]\n" + strings.Join(fleet(3, byUUID), ""),
 	} {
@@ -52,6 +53,13 @@ func TestMixedRowsOfUnnamedNodesAreNotSilentlyOneNodes(t *testing.T) {
 	replaced := mixed(1, row) + strings.NewReplacer("10:00:", "11:00:", "GPU-0-1", "GPU-9-1").Replace(mixed(1, row))
 	if log, err := Read(strings.NewReader(header+replaced), Options{}); err != nil || len(log.GPUs) != 2 || log.Joined {
 		t.Errorf("a card that was replaced: %v", err)
+	}
+	numbered := "serial,time_s,index,power_w\n"
+	for i, row := range fleet(1, "%.3[1]f,%[3]d,300\n") {
+		numbered += fmt.Sprint(i, ",", row)
+	}
+	if _, err := Read(strings.NewReader(numbered), Options{}); err != nil {
+		t.Errorf("a serial that numbers the rows: %v", err)
 	}
 	log, err := Read(strings.NewReader(mixed(9, "2025/03/14 10:00:%06.3f, GPU-%d-%d, 300 W\n")), Options{})
 	if err != nil {

@@ -40,7 +40,7 @@ type reader struct {
 }
 
 func newReader(options Options) (*reader, error) {
-	r := &reader{options: options, part: part{index: map[string]int{}}, cards: cards{latest: map[string]string{}}}
+	r := &reader{options: options, part: part{index: map[string]int{}}, cards: cards{latest: map[string]string{}, known: map[string]bool{}}}
 	if r.unit = map[string]float64{"": 1, "W": 1, "mW": 1e-3, "kW": 1e3}[options.Unit]; r.unit == 0 {
 		return nil, fmt.Errorf("--unit: %q is not W, mW or kW", options.Unit)
 	}

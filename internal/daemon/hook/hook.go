@@ -32,7 +32,7 @@ const (
 	// maxLines is how many of a job's lines are read in a second, and maxCalls how many
 	// connections are taken from all jobs, so that none can use up the agent's processors.
 	maxLines, maxCalls = 5000, 1000
-	// batch is how many lines a connection may read for one wait, once its job is over maxLines.
+	// batch is how many lines a connection may read for one wait, once its job is over maxLines and they have piled up.
 	// To wake for each line would cost the agent several times what reading it does.
 	batch = 25
 	// maxWithin is the longest for which a checkpoint is put off.
@@ -189,26 +189,27 @@ type pace struct {
 	paid      int // lines that the last wait has paid for
 }
 
-// next returns how long to wait before one more line is taken.
-func (p *pace) next(now time.Time) time.Duration {
+// next returns how long to wait before one more line is taken, with so many bytes behind it.
+// A process that awaits each reply has none piled up, and would give up on a long wait.
+func (p *pace) next(now time.Time, backlog int) time.Duration {
 	if p.paid > 0 {
 		p.paid--
 		return 0
 	}
-	if p.allowance.AllowN(now, 1) {
-		return 0
+	if backlog > 0 && p.allowance.TokensAt(now) < 1 {
+		p.paid = batch - 1
 	}
-	p.paid = batch - 1
-	return p.allowance.ReserveN(now, batch).DelayFrom(now)
+	return p.allowance.ReserveN(now, p.paid+1).DelayFrom(now)
 }
 
 func (s *Server) converse(j *job, conn *net.UnixConn) {
 	computing := false
 	defer func() { s.move(j, computing, false) }()
-	lines, reading := bufio.NewScanner(bufio.NewReader(conn)), pace{allowance: j.lines}
+	unread := bufio.NewReader(conn)
+	lines, reading := bufio.NewScanner(unread), pace{allowance: j.lines}
 	lines.Buffer(make([]byte, maxLine), maxLine)
 	for lines.Scan() {
-		if wait := reading.next(time.Now()); wait > 0 {
+		if wait := reading.next(time.Now(), unread.Buffered()); wait > 0 {
 			if time.Sleep(wait); hungUp(conn) {
 				return // What a flood has left unread could take hours.
 			}

@@ -244,7 +244,7 @@ func TestAFloodOfLinesSeldomWakesTheAgent(t *testing.T) {
 	lines, wakes := 0, 0
 	for now := time.Duration(0); now < seconds*time.Second; now = slices.Min(due) {
 		i := slices.Index(due, now)
-		wait := paces[i].next(began.Add(now))
+		wait := paces[i].next(began.Add(now), 1000)
 		if due[i] += wait; wait > 0 {
 			wakes++
 		}
@@ -255,6 +255,17 @@ func TestAFloodOfLinesSeldomWakesTheAgent(t *testing.T) {
 	}
 	if wakes > seconds*250 {
 		t.Errorf("one job woke the agent %d times a second", wakes/seconds)
+	}
+}
+
+func TestProcessesThatAwaitTheirRepliesAreNotKeptWaitingLong(t *testing.T) {
+	now, allowance := time.Now(), rate.NewLimiter(maxLines, maxLines)
+	allowance.AllowN(now, maxLines)
+	for range maxConnections {
+		// The Python hook gives up after 100 ms.
+		if wait := (&pace{allowance: allowance}).next(now, 0); wait <= 0 || wait > 60*time.Millisecond {
+			t.Fatalf("a wait of %v", wait)
+		}
 	}
 }
 
