@@ -6,6 +6,8 @@
 
 **Fix.** The supervisor lists them again after either signal, and signals the groups that it has not yet. It leaves out the processes whose ids were given out after the signal, since a handler may have started them to save a checkpoint.
 
-**Cost.** One more search of the machine's processes at each task's end. A child could still be missed if it were forked and made its group in the microseconds between the look at the latest id and the signal, or on a kernel built without `ns_last_pid`.
+**Cost.** One more search of the machine's processes at each task's end.
 
-**Test.** `TestAStopReachesAGroupThatWasMadeMeanwhileButNotAHandlers`.
+**Still open.** On busy processors, 1 of 6,417 jobs still ran on. The likeliest cause is a child that is forked, and makes its group, while the supervisor is held up between its look at the latest id and the signal. Such a child cannot be told from one that a handler starts, which it would be worse to signal. Stopping every group first would close the gap, but a job's shells would see their children stop. A kernel built without `ns_last_pid` gets no second list.
+
+**Tests.** `TestAStopReachesAGroupThatWasMadeMeanwhileButNotAHandlers`, and `TestAStopReachesAGroupThatIsMadeAtThatInstant`, which is expected to fail now and then.

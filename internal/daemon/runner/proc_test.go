@@ -4,6 +4,10 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
+
+	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 func TestAStopReachesAGroupThatWasMadeMeanwhileButNotAHandlers(t *testing.T) {
@@ -29,4 +33,17 @@ func TestAStopReachesAGroupThatWasMadeMeanwhileButNotAHandlers(t *testing.T) {
 			t.Errorf("process %d: %v, want %v", cmd.Process.Pid, cmd.ProcessState, want)
 		}
 	}
+}
+
+func TestAStopReachesAGroupThatIsMadeAtThatInstant(t *testing.T) {
+	spec := shell(`echo $$; for i in $(seq 50); do setsid sh -c 'until [ -e stopped ]; do sleep 0.2; done; sleep 2; : >missed' & done; sleep 600`)
+	spec.Grace = 70 * time.Second
+	r := newRig(t, spec)
+	command := r.pids(1)[0]
+	r.task.Stop = true
+	r.assign()
+	r.await("the signal", func() bool { return !running(command) })
+	r.touch("stopped")
+	r.expectEnd(wire.TaskStopped, 128+int32(syscall.SIGTERM))
+	openbug.Expect(t, "a stop misses a group that is made at that instant", r.touched("missed"), "a process got no SIGTERM")
 }
