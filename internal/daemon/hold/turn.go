@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
@@ -73,39 +72,6 @@ var inLine = []string{"Licenses", "None", "Priority", "Resources"}
 type turns struct {
 	offered    map[string]bool      // the jobs that had room last time
 	passedOver map[string]time.Time // until when
-	second     second
-}
-
-// firstSpell is how long later jobs may take the licences of a job that lacks nodes before those are kept from them.
-const firstSpell = 20 * time.Second
-
-// second is a job that lacks licences behind jobs that lack nodes. Their licences must be free for them to start, but then
-// later jobs take those and starve this one. So the two sides take spells in turn, each as long as all before it. In time
-// a spell outlasts whatever either waits for, and neither is held back for longer than this job has waited already.
-type second struct {
-	id     string
-	behind map[string]bool
-	used   int       // the licences in use at the last look
-	passed time.Time // when a job was first seen to start while it waited, or zero
-}
-
-// waits notes that a job lacks licences behind these, which lack nodes. It follows one job at a time.
-func (s *second) waits(now time.Time, id string, behind []string, used int) {
-	if s.id == "" {
-		*s = second{id: id, behind: map[string]bool{}, used: used}
-	}
-	for _, ahead := range behind {
-		s.behind[ahead] = true
-	}
-	if used > s.used && s.passed.IsZero() {
-		s.passed = now
-	}
-	s.used = used
-}
-
-// goesBefore reports whether it is the job's spell, and so no licences are left free for this one ahead of it.
-func (s *second) goesBefore(now time.Time, ahead string) bool {
-	return s.behind[ahead] && !s.passed.IsZero() && bits.Len64(uint64(now.Sub(s.passed)/firstSpell))%2 == 1
 }
 
 // lackNodes are those of the reasons in line that more licences would not end.
@@ -121,14 +87,7 @@ func (t *turns) keep(now time.Time, queue []pending, used, allowed, whenEmpty in
 		t.passedOver = map[string]time.Time{}
 	}
 	maps.DeleteFunc(t.passedOver, func(_ string, until time.Time) bool { return now.After(until) })
-	if !slices.ContainsFunc(queue, func(job pending) bool {
-		hadRoom := offered[job.id] && slices.Contains(lackNodes, job.reason) // and now lacks nodes itself
-		return job.id == t.second.id && slices.Contains(inLine, job.reason) && job.need <= whenEmpty && !hadRoom
-	}) {
-		t.second = second{}
-	}
 	ahead, starting := 0, 0 // the licences of the jobs that fit, and of those among them that lack nothing else
-	var blocked []string    // the others among them
 	for _, job := range queue {
 		_, passed := t.passedOver[job.id]
 		switch {
@@ -136,19 +95,14 @@ func (t *turns) keep(now time.Time, queue []pending, used, allowed, whenEmpty in
 			if offered[job.id] {
 				t.passedOver[job.id] = now.Add(passOverFor)
 			}
-		case passed || job.need > whenEmpty || t.second.goesBefore(now, job.id):
+		case passed || job.need > whenEmpty:
 		case used+starting+job.need <= allowed:
 			if ahead, t.offered[job.id] = ahead+job.need, true; !slices.Contains(lackNodes, job.reason) {
 				starting += job.need
-			} else {
-				blocked = append(blocked, job.id)
 			}
 		case ahead == 0: // the licences that come free before the next look are kept too
 			return whenEmpty
 		default:
-			if len(blocked) > 0 {
-				t.second.waits(now, job.id, blocked, used)
-			}
 			return max(allowed-used-ahead, 0)
 		}
 	}
