@@ -181,12 +181,13 @@ func (o *openings) tries(now time.Time, r request) map[string]int {
 var forNodes = []string{"Resources", "Priority", "ReqNodeNotAvail", "Nodes required", "Reservation"}
 
 // whose returns the request whose opening it is, if any. Of those that fit the free licences, that is the one
-// which has waited longest for a turn. It keeps the turn until it starts, for openFor at most.
+// which has waited longest for a turn. It keeps the turn until it starts, for openFor at most. A job with no licence
+// gets none: that would open nodes that have no watts, and the licences could not keep accelerators there from starting.
 func (o *openings) whose(now time.Time, queue []pending, free int) (next request, ok bool) {
 	had := map[request]time.Time{}
 	for _, job := range queue {
 		r := request{job.partition, job.nodes, job.need}
-		if had[r] = o.had[r]; r.need > max(free, 0) {
+		if had[r] = o.had[r]; r.need == 0 || r.need > free {
 			continue
 		}
 		switch since := now.Sub(o.began); {

@@ -190,8 +190,21 @@ func TestAJobWithNoAcceleratorsIsGivenAnOpening(t *testing.T) {
 	r := newPlaceRig(t)
 	r.start(1, 8)
 	r.queue = "1|batch|5|Resources||(null)\n"
-	r.after(0, "4") // all that the first feeder can still power
-	r.after(openFor, "16 n2,n4")
+	if err := r.Resize(t.Context(), r.now, r.room); err != nil {
+		t.Fatal(err)
+	}
+	// 4 is all that the first feeder can still power.
+	openbug.Expect(t, "Slurm's job with no accelerators gets no opening", r.offer() != "4", "the offer is %s", r.offer())
+}
+
+// Such a job may have accelerators: it was queued before the plugin was installed, or is excused.
+func TestNoNodeIsOpenedForAJobWithNoLicence(t *testing.T) {
+	for _, licences := range []string{"(null)", "splay:0"} {
+		r := newPlaceRig(t)
+		r.start(1, 8)
+		r.queue = "1|batch|5|Resources||" + licences + "\n"
+		r.after(0, "16 n2,n4")
+	}
 }
 
 func TestAFullNodeIsOpenedOnlyIfSlurmPreempts(t *testing.T) {
