@@ -138,17 +138,17 @@ func (n *Nodes) setAside(ctx context.Context, now time.Time, hosts []host) error
 	if err != nil {
 		return err
 	}
-	quiet, asleep := 0, map[string]bool{}
+	awake, quiet, asleep := 0, 0, map[string]bool{}
 	for _, h := range hosts {
 		asleep[h.node] = h.asleep
 	}
 	for name, c := range n.governed {
-		if c.fault == silent && !asleep[name] {
-			quiet++
+		if !asleep[name] {
+			awake, quiet = awake+1, quiet+one(c.fault == silent)
 		}
 	}
 	// That is a failure of splay or of its network, which must not stop the site.
-	widespread := 2*quiet > len(n.governed)
+	widespread := 2*quiet > awake
 	var failures error
 	for _, fault := range []string{silent, badCard} {
 		had, failed := n.Slurm.reserved(ctx, reservations[n.Name+fault])

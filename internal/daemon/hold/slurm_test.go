@@ -226,13 +226,21 @@ func TestOnlyALastingFaultOfAGovernedNodeReservesIt(t *testing.T) {
 func TestANodeThatSlurmHasSwitchedOffIsNotReservedForItsSilence(t *testing.T) {
 	for _, state := range []string{"idle~", "idle%", "mix#"} {
 		r := newNodesRig(t)
-		r.answers["sinfo"] = fmt.Sprintf("n1|n1|none|%s|batch\nn2|n2|none|%[1]s|batch\nn3|host3|none|%[1]s|batch\nn4|n4|none|idle|batch\n", state)
+		r.answers["sinfo"] = fmt.Sprintf("n1|n1|none|%s|batch\nn2|n2|none|idle|batch\nn3|host3|none|%[1]s|batch\nn4|n4|none|idle|batch\n", state)
 		r.answers["reservations"] = "ReservationName=splay-silent-agent Nodes=n1 State=ACTIVE\nReservationName=splay-bad-accelerator Nodes=n3 State=ACTIVE\n"
-		r.silence(0, 1, 2, 3)
+		r.silence(0, 2, 3)
 		r.nodes[2].OutOfService = []uint32{5}
 		r.after(0, "delete ReservationName=splay-silent-agent")
 		r.after(steadyFor, "update ReservationName=splay-silent-agent Nodes=n4")
 	}
+}
+
+func TestNodesThatAreSwitchedOffHideNoFailureOfSplay(t *testing.T) {
+	r := newNodesRig(t)
+	r.answers["sinfo"] = "n1|n1|none|idle|batch\nn2|n2|none|idle|batch\nn3|host3|none|idle~|batch\nn4|n4|none|idle~|batch\n"
+	r.silence(0, 1, 2, 3)
+	r.after(0, "")
+	r.after(time.Minute, "")
 }
 
 func TestJobsGetTheirTimeBackWhileARestoreHoldsThePower(t *testing.T) {
