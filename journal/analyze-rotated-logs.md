@@ -4,10 +4,12 @@
 
 **Cause.** Each file was taken for a node of its own. A GPU with no readings counts at its mean draw, so every file added its node's draw for the whole time, and its jobs' swings to U.
 
-**Fix.** A file that has the same GPUs as another, and begins within a minute after that one ends, is joined to it, and a note says so. Nodes often rotate at the same time, so among files that follow about as closely, the one whose name is most alike is taken. A wrong pairing would mix two nodes' rhythms, but leave the summed draw right.
+**Fix.** A file that has the same GPUs as another, and begins within a minute after that one ends, is joined to it, and a note says so. Nodes often rotate at the same time, so the one whose name is most alike is taken, unless a short file lies between. At first the gap was compared before the names, and another tester (a model) showed that this paired every node wrongly when logging paused for 8 s. A wrong pairing would mix two nodes' rhythms, but leave the summed draw right.
 
 **Not chosen.** Counting a GPU with no readings as 0 would make the end of every log a swing. Joining across any gap would hide a node whose clock or time zone is wrong, which the command warns of.
 
 **Cost.** Two different nodes whose logs happen to follow each other within a minute are taken for one, unless the logs name their hosts.
 
-**Test.** `TestRotatedLogsShowWhatTheWholeOnesDo` in `analyze`.
+**Still open.** Files that overlap by more than a second, and a file that is shorter than one, still count as nodes of their own.
+
+**Tests.** `TestRotatedLogsShowWhatTheWholeOnesDo`, `TestRotatedLogsArePairedByTheirNames` and, expected to fail, `TestRotatedLogsThatOverlapAreOneNodes` in `analyze`.

@@ -34,10 +34,15 @@ func joinRotated(sources []Source) (joined []Source) {
 			}
 		}
 	}
-	// A short file is not passed over for the one after it, so gaps are compared first, but only coarsely.
-	slices.SortStableFunc(links, func(a, b link) int {
-		return cmp.Or(cmp.Compare(a.gap/leastBreak, b.gap/leastBreak), cmp.Compare(b.alike, a.alike), cmp.Compare(a.gap, b.gap))
-	})
+	slices.SortStableFunc(links, func(a, b link) int { return cmp.Or(cmp.Compare(b.alike, a.alike), cmp.Compare(a.gap, b.gap)) })
+	// A short file is not passed over for the one after it, though that one's name may be more alike.
+	matched, soonest := make([]bool, len(sources)), slices.Repeat([]time.Duration{math.MaxInt64}, len(sources))
+	for _, l := range links {
+		if !matched[l.after] {
+			matched[l.after], soonest[l.before] = true, min(soonest[l.before], lasts[l.after])
+		}
+	}
+	links = slices.DeleteFunc(links, func(l link) bool { return soonest[l.before] < min(firsts[l.after]+time.Second, lasts[l.after]) })
 	next, continues := map[int]int{}, make([]bool, len(sources))
 	for _, l := range links {
 		if _, taken := next[l.before]; !taken && !continues[l.after] {
@@ -76,10 +81,10 @@ func (s Source) hasGPUsOf(other Source) bool {
 		!slices.ContainsFunc(other.GPUs, func(gpu smilog.GPU) bool { return s.find(gpu) < 0 })
 }
 
-// likeness counts the bytes that two names share at their start and at their end.
+// likeness scores the bytes that two names share at their start, where the node's name usually is, and after that those at their end.
 func likeness(a, b string) (shared int) {
 	for ; a != "" && b != "" && a[0] == b[0]; a, b = a[1:], b[1:] {
-		shared++
+		shared += 1 << 16
 	}
 	for ; a != "" && b != "" && a[len(a)-1] == b[len(b)-1]; a, b = a[:len(a)-1], b[:len(b)-1] {
 		shared++

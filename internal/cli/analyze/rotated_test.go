@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"splay/internal/cli/smilog"
+	"splay/test/openbug"
 )
 
 func TestRotatedLogsShowWhatTheWholeOnesDo(t *testing.T) {
@@ -40,4 +41,36 @@ func TestRotatedLogsShowWhatTheWholeOnesDo(t *testing.T) {
 			}
 		}
 	}
+}
+
+// logFile returns a node's log from one time to another.
+func logFile(t *testing.T, name string, from, to float64) Source {
+	t.Helper()
+	log, err := smilog.Read(strings.NewReader(header+rows("", 0, 2, from, to, pulses(2, 0.7, 0, 650, 150))), smilog.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Source{name, log}
+}
+
+func TestRotatedLogsArePairedByTheirNames(t *testing.T) {
+	var sources []Source
+	for node := range 8 {
+		began := 2 * float64(node)
+		sources = append(sources,
+			logFile(t, fmt.Sprintf("node%d-1200.csv", node), began, began+52),
+			logFile(t, fmt.Sprintf("node%d-1259.csv", node), began+60, began+70),
+			logFile(t, fmt.Sprintf("node%d-1300.csv", node), began+78, began+130))
+	}
+	joined := joinRotated(sources)
+	for _, s := range joined {
+		if notes := strings.Join(s.Notes, "\n"); len(joined) != 8 || strings.Count(notes, s.Name[:len("node0")]) != 2 {
+			t.Errorf("%s, one of %d, has the notes\n%s", s.Name, len(joined), notes)
+		}
+	}
+}
+
+func TestRotatedLogsThatOverlapAreOneNodes(t *testing.T) {
+	joined := joinRotated([]Source{logFile(t, "node1.csv.1", 0, 92), logFile(t, "node1.csv", 90, 180)})
+	openbug.Expect(t, "rotated logs that overlap count twice", len(joined) == 2, "they are taken for two nodes")
 }
