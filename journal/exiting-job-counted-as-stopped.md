@@ -13,3 +13,7 @@
 **Tests.** `TestACommandThatIsStillExitingWhenItIsStoppedKeepsItsResult` in `runner`. `TestACommandThatExitsAsItIsToldToStopKeepsItsResult` called a function that no longer makes this decision, and now runs a real supervisor.
 
 The tester's two cases pass on real processes. In 400 more preemptions of tiny jobs on busy cores, 149 jobs ended with no signal, and none of them ran again. The other 251 each took the signal, 5 of them between their last write and their exit.
+
+## A command with only short threads was taken for ended
+
+Another independent tester (a model) preempted a command whose main thread had left, and whose work passed from one short thread to the next. In 33 of 400 preemptions it was recorded as done, with its work unfinished. Each listed thread had gone by the time that it was looked at, and counted as ending. The supervisor now also reads the kernel's count of threads, which is exact, and needs that many to be ending both before and after. If it cannot tell, the command counts as stopped. The test is `TestACommandWhoseThreadsComeAndGoIsNotExiting`.

@@ -67,3 +67,16 @@ func stopAfterExit(t *testing.T, left int, pick func(command, thread int) int) {
 	collect()
 	r.expectEnd(wire.TaskDone, 0)
 }
+
+func TestACommandWhoseThreadsComeAndGoIsNotExiting(t *testing.T) {
+	// The first thread has left, and each other one has gone by the time that it is looked at.
+	look := func(thread int) threadState { return map[int]threadState{1: threadEnding}[thread] }
+	latest := 1
+	list := func() []int { latest++; return []int{1, latest} }
+	if allEnding(list, func() int { return 2 }, look) {
+		t.Error("it counts as exiting, though it always has another thread")
+	}
+	if !allEnding(list, func() int { return 1 }, look) {
+		t.Error("it does not count as exiting, though the others have all gone")
+	}
+}

@@ -135,20 +135,62 @@ func running(pid int) bool {
 // exiting reports whether a process will run no more of its program. The kernel
 // may take seconds to free its memory or to dump it, and no signal reaches it meanwhile.
 func exiting(pid int) bool {
-	over := func() bool { return !slices.ContainsFunc(numbered(fmt.Sprintf("/proc/%d/task", pid)), goesOn) }
-	// One pass misses a thread that begins meanwhile, or that takes the first one's id in an exec.
-	return !goesOn(pid) && over() && over()
+	list := func() []int { return numbered(fmt.Sprintf("/proc/%d/task", pid)) }
+	return allEnding(list, func() int { return threadCount(pid) }, lookAt)
 }
 
-// goesOn reports whether a thread is neither ending nor has been killed, as all the others are when one ends its process.
-func goesOn(thread int) bool {
+// allEnding reports whether a process's threads were all ending at one instant. A list misses threads that
+// come and go, but their count is exact. So as many must be seen to be ending both before and after they are counted.
+func allEnding(list func() []int, count func() int, look func(thread int) threadState) bool {
+	const tries = 100
+	for range tries {
+		threads, goesOn := list(), false
+		keepEnding := func() {
+			threads = slices.DeleteFunc(threads, func(thread int) bool {
+				state := look(thread)
+				goesOn = goesOn || state == threadLive
+				return state != threadEnding
+			})
+		}
+		if keepEnding(); goesOn {
+			return false
+		}
+		counted := count()
+		if keepEnding(); !goesOn && len(threads) >= counted {
+			return true
+		}
+	}
+	return false
+}
+
+// threadCount returns how many threads a process has, or 0 if it has gone.
+func threadCount(pid int) (count int) {
+	const field = 17
+	if fields := status(pid); len(fields) > field {
+		count, _ = strconv.Atoi(string(fields[field]))
+	}
+	return count
+}
+
+type threadState int
+
+const (
+	threadGone   threadState = iota
+	threadEnding             // or killed, as all the others are when one ends its process
+	threadLive
+)
+
+func lookAt(thread int) threadState {
 	const flagsField, pendingField = 6, 28
 	const ending, killed = 0x4, 0x400 // PF_EXITING and PF_SIGNALED
 	fields := status(thread)
 	if len(fields) <= pendingField {
-		return false
+		return threadGone
 	}
 	flags, _ := strconv.ParseUint(string(fields[flagsField]), 10, 64)
 	pending, _ := strconv.ParseUint(string(fields[pendingField]), 10, 64)
-	return flags&(ending|killed) == 0 && pending&(1<<(unix.SIGKILL-1)) == 0
+	if flags&(ending|killed) == 0 && pending&(1<<(unix.SIGKILL-1)) == 0 {
+		return threadLive
+	}
+	return threadEnding
 }
