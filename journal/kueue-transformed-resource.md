@@ -8,4 +8,4 @@ An independent tester (a model) set Kueue to replace `nvidia.com/gpu` with credi
 
 **Test.** `TestAcceleratorsThatKueueCountsUnderAnotherNameAreHeld`.
 
-**Later.** The check now reads the LimitRanges too, and gives each container that names no accelerators its namespace's largest default. `TestDefaultAcceleratorsThatKueueCountsUnderAnotherNameAreHeld` shows it. With a real Kueue that excluded the resource, a Job of 24 default accelerators waited under a cap that powered 17, and started once that was raised. The cost is a new right in `admit.yaml`, without which the check does not start. A default that is added later also counts against the workloads that run already.
+**Later.** The check now reads the LimitRanges too, and gives each container that names no accelerators its namespace's largest default. `TestDefaultAcceleratorsThatKueueCountsUnderAnotherNameAreHeld` shows it. With a real Kueue that excluded the resource, a Job of 24 default accelerators waited under a cap that powered 17, and started once that was raised. The cost is a new right in `admit.yaml`, without which the check does not start. A default that was added later also counted against the workloads that ran already, which was [mended in turn](kueue-later-default.md).

@@ -101,7 +101,13 @@ func (c *Controller) Update(ctx context.Context, now time.Time, room *pb.GetRoom
 		byNamespace[r.Namespace] = append(byNamespace[r.Namespace], r)
 	}
 	for _, w := range workloads {
-		w.takeDefaults(c.Resource, byNamespace[w.Namespace])
+		each := defaultOf(c.Resource, byNamespace[w.Namespace])
+		if check := w.check(names); check >= 0 && w.is("Admitted") && w.holdsQuota() { // a later default does not reach its pods
+			if _, err := fmt.Sscanf(w.Status.Checks[check].Message, fitsWithDefault, &each); err != nil {
+				each = 0
+			}
+		}
+		w.takeDefault(c.Resource, each)
 	}
 	all, admitted := c.sort(now, workloads, names), 0
 	for _, w := range all.admitted {
@@ -235,6 +241,8 @@ func (c *Controller) own(room *pb.GetRoomResponse, workloads []*workload, admitt
 const (
 	// fits is the message of a pass.
 	fits = "the caps can power it"
+	// fitsWithDefault is that of a pass which counted a LimitRange's default. It is read back, so its words must stay.
+	fitsWithDefault = fits + ", with a default of %d for each container"
 	// tooLarge is the message of a workload that may be set aside. It is read back, so its words must stay.
 	tooLarge = "waiting for a higher cap: it needs %d accelerators, and the caps can power %d beside other work"
 )
@@ -264,6 +272,9 @@ func decide(all *sorted, free, whenEmpty int) []verdict {
 			v.why = fits + " now; waiting for its other checks"
 		case room:
 			v.state, v.why, free = ready, fits, free-w.gpus
+			if w.Default > 0 {
+				v.why = fmt.Sprintf(fitsWithDefault, w.Default)
+			}
 		case w.gpus > whenEmpty:
 			v.why = fmt.Sprintf(tooLarge, w.gpus, whenEmpty)
 			if all.smallest <= whenEmpty {

@@ -239,6 +239,26 @@ func TestDefaultAcceleratorsThatKueueCountsUnderAnotherNameAreHeld(t *testing.T)
 	r.wantPassed(2, "a")
 }
 
+func TestAnAdmittedWorkloadKeepsTheDefaultThatItWasPassedWith(t *testing.T) {
+	spec := strings.Replace(asks(1), `"limits": {"nvidia.com/gpu": "1"}`, "", 1)
+	const limits = `{"kind": "LimitRange", "metadata": {"name": "gpus"}, "spec": {"limits": [{"type": "Container", "default": {"nvidia.com/gpu": "%d"}}]}}`
+	for _, c := range []struct{ then, now int }{{0, 4}, {2, 4}, {2, 0}} {
+		r := newRig(t)
+		r.add(r.ranges, fmt.Sprintf(limits, c.then))
+		r.workload("a", 0, 0, pending, "", `"priority"`, spec)
+		r.wantPassed(8, "a")
+		_, message, _ := strings.Cut(r.patches[len(r.patches)-1], `"message":"`)
+		message, _, _ = strings.Cut(message, `"`)
+
+		r.add(r.ranges, fmt.Sprintf(limits, c.now))
+		r.workload("a", 0, 0, ready, "Admitted", `"priority"`, spec, `"resourceVersion": "1"`, `"resourceVersion": "2"`,
+			`"name": "splay"`, fmt.Sprintf(`"name": "splay", "message": %q`, message))
+		r.workload("b", 0, 8, pending, "")
+		r.wantPassed(uint32(7 + c.then))
+		r.wantPassed(uint32(8+c.then), "b")
+	}
+}
+
 func TestAWorkloadThatWasAdmittedInPartReturnsWhenThatPartFits(t *testing.T) {
 	r := newRig(t)
 	noQuota, partial := []string{"QuotaReserved", "Requeued", "podSetAssignments", "none"}, strings.Replace(asks(4), `"count": 2`, `"count": 6, "minCount": 2`, 1)

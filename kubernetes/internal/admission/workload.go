@@ -7,6 +7,7 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/api/meta"
+	quantity "k8s.io/apimachinery/pkg/api/resource"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 
@@ -59,6 +60,8 @@ type workload struct {
 			At    metav1.Time `json:"requeueAt"`
 		} `json:"requeueState"`
 	} `json:"status"`
+	// Default is what takeDefault gave any of its containers.
+	Default int `json:"-"`
 }
 
 type podSetSpec struct {
@@ -142,24 +145,28 @@ func (w *workload) left(podSet string, most int) int {
 	return most
 }
 
-// takeDefaults gives each container that does not name the resource what its namespace's LimitRanges would.
+// defaultOf returns how much of a resource a namespace's LimitRanges give a container.
 // Kubernetes does not say which of several counts, so the largest does.
-func (w *workload) takeDefaults(resource corev1.ResourceName, ranges []*corev1.LimitRange) {
-	var most container
+func defaultOf(resource corev1.ResourceName, ranges []*corev1.LimitRange) (most int) {
 	for _, r := range ranges {
 		for _, item := range r.Spec.Limits {
-			given := container{Resources: corev1.ResourceRequirements{Limits: item.Default, Requests: item.DefaultRequest}}
-			if item.Type == corev1.LimitTypeContainer && given.asks(resource) > most.asks(resource) {
-				most = given
+			if item.Type == corev1.LimitTypeContainer {
+				most = max(most, container{Resources: corev1.ResourceRequirements{Limits: item.Default, Requests: item.DefaultRequest}}.asks(resource))
 			}
 		}
 	}
+	return most
+}
+
+// takeDefault gives each container that does not name the resource so much of it.
+func (w *workload) takeDefault(resource corev1.ResourceName, each int) {
 	for _, set := range w.Spec.PodSets {
 		for _, containers := range [][]container{set.Template.Spec.InitContainers, set.Template.Spec.Containers} {
 			for i, c := range containers {
 				_, limited := c.Resources.Limits[resource]
 				if _, requested := c.Resources.Requests[resource]; !limited && !requested {
-					containers[i].Resources = most.Resources
+					containers[i].Resources.Limits = corev1.ResourceList{resource: *quantity.NewQuantity(int64(each), quantity.DecimalSI)}
+					w.Default = each
 				}
 			}
 		}
