@@ -259,8 +259,9 @@ local function set_licences(job, list, count)
 end
 
 -- These words in a job's AdminComment stand for what its record does not show. MAY_SHRINK marks a job on a fixed number
--- of nodes that would fit on fewer, and WHOLE one that takes its nodes whole. The number after NODES is how many its tasks need.
-local MAY_SHRINK, WHOLE, NODES = "splay-may-shrink", "splay-whole-nodes", "splay-nodes="
+-- of nodes that would fit on fewer, and WHOLE one that takes its nodes whole. The number after NODES is how many its tasks need,
+-- and that after TASKS is how many those are.
+local MAY_SHRINK, WHOLE, NODES, TASKS = "splay-may-shrink", "splay-whole-nodes", "splay-nodes=", "splay-tasks="
 
 local function mark(job, word) job.admin_comment = job.admin_comment and job.admin_comment .. " " .. word or word end
 
@@ -271,13 +272,14 @@ local function add_splay_licences(job, partitions)
 	-- A plugin is not told of --overcommit, but the commands then ask for fewer processors than tasks.
 	local count = most_gpus(job, partitions, given(job.min_cpus) or processors(job))
 	set_licences(job, job.licenses, count)
-	if count == 0 then
-		return
-	end
-	if (given(job.min_nodes) or 1) > 1 and job.min_nodes == job.max_nodes
+	if count > 0 and (given(job.min_nodes) or 1) > 1 and job.min_nodes == job.max_nodes
 		and not (given(job.num_tasks) or given(job.ntasks_per_node) or job.tres_per_job or job.req_nodes) then
 		mark(job, MAY_SHRINK)
 	end
+	if count > 0 and (given(job.num_tasks) or 1) > 1 and not given(job.max_nodes) then
+		mark(job, string.format("%s%d", TASKS, job.num_tasks))
+	end
+	-- A job with no accelerators has these two as well, since a change may give it some.
 	if job.shared == slurm.JOB_SHARED_NONE then
 		mark(job, WHOLE)
 	end
@@ -354,6 +356,13 @@ local function update_splay_licences(change, job, partitions)
 			hidden = math.min(hidden, math.max(widest * on_node, given(after.max_nodes) and 0 or had))
 		end
 		count = math.max(count, hidden)
+	end
+	-- Fewer tasks on each node spread the job over more nodes.
+	local submitted = tonumber(marked(job, TASKS) or "")
+	if submitted and after.ntasks_per_node and not given(change.num_tasks) then
+		local cpus = processors(after)
+		after.num_tasks = submitted
+		count = math.max(count, (most_gpus(after, partitions, cpus)))
 	end
 	set_licences(change, change.licenses or job.licenses, count)
 end

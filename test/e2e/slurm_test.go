@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -241,8 +242,13 @@ NodeName=n[2-4] NodeHostname=localhost NodeAddr=127.0.0.1 Port=[7002-7004] CPUs=
 
 // licencesOf returns those of a held job of 8 accelerators on each node, after a change to it, if any.
 func (s slurmSite) licencesOf(options, change string) string {
-	job := strings.TrimSpace(s.tool("sbatch --parsable --hold --wrap true --gres gpu:8 " + options))
-	if change != "" {
+	return s.licencesAfter("--gres gpu:8 "+options, change)
+}
+
+// licencesAfter returns those of a held job after some changes, which are made one by one.
+func (s slurmSite) licencesAfter(options, changes string) string {
+	job := strings.TrimSpace(s.tool("sbatch --parsable --hold --wrap true " + options))
+	for change := range strings.FieldsSeq(changes) {
 		s.tool("scontrol update JobId=" + job + " " + change)
 	}
 	return strings.TrimSpace(s.tool("squeue --noheader --format %W --jobs " + job))
@@ -311,6 +317,40 @@ func TestSlurmsJobThatAsksForFewerAcceleratorsGivesUpItsLicences(t *testing.T) {
 			t.Errorf("%s: %s, want %s", options, got, want)
 		}
 	}
+}
+
+func TestSlurmsJobThatAChangeSpreadsOrGivesAcceleratorsHasTheirLicences(t *testing.T) {
+	nvmltest.Install(t)
+	s := newSlurmSite(t, 4, 20_000, "PartitionName=urgent", `NodeName=c1 NodeHostname=localhost NodeAddr=127.0.0.1 Port=7009 CPUs=16 State=FUTURE
+PartitionName=cpu Nodes=c1
+PartitionName=urgent`)
+	const inPairs = "--ntasks 4 --ntasks-per-node 2 --gres gpu:8"
+	for _, c := range []struct {
+		options, changes string
+		least, most      int
+	}{
+		{inPairs, "TasksPerNode=1", 32, 32},
+		{inPairs, "TasksPerNode=1 Gres=gpu:4", 16, 32}, // a job that shrinks may keep its licences
+		{"--ntasks 2 --cpus-per-task 4 --gres gpu:8", "TasksPerNode=1", 16, 16},
+		{"--ntasks 3 --ntasks-per-node 1", "Gres=gpu:8", 24, 24},
+		{"--ntasks 3 --ntasks-per-node 1", "TasksPerNode=2", 0, 0},
+		{"--partition cpu --exclusive", "Partition=batch", 8, 8},
+	} {
+		if got := s.countAfter(c.options, c.changes); got < c.least || got > c.most {
+			t.Errorf("%s, then %s: %d licences, want %d to %d", c.options, c.changes, got, c.least, c.most)
+		}
+	}
+}
+
+func (s slurmSite) countAfter(options, changes string) int {
+	count, _ := strconv.Atoi(strings.TrimPrefix(s.licencesAfter(options, changes), "splay:")) // none are shown as a word
+	return count
+}
+
+func TestSlurmsJobThatIsSpreadAndThenGivenAcceleratorsHasTheirLicences(t *testing.T) {
+	nvmltest.Install(t)
+	got := newSlurmSite(t, 4, 20_000).countAfter("--ntasks 4 --ntasks-per-node 2", "TasksPerNode=1 Gres=gpu:8")
+	openbug.Expect(t, "a job's earlier change of its tasks is forgotten at the next", got < 32, "it has %d licences for 32 accelerators", got)
 }
 
 func TestSlurmsJobsOnANodeWithNoModeAreReported(t *testing.T) {
