@@ -8,6 +8,8 @@
 
 **Not chosen.** A report from every node would multiply the telemetry by the size of the gangs, for a figure that is only displayed. The rhythm and the level therefore remain the first node's, which are what the planner acts on, and the schema now says so.
 
+Another tester (a model) saw a dead node's last draw stay in the figure for good. A node whose meter has been silent for 15 s is now left out, as it is of the site's draw.
+
 **Cost.** The leader keeps about 300 bytes for each task. For the first few seconds of a job or of a leader, the other nodes are taken to draw as the first does.
 
 **Test.** `TestAGangsDrawIsThatOfAllItsNodes` in `controller`.

@@ -38,4 +38,10 @@ func TestAGangsDrawIsThatOfAllItsNodes(t *testing.T) {
 		}
 		c.run(time.Second)
 	}
+	c.run(15 * time.Second)
+	now := m.Time(c.now)
+	m.Telemetry(c.now, &wire.Telemetry{From: 1, At: now, Reports: []wire.Report{{Job: id, Size: 16, At: now, Rhythm: cycle, Draw: 70, Trail: 1}}})
+	if draw := m.JobNews(id).Draw; draw != 8*70 {
+		t.Errorf("with its second node long silent, it draws %v", draw)
+	}
 }

@@ -138,7 +138,7 @@ func (l *leader) drawOf(job *state.Job, first *wire.Report) (draw site.Watts) {
 		if node := l.state.Node(piece.Node); node == nil || !node.Holds(job.ID, job.Attempt) {
 			continue
 		}
-		metered, known := l.site.TaskDraw(job.ID, rank, cycle)
+		metered, known := l.site.TaskDraw(first.At, job.ID, rank, cycle)
 		if rank == 0 || !known {
 			metered = site.Watts(piece.Slots.Count()) * first.Draw
 		}

@@ -15,6 +15,8 @@ const (
 	leastApart = time.Second
 	// leastSpan is the time over which a draw is taken, if that much has been heard.
 	leastSpan = 5 * time.Second
+	// unheardAfter is how long a meter may be silent before its node is taken to draw nothing.
+	unheardAfter = 15 * time.Second
 )
 
 // counts are the latest readings of one task's meter, the oldest first. All are of one boot.
@@ -49,13 +51,16 @@ func (s *Site) keepCount(at site.Time, m wire.Meter) {
 
 // TaskDraw returns the recent mean draw of one of a job's tasks, once its meter has been read twice.
 // If the job has a cycle, the mean is over nearly a whole number of them, as far as the readings allow.
-func (s *Site) TaskDraw(id site.JobID, rank int, cycle time.Duration) (draw site.Watts, known bool) {
+func (s *Site) TaskDraw(now site.Time, id site.JobID, rank int, cycle time.Duration) (draw site.Watts, known bool) {
 	j := s.jobs[id]
 	if j == nil || rank >= len(j.counts) || len(j.counts[rank].kept) < 2 {
 		return 0, false
 	}
 	kept := j.counts[rank].kept
 	last := kept[len(kept)-1]
+	if now.Sub(last.at) > unheardAfter {
+		return 0, true
+	}
 	for _, from := range slices.Backward(kept[:len(kept)-1]) {
 		span := last.at.Sub(from.at)
 		draw = site.Watts(float64(last.joules-from.joules) / span.Seconds())
