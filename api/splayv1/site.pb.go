@@ -525,7 +525,7 @@ type Telemetry struct {
 	StallSwingW float64 `protobuf:"fixed64,32,opt,name=stall_swing_w,json=stallSwingW,proto3" json:"stall_swing_w,omitempty"`
 	// What returning and returned_s tell of is a raised cap, and not a start or an outage.
 	CapRaised bool `protobuf:"varint,33,opt,name=cap_raised,json=capRaised,proto3" json:"cap_raised,omitempty"`
-	// The allowances in swing_bound_w: the peak of jobs that ended and were not replaced, changes of
+	// The allowances in swing_bound_w: the draw of jobs that ended and were not replaced, changes of
 	// caps that hold jobs down, and swings of jobs that are not known yet or are as faint as noise.
 	SwingAllowedEndedW  float64 `protobuf:"fixed64,34,opt,name=swing_allowed_ended_w,json=swingAllowedEndedW,proto3" json:"swing_allowed_ended_w,omitempty"`
 	SwingAllowedCapW    float64 `protobuf:"fixed64,35,opt,name=swing_allowed_cap_w,json=swingAllowedCapW,proto3" json:"swing_allowed_cap_w,omitempty"`

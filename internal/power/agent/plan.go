@@ -16,7 +16,7 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	if claim.Need == 0 {
 		claim.Need = a.hw.Peak
 	}
-	claim.Ceiling, claim.Probing = 0, false
+	claim.Ceiling, claim.Probing, claim.Undrawn = 0, false, t.undrawn(&a.hw)
 	limit := claim.ComputeLimit(&a.offer, &a.hw)
 	forecast := t.rhythm.Forecast(now, limit)
 	if t.blind() {

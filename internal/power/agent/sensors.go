@@ -37,6 +37,8 @@ type observed struct {
 	watts      float64    // as in sense.Task
 	replaced   site.Watts // as in sense.Limits
 
+	recent recentHigh // of one accelerator's draw, ballast included
+
 	// busy is 1 if the latest sample was of a job at work, and 0 if of one at rest.
 	busy float64
 
@@ -95,6 +97,7 @@ func (a *Agent) read(now mono.Time, t *task) {
 
 	elapsed := min(now.Sub(t.read), lease.Term).Seconds()
 	t.read, t.next, t.watts = now, t.cards.NextRead(t.rhythm.Next(), s.cards), t.cards.Watts
+	t.recent.add(now, site.Watts(t.drawn()/float64(max(t.Slots.Count(), 1))))
 	t.countEnergy(now, t.cards.Measured, t.cards.Believed)
 	if !t.blind() {
 		t.energy, t.seconds = t.energy+t.cards.Measured*elapsed, t.seconds+elapsed

@@ -79,6 +79,7 @@ func (n *node) vetDemand(into, said *level.Demand) {
 		confine(&c.Worth.Draw, 0, implausible)
 		confine(&c.Worth.Hold, 0, implausible)
 		confine(&c.Short, 0, level.MostExtra+1)
+		confine(&c.Undrawn, 0, hw.Peak)
 		for _, watts := range [...]*site.Watts{&c.Need, &c.Rest, &c.RestDraw, &c.Ceiling, &c.Swing, &c.Hidden, &c.Bend} {
 			confine(watts, 0, implausible*hw.Peak)
 		}

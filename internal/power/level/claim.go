@@ -69,6 +69,9 @@ type Claim struct {
 	Hidden site.Watts
 	// Owes says that the job has a delay to serve, for which it takes a Ceiling whenever it computes and has its turn.
 	Owes bool
+	// Undrawn is the peak, less the most that the task has drawn over idle in the last minute. It is 0 if that is
+	// not known. It is only reported, and no offer depends on it.
+	Undrawn site.Watts
 }
 
 // Worth is what a job gains and costs for each unit of level, around its mean limit.

@@ -153,6 +153,8 @@ type Summary struct {
 	Dip site.Watts
 	// Jobs counts the jobs, each by the part of it that is on this feeder, and ShownJobs those that have shown a swing.
 	Jobs, ShownJobs float64
+	// Undrawn is the part of Running that is the claims' Undrawn.
+	Undrawn site.Watts
 }
 
 // Bound names what holds a feeder's level down.

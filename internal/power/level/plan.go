@@ -240,6 +240,7 @@ func (f *Feeder) summarize(elapsed float64, d decision) {
 		Returning: site.Watts(s.recovering + f.band.credit),
 		Fixed:     site.Watts(s.fixed + s.unleased),
 		Running:   site.Watts(s.running),
+		Undrawn:   site.Watts(s.undrawn),
 		Swings:    site.Watts(s.swings),
 		Squares:   s.squares, Spans: s.spans, StartSquares: s.startSquares(f.steering.Shown),
 		Jobs: s.jobs, ShownJobs: s.shownJobs,

@@ -31,6 +31,7 @@ type fleet struct {
 	idle       capacity // of those that have no job and can burn ballast
 	running    float64  // the summed peak of those that have a job
 	recovering float64  // the part of running on nodes that lately had no lease
+	undrawn    float64  // as in Summary
 	limits     float64  // the sum of the jobs' compute limits
 
 	lead, sensing, averaging, writing time.Duration // sums over the nodes
@@ -132,6 +133,7 @@ func (f *fleet) addSizes(b *bid) {
 	n := float64(b.Accelerators)
 	seen, span, size := float64(b.Swing), float64(b.hw.Peak-b.hw.Floor), n*float64(b.Size)
 	f.limits += n * float64(b.limit)
+	f.undrawn += n * float64(b.Undrawn)
 	f.swings += n * seen
 	f.squares += size * seen * seen
 	f.spans += size * span * span

@@ -4,18 +4,51 @@ import (
 	"testing"
 	"time"
 
-	"splay/test/openbug"
+	"splay/internal/base/site"
+	"splay/internal/power/level"
+	"splay/internal/power/wire"
 )
 
+// tell samples a site of one node at a second, and returns the allowance for jobs that ended.
+func tell(s *Site, second int, draw, peak, undrawn site.Watts) site.Watts {
+	at := epoch.Add(time.Duration(second) * time.Second)
+	s.Record(at, &wire.Telemetry{At: at, Nodes: 1, Draw: draw, Level: level.Summary{Running: peak, Undrawn: undrawn}})
+	s.Sample(both[:1], 1, Limits{Swing: 1500})
+	return s.Picture().Allowed.Ended
+}
+
 func TestTheEndOfAJobThatDrewNothingExcusesNoSwing(t *testing.T) {
-	history := []Sample{
-		{At: epoch, Nodes: 1, Draw: 55_000, load: load{peak: 80_000}},
-		{At: epoch.Add(time.Second), Nodes: 1, Draw: 50_000, load: load{peak: 80_000}},
-		{At: epoch.Add(2 * time.Second), Nodes: 1, Draw: 50_000, load: load{peak: 74_000}},
+	s := New()
+	tell(s, 0, 55_000, 80_000, 20_000)
+	tell(s, 1, 50_000, 80_000, 20_000)
+	if allowed := tell(s, 2, 50_000, 74_000, 14_000); allowed != 0 || s.Picture().Swing != 5000 {
+		t.Errorf("%v is allowed of a swing of %v", allowed, s.Picture().Swing)
 	}
-	got, _, allowed := swing(history, 1500)
-	if got != 5000 {
-		t.Fatalf("the swing is %v", got)
+}
+
+func TestJobsThatEndAreAllowedTheirDraw(t *testing.T) {
+	for name, c := range map[string]struct {
+		undrawn [3]site.Watts // before anything happens, and then before and after a peak of 6 kW ends
+		want    site.Watts
+	}{
+		"it drew 4 kW":                 {[3]site.Watts{20_000, 20_000, 18_000}, 4000},
+		"others had come to draw less": {[3]site.Watts{20_000, 30_000, 28_000}, 4000},
+		"others had come to draw more": {[3]site.Watts{30_000, 20_000, 18_000}, 4000},
+		"its node does not say":        {[3]site.Watts{20_000, 20_000, 20_000}, 6000},
+		"no allocator says":            {want: 6000},
+	} {
+		s, during, after := New(), New(), New()
+		tell(s, 0, 50_000, 80_000, c.undrawn[0])
+		tell(s, 1, 50_000, 80_000, c.undrawn[1])
+		during.Inherit(s.Minute())
+		if got := tell(s, 2, 46_000, 74_000, c.undrawn[2]); got != c.want {
+			t.Errorf("%s: %v is allowed, want %v", name, got, c.want)
+		}
+		after.Inherit(s.Minute())
+		for when, next := range map[string]*Site{"during": during, "after": after} {
+			if got := tell(next, 3, 46_000, 74_000, c.undrawn[2]); got != c.want {
+				t.Errorf("%s: %v is allowed with an election %s the end, want %v", name, got, when, c.want)
+			}
+		}
 	}
-	openbug.Expect(t, "jobs that end are allowed their peaks, not their draw", allowed.Ended > 0, "%v is allowed for them", allowed.Ended)
 }

@@ -112,7 +112,7 @@ func (f *feeder) sum() Feeder {
 		sum.Returning += w.plan.Returning
 		sum.Ballast += w.plan.Ballast
 		sum.Relief += w.plan.Relief
-		sum.load = sum.load.plus(load{w.plan.Running, w.plan.Squares, w.plan.Spans, w.plan.StartSquares})
+		sum.load = sum.load.plus(load{w.plan.Running, w.plan.Undrawn, w.plan.Squares, w.plan.Spans, w.plan.StartSquares})
 	}
 	return sum
 }

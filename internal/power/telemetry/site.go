@@ -58,6 +58,7 @@ type Sample struct {
 
 	replaced  site.Watts // as in Limits
 	capsMoved site.Watts // since the sample before
+	ended     site.Watts // the draw of the jobs that have, since the sample before
 	load      load
 	started   bool    // a job has, since the sample before
 	joules    float64 // drawn over the cap up to At, less what has since been left unused under it
@@ -163,7 +164,10 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 	for len(s.history) > 0 && sample.At.Sub(s.history[0].At) > History {
 		s.history = s.history[1:]
 	}
-	sample.capsMoved, sample.joules = s.capsMoved(&limits), s.joulesAt(&sample)
+	sample.capsMoved = s.capsMoved(&limits)
+	if before := s.latest(); before != nil {
+		sample.joules, sample.ended = sample.joulesSince(before), sample.load.endedSince(before.load)
+	}
 	s.history, s.started, s.limits = append(s.history, sample), false, limits
 	last := &s.history[len(s.history)-1]
 	last.Swing, last.SwingBudget, s.allowed = swing(s.window(), limits.Swing)
@@ -171,21 +175,28 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 	return *last, true
 }
 
-// joulesAt carries the energy over the cap on to a new sample, from the one before or from a recent leader's last.
-func (s *Site) joulesAt(sample *Sample) float64 {
+// latest returns the last sample, or else a recent leader's last, or nil.
+func (s *Site) latest() *Sample {
 	before := s.history
 	if len(before) == 0 {
 		before = s.earlier
 	}
-	if len(before) == 0 || sample.Cap == 0 {
+	if len(before) == 0 {
+		return nil
+	}
+	return &before[len(before)-1]
+}
+
+// joulesSince carries the energy over the cap on to a new sample from the one before.
+func (s *Sample) joulesSince(last *Sample) float64 {
+	if s.Cap == 0 {
 		return 0
 	}
-	last := &before[len(before)-1]
-	gap := max(sample.At.Sub(last.At), 0)
+	gap := max(s.At.Sub(last.At), 0)
 	if gap > SwingWindow { // the nodes have most likely been at their floors
 		return 0
 	}
-	return max(last.joules+float64(sample.Draw-sample.Cap)*min(gap, longestBridge).Seconds(), 0)
+	return max(last.joules+float64(s.Draw-s.Cap)*min(gap, longestBridge).Seconds(), 0)
 }
 
 // History returns the samples, the oldest first. The caller must not change them.

@@ -37,7 +37,7 @@ type FeederLimits struct{ Cap, Floors site.Watts }
 
 // Allowances are what the swing's bound adds to its budget.
 type Allowances struct {
-	// Ended is the deepest fall in the jobs' summed peak that ballast was not to replace.
+	// Ended is what the jobs that ended drew over idle, up to the deepest fall in the jobs' summed peak that ballast was not to replace.
 	Ended site.Watts
 	// Cap is how far caps have moved where they hold jobs down.
 	Cap site.Watts
@@ -47,13 +47,22 @@ type Allowances struct {
 
 // load is what the running jobs add up to.
 type load struct {
-	peak site.Watts
+	peak    site.Watts
+	undrawn site.Watts // as in level.Summary
 	// squares, spans and startSquares are as in level.Summary.
 	squares, spans, startSquares float64
 }
 
 func (a load) plus(b load) load {
-	return load{a.peak + b.peak, a.squares + b.squares, a.spans + b.spans, a.startSquares + b.startSquares}
+	return load{a.peak + b.peak, a.undrawn + b.undrawn, a.squares + b.squares, a.spans + b.spans, a.startSquares + b.startSquares}
+}
+
+// endedSince returns the draw of the jobs that have ended. Jobs that only draw less leave the peak as it was, and do not count.
+func (a load) endedSince(before load) site.Watts {
+	if a.peak >= before.peak {
+		return 0
+	}
+	return max((before.peak-before.undrawn)-(a.peak-a.undrawn), 0)
 }
 
 // capsMoved returns how far the caps have moved since the last sample, as far as the jobs can tell.
@@ -86,7 +95,7 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 	}
 	var groups []extremes
 	var squares, startSquares, noise float64
-	var high site.Watts
+	var high, ended site.Watts
 	started, until := false, last.At
 	for _, s := range slices.Backward(history) {
 		age := last.At.Sub(s.At)
@@ -112,7 +121,11 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 		swing, high, started = max(swing, e.high-e.low), max(high, s.Draw), started || s.started
 		squares, startSquares = max(squares, s.load.squares), max(startSquares, s.load.startSquares)
 		noise = max(noise, noiseShare*noiseShare*s.load.spans)
-		allowed.Ended = max(allowed.Ended, s.load.peak-e.leastPeak)
+		fall := s.load.peak - e.leastPeak
+		if s.load.undrawn > 0 { // or else nothing is known of the jobs but their peak
+			fall = min(fall, ended)
+		}
+		allowed.Ended, ended = max(allowed.Ended, fall), ended+s.ended
 	}
 	if started {
 		noise = max(noise, startSquares)
@@ -147,7 +160,10 @@ func (s *Site) Minute() (minute []wire.Second) {
 		}
 		m := &minute[len(minute)-1]
 		m.Nodes, m.Low, m.High = sample.Nodes, min(m.Low, sample.Draw), max(m.High, sample.Draw)
-		m.Peak, m.Replaced, m.CapsMoved = max(m.Peak, sample.load.peak), sample.replaced, m.CapsMoved+sample.capsMoved
+		if sample.load.peak >= m.Peak {
+			m.Peak, m.Undrawn = sample.load.peak, sample.load.undrawn
+		}
+		m.Replaced, m.CapsMoved, m.Ended = sample.replaced, m.CapsMoved+sample.capsMoved, m.Ended+sample.ended
 		m.Squares, m.Spans, m.StartSquares = sample.load.squares, sample.load.spans, sample.load.startSquares
 		m.Started, m.Returning = m.Started || sample.started, m.Returning || sample.Returning
 	}
@@ -162,10 +178,10 @@ func (s *Site) Inherit(minute []wire.Second) {
 	for _, m := range minute {
 		low := Sample{
 			At: m.At, Nodes: m.Nodes, Draw: m.Low, Returning: m.Returning,
-			load: load{m.Peak, m.Squares, m.Spans, m.StartSquares}, replaced: m.Replaced, started: m.Started, joules: float64(m.Joules),
+			load: load{m.Peak, m.Undrawn, m.Squares, m.Spans, m.StartSquares}, replaced: m.Replaced, started: m.Started, joules: float64(m.Joules),
 		}
 		high := low
-		high.Draw, high.capsMoved = m.High, m.CapsMoved
+		high.Draw, high.capsMoved, high.ended = m.High, m.CapsMoved, m.Ended
 		s.earlier = append(s.earlier, low, high)
 	}
 }

@@ -42,4 +42,6 @@ type Second struct {
 	Started, Returning bool
 	// Joules is the energy drawn over the cap, less what has since been left unused. Only the latest Second has it.
 	Joules int64
+	// Undrawn is the part of Peak that is as in level.Summary, and Ended is what the jobs that ended had drawn.
+	Undrawn, Ended site.Watts
 }
