@@ -62,7 +62,7 @@ func New(s *state.State) *Admitter {
 		parked: newTree(parking.less), backingOff: newTree(timed.less), ends: newTree(timed.less), victims: newTree(victim.less),
 		losses:   map[site.JobID][]loss{},
 		misfits:  misfits{demands: map[request]wanted{}},
-		suspects: suspects{map[site.NodeID]*streak{}, map[site.NodeID]bool{}, map[site.NodeID]bool{}},
+		suspects: suspects{map[site.NodeID]*streak{}, map[site.NodeID]*streak{}, map[site.NodeID]bool{}, map[site.NodeID]bool{}},
 	}
 	for node := range s.Nodes(0) {
 		a.followNode(node)

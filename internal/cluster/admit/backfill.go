@@ -123,7 +123,7 @@ func (r *round) startAny(jobs []turn, allowed func(entry) bool) {
 			continue
 		}
 		job := r.state.Job(t.id)
-		if its := (sort{t.user, job.Demand(), len(job.FailedOn)+len(r.barred(r.now, job)) > 0}); !noRoom[its] {
+		if its := (sort{t.user, job.Demand(), len(job.FailedOn) > 0}); !noRoom[its] {
 			obstacle := r.start(t.entry)
 			noRoom[its], r.refused = obstacle != none, obstacle == ramp
 		}

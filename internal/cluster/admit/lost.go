@@ -3,40 +3,42 @@ package admit
 import (
 	"math"
 	"slices"
-	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 )
 
 // One lost task says little of a node, which may have been restarted with all the others. So the job prefers
-// other nodes, but does not wait for one. It waits only if a node soon loses it again, and longer each time.
+// other nodes, but does not wait for one, which would give its own to a later job. A node is suspect only
+// once it has lost as many jobs in a row as would set it aside.
 
-// loss is where and when one of a job's attempts first lost a task.
+// loss is where one of a job's attempts first lost a task.
 type loss struct {
 	node    site.NodeID
 	attempt uint32
-	at      site.Time
-	wait    time.Duration // for which the job keeps off the node
 }
 
 // followLoss takes a lost task, and reports whether it was lost soon after its start.
 func (a *Admitter) followLoss(at site.Time, lost state.Loss) (quick bool) {
 	job, earlier := lost.Job, a.losses[lost.Job.ID]
 	if len(earlier) == 0 || earlier[len(earlier)-1].attempt != job.Attempt {
-		latest := loss{node: lost.Node, attempt: job.Attempt, at: at}
-		for _, l := range earlier {
-			if l.node == lost.Node && at.Sub(l.at).Abs() < state.Probation {
-				latest.wait = min(max(firstLossWait, lossWaitGrowth*l.wait), avoidFor)
-			}
-		}
-		a.losses[job.ID] = append(earlier, latest)
+		a.losses[job.ID] = append(earlier, loss{lost.Node, job.Attempt})
 	}
 	quick = lost.Ended.Sub(job.Started) < state.QuickFailure
 	anywhere := slices.ContainsFunc(earlier, func(l loss) bool { return l.node != lost.Node })
 	// The tasks that a node had at one time count as one, since a single restart loses them all.
-	if run := a.suspects.streaks[lost.Node]; quick && !anywhere && (run == nil || job.Started >= run.last) {
-		a.extend(at, job, lost.Node, true)
+	run := a.suspects.losing[lost.Node]
+	if !quick || anywhere || run != nil && job.Started < run.last {
+		return quick
+	}
+	if a.broken(at, run, job, lost.Node) {
+		run = &streak{first: job.Started, confirmed: true}
+		a.suspects.losing[lost.Node] = run
+	}
+	if run.count, run.last, run.job = run.count+1, at, job; run.count >= suspectAfter {
+		a.clear(lost.Node)
+		a.suspects.streaks[lost.Node] = new(*run)
+		a.accuse(lost.Node)
 	}
 	return quick
 }
@@ -45,16 +47,6 @@ func (a *Admitter) followLoss(at site.Time, lost state.Loss) (quick bool) {
 func (a *Admitter) lostOn(job *state.Job) (nodes []site.NodeID) {
 	for _, l := range a.losses[job.ID] {
 		if a.pool.known(l.node) {
-			nodes = append(nodes, l.node)
-		}
-	}
-	return nodes
-}
-
-// barred returns those of them that it still keeps off.
-func (a *Admitter) barred(now site.Time, job *state.Job) (nodes []site.NodeID) {
-	for _, l := range a.losses[job.ID] {
-		if now.Sub(job.Since()).Abs() < l.wait {
 			nodes = append(nodes, l.node)
 		}
 	}

@@ -31,24 +31,38 @@ func TestALostJobPrefersAnotherNode(t *testing.T) {
 	}
 }
 
-func TestAJobWaitsLongerForAnotherNodeEachTimeThatItsOwnLosesIt(t *testing.T) {
+func TestAJobThatIsLostTwiceKeepsItsNodeFromALaterJob(t *testing.T) {
 	r := newRig(t, 2, 8, 1)
-	id := r.submit("u", 0, 8, 0)
-	r.submit("u", 0, 8, 5*time.Minute)
+	id := r.submit("u", 10, 8, 0)
+	r.submit("u", 10, 8, 0)
 	r.tick()
-	bad := r.nodeOf(id)
-	for _, want := range []time.Duration{0, 30 * time.Second, 2 * time.Minute, 150 * time.Second} {
-		r.reportAll(bad, wire.TaskLost)
-		lost := r.now
-		for r.state.Job(id).State == state.Queued {
-			r.tick()
-		}
-		if waited := r.now.Sub(lost); waited.Round(time.Second) != want {
-			t.Errorf("it waited %v, not %v", waited, want)
+	later := r.submit("v", 0, 8, 0)
+	for range 2 {
+		r.run(time.Second, nil)
+		r.reportAll(r.nodeOf(id), wire.TaskLost)
+		if r.tick(); r.state.Job(id).State != state.Running || r.state.Job(later).State != state.Queued {
+			t.Fatalf("it is %v, and the later job %v", r.state.Job(id).State, r.state.Job(later).State)
 		}
 	}
-	if job := r.state.Job(id); job.State != state.Running || r.nodeOf(id) == bad {
-		t.Errorf("once the other node is free it is %+v", job)
+}
+
+func TestOneRestartAndOneUsersFailuresSetNoNodeAside(t *testing.T) {
+	r := newRig(t, 3, 8, 1)
+	id := r.submit("u", 0, 8, 0)
+	r.submit("u", 0, 8, 0)
+	r.run(time.Second, nil)
+	restarted := r.nodeOf(id)
+	r.reportAll(restarted, wire.TaskLost)
+	for range suspectAfter - 1 {
+		r.run(time.Second, nil)
+		broken := r.submit("v", 0, 8, 0)
+		if r.run(time.Second, nil); r.nodeOf(broken) != restarted {
+			t.Fatalf("the job went to node %d", r.nodeOf(broken))
+		}
+		r.reportAll(restarted, wire.TaskFailed)
+	}
+	if r.run(time.Second, nil); r.Aside() > 0 {
+		t.Error("the node is set aside")
 	}
 }
 

@@ -24,7 +24,8 @@ type streak struct {
 // suspects follows the nodes that fail jobs.
 type suspects struct {
 	streaks map[site.NodeID]*streak
-	due     map[site.NodeID]bool // to be set aside
+	losing  map[site.NodeID]*streak // of jobs that were lost, which are no streaks until there are enough
+	due     map[site.NodeID]bool    // to be set aside
 	aside   map[site.NodeID]bool
 }
 
@@ -43,12 +44,15 @@ func (a *Admitter) followAttempt(at site.Time, old, job *state.Job) {
 
 func (a *Admitter) followSuccess(job *state.Job) {
 	s, u := &a.suspects, a.entry(job).user
-	if len(s.streaks) == 0 {
+	if len(s.streaks)+len(s.losing) == 0 {
 		return
 	}
 	for _, piece := range job.Placement {
 		if run := s.streaks[piece.Node]; run != nil && job.Started >= run.first {
 			a.clear(piece.Node)
+		}
+		if run := s.losing[piece.Node]; run != nil && job.Started >= run.first {
+			delete(s.losing, piece.Node)
 		}
 	}
 	for _, id := range slices.Concat(job.FailedOn, slices.Collect(maps.Keys(u.avoid))) {
@@ -73,23 +77,22 @@ func (a *Admitter) clear(id site.NodeID) {
 	delete(a.suspects.due, id)
 }
 
-// extend adds a job to a node's streak. If sure is set, the job is known not to be at fault.
-func (a *Admitter) extend(at site.Time, job *state.Job, id site.NodeID, sure bool) *streak {
+// broken reports whether a job that has just ended on a node cannot continue a streak there.
+func (a *Admitter) broken(at site.Time, run *streak, job *state.Job, id site.NodeID) bool {
+	return run == nil || at.Sub(run.last) > state.Probation || a.outlived(at, job, id, run.first)
+}
+
+func (a *Admitter) followFailure(at site.Time, job *state.Job, id site.NodeID) {
 	s := &a.suspects
 	run := s.streaks[id]
-	if run == nil || at.Sub(run.last) > state.Probation || a.outlived(at, job, id, run.first) {
+	if a.broken(at, run, job, id) {
 		a.clear(id)
 		run = &streak{first: job.Started, job: job}
 		s.streaks[id] = run
 	}
-	run.confirmed = run.confirmed || sure || run.job.User != job.User
+	run.confirmed = run.confirmed || run.job.User != job.User
 	run.count, run.last, run.job = run.count+1, at, job
 	a.accuse(id)
-	return run
-}
-
-func (a *Admitter) followFailure(at site.Time, job *state.Job, id site.NodeID) {
-	s, run := &a.suspects, a.extend(at, job, id, false)
 	if u := a.entry(job).user; run.count >= suspectAfter {
 		maps.DeleteFunc(u.avoid, func(other site.NodeID, until site.Time) bool { return until <= at || s.aside[other] })
 		if u.avoid == nil || len(u.avoid) >= min(a.mostSuspects(), maxAvoided) && u.avoid[id] == 0 {
@@ -137,7 +140,6 @@ func (a *Admitter) mostSuspects() int { return max(1, a.state.Total().Nodes/susp
 
 // avoided returns the nodes that a job keeps off, which are none if it could never run without them.
 func (a *Admitter) avoided(now site.Time, job *state.Job, options []option) (nodes []site.NodeID) {
-	nodes = a.barred(now, job)
 	for id, until := range a.entry(job).user.avoid {
 		if now < until && until.Sub(now) <= 2*avoidFor {
 			nodes = append(nodes, id)

@@ -57,9 +57,6 @@ const (
 	suspectAfter = 3
 	// avoidFor is how long a job keeps off nodes that failed it, or its user's other jobs.
 	avoidFor = 10 * time.Minute
-	// A job that one node has lost twice keeps off it for firstLossWait, and lossWaitGrowth times as long after each further loss, up to avoidFor.
-	firstLossWait  = 30 * time.Second
-	lossWaitGrowth = 4
 	// If over 1/suspectDivisor of the nodes seem bad, the jobs are more likely at fault.
 	suspectDivisor = 3
 	// maxAvoided bounds the nodes that one job is kept off, since each costs time at every placement.
