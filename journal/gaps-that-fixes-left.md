@@ -5,14 +5,6 @@ Several entries end with a case that their fix does not cover. A developer (a mo
 | case | why it is open | test |
 |---|---|---|
 | [Two leaking accounts](no-process-ids.md) | Only a cgroup bounds their sum. | `TestTwoAccountsCannotTakeEveryProcessID` |
-<<<<<<< HEAD
-| [The use of a long rating](paging-a-long-rating.md) | The leader keeps five minutes of the draw, and a longer sum would be lost at each election. | `TestTheSurgeUsedCountsAllOfALongRating` |
-
-Two cases are assumptions, which the promises now state. Nobody can count [a card as failed](start-beside-failed-cards.md) before its failure is known, or know the limits of [a node that has left splay and is silent after a restore](unreported-node-after-a-restore.md).
-=======
-| [Accelerators from a LimitRange](kueue-transformed-resource.md) | The check would have to read every namespace's LimitRanges, with new rights. | `TestDefaultAcceleratorsThatKueueCountsUnderAnotherNameAreHeld` |
-| [An exclusive job with no licence](slurm-exclusive-time-limit.md) | The columns that are read show it as a job of processors alone. | `TestAnExclusiveJobWithNoLicenceGetsItsTimeBack` |
->>>>>>> 4d706c8 (List what stays open about failed accelerators)
 
 ## Two generated sites
 

@@ -13,3 +13,5 @@
 **Cost.** If only a late rank has reported, and the controllers have also restarted, a failure at the first rank's limit can be taken for the cause, and the job retried.
 
 **Test.** `TestAGangsFailureStandsAfterASlowStart`.
+
+An independent checker of changed tests (a model) noticed that the mended test had gained a rank's report, and that its first scenario, in which no rank reports, still fails. That is `TestAGangsFailureStandsAfterASlowStartThatNoRankReports`, which is expected to fail.

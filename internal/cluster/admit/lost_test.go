@@ -7,6 +7,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 // reportAll has a node report each of its tasks so, with a running time of a second.
@@ -64,6 +65,17 @@ func TestOneRestartAndOneUsersFailuresSetNoNodeAside(t *testing.T) {
 	if r.run(time.Second, nil); r.Aside() > 0 {
 		t.Error("the node is set aside")
 	}
+}
+
+func TestAJobOutlastsANodeThatKeepsLosingItOnAFullSite(t *testing.T) {
+	r := newRig(t, 2, 8, 1)
+	id := r.submit("u", 0, 8, 0)
+	r.submit("u", 0, 8, 0)
+	r.tick()
+	bad := r.nodeOf(id)
+	r.run(10*time.Minute, func() { r.reportAll(bad, wire.TaskLost) })
+	job := r.state.Job(id)
+	openbug.Expect(t, "a job uses up its losses on one bad node", job.State == state.Failed, "it has failed: %s", job.Reason)
 }
 
 func TestALostJobRunsOnItsOnlyNode(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 func TestTheTasksReportsDecideTheOutcome(t *testing.T) {
@@ -236,6 +237,17 @@ func TestAFailureAtAPeersLimitIsNotTheCauseThoughTheControllersSkippedTime(t *te
 }
 
 func TestAGangsFailureStandsAfterASlowStart(t *testing.T) {
+	failAfterASlowStart(t, true).want(1, Queued, "code 3")
+}
+
+func TestAGangsFailureStandsAfterASlowStartThatNoRankReports(t *testing.T) {
+	job := failAfterASlowStart(t, false).Job(1)
+	openbug.Expect(t, "a gang's failure after an unreported slow start is taken for its time limit", job.State != Queued,
+		"a rank failed at 10 s of 20 s, and the job is %v: %s", job.State, job.Reason)
+}
+
+// failAfterASlowStart has a rank fail halfway through its gang's time limit, and be heard only after it.
+func failAfterASlowStart(t *testing.T, reported bool) *rig {
 	r := newRig(t, 2)
 	r.start(r.add(Spec{Accelerators: 16, Retries: 1, TimeLimit: 20 * time.Second}), 1, 2)
 	for _, after := range []time.Duration{0, 12 * time.Second} { // the commands are held up, so their claims are repeated
@@ -243,11 +255,13 @@ func TestAGangsFailureStandsAfterASlowStart(t *testing.T) {
 		r.ok(Command{Claim: &Claim{Node: 1, Job: 1, Attempt: 1, Nonce: 7}})
 		r.ok(Command{Claim: &Claim{Node: 2, Job: 1, Attempt: 1, Nonce: 8}})
 	}
-	r.ok(Command{Progress: &Progress{Node: 1, Job: 1, Attempt: 1, Ran: time.Millisecond}})
+	if reported {
+		r.ok(Command{Progress: &Progress{Node: 1, Job: 1, Attempt: 1, Ran: time.Millisecond}})
+	}
 	r.now = r.now.Add(25 * time.Second)
 	r.ok(Command{Ends: []End{
 		{Node: 1, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskOverran, ExitCode: 143, Ago: 5 * time.Second}},
 		{Node: 2, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskFailed, ExitCode: 3, Ago: 15 * time.Second}},
 	}})
-	r.want(1, Queued, "code 3")
+	return r
 }
