@@ -8,6 +8,6 @@
 
 **Fix.** It also asks the controllers of that roster. It does not ask all that it ever knew, since a leftover one would lead it back to the old cluster. An allocator stores nothing, so after a restart its file must still name a controller that exists.
 
-**Cost.** None.
+**Cost.** None. A restore onto only addresses that the allocator never knew leaves it nobody to ask, as it does an agent. The manual's steps for a restore spoke only of the agents, and now have the operator correct the allocators' files too.
 
 **Test.** `TestAnAllocatorServesARestoredClusterThatLacksTheControllersOfItsFile`.

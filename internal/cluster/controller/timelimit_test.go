@@ -213,3 +213,35 @@ func TestAShortTimeLimitLeavesANodeTimeToSayThatItCannotStartATask(t *testing.T)
 		}
 	}
 }
+
+// lossesWithoutAPI returns what one attempt costs a gang whose second node cannot reach the API.
+func lossesWithoutAPI(t *testing.T, limit time.Duration) int {
+	c := newCluster(t, 1, testSite(2))
+	command := submit("", 16)
+	command.Submit.Spec.TimeLimit, command.Submit.Spec.Command = limit, []string{"true"}
+	id := c.do(command).Job
+	c.await(id, state.Running)
+	c.do(state.Command{Claim: &state.Claim{Node: 1, Job: id, Attempt: 1, Nonce: 7}})
+	c.run(35 * time.Second)
+	second := wire.TaskUnfit // which the node says by now, unless it was told to stop
+	if c.leader().State().Job(id).State == state.Stopping {
+		second = wire.TaskUnstarted
+	}
+	c.do(state.Command{Ends: []state.End{
+		{Node: 2, Status: wire.TaskStatus{Job: id, Attempt: 1, State: second}},
+		{Node: 1, Status: wire.TaskStatus{Job: id, Attempt: 1, State: wire.TaskStopped}},
+	}})
+	job := c.leader().State().Job(id)
+	if job.State != state.Queued && job.Attempt != 2 {
+		t.Fatalf("with a limit of %v the gang is %v: %s", limit, job.State, job.Reason)
+	}
+	return job.Losses
+}
+
+func TestAShortGangPaysNothingForANodeThatCannotReachTheAPI(t *testing.T) {
+	if losses := lossesWithoutAPI(t, time.Hour); losses > 0 {
+		t.Fatalf("a long gang was charged %d losses", losses)
+	}
+	losses := lossesWithoutAPI(t, 15*time.Second)
+	openbug.Expect(t, "a short gang pays for a node that cannot reach the API", losses > 0, "it has used %d of its %d losses", losses, state.MaxLosses)
+}

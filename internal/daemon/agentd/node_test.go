@@ -12,6 +12,7 @@ import (
 	"splay/internal/power/guard"
 	"splay/internal/power/lease"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 // steadyNode is a node with one task that draws 1000 W, and a controller that answers at once.
@@ -66,4 +67,10 @@ func TestATaskWithNoProcessLeftIsNotBilledWhileItsEndIsHeldUp(t *testing.T) {
 	if kept := s.keptAfter(30 * time.Second); math.Abs(kept-5000) > 700 {
 		t.Errorf("5 s of 1000 W were counted as %.0f J", kept)
 	}
+}
+
+// The node's Run starts nothing, as when it cannot get the task's command.
+func TestATaskIsNotBilledWhileItsStartIsHeldUp(t *testing.T) {
+	kept := newSteadyNode().keptAfter(25 * time.Second)
+	openbug.Expect(t, "a task is billed before its command begins", kept > 3000, "%.0f J were counted in 25 s with no command", kept)
 }

@@ -8,6 +8,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/power/rhythm"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 func TestJobsOnDeadNodesDoNotStopTheScatteringOfTheRest(t *testing.T) {
@@ -30,4 +31,23 @@ func TestJobsOnDeadNodesDoNotStopTheScatteringOfTheRest(t *testing.T) {
 	if f.Plan(f.now.Add(time.Minute)); !f.View().Loops[2].BackedOff {
 		t.Error("the loop does not say that it has stopped, though no job reports")
 	}
+}
+
+func TestScatteringGoesOnJustAfterANodeDies(t *testing.T) {
+	f := newFleet()
+	f.add(28, 10, 3, 3)
+	if f.run(40); f.View().Loops[2].BackedOff {
+		t.Fatal("the loop has backed off though every job reports")
+	}
+	for id := site.JobID(100); id < 140; id++ {
+		f.Track(id, rhythm.Offset{})
+		f.Report(f.now, 0, &wire.Report{Job: id, Size: 10, At: f.now, Rhythm: rhythm.Model{High: high, Low: low}})
+	}
+	var off time.Duration
+	for range silence / time.Second {
+		if f.run(1); f.View().Loops[2].BackedOff {
+			off += time.Second
+		}
+	}
+	openbug.Expect(t, "scattering backs off soon after a node dies", off > 0, "it was off for %v, though 28 jobs went on reporting", off)
 }

@@ -259,6 +259,21 @@ func TestAnAdmittedWorkloadKeepsTheDefaultThatItWasPassedWith(t *testing.T) {
 	}
 }
 
+// The first workload was passed with a default of 1. Its pod is yet to be made, and will have 4.
+func TestPodsThatAreMadeAfterADefaultHasRisenAreCounted(t *testing.T) {
+	r := newRig(t)
+	r.add(r.ranges, `{"kind": "LimitRange", "metadata": {"name": "gpus"}, "spec": {"limits": [{"type": "Container", "default": {"nvidia.com/gpu": "4"}}]}}`)
+	r.workload("a", 0, 0, ready, "Admitted", `"priority"`, strings.Replace(asks(1), `"limits": {"nvidia.com/gpu": "1"}`, "", 1),
+		`"name": "splay"`, fmt.Sprintf(`"name": "splay", "message": %q`, fmt.Sprintf(fitsWithDefault, 1)),
+		`"conditions": [`, `"conditions": [{"type": "PodsReady", "status": "False"}, `)
+	r.workload("b", 0, 8, pending, "")
+	r.wantPassed(8)
+	if err := r.Update(t.Context(), time.Now(), &pb.GetRoomResponse{Gpus: 64, PowerableGpus: 9}); err != nil {
+		t.Fatal(err)
+	}
+	openbug.Expect(t, "Kueue's pods that are made after a default has risen count too little", len(r.passes) > 0, "12 accelerators were passed with power for 9")
+}
+
 func TestAWorkloadThatWasAdmittedInPartReturnsWhenThatPartFits(t *testing.T) {
 	r := newRig(t)
 	noQuota, partial := []string{"QuotaReserved", "Requeued", "podSetAssignments", "none"}, strings.Replace(asks(4), `"count": 2`, `"count": 6, "minCount": 2`, 1)
