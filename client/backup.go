@@ -98,10 +98,13 @@ func (o *offer) era() (era uint64) {
 	if !o.earlier() {
 		return o.backup().GetEra()
 	}
-	const headers, eraKey = 3, 11
+	const headers, countBits, eraKey = 3, 0x1f, 11
 	data := o.backup().GetData()
-	pairs := cbor.NewDecoder(bytes.NewReader(data[min(headers, len(data)):]))
-	for key := 0; pairs.Decode(&key) == nil; {
+	if len(data) < headers {
+		return 0
+	}
+	pairs := cbor.NewDecoder(bytes.NewReader(data[headers:]))
+	for key, left := 0, data[headers-1]&countBits; left > 0 && pairs.Decode(&key) == nil; left-- { // an era of 0 is left out
 		if key == eraKey && pairs.Decode(&era) == nil || pairs.Skip() != nil {
 			break
 		}

@@ -76,6 +76,14 @@ func TestAStaleBackupDuringAnUpgradeIsOfAnEarlierReleaseThatHoldsMost(t *testing
 	}
 }
 
+func TestASnapshotWithNoEraHasNoneWhateverFollowsItsHead(t *testing.T) {
+	// A map of one pair is followed by 2 users, 3 tokens, 11 nodes and 20 jobs.
+	snapshot := []byte{1, 0x85, 0xa1, 1, 7, 2, 3, 11, 20}
+	if era := (&offer{opened: &opened{first: &pb.BackupResponse{Data: snapshot}}}).era(); era != 0 {
+		t.Errorf("its era is %d", era)
+	}
+}
+
 func TestAStaleBackupDoesNotPreferALogThatMayBeADeposedLeaders(t *testing.T) {
 	offering := func(piece *pb.BackupResponse, applied uint64) string {
 		account := &pb.ListControllersResponse{Controllers: []*pb.Controller{{Applied: applied}}}

@@ -13,3 +13,7 @@
 **Cost.** The client imports the CBOR library, and knows one key of format 1, which no longer changes.
 
 **Test.** `TestAStaleBackupDuringAnUpgradeIsOfAnEarlierReleaseThatHoldsMost` in `client`, which now offers a backup that c5e4e74 wrote.
+
+## A snapshot with no era
+
+Another independent tester (a model) broke this fix with a cluster that 36032d4 had founded, whose snapshot leaves out its era of 0. The client read on past the head's map, so with exactly 11 nodes it took the number of jobs for the era, and saved a controller that lacked 5 acknowledged jobs. It now reads only as many pairs as the map has. The test is `TestASnapshotWithNoEraHasNoneWhateverFollowsItsHead`.
