@@ -14,6 +14,8 @@
 
 **Cost.** A large job is held to the budget of the others until it shows an exchange, and they share the lower level with it. A job whose exchange draws under that level loses part of one cycle. A gentle one takes minutes to reach full speed: the sites above lost from 0.005 to 0.035 of their goodput over the one to four minutes after the start, and a rough site whose newcomer was 0.6 of it lost 0.19. A feeder's summary has two new fields at its end, and the leader's advice has one. Under a leader of the last release, the feeders go by the sizes as before.
 
+An independent tester (a model) found the cost to be wider. On real processes, one job of one accelerator held a newcomer of 64, which swung by 55% of its peak, at half speed for about three minutes, with 87% of the budget unused. One shown job of two counts as a site that is wholly known. Letting the count speak only once several jobs have shown a swing would cure that, and let a gentle newcomer break the promise there again. The promise was put first, and `TestOneSmallJobDoesNotSlowALargeOneThatSwingsWidely` is expected to fail.
+
 **What failed.** Mending the first two causes alone left 3.3 U.
 
 **What is left.** A job whose rise from idle to its floor is over the budget by itself cannot be helped, and a large sweep beside a few jobs still makes the site pass for an empty one. Both are [the first gentle jobs](swings-that-stay-open.md).

@@ -66,3 +66,13 @@ func TestBallastThatOutlastsItsQueueGoesOutWithinTheSwing(t *testing.T) {
 			{"name": "large", "count": 1, "accelerators": 96, "submit_s": 10}, {"name": "next", "count": 45, "accelerators": 2, "submit_s": 11}],
 		"events": [{"at_s": 78, "do": "cancel", "group": "next"}, {"at_s": 78, "do": "cancel", "group": "large"}]}`)
 }
+
+func TestOneSmallJobDoesNotSlowALargeOneThatSwingsWidely(t *testing.T) {
+	t.Parallel()
+	goodput := func(beside string) float64 {
+		return judged(t, `{"duration_s": 110, "settle_s": 50, %s, "jobs": [%s
+			{"name": "big", "count": 1, "accelerators": 64, "compute_w": 2000, "exchange_w": 900, "submit_s": 45}]}`, twentyNodes, beside).Goodput
+	}
+	alone, beside := goodput(""), goodput(`{"name": "small", "count": 1, "accelerators": 1},`)
+	openbug.Expect(t, "one small job slows a large newcomer", beside < 0.9*alone, "the goodput is %.2f, and %.2f with the large job alone", beside, alone)
+}
