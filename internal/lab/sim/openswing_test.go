@@ -76,3 +76,11 @@ func TestOneSmallJobDoesNotSlowALargeOneThatSwingsWidely(t *testing.T) {
 	alone, beside := goodput(""), goodput(`{"name": "small", "count": 1, "accelerators": 1},`)
 	openbug.Expect(t, "one small job slows a large newcomer", beside < 0.9*alone, "the goodput is %.2f, and %.2f with the large job alone", beside, alone)
 }
+
+func TestLargeJobsThatEndASecondApartKeepTheSwing(t *testing.T) {
+	stillSwings(t, "ballast misses its level when U falls sevenfold", `{"duration_s": 140, "settle_s": 45,
+		"site": {"cap_w": 260000, "nodes": 16, "accelerators_per_node": 8},
+		"jobs": [{"name": "big", "count": 3, "accelerators": 32, "period_s": 4, "exchange_w": 1200, "work_s": [70, 72]},
+			{"name": "a", "count": 16, "accelerators": 2, "period_s": 3, "exchange_w": 1200},
+			{"name": "waits", "count": 1, "accelerators": 128, "submit_s": 5}]}`)
+}
