@@ -78,7 +78,7 @@ func TestOneSmallJobDoesNotSlowALargeOneThatSwingsWidely(t *testing.T) {
 }
 
 func TestLargeJobsThatEndASecondApartKeepTheSwing(t *testing.T) {
-	stillSwings(t, "ballast misses its level when U falls sevenfold", `{"duration_s": 140, "settle_s": 45,
+	stillSwings(t, "ballast misses its level when U falls sevenfold", `{"seed": 2, "duration_s": 140, "settle_s": 45,
 		"site": {"cap_w": 260000, "nodes": 16, "accelerators_per_node": 8},
 		"jobs": [{"name": "big", "count": 3, "accelerators": 32, "period_s": 4, "exchange_w": 1200, "work_s": [70, 72]},
 			{"name": "a", "count": 16, "accelerators": 2, "period_s": 3, "exchange_w": 1200},

@@ -159,3 +159,14 @@ func TestNobodyGetsTheWattsOfAFaultAfterANodesLastRenewal(t *testing.T) {
 	left := s.cap - w.book.Floors() - w.book.Charges()
 	openbug.Expect(t, "a fault that no controller has heard of is charged to nobody", left < m.most, "%v are kept for %v that are stuck", left, m.most)
 }
+
+func TestACutWaitsForRoomForASilentNodesFailedAccelerators(t *testing.T) {
+	w, m := withNewFault(t, plain())
+	w.isolate(m.address(), true)
+	w.run(5 * time.Second)
+	w.check = nil
+	w.must(w.book.SetCap(w.book.Floors()+m.most/2, site.Surge{}))
+	w.run(10 * time.Second)
+	openbug.Expect(t, "a cut with no room for a silent node's failed accelerators is said to be in force", w.book.InForce == w.book.Cap,
+		"%v is in force, and the site may draw %v", w.book.InForce, w.book.Floors()+m.most)
+}

@@ -6,6 +6,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/test/openbug"
 )
 
 // afterAReport frees 4 kW of the second feeder's floors while the first wants every watt.
@@ -205,4 +206,12 @@ func TestANewLeaderWaitsToHearOfANodeBeforeItTakesItsWatts(t *testing.T) {
 			t.Errorf("after %v the feeder is to have %v, want %v", time.Duration(i)*HeardWithin, s.goals[0], want)
 		}
 	}
+}
+
+// The second feeder's share has long left its silent node's watts out. The first's charge still has those of its own.
+func TestAFeederWithholdsNothingForAnothersSilentNode(t *testing.T) {
+	book := &Book{Cap: 12_000, InForce: 12_000, Feeders: []Feeder{{Reserved: 2000, Charge: 4000}, {Reserved: 2000, Charge: 2000}}}
+	s := &Steward{unheard: 4000}
+	withheld := s.withheld(mono.Time(time.Minute), book, &book.Feeders[1], &Load{Unheard: 2000})
+	openbug.Expect(t, "one feeder's silent node floors another feeder", withheld == book.Feeders[1].Charge, "all of its %v are withheld", withheld)
 }
