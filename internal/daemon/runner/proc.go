@@ -96,34 +96,23 @@ func killWithGroup(pid int) bool {
 	return killed
 }
 
-// signalGroups signals the process group of each of a task's processes, once. That
-// reaches the children that they have forked since they were listed too. A second list finds those
-// that have made groups of their own. Any that began after the signal are left out, since a handler may have started them.
-func signalGroups(pids []int, listAgain func() []int, signal unix.Signal) {
-	signalled := map[int]bool{unix.Getpgrp(): true}
-	send := func(pids []int) {
-		for _, pid := range pids {
-			if group, _ := unix.Getpgid(pid); group > 1 && !signalled[group] {
-				signalled[group] = true
-				_ = unix.Kill(-group, signal) // it may have just ended
-			}
+// groupsOf returns the process groups of some of a task's processes, in their order and each once. A signal to those
+// reaches the children that they fork meanwhile too. All are found before any is signalled,
+// or a handler that makes a group of its own would be signalled twice.
+func groupsOf(pids []int) (groups []int) {
+	found := map[int]bool{unix.Getpgrp(): true}
+	for _, pid := range pids {
+		if group, _ := unix.Getpgid(pid); group > 1 && !found[group] {
+			found[group], groups = true, append(groups, group)
 		}
 	}
-	before := latestID()
-	if send(pids); before == 0 {
-		return
-	}
-	pids = listAgain()
-	now := latestID()
-	// Ids are given out in a circle, as unsigned numbers wrap.
-	send(slices.DeleteFunc(pids, func(pid int) bool { return uint(pid-before-1) < uint(now-before) }))
+	return groups
 }
 
-// latestID returns the process id that the kernel gave out last, or 0 if it does not say.
-func latestID() int {
-	text, _ := os.ReadFile("/proc/sys/kernel/ns_last_pid")
-	id, _ := strconv.Atoi(string(bytes.TrimSpace(text)))
-	return id
+func terminate(groups []int) {
+	for _, group := range groups {
+		_ = unix.Kill(-group, unix.SIGTERM) // it may have just ended
+	}
 }
 
 // running reports whether a process has a thread that has not ended.

@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"os/exec"
 	"syscall"
 	"testing"
 	"time"
@@ -10,28 +9,17 @@ import (
 	"splay/test/openbug"
 )
 
-func TestAStopReachesAGroupThatWasMadeMeanwhileButNotAHandlers(t *testing.T) {
-	if latestID() == 0 {
-		t.Skip("this kernel does not say which process id it gave out last")
-	}
-	start := func() *exec.Cmd {
-		cmd := exec.Command("sleep", "60")
-		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-		must(t, cmd.Start())
-		return cmd
-	}
-	listed, missed := start(), start()
-	var handlers *exec.Cmd
-	signalGroups([]int{listed.Process.Pid}, func() []int {
-		handlers = start()
-		return []int{listed.Process.Pid, missed.Process.Pid, handlers.Process.Pid}
-	}, syscall.SIGTERM)
-	for cmd, want := range map[*exec.Cmd]syscall.Signal{listed: syscall.SIGTERM, missed: syscall.SIGTERM, handlers: syscall.SIGKILL} {
-		must(t, cmd.Process.Kill()) // The first fatal signal is the one that ends it.
-		_ = cmd.Wait()
-		if status, _ := cmd.ProcessState.Sys().(syscall.WaitStatus); status.Signal() != want {
-			t.Errorf("process %d: %v, want %v", cmd.Process.Pid, cmd.ProcessState, want)
-		}
+func TestAHandlerThatMakesAGroupGetsNoSecondSIGTERM(t *testing.T) {
+	// The idle processes make a search of all processes slow, as it is on a real node.
+	spec := shell(`trap : TERM; for i in $(seq 100); do sleep 600 & done
+		sh -c 'trap "exec setsid sh -c \"sleep 0.5; : >saved\"" TERM; echo $$; while :; do sleep 0.1 & wait; done'; true`)
+	spec.Grace = 70 * time.Second
+	r := newRig(t, spec)
+	r.pids(1)
+	r.task.Stop = true
+	r.assign()
+	if r.expectEnd(wire.TaskStopped, 0); !r.touched("saved") {
+		t.Error("the handler was ended before it had saved")
 	}
 }
 

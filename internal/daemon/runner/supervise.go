@@ -298,21 +298,22 @@ func reap(pid int, exited *exit) {
 // many programs take a second for an order to quit at once.
 // It reports whether the child was still able to take the signal.
 func askToEnd(child int, ready *os.File) (reached bool) {
-	list := func() []int { return descendants(os.Getpid()) }
 	if entered(ready) {
 		// The search of all processes is slow, so it comes first, and nothing lies between the look at the child and its signal.
-		pids := list()
-		if i := slices.Index(pids, child); i >= 0 {
+		pids := descendants(os.Getpid())
+		i := slices.Index(pids, child)
+		if i >= 0 {
 			pids[0], pids[i] = child, pids[0]
-			reached = !exiting(child)
 		}
-		signalGroups(pids, list, unix.SIGTERM)
+		groups := groupsOf(pids)
+		reached = i >= 0 && !exiting(child)
+		terminate(groups)
 		return reached
 	}
 	_ = unix.Kill(-child, unix.SIGTERM)
 	go func() {
 		if _, err := io.Copy(io.Discard, ready); err == nil {
-			signalGroups([]int{child}, list, unix.SIGTERM) // On a busy node the command may have run for a while by now.
+			terminate(groupsOf(descendants(os.Getpid()))) // On a busy node the command may have run for a while by now.
 		}
 	}()
 	return true
