@@ -98,8 +98,6 @@ type freed struct {
 	floors site.Watts
 	falls  []fall     // those of the last keepFreed
 	kept   site.Watts // of its latest claim
-	// madeRoom is the part of its unheard watts that the charges have already left out.
-	madeRoom site.Watts
 }
 
 // fall has what a feeder's floors, unheard and stuck watts came to before they fell.
@@ -156,9 +154,6 @@ func (s *Steward) Plan(now mono.Time, loads []Load, health *Health) []Change {
 
 // aim sets new goals if the old ones no longer fit, or demand has left them.
 func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
-	for len(s.freed) < len(book.Feeders) {
-		s.freed = append(s.freed, freed{})
-	}
 	if book.Version == s.version && now < s.checkAt {
 		return
 	}
@@ -166,12 +161,6 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	s.unheard = 0
 	for i := range book.Feeders {
 		s.unheard += loads[i].Unheard
-	}
-	fits := s.excess(book) <= 0
-	for i := range book.Feeders {
-		if f := &s.freed[i]; fits || loads[i].Unheard < f.madeRoom {
-			f.madeRoom = loads[i].Unheard
-		}
 	}
 	if s.unheard > 0 && !book.Held && within(now, s.began, HeardWithin) {
 		return // A new leader has yet to hear of those nodes, and the last one's shares suit them either way.
@@ -196,6 +185,9 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 			over = over || s.goals[i] > own
 		}
 		waiting, aimed, stuck = waiting+pending, aimed+s.goals[i], stuck+loads[i].Stuck
+	}
+	for len(s.freed) < len(book.Feeders) {
+		s.freed = append(s.freed, freed{})
 	}
 	// What is known to be stuck comes first, and then what jobs already have of the watts that they were admitted on.
 	for i := range book.Feeders {
@@ -236,7 +228,7 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 	if page.Epoch == 0 && page.Floors == 0 || within(now, w.proposed, repropose) {
 		return Change{}, false
 	}
-	room := min(book.room(page), max(book.Cap-book.Floors()-book.Charges()-s.unheard, 0)) - s.withheld(now, book, id, load)
+	room := min(book.room(page), max(book.Cap-book.Floors()-book.Charges()-s.unheard, 0)) - s.withheld(now, book, page, load)
 	change := Change{Step: Open, Feeder: id, Epoch: page.Epoch + 1, Share: min(s.goals[id], page.Charge+room)}
 	if change.Primary, change.Reason = s.primary(now, book, id, load, health); change.Primary == page.Primary {
 		change.Reason = s.inPlace(now, book, id, load, change.Share)
@@ -246,16 +238,12 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 
 // withheld returns how much of a feeder's charge must not be minted again yet. Its silent nodes may
 // still draw that, and the other feeders have not made their part of the room for it.
-func (s *Steward) withheld(now mono.Time, book *Book, id site.FeederID, load *Load) site.Watts {
+func (s *Steward) withheld(now mono.Time, book *Book, page *Feeder, load *Load) site.Watts {
 	if load.Unheard == 0 || within(now, s.began, HeardWithin) {
 		return 0
 	}
-	return max(min(s.excess(book), load.Unheard-s.freed[id].madeRoom, book.Feeders[id].Charge), 0)
-}
-
-// excess returns by how much the floors, the charges and the unheard watts pass the cap.
-func (s *Steward) excess(book *Book) site.Watts {
-	return book.sum(func(f *Feeder) site.Watts { return f.Reserved + f.Charge }) + s.unheard - book.InForce
+	over := book.sum(func(f *Feeder) site.Watts { return f.Reserved + f.Charge }) + s.unheard - book.InForce
+	return max(min(over, load.Unheard, page.Charge), 0)
 }
 
 // inPlace returns why a feeder that keeps its primary should be recounted for a share now, if it should.
