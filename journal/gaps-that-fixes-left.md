@@ -16,3 +16,7 @@ Both have causes that the known issues list. The figures are simulated.
 ## The test of an old job's limit
 
 [That fix](old-job-outlives-its-limit.md) left its scenario with only a test of the runner. `TestUpgradeAfterALongOutageKeepsAnOldJobsLimit` runs it on real processes, from the last release. It waits out the 95 s of the outage, so only `.ci/upgrade` runs it.
+
+## A later sample
+
+At dd84d55, 2 of 1,000 fresh sites broke the swing by splay's own verdict: seed 702455 at 3.08 U, which has a sweep in step with cycles of half a second, and seed 702316 at 3.19 U, which the referee passes at 2.26 U. Neither has been traced. The figures are simulated.

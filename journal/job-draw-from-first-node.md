@@ -13,3 +13,5 @@ Another tester (a model) saw a dead node's last draw stay in the figure for good
 **Cost.** The leader keeps about 300 bytes for each task. For the first few seconds of a job or of a leader, the other nodes are taken to draw as the first does.
 
 **Test.** `TestAGangsDrawIsThatOfAllItsNodes` in `controller`.
+
+A third tester (a model) showed that a dead node still counts if it is the first, or if the leader has never heard its meter. No fix has been tried. `TestAGangsDrawLeavesOutADeadNodeThatThisLeaderNeverHeard` is expected to fail.

@@ -15,3 +15,5 @@ The field is the undrawn part, and not the drawn one, so that it is 0 wherever n
 **Cost.** A claim, a summary and each second of the leader's minute are a few bytes longer. In 24 simulated runs of sweeps, queues and gangs on ten nodes, with the status read twice a second, the 12 under the default budget were never over the bound, before or after. Under a set budget the count of readings over the bound was the same in 10 runs, and rose in two with no ballast: from 34 to 38 of 350, and from none to one, by 0.6 kW.
 
 **Tests.** `TestTheEndOfAJobThatDrewNothingExcusesNoSwing` and `TestJobsThatEndAreAllowedTheirDraw` in `internal/power/telemetry`, `TestATasksDrawCountsForAMinute` in `internal/power/agent`, and `TestTheStatusAllowsForWhatEndedJobsDrew` in `internal/lab/sim`. The first was the open bug's test. Its samples did not say what any job drew, so it now gives the same figures as telemetry that does.
+
+Another independent tester (a model) found a false alarm that this fix brought in. A job that ends in the same sample as another starts leaves the summed peak as it was, and is allowed nothing. The fix stays, since to excuse a broken swing is worse. Counting each task as it leaves would cure it, and has not been tried. `TestJobsThatEndAsOthersStartAreAllowedTheirDraw` is expected to fail.

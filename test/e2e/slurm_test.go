@@ -245,11 +245,11 @@ func (s slurmSite) licencesOf(options, change string) string {
 	return s.licencesAfter("--gres gpu:8 "+options, change)
 }
 
-// licencesAfter returns those of a held job after some changes, which are made one by one.
+// licencesAfter returns those of a held job after some changes, which are made one by one. Commas join the parts of one change.
 func (s slurmSite) licencesAfter(options, changes string) string {
 	job := strings.TrimSpace(s.tool("sbatch --parsable --hold --wrap true " + options))
 	for change := range strings.FieldsSeq(changes) {
-		s.tool("scontrol update JobId=" + job + " " + change)
+		s.tool("scontrol update JobId=" + job + " " + strings.ReplaceAll(change, ",", " "))
 	}
 	return strings.TrimSpace(s.tool("squeue --noheader --format %W --jobs " + job))
 }
@@ -351,6 +351,18 @@ func TestSlurmsJobThatIsSpreadAndThenGivenAcceleratorsHasTheirLicences(t *testin
 	nvmltest.Install(t)
 	got := newSlurmSite(t, 4, 20_000).countAfter("--ntasks 4 --ntasks-per-node 2", "TasksPerNode=1 Gres=gpu:8")
 	openbug.Expect(t, "a job's earlier change of its tasks is forgotten at the next", got < 32, "it has %d licences for 32 accelerators", got)
+}
+
+func TestSlurmsJobThatIsSpreadAndGivenAcceleratorsAtOnceHasTheirLicences(t *testing.T) {
+	nvmltest.Install(t)
+	got := newSlurmSite(t, 4, 20_000).countAfter("--ntasks 4", "TasksPerNode=1,Gres=gpu:8")
+	openbug.Expect(t, "a job with no accelerators has no note of its tasks", got < 32, "it has %d licences for 32 accelerators", got)
+}
+
+func TestSlurmsJobWhoseTasksWereLoweredGetsNoMoreLicences(t *testing.T) {
+	nvmltest.Install(t)
+	got := newSlurmSite(t, 4, 20_000).countAfter("--ntasks 8 --gres gpu:8", "NumTasks=2,NumCPUs=2 TasksPerNode=2")
+	openbug.Expect(t, "the note of a job's tasks outlives their change", got > 8, "it has %d licences for 8 accelerators", got)
 }
 
 func TestSlurmsJobsOnANodeWithNoModeAreReported(t *testing.T) {

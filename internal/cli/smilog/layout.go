@@ -57,7 +57,7 @@ var (
 		"gpu", "idx", "device index", "device id", "device",
 	}
 	uniqueNames = []heading{"uuid", "gpu uuid", "serial", "gpu serial"}
-	hostNames   = []heading{"hostname", "host name", "host", "nodename", "node name", "node"}
+	hostNames   = []heading{"hostname", "host name", "host", "nodename", "node name", "node", "node id"}
 	gpuColumn   = regexp.MustCompile(`^gpu [0-9]+$`)
 )
 

@@ -25,6 +25,7 @@ func TestTheNodesOfOneFileAreToldApart(t *testing.T) {
 		"undated, with hosts": "time_s,hostname,index,power_w\n" + strings.Join(fleet(3, "%.3f,n%d,%d,300\n"), ""),
 		"another heading":     "time_s,node_name,index,power_w\n" + strings.Join(fleet(3, "%.3f,n%d,%d,300\n"), ""),
 		"a machine's model":   "timestamp, uuid, power.draw [W], machine\n" + strings.Join(fleet(3, strings.Replace(byUUID, "\n", ", x86_64\n", 1)), ""),
+		"numbered nodes":      "time_s,node_id,index,power_w\n" + strings.Join(fleet(3, "%.3f,%d,%d,300\n"), ""),
 		"uuids and no header": strings.Join(fleet(3, byUUID), ""),
 		"uuids and a header":  "timestamp, uuid, power.draw [W]\n" + strings.Join(fleet(3, byUUID), ""),
 	} {

@@ -7,6 +7,7 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/power/rhythm"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 func TestAGangsDrawIsThatOfAllItsNodes(t *testing.T) {
@@ -44,4 +45,16 @@ func TestAGangsDrawIsThatOfAllItsNodes(t *testing.T) {
 	if draw := m.JobNews(id).Draw; draw != 8*70 {
 		t.Errorf("with its second node long silent, it draws %v", draw)
 	}
+}
+
+func TestAGangsDrawLeavesOutADeadNodeThatThisLeaderNeverHeard(t *testing.T) {
+	c := newCluster(t, 1, testSite(2))
+	id := c.do(submit("", 16)).Job
+	c.await(id, state.Running)
+	c.run(time.Minute)
+	m := c.leader()
+	now := m.Time(c.now)
+	m.Telemetry(c.now, &wire.Telemetry{From: 1, At: now, Reports: []wire.Report{{Job: id, Size: 16, At: now, Draw: 70, Trail: 1}}})
+	draw := m.JobNews(id).Draw
+	openbug.Expect(t, "a node whose meter was never heard draws as the first", draw == 16*70, "it draws %v", draw)
 }

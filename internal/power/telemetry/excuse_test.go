@@ -7,6 +7,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/power/level"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 // tell samples a site of one node at a second, and returns the allowance for jobs that ended.
@@ -51,4 +52,12 @@ func TestJobsThatEndAreAllowedTheirDraw(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestJobsThatEndAsOthersStartAreAllowedTheirDraw(t *testing.T) {
+	s := New()
+	tell(s, 0, 50_000, 80_000, 20_000)
+	tell(s, 1, 46_000, 80_000, 24_000) // A job of 4 kW ends, and one of the same peak starts, which draws nothing.
+	got := tell(s, 2, 46_000, 74_000, 18_000)
+	openbug.Expect(t, "a start hides an end from the allowance", got < 4000, "%v is allowed once both have ended", got)
 }
