@@ -37,7 +37,8 @@ type backstopConfig struct {
 	Ballast nvml.Ballast // the way of any least draw that is to be cleared
 }
 
-// backstopReady goes from the backstop once it holds its lock, and the first deadline arms it.
+// backstopReady goes from the backstop once it holds its lock. It is armed if its parent still
+// holds [Lock] then, or by the first deadline.
 // So [End], which ends the parent first, finds every backstop that can still write a limit.
 type backstopReady struct{}
 
@@ -147,9 +148,11 @@ func BackstopMain() error {
 		return err
 	}
 	defer func() { _ = lock.Close() }()
+	holder, _ := PID(config.Dir) // If that is not known, only a deadline arms it.
+	armed := holder != 0 && holder == os.Getppid()
 	ReserveThreads(len(config.Limits))
 	link.Send(new(backstopReady))
-	if err := link.Receive(new(backstopDeadline)); err != nil {
+	if err := link.Receive(new(backstopDeadline)); err != nil && !armed {
 		return fmt.Errorf("the backstop was not armed: %w", err)
 	}
 	node, err := nvml.Open()
