@@ -144,6 +144,18 @@ func (n *node) Holding(watts site.Watts, expiry mono.Time) {
 	}
 }
 
+// pausedAfter is far longer than one step of the agent's takes.
+const pausedAfter = 100 * time.Millisecond
+
+// Ended leaves the ends for the next request if the process has been paused since this one was dated.
+// Their ages would take in the pause, and the leader adds it again for a request that comes late.
+func (n *node) Ended(into []wire.TaskStatus) []wire.TaskStatus {
+	if ended := n.Tasks.Ended(into); len(ended) > len(into) && n.clock.Now().Sub(n.agent.Asking()) < pausedAfter {
+		return ended
+	}
+	return into
+}
+
 func (n *node) Send(to site.ControllerID, request *wire.Request) {
 	address, ok := n.addresses[to]
 	if !ok {

@@ -253,6 +253,9 @@ func (a *Agent) writing() time.Duration { return a.status.WriteTime * time.Durat
 // Overdrawing returns the accelerators that are drawing more than their limits allow, or that keep doing so.
 func (a *Agent) Overdrawing() site.Slots { return a.sensors.cards.Overdrawing }
 
+// Asking returns the time at which the latest request is dated.
+func (a *Agent) Asking() mono.Time { return a.request.Lease.Sent }
+
 // Assigned returns the version of the assignment whose tasks run.
 func (a *Agent) Assigned() uint64 { return a.running }
 
