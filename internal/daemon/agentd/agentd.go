@@ -225,13 +225,16 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 	}
 	defer commands.Close()
 	m.since, m.strays = max(m.since, commands.Since()), commands.Strays
-	m.vacated = commands.Vacated
+	m.vacated, m.waiting = commands.Vacated, commands.Waiting
 	edge := Edge(m.edge)
 	if m.tasks = commands; m.work != nil {
 		m.tasks, edge = m.work.WithCommands(ctx, commands, api, edge)
 	}
 	if late, ok := m.tasks.(Laggard); ok {
 		m.strays = func() bool { return late.Behind() || commands.Strays() }
+		m.waiting = func(job site.JobID, attempt uint32) bool {
+			return late.Withholds(job) || commands.Waiting(job, attempt)
+		}
 	}
 	if config.notes != "" {
 		m.watchForeign(ctx, config)

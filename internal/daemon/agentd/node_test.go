@@ -12,7 +12,6 @@ import (
 	"splay/internal/power/guard"
 	"splay/internal/power/lease"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 // steadyNode is a node with one task that draws 1000 W, and a controller that answers at once.
@@ -20,6 +19,7 @@ type steadyNode struct {
 	node *node
 	now  mono.Time
 	ask  lease.Ask // the latest
+	held bool      // the command has yet to begin
 }
 
 func (*steadyNode) Read(int) device.Reading                        { return device.Reading{Watts: 1000} }
@@ -34,6 +34,7 @@ func (*steadyNode) Tick(mono.Time)                                 {}
 func newSteadyNode() *steadyNode {
 	s := &steadyNode{now: mono.Time(time.Hour)}
 	config := agent.Config{Node: 1, Controllers: []site.ControllerID{1}, Boot: 1, Hardware: site.Hardware{Accelerators: 1, Peak: 2000, Floor: 1200, Idle: 300}}
+	config.Waiting = func(site.JobID, uint32) bool { return s.held }
 	s.node = &node{agent: agent.New(s.now, config, s), guard: s, counts: takeCounts("", 0, 1)}
 	return s
 }
@@ -69,8 +70,14 @@ func TestATaskWithNoProcessLeftIsNotBilledWhileItsEndIsHeldUp(t *testing.T) {
 	}
 }
 
-// The node's Run starts nothing, as when it cannot get the task's command.
 func TestATaskIsNotBilledWhileItsStartIsHeldUp(t *testing.T) {
-	kept := newSteadyNode().keptAfter(25 * time.Second)
-	openbug.Expect(t, "a task is billed before its command begins", kept > 3000, "%.0f J were counted in 25 s with no command", kept)
+	s := newSteadyNode()
+	s.held = true
+	if kept := s.keptAfter(25 * time.Second); kept > 0 {
+		t.Errorf("%.0f J were counted in 25 s with no command", kept)
+	}
+	s.held = false
+	if kept := s.keptAfter(5 * time.Second); math.Abs(kept-5000) > 700 {
+		t.Errorf("5 s of 1000 W were counted as %.0f J", kept)
+	}
 }

@@ -47,6 +47,8 @@ type Work interface {
 type Laggard interface {
 	// Behind reports whether the latest list has yet to be acted on.
 	Behind() bool
+	// Withholds reports whether a job of that list is sure not to have been started yet.
+	Withholds(job site.JobID) bool
 }
 
 func (m *machine) use(s *Supplied) {

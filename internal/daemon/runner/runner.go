@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"sync"
 	"time"
@@ -112,6 +113,7 @@ type Runner struct {
 	mu         sync.Mutex
 	tasks      map[key]*task // those that are listed or have not ended
 	spent      map[key]bool  // the attempts that have a directory, which a failing disk cannot tell
+	inherited  map[key]bool  // those of them that an earlier agent made
 	logEnds    map[key]int64 // of spent attempts that are no longer in tasks, since a stalled disk may lack their results
 	listed     []key
 	told       bool  // Run has been called
@@ -173,6 +175,7 @@ func Open(config Config) (*Runner, error) {
 			r.add(wire.Task{Job: k.job, Attempt: k.attempt, Since: started.Since})
 		}
 	}
+	r.inherited = maps.Clone(r.spent)
 	r.workers.Go(r.keepTidy)
 	return r, nil
 }
@@ -242,6 +245,15 @@ func (r *Runner) Vacated(job site.JobID, attempt uint32) bool {
 	defer r.mu.Unlock()
 	t := r.tasks[key{job, attempt}]
 	return t != nil && t.vacated.Load()
+}
+
+// Waiting reports whether an attempt is one that this runner is to start, and its command has not begun.
+func (r *Runner) Waiting(job site.JobID, attempt uint32) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	k := key{job, attempt}
+	t := r.tasks[k]
+	return t != nil && t.listed && !r.inherited[k] && t.phase.Load() != handedOver
 }
 
 // Strays reports whether a task that the latest Run did not list may still have a process.

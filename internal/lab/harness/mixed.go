@@ -79,6 +79,14 @@ type list struct {
 // Behind implements [agentd.Laggard].
 func (m *mixed) Behind() bool { return m.handed.Load() != m.given.Load() }
 
+// Withholds implements [agentd.Laggard]. Until a first list is handed on, any job may be an earlier agent's.
+func (m *mixed) Withholds(job site.JobID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	_, known := m.profiles[job]
+	return !known && m.handed.Load() != 0
+}
+
 func (m *mixed) Run(tasks []wire.Task) {
 	select {
 	case <-m.latest:

@@ -29,6 +29,7 @@ type Agent struct {
 	boot     uint64       // as in Config
 	carried  []wire.Meter // Config.Meters
 	closed   []closedMeter
+	waiting  func(site.JobID, uint32) bool // as in Config
 	tasks    []task
 	demand   level.Demand // its Claims are by task
 	bucket   bucket
@@ -67,6 +68,7 @@ func New(now mono.Time, config Config, ports Ports) *Agent {
 		since:   config.Since,
 		boot:    config.Boot,
 		carried: config.Meters,
+		waiting: config.Waiting,
 		holder: lease.NewHolder(now, lease.HolderConfig{
 			Controllers: config.Controllers,
 			Boot:        config.Boot,

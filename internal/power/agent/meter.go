@@ -32,10 +32,13 @@ func newMeter(now mono.Time, slots site.Slots) meter {
 	return meter{accelerators: float64(slots.Count()), until: now, whole: now, sent: now}
 }
 
-// countEnergy takes the mean draw of the accelerators that can be believed, and their number.
+// countEnergy takes the latest draw of a task's accelerators, once its command has begun.
 // One reading covers a lease term at most: what the agent did not see is not billed.
-func (t *task) countEnergy(now mono.Time, watts float64, believed int) {
-	m, billed := &t.meter, float64(believed)
+func (a *Agent) countEnergy(now mono.Time, t *task) {
+	m, watts, billed := &t.meter, t.cards.Measured, float64(t.cards.Believed)
+	if a.waiting != nil && a.waiting(t.Job, t.Attempt) {
+		m.until = now
+	}
 	if billed == m.accelerators {
 		m.whole = now
 	} else if now.Sub(m.whole) < bridgeFor {
@@ -103,7 +106,7 @@ func (a *Agent) closeMeters(now mono.Time) {
 	for i := range a.tasks {
 		t := &a.tasks[i]
 		if !t.meter.stopped && !slices.ContainsFunc(a.assigned.Tasks, func(next wire.Task) bool { return next.Job == t.Job && next.Attempt == t.Attempt }) {
-			t.countEnergy(now, t.cards.Measured, t.cards.Believed)
+			a.countEnergy(now, t)
 			a.closed = append(a.closed, closedMeter{Meter: a.count(t)})
 		}
 	}

@@ -22,6 +22,8 @@ type Config struct {
 	Meters []wire.Meter
 	// Seed spreads the nodes' renewals over time.
 	Seed uint64
+	// Waiting reports whether a task's command has yet to begin. It may be nil, and must not block.
+	Waiting func(job site.JobID, attempt uint32) bool
 }
 
 // Ports is the agent's whole world. No method blocks or calls back into the

@@ -98,7 +98,7 @@ func (a *Agent) read(now mono.Time, t *task) {
 	elapsed := min(now.Sub(t.read), lease.Term).Seconds()
 	t.read, t.next, t.watts = now, t.cards.NextRead(t.rhythm.Next(), s.cards), t.cards.Watts
 	t.recent.add(now, site.Watts(t.drawn()/float64(max(t.Slots.Count(), 1))))
-	t.countEnergy(now, t.cards.Measured, t.cards.Believed)
+	a.countEnergy(now, t)
 	if !t.blind() {
 		t.energy, t.seconds = t.energy+t.cards.Measured*elapsed, t.seconds+elapsed
 		t.limits, t.computing = t.limits+t.busy*float64(t.limit)*elapsed, t.computing+t.busy*elapsed
