@@ -6,7 +6,7 @@
 
 **Cause.** With no claim, the limit counts from the placement. The stop came before the 30 to 40 s after which the node gives up as unfit, so the task was reported as never started. That costs a loss, and [a loss blamed no node](lost-job-went-back-to-its-node.md).
 
-**Fix.** The leader orders no stop for a time limit in the first minute of an attempt of which no command can have begun. So the node gives up and is set aside, at no cost to the job. If another rank has begun, the limit holds, and the job then keeps off the node as after any loss. A gang that needs that node can so still fail, which is [an open bug](short-gang-fails-beside-node-without-api.md).
+**Fix.** The leader orders no stop for a time limit in the first minute of an attempt of which no command can have begun. So the node gives up and is set aside, at no cost to the job. If another rank has begun, the limit holds. A gang that needed that node could so still fail, which was [fixed later](short-gang-fails-beside-node-without-api.md).
 
 **Cost.** A short job holds such a node for up to a minute, which may be longer than backfill reckoned with.
 

@@ -223,12 +223,9 @@ func lossesWithoutAPI(t *testing.T, limit time.Duration) int {
 	c.await(id, state.Running)
 	c.do(state.Command{Claim: &state.Claim{Node: 1, Job: id, Attempt: 1, Nonce: 7}})
 	c.run(35 * time.Second)
-	second := wire.TaskUnfit // which the node says by now, unless it was told to stop
-	if c.leader().State().Job(id).State == state.Stopping {
-		second = wire.TaskUnstarted
-	}
+	// The node says that it is unfit whether or not it was told to stop, as the runner's tests show.
 	c.do(state.Command{Ends: []state.End{
-		{Node: 2, Status: wire.TaskStatus{Job: id, Attempt: 1, State: second}},
+		{Node: 2, Status: wire.TaskStatus{Job: id, Attempt: 1, State: wire.TaskUnfit}},
 		{Node: 1, Status: wire.TaskStatus{Job: id, Attempt: 1, State: wire.TaskStopped}},
 	}})
 	job := c.leader().State().Job(id)
@@ -242,6 +239,7 @@ func TestAShortGangPaysNothingForANodeThatCannotReachTheAPI(t *testing.T) {
 	if losses := lossesWithoutAPI(t, time.Hour); losses > 0 {
 		t.Fatalf("a long gang was charged %d losses", losses)
 	}
-	losses := lossesWithoutAPI(t, 15*time.Second)
-	openbug.Expect(t, "a short gang pays for a node that cannot reach the API", losses > 0, "it has used %d of its %d losses", losses, state.MaxLosses)
+	if losses := lossesWithoutAPI(t, 15*time.Second); losses > 0 {
+		t.Errorf("a short gang has used %d of its %d losses", losses, state.MaxLosses)
+	}
 }

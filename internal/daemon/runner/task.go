@@ -160,26 +160,29 @@ func (t *task) end(ended result, logBytes int64) {
 }
 
 // prepare gets all that must come from outside the node before the task can start.
-// It fails with errUnwanted as soon as the task is to end or ctx is done.
+// It fails as soon as ctx is done. If the task is to end first, [task.cutShort] says how it fails.
 func (t *task) prepare(ctx context.Context) (spec Spec, found account, err error) {
-	ctx, cancel := context.WithCancel(ctx)
+	trying, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.wanted, cancel)()
-	if spec, err = t.fetch(ctx); err == nil && !spec.Abandoned {
-		defer t.keepClaiming(ctx, spec)()
-		found, err = t.runner.config.awaitAccount(ctx, spec.User)
+	check := t.checkAPI
+	if spec, err = t.fetch(trying); err == nil && !spec.Abandoned {
+		defer t.keepClaiming(trying, spec)()
+		check = func(ctx context.Context) error { return t.runner.config.checkAccounts(ctx, spec.User) }
+		found, err = t.runner.config.awaitAccount(trying, spec.User)
 	}
 	if ctx.Err() != nil || t.wanted.Err() != nil || spec.Abandoned {
-		err = errUnwanted
+		err = t.cutShort(ctx, err, check)
 	}
 	return spec, found, err
 }
 
 // fetch claims the task, and asks for its command until it comes. A node that gets leases and
 // cannot reach the API would hold its tasks for ever, so in the end the fault is put down to the node.
+// If the task is to end, it returns errUnwanted, or context.Canceled if the last call was not answered.
 func (t *task) fetch(ctx context.Context) (Spec, error) {
 	config := &t.runner.config
-	failingSince := clock.Now()
+	failingSince, stopped := clock.Now(), errUnwanted
 	for backoff := pollEvery; t.wanted.Err() == nil; backoff = min(2*backoff, 5*time.Second) {
 		try, done := context.WithTimeout(ctx, fetchTimeout)
 		asked := clock.Now()
@@ -190,16 +193,18 @@ func (t *task) fetch(ctx context.Context) (Spec, error) {
 			t.noteCount(spec)
 			return spec, nil
 		case errors.Is(err, ErrHeld):
-			failingSince = clock.Now()
+			failingSince, stopped = clock.Now(), errUnwanted
 		case asked.Sub(failingSince) >= config.patience:
 			return Spec{}, unfitError{fmt.Errorf("the controllers have not given it the command in %v: %w", config.patience, err)}
+		default:
+			stopped = context.Canceled
 		}
 		if !wait.For(ctx, backoff) {
 			break
 		}
 		t.log.Warn("asking again for a task's command", "error", err)
 	}
-	return Spec{}, errUnwanted
+	return Spec{}, stopped
 }
 
 // begin starts the task. An error is the job's fault, unless it is an [unfitError].
