@@ -14,4 +14,4 @@ Another tester (a model) saw a dead node's last draw stay in the figure for good
 
 **Test.** `TestAGangsDrawIsThatOfAllItsNodes` in `controller`.
 
-A third tester (a model) showed that a dead node still counts if it is the first, or if the leader has never heard its meter. No fix has been tried. `TestAGangsDrawLeavesOutADeadNodeThatThisLeaderNeverHeard` is expected to fail.
+A third tester (a model) showed that a dead node still counted if it was the first, or if the leader had never heard its meter. Silence was measured up to the first node's last report, which stops when that node dies, and only from a meter's second reading. It is now measured up to the job's latest word from any node, and from when the leader began to follow the job if a meter was never heard. Measuring up to the present was not chosen, since a job that is only cut off would then show 0 W in place of its last figure. The age that is shown remains that of the first node's report. `TestAGangsDrawLeavesOutADeadNodeThatThisLeaderNeverHeard` and `TestAGangsDrawLeavesOutItsDeadFirstNode` show both.

@@ -7,7 +7,6 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/power/rhythm"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 func TestAGangsDrawIsThatOfAllItsNodes(t *testing.T) {
@@ -55,6 +54,25 @@ func TestAGangsDrawLeavesOutADeadNodeThatThisLeaderNeverHeard(t *testing.T) {
 	m := c.leader()
 	now := m.Time(c.now)
 	m.Telemetry(c.now, &wire.Telemetry{From: 1, At: now, Reports: []wire.Report{{Job: id, Size: 16, At: now, Draw: 70, Trail: 1}}})
-	draw := m.JobNews(id).Draw
-	openbug.Expect(t, "a node whose meter was never heard draws as the first", draw == 16*70, "it draws %v", draw)
+	if draw := m.JobNews(id).Draw; draw != 8*70 {
+		t.Errorf("it draws %v", draw)
+	}
+}
+
+func TestAGangsDrawLeavesOutItsDeadFirstNode(t *testing.T) {
+	c := newCluster(t, 1, testSite(2))
+	id := c.do(submit("", 16)).Job
+	c.await(id, state.Running)
+	m := c.leader()
+	m.Telemetry(c.now, &wire.Telemetry{From: 1, At: m.Time(c.now), Reports: []wire.Report{{Job: id, Size: 16, At: m.Time(c.now), Draw: 650, Trail: 1}}})
+	for second := int64(3); second <= 30; second += 3 {
+		c.run(3 * time.Second)
+		m.Telemetry(c.now, &wire.Telemetry{From: 1, At: m.Time(c.now), Meters: []wire.Meter{{Job: id, Attempt: 1, Rank: 1, Boot: 1, Joules: 560 * second}}})
+		if draw := m.JobNews(id).Draw; second == 12 && draw != 8*650+560 || second > 15 && draw != 560 {
+			t.Errorf("with its first node silent for %d s, it draws %v", second, draw)
+		}
+	}
+	if c.run(time.Minute); m.JobNews(id).Draw != 560 {
+		t.Errorf("with all of it silent, its last draw is given as %v", m.JobNews(id).Draw)
+	}
 }

@@ -138,8 +138,8 @@ func (l *leader) drawOf(job *state.Job, first *wire.Report) (draw site.Watts) {
 		if node := l.state.Node(piece.Node); node == nil || !node.Holds(job.ID, job.Attempt) {
 			continue
 		}
-		metered, known := l.site.TaskDraw(first.At, job.ID, rank, cycle)
-		if rank == 0 || !known {
+		metered, known := l.site.TaskDraw(job.ID, rank, cycle)
+		if !known {
 			metered = site.Watts(piece.Slots.Count()) * first.Draw
 		}
 		draw += metered

@@ -46,20 +46,29 @@ func (s *Site) keepCount(at site.Time, m wire.Meter) {
 	if len(c.kept) == keepCounts {
 		c.kept = slices.Delete(c.kept, 0, 1)
 	}
-	c.kept = append(c.kept, count{at, m.Joules})
+	c.kept, j.metered = append(c.kept, count{at, m.Joules}), max(j.metered, at)
 }
 
-// TaskDraw returns the recent mean draw of one of a job's tasks, once its meter has been read twice.
+// silentSince reports whether the job has been heard from long after the given time.
+// A job that is silent as a whole keeps its last figure, which is shown with its age.
+func (j *job) silentSince(at site.Time) bool {
+	return max(j.report.At, j.metered).Sub(at) > unheardAfter
+}
+
+// TaskDraw returns the recent mean draw of one of a job's tasks, as its meter shows it. That is not known until
+// the meter has been read twice or has long been silent, nor for the first task for as long as it reports its own.
 // If the job has a cycle, the mean is over nearly a whole number of them, as far as the readings allow.
-func (s *Site) TaskDraw(now site.Time, id site.JobID, rank int, cycle time.Duration) (draw site.Watts, known bool) {
+func (s *Site) TaskDraw(id site.JobID, rank int, cycle time.Duration) (draw site.Watts, known bool) {
 	j := s.jobs[id]
-	if j == nil || rank >= len(j.counts) || len(j.counts[rank].kept) < 2 {
+	if j == nil || rank >= len(j.counts) || rank == 0 && !j.silentSince(j.report.At) {
 		return 0, false
 	}
-	kept := j.counts[rank].kept
-	last := kept[len(kept)-1]
-	if now.Sub(last.at) > unheardAfter {
-		return 0, true
+	kept, last := j.counts[rank].kept, count{at: j.tracked}
+	if len(kept) > 0 {
+		last = kept[len(kept)-1]
+	}
+	if silent := j.silentSince(last.at); silent || len(kept) < 2 {
+		return 0, silent
 	}
 	for _, from := range slices.Backward(kept[:len(kept)-1]) {
 		span := last.at.Sub(from.at)

@@ -12,6 +12,8 @@ type job struct {
 	phases Phases
 	bill   bill
 	counts []counts // by rank
+	// tracked is when the Site began to listen for it, and metered is the time of the latest of its counts.
+	tracked, metered site.Time
 }
 
 // Attempt is one attempt at a job, as a leader first meets it.
@@ -31,7 +33,7 @@ func (s *Site) Track(now site.Time, a Attempt) {
 	s.jobs[a.Job] = &job{
 		phases: Phases{first: stepOf(now), end: stepOf(now)},
 		bill:   bill{attempt: a.Number, meters: make([]reading, a.Nodes), written: a.Written},
-		counts: make([]counts, a.Nodes),
+		counts: make([]counts, a.Nodes), tracked: now,
 	}
 	for _, rank := range a.Ended {
 		s.jobs[a.Job].bill.meters[rank] = reading{heard: true, boot: math.MaxUint64} // so that any reading is too old
