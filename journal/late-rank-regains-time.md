@@ -16,6 +16,6 @@ A report shows that a command has begun, which a claim does not. That mends two 
 
 **Still open.** If the first rank is not heard after its command begins, or after the controllers restart, a late rank runs past the limit, by no more than it was late. Before any report, a first rank that began and one that is held up look the same to everybody else. After a restart, so do a long outage and a clock that is fast. Any rule that stops the late rank on time in the one case stops it early in the other. A rank that was told its end before the restart could keep it, but an answer that is given just as the clock steps is wrong, and the rank cannot tell which answer that was. `TestALateRankKeepsItsGangsLimitThoughTheFirstIsUnheard` is expected to fail.
 
-The same happens if the first rank has ended before the controllers restart, since nobody is left to date the onset again. `TestALateRankKeepsItsGangsLimitThoughTheFirstHasEnded` is expected to fail. One fix is untried: the state could keep how much later each rank began, so that any rank's report dates the onset.
+**A first rank that has ended** cannot date the onset again either. So each skip first records, in `Job.Lags`, how long after the onset each task was claimed, and once the onset's rank has ended, another's report counts less its lag. That adds a field to format 2 and no entry to the log. Lags from the reports themselves were not chosen, since each would need two entries to rule out a report that was held up. A claim can be held up too, so a lag never takes the onset back past the earliest that was reported: under a sound clock it cannot stop a rank early. Under a clock that is also fast it can, by as long as the claim was held up after its command began. The same bound leaves a rank late if the clock is set back at the restart, and a rank that is claimed within 3 s of the skip or after it has no lag. Those cases remain part of the open bug above. `TestALateRankKeepsItsGangsLimitThoughTheFirstHasEnded`, `TestARankThatOutlivesTheFirstIsNeverStoppedEarly` and `TestAClaimThatIsDatedLateStopsNoRankEarly` test this.
 
 **Tests.** `TestALateRankKeepsItsGangsLimitAcrossARestart` and `TestAWrongClockTakesNoTimeFromALateRank` in `state`, `TestARankKeepsItsTimeInAnOutageIfTheFirstWasHeldUp` in `api`, and `TestALateRankThatGetsNoAnswerKeepsItsGangsLimit`, `TestALateRankThatKeepsGettingAnswersIsStopped` and `TestANewAgentSaysHowLongARankHasRun` in `runner`.

@@ -150,6 +150,7 @@ func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
 	if s.Version() >= V2 {
 		s.choosePort(&next)
 		next.Misfit, next.Unmetered, next.TasksEnded, next.Begun, next.Onset = 0, job.Joules, 0, 0, Onset{}
+		next.Lags = nil
 	}
 	if next.Skipped = 0; job.TimeLimit > 0 && next.Started.Sub(at) > time.Minute {
 		next.Skipped = at.Sub(next.Started) // it was submitted by a clock that was fast
@@ -296,6 +297,7 @@ func (s *State) skip(step time.Duration) {
 	for _, job := range slices.Collect(s.Jobs(Running)) {
 		if job.TimeLimit > 0 && (job.Claimed || !short) {
 			next := *job
+			next.Lags = s.lagsBeforeSkip(job)
 			if next.Skipped += step; job.Onset != (Onset{}) {
 				next.Onset.At = job.Onset.At.Add(step)
 			}

@@ -64,7 +64,7 @@ func (s *State) retire() {
 		job := *s.Job(id)
 		s.recordBytes -= job.bytes()
 		job.Command, job.Env, job.Dir, job.Labels, job.Placement, job.Events = nil, nil, "", nil, nil, nil
-		job.Earlier, job.Trimmed = nil, true
+		job.Earlier, job.Lags, job.Trimmed = nil, nil, true
 		s.jobs.Set(id, &job)
 	}
 	for s.finished.Len() > KeepRecords+KeepOutcomes {

@@ -110,6 +110,8 @@ type Job struct {
 	FirstBegan site.Time `cbor:"89,keyasint,omitempty" since:"2"`
 	// Onset is kept for a gang with a time limit.
 	Onset Onset `cbor:"82,keyasint,omitzero" since:"2"`
+	// Lags is by rank how long after the Onset each task was claimed, or 0 if it was not by the latest [Command.Skip].
+	Lags []time.Duration `cbor:"97,keyasint,omitempty" since:"2"`
 
 	// Gap is the attempts that the latest restore passed over.
 	Gap Gap `cbor:"60,keyasint,omitzero" since:"2"`

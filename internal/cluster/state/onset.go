@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"time"
 
 	"splay/internal/base/site"
@@ -10,6 +11,7 @@ import (
 // time limit say how long their commands have run, and the late ones take their limit from the earliest.
 // A report is always somewhat old, so it errs toward a late onset, which stops nobody early.
 // One that was held up looks like a step of the site clock, so it takes two that agree to move an onset later.
+// Once the earliest rank has ended, another dates the onset by how much later it was claimed.
 
 // onsetSlack is the least change in an [Onset] that is worth an entry in the log.
 const onsetSlack = 500 * time.Millisecond
@@ -45,6 +47,10 @@ func (s *State) OnsetAfter(at site.Time, c *Progress) (onset Onset, news bool) {
 	began := max(max(at, s.head.Led).Add(-max(c.Ran, 0)), min(job.RunningFrom(), job.CountedFrom()))
 	onset = job.Onset
 	own := c.Node == onset.Node
+	if own || !s.holds(&Progress{Node: onset.Node, Job: c.Job, Attempt: c.Attempt}) {
+		// A claim that was held up makes a lag too long, so a lag takes back no more than was skipped.
+		began = max(began.Add(-job.lagOf(c.Node)), min(began, onset.Earliest))
+	}
 	// Copies of one report may be let through together, so they do not confirm each other.
 	confirms := began.Sub(onset.Later).Abs() <= onsetSlack && (c.Ran-onset.LaterRan).Abs() > onsetSlack
 	switch change := began.Sub(onset.At); {
@@ -58,6 +64,42 @@ func (s *State) OnsetAfter(at site.Time, c *Progress) (onset Onset, news bool) {
 		onset.Later, onset.LaterRan = 0, 0
 	}
 	return onset, onset != job.Onset
+}
+
+// noLag stands in [Job.Lags] for a task that was not late, or whose claim cannot be set beside the onset.
+const noLag = time.Nanosecond
+
+// lagsBeforeSkip returns a job's Lags with those of its newer claims. The skip is about to
+// move the onset and not the claims, so this is the last time that one clock dates both.
+func (s *State) lagsBeforeSkip(job *Job) []time.Duration {
+	if !job.Claimed || len(job.Placement) < 2 {
+		return nil
+	}
+	lags := make([]time.Duration, len(job.Placement))
+	copy(lags, job.Lags)
+	for rank, piece := range job.Placement {
+		node := s.Node(piece.Node)
+		if lags[rank] != 0 || node == nil {
+			continue
+		}
+		if i := node.claimOn(job.ID, job.Attempt); i >= 0 {
+			// A claim that came just ahead of the skip may be dated by the new clock.
+			claimed := node.Claims[i].At
+			if lags[rank] = noLag; job.Onset != (Onset{}) && node.ID != job.Onset.Node && s.head.Led.Sub(claimed) > startPatience {
+				lags[rank] = max(claimed.Sub(job.Onset.At), noLag)
+			}
+		}
+	}
+	return lags
+}
+
+// lagOf returns how late the node's task is known to have been.
+func (j *Job) lagOf(node site.NodeID) time.Duration {
+	rank := slices.IndexFunc(j.Placement, func(piece Piece) bool { return piece.Node == node })
+	if rank < 0 || rank >= len(j.Lags) || j.Lags[rank] == noLag {
+		return 0
+	}
+	return j.Lags[rank]
 }
 
 func (s *State) holds(c *Progress) bool {

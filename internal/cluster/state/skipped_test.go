@@ -109,6 +109,58 @@ func TestALateRankKeepsItsGangsLimitThoughTheFirstHasEnded(t *testing.T) {
 	r.ok(Command{Ends: []End{{Node: 1, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskDone}}}})
 	r.now = r.now.Add(30 * time.Second)
 	r.ok(Command{Skip: 30 * time.Second})
-	late := report(2, second).Sub(first)
-	openbug.Expect(t, "a rank that outlives the first gets the time that the controllers skipped", late > 0, "its limit ends %v after the first rank's", late)
+	if late := report(2, second).Sub(first); late != 0 {
+		t.Errorf("its limit ends %v after the first rank's", late)
+	}
+}
+
+// outlivingRank has a second rank that is claimed a minute late, and a first that then ends.
+func outlivingRank(t *testing.T) (r *rig, report func(site.NodeID, site.Time) site.Time, first, second site.Time) {
+	r, report = claimedGang(t)
+	first = report(1, r.now)
+	r.now = r.now.Add(time.Minute)
+	r.ok(Command{Claim: &Claim{Node: 2, Job: 1, Attempt: 1, Nonce: 8}})
+	second = r.now
+	r.end(1, 1, wire.TaskDone, 0)
+	return r, report, first, second
+}
+
+func TestARankThatOutlivesTheFirstIsNeverStoppedEarly(t *testing.T) {
+	type outage struct{ length, step time.Duration }
+	for name, outages := range map[string][]outage{
+		"an outage longer than its lag": {{2 * time.Minute, 0}},
+		"two outages":                   {{30 * time.Second, 0}, {40 * time.Second, 0}},
+		"a fast clock":                  {{30 * time.Second, time.Hour}},
+		"a fast clock, and an outage":   {{0, time.Hour}, {30 * time.Second, 0}},
+		"a fast clock that is mended":   {{30 * time.Second, time.Hour}, {0, -time.Hour}},
+		"a slow clock":                  {{0, -time.Hour}},
+		"a slow clock that is mended":   {{0, -time.Hour}, {0, time.Hour}},
+	} {
+		r, report, first, second := outlivingRank(t)
+		for i, o := range outages {
+			r.now, first, second = r.now.Add(10*time.Second+o.length+o.step), first.Add(o.step), second.Add(o.step)
+			r.ok(Command{Skip: o.length + o.step})
+			for range 3 {
+				if off := report(2, second).Sub(first); off < 0 || off > 0 && o.step >= 0 {
+					t.Errorf("%s: after skip %d the onset is off by %v", name, i+1, off)
+				}
+			}
+		}
+	}
+}
+
+func TestAClaimThatIsDatedLateStopsNoRankEarly(t *testing.T) {
+	for name, c := range map[string]struct{ step, beforeSkip time.Duration }{
+		"it was held up":                 {0, 30 * time.Second},
+		"it came just ahead of the skip": {time.Hour, 0},
+	} {
+		r, report, first, second := outlivingRank(t)
+		r.now = r.now.Add(20*time.Second + c.step)
+		r.ok(Command{Claim: &Claim{Node: 2, Job: 1, Attempt: 1, Nonce: 8}})
+		r.now = r.now.Add(c.beforeSkip)
+		r.ok(Command{Skip: c.step + c.beforeSkip})
+		if early := first.Add(c.step).Sub(report(2, second.Add(c.step))); early != 0 {
+			t.Errorf("%s, and the rank is stopped %v early", name, early)
+		}
+	}
 }
