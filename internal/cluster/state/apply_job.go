@@ -217,6 +217,7 @@ func (s *State) end(at site.Time, c End) {
 		s.lose(at, &next, fmt.Sprintf("lost its task on node %s", node.Name))
 	}
 	next.dateBeginning(at, c.Status)
+	s.reviewFailure(at, &next)
 	s.settle(at, job, &next)
 }
 

@@ -47,6 +47,15 @@ type Ending struct {
 	Code     int32  `cbor:"6,keyasint,omitempty"`
 	// FailedFirst says that the failure which is Reported came before the time limit and before any preemption.
 	FailedFirst bool `cbor:"7,keyasint,omitempty"`
+	// Doubted is the first failure that came before any order and seems to be past the limit, while no rank had said when it began.
+	Doubted Failure `cbor:"8,keyasint,omitzero"`
+}
+
+// Failure is when, where and how a task failed.
+type Failure struct {
+	At   site.Time   `cbor:"1,keyasint"`
+	Node site.NodeID `cbor:"2,keyasint"`
+	Code int32       `cbor:"3,keyasint"`
 }
 
 // reportsDecide reports whether the outcome of the job's attempt is left to [Job.conclude].
@@ -68,15 +77,12 @@ func (s *State) takeReport(at site.Time, job *Job, node *Node, status wire.TaskS
 	ending := &job.Ending
 	switch how := status.State; {
 	case how == wire.TaskFailed:
-		if job.failedFirst(at, node, status) {
-			if ending.Reported == byLimit && ending.Ordered == 0 {
-				job.blame(node.ID)
-			}
-			if ending.FailedFirst = true; ending.Reported == byLimit || ending.Reported == byFailure && ending.Ordered != 0 {
-				ending.Reported = 0 // what was heard sooner came later
-			}
+		failed, unordered := job.dateFailure(at, node, status)
+		first := unordered && job.withinLimit(failed)
+		if unordered && !first && job.Onset == (Onset{}) && (ending.Doubted.At == 0 || failed < ending.Doubted.At) {
+			ending.Doubted = Failure{At: failed, Node: node.ID, Code: status.ExitCode}
 		}
-		s.report(at, job, node, byFailure, status.ExitCode, fmt.Sprintf("exited with code %d on node %s", status.ExitCode, node.Name))
+		s.reportFailure(at, job, node, status.ExitCode, first)
 	case how == wire.TaskUnfit:
 		s.report(at, job, node, byUnfitNode, 0, fmt.Sprintf("node %s could not start its task", node.Name))
 	case how == wire.TaskOverran && ending.Ordered != byLimit:
@@ -92,18 +98,44 @@ func (s *State) takeReport(at site.Time, job *Job, node *Node, status wire.TaskS
 	}
 }
 
-// failedFirst reports whether a failure is the first to be dated before anything that could have stopped another rank.
+// dateFailure returns when a task failed, and whether that is known to be before any order to stop, if no failure stands yet.
 // An order for silence is left out, since the outage behind it may be why the task failed.
-func (j *Job) failedFirst(at site.Time, node *Node, status wire.TaskStatus) bool {
+func (j *Job) dateFailure(at site.Time, node *Node, status wire.TaskStatus) (failed site.Time, unordered bool) {
 	if j.Ending.FailedFirst || j.Ending.Ordered == bySilence || status.Ago <= 0 && status.Ran <= 0 {
-		return false
+		return 0, false
 	}
-	failed := node.endOf(at, j, status)
+	failed = node.endOf(at, j, status)
 	if status.Ran > 0 { // which is counted from the claim, and the command began later
 		failed = failed.Add(startPatience)
 	}
+	return failed, j.Ending.Ordered == 0 || failed < j.Since()
+}
+
+// withinLimit reports whether a time is before any rank can have been stopped for the time limit.
+func (j *Job) withinLimit(at site.Time) bool {
 	from := min(j.CountedFrom(), max(j.RunningFrom(), j.Onset.Earliest)) // supervisors count the time that the controllers have skipped
-	return (j.Ending.Ordered == 0 || failed < j.Since()) && (j.TimeLimit == 0 || failed.Sub(from) < j.WarnAfter())
+	return j.TimeLimit == 0 || at.Sub(from) < j.WarnAfter()
+}
+
+// reportFailure is [State.report] for a task that failed. first says that it did so before anything could have stopped another rank.
+func (s *State) reportFailure(at site.Time, job *Job, node *Node, code int32, first bool) {
+	if ending := &job.Ending; first {
+		if ending.Reported == byLimit && ending.Ordered == 0 {
+			job.blame(node.ID)
+		}
+		if ending.FailedFirst = true; ending.Reported == byLimit || ending.Reported == byFailure && ending.Ordered != 0 {
+			ending.Reported = 0 // what was heard sooner came later
+		}
+	}
+	s.report(at, job, node, byFailure, code, fmt.Sprintf("exited with code %d on node %s", code, node.Name))
+}
+
+// reviewFailure lets a doubted failure stand if the last report has shown that every command began late enough.
+func (s *State) reviewFailure(at site.Time, job *Job) {
+	doubted := job.Ending.Doubted
+	if node := s.Node(doubted.Node); job.Tasks == 0 && node != nil && !job.Ending.FailedFirst && job.withinLimit(doubted.At) {
+		s.reportFailure(at, job, node, doubted.Code, true)
+	}
 }
 
 // report enters a cause that a task has reported, and stops the gang if it is still running.

@@ -3,6 +3,7 @@ package state
 import (
 	"math"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -240,21 +241,62 @@ func TestAGangsFailureStandsAfterASlowStart(t *testing.T) {
 	failAfterASlowStart(t, true).want(1, Queued, "code 3")
 }
 
+// Not even the tasks' ends say when they began, as after a reboot.
 func TestAGangsFailureStandsAfterASlowStartThatNoRankReports(t *testing.T) {
 	job := failAfterASlowStart(t, false).Job(1)
 	openbug.Expect(t, "a gang's failure after an unreported slow start is taken for its time limit", job.State != Queued,
 		"a rank failed at 10 s of 20 s, and the job is %v: %s", job.State, job.Reason)
 }
 
-// failAfterASlowStart has a rank fail halfway through its gang's time limit, and be heard only after it.
-func failAfterASlowStart(t *testing.T, reported bool) *rig {
+// The claims are repeated 12 s after the placement, and the limit is 20 s. Only the tasks' ends say when they began.
+func TestTheEndsOfAGangShowWhetherItFailedBeforeItsLimit(t *testing.T) {
+	for name, c := range map[string]struct {
+		peerBegan, failed time.Duration // after the placement
+		state             JobState
+		reason            string
+		failures          int
+	}{
+		"every command was held up":          {14 * time.Second, 25 * time.Second, Queued, "code 3", 1},
+		"and it failed at the limit":         {14 * time.Second, 35 * time.Second, Failed, "time limit", 0},
+		"only its peer's repeat was held up": {2 * time.Second, 25 * time.Second, Failed, "time limit", 0},
+	} {
+		const heard = time.Minute
+		ends := []End{
+			{Node: 1, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskOverran, ExitCode: 143, Ago: heard - c.peerBegan - 23*time.Second, Lasted: 23 * time.Second}},
+			{Node: 2, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskFailed, ExitCode: 3, Ago: heard - c.failed, Lasted: c.failed - 14*time.Second}},
+		}
+		for _, order := range []Command{{}, {Overruns: []Overrun{{Job: 1, Attempt: 1}}}} {
+			for first := range ends {
+				r := slowGang(t)
+				r.now = r.Job(1).Started.Add(36 * time.Second)
+				r.ok(order)
+				for _, end := range []End{ends[first], ends[1-first]} {
+					r.State, r.now = must(Decode(r.Encode())), r.Job(1).Started.Add(heard-time.Second)
+					r.ok(Command{Ends: []End{end}})
+				}
+				if job := r.Job(1); job.State != c.state || !strings.Contains(job.Reason, c.reason) || job.Failures != c.failures || len(job.FailedOn) > c.failures {
+					t.Errorf("%s, with %d orders and node %d heard first: the job is %+v", name, len(order.Overruns), first+1, job)
+				}
+			}
+		}
+	}
+}
+
+// slowGang has a job whose commands are held up for 12 s, so that their claims are repeated.
+func slowGang(t *testing.T) *rig {
 	r := newRig(t, 2)
 	r.start(r.add(Spec{Accelerators: 16, Retries: 1, TimeLimit: 20 * time.Second}), 1, 2)
-	for _, after := range []time.Duration{0, 12 * time.Second} { // the commands are held up, so their claims are repeated
+	for _, after := range []time.Duration{0, 12 * time.Second} {
 		r.now = r.Job(1).Started.Add(after)
 		r.ok(Command{Claim: &Claim{Node: 1, Job: 1, Attempt: 1, Nonce: 7}})
 		r.ok(Command{Claim: &Claim{Node: 2, Job: 1, Attempt: 1, Nonce: 8}})
 	}
+	return r
+}
+
+// failAfterASlowStart has a rank fail halfway through its gang's time limit, and be heard only after it.
+func failAfterASlowStart(t *testing.T, reported bool) *rig {
+	r := slowGang(t)
 	if reported {
 		r.ok(Command{Progress: &Progress{Node: 1, Job: 1, Attempt: 1, Ran: time.Millisecond}})
 	}
