@@ -10,6 +10,8 @@
 
 **Cost.** Two different nodes whose logs happen to follow each other within a minute are taken for one, unless the logs name their hosts.
 
-**Still open.** Files that overlap by more than a second, and a file that is shorter than one, still count as nodes of their own.
+**Overlaps and very short files** are joined if a `uuid` column shows the same cards in both, which no two nodes can. `TestRotatedLogsThatOverlapAreJoinedOnlyByTheirUUIDs` tests that.
+
+**Still open.** Without uuids, files that overlap by more than a second, and a file that is shorter than one, still count as nodes of their own. No fix can be right for them: two loggers on one node, of which the second starts before the first stops, write rows that two nodes of one job could have written as well, so whatever joins the one pair merges the other. Three hints were weighed and each can merge different nodes. Names like `power.csv` and `power.csv.1` are also what downloads from two nodes get. A host name may be `localhost` on all of them. Rows that both files share are common to idle nodes whose timestamps are whole seconds, and a second logger shares none.
 
 **Tests.** `TestRotatedLogsShowWhatTheWholeOnesDo`, `TestRotatedLogsArePairedByTheirNames` and, expected to fail, `TestRotatedLogsThatOverlapAreOneNodes` in `analyze`.

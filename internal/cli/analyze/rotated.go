@@ -29,7 +29,11 @@ func joinRotated(sources []Source) (joined []Source) {
 		for j, after := range sources {
 			// A rotation may cut a round of readings in two, or repeat one.
 			gap := firsts[j] - lasts[i]
-			if gap > -time.Second && gap <= longestRotation && firsts[j] > firsts[i]+time.Second && before.hasGPUsOf(after) {
+			switch {
+			case gap > longestRotation || firsts[j] <= firsts[i] || !before.hasGPUsOf(after):
+			case lasts[j] > lasts[i] && before.hasCardsOf(after):
+				links = append(links, link{i, j, math.MaxInt, gap})
+			case gap > -time.Second && firsts[j] > firsts[i]+time.Second:
 				links = append(links, link{i, j, likeness(before.Name, after.Name), gap})
 			}
 		}
@@ -79,6 +83,11 @@ func (s Source) find(gpu smilog.GPU) int {
 func (s Source) hasGPUsOf(other Source) bool {
 	return !s.Undated && !other.Undated && len(s.GPUs) == len(other.GPUs) &&
 		!slices.ContainsFunc(other.GPUs, func(gpu smilog.GPU) bool { return s.find(gpu) < 0 })
+}
+
+// hasCardsOf reports whether uuids prove that a source with the same GPUs is of the same node.
+func (s Source) hasCardsOf(other Source) bool {
+	return !slices.ContainsFunc(other.GPUs, func(gpu smilog.GPU) bool { return gpu.UUID == "" || gpu.UUID != s.GPUs[s.find(gpu)].UUID })
 }
 
 // likeness scores the bytes that two names share at their start, where the node's name usually is, and after that those at their end.

@@ -3,8 +3,10 @@ package analyze
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"splay/internal/cli/smilog"
 	"splay/test/openbug"
@@ -66,6 +68,31 @@ func TestRotatedLogsArePairedByTheirNames(t *testing.T) {
 	for _, s := range joined {
 		if notes := strings.Join(s.Notes, "\n"); len(joined) != 8 || strings.Count(notes, s.Name[:len("node0")]) != 2 {
 			t.Errorf("%s, one of %d, has the notes\n%s", s.Name, len(joined), notes)
+		}
+	}
+}
+
+func TestRotatedLogsThatOverlapAreJoinedOnlyByTheirUUIDs(t *testing.T) {
+	spans := [][2]float64{{0, 50}, {48, 120}, {120.1, 120.5}, {120.6, 180}}
+	for name, c := range map[string]struct {
+		uuid  func(file int) string
+		nodes int
+	}{
+		"one card":  {func(int) string { return "GPU-0b5e7c1a-93d4-4f60-8a21-000000000000" }, 1},
+		"two cards": {func(file int) string { return fmt.Sprintf("GPU-0b5e7c1a-93d4-4f60-8a21-%012d", min(file, 1)) }, 2},
+		"no uuid":   {func(int) string { return "[N/A]" }, 3},
+	} {
+		var sources []Source
+		for file, span := range slices.Backward(spans) {
+			log, err := smilog.Read(strings.NewReader("uuid, "+header+rows(c.uuid(file)+", ", 0, 1, span[0], span[1], pulses(2, 0.7, 0, 650, 150))), smilog.Options{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			sources = append(sources, Source{fmt.Sprint("node.csv.", file), log})
+		}
+		joined := joinRotated(sources)
+		if first, last := joined[len(joined)-1].times(); len(joined) != c.nodes || c.nodes == 1 && last-first < 179*time.Second {
+			t.Errorf("%s: there are %d nodes, and one has %v of readings", name, len(joined), last-first)
 		}
 	}
 }

@@ -182,6 +182,9 @@ func (r *reader) reading(at time.Duration, cells []string, p *power) error {
 	}
 	if u := r.layout.unique; u >= 0 && u < len(cells) {
 		r.cards.see(name, cells[u])
+		if gpu.UUID == "" && isUUID(cells[u]) {
+			gpu.UUID = strings.Clone(cells[u])
+		}
 	}
 	if r.layout.time < 0 {
 		at, r.clock.undated = time.Duration(len(gpu.Samples))*r.options.Interval, true
@@ -197,6 +200,11 @@ func (r *reader) reading(at time.Duration, cells []string, p *power) error {
 	}
 	gpu.Samples = append(gpu.Samples, Sample{at, watts})
 	return nil
+}
+
+// isUUID tells a card's uuid from a serial, which may be missing or only number the rows.
+func isUUID(cell string) bool {
+	return strings.HasPrefix(cell, "GPU-") && len(cell) == len("GPU-00000000-0000-0000-0000-000000000000")
 }
 
 func (r *reader) gpu(name, node string) (*GPU, error) {

@@ -35,7 +35,9 @@ type Sample struct {
 type GPU struct {
 	Name string
 	// Node tells the machines of one file apart. It is empty if the file is of one.
-	Node    string
+	Node string
+	// UUID is the card's own, if the log gives it.
+	UUID    string
 	Samples []Sample
 }
 
