@@ -17,8 +17,4 @@ The second row was a regression from [the fix for a lowered Gres](slurm-lowered-
 
 **Cost.** More jobs have an `AdminComment`. The job of the second row keeps 32 licences.
 
-**Still open.** A user's change cannot rewrite the comment, so the notes describe the job as it was submitted. If a job's tasks are changed, a later change does not know of it. Licences that had grown carry it over in part, but a job with no accelerators has none. The job's processors would bound its tasks without any note, but one with many for each task would then wait for many times its licences.
-
-**Tests.** `TestSlurmsJobThatAChangeSpreadsOrGivesAcceleratorsHasTheirLicences`, and `TestSlurmsJobThatIsSpreadAndThenGivenAcceleratorsHasTheirLicences`, which is expected to fail. Both need a real Slurm.
-
-Another independent tester (a model) found two more gaps, for which no fix has been tried. A job with no accelerators has no note of its tasks, so one update that both spreads it and gives it some leaves too few licences. The note also outlives a lowering of the tasks, which this fix brought in; the record's least processors would bound it. `TestSlurmsJobThatIsSpreadAndGivenAcceleratorsAtOnceHasTheirLicences` and `TestSlurmsJobWhoseTasksWereLoweredGetsNoMoreLicences` are expected to fail.
+**Tests.** `TestSlurmsJobThatAChangeSpreadsOrGivesAcceleratorsHasTheirLicences`, which needs a real Slurm. The notes described only the job as it was submitted, which [a later fix](slurm-notes-follow-changes.md) mended.

@@ -1,7 +1,7 @@
 -- Gives each job one "splay" licence for each accelerator that it may get, so that
 -- `splay slurm-hold` can hold it until there is power. See docs/tasks/slurm.md.
 -- If you have a job_submit.lua already, copy the rest of this file into it, and call
--- add_splay_licences and update_splay_licences from your own two functions.
+-- add_splay_licences and update_splay_licences from your own two functions, as the last lines do.
 
 local LICENCE = "splay"
 -- A plugin is not told each node's accelerators and processors, so they are read from slurm.conf, which is beside this file.
@@ -46,6 +46,12 @@ local function each_host(list, visit)
 			end
 		end
 	end
+end
+
+local function count_hosts(list)
+	local count = 0
+	each_host(list or "", function() count = count + 1 end)
+	return count
 end
 
 -- settings returns those of a line such as "nodename=a cpus=4", with the defaults for the rest.
@@ -195,15 +201,17 @@ local function processors(job)
 	return math.max(given(job.min_cpus) or 1, (given(job.num_tasks) or 1) * (given(job.cpus_per_task) or 1))
 end
 
+-- spread returns how many nodes so many tasks need with so many on each, or 1 if either is unknown.
+local function spread(tasks, per_node) return tasks and per_node and math.ceil(tasks / per_node) or 1 end
+
 -- most_in returns the most accelerators that a job of so many processors may get in a partition, and the most on one of its nodes.
-local function most_in(partition, job, cpus)
+-- noted_nodes, if any, is how many nodes it is known to need.
+local function most_in(partition, job, cpus, noted_nodes)
 	local on_node, in_all, largest_first = hardware(partition)
 	local per_node, tasks = given(job.ntasks_per_node), given(job.num_tasks)
 	local nodes = given(job.max_nodes)
 	if not nodes then
-		local named = 0
-		each_host(job.req_nodes or "", function() named = named + 1 end)
-		nodes = math.max(1, named, given(job.min_nodes) or 1, tasks and per_node and math.ceil(tasks / per_node) or 1)
+		nodes = math.max(count_hosts(job.req_nodes), given(job.min_nodes) or 1, spread(tasks, per_node), noted_nodes or 1)
 	end
 	local count = math.max(gpus(job.tres_per_job), (tasks or nodes * (per_node or 1)) * gpus(job.tres_per_task))
 	if given(job.ntasks_per_tres) then
@@ -222,15 +230,15 @@ local function most_in(partition, job, cpus)
 	return count, on_node
 end
 
-local function most_gpus(job, partitions, cpus)
+local function most_gpus(job, partitions, cpus, noted_nodes)
 	local count, on_node
 	for name, partition in pairs(partitions or {}) do
 		if job.partition and ("," .. job.partition .. ","):find("," .. name .. ",", 1, true) or not job.partition and partition.flag_default == 1 then
-			local here, on_each = most_in(partition, job, cpus)
+			local here, on_each = most_in(partition, job, cpus, noted_nodes)
 			count, on_node = math.max(count or 0, here), math.max(on_node or 0, on_each)
 		end
 	end
-	return count or most_in({}, job, cpus), on_node or 0
+	return count or most_in({}, job, cpus, noted_nodes), on_node or 0
 end
 
 -- split returns how many of splay's licences a list has, and its other items.
@@ -259,14 +267,34 @@ local function set_licences(job, list, count)
 end
 
 -- These words in a job's AdminComment stand for what its record does not show. MAY_SHRINK marks a job on a fixed number
--- of nodes that would fit on fewer, and WHOLE one that takes its nodes whole. The number after NODES is how many its tasks need,
--- and that after TASKS is how many those are.
-local MAY_SHRINK, WHOLE, NODES, TASKS = "splay-may-shrink", "splay-whole-nodes", "splay-nodes=", "splay-tasks="
+-- of nodes that would fit on fewer, and WHOLE one that takes its nodes whole. The number after TASKS is its tasks,
+-- and that after PER_NODE is how many go on each node. A user's change cannot write that comment, so a change of
+-- those two numbers is noted in the job's Comment. So is, after NAMED, how many nodes a change has named.
+local MAY_SHRINK, WHOLE = "splay-may-shrink", "splay-whole-nodes"
+local TASKS, PER_NODE, NAMED = "splay-tasks=", "splay-tasks-per-node=", "splay-named-nodes="
 
-local function mark(job, word) job.admin_comment = job.admin_comment and job.admin_comment .. " " .. word or word end
+local function with(comment, word) return (comment or "") ~= "" and comment .. " " .. word or word end
 
--- marked returns what follows a word in a job's AdminComment, or nil if that lacks the word.
-local function marked(job, word) return (job.admin_comment or ""):match(word:gsub("%-", "%%-") .. "(%d*)") end
+local function mark(job, word) job.admin_comment = with(job.admin_comment, word) end
+
+local function pattern(word) return " ?" .. word:gsub("%-", "%%-") .. "(%d*)" end
+
+-- number_in returns the number that follows a word in a comment, or nil.
+local function number_in(comment, word) return given(tonumber((comment or ""):match(pattern(word)) or "")) end
+
+local function marked(job, word) return (job.admin_comment or ""):find(word, 1, true) end
+
+-- noted returns the latest number that a job's comments have for a word, or nil.
+local function noted(job, word) return number_in(job.comment, word) or number_in(job.admin_comment, word) end
+
+-- note has a request leave a job's Comment with this number after the word, or without the word if the number is nil.
+local function note(request, job, word, number)
+	local comment = request.comment or job.comment or ""
+	if number_in(comment, word) ~= number then
+		comment = comment:gsub(pattern(word), "")
+		request.comment = number and with(comment, string.format("%s%d", word, number)) or comment
+	end
+end
 
 local function add_splay_licences(job, partitions)
 	-- A plugin is not told of --overcommit, but the commands then ask for fewer processors than tasks.
@@ -276,24 +304,46 @@ local function add_splay_licences(job, partitions)
 		and not (given(job.num_tasks) or given(job.ntasks_per_node) or job.tres_per_job or job.req_nodes) then
 		mark(job, MAY_SHRINK)
 	end
-	if count > 0 and (given(job.num_tasks) or 1) > 1 and not given(job.max_nodes) then
-		mark(job, string.format("%s%d", TASKS, job.num_tasks))
-	end
-	-- A job with no accelerators has these two as well, since a change may give it some.
+	-- A job with no accelerators has the rest as well, since a change may give it some.
 	if job.shared == slurm.JOB_SHARED_NONE then
 		mark(job, WHOLE)
 	end
-	if given(job.num_tasks) and given(job.ntasks_per_node) and not given(job.max_nodes) then
-		mark(job, string.format("%s%d", NODES, math.ceil(job.num_tasks / job.ntasks_per_node)))
+	if (given(job.num_tasks) or 1) > 1 and not given(job.max_nodes) then
+		mark(job, string.format("%s%d", TASKS, job.num_tasks))
+	end
+	if given(job.ntasks_per_node) and not given(job.max_nodes) then
+		mark(job, string.format("%s%d", PER_NODE, job.ntasks_per_node))
+	end
+	for _, word in ipairs({ TASKS, PER_NODE, NAMED }) do -- its Comment may be a copy of another job's
+		note(job, job, word, nil)
 	end
 end
 
--- update_splay_licences counts again when a job that waits is changed.
-local function update_splay_licences(change, job, partitions)
+-- note_change notes what a job's record will not show of a change, and keeps the notes in a Comment that is replaced.
+local function note_change(change, job, uid)
+	if given(job.max_nodes) then
+		return
+	end
+	-- Slurm refuses a user's TasksPerNode, but only after it has written the Comment.
+	local operator = uid == 0 or uid and uid ~= job.user_id
+	note(change, job, TASKS, given(change.num_tasks) or number_in(job.comment, TASKS))
+	note(change, job, PER_NODE, operator and given(change.ntasks_per_node) or number_in(job.comment, PER_NODE))
+	note(change, job, NAMED, given(change.req_nodes and count_hosts(change.req_nodes) or number_in(job.comment, NAMED)))
+end
+
+-- noted_nodes_after returns how many nodes a job needs after a change, by what its comments have noted.
+local function noted_nodes_after(change, job)
+	return math.max(spread(given(change.num_tasks) or noted(job, TASKS), given(change.ntasks_per_node) or noted(job, PER_NODE)),
+		change.req_nodes and count_hosts(change.req_nodes) or noted(job, NAMED) or 1)
+end
+
+-- update_splay_licences counts again when a job that waits is changed by the user with that id.
+local function update_splay_licences(change, job, partitions, uid)
 	-- Only an administrator may set that comment, as slurm-hold does when it changes a job's licences.
 	if job.job_state % 256 ~= 0 or change.admin_comment then
 		return
 	end
+	note_change(change, job, uid)
 	-- "NumNodes=1" would leave a job of 3 nodes the range 1-3, and the licences of 3. Here it means what "sbatch -N 1" does.
 	if given(change.min_nodes) and not given(change.max_nodes) and change.min_nodes < job.min_nodes and job.min_nodes == job.max_nodes
 		and marked(job, MAY_SHRINK) then
@@ -306,7 +356,6 @@ local function update_splay_licences(change, job, partitions)
 		"features", "min_mem_per_node" }) do
 		before[field] = job[field]
 	end
-	local only_gres = not changed
 	before.num_tasks = gpus(job.tres_per_task) > 0 and math.ceil(had / gpus(job.tres_per_task)) or nil
 	for _, field in ipairs({ "partition", "tres_per_job", "tres_per_node", "tres_per_socket", "tres_per_task", "min_nodes", "max_nodes", "min_cpus",
 		"num_tasks", "ntasks_per_node", "cpus_per_task", "sockets_per_node", "shared", "req_nodes", "exc_nodes", "pn_min_cpus", "features", "min_mem_per_node" }) do
@@ -315,18 +364,12 @@ local function update_splay_licences(change, job, partitions)
 			value = given(value)
 		end
 		after[field], changed = value or before[field], changed or value ~= nil
-		only_gres = only_gres and (value == nil or field == "tres_per_node")
 	end
 	if not changed then
 		return
 	end
 	if marked(job, WHOLE) then
 		before.shared, after.shared = slurm.JOB_SHARED_NONE, slurm.JOB_SHARED_NONE
-	end
-	-- That number of nodes holds only until another change, after which it no longer explains the job's licences.
-	local for_tasks = tonumber(marked(job, NODES) or "")
-	if only_gres and for_tasks and had == for_tasks * gpus(before.tres_per_node) then
-		before.min_nodes = math.max(before.min_nodes or 1, for_tasks)
 	end
 	-- Slurm keeps the accelerators that it counted for the tasks at first, and gives each node a task.
 	if before.num_tasks then
@@ -337,15 +380,14 @@ local function update_splay_licences(change, job, partitions)
 		after.min_nodes = math.max(after.min_nodes or 1, before.min_nodes or 1)
 	end
 	local function nodes(request)
-		local named = 0
-		each_host(request.req_nodes or "", function() named = named + 1 end)
-		return math.max(given(request.max_nodes) or 1, given(request.min_nodes) or 1, named)
+		return math.max(given(request.max_nodes) or 1, given(request.min_nodes) or 1, count_hosts(request.req_nodes))
 	end
 	-- Slurm fills the processors that a node must have with tasks.
 	if after.pn_min_cpus and before.num_tasks then
 		after.num_tasks = math.max(after.num_tasks, math.ceil(before.num_tasks * after.pn_min_cpus * nodes(after) / (given(before.min_cpus) or 1)))
 	end
-	local shown, count, on_node = most_gpus(before, partitions, processors(before)), most_gpus(after, partitions, processors(after))
+	local shown = most_gpus(before, partitions, processors(before), noted_nodes_after({}, job))
+	local count, on_node = most_gpus(after, partitions, processors(after), noted_nodes_after(change, job))
 	-- A job's record does not show all that it asked for, such as its tasks. What is hidden grows with the job,
 	-- up to all that its nodes have. Without a limit on those, it may have one for each processor or accelerator.
 	if had > shown then
@@ -357,13 +399,6 @@ local function update_splay_licences(change, job, partitions)
 		end
 		count = math.max(count, hidden)
 	end
-	-- Fewer tasks on each node spread the job over more nodes.
-	local submitted = tonumber(marked(job, TASKS) or "")
-	if submitted and after.ntasks_per_node and not given(change.num_tasks) then
-		local cpus = processors(after)
-		after.num_tasks = submitted
-		count = math.max(count, (most_gpus(after, partitions, cpus)))
-	end
 	set_licences(change, change.licenses or job.licenses, count)
 end
 
@@ -372,7 +407,7 @@ function slurm_job_submit(job, partitions)
 	return slurm.SUCCESS
 end
 
-function slurm_job_modify(change, job, partitions)
-	update_splay_licences(change, job, partitions)
+function slurm_job_modify(change, job, partitions, uid)
+	update_splay_licences(change, job, partitions, uid)
 	return slurm.SUCCESS
 end

@@ -347,22 +347,56 @@ func (s slurmSite) countAfter(options, changes string) int {
 	return count
 }
 
-func TestSlurmsJobThatIsSpreadAndThenGivenAcceleratorsHasTheirLicences(t *testing.T) {
+// recount is a held job's options, the changes to it, and the licences that it should then have.
+type recount struct {
+	options, changes string
+	want             int
+}
+
+func wantRecounts(t *testing.T, cases ...recount) {
+	t.Helper()
 	nvmltest.Install(t)
-	got := newSlurmSite(t, 4, 20_000).countAfter("--ntasks 4 --ntasks-per-node 2", "TasksPerNode=1 Gres=gpu:8")
-	openbug.Expect(t, "a job's earlier change of its tasks is forgotten at the next", got < 32, "it has %d licences for 32 accelerators", got)
+	s := newSlurmSite(t, 4, 20_000)
+	for _, c := range cases {
+		if got := s.countAfter(c.options, c.changes); got != c.want {
+			t.Errorf("%s, then %s: %d licences, want %d", c.options, c.changes, got, c.want)
+		}
+	}
+}
+
+func TestSlurmsJobThatIsSpreadAndThenGivenAcceleratorsHasTheirLicences(t *testing.T) {
+	wantRecounts(t,
+		recount{"--ntasks 4 --ntasks-per-node 2", "TasksPerNode=1 Gres=gpu:8", 32},
+		recount{"--ntasks 2 --ntasks-per-node 1", "NumTasks=4 Gres=gpu:8", 32},
+		recount{"--ntasks 4", "TasksPerNode=1 Comment=mine Gres=gpu:8", 32},
+		recount{"--ntasks 4 --ntasks-per-node 1 --comment splay-tasks=1", "Gres=gpu:8", 32},
+		recount{"--ntasks 4 --ntasks-per-node 1 --gres gpu:8", "ReqNodeList=n[1-4] TasksPerNode=4", 32})
 }
 
 func TestSlurmsJobThatIsSpreadAndGivenAcceleratorsAtOnceHasTheirLicences(t *testing.T) {
-	nvmltest.Install(t)
-	got := newSlurmSite(t, 4, 20_000).countAfter("--ntasks 4", "TasksPerNode=1,Gres=gpu:8")
-	openbug.Expect(t, "a job with no accelerators has no note of its tasks", got < 32, "it has %d licences for 32 accelerators", got)
+	wantRecounts(t,
+		recount{"--ntasks 4", "TasksPerNode=1,Gres=gpu:8", 32},
+		recount{"--ntasks 3 --ntasks-per-node 1", "Partition=urgent,Gres=gpu:8", 24},
+		recount{"--ntasks 4 --ntasks-per-node 1", "TasksPerNode=4,Gres=gpu:8", 8})
 }
 
 func TestSlurmsJobWhoseTasksWereLoweredGetsNoMoreLicences(t *testing.T) {
+	wantRecounts(t,
+		recount{"--ntasks 8 --gres gpu:8", "NumTasks=2,NumCPUs=2 TasksPerNode=2", 8},
+		recount{"--ntasks 8 --cpus-per-task 2 --gres gpu:8", "NumTasks=2,NumCPUs=4 TasksPerNode=2", 8},
+		recount{"--ntasks 8 --gres gpu:8", "NumCPUs=2 TasksPerNode=2", 32}) // its tasks are still 8
+}
+
+func TestSlurmsJobWhoseChangeIsRefusedInPartHasItsLicences(t *testing.T) {
 	nvmltest.Install(t)
-	got := newSlurmSite(t, 4, 20_000).countAfter("--ntasks 8 --gres gpu:8", "NumTasks=2,NumCPUs=2 TasksPerNode=2")
-	openbug.Expect(t, "the note of a job's tasks outlives their change", got > 8, "it has %d licences for 8 accelerators", got)
+	s := newSlurmSite(t, 4, 20_000)
+	job := strings.TrimSpace(s.tool("sbatch --parsable --hold --wrap true --ntasks 2 --ntasks-per-node 1 --time 5 --gres gpu:8"))
+	if s.program(t.Context(), "scontrol update JobId="+job+" NumTasks=4 TimeMin=9").Run() == nil {
+		t.Fatal("a least time over the limit was not refused")
+	}
+	var nodes, licences int
+	must(fmt.Sscanf(s.tool("squeue --noheader --format %D,%W --jobs "+job), "%d,splay:%d", &nodes, &licences))
+	openbug.Expect(t, "a change that Slurm refuses in part leaves a job's licences", licences < 8*nodes, "it has %d licences for %d accelerators", licences, 8*nodes)
 }
 
 func TestSlurmsJobsOnANodeWithNoModeAreReported(t *testing.T) {
