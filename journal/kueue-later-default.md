@@ -6,6 +6,6 @@ An independent tester (a model) gave a namespace a default accelerator while a w
 
 **Fix.** A pass says in its message which default it counted, and an admitted workload keeps that one. So a default that is removed while its pods start frees no watts either. A LimitRange's time of creation would not do, since one can be edited.
 
-**Cost.** Pods that an admitted workload makes after the default has risen are counted only once they run, which is [an open bug](kueue-risen-default.md).
+**Cost.** Pods that an admitted workload makes after the default has risen were counted only once they ran, until [a later fix](kueue-risen-default.md).
 
 **Test.** `TestAnAdmittedWorkloadKeepsTheDefaultThatItWasPassedWith`.

@@ -54,6 +54,8 @@ type Controller struct {
 	passed map[types.UID]string
 	// gangs holds those of splay's running jobs that are or were workloads.
 	gangs map[string]bool
+	// pods holds those of each namespace whose default has risen under an admitted workload.
+	pods map[string]podList
 }
 
 // claim is a workload that has one of this controller's checks.
@@ -96,19 +98,7 @@ func (c *Controller) Update(ctx context.Context, now time.Time, room *pb.GetRoom
 	if err != nil {
 		return err
 	}
-	byNamespace := map[string][]*corev1.LimitRange{}
-	for _, r := range ranges {
-		byNamespace[r.Namespace] = append(byNamespace[r.Namespace], r)
-	}
-	for _, w := range workloads {
-		each := defaultOf(c.Resource, byNamespace[w.Namespace])
-		if check := w.check(names); check >= 0 && w.is("Admitted") && w.holdsQuota() { // a later default does not reach its pods
-			if _, err := fmt.Sscanf(w.Status.Checks[check].Message, fitsWithDefault, &each); err != nil {
-				each = 0
-			}
-		}
-		w.takeDefault(c.Resource, each)
-	}
+	err = c.takeDefaults(ctx, now, workloads, ranges, names)
 	all, admitted := c.sort(now, workloads, names), 0
 	for _, w := range all.admitted {
 		admitted += w.gpus

@@ -10,11 +10,13 @@ import (
 
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/client-go/dynamic/fake"
 	clienttesting "k8s.io/client-go/testing"
 	"k8s.io/client-go/tools/cache"
 
 	pb "splay/api/splayv1"
+	"splay/kubernetes/internal/gang"
 	"splay/test/openbug"
 )
 
@@ -25,6 +27,8 @@ type rig struct {
 	workloads cache.Indexer
 	ranges    cache.Indexer
 	nodes     []*pb.NodeRoom
+	pods      []string
+	lists     int
 	passes    []string
 	patches   []string
 }
@@ -35,7 +39,15 @@ func newRig(t *testing.T) *rig {
 	r.ranges = cache.NewIndexer(cache.MetaNamespaceKeyFunc, nil)
 	r.add(checks, `{"kind": "AdmissionCheck", "metadata": {"name": "splay"}, "spec": {"controllerName": "splay/power"}}`)
 	r.add(checks, `{"kind": "AdmissionCheck", "metadata": {"name": "other"}, "spec": {"controllerName": "other"}}`)
-	api := fake.NewSimpleDynamicClient(runtime.NewScheme())
+	api := fake.NewSimpleDynamicClientWithCustomListKinds(runtime.NewScheme(), map[schema.GroupVersionResource]string{Pods: "PodList"})
+	api.PrependReactor("list", "pods", func(clienttesting.Action) (bool, runtime.Object, error) {
+		var pods unstructured.UnstructuredList
+		r.lists++
+		if err := pods.UnmarshalJSON([]byte(`{"kind": "PodList", "items": [` + strings.Join(r.pods, ",") + `]}`)); err != nil {
+			return true, nil, err
+		}
+		return true, &pods, nil
+	})
 	api.PrependReactor("patch", "*", func(action clienttesting.Action) (bool, runtime.Object, error) {
 		patch := action.(clienttesting.PatchAction)
 		r.patches = append(r.patches, patch.GetName()+" "+string(patch.GetPatch()))
@@ -250,6 +262,7 @@ func TestAnAdmittedWorkloadKeepsTheDefaultThatItWasPassedWith(t *testing.T) {
 		_, message, _ := strings.Cut(r.patches[len(r.patches)-1], `"message":"`)
 		message, _, _ = strings.Cut(message, `"`)
 
+		r.pods = []string{podOf("a", c.then, "Running")}
 		r.add(r.ranges, fmt.Sprintf(limits, c.now))
 		r.workload("a", 0, 0, ready, "Admitted", `"priority"`, spec, `"resourceVersion": "1"`, `"resourceVersion": "2"`,
 			`"name": "splay"`, fmt.Sprintf(`"name": "splay", "message": %q`, message))
@@ -259,19 +272,74 @@ func TestAnAdmittedWorkloadKeepsTheDefaultThatItWasPassedWith(t *testing.T) {
 	}
 }
 
-// The first workload was passed with a default of 1. Its pod is yet to be made, and will have 4.
-func TestPodsThatAreMadeAfterADefaultHasRisenAreCounted(t *testing.T) {
+func podOf(workload string, gpus int, phase string) string {
+	return fmt.Sprintf(`{"kind": "Pod", "metadata": {"annotations": {%q: %q}}, "status": {"phase": %q},
+		"spec": {"containers": [{"resources": {"limits": {"nvidia.com/gpu": "%d"}}}]}}`, gang.Checks.ID, workload, phase, gpus)
+}
+
+// newRisenRig has an admitted workload of two pods that was passed with a default of 1, and one of 8 that waits.
+func newRisenRig(t *testing.T, today int, pods ...string) *rig {
+	t.Helper()
 	r := newRig(t)
-	r.add(r.ranges, `{"kind": "LimitRange", "metadata": {"name": "gpus"}, "spec": {"limits": [{"type": "Container", "default": {"nvidia.com/gpu": "4"}}]}}`)
-	r.workload("a", 0, 0, ready, "Admitted", `"priority"`, strings.Replace(asks(1), `"limits": {"nvidia.com/gpu": "1"}`, "", 1),
-		`"name": "splay"`, fmt.Sprintf(`"name": "splay", "message": %q`, fmt.Sprintf(fitsWithDefault, 1)),
-		`"conditions": [`, `"conditions": [{"type": "PodsReady", "status": "False"}, `)
+	r.pods = pods
+	r.add(r.ranges, fmt.Sprintf(`{"kind": "LimitRange", "metadata": {"name": "gpus"}, "spec": {"limits": [{"type": "Container", "default": {"nvidia.com/gpu": "%d"}}]}}`, today))
+	r.workload("a", 0, 0, ready, "Admitted", `"priority"`, strings.Replace(asks(1), `"limits": {"nvidia.com/gpu": "1"}`, "", 1), `"count": 1`, `"count": 2`,
+		`"name": "splay"`, fmt.Sprintf(`"name": "splay", "message": %q`, fmt.Sprintf(fitsWithDefault, 1)))
 	r.workload("b", 0, 8, pending, "")
-	r.wantPassed(8)
-	if err := r.Update(t.Context(), time.Now(), &pb.GetRoomResponse{Gpus: 64, PowerableGpus: 9}); err != nil {
-		t.Fatal(err)
+	return r
+}
+
+func TestPodsThatAreMadeAfterADefaultHasRisenAreCounted(t *testing.T) {
+	old := podOf("a", 1, "Running")
+	for name, c := range map[string]struct {
+		pods []string
+		want uint32
+	}{
+		"none is made":         {nil, 8},
+		"one is made":          {[]string{old, podOf("another", 1, "Running")}, 5},
+		"both were made":       {[]string{old, old}, 2},
+		"one was made later":   {[]string{old, podOf("a", 4, "Pending")}, 5},
+		"one has failed":       {[]string{old, podOf("a", 1, "Failed")}, 5},
+		"one is being ended":   {[]string{old, strings.Replace(old, `"annotations"`, `"deletionTimestamp": "2026-01-01T00:00:00Z", "annotations"`, 1)}, 5},
+		"one has done its job": {[]string{old, podOf("a", 1, "Succeeded")}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRisenRig(t, 4, c.pods...)
+			r.wantPassed(7 + c.want)
+			r.wantPassed(8+c.want, "b")
+		})
 	}
-	openbug.Expect(t, "Kueue's pods that are made after a default has risen count too little", len(r.passes) > 0, "12 accelerators were passed with power for 9")
+}
+
+func TestAPodThatIsReplacedAfterADefaultHasRisenWaitsForPower(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRisenRig(t, 4, podOf("a", 1, "Running"), podOf("a", 1, "Running"))
+		r.wantPassed(10, "b")
+		r.pods[1] = podOf("a", 4, "Pending")
+		time.Sleep(podsFor)
+		r.wantPassed(10)
+		held := slices.ContainsFunc(r.patches, func(patch string) bool { return strings.HasPrefix(patch, "a ") })
+		openbug.Expect(t, "a pod that is replaced after a default has risen does not wait", !held, "13 accelerators may run with power for 10")
+	})
+}
+
+func TestPodsAreReadSeldomAndOnlyAfterADefaultHasRisen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRisenRig(t, 1)
+		if r.wantPassed(9); r.lists > 0 {
+			t.Error("they were read though the default is the same")
+		}
+		r = newRisenRig(t, 4, "not JSON")
+		if err := r.Update(t.Context(), time.Now(), &pb.GetRoomResponse{Gpus: 64, PowerableGpus: 15}); err == nil || len(r.passes) > 0 {
+			t.Errorf("%v passed beside pods that could not be read (%v)", r.passes, err)
+		}
+		r.pods = []string{podOf("a", 1, "Running"), podOf("a", 1, "Running")}
+		time.Sleep(podsFor)
+		r.wantPassed(9)
+		if r.wantPassed(10, "b"); r.lists != 2 {
+			t.Errorf("they were read %d times, want 2", r.lists)
+		}
+	})
 }
 
 func TestAWorkloadThatWasAdmittedInPartReturnsWhenThatPartFits(t *testing.T) {

@@ -62,6 +62,8 @@ type workload struct {
 	} `json:"status"`
 	// Default is what takeDefault gave any of its containers.
 	Default int `json:"-"`
+	// Grown is its size by its pods, if its default has risen since it was passed.
+	Grown int `json:"-"`
 }
 
 type podSetSpec struct {
@@ -70,16 +72,20 @@ type podSetSpec struct {
 	MinCount int    `json:"minCount"` // if Kueue may admit fewer
 	Template struct {
 		metav1.ObjectMeta `json:"metadata"`
-		Spec              struct {
-			InitContainers []container `json:"initContainers"`
-			Containers     []container `json:"containers"`
-		} `json:"spec"`
+		Spec              podSpec `json:"spec"`
 	} `json:"template"`
+}
+
+type podSpec struct {
+	InitContainers []container `json:"initContainers"`
+	Containers     []container `json:"containers"`
 }
 
 type container struct {
 	Resources     corev1.ResourceRequirements   `json:"resources"`
 	RestartPolicy corev1.ContainerRestartPolicy `json:"restartPolicy"`
+	// Defaulted shows that its resources are those that takeDefault gave it.
+	Defaulted bool `json:"-"`
 }
 
 type podSet struct {
@@ -158,15 +164,15 @@ func defaultOf(resource corev1.ResourceName, ranges []*corev1.LimitRange) (most 
 	return most
 }
 
-// takeDefault gives each container that does not name the resource so much of it.
+// takeDefault gives each container that does not name the resource so much of it, in place of any earlier default.
 func (w *workload) takeDefault(resource corev1.ResourceName, each int) {
 	for _, set := range w.Spec.PodSets {
 		for _, containers := range [][]container{set.Template.Spec.InitContainers, set.Template.Spec.Containers} {
 			for i, c := range containers {
 				_, limited := c.Resources.Limits[resource]
-				if _, requested := c.Resources.Requests[resource]; !limited && !requested {
+				if _, requested := c.Resources.Requests[resource]; c.Defaulted || !limited && !requested {
 					containers[i].Resources.Limits = corev1.ResourceList{resource: *quantity.NewQuantity(int64(each), quantity.DecimalSI)}
-					w.Default = each
+					containers[i].Defaulted, w.Default = true, each
 				}
 			}
 		}
@@ -186,7 +192,7 @@ func (w *workload) size(resource corev1.ResourceName) (gpus, pods int) {
 			gpus, pods = gpus+all*left/set.Count, pods+left
 		}
 	}
-	return gpus, pods
+	return max(gpus, w.Grown), pods
 }
 
 // leastSize returns the fewest accelerators that Kueue may admit the workload with.
@@ -203,15 +209,18 @@ func (w *workload) asked(resource corev1.ResourceName, count func(*podSetSpec) i
 	return gpus
 }
 
-// each returns the accelerators of one pod. An init container ends before the next starts, unless it is a sidecar.
-func (s *podSetSpec) each(resource corev1.ResourceName) int {
+// each returns the accelerators of one pod.
+func (s *podSetSpec) each(resource corev1.ResourceName) int { return s.Template.Spec.asks(resource) }
+
+// asks returns a pod's accelerators. An init container ends before the next starts, unless it is a sidecar.
+func (s podSpec) asks(resource corev1.ResourceName) int {
 	running, most := 0, 0
-	for _, c := range s.Template.Spec.InitContainers {
+	for _, c := range s.InitContainers {
 		if most = max(most, running+c.asks(resource)); c.RestartPolicy == corev1.ContainerRestartPolicyAlways {
 			running += c.asks(resource)
 		}
 	}
-	for _, c := range s.Template.Spec.Containers {
+	for _, c := range s.Containers {
 		running += c.asks(resource)
 	}
 	return max(most, running)
@@ -226,10 +235,14 @@ func (c container) asks(resource corev1.ResourceName) int {
 func (w *workload) gangs() []string {
 	names := []string{gang.Name(w.Namespace, string(w.UID))}
 	for i := range w.Spec.PodSets {
-		annotations := w.Spec.PodSets[i].Template.Annotations
-		if id := cmp.Or(annotations[gang.Users.ID], annotations[gang.Checks.ID]); id != "" {
+		if id := gangID(w.Spec.PodSets[i].Template.Annotations); id != "" {
 			names = append(names, gang.Name(w.Namespace, id))
 		}
 	}
 	return names
+}
+
+// gangID returns the id of the gang that a pod with these annotations is in, if they give one.
+func gangID(annotations map[string]string) string {
+	return cmp.Or(annotations[gang.Users.ID], annotations[gang.Checks.ID])
 }
