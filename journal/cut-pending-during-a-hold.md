@@ -14,6 +14,6 @@
 | Let a share cover the stuck watts | A share can be leased, which the hold forbids. |
 | Keep them in the charge | Chosen. |
 
-**Cost.** The log has a new step. The applier refuses it before format 2, as earlier releases do, so during an upgrade the cut still waits for the confirmation, or [is said to be in force too soon](silent-nodes-and-cuts.md).
+**Cost.** The log has a new step. The applier refuses it before format 2, as earlier releases do, so during an upgrade the cut still waits for the confirmation, or [is said to be in force too soon](cut-with-no-room-for-failed-cards.md).
 
 **Tests.** `TestACutDuringAHoldComesIntoForceBesideFailedAccelerators`, `TestACutDuringAHoldWaitsForRoomForFailedAccelerators` and `TestARecountKeepsStuckWattsOnlyFromFormat2`.

@@ -4,6 +4,6 @@ An independent tester (a model) found both on real processes with stand-in cards
 
 **A second silent node floors another feeder.** Two feeders each had a silent node with failed accelerators. When the second fell silent, the first feeder's share dropped to 0 for 2.5 s, in 3 runs of 3, and the cap held. `Steward.withheld` charges the whole site's excess to every feeder that has such a node, even one whose share has long left those watts out. This came with the fix for a fault in a node's last renewal. That fix stays, since without it the cap can be passed. Commit 082172f had a feeder withhold only the watts for which no room had been made yet. That mended the case, but another tester (a model) showed that the limits then passed a cut of the cap by up to 941 W for up to 1.85 s, in 10 cuts of 22. It was undone. It judged the room by the cap in force, so judging by a pending cut may be enough. The test is `TestAFeederWithholdsNothingForAnothersSilentNode`.
 
-**A cut is said to be in force with no room for failed accelerators.** A cut to 10 kW was reported in force while the cards allowed 11.8 kW. The cards ignored their limits, or their agent was down for 3 s while the cut waited, or the cluster was half upgraded and held after a restore. The grants do fit the cap, but no lease charges for those watts, and a cut waits only for the charges. No fix has been tried. The likeliest cure is to keep unheard watts in the feeder's charge. The test is `TestACutWaitsForRoomForASilentNodesFailedAccelerators`.
+**A cut is said to be in force with no room for failed accelerators.** This one has [a file of its own](cut-with-no-room-for-failed-cards.md).
 
-Both tests are expected to fail.
+The first test is expected to fail.

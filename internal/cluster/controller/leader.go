@@ -13,6 +13,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
+	"splay/internal/power/lease"
 	"splay/internal/power/scatter"
 	"splay/internal/power/telemetry"
 	"splay/internal/power/wire"
@@ -175,8 +176,8 @@ func (l *leader) hear(news *allocator.News) {
 		l.admitter.SetAlive(id, false)
 		l.silence.begin(id, l.now)
 	}
-	if len(news.Changes) > 0 {
-		l.post(&state.Command{Recounts: news.Changes})
+	if changes := slices.DeleteFunc(slices.Clone(news.Changes), func(c lease.Change) bool { return !l.state.Takes(c) }); len(changes) > 0 {
+		l.post(&state.Command{Recounts: changes})
 	}
 	for batch := range slices.Chunk(news.Ended, maxBatch) {
 		l.end(batch)

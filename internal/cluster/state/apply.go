@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"splay/internal/base/site"
-	"splay/internal/power/lease"
 )
 
 // keepOrigins is how many runs of controllers are remembered. A command would
@@ -121,7 +120,7 @@ func (s *State) applyBatch(c *Command) {
 		s.cancel(c.At, c.By, &c.Cancels[i])
 	}
 	for _, change := range c.Recounts {
-		if change.Step != lease.Keep || s.Version() >= V2 {
+		if s.Takes(change) {
 			_ = s.head.Book.Apply(change) // a step that is refused came twice or late
 		}
 	}

@@ -180,3 +180,8 @@ func (s *State) recordCapChange(change CapChange) {
 }
 
 func capKeyDigest(by, key string) uint64 { return digest(userKey(by, key)) }
+
+// Takes reports whether the cluster's format has a change of the Book. Earlier releases refuse all but a recount's three steps.
+func (s *State) Takes(change lease.Change) bool {
+	return change.Step <= lease.Done || s.Version() >= V2
+}

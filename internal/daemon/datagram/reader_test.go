@@ -98,7 +98,7 @@ func TestTheLargestBookFitsADatagram(t *testing.T) {
 		const each = gigawatts / lease.MaxFeeders
 		book.Feeders = append(book.Feeders, lease.Feeder{
 			Cap: each, InForce: each, Floors: each, Reserved: each, Share: each, Charge: each, Epoch: 1 << 34, Oldest: 1 << 34, Minted: 1 << 34,
-			Primary: lease.Incarnation{ID: 1000, Boot: math.MaxUint64}, Surge: surge, Rating: rating, Loosest: rating,
+			Primary: lease.Incarnation{ID: 1000, Boot: math.MaxUint64}, Surge: surge, Rating: rating, Loosest: rating, Failed: each, Unheard: each,
 		})
 	}
 	var packet bytes.Buffer

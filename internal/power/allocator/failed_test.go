@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -166,7 +167,75 @@ func TestACutWaitsForRoomForASilentNodesFailedAccelerators(t *testing.T) {
 	w.run(5 * time.Second)
 	w.check = nil
 	w.must(w.book.SetCap(w.book.Floors()+m.most/2, site.Surge{}))
+	w.forbidCut()
 	w.run(10 * time.Second)
-	openbug.Expect(t, "a cut with no room for a silent node's failed accelerators is said to be in force", w.book.InForce == w.book.Cap,
-		"%v is in force, and the site may draw %v", w.book.InForce, w.book.Floors()+m.most)
+}
+
+// forbidCut fails the test if the ordered caps come into force.
+func (w *world) forbidCut() {
+	w.check = func() {
+		if w.capsInForce() {
+			w.fail("the cut is said to be in force: %+v", w.book)
+		}
+	}
+}
+
+func (w *world) capsInForce() bool {
+	return w.book.InForce == w.book.Cap && !slices.ContainsFunc(w.book.Feeders, func(f lease.Feeder) bool { return f.InForce != f.Cap })
+}
+
+// The node overdraws no lease, like one whose accelerators ignore their limits.
+func TestACutWaitsForRoomForFailedAcceleratorsWhoeverComesAndGoes(t *testing.T) {
+	for seed := range uint64(12) {
+		s := plain()
+		s.seed = seed
+		w, m := withNewFault(t, s)
+		m.steady, w.book.Held = false, seed%3 == 2
+		w.run(5*time.Second + w.upTo(time.Second))
+		cut := func(above site.Watts) {
+			if seed%2 == 0 {
+				w.must(w.book.SetCap(w.book.Floors()+above, site.Surge{}))
+			} else {
+				w.must(w.book.SetFeederCap(m.feeder, w.book.Feeders[m.feeder].Floors+above, site.Surge{}))
+			}
+		}
+		cut(m.most - 1)
+		w.forbidCut()
+		for _, p := range w.hosts[1:] {
+			for _, silent := range []bool{true, false} {
+				w.isolate(m.address(), silent)
+				w.run(w.upTo(7 * time.Second))
+				w.replaceLeader()
+				w.run(w.upTo(7 * time.Second))
+			}
+			p.start()
+			w.run(7 * time.Second)
+		}
+
+		w.check = nil
+		cut(m.most)
+		w.until(10*time.Second, "a cut with room for them is in force", w.capsInForce)
+		cut(m.most / 2)
+		m.failed = 0
+		w.until(10*time.Second, "the cut is in force, now that they are mended", w.capsInForce)
+	}
+}
+
+// The cap has room for the node, but only once the others have given up more than the cut first asked of them.
+func TestACutAsANodeFallsSilentWaitsForItsWattsToo(t *testing.T) {
+	for seed := range uint64(24) {
+		s := plain()
+		s.seed = seed
+		w, m := withNewFault(t, s)
+		w.isolate(m.address(), true)
+		w.run(w.upTo(400 * ms))
+		w.must(w.book.SetCap(w.book.Floors()+m.most+site.Watts(400+100*seed), site.Surge{}))
+		w.check = func() {
+			if most := w.book.Floors() + w.book.Charges() + m.most; w.capsInForce() && most > w.book.Cap {
+				w.fail("%v is in force, and the site may draw %v", w.book.Cap, most)
+			}
+		}
+		w.until(15*time.Second, "the cut is in force", w.capsInForce)
+		w.run(5 * time.Second)
+	}
 }

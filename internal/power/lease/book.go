@@ -32,7 +32,8 @@ type Book struct {
 	// Version rises with every change, so the later of two copies can be told.
 	Version uint64 `cbor:"Version"`
 	// Cap is the site's cap as ordered. InForce is the one that the grants are
-	// known to fit: it follows a higher Cap at once, a lower one after recounts.
+	// known to fit: it follows a higher Cap at once, a lower one after recounts,
+	// and only if it has room for the failed accelerators too.
 	Cap     site.Watts `cbor:"Cap"`
 	InForce site.Watts `cbor:"InForce"`
 	// Enrolled counts enrolments, and Covered those whose floor is reserved.
@@ -77,6 +78,11 @@ type Feeder struct {
 	// every epoch's from Minted on.
 	Rating  Rating `cbor:"Rating,omitzero"`
 	Loosest Rating `cbor:"Loosest,omitzero"`
+
+	// Failed is what the feeder's failed accelerators may cost whatever is leased, and Unheard is the
+	// part that is on silent nodes. Both are as the leader last noted them, and only hold back a lower cap.
+	Failed  site.Watts `cbor:"Failed,omitempty" since:"2"`
+	Unheard site.Watts `cbor:"Unheard,omitempty" since:"2"`
 }
 
 // Counting reports whether a recount is under way.
@@ -94,14 +100,20 @@ const (
 	Keep
 )
 
-// Change is a step of a recount, as proposed to Raft. Applying one twice, or
-// late, is refused and harmless.
+// These are no part of a recount. Each sets a figure of the feeder's page, in any epoch.
+const (
+	NoteFailed Step = iota + Keep + 1
+	NoteUnheard
+)
+
+// Change is a step of a recount or a note, as proposed to Raft. Applying a step twice, or
+// late, is refused and harmless. The Steward corrects a note that is out of date.
 type Change struct {
 	Step    Step          `cbor:"Step"`
 	Feeder  site.FeederID `cbor:"Feeder"`
 	Epoch   Epoch         `cbor:"Epoch"`
 	Primary Incarnation   `cbor:"Primary"` // of Open
-	Share   site.Watts    `cbor:"Share"`   // of Open, or the charge that Keep leaves
+	Share   site.Watts    `cbor:"Share"`   // of Open, or the charge that Keep leaves, or the watts of a note
 	// Reason is for the log of the leader that proposes an Open. It is not replicated.
 	Reason Reason `cbor:"-"`
 }
@@ -223,7 +235,7 @@ func (b *Book) Usable() site.Watts {
 	return b.Cap
 }
 
-// Apply takes a step of a recount.
+// Apply takes a step of a recount, or a note.
 func (b *Book) Apply(c Change) error {
 	if int(c.Feeder) >= len(b.Feeders) {
 		return fmt.Errorf("%w: %d", ErrFeeder, c.Feeder)
@@ -245,6 +257,10 @@ func (b *Book) Apply(c Change) error {
 		f.Oldest = f.Epoch
 	case c.Step == Done && c.Epoch == f.Epoch && f.Oldest == f.Epoch && f.Counting():
 		f.Minted, f.Charge, f.Loosest = f.Epoch, charge, f.Rating
+	case c.Step == NoteFailed:
+		f.Failed = c.Share
+	case c.Step == NoteUnheard:
+		f.Unheard = c.Share
 	default:
 		return ErrSuperseded
 	}
@@ -291,12 +307,14 @@ func (b *Book) settle() {
 	for i := range b.Feeders {
 		fits = fits && b.allows(&b.Feeders[i], b.Feeders[i].Loosest, floors)
 	}
-	if fits {
+	if fits && floors+max(b.sum(b.drawable), b.sum(func(f *Feeder) site.Watts { return f.Failed })) <= b.Cap {
 		b.InForce = b.Cap
 	}
 	for i := range b.Feeders {
 		if f := &b.Feeders[i]; f.Floors+f.Charge <= f.Cap && b.allows(f, f.Loosest, floors) {
-			f.InForce = f.Cap
+			if f.Floors+max(b.drawable(f), f.Failed) <= f.Cap {
+				f.InForce = f.Cap
+			}
 		} else if f.Cap != 0 {
 			fits = false
 		}
@@ -307,6 +325,15 @@ func (b *Book) settle() {
 			b.Feeders[i].Reserved = b.Feeders[i].Floors
 		}
 	}
+}
+
+// drawable returns a feeder's charge with the watts that its silent nodes may draw beside it.
+// While the Book is Held nothing is leased, and the charge stands for those same watts.
+func (b *Book) drawable(f *Feeder) site.Watts {
+	if b.Held {
+		return f.Charge
+	}
+	return f.Charge + f.Unheard
 }
 
 // Check returns an error if the Book's invariant is broken, which only a bug or

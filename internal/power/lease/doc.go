@@ -56,6 +56,9 @@
 // node's floor, is in force once the charges fit it. While a restored Book is held, every share
 // is 0, and step 4 sets the charge to what the nodes overdraw.
 //
+// No lease bounds a failed accelerator. So the leader notes in the Book what each feeder's may
+// cost, and a lower cap also waits until it has room for those watts.
+//
 // # Ratings
 //
 // Each epoch carries its feeder's surge rating, and a node may use that only while it has a

@@ -69,6 +69,7 @@ type Steward struct {
 	voucher *Voucher
 	watches []watch
 	freed   []freed
+	notes   []notes
 	deposed map[site.ControllerID]mono.Time // when each last lost a feeder for serving it badly
 
 	goals              []site.Watts // the shares being worked toward
@@ -125,7 +126,7 @@ func NewSteward(voucher *Voucher) *Steward {
 	return &Steward{voucher: voucher, deposed: map[site.ControllerID]mono.Time{}}
 }
 
-// Plan returns the recounts to open now. loads is by feeder.
+// Plan returns the notes to make and the recounts to open now. loads is by feeder.
 func (s *Steward) Plan(now mono.Time, loads []Load, health *Health) []Change {
 	book := s.voucher.Book()
 	note(&s.began, now, true)
@@ -149,7 +150,7 @@ func (s *Steward) Plan(now mono.Time, loads []Load, health *Health) []Change {
 			s.watches[i].proposed = now
 		}
 	}
-	return changes
+	return append(s.noteFailed(now, book, loads), changes...)
 }
 
 // aim sets new goals if the old ones no longer fit, or demand has left them.

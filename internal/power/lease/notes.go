@@ -1,0 +1,50 @@
+package lease
+
+import (
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+// notes follows what the Book says of one feeder's failed accelerators.
+//
+// Their watts go unreported for a moment whenever a node falls silent or returns, or its primary or the
+// leader changes. So [Feeder.Failed] rises at once, and falls only to the most of the last keepFreed.
+type notes struct {
+	lower    mono.Time  // since when they have cost less than is noted, or 0
+	most     site.Watts // since then
+	proposed mono.Time
+}
+
+// failed returns what to note in place of noted, if they cost watts now. A slight fall matters only to a cut that waits.
+func (n *notes) failed(now mono.Time, noted, watts site.Watts, cutWaits bool) site.Watts {
+	if n.lower == 0 || n.most == noted {
+		n.lower, n.most = 0, 0
+	}
+	note(&n.lower, now, watts < noted && (cutWaits || exceeds(noted, watts)))
+	if n.most = max(n.most, watts); lasted(now, n.lower, keepFreed) {
+		return n.most
+	}
+	return max(noted, watts)
+}
+
+// noteFailed returns the notes that bring the Book up to date with the failed accelerators.
+func (s *Steward) noteFailed(now mono.Time, book *Book, loads []Load) (changes []Change) {
+	if within(now, s.began, HeardWithin) {
+		return nil // A new leader has yet to hear of any node.
+	}
+	s.notes = append(s.notes, make([]notes, max(len(book.Feeders)-len(s.notes), 0))...)
+	for i := range book.Feeders {
+		page, load, n := &book.Feeders[i], &loads[i], &s.notes[i]
+		failed := n.failed(now, page.Failed, load.Stuck+load.Unheard, book.cutWaits(page))
+		if within(now, n.proposed, repropose) {
+			continue
+		}
+		if failed != page.Failed {
+			changes, n.proposed = append(changes, Change{Step: NoteFailed, Feeder: site.FeederID(i), Share: failed}), now
+		}
+		if load.Unheard != page.Unheard {
+			changes, n.proposed = append(changes, Change{Step: NoteUnheard, Feeder: site.FeederID(i), Share: load.Unheard}), now
+		}
+	}
+	return changes
+}
