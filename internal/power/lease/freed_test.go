@@ -6,7 +6,6 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
-	"splay/test/openbug"
 )
 
 // afterAReport frees 4 kW of the second feeder's floors while the first wants every watt.
@@ -125,10 +124,10 @@ func TestARecountStartsOverWhenASilentNodesWattsReturn(t *testing.T) {
 func TestASilentNodesWattsAreNotMintedBeforeOtherFeedersMakeRoom(t *testing.T) {
 	page := Feeder{Floors: 400, Reserved: 400, Epoch: 1, Minted: 1, Share: 2000, Charge: 2000}
 	book := &Book{Cap: 4800, InForce: 4800, Feeders: []Feeder{page, page}}
-	s := &Steward{unheard: 1000}
+	s := &Steward{unheard: 1000, freed: make([]freed, 2)}
 	for _, c := range [][2]site.Watts{{2000, 1000}, {1500, 500}} {
 		book.Feeders[1].Charge = c[0]
-		if got := s.withheld(1, book, &book.Feeders[0], &Load{Unheard: 1000}); got != c[1] {
+		if got := s.withheld(1, book, 0, &Load{Unheard: 1000}); got != c[1] {
 			t.Errorf("while the other feeder is charged %v, %v are withheld; want %v", c[0], got, c[1])
 		}
 	}
@@ -210,8 +209,21 @@ func TestANewLeaderWaitsToHearOfANodeBeforeItTakesItsWatts(t *testing.T) {
 
 // The second feeder's share has long left its silent node's watts out. The first's charge still has those of its own.
 func TestAFeederWithholdsNothingForAnothersSilentNode(t *testing.T) {
-	book := &Book{Cap: 12_000, InForce: 12_000, Feeders: []Feeder{{Reserved: 2000, Charge: 4000}, {Reserved: 2000, Charge: 2000}}}
-	s := &Steward{unheard: 4000}
-	withheld := s.withheld(mono.Time(time.Minute), book, &book.Feeders[1], &Load{Unheard: 2000})
-	openbug.Expect(t, "one feeder's silent node floors another feeder", withheld == book.Feeders[1].Charge, "all of its %v are withheld", withheld)
+	book := &Book{Version: 1, Cap: 12_000, InForce: 12_000, Feeders: []Feeder{{Floors: 2000, Reserved: 2000, Charge: 4000}, {Floors: 2000, Reserved: 2000, Charge: 2000}}}
+	s, loads, now := &Steward{goals: make([]site.Watts, 2)}, []Load{{}, {Unheard: 2000}}, mono.Time(time.Minute)
+	s.aim(now, book, loads)
+	loads[0].Unheard, now = 2000, now.Add(time.Second)
+	s.aim(now, book, loads)
+	if first, second := s.withheld(now, book, 0, &loads[0]), s.withheld(now, book, 1, &loads[1]); first != 2000 || second != 0 {
+		t.Errorf("they withhold %v and %v", first, second)
+	}
+
+	// In format 1 a cut comes into force as soon as the charges fit it.
+	if err := book.SetCap(10_000, site.Surge{}); err != nil {
+		t.Fatal(err)
+	}
+	s.aim(now, book, loads)
+	if first, second := s.withheld(now, book, 0, &loads[0]), s.withheld(now, book, 1, &loads[1]); first != 2000 || second != 2000 {
+		t.Errorf("after a cut has taken the room away, they withhold %v and %v", first, second)
+	}
 }

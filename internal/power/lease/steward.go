@@ -74,6 +74,7 @@ type Steward struct {
 
 	goals              []site.Watts // the shares being worked toward
 	unheard            site.Watts   // the sum over the loads that they were last checked against
+	aboveFloors        site.Watts   // of the Book that they were last checked against
 	version            uint64       // of the Book that goals were last checked against
 	enrolled           uint64
 	enrolledAt         mono.Time
@@ -99,6 +100,8 @@ type freed struct {
 	floors site.Watts
 	falls  []fall     // those of the last keepFreed
 	kept   site.Watts // of its latest claim
+	// madeRoom is the part of its unheard watts that the charges have already left out.
+	madeRoom site.Watts
 }
 
 // fall has what a feeder's floors, unheard and stuck watts came to before they fell.
@@ -155,6 +158,9 @@ func (s *Steward) Plan(now mono.Time, loads []Load, health *Health) []Change {
 
 // aim sets new goals if the old ones no longer fit, or demand has left them.
 func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
+	for len(s.freed) < len(book.Feeders) {
+		s.freed = append(s.freed, freed{})
+	}
 	if book.Version == s.version && now < s.checkAt {
 		return
 	}
@@ -163,6 +169,7 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	for i := range book.Feeders {
 		s.unheard += loads[i].Unheard
 	}
+	s.followRoom(book, loads)
 	if s.unheard > 0 && !book.Held && within(now, s.began, HeardWithin) {
 		return // A new leader has yet to hear of those nodes, and the last one's shares suit them either way.
 	}
@@ -186,9 +193,6 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 			over = over || s.goals[i] > own
 		}
 		waiting, aimed, stuck = waiting+pending, aimed+s.goals[i], stuck+loads[i].Stuck
-	}
-	for len(s.freed) < len(book.Feeders) {
-		s.freed = append(s.freed, freed{})
 	}
 	// What is known to be stuck comes first, and then what jobs already have of the watts that they were admitted on.
 	for i := range book.Feeders {
@@ -229,7 +233,7 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 	if page.Epoch == 0 && page.Floors == 0 || within(now, w.proposed, repropose) {
 		return Change{}, false
 	}
-	room := min(book.room(page), max(book.Cap-book.Floors()-book.Charges()-s.unheard, 0)) - s.withheld(now, book, page, load)
+	room := min(book.room(page), max(book.Cap-book.Floors()-book.Charges()-s.unheard, 0)) - s.withheld(now, book, id, load)
 	change := Change{Step: Open, Feeder: id, Epoch: page.Epoch + 1, Share: min(s.goals[id], page.Charge+room)}
 	if change.Primary, change.Reason = s.primary(now, book, id, load, health); change.Primary == page.Primary {
 		change.Reason = s.inPlace(now, book, id, load, change.Share)
@@ -239,12 +243,37 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 
 // withheld returns how much of a feeder's charge must not be minted again yet. Its silent nodes may
 // still draw that, and the other feeders have not made their part of the room for it.
-func (s *Steward) withheld(now mono.Time, book *Book, page *Feeder, load *Load) site.Watts {
+func (s *Steward) withheld(now mono.Time, book *Book, id site.FeederID, load *Load) site.Watts {
 	if load.Unheard == 0 || within(now, s.began, HeardWithin) {
 		return 0
 	}
-	over := book.sum(func(f *Feeder) site.Watts { return f.Reserved + f.Charge }) + s.unheard - book.InForce
-	return max(min(over, load.Unheard, page.Charge), 0)
+	return max(min(s.excess(book), load.Unheard-s.freed[id].madeRoom, book.Feeders[id].Charge), 0)
+}
+
+// followRoom records for which unheard watts room has been made. A cut or a new floor may take that room away.
+func (s *Steward) followRoom(book *Book, loads []Load) {
+	fits, shrunk := s.excess(book) <= 0, book.aboveFloors() < s.aboveFloors
+	s.aboveFloors = book.aboveFloors()
+	for i := range book.Feeders {
+		switch f := &s.freed[i]; {
+		case fits:
+			f.madeRoom = loads[i].Unheard
+		case shrunk:
+			f.madeRoom = 0
+		default:
+			f.madeRoom = min(f.madeRoom, loads[i].Unheard)
+		}
+	}
+}
+
+// excess returns by how much the floors, the charges and the unheard watts pass the cap in force.
+func (s *Steward) excess(book *Book) site.Watts {
+	return book.Charges() + s.unheard - book.aboveFloors()
+}
+
+// aboveFloors returns what the cap in force leaves above the floors that are reserved.
+func (b *Book) aboveFloors() site.Watts {
+	return b.InForce - b.sum(func(f *Feeder) site.Watts { return f.Reserved })
 }
 
 // inPlace returns why a feeder that keeps its primary should be recounted for a share now, if it should.
