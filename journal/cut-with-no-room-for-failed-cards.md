@@ -18,6 +18,10 @@
 
 **Cost.** The log has two new kinds of entry, and a feeder's page two new fields, which stay zero on a healthy site. A cut that comes as such a node falls silent may take a second recount. One that fits only because cards have just been reset waits for 5 s. A node that is switched off with failed cards holds back a cut with no room for them until it is removed.
 
-**Still open.** Controllers of c5e4e74 apply the same log and answer the same questions, and they put a cap in force by the charges alone. So the notes must wait for format 2. `TestUntilAnUpgradeEndsACutWaitsForRoomForFailedAccelerators` is expected to fail.
+**Cards that the cut itself finds out.** The notes mended three of the first tester's four cases. In the fourth the cards were at 700 W under a cap that did not bind, so nothing had shown that they were deaf. The cut was in force after 0.85 s, and the agent named the cards a moment later. The API now reports the higher of the cap in force and the floors with the failed watts, so `splay cap` and a repeated `splay cap set` take the answer back. The metrics keep the grants' figure, or the alert on the draw would fall silent. The dashboard shows such a site as coming down to its cap, as it does for any cut that waits.
 
-**Tests.** `TestACutWaitsForRoomForASilentNodesFailedAccelerators`, `TestACutWaitsForRoomForFailedAcceleratorsWhoeverComesAndGoes`, `TestACutAsANodeFallsSilentWaitsForItsWattsToo` and `TestACutWaitsForNotedWatts`.
+The first answer is still wrong. A deaf card and a sound one give the same readings until the new limit has had time to show, which is over a second on a sensor that averages. Every cut on every site would have to wait for that, and a deaf card whose job was resting would pass even so. `TestACutWaitsUntilAcceleratorsAreSeenToObeyIt` is expected to fail.
+
+**Still open during an upgrade.** Controllers of c5e4e74 apply the same log and answer the same questions, and they put a cap in force by the charges alone. So the notes must wait for format 2. `TestUntilAnUpgradeEndsACutWaitsForRoomForFailedAccelerators` is expected to fail.
+
+**Tests.** `TestACutWaitsForRoomForASilentNodesFailedAccelerators`, `TestACutWaitsForRoomForFailedAcceleratorsWhoeverComesAndGoes`, `TestACutAsANodeFallsSilentWaitsForItsWattsToo`, `TestACutWaitsForNotedWatts` and `TestACapIsNotSaidToBeKeptOnceFailedAcceleratorsAreSeenToPassIt`.

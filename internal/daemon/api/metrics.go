@@ -191,7 +191,7 @@ func (m series) site(replicated *state.State, n news) {
 		m.gauge("cap_watts", "The site's cap as last ordered.", site.GetCapW())
 	}
 	if site.GetCapInForceW() > 0 {
-		m.gauge("cap_in_force_watts", "The cap that the grants are known to be under.", site.GetCapInForceW())
+		m.gauge("cap_in_force_watts", "The cap that the grants are known to be under.", float64(replicated.Book().InForce))
 		m.rating("", site.GetSurgeInForce())
 	}
 	m.with("what", "power").gauge("restore_held", "Whether a restore still holds the power, or the queue.", truth(site.GetPowerHeld()))
@@ -262,7 +262,7 @@ func (m series) site(replicated *state.State, n news) {
 		m.gauge("feeder_share_watts", "The most that the feeder's nodes can hold, floors included.", f.GetChargeW())
 		if f.GetCapW() > 0 {
 			m.gauge("feeder_cap_watts", "The feeder's own cap as last ordered.", f.GetCapW())
-			m.gauge("feeder_cap_in_force_watts", "The cap that the feeder's grants are known to be under, or 0 until its first is.", f.GetCapInForceW())
+			m.gauge("feeder_cap_in_force_watts", "The cap that the feeder's grants are known to be under, or 0 until its first is.", float64(replicated.Book().Feeders[f.GetId()].InForce))
 			m.rating("feeder_", f.GetSurgeInForce())
 		}
 		if f.AgeS != nil {

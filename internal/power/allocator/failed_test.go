@@ -239,3 +239,33 @@ func TestACutAsANodeFallsSilentWaitsForItsWattsToo(t *testing.T) {
 		w.run(5 * time.Second)
 	}
 }
+
+// withFaultFoundByACut returns a world in which node 1 was seen to ignore its limit only once a cut was in force.
+func withFaultFoundByACut(t *testing.T) (*world, *member) {
+	w := calm(t, plain())
+	m := w.fleet[1]
+	w.must(w.book.SetCap(w.book.Floors()+m.most/2, site.Surge{}))
+	w.must(w.book.SetFeederCap(m.feeder, w.book.Feeders[m.feeder].Floors+m.most/2, site.Surge{}))
+	w.until(10*time.Second, "the cut is in force", w.capsInForce)
+	m.failed = 1
+	return w, m
+}
+
+func TestACapIsNotSaidToBeKeptOnceFailedAcceleratorsAreSeenToPassIt(t *testing.T) {
+	w, m := withFaultFoundByACut(t)
+	w.run(time.Second)
+	if page := &w.book.Feeders[m.feeder]; w.book.Kept() != w.book.Floors()+m.most || page.Kept() != page.Floors+m.most {
+		w.fail("the site keeps %v and the feeder %v", w.book.Kept(), page.Kept())
+	}
+	m.failed = 0
+	w.run(6 * time.Second)
+	if page := &w.book.Feeders[m.feeder]; w.book.Kept() != w.book.Cap || page.Kept() != page.Cap {
+		w.fail("once they are mended, the site keeps %v and the feeder %v", w.book.Kept(), page.Kept())
+	}
+}
+
+func TestACutWaitsUntilAcceleratorsAreSeenToObeyIt(t *testing.T) {
+	w, m := withFaultFoundByACut(t)
+	openbug.Expect(t, "a cut is said to be in force before an accelerator is seen to ignore it", w.book.Kept() == w.book.Cap,
+		"%v is in force, and the site may draw %v", w.book.Kept(), w.book.Floors()+m.most)
+}

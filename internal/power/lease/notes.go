@@ -48,3 +48,17 @@ func (s *Steward) noteFailed(now mono.Time, book *Book, loads []Load) (changes [
 	}
 	return changes
 }
+
+// Kept returns the lowest cap that the site is known to keep. It is InForce, unless accelerators
+// that have been found to fail since then may draw more than that leaves them.
+func (b *Book) Kept() site.Watts {
+	return max(b.InForce, b.sum(func(f *Feeder) site.Watts { return f.Reserved + f.Failed }))
+}
+
+// Kept is as the Book's, or 0 if the feeder has no cap in force.
+func (f *Feeder) Kept() site.Watts {
+	if f.InForce == 0 {
+		return 0
+	}
+	return max(f.InForce, f.Reserved+f.Failed)
+}
