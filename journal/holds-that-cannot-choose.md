@@ -34,6 +34,10 @@ No opening can avoid this. Slurm's free licences are the total less those in use
 
 ## splay's queue and another scheduler spend the same watts
 
-Slurm starts a job from free licences without asking, so whatever is on offer may be spent at any moment. The offer is all the spare watts that its free accelerators could use. If the queue left those alone, it would start nothing under a cap that binds, even while Slurm was idle. To take watts back it would have to wait for the hold to confirm a lower offer, and so stop whenever the hold was down. That needs offers in the replicated state, a new call, and a role that may write them, where the hold now has a viewer's token. It was not built.
+Slurm starts a job from free licences without asking, so whatever is on offer may be spent at any moment. The offer is all the spare watts that its free accelerators could use.
+
+**Tried.** The queue was made to leave those watts alone, which passed the marked test. The site had two idle nodes of 8 accelerators, one for each scheduler. Under a cap that powered 8, the queue could start nothing, and under one that powered 12 it could start only 4, however long Slurm stayed idle. Jobs that never start are worse than slow ones, so it was not kept.
+
+No rule that only reads the state does better, since an idle Slurm and one that has just started a job look the same until that job reaches its nodes. To take watts back it would have to wait for the hold to confirm a lower offer, and so stop whenever the hold was down. That needs offers in the replicated state, a new call, and a role that may write them, where the hold now has a viewer's token. It was not built.
 
 **Test.** `TestTheQueueLeavesTheWattsThatAnotherSchedulerWasGiven`.
