@@ -16,7 +16,7 @@
 | Require room for the greater of each feeder's charge and its failed watts | An idle feeder's share is just its failed watts, so one high reading would hold a cut back while the others took the rest. |
 | Note the watts, and test the two sums apart | Chosen. |
 
-**Cost.** The log has two new kinds of entry, and a feeder's page two new fields, which stay zero on a healthy site. A cut that comes as such a node falls silent may take a second recount. One that fits only because cards have just been reset waits for 5 s. A node that is switched off with failed cards holds back a cut with no room for them until it is removed.
+**Cost.** The log has two new kinds of entry, and a feeder's page two new fields, which stay zero on a healthy site. A cut that comes as such a node falls silent may take a second recount. One that fits only because cards have just been reset waits for 5 to 10 s. A node that is switched off with failed cards holds back a cut with no room for them until it is removed.
 
 **Cards that the cut itself finds out.** The notes mended three of the first tester's four cases. In the fourth the cards were at 700 W under a cap that did not bind, so nothing had shown that they were deaf. The cut was in force after 0.85 s, and the agent named the cards a moment later. The API now reports the higher of the cap in force and the floors with the failed watts, so `splay cap` and a repeated `splay cap set` take the answer back. The metrics keep the grants' figure, or the alert on the draw would fall silent. The dashboard shows such a site as coming down to its cap, as it does for any cut that waits.
 
