@@ -17,6 +17,6 @@
 
 **No exact fix is possible.** Take a node that dies, and one that is cut off at the same moment and runs its task until it is removed. The controllers get the same messages from both, so they must give both the same running time, and the true times differ by the whole silence. The last instant is the right one for the user's recent use, since the job held its accelerators until then. An adopted job is the same case: nothing of splay's watches it while the agent is down.
 
-**The bill is left as it is.** Nothing reads the sensors while an agent is down, and the manual has said since c5e4e74 that only measured energy is billed. A card's energy counter could fill some of the gap, but it does not say when in the gap a task ended, or whose work came after.
+**The bill** for the time without an agent has [an entry of its own](bills-across-an-agents-restart.md).
 
 **Tests.** `TestRunningTimeLeavesOutTheTimeThatANodeWasDown` in `controller`, `TestALostTaskSaysHowLongItRan` and `TestATaskOfAnotherBootIsTimedByHowLongItRan` in `runner`, and `TestAnEndSaysHowLongAgoItWas` in `plant`.

@@ -2,7 +2,11 @@
 // and the simulated plant both implement it.
 package device
 
-import "splay/internal/base/site"
+import (
+	"time"
+
+	"splay/internal/base/site"
+)
 
 // Reading is one accelerator's sensors, as late and as noisy as they are.
 type Reading struct {
@@ -14,6 +18,15 @@ type Reading struct {
 type Sensors interface {
 	Read(accelerator int) Reading
 }
+
+// Counters reads the accelerators' own counts of their energy, which go on while nothing reads them.
+type Counters interface {
+	// Millijoules returns at once with a count that is at most CounterAge old, or 0 if there is none. A reset starts it again.
+	Millijoules(accelerator int) int64
+}
+
+// CounterAge is as in [Counters].
+const CounterAge = 400 * time.Millisecond
 
 // Limits sets power limits. The guard is its only user while it lives.
 // A limit stays until somebody sets another. Any call may block, even for good,

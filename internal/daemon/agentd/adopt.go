@@ -23,6 +23,7 @@ func (m *machine) serveAdopted(ctx context.Context, config *Config, jobs jobsCon
 		return err
 	}
 	adopter := new(adopt.Adopter)
+	m.runs = adopter.Runs
 	notes, processes := m.sightings(jobs)
 	if m.tasks = adopter; m.work != nil {
 		m.tasks = m.work.WithAdopted(adopter)

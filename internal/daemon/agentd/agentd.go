@@ -225,7 +225,7 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 	}
 	defer commands.Close()
 	m.since, m.strays = max(m.since, commands.Since()), commands.Strays
-	m.vacated, m.waiting = commands.Vacated, commands.Waiting
+	m.vacated, m.waiting, m.runs = commands.Vacated, commands.Waiting, commands.Runs
 	edge := Edge(m.edge)
 	if m.tasks = commands; m.work != nil {
 		m.tasks, edge = m.work.WithCommands(ctx, commands, api, edge)
@@ -235,6 +235,7 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 		m.waiting = func(job site.JobID, attempt uint32) bool {
 			return late.Withholds(job) || commands.Waiting(job, attempt)
 		}
+		m.runs = func(job site.JobID, attempt uint32) bool { return late.Plays(job) || commands.Runs(job, attempt) }
 	}
 	if config.notes != "" {
 		m.watchForeign(ctx, config)

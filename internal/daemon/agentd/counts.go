@@ -37,6 +37,7 @@ type keptCounts struct {
 	// Boot is that of the agent that kept them. If another has run since, the leader may have had a later count from that.
 	Boot   uint64       `json:"boot"`
 	Meters []wire.Meter `json:"meters"` // the latest to change is the last
+	Marks  []agent.Mark `json:"marks,omitempty"`
 }
 
 // countsPath returns "" for a record that is kept in memory only.
@@ -51,7 +52,7 @@ func (r *record) countsPath() string {
 func takeCounts(path string, last, boot uint64) *counts {
 	c := &counts{changed: make(chan struct{}, 1)}
 	if data, err := bounded.ReadFile(path, bounded.Small); err != nil || json.Unmarshal(data, &c.kept) != nil || c.kept.Boot != last {
-		c.kept.Meters = nil
+		c.kept = keptCounts{}
 	}
 	if c.kept.Boot = boot; len(c.kept.Meters) > 0 {
 		c.changed <- struct{}{}
@@ -62,13 +63,21 @@ func takeCounts(path string, last, boot uint64) *counts {
 // inherit takes the counts of an earlier agent in this process, which need no disk. If a rival has had the last
 // boot, the leader may heed only later boots than that. So a running task must count afresh, and only final counts are taken.
 func (c *counts) inherit(from keptCounts, last uint64, ended []wire.TaskStatus) {
+	c.mark(from.Marks)
 	c.update(slices.DeleteFunc(from.Meters, func(m wire.Meter) bool { return from.Boot != last && !agent.HasEnded(m, ended) }))
 }
 
 func (c *counts) now() keptCounts {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return keptCounts{c.kept.Boot, slices.Clone(c.kept.Meters)}
+	return keptCounts{c.kept.Boot, slices.Clone(c.kept.Meters), c.kept.Marks}
+}
+
+// mark replaces the marks. They are written with the next change of a count.
+func (c *counts) mark(marks []agent.Mark) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.kept.Marks = marks
 }
 
 // update takes later counts. It never waits for the disk.

@@ -47,7 +47,7 @@ func TestAnAgentInTheSameProcessInheritsCountsWithoutTheDisk(t *testing.T) {
 	const own, rivals = 5, 8
 	for last, want := range map[uint64][]wire.Meter{own: {running, final}, rivals: {final}} {
 		c := takeCounts("", last, 9)
-		c.inherit(keptCounts{own, []wire.Meter{running, final}}, last, []wire.TaskStatus{{Job: 2, Attempt: 1}})
+		c.inherit(keptCounts{Boot: own, Meters: []wire.Meter{running, final}}, last, []wire.TaskStatus{{Job: 2, Attempt: 1}})
 		if got := c.now().Meters; !slices.Equal(got, want) {
 			t.Errorf("after boot %d there are %v", last, got)
 		}

@@ -62,7 +62,8 @@ func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig
 	} else if hardware.Peak = ungovernedPeak(config.DataDir, node, found); !governed(config.DataDir) {
 		go warnIfFloored(node, found.Cards[0]) // a card may hang
 	}
-	m.devices, m.guard.Hardware = realCards{nvml.Poll(ctx, node), node}, inMode(config.mode, hardware)
+	polled := nvml.Poll(ctx, node)
+	m.devices, m.counters, m.guard.Hardware = realCards{polled, node}, polled, inMode(config.mode, hardware)
 	jobs.uuids, jobs.processes = found.UUIDs(), node.Processes
 	// Many programs take only numbers. But CUDA numbers only the cards that it can
 	// open, so one that is lost would shift the rest onto other jobs' cards.

@@ -109,7 +109,7 @@ func (n *node) run(ctx context.Context, roster datagram.Roster) {
 	n.agent = agent.New(n.clock.Now(), n.config, n)
 	go n.listen()
 	n.inbox.Run(ctx, n, 1)
-	n.counts.update(n.agent.Meters(nil))
+	n.count()
 }
 
 func (n *node) Next() mono.Time { return min(n.agent.Next(), n.guard.Next()) }
@@ -123,8 +123,14 @@ func (n *node) Tick(now mono.Time) {
 		if n.counted = now; n.vacated != nil {
 			n.agent.StopMeters(n.vacated)
 		}
-		n.counts.update(n.agent.Meters(nil))
+		n.count()
 	}
+}
+
+// count keeps what the next agent would go on from.
+func (n *node) count() {
+	n.counts.mark(n.agent.Marks())
+	n.counts.update(n.agent.Meters(nil))
 }
 
 func (n *node) guarded(now mono.Time, status guard.Status) {

@@ -2,6 +2,7 @@ package agentd
 
 import (
 	"math"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -30,13 +31,19 @@ func (*steadyNode) Run([]wire.Task)                                {}
 func (*steadyNode) Ended(into []wire.TaskStatus) []wire.TaskStatus { return into }
 func (*steadyNode) Next() mono.Time                                { return mono.Never }
 func (*steadyNode) Tick(mono.Time)                                 {}
+func (s *steadyNode) Millijoules(int) int64                        { return 1000 * s.now.Sub(0).Milliseconds() }
 
 func newSteadyNode() *steadyNode {
 	s := &steadyNode{now: mono.Time(time.Hour)}
-	config := agent.Config{Node: 1, Controllers: []site.ControllerID{1}, Boot: 1, Hardware: site.Hardware{Accelerators: 1, Peak: 2000, Floor: 1200, Idle: 300}}
-	config.Waiting = func(site.JobID, uint32) bool { return s.held }
-	s.node = &node{agent: agent.New(s.now, config, s), guard: s, counts: takeCounts("", 0, 1)}
+	s.begin(takeCounts("", 0, 1))
 	return s
+}
+
+func (s *steadyNode) begin(c *counts) {
+	config := agent.Config{Node: 1, Controllers: []site.ControllerID{1}, Hardware: site.Hardware{Accelerators: 1, Peak: 2000, Floor: 1200, Idle: 300}}
+	config.Boot, config.Meters, config.Marks, config.Counters = c.kept.Boot, c.now().Meters, c.now().Marks, s
+	config.Waiting = func(site.JobID, uint32) bool { return s.held }
+	s.node = &node{agent: agent.New(s.now, config, s), guard: s, counts: c}
 }
 
 // keptAfter lets time pass, and returns the joules that the next agent would go on from.
@@ -79,5 +86,16 @@ func TestATaskIsNotBilledWhileItsStartIsHeldUp(t *testing.T) {
 	s.held = false
 	if kept := s.keptAfter(5 * time.Second); math.Abs(kept-5000) > 700 {
 		t.Errorf("5 s of 1000 W were counted as %.0f J", kept)
+	}
+}
+
+func TestMarksPassThroughTheDiskToTheNextAgent(t *testing.T) {
+	s, path := newSteadyNode(), filepath.Join(t.TempDir(), countsFile)
+	s.keptAfter(5 * time.Second)
+	s.node.counts.write(path)
+	s.now = s.now.Add(time.Minute)
+	s.begin(takeCounts(path, 1, 2))
+	if kept := s.keptAfter(5 * time.Second); kept < 68_000 || kept > 70_000 {
+		t.Errorf("70 s of 1000 W were counted as %.0f J", kept)
 	}
 }

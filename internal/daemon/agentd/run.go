@@ -57,8 +57,9 @@ type machine struct {
 	strays func() bool
 	// vacated reports whether a task's processes have all gone. It too is nil on a node that starts none.
 	vacated func(job site.JobID, attempt uint32) bool
-	// waiting is as in agent.Config.
-	waiting func(job site.JobID, attempt uint32) bool
+	// These are as in agent.Config.
+	waiting, runs func(job site.JobID, attempt uint32) bool
+	counters      device.Counters
 	// assignedIn is the founding of the cluster that the latest assignment came from, or 0.
 	assignedIn atomic.Uint64
 
@@ -96,7 +97,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	}
 	defer counts.keep(r.countsPath())()
 	config := agent.Config{Node: r.Credential.Node, Hardware: m.ceilings.bound(r.Hardware), Boot: r.Boot, Since: m.since, Meters: counts.now().Meters, Seed: rand.Uint64()}
-	config.Waiting = m.waiting
+	config.Marks, config.Counters, config.Waiting, config.Runs = counts.now().Marks, m.counters, m.waiting, m.runs
 	conn, err := openSocket()
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"splay/client"
+	"splay/internal/base/device"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/daemon/clock"
@@ -49,11 +50,14 @@ type Laggard interface {
 	Behind() bool
 	// Withholds reports whether a job of that list is sure not to have been started yet.
 	Withholds(job site.JobID) bool
+	// Plays reports whether a job has no command, and has been given to the accelerators.
+	Plays(job site.JobID) bool
 }
 
 func (m *machine) use(s *Supplied) {
 	m.devices, m.tasks, m.work, m.meter, m.timed = s.Devices, s.Work, s.Work, s.Holding, s.RoundTrip
 	m.guard.Hardware, m.guard.Supplied = s.Hardware, s.Address
+	m.counters, _ = s.Devices.(device.Counters)
 }
 
 // GuestConfig describes a node that its caller has enrolled.

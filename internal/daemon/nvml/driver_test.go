@@ -95,6 +95,15 @@ func TestOnAStandInDriver(t *testing.T) {
 		eventually(t, "only that card reads as NaN", func() bool { return math.IsNaN(sensors.Read(0).Watts) && sensors.Read(3).Watts > 0 })
 	})
 
+	t.Run("a card that answers counts its energy", func(t *testing.T) {
+		counters, first := Poll(t.Context(), reopen("")), int64(0)
+		eventually(t, "a first count", func() bool { first = counters.Millijoules(0); return first > 0 })
+		eventually(t, "a higher count", func() bool { return counters.Millijoules(0) > first })
+		cards[0].Hung.Store(1)
+		defer cards[0].Hung.Store(0)
+		eventually(t, "no count", func() bool { return counters.Millijoules(0) == 0 })
+	})
+
 	t.Run("Xid errors and MIG name their card", func(t *testing.T) {
 		cards[3].MIG.Store(1)
 		cards[4].XID.Store(79)

@@ -50,6 +50,8 @@ const (
 type Node interface {
 	// Read blocks for as long as the card does; see [Poll].
 	Read(accelerator int) device.Reading
+	// Millijoules is as in [device.Counters], but blocks too.
+	Millijoules(accelerator int) int64
 	device.Limits
 	device.Relative
 

@@ -160,6 +160,8 @@ func number(field *nvml.FieldValue) (float64, nvml.Return) {
 	switch kind, value := nvml.ValueType(field.ValueType), field.Value[:]; {
 	case kind == nvml.VALUE_TYPE_UNSIGNED_INT && binary.NativeEndian.Uint32(value) != math.MaxUint32:
 		return float64(binary.NativeEndian.Uint32(value)), nvml.SUCCESS
+	case kind == nvml.VALUE_TYPE_UNSIGNED_LONG_LONG && binary.NativeEndian.Uint64(value) != math.MaxUint64:
+		return float64(binary.NativeEndian.Uint64(value)), nvml.SUCCESS
 	case kind == nvml.VALUE_TYPE_DOUBLE:
 		return math.Float64frombits(binary.NativeEndian.Uint64(value)), nvml.SUCCESS
 	}
@@ -193,6 +195,16 @@ func (c *card) watts() float64 {
 		return math.NaN()
 	}
 	return mw / milliwatts
+}
+
+// Millijoules counts from when the driver was loaded, on cards from Volta on. It leaves out a module's processor.
+func (n *node) Millijoules(accelerator int) int64 {
+	c, err := n.card(accelerator)
+	if err != nil {
+		return 0
+	}
+	mj, _ := c.field(nvml.FI_DEV_TOTAL_ENERGY_CONSUMPTION, nvml.POWER_SCOPE_GPU) // 0 if it fails
+	return int64(mj)
 }
 
 // SetLimit needs root. It fails unless the card then reads back no higher a limit.

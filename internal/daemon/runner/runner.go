@@ -256,6 +256,14 @@ func (r *Runner) Waiting(job site.JobID, attempt uint32) bool {
 	return t != nil && t.listed && !r.inherited[k] && t.phase.Load() != handedOver
 }
 
+// Runs reports whether an attempt's supervisor has been found, and has yet to say that no process is left.
+func (r *Runner) Runs(job site.JobID, attempt uint32) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t := r.tasks[key{job, attempt}]
+	return t != nil && t.supervisor != 0 && !t.vacated.Load()
+}
+
 // Strays reports whether a task that the latest Run did not list may still have a process.
 func (r *Runner) Strays() bool {
 	r.mu.Lock()

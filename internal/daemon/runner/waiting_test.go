@@ -33,6 +33,7 @@ func TestATaskWaitsOnlyUntilItsCommandBegins(t *testing.T) {
 	if r.assign(); waits() {
 		t.Error("it waits again under the next agent")
 	}
+	r.await("word that it runs", func() bool { return r.Runs(r.task.Job, r.task.Attempt) })
 }
 
 // Simulated accelerators may play a task that was first given to the runner.

@@ -87,6 +87,14 @@ func (m *mixed) Withholds(job site.JobID) bool {
 	return !known && m.handed.Load() != 0
 }
 
+// Plays implements [agentd.Laggard].
+func (m *mixed) Plays(job site.JobID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	profile, known := m.profiles[job]
+	return known && !profile.Driven && m.handed.Load() != 0
+}
+
 func (m *mixed) Run(tasks []wire.Task) {
 	select {
 	case <-m.latest:

@@ -47,7 +47,7 @@ const (
 )
 
 func blockWords(accelerators int) int {
-	return specWords + 2*accelerators + ringWords(accelerators*writesPerAccelerator) + ringWords(holdsPerNode)
+	return specWords + 3*accelerators + ringWords(accelerators*writesPerAccelerator) + ringWords(holdsPerNode)
 }
 
 // newBoard makes a board that has no name in any file system, and so is never
@@ -107,6 +107,6 @@ func (b *Board) Device(node int) *Device {
 	cards, holds := block[specWords:], size-ringWords(holdsPerNode)
 	return &Device{
 		spec: block[:specWords], readings: cards[:accelerators], limits: cards[accelerators : 2*accelerators],
-		writes: block[specWords+2*accelerators : holds], holds: block[holds:],
+		counters: cards[2*accelerators : 3*accelerators], writes: block[specWords+3*accelerators : holds], holds: block[holds:],
 	}
 }

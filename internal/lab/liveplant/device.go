@@ -24,6 +24,7 @@ type Device struct {
 	spec     []atomic.Uint64
 	readings []atomic.Uint64 // by accelerator: the watts as a float32, above the bits below
 	limits   []atomic.Uint64 // by accelerator: the limit last written
+	counters []atomic.Uint64 // by accelerator: the microjoules that its readings have shown
 
 	pushing       sync.Mutex
 	writes, holds ring
@@ -48,6 +49,11 @@ var errPlantBehind = errors.New("the plant has not taken the earlier writes")
 func (d *Device) Read(accelerator int) device.Reading {
 	register := d.readings[accelerator].Load()
 	return device.Reading{Watts: float64(math.Float32frombits(uint32(register >> 32))), Limited: register&limitedBit != 0}
+}
+
+// Millijoules implements [device.Counters].
+func (d *Device) Millijoules(accelerator int) int64 {
+	return int64(d.counters[accelerator].Load() / 1000)
 }
 
 // Limit returns the limit that was last written.
@@ -143,7 +149,11 @@ func (d *Device) describe(hardware *site.Hardware, writeMS scenario.Range) {
 	}
 }
 
-func (d *Device) publish(accelerator int, reading device.Reading, hung, lost bool) {
+func (d *Device) publish(accelerator int, reading device.Reading, elapsed time.Duration, hung, lost bool) {
+	// A step may be long, as after a pause, so only the lower of the readings at its two ends is counted.
+	if watts := min(reading.Watts, d.Read(accelerator).Watts); watts > 0 && watts < 2*float64(d.spec[wordPeak].Load()) {
+		d.counters[accelerator].Add(uint64(watts * float64(elapsed.Microseconds())))
+	}
 	register := uint64(math.Float32bits(float32(reading.Watts))) << 32
 	for bit, set := range [...]bool{reading.Limited, hung, lost} {
 		if set {

@@ -169,13 +169,14 @@ func (p *Plant) step() {
 	if p.final == nil && through == end {
 		p.final = p.physics.Outcomes()
 	}
-	p.readout.Stall = max(p.readout.Stall, now-p.now)
+	elapsed := now - p.now
+	p.readout.Stall = max(p.readout.Stall, elapsed)
 	p.now, p.readout.Through = now, now
 
 	var ended []wire.TaskStatus
 	for i := range p.nodes {
 		n := &p.nodes[i]
-		if above := n.publish(); above != n.above {
+		if above := n.publish(elapsed); above != n.above {
 			n.above = above
 			p.readout.Floors = append(p.readout.Floors, Floor{now, p.first + i, above})
 		}
@@ -186,9 +187,9 @@ func (p *Plant) step() {
 }
 
 // publish refreshes the node's registers, and reports whether a limit in effect is above the floor.
-func (n *node) publish() (above bool) {
+func (n *node) publish(elapsed time.Duration) (above bool) {
 	for i := range n.limits {
-		n.device.publish(i, n.Read(i), n.Hung(i), n.Lost(i))
+		n.device.publish(i, n.Read(i), elapsed, n.Hung(i), n.Lost(i))
 		// A writer keeps the read-back itself. The plant changes it only for a reset or a power cut.
 		if limit, err := n.Limit(i); err == nil && limit != n.limits[i] {
 			n.limits[i] = limit

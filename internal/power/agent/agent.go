@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"splay/internal/base/device"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/guard"
@@ -29,13 +30,17 @@ type Agent struct {
 	boot     uint64       // as in Config
 	carried  []wire.Meter // Config.Meters
 	closed   []closedMeter
-	waiting  func(site.JobID, uint32) bool // as in Config
 	tasks    []task
 	demand   level.Demand // its Claims are by task
 	bucket   bucket
 	burner   burner
 	sensors  sensors
 	usual    usual
+
+	// These are as in Config.
+	marks         []Mark
+	counters      device.Counters
+	waiting, runs func(site.JobID, uint32) bool
 
 	offer  level.Offer
 	leased mono.Time // since when the node has had a lease; 0 if it has none
@@ -62,13 +67,16 @@ type Agent struct {
 // New returns an agent that holds nothing.
 func New(now mono.Time, config Config, ports Ports) *Agent {
 	a := &Agent{
-		hw:      config.Hardware,
-		ports:   ports,
-		burner:  newBurner(config.Hardware.Accelerators),
-		since:   config.Since,
-		boot:    config.Boot,
-		carried: config.Meters,
-		waiting: config.Waiting,
+		hw:       config.Hardware,
+		ports:    ports,
+		burner:   newBurner(config.Hardware.Accelerators),
+		since:    config.Since,
+		boot:     config.Boot,
+		carried:  config.Meters,
+		marks:    config.Marks,
+		counters: config.Counters,
+		waiting:  config.Waiting,
+		runs:     config.Runs,
 		holder: lease.NewHolder(now, lease.HolderConfig{
 			Controllers: config.Controllers,
 			Boot:        config.Boot,
@@ -168,6 +176,11 @@ func (a *Agent) step(now mono.Time) {
 	}
 
 	a.account(now)
+	for i := range a.tasks {
+		if t := &a.tasks[i]; a.counters != nil && !t.ended {
+			a.watchGap(now, t)
+		}
+	}
 
 	a.next = mono.Never
 	for i := range a.tasks {

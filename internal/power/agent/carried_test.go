@@ -9,7 +9,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/power/agent"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 // restart gives the node a new agent, which goes on from these meters.
@@ -52,16 +51,4 @@ func TestACountThatWasNeverSentPassesToTheNextAgent(t *testing.T) {
 	if n.work(time.Second); math.Abs(float64(n.meter.Joules)/want-1) > 0.1 {
 		t.Errorf("the meter is %+v, want %.0f J", n.meter, want)
 	}
-}
-
-func TestATaskThatOutlivesItsAgentIsBilledForTheTimeWithoutOne(t *testing.T) {
-	n := new(meteredNode)
-	n.restart(1, nil)
-	start := n.now
-	n.work(10 * time.Second)
-	n.now = n.now.Add(time.Minute)
-	n.restart(2, n.agent.Meters(nil))
-	n.work(10 * time.Second)
-	billed, drawn := float64(n.agent.Meters(nil)[0].Joules), 1200*n.now.Sub(start).Seconds()
-	openbug.Expect(t, "no energy is billed while an agent is down", billed < 0.95*drawn, "%.0f J were billed of %.0f J", billed, drawn)
 }

@@ -20,10 +20,15 @@ type Config struct {
 	Since uint64
 	// Meters are the last that the agent before this one sent. Their tasks' counts go on from them.
 	Meters []wire.Meter
+	// Marks are that agent's too. With Counters, which may be nil, they bill the time between the two.
+	Marks    []Mark
+	Counters device.Counters
 	// Seed spreads the nodes' renewals over time.
 	Seed uint64
 	// Waiting reports whether a task's command has yet to begin. It may be nil, and must not block.
 	Waiting func(job site.JobID, attempt uint32) bool
+	// Runs likewise reports whether a task is known to be running. If it is nil, any is that has not ended.
+	Runs func(job site.JobID, attempt uint32) bool
 }
 
 // Ports is the agent's whole world. No method blocks or calls back into the

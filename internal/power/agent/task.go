@@ -58,6 +58,7 @@ type task struct {
 	delay
 	account
 	meter meter
+	gap   gap
 }
 
 // stretch is a span of the node's own clock.
@@ -93,6 +94,9 @@ func (a *Agent) assign(now mono.Time) {
 			used |= assigned.Slots
 		} else {
 			*t = task{rhythm: rhythm.New(now, &a.hw, int(assigned.Nodes)), crossings: crossings{rested: now}, limit: a.hw.Floor, observed: newObserved(&a.hw), meter: newMeter(now, assigned.Slots)}
+			if t.Task = assigned; a.counters != nil {
+				a.takeMark(now, t)
+			}
 			if now != a.leased { // it is new, not one whose power is returning
 				t.probed = now.Add(a.hw.Actuation + a.hw.SensorAverage + probe)
 			}
@@ -118,7 +122,10 @@ func (a *Agent) retire(now mono.Time, ended []wire.TaskStatus) {
 			case t.ended:
 				status.Ago = now.Sub(t.endedAt)
 			default:
-				t.endedAt = now.Add(-status.Ago)
+				if t.endedAt = now.Add(-status.Ago); status.Ago > 0 { // or else the node cannot tell when it ended
+					a.billGap(now, t, t.endedAt)
+				}
+				t.gap = gap{}
 				a.standInForEnd(now, t, &a.demand.Claims[i])
 				t.ended, t.standing, t.ownLeast, t.due = true, false, 0, mono.Never
 				a.demand.Claims[i] = level.Claim{Job: t.Job}

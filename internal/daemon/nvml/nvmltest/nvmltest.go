@@ -38,7 +38,7 @@ type Card struct {
 	Preset atomic.Uint32
 
 	earlierMW, writtenMS atomic.Uint32
-	_                    [2]uint32
+	_                    [5]uint32
 }
 
 // InEffectW returns the limit that the card obeys now.

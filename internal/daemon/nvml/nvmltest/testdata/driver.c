@@ -18,6 +18,7 @@ struct nvmlDevice_st {
 	volatile unsigned smoothing_life, smoothing, floor_percent, no_cuda, launches, pid;
 	volatile unsigned ramp_up, ramp_down, hysteresis_ms, smoothing_calls, preset;
 	volatile unsigned earlier_mw, written_ms, burst_us, burnt_ms;
+	volatile unsigned counted_ms, counted_mj[2];
 };
 typedef struct nvmlDevice_st card;
 
@@ -169,6 +170,15 @@ nvmlReturn_t nvmlDeviceGetCurrentClocksEventReasons(nvmlDevice_t device, unsigne
 	return NVML_SUCCESS;
 }
 
+// The card is taken to have drawn as it does now since it was last asked. The count is in two halves, to keep the card's alignment.
+static unsigned long long energy_mj(card *c) {
+	unsigned now = now_ms(), last = c->counted_ms;
+	unsigned long long mj = (unsigned long long)c->counted_mj[1] << 32 | c->counted_mj[0];
+	mj += last && (int)(now - last) > 0 ? 1ULL * (now - last) * draw_mw(c) / 1000 : 1;
+	c->counted_ms = now, c->counted_mj[0] = mj, c->counted_mj[1] = mj >> 32;
+	return mj;
+}
+
 static nvmlReturn_t read_field(card *c, nvmlFieldValue_t *f) {
 	unsigned *value = &f->value.uiVal;
 	f->valueType = NVML_VALUE_TYPE_UNSIGNED_INT;
@@ -178,6 +188,9 @@ static nvmlReturn_t read_field(card *c, nvmlFieldValue_t *f) {
 	if (f->scopeId != scope) return NVML_ERROR_NOT_SUPPORTED;
 	switch (f->fieldId) {
 	case NVML_FI_DEV_POWER_INSTANT: *value = draw_mw(c); return NVML_SUCCESS;
+	case NVML_FI_DEV_TOTAL_ENERGY_CONSUMPTION:
+		f->valueType = NVML_VALUE_TYPE_UNSIGNED_LONG_LONG, f->value.ullVal = energy_mj(c);
+		return NVML_SUCCESS;
 	case NVML_FI_DEV_POWER_MIN_LIMIT: *value = LOWEST_MW; return NVML_SUCCESS;
 	case NVML_FI_DEV_POWER_DEFAULT_LIMIT: *value = PEAK_MW; return NVML_SUCCESS;
 	case NVML_FI_DEV_POWER_REQUESTED_LIMIT: *value = c->limit_mw; return NVML_SUCCESS;

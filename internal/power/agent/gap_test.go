@@ -1,0 +1,139 @@
+package agent_test
+
+import (
+	"testing"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/agent"
+	"splay/internal/power/wire"
+	"splay/test/openbug"
+)
+
+// countingNode is a meteredNode whose accelerators count their energy. From idleFrom on, if that is set, each draws 300 W.
+type countingNode struct {
+	meteredNode
+	start, idleFrom mono.Time
+	offset          int64 // of each counter
+	silent, unknown bool  // the counters give nothing; the node cannot tell whether the task runs
+	dated           bool  // the task's end says how old it is
+}
+
+func (n *countingNode) Millijoules(accelerator int) int64 {
+	if n.silent {
+		return 0
+	}
+	busy := n.now
+	if n.idleFrom != 0 {
+		busy = n.idleFrom
+	}
+	return n.offset + 400*int64(accelerator+1)*busy.Sub(0).Milliseconds() + 300*n.now.Sub(busy).Milliseconds()
+}
+
+func (n *countingNode) Ended(into []wire.TaskStatus) []wire.TaskStatus {
+	if n.idleFrom == 0 || n.agent.Assigned() == 0 {
+		return into
+	}
+	status := wire.TaskStatus{Job: 7, Attempt: 1, State: wire.TaskDone}
+	if n.dated {
+		status.Ago = n.now.Sub(n.idleFrom)
+	}
+	return append(into, status)
+}
+
+// newCountingNode returns a node whose task has run for 10 s.
+func newCountingNode() *countingNode {
+	n := &countingNode{start: mono.Time(time.Hour)}
+	n.now = n.start
+	n.begin(1, nil, nil)
+	n.work(10 * time.Second)
+	return n
+}
+
+func (n *countingNode) begin(boot uint64, meters []wire.Meter, marks []agent.Mark) {
+	n.agent = agent.New(n.now, agent.Config{
+		Node: 1, Controllers: []site.ControllerID{1}, Boot: boot, Meters: meters, Marks: marks, Counters: n,
+		Runs:     func(site.JobID, uint32) bool { return !n.unknown && n.idleFrom == 0 },
+		Hardware: site.Hardware{Accelerators: 2, Peak: 2000, Floor: 600, Idle: 300},
+	}, n)
+}
+
+func (n *countingNode) wait(span time.Duration) { n.now = n.now.Add(span) }
+func (n *countingNode) replace()                { n.begin(2, n.agent.Meters(nil), n.agent.Marks()) }
+func (n *countingNode) billed() float64         { return float64(n.agent.Meters(nil)[0].Joules) }
+
+// endInGap has the task end after some time with no agent, and the next agent come some time after that.
+func (n *countingNode) endInGap(before, after time.Duration, dated bool) (drawn float64) {
+	n.wait(before)
+	n.idleFrom, n.dated = n.now, dated
+	n.wait(after)
+	n.replace()
+	n.work(5 * time.Second)
+	return 1200 * n.idleFrom.Sub(n.start).Seconds()
+}
+
+func TestATaskThatOutlivesItsAgentIsBilledForTheTimeWithoutOne(t *testing.T) {
+	for name, outage := range map[string]func(n *countingNode){
+		"it is frozen": func(n *countingNode) { n.wait(time.Minute) },
+		"it is down":   func(n *countingNode) { n.wait(time.Minute); n.replace() },
+		"the next dies before its first assignment": func(n *countingNode) {
+			meters := n.agent.Meters(nil)
+			n.replace()
+			n.wait(time.Minute)
+			n.begin(3, meters, n.agent.Marks())
+		},
+		"the next dies at once": func(n *countingNode) {
+			n.wait(time.Minute)
+			n.replace()
+			n.work(time.Second)
+			n.wait(time.Minute)
+			n.replace()
+		},
+		"the counters answer late": func(n *countingNode) {
+			n.wait(time.Minute)
+			n.silent = true
+			n.work(time.Second)
+			n.silent = false
+		},
+	} {
+		n := newCountingNode()
+		outage(n)
+		n.work(10 * time.Second)
+		if drawn := 1200 * n.now.Sub(n.start).Seconds(); n.billed() > drawn || n.billed() < drawn-1200 {
+			t.Errorf("if %s, %.0f J are billed of %.0f J", name, n.billed(), drawn)
+		}
+	}
+}
+
+func TestAGapThatIsInDoubtIsNotBilled(t *testing.T) {
+	for name, doubt := range map[string]func(n *countingNode){
+		"the counters are reset":       func(n *countingNode) { n.offset = -1e9 },
+		"the counters leap":            func(n *countingNode) { n.offset = 1e12 },
+		"the counters are gone":        func(n *countingNode) { n.silent = true },
+		"the task may have ended":      func(n *countingNode) { n.unknown = true },
+		"the count has begun anew":     func(n *countingNode) { n.begin(2, nil, n.agent.Marks()) },
+		"the task's end has no date":   func(n *countingNode) { n.endInGap(0, time.Minute, false) },
+		"the task ended at its outset": func(n *countingNode) { n.wait(-time.Minute); n.endInGap(0, time.Hour, true) },
+	} {
+		n := newCountingNode()
+		n.wait(time.Minute)
+		doubt(n)
+		if n.work(20 * time.Second); n.billed() > 1200*31 || n.billed() < 1200*9 {
+			t.Errorf("if %s, %.0f J are billed", name, n.billed())
+		}
+	}
+}
+
+func TestATaskThatEndsShortlyBeforeItsAgentReturnsIsBilledMostOfTheGap(t *testing.T) {
+	n := newCountingNode()
+	if drawn := n.endInGap(5*time.Minute, 10*time.Second, true); n.billed() > drawn || n.billed() < 0.95*drawn {
+		t.Errorf("%.0f J are billed of %.0f J", n.billed(), drawn)
+	}
+}
+
+func TestATaskThatEndsLongBeforeItsAgentReturnsIsBilledInFull(t *testing.T) {
+	n := newCountingNode()
+	drawn := n.endInGap(time.Minute, 5*time.Minute, true)
+	openbug.Expect(t, "the counters do not say what was drawn before an end", n.billed() < 0.95*drawn, "%.0f J were billed of %.0f J", n.billed(), drawn)
+}
