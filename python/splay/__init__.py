@@ -134,13 +134,14 @@ def checkpoint(within: float = 120.0) -> bool:
     """Return whether it is the job's turn to take a checkpoint that is due.
 
     If not, go on training and ask again after the next step. The answer is yes at
-    most `within` seconds after the first time of asking. It never sleeps.
+    most `within` seconds after any time of asking, so a shorter span overrides a longer
+    one. It never sleeps.
     """
     if math.isnan(within):
         raise ValueError("within must be a number of seconds, not nan")
+    within = min(max(within, 0), _LONGEST_WITHIN_S)
     turn = _agent.turn  # read once, since a signal handler or another thread may take it
-    if turn is None:
-        within = min(max(within, 0), _LONGEST_WITHIN_S)
+    if turn is None or turn > time.monotonic() + within:
         until = _agent.tell(b"checkpoint %d\n" % (within * 1e6), reply=b"turn")
         turn = _agent.turn = time.monotonic() + min(until, within)
     if time.monotonic() < turn:

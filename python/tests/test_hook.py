@@ -70,6 +70,15 @@ class HookTest(unittest.TestCase):
         self.assertTrue(splay.checkpoint(within=-0.5))
         self.assertEqual(agent.finish(), [b"checkpoint 0\n"])
 
+    def test_a_shorter_span_overrides_a_turn_that_is_pending(self):
+        agent = FakeAgent(self.address, b"turn 900000000\n", b"turn 900000000\n")
+        clock = self.patch(mock.patch("time.monotonic"))
+        answers = []
+        for clock.return_value, within in ((100, 3600), (101, 2), (102, 2), (103, 3600)):
+            answers.append(splay.checkpoint(within))
+        self.assertEqual(answers, [False, False, False, True])
+        self.assertEqual(agent.finish(), [b"checkpoint 3600000000\n", b"checkpoint 2000000\n"])
+
     def test_a_checkpoint_goes_ahead_with_no_agent(self):
         self.assertTrue(splay.checkpoint())
         self.assertRaises(ValueError, splay.checkpoint, float("nan"))
