@@ -13,11 +13,17 @@ import (
 	"unicode/utf8"
 
 	"go.yaml.in/yaml/v4"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // Decode fills into from one document. Its errors give the line and the field,
 // and an unknown field is one.
 func Decode(data []byte, into any) error {
+	// Text that is not valid is left as it is, for the library to refuse.
+	if text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data); err == nil && !bytes.ContainsRune(text, utf8.RuneError) {
+		data = text
+	}
 	if len(bytes.TrimSpace(data)) == 0 {
 		return errors.New("the file is empty")
 	}
@@ -33,6 +39,9 @@ func Decode(data []byte, into any) error {
 	parsed := err == nil
 	if parsed {
 		if err := checkSize(&document); err != nil {
+			return err
+		}
+		if err := checkMarks(&document); err != nil {
 			return err
 		}
 		keepNullKeys(&document)

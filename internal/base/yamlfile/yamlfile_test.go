@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/text/encoding/unicode"
+
 	"splay/internal/base/site"
 )
 
@@ -42,6 +44,37 @@ func TestEveryEscapeOfJSON(t *testing.T) {
 type job struct {
 	Command     []string
 	Env, Labels map[string]string
+}
+
+func TestAWordThatYAMLWouldDropIsRefused(t *testing.T) {
+	for text, word := range map[string]string{
+		"command:\n  - ! grep -q nan": "!", "env: {}\ncommand: [find, ., ! , -name, x]": "!", "env:\n  A: !s3cret": "!s3cret",
+		"env:\n  A: !ENV ${HOME}/x": "!ENV", "env:\n  A: !!x y": "!!x", "env:\n  A: &abc": "&abc", "\nenv: !include {A: b}": "!include",
+	} {
+		want := fmt.Sprintf("line 2: YAML does not take %q as text; put the value in quotes", word)
+		if err := Decode([]byte(text), new(job)); err == nil || err.Error() != want {
+			t.Errorf("%q: got %v, want %s", text, err, want)
+		}
+	}
+	var into job
+	err := Decode([]byte(`command: ["!", '&a', !!str 1, a!, &e "", *e]`), &into)
+	if got := fmt.Sprintf("%q", into.Command); err != nil || got != `["!" "&a" "1" "a!" "" ""]` {
+		t.Errorf("got %s, %v", got, err)
+	}
+}
+
+func TestJSONWithAByteOrderMarkIsReadAlike(t *testing.T) {
+	const text = `{"command": ["\ud83d\ude80"]}`
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+	for _, saved := range []string{"\ufeff" + text, wide} {
+		var into job
+		if err := Decode([]byte(saved), &into); err != nil || fmt.Sprint(into.Command) != "[🚀]" {
+			t.Errorf("%q: got %q, %v", saved, into.Command, err)
+		}
+	}
+	if err := Decode([]byte(strings.Replace(wide, "8\x00", "\x00\xd8", 1)), new(job)); err == nil {
+		t.Error("half a surrogate pair was taken")
+	}
 }
 
 func TestAliasesAndMergesWork(t *testing.T) {
