@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
 	"splay/internal/lab/scenario"
 )
 
@@ -15,17 +17,45 @@ const (
 )
 
 // vacancy is what is sure to be free. The records do not say which jobs share a node, so there may be more empty nodes.
-type vacancy struct{ accelerators, emptyNodes int }
+// The caps are sure to have the watts for powered of the accelerators.
+type vacancy struct{ accelerators, emptyNodes, powered int }
 
-func (r *Run) emptySite() vacancy { return vacancy{r.Scenario.Accelerators(), r.Scenario.Site.Nodes} }
+func (r *Run) emptySite(at time.Duration) vacancy {
+	return vacancy{r.Scenario.Accelerators(), r.Scenario.Site.Nodes, r.powerable(at)}
+}
+
+// powerable returns how many accelerators the caps are sure to power at the least level, even if all are of the costliest kind.
+func (r *Run) powerable(at time.Duration) int {
+	sc, rules := r.Scenario, state.New(state.DefaultLeast)
+	each, floors, nodes := site.Watts(1), map[site.FeederID]site.Watts{}, map[site.FeederID]int{}
+	for node := range sc.Site.Nodes {
+		hardware := sc.HardwareOf(node)
+		each = max(each, rules.LeastWatts(&hardware))
+		floors[sc.Feeder(node)] += hardware.NodeFloor()
+		nodes[sc.Feeder(node)]++
+	}
+	count := 0
+	for feeder, n := range nodes {
+		if sc.Site.FeederCapW > 0 { // a gang may need whole nodes
+			n = min(n, int((site.Watts(sc.Site.FeederCapW)-floors[feeder])/each)/sc.Site.AcceleratorsPerNode)
+		}
+		count += n * sc.Site.AcceleratorsPerNode
+	}
+	_, capW := sc.Conditions(at)
+	return min(count, int((site.Watts(capW)-sc.Floors())/each))
+}
 
 func (v *vacancy) take(job *Job) {
 	v.accelerators -= job.Group.Accelerators
+	v.powered -= job.Group.Accelerators
 	v.emptyNodes -= job.Nodes
 }
 
 // fits reports whether a job is sure to fit. An even gang takes up to 1.5 times the fewest nodes, all of one kind.
 func (r *Run) fits(g *scenario.Group, v vacancy) bool {
+	if g.Accelerators > v.powered {
+		return false
+	}
 	if !g.Even || g.Accelerators == 1 {
 		return g.Accelerators <= v.accelerators
 	}
@@ -33,12 +63,13 @@ func (r *Run) fits(g *scenario.Group, v vacancy) bool {
 	return (3*fewest+1)/2*(1+len(r.Scenario.Kinds)) <= v.emptyNodes
 }
 
-// fitsSite reports whether a job is sure to fit the site when that is empty.
-func (r *Run) fitsSite(g *scenario.Group) bool {
+// fitsSite reports whether a job is sure to fit the site when that is empty, under the cap of its submission.
+func (r *Run) fitsSite(job *Job) bool {
+	empty := r.emptySite(job.Submitted)
 	if len(r.Scenario.Kinds) == 0 {
-		return g.Accelerators <= r.Scenario.Accelerators()
+		return job.Group.Accelerators <= empty.powered
 	}
-	return r.fits(g, r.emptySite())
+	return r.fits(job.Group, empty)
 }
 
 // calm reports whether nothing was faulty in a stretch of time.
@@ -68,7 +99,7 @@ func (r *Run) wattsToSpare(during stretch) bool {
 func (r *Run) idleWithQueue() bool {
 	end := r.Scenario.Duration()
 	lastTwo, lastMinute := stretch{end - 2*time.Minute, end}, stretch{end - time.Minute, end}
-	free := r.emptySite()
+	free := r.emptySite(end)
 	var waiting []*scenario.Group
 	for _, job := range r.Jobs {
 		switch {
@@ -102,7 +133,7 @@ func (r *Run) judgeStandstills(p *Promise) {
 
 // heldUpIn returns a test of whether a job should have started within a stretch in which none started or ended.
 func (r *Run) heldUpIn(still stretch) func(Job) bool {
-	free, allowed := r.emptySite(), longestStandstill
+	free, allowed := r.emptySite(still.to), longestStandstill
 	leftQueue := func(job Job) time.Duration { return job.Acked + r.waited(job) }
 	for _, job := range r.Jobs {
 		if job.Started != Never && job.Started <= still.from && r.until(job) > still.from {

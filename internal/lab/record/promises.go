@@ -204,7 +204,7 @@ func (r *Run) judgeJobs(s *Summary) Promise {
 	}
 	r.noJob(&p, "lost after being acknowledged", func(j Job) bool { return j.Acked != Never && (j.State == Lost || j.State == Unanswered) })
 	r.noJob(&p, "ran twice", func(j Job) bool { return j.Doubled })
-	r.noJob(&p, "refused though they fit", func(j Job) bool { return j.State == Refused && r.fitsSite(j.Group) })
+	r.noJob(&p, "refused though they fit", func(j Job) bool { return j.State == Refused && r.fitsSite(&j) })
 	r.noJob(&p, "ended without cause", func(j Job) bool {
 		return j.State == Cancelled && !cancelled[j.Group.Name] || j.State == Failed && !mayFail
 	})

@@ -132,6 +132,13 @@ func TestEachCheckCanFailAndEachExcuseHolds(t *testing.T) {
 		r.Jobs[0].State, r.Jobs[0].Started = Queued, Never
 		r.progress(0)
 	}
+	// The floors are 9,600 W in all, and each job needs 800 W more for the least level.
+	capped := func(siteW, feederW site.Watts) func(*Run) {
+		return func(r *Run) {
+			r.Scenario.Site.CapW, r.Scenario.Site.FeederCapW = float64(siteW), float64(feederW)
+			r.from(0, func(row *Row) { row.CapW, row.GrantedW, row.FeederGrantedW = siteW, 9600, 4800 })
+		}
+	}
 	fall := func(r *Run) {
 		for i := range 1001 {
 			r.Power[i].DrawW += 21000
@@ -205,6 +212,12 @@ func TestEachCheckCanFailAndEachExcuseHolds(t *testing.T) {
 		"spread":             {changes{func(r *Run) { r.Jobs[0].Nodes = 4 }}, "over 7 nodes where 4 would do"},
 		"left waiting":       {changes{wait}, "idle site"},
 		"waiting for watts":  {changes{wait, func(r *Run) { r.from(0, func(row *Row) { row.DrawW = 28000 }) }}, ""},
+
+		"refused, though just powered": {changes{end(Refused), capped(10400, 6400)}, "refused though they fit"},
+		"refused by the cap":           {changes{end(Refused), capped(10399, 6400)}, ""},
+		"refused by the feeders' caps": {changes{end(Refused), capped(30000, 5000)}, ""},
+		"waiting, though just powered": {changes{wait, capped(12800, 6400)}, "idle site"},
+		"waiting for the least level":  {changes{wait, capped(12799, 6400)}, ""},
 		"started by a minority": {
 			changes{lapse(fault(scenario.Kill, scenario.Controllers, 2), 4), func(r *Run) { r.Jobs[0].Started = time.Minute }}, "no majority",
 		},
