@@ -8,4 +8,4 @@
 
 **Cost.** None. A guard that dies with its agent before a new backstop has even taken its lock still leaves the limits up, which is the open bug of all three dying together.
 
-**Test.** The same test. It shows the fault only by chance, so it was also run with the guard's answer delayed by 1.5 s in a patched build, where it failed without the fix and passed with it.
+**Tests.** The same test shows the fault only by chance. `TestABackstopThatIsNeverAnsweredActsOnlyForTheHolderOfTheLock` shows it every time.
