@@ -116,7 +116,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 		n.guard = newNearGuard(m.guard.Clock, r.Hardware, m.devices, n.inbox, n.guarded)
 	} else {
 		keeper := guardd.NewKeeper(m.guard, m.devices, n.inbox, n.guarded)
-		n.guard = keeper
+		n.guard, keeper.Floored = keeper, func(now mono.Time) { n.agent.Floored(now) }
 		group.Go(func() error { return keeper.Run(ctx) })
 	}
 	roster := r.Roster

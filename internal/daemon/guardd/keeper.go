@@ -41,6 +41,9 @@ const (
 // silent or gone, ends one that has frozen, and starts another. Order, Next and Tick belong to the
 // agent's loop.
 type Keeper struct {
+	// Floored is called on the agent's loop when the keeper floors the node in a guard's place.
+	Floored func(mono.Time)
+
 	config Config
 	limits device.Limits
 	inbox  *loop.Loop
@@ -62,7 +65,7 @@ type Keeper struct {
 // while no guard answers, and only the floor.
 func NewKeeper(config Config, limits device.Limits, inbox *loop.Loop, status func(mono.Time, guard.Status)) *Keeper {
 	return &Keeper{
-		config: config, limits: limits, inbox: inbox, status: status,
+		config: config, limits: limits, inbox: inbox, status: status, Floored: func(mono.Time) {},
 		standIn:  min(standInAfter, lease.Term-config.Hardware.Actuation-guard.Margin),
 		flooring: make([]atomic.Bool, config.Hardware.Accelerators),
 	}
@@ -127,6 +130,7 @@ func (k *Keeper) Tick(now mono.Time) {
 	case passed(k.standIn):
 		slog.Warn("the guard is late to answer; flooring the node meanwhile")
 		go k.floor()
+		k.Floored(now)
 	case passed(k.standIn / 2):
 		k.link.Supersede(&k.latest)
 	}
@@ -197,7 +201,10 @@ func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 		})
 	})
 	k.floor()
-	k.inbox.Must(func(mono.Time) { k.process = nil })
+	k.inbox.Must(func(now mono.Time) {
+		k.process = nil
+		k.Floored(now)
+	})
 	return answered, process.Err()
 }
 

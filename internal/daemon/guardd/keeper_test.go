@@ -37,6 +37,8 @@ func TestAKeeperFloorsForALateGuardWithoutEndingIt(t *testing.T) {
 			ours, theirs := net.Pipe()
 			defer theirs.Close()
 			k := NewKeeper(Config{Hardware: site.Hardware{Accelerators: 8, Actuation: actuation}}, cards, nil, nil)
+			var told mono.Time
+			k.Floored = func(now mono.Time) { told = now }
 			k.process, k.link = new(child.Process), child.NewLink(ours, backlog)
 			go child.Each(k.link, func(*struct{}) {})
 
@@ -53,6 +55,9 @@ func TestAKeeperFloorsForALateGuardWithoutEndingIt(t *testing.T) {
 				}
 				if silent := time.Duration(k.looked); silent != want || len(cards.set) != calls {
 					t.Errorf("round %d: %d cards floored after %v; want %d after %v", round, len(cards.set), silent, calls, want)
+				}
+				if told != k.looked {
+					t.Errorf("round %d: the agent was told of the floor at %v; want %v", round, told, k.looked)
 				}
 				for k.silence < frozenAfter-glance {
 					k.Tick(k.Next())

@@ -54,6 +54,8 @@ type Agent struct {
 	status                 guard.Status
 	// unheeded is when the first order since the guard's last status was sent, or 0.
 	unheeded mono.Time
+	// floored says that the driver has set the floor, and that no guard has taken the latest order since.
+	floored bool
 
 	request wire.Request
 	asked   mono.Time // when the oldest unanswered request was sent; 0 if none is
@@ -129,6 +131,7 @@ func (a *Agent) Receive(now mono.Time, from site.ControllerID, reply *wire.Reply
 func (a *Agent) Guarded(now mono.Time, status guard.Status) {
 	if a.status = status; !status.Absent {
 		a.unheeded = 0
+		a.unfloor(now)
 	}
 	a.sensors.cards.Excuse(now, status.Changed)
 	a.holder.Charged(a.grantFor(status.Charged, 0))

@@ -27,6 +27,7 @@ type rig struct {
 	stuck     site.Watts // what the guard says is not yet down
 	failedAt  site.Watts // the limit at which accelerator 0 has failed, or 0
 	guardless bool
+	floored   bool    // the accelerators are at their floors, whatever was ordered
 	overdraw  float64 // what accelerator 0 draws beyond its limit
 
 	request  wire.Request
@@ -47,6 +48,9 @@ func newRig() *rig {
 }
 
 func (r *rig) Read(accelerator int) device.Reading {
+	if r.floored {
+		return device.Reading{Watts: 600, Limited: true}
+	}
 	return device.Reading{Watts: float64(r.order.Limits[accelerator]) + r.overdraw*float64(1-accelerator), Limited: true}
 }
 

@@ -86,7 +86,7 @@ func (a *Agent) limit(now mono.Time, i int) bool {
 		t.written, t.next = now, min(t.next, now.Add(max(a.usual.Down, soonestReading)))
 	}
 	t.limit, t.tried, t.onPurpose, t.respread = next, max(t.tried, next), onPurpose, false
-	t.rhythm.Limit(now.Add(acts), next, onPurpose)
+	a.noteLimit(now.Add(acts), t)
 	for slot := range t.Slots.All {
 		a.order.Limits[slot] = min(hw.Floor+site.Watts(float64(next-hw.Floor)*float64(t.spread[slot])), hw.Peak)
 	}
