@@ -54,7 +54,7 @@ type Agent struct {
 	status                 guard.Status
 	// unheeded is when the first order since the guard's last status was sent, or 0.
 	unheeded mono.Time
-	// floored says that the driver has set the floor, and that no guard has taken the latest order since.
+	// floored says that the floor has replaced the ordered limits, and that no guard has taken a live order since.
 	floored bool
 
 	request wire.Request
@@ -102,6 +102,9 @@ func (a *Agent) Next() mono.Time { return a.next }
 
 // Tick reads the sensors and does whatever is due.
 func (a *Agent) Tick(now mono.Time) {
+	if !a.floored && a.order.Seq != 0 && now >= a.cut() {
+		a.Floored(a.cut())
+	}
 	renewing := now >= a.holder.Next()
 	for i := range a.tasks {
 		if t := &a.tasks[i]; !t.ended && (renewing && now.Sub(t.read) > lease.Renewal/2 || now >= t.nextReading()) {

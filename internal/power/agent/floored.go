@@ -1,17 +1,23 @@
 package agent
 
-import "splay/internal/base/mono"
+import (
+	"splay/internal/base/mono"
+	"splay/internal/power/guard"
+)
 
-// Floored takes the driver's word that it has set the floor itself, because the guard is late or gone.
+// Floored notes that the floor was set with no order: by the driver for a guard that is late or gone, or as a lease ends.
 // The dip would otherwise be taken for an exchange, and the jobs for ones that swing and are at rest.
 func (a *Agent) Floored(now mono.Time) {
 	a.floored = true
 	a.noteLimits(now.Add(a.usual.Down))
 }
 
-// unfloor notes that the ordered limits come back, if the guard has now taken the latest order.
+// cut returns when the guard begins to floor the node, unless another order comes.
+func (a *Agent) cut() mono.Time { return a.order.Expiry.Add(-a.hw.Actuation - guard.Margin) }
+
+// unfloor notes that the ordered limits come back, if the guard has taken the latest order in time.
 func (a *Agent) unfloor(now mono.Time) {
-	if a.floored && a.status.Seq == a.order.Seq {
+	if a.floored && a.status.Seq == a.order.Seq && now < a.cut() {
 		a.floored = false
 		a.noteLimits(now.Add(a.usual.Up))
 	}

@@ -5,6 +5,20 @@ import (
 	"time"
 )
 
+// expectNoSwing runs the rig on at its ordered limits, and checks that its jobs are still known to be steady.
+func (r *rig) expectNoSwing(t *testing.T) {
+	t.Helper()
+	r.guardless, r.leaseFor, r.given = false, 400*time.Millisecond, r.given+1800
+	r.run(50 * time.Millisecond)
+	r.floored = false
+	r.run(4 * time.Second)
+	for _, claim := range r.request.Demand.Claims {
+		if claim.Swing != 0 {
+			t.Errorf("a job that always computes has a swing of %v", claim.Swing)
+		}
+	}
+}
+
 func TestAFloorThatTheDriverSetsIsNoSwingOfTheJobs(t *testing.T) {
 	for _, lasts := range []time.Duration{150 * time.Millisecond, time.Second} {
 		r := newRig()
@@ -12,15 +26,17 @@ func TestAFloorThatTheDriverSetsIsNoSwingOfTheJobs(t *testing.T) {
 		r.guardless, r.floored = true, true
 		r.agent.Floored(r.now)
 		r.run(lasts)
-		r.guardless, r.given = false, 3600
-		r.run(50 * time.Millisecond)
-		r.floored = false
-		r.run(4 * time.Second)
+		r.expectNoSwing(t)
 		r.expect(t, 1800, 1500, 1500)
-		for _, claim := range r.request.Demand.Claims {
-			if claim.Swing != 0 {
-				t.Errorf("after %v at the floor, a job that always computes has a swing of %v", lasts, claim.Swing)
-			}
-		}
 	}
+}
+
+func TestTheFloorAtALeasesEndIsNoSwingOfTheJobs(t *testing.T) {
+	r := newRig()
+	r.run(4 * time.Second)
+	r.leaseFor = 0
+	r.run(r.order.Expiry.Sub(r.now) - 70*time.Millisecond) // the guard begins early, and these cards are quick
+	r.floored = true
+	r.run(time.Second)
+	r.expectNoSwing(t)
 }
