@@ -6,6 +6,6 @@
 
 **Fix.** A silent job counts in none of these. If every job is silent the loop still says that it has backed off, since it may be the telemetry that has stopped.
 
-**Cost.** None. For the first 30 s a dead node's reports cannot be told from late ones, and their phases are still in the plans, so the loop may back off for the last part of that time. That is [an open bug](scattering-backs-off-after-a-death.md).
+**Cost.** None. For the first 30 s a dead node's phases were still in the plans, so the loop could back off for the last part of that time. That was [fixed later](scattering-backs-off-after-a-death.md).
 
 **Test.** `TestJobsOnDeadNodesDoNotStopTheScatteringOfTheRest` in `scatter`.

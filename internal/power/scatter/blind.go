@@ -38,7 +38,7 @@ func (p *Planner) considerBlind(now site.Time, cohorts []*cohort) {
 	var swing, squares, explained float64
 	for i := range p.jobs {
 		j := &p.jobs[i]
-		if j.silent(now) {
+		if p.silent(now, j) {
 			continue
 		}
 		own := j.swing()

@@ -14,8 +14,9 @@ import (
 // Interval is how often Plan should be called.
 const Interval = 500 * time.Millisecond
 
-// silence is how long after its last report a job is disregarded.
-const silence = 30 * time.Second
+// A job is disregarded once its last report is silence old, or is leftBehind older than the newest of any job.
+// Late telemetry ages all reports alike, and a dead node only its own.
+const silence, leftBehind = 30 * time.Second, 10 * time.Second
 
 // Order is an offset for one job.
 type Order struct {
@@ -35,6 +36,7 @@ type Planner struct {
 	budget   site.Watts
 	breached site.Time
 
+	newest            site.Time     // the latest of any job's reports
 	age               time.Duration // of the typical job's report, at the last Plan
 	enforce, allocate time.Duration
 
@@ -107,7 +109,7 @@ func (p *Planner) Report(now site.Time, feeder site.FeederID, report *wire.Repor
 		j.resumed = m.Start.Add(-time.Duration(m.Step) * (m.Compute + m.Exchange))
 	}
 	j.feeder, j.size, j.model, j.reported = feeder, float64(report.Size), report.Rhythm, report.At
-	j.predicted = report.Predicted
+	j.predicted, p.newest = report.Predicted, max(p.newest, report.At)
 	fresh := min(elapsed.Seconds(), 3) / knownMemory
 	if j.blindness *= 1 - fresh; j.model.Known && j.size > 0 && plausible(&j.model, report.At) {
 		j.pace(elapsed)
@@ -182,7 +184,7 @@ func (p *Planner) survey(now site.Time) *View {
 		if j.reported == 0 {
 			continue
 		}
-		if j.silent(now) {
+		if p.silent(now, j) {
 			j.booked, silent = booking{}, true
 			continue
 		}
@@ -206,4 +208,6 @@ func (p *Planner) survey(now site.Time) *View {
 }
 
 // silent reports whether a job's last report is too old to say anything of it, as when its node is dead.
-func (j *job) silent(now site.Time) bool { return now.Sub(j.reported) >= silence }
+func (p *Planner) silent(now site.Time, j *job) bool {
+	return now.Sub(j.reported) >= silence || p.newest.Sub(j.reported) >= leftBehind
+}

@@ -8,7 +8,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/power/rhythm"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 func TestJobsOnDeadNodesDoNotStopTheScatteringOfTheRest(t *testing.T) {
@@ -49,5 +48,7 @@ func TestScatteringGoesOnJustAfterANodeDies(t *testing.T) {
 			off += time.Second
 		}
 	}
-	openbug.Expect(t, "scattering backs off soon after a node dies", off > 0, "it was off for %v, though 28 jobs went on reporting", off)
+	if off > 0 {
+		t.Errorf("it was off for %v, though 28 jobs went on reporting", off)
+	}
 }
