@@ -16,6 +16,16 @@
 
 An independent tester (a model) found the cost to be wider. On real processes, one job of one accelerator held a newcomer of 64, which swung by 55% of its peak, at half speed for about three minutes, with 87% of the budget unused. One shown job of two counts as a site that is wholly known. Letting the count speak only once several jobs have shown a swing would cure that, and let a gentle newcomer break the promise there again. The promise was put first, and `TestOneSmallJobDoesNotSlowALargeOneThatSwingsWidely` is expected to fail.
 
+A developer (a model) then built that cure, and a milder one. The table gives the swing of a newcomer of 64 accelerators beside one small job, by what it draws as it computes and as it exchanges.
+
+| | 2,000 and 900 W | its site's goodput | 1,700 and 1,300 W | 2,000 and 1,700 W | 2,000 and 1,800 W |
+|---|---|---|---|---|---|
+| as it is | 0.39 U | 0.18 | 1.12 U | 1.56 U | 2.36 U |
+| the count speaks only from several jobs | 1.57 U | 0.39 | 3.55 U | 5.73 U | 8.56 U |
+| the newcomer is taken to swing by a quarter of its range | 1.57 U | 0.34 | 2.22 U | 3.18 U | 4.78 U |
+
+Neither was kept, since each buys speed with a broken promise. No other can do better. The first job and the last draw the same under any limit of up to 900 W, so nothing tells them apart until the limit is past that. From an idle draw of 300 W, that is a rise of 600 W, which is the whole 3 U of the last job, and more than that of any gentler one. So a controller that lets the first show its swing within a minute of its start breaks the promise for such a job.
+
 **What failed.** Mending the first two causes alone left 3.3 U.
 
 **What is left.** A job whose rise from idle to its floor is over the budget by itself cannot be helped, and a large sweep beside a few jobs still makes the site pass for an empty one. Both are [the first gentle jobs](swings-that-stay-open.md).
