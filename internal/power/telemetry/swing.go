@@ -30,6 +30,8 @@ type Limits struct {
 	Feeders []FeederLimits
 	// Replaced is how much of the peak of jobs that end is to be replaced by ballast.
 	Replaced site.Watts
+	// NoBallast says that the site can burn none.
+	NoBallast bool
 }
 
 // FeederLimits are a feeder's cap, or 0, and the sum of its nodes' floors.
@@ -38,6 +40,7 @@ type FeederLimits struct{ Cap, Floors site.Watts }
 // Allowances are what the swing's bound adds to its budget.
 type Allowances struct {
 	// Ended is what the jobs that ended drew over idle, up to the deepest fall in the jobs' summed peak that ballast was not to replace.
+	// With no ballast, a job that starts takes their place only as far as it draws.
 	Ended site.Watts
 	// Cap is how far caps have moved where they hold jobs down.
 	Cap site.Watts
@@ -57,12 +60,17 @@ func (a load) plus(b load) load {
 	return load{a.peak + b.peak, a.undrawn + b.undrawn, a.squares + b.squares, a.spans + b.spans, a.startSquares + b.startSquares}
 }
 
-// endedSince returns the draw of the jobs that have ended. Jobs that only draw less leave the peak as it was, and do not count.
-func (a load) endedSince(before load) site.Watts {
+// drawn returns the sum of the most that each job has drawn over idle in the last minute.
+func (a load) drawn() site.Watts { return a.peak - a.undrawn }
+
+// endedSince returns the draw of the jobs that have ended, less what others have taken up. Where the peak has not
+// fallen, jobs may only be drawing less, or others may have started, so it is no more than the allocators counted.
+func (a load) endedSince(before load, counted site.Watts) site.Watts {
+	fall := max(before.drawn()-a.drawn(), 0)
 	if a.peak >= before.peak {
-		return 0
+		return min(fall, counted)
 	}
-	return max((before.peak-before.undrawn)-(a.peak-a.undrawn), 0)
+	return fall
 }
 
 // capsMoved returns how far the caps have moved since the last sample, as far as the jobs can tell.
@@ -90,8 +98,8 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 	last := history[len(history)-1]
 	// Nodes that come and go are no swing, so only samples that cover as many are compared.
 	type extremes struct {
-		nodes                int
-		low, high, leastPeak site.Watts
+		nodes                            int
+		low, high, leastPeak, leastDrawn site.Watts
 	}
 	var groups []extremes
 	var squares, startSquares, noise float64
@@ -114,7 +122,7 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 		}
 		at := slices.IndexFunc(groups, func(e extremes) bool { return alike(s.Nodes, e.nodes) })
 		if at < 0 {
-			at, groups = len(groups), append(groups, extremes{s.Nodes, s.Draw, s.Draw, s.load.peak + s.replaced})
+			at, groups = len(groups), append(groups, extremes{s.Nodes, s.Draw, s.Draw, s.load.peak + s.replaced, s.load.drawn()})
 		}
 		e := &groups[at]
 		e.low, e.high, e.leastPeak = min(e.low, s.Draw), max(e.high, s.Draw), min(e.leastPeak, s.load.peak+s.replaced)
@@ -122,6 +130,9 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 		squares, startSquares = max(squares, s.load.squares), max(startSquares, s.load.startSquares)
 		noise = max(noise, noiseShare*noiseShare*s.load.spans)
 		fall := s.load.peak - e.leastPeak
+		if e.leastDrawn = min(e.leastDrawn, s.load.drawn()); s.noBallast && s.load.undrawn > 0 {
+			fall = max(fall, s.load.drawn()-e.leastDrawn)
+		}
 		if s.load.undrawn > 0 { // or else nothing is known of the jobs but their peak
 			fall = min(fall, ended)
 		}
@@ -166,6 +177,7 @@ func (s *Site) Minute() (minute []wire.Second) {
 		m.Replaced, m.CapsMoved, m.Ended = sample.replaced, m.CapsMoved+sample.capsMoved, m.Ended+sample.ended
 		m.Squares, m.Spans, m.StartSquares = sample.load.squares, sample.load.spans, sample.load.startSquares
 		m.Started, m.Returning = m.Started || sample.started, m.Returning || sample.Returning
+		m.NoBallast = sample.noBallast
 	}
 	if n := len(minute); n > 0 {
 		minute[n-1].Joules = int64(samples[len(samples)-1].joules)
@@ -178,7 +190,8 @@ func (s *Site) Inherit(minute []wire.Second) {
 	for _, m := range minute {
 		low := Sample{
 			At: m.At, Nodes: m.Nodes, Draw: m.Low, Returning: m.Returning,
-			load: load{m.Peak, m.Undrawn, m.Squares, m.Spans, m.StartSquares}, replaced: m.Replaced, started: m.Started, joules: float64(m.Joules),
+			load: load{m.Peak, m.Undrawn, m.Squares, m.Spans, m.StartSquares}, replaced: m.Replaced, noBallast: m.NoBallast,
+			started: m.Started, joules: float64(m.Joules),
 		}
 		high := low
 		high.Draw, high.capsMoved, high.ended = m.High, m.CapsMoved, m.Ended

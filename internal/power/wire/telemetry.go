@@ -44,4 +44,6 @@ type Second struct {
 	Joules int64
 	// Undrawn is the part of Peak that is as in level.Summary, and Ended is what the jobs that ended had drawn.
 	Undrawn, Ended site.Watts
+	// NoBallast says that the site could burn none.
+	NoBallast bool
 }
