@@ -2215,7 +2215,9 @@ type GetTaskRequest struct {
 	// The task is running, and the node asks only whether it is still wanted.
 	Running bool `protobuf:"varint,4,opt,name=running,proto3" json:"running,omitempty"`
 	// How long the running task's command has run. The ranks of a gang with a time limit give it.
-	RanS          float64 `protobuf:"fixed64,5,opt,name=ran_s,json=ranS,proto3" json:"ran_s,omitempty"`
+	RanS float64 `protobuf:"fixed64,5,opt,name=ran_s,json=ranS,proto3" json:"ran_s,omitempty"`
+	// How long after the answer to its first claim the running task's command began, if it was held up.
+	HeldS         float64 `protobuf:"fixed64,6,opt,name=held_s,json=heldS,proto3" json:"held_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2281,6 +2283,13 @@ func (x *GetTaskRequest) GetRunning() bool {
 func (x *GetTaskRequest) GetRanS() float64 {
 	if x != nil {
 		return x.RanS
+	}
+	return 0
+}
+
+func (x *GetTaskRequest) GetHeldS() float64 {
+	if x != nil {
+		return x.HeldS
 	}
 	return 0
 }
@@ -2595,13 +2604,14 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\vqueued_jobs\x18\x03 \x01(\rR\n" +
 	"queuedJobs\x12!\n" +
 	"\frunning_jobs\x18\x04 \x01(\rR\vrunningJobs\x12\x12\n" +
-	"\x04gpus\x18\x05 \x01(\rR\x04gpus\"\x81\x01\n" +
+	"\x04gpus\x18\x05 \x01(\rR\x04gpus\"\x98\x01\n" +
 	"\x0eGetTaskRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05claim\x18\x03 \x01(\x04R\x05claim\x12\x18\n" +
 	"\arunning\x18\x04 \x01(\bR\arunning\x12\x13\n" +
-	"\x05ran_s\x18\x05 \x01(\x01R\x04ranS\"\xc9\x02\n" +
+	"\x05ran_s\x18\x05 \x01(\x01R\x04ranS\x12\x15\n" +
+	"\x06held_s\x18\x06 \x01(\x01R\x05heldS\"\xc9\x02\n" +
 	"\x0fGetTaskResponse\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.splay.v1.JobSpecR\x04spec\x12\x1f\n" +

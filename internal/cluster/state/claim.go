@@ -1,7 +1,9 @@
 package state
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
@@ -20,6 +22,9 @@ type Claim struct {
 	NoTimeout bool `cbor:"5,keyasint,omitempty"`
 	// At is when the claim was last made. The applier sets it, and takes note of a repeat only for a job with a time limit.
 	At site.Time `cbor:"6,keyasint,omitempty"`
+	// First is when a claim that has been repeated was first made, and Held is as in [Progress]. The applier sets both.
+	First site.Time     `cbor:"7,keyasint,omitempty"`
+	Held  time.Duration `cbor:"8,keyasint,omitempty"`
 }
 
 func (s *State) claim(at site.Time, c *Claim) Result {
@@ -44,6 +49,7 @@ func (s *State) claim(at site.Time, c *Claim) Result {
 		return Result{Duplicate: true}
 	default: // its command has been held up
 		next.Claims = slices.Clone(node.Claims)
+		stored.First, stored.Held = node.Claims[i].first(), node.Claims[i].Held
 		next.Claims[i] = stored
 	}
 	late := c.Nonce != 0 && at.Sub(job.Started) >= startPatience && !s.MayHaveBegun(job)
@@ -56,6 +62,41 @@ func (s *State) claim(at site.Time, c *Claim) Result {
 		s.jobs.Set(begun.ID, &begun)
 	}
 	return Result{}
+}
+
+func (c *Claim) first() site.Time { return cmp.Or(c.First, c.At) }
+
+// noteHeld takes a node's word that its command was held up after its claim. The job has run from
+// the earliest that any of its commands can have begun. A task that has no claim yet will begin later.
+func (s *State) noteHeld(at site.Time, c *Progress) {
+	if !s.holds(c) {
+		return
+	}
+	node, job := s.Node(c.Node), s.Job(c.Job)
+	i := node.claimOn(c.Job, c.Attempt)
+	if i < 0 || node.Claims[i].At == 0 {
+		return
+	}
+	next := *node
+	next.Claims = slices.Clone(node.Claims)
+	next.Claims[i].Held = min(c.Held, at.Sub(node.Claims[i].first()))
+	if s.putNode(node, &next); job.Tasks < len(job.Placement) {
+		return // a task that has ended has left no claim
+	}
+	for _, piece := range job.Placement {
+		node := s.Node(piece.Node)
+		if node == nil || node.OldAgent {
+			return
+		}
+		if i := node.claimOn(job.ID, job.Attempt); i >= 0 {
+			at = min(at, node.Claims[i].first().Add(node.Claims[i].Held))
+		}
+	}
+	if at > job.RunningFrom() {
+		begun := *job
+		begun.Begun = at
+		s.jobs.Set(begun.ID, &begun)
+	}
 }
 
 // MayHaveBegun reports whether any command of a placed job's attempt may have been started.

@@ -22,6 +22,8 @@ type Progress struct {
 	Job     site.JobID    `cbor:"2,keyasint"`
 	Attempt uint32        `cbor:"3,keyasint"`
 	Ran     time.Duration `cbor:"4,keyasint"`
+	// Held is given instead of Ran, by a task of any job: how long after the answer to its first claim its command began.
+	Held time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 // Onset is when an attempt's first command began, as far as its nodes have said. It is zero until one has.
@@ -108,7 +110,9 @@ func (s *State) holds(c *Progress) bool {
 }
 
 func (s *State) progress(at site.Time, c *Progress) Result {
-	if onset, news := s.OnsetAfter(at, c); news {
+	if c.Held > 0 {
+		s.noteHeld(at, c)
+	} else if onset, news := s.OnsetAfter(at, c); news {
 		next := *s.Job(c.Job)
 		next.Onset = onset
 		s.jobs.Set(next.ID, &next)

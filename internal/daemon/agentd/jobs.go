@@ -52,6 +52,10 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	config.Report = func(ctx context.Context, job site.JobID, attempt uint32, ran time.Duration) (runner.Spec, error) {
 		return ask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Running: true, RanS: ran.Seconds()})
 	}
+	config.Held = func(ctx context.Context, job site.JobID, attempt uint32, held time.Duration) error {
+		_, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Running: true, HeldS: held.Seconds()})
+		return err
+	}
 	c := &commands{}
 	if c.hook, err = hook.Listen(config.Hook); err != nil {
 		return nil, err

@@ -56,6 +56,11 @@ func (s *service) GetTask(ctx context.Context, q *pb.GetTaskRequest) (*pb.GetTas
 			response.CountedS = max(v.At.Sub(onset.At), 0).Seconds()
 		}
 	}
+	if held := pb.Duration(q.GetHeldS()); held > 0 {
+		if _, err := s.propose(ctx, state.Command{Progress: &state.Progress{Node: id, Job: job.ID, Attempt: job.Attempt, Held: held}}); err != nil {
+			return nil, err
+		}
+	}
 	claim := &state.Claim{Node: id, Job: job.ID, Attempt: job.Attempt, Nonce: q.GetClaim()}
 	node, old := v.State.Node(id), q.GetClaim() == 0 && !q.GetRunning()
 	claim.NoTimeout = old && job.RequeueAfter > 0 && !s.namesRelease(ctx, node)

@@ -89,3 +89,17 @@ func TestARankKeepsItsTimeInAnOutageIfTheFirstWasHeldUp(t *testing.T) {
 		t.Errorf("%v s are counted at the first command's claim, and %v s as it begins", atClaim, atStart)
 	}
 }
+
+func TestAJobStartsWhenItsHeldUpCommandDoes(t *testing.T) {
+	s := start(t)
+	ctx, c := t.Context(), s.Client(auth.Founder)
+	id := submit(t, c, &pb.JobSpec{Gpus: 1})
+	job := placed(t, c, id)
+	agent := s.Client(auth.NodeClaims(site.NodeID(job.GetPlacement()[0].GetNode())))
+	must(agent.GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Claim: 7}))
+	s.With(func(w *sim.World) { w.RunUntil(w.Now() + 6*time.Second) })
+	must(agent.GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Running: true, HeldS: 5}))
+	if moved := placed(t, c, id).GetJob().GetStarted().AsTime().Sub(job.GetJob().GetStarted().AsTime()); moved < 5*time.Second {
+		t.Errorf("its start has moved by %v", moved)
+	}
+}

@@ -67,7 +67,7 @@ declare namespace pb {
   interface SetQuotaResponse { quota?: Quota; }
   interface ListQuotasRequest { consistency: string; page_size: number; page_token: string; }
   interface ListQuotasResponse { freshness?: Freshness; quotas: Array<Quota>; next_page_token: string; }
-  interface GetTaskRequest { job: string; attempt: number; claim: string; running: boolean; ran_s: number; }
+  interface GetTaskRequest { job: string; attempt: number; claim: string; running: boolean; ran_s: number; held_s: number; }
   interface GetTaskResponse { user: string; spec?: JobSpec; master_addr: string; array: string; array_index: number; abandoned: boolean; started_before: boolean; stop_after_s: number; master_port: number; counted_s: number; }
   interface AdoptRequest { work: Array<Work>; overdue: boolean; }
   interface AdoptResponse { tasks: Array<AdoptedTask>; }

@@ -27,8 +27,9 @@ const (
 	// and becomes resultFile once no process is left.
 	draftFile  = "result.draft"
 	resultFile = "result.json"
-	lineFile   = "line"   // a FIFO that the supervisor reads: see stopMessage
-	answerFile = "answer" // a FIFO that it writes: see offer
+	heldFile   = "held.json" // see [task.tellHeld]
+	lineFile   = "line"      // a FIFO that the supervisor reads: see stopMessage
+	answerFile = "answer"    // a FIFO that it writes: see offer
 )
 
 const recordVersion = 1

@@ -3,6 +3,8 @@ package runner
 import (
 	"context"
 	"errors"
+	"os"
+	"sync"
 	"time"
 
 	"splay/internal/base/mono"
@@ -72,4 +74,28 @@ func (t *task) handOver(ctx context.Context, spec Spec, begin func() error) erro
 		}
 	})
 	return nil
+}
+
+// tellHeld lets the controllers date the job's running time from a command that begins long after its claim.
+// If they do not answer at once, it keeps the delay on the disk for the next agent.
+func (t *task) tellHeld(ctx context.Context, held time.Duration) {
+	tell := t.runner.config.Held
+	if tell == nil || held < t.runner.config.heldAfter {
+		return
+	}
+	t.runner.workers.Go(func() {
+		patience, keep := repeatPatience, sync.OnceFunc(func() { _ = t.dir.save(heldFile, held) }) // without it, only this agent tells them
+		for pause := pollEvery; t.wanted.Err() == nil; pause = min(2*pause, fetchTimeout) {
+			try, done := context.WithTimeout(ctx, patience)
+			err := tell(try, t.Job, t.Attempt, held)
+			if done(); err == nil {
+				_ = os.Remove(t.dir.path(heldFile)) // to tell them again does no harm
+				return
+			}
+			patience = fetchTimeout
+			if keep(); !wait.For(ctx, pause) {
+				return
+			}
+		}
+	})
 }

@@ -47,7 +47,7 @@ type Spec struct {
 	// StartedBefore answers a claim: an earlier one was taken, though this node's disk does not show it.
 	StartedBefore bool
 
-	asked mono.Time // when the runner asked for it
+	asked, answered mono.Time // when the runner asked for it, and got it
 }
 
 // Config says how tasks are run.
@@ -60,6 +60,8 @@ type Config struct {
 	Fetch func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error)
 	// Report, if set, is a Fetch for a running rank of a gang with a time limit, which says how long its command has run.
 	Report func(ctx context.Context, job site.JobID, attempt uint32, ran time.Duration) (Spec, error)
+	// Held, if set, says how long after the answer to its claim a command began that was held up. It is called until it succeeds.
+	Held func(ctx context.Context, job site.JobID, attempt uint32, held time.Duration) error
 	// Secret is the node's own, and the same for each of its agents. It lets the runner find the
 	// processes of a task that Dir does not show. It is random if empty.
 	Secret string
@@ -91,6 +93,8 @@ type Config struct {
 	patience time.Duration
 	// diskPatience is how long a start waits for the disk, and endPatience how long a result does; 30 s if zero.
 	diskPatience, endPatience time.Duration
+	// heldAfter is the least delay that Held is told of; 3 s if zero.
+	heldAfter time.Duration
 	// findAccount is [Config.account] if nil.
 	findAccount func(c *Config, submitter string) (account, error)
 	// probeAccounts is nil unless each submitter has an account of their own to look up.
@@ -140,6 +144,7 @@ func Open(config Config) (*Runner, error) {
 	config.patience = cmp.Or(config.patience, 30*time.Second)
 	config.diskPatience = cmp.Or(config.diskPatience, 30*time.Second)
 	config.endPatience = cmp.Or(config.endPatience, 30*time.Second)
+	config.heldAfter = cmp.Or(config.heldAfter, 3*time.Second)
 	if config.findAccount == nil {
 		config.findAccount = (*Config).account
 	}

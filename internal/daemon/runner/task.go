@@ -63,6 +63,8 @@ func (t *task) live(ctx context.Context) result {
 		if ended, started := t.startOnce(ctx); !started {
 			return ended
 		}
+	} else if held := time.Duration(0); t.dir.load(heldFile, &held) == nil {
+		t.tellHeld(ctx, held)
 	}
 
 	const tailInDoubt = "; the last of its output may be missing"
@@ -188,7 +190,7 @@ func (t *task) fetch(ctx context.Context) (Spec, error) {
 		asked := clock.Now()
 		spec, err := config.Fetch(try, t.Job, t.Attempt, t.claim)
 		done()
-		switch spec.asked = asked; {
+		switch spec.asked, spec.answered = asked, clock.Now(); {
 		case err == nil:
 			t.noteCount(spec)
 			return spec, nil
@@ -294,6 +296,7 @@ func (t *task) start(ctx context.Context, launch launch, spec Spec) error {
 		if started.SharedLimit {
 			_ = t.tellGangEnd() // followGang tells it again
 		}
+		t.tellHeld(ctx, clock.Now().Sub(spec.answered))
 		return json.NewEncoder(input).Encode(launch)
 	})
 }
