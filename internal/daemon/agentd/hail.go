@@ -35,7 +35,7 @@ type hailing struct {
 
 // hail hails the controllers at the addresses that known has, while the node is not served, until ctx ends.
 func (n *node) hail(ctx context.Context, self datagram.HailBody, era uint64, known *atomic.Pointer[[]string]) {
-	resolved, since := map[string]netip.AddrPort{}, time.Now()
+	resolved, due := map[string]netip.AddrPort{}, map[string]time.Time{}
 	for wait.For(ctx, hailEvery) {
 		all := known.Load()
 		if n.hailing.served.Swap(false) || all == nil || len(*all) == 0 {
@@ -45,17 +45,17 @@ func (n *node) hail(ctx context.Context, self datagram.HailBody, era uint64, kno
 		if by := n.hailing.by.Load(); by != nil {
 			addresses = slices.AppendSeq(addresses, maps.Values(by.Addresses))
 		}
-		if time.Since(since) > resolveEvery {
-			clear(resolved)
-			since = time.Now()
-		}
 		for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
-			to, ok := resolved[address]
-			if !ok {
-				to, _ = datagram.Resolve(ctx, address) // follow says so if it fails
-				resolved[address] = to
+			if time.Now().After(due[address]) {
+				to, err := n.lookUp(ctx, address) // follow says so if it fails
+				if err == nil {
+					resolved[address] = to
+				}
+				if due[address] = time.Now().Add(resolveEvery); !resolved[address].IsValid() {
+					due[address] = time.Now().Add(resolveSoon)
+				}
 			}
-			if to.IsValid() {
+			if to := resolved[address]; to.IsValid() {
 				n.inbox.Offer(func(mono.Time) { n.sendHail(self, era, to) })
 			}
 		}

@@ -22,7 +22,7 @@ func TestAnUnservedNodeHailsEveryAddressAtOnce(t *testing.T) {
 		}
 		var known atomic.Pointer[[]string]
 		known.Store(&addresses)
-		n := &node{inbox: loop.New(clock.Clock{}, inboxSize, inboxSize)} // which never runs, so nothing is sent
+		n := &node{lookUp: datagram.Resolve, inbox: loop.New(clock.Clock{}, inboxSize, inboxSize)} // which never runs, so nothing is sent
 		ctx, cancel := context.WithTimeout(t.Context(), hailEvery+time.Millisecond)
 		defer cancel()
 		n.hail(ctx, datagram.HailBody{Name: "n1"}, 0, &known)

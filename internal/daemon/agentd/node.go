@@ -51,6 +51,7 @@ type node struct {
 	key    datagram.Key
 	inbox  *loop.Loop
 	conn   socket
+	lookUp func(ctx context.Context, address string) (netip.AddrPort, error)
 
 	device.Sensors
 	Tasks
@@ -79,7 +80,7 @@ type node struct {
 	// The rest belongs to the loop.
 	agent     *agent.Agent
 	edition   datagram.Edition
-	addresses map[site.ControllerID]netip.AddrPort
+	addresses addressBook
 	answered  map[site.ControllerID]*datagram.Window
 	stamp     datagram.Stamp
 	packet    bytes.Buffer
@@ -95,16 +96,16 @@ const inboxSize = 64
 
 func newNode(config agent.Config, c clock.Clock, key datagram.Key, conn socket) *node {
 	return &node{
-		config: config, clock: c, key: key, conn: conn, inbox: loop.New(c, inboxSize, inboxSize),
+		config: config, clock: c, key: key, conn: conn, lookUp: datagram.Resolve, inbox: loop.New(c, inboxSize, inboxSize),
 		answered: map[site.ControllerID]*datagram.Window{},
 		stamp:    datagram.Stamp{Boot: config.Boot},
 	}
 }
 
 // run drives the agent until ctx ends.
-func (n *node) run(ctx context.Context, roster datagram.Roster) {
+func (n *node) run(ctx context.Context, roster datagram.Roster, addresses addressBook) {
 	defer func() { _ = n.conn.Close() }()
-	n.edition, n.addresses = roster.Edition, resolve(ctx, roster, nil)
+	n.edition, n.addresses = roster.Edition, addresses
 	n.config.Controllers = slices.Sorted(maps.Keys(roster.Addresses))
 	n.agent = agent.New(n.clock.Now(), n.config, n)
 	go n.listen()

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"splay/internal/base/mono"
@@ -14,21 +15,29 @@ import (
 	"splay/internal/daemon/datagram"
 )
 
-// resolveEvery is how often the controllers' names are looked up again.
-const resolveEvery = 30 * time.Second
+// resolveEvery is how often the controllers' names are looked up again, and resolveSoon how often while the node has no lease.
+const (
+	resolveEvery = 30 * time.Second
+	resolveSoon  = 5 * time.Second
+)
+
+// addressBook has where each controller and allocator was last found.
+type addressBook map[site.ControllerID]netip.AddrPort
 
 // errRestored ends an agent whose cluster has been restored from a backup.
 var errRestored = errors.New("the cluster has been restored from a backup")
 
 // follow keeps the agent's list of controllers current until ctx ends, and calls
-// keep with each new one.
-func (n *node) follow(ctx context.Context, roster datagram.Roster, keep func(datagram.Roster) error) error {
-	var addresses map[site.ControllerID]netip.AddrPort
-	for {
+// keep with each new one. The roster's names have just led to addresses.
+func (n *node) follow(ctx context.Context, roster datagram.Roster, addresses addressBook, keep func(datagram.Roster) error) error {
+	for found := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-time.After(resolveEvery):
+		case <-time.After(resolveSoon):
+			if time.Since(found) < resolveEvery && mono.Time(n.expiry.Load()) > n.clock.Now() {
+				continue
+			}
 		case next := <-n.rosters:
 			if next.Edition.Founding == 0 {
 				next = widened(roster, next.Addresses)
@@ -45,7 +54,7 @@ func (n *node) follow(ctx context.Context, roster datagram.Roster, keep func(dat
 			}
 			roster = next
 		}
-		addresses = resolve(ctx, roster, addresses)
+		addresses, found = n.resolve(ctx, roster, addresses), time.Now()
 		edition, resolved, ids := roster.Edition, addresses, slices.Sorted(maps.Keys(roster.Addresses))
 		n.inbox.Must(func(mono.Time) {
 			n.edition, n.addresses = edition, resolved
@@ -67,16 +76,23 @@ func widened(roster datagram.Roster, addresses map[site.ControllerID]string) dat
 	return datagram.Roster{Edition: roster.Edition, Addresses: all, Allocators: roster.Allocators}
 }
 
-// resolve looks up each controller and allocator. One whose name does not resolve keeps its old address.
-func resolve(ctx context.Context, roster datagram.Roster, old map[site.ControllerID]netip.AddrPort) map[site.ControllerID]netip.AddrPort {
-	addresses := map[site.ControllerID]netip.AddrPort{}
+// resolve looks up every controller and allocator at once. One whose name does not resolve keeps its old address.
+func (n *node) resolve(ctx context.Context, roster datagram.Roster, old addressBook) addressBook {
+	var mu sync.Mutex
+	var lookups sync.WaitGroup
+	addresses := addressBook{}
 	for id, name := range roster.Servers() {
-		address, err := datagram.Resolve(ctx, name)
-		if err != nil {
-			slog.Warn("cannot look up a controller", "controller", id, "error", err)
-			address = old[id]
-		}
-		addresses[id] = address
+		lookups.Go(func() {
+			address, err := n.lookUp(ctx, name)
+			if err != nil {
+				slog.Warn("cannot look up a controller", "controller", id, "error", err)
+				address = old[id]
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			addresses[id] = address
+		})
 	}
+	lookups.Wait()
 	return addresses
 }

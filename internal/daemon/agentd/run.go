@@ -120,9 +120,10 @@ func (m *machine) runAgent(ctx context.Context) error {
 		group.Go(func() error { return keeper.Run(ctx) })
 	}
 	roster := r.Roster
-	group.Go(func() error { return n.follow(ctx, roster, m.keep) })
 	go n.hail(ctx, datagram.HailBody{Name: r.Name, Feeder: r.Feeder, Mode: r.Mode, Hardware: r.Hardware}, r.Credential.Era(), &m.addresses)
-	n.run(ctx, roster)
+	addresses := n.resolve(ctx, roster, nil)
+	group.Go(func() error { return n.follow(ctx, roster, addresses, m.keep) })
+	n.run(ctx, roster, addresses)
 	if err := group.Wait(); err != nil || !errors.Is(context.Cause(ctx), errRivalGone) {
 		return err
 	}
