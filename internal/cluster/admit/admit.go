@@ -106,6 +106,9 @@ func (a *Admitter) Follow(changes state.Changes) {
 		if a.followJob(c.New, +1, changes.At); c.New.State.Finished() {
 			delete(a.losses, c.New.ID)
 		}
+		if c.Old != nil && c.Old.State == state.Stopping && c.Old.Preempted && c.New.State == state.Queued {
+			a.restorePlace(a.entry(c.New))
+		}
 	}
 	if a.inDoubt.Len() > 0 && a.state.Total().Unsettled == 0 {
 		for _, id := range a.inDoubt.Keys() {

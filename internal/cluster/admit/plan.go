@@ -8,7 +8,7 @@ import (
 )
 
 // front is the job that others wait behind. What comes free is kept for it, and
-// it stays at the front until it starts or a job of a higher priority comes.
+// it stays at the front until it starts, a job of a higher priority comes, or a victim returns ahead of it.
 type front struct {
 	entry
 	senior   bool // it is there by age, and only a job that preempts displaces it
@@ -172,6 +172,16 @@ func (r *round) choose() {
 	}
 	if next != f.entry || !waiting {
 		*f = front{entry: next, senior: senior, since: r.now}
+	}
+}
+
+// restorePlace has the front chosen again if it was chosen while a victim that goes before it was still stopping.
+// That costs the front job no turn of long standing, since the victim's preemptor was ahead of it.
+func (a *Admitter) restorePlace(victim entry) {
+	f := &a.front
+	if f.id != 0 && !f.senior && f.priority == victim.priority && a.queue.ready(victim) &&
+		fairness(turn{victim, victim.user.use()}, turn{f.entry, f.user.use()}) < 0 {
+		*f = front{}
 	}
 }
 
