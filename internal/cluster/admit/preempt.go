@@ -104,7 +104,7 @@ type claim struct {
 
 // preempt makes room for the front job, and then for the next few, so that their victims' grace periods
 // run side by side. It counts on the jobs that are stopping already, and stops none unless that is enough.
-// It returns the claims of the front job and of those that have preempted.
+// It returns the claims of the front job, of those that have preempted, and of those that have the right to their room first.
 func (r *round) preempt(ending []*state.Job) (claims []claim) {
 	f := &r.front
 	if !r.urgent(f.entry) && !r.urgent(r.queue.fairest()) && len(r.hurried) == 0 {
@@ -117,7 +117,9 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		r.pool.release(taken)
 		r.vacate(-1, gone...)
 	}()
-	line := slices.DeleteFunc(r.queue.first(), func(t turn) bool { return t.id == f.id || !r.urgent(t.entry) })
+	line := r.queue.first()
+	entitled := r.aheadOfPreemptors(line)
+	line = slices.DeleteFunc(line, func(t turn) bool { return t.id == f.id || !r.urgent(t.entry) && !entitled[t.id] })
 	promised, closed, tried := map[*user]int{}, fence{}, 0
 	var blocked []want
 	var behindSenior []*group // closed only to the jobs that do not outrank it
@@ -130,6 +132,9 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 			h.closed = closed
 		}
 		w := r.wantOf(t.entry).outside(h.closed)
+		if t.id != f.id && !r.urgent(t.entry) && r.try(w) == nil {
+			continue // it can make no room, so it fences none
+		}
 		if promised[t.user] += t.size; !t.user.affords(promised[t.user]) || len(w.options) == 0 {
 			continue
 		}
@@ -160,7 +165,7 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		if hurried || len(victims) > 0 {
 			r.hurried[t.id] = hurry{maps.Clone(h.closed), pieces, h.by}
 		}
-		if hurried || t.id == f.id {
+		if hurried || t.id == f.id || entitled[t.id] {
 			c := claim{t.entry, w, pieces, r.now, blocked}
 			if i := slices.IndexFunc(gone, onNodesOf(pieces)); i >= 0 {
 				end, _ := latestEnd(gone[i])
@@ -170,6 +175,20 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		}
 	}
 	return claims
+}
+
+// aheadOfPreemptors returns the jobs of a line that go before one whose victims are leaving. They may
+// claim room with no victim of their own, or it would pass them. The oldest job, in its turn, yields to none of them.
+func (r *round) aheadOfPreemptors(line []turn) map[site.JobID]bool {
+	ahead, found := map[site.JobID]bool{}, false
+	for _, t := range slices.Backward(line) {
+		if found && !r.front.senior {
+			ahead[t.id] = true
+		}
+		h, hurried := r.hurried[t.id]
+		found = found || hurried && t.id != r.front.id && r.now.Sub(h.by) < overdue
+	}
+	return ahead
 }
 
 // below returns the jobs that one of this priority may preempt, the cheapest

@@ -183,3 +183,28 @@ func TestAJobThatBorrowsClaimedRoomCausesNoMorePreemption(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobThatCountsOnAnothersVictimGoesBeforeALowerOneThatPreempts(t *testing.T) {
+	for _, comesLast := range []bool{false, true} {
+		r := newRig(t, 2, 8, 1)
+		r.shape = state.Even
+		r.add(state.Spec{Accelerators: 8, Priority: -9, Preemptible: true, Grace: time.Minute}, 0)
+		r.tick()
+		r.add(state.Spec{Accelerators: 4, Priority: -8, Preemptible: true, Grace: time.Minute}, 0)
+		r.add(state.Spec{Accelerators: 4, Priority: -7, Preemptible: true, Grace: 10 * time.Second}, 0)
+		r.tick()
+		r.submit("oncall", 20, 8, 0)
+		r.submit("oncall", 10, 2, 0)
+		low := r.submit("oncall", 5, 2, 0)
+		if comesLast {
+			r.submit("oncall", 5, 2, 0) // it stops the last job that could be preempted
+			r.run(2*time.Second, nil)
+		}
+		if r.await(r.submit("oncall", 10, 2, 0), 13*time.Second, nil); r.started(low) {
+			t.Error("a job of a lower priority has started in room for two")
+		}
+		if r.await(low, time.Minute, nil); r.preemptions() != 3 {
+			t.Errorf("three jobs were preempted %d times", r.preemptions())
+		}
+	}
+}
