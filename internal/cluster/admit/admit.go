@@ -41,8 +41,9 @@ type Admitter struct {
 	waits    map[site.JobID]*wait // of the queued jobs for which room has been kept
 	hurried  map[site.JobID]hurry // of the queued jobs that have preempted others
 	harmless timed                // the latest job that was found to preempt nothing, and when
-	passed   int                  // accelerators started ahead of the oldest job
-	paced    site.Time            // when the front job last waited for the ramp, or 0
+	tally    tally
+	arrivals map[site.JobID]int // tally.started when each of the queued jobs was queued
+	paced    site.Time          // when the front job last waited for the ramp, or 0
 	vain     vainWait
 	ranked   site.Time // when the users' use was last renewed
 	outlook  outlook   // as it was when the parked jobs were last looked at
@@ -58,7 +59,7 @@ type Admitter struct {
 func New(s *state.State) *Admitter {
 	a := &Admitter{
 		state: s, pool: pool{classes: map[class]*group{}}, queue: newQueue(), covered: s.Book().Covered,
-		waits: map[site.JobID]*wait{}, hurried: map[site.JobID]hurry{}, placed: newTree(timed.less),
+		waits: map[site.JobID]*wait{}, hurried: map[site.JobID]hurry{}, arrivals: map[site.JobID]int{}, placed: newTree(timed.less),
 		parked: newTree(parking.less), backingOff: newTree(timed.less), ends: newTree(timed.less), victims: newTree(victim.less),
 		losses:   map[site.JobID][]loss{},
 		misfits:  misfits{demands: map[request]wanted{}},
@@ -157,6 +158,7 @@ func (a *Admitter) followJob(job *state.Job, sign int, at site.Time) {
 
 func (a *Admitter) followQueued(e entry, job *state.Job, sign int) {
 	a.misfits.count(job, sign)
+	a.arrivals[e.id] = a.tally.started
 	switch {
 	case sign > 0 && a.state.InDoubt(job):
 		a.inDoubt.Insert(job.ID)
@@ -171,6 +173,7 @@ func (a *Admitter) followQueued(e entry, job *state.Job, sign int) {
 		a.parked.Delete(parking{e, job.Demand()})
 		delete(a.hurried, e.id)
 		delete(a.waits, e.id)
+		delete(a.arrivals, e.id)
 		if a.front.id == e.id { // it may come back, and must then wait its turn
 			a.front = front{}
 		}

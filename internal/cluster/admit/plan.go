@@ -44,7 +44,13 @@ type planStep struct {
 	job     site.JobID
 	attempt uint32
 	front   front
-	passed  int
+	tally   tally
+}
+
+// A tally counts the accelerators of the jobs that have been started.
+type tally struct {
+	started int
+	byElder int // what started was once an oldest job had last started
 }
 
 // Ramp reports whether a job may start so now, and if so counts it as started.
@@ -98,7 +104,7 @@ func (a *Admitter) Plan(now site.Time, ramp Ramp) Plan {
 func (a *Admitter) rewind() {
 	for _, step := range a.steps {
 		if job := a.state.Job(step.job); job != nil && job.State == state.Queued && job.NextAttempt() == step.attempt {
-			a.front, a.passed = step.front, step.passed
+			a.front, a.tally = step.front, step.tally
 			break
 		}
 	}
@@ -188,7 +194,8 @@ func (a *Admitter) restorePlace(victim entry) {
 // elder returns the oldest job if its turn has come, or else none.
 func (r *round) elder() entry {
 	oldest := r.queue.oldest()
-	if oldest.id == 0 || r.passed < passedBy*oldest.size || r.now.Sub(r.state.Job(oldest.id).Submitted) < seniority {
+	passed := r.tally.started - max(r.tally.byElder, r.arrivals[oldest.id])
+	if oldest.id == 0 || passed < passedBy*oldest.size || r.now.Sub(r.state.Job(oldest.id).Submitted) < seniority {
 		return entry{}
 	}
 	return oldest
@@ -288,9 +295,9 @@ func (r *round) startAs(e entry, w want) obstacle {
 		r.pool.release(pieces)
 		return ramp
 	}
-	r.steps = append(r.steps, planStep{e.id, job.NextAttempt(), r.front, r.passed})
-	if r.passed += e.size; e == r.queue.oldest() {
-		r.passed = 0
+	r.steps = append(r.steps, planStep{e.id, job.NextAttempt(), r.front, r.tally})
+	if r.tally.started += e.size; e == r.queue.oldest() {
+		r.tally.byElder = r.tally.started
 	}
 	r.noteSpread(e, len(pieces))
 	r.queue.remove(e)

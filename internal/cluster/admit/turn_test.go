@@ -152,3 +152,27 @@ func TestAVictimIsNotBackfilledIntoWattsThatItWasPreemptedFor(t *testing.T) {
 		t.Errorf("a job was preempted %d times", times)
 	}
 }
+
+func TestOnlyStartsSinceAJobWasQueuedCountTowardItsTurn(t *testing.T) {
+	for name, preemptible := range map[string]bool{"after preemptible jobs": true, "after an oldest job that is cancelled": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, 8, 1)
+			cancelled := r.add(state.Spec{Accelerators: 8, Preemptible: preemptible}, 0)
+			for range passedBy {
+				r.await(r.add(state.Spec{User: "busy", Accelerators: 8, Priority: 10, Preemptible: preemptible}, time.Second), 2*time.Second, nil)
+			}
+			r.apply(state.Command{Cancel: &state.Cancel{Job: cancelled}})
+			r.await(r.add(state.Spec{User: "busy", Accelerators: 8, Priority: 10, Preemptible: true}, 2*seniority), 2*time.Second, nil)
+			low, ahead := r.submit("humble", 0, 8, 0), 0
+			r.planned = func(p Plan) { ahead += len(p.Starts) }
+			r.await(low, 3*seniority, func() {
+				for r.state.User("busy").Queued < 3 {
+					r.submit("busy", 10, 8, time.Second)
+				}
+			})
+			if ahead--; ahead != passedBy {
+				t.Errorf("it started after %d jobs of its size and a higher priority", ahead)
+			}
+		})
+	}
+}
