@@ -11,7 +11,7 @@
 
 To swap one voter for another is unsafe in Raft, but the old seat here is dead. A majority of the old seats is then three of the other four, a majority of the new has at least two of them, and those meet. If the old seat helped to commit the swap, as a moved or trusted controller does, the new seat is the same process with the same log. It then starts in a later term, so that it cannot vote twice in one.
 
-Before format 2 a readmission still takes two steps, but the second no longer waits, since it only brings back the earlier voters.
+Before format 2 a readmission still takes two steps, but the second no longer waits, since it only brings back the earlier voters. That needs a leader of this release, so the second fault [remains under one of c5e4e74](upgrade-beside-a-cut-link.md).
 
 | option | verdict |
 |---|---|

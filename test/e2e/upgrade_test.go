@@ -5,13 +5,16 @@ import (
 	"flag"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"splay/internal/cluster/consensus"
 	"splay/internal/cluster/state"
 	"splay/internal/daemon/store"
+	"splay/test/openbug"
 )
 
 var release = flag.String("release", "", "the `program` of the release that the tests of upgrades start from; .ci/upgrade sets it")
@@ -106,4 +109,20 @@ func TestUpgradeOfFiveWithOneDown(t *testing.T) {
 	s.step("upgrade the other allocator", func() { s.startAllocator(s.next, 102) })
 	s.step("upgrade the other agents", func() { s.startAgents(s.next, 4, 5, 6) })
 	s.judge()
+}
+
+// While 3 restarts, only 4 reaches a majority, so the old release decides when 3 votes again.
+func TestUpgradeBesideADeadControllerAndACutLinkReturnsTheVote(t *testing.T) {
+	s := newMixedSite(t, 5, 0)
+	s.stopLoad()
+	_ = s.running["c5"].end(syscall.SIGKILL)
+	mend := s.cut(1, 2)
+	s.restart(3, s.next, "c3", "controller --config c3.yaml")
+	list, votes := "controllers --controllers "+s.address(3), `(?m)^3 +\S+ +(leader|follower) +\d+ +\S+ *$`
+	s.matches(list, `(?m)^3 +\S+ +(leader|follower|learner)`)
+	time.Sleep(3 * time.Second)
+	output, _ := s.try(list)
+	mend()
+	s.matches(list, votes)
+	openbug.Expect(t, "an old leader leaves an upgraded controller without its vote", !regexp.MustCompile(votes).MatchString(output), "until the link was mended:\n%s", output)
 }
