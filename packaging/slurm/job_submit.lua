@@ -144,14 +144,15 @@ local function suiting(nodes, job)
 	return suited[1] and suited
 end
 
--- fewest returns how few of some nodes can give a job so many processors. The nodes that it names come first, and no task is split.
-local function fewest(nodes, job, cpus)
+-- fewest returns how few of some nodes can give a job so many processors, with at most cpus_on_each from one.
+-- The nodes that it names come first, and no task is split.
+local function fewest(nodes, job, cpus, cpus_on_each)
 	local named, excluded, count = {}, {}, 0
 	each_host((job.req_nodes or ""):lower(), function(name) named[name] = true end)
 	each_host((job.exc_nodes or ""):lower(), function(name) excluded[name] = true end)
 	local per_task, per_node = given(job.cpus_per_task) or 1, gpus(job.tres_per_node)
 	local function take(node)
-		count, cpus = count + 1, cpus - math.floor(node.cpus / per_task) * per_task
+		count, cpus = count + 1, cpus - math.floor(math.min(node.cpus, cpus_on_each) / per_task) * per_task
 	end
 	for _, node in ipairs(next(named) and nodes or {}) do
 		if named[node.name] then
@@ -204,6 +205,9 @@ end
 -- spread returns how many nodes so many tasks need with so many on each, or 1 if either is unknown.
 local function spread(tasks, per_node) return tasks and per_node and math.ceil(tasks / per_node) or 1 end
 
+-- spreads_out reports whether a job has --spread-job, which gives each task a node of its own as far as they go.
+local function spreads_out(job) return math.floor((job.bitflags or 0) / slurm.SPREAD_JOB) % 2 == 1 end
+
 -- most_in returns the most accelerators that a job of so many processors may get in a partition, and the most on one of its nodes.
 -- noted_nodes, if any, is how many nodes it is known to need.
 local function most_in(partition, job, cpus, noted_nodes)
@@ -211,7 +215,8 @@ local function most_in(partition, job, cpus, noted_nodes)
 	local per_node, tasks = given(job.ntasks_per_node), given(job.num_tasks)
 	local nodes = given(job.max_nodes)
 	if not nodes then
-		nodes = math.max(count_hosts(job.req_nodes), given(job.min_nodes) or 1, spread(tasks, per_node), noted_nodes or 1)
+		nodes = math.max(count_hosts(job.req_nodes), given(job.min_nodes) or 1, spread(tasks, per_node), noted_nodes or 1,
+			given(partition.min_nodes) or 1, spreads_out(job) and math.ceil(cpus / (given(job.cpus_per_task) or 1)) or 1)
 	end
 	local count = math.max(gpus(job.tres_per_job), (tasks or nodes * (per_node or 1)) * gpus(job.tres_per_task))
 	if given(job.ntasks_per_tres) then
@@ -219,7 +224,8 @@ local function most_in(partition, job, cpus, noted_nodes)
 	end
 	if not given(job.max_nodes) then -- Slurm chooses, and takes at least as many as hold the job's processors and accelerators
 		local suited = suiting(largest_first, job)
-		nodes = math.max(nodes, fewest(suited or largest_first, job, cpus), (narrowed(job) or not suited) and by_mean(partition, job, cpus) or 1,
+		nodes = math.max(nodes, fewest(suited or largest_first, job, cpus, given(partition.max_cpus_per_node) or math.huge),
+			(narrowed(job) or not suited) and by_mean(partition, job, cpus) or 1,
 			on_node > 0 and math.ceil(count / on_node) or 1)
 	end
 	nodes = math.min(nodes, given(partition.total_nodes) or nodes)

@@ -291,6 +291,26 @@ func TestSlurmsJobWithAConstraintIsSizedByTheNodesThatSuitIt(t *testing.T) {
 	}
 }
 
+func TestSlurmsJobIsSizedByItsPartitionsLimitsAndItsSpread(t *testing.T) {
+	nvmltest.Install(t)
+	s := newSlurmSite(t, 4, 20_000, "PartitionName=urgent Nodes=ALL PriorityTier=2", "PartitionName=wide Nodes=ALL MinNodes=2\nPartitionName=few Nodes=ALL MaxCPUsPerNode=4")
+	for _, c := range []recount{
+		{"--partition wide", "", 16},
+		{"--partition few --ntasks 12", "", 24},
+		{"--partition few --ntasks 4", "", 8},
+		{"--ntasks 12", "Partition=few", 24},
+		{"--ntasks 3 --spread-job", "", 24},
+		{"--ntasks 3 --spread-job", "Gres=gpu:8", 24},
+		{"--ntasks 9 --spread-job", "", 32},
+		{"--ntasks 9 --spread-job --nodes 2", "", 16},
+		{"--spread-job --cpus-per-task 4", "", 8},
+	} {
+		if got := s.countAfter("--gres gpu:8 "+c.options, c.changes); got != c.want {
+			t.Errorf("%s, then %q: %d licences, want %d", c.options, c.changes, got, c.want)
+		}
+	}
+}
+
 func TestSlurmsJobThatIsSpreadOverSmallNodesHasTheirLicences(t *testing.T) {
 	s := newOldAndNewSite(t)
 	submit := func(options string) string {
