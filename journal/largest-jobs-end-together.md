@@ -19,6 +19,6 @@
 
 **What is left.** Twelve jobs that end within 0.7 s swung by 2.8 to 3.2 U, where they swung by 2.7 to 4.4. Several end in one instant while the draw is at the bottom already, which is the open bug of `TestJobsThatEndInOneInstantKeepTheSwing`.
 
-An independent tester (a model) showed that three jobs are still enough if U falls sevenfold as they end. On real processes, 7 runs of 9 swung by 3.1 to 4.4 U, where two runs before the fix gave 4.7 and 6.0. One trace suggests that the stand-in falls by a part of the old budget, and does not land where the band then wants the draw. `TestLargeJobsThatEndASecondApartKeepTheSwing` is expected to fail.
+An independent tester (a model) showed that three jobs are still enough if U falls sevenfold as they end. On real processes, 7 runs of 9 swung by 3.1 to 4.4 U, where two runs before the fix gave 4.7 and 6.0. One trace suggests that the stand-in falls by a part of the old budget, and does not land where the band then wants the draw. Most of that was [fixed later](stand-ins-were-burnt-twice.md).
 
 **Test.** `TestTheLargestJobsThatEndTogetherKeepTheSwing` in `internal/lab/sim`.

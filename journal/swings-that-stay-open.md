@@ -42,6 +42,8 @@ An outside referee passed 700155, 700572 and 700592. In any minute in which a jo
 
 The other four were fixed later: [700112](onset-of-unseen-rests.md), [700592](large-job-beside-small-ones.md), [700696](delays-of-quick-jobs.md) and [700869](dips-outlived-their-mistake.md).
 
+Of the next sample, seeds 702001 to 703000, two broke the promise. Seed 702316 was [fixed](stand-ins-were-burnt-twice.md). Seed 702455 swings by 3.08 U, and is the onset of very quick jobs again. A sweep with a cycle of 0.53 s takes a checkpoint together, and the draw falls by 24 kW in 0.4 s, before any least draw acts. Without the checkpoints the site swings by 1.83 U. Readiness goes by the fall to an exchange's draw, and the checkpoint is nearly twice as deep. Going by the deepest rest seen took that run to 2.89 U, but eight other seeds of the site swung by 2.4 to 3.0 U where they swing by 2.1 to 2.7, so it was not kept. `TestACheckpointOfVeryQuickJobsKeepsTheSwing` is expected to fail.
+
 ## What the later fixes cost
 
 These are the four together, with [the fix for large jobs that end](largest-jobs-end-together.md). Each cell gives the goodput, the swing after allowances and the ballast. The runs were made while every delay counted half a second more, which [now holds only for quick jobs](delays-of-quick-jobs.md), so they are likely to overstate the cost to the locks.

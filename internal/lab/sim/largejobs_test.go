@@ -55,3 +55,27 @@ func TestTheLargestJobsThatEndTogetherKeepTheSwing(t *testing.T) {
 		"one, a minute after": ending(3, `"count": 1, "accelerators": 64, "exchange_w": 1200, "work_s": 61.7`, 48),
 	})
 }
+
+// endingApart is a site on which U falls sevenfold within two seconds, while a job waits that cannot start.
+func endingApart(seed int, events string) string {
+	return fmt.Sprintf(`{"seed": %d, "duration_s": 140, "settle_s": 45,
+		"site": {"cap_w": 260000, "nodes": 16, "accelerators_per_node": 8},
+		"jobs": [{"name": "big", "count": 3, "accelerators": 32, "period_s": 4, "exchange_w": 1200, "work_s": [70, 72]},
+			{"name": "a", "count": 16, "accelerators": 2, "period_s": 3, "exchange_w": 1200},
+			{"name": "waits", "count": 1, "accelerators": 128, "submit_s": 5}], "events": [%s]}`, seed, events)
+}
+
+func TestLargeJobsThatEndASecondApartKeepTheSwing(t *testing.T) {
+	keepsThreeU(t, map[string]string{"evenly": endingApart(2, ""), "one later": endingApart(4, ""), "two at once": endingApart(5, "")})
+}
+
+// No job waits. The large job's accelerators have a least draw for its last exchange, and keep it for a moment after its end.
+func TestBallastThatOutlivesTheLargestJobIsRemembered(t *testing.T) {
+	ending := func(seed int, work float64) string {
+		return fmt.Sprintf(`{"seed": %d, "duration_s": 145, "settle_s": 60, "site": {"cap_w": 900000, "nodes": 45, "accelerators_per_node": 8},
+			"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100},
+			"jobs": [{"name": "sweep", "count": 130, "accelerators": 2, "period_s": 17, "duty": 0.6, "exchange_w": 1000, "hook": true, "start": "locked"},
+				{"name": "big", "count": 1, "accelerators": 64, "period_s": 12, "duty": 0.7, "exchange_w": 800, "work_s": %g}]}`, seed, work)
+	}
+	keepsThreeU(t, map[string]string{"as its exchange begins": ending(1, 68.7), "another": ending(2, 69.4)})
+}

@@ -53,6 +53,13 @@ func TestAStallOfVeryQuickJobsKeepsTheSwing(t *testing.T) {
 		"jobs": [{"name": "a", "count": 160, "accelerators": 1, "period_s": [0.4, 0.6]}], "events": [{"at_s": 70, "do": "stall", "for_s": 6}]}`)
 }
 
+func TestACheckpointOfVeryQuickJobsKeepsTheSwing(t *testing.T) {
+	stillSwings(t, "a shared pause's onset is quicker than ballast", `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
+		"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100}, "actual": {"sensor_lag_ms": 130, "sensor_hold_ms": 100, "raise_extra_ms": 150},
+		"jobs": [{"name": "a", "count": 160, "accelerators": 1, "period_s": 0.45, "jitter": 0.02, "exchange_w": 1100, "start": "locked",
+			"long_pause": {"every": 160, "seconds": 2.2, "draw_w": 400}}]}`)
+}
+
 // U goes by the exchanges, and the nodes take a deeper dip within the compute phase for one.
 func TestJobsThatDipWhileTheyComputeKeepTheSwing(t *testing.T) {
 	stillSwings(t, "dips in the compute phase widen the band", `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
@@ -77,10 +84,14 @@ func TestOneSmallJobDoesNotSlowALargeOneThatSwingsWidely(t *testing.T) {
 	openbug.Expect(t, "one small job slows a large newcomer", beside < 0.9*alone, "the goodput is %.2f, and %.2f with the large job alone", beside, alone)
 }
 
-func TestLargeJobsThatEndASecondApartKeepTheSwing(t *testing.T) {
-	stillSwings(t, "ballast misses its level when U falls sevenfold", `{"seed": 2, "duration_s": 140, "settle_s": 45,
-		"site": {"cap_w": 260000, "nodes": 16, "accelerators_per_node": 8},
-		"jobs": [{"name": "big", "count": 3, "accelerators": 32, "period_s": 4, "exchange_w": 1200, "work_s": [70, 72]},
-			{"name": "a", "count": 16, "accelerators": 2, "period_s": 3, "exchange_w": 1200},
-			{"name": "waits", "count": 1, "accelerators": 128, "submit_s": 5}]}`)
+func TestTheDipOfTheLastLargeJobsEndKeepsTheSwing(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]string{
+		"it is computing": endingApart(6, ""),
+		"the leader dies": endingApart(2, `{"at_s": 76, "do": "kill", "target": "leader", "for_s": 20}`),
+	} {
+		t.Run(name, func(t *testing.T) {
+			stillSwings(t, "the dip of a large job's end is deeper than the budget that is left", scenario)
+		})
+	}
 }

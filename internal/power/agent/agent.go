@@ -246,6 +246,7 @@ func (a *Agent) ask(now mono.Time) {
 	d.Line, d.Level, d.Wide, d.Rest, d.Fill = a.offer.Line, a.offer.Level, a.offer.Wide, a.offer.Rest, a.offer.Fill
 	inJobs, idle := a.burning(now)
 	d.Writing, d.Ballast, d.Burn, d.Fills = a.writing(), inJobs+idle, inJobs+idle, true
+	d.Kept, d.KeptDraw = a.kept(now)
 	if a.leased != 0 {
 		d.Leased = now.Sub(a.leased) + 1
 	}

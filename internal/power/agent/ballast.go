@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"math"
+
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/lease"
@@ -24,9 +26,9 @@ func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.
 	// No card draws twice its peak, so for most jobs the mean draw need not be worked out.
 	if deepest := a.offer.Deepest; deepest > 0 && a.hw.Burns() && deepest < 2*a.hw.Peak*site.Watts(t.Size) {
 		least = site.Watts(t.rhythm.MeanDraw(limit)) - deepest/site.Watts(t.Size)
-	} else if fall := claim.EndFall(&a.offer); float64(fall) > readyToEnd*float64(claim.Swing) && a.offer.Bridge && a.hw.Burns() && claim.Foreseen && !claim.Paused {
+	} else if a.offer.Bridge && a.endsLarge(claim) && a.hw.Burns() && claim.Foreseen && !claim.Paused {
 		// Under the exchange's draw it burns nothing, and the job's end then leaves no dip while ballast is written.
-		least = min(site.Watts(t.rhythm.MeanDraw(limit))-fall, site.Watts(freeLeast*float64(t.naturalRest)))
+		least = min(site.Watts(t.rhythm.MeanDraw(limit))-claim.EndFall(&a.offer), site.Watts(freeLeast*float64(t.naturalRest)))
 	}
 	if least <= a.hw.Idle {
 		t.ownLeast = 0
@@ -49,6 +51,11 @@ func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.
 	}
 	claim.RestDraw = max(claim.RestDraw, t.ownLeast)
 	claim.Rest = min(max(claim.Rest, site.Watts(sense.Distinct(float64(t.ownLeast), &a.hw))), claim.Need)
+}
+
+// endsLarge reports whether the job is so much of U that its end leaves a smaller budget.
+func (a *Agent) endsLarge(claim *level.Claim) bool {
+	return float64(claim.EndFall(&a.offer)) > readyToEnd*float64(claim.Swing)
 }
 
 // computing returns what one of the task's accelerators draws while it computes. Ballast only ever replaces that.
@@ -119,13 +126,18 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 
 // standInForEnd has the accelerators of a task that has ended burn its mean compute draw, less its Claim.EndFall, until the
 // allocator can have answered, if the fall from jobs that end counts against the budget. A sweep can end faster than that answer comes.
+// A large job's also keep the least draw that they had, so that the band hears of it: it would outlive the job in any case.
 func (a *Agent) standInForEnd(now mono.Time, t *task, claim *level.Claim) {
-	if !a.offer.Bridge || !a.hw.Burns() {
+	if !a.hw.Burns() || !a.offer.Bridge && !a.endsLarge(claim) {
 		return
 	}
-	mean := site.Watts(t.rhythm.MeanDraw(claim.ComputeLimit(&a.offer, &a.hw))) - claim.EndFall(&a.offer)
+	var mean site.Watts
+	if a.offer.Bridge {
+		mean = site.Watts(t.rhythm.MeanDraw(claim.ComputeLimit(&a.offer, &a.hw))) - claim.EndFall(&a.offer)
+	}
 	for slot := range t.Slots.All {
 		c := &a.burner.cards[slot]
+		c.large = a.endsLarge(claim)
 		c.last, c.kept = min(max(mean, a.burner.least[slot]), a.hw.Peak), now.Add(a.sensing()+a.usual.Up+2*lease.Renewal)
 	}
 	a.burner.active = max(a.burner.active, now.Add(lease.Renewal))
@@ -133,12 +145,39 @@ func (a *Agent) standInForEnd(now mono.Time, t *task, claim *level.Claim) {
 
 // idleLeast returns the least draw that an accelerator with no job should have.
 func (a *Agent) idleLeast(now mono.Time, slot int) site.Watts {
-	least := level.IdleLeast(a.request.Node, &a.offer, &a.hw)
-	if c := &a.burner.cards[slot]; now < c.kept {
-		least = max(least, c.last)
-	}
+	least := max(level.IdleLeast(a.request.Node, &a.offer, &a.hw), a.keptLeast(now, slot))
 	if least <= a.hw.Idle {
 		return 0
 	}
 	return least
+}
+
+// keptLeast returns what an accelerator with no job burns in place of one that has ended. A large job's
+// stand-in fades, so that the feeder can take it over with no step in the sum.
+func (a *Agent) keptLeast(now mono.Time, slot int) site.Watts {
+	c := &a.burner.cards[slot]
+	over := now.Sub(c.kept)
+	if over < 0 {
+		return c.last
+	}
+	if !c.large || over >= keptFades {
+		c.last = 0
+	}
+	step := 2 * leastStep * float64(a.hw.Peak) // or every renewal would cost a write
+	return c.last - site.Watts(step*math.Round(float64(c.last)*over.Seconds()/keptFades.Seconds()/step))
+}
+
+// kept returns level.Demand.Kept and KeptDraw. A small job's stand-in does not count: as a sweep ends, it
+// would pass for a draw before it had acted, and the feeder would fill too little.
+func (a *Agent) kept(now mono.Time) (count int, draw site.Watts) {
+	if now >= a.burner.active {
+		return 0, 0
+	}
+	asked := max(level.IdleLeast(a.request.Node, &a.offer, &a.hw), a.hw.Idle)
+	for slot, c := range a.burner.cards {
+		if least := a.keptLeast(now, slot); c.idle && c.large && least > asked {
+			count, draw = count+1, draw+least
+		}
+	}
+	return count, draw
 }

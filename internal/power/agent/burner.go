@@ -19,9 +19,11 @@ type burner struct {
 // burning is one accelerator's ballast.
 type burning struct {
 	idle bool
-	// last is the draw of a job that has ended, which it burns until kept.
+	// last is the draw of a job that has ended, which it burns in full until kept.
 	last site.Watts
 	kept mono.Time
+	// large says that the job was much of U.
+	large bool
 	// fades is when a reading can no longer show a higher least draw than the present one.
 	fades mono.Time
 }

@@ -49,6 +49,8 @@ func (n *node) vetDemand(into, said *level.Demand) {
 	confine(&into.Line, 0, implausible)
 	confine(&into.Ballast, 0, n.draw)
 	confine(&into.Fill, 0, 1)
+	confine(&into.Kept, 0, hw.Accelerators)
+	confine(&into.KeptDraw, 0, site.Watts(into.Kept)*hw.Peak)
 	confine(&into.IdleLimit, 0, hw.Peak)
 	confine(&into.Cover.Ratio, 0, site.MaxSurgeRatio)
 	confine(&into.Cover.Credit, 0, n.span)

@@ -53,8 +53,10 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 	if missing > 0 && r.idle.peak > 0 {
 		b.idle = min((r.idle.idle+missing)/r.idle.peak, r.idle.afforded(r.limit-r.floors)-coarsestStep, 1)
 		b.idleDraw = max(b.idle*r.idle.peak-r.idle.idle, 0)
-		o.beside += b.idleDraw
+		b.idle = r.besideKept(b.idle)
 	}
+	b.idleDraw = max(b.idleDraw, r.keptDraw-r.kept.idle)
+	o.beside += b.idleDraw
 
 	// Readiness goes by the trend, so that it costs no writes while nothing happens.
 	natural := o.draw(envelope{f.envelope.level, 0}, 0)
@@ -83,6 +85,16 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 		b.standing = 0
 	}
 	return b
+}
+
+// besideKept returns the least draw, as a part of peak, under which the accelerators with no job have a
+// given mean. Those that stand in for ended jobs burn more than their part, so the others burn less.
+func (f *fleet) besideKept(mean float64) float64 {
+	others := f.idle.peak - f.kept.peak
+	if others <= 0 {
+		return mean
+	}
+	return min(mean, max((mean*f.idle.peak-f.keptDraw)/others, f.idle.idle/f.idle.peak))
 }
 
 // reason says why the feeder burns ballast, under a fill and a stall's alarm.

@@ -297,7 +297,7 @@ func (b *band) record(r *round, w *wobble, apart float64) {
 	// down, or burning watts, for the minutes that it takes to come back would not mend that.
 	margin := outsideUse * r.width
 	// But nodes that stand in for ended jobs may burn more than the top asks, and the draw must come down from there.
-	if r.Limit > 0 || r.idleBallast == 0 || b.back(1).running <= r.running {
+	if r.Limit > 0 || r.keptDraw == 0 && (r.idleBallast == 0 || b.back(1).running <= r.running) {
 		high = min(high, b.top+margin)
 	}
 	if b.dips.recur() {
@@ -316,6 +316,10 @@ func (b *band) record(r *round, w *wobble, apart float64) {
 	// The draw from before a job's end keeps the budget that counted that job.
 	if r.running < b.running && r.Limit == 0 {
 		b.divide(low, high)
+		// Ballast that outlives the job is no part of its draw, so its fall is not let through.
+		if r.keptDraw > 0 {
+			now.running, now.ended = r.running, 0
+		}
 	}
 	b.running = r.running
 	now.low, now.high = min(now.low, low), max(now.high, high)

@@ -178,12 +178,17 @@ func (c *Claim) wide(offer *Offer, hw *site.Hardware) bool {
 // EndFall returns how far each of the job's accelerators is to fall at once when it ends. The default budget
 // falls with the job, so what is let through later would count against a smaller one. Each job therefore
 // takes its part of the fall that the budget allows now, which is s² ÷ U² of endFall × U for a swing of s.
+// It falls no further than the band has room for, or than its exchange does, since ballast would have to undo that.
 func (c *Claim) EndFall(offer *Offer) site.Watts {
 	if offer.Deepest > 0 || offer.Steepest == 0 {
 		return 0
 	}
 	swing, unit := float64(c.Swing), float64(offer.Steepest)/(SteepestStep*site.SwingUnits)
-	return site.Watts(endFall * swing * swing * float64(c.Size) / unit)
+	fall := endFall * swing * swing * float64(c.Size) / unit
+	if offer.Room > 0 {
+		fall = min(fall, max(swing, swing*float64(c.Resting)+float64(offer.Room)/float64(max(c.Size, 1))))
+	}
+	return site.Watts(fall)
 }
 
 // ComputeLimit returns the claim's limit for a compute phase.

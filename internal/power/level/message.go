@@ -36,6 +36,10 @@ type Demand struct {
 	Fill float32
 	// Fills is set unless the node is of the last release, which knows only Offer.Least.
 	Fills bool
+	// Kept counts the accelerators with no job that burn more than Offer.Least, because they stand in
+	// for a large job that has just ended. KeptDraw is the sum of their least draws.
+	Kept     int
+	KeptDraw site.Watts
 }
 
 // Offer tells a node how to split its grant among its jobs.
@@ -87,6 +91,8 @@ type Offer struct {
 	Fills bool
 	// Deferred is the part of the jobs that must wait before they serve a delay: see Claim.HasTurn.
 	Deferred float32
+	// Room is how far the site's mean draw may fall before ballast has to hold it. It is 0 only if it is not known.
+	Room site.Watts
 }
 
 // Shift is what one job adds to the level, for the work that a watt buys it.

@@ -145,10 +145,11 @@ func (f *Feeder) decide(r *round) (d decision) {
 	f.envelope = envelope{level, max(o.fillFor(level, w.bottom), burn.standing)}
 
 	d.expected = o.draw(f.envelope, 0)
-	f.observer.predict(prediction{r.age, d.expected - f.observer.bias - r.fixed - burn.idleDraw, burn.idleDraw, (1 - f.envelope.fill) * o.swing.watts(level), r.running})
+	f.observer.predict(prediction{r.age, d.expected - f.observer.bias - r.fixed - burn.idleDraw, max(burn.idleDraw, r.keptDraw-r.kept.idle), (1 - f.envelope.fill) * o.swing.watts(level), r.running})
 	f.market.noteBound(f.target.level < afforded, weight(r.elapsed, min(r.age, meanMemoryS)))
 	f.publish(r, &o, &hold, &burn)
 	f.offer.Deferred = float32(f.deferred(r, &o, w.bottom))
+	f.offer.Room = 1 + site.Watts(max(f.anchor.afforded-f.band.bottom, 0)/cmp.Or(r.Part, 1)) // 0 means unknown
 
 	unlimited := o.draw(envelope{highest, f.envelope.fill}, 0)
 	d.want = max(hold.watts(highest)-r.hold.relief, unlimited-r.floors)

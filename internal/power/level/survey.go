@@ -29,6 +29,8 @@ type fleet struct {
 
 	installed  capacity // of all accelerators
 	idle       capacity // of those that have no job and can burn ballast
+	kept       capacity // of those among them that stand in for large jobs that have ended
+	keptDraw   float64  // what those draw
 	running    float64  // the summed peak of those that have a job
 	recovering float64  // the part of running on nodes that lately had no lease
 	undrawn    float64  // as in Summary
@@ -106,6 +108,8 @@ func (s *survey) addNode(m *member, now mono.Time, offer *Offer) {
 	}
 	if hw.Burns() {
 		s.idle.add(idle, hw)
+		s.kept.add(float64(d.Kept), hw)
+		s.keptDraw += float64(d.KeptDraw)
 	}
 
 	age := now.Sub(m.heard)
