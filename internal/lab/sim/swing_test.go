@@ -296,3 +296,14 @@ func TestAnOperatorsBudgetHoldsAsManySmallFeedersEmpty(t *testing.T) {
 		t.Error(got.Promises)
 	}
 }
+
+// Some leases lapse as the last of the cancelled jobs stop, and ballast is nearly all of the draw.
+func TestALapseBesideTheLastJobsDoesNotPutOutAllBallast(t *testing.T) {
+	t.Parallel()
+	got := judged(t, `{"seed": 1, "duration_s": 106, "settle_s": 45, "site": {"cap_w": 384000, "nodes": 24, "accelerators_per_node": 8, "swing_w": 90000},
+		"jobs": [{"name": "sweep", "count": 96, "accelerators": 2, "period_s": 3, "duty": 0.7, "jitter": 0.005}],
+		"events": [{"at_s": 50, "do": "cancel", "group": "sweep"}, {"at_s": 58.7, "do": "pause", "target": "controllers:3", "for_s": 0.36}]}`)
+	if len(got.Broken()) > 0 || got.WindowsJudged == 0 {
+		t.Error(got.Promises)
+	}
+}

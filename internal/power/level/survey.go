@@ -33,6 +33,7 @@ type fleet struct {
 	keptDraw   float64  // what those draw
 	running    float64  // the summed peak of those that have a job
 	recovering float64  // the part of running on nodes that lately had no lease
+	replacing  float64  // what the accelerators with no job are to burn
 	undrawn    float64  // as in Summary
 	limits     float64  // the sum of the jobs' compute limits
 
@@ -108,6 +109,7 @@ func (s *survey) addNode(m *member, now mono.Time, offer *Offer) {
 	}
 	if hw.Burns() {
 		s.idle.add(idle, hw)
+		s.replacing += idle * float64(max(d.IdleLimit-hw.Idle, 0))
 		s.kept.add(float64(d.Kept), hw)
 		s.keptDraw += float64(d.KeptDraw)
 	}
@@ -163,8 +165,9 @@ func (f *fleet) startSquares(shown float64) float64 {
 // chance returns three standard deviations of the draw of jobs that are out of step, at the most.
 func (f *fleet) chance() float64 { return 1.5 * site.Unit(f.squares) }
 
-// returning reports whether most of the feeder's power is still returning after an outage.
-func (f *fleet) returning() bool { return f.recovering > f.running/2 }
+// returning reports whether most of the feeder's power is still returning after an outage. Ballast that
+// replaces ended jobs is part of that power, or a lapse on the last job's node would put all of it out.
+func (f *fleet) returning() bool { return f.recovering > (f.running+f.replacing)/2 }
 
 // mean returns a sum over the nodes as their mean.
 func (f *fleet) mean(sum time.Duration) time.Duration { return sum / time.Duration(max(f.nodes, 1)) }
