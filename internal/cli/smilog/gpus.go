@@ -17,6 +17,8 @@ type cards struct {
 	changes int
 }
 
+func newCards() cards { return cards{latest: map[string]string{}, known: map[string]bool{}} }
+
 func (c *cards) see(name, card string) {
 	if c.latest[name] == card {
 		return

@@ -19,6 +19,10 @@ type layout struct {
 	width, needed         int           // cells in a row, and up to the last that is read
 	guessed               bool          // it is from a row, not a header
 	note                  string        // what was assumed
+	// place is a column that is not read, though its heading may name a machine.
+	place int
+	// vagueGPU says that the GPU's column may hold its model, and vagueHost that the host's may number the parts of one machine.
+	vagueGPU, vagueHost bool
 }
 
 // power is a column of readings.
@@ -58,6 +62,8 @@ var (
 	}
 	uniqueNames = []heading{"uuid", "gpu uuid", "serial", "gpu serial"}
 	hostNames   = []heading{"hostname", "host name", "host", "nodename", "node name", "node", "node id"}
+	placeNouns  = strings.Fields("node nodeid host hostid server instance machine")
+	placeWords  = strings.Fields("id index name rank ip")
 	gpuColumn   = regexp.MustCompile(`^gpu [0-9]+$`)
 )
 
@@ -81,6 +87,12 @@ func (h heading) isPower() bool {
 func (h heading) isTime() bool {
 	return !slices.ContainsFunc(h.words(), func(word string) bool {
 		return timeUnits[word] == 0 && !slices.Contains(timeNouns, word) && !slices.Contains(timeWords, word)
+	})
+}
+
+func (h heading) isPlace() bool {
+	return slices.ContainsFunc(placeNouns, h.has) && !slices.ContainsFunc(h.words(), func(word string) bool {
+		return !slices.Contains(placeNouns, word) && !slices.Contains(placeWords, word)
 	})
 }
 
@@ -123,7 +135,13 @@ func fromHeader(cells, chosen []string) (*layout, error) {
 		}
 		return -1
 	}
-	l := &layout{date: -1, time: -1, gpu: first(gpuNames), host: first(hostNames), unique: first(uniqueNames)}
+	l := &layout{date: -1, time: -1, gpu: first(gpuNames), host: first(hostNames), unique: first(uniqueNames), place: -1}
+	l.vagueGPU = l.gpu >= 0 && (headings[l.gpu] == "gpu" || headings[l.gpu] == "device")
+	if l.host >= 0 {
+		l.vagueHost = headings[l.host] == "node id"
+	} else {
+		l.place = slices.IndexFunc(headings, heading.isPlace)
+	}
 	if err := l.findPowers(cells, headings, chosen); err != nil || len(l.powers) == 0 {
 		return nil, err
 	}
@@ -192,7 +210,7 @@ var errNoHeader = errors.New("no header, and the fields cannot be told apart; gi
 // fromRow works out the layout of a log with no header from a row that has its
 // units. It returns nothing for a line with no timestamp, which may be a title.
 func fromRow(cells []string) (*layout, error) {
-	l := &layout{date: -1, time: -1, gpu: -1, host: -1, unique: -1, guessed: true}
+	l := &layout{date: -1, time: -1, gpu: -1, host: -1, unique: -1, place: -1, guessed: true}
 	numbers := 0
 	for i, cell := range cells {
 		_, isDate := parseDate(cell)

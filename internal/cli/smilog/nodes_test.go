@@ -70,3 +70,60 @@ func TestMixedRowsOfUnnamedNodesAreNotSilentlyOneNodes(t *testing.T) {
 		t.Errorf("the notes are %q", log.Notes)
 	}
 }
+
+// rowsOf returns 20 s of the rows of some nodes with four GPUs each, which are read 2 ms apart. The format is given the time, the node and the GPU.
+func rowsOf(nodes int, format string) (rows []string) {
+	for node := range nodes {
+		for i := range 800 {
+			rows = append(rows, fmt.Sprintf(format, 10+float64(i/4)/10+float64(i%4)/500+float64(node)/50, node, i%4))
+		}
+	}
+	return rows
+}
+
+func TestGPUsWithNoIndexAreToldApartBesideOtherNames(t *testing.T) {
+	for header, format := range map[string]string{
+		"time_s,hostname,power_w":     "%.3[1]f,n%[2]d,30%[3]d\n",
+		"time_s,gpu,power_w":          "%.3[1]f,NVIDIA H100,30%[3]d\n",
+		"time_s,hostname,gpu,power_w": "%.3[1]f,n%[2]d,NVIDIA H100,30%[3]d\n",
+	} {
+		log, err := Read(strings.NewReader(header+"\n"+strings.Join(rowsOf(3, format), "")), Options{})
+		if err != nil {
+			t.Fatalf("%s: %v", header, err)
+		}
+		if notes := strings.Join(log.Notes, "\n"); len(log.GPUs) != 12 || !strings.Contains(notes, "12 GPUs in turn") {
+			t.Errorf("%s: %d GPUs, and the notes %q", header, len(log.GPUs), notes)
+		}
+	}
+}
+
+func TestAColumnThatMayNotTellTheNodesApartIsRefusedByName(t *testing.T) {
+	const plain = "%.3f,%d,%d,300\n"
+	mixed := slices.Sorted(slices.Values(rowsOf(3, plain)))
+	backwards := rowsOf(2, plain)
+	slices.Reverse(backwards)
+	one := rowsOf(1, plain)
+	for name, c := range map[string]struct {
+		heading string
+		rows    []string
+		gpus    int // or 0 for a refusal
+	}{
+		"an id for each GPU":       {"Node ID", rowsOf(1, "%.3[1]f,1%[3]d,%[3]d,300\n"), 0},
+		"the same, joined":         {"Node ID", rowsOf(3, "%.3[1]f,1%[3]d,%[3]d,300\n"), 0},
+		"an id for each node":      {"Node ID", mixed, 12},
+		"the id of one node":       {"Node ID", one, 4},
+		"one name for all":         {"hostname", rowsOf(3, "%.3[1]f,localhost,%[3]d,300\n"), 0},
+		"a log twice":              {"hostname", slices.Concat(one, one), 4},
+		"its halves out of order":  {"hostname", slices.Concat(one[400:], one[:400]), 4},
+		"the latest row first":     {"hostname", backwards, 8},
+		"mixed, by rank":           {"node_rank", mixed, 0},
+		"mixed, by instance":       {"instance", mixed, 0},
+		"joined, by server":        {"server", rowsOf(3, plain), 12},
+		"an instance for each GPU": {"instance", rowsOf(1, "%.3[1]f,1%[3]d,%[3]d,300\n"), 4},
+	} {
+		log, err := Read(strings.NewReader("time_s,"+c.heading+",gpu,power_w\n"+strings.Join(c.rows, "")), Options{})
+		if c.gpus == 0 && (err == nil || !strings.Contains(err.Error(), c.heading)) || c.gpus > 0 && (err != nil || len(log.GPUs) != c.gpus) {
+			t.Errorf("%s: want %d GPUs, and the error is %v", name, c.gpus, err)
+		}
+	}
+}

@@ -29,6 +29,7 @@ type reader struct {
 	unknown []string
 
 	cards      cards
+	places     cards // the same, by the layout's place
 	readings   int
 	blank      int // readings that the driver could not give
 	huge       int // those of the blank that are more than a GPU draws, but not a failed sensor's
@@ -40,7 +41,7 @@ type reader struct {
 }
 
 func newReader(options Options) (*reader, error) {
-	r := &reader{options: options, part: part{index: map[string]int{}}, cards: cards{latest: map[string]string{}, known: map[string]bool{}}}
+	r := &reader{options: options, part: part{index: map[string]int{}}, cards: newCards(), places: newCards()}
 	if r.unit = map[string]float64{"": 1, "W": 1, "mW": 1e-3, "kW": 1e3}[options.Unit]; r.unit == 0 {
 		return nil, fmt.Errorf("--unit: %q is not W, mW or kW", options.Unit)
 	}
@@ -186,6 +187,9 @@ func (r *reader) reading(at time.Duration, cells []string, p *power) error {
 			gpu.UUID = strings.Clone(cells[u])
 		}
 	}
+	if place := r.layout.place; place >= 0 && place < len(cells) {
+		r.places.see(name, cells[place])
+	}
 	if r.layout.time < 0 {
 		at, r.clock.undated = time.Duration(len(gpu.Samples))*r.options.Interval, true
 	}
@@ -238,6 +242,9 @@ func (r *reader) finish() (*Log, error) {
 		return nil, errors.New("one index stands for several GPUs, so the rows are of several nodes; add a hostname column, or give each node a file")
 	}
 	r.endPart()
+	if err := r.checkNodes(); err != nil {
+		return nil, err
+	}
 	if err := r.sortGPUs(); err != nil {
 		return nil, err
 	}
@@ -275,10 +282,16 @@ func (r *reader) sortGPUs() error {
 	if r.part.earlier > 0 {
 		r.note("the times go back and overlap: took the file to be the logs of %d nodes, one after another", r.part.earlier+1)
 	}
-	if len(gpus) == r.part.earlier+1 && (gpus[0].Name == "" || r.layout.guessed) {
+	if r.namesNoGPU() {
 		var woven []GPU
 		for _, whole := range gpus {
-			for _, gpu := range unweave(whole.Samples) {
+			split := unweave(whole.Samples)
+			for _, gpu := range split {
+				if named := whole.Name != "" && !r.layout.guessed; named && len(split) == 1 {
+					gpu = whole
+				} else if named {
+					gpu.Name = whole.Name + ":" + gpu.Name
+				}
 				gpu.Node = whole.Node
 				woven = append(woven, gpu)
 			}
