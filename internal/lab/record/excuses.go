@@ -1,6 +1,7 @@
 package record
 
 import (
+	"fmt"
 	"iter"
 	"math"
 	"time"
@@ -36,29 +37,36 @@ type allowance struct {
 	stretch
 	watts float64
 	why   excuse
+	// lowCap is the lower of the two caps of a change, whose higher one is that plus watts.
+	lowCap float64
+	// of names the nodes or the jobs that an event hits. They count once, however often they are hit.
+	of string
 }
 
 func (r *Run) allowances(loads []load) []allowance {
 	var list []allowance
-	add := func(when stretch, watts float64, why excuse) {
-		list = append(list, allowance{stretch{when.from, when.to + recovery}, watts, why})
+	add := func(when stretch, watts float64, why excuse, of string) {
+		list = append(list, allowance{stretch: stretch{when.from, when.to + recovery}, watts: watts, why: why, of: of})
 	}
 	for _, order := range r.capOrders() {
 		need := r.mostNeeded(loads, stretch{order.at, order.at + recovery})
-		add(stretch{order.at, order.at}, math.Abs(min(order.to, need)-min(order.from, need)), changedCap)
+		low, high := min(order.from, order.to, need), min(max(order.from, order.to), need)
+		if high > low {
+			list = append(list, allowance{stretch: stretch{order.at, order.at + recovery}, watts: high - low, why: changedCap, lowCap: low})
+		}
 	}
 	sc := r.Scenario
 	kinds := sc.AllKinds()
 	for i := range sc.Events {
 		switch e := &sc.Events[i]; {
 		case e.Do == scenario.Lock:
-			add(stretchOf(e), r.groupSwing(e.Group, kinds), thrownIntoStep)
+			add(stretchOf(e), r.groupSwing(e.Group, kinds), thrownIntoStep, e.Group)
 		case e.Target.HitsNodes():
-			span := 0.0
-			for _, node := range sc.TargetNodes(i) {
+			span, nodes := 0.0, sc.TargetNodes(i)
+			for _, node := range nodes {
 				span += r.nodePeak(&kinds[sc.KindOf(node)])
 			}
-			add(stretchOf(e), span, faultyNodes)
+			add(stretchOf(e), span, faultyNodes, fmt.Sprint(nodes))
 		}
 	}
 	largest := 0.0
@@ -68,9 +76,9 @@ func (r *Run) allowances(loads []load) []allowance {
 	for _, fault := range r.pathFaults() {
 		for when, nodes := range r.lapsesIn(stretch{fault.from, fault.to + relapse}) {
 			if nodes >= sc.Site.Nodes {
-				add(when, math.Inf(1), lostLeases)
+				add(when, math.Inf(1), lostLeases, "")
 			} else {
-				add(when, float64(nodes)*largest, lostLeases)
+				add(when, float64(nodes)*largest, lostLeases, "")
 			}
 		}
 	}

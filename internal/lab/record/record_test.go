@@ -54,6 +54,17 @@ func cutInForceAt(row int) func(*Run) {
 	}
 }
 
+// capSteps orders a cap every second from 60 s to 140 s, each of those given in turn.
+func capSteps(caps ...float64) func(*Run) {
+	return func(r *Run) {
+		r.Scenario.Site.CapW = caps[len(caps)-1]
+		r.from(0, func(row *Row) { row.CapW, row.GrantedW = site.Watts(slices.Min(caps)), site.Watts(slices.Min(caps)) })
+		for i := range 80 {
+			r.happen(scenario.Event{AtS: float64(60 + i), Do: scenario.SetCap, CapW: caps[i%len(caps)]})
+		}
+	}
+}
+
 func spike(watts float64) func(*Run) {
 	return func(r *Run) { r.Power[1000].DrawW += watts }
 }
@@ -238,22 +249,28 @@ func TestEachCheckCanFailAndEachExcuseHolds(t *testing.T) {
 		"more than a lock":                   {changes{spike(30000), event(scenario.Event{AtS: 80, Do: scenario.Lock})}, "12 kW for jobs that were thrown into step"},
 		"a cut":                              {changes{spike(18000), cutInForceAt(500), func(r *Run) { r.Power[700], r.Power[1000] = r.Power[1000], r.Power[700] }}, ""},
 		"a change of a slack cap":            {changes{spike(18000), event(scenario.Event{AtS: 95, Do: scenario.SetCap, CapW: 90000})}, "3.00 U"},
+		"a cap that moves in small steps":    {changes{spike(8000), gentle, capSteps(18000, 19000, 20000, 19000)}, "2 kW for a change of the cap; that leaves 3.00 U"},
+		"within the range of its steps":      {changes{spike(7900), gentle, capSteps(18000, 19000, 20000, 19000)}, ""},
 		"gentle jobs, as one starts":         {changes{spike(6000), gentle, func(r *Run) { r.Jobs[0].Started = 99 * time.Second; r.progress(100) }}, "3.00 U"},
 		"a job ends with another queued":     {changes{end(Done), fall, queued}, "3.50 U"},
 		"the same with no ballast":           {changes{end(Done), fall, queued, func(r *Run) { r.Scenario.Accelerator.Ballast = false }}, ""},
 		"a node's fault":                     {changes{spike(25900), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, ""},
 		"more than a node's":                 {changes{spike(26000), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, "3.00 U"},
 		"a lock":                             {changes{spike(20000), event(scenario.Event{AtS: 80, Do: scenario.Lock})}, ""},
-		"long after a lock":                  {changes{spike(20000), event(scenario.Event{AtS: 60, Do: scenario.Lock})}, "3.33 U"},
-		"a stall":                            {changes{spike(18000), event(scenario.Event{AtS: 95, ForS: 10, Do: scenario.Stall})}, "3.00 U"},
-		"a looser limit":                     {changes{spike(20000), swingLimit(20001)}, ""},
-		"a tighter limit":                    {changes{spike(1000), swingLimit(1000)}, "where the operator set 1 kW"},
-		"a limit and a node's fault":         {changes{spike(8900), swingLimit(1000), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, ""},
-		"a limit and a job that ends":        {changes{end(Done), fall, swingLimit(20000)}, "where the operator set"},
-		"larger cards":                       {changes{spike(35900), doubleCards}, ""},
-		"3 U of larger cards":                {changes{spike(36000), doubleCards}, "3.00 U"},
-		"a job ends":                         {changes{end(Done), fall}, ""},
-		"a fall with no job ending":          {changes{fall}, "3.50 U"},
+		"more than a lock, twice over":       {changes{spike(30000), event(scenario.Event{AtS: 80, Do: scenario.Lock}), event(scenario.Event{AtS: 85, Do: scenario.Lock})}, "3.00 U"},
+		"more than nodes that fail twice": {
+			changes{spike(34000), event(fault(scenario.BadSensor, scenario.Feeder, 1)), event(fault(scenario.BadSensor, scenario.Feeder, 1))}, "3.00 U",
+		},
+		"long after a lock":           {changes{spike(20000), event(scenario.Event{AtS: 60, Do: scenario.Lock})}, "3.33 U"},
+		"a stall":                     {changes{spike(18000), event(scenario.Event{AtS: 95, ForS: 10, Do: scenario.Stall})}, "3.00 U"},
+		"a looser limit":              {changes{spike(20000), swingLimit(20001)}, ""},
+		"a tighter limit":             {changes{spike(1000), swingLimit(1000)}, "where the operator set 1 kW"},
+		"a limit and a node's fault":  {changes{spike(8900), swingLimit(1000), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, ""},
+		"a limit and a job that ends": {changes{end(Done), fall, swingLimit(20000)}, "where the operator set"},
+		"larger cards":                {changes{spike(35900), doubleCards}, ""},
+		"3 U of larger cards":         {changes{spike(36000), doubleCards}, "3.00 U"},
+		"a job ends":                  {changes{end(Done), fall}, ""},
+		"a fall with no job ending":   {changes{fall}, "3.50 U"},
 	} {
 		r := sound(t)
 		for _, change := range c.changes {

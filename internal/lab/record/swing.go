@@ -95,13 +95,18 @@ func (r *Run) minuteFrom(first int, loads []load, allowances []allowance) minute
 	if r.Scenario.Site.SwingW > 0 {
 		m.allowed[endedJobs] = 0
 	}
+	lowCap, highCap := math.Inf(1), 0.0
+	var counted []allowance
 	for _, a := range allowances {
 		switch {
 		case a.from >= startOf(first+windowRows) || m.from >= a.to:
 		case a.why == lostLeases: // the draw of nodes that lapse in turn does not add up
 			m.allowed[a.why] = max(m.allowed[a.why], a.watts)
-		default:
-			m.allowed[a.why] += a.watts
+		case a.why == changedCap: // nor do steps of the cap over the same watts
+			lowCap, highCap = min(lowCap, a.lowCap), max(highCap, a.lowCap+a.watts)
+			m.allowed[a.why] = min(m.allowed[a.why]+a.watts, highCap-lowCap)
+		case !slices.ContainsFunc(counted, func(c allowance) bool { return c.why == a.why && c.of == a.of }):
+			m.allowed[a.why], counted = m.allowed[a.why]+a.watts, append(counted, a)
 		}
 	}
 	return m
