@@ -116,6 +116,8 @@ func doubleCards(r *Run) {
 	}
 }
 
+func noBallast(r *Run) { r.Scenario.Accelerator.Ballast = false }
+
 // gentle narrows the jobs' swings, so that U is 2 kW.
 func gentle(r *Run) { r.Jobs[0].Group.ExchangeW = 1500 }
 
@@ -261,16 +263,19 @@ func TestEachCheckCanFailAndEachExcuseHolds(t *testing.T) {
 		"more than nodes that fail twice": {
 			changes{spike(34000), event(fault(scenario.BadSensor, scenario.Feeder, 1)), event(fault(scenario.BadSensor, scenario.Feeder, 1))}, "3.00 U",
 		},
-		"long after a lock":           {changes{spike(20000), event(scenario.Event{AtS: 60, Do: scenario.Lock})}, "3.33 U"},
-		"a stall":                     {changes{spike(18000), event(scenario.Event{AtS: 95, ForS: 10, Do: scenario.Stall})}, "3.00 U"},
-		"a looser limit":              {changes{spike(20000), swingLimit(20001)}, ""},
-		"a tighter limit":             {changes{spike(1000), swingLimit(1000)}, "where the operator set 1 kW"},
-		"a limit and a node's fault":  {changes{spike(8900), swingLimit(1000), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, ""},
-		"a limit and a job that ends": {changes{end(Done), fall, swingLimit(20000)}, "where the operator set"},
-		"larger cards":                {changes{spike(35900), doubleCards}, ""},
-		"3 U of larger cards":         {changes{spike(36000), doubleCards}, "3.00 U"},
-		"a job ends":                  {changes{end(Done), fall}, ""},
-		"a fall with no job ending":   {changes{fall}, "3.50 U"},
+		"long after a lock":              {changes{spike(20000), event(scenario.Event{AtS: 60, Do: scenario.Lock})}, "3.33 U"},
+		"a stall":                        {changes{spike(18000), event(scenario.Event{AtS: 95, ForS: 10, Do: scenario.Stall})}, "3.00 U"},
+		"a looser limit":                 {changes{spike(20000), swingLimit(20001)}, ""},
+		"a tighter limit":                {changes{spike(1000), swingLimit(1000)}, "where the operator set 1 kW"},
+		"a limit and a node's fault":     {changes{spike(8900), swingLimit(1000), event(fault(scenario.BadSensor, scenario.Nodes, 1))}, ""},
+		"a limit and a job that ends":    {changes{end(Done), fall, swingLimit(20000)}, "where the operator set"},
+		"the same limit with no ballast": {changes{end(Done), fall, swingLimit(20000), noBallast}, ""},
+		"more than the job drew":         {changes{end(Done), fall, swingLimit(17000), noBallast}, "for jobs that ended and were not replaced; that leaves"},
+		"a limit, no ballast and no end": {changes{fall, swingLimit(20000), noBallast}, "where the operator set"},
+		"larger cards":                   {changes{spike(35900), doubleCards}, ""},
+		"3 U of larger cards":            {changes{spike(36000), doubleCards}, "3.00 U"},
+		"a job ends":                     {changes{end(Done), fall}, ""},
+		"a fall with no job ending":      {changes{fall}, "3.50 U"},
 	} {
 		r := sound(t)
 		for _, change := range c.changes {

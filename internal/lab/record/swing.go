@@ -92,7 +92,7 @@ func (r *Run) minuteFrom(first int, loads []load, allowances []allowance) minute
 		m.allowed[endedJobs] = max(m.allowed[endedJobs], demand-l.demand-l.waiting)
 	}
 	m.swing, m.unit = high-low, site.Unit(squares)
-	if r.Scenario.Site.SwingW > 0 {
+	if r.Scenario.Site.SwingW > 0 && r.Scenario.HasBallast() {
 		m.allowed[endedJobs] = 0
 	}
 	lowCap, highCap := math.Inf(1), 0.0
