@@ -59,7 +59,8 @@ type Sample struct {
 
 	replaced  site.Watts // as in Limits
 	noBallast bool       // as in Limits
-	capsMoved site.Watts // since the sample before
+	capSteps  []capStep  // since the sample before
+	capsMoved site.Watts // in place of them in an earlier leader's sample, as in wire.Second
 	ended     site.Watts // the draw of the jobs that have, since the sample before
 	load      load
 	started   bool    // a job has, since the sample before
@@ -169,7 +170,7 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 	for i := range s.feeders {
 		ended += s.feeders[i].ended
 	}
-	sample.capsMoved = s.capsMoved(&limits)
+	sample.capSteps = s.capSteps(&limits)
 	if before := s.latest(); before != nil {
 		sample.joules, sample.ended = sample.joulesSince(before), sample.load.endedSince(before.load, ended-s.ended)
 	}

@@ -1,7 +1,6 @@
 package telemetry
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -42,7 +41,7 @@ type Allowances struct {
 	// Ended is what the jobs that ended drew over idle, up to the deepest fall in the jobs' summed peak that ballast was not to replace.
 	// With no ballast, a job that starts takes their place only as far as it draws.
 	Ended site.Watts
-	// Cap is how far caps have moved where they hold jobs down.
+	// Cap is the sum of the ranges over which caps have moved where they hold jobs down.
 	Cap site.Watts
 	// Unseen is for swings that are not known yet as jobs start, or are too faint to tell from noise.
 	Unseen site.Watts
@@ -73,25 +72,6 @@ func (a load) endedSince(before load, counted site.Watts) site.Watts {
 	return fall
 }
 
-// capsMoved returns how far the caps have moved since the last sample, as far as the jobs can tell.
-func (s *Site) capsMoved(limits *Limits) (moved site.Watts) {
-	change := func(old, next, need site.Watts) site.Watts {
-		old, next = min(cmp.Or(old, need), need), min(cmp.Or(next, need), need)
-		return max(old-next, next-old)
-	}
-	var all site.Watts
-	for id, f := range limits.Feeders {
-		need := level.Need(f.Floors, s.Feeder(site.FeederID(id)).want)
-		if all += need; id < len(s.limits.Feeders) {
-			moved += change(s.limits.Feeders[id].Cap, f.Cap, need)
-		}
-	}
-	if len(s.history) > 0 {
-		moved += change(s.limits.Cap, limits.Cap, all)
-	}
-	return moved
-}
-
 // swing returns the swing in the window that ends with the last sample, its budget, and the allowances.
 // The budget is the operator's, or 3 U with U at its highest in the window.
 func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowed Allowances) {
@@ -104,7 +84,7 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 	var groups []extremes
 	var squares, startSquares, noise float64
 	var high, ended site.Watts
-	started, until := false, last.At
+	started, until, caps := false, last.At, capRanges{}
 	for _, s := range slices.Backward(history) {
 		age := last.At.Sub(s.At)
 		if age > SwingWindow+capTakes {
@@ -117,7 +97,7 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 		if s.At > until {
 			continue
 		}
-		if allowed.Cap += s.capsMoved; age > SwingWindow {
+		if allowed.Cap += caps.add(&s); age > SwingWindow {
 			continue
 		}
 		at := slices.IndexFunc(groups, func(e extremes) bool { return alike(s.Nodes, e.nodes) })
@@ -161,6 +141,7 @@ func (s *Site) window() []Sample {
 // Minute sums up the swing's window by the second, for the next leader.
 func (s *Site) Minute() (minute []wire.Second) {
 	samples := s.window()
+	capsMoved := capsMovedBy(samples)
 	for i := range samples {
 		sample := &samples[i]
 		if samples[len(samples)-1].At.Sub(sample.At) > SwingWindow+capTakes {
@@ -174,7 +155,7 @@ func (s *Site) Minute() (minute []wire.Second) {
 		if sample.load.peak >= m.Peak {
 			m.Peak, m.Undrawn = sample.load.peak, sample.load.undrawn
 		}
-		m.Replaced, m.CapsMoved, m.Ended = sample.replaced, m.CapsMoved+sample.capsMoved, m.Ended+sample.ended
+		m.Replaced, m.CapsMoved, m.Ended = sample.replaced, m.CapsMoved+capsMoved[i], m.Ended+sample.ended
 		m.Squares, m.Spans, m.StartSquares = sample.load.squares, sample.load.spans, sample.load.startSquares
 		m.Started, m.Returning = m.Started || sample.started, m.Returning || sample.Returning
 		m.NoBallast = sample.noBallast

@@ -34,7 +34,8 @@ type Second struct {
 	At        site.Time
 	Nodes     int
 	Low, High site.Watts // of the draw
-	// Peak is the running jobs', of which ballast would replace so much. CapsMoved is how far caps that bind did.
+	// Peak is the running jobs', of which ballast would replace so much. CapsMoved is how far
+	// caps that bind moved, outside the range over which they moved in the later seconds.
 	Peak, Replaced, CapsMoved site.Watts
 	// These are as in level.Summary.
 	Squares, Spans, StartSquares float64

@@ -1,0 +1,54 @@
+package telemetry
+
+import (
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/level"
+	"splay/internal/power/wire"
+)
+
+// elect returns the Site of the next leader.
+func elect(s *Site) *Site {
+	next := New()
+	next.Inherit(s.Minute())
+	return next
+}
+
+func TestCapsAreAllowedTheirRangeHoweverOftenTheyMove(t *testing.T) {
+	for name, c := range map[string]struct {
+		caps func(second site.Watts) (whole, first, other site.Watts) // 0 for none
+		want site.Watts
+	}{
+		"to and fro":   {func(s site.Watts) (_, _, _ site.Watts) { return 58_000 + s%2*2000, 0, 0 }, 2000},
+		"ever lower":   {func(s site.Watts) (_, _, _ site.Watts) { return 60_000 - s*100, 0, 0 }, 4000},
+		"slack":        {func(s site.Watts) (_, _, _ site.Watts) { return 900_000 + s%2*2000, 0, 0 }, 0},
+		"two, opposed": {func(s site.Watts) (_, _, _ site.Watts) { return 0, 30_000 + s%2*1000, 30_000 - s%2*1000 }, 2000},
+	} {
+		s := New()
+		sample := func(second, capsOf int) site.Watts {
+			at := epoch.Add(time.Duration(second) * time.Second)
+			for _, id := range both {
+				s.Record(at, &wire.Telemetry{Feeder: id, At: at, Nodes: 1, Draw: 25_000, Level: level.Summary{Want: 50_000}})
+			}
+			whole, first, other := c.caps(site.Watts(capsOf))
+			s.Sample(both, 2, Limits{Cap: whole, Feeders: []FeederLimits{{Cap: first}, {Cap: other}}})
+			return s.Picture().Allowed.Cap
+		}
+		for second := range 40 {
+			sample(second, second)
+		}
+		if got := sample(40, 40); got != c.want {
+			t.Errorf("%s: %v is allowed, want %v", name, got, c.want)
+		}
+		for second := 41; second < 43; second++ {
+			if s = elect(s); sample(second, 40) != c.want {
+				t.Errorf("%s: %v is allowed after an election, want %v", name, s.Picture().Allowed.Cap, c.want)
+			}
+		}
+		if got := sample(110, 40); got != 0 {
+			t.Errorf("%s: %v is allowed over a minute later", name, got)
+		}
+	}
+}
