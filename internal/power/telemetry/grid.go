@@ -2,7 +2,6 @@ package telemetry
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"splay/internal/base/site"
@@ -16,30 +15,54 @@ const (
 	HighestHz = 5
 )
 
-// lastMinute returns the samples of the last SwingWindow.
-func (p *Picture) lastMinute() []Sample {
-	first := slices.IndexFunc(p.History, func(s Sample) bool { return p.History[len(p.History)-1].At.Sub(s.At) <= SwingWindow })
-	return p.History[max(first, 0):]
+// stress is what a sample, or a second of an earlier leader's, asks of the grid.
+type stress struct {
+	steepest site.Watts // the greatest change of the draw in the second before
+	// over is the draw over the cap, and debt is Sample.joules, both as parts of the cap.
+	over, debt float64
+}
+
+// stressAfter returns the stress of a sample that follows a history.
+func stressAfter(history []Sample, to *Sample) stress {
+	var steepest site.Watts
+	for i := len(history) - 1; i >= 0 && to.At.Sub(history[i].At) <= time.Second+Interval/2; i-- {
+		if from := &history[i]; alike(from.Nodes, to.Nodes) {
+			steepest = max(steepest, to.Draw-from.Draw, from.Draw-to.Draw)
+		}
+	}
+	if to.Cap == 0 {
+		return stress{steepest: steepest}
+	}
+	return stress{steepest, max(float64(to.Draw-to.Cap), 0) / float64(to.Cap), to.joules / float64(to.Cap)}
+}
+
+// lastMinute yields the samples of the last SwingWindow, an earlier leader's included.
+func (p *Picture) lastMinute(yield func(*Sample) bool) {
+	if len(p.History) == 0 {
+		return
+	}
+	last := p.History[len(p.History)-1].At
+	for _, samples := range [][]Sample{p.History, p.earlier} {
+		for i := len(samples) - 1; i >= 0 && last.Sub(samples[i].At) <= SwingWindow; i-- {
+			if !yield(&samples[i]) {
+				return
+			}
+		}
+	}
 }
 
 // SteepestSecond returns the greatest change of the draw, up or down, within any one second of the
 // last minute. Unlike the swing it makes no exception while power returns, since the grid makes none.
 func (p *Picture) SteepestSecond() (steepest site.Watts) {
-	samples := p.lastMinute()
-	for i := range samples {
-		to := &samples[i]
-		for j := i - 1; j >= 0 && to.At.Sub(samples[j].At) <= time.Second+Interval/2; j-- {
-			if from := &samples[j]; alike(from.Nodes, to.Nodes) {
-				steepest = max(steepest, to.Draw-from.Draw, from.Draw-to.Draw)
-			}
-		}
+	for s := range p.lastMinute {
+		steepest = max(steepest, s.stress.steepest)
 	}
 	return steepest
 }
 
 // PeakDraw returns the highest draw of the last minute.
 func (p *Picture) PeakDraw() (peak site.Watts) {
-	for _, s := range p.lastMinute() {
+	for s := range p.lastMinute {
 		peak = max(peak, s.Draw)
 	}
 	return peak
@@ -54,10 +77,8 @@ func (p *Picture) SurgeUsed(rating site.Surge) (used float64) {
 	if !rating.Rated() {
 		return 0
 	}
-	for _, s := range p.lastMinute() {
-		if s.Cap != 0 {
-			used = max(used, max(float64(s.Draw-s.Cap), s.joules/rating.Duration.Seconds())/((rating.Ratio-1)*float64(s.Cap)))
-		}
+	for s := range p.lastMinute {
+		used = max(used, max(s.stress.over, s.stress.debt/rating.Duration.Seconds())/(rating.Ratio-1))
 	}
 	return used
 }

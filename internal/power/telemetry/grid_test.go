@@ -72,6 +72,29 @@ func TestTheSurgeUsed(t *testing.T) {
 	}
 }
 
+func TestNewLeadersKeepTheMinutesSteepestSecondPeakAndSurge(t *testing.T) {
+	rating := site.Surge{Ratio: 1.2, Duration: 10 * time.Second}
+	for name, draw := range map[string]func(float64) float64{"high and brief": pulse(10, 11, 2000), "low and long": pulse(5, 25, 1500)} {
+		alone, led := New(), New()
+		for i := range 1001 {
+			if i == 450 || i == 500 {
+				led = elect(led)
+			}
+			at := epoch.Add(time.Duration(i) * Interval)
+			var figures [2][3]float64
+			for j, s := range []*Site{alone, led} {
+				s.Record(at, &wire.Telemetry{At: at, Nodes: 1, Draw: site.Watts(draw(float64(i) / 10))})
+				s.Sample(both[:1], 1, Limits{Cap: 10_000, CapInForce: 10_000})
+				p := s.Picture()
+				figures[j] = [3]float64{float64(p.SteepestSecond()), float64(p.PeakDraw()), p.SurgeUsed(rating)}
+			}
+			if (i == 450 || i == 600 || i == 1000) && figures[0] != figures[1] {
+				t.Errorf("%s, at sample %d: one leader gives %v, and a new one %v", name, i, figures[0], figures[1])
+			}
+		}
+	}
+}
+
 func TestAToneHasItsAmplitudeInsideTheBandAndNoneOutside(t *testing.T) {
 	const n, stepHz = 600, 1.0 / 60
 	for hz := 0.1; hz < 4.9; hz += 0.0137 {

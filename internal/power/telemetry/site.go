@@ -65,6 +65,7 @@ type Sample struct {
 	load      load
 	started   bool    // a job has, since the sample before
 	joules    float64 // drawn over the cap up to At, less what has since been left unused under it
+	stress    stress
 }
 
 // Picture is a copy of what a Site knows. Any goroutine may read it.
@@ -82,6 +83,8 @@ type Picture struct {
 	BallastJoules float64
 	// AgeMedian and AgeP99 are of recent telemetry, on arrival.
 	AgeMedian, AgeP99 time.Duration
+
+	earlier []Sample // as in Site
 }
 
 // New returns a Site that has heard nothing.
@@ -174,6 +177,7 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 	if before := s.latest(); before != nil {
 		sample.joules, sample.ended = sample.joulesSince(before), sample.load.endedSince(before.load, ended-s.ended)
 	}
+	sample.stress = stressAfter(s.history, &sample)
 	s.history, s.started, s.limits, s.ended = append(s.history, sample), false, limits, ended
 	last := &s.history[len(s.history)-1]
 	last.Swing, last.SwingBudget, s.allowed = swing(s.window(), limits.Swing)
@@ -211,6 +215,7 @@ func (s *Site) History() []Sample { return s.history }
 // Picture returns what is known now.
 func (s *Site) Picture() Picture {
 	p := Picture{History: slices.Clip(s.history), BallastJoules: s.ballastJoules, Allowed: s.allowed, UnheardSince: s.unheardSince} // samples are never overwritten
+	p.earlier = s.earlier
 	for id := range s.feeders {
 		p.Feeders = append(p.Feeders, s.Feeder(site.FeederID(id)))
 	}

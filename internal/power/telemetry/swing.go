@@ -159,6 +159,7 @@ func (s *Site) Minute() (minute []wire.Second) {
 		m.Squares, m.Spans, m.StartSquares = sample.load.squares, sample.load.spans, sample.load.startSquares
 		m.Started, m.Returning = m.Started || sample.started, m.Returning || sample.Returning
 		m.NoBallast = sample.noBallast
+		m.Steepest, m.Over, m.Debt = max(m.Steepest, sample.stress.steepest), max(m.Over, sample.stress.over), max(m.Debt, sample.stress.debt)
 	}
 	if n := len(minute); n > 0 {
 		minute[n-1].Joules = int64(samples[len(samples)-1].joules)
@@ -166,13 +167,14 @@ func (s *Site) Minute() (minute []wire.Second) {
 	return minute
 }
 
-// Inherit takes the last leader's Minute, so that an election hides no swing and no use of a rating. Call it before the first Sample.
+// Inherit takes the last leader's Minute, so that an election hides no swing, steep second, peak or use of a rating.
+// Call it before the first Sample.
 func (s *Site) Inherit(minute []wire.Second) {
 	for _, m := range minute {
 		low := Sample{
 			At: m.At, Nodes: m.Nodes, Draw: m.Low, Returning: m.Returning,
 			load: load{m.Peak, m.Undrawn, m.Squares, m.Spans, m.StartSquares}, replaced: m.Replaced, noBallast: m.NoBallast,
-			started: m.Started, joules: float64(m.Joules),
+			started: m.Started, joules: float64(m.Joules), stress: stress{m.Steepest, m.Over, m.Debt},
 		}
 		high := low
 		high.Draw, high.capsMoved, high.ended = m.High, m.CapsMoved, m.Ended

@@ -47,4 +47,8 @@ type Second struct {
 	Undrawn, Ended site.Watts
 	// NoBallast says that the site could burn none.
 	NoBallast bool
+	// Steepest is the greatest change of the draw within any second that ended in this one.
+	Steepest site.Watts
+	// Over is the most that was drawn over the cap, and Debt the most that Joules was, both as parts of the cap.
+	Over, Debt float64
 }
