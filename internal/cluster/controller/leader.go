@@ -55,6 +55,9 @@ type leader struct {
 
 	enforceLag time.Duration // of the slowest node
 
+	nodePeak site.Watts // of the largest node in this term
+	measured int        // how many nodes were alive when that was last found
+
 	agreed mono.Time // since when all members have known a higher version than the cluster's; 0 if they do not
 
 	admitFrom, nextPlan, nextSteer, nextWatch mono.Time
@@ -353,6 +356,13 @@ func (l *leader) sample() {
 			limits.Replaced = state.NoCap
 		}
 	}
+	if alive := l.admitter.AliveNodes(); alive != l.measured {
+		for node := range l.state.Nodes(0) {
+			l.nodePeak = max(l.nodePeak, node.Hardware.NodePeak())
+		}
+		l.measured = alive
+	}
+	limits.NodePeak = l.nodePeak
 	l.site.Expect(l.Time(l.now), feeders)
 	if sample, ok := l.site.Sample(feeders, l.admitter.AliveNodes(), limits); ok {
 		l.scatterer.tell(func(p *scatter.Planner) { p.Draw(sample.At, sample.Draw) })

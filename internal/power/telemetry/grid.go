@@ -2,7 +2,6 @@ package telemetry
 
 import (
 	"math"
-	"time"
 
 	"splay/internal/base/site"
 )
@@ -25,9 +24,18 @@ type stress struct {
 // stressAfter returns the stress of a sample that follows a history.
 func stressAfter(history []Sample, to *Sample) stress {
 	var steepest site.Watts
-	for i := len(history) - 1; i >= 0 && to.At.Sub(history[i].At) <= time.Second+Interval/2; i-- {
-		if from := &history[i]; alike(from.Nodes, to.Nodes) {
-			steepest = max(steepest, to.Draw-from.Draw, from.Draw-to.Draw)
+	for i := len(history) - 1; i >= 0; i-- {
+		from := &history[i]
+		// Across a gap in the samples, as while nodes fall silent, one of its seconds had at least its share of the change.
+		seconds := max(site.Watts(math.Ceil((to.At.Sub(from.At) - Interval/2).Seconds())), 1)
+		if seconds > 1 && i < len(history)-1 {
+			break
+		}
+		if alike(from.Nodes, to.Nodes) {
+			steepest = max(steepest, max(to.Draw-from.Draw, from.Draw-to.Draw)/seconds)
+		} else if to.nodePeak > 0 {
+			rise, fall := to.Draw-to.peakOf(to.Nodes-from.Nodes)-from.Draw, from.Draw-to.peakOf(from.Nodes-to.Nodes)-to.Draw
+			steepest = max(steepest, max(rise, fall)/seconds)
 		}
 	}
 	if to.Cap == 0 {

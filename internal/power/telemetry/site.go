@@ -52,13 +52,14 @@ type Sample struct {
 	Returning bool
 	// Cap is the one in force; 0 if none is.
 	Cap site.Watts
-	// Swing is the highest draw less the lowest in the SwingWindow up to At, among the samples
-	// that cover as many nodes as each other. Once power has returned, none is compared across its return.
+	// Swing is the highest draw less the lowest in the SwingWindow up to At, less the peak of any nodes that
+	// only the higher sample covers. Once power has returned, none is compared across its return.
 	// SwingBudget is what is promised of it, and SwingBound is that with the allowances.
 	Swing, SwingBudget, SwingBound site.Watts
 
 	replaced  site.Watts // as in Limits
 	noBallast bool       // as in Limits
+	nodePeak  site.Watts // as in Limits
 	capSteps  []capStep  // since the sample before
 	capsMoved site.Watts // in place of them in an earlier leader's sample, as in wire.Second
 	ended     site.Watts // the draw of the jobs that have, since the sample before
@@ -142,7 +143,7 @@ func (s *Site) Expect(now site.Time, feeders []site.FeederID) {
 // is new, or if the words do not add up to the nodes that are alive, as while
 // nodes start or change allocators.
 func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample, bool) {
-	sample := Sample{Cap: limits.CapInForce, replaced: limits.Replaced, noBallast: limits.NoBallast, started: s.started}
+	sample := Sample{Cap: limits.CapInForce, replaced: limits.Replaced, noBallast: limits.NoBallast, nodePeak: limits.NodePeak, started: s.started}
 	var latest site.Time
 	var returning, ended site.Watts
 	for _, id := range feeders {
@@ -208,6 +209,9 @@ func (s *Sample) joulesSince(last *Sample) float64 {
 	}
 	return max(last.joules+float64(s.Draw-s.Cap)*min(gap, longestBridge).Seconds(), 0)
 }
+
+// peakOf returns the most that some nodes can draw, or 0 if there are none.
+func (s *Sample) peakOf(nodes int) site.Watts { return site.Watts(max(nodes, 0)) * s.nodePeak }
 
 // History returns the samples, the oldest first. The caller must not change them.
 func (s *Site) History() []Sample { return s.history }

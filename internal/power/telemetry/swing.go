@@ -31,6 +31,8 @@ type Limits struct {
 	Replaced site.Watts
 	// NoBallast says that the site can burn none.
 	NoBallast bool
+	// NodePeak is the most that any one node can draw.
+	NodePeak site.Watts
 }
 
 // FeederLimits are a feeder's cap, or 0, and the sum of its nodes' floors.
@@ -76,7 +78,7 @@ func (a load) endedSince(before load, counted site.Watts) site.Watts {
 // The budget is the operator's, or 3 U with U at its highest in the window.
 func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowed Allowances) {
 	last := history[len(history)-1]
-	// Nodes that come and go are no swing, so only samples that cover as many are compared.
+	// Nodes that come and go are no swing, so samples are grouped by how many they cover.
 	type extremes struct {
 		nodes                            int
 		low, high, leastPeak, leastDrawn site.Watts
@@ -106,12 +108,23 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 		}
 		e := &groups[at]
 		e.low, e.high, e.leastPeak = min(e.low, s.Draw), max(e.high, s.Draw), min(e.leastPeak, s.load.peak+s.replaced)
-		swing, high, started = max(swing, e.high-e.low), max(high, s.Draw), started || s.started
+		e.leastDrawn, high, started = min(e.leastDrawn, s.load.drawn()), max(high, s.Draw), started || s.started
 		squares, startSquares = max(squares, s.load.squares), max(startSquares, s.load.startSquares)
 		noise = max(noise, noiseShare*noiseShare*s.load.spans)
-		fall := s.load.peak - e.leastPeak
-		if e.leastDrawn = min(e.leastDrawn, s.load.drawn()); s.noBallast && s.load.undrawn > 0 {
-			fall = max(fall, s.load.drawn()-e.leastDrawn)
+		var fall site.Watts
+		for i, g := range groups {
+			// The nodes that only one side covers may have drawn anything up to their peak.
+			var lost, gained site.Watts
+			if i != at {
+				if last.nodePeak == 0 {
+					continue
+				}
+				lost, gained = last.peakOf(s.Nodes-g.nodes), last.peakOf(g.nodes-s.Nodes)
+			}
+			swing, fall = max(swing, s.Draw-lost-g.low, g.high-gained-s.Draw), max(fall, s.load.peak-lost-g.leastPeak)
+			if s.noBallast && s.load.undrawn > 0 {
+				fall = max(fall, s.load.drawn()-lost-g.leastDrawn)
+			}
 		}
 		if s.load.undrawn > 0 { // or else nothing is known of the jobs but their peak
 			fall = min(fall, ended)

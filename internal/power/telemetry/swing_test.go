@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/power/level"
+	"splay/internal/power/wire"
 )
 
 func TestTheBoundOnTheSwing(t *testing.T) {
@@ -40,6 +42,35 @@ func TestALostNodeHidesNoSwing(t *testing.T) {
 	}
 	if got, _, _ := swing(history, 0); got != 200_000 {
 		t.Errorf("the swing is %v", got)
+	}
+}
+
+func TestNodesThatComeOrGoInAStepHideOnlyTheirPeak(t *testing.T) {
+	type word struct {
+		nodes      int
+		draw, peak site.Watts
+	}
+	for name, c := range map[string]struct {
+		before, after word
+		swing, ended  site.Watts
+	}{
+		"one is lost":                {word{16, 140_000, 256_000}, word{15, 130_000, 240_000}, 0, 0},
+		"half are lost":              {word{16, 250_000, 256_000}, word{8, 125_000, 128_000}, 0, 0},
+		"one is lost in a stall":     {word{16, 140_000, 256_000}, word{15, 54_000, 240_000}, 70_000, 0},
+		"one is lost as jobs end":    {word{16, 140_000, 256_000}, word{15, 54_000, 100_000}, 70_000, 140_000},
+		"one is lost as jobs resume": {word{16, 60_000, 256_000}, word{15, 130_000, 240_000}, 70_000, 0},
+		"one comes":                  {word{15, 130_000, 240_000}, word{16, 140_000, 256_000}, 0, 0},
+		"one comes as jobs resume":   {word{15, 54_000, 240_000}, word{16, 140_000, 256_000}, 70_000, 0},
+	} {
+		s := New()
+		for i, w := range []word{c.before, c.after} {
+			at := epoch.Add(time.Duration(2*i) * time.Second)
+			s.Record(at, &wire.Telemetry{At: at, Nodes: w.nodes, Draw: w.draw, Level: level.Summary{Running: w.peak}})
+			s.Sample(both[:1], w.nodes, Limits{NodePeak: 16_000})
+		}
+		if p := s.Picture(); p.Swing != c.swing || p.Allowed.Ended != c.ended || p.SteepestSecond() != c.swing/2 {
+			t.Errorf("%s: the swing is %v with %v allowed, and the steepest second %v", name, p.Swing, p.Allowed.Ended, p.SteepestSecond())
+		}
 	}
 }
 
