@@ -7,19 +7,17 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/level"
+	"splay/internal/power/wire"
 )
 
-// capStep is a change of one cap between two samples, as far as the jobs can tell.
-type capStep struct {
-	which     int // 0 for the site's, or a feeder's id plus 1
-	low, high site.Watts
-}
+// mostSteps is how many steps of caps are handed to the next leader one by one. They share a datagram with the feeders' advice.
+const mostSteps = 512
 
 // capSteps returns the changes of the caps since the last sample.
-func (s *Site) capSteps(limits *Limits) (steps []capStep) {
+func (s *Site) capSteps(limits *Limits) (steps []wire.CapStep) {
 	change := func(which int, old, next, need site.Watts) {
 		if old, next = min(cmp.Or(old, need), need), min(cmp.Or(next, need), need); old != next {
-			steps = append(steps, capStep{which, min(old, next), max(old, next)})
+			steps = append(steps, wire.CapStep{Cap: which, Low: min(old, next), High: max(old, next)})
 		}
 	}
 	var all site.Watts
@@ -43,35 +41,44 @@ func (r capRange) watts() site.Watts { return min(r.sum, r.high-r.low) }
 // capRanges has a range for each cap that has moved.
 type capRanges map[int]capRange
 
-// add takes a sample's steps, and returns how much further the caps can then have moved the draw.
-func (ranges capRanges) add(s *Sample) site.Watts {
-	further := s.capsMoved
-	for _, step := range s.capSteps {
-		old, known := ranges[step.which]
-		if !known {
-			old.low, old.high = step.low, step.low
-		}
-		next := capRange{old.sum + step.high - step.low, min(old.low, step.low), max(old.high, step.high)}
-		ranges[step.which], further = next, further+next.watts()-old.watts()
+// add takes a step, and returns how much further the caps can then have moved the draw.
+func (ranges capRanges) add(step wire.CapStep) site.Watts {
+	old, known := ranges[step.Cap]
+	if !known {
+		old.low, old.high = step.Low, step.Low
 	}
-	return further
+	next := capRange{old.sum + step.High - step.Low, min(old.low, step.Low), max(old.high, step.High)}
+	ranges[step.Cap] = next
+	return next.watts() - old.watts()
 }
 
-// capsMovedBy returns what each sample adds to the ranges of the samples after it, so that the sum from any sample on is
-// the allowance from then on. The samples around a return of power have ranges of their own, since the swing leaves them out.
-func capsMovedBy(samples []Sample) []site.Watts {
-	moved, ranges, aroundReturn := make([]site.Watts, len(samples)), capRanges{}, capRanges{}
+// capMoves are a sample's changes of the caps, as in wire.Second.
+type capMoves struct {
+	steps []wire.CapStep
+	moved site.Watts
+}
+
+// widening returns the steps of each sample that widen the ranges of the samples after it, since no others add to any
+// later allowance. The samples around a return of power have ranges of their own, because the swing leaves them out.
+func widening(samples []Sample) []capMoves {
+	moves, all, aroundReturn, kept := make([]capMoves, len(samples)), capRanges{}, capRanges{}, 0
 	var returned *Sample
 	for i := range slices.Backward(samples) {
-		s := &samples[i]
+		s, m, ranges := &samples[i], &moves[i], all
 		if s.Returning {
 			returned = s
 		}
 		if returned != nil && returned.At.Sub(s.At) <= leaseTakes+2*time.Second {
-			moved[i] = aroundReturn.add(s)
-		} else {
-			moved[i] = ranges.add(s)
+			ranges = aroundReturn
+		}
+		m.moved = s.capsMoved
+		for _, step := range s.capSteps {
+			if further := ranges.add(step); further > 0 && kept < mostSteps {
+				m.steps, kept = append(m.steps, step), kept+1
+			} else {
+				m.moved += further
+			}
 		}
 	}
-	return moved
+	return moves
 }

@@ -47,8 +47,29 @@ func TestCapsAreAllowedTheirRangeHoweverOftenTheyMove(t *testing.T) {
 				t.Errorf("%s: %v is allowed after an election, want %v", name, s.Picture().Allowed.Cap, c.want)
 			}
 		}
-		if got := sample(110, 40); got != 0 {
+		if got := sample(43, 39); got != c.want {
+			t.Errorf("%s: %v is allowed once a new leader has seen a step back, want %v", name, got, c.want)
+		}
+		if got := sample(110, 39); got != 0 {
 			t.Errorf("%s: %v is allowed over a minute later", name, got)
 		}
+	}
+}
+
+func TestTheStepsOfManyCapsAreHandedOnInBoundedRoom(t *testing.T) {
+	s := New()
+	for second := range 3 {
+		sample := Sample{At: epoch.Add(time.Duration(second) * time.Second)}
+		for which := range 400 {
+			sample.capSteps = append(sample.capSteps, wire.CapStep{Cap: which, Low: site.Watts(10 * second), High: site.Watts(10*second + 10)})
+		}
+		s.history = append(s.history, sample)
+	}
+	steps := 0
+	for _, second := range s.Minute() {
+		steps += len(second.CapSteps)
+	}
+	if _, _, allowed := swing(elect(s).earlier, 0); steps > mostSteps || allowed.Cap != 400*30 {
+		t.Errorf("%d steps are handed on, and %v is allowed", steps, allowed.Cap)
 	}
 }

@@ -57,12 +57,12 @@ type Sample struct {
 	// SwingBudget is what is promised of it, and SwingBound is that with the allowances.
 	Swing, SwingBudget, SwingBound site.Watts
 
-	replaced  site.Watts // as in Limits
-	noBallast bool       // as in Limits
-	nodePeak  site.Watts // as in Limits
-	capSteps  []capStep  // since the sample before
-	capsMoved site.Watts // in place of them in an earlier leader's sample, as in wire.Second
-	ended     site.Watts // the draw of the jobs that have, since the sample before
+	replaced  site.Watts     // as in Limits
+	noBallast bool           // as in Limits
+	nodePeak  site.Watts     // as in Limits
+	capSteps  []wire.CapStep // since the sample before
+	capsMoved site.Watts     // as in wire.Second, in an earlier leader's sample
+	ended     site.Watts     // the draw of the jobs that have, since the sample before
 	load      load
 	started   bool    // a job has, since the sample before
 	joules    float64 // drawn over the cap up to At, less what has since been left unused under it

@@ -99,7 +99,10 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 		if s.At > until {
 			continue
 		}
-		if allowed.Cap += caps.add(&s); age > SwingWindow {
+		for _, step := range s.capSteps {
+			allowed.Cap += caps.add(step)
+		}
+		if allowed.Cap += s.capsMoved; age > SwingWindow {
 			continue
 		}
 		at := slices.IndexFunc(groups, func(e extremes) bool { return alike(s.Nodes, e.nodes) })
@@ -154,7 +157,7 @@ func (s *Site) window() []Sample {
 // Minute sums up the swing's window by the second, for the next leader.
 func (s *Site) Minute() (minute []wire.Second) {
 	samples := s.window()
-	capsMoved := capsMovedBy(samples)
+	moves := widening(samples)
 	for i := range samples {
 		sample := &samples[i]
 		if samples[len(samples)-1].At.Sub(sample.At) > SwingWindow+capTakes {
@@ -168,10 +171,10 @@ func (s *Site) Minute() (minute []wire.Second) {
 		if sample.load.peak >= m.Peak {
 			m.Peak, m.Undrawn = sample.load.peak, sample.load.undrawn
 		}
-		m.Replaced, m.CapsMoved, m.Ended = sample.replaced, m.CapsMoved+capsMoved[i], m.Ended+sample.ended
+		m.Replaced, m.CapsMoved, m.Ended = sample.replaced, m.CapsMoved+moves[i].moved, m.Ended+sample.ended
 		m.Squares, m.Spans, m.StartSquares = sample.load.squares, sample.load.spans, sample.load.startSquares
 		m.Started, m.Returning = m.Started || sample.started, m.Returning || sample.Returning
-		m.NoBallast = sample.noBallast
+		m.NoBallast, m.CapSteps = sample.noBallast, append(m.CapSteps, moves[i].steps...)
 		m.Steepest, m.Over, m.Debt = max(m.Steepest, sample.stress.steepest), max(m.Over, sample.stress.over), max(m.Debt, sample.stress.debt)
 	}
 	if n := len(minute); n > 0 {
@@ -190,7 +193,7 @@ func (s *Site) Inherit(minute []wire.Second) {
 			started: m.Started, joules: float64(m.Joules), stress: stress{m.Steepest, m.Over, m.Debt},
 		}
 		high := low
-		high.Draw, high.capsMoved, high.ended = m.High, m.CapsMoved, m.Ended
+		high.Draw, high.capSteps, high.capsMoved, high.ended = m.High, m.CapSteps, m.CapsMoved, m.Ended
 		s.earlier = append(s.earlier, low, high)
 	}
 }

@@ -34,8 +34,8 @@ type Second struct {
 	At        site.Time
 	Nodes     int
 	Low, High site.Watts // of the draw
-	// Peak is the running jobs', of which ballast would replace so much. CapsMoved is how far
-	// caps that bind moved, outside the range over which they moved in the later seconds.
+	// Peak is the running jobs', of which ballast would replace so much. CapsMoved is what steps of
+	// caps add to the allowance, beside those in CapSteps.
 	Peak, Replaced, CapsMoved site.Watts
 	// These are as in level.Summary.
 	Squares, Spans, StartSquares float64
@@ -51,4 +51,12 @@ type Second struct {
 	Steepest site.Watts
 	// Over is the most that was drawn over the cap, and Debt the most that Joules was, both as parts of the cap.
 	Over, Debt float64
+	// CapSteps leaves out those that the steps of later seconds cover.
+	CapSteps []CapStep
+}
+
+// CapStep is a change of one cap, up or down, as far as it holds jobs down.
+type CapStep struct {
+	Cap       int // 0 for the site's, or a feeder's id plus 1
+	Low, High site.Watts
 }
