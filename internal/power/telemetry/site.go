@@ -59,6 +59,7 @@ type Sample struct {
 
 	replaced  site.Watts     // as in Limits
 	noBallast bool           // as in Limits
+	budget    site.Watts     // at this instant
 	nodePeak  site.Watts     // as in Limits
 	capSteps  []wire.CapStep // since the sample before
 	capsMoved site.Watts     // as in wire.Second, in an earlier leader's sample
@@ -178,6 +179,7 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 	if before := s.latest(); before != nil {
 		sample.joules, sample.ended = sample.joulesSince(before), sample.load.endedSince(before.load, ended-s.ended)
 	}
+	sample.budget = site.Watts(level.Budget(limits.Swing, sample.load.squares))
 	sample.stress = stressAfter(s.history, &sample)
 	s.history, s.started, s.limits, s.ended = append(s.history, sample), false, limits, ended
 	last := &s.history[len(s.history)-1]

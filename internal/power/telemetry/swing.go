@@ -75,7 +75,7 @@ func (a load) endedSince(before load, counted site.Watts) site.Watts {
 }
 
 // swing returns the swing in the window that ends with the last sample, its budget, and the allowances.
-// The budget is the operator's, or 3 U with U at its highest in the window.
+// The budget is 3 U with U at its highest in the window, or if the operator has set one, the widest budget in the window.
 func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowed Allowances) {
 	last := history[len(history)-1]
 	// Nodes that come and go are no swing, so samples are grouped by how many they cover.
@@ -85,7 +85,7 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 	}
 	var groups []extremes
 	var squares, startSquares, noise float64
-	var high, ended site.Watts
+	var high, ended, widest site.Watts
 	started, until, caps := false, last.At, capRanges{}
 	for _, s := range slices.Backward(history) {
 		age := last.At.Sub(s.At)
@@ -114,6 +114,7 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 		e.leastDrawn, high, started = min(e.leastDrawn, s.load.drawn()), max(high, s.Draw), started || s.started
 		squares, startSquares = max(squares, s.load.squares), max(startSquares, s.load.startSquares)
 		noise = max(noise, noiseShare*noiseShare*s.load.spans)
+		widest = max(widest, s.budget)
 		var fall site.Watts
 		for i, g := range groups {
 			// The nodes that only one side covers may have drawn anything up to their peak.
@@ -139,6 +140,8 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 	}
 	if budget = site.Watts(level.Budget(limit, squares)); limit == 0 {
 		allowed.Unseen = max(site.Watts(max(level.Budget(0, noise), driftShare*float64(high)))-budget, 0)
+	} else {
+		budget = max(budget, widest)
 	}
 	return swing, budget, allowed
 }
@@ -175,6 +178,7 @@ func (s *Site) Minute() (minute []wire.Second) {
 		m.Squares, m.Spans, m.StartSquares = sample.load.squares, sample.load.spans, sample.load.startSquares
 		m.Started, m.Returning = m.Started || sample.started, m.Returning || sample.Returning
 		m.NoBallast, m.CapSteps = sample.noBallast, append(m.CapSteps, moves[i].steps...)
+		m.Budget = max(m.Budget, sample.budget)
 		m.Steepest, m.Over, m.Debt = max(m.Steepest, sample.stress.steepest), max(m.Over, sample.stress.over), max(m.Debt, sample.stress.debt)
 	}
 	if n := len(minute); n > 0 {
@@ -190,7 +194,7 @@ func (s *Site) Inherit(minute []wire.Second) {
 		low := Sample{
 			At: m.At, Nodes: m.Nodes, Draw: m.Low, Returning: m.Returning,
 			load: load{m.Peak, m.Undrawn, m.Squares, m.Spans, m.StartSquares}, replaced: m.Replaced, noBallast: m.NoBallast,
-			started: m.Started, joules: float64(m.Joules), stress: stress{m.Steepest, m.Over, m.Debt},
+			budget: m.Budget, started: m.Started, joules: float64(m.Joules), stress: stress{m.Steepest, m.Over, m.Debt},
 		}
 		high := low
 		high.Draw, high.capSteps, high.capsMoved, high.ended = m.High, m.CapSteps, m.CapsMoved, m.Ended

@@ -7,6 +7,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/power/level"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 func TestTheBoundOnTheSwing(t *testing.T) {
@@ -72,6 +73,36 @@ func TestNodesThatComeOrGoInAStepHideOnlyTheirPeak(t *testing.T) {
 			t.Errorf("%s: the swing is %v with %v allowed, and the steepest second %v", name, p.Swing, p.Allowed.Ended, p.SteepestSecond())
 		}
 	}
+}
+
+// budgets returns the budget 1 s and 61 s after it is changed, with an election in between. 3 U is 30 kW.
+func budgets(from, to site.Watts) (soon, later site.Watts) {
+	s := New()
+	sample := func(second int, limit site.Watts) site.Watts {
+		at := epoch.Add(time.Duration(second) * time.Second)
+		s.Record(at, &wire.Telemetry{At: at, Nodes: 1, Draw: 50_000, Level: level.Summary{Squares: 1e8}})
+		s.Sample(both[:1], 1, Limits{Swing: limit})
+		return s.Picture().SwingBudget
+	}
+	sample(0, from)
+	s = elect(s)
+	return sample(1, to), sample(61, to)
+}
+
+func TestATighterBudgetDoesNotJudgeTheMinuteBeforeIt(t *testing.T) {
+	for from, want := range map[site.Watts]site.Watts{100_000: 100_000, 0: 30_000, 1000: 5000} {
+		if soon, later := budgets(from, 5000); soon != want || later != 5000 {
+			t.Errorf("from %v: the budget is %v at once and %v a minute later, want %v and 5 kW", from, soon, later, want)
+		}
+	}
+}
+
+func TestAReturnToThreeUDoesNotJudgeTheMinuteBeforeIt(t *testing.T) {
+	soon, later := budgets(100_000, 0)
+	if later != 30_000 {
+		t.Errorf("the budget is %v a minute later", later)
+	}
+	openbug.Expect(t, "3 U is applied to the minute before a wider budget was removed", soon < 100_000, "the budget is %v at once", soon)
 }
 
 func TestPowerThatHasReturnedHidesNoEarlierSwing(t *testing.T) {

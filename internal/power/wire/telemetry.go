@@ -53,6 +53,8 @@ type Second struct {
 	Over, Debt float64
 	// CapSteps leaves out those that the steps of later seconds cover.
 	CapSteps []CapStep
+	// Budget is the swing's, at its widest.
+	Budget site.Watts
 }
 
 // CapStep is a change of one cap, up or down, as far as it holds jobs down.
