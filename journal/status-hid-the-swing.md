@@ -17,4 +17,4 @@
 
 A tester (a model) killed one of 24 agents after a stall, and the swing in `splay status` fell under its budget at once. Only samples that covered as many nodes as the latest were compared. Now the samples of each count of nodes are compared among themselves, and the widest swing is given. `TestALostNodeHidesNoSwing` in `internal/power/telemetry` shows it.
 
-The same tester read that the minute was also forgotten once power had returned to a tenth of the site, as after a few agents restart. The samples from before a return are now compared among themselves too, but for the last five seconds, in which nodes may have been at their floors. `TestPowerThatHasReturnedHidesNoEarlierSwing` shows it. A rise or fall is still seen only in part if nodes come or go in the middle of it.
+The same tester read that the minute was also forgotten once power had returned to a tenth of the site, as after a few agents restart. The samples from before a return are now compared among themselves too, but for the last five seconds, in which nodes may have been at their floors. `TestPowerThatHasReturnedHidesNoEarlierSwing` shows it. Samples of different counts were [later compared too](a-silent-node-hid-the-swing.md).

@@ -1,0 +1,13 @@
+# One silent node hid the site's swing
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** One node of 16 fell silent as every job stalled, with ballast off. The heard draw fell from 141 to 55 kW, and `splay swing` gave 13.3 kW.
+
+**Cause.** Only samples that covered as many nodes as each other were compared, so a step across a change of that count was dropped whole.
+
+**Fix.** Samples of any counts are compared, less the largest node's peak for each node that only the higher one covers. That is the allowance which the manual gives for failed nodes, and what is left is a swing that the site really made. The same amount comes off the allowance for ended jobs, or a lost node would be excused twice. The steepest second compares them likewise. Where samples are seconds apart, as they are while nodes fall silent, it takes the change divided by those seconds.
+
+**Cost.** The leader looks at every node when the number that are alive changes. A site that loses a node of a large gang can now be warned of the rest of the gang's stall, which was hidden before.
+
+**Test.** `TestNodesThatComeOrGoInAStepHideOnlyTheirPeak` in `internal/power/telemetry`.
