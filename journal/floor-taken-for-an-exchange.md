@@ -8,6 +8,6 @@
 
 **Fix.** The driver tells the agent when it sets the floor. The model then has the floor as the limit in force, until a guard has taken the latest order, and likewise from the instant that the guard begins to floor the node for its lease. The draw overshot in none of 42 runs, and no steady job had a swing after a lapse in 14.
 
-**Cost.** None.
+**Cost.** None. At first the end of a task, which clears the order's expiry so that it is sent again, was taken for the end of a lease. An independent tester (a model) found that, and `TestATasksEndIsNoFloorForTheOthers` covers it.
 
 **Tests.** `TestAFloorThatTheDriverSetsIsNoSwingOfTheJobs`, `TestTheFloorAtALeasesEndIsNoSwingOfTheJobs` and `TestAKeeperFloorsForALateGuardWithoutEndingIt`. The test that failed is unchanged.

@@ -102,7 +102,7 @@ func (a *Agent) Next() mono.Time { return a.next }
 
 // Tick reads the sensors and does whatever is due.
 func (a *Agent) Tick(now mono.Time) {
-	if !a.floored && a.order.Seq != 0 && now >= a.cut() {
+	if !a.floored && a.order.Expiry != 0 && now >= a.cut() {
 		a.Floored(a.cut())
 	}
 	renewing := now >= a.holder.Next()

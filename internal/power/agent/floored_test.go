@@ -3,6 +3,8 @@ package agent_test
 import (
 	"testing"
 	"time"
+
+	"splay/internal/power/wire"
 )
 
 // expectNoSwing runs the rig on at its ordered limits, and checks that its jobs are still known to be steady.
@@ -28,6 +30,19 @@ func TestAFloorThatTheDriverSetsIsNoSwingOfTheJobs(t *testing.T) {
 		r.run(lasts)
 		r.expectNoSwing(t)
 		r.expect(t, 1800, 1500, 1500)
+	}
+}
+
+func TestATasksEndIsNoFloorForTheOthers(t *testing.T) {
+	r := newRig()
+	r.run(time.Second)
+	r.ended = []wire.TaskStatus{{Job: 2, Attempt: 1, State: wire.TaskDone}}
+	for range 150 { // in which nobody answers
+		r.now = r.now.Add(time.Millisecond)
+		r.agent.Tick(r.now)
+	}
+	if r.order.Limits[1] != 600 || r.agent.TakesItselfForFloored() {
+		t.Errorf("the limits are %v, and both jobs count as floored: %t", r.order.Limits, r.agent.TakesItselfForFloored())
 	}
 }
 

@@ -30,6 +30,7 @@ type rig struct {
 	floored   bool    // the accelerators are at their floors, whatever was ordered
 	overdraw  float64 // what accelerator 0 draws beyond its limit
 
+	ended    []wire.TaskStatus
 	request  wire.Request
 	answered bool
 	order    guard.Order
@@ -59,7 +60,7 @@ func (r *rig) Send(_ site.ControllerID, request *wire.Request) {
 }
 func (r *rig) Holding(watts site.Watts, _ mono.Time)          { r.held = watts }
 func (r *rig) Run([]wire.Task)                                { r.ran = true }
-func (r *rig) Ended(into []wire.TaskStatus) []wire.TaskStatus { return into }
+func (r *rig) Ended(into []wire.TaskStatus) []wire.TaskStatus { return append(into, r.ended...) }
 
 func (r *rig) Order(order *guard.Order) {
 	r.order = *order
