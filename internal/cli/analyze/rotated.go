@@ -20,6 +20,7 @@ func joinRotated(sources []Source) (joined []Source) {
 		before, after, alike int
 		gap                  time.Duration
 	}
+	sources = withoutCopies(sources)
 	firsts, lasts := make([]time.Duration, len(sources)), make([]time.Duration, len(sources))
 	for i, s := range sources {
 		firsts[i], lasts[i] = s.times()
@@ -64,6 +65,28 @@ func joinRotated(sources []Source) (joined []Source) {
 		joined = append(joined, s.continuedBy(rest))
 	}
 	return joined
+}
+
+// withoutCopies leaves out each file that lies within another of the same cards, as an earlier copy of a log does.
+func withoutCopies(sources []Source) []Source {
+	kept := slices.Clone(sources)
+	for i := len(kept) - 1; i >= 0; i-- {
+		part := kept[i]
+		first, last := part.times()
+		for j, whole := range kept {
+			if j == i || !whole.hasGPUsOf(part) || !whole.hasCardsOf(part) {
+				continue
+			}
+			if from, to := whole.times(); from <= first && last <= to {
+				log := *whole.Log
+				log.Notes = append(slices.Clip(log.Notes), fmt.Sprintf("%s has the same cards within the same time, and is left out", part.Name))
+				kept[j].Log = &log
+				kept = slices.Delete(kept, i, i+1)
+				break
+			}
+		}
+	}
+	return kept
 }
 
 // times returns those of a source's first and last readings.

@@ -72,6 +72,26 @@ func TestRotatedLogsArePairedByTheirNames(t *testing.T) {
 	}
 }
 
+func TestALogWithinAnotherOfTheSameCardsCountsOnce(t *testing.T) {
+	for _, span := range [][2]float64{{0, 50}, {20, 50}, {50, 100}, {0, 100}} {
+		for other, want := range map[int]int{0: 1, 1: 2} {
+			var sources []Source
+			for file, span := range [][2]float64{span, {0, 100}} {
+				uuid := fmt.Sprintf("GPU-0b5e7c1a-93d4-4f60-8a21-%012d, ", file*other)
+				log, err := smilog.Read(strings.NewReader("uuid, "+header+rows(uuid, 0, 1, span[0], span[1], pulses(2, 0.7, 0, 650, 150))), smilog.Options{})
+				if err != nil {
+					t.Fatal(err)
+				}
+				sources = append(sources, Source{fmt.Sprint(file), log})
+			}
+			joined := joinRotated(sources)
+			if first, last := joined[len(joined)-1].times(); len(joined) != want || last-first < 99*time.Second {
+				t.Errorf("%v: there are %d nodes, and the last has %v of readings; want %d", span, len(joined), last-first, want)
+			}
+		}
+	}
+}
+
 func TestRotatedLogsThatOverlapAreJoinedOnlyByTheirUUIDs(t *testing.T) {
 	spans := [][2]float64{{0, 50}, {48, 120}, {120.1, 120.5}, {120.6, 180}}
 	for name, c := range map[string]struct {
