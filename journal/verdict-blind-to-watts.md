@@ -4,8 +4,8 @@
 
 **Cause.** The verdict counted accelerators and nodes, and knew of no cap.
 
-**Fix.** A job now fits only if the site's cap and the feeders' caps are sure to power it at the least level, beside the running jobs.
+**Fix.** A job now fits only if the site's cap and the feeders' caps are sure to power it at the least level, beside the running jobs. Around an order for a new cap the lower one counts, since a second tester had a job refused just before a raise arrived.
 
 **Cost.** The count takes every accelerator for the costliest kind, and a capped feeder by whole nodes. So on such sites a wrong refusal near the limit is not caught.
 
-**Test.** Five rows of `TestEachCheckCanFailAndEachExcuseHolds`, on both sides of the limit.
+**Test.** Six rows of `TestEachCheckCanFailAndEachExcuseHolds`, on both sides of the limit.

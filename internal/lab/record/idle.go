@@ -1,6 +1,7 @@
 package record
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,9 @@ const (
 	// That may last for longestStandstill, plus the longest that any job had waited when it began.
 	idleDivisor       = 4
 	longestStandstill = 25 * time.Minute
+
+	// orderTakes is ample for a new cap to reach a sound leader.
+	orderTakes = 2 * time.Second
 )
 
 // vacancy is what is sure to be free. The records do not say which jobs share a node, so there may be more empty nodes.
@@ -41,8 +45,10 @@ func (r *Run) powerable(at time.Duration) int {
 		}
 		count += n * sc.Site.AcceleratorsPerNode
 	}
-	_, capW := sc.Conditions(at)
-	return min(count, int((site.Watts(capW)-sc.Floors())/each))
+	// An order takes a moment, and may pass a submission on the way.
+	_, before := sc.Conditions(at - orderTakes)
+	_, after := sc.Conditions(at + orderTakes)
+	return min(count, int((site.Watts(min(before, after))-sc.Floors())/each))
 }
 
 func (v *vacancy) take(job *Job) {
@@ -59,8 +65,21 @@ func (r *Run) fits(g *scenario.Group, v vacancy) bool {
 	if !g.Even || g.Accelerators == 1 {
 		return g.Accelerators <= v.accelerators
 	}
-	fewest := (g.Accelerators-1)/r.Scenario.Site.AcceleratorsPerNode + 1
-	return (3*fewest+1)/2*(1+len(r.Scenario.Kinds)) <= v.emptyNodes
+	return int(r.mostNodes(g))*(1+len(r.Scenario.Kinds)) <= v.emptyNodes
+}
+
+// fewest returns the fewest nodes that hold a job.
+func (r *Run) fewest(g *scenario.Group) int {
+	return (g.Accelerators-1)/r.Scenario.Site.AcceleratorsPerNode + 1
+}
+
+// mostNodes returns a job's part of the bound on spread. For an even gang it is rounded up.
+func (r *Run) mostNodes(g *scenario.Group) float64 {
+	most := mostSpread * float64(r.fewest(g))
+	if g.Even && g.Accelerators > 1 {
+		return math.Ceil(most)
+	}
+	return most
 }
 
 // fitsSite reports whether a job is sure to fit the site when that is empty, under the cap of its submission.

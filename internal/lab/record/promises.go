@@ -190,7 +190,7 @@ func (r *Run) lapsesExplained() []bool {
 }
 
 func (r *Run) judgeJobs(s *Summary) Promise {
-	p, sc := Promise{Name: "jobs"}, r.Scenario
+	p := Promise{Name: "jobs"}
 	cancelled, mayFail := map[string]bool{}, false
 	for e, when := range r.events {
 		cancelled[e.Group] = cancelled[e.Group] || e.Do == scenario.Cancel
@@ -212,14 +212,13 @@ func (r *Run) judgeJobs(s *Summary) Promise {
 		p.breach("jobs were left waiting on an idle site")
 	}
 	r.judgeStandstills(&p)
-	used, fewest := 0, 0
+	used, fewest, allowed := 0, 0, 0.0
 	for _, job := range r.Jobs {
 		if job.Started != Never {
-			used += job.Nodes
-			fewest += (job.Group.Accelerators-1)/sc.Site.AcceleratorsPerNode + 1
+			used, fewest, allowed = used+job.Nodes, fewest+r.fewest(job.Group), allowed+r.mostNodes(job.Group)
 		}
 	}
-	if s.Spread = float64(used) / float64(max(fewest, 1)); s.Spread > mostSpread {
+	if s.Spread = float64(used) / float64(max(fewest, 1)); float64(used) > allowed {
 		p.breach("spread over %d nodes where %d would do", used, fewest)
 	}
 	var counts []string

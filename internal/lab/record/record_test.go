@@ -229,6 +229,9 @@ func TestEachCheckCanFailAndEachExcuseHolds(t *testing.T) {
 		"refused, though just powered": {changes{end(Refused), capped(10400, 6400)}, "refused though they fit"},
 		"refused by the cap":           {changes{end(Refused), capped(10399, 6400)}, ""},
 		"refused by the feeders' caps": {changes{end(Refused), capped(30000, 5000)}, ""},
+		"even gangs":                   {changes{func(r *Run) { r.Jobs[0].Group.Even, r.Jobs[0].Nodes = true, 5 }}, ""},
+		"even gangs that are spread":   {changes{func(r *Run) { r.Jobs[0].Group.Even, r.Jobs[0].Nodes = true, 6 }}, "over 9 nodes where 4 would do"},
+		"refused as the cap rises":     {changes{end(Refused), capped(10399, 6400), event(scenario.Event{Do: scenario.SetCap, CapW: 30000})}, ""},
 		"waiting, though just powered": {changes{wait, capped(12800, 6400)}, "idle site"},
 		"waiting for the least level":  {changes{wait, capped(12799, 6400)}, ""},
 		"started by a minority": {
