@@ -70,8 +70,7 @@ func joinRotated(sources []Source) (joined []Source) {
 // withoutCopies leaves out each file that lies within another of the same cards, as an earlier copy of a log does.
 func withoutCopies(sources []Source) []Source {
 	kept := slices.Clone(sources)
-	for i := len(kept) - 1; i >= 0; i-- {
-		part := kept[i]
+	for i, part := range slices.Backward(sources) {
 		first, last := part.times()
 		for j, whole := range kept {
 			if j == i || !whole.hasGPUsOf(part) || !whole.hasCardsOf(part) {
