@@ -49,8 +49,9 @@ func checkDistinct(gpu *GPU) error {
 }
 
 // unweave splits the rows of a log that does not name its GPUs. nvidia-smi
-// writes a row for each in a burst, and then sleeps.
-func unweave(rows []Sample) []GPU {
+// writes a row for each in a burst, and then sleeps. Rows that are named, as by their host,
+// are from a script that may log one figure for each name, so their bursts must be plainer.
+func unweave(rows []Sample, named bool) []GPU {
 	whole := []GPU{{Name: "0", Samples: rows}}
 	if len(rows) < 8 {
 		return whole
@@ -67,7 +68,7 @@ func unweave(rows []Sample) []GPU {
 	size := len(bursts[len(bursts)/2])
 	// Timestamps cut to the second make bursts too, but all at one instant.
 	rounded := !slices.ContainsFunc(rows, func(s Sample) bool { return s.At%time.Second != 0 })
-	if size < 2 || size > 64 || len(bursts) < 4 || 10*sizes[size]*size < 8*len(rows) || rounded {
+	if size < 2 || size > 64 || len(bursts) < 4 || 10*sizes[size]*size < 8*len(rows) || rounded || named && !restsBetween(bursts) {
 		return whole
 	}
 	gpus := make([]GPU, size)
@@ -76,5 +77,19 @@ func unweave(rows []Sample) []GPU {
 			gpus[i].Name, gpus[i].Samples = fmt.Sprint(i), append(gpus[i].Samples, burst[i])
 		}
 	}
+	if size == 2 && slices.Equal(gpus[0].Samples, gpus[1].Samples) { // each row was delivered twice
+		return whole
+	}
 	return gpus
+}
+
+// restsBetween reports whether the pauses between bursts are over 2.5 times the steps within them.
+// One GPU's readings that skip a tick now and then, or whose times are rounded, come to twice at most.
+func restsBetween(bursts [][]Sample) bool {
+	var within, between, steps time.Duration
+	for i, burst := range bursts[:len(bursts)-1] {
+		last := burst[len(burst)-1].At
+		within, steps, between = within+last-burst[0].At, steps+time.Duration(len(burst)-1), between+bursts[i+1][0].At-last
+	}
+	return between/time.Duration(len(bursts)-1) > within/max(steps, 1)*5/2
 }

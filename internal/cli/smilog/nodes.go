@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // leastRun is more readings in a row than shuffled rows leave in order.
@@ -54,7 +55,7 @@ func (r *reader) checkNodes() error {
 			return fmt.Errorf("the times of %.40q go back and overlap, so its %.40q may stand for several nodes; give each node a file", gpu.Name, heading(l.host))
 		}
 	}
-	if l.vagueHost && l.gpu != l.unique && len(nodes) > 1 && len(names) == len(r.log.GPUs) {
+	if l.vagueHost && l.gpu != l.unique && len(nodes) > 1 && !isUUID(r.ownName(&r.log.GPUs[0])) && len(names) == len(r.log.GPUs) {
 		return fmt.Errorf("no two values of %.40q share a GPU's index, so it may number the GPUs or NUMA nodes of one machine; "+
 			"name that column hostname if it tells machines apart, or else remove it", heading(l.host))
 	}
@@ -62,6 +63,7 @@ func (r *reader) checkNodes() error {
 }
 
 // coversTimeTwice reports whether readings go back, and then give other readings for most of the time that they had covered.
+// A hole that later rows fill, as when rotated files are joined out of order, was not covered.
 func coversTimeTwice(samples []Sample) bool {
 	var before []Sample
 	for from, i := 0, 1; i <= len(samples); i++ {
@@ -69,8 +71,9 @@ func coversTimeTwice(samples []Sample) bool {
 			continue
 		}
 		run, others := samples[from:i], 0
+		hole := (run[len(run)-1].At - run[0].At) / time.Duration(len(run)) * leastRun / 2
 		for _, s := range run {
-			if at, _ := slices.BinarySearchFunc(before, s, byTime); at > 0 && at < len(before) && before[at] != s {
+			if at, _ := slices.BinarySearchFunc(before, s, byTime); at > 0 && at < len(before) && before[at] != s && before[at].At-before[at-1].At < hole {
 				others++
 			}
 		}

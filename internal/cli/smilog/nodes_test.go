@@ -97,6 +97,24 @@ func TestGPUsWithNoIndexAreToldApartBesideOtherNames(t *testing.T) {
 	}
 }
 
+func TestOneGPUsUnevenReadingsAreNoBursts(t *testing.T) {
+	for name, at := range map[string]func(row int) int{ // in milliseconds
+		"a write after every tenth": func(row int) int { return 100*row + row/10*50 },
+		"rounded times":             func(row int) int { return 125 * row / 100 * 100 },
+		"every row twice":           func(row int) int { return row / 2 * 100 },
+	} {
+		for header, host := range map[string]string{"time_s,device,power_w\n": "cuda:0,", "time_s,hostname,power_w\n": "n1,"} {
+			text := header
+			for row := range 400 {
+				text += fmt.Sprintf("%.3f,%s%d\n", float64(at(row))/1000, host, 300+at(row)%700)
+			}
+			if log, err := Read(strings.NewReader(text), Options{}); err != nil || len(log.GPUs) != 1 {
+				t.Errorf("%s, under %q: it is not one GPU, and the error is %v", name, header, err)
+			}
+		}
+	}
+}
+
 func TestAColumnThatMayNotTellTheNodesApartIsRefusedByName(t *testing.T) {
 	const plain = "%.3f,%d,%d,300\n"
 	mixed := slices.Sorted(slices.Values(rowsOf(3, plain)))
@@ -108,18 +126,20 @@ func TestAColumnThatMayNotTellTheNodesApartIsRefusedByName(t *testing.T) {
 		rows    []string
 		gpus    int // or 0 for a refusal
 	}{
-		"an id for each GPU":       {"Node ID", rowsOf(1, "%.3[1]f,1%[3]d,%[3]d,300\n"), 0},
-		"the same, joined":         {"Node ID", rowsOf(3, "%.3[1]f,1%[3]d,%[3]d,300\n"), 0},
-		"an id for each node":      {"Node ID", mixed, 12},
-		"the id of one node":       {"Node ID", one, 4},
-		"one name for all":         {"hostname", rowsOf(3, "%.3[1]f,localhost,%[3]d,300\n"), 0},
-		"a log twice":              {"hostname", slices.Concat(one, one), 4},
-		"its halves out of order":  {"hostname", slices.Concat(one[400:], one[:400]), 4},
-		"the latest row first":     {"hostname", backwards, 8},
-		"mixed, by rank":           {"node_rank", mixed, 0},
-		"mixed, by instance":       {"instance", mixed, 0},
-		"joined, by server":        {"server", rowsOf(3, plain), 12},
-		"an instance for each GPU": {"instance", rowsOf(1, "%.3[1]f,1%[3]d,%[3]d,300\n"), 4},
+		"an id for each GPU":          {"Node ID", rowsOf(1, "%.3[1]f,1%[3]d,%[3]d,300\n"), 0},
+		"the same, joined":            {"Node ID", rowsOf(3, "%.3[1]f,1%[3]d,%[3]d,300\n"), 0},
+		"an id for each node":         {"Node ID", mixed, 12},
+		"the id of one node":          {"Node ID", one, 4},
+		"one name for all":            {"hostname", rowsOf(3, "%.3[1]f,localhost,%[3]d,300\n"), 0},
+		"a log twice":                 {"hostname", slices.Concat(one, one), 4},
+		"its halves out of order":     {"hostname", slices.Concat(one[400:], one[:400]), 4},
+		"a hole that is filled later": {"hostname", slices.Concat(one[:240], one[520:], one[240:520]), 4},
+		"an id beside uuids":          {"Node ID", rowsOf(2, "%.3[1]f,%[2]d,GPU-0b5e7c1a-93d4-4f60-8a21-0000000000%[2]d%[3]d,300\n"), 8},
+		"the latest row first":        {"hostname", backwards, 8},
+		"mixed, by rank":              {"node_rank", mixed, 0},
+		"mixed, by instance":          {"instance", mixed, 0},
+		"joined, by server":           {"server", rowsOf(3, plain), 12},
+		"an instance for each GPU":    {"instance", rowsOf(1, "%.3[1]f,1%[3]d,%[3]d,300\n"), 4},
 	} {
 		log, err := Read(strings.NewReader("time_s,"+c.heading+",gpu,power_w\n"+strings.Join(c.rows, "")), Options{})
 		if c.gpus == 0 && (err == nil || !strings.Contains(err.Error(), c.heading)) || c.gpus > 0 && (err != nil || len(log.GPUs) != c.gpus) {

@@ -285,9 +285,10 @@ func (r *reader) sortGPUs() error {
 	if r.namesNoGPU() {
 		var woven []GPU
 		for _, whole := range gpus {
-			split := unweave(whole.Samples)
+			named := whole.Name != "" && !r.layout.guessed
+			split := unweave(whole.Samples, named)
 			for _, gpu := range split {
-				if named := whole.Name != "" && !r.layout.guessed; named && len(split) == 1 {
+				if named && len(split) == 1 {
 					gpu = whole
 				} else if named {
 					gpu.Name = whole.Name + ":" + gpu.Name
