@@ -21,8 +21,6 @@ import (
 const (
 	// lookEvery is how often the notes are read and compared with what was declared.
 	lookEvery = 100 * time.Millisecond
-	// lately is how long work that was found is taken to be running still.
-	lately = time.Second
 	// askEvery is how often a node that still lacks a task, or whose call failed, asks again.
 	askEvery = time.Second
 	// gatherFor is how long work waits at its floor for the rest of its gang. A node that
@@ -50,8 +48,6 @@ type Adopter struct {
 	tasks []task
 	fresh bool                  // tasks have changed since the last declaration
 	gangs map[site.JobID]string // as the controllers last said
-	// lastFound is when work was last found.
-	lastFound time.Time
 	// declared is the work of the last call that was answered, and told says that no call has been made since.
 	declared []Work
 	told     bool
@@ -100,24 +96,10 @@ func (a *Adopter) markEnded() {
 		t := &a.tasks[i]
 		if gang, known := a.gangs[t.Job]; known && a.seen {
 			here := hasGang(a.work, gang)
-			t.ended = t.ended || !here || a.ousted(t, gang) && a.heard()
+			ousted := slices.ContainsFunc(a.work, func(w Work) bool { return w.Gang != gang && w.Slots&t.Slots != 0 })
+			t.ended = t.ended || !here || ousted && a.heard()
 		}
 	}
-}
-
-// ousted reports whether another gang has any of a task's accelerators.
-func (a *Adopter) ousted(t *task, gang string) bool {
-	return slices.ContainsFunc(a.work, func(w Work) bool { return w.Gang != gang && w.Slots&t.Slots != 0 })
-}
-
-// Runs reports whether a task's work has lately been seen, alone on its accelerators.
-func (a *Adopter) Runs(job site.JobID, attempt uint32) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	gang, known := a.gangs[job]
-	return known && time.Since(a.lastFound) < lately && slices.ContainsFunc(a.tasks, func(t task) bool {
-		return t.Job == job && t.Attempt == attempt && !t.ended && !a.ousted(&t, gang)
-	})
 }
 
 // heard reports whether the controllers have the node's present work.
@@ -157,7 +139,7 @@ func (a *Adopter) Follow(ctx context.Context, find func() ([]Work, error), decla
 func (a *Adopter) found(work []Work) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.work, a.seen, a.lastFound = work, true, time.Now()
+	a.work, a.seen = work, true
 	// A call's retries would adopt a job again after its end. The controllers refuse the copies already sent.
 	if a.withdraw != nil {
 		a.withdraw(work)

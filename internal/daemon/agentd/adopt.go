@@ -22,12 +22,8 @@ func (m *machine) serveAdopted(ctx context.Context, config *Config, jobs jobsCon
 	if err != nil {
 		return err
 	}
-	adopter := new(adopt.Adopter)
-	m.runs = adopter.Runs
+	adopter := m.useAdopter()
 	notes, processes := m.sightings(jobs)
-	if m.tasks = adopter; m.work != nil {
-		m.tasks = m.work.WithAdopted(adopter)
-	}
 	go func() {
 		cards := adopt.WatchCards(ctx, identity.Credential.Node, identity.Hardware.Accelerators, filepath.Join(config.DataDir, "processes.json"), processes)
 		go (&adopt.Sweeper{Notes: *notes, Busy: cards.Busy, Squeue: adopt.Squeue}).Run(ctx)
@@ -44,6 +40,16 @@ func (m *machine) serveAdopted(ctx context.Context, config *Config, jobs jobsCon
 	}()
 	go m.keepInTouch(ctx, api, identity, config.Advertise)
 	return m.serve(ctx)
+}
+
+// useAdopter gives the node's tasks to an adopter. Their time without an agent is not billed,
+// since other work may have come and gone on their accelerators and left no trace.
+func (m *machine) useAdopter() *adopt.Adopter {
+	adopter := new(adopt.Adopter)
+	if m.tasks, m.counters = adopter, nil; m.work != nil {
+		m.tasks = m.work.WithAdopted(adopter)
+	}
+	return adopter
 }
 
 // sightings returns the two ways of seeing work that splay did not start. Simulated accelerators have no processes.

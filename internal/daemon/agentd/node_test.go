@@ -13,14 +13,16 @@ import (
 	"splay/internal/power/guard"
 	"splay/internal/power/lease"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 // steadyNode is a node with one task that draws 1000 W, and a controller that answers at once.
 type steadyNode struct {
-	node *node
-	now  mono.Time
-	ask  lease.Ask // the latest
-	held bool      // the command has yet to begin
+	counters device.Counters
+	node     *node
+	now      mono.Time
+	ask      lease.Ask // the latest
+	held     bool      // the command has yet to begin
 }
 
 func (*steadyNode) Read(int) device.Reading                        { return device.Reading{Watts: 1000} }
@@ -35,13 +37,14 @@ func (s *steadyNode) Millijoules(int) int64                        { return 1000
 
 func newSteadyNode() *steadyNode {
 	s := &steadyNode{now: mono.Time(time.Hour)}
+	s.counters = s
 	s.begin(takeCounts("", 0, 1))
 	return s
 }
 
 func (s *steadyNode) begin(c *counts) {
 	config := agent.Config{Node: 1, Controllers: []site.ControllerID{1}, Hardware: site.Hardware{Accelerators: 1, Peak: 2000, Floor: 1200, Idle: 300}}
-	config.Boot, config.Meters, config.Marks, config.Counters = c.kept.Boot, c.now().Meters, c.now().Marks, s
+	config.Boot, config.Meters, config.Marks, config.Counters = c.kept.Boot, c.now().Meters, c.now().Marks, s.counters
 	config.Waiting = func(site.JobID, uint32) bool { return s.held }
 	s.node = &node{agent: agent.New(s.now, config, s), guard: s, counts: c}
 }
@@ -98,4 +101,30 @@ func TestMarksPassThroughTheDiskToTheNextAgent(t *testing.T) {
 	if kept := s.keptAfter(5 * time.Second); kept < 68_000 || kept > 70_000 {
 		t.Errorf("70 s of 1000 W were counted as %.0f J", kept)
 	}
+}
+
+// adoptedAcrossAGap returns the count of an adopted job that is seen for 5 s before and after a minute without an agent.
+func adoptedAcrossAGap(t *testing.T) (joules float64) {
+	s, path := newSteadyNode(), filepath.Join(t.TempDir(), countsFile)
+	m := &machine{counters: s}
+	m.useAdopter()
+	s.counters = m.counters
+	s.begin(takeCounts(path, 0, 1))
+	s.keptAfter(5 * time.Second)
+	s.node.counts.write(path)
+	s.now = s.now.Add(time.Minute)
+	s.begin(takeCounts(path, 1, 2))
+	return s.keptAfter(5 * time.Second)
+}
+
+// The node sees the same whether the minute was another job's, as here, or the job's own, as in the next test.
+func TestAnAdoptedJobIsNotBilledForOtherWorkThatNoAgentSaw(t *testing.T) {
+	if kept := adoptedAcrossAGap(t); kept < 8000 || kept > 10_000 {
+		t.Errorf("10 s of 1000 W were counted as %.0f J", kept)
+	}
+}
+
+func TestAnAdoptedJobIsBilledForItsTimeWithoutAnAgent(t *testing.T) {
+	kept := adoptedAcrossAGap(t)
+	openbug.Expect(t, "the counters do not say whose work it was", kept < 68_000, "70 s of 1000 W were counted as %.0f J", kept)
 }
