@@ -51,13 +51,23 @@ func (r *record) countsPath() string {
 // takeCounts returns the counts for the agent of this boot. They are those at path if the agent of the last boot left them.
 func takeCounts(path string, last, boot uint64) *counts {
 	c := &counts{changed: make(chan struct{}, 1)}
-	if data, err := bounded.ReadFile(path, bounded.Small); err != nil || json.Unmarshal(data, &c.kept) != nil || c.kept.Boot != last {
+	if !c.read(path) || c.kept.Boot != last {
 		c.kept = keptCounts{}
 	}
 	if c.kept.Boot = boot; len(c.kept.Meters) > 0 {
 		c.changed <- struct{}{}
 	}
 	return c
+}
+
+// dropMarks is for a command that is about to lift the limits of a node that has no agent. The next
+// agent would take the accelerators to have been at their floors since a task ended, and bill it for the rest.
+func dropMarks(dir string) {
+	c, path := new(counts), filepath.Join(dir, countsFile)
+	if c.read(path) && len(c.kept.Marks) > 0 {
+		c.mark(nil)
+		c.write(path)
+	}
 }
 
 // inherit takes the counts of an earlier agent in this process, which need no disk. If a rival has had the last
@@ -121,6 +131,12 @@ func (c *counts) keep(path string) (stop func()) {
 		case <-time.After(countsPatience):
 		}
 	}
+}
+
+// read is for counts that are not in use yet.
+func (c *counts) read(path string) bool {
+	data, err := bounded.ReadFile(path, bounded.Small)
+	return err == nil && json.Unmarshal(data, &c.kept) == nil
 }
 
 // write does not sync, since a power cut ends the tasks too.

@@ -128,3 +128,18 @@ func TestAnAdoptedJobIsBilledForItsTimeWithoutAnAgent(t *testing.T) {
 	kept := adoptedAcrossAGap(t)
 	openbug.Expect(t, "the counters do not say whose work it was", kept < 68_000, "70 s of 1000 W were counted as %.0f J", kept)
 }
+
+func TestLiftingTheLimitsLeavesTheTimeWithoutAnAgentUnbilled(t *testing.T) {
+	s, dir := newSteadyNode(), t.TempDir()
+	path := filepath.Join(dir, countsFile)
+	s.keptAfter(5 * time.Second)
+	s.node.counts.write(path)
+	if err := ReservePeak(t.Context(), dir, nil, nil); err != nil {
+		t.Fatal(err)
+	}
+	s.now = s.now.Add(time.Minute)
+	s.begin(takeCounts(path, 1, 2))
+	if kept := s.keptAfter(5 * time.Second); kept < 8000 || kept > 10_000 {
+		t.Errorf("the 10 s of 1000 W that agents saw were counted as %.0f J", kept)
+	}
+}

@@ -140,8 +140,11 @@ func (a *Agent) billGap(now mono.Time, t *task, until mono.Time) {
 		a.measureGap(now, t, true)
 	}
 	cards := t.meter.accelerators * (1 + a.hw.Overshoot)
-	after := cards * float64(a.hw.Floor) * max(g.measured.Sub(until), 0).Seconds()
-	most := cards * float64(a.hw.Peak) * until.Sub(g.mark.At).Seconds()
-	t.meter.joules += max(min(g.short-after, most), 0)
+	floors, peaks := cards*float64(a.hw.Floor), cards*float64(a.hw.Peak)
+	after := floors * max(g.measured.Sub(until), 0).Seconds()
+	// If the floors have plainly not held, any of the rise may have come after the end.
+	if held := g.short <= floors*g.measured.Sub(g.mark.At).Seconds()+peaks*(markEvery+lease.Term).Seconds(); held || after == 0 {
+		t.meter.joules += max(min(g.short-after, peaks*until.Sub(g.mark.At).Seconds()), 0)
+	}
 	*g = gap{}
 }

@@ -137,3 +137,24 @@ func TestATaskThatEndsLongBeforeItsAgentReturnsIsBilledInFull(t *testing.T) {
 	drawn := n.endInGap(time.Minute, 5*time.Minute, true)
 	openbug.Expect(t, "the counters do not say what was drawn before an end", n.billed() < 0.95*drawn, "%.0f J were billed of %.0f J", n.billed(), drawn)
 }
+
+// othersAboveFloors has the task end after a minute with no agent and little draw. Then
+// other work takes the accelerators to their peak for some time. It returns what the task drew.
+func (n *countingNode) othersAboveFloors(span time.Duration) (drawn float64) {
+	const spared = 400 * 60 // by each accelerator in that minute, in joules
+	n.offset += 1000 * (int64((2000-300)*span.Seconds()) - spared)
+	return n.endInGap(time.Minute, span, true) - 2*spared
+}
+
+func TestAnEndedTaskIsNotBilledForLaterWorkAboveTheFloors(t *testing.T) {
+	n := newCountingNode()
+	if drawn := n.othersAboveFloors(time.Minute); n.billed() > drawn {
+		t.Errorf("%.0f J are billed of %.0f J", n.billed(), drawn)
+	}
+}
+
+func TestAnEndedTaskIsNotBilledForBriefWorkAboveTheFloors(t *testing.T) {
+	n := newCountingNode()
+	drawn := n.othersAboveFloors(10 * time.Second)
+	openbug.Expect(t, "the counters do not say whether the floors held", n.billed() > drawn, "%.0f J were billed of %.0f J", n.billed(), drawn)
+}
