@@ -216,6 +216,7 @@ func (a *Admitter) TakeOver() {
 	a.front, a.steps = front{}, nil
 	clear(a.waits)
 	a.misfits.forget()
+	a.recallHurries()
 }
 
 // Wake makes the next Plan try again although nothing has changed but the time.

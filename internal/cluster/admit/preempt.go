@@ -72,9 +72,21 @@ func (w want) outside(closed fence) want {
 
 // A hurry is what a job had in view when it last preempted others.
 type hurry struct {
-	closed fence
+	closed fence // nil if an earlier leader preempted for it
 	pieces []state.Piece
 	by     site.Time // the latest that its victims end
+}
+
+// recallHurries finds the queued jobs whose victims an earlier leader has told to stop.
+func (a *Admitter) recallHurries() {
+	for job := range a.state.Jobs(state.Stopping) {
+		if urgent := a.state.Job(job.PreemptedFor()); urgent != nil && urgent.State == state.Queued {
+			end, _ := latestEnd(job)
+			h := a.hurried[urgent.ID]
+			h.pieces, h.by = slices.Concat(h.pieces, job.Placement), max(h.by, end.at)
+			a.hurried[urgent.ID] = h
+		}
+	}
 }
 
 // leaving returns those of the ending jobs that there is no need to preempt. They are
@@ -128,7 +140,7 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		if t.priority <= f.priority {
 			closed.add(behindSenior)
 		}
-		if !hurried || t.id == f.id {
+		if h.closed == nil || t.id == f.id {
 			h.closed = closed
 		}
 		w := r.wantOf(t.entry).outside(h.closed)

@@ -208,3 +208,25 @@ func TestAJobThatCountsOnAnothersVictimGoesBeforeALowerOneThatPreempts(t *testin
 		}
 	}
 }
+
+func TestANewLeaderKeepsTheRoomThatVictimsHaveLeft(t *testing.T) {
+	r := newRig(t, 2, 8, 1)
+	r.shape = state.Even
+	r.add(state.Spec{Accelerators: 8, Priority: -9, Preemptible: true, Grace: time.Minute}, 0)
+	r.tick()
+	r.add(state.Spec{Accelerators: 4, Priority: -8, Preemptible: true, Grace: 70 * time.Second}, 0)
+	r.add(state.Spec{Accelerators: 4, Priority: -7, Preemptible: true, Grace: 2 * time.Second}, 0)
+	r.tick()
+	r.submit("oncall", 20, 8, 0)
+	second := r.submit("oncall", 10, 8, 0)
+	r.run(10*time.Second, nil)
+
+	r.Admitter = New(r.state)
+	r.TakeOver()
+	for node := range r.state.Nodes(0) {
+		r.SetAlive(node.ID, true)
+	}
+	if r.await(second, 65*time.Second, nil); r.preemptions() != 3 {
+		t.Errorf("three jobs were preempted %d times", r.preemptions())
+	}
+}

@@ -14,6 +14,16 @@ type Preemption struct {
 	For     site.JobID
 }
 
+const preemptedFor = "preempted for job %d"
+
+// PreemptedFor returns the job that this one is stopping to make room for, or 0.
+func (j *Job) PreemptedFor() (urgent site.JobID) {
+	if j.State == Stopping && j.Preempted && len(j.Events) > 0 {
+		_, _ = fmt.Sscanf(j.Events[len(j.Events)-1].Text, preemptedFor, &urgent) // it stays 0 for any other reason
+	}
+	return urgent
+}
+
 func (s *State) preempt(at site.Time, c Preemption) {
 	job, urgent := s.Job(c.Job), s.Job(c.For)
 	if job == nil || job.State != Running || job.Attempt != c.Attempt || !job.Preemptible ||
@@ -23,7 +33,7 @@ func (s *State) preempt(at site.Time, c Preemption) {
 	next := *job
 	next.Preempted = true
 	next.Preemptions++
-	s.order(at, &next, byPreemption, Queued, fmt.Sprintf("preempted for job %d", urgent.ID))
+	s.order(at, &next, byPreemption, Queued, fmt.Sprintf(preemptedFor, urgent.ID))
 	s.settle(at, job, &next)
 }
 
