@@ -7,6 +7,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/power/allocator"
+	"splay/internal/power/level"
 	"splay/internal/power/wire"
 )
 
@@ -19,7 +20,9 @@ type hostLink struct {
 	lastRead  uint64
 	answers   map[uint64]func(allocator.Answer)
 	witnessed uint64
-	minute    []wire.Second // the latest from any leader
+	minute    []wire.Second    // the latest from any leader
+	advice    []level.Steering // the same
+	advised   site.Time        // when that came
 	counters  allocator.Counters
 	unheard   int // counters in a row by which it was deaf while Raft was in touch
 }
@@ -40,6 +43,9 @@ func (c *Controller) News(now mono.Time, news allocator.News) {
 	}
 	if news.Minute != nil {
 		c.host.minute = news.Minute
+	}
+	if news.Advice != nil {
+		c.host.advice, c.host.advised = news.Advice, c.Time(now)
 	}
 	if news.Counters != nil {
 		c.takeCounters(*news.Counters)

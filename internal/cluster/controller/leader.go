@@ -72,6 +72,7 @@ func newLeader(c *Controller) *leader {
 	}
 	c.admitter.TakeOver()
 	c.ramp.TakeOver()
+	c.ramp.Inherit(c.Time(c.now), c.host.advised, c.host.advice)
 	l.site.Inherit(c.host.minute)
 	for job := range c.state.Jobs(state.Running, state.Stopping) {
 		l.track(job, job.Joules-job.Unmetered)
@@ -322,12 +323,26 @@ func (l *leader) steer(now site.Time, preempting []state.Preemption) {
 		}
 	}
 	l.ramp.SetWaiting(waiting)
+	l.ramp.SetPlaced(l.placed())
 	book := l.state.Book()
 	feeders := l.ramp.Steering(now, len(l.state.Feeders()), book.Usable())
 	for id := range min(len(feeders), len(book.Feeders)) {
 		feeders[id].FeederCap = book.Feeders[id].Cap
 	}
 	l.host.update.Steering = &wire.Steering{Feeders: feeders, Minute: l.site.Minute()}
+}
+
+// placed returns, for each feeder, the summed peak of the accelerators that have a job.
+func (l *leader) placed() []site.Watts {
+	peaks := make([]site.Watts, len(l.state.Feeders()))
+	for job := range l.state.Jobs(state.Running, state.Stopping) {
+		for _, piece := range job.Placement {
+			if node := l.state.Node(piece.Node); node != nil && int(node.Feeder) < len(peaks) {
+				peaks[node.Feeder] += site.Watts(piece.Slots.Count()) * node.Hardware.Peak
+			}
+		}
+	}
+	return peaks
 }
 
 // waiting returns about how many accelerators ballast is to hold for the queued jobs.

@@ -244,13 +244,7 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 		h.feeders[m.Memory.Feeder].level.Remember(now, &m.Memory.Level)
 	}
 	if m.Steering != nil && from == h.role.Leader && h.peer(from).advance(m.Boot, m.Sent) {
-		if len(m.Steering.Minute) > 0 && h.replica == nil {
-			h.news.Minute = slices.Clone(m.Steering.Minute)
-		}
-		for i, steering := range m.Steering.Feeders[:min(len(m.Steering.Feeders), len(h.feeders))] {
-			f := h.feeders[i]
-			f.level.Steer(now, steering)
-		}
+		h.takeSteering(now, m.Steering)
 	}
 	h.takeFaults(now, m)
 	if h.leader != nil {
@@ -261,6 +255,20 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 	}
 	if m.Rows != nil {
 		h.takeRows(now, sender, m.Sent, m.Rows)
+	}
+}
+
+// takeSteering takes the leader's advice, and passes on what this controller would need as the next leader.
+func (h *Host) takeSteering(now mono.Time, s *wire.Steering) {
+	if len(s.Minute) > 0 && h.replica == nil {
+		h.news.Minute = slices.Clone(s.Minute)
+	}
+	if len(s.Feeders) > 0 && h.replica == nil {
+		h.news.Advice = slices.Clone(s.Feeders)
+	}
+	for i, steering := range s.Feeders[:min(len(s.Feeders), len(h.feeders))] {
+		f := h.feeders[i]
+		f.level.Steer(now, steering)
 	}
 }
 

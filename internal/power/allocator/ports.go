@@ -11,6 +11,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/lease"
+	"splay/internal/power/level"
 	"splay/internal/power/wire"
 )
 
@@ -117,6 +118,8 @@ type News struct {
 	Answers  []Answer
 	// Minute is the leader's latest, as in wire.Steering.
 	Minute []wire.Second
+	// Advice is the leader's latest for the feeders.
+	Advice []level.Steering
 }
 
 // Silence is how long a node goes unheard before it is reported silent.

@@ -45,7 +45,9 @@ type Governor struct {
 	spaced   site.Time // when the starts so far will have had their time
 	started  site.Time // when a job last did
 
-	weights []float64 // by which the feeders last shared the budget
+	weights  []float64    // by which the feeders last shared the budget
+	accounts []account    // of each feeder, from when it was last heard
+	placed   []site.Watts // as in SetPlaced
 
 	policy Policy
 	// waiting is the accelerators that the queued jobs ask for, and peak is that of the last to get a job.
@@ -112,7 +114,7 @@ func (g *Governor) Ended(_ site.Time, job site.JobID) {
 }
 
 // TakeOver forgets the telemetry of an earlier term in the lead.
-func (g *Governor) TakeOver() { g.feeders, g.weights = feeders{}, nil }
+func (g *Governor) TakeOver() { g.feeders, g.weights, g.accounts = feeders{}, nil, nil }
 
 // Observe takes an allocator's telemetry.
 func (g *Governor) Observe(t *wire.Telemetry) { g.feeders.observe(t, g.policy.Budget) }

@@ -10,16 +10,17 @@ import (
 // peakPerBallast is about the summed peak of the jobs that a watt of ballast replaces.
 const peakPerBallast = 1.5
 
-// Steering returns the advice for each of the site's feeders, or none until they have been heard from.
+// Steering returns the advice for each of the site's feeders, or none while a new leader waits to hear from them.
 func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []level.Steering {
-	seen := &g.feeders.total().Level
 	for feeder := range feeders {
 		// Until a new leader has heard from all, or has waited for long enough, the last one's advice stands.
 		if g.feeders.of(site.FeederID(feeder)).At == 0 && (g.feeders.first == 0 || g.feeders.total().At.Sub(g.feeders.first) < 2*moved) {
 			return nil
 		}
 	}
-	start, budget := g.startBudget(g.sum), float64(g.Budget())
+	standIns := g.standIns(now, feeders)
+	seen := g.withStandIns(standIns)
+	start, budget := g.startBudget(g.sum), float64(site.Watts(level.Budget(g.policy.Budget, seen.Squares)))
 	all := level.Steering{
 		Free:     free(g.sum, start) && (g.policy.Budget > 0 || float64(seen.Swings) <= 0.93*budget),
 		Limit:    g.policy.Budget,
@@ -38,12 +39,13 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 		// Jobs that a limit holds down in both phases show no swing at all.
 		Steepest: site.Watts(level.SteepestStep * max(budget, g.widestBudget()/4)),
 	}
-	parts := g.parts(feeders)
+	parts := g.parts(standIns)
+	g.keepAccounts(now)
 	steering := make([]level.Steering, feeders)
 	for feeder := range steering {
 		s, own := all, g.feeders.of(site.FeederID(feeder)).Level
 		s.Rise = site.Watts(math.Ceil(g.outage.rise(now, site.FeederID(feeder))))
-		s.Lowest, s.Highest, s.Squares = own.Lowest, own.Highest, seen.Squares-own.Squares
+		s.Lowest, s.Highest, s.Squares = own.Lowest, own.Highest, seen.Squares-own.Squares-standIns[feeder].squares
 		s.Part = parts[feeder]
 		steering[feeder] = s
 	}
@@ -52,7 +54,8 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 
 // parts shares the budget among the feeders by their running jobs. While ballast replaces jobs that have
 // ended, no feeder's weight falls: it has spent its part on that fall, and needs it to go on coming down.
-func (g *Governor) parts(feeders int) []float64 {
+func (g *Governor) parts(standIns []account) []float64 {
+	feeders := len(standIns)
 	falling, known := false, len(g.weights) == feeders
 	for feeder := range site.FeederID(feeders) {
 		falling = falling || g.feeders.of(feeder).Level.Burning == level.ForEndedJobs
@@ -60,7 +63,7 @@ func (g *Governor) parts(feeders int) []float64 {
 	weights, sum := make([]float64, feeders), 0.0
 	for feeder := range weights {
 		own := &g.feeders.of(site.FeederID(feeder)).Level
-		switch weights[feeder] = float64(own.Running); {
+		switch weights[feeder] = float64(own.Running) + standIns[feeder].weight; {
 		case falling && known:
 			weights[feeder] = max(weights[feeder], g.weights[feeder])
 		case falling: // a new leader goes by the draw
