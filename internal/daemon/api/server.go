@@ -24,6 +24,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/controller"
 	"splay/internal/daemon/dashboard"
+	"splay/internal/daemon/peer"
 )
 
 // Backend is the process that drives the controller behind the API.
@@ -45,6 +46,8 @@ type Config struct {
 	Stall func(ctx context.Context, length time.Duration) error
 	// Log gets a line for each change that an operator makes. It may be nil.
 	Log *slog.Logger
+	// Resolved finds the other controllers while their names cannot be looked up. It may be nil.
+	Resolved peer.Resolved
 }
 
 // Server is one controller's API, as an [http.Handler] to be served over TLS.
@@ -74,7 +77,11 @@ type service struct {
 // New returns a Server. It starts no goroutine.
 func New(config Config) *Server {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	s := &service{Config: config, calls: newCallMetrics(), peers: &http.Client{Transport: client.Transport(config.Identity.PeerClient())}}
+	peers := client.Transport(config.Identity.PeerClient())
+	if config.Resolved != nil {
+		peers.DialContext = config.Resolved.Behind(peers.DialContext)
+	}
+	s := &service{Config: config, calls: newCallMetrics(), peers: &http.Client{Transport: peers}}
 	rpc := connect.NewServer(s.measure, s.admit)
 	pb.RegisterSplayHandler(rpc, s)
 

@@ -48,7 +48,7 @@ func (p *process) allocate(ctx context.Context) error {
 		return err
 	}
 	p.directory = newDirectory(p.config.Peers)
-	p.peers = peer.New(ctx, "", identity.PeerClient(), p.directory.address)
+	p.peers = peer.New(ctx, "", identity.PeerClient(), p.directory.address, p.directory.host)
 	go p.directory.resolve(ctx)
 	slog.Info("allocator is up", "id", p.config.ID, "listen", p.config.Listen)
 	for seeds := p.config.Peers; ; {

@@ -110,7 +110,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	}
 	p.control, p.directory = control, newDirectory(config.Peers)
 	p.roster.Store(&datagram.Roster{})
-	p.peers = peer.New(running, config.Peers[config.ID], identity.PeerClient(), p.directory.address)
+	p.peers = peer.New(running, config.Peers[config.ID], identity.PeerClient(), p.directory.address, p.directory.host)
 	p.updates = loop.NewRelay(leases.inbox, leases.update)
 	p.news = loop.NewRelay(control.inbox, func(now mono.Time, news allocator.News) {
 		control.controller.News(now, news)
@@ -162,6 +162,7 @@ func (p *process) identify(cluster *auth.Cluster, hosts ...string) (*auth.Identi
 func (p *process) api(identity *auth.Identity, leases *leasePlane) *api.Server {
 	handler := api.New(api.Config{
 		ID: p.config.ID, Cluster: p.cluster, Identity: identity, Backend: p.control, Lock: p.outside.Lock, Stall: p.outside.Stall, Log: slog.Default(),
+		Resolved: p.directory.host,
 	})
 	counter := func(name, help string, value *atomic.Uint64) {
 		handler.Registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) }))

@@ -54,6 +54,18 @@ func (d *directory) pingAddress(id site.ControllerID) netip.AddrPort {
 	return d.pings[id]
 }
 
+// host is a [peer.Resolved].
+func (d *directory) host(address string) netip.Addr {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for id, ping := range d.pings {
+		if d.names[id] == address {
+			return ping.Addr()
+		}
+	}
+	return netip.Addr{}
+}
+
 func (d *directory) set(id site.ControllerID, address string) {
 	if address == "" || address == d.address(id, peer.Consensus) {
 		return

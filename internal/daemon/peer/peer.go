@@ -63,10 +63,11 @@ type Lookup func(site.ControllerID, Lane) string
 
 // Transport is one controller's outgoing streams.
 type Transport struct {
-	ctx     context.Context
-	address string
-	dialer  tls.Dialer
-	lookup  Lookup
+	ctx      context.Context
+	address  string
+	dialer   tls.Dialer
+	lookup   Lookup
+	resolved Resolved
 
 	mu     sync.Mutex
 	queues map[route]*queue
@@ -102,12 +103,12 @@ type route struct {
 }
 
 // New returns the transport of the controller at address. It finds the others
-// with lookup, and works until ctx ends.
-func New(ctx context.Context, address string, config *tls.Config, lookup Lookup) *Transport {
+// with lookup, or with resolved while a name cannot be looked up, and works until ctx ends.
+func New(ctx context.Context, address string, config *tls.Config, lookup Lookup, resolved Resolved) *Transport {
 	config = config.Clone()
 	config.NextProtos = []string{Protocol}
 	return &Transport{
-		ctx: ctx, address: address, lookup: lookup, queues: map[route]*queue{},
+		ctx: ctx, address: address, lookup: lookup, resolved: resolved, queues: map[route]*queue{},
 		dialer: tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: patience, Control: limitPatience}},
 	}
 }
@@ -161,7 +162,7 @@ func (t *Transport) stream(r route, first []byte, q *queue) error {
 	if address == "" {
 		return errors.New("its address is not known")
 	}
-	conn, err := t.dialer.DialContext(t.ctx, "tcp", address)
+	conn, err := t.resolved.Behind(t.dialer.DialContext)(t.ctx, "tcp", address)
 	if err != nil {
 		return err
 	}

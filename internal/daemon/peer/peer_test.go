@@ -2,6 +2,8 @@ package peer
 
 import (
 	"crypto/tls"
+	"net/netip"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -51,7 +53,9 @@ func pair(t *testing.T, box mailbox) *Transport {
 			}()
 		}
 	}()
-	return New(t.Context(), "here", identity(t, cluster, 1).PeerClient(), func(site.ControllerID, Lane) string { return listener.Addr().String() })
+	lookup := func(site.ControllerID, Lane) string { return listener.Addr().String() }
+	resolved := func(string) netip.Addr { return netip.MustParseAddr("127.0.0.1") }
+	return New(t.Context(), "here", identity(t, cluster, 1).PeerClient(), lookup, resolved)
 }
 
 func TestFramesArriveInOrderAndOnlyAtTheirController(t *testing.T) {
@@ -99,6 +103,20 @@ func TestNothingGoesToAnAddressThatHasChanged(t *testing.T) {
 	case <-asked:
 	case got := <-box:
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestAControllerWhoseNameCannotBeLookedUpIsSoughtWhereItWas(t *testing.T) {
+	box := make(mailbox, 1)
+	transport := pair(t, box)
+	// No name has an empty label, so the lookup fails and asks no server.
+	address := strings.Replace(transport.lookup(2, Telemetry), "127.0.0.1", "c2..invalid", 1)
+	transport.lookup = func(site.ControllerID, Lane) string { return address }
+	transport.Send(2, Telemetry, []byte("news"))
+	select {
+	case <-box:
+	case <-time.After(10 * time.Second):
+		t.Error("the frame never came")
 	}
 }
 
