@@ -6,10 +6,10 @@
 
 **Causes.** The leader saw an end only as a fall of the summed peak between two samples, so a start in the same sample hid it for good. The allowance was also bounded by the deepest fall of that peak, which is none for as long as the newcomers run, whatever they draw.
 
-**Fix.** Each allocator adds up what every task drew that leaves a leased node's claims, and the leader takes the growth of that count. It takes nothing from an allocator's first word, nor from a second allocator while nodes move, so no end counts twice. Where the peak has not fallen, the fall in what the jobs have drawn now counts up to that growth. On a site with no ballast, the bound is now the deeper of the falls in the summed peak and in what the jobs have drawn. A job that is replaced by one as busy therefore still excuses nothing, and nor do jobs that only draw less.
+**The attempt** is commit 0ee6b4a. Each allocator added up what every task drew that left a leased node's claims. Where the peak had not fallen, the fall in what the jobs have drawn counted up to the growth of that sum. On a site with no ballast, the bound was the deeper of the falls in the summed peak and in what the jobs have drawn. The count by itself had allowed too much under a tight cap, where the jobs that are left take up the watts at once.
 
-**Not chosen.** The count by itself allowed too much under a tight cap, where the jobs that are left take up the watts at once. With ballast, the bound stays the fall in the peak. A newcomer that draws nothing has left the queue by then, so the wider bound would excuse a fall that ballast was meant to hold.
+**Why it was undone.** Another independent tester (a model) showed on real processes that it excused a broken swing. One job was quiet for over a minute and then rose by 4.6 kW, under a budget of 1.5 kW. Meanwhile twelve jobs of one accelerator ended in turn, and each was replaced. The status allowed 5.2 kW for them. The quiet job's forgotten high had deepened the bound, and the brief falls of the turnover had added up to fill it. To excuse a broken swing is worse than a false alarm.
 
-**Cost.** A summary and each second of the leader's minute have one more field at the end. No offer, limit or ballast depends on them.
+**What a fix needs.** The bound must be of the ended jobs' own draw, less that of the jobs that took their places. No sum that the leader has tells that from a running job's change.
 
-**Tests.** `TestJobsThatEndAsOthersStartAreAllowedTheirDraw` and `TestEndsThatMadeNoFallExcuseNoSwing` in `internal/power/telemetry`, and `TestATasksEndIsCountedThoughAnotherTakesItsPlace` in `internal/power/level`. The first was the open bug's test. Its samples could not be told from those of jobs that only draw less, so it now gives the count too, and demands the exact allowance in each second.
+**Tests.** `TestJobsThatEndAsOthersStartAreAllowedTheirDraw` in `internal/power/telemetry` is expected to fail again. `TestReplacedJobsExcuseNoSwingOfAnother` beside it keeps the second tester's case.

@@ -16,4 +16,4 @@ The field is the undrawn part, and not the drawn one, so that it is 0 wherever n
 
 **Tests.** `TestTheEndOfAJobThatDrewNothingExcusesNoSwing` and `TestJobsThatEndAreAllowedTheirDraw` in `internal/power/telemetry`, `TestATasksDrawCountsForAMinute` in `internal/power/agent`, and `TestTheStatusAllowsForWhatEndedJobsDrew` in `internal/lab/sim`. The first was the open bug's test. Its samples did not say what any job drew, so it now gives the same figures as telemetry that does.
 
-Another independent tester (a model) found a false alarm that this fix brought in. A job that ends in the same sample as another starts leaves the summed peak as it was, and is allowed nothing. That was [fixed later](a-start-hid-an-end.md).
+Another independent tester (a model) found a false alarm that this fix brought in. A job that ends in the same sample as another starts leaves the summed peak as it was, and is allowed nothing. The fix stays, since to excuse a broken swing is worse. Counting each task as it leaves [was tried, and undone](a-start-hid-an-end.md). `TestJobsThatEndAsOthersStartAreAllowedTheirDraw` is expected to fail.

@@ -365,8 +365,7 @@ func (l *leader) sample() {
 	for _, page := range book.Feeders {
 		limits.Feeders = append(limits.Feeders, telemetry.FeederLimits{Cap: page.Cap, Floors: page.Floors})
 	}
-	total := l.state.Total()
-	if limits.NoBallast = l.state.Swing().NoBallast || total.WithoutBallast >= total.Accelerators; !limits.NoBallast {
+	if total := l.state.Total(); !l.state.Swing().NoBallast && total.WithoutBallast < total.Accelerators {
 		if limits.Replaced = l.ramp.Waiting(); limits.Swing > 0 {
 			limits.Replaced = state.NoCap
 		}

@@ -11,7 +11,6 @@ type Feeder struct {
 	nodes []member
 	index map[site.NodeID]int
 	held  site.Watts // by all of nodes
-	ended site.Watts // as in Summary
 
 	steering Steering
 	survey   survey
@@ -129,8 +128,6 @@ func (f *Feeder) record(now mono.Time, node site.NodeID, hw *site.Hardware, dema
 	wasLeased := m.demand.Leased > 0
 	if wasLeased && demand.Leased == 0 {
 		f.band.leave(m, now.Sub(m.joined))
-	} else if wasLeased {
-		f.ended += m.endedBy(demand.Claims)
 	}
 	claims := append(m.demand.Claims[:0], demand.Claims...)
 	m.heard, m.hw, m.demand, m.draw = now, *hw, *demand, float64(books.Draw)
@@ -151,21 +148,6 @@ func (f *Feeder) record(now mono.Time, node site.NodeID, hw *site.Hardware, dema
 		f.band.admitted += m.running - before
 	}
 	return m
-}
-
-// endedBy returns what those of the node's tasks drew that its next claims lack.
-func (m *member) endedBy(next []Claim) (drawn site.Watts) {
-	for i := range m.demand.Claims {
-		was, runs := &m.demand.Claims[i], false
-		for k := 0; k < len(next) && !runs; k++ {
-			c := &next[(i+k)%len(next)] // as a rule it has kept its place
-			runs = c.Job == was.Job && c.Accelerators > 0
-		}
-		if !runs {
-			drawn += site.Watts(was.Accelerators) * (m.hw.Peak - was.Undrawn)
-		}
-	}
-	return drawn
 }
 
 func (f *Feeder) forgetSilent(now mono.Time) {

@@ -249,16 +249,3 @@ func TestNodesThatAskWithNoLeaseBringNoStarts(t *testing.T) {
 		t.Errorf("the draw went from %v to %v in 200 ms", before, after)
 	}
 }
-
-func TestATasksEndIsCountedThoughAnotherTakesItsPlace(t *testing.T) {
-	b := newBench(t, 2000, computing())
-	b.nodes[0].claim.Undrawn = 500
-	b.run(time.Second)
-	b.nodes[0].claim.Job = 100
-	b.nodes[1].claim = Claim{Job: b.nodes[1].claim.Job}
-	b.nodes[2].claim, b.nodes[2].leased = Claim{}, -100*time.Millisecond // its agent restarts
-	b.run(time.Second)
-	if got := b.feeder.Summary(b.now).Ended; got != 15_000+20_000 {
-		t.Errorf("the tasks that ended drew %v", got)
-	}
-}

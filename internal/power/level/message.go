@@ -161,8 +161,6 @@ type Summary struct {
 	Jobs, ShownJobs float64
 	// Undrawn is the part of Running that is the claims' Undrawn.
 	Undrawn site.Watts
-	// Ended is the sum, over every task that this allocator has seen end, of its peak less its Undrawn.
-	Ended site.Watts
 }
 
 // Bound names what holds a feeder's level down.

@@ -242,7 +242,6 @@ func (f *Feeder) summarize(elapsed float64, d decision) {
 		Fixed:     site.Watts(s.fixed + s.unleased),
 		Running:   site.Watts(s.running),
 		Undrawn:   site.Watts(s.undrawn),
-		Ended:     f.ended,
 		Swings:    site.Watts(s.swings),
 		Squares:   s.squares, Spans: s.spans, StartSquares: s.startSquares(f.steering.Shown),
 		Jobs: s.jobs, ShownJobs: s.shownJobs,

@@ -38,10 +38,8 @@ type Feeder struct {
 
 // feeder is what has been heard of one feeder.
 type feeder struct {
-	words []word    // the latest from each of its allocators
-	moved site.Time // when one of them last gained or lost nodes, or planned for nodes that had all gone
-	// ended is what all the tasks drew whose ends the allocators have told of.
-	ended  site.Watts
+	words  []word    // the latest from each of its allocators
+	moved  site.Time // when one of them last gained or lost nodes, or planned for nodes that had all gone
 	lowest lowest
 	causes causes
 }
@@ -73,10 +71,6 @@ func (f *feeder) record(t *wire.Telemetry) (joules float64) {
 	main := f.main()
 	if f.lowest.add(t.At, main.plan.Level); main.from == t.From {
 		f.causes.add(t.At, &t.Level)
-	}
-	// An allocator's count means nothing without its last, and two may see one end while nodes move between them.
-	if last.plan.Running > 0 && (main.from == t.From || !f.moving()) {
-		f.ended += max(t.Level.Ended-last.plan.Ended, 0)
 	}
 	return joules
 }

@@ -31,7 +31,6 @@ type Site struct {
 	earlier       []Sample        // stand for the last leader's history
 	allowed       Allowances      // of the last sample
 	limits        Limits          // as of the last sample
-	ended         site.Watts      // the sum of the feeders', as of the last sample
 	unheardSince  site.Time       // as in Picture
 	ages          []time.Duration // a ring
 	heard         int
@@ -58,7 +57,6 @@ type Sample struct {
 	Swing, SwingBudget, SwingBound site.Watts
 
 	replaced  site.Watts     // as in Limits
-	noBallast bool           // as in Limits
 	budget    site.Watts     // at this instant
 	nodePeak  site.Watts     // as in Limits
 	capSteps  []wire.CapStep // since the sample before
@@ -144,9 +142,9 @@ func (s *Site) Expect(now site.Time, feeders []site.FeederID) {
 // is new, or if the words do not add up to the nodes that are alive, as while
 // nodes start or change allocators.
 func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample, bool) {
-	sample := Sample{Cap: limits.CapInForce, replaced: limits.Replaced, noBallast: limits.NoBallast, nodePeak: limits.NodePeak, started: s.started}
+	sample := Sample{Cap: limits.CapInForce, replaced: limits.Replaced, nodePeak: limits.NodePeak, started: s.started}
 	var latest site.Time
-	var returning, ended site.Watts
+	var returning site.Watts
 	for _, id := range feeders {
 		f := s.Feeder(id)
 		if f.Draw == 0 {
@@ -172,16 +170,13 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 	for len(s.history) > 0 && sample.At.Sub(s.history[0].At) > History {
 		s.history = s.history[1:]
 	}
-	for i := range s.feeders {
-		ended += s.feeders[i].ended
-	}
 	sample.capSteps = s.capSteps(&limits)
 	if before := s.latest(); before != nil {
-		sample.joules, sample.ended = sample.joulesSince(before), sample.load.endedSince(before.load, ended-s.ended)
+		sample.joules, sample.ended = sample.joulesSince(before), sample.load.endedSince(before.load)
 	}
 	sample.budget = site.Watts(level.Budget(limits.Swing, sample.load.squares))
 	sample.stress = stressAfter(s.history, &sample)
-	s.history, s.started, s.limits, s.ended = append(s.history, sample), false, limits, ended
+	s.history, s.started, s.limits = append(s.history, sample), false, limits
 	last := &s.history[len(s.history)-1]
 	last.Swing, last.SwingBudget, s.allowed = swing(s.window(), limits.Swing)
 	last.SwingBound = last.SwingBudget + s.allowed.Ended + s.allowed.Cap + s.allowed.Unseen

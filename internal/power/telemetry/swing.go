@@ -29,8 +29,6 @@ type Limits struct {
 	Feeders []FeederLimits
 	// Replaced is how much of the peak of jobs that end is to be replaced by ballast.
 	Replaced site.Watts
-	// NoBallast says that the site can burn none.
-	NoBallast bool
 	// NodePeak is the most that any one node can draw.
 	NodePeak site.Watts
 }
@@ -41,7 +39,6 @@ type FeederLimits struct{ Cap, Floors site.Watts }
 // Allowances are what the swing's bound adds to its budget.
 type Allowances struct {
 	// Ended is what the jobs that ended drew over idle, up to the deepest fall in the jobs' summed peak that ballast was not to replace.
-	// With no ballast, a job that starts takes their place only as far as it draws.
 	Ended site.Watts
 	// Cap is the sum of the ranges over which caps have moved where they hold jobs down.
 	Cap site.Watts
@@ -61,17 +58,12 @@ func (a load) plus(b load) load {
 	return load{a.peak + b.peak, a.undrawn + b.undrawn, a.squares + b.squares, a.spans + b.spans, a.startSquares + b.startSquares}
 }
 
-// drawn returns the sum of the most that each job has drawn over idle in the last minute.
-func (a load) drawn() site.Watts { return a.peak - a.undrawn }
-
-// endedSince returns the draw of the jobs that have ended, less what others have taken up. Where the peak has not
-// fallen, jobs may only be drawing less, or others may have started, so it is no more than the allocators counted.
-func (a load) endedSince(before load, counted site.Watts) site.Watts {
-	fall := max(before.drawn()-a.drawn(), 0)
+// endedSince returns the draw of the jobs that have ended. Jobs that only draw less leave the peak as it was, and do not count.
+func (a load) endedSince(before load) site.Watts {
 	if a.peak >= before.peak {
-		return min(fall, counted)
+		return 0
 	}
-	return fall
+	return max((before.peak-before.undrawn)-(a.peak-a.undrawn), 0)
 }
 
 // swing returns the swing in the window that ends with the last sample, its budget, and the allowances.
@@ -80,8 +72,8 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 	last := history[len(history)-1]
 	// Nodes that come and go are no swing, so samples are grouped by how many they cover.
 	type extremes struct {
-		nodes                            int
-		low, high, leastPeak, leastDrawn site.Watts
+		nodes                int
+		low, high, leastPeak site.Watts
 	}
 	var groups []extremes
 	var squares, startSquares, noise float64
@@ -107,11 +99,11 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 		}
 		at := slices.IndexFunc(groups, func(e extremes) bool { return alike(s.Nodes, e.nodes) })
 		if at < 0 {
-			at, groups = len(groups), append(groups, extremes{s.Nodes, s.Draw, s.Draw, s.load.peak + s.replaced, s.load.drawn()})
+			at, groups = len(groups), append(groups, extremes{s.Nodes, s.Draw, s.Draw, s.load.peak + s.replaced})
 		}
 		e := &groups[at]
 		e.low, e.high, e.leastPeak = min(e.low, s.Draw), max(e.high, s.Draw), min(e.leastPeak, s.load.peak+s.replaced)
-		e.leastDrawn, high, started = min(e.leastDrawn, s.load.drawn()), max(high, s.Draw), started || s.started
+		high, started = max(high, s.Draw), started || s.started
 		squares, startSquares = max(squares, s.load.squares), max(startSquares, s.load.startSquares)
 		noise = max(noise, noiseShare*noiseShare*s.load.spans)
 		widest = max(widest, s.budget)
@@ -126,9 +118,6 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 				lost, gained = last.peakOf(s.Nodes-g.nodes), last.peakOf(g.nodes-s.Nodes)
 			}
 			swing, fall = max(swing, s.Draw-lost-g.low, g.high-gained-s.Draw), max(fall, s.load.peak-lost-g.leastPeak)
-			if s.noBallast && s.load.undrawn > 0 {
-				fall = max(fall, s.load.drawn()-lost-g.leastDrawn)
-			}
 		}
 		if s.load.undrawn > 0 { // or else nothing is known of the jobs but their peak
 			fall = min(fall, ended)
@@ -177,7 +166,7 @@ func (s *Site) Minute() (minute []wire.Second) {
 		m.Replaced, m.CapsMoved, m.Ended = sample.replaced, m.CapsMoved+moves[i].moved, m.Ended+sample.ended
 		m.Squares, m.Spans, m.StartSquares = sample.load.squares, sample.load.spans, sample.load.startSquares
 		m.Started, m.Returning = m.Started || sample.started, m.Returning || sample.Returning
-		m.NoBallast, m.CapSteps = sample.noBallast, append(m.CapSteps, moves[i].steps...)
+		m.CapSteps = append(m.CapSteps, moves[i].steps...)
 		m.Budget = max(m.Budget, sample.budget)
 		m.Steepest, m.Over, m.Debt = max(m.Steepest, sample.stress.steepest), max(m.Over, sample.stress.over), max(m.Debt, sample.stress.debt)
 	}
@@ -193,7 +182,7 @@ func (s *Site) Inherit(minute []wire.Second) {
 	for _, m := range minute {
 		low := Sample{
 			At: m.At, Nodes: m.Nodes, Draw: m.Low, Returning: m.Returning,
-			load: load{m.Peak, m.Undrawn, m.Squares, m.Spans, m.StartSquares}, replaced: m.Replaced, noBallast: m.NoBallast,
+			load: load{m.Peak, m.Undrawn, m.Squares, m.Spans, m.StartSquares}, replaced: m.Replaced,
 			budget: m.Budget, started: m.Started, joules: float64(m.Joules), stress: stress{m.Steepest, m.Over, m.Debt},
 		}
 		high := low

@@ -45,8 +45,6 @@ type Second struct {
 	Joules int64
 	// Undrawn is the part of Peak that is as in level.Summary, and Ended is what the jobs that ended had drawn.
 	Undrawn, Ended site.Watts
-	// NoBallast says that the site could burn none.
-	NoBallast bool
 	// Steepest is the greatest change of the draw within any second that ended in this one.
 	Steepest site.Watts
 	// Over is the most that was drawn over the cap, and Debt the most that Joules was, both as parts of the cap.
