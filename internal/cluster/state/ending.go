@@ -87,7 +87,7 @@ func (s *State) takeReport(at site.Time, job *Job, node *Node, status wire.TaskS
 		s.report(at, job, node, byUnfitNode, 0, fmt.Sprintf("node %s could not start its task", node.Name))
 	case how == wire.TaskOverran && ending.Ordered != byLimit:
 		s.report(at, job, node, byLimit, status.ExitCode, job.overdue())
-	case how == wire.TaskUnstarted && (ending.Ordered == byLimit || at.Sub(job.Started) >= startPatience):
+	case how == wire.TaskUnstarted && (ending.Ordered == byLimit || node.endOf(at, job, status).Sub(job.Started) >= startPatience):
 		s.reportLoss(at, job, node, status, fmt.Sprintf("node %s never started its task", node.Name))
 	case how == wire.TaskStopped && job.State == Running:
 		s.report(at, job, node, byNodeStop, 0, fmt.Sprintf("node %s stopped its task", node.Name))

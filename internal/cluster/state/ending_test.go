@@ -84,6 +84,17 @@ func TestAGangThatFailsBeforeAllOfItHasStartedIsNotRunAgain(t *testing.T) {
 	r.want(1, Failed, "code 127")
 }
 
+func TestAnUnstartedTaskIsALossByWhenItWasStoppedAndNotByWhenThatIsHeard(t *testing.T) {
+	for ago, want := range map[time.Duration]JobState{5 * time.Second: Failed, time.Second: Queued} {
+		r := newRig(t, 2)
+		r.start(r.add(Spec{Accelerators: 16}), 1, 2)
+		r.end(1, 1, wire.TaskFailed, 3)
+		r.now = r.now.Add(5 * time.Second)
+		r.ok(Command{Ends: []End{{Node: 2, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskUnstarted, Ago: ago}}}})
+		r.want(1, want, "")
+	}
+}
+
 func TestAnEarlyFailureStandsThoughAPeerHangsUntilTheLimit(t *testing.T) {
 	r := newRig(t, 2)
 	r.start(r.add(Spec{Accelerators: 16, TimeLimit: time.Hour, Retries: 1}), 1, 2)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"splay/internal/base/wait"
+	"splay/internal/daemon/clock"
 )
 
 // A gang's other ranks begin without a node that is held up, so a short time limit or their failure stops the task
@@ -16,6 +17,7 @@ import (
 // wait, it calls check, which fails if the fault is the node's.
 func (t *task) cutShort(ctx context.Context, err error, check func(context.Context) error) error {
 	if errors.Is(err, context.Canceled) {
+		t.cutAt = clock.Now()
 		patient, cancel := context.WithTimeout(ctx, min(stopPatience, t.runner.config.patience))
 		defer cancel()
 		err = check(patient)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
@@ -47,6 +48,26 @@ func TestAStoppedTaskIsUnfitOnlyIfItsNodeStillCannotReachTheAPI(t *testing.T) {
 			r.stopOnceAsked(&asked)
 			r.expectEnd(test.want, 0)
 		})
+	}
+}
+
+func TestTheWaitForALastAnswerDoesNotMakeAStoppedTaskEndLater(t *testing.T) {
+	const blip = 200 * time.Millisecond
+	var asked atomic.Bool
+	r := newRig(t, Spec{}, func(c *Config) {
+		c.Fetch = func(ctx context.Context, _ site.JobID, _ uint32, claim uint64) (Spec, error) {
+			if asked.Store(true); claim == 0 {
+				time.Sleep(blip)
+				return shell("true"), nil
+			}
+			<-ctx.Done()
+			return Spec{}, ctx.Err()
+		}
+	})
+	r.stopOnceAsked(&asked)
+	r.expectEnd(wire.TaskUnstarted, 0)
+	if ago := r.Ended(nil)[0].Ago; ago < blip {
+		t.Errorf("it is said to have ended %v ago, and was stopped over %v ago", ago, blip)
 	}
 }
 

@@ -54,7 +54,8 @@ type result struct {
 	ExitCode int32          `json:"exit_code"`
 	// LogEnd is the offset at which the log would end if the disk had taken all of it.
 	LogEnd int64 `json:"log_end,omitempty"`
-	// At is when the task had no process left, on the clock of the boot that Boot names. Only a supervisor sets them.
+	// At is when the task had no process left, on the clock of the boot that Boot names. A supervisor sets
+	// them, and so does an agent for a task that was stopped while it waited for its command or account.
 	At   mono.Time `json:"at,omitempty"`
 	Boot string    `json:"boot,omitempty"`
 	// Ran is how long the task had run when this was written, which needs no clock to outlast a boot.

@@ -48,6 +48,7 @@ type task struct {
 	phase   atomic.Int32 // of its start: see [task.timeDisk]
 	gangEnd atomic.Int64 // a mono.Time: when the gang's limit ends, by the controllers' latest answer
 	toldEnd mono.Time    // what the supervisor was last told of that
+	cutAt   mono.Time    // when a stop interrupted its readying, if one did
 
 	// The runner's lock guards these.
 	listed     bool
@@ -134,7 +135,10 @@ func (t *task) startOnce(ctx context.Context) (ended result, started bool) {
 		err = errStalled
 	}
 	if errors.Is(err, errUnwanted) {
-		return t.finish(result{State: wire.TaskUnstarted}, ""), false
+		if ended.State = wire.TaskUnstarted; t.cutAt != 0 { // A late end would count as a loss.
+			ended.At, ended.Boot = t.cutAt, bootID()
+		}
+		return t.finish(ended, ""), false
 	}
 	if _, unfit := errors.AsType[unfitError](err); unfit {
 		return t.finish(result{State: wire.TaskUnfit}, "this node cannot start a task: "+err.Error()), false
