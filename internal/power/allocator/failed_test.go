@@ -269,3 +269,18 @@ func TestACutWaitsUntilAcceleratorsAreSeenToObeyIt(t *testing.T) {
 	openbug.Expect(t, "a cut is said to be in force before an accelerator is seen to ignore it", w.book.Kept() == w.book.Cap,
 		"%v is in force, and the site may draw %v", w.book.Kept(), w.book.Floors()+m.most)
 }
+
+func TestALostRollDoesNotCountFailedAcceleratorsTwice(t *testing.T) {
+	w, m := withFailedNode(t, plain())
+	w.run(time.Second)
+	w.check = func() {
+		if failed := w.book.Feeders[m.feeder].Failed; failed != m.most {
+			w.fail("%v are noted for %v that are stuck", failed, m.most)
+		}
+	}
+	for range 5 {
+		leader := w.hosts[w.leader].host.leader
+		leader.roll[m.id].heard -= lease.HeardWithin
+		w.run(time.Second + w.upTo(time.Second))
+	}
+}

@@ -69,6 +69,7 @@ func (h *Host) lead(now mono.Time) {
 		if load.Reached, load.Stuck = primary.Total.Nodes, primary.Stuck; primary.Epoch == page.Epoch {
 			load.Frozen = primary.Frozen
 		}
+		load.Failed = primary.Stuck
 		l.loads = append(l.loads, load)
 	}
 	for id, failed := range h.failed {
@@ -79,6 +80,11 @@ func (h *Host) lead(now mono.Time) {
 	for id, fault := range h.faults {
 		if n := h.nodes[id]; !l.hears(id) {
 			l.loads[n.feeder.id].Unheard += fault.watts(n)
+		}
+	}
+	for i, f := range h.feeders {
+		if load := &l.loads[i]; load.Unheard > 0 && !l.lacksRoll(f, load) {
+			load.Failed += load.Unheard
 		}
 	}
 	h.news.Changes = append(h.news.Changes, l.steward.Plan(now, l.loads, &l.health)...)
@@ -130,6 +136,18 @@ func (h *Host) callRoll() {
 // hears reports whether a node was in the latest rolls.
 func (l *leader) hears(id site.NodeID) bool {
 	return int(id) < len(l.roll) && l.roll[id].alive && l.ran-l.roll[id].heard <= lease.HeardWithin
+}
+
+// lacksRoll reports whether a feeder's primary serves more nodes than are heard of, as when a roll
+// has been lost. A node may then be both in the primary's figures and among the unheard.
+func (l *leader) lacksRoll(f *feeder, load *lease.Load) bool {
+	heard := 0
+	for _, n := range f.nodes {
+		if l.hears(n.ID) {
+			heard++
+		}
+	}
+	return heard < load.Reached
 }
 
 // presence returns a node's entry. Silence counts from when it is first looked for.

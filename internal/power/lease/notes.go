@@ -35,7 +35,7 @@ func (s *Steward) noteFailed(now mono.Time, book *Book, loads []Load) (changes [
 	s.notes = append(s.notes, make([]notes, max(len(book.Feeders)-len(s.notes), 0))...)
 	for i := range book.Feeders {
 		page, load, n := &book.Feeders[i], &loads[i], &s.notes[i]
-		failed := n.failed(now, page.Failed, load.Stuck+load.Unheard, book.cutWaits(page))
+		failed := n.failed(now, page.Failed, load.Failed, book.cutWaits(page))
 		if within(now, n.proposed, repropose) {
 			continue
 		}

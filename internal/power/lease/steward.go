@@ -52,6 +52,8 @@ type Load struct {
 	// Unheard is what the failed accelerators of its silent nodes may cost. No lease charges for
 	// that, so it is left out of every share, as a floor is.
 	Unheard site.Watts
+	// Failed is what the failed accelerators of all its nodes may cost, each counted once. It only holds back a lower cap.
+	Failed site.Watts
 	// Reached is how many nodes the primary is serving.
 	Reached int
 }
