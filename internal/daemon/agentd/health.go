@@ -139,6 +139,15 @@ func (h *health) complete(now mono.Time, request *wire.Request, overdrawing site
 	return request
 }
 
+// withDeaf returns a completed request, or a copy that also says what the cards may cost that are out of service for overdrawing.
+func (h *health) withDeaf(request *wire.Request, unbound func(site.Slots) site.Watts) *wire.Request {
+	if watts := unbound(site.Slots(h.deaf.Load()) & h.out() &^ h.guard.Bad); watts > 0 {
+		request = new(*request)
+		request.Failed = watts + h.guard.Stuck
+	}
+	return request
+}
+
 // note records that some cards have a fault now, and logs it for those to which it is new.
 func (h *health) note(now mono.Time, cards site.Slots, message string) {
 	for i := range cards.All {

@@ -113,3 +113,18 @@ func TestACardCountsAsFailedFromItsFirstFault(t *testing.T) {
 	h.complete(1, &wire.Request{BadLimits: 0b01}, 0)
 	openbug.Expect(t, "a card counts as sound for a second after it fails", h.outOfService() == nil, "it is still in service")
 }
+
+func TestACardIsReportedAsDeafForAsLongAsItIsOutOfService(t *testing.T) {
+	var h health
+	now, request := mono.Time(1), &wire.Request{}
+	after := func(d time.Duration, overdrawing site.Slots) (watts site.Watts) {
+		for end := now.Add(d); now < end; now = now.Add(100 * time.Millisecond) {
+			watts = h.withDeaf(h.complete(now, request, overdrawing), func(s site.Slots) site.Watts { return 500 * site.Watts(s.Count()) }).Failed
+		}
+		return watts
+	}
+	got := []site.Watts{after(outAfter/2, 0b11), after(2*deafAfter, 0b11), after(deafFor/2, 0), after(deafFor, 0)}
+	if want := []site.Watts{0, 1000, 1000, 0}; !slices.Equal(got, want) {
+		t.Errorf("the node reports %v, want %v", got, want)
+	}
+}

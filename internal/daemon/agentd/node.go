@@ -171,7 +171,8 @@ func (n *node) Send(to site.ControllerID, request *wire.Request) {
 	n.stamp.Seq++
 	header := datagram.Header{Kind: datagram.Request, From: uint32(n.config.Node), To: uint32(to), Stamp: n.stamp}
 	now := n.clock.Now()
-	body := datagram.RequestBody{Request: n.health.complete(now, request, n.agent.Overdrawing()), Roster: n.edition}
+	completed := n.health.complete(now, request, n.agent.Overdrawing())
+	body := datagram.RequestBody{Request: n.health.withDeaf(completed, n.agent.Unbound), Roster: n.edition}
 	if request.Lease.Echo == 0 {
 		body.Version = release
 	}

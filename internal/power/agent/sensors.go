@@ -104,3 +104,6 @@ func (a *Agent) read(now mono.Time, t *task) {
 		t.limits, t.computing = t.limits+t.busy*float64(t.limit)*elapsed, t.computing+t.busy*elapsed
 	}
 }
+
+// Unbound is as [sense.Node.Unbound].
+func (a *Agent) Unbound(slots site.Slots) site.Watts { return a.sensors.cards.Unbound(slots) }

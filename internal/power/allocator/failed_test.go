@@ -284,3 +284,19 @@ func TestALostRollDoesNotCountFailedAcceleratorsTwice(t *testing.T) {
 		w.run(time.Second + w.upTo(time.Second))
 	}
 }
+
+// The node's accelerators draw nothing over their limits just now, and no share is kept for them.
+func TestACutWaitsForRoomForWhatDeafAcceleratorsMayDraw(t *testing.T) {
+	w := calm(t, plain())
+	m := w.fleet[1]
+	m.deaf = m.most
+	w.run(time.Second)
+	w.must(w.book.SetCap(w.book.Floors()+m.deaf-1, site.Surge{}))
+	w.forbidCut()
+	w.run(10 * time.Second)
+	w.replaceLeader()
+	w.run(10 * time.Second)
+	w.check = nil
+	w.must(w.book.SetCap(w.book.Floors()+m.deaf, site.Surge{}))
+	w.until(5*time.Second, "a cut with room for them is in force", w.capsInForce)
+}

@@ -69,7 +69,7 @@ func (h *Host) lead(now mono.Time) {
 		if load.Reached, load.Stuck = primary.Total.Nodes, primary.Stuck; primary.Epoch == page.Epoch {
 			load.Frozen = primary.Frozen
 		}
-		load.Failed = primary.Stuck
+		load.Failed = max(primary.Failed, primary.Stuck)
 		l.loads = append(l.loads, load)
 	}
 	for id, failed := range h.failed {

@@ -28,6 +28,7 @@ type member struct {
 
 	most, want site.Watts
 	failed     site.Slots // its bad accelerators, which are stuck at its most
+	deaf       site.Watts // what it says that those which ignore their limits may cost
 	steady     bool       // it always wants its most
 	actuation  time.Duration
 	charged    site.Watts
@@ -118,7 +119,7 @@ func (m *member) step() {
 			w.fail("node %d keeps asking: %+v after %+v", m.id, ask, m.ask)
 		}
 		m.ask = ask
-		request := &wire.Request{Node: m.id, Lease: ask, Demand: level.Demand{Falling: m.want, Excess: m.most, Leased: w.now - m.since}, Tasks: m.tasks, Made: m.made, Assigned: m.assigned, BadLimits: m.failed}
+		request := &wire.Request{Node: m.id, Lease: ask, Demand: level.Demand{Falling: m.want, Excess: m.most, Leased: w.now - m.since}, Tasks: m.tasks, Made: m.made, Assigned: m.assigned, BadLimits: m.failed, Failed: m.deaf}
 		for _, id := range controllers {
 			m.send(w.hosts[id], request)
 		}

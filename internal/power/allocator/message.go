@@ -82,8 +82,8 @@ type Load struct {
 	Total  FeederTotal
 	// Frozen and Want are the primary's. Want is negative until it has settled.
 	Frozen, Want site.Watts
-	// Stuck is as in [lease.Load], for the nodes that this Host serves.
-	Stuck site.Watts
+	// Stuck and Failed are as in [lease.Load], for the nodes that this Host serves. An earlier release sends no Failed.
+	Stuck, Failed site.Watts
 }
 
 // Heard marks the nodes lately served: bit i of the whole stands for node First + i.

@@ -84,6 +84,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 			total.Granted += n.floor + n.session.Held()
 			total.Draw += n.draw
 			load.Stuck += n.stuck
+			load.Failed += n.failed
 			total.Age = max(total.Age, now.Sub(n.heard))
 			accounted += n.session.Held()
 		}

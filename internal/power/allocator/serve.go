@@ -49,6 +49,7 @@ type node struct {
 	badSensors site.Slots
 	badLimits  site.Slots
 	stuck      site.Watts // its excess, if it has bad accelerators
+	failed     site.Watts // that, or what they may cost if it is more
 
 	// The last of those words that can be dated, which a session's first cannot.
 	spoke mono.Time
@@ -170,6 +171,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		if n.stuck = 0; n.badLimits != 0 {
 			n.stuck = min(h.demand.Excess, n.span)
 		}
+		n.failed = max(n.stuck, min(request.Failed, n.span))
 		h.give(now, n, &h.demand, reply)
 		reply.Lease.Session, reply.Lease.Given = ask.Session, n.session.Given()
 		reply.Lease.Again = n.spoke < n.wanted && now.Sub(n.wanted) < ReadTimeout

@@ -67,6 +67,7 @@ type record struct {
 	// The latest lasted from began to offended, and goes on if offending is set.
 	began, offended mono.Time
 	offending       bool
+	most            float64 // the highest of their readings
 	// excused is until when no reading is an offence.
 	excused mono.Time
 }
@@ -113,7 +114,7 @@ func (o *obedience) judge(now mono.Time, watts float64, hw *site.Hardware) {
 	// A sound card passes its limit for a moment when its work resumes.
 	offending := (charged || o.over == 1 && !o.rested) && now >= o.excused
 	if offending {
-		o.offend(now)
+		o.offend(now, watts)
 	}
 	o.offending, o.rested = offending, watts < restPart*float64(o.limit)
 	// While it is unclear which limit the reading shows, a charge stands as far as either bears it out.
@@ -125,16 +126,16 @@ func (o *obedience) judge(now mono.Time, watts float64, hw *site.Hardware) {
 	o.excess = excess
 }
 
-func (o *obedience) offend(now mono.Time) {
+func (o *obedience) offend(now mono.Time, watts float64) {
 	if now.Sub(o.offended) > blameFor {
-		o.offences, o.offendedFor = 0, 0
+		o.offences, o.offendedFor, o.most = 0, 0, 0
 	}
 	if !o.offending {
 		o.offences, o.began = o.offences+1, now
 	} else {
 		o.offendedFor += now.Sub(o.offended)
 	}
-	o.offended = now
+	o.offended, o.most = now, max(o.most, watts)
 }
 
 func (o *obedience) disobedient(now mono.Time) bool {

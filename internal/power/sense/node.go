@@ -61,6 +61,16 @@ func (n *Node) Excuse(now mono.Time, slots site.Slots) {
 	}
 }
 
+// Unbound returns what some cards may cost above their floors whatever their limits: the
+// most that each has drawn while it was over its limit. A card that has no task costs nothing.
+func (n *Node) Unbound(slots site.Slots) (watts site.Watts) {
+	for slot := range slots.All {
+		most := min(site.Watts(n.cards[slot].most), n.hw.Cost(n.hw.Peak))
+		watts += max(most-n.hw.Cost(n.hw.Floor), 0)
+	}
+	return watts
+}
+
 // grace is for how long a reading may still show a limit that was replaced.
 func (n *Node) grace() time.Duration {
 	return n.hw.Actuation + n.hw.SensorLag + n.hw.SensorAverage + n.Refresh() + lateReading

@@ -28,6 +28,7 @@ const rough = `"overshoot": 0.02, "sensor_lag_ms": 50, "sensor_hold_ms": 100, "f
 // node is one node of a gang, which reads its cards and weights their limits.
 type node struct {
 	*plant.Node
+	hw      *site.Hardware
 	learned *sense.Node
 	task    sense.Task
 	limits  sense.Limits
@@ -72,7 +73,7 @@ func newRig(t *testing.T, seed, nodes int, actual string) *rig {
 	r := &rig{t: t, limit: 520, gap: 100 * time.Millisecond}
 	r.plant = plant.New(plant.Config{Scenario: s, Lookup: func(site.JobID) *scenario.Job { return job }, Flow: func(*plant.Flow) {}})
 	for i := range nodes {
-		n := &node{Node: r.plant.Node(i), learned: sense.NewNode(&hw), limits: sense.Limits{Job: hw.Floor, Cards: make([]site.Watts, cards), Quiet: 190}}
+		n := &node{Node: r.plant.Node(i), hw: &hw, learned: sense.NewNode(&hw), limits: sense.Limits{Job: hw.Floor, Cards: make([]site.Watts, cards), Quiet: 190}}
 		n.Run([]wire.Task{{Job: 1, Attempt: 1, Slots: all, Rank: uint32(i), Nodes: uint32(nodes)}})
 		r.gang = append(r.gang, n)
 	}

@@ -264,3 +264,23 @@ func TestOnlyACardThatKeepsPassingItsOwnLimitIsOverdrawing(t *testing.T) {
 		}
 	}
 }
+
+func TestACardThatIgnoresItsLimitCostsWhatItHasDrawnUntilItsTaskEnds(t *testing.T) {
+	r := newRig(t, 1, 1, "")
+	n, random, watts := r.gang[0], rand.New(rand.NewPCG(1, 1)), 300.0
+	r.limit = 300
+	n.distort = func(_ int, reading device.Reading) device.Reading {
+		reading.Watts = watts + random.Float64()
+		return reading
+	}
+	cost := func() float64 { return float64(n.learned.Unbound(1)) }
+	r.run(3)
+	near(t, "the cost of a sound card", cost(), 0, 0)
+	watts = 450
+	r.run(6)
+	watts = 150
+	r.run(90)
+	near(t, "the cost of a deaf card at rest", cost(), 450-float64(n.hw.Cost(n.hw.Floor)), 1)
+	n.learned.Release(0)
+	near(t, "its cost with no task", cost(), 0, 0)
+}

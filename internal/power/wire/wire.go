@@ -43,6 +43,8 @@ type Request struct {
 	Meters []Meter
 	// Made comes with Tasks, and is a site time no earlier than the one from which their ages count. It is 0 if none is known.
 	Made site.Time
+	// Failed is what the bad accelerators may cost whatever the node is leased. It is 0 unless some are known to ignore their limits.
+	Failed site.Watts
 }
 
 // Reply answers one Request.
