@@ -300,3 +300,24 @@ func TestACutWaitsForRoomForWhatDeafAcceleratorsMayDraw(t *testing.T) {
 	w.must(w.book.SetCap(w.book.Floors()+m.deaf, site.Surge{}))
 	w.until(5*time.Second, "a cut with room for them is in force", w.capsInForce)
 }
+
+func TestNobodyGetsTheWattsOfFailedAcceleratorsWhoseNodeGetsNoAnswers(t *testing.T) {
+	for seed := range uint64(24) {
+		s := plain()
+		s.seed, s.feeders = seed, 1+int(seed%2)
+		w, m := withFailedNode(t, s)
+		w.run(5*time.Second + w.upTo(time.Second))
+		room := s.cap - w.book.Floors()
+		for _, p := range w.hosts[1:] {
+			w.cutFor([2]int{int(p.id), m.address()}, 20*time.Second)
+		}
+		w.check = func() {
+			if others := w.held() - m.holds(); others > room-m.most {
+				w.fail("the others hold %v of %v, and the node may draw %v", others, room, m.most)
+			}
+		}
+		w.run(20 * time.Second)
+		w.check = nil
+		w.settle()
+	}
+}

@@ -124,10 +124,12 @@ func (h *Host) sendRoll(now mono.Time) {
 	for first := 0; first < len(h.nodes); first += span {
 		var bits []uint64
 		for i, n := range h.nodes[first:min(first+span, len(h.nodes))] {
-			if n != nil && n.heard != 0 && now.Sub(n.heard) <= roundsPerRoll*lease.PingEvery {
+			if n == nil || !inRoll(now, n.heard) {
+				continue
+			}
+			if h.noteFault(n); inRoll(now, n.present) {
 				bits = append(bits, make([]uint64, i/64+1-len(bits))...)
 				bits[i/64] |= 1 << (i % 64)
-				h.noteFault(n)
 			}
 		}
 		if bits != nil {
@@ -138,6 +140,9 @@ func (h *Host) sendRoll(now mono.Time) {
 	}
 	h.sendFaults(now)
 }
+
+// inRoll reports whether an instant is recent enough for a roll that is sent now.
+func inRoll(now, at mono.Time) bool { return at != 0 && now.Sub(at) <= roundsPerRoll*lease.PingEvery }
 
 func (f *feeder) takeLoad(now mono.Time, from lease.Incarnation, sent mono.Time, load Load) {
 	i := slices.IndexFunc(f.loads, func(l heardLoad) bool { return l.from.ID == from.ID })

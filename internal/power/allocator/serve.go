@@ -51,6 +51,9 @@ type node struct {
 	stuck      site.Watts // its excess, if it has bad accelerators
 	failed     site.Watts // that, or what they may cost if it is more
 
+	// present is when the rolls may last count it as heard: see [Host.listen].
+	present mono.Time
+
 	// The last of those words that can be dated, which a session's first cannot.
 	spoke mono.Time
 	said  site.Watts
@@ -201,8 +204,15 @@ func (h *Host) give(now mono.Time, n *node, demand *level.Demand, reply *wire.Re
 
 // listen keeps what a request says beside the lease.
 func (h *Host) listen(now mono.Time, n *node, request *wire.Request) {
-	h.newcomer = h.newcomer || n.heard == 0 || now.Sub(n.heard) > Silence/2
-	ask := &request.Lease
+	ask, present := &request.Lease, now
+	if request.BadLimits != 0 {
+		// No lease charges for the bad accelerators of a node that gets no answers, so it must count as silent.
+		present = min(max(ask.Echo, 0), now)
+	}
+	if inRoll(now, present) {
+		h.newcomer = h.newcomer || n.present == 0 || now.Sub(n.present) > Silence/2
+		n.present = max(n.present, present)
+	}
 	n.heard, n.epoch = now, ask.Epoch
 	if ask.Echo != 0 {
 		n.spoke, n.said = min(ask.Earliest(), now), ask.Held
