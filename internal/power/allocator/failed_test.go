@@ -321,3 +321,28 @@ func TestNobodyGetsTheWattsOfFailedAcceleratorsWhoseNodeGetsNoAnswers(t *testing
 		w.settle()
 	}
 }
+
+func TestACutWaitsForTheWattsOfASilentNodeThatIsHeardForAnInstant(t *testing.T) {
+	for run := range uint64(24 * 6) {
+		seed, blink := run%24, 1+run/24 // in requests
+		s := plain()
+		s.seed = seed
+		w, m := withNewFault(t, s)
+		w.isolate(m.address(), true)
+		w.run(5*time.Second + w.upTo(time.Second))
+		w.isolate(m.address(), false)
+		for sent := m.ask.Serial.Seq; m.ask.Serial.Seq < sent+blink; {
+			w.run(ms / 10)
+		}
+		w.isolate(m.address(), true)
+		w.run(w.upTo(100 * ms))
+		w.must(w.book.SetCap(w.book.Floors()+m.most+site.Watts(400+100*seed), site.Surge{}))
+		w.check = func() {
+			if most := w.book.Floors() + w.book.Charges() + m.most; w.capsInForce() && most > w.book.Cap {
+				w.fail("%v is in force, and the site may draw %v", w.book.Cap, most)
+			}
+		}
+		w.until(15*time.Second, "the cut is in force", w.capsInForce)
+		w.run(5 * time.Second)
+	}
+}

@@ -83,7 +83,8 @@ func (h *Host) lead(now mono.Time) {
 		}
 	}
 	for i, f := range h.feeders {
-		if load := &l.loads[i]; load.Unheard > 0 && !l.lacksRoll(f, load) {
+		load := &l.loads[i]
+		if load.Behind = load.Unheard > 0 && l.lacksRoll(f, load); !load.Behind {
 			load.Failed += load.Unheard
 		}
 	}

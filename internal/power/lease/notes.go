@@ -13,6 +13,24 @@ type notes struct {
 	lower    mono.Time  // since when they have cost less than is noted, or 0
 	most     site.Watts // since then
 	proposed mono.Time
+
+	silent   site.Watts // the most that was lately unheard, and when it last was
+	silentAt mono.Time
+}
+
+// keepUnheard is longer than a node counts as heard after its last request.
+const keepUnheard = 2*HeardWithin + Renewal
+
+// unheard returns what to note as [Feeder.Unheard]. A node that returns may fall silent again
+// before any lease charges for its watts, so they stay noted until the leader would know that.
+func (n *notes) unheard(now mono.Time, load *Load) site.Watts {
+	if !within(now, n.silentAt, keepUnheard) {
+		n.silent = 0
+	}
+	if !load.Behind && load.Unheard >= n.silent {
+		n.silent, n.silentAt = load.Unheard, now
+	}
+	return max(load.Unheard, n.silent)
 }
 
 // failed returns what to note in place of noted, if they cost watts now. A slight fall matters only to a cut that waits.
@@ -36,14 +54,15 @@ func (s *Steward) noteFailed(now mono.Time, book *Book, loads []Load) (changes [
 	for i := range book.Feeders {
 		page, load, n := &book.Feeders[i], &loads[i], &s.notes[i]
 		failed := n.failed(now, page.Failed, load.Failed, book.cutWaits(page))
+		unheard := n.unheard(now, load)
 		if within(now, n.proposed, repropose) {
 			continue
 		}
 		if failed != page.Failed {
 			changes, n.proposed = append(changes, Change{Step: NoteFailed, Feeder: site.FeederID(i), Share: failed}), now
 		}
-		if load.Unheard != page.Unheard {
-			changes, n.proposed = append(changes, Change{Step: NoteUnheard, Feeder: site.FeederID(i), Share: load.Unheard}), now
+		if unheard != page.Unheard {
+			changes, n.proposed = append(changes, Change{Step: NoteUnheard, Feeder: site.FeederID(i), Share: unheard}), now
 		}
 	}
 	return changes

@@ -54,6 +54,8 @@ type Load struct {
 	Unheard site.Watts
 	// Failed is what the failed accelerators of all its nodes may cost, each counted once. It only holds back a lower cap.
 	Failed site.Watts
+	// Behind says that a roll is missing, so that Unheard may count nodes that are being served.
+	Behind bool
 	// Reached is how many nodes the primary is serving.
 	Reached int
 }
@@ -76,6 +78,7 @@ type Steward struct {
 
 	goals              []site.Watts // the shares being worked toward
 	unheard            site.Watts   // the sum over the loads that they were last checked against
+	returning          site.Watts   // what the Book noted as unheard then, and no load reported at all
 	aboveFloors        site.Watts   // of the Book that they were last checked against
 	version            uint64       // of the Book that goals were last checked against
 	enrolled           uint64
@@ -167,9 +170,10 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 		return
 	}
 	s.version, s.checkAt = book.Version, now.Add(Renewal)
-	s.unheard = 0
+	s.unheard, s.returning = 0, 0
 	for i := range book.Feeders {
 		s.unheard += loads[i].Unheard
+		s.returning += max(book.Feeders[i].Unheard-loads[i].Unheard-loads[i].Stuck, 0)
 	}
 	s.followRoom(book, loads)
 	if s.unheard > 0 && !book.Held && within(now, s.began, HeardWithin) {
@@ -235,7 +239,7 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 	if page.Epoch == 0 && page.Floors == 0 || within(now, w.proposed, repropose) {
 		return Change{}, false
 	}
-	room := min(book.room(page), max(book.Cap-book.Floors()-book.Charges()-s.unheard, 0)) - s.withheld(now, book, id, load)
+	room := min(book.room(page), max(book.Cap-book.Floors()-book.Charges()-s.unheard-s.returning, 0)) - s.withheld(now, book, id, load)
 	change := Change{Step: Open, Feeder: id, Epoch: page.Epoch + 1, Share: min(s.goals[id], page.Charge+room)}
 	if change.Primary, change.Reason = s.primary(now, book, id, load, health); change.Primary == page.Primary {
 		change.Reason = s.inPlace(now, book, id, load, change.Share)
