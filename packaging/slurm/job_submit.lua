@@ -162,7 +162,7 @@ local function fewest(nodes, job, cpus, cpus_on_each)
 	for _, node in ipairs(nodes) do
 		if cpus <= 0 then
 			break
-		elseif not named[node.name] and not excluded[node.name] and node.cpus >= per_task and node.gpus >= per_node then
+		elseif not named[node.name] and not excluded[node.name] and math.min(node.cpus, cpus_on_each) >= per_task and node.gpus >= per_node then
 			take(node)
 		end
 	end
@@ -214,17 +214,21 @@ local function most_in(partition, job, cpus, noted_nodes)
 	local on_node, in_all, largest_first = hardware(partition)
 	local per_node, tasks = given(job.ntasks_per_node), given(job.num_tasks)
 	local nodes = given(job.max_nodes)
+	local suited, cpus_on_each = not nodes and suiting(largest_first, job), given(partition.max_cpus_per_node) or math.huge
 	if not nodes then
 		nodes = math.max(count_hosts(job.req_nodes), given(job.min_nodes) or 1, spread(tasks, per_node), noted_nodes or 1,
-			given(partition.min_nodes) or 1, spreads_out(job) and math.ceil(cpus / (given(job.cpus_per_task) or 1)) or 1)
+			given(partition.min_nodes) or 1)
+		if spreads_out(job) then -- a job of endless processors would take every node that it can use
+			local usable = fewest(suited or largest_first, job, math.huge, cpus_on_each)
+			nodes = math.max(nodes, math.min(usable, math.max(tasks or 1, math.ceil(cpus / (given(job.cpus_per_task) or 1)))))
+		end
 	end
 	local count = math.max(gpus(job.tres_per_job), (tasks or nodes * (per_node or 1)) * gpus(job.tres_per_task))
 	if given(job.ntasks_per_tres) then
 		count = math.max(count, math.ceil((tasks or 1) / job.ntasks_per_tres))
 	end
 	if not given(job.max_nodes) then -- Slurm chooses, and takes at least as many as hold the job's processors and accelerators
-		local suited = suiting(largest_first, job)
-		nodes = math.max(nodes, fewest(suited or largest_first, job, cpus, given(partition.max_cpus_per_node) or math.huge),
+		nodes = math.max(nodes, fewest(suited or largest_first, job, cpus, cpus_on_each),
 			(narrowed(job) or not suited) and by_mean(partition, job, cpus) or 1,
 			on_node > 0 and math.ceil(count / on_node) or 1)
 	end

@@ -304,6 +304,9 @@ func TestSlurmsJobIsSizedByItsPartitionsLimitsAndItsSpread(t *testing.T) {
 		{"--ntasks 9 --spread-job", "", 32},
 		{"--ntasks 9 --spread-job --nodes 2", "", 16},
 		{"--spread-job --cpus-per-task 4", "", 8},
+		{"--partition few,batch --cpus-per-task 8", "", 8},
+		{"--ntasks 8 --spread-job --exclude n[3-4]", "", 16},
+		{"--ntasks 4 --spread-job --overcommit", "", 32},
 	} {
 		if got := s.countAfter("--gres gpu:8 "+c.options, c.changes); got != c.want {
 			t.Errorf("%s, then %q: %d licences, want %d", c.options, c.changes, got, c.want)
