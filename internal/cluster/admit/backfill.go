@@ -70,14 +70,20 @@ func (r *round) backfill(claims []claim) {
 	r.lendStalled(others)
 }
 
-// startClaims starts the jobs behind the front job whose victims have left them room.
+// startClaims starts the jobs behind the front job whose victims have left them room. One that must still wait keeps its claim from the later ones.
 func (r *round) startClaims(claims []claim, front want) {
 	if r.front.due != 0 {
 		defer r.keep(front, r.front.room)()
 	}
 	for _, c := range claims {
-		if c.entry != r.front.entry && !r.spent() {
-			r.refused = r.startAs(c.entry, c.want) == ramp
+		switch {
+		case c.entry == r.front.entry: // these may differ from its room, which a later claim may then count on
+			defer r.pool.withhold(c.pieces)()
+		case !r.spent():
+			obstacle := r.startAs(c.entry, c.want)
+			if r.refused = obstacle == ramp; obstacle != none {
+				defer r.keep(c.want, c.pieces)()
+			}
 		}
 	}
 }

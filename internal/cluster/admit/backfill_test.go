@@ -182,3 +182,52 @@ func TestAJobWhoseModelIsDownHoldsNobodyBack(t *testing.T) {
 		t.Errorf("a day after its model has gone, a job is %v: %s", job.State, job.Reason)
 	}
 }
+
+func TestALaterClaimDoesNotStartInTheRoomOfAnEarlierOne(t *testing.T) {
+	type job struct {
+		priority int32 // under 0 if it is preemptible
+		size     int
+	}
+	for name, c := range map[string]struct {
+		running [][]job // on each node
+		later   []job
+	}{
+		"with no victim of its own": {[][]job{{{-9, 8}}, {{0, 2}, {-7, 6}}, {{-8, 4}}}, []job{{5, 6}, {7, 4}}},
+		"with a slow victim":        {[][]job{{{-9, 8}}, {{-8, 4}, {-8, 4}}, {{0, 4}, {-7, 4}}}, []job{{5, 4}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, 8, 1)
+			r.setCap(100_000)
+			add := func(j job) site.JobID {
+				defer r.run(2*time.Second, nil)
+				return r.add(state.Spec{Shape: state.Even, Nodes: 1, Accelerators: j.size, Priority: j.priority, Preemptible: j.priority < 0, Grace: time.Minute}, 0)
+			}
+			var quick []site.JobID // the victims of the job of priority 10
+			for node, jobs := range c.running {
+				if node > 0 {
+					r.enrol("", 8, 0)
+				}
+				for _, j := range jobs {
+					if id := add(j); j.priority == -8 {
+						quick = append(quick, id)
+					}
+				}
+			}
+			front := add(job{20, 8})
+			high := add(job{10, 8})
+			var last site.JobID
+			for _, j := range c.later {
+				last = add(j)
+			}
+			for _, id := range quick {
+				r.end(state.Start{Job: id, Attempt: 1})
+				r.run(2*time.Second, nil)
+			}
+			if !r.started(front) || r.started(last) {
+				t.Error("the node that came free first has not gone to the first job")
+			}
+			r.await(high, time.Minute, nil)
+			r.await(last, time.Minute, nil)
+		})
+	}
+}

@@ -122,7 +122,7 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 	if !r.urgent(f.entry) && !r.urgent(r.queue.fairest()) && len(r.hurried) == 0 {
 		return nil
 	}
-	gone := r.leaving(ending)
+	gone := r.leaving(slices.Clone(ending))
 	r.vacate(+1, gone...)
 	var taken []state.Piece
 	defer func() {
@@ -168,7 +168,15 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 			continue
 		}
 		gone = append(gone, victims...)
-		pieces, _ := r.place(w, w.size)
+		var pieces []state.Piece
+		if t.id == f.id && f.roomLeftBy(gone, ending) { // backfill keeps that room, so no later claim may count on it
+			pieces = f.room
+			for _, piece := range pieces {
+				r.pool.take(piece, +1)
+			}
+		} else {
+			pieces, _ = r.place(w, w.size)
+		}
 		taken = append(taken, pieces...)
 		for _, job := range victims {
 			h.by = max(h.by, r.now.Add(job.GracePeriod()))
@@ -187,6 +195,14 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		}
 	}
 	return claims
+}
+
+// roomLeftBy reports whether the front job's room is known, and needs none of the ending jobs to end but those that are gone.
+func (f *front) roomLeftBy(gone, ending []*state.Job) bool {
+	return f.due != 0 && !f.thenPreempts && !slices.ContainsFunc(without(ending, gone), func(job *state.Job) bool {
+		end, _ := latestEnd(job)
+		return end.at <= f.due
+	})
 }
 
 // aheadOfPreemptors returns the jobs of a line that go before one whose victims are leaving. They may
