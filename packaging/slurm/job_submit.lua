@@ -282,6 +282,7 @@ end
 -- those two numbers is noted in the job's Comment. So is, after NAMED, how many nodes a change has named.
 local MAY_SHRINK, WHOLE = "splay-may-shrink", "splay-whole-nodes"
 local TASKS, PER_NODE, NAMED = "splay-tasks=", "splay-tasks-per-node=", "splay-named-nodes="
+local LONGEST_COMMENT = 1024
 
 local function with(comment, word) return (comment or "") ~= "" and comment .. " " .. word or word end
 
@@ -298,11 +299,13 @@ local function marked(job, word) return (job.admin_comment or ""):find(word, 1, 
 local function noted(job, word) return number_in(job.comment, word) or number_in(job.admin_comment, word) end
 
 -- note has a request leave a job's Comment with this number after the word, or without the word if the number is nil.
+-- The word is also left out where it would make the Comment longer than Slurm allows.
 local function note(request, job, word, number)
 	local comment = request.comment or job.comment or ""
 	if number_in(comment, word) ~= number then
 		comment = comment:gsub(pattern(word), "")
-		request.comment = number and with(comment, string.format("%s%d", word, number)) or comment
+		local longer = number and with(comment, string.format("%s%d", word, number))
+		request.comment = longer and #longer <= LONGEST_COMMENT and longer or comment
 	end
 end
 
@@ -347,8 +350,8 @@ local function noted_nodes_after(change, job)
 		change.req_nodes and count_hosts(change.req_nodes) or noted(job, NAMED) or 1)
 end
 
--- update_splay_licences counts again when a job that waits is changed by the user with that id.
-local function update_splay_licences(change, job, partitions, uid)
+-- recount counts again when a job that waits is changed by the user with that id.
+local function recount(change, job, partitions, uid)
 	-- Only an administrator may set that comment, as slurm-hold does when it changes a job's licences.
 	if job.job_state % 256 ~= 0 or change.admin_comment then
 		return
@@ -410,6 +413,26 @@ local function update_splay_licences(change, job, partitions, uid)
 		count = math.max(count, hidden)
 	end
 	set_licences(change, change.licenses or job.licenses, count)
+end
+
+-- update_splay_licences recounts one of the jobs that a change is for. Slurm passes the same request for each task of
+-- an array, so a field that was filled in for one task must first be given the next one's own value. The request
+-- carries the names of such fields in its script, which Slurm ignores in a change.
+local function update_splay_licences(change, job, partitions, uid)
+	local left_out = {}
+	for _, field in ipairs({ "comment", "licenses" }) do
+		if not change[field] then
+			table.insert(left_out, field)
+		elseif (change.script or ""):find("splay-filled-" .. field, 1, true) then
+			change[field] = job[field] or ""
+		end
+	end
+	recount(change, job, partitions, uid)
+	for _, field in ipairs(left_out) do
+		if change[field] and not (change.script or ""):find("splay-filled-" .. field, 1, true) then
+			change.script = with(change.script, "splay-filled-" .. field)
+		end
+	end
 end
 
 function slurm_job_submit(job, partitions)

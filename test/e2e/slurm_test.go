@@ -410,6 +410,28 @@ func TestSlurmsJobWhoseTasksWereLoweredGetsNoMoreLicences(t *testing.T) {
 		recount{"--ntasks 8 --gres gpu:8", "NumCPUs=2 TasksPerNode=2", 32}) // its tasks are still 8
 }
 
+func TestSlurmsArrayThatIsChangedKeepsEachTasksCommentAndLicences(t *testing.T) {
+	nvmltest.Install(t)
+	s := newSlurmSite(t, 4, 20_000)
+	array := strings.TrimSpace(s.tool("sbatch --parsable --hold --wrap true --array 1-4 --ntasks 2 --ntasks-per-node 1 --gres gpu:2"))
+	long := strings.Repeat("x", 1020)
+	for _, change := range []string{"_1 Comment=first Licenses=a:1", "_2 Comment=second Gres=gpu:1", "_3 Comment=" + long, " NumTasks=4"} {
+		s.tool("scontrol update JobId=" + array + change)
+	}
+	got := strings.Split(strings.TrimSpace(s.tool("squeue --noheader --array --format %K,%W,%k --jobs "+array)), "\n")
+	slices.Sort(got)
+	want := []string{"1,splay:8,a:1,first splay-tasks=4", "2,splay:4,second splay-tasks=4", "3,splay:8," + long, "4,splay:8,splay-tasks=4"}
+	if !slices.Equal(got, want) {
+		t.Errorf("the tasks are %q, want %q", got, want)
+	}
+}
+
+func TestSlurmsJobWithAFullCommentThatIsChangedTwiceHasItsLicences(t *testing.T) {
+	nvmltest.Install(t)
+	got := newSlurmSite(t, 4, 20_000).countAfter("--ntasks 2 --ntasks-per-node 1 --comment "+strings.Repeat("x", 1020), "NumTasks=4 Gres=gpu:8")
+	openbug.Expect(t, "a full Comment has no room for the note of a change", got < 32, "it has %d licences for 32 accelerators", got)
+}
+
 func TestSlurmsJobWhoseChangeIsRefusedInPartHasItsLicences(t *testing.T) {
 	nvmltest.Install(t)
 	s := newSlurmSite(t, 4, 20_000)
