@@ -34,7 +34,7 @@ func stressAfter(history []Sample, to *Sample) stress {
 		if alike(from.Nodes, to.Nodes) {
 			steepest = max(steepest, max(to.Draw-from.Draw, from.Draw-to.Draw)/seconds)
 		} else if to.nodePeak > 0 {
-			rise, fall := to.Draw-to.peakOf(to.Nodes-from.Nodes)-from.Draw, from.Draw-to.peakOf(from.Nodes-to.Nodes)-to.Draw
+			rise, fall := to.Draw-peakOf(to.Nodes-from.Nodes, to.nodePeak)-from.Draw, from.Draw-peakOf(from.Nodes-to.Nodes, to.nodePeak)-to.Draw
 			steepest = max(steepest, max(rise, fall)/seconds)
 		}
 	}

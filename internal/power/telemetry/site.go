@@ -208,7 +208,7 @@ func (s *Sample) joulesSince(last *Sample) float64 {
 }
 
 // peakOf returns the most that some nodes can draw, or 0 if there are none.
-func (s *Sample) peakOf(nodes int) site.Watts { return site.Watts(max(nodes, 0)) * s.nodePeak }
+func peakOf(nodes int, each site.Watts) site.Watts { return site.Watts(max(nodes, 0)) * each }
 
 // History returns the samples, the oldest first. The caller must not change them.
 func (s *Site) History() []Sample { return s.history }

@@ -78,6 +78,7 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 	var groups []extremes
 	var squares, startSquares, noise float64
 	var high, ended, widest site.Watts
+	nodePeak := last.nodePeak // grows, since an earlier leader may have known a larger node
 	started, until, caps := false, last.At, capRanges{}
 	for _, s := range slices.Backward(history) {
 		age := last.At.Sub(s.At)
@@ -106,16 +107,16 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 		high, started = max(high, s.Draw), started || s.started
 		squares, startSquares = max(squares, s.load.squares), max(startSquares, s.load.startSquares)
 		noise = max(noise, noiseShare*noiseShare*s.load.spans)
-		widest = max(widest, s.budget)
+		widest, nodePeak = max(widest, s.budget), max(nodePeak, s.nodePeak)
 		var fall site.Watts
 		for i, g := range groups {
 			// The nodes that only one side covers may have drawn anything up to their peak.
 			var lost, gained site.Watts
 			if i != at {
-				if last.nodePeak == 0 {
+				if nodePeak == 0 {
 					continue
 				}
-				lost, gained = last.peakOf(s.Nodes-g.nodes), last.peakOf(g.nodes-s.Nodes)
+				lost, gained = peakOf(s.Nodes-g.nodes, nodePeak), peakOf(g.nodes-s.Nodes, nodePeak)
 			}
 			swing, fall = max(swing, s.Draw-lost-g.low, g.high-gained-s.Draw), max(fall, s.load.peak-lost-g.leastPeak)
 		}
@@ -167,7 +168,7 @@ func (s *Site) Minute() (minute []wire.Second) {
 		m.Squares, m.Spans, m.StartSquares = sample.load.squares, sample.load.spans, sample.load.startSquares
 		m.Started, m.Returning = m.Started || sample.started, m.Returning || sample.Returning
 		m.CapSteps = append(m.CapSteps, moves[i].steps...)
-		m.Budget = max(m.Budget, sample.budget)
+		m.Budget, m.NodePeak = max(m.Budget, sample.budget), max(m.NodePeak, sample.nodePeak)
 		m.Steepest, m.Over, m.Debt = max(m.Steepest, sample.stress.steepest), max(m.Over, sample.stress.over), max(m.Debt, sample.stress.debt)
 	}
 	if n := len(minute); n > 0 {
@@ -183,7 +184,7 @@ func (s *Site) Inherit(minute []wire.Second) {
 		low := Sample{
 			At: m.At, Nodes: m.Nodes, Draw: m.Low, Returning: m.Returning,
 			load: load{m.Peak, m.Undrawn, m.Squares, m.Spans, m.StartSquares}, replaced: m.Replaced,
-			budget: m.Budget, started: m.Started, joules: float64(m.Joules), stress: stress{m.Steepest, m.Over, m.Debt},
+			budget: m.Budget, nodePeak: m.NodePeak, started: m.Started, joules: float64(m.Joules), stress: stress{m.Steepest, m.Over, m.Debt},
 		}
 		high := low
 		high.Draw, high.capSteps, high.capsMoved, high.ended = m.High, m.CapSteps, m.CapsMoved, m.Ended

@@ -117,3 +117,27 @@ func TestPowerThatHasReturnedHidesNoEarlierSwing(t *testing.T) {
 		t.Errorf("the swing is %v", got)
 	}
 }
+
+// hear samples a site of one feeder, some tenths of a second after the epoch.
+func hear(s *Site, tenth, nodes int, draw site.Watts, limits Limits) {
+	at := epoch.Add(time.Duration(tenth) * Interval)
+	s.Record(at, &wire.Telemetry{At: at, Nodes: nodes, Draw: draw, Level: level.Summary{Want: 100_000}})
+	s.Sample(both[:1], nodes, limits)
+}
+
+func TestANewLeaderKnowsThePeakOfANodeThatWasRemoved(t *testing.T) {
+	s, small, large := New(), Limits{NodePeak: 2000}, Limits{NodePeak: 16_000}
+	hear(s, 0, 2, 1000, small)
+	hear(s, 10, 3, 17_000, large)
+	hear(s, 20, 2, 1000, large)
+	for _, tenth := range []int{30, 40} {
+		s = elect(s)
+		if hear(s, tenth, 2, 1000, small); s.Picture().Swing != 0 {
+			t.Errorf("the swing is %v", s.Picture().Swing)
+		}
+	}
+	hear(s, 650, 3, 6000, small)
+	if hear(s, 660, 2, 1000, small); s.Picture().Swing != 3000 {
+		t.Errorf("a minute later, the swing is %v, want 3 kW", s.Picture().Swing)
+	}
+}

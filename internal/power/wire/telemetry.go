@@ -53,6 +53,8 @@ type Second struct {
 	CapSteps []CapStep
 	// Budget is the swing's, at its widest.
 	Budget site.Watts
+	// NodePeak is the most that any one node could draw.
+	NodePeak site.Watts
 }
 
 // CapStep is a change of one cap, up or down, as far as it holds jobs down.
