@@ -19,6 +19,8 @@ const (
 	capTakes = 5 * time.Second
 	// leaseTakes is how long before their power begins to return nodes may have been heard at their floors.
 	leaseTakes = 5 * time.Second
+	// mostSplits is how many seconds of a Minute may end early because nodes came or went. They share a datagram with the feeders' advice.
+	mostSplits = 64
 )
 
 // Limits are what the operator has set. Each is 0 if there is none.
@@ -150,17 +152,26 @@ func (s *Site) window() []Sample {
 // Minute sums up the swing's window by the second, for the next leader.
 func (s *Site) Minute() (minute []wire.Second) {
 	samples := s.window()
-	moves := widening(samples)
+	moves, splits := widening(samples), 0
 	for i := range samples {
 		sample := &samples[i]
 		if samples[len(samples)-1].At.Sub(sample.At) > SwingWindow+capTakes {
 			continue
 		}
-		if n := len(minute); n == 0 || sample.At.Sub(minute[n-1].At) >= time.Second {
-			minute = append(minute, wire.Second{At: sample.At, Low: sample.Draw})
+		n := len(minute)
+		begins := n == 0 || sample.At.Sub(minute[n-1].At) >= time.Second
+		if !begins && !alike(sample.Nodes, minute[n-1].Nodes) && splits < mostSplits {
+			begins, splits = true, splits+1
+		}
+		if begins {
+			minute = append(minute, wire.Second{At: sample.At, Nodes: sample.Nodes, Low: sample.Draw})
 		}
 		m := &minute[len(minute)-1]
-		m.Nodes, m.Low, m.High = sample.Nodes, min(m.Low, sample.Draw), max(m.High, sample.Draw)
+		var lost, gained site.Watts
+		if !alike(sample.Nodes, m.Nodes) {
+			lost, gained = peakOf(m.Nodes-sample.Nodes, sample.nodePeak), peakOf(sample.Nodes-m.Nodes, sample.nodePeak)
+		}
+		m.Low, m.High = min(m.Low, sample.Draw+lost), max(m.High, sample.Draw-gained)
 		if sample.load.peak >= m.Peak {
 			m.Peak, m.Undrawn = sample.load.peak, sample.load.undrawn
 		}

@@ -141,3 +141,33 @@ func TestANewLeaderKnowsThePeakOfANodeThatWasRemoved(t *testing.T) {
 		t.Errorf("a minute later, the swing is %v, want 3 kW", s.Picture().Swing)
 	}
 }
+
+func TestNodesThatComeOrGoWithinASecondAreNoSwingToTheNextLeader(t *testing.T) {
+	for name, nodes := range map[string]func(tenth int) int{
+		"one joins":           func(tenth int) int { return 1 + min(tenth/15, 1) },
+		"one is lost":         func(tenth int) int { return 2 - min(tenth/15, 1) },
+		"some come and go on": func(tenth int) int { return 1 + (tenth+tenth/10)%3 },
+	} {
+		s, limits := New(), Limits{NodePeak: 16_000}
+		for tenth := range 600 {
+			if tenth >= 598 {
+				s = elect(s)
+			}
+			hear(s, tenth, nodes(tenth), site.Watts(nodes(tenth))*2400, limits)
+		}
+		if got, seconds := s.Picture().Swing, len(s.Minute()); got != 0 || seconds > 130 {
+			t.Errorf("%s: the swing is %v, and %d seconds are handed on", name, got, seconds)
+		}
+	}
+}
+
+func TestAnElectionHidesNoSwingInTheSecondThatANodeJoined(t *testing.T) {
+	s, limits := New(), Limits{NodePeak: 16_000}
+	hear(s, 0, 1, 2400, limits)
+	hear(s, 1, 2, 14_800, limits)
+	hear(s, 2, 2, 4800, limits)
+	s = elect(s)
+	if hear(s, 20, 2, 4800, limits); s.Picture().Swing != 10_000 {
+		t.Errorf("the swing is %v, want 10 kW", s.Picture().Swing)
+	}
+}

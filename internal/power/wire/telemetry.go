@@ -29,7 +29,7 @@ type Steering struct {
 	Minute []Second
 }
 
-// Second sums up the leader's samples of the site in one second.
+// Second sums up the leader's samples of the site in one second, or in less if nodes came or went.
 type Second struct {
 	At        site.Time
 	Nodes     int
