@@ -13,23 +13,35 @@ import (
 // mostSteps is how many steps of caps are handed to the next leader one by one. They share a datagram with the feeders' advice.
 const mostSteps = 512
 
-// capSteps returns the changes of the caps since the last sample.
-func (s *Site) capSteps(limits *Limits) (steps []wire.CapStep) {
-	change := func(which int, old, next, need site.Watts) {
-		if old, next = min(cmp.Or(old, need), need), min(cmp.Or(next, need), need); old != next {
+// caps lists the caps as wire.CapStep numbers them.
+func (l *Limits) caps() []site.Watts {
+	caps := append(make([]site.Watts, 0, 1+len(l.Feeders)), l.Cap)
+	for _, f := range l.Feeders {
+		caps = append(caps, f.Cap)
+	}
+	return caps
+}
+
+// capSteps returns the changes of the caps since the last sample, which may be a recent leader's.
+func (s *Site) capSteps(at site.Time, limits *Limits) (steps []wire.CapStep) {
+	if n := len(s.earlier); len(s.history) == 0 && (n == 0 || at.Sub(s.earlier[n-1].At) > SwingWindow) {
+		return nil
+	}
+	change := func(which int, next, need site.Watts) {
+		if which >= len(s.caps) {
+			return
+		}
+		if old, next := min(cmp.Or(s.caps[which], need), need), min(cmp.Or(next, need), need); old != next {
 			steps = append(steps, wire.CapStep{Cap: which, Low: min(old, next), High: max(old, next)})
 		}
 	}
 	var all site.Watts
 	for id, f := range limits.Feeders {
 		need := level.Need(f.Floors, s.Feeder(site.FeederID(id)).want)
-		if all += need; id < len(s.limits.Feeders) {
-			change(id+1, s.limits.Feeders[id].Cap, f.Cap, need)
-		}
+		all += need
+		change(id+1, f.Cap, need)
 	}
-	if len(s.history) > 0 {
-		change(0, s.limits.Cap, limits.Cap, all)
-	}
+	change(0, limits.Cap, all)
 	return steps
 }
 

@@ -73,3 +73,28 @@ func TestTheStepsOfManyCapsAreHandedOnInBoundedRoom(t *testing.T) {
 		t.Errorf("%d steps are handed on, and %v is allowed", steps, allowed.Cap)
 	}
 }
+
+func TestACapThatChangesAtAnElectionIsAllowedFor(t *testing.T) {
+	caps := func(whole, feeder site.Watts) Limits {
+		return Limits{Cap: whole, Feeders: []FeederLimits{{Cap: feeder}}}
+	}
+	for name, c := range map[string]struct {
+		next  Limits
+		tenth int
+		want  site.Watts
+	}{
+		"the site's":           {caps(40_000, 50_000), 20, 20_000},
+		"a feeder's":           {caps(60_000, 45_000), 20, 5000},
+		"neither":              {caps(60_000, 50_000), 20, 0},
+		"after a long silence": {caps(40_000, 45_000), 700, 0},
+	} {
+		s := New()
+		hear(s, 0, 1, 45_000, caps(60_000, 50_000))
+		// A leader may also lose the lead before its first sample.
+		for _, next := range []*Site{elect(s), elect(elect(s))} {
+			if hear(next, c.tenth, 1, 40_000, c.next); next.Picture().Allowed.Cap != c.want {
+				t.Errorf("%s: %v is allowed, want %v", name, next.Picture().Allowed.Cap, c.want)
+			}
+		}
+	}
+}

@@ -30,7 +30,7 @@ type Site struct {
 	history       []Sample
 	earlier       []Sample        // stand for the last leader's history
 	allowed       Allowances      // of the last sample
-	limits        Limits          // as of the last sample
+	caps          []site.Watts    // as in wire.Second
 	unheardSince  site.Time       // as in Picture
 	ages          []time.Duration // a ring
 	heard         int
@@ -170,13 +170,13 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 	for len(s.history) > 0 && sample.At.Sub(s.history[0].At) > History {
 		s.history = s.history[1:]
 	}
-	sample.capSteps = s.capSteps(&limits)
+	sample.capSteps = s.capSteps(sample.At, &limits)
 	if before := s.latest(); before != nil {
 		sample.joules, sample.ended = sample.joulesSince(before), sample.load.endedSince(before.load)
 	}
 	sample.budget = site.Watts(level.Budget(limits.Swing, sample.load.squares))
 	sample.stress = stressAfter(s.history, &sample)
-	s.history, s.started, s.limits = append(s.history, sample), false, limits
+	s.history, s.started, s.caps = append(s.history, sample), false, limits.caps()
 	last := &s.history[len(s.history)-1]
 	last.Swing, last.SwingBudget, s.allowed = swing(s.window(), limits.Swing)
 	last.SwingBound = last.SwingBudget + s.allowed.Ended + s.allowed.Cap + s.allowed.Unseen

@@ -183,7 +183,7 @@ func (s *Site) Minute() (minute []wire.Second) {
 		m.Steepest, m.Over, m.Debt = max(m.Steepest, sample.stress.steepest), max(m.Over, sample.stress.over), max(m.Debt, sample.stress.debt)
 	}
 	if n := len(minute); n > 0 {
-		minute[n-1].Joules = int64(samples[len(samples)-1].joules)
+		minute[n-1].Joules, minute[n-1].Caps = int64(samples[len(samples)-1].joules), s.caps
 	}
 	return minute
 }
@@ -199,6 +199,6 @@ func (s *Site) Inherit(minute []wire.Second) {
 		}
 		high := low
 		high.Draw, high.capSteps, high.capsMoved, high.ended = m.High, m.CapSteps, m.CapsMoved, m.Ended
-		s.earlier = append(s.earlier, low, high)
+		s.earlier, s.caps = append(s.earlier, low, high), m.Caps
 	}
 }

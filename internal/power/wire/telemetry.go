@@ -55,6 +55,8 @@ type Second struct {
 	Budget site.Watts
 	// NodePeak is the most that any one node could draw.
 	NodePeak site.Watts
+	// Caps are those that the leader last saw, numbered as in CapStep, with 0 for none. Only the latest Second has them.
+	Caps []site.Watts
 }
 
 // CapStep is a change of one cap, up or down, as far as it holds jobs down.
