@@ -58,6 +58,7 @@ type Sample struct {
 
 	replaced  site.Watts     // as in Limits
 	budget    site.Watts     // at this instant
+	threeU    bool           // the operator has set no budget
 	nodePeak  site.Watts     // as in Limits
 	capSteps  []wire.CapStep // since the sample before
 	capsMoved site.Watts     // as in wire.Second, in an earlier leader's sample
@@ -174,7 +175,7 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 	if before := s.latest(); before != nil {
 		sample.joules, sample.ended = sample.joulesSince(before), sample.load.endedSince(before.load)
 	}
-	sample.budget = site.Watts(level.Budget(limits.Swing, sample.load.squares))
+	sample.budget, sample.threeU = site.Watts(level.Budget(limits.Swing, sample.load.squares)), limits.Swing == 0
 	sample.stress = stressAfter(s.history, &sample)
 	s.history, s.started, s.caps = append(s.history, sample), false, limits.caps()
 	last := &s.history[len(s.history)-1]

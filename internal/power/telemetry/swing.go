@@ -106,9 +106,11 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 		}
 		e := &groups[at]
 		e.low, e.high, e.leastPeak = min(e.low, s.Draw), max(e.high, s.Draw), min(e.leastPeak, s.load.peak+s.replaced)
-		high, started = max(high, s.Draw), started || s.started
-		squares, startSquares = max(squares, s.load.squares), max(startSquares, s.load.startSquares)
-		noise = max(noise, noiseShare*noiseShare*s.load.spans)
+		squares = max(squares, s.load.squares)
+		if limit == 0 || s.threeU { // only 3 U can be wider than it seems
+			high, started = max(high, s.Draw), started || s.started
+			noise, startSquares = max(noise, noiseShare*noiseShare*s.load.spans), max(startSquares, s.load.startSquares)
+		}
 		widest, nodePeak = max(widest, s.budget), max(nodePeak, s.nodePeak)
 		var fall site.Watts
 		for i, g := range groups {
@@ -130,11 +132,10 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 	if started {
 		noise = max(noise, startSquares)
 	}
-	if budget = site.Watts(level.Budget(limit, squares)); limit == 0 {
-		allowed.Unseen = max(site.Watts(max(level.Budget(0, noise), driftShare*float64(high)))-budget, 0)
-	} else {
+	if budget = site.Watts(level.Budget(limit, squares)); limit != 0 {
 		budget = max(budget, widest)
 	}
+	allowed.Unseen = max(site.Watts(max(level.Budget(0, noise), driftShare*float64(high)))-budget, 0)
 	return swing, budget, allowed
 }
 
@@ -179,6 +180,7 @@ func (s *Site) Minute() (minute []wire.Second) {
 		m.Squares, m.Spans, m.StartSquares = sample.load.squares, sample.load.spans, sample.load.startSquares
 		m.Started, m.Returning = m.Started || sample.started, m.Returning || sample.Returning
 		m.CapSteps = append(m.CapSteps, moves[i].steps...)
+		m.ThreeU = m.ThreeU || sample.threeU
 		m.Budget, m.NodePeak = max(m.Budget, sample.budget), max(m.NodePeak, sample.nodePeak)
 		m.Steepest, m.Over, m.Debt = max(m.Steepest, sample.stress.steepest), max(m.Over, sample.stress.over), max(m.Debt, sample.stress.debt)
 	}
@@ -195,7 +197,7 @@ func (s *Site) Inherit(minute []wire.Second) {
 		low := Sample{
 			At: m.At, Nodes: m.Nodes, Draw: m.Low, Returning: m.Returning,
 			load: load{m.Peak, m.Undrawn, m.Squares, m.Spans, m.StartSquares}, replaced: m.Replaced,
-			budget: m.Budget, nodePeak: m.NodePeak, started: m.Started, joules: float64(m.Joules), stress: stress{m.Steepest, m.Over, m.Debt},
+			budget: m.Budget, threeU: m.ThreeU, nodePeak: m.NodePeak, started: m.Started, joules: float64(m.Joules), stress: stress{m.Steepest, m.Over, m.Debt},
 		}
 		high := low
 		high.Draw, high.capSteps, high.capsMoved, high.ended = m.High, m.CapSteps, m.CapsMoved, m.Ended

@@ -171,3 +171,26 @@ func TestAnElectionHidesNoSwingInTheSecondThatANodeJoined(t *testing.T) {
 		t.Errorf("the swing is %v, want 10 kW", s.Picture().Swing)
 	}
 }
+
+func TestAFirstBudgetLeavesWhatWasAllowedForEarlierStarts(t *testing.T) {
+	s := New()
+	// A job starts in every sample, and 3 U would be 30 kW if the jobs swung as far as they can.
+	bound := func(second int, limit site.Watts, startSquares float64) site.Watts {
+		at := epoch.Add(time.Duration(second) * time.Second)
+		s.Record(at, &wire.Telemetry{At: at, Nodes: 1, Draw: 50_000, Level: level.Summary{StartSquares: startSquares}})
+		s.started = true
+		s.Sample(both[:1], 1, Limits{Swing: limit})
+		return s.Picture().SwingBound
+	}
+	bound(0, 0, 1e8)
+	if got := bound(1, 5000, 4e8); got != 30_000 {
+		t.Errorf("the bound is %v at once, want 30 kW", got)
+	}
+	s = elect(s)
+	if got := bound(2, 5000, 4e8); got != 30_000 {
+		t.Errorf("the bound is %v after an election, want 30 kW", got)
+	}
+	if got := bound(61, 5000, 4e8); got != 5000 {
+		t.Errorf("the bound is %v a minute later, want 5 kW", got)
+	}
+}

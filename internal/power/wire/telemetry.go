@@ -57,6 +57,8 @@ type Second struct {
 	NodePeak site.Watts
 	// Caps are those that the leader last saw, numbered as in CapStep, with 0 for none. Only the latest Second has them.
 	Caps []site.Watts
+	// ThreeU says that the operator had set no budget.
+	ThreeU bool
 }
 
 // CapStep is a change of one cap, up or down, as far as it holds jobs down.
