@@ -19,8 +19,9 @@ const (
 	capTakes = 5 * time.Second
 	// leaseTakes is how long before their power begins to return nodes may have been heard at their floors.
 	leaseTakes = 5 * time.Second
-	// mostSplits is how many seconds of a Minute may end early because nodes came or went. They share a datagram with the feeders' advice.
-	mostSplits = 64
+	// mostSplits is how many seconds of a Minute may end early because nodes came or went. They share a datagram with
+	// the feeders' advice, so there is one fewer for every feedersPerSplit, and none on a site with the most feeders.
+	mostSplits, feedersPerSplit = 64, 8
 )
 
 // Limits are what the operator has set. Each is 0 if there is none.
@@ -153,7 +154,7 @@ func (s *Site) window() []Sample {
 // Minute sums up the swing's window by the second, for the next leader.
 func (s *Site) Minute() (minute []wire.Second) {
 	samples := s.window()
-	moves, splits := widening(samples), 0
+	moves, splits := widening(samples), len(s.caps)/feedersPerSplit
 	for i := range samples {
 		sample := &samples[i]
 		if samples[len(samples)-1].At.Sub(sample.At) > SwingWindow+capTakes {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/power/lease"
 	"splay/internal/power/level"
 	"splay/internal/power/wire"
 	"splay/test/openbug"
@@ -192,5 +193,15 @@ func TestAFirstBudgetLeavesWhatWasAllowedForEarlierStarts(t *testing.T) {
 	}
 	if got := bound(61, 5000, 4e8); got != 5000 {
 		t.Errorf("the bound is %v a minute later, want 5 kW", got)
+	}
+}
+
+func TestNodesThatComeAndGoTakeNoRoomFromTheAdviceOfManyFeeders(t *testing.T) {
+	s, limits := New(), Limits{NodePeak: 16_000, Feeders: make([]FeederLimits, lease.MaxFeeders)}
+	for tenth := range 600 {
+		hear(s, tenth, 1+tenth%2, 2400, limits)
+	}
+	if seconds := len(s.Minute()); seconds != 60 {
+		t.Errorf("%d seconds are handed on", seconds)
 	}
 }
