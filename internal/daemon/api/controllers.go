@@ -158,10 +158,10 @@ func unseat[Q, R any](ctx context.Context, s *service, v view, id site.Controlle
 
 // change is await for a change that has no result of its own.
 func change[R any](ctx context.Context, s *service, response R, begin func(mono.Time, *controller.Controller, func(error))) (R, error) {
-	response, err := await(ctx, s, func(now mono.Time, c *controller.Controller, done func(R, error)) {
+	result, err := await(ctx, s, func(now mono.Time, c *controller.Controller, done func(R, error)) {
 		begin(now, c, func(err error) { done(response, err) })
 	})
-	return response, answer(err)
+	return result, answer(err)
 }
 
 func (s *service) StepDown(ctx context.Context, q *pb.StepDownRequest) (*pb.StepDownResponse, error) {
