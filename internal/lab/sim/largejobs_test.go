@@ -79,3 +79,22 @@ func TestBallastThatOutlivesTheLargestJobIsRemembered(t *testing.T) {
 	}
 	keepsThreeU(t, map[string]string{"as its exchange begins": ending(1, 68.7), "another": ending(2, 69.4)})
 }
+
+// endingAlone is a site on which one large job ends beside two small ones, while a job waits that cannot start.
+func endingAlone(seed int) string {
+	return fmt.Sprintf(`{"seed": %d, "duration_s": 125, "settle_s": 45, "site": {"cap_w": 148500, "nodes": 9, "accelerators_per_node": 8},
+		"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100},
+		"jobs": [{"name": "big", "count": 1, "accelerators": 64, "period_s": 4, "duty": 0.85, "exchange_w": 1300, "work_s": 53.7},
+			{"name": "a", "count": 2, "accelerators": 2, "period_s": 3, "exchange_w": 1200},
+			{"name": "waits", "count": 1, "accelerators": 72, "submit_s": 5}]}`, seed)
+}
+
+func TestBallastBesideAFewJobsComesDownByTheBudget(t *testing.T) {
+	sweep := func(seed int) string {
+		return fmt.Sprintf(`{"seed": %d, "duration_s": 150, "settle_s": 45, "site": {"cap_w": 82500, "nodes": 5, "accelerators_per_node": 8},
+			"jobs": [{"name": "sweep", "count": 8, "accelerators": 4, "period_s": 3, "duty": 0.7, "work_s": [45, 60]},
+				{"name": "a", "count": 2, "accelerators": 2, "period_s": 3, "exchange_w": 1200},
+				{"name": "waits", "count": 1, "accelerators": 40, "submit_s": 5}]}`, seed)
+	}
+	keepsThreeU(t, map[string]string{"a sweep ends": sweep(11), "another": sweep(14), "one large job ends": endingAlone(11)})
+}

@@ -95,3 +95,7 @@ func TestTheDipOfTheLastLargeJobsEndKeepsTheSwing(t *testing.T) {
 		})
 	}
 }
+
+func TestTheHandOverFromALoneLargeJobKeepsTheSwing(t *testing.T) {
+	stillSwings(t, "the draw sags as a large job's stand-in is taken over", endingAlone(16))
+}

@@ -22,7 +22,9 @@ type ballast struct {
 func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 	// However few jobs are left, the fall from those that have ended may still have to be held.
 	// Ballast that holds it already comes down by the budget too, even if no job waits any more.
-	falling := (r.bridges() || f.offer.Least > 0 && r.budget > 0) && f.band.highest-r.fixed > f.band.widest
+	// The band takes only a part of the budget, so its bottom can be above the jobs though the whole fall fits the widest.
+	deep := f.band.highest-r.fixed > f.band.widest || f.band.bottom > f.anchor.unlimited
+	falling := (r.bridges() || f.offer.Least > 0 && r.budget > 0) && deep
 	allowed := r.Ballast && (!r.Free || falling)
 	if allowed {
 		b.deepest = deepestFall * float64(r.Limit)
