@@ -319,3 +319,12 @@ func TestBallastThatOutlastsARestartOfAgentsComesDownByTheBudget(t *testing.T) {
 		t.Error(got.Promises)
 	}
 }
+
+func TestFeedersThatResumeInStepKeepTheSwingUnderLateTelemetry(t *testing.T) {
+	late := func(seed, feeders, lagMS int) string {
+		return fmt.Sprintf(`{"seed": %d, "duration_s": 110, "settle_s": 40, "site": {"cap_w": 165000, "nodes": 10, "accelerators_per_node": 8, "feeders": %d},
+			"jobs": [{"name": "a", "count": 40, "accelerators": 2, "period_s": 3, "jitter": 0.005}],
+			"events": [{"at_s": 45, "do": "set_telemetry_lag", "lag_ms": %d, "for_s": 60}, {"at_s": 58, "do": "stall", "for_s": 5}]}`, seed, feeders, lagMS)
+	}
+	keepsThreeU(t, map[string]string{"two feeders": late(21, 2, 12_000), "three": late(10, 3, 9000)})
+}

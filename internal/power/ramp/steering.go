@@ -2,13 +2,19 @@ package ramp
 
 import (
 	"math"
+	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/power/level"
 )
 
-// peakPerBallast is about the summed peak of the jobs that a watt of ballast replaces.
-const peakPerBallast = 1.5
+const (
+	// peakPerBallast is about the summed peak of the jobs that a watt of ballast replaces.
+	peakPerBallast = 1.5
+	// apartFor is the age up to which telemetry shows that the feeders' wobbles cancel. They may
+	// have fallen into step since any that is older, so each must then keep to its own part.
+	apartFor = 4 * time.Second
+)
 
 // Steering returns the advice for each of the site's feeders, or none while a new leader waits to hear from them.
 func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []level.Steering {
@@ -38,6 +44,9 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 		SinceStart:  min(max(now.Sub(g.started), 0), level.Window),
 		// Jobs that a limit holds down in both phases show no swing at all.
 		Steepest: site.Watts(level.SteepestStep * max(budget, g.widestBudget()/4)),
+	}
+	if now.Sub(g.feeders.total().At) > apartFor {
+		all.Apart, all.Steady = 0, 0
 	}
 	parts := g.parts(standIns)
 	g.keepAccounts(now)
