@@ -44,6 +44,14 @@ The other four were fixed later: [700112](onset-of-unseen-rests.md), [700592](la
 
 Of the next sample, seeds 702001 to 703000, two broke the promise. Seed 702316 was [fixed](stand-ins-were-burnt-twice.md). Seed 702455 swings by 3.08 U, and is the onset of very quick jobs again. A sweep with a cycle of 0.53 s takes a checkpoint together, and the draw falls by 24 kW in 0.4 s, before any least draw acts. Without the checkpoints the site swings by 1.83 U. Readiness goes by the fall to an exchange's draw, and the checkpoint is nearly twice as deep. Going by the deepest rest seen took that run to 2.89 U, but eight other seeds of the site swung by 2.4 to 3.0 U where they swing by 2.1 to 2.7, so it was not kept. `TestACheckpointOfVeryQuickJobsKeepsTheSwing` is expected to fail.
 
+Of seeds 704001 to 705000, three broke the promise, and each broke it by as much at commit 41a0d24.
+
+| seed | swing | kind |
+|---|---|---|
+| 704323 | 4.21 U | A sweep with a cycle of 0.62 s stalls. Its onset is the open bug above, and [ballast then falls short](stall-of-quick-jobs-is-underfilled.md). The referee passed it, since jobs start in that minute. |
+| 704351 | 3.05 U | [Brief dips of large jobs](brief-dips-pass-the-band.md) fall together. |
+| 704881 | 3.87 U | Its largest jobs dip to 384 W for 0.6 to 1.4 s and exchange at 488 W, so the nodes give U as 29 to 37 kW where it is 23.5. That is the open bug of dips in the compute phase. |
+
 ## What the later fixes cost
 
 These are the four together, with [the fix for large jobs that end](largest-jobs-end-together.md). Each cell gives the goodput, the swing after allowances and the ballast. The runs were made while every delay counted half a second more, which [now holds only for quick jobs](delays-of-quick-jobs.md), so they are likely to overstate the cost to the locks.
