@@ -205,6 +205,7 @@ type GetSiteResponse struct {
 	// Of the caps, shares and counts. Telemetry has an age of its own.
 	Freshness *Freshness `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	// The standing cap as last ordered, and the one that grants are known to be under, which follows target_w; 0 for none.
+	// The second is raised to the floors and what the failed accelerators may draw, if that is more.
 	CapW        float64 `protobuf:"fixed64,2,opt,name=cap_w,json=capW,proto3" json:"cap_w,omitempty"`
 	CapInForceW float64 `protobuf:"fixed64,3,opt,name=cap_in_force_w,json=capInForceW,proto3" json:"cap_in_force_w,omitempty"`
 	// The sum of the nodes' floors.
@@ -1815,7 +1816,8 @@ func (x *SetCapRequest) GetSurge() *Surge {
 
 type SetCapResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// False if the order is stored but the grants are not yet known to be under it.
+	// False if the order is stored but the grants are not yet known to be under it,
+	// or it has no room for the failed accelerators.
 	InForce bool `protobuf:"varint,1,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	// How many nodes the cap covers. A feeder may be capped before it has any.
 	Nodes uint32 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
