@@ -1,6 +1,6 @@
 # One silent node hid the site's swing
 
-**Found by** an independent tester (a model), on real processes.
+**Found by** an independent tester (a model), on real processes with simulated accelerators.
 
 **How it showed.** One node of 16 fell silent as every job stalled, with ballast off. The heard draw fell from 141 to 55 kW, and `splay swing` gave 13.3 kW.
 

@@ -1,6 +1,6 @@
 # A job's start hid another's end from the status
 
-**Found by** an independent tester (a model), on real processes. It was a regression of [the fix for ended jobs' peaks](status-excused-peaks-of-ended-jobs.md).
+**Found by** an independent tester (a model), on real processes with simulated accelerators. It was a regression of [the fix for ended jobs' peaks](status-excused-peaks-of-ended-jobs.md).
 
 **How it showed.** On a site with no ballast, 16 busy jobs ended while 16 others started and drew nothing. The draw fell by 9.3 kW, and the status said that this was over the budget, with only 3.5 to 5.3 kW allowed.
 

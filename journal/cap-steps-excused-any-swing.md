@@ -1,6 +1,6 @@
 # Small steps of a cap excused any swing
 
-**Found by** an independent tester (a model), on real processes and in the simulator.
+**Found by** an independent tester (a model), on real processes with simulated accelerators and in the simulator.
 
 **How it showed.** A program set the cap to 158 or 160 kW every second, and then every job stalled with ballast off. `splay swing` called 89 kW "over the budget but excused", and the alerts' bound was as wide. `splay sim` allowed 90 kW for the cap and exited with 0.
 

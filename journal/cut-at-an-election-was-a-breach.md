@@ -1,6 +1,6 @@
 # A cut at an election was called a breach
 
-An independent tester (a model) found this on real processes.
+An independent tester (a model) found this on real processes with simulated accelerators.
 
 **How it showed.** The leader died, and the cap was cut at once. For a minute, `splay swing` called the ordered fall "12.4 kW, OVER the budget", and named no allowance.
 

@@ -1,6 +1,6 @@
 # A first budget judged the starts before it
 
-An independent tester (a model) found this on real processes. It was a gap in [the fix for tighter budgets](tighter-budget-judged-the-past.md).
+An independent tester (a model) found this on real processes with simulated accelerators. It was a gap in [the fix for tighter budgets](tighter-budget-judged-the-past.md).
 
 **How it showed.** Jobs started under the default budget, and the operator set 5 kW within the minute. "27.4 kW, over the budget but excused" became "27.4 kW, OVER the budget" a second later.
 

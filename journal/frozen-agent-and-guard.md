@@ -13,3 +13,5 @@ The others have no fix in software on the node, since a limit stays in the card 
 | A card or the kernel hangs, or all three processes die or freeze at once, as when a whole container is killed. | Nothing can write the floor. Reserving a silent node's last grant would let one dead node hold up every cut. | A hung card stays charged while its agent runs, and `splay status` says when the cap rests on silent nodes. |
 | The machine is suspended by a hypervisor whose clock stops with it. | On waking, no clock on the node shows that time has passed, and the cards draw before any reply can come. | The lease has at most 500 ms left. |
 | All sensors read low, or the overshoot is worse than stated and the sensors hide it. | The sensors are the node's only measure of its draw. | Without a surge rating the cap does not rest on the sensors, and a card that is seen to overdraw is charged its draw. |
+
+`TestStandInCardsAreFlooredWhenAllOfANodesProcessesDieTogether` shows the death of all three, and is expected to fail.

@@ -19,7 +19,7 @@ Under systemd, a warden and a supervisor no longer inherit the niceness of -10.
 
 **Not covered.** A node that refuses real time logs so, and has only the niceness. An agent that is kept very busy leaves real time and can then be starved, which costs the node its lease but leaves the guard as it is. Simulated nodes are not raised. Nothing was run under systemd.
 
-**Tests.** `TestTheDaemonsOfStandInCardsRunInRealTimeAndJobsDoNot` and `TestAProcessIsInRealTimeOnlyWhileItMostlySleeps`.
+**Tests.** `TestTheGuardOfStandInCardsRunsInRealTimeAndJobsDoNot` and `TestAProcessIsInRealTimeOnlyWhileItMostlySleeps`.
 
 ## The agent was taken out of real time again
 

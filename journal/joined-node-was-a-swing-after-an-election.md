@@ -1,6 +1,6 @@
 # A node that joined was a swing after an election
 
-An independent tester (a model) found this on real processes.
+An independent tester (a model) found this on real processes with simulated accelerators.
 
 **How it showed.** Nodes joined an idle site, and the leader changed within the minute. `splay swing` went from 0 W to "2.4 kW, OVER the budget".
 

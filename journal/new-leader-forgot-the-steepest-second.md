@@ -1,6 +1,6 @@
 # A new leader forgot the steepest second, the peak and the surge
 
-**Found by** an independent tester (a model), on real processes.
+**Found by** an independent tester (a model), on real processes with simulated accelerators.
 
 **How it showed.** Seven seconds after a step of over 10 kW, a new leader gave the steepest second as 0 W, "within the alert level", and the minute's peak draw as 2.4 kW for over 12.
 

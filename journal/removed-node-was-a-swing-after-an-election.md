@@ -1,6 +1,6 @@
 # A removed node was a swing after an election
 
-An independent tester (a model) found this on real processes. It was a regression from [comparing the draw across lost nodes](a-silent-node-hid-the-swing.md).
+An independent tester (a model) found this on real processes with simulated accelerators. It was a regression from [comparing the draw across lost nodes](a-silent-node-hid-the-swing.md).
 
 **How it showed.** The only large node of a mixed site died and was removed, and the leader changed within the minute. `splay swing` went from 309 W to "14.149 kW, OVER the budget".
 

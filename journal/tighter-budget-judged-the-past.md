@@ -1,6 +1,6 @@
 # A tighter budget judged the minute before it
 
-**Found by** an independent tester (a model), on real processes.
+**Found by** an independent tester (a model), on real processes with simulated accelerators.
 
 **How it showed.** A job started under a budget of 100 kW. After `splay swing set 5kW`, the status said at once that the last minute was OVER the budget. The API gives the budget "at its widest in the last 60 s".
 

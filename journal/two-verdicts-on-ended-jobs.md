@@ -1,6 +1,6 @@
 # The two verdicts disagreed on ended jobs under a set budget
 
-**Found by** an independent tester (a model), on real processes and in the simulator.
+**Found by** an independent tester (a model), on real processes with simulated accelerators and in the simulator.
 
 **How it showed.** With a budget of 30 kW and no ballast, most jobs were cancelled. `splay swing` said "over the budget but excused", and `splay sim` said BROKEN of a like scenario. The manual's sentence could be read either way.
 

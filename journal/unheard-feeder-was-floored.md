@@ -1,6 +1,6 @@
 # A feeder whose telemetry was late was throttled to its floor
 
-**Found by** an independent tester (a model), on real processes.
+**Found by** an independent tester (a model), on real processes with simulated accelerators.
 
 **How it showed.** The lead changed hands, and one feeder's telemetry reached the new leader over a second after the others'. Its node fell from 16 kW to its floor of 4.8 kW, under a swing budget of 1 MW. It took a feeder whose draw had risen within the last minute.
 
