@@ -14,7 +14,7 @@
 
 **Not chosen.** Earlier fixes that took more headings for the host, or split logs in new ways, each misread some other log, so these refuse. A test of timing alone, for readings that come in bursts, would refuse a logger that pauses to write, and would miss nodes that are evenly spaced. Mixed rows still need a column that names their nodes, as the manual says.
 
-**Regressions.** A second tester (a model) found that one host's readings were split into many GPUs if their logger paused now and then, and that rotated files which were joined out of order were refused. Named rows are now split only if the pauses are over 2.5 times the steps within a burst, and a hole that later rows fill is no overlap. Timing cannot tell a longer regular pause from a burst, so such a log is still split, with a note.
+**Regressions.** A second tester (a model) found that one host's readings were split into many GPUs if their logger paused now and then, and that rotated files which were joined out of order were refused. Named rows are now split only if the pauses are longer than the bursts, and over 2.5 times the steps within one, and a hole that later rows fill is no overlap. Timing cannot tell a logger that rests for most of the time from one of several GPUs, so such a log is still split, with a note.
 
 **Cost.** A fleet that numbers its GPUs across all nodes must call its `node_id` column `hostname`.
 

@@ -83,7 +83,7 @@ func unweave(rows []Sample, named bool) []GPU {
 	return gpus
 }
 
-// restsBetween reports whether the pauses between bursts are over 2.5 times the steps within them.
+// restsBetween reports whether the pauses between bursts are longer than the bursts, and over 2.5 times the steps within them.
 // One GPU's readings that skip a tick now and then, or whose times are rounded, come to twice at most.
 func restsBetween(bursts [][]Sample) bool {
 	var within, between, steps time.Duration
@@ -91,5 +91,5 @@ func restsBetween(bursts [][]Sample) bool {
 		last := burst[len(burst)-1].At
 		within, steps, between = within+last-burst[0].At, steps+time.Duration(len(burst)-1), between+bursts[i+1][0].At-last
 	}
-	return between/time.Duration(len(bursts)-1) > within/max(steps, 1)*5/2
+	return between > within && between/time.Duration(len(bursts)-1) > within/max(steps, 1)*5/2
 }

@@ -100,6 +100,7 @@ func TestGPUsWithNoIndexAreToldApartBesideOtherNames(t *testing.T) {
 func TestOneGPUsUnevenReadingsAreNoBursts(t *testing.T) {
 	for name, at := range map[string]func(row int) int{ // in milliseconds
 		"a write after every tenth": func(row int) int { return 100*row + row/10*50 },
+		"a long write now and then": func(row int) int { return 100*row + row/30*300 },
 		"rounded times":             func(row int) int { return 125 * row / 100 * 100 },
 		"every row twice":           func(row int) int { return row / 2 * 100 },
 	} {
