@@ -8,3 +8,5 @@ A supervisor whose result the disk refuses now offers it through a FIFO, and sta
 which is the protection that it already relies on when its disk goes back.
 
 The tests are `TestAResultThatTheDiskRefusesReachesEveryAgent` and `TestAnAgentStartsOnADiskThatTakesNothingOnlyIfItsClockIsAhead`.
+
+The same case failed once more, on a crowded machine: the agent set the mode of its task directory at every start, which also needs space there. It now does so only if the mode is wrong. `TestATaskDirectoryThatIsPrivateIsNotWritten` shows that.

@@ -202,3 +202,13 @@ func (d taskDir) load(name string, record any) error {
 	}
 	return nil
 }
+
+// makePrivate makes a directory that only its owner can enter. It writes nothing to one that is
+// so already, since a full disk that copies on write may refuse even a change of mode.
+func makePrivate(dir string) error {
+	const mode = 0o700
+	if info, err := os.Stat(dir); err == nil && info.IsDir() && info.Mode().Perm() == mode {
+		return nil
+	}
+	return errors.Join(os.MkdirAll(dir, mode), os.Chmod(dir, mode))
+}

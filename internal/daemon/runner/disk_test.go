@@ -91,3 +91,17 @@ func TestAChattyUserErasesOnlyTheirOwnLogs(t *testing.T) {
 		t.Errorf("%d bytes are left of one of bob's newest logs", kept)
 	}
 }
+
+func TestATaskDirectoryThatIsPrivateIsNotWritten(t *testing.T) {
+	dir := t.TempDir()
+	must(t, os.Chmod(dir, 0o755))
+	var first, second unix.Stat_t
+	must(t, makePrivate(dir))
+	must(t, unix.Stat(dir, &first))
+	time.Sleep(20 * time.Millisecond) // for the clock of the files' times to move
+	must(t, makePrivate(dir))
+	must(t, unix.Stat(dir, &second))
+	if first.Mode&0o777 != 0o700 || second.Ctim != first.Ctim {
+		t.Errorf("its mode is %o, and it was changed at %v and then at %v", first.Mode, first.Ctim, second.Ctim)
+	}
+}

@@ -157,7 +157,7 @@ func Open(config Config) (*Runner, error) {
 	if err := config.check(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(os.MkdirAll(config.Dir, 0o700), os.Chmod(config.Dir, 0o700)); err != nil {
+	if err := makePrivate(config.Dir); err != nil {
 		return nil, fmt.Errorf("task directory: %w", err)
 	}
 	r := &Runner{config: config, tasks: map[key]*task{}, spent: map[key]bool{}, logEnds: map[key]int64{}, untidy: make(chan struct{}, 1)}
