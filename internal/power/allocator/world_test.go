@@ -53,6 +53,7 @@ type world struct {
 	fleet []*member  // by id, from 1
 	// cut holds the links that lose everything. Nodes count from 100.
 	cut    map[[2]int]bool
+	slow   map[int]time.Duration // what an address adds to the delay, each way
 	lapses int
 	opens  int
 	check  func() // if set, runs after every event too
@@ -207,7 +208,7 @@ func (w *world) transmit(from, to int, deliver func()) {
 		if w.cut[[2]int{from, to}] || w.chance(w.loss) {
 			continue
 		}
-		delay := w.delay + w.upTo(w.jitter)
+		delay := w.delay + w.upTo(w.jitter) + w.slow[from] + w.slow[to]
 		if w.chance(w.late) {
 			delay += w.upTo(1500 * ms)
 		}
