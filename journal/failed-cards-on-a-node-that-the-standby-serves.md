@@ -8,6 +8,6 @@
 
 **Fix.** None: the bug is open.
 
-**Attempt.** A server that is not the feeder's primary left a node with bad cards out of its roll, so that the leader kept its watts back as it does a silent node's. A second list told the leader that the node was alive. With it the test here and the rest of the allocator's tests passed, in simulation. It was not landed, because the time ran out before the fault tests and the earlier testers' cases could be run on it. It may lower the shares for a moment when a feeder with bad cards changes its primary, which was not measured. Adding up the other servers' loads was considered and not tried, since it would count a node twice while its feeder moves.
+**Attempt.** A server that is not the feeder's primary left a node with bad cards out of its roll, so that the leader kept its watts back as it does a silent node's. A second list told the leader that the node was alive. With it the test here and the rest of the allocator's tests passed in simulation, and the tester's case passed once on real processes. It was not landed, because the time ran out before the fault tests and the earlier testers' cases could be run on it. It may lower the shares for a moment when a feeder with bad cards changes its primary, which was not measured. Adding up the other servers' loads was considered and not tried, since it would count a node twice while its feeder moves.
 
 **Test.** `TestNobodyGetsTheWattsOfFailedAcceleratorsThatTheStandbyServes`.

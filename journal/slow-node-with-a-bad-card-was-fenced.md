@@ -8,6 +8,6 @@
 
 **Fix.** None: the bug is open.
 
-**Attempt.** Each server sent the leader a second list, of the nodes that it hears but leaves out of its roll. The leader counted those as alive, and still kept their watts back. With it the test here and the rest of the allocator's tests passed, in simulation. It was not landed, because the time ran out before the fault tests and the earlier testers' cases could be run on it. A leader of an earlier release would not read that list. Undoing 9582653 is no fix, since the bug that it ended passed the cap.
+**Attempt.** Each server sent the leader a second list, of the nodes that it hears but leaves out of its roll. The leader counted those as alive, and still kept their watts back. With it the test here and the rest of the allocator's tests passed in simulation, and the tester's case passed once on real processes. It was not landed, because the time ran out before the fault tests and the earlier testers' cases could be run on it. A leader of an earlier release would not read that list. Undoing 9582653 is no fix, since the bug that it ended passed the cap.
 
 **Test.** `TestASlowNodeWithABadAcceleratorIsAlive`.
