@@ -43,6 +43,20 @@ type trial struct {
 	bounds  roofline.Bounds
 }
 
+// roofline returns the bound on goodput that the run was subject to, or 0 if there is none. Limits that
+// add up to more than the cap, as those of the policy "fixed" do, escape the bound for grants. A draw over the cap
+// escapes the physical one too.
+func (t *trial) roofline() float64 {
+	switch {
+	case t.summary.FixedLimitW == 0 && !slices.Contains(t.summary.Broken(), "cap"):
+		return t.bounds.Roofline
+	case t.summary.SecondsOverCap == 0:
+		return t.bounds.Physical
+	default:
+		return 0
+	}
+}
+
 // trials returns a trial for each seed.
 func (b *Batch) trials(s *scenario.Scenario, policy, dir string) []*trial {
 	var trials []*trial
@@ -103,15 +117,16 @@ func (b *Batch) run(ctx context.Context, trials []*trial) error {
 type Result struct {
 	Policy string
 	// LagS is the lag that a sweep set.
-	LagS                 float64
-	Goodput, SlowestJob  float64
-	Roofline             float64 // of the seed that gave Goodput
-	SwingW, SwingUnits   float64
-	UnitW                float64
-	PeakShare, OverShare float64 // after settling: the highest draw ÷ the cap, and the part of the time over it
-	BallastShare         float64
-	FixedLimit           site.Watts // the lowest that the policy "fixed" chose
-	Broken               []string
+	LagS                float64
+	Goodput, SlowestJob float64
+	Roofline            float64 // of the seed that gave Goodput; 0 if none bounds that run
+	SwingW, UnitW       float64
+	// RawSwingUnits is the whole swing in U, and SwingUnits is what the allowances leave of it.
+	RawSwingUnits, SwingUnits float64
+	PeakShare, OverShare      float64 // after settling: the highest draw ÷ the cap, and the part of the time over it
+	BallastShare              float64
+	FixedLimit                site.Watts // the lowest that the policy "fixed" chose
+	Broken                    []string
 }
 
 func worstOf(trials []*trial) Result {
@@ -119,10 +134,11 @@ func worstOf(trials []*trial) Result {
 	for _, t := range trials {
 		s := t.summary
 		if s.Goodput < worst.Goodput {
-			worst.Roofline = t.bounds.Roofline
+			worst.Roofline = t.roofline()
 		}
 		worst.Goodput, worst.SlowestJob = min(worst.Goodput, s.Goodput), min(worst.SlowestJob, s.SlowestJob)
 		worst.SwingW, worst.SwingUnits, worst.UnitW = max(worst.SwingW, s.SwingW), max(worst.SwingUnits, s.SwingUnits), max(worst.UnitW, s.UnitW)
+		worst.RawSwingUnits = max(worst.RawSwingUnits, s.RawSwingUnits)
 		worst.BallastShare = max(worst.BallastShare, s.BallastShare)
 		worst.FixedLimit = min(worst.FixedLimit, s.FixedLimitW)
 		rows, over := t.run.Settled(), 0.0

@@ -50,6 +50,23 @@ func TestSplayLiesBetweenStaticAndTheBound(t *testing.T) {
 	}
 }
 
+func TestNoRunIsPrintedAboveItsRoofline(t *testing.T) {
+	s, err := scenario.Parse([]byte(`{"duration_s": 100, "settle_s": 30, "site": {"cap_w": 300000, "nodes": 40, "accelerators_per_node": 8},
+		"accelerator": {"overshoot": 0.05}, "jobs": [{"name": "a", "count": 320, "accelerators": 1, "duty": 0.6, "exchange_w": 300}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := Batch{Policies: []string{"fixed", "static", "uncapped"}, Seeds: 1, Parallel: 2, Dir: t.TempDir(), Progress: func(float64) {}}
+	report, err := b.Compare(t.Context(), s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	fixed, static, uncapped := report.Results[0], report.Results[1], report.Results[2]
+	if fixed.Goodput <= report.Granted || fixed.Goodput > fixed.Roofline || static.Roofline != report.Granted || uncapped.Roofline != 0 {
+		t.Errorf("%+v", report)
+	}
+}
+
 func TestASweepVariesItsLag(t *testing.T) {
 	b := Batch{Policies: []string{"reactive"}, Seeds: 1, Parallel: 2, Dir: t.TempDir(), Progress: func(float64) {}}
 	s := load(t, "twins-lag")

@@ -31,17 +31,20 @@ func (r *Report) Print(w io.Writer) error {
 		}
 		return ""
 	}
-	fmt.Fprintln(table, "POLICY\t"+lag("LAG")+"GOODPUT\tROOFLINE\tSLOWEST JOB\tSWING\tIN U\tPEAK DRAW\tOVER CAP\tPROMISES BROKEN")
+	fmt.Fprintln(table, "POLICY\t"+lag("LAG")+"GOODPUT\tROOFLINE\tSLOWEST JOB\tSWING\tIN U\tBALLAST\tPEAK DRAW\tOVER CAP\tPROMISES BROKEN")
 	for _, x := range r.Results {
-		slowest, swing := "-", "-\t-"
+		roofline, slowest, units := "-", "-", "-"
+		if x.Roofline > 0 {
+			roofline = fmt.Sprintf("%.4f", x.Roofline)
+		}
 		if x.SlowestJob > 0 {
 			slowest = fmt.Sprintf("%.3f", x.SlowestJob)
 		}
 		if x.UnitW > 0 {
-			swing = fmt.Sprintf("%v\t%.2f", site.Watts(x.SwingW), x.SwingUnits)
+			units = fmt.Sprintf("%.2f", x.RawSwingUnits)
 		}
-		fmt.Fprintf(table, "%s\t%s%.4f\t%.4f\t%s\t%s\t%.1f%%\t%.1f%%\t%s\n", x.Policy, lag(fmt.Sprint(x.LagS, " s")), x.Goodput, x.Roofline, slowest, swing,
-			100*x.PeakShare, 100*x.OverShare, cmp.Or(strings.Join(x.Broken, ", "), "none"))
+		fmt.Fprintf(table, "%s\t%s%.4f\t%s\t%s\t%v\t%s\t%.2f%%\t%.1f%%\t%.1f%%\t%s\n", x.Policy, lag(fmt.Sprint(x.LagS, " s")), x.Goodput, roofline, slowest,
+			site.Watts(x.SwingW), units, 100*x.BallastShare, 100*x.PeakShare, 100*x.OverShare, cmp.Or(strings.Join(x.Broken, ", "), "none"))
 	}
 	if slices.ContainsFunc(r.Results, func(x Result) bool { return x.OverShare == 0 && slices.Contains(x.Broken, "cap") }) {
 		fmt.Fprintln(table, "limits that add up to more than the cap break its promise, even if the draw stays under")
@@ -56,7 +59,10 @@ func (r *Report) Print(w io.Writer) error {
 }
 
 func (r *Report) write(dir string) error {
-	table := [][]string{{"policy", "lag_s", "goodput", "slowest_job_speed", "swing_w", "swing_units", "peak_draw_share", "time_over_cap_share", "broken", "roofline"}}
+	table := [][]string{{
+		"policy", "lag_s", "goodput", "slowest_job_speed", "swing_w", "swing_units", "peak_draw_share", "time_over_cap_share", "broken",
+		"roofline", "raw_swing_units", "ballast_share",
+	}}
 	for _, x := range r.Results {
 		if !r.Swept {
 			x.LagS = math.NaN()
@@ -65,7 +71,11 @@ func (r *Report) write(dir string) error {
 		for _, value := range []float64{x.LagS, x.Goodput, cmp.Or(x.SlowestJob, math.NaN()), math.Round(x.SwingW), x.SwingUnits, x.PeakShare, x.OverShare} {
 			row = append(row, record.Number(value, 5))
 		}
-		table = append(table, append(row, strings.Join(x.Broken, " "), record.Number(x.Roofline, 5)))
+		row = append(row, strings.Join(x.Broken, " "))
+		for _, value := range []float64{cmp.Or(x.Roofline, math.NaN()), x.RawSwingUnits, x.BallastShare} {
+			row = append(row, record.Number(value, 5))
+		}
+		table = append(table, row)
 	}
 	return record.WriteCSV(filepath.Join(dir, "results.csv"), table)
 }

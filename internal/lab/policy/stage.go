@@ -9,7 +9,7 @@ import (
 
 // A driver is a [scenario.Stage] on which only the cap, the telemetry, the jobs and their power can change.
 
-// SetCap takes the cap from the scenario, which leaves out an order that is refused.
+// SetCap takes the cap from the scenario.
 func (d *driver) SetCap(site.Watts) {
 	s, now := d.scenario, d.now
 	_, capW := s.Conditions(now)

@@ -308,6 +308,25 @@ func TestASwingThatIsExcusedIsNotSaidToHaveHeld(t *testing.T) {
 	}
 }
 
+func TestTheSwingOfAnOutageIsReportedWhole(t *testing.T) {
+	r := sound(t)
+	spike(20000)(r)
+	r.happen(fault(scenario.Kill, scenario.Controllers, 2))
+	lapsed(900, 1100, 4)(r)
+	if s := r.Judge(); s.SwingW != 20000 || s.SwingUnits != 0 {
+		t.Errorf("the swing is %v W, and %.2f U after allowances", s.SwingW, s.SwingUnits)
+	}
+}
+
+func TestARunOfUnderAMinuteHasASwing(t *testing.T) {
+	r := sound(t)
+	r.Scenario.SettleS = 150
+	r.Power[1600].DrawW += 700
+	if s := r.Judge(); s.SwingW != 700 || s.WindowsJudged != 0 {
+		t.Errorf("the swing is %v W, and %d minutes were judged", s.SwingW, s.WindowsJudged)
+	}
+}
+
 func TestFilesHoldWhatWasMeasured(t *testing.T) {
 	r, dir := sound(t), t.TempDir()
 	r.Column("r1")[1] = 0.25

@@ -37,14 +37,15 @@ type Summary struct {
 	// SlowestJob is the lowest mean speed of a job that ran for a minute, if one did.
 	SlowestJob float64 `json:"slowest_job_speed,omitzero"`
 
-	// SwingW is the greatest swing in a window that is judged, and SwingUnits the
-	// greatest that is left after the allowances, in units of its window's U.
+	// SwingW is the whole swing of the worst minute after settling, whatever happened in it, or of all
+	// that time if it is under a minute. RawSwingUnits is the most that it is in units of its minute's U,
+	// and SwingUnits is the most that is left of that after the allowances.
 	SwingW        float64 `json:"swing_w"`
 	SwingUnits    float64 `json:"swing_units"`
-	RawSwingUnits float64 `json:"raw_swing_units"` // with no allowance, and of every window
-	UnitW         float64 `json:"unit_w"`          // the highest U
+	RawSwingUnits float64 `json:"raw_swing_units"`
+	UnitW         float64 `json:"unit_w"` // the highest U
 	WindowsJudged int     `json:"windows_judged"`
-	// SwingWithFaultsW counts the windows that are not judged too.
+	// SwingWithFaultsW equals SwingW. Programs that read the summaries of earlier releases look for it.
 	SwingWithFaultsW float64 `json:"swing_with_faults_w"`
 	SteepestRiseW    float64 `json:"steepest_rise_w_per_s"`
 

@@ -159,9 +159,9 @@ func (r *Run) judgeSwing(s *Summary) Promise {
 	widestPart, worstPart := -1.0, 0.0
 	for first := r.settledRow(); first+windowRows <= len(r.Power); first++ {
 		m := r.minuteFrom(first, loads, allowances)
-		if s.SwingWithFaultsW = max(s.SwingWithFaultsW, m.swing); !math.IsInf(m.allowed[lostLeases], 1) {
+		s.SwingW, s.UnitW = max(s.SwingW, m.swing), max(s.UnitW, m.unit)
+		if !math.IsInf(m.allowed[lostLeases], 1) {
 			s.WindowsJudged++
-			s.SwingW, s.UnitW = max(s.SwingW, m.swing), max(s.UnitW, m.unit)
 		}
 		bound := limit
 		if m.unit > 1 { // where no job swings there is no U to measure by
@@ -181,14 +181,16 @@ func (r *Run) judgeSwing(s *Summary) Promise {
 	}
 	switch {
 	case r.settledRow()+windowRows > len(r.Power):
-		p.Evidence = "no whole minute to judge"
+		s.SwingW = r.Swing(startOf(r.settledRow()), startOf(len(r.Power)))
+		p.Evidence = fmt.Sprintf("%v, and no whole minute to judge", watts(s.SwingW))
 	case widestPart < 0:
-		p.Evidence = fmt.Sprintf("%v in the worst minute, and no U to measure by, since no job swings", watts(s.SwingWithFaultsW))
+		p.Evidence = fmt.Sprintf("%v in the worst minute, and no U to measure by, since no job swings", watts(s.SwingW))
 	case widestPart > worstPart:
 		p.Evidence = fmt.Sprintf("%s; after allowances at most %s, where %s", widest.describe(limit == 0), left, bound)
 	default:
 		p.Evidence = fmt.Sprintf("%s, where %s", widest.describe(limit == 0), bound)
 	}
+	s.SwingWithFaultsW = s.SwingW
 	p.Excused = widestPart >= 1 && worstPart < 1
 	if worstPart >= 1 {
 		text := worst.describe(limit == 0)

@@ -273,6 +273,7 @@ var takes = map[Action][]string{
 }
 
 func (s *Scenario) checkEvents(c *checker) {
+	floors := float64(s.Floors())
 	for i := range s.Events {
 		e := &s.Events[i]
 		c.prefix = fmt.Sprintf("events[%d].", i)
@@ -297,6 +298,9 @@ func (s *Scenario) checkEvents(c *checker) {
 		}
 		c.need(e.Do != Stall || e.ForS > 0, "for_s", "required by %s", e.Do)
 		c.within("cap_w", e.CapW, 0, maxWatts)
+		if e.Do == SetCap {
+			c.need(e.CapW >= floors, "cap_w", "%.12g is under the sum of the nodes' floors, %.12g, so splay would refuse that cap", e.CapW, floors)
+		}
 		c.optional("lag_ms", e.LagMS, MaxLagMS)
 		c.optional("delay_ms", e.DelayMS, MaxLagMS)
 		c.optional("jitter_ms", e.JitterMS, MaxLagMS)

@@ -113,8 +113,7 @@ func (s *Scenario) Steps() []Step {
 }
 
 // Conditions returns the network and the ordered cap at an instant: the file's,
-// as changed by the events that have begun and are not undone. A cap below the
-// floors is refused, and so left out.
+// as changed by the events that have begun and are not undone.
 func (s *Scenario) Conditions(at time.Duration) (network Network, capW float64) {
 	network, capW = s.Network, s.Site.CapW
 	for _, step := range s.Steps() {
@@ -122,7 +121,7 @@ func (s *Scenario) Conditions(at time.Duration) (network Network, capW float64) 
 		if step.Undo || step.At > at || e.ForS > 0 && Seconds(e.AtS+e.ForS) <= at {
 			continue
 		}
-		if e.Do == SetCap && e.CapW >= float64(s.Floors()) {
+		if e.Do == SetCap {
 			capW = e.CapW
 		}
 		network.TelemetryLagMS = *cmp.Or(e.LagMS, &network.TelemetryLagMS)

@@ -8,7 +8,7 @@ import (
 
 // Stage is what a scenario's events happen to: a simulation, a live site or a model.
 type Stage interface {
-	// SetCap has the operator order a cap. One below the floors is for the stage to refuse.
+	// SetCap has the operator order a cap.
 	SetCap(watts site.Watts)
 	// SetNetwork replaces the conditions on every link.
 	SetNetwork(conditions Network)
@@ -47,9 +47,6 @@ func (p *Player) Take(step Step) {
 	switch s, e := p.scenario, &p.scenario.Events[step.Event]; {
 	case e.Do == SetCap:
 		_, watts := s.Conditions(step.At)
-		if !step.Undo && e.CapW < float64(s.Floors()) {
-			watts = e.CapW
-		}
 		p.stage.SetCap(site.Watts(watts))
 	case e.Do == SetNetwork || e.Do == SetTelemetryLag:
 		conditions, _ := s.Conditions(step.At)

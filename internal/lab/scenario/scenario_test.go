@@ -119,6 +119,7 @@ func TestErrorsNameTheFieldAndTheCause(t *testing.T) {
 		withTop(`"kinds": [{"nodes": 1, "accelerator": {"speed_curve": [[0, 0], [1, 1]]}}]`): "give it to the group",
 		withTop(`"kinds": [{"nodes": 7, "node_base_w": 9000}]`):                              "under the sum of the nodes' floors, 101400",
 
+		withEvents(`{"at_s": 1, "do": "set_cap", "cap_w": 38399}`):              "events[0].cap_w: 38399 is under the sum of the nodes' floors, 38400",
 		withEvents(`{"at_s": 1, "do": "stall"}`):                                "events[0].for_s: required by stall",
 		withEvents(`{"at_s": 1, "do": "hang_card", "target": "leader"}`):        "hang_card hits nodes",
 		withEvents(`{"do": "kill", "target": "leader"}`):                        "events[0].at_s: required",
@@ -187,7 +188,7 @@ func TestDrawsDependOnTheSeedAlone(t *testing.T) {
 
 func TestConditionsFollowOverlappingEvents(t *testing.T) {
 	s := parse(t, withEvents(`{"at_s": 10, "do": "set_cap", "cap_w": 80000, "for_s": 20}, {"at_s": 15, "do": "set_cap", "cap_w": 60000, "for_s": 5},
-		{"at_s": 25, "do": "set_cap", "cap_w": 1}, {"at_s": 12, "do": "set_network", "loss": 0.5, "for_s": 1}`))
+		{"at_s": 12, "do": "set_network", "loss": 0.5, "for_s": 1}`))
 	for at, want := range map[float64][2]float64{9: {100000, 0}, 12: {80000, 0.5}, 15: {60000, 0}, 20: {80000, 0}, 26: {80000, 0}, 30: {100000, 0}} {
 		if network, capW := s.Conditions(Seconds(at)); capW != want[0] || network.Loss != want[1] || network.DelayMS != 0.5 {
 			t.Errorf("at %g s: cap %v, %+v", at, capW, network)

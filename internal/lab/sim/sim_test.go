@@ -111,7 +111,6 @@ func TestEveryEventHasItsEffectAndBreaksNoPromise(t *testing.T) {
 		`"pause", "target": "nodes:2"`:                    lapses(2),
 		`"isolate", "target": "feeder:1"`:                 lapses(4),
 		`"isolate", "target": "nodes:1", "one_way": true`: lapses(1),
-		`"set_cap", "cap_w": 100`:                         func(s seen) { s.want(s.row(13).CapW == 96000, "the order refused") },
 		`"set_cap", "cap_w": 60000`: func(s seen) {
 			s.want(s.row(12).CapW == 60000 && s.row(14).CapW == 96000 && s.row(29).GrantedW > 60000, "the cap cut and restored")
 		},
