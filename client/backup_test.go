@@ -1,12 +1,7 @@
 package client
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"encoding/binary"
-	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +9,6 @@ import (
 	"connectrpc.com/connect/v2"
 
 	pb "splay/api/splayv1"
-	"splay/internal/cluster/state"
 )
 
 func (f *fake) Backup(ctx context.Context, _ *pb.BackupRequest, stream pb.SplayBackupServerStream) error {
@@ -35,66 +29,6 @@ func TestAStaleBackupIsOfTheControllerThatHoldsMost(t *testing.T) {
 	defer stream.Close()
 	if piece := must(stream.Receive()); string(piece.GetData()) != "most" || !strings.Contains(piece.GetFreshness().GetReason(), down) {
 		t.Errorf("got %v", piece)
-	}
-}
-
-func (f *fake) ListControllers(context.Context, *pb.ListControllersRequest) (*pb.ListControllersResponse, error) {
-	return cmp.Or(f.account, &pb.ListControllersResponse{}), nil
-}
-
-func TestAStaleBackupDuringAnUpgradeIsOfAnEarlierReleaseThatHoldsMost(t *testing.T) {
-	founded := must(os.ReadFile("../internal/cluster/genesis/testdata/c5e4e74/backup"))
-	era := must(state.Decode(founded)).Era()
-	restored := bytes.Replace(founded, binary.BigEndian.AppendUint64(nil, era), binary.BigEndian.AppendUint64(nil, era+1), 1)
-	earlier := func(name string, snapshot []byte, applied uint64) string {
-		account := &pb.ListControllersResponse{Controllers: []*pb.Controller{{Applied: applied}, {}}}
-		piece := &pb.BackupResponse{Data: slices.Concat(snapshot, []byte(name))}
-		return (&fake{behave: works, backup: piece, account: account}).start(t, cluster)
-	}
-	upgraded := func(era uint64, stale bool, index uint64) string {
-		piece := &pb.BackupResponse{Data: []byte("upgraded"), Freshness: &pb.Freshness{Stale: stale}, Era: era, LogTerm: 2, LogIndex: index}
-		account := &pb.ListControllersResponse{Controllers: []*pb.Controller{{Applied: min(index, 20)}}}
-		return (&fake{behave: works, backup: piece, account: account}).start(t, cluster)
-	}
-	behind, ahead := earlier("behind", founded, 10), earlier("ahead", founded, 20)
-	for i, c := range []struct{ third, want string }{
-		{earlier("between", founded, 15), "ahead"},
-		{upgraded(era, true, 15), "ahead"},
-		{upgraded(era, true, 21), "upgraded"},
-		{upgraded(0, false, 0), "upgraded"},
-
-		// Some are left over from before a restore.
-		{upgraded(era+1, true, 15), "upgraded"},
-		{upgraded(era-1, true, 99), "ahead"},
-		{earlier("restored", restored, 5), "restored"},
-	} {
-		stream := must(dial(t, time.Minute, behind, ahead, c.third).Backup(t.Context(), &pb.BackupRequest{Stale: true}))
-		if got := must(stream.Receive()).GetData(); !bytes.HasSuffix(got, []byte(c.want)) {
-			t.Errorf("case %d: got the backup that ends in %q, want that of %q", i, got[len(got)-8:], c.want)
-		}
-		_ = stream.Close()
-	}
-}
-
-func TestASnapshotWithNoEraHasNoneWhateverFollowsItsHead(t *testing.T) {
-	// A map of one pair is followed by 2 users, 3 tokens, 11 nodes and 20 jobs.
-	snapshot := []byte{1, 0x85, 0xa1, 1, 7, 2, 3, 11, 20}
-	if era := (&offer{opened: &opened{first: &pb.BackupResponse{Data: snapshot}}}).era(); era != 0 {
-		t.Errorf("its era is %d", era)
-	}
-}
-
-func TestAStaleBackupDoesNotPreferALogThatMayBeADeposedLeaders(t *testing.T) {
-	offering := func(piece *pb.BackupResponse, applied uint64) string {
-		account := &pb.ListControllersResponse{Controllers: []*pb.Controller{{Applied: applied}}}
-		return (&fake{behave: works, backup: piece, account: account}).start(t, cluster)
-	}
-	deposed := offering(&pb.BackupResponse{Freshness: &pb.Freshness{Stale: true}, LogTerm: 2, LogIndex: 30}, 10)
-	earlier, down := offering(&pb.BackupResponse{}, 20), (&fake{}).start(t, cluster)
-	stream := must(dial(t, time.Minute, deposed, earlier, down).Backup(t.Context(), &pb.BackupRequest{Stale: true}))
-	defer stream.Close()
-	if piece, err := stream.Receive(); err == nil || Temporary(err) || !strings.Contains(err.Error(), earlier) {
-		t.Errorf("got %v, and %v", piece, err)
 	}
 }
 

@@ -34,7 +34,6 @@ type fake struct {
 	behave    func(context.Context) error
 	freshness *pb.Freshness
 	backup    *pb.BackupResponse
-	account   *pb.ListControllersResponse
 	mu        sync.Mutex
 	keys      []string
 }

@@ -14,7 +14,6 @@ import (
 	"splay/internal/cluster/consensus"
 	"splay/internal/cluster/state"
 	"splay/internal/daemon/store"
-	"splay/test/openbug"
 )
 
 var release = flag.String("release", "", "the `program` of the release that the tests of upgrades start from; .ci/upgrade sets it")
@@ -63,21 +62,18 @@ func TestUpgradeOfThreeWithALinkCut(t *testing.T) {
 		mend()
 		s.lead(3)
 	})
-	s.requireFormat(1)
+	s.requireFormat(2)
 	s.shows("controllers --controllers "+s.address(1), "An upgrade is under way")
 	job := strings.TrimSpace(s.run("submit --gpus 1 --work 1h --parsable"))
 	s.shows("describe "+job, "running")
-	if output, code := s.try("cancel --now --timeout 2s", job); code == 0 || !strings.Contains(output, "until every controller has been upgraded") {
-		t.Errorf("an option that 3 lacks: exit code %d\n%s", code, output)
-	}
-	s.step("upgrade 3", func() { s.startController(s.next, 3) })
-	s.requireFormat(2)
 	s.run("cancel --now", job)
+	s.step("upgrade 3", func() { s.startController(s.next, 3) })
+	s.requireFormat(3)
 	s.step("upgrade the other agents", func() { s.startAgents(s.next, 1, 4, 5, 6) })
 	s.judge()
 
 	s.running["c3"].stop()
-	if output, err := s.command(3, s.old, "controller --config c3.yaml").CombinedOutput(); err == nil || !strings.Contains(string(output), "its format is 2") {
+	if output, err := s.command(3, s.old, "controller --config c3.yaml").CombinedOutput(); err == nil || !strings.Contains(string(output), "a later release of splay wrote it") {
 		t.Errorf("the old release met the upgraded disk with %v:\n%s", err, output)
 	}
 }
@@ -98,14 +94,14 @@ func TestUpgradeOfFiveWithOneDown(t *testing.T) {
 		}
 	}
 	s.step("enrol a node", func() { s.startAgents(s.next, mixedNodes+1) })
-	s.requireFormat(1)
+	s.requireFormat(2)
 	s.step("start the old 5, and have it lead", func() {
 		s.startController(s.old, 5)
 		s.lead(5)
 	})
-	s.requireFormat(1)
-	s.step("upgrade 5", func() { s.startController(s.next, 5) })
 	s.requireFormat(2)
+	s.step("upgrade 5", func() { s.startController(s.next, 5) })
+	s.requireFormat(3)
 	s.step("upgrade the other allocator", func() { s.startAllocator(s.next, 102) })
 	s.step("upgrade the other agents", func() { s.startAgents(s.next, 4, 5, 6) })
 	s.judge()
@@ -124,5 +120,7 @@ func TestUpgradeBesideADeadControllerAndACutLinkReturnsTheVote(t *testing.T) {
 	output, _ := s.try(list)
 	mend()
 	s.matches(list, votes)
-	openbug.Expect(t, "an old leader leaves an upgraded controller without its vote", !regexp.MustCompile(votes).MatchString(output), "until the link was mended:\n%s", output)
+	if !regexp.MustCompile(votes).MatchString(output) {
+		t.Errorf("it had no vote until the link was mended:\n%s", output)
+	}
 }

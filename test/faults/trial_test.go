@@ -11,7 +11,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/cluster/controller"
-	"splay/internal/cluster/state"
 	"splay/internal/lab/scenario"
 	"splay/internal/lab/sim"
 )
@@ -126,9 +125,6 @@ func (t *trial) run() (err error) {
 	}()
 	text := t.drawSite()
 	t.allocators = pick(t, 0, 0, 1, 5)
-	if t.upgrade.behind == state.Newest { // V0 has none
-		t.allocators = 0
-	}
 	if t.scenario, err = scenario.Parse([]byte(text)); err != nil {
 		return err
 	}

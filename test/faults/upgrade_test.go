@@ -24,7 +24,7 @@ var mustHappenInUpgrades = []string{
 }
 
 func (t *trial) startOld() {
-	t.upgrade = upgrade{behind: pick(t, 1, 1, state.Newest), tried: map[site.ControllerID]bool{}, upgraded: map[site.ControllerID]bool{}}
+	t.upgrade = upgrade{behind: state.Newest - state.Oldest, tried: map[site.ControllerID]bool{}, upgraded: map[site.ControllerID]bool{}}
 }
 
 func (t *trial) founders() (ids []site.ControllerID) {

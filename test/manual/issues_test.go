@@ -40,15 +40,15 @@ func TestEveryOpenBugIsAKnownIssue(t *testing.T) {
 			open = append(open, expectedToFail(t, name, source)...)
 		}
 	}
-	known := names(t, "README.md", "`(Test\\w+)`")
+	known := names(t, "docs/reference/known-issues.md", "`(Test\\w+)`")
 	for _, test := range open {
 		if !slices.Contains(known, test) {
-			t.Errorf("%s is expected to fail, but the README's known issues do not name it", test)
+			t.Errorf("%s is expected to fail, but the known issues do not name it", test)
 		}
 	}
 	for _, test := range known {
 		if !slices.Contains(open, test) {
-			t.Errorf("the README names %s, which is not a test that is expected to fail", test)
+			t.Errorf("the known issues name %s, which is not a test that is expected to fail", test)
 		}
 	}
 }

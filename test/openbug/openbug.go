@@ -1,5 +1,5 @@
-// Package openbug marks a test as showing a bug that is still open. Each such test is named in the
-// README's known issues, which test/manual checks.
+// Package openbug marks a test as showing a bug that is still open. Each such test is named in
+// docs/reference/known-issues.md, which test/manual checks.
 package openbug
 
 import (

@@ -43,11 +43,12 @@ func TestAJobThatNoLongerFitsFailsAfterADayWhoeverLeads(t *testing.T) {
 	}
 }
 
-func TestAMisfitKeepsItsDayBeforeTheUpgrade(t *testing.T) {
+func TestAMisfitOfFormat1KeepsItsDay(t *testing.T) {
 	r := newRig(t, 1, 8, 1)
 	r.state.SetVersion(state.V1)
 	id := r.submit("u", 0, 8, 0)
 	r.setCap(4800 + 400)
+	r.apply(state.Command{Upgrade: state.Oldest})
 	for hour := range 25 {
 		if r.apply(state.Command{Misfits: r.Misfits(r.now, 10)}); (r.state.Job(id).State == state.Failed) != (hour == 24) {
 			t.Fatalf("after %d hours it is %v", hour, r.state.Job(id).State)

@@ -6,7 +6,6 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
-	"splay/test/openbug"
 )
 
 // A leader that has not yet noticed the loss of its majority could log a new seat for the restarted
@@ -142,9 +141,13 @@ func TestASeatThatWasMadeForAnEarlierBootIsNotTaken(t *testing.T) {
 	}
 }
 
-// Before format 2 a readmission takes the vote away for a moment, and the third death falls in that moment.
-func TestADeathDuringAReadmissionLeavesAMajorityBeforeFormat2(t *testing.T) {
+// The third death falls in the moment for which a readmission of format 1 took the vote away.
+func TestADeathAsAReadmissionBeginsLeavesAMajority(t *testing.T) {
 	c, leader := running(t, 1, 5)
+	for _, h := range c.hosts {
+		h.node.KeepVotes()
+	}
+	c.keepVotes = true
 	followers := c.others(leader)
 	back := followers[1]
 	followers[0].crash()
@@ -155,5 +158,7 @@ func TestADeathDuringAReadmissionLeavesAMajorityBeforeFormat2(t *testing.T) {
 	})
 	followers[2].crash()
 	back.later(2*time.Second, func() { _ = back.node.TrustDisk() })
-	openbug.Expect(t, "before format 2, a death during a readmission leaves no majority", !c.commit(leader, 30*time.Second), "three of five are up, and nothing was committed")
+	if !c.commit(leader, 30*time.Second) {
+		t.Error("three of five are up, and nothing was committed")
+	}
 }

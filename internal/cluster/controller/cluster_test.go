@@ -62,6 +62,20 @@ func testSite(nodes int) genesis.Site {
 
 func newCluster(t testing.TB, seed uint64, g genesis.Site) *cluster {
 	t.Helper()
+	return newClusterOf(t, seed, g, g.Behind)
+}
+
+// newClusterOf runs three controllers of a release that is so many versions behind, until one leads.
+func newClusterOf(t testing.TB, seed uint64, g genesis.Site, behind state.Version) *cluster {
+	t.Helper()
+	c := foundCluster(t, seed, g, behind)
+	c.until("a leader", func() bool { return c.leader() != nil })
+	c.run(time.Second)
+	return c
+}
+
+func foundCluster(t testing.TB, seed uint64, g genesis.Site, behind state.Version) *cluster {
+	t.Helper()
 	founding, err := genesis.Build(g)
 	if err != nil {
 		t.Fatal(err)
@@ -69,14 +83,12 @@ func newCluster(t testing.TB, seed uint64, g genesis.Site) *cluster {
 	c := &cluster{TB: t, now: 1e15, random: rand.New(rand.NewPCG(seed, 0)), events: map[mono.Time][]func(){}, silent: map[site.NodeID]bool{}}
 	for range 3 {
 		m := c.add()
-		m.behind = g.Behind
+		m.behind = behind
 		if err := m.disk.Write(consensus.Found(1, consensus.Founders(1, 2, 3), 0, founding.Encode())); err != nil {
 			t.Fatal(err)
 		}
 		m.start()
 	}
-	c.until("a leader", func() bool { return c.leader() != nil })
-	c.run(time.Second)
 	return c
 }
 

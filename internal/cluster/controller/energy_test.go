@@ -8,7 +8,6 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 func TestAGangIsBilledWhatItsMetersShowThroughAChangeOfLeader(t *testing.T) {
@@ -171,8 +170,8 @@ func TestAnAdoptedJobIsBilledInFullAsItsMembersChange(t *testing.T) {
 	}
 }
 
-func TestUntilAnUpgradeEndsANewLeaderBillsAGangInFull(t *testing.T) {
-	c := oldCluster(t, state.V1)
+func TestOnDisksOfFormat1ANewLeaderBillsAGangInFull(t *testing.T) {
+	c := format1Cluster(t)
 	id := c.do(submit("", 16)).Job
 	c.await(id, state.Running)
 	end := func(rank uint32) {
@@ -189,6 +188,7 @@ func TestUntilAnUpgradeEndsANewLeaderBillsAGangInFull(t *testing.T) {
 	c.run(30 * time.Second)
 	end(1)
 	c.await(id, state.Done)
-	bill := c.leader().State().Job(id).Joules
-	openbug.Expect(t, "during an upgrade a gang's bill is short", bill != 12000, "two ranks of 6000 J were billed %d J", bill)
+	if bill := c.leader().State().Job(id).Joules; bill != 12000 {
+		t.Errorf("two ranks of 6000 J were billed %d J", bill)
+	}
 }

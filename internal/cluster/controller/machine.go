@@ -129,6 +129,7 @@ func (m machine) Led(id site.ControllerID, term uint64) {
 	}
 	m.resendProposals()
 	if m.lead != nil {
+		m.lead.upgrade()
 		m.lead.followClock()
 	}
 }

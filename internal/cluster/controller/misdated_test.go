@@ -8,7 +8,6 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 // reportDone has the leader hear that a node's task ended some time ago.
@@ -40,7 +39,8 @@ func TestAGangsRunningTimeEndsWithItsLastRankInAnyOrderOfReports(t *testing.T) {
 	}
 }
 
-func TestUntilAnUpgradeEndsRunningTimeEndsWithTheLastTask(t *testing.T) {
-	ran := runningTimeOfALateGang(t, oldCluster(t, state.V1))
-	openbug.Expect(t, "during an upgrade running time counts until the end is heard", ran > 11*time.Second, "a gang that took 10 s ran for %v", ran)
+func TestOnDisksOfFormat1RunningTimeEndsWithTheLastTask(t *testing.T) {
+	if ran := runningTimeOfALateGang(t, format1Cluster(t)); ran > 11*time.Second {
+		t.Errorf("a gang that took 10 s ran for %v", ran)
+	}
 }

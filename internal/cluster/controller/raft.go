@@ -3,17 +3,16 @@ package controller
 import (
 	"splay/internal/base/mono"
 	"splay/internal/cluster/consensus"
-	"splay/internal/cluster/state"
 )
 
 // NewRaft returns a controller's Raft node, which starts from what its disk holds. The driver runs it
 // on a loop of its own, lends it through [Ports.Raft], and calls [Controller.Wake] when it has calls.
 func NewRaft(now mono.Time, config Config, stored consensus.Stored, ports consensus.Ports) *consensus.Node {
-	if config.version() >= state.V2 { // earlier releases name none
-		config.Consensus.Version = uint8(config.version())
-	}
+	config.Consensus.Version = uint8(config.version())
 	config.Consensus.Clock = config.Clock
-	return consensus.New(now, config.Consensus, stored, ports)
+	node := consensus.New(now, config.Consensus, stored, ports)
+	node.KeepVotes()
+	return node
 }
 
 // Wake makes Tick due, because the Raft node has calls for this controller.
@@ -27,12 +26,7 @@ func fromRaft[T any](c *Controller, ask func(*consensus.Node) T) (answer T) {
 
 // followRaft takes all that the node has decided since the last time.
 func (c *Controller) followRaft() {
-	fromRaft(c, func(n *consensus.Node) consensus.Calls {
-		if c.members.Version > 0 && c.state.Version() >= state.V2 { // until it has members, the state is only a blank
-			n.KeepVotes()
-		}
-		return n.Collect(c.now)
-	}).Make(machine{c})
+	fromRaft(c, func(n *consensus.Node) consensus.Calls { return n.Collect(c.now) }).Make(machine{c})
 }
 
 // send gives Raft a command. A duty is the leader's own: it reaches the log only

@@ -8,7 +8,6 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 func TestARestartFromASnapshotGivesAJobNoMoreTime(t *testing.T) {
@@ -49,35 +48,6 @@ func TestAShortStepOfTheClockTakesNoTimeFromACommand(t *testing.T) {
 	}
 }
 
-func TestUntilAnUpgradeEndsNoJobIsFailedForTimeUnheard(t *testing.T) {
-	for _, finished := range []bool{true, false} {
-		c := oldCluster(t, state.V1)
-		command := submit("", 16)
-		command.Submit.Spec.TimeLimit = 6 * time.Second
-		id := c.do(command).Job
-		c.await(id, state.Running)
-		done := func(node site.NodeID) {
-			c.leader().News(c.now, allocator.News{Ended: []allocator.Ended{{Node: node, Status: wire.TaskStatus{Job: id, Attempt: 1, State: wire.TaskDone}}}})
-		}
-		c.silent[1], c.silent[2] = true, true
-		c.run(20 * time.Second)
-		if c.silent[1] = false; !finished {
-			if took := c.await(id, state.Stopping); took > time.Second {
-				t.Errorf("it ran on for %v after one of its nodes was heard", took)
-			}
-			continue
-		}
-		c.run(200 * time.Millisecond) // the report is a little behind
-		done(1)
-		c.run(10 * time.Second)
-		c.silent[2] = false
-		done(2)
-		if c.run(time.Second); c.leader().State().Job(id).State != state.Done {
-			t.Errorf("a job that finished in time is %+v", c.leader().State().Job(id))
-		}
-	}
-}
-
 func TestATimeLimitCountsFromTheLastRepeatOfAClaim(t *testing.T) {
 	c := newCluster(t, 1, testSite(1))
 	command := submit("", 8)
@@ -91,22 +61,6 @@ func TestATimeLimitCountsFromTheLastRepeatOfAClaim(t *testing.T) {
 	if took := c.await(id, state.Stopping); took.Round(time.Second) != time.Minute {
 		t.Errorf("it was stopped after %v", took)
 	}
-}
-
-// Before V2 no node is told a limit to keep.
-func TestUntilAnUpgradeEndsAJobKeepsItsLimitThroughALongOutage(t *testing.T) {
-	c := oldCluster(t, state.V1)
-	command := submit("", 8)
-	command.Submit.Spec.TimeLimit = time.Minute
-	id := c.do(command).Job
-	c.await(id, state.Running)
-	c.clockError = 2 * time.Minute // which is how an outage of that length looks
-	for _, m := range c.members {
-		m.start()
-	}
-	c.until("a leader", func() bool { return c.leader() != nil })
-	took := c.await(id, state.Stopping)
-	openbug.Expect(t, "during an upgrade a job outlives its limit", took > 5*time.Second, "it ran on for %v", took)
 }
 
 func TestAGangsTimeLimitCountsFromItsFirstCommand(t *testing.T) {
@@ -128,50 +82,6 @@ func TestAGangsTimeLimitCountsFromItsFirstCommand(t *testing.T) {
 			t.Errorf("with nodes %v late, it was stopped %v after they began", late, took)
 		}
 	}
-}
-
-// placeUnheard places a job with a limit of 5 s before V2, whose nodes fall silent after the given time, and stay so for 8 s.
-func placeUnheard(t *testing.T, after time.Duration, meanwhile func(*cluster)) (*cluster, site.JobID) {
-	c := oldCluster(t, state.V1)
-	command := submit("", 16)
-	command.Submit.Spec.TimeLimit = 5 * time.Second
-	id := c.do(command).Job
-	c.await(id, state.Running)
-	hear := func(heard bool, news allocator.News) {
-		c.silent[1], c.silent[2] = !heard, !heard
-		c.leader().News(c.now, news)
-	}
-	c.run(after)
-	hear(false, allocator.News{Silent: []site.NodeID{1, 2}})
-	meanwhile(c)
-	c.run(8 * time.Second)
-	hear(true, allocator.News{Alive: []site.NodeID{1, 2}})
-	return c, id
-}
-
-func finishInTwoSeconds(c *cluster, id site.JobID) *state.Job {
-	c.run(2 * time.Second)
-	c.endAll(wire.TaskDone)
-	c.run(time.Second)
-	return c.leader().State().Job(id)
-}
-
-// Before V2 there are no claims, so the state counts a limit from the placement.
-func TestUntilAnUpgradeEndsALateCommandHasItsWholeLimit(t *testing.T) {
-	if job := finishInTwoSeconds(placeUnheard(t, 0, func(*cluster) {})); job.State != state.Done {
-		t.Errorf("a command that took 2 s is %v: %s", job.State, job.Reason)
-	}
-	for after, want := range map[time.Duration]time.Duration{allocator.Silence - time.Second: 5 * time.Second, allocator.Silence + time.Second: 0} {
-		c, id := placeUnheard(t, after, func(*cluster) {})
-		if took := c.await(id, state.Stopping); took < want || took > want+time.Second {
-			t.Errorf("with its nodes found silent after %v, it was stopped %v after their return, want %v", after, took, want)
-		}
-	}
-}
-
-func TestUntilAnUpgradeEndsANewLeaderKnowsThatACommandIsLate(t *testing.T) {
-	job := finishInTwoSeconds(placeUnheard(t, 0, func(c *cluster) { c.leader().Controller = nil }))
-	openbug.Expect(t, "during an upgrade a late command fails for time", job.State == state.Failed, "a command that took 2 s has failed: %s", job.Reason)
 }
 
 func TestAReportThatWasHeldUpIsDatedByWhenItWasMade(t *testing.T) {

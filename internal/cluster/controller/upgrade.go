@@ -16,6 +16,8 @@ func (c *Controller) readable(command *state.Command) (*state.Command, error) {
 	switch {
 	case c.applied == 0: // its disk was empty, so it has yet to learn the version
 		return nil, ErrUnavailable
+	case version < state.Oldest: // the leader is about to raise it
+		return nil, ErrUnavailable
 	case version == state.Newest:
 		return command, nil
 	}
@@ -31,16 +33,28 @@ const agreedFor = time.Second
 
 // upgrade raises the cluster's version once every member has said for agreedFor that it knows a higher one.
 // It is the one command that needs more than the cluster's version.
+//
+// A version under [state.Oldest] waits for nobody. Otherwise one dead member would keep the cluster under
+// rules that this release has only for replay.
 func (l *leader) upgrade() {
+	if l.state.Version() < state.Oldest {
+		l.raise(state.Oldest)
+		return
+	}
 	common := state.Version(fromRaft(l.Controller, (*consensus.Node).CommonVersion))
 	if common <= l.state.Version() {
 		l.agreed = 0
 		return
 	}
-	if l.agreed = cmp.Or(l.agreed, l.now); l.now.Sub(l.agreed) >= agreedFor {
-		command := state.Command{At: l.Time(l.now), Upgrade: common}
-		_ = l.send(command.Encode(), true) // if it is lost, the next turn proposes it again
+	l.agreed = cmp.Or(l.agreed, l.now)
+	if l.now.Sub(l.agreed) >= agreedFor {
+		l.raise(common)
 	}
+}
+
+func (l *leader) raise(to state.Version) {
+	command := state.Command{At: l.Time(l.now), Upgrade: to}
+	_ = l.send(command.Encode(), true) // if it is lost, the next turn proposes it again
 }
 
 // knows halts the controller if stored data is of a later version than its release.

@@ -15,8 +15,36 @@ import (
 func oldCluster(t *testing.T, v state.Version) *cluster {
 	g := testSite(2)
 	g.Behind = state.Newest - v
-	g.Nodes[0].Model = "H100" // which V1 stores, and is known by
 	return newCluster(t, 1, g)
+}
+
+// format1Cluster starts this release on the disks of c5e4e74.
+func format1Cluster(t *testing.T) *cluster {
+	g := testSite(2)
+	g.Behind = state.Newest - state.V1
+	g.Nodes[0].Model = "H100" // which V1 stores, and is known by
+	return newClusterOf(t, 1, g, 0)
+}
+
+func TestALeaderRaisesFormat1AtOnceThoughAMemberIsDead(t *testing.T) {
+	g := testSite(2)
+	g.Behind = state.Newest - state.V1
+	g.Nodes[0].Model = "H100"
+	c := foundCluster(t, 1, g, 0)
+	c.until("a leader", func() bool { return c.leader() != nil })
+	dead := c.follower()
+	dead.Controller = nil
+	if _, err := c.leader().try(submit("first", 2)); err != nil && !errors.Is(err, ErrUnavailable) {
+		t.Fatal(err)
+	} else if err == nil && c.leader().State().Version() < state.Oldest {
+		t.Error("a command was taken under format 1's rules")
+	}
+	c.run(100 * time.Millisecond)
+	c.requireVersion("just after the election", state.Oldest)
+	c.run(5 * time.Second)
+	c.requireVersion("while the dead one's release is unknown", state.Oldest)
+	dead.install(state.Newest)
+	c.requireVersion("once it is back", state.Newest)
 }
 
 func (m *member) install(v state.Version) {
@@ -38,7 +66,7 @@ func (c *cluster) requireVersion(when string, want state.Version) {
 }
 
 func TestAControllerThatIsNotHeardIsNotTakenForUpgraded(t *testing.T) {
-	c := oldCluster(t, state.V0)
+	c := oldCluster(t, state.V2)
 	one, two, three := c.members[0], c.members[1], c.members[2]
 	one.install(state.Newest)
 	for c.leader() != one {
@@ -58,30 +86,30 @@ func TestAControllerThatIsNotHeardIsNotTakenForUpgraded(t *testing.T) {
 	if result, err := two.try(state.Command{Enrol: &node}); err != nil || result.Node == 0 {
 		t.Fatalf("enrolling gave %+v, %v", result, err)
 	}
-	even.Submit.Spec.Nodes = 2
-	if _, err := two.try(even); !errors.Is(err, ErrOutdated) {
-		t.Errorf("a job with a later option got %v", err)
+	later := state.Command{Upgrade: state.Newest}
+	if _, err := two.try(later); !errors.Is(err, ErrOutdated) {
+		t.Errorf("a command of the later format got %v", err)
 	}
 	two.severed = nil
 	c.run(2 * time.Second)
-	c.requireVersion("with one old", state.V0)
+	c.requireVersion("with one old", state.V2)
 
 	three.install(state.Newest)
 	c.requireVersion("with all upgraded", state.Newest)
-	c.do(even)
-	three.install(state.V1)
+	c.do(later)
+	three.install(state.V2)
 	if _, named := errors.AsType[*state.TooNewError](three.halted); !named {
 		t.Errorf("an earlier release met the upgraded disk with %v", three.halted)
 	}
 }
 
 func TestAControllerMayGoBackUntilAllRunTheNewReleaseAtOnce(t *testing.T) {
-	c := oldCluster(t, state.V1)
+	c := oldCluster(t, state.V2)
 	c.do(state.Command{SetSwing: &state.SetSwing{Budget: new(site.Watts(1000))}})
 	lead := c.leader()
 	first := c.follower()
 	first.install(state.Newest)
-	first.install(state.V1)
+	first.install(state.V2)
 	for _, m := range c.members {
 		if m != first {
 			m.install(state.Newest)
@@ -94,7 +122,7 @@ func TestAControllerMayGoBackUntilAllRunTheNewReleaseAtOnce(t *testing.T) {
 	}
 	first.cut = false
 	c.run(2 * time.Second)
-	c.requireVersion("after one went back", state.V1)
+	c.requireVersion("after one went back", state.V2)
 }
 
 func TestANewClusterIsAtTheNewestVersion(t *testing.T) {
@@ -102,18 +130,18 @@ func TestANewClusterIsAtTheNewestVersion(t *testing.T) {
 }
 
 func TestAControllerThatHasJustStoppedToGoBackIsNotTakenForUpgraded(t *testing.T) {
-	c := oldCluster(t, state.V1)
+	c := oldCluster(t, state.V2)
 	for c.leader().behind > 0 {
 		c.leader().install(state.Newest)
 	}
 	followers := slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m == c.leader() })
 	back, last := followers[0], followers[1]
-	last.install(state.V1)
+	last.install(state.V2)
 	back.install(state.Newest)
 	last.behind = 0
 	last.start()
 	c.run(500 * time.Millisecond)
 	back.cut = true
 	c.run(2 * time.Second)
-	c.requireVersion("while one was stopped", state.V1)
+	c.requireVersion("while one was stopped", state.V2)
 }

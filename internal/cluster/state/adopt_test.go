@@ -8,7 +8,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/power/lease"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 // newAdoptingRig is a rig whose nodes all adopt jobs.
@@ -157,15 +156,6 @@ func TestANodeInTheShadowMayHaveAnotherPeakThanWhenItIsGoverned(t *testing.T) {
 	r.ok(r.inMode(1, site.Adopt))
 	r.SetVersion(V1)
 	r.refuses(shadow(1500), Conflict, "other hardware")
-}
-
-func TestUntilAnUpgradeEndsANodeCanReserveMoreThanItsPeak(t *testing.T) {
-	r := newAdoptingRig(t, 2)
-	r.SetVersion(V1)
-	c := r.inMode(1, site.Shadow)
-	c.Enrol.Hardware.Peak, c.Enrol.Hardware.Floor = 1500, 1500
-	r.try(c)
-	openbug.Expect(t, "during an upgrade a higher peak cannot be reserved", r.Book().Floors() < 8*1500, "the floors are %v", r.Book().Floors())
 }
 
 func TestAdoptionWaitsForEveryControllerToBeUpgraded(t *testing.T) {

@@ -136,21 +136,6 @@ func TestAnAttemptThatWasStoppingBeforeV2IsChargedOnce(t *testing.T) {
 	}
 }
 
-// The leader's order comes after the command has exited with 0, and before that is heard.
-func TestUntilAnUpgradeEndsTheTasksReportsDecideTheOutcome(t *testing.T) {
-	r := newRig(t, 1)
-	r.SetVersion(V1)
-	r.start(r.add(Spec{Accelerators: 8, TimeLimit: time.Minute}), 1)
-	r.now = r.now.Add(time.Minute)
-	r.ok(Command{Overruns: []Overrun{{Job: 1, Attempt: 1}}})
-	r.end(1, 1, wire.TaskDone, 0)
-	job := r.Job(1)
-	if job.State != Done && job.State != Failed {
-		t.Fatalf("the job has not ended: %+v", job)
-	}
-	openbug.Expect(t, "in format 1 a job that was done in time fails for its limit", job.State == Failed, "%s", job.Reason)
-}
-
 func TestANodeThatStopsATaskOnPurposeNeverFailsItsJob(t *testing.T) {
 	r := newRig(t, 1)
 	id := r.add(Spec{Accelerators: 8})

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"splay/internal/power/lease"
-	"splay/test/openbug"
 )
 
 // An earlier release refuses the step, so the controllers' states would drift apart.
@@ -23,20 +22,14 @@ func TestARecountKeepsStuckWattsOnlyFromFormat2(t *testing.T) {
 }
 
 // cutBesideFailedWatts reports whether a cut comes into force with no room for what the leader has noted of failed accelerators.
-func cutBesideFailedWatts(t *testing.T, version Version) bool {
-	r := roomRig(t, 0, 0)
-	r.SetVersion(version)
+func cutBesideFailedWatts(r *rig) bool {
 	r.ok(Command{Recounts: []lease.Change{{Step: lease.NoteFailed, Share: 1 << 20}}})
 	r.capFor(nil, 8)
 	return r.Book().InForce == r.Book().Cap
 }
 
 func TestACutWaitsForNotedWatts(t *testing.T) {
-	if cutBesideFailedWatts(t, V2) {
+	if cutBesideFailedWatts(roomRig(t, 0, 0)) {
 		t.Error("the cut is in force")
 	}
-}
-
-func TestUntilAnUpgradeEndsACutWaitsForRoomForFailedAccelerators(t *testing.T) {
-	openbug.Expect(t, "in format 1 a cut does not wait for room for failed accelerators", cutBesideFailedWatts(t, V1), "the cut is in force")
 }

@@ -30,42 +30,46 @@ func checksumOf(s *State) []byte {
 	return snapshot[len(snapshot)-crc32.Size:]
 }
 
-// During an upgrade, old and new controllers apply one log, and each may send the others its snapshot.
-// The last release, c5e4e74, wrote the file with -write. Only a later release may write it again.
-func TestTheLastReleasesLogGivesTheSameStates(t *testing.T) {
-	const file = "testdata/released.log.gz"
+// During an upgrade, old and new controllers apply one log, and each may send the others its snapshot. And a disk
+// holds entries, which every later release must apply as their own release did. So each format has a file, which
+// its release wrote with -write, and which is never written again: c5e4e74 that of format 1, and 064e19d that of 2.
+func TestEveryReleasesLogGivesTheSameStates(t *testing.T) {
+	file := func(v Version) string { return fmt.Sprintf("testdata/released%d.log.gz", v) }
 	if *write {
 		var packed bytes.Buffer
 		packer := must(gzip.NewWriterLevel(&packed, gzip.BestCompression))
 		must(packer.Write(must(encoding.Marshal(transcribe(t)))))
 		must(0, packer.Close())
-		must(0, os.WriteFile(file, packed.Bytes(), 0o600))
+		must(0, os.WriteFile(file(Newest), packed.Bytes(), 0o600))
 	}
-	var transcripts []transcript
-	must(0, decoding.Unmarshal(must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(must(os.ReadFile(file))))))), &transcripts))
-	for n, released := range transcripts {
-		s := must(Decode(released.First))
-		for i, data := range released.Commands {
-			command := must(DecodeCommand(data))
-			if s.Apply(command); !bytes.Equal(checksumOf(s), released.Sums[i]) {
-				t.Fatalf("log %d, entry %d leaves another state than it did in the last release; make the change wait for Newest:\n%s",
-					n, i, must(cbor.Diagnose(data[1:])))
+	for v := V1; v < Newest; v++ {
+		packed := must(gzip.NewReader(bytes.NewReader(must(os.ReadFile(file(v))))))
+		var transcripts []transcript
+		must(0, decoding.Unmarshal(must(io.ReadAll(packed)), &transcripts))
+		if len(transcripts) == 0 {
+			t.Errorf("the file of format %d holds no log", v)
+		}
+		for n, released := range transcripts {
+			s := must(Decode(released.First))
+			for i, data := range released.Commands {
+				s.Apply(must(DecodeCommand(data)))
+				if !bytes.Equal(checksumOf(s), released.Sums[i]) {
+					t.Fatalf("format %d, log %d: entry %d leaves another state than it did in its release; give the change a new command:\n%s",
+						v, n, i, must(cbor.Diagnose(data[1:])))
+				}
 			}
 		}
-	}
-	if len(transcripts) == 0 {
-		t.Error("the file holds no log")
 	}
 }
 
 func transcribe(t *testing.T) (transcripts []transcript) {
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		r := newRig(t, 8)
 		out := transcript{First: r.Encode()}
 		for range 700 {
 			r.now = r.now.Add(time.Duration(random.IntN(20)) * time.Second)
-			r.try(richCommand(random, r))
+			r.try(format2Command(random, r))
 			out.Commands, out.Sums = append(out.Commands, r.log[len(r.log)-1]), append(out.Sums, checksumOf(r.State))
 		}
 		transcripts = append(transcripts, out)
@@ -126,6 +130,49 @@ func richCommand(random *rand.Rand, r *rig) Command {
 	}
 	if node.Mode != site.Schedule && one(2) {
 		return Command{Adopt: &Adopt{Node: node.ID, Work: []Work{gang}[:random.IntN(2)], Overdue: one(2)}}
+	}
+	return options[random.IntN(len(options))]
+}
+
+// format2Command is like richCommand, and also uses what format 2 brought.
+func format2Command(random *rand.Rand, r *rig) Command {
+	one := func(n int) bool { return random.IntN(n) == 0 }
+	span := func() time.Duration { return time.Duration(random.IntN(2)*random.IntN(90_000)) * time.Millisecond }
+	c := richCommand(random, r)
+	if c.Submit != nil && !one(4) {
+		c.Submit.Spec.Command, c.Submit.Spec.TimeLimit = []string{"train"}, time.Duration(random.IntN(4))*time.Minute
+	}
+	for i := range c.Ends {
+		status := &c.Ends[i].Status
+		status.Ago, status.Ran, status.Lasted = span(), span(), span()
+		if one(4) {
+			status.State = wire.TaskOverran + wire.TaskState(random.IntN(2))
+		}
+	}
+	if c.SetCap != nil && one(2) {
+		c.Ticket = Ticket{Era: r.Era(), Number: max(r.Tickets(), 2) - random.Uint64N(2)}
+	}
+	c.InOrder = len(c.Starts) > 0 && one(2)
+	node := r.Node(r.head.LastNode - site.NodeID(random.IntN(8)))
+	if node == nil || len(node.Assignment.Tasks) == 0 || !one(2) {
+		return c
+	}
+	task := node.Assignment.Tasks[random.IntN(len(node.Assignment.Tasks))]
+	claim := Command{Claim: &Claim{Node: node.ID, Job: task.Job, Attempt: task.Attempt, Nonce: 7}}
+	again, epoch := node.NodeSpec, r.Book().Feeders[node.Feeder].Epoch
+	again.OutOfService, again.Floored, again.Certified = site.Slots(random.IntN(4)), site.Slots(random.IntN(2)), one(2)
+	options := []Command{
+		claim, claim, claim, claim,
+		{Claim: &Claim{Node: node.ID, Job: task.Job, Attempt: task.Attempt, Nonce: random.Uint64N(2), NoTimeout: one(3)}},
+		{Progress: &Progress{Node: node.ID, Job: task.Job, Attempt: task.Attempt, Ran: span()}},
+		{Progress: &Progress{Node: node.ID, Job: task.Job, Attempt: task.Attempt, Ran: span(), Held: span()}},
+		{Skip: span()},
+		{DrawTicket: true},
+		{Cancel: &Cancel{Job: task.Job, Kill: true, Only: []JobState{Queued, Running}[:random.IntN(3)]}},
+		{Energy: []Energy{{Job: task.Job, Joules: 9}}, ClosedMeters: []ClosedMeter{{Job: task.Job, Attempt: task.Attempt, Joules: 9}}},
+		{Fences: []SetFence{{Node: node.ID, Fencing: Fencing{By: 1, Run: 1, At: 1}, Lift: !one(4), Off: one(2)}}},
+		{Recounts: []lease.Change{{Step: lease.Keep + lease.Step(random.IntN(3)), Feeder: node.Feeder, Epoch: epoch, Share: site.Watts(random.IntN(3) * 500)}}},
+		{Enrol: &again, Settles: one(2)},
 	}
 	return options[random.IntN(len(options))]
 }

@@ -118,7 +118,7 @@ func TestTheVersionRisesWithTheLogAndOutlastsASnapshot(t *testing.T) {
 	for _, step := range []struct {
 		command Command
 		want    Version
-	}{{submission(1), V0}, {even, V1}, {Command{Upgrade: V2}, V2}, {submission(1), V2}} {
+	}{{submission(1), V0}, {even, V1}, {Command{Upgrade: V2}, V2}, {submission(1), V2}, {Command{Upgrade: V3}, V3}} {
 		r.ok(step.command)
 		snapshot := r.Encode()
 		if got := must(Decode(snapshot)).Version(); r.Version() != step.want || got != step.want || Version(snapshot[0]) != max(V1, step.want) {

@@ -43,7 +43,6 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 			Array:  site.JobID(task.GetArray()), Index: task.GetArrayIndex(),
 			Grace: pb.Duration(spec.GetGraceS()), Timeout: pb.Duration(spec.GetRequeueAfterS()) / 2, Abandoned: task.GetAbandoned(),
 			StopAfter: pb.Duration(task.GetStopAfterS()), Counted: pb.Duration(task.GetCountedS()), StartedBefore: task.GetStartedBefore(),
-			LimitUntold: spec.GetTimeLimitS() > 0 && task.GetStopAfterS() == 0,
 		}, m.excuse(err)
 	}
 	config.Fetch = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (runner.Spec, error) {

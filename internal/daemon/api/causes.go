@@ -34,7 +34,7 @@ var burnings = map[level.Burning]struct {
 // explain says what holds the power down and why ballast burns, for the site and for the feeders that are heard.
 func (n news) explain(replicated *state.State, response *pb.GetSiteResponse) {
 	t, pages := response.GetTelemetry(), replicated.Book().Feeders
-	if t == nil || replicated.Version() < state.V2 { // an earlier release's allocators do not say
+	if t == nil {
 		return
 	}
 	for _, f := range response.GetFeeders() {

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect/v2"
-
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
 	"splay/internal/base/site"
@@ -26,17 +24,6 @@ func TestEveryControllerKnowsThatATaskWasStartedBefore(t *testing.T) {
 			t.Errorf("call %d, with claim %d, gets %v", i, call.claim, task)
 		}
 	}
-}
-
-func TestNoJobIsKilledAtOnceUnderAnAgentThatWouldIgnoreIt(t *testing.T) {
-	s := start(t)
-	ctx, c := t.Context(), s.Client(auth.Founder)
-	id := submit(t, c, &pb.JobSpec{Gpus: 1, Command: []string{"train"}, GraceS: 60})
-	agent := s.Client(auth.NodeClaims(site.NodeID(placed(t, c, id).GetPlacement()[0].GetNode())))
-	must(agent.GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1}))
-	refused(t, errOf(c.CancelJob(ctx, &pb.CancelJobRequest{Id: id, Now: true})), connect.CodeFailedPrecondition, "is upgraded")
-	must(agent.GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Claim: 7}))
-	must(c.CancelJob(ctx, &pb.CancelJobRequest{Id: id, Now: true}))
 }
 
 func TestNoCommandBeginsAfterItsJobWasToldToStop(t *testing.T) {

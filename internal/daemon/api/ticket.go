@@ -124,8 +124,7 @@ func (s *service) ticket(ctx context.Context) (state.Ticket, error) {
 		return t.ticket, nil
 	}
 	// Without a majority this refuses plainly, and leaves nothing in the log.
-	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
-	if err != nil || v.State.Version() < state.V2 {
+	if _, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT); err != nil {
 		return state.Ticket{}, err
 	}
 	drawn, err := s.prepare(ctx, state.Command{DrawTicket: true})

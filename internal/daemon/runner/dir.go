@@ -41,9 +41,8 @@ type start struct {
 	Since      uint64        `json:"since"`             // as in [wire.Task]
 	User       string        `json:"user,omitempty"`    // who submitted the job
 	Timeout    time.Duration `json:"timeout,omitempty"` // as in [Spec]
-	// LimitTold says that the supervisor keeps the job's time limit, if it has one. If not, Overran says that an agent has stopped the task for it.
+	// LimitTold says that the supervisor keeps the job's time limit, if it has one. An agent of 064e19d reads it.
 	LimitTold bool `json:"limit_told,omitempty"`
-	Overran   bool `json:"overran,omitempty"`
 	// SharedLimit says that the time limit is a gang's, and that the supervisor knows a limitMessage.
 	SharedLimit bool `json:"shared_limit,omitempty"`
 }

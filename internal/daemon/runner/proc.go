@@ -6,11 +6,8 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"time"
 
 	"golang.org/x/sys/unix"
-
-	"splay/internal/base/mono"
 )
 
 // numbered returns the names in a directory that are numbers.
@@ -46,17 +43,6 @@ func parentOf(pid int) int {
 	}
 	parent, _ := strconv.Atoi(string(fields[1]))
 	return parent
-}
-
-// startTime returns when a process began, and false if it has gone.
-func startTime(pid int) (mono.Time, bool) {
-	const field, tick = 19, 10 * time.Millisecond // of the time since boot
-	fields := status(pid)
-	if len(fields) <= field {
-		return 0, false
-	}
-	ticks, err := strconv.ParseInt(string(fields[field]), 10, 64)
-	return mono.Time(time.Duration(ticks) * tick), err == nil
 }
 
 // descendants returns a process's children, theirs, and so on.

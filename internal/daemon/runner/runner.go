@@ -42,8 +42,6 @@ type Spec struct {
 	StopAfter time.Duration
 	// Counted is how much of StopAfter has passed since the first command of the gang began. It is 0 until some rank has reported.
 	Counted time.Duration
-	// LimitUntold says that the job has a time limit, for which the controllers can give no StopAfter until their upgrade ends.
-	LimitUntold bool
 	// StartedBefore answers a claim: an earlier one was taken, though this node's disk does not show it.
 	StartedBefore bool
 
@@ -335,9 +333,6 @@ func (r *Runner) add(assigned wire.Task) *task {
 	r.tasks[k] = t
 	r.workers.Go(func() {
 		result, logBytes := t.live(r.ctx), t.dir.logBytes()
-		if t.overran.Load() && result.State == wire.TaskStopped {
-			result.State = wire.TaskOverran
-		}
 		t.end(result, logBytes)
 	})
 	return t

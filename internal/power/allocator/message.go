@@ -68,7 +68,7 @@ type Status struct {
 	Pace  time.Duration // as in lease.Grant
 	// Version is an allocator's [Config.Version].
 	Version string
-	// Vocabulary is a controller's [Update.Vocabulary]. An allocator's is relaysKill, or 0 in an earlier release.
+	// Vocabulary is a controller's [Update.Vocabulary]. An allocator's is relaysKill, which a controller of 064e19d asks for.
 	Vocabulary uint32
 }
 

@@ -15,7 +15,6 @@ type peer struct {
 	applied uint64
 	pace    time.Duration
 	version string
-	old     bool // see [Allocator.Old]
 
 	// The latest steering that it sent.
 	boot    uint64
@@ -43,7 +42,7 @@ func (p *peer) advance(boot uint64, sent mono.Time) bool {
 // takeStatus takes what came with the answer to a ping sent at asked.
 func (h *Host) takeStatus(now mono.Time, from lease.Incarnation, asked mono.Time, status *Status) {
 	p := h.peer(from.ID)
-	p.applied, p.pace, p.version, p.old = status.Applied, status.Pace, status.Version, status.Vocabulary < relaysKill
+	p.applied, p.pace, p.version = status.Applied, status.Pace, status.Version
 	if status.Pace > 0 {
 		h.voucher.Paced(from.ID)
 	}

@@ -216,5 +216,4 @@ type Allocator struct {
 	Nodes   int // being served
 	Pace    time.Duration
 	Version string
-	Old     bool // it drops [wire.Task.Kill] from the assignments that it passes on
 }

@@ -213,7 +213,7 @@ func (h *Host) count(now mono.Time) *Counters {
 	}
 	for _, id := range h.voucher.Book().Allocators {
 		who, up := h.voucher.Hears(id)
-		a := Allocator{ID: id, Up: up, Pace: h.peer(id).pace, Version: h.peer(id).version, Old: h.peer(id).old}
+		a := Allocator{ID: id, Up: up, Pace: h.peer(id).pace, Version: h.peer(id).version}
 		for _, f := range h.feeders {
 			a.Nodes += f.load(who, now).Total.Nodes
 		}

@@ -34,7 +34,7 @@ type Demand struct {
 	IdleLimit site.Watts
 	// Fill is that of the node's latest offer, like Line.
 	Fill float32
-	// Fills is set unless the node is of the last release, which knows only Offer.Least.
+	// Fills is always set, or an allocator of 064e19d would take the node for a still earlier one.
 	Fills bool
 	// Kept counts the accelerators with no job that burn more than Offer.Least, because they stand in
 	// for a large job that has just ended. KeptDraw is the sum of their least draws.
@@ -73,7 +73,7 @@ type Offer struct {
 
 	// Least is the least draw of every accelerator that has no job, as a part of its peak.
 	Least float32
-	// These three are the last release's.
+	// These three are unused, and hold their places in the datagram.
 	StandIn, Stalled bool
 	Resume           float32
 	// Deepest, if not 0, is the most by which the draw may fall when one job rests or ends.
@@ -87,7 +87,7 @@ type Offer struct {
 	Cushion float32
 	// Bridge says that the fall from jobs that end counts against the budget.
 	Bridge bool
-	// Fills is set unless the allocator is of the last release: see Translated.
+	// Fills is always set, or a node of 064e19d would take the allocator for a still earlier one.
 	Fills bool
 	// Deferred is the part of the jobs that must wait before they serve a delay: see Claim.HasTurn.
 	Deferred float32
