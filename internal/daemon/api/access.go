@@ -106,6 +106,14 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 			return err
 		}
 		defer who.pass.leave()
+		if who.Role != auth.Node && (kind == reading || kind == waiting || spec.Procedure == pb.SplayBackupProcedure) {
+			task, err := s.beginRead(ctx, who.pass.account)
+			if err != nil {
+				return err
+			}
+			defer task.End()
+			ctx = withTask(ctx, task)
+		}
 
 		if kind == managing || spec.Procedure == pb.SplayCancelJobsProcedure {
 			if who.turn, err = s.arrive(ctx, info); err != nil {

@@ -29,7 +29,9 @@ var errNotServing = connect.NewError(connect.CodeUnavailable, "this controller i
 // look returns what see finds on the controller's goroutine.
 func look[T any](ctx context.Context, s *service, see func(mono.Time, *controller.Controller) T) (T, error) {
 	var found T
-	if err := s.Backend.Do(ctx, func(now mono.Time, c *controller.Controller) { found = see(now, c) }); err != nil {
+	resume, err := s.onLoop(ctx, func(now mono.Time, c *controller.Controller) { found = see(now, c) })
+	resume()
+	if err != nil {
 		return found, errNotServing.WithCause(err)
 	}
 	return found, nil
@@ -43,14 +45,16 @@ func await[T any](ctx context.Context, s *service, begin func(now mono.Time, c *
 		failure      error
 		finished     = make(chan struct{})
 	)
-	if err := s.Backend.Do(ctx, func(now mono.Time, c *controller.Controller) {
+	resume, err := s.onLoop(ctx, func(now mono.Time, c *controller.Controller) {
 		if ctx.Err() != nil { // the caller left while this was queued
 			failure = controller.ErrBusy
 			close(finished)
 			return
 		}
 		begin(now, c, func(value T, err error) { result, failure = value, err; close(finished) })
-	}); err != nil {
+	})
+	defer resume()
+	if err != nil {
 		return zero, errNotServing.WithCause(err)
 	}
 	select {
@@ -223,7 +227,8 @@ func (s *service) latest(ctx context.Context) (snapshot, error) {
 	s.recent.Lock()
 	defer s.recent.Unlock()
 	if time.Since(s.recent.snapshot.taken) > recentFor {
-		next, err := look(ctx, s, func(now mono.Time, c *controller.Controller) snapshot {
+		// It keeps its turn, since a reader that has the next might wait for this lock.
+		next, err := look(withTask(ctx, nil), s, func(now mono.Time, c *controller.Controller) snapshot {
 			return snapshot{c.Stale(now), c.Status(now), time.Now()}
 		})
 		if err != nil {

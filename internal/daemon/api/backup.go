@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -11,7 +12,11 @@ import (
 	"splay/internal/cluster/controller"
 )
 
-const backupPiece = 1 << 20
+const (
+	backupPiece = 1 << 20
+	// backupPatience is how long a backup waits for others to be encoded.
+	backupPatience = 10 * time.Second
+)
 
 func (s *service) Backup(ctx context.Context, q *pb.BackupRequest, stream pb.SplayBackupServerStream) error {
 	consistency := pb.Consistency_CONSISTENCY_STRICT
@@ -25,18 +30,10 @@ func (s *service) Backup(ctx context.Context, q *pb.BackupRequest, stream pb.Spl
 	if v.Index == 0 { // restoring that would lose everything
 		return connect.Errorf(connect.CodeUnavailable, "controller %d started with an empty disk, and has no state to back up", s.ID)
 	}
-	response, saved := &pb.BackupResponse{Freshness: v.freshness}, v.State
-	if v.Stale {
-		held, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) controller.Salvage { return c.Salvage() })
-		if err != nil {
-			return err
-		}
-		saved = held.Replay()
-		response.Era, response.LogTerm, response.LogIndex = saved.Era(), held.Term, held.Index
-	}
-	backup := saved.Backup(s.Cluster.ID())
-	if v.Stale { // the caller's token may have been revoked
-		backup = s.Cluster.SealBackup(backup)
+	response := &pb.BackupResponse{Freshness: v.freshness}
+	backup, err := s.encodeBackup(ctx, v, response)
+	if err != nil {
+		return err
 	}
 	for piece := range slices.Chunk(backup, backupPiece) {
 		response.Data = piece
@@ -46,4 +43,25 @@ func (s *service) Backup(ctx context.Context, q *pb.BackupRequest, stream pb.Spl
 		response = &pb.BackupResponse{}
 	}
 	return nil
+}
+
+// encodeBackup returns the backup of a view. If that is stale, it notes in response how far the log went.
+func (s *service) encodeBackup(ctx context.Context, v view, response *pb.BackupResponse) ([]byte, error) {
+	resume := taskOf(ctx).Pause()
+	defer resume()
+	task, err := s.shares.backups.Begin(ctx, "", callerOf(ctx).Name, backupPatience)
+	if err != nil {
+		return nil, exhausted("this controller is busy with other backups")
+	}
+	defer task.End()
+	if !v.Stale {
+		return v.State.Backup(s.Cluster.ID()), nil
+	}
+	held, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) controller.Salvage { return c.Salvage() })
+	if err != nil {
+		return nil, err
+	}
+	saved := held.Replay()
+	response.Era, response.LogTerm, response.LogIndex = saved.Era(), held.Term, held.Index
+	return s.Cluster.SealBackup(saved.Backup(s.Cluster.ID())), nil // the caller's token may have been revoked
 }

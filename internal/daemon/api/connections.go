@@ -8,10 +8,13 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/tidwall/btree"
+
+	"splay/internal/daemon/cpushare"
 )
 
 // mostConnections lets every node of the largest site call at once, and bounds the memory that connections take.
@@ -56,6 +59,18 @@ type connection struct {
 	of     *connections
 	holder *holder // nil once it is closed
 	place  *list.Element
+	// handshake is the task of [Server.Handshake], until the handshake next waits for the network.
+	handshake atomic.Pointer[cpushare.Task]
+}
+
+func (c *connection) Read(into []byte) (int, error) {
+	c.handshake.Swap(nil).End()
+	return c.Conn.Read(into)
+}
+
+func (c *connection) Write(data []byte) (int, error) {
+	c.handshake.Swap(nil).End()
+	return c.Conn.Write(data)
 }
 
 func (l *connections) Accept() (net.Conn, error) {
@@ -110,6 +125,7 @@ func (c *connection) passTo(name string) {
 }
 
 func (c *connection) Close() error {
+	c.handshake.Swap(nil).End()
 	c.passTo("")
 	return c.Conn.Close()
 }

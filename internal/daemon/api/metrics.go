@@ -17,8 +17,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	pb "splay/api/splayv1"
+	"splay/internal/base/mono"
 	"splay/internal/base/version"
 	"splay/internal/cluster/consensus"
+	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
 	"splay/internal/power/scatter"
 )
@@ -73,25 +75,46 @@ func (s *service) registry() *prometheus.Registry {
 func (s *service) metrics(registry *prometheus.Registry) http.Handler {
 	serve := promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		who, err := s.identify(r.Header.Get("Authorization"))
-		if err == nil && !slices.Contains(viewers, who.Role) {
-			err = denied("a token with the role %s may not read metrics", who.Role)
-		}
+		err := s.scrape(w, r, serve)
 		if err == nil {
-			err = s.vouch(r.Context(), who.Claims, false)
-		}
-		if err == nil {
-			who.pass, err = s.gate.enter(who.Claims, scraping)
-		}
-		if err == nil {
-			defer who.pass.leave()
-			serve.ServeHTTP(w, r)
 			return
 		}
 		code, message := pb.Status(err)
 		status := map[connect.Code]int{connect.CodeUnauthenticated: http.StatusUnauthorized, connect.CodePermissionDenied: http.StatusForbidden}
 		http.Error(w, message, cmp.Or(status[code], http.StatusServiceUnavailable))
 	})
+}
+
+// scrape admits a scrape and serves it, or returns why not.
+func (s *service) scrape(w http.ResponseWriter, r *http.Request, serve http.Handler) error {
+	who, err := s.identify(r.Header.Get("Authorization"))
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(viewers, who.Role) {
+		return denied("a token with the role %s may not read metrics", who.Role)
+	}
+	who.pass, err = s.gate.enter(who.Claims, scraping)
+	if err != nil {
+		return err
+	}
+	defer who.pass.leave()
+	task, err := s.beginRead(r.Context(), who.pass.account)
+	if err != nil {
+		return err
+	}
+	defer task.End()
+	transferOf(r.Context()).task = task
+	ctx := withTask(context.WithValue(r.Context(), callerKey{}, who), task)
+	if err := s.vouch(ctx, who.Claims, false); err != nil {
+		return err
+	}
+	// The registry passes no context to its collectors, so they cannot pause. What they would wait for is waited for here.
+	patient, cancel := context.WithTimeout(ctx, healthPatience)
+	defer cancel()
+	_, _ = lookAfterRollCall(patient, s, func(mono.Time, *controller.Controller) bool { return true })
+	serve.ServeHTTP(w, r)
+	return nil
 }
 
 // scraper reads the controller at each scrape. Only the leader reports on the

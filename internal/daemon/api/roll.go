@@ -23,7 +23,10 @@ func lookAfterRollCall[T any](ctx context.Context, s *service, see func(mono.Tim
 		if err != nil || left == 0 {
 			return found, err
 		}
-		if !wait.For(ctx, left) {
+		resume := taskOf(ctx).Pause()
+		waited := wait.For(ctx, left)
+		resume()
+		if !waited {
 			return found, errNotServing.WithCause(ctx.Err())
 		}
 	}

@@ -2,34 +2,13 @@ package api
 
 import (
 	"context"
-	"sync"
 
 	"splay/internal/base/auth"
-	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
 )
 
-// scans makes the searches that may walk every job take turns, since they share the processors with the leases.
-// One runs at a time in each pool. A caller has only one in the pool's line, so a flood holds up only its sender.
-type scans struct {
-	lines sync.Map // a chan struct{} with room for one, by account and by pool
-}
-
-// run calls scan in the caller's turn, unless ctx ends first.
-func (s *scans) run(ctx context.Context, who account, scan func()) error {
-	for _, key := range [...]any{who, who.pool} {
-		stored, _ := s.lines.LoadOrStore(key, make(chan struct{}, 1))
-		line := stored.(chan struct{})
-		select {
-		case line <- struct{}{}:
-			defer func() { <-line }()
-		case <-ctx.Done():
-			return answer(controller.ErrBusy)
-		}
-	}
-	scan()
-	return nil
-}
+// jobsPerYield is how many jobs a search looks at between two looks at the clock.
+const jobsPerYield = 256
 
 // search is a query of jobs. One by label has no index.
 type search struct {
@@ -38,7 +17,7 @@ type search struct {
 }
 
 // list returns the jobs that a search finds.
-func (s *service) list(ctx context.Context, replicated *state.State, q search) (jobs []*state.Job, err error) {
+func (s *service) list(ctx context.Context, replicated *state.State, q search) ([]*state.Job, error) {
 	who := callerOf(ctx)
 	switch {
 	case !q.byLabel:
@@ -49,6 +28,31 @@ func (s *service) list(ctx context.Context, replicated *state.State, q search) (
 	default: // labels are private, so they match only the jobs that the caller owns
 		return nil, nil
 	}
-	err = s.scans.run(ctx, who.pass.account, func() { jobs = replicated.List(q.Query) })
-	return jobs, err
+	return s.scan(ctx, replicated, q.Query)
+}
+
+// scan carries out a query that may walk every job, in short turns. It counts as a read even if it is part of a change.
+func (s *service) scan(ctx context.Context, replicated *state.State, q state.Query) (jobs []*state.Job, err error) {
+	task := taskOf(ctx)
+	if task == nil {
+		task, err = s.beginRead(ctx, callerOf(ctx).pass.account)
+		if err != nil {
+			return nil, err
+		}
+		defer task.End()
+	}
+	match, seen, abandoned := q.Match, 0, false
+	q.Match = func(job *state.Job) bool {
+		seen++
+		if seen%jobsPerYield == 0 {
+			task.Yield()
+			abandoned = ctx.Err() != nil
+		}
+		return abandoned || match(job) // a full page ends the walk
+	}
+	jobs = replicated.List(q)
+	if abandoned {
+		return nil, errNotServing.WithCause(ctx.Err())
+	}
+	return jobs, nil
 }

@@ -66,7 +66,7 @@ type service struct {
 	recent   recent
 	watchers watchers
 	gate     gate
-	scans    scans
+	shares   shares
 	hails    hails
 	calls    callMetrics
 	peers    *http.Client
@@ -81,7 +81,7 @@ func New(config Config) *Server {
 	if config.Resolved != nil {
 		peers.DialContext = config.Resolved.Behind(peers.DialContext)
 	}
-	s := &service{Config: config, calls: newCallMetrics(), peers: &http.Client{Transport: peers}}
+	s := &service{Config: config, calls: newCallMetrics(), shares: newShares(), peers: &http.Client{Transport: pausing{peers}}}
 	rpc := connect.NewServer(s.measure, s.admit)
 	pb.RegisterSplayHandler(rpc, s)
 
@@ -93,7 +93,10 @@ func New(config Config) *Server {
 	server.HandleFunc("GET /healthz", s.health)
 	server.HandleFunc("GET /readyz", s.readiness)
 	server.Handle("GET /metrics", s.metrics(server.Registry))
-	dashboard.Mount(server.ServeMux)
+	files := http.NewServeMux()
+	dashboard.Mount(files)
+	server.Handle("GET /{$}", s.files(files))
+	server.Handle("GET /web/", s.files(files))
 	return server
 }
 
@@ -106,5 +109,14 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Header.Get("Content-Type") == "application/x-www-form-urlencoded" {
 		r.Header.Set("Content-Type", "application/json")
 	}
-	paced(s.ServeMux, TransferPatience).ServeHTTP(w, r)
+	paced(http.HandlerFunc(s.route), TransferPatience).ServeHTTP(w, r)
+}
+
+// route serves a request. One that was not admitted as a call and took no turn, such as a refusal or a health
+// check, then waits for one. Its short answer is in the server's buffer until the handler returns.
+func (s *Server) route(w http.ResponseWriter, r *http.Request) {
+	s.ServeMux.ServeHTTP(w, r)
+	if t := transferOf(r.Context()); t.pass == nil && t.task == nil {
+		s.service.holdBack(r)
+	}
 }

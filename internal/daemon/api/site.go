@@ -16,6 +16,7 @@ import (
 	"splay/internal/daemon/translate"
 	"splay/internal/power/lease"
 	"splay/internal/power/scatter"
+	"splay/internal/power/telemetry"
 )
 
 const (
@@ -53,6 +54,9 @@ func (n news) unheard() float64 {
 }
 
 func (s *service) GetSite(ctx context.Context, q *pb.GetSiteRequest) (*pb.GetSiteResponse, error) {
+	if err := (number{"history_s", &q.HistoryS, 0, telemetry.History.Seconds()}).check(); err != nil {
+		return nil, err
+	}
 	tried, _ := s.leaderElsewhere(ctx)
 	if response, ok := fromLeader(ctx, s, pb.SplayClient.GetSite, q); ok {
 		return response, nil

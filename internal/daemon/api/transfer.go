@@ -9,6 +9,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
+
+	"splay/internal/daemon/cpushare"
 )
 
 const (
@@ -28,12 +30,15 @@ type transfer struct {
 	body     io.ReadCloser
 	patience time.Duration
 
-	pass     *pass // nil until the call is admitted
+	pass     *pass          // nil until the call is admitted
+	task     *cpushare.Task // is paused while the caller is waited for; it may be nil
 	received int
 	refusal  error // why the body was not read to its end
 }
 
 type transferKey struct{}
+
+func transferOf(ctx context.Context) *transfer { return ctx.Value(transferKey{}).(*transfer) }
 
 // paced serves each request through a transfer. Setting a deadline fails only on a
 // connection that has ended, or on none at all, as under test.
@@ -52,7 +57,9 @@ func paced(next http.Handler, patience time.Duration) http.Handler {
 }
 
 func (t *transfer) Read(into []byte) (int, error) {
+	resume := t.task.Pause()
 	n, err := t.body.Read(into)
+	resume()
 	if t.received += n; t.pass != nil {
 		if t.refusal = t.pass.weigh(t.received); t.refusal != nil {
 			return 0, t.refusal
@@ -69,8 +76,11 @@ func (t *transfer) allowWrite() {
 
 func (t *transfer) Write(data []byte) (written int, err error) {
 	for piece := range slices.Chunk(data, transferPiece) {
+		resume := t.task.Pause()
 		t.allowWrite()
 		n, err := t.ResponseWriter.Write(piece)
+		t.task.Charge(writeCost(n))
+		resume()
 		if written += n; err != nil {
 			return written, err
 		}
@@ -78,8 +88,13 @@ func (t *transfer) Write(data []byte) (written int, err error) {
 	return written, nil
 }
 
+// writeCost is about the processor time that it takes to encrypt and send so many bytes.
+func writeCost(bytes int) time.Duration { return time.Duration(bytes) * 2 * time.Nanosecond }
+
 // Flush implements [http.Flusher].
 func (t *transfer) Flush() {
+	resume := t.task.Pause()
+	defer resume()
 	t.allowWrite()
 	_ = http.NewResponseController(t.ResponseWriter).Flush()
 	// HTTP/2 ends a stream at its deadline even if nothing waits to be written, and a watch is mostly silent.
@@ -93,8 +108,8 @@ type weighed struct {
 }
 
 func weighedBy(ctx context.Context, p *pass, stream connect.ServerStream) weighed {
-	t := ctx.Value(transferKey{}).(*transfer)
-	t.pass = p
+	t := transferOf(ctx)
+	t.pass, t.task = p, taskOf(ctx)
 	return weighed{stream, t}
 }
 

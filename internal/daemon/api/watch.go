@@ -22,6 +22,8 @@ func (s *service) until(ctx context.Context, patience time.Duration, holds func(
 	if now, err := s.latest(ctx); err == nil && holds(now) {
 		return true
 	}
+	resume := taskOf(ctx).Pause()
+	defer resume()
 	w, held := &s.watchers, make(chan struct{})
 	w.Lock()
 	if !w.looking {

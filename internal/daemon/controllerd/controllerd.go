@@ -176,6 +176,7 @@ func (p *process) api(identity *auth.Identity, leases *leasePlane) *api.Server {
 func (p *process) server(ctx context.Context, identity *auth.Identity, handler *api.Server) *http.Server {
 	secure := identity.APIServer()
 	secure.NextProtos = append(secure.NextProtos, peer.Protocol)
+	secure.GetConfigForClient = handler.Handshake
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)

@@ -89,8 +89,13 @@ func Read(ctx context.Context, client *http.Client, address string, job site.Job
 	defer response.Body.Close()
 	switch response.StatusCode {
 	case http.StatusOK:
+		// All is read before any is decoded, so that a controller can count the decoding as a reader's.
+		body, err := io.ReadAll(io.LimitReader(response.Body, 2*MaxPiece))
+		if err != nil {
+			return Piece{}, err
+		}
 		var piece Piece
-		err := json.NewDecoder(io.LimitReader(response.Body, 2*MaxPiece)).Decode(&piece)
+		err = json.Unmarshal(body, &piece)
 		return piece, err
 	case http.StatusGone:
 		return Piece{}, fs.ErrNotExist

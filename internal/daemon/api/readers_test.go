@@ -1,0 +1,33 @@
+package api_test
+
+import (
+	"net/http"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/auth"
+	"splay/internal/base/site"
+)
+
+func TestMetricsTakeATokenThatHasJustBeenMade(t *testing.T) {
+	s := start(t)
+	operator := s.Client(auth.Founder)
+	for range 3 {
+		secret := must(operator.CreateToken(t.Context(), &pb.CreateTokenRequest{Name: "prometheus", Role: "viewer"})).GetSecret()
+		for id := site.ControllerID(1); id <= 3; id++ {
+			if status, body := fetch(t, s, id, secret, "/metrics", ""); status != http.StatusOK {
+				t.Errorf("controller %d: %d %s", id, status, body)
+			}
+		}
+	}
+}
+
+func TestMoreHistoryThanIsKeptIsRefused(t *testing.T) {
+	c := start(t).Client(auth.Founder)
+	must(c.GetSite(t.Context(), &pb.GetSiteRequest{HistoryS: 300}))
+	for _, seconds := range []float64{301, 7 * 24 * 3600, -1} {
+		refused(t, errOf(c.GetSite(t.Context(), &pb.GetSiteRequest{HistoryS: seconds})), connect.CodeInvalidArgument, "between 0 and 300")
+	}
+}
