@@ -47,6 +47,18 @@ func (n *Node) capture() {
 	n.outbox.add(func(m Machine) { m.Capture(index) })
 }
 
+// Weigh counts the entry at an index as so many bytes more towards the next snapshot, unless one covers it
+// already. It is for an entry that takes longer to apply than its size shows. [Heaviest] makes a snapshot due.
+func (n *Node) Weigh(index uint64, bytes int) {
+	s := &n.snapshots
+	if index > n.log.snapshot.Index && (s.taking == nil || index > s.taking.Index) {
+		s.grown += bytes
+	}
+}
+
+// Heaviest is more bytes than any snapshot has.
+const Heaviest = 1 << 40
+
 // Captured takes the snapshot that [Machine.Capture] asked for.
 func (n *Node) Captured(index uint64, snapshot []byte) {
 	s := &n.snapshots

@@ -51,7 +51,7 @@ func (m machine) Apply(index uint64, data []byte) {
 	if m.halted || m.config.Behind > 0 && !m.knows(command.Needs()) {
 		return
 	}
-	version := m.state.Book().Version
+	version, format := m.state.Book().Version, m.state.Version()
 	result, changes := m.state.Apply(command)
 	if book := m.state.Book(); book.Version != version {
 		if err := book.Check(); err != nil {
@@ -60,6 +60,7 @@ func (m machine) Apply(index uint64, data []byte) {
 		}
 	}
 	m.frozen, m.applied = nil, index
+	m.weigh(index, len(data), changes, format)
 	m.led.read(command)
 	m.admitter.Follow(changes)
 	m.setPolicy()
