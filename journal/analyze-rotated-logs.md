@@ -12,6 +12,8 @@
 
 **Overlaps and very short files** are joined if a `uuid` column shows the same cards in both, which no two nodes can. `TestRotatedLogsThatOverlapAreJoinedOnlyByTheirUUIDs` tests that.
 
-**Still open.** Without uuids, files that overlap by more than a second, and a file that is shorter than one, still count as nodes of their own. No fix can be right for them: two loggers on one node, of which the second starts before the first stops, write rows that two nodes of one job could have written as well, so whatever joins the one pair merges the other. Three hints were weighed and each can merge different nodes. Names like `power.csv` and `power.csv.1` are also what downloads from two nodes get. A host name may be `localhost` on all of them. Rows that both files share are common to idle nodes whose timestamps are whole seconds, and a second logger shares none.
+**Without uuids the command refuses to guess.** Files that overlap by more than a second, and a file that is shorter than one, used to count as nodes of their own. No guess can be right for them: two loggers on one node, of which the second starts before the first stops, write rows that two nodes of one job could have written as well, so whatever joins the one pair merges the other. Three hints were weighed and each can merge different nodes. Names like `power.csv` and `power.csv.1` are also what downloads from two nodes get. A host name may be `localhost` on all of them. Rows that both files share are common to idle nodes whose timestamps are whole seconds, and a second logger shares none.
 
-**Tests.** `TestRotatedLogsShowWhatTheWholeOnesDo`, `TestRotatedLogsArePairedByTheirNames` and, expected to fail, `TestRotatedLogsThatOverlapAreOneNodes` in `analyze`.
+So the hints now only decide when to ask, and `--node NAME=FILES` or `--separate` answers. The command asks if one file begins within the last minute and the last quarter of another, or if two files that begin and end over 5 s apart name one host or differ only by a rotation's suffix. To ask about every overlap would refuse the usual recording, in which all the nodes log at once. Two loggers that ran side by side on one node for most of their time, under unlike names, therefore still look like two nodes of one job.
+
+**Tests.** `TestRotatedLogsShowWhatTheWholeOnesDo`, `TestRotatedLogsArePairedByTheirNames` and `TestRotatedLogsThatOverlapAreOneNodes` in `analyze`.

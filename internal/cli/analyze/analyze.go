@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"splay/internal/cli/smilog"
@@ -19,6 +20,8 @@ const MaxSpan = 7 * 24 * time.Hour
 type Source struct {
 	Name string
 	*smilog.Log
+	// Node is the user's word on whose log it is: those with one Node are joined, and to no other. It may be empty.
+	Node string
 }
 
 // Result is what the logs show. Times are seconds.
@@ -27,6 +30,8 @@ type Result struct {
 	Jobs    []Job    `json:"jobs"`
 	Site    *Site    `json:"site,omitempty"` // nil if the logs share no time
 	Notes   []string `json:"notes"`
+	// Coarse reports that some log's readings are too far apart for its rhythms and the swing to be relied on.
+	Coarse bool `json:"coarse,omitempty"`
 
 	whole    []Job // with the nodes of each joined
 	rhythmic int   // whole jobs with a rhythm
@@ -71,9 +76,17 @@ func Analyze(sources []Source) (*Result, error) {
 	}
 
 	r := &Result{Seconds: (last - first).Seconds(), Notes: []string{}}
-	sources = joinRotated(sources)
+	sources, err := joinNodesFiles(sources)
+	if err != nil {
+		return nil, err
+	}
 	for _, s := range sources {
+		if gap := s.gap(); gap > longestGap {
+			return nil, fmt.Errorf("%s: %s, which shows neither a job's rhythm nor the swing; "+
+				"log with `nvidia-smi --query-gpu=timestamp,index,power.draw.instant --format=csv -lms 100`", s.Name, s.pace())
+		}
 		jobs := findJobs(s)
+		r.Coarse = r.Coarse || tooSlow(s, jobs)
 		r.Jobs = append(r.Jobs, jobs...)
 		for _, note := range slices.Concat(s.Notes, caveats(s, jobs)) {
 			r.Notes = append(r.Notes, s.Name+": "+note)
@@ -129,7 +142,7 @@ func (j *Job) add(t *track) {
 // caveats says what the table leaves out, and what the log is too slow to show.
 func caveats(s Source, jobs []Job) []string {
 	var notes []string
-	if s.Column == "power.draw" || s.Column == "power.draw.average" {
+	if strings.HasSuffix(s.Column, "power.draw") || strings.HasSuffix(s.Column, "power.draw.average") {
 		notes = append(notes, s.Column+" is a 1 s mean on many GPUs, which hides shorter phases; log power.draw.instant")
 	}
 	for _, j := range jobs {
@@ -137,9 +150,30 @@ func caveats(s Source, jobs []Job) []string {
 			notes = append(notes, fmt.Sprintf("for part of the time the period of GPU %s was %.2f s", j.GPUs[0], j.beat.other.Seconds()))
 		}
 	}
-	gap := smilog.Gap(s.GPUs[0].Samples).Seconds()
-	if gap > 0.3 && slices.ContainsFunc(jobs, func(j Job) bool { return j.Period < 20*gap }) {
-		notes = append(notes, fmt.Sprintf("readings are %.3g s apart, so a period under %.3g s may be missed or mistaken; log with -lms 100", gap, 10*gap))
+	if tooSlow(s, jobs) {
+		notes = append(notes, fmt.Sprintf("%s, so a period under %.3g s may be missed or mistaken; log with -lms 100", s.pace(), 10*s.gap().Seconds()))
 	}
 	return notes
+}
+
+// tooSlow reports whether some job may have a rhythm that the log cannot follow.
+func tooSlow(s Source, jobs []Job) bool {
+	gap := s.gap().Seconds()
+	return gap > 0.3 && slices.ContainsFunc(jobs, func(j Job) bool { return j.Period < 20*gap })
+}
+
+// gap returns the time between fresh readings.
+func (s Source) gap() time.Duration {
+	if s.Held > 0 {
+		return s.Held
+	}
+	return smilog.Gap(s.GPUs[0].Samples)
+}
+
+// pace says how often the log has a fresh reading.
+func (s Source) pace() string {
+	if s.Held > 0 {
+		return fmt.Sprintf("each reading is held for %.3g s and only repeated meanwhile, as dcgm-exporter's are", s.Held.Seconds())
+	}
+	return fmt.Sprintf("readings are %.3g s apart", s.gap().Seconds())
 }

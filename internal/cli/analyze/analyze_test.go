@@ -35,7 +35,7 @@ func record(name string, seed uint64, loads ...load) Source {
 		}
 		log.GPUs = append(log.GPUs, gpu)
 	}
-	return Source{name, log}
+	return Source{Name: name, Log: log}
 }
 
 func analyzed(t *testing.T, sources ...Source) (*Result, string) {

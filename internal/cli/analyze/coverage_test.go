@@ -33,7 +33,7 @@ func analyzedFiles(t *testing.T, files ...string) (*Result, string) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		sources = append(sources, Source{fmt.Sprint(i), log})
+		sources = append(sources, Source{Name: fmt.Sprint(i), Log: log})
 	}
 	return analyzed(t, sources...)
 }

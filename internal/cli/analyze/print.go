@@ -29,6 +29,9 @@ func (r *Result) Print(out io.Writer, plain func(string) string) error {
 	}
 	if r.Site != nil {
 		r.Site.print(table)
+		if r.Coarse {
+			fmt.Fprint(table, " The readings are too far apart to be sure of that swing.")
+		}
 	}
 	fmt.Fprintf(table, "\n%s\n", r.verdict())
 	for _, note := range r.Notes {

@@ -131,14 +131,15 @@ func (s Source) continuedBy(rest []Source) Source {
 		log.GPUs[i].Samples = slices.Clip(log.GPUs[i].Samples)
 	}
 	for _, later := range rest {
+		log.Held = max(log.Held, later.Held)
 		for _, gpu := range later.GPUs {
 			samples := &log.GPUs[s.find(gpu)].Samples
 			*samples = append(*samples, gpu.Samples[firstFrom(gpu.Samples, (*samples)[len(*samples)-1].At+1):]...)
 		}
-		log.Notes = append(log.Notes, fmt.Sprintf("%s begins as it ends, and is taken to continue it", later.Name))
+		log.Notes = append(log.Notes, fmt.Sprintf("%s is taken to continue it", later.Name))
 		for _, note := range later.Notes {
 			log.Notes = append(log.Notes, later.Name+": "+note)
 		}
 	}
-	return Source{s.Name, &log}
+	return Source{Name: s.Name, Log: &log, Node: s.Node}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"splay/internal/cli/smilog"
-	"splay/test/openbug"
 )
 
 func TestRotatedLogsShowWhatTheWholeOnesDo(t *testing.T) {
@@ -29,7 +28,7 @@ func TestRotatedLogsShowWhatTheWholeOnesDo(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				sources = append(sources, Source{fmt.Sprintf("node%d.csv.%d", node, len(cuts)-i), log})
+				sources = append(sources, Source{Name: fmt.Sprintf("node%d.csv.%d", node, len(cuts)-i), Log: log})
 			}
 		}
 		r, text := analyzed(t, sources...)
@@ -52,7 +51,7 @@ func logFile(t *testing.T, name string, from, to float64) Source {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Source{name, log}
+	return Source{Name: name, Log: log}
 }
 
 func TestRotatedLogsArePairedByTheirNames(t *testing.T) {
@@ -82,7 +81,7 @@ func TestALogWithinAnotherOfTheSameCardsCountsOnce(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				sources = append(sources, Source{fmt.Sprint(file), log})
+				sources = append(sources, Source{Name: fmt.Sprint(file), Log: log})
 			}
 			joined := joinRotated(sources)
 			if first, last := joined[len(joined)-1].times(); len(joined) != want || last-first < 99*time.Second {
@@ -108,7 +107,7 @@ func TestRotatedLogsThatOverlapAreJoinedOnlyByTheirUUIDs(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			sources = append(sources, Source{fmt.Sprint("node.csv.", file), log})
+			sources = append(sources, Source{Name: fmt.Sprint("node.csv.", file), Log: log})
 		}
 		joined := joinRotated(sources)
 		if first, last := joined[len(joined)-1].times(); len(joined) != c.nodes || c.nodes == 1 && last-first < 179*time.Second {
@@ -118,6 +117,30 @@ func TestRotatedLogsThatOverlapAreJoinedOnlyByTheirUUIDs(t *testing.T) {
 }
 
 func TestRotatedLogsThatOverlapAreOneNodes(t *testing.T) {
-	joined := joinRotated([]Source{logFile(t, "node1.csv.1", 0, 92), logFile(t, "node1.csv", 90, 180)})
-	openbug.Expect(t, "rotated logs that overlap count twice", len(joined) == 2, "they are taken for two nodes")
+	whole, _ := analyzed(t, logFile(t, "whole.csv", 0, 180))
+	for name, files := range map[string][]Source{
+		"by two seconds":      {logFile(t, "node1.csv.1", 0, 92), logFile(t, "node1.csv", 90, 180)},
+		"under unlike names":  {logFile(t, "noon.csv", 80, 180), logFile(t, "morning.csv", 0, 95)},
+		"by most of a file":   {logFile(t, "node1.csv-20260101", 0, 150), logFile(t, "node1.csv", 30, 180)},
+		"after a brief first": {logFile(t, "a.csv", 0, 0.5), logFile(t, "b.csv", 0.6, 180)},
+	} {
+		if _, err := Analyze(files); err == nil || !strings.Contains(err.Error(), "--node") {
+			t.Errorf("%s: want a refusal that says how to tell, got %v", name, err)
+		}
+		files[0].Node, files[1].Node = "one", "one"
+		if r, text := analyzed(t, files...); len(r.Jobs) != 1 || math.Abs(r.Site.Mean/whole.Site.Mean-1) > 0.01 || r.Site.Unit != whole.Site.Unit {
+			t.Errorf("%s: as one node's they show\n%s", name, text)
+		}
+		files[1].Node = "another"
+		if r, text := analyzed(t, files...); r.Jobs[0].Source == r.Jobs[len(r.Jobs)-1].Source {
+			t.Errorf("%s: as two nodes' they show\n%s", name, text)
+		}
+	}
+}
+
+func TestNodesThatBeganToLogAtDifferentTimesNeedNoWord(t *testing.T) {
+	r, text := analyzed(t, logFile(t, "a.csv", 0, 120), logFile(t, "b.csv", 30, 160), logFile(t, "c.csv", 0.5, 50), logFile(t, "a.csv.1", 1, 121))
+	if len(r.Jobs) != 4 {
+		t.Error(text)
+	}
 }

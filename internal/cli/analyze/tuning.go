@@ -7,6 +7,9 @@ const (
 	mostLooks = 600
 	// sensorRefresh is just under the time in which a GPU's sensor changes.
 	sensorRefresh = 95 * time.Millisecond
+	// A log whose fresh readings are over longestGap apart is refused. Jobs' cycles last from a second to a minute,
+	// so whatever rhythm it showed would be a beat between theirs and the logger's.
+	longestGap = 12 * time.Second
 	// Logging has stopped if no reading comes for leastBreak, and for breakReadings times the usual gap.
 	leastBreak    = 5 * time.Second
 	breakReadings = 10

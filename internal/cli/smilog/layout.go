@@ -1,6 +1,7 @@
 package smilog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -23,6 +24,8 @@ type layout struct {
 	place int
 	// vagueGPU says that the GPU's column may hold its model, and vagueHost that the host's may number the parts of one machine.
 	vagueGPU, vagueHost bool
+	// entities says that the GPU's column is dcgmi's, whose values are of two words.
+	entities bool
 }
 
 // power is a column of readings.
@@ -48,7 +51,7 @@ func (h heading) has(word string) bool { return slices.Contains(h.words(), word)
 // The words of headings. One with any other word, such as power.limit or cpu_power, is not a GPU's draw.
 var (
 	powerUnits = map[string]float64{"w": 1, "watt": 1, "watts": 1, "mw": 1e-3, "milliwatts": 1e-3, "kw": 1e3}
-	powerNouns = strings.Fields("power pwr powerdraw watt watts milliwatts wattage")
+	powerNouns = strings.Fields("power pwr powerdraw powinst watt watts milliwatts wattage")
 	powerWords = strings.Fields("draw usage consumption instant average avg mean current total in gpu gpus gpupower card device node n dcgm fi dev")
 	timeUnits  = map[string]time.Duration{
 		"s": time.Second, "sec": time.Second, "secs": time.Second, "seconds": time.Second,
@@ -58,7 +61,7 @@ var (
 	timeWords = strings.Fields("stamp unix epoch utc iso wall local rel relative in")
 	gpuNames  = []heading{
 		"gpu index", "index", "gpu id", "gpu idx", "uuid", "gpu uuid", "pci bus id", "gpu bus id", "serial", "gpu serial",
-		"gpu", "idx", "device index", "device id", "device",
+		"gpu", "idx", "device index", "device id", "device", "entity", "entity id",
 	}
 	uniqueNames = []heading{"uuid", "gpu uuid", "serial", "gpu serial"}
 	hostNames   = []heading{"hostname", "host name", "host", "nodename", "node name", "node", "node id"}
@@ -99,12 +102,32 @@ func (h heading) isPlace() bool {
 // rank orders the columns of power: one for each GPU beats their total, and a quick sensor beats a mean.
 func (h heading) rank() int {
 	rank := 0
-	for _, better := range []bool{h.number() != "", h.has("instant"), !h.has("average") && !h.has("avg") && !h.has("mean"), h.has("gpu") || h.has("draw")} {
+	for _, better := range []bool{h.number() != "", h.has("instant") || h.has("powinst"), !h.has("average") && !h.has("avg") && !h.has("mean"), h.has("gpu") || h.has("draw")} {
 		if rank *= 2; better {
 			rank++
 		}
 	}
 	return rank
+}
+
+// among returns the heading that a user means by h, or "". Either may leave the unit out.
+func (h heading) among(headings []heading) (meant heading, err error) {
+	if slices.Contains(headings, h) {
+		return h, nil
+	}
+	bare := func(h heading) string {
+		return strings.Join(slices.DeleteFunc(h.words(), func(word string) bool { return powerUnits[word] != 0 }), " ")
+	}
+	for _, other := range headings {
+		if bare(h) == "" || bare(other) != bare(h) || unitOf(h, powerUnits) != 0 && unitOf(other, powerUnits) != 0 {
+			continue
+		}
+		if meant != "" && meant != other {
+			return "", fmt.Errorf("--column: both %.40q and %.40q may be meant; give the unit too", meant, other)
+		}
+		meant = other
+	}
+	return meant, nil
 }
 
 // unitOf returns the unit that a heading names, or zero.
@@ -137,6 +160,7 @@ func fromHeader(cells, chosen []string) (*layout, error) {
 	}
 	l := &layout{date: -1, time: -1, gpu: first(gpuNames), host: first(hostNames), unique: first(uniqueNames), place: -1}
 	l.vagueGPU = l.gpu >= 0 && (headings[l.gpu] == "gpu" || headings[l.gpu] == "device")
+	l.entities = l.gpu >= 0 && headings[l.gpu].has("entity")
 	if l.host >= 0 {
 		l.vagueHost = headings[l.host] == "node id"
 	} else {
@@ -167,10 +191,16 @@ func (l *layout) findPowers(cells []string, headings []heading, chosen []string)
 	}
 	if len(chosen) > 0 {
 		for _, name := range chosen {
-			before := len(l.powers)
-			if take(func(h heading) bool { return h == headingOf(name) }); len(l.powers) == before {
+			meant, err := headingOf(name).among(headings)
+			if meant == "" {
 				l.powers = nil
-				return nil
+				return err
+			}
+			before := len(l.powers)
+			take(func(h heading) bool { return h == meant })
+			for i := range l.powers[before:] {
+				p := &l.powers[before+i]
+				p.watts = cmp.Or(p.watts, unitOf(headingOf(name), powerUnits))
 			}
 		}
 	} else {

@@ -18,6 +18,7 @@ var errTooManyGPUs = fmt.Errorf("more than the limit of %d GPUs in one file", Ma
 type reader struct {
 	options Options
 	unit    float64 // Options.Unit, in watts
+	spaced  bool    // only spaces part the cells
 	layout  *layout
 	clock   clock
 	log     Log
@@ -35,6 +36,7 @@ type reader struct {
 	huge       int // those of the blank that are more than a GPU draws, but not a failed sensor's
 	stray      int // lines that are no row, such as the driver's messages
 	firstStray int
+	partial    int // rows of something other than a whole GPU
 	// unreadable counts those of the stray that look like rows, and whyUnreadable is the first one's error.
 	unreadable    int
 	whyUnreadable error
@@ -56,6 +58,9 @@ func newReader(options Options) (*reader, error) {
 }
 
 func (r *reader) row(line int, cells []string) error {
+	if r.spaced {
+		cells = withoutPadding(cells)
+	}
 	if cells[0] == "#" { // dmon's header
 		cells = cells[1:]
 	}
@@ -81,7 +86,7 @@ func (r *reader) row(line int, cells []string) error {
 		}
 	}
 	switch {
-	case filled == 0, r.layout != nil && numbers == 0 && slices.Contains(cells, "Idx"): // dmon's line of units
+	case filled == 0, r.layout != nil && numbers == 0 && isUnits(cells):
 		return nil
 	case r.layout == nil && numbers == 0:
 		if filled > 1 {
@@ -96,7 +101,12 @@ func (r *reader) row(line int, cells []string) error {
 			return err // nil for a title
 		}
 	}
-	if len(cells) < r.layout.needed || filled == 1 && r.layout.needed > 1 && r.layout.time < 0 {
+	cells, whole := r.layout.joinEntity(cells)
+	if !whole {
+		r.partial++
+		return nil
+	}
+	if len(cells) < r.layout.needed || r.layout.entities && numbers == 0 || filled == 1 && r.layout.needed > 1 && r.layout.time < 0 {
 		r.strayed(line)
 		return nil
 	}
@@ -125,6 +135,8 @@ func (r *reader) endsInHeader(cells []string) bool {
 // noPower says why no column of power was found.
 func (r *reader) noPower() error {
 	switch header := strings.Join(r.unknown, ", "); {
+	case len(r.options.Columns) > 0 && header != "":
+		return fmt.Errorf("--column: no header has %q; the log's is %.200q", r.options.Columns, header)
 	case len(r.options.Columns) > 0:
 		return fmt.Errorf("--column: no header has %q", r.options.Columns)
 	case header != "":
@@ -154,6 +166,11 @@ func (r *reader) sample(line int, cells []string, filled int) error {
 		}
 	} else if r.options.Interval <= 0 {
 		return errors.New("no timestamp column; give the time between readings with --interval")
+	}
+	if r.spaced {
+		if err := l.checkAligned(cells); err != nil {
+			return err
+		}
 	}
 	if len(cells) > l.width && slices.ContainsFunc(cells[l.width:], func(cell string) bool { return cell != "" }) {
 		return fmt.Errorf("%d fields under a header of %d; a decimal comma needs quotes or another separator", len(cells), l.width)
@@ -248,6 +265,7 @@ func (r *reader) finish() (*Log, error) {
 	if err := r.sortGPUs(); err != nil {
 		return nil, err
 	}
+	r.log.Held = dropHeld(r.log.GPUs)
 	r.log.Joined = slices.ContainsFunc(r.log.GPUs, func(gpu GPU) bool { return gpu.Node != r.log.GPUs[0].Node })
 	if !r.log.Joined && r.layout.host < 0 && len(r.log.GPUs) > likelyGPUs {
 		r.note("took the %d GPUs to be one node's, where jobs in step look like one job; if they are not, add a hostname column", len(r.log.GPUs))
@@ -264,6 +282,9 @@ func (r *reader) finish() (*Log, error) {
 	}
 	if r.blank > 0 {
 		r.note("left out %d readings that were blank, N/A or impossible", r.blank)
+	}
+	if r.partial > 0 {
+		r.note("left out %d rows that are not of a whole GPU, such as a MIG instance's or a switch's", r.partial)
 	}
 	if r.stray > 0 {
 		r.note("left out %d lines that are not whole rows, from line %d", r.stray, r.firstStray)

@@ -1,5 +1,5 @@
 // Package smilog reads logs of GPUs' power: the CSV of `nvidia-smi --query-gpu`, the
-// table of `nvidia-smi dmon`, and what people's own scripts write, as they come from
+// tables of `nvidia-smi dmon` and `dcgmi dmon`, and what people's own scripts write, as they come from
 // a shell, from PowerShell or back out of a spreadsheet.
 package smilog
 
@@ -51,6 +51,8 @@ type Log struct {
 	Undated bool
 	// Joined reports that it holds the readings of several nodes.
 	Joined bool
+	// Held is for how long some node's rows repeated each reading, or 0. The repeats are left out.
+	Held time.Duration
 	// Notes say what was left out or inferred.
 	Notes []string
 }
@@ -102,6 +104,7 @@ func Read(from io.Reader, options Options) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.spaced = table.Comma == ' '
 	// A row waits for the next to be read, since the last may have been cut short.
 	var held []string
 	var line int
@@ -173,7 +176,7 @@ func delimiter(start string) rune {
 			return candidate
 		}
 	}
-	if strings.HasPrefix(start, "#") && !strings.Contains(start, ",") { // nvidia-smi dmon
+	if strings.HasPrefix(start, "#") && !strings.Contains(start, ",") { // a table of dmon's
 		return ' '
 	}
 	return ','

@@ -1,0 +1,92 @@
+package smilog
+
+import (
+	"slices"
+	"time"
+)
+
+// A collector may read the sensor seldom, and give its last reading to all who ask meanwhile: dcgm-exporter does
+// so for 30 s. The log then has many rows and few readings. It shows as stretches of one exact value, all of one
+// length, each with a value of its own:
+//
+//	651.2 651.2 651.2 149.7 149.7 149.7 648.9 648.9 648.9
+//
+// A quiet GPU repeats itself too, but in stretches of any length. So does a made-up square wave, but between two values.
+
+const (
+	// shortestHold is longer than any GPU's own sensor keeps a reading.
+	shortestHold = 300 * time.Millisecond
+	// enoughValues shows that the stretches do not just go to and fro between a few levels.
+	enoughValues = 8
+)
+
+// holdOf returns for how long each of a GPU's readings is repeated, or 0 if they are fresh.
+// It cannot tell if they never change.
+func holdOf(samples []Sample) (hold time.Duration, known bool) {
+	var changes []int
+	values := map[float64]bool{samples[0].Watts: true}
+	for i := 1; i < len(samples); i++ {
+		if samples[i].Watts != samples[i-1].Watts {
+			changes = append(changes, i)
+			if len(values) < enoughValues {
+				values[samples[i].Watts] = true
+			}
+		}
+	}
+	if len(changes) < 3 || len(values) < max(3, min(len(changes)/2, enoughValues)) {
+		return 0, len(changes) >= 3
+	}
+	// The first and the last stretch are cut short, so only those between two changes count.
+	lengths, single := make([]time.Duration, len(changes)-1), 0
+	for i := range lengths {
+		lengths[i] = samples[changes[i+1]].At - samples[changes[i]].At
+		if changes[i+1]-changes[i] == 1 {
+			single++
+		}
+	}
+	slices.Sort(lengths)
+	hold = lengths[(len(lengths)-1)/2]
+	slack, alike := max(Gap(samples)*11/10, hold/20), 0
+	for _, length := range lengths {
+		if (length - hold).Abs() <= slack {
+			alike++
+		}
+	}
+	if hold < shortestHold || 10*single > len(lengths) || 10*alike < 6*len(lengths) {
+		return 0, true
+	}
+	return hold, true
+}
+
+// dropHeld leaves only the fresh readings of each node most of whose GPUs' readings are held, and returns the longest such hold.
+func dropHeld(gpus []GPU) (longest time.Duration) {
+	holds, judged := map[string][]time.Duration{}, map[string]int{}
+	for _, gpu := range gpus {
+		hold, known := holdOf(gpu.Samples)
+		if known {
+			judged[gpu.Node]++
+		}
+		if hold > 0 {
+			holds[gpu.Node] = append(holds[gpu.Node], hold)
+		}
+	}
+	for i := range gpus {
+		gpu := &gpus[i]
+		if held := holds[gpu.Node]; 2*len(held) > judged[gpu.Node] {
+			hold := slices.Min(held)
+			gpu.Samples, longest = fresh(gpu.Samples, hold), max(longest, hold)
+		}
+	}
+	return longest
+}
+
+// fresh returns the samples that change the value, and of those that do not, enough to show that the logging went on.
+func fresh(samples []Sample, hold time.Duration) []Sample {
+	kept := samples[:1]
+	for _, s := range samples[1:] {
+		if last := kept[len(kept)-1]; s.Watts != last.Watts || s.At-last.At >= 2*hold {
+			kept = append(kept, s)
+		}
+	}
+	return kept
+}
