@@ -70,7 +70,7 @@ func (j *job) in(s *state.State) progress {
 	}
 	stages := map[state.JobState]stage{state.Running: running, state.Stopping: stopping, state.Queued: queued}
 	return progress{
-		id: stored.ID, attempt: stored.Attempt, stage: cmp.Or(stages[stored.State], finished), state: stored.State,
+		id: stored.ID, attempt: stored.AttemptNumber, stage: cmp.Or(stages[stored.State], finished), state: stored.State,
 		offset: stored.Offset, cancelled: stored.State == state.Cancelled || stored.Next == state.Cancelled,
 	}
 }

@@ -160,13 +160,13 @@ func (t *trial) checkAdmissions(before, after *state.State) {
 	need, started := t.scenario.Floors(), false
 	for job := range after.Jobs(state.Running, state.Stopping) {
 		for _, piece := range job.Placement {
-			if after.Node(piece.Node).Holds(job.ID, job.Attempt) {
+			if after.Node(piece.Node).Holds(job.ID, job.AttemptNumber) {
 				need += site.Watts(piece.Slots.Count()) * (least - floor)
 			}
 		}
-		if old := before.Job(job.ID); old == nil || old.Attempt < job.Attempt {
+		if old := before.Job(job.ID); old == nil || old.AttemptNumber < job.AttemptNumber {
 			started = true
-			if job.Attempt > 1 {
+			if job.AttemptNumber > 1 {
 				t.tally["jobs run again"]++
 			}
 		}

@@ -78,7 +78,7 @@ func (t *trial) fence() {
 func (t *trial) excuseFinished(node *state.Node) {
 	outcomes := t.Plant.Outcomes()
 	for _, j := range t.clients.jobs {
-		if stored := j.find(t.newest.State); stored != nil && outcomes[j.Index].Done && node.Holds(stored.ID, stored.Attempt) {
+		if stored := j.find(t.newest.State); stored != nil && outcomes[j.Index].Done && node.Holds(stored.ID, stored.AttemptNumber) {
 			t.clients.fenced[stored.ID] = true
 		}
 	}

@@ -39,7 +39,7 @@ func (r *round) vacate(sign int, jobs ...*state.Job) {
 
 func (r *round) holds(id site.NodeID, job *state.Job) bool {
 	node := r.state.Node(id)
-	return node != nil && node.Holds(job.ID, job.Attempt)
+	return node != nil && node.Holds(job.ID, job.AttemptNumber)
 }
 
 // try returns where a job would go as the pool stands, or nil.

@@ -21,8 +21,8 @@ type loss struct {
 // followLoss takes a lost task, and reports whether it was lost soon after its start.
 func (a *Admitter) followLoss(at site.Time, lost state.Loss) (quick bool) {
 	job, earlier := lost.Job, a.losses[lost.Job.ID]
-	if len(earlier) == 0 || earlier[len(earlier)-1].attempt != job.Attempt {
-		a.losses[job.ID] = append(earlier, loss{lost.Node, job.Attempt})
+	if len(earlier) == 0 || earlier[len(earlier)-1].attempt != job.AttemptNumber {
+		a.losses[job.ID] = append(earlier, loss{lost.Node, job.AttemptNumber})
 	}
 	quick = lost.Ended.Sub(job.Started) < state.QuickFailure
 	anywhere := slices.ContainsFunc(earlier, func(l loss) bool { return l.node != lost.Node })

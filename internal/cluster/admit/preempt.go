@@ -180,7 +180,7 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		taken = append(taken, pieces...)
 		for _, job := range victims {
 			h.by = max(h.by, r.now.Add(job.GracePeriod()))
-			r.plan.Preemptions = append(r.plan.Preemptions, state.Preemption{Job: job.ID, Attempt: job.Attempt, For: t.id})
+			r.plan.Preemptions = append(r.plan.Preemptions, state.Preemption{Job: job.ID, Attempt: job.AttemptNumber, For: t.id})
 		}
 		if hurried || len(victims) > 0 {
 			r.hurried[t.id] = hurry{maps.Clone(h.closed), pieces, h.by}

@@ -68,7 +68,7 @@ func TestTheLowestPriorityIsPreemptedFirstAndThenTheLatestStart(t *testing.T) {
 	if job := r.state.Job(2); job.State != state.Queued || r.preemptions() != 1 {
 		t.Errorf("job 2 is %v, after %d preemptions", job.State, r.preemptions())
 	}
-	if r.run(61*time.Second, nil); r.state.Job(2).Attempt != 2 {
+	if r.run(61*time.Second, nil); r.state.Job(2).AttemptNumber != 2 {
 		t.Errorf("it has not run again: %s", r.why(2))
 	}
 }

@@ -65,7 +65,7 @@ func (r *rig) apply(c state.Command) state.Result {
 	r.Follow(changes)
 	for _, change := range changes.Jobs {
 		if job := change.New; job.State == state.Stopping && change.Old.State == state.Running { // it takes all its grace
-			r.endAfter(job.GracePeriod(), state.Start{Job: job.ID, Attempt: job.Attempt})
+			r.endAfter(job.GracePeriod(), state.Start{Job: job.ID, Attempt: job.AttemptNumber})
 		}
 	}
 	return result
@@ -143,7 +143,7 @@ func (r *rig) tick() {
 		for _, start := range plan.Starts {
 			job := r.state.Job(start.Job)
 			switch {
-			case job.Attempt != start.Attempt:
+			case job.AttemptNumber != start.Attempt:
 				r.Fatalf("the applier turned down %+v", start)
 			case slices.ContainsFunc(start.Placement, func(p state.Piece) bool { return r.fails(job, p.Node) }):
 				r.endAfter(step, start)
@@ -175,7 +175,7 @@ func (r *rig) run(d time.Duration, each func()) float64 {
 	return float64(used) / float64(d/step) / float64(r.state.Total().Accelerators)
 }
 
-func (r *rig) started(id site.JobID) bool { return r.state.Job(id).Attempt > 0 }
+func (r *rig) started(id site.JobID) bool { return r.state.Job(id).AttemptNumber > 0 }
 
 // await returns how long a job took to start, and fails if that is over limit.
 func (r *rig) await(id site.JobID, limit time.Duration, each func()) time.Duration {

@@ -23,7 +23,7 @@ func TestAllJobsFinishThoughOneNodeInFourFailsEveryJob(t *testing.T) {
 		r.run(75*time.Minute, nil)
 		attempts := 0
 		for job := range r.state.Jobs(state.Done, state.Failed) {
-			attempts += int(job.Attempt)
+			attempts += int(job.AttemptNumber)
 		}
 		t.Logf("%+v: %d of %d done, %d attempts wasted", c, r.state.Count(state.Done), jobs, attempts-jobs)
 		if r.state.Count(state.Done) != jobs {
@@ -42,8 +42,8 @@ func TestABadNodeTakesFewJobsWithNoRetriesAndComesBackOnceMended(t *testing.T) {
 		t.Errorf("%d jobs have failed, and the node is %+v", r.state.Count(state.Failed), r.state.Node(4))
 	}
 	for job := range r.state.Jobs(state.Done, state.Failed) {
-		if job.Attempt != 1 {
-			t.Errorf("job %d has no retries, and ran %d times", job.ID, job.Attempt)
+		if job.AttemptNumber != 1 {
+			t.Errorf("job %d has no retries, and ran %d times", job.ID, job.AttemptNumber)
 		}
 	}
 	broken = false
@@ -79,7 +79,7 @@ func TestARetryBacksOffAndGoesElsewhereIfItCan(t *testing.T) {
 	}
 	r.run(31*time.Second, nil)
 	if job := r.state.Job(id); job.State != state.Queued {
-		t.Errorf("waits of 1, 2, 4, 8 and 16 s have left it %v after %d attempts", job.State, job.Attempt)
+		t.Errorf("waits of 1, 2, 4, 8 and 16 s have left it %v after %d attempts", job.State, job.AttemptNumber)
 	}
 	r.run(time.Second, nil)
 	if job := r.state.Job(id); job.State != state.Failed || job.FailedOn[0] == job.FailedOn[1] {

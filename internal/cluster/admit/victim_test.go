@@ -21,7 +21,7 @@ func TestAVictimThatEndsAfterTheUrgentJobStartsKeepsItsPlace(t *testing.T) {
 		r.run(2*time.Second, nil)
 		r.stopFirstRank(victim)
 		r.await(urgent, time.Second, nil)
-		if r.run(30*time.Second, nil); r.state.Job(victim).Attempt != 2 || r.started(later) {
+		if r.run(30*time.Second, nil); r.state.Job(victim).AttemptNumber != 2 || r.started(later) {
 			t.Errorf("beside a later job of %s, the victim is %v: %s", other, r.state.Job(victim).State, r.why(victim))
 		}
 	}
@@ -41,6 +41,6 @@ func TestAVictimDoesNotTakeTheTurnOfAUserWhoHasUsedLess(t *testing.T) {
 // stopFirstRank ends one task of a stopping job before its grace is over.
 func (r *rig) stopFirstRank(id site.JobID) {
 	job := r.state.Job(id)
-	status := wire.TaskStatus{Job: id, Attempt: job.Attempt, State: wire.TaskStopped}
+	status := wire.TaskStatus{Job: id, Attempt: job.AttemptNumber, State: wire.TaskStopped}
 	r.apply(state.Command{Ends: []state.End{{Node: job.Placement[0].Node, Status: status}}})
 }

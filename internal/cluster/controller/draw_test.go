@@ -14,7 +14,7 @@ func TestAGangsDrawIsThatOfAllItsNodes(t *testing.T) {
 	id := c.do(submit("", 16)).Job
 	c.await(id, state.Running)
 	m := c.leader()
-	attempt := m.State().Job(id).Attempt
+	attempt := m.State().Job(id).AttemptNumber
 	// The first node draws 70 W an accelerator. The second draws 9 kW for half of a cycle of 4 s, and 1 kW for the rest.
 	cycle := rhythm.Model{Known: true, Compute: 2 * time.Second, Exchange: 2 * time.Second, High: 80, Low: 60}
 	var joules int64

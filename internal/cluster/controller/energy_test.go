@@ -17,7 +17,7 @@ func TestAGangIsBilledWhatItsMetersShowThroughAChangeOfLeader(t *testing.T) {
 	job := c.leader().State().Job(id)
 	watts := []int64{12_000, 5_000} // by rank
 	meter := func(rank int, seconds int64) wire.Meter {
-		return wire.Meter{Job: id, Attempt: job.Attempt, Rank: uint32(rank), Joules: watts[rank] * seconds}
+		return wire.Meter{Job: id, Attempt: job.AttemptNumber, Rank: uint32(rank), Joules: watts[rank] * seconds}
 	}
 	for second := range int64(101) {
 		m := c.leader()
@@ -34,7 +34,7 @@ func TestAGangIsBilledWhatItsMetersShowThroughAChangeOfLeader(t *testing.T) {
 	c.run(30 * time.Second)
 	var news allocator.News
 	for rank, piece := range job.Placement {
-		status := wire.TaskStatus{Job: id, Attempt: job.Attempt, State: wire.TaskDone}
+		status := wire.TaskStatus{Job: id, Attempt: job.AttemptNumber, State: wire.TaskDone}
 		news.Ended = append(news.Ended, allocator.Ended{Node: piece.Node, Status: status, Meter: meter(rank, 102)})
 	}
 	c.leader().News(c.now, news)
@@ -75,7 +75,7 @@ func TestANewLeaderBillsInFullAfterSomeMeterHasStopped(t *testing.T) {
 			for range seconds {
 				m := c.leader()
 				for _, rank := range ranks {
-					meters[rank].Job, meters[rank].Attempt, meters[rank].Rank = id, m.State().Job(id).Attempt, uint32(rank)
+					meters[rank].Job, meters[rank].Attempt, meters[rank].Rank = id, m.State().Job(id).AttemptNumber, uint32(rank)
 					meters[rank].Joules += 1000
 					used += 1000
 				}
@@ -85,7 +85,7 @@ func TestANewLeaderBillsInFullAfterSomeMeterHasStopped(t *testing.T) {
 		}
 		end := func(how wire.TaskState, ranks ...int) {
 			for job, i := c.leader().State().Job(id), 0; i < len(ranks); i++ {
-				status := wire.TaskStatus{Job: id, Attempt: job.Attempt, State: how}
+				status := wire.TaskStatus{Job: id, Attempt: job.AttemptNumber, State: how}
 				c.leader().News(c.now, allocator.News{Ended: []allocator.Ended{{Node: job.Placement[ranks[i]].Node, Status: status, Meter: meters[ranks[i]]}}})
 			}
 		}
@@ -178,8 +178,8 @@ func TestOnDisksOfFormat1ANewLeaderBillsAGangInFull(t *testing.T) {
 		job := c.leader().State().Job(id)
 		c.leader().News(c.now, allocator.News{Ended: []allocator.Ended{{
 			Node:   job.Placement[rank].Node,
-			Status: wire.TaskStatus{Job: id, Attempt: job.Attempt, State: wire.TaskDone},
-			Meter:  wire.Meter{Job: id, Attempt: job.Attempt, Rank: rank, Joules: 6000},
+			Status: wire.TaskStatus{Job: id, Attempt: job.AttemptNumber, State: wire.TaskDone},
+			Meter:  wire.Meter{Job: id, Attempt: job.AttemptNumber, Rank: rank, Joules: 6000},
 		}}})
 		c.run(time.Second)
 	}

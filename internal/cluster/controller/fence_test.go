@@ -101,7 +101,7 @@ func TestANodeThatWasFencedIsNoSignOfAnOutage(t *testing.T) {
 	order, _ := c.awaitFence()
 	c.endAll(wire.TaskStopped)
 	c.leader().Fenced(c.now, order)
-	c.until("the next attempt", func() bool { return c.leader().State().Job(id).Attempt == 2 })
+	c.until("the next attempt", func() bool { return c.leader().State().Job(id).AttemptNumber == 2 })
 	second := c.leader().State().Job(id).Placement[1].Node
 	c.silent[second] = true
 	c.leader().News(c.now, allocator.News{Silent: []site.NodeID{second}})
@@ -119,7 +119,7 @@ func TestAFencedNodeThatIsHeardAgainShowsAnOutage(t *testing.T) {
 	order, _ := c.awaitFence()
 	c.hearAgain(node) // before the command has ended
 	c.endAll(wire.TaskStopped)
-	c.until("the next attempt", func() bool { return c.leader().State().Job(id).Attempt == 2 })
+	c.until("the next attempt", func() bool { return c.leader().State().Job(id).AttemptNumber == 2 })
 	c.leader().Fenced(c.now, order)
 	c.run(2 * time.Second)
 	c.leader().News(c.now, allocator.News{Silent: []site.NodeID{node, c.leader().State().Job(id).Placement[1].Node}})

@@ -135,7 +135,7 @@ func (l *leader) drawOf(job *state.Job, first *wire.Report) (draw site.Watts) {
 		cycle = m.Compute + m.Exchange
 	}
 	for rank, piece := range job.Placement {
-		if node := l.state.Node(piece.Node); node == nil || !node.Holds(job.ID, job.Attempt) {
+		if node := l.state.Node(piece.Node); node == nil || !node.Holds(job.ID, job.AttemptNumber) {
 			continue
 		}
 		metered, known := l.site.TaskDraw(job.ID, rank, cycle)

@@ -111,7 +111,7 @@ func (l *leader) whyStalled(job *state.Job, report *wire.Report) string {
 func (l *leader) whyBadCard(job *state.Job) string {
 	for _, piece := range job.Placement {
 		node := l.state.Node(piece.Node)
-		if node == nil || !node.Holds(job.ID, job.Attempt) {
+		if node == nil || !node.Holds(job.ID, job.AttemptNumber) {
 			continue
 		}
 		for card := range (piece.Slots & node.OutOfService).All {

@@ -96,7 +96,7 @@ func TestAReportThatWasHeldUpIsDatedByWhenItWasMade(t *testing.T) {
 	c.leader().News(c.now, allocator.News{Ended: []allocator.Ended{
 		failed, {Node: 2, Status: wire.TaskStatus{Job: id, Attempt: 1, State: wire.TaskOverran, ExitCode: 143, Ago: 9 * time.Second}},
 	}})
-	if c.run(5 * time.Second); c.leader().State().Job(id).Attempt != 2 {
+	if c.run(5 * time.Second); c.leader().State().Job(id).AttemptNumber != 2 {
 		t.Errorf("a gang that failed after 4 s of its 20 is %+v", c.leader().State().Job(id))
 	}
 }
@@ -139,7 +139,7 @@ func lossesWithoutAPI(t *testing.T, limit time.Duration) int {
 		{Node: 1, Status: wire.TaskStatus{Job: id, Attempt: 1, State: wire.TaskStopped}},
 	}})
 	job := c.leader().State().Job(id)
-	if job.State != state.Queued && job.Attempt != 2 {
+	if job.State != state.Queued && job.AttemptNumber != 2 {
 		t.Fatalf("with a limit of %v the gang is %v: %s", limit, job.State, job.Reason)
 	}
 	return job.Losses

@@ -82,7 +82,7 @@ func TestAReleasedDirectoryAndBackupOpenWhole(t *testing.T) {
 		again, _ := s.Apply(&state.Command{Submit: &state.Submit{Spec: done.Spec, Key: "k1"}})
 		for what, pair := range map[string][2]any{
 			"jobs":           {fmt.Sprint(done.State, jobs["cancelled"].State, jobs["running"].State, jobs["queued"].State), "done cancelled running queued"},
-			"a failed job":   {fmt.Sprint(failed.State, failed.ExitCode, failed.Attempt), "failed 3 2"},
+			"a failed job":   {fmt.Sprint(failed.State, failed.ExitCode, failed.AttemptNumber), "failed 3 2"},
 			"a job's spec":   {fmt.Sprint(done.Command, done.Env, done.Labels), "[true] map[A:b] map[x:y]"},
 			"a time limit":   {jobs["running"].TimeLimit, 2 * time.Hour},
 			"a repeated key": {again, state.Result{Job: done.ID, Duplicate: true}},

@@ -157,7 +157,7 @@ func TestABackupOfTheFirstReleaseIsRestoredWhole(t *testing.T) {
 	for what, pair := range map[string][2]any{
 		"running jobs":     {s.Count(state.Running), 42},
 		"a cancelled job":  {s.Job(2).State, state.Cancelled},
-		"a failed job":     {fmt.Sprint(failed.State, failed.ExitCode, failed.Attempt), "failed 3 2"},
+		"a failed job":     {fmt.Sprint(failed.State, failed.ExitCode, failed.AttemptNumber), "failed 3 2"},
 		"a job's spec":     {fmt.Sprintf("%q %v %v", keyed.Command, keyed.Env, keyed.Labels), `["sh" "-c" "echo hi"] map[A:b] map[x:y]`},
 		"a time limit":     {s.Job(45).TimeLimit, 2 * time.Hour},
 		"a repeated key":   {again, state.Result{Job: 43, Duplicate: true}},

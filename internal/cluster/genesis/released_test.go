@@ -51,7 +51,7 @@ func TestTheLastReleasesDirectoryAndBackupOpenWhole(t *testing.T) {
 		again, _ := s.Apply(&state.Command{Submit: &state.Submit{Spec: done.Spec, Key: "k1"}})
 		for what, pair := range map[string][2]any{
 			"jobs":           {fmt.Sprint(done.State, jobs["cancelled"].State, running.State, s.Count(state.Queued)), "done cancelled running 2"},
-			"a failed job":   {fmt.Sprint(failed.State, failed.ExitCode, failed.Attempt), "failed 3 2"},
+			"a failed job":   {fmt.Sprint(failed.State, failed.ExitCode, failed.AttemptNumber), "failed 3 2"},
 			"a job's spec":   {fmt.Sprint(done.Command, done.Env, done.Labels), "[echo hello] map[A:b] map[x:y]"},
 			"its options":    {fmt.Sprintln(running.Model, running.TimeLimit, running.GracePeriod(), running.RequeueAfter, running.Preemptible), "h100 2h0m0s 30s 10m0s true\n"},
 			"its priorities": {fmt.Sprint(running.Priority, running.PriorityForWatts()), "2 3"},

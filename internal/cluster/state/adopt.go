@@ -193,14 +193,14 @@ func (s *State) gather(at site.Time, w *Work, overdue bool, displaced *Job) {
 	}
 	// Whatever follows the changes sees what it would of any job: it leaves the queue, and begins.
 	s.putJob(running, job)
-	s.begin(at, job, &Start{Job: job.ID, Attempt: job.Attempt + 1, Placement: pieces}, fmt.Sprintf("adopted on %d of its nodes", len(pieces)))
+	s.begin(at, job, &Start{Job: job.ID, Attempt: job.AttemptNumber + 1, Placement: pieces}, fmt.Sprintf("adopted on %d of its nodes", len(pieces)))
 }
 
 // vacate takes a job's tasks off their nodes.
 func (s *State) vacate(job *Job) {
 	for _, piece := range job.Placement {
 		if node := s.Node(piece.Node); node != nil {
-			if i := node.find(job.ID, job.Attempt); i >= 0 {
+			if i := node.find(job.ID, job.AttemptNumber); i >= 0 {
 				s.release(node, i)
 			}
 		}

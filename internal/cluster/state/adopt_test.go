@@ -64,7 +64,7 @@ func TestALateNodeJoinsTheSameJob(t *testing.T) {
 		t.Fatalf("%+v", job)
 	}
 	r.declare(3, false, found("a", 0xff, 3))
-	if job := r.Job(1); job.Attempt != 2 || job.Accelerators != 24 || job.Tasks != 3 || r.Job(2) != nil || r.User("ada").Accelerators != 24 {
+	if job := r.Job(1); job.AttemptNumber != 2 || job.Accelerators != 24 || job.Tasks != 3 || r.Job(2) != nil || r.User("ada").Accelerators != 24 {
 		t.Fatalf("%+v", job)
 	}
 }
@@ -79,7 +79,7 @@ func TestTheNextJobWaitsForTheLastToGiveUpItsCards(t *testing.T) {
 	}
 	r.end(1, 1, wire.TaskDone, 0)
 	r.declare(1, false, found("b", 0x0f, 2))
-	if job := r.Job(2); job.Attempt != 1 || job.Tasks != 2 {
+	if job := r.Job(2); job.AttemptNumber != 1 || job.Tasks != 2 {
 		t.Errorf("%+v", job)
 	}
 }
@@ -209,7 +209,7 @@ func (r *rig) checkAdopted(seed uint64) {
 	tasks, cards := map[site.JobID]int{}, 0
 	for node := range r.Nodes(0) {
 		for _, task := range node.Assignment.Tasks {
-			if tasks[task.Job]++; task.Attempt != r.Job(task.Job).Attempt {
+			if tasks[task.Job]++; task.Attempt != r.Job(task.Job).AttemptNumber {
 				r.Fatalf("seed %d: %+v is of an old attempt", seed, task)
 			}
 			cards += task.Slots.Count()

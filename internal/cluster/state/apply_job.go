@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"splay/internal/base/site"
-	"splay/internal/power/rhythm"
 	"splay/internal/power/wire"
 )
 
@@ -141,18 +140,16 @@ func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
 		}}))
 	}
 	next := *job
-	if job.Attempt > 0 && s.Version() >= V2 {
+	if job.AttemptNumber > 0 && s.Version() >= V2 {
 		next.Earlier = job.withLatest()
 	}
-	next.Attempt, next.Placement, next.Tasks = c.Attempt, c.Placement, len(c.Placement)
-	next.Started, next.Reason, next.ExitCode, next.Offset = max(at, job.Submitted), "", 0, rhythm.Offset{}
-	next.Preempted, next.Abandoned, next.Interrupted, next.Claimed = false, false, false, false
+	next.Attempt = Attempt{AttemptNumber: c.Attempt, Placement: c.Placement, Tasks: len(c.Placement), Started: max(at, job.Submitted)}
+	next.Reason = ""
 	if s.Version() >= V2 {
 		s.choosePort(&next)
-		next.Misfit, next.Unmetered, next.TasksEnded, next.Begun, next.Onset = 0, job.Joules, 0, 0, Onset{}
-		next.Lags = nil
+		next.Misfit, next.Unmetered = 0, job.Joules
 	}
-	if next.Skipped = 0; job.TimeLimit > 0 && next.Started.Sub(at) > time.Minute {
+	if job.TimeLimit > 0 && next.Started.Sub(at) > time.Minute {
 		next.Skipped = at.Sub(next.Started) // it was submitted by a clock that was fast
 	}
 	next.enter(next.Started, Running, event)
@@ -309,7 +306,7 @@ func (s *State) skip(step time.Duration) {
 
 func (s *State) overrun(at site.Time, c Overrun) {
 	job := s.Job(c.Job)
-	if job == nil || job.State != Running || job.Attempt != c.Attempt || job.TimeLimit == 0 || at.Sub(job.CountedFrom()) < job.WarnAfter() {
+	if job == nil || job.State != Running || job.AttemptNumber != c.Attempt || job.TimeLimit == 0 || at.Sub(job.CountedFrom()) < job.WarnAfter() {
 		return
 	}
 	next := *job
@@ -387,7 +384,7 @@ func (s *State) addEnergy(c Energy) {
 }
 
 func (s *State) closeMeter(c ClosedMeter) {
-	if job := s.Job(c.Job); job != nil && job.Attempt == c.Attempt && job.State.Placed() && c.Joules > 0 {
+	if job := s.Job(c.Job); job != nil && job.AttemptNumber == c.Attempt && job.State.Placed() && c.Joules > 0 {
 		next := *job
 		next.Unmetered = min(job.Unmetered+c.Joules, job.Joules)
 		s.jobs.Set(job.ID, &next)
@@ -401,7 +398,7 @@ func (s *State) editTasks(job *Job, edit func(*wire.Task)) {
 		if node == nil {
 			continue
 		}
-		if i := node.find(job.ID, job.Attempt); i >= 0 {
+		if i := node.find(job.ID, job.AttemptNumber); i >= 0 {
 			tasks := slices.Clone(node.Assignment.Tasks)
 			edit(&tasks[i])
 			s.assign(node, tasks)

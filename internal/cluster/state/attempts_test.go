@@ -63,8 +63,8 @@ func TestTheNodesOfEarlierAttemptsAreKept(t *testing.T) {
 
 func TestTheRecordOfEarlierAttemptsIsBounded(t *testing.T) {
 	for nodes, want := range map[int]int{keepEarlierNodes / 4: 4, 2 * keepEarlierNodes: 1} {
-		job := Job{Attempt: 1, Placement: make([]Piece, nodes)}
-		for ; job.Attempt < 10; job.Attempt++ {
+		job := Job{Attempt: Attempt{AttemptNumber: 1, Placement: make([]Piece, nodes)}}
+		for ; job.AttemptNumber < 10; job.AttemptNumber++ {
 			job.Earlier = job.withLatest()
 		}
 		if len(job.Earlier) != want || len(job.NodesOf(9)) != nodes {

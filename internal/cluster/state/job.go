@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"splay/internal/base/site"
-	"splay/internal/power/rhythm"
 )
 
 // Spec is a job as its user describes it.
@@ -91,50 +90,26 @@ type Job struct {
 	Key  string `cbor:"3,keyasint,omitempty"` // the idempotency key
 
 	State JobState `cbor:"4,keyasint"`
-	// Next is the state that a Stopping job is expected to take once its tasks have ended. Only Cancelled is certain.
-	Next   JobState `cbor:"5,keyasint,omitempty"`
-	Ending Ending   `cbor:"33,keyasint,omitzero" since:"2"`
 	// Reason is why the job last stopped. Why it waits is the leader's to say.
 	Reason string `cbor:"6,keyasint,omitempty"`
-	// ExitCode is that of the first task to fail in the latest attempt, or else to be stopped for good.
-	ExitCode int32 `cbor:"7,keyasint,omitempty"`
-
-	// Started is the start of the latest attempt. A time that has not come is 0.
+	// A time that has not come is 0.
 	Submitted site.Time `cbor:"8,keyasint,omitempty"`
-	Started   site.Time `cbor:"9,keyasint,omitempty"`
 	Ended     site.Time `cbor:"10,keyasint,omitempty"`
 
-	// Begun is when the latest attempt's first command began, if it had to wait for its node: see [Job.RunningFrom].
-	Begun site.Time `cbor:"81,keyasint,omitempty" since:"2"`
-	// FirstBegan is when the first command began of the tasks that have ended while others run, or 0 if one did not say.
-	FirstBegan site.Time `cbor:"89,keyasint,omitempty" since:"2"`
-	// Onset is kept for a gang with a time limit.
-	Onset Onset `cbor:"82,keyasint,omitzero" since:"2"`
-	// Lags is by rank how long after the Onset each task was claimed, or 0 if it was not by the latest [Command.Skip].
-	Lags []time.Duration `cbor:"97,keyasint,omitempty" since:"2"`
-
-	// Gap is the attempts that the latest restore passed over.
-	Gap Gap `cbor:"60,keyasint,omitzero" since:"2"`
-	// Attempt numbers the latest start. Failures of the starts were the job's own
-	// doing, and Losses a node's.
-	Attempt  uint32 `cbor:"11,keyasint,omitempty"`
-	Failures int    `cbor:"12,keyasint,omitempty"`
-	Losses   int    `cbor:"13,keyasint,omitempty"`
-	// Placement is that of the latest attempt, by rank. It outlasts the attempt.
-	Placement []Piece `cbor:"14,keyasint,omitempty"`
+	// Attempt is the latest start, and outlasts it. Its fields are stored among the job's, so the two share their keys.
+	Attempt
 	// Earlier has the nodes of the attempts just before that one, the oldest first: see [Job.NodesOf].
 	Earlier [][]site.NodeID `cbor:"50,keyasint,omitempty" since:"2"`
-	// Port is set if the latest attempt's usual port was taken: see [Job.MasterPort].
-	Port uint16 `cbor:"34,keyasint,omitempty" since:"2"`
-	// Claimed says that some node has claimed its task of the latest attempt.
-	Claimed bool `cbor:"35,keyasint,omitempty" since:"2"`
-	// Tasks counts the pieces not yet known to have ended.
-	Tasks int `cbor:"15,keyasint,omitempty"`
-	// TasksEnded is when the last of the others ended, which may be long before the cluster heard of it.
-	TasksEnded site.Time `cbor:"80,keyasint,omitempty" since:"2"`
+	// Gap is the attempts that the latest restore passed over.
+	Gap Gap `cbor:"60,keyasint,omitzero" since:"2"`
+	// Failures of the attempts were the job's own doing, and Losses a node's. Preemptions made room for other jobs.
+	Failures    int `cbor:"12,keyasint,omitempty"`
+	Losses      int `cbor:"13,keyasint,omitempty"`
+	Preemptions int `cbor:"28,keyasint,omitempty"`
+	// FailedOn are the nodes on which its latest attempts went wrong, the oldest first.
+	FailedOn []site.NodeID `cbor:"27,keyasint,omitempty"`
 
-	// Offset is the latest order to fall back, and Delayed the sum of all.
-	Offset  rhythm.Offset `cbor:"16,keyasint,omitzero"`
+	// Delayed is the sum of all the orders to fall back.
 	Delayed time.Duration `cbor:"17,keyasint,omitempty"`
 	Joules  int64         `cbor:"18,keyasint,omitempty"`
 	// Unmetered is the part of Joules that no running task's meter shows. A new leader bills what those show beyond the rest.
@@ -151,27 +126,12 @@ type Job struct {
 	Digest uint64 `cbor:"21,keyasint,omitempty"`
 	// Finish is the job's place in the order of finishing, from 1.
 	Finish uint64 `cbor:"22,keyasint,omitempty"`
-	// Lingering marks a Stopping job whose tasks have yet to be told.
-	Lingering bool `cbor:"23,keyasint,omitempty"`
-	// Skipped is the time since Started that a time limit does not count: the wait for the first [Claim], and any [Command.Skip].
-	Skipped time.Duration `cbor:"24,keyasint,omitempty"`
 	// Gang is set only on a job that another scheduler started: see [Work].
 	Gang string `cbor:"40,keyasint,omitempty"`
 
 	// Array is the id of the first job of the array that this one is part of, or 0. Index is its own number there.
 	Array site.JobID `cbor:"25,keyasint,omitempty"`
 	Index uint32     `cbor:"26,keyasint,omitempty"`
-	// FailedOn are the nodes on which its latest attempts went wrong, the oldest first.
-	FailedOn []site.NodeID `cbor:"27,keyasint,omitempty"`
-	// Preemptions counts the attempts that were stopped for other jobs.
-	Preemptions int `cbor:"28,keyasint,omitempty"`
-	// Preempted and Abandoned say that the latest attempt was stopped so, and Interrupted
-	// that it cannot count as done even if the rest of its tasks are.
-	Preempted   bool `cbor:"29,keyasint,omitempty"`
-	Abandoned   bool `cbor:"30,keyasint,omitempty"`
-	Interrupted bool `cbor:"31,keyasint,omitempty"`
-	// Killed marks a cancelled job whose tasks get no grace period.
-	Killed bool `cbor:"32,keyasint,omitempty" since:"2"`
 }
 
 // IsCancelled reports whether cancelling the job, with or without [Cancel.Kill], would change nothing because it has been.
@@ -185,19 +145,6 @@ func (j *Job) Since() site.Time {
 		return cmp.Or(j.Ended, j.Submitted)
 	}
 	return j.Events[len(j.Events)-1].At
-}
-
-// RunningFrom returns the site time from which the latest attempt's running time counts.
-func (j *Job) RunningFrom() site.Time { return max(j.Started, j.Begun) }
-
-// CountedFrom returns the site time from which the latest attempt's time limit counts.
-func (j *Job) CountedFrom() site.Time { return j.Started.Add(j.Skipped) }
-
-// Piece is one node's part of a gang.
-type Piece struct {
-	_     struct{} `cbor:",toarray"`
-	Node  site.NodeID
-	Slots site.Slots
 }
 
 // Event is one step in a job's life.

@@ -84,7 +84,7 @@ func (s *State) lagsBeforeSkip(job *Job) []time.Duration {
 		if lags[rank] != 0 || node == nil {
 			continue
 		}
-		if i := node.claimOn(job.ID, job.Attempt); i >= 0 {
+		if i := node.claimOn(job.ID, job.AttemptNumber); i >= 0 {
 			// A claim that came just ahead of the skip may be dated by the new clock.
 			claimed := node.Claims[i].At
 			if lags[rank] = noLag; job.Onset != (Onset{}) && node.ID != job.Onset.Node && s.head.Led.Sub(claimed) > startPatience {

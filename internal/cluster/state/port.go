@@ -8,7 +8,7 @@ import (
 )
 
 // MasterPort returns the port on which the job's latest attempt meets.
-func (j *Job) MasterPort() uint16 { return cmp.Or(j.Port, wire.MasterPort(j.ID, j.Attempt)) }
+func (j *Job) MasterPort() uint16 { return cmp.Or(j.Port, wire.MasterPort(j.ID, j.AttemptNumber)) }
 
 // choosePort sets [Job.Port] in the unstored copy of a job whose attempt begins.
 func (s *State) choosePort(job *Job) {
@@ -19,7 +19,7 @@ func (s *State) choosePort(job *Job) {
 		}
 	}
 	job.Port = 0
-	for other := job.Attempt + 1; slices.Contains(taken, job.MasterPort()); other++ {
+	for other := job.AttemptNumber + 1; slices.Contains(taken, job.MasterPort()); other++ {
 		job.Port = wire.MasterPort(job.ID, other)
 	}
 }

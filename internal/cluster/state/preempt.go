@@ -26,7 +26,7 @@ func (j *Job) PreemptedFor() (urgent site.JobID) {
 
 func (s *State) preempt(at site.Time, c Preemption) {
 	job, urgent := s.Job(c.Job), s.Job(c.For)
-	if job == nil || job.State != Running || job.Attempt != c.Attempt || !job.Preemptible ||
+	if job == nil || job.State != Running || job.AttemptNumber != c.Attempt || !job.Preemptible ||
 		urgent == nil || urgent.State != Queued || urgent.Priority <= job.Priority || s.head.QueueHeld {
 		return
 	}

@@ -22,7 +22,7 @@ func randomCommand(random *rand.Rand, s *State) Command {
 			User: fmt.Sprint(random.IntN(3)), Accelerators: 4 << random.IntN(2), Retries: random.IntN(2), TimeLimit: time.Minute,
 		}}}
 	case n < 55 && s.Job(job) != nil:
-		start := Start{Job: job, Attempt: s.Job(job).Attempt + 1}
+		start := Start{Job: job, Attempt: s.Job(job).AttemptNumber + 1}
 		for i := range site.NodeID(s.Job(job).Accelerators / 4) {
 			start.Placement = append(start.Placement, Piece{Node: node - i, Slots: 0xf << (4 * random.IntN(2))})
 		}
@@ -52,7 +52,7 @@ func audit(s *State) error {
 		var taken site.Slots
 		for _, task := range node.Assignment.Tasks {
 			job := s.Job(task.Job)
-			if taken&task.Slots != 0 || task.Attempt != job.Attempt || task.Stop != (job.State == Stopping) {
+			if taken&task.Slots != 0 || task.Attempt != job.AttemptNumber || task.Stop != (job.State == Stopping) {
 				return fmt.Errorf("node %d has task %+v of job %+v", node.ID, task, job)
 			}
 			taken |= task.Slots

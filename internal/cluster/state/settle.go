@@ -11,7 +11,9 @@ import (
 // gets no job, and no job from the backup starts on any node.
 
 // InDoubt reports whether some node may still be running an attempt at the job that this cluster does not know of.
-func (s *State) InDoubt(job *Job) bool { return s.total.Unsettled > 0 && job.Gap.To > job.Attempt }
+func (s *State) InDoubt(job *Job) bool {
+	return s.total.Unsettled > 0 && job.Gap.To > job.AttemptNumber
+}
 
 // FirstUnsettled returns a node that keeps jobs in doubt, or nil.
 func (s *State) FirstUnsettled() *Node {

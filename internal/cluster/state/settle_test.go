@@ -66,8 +66,8 @@ func TestNoJobOfABackupStartsUntilEveryNodeHasCheckedIn(t *testing.T) {
 	if r.checksIn(1, 2); !r.startsOn(late, 1) || r.startsOn(old, 2) {
 		t.Fatalf("with one node left to check in, the new job is %v and the old one %v", r.Job(late).State, r.Job(old).State)
 	}
-	if r.ok(Command{RemoveNode: &RemoveNode{Node: 3}}); !r.startsOn(old, 2) || r.Job(old).Attempt != 2001 {
-		t.Errorf("with every node settled or removed, the old job is %v at attempt %d", r.Job(old).State, r.Job(old).Attempt)
+	if r.ok(Command{RemoveNode: &RemoveNode{Node: 3}}); !r.startsOn(old, 2) || r.Job(old).AttemptNumber != 2001 {
+		t.Errorf("with every node settled or removed, the old job is %v at attempt %d", r.Job(old).State, r.Job(old).AttemptNumber)
 	}
 }
 
@@ -77,7 +77,7 @@ func TestTheNodesOfAnAttemptAreKnownAcrossARestore(t *testing.T) {
 	want := map[uint32][]site.NodeID{}
 	run := func(node site.NodeID) {
 		r.startsOn(job, node)
-		want[r.Job(job).Attempt] = []site.NodeID{node}
+		want[r.Job(job).AttemptNumber] = []site.NodeID{node}
 		r.end(job, node, wire.TaskLost, 0)
 	}
 	restore := func() {

@@ -62,7 +62,7 @@ func submission(size int) Command {
 
 // start proposes a job's next attempt on whole nodes.
 func (r *rig) start(id site.JobID, nodes ...site.NodeID) {
-	start := Start{Job: id, Attempt: r.Job(id).Attempt + 1}
+	start := Start{Job: id, Attempt: r.Job(id).AttemptNumber + 1}
 	for _, node := range nodes {
 		start.Placement = append(start.Placement, Piece{Node: node, Slots: 0xff})
 	}
@@ -70,7 +70,7 @@ func (r *rig) start(id site.JobID, nodes ...site.NodeID) {
 }
 
 func (r *rig) end(id site.JobID, node site.NodeID, how wire.TaskState, code int32) {
-	r.ok(Command{Ends: []End{{Node: node, Status: wire.TaskStatus{Job: id, Attempt: r.Job(id).Attempt, State: how, ExitCode: code}}}})
+	r.ok(Command{Ends: []End{{Node: node, Status: wire.TaskStatus{Job: id, Attempt: r.Job(id).AttemptNumber, State: how, ExitCode: code}}}})
 }
 
 func (r *rig) want(id site.JobID, state JobState, reason string) {
@@ -96,7 +96,7 @@ func TestAGangFailsTogetherAndIsRetriedOnlyOnceAllHaveEnded(t *testing.T) {
 		r.end(id, 2, wire.TaskFailed, 9)
 		r.want(id, fate, "code 7")
 	}
-	if job := r.Job(id); job.ExitCode != 7 || job.Attempt != 2 || job.Ended == 0 || r.Total().Used != 0 {
+	if job := r.Job(id); job.ExitCode != 7 || job.AttemptNumber != 2 || job.Ended == 0 || r.Total().Used != 0 {
 		t.Errorf("%+v", job)
 	}
 }

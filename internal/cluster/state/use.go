@@ -61,7 +61,7 @@ func (s *State) PastUse() map[string]Use {
 		return uses
 	}
 	s.jobs.Scan(func(_ site.JobID, job *Job) bool {
-		if job.Trimmed && job.Attempt > 0 {
+		if job.Trimmed && job.AttemptNumber > 0 {
 			uses[job.User] = uses[job.User].withAttempt(job.Accelerators, job.Started, job.Ended)
 		}
 		var started site.Time

@@ -34,6 +34,10 @@ func storedFields() map[string]storedField {
 			if !f.IsExported() || key == "-" {
 				continue
 			}
+			if f.Anonymous && key == "" { // its fields are stored among its holder's
+				walk(path, f.Type, since)
+				continue
+			}
 			if key = cmp.Or(key, f.Name); positional {
 				key = fmt.Sprint("#", position)
 				position++

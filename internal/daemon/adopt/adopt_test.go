@@ -83,7 +83,7 @@ func (r *rig) adopt(id site.NodeID, q *pb.AdoptRequest) (*pb.AdoptResponse, erro
 // want checks a job, which must have been placed only once.
 func (r *rig) want(id site.JobID, is state.JobState, accelerators int) {
 	r.Helper()
-	if job := r.state.Job(id); job == nil || job.State != is || job.Accelerators != accelerators || job.Attempt != 1 {
+	if job := r.state.Job(id); job == nil || job.State != is || job.Accelerators != accelerators || job.AttemptNumber != 1 {
 		r.Fatalf("job %d is %+v", id, job)
 	}
 }
@@ -169,7 +169,7 @@ func TestAJobKeepsItsTaskWhenAnotherTakesSomeOfItsAccelerators(t *testing.T) {
 		}
 	}
 	r.want(2, state.Running, 4)
-	if job := r.state.Job(1); job.State != state.Running || job.Accelerators != 8 || job.Tasks != 2 || job.Attempt != 2 {
+	if job := r.state.Job(1); job.State != state.Running || job.Accelerators != 8 || job.Tasks != 2 || job.AttemptNumber != 2 {
 		t.Errorf("%+v", job)
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestAJobSaysWhenItsLatestAttemptSentItBackToTheQueue(t *testing.T) {
-	job := &state.Job{Attempt: 1, Events: []state.Event{{At: 1, State: state.Queued}, {At: 2, State: state.Running}}}
+	job := &state.Job{Attempt: state.Attempt{AttemptNumber: 1}, Events: []state.Event{{At: 1, State: state.Queued}, {At: 2, State: state.Running}}}
 	if got := jobOf(job, controller.JobNews{}).GetRequeued(); got != nil {
 		t.Errorf("a running job was requeued at %v", got)
 	}

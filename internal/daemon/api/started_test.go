@@ -9,7 +9,7 @@ import (
 
 func TestAnAdoptedJobsRunningTimeGoesOnAsItGrows(t *testing.T) {
 	for gang, want := range map[string]int64{"kubernetes/ada/1": 3, "": 25} {
-		job := &state.Job{State: state.Running, Gang: gang, Attempt: 2, Submitted: 3, Started: 25}
+		job := &state.Job{State: state.Running, Gang: gang, Submitted: 3, Attempt: state.Attempt{AttemptNumber: 2, Started: 25}}
 		if got := jobOf(job, controller.JobNews{}).GetStarted().AsTime().UnixNano(); got != want {
 			t.Errorf("a job of gang %q started at %d, want %d", gang, got, want)
 		}

@@ -16,8 +16,8 @@ func TestALapsedLeaseThrottlesAndNeverKills(t *testing.T) {
 	}
 	w.RunUntil(200 * time.Second)
 	for index := range 2 {
-		if job := w.Controller(w.Leader()).State().Job(w.JobID(index)); job.State != state.Running || job.Attempt != 1 {
-			t.Errorf("job %d is %v in attempt %d", job.ID, job.State, job.Attempt)
+		if job := w.Controller(w.Leader()).State().Job(w.JobID(index)); job.State != state.Running || job.AttemptNumber != 1 {
+			t.Errorf("job %d is %v in attempt %d", job.ID, job.State, job.AttemptNumber)
 		}
 	}
 	run, err := w.Finish()

@@ -24,22 +24,22 @@ func (g Gap) Past(attempt uint32) uint32 {
 }
 
 // NextAttempt returns the number of the job's next start.
-func (j *Job) NextAttempt() uint32 { return j.Gap.Past(j.Attempt + 1) }
+func (j *Job) NextAttempt() uint32 { return j.Gap.Past(j.AttemptNumber + 1) }
 
 // skipping returns a copy of the job whose next attempt passes over at least so many, to just after a round number.
 func (j *Job) skipping(attempts uint32) *Job {
 	next := *j
-	if j.Gap.To > 0 && j.Attempt > j.Gap.To { // a job has only one gap, so the attempts before the last one are forgotten
-		next.Earlier = j.Earlier[max(len(j.Earlier)-int(j.Attempt-j.Gap.To-1), 0):]
+	if j.Gap.To > 0 && j.AttemptNumber > j.Gap.To { // a job has only one gap, so the attempts before the last one are forgotten
+		next.Earlier = j.Earlier[max(len(j.Earlier)-int(j.AttemptNumber-j.Gap.To-1), 0):]
 	}
-	next.Gap = Gap{From: j.Attempt, To: (max(j.Attempt, j.Gap.To)+999)/1000*1000 + attempts}
+	next.Gap = Gap{From: j.AttemptNumber, To: (max(j.AttemptNumber, j.Gap.To)+999)/1000*1000 + attempts}
 	return &next
 }
 
 // NodesOf returns the nodes of one of the job's attempts by rank, or nil if they are not on record.
 func (j *Job) NodesOf(attempt uint32) (nodes []site.NodeID) {
-	ago := int(j.Attempt) - int(attempt)
-	if attempt <= j.Gap.From && j.Attempt > j.Gap.To {
+	ago := int(j.AttemptNumber) - int(attempt)
+	if attempt <= j.Gap.From && j.AttemptNumber > j.Gap.To {
 		ago -= int(j.Gap.To - j.Gap.From)
 	}
 	switch {
@@ -56,7 +56,7 @@ func (j *Job) NodesOf(attempt uint32) (nodes []site.NodeID) {
 
 // withLatest returns what Earlier becomes when the job's next attempt begins.
 func (j *Job) withLatest() [][]site.NodeID {
-	earlier := append(slices.Clip(j.Earlier), j.NodesOf(j.Attempt))
+	earlier := append(slices.Clip(j.Earlier), j.NodesOf(j.AttemptNumber))
 	for excess := countNodes(earlier) - keepEarlierNodes; excess > 0 && len(earlier) > 1; earlier = earlier[1:] {
 		excess -= len(earlier[0])
 	}

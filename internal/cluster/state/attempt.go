@@ -1,0 +1,72 @@
+package state
+
+import (
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/rhythm"
+)
+
+// Attempt is one start of a job: where it runs, how far it has got, and how it ends. A new one keeps nothing of the last.
+type Attempt struct {
+	// AttemptNumber counts from 1. It is 0 for a job that has never started.
+	AttemptNumber uint32 `cbor:"11,keyasint,omitempty"`
+	// Placement is by rank.
+	Placement []Piece `cbor:"14,keyasint,omitempty"`
+	// Port is set if the usual port was taken: see [Job.MasterPort].
+	Port uint16 `cbor:"34,keyasint,omitempty" since:"2"`
+	// Offset is the latest order to fall back.
+	Offset rhythm.Offset `cbor:"16,keyasint,omitzero"`
+
+	// Started is when it was placed.
+	Started site.Time `cbor:"9,keyasint,omitempty"`
+	// Begun is when its first command began, if that had to wait for a node: see [Attempt.RunningFrom].
+	Begun site.Time `cbor:"81,keyasint,omitempty" since:"2"`
+	// FirstBegan is when the first command began of the tasks that have ended while others run, or 0 if one did not say.
+	FirstBegan site.Time `cbor:"89,keyasint,omitempty" since:"2"`
+	// Skipped is the time since Started that a time limit does not count: the wait for its claims, and any [Command.Skip].
+	Skipped time.Duration `cbor:"24,keyasint,omitempty"`
+
+	// Tasks counts the pieces not yet known to have ended.
+	Tasks int `cbor:"15,keyasint,omitempty"`
+	// TasksEnded is when the last of the others ended, which may be long before the cluster heard of it.
+	TasksEnded site.Time `cbor:"80,keyasint,omitempty" since:"2"`
+
+	// Next is the state that a Stopping job is expected to take once its tasks have ended. Only Cancelled is certain.
+	Next   JobState `cbor:"5,keyasint,omitempty"`
+	Ending Ending   `cbor:"33,keyasint,omitzero" since:"2"`
+	// ExitCode is that of the first task to fail, or else to be stopped for good.
+	ExitCode int32 `cbor:"7,keyasint,omitempty"`
+
+	// These four are facts about the orders to stop, and more than one may hold.
+
+	// Lingering says that the tasks of a Stopping job have yet to be told.
+	Lingering bool `cbor:"23,keyasint,omitempty"`
+	// Killed says that the tasks of a cancelled job get no grace period.
+	Killed bool `cbor:"32,keyasint,omitempty" since:"2"`
+	// Preempted and Abandoned say that a [Preemption] or an [Abandon] has named the attempt.
+	Preempted bool `cbor:"29,keyasint,omitempty"`
+	Abandoned bool `cbor:"30,keyasint,omitempty"`
+
+	// Interrupted says that the attempt cannot count as done even if the rest of its tasks are.
+	Interrupted bool `cbor:"31,keyasint,omitempty"`
+	// Claimed says that some node has claimed its task.
+	Claimed bool `cbor:"35,keyasint,omitempty" since:"2"`
+	// Onset is kept for a gang with a time limit.
+	Onset Onset `cbor:"82,keyasint,omitzero" since:"2"`
+	// Lags is by rank how long after the Onset each task was claimed, or 0 if it was not by the latest [Command.Skip].
+	Lags []time.Duration `cbor:"97,keyasint,omitempty" since:"2"`
+}
+
+// RunningFrom returns the site time from which the attempt's running time counts.
+func (a *Attempt) RunningFrom() site.Time { return max(a.Started, a.Begun) }
+
+// CountedFrom returns the site time from which the attempt's time limit counts.
+func (a *Attempt) CountedFrom() site.Time { return a.Started.Add(a.Skipped) }
+
+// Piece is one node's part of a gang.
+type Piece struct {
+	_     struct{} `cbor:",toarray"`
+	Node  site.NodeID
+	Slots site.Slots
+}
