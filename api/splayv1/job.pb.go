@@ -370,8 +370,13 @@ type Job struct {
 	Attempt  uint32                 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	ExitCode int32                  `protobuf:"varint,10,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// How many nodes it has, or had.
-	Nodes   uint32  `protobuf:"varint,11,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes uint32 `protobuf:"varint,11,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// What its accelerators were measured to use.
 	EnergyJ float64 `protobuf:"fixed64,12,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
+	// The time for which it held accelerators that energy_j leaves out, in seconds summed over the accelerators.
+	UnmeasuredGpuS float64 `protobuf:"fixed64,40,opt,name=unmeasured_gpu_s,json=unmeasuredGpuS,proto3" json:"unmeasured_gpu_s,omitempty"`
+	// Nobody saw some task of its latest attempt end. It ended no later than `ended` or `requeued`.
+	EndUnseen bool `protobuf:"varint,41,opt,name=end_unseen,json=endUnseen,proto3" json:"end_unseen,omitempty"`
 	// The id of the first job of its array, or 0, and its own index in that.
 	Array      uint64 `protobuf:"varint,13,opt,name=array,proto3" json:"array,omitempty"`
 	ArrayIndex uint32 `protobuf:"varint,14,opt,name=array_index,json=arrayIndex,proto3" json:"array_index,omitempty"`
@@ -497,6 +502,20 @@ func (x *Job) GetEnergyJ() float64 {
 		return x.EnergyJ
 	}
 	return 0
+}
+
+func (x *Job) GetUnmeasuredGpuS() float64 {
+	if x != nil {
+		return x.UnmeasuredGpuS
+	}
+	return 0
+}
+
+func (x *Job) GetEndUnseen() bool {
+	if x != nil {
+		return x.EndUnseen
+	}
+	return false
 }
 
 func (x *Job) GetArray() uint64 {
@@ -2136,9 +2155,11 @@ type UserEnergy struct {
 	QueuedJobs  uint32                 `protobuf:"varint,3,opt,name=queued_jobs,json=queuedJobs,proto3" json:"queued_jobs,omitempty"`
 	RunningJobs uint32                 `protobuf:"varint,4,opt,name=running_jobs,json=runningJobs,proto3" json:"running_jobs,omitempty"`
 	// What the running jobs hold.
-	Gpus          uint32 `protobuf:"varint,5,opt,name=gpus,proto3" json:"gpus,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gpus uint32 `protobuf:"varint,5,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	// The time of their ended tasks that energy_j leaves out, in seconds summed over the accelerators.
+	UnmeasuredGpuS float64 `protobuf:"fixed64,6,opt,name=unmeasured_gpu_s,json=unmeasuredGpuS,proto3" json:"unmeasured_gpu_s,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UserEnergy) Reset() {
@@ -2202,6 +2223,13 @@ func (x *UserEnergy) GetRunningJobs() uint32 {
 func (x *UserEnergy) GetGpus() uint32 {
 	if x != nil {
 		return x.Gpus
+	}
+	return 0
+}
+
+func (x *UserEnergy) GetUnmeasuredGpuS() float64 {
+	if x != nil {
+		return x.UnmeasuredGpuS
 	}
 	return 0
 }
@@ -2454,7 +2482,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tSimulated\x12\x19\n" +
 	"\bperiod_s\x18\x01 \x01(\x01R\aperiodS\x12\x12\n" +
 	"\x04duty\x18\x02 \x01(\x01R\x04duty\x12\x15\n" +
-	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\xc1\x04\n" +
+	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\x8a\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -2468,7 +2496,10 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\texit_code\x18\n" +
 	" \x01(\x05R\bexitCode\x12\x14\n" +
 	"\x05nodes\x18\v \x01(\rR\x05nodes\x12\x19\n" +
-	"\benergy_j\x18\f \x01(\x01R\aenergyJ\x12\x14\n" +
+	"\benergy_j\x18\f \x01(\x01R\aenergyJ\x12(\n" +
+	"\x10unmeasured_gpu_s\x18( \x01(\x01R\x0eunmeasuredGpuS\x12\x1d\n" +
+	"\n" +
+	"end_unseen\x18) \x01(\bR\tendUnseen\x12\x14\n" +
 	"\x05array\x18\r \x01(\x04R\x05array\x12\x1f\n" +
 	"\varray_index\x18\x0e \x01(\rR\n" +
 	"arrayIndex\x12 \n" +
@@ -2596,7 +2627,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x12ListEnergyResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12*\n" +
 	"\x05users\x18\x02 \x03(\v2\x14.splay.v1.UserEnergyR\x05users\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x93\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xbd\x01\n" +
 	"\n" +
 	"UserEnergy\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
@@ -2604,7 +2635,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\vqueued_jobs\x18\x03 \x01(\rR\n" +
 	"queuedJobs\x12!\n" +
 	"\frunning_jobs\x18\x04 \x01(\rR\vrunningJobs\x12\x12\n" +
-	"\x04gpus\x18\x05 \x01(\rR\x04gpus\"\x98\x01\n" +
+	"\x04gpus\x18\x05 \x01(\rR\x04gpus\x12(\n" +
+	"\x10unmeasured_gpu_s\x18\x06 \x01(\x01R\x0eunmeasuredGpuS\"\x98\x01\n" +
 	"\x0eGetTaskRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -38,11 +39,23 @@ func jobsCommand() *cobra.Command {
 		t := newTable(out, "ID", "NAME", "USER", "STATE", "GPUS", "NODES", "TIME", "ENERGY", "REASON")
 		for _, job := range list.GetJobs() {
 			t.row(job.GetId(), job.GetSpec().GetName()+when(job.GetArray() != 0, "[%d]", job.GetArrayIndex()), job.GetUser(), word(job.GetState()), job.GetSpec().GetGpus(),
-				when(job.GetNodes() > 0, "%d", job.GetNodes()), elapsed(job),
-				when(job.GetEnergyJ() > 0, "%s", energy(job.GetEnergyJ())), job.GetReason())
+				when(job.GetNodes() > 0, "%d", job.GetNodes()), when(job.GetEndUnseen(), "<=")+elapsed(job),
+				shortBill(job.GetEnergyJ(), job.GetUnmeasuredGpuS()), job.GetReason())
 		}
 		t.Flush()
 	})
+}
+
+// shortBill is a job's energy in a list. A plus sign marks one that leaves out some time which was not measured.
+func shortBill(joules, unmeasured float64) string {
+	return when(joules > 0 || unmeasured > 0, "%s", energy(joules)) + when(unmeasured > 0, "+")
+}
+
+func gpuTime(seconds float64) string {
+	if seconds >= 3600 {
+		return fmt.Sprintf("%.1f GPU-hours", seconds/3600)
+	}
+	return fmt.Sprintf("%.0f GPU-seconds", math.Ceil(seconds))
 }
 
 // elapsed is how long the latest attempt has run.
@@ -100,8 +113,9 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.field("Attempt", when(job.GetAttempt() > 1, "%d", job.GetAttempt()))
 	t.field("Exit code", when(job.GetExitCode() != 0 || job.GetState() == pb.JobState_JOB_STATE_DONE, "%d", job.GetExitCode()))
 	t.field("Submitted", instant(job.GetSubmitted()))
-	t.field("Ran for", elapsed(job))
+	t.field("Ran for", elapsed(job)+when(job.GetEndUnseen() && elapsed(job) != "", " at most, since nobody saw it end"))
 	t.field("Energy", when(job.GetEnergyJ() > 0, "%s", energy(job.GetEnergyJ())))
+	t.field("Not measured", when(job.GetUnmeasuredGpuS() > 0, "%s, whose energy is left out", gpuTime(job.GetUnmeasuredGpuS())))
 	t.field("Power", when(rhythm != nil, "%s, computing at %s of peak (%s old)",
 		watts(rhythm.GetDrawW()), percent(rhythm.GetLevel()), seconds(rhythm.GetAgeS())))
 	t.field("Rhythm", when(rhythm.GetKnown(), "every %s, computing %s of it, swinging %s",

@@ -209,9 +209,9 @@ func energyCommand() *cobra.Command {
 			return r.ListEnergy(ctx, &pb.ListEnergyRequest{Consistency: r.consistency, PageSize: size, PageToken: token})
 		})
 	}, func(out io.Writer, list *pb.ListEnergyResponse) {
-		t := newTable(out, "USER", "QUEUED", "RUNNING", "GPUS", "ENERGY")
+		t := newTable(out, "USER", "QUEUED", "RUNNING", "GPUS", "ENERGY", "NOT MEASURED")
 		for _, u := range list.GetUsers() {
-			t.row(u.GetUser(), u.GetQueuedJobs(), u.GetRunningJobs(), u.GetGpus(), energy(u.GetEnergyJ()))
+			t.row(u.GetUser(), u.GetQueuedJobs(), u.GetRunningJobs(), u.GetGpus(), energy(u.GetEnergyJ()), when(u.GetUnmeasuredGpuS() > 0, "%s", gpuTime(u.GetUnmeasuredGpuS())))
 		}
 		t.Flush()
 	})

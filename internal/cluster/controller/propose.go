@@ -92,6 +92,7 @@ func (c *Controller) stranded() bool {
 }
 
 func (c *Controller) enqueue(p *proposal) {
+	p.command.BeginMetering = len(p.command.Starts) > 0 || p.command.Adopt != nil
 	command, err := c.readable(&p.command)
 	if err != nil {
 		p.done(state.Result{}, err)

@@ -107,6 +107,8 @@ type JobNews struct {
 	Phases telemetry.Phases
 	// Joules is the energy used beyond what the job's record shows. It goes with the lead: see [Controller.StoreEnergy].
 	Joules int64
+	// UnmeasuredMS is [state.Job.UnmeasuredMS] at this instant.
+	UnmeasuredMS int64
 	// Draw is that of all its nodes. It means nothing until there is a Report.
 	Draw site.Watts
 }
@@ -124,7 +126,10 @@ func (c *Controller) JobNews(id site.JobID) JobNews {
 	} else if p.draw > 0 {
 		report.Draw = p.draw
 	}
-	return JobNews{c.lead.why(job, &report), report, c.lead.site.Phases(id), c.lead.site.Joules(id), c.lead.drawOf(job, &report)}
+	return JobNews{
+		Why: c.lead.why(job, &report), Report: report, Phases: c.lead.site.Phases(id), Draw: c.lead.drawOf(job, &report),
+		Joules: c.lead.site.Joules(id), UnmeasuredMS: job.UnmeasuredMS(c.Time(c.now)),
+	}
 }
 
 // drawOf adds up the draw of a job's tasks. Only the first reports it. The others' meters
@@ -155,18 +160,18 @@ func (c *Controller) StoreEnergy(now mono.Time, jobs []*state.Job, done func()) 
 	for _, asked := range jobs {
 		if job := c.state.Job(asked.ID); l != nil && placed(job) {
 			l.bill(job)
-			unstored = len(l.energy) > 0
+			unstored = len(l.biller.energy) > 0
 		}
 	}
 	if !unstored {
 		done()
 		return
 	}
-	command := state.Command{Energy: l.energy, ClosedMeters: l.closedMeters}
-	l.energy, l.closedMeters = nil, nil
+	var command state.Command
+	l.biller.moveTo(&command)
 	l.enqueue(&proposal{command: command, duty: true, deadline: now.Add(Timeout), done: func(_ state.Result, err error) {
 		if errors.Is(err, ErrBusy) { // Raft never took it
-			l.energy, l.closedMeters = append(l.energy, command.Energy...), append(l.closedMeters, command.ClosedMeters...)
+			l.biller.takeBack(&command)
 		}
 		done()
 	}})

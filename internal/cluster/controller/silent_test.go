@@ -12,7 +12,6 @@ import (
 	"splay/internal/power/allocator"
 	"splay/internal/power/rhythm"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 // gangLosesANode starts a gang on two nodes, and silences the second.
@@ -238,7 +237,7 @@ func TestRunningTimeLeavesOutTheTimeThatANodeWasDown(t *testing.T) {
 }
 
 // No report says when the task ended. The same goes for an adopted job that ends while its agent is down.
-func TestRunningTimeEndsWhenANodeThatNeverReturnsDied(t *testing.T) {
+func TestTheEndOfATaskOnANodeThatNeverReturnsIsMarkedAsUnseen(t *testing.T) {
 	const outage = time.Minute
 	c := newCluster(t, 1, testSite(2))
 	id := c.do(submit("", 16)).Job
@@ -251,5 +250,10 @@ func TestRunningTimeEndsWhenANodeThatNeverReturnsDied(t *testing.T) {
 	c.await(id, state.Queued)
 	job := c.leader().State().Job(id)
 	ran := job.HeldUntil(job.Since()).Sub(job.RunningFrom())
-	openbug.Expect(t, "running time counts until a dead node is removed", ran >= outage, "a task that died at once ran for %v", ran)
+	if m := job.Metering; !m.EndUnseen || time.Duration(m.GapMS()/16)*time.Millisecond < outage || m.GapMS() > 16*ran.Milliseconds() {
+		t.Errorf("a job that was unheard for all of its %v has %+v", ran, m)
+	}
+	if got := c.leader().State().User(job.User).UnmeasuredMS; got != job.Metering.GapMS() {
+		t.Errorf("its user has %d ms that were not measured, and it has %d", got, job.Metering.GapMS())
+	}
 }

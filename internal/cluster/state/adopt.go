@@ -201,6 +201,7 @@ func (s *State) vacate(job *Job) {
 	for _, piece := range job.Placement {
 		if node := s.Node(piece.Node); node != nil {
 			if i := node.find(job.ID, job.AttemptNumber); i >= 0 {
+				s.noteWithdrawal(node, i)
 				s.release(node, i)
 			}
 		}

@@ -19,6 +19,8 @@ type Changes struct {
 	Losses []Loss
 	// Quotas reports that some quota may have changed.
 	Quotas bool
+
+	releases []release
 }
 
 // Loss is a task that a node has lost at the time Ended. Job is as it was until that was known.
@@ -55,6 +57,7 @@ func (s *State) Apply(c *Command) (Result, Changes) {
 		return refused(Forbidden, "the token has been revoked"), s.changes
 	}
 	result := s.dispatchInTurn(c)
+	s.keepMetering(c)
 	s.retire()
 	return result, s.changes
 }

@@ -147,7 +147,7 @@ func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
 	next.Reason = ""
 	if s.Version() >= V2 {
 		s.choosePort(&next)
-		next.Misfit, next.Unmetered = 0, job.Joules
+		next.Misfit, next.ClosedJoules = 0, job.Joules
 	}
 	if job.TimeLimit > 0 && next.Started.Sub(at) > time.Minute {
 		next.Skipped = at.Sub(next.Started) // it was submitted by a clock that was fast
@@ -180,6 +180,7 @@ func (s *State) end(at site.Time, c End) {
 	if i < 0 {
 		return
 	}
+	s.noteEnd(at, node, i, c.Status)
 	s.release(node, i)
 	s.dismiss(c.Status.Job) // the rest of the gang would only hang
 	job := s.Job(c.Status.Job)
@@ -386,7 +387,7 @@ func (s *State) addEnergy(c Energy) {
 func (s *State) closeMeter(c ClosedMeter) {
 	if job := s.Job(c.Job); job != nil && job.AttemptNumber == c.Attempt && job.State.Placed() && c.Joules > 0 {
 		next := *job
-		next.Unmetered = min(job.Unmetered+c.Joules, job.Joules)
+		next.ClosedJoules = min(job.ClosedJoules+c.Joules, job.Joules)
 		s.jobs.Set(job.ID, &next)
 	}
 }

@@ -74,6 +74,10 @@ type Command struct {
 	InOrder bool `cbor:"50,keyasint,omitempty" since:"2,optional"`
 	// ClosedMeters follow the Energy that they counted.
 	ClosedMeters []ClosedMeter `cbor:"49,keyasint,omitempty" since:"2,optional"`
+	// Measured is the time that the Energy covers.
+	Measured []Measured `cbor:"175,keyasint,omitempty" since:"3,optional"`
+	// BeginMetering has the attempts that this command begins keep their [Metering].
+	BeginMetering bool `cbor:"176,keyasint,omitempty" since:"3,optional"`
 	// Misfits are queued jobs to judge again, because the site or a quota has changed under them: see [Job.MisfitDue].
 	Misfits []site.JobID `cbor:"46,keyasint,omitempty"`
 	// Stops are lingering jobs whose turn to stop has come.
@@ -212,7 +216,7 @@ type Energy struct {
 	Joules int64
 }
 
-// ClosedMeter adds to [Job.Unmetered] what a meter had counted when its task ended or its agent restarted.
+// ClosedMeter adds to [Job.ClosedJoules] what a meter had counted when its task ended or its agent restarted.
 type ClosedMeter struct {
 	_       struct{} `cbor:",toarray"`
 	Job     site.JobID

@@ -112,8 +112,9 @@ type Job struct {
 	// Delayed is the sum of all the orders to fall back.
 	Delayed time.Duration `cbor:"17,keyasint,omitempty"`
 	Joules  int64         `cbor:"18,keyasint,omitempty"`
-	// Unmetered is the part of Joules that no running task's meter shows. A new leader bills what those show beyond the rest.
-	Unmetered int64 `cbor:"70,keyasint,omitempty" since:"2"`
+	// ClosedJoules is the part of Joules that no running task's meter shows. A new leader bills what those show beyond the rest.
+	ClosedJoules int64    `cbor:"70,keyasint,omitempty" since:"2"`
+	Metering     Metering `cbor:"175,keyasint,omitzero" since:"3"`
 	// Misfit is since when a queued job has been one that would be refused, or 0.
 	Misfit site.Time `cbor:"71,keyasint,omitempty" since:"2"`
 	// Events are the latest since the submission, the oldest first.

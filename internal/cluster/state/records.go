@@ -64,6 +64,8 @@ type User struct {
 	Quota  Quota  `cbor:"3,keyasint,omitzero"`
 	// Use counts the attempts that have ended.
 	Use Use `cbor:"4,keyasint,omitzero" since:"2"`
+	// UnmeasuredMS is the sum of [Metering.GapMS] over the user's jobs.
+	UnmeasuredMS int64 `cbor:"175,keyasint,omitempty" since:"3"`
 	// Queued and Running count jobs, and Accelerators what the running ones hold.
 	Queued       int `cbor:"-"`
 	Running      int `cbor:"-"`

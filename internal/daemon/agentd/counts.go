@@ -60,16 +60,6 @@ func takeCounts(path string, last, boot uint64) *counts {
 	return c
 }
 
-// dropMarks is for a command that is about to lift the limits of a node that has no agent. The next
-// agent would take the accelerators to have been at their floors since a task ended, and bill it for the rest.
-func dropMarks(dir string) {
-	c, path := new(counts), filepath.Join(dir, countsFile)
-	if c.read(path) && len(c.kept.Marks) > 0 {
-		c.mark(nil)
-		c.write(path)
-	}
-}
-
 // inherit takes the counts of an earlier agent in this process, which need no disk. If a rival has had the last
 // boot, the leader may heed only later boots than that. So a running task must count afresh, and only final counts are taken.
 func (c *counts) inherit(from keptCounts, last uint64, ended []wire.TaskStatus) {

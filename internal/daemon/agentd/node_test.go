@@ -13,7 +13,6 @@ import (
 	"splay/internal/power/guard"
 	"splay/internal/power/lease"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 // steadyNode is a node with one task that draws 1000 W, and a controller that answers at once.
@@ -104,7 +103,7 @@ func TestMarksPassThroughTheDiskToTheNextAgent(t *testing.T) {
 }
 
 // adoptedAcrossAGap returns the count of an adopted job that is seen for 5 s before and after a minute without an agent.
-func adoptedAcrossAGap(t *testing.T) (joules float64) {
+func adoptedAcrossAGap(t *testing.T) wire.Meter {
 	s, path := newSteadyNode(), filepath.Join(t.TempDir(), countsFile)
 	m := &machine{counters: s}
 	m.useAdopter()
@@ -114,22 +113,24 @@ func adoptedAcrossAGap(t *testing.T) (joules float64) {
 	s.node.counts.write(path)
 	s.now = s.now.Add(time.Minute)
 	s.begin(takeCounts(path, 1, 2))
-	return s.keptAfter(5 * time.Second)
+	s.keptAfter(5 * time.Second)
+	return s.node.counts.now().Meters[0]
 }
 
-// The node sees the same whether the minute was another job's, as here, or the job's own, as in the next test.
+// The node sees the same whether the minute was another job's or the job's own.
 func TestAnAdoptedJobIsNotBilledForOtherWorkThatNoAgentSaw(t *testing.T) {
-	if kept := adoptedAcrossAGap(t); kept < 8000 || kept > 10_000 {
-		t.Errorf("10 s of 1000 W were counted as %.0f J", kept)
+	if kept := adoptedAcrossAGap(t).Joules; kept < 8000 || kept > 10_000 {
+		t.Errorf("10 s of 1000 W were counted as %d J", kept)
 	}
 }
 
-func TestAnAdoptedJobIsBilledForItsTimeWithoutAnAgent(t *testing.T) {
-	kept := adoptedAcrossAGap(t)
-	openbug.Expect(t, "the counters do not say whose work it was", kept < 68_000, "70 s of 1000 W were counted as %.0f J", kept)
+func TestAnAdoptedJobsTimeWithoutAnAgentCountsAsNotMeasured(t *testing.T) {
+	if kept := adoptedAcrossAGap(t); kept.MeasuredMS < 8000 || kept.MeasuredMS > 10_000 {
+		t.Errorf("the count of 10 s in 70 is %+v", kept)
+	}
 }
 
-func TestLiftingTheLimitsLeavesTheTimeWithoutAnAgentUnbilled(t *testing.T) {
+func TestLiftingTheLimitsLeavesATaskThatRunsOnItsBill(t *testing.T) {
 	s, dir := newSteadyNode(), t.TempDir()
 	path := filepath.Join(dir, countsFile)
 	s.keptAfter(5 * time.Second)
@@ -139,7 +140,7 @@ func TestLiftingTheLimitsLeavesTheTimeWithoutAnAgentUnbilled(t *testing.T) {
 	}
 	s.now = s.now.Add(time.Minute)
 	s.begin(takeCounts(path, 1, 2))
-	if kept := s.keptAfter(5 * time.Second); kept < 8000 || kept > 10_000 {
-		t.Errorf("the 10 s of 1000 W that agents saw were counted as %.0f J", kept)
+	if kept := s.keptAfter(5 * time.Second); kept < 68_000 || kept > 70_000 {
+		t.Errorf("70 s of 1000 W were counted as %.0f J", kept)
 	}
 }

@@ -90,7 +90,6 @@ func BorrowPeak(ctx context.Context, dir string, node nvml.Node, seeds []string)
 }
 
 func reservePeak(ctx context.Context, dir string, node nvml.Node, seeds []string, lent bool) error {
-	dropMarks(dir)
 	mode, enrolled := EnrolledMode(dir)
 	if !enrolled || lent && mode == site.Shadow {
 		return nil

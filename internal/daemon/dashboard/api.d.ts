@@ -132,12 +132,12 @@ declare namespace pb {
   interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; time_limit_s: number; retries: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; }
   interface JobFilter { labels: Record<string, string>; array: string; from_id: string; to_id: string; }
   interface Freshness { stale: boolean; age_s?: number; reason: string; controller: number; cut_off: boolean; }
-  interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; }
+  interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; }
   interface Placement { rank: number; node: number; node_name: string; gpus: Array<number>; }
   interface Event { at?: string; text: string; }
   interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; speed: number; }
   interface Offset { job: string; seq: number; delay_s: number; from?: string; total_s: number; }
-  interface UserEnergy { user: string; energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; }
+  interface UserEnergy { user: string; energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; unmeasured_gpu_s: number; }
   interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; }
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; }
   interface AdoptedTask { job: string; gang: string; }

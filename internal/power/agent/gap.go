@@ -11,7 +11,8 @@ import (
 )
 
 // A task runs on while its agent is down or frozen, or waits for its first assignment. Such a gap is billed
-// from the accelerators' own counters, as far as the task is known to have outlasted it. Every doubt lowers the bill.
+// from the accelerators' own counters if the task is known to have outlasted it. Otherwise the counters do not say
+// whose work they counted, so nothing is billed, and the meter's time shows that the gap was not measured.
 
 const (
 	markEvery = 500 * time.Millisecond
@@ -34,9 +35,9 @@ type gap struct {
 	mark   Mark      // it stands until the gap is billed or given up
 	looked mono.Time // when the agent last ran
 	closed mono.Time // when the gap ended; 0 if there is none
-	// short is the joules that the count lacked at the time measured, which is 0 until the counters have answered.
-	short    float64
-	measured mono.Time
+	// measured is when the counters answered, or 0. The meter then lacked so many joules, over so many seconds.
+	measured        mono.Time
+	joules, seconds float64
 }
 
 // Marks returns the tasks' marks, for the next agent's Config.
@@ -65,7 +66,8 @@ func (a *Agent) takeMark(now mono.Time, t *task) {
 // watchGap keeps the mark of a task that has not ended up to date, and bills a gap that the task has outlasted.
 func (a *Agent) watchGap(now mono.Time, t *task) {
 	g := &t.gap
-	switch g.look(now); {
+	g.look(now)
+	switch {
 	case g.closed == 0:
 		if now.Sub(g.mark.At) >= markEvery {
 			g.mark = a.mark(now, t)
@@ -75,7 +77,9 @@ func (a *Agent) watchGap(now mono.Time, t *task) {
 	case g.measured == 0:
 		a.measureGap(now, t, now.Sub(g.closed) >= gapSettles)
 	case now.Sub(g.closed) >= gapSettles && (a.runs == nil || a.runs(t.Job, t.Attempt)):
-		a.billGap(now, t, now)
+		t.meter.joules += max(g.joules, 0)
+		t.meter.seconds += max(g.seconds, 0)
+		*g = gap{}
 	}
 }
 
@@ -114,37 +118,23 @@ func (a *Agent) counted(t *task) (millijoules []int64) {
 }
 
 // measureGap compares the count with the counters. It waits for those that have yet to answer, unless this is the last chance.
+// An accelerator whose counter was reset, or has leapt, adds neither joules nor seconds.
 func (a *Agent) measureGap(now mono.Time, t *task, last bool) {
-	g := &t.gap
-	short := float64(g.mark.Joules - a.count(t).Joules)
-	most := 2 * float64(a.hw.Peak) * now.Sub(g.mark.At).Seconds()
+	g, count := &t.gap, a.count(t)
+	span := now.Sub(g.mark.At).Seconds()
+	joules := float64(g.mark.Joules - count.Joules)
+	seconds := float64(g.mark.MeasuredMS-count.MeasuredMS) / 1000
 	for i, mj := range a.counted(t) {
 		before := g.mark.Millijoules[i]
-		if rise := float64(mj-before) / 1000; before > 0 && rise > 0 && rise < most {
-			short += rise
-		} else if before > 0 && mj == 0 && !last {
+		rise := float64(mj-before) / 1000
+		switch {
+		case before <= 0:
+		case rise > 0 && rise < 2*float64(a.hw.Peak)*span:
+			joules += rise
+			seconds += span
+		case mj == 0 && !last:
 			return
 		}
 	}
-	g.short, g.measured, t.meter.until = short, now, now
-}
-
-// billGap bills any gap of a task that is known to have run until the given time. After that
-// the accelerators may have drawn as much as their floors allow, which is not the task's.
-func (a *Agent) billGap(now mono.Time, t *task, until mono.Time) {
-	g := &t.gap
-	if g.look(now); g.closed == 0 {
-		return
-	}
-	if g.measured == 0 {
-		a.measureGap(now, t, true)
-	}
-	cards := t.meter.accelerators * (1 + a.hw.Overshoot)
-	floors, peaks := cards*float64(a.hw.Floor), cards*float64(a.hw.Peak)
-	after := floors * max(g.measured.Sub(until), 0).Seconds()
-	// If the floors have plainly not held, any of the rise may have come after the end.
-	if held := g.short <= floors*g.measured.Sub(g.mark.At).Seconds()+peaks*(markEvery+lease.Term).Seconds(); held || after == 0 {
-		t.meter.joules += max(min(g.short-after, peaks*until.Sub(g.mark.At).Seconds()), 0)
-	}
-	*g = gap{}
+	g.joules, g.seconds, g.measured, t.meter.until = joules, seconds, now, now
 }

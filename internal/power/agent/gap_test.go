@@ -1,6 +1,8 @@
 package agent_test
 
 import (
+	"cmp"
+	"math"
 	"testing"
 	"time"
 
@@ -8,7 +10,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/power/agent"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 // countingNode is a meteredNode whose accelerators count their energy. From idleFrom on, if that is set, each draws 300 W.
@@ -63,6 +64,12 @@ func (n *countingNode) wait(span time.Duration) { n.now = n.now.Add(span) }
 func (n *countingNode) replace()                { n.begin(2, n.agent.Meters(nil), n.agent.Marks()) }
 func (n *countingNode) billed() float64         { return float64(n.agent.Meters(nil)[0].Joules) }
 
+// unmeasured returns how many seconds of its running time each accelerator's count leaves out.
+func (n *countingNode) unmeasured() float64 {
+	ran := cmp.Or(n.idleFrom, n.now).Sub(n.start).Seconds()
+	return ran - float64(n.agent.Meters(nil)[0].MeasuredMS)/2000
+}
+
 // endInGap has the task end after some time with no agent, and the next agent come some time after that.
 func (n *countingNode) endInGap(before, after time.Duration, dated bool) (drawn float64) {
 	n.wait(before)
@@ -103,6 +110,9 @@ func TestATaskThatOutlivesItsAgentIsBilledForTheTimeWithoutOne(t *testing.T) {
 		if drawn := 1200 * n.now.Sub(n.start).Seconds(); n.billed() > drawn || n.billed() < drawn-1200 {
 			t.Errorf("if %s, %.0f J are billed of %.0f J", name, n.billed(), drawn)
 		}
+		if math.Abs(n.unmeasured()) > 1 {
+			t.Errorf("if %s, %.1f s count as not measured", name, n.unmeasured())
+		}
 	}
 }
 
@@ -122,20 +132,21 @@ func TestAGapThatIsInDoubtIsNotBilled(t *testing.T) {
 		if n.work(20 * time.Second); n.billed() > 1200*31 || n.billed() < 1200*9 {
 			t.Errorf("if %s, %.0f J are billed", name, n.billed())
 		}
+		if measured := float64(n.agent.Meters(nil)[0].MeasuredMS) / 2000; math.Abs(n.billed()/1200-measured) > 1 {
+			t.Errorf("if %s, %.0f J of 1200 W are said to cover %.1f s", name, n.billed(), measured)
+		}
 	}
 }
 
-func TestATaskThatEndsShortlyBeforeItsAgentReturnsIsBilledMostOfTheGap(t *testing.T) {
-	n := newCountingNode()
-	if drawn := n.endInGap(5*time.Minute, 10*time.Second, true); n.billed() > drawn || n.billed() < 0.95*drawn {
-		t.Errorf("%.0f J are billed of %.0f J", n.billed(), drawn)
+// The counters do not say what was drawn before the end, so the bill says what it leaves out.
+func TestATaskThatEndsWithoutAnAgentIsBilledWhatWasMeasuredAndNoMore(t *testing.T) {
+	for _, c := range []struct{ before, after time.Duration }{{5 * time.Minute, 10 * time.Second}, {time.Minute, 5 * time.Minute}} {
+		n := newCountingNode()
+		drawn := n.endInGap(c.before, c.after, true)
+		if accounted := n.billed() + 1200*n.unmeasured(); n.billed() > drawn || math.Abs(accounted-drawn) > 1200 {
+			t.Errorf("%.0f J are billed of %.0f J, and %.1f s of 1200 W are not measured", n.billed(), drawn, n.unmeasured())
+		}
 	}
-}
-
-func TestATaskThatEndsLongBeforeItsAgentReturnsIsBilledInFull(t *testing.T) {
-	n := newCountingNode()
-	drawn := n.endInGap(time.Minute, 5*time.Minute, true)
-	openbug.Expect(t, "the counters do not say what was drawn before an end", n.billed() < 0.95*drawn, "%.0f J were billed of %.0f J", n.billed(), drawn)
 }
 
 // othersAboveFloors has the task end after a minute with no agent and little draw. Then
@@ -147,14 +158,10 @@ func (n *countingNode) othersAboveFloors(span time.Duration) (drawn float64) {
 }
 
 func TestAnEndedTaskIsNotBilledForLaterWorkAboveTheFloors(t *testing.T) {
-	n := newCountingNode()
-	if drawn := n.othersAboveFloors(time.Minute); n.billed() > drawn {
-		t.Errorf("%.0f J are billed of %.0f J", n.billed(), drawn)
+	for _, span := range []time.Duration{10 * time.Second, time.Minute} {
+		n := newCountingNode()
+		if drawn := n.othersAboveFloors(span); n.billed() > drawn {
+			t.Errorf("after %v of other work, %.0f J are billed of %.0f J", span, n.billed(), drawn)
+		}
 	}
-}
-
-func TestAnEndedTaskIsNotBilledForBriefWorkAboveTheFloors(t *testing.T) {
-	n := newCountingNode()
-	drawn := n.othersAboveFloors(10 * time.Second)
-	openbug.Expect(t, "the counters do not say whether the floors held", n.billed() > drawn, "%.0f J were billed of %.0f J", n.billed(), drawn)
 }

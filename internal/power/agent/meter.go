@@ -22,6 +22,7 @@ const bridgeFor = 3 * time.Second
 type meter struct {
 	accelerators float64
 	joules       float64
+	seconds      float64   // that joules covers, summed over the accelerators
 	until        mono.Time // how far it has counted
 	whole        mono.Time // when every accelerator was last believed
 	sent         mono.Time
@@ -33,7 +34,7 @@ func newMeter(now mono.Time, slots site.Slots) meter {
 }
 
 // countEnergy takes the latest draw of a task's accelerators, once its command has begun.
-// One reading covers a lease term at most: what the agent did not see is not billed.
+// One reading covers a lease term at most: what the agent did not see is not billed, and does not count as measured.
 func (a *Agent) countEnergy(now mono.Time, t *task) {
 	m, watts, billed := &t.meter, t.cards.Measured, float64(t.cards.Believed)
 	if a.waiting != nil && a.waiting(t.Job, t.Attempt) {
@@ -45,7 +46,9 @@ func (a *Agent) countEnergy(now mono.Time, t *task) {
 		billed = m.accelerators
 	}
 	if !m.stopped {
-		m.joules += watts * billed * min(now.Sub(m.until), lease.Term).Seconds()
+		seconds := billed * min(now.Sub(m.until), lease.Term).Seconds()
+		m.joules += watts * seconds
+		m.seconds += seconds
 		m.until = now
 	}
 }
@@ -73,6 +76,7 @@ func (a *Agent) count(t *task) wire.Meter {
 		count = a.carried[i]
 	}
 	count.Joules += int64(t.meter.joules)
+	count.MeasuredMS += int64(1000 * t.meter.seconds)
 	return count
 }
 

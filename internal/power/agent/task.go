@@ -122,9 +122,7 @@ func (a *Agent) retire(now mono.Time, ended []wire.TaskStatus) {
 			case t.ended:
 				status.Ago = now.Sub(t.endedAt)
 			default:
-				if t.endedAt = now.Add(-status.Ago); status.Ago > 0 { // or else the node cannot tell when it ended
-					a.billGap(now, t, t.endedAt)
-				}
+				t.endedAt = now.Add(-status.Ago)
 				t.gap = gap{}
 				a.standInForEnd(now, t, &a.demand.Claims[i])
 				t.ended, t.standing, t.ownLeast, t.due = true, false, 0, mono.Never

@@ -134,7 +134,8 @@ func (n *node) vetMeters(into, said []wire.Meter) []wire.Meter {
 }
 
 func (n *node) couldCount(m wire.Meter) bool {
-	return m.Joules >= 0 && m.Joules <= int64(n.mostDraw())*longestRunSeconds
+	return m.Joules >= 0 && m.Joules <= int64(n.mostDraw())*longestRunSeconds &&
+		m.MeasuredMS >= 0 && m.MeasuredMS <= site.MaxAccelerators*1000*longestRunSeconds
 }
 
 // finalMeter returns the meter of a task that has ended, or the zero Meter if the node sent none. A Host that is

@@ -5,28 +5,64 @@ import (
 	"splay/internal/power/wire"
 )
 
+// Usage is energy, and the time that it was measured over, in milliseconds summed over the accelerators.
+type Usage struct{ Joules, MeasuredMS int64 }
+
 // bill adds up the meters of one attempt at a job, one for each of its nodes.
 type bill struct {
-	attempt uint32
-	meters  []reading // the highest heard, by rank
+	attempt          uint32
+	meters           []reading // the highest heard, by rank
+	joules, measured total
+}
+
+// total adds up one figure of an attempt's meters.
+type total struct {
 	// written is what earlier leaders stored for the job, less what has since been
 	// set against the first reading of a meter.
 	written int64
-	owed    int64 // joules not yet taken
-	closed  int64 // joules of meters that have stopped, not yet taken
+	owed    int64 // not yet taken
+	closed  int64 // of meters that have stopped, not yet taken
 }
 
 type reading struct {
-	heard  bool
-	boot   uint64
-	joules int64
-	closed int64 // the part of joules that has gone to bill.closed
+	heard            bool
+	boot             uint64
+	joules, measured register
+}
+
+// register is one figure of one meter.
+type register struct {
+	count  int64
+	closed int64 // the part of count that has gone to total.closed
+}
+
+// open sets a meter's first reading against what is stored. Nobody knows which nodes that came from, but the sum is the same.
+func (t *total) open(r *register, count int64) {
+	r.count = min(count, t.written)
+	t.written -= r.count
+}
+
+func (t *total) advance(r *register, count int64) {
+	t.owed += max(count-r.count, 0)
+	r.count = max(count, r.count)
+}
+
+func (t *total) close(r *register) {
+	t.closed += r.count - r.closed
+	r.closed = r.count
 }
 
 // close takes it that a meter will not show its count again.
 func (b *bill) close(r *reading) {
-	b.closed += r.joules - r.closed
-	r.closed = r.joules
+	b.joules.close(&r.joules)
+	b.measured.close(&r.measured)
+}
+
+// take returns what the meters have shown since it was last called, and the counts of those that have stopped.
+func (b *bill) take() (used, closed Usage) {
+	used, closed = Usage{b.joules.owed, b.measured.owed}, Usage{b.joules.closed, b.measured.closed}
+	b.joules.owed, b.measured.owed, b.joules.closed, b.measured.closed = 0, 0, 0, 0
+	return used, closed
 }
 
 // Meter takes a reading of one task's meter, in any order and any number of times.
@@ -41,17 +77,17 @@ func (s *Site) Meter(m wire.Meter) {
 	last := &b.meters[m.Rank]
 	switch {
 	case !last.heard:
-		// Nobody knows which nodes the stored energy came from, but the sum is the same.
-		last.joules = min(m.Joules, b.written)
-		b.written -= last.joules
+		b.joules.open(&last.joules, m.Joules)
+		b.measured.open(&last.measured, m.MeasuredMS)
 	case m.Boot < last.boot:
 		return
 	case m.Boot > last.boot:
 		b.close(last)
 		*last = reading{}
 	}
-	b.owed += max(m.Joules-last.joules, 0)
-	*last = reading{heard: true, boot: m.Boot, joules: max(m.Joules, last.joules), closed: last.closed}
+	last.heard, last.boot = true, m.Boot
+	b.joules.advance(&last.joules, m.Joules)
+	b.measured.advance(&last.measured, m.MeasuredMS)
 }
 
 // CloseMeter takes the end of a task, after its last reading.
@@ -61,27 +97,18 @@ func (s *Site) CloseMeter(id site.JobID, rank int) {
 	}
 }
 
-// TakeClosed returns the count of a job's meters that have stopped since it was last called.
-func (s *Site) TakeClosed(id site.JobID) (joules int64) {
-	if j := s.jobs[id]; j != nil {
-		joules, j.bill.closed = j.bill.closed, 0
-	}
-	return joules
-}
-
 // Joules returns the energy that a job has used since it was last taken.
 func (s *Site) Joules(id site.JobID) int64 {
 	if j := s.jobs[id]; j != nil {
-		return j.bill.owed
+		return j.bill.joules.owed
 	}
 	return 0
 }
 
-// TakeJoules is Joules, and starts the count afresh.
-func (s *Site) TakeJoules(id site.JobID) int64 {
-	joules := s.Joules(id)
-	if joules != 0 {
-		s.jobs[id].bill.owed = 0
+// Take returns what a job has used since it was last called, and the counts of its meters that have stopped since then.
+func (s *Site) Take(id site.JobID) (used, closed Usage) {
+	if j := s.jobs[id]; j != nil {
+		return j.bill.take()
 	}
-	return joules
+	return Usage{}, Usage{}
 }

@@ -23,14 +23,15 @@ func TestMetersAreBilledOnce(t *testing.T) {
 		"earlier attempts were written": {900, []wire.Meter{meter(0, 1, 100), meter(1, 1, 80), meter(0, 1, 110)}, 10},
 	} {
 		s := New()
-		s.Track(epoch, Attempt{Job: 1, Number: 2, Nodes: 2, Written: c.written})
+		s.Track(epoch, Attempt{Job: 1, Number: 2, Nodes: 2, Written: Usage{Joules: c.written}})
 		var billed int64
 		for _, m := range c.meters[:len(c.meters)-1] {
 			s.Record(epoch, &wire.Telemetry{At: epoch, Meters: []wire.Meter{m}})
-			billed += s.TakeJoules(1)
+			used, _ := s.Take(1)
+			billed += used.Joules
 		}
 		s.Meter(c.meters[len(c.meters)-1])
-		if billed += s.End(1); billed != c.want {
+		if billed += s.End(1).Joules; billed != c.want {
 			t.Errorf("%s: billed %d J, want %d J", name, billed, c.want)
 		}
 	}

@@ -21,8 +21,8 @@ type Attempt struct {
 	Job    site.JobID
 	Number uint32
 	Nodes  int
-	// Written is the stored joules that the meters of its running tasks have counted.
-	Written int64
+	// Written is what is stored of the counts of its running tasks' meters.
+	Written Usage
 	// Ended are the ranks whose tasks have ended, and have been billed in full.
 	Ended []int
 }
@@ -32,7 +32,7 @@ func (s *Site) Track(now site.Time, a Attempt) {
 	s.started = true
 	s.jobs[a.Job] = &job{
 		phases: Phases{first: stepOf(now), end: stepOf(now)},
-		bill:   bill{attempt: a.Number, meters: make([]reading, a.Nodes), written: a.Written},
+		bill:   bill{attempt: a.Number, meters: make([]reading, a.Nodes), joules: total{written: a.Written.Joules}, measured: total{written: a.Written.MeasuredMS}},
 		counts: make([]counts, a.Nodes), tracked: now,
 	}
 	for _, rank := range a.Ended {
@@ -40,11 +40,11 @@ func (s *Site) Track(now site.Time, a Attempt) {
 	}
 }
 
-// End undoes Track, and returns the energy not yet taken.
-func (s *Site) End(id site.JobID) int64 {
-	joules := s.Joules(id)
+// End undoes Track, and returns the usage not yet taken.
+func (s *Site) End(id site.JobID) Usage {
+	used, _ := s.Take(id)
 	delete(s.jobs, id)
-	return joules
+	return used
 }
 
 func (s *Site) report(r *wire.Report) {

@@ -36,11 +36,11 @@ func (s *Site) EndLater(now site.Time, id site.JobID) {
 }
 
 // TakeLate calls take with the energy that such attempts' meters have shown since it was last called.
-func (s *Site) TakeLate(now site.Time, take func(id site.JobID, joules int64)) {
+func (s *Site) TakeLate(now site.Time, take func(id site.JobID, attempt uint32, used Usage)) {
 	s.late.order = slices.DeleteFunc(s.late.order, func(late lateBill) bool {
-		if b := s.late.bills[late.attemptOf]; b != nil && b.owed > 0 {
-			take(late.job, b.owed)
-			b.owed = 0
+		if b := s.late.bills[late.attemptOf]; b != nil {
+			used, _ := b.take()
+			take(late.job, late.number, used)
 		}
 		over := now.Sub(late.ended).Abs() > lateFor
 		if over {

@@ -115,6 +115,8 @@ type TaskStatus struct {
 	Ran time.Duration `cbor:"Ran,omitempty" since:"2,optional"`
 	// Lasted is how long the task ran, if Ago is known and it had a command.
 	Lasted time.Duration `cbor:"Lasted,omitempty" since:"2,optional"`
+	// MeasuredMS is that of the task's last [Meter]. The leader enters it.
+	MeasuredMS int64 `cbor:"MeasuredMS,omitempty" since:"3,optional"`
 }
 
 // Report is a job's rhythm as one of its nodes sees it.
@@ -145,6 +147,8 @@ type Meter struct {
 	// Boot is that of the agent that began the count. One that restarts without it counts from 0 again.
 	Boot   uint64
 	Joules int64
+	// MeasuredMS is the time that Joules covers, in milliseconds, summed over the task's accelerators.
+	MeasuredMS int64
 }
 
 // SameTask reports whether both meters are of one task.

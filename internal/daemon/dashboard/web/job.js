@@ -83,7 +83,7 @@ export function jobPage(id) {
       tile({
         title: stateOf(job) === "queued" ? "Waiting for" : "Running time",
         value: duration(job) || "–",
-        note: `${energy(job.energy_j)} used`,
+        note: `${energy(job.energy_j)} used${job.unmeasured_gpu_s > 0 ? `, and ${seconds(job.unmeasured_gpu_s)} of GPU time not measured` : ""}`,
         stale,
       }),
       rhythmTiles(answer, heardAge),

@@ -24,8 +24,10 @@ const tones = { running: "good", queued: "warn", stopping: "warn", failed: "bad"
 export const stateTag = (job) => tag(stateOf(job), tones[stateOf(job)]);
 
 /** How long a job has waited, or else how long it has run. @type {(job: pb.Job) => string} */
-export const duration = (job) =>
-  stateOf(job) === "queued" ? between(job.requeued ?? job.submitted) : between(job.started, job.requeued ?? job.ended);
+export function duration(job) {
+  if (stateOf(job) === "queued") return between(job.requeued ?? job.submitted);
+  return `${job.end_unseen ? "≤ " : ""}${between(job.started, job.requeued ?? job.ended)}`;
+}
 
 export const typedUser = () => input("user").value.trim();
 
@@ -90,7 +92,7 @@ export function jobsPage(query) {
               ["GPUs", (job) => count(job.spec?.gpus ?? 0), "number"],
               ["Priority", (job) => job.spec?.priority, "number"],
               ["For", duration, "number"],
-              ["Energy", (job) => energy(job.energy_j), "number"],
+              ["Energy", (job) => `${energy(job.energy_j)}${job.unmeasured_gpu_s > 0 ? "+" : ""}`, "number"],
               ["Why it waits, is slow, or ended", (job) => job.reason, "wide"],
             ],
             (job) => job.id,
