@@ -73,6 +73,7 @@ func New(s *state.State) *Admitter {
 	}
 	for job := range s.Jobs(state.Queued, state.Running, state.Stopping) {
 		a.followJob(job, +1, job.Started)
+		a.followNomination(job)
 	}
 	return a
 }
@@ -92,6 +93,7 @@ func (a *Admitter) Follow(changes state.Changes) {
 		}
 	}
 	for _, c := range changes.Jobs {
+		a.followNomination(c.New)
 		if c.Old != nil && c.Old.State == c.New.State && c.Old.Skipped == c.New.Skipped {
 			continue
 		}

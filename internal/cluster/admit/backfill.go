@@ -18,6 +18,11 @@ func (r *round) backfill(claims []claim) {
 		return
 	}
 	r.startClaims(claims, w)
+	if !r.plan.Empty() {
+		// A claimant may have started on other nodes than it claimed, and on a later claim's. That
+		// one then needs the nodes that the first has left, so the claims must be worked out again.
+		return
+	}
 	ahead := []entry{f.entry}
 	for _, c := range claims {
 		ahead = append(ahead, c.entry)
@@ -35,7 +40,6 @@ func (r *round) backfill(claims []claim) {
 	if f.due != 0 {
 		spare = f.due.Sub(r.now)
 	}
-	claims = slices.DeleteFunc(claims, func(c claim) bool { return !r.queue.ready(c.entry) }) // they have just started
 	if len(claims) > 0 {
 		soonest := spare
 		for _, c := range claims {

@@ -60,6 +60,7 @@ type Ramp func(job *state.Job, placement []state.Piece) bool
 type Plan struct {
 	Starts      []state.Start
 	Preemptions []state.Preemption
+	Nominations []state.Nominate
 }
 
 // Empty reports whether there is nothing to do.

@@ -70,25 +70,6 @@ func (w want) outside(closed fence) want {
 	return w
 }
 
-// A hurry is what a job had in view when it last preempted others.
-type hurry struct {
-	closed fence // nil if an earlier leader preempted for it
-	pieces []state.Piece
-	by     site.Time // the latest that its victims end
-}
-
-// recallHurries finds the queued jobs whose victims an earlier leader has told to stop.
-func (a *Admitter) recallHurries() {
-	for job := range a.state.Jobs(state.Stopping) {
-		if urgent := a.state.Job(job.PreemptedFor()); urgent != nil && urgent.State == state.Queued {
-			end, _ := latestEnd(job)
-			h := a.hurried[urgent.ID]
-			h.pieces, h.by = slices.Concat(h.pieces, job.Placement), max(h.by, end.at)
-			a.hurried[urgent.ID] = h
-		}
-	}
-}
-
 // leaving returns those of the ending jobs that there is no need to preempt. They are
 // stopping, or are on a node that an urgent job waits for and will leave it no later than its victims.
 func (r *round) leaving(ending []*state.Job) []*state.Job {
@@ -140,9 +121,7 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		if t.priority <= f.priority {
 			closed.add(behindSenior)
 		}
-		if h.closed == nil || t.id == f.id {
-			h.closed = closed
-		}
+		h.closed = r.fenceFor(t.entry, h, closed)
 		w := r.wantOf(t.entry).outside(h.closed)
 		if t.id != f.id && !r.urgent(t.entry) && r.try(w) == nil {
 			continue // it can make no room, so it fences none
@@ -181,6 +160,9 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		for _, job := range victims {
 			h.by = max(h.by, r.now.Add(job.GracePeriod()))
 			r.plan.Preemptions = append(r.plan.Preemptions, state.Preemption{Job: job.ID, Attempt: job.AttemptNumber, For: t.id})
+		}
+		if len(victims) > 0 {
+			r.plan.Nominations = append(r.plan.Nominations, state.Nominate{Job: t.id, Room: state.Nomination{Pieces: pieces, By: h.by}})
 		}
 		if hurried || len(victims) > 0 {
 			r.hurried[t.id] = hurry{maps.Clone(h.closed), pieces, h.by}

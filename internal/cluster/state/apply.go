@@ -158,9 +158,7 @@ func (s *State) applyBatch(c *Command) {
 	for _, closed := range c.ClosedMeters {
 		s.closeMeter(closed)
 	}
-	for _, preemption := range c.Preemptions {
-		s.preempt(c.At, preemption)
-	}
+	s.preemptAll(c)
 	for _, abandon := range c.Abandons {
 		s.abandon(c.At, abandon)
 	}

@@ -86,6 +86,7 @@ type Command struct {
 	Skip time.Duration `cbor:"48,keyasint,omitempty" since:"1"`
 
 	Preemptions []Preemption `cbor:"70,keyasint,omitempty" since:"1"`
+	Nominations []Nominate   `cbor:"177,keyasint,omitempty" since:"3,optional"`
 	Abandons    []Abandon    `cbor:"71,keyasint,omitempty" since:"1"`
 	Asides      []SetAside   `cbor:"72,keyasint,omitempty" since:"1"`
 	Fences      []SetFence   `cbor:"74,keyasint,omitempty" since:"2"`

@@ -4,6 +4,9 @@ import "splay/internal/base/site"
 
 // putJob stores job in place of old, which is nil for a new one.
 func (s *State) putJob(old, job *Job) {
+	if job.Nominated != nil && job.State != Queued {
+		job.Nominated = nil
+	}
 	s.jobs.Set(job.ID, job)
 	s.changes.Jobs = append(s.changes.Jobs, JobChange{old, job})
 	switch {

@@ -14,9 +14,42 @@ type Preemption struct {
 	For     site.JobID
 }
 
+// Nomination is the room that a queued job has preempted others for. The admitter keeps
+// that room for it, so it is stored: a victim must not start there again under the next leader.
+type Nomination struct {
+	Pieces []Piece `cbor:"1,keyasint,omitempty"`
+	// By is the latest that its victims end.
+	By site.Time `cbor:"2,keyasint,omitempty"`
+}
+
+// Nominate goes with the Preemptions for a job. It is skipped unless one of those takes effect.
+type Nominate struct {
+	Job  site.JobID `cbor:"1,keyasint"`
+	Room Nomination `cbor:"2,keyasint"`
+}
+
+// preemptAll carries out a command's preemptions, and stores the room that they are for.
+func (s *State) preemptAll(c *Command) {
+	served := map[site.JobID]bool{}
+	for _, preemption := range c.Preemptions {
+		if s.preempt(c.At, preemption) {
+			served[preemption.For] = true
+		}
+	}
+	for _, nominate := range c.Nominations {
+		if served[nominate.Job] {
+			job := s.Job(nominate.Job)
+			next := *job
+			next.Nominated = &nominate.Room
+			s.putJob(job, &next)
+		}
+	}
+}
+
 const preemptedFor = "preempted for job %d"
 
 // PreemptedFor returns the job that this one is stopping to make room for, or 0.
+// It reads the event's text, which is all that format 2 stores. Format 3 has [Job.Nominated].
 func (j *Job) PreemptedFor() (urgent site.JobID) {
 	if j.State == Stopping && j.Preempted && len(j.Events) > 0 {
 		_, _ = fmt.Sscanf(j.Events[len(j.Events)-1].Text, preemptedFor, &urgent) // it stays 0 for any other reason
@@ -24,17 +57,18 @@ func (j *Job) PreemptedFor() (urgent site.JobID) {
 	return urgent
 }
 
-func (s *State) preempt(at site.Time, c Preemption) {
+func (s *State) preempt(at site.Time, c Preemption) (stopped bool) {
 	job, urgent := s.Job(c.Job), s.Job(c.For)
 	if job == nil || job.State != Running || job.AttemptNumber != c.Attempt || !job.Preemptible ||
 		urgent == nil || urgent.State != Queued || urgent.Priority <= job.Priority || s.head.QueueHeld {
-		return
+		return false
 	}
 	next := *job
 	next.Preempted = true
 	next.Preemptions++
 	s.order(at, &next, byPreemption, Queued, fmt.Sprintf(preemptedFor, urgent.ID))
 	s.settle(at, job, &next)
+	return true
 }
 
 // Abandon gives up on an attempt because one of its nodes has been silent too long. The attempt is
