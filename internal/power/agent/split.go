@@ -24,8 +24,10 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 		t := &a.tasks[i]
 		t.could[essential], t.could[wanted] = a.demand.Claims[i].Limits(&a.offer, hw)
 		// What is learnt of a job moves its limit by less than a step, which is not worth a write.
+		// But a limit that stayed under the job's need would hide that the need is too low.
 		off := t.could[wanted] - t.limit
-		if float64(max(off, -off)) < 0.8*float64(a.offer.Step)*float64(hw.Peak) && t.could[wanted] > hw.Floor && t.could[wanted] < hw.Peak {
+		hides := off > 0 && t.could[wanted] == a.demand.Claims[i].Need
+		if !hides && float64(max(off, -off)) < 0.8*float64(a.offer.Step)*float64(hw.Peak) && t.could[wanted] > hw.Floor && t.could[wanted] < hw.Peak {
 			t.could[essential], t.could[wanted] = min(t.could[essential], t.limit), t.limit
 		}
 	}

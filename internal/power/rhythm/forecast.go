@@ -12,7 +12,7 @@ func (e *Estimator) Forecast(now mono.Time, limit site.Watts) Forecast {
 	c, l := e.witness(), &e.levels
 	f := Forecast{Need: e.hw.Peak, Probe: e.probe.by}
 	if l.need > 0 && (e.average == 0 || c.length > 1.2*e.average) {
-		f.Need = e.covering(l.need * (1.015 + e.hw.SensorNoise))
+		f.Need = e.covering(l.need * (1 + needRoom + e.hw.SensorNoise))
 	}
 	f.Rest, f.RestDraw = f.Need, f.Need
 	if rest := e.restDraw(c); rest > 0 {

@@ -266,8 +266,24 @@ func (l *levels) extremes(r reading, level plateau, span float64) {
 			l.need = 0
 		}
 	}
-	if l.need > 0 && w.top.samples > 3 {
-		l.need = max(l.need, w.top.mean)
+	if l.need > 0 && w.top.samples > 3 && w.top.mean > l.need {
+		l.outgrow(w.top.mean, r)
+	}
+}
+
+// outgrow takes a draw that is above the need. If it has room under its limit, it is the new need. If it fills
+// its limit, nobody can tell how much more the job wants, and the need is forgotten. A need that followed such
+// a draw would always seem to be met:
+//
+//	0 s   a job is first seen in a long rest, at 230 W    need 230, limit 236
+//	14 s  it begins to compute, and wants 1,300 W         it draws the 240 that the limit lets through
+//	15 s  the need follows the draw                       need 240, and the limit is as good as right, for ever
+func (l *levels) outgrow(draw float64, r reading) {
+	switch {
+	case draw < atLimit*l.reach*r.lowest:
+		l.need = draw
+	case draw > l.need*(1+needRoom):
+		l.need = 0
 	}
 }
 

@@ -11,6 +11,8 @@ const (
 	nearLimit = 0.93
 	// atLimit is the part from which it surely is.
 	atLimit = 0.99
+	// needRoom is how far above its need a job's limit lies, beside the sensor's noise.
+	needRoom = 0.015
 	// gangNearLimit is nearLimit for the limit of another node of the gang, which may be lower.
 	gangNearLimit = 0.8
 	// firstReach is the draw for each watt of a limit that bites, until more has been seen.
