@@ -470,7 +470,7 @@ type Telemetry struct {
 	// Every node's floor is part of it, whether or not the node is heard.
 	GrantedW float64 `protobuf:"fixed64,3,opt,name=granted_w,json=grantedW,proto3" json:"granted_w,omitempty"`
 	// Highest minus lowest measured draw in the last 60 s, and the bound on which the alerts fire:
-	// swing_budget_w plus the three allowances below.
+	// swing_budget_w plus the four allowances below. The swing leaves out no event.
 	SwingW      float64 `protobuf:"fixed64,4,opt,name=swing_w,json=swingW,proto3" json:"swing_w,omitempty"`
 	SwingBoundW float64 `protobuf:"fixed64,5,opt,name=swing_bound_w,json=swingBoundW,proto3" json:"swing_bound_w,omitempty"`
 	// Nodes that hold a lease.
@@ -484,8 +484,8 @@ type Telemetry struct {
 	LagP99S    float64 `protobuf:"fixed64,11,opt,name=lag_p99_s,json=lagP99S,proto3" json:"lag_p99_s,omitempty"`
 	// The line, which is the most that the site is meant to draw, at each sample.
 	LineHistoryW []float64 `protobuf:"fixed64,12,rep,packed,name=line_history_w,json=lineHistoryW,proto3" json:"line_history_w,omitempty"`
-	// Power is coming back, after a start or an outage or under a raised cap. The bound
-	// does not apply meanwhile, and the swing's window begins anew afterwards.
+	// Power is coming back, after a start or an outage, or under a raised cap if no budget is set. The bound
+	// does not apply meanwhile, and has swing_allowed_returned_w in it for a minute afterwards.
 	Returning bool `protobuf:"varint,13,opt,name=returning,proto3" json:"returning,omitempty"`
 	// When it was last returning, as in history_s. Unset if not in the last 300 s.
 	ReturnedS *float64 `protobuf:"fixed64,14,opt,name=returned_s,json=returnedS,proto3,oneof" json:"returned_s,omitempty"`
@@ -518,7 +518,7 @@ type Telemetry struct {
 	// These five are unset until an upgrade of the cluster is over.
 	Bound       Bound  `protobuf:"varint,28,opt,name=bound,proto3,enum=splay.v1.Bound" json:"bound,omitempty"`
 	BoundReason string `protobuf:"bytes,29,opt,name=bound_reason,json=boundReason,proto3" json:"bound_reason,omitempty"`
-	// Why most of the last seconds' ballast was burnt, and the same in words that follow "burning".
+	// Why most of ballast_w is burnt, and the same in words that follow "burning". There is a reason exactly if it is over 0.
 	Burning       Burning `protobuf:"varint,30,opt,name=burning,proto3,enum=splay.v1.Burning" json:"burning,omitempty"`
 	BurningReason string  `protobuf:"bytes,31,opt,name=burning_reason,json=burningReason,proto3" json:"burning_reason,omitempty"`
 	// About how far the draw would swing if every job stalled now, if that is over swing_budget_w
@@ -531,8 +531,12 @@ type Telemetry struct {
 	SwingAllowedEndedW  float64 `protobuf:"fixed64,34,opt,name=swing_allowed_ended_w,json=swingAllowedEndedW,proto3" json:"swing_allowed_ended_w,omitempty"`
 	SwingAllowedCapW    float64 `protobuf:"fixed64,35,opt,name=swing_allowed_cap_w,json=swingAllowedCapW,proto3" json:"swing_allowed_cap_w,omitempty"`
 	SwingAllowedUnseenW float64 `protobuf:"fixed64,36,opt,name=swing_allowed_unseen_w,json=swingAllowedUnseenW,proto3" json:"swing_allowed_unseen_w,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The fourth allowance: what power that returned, or rose to a raised cap, has added to swing_w.
+	SwingAllowedReturnedW float64 `protobuf:"fixed64,37,opt,name=swing_allowed_returned_w,json=swingAllowedReturnedW,proto3" json:"swing_allowed_returned_w,omitempty"`
+	// Some nodes were not heard throughout the last 60 s. swing_w is then the least that the swing can have been.
+	SwingPartlyHeard bool `protobuf:"varint,38,opt,name=swing_partly_heard,json=swingPartlyHeard,proto3" json:"swing_partly_heard,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Telemetry) Reset() {
@@ -815,6 +819,20 @@ func (x *Telemetry) GetSwingAllowedUnseenW() float64 {
 		return x.SwingAllowedUnseenW
 	}
 	return 0
+}
+
+func (x *Telemetry) GetSwingAllowedReturnedW() float64 {
+	if x != nil {
+		return x.SwingAllowedReturnedW
+	}
+	return 0
+}
+
+func (x *Telemetry) GetSwingPartlyHeard() bool {
+	if x != nil {
+		return x.SwingPartlyHeard
+	}
+	return false
 }
 
 type Feeder struct {
@@ -2278,8 +2296,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x13gpus_out_of_service\x18\x16 \x01(\rR\x10gpusOutOfService\x12!\n" +
 	"\fforeign_gpus\x18( \x01(\rR\vforeignGpus\x12$\n" +
 	"\x0esecond_limit_w\x18\x17 \x01(\x01R\fsecondLimitW\x12\"\n" +
-	"\x04band\x18\x18 \x01(\v2\x0e.splay.v1.BandR\x04band\"\xcb\n" +
-	"\n" +
+	"\x04band\x18\x18 \x01(\v2\x0e.splay.v1.BandR\x04band\"\xb2\v\n" +
 	"\tTelemetry\x12\x13\n" +
 	"\x05age_s\x18\x01 \x01(\x01R\x04ageS\x12\x15\n" +
 	"\x06draw_w\x18\x02 \x01(\x01R\x05drawW\x12\x1b\n" +
@@ -2321,7 +2338,9 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"cap_raised\x18! \x01(\bR\tcapRaised\x121\n" +
 	"\x15swing_allowed_ended_w\x18\" \x01(\x01R\x12swingAllowedEndedW\x12-\n" +
 	"\x13swing_allowed_cap_w\x18# \x01(\x01R\x10swingAllowedCapW\x123\n" +
-	"\x16swing_allowed_unseen_w\x18$ \x01(\x01R\x13swingAllowedUnseenWB\r\n" +
+	"\x16swing_allowed_unseen_w\x18$ \x01(\x01R\x13swingAllowedUnseenW\x127\n" +
+	"\x18swing_allowed_returned_w\x18% \x01(\x01R\x15swingAllowedReturnedW\x12,\n" +
+	"\x12swing_partly_heard\x18& \x01(\bR\x10swingPartlyHeardB\r\n" +
 	"\v_returned_sB\x13\n" +
 	"\x11_band_amplitude_w\"\x8d\x04\n" +
 	"\x06Feeder\x12\x0e\n" +

@@ -46,7 +46,9 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 			sampled = append(sampled, part[len(part)-1])
 		}
 		// Nodes that are idle, or in the shadow, draw less than their floors.
-		t.field("Last 30 s", bars(sampled, slices.Min(append(sampled, site.GetFloorsW())), site.GetCapInForceW()))
+		// A cap that has just been cut is under the earlier draw.
+		low, high := slices.Min(append(sampled, site.GetFloorsW())), slices.Max(append(sampled, site.GetCapInForceW()))
+		t.field("Last 30 s", bars(sampled, low, high))
 		if why := m.GetBoundReason(); why != "" {
 			t.field("Held down by", boundNames[m.GetBound()]+": "+why)
 		}

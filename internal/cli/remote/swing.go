@@ -54,6 +54,9 @@ func measuredSwing(m *pb.Telemetry, inUnits bool) string {
 	if inUnits && budget > 0 {
 		text += fmt.Sprintf(" (%.1f U)", site.SwingUnits*swing/budget)
 	}
+	if m.GetSwingPartlyHeard() {
+		text += ", or more while nodes were not heard"
+	}
 	switch {
 	case m.GetReturning() && m.GetCapRaised():
 		return text + "; no bound applies while the draw rises to a raised cap"
@@ -70,6 +73,7 @@ func measuredSwing(m *pb.Telemetry, inUnits bool) string {
 	}
 	allow(m.GetSwingAllowedEndedW(), "jobs that ended and were not replaced")
 	allow(m.GetSwingAllowedCapW(), "a change of a cap")
+	allow(m.GetSwingAllowedReturnedW(), when(m.GetCapRaised(), "the rise to a raised cap")+when(!m.GetCapRaised(), "power that returned"))
 	allow(m.GetSwingAllowedUnseenW(), "swings that are not known yet or are as faint as noise")
 	text += when(swing > m.GetSwingBoundW(), ", OVER the budget") + when(swing <= m.GetSwingBoundW(), ", over the budget but excused")
 	return text + when(len(named) > 0, "; the allowances are %s", strings.Join(named, " and "))

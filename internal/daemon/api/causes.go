@@ -26,7 +26,7 @@ var burnings = map[level.Burning]struct {
 }{
 	level.NotBurning:     {pb.Burning_BURNING_NONE, ""},
 	level.ForReadiness:   {pb.Burning_BURNING_READINESS, "to be ready in case every job stalls at once"},
-	level.ForJobsInStep:  {pb.Burning_BURNING_JOBS_IN_STEP, "because many jobs rest at the same time"},
+	level.ForJobsInStep:  {pb.Burning_BURNING_JOBS_IN_STEP, "because many jobs rest at the same time, or a large one does"},
 	level.ForStalledJobs: {pb.Burning_BURNING_STALLED_JOBS, "because many jobs have stalled, or paused together"},
 	level.ForEndedJobs:   {pb.Burning_BURNING_ENDED_JOBS, "because jobs have ended or stopped, and the draw may fall only by the swing budget in a minute"},
 }

@@ -276,7 +276,7 @@ func (m series) site(replicated *state.State, n news) {
 			m.with("by", label(bound)).gauge("power_held", "1 for what has held the most limits down in the last seconds.", truth(t.GetBound() == bound))
 		}
 		for _, why := range burnings {
-			m.with("why", label(why.name)).gauge("ballast_burning", "1 for the reason for most of the last seconds' ballast.", truth(t.GetBurning() == why.name))
+			m.with("why", label(why.name)).gauge("ballast_burning", "1 for the reason for most of the ballast that burns now.", truth(t.GetBurning() == why.name))
 		}
 		m.gauge("stall_swing_watts", "About how far a stall of every job would swing, if that is over the budget; otherwise 0.", t.GetStallSwingW())
 	}

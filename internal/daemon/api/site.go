@@ -111,6 +111,7 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 	}
 	telemetry.SwingAllowedEndedW, telemetry.SwingAllowedCapW = float64(n.Allowed.Ended), float64(n.Allowed.Cap)
 	telemetry.SwingAllowedUnseenW, telemetry.AgeS = float64(n.Allowed.Unseen), n.unheard()
+	telemetry.SwingAllowedReturnedW, telemetry.SwingPartlyHeard = float64(n.Allowed.Returned), n.PartlyHeard
 	silent := silentFloors(replicated, n.Feeders)
 	for id, page := range book.Feeders {
 		feeder := &pb.Feeder{

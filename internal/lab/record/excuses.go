@@ -51,7 +51,7 @@ func (r *Run) allowances(loads []load) []allowance {
 	for _, order := range r.capOrders() {
 		need := r.mostNeeded(loads, stretch{order.at, order.at + recovery})
 		low, high := min(order.from, order.to, need), min(max(order.from, order.to), need)
-		if high > low {
+		if high > low && (order.to < order.from || r.Scenario.Site.SwingW == 0) {
 			list = append(list, allowance{stretch: stretch{order.at, order.at + recovery}, watts: high - low, why: changedCap, lowCap: low})
 		}
 	}

@@ -140,8 +140,14 @@ func TestTheSiteAndItsJobsAreToldWhichBoundHolds(t *testing.T) {
 			t.Parallel()
 			w := watch(t, fullSite, c.capW, c.site, c.jobs, "")
 			for at := 80 * time.Second; at < 100*time.Second; at += time.Second {
-				if w.RunUntil(at); w.bound() != c.bound || w.site().Burning() != level.NotBurning {
-					t.Fatalf("at %v the bound is %d, and the reason for ballast %d", at, w.bound(), w.site().Burning())
+				w.RunUntil(at)
+				var ballast, draw site.Watts
+				history := w.site().History
+				for _, sample := range history[len(history)-40:] {
+					ballast, draw = ballast+sample.Ballast, draw+sample.Draw
+				}
+				if w.bound() != c.bound || ballast > draw/500 {
+					t.Fatalf("at %v the bound is %d, and %v burns", at, w.bound(), ballast/40)
 				}
 			}
 			slow := 0

@@ -24,9 +24,9 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 		t := &a.tasks[i]
 		t.could[essential], t.could[wanted] = a.demand.Claims[i].Limits(&a.offer, hw)
 		// What is learnt of a job moves its limit by less than a step, which is not worth a write.
-		// But a limit that stayed under the job's need would hide that the need is too low.
-		off := t.could[wanted] - t.limit
-		hides := off > 0 && t.could[wanted] == a.demand.Claims[i].Need
+		// But a limit that stayed under the job's need would hide that the need is too low, unless it is near the peak.
+		off, need := t.could[wanted]-t.limit, a.demand.Claims[i].Need
+		hides := off > 0 && t.could[wanted] == need && need < hw.Afford(site.Watts(clip*float64(hw.Peak)))
 		if !hides && float64(max(off, -off)) < 0.8*float64(a.offer.Step)*float64(hw.Peak) && t.could[wanted] > hw.Floor && t.could[wanted] < hw.Peak {
 			t.could[essential], t.could[wanted] = min(t.could[essential], t.limit), t.limit
 		}

@@ -99,17 +99,24 @@ func (f *fleet) besideKept(mean float64) float64 {
 	return min(mean, max((mean*f.idle.peak-f.keptDraw)/others, f.idle.idle/f.idle.peak))
 }
 
-// reason says why the feeder burns ballast, under a fill and a stall's alarm.
-func (b *ballast) reason(fill, alarm float64) Burning {
+// reason says why the feeder burns ballast under a fill. Its nodes also burn some that it has not asked
+// for: they stand in for jobs that are late or have ended, and hold up jobs that are too large to rest.
+func (b *ballast) reason(r *round, fill float64, stall *stallWatch) Burning {
 	switch {
-	case fill > 0 && alarm > troubled:
+	case fill > 0 && stall.alarm > troubled:
 		return ForStalledJobs
 	case b.idle > 0:
 		return ForEndedJobs
-	case fill == 0 && b.cushion > 0:
-		return ForReadiness
-	case fill == 0:
+	case fill == 0 && b.cushion == 0 && r.ballast == 0:
 		return NotBurning
+	case stall.lasts(&r.draw):
+		return ForStalledJobs
+	case fill > 0:
+		return ForJobsInStep
+	case r.replacing > r.ballast/2:
+		return ForEndedJobs
+	case b.cushion == 0 && b.standIn == 0 && b.deepest > 0:
+		return ForJobsInStep
 	}
-	return ForJobsInStep
+	return ForReadiness
 }

@@ -102,9 +102,9 @@ func (b *band) shift(watts, earlier float64, recent time.Duration) {
 	b.top, b.bottom = b.top+watts, b.bottom+watts
 }
 
-// steer takes what changed in the leader's advice. A raised cap is used as quickly
-// as power returns after an outage, and nothing is burnt to undo a cut. Neither counts
-// above need, where the cap holds no job down.
+// steer takes what changed in the leader's advice. Under the default budget a raised cap is used as quickly
+// as power returns after an outage; an operator's budget makes no such exception. Nothing is burnt to undo
+// a cut. Neither counts above need, where the cap holds no job down.
 func (b *band) steer(old, next *Steering, need float64) {
 	// The share may have followed a new cap before the advice told of it.
 	was := cmp.Or(b.steered, b.limit)
@@ -123,6 +123,9 @@ func (b *band) steer(old, next *Steering, need float64) {
 			b.seconds[i].high += min(change, 0)
 		}
 		b.bottom += min(change, 0)
+	}
+	if next.Limit > 0 {
+		b.credit = 0
 	}
 	if next.SinceStart < Window {
 		b.started(next.SinceStart, float64(next.StartBudget))

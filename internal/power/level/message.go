@@ -161,6 +161,9 @@ type Summary struct {
 	Jobs, ShownJobs float64
 	// Undrawn is the part of Running that is the claims' Undrawn.
 	Undrawn site.Watts
+	// Turnover is what the jobs that this allocator has seen start came to draw over idle in their first minute,
+	// less what those that it has seen end drew in their last. It is in watts, and only its changes mean anything.
+	Turnover float64
 }
 
 // Bound names what holds a feeder's level down.

@@ -154,7 +154,7 @@ func (f *Feeder) decide(r *round) (d decision) {
 	unlimited := o.draw(envelope{highest, f.envelope.fill}, 0)
 	d.want = max(hold.watts(highest)-r.hold.relief, unlimited-r.floors)
 	d.line = min(target, w.top, unlimited+site.Unit(r.squares), r.limit-r.unleased)
-	d.bound, d.burning, d.unready = bound, burn.reason(f.envelope.fill, f.stall.alarm), max(burn.short, 0)
+	d.bound, d.burning, d.unready = bound, burn.reason(r, f.envelope.fill, &f.stall), max(burn.short, 0)
 	return d
 }
 
@@ -242,6 +242,7 @@ func (f *Feeder) summarize(elapsed float64, d decision) {
 		Fixed:     site.Watts(s.fixed + s.unleased),
 		Running:   site.Watts(s.running),
 		Undrawn:   site.Watts(s.undrawn),
+		Turnover:  f.turnover,
 		Swings:    site.Watts(s.swings),
 		Squares:   s.squares, Spans: s.spans, StartSquares: s.startSquares(f.steering.Shown),
 		Jobs: s.jobs, ShownJobs: s.shownJobs,

@@ -24,6 +24,12 @@ func (w *stallWatch) resuming(d *drawing) float64 {
 	return min(max(2*w.paused, w.stuck*d.all, w.alarm*d.paused, math.Sqrt(d.pausedSquares)), d.paused)
 }
 
+// lasts reports whether many jobs are stalled. The alarm alone does not say: it goes by the budget, which a
+// stall under a low cap hardly touches, and it fades as a long stall comes to pass for the usual.
+func (w *stallWatch) lasts(d *drawing) bool {
+	return w.alarm > troubled || max(d.part(w.paused), w.stuck) > stallPart
+}
+
 // watch takes the draw that is missing without any job's saying so.
 func (w *stallWatch) watch(r *round, unexplained float64) {
 	off := r.draw.paused - w.usual

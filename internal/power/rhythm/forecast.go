@@ -93,7 +93,7 @@ func (e *Estimator) describe(c *cycle, clock *site.Clock, m *Model) {
 	if c.phase == quiet { // the end is the later news
 		m.Start = clock.Site(e.instant(c.since + c.waited - c.length))
 	}
-	if r.every > 0 {
+	if r.recurs() {
 		m.Every, m.Step, m.Pause = r.every, r.step%r.every, duration(r.long.mean-r.exchange.mean)
 	} else if r.pausedOnce() {
 		m.Step, m.Pause = r.step, duration(r.long.mean-r.exchange.mean)

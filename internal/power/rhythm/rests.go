@@ -41,6 +41,12 @@ func (r *rests) pauseDue(after int) bool {
 	return r.every > 0 && r.step < r.every && (r.step+after+1)%r.every == 0
 }
 
+// recurs reports whether long pauses are to be expected on their count. A short pattern that has been
+// seen three times survives a pause that was misread. Any other ends when a pause fails to come.
+func (r *rests) recurs() bool {
+	return r.every > 0 && (r.step < r.every || r.every < rarePause && r.long.samples > 2)
+}
+
 // pausedOnce reports whether there has lately been one pause, which may well be
 // the first of a rare kind. A jolt can lengthen an exchange, but hardly double it.
 func (r *rests) pausedOnce() bool {

@@ -37,8 +37,12 @@ type job struct {
 	first    site.Time // of its first report
 	// blindness is the share of its latest reports that had no rhythm.
 	blindness float64
-	// resumed is when its lone pause ended, as first reported: later delays move model.Start.
+	// resumed is when its last long pause ended, as first reported: later delays move model.Start.
+	// It is 0 if none is reported. step is how many cycles have passed since, as last reported.
 	resumed site.Time
+	step    int
+	// stalled says that this pause was a stall, and so that model leaves out the pattern which the node sees in it.
+	stalled bool
 	// predicted reports that its first node sets its limit ahead of its edges.
 	predicted bool
 	// watched reports that it is measured, and given no order.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"splay/internal/base/site"
 )
@@ -54,25 +53,6 @@ func (p *Planner) considerPauses(now site.Time, c *cohort, unit float64) {
 	if credit >= cost+lockReserve {
 		c.queueDelays(now, cost, unit)
 	}
-}
-
-// stalled reports whether the cohort's lone pause was a stall, which is not expected again.
-// That catches each job at its own time and releases all at once, whereas pauses of the jobs'
-// own making end at least as far apart as they begin.
-func (c *cohort) stalled() bool {
-	if !c.waves[0].guessed() {
-		return false
-	}
-	var begins, ends []site.Time
-	for _, w := range c.waves {
-		begins, ends = append(begins, w.job.resumed.Add(-w.job.model.Pause)), append(ends, w.job.resumed)
-	}
-	return 2*interquartile(ends) < interquartile(begins)
-}
-
-func interquartile(times []site.Time) time.Duration {
-	slices.Sort(times)
-	return times[len(times)*3/4].Sub(times[len(times)/4])
 }
 
 // affordableShifts returns how many shifts are worth their delay. That is any number

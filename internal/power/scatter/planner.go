@@ -105,14 +105,15 @@ func (p *Planner) Report(now site.Time, feeder site.FeederID, report *wire.Repor
 	j := &p.jobs[i]
 	elapsed := report.At.Sub(j.reported)
 	j.first = cmp.Or(j.first, report.At)
-	if m := &report.Rhythm; m.Step < j.model.Step || j.model.Watched == 0 {
-		j.resumed = m.Start.Add(-time.Duration(m.Step) * (m.Compute + m.Exchange))
-	}
+	j.notePause(&report.Rhythm)
 	j.feeder, j.size, j.model, j.reported = feeder, float64(report.Size), report.Rhythm, report.At
 	j.predicted, p.newest = report.Predicted, max(p.newest, report.At)
 	fresh := min(elapsed.Seconds(), 3) / knownMemory
 	if j.blindness *= 1 - fresh; j.model.Known && j.size > 0 && plausible(&j.model, report.At) {
 		j.pace(elapsed)
+		if j.stalled {
+			j.dropPauses()
+		}
 		if j.inherited { // shifts may have been far longer than the credit, and were not charged in full
 			j.spent, j.inherited = min(j.spent, overrun*mostCredit*j.cycle().Seconds()), false
 		}
@@ -151,6 +152,10 @@ func (p *Planner) Plan(now site.Time) []Order {
 		p.breached = now
 	}
 	cohorts := p.grouper.group(p.waves)
+	if dropStalls(cohorts) {
+		view = p.survey(now)
+		cohorts = p.grouper.group(p.waves)
+	}
 	var cyclic []*cohort
 	for _, c := range cohorts {
 		if c.waves[0].rare {

@@ -31,8 +31,10 @@ func (s *Site) capSteps(at site.Time, limits *Limits) (steps []wire.CapStep) {
 		if which >= len(s.caps) {
 			return
 		}
-		if old, next := min(cmp.Or(s.caps[which], need), need), min(cmp.Or(next, need), need); old != next {
-			steps = append(steps, wire.CapStep{Cap: which, Low: min(old, next), High: max(old, next)})
+		from, to := min(cmp.Or(s.caps[which], need), need), min(cmp.Or(next, need), need)
+		// Under an operator's budget, the draw rises to a raised cap by that budget.
+		if to < from || to > from && limits.Swing == 0 {
+			steps = append(steps, wire.CapStep{Cap: which, Low: min(from, to), High: max(from, to)})
 		}
 	}
 	var all site.Watts

@@ -21,8 +21,6 @@ const (
 	// A bound holds a feeder if bounds have done so for mostly of the time. It explains a job's
 	// low limit if they have for atTimes.
 	mostly, atTimes = 0.5, 0.05
-	// noticeable is the part of the draw under which ballast is given no reason.
-	noticeable = 0.002
 	// bandPart is about the part of the swing budget that the feeders' bands take.
 	bandPart = 0.85
 )
@@ -42,6 +40,12 @@ func (c *causes) add(at site.Time, s *level.Summary) {
 	gain := elapsed / min(c.seconds, causeMemory.Seconds())
 	tally(c.bounds[:], int(s.Bound), 1, gain)
 	tally(c.burnt[:], int(s.Burning), float64(s.Ballast), gain)
+	// A large burn that is over must not lend its reason to the small one that follows.
+	for i := range c.burnt {
+		if s.Ballast > 0 {
+			c.burnt[i] = min(c.burnt[i], float64(s.Ballast))
+		}
+	}
 	c.unready += (float64(s.Unready) - c.unready) * elapsed / min(c.seconds, unreadyMemory.Seconds())
 }
 
@@ -120,25 +124,17 @@ func (p *Picture) Bound(pages []lease.Feeder) (bound Bound, on, of int) {
 	return bound, feeders[bound], of
 }
 
-// Burning returns the reason for most of the last seconds' ballast, or NotBurning if there was next to none.
+// Burning returns the reason for most of the ballast that burns now. It is NotBurning exactly if none does.
 func (p *Picture) Burning() level.Burning {
 	var burnt [level.ForEndedJobs + 1]float64
-	var all, draw float64
 	for i := range p.Feeders {
-		for reason, watts := range p.Feeders[i].causes.burnt {
-			burnt[reason], all = burnt[reason]+watts, all+watts
-		}
-		draw += float64(p.Feeders[i].Draw)
+		f := &p.Feeders[i]
+		burnt[largest(f.causes.burnt[:])] += float64(f.Ballast)
 	}
-	reason := largest(burnt[:])
-	switch {
-	case all <= noticeable*draw:
+	if slices.Max(burnt[:]) == 0 {
 		return level.NotBurning
-	case burnt[level.NotBurning] > burnt[reason]:
-		// The feeders asked for none of it: nodes stood in for jobs that were late, to be ready for a stall.
-		return level.ForReadiness
 	}
-	return level.Burning(reason)
+	return level.Burning(largest(burnt[:]))
 }
 
 // StallSwing returns about how far the draw would swing if every job stalled now:

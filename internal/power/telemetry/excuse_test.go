@@ -7,7 +7,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/power/level"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 // tell samples a site of one node at a second, and returns the allowance for jobs that ended.
@@ -54,12 +53,41 @@ func TestJobsThatEndAreAllowedTheirDraw(t *testing.T) {
 	}
 }
 
+// turn is tell with the feeder's count of the turnover.
+func turn(s *Site, tenth int, peak, undrawn site.Watts, turnover float64) site.Watts {
+	at := epoch.Add(time.Duration(tenth) * Interval)
+	s.Record(at, &wire.Telemetry{At: at, Nodes: 1, Draw: 50_000, Level: level.Summary{Line: 1, Running: peak, Undrawn: undrawn, Turnover: turnover}})
+	s.Sample(both[:1], 1, Limits{Swing: 1500})
+	return s.Picture().Allowed.Ended
+}
+
 func TestJobsThatEndAsOthersStartAreAllowedTheirDraw(t *testing.T) {
 	s := New()
-	tell(s, 0, 50_000, 80_000, 20_000)
-	tell(s, 1, 46_000, 80_000, 24_000) // A job of 4 kW ends, and one of the same peak starts, which draws nothing.
-	got := tell(s, 2, 46_000, 74_000, 18_000)
-	openbug.Expect(t, "a start hides an end from the allowance", got < 4000, "%v is allowed once both have ended", got)
+	turn(s, 0, 80_000, 20_000, 0)
+	turn(s, 5, 80_000, 20_000, 0)
+	// A job of 4 kW ends, and one of the same peak starts, which draws nothing. Then that ends too.
+	if got := turn(s, 10, 80_000, 24_000, -4000); got != 4000 {
+		t.Errorf("%v is allowed while the newcomer runs", got)
+	}
+	if got := turn(s, 15, 74_000, 18_000, -4000); got != 4000 {
+		t.Errorf("%v is allowed once both have ended", got)
+	}
+	if got := turn(elect(s), 20, 74_000, 18_000, 0); got != 4000 {
+		t.Errorf("%v is allowed after an election", got)
+	}
+}
+
+func TestTheTurnoverOfReplacedJobsExcusesNoSwingOfAnother(t *testing.T) {
+	s := New()
+	turn(s, 0, 80_000, 20_000, 0)
+	// A job's high of 5 kW is forgotten. Others of 600 W end in turn, and are replaced in the same sample.
+	for tenth := 1; tenth < 24; tenth += 2 {
+		turn(s, tenth, 80_000, 25_600, -600)
+		turn(s, tenth+1, 80_000, 25_000, 0)
+	}
+	if allowed := turn(s, 25, 80_000, 20_000, 0); allowed != 600 {
+		t.Errorf("%v is allowed of the quiet job's rise", allowed)
+	}
 }
 
 func TestReplacedJobsExcuseNoSwingOfAnother(t *testing.T) {

@@ -52,16 +52,21 @@ type word struct {
 	plan          level.Summary
 }
 
-// record takes an allocator's telemetry in any order, and returns the joules of ballast since its last.
-func (f *feeder) record(t *wire.Telemetry) (joules float64) {
+// record takes an allocator's telemetry in any order, and returns the joules of ballast
+// and the turnover of jobs since its last.
+func (f *feeder) record(t *wire.Telemetry) (joules float64, turnover site.Watts) {
 	if slices.ContainsFunc(f.words, func(w word) bool { return w.at.Sub(t.At) > superseded || w.from == t.From && w.at > t.At }) {
-		return 0
+		return 0, 0
 	}
 	var last word
 	if i := slices.IndexFunc(f.words, func(w word) bool { return w.from == t.From }); i >= 0 {
 		last = f.words[i]
 		// Lost telemetry is bridged for a moment. Nothing is known of a longer silence.
 		joules = float64(last.plan.Ballast+t.Level.Ballast) / 2 * min(t.At.Sub(last.at), longestBridge).Seconds()
+		// An allocator with no nodes says nothing of its count, and one that was long silent may have begun it again.
+		if last.plan.Line > 0 && t.Level.Line > 0 && t.At.Sub(last.at) < longestBridge {
+			turnover = site.Watts(t.Level.Turnover - last.plan.Turnover)
+		}
 	}
 	if !alike(t.Nodes, last.nodes) || t.Nodes == 0 && t.Level.Running > 0 {
 		f.moved = t.At
@@ -72,7 +77,7 @@ func (f *feeder) record(t *wire.Telemetry) (joules float64) {
 	if f.lowest.add(t.At, main.plan.Level); main.from == t.From {
 		f.causes.add(t.At, &t.Level)
 	}
-	return joules
+	return joules, turnover
 }
 
 // moving reports whether nodes have just gone from one allocator to another.

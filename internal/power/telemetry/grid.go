@@ -60,12 +60,12 @@ func (p *Picture) lastMinute(yield func(*Sample) bool) {
 }
 
 // SteepestSecond returns the greatest change of the draw, up or down, within any one second of the
-// last minute. Unlike the swing it makes no exception while power returns, since the grid makes none.
+// last minute. The oldest of those seconds begin before the minute does, so the swing bounds what lies in it.
 func (p *Picture) SteepestSecond() (steepest site.Watts) {
 	for s := range p.lastMinute {
 		steepest = max(steepest, s.stress.steepest)
 	}
-	return steepest
+	return min(steepest, p.Swing)
 }
 
 // PeakDraw returns the highest draw of the last minute.

@@ -36,7 +36,8 @@ type Site struct {
 	heard         int
 	jobs          map[site.JobID]*job
 	late          lateBills
-	started       bool // a job has, since the last sample
+	started       bool       // a job has, since the last sample
+	turnover      site.Watts // as in Sample, since then
 	ballastJoules float64
 }
 
@@ -52,7 +53,7 @@ type Sample struct {
 	// Cap is the one in force; 0 if none is.
 	Cap site.Watts
 	// Swing is the highest draw less the lowest in the SwingWindow up to At, less the peak of any nodes that
-	// only the higher sample covers. Once power has returned, none is compared across its return.
+	// only the higher sample covers, since they may have drawn that much unheard.
 	// SwingBudget is what is promised of it, and SwingBound is that with the allowances.
 	Swing, SwingBudget, SwingBound site.Watts
 
@@ -63,6 +64,7 @@ type Sample struct {
 	capSteps  []wire.CapStep // since the sample before
 	capsMoved site.Watts     // as in wire.Second, in an earlier leader's sample
 	ended     site.Watts     // the draw of the jobs that have, since the sample before
+	turnover  site.Watts     // the change in level.Summary.Turnover since then
 	load      load
 	started   bool    // a job has, since the sample before
 	joules    float64 // drawn over the cap up to At, less what has since been left unused under it
@@ -76,6 +78,8 @@ type Picture struct {
 	History []Sample
 	// Swing, SwingBudget and SwingBound are those of the last sample.
 	Swing, SwingBudget, SwingBound site.Watts
+	// PartlyHeard says that the swing may have been more, because not all nodes were heard throughout its window.
+	PartlyHeard bool
 	// Allowed is what SwingBound adds to SwingBudget.
 	Allowed Allowances
 	// UnheardSince is since when a feeder whose nodes are alive has sent no telemetry at all; 0 if none is such.
@@ -111,7 +115,9 @@ func (s *Site) Record(now site.Time, t *wire.Telemetry) {
 	for len(s.feeders) <= int(t.Feeder) {
 		s.feeders = append(s.feeders, feeder{})
 	}
-	s.ballastJoules += s.feeders[t.Feeder].record(t)
+	joules, turnover := s.feeders[t.Feeder].record(t)
+	s.ballastJoules += joules
+	s.turnover += turnover
 }
 
 // Feeder sums up what a feeder's allocators last said.
@@ -143,7 +149,7 @@ func (s *Site) Expect(now site.Time, feeders []site.FeederID) {
 // is new, or if the words do not add up to the nodes that are alive, as while
 // nodes start or change allocators.
 func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample, bool) {
-	sample := Sample{Cap: limits.CapInForce, replaced: limits.Replaced, nodePeak: limits.NodePeak, started: s.started}
+	sample := Sample{Cap: limits.CapInForce, replaced: limits.Replaced, nodePeak: limits.NodePeak, started: s.started, turnover: s.turnover}
 	var latest site.Time
 	var returning site.Watts
 	for _, id := range feeders {
@@ -178,9 +184,10 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 	sample.budget, sample.threeU = site.Watts(level.Budget(limits.Swing, sample.load.squares)), limits.Swing == 0
 	sample.stress = stressAfter(s.history, &sample)
 	s.history, s.started, s.caps = append(s.history, sample), false, limits.caps()
+	s.turnover = 0
 	last := &s.history[len(s.history)-1]
 	last.Swing, last.SwingBudget, s.allowed = swing(s.window(), limits.Swing)
-	last.SwingBound = last.SwingBudget + s.allowed.Ended + s.allowed.Cap + s.allowed.Unseen
+	last.SwingBound = last.SwingBudget + s.allowed.sum()
 	return *last, true
 }
 
@@ -224,6 +231,7 @@ func (s *Site) Picture() Picture {
 	if n := len(s.history); n > 0 {
 		last := &s.history[n-1]
 		p.Swing, p.SwingBudget, p.SwingBound = last.Swing, last.SwingBudget, last.SwingBound
+		p.PartlyHeard = partlyHeard(s.window())
 	}
 	if ages := slices.Sorted(slices.Values(s.ages)); len(ages) > 0 {
 		p.AgeMedian, p.AgeP99 = ages[len(ages)/2], ages[len(ages)*99/100]

@@ -54,17 +54,17 @@ func TestNodesComingUpAreNoSwing(t *testing.T) {
 	}
 }
 
-func TestTheSwingBeginsAnewOncePowerHasReturned(t *testing.T) {
+func TestPowerThatHasReturnedStaysInTheSwingAndIsAllowedFor(t *testing.T) {
 	s := New()
-	for i, step := range []struct{ draw, returning, swing site.Watts }{
-		{900, 0, 0}, {300, 600, 600}, {600, 300, 600}, {880, 20, 0}, {910, 0, 30},
+	for i, step := range []struct{ draw, returning, swing, allowed site.Watts }{
+		{900, 0, 0, 0}, {300, 600, 600, 0}, {600, 300, 600, 0}, {880, 20, 600, 600}, {910, 0, 610, 580},
 	} {
 		word := wire.Telemetry{At: epoch.Add(time.Duration(i) * Interval), Nodes: 1, Draw: step.draw}
 		word.Level.Returning, word.Level.Running = step.returning, 1000
 		s.Record(word.At, &word)
 		s.Sample(both[:1], 1, Limits{})
-		if swing := s.Picture().Swing; swing != step.swing {
-			t.Errorf("after %+v the swing is %v", step, swing)
+		if p := s.Picture(); p.Swing != step.swing || p.Allowed.Returned != step.allowed {
+			t.Errorf("after %+v the swing is %v, with %+v allowed", step, p.Swing, p.Allowed)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package telemetry
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	capTakes = 5 * time.Second
 	// leaseTakes is how long before their power begins to return nodes may have been heard at their floors.
 	leaseTakes = 5 * time.Second
+	// longestGap is the longest time with no sample that is taken to hide no swing. An election leaves a shorter one.
+	longestGap = 3 * time.Second
 	// mostSplits is how many seconds of a Minute may end early because nodes came or went. They share a datagram with
 	// the feeders' advice, so there is one fewer for every feedersPerSplit, and none on a site with the most feeders.
 	mostSplits, feedersPerSplit = 64, 8
@@ -47,7 +50,11 @@ type Allowances struct {
 	Cap site.Watts
 	// Unseen is for swings that are not known yet as jobs start, or are too faint to tell from noise.
 	Unseen site.Watts
+	// Returned is what power that came back, after an outage or under a raised cap, has added to the swing.
+	Returned site.Watts
 }
+
+func (a Allowances) sum() site.Watts { return a.Ended + a.Cap + a.Unseen + a.Returned }
 
 // load is what the running jobs add up to.
 type load struct {
@@ -61,7 +68,8 @@ func (a load) plus(b load) load {
 	return load{a.peak + b.peak, a.undrawn + b.undrawn, a.squares + b.squares, a.spans + b.spans, a.startSquares + b.startSquares}
 }
 
-// endedSince returns the draw of the jobs that have ended. Jobs that only draw less leave the peak as it was, and do not count.
+// endedSince returns the draw of the jobs that have ended, as far as the sums show it. Jobs that only draw less leave the peak
+// as it was, and do not count. A start hides an end from the sums: see unreplaced.
 func (a load) endedSince(before load) site.Watts {
 	if a.peak >= before.peak {
 		return 0
@@ -70,8 +78,67 @@ func (a load) endedSince(before load) site.Watts {
 }
 
 // swing returns the swing in the window that ends with the last sample, its budget, and the allowances.
-// The budget is 3 U with U at its highest in the window, or if the operator has set one, the widest budget in the window.
-func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowed Allowances) {
+// The swing is always the whole of it. A return of power is allowed for, and is never left out.
+func swing(history []Sample, limit site.Watts) (whole, budget site.Watts, allowed Allowances) {
+	judged, budget, allowed := measure(history, limit, true)
+	allowed.Ended = max(allowed.Ended, unreplaced(lastOf(history, SwingWindow)))
+	if !slices.ContainsFunc(lastOf(history, SwingWindow+capTakes), func(s Sample) bool { return s.Returning }) {
+		return judged, budget, allowed
+	}
+	whole, _, _ = measure(history, limit, false)
+	allowed.Returned = whole - judged
+	return whole, budget, allowed
+}
+
+// unreplaced returns the deepest fall in what the jobs draw that comes from jobs that ended, less what those that
+// started came to draw, and less what ballast is to replace. It is the lesser of two falls, since each alone allows too much:
+// the feeders' count of the turnover leaves out that the other jobs may take up the watts, and
+// the sum of the jobs' highest draws also falls when a job only goes quiet.
+func unreplaced(minute []Sample) (deepest site.Watts) {
+	var count site.Watts // of the turnover, up to a sample
+	nextEnd := minute[len(minute)-1].At
+	leastCount, leastDrawn := site.Watts(math.MaxInt64/2), site.Watts(math.MaxInt64/2)
+	for i := range slices.Backward(minute) {
+		s := &minute[i]
+		drawn := s.load.peak - s.load.undrawn
+		leastCount, leastDrawn = min(leastCount, count+s.replaced), min(leastDrawn, drawn)
+		// A fall begins just before an end. An earlier leader's samples are a second apart.
+		if nextEnd.Sub(s.At) < 2*time.Second {
+			deepest = max(deepest, min(count-leastCount, drawn-leastDrawn))
+		}
+		count -= s.turnover
+		if s.turnover < 0 {
+			nextEnd = s.At
+		}
+	}
+	return deepest
+}
+
+// lastOf returns the samples of the last span.
+func lastOf(history []Sample, span time.Duration) []Sample {
+	first := len(history) - 1
+	for first > 0 && history[len(history)-1].At.Sub(history[first-1].At) <= span {
+		first--
+	}
+	return history[first:]
+}
+
+// partlyHeard reports whether the swing may have been more than was measured, because
+// some nodes were heard in only a part of its window, or none were for a time.
+func partlyHeard(history []Sample) bool {
+	minute := lastOf(history, SwingWindow)
+	for i := max(len(history)-len(minute), 1); i < len(history); i++ {
+		if history[i].At.Sub(history[i-1].At) > longestGap || !alike(history[i].Nodes, minute[0].Nodes) {
+			return true
+		}
+	}
+	return false
+}
+
+// measure returns the swing, its budget, and the allowances but that for a return of power. If split is set,
+// no draw is compared across such a return once it is over. The budget is the widest that was in force in
+// the window, and 3 U goes by the highest U in it.
+func measure(history []Sample, limit site.Watts, split bool) (swing, budget site.Watts, allowed Allowances) {
 	last := history[len(history)-1]
 	// Nodes that come and go are no swing, so samples are grouped by how many they cover.
 	type extremes struct {
@@ -88,8 +155,8 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 		if age > SwingWindow+capTakes {
 			break
 		}
-		// An outage and the return from it are no swing either. What came before them is compared with itself.
-		if s.Returning && !last.Returning {
+		// What came before an outage and the return from it is compared with itself.
+		if split && s.Returning && !last.Returning {
 			groups, until = nil, s.At.Add(-leaseTakes)
 		}
 		if s.At > until {
@@ -112,7 +179,10 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 			high, started = max(high, s.Draw), started || s.started
 			noise, startSquares = max(noise, noiseShare*noiseShare*s.load.spans), max(startSquares, s.load.startSquares)
 		}
-		widest, nodePeak = max(widest, s.budget), max(nodePeak, s.nodePeak)
+		if limit != 0 || !s.threeU {
+			widest = max(widest, s.budget)
+		}
+		nodePeak = max(nodePeak, s.nodePeak)
 		var fall site.Watts
 		for i, g := range groups {
 			// The nodes that only one side covers may have drawn anything up to their peak.
@@ -133,9 +203,7 @@ func swing(history []Sample, limit site.Watts) (swing, budget site.Watts, allowe
 	if started {
 		noise = max(noise, startSquares)
 	}
-	if budget = site.Watts(level.Budget(limit, squares)); limit != 0 {
-		budget = max(budget, widest)
-	}
+	budget = max(site.Watts(level.Budget(limit, squares)), widest)
 	allowed.Unseen = max(site.Watts(max(level.Budget(0, noise), driftShare*float64(high)))-budget, 0)
 	return swing, budget, allowed
 }
@@ -181,6 +249,7 @@ func (s *Site) Minute() (minute []wire.Second) {
 		m.Squares, m.Spans, m.StartSquares = sample.load.squares, sample.load.spans, sample.load.startSquares
 		m.Started, m.Returning = m.Started || sample.started, m.Returning || sample.Returning
 		m.CapSteps = append(m.CapSteps, moves[i].steps...)
+		m.Turnover += sample.turnover
 		m.ThreeU = m.ThreeU || sample.threeU
 		m.Budget, m.NodePeak = max(m.Budget, sample.budget), max(m.NodePeak, sample.nodePeak)
 		m.Steepest, m.Over, m.Debt = max(m.Steepest, sample.stress.steepest), max(m.Over, sample.stress.over), max(m.Debt, sample.stress.debt)
@@ -202,6 +271,7 @@ func (s *Site) Inherit(minute []wire.Second) {
 		}
 		high := low
 		high.Draw, high.capSteps, high.capsMoved, high.ended = m.High, m.CapSteps, m.CapsMoved, m.Ended
+		high.turnover = m.Turnover
 		s.earlier, s.caps = append(s.earlier, low, high), m.Caps
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"splay/internal/power/lease"
 	"splay/internal/power/level"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 func TestTheBoundOnTheSwing(t *testing.T) {
@@ -99,11 +98,9 @@ func TestATighterBudgetDoesNotJudgeTheMinuteBeforeIt(t *testing.T) {
 }
 
 func TestAReturnToThreeUDoesNotJudgeTheMinuteBeforeIt(t *testing.T) {
-	soon, later := budgets(100_000, 0)
-	if later != 30_000 {
-		t.Errorf("the budget is %v a minute later", later)
+	if soon, later := budgets(100_000, 0); soon != 100_000 || later != 30_000 {
+		t.Errorf("the budget is %v at once, and %v a minute later", soon, later)
 	}
-	openbug.Expect(t, "3 U is applied to the minute before a wider budget was removed", soon < 100_000, "the budget is %v at once", soon)
 }
 
 func TestPowerThatHasReturnedHidesNoEarlierSwing(t *testing.T) {
@@ -114,8 +111,39 @@ func TestPowerThatHasReturnedHidesNoEarlierSwing(t *testing.T) {
 		at(0, 300_000, false), at(5, 200_000, false), at(15, 300_000, false),
 		at(20, 50_000, false), at(21, 60_000, true), at(45, 310_000, true), at(47, 320_000, false),
 	}
-	if got, _, _ := swing(history, 0); got != 100_000 {
-		t.Errorf("the swing is %v", got)
+	// The earlier swing of 100 kW is no part of what the return is allowed.
+	if got, _, allowed := swing(history, 0); got != 270_000 || allowed.Returned != 170_000 {
+		t.Errorf("the swing is %v, with %+v allowed", got, allowed)
+	}
+}
+
+func TestASwingThatWasNotAllHeardIsSaidToBeALeast(t *testing.T) {
+	for name, c := range map[string]struct {
+		tenth, nodes int
+		want         bool
+	}{"all are heard": {11, 16, false}, "one falls silent": {11, 15, true}, "all are silent for a time": {60, 16, true}} {
+		s, limits := New(), Limits{NodePeak: 16_000}
+		hear(s, 10, 16, 100_000, limits)
+		hear(s, c.tenth, c.nodes, 100_000, limits)
+		if got := s.Picture().PartlyHeard; got != c.want {
+			t.Errorf("%s: partly heard is %t", name, got)
+		}
+		for tenth := c.tenth + 1; tenth < 700; tenth++ {
+			hear(s, tenth, c.nodes, 100_000, limits)
+		}
+		if s.Picture().PartlyHeard {
+			t.Errorf("%s: it still is a minute later", name)
+		}
+	}
+}
+
+func TestTheSteepestSecondNeverExceedsTheSwing(t *testing.T) {
+	s := New()
+	for tenth := range 700 {
+		hear(s, tenth, 1, site.Watts(50_000-5000*min(max(tenth-20, 0), 5)), Limits{})
+		if p := s.Picture(); p.SteepestSecond() > p.Swing || tenth == 600 && p.SteepestSecond() != 25_000 {
+			t.Fatalf("after %d tenths, the steepest second is %v and the swing %v", tenth, p.SteepestSecond(), p.Swing)
+		}
 	}
 }
 

@@ -59,6 +59,8 @@ type Second struct {
 	Caps []site.Watts
 	// ThreeU says that the operator had set no budget.
 	ThreeU bool
+	// Turnover is the change in level.Summary.Turnover.
+	Turnover site.Watts
 }
 
 // CapStep is a change of one cap, up or down, as far as it holds jobs down.
