@@ -171,7 +171,7 @@ func openBench(node nvml.Node) (*calibrate.Bench, *nvml.Survey, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	bench := &calibrate.Bench{Hardware: found.Hardware, Sensors: node, Limits: node}
+	bench := &calibrate.Bench{Hardware: found.Hardware, Sensors: node, Limits: node, Concurrent: true}
 	for _, way := range []nvml.Ballast{nvml.PowerFloor, nvml.Filler} {
 		burner, err := nvml.Open()
 		if err != nil {

@@ -15,6 +15,7 @@ func linuxCommands() []*cobra.Command {
 		agentCommand(),
 		guardCommand(),
 		backstopCommand(),
+		fillerCommand(),
 		plantCommand(),
 		floorCommand(),
 		unlimitCommand(),

@@ -121,6 +121,16 @@ func backstopCommand() *cobra.Command {
 	}
 }
 
+func fillerCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "filler",
+		Short:  "Burn a guard's ballast with the filler kernel",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE:   func(*cobra.Command, []string) error { return guardd.FillerMain() },
+	}
+}
+
 // nodeFlags adds the flags that find a node's agent, and returns a function that glances at its configuration.
 // A mistake in the file must neither leave a governed node unfloored nor floor one in the shadow,
 // so it is only warned of, and the mode and the data directory are read in spite of it.

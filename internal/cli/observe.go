@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"splay/internal/base/site"
 	"splay/internal/daemon/nvml"
 	"splay/internal/daemon/observe"
 )
@@ -47,7 +48,7 @@ Slurm or Kubernetes. Ctrl-C ends the recording early.`,
 		fmt.Fprintf(cmd.ErrOrStderr(), "recording %d accelerators for %v\n", node.Count(), *span)
 		ctx, cancel := context.WithTimeout(cmd.Context(), *span)
 		defer cancel()
-		if err := errors.Join(observe.Record(ctx, log, nvml.Poll(ctx, node), found.UUIDs()), log.Close()); err != nil {
+		if err := errors.Join(observe.Record(ctx, log, nvml.Poll(ctx, node, ^site.Slots(0)), found.UUIDs()), log.Close()); err != nil {
 			return err
 		}
 		return new(analyzeFlags).run(cmd, args)

@@ -160,8 +160,10 @@ func (c *Cards) Busy() (slots site.Slots) {
 	return slots
 }
 
-// isGuard reports whether a process is the agent's child. That is its guard, which may burn ballast.
-func isGuard(stat procfs.ProcStat) bool { return stat.PPID == os.Getpid() }
+// isGuard reports whether a process is the agent's child, which is its guard, or the guard's filler, which burns ballast.
+func isGuard(stat procfs.ProcStat) bool {
+	return stat.PPID == os.Getpid() || stat.Comm == "filler" && statOf(stat.PPID).PPID == os.Getpid()
+}
 
 // statOf returns zeros for a process that has gone, or is in another PID namespace.
 func statOf(pid int) (stat procfs.ProcStat) {

@@ -64,6 +64,7 @@ type Hardware struct {
 	SensorNoise     *float64    `yaml:"sensor_noise"`
 	SensorError     *float64    `yaml:"sensor_error"`
 	Ballast         *bool       `yaml:"ballast"`
+	ParallelWrites  bool        `yaml:"parallel_writes"`
 }
 
 // Complete fills in the defaults, and reports the first field that is wrong.
@@ -82,7 +83,7 @@ func (c *Config) Complete() error {
 	if c.DataDir, err = filepath.Abs(cmp.Or(c.DataDir, DefaultDataDir)); err != nil {
 		return err
 	}
-	// The notes are not under /run/splay, which systemd removes whenever the agent stops.
+	// The notes are not under /run/splay, which containers mount for the hook.
 	c.Notes = cmp.Or(c.Notes, "/run/splay-jobs")
 	if c.mode, err = c.ParseMode(); err != nil {
 		return err

@@ -32,6 +32,9 @@ func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig
 	if m.guard.Ballast, err = found.ProvenBallast(config.DataDir); err != nil {
 		slog.Warn("ballast is off; run splay calibrate again", "error", err)
 	}
+	if err := m.measureIdle(config, node, found); err != nil {
+		return err
+	}
 	found.Hardware.Ballast = m.guard.Ballast != ""
 	hardware := config.Hardware.over(found.Hardware)
 	switch {
@@ -50,8 +53,9 @@ func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig
 	for _, card := range found.Cards {
 		m.record.Model = cmp.Or(m.record.Model, card.Model)
 	}
+	m.guard.ParallelWrites = config.Hardware.ParallelWrites
 	guardd.ReserveThreads(node.Count())
-	m.watchCards(ctx, node, found)
+	m.watchCards(ctx, config.DataDir, node, found)
 	if m.cards = node; config.mode != site.Shadow {
 		if m.ceilings, err = findCeilings(config, node, found, &hardware); err != nil {
 			return err
@@ -62,8 +66,8 @@ func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig
 	} else if hardware.Peak = ungovernedPeak(config.DataDir, node, found); !governed(config.DataDir) {
 		go warnIfFloored(node, found.Cards[0]) // a card may hang
 	}
-	polled := nvml.Poll(ctx, node)
-	m.devices, m.counters, m.guard.Hardware = realCards{polled, node}, polled, inMode(config.mode, hardware)
+	m.polled = nvml.Poll(ctx, node, 0)
+	m.devices, m.counters, m.guard.Hardware = realCards{m.polled, node}, m.polled, inMode(config.mode, hardware)
 	jobs.uuids, jobs.processes = found.UUIDs(), node.Processes
 	// Many programs take only numbers. But CUDA numbers only the cards that it can
 	// open, so one that is lost would shift the rest onto other jobs' cards.
@@ -74,26 +78,4 @@ func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig
 		return found.Cards[slot].UUID
 	}
 	return nil
-}
-
-// watchCards takes out of service the cards that cannot run a job, now and as the driver reports them.
-func (m *machine) watchCards(ctx context.Context, node nvml.Node, found *nvml.Survey) {
-	for i, card := range found.Cards {
-		if found.Errors[i] != nil {
-			m.health.condemn(i, found.Errors[i])
-		} else if card.Partitioned {
-			m.health.condemn(i, "MIG is on, and splay gives out whole accelerators")
-		}
-	}
-	go func() {
-		err := node.Watch(ctx, func(xid nvml.Xid) {
-			slog.Warn("the driver reports an error", "accelerator", xid.Accelerator, "xid", xid.Code)
-			if xid.Fatal() {
-				m.health.condemn(xid.Accelerator, fmt.Sprint("Xid ", xid.Code))
-			}
-		})
-		if err != nil {
-			slog.Warn("a bad accelerator will be noticed only when its calls fail", "error", err)
-		}
-	}()
 }

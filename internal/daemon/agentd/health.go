@@ -8,6 +8,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/daemon/adopt"
+	"splay/internal/daemon/nvml"
 	"splay/internal/power/guard"
 	"splay/internal/power/wire"
 )
@@ -21,7 +22,7 @@ const (
 	outAfter = time.Second
 	outFor   = 10 * time.Second
 	// One that has drawn over its limit for deafAfter stays out for deafFor. Nothing
-	// else would keep it out, since an idle card passes no limit.
+	// else would keep it out, since a card that ignores its limit seldom passes it while idle.
 	deafAfter = 5 * time.Second
 	deafFor   = time.Hour
 )
@@ -41,6 +42,10 @@ type health struct {
 	// condemned are out of service until the agent restarts, suspended until they
 	// have behaved for a time, and silent do not answer the guard just now.
 	condemned, suspended, silent atomic.Uint64
+	// ailing are out of service for as long as the driver asks for a recovery action.
+	ailing atomic.Uint64
+	// imposed is the limit that was set out of band on each card, in watts, or 0.
+	imposed [site.MaxAccelerators]atomic.Int64
 	// low are known to be at the floor, and deaf have overdrawn since they were last in service.
 	low, deaf atomic.Uint64
 	// foreign finds nothing unless the node is in mode schedule.
@@ -69,11 +74,40 @@ func (h *health) condemn(accelerator int, why any) {
 	}
 }
 
+// needs takes what the driver says that a card needs now.
+func (h *health) needs(accelerator int, recovery nvml.Recovery) {
+	bit := uint64(1) << accelerator
+	switch was := h.ailing.Load()&bit != 0; {
+	case recovery != nvml.Healthy && !was:
+		h.ailing.Or(bit)
+		slog.Error("an accelerator is out of service until it has had what the driver asks for", "accelerator", accelerator, "needs", recovery)
+	case recovery == nvml.Healthy && was:
+		h.ailing.And(^bit)
+		slog.Info("the driver asks for nothing more for an accelerator", "accelerator", accelerator)
+	}
+}
+
+// impose takes a card's new out-of-band limit, or with 0 its end.
+func (h *health) impose(accelerator int, limit site.Watts) {
+	h.imposed[accelerator].Store(int64(limit))
+	if limit == 0 {
+		slog.Info("an accelerator's out-of-band limit has been raised or lifted", "accelerator", accelerator)
+		return
+	}
+	slog.Warn("a limit that was set out of band, as by the BMC, holds an accelerator under the one that it was given", "accelerator", accelerator, "enforced", limit)
+}
+
+func (h *health) imposedOn(accelerator int) site.Watts {
+	return site.Watts(h.imposed[accelerator].Load())
+}
+
 // sound reports whether every card is there for CUDA to count.
-func (h *health) sound() bool { return h.condemned.Load()|h.silent.Load() == 0 }
+func (h *health) sound() bool { return h.condemned.Load()|h.ailing.Load()|h.silent.Load() == 0 }
 
 // out returns the cards that are to get no new job.
-func (h *health) out() site.Slots { return site.Slots(h.condemned.Load() | h.suspended.Load()) }
+func (h *health) out() site.Slots {
+	return site.Slots(h.condemned.Load() | h.ailing.Load() | h.suspended.Load())
+}
 
 // outOfService is out as a list.
 func (h *health) outOfService() []uint32 { return listed(h.out()) }

@@ -36,6 +36,7 @@ type machine struct {
 	devices Accelerators
 	// cards are the same devices if they are real, and otherwise nil.
 	cards    nvml.Node
+	polled   *nvml.Polled // their sensors
 	ceilings ceilings
 	// ungoverned is the highest limit that a card gets back from splay, or 0 unless that is above the node's peak.
 	ungoverned site.Watts
@@ -98,6 +99,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	defer counts.keep(r.countsPath())()
 	config := agent.Config{Node: r.Credential.Node, Hardware: m.ceilings.bound(r.Hardware), Boot: r.Boot, Since: m.since, Meters: counts.now().Meters, Seed: rand.Uint64()}
 	config.Marks, config.Counters, config.Waiting, config.Runs = counts.now().Marks, m.counters, m.waiting, m.runs
+	config.ReadsIdle = m.polled != nil
 	conn, err := openSocket()
 	if err != nil {
 		return err
@@ -105,6 +107,9 @@ func (m *machine) runAgent(ctx context.Context) error {
 	n := newNode(config, m.guard.Clock, datagram.NewKey([32]byte(r.Credential.Key)), conn)
 	n.Sensors, n.Tasks, n.meter, n.timed, n.rosters = m.devices, m.tasks, m.meter, m.timed, m.rosters
 	n.health, n.ceilings, n.assignedIn, n.counts = &m.health, m.ceilings, &m.assignedIn, counts
+	if m.polled != nil {
+		n.Tasks = polledTasks{m.tasks, m.polled}
+	}
 	n.hailing.strays, n.vacated = m.strays, m.vacated
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)

@@ -11,6 +11,7 @@ import (
 
 	"splay/internal/base/device"
 	"splay/internal/base/site"
+	"splay/internal/power/sense"
 )
 
 const (
@@ -25,9 +26,6 @@ const (
 	// ballastWithin is how long the first least draw may take to hold. Loading a kernel takes seconds.
 	ballastWithin = 15 * time.Second
 
-	// A card is busy if it draws over busyPart of the way from floor to peak, and
-	// deaf if it stays that high under the floor.
-	busyPart = 0.4
 	// A least draw holds if the card is within ballastError of it.
 	ballastError = 0.1
 )
@@ -42,6 +40,8 @@ type Bench struct {
 	Ballast []Way
 	// Cycles is how many times the limits go down and up.
 	Cycles int
+	// Concurrent says that different cards may be written at once, and that Now may be called meanwhile.
+	Concurrent bool
 
 	Now   func() time.Duration
 	Sleep func(time.Duration) error
@@ -49,6 +49,8 @@ type Bench struct {
 	Load func(on bool) error
 	// Progress is told what is being done.
 	Progress func(string)
+
+	writing Writing
 }
 
 // Way is one way to give the cards a least draw.
@@ -90,11 +92,19 @@ func (b *Bench) Run() (report *Report, err error) {
 	if i := slices.IndexFunc(idle, b.busy); i >= 0 {
 		return nil, fmt.Errorf("accelerator %d draws %.0f W with no load: the node must be idle", i, idle[i].level())
 	}
+	if b.Concurrent {
+		b.Progress("timing the writes, in turn and side by side")
+		if b.writing, err = b.compareWrites(); err != nil {
+			return nil, err
+		}
+	}
+	assumed := b.Hardware.Floor
 	downs, ups, err := b.cycle()
 	if err != nil {
 		return nil, err
 	}
-	report = measure(b.Hardware, idle, downs, ups)
+	report = measure(b.Hardware, b.writing, idle, downs, ups)
+	report.FloorRaised = b.Hardware.Floor > assumed
 	for _, way := range b.Ballast {
 		b.Progress("trying ballast by " + way.Name)
 		err := b.tryBallast(way, report, idle)
@@ -107,9 +117,7 @@ func (b *Bench) Run() (report *Report, err error) {
 	return report, b.Sleep(0) // a trial that was interrupted has shown nothing
 }
 
-func (b *Bench) busy(r response) bool {
-	return r.level() > float64(b.Hardware.Floor)+busyPart*float64(b.Hardware.Peak-b.Hardware.Floor)
-}
+func (b *Bench) busy(r response) bool { return sense.Busy(r.level(), &b.Hardware) }
 
 // cycle runs the load, and steps the limits between floor and peak.
 func (b *Bench) cycle() (downs, ups [][]response, err error) {
@@ -127,6 +135,11 @@ func (b *Bench) cycle() (downs, ups [][]response, err error) {
 		down, err := b.step(b.Limits.SetLimit, b.Hardware.Floor, longer)
 		if err != nil {
 			return nil, nil, err
+		}
+		if n == 0 {
+			if down, err = b.findFloor(down); err != nil {
+				return nil, nil, err
+			}
 		}
 		up, err := b.step(b.Limits.SetLimit, b.Hardware.Peak, longer)
 		if err != nil {
@@ -161,7 +174,7 @@ func (b *Bench) await(within time.Duration, otherwise string, holds func(respons
 	}
 }
 
-// step writes one value to each card in turn, unless write is nil, and records
+// step writes one value to each card, unless write is nil, and records
 // their readings meanwhile and for a time after.
 func (b *Bench) step(write func(int, site.Watts) error, watts site.Watts, after time.Duration) ([]response, error) {
 	cards := make([]response, b.Hardware.Accelerators)
@@ -171,14 +184,10 @@ func (b *Bench) step(write func(int, site.Watts) error, watts site.Watts, after 
 		}
 	}
 	sample()
-	for i := 0; write != nil && i < len(cards); i++ {
-		begun := b.Now()
-		if err := write(i, watts); err != nil {
+	if write != nil {
+		if err := b.writeAll(cards, write, watts, b.writing.Parallel(), sample); err != nil {
 			return nil, err
 		}
-		cards[i].returned = b.Now()
-		cards[i].blocked = cards[i].returned - begun
-		sample()
 	}
 	end := b.Now() + after
 	for b.Now() < end {

@@ -3,8 +3,10 @@ package calibrate
 import (
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"splay/internal/base/device"
@@ -215,5 +217,67 @@ func TestSaysWhyItCannotMeasureAndPutsTheLimitsBack(t *testing.T) {
 		if limit, _ := node.Limit(0); err == nil || !strings.Contains(err.Error(), want) || limit != 229 {
 			t.Errorf("error %v and a limit of %v; want %q and 229 W", err, limit, want)
 		}
+	}
+}
+
+// bottomed are cards that no limit takes under some watts.
+type bottomed struct {
+	device.Sensors
+	watts float64
+}
+
+func (b bottomed) Read(accelerator int) device.Reading {
+	reading := b.Sensors.Read(accelerator)
+	if reading.Watts < b.watts {
+		reading.Watts = b.watts + math.Mod(reading.Watts, 1) // which keeps the sensor's refresh
+	}
+	return reading
+}
+
+func TestADrawThatNoLimitLowersRaisesTheFloorAndNotTheOvershoot(t *testing.T) {
+	for watts, floor := range map[float64]site.Watts{205: 229, 262: 270, 405: 410} {
+		bench, node := newBench(t, 1, "", rough, steady)
+		bench.Cycles, bench.Sensors, bench.Ballast = 3, bottomed{node, watts}, nil
+		r, err := bench.Run()
+		if err != nil {
+			t.Fatal(err)
+		}
+		var out strings.Builder
+		r.Print(&out)
+		printed := strings.Contains(out.String(), fmt.Sprintf("floor_w: %d\n", floor))
+		if hw := r.Hardware; hw.Floor != floor || printed != (floor > 229) || hw.Overshoot > 0.07 || math.Abs(float64(hw.Idle)-watts) > 2 {
+			t.Errorf("for cards that never draw under %.0f W it printed\n%s", watts, &out)
+		}
+	}
+}
+
+// locked are limits that take a time to write, under one lock for each card or one for all.
+type locked struct {
+	device.Limits
+	locks []chan struct{}
+}
+
+func (l locked) SetLimit(accelerator int, _ site.Watts) error {
+	lock := l.locks[accelerator%len(l.locks)]
+	lock <- struct{}{}
+	time.Sleep(45 * ms)
+	<-lock
+	return nil
+}
+
+func TestWritesGoSideBySideOnlyWhereThatIsQuicker(t *testing.T) {
+	for count, want := range map[int]Writing{8: {360 * ms, 45 * ms}, 1: {360 * ms, 360 * ms}} {
+		synctest.Test(t, func(t *testing.T) {
+			var limits locked
+			for range count {
+				limits.locks = append(limits.locks, make(chan struct{}, 1))
+			}
+			begun := time.Now()
+			bench := &Bench{Hardware: site.Hardware{Accelerators: 8}, Limits: limits}
+			bench.Now, bench.Sleep = func() time.Duration { return time.Since(begun) }, func(time.Duration) error { return nil }
+			if got, err := bench.compareWrites(); err != nil || got != want || got.Parallel() != (count > 1) {
+				t.Errorf("under %d locks: %+v, %v", count, got, err)
+			}
+		})
 	}
 }

@@ -38,6 +38,9 @@ func (s Spread) String() string {
 type Report struct {
 	Hardware site.Hardware
 
+	// FloorRaised says that the cards draw more at the assumed floor than it covers, so that Hardware has another.
+	FloorRaised bool
+	Writing     Writing
 	// Write is how long a write blocks. Down and Up run from its return until the
 	// sensor shows the new draw.
 	Write, Down, Up Spread
@@ -55,12 +58,12 @@ type Report struct {
 }
 
 // measure works out a report from the cards' responses when idle, and to each step.
-func measure(hw site.Hardware, idle []response, downs, ups [][]response) *Report {
+func measure(hw site.Hardware, writing Writing, idle []response, downs, ups [][]response) *Report {
 	var writes, downBy, upBy, gaps []time.Duration
 	var lastHigh time.Duration
 	var errs []float64
 	var held []response
-	r, begun := &Report{}, hold
+	r, begun := &Report{Writing: writing}, hold
 	for i := range hw.Accelerators {
 		var sum, count float64
 		for n := range downs {
@@ -89,7 +92,11 @@ func measure(hw site.Hardware, idle []response, downs, ups [][]response) *Report
 	// actuation = accelerators × (longest write) + (longest delay down). A reading shows
 	// the delay only at its next refresh, which is no part of it.
 	delay := min(r.Down.Longest, lastHigh+min(r.Refresh, r.Refresh*enoughSteps/time.Duration(len(downBy)))+sampleEvery)
-	hw.Actuation = roundUp(time.Duration(timeMargin * float64(time.Duration(hw.Accelerators)*r.Write.Longest+delay)))
+	writeAll := time.Duration(hw.Accelerators) * r.Write.Longest
+	if writing.Parallel() { // each write was timed from the start of all
+		writeAll = r.Write.Longest
+	}
+	hw.Actuation = roundUp(time.Duration(timeMargin * float64(writeAll+delay)))
 	// No lag can be longer than the quickest response. A reading is half a refresh older still, in the mean.
 	hw.SensorLag = roundUp(begun + r.Refresh/2)
 	// The sensors may read low, so what they show can raise the overshoot but never lower it.
@@ -133,6 +140,9 @@ func (r *Report) Print(out io.Writer) {
 # At its floor of %v, the worst card reads %.1f%% over it.
 # The throttle flag is set in %.0f%% of the readings under a limit that bites, and in %.0f%% when idle.
 `, r.Write, r.Down, r.Up, r.Refresh.Round(time.Millisecond).Milliseconds(), hw.Floor, 100*r.Overshoot, 100*r.FlagSet, 100*r.FlagFalse)
+	if w := r.Writing; w != (Writing{}) {
+		fmt.Fprintf(out, "# Writing every limit takes %.3g ms in turn, and %.3g ms side by side.\n", 1e3*w.InTurn.Seconds(), 1e3*w.SideBySide.Seconds())
+	}
 	for _, err := range r.NoBallast {
 		fmt.Fprintf(out, "# No ballast by %s.\n", strings.ReplaceAll(err.Error(), "\n", "; "))
 	}
@@ -149,4 +159,10 @@ func (r *Report) Print(out io.Writer) {
   sensor_noise: %g
   ballast: %t
 `, hw.Accelerators, hw.Idle, hw.Overshoot, hw.Actuation.Milliseconds(), hw.SensorLag.Milliseconds(), hw.SensorNoise, hw.Ballast)
+	if r.FloorRaised {
+		fmt.Fprintf(out, "  # No limit takes the cards under this.\n  floor_w: %d\n", hw.Floor)
+	}
+	if r.Writing.Parallel() {
+		fmt.Fprintln(out, "  parallel_writes: true")
+	}
 }

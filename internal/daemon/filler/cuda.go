@@ -38,10 +38,8 @@ static int find(card *c, const char *uuid) {
 	return NO_DEVICE;
 }
 
-static int load(card *c, const char *uuid, const char *ptx) {
+static int load(card *c, const char *ptx) {
 	void *module;
-	int status = find(c, uuid);
-	if (status) return status;
 	CALL(cuDeviceGetAttribute, (int *, int, int), &c->multiprocessors, MULTIPROCESSOR_COUNT, c->device);
 	// Without BLOCKING_SYNC, waiting for a kernel would keep a processor busy.
 	CALL(cuCtxCreate_v2, (void **, unsigned, int), &c->context, BLOCKING_SYNC, c->device);
@@ -83,23 +81,41 @@ var ptx string
 
 type cuda struct{ card C.card }
 
-// OpenCUDA loads a driver's library, and the kernel onto the card with a UUID as
-// NVML writes it. The kernel belongs to the calling thread.
-func OpenCUDA(driver, uuid string) (Kernel, error) {
-	id, err := hex.DecodeString(strings.ReplaceAll(strings.TrimPrefix(uuid, "GPU-"), "-", ""))
+// CUDA is a card as the CUDA driver has it.
+type CUDA struct {
+	// Library is the driver's, and UUID the card's as NVML writes it.
+	Library, UUID string
+}
+
+// Prepare starts the driver, which takes the longest. Open reports any failure.
+func (c CUDA) Prepare() { _, _ = c.find() }
+
+func (c CUDA) find() (*cuda, error) {
+	id, err := hex.DecodeString(strings.ReplaceAll(strings.TrimPrefix(c.UUID, "GPU-"), "-", ""))
 	if err != nil || len(id) != 16 {
-		return nil, fmt.Errorf("%q is not a card's UUID", uuid)
+		return nil, fmt.Errorf("%q is not a card's UUID", c.UUID)
 	}
-	path, source := C.CString(driver), C.CString(ptx)
+	path := C.CString(c.Library)
 	defer C.free(unsafe.Pointer(path))
-	defer C.free(unsafe.Pointer(source))
 	k := new(cuda)
-	if k.card.library = C.dlopen(path, C.RTLD_NOW); k.card.library == nil {
+	k.card.library = C.dlopen(path, C.RTLD_NOW)
+	if k.card.library == nil {
 		return nil, fmt.Errorf("load the CUDA driver: %s", C.GoString(C.dlerror()))
 	}
-	if err := k.check(C.load(&k.card, (*C.char)(unsafe.Pointer(&id[0])), source)); err != nil { //nolint:gocritic // it sees the pointer check that cgo generates
+	return k, k.check(C.find(&k.card, (*C.char)(unsafe.Pointer(&id[0])))) //nolint:gocritic // it sees the pointer check that cgo generates
+}
+
+// Open implements [Card].
+func (c CUDA) Open() (Kernel, error) {
+	k, err := c.find()
+	if err != nil {
+		return nil, fmt.Errorf("load the filler kernel onto %s: %w", c.UUID, err)
+	}
+	source := C.CString(ptx)
+	defer C.free(unsafe.Pointer(source))
+	if err := k.check(C.load(&k.card, source)); err != nil { //nolint:gocritic // it sees the pointer check that cgo generates
 		k.Close()
-		return nil, fmt.Errorf("load the filler kernel onto %s: %w", uuid, err)
+		return nil, fmt.Errorf("load the filler kernel onto %s: %w", c.UUID, err)
 	}
 	return k, nil
 }

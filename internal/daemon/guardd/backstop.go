@@ -159,7 +159,9 @@ func BackstopMain() error {
 	if err != nil {
 		return err
 	}
-	node.UseBallast(config.Ballast)
+	if config.Ballast == nvml.PowerFloor { // a filler ends with its guard, and burns no more than the limit
+		node.UseBallast(config.Ballast)
+	}
 	priority.LockMemory()
 
 	late := time.AfterFunc(math.MaxInt64, func() {

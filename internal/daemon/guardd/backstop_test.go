@@ -18,6 +18,10 @@ func TestMain(m *testing.M) {
 		fmt.Println("the backstop has ended:", BackstopMain())
 		return
 	}
+	if slices.Equal(os.Args[1:], []string{"filler"}) {
+		fmt.Println("the filler has ended:", FillerMain())
+		return
+	}
 	m.Run()
 }
 

@@ -42,6 +42,8 @@ type Config struct {
 	ExitWithStdin bool
 	// Ballast is how NVML's accelerators take a least draw, if they do.
 	Ballast nvml.Ballast
+	// ParallelWrites is as in [guard.Guard.WriteSideBySide].
+	ParallelWrites bool
 }
 
 // Address is where one node's supplied accelerators are. Only their supplier knows what it means.
@@ -60,7 +62,7 @@ func Processors(simulated bool) int {
 }
 
 // ReserveThreads makes all the threads that an agent, a guard or a backstop needs for real accelerators.
-// Each may have a read, a write and a filler kernel blocked in the driver, and a task blocked on the disk.
+// Each may have a read, a write and a look at its health blocked in the driver, and a task blocked on the disk.
 func ReserveThreads(accelerators int) {
 	const perAccelerator, others = 4, 8
 	threads.Reserve(Processors(false) + perAccelerator*accelerators + others)
@@ -107,10 +109,11 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 		return ErrUnlimited
 	}
 	var limits device.Limits
+	filler := newFillerProcess(config.Hardware.Accelerators)
 	if supplied {
 		limits, err = open(config.Supplied)
 	} else {
-		limits, err = config.openNVML()
+		limits, err = config.openNVML(filler)
 	}
 	if err != nil {
 		return err
@@ -124,9 +127,15 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 	if !supplied {
 		backstop.Go(func() { config.keepBackstop(running, &g.backstop) })
 	}
+	if config.Ballast == nvml.Filler {
+		go filler.keep(running)
+	}
 
 	inbox := loop.New(config.Clock, inboxSize, 0)
 	g.Guard = New(config.Clock.Now(), config.Hardware, limits, inbox, func(status guard.Status) { link.Supersede(&status) })
+	if config.ParallelWrites {
+		g.WriteSideBySide()
+	}
 	order := func(order *guard.Order) { inbox.Must(func(now mono.Time) { g.Order(now, order) }) }
 	order(&guard.Order{}) // answered with a status, which says that the guard is up
 	ctx, leave := context.WithCancel(ctx)
@@ -164,7 +173,7 @@ func isAt(file *os.File, path string) bool {
 	return !errors.Is(err, os.ErrNotExist) && (openErr != nil || err != nil || os.SameFile(open, named))
 }
 
-func (c *Config) openNVML() (device.Limits, error) {
+func (c *Config) openNVML(filler *fillerProcess) (device.Limits, error) {
 	node, err := nvml.Open()
 	if err != nil {
 		return nil, err
@@ -173,6 +182,7 @@ func (c *Config) openNVML() (device.Limits, error) {
 		return nil, fmt.Errorf("the driver counts %d accelerators, and the agent %d", node.Count(), c.Hardware.Accelerators)
 	}
 	node.UseBallast(c.Ballast)
+	node.FillIn(filler.fill)
 	ReserveThreads(node.Count())
 	priority.LockMemory()
 	return node, nil

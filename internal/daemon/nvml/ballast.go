@@ -38,15 +38,15 @@ func (n *node) StepLeast(accelerator int, watts site.Watts) (unfinished bool, er
 	if err != nil {
 		return false, err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	switch {
 	case n.way == PowerFloor && !n.hasSmoothing():
 		err = errors.New("the driver has no power smoothing")
 	case n.way == PowerFloor:
+		c.mu.Lock()
 		unfinished, err = c.stepPowerFloor(watts)
+		c.mu.Unlock()
 	case n.way == Filler:
-		err = n.fill(accelerator, c, watts)
+		err = n.fillUnderLimit(accelerator, watts)
 	case watts > 0:
 		err = errors.New("splay calibrate has not shown that ballast works here")
 	}
@@ -56,14 +56,29 @@ func (n *node) StepLeast(accelerator int, watts site.Watts) (unfinished bool, er
 	return unfinished, nil
 }
 
-func (n *node) fill(accelerator int, c *card, least site.Watts) error {
-	if c.filler == nil {
-		open := func() (filler.Kernel, error) { return filler.OpenCUDA(cudaDriver, c.UUID) }
-		c.filler = filler.Start(open, c.watts, float64(c.Standard))
+func (n *node) FillIn(fill func(accelerator int, watts site.Watts) error) { n.fillIn = fill }
+
+func (n *node) fillUnderLimit(accelerator int, least site.Watts) error {
+	fill := n.fillIn
+	if fill == nil {
+		fill = n.Fill
 	}
 	if least == 0 {
-		return c.filler.Set(0)
+		return fill(accelerator, 0)
 	}
 	limit, err := n.Limit(accelerator)
-	return errors.Join(err, c.filler.Set(int64(min(float64(least), underLimit*float64(limit)))))
+	return errors.Join(err, fill(accelerator, min(least, site.Watts(underLimit*float64(limit)))))
+}
+
+func (n *node) Fill(accelerator int, watts site.Watts) error {
+	c, err := n.card(accelerator)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.filler == nil {
+		c.filler = filler.Start(filler.CUDA{Library: cudaDriver, UUID: c.UUID}, c.watts, float64(c.Standard))
+	}
+	return c.filler.Set(int64(watts))
 }

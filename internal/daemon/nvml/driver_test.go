@@ -88,7 +88,7 @@ func TestOnAStandInDriver(t *testing.T) {
 	})
 
 	t.Run("polled sensors answer while a card hangs", func(t *testing.T) {
-		sensors := Poll(t.Context(), reopen(""))
+		sensors := Poll(t.Context(), reopen(""), 1)
 		eventually(t, "a first reading", func() bool { return sensors.Read(0).Watts > 0 })
 		cards[0].Hung.Store(1)
 		defer cards[0].Hung.Store(0)
@@ -96,7 +96,7 @@ func TestOnAStandInDriver(t *testing.T) {
 	})
 
 	t.Run("a card that answers counts its energy", func(t *testing.T) {
-		counters, first := Poll(t.Context(), reopen("")), int64(0)
+		counters, first := Poll(t.Context(), reopen(""), 0), int64(0)
 		eventually(t, "a first count", func() bool { first = counters.Millijoules(0); return first > 0 })
 		eventually(t, "a higher count", func() bool { return counters.Millijoules(0) > first })
 		cards[0].Hung.Store(1)
@@ -126,6 +126,7 @@ func TestOnAStandInDriver(t *testing.T) {
 	t.Run("the power floor follows the limit, and spares a worn circuit", func(t *testing.T) { holdsAPowerFloor(t, cards, reopen) })
 	t.Run("a guard's call makes one write", func(t *testing.T) { stepsToAPowerFloor(t, &cards[4], reopen(PowerFloor)) })
 	t.Run("the site's own smoothing is left alone", func(t *testing.T) { leavesOwnSmoothing(t, &cards[4], reopen(PowerFloor)) })
+	t.Run("on every driver, whenever a guard is killed", func(t *testing.T) { searchSmoothing(t, cards, reopen) })
 
 	t.Run("flooring clears the power floor that a killed guard has left", func(t *testing.T) { clearsWhatIsLeft(t, cards, reopen) })
 
@@ -180,7 +181,7 @@ func holdsAPowerFloor(t *testing.T, cards *[8]nvmltest.Card, reopen func(Ballast
 	must(t, n.SetLimit(5, 700))
 	must(t, n.SetLeast(5, 350))
 	draws(t, n, 5, 350)
-	if c := &cards[5]; min(c.RampUp.Load(), c.RampDown.Load()) < 1e7 || c.HysteresisMS.Load() != 0 {
+	if c := &cards[5]; min(c.RampUp.Load(), c.RampDown.Load()) < 1e7 || c.HysteresisMS.Load() != holdMS {
 		t.Error("the preset has kept its own ramps or hysteresis")
 	}
 	cards[5].SmoothingCalls.Store(0)

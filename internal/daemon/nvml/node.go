@@ -21,7 +21,7 @@ const (
 	overshoot = 0.05 // cards are reported to settle about 2% above their limit
 	// lowestOvershoot is how far cards have drawn over their lowest limit.
 	lowestOvershoot = 0.2
-	idlePart        = 0.1 // of the peak; a guess
+	idlePart        = 0.1 // of the peak; a guess, for when no card is idle to be measured
 	// actuation is a guess. The one public trace, of a V100, shows about 50 ms down and 220 ms up.
 	actuation = 150 * time.Millisecond
 	// sensorLag is from Yang et al., arXiv:2312.02741, whose readings cross half way after 58 to 138 ms.
@@ -50,10 +50,17 @@ const (
 type Node interface {
 	// Read blocks for as long as the card does; see [Poll].
 	Read(accelerator int) device.Reading
+	// Watts is Read without the throttle flag, which takes a call of its own.
+	Watts(accelerator int) float64
 	// Millijoules is as in [device.Counters], but blocks too.
 	Millijoules(accelerator int) int64
 	device.Limits
 	device.Relative
+	device.Verifying
+	// Enforced returns the limit that a card obeys, which is lower than the one that was set if the BMC has set a lower.
+	Enforced(accelerator int) (site.Watts, error)
+	// Recovery returns what the driver says that a card needs. An old driver gives an error.
+	Recovery(accelerator int) (Recovery, error)
 
 	// Count returns the number of accelerators, those that do not open included.
 	Count() int
@@ -64,6 +71,11 @@ type Node interface {
 	// UseBallast says how SetLeast works, and comes before any call of it. Without
 	// it, SetLeast takes only 0.
 	UseBallast(way Ballast)
+	// Fill runs the filler kernel in this process, to bring a card's draw up to watts. It does not wait, so
+	// a kernel's failure shows in a later call. With 0 it only gets ready, and opens no CUDA context.
+	Fill(accelerator int, watts site.Watts) error
+	// FillIn has SetLeast call fill in place of Fill, and comes before any call of it.
+	FillIn(fill func(accelerator int, watts site.Watts) error)
 	// Preset returns what a power floor would write over, or nil if the card can be given none.
 	Preset(accelerator int) (*Preset, error)
 	// SetPreset puts that back, and switches off a power floor that stands.
@@ -94,24 +106,6 @@ func (c Card) floor() site.Watts {
 
 // Floored reports whether a limit is one that [Floor] or a guard leaves on the card.
 func (c Card) Floored(limit site.Watts) bool { return limit == c.Lowest || limit == c.floor() }
-
-// Xid is an error that the driver has reported of a card.
-type Xid struct {
-	Accelerator int
-	Code        uint64
-}
-
-// Fatal reports whether the card needs a reset. The other codes are mostly the
-// fault of a job, such as a bad address, and end with it.
-func (x Xid) Fatal() bool {
-	switch x.Code {
-	case 48, 64, 95, 140: // memory errors that were not corrected or contained
-		return true
-	case 62, 74, 79, 119, 120: // a halted or silent controller, a failed NVLink, off the bus
-		return true
-	}
-	return false
-}
 
 // Survey is a node's accelerators as they were found.
 type Survey struct {

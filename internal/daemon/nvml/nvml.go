@@ -51,6 +51,7 @@ type node struct {
 	library nvml.Interface
 	cards   []atomic.Pointer[card] // nil until opened
 	way     Ballast
+	fillIn  func(accelerator int, watts site.Watts) error // nil unless the filler is in another process
 }
 
 // card is an accelerator that has opened.
@@ -63,7 +64,10 @@ type card struct {
 
 	mu       sync.Mutex // for the rest, which is ballast
 	filler   *filler.Filler
-	prepared bool // the profile of its power smoothing has splay's ramps
+	prepared bool // this process has read its own ramps back from the last preset, and switched smoothing on
+	// renumbering is one of renumberings, once it is known. rampsInWatts says that the ramps are written in W/s.
+	renumbering  *uint32
+	rampsInWatts bool
 	// steps are the writes that are left of a power floor of planned watts.
 	steps   []func() error
 	planned site.Watts
@@ -83,6 +87,9 @@ func (n *node) card(accelerator int) (*card, error) {
 	c := &card{handle: handle}
 	if err := c.describe(); err != nil {
 		return nil, fmt.Errorf("accelerator %d: %w", accelerator, err)
+	}
+	if n.way == PowerFloor {
+		_ = c.findRenumbering() // so that no write waits for it; each use tries again, and reports the error
 	}
 	n.cards[accelerator].CompareAndSwap(nil, c)
 	return n.cards[accelerator].Load(), nil
@@ -188,6 +195,14 @@ func (n *node) Read(accelerator int) device.Reading {
 	return device.Reading{Watts: watts, Limited: status == nvml.SUCCESS && reasons&nvml.ClocksEventReasonSwPowerCap != 0}
 }
 
+func (n *node) Watts(accelerator int) float64 {
+	c, err := n.card(accelerator)
+	if err != nil {
+		return math.NaN()
+	}
+	return c.watts()
+}
+
 // watts returns the instant power, or NaN. NVML's usual call averages over a second.
 func (c *card) watts() float64 {
 	mw, status := c.field(nvml.FI_DEV_POWER_INSTANT, c.scope)
@@ -218,8 +233,6 @@ func (n *node) SetLimit(accelerator int, limit site.Watts) error {
 	}
 	return err
 }
-
-var _ device.Verifying = (*node)(nil)
 
 func (n *node) WriteLimit(accelerator int, limit site.Watts) error {
 	c, err := n.card(accelerator)
@@ -254,6 +267,30 @@ func (n *node) Limit(accelerator int) (site.Watts, error) {
 		return 0, fmt.Errorf("read the limit of accelerator %d: %w", accelerator, status)
 	}
 	return roundUp(mw), nil
+}
+
+func (n *node) Enforced(accelerator int) (site.Watts, error) {
+	c, err := n.card(accelerator)
+	if err != nil {
+		return 0, err
+	}
+	mw, status := c.inScope(nvml.FI_DEV_POWER_CURRENT_LIMIT, c.handle.GetEnforcedPowerLimit)
+	if status != nvml.SUCCESS {
+		return 0, fmt.Errorf("read the enforced limit of accelerator %d: %w", accelerator, status)
+	}
+	return roundUp(mw), nil
+}
+
+func (n *node) Recovery(accelerator int) (Recovery, error) {
+	c, err := n.card(accelerator)
+	if err != nil {
+		return Healthy, err
+	}
+	action, status := c.field(nvml.FI_DEV_GET_GPU_RECOVERY_ACTION, nvml.POWER_SCOPE_GPU)
+	if status != nvml.SUCCESS {
+		return Healthy, fmt.Errorf("read the recovery action of accelerator %d: %w", accelerator, status)
+	}
+	return Recovery(action), nil
 }
 
 func (n *node) Persist(accelerator int) error {

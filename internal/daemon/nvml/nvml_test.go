@@ -191,6 +191,8 @@ func TestTheLastPresetOfPowerSmoothingIsGivenBack(t *testing.T) {
 					value = now.on
 				case id == nvml.FI_PWR_SMOOTHING_ACTIVE_PRESET_PROFILE:
 					value = now.active
+				case id == nvml.FI_PWR_SMOOTHING_MAX_NUM_PRESET_PROFILES:
+					value = uint32(len(now.presets))
 				case id >= 260 && id <= 263: // NVML_FI_PWR_SMOOTHING_PROFILE_* in nvml.h
 					value = now.presets[preset][id-260]
 				}

@@ -23,6 +23,9 @@ type Config struct {
 	// Marks are that agent's too. With Counters, which may be nil, they bill the time between the two.
 	Marks    []Mark
 	Counters device.Counters
+	// ReadsIdle has the accelerators that have no job measured, as real ones always are. A simulated
+	// one draws what is assumed of it, so reading it would add only noise and time: see journal/idle-cards.md.
+	ReadsIdle bool
 	// Seed spreads the nodes' renewals over time.
 	Seed uint64
 	// Waiting reports whether a task's command has yet to begin. It may be nil, and must not block.

@@ -15,9 +15,13 @@ type sensors struct {
 	// These are as in sense.Node.
 	bad, disobedient site.Slots
 	excess           site.Watts
+
+	readsIdle bool // as in Config
 }
 
-func newSensors(hw *site.Hardware) sensors { return sensors{cards: sense.NewNode(hw)} }
+func newSensors(config *Config) sensors {
+	return sensors{cards: sense.NewNode(&config.Hardware), readsIdle: config.ReadsIdle}
+}
 
 func (s *sensors) release(used site.Slots) {
 	s.cards.Release(used)

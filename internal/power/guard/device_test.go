@@ -63,8 +63,10 @@ type rig struct {
 
 	// blocks draws the time for which a write blocks; writes go one at a time.
 	blocks func() time.Duration
-	queue  mono.Time // when the latest write returns
-	log    []guard.Call
+	// parallel has the writes go side by side instead.
+	parallel bool
+	queue    mono.Time // when the latest write returns
+	log      []guard.Call
 
 	// reads is how long each read blocks, on top of a write.
 	reads time.Duration
@@ -92,6 +94,9 @@ func newRig(hw site.Hardware, set ...func(*rig)) *rig {
 		change(r)
 	}
 	r.guard = guard.New(r.now, hw, r)
+	if r.parallel {
+		r.guard.WriteSideBySide()
+	}
 	return r
 }
 
@@ -125,6 +130,16 @@ func slowWrites(each time.Duration) func(*rig) {
 	}
 }
 
+// sideBySide is slowWrites for cards that do not wait for one another.
+func sideBySide(each time.Duration) func(*rig) {
+	return func(r *rig) {
+		r.parallel, r.blocks = true, func() time.Duration { return each }
+		for i := range r.cards {
+			r.cards[i].delay = r.hw.Actuation - each
+		}
+	}
+}
+
 func (r *rig) Start(call guard.Call) (guard.Result, bool) {
 	c := &r.cards[call.Accelerator]
 	if c.call != nil {
@@ -151,6 +166,9 @@ func (r *rig) hang(accelerator int, hangs bool) {
 		return
 	}
 	if c.returns = r.now; r.blocks != nil && c.call.Op != guard.Check {
+		if r.parallel {
+			r.queue = r.now
+		}
 		r.queue = max(r.queue, r.now).Add(r.blocks())
 		if c.call.Op == guard.SetLimit {
 			r.queue = r.queue.Add(3 * r.reads)

@@ -188,7 +188,7 @@ func (g *Guard) finish(now mono.Time, c *card, result *Result) {
 // account brings the status and the next check up to date.
 func (g *Guard) account(now mono.Time) {
 	var charged, ordered, stuck site.Watts
-	status := Status{Seq: g.status.Seq, WriteTime: g.timing.usual}
+	status := Status{Seq: g.status.Seq, WriteTime: g.timing.perCard(&g.hw)}
 	if g.check = mono.Never; g.waiting && g.free > now {
 		g.check = g.free
 	}

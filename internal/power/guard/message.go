@@ -46,7 +46,7 @@ type Status struct {
 	// Hung are those of Bad that have not returned from a call, and Changed those
 	// that show another limit, by somebody else's hand or because they are late.
 	Hung, Changed site.Slots
-	// WriteTime is the smoothed time for which one write blocks.
+	// WriteTime is the smoothed time that writing every card takes, divided by their number.
 	WriteTime time.Duration
 	// Stuck is the part of Charged that Bad accelerators cost beyond their ordered limits. No order frees it.
 	Stuck site.Watts

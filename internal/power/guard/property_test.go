@@ -27,6 +27,17 @@ type trial struct {
 
 func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }
 
+// parallelSeeds is the first seed whose cards are written side by side.
+const parallelSeeds = 1 << 32
+
+// seeds returns count seeds for writes that go in turn, and as many for those that go side by side.
+func seeds(count uint64) (all []uint64) {
+	for seed := range count {
+		all = append(all, seed, parallelSeeds+seed)
+	}
+	return all
+}
+
 // newTrial returns a trial in which, if lag is set, three cards in four read back the limit in force.
 func newTrial(t *testing.T, seed uint64, lag bool) *trial {
 	t.Helper()
@@ -36,13 +47,17 @@ func newTrial(t *testing.T, seed uint64, lag bool) *trial {
 	hw.Ballast = random.IntN(2) == 0
 	hw.Actuation = pick(random, 0, 50*ms, 250*ms)
 	longest := pick(random, 0, 0, hw.Actuation/50, hw.Actuation/12)
-	tr := &trial{t: t, seed: seed, random: random, delay: hw.Actuation - time.Duration(hw.Accelerators)*longest}
+	writes, depth := slowWrites, hw.Accelerators
+	if seed >= parallelSeeds {
+		writes, depth, longest = sideBySide, 1, 4*longest
+	}
+	tr := &trial{t: t, seed: seed, random: random, delay: hw.Actuation - time.Duration(depth)*longest}
 	tr.rig = floored(hw, func(r *rig) {
 		for i := range r.cards {
 			r.cards[i].lags = lag && random.IntN(4) != 0
 		}
 		if longest > 0 {
-			slowWrites(longest)(r)
+			writes(longest)(r)
 			shortest := pick(random, 0, longest/2, longest)
 			r.blocks = func() time.Duration { return shortest + time.Duration(random.Int64N(int64(longest-shortest)+1)) }
 		}
@@ -129,7 +144,7 @@ func TestHealthyCardsStayInsideTheLease(t *testing.T) { tryHealthy(t, false) }
 func TestHealthyCardsThatLagStayInsideTheLease(t *testing.T) { tryHealthy(t, true) }
 
 func tryHealthy(t *testing.T, lag bool) {
-	for seed := range uint64(500) {
+	for _, seed := range seeds(500) {
 		tr := newTrial(t, seed, lag)
 		for range 200 {
 			tr.randomOrder()
@@ -155,7 +170,7 @@ func TestMisbehavingCardsThatLagStayChargedAndRecover(t *testing.T) {
 }
 
 func tryMisbehaving(t *testing.T, lag bool, recovery time.Duration) {
-	for seed := range uint64(2000) {
+	for _, seed := range seeds(2000) {
 		tr := newTrial(t, seed, lag)
 		for range 100 {
 			if tr.random.IntN(6) == 0 {

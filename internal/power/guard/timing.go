@@ -44,7 +44,7 @@ const (
 //
 //	Actuation ≥ Accelerators × (longest write) + (longest delay after a write returns),
 //
-// into its two parts by timing the writes.
+// into its two parts by timing the writes. Where they go side by side, 1 stands for Accelerators.
 type timing struct {
 	// usual is the smoothed time that a write blocks, of which reading goes on the reads around it.
 	// lowest is the least that the rest has been: a busy machine makes writes look slower than the cards are.
@@ -52,6 +52,21 @@ type timing struct {
 	measured               bool
 	// doubted says that the next write replaces usual, if it is quicker.
 	doubted bool
+	// parallel says that the cards are written side by side.
+	parallel bool
+}
+
+// forAll returns how long the whole node takes over what takes each card a time.
+func (t *timing) forAll(hw *site.Hardware, each time.Duration) time.Duration {
+	if t.parallel {
+		return each
+	}
+	return time.Duration(hw.Accelerators) * each
+}
+
+// perCard returns the time that writing every card takes, divided by their number.
+func (t *timing) perCard(hw *site.Hardware) time.Duration {
+	return t.forAll(hw, t.usual) / time.Duration(hw.Accelerators)
 }
 
 // add takes the time of one write. A late one, as after a pause, counts for little.
@@ -70,7 +85,7 @@ func (t *timing) add(took, reading time.Duration) {
 // slowReads reports whether the reads around a whole node's writes would use up much of Margin.
 // The operator's bound leaves them out.
 func (t *timing) slowReads(hw *site.Hardware) bool {
-	return time.Duration(hw.Accelerators)*t.reading > Margin/10
+	return t.forAll(hw, t.reading) > Margin/10
 }
 
 // late returns how long a write may hold back the next.
@@ -80,7 +95,7 @@ func (t *timing) late() time.Duration { return 2*t.usual + lateBy }
 // Since lowest ≤ the longest write, that is at most Actuation − Accelerators × lowest.
 // Half of Actuation is kept in any case, for a bound that left the writes out.
 func (t *timing) delay(hw *site.Hardware) time.Duration {
-	delay := max(hw.Actuation-time.Duration(hw.Accelerators)*t.lowest, hw.Actuation/2)
+	delay := max(hw.Actuation-t.forAll(hw, t.lowest), hw.Actuation/2)
 	// The extra 2,000 ppm covers a clock that runs as fast as a lease allows for.
 	return delay + delay/500 + time.Microsecond
 }
@@ -88,5 +103,5 @@ func (t *timing) delay(hw *site.Hardware) time.Duration {
 // lead returns how long before a lease ends the flooring must begin. It is longer
 // than configured if the writes alone take longer than that.
 func (t *timing) lead(hw *site.Hardware) time.Duration {
-	return max(hw.Actuation, min(time.Duration(hw.Accelerators)*t.usual, MaxActuation)) + Margin
+	return max(hw.Actuation, min(t.forAll(hw, t.usual), MaxActuation)) + Margin
 }

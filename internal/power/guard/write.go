@@ -9,8 +9,8 @@ import (
 )
 
 // write starts the writes that bring the cards toward the order, most urgent
-// first: lower limits, then least draws, then higher limits. A node's writes go
-// one at a time, so it stops at the first that blocks; the rest are worked out
+// first: lower limits, then least draws, then higher limits. Unless a node's writes go
+// side by side, they go one at a time, so it stops at the first that blocks; the rest are worked out
 // afresh when that returns, from whatever the order is by then.
 func (g *Guard) write(now mono.Time) {
 	g.waiting = false
@@ -111,7 +111,10 @@ func (g *Guard) offer(now mono.Time, call Call) {
 		call, g.timing.doubted = floor, true
 	}
 	c.timed, g.starved = g.free == 0, 0
-	g.free, g.turn = now.Add(g.timing.late()), call.Accelerator+1
+	g.turn = call.Accelerator + 1
+	if !g.timing.parallel {
+		g.free = now.Add(g.timing.late())
+	}
 	g.start(now, call)
 }
 
@@ -144,3 +147,8 @@ func (g *Guard) highest(top site.Watts, charged bool) site.Watts {
 	}
 	return low
 }
+
+// WriteSideBySide has the guard write to every card at once from now on, where it would write to one after another.
+// That is N times as quick on a driver that locks each card by itself. On any other, an urgent lowering would queue behind raises
+// that have begun, so it is off until calibration has timed both ways: see journal/writes-side-by-side.md.
+func (g *Guard) WriteSideBySide() { g.timing.parallel, g.free = true, 0 }

@@ -12,6 +12,7 @@ type card struct {
 	watts   float64       // the latest believable reading; 0 before the first
 	changed mono.Time     // when it last changed
 	taken   mono.Time     // when it last counted as new
+	judged  mono.Time     // when it was last held to its limit
 	repeats time.Duration // the longest that it has lately gone unchanged
 	doubt   int
 

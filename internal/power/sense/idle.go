@@ -20,3 +20,18 @@ func (n *Node) Idle(now mono.Time, sensors device.Sensors, slots site.Slots, lim
 	}
 	return watts
 }
+
+// ReadIdle reads a card that has no task, and holds it to its limit as [Task.Read] would. A sensor that
+// is not believed does not make the card bad, since an idle one may well repeat itself.
+func (n *Node) ReadIdle(now mono.Time, sensors device.Sensors, slot int, limit site.Watts) (watts float64, believed bool) {
+	c := &n.cards[slot]
+	c.follow(now, limit, n.grace())
+	c.screen(now, sensors.Read(slot).Watts, now.Sub(c.taken) < mostRepeat, n.hw)
+	c.taken = now
+	// Others screen the card too, so a change is found by its date.
+	if c.believed() && c.changed > c.judged {
+		n.judge(now, c)
+	}
+	n.blame(now, slot)
+	return c.watts, c.believed()
+}

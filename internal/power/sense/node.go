@@ -40,8 +40,29 @@ func NewNode(hw *site.Hardware) *Node {
 	return n
 }
 
-// Release stops charging and blaming the cards that have no task. Nothing reads
-// them, so nothing else would.
+// judge holds a card's new reading to its limit, and charges it for any excess.
+func (n *Node) judge(now mono.Time, c *card) {
+	n.Excess -= c.excess
+	c.judge(now, c.watts, n.hw)
+	n.Excess += c.excess
+	c.judged = now
+}
+
+// blame brings a card's place in Disobedient and Overdrawing up to date.
+func (n *Node) blame(now mono.Time, slot int) {
+	c, bit := &n.cards[slot], site.Slots(1)<<slot
+	n.Disobedient &^= bit
+	n.Overdrawing &^= bit
+	if !c.disobedient(now) {
+		return
+	}
+	n.Disobedient |= bit
+	if c.offending || c.offendedFor >= habitual {
+		n.Overdrawing |= bit
+	}
+}
+
+// Release stops charging and blaming the cards that have no task, for what they did under the last.
 func (n *Node) Release(used site.Slots) {
 	for i := range n.cards {
 		if c := &n.cards[i]; used&(1<<i) == 0 {
@@ -62,7 +83,7 @@ func (n *Node) Excuse(now mono.Time, slots site.Slots) {
 }
 
 // Unbound returns what some cards may cost above their floors whatever their limits: the
-// most that each has drawn while it was over its limit. A card that has no task costs nothing.
+// most that each has drawn while it was over its limit, since its task or its rest began.
 func (n *Node) Unbound(slots site.Slots) (watts site.Watts) {
 	for slot := range slots.All {
 		most := min(site.Watts(n.cards[slot].most), n.hw.Cost(n.hw.Peak))

@@ -142,16 +142,9 @@ func (t *Task) poll(now mono.Time, gap time.Duration, n *Node, sensors device.Se
 				t.fresh = append(t.fresh, own/m.share.value)
 			}
 			c.take(reading.Limited, &n.flag)
-			n.Excess -= c.excess
-			c.judge(now, c.watts, hw)
-			n.Excess += c.excess
+			n.judge(now, c)
 		}
-		if c.disobedient(now) {
-			n.Disobedient |= bit
-			if c.offending || c.offendedFor >= habitual {
-				n.Overdrawing |= bit
-			}
-		}
+		n.blame(now, m.slot)
 		throttled = throttled || c.throttled()
 	}
 	t.Watts, t.Blind = (measured+assumed)/float64(len(t.members)), believed == 0

@@ -5,6 +5,7 @@
 package nvmltest
 
 import (
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,9 +37,33 @@ type Card struct {
 	RampUp, RampDown, HysteresisMS, SmoothingCalls atomic.Uint32
 	// Preset is the active one.
 	Preset atomic.Uint32
+	// LeastW is the draw under which no limit takes it, and BMCW a limit that was set out of band.
+	LeastW, BMCW atomic.Uint32
+	// Recovery is the action that the driver asks for, or NoRecovery.
+	Recovery atomic.Uint32
+	// A Renumbered driver has the fields of power smoothing as CUDA 12.9 does, and one with RampsInWatts takes the ramps in W/s.
+	Renumbered, RampsInWatts atomic.Uint32
+	// Context is the process that has a CUDA context on it, and Calls counts NVML's.
+	Context, Calls atomic.Uint32
 
 	earlierMW, writtenMS atomic.Uint32
-	_                    [5]uint32
+	_                    [2]uint32
+	countedMS            atomic.Uint32
+	countedMJ            [2]atomic.Uint32
+	_                    uint32
+}
+
+// NoRecovery is the Recovery of a driver that is too old to have one.
+const NoRecovery = math.MaxUint32
+
+// Reset starts the card's count of energy again, and ends any recovery action.
+func (c *Card) Reset() {
+	c.countedMS.Store(0)
+	c.countedMJ[0].Store(0)
+	c.countedMJ[1].Store(0)
+	if c.Recovery.Load() != NoRecovery {
+		c.Recovery.Store(0)
+	}
 }
 
 // InEffectW returns the limit that the card obeys now.

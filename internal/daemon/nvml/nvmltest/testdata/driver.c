@@ -17,14 +17,16 @@ struct nvmlDevice_st {
 	volatile unsigned limit_mw, wants_w, lost, hung, deaf, write_ms, xid, mig, module, persistent;
 	volatile unsigned smoothing_life, smoothing, floor_percent, no_cuda, launches, pid;
 	volatile unsigned ramp_up, ramp_down, hysteresis_ms, smoothing_calls, preset;
+	volatile unsigned least_w, bmc_w, recovery, renumbered, ramps_in_watts, context, reads;
 	volatile unsigned earlier_mw, written_ms, burst_us, burnt_ms;
-	volatile unsigned counted_ms, counted_mj[2];
+	volatile unsigned counted_ms, counted_mj[2], worked_ms;
 };
 typedef struct nvmlDevice_st card;
 
 enum { CARDS = 8, LOWEST_MW = 200000, PEAK_MW = 700000 };
 enum { DELAY_MS = 40, REFRESH_MS = 50 };  // until a limit acts, and between readings
 enum { BURN_W = 500, CYCLE_US = 5000 };   // what the filler adds if it never pauses
+enum { IDLE_W = 70 };
 enum { LOADED_W = 650 };                  // the draw while the load's file exists
 
 static card *cards;
@@ -34,6 +36,7 @@ static char load[4096];
 #define ENTER(device) \
 	card *c = CARD(device); \
 	while (c->hung) usleep(1000); \
+	__sync_fetch_and_add(&c->reads, 1); \
 	if (c->lost) return NVML_ERROR_GPU_IS_LOST
 
 static unsigned now_ms(void) {
@@ -46,7 +49,10 @@ static void block_us(long us) {
 	for (struct timespec left = {us / 1000000, us % 1000000 * 1000}; nanosleep(&left, &left);) {}
 }
 
-static unsigned in_effect_mw(card *c) { return now_ms() - c->written_ms < DELAY_MS ? c->earlier_mw : c->limit_mw; }
+static unsigned in_effect_mw(card *c) {
+	unsigned mw = now_ms() - c->written_ms < DELAY_MS ? c->earlier_mw : c->limit_mw;
+	return c->bmc_w && 1000 * c->bmc_w < mw ? 1000 * c->bmc_w : mw;
+}
 
 static unsigned natural_mw(card *c) { return 1000 * (access(load, F_OK) ? c->wants_w : LOADED_W); }
 
@@ -55,8 +61,12 @@ static int limited(card *c) { return !c->deaf && natural_mw(c) > in_effect_mw(c)
 static unsigned draw_mw(card *c) {
 	unsigned mw = natural_mw(c), limit = in_effect_mw(c);
 	if (now_ms() - c->burnt_ms < 100) mw += 1000 * BURN_W / CYCLE_US * c->burst_us;
-	if (c->smoothing && mw < limit / 100 * c->floor_percent) mw = limit / 100 * c->floor_percent;
+	// The smoothing circuit keeps its floor only while there is work, and for its hysteresis after.
+	if (mw > 1000 * IDLE_W) c->worked_ms = now_ms();
+	int holds = c->smoothing && (mw > 1000 * IDLE_W || now_ms() - c->worked_ms < c->hysteresis_ms);
+	if (holds && mw < limit / 100 * c->floor_percent) mw = limit / 100 * c->floor_percent;
 	if (!c->deaf && mw > limit) mw = limit;
+	if (mw < 1000 * c->least_w) mw = 1000 * c->least_w;
 	return mw + now_ms() / REFRESH_MS * 7919 % 1000;  // under a watt of noise
 }
 
@@ -145,6 +155,12 @@ nvmlReturn_t nvmlDeviceGetPowerManagementLimit(nvmlDevice_t device, unsigned *li
 	return NVML_SUCCESS;
 }
 
+nvmlReturn_t nvmlDeviceGetEnforcedPowerLimit(nvmlDevice_t device, unsigned *limit) {
+	ENTER_PLAIN(device);
+	*limit = in_effect_mw(c);
+	return NVML_SUCCESS;
+}
+
 static nvmlReturn_t set_limit(card *c, unsigned limit) {
 	if (limit < LOWEST_MW || limit > PEAK_MW) return NVML_ERROR_INVALID_ARGUMENT;
 	block_us(1000L * c->write_ms);
@@ -182,22 +198,28 @@ static unsigned long long energy_mj(card *c) {
 static nvmlReturn_t read_field(card *c, nvmlFieldValue_t *f) {
 	unsigned *value = &f->value.uiVal;
 	f->valueType = NVML_VALUE_TYPE_UNSIGNED_INT;
+	// A driver that begins the fields of power smoothing five later has counts of slowdowns in their place.
+	unsigned id = f->fieldId;
+	if (c->renumbered && id >= NVML_FI_PWR_SMOOTHING_ENABLED && (id -= 5) < NVML_FI_PWR_SMOOTHING_ENABLED) return *value = 0, NVML_SUCCESS;
 	// The scope of a preset's field names the preset. Only the last one is kept here.
-	int of_preset = f->fieldId >= NVML_FI_PWR_SMOOTHING_PROFILE_PERCENT_TMP_FLOOR && f->fieldId <= NVML_FI_PWR_SMOOTHING_PROFILE_RAMP_DOWN_HYST_VAL;
+	int of_preset = id >= NVML_FI_PWR_SMOOTHING_PROFILE_PERCENT_TMP_FLOOR && id <= NVML_FI_PWR_SMOOTHING_PROFILE_RAMP_DOWN_HYST_VAL;
 	unsigned scope = of_preset ? NVML_POWER_SMOOTHING_MAX_NUM_PROFILES - 1 : c->module ? NVML_POWER_SCOPE_MODULE : NVML_POWER_SCOPE_GPU;
 	if (f->scopeId != scope) return NVML_ERROR_NOT_SUPPORTED;
-	switch (f->fieldId) {
+	switch (id) {
 	case NVML_FI_DEV_POWER_INSTANT: *value = draw_mw(c); return NVML_SUCCESS;
 	case NVML_FI_DEV_TOTAL_ENERGY_CONSUMPTION:
 		f->valueType = NVML_VALUE_TYPE_UNSIGNED_LONG_LONG, f->value.ullVal = energy_mj(c);
 		return NVML_SUCCESS;
+	case NVML_FI_DEV_GET_GPU_RECOVERY_ACTION: *value = c->recovery; return c->recovery == ~0u ? NVML_ERROR_NOT_SUPPORTED : NVML_SUCCESS;
+	case NVML_FI_DEV_POWER_CURRENT_LIMIT: *value = in_effect_mw(c); return NVML_SUCCESS;
 	case NVML_FI_DEV_POWER_MIN_LIMIT: *value = LOWEST_MW; return NVML_SUCCESS;
 	case NVML_FI_DEV_POWER_DEFAULT_LIMIT: *value = PEAK_MW; return NVML_SUCCESS;
 	case NVML_FI_DEV_POWER_REQUESTED_LIMIT: *value = c->limit_mw; return NVML_SUCCESS;
 	}
 	if (!c->smoothing_life) return NVML_ERROR_NOT_SUPPORTED;
-	switch (f->fieldId) {
+	switch (id) {
 	case NVML_FI_PWR_SMOOTHING_ENABLED: *value = c->smoothing; return NVML_SUCCESS;
+	case NVML_FI_PWR_SMOOTHING_MAX_NUM_PRESET_PROFILES: *value = NVML_POWER_SMOOTHING_MAX_NUM_PROFILES; return NVML_SUCCESS;
 	case NVML_FI_PWR_SMOOTHING_ACTIVE_PRESET_PROFILE: *value = c->preset; return NVML_SUCCESS;
 	case NVML_FI_PWR_SMOOTHING_PROFILE_PERCENT_TMP_FLOOR: *value = c->floor_percent; return NVML_SUCCESS;
 	case NVML_FI_PWR_SMOOTHING_PROFILE_RAMP_UP_RATE: *value = c->ramp_up; return NVML_SUCCESS;
@@ -224,9 +246,11 @@ nvmlReturn_t nvmlDevicePowerSmoothingUpdatePresetProfileParam(nvmlDevice_t devic
 	ENTER(device);
 	if (p->version != nvmlPowerSmoothingProfile_v1) return NVML_ERROR_ARGUMENT_VERSION_MISMATCH;
 	c->smoothing_calls++;
+	double ramp = c->ramps_in_watts ? 1000 * p->value : p->value;
+	if (ramp > 4e9) ramp = 4e9;
 	switch (p->paramId) {
-	case NVML_POWER_SMOOTHING_PROFILE_PARAM_RAMP_UP_RATE: c->ramp_up = p->value; return NVML_SUCCESS;
-	case NVML_POWER_SMOOTHING_PROFILE_PARAM_RAMP_DOWN_RATE: c->ramp_down = p->value; return NVML_SUCCESS;
+	case NVML_POWER_SMOOTHING_PROFILE_PARAM_RAMP_UP_RATE: c->ramp_up = ramp; return NVML_SUCCESS;
+	case NVML_POWER_SMOOTHING_PROFILE_PARAM_RAMP_DOWN_RATE: c->ramp_down = ramp; return NVML_SUCCESS;
 	case NVML_POWER_SMOOTHING_PROFILE_PARAM_RAMP_DOWN_HYSTERESIS: c->hysteresis_ms = p->value; return NVML_SUCCESS;
 	}
 	if (p->paramId != NVML_POWER_SMOOTHING_PROFILE_PARAM_PERCENT_TMP_FLOOR || p->value > 90) return NVML_ERROR_INVALID_ARGUMENT;
@@ -246,7 +270,7 @@ nvmlReturn_t nvmlDevicePowerSmoothingSetState(nvmlDevice_t device, nvmlPowerSmoo
 	if (state->version != nvmlPowerSmoothingState_v1) return NVML_ERROR_ARGUMENT_VERSION_MISMATCH;
 	if (!c->smoothing_life) return NVML_ERROR_NOT_SUPPORTED;
 	c->smoothing_calls++;
-	c->smoothing = state->state == NVML_FEATURE_ENABLED;
+	c->smoothing = state->state == NVML_FEATURE_ENABLED, c->worked_ms = now_ms();
 	return NVML_SUCCESS;
 }
 
@@ -282,8 +306,8 @@ int cuDeviceGetCount(int *count) { return *count = CARDS, 0; }
 int cuDeviceGet(int *device, int ordinal) { return *device = CARDS - 1 - ordinal, 0; }
 int cuDeviceGetUuid(char *uuid, int device) { return memset(uuid, 0, 16), uuid[15] = device, 0; }
 int cuDeviceGetAttribute(int *value, int attribute, int device) { return *value = 132, 0; }
-int cuCtxCreate_v2(void **made, unsigned flags, int device) { return *made = context = &cards[device], 0; }
-int cuCtxDestroy_v2(void *ended) { return context = NULL, 0; }
+int cuCtxCreate_v2(void **made, unsigned flags, int device) { return *made = context = &cards[device], context->context = getpid(), 0; }
+int cuCtxDestroy_v2(void *ended) { return context->context = 0, context = NULL, 0; }
 int cuModuleLoadData(void **module, const char *ptx) { return strstr(ptx, ".entry burn") && !context->no_cuda ? 0 : CUDA_INVALID_PTX; }
 int cuModuleGetFunction(void **function, void *module, const char *name) { return strcmp(name, "burn") ? CUDA_INVALID : 0; }
 

@@ -1,0 +1,104 @@
+package nvml
+
+import (
+	"encoding/json"
+	"errors"
+	"math"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"gonum.org/v1/gonum/stat"
+
+	"splay/internal/base/durable"
+	"splay/internal/base/site"
+	"splay/internal/power/sense"
+)
+
+// idleFile, in an agent's directory, has the [Idle] with which the node was enrolled.
+const idleFile = "idle.json"
+
+// A card's idle draw is the median of idleReadings, which are as far apart as its sensor's new ones.
+const (
+	idleReadings = 3
+	idleGap      = 100 * time.Millisecond
+)
+
+// Idle is what a node's cards draw with no work. It is zero if none of them was idle.
+type Idle struct {
+	Mean site.Watts `json:"mean_w"`
+	Most site.Watts `json:"most_w"`
+}
+
+var errNotIdle = errors.New("the accelerator is not idle")
+
+// MeasureIdle reads those of the survey's cards that have no work. It changes nothing about them.
+func (s *Survey) MeasureIdle(node Node) Idle {
+	draws, errs := each(node.Count(), func(accelerator int) (float64, error) {
+		if err := s.Errors[accelerator]; err != nil {
+			return 0, err
+		}
+		return s.idleDraw(node, accelerator)
+	})
+	var idle []float64
+	for i, watts := range draws {
+		if errs[i] == nil {
+			idle = append(idle, watts)
+		}
+	}
+	if len(idle) == 0 {
+		return Idle{}
+	}
+	return Idle{Mean: site.Watts(math.Round(stat.Mean(idle, nil))), Most: site.Watts(math.Ceil(slices.Max(idle)))}
+}
+
+// idleDraw takes a card for idle if the driver lists no process on it, and no limit is what holds its draw down.
+// A card that idles over its limit may set the throttle flag too, and only the list tells that from work.
+// A high draw is refused in any case, since the site's own smoothing keeps one up after a job.
+func (s *Survey) idleDraw(node Node, accelerator int) (float64, error) {
+	limit, err := node.Limit(accelerator)
+	if err != nil {
+		return 0, err
+	}
+	var draws [idleReadings]float64
+	for i := range draws {
+		if i > 0 {
+			time.Sleep(idleGap)
+		}
+		pids, unlisted := node.Processes(accelerator)
+		reading := node.Read(accelerator)
+		held := reading.Limited && (unlisted != nil || reading.Watts <= (1+lowestOvershoot)*float64(limit))
+		if len(pids) > 0 || held || !(reading.Watts > 0) || sense.Busy(reading.Watts, &s.Hardware) {
+			return 0, errNotIdle
+		}
+		draws[i] = reading.Watts
+	}
+	slices.Sort(draws[:])
+	return draws[idleReadings/2], nil
+}
+
+// Over returns hardware with this idle draw, and a floor that covers it.
+func (i Idle) Over(hardware site.Hardware) site.Hardware {
+	if i != (Idle{}) {
+		hardware.Floor = sense.FloorCovering(float64(i.Most), &hardware)
+		hardware.Idle = min(i.Mean, hardware.Floor)
+	}
+	return hardware
+}
+
+// Record keeps the idle draw in an agent's directory.
+func (i Idle) Record(dir string) error {
+	data, err := json.Marshal(i)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(dir, idleFile), data, 0o600)
+}
+
+// RecordedIdle returns what [Idle.Record] has kept, or zero.
+func RecordedIdle(dir string) (idle Idle, _ error) {
+	if err := readJSON(filepath.Join(dir, idleFile), &idle); err != nil {
+		return Idle{}, err
+	}
+	return idle, nil
+}

@@ -1,0 +1,31 @@
+package agent
+
+import (
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+// measureIdle reads the accelerators that have no job, and returns by how much their draw passes the one that
+// is assumed of them: Hardware.Idle, or their least draw. One that draws more than its limit covers is charged
+// and named as a job's would be. One whose sensor is not believed counts as assumed.
+func (a *Agent) measureIdle(now mono.Time) site.Watts {
+	s := &a.sensors
+	if !s.readsIdle {
+		return 0
+	}
+	surplus := 0.0
+	for slot, c := range a.burner.cards {
+		if !c.idle {
+			continue
+		}
+		assumed := a.hw.Idle
+		if now < a.burner.active {
+			assumed = max(assumed, a.burner.least[slot])
+		}
+		if watts, believed := s.cards.ReadIdle(now, a.ports, slot, a.order.Limits[slot]); believed {
+			surplus += watts - float64(assumed)
+		}
+	}
+	s.disobedient, s.excess = s.cards.Disobedient, s.cards.Excess
+	return site.Watts(surplus)
+}
