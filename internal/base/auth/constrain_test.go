@@ -33,3 +33,10 @@ func TestTheKeyCannotPoseAsAWebsite(t *testing.T) {
 		}
 	}
 }
+
+// Both nodes have the id 5 and no era, so the key gives them the same names.
+func TestNodesOfTwoClustersWithNoEraAreToldApart(t *testing.T) {
+	c := must(New())
+	_, err := handshake(t, must(must(c.Node(5, 0)).Server()), must(c.Controller(1)).NodeClient(5, 0))
+	openbug.Expect(t, "a node of no era can pose as its namesake in another cluster", err == nil, "its certificate is taken")
+}

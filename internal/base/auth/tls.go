@@ -66,9 +66,18 @@ func (i *Identity) APIServer() *tls.Config {
 func (i *Identity) PeerClient() *tls.Config { return i.client(ControllerName) }
 
 // NodeClient configures a controller's connections to one node's server, which must have been
-// enrolled in this era. Era 0 takes any, and is for a node whose certificate may be too old to name one.
+// enrolled in this era. Era 0 is that of the nodes which 36032d4 or an earlier release enrolled.
 func (i *Identity) NodeClient(node site.NodeID, era uint64) *tls.Config {
-	return i.client(nodeName(node, era))
+	config := i.client(nodeName(node, era))
+	if era == 0 { // every era's certificate has that name too
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			if names := state.PeerCertificates[0].DNSNames; len(names) > 1 {
+				return fmt.Errorf("the certificate is that of another cluster's node: it names %q", names)
+			}
+			return nil
+		}
+	}
+	return config
 }
 
 func (i *Identity) client(server string) *tls.Config {

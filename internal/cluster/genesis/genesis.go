@@ -95,7 +95,6 @@ func Found(g Site, keyID uint64) (*state.State, error) {
 	}
 	s.SetKeyID(keyID)
 	s.BeginEra(g.At)
-	s.CertifyEra()
 	return s, nil
 }
 
@@ -119,6 +118,5 @@ func Restore(backup []byte, now site.Time, keyID, luck uint64) (*state.State, er
 		return nil, err
 	}
 	s.SkipAhead(now, luck)
-	s.CertifyEra()
 	return s, nil
 }

@@ -12,24 +12,30 @@ import (
 	"splay/internal/daemon/store"
 )
 
-// The release c5e4e74 wrote these files, and they are never written again. They are one controller's data
-// directory and a backup of the same instant. The cluster had been restored once, and used most options.
-func TestTheLastReleasesDirectoryAndBackupOpenWhole(t *testing.T) {
+// openReleased returns a controller that has applied all of a release's data directory, and the backup of the same instant.
+func openReleased(t *testing.T, release string) (*controller.Controller, []byte) {
 	dir := t.TempDir()
-	must(0, os.CopyFS(dir, os.DirFS("testdata/c5e4e74/data")))
+	must(0, os.CopyFS(dir, os.DirFS(release+"/data")))
 	disk, stored, err := store.Open(dir)
 	must(0, err)
-	defer disk.Close()
+	t.Cleanup(func() { disk.Close() })
 	stored.Ballot.Commit = stored.Entries[len(stored.Entries)-1].Index // as its leader would tell it
 	config := controller.Config{Consensus: consensus.Config{Self: 1, Boot: 1}}
 	raft := controller.NewRaft(0, config, stored, alone{})
 	c := controller.New(0, config, alone{t, raft})
 	raft.Tick(0)
 	c.Tick(0)
-	backup := must(os.ReadFile("testdata/c5e4e74/backup"))
+	backup := must(os.ReadFile(release + "/backup"))
 	if !bytes.Equal(c.State().Encode(), backup) {
 		t.Error("the directory's snapshot and log do not give the backup, byte for byte")
 	}
+	return c, backup
+}
+
+// The release c5e4e74 wrote these files, and they are never written again. They are one controller's data
+// directory and a backup of the same instant. The cluster had been restored once, and used most options.
+func TestTheLastReleasesDirectoryAndBackupOpenWhole(t *testing.T) {
+	c, backup := openReleased(t, "testdata/c5e4e74")
 	const members = "{1 [{1 127.0.0.1:7600 true 1 0 false} {2 127.0.0.1:7602 true 1 0 false} {3 127.0.0.1:7604 true 1 0 false}]}"
 	if got, cluster := fmt.Sprint(c.Members()), c.Status(0).Cluster; got != members || cluster != 4669902089739847943 {
 		t.Errorf("cluster %d has the members %s, want %s", cluster, got, members)
@@ -62,6 +68,40 @@ func TestTheLastReleasesDirectoryAndBackupOpenWhole(t *testing.T) {
 			"a quota":        {s.Allowance("alice"), state.Allowance{Accelerators: 12, Priority: 5, PowerPriority: 5}},
 			"caps":           {fmt.Sprint(s.Book().Cap, s.Book().Surge.Ratio, s.Book().Feeders[1].Cap, s.Book().Feeders[1].Surge.Ratio), "90 kW 1.25 40 kW 1.1"},
 			"the rest":       {fmt.Sprint(s.Swing().NoBallast, s.Allocators()), "true map[101:127.0.0.1:7620]"},
+		} {
+			if pair[0] != pair[1] {
+				t.Errorf("the %s, %s: got %v, want %v", source, what, pair[0], pair[1])
+			}
+		}
+	}
+}
+
+// The release 064e19d wrote these files in the same way, for a cluster of one controller and two nodes.
+func TestADirectoryAndBackupOfFormat2OpenWhole(t *testing.T) {
+	c, backup := openReleased(t, "testdata/064e19d")
+	restored := must(Restore(backup, 2e18, state.KeyIDOf(backup), 0))
+	if c.State().Version() != state.V2 || restored.Version() != state.Newest {
+		t.Errorf("the directory is of version %d, and the restored cluster of %d", c.State().Version(), restored.Version())
+	}
+	for source, s := range map[string]*state.State{"directory": c.State(), "backup": restored} {
+		revoked := map[string]bool{}
+		for token := range s.Tokens("") {
+			revoked[token.Name] = token.Revoked
+		}
+		done, failed, running, node := s.Job(1), s.Job(2), s.Job(3), s.NodeByName("n1")
+		again, _ := s.Apply(&state.Command{Submit: &state.Submit{Spec: done.Spec, Key: "k1"}})
+		for what, pair := range map[string][2]any{
+			"jobs":           {fmt.Sprint(done.State, s.Job(4).State, running.State, s.Count(state.Queued)), "done cancelled running 2"},
+			"a failed job":   {fmt.Sprint(failed.State, failed.ExitCode, failed.AttemptNumber, failed.NodesOf(1)), "failed 3 2 [2]"},
+			"a job's spec":   {fmt.Sprint(done.Command, done.Env, done.Labels), "[echo hello] map[A:b] map[x:y]"},
+			"its options":    {fmt.Sprint(running.TimeLimit, running.GracePeriod(), running.RequeueAfter, running.Preemptible), "2h0m0s 30s 10m0s true"},
+			"a bill":         {done.Joules > 0 && s.User("alice").Joules >= done.Joules+failed.Joules, true},
+			"a repeated key": {again, state.Result{Job: done.ID, Duplicate: true}},
+			"a claimed task": {node.Holds(running.ID, 1) && len(node.Claims) == 1, true},
+			"a drained node": {s.NodeByName("n2").Reason, "fan"},
+			"tokens":         {fmt.Sprint(revoked), "map[alice:false bob:true racks:false]"},
+			"a quota":        {s.Allowance("alice").Accelerators, 24},
+			"limits":         {fmt.Sprint(s.Book().Cap, s.Swing().Budget), "80 kW 200 kW"},
 		} {
 			if pair[0] != pair[1] {
 				t.Errorf("the %s, %s: got %v, want %v", source, what, pair[0], pair[1])

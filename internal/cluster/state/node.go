@@ -27,7 +27,7 @@ type NodeSpec struct {
 	Model string `cbor:"7,keyasint,omitempty" since:"1,optional"`
 	// LentFrom is set while a node that takes jobs from the queue is in the shadow only to be calibrated. It is its usual Hardware.
 	LentFrom site.Hardware `cbor:"22,keyasint,omitzero" since:"2,optional"`
-	// Certified says that the certificate of its log server names its era: see [State.CertifiedEra].
+	// Certified says that the certificate of its log server names its era. Until it is stored, the agent asks for one that does.
 	Certified bool `cbor:"23,keyasint,omitempty" since:"2,optional"`
 	// Ungoverned is the highest limit that an accelerator gets when splay gives it back, if that is above the Hardware's peak.
 	Ungoverned site.Watts `cbor:"24,keyasint,omitempty" since:"2,optional"`

@@ -91,7 +91,7 @@ type head struct {
 	// Led is the time of the latest command that [Command.BearsSiteTime], or 0 if that came before V2.
 	Led site.Time `cbor:"31,keyasint,omitempty" since:"2"`
 
-	// CertifiedFrom is the first era in which every node's certificate names its era, or 0 if there is none yet.
+	// CertifiedFrom is stored by 064e19d, and unused.
 	CertifiedFrom uint64 `cbor:"48,keyasint,omitempty" since:"2"`
 
 	// PassedOver holds the first and the last job id that each restore passed over.

@@ -128,7 +128,7 @@ func nodeOf(node *state.Node) *pb.Node {
 		m.Reason = "takes no job while the fencing command may still power it off"
 	}
 	if m.GetReason() == "" && node.Unsettled {
-		m.Reason = "restore: it gets no job until it has stopped its tasks from after the backup and checked in, which an agent of an earlier release never does"
+		m.Reason = "restore: it gets no job until it has stopped its tasks from after the backup and checked in"
 	}
 	if m.GetReason() == "" && node.OutOfService != 0 {
 		m.Reason = "accelerator " + strings.Trim(fmt.Sprint(m.GetOutOfService()), "[]") + " out of service; the agent's log says why"
