@@ -83,7 +83,7 @@ func (c *Controller) Propose(now mono.Time, command *state.Command, done func(st
 
 // paced lets a cancelled job linger if stopping it now would make the site's draw fall too fast.
 func (c *Controller) paced(cancel state.Cancel) state.Cancel {
-	cancel.Linger = c.ramp.Stops(c.Time(c.now), []site.JobID{cancel.Job}) == 0
+	cancel.Linger = c.stops(c.Time(c.now), []site.JobID{cancel.Job}) == 0
 	return cancel
 }
 

@@ -60,7 +60,7 @@ func (l *leader) scatter(now site.Time) {
 		planner.Lags(enforceLag, allocateLag)
 		orders = planner.Plan(now)
 	}, func() {
-		if s.planning, s.view = false, planner.View(); l.lead == l {
+		if s.planning, s.view = false, planner.View(); l.lead == l && !l.sealed() {
 			l.order(orders)
 		}
 	})

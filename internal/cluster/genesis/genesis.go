@@ -24,7 +24,8 @@ type Site struct {
 	FeederCap site.Watts
 	// Surge is the rating of all those caps.
 	Surge site.Surge
-	Swing state.Swing
+	// Swing, if not nil, is the operator's first order on the swing.
+	Swing *state.SetSwing
 	// Least is the least level, as a part of peak. 0 means state.DefaultLeast.
 	Least float64
 	// Nodes[i] is enrolled with id i+1.
@@ -69,11 +70,8 @@ func Build(g Site) (*state.State, error) {
 		return nil, err
 	}
 	apply(g.At, state.Command{SetCap: &state.SetCap{Watts: g.Cap, Surge: g.Surge}})
-	if g.Swing != (state.Swing{}) {
-		apply(g.At, state.Command{SetSwing: &state.SetSwing{Budget: &g.Swing.Budget, Ballast: new(!g.Swing.NoBallast)}})
-	}
-	if g.Swing.Ready {
-		apply(g.At, state.Command{SetSwing: &state.SetSwing{Ready: new(true)}})
+	if g.Swing != nil {
+		apply(g.At, state.Command{SetSwing: g.Swing})
 	}
 	for i := range s.Feeders() {
 		if g.FeederCap != 0 {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/power/corridor"
 	"splay/internal/power/lease"
 	"splay/internal/power/rhythm"
 	"splay/internal/power/wire"
@@ -168,6 +169,11 @@ type SetSwing struct {
 	Second  *site.Watts `cbor:"3,keyasint,omitempty"`
 	Band    *Band       `cbor:"4,keyasint,omitempty"`
 	Ready   *bool       `cbor:"5,keyasint,omitempty" since:"2"`
+
+	// The rest change the [Contract]. Each of Limits replaces the one of its window and band, or with no watts removes it.
+	Limits  []corridor.Limit `cbor:"115,keyasint,omitempty" since:"3"`
+	Sealing *Sealing         `cbor:"116,keyasint,omitempty" since:"3"`
+	Sealed  *bool            `cbor:"117,keyasint,omitempty" since:"3"`
 }
 
 // RevokeToken withdraws a token, even one that the State never saw issued.

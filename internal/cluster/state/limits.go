@@ -77,6 +77,7 @@ func (c *Command) Check() *Refusal {
 	case c.SetAllocator != nil:
 		own = c.SetAllocator.check()
 	case c.SetSwing != nil:
+		own = c.SetSwing.checkContract()
 		if budget := c.SetSwing.Budget; budget != nil && (*budget < 0 || *budget >= NoCap) {
 			own = refuse(Invalid, "swing: %v is not between 0 and 10 TW", *budget)
 		}

@@ -99,6 +99,10 @@ func (s *State) doesNotFit(d Demand) *Refusal {
 func (s *State) Swing() Swing { return s.head.Swing }
 
 func (s *State) setSwing(c *SetSwing) Result {
+	changed, refusal := s.setContract(c)
+	if refusal != nil {
+		return Result{Refusal: refusal}
+	}
 	old := s.head.Swing
 	if c.Budget != nil {
 		s.head.Swing.Budget = *c.Budget
@@ -115,7 +119,7 @@ func (s *State) setSwing(c *SetSwing) Result {
 	if c.Ready != nil {
 		s.head.Swing.Ready = *c.Ready
 	}
-	return Result{Duplicate: s.head.Swing == old}
+	return Result{Duplicate: s.head.Swing == old && !changed}
 }
 
 func (s *State) setCap(at site.Time, by string, c *SetCap) Result {

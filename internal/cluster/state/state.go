@@ -74,8 +74,9 @@ type head struct {
 	Book lease.Book `cbor:"10,keyasint"`
 	// Era names the founding or the latest restore. It is 0 for a simulated site, and for
 	// one that an earlier release founded.
-	Era   uint64 `cbor:"11,keyasint,omitempty"`
-	Swing Swing  `cbor:"12,keyasint,omitzero"`
+	Era      uint64   `cbor:"11,keyasint,omitempty"`
+	Swing    Swing    `cbor:"12,keyasint,omitzero"`
+	Contract Contract `cbor:"115,keyasint,omitzero" since:"3"`
 	// Allocators has the address of each of the Book's.
 	Allocators map[site.ControllerID]string `cbor:"13,keyasint,omitempty"`
 

@@ -84,7 +84,7 @@ func (s *State) subjects(c *Command) (own []string, other string) {
 		return one("cap"), ""
 	case c.SetSwing != nil:
 		w := c.SetSwing
-		return partsOf("swing", w.Budget != nil, w.Ballast != nil, w.Second != nil, w.Band != nil, w.Ready != nil), ""
+		return append(partsOf("swing", w.Budget != nil, w.Ballast != nil, w.Second != nil, w.Band != nil, w.Ready != nil, w.Sealing != nil), w.limitSubjects()...), ""
 	case c.SetQuota != nil:
 		q, all := c.SetQuota.Quota, c.SetQuota.Reset
 		return partsOf("quota "+c.SetQuota.User, all || q.Accelerators != nil, all || q.Priority != nil, all || q.PowerPriority != nil), ""

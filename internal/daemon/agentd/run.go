@@ -100,6 +100,8 @@ func (m *machine) runAgent(ctx context.Context) error {
 	config := agent.Config{Node: r.Credential.Node, Hardware: m.ceilings.bound(r.Hardware), Boot: r.Boot, Since: m.since, Meters: counts.now().Meters, Seed: rand.Uint64()}
 	config.Marks, config.Counters, config.Waiting, config.Runs = counts.now().Marks, m.counters, m.waiting, m.runs
 	config.ReadsIdle = m.polled != nil
+	// A filler follows the sensors, and a power floor stops at nine tenths of the limit, so no real least draw is sure.
+	config.Adopts, config.SoftBallast = r.Mode != site.Schedule, m.cards != nil
 	conn, err := openSocket()
 	if err != nil {
 		return err

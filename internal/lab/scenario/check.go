@@ -167,6 +167,7 @@ func (s *Scenario) checkFields(c *checker) {
 	c.within("feeder_cap_w", s.Site.FeederCapW, 0, maxWatts)
 	c.within("swing_w", s.Site.SwingW, 0, maxWatts)
 	c.surge(s.Site.Surge)
+	c.grid(&s.Site)
 
 	c.cards("", &s.Accelerator, &s.Actual)
 

@@ -29,16 +29,18 @@ type Scenario struct {
 
 // Site is the building and its feed.
 type Site struct {
-	CapW                float64 `json:"cap_w"`
-	Nodes               int     `json:"nodes"`
-	AcceleratorsPerNode int     `json:"accelerators_per_node"`
-	NodeBaseW           float64 `json:"node_base_w"`
-	Controllers         int     `json:"controllers"`
-	Feeders             int     `json:"feeders"`
-	FeederCapW          float64 `json:"feeder_cap_w,omitzero"` // 0: none
-	Surge               *Surge  `json:"surge,omitzero"`        // nil: the draw may never pass the grants
-	SwingW              float64 `json:"swing_w,omitzero"`      // 0: the swing is bounded by 3 U
-	SwingReady          bool    `json:"swing_ready,omitzero"`  // as `splay swing ready on`
+	CapW                float64     `json:"cap_w"`
+	Nodes               int         `json:"nodes"`
+	AcceleratorsPerNode int         `json:"accelerators_per_node"`
+	NodeBaseW           float64     `json:"node_base_w"`
+	Controllers         int         `json:"controllers"`
+	Feeders             int         `json:"feeders"`
+	FeederCapW          float64     `json:"feeder_cap_w,omitzero"` // 0: none
+	Surge               *Surge      `json:"surge,omitzero"`        // nil: the draw may never pass the grants
+	SwingW              float64     `json:"swing_w,omitzero"`      // 0: the swing is bounded by 3 U
+	SwingReady          bool        `json:"swing_ready,omitzero"`  // as `splay swing ready on`
+	SwingSeal           string      `json:"swing_seal,omitzero"`   // as `splay swing seal`; "": auto
+	Grid                []GridLimit `json:"grid,omitzero"`
 }
 
 // Surge is the feed's short-time rating: it may carry Ratio times its cap for

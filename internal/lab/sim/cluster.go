@@ -20,7 +20,7 @@ func (w *World) found() (*state.State, error) {
 	s := w.scenario
 	plan := genesis.Site{
 		At: epoch.Add(w.now), Cap: site.Watts(s.Site.CapW), FeederCap: site.Watts(s.Site.FeederCapW),
-		Surge: s.Rating(), Swing: state.Swing{Budget: site.Watts(s.Site.SwingW), NoBallast: !s.HasBallast(), Ready: s.Site.SwingReady},
+		Surge: s.Rating(), Swing: s.FoundingSwingPolicy(),
 		Behind: w.options.Behind,
 	}
 	for i := range s.Site.Nodes {

@@ -15,6 +15,11 @@ import (
 // schedule lists the scenario's events.
 func (w *World) schedule() {
 	player := w.scenario.Play(stage{w, w.Plant})
+	if from := w.scenario.LimitsFrom(); from > 0 {
+		w.At(from, func() {
+			w.Propose(state.Command{By: "operator", SetSwing: w.scenario.SwingPolicy()}, func(state.Result) {})
+		})
+	}
 	for _, step := range w.scenario.Steps() {
 		w.At(step.At, func() { player.Take(step) })
 	}

@@ -154,7 +154,7 @@ func (s *Site) genesis() (*state.State, error) {
 	sc := s.config.Scenario
 	plan := genesis.Site{
 		At: site.Time(time.Now().UnixNano()), Cap: site.Watts(sc.Site.CapW), FeederCap: site.Watts(sc.Site.FeederCapW),
-		Surge: sc.Rating(), Swing: state.Swing{Budget: site.Watts(sc.Site.SwingW), NoBallast: !sc.HasBallast(), Ready: sc.Site.SwingReady},
+		Surge: sc.Rating(), Swing: sc.FoundingSwingPolicy(),
 	}
 	for node := range sc.Site.Nodes {
 		plan.Nodes = append(plan.Nodes, state.NodeSpec{

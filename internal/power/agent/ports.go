@@ -32,6 +32,8 @@ type Config struct {
 	Waiting func(job site.JobID, attempt uint32) bool
 	// Runs likewise reports whether a task is known to be running. If it is nil, any is that has not ended.
 	Runs func(job site.JobID, attempt uint32) bool
+	// Adopts says that something else starts the node's work, and SoftBallast that its least draws follow a fall late or in part.
+	Adopts, SoftBallast bool
 }
 
 // Ports is the agent's whole world. No method blocks or calls back into the

@@ -19,6 +19,10 @@ const (
 
 // split divides what the node holds among its tasks, and tells the guard.
 func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
+	if a.sealed() {
+		a.splitSealed(now, held, expiry)
+		return
+	}
 	hw := &a.hw
 	for i := range a.tasks {
 		t := &a.tasks[i]
@@ -61,11 +65,15 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 	}
 	changed = a.burn(now) || changed
 	if expiry > now && (changed || expiry != a.order.Expiry || budget > a.order.Budget && a.orderedCost+a.falling(now)+a.status.Stuck > a.order.Budget) {
-		a.order.Seq++
-		a.order.Budget, a.order.Expiry = budget, expiry
-		a.unheeded = cmp.Or(a.unheeded, now)
-		a.ports.Order(&a.order)
+		a.sendOrder(now, budget, expiry)
 	}
+}
+
+func (a *Agent) sendOrder(now mono.Time, budget site.Watts, expiry mono.Time) {
+	a.order.Seq++
+	a.order.Budget, a.order.Expiry = budget, expiry
+	a.unheeded = cmp.Or(a.unheeded, now)
+	a.ports.Order(&a.order)
 }
 
 // limit puts a task's wanted limit in the order, and reports whether that is a change.

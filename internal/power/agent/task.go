@@ -54,6 +54,8 @@ type task struct {
 	higher  site.Watts
 	settles mono.Time
 
+	appetite appetite
+
 	observed
 	delay
 	account
@@ -82,11 +84,12 @@ const probe = 300 * time.Millisecond
 // assign makes the latest assignment the node's tasks.
 func (a *Agent) assign(now mono.Time) {
 	a.running = a.assigned.Version
-	a.ports.Run(a.assigned.Tasks)
+	admitted := a.admitted()
+	a.ports.Run(admitted)
 	old, oldClaims := a.tasks, a.demand.Claims
-	a.tasks, a.demand.Claims = make([]task, len(a.assigned.Tasks)), make([]level.Claim, len(a.assigned.Tasks))
+	a.tasks, a.demand.Claims = make([]task, len(admitted)), make([]level.Claim, len(admitted))
 	var used site.Slots // by the tasks that go on
-	for i, assigned := range a.assigned.Tasks {
+	for i, assigned := range admitted {
 		t := &a.tasks[i]
 		same := func(t task) bool { return t.Job == assigned.Job && t.Attempt == assigned.Attempt }
 		if at := slices.IndexFunc(old, same); at >= 0 {

@@ -6,6 +6,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/corridor"
 	"splay/internal/power/lease"
 	"splay/internal/power/level"
 	"splay/internal/power/wire"
@@ -34,6 +35,8 @@ type Host struct {
 	nodes   []*node // by id; nil if not enrolled
 	feeders []*feeder
 	peers   []*peer
+
+	contract *corridor.Contract // the leader's latest; nil until one has come
 
 	changes changes // of a controller's nodes
 	failed  map[site.NodeID]Failed
@@ -94,6 +97,7 @@ type feeder struct {
 	want     site.Watts
 	least    site.Watts // as in [Update]
 	standing standing
+	sealing  sealing
 }
 
 // New returns a Host that is not ready.
@@ -260,6 +264,7 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 
 // takeSteering takes the leader's advice, and passes on what this controller would need as the next leader.
 func (h *Host) takeSteering(now mono.Time, s *wire.Steering) {
+	h.takeContract(s.Contract)
 	if len(s.Minute) > 0 && h.replica == nil {
 		h.news.Minute = slices.Clone(s.Minute)
 	}

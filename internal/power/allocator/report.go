@@ -90,6 +90,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 		}
 	}
 	summary := f.level.Summary(now)
+	kept := h.tendCorridor(now, f, total.Draw, &summary)
 	if f.ledger.Primary() && !page.Counting() {
 		load.Frozen = max(page.Share-accounted, 0)
 	}
@@ -102,7 +103,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 
 	telemetry := wire.Telemetry{
 		From: h.self.ID, Feeder: f.id, At: h.clock.Site(now),
-		Nodes: total.Nodes, Draw: total.Draw, Granted: total.Granted, Level: summary,
+		Nodes: total.Nodes, Draw: total.Draw, Granted: total.Granted, Level: summary, Corridor: kept,
 	}
 	reports, meters := f.reports, f.meters
 	for more := h.role.Leader != 0; more; more = len(reports)+len(meters) > 0 {

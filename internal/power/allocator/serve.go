@@ -7,6 +7,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/corridor"
 	"splay/internal/power/lease"
 	"splay/internal/power/level"
 	"splay/internal/power/wire"
@@ -48,6 +49,7 @@ type node struct {
 	roundTrip  time.Duration
 	badSensors site.Slots
 	badLimits  site.Slots
+	corridor   *corridor.Report
 	stuck      site.Watts // its excess, if it has bad accelerators
 	failed     site.Watts // that, or what they may cost if it is more
 
@@ -199,6 +201,7 @@ func (h *Host) give(now mono.Time, n *node, demand *level.Demand, reply *wire.Re
 	}
 	var watts site.Watts
 	watts, reply.Offer = n.feeder.level.Serve(now, n.ID, &n.Hardware, demand, books)
+	watts = h.giveSealed(now, n, &books, reply, watts)
 	ledger.Give(&n.session, min(watts, books.Pool, n.span-books.Held))
 }
 
@@ -220,6 +223,7 @@ func (h *Host) listen(now mono.Time, n *node, request *wire.Request) {
 	n.draw, n.roundTrip = request.Draw, request.RoundTrip
 	confine(&n.draw, 0, n.mostDraw())
 	n.feeder.visited = true
+	n.corridor = request.Corridor.Vetted(&n.Hardware)
 	n.badSensors, n.badLimits = request.BadSensors, request.BadLimits
 	if f := n.feeder; len(f.reports) < maxReports {
 		f.reports = n.vetReports(f.reports, request.Reports, h.clock.Site(now))

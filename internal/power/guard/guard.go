@@ -13,6 +13,7 @@ type Guard struct {
 
 	cards  []card
 	budget site.Watts
+	sealed bool
 	cut    mono.Time // when to floor everything; Never once that is done
 
 	timing timing
@@ -95,8 +96,8 @@ func (g *Guard) take(now mono.Time, order *Order) bool {
 		g.cut = now
 		return true
 	}
-	changed := g.budget != order.Budget
-	g.budget = order.Budget
+	changed := g.budget != order.Budget || g.sealed != order.Sealed
+	g.budget, g.sealed = order.Budget, order.Sealed
 	for i := range g.cards {
 		limit, least := min(max(order.Limits[i], g.hw.Floor), g.hw.Peak), site.Watts(0)
 		if g.hw.Ballast && i < len(order.Least) {
@@ -201,6 +202,9 @@ func (g *Guard) account(now mono.Time) {
 		if c.bad() {
 			status.Bad |= 1 << i
 			stuck += max(charge-c.want, 0)
+		}
+		if g.sealed && (c.writing() || !c.asOrdered(g.hw.Peak)) {
+			status.Unwritten |= 1 << i
 		}
 		if c.hung {
 			status.Hung |= 1 << i

@@ -28,6 +28,8 @@ type Order struct {
 	// of Budget, since an accelerator burns no more than its limit. It is ignored
 	// unless Hardware.Ballast is set.
 	Least []site.Watts
+	// Sealed says that the limits and least draws are a corridor's.
+	Sealed bool
 }
 
 // Status is the guard's answer: sent for each order, and whenever more than
@@ -52,6 +54,8 @@ type Status struct {
 	Stuck site.Watts
 	// Absent marks a status that the agent's driver gives while no guard can start, and it holds the floor itself.
 	Absent bool
+	// Unwritten are the accelerators whose limit or least draw has yet to be written as ordered. It is empty unless the order is Sealed.
+	Unwritten site.Slots
 }
 
 // Op is what a call does to a card, after reading its limit back.

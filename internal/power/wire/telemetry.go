@@ -2,6 +2,7 @@ package wire
 
 import (
 	"splay/internal/base/site"
+	"splay/internal/power/corridor"
 	"splay/internal/power/level"
 )
 
@@ -20,6 +21,9 @@ type Telemetry struct {
 	// Reports and Meters are those that arrived since the last Telemetry.
 	Reports []Report
 	Meters  []Meter
+
+	// Corridor is nil unless this allocator keeps the feeder's.
+	Corridor *corridor.Status
 }
 
 // Steering is the leader's slow advice to every allocator, once a second.
@@ -27,6 +31,8 @@ type Steering struct {
 	Feeders []level.Steering // by feeder
 	// Minute is for the next leader, so that it can give the swing of a whole minute. The oldest comes first.
 	Minute []Second
+	// Contract is nil until the cluster's format is 3.
+	Contract *corridor.Contract
 }
 
 // Second sums up the leader's samples of the site in one second, or in less if nodes came or went.

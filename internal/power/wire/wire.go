@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/power/corridor"
 	"splay/internal/power/lease"
 	"splay/internal/power/level"
 	"splay/internal/power/rhythm"
@@ -45,6 +46,8 @@ type Request struct {
 	Made site.Time
 	// Failed is what the bad accelerators may cost whatever the node is leased. It is 0 unless some are known to ignore their limits.
 	Failed site.Watts
+	// Corridor is nil unless the node knows that the site is sealed.
+	Corridor *corridor.Report
 }
 
 // Reply answers one Request.
@@ -55,6 +58,8 @@ type Reply struct {
 	Clock site.Time
 	// Assignment is set when the controller knows a later one than Request.Assigned.
 	Assignment *Assignment
+	// Corridor is nil unless the site is sealed, or the node believes so.
+	Corridor *corridor.Grant
 }
 
 // Assignment is everything that the replicated state wants of one node.

@@ -1,0 +1,181 @@
+package controller
+
+import (
+	"cmp"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/power/corridor"
+)
+
+const (
+	// A job is a giant if it can move the draw by 1/giantDivisor of the swing budget.
+	giantDivisor = 10
+	// queueLook is how many queued jobs are searched for a giant.
+	queueLook = 1024
+	// sealTakes is how long the word that the site is sealed may take to reach the nodes. No job starts meanwhile.
+	sealTakes = time.Second
+	// A site that was sealed for its giants stays so until it has had none for keepSealed.
+	keepSealed = 10 * time.Minute
+	// Before a site goes back to feedback, its corridor widens by the narrowest bound in each widenEvery, until its
+	// ballast is under 1/spentDivisor of that bound or for longestWidening. So the ballast does not go out in one step.
+	widenEvery      = 2 * time.Minute
+	longestWidening = 20 * time.Minute
+	spentDivisor    = 4
+)
+
+// floorAllocations says that a node keeps its least draws with no lease. Until it does, no site is sealed.
+const floorAllocations = false
+
+// sealer is what the leader knows of whether the site should be sealed.
+type sealer struct {
+	// needed is when giants last needed the corridor, as far as this leader knows.
+	needed mono.Time
+	// sealed is since when this leader has known the site to be sealed, and widening since when it has been on its way out. Either may be 0.
+	sealed, widening mono.Time
+	// due says that the site is to be sealed, and is not yet.
+	due bool
+	// harmless is the size of the largest job that has been found, since the last look, to start with no need of the corridor.
+	harmless int
+	watch    corridor.Watch
+}
+
+func newSealer(c *Controller) sealer {
+	s := sealer{needed: c.now}
+	if c.state.Contract().Sealed {
+		s.sealed = c.now.Add(-sealTakes)
+	}
+	return s
+}
+
+func (l *leader) bounds() (bounds []corridor.Bound) {
+	for _, limit := range l.state.Limits() {
+		bounds = append(bounds, limit.Bound())
+	}
+	return bounds
+}
+
+// obstacle returns why the site cannot be sealed, or corridor.Sealed if it can.
+func (l *leader) obstacle() corridor.Keeping {
+	total := l.state.Total()
+	switch {
+	case len(l.state.Limits()) == 0:
+		return corridor.NoLimit
+	case l.state.Version() < state.V3 || !floorAllocations:
+		return corridor.Upgrading
+	case l.state.Contract().Sealing == state.SealNever:
+		return corridor.TurnedOff
+	case l.state.Swing().NoBallast || total.WithoutBallast > 0:
+		return corridor.NoBallast
+	}
+	// Even a card whose least draw is its limit may overshoot. With no room for that, no job could ever start.
+	var overshoot site.Watts
+	for node := range l.state.Nodes(0) {
+		floors := site.Watts(node.Hardware.Accelerators) * node.Hardware.Floor
+		overshoot += node.Hardware.Cost(floors) - floors + site.Watts(node.Hardware.Accelerators)
+	}
+	if 2*overshoot > corridor.Narrowest(l.bounds()) {
+		return corridor.TooNarrow
+	}
+	return corridor.Sealed
+}
+
+// hasGiants reports whether giants hold half of the accelerators in use, or would if the largest of some queued jobs started.
+func (l *leader) hasGiants(queued int) bool {
+	var hw *site.Hardware
+	for node := range l.state.Nodes(0) {
+		hw = &node.Hardware
+		break
+	}
+	giant := func(accelerators int) bool {
+		return hw != nil && giantDivisor*site.Watts(accelerators)*(hw.Peak-hw.Idle) >= l.state.Swing().Budget
+	}
+	var giants, all int
+	for job := range l.state.Jobs(state.Running, state.Stopping) {
+		all += job.Accelerators
+		if giant(job.Accelerators) {
+			giants += job.Accelerators
+		}
+	}
+	if giant(queued) {
+		giants, all = giants+queued, min(all+queued, l.state.Total().Accelerators)
+	}
+	return giants > 0 && 2*giants >= all
+}
+
+func (l *leader) largestQueued() (accelerators int) {
+	for _, job := range l.state.List(state.Query{States: []state.JobState{state.Queued}, Limit: queueLook}) {
+		if job.Accelerators <= l.state.Total().Accelerators {
+			accelerators = max(accelerators, job.Accelerators)
+		}
+	}
+	return accelerators
+}
+
+// tendSeal seals the site or takes it back to feedback, and returns the contract for the feeders.
+func (l *leader) tendSeal() *corridor.Contract {
+	s, contract := &l.sealer, l.state.Contract()
+	keeping := l.obstacle()
+	if keeping == corridor.Sealed && contract.Sealing == state.SealAuto && len(contract.Limits) == 0 {
+		if l.hasGiants(l.largestQueued()) {
+			s.needed = l.now
+		} else if !contract.Sealed || l.now.Sub(s.needed) >= keepSealed {
+			keeping = corridor.NoGiants
+		}
+	}
+	bounds := l.bounds()
+	s.due = keeping == corridor.Sealed && !contract.Sealed
+	switch {
+	case !contract.Sealed:
+		s.sealed, s.widening = 0, 0
+		if s.due {
+			keeping = corridor.Sealing
+			l.post(&state.Command{SetSwing: &state.SetSwing{Sealed: new(true)}})
+		}
+	case keeping == corridor.Sealed:
+		s.sealed, s.widening = cmp.Or(s.sealed, l.now), 0
+	default:
+		s.widening = cmp.Or(s.widening, l.now)
+		widened, narrowest := l.now.Sub(s.widening), corridor.Narrowest(bounds)
+		gradual := keeping == corridor.NoGiants || keeping == corridor.TurnedOff
+		if !gradual || widened >= longestWidening || widened > widenEvery/2 && s.watch.PeakBallast(l.Time(l.now)) < narrowest/spentDivisor {
+			l.post(&state.Command{SetSwing: &state.SetSwing{Sealed: new(false)}})
+		}
+		for i := range bounds {
+			bounds[i].Watts += site.Watts(float64(narrowest) * float64(widened) / float64(widenEvery))
+		}
+	}
+	s.watch.Keeping, s.harmless = keeping, 0
+	if l.state.Version() < state.V3 {
+		return nil
+	}
+	return &corridor.Contract{Bounds: bounds, Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0}
+}
+
+// sealed reports whether the nodes keep to a corridor, so that nothing else need pace the jobs' starts, ends or phases.
+func (c *Controller) sealed() bool { return c.state.Contract().Sealed }
+
+// awaitsSeal reports whether a job must wait to start until the nodes know that the site is sealed.
+func (l *leader) awaitsSeal(job *state.Job) bool {
+	s := &l.sealer
+	if l.sealed() {
+		return s.sealed == 0 || l.now.Sub(s.sealed) < sealTakes
+	}
+	// A giant may have been submitted since the site was last looked at.
+	large := s.watch.Keeping == corridor.NoGiants && job.Accelerators > s.harmless
+	if large && !l.hasGiants(job.Accelerators) {
+		s.harmless = job.Accelerators
+		return false
+	}
+	return large || s.due
+}
+
+// stops returns how many of some jobs, in order, may be stopped now.
+func (c *Controller) stops(now site.Time, jobs []site.JobID) int {
+	if c.sealed() {
+		return len(jobs)
+	}
+	return c.ramp.Stops(now, jobs)
+}

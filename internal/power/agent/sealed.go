@@ -1,0 +1,230 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/corridor"
+	"splay/internal/power/level"
+	"splay/internal/power/wire"
+)
+
+// This file is the agent of a sealed site. There the corridor sets every limit and least draw, and says when a task may start.
+
+// seal is what the agent keeps for the corridor.
+type seal struct {
+	node *corridor.Node // nil unless the site is sealed
+	// adopts and soft are as in Config.
+	adopts, soft bool
+	// restarted says that the guard may still have the last agent's order, which stands until the corridor's first.
+	restarted bool
+	// waiting are the assigned tasks that have not been started, because their accelerators are not open yet.
+	waiting []wire.Task
+	// unsent says that the guard has yet to be told of the latest settings.
+	unsent bool
+}
+
+// sealed reports whether the corridor, and not the leveller's offer, sets the limits.
+func (a *Agent) sealed() bool {
+	return a.seal.node != nil && (a.seal.restarted || a.seal.node.Ordered())
+}
+
+// takeGrant takes the corridor's part of the newest reply of the node's server.
+func (a *Agent) takeGrant(grant *corridor.Grant) {
+	s := &a.seal
+	switch {
+	case grant == nil:
+	case grant.Release:
+		s.node, a.order.Sealed = nil, false
+		for i := range a.tasks {
+			a.tasks[i].respread = true
+		}
+	case s.node == nil:
+		s.node, s.restarted = corridor.NewNode(&a.hw), a.expiry == 0
+		fallthrough
+	default:
+		s.node.Take(grant)
+	}
+}
+
+// mayStart reports whether a task that has not run under this agent may be started.
+func (a *Agent) mayStart(task wire.Task) bool {
+	// A task that is to stop starts nothing, and one that an earlier agent was given is running already.
+	return a.seal.node == nil || a.seal.adopts || task.Stop || task.Since <= a.since || a.seal.node.Open(task.Slots)
+}
+
+// admitted returns the assigned tasks, less those that must wait for the corridor.
+func (a *Agent) admitted() (tasks []wire.Task) {
+	a.seal.waiting = nil
+	for _, assigned := range a.assigned.Tasks {
+		runs := slices.ContainsFunc(a.tasks, func(t task) bool { return t.Job == assigned.Job && t.Attempt == assigned.Attempt })
+		if runs || a.mayStart(assigned) {
+			tasks = append(tasks, assigned)
+		} else {
+			a.seal.waiting = append(a.seal.waiting, assigned)
+		}
+	}
+	return tasks
+}
+
+// startDue reports whether a task that has waited may now be started.
+func (a *Agent) startDue() bool { return slices.ContainsFunc(a.seal.waiting, a.mayStart) }
+
+// noteUses tells the corridor what runs on each accelerator, and what waits for it.
+func (a *Agent) noteUses(now mono.Time) {
+	var uses [site.MaxAccelerators]corridor.Use
+	var running site.Slots
+	for _, waiting := range a.seal.waiting {
+		for slot := range waiting.Slots.All {
+			uses[slot] = corridor.Use{Job: waiting.Job, Need: a.hw.Peak}
+		}
+	}
+	for i := range a.tasks {
+		if t := &a.tasks[i]; !t.ended {
+			use := t.use(now, &a.hw)
+			for slot := range t.Slots.All {
+				uses[slot] = use
+			}
+			running |= t.Slots
+		}
+	}
+	for slot := range a.hw.Accelerators {
+		a.seal.node.Use(slot, uses[slot], a.seal.adopts || running&(1<<slot) != 0)
+	}
+}
+
+// splitSealed stands for split. It gives the accelerators the corridor's settings, as far as the node's watts go.
+func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
+	s, hw := &a.seal, &a.hw
+	a.noteUses(now)
+	if !s.node.Ordered() {
+		return
+	}
+	// A bucket that ran dry would lower the limits under the least draws, so a sealed node uses no surge rating.
+	a.demand.Cover, a.demand.IdleLimit = level.Cover{}, 0
+	a.holder.Charged(a.status.Charged)
+
+	limits := func(watts site.Watts) site.Watts { return hw.Afford(hw.NodeFloor() - hw.Base + max(watts, 0)) }
+	firm := limits(a.allocation()-a.excess()) / site.Watts(hw.Accelerators)
+	s.unsent = s.node.Step(now, limits(held-a.excess()), firm, a.lost(now)) || s.unsent
+
+	var sum site.Watts
+	for slot := range hw.Accelerators {
+		sum += s.node.Setting(slot).Limit
+	}
+	a.orderedCost = hw.Base + hw.Cost(sum) - hw.NodeFloor()
+	for i := range a.tasks {
+		a.follow(now, i)
+	}
+	for slot := range hw.Accelerators {
+		setting := s.node.Setting(slot)
+		a.order.Limits[slot] = setting.Limit
+		a.burner.set(now, slot, setting.Least, hw)
+	}
+	a.order.Least, a.order.Sealed = a.burner.least, true
+	if expiry > now && (s.unsent || expiry != a.order.Expiry || held > a.order.Budget) {
+		s.unsent = false
+		a.sendOrder(now, held, expiry)
+	}
+}
+
+// follow tells a task's model of its rhythm, and its sensors, of the limit that the corridor has given it.
+func (a *Agent) follow(now mono.Time, i int) {
+	t := &a.tasks[i]
+	if t.ended {
+		return
+	}
+	limit := a.hw.Peak
+	for slot := range t.Slots.All {
+		limit = min(limit, a.seal.node.Setting(slot).Limit)
+	}
+	t.could = [tiers]site.Watts{wanted: limit}
+	t.computingDraw = float64(min(limit, a.demand.Claims[i].Need))
+	a.limit(now, i)
+}
+
+// lost returns the accelerators that may not have what was ordered.
+func (a *Agent) lost(now mono.Time) site.Slots {
+	if a.floored || a.status.Absent || a.unheeded != 0 && now.Sub(a.unheeded) >= unguardedAfter {
+		return ^site.Slots(0)
+	}
+	return a.status.Bad | a.sensors.disobedient
+}
+
+// noteWritten passes the guard's status on to the corridor.
+func (a *Agent) noteWritten(now mono.Time) {
+	if s := &a.seal; a.order.Sealed && !s.unsent && a.status.Seq == a.order.Seq {
+		s.node.Written(now, a.status.Unwritten)
+	}
+}
+
+// sealReport returns the corridor's part of a request, which is nil unless the site is sealed.
+func (a *Agent) sealReport(now mono.Time) *corridor.Report {
+	s := &a.seal
+	if s.node == nil {
+		return nil
+	}
+	if !s.node.Ordered() {
+		a.noteUses(now)
+		s.node.Has(a.order.Limits, a.burner.least, a.hw.Afford(a.hw.NodeFloor()-a.hw.Base+a.allocation())/site.Watts(a.hw.Accelerators))
+	}
+	report := s.node.Report(now)
+	report.Adopts, report.Soft = s.adopts, s.soft || !a.hw.Ballast
+	return report
+}
+
+const (
+	// A job's need and its lowest draw are those of the last appetiteSteps × appetiteStep.
+	appetiteStep  = 5 * time.Second
+	appetiteSteps = 6
+	// newFor is how long a job is taken to need its peak.
+	newFor = 2 * time.Second
+	// A draw of heldBack times the limit says only that the job needs more, and it is tried with triedWith times as much.
+	// Any other needs headroom times itself.
+	heldBack, triedWith, headroom = 0.95, 1.15, 1.08
+	// freeBelow is the part of a job's lowest reading that a least draw may be, and burn nothing.
+	freeBelow = 0.92
+)
+
+// appetite is what a task's readings say of the range that it uses, with no model of its rhythm.
+type appetite struct {
+	steps        [appetiteSteps]corridor.Range // of the lowest reading and the highest need in each, the latest first
+	first, began mono.Time                     // of the first step and of the latest
+	taken        mono.Time
+}
+
+// use takes the task's latest reading, and returns what the corridor's proposer is told of it.
+func (t *task) use(now mono.Time, hw *site.Hardware) corridor.Use {
+	ap := &t.appetite
+	if ap.first == 0 {
+		ap.first = now
+	}
+	if t.read > ap.taken {
+		ap.taken = t.read
+		own, reading := t.cards.Watts/(1-hw.SensorError), site.Watts(t.drawn()/float64(t.Slots.Count()))
+		need := site.Watts(headroom * own)
+		if own >= heldBack*float64(t.limit) {
+			need = site.Watts(triedWith * float64(t.limit))
+		}
+		if now.Sub(ap.began) >= appetiteStep || ap.began == 0 {
+			copy(ap.steps[1:], ap.steps[:])
+			ap.steps[0], ap.began = corridor.Range{Least: reading}, now
+		}
+		ap.steps[0] = corridor.Range{Least: min(ap.steps[0].Least, reading), Most: max(ap.steps[0].Most, need)}
+	}
+	if t.blind() || now.Sub(ap.first) < newFor {
+		return corridor.Use{Job: t.Job, Need: 2 * hw.Peak}
+	}
+	seen := ap.steps[0]
+	for _, step := range ap.steps {
+		seen = corridor.Range{Least: min(seen.Least, step.Least), Most: max(seen.Most, step.Most)}
+	}
+	// Rounding keeps the readings' noise from costing writes.
+	grain := max(hw.Peak/50, 1)
+	return corridor.Use{Job: t.Job, Need: (seen.Most/grain + 1) * grain, Low: site.Watts(freeBelow*float64(seen.Least)) / grain * grain}
+}
+
+// allocation returns the watts above its floor that the node is sure to keep with no lease.
+func (a *Agent) allocation() site.Watts { return a.hw.NodePeak() - a.hw.NodeFloor() }

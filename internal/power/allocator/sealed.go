@@ -1,0 +1,100 @@
+package allocator
+
+import (
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/corridor"
+	"splay/internal/power/lease"
+	"splay/internal/power/level"
+	"splay/internal/power/wire"
+)
+
+// This file is a Host's part in a sealed site, where the corridor and not the leveller says what each node has.
+
+// sealing is what a Host keeps of one feeder for the corridor.
+type sealing struct {
+	keeper *corridor.Keeper // nil unless this Host keeps the corridor
+	epoch  lease.Epoch      // the latest that it has seen
+	drawn  corridor.Drawn
+	terms  corridor.Terms
+}
+
+// takeContract takes the leader's contract, which is nil from a leader whose cluster has yet to finish its upgrade.
+func (h *Host) takeContract(contract *corridor.Contract) {
+	if contract != nil {
+		h.contract = &corridor.Contract{Bounds: append([]corridor.Bound(nil), contract.Bounds...), Sealed: contract.Sealed, Adopting: contract.Adopting}
+	}
+}
+
+func (h *Host) sealed() bool {
+	return h.contract != nil && h.contract.Sealed && len(h.contract.Bounds) > 0
+}
+
+// keeper returns the feeder's keeper, or nil if this Host is not its primary, or an earlier one may still grant.
+// A keeper lasts only while no other Host can have been the primary, so not across an epoch that this one missed.
+func (h *Host) keeper(now mono.Time, f *feeder) *corridor.Keeper {
+	s, page := &f.sealing, f.ledger.Page()
+	keeps := h.sealed() && f.ledger.Primary()
+	if !keeps || page.Epoch > s.epoch+1 {
+		s.keeper = nil
+	}
+	s.epoch = page.Epoch
+	if keeps && s.keeper == nil && !page.Counting() {
+		const scatter = 0x9E3779B97F4A7C15
+		s.keeper = corridor.NewKeeper(now, (h.self.Boot+uint64(now))*scatter, &s.drawn)
+	}
+	return s.keeper
+}
+
+// giveSealed replaces the leveller's proposal of watts, if the node is sealed, and adds the corridor's part to the reply.
+func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wire.Reply, proposed site.Watts) site.Watts {
+	report := n.corridor
+	if !h.sealed() {
+		if report != nil && h.contract != nil {
+			reply.Corridor = &corridor.Grant{Release: true}
+		}
+		if report == nil || h.contract != nil {
+			return proposed
+		}
+	} else {
+		n.feeder.sealing.terms.Share = books.Share
+		reply.Corridor = &corridor.Grant{Memory: corridor.Memory(h.contract.Bounds)}
+	}
+	if report == nil {
+		return proposed
+	}
+	// Only a Host that a majority vouches for is sure that no successor has begun.
+	if keeper := h.keeper(now, n.feeder); keeper != nil && reply.Lease.For > 0 {
+		if grant := keeper.Serve(now, n.ID, report, h.demand.Excess); grant != nil {
+			reply.Corridor = grant
+		}
+	}
+	if report.Fresh() && (reply.Corridor == nil || reply.Corridor.Orders == nil) {
+		return proposed
+	}
+	return max(corridor.Cost(report, reply.Corridor, &n.Hardware)+h.demand.Excess-books.Held, 0)
+}
+
+// tendCorridor does the keeper's periodic work, and returns its status, if this Host keeps the feeder's corridor.
+// It corrects the leveller's summary, whose offers no sealed node follows.
+func (h *Host) tendCorridor(now mono.Time, f *feeder, draw site.Watts, summary *level.Summary) *corridor.Status {
+	s := &f.sealing
+	s.drawn.Note(now, draw, h.contract != nil && len(h.contract.Bounds) > 0)
+	keeper := h.keeper(now, f)
+	if !h.sealed() {
+		return nil
+	}
+	// A want that followed the jobs would move the shares, and with them the floor allocations that the least draws rest on.
+	summary.Want, summary.Unready, summary.Returning = 0, 0, 0
+	members := make([]corridor.Member, len(f.nodes))
+	for i, n := range f.nodes {
+		members[i] = corridor.Member{ID: n.ID, Hardware: &n.Hardware, Busy: len(n.Assignment.Tasks) > 0}
+		summary.Want += n.span
+	}
+	if keeper == nil {
+		return nil
+	}
+	s.terms.Contract, s.terms.Part = *h.contract, float64(f.ledger.Page().Floors)/float64(max(h.voucher.Book().Floors(), 1))
+	keeper.Tend(now, s.terms, members)
+	return keeper.Status(now)
+}

@@ -1,0 +1,300 @@
+package corridor
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+const (
+	// rollCall is how long a new keeper waits for the nodes' reports before it opens its ledger without some.
+	rollCall = 3 * time.Second
+	// silence is how long a node goes unheard before it counts as silent.
+	silence = time.Second
+)
+
+// Member is what the replicated state says of one of a feeder's nodes.
+type Member struct {
+	ID       site.NodeID
+	Hardware *site.Hardware
+	// Busy says that it has been assigned a task.
+	Busy bool
+}
+
+// Terms are what a keeper works under.
+type Terms struct {
+	Contract
+	// Part is the feeder's part of each bound.
+	Part float64
+	// Share is what the nodes that are heard may hold together, above their floors.
+	Share site.Watts
+	// Rests says that no node may hold more than its floor allocation.
+	Rests bool
+}
+
+// Keeper keeps one feeder's corridor. There is one for each unbroken stretch in which a server is the
+// feeder's primary, made once no earlier primary can grant any more.
+type Keeper struct {
+	members []*member
+	index   map[site.NodeID]*member
+	ticket  uint64
+	began   mono.Time
+	terms   Terms
+
+	ledger ledger
+	opened bool
+	// parts has the feeder's part of late, in millionths. A part that rises waits a window, for those that fall.
+	parts history
+	// proven is since when the ledger has covered all of the draw, and missed when a node with ballast was last silent.
+	proven, missed mono.Time
+
+	drawn    *Drawn
+	proposer proposer
+}
+
+// member is a node's entry.
+type member struct {
+	Member
+	counted Range
+	// report is its latest. It is nil until the node has answered one of this keeper's tickets.
+	report *Report
+	heard  mono.Time
+	// grant is its latest, and pending says that the node is not known to have taken it.
+	grant   *Grant
+	pending bool
+	excess  site.Watts
+}
+
+// proposer says what the accelerators should have. The bounds hold whatever it says, so the tests put a reckless one in its place.
+type proposer interface {
+	plan(now mono.Time, k *Keeper)
+	propose(m *member, group *Group) Setting
+}
+
+// NewKeeper returns a keeper that has heard from no node. Its tickets count from a number that no other keeper's come near.
+// drawn is what the feeder has been measured to draw.
+func NewKeeper(now mono.Time, firstTicket uint64, drawn *Drawn) *Keeper {
+	return &Keeper{
+		index: map[site.NodeID]*member{}, ticket: firstTicket | 1, began: now,
+		drawn: drawn, proposer: &planner{},
+	}
+}
+
+// Tend takes the terms and the feeder's nodes, and plans the next orders. It is called ten times a second.
+func (k *Keeper) Tend(now mono.Time, terms Terms, members []Member) {
+	k.terms = terms
+	k.ledger.advance(now, k.ownBounds(now))
+	k.enrol(now, members)
+	for _, m := range k.members {
+		// A node with no task draws the same all the time. That is no swing, whatever it is.
+		if m.report == nil && !m.Busy && !terms.Adopting && now.Sub(k.began) > k.ledger.keep {
+			k.count(now, m, Range{})
+		}
+		if m.silent(now) && m.counted.Least > 0 {
+			k.missed = now
+		}
+	}
+	if !k.opened && (now.Sub(k.began) >= rollCall || !slices.ContainsFunc(k.members, (*member).unsettled)) {
+		k.open(now)
+	}
+	k.proposer.plan(now, k)
+}
+
+func (m *member) silent(now mono.Time) bool { return m.report == nil || now.Sub(m.heard) > silence }
+func (m *member) unsettled() bool           { return m.report == nil || m.report.Covers == 0 }
+
+// ownBounds returns the feeder's part of the site's bounds.
+func (k *Keeper) ownBounds(now mono.Time) []Bound {
+	const whole = 1e6
+	part, keep := site.Watts(k.terms.Part*whole), Memory(k.terms.Bounds)
+	k.parts.note(now, Range{part, part}, time.Second, keep)
+	least := float64(k.parts.hull(Range{part, part}, now.Add(-keep)).Least) / whole
+	bounds := slices.Clone(k.terms.Bounds)
+	for i := range bounds {
+		bounds[i].Watts = site.Watts(least * float64(bounds[i].Watts))
+	}
+	return bounds
+}
+
+// enrol brings the list of members up to date. A node that enrols under this keeper has run nothing yet.
+func (k *Keeper) enrol(now mono.Time, members []Member) {
+	first, before := k.members == nil, k.members
+	k.members = make([]*member, len(members))
+	for i, told := range members {
+		m := k.index[told.ID]
+		if m == nil {
+			m = &member{}
+			k.index[told.ID] = m
+			if first || told.Busy || k.terms.Adopting {
+				k.count(now, m, anything(told.Hardware).times(told.Hardware.Accelerators))
+			}
+		}
+		m.Member, k.members[i] = told, m
+	}
+	if len(k.index) == len(members) {
+		return
+	}
+	for _, m := range before {
+		if !slices.Contains(k.members, m) {
+			k.count(now, m, Range{})
+			delete(k.index, m.ID)
+		}
+	}
+}
+
+// open begins the ledger's history with what the nodes tell of theirs. Where they do not cover a whole window,
+// the site was kept by feedback. Its measured draw then stands for the rest, which can only make the ledger stricter.
+func (k *Keeper) open(now mono.Time) {
+	var was Range
+	covers := k.ledger.keep
+	for _, m := range k.members {
+		if m.report == nil {
+			was = was.plus(m.counted)
+			continue
+		}
+		was, covers = was.plus(m.counted.hull(m.report.Was)), min(covers, m.report.Covers)
+	}
+	if covers < k.ledger.keep {
+		was = k.drawn.widen(now, was, k.rest(), k.narrowest())
+	}
+	k.opened, k.proven, k.ledger.past = true, now.Add(-covers), history{}
+	k.ledger.advance(now, k.ownBounds(now))
+	k.ledger.recall(now, was)
+}
+
+// count changes what a node counts for, whether or not that fits.
+func (k *Keeper) count(now mono.Time, m *member, r Range) {
+	k.ledger.enter(now, k.ledger.sums.minus(m.counted).plus(r))
+	m.counted = r
+}
+
+// Serve takes a node's newest report, and returns its grant, which is nil if there is none to send. The caller must be sure
+// that it is still the primary. excess is what the node's accelerators draw over their limits.
+func (k *Keeper) Serve(now mono.Time, id site.NodeID, report *Report, excess site.Watts) *Grant {
+	m := k.index[id]
+	if m == nil {
+		return nil
+	}
+	m.heard, m.excess = now, excess
+	if m.grant == nil {
+		m.grant = k.newGrant(nil)
+	}
+	if report.Ticket != m.grant.Ticket {
+		// The node may yet take the grant, so all that was entered for it stands.
+		k.count(now, m, m.counted.hull(report.holds()))
+		if !m.pending && m.grant.Orders != nil { // its agent has restarted, and the orders are no longer entered
+			m.grant = k.newGrant(nil)
+		}
+		return m.grant
+	}
+	k.count(now, m, report.holds())
+	m.report, m.pending = report, false
+	if orders := k.order(now, m); orders != nil {
+		m.grant, m.pending = k.newGrant(orders), true
+		return m.grant
+	}
+	return &Grant{Memory: k.ledger.keep}
+}
+
+func (k *Keeper) newGrant(orders []Order) *Grant {
+	k.ticket += 2 // never 0
+	return &Grant{Ticket: k.ticket, Orders: orders, Memory: k.ledger.keep}
+}
+
+// order enters and returns as much of the proposal as fits: all of it, or its widenings on one side, or none of those.
+func (k *Keeper) order(now mono.Time, m *member) (orders []Order) {
+	report := m.report
+	proposed := make([]Setting, len(report.Groups))
+	for i := range report.Groups {
+		proposed[i] = k.proposer.propose(m, &report.Groups[i])
+	}
+	for _, may := range [...]struct{ rise, fall bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+		var counted Range
+		orders = nil
+		for i := range report.Groups {
+			group, next := &report.Groups[i], proposed[i]
+			if next == (Setting{}) {
+				next = group.Setting
+			}
+			span := next.span(report.Firm, m.Hardware)
+			if !may.rise && span.Most > group.Holds.Most || !may.fall && span.Least < group.Holds.Least {
+				next, span = group.Setting, group.Holds
+			}
+			if next != group.Setting || group.Fresh && proposed[i] != (Setting{}) {
+				orders = append(orders, Order{group.Slots, next})
+			}
+			counted = counted.plus(group.Holds.hull(span).times(group.Slots.Count()))
+		}
+		if m.counted.contains(counted) || k.opened && k.ledger.fits(k.ledger.sums.minus(m.counted).plus(counted)) {
+			k.count(now, m, counted)
+			return orders
+		}
+	}
+	return nil
+}
+
+// Cost returns what a node's limits cost above its floor, once it has taken a grant, which may be nil.
+func Cost(report *Report, grant *Grant, hw *site.Hardware) site.Watts {
+	var limits site.Watts
+	for i := range report.Groups {
+		group := &report.Groups[i]
+		left := group.Slots
+		if grant != nil && grant.Ticket != report.Ticket {
+			for _, order := range grant.Orders {
+				limits += site.Watts((left & order.Slots).Count()) * order.Limit
+				left &^= order.Slots
+			}
+		}
+		limits += site.Watts(left.Count()) * group.Limit
+	}
+	return max(hw.Base+hw.Cost(limits)-hw.NodeFloor(), 0)
+}
+
+// rest returns what the feeder draws with no job and no ballast.
+func (k *Keeper) rest() (watts site.Watts) {
+	for _, m := range k.members {
+		watts += m.Hardware.Base + site.Watts(m.Hardware.Accelerators)*m.Hardware.Idle
+	}
+	return watts
+}
+
+// narrowest returns the most that the feeder's corridor may be wide.
+func (k *Keeper) narrowest() site.Watts {
+	narrowest := site.Watts(math.MaxInt64)
+	for _, w := range k.ledger.windows {
+		narrowest = min(narrowest, w.Watts)
+	}
+	return narrowest
+}
+
+// Status returns the keeper's account of its feeder.
+func (k *Keeper) Status(now mono.Time) *Status {
+	rest := k.rest()
+	status := &Status{Corridor: k.ledger.sums.plus(Range{rest, rest})}
+	doubt := func(doubt Doubt, holds bool) {
+		if holds {
+			status.Doubt = max(status.Doubt, doubt)
+		}
+	}
+	doubt(Unproven, !k.opened || now.Sub(k.proven) < k.ledger.keep)
+	doubt(SilentNodes, k.missed != 0 && now.Sub(k.missed) < k.ledger.keep)
+	for _, w := range k.ledger.windows {
+		status.Moved = append(status.Moved, Bound{w.Window, w.hull.Width()})
+		doubt(Overdrawn, k.opened && w.hull.Width() > w.Watts)
+	}
+	for _, m := range k.members {
+		if m.report == nil {
+			continue
+		}
+		doubt(SoftBallast, m.report.Soft)
+		for _, group := range m.report.Groups {
+			if group.Job != 0 && !group.Open {
+				status.Waiting += group.Slots.Count()
+			}
+		}
+	}
+	return status
+}

@@ -1,0 +1,75 @@
+package corridor
+
+import (
+	"math"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+// ledgerStride is how finely a ledger dates its sums.
+const ledgerStride = 100 * time.Millisecond
+
+// A ledger has a feeder's sums, now and in every window. It alone says whether a widening fits.
+type ledger struct {
+	sums    Range
+	past    history
+	windows []window
+	keep    time.Duration
+}
+
+// window is a bound, and the hull of the sums that count against it.
+type window struct {
+	Bound
+	hull Range
+}
+
+// advance takes the bounds that are in force, and forgets the sums that have passed out of each.
+func (l *ledger) advance(now mono.Time, bounds []Bound) {
+	l.keep, l.windows = Memory(bounds), l.windows[:0]
+	l.past.note(now, l.sums, ledgerStride, l.keep)
+	for _, b := range bounds {
+		l.windows = append(l.windows, window{b, l.past.hull(l.sums, now.Add(-memory(b.Window)))})
+	}
+}
+
+// recall counts a range as if the sums had had it until now.
+func (l *ledger) recall(now mono.Time, r Range) {
+	l.past.note(now, r, ledgerStride, l.keep)
+	for i := range l.windows {
+		l.windows[i].hull = l.windows[i].hull.hull(r)
+	}
+}
+
+// enter changes the sums, whether or not that fits.
+func (l *ledger) enter(now mono.Time, sums Range) {
+	if sums != l.sums {
+		l.recall(now, l.sums.hull(sums))
+		l.sums = sums
+	}
+}
+
+// fits reports whether the sums may become these. A side that does not widen always fits.
+func (l *ledger) fits(sums Range) bool {
+	for _, w := range l.windows {
+		hull := w.hull.hull(sums)
+		if sums.Most > l.sums.Most && sums.Most-hull.Least > w.Watts {
+			return false
+		}
+		if sums.Least < l.sums.Least && hull.Most-sums.Least > w.Watts {
+			return false
+		}
+	}
+	return true
+}
+
+// room returns how far the lower sum may fall, or else the upper one rise.
+func (l *ledger) room() (down, up site.Watts) {
+	down, up = math.MaxInt64, math.MaxInt64
+	for _, w := range l.windows {
+		down = min(down, l.sums.Least-(w.hull.Most-w.Watts))
+		up = min(up, w.hull.Least+w.Watts-l.sums.Most)
+	}
+	return max(down, 0), max(up, 0)
+}

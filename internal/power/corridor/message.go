@@ -1,0 +1,116 @@
+package corridor
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/base/site"
+)
+
+// Setting is what one accelerator may have.
+type Setting struct {
+	Limit, Least site.Watts
+	// Open says that a job may run on it. One that is not open draws its least draw and no more.
+	Open bool
+}
+
+// span returns the range that an accelerator stays in once a setting has acted, lease or no lease.
+func (s Setting) span(firm site.Watts, hw *site.Hardware) Range {
+	least := min(s.Least, s.Limit)
+	most := least
+	if s.Open {
+		most = hw.Cost(s.Limit)
+	}
+	return Range{max(min(least, firm)-hw.Idle, 0), max(most-hw.Idle, 0)}
+}
+
+// anything returns the range of an accelerator of which nothing is known.
+func anything(hw *site.Hardware) Range { return Range{0, max(hw.Cost(hw.Peak)-hw.Idle, 0)} }
+
+// Group is some of a node's accelerators that are alike in every way.
+type Group struct {
+	Slots site.Slots
+	Setting
+	// Holds is the range that each will stay in until it takes another order.
+	Holds Range
+	// Fresh says that they have had no order yet. Their setting is then what feedback gave them.
+	Fresh bool
+	Use
+}
+
+// Use is what runs on an accelerator. It is for the proposer, and never enters the ledger.
+type Use struct {
+	// Job runs on it, or waits for it to open. It is 0 if there is none.
+	Job site.JobID
+	// Need is the highest limit that the job is seen to use, and Low a least draw under which it is not seen to fall.
+	Need, Low site.Watts
+}
+
+// Report is a sealed node's part of a request. Nobody changes one that has been sent.
+type Report struct {
+	// Ticket is that of the latest grant that the node has taken.
+	Ticket uint64
+	Groups []Group
+	// Firm is the limit that every accelerator is sure to keep with no lease.
+	Firm site.Watts
+	// The node has stayed within Was for the last Covers, which is 0 until its first orders hold.
+	Was    Range
+	Covers time.Duration
+	// Adopts says that work may start on any accelerator at any time.
+	Adopts bool
+	// Soft says that its least draws follow a fall late or in part, and so bound nothing for sure.
+	Soft bool
+}
+
+// Fresh reports whether any accelerator has had no order yet.
+func (r *Report) Fresh() bool {
+	return slices.ContainsFunc(r.Groups, func(g Group) bool { return g.Fresh })
+}
+
+// holds returns the range of the whole node.
+func (r *Report) holds() (sum Range) {
+	for i := range r.Groups {
+		sum = sum.plus(r.Groups[i].Holds.times(r.Groups[i].Slots.Count()))
+	}
+	return sum
+}
+
+// Order gives some accelerators a setting.
+type Order struct {
+	Slots site.Slots
+	Setting
+}
+
+// Grant is a sealed feeder's part of a reply. Nobody changes one that has been sent.
+type Grant struct {
+	// Ticket names the grant, and is 0 from a server that does not keep the corridor. A node takes each grant once.
+	Ticket uint64
+	Orders []Order
+	// Memory is how far back Report.Was is to look.
+	Memory time.Duration
+	// Release says that the site is no longer sealed.
+	Release bool
+}
+
+// Doubt is a reason why a sealed site's limits are not guaranteed.
+type Doubt uint8
+
+// The doubts, from the least to the most lasting.
+const (
+	NoDoubt     Doubt = iota
+	Unproven          // the corridor has not been known for a whole window
+	Overdrawn         // a cut, lost power, a fault or a tighter limit has taken the ledger past a bound
+	SilentNodes       // nodes that burn ballast have been silent, and may have lost their power
+	SoftBallast       // as in Report.Soft
+)
+
+// Status is a keeper's account of its feeder.
+type Status struct {
+	// Corridor is the range of the whole draw, with the nodes' base and idle draws.
+	Corridor Range
+	// Moved is, for each window of the contract, the most by which the draw can have moved in the latest one.
+	Moved []Bound
+	Doubt Doubt
+	// Waiting counts the accelerators on which a job waits for the corridor to rise.
+	Waiting int
+}

@@ -1,0 +1,195 @@
+package corridor
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+// A node dates its past in this many steps.
+const nodeSteps = 16
+
+// Node is one node's side of the corridor.
+type Node struct {
+	hw     *site.Hardware
+	cards  []card
+	ticket uint64
+	firm   site.Watts
+
+	past   history
+	memory time.Duration
+	// known is since when every accelerator has had an order that holds, or Never.
+	known mono.Time
+}
+
+// card is what a node knows of one accelerator.
+type card struct {
+	granted Setting
+	fresh   bool
+	use     Use
+	// written is granted, under the ceiling that the node's watts allow.
+	written Setting
+	// settles is when written is sure to have acted, or Never while the guard has yet to write it.
+	settles mono.Time
+	holds   Range
+}
+
+// NewNode returns a node whose accelerators have had no order.
+func NewNode(hw *site.Hardware) *Node {
+	n := &Node{hw: hw, cards: make([]card, hw.Accelerators), known: mono.Never}
+	for i := range n.cards {
+		n.cards[i] = card{fresh: true, settles: mono.Never, holds: anything(hw)}
+	}
+	return n
+}
+
+// Has says what feedback has given the accelerators, until their first orders. firm is as in Report.
+func (n *Node) Has(limits, leasts []site.Watts, firm site.Watts) {
+	n.firm = firm
+	for i := range n.cards {
+		if c := &n.cards[i]; c.fresh {
+			c.granted.Limit, c.granted.Least = limits[i], leasts[i]
+		}
+	}
+}
+
+// Ordered reports whether every accelerator has had an order.
+func (n *Node) Ordered() bool {
+	return !slices.ContainsFunc(n.cards, func(c card) bool { return c.fresh })
+}
+
+// Take takes a grant from the node's present server. Step must follow before the next Report.
+func (n *Node) Take(grant *Grant) {
+	n.memory = grant.Memory
+	if grant.Ticket == 0 || grant.Ticket == n.ticket {
+		return
+	}
+	n.ticket = grant.Ticket
+	for _, order := range grant.Orders {
+		for slot := range order.Slots.All {
+			if slot < len(n.cards) {
+				n.cards[slot].granted, n.cards[slot].fresh = order.Setting, false
+			}
+		}
+	}
+}
+
+// Open reports whether a job may start on some accelerators: they are open, and the guard has written their limits.
+func (n *Node) Open(slots site.Slots) bool {
+	for slot := range slots.All {
+		if slot >= len(n.cards) || !n.cards[slot].granted.Open || n.cards[slot].settles == mono.Never {
+			return false
+		}
+	}
+	return true
+}
+
+// Use says what an accelerator is for, and whether work may be running on it. One on which it may is open,
+// with an order or without. One that no job has or waits for closes.
+func (n *Node) Use(slot int, use Use, running bool) {
+	c := &n.cards[slot]
+	c.use, c.granted.Open = use, running || c.granted.Open && use.Job != 0
+}
+
+// Setting returns what an accelerator is to have, as of the last Step.
+func (n *Node) Setting(slot int) Setting { return n.cards[slot].written }
+
+// Step works out the settings and what they are sure of. The limits may add up to limits, and firm is as in Report.
+// The lost accelerators may be drawing anything. Step reports whether the guard needs a new order.
+func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (changed bool) {
+	if !n.Ordered() {
+		return false
+	}
+	if n.known != mono.Never {
+		n.past.note(now, n.holds(), n.memory/nodeSteps, n.memory)
+	}
+	n.firm = firm
+	ceiling, settled := n.ceiling(limits), true
+	for i := range n.cards {
+		c := &n.cards[i]
+		next := c.granted
+		next.Limit = min(next.Limit, ceiling)
+		next.Least = min(next.Least, next.Limit)
+		if next.Limit != c.written.Limit || next.Least != c.written.Least {
+			c.settles, changed = mono.Never, true
+		}
+		c.written = next
+
+		// The limit may rise to the granted one at any time, as watts come.
+		span := Range{next.span(firm, n.hw).Least, c.granted.span(firm, n.hw).Most}
+		switch {
+		case lost&(1<<i) != 0:
+			c.holds, c.settles = anything(n.hw), mono.Never
+		case now >= c.settles:
+			c.holds = span
+		default:
+			c.holds, settled = c.holds.hull(span), false
+		}
+	}
+	if settled {
+		n.known = min(n.known, now)
+	}
+	return changed
+}
+
+// ceiling returns the highest ceiling on the granted limits under which they add up to no more than limits.
+func (n *Node) ceiling(limits site.Watts) site.Watts {
+	return highest(n.hw.Floor, n.hw.Peak, func(ceiling site.Watts) bool {
+		var sum site.Watts
+		for i := range n.cards {
+			sum += min(n.cards[i].granted.Limit, ceiling)
+		}
+		return sum <= limits
+	})
+}
+
+// Written takes the guard's word that it has the latest settings, and has written all but those of some accelerators.
+func (n *Node) Written(now mono.Time, unwritten site.Slots) {
+	for i := range n.cards {
+		if c := &n.cards[i]; unwritten&(1<<i) == 0 {
+			c.settles = min(c.settles, now.Add(n.hw.Actuation+n.hw.Actuation/200))
+		}
+	}
+}
+
+func (n *Node) holds() (sum Range) {
+	for i := range n.cards {
+		sum = sum.plus(n.cards[i].holds)
+	}
+	return sum
+}
+
+// Report returns what the node tells its server.
+func (n *Node) Report(now mono.Time) *Report {
+	report := &Report{Ticket: n.ticket, Firm: n.firm, Was: n.past.hull(n.holds(), now.Add(-n.memory))}
+	if n.known != mono.Never {
+		report.Covers = min(now.Sub(n.known)+1, n.memory)
+	}
+	for i := range n.cards {
+		c := &n.cards[i]
+		group := Group{Setting: c.granted, Holds: c.holds, Fresh: c.fresh, Use: c.use}
+		at := slices.IndexFunc(report.Groups, func(other Group) bool {
+			other.Slots = 0
+			return other == group
+		})
+		if at < 0 {
+			at, report.Groups = len(report.Groups), append(report.Groups, group)
+		}
+		report.Groups[at].Slots |= 1 << i
+	}
+	return report
+}
+
+// highest returns the highest number from low to high that fits, or low if none does. Whatever is lower than one that fits must fit.
+func highest[T ~int | ~int64](low, high T, fits func(T) bool) T {
+	for try := high; low < high; try = (low + high + 1) / 2 {
+		if fits(try) {
+			low = try
+		} else {
+			high = try - 1
+		}
+	}
+	return low
+}

@@ -1,0 +1,287 @@
+package corridor
+
+import (
+	"cmp"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+// A level is a limit or a draw in ten-thousandths of an accelerator's peak.
+type level int
+
+const fullLevel level = 10000
+
+func (l level) of(hw *site.Hardware) site.Watts {
+	return hw.Peak * site.Watts(l) / site.Watts(fullLevel)
+}
+
+// These are parts of a bound.
+const (
+	// calmWidth is the corridor's width while it stands still. The rest lets small jobs start, and watts change hands.
+	calmWidth = 0.97
+	// busyWidth is its width while it has far to move. A narrower one would move faster, and burn more meanwhile.
+	busyWidth = 0.3
+	// startReserve is the room that only starts may use.
+	startReserve = 0.015
+)
+
+// gathering is how long a new keeper waits for every node before it gives the first orders.
+const gathering = time.Second
+
+// planner is the proposer. It knows no rhythm and makes no forecast. Every job's limit is what it needs, under
+// one level that the share allows. The least draws lie one depth below the limits, which uses up the width.
+// What the ledger has room for goes first to the lowest limits, and to the highest least draws.
+type planner struct {
+	items []item
+	jobs  map[site.JobID]*job
+	ready bool
+
+	// ceiling is the level of the limits, and entry that of the accelerators that have had no order.
+	ceiling, entry level
+	depth          level
+	// No accelerator's draw may newly pass upTo, nor newly fall under downTo.
+	upTo, downTo level
+	// step is the least widening that is worth a write.
+	step  level
+	rests bool
+}
+
+// job is what a feeder's nodes say of one job.
+type job struct {
+	need, low site.Watts
+	// limit is the highest that any of its accelerators has been ordered, or 0.
+	limit site.Watts
+}
+
+// item is a group as the planner sees it.
+type item struct {
+	*Group
+	count site.Watts
+	hw    *site.Hardware
+	firm  site.Watts
+	// open says that work runs or may run on it.
+	open bool
+	job  job
+}
+
+func (p *planner) item(m *member, group *Group) item {
+	it := item{Group: group, count: site.Watts(group.Slots.Count()), hw: m.Hardware, firm: m.report.Firm, open: group.Job != 0 || m.report.Adopts}
+	if j := p.jobs[group.Job]; j != nil {
+		it.job = *j
+	} else {
+		it.job = job{need: group.Need, low: group.Low}
+	}
+	return it
+}
+
+func (p *planner) sum(of func(*item) site.Watts) (watts site.Watts) {
+	for i := range p.items {
+		watts += p.items[i].count * of(&p.items[i])
+	}
+	return watts
+}
+
+func (p *planner) plan(now mono.Time, k *Keeper) {
+	share, frozen := p.survey(now, k)
+	narrowest := k.narrowest()
+	p.rests = k.terms.Rests
+	p.step = highest(0, fullLevel/500, func(l level) bool {
+		return p.sum(func(it *item) site.Watts { return l.of(it.hw) }) <= narrowest/20
+	})
+
+	// Overshoot, and limits above the floor allocation, take up width that no least draw can close.
+	calm := part(calmWidth, narrowest) - frozen
+	p.ceiling = highest(0, fullLevel, func(l level) bool {
+		cost := p.sum(func(it *item) site.Watts { return it.hw.Cost(max(p.goal(it, l), it.held())) - it.hw.Cost(it.hw.Floor) })
+		return cost <= share && p.sum(func(it *item) site.Watts { return it.shut(p.goal(it, l)).Width() }) <= max(calm, narrowest/2)
+	})
+	width := p.width(k) - frozen
+	p.ceiling = highest(0, p.ceiling, func(l level) bool {
+		return p.sum(func(it *item) site.Watts { return max(p.goal(it, l)-it.firm, 0) }) <= max(width, 0)
+	})
+
+	// The first orders put the corridor's top where the draw has lately had its peak.
+	peak := k.drawn.since(now.Add(-drawnFor)).Most - k.rest()
+	p.entry = highest(0, p.ceiling, func(l level) bool {
+		return p.sum(func(it *item) site.Watts {
+			switch span := it.span(it.firm, it.hw); {
+			case it.Fresh && it.Open:
+				return p.goal(it, l) - it.hw.Idle
+			case k.opened:
+				return span.Least
+			default:
+				return span.Most
+			}
+		}) <= peak
+	})
+	p.spend(k, width)
+}
+
+// survey lists the groups of the nodes that are heard. It returns what their limits may cost, and the width of the others.
+func (p *planner) survey(now mono.Time, k *Keeper) (share, frozen site.Watts) {
+	share, p.jobs, p.items = k.terms.Share, map[site.JobID]*job{}, p.items[:0]
+	everyone := true
+	for _, m := range k.members {
+		if m.silent(now) {
+			frozen, everyone = frozen+m.counted.Width(), false
+			continue
+		}
+		share -= m.excess
+		for _, group := range m.report.Groups {
+			if group.Job == 0 {
+				continue
+			}
+			j := p.jobs[group.Job]
+			if j == nil {
+				j = &job{low: group.Low}
+				p.jobs[group.Job] = j
+			}
+			j.need, j.low = max(j.need, group.Need), min(j.low, group.Low)
+			if !group.Fresh {
+				j.limit = max(j.limit, group.Limit)
+			}
+		}
+	}
+	for _, m := range k.members {
+		for i := 0; !m.silent(now) && i < len(m.report.Groups); i++ {
+			p.items = append(p.items, p.item(m, &m.report.Groups[i]))
+		}
+	}
+	p.ready = everyone || now.Sub(k.began) >= gathering
+	return share, frozen
+}
+
+// width returns how wide the corridor should be. Each bound leaves room for the way that it has yet to go.
+func (p *planner) width(k *Keeper) site.Watts {
+	far := p.sum(func(it *item) site.Watts {
+		if it.Fresh {
+			return 0
+		}
+		return it.shut(p.goal(it, p.ceiling)).Most - it.span(it.firm, it.hw).Most
+	})
+	width := k.narrowest()
+	for _, w := range k.ledger.windows {
+		width = min(width, max(part(calmWidth, w.Watts)-max(far, -far), part(busyWidth, w.Watts)))
+	}
+	return width
+}
+
+// spend shares out the ledger's room, and sets the depth.
+func (p *planner) spend(k *Keeper, width site.Watts) {
+	var down, up site.Watts
+	if k.opened {
+		down, up = k.ledger.room()
+	}
+	rise := func(l level) site.Watts {
+		p.upTo = l
+		return p.sum(func(it *item) site.Watts { return max(p.raised(it).span(it.firm, it.hw).Most-it.Holds.Most, 0) })
+	}
+	upTo := highest(0, 2*fullLevel, func(l level) bool {
+		starting := len(p.items) > 0 && l.of(p.items[0].hw) <= p.items[0].hw.Cost(p.items[0].hw.Floor)+1
+		if starting {
+			return rise(l) <= up
+		}
+		return rise(l) <= max(up-part(startReserve, k.narrowest()), 0)
+	})
+	up = rise(upTo)
+
+	p.downTo = 0
+	p.depth = highest(0, fullLevel, func(depth level) bool {
+		return p.sum(func(it *item) site.Watts {
+			next := p.raised(it)
+			next.Least = it.least(next, depth)
+			return next.span(it.firm, it.hw).Width()
+		}) <= width
+	})
+	down = min(down, max(k.narrowest()-k.ledger.sums.Width()-up, 0))
+	p.downTo = fullLevel - highest(0, fullLevel, func(l level) bool {
+		p.downTo = fullLevel - l
+		return p.sum(func(it *item) site.Watts { return max(it.Holds.Least-p.next(it).span(it.firm, it.hw).Least, 0) }) <= down
+	})
+}
+
+func (p *planner) propose(m *member, group *Group) Setting {
+	if !p.ready {
+		return Setting{}
+	}
+	it := p.item(m, group)
+	return p.next(&it)
+}
+
+// goal returns the limit that an item should come to under a ceiling. Nobody knows what a job needs while its limit holds it back.
+func (p *planner) goal(it *item, ceiling level) site.Watts {
+	limit := ceiling.of(it.hw)
+	if it.Job == 0 {
+		limit = 0
+	} else if it.Fresh || it.job.need < it.Limit+it.Limit/10 {
+		limit = min(limit, it.job.need)
+	}
+	if p.rests {
+		limit = min(limit, it.firm)
+	}
+	return max(limit, it.hw.Floor)
+}
+
+// raised returns an item's setting with its upper side moved as far toward its goal as it may go now.
+// Accelerators that a job waits for burn ballast up to the lowest limit, and open only then.
+func (p *planner) raised(it *item) Setting {
+	hw, next := it.hw, it.Setting
+	goal, upTo := min(p.goal(it, p.ceiling), max(it.job.need, hw.Floor)), p.upTo.of(hw)
+	next.Least = it.held()
+	switch {
+	case !it.open:
+		next.Limit, next.Open = max(next.Least, hw.Floor), false
+	case it.Fresh && it.Open:
+		next.Limit = min(goal, max(cmp.Or(it.job.limit, p.entry.of(hw)), hw.Floor))
+	case !it.Open && upTo < hw.Cost(max(next.Least, hw.Floor)):
+		next.Least = max(next.Least, min(upTo, hw.Floor))
+		next.Limit = max(next.Least, hw.Floor)
+	default:
+		next.Limit, next.Open = max(min(goal, it.Limit), next.Least, hw.Floor), true
+		if higher := min(goal, hw.Afford(upTo)); higher > it.Limit+p.step.of(hw) {
+			next.Limit = higher
+		}
+	}
+	return next
+}
+
+// next returns the setting that an item should have now.
+func (p *planner) next(it *item) Setting {
+	next := p.raised(it)
+	least := it.least(next, p.depth)
+	if lower := max(least, p.downTo.of(it.hw)); least >= next.Least || it.Fresh && it.Open {
+		next.Least = least
+	} else if lower < next.Least-p.step.of(it.hw) || lower <= it.hw.Idle {
+		next.Least = lower
+	}
+	if next.Least <= it.hw.Idle {
+		next.Least = 0
+	}
+	return next
+}
+
+// held returns the part of the item's least draw that counts. No limit may go under it.
+func (it *item) held() site.Watts { return min(it.Least, it.firm) }
+
+// shut returns the item's range with a limit, and the highest least draw that it should have under that.
+func (it *item) shut(limit site.Watts) Range {
+	if !it.open {
+		return Range{}
+	}
+	return Setting{limit, limit, true}.span(it.firm, it.hw)
+}
+
+// least returns the least draw that the item should come to, with the upper side of a setting and at a depth.
+func (it *item) least(s Setting, depth level) site.Watts {
+	switch {
+	case !it.open:
+		return 0
+	case !s.Open:
+		return s.Least
+	}
+	return min(max(s.Limit-depth.of(it.hw), it.job.low, 0), s.Limit, it.firm)
+}
+
+func part(part float64, watts site.Watts) site.Watts { return site.Watts(part * float64(watts)) }

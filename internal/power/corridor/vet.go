@@ -1,0 +1,35 @@
+package corridor
+
+import "splay/internal/base/site"
+
+// Vetted returns a copy of a report, within what a node of some hardware could mean. It returns nil
+// unless the report has each accelerator once.
+func (r *Report) Vetted(hw *site.Hardware) *Report {
+	if r == nil || len(r.Groups) > hw.Accelerators {
+		return nil
+	}
+	within := func(watts, low, high site.Watts) site.Watts { return min(max(watts, low), high) }
+	confined := func(r, outer Range) Range {
+		least := within(r.Least, 0, outer.Most)
+		return Range{least, within(r.Most, least, outer.Most)}
+	}
+	vetted := *r
+	vetted.Groups = make([]Group, len(r.Groups))
+	vetted.Firm, vetted.Covers = within(r.Firm, hw.Floor, hw.Peak), max(r.Covers, 0)
+	vetted.Was = confined(r.Was, anything(hw).times(hw.Accelerators))
+	left := site.Slots(1)<<hw.Accelerators - 1
+	for i, group := range r.Groups {
+		if group.Slots&^left != 0 {
+			return nil
+		}
+		left &^= group.Slots
+		group.Limit, group.Least = within(group.Limit, hw.Floor, hw.Peak), within(group.Least, 0, hw.Peak)
+		group.Need, group.Low = within(group.Need, 0, 2*hw.Peak), within(group.Low, 0, hw.Peak)
+		group.Holds = confined(group.Holds, anything(hw))
+		vetted.Groups[i] = group
+	}
+	if left != 0 {
+		return nil
+	}
+	return &vetted
+}

@@ -1,0 +1,222 @@
+package corridor
+
+import (
+	"math"
+	"math/cmplx"
+	"slices"
+	"time"
+
+	"gonum.org/v1/gonum/dsp/fourier"
+
+	"splay/internal/base/site"
+)
+
+// Keeping says whether a site is sealed, or else why feedback keeps its swing.
+type Keeping uint8
+
+// The ways in which a site's swing is kept.
+const (
+	NoLimit   Keeping = iota // the operator has set none, and the default budget follows the jobs
+	Sealed                   // by the corridor
+	Sealing                  // it is about to be sealed
+	NoGiants                 // feedback burns less
+	TurnedOff                // by the operator
+	NoBallast                // it is forbidden, or some accelerators have none
+	TooNarrow                // a limit is narrower than the accelerators' overshoot
+	Upgrading                // the cluster's format has yet to rise
+)
+
+const (
+	// Interval is the time between the samples of a site's draw.
+	Interval = 100 * time.Millisecond
+	// stale is the age from which a keeper's status says nothing of the present.
+	stale = 3 * time.Second
+)
+
+// Watch is the leader's view of how the site keeps its limits. The zero Watch is ready for use.
+type Watch struct {
+	Keeping Keeping
+
+	statuses []heardStatus // by feeder
+	samples  []Sample      // the oldest first; they never change
+}
+
+type heardStatus struct {
+	*Status
+	at site.Time
+}
+
+// Sample is the site's measured draw, and the ballast in it.
+type Sample struct {
+	At            site.Time
+	Draw, Ballast site.Watts
+}
+
+// Hear takes a keeper's status as of an instant, and keeps no part of it.
+func (w *Watch) Hear(feeder site.FeederID, at site.Time, status *Status) {
+	w.statuses = append(w.statuses, make([]heardStatus, max(int(feeder)+1-len(w.statuses), 0))...)
+	if status != nil && at >= w.statuses[feeder].at {
+		own := *status
+		own.Moved = slices.Clone(status.Moved)
+		w.statuses[feeder] = heardStatus{&own, at}
+	}
+}
+
+// Measure takes the next sample.
+func (w *Watch) Measure(sample Sample) {
+	for len(w.samples) > 0 && sample.At.Sub(w.samples[0].At) > LongestWindow+time.Minute {
+		w.samples = w.samples[1:]
+	}
+	w.samples = append(w.samples, sample)
+}
+
+// PeakBallast returns the most ballast that the site has burnt in the last minute.
+func (w *Watch) PeakBallast(now site.Time) (watts site.Watts) {
+	for _, sample := range since(w.samples, now.Add(-time.Minute)) {
+		watts = max(watts, sample.Ballast)
+	}
+	return watts
+}
+
+func since(samples []Sample, at site.Time) []Sample {
+	first := len(samples)
+	for first > 0 && samples[first-1].At >= at {
+		first--
+	}
+	return samples[first:]
+}
+
+// View is how a site keeps its limits at one instant. Any goroutine may read it.
+type View struct {
+	Keeping Keeping
+	// The rest of the keepers' statuses is summed over the feeders. Doubt is the most lasting of theirs.
+	Status
+	limits  []Limit
+	samples []Sample
+}
+
+// View sums up the feeders that have nodes, under some limits.
+func (w *Watch) View(now site.Time, feeders []site.FeederID, limits []Limit) *View {
+	view := &View{Keeping: w.Keeping, limits: limits, samples: w.samples}
+	if w.Keeping != Sealed {
+		return view
+	}
+	for _, limit := range limits {
+		view.Moved = append(view.Moved, Bound{Window: limit.Window})
+	}
+	for _, id := range feeders {
+		if int(id) >= len(w.statuses) || w.statuses[id].Status == nil || now.Sub(w.statuses[id].at) > stale {
+			view.Doubt = max(view.Doubt, Unproven)
+			continue
+		}
+		status := w.statuses[id]
+		view.Corridor, view.Waiting, view.Doubt = view.Corridor.plus(status.Corridor), view.Waiting+status.Waiting, max(view.Doubt, status.Doubt)
+		for i := range view.Moved {
+			at := slices.IndexFunc(status.Moved, func(b Bound) bool { return b.Window == view.Moved[i].Window })
+			if at < 0 { // the keeper has yet to hear of the limit
+				view.Doubt = max(view.Doubt, Unproven)
+				continue
+			}
+			view.Moved[i].Watts += status.Moved[at].Watts
+		}
+	}
+	for i, limit := range limits {
+		if view.Moved[i].Watts > limit.Bound().Watts {
+			view.Doubt = max(view.Doubt, Overdrawn)
+		}
+	}
+	return view
+}
+
+// Margin is how a limit stands.
+type Margin struct {
+	Limit
+	// Measured is the highest of its measure over the windows that ended in the last minute. Known says that there are samples for it.
+	Measured site.Watts
+	Known    bool
+	// AtMost is the most that its measure can be in the latest window by the ledgers, or 0 unless the limit is guaranteed.
+	AtMost site.Watts
+}
+
+// Margins returns how each limit stands, and whether all are guaranteed. They are not if any is measured to be broken, whatever the ledgers say.
+func (v *View) Margins() (margins []Margin, guaranteed bool) {
+	guaranteed = v.Keeping == Sealed && v.Doubt == NoDoubt
+	for _, limit := range v.limits {
+		margin := Margin{Limit: limit}
+		margin.Measured, margin.Known = v.measure(limit)
+		margins, guaranteed = append(margins, margin), guaranteed && margin.Measured <= limit.Watts
+	}
+	for i := 0; guaranteed && i < len(margins); i++ {
+		margins[i].AtMost = site.Watts(margins[i].Gain() * float64(v.Moved[i].Watts))
+	}
+	return margins, guaranteed
+}
+
+func (v *View) measure(limit Limit) (watts site.Watts, known bool) {
+	if len(v.samples) == 0 {
+		return 0, false
+	}
+	samples := since(v.samples, v.samples[len(v.samples)-1].At.Add(-limit.Window-time.Minute))
+	// A draw stands until the next sample.
+	var draws []float64
+	for i, sample := range samples {
+		for at := samples[0].At.Add(time.Duration(len(draws)) * Interval); at <= sample.At.Add(Interval/2); at = at.Add(Interval) {
+			draws = append(draws, float64(samples[i].Draw))
+		}
+	}
+	if !limit.Banded() { // a part of a window shows a swing too
+		limit.Window = min(limit.Window, time.Duration(len(draws))*Interval)
+	}
+	measures := limit.Measures(draws)
+	if len(measures) == 0 {
+		return 0, false
+	}
+	return site.Watts(slices.Max(measures)), true
+}
+
+// Samples returns how many samples a window has.
+func (l Limit) Samples() int { return int((l.Window + Interval/2) / Interval) }
+
+// Stride returns how many samples apart the windows of Measures begin.
+func (l Limit) Stride() int {
+	if l.Banded() {
+		return int(time.Second / Interval)
+	}
+	return 1
+}
+
+// Measures returns the limit's measure in each whole window of some draws, which are an Interval apart.
+func (l Limit) Measures(draws []float64) (measures []float64) {
+	n := l.Samples()
+	var fft *fourier.FFT
+	if l.Banded() && n <= len(draws) {
+		fft = fourier.NewFFT(n)
+	}
+	for first := 0; first+n <= len(draws); first += l.Stride() {
+		window := draws[first : first+n]
+		if l.Banded() {
+			measures = append(measures, l.amplitude(fft, window))
+		} else {
+			measures = append(measures, slices.Max(window)-slices.Min(window))
+		}
+	}
+	return measures
+}
+
+// amplitude returns the greatest amplitude among the band's bins of one window, less its mean.
+func (l Limit) amplitude(fft *fourier.FFT, window []float64) (amplitude float64) {
+	n, mean := float64(len(window)), 0.0
+	for _, draw := range window {
+		mean += draw / n
+	}
+	weighted := make([]float64, len(window))
+	for i, draw := range window {
+		weighted[i] = (draw - mean) * (0.5 - 0.5*math.Cos(2*math.Pi*float64(i)/n))
+	}
+	bins := fft.Coefficients(nil, weighted)
+	first, last := l.Bins()
+	for _, bin := range bins[first : last+1] {
+		amplitude = max(amplitude, 4/n*cmplx.Abs(bin))
+	}
+	return amplitude
+}
