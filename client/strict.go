@@ -26,7 +26,7 @@ func needsUpgrade(request any) bool {
 	case *pb.SetCapRequest:
 		return proto.Size(q.GetSurge()) > 0
 	case *pb.SetSwingRequest:
-		return q.Ready != nil
+		return q.Ready != nil || len(q.GetLimits()) > 0 || q.GetSealing() != pb.Sealing_SEALING_UNSPECIFIED
 	case *pb.ListJobsRequest:
 		return proto.Size(q.GetFilter()) > 0
 	case *pb.ListNodesRequest:

@@ -51,8 +51,19 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The draw keeps oscillating in the band named with `splay swing band`. `splay coherence` shows the period and the jobs.
+      - alert: SplayGridLimitPassed
+        expr: splay_grid_measured_watts > splay_grid_limit_watts
+        labels: {severity: page}
+        annotations:
+          summary: The draw has passed a limit set with `splay swing limit`. `splay swing` says which, and how it is kept.
+      - alert: SplaySwingNotGuaranteed
+        expr: splay_swing_sealed == 1 and splay_swing_guaranteed == 0 and max_over_time(splay_swing_guaranteed[1d]) == 1
+        for: 15m # a cut or a fault ends the guarantee for one window, which is at most 10 minutes
+        labels: {severity: warning}
+        annotations:
+          summary: The site is sealed, and has lost the guarantee of its swing. `splay swing` says why.
       - alert: SplayBallastBurning
-        expr: avg_over_time(splay_ballast_watts[15m]) > 0.05 * avg_over_time(splay_draw_watts[15m])
+        expr: avg_over_time(splay_ballast_watts[15m]) > 0.05 * avg_over_time(splay_draw_watts[15m]) unless splay_swing_sealed == 1
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -194,6 +194,27 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 11m
         exp_samples: [{labels: '{alertname="SplayOscillationInBand"}', value: 1}]
+  - name: a sealed site, which passes a grid's limit and then stays without its guarantee
+    interval: 1m
+    input_series:
+      - {series: 'splay_controller_leader', values: '1x40'}
+      - {series: 'splay_controller_ready', values: '1x40'}
+      - {series: 'splay_swing_sealed', values: '1x40'}
+      - {series: 'splay_swing_guaranteed', values: '1x9 0x30'}
+      - {series: 'splay_ballast_watts', values: '12x40'}
+      - {series: 'splay_draw_watts', values: '100x40'}
+      - {series: 'splay_grid_limit_watts{window_s="5"}', values: '500x40'}
+      - {series: 'splay_grid_measured_watts{window_s="5"}', values: '400x9 600 400x29'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="SplayGridLimitPassed"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="SplaySwingNotGuaranteed"}', value: 1}]
   - name: ballast for a short stall, and then for good
     interval: 1m
     input_series:

@@ -98,17 +98,20 @@ const (
 	Burning_BURNING_JOBS_IN_STEP Burning = 3
 	Burning_BURNING_STALLED_JOBS Burning = 4
 	Burning_BURNING_ENDED_JOBS   Burning = 5
+	// The site is sealed.
+	Burning_BURNING_SEALED Burning = 15
 )
 
 // Enum value maps for Burning.
 var (
 	Burning_name = map[int32]string{
-		0: "BURNING_UNSPECIFIED",
-		1: "BURNING_NONE",
-		2: "BURNING_READINESS",
-		3: "BURNING_JOBS_IN_STEP",
-		4: "BURNING_STALLED_JOBS",
-		5: "BURNING_ENDED_JOBS",
+		0:  "BURNING_UNSPECIFIED",
+		1:  "BURNING_NONE",
+		2:  "BURNING_READINESS",
+		3:  "BURNING_JOBS_IN_STEP",
+		4:  "BURNING_STALLED_JOBS",
+		5:  "BURNING_ENDED_JOBS",
+		15: "BURNING_SEALED",
 	}
 	Burning_value = map[string]int32{
 		"BURNING_UNSPECIFIED":  0,
@@ -117,6 +120,7 @@ var (
 		"BURNING_JOBS_IN_STEP": 3,
 		"BURNING_STALLED_JOBS": 4,
 		"BURNING_ENDED_JOBS":   5,
+		"BURNING_SEALED":       15,
 	}
 )
 
@@ -145,6 +149,61 @@ func (x Burning) Number() protoreflect.EnumNumber {
 // Deprecated: Use Burning.Descriptor instead.
 func (Burning) EnumDescriptor() ([]byte, []int) {
 	return file_splay_v1_site_proto_rawDescGZIP(), []int{1}
+}
+
+// Sealing says when a corridor keeps the swing, in place of feedback.
+type Sealing int32
+
+const (
+	Sealing_SEALING_UNSPECIFIED Sealing = 0
+	// If the site has a grid's limit, or a swing budget and giant jobs.
+	Sealing_SEALING_AUTO Sealing = 1
+	// If it has a grid's limit or a swing budget.
+	Sealing_SEALING_ON  Sealing = 2
+	Sealing_SEALING_OFF Sealing = 3
+)
+
+// Enum value maps for Sealing.
+var (
+	Sealing_name = map[int32]string{
+		0: "SEALING_UNSPECIFIED",
+		1: "SEALING_AUTO",
+		2: "SEALING_ON",
+		3: "SEALING_OFF",
+	}
+	Sealing_value = map[string]int32{
+		"SEALING_UNSPECIFIED": 0,
+		"SEALING_AUTO":        1,
+		"SEALING_ON":          2,
+		"SEALING_OFF":         3,
+	}
+)
+
+func (x Sealing) Enum() *Sealing {
+	p := new(Sealing)
+	*p = x
+	return p
+}
+
+func (x Sealing) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Sealing) Descriptor() protoreflect.EnumDescriptor {
+	return file_splay_v1_site_proto_enumTypes[2].Descriptor()
+}
+
+func (Sealing) Type() protoreflect.EnumType {
+	return &file_splay_v1_site_proto_enumTypes[2]
+}
+
+func (x Sealing) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Sealing.Descriptor instead.
+func (Sealing) EnumDescriptor() ([]byte, []int) {
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{2}
 }
 
 type GetSiteRequest struct {
@@ -243,8 +302,10 @@ type GetSiteResponse struct {
 	// Those of nodes in mode schedule that run work which splay did not start, and so holds at the floor.
 	ForeignGpus uint32 `protobuf:"varint,40,opt,name=foreign_gpus,json=foreignGpus,proto3" json:"foreign_gpus,omitempty"`
 	// The operator's alert levels: for the change of the draw in one second (0 for none), and in a band (unset for none).
-	SecondLimitW  float64 `protobuf:"fixed64,23,opt,name=second_limit_w,json=secondLimitW,proto3" json:"second_limit_w,omitempty"`
-	Band          *Band   `protobuf:"bytes,24,opt,name=band,proto3" json:"band,omitempty"`
+	SecondLimitW float64 `protobuf:"fixed64,23,opt,name=second_limit_w,json=secondLimitW,proto3" json:"second_limit_w,omitempty"`
+	Band         *Band   `protobuf:"bytes,24,opt,name=band,proto3" json:"band,omitempty"`
+	// How the swing budget and the grid's limits are kept. Unset from a controller that has not been upgraded.
+	Contract      *Contract `protobuf:"bytes,115,opt,name=contract,proto3" json:"contract,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +518,13 @@ func (x *GetSiteResponse) GetSecondLimitW() float64 {
 func (x *GetSiteResponse) GetBand() *Band {
 	if x != nil {
 		return x.Band
+	}
+	return nil
+}
+
+func (x *GetSiteResponse) GetContract() *Contract {
+	if x != nil {
+		return x.Contract
 	}
 	return nil
 }
@@ -1636,6 +1704,252 @@ func (x *Band) GetLimitW() float64 {
 	return 0
 }
 
+// GridLimit bounds the highest draw less the lowest in any window of 1 to 600 s. With a band of frequencies,
+// it bounds the amplitude of each bin in that band of the window's Hann-weighted spectrum.
+type GridLimit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WindowS       float64                `protobuf:"fixed64,1,opt,name=window_s,json=windowS,proto3" json:"window_s,omitempty"`
+	FromHz        float64                `protobuf:"fixed64,2,opt,name=from_hz,json=fromHz,proto3" json:"from_hz,omitempty"`
+	ToHz          float64                `protobuf:"fixed64,3,opt,name=to_hz,json=toHz,proto3" json:"to_hz,omitempty"`
+	LimitW        float64                `protobuf:"fixed64,4,opt,name=limit_w,json=limitW,proto3" json:"limit_w,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridLimit) Reset() {
+	*x = GridLimit{}
+	mi := &file_splay_v1_site_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridLimit) ProtoMessage() {}
+
+func (x *GridLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_site_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridLimit.ProtoReflect.Descriptor instead.
+func (*GridLimit) Descriptor() ([]byte, []int) {
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GridLimit) GetWindowS() float64 {
+	if x != nil {
+		return x.WindowS
+	}
+	return 0
+}
+
+func (x *GridLimit) GetFromHz() float64 {
+	if x != nil {
+		return x.FromHz
+	}
+	return 0
+}
+
+func (x *GridLimit) GetToHz() float64 {
+	if x != nil {
+		return x.ToHz
+	}
+	return 0
+}
+
+func (x *GridLimit) GetLimitW() float64 {
+	if x != nil {
+		return x.LimitW
+	}
+	return 0
+}
+
+type Contract struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Sealing Sealing                `protobuf:"varint,1,opt,name=sealing,proto3,enum=splay.v1.Sealing" json:"sealing,omitempty"`
+	// A corridor keeps the swing at present.
+	Sealed bool `protobuf:"varint,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// Every limit holds by construction, while the accelerators obey and have power, and no cap is cut. If not, reason says why.
+	Guaranteed bool   `protobuf:"varint,3,opt,name=guaranteed,proto3" json:"guaranteed,omitempty"`
+	Reason     string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The corridor that the draw is held in; both are 0 if it is not known.
+	LowestW  float64 `protobuf:"fixed64,5,opt,name=lowest_w,json=lowestW,proto3" json:"lowest_w,omitempty"`
+	HighestW float64 `protobuf:"fixed64,6,opt,name=highest_w,json=highestW,proto3" json:"highest_w,omitempty"`
+	// The accelerators on which a job waits for the corridor to rise.
+	WaitingGpus   uint32    `protobuf:"varint,7,opt,name=waiting_gpus,json=waitingGpus,proto3" json:"waiting_gpus,omitempty"`
+	Margins       []*Margin `protobuf:"bytes,8,rep,name=margins,proto3" json:"margins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Contract) Reset() {
+	*x = Contract{}
+	mi := &file_splay_v1_site_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Contract) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Contract) ProtoMessage() {}
+
+func (x *Contract) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_site_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Contract.ProtoReflect.Descriptor instead.
+func (*Contract) Descriptor() ([]byte, []int) {
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Contract) GetSealing() Sealing {
+	if x != nil {
+		return x.Sealing
+	}
+	return Sealing_SEALING_UNSPECIFIED
+}
+
+func (x *Contract) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
+}
+
+func (x *Contract) GetGuaranteed() bool {
+	if x != nil {
+		return x.Guaranteed
+	}
+	return false
+}
+
+func (x *Contract) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Contract) GetLowestW() float64 {
+	if x != nil {
+		return x.LowestW
+	}
+	return 0
+}
+
+func (x *Contract) GetHighestW() float64 {
+	if x != nil {
+		return x.HighestW
+	}
+	return 0
+}
+
+func (x *Contract) GetWaitingGpus() uint32 {
+	if x != nil {
+		return x.WaitingGpus
+	}
+	return 0
+}
+
+func (x *Contract) GetMargins() []*Margin {
+	if x != nil {
+		return x.Margins
+	}
+	return nil
+}
+
+// Margin is how one limit stands.
+type Margin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Limit *GridLimit             `protobuf:"bytes,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// It is the swing budget, and was not set as a GridLimit.
+	Budget bool `protobuf:"varint,2,opt,name=budget,proto3" json:"budget,omitempty"`
+	// The highest that its measure has been in the last minute, or in its last window if that is longer.
+	MeasuredW *float64 `protobuf:"fixed64,3,opt,name=measured_w,json=measuredW,proto3,oneof" json:"measured_w,omitempty"`
+	// The most that its measure can have been in the last window; 0 unless that is guaranteed.
+	AtMostW       float64 `protobuf:"fixed64,4,opt,name=at_most_w,json=atMostW,proto3" json:"at_most_w,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Margin) Reset() {
+	*x = Margin{}
+	mi := &file_splay_v1_site_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Margin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Margin) ProtoMessage() {}
+
+func (x *Margin) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_site_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Margin.ProtoReflect.Descriptor instead.
+func (*Margin) Descriptor() ([]byte, []int) {
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Margin) GetLimit() *GridLimit {
+	if x != nil {
+		return x.Limit
+	}
+	return nil
+}
+
+func (x *Margin) GetBudget() bool {
+	if x != nil {
+		return x.Budget
+	}
+	return false
+}
+
+func (x *Margin) GetMeasuredW() float64 {
+	if x != nil && x.MeasuredW != nil {
+		return *x.MeasuredW
+	}
+	return 0
+}
+
+func (x *Margin) GetAtMostW() float64 {
+	if x != nil {
+		return x.AtMostW
+	}
+	return 0
+}
+
 // A field that is unset stays as it is.
 type SetSwingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1646,14 +1960,17 @@ type SetSwingRequest struct {
 	SecondLimitW *float64 `protobuf:"fixed64,3,opt,name=second_limit_w,json=secondLimitW,proto3,oneof" json:"second_limit_w,omitempty"`
 	Band         *Band    `protobuf:"bytes,4,opt,name=band,proto3" json:"band,omitempty"`
 	// As in GetSiteResponse.
-	Ready         *bool `protobuf:"varint,5,opt,name=ready,proto3,oneof" json:"ready,omitempty"`
+	Ready *bool `protobuf:"varint,5,opt,name=ready,proto3,oneof" json:"ready,omitempty"`
+	// Each replaces the limit that has its window and band, or with no watts removes it. A site may have 8.
+	Limits        []*GridLimit `protobuf:"bytes,6,rep,name=limits,proto3" json:"limits,omitempty"`
+	Sealing       Sealing      `protobuf:"varint,7,opt,name=sealing,proto3,enum=splay.v1.Sealing" json:"sealing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetSwingRequest) Reset() {
 	*x = SetSwingRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[12]
+	mi := &file_splay_v1_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1982,7 @@ func (x *SetSwingRequest) String() string {
 func (*SetSwingRequest) ProtoMessage() {}
 
 func (x *SetSwingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[12]
+	mi := &file_splay_v1_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1995,7 @@ func (x *SetSwingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwingRequest.ProtoReflect.Descriptor instead.
 func (*SetSwingRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{12}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetSwingRequest) GetBudgetW() float64 {
@@ -1716,6 +2033,20 @@ func (x *SetSwingRequest) GetReady() bool {
 	return false
 }
 
+func (x *SetSwingRequest) GetLimits() []*GridLimit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *SetSwingRequest) GetSealing() Sealing {
+	if x != nil {
+		return x.Sealing
+	}
+	return Sealing_SEALING_UNSPECIFIED
+}
+
 type SetSwingResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1724,7 +2055,7 @@ type SetSwingResponse struct {
 
 func (x *SetSwingResponse) Reset() {
 	*x = SetSwingResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[13]
+	mi := &file_splay_v1_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +2067,7 @@ func (x *SetSwingResponse) String() string {
 func (*SetSwingResponse) ProtoMessage() {}
 
 func (x *SetSwingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[13]
+	mi := &file_splay_v1_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +2080,7 @@ func (x *SetSwingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwingResponse.ProtoReflect.Descriptor instead.
 func (*SetSwingResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{13}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{16}
 }
 
 type SetCapRequest struct {
@@ -1769,7 +2100,7 @@ type SetCapRequest struct {
 
 func (x *SetCapRequest) Reset() {
 	*x = SetCapRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[14]
+	mi := &file_splay_v1_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +2112,7 @@ func (x *SetCapRequest) String() string {
 func (*SetCapRequest) ProtoMessage() {}
 
 func (x *SetCapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[14]
+	mi := &file_splay_v1_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +2125,7 @@ func (x *SetCapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCapRequest.ProtoReflect.Descriptor instead.
 func (*SetCapRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{14}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetCapRequest) GetCapW() float64 {
@@ -1850,7 +2181,7 @@ type SetCapResponse struct {
 
 func (x *SetCapResponse) Reset() {
 	*x = SetCapResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[15]
+	mi := &file_splay_v1_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2193,7 @@ func (x *SetCapResponse) String() string {
 func (*SetCapResponse) ProtoMessage() {}
 
 func (x *SetCapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[15]
+	mi := &file_splay_v1_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2206,7 @@ func (x *SetCapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCapResponse.ProtoReflect.Descriptor instead.
 func (*SetCapResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{15}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetCapResponse) GetInForce() bool {
@@ -1915,7 +2246,7 @@ type ListCapChangesRequest struct {
 
 func (x *ListCapChangesRequest) Reset() {
 	*x = ListCapChangesRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[16]
+	mi := &file_splay_v1_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2258,7 @@ func (x *ListCapChangesRequest) String() string {
 func (*ListCapChangesRequest) ProtoMessage() {}
 
 func (x *ListCapChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[16]
+	mi := &file_splay_v1_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2271,7 @@ func (x *ListCapChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCapChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListCapChangesRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{16}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListCapChangesRequest) GetConsistency() Consistency {
@@ -1961,7 +2292,7 @@ type ListCapChangesResponse struct {
 
 func (x *ListCapChangesResponse) Reset() {
 	*x = ListCapChangesResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[17]
+	mi := &file_splay_v1_site_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2304,7 @@ func (x *ListCapChangesResponse) String() string {
 func (*ListCapChangesResponse) ProtoMessage() {}
 
 func (x *ListCapChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[17]
+	mi := &file_splay_v1_site_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2317,7 @@ func (x *ListCapChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCapChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListCapChangesResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{17}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListCapChangesResponse) GetFreshness() *Freshness {
@@ -2019,7 +2350,7 @@ type CapChange struct {
 
 func (x *CapChange) Reset() {
 	*x = CapChange{}
-	mi := &file_splay_v1_site_proto_msgTypes[18]
+	mi := &file_splay_v1_site_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2362,7 @@ func (x *CapChange) String() string {
 func (*CapChange) ProtoMessage() {}
 
 func (x *CapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[18]
+	mi := &file_splay_v1_site_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2375,7 @@ func (x *CapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapChange.ProtoReflect.Descriptor instead.
 func (*CapChange) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{18}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CapChange) GetAt() *timestamppb.Timestamp {
@@ -2106,7 +2437,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[19]
+	mi := &file_splay_v1_site_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2449,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[19]
+	mi := &file_splay_v1_site_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2462,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{19}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LockRequest) GetClusters() uint32 {
@@ -2149,7 +2480,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[20]
+	mi := &file_splay_v1_site_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2492,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[20]
+	mi := &file_splay_v1_site_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2505,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{20}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{23}
 }
 
 type StallRequest struct {
@@ -2187,7 +2518,7 @@ type StallRequest struct {
 
 func (x *StallRequest) Reset() {
 	*x = StallRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[21]
+	mi := &file_splay_v1_site_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2530,7 @@ func (x *StallRequest) String() string {
 func (*StallRequest) ProtoMessage() {}
 
 func (x *StallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[21]
+	mi := &file_splay_v1_site_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2543,7 @@ func (x *StallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StallRequest.ProtoReflect.Descriptor instead.
 func (*StallRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{21}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StallRequest) GetSeconds() float64 {
@@ -2230,7 +2561,7 @@ type StallResponse struct {
 
 func (x *StallResponse) Reset() {
 	*x = StallResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[22]
+	mi := &file_splay_v1_site_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2573,7 @@ func (x *StallResponse) String() string {
 func (*StallResponse) ProtoMessage() {}
 
 func (x *StallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[22]
+	mi := &file_splay_v1_site_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2586,7 @@ func (x *StallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StallResponse.ProtoReflect.Descriptor instead.
 func (*StallResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{22}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{25}
 }
 
 var File_splay_v1_site_proto protoreflect.FileDescriptor
@@ -2265,7 +2596,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"f\n" +
 	"\x0eGetSiteRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x1b\n" +
-	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\x94\a\n" +
+	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xc4\a\n" +
 	"\x0fGetSiteResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x13\n" +
 	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\x12#\n" +
@@ -2296,7 +2627,8 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x13gpus_out_of_service\x18\x16 \x01(\rR\x10gpusOutOfService\x12!\n" +
 	"\fforeign_gpus\x18( \x01(\rR\vforeignGpus\x12$\n" +
 	"\x0esecond_limit_w\x18\x17 \x01(\x01R\fsecondLimitW\x12\"\n" +
-	"\x04band\x18\x18 \x01(\v2\x0e.splay.v1.BandR\x04band\"\xb2\v\n" +
+	"\x04band\x18\x18 \x01(\v2\x0e.splay.v1.BandR\x04band\x12.\n" +
+	"\bcontract\x18s \x01(\v2\x12.splay.v1.ContractR\bcontract\"\xb2\v\n" +
 	"\tTelemetry\x12\x13\n" +
 	"\x05age_s\x18\x01 \x01(\x01R\x04ageS\x12\x15\n" +
 	"\x06draw_w\x18\x02 \x01(\x01R\x05drawW\x12\x1b\n" +
@@ -2418,13 +2750,38 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x04Band\x12\x15\n" +
 	"\x06low_hz\x18\x01 \x01(\x01R\x05lowHz\x12\x17\n" +
 	"\ahigh_hz\x18\x02 \x01(\x01R\x06highHz\x12\x17\n" +
-	"\alimit_w\x18\x03 \x01(\x01R\x06limitW\"\xf0\x01\n" +
+	"\alimit_w\x18\x03 \x01(\x01R\x06limitW\"m\n" +
+	"\tGridLimit\x12\x19\n" +
+	"\bwindow_s\x18\x01 \x01(\x01R\awindowS\x12\x17\n" +
+	"\afrom_hz\x18\x02 \x01(\x01R\x06fromHz\x12\x13\n" +
+	"\x05to_hz\x18\x03 \x01(\x01R\x04toHz\x12\x17\n" +
+	"\alimit_w\x18\x04 \x01(\x01R\x06limitW\"\x8e\x02\n" +
+	"\bContract\x12+\n" +
+	"\asealing\x18\x01 \x01(\x0e2\x11.splay.v1.SealingR\asealing\x12\x16\n" +
+	"\x06sealed\x18\x02 \x01(\bR\x06sealed\x12\x1e\n" +
+	"\n" +
+	"guaranteed\x18\x03 \x01(\bR\n" +
+	"guaranteed\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x19\n" +
+	"\blowest_w\x18\x05 \x01(\x01R\alowestW\x12\x1b\n" +
+	"\thighest_w\x18\x06 \x01(\x01R\bhighestW\x12!\n" +
+	"\fwaiting_gpus\x18\a \x01(\rR\vwaitingGpus\x12*\n" +
+	"\amargins\x18\b \x03(\v2\x10.splay.v1.MarginR\amargins\"\x9a\x01\n" +
+	"\x06Margin\x12)\n" +
+	"\x05limit\x18\x01 \x01(\v2\x13.splay.v1.GridLimitR\x05limit\x12\x16\n" +
+	"\x06budget\x18\x02 \x01(\bR\x06budget\x12\"\n" +
+	"\n" +
+	"measured_w\x18\x03 \x01(\x01H\x00R\tmeasuredW\x88\x01\x01\x12\x1a\n" +
+	"\tat_most_w\x18\x04 \x01(\x01R\aatMostWB\r\n" +
+	"\v_measured_w\"\xca\x02\n" +
 	"\x0fSetSwingRequest\x12\x1e\n" +
 	"\bbudget_w\x18\x01 \x01(\x01H\x00R\abudgetW\x88\x01\x01\x12\x1d\n" +
 	"\aballast\x18\x02 \x01(\bH\x01R\aballast\x88\x01\x01\x12)\n" +
 	"\x0esecond_limit_w\x18\x03 \x01(\x01H\x02R\fsecondLimitW\x88\x01\x01\x12\"\n" +
 	"\x04band\x18\x04 \x01(\v2\x0e.splay.v1.BandR\x04band\x12\x19\n" +
-	"\x05ready\x18\x05 \x01(\bH\x03R\x05ready\x88\x01\x01B\v\n" +
+	"\x05ready\x18\x05 \x01(\bH\x03R\x05ready\x88\x01\x01\x12+\n" +
+	"\x06limits\x18\x06 \x03(\v2\x13.splay.v1.GridLimitR\x06limits\x12+\n" +
+	"\asealing\x18\a \x01(\x0e2\x11.splay.v1.SealingR\asealingB\v\n" +
 	"\t_budget_wB\n" +
 	"\n" +
 	"\b_ballastB\x11\n" +
@@ -2471,14 +2828,21 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\tBOUND_CAP\x10\x02\x12\x14\n" +
 	"\x10BOUND_FEEDER_CAP\x10\x03\x12\x0f\n" +
 	"\vBOUND_PEAKS\x10\x04\x12\x16\n" +
-	"\x12BOUND_SWING_BUDGET\x10\x05*\x97\x01\n" +
+	"\x12BOUND_SWING_BUDGET\x10\x05*\xab\x01\n" +
 	"\aBurning\x12\x17\n" +
 	"\x13BURNING_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fBURNING_NONE\x10\x01\x12\x15\n" +
 	"\x11BURNING_READINESS\x10\x02\x12\x18\n" +
 	"\x14BURNING_JOBS_IN_STEP\x10\x03\x12\x18\n" +
 	"\x14BURNING_STALLED_JOBS\x10\x04\x12\x16\n" +
-	"\x12BURNING_ENDED_JOBS\x10\x05B\x13Z\x11splay/api/splayv1b\x06proto3"
+	"\x12BURNING_ENDED_JOBS\x10\x05\x12\x12\n" +
+	"\x0eBURNING_SEALED\x10\x0f*U\n" +
+	"\aSealing\x12\x17\n" +
+	"\x13SEALING_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fSEALING_AUTO\x10\x01\x12\x0e\n" +
+	"\n" +
+	"SEALING_ON\x10\x02\x12\x0f\n" +
+	"\vSEALING_OFF\x10\x03B\x13Z\x11splay/api/splayv1b\x06proto3"
 
 var (
 	file_splay_v1_site_proto_rawDescOnce sync.Once
@@ -2492,68 +2856,78 @@ func file_splay_v1_site_proto_rawDescGZIP() []byte {
 	return file_splay_v1_site_proto_rawDescData
 }
 
-var file_splay_v1_site_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_splay_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_splay_v1_site_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_splay_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_splay_v1_site_proto_goTypes = []any{
 	(Bound)(0),                     // 0: splay.v1.Bound
 	(Burning)(0),                   // 1: splay.v1.Burning
-	(*GetSiteRequest)(nil),         // 2: splay.v1.GetSiteRequest
-	(*GetSiteResponse)(nil),        // 3: splay.v1.GetSiteResponse
-	(*Telemetry)(nil),              // 4: splay.v1.Telemetry
-	(*Feeder)(nil),                 // 5: splay.v1.Feeder
-	(*GetCoherenceRequest)(nil),    // 6: splay.v1.GetCoherenceRequest
-	(*GetCoherenceResponse)(nil),   // 7: splay.v1.GetCoherenceResponse
-	(*Cohort)(nil),                 // 8: splay.v1.Cohort
-	(*Spectrum)(nil),               // 9: splay.v1.Spectrum
-	(*Line)(nil),                   // 10: splay.v1.Line
-	(*Loop)(nil),                   // 11: splay.v1.Loop
-	(*Surge)(nil),                  // 12: splay.v1.Surge
-	(*Band)(nil),                   // 13: splay.v1.Band
-	(*SetSwingRequest)(nil),        // 14: splay.v1.SetSwingRequest
-	(*SetSwingResponse)(nil),       // 15: splay.v1.SetSwingResponse
-	(*SetCapRequest)(nil),          // 16: splay.v1.SetCapRequest
-	(*SetCapResponse)(nil),         // 17: splay.v1.SetCapResponse
-	(*ListCapChangesRequest)(nil),  // 18: splay.v1.ListCapChangesRequest
-	(*ListCapChangesResponse)(nil), // 19: splay.v1.ListCapChangesResponse
-	(*CapChange)(nil),              // 20: splay.v1.CapChange
-	(*LockRequest)(nil),            // 21: splay.v1.LockRequest
-	(*LockResponse)(nil),           // 22: splay.v1.LockResponse
-	(*StallRequest)(nil),           // 23: splay.v1.StallRequest
-	(*StallResponse)(nil),          // 24: splay.v1.StallResponse
-	(Consistency)(0),               // 25: splay.v1.Consistency
-	(*Freshness)(nil),              // 26: splay.v1.Freshness
-	(*timestamppb.Timestamp)(nil),  // 27: google.protobuf.Timestamp
+	(Sealing)(0),                   // 2: splay.v1.Sealing
+	(*GetSiteRequest)(nil),         // 3: splay.v1.GetSiteRequest
+	(*GetSiteResponse)(nil),        // 4: splay.v1.GetSiteResponse
+	(*Telemetry)(nil),              // 5: splay.v1.Telemetry
+	(*Feeder)(nil),                 // 6: splay.v1.Feeder
+	(*GetCoherenceRequest)(nil),    // 7: splay.v1.GetCoherenceRequest
+	(*GetCoherenceResponse)(nil),   // 8: splay.v1.GetCoherenceResponse
+	(*Cohort)(nil),                 // 9: splay.v1.Cohort
+	(*Spectrum)(nil),               // 10: splay.v1.Spectrum
+	(*Line)(nil),                   // 11: splay.v1.Line
+	(*Loop)(nil),                   // 12: splay.v1.Loop
+	(*Surge)(nil),                  // 13: splay.v1.Surge
+	(*Band)(nil),                   // 14: splay.v1.Band
+	(*GridLimit)(nil),              // 15: splay.v1.GridLimit
+	(*Contract)(nil),               // 16: splay.v1.Contract
+	(*Margin)(nil),                 // 17: splay.v1.Margin
+	(*SetSwingRequest)(nil),        // 18: splay.v1.SetSwingRequest
+	(*SetSwingResponse)(nil),       // 19: splay.v1.SetSwingResponse
+	(*SetCapRequest)(nil),          // 20: splay.v1.SetCapRequest
+	(*SetCapResponse)(nil),         // 21: splay.v1.SetCapResponse
+	(*ListCapChangesRequest)(nil),  // 22: splay.v1.ListCapChangesRequest
+	(*ListCapChangesResponse)(nil), // 23: splay.v1.ListCapChangesResponse
+	(*CapChange)(nil),              // 24: splay.v1.CapChange
+	(*LockRequest)(nil),            // 25: splay.v1.LockRequest
+	(*LockResponse)(nil),           // 26: splay.v1.LockResponse
+	(*StallRequest)(nil),           // 27: splay.v1.StallRequest
+	(*StallResponse)(nil),          // 28: splay.v1.StallResponse
+	(Consistency)(0),               // 29: splay.v1.Consistency
+	(*Freshness)(nil),              // 30: splay.v1.Freshness
+	(*timestamppb.Timestamp)(nil),  // 31: google.protobuf.Timestamp
 }
 var file_splay_v1_site_proto_depIdxs = []int32{
-	25, // 0: splay.v1.GetSiteRequest.consistency:type_name -> splay.v1.Consistency
-	26, // 1: splay.v1.GetSiteResponse.freshness:type_name -> splay.v1.Freshness
-	4,  // 2: splay.v1.GetSiteResponse.telemetry:type_name -> splay.v1.Telemetry
-	5,  // 3: splay.v1.GetSiteResponse.feeders:type_name -> splay.v1.Feeder
-	12, // 4: splay.v1.GetSiteResponse.surge:type_name -> splay.v1.Surge
-	12, // 5: splay.v1.GetSiteResponse.surge_in_force:type_name -> splay.v1.Surge
-	13, // 6: splay.v1.GetSiteResponse.band:type_name -> splay.v1.Band
-	0,  // 7: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
-	1,  // 8: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
-	12, // 9: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
-	12, // 10: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
-	0,  // 11: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
-	8,  // 12: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
-	9,  // 13: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
-	11, // 14: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
-	10, // 15: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
-	13, // 16: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
-	12, // 17: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
-	12, // 18: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
-	25, // 19: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
-	26, // 20: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
-	20, // 21: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
-	27, // 22: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
-	12, // 23: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	29, // 0: splay.v1.GetSiteRequest.consistency:type_name -> splay.v1.Consistency
+	30, // 1: splay.v1.GetSiteResponse.freshness:type_name -> splay.v1.Freshness
+	5,  // 2: splay.v1.GetSiteResponse.telemetry:type_name -> splay.v1.Telemetry
+	6,  // 3: splay.v1.GetSiteResponse.feeders:type_name -> splay.v1.Feeder
+	13, // 4: splay.v1.GetSiteResponse.surge:type_name -> splay.v1.Surge
+	13, // 5: splay.v1.GetSiteResponse.surge_in_force:type_name -> splay.v1.Surge
+	14, // 6: splay.v1.GetSiteResponse.band:type_name -> splay.v1.Band
+	16, // 7: splay.v1.GetSiteResponse.contract:type_name -> splay.v1.Contract
+	0,  // 8: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
+	1,  // 9: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
+	13, // 10: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
+	13, // 11: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
+	0,  // 12: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
+	9,  // 13: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
+	10, // 14: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
+	12, // 15: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
+	11, // 16: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
+	2,  // 17: splay.v1.Contract.sealing:type_name -> splay.v1.Sealing
+	17, // 18: splay.v1.Contract.margins:type_name -> splay.v1.Margin
+	15, // 19: splay.v1.Margin.limit:type_name -> splay.v1.GridLimit
+	14, // 20: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
+	15, // 21: splay.v1.SetSwingRequest.limits:type_name -> splay.v1.GridLimit
+	2,  // 22: splay.v1.SetSwingRequest.sealing:type_name -> splay.v1.Sealing
+	13, // 23: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
+	13, // 24: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
+	29, // 25: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
+	30, // 26: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
+	24, // 27: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
+	31, // 28: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
+	13, // 29: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_site_proto_init() }
@@ -2564,17 +2938,18 @@ func file_splay_v1_site_proto_init() {
 	file_splay_v1_common_proto_init()
 	file_splay_v1_site_proto_msgTypes[2].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[3].OneofWrappers = []any{}
-	file_splay_v1_site_proto_msgTypes[12].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[14].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[15].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[17].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[18].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_site_proto_rawDesc), len(file_splay_v1_site_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   23,
+			NumEnums:      3,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,7 @@ func swingFields(t table, site *pb.GetSiteResponse) {
 	if m != nil {
 		t.field("Swing", measuredSwing(m, site.GetSwingBudgetW() == 0))
 	}
+	contractFields(t, site.GetContract())
 	if stall := m.GetStallSwingW(); stall > 0 {
 		t.field("If every job stalled", fmt.Sprintf("the draw could swing by about %s, where the budget is %s; ", watts(stall), watts(m.GetSwingBudgetW()))+
 			when(!site.GetReady(), "`splay swing ready on` burns ballast all the time to prevent that")+
@@ -134,6 +135,7 @@ func swingCommand() *cobra.Command {
 			Example: "  splay swing band 0.1-2Hz 200kW\n  splay swing band none", Args: cobra.RangeArgs(1, 4),
 		}, setBand),
 	)
+	cmd.AddCommand(contractCommands()...)
 	return cmd
 }
 

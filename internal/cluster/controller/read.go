@@ -8,6 +8,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/cluster/state"
+	"splay/internal/power/corridor"
 	"splay/internal/power/scatter"
 	"splay/internal/power/telemetry"
 	"splay/internal/power/wire"
@@ -206,6 +207,8 @@ type SiteNews struct {
 	// Alive counts the nodes that some controller hears.
 	Alive int
 	Stuck Stuck
+	// Corridor says how the swing is kept.
+	Corridor *corridor.View
 }
 
 // SiteNews returns the leader's news of the site, or false on another controller.
@@ -213,5 +216,5 @@ func (c *Controller) SiteNews() (SiteNews, bool) {
 	if c.lead == nil {
 		return SiteNews{}, false
 	}
-	return SiteNews{c.lead.site.Picture(), c.lead.scatterer.view, c.ramp.Unit(), c.lead.admitter.AliveNodes(), c.lead.stuck}, true
+	return SiteNews{c.lead.site.Picture(), c.lead.scatterer.view, c.ramp.Unit(), c.lead.admitter.AliveNodes(), c.lead.stuck, c.lead.viewCorridor()}, true
 }

@@ -179,3 +179,14 @@ func (c *Controller) stops(now site.Time, jobs []site.JobID) int {
 	}
 	return c.ramp.Stops(now, jobs)
 }
+
+// viewCorridor sums up the feeders that have nodes.
+func (l *leader) viewCorridor() *corridor.View {
+	var feeders []site.FeederID
+	for id, tally := range l.state.Feeders() {
+		if tally.Nodes > 0 {
+			feeders = append(feeders, site.FeederID(id))
+		}
+	}
+	return l.sealer.watch.View(l.Time(l.now), feeders)
+}

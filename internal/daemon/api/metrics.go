@@ -227,6 +227,7 @@ func (m series) site(replicated *state.State, n news) {
 		m.gauge("band_high_hertz", "The highest frequency of the operator's band.", band.GetHighHz())
 		m.gauge("band_limit_watts", "The amplitude in the band at which the operator wants an alert.", band.GetLimitW())
 	}
+	contractMetrics(m, site.GetContract())
 	m.gauge("ballast_allowed", "Whether the operator lets power be burnt to hold the draw up.", truth(site.GetBallast()))
 	m.gauge("swing_ready", "Whether the operator lets any amount of ballast be burnt to be ready for a stall.", truth(site.GetReady()))
 	m.gauge("gpus_without_ballast", "Accelerators that cannot burn ballast.", float64(site.GetGpusWithoutBallast()))

@@ -145,6 +145,8 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 		response.Telemetry = telemetry
 	}
 	n.explain(replicated, response)
+	response.Contract = contractOf(replicated, n.Corridor)
+	explainSeal(response)
 	var returned site.Time
 	for _, sample := range n.History {
 		age := n.age(sample.At)

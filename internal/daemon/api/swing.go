@@ -12,8 +12,8 @@ import (
 )
 
 func (s *service) SetSwing(ctx context.Context, q *pb.SetSwingRequest) (*pb.SetSwingResponse, error) {
-	if q.BudgetW == nil && q.Ballast == nil && q.Ready == nil && q.SecondLimitW == nil && q.Band == nil {
-		return nil, invalid("budget_w, ballast, ready, second_limit_w, band: set at least one")
+	if q.BudgetW == nil && q.Ballast == nil && q.Ready == nil && q.SecondLimitW == nil && q.Band == nil && len(q.GetLimits()) == 0 && q.GetSealing() == 0 {
+		return nil, invalid("budget_w, ballast, ready, second_limit_w, band, limits, sealing: set at least one")
 	}
 	order := &state.SetSwing{Ballast: q.Ballast, Ready: q.Ready}
 	if q.BudgetW != nil {
@@ -33,6 +33,9 @@ func (s *service) SetSwing(ctx context.Context, q *pb.SetSwingRequest) (*pb.SetS
 			return nil, err
 		}
 		order.Band = &state.Band{LowHz: band.GetLowHz(), HighHz: band.GetHighHz(), Limit: site.Watts(band.GetLimitW())}
+	}
+	if err := takeContract(order, q); err != nil {
+		return nil, err
 	}
 	defer s.forgetLatest()
 	_, err := s.propose(ctx, state.Command{SetSwing: order})

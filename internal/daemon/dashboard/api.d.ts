@@ -86,12 +86,12 @@ declare namespace pb {
   interface RemoveNodeRequest { node: string; powered_off: boolean; }
   interface RemoveNodeResponse { }
   interface GetSiteRequest { consistency: string; history_s: number; }
-  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; ready: boolean; gpus_without_ballast: number; gpus_out_of_service: number; foreign_gpus: number; second_limit_w: number; band?: Band; }
+  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; ready: boolean; gpus_without_ballast: number; gpus_out_of_service: number; foreign_gpus: number; second_limit_w: number; band?: Band; contract?: Contract; }
   interface GetCoherenceRequest { }
   interface GetCoherenceResponse { age_s: number; jobs: number; rhythmic_jobs: number; unit_w: number; cohorts: Array<Cohort>; spectrum?: Spectrum; loops: Array<Loop>; orders: number; delayed_s: number; }
   interface SetCapRequest { cap_w: number; feeder?: number; reason: string; idempotency_key: string; surge?: Surge; }
   interface SetCapResponse { in_force: boolean; nodes: number; surge_removed?: Surge; silent_floors_w?: number; }
-  interface SetSwingRequest { budget_w?: number; ballast?: boolean; second_limit_w?: number; band?: Band; ready?: boolean; }
+  interface SetSwingRequest { budget_w?: number; ballast?: boolean; second_limit_w?: number; band?: Band; ready?: boolean; limits: Array<GridLimit>; sealing: string; }
   interface SetSwingResponse { }
   interface ListCapChangesRequest { consistency: string; }
   interface ListCapChangesResponse { freshness?: Freshness; changes: Array<CapChange>; }
@@ -149,14 +149,17 @@ declare namespace pb {
   interface Feeder { id: number; cap_w: number; floors_w: number; charge_w: number; controller: number; epoch: string; nodes: number; age_s?: number; draw_w: number; granted_w: number; level: number; cap_in_force_w: number; surge?: Surge; surge_in_force?: Surge; allocator: boolean; silent_floors_w: number; bound: string; }
   interface Surge { ratio: number; seconds: number; }
   interface Band { low_hz: number; high_hz: number; limit_w: number; }
+  interface Contract { sealing: string; sealed: boolean; guaranteed: boolean; reason: string; lowest_w: number; highest_w: number; waiting_gpus: number; margins: Array<Margin>; }
   interface Cohort { period_s: number; cycles: number; jobs: number; swing_w: number; ripple_w: number; order: Array<number>; chance: number; locked: boolean; scattering: boolean; wheel: Array<number>; }
   interface Spectrum { step_hz: number; amplitude_w: Array<number>; chance_w: Array<number>; lines: Array<Line>; }
   interface Loop { name: string; lag_s: number; period_s: number; attractive_s: Array<number>; compensated: boolean; backed_off: boolean; lag_source: string; corrected: number; }
+  interface GridLimit { window_s: number; from_hz: number; to_hz: number; limit_w: number; }
   interface CapChange { at?: string; by: string; feeder?: number; from_w: number; to_w: number; reason: string; surge?: Surge; }
   interface Controller { id: number; address: string; leader: boolean; voter: boolean; reachable: boolean; applied: string; problem: string; version: string; needs_trust: boolean; waits_for: Array<number>; }
   interface ForgottenNode { node: number; era: string; enrolment?: EnrolRequest; }
   interface Allocator { id: number; address: string; feeders: Array<number>; up: boolean; nodes: number; overloaded: boolean; version: string; }
   interface Token { id: string; role: string; name: string; expires?: string; issued_by: string; revoked: boolean; }
   interface Simulated { period_s: number; duty: number; work_s: number; }
+  interface Margin { limit?: GridLimit; budget: boolean; measured_w?: number; at_most_w: number; }
   interface Line { period_s: number; amplitude_w: number; chance_w: number; }
 }

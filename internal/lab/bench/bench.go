@@ -93,9 +93,12 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 		if err := await(func() bool { return bed.Now() >= step.At }); err != nil {
 			return nil, err
 		}
-		if step.Event < 0 {
+		switch step.Event {
+		case settling:
 			settled, err = costsOf(bed)
-		} else {
+		case limiting:
+			users.setLimits(s)
+		default:
 			player.Take(step)
 			err = events.err
 		}
@@ -170,9 +173,15 @@ func canHitGuards(e *scenario.Event) bool {
 	return e.Target.HitsNodes() && (e.Do == scenario.Kill || e.Do == scenario.Pause)
 }
 
-// withSettling returns the scenario's steps and, as event −1, its settle time.
+// These stand for events in the steps of withSettling.
+const settling, limiting = -1, -2
+
+// withSettling returns the scenario's steps, its settle time, and the time at which its limits on the swing are set.
 func withSettling(s *scenario.Scenario) []scenario.Step {
-	steps := append(s.Steps(), scenario.Step{At: scenario.Seconds(s.SettleS), Event: -1})
+	steps := append(s.Steps(), scenario.Step{At: scenario.Seconds(s.SettleS), Event: settling})
+	if from := s.LimitsFrom(); from > 0 {
+		steps = append(steps, scenario.Step{At: from, Event: limiting})
+	}
 	slices.SortStableFunc(steps, func(a, b scenario.Step) int { return cmp.Compare(a.At, b.At) })
 	return steps
 }

@@ -16,6 +16,7 @@ import (
 	"splay/client"
 	"splay/internal/base/site"
 	"splay/internal/base/wait"
+	"splay/internal/daemon/translate"
 	"splay/internal/lab/record"
 	"splay/internal/lab/rig"
 	"splay/internal/lab/scenario"
@@ -169,6 +170,15 @@ func (u *users) SetCap(_ int, watts site.Watts, stored func()) {
 			stored()
 		})
 	})
+}
+
+// setLimits orders the scenario's swing budget and grid limits.
+func (u *users) setLimits(s *scenario.Scenario) {
+	order := &pb.SetSwingRequest{BudgetW: &s.Site.SwingW}
+	for _, limit := range s.Site.Grid {
+		order.Limits = append(order.Limits, translate.LimitMessage(limit.Limit()))
+	}
+	u.calls.Go(func() { _, _ = insist(u.ctx, u.api.SetSwing, order) }) // the records show what came of it
 }
 
 // AwaitCap repeats the latest order, which changes nothing, and is answered once it holds or after a while.

@@ -48,6 +48,8 @@ type Summary struct {
 	// SwingWithFaultsW equals SwingW. Programs that read the summaries of earlier releases look for it.
 	SwingWithFaultsW float64 `json:"swing_with_faults_w"`
 	SteepestRiseW    float64 `json:"steepest_rise_w_per_s"`
+	// GridShares are, for each of the scenario's grid limits, its worst window as a part of it.
+	GridShares []float64 `json:"grid_shares,omitzero"`
 
 	// These cover the whole run. Shares are of the cap, and SurgeUsed is the deepest
 	// debt as a part of what the rating allows.
@@ -89,6 +91,9 @@ func (r *Run) Judge() *Summary {
 	}
 	r.measureDraw(s)
 	s.Promises = []Promise{r.judgeCap(s), r.judgeLeases(s), r.judgeJobs(s), r.judgeSwing(s)}
+	if len(sc.Site.Grid) > 0 {
+		s.Promises = append(s.Promises, r.judgeGrid(s))
+	}
 	if records := r.judgeRecords(); len(records.Breaches) > 0 {
 		s.Promises = append(s.Promises, records)
 	}

@@ -97,11 +97,12 @@ type Doubt uint8
 
 // The doubts, from the least to the most lasting.
 const (
-	NoDoubt     Doubt = iota
-	Unproven          // the corridor has not been known for a whole window
-	Overdrawn         // a cut, lost power, a fault or a tighter limit has taken the ledger past a bound
-	SilentNodes       // nodes that burn ballast have been silent, and may have lost their power
-	SoftBallast       // as in Report.Soft
+	NoDoubt      Doubt = iota
+	Contradicted       // the measured draw has passed a limit that the ledgers keep
+	Unproven           // the corridor has not been known for a whole window
+	Overdrawn          // a cut, lost power, a fault or a tighter limit has taken the ledger past a bound
+	SilentNodes        // nodes that burn ballast have been silent, and may have lost their power
+	SoftBallast        // as in Report.Soft
 )
 
 // Status is a keeper's account of its feeder.

@@ -49,6 +49,7 @@ type heardStatus struct {
 // Sample is the site's measured draw, and the ballast in it.
 type Sample struct {
 	At            site.Time
+	Nodes         int // that it covers
 	Draw, Ballast site.Watts
 }
 
@@ -64,7 +65,7 @@ func (w *Watch) Hear(feeder site.FeederID, at site.Time, status *Status) {
 
 // Measure takes the next sample.
 func (w *Watch) Measure(sample Sample) {
-	for len(w.samples) > 0 && sample.At.Sub(w.samples[0].At) > LongestWindow+time.Minute {
+	for len(w.samples) > 0 && sample.At.Sub(w.samples[0].At) > LongestWindow+Interval {
 		w.samples = w.samples[1:]
 	}
 	w.samples = append(w.samples, sample)
@@ -89,79 +90,107 @@ func since(samples []Sample, at site.Time) []Sample {
 // View is how a site keeps its limits at one instant. Any goroutine may read it.
 type View struct {
 	Keeping Keeping
-	// The rest of the keepers' statuses is summed over the feeders. Doubt is the most lasting of theirs.
+	// Status is summed over the feeders, and has the most lasting of their doubts. Whole says that all are in it.
 	Status
-	limits  []Limit
+	Whole   bool
 	samples []Sample
 }
 
-// View sums up the feeders that have nodes, under some limits.
-func (w *Watch) View(now site.Time, feeders []site.FeederID, limits []Limit) *View {
-	view := &View{Keeping: w.Keeping, limits: limits, samples: w.samples}
-	if w.Keeping != Sealed {
-		return view
-	}
-	for _, limit := range limits {
-		view.Moved = append(view.Moved, Bound{Window: limit.Window})
-	}
-	for _, id := range feeders {
+// View sums up some feeders.
+func (w *Watch) View(now site.Time, feeders []site.FeederID) *View {
+	view := &View{Keeping: w.Keeping, samples: w.samples, Whole: len(feeders) > 0}
+	for i, id := range feeders {
 		if int(id) >= len(w.statuses) || w.statuses[id].Status == nil || now.Sub(w.statuses[id].at) > stale {
-			view.Doubt = max(view.Doubt, Unproven)
+			view.Whole = false
 			continue
 		}
 		status := w.statuses[id]
 		view.Corridor, view.Waiting, view.Doubt = view.Corridor.plus(status.Corridor), view.Waiting+status.Waiting, max(view.Doubt, status.Doubt)
+		if i == 0 {
+			view.Moved = slices.Clone(status.Moved)
+			continue
+		}
+		// A window that some keeper has yet to hear of is left out.
+		view.Moved = slices.DeleteFunc(view.Moved, func(b Bound) bool { return status.moved(b.Window) < 0 })
 		for i := range view.Moved {
-			at := slices.IndexFunc(status.Moved, func(b Bound) bool { return b.Window == view.Moved[i].Window })
-			if at < 0 { // the keeper has yet to hear of the limit
-				view.Doubt = max(view.Doubt, Unproven)
-				continue
-			}
-			view.Moved[i].Watts += status.Moved[at].Watts
+			view.Moved[i].Watts += status.moved(view.Moved[i].Window)
 		}
 	}
-	for i, limit := range limits {
-		if view.Moved[i].Watts > limit.Bound().Watts {
-			view.Doubt = max(view.Doubt, Overdrawn)
-		}
+	if !view.Whole {
+		view.Doubt = max(view.Doubt, Unproven)
 	}
 	return view
+}
+
+// moved returns the watts of a window in Moved, or −1 if it is not there.
+func (s *Status) moved(window time.Duration) site.Watts {
+	for _, b := range s.Moved {
+		if b.Window == window {
+			return b.Watts
+		}
+	}
+	return -1
 }
 
 // Margin is how a limit stands.
 type Margin struct {
 	Limit
-	// Measured is the highest of its measure over the windows that ended in the last minute. Known says that there are samples for it.
+	// Measured is the highest of its measure in the last minute, or in the last window if that is longer. Known says that there are samples for it.
 	Measured site.Watts
 	Known    bool
-	// AtMost is the most that its measure can be in the latest window by the ledgers, or 0 unless the limit is guaranteed.
+	// AtMost is the most that its measure can be in the latest window by the ledgers, or 0 unless that is guaranteed.
 	AtMost site.Watts
 }
 
-// Margins returns how each limit stands, and whether all are guaranteed. They are not if any is measured to be broken, whatever the ledgers say.
-func (v *View) Margins() (margins []Margin, guaranteed bool) {
-	guaranteed = v.Keeping == Sealed && v.Doubt == NoDoubt
-	for _, limit := range v.limits {
-		margin := Margin{Limit: limit}
-		margin.Measured, margin.Known = v.measure(limit)
-		margins, guaranteed = append(margins, margin), guaranteed && margin.Measured <= limit.Watts
-	}
-	for i := 0; guaranteed && i < len(margins); i++ {
-		margins[i].AtMost = site.Watts(margins[i].Gain() * float64(v.Moved[i].Watts))
-	}
-	return margins, guaranteed
+// Verdict is how a site's limits stand.
+type Verdict struct {
+	Margins []Margin
+	// Guaranteed says that all hold by construction. If the site is sealed and they do not, Doubt says why.
+	Guaranteed bool
+	Doubt      Doubt
 }
 
+// Judge returns how some limits stand. A nil View knows nothing of them. None is guaranteed
+// while any is measured to be broken, whatever the ledgers say.
+func (v *View) Judge(limits []Limit) (verdict Verdict) {
+	if v == nil {
+		v = &View{}
+	}
+	verdict.Doubt = v.Doubt
+	broken := false
+	for _, limit := range limits {
+		margin := Margin{Limit: limit}
+		margin.Measured, margin.Known = v.measure(limit)
+		verdict.Margins, broken = append(verdict.Margins, margin), broken || margin.Measured > limit.Watts
+		if moved := v.moved(limit.Window); moved < 0 {
+			verdict.Doubt = max(verdict.Doubt, Unproven)
+		} else if moved > limit.Bound().Watts {
+			verdict.Doubt = max(verdict.Doubt, Overdrawn)
+		}
+	}
+	if broken && verdict.Doubt == NoDoubt {
+		verdict.Doubt = Contradicted
+	}
+	verdict.Guaranteed = v.Keeping == Sealed && verdict.Doubt == NoDoubt && len(limits) > 0
+	for i := 0; verdict.Guaranteed && i < len(limits); i++ {
+		verdict.Margins[i].AtMost = site.Watts(limits[i].Gain() * float64(v.moved(limits[i].Window)))
+	}
+	return verdict
+}
+
+// measure leaves out the samples that cover other nodes than the latest does, since a silent node has not stopped drawing.
 func (v *View) measure(limit Limit) (watts site.Watts, known bool) {
 	if len(v.samples) == 0 {
 		return 0, false
 	}
-	samples := since(v.samples, v.samples[len(v.samples)-1].At.Add(-limit.Window-time.Minute))
-	// A draw stands until the next sample.
+	latest := v.samples[len(v.samples)-1]
+	samples := slices.Clone(since(v.samples, latest.At.Add(-max(limit.Window+Interval, time.Minute))))
+	samples = slices.DeleteFunc(samples, func(s Sample) bool { return s.Nodes != latest.Nodes })
+	// A sample stands for the time since the one before.
 	var draws []float64
-	for i, sample := range samples {
+	for _, sample := range samples {
 		for at := samples[0].At.Add(time.Duration(len(draws)) * Interval); at <= sample.At.Add(Interval/2); at = at.Add(Interval) {
-			draws = append(draws, float64(samples[i].Draw))
+			draws = append(draws, float64(sample.Draw))
 		}
 	}
 	if !limit.Banded() { // a part of a window shows a swing too
