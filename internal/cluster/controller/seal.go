@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// A job is a giant if it can move the draw by 1/giantDivisor of the swing budget.
-	giantDivisor = 10
 	// queueLook is how many queued jobs are searched for a giant.
 	queueLook = 1024
 	// sealTakes is how long the word that the site is sealed may take to reach the nodes. No job starts meanwhile.
@@ -90,7 +88,7 @@ func (l *leader) hasGiants(queued int) bool {
 		break
 	}
 	giant := func(accelerators int) bool {
-		return hw != nil && giantDivisor*site.Watts(accelerators)*(hw.Peak-hw.Idle) >= l.state.Swing().Budget
+		return hw != nil && corridor.Giant(accelerators, hw, l.state.Swing().Budget)
 	}
 	var giants, all int
 	for job := range l.state.Jobs(state.Running, state.Stopping) {

@@ -44,9 +44,13 @@ func (s *Scenario) SwingPolicy() *state.SetSwing {
 }
 
 // LimitsFrom returns when the operator sets the swing budget and the grid's limits, or 0 if the site is founded with them.
+// A site that cannot come to be sealed is, since feedback lets power return outside the budget.
 func (s *Scenario) LimitsFrom() time.Duration {
 	running := slices.ContainsFunc(s.Groups, func(g Group) bool { return g.SubmitS == nil })
-	if !running || s.Site.SwingW == 0 && len(s.Site.Grid) == 0 {
+	hw := s.HardwareOf(0)
+	giants := slices.ContainsFunc(s.Groups, func(g Group) bool { return corridor.Giant(g.Accelerators, &hw, site.Watts(s.Site.SwingW)) })
+	sealable := len(s.Site.Grid) > 0 || s.Site.SwingW > 0 && (giants || s.Site.SwingSeal == state.Sealings[state.SealAlways])
+	if !running || !sealable {
 		return 0
 	}
 	return max(min(liftFor, Seconds(s.SettleS)-liftMargin), 0)

@@ -101,6 +101,11 @@ type Contract struct {
 	Adopting bool
 }
 
+// Giant reports whether a job can move the draw by a tenth of a swing budget.
+func Giant(accelerators int, hw *site.Hardware, budget site.Watts) bool {
+	return 10*site.Watts(accelerators)*(hw.Peak-hw.Idle) >= budget
+}
+
 // Narrowest returns the least of the bounds' watts, which no corridor may be wider than.
 func Narrowest(bounds []Bound) site.Watts {
 	narrowest := site.Watts(math.MaxInt64)
