@@ -104,11 +104,6 @@ func check(err error) {
 	}
 }
 
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
 // on runs one of splay's commands on a node.
 func (f *fleet) on(node, line string) *daemon {
 	cmd := f.command(context.Background(), line+" --config "+node+".yaml")

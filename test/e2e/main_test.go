@@ -181,3 +181,10 @@ func (sh shell) commandLines() map[int]string {
 	}
 	return lines
 }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -70,3 +70,12 @@ func TestTheGuardOfStandInCardsRunsInRealTimeAndJobsDoNot(t *testing.T) {
 	s.run("cancel 1")
 	s.try("wait 1")
 }
+
+func TestAnAllocatorRunsInRealTime(t *testing.T) {
+	needRealTime(t)
+	sh := newShell(t)
+	addresses, _ := sh.prepareControllers()
+	sh.write("allocator.yaml", fmt.Sprintf(`{id: 101, credentials: splay, listen: "127.0.0.1:%d", controllers: {1: %q}}`, freePort(t), addresses[0]))
+	allocator := sh.start("allocator --config allocator.yaml")
+	sh.eventually("all its threads are in real time", func() bool { return scheduledAs(allocator.cmd.Process.Pid, 1) })
+}

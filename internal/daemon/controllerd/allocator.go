@@ -14,6 +14,7 @@ import (
 	"splay/internal/base/wait"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/peer"
+	"splay/internal/daemon/priority"
 	"splay/internal/power/allocator"
 )
 
@@ -30,6 +31,7 @@ func (*restoredError) Error() string { return "the cluster has been restored fro
 // RunAllocator is an allocator: a controller's lease plane with nothing beside it.
 // It stores nothing, and to stop it costs no lease.
 func RunAllocator(ctx context.Context, config *AllocatorConfig) error {
+	priority.Raise(priority.Allocator)
 	return Surroundings{}.RunAllocator(ctx, config)
 }
 

@@ -1,4 +1,5 @@
-// Package priority puts a node's guard and backstop ahead of its jobs with the kernel's scheduler.
+// Package priority puts a node's guard and backstop ahead of its jobs with the kernel's scheduler,
+// and an allocator ahead of whatever shares its machine.
 //
 // No niceness does that. It counts only within one cgroup or session, of which a job has its own, and enough
 // busy threads outweigh any. So a daemon runs in real time, with all of its threads, since Go's runtime moves
@@ -26,6 +27,9 @@ const (
 	ordinary Rank = iota
 	Guard
 	Backstop
+
+	// Allocator is the lowest rank. An allocator does not normally share a machine with a guard.
+	Allocator = Guard
 )
 
 const (
@@ -41,7 +45,7 @@ const (
 func Raise(rank Rank) {
 	if err := setAll(rank); err != nil {
 		_ = setAll(ordinary) // which takes fewer rights
-		slog.Warn("this process may not run in real time, so jobs that keep every processor busy can make the floor late", "error", err)
+		slog.Warn("this process may not run in real time, so work that keeps every processor busy can make it late", "error", err)
 		return
 	}
 	go ration(rank, time.Tick(period), used, setAll)
