@@ -35,7 +35,7 @@ func needsUpgrade(request any) bool {
 		// These come from a node that is enrolled already. Controllers that know the modes may lack them, and
 		// must take the rest.
 		optional := q.GetByCommand() || q.GetCertified() || q.GetSettledIn() != 0 || q.GetForeignGpus() != 0 || len(q.GetFloored()) > 0 ||
-			q.GetUngovernedPeakW() != 0
+			q.GetUngovernedPeakW() != 0 || q.GetImposedLimitW() != 0
 		return q.GetMode() != pb.NodeMode_NODE_MODE_UNSPECIFIED && !optional
 	}
 	return false

@@ -14,6 +14,6 @@ So splay uses the second, and the third for the Xids of its list. The action is 
 
 An Xid is put on record before any call is made to its card, since that call may hang.
 
-**A limit from the BMC** is found by the same look. The card enforces the lower of that limit and splay's, so it shows only while splay's is higher. A raise that has yet to act looks the same, so the card must enforce one figure for 500 ms. Before, a job ran at half power with no reason given.
+**A limit from the BMC** is found by the same look. The card enforces the lower of that limit and splay's, so it shows only while splay's is higher. A raise that has yet to act looks the same, so the card must enforce one figure for 500 ms. Before, a job ran at half power with no reason given. The node reports the lowest such limit, for its reason and its jobs'. Lending the watts above it was rejected, since the BMC may lift it at any time.
 
 **A reset.** The manual said to reset a card and then restart the agent. The driver refuses a reset while NVML is open or persistence mode is on (NVIDIA/NVSentinel, issue 1690, as read by a reviewer, a model), so the steps now stop the agent first. None of this has run on a real card.

@@ -876,8 +876,12 @@ type EnrolRequest struct {
 	Certified bool `protobuf:"varint,63,opt,name=certified,proto3" json:"certified,omitempty"`
 	// The highest limit that an accelerator gets when splay gives it back, if that is above the hardware's peak.
 	UngovernedPeakW float64 `protobuf:"fixed64,64,opt,name=ungoverned_peak_w,json=ungovernedPeakW,proto3" json:"ungoverned_peak_w,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The lowest limit that was set out of band, as by the BMC, and that holds accelerators under splay's; 0 if there is none.
+	ImposedLimitW uint32 `protobuf:"varint,155,opt,name=imposed_limit_w,json=imposedLimitW,proto3" json:"imposed_limit_w,omitempty"`
+	// The accelerators that have that limit.
+	ImposedOn     []uint32 `protobuf:"varint,156,rep,packed,name=imposed_on,json=imposedOn,proto3" json:"imposed_on,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EnrolRequest) Reset() {
@@ -1015,6 +1019,20 @@ func (x *EnrolRequest) GetUngovernedPeakW() float64 {
 	return 0
 }
 
+func (x *EnrolRequest) GetImposedLimitW() uint32 {
+	if x != nil {
+		return x.ImposedLimitW
+	}
+	return 0
+}
+
+func (x *EnrolRequest) GetImposedOn() []uint32 {
+	if x != nil {
+		return x.ImposedOn
+	}
+	return nil
+}
+
 type EnrolResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1030,7 +1048,9 @@ type EnrolResponse struct {
 	// The cluster has been restored, and waits for a request with settled_in.
 	Unsettled bool `protobuf:"varint,60,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	// As it is stored. It is dropped, without partial, while some controller has yet to be upgraded.
-	Certified     bool `protobuf:"varint,63,opt,name=certified,proto3" json:"certified,omitempty"`
+	Certified bool `protobuf:"varint,63,opt,name=certified,proto3" json:"certified,omitempty"`
+	// As it is stored.
+	ImposedLimitW uint32 `protobuf:"varint,155,opt,name=imposed_limit_w,json=imposedLimitW,proto3" json:"imposed_limit_w,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1126,6 +1146,13 @@ func (x *EnrolResponse) GetCertified() bool {
 		return x.Certified
 	}
 	return false
+}
+
+func (x *EnrolResponse) GetImposedLimitW() uint32 {
+	if x != nil {
+		return x.ImposedLimitW
+	}
+	return 0
 }
 
 type DrainNodeRequest struct {
@@ -1482,7 +1509,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x12ListGrantsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12'\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0f.splay.v1.GrantR\x06grants\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xd9\x03\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xa2\x04\n" +
 	"\fEnrolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -1500,7 +1527,10 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"by_command\x18= \x01(\bR\tbyCommand\x12\x12\n" +
 	"\x04lent\x18> \x01(\bR\x04lent\x12\x1c\n" +
 	"\tcertified\x18? \x01(\bR\tcertified\x12*\n" +
-	"\x11ungoverned_peak_w\x18@ \x01(\x01R\x0fungovernedPeakW\"\xfa\x01\n" +
+	"\x11ungoverned_peak_w\x18@ \x01(\x01R\x0fungovernedPeakW\x12'\n" +
+	"\x0fimposed_limit_w\x18\x9b\x01 \x01(\rR\rimposedLimitW\x12\x1e\n" +
+	"\n" +
+	"imposed_on\x18\x9c\x01 \x03(\rR\timposedOn\"\xa3\x02\n" +
 	"\rEnrolResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12!\n" +
@@ -1510,7 +1540,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x05model\x18\x1e \x01(\tR\x05model\x12\x18\n" +
 	"\apartial\x18\x1f \x01(\bR\apartial\x12\x1c\n" +
 	"\tunsettled\x18< \x01(\bR\tunsettled\x12\x1c\n" +
-	"\tcertified\x18? \x01(\bR\tcertified\"R\n" +
+	"\tcertified\x18? \x01(\bR\tcertified\x12'\n" +
+	"\x0fimposed_limit_w\x18\x9b\x01 \x01(\rR\rimposedLimitW\"R\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +

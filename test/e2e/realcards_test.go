@@ -100,8 +100,11 @@ func TestALimitFromTheBMCOfAStandInCardIsNamed(t *testing.T) {
 	s.startAgent()
 	defer s.busy()()
 	s.logs("out of band.*accelerator=6 enforced=.350 W")
+	s.shows("nodes", "holds accelerator 6 to 350 W")
+	s.shows("describe 1", "holds its accelerator 6 on node n1 to 350 W")
 	s.Cards[6].BMCW.Store(0)
 	s.logs("raised or lifted.*accelerator=6")
+	s.eventually("its end is shown", func() bool { return !strings.Contains(s.run("nodes")+s.run("describe 1"), "out of band") })
 	if named := strings.Count(s.agent.output(), "holds an accelerator under"); named != 1 {
 		t.Errorf("%d limits were named", named)
 	}

@@ -31,6 +31,10 @@ type NodeSpec struct {
 	Certified bool `cbor:"23,keyasint,omitempty" since:"2,optional"`
 	// Ungoverned is the highest limit that an accelerator gets when splay gives it back, if that is above the Hardware's peak.
 	Ungoverned site.Watts `cbor:"24,keyasint,omitempty" since:"2,optional"`
+	// Imposed is the lowest limit that was set out of band, as by the BMC, and ImposedOn are the accelerators that have
+	// it. It only explains why they are slow. No watts are freed for it, since it may be lifted at any time.
+	Imposed   site.Watts `cbor:"155,keyasint,omitempty" since:"3,optional"`
+	ImposedOn site.Slots `cbor:"156,keyasint,omitempty" since:"3,optional"`
 }
 
 // Node is a node's record. It is never changed once the State shows it.

@@ -57,8 +57,10 @@ func (r *reporter) report(ctx context.Context) {
 
 func (r *reporter) due() bool {
 	h, founding := &r.machine.health, r.machine.assignedIn.Load()
+	imposed, imposedOn := h.lowestImposed()
 	return !slices.Equal(r.enrolment.GetOutOfService(), h.outOfService()) || int(r.enrolment.GetForeignGpus()) != h.foreign.Slots().Count() ||
 		!slices.Equal(r.enrolment.GetFloored(), h.floored()) ||
+		r.enrolment.GetImposedLimitW() != imposed || !slices.Equal(r.enrolment.GetImposedOn(), imposedOn) ||
 		r.enrolment.GetCertified() != r.machine.certificate.namesEra.Load() ||
 		founding != 0 && founding != r.toldIn ||
 		r.unsettled && r.enrolment.GetSettledIn() != r.settledIn() ||
@@ -81,12 +83,13 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 	e.OutOfService, e.ForeignGpus, e.SettledIn = h.outOfService(), uint32(h.foreign.Slots().Count()), r.settledIn()
 	e.Floored, e.Certified = h.floored(), r.machine.certificate.namesEra.Load()
 	e.UngovernedPeakW = float64(r.machine.ungoverned)
+	e.ImposedLimitW, e.ImposedOn = h.lowestImposed()
 	stored, err := r.api.Enrol(ctx, e)
 	r.unsettled, r.repeatDue = stored.GetUnsettled(), time.Time{}
 	if issued := translate.Credential(stored); err == nil && e.GetAddress() != "" && issued.Era() != 0 && !stored.GetCertified() {
 		err, r.repeatDue = r.machine.certificate.offer(issued), time.Now().Add(certifyEvery)
 	}
-	if err != nil || r.unsettled || stored.GetPartial() || stored.GetModel() != e.GetModel() {
+	if err != nil || r.unsettled || stored.GetPartial() || stored.GetModel() != e.GetModel() || stored.GetImposedLimitW() != e.GetImposedLimitW() {
 		r.repeatDue = time.Now().Add(repeatEvery)
 	}
 	return err

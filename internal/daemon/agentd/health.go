@@ -101,6 +101,20 @@ func (h *health) imposedOn(accelerator int) site.Watts {
 	return site.Watts(h.imposed[accelerator].Load())
 }
 
+// lowestImposed returns the lowest out-of-band limit and the cards that have it, or 0 and none.
+func (h *health) lowestImposed() (watts uint32, cards []uint32) {
+	for i := range h.imposed {
+		switch limit := uint32(h.imposedOn(i)); {
+		case limit == 0:
+		case watts == 0 || limit < watts:
+			watts, cards = limit, []uint32{uint32(i)}
+		case limit == watts:
+			cards = append(cards, uint32(i))
+		}
+	}
+	return watts, cards
+}
+
 // sound reports whether every card is there for CUDA to count.
 func (h *health) sound() bool { return h.condemned.Load()|h.ailing.Load()|h.silent.Load() == 0 }
 

@@ -133,6 +133,9 @@ func nodeOf(node *state.Node) *pb.Node {
 	if m.GetReason() == "" && node.OutOfService != 0 {
 		m.Reason = "accelerator " + strings.Trim(fmt.Sprint(m.GetOutOfService()), "[]") + " out of service; the agent's log says why"
 	}
+	if m.GetReason() == "" && node.ImposedOn != 0 {
+		m.Reason = fmt.Sprintf("a limit that was set out of band, as by the BMC, holds accelerator %s to %v", strings.Trim(fmt.Sprint(indexes(node.ImposedOn)), "[]"), node.Imposed)
+	}
 	if m.GetReason() == "" && node.Foreign > 0 {
 		m.Reason = fmt.Sprintf("work that splay did not start is held at the floor on %d of its accelerators; to govern it, set mode: adopt", node.Foreign)
 	}
@@ -243,7 +246,10 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	spec := state.NodeSpec{
 		Name: q.GetName(), Address: q.GetAddress(), Feeder: site.FeederID(q.GetFeeder()), Hardware: translate.Hardware(q.GetHardware()), Proof: proof,
 		OutOfService: out, Floored: floored, Foreign: q.GetForeignGpus(), Model: q.GetModel(), Mode: site.Mode(q.GetMode()), Certified: q.GetCertified(),
-		Ungoverned: site.Watts(q.GetUngovernedPeakW()),
+		Ungoverned: site.Watts(q.GetUngovernedPeakW()), Imposed: site.Watts(q.GetImposedLimitW()),
+	}
+	for _, accelerator := range q.GetImposedOn() {
+		spec.ImposedOn |= 1 << accelerator
 	}
 	if known != nil && q.GetByCommand() {
 		keepFacts(&spec, known, q.GetLent())
@@ -281,13 +287,14 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	return &pb.EnrolResponse{
 		Node: uint32(credential.Node), Token: credential.Token, DatagramKey: credential.Key, Certificate: credential.Certificate, Ca: credential.CA,
 		Model: stored.Model, Partial: stored.NodeSpec != spec, Unsettled: stored.Unsettled, Certified: stored.Certified,
+		ImposedLimitW: uint32(stored.Imposed),
 	}, nil
 }
 
 // keepFacts completes an enrolment with what only the node's agent knows.
 func keepFacts(spec *state.NodeSpec, known *state.Node, lent bool) {
 	spec.Model, spec.OutOfService, spec.Floored, spec.Certified = known.Model, known.OutOfService, known.Floored, known.Certified
-	spec.Ungoverned = known.Ungoverned
+	spec.Ungoverned, spec.Imposed, spec.ImposedOn = known.Ungoverned, known.Imposed, known.ImposedOn
 	switch {
 	case !lent || spec.Mode != site.Shadow:
 	case known.Mode == site.Schedule:
@@ -308,6 +315,8 @@ func checkEnrolment(q *pb.EnrolRequest) error {
 		return invalid("feeder: %d is not under %d", q.GetFeeder(), state.MaxFeeders)
 	case uint32(q.GetMode()) > uint32(site.Shadow):
 		return invalid("mode: %d is not known", q.GetMode())
+	case slices.ContainsFunc(q.GetImposedOn(), func(accelerator uint32) bool { return accelerator >= q.GetHardware().GetGpus() }):
+		return invalid("imposed_on: the node has only %d accelerators", q.GetHardware().GetGpus())
 	case !(q.GetUngovernedPeakW() >= 0 && q.GetUngovernedPeakW() < state.NoCap):
 		return invalid("ungoverned_peak_w: %v is out of range", q.GetUngovernedPeakW())
 	case q.GetAddress() != "":
