@@ -5,3 +5,5 @@
 **Cause.** A clock that is not yet running takes the first answer whole, and dates it at the middle of the round trip. The frozen controller answers a ping that has waited in its socket.
 
 **Open.** There was no time to try a fix. The likeliest is to take no first reading from a long round trip. `TestAFrozenControllersAnswerDoesNotPutTheSiteClockAhead` is marked as expected to fail.
+
+**Since then.** What is open here was ended by [the barrier](gangs-start-at-a-barrier.md).

@@ -19,3 +19,5 @@ A report shows that a command has begun, which a claim does not. That mends two 
 **A first rank that has ended** cannot date the onset again either. So each skip first records, in `Job.Lags`, how long after the onset each task was claimed, and once the onset's rank has ended, another's report counts less its lag. That adds a field to format 2 and no entry to the log. Lags from the reports themselves were not chosen, since each would need two entries to rule out a report that was held up. A claim can be held up too, so a lag never takes the onset back past the earliest that was reported: under a sound clock it cannot stop a rank early. Under a clock that is also fast it can, by as long as the claim was held up after its command began. The same bound leaves a rank late if the clock is set back at the restart, and a rank that is claimed within 3 s of the skip or after it has no lag. Those cases remain part of the open bug above. `TestALateRankKeepsItsGangsLimitThoughTheFirstHasEnded`, `TestARankThatOutlivesTheFirstIsNeverStoppedEarly` and `TestAClaimThatIsDatedLateStopsNoRankEarly` test this.
 
 **Tests.** `TestALateRankKeepsItsGangsLimitAcrossARestart` and `TestAWrongClockTakesNoTimeFromALateRank` in `state`, `TestARankKeepsItsTimeInAnOutageIfTheFirstWasHeldUp` in `api`, and `TestALateRankThatGetsNoAnswerKeepsItsGangsLimit`, `TestALateRankThatKeepsGettingAnswersIsStopped` and `TestANewAgentSaysHowLongARankHasRun` in `runner`.
+
+**Since then.** What is open here was ended by [the barrier](gangs-start-at-a-barrier.md).

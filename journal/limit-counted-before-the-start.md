@@ -15,3 +15,5 @@ Until an upgrade is finished there are no claims, so the state counts the limit 
 No full fix is possible before format 2. A controller of c5e4e74 may lead at any time, and it counts from the placement. The only entry of format 1 that moves a limit moves those of all jobs, so nothing can be logged that would hold it back for one. An upgraded successor sees the same state whether the node fell silent before it learned of the job or after. Only the node's first request on its return tells them apart, and that may go to a server of c5e4e74, which does not pass it on. Passing it on where both are upgraded would narrow the bug at the price of a new message that is useless once the upgrade ends, and was not built.
 
 `TestATimeLimitCountsFromTheLastRepeatOfAClaim`, `TestACommandThatIsHeldUpPastItsStopNeverBegins` and `TestACommandThatBeginsLateRepeatsItsClaimUntilItIsHeard` show it.
+
+**Since then.** What is open here was ended by [the barrier](gangs-start-at-a-barrier.md).

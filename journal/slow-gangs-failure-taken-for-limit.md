@@ -19,3 +19,5 @@ An independent checker of changed tests (a model) noticed that the mended test h
 **Second fix.** A task's end says how long it lasted, and the last end of an attempt already moves `RunningFrom` to when the first command began. So a failure that seems to be past the limit, while no rank has reported, is kept in `Ending.Doubted` and judged again then. It must still come before any order, and before the limit by the controllers' count. Judging it by the ranks that have been heard so far was not chosen: a late rank's own start would make its failure at the first rank's limit seem early. This adds a field to format 2. `TestTheEndsOfAGangShowWhetherItFailedBeforeItsLimit` tests it, with both orders of the reports.
 
 **Still open.** If a node reboots before it is heard, its task's end does not say when it began. A rank that began at once and whose repeated claim was held up then leaves the same record as one that began after the repeat. The peer's failure is past the limit in the one history and before it in the other, so no rule on that record is right in both, and the limit is preferred since it runs nothing twice. The ends in `TestAGangsFailureStandsAfterASlowStartThatNoRankReports` say no such thing, and it is expected to fail.
+
+**Since then.** What is open here was ended by [the barrier](gangs-start-at-a-barrier.md).

@@ -84,6 +84,67 @@ func (JobState) EnumDescriptor() ([]byte, []int) {
 	return file_splay_v1_job_proto_rawDescGZIP(), []int{0}
 }
 
+// Barrier says whether a task's command may begin. Those of a gang wait until all of its nodes have claimed theirs.
+type Barrier int32
+
+const (
+	// The attempt was placed before format 3. Its command may begin, and the leader counts its time limit too.
+	Barrier_BARRIER_UNSPECIFIED Barrier = 0
+	// The attempt has one node, and its command may begin.
+	Barrier_BARRIER_NONE Barrier = 1
+	// The gang had not been released when the call came.
+	Barrier_BARRIER_CLOSED Barrier = 2
+	// It had not been released when the call came, and now is.
+	Barrier_BARRIER_OPENING Barrier = 3
+	// It had been released when the call came.
+	Barrier_BARRIER_OPEN Barrier = 4
+)
+
+// Enum value maps for Barrier.
+var (
+	Barrier_name = map[int32]string{
+		0: "BARRIER_UNSPECIFIED",
+		1: "BARRIER_NONE",
+		2: "BARRIER_CLOSED",
+		3: "BARRIER_OPENING",
+		4: "BARRIER_OPEN",
+	}
+	Barrier_value = map[string]int32{
+		"BARRIER_UNSPECIFIED": 0,
+		"BARRIER_NONE":        1,
+		"BARRIER_CLOSED":      2,
+		"BARRIER_OPENING":     3,
+		"BARRIER_OPEN":        4,
+	}
+)
+
+func (x Barrier) Enum() *Barrier {
+	p := new(Barrier)
+	*p = x
+	return p
+}
+
+func (x Barrier) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Barrier) Descriptor() protoreflect.EnumDescriptor {
+	return file_splay_v1_job_proto_enumTypes[1].Descriptor()
+}
+
+func (Barrier) Type() protoreflect.EnumType {
+	return &file_splay_v1_job_proto_enumTypes[1]
+}
+
+func (x Barrier) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Barrier.Descriptor instead.
+func (Barrier) EnumDescriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{1}
+}
+
 // JobSpec is what a user asks for.
 type JobSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -385,7 +446,9 @@ type Job struct {
 	// Set only on a job that another scheduler started: the name that its nodes know it by.
 	Gang string `protobuf:"bytes,20,opt,name=gang,proto3" json:"gang,omitempty"`
 	// When its latest attempt ended and it went back to the queue, if it did.
-	Requeued      *timestamppb.Timestamp `protobuf:"bytes,25,opt,name=requeued,proto3" json:"requeued,omitempty"`
+	Requeued *timestamppb.Timestamp `protobuf:"bytes,25,opt,name=requeued,proto3" json:"requeued,omitempty"`
+	// The rank of the task whose failure ended its latest attempt, or else 0.
+	FailedRank    uint32 `protobuf:"varint,60,opt,name=failed_rank,json=failedRank,proto3" json:"failed_rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +614,13 @@ func (x *Job) GetRequeued() *timestamppb.Timestamp {
 		return x.Requeued
 	}
 	return nil
+}
+
+func (x *Job) GetFailedRank() uint32 {
+	if x != nil {
+		return x.FailedRank
+	}
+	return 0
 }
 
 // Placement is one node's part of a job.
@@ -2242,10 +2312,14 @@ type GetTaskRequest struct {
 	Claim uint64 `protobuf:"varint,3,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The task is running, and the node asks only whether it is still wanted.
 	Running bool `protobuf:"varint,4,opt,name=running,proto3" json:"running,omitempty"`
-	// How long the running task's command has run. The ranks of a gang with a time limit give it.
+	// How long the running task's command has run. The ranks of a gang with a time limit give it, if its barrier is unspecified.
 	RanS float64 `protobuf:"fixed64,5,opt,name=ran_s,json=ranS,proto3" json:"ran_s,omitempty"`
 	// How long after the answer to its first claim the running task's command began, if it was held up.
-	HeldS         float64 `protobuf:"fixed64,6,opt,name=held_s,json=heldS,proto3" json:"held_s,omitempty"`
+	HeldS float64 `protobuf:"fixed64,6,opt,name=held_s,json=heldS,proto3" json:"held_s,omitempty"`
+	// The node has yet to ready the task, so the claim is only checked if the attempt has a barrier.
+	Unready bool `protobuf:"varint,7,opt,name=unready,proto3" json:"unready,omitempty"`
+	// The running task's supervisor has told its command to stop, for its time limit.
+	Overran       bool `protobuf:"varint,8,opt,name=overran,proto3" json:"overran,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2322,6 +2396,20 @@ func (x *GetTaskRequest) GetHeldS() float64 {
 	return 0
 }
 
+func (x *GetTaskRequest) GetUnready() bool {
+	if x != nil {
+		return x.Unready
+	}
+	return false
+}
+
+func (x *GetTaskRequest) GetOverran() bool {
+	if x != nil {
+		return x.Overran
+	}
+	return false
+}
+
 // GetTaskResponse is what a node needs to run its part of a job.
 type GetTaskResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2341,7 +2429,10 @@ type GetTaskResponse struct {
 	// The port on which the gang meets.
 	MasterPort uint32 `protobuf:"varint,9,opt,name=master_port,json=masterPort,proto3" json:"master_port,omitempty"`
 	// How much of stop_after_s the attempt has used, by the ran_s of its ranks. It is 0 until one has given that.
-	CountedS      float64 `protobuf:"fixed64,10,opt,name=counted_s,json=countedS,proto3" json:"counted_s,omitempty"`
+	CountedS float64 `protobuf:"fixed64,10,opt,name=counted_s,json=countedS,proto3" json:"counted_s,omitempty"`
+	Barrier  Barrier `protobuf:"varint,11,opt,name=barrier,proto3,enum=splay.v1.Barrier" json:"barrier,omitempty"`
+	// How long after the gang's release the command may still begin; 0 for any time.
+	StartWindowS  float64 `protobuf:"fixed64,12,opt,name=start_window_s,json=startWindowS,proto3" json:"start_window_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2446,6 +2537,20 @@ func (x *GetTaskResponse) GetCountedS() float64 {
 	return 0
 }
 
+func (x *GetTaskResponse) GetBarrier() Barrier {
+	if x != nil {
+		return x.Barrier
+	}
+	return Barrier_BARRIER_UNSPECIFIED
+}
+
+func (x *GetTaskResponse) GetStartWindowS() float64 {
+	if x != nil {
+		return x.StartWindowS
+	}
+	return 0
+}
+
 var File_splay_v1_job_proto protoreflect.FileDescriptor
 
 const file_splay_v1_job_proto_rawDesc = "" +
@@ -2482,7 +2587,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tSimulated\x12\x19\n" +
 	"\bperiod_s\x18\x01 \x01(\x01R\aperiodS\x12\x12\n" +
 	"\x04duty\x18\x02 \x01(\x01R\x04duty\x12\x15\n" +
-	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\x8a\x05\n" +
+	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\xab\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -2505,7 +2610,9 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"arrayIndex\x12 \n" +
 	"\vpreemptions\x18\x0f \x01(\rR\vpreemptions\x12\x12\n" +
 	"\x04gang\x18\x14 \x01(\tR\x04gang\x126\n" +
-	"\brequeued\x18\x19 \x01(\v2\x1a.google.protobuf.TimestampR\brequeued\"d\n" +
+	"\brequeued\x18\x19 \x01(\v2\x1a.google.protobuf.TimestampR\brequeued\x12\x1f\n" +
+	"\vfailed_rank\x18< \x01(\rR\n" +
+	"failedRank\"d\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x1b\n" +
@@ -2636,14 +2743,16 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"queuedJobs\x12!\n" +
 	"\frunning_jobs\x18\x04 \x01(\rR\vrunningJobs\x12\x12\n" +
 	"\x04gpus\x18\x05 \x01(\rR\x04gpus\x12(\n" +
-	"\x10unmeasured_gpu_s\x18\x06 \x01(\x01R\x0eunmeasuredGpuS\"\x98\x01\n" +
+	"\x10unmeasured_gpu_s\x18\x06 \x01(\x01R\x0eunmeasuredGpuS\"\xcc\x01\n" +
 	"\x0eGetTaskRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05claim\x18\x03 \x01(\x04R\x05claim\x12\x18\n" +
 	"\arunning\x18\x04 \x01(\bR\arunning\x12\x13\n" +
 	"\x05ran_s\x18\x05 \x01(\x01R\x04ranS\x12\x15\n" +
-	"\x06held_s\x18\x06 \x01(\x01R\x05heldS\"\xc9\x02\n" +
+	"\x06held_s\x18\x06 \x01(\x01R\x05heldS\x12\x18\n" +
+	"\aunready\x18\a \x01(\bR\aunready\x12\x18\n" +
+	"\aoverran\x18\b \x01(\bR\aoverran\"\x9c\x03\n" +
 	"\x0fGetTaskResponse\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.splay.v1.JobSpecR\x04spec\x12\x1f\n" +
@@ -2659,7 +2768,9 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\vmaster_port\x18\t \x01(\rR\n" +
 	"masterPort\x12\x1b\n" +
 	"\tcounted_s\x18\n" +
-	" \x01(\x01R\bcountedS*\xad\x01\n" +
+	" \x01(\x01R\bcountedS\x12+\n" +
+	"\abarrier\x18\v \x01(\x0e2\x11.splay.v1.BarrierR\abarrier\x12$\n" +
+	"\x0estart_window_s\x18\f \x01(\x01R\fstartWindowS*\xad\x01\n" +
 	"\bJobState\x12\x19\n" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10JOB_STATE_QUEUED\x10\x01\x12\x15\n" +
@@ -2667,7 +2778,13 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x12JOB_STATE_STOPPING\x10\x03\x12\x12\n" +
 	"\x0eJOB_STATE_DONE\x10\x04\x12\x14\n" +
 	"\x10JOB_STATE_FAILED\x10\x05\x12\x17\n" +
-	"\x13JOB_STATE_CANCELLED\x10\x06B\x13Z\x11splay/api/splayv1b\x06proto3"
+	"\x13JOB_STATE_CANCELLED\x10\x06*o\n" +
+	"\aBarrier\x12\x17\n" +
+	"\x13BARRIER_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fBARRIER_NONE\x10\x01\x12\x12\n" +
+	"\x0eBARRIER_CLOSED\x10\x02\x12\x13\n" +
+	"\x0fBARRIER_OPENING\x10\x03\x12\x10\n" +
+	"\fBARRIER_OPEN\x10\x04B\x13Z\x11splay/api/splayv1b\x06proto3"
 
 var (
 	file_splay_v1_job_proto_rawDescOnce sync.Once
@@ -2681,91 +2798,93 @@ func file_splay_v1_job_proto_rawDescGZIP() []byte {
 	return file_splay_v1_job_proto_rawDescData
 }
 
-var file_splay_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_splay_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_splay_v1_job_proto_goTypes = []any{
 	(JobState)(0),                 // 0: splay.v1.JobState
-	(*JobSpec)(nil),               // 1: splay.v1.JobSpec
-	(*Simulated)(nil),             // 2: splay.v1.Simulated
-	(*Job)(nil),                   // 3: splay.v1.Job
-	(*Placement)(nil),             // 4: splay.v1.Placement
-	(*Event)(nil),                 // 5: splay.v1.Event
-	(*Rhythm)(nil),                // 6: splay.v1.Rhythm
-	(*Offset)(nil),                // 7: splay.v1.Offset
-	(*SubmitRequest)(nil),         // 8: splay.v1.SubmitRequest
-	(*SubmitResponse)(nil),        // 9: splay.v1.SubmitResponse
-	(*JobFilter)(nil),             // 10: splay.v1.JobFilter
-	(*ListJobsRequest)(nil),       // 11: splay.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 12: splay.v1.ListJobsResponse
-	(*GetJobRequest)(nil),         // 13: splay.v1.GetJobRequest
-	(*GetJobResponse)(nil),        // 14: splay.v1.GetJobResponse
-	(*CancelJobRequest)(nil),      // 15: splay.v1.CancelJobRequest
-	(*CancelJobResponse)(nil),     // 16: splay.v1.CancelJobResponse
-	(*CancelJobsRequest)(nil),     // 17: splay.v1.CancelJobsRequest
-	(*CancelJobsResponse)(nil),    // 18: splay.v1.CancelJobsResponse
-	(*WaitJobRequest)(nil),        // 19: splay.v1.WaitJobRequest
-	(*WaitJobResponse)(nil),       // 20: splay.v1.WaitJobResponse
-	(*ReadLogsRequest)(nil),       // 21: splay.v1.ReadLogsRequest
-	(*ReadLogsResponse)(nil),      // 22: splay.v1.ReadLogsResponse
-	(*ListOffsetsRequest)(nil),    // 23: splay.v1.ListOffsetsRequest
-	(*ListOffsetsResponse)(nil),   // 24: splay.v1.ListOffsetsResponse
-	(*ListEnergyRequest)(nil),     // 25: splay.v1.ListEnergyRequest
-	(*ListEnergyResponse)(nil),    // 26: splay.v1.ListEnergyResponse
-	(*UserEnergy)(nil),            // 27: splay.v1.UserEnergy
-	(*GetTaskRequest)(nil),        // 28: splay.v1.GetTaskRequest
-	(*GetTaskResponse)(nil),       // 29: splay.v1.GetTaskResponse
-	nil,                           // 30: splay.v1.JobSpec.EnvEntry
-	nil,                           // 31: splay.v1.JobSpec.LabelsEntry
-	nil,                           // 32: splay.v1.JobFilter.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 33: google.protobuf.Timestamp
-	(Consistency)(0),              // 34: splay.v1.Consistency
-	(*Freshness)(nil),             // 35: splay.v1.Freshness
+	(Barrier)(0),                  // 1: splay.v1.Barrier
+	(*JobSpec)(nil),               // 2: splay.v1.JobSpec
+	(*Simulated)(nil),             // 3: splay.v1.Simulated
+	(*Job)(nil),                   // 4: splay.v1.Job
+	(*Placement)(nil),             // 5: splay.v1.Placement
+	(*Event)(nil),                 // 6: splay.v1.Event
+	(*Rhythm)(nil),                // 7: splay.v1.Rhythm
+	(*Offset)(nil),                // 8: splay.v1.Offset
+	(*SubmitRequest)(nil),         // 9: splay.v1.SubmitRequest
+	(*SubmitResponse)(nil),        // 10: splay.v1.SubmitResponse
+	(*JobFilter)(nil),             // 11: splay.v1.JobFilter
+	(*ListJobsRequest)(nil),       // 12: splay.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 13: splay.v1.ListJobsResponse
+	(*GetJobRequest)(nil),         // 14: splay.v1.GetJobRequest
+	(*GetJobResponse)(nil),        // 15: splay.v1.GetJobResponse
+	(*CancelJobRequest)(nil),      // 16: splay.v1.CancelJobRequest
+	(*CancelJobResponse)(nil),     // 17: splay.v1.CancelJobResponse
+	(*CancelJobsRequest)(nil),     // 18: splay.v1.CancelJobsRequest
+	(*CancelJobsResponse)(nil),    // 19: splay.v1.CancelJobsResponse
+	(*WaitJobRequest)(nil),        // 20: splay.v1.WaitJobRequest
+	(*WaitJobResponse)(nil),       // 21: splay.v1.WaitJobResponse
+	(*ReadLogsRequest)(nil),       // 22: splay.v1.ReadLogsRequest
+	(*ReadLogsResponse)(nil),      // 23: splay.v1.ReadLogsResponse
+	(*ListOffsetsRequest)(nil),    // 24: splay.v1.ListOffsetsRequest
+	(*ListOffsetsResponse)(nil),   // 25: splay.v1.ListOffsetsResponse
+	(*ListEnergyRequest)(nil),     // 26: splay.v1.ListEnergyRequest
+	(*ListEnergyResponse)(nil),    // 27: splay.v1.ListEnergyResponse
+	(*UserEnergy)(nil),            // 28: splay.v1.UserEnergy
+	(*GetTaskRequest)(nil),        // 29: splay.v1.GetTaskRequest
+	(*GetTaskResponse)(nil),       // 30: splay.v1.GetTaskResponse
+	nil,                           // 31: splay.v1.JobSpec.EnvEntry
+	nil,                           // 32: splay.v1.JobSpec.LabelsEntry
+	nil,                           // 33: splay.v1.JobFilter.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 34: google.protobuf.Timestamp
+	(Consistency)(0),              // 35: splay.v1.Consistency
+	(*Freshness)(nil),             // 36: splay.v1.Freshness
 }
 var file_splay_v1_job_proto_depIdxs = []int32{
-	30, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
-	2,  // 1: splay.v1.JobSpec.simulated:type_name -> splay.v1.Simulated
-	31, // 2: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
-	1,  // 3: splay.v1.Job.spec:type_name -> splay.v1.JobSpec
+	31, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
+	3,  // 1: splay.v1.JobSpec.simulated:type_name -> splay.v1.Simulated
+	32, // 2: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
+	2,  // 3: splay.v1.Job.spec:type_name -> splay.v1.JobSpec
 	0,  // 4: splay.v1.Job.state:type_name -> splay.v1.JobState
-	33, // 5: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	33, // 6: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
-	33, // 7: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	33, // 8: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
-	33, // 9: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
-	33, // 10: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
-	1,  // 11: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
-	32, // 12: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
-	34, // 13: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
+	34, // 5: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	34, // 6: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
+	34, // 7: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	34, // 8: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
+	34, // 9: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
+	34, // 10: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
+	2,  // 11: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
+	33, // 12: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
+	35, // 13: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
 	0,  // 14: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
-	10, // 15: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
-	35, // 16: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
-	3,  // 17: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
-	34, // 18: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
-	35, // 19: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
-	3,  // 20: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
-	4,  // 21: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
-	5,  // 22: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
-	6,  // 23: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
-	7,  // 24: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
+	11, // 15: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
+	36, // 16: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
+	4,  // 17: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
+	35, // 18: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
+	36, // 19: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
+	4,  // 20: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
+	5,  // 21: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
+	6,  // 22: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
+	7,  // 23: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
+	8,  // 24: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
 	0,  // 25: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
 	0,  // 26: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
-	10, // 27: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
+	11, // 27: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
 	0,  // 28: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
-	35, // 29: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
-	3,  // 30: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
-	35, // 31: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
-	34, // 32: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
-	35, // 33: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
-	7,  // 34: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
-	34, // 35: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
-	35, // 36: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
-	27, // 37: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
-	1,  // 38: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	36, // 29: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
+	4,  // 30: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
+	36, // 31: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
+	35, // 32: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
+	36, // 33: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
+	8,  // 34: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
+	35, // 35: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
+	36, // 36: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
+	28, // 37: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
+	2,  // 38: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
+	1,  // 39: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_job_proto_init() }
@@ -2779,7 +2898,7 @@ func file_splay_v1_job_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_job_proto_rawDesc), len(file_splay_v1_job_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -104,7 +104,8 @@ func (s *session) reportEnd(job *pb.Job) error {
 	}
 	if job.GetState() != pb.JobState_JOB_STATE_DONE {
 		return fmt.Errorf("job %d %w: %s%s%s", job.GetId(), ErrJobFailed, word(job.GetState()), when(job.GetReason() != "", " (%s)", job.GetReason()),
-			when(job.GetState() == pb.JobState_JOB_STATE_FAILED && job.GetExitCode() != 0, "; see `splay logs %d`", job.GetId()))
+			when(job.GetState() == pb.JobState_JOB_STATE_FAILED && job.GetExitCode() != 0, "; see `splay logs %d%s`",
+				job.GetId(), when(job.GetFailedRank() > 0, " --rank %d", job.GetFailedRank())))
 	}
 	s.note("job %d is done", job.GetId())
 	return nil

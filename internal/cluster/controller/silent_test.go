@@ -92,7 +92,7 @@ func TestALeaderThatHearsNothingGivesUpOnNoJob(t *testing.T) {
 }
 
 func TestAJobWaitsForAnAgentThatMayNotKeepItsTimeout(t *testing.T) {
-	c := newCluster(t, 1, testSite(4))
+	c := format2Cluster(t, 4)
 	id, node := gangLosesANode(c, state.Spec{RequeueAfter: 10 * time.Second})
 	c.do(state.Command{Claim: &state.Claim{Node: node, Job: id, Attempt: 1, NoTimeout: true}})
 	if c.run(time.Minute); c.leader().State().Job(id).State != state.Running {
@@ -101,7 +101,7 @@ func TestAJobWaitsForAnAgentThatMayNotKeepItsTimeout(t *testing.T) {
 }
 
 func TestATimeLimitCountsFromTheFirstCommandsStart(t *testing.T) {
-	c := newCluster(t, 1, testSite(2))
+	c := format2Cluster(t, 2)
 	command := submit("", 16)
 	command.Submit.Spec.TimeLimit = time.Minute
 	id := c.do(command).Job

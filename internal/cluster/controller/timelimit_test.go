@@ -10,6 +10,13 @@ import (
 	"splay/internal/power/wire"
 )
 
+// format2Cluster has yet to be upgraded, so its leader counts every time limit.
+func format2Cluster(t *testing.T, nodes int) *cluster {
+	g := testSite(nodes)
+	g.Behind = state.Newest - state.V2
+	return newCluster(t, 1, g)
+}
+
 func TestARestartFromASnapshotGivesAJobNoMoreTime(t *testing.T) {
 	c := newCluster(t, 1, testSite(1))
 	command := submit("", 8)
@@ -32,7 +39,7 @@ func TestARestartFromASnapshotGivesAJobNoMoreTime(t *testing.T) {
 }
 
 func TestAShortStepOfTheClockTakesNoTimeFromACommand(t *testing.T) {
-	c := newCluster(t, 1, testSite(1))
+	c := format2Cluster(t, 1)
 	command := submit("", 8)
 	command.Submit.Spec.TimeLimit = time.Minute
 	id := c.do(command).Job
@@ -49,7 +56,7 @@ func TestAShortStepOfTheClockTakesNoTimeFromACommand(t *testing.T) {
 }
 
 func TestATimeLimitCountsFromTheLastRepeatOfAClaim(t *testing.T) {
-	c := newCluster(t, 1, testSite(1))
+	c := format2Cluster(t, 1)
 	command := submit("", 8)
 	command.Submit.Spec.TimeLimit = time.Minute
 	id := c.do(command).Job
@@ -65,7 +72,7 @@ func TestATimeLimitCountsFromTheLastRepeatOfAClaim(t *testing.T) {
 
 func TestAGangsTimeLimitCountsFromItsFirstCommand(t *testing.T) {
 	for want, late := range map[time.Duration][]site.NodeID{20 * time.Second: {2}, time.Minute: {1, 2}} {
-		c := newCluster(t, 1, testSite(2))
+		c := format2Cluster(t, 2)
 		command := submit("", 16)
 		command.Submit.Spec.TimeLimit = time.Minute
 		id := c.do(command).Job
@@ -110,7 +117,7 @@ func TestAShortTimeLimitLeavesANodeTimeToSayThatItCannotStartATask(t *testing.T)
 		"a claim":      {&state.Claim{Node: 1, Job: 1, Attempt: 1, Nonce: 7}, 5 * time.Second},
 		"an old agent": {&state.Claim{Node: 1, Job: 1, Attempt: 1}, 5 * time.Second},
 	} {
-		c := newCluster(t, 1, testSite(1))
+		c := format2Cluster(t, 1)
 		command := submit("", 8)
 		command.Submit.Spec.TimeLimit, command.Submit.Spec.Command = 5*time.Second, []string{"true"}
 		id := c.do(command).Job

@@ -129,6 +129,9 @@ func (s *State) applyBatch(c *Command) {
 	}
 	for i := range c.Starts {
 		started := !s.head.QueueHeld && s.affords(c.Starts[i].Placement) && s.Place(c.At, &c.Starts[i])
+		if started && c.Phased {
+			s.awaitClaims(c.Starts[i].Job)
+		}
 		if !started && c.InOrder {
 			break
 		}

@@ -294,7 +294,7 @@ const LongestStep = 90 * time.Second
 func (s *State) skip(step time.Duration) {
 	short := s.Version() >= V2 && step.Abs() <= LongestStep
 	for _, job := range slices.Collect(s.Jobs(Running)) {
-		if job.TimeLimit > 0 && (job.Claimed || !short) {
+		if job.TimeLimit > 0 && (job.Phase == Released || job.Claimed || !short) {
 			next := *job
 			next.Lags = s.lagsBeforeSkip(job)
 			if next.Skipped += step; job.Onset != (Onset{}) {
@@ -308,6 +308,9 @@ func (s *State) skip(step time.Duration) {
 func (s *State) overrun(at site.Time, c Overrun) {
 	job := s.Job(c.Job)
 	if job == nil || job.State != Running || job.AttemptNumber != c.Attempt || job.TimeLimit == 0 || at.Sub(job.CountedFrom()) < job.WarnAfter() {
+		return
+	}
+	if job.Phase == Released { // since the leader gave the order
 		return
 	}
 	next := *job

@@ -13,6 +13,9 @@ type Attempt struct {
 	AttemptNumber uint32 `cbor:"11,keyasint,omitempty"`
 	// Placement is by rank.
 	Placement []Piece `cbor:"14,keyasint,omitempty"`
+	// Phase is how far its start has got, and Claims counts the tasks that their nodes have claimed.
+	Phase  Phase `cbor:"140,keyasint,omitempty" since:"3"`
+	Claims int   `cbor:"141,keyasint,omitempty" since:"3"`
 	// Port is set if the usual port was taken: see [Job.MasterPort].
 	Port uint16 `cbor:"34,keyasint,omitempty" since:"2"`
 	// Offset is the latest order to fall back.
@@ -37,6 +40,8 @@ type Attempt struct {
 	Ending Ending   `cbor:"33,keyasint,omitzero" since:"2"`
 	// ExitCode is that of the first task to fail, or else to be stopped for good.
 	ExitCode int32 `cbor:"7,keyasint,omitempty"`
+	// FailedRank is that of the task whose failure ended the attempt, if one did.
+	FailedRank uint32 `cbor:"142,keyasint,omitempty" since:"3"`
 
 	// These four are facts about the orders to stop, and more than one may hold.
 
@@ -50,12 +55,8 @@ type Attempt struct {
 
 	// Interrupted says that the attempt cannot count as done even if the rest of its tasks are.
 	Interrupted bool `cbor:"31,keyasint,omitempty"`
-	// Claimed says that some node has claimed its task.
-	Claimed bool `cbor:"35,keyasint,omitempty" since:"2"`
-	// Onset is kept for a gang with a time limit.
-	Onset Onset `cbor:"82,keyasint,omitzero" since:"2"`
-	// Lags is by rank how long after the Onset each task was claimed, or 0 if it was not by the latest [Command.Skip].
-	Lags []time.Duration `cbor:"97,keyasint,omitempty" since:"2"`
+
+	Format2
 }
 
 // RunningFrom returns the site time from which the attempt's running time counts.

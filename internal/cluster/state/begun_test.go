@@ -73,7 +73,7 @@ func TestAHeldUpRankMovesItsGangsStartNoFurtherThanTheOthersBegan(t *testing.T) 
 		"has ended":        {early: []Command{claim}, late: []Command{end}},
 		"has an old agent": {early: []Command{{Claim: &Claim{Node: 2, Job: 1, Attempt: 1}}}},
 	} {
-		r := newRig(t, 2)
+		r := format2Rig(t)
 		r.start(r.add(Spec{Accelerators: 16}), 1, 2)
 		for _, command := range append(c.early, Command{Claim: &Claim{Node: 1, Job: 1, Attempt: 1, Nonce: 7}}) {
 			r.ok(command)

@@ -73,6 +73,8 @@ type Command struct {
 	Recounts []lease.Change `cbor:"45,keyasint,omitempty"`
 	// InOrder skips all the Starts after one that is skipped, so that none takes the turn of a job ahead of it.
 	InOrder bool `cbor:"50,keyasint,omitempty" since:"2,optional"`
+	// Phased has the Starts wait for their claims: see [Phase].
+	Phased bool `cbor:"140,keyasint,omitempty" since:"3,optional"`
 	// ClosedMeters follow the Energy that they counted.
 	ClosedMeters []ClosedMeter `cbor:"49,keyasint,omitempty" since:"2,optional"`
 	// Measured is the time that the Energy covers.
@@ -240,6 +242,8 @@ type Result struct {
 	Era     uint64      // of that node
 	// SurgeRemoved is the rating that a SetCap with none has taken from a cap.
 	SurgeRemoved site.Surge
+	// Released says that the attempt of a Claim may begin.
+	Released bool
 	// Ticket is the one that was drawn.
 	Ticket Ticket
 	// made is the mark that a list of cancellations has left, or that its first copy did.

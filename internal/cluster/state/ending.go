@@ -48,14 +48,8 @@ type Ending struct {
 	// FailedFirst says that the failure which is Reported came before the time limit and before any preemption.
 	FailedFirst bool `cbor:"7,keyasint,omitempty"`
 	// Doubted is the first failure that came before any order and seems to be past the limit, while no rank had said when it began.
+	// Only format 2 sets it.
 	Doubted Failure `cbor:"8,keyasint,omitzero"`
-}
-
-// Failure is when, where and how a task failed.
-type Failure struct {
-	At   site.Time   `cbor:"1,keyasint"`
-	Node site.NodeID `cbor:"2,keyasint"`
-	Code int32       `cbor:"3,keyasint"`
 }
 
 // reportsDecide reports whether the outcome of the job's attempt is left to [Job.conclude].
@@ -76,18 +70,15 @@ func (s *State) order(at site.Time, job *Job, cause Cause, fate JobState, reason
 func (s *State) takeReport(at site.Time, job *Job, node *Node, status wire.TaskStatus) {
 	ending := &job.Ending
 	switch how := status.State; {
+	case how == wire.TaskFailed && job.Phase == NoPhase:
+		s.takeFailureFormat2(at, job, node, status)
 	case how == wire.TaskFailed:
-		failed, unordered := job.dateFailure(at, node, status)
-		first := unordered && job.withinLimit(failed)
-		if unordered && !first && job.Onset == (Onset{}) && (ending.Doubted.At == 0 || failed < ending.Doubted.At) {
-			ending.Doubted = Failure{At: failed, Node: node.ID, Code: status.ExitCode}
-		}
-		s.reportFailure(at, job, node, status.ExitCode, first)
+		s.reportFailure(at, job, node, status.ExitCode, job.failedFirst(at, node, status))
 	case how == wire.TaskUnfit:
 		s.report(at, job, node, byUnfitNode, 0, fmt.Sprintf("node %s could not start its task", node.Name))
 	case how == wire.TaskOverran && ending.Ordered != byLimit:
 		s.report(at, job, node, byLimit, status.ExitCode, job.overdue())
-	case how == wire.TaskUnstarted && (ending.Ordered == byLimit || node.endOf(at, job, status).Sub(job.Started) >= startPatience):
+	case how == wire.TaskUnstarted && job.neverStarted(node, node.endOf(at, job, status)):
 		s.reportLoss(at, job, node, status, fmt.Sprintf("node %s never started its task", node.Name))
 	case how == wire.TaskStopped && job.State == Running:
 		s.report(at, job, node, byNodeStop, 0, fmt.Sprintf("node %s stopped its task", node.Name))
@@ -111,7 +102,7 @@ func (j *Job) dateFailure(at site.Time, node *Node, status wire.TaskStatus) (fai
 	return failed, j.Ending.Ordered == 0 || failed < j.Since()
 }
 
-// withinLimit reports whether a time is before any rank can have been stopped for the time limit.
+// withinLimit reports whether a site time is before any rank can have been stopped for the time limit.
 func (j *Job) withinLimit(at site.Time) bool {
 	from := min(j.CountedFrom(), max(j.RunningFrom(), j.Onset.Earliest)) // supervisors count the time that the controllers have skipped
 	return j.TimeLimit == 0 || at.Sub(from) < j.WarnAfter()
@@ -130,14 +121,6 @@ func (s *State) reportFailure(at site.Time, job *Job, node *Node, code int32, fi
 	s.report(at, job, node, byFailure, code, fmt.Sprintf("exited with code %d on node %s", code, node.Name))
 }
 
-// reviewFailure lets a doubted failure stand if the last report has shown that every command began late enough.
-func (s *State) reviewFailure(at site.Time, job *Job) {
-	doubted := job.Ending.Doubted
-	if node := s.Node(doubted.Node); job.Tasks == 0 && node != nil && !job.Ending.FailedFirst && job.withinLimit(doubted.At) {
-		s.reportFailure(at, job, node, doubted.Code, true)
-	}
-}
-
 // report enters a cause that a task has reported, and stops the gang if it is still running.
 func (s *State) report(at site.Time, job *Job, node *Node, cause Cause, code int32, reason string) {
 	ending := &job.Ending
@@ -148,6 +131,9 @@ func (s *State) report(at site.Time, job *Job, node *Node, cause Cause, code int
 		job.FailedOn = job.FailedOn[:max(0, len(job.FailedOn)-1)]
 	}
 	ending.Reported, ending.Reason, ending.Code = cause, reason, code
+	if job.Phase != NoPhase {
+		job.FailedRank = node.Assignment.Tasks[node.find(job.ID, job.AttemptNumber)].Rank
+	}
 	if job.State != Running {
 		return
 	}
@@ -169,7 +155,7 @@ func (j *Job) explains(cause Cause) bool {
 	switch known := j.Ending.Reported; {
 	case known == byFailure && cause == byLimit:
 		// A task fails when its peer is stopped, and after an outage either may be heard first.
-		return !j.Ending.FailedFirst && j.Since().Sub(j.Started) >= j.WarnAfter()
+		return !j.Ending.FailedFirst && (j.Phase == Released || j.Since().Sub(j.Started) >= j.WarnAfter())
 	case known != 0:
 		return cause.nodesFault() && !known.nodesFault()
 	}
@@ -210,6 +196,9 @@ func (j *Job) conclude() {
 	}
 	j.Next, j.Reason, j.ExitCode, j.Ending = j.fate(cause), reason, code, Ending{}
 	j.Interrupted = cause != 0
+	if cause != byFailure {
+		j.FailedRank = 0
+	}
 	switch cause {
 	case byFailure:
 		j.Failures++

@@ -9,7 +9,6 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 func TestTheTasksReportsDecideTheOutcome(t *testing.T) {
@@ -249,14 +248,14 @@ func TestAFailureAtAPeersLimitIsNotTheCauseThoughTheControllersSkippedTime(t *te
 }
 
 func TestAGangsFailureStandsAfterASlowStart(t *testing.T) {
-	failAfterASlowStart(t, true).want(1, Queued, "code 3")
+	for _, r := range []*rig{format2Rig(t), newRig(t, 2)} {
+		failAfterASlowStart(r, true).want(1, Queued, "code 3")
+	}
 }
 
 // Not even the tasks' ends say when they began, as after a reboot.
 func TestAGangsFailureStandsAfterASlowStartThatNoRankReports(t *testing.T) {
-	job := failAfterASlowStart(t, false).Job(1)
-	openbug.Expect(t, "a gang's failure after an unreported slow start is taken for its time limit", job.State != Queued,
-		"a rank failed at 10 s of 20 s, and the job is %v: %s", job.State, job.Reason)
+	failAfterASlowStart(newRig(t, 2), false).want(1, Queued, "code 3")
 }
 
 // The claims are repeated 12 s after the placement, and the limit is 20 s. Only the tasks' ends say when they began.
@@ -278,7 +277,7 @@ func TestTheEndsOfAGangShowWhetherItFailedBeforeItsLimit(t *testing.T) {
 		}
 		for _, order := range []Command{{}, {Overruns: []Overrun{{Job: 1, Attempt: 1}}}} {
 			for first := range ends {
-				r := slowGang(t)
+				r := slowGang(format2Rig(t))
 				r.now = r.Job(1).Started.Add(36 * time.Second)
 				r.ok(order)
 				for _, end := range []End{ends[first], ends[1-first]} {
@@ -294,8 +293,7 @@ func TestTheEndsOfAGangShowWhetherItFailedBeforeItsLimit(t *testing.T) {
 }
 
 // slowGang has a job whose commands are held up for 12 s, so that their claims are repeated.
-func slowGang(t *testing.T) *rig {
-	r := newRig(t, 2)
+func slowGang(r *rig) *rig {
 	r.start(r.add(Spec{Accelerators: 16, Retries: 1, TimeLimit: 20 * time.Second}), 1, 2)
 	for _, after := range []time.Duration{0, 12 * time.Second} {
 		r.now = r.Job(1).Started.Add(after)
@@ -306,8 +304,8 @@ func slowGang(t *testing.T) *rig {
 }
 
 // failAfterASlowStart has a rank fail halfway through its gang's time limit, and be heard only after it.
-func failAfterASlowStart(t *testing.T, reported bool) *rig {
-	r := slowGang(t)
+func failAfterASlowStart(r *rig, reported bool) *rig {
+	slowGang(r)
 	if reported {
 		r.ok(Command{Progress: &Progress{Node: 1, Job: 1, Attempt: 1, Ran: time.Millisecond}})
 	}

@@ -72,7 +72,9 @@ func (s *State) SkipAhead(now site.Time, luck uint64) {
 	}
 	for _, job := range slices.Collect(s.Jobs(Queued, Running, Stopping)) {
 		if !job.Adopted() {
-			s.putJob(job, job.skipping(1000*uint32(1+luck%attemptsAtRandom)))
+			next := job.skipping(1000 * uint32(1+luck%attemptsAtRandom))
+			next.assumeReleased()
+			s.putJob(job, next)
 		}
 	}
 	for _, token := range s.tokens.Values() {

@@ -6,13 +6,12 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
-// claimedGang has a job of two ranks, of which the first has been claimed. report has a rank
+// claimedGang has a job of format 2 and two ranks, of which the first has been claimed. report has a rank
 // say how long it has run, given when it began by the present clock, and returns the onset.
 func claimedGang(t *testing.T) (r *rig, report func(site.NodeID, site.Time) site.Time) {
-	r = newRig(t, 2)
+	r = format2Rig(t)
 	r.start(r.add(Spec{Accelerators: 16, Retries: 1, TimeLimit: 10 * time.Minute}), 1, 2)
 	r.ok(Command{Claim: &Claim{Node: 1, Job: 1, Attempt: 1, Nonce: 7}})
 	return r, func(node site.NodeID, began site.Time) site.Time {
@@ -88,16 +87,6 @@ func TestANewAttemptHasNoOnset(t *testing.T) {
 	if onset := report(1, r.now); onset != 0 { // which is a late report of the first attempt
 		t.Errorf("it began at %v", onset)
 	}
-}
-
-// The first rank's agent is down, so it says nothing after the restart.
-func TestALateRankKeepsItsGangsLimitThoughTheFirstIsUnheard(t *testing.T) {
-	r, report := claimedGang(t)
-	first := report(1, r.now)
-	r.now = r.now.Add(time.Minute)
-	r.ok(Command{Skip: time.Minute})
-	late := report(2, r.now).Sub(first)
-	openbug.Expect(t, "a late rank gets the time that the controllers skipped", late > 0, "its limit ends %v after the first rank's", late)
 }
 
 func TestALateRankKeepsItsGangsLimitThoughTheFirstHasEnded(t *testing.T) {

@@ -31,6 +31,13 @@ func newRig(t testing.TB, nodes int) *rig {
 	return r
 }
 
+// format2Rig is a rig of two nodes, whose attempts are placed before format 3.
+func format2Rig(t testing.TB) *rig {
+	r := newRig(t, 2)
+	r.SetVersion(V2)
+	return r
+}
+
 // try applies a command as it would come out of the log.
 func (r *rig) try(c Command) Result {
 	r.now = r.now.Add(time.Second)
@@ -66,7 +73,7 @@ func (r *rig) start(id site.JobID, nodes ...site.NodeID) {
 	for _, node := range nodes {
 		start.Placement = append(start.Placement, Piece{Node: node, Slots: 0xff})
 	}
-	r.ok(Command{Starts: []Start{start}})
+	r.ok(Command{Starts: []Start{start}, Phased: r.Version() >= V3})
 }
 
 func (r *rig) end(id site.JobID, node site.NodeID, how wire.TaskState, code int32) {

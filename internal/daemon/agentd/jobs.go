@@ -23,6 +23,10 @@ type commands struct {
 	hook *net.UnixListener
 }
 
+var barriers = map[pb.Barrier]runner.Barrier{
+	pb.Barrier_BARRIER_CLOSED: runner.Closed, pb.Barrier_BARRIER_OPENING: runner.Opening, pb.Barrier_BARRIER_OPEN: runner.Opened,
+}
+
 // openCommands finds the tasks that an earlier agent left running, and serves their logs on logs until ctx ends.
 func (m *machine) openCommands(ctx context.Context, config runner.Config, api *client.Client, logs net.Listener) (*commands, error) {
 	err := m.certificate.offer(m.record.Credential)
@@ -43,10 +47,18 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 			Array:  site.JobID(task.GetArray()), Index: task.GetArrayIndex(),
 			Grace: pb.Duration(spec.GetGraceS()), Timeout: pb.Duration(spec.GetRequeueAfterS()) / 2, Abandoned: task.GetAbandoned(),
 			StopAfter: pb.Duration(task.GetStopAfterS()), Counted: pb.Duration(task.GetCountedS()), StartedBefore: task.GetStartedBefore(),
+			Barrier: barriers[task.GetBarrier()], Window: pb.Duration(task.GetStartWindowS()), Format2: task.GetBarrier() == pb.Barrier_BARRIER_UNSPECIFIED,
 		}, m.excuse(err)
 	}
 	config.Fetch = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (runner.Spec, error) {
-		return ask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Claim: claim, Running: claim == 0})
+		return ask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Claim: claim, Running: claim == 0, Unready: claim != 0})
+	}
+	config.Ready = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (runner.Spec, error) {
+		return ask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Claim: claim})
+	}
+	config.Overran = func(ctx context.Context, job site.JobID, attempt uint32) error {
+		_, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Running: true, Overran: true})
+		return err
 	}
 	config.Report = func(ctx context.Context, job site.JobID, attempt uint32, ran time.Duration) (runner.Spec, error) {
 		return ask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Running: true, RanS: ran.Seconds()})

@@ -7,6 +7,7 @@ import (
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
 	"splay/internal/base/site"
+	"splay/internal/lab/apitest"
 	"splay/internal/lab/sim"
 )
 
@@ -20,7 +21,7 @@ func TestEveryControllerKnowsThatATaskWasStartedBefore(t *testing.T) {
 		before bool
 	}{{0, false}, {7, false}, {7, false}, {8, true}, {0, false}} {
 		task := must(s.Client(node, site.ControllerID(1+i%3)).GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Claim: call.claim, Running: call.claim == 0}))
-		if task.GetStartedBefore() != call.before || task.GetStopAfterS() != 541 {
+		if task.GetStartedBefore() != call.before || task.GetStopAfterS() != 540 {
 			t.Errorf("call %d, with claim %d, gets %v", i, call.claim, task)
 		}
 	}
@@ -43,7 +44,8 @@ func TestNoCommandBeginsAfterItsJobWasToldToStop(t *testing.T) {
 }
 
 func TestATaskIsToldHowMuchOfItsLimitIsUsed(t *testing.T) {
-	s := start(t)
+	t.Parallel()
+	s := apitest.StartUnupgraded(t)
 	ctx, c := t.Context(), s.Client(auth.Founder)
 	id := submit(t, c, &pb.JobSpec{Gpus: 1, TimeLimitS: 36000})
 	agent := s.Client(auth.NodeClaims(site.NodeID(placed(t, c, id).GetPlacement()[0].GetNode())))
@@ -62,7 +64,8 @@ func TestATaskIsToldHowMuchOfItsLimitIsUsed(t *testing.T) {
 
 // The oldest claim is that of a rank which never began. The other keeps what it is told here if the controllers then go.
 func TestARankKeepsItsTimeInAnOutageIfTheFirstWasHeldUp(t *testing.T) {
-	s := start(t)
+	t.Parallel()
+	s := apitest.StartUnupgraded(t)
 	ctx, c := t.Context(), s.Client(auth.Founder)
 	id := submit(t, c, &pb.JobSpec{Gpus: 16, TimeLimitS: 36000})
 	pieces := placed(t, c, id).GetPlacement()
@@ -88,5 +91,26 @@ func TestAJobStartsWhenItsHeldUpCommandDoes(t *testing.T) {
 	must(agent.GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Running: true, HeldS: 5}))
 	if moved := placed(t, c, id).GetJob().GetStarted().AsTime().Sub(job.GetJob().GetStarted().AsTime()); moved < 5*time.Second {
 		t.Errorf("its start has moved by %v", moved)
+	}
+}
+
+func TestAGangIsReleasedOnceEveryRankIsReady(t *testing.T) {
+	s := start(t)
+	ctx, c := t.Context(), s.Client(auth.Founder)
+	id := submit(t, c, &pb.JobSpec{Gpus: 16, TimeLimitS: 600})
+	pieces := placed(t, c, id).GetPlacement()
+	for i, call := range []struct {
+		rank    int
+		unready bool
+		want    pb.Barrier
+	}{
+		{0, true, pb.Barrier_BARRIER_CLOSED}, {0, false, pb.Barrier_BARRIER_CLOSED}, {1, true, pb.Barrier_BARRIER_CLOSED},
+		{0, false, pb.Barrier_BARRIER_CLOSED}, {1, false, pb.Barrier_BARRIER_OPENING}, {0, false, pb.Barrier_BARRIER_OPEN}, {1, false, pb.Barrier_BARRIER_OPEN},
+	} {
+		agent := s.Client(auth.NodeClaims(site.NodeID(pieces[call.rank].GetNode())), site.ControllerID(1+i%3))
+		task := must(agent.GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Claim: 7, Unready: call.unready}))
+		if len(pieces) != 2 || task.GetBarrier() != call.want || int(task.GetStartWindowS()) != 3 {
+			t.Errorf("call %d, of rank %d, gets %v", i, call.rank, task)
+		}
 	}
 }

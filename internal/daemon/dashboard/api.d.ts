@@ -67,8 +67,8 @@ declare namespace pb {
   interface SetQuotaResponse { quota?: Quota; }
   interface ListQuotasRequest { consistency: string; page_size: number; page_token: string; }
   interface ListQuotasResponse { freshness?: Freshness; quotas: Array<Quota>; next_page_token: string; }
-  interface GetTaskRequest { job: string; attempt: number; claim: string; running: boolean; ran_s: number; held_s: number; }
-  interface GetTaskResponse { user: string; spec?: JobSpec; master_addr: string; array: string; array_index: number; abandoned: boolean; started_before: boolean; stop_after_s: number; master_port: number; counted_s: number; }
+  interface GetTaskRequest { job: string; attempt: number; claim: string; running: boolean; ran_s: number; held_s: number; unready: boolean; overran: boolean; }
+  interface GetTaskResponse { user: string; spec?: JobSpec; master_addr: string; array: string; array_index: number; abandoned: boolean; started_before: boolean; stop_after_s: number; master_port: number; counted_s: number; barrier: string; start_window_s: number; }
   interface AdoptRequest { work: Array<Work>; overdue: boolean; }
   interface AdoptResponse { tasks: Array<AdoptedTask>; }
   interface GetRoomRequest { nodes: boolean; }
@@ -132,7 +132,7 @@ declare namespace pb {
   interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; time_limit_s: number; retries: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; }
   interface JobFilter { labels: Record<string, string>; array: string; from_id: string; to_id: string; }
   interface Freshness { stale: boolean; age_s?: number; reason: string; controller: number; cut_off: boolean; }
-  interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; }
+  interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; failed_rank: number; }
   interface Placement { rank: number; node: number; node_name: string; gpus: Array<number>; }
   interface Event { at?: string; text: string; }
   interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; speed: number; }

@@ -57,20 +57,48 @@ func (t *tally) Write(data []byte) (int, error) {
 	return t.Writer.Write(data)
 }
 
-// offered takes the result that the task's supervisor offers, if there is one, and reports whether it has said that no process is left.
-func (d taskDir) offered() (ended result, ok, vacated bool) {
+// overranLine tells the agent that the task is being stopped for its time limit.
+const overranLine = "overran\n"
+
+// sayOverran keeps offering overranLine, to whichever agent runs, until the task has no process left.
+func (d taskDir) sayOverran(empty <-chan struct{}) {
+	answer, err := d.openAnswer(unix.O_RDWR)
+	if err != nil {
+		return // the task's result says it too
+	}
+	defer unix.Close(answer)
+	for {
+		_, _ = unix.Write(answer, []byte(overranLine)) // a FIFO that is full holds it already
+		select {
+		case <-empty:
+			return
+		case <-time.After(time.Second):
+		}
+	}
+}
+
+// answers is what a supervisor has said through its FIFO.
+type answers struct {
+	offered          result // whose State is 0 if there is none
+	vacated, overran bool
+}
+
+// answers takes what the task's supervisor has said since the last call.
+func (d taskDir) answers() (said answers) {
 	answer, err := d.openAnswer(unix.O_RDONLY)
 	if err != nil {
-		return result{}, false, false
+		return said
 	}
 	defer unix.Close(answer)
 	data := make([]byte, 1024)
 	n, _ := unix.Read(answer, data)
 	for line := range bytes.Lines(data[:max(n, 0)]) { // an earlier read may have cut the first
+		var ended result
 		if json.Unmarshal(line, &ended) == nil {
-			return ended, true, true
+			return answers{offered: ended}
 		}
-		vacated = vacated || string(line) == vacatedLine
+		said.vacated = said.vacated || string(line) == vacatedLine
+		said.overran = said.overran || string(line) == overranLine
 	}
-	return result{}, false, vacated
+	return said
 }

@@ -28,8 +28,10 @@ const (
 	draftFile  = "result.draft"
 	resultFile = "result.json"
 	heldFile   = "held.json" // see [task.tellHeld]
-	lineFile   = "line"      // a FIFO that the supervisor reads: see stopMessage
-	answerFile = "answer"    // a FIFO that it writes: see offer
+	// waitingFile is there from before a gang's task is claimed until its command may begin: see [taskDir.dropIfWaiting].
+	waitingFile = "waiting"
+	lineFile    = "line"   // a FIFO that the supervisor reads: see stopMessage
+	answerFile  = "answer" // a FIFO that it writes: see offer
 )
 
 const recordVersion = 1
@@ -43,7 +45,7 @@ type start struct {
 	Timeout    time.Duration `json:"timeout,omitempty"` // as in [Spec]
 	// LimitTold says that the supervisor keeps the job's time limit, if it has one. An agent of 064e19d reads it.
 	LimitTold bool `json:"limit_told,omitempty"`
-	// SharedLimit says that the time limit is a gang's, and that the supervisor knows a limitMessage.
+	// SharedLimit says that the time limit is that of a gang of format 2, and that the supervisor knows a limitMessage.
 	SharedLimit bool `json:"shared_limit,omitempty"`
 }
 

@@ -14,7 +14,7 @@ import (
 // The gang has a second of its limit left. The controllers answer the rank's claim, and then go down.
 func TestALateRankThatGetsNoAnswerKeepsItsGangsLimit(t *testing.T) {
 	spec := shell(`exec sleep 600`)
-	spec.StopAfter, spec.Counted = time.Hour, time.Hour-time.Second
+	spec.Format2, spec.StopAfter, spec.Counted = true, time.Hour, time.Hour-time.Second
 	r := newRig(t, spec, func(c *Config) {
 		c.Report = func(context.Context, site.JobID, uint32, time.Duration) (Spec, error) {
 			return Spec{}, errors.New("no controller answers")
@@ -42,7 +42,7 @@ func TestAReportThatTookLongIsFollowedByAnotherOnce(t *testing.T) {
 
 func TestANewAgentSaysHowLongARankHasRun(t *testing.T) {
 	spec := shell(`exec sleep 600`)
-	spec.StopAfter = time.Hour
+	spec.Format2, spec.StopAfter = true, time.Hour
 	reports, since := new(atomic.Pointer[chan time.Duration]), time.Now()
 	reports.Store(new(chan time.Duration))
 	r := newRig(t, spec, func(c *Config) {

@@ -13,7 +13,7 @@ import (
 // lateRank's gang has a limit of an hour. counted gives each answer to the running task, by its number from 1.
 func lateRank(t *testing.T, counted func(answer int32) time.Duration) (*rig, *atomic.Int32) {
 	spec := shell(`echo $$; exec sleep 600`)
-	spec.StopAfter = time.Hour
+	spec.Format2, spec.StopAfter = true, time.Hour
 	answers := new(atomic.Int32)
 	return newRig(t, spec, func(c *Config) {
 		fetch := c.Fetch

@@ -16,7 +16,7 @@ import (
 // lateRig's first claim is answered late, and again answers each repeat of it.
 func lateRig(t *testing.T, script string, again func(*Spec) error) *rig {
 	spec := shell(script)
-	spec.StopAfter = time.Hour
+	spec.Format2, spec.StopAfter = true, time.Hour
 	var first atomic.Uint64
 	return newRig(t, spec, func(c *Config) {
 		fetch := c.Fetch

@@ -28,9 +28,11 @@ type launch struct {
 	Grace, Cleanup time.Duration
 	// Deadline, if set, is when the task is killed unless the agent has put that off.
 	Deadline mono.Time
-	// StopAt, if set, is when the task is stopped for its time limit.
-	StopAt   mono.Time
-	LogBytes int64
+	// StartBy, if set, is the last time at which the command may begin.
+	StartBy mono.Time
+	// StopAfter, if set, is how long after it has begun the command is stopped for its time limit.
+	StopAfter time.Duration
+	LogBytes  int64
 	// EndPatience is how long the result of a task with no process left waits for the disk.
 	EndPatience time.Duration
 	// Enter is set in the copy that a supervisor hands to its child.
@@ -58,10 +60,16 @@ func (c *Config) launch(task wire.Task, spec Spec, account account) (launch, err
 	}
 	l := launch{Command: spec.Command, Env: env, Dir: dir, AtHome: spec.Dir == "", Account: account.ids, Grace: cmp.Or(spec.Grace, c.Grace), LogBytes: c.LogBytes}
 	l.Cleanup, l.EndPatience = min(l.Grace, c.Grace), c.endPatience
-	if spec.Timeout > 0 {
-		l.Deadline = spec.asked.Add(spec.Timeout)
-	}
+	l.Deadline, l.StopAfter = spec.deadline(), spec.StopAfter
 	return l, nil
+}
+
+// deadline returns the [launch.Deadline] that an answer allows.
+func (s *Spec) deadline() mono.Time {
+	if s.Timeout == 0 {
+		return 0
+	}
+	return s.asked.Add(s.Timeout)
 }
 
 // placement returns the variables that tell a task where it is. RANK and

@@ -40,7 +40,12 @@ type Spec struct {
 	Abandoned bool
 	// StopAfter, if set, is how long the command runs before its supervisor stops it, with or without an agent.
 	StopAfter time.Duration
-	// Counted is how much of StopAfter has passed since the first command of the gang began. It is 0 until some rank has reported.
+	// Barrier says whether the command waits for the rest of its gang. Window, if set, is how long after their release it may begin.
+	Barrier Barrier
+	Window  time.Duration
+	// Format2 says that the attempt was placed before format 3. Counted is then how much of StopAfter
+	// has passed since the first command of the gang began. It is 0 until some rank has reported.
+	Format2 bool
 	Counted time.Duration
 	// StartedBefore answers a claim: an earlier one was taken, though this node's disk does not show it.
 	StartedBefore bool
@@ -53,10 +58,14 @@ type Config struct {
 	// Dir holds the tasks' records and logs. It must survive a reboot.
 	Dir string
 	// Fetch asks the controllers for a task's command. It is called again until it succeeds, the task is
-	// withdrawn or it has failed for half a minute, and for as long as a task with a timeout or a time limit runs.
-	// Before the start it gives a claim, of which the controllers take only a task's first; later it gives 0.
+	// withdrawn or it has failed for half a minute, and for as long as a task with a timeout runs. Before the start it
+	// gives a claim, of which the controllers take only a task's first, and none yet if it has a barrier; later it gives 0.
 	Fetch func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error)
-	// Report, if set, is a Fetch for a running rank of a gang with a time limit, which says how long its command has run.
+	// Ready is a Fetch for a task with a barrier that has been readied. It is called until the gang is released.
+	Ready func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error)
+	// Overran, if set, says that a supervisor is stopping its task for the time limit. It is called until it succeeds.
+	Overran func(ctx context.Context, job site.JobID, attempt uint32) error
+	// Report, if set, is a Fetch for a running rank of a gang of format 2 with a time limit, which says how long its command has run.
 	Report func(ctx context.Context, job site.JobID, attempt uint32, ran time.Duration) (Spec, error)
 	// Held, if set, says how long after the answer to its claim a command began that was held up. It is called until it succeeds.
 	Held func(ctx context.Context, job site.JobID, attempt uint32, held time.Duration) error
@@ -172,6 +181,9 @@ func Open(config Config) (*Runner, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, k := range known {
+		if r.dir(k).dropIfWaiting() {
+			continue
+		}
 		if r.spent[k] = true; !r.dir(k).ended() {
 			var started start
 			_ = r.dir(k).load(startFile, &started) // without it, the task is lost anyway

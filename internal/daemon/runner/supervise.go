@@ -46,7 +46,7 @@ func Supervise(ctx context.Context) error {
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte("splay"), 0) // for top, which would show "exe"
 	threads.Reserve(supervisorThreads)
-	told := takeOrders(os.NewFile(lineDescriptor, lineFile), l.Deadline, l.StopAt)
+	told := takeOrders(os.NewFile(lineDescriptor, lineFile), l.Deadline)
 	log := openLog(here, l.LogBytes)
 	ended, err := supervise(ctx, l, log, told)
 	if err != nil {
@@ -94,6 +94,9 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	if readyEnd.Close(); errors.Is(err, errExpired) {
 		fmt.Fprintln(log, "splay: not started: this node has had no word from the controllers for half of the job's --requeue-after")
 		return result{State: wire.TaskLost}, nil
+	} else if errors.Is(err, errLate) {
+		fmt.Fprintln(log, "splay: not started: this node was held up as its gang began, and would not have shared the gang's time limit")
+		return result{State: wire.TaskUnstarted}, nil
 	} else if err != nil {
 		return result{}, err
 	}
@@ -109,12 +112,18 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	}()
 
 	began := clock.Now()
+	if l.StopAfter > 0 {
+		go told.keepLimit(began.Add(l.StopAfter))
+	}
 	stopCounting := here.keepCount(began)
 	ended, ordered := await(ctx, exited, told)
 	if ordered && !askToEnd(pid, ready) {
 		// It came to its own end first. Its exit may still wait for another of the task's processes, so the order holds for those.
 		l.endAll(l.Grace, told.expired, exited.done)
 		ended = ownEnd(ctx, exited.code)
+	}
+	if ended.State == wire.TaskOverran {
+		go here.sayOverran(empty)
 	}
 	if abortedUnready(ended.ExitCode, ready) && !l.Enclosure.Cgroup.ranOutOfMemory() {
 		ended = result{State: wire.TaskUnfit}
@@ -263,6 +272,10 @@ func (l *launch) start(told orders, ready *os.File) (int, *os.File, error) {
 	if told.overdue() {
 		killDescendants()
 		return 0, nil, errExpired
+	}
+	if l.StartBy != 0 && clock.Now() > l.StartBy {
+		killDescendants()
+		return 0, nil, errLate
 	}
 	inner := *l
 	inner.Enter = true

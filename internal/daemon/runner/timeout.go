@@ -25,7 +25,7 @@ import (
 const (
 	stopMessage  = 0
 	renewMessage = 1 // which eight bytes of a mono.Time follow
-	limitMessage = 2 // likewise: the time limit, which counts only if it is before the launch's
+	limitMessage = 2 // likewise: the time limit of a gang of format 2, which counts only if it is before the task's own
 )
 
 // renewalsPerTimeout is how often a task asks whether it is still wanted.
@@ -75,6 +75,7 @@ var errExpired = errors.New("the task's deadline has passed")
 type orders struct {
 	stopped, expired, overran chan struct{}
 	deadline                  *atomic.Int64 // nil if there is none
+	gangEnd                   *atomic.Int64 // by the latest limitMessage
 }
 
 // overdue reports whether the deadline has passed, which expired shows only once another goroutine has run.
@@ -83,10 +84,11 @@ func (o orders) overdue() bool {
 }
 
 // takeOrders reads a line for as long as the process lives. A time of 0 is none.
-func takeOrders(line io.Reader, first, stopAt mono.Time) orders {
+func takeOrders(line io.Reader, first mono.Time) orders {
 	o := orders{stopped: make(chan struct{}), expired: make(chan struct{}), overran: make(chan struct{})}
-	var deadline, limit atomic.Int64
-	limit.Store(int64(stopAt))
+	var deadline atomic.Int64
+	o.gangEnd = new(atomic.Int64)
+	o.gangEnd.Store(int64(mono.Never))
 	deadline.Store(int64(first))
 	go func() {
 		messages, stop := bufio.NewReader(line), sync.OnceFunc(func() { close(o.stopped) })
@@ -97,7 +99,7 @@ func takeOrders(line io.Reader, first, stopAt mono.Time) orders {
 				stop()
 			case binary.Read(messages, binary.BigEndian, &next) != nil:
 			case kind == limitMessage:
-				limit.Store(min(int64(stopAt), next))
+				o.gangEnd.Store(next)
 			default:
 				deadline.Store(max(deadline.Load(), next))
 			}
@@ -110,13 +112,13 @@ func takeOrders(line io.Reader, first, stopAt mono.Time) orders {
 			close(o.expired)
 		}()
 	}
-	if stopAt != 0 {
-		go func() {
-			sleepUntil(func() mono.Time { return mono.Time(limit.Load()) })
-			close(o.overran)
-		}()
-	}
 	return o
+}
+
+// keepLimit closes overran at the end of the task's time limit.
+func (o orders) keepLimit(end mono.Time) {
+	sleepUntil(func() mono.Time { return min(end, mono.Time(o.gangEnd.Load())) })
+	close(o.overran)
 }
 
 // sleepUntil returns once the machine's clock, which counts a suspend, has reached a deadline that may move.

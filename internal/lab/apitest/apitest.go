@@ -67,10 +67,21 @@ func Start(t testing.TB) *Site {
 // goroutines. A site too large to keep up with real time falls behind it.
 func StartScenario(t testing.TB, description string, workers int) *Site {
 	t.Helper()
+	return start(t, description, sim.Options{Workers: workers})
+}
+
+// StartUnupgraded is Start for a site that is still in the last release's format.
+func StartUnupgraded(t testing.TB) *Site {
+	t.Helper()
+	return start(t, description, sim.Options{Workers: 1, Behind: 1})
+}
+
+func start(t testing.TB, description string, options sim.Options) *Site {
+	t.Helper()
 	s := &Site{t: t, Dir: t.TempDir()}
 	parsed, err := scenario.Parse([]byte(description))
 	s.check(err)
-	s.world, err = sim.New(parsed, sim.Options{Workers: workers})
+	s.world, err = sim.New(parsed, options)
 	s.check(err)
 	s.Short = s.world.Jobs[len(s.world.Jobs)-1].Name
 	s.Cluster, err = auth.Create(s.Dir)

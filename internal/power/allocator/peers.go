@@ -91,6 +91,11 @@ func (c *clock) reading(now mono.Time) site.Time {
 func (c *clock) follow(asked, now mono.Time, reading site.Time) {
 	doubt := now.Sub(asked) / 2
 	middle := asked.Add(doubt)
+	if !c.running {
+		// The answer may be that of a controller which was frozen, and read its clock as it woke. So a
+		// first reading is dated at its arrival. That errs behind, by no more than the next one corrects.
+		middle = now
+	}
 	step := reading.Sub(c.Site(middle))
 	if c.running {
 		unsure := max(min(step, doubt), -doubt)

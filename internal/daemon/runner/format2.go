@@ -3,12 +3,76 @@ package runner
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"splay/internal/base/mono"
 	"splay/internal/base/wait"
 	"splay/internal/daemon/clock"
 )
+
+// This file keeps the time limit of an attempt that was placed before format 3, as all are until an upgrade has ended.
+// Such an attempt has no barrier. The file goes when no upgrade starts from format 2.
+
+// The leader counts a time limit from the task's claim, and a slow disk, link or agent may begin the
+// command much later. So a claim that has grown old is repeated, which the leader counts from anew.
+
+// lateStart is how old a claim may be when its command begins.
+const lateStart = time.Second
+
+func stale(asked mono.Time) bool { return clock.Now().Sub(asked) > lateStart }
+
+// repeatClaim returns errUnwanted if the task has been told to stop.
+func (t *task) repeatClaim(ctx context.Context, patience time.Duration) error {
+	ctx, done := context.WithTimeout(ctx, patience)
+	defer done()
+	spec, err := t.runner.config.Fetch(ctx, t.Job, t.Attempt, t.claim)
+	if err != nil {
+		return err
+	}
+	if t.noteCount(spec); spec.Abandoned {
+		return errUnwanted
+	}
+	return nil
+}
+
+// keepClaiming repeats the claim until ready is called, so that a short limit does not pass while the task is readied.
+func (t *task) keepClaiming(ctx context.Context, spec Spec) (ready func()) {
+	ctx, ready = context.WithCancel(ctx)
+	if spec.Format2 && spec.StopAfter > 0 {
+		t.runner.workers.Go(func() {
+			for wait.For(ctx, max(lateStart, spec.StopAfter/4)) && t.wanted.Err() == nil {
+				_ = t.repeatClaim(ctx, fetchTimeout) // handOver asks last
+			}
+		})
+	}
+	return ready
+}
+
+// handOver calls begin, unless the task has a time limit and was told to stop while it was being readied.
+func (t *task) handOver(ctx context.Context, spec Spec, begin func() error) error {
+	if !spec.Format2 || spec.StopAfter == 0 || !stale(spec.asked) {
+		return begin()
+	}
+	asked := clock.Now()
+	failure := t.repeatClaim(ctx, briefPatience)
+	if errors.Is(failure, errUnwanted) || t.wanted.Err() != nil {
+		return errUnwanted
+	}
+	if err := begin(); err != nil || failure == nil && !stale(asked) {
+		return err
+	}
+	t.runner.workers.Go(func() {
+		ctx, done := context.WithTimeout(ctx, spec.StopAfter)
+		defer done()
+		for t.wanted.Err() == nil {
+			if err := t.repeatClaim(ctx, fetchTimeout); err == nil || !wait.For(ctx, lateStart) {
+				return
+			}
+		}
+	})
+	return nil
+}
 
 // A gang's time limit counts from its first command, so a rank that begins late has less of it left. Every rank
 // tells the controllers how long it has run, and they answer with the longest. They lose that count when they

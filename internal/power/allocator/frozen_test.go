@@ -6,7 +6,6 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
-	"splay/test/openbug"
 )
 
 // The answer is that of a controller which was frozen for 30 s while the ping waited.
@@ -16,5 +15,7 @@ func TestAFrozenControllersAnswerDoesNotPutTheSiteClockAhead(t *testing.T) {
 	now := asked.Add(30 * time.Second)
 	restarted.follow(asked, now, reading)
 	ahead := restarted.Site(now).Sub(reading)
-	openbug.Expect(t, "a late answer puts the site clock ahead", ahead > time.Second, "it is %v ahead", ahead)
+	if ahead > time.Second {
+		t.Errorf("it is %v ahead", ahead)
+	}
 }

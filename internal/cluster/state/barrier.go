@@ -1,0 +1,122 @@
+package state
+
+import (
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/wire"
+)
+
+// A gang starts at a barrier. Each node readies its task, with all that must wait for a disk or a user database, and
+// only then claims it. The last claim releases the gang, and a rank begins once it hears so.
+//
+// The invariant: no command of a gang begins before the release, and if the gang has a time limit, none begins more
+// than [Attempt.StartWindow] after it. A rank that cannot be sure of that gives up its task, which counts as lost.
+// So each supervisor counts the limit from its own command's start, on its own machine's clock, and all agree
+// to within the window. No site clock is involved, and the leader gives no order of its own for the limit.
+//
+//	rank 0   ready, claim ... "closed" ... "closed" ....... "open", begins
+//	rank 1   readying ............................. claim, "opening", begins
+//	log      Claims 1 ............................. Claims 2, Released
+//
+// Rank 0 knows that the release came after it asked the question which was last answered "closed", since that answer
+// is a linearizable read. It counts the window from there, as a node counts a lease from its request.
+//
+// An attempt on one node has nobody to agree with. Its node claims first, and may begin however much later.
+
+// Phase is how far an attempt's start has got.
+type Phase uint8
+
+// The phases. An attempt passes from Readying to Released once, and keeps that to its end.
+const (
+	// NoPhase is that of an attempt that was adopted, or placed before format 3: see format2.go.
+	NoPhase Phase = iota
+	// Readying lasts until every task is claimed, and so for ever if simulated accelerators play the job.
+	// No supervisor counts a time limit yet, so the leader counts it from the placement.
+	Readying
+	// Released lets the commands begin.
+	Released
+)
+
+// windowPerNode widens a gang's window, since the ranks of a wide one ask less often whether it is released.
+const windowPerNode = 500 * time.Microsecond
+
+// HasBarrier reports whether the attempt's commands wait for each other.
+func (a *Attempt) HasBarrier() bool { return a.Phase != NoPhase && len(a.Placement) > 1 }
+
+// StartWindow returns how long after its release a node may take to begin its command.
+func (a *Attempt) StartWindow() time.Duration {
+	return startPatience + time.Duration(len(a.Placement))*windowPerNode
+}
+
+// awaitClaims gives its first phase to an attempt that has just been placed.
+func (s *State) awaitClaims(id site.JobID) {
+	job := s.Job(id)
+	next := *job
+	next.Phase = Readying
+	s.putJob(job, &next)
+}
+
+// arrive counts a task's first claim, and releases the attempt if that is the last.
+func (j *Job) arrive(at site.Time) {
+	j.Claims++
+	if j.Phase == Readying && j.Claims == len(j.Placement) {
+		j.Phase = Released
+		j.dateStart(at)
+	}
+}
+
+// dateStart takes note of when the commands began. That is what users see, and what
+// the admitter expects the job's end from. Nothing is stopped by it.
+func (j *Job) dateStart(began site.Time) {
+	waited := began.Sub(j.Started)
+	if waited >= startPatience || j.HasBarrier() {
+		j.Begun = max(j.Begun, began)
+	}
+	if j.TimeLimit > 0 {
+		j.Skipped = waited
+	}
+}
+
+// assumeReleased is for a restore. The cluster that the backup was taken from may have released the attempt
+// since, and a running task claims no more. A rank that does still wait learns nothing of when the release
+// came, so it begins only if the job has no time limit, or if it saw the barrier closed within the window.
+func (j *Job) assumeReleased() {
+	if j.Phase == Readying && len(j.Command) > 0 {
+		j.Phase = Released
+	}
+}
+
+// neverStarted reports whether a node is at fault for a task that was given up, at the given time, before its command began.
+// It is not if it was ready and waited for its peers, or if the attempt was stopped before a sound node had to act.
+func (j *Job) neverStarted(node *Node, ended site.Time) bool {
+	switch {
+	case j.Phase == NoPhase:
+		return j.neverStartedFormat2(ended)
+	case j.Phase == Readying && node.HasClaimed(j):
+		return false
+	}
+	// If a peer has run for about the whole limit, no date is needed.
+	e := &j.Ending
+	peerRanLong := e.Reported == byLimit || j.Phase == Released && j.TimeLimit > 0 && e.Reported == byFailure && !e.FailedFirst
+	return e.Ordered == byLimit || peerRanLong || ended.Sub(j.RunningFrom()) >= j.StartWindow()
+}
+
+// failedFirst reports whether a task's failure is the first to be heard that came before anything could have stopped a peer.
+//
+// A peer began at most a window before this task, and is stopped WarnAfter from then. So a task that ran for less than
+// WarnAfter − StartWindow failed before the limit, and one that ran for WarnAfter or more did not. Only between
+// the two are the dates consulted, so a wrong site clock can misjudge a failure by no more than the window.
+func (j *Job) failedFirst(at site.Time, node *Node, status wire.TaskStatus) bool {
+	failed, unordered := j.dateFailure(at, node, status)
+	ran := max(status.Lasted, status.Ran) // which is 0 for a command that could not start
+	if j.Phase == Readying || j.TimeLimit == 0 {
+		return unordered && j.withinLimit(failed)
+	}
+	if ran >= j.WarnAfter()-j.StartWindow() {
+		setBack := failed.Sub(j.RunningFrom()) < ran-j.StartWindow() // or else it began long before its release
+		return ran < j.WarnAfter() && unordered && j.withinLimit(failed) && !setBack
+	}
+	onlyTheLimit := j.Ending.Ordered == 0 || j.Ending.Ordered == byLimit
+	return unordered || onlyTheLimit && !j.Ending.FailedFirst
+}

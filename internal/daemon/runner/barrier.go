@@ -1,0 +1,105 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"splay/internal/base/bounded"
+	"splay/internal/base/mono"
+	"splay/internal/base/wait"
+)
+
+// A rank of a gang is claimed only once it is ready: its records are on the disk, and its supervisor waits for the
+// launch. It then asks until the gang is released. [splay/internal/cluster/state.Phase] has the invariant.
+
+// Barrier is what a question finds of a gang's release.
+type Barrier uint8
+
+// The answers.
+const (
+	NoBarrier Barrier = iota // the command waits for nobody
+	Closed                   // the gang had not been released when the question came
+	Opening                  // it had not been then, and is now
+	Opened                   // it had been released, nobody knows how long before
+)
+
+// A rank asks again after firstPause, and then ever less often, down to once in lastPause. Each node of the gang adds
+// pausePerNode to both, so that the widest gang asks at most 4,000 times a second. Its window grows twice as fast.
+const (
+	firstPause   = 20 * time.Millisecond
+	lastPause    = 250 * time.Millisecond
+	pausePerNode = 250 * time.Microsecond
+)
+
+var (
+	// errStartedBefore says that another claim on the task came first.
+	errStartedBefore = errors.New("an earlier agent began this attempt, and this node's disk has no record of it")
+	// errLate says that a rank cannot be sure to begin within its window.
+	errLate = errors.New("the gang may have begun too long ago")
+)
+
+// release is what a rank knows of when its gang was released.
+type release struct {
+	// after is a time, on this machine's clock, at which it had not been. It is 0 if none is known.
+	after mono.Time
+}
+
+// hear takes the answer to a question that was asked at the given time, and reports whether the gang is released.
+// The question's time is used and not the answer's, which may have been held up for any length of time.
+func (r *release) hear(answer Barrier, asked mono.Time) bool {
+	if answer != Opened {
+		r.after = max(r.after, asked)
+	}
+	return answer != Closed
+}
+
+// startBy returns the last time that is sure to lie within the window, or 0 if there is no window.
+func (r *release) startBy(window time.Duration) mono.Time {
+	switch {
+	case window == 0:
+		return 0
+	case r.after == 0:
+		return 1 // which has passed
+	}
+	return r.after.Add(window)
+}
+
+// passBarrier claims a task that is ready, and waits for its gang's release. It returns the last answer, and by when the
+// command must begin. The wait ends with the attempt if a peer cannot be readied, and so needs no bound of its own.
+func (t *task) passBarrier(ctx context.Context, spec Spec) (Spec, mono.Time, error) {
+	trying, cancel := t.whileWanted(ctx)
+	defer cancel()
+	var known release
+	known.hear(spec.Barrier, spec.asked)
+	for pause := firstPause; ; pause = min(2*pause, lastPause) {
+		spec, err := t.fetch(trying, t.runner.config.Ready)
+		switch {
+		case trying.Err() != nil || spec.Abandoned:
+			return spec, 0, t.cutShort(ctx, err, t.checkAPI)
+		case err != nil:
+			return spec, 0, err
+		case spec.StartedBefore:
+			return spec, 0, errStartedBefore
+		case known.hear(spec.Barrier, spec.asked):
+			return spec, known.startBy(spec.Window), nil
+		}
+		wait.For(trying, pause+time.Duration(t.Nodes)*pausePerNode)
+	}
+}
+
+// markWaiting records that the task's command has not begun, and will not before [taskDir.unmarkWaiting].
+// Neither is synced, so the record names the kernel's boot, and counts in no other.
+func (d taskDir) markWaiting() error {
+	return os.WriteFile(d.path(waitingFile), []byte(bootID()), 0o600)
+}
+
+func (d taskDir) unmarkWaiting() error { return os.Remove(d.path(waitingFile)) }
+
+// dropIfWaiting removes the directory of a task that waited at its barrier when the last agent stopped, and reports whether
+// it did. The task's supervisor went with that agent. This one readies it again, and comes to the same claim.
+func (d taskDir) dropIfWaiting() bool {
+	boot, _ := bounded.ReadFile(d.path(waitingFile), bounded.Small) // most have none
+	return len(boot) > 0 && string(boot) == bootID() && !d.ended() && os.RemoveAll(string(d)) == nil
+}
