@@ -14,6 +14,6 @@
 
 **Not chosen.** Entering the node in `Job.FailedOn` would change what old entries do. It would also leave a job waiting for 10 minutes beside its idle node after any single reboot on a full site.
 
-**Cost.** On a full site, a job still goes back to a bad node whenever that is not set aside, and can use up its losses there. `TestAJobOutlastsANodeThatKeepsLosingItOnAFullSite` is expected to fail for that. The record is in each controller's memory, as that of suspect nodes is, so a leader that has just started from a snapshot learns it again from the next losses.
+**Cost.** On a full site, a job still goes back to a bad node whenever that is not set aside, and it used up its five losses there. Format 3 stores which nodes lost it, and counts different ones: five of those, or 20 losses in all, so that a job which kills its only node still ends. That bars no node, so it has none of the three regressions. The record is in each controller's memory, as that of suspect nodes is, so a leader that has just started from a snapshot learns it again from the next losses.
 
 **Tests.** Those of `internal/cluster/admit/lost_test.go`. The new placements changed the course of `TestRatedSearch`, which then never saw a bucket half spent, as it must. Only 6 of 1,200 trials did, so any change had about one chance in three of failing it. Each trial now goes on for another minute under the same checks, and 17 of the 200 get there.

@@ -7,7 +7,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 // reportAll has a node report each of its tasks so, with a running time of a second.
@@ -74,8 +73,9 @@ func TestAJobOutlastsANodeThatKeepsLosingItOnAFullSite(t *testing.T) {
 	r.tick()
 	bad := r.nodeOf(id)
 	r.run(10*time.Minute, func() { r.reportAll(bad, wire.TaskLost) })
-	job := r.state.Job(id)
-	openbug.Expect(t, "a job uses up its losses on one bad node", job.State == state.Failed, "it has failed: %s", job.Reason)
+	if job := r.state.Job(id); job.State == state.Failed || job.Losses <= state.MaxLosses {
+		t.Errorf("after %d losses it is %v: %s", job.Losses, job.State, job.Reason)
+	}
 }
 
 func TestALostJobRunsOnItsOnlyNode(t *testing.T) {

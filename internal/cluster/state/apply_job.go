@@ -200,19 +200,8 @@ func (s *State) end(at site.Time, c End) {
 		s.acquit(node.ID)
 	case s.reportsDecide(job):
 		s.takeReport(at, &next, node, c.Status)
-	// The rest are the rules from before V2, by which old entries must still be applied.
-	case c.Status.State == wire.TaskUnfit:
-		s.endUnfit(at, &next, node)
-	case job.State == Running && c.Status.State != wire.TaskFailed:
-		s.lose(at, &next, fmt.Sprintf("lost its task on node %s", node.Name))
-	case job.State == Running:
-		s.endFailed(at, &next, node, c.Status.ExitCode)
-	case c.Status.State == wire.TaskLost && job.ExitCode != 0 && job.Next != Cancelled:
-		// A gang's other tasks often fail, and say so, before a dead node is known to be dead.
-		next.ExitCode = 0
-		next.Failures--
-		next.FailedOn = job.FailedOn[:max(0, len(job.FailedOn)-1)]
-		s.lose(at, &next, fmt.Sprintf("lost its task on node %s", node.Name))
+	default:
+		s.endFormat1(at, job, &next, node, c.Status)
 	}
 	next.dateBeginning(at, c.Status)
 	s.reviewFailure(at, &next)
@@ -228,32 +217,6 @@ func (s *State) closeUnfit(at site.Time, job *Job, node *Node) {
 	} else if !node.Drained {
 		s.drain(&Drain{Node: node.ID, Reason: reason})
 	}
-}
-
-// endUnfit stops, before V2, a job whose task could not start.
-func (s *State) endUnfit(at site.Time, job *Job, node *Node) {
-	if job.State != Running {
-		return
-	}
-	job.blame(node.ID)
-	if node.onProbation(at) { // trying the node again was splay's choice, so the job uses up nothing
-		s.stop(at, job, Queued, fmt.Sprintf("node %s could not start its task", node.Name))
-	} else {
-		s.lose(at, job, fmt.Sprintf("lost its task on node %s", node.Name))
-	}
-}
-
-// endFailed stops, before V2, a running job whose task has failed.
-func (s *State) endFailed(at site.Time, job *Job, node *Node, code int32) {
-	reason := fmt.Sprintf("exited with code %d on node %s", code, node.Name)
-	if node.onProbation(at) && len(job.FailedOn) == 0 && job.Shape != Unstated && at.Sub(job.Started) < QuickFailure {
-		s.lose(at, job, reason+", which has been failing other jobs too")
-	} else {
-		job.ExitCode = code
-		job.Failures++
-		s.stop(at, job, retry(job.Failures, job.Retries), reason)
-	}
-	job.blame(node.ID)
 }
 
 // lose stops a job because of one of its nodes.

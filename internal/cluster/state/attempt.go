@@ -38,6 +38,8 @@ type Attempt struct {
 	// Next is the state that a Stopping job is expected to take once its tasks have ended. Only Cancelled is certain.
 	Next   JobState `cbor:"5,keyasint,omitempty"`
 	Ending Ending   `cbor:"33,keyasint,omitzero" since:"2"`
+	// LostBy is the first node that lost one of its tasks.
+	LostBy site.NodeID `cbor:"177,keyasint,omitempty" since:"3"`
 	// ExitCode is that of the first task to fail, or else to be stopped for good.
 	ExitCode int32 `cbor:"7,keyasint,omitempty"`
 	// FailedRank is that of the task whose failure ended the attempt, if one did.

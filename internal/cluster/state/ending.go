@@ -147,6 +147,7 @@ func (s *State) report(at site.Time, job *Job, node *Node, cause Cause, code int
 // reportLoss is [State.report] for a task that its node has lost.
 func (s *State) reportLoss(at site.Time, job *Job, node *Node, status wire.TaskStatus, reason string) {
 	s.changes.Losses = append(s.changes.Losses, Loss{s.Job(job.ID), node.ID, node.endOf(at, job, status)})
+	job.noteLoss(node.ID)
 	s.report(at, job, node, byLoss, 0, reason)
 }
 
@@ -172,7 +173,7 @@ func (j *Job) fate(cause Cause) JobState {
 	case byFailure:
 		return retry(j.Failures+1, j.Retries)
 	case bySilence, byLoss:
-		return retry(j.Losses+1, MaxLosses)
+		return j.fateAfterLoss()
 	case byPreemption, byUnfitNode, byNodeStop:
 		return Queued
 	}
@@ -204,6 +205,7 @@ func (j *Job) conclude() {
 		j.Failures++
 	case bySilence, byLoss:
 		j.Losses++
+		j.LostOn = j.nodesThatLost()
 	default:
 	}
 }

@@ -115,6 +115,8 @@ type Job struct {
 	// ClosedJoules is the part of Joules that no running task's meter shows. A new leader bills what those show beyond the rest.
 	ClosedJoules int64    `cbor:"70,keyasint,omitempty" since:"2"`
 	Metering     Metering `cbor:"175,keyasint,omitzero" since:"3"`
+	// LostOn are the different nodes that Losses has counted.
+	LostOn []site.NodeID `cbor:"178,keyasint,omitempty" since:"3"`
 	// Nominated is set on a queued job that has preempted others.
 	Nominated *Nomination `cbor:"176,keyasint,omitempty" since:"3"`
 	// Misfit is since when a queued job has been one that would be refused, or 0.

@@ -18,9 +18,10 @@ const (
 	MaxSpecBytes = 64 << 10 // a job's command, environment, directory and labels together
 	MaxPriority  = 1000     // and its negative
 	MaxRetries   = 100
-	// MaxLosses is how often a job is requeued because a node died under it.
-	MaxLosses = 5
-	MaxEvents = 16
+	// A job is requeued after MaxLosses different nodes have died under it, and after MaxRepeatedLosses deaths in all.
+	MaxLosses         = 5
+	MaxRepeatedLosses = 20
+	MaxEvents         = 16
 	// MaxArray is the most jobs in one array, and MaxArrayBytes the most that their specs take together.
 	MaxArray      = 5000
 	MaxArrayBytes = 4 << 20

@@ -48,16 +48,6 @@ func (s *State) affords(pieces []Piece) bool {
 	return total <= s.Headroom()
 }
 
-// meanPowerable returns how many accelerators of the mean kind the caps would power on an
-// otherwise empty site. Jobs were refused by it before V2, and old entries must still be applied so.
-func (s *State) meanPowerable() int {
-	feeders := 0
-	for i := range s.feeders {
-		feeders += s.feeders[i].within(s.FeederHeadroom(site.FeederID(i)))
-	}
-	return min(feeders, s.total.within(s.Headroom()))
-}
-
 // within returns about how many of its accelerators could compute at the least level, if they had this headroom now.
 func (t *Tally) within(headroom site.Watts) int {
 	if room := headroom + t.Least; room < t.LeastFull {

@@ -91,6 +91,7 @@ func (s *State) abandon(at site.Time, c Abandon) {
 	next.Abandoned = true
 	if job.State == Running {
 		s.changes.Losses = append(s.changes.Losses, Loss{job, node.ID, at})
+		next.noteLoss(node.ID)
 		s.lose(at, &next, fmt.Sprintf("node %s fell silent", node.Name))
 	} else if !job.Preempted && !job.Abandoned {
 		next.Interrupted = true // it was stopping for a cause that stands

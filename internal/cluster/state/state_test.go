@@ -118,7 +118,7 @@ func TestADeadNodeCostsNoRetryEvenIfItsPeersFailFirst(t *testing.T) {
 	if floors := r.Book().Floors(); floors != 3*hardware.NodeFloor() {
 		t.Errorf("the floors are %v after a node is removed", floors)
 	}
-	for range MaxLosses {
+	for range MaxRepeatedLosses {
 		r.want(id, Queued, "lost")
 		r.start(id, 1, 3)
 		r.end(id, 3, wire.TaskLost, 0)

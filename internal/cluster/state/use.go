@@ -50,29 +50,14 @@ func (s *State) chargeAttempt(at site.Time, job *Job) {
 	}
 }
 
-// PastUse returns each user's use in the attempts that have ended. Before V2 none
-// is stored, and it counts those that the jobs' records still show.
+// PastUse returns each user's use in the attempts that have ended.
 func (s *State) PastUse() map[string]Use {
-	uses := map[string]Use{}
-	if s.version >= V2 {
-		for user := range s.Users("") {
-			uses[user.Name] = user.Use
-		}
-		return uses
+	if s.version < V2 {
+		return s.useFromEvents()
 	}
-	s.jobs.Scan(func(_ site.JobID, job *Job) bool {
-		if job.Trimmed && job.AttemptNumber > 0 {
-			uses[job.User] = uses[job.User].withAttempt(job.Accelerators, job.Started, job.Ended)
-		}
-		var started site.Time
-		for _, event := range job.Events {
-			if event.State == Running {
-				started = event.At
-			} else if !event.State.Placed() && started != 0 {
-				uses[job.User], started = uses[job.User].withAttempt(job.Accelerators, started, event.At), 0
-			}
-		}
-		return true
-	})
+	uses := map[string]Use{}
+	for user := range s.Users("") {
+		uses[user.Name] = user.Use
+	}
 	return uses
 }

@@ -1,0 +1,37 @@
+package state
+
+import (
+	"slices"
+
+	"splay/internal/base/site"
+)
+
+// A job that is lost again and again may be what kills its nodes, so it must fail in the end. But on a full site
+// it goes back to the one node that is free, and if that node is bad, the losses say nothing of the job. So what
+// counts is how many different nodes have lost it. A far higher bound on all losses ends a job that kills its only node.
+
+// noteLoss enters in a job's unstored copy that a node has lost one of its tasks.
+func (j *Job) noteLoss(node site.NodeID) {
+	if j.Phase != NoPhase && j.LostBy == 0 {
+		j.LostBy = node
+	}
+}
+
+// nodesThatLost returns LostOn with the node that lost the latest attempt.
+func (j *Job) nodesThatLost() []site.NodeID {
+	if j.LostBy == 0 || slices.Contains(j.LostOn, j.LostBy) {
+		return j.LostOn
+	}
+	return append(slices.Clip(j.LostOn), j.LostBy)
+}
+
+// fateAfterLoss returns the state that a job takes if its latest attempt counts as lost.
+func (j *Job) fateAfterLoss() JobState {
+	switch {
+	case j.LostBy == 0: // the attempt began in format 2, which stores no node
+		return retry(j.Losses+1, MaxLosses)
+	case len(j.nodesThatLost()) > MaxLosses:
+		return Failed
+	}
+	return retry(j.Losses+1, MaxRepeatedLosses)
+}
