@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"testing"
@@ -31,21 +32,25 @@ func (f *fake) startEarlier(t *testing.T) string {
 	}))
 }
 
+func (f *fake) SetSwing(ctx context.Context, _ *pb.SetSwingRequest) (*pb.SetSwingResponse, error) {
+	return &pb.SetSwingResponse{}, f.take(ctx, "")
+}
+
 func TestAControllerThatIsNotUpgradedTakesNoRequestThatItWouldMisread(t *testing.T) {
-	array := &pb.SubmitRequest{Array: []uint32{0, 1}}
+	seal := &pb.SetSwingRequest{Sealing: pb.Sealing_SEALING_ON}
 	earlier, upgraded := &fake{behave: works}, &fake{behave: works}
 	address := earlier.startEarlier(t)
 
-	_, err := dial(t, time.Second, address).Submit(t.Context(), array)
+	_, err := dial(t, time.Second, address).SetSwing(t.Context(), seal)
 	if err == nil || Unknown(err) || !strings.Contains(err.Error(), "upgraded, and "+address+" has not") {
-		t.Errorf("alone, it answers an array with %v", err)
+		t.Errorf("alone, it answers with %v", err)
 	}
-	_, err = dial(t, 10*time.Second, address, upgraded.start(t, cluster)).Submit(t.Context(), array)
+	_, err = dial(t, 10*time.Second, address, upgraded.start(t, cluster)).SetSwing(t.Context(), seal)
 	if err != nil || len(earlier.seen()) != 0 {
-		t.Errorf("beside an upgraded one it took %d arrays, and the answer is %v", len(earlier.seen()), err)
+		t.Errorf("beside an upgraded one it took %d orders, and the answer is %v", len(earlier.seen()), err)
 	}
-	if _, err := dial(t, 10*time.Second, address).Submit(t.Context(), &pb.SubmitRequest{Spec: &pb.JobSpec{Gpus: 8, Split: true}}); err != nil {
-		t.Errorf("it answers a job that it can read with %v", err)
+	if _, err := dial(t, 10*time.Second, address).SetSwing(t.Context(), &pb.SetSwingRequest{Ready: new(true)}); err != nil {
+		t.Errorf("it answers an order that it can read with %v", err)
 	}
 }
 
@@ -58,14 +63,11 @@ func TestACallThatAControllerLacksPointsToTheUpgrade(t *testing.T) {
 }
 
 func TestEveryOptionThatTheLastReleaseLacksWaitsForTheUpgrade(t *testing.T) {
-	const lastReleased = 10 // of JobSpec's fields
-	requests := []proto.Message{
-		&pb.SetCapRequest{Surge: &pb.Surge{Ratio: 1.25, Seconds: 10}}, &pb.ListJobsRequest{Filter: &pb.JobFilter{Array: 1}},
-		&pb.ListNodesRequest{OutOfService: true}, &pb.SetSwingRequest{Ready: new(false)}, &pb.EnrolRequest{Mode: pb.NodeMode_NODE_MODE_SHADOW},
-	}
+	const lastReleased = 19 // of JobSpec's fields
+	requests := []proto.Message{&pb.SetSwingRequest{Sealing: pb.Sealing_SEALING_ON}, &pb.SetSwingRequest{Limits: []*pb.GridLimit{{}}}}
 	fields := new(pb.JobSpec).ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
-		if field, spec := fields.Get(i), new(pb.JobSpec); field.Number() > lastReleased && field.Name() != "split" {
+		if field, spec := fields.Get(i), new(pb.JobSpec); field.Number() > lastReleased {
 			for _, value := range []string{`"1"`, `true`} {
 				if protojson.Unmarshal([]byte(`{"`+field.JSONName()+`": `+value+`}`), spec) == nil {
 					break
@@ -79,12 +81,9 @@ func TestEveryOptionThatTheLastReleaseLacksWaitsForTheUpgrade(t *testing.T) {
 			t.Errorf("%T{%v} would be misread", request, request)
 		}
 	}
-	const adopt, shadow = pb.NodeMode_NODE_MODE_ADOPT, pb.NodeMode_NODE_MODE_SHADOW
+	// An agent is upgraded first, so the old controllers must take its enrolment without what they do not know.
 	for _, request := range []proto.Message{
-		&pb.SetCapRequest{CapW: 1}, &pb.ListJobsRequest{Filter: &pb.JobFilter{}}, &pb.EnrolRequest{Model: "H100"},
-		&pb.EnrolRequest{Mode: adopt, SettledIn: 1}, &pb.EnrolRequest{Mode: adopt, Floored: []uint32{3}},
-		&pb.EnrolRequest{Mode: adopt, Certified: true}, &pb.EnrolRequest{Mode: shadow, ForeignGpus: 1},
-		&pb.EnrolRequest{Mode: shadow, ByCommand: true, Lent: true}, &pb.EnrolRequest{Mode: adopt, UngovernedPeakW: 3000},
+		&pb.SetCapRequest{CapW: 1}, &pb.SetSwingRequest{Ready: new(true)}, &pb.EnrolRequest{Mode: pb.NodeMode_NODE_MODE_SHADOW, ImposedLimitW: 400},
 	} {
 		if needsUpgrade(request) {
 			t.Errorf("%T{%v} would wait for nothing", request, request)

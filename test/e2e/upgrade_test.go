@@ -67,8 +67,12 @@ func TestUpgradeOfThreeWithALinkCut(t *testing.T) {
 	job := strings.TrimSpace(s.run("submit --gpus 1 --work 1h --parsable"))
 	s.shows("describe "+job, "running")
 	s.run("cancel --now", job)
+	if output, code := s.try("swing seal off --timeout 2s"); code == 0 || !strings.Contains(output, "until every controller has been upgraded") {
+		t.Errorf("an option that 3 lacks: exit code %d\n%s", code, output)
+	}
 	s.step("upgrade 3", func() { s.startController(s.next, 3) })
 	s.requireFormat(3)
+	s.run("swing seal off")
 	s.step("upgrade the other agents", func() { s.startAgents(s.next, 1, 4, 5, 6) })
 	s.judge()
 
