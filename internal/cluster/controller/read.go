@@ -103,7 +103,7 @@ type JobNews struct {
 	// Why says why a queued job waits, or why a placed one is slow or slow to
 	// stop. It is empty for a job at full speed, and for a finished one.
 	Why string
-	// Report is the job's latest, with the draw of its last whole cycle if it has a rhythm; its At is 0 if there is none.
+	// Report is the job's latest, with the draw of its last whole cycles if it has a rhythm; its At is 0 if there is none.
 	Report wire.Report
 	Phases telemetry.Phases
 	// Joules is the energy used beyond what the job's record shows. It goes with the lead: see [Controller.StoreEnergy].
@@ -122,24 +122,24 @@ func (c *Controller) JobNews(id site.JobID) JobNews {
 		return JobNews{}
 	}
 	report, _ := c.lead.site.Report(id)
-	if p := c.lead.pulses[id]; p.stalled() > 0 { // the estimate is of a job that computes
+	stalled := c.lead.pulses[id].stalled() > 0
+	if stalled || report.Rhythm.High == 0 { // the estimate is of a job that computes, and has been seen to
 		report.Speed = 0
-	} else if p.draw > 0 {
-		report.Draw = p.draw
 	}
+	var cycle time.Duration
+	if m := &report.Rhythm; m.Known && !stalled {
+		cycle = m.Compute + m.Exchange
+	}
+	report.Draw = c.lead.site.RecentDraw(id, cycle)
 	return JobNews{
-		Why: c.lead.why(job, &report), Report: report, Phases: c.lead.site.Phases(id), Draw: c.lead.drawOf(job, &report),
+		Why: c.lead.why(job, &report), Report: report, Phases: c.lead.site.Phases(id), Draw: c.lead.drawOf(job, &report, cycle),
 		Joules: c.lead.site.Joules(id), UnmeasuredMS: job.UnmeasuredMS(c.Time(c.now)),
 	}
 }
 
 // drawOf adds up the draw of a job's tasks. Only the first reports it. The others' meters
 // show theirs, and until they do, each of their accelerators is taken to draw as the first's.
-func (l *leader) drawOf(job *state.Job, first *wire.Report) (draw site.Watts) {
-	var cycle time.Duration
-	if m := &first.Rhythm; m.Known && l.pulses[job.ID].stalled() == 0 {
-		cycle = m.Compute + m.Exchange
-	}
+func (l *leader) drawOf(job *state.Job, first *wire.Report, cycle time.Duration) (draw site.Watts) {
 	for rank, piece := range job.Placement {
 		if node := l.state.Node(piece.Node); node == nil || !node.Holds(job.ID, job.AttemptNumber) {
 			continue

@@ -32,24 +32,6 @@ type pulse struct {
 	// longestRest is how long it may go without computing, even if it is delayed by a whole cycle to scatter it.
 	longestRest time.Duration
 	busy, last  site.Time // the latest sign of work, and the latest report
-	// draw is an accelerator's mean over the last whole cycle, or 0. Towards the next there are joules so far, in summed.
-	draw   site.Watts
-	joules float64
-	summed time.Duration
-}
-
-// addDraw takes a report's draw. A report covers only the time since the one before, which may be one phase of a long cycle.
-func (p *pulse) addDraw(r *wire.Report) {
-	m := &r.Rhythm
-	if !m.Known || p.last == 0 {
-		p.draw, p.joules, p.summed = 0, 0, 0
-		return
-	}
-	since := r.At.Sub(p.last)
-	p.joules, p.summed = p.joules+float64(r.Draw)*since.Seconds(), p.summed+since
-	if period := m.Compute + m.Exchange; p.summed >= period-period/20 {
-		p.draw, p.joules, p.summed = site.Watts(p.joules/p.summed.Seconds()), 0, 0
-	}
 }
 
 func (l *leader) takePulse(r *wire.Report) {
@@ -57,7 +39,6 @@ func (l *leader) takePulse(r *wire.Report) {
 	if r.At <= p.last || !known && (!r.Rhythm.Known || !placed(l.state.Job(r.Job))) {
 		return
 	}
-	p.addDraw(r)
 	p.last = r.At
 	// The mean draw of a job that computes only briefly is low too, but its trail shows the work.
 	computed := r.Rhythm.Known && r.Trail != 0

@@ -10,6 +10,7 @@ import (
 type job struct {
 	report wire.Report
 	phases Phases
+	draws  []reportedDraw // the oldest first
 	bill   bill
 	counts []counts // by rank
 	// tracked is when the Site began to listen for it, and metered is the time of the latest of its counts.
@@ -53,6 +54,7 @@ func (s *Site) report(r *wire.Report) {
 		return
 	}
 	j.report = *r
+	j.keepDraw(r)
 	j.phases.add(r.At, r.Trail)
 }
 

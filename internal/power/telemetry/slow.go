@@ -40,8 +40,12 @@ func Slow(r *wire.Report, h *site.Hardware, bound Bound) string {
 	if bound != Unbound {
 		purpose = ", " + bound.Purpose()
 	}
+	// A job is never shown with a speed that has no reason, whatever it has been seen to draw.
+	slowed := r.Speed > 0 && r.Speed < near
 	switch {
-	case !throttles(r.Limit, r, h):
+	case r.Rhythm.High == 0 && r.Limit > 0 && float64(r.Limit) < near*float64(h.Peak):
+		return fmt.Sprintf("starting: limited to %v of %v an accelerator until its draw has been measured", r.Limit, h.Peak)
+	case !slowed && !throttles(r.Limit, r, h):
 		return ""
 	case near*float64(r.Limit) <= float64(h.Floor):
 		return loss(r) + fmt.Sprintf("held at the floor of %v an accelerator%s", h.Floor, purpose)
