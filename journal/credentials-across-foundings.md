@@ -16,7 +16,7 @@ No fix is possible for a node whose agent is still of an earlier release: its ce
 
 ## A second founding revives `operator.token`
 
-This is still so. A thief's copy is the same bytes as the operator's, and a founding begins with the key and an empty directory, so it cannot tell that it is the second.
+The last option below was [later taken](credentials.md). A thief's copy is the same bytes as the operator's, and a founding begins with the key and an empty directory, so it cannot tell that it is the second.
 
 | option | why not |
 |---|---|
@@ -25,4 +25,4 @@ This is still so. A thief's copy is the same bytes as the operator's, and a foun
 | Revoke it when a node of an earlier era hails | The thief can act before any node does, and one stolen node's key would lock the operator out of a new site. |
 | `found` makes the first token, and `init` none | This would end it, but every script that installs a site would have to fetch the token from a controller. |
 
-The last release documents that `init`'s token works after a founding with its key. A second founding has the same inputs as that first one, so no fix is possible that keeps such scripts working. `TestARevokedFirstTokenStaysRevokedInASecondFounding` shows it, and is expected to fail.
+The last release documents that `init`'s token works after a founding with its key. A second founding has the same inputs as that first one, so no fix is possible that keeps such scripts working.

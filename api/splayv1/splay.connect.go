@@ -71,6 +71,10 @@ const (
 	SplaySetCapProcedure = "/splay.v1.Splay/SetCap"
 	// SplaySetSwingProcedure is the procedure name of the Splay's SetSwing RPC.
 	SplaySetSwingProcedure = "/splay.v1.Splay/SetSwing"
+	// SplaySetWiringProcedure is the procedure name of the Splay's SetWiring RPC.
+	SplaySetWiringProcedure = "/splay.v1.Splay/SetWiring"
+	// SplayGetWiringProcedure is the procedure name of the Splay's GetWiring RPC.
+	SplayGetWiringProcedure = "/splay.v1.Splay/GetWiring"
 	// SplayListCapChangesProcedure is the procedure name of the Splay's ListCapChanges RPC.
 	SplayListCapChangesProcedure = "/splay.v1.Splay/ListCapChanges"
 	// SplayLockProcedure is the procedure name of the Splay's Lock RPC.
@@ -291,6 +295,21 @@ var (
 			Procedure:  SplaySetSwingProcedure,
 		}
 	})
+	splaySetWiringSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SetWiring"),
+			Procedure:  SplaySetWiringProcedure,
+		}
+	})
+	splayGetWiringSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("GetWiring"),
+			Procedure:        SplayGetWiringProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
 	splayListCapChangesSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType:       connect.StreamTypeUnary,
@@ -470,10 +489,14 @@ type SplayClient interface {
 	GetSite(context.Context, *GetSiteRequest) (*GetSiteResponse, error)
 	// GetCoherence says how far the jobs are in step.
 	GetCoherence(context.Context, *GetCoherenceRequest) (*GetCoherenceResponse, error)
-	// SetCap orders a cap, and waits a few seconds for it to be in force.
+	// SetCap orders a cap, and waits a few seconds for it to be in force. Without a ticket it may only lower the cap and its rating.
 	SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error)
 	// SetSwing sets the swing budget, how much ballast is allowed, and the alert levels.
 	SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error)
+	// SetWiring replaces the list of the site's nodes. No other node may enrol.
+	SetWiring(context.Context, *SetWiringRequest) (*SetWiringResponse, error)
+	// GetWiring returns that list, and how many of its nodes have enrolled.
+	GetWiring(context.Context, *GetWiringRequest) (*GetWiringResponse, error)
 	// ListCapChanges says who changed the caps.
 	ListCapChanges(context.Context, *ListCapChangesRequest) (*ListCapChangesResponse, error)
 	// Lock throws a simulated fleet into step.
@@ -584,10 +607,14 @@ type SplayHandler interface {
 	GetSite(context.Context, *GetSiteRequest) (*GetSiteResponse, error)
 	// GetCoherence says how far the jobs are in step.
 	GetCoherence(context.Context, *GetCoherenceRequest) (*GetCoherenceResponse, error)
-	// SetCap orders a cap, and waits a few seconds for it to be in force.
+	// SetCap orders a cap, and waits a few seconds for it to be in force. Without a ticket it may only lower the cap and its rating.
 	SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error)
 	// SetSwing sets the swing budget, how much ballast is allowed, and the alert levels.
 	SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error)
+	// SetWiring replaces the list of the site's nodes. No other node may enrol.
+	SetWiring(context.Context, *SetWiringRequest) (*SetWiringResponse, error)
+	// GetWiring returns that list, and how many of its nodes have enrolled.
+	GetWiring(context.Context, *GetWiringRequest) (*GetWiringResponse, error)
 	// ListCapChanges says who changed the caps.
 	ListCapChanges(context.Context, *ListCapChangesRequest) (*ListCapChangesResponse, error)
 	// Lock throws a simulated fleet into step.
@@ -654,6 +681,8 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayGetCoherenceSpec(), Handler: adapter.getCoherence},
 		connect.Method{Spec: splaySetCapSpec(), Handler: adapter.setCap},
 		connect.Method{Spec: splaySetSwingSpec(), Handler: adapter.setSwing},
+		connect.Method{Spec: splaySetWiringSpec(), Handler: adapter.setWiring},
+		connect.Method{Spec: splayGetWiringSpec(), Handler: adapter.getWiring},
 		connect.Method{Spec: splayListCapChangesSpec(), Handler: adapter.listCapChanges},
 		connect.Method{Spec: splayLockSpec(), Handler: adapter.lock},
 		connect.Method{Spec: splayStallSpec(), Handler: adapter.stall},
@@ -787,6 +816,14 @@ func (UnimplementedSplayHandler) SetCap(context.Context, *SetCapRequest) (*SetCa
 
 func (UnimplementedSplayHandler) SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetSwing is not implemented")
+}
+
+func (UnimplementedSplayHandler) SetWiring(context.Context, *SetWiringRequest) (*SetWiringResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetWiring is not implemented")
+}
+
+func (UnimplementedSplayHandler) GetWiring(context.Context, *GetWiringRequest) (*GetWiringResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetWiring is not implemented")
 }
 
 func (UnimplementedSplayHandler) ListCapChanges(context.Context, *ListCapChangesRequest) (*ListCapChangesResponse, error) {
@@ -1052,6 +1089,22 @@ func (c *splayClient) SetCap(ctx context.Context, req *SetCapRequest) (*SetCapRe
 func (c *splayClient) SetSwing(ctx context.Context, req *SetSwingRequest) (*SetSwingResponse, error) {
 	var res SetSwingResponse
 	if err := c.client.CallUnary(ctx, splaySetSwingSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) SetWiring(ctx context.Context, req *SetWiringRequest) (*SetWiringResponse, error) {
+	var res SetWiringResponse
+	if err := c.client.CallUnary(ctx, splaySetWiringSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) GetWiring(ctx context.Context, req *GetWiringRequest) (*GetWiringResponse, error) {
+	var res GetWiringResponse
+	if err := c.client.CallUnary(ctx, splayGetWiringSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1485,6 +1538,30 @@ func (h splayHandler) setSwing(ctx context.Context, _ connect.Spec, stream conne
 		return err
 	}
 	res, err := h.svc.SetSwing(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) setWiring(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req SetWiringRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetWiring(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) getWiring(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req GetWiringRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetWiring(ctx, &req)
 	if err != nil {
 		return err
 	}

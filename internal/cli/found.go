@@ -15,6 +15,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/base/units"
 	"splay/internal/cli/remote"
+	"splay/internal/cli/wiringfile"
 	"splay/internal/cluster/genesis"
 	"splay/internal/cluster/state"
 	"splay/internal/daemon/controllerd"
@@ -47,7 +48,22 @@ func found(cmd *cobra.Command, load loadController, build func(now site.Time, ke
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "Founded a cluster of %d controllers in %s, with %d nodes and a cap of %v.\nStart them all; the others need empty data directories.\n",
 		len(config.Peers), config.DataDir, first.Total().Nodes, first.Book().Cap)
-	return nil
+	return handOverToken(cmd.OutOrStdout(), config, key, first.FounderEra())
+}
+
+// wiringFlag adds --wiring to a command, and returns a function that reads the file, or returns nil if none is given.
+func wiringFlag(cmd *cobra.Command, usage string) func() (*state.Wiring, error) {
+	path := cmd.Flags().String("wiring", "", usage)
+	return func() (*state.Wiring, error) {
+		if !cmd.Flags().Changed("wiring") {
+			return nil, nil //nolint:nilnil // a site need have none
+		}
+		wiring, err := wiringfile.Read(*path)
+		if err != nil {
+			return nil, badInput(fmt.Errorf("--wiring: %w", err))
+		}
+		return wiring, nil
+	}
 }
 
 func foundCommand(load loadController) *cobra.Command {
@@ -60,6 +76,7 @@ func foundCommand(load loadController) *cobra.Command {
 	capText := cmd.Flags().String("cap", "", "the site's power cap, such as 60MW (required)")
 	surgeText := cmd.Flags().String("surge", "none", remote.SurgeUsage)
 	least := cmd.Flags().Float64("least-level", state.DefaultLeast, "admit a job only if every job could still compute at this `part` of peak")
+	readWiring := wiringFlag(cmd, "a `file` that lists the nodes which may enrol; see splay wiring apply --help")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *capText == "" {
 			return badInput(errors.New("--cap: required"))
@@ -72,8 +89,15 @@ func foundCommand(load loadController) *cobra.Command {
 		if err != nil {
 			return badInput(fmt.Errorf("--surge: %w", err))
 		}
+		wiring, err := readWiring()
+		if err != nil {
+			return err
+		}
+		if wiring == nil {
+			wiring = &state.Wiring{}
+		}
 		return found(cmd, load, func(now site.Time, key *auth.Cluster) (*state.State, error) {
-			return genesis.Found(genesis.Site{At: now, Cap: site.Watts(watts), Surge: surge, Least: *least}, key.ID())
+			return genesis.Found(genesis.Site{At: now, Cap: site.Watts(watts), Surge: surge, Least: *least, Wiring: *wiring}, key.ID())
 		})
 	}
 	return cmd
@@ -88,37 +112,47 @@ The cluster comes up holding: nodes stay at their floors, and no job starts.
 `
 
 func restoreCommand(load loadController) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "restore BACKUP",
 		Short: "Found a cluster that carries on from a backup; run it on one controller only",
 		Long: `Found a cluster that carries on from a backup, in this controller's empty data directory.
 
 Every controller of the old cluster must be stopped for good first. What happened after
-the backup is forgotten, and nodes enrolled since then have no floor reserved.
+the backup is forgotten. Without --wiring, a node that enrolled since then and is silent
+has no watts reserved.
 ` + afterRestore,
 		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			backup, err := bounded.ReadFile(args[0], bounded.Snapshot)
-			if err != nil {
-				return badInput(err)
-			}
-			if err := found(cmd, load, func(now site.Time, key *auth.Cluster) (*state.State, error) {
-				if backup, err = key.OpenBackup(backup); err != nil {
-					return nil, fmt.Errorf("%s: %w", args[0], err)
-				}
-				first, err := genesis.Restore(backup, now, key.ID(), rand.Uint64())
-				if err != nil {
-					return nil, fmt.Errorf("%s: %w", args[0], err)
-				}
-				return first, nil
-			}); err != nil {
-				return err
-			}
-			fmt.Fprint(cmd.OutOrStdout(), afterRestore)
-			if state.KeyIDOf(backup) == 0 {
-				fmt.Fprintln(cmd.ErrOrStderr(), "This backup is of an earlier release and names no key, so the key could not be checked. If no node comes back, it is the wrong one.")
-			}
-			return nil
-		},
 	}
+	readWiring := wiringFlag(cmd, "the `file` that lists the site's nodes now; each that the backup lacks counts at its peak")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		backup, err := bounded.ReadFile(args[0], bounded.Snapshot)
+		if err != nil {
+			return badInput(err)
+		}
+		wiring, err := readWiring()
+		if err != nil {
+			return err
+		}
+		if err := found(cmd, load, func(now site.Time, key *auth.Cluster) (*state.State, error) {
+			if backup, err = key.OpenBackup(backup); err != nil {
+				return nil, fmt.Errorf("%s: %w", args[0], err)
+			}
+			first, err := genesis.Restore(backup, now, key.ID(), rand.Uint64())
+			if err == nil {
+				err = genesis.Rewire(first, now, wiring)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("%s: %w", args[0], err)
+			}
+			return first, nil
+		}); err != nil {
+			return err
+		}
+		fmt.Fprint(cmd.OutOrStdout(), afterRestore)
+		if state.KeyIDOf(backup) == 0 {
+			fmt.Fprintln(cmd.ErrOrStderr(), "This backup is of an earlier release and names no key, so the key could not be checked. If no node comes back, it is the wrong one.")
+		}
+		return nil
+	}
+	return cmd
 }

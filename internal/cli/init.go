@@ -16,7 +16,7 @@ import (
 var initFiles = []struct{ name, use string }{
 	{auth.KeyFile, "secret: copy it to each controller and nowhere else, and keep a copy safe"},
 	{auth.CAFile, "public: copy it to each node and user"},
-	{auth.TokenFile, "secret: the token of the first operator, " + auth.Founder.Name},
+	{auth.TokenFile, "secret: the token of the first operator, " + auth.Founder.Name + "; `splay controller found` makes the one that replaces it"},
 	{client.ProfileFile, "that operator's settings: give it as --config or $SPLAY_CONFIG"},
 }
 

@@ -298,7 +298,8 @@ func TestANodeOfAnotherClusterHoldsUpNoRestore(t *testing.T) {
 	s.run("cap confirm 50kW" + other)
 }
 
-func TestTheFloorOfASilentNodeThatIsNewerThanABackupIsReserved(t *testing.T) {
+// With no wiring, the restored cluster holds just what it would if the node had never been.
+func TestARestoreWithNoWiringKnowsOfASilentNewerNode(t *testing.T) {
 	s := newSingle(t)
 	s.token("enrol", "enrol")
 	s.run("backup saved")

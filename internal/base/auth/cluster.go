@@ -36,8 +36,16 @@ const (
 	TokenFile = "operator.token" // secret: the founding operator's token
 )
 
-// Founder is the claims of the founding operator's token.
+// Founder is the claims of the first operator's token as it comes with the key. Only a simulated
+// site takes that, and a cluster that was founded before format 3.
 var Founder = Claims{ID: "founder", Role: Operator, Name: "admin"}
+
+// FounderOf returns the claims of the first operator's token of the cluster that was founded in an era.
+func FounderOf(era uint64) Claims {
+	claims := Founder
+	claims.Era = era
+	return claims
+}
 
 const (
 	certificateBlock = "CERTIFICATE"

@@ -31,7 +31,7 @@ type Claims struct {
 	Role    Role        `json:"role"`
 	Name    string      `json:"name,omitempty"`
 	Node    site.NodeID `json:"node,omitempty"`
-	Era     uint64      `json:"era,omitempty"` // of the node, as in [Cluster.NodeKey]
+	Era     uint64      `json:"era,omitempty"` // of the node, as in [Cluster.NodeKey], or as in [FounderOf]
 	Expires int64       `json:"exp,omitempty"` // Unix seconds; 0 for never
 	// Direct marks a token that a holder of the cluster's key signed without asking the
 	// controllers, which therefore have no record of it.
@@ -42,7 +42,7 @@ type Claims struct {
 
 // NeedsRecord reports whether the token counts only while the replicated state lists it.
 // So a token that a restore has forgotten, or that another founding issued, opens nothing.
-// A node's token counts by the node's own record, and the founder's is older than any state.
+// A node's token counts by the node's own record, and the founder's by its era.
 func (c Claims) NeedsRecord() bool { return !c.Direct && c.Role != Node && c.ID != Founder.ID }
 
 // NewRecordedClaims returns claims with a fresh ID, for a token that the controllers issue.

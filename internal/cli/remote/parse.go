@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"splay/internal/base/bounded"
+	"splay/internal/base/site"
 	"splay/internal/base/units"
 	"splay/internal/cluster/state"
 )
@@ -89,33 +90,6 @@ func parseJobs(args []string) ([]idRange, error) {
 	return ids, nil
 }
 
-var indexesForm = regexp.MustCompile(`^(\d{1,9})(?:-(\d{1,9})(?::(\d{1,9}))?)?$`)
-
-// parseIndexes reads at most limit numbers written as 1,3,5 or 0-99 or, with a step, 0-90:10.
-func parseIndexes(text string, limit int, take func(index, digits int)) error {
-	for part := range strings.SplitSeq(text, ",") {
-		parts := indexesForm.FindStringSubmatch(strings.TrimSpace(part))
-		if parts == nil {
-			return fmt.Errorf("%.40q is not a number or a range: write 0-99, 1,3,5 or 0-90:10", part)
-		}
-		first, _ := strconv.Atoi(parts[1])
-		last, _ := strconv.Atoi(cmp.Or(parts[2], parts[1]))
-		step, _ := strconv.Atoi(cmp.Or(parts[3], "1"))
-		if last < first || step == 0 {
-			return fmt.Errorf("%q must rise, by a step of at least 1", part)
-		}
-		if limit -= (last-first)/step + 1; limit < 0 {
-			return fmt.Errorf("%.40q %w", text, errTooMany)
-		}
-		for index := first; index <= last; index += step {
-			take(index, len(parts[1]))
-		}
-	}
-	return nil
-}
-
-var errTooMany = errors.New("names too many")
-
 // parseArray returns an array's indexes in rising order, or none for no text.
 func parseArray(text string) (indexes []uint32, err error) {
 	switch {
@@ -124,29 +98,22 @@ func parseArray(text string) (indexes []uint32, err error) {
 	case strings.Contains(text, "%"):
 		return nil, errors.New("splay has no % limit on an array's running jobs; an operator can limit a user's accelerators with `splay quota set`")
 	}
-	err = parseIndexes(text, state.MaxArray, func(index, _ int) { indexes = append(indexes, uint32(index)) })
-	if errors.Is(err, errTooMany) {
+	err = site.EachIndex(text, state.MaxArray, func(index, _ int) { indexes = append(indexes, uint32(index)) })
+	if errors.Is(err, site.ErrTooMany) {
 		err = fmt.Errorf("%w jobs; the limit is %d", err, state.MaxArray)
 	}
 	slices.Sort(indexes)
 	return slices.Compact(indexes), err
 }
 
-var nodesForm = regexp.MustCompile(`^([^\[\]]*)\[([\d,:-]+)\]([^\[\]]*)$`)
-
 // parseNodes expands names such as gpu[01-12,20].
 func parseNodes(args []string) (names []string, err error) {
 	for _, arg := range args {
-		parts := nodesForm.FindStringSubmatch(arg)
-		if parts == nil {
-			names = append(names, arg)
-			continue
-		}
-		if err := parseIndexes(parts[2], state.MaxNodes, func(index, digits int) {
-			names = append(names, fmt.Sprintf("%s%0*d%s", parts[1], digits, index, parts[3]))
-		}); err != nil {
+		more, err := site.ExpandName(arg, state.MaxNodes)
+		if err != nil {
 			return nil, wrong("node: %v", err)
 		}
+		names = append(names, more...)
 	}
 	return names, nil
 }

@@ -3,12 +3,9 @@ package genesis
 import (
 	"os"
 	"testing"
-	"time"
 
-	"splay/internal/base/auth"
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
-	"splay/test/openbug"
 )
 
 func enrolled(s *state.State, name string) *state.Node {
@@ -28,13 +25,4 @@ func TestNodesThatShareAnIDAreAskedForDifferentCertificates(t *testing.T) {
 			t.Errorf("%s: node %d of era %d can pass for node %d, which is asked for era %d", name, forgotten.ID, forgotten.Era, later.ID, era)
 		}
 	}
-}
-
-func TestARevokedFirstTokenStaysRevokedInASecondFounding(t *testing.T) {
-	key := must(auth.New())
-	first, token := must(Found(Site{At: 2e18, Cap: 9000}, key.ID())), key.Sign(auth.Founder)
-	first.Apply(&state.Command{RevokeToken: &state.RevokeToken{ID: auth.Founder.ID}})
-	second := must(Found(Site{At: 3e18, Cap: 9000}, key.ID()))
-	claims, err := key.Verify(token, time.Now())
-	openbug.Expect(t, "a second founding revives operator.token", err == nil && !claims.NeedsRecord() && !second.Revoked(claims.ID), "the token stands")
 }

@@ -3,6 +3,7 @@ package genesis
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -33,6 +34,10 @@ type Site struct {
 	Allocators []state.Allocator
 	// Jobs[i] has id i+1, and is already running, whatever the watts.
 	Jobs []state.Spec
+	// Demo has the Jobs show the founding as their start, as a person would expect.
+	Demo bool
+	// Wiring lists the nodes that may enrol.
+	Wiring state.Wiring
 	// Behind founds a simulated site as a release would that is that many versions before [state.Newest].
 	Behind state.Version
 }
@@ -69,7 +74,13 @@ func Build(g Site) (*state.State, error) {
 	if err := admit.Fill(s, since); err != nil {
 		return nil, err
 	}
+	if g.Demo {
+		s.Redate(g.At)
+	}
 	apply(g.At, state.Command{SetCap: &state.SetCap{Watts: g.Cap, Surge: g.Surge}})
+	if len(g.Wiring.Racks) > 0 {
+		apply(g.At, state.Command{SetWiring: &g.Wiring})
+	}
 	if g.Swing != nil {
 		apply(g.At, state.Command{SetSwing: g.Swing})
 	}
@@ -93,6 +104,7 @@ func Found(g Site, keyID uint64) (*state.State, error) {
 	}
 	s.SetKeyID(keyID)
 	s.BeginEra(g.At)
+	s.BindFounder()
 	return s, nil
 }
 
@@ -117,4 +129,18 @@ func Restore(backup []byte, now site.Time, keyID, luck uint64) (*state.State, er
 	}
 	s.SkipAhead(now, luck)
 	return s, nil
+}
+
+// Rewire gives a restored state the site's present wiring, which is nil if the operator has given none.
+// A backup that has a wiring needs one, since its own lacks the nodes that were added later.
+func Rewire(restored *state.State, now site.Time, present *state.Wiring) error {
+	switch {
+	case present != nil:
+		if refusal := restored.RestoreWiring(now, present); refusal != nil {
+			return refusal
+		}
+	case len(restored.Wiring().Racks) > 0:
+		return errors.New("the site has a wiring, which may have gained nodes since this backup; give the present file with --wiring")
+	}
+	return nil
 }

@@ -180,3 +180,14 @@ func BenchmarkBuild50000Nodes(b *testing.B) {
 		}
 	}
 }
+
+func TestADemonstrationsJobsBeginAtTheFounding(t *testing.T) {
+	g := describe(2, 8, 1, 3, 4)
+	g.Demo = true
+	s := must(Build(g))
+	for id := range site.JobID(3) {
+		if job := s.Job(id + 1); job.Submitted != g.At || job.RunningFrom() != g.At || job.Since() != g.At {
+			t.Errorf("founded at %d, the site has %+v", g.At, job)
+		}
+	}
+}

@@ -97,6 +97,8 @@ func (s *State) dispatch(c *Command) Result {
 		return s.progress(c.At, c.Progress)
 	case c.SetCap != nil:
 		return s.setCap(c.At, c.By, c.SetCap)
+	case c.SetWiring != nil:
+		return s.setWiring(c.At, c.SetWiring)
 	case c.SetAllocator != nil:
 		return s.setAllocator(c.SetAllocator)
 	case c.SetSwing != nil:

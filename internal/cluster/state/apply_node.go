@@ -9,27 +9,38 @@ import (
 )
 
 func (s *State) enrol(at site.Time, spec *NodeSpec) Result {
-	if known := s.NodeByName(spec.Name); known != nil {
+	if refusal := s.unwired(spec); refusal != nil {
+		return Result{Refusal: refusal}
+	}
+	if known := s.NodeByName(spec.Name); known != nil && !known.Absent {
 		return s.enrolAgain(known, spec)
 	}
 	return s.enrolNew(at, spec, 0)
 }
 
-// enrolNew lists a node whose name is free, and reserves its floor and a margin above that.
+// enrolNew lists a node whose name no machine has, and reserves its floor and a margin above that.
 func (s *State) enrolNew(at site.Time, spec *NodeSpec, margin site.Watts) Result {
+	if absent := s.NodeByName(spec.Name); absent != nil {
+		return s.replaceAbsent(at, absent, spec, margin)
+	}
 	if s.total.Nodes >= MaxNodes {
 		return refused(Full, "the site already has %d nodes", MaxNodes)
 	}
-	node := &Node{ID: s.head.LastNode + 1, NodeSpec: *spec, Enrolled: at, Era: s.head.Era, Margin: margin}
+	node := &Node{NodeSpec: *spec, Enrolled: at, Era: s.head.Era, Margin: margin}
 	node.Unsettled = s.head.QueueHeld && s.version >= V2 // it may be a forgotten node, with its tasks still ending
 	if err := s.reserve(node); err != nil {
 		return refused(NeverFits, "node %q cannot be enrolled: %v", spec.Name, err)
 	}
-	s.head.LastNode = node.ID
-	s.head.Revision++
-	node.Assignment.Version = s.head.Revision
-	s.putNode(nil, node)
+	s.add(node)
 	return Result{Node: node.ID, Era: node.Era}
+}
+
+// add numbers and stores a new node whose floor is reserved.
+func (s *State) add(node *Node) {
+	s.head.LastNode++
+	s.head.Revision++
+	node.ID, node.Assignment.Version = s.head.LastNode, s.head.Revision
+	s.putNode(nil, node)
 }
 
 // reserve enters the floor of a node that is not yet stored beneath every cap, and gives the node its ticket. After an error nothing has changed.

@@ -126,7 +126,11 @@ func decode(data []byte) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.changes = Changes{}
+	racks, wrong := s.head.Wiring.index()
+	if wrong != nil {
+		return nil, wrong
+	}
+	s.racks, s.changes = racks, Changes{}
 	return s, s.head.Book.Check()
 }
 

@@ -56,6 +56,9 @@ type Command struct {
 	SetSwing     *SetSwing    `cbor:"33,keyasint,omitempty" since:"1"`
 	SetAllocator *Allocator   `cbor:"34,keyasint,omitempty" since:"1"`
 
+	// SetWiring replaces the list of the site's nodes.
+	SetWiring *Wiring `cbor:"160,keyasint,omitempty" since:"3"`
+
 	// These end the two holds that a restore begins with.
 	ConfirmCap   *ConfirmCap   `cbor:"38,keyasint,omitempty" since:"1"`
 	ReleaseQueue *ReleaseQueue `cbor:"39,keyasint,omitempty" since:"1"`
@@ -162,6 +165,9 @@ type SetCap struct {
 	Key string `cbor:"4,keyasint,omitempty"`
 	// Surge is this cap's rating. An order that states none leaves none.
 	Surge site.Surge `cbor:"5,keyasint,omitzero" since:"1"`
+	// LowerOnly marks an order whose caller drew no ticket, so that nothing shows how old it is.
+	// It is refused if it would raise the cap or its rating, since that could undo a later cut.
+	LowerOnly bool `cbor:"160,keyasint,omitempty" since:"3,optional"`
 }
 
 // SetSwing changes those parts of the [Swing] that it sets.

@@ -31,7 +31,7 @@ func (s *State) listFormer(at site.Time, spec *NodeSpec, who Former) Result {
 	if node := s.Caller(spec.Name, who); node != nil {
 		return Result{Node: node.ID, Duplicate: true}
 	}
-	if s.NodeByName(spec.Name) != nil {
+	if known := s.NodeByName(spec.Name); known != nil && !known.Absent {
 		return refused(Conflict, "another node is listed as %q", spec.Name)
 	}
 	var margin site.Watts

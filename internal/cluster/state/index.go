@@ -120,23 +120,26 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	h := &node.Hardware
 	used, each := h.Accelerators-node.Free().Count(), s.LeastWatts(h)
 	t.Nodes += sign
-	t.Accelerators += sign * h.Accelerators
-	t.Used += sign * used
-	t.OutOfService += sign * node.OutOfService.Count()
-	t.Foreign += sign * int(node.Foreign)
+	t.Floors += site.Watts(sign) * node.Reserved()
 	if node.Unsettled {
 		t.Unsettled += sign
 	}
 	if node.passing() {
 		t.Passing += sign
 	}
+	if node.Absent { // its accelerators are not known
+		return
+	}
+	t.Accelerators += sign * h.Accelerators
+	t.Used += sign * used
+	t.OutOfService += sign * node.OutOfService.Count()
+	t.Foreign += sign * int(node.Foreign)
 	if !h.Burns() {
 		t.WithoutBallast += sign * h.Accelerators
 	}
 	if node.Mode != site.Schedule {
 		t.Adopting += sign * h.Accelerators
 	}
-	t.Floors += site.Watts(sign) * node.Reserved()
 	t.Least += site.Watts(sign*used) * each
 	t.LeastFull += site.Watts(sign*h.Accelerators) * each
 }

@@ -10,7 +10,7 @@ import "splay/internal/base/site"
 func (n *Node) Reserved() site.Watts { return n.Hardware.NodeFloor() + n.Margin }
 
 // ungovernedPeak returns what the node may draw once it has left splay's limits.
-func (n *Node) ungovernedPeak() site.Watts {
+func (n *NodeSpec) ungovernedPeak() site.Watts {
 	h := n.Hardware
 	h.Peak = max(h.Peak, n.Ungoverned)
 	return h.NodePeak()
@@ -21,9 +21,13 @@ func (s *State) reserveMargins() *Refusal {
 	var nodes []*Node
 	var total site.Watts
 	for node := range s.Nodes(0) {
-		if node.Unreported && node.Reserved() < node.ungovernedPeak() {
+		peak := node.ungovernedPeak()
+		if rack := s.racks[node.Name]; rack != nil { // its name may have passed to a larger machine
+			peak = max(peak, rack.NodePeak)
+		}
+		if node.Unreported && node.Reserved() < peak {
 			next := *node
-			next.Margin = node.ungovernedPeak() - node.Hardware.NodeFloor()
+			next.Margin = peak - node.Hardware.NodeFloor()
 			nodes, total = append(nodes, &next), total+next.Margin
 		}
 	}

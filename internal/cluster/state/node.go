@@ -67,6 +67,9 @@ type Node struct {
 	Margin     site.Watts `cbor:"65,keyasint,omitempty" since:"2"`
 	// Former is set on a node that a restore had forgotten, until it enrols again.
 	Former Former `cbor:"63,keyasint,omitzero" since:"2"`
+	// Absent marks a record that stands in for a machine which the wiring lists and a restored backup does not.
+	// Of its Hardware only the peak is known.
+	Absent bool `cbor:"160,keyasint,omitempty" since:"3"`
 	// Removed is set only in a Change: the node was declared off and is gone.
 	Removed bool `cbor:"-"`
 

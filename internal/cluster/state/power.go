@@ -121,6 +121,10 @@ func (s *State) setCap(at site.Time, by string, c *SetCap) Result {
 	if result, known := s.repeats(&change, same); known {
 		return result
 	}
+	if c.LowerOnly && s.raises(c) {
+		return refused(Conflict, "a call with no ticket may only lower a cap or its rating, since it may be an old one that a cut has overtaken; "+
+			"use `splay cap set`, or send the header \"Splay-Ticket: new\" and then repeat the call with the ticket that comes back")
+	}
 	var oldSurge site.Surge
 	var err error
 	if c.Feeder == nil {
@@ -142,6 +146,19 @@ func (s *State) setCap(at site.Time, by string, c *SetCap) Result {
 		return Result{}
 	}
 	return Result{SurgeRemoved: oldSurge}
+}
+
+// raises reports whether an order allows anything that the present one for its cap does not.
+func (s *State) raises(c *SetCap) bool {
+	book := &s.head.Book
+	if c.Feeder == nil {
+		return c.Watts > book.Cap || !c.Surge.Within(book.Surge)
+	}
+	if int(*c.Feeder) >= len(book.Feeders) || book.Feeders[*c.Feeder].Cap == 0 {
+		return false
+	}
+	page := &book.Feeders[*c.Feeder]
+	return c.Watts == 0 || c.Watts > page.Cap || !c.Surge.Within(page.Surge)
 }
 
 // repeats reports whether the key of an order has been used, and if so what comes of the order.

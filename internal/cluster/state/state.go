@@ -39,6 +39,7 @@ type State struct {
 	keys          *btree.Map[string, site.JobID] // by userKey
 	finished      *btree.Map[uint64, site.JobID] // by Job.Finish
 	names         *btree.Map[string, site.NodeID]
+	racks         map[string]*Rack // by node's name; replaced, never changed
 	declared      *btree.BTreeG[member]
 	feeders       []Tally
 	total         Tally
@@ -97,6 +98,10 @@ type head struct {
 
 	// PassedOver holds the first and the last job id that each restore passed over.
 	PassedOver [][2]site.JobID `cbor:"49,keyasint,omitempty" since:"2"`
+
+	// FounderEra is the era that the first operator's token names: see [State.FounderEra].
+	FounderEra uint64 `cbor:"160,keyasint,omitempty" since:"3"`
+	Wiring     Wiring `cbor:"161,keyasint,omitzero" since:"3"`
 
 	// Tickets counts those that have been drawn.
 	Tickets uint64 `cbor:"40,keyasint,omitempty" since:"2"`

@@ -152,6 +152,9 @@ func (s *State) lotOf(node *Node) stocked {
 
 // countLot enters a node in s.lots, or with sign -1 takes it out.
 func (s *State) countLot(node *Node, sign int) {
+	if node.Absent {
+		return
+	}
 	lot := s.lotOf(node)
 	i, found := slices.BinarySearchFunc(s.lots, lot, func(a, b stocked) int { return cmp.Or(Cheaper(a.Lot, b.Lot), cmp.Compare(a.mode, b.mode)) })
 	if !found {

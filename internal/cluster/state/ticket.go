@@ -88,6 +88,8 @@ func (s *State) subjects(c *Command) (own []string, other string) {
 	case c.SetQuota != nil:
 		q, all := c.SetQuota.Quota, c.SetQuota.Reset
 		return partsOf("quota "+c.SetQuota.User, all || q.Accelerators != nil, all || q.Priority != nil, all || q.PowerPriority != nil), ""
+	case c.SetWiring != nil:
+		return one("wiring"), ""
 	case c.SetAllocator != nil:
 		return one("allocator ", c.SetAllocator.ID), ""
 	case c.Member != 0:

@@ -257,6 +257,9 @@ func standing(claims auth.Claims, replicated *state.State) error {
 		return connect.Errorf(connect.CodeUnauthenticated, "the token is not on record: it was issued %s; ask for a new one", forgotten)
 	case node && replicated.Node(claims.Node).Revoked:
 		return connect.Errorf(connect.CodeUnauthenticated, "node %d has been revoked", claims.Node)
+	case claims.ID == auth.Founder.ID && !replicated.IsFounder(claims.Era):
+		return connect.NewError(connect.CodeUnauthenticated, "this operator.token is from `splay init` or from another founding; "+
+			"copy the one that `splay controller found` wrote in that controller's data directory, or use `splay recover-token`")
 	case replicated.Revoked(claims.ID):
 		return connect.NewError(connect.CodeUnauthenticated, tokenRevoked)
 	}

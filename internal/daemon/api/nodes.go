@@ -119,6 +119,9 @@ func (s *service) grants(ctx context.Context, nodes []*state.Node, stale bool) (
 
 // nodeOf describes a node as far as the replicated state can.
 func nodeOf(node *state.Node) *pb.Node {
+	if node.Absent {
+		return absentNodeOf(node)
+	}
 	m := &pb.Node{
 		Id: uint32(node.ID), Name: node.Name, Address: node.Address, Feeder: uint32(node.Feeder), Hardware: translate.HardwareMessage(node.Hardware),
 		Reason: node.Reason, FreeGpus: uint32(node.Usable().Count()), FloorW: float64(node.Hardware.NodeFloor()),

@@ -218,6 +218,7 @@ func (s *service) SetCap(ctx context.Context, q *pb.SetCapRequest) (*pb.SetCapRe
 		return nil, err
 	}
 	order := &state.SetCap{Watts: site.Watts(q.GetCapW()), Surge: translate.Surge(q.GetSurge()), Reason: q.GetReason(), Key: q.GetIdempotencyKey()}
+	order.LowerOnly = callerOf(ctx).turn.bare
 	if q.Feeder != nil {
 		if q.GetFeeder() >= lease.MaxFeeders {
 			return nil, invalid("feeder: %d is not under %d", q.GetFeeder(), lease.MaxFeeders)

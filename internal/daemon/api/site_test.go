@@ -267,7 +267,7 @@ func TestTheMetricsGiveTheRatingsInForce(t *testing.T) {
 	if _, text := fetch(t, s, s.Leader(), token, "/metrics", ""); strings.Contains(text, "surge_ratio") {
 		t.Errorf("with no rating:\n%s", text)
 	}
-	fetch(t, s, 1, token, "/splay.v1.Splay/SetCap", `{"cap_w": 64000, "surge": {"ratio": 1.25, "seconds": 10}}`)
+	must(s.Client(auth.Founder, 1).SetCap(t.Context(), &pb.SetCapRequest{CapW: 64_000, Surge: &pb.Surge{Ratio: 1.25, Seconds: 10}}))
 	fetch(t, s, 1, token, "/splay.v1.Splay/SetCap", `{"feeder": 0, "cap_w": 40000, "surge": {"ratio": 1.5, "seconds": 5}}`)
 	_, text := fetch(t, s, s.Leader(), token, "/metrics", "")
 	for _, line := range []string{"surge_ratio 1.25", "surge_seconds 10", `feeder_surge_ratio{feeder="0"} 1.5`, `feeder_surge_seconds{feeder="0"} 5`, `feeder_cap_in_force_watts{feeder="0"} 40000`} {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,17 +125,31 @@ func TestACallWithNoTicketIsRefusedIfALaterOneOvertakesIt(t *testing.T) {
 	}
 }
 
-// Nothing in such a call says when it was made, so to hold it up on the way is just to send it later.
-func TestACallWithNoTicketThatIsHeldUpOnTheWayUndoesNothing(t *testing.T) {
+// heldUpCap orders one cap with a ticket and then another with none, and returns the cap that results.
+// Nothing in the second call says when it was made, so to hold it up on the way is just to send it later.
+func heldUpCap(t *testing.T, laterW, heldUpW float64) (float64, error) {
 	s := start(t)
 	c, direct := s.Client(auth.Founder), plain(t, s)
-	arrive := func() (*pb.SetCapResponse, error) {
+	must(c.SetCap(t.Context(), &pb.SetCapRequest{CapW: laterW}))
+	got := untilAnswered(t, func() (*pb.SetCapResponse, error) {
 		ctx, info := connect.NewClientContext(t.Context())
 		info.RequestHeader().Set("Authorization", "Bearer "+s.Cluster.Sign(auth.Founder))
-		return direct.SetCap(ctx, &pb.SetCapRequest{CapW: 90_000})
+		return direct.SetCap(ctx, &pb.SetCapRequest{CapW: heldUpW})
+	})
+	return must(c.GetSite(t.Context(), &pb.GetSiteRequest{Consistency: strict})).GetCapW(), got.err
+}
+
+func TestACallWithNoTicketThatIsHeldUpOnTheWayUndoesNoCut(t *testing.T) {
+	watts, err := heldUpCap(t, 50_000, 90_000)
+	if watts != 50_000 || connect.CodeOf(err) != connect.CodeFailedPrecondition || !strings.Contains(err.Error(), pb.TicketHeader) {
+		t.Errorf("after a cut to 50 kW the cap is %v W, and the answer %v", watts, err)
 	}
-	must(c.SetCap(t.Context(), &pb.SetCapRequest{CapW: 50_000}))
-	untilAnswered(t, arrive)
-	watts := must(c.GetSite(t.Context(), &pb.GetSiteRequest{Consistency: strict})).GetCapW()
-	openbug.Expect(t, "a late call with no ticket undoes a later change", watts != 50_000, "after a cut to 50 kW the cap is %v W", watts)
+}
+
+func TestACallWithNoTicketThatIsHeldUpOnTheWayUndoesNothing(t *testing.T) {
+	watts, err := heldUpCap(t, 90_000, 50_000)
+	if err != nil {
+		t.Fatalf("a plain cut is refused: %v", err)
+	}
+	openbug.Expect(t, "a late call with no ticket undoes a later change", watts != 90_000, "after a raise to 90 kW the cap is %v W", watts)
 }

@@ -26,6 +26,8 @@ declare namespace pb {
     GetCoherence: [GetCoherenceRequest, GetCoherenceResponse];
     SetCap: [SetCapRequest, SetCapResponse];
     SetSwing: [SetSwingRequest, SetSwingResponse];
+    SetWiring: [SetWiringRequest, SetWiringResponse];
+    GetWiring: [GetWiringRequest, GetWiringResponse];
     ListCapChanges: [ListCapChangesRequest, ListCapChangesResponse];
     Lock: [LockRequest, LockResponse];
     Stall: [StallRequest, StallResponse];
@@ -93,6 +95,10 @@ declare namespace pb {
   interface SetCapResponse { in_force: boolean; nodes: number; surge_removed?: Surge; silent_floors_w?: number; }
   interface SetSwingRequest { budget_w?: number; ballast?: boolean; second_limit_w?: number; band?: Band; ready?: boolean; limits: Array<GridLimit>; sealing: string; }
   interface SetSwingResponse { }
+  interface SetWiringRequest { racks: Array<Rack>; dry_run: boolean; }
+  interface SetWiringResponse { nodes: number; }
+  interface GetWiringRequest { consistency: string; }
+  interface GetWiringResponse { freshness?: Freshness; racks: Array<RackStatus>; }
   interface ListCapChangesRequest { consistency: string; }
   interface ListCapChangesResponse { freshness?: Freshness; changes: Array<CapChange>; }
   interface LockRequest { clusters: number; }
@@ -154,6 +160,8 @@ declare namespace pb {
   interface Spectrum { step_hz: number; amplitude_w: Array<number>; chance_w: Array<number>; lines: Array<Line>; }
   interface Loop { name: string; lag_s: number; period_s: number; attractive_s: Array<number>; compensated: boolean; backed_off: boolean; lag_source: string; corrected: number; }
   interface GridLimit { window_s: number; from_hz: number; to_hz: number; limit_w: number; }
+  interface Rack { name: string; nodes: string; feeder: number; node_peak_w: number; }
+  interface RackStatus { rack?: Rack; listed: number; enrolled: number; }
   interface CapChange { at?: string; by: string; feeder?: number; from_w: number; to_w: number; reason: string; surge?: Surge; }
   interface Controller { id: number; address: string; leader: boolean; voter: boolean; reachable: boolean; applied: string; problem: string; version: string; needs_trust: boolean; waits_for: Array<number>; }
   interface ForgottenNode { node: number; era: string; enrolment?: EnrolRequest; }

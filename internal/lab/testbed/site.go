@@ -155,6 +155,7 @@ func (s *Site) genesis() (*state.State, error) {
 	plan := genesis.Site{
 		At: site.Time(time.Now().UnixNano()), Cap: site.Watts(sc.Site.CapW), FeederCap: site.Watts(sc.Site.FeederCapW),
 		Surge: sc.Rating(), Swing: sc.FoundingSwingPolicy(),
+		Demo: s.config.Demo,
 	}
 	for node := range sc.Site.Nodes {
 		plan.Nodes = append(plan.Nodes, state.NodeSpec{

@@ -1,0 +1,82 @@
+package site
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// The log stores lists of nodes as they were written, so a list that this file once took must keep its meaning.
+
+// ErrTooMany reports a range that stands for more than its reader allows.
+var ErrTooMany = errors.New("names too many")
+
+var (
+	rangeForm = regexp.MustCompile(`^(\d{1,9})(?:-(\d{1,9})(?::(\d{1,9}))?)?$`)
+	// bracketed is the ranges within a name.
+	bracketed = regexp.MustCompile(`\[([\d,: -]+)\]`)
+	// listItem is a run of text up to a comma or a space that is outside any brackets.
+	listItem = regexp.MustCompile(`(?:\[[^\[\]]*\]|[^,\s])+`)
+)
+
+// EachIndex reads ranges as Slurm writes them, such as 0-99, 1,3,5 or 0-90:10. It gives take each
+// index, and the number of digits that its range begins with. It refuses more than most indexes.
+func EachIndex(ranges string, most int, take func(index, digits int)) error {
+	for part := range strings.SplitSeq(ranges, ",") {
+		parts := rangeForm.FindStringSubmatch(strings.TrimSpace(part))
+		if parts == nil {
+			return fmt.Errorf("%.40q is not a number or a range: write 0-99, 1,3,5 or 0-90:10", part)
+		}
+		first, _ := strconv.Atoi(parts[1])
+		last, _ := strconv.Atoi(cmp.Or(parts[2], parts[1]))
+		step, _ := strconv.Atoi(cmp.Or(parts[3], "1"))
+		if last < first || step == 0 {
+			return fmt.Errorf("%q must rise, by a step of at least 1", part)
+		}
+		most -= (last-first)/step + 1
+		if most < 0 {
+			return fmt.Errorf("%.40q %w", ranges, ErrTooMany)
+		}
+		for index := first; index <= last; index += step {
+			take(index, len(parts[1]))
+		}
+	}
+	return nil
+}
+
+// ExpandName returns the names that a pattern such as gpu[01-12,20] or r[1-2]n[01-16] stands for,
+// unless they are more than most. Leading zeros are kept.
+func ExpandName(pattern string, most int) ([]string, error) {
+	names := []string{""}
+	for rest := pattern; rest != ""; {
+		plain, numbers := rest, []string{""}
+		rest = ""
+		if at := bracketed.FindStringSubmatchIndex(plain); at != nil {
+			numbers = nil
+			err := EachIndex(plain[at[2]:at[3]], most/len(names), func(index, digits int) {
+				numbers = append(numbers, fmt.Sprintf("%0*d", digits, index))
+			})
+			if err != nil {
+				return nil, err
+			}
+			plain, rest = plain[:at[0]], plain[at[1]:]
+		}
+		longer := make([]string, 0, len(names)*len(numbers))
+		for _, name := range names {
+			for _, number := range numbers {
+				longer = append(longer, name+plain+number)
+			}
+		}
+		names = longer
+	}
+	if len(names) > most {
+		return nil, fmt.Errorf("%.40q %w", pattern, ErrTooMany)
+	}
+	return names, nil
+}
+
+// SplitNames returns the patterns of a list, which commas or spaces part.
+func SplitNames(list string) []string { return listItem.FindAllString(list, -1) }

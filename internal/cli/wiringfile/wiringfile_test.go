@@ -1,0 +1,56 @@
+package wiringfile
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestNodesMayBeWrittenInSeveralWays(t *testing.T) {
+	want := []string{"r1n08", "r1n09", "r1n10", "r2n08", "r2n09", "r2n10", "spare"}
+	for _, nodes := range []string{
+		"r[1-2]n[08-10],spare", "r[1,2]n[08, 09-10] spare", `["r[1-2]n[08-10]", spare]`, "\n      - r1n[08-10]\n      - r2n[08-10], spare",
+	} {
+		wiring, err := parse([]byte("racks:\n  - name: 01\n    nodes: " + nodes + "\n    feeder: 010\n    node_peak: 10.2 kW\n"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if rack := wiring.Racks[0]; !slices.Equal(rack.Listed(), want) || rack.Name != "01" || rack.Feeder != 10 || rack.NodePeak != 10_200 {
+			t.Errorf("%q: got %+v", nodes, rack)
+		}
+	}
+}
+
+func TestAWrongFileIsRefusedWithItsLine(t *testing.T) {
+	const first = "racks:\n  - {name: a, nodes: 'n[1-4]', node_peak: 9kW}\n  - "
+	for text, want := range map[string]string{
+		"# none\nracks:\n": "racks: []",
+		first + "{name: b, nodes: n4, node_peak: 9kW}":                                              `line 3: rack "b": nodes: "n4" is already in rack "a"`,
+		first + "{name: a, nodes: m, node_peak: 9kW}":                                               "line 3: rack \"a\": an earlier rack",
+		first + "{name: b, nodes: m}":                                                               "line 3: node_peak: is missing",
+		first + "{name: b, nodes: m, node_peak: 9GW}":                                               "not between 1 W and 1 MW",
+		first + "{name: b, node_peak: 9kW}":                                                         "nodes: is empty",
+		first + "{nodes: m, node_peak: 9kW}":                                                        "name: is empty",
+		first + "{name: b, nodes: m, node_peak: 9kW, feeder: ups}":                                  "line 3: feeder",
+		first + "{name: b, nodes: m, node_peak: 9kW, limit: 132kW}":                                 "limit",
+		first + "{name: b, nodes: 'm[9-1]', node_peak: 9kW}":                                        "must rise",
+		first + "{name: b, nodes: 'm{1..4}', node_peak: 9kW}":                                       "neither a name nor a range",
+		first + "{name: b, nodes: 'm[1-4', node_peak: 9kW}":                                         "neither a name nor a range",
+		first + "{name: b, nodes: '[1-4]', node_peak: 9kW}":                                         "more than digits",
+		first + "{name: b, nodes: 'r[0-999]n[0-99999]', node_peak: 9kW}":                            "limit of 200000 nodes",
+		first + "{name: b, nodes: 'n[0-99999]" + strings.Repeat("[1]", 9999) + "', node_peak: 9kW}": "limit of 128 bytes",
+		first + "{name: b, nodes: '" + strings.Repeat("node,", 60_000) + "', node_peak: 9kW}":       "limit of 250 KiB",
+	} {
+		if _, err := parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.120q: got %v, want %q", text, err, want)
+		}
+	}
+}
+
+func BenchmarkTheLargestWiring(b *testing.B) {
+	for b.Loop() {
+		if _, err := parse([]byte("racks: [{name: all, nodes: 'r[001-400]n[001-500]', node_peak: 9kW}]")); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

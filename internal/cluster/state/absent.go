@@ -1,0 +1,69 @@
+package state
+
+import "splay/internal/base/site"
+
+// A node that enrolled after a backup, and is silent during the restore, leaves no trace in the restored
+// cluster. So each name that the wiring lists and the backup lacks gets a record that stands in for the machine:
+//
+//	restore        the record is made: Absent, Unreported and Unsettled, with no floor and the rack's NodePeak
+//	cap confirm    its peak is reserved, as for every node that has not reported
+//	release        the backup's jobs still wait, since the machine may be running a later attempt at one
+//	enrol or hail  the machine's own record takes its place; or an operator says that it is off, and removes it
+//
+// Nobody has the record's credential, so it is never heard, and gets neither a lease nor a job.
+
+// RestoreWiring gives a state that [State.SkipAhead] has readied the site's present wiring.
+func (s *State) RestoreWiring(now site.Time, w *Wiring) *Refusal {
+	s.head.Wiring, s.racks = Wiring{}, nil // so that every name is a new one
+	return s.setWiring(now, w).Refusal
+}
+
+// listAbsent makes a record for each name that a checked wiring adds, unless it has one. A name that was
+// listed before and has none was removed by an operator. After a refusal nothing has changed.
+func (s *State) listAbsent(at site.Time, w *Wiring) *Refusal {
+	var absent []*Node
+	for i := range w.Racks {
+		rack := &w.Racks[i]
+		for _, name := range rack.Listed() {
+			if s.racks[name] == nil && s.NodeByName(name) == nil {
+				spec := NodeSpec{Name: name, Feeder: rack.Feeder, Mode: site.Adopt, Hardware: site.Hardware{Accelerators: 1, Peak: rack.NodePeak}}
+				absent = append(absent, &Node{NodeSpec: spec, Enrolled: at, Era: s.head.Era, Absent: true, Unreported: true, Unsettled: true})
+			}
+		}
+	}
+	if s.total.Nodes+len(absent) > MaxNodes {
+		return refuse(Full, "the wiring lists %d nodes beside the backup's %d, and the limit is %d in all", len(absent), s.total.Nodes, MaxNodes)
+	}
+	before := s.head.Book.Clone()
+	for _, node := range absent {
+		if err := s.reserve(node); err != nil {
+			s.head.Book = *before
+			return refuse(NeverFits, "node %q cannot be listed: %v", node.Name, err)
+		}
+	}
+	for _, node := range absent {
+		s.add(node)
+	}
+	return nil
+}
+
+// replaceAbsent lists a machine in place of the record that stood in for it, and reserves its floor and a margin.
+// After a refusal that record stays.
+func (s *State) replaceAbsent(at site.Time, absent *Node, spec *NodeSpec, margin site.Watts) Result {
+	if absent.Revoked {
+		return refused(Conflict, "node %q is revoked; power it off and remove it before enrolling it again", spec.Name)
+	}
+	trial := s.head.Book.Clone()
+	trial.Release(absent.Feeder, absent.Reserved(), absent.Ticket)
+	if _, err := trial.Enrol(spec.Feeder, spec.Hardware.NodeFloor()+margin); err != nil {
+		return refused(NeverFits, "node %q cannot be enrolled: %v", spec.Name, err)
+	}
+	s.removeNode(at, absent.ID)
+	result := s.enrolNew(at, spec, margin)
+	if node := s.Node(result.Node); node != nil && !node.Unsettled { // its tasks from before the restore may still be ending
+		next := *node
+		next.Unsettled = true
+		s.putNode(node, &next)
+	}
+	return result
+}

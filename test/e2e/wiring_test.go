@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// The backup shows a job waiting, which then begins on a newer node. That node's agent is down during the restore.
+func TestTheFloorOfASilentNodeThatIsNewerThanABackupIsReserved(t *testing.T) {
+	s := newSingle(t)
+	wire := func(nodes string) {
+		s.write("wiring.yaml", fmt.Sprintf("racks: [{name: r1, nodes: %q, node_peak: 20kW}]", nodes))
+	}
+	wire("known")
+	s.shows("wiring", "any node")
+	s.found("found --cap 50kW --wiring wiring.yaml")
+	s.token("enrol", "enrol")
+	s.run("swing set 10MW")
+	starts := s.stubbornJob()
+	s.agent("known")
+	s.shows("nodes", "ready")
+	s.run("drain --reason test known")
+	job := strings.TrimSpace(s.run("submit --gpus 8 --grace 5m --parsable -- sh job"))
+	s.run("backup saved")
+
+	wire("later spare")
+	s.refuses("wiring apply wiring.yaml", `does not list node "known"`)
+	wire("known later spare")
+	s.run("wiring apply wiring.yaml")
+	later := s.agent("later")
+	s.eventually("the job begins", func() bool { return len(starts()) == 1 })
+	later.stop()
+
+	s.wipe()
+	s.refuses("controller restore saved --config c.yaml", "--wiring")
+	s.found("restore saved --wiring wiring.yaml")
+	s.shows("nodes --node later", "counts at its peak of 20 kW")
+	s.run("cap set 40kW")
+	s.refuses("cap confirm 40kW", "no room for the peaks")
+	s.run("nodes remove spare --powered-off")
+	s.run("cap confirm 40kW")
+	s.refuses("cap set 20kW", "floors")
+	s.run("release")
+	s.run("drain --undo known")
+	s.shows("describe "+job, "may still be running on node later")
+
+	if err := os.Remove(filepath.Join(s.dir, "later", "node.json")); err != nil {
+		t.Fatal(err)
+	}
+	s.agent("later")
+	s.shows("nodes --node later", "4.8 kW") // its own floor; it is not ready until its old task has ended
+	s.run("cap set 20kW")
+	s.shows("describe "+job, "may still be running on node later")
+	s.write("end", "")
+	s.run("wait " + job)
+	s.shows("nodes --node later", "ready")
+	if got := starts(); len(got) != 4 || got[0] != "1" || got[1] != "ended" || got[2] == "1" {
+		t.Errorf("the attempts' starts and ends were %v", got)
+	}
+}
+
+func TestARevokedFirstTokenStaysRevokedInASecondFounding(t *testing.T) {
+	s := newSingle(t)
+	copyFile := func(from, to string) {
+		text, err := os.ReadFile(filepath.Join(s.dir, from))
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.write(to, string(text))
+	}
+	copyFile("splay/operator.token", "stolen.token")
+	s.run("backup saved")
+	s.run("tokens revoke founder")
+	s.found("found --cap 50kW")
+	s.run("cap set 40kW")
+	s.refuses("cap set 60kW --token-file stolen.token", "another founding")
+	s.refuses("backup taken --token-file stolen.token", "another founding")
+
+	// That founding was a mistake, which a restore mends.
+	s.found("restore saved")
+	s.run("cap confirm 50kW")
+
+	// As on a real site, the controller has only the key.
+	s.run("init apart --controllers " + s.address)
+	if err := os.Rename(filepath.Join(s.dir, "apart", "operator.token"), filepath.Join(s.dir, "init.token")); err != nil {
+		t.Fatal(err)
+	}
+	s.write("c.yaml", fmt.Sprintf("{id: 1, listen: %q, data_dir: c, credentials: apart, peers: {1: %[1]q}}", s.address))
+	s.found("found --cap 50kW")
+	s.run("cap set 40kW --ca-file apart/ca.pem --token-file c/operator.token")
+	s.refuses("cap set 60kW --ca-file apart/ca.pem --token-file init.token", "splay controller found")
+}
