@@ -14,3 +14,5 @@ The context outlasts a least draw by 7 s, so that a job with a cycle of up to 6 
 **The costs.** Ballast on a card that has had none begins later. A job that has filled the card's memory leaves no room for a context, so the kernel is loaded again every 5 s; before, the filler had taken its memory first. Beneath such an epilog, a job's end is not bridged at all. And ballast that begins between the epilog's two looks is found by the second, which drains the node; splay cannot know of the first, so the manual asks that the epilog pass over the filler. A process for each card would lose only that card's ballast to a kill, but the epilog clears all of a node's cards, and each process would start CUDA again.
 
 The filler leaves real time, since CUDA's start takes much processor time, and it would share the guard's priority.
+
+**Not measured.** No real card could be had, so the time that a context takes to open is not known, and 7 s and 30 s are reasoned and not tuned. `tools/fillertrial` shows the delay on any card, and changes no setting.
