@@ -50,6 +50,12 @@ func (r *Run) allowances(loads []load) []allowance {
 	}
 	for _, order := range r.capOrders() {
 		need := r.mostNeeded(loads, stretch{order.at, order.at + recovery})
+		// A cut also takes the ballast that is over it.
+		for _, row := range r.Power[r.rowAt(max(order.at-time.Second, 0)):r.rowAt(order.at)] {
+			if order.to < order.from && row.BallastW > 0 {
+				need = max(need, row.DrawW)
+			}
+		}
 		low, high := min(order.from, order.to, need), min(max(order.from, order.to), need)
 		if high > low && (order.to < order.from || r.Scenario.Site.SwingW == 0) {
 			list = append(list, allowance{stretch: stretch{order.at, order.at + recovery}, watts: high - low, why: changedCap, lowCap: low})

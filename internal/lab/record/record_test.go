@@ -157,6 +157,15 @@ func TestEachCheckCanFailAndEachExcuseHolds(t *testing.T) {
 			r.Power[i].DrawW += 21000
 		}
 	}
+	// lateFall comes 90 s after a job's end, and ballast burns until then.
+	lateFall := func(watts, ballast float64) func(*Run) {
+		return func(r *Run) {
+			for i := range 1900 {
+				r.Power[i].DrawW += watts
+				r.Power[i].BallastW = ballast * float64(min(i/1000, 1))
+			}
+		}
+	}
 	overdraw := func(r *Run) { r.Power[505].PeakW = 32000 }
 	for name, c := range map[string]struct {
 		changes changes
@@ -277,6 +286,9 @@ func TestEachCheckCanFailAndEachExcuseHolds(t *testing.T) {
 		"a limit, no ballast and no end": {changes{fall, swingLimit(20000), noBallast}, "where the operator set"},
 		"larger cards":                   {changes{spike(35900), doubleCards}, ""},
 		"3 U of larger cards":            {changes{spike(36000), doubleCards}, "3.00 U"},
+		"ballast outlives a job":         {changes{end(Done), lateFall(17000, 17000)}, ""},
+		"and falls too far":              {changes{end(Done), lateFall(18100, 17000)}, "for the budget of ended jobs whose place ballast holds"},
+		"too little outlives it":         {changes{end(Done), lateFall(17000, 7000)}, "3.27 U"},
 		"a job ends":                     {changes{end(Done), fall}, ""},
 		"a fall with no job ending":      {changes{fall}, "3.50 U"},
 	} {

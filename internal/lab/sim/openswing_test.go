@@ -27,13 +27,6 @@ func stillSwings(t *testing.T, bug, scenario string) {
 	openbug.Expect(t, bug, got.RawSwingUnits >= 3, "the draw swung by %.2f U", got.RawSwingUnits)
 }
 
-// breaksItsBudget runs a scenario in which the swing is known to pass its budget and its allowances.
-func breaksItsBudget(t *testing.T, bug, scenario string) {
-	t.Helper()
-	got := keepsAllButTheSwing(t, scenario)
-	openbug.Expect(t, bug, len(got.Broken()) > 0, "the draw swung by %.0f W", got.SwingW)
-}
-
 const twentyNodes = `"site": {"cap_w": 320000, "nodes": 20, "accelerators_per_node": 8}`
 
 func TestTheFirstSharedPausesKeepTheSwingWithoutBallast(t *testing.T) {
@@ -81,14 +74,6 @@ func TestJobsThatDipWhileTheyComputeKeepTheSwing(t *testing.T) {
 		"jobs": [{"name": "a", "count": 40, "accelerators": 4, "exchange_w": 1650, "shape": [[0.25, 0.6], [0.75, 1]]}]}`)
 }
 
-func TestBallastThatOutlastsItsQueueGoesOutWithinTheSwing(t *testing.T) {
-	stillSwings(t, "ballast goes out faster than the last job's budget", `{"duration_s": 220, "settle_s": 150,
-		"site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
-		"jobs": [{"name": "last", "count": 1, "accelerators": 1, "exchange_w": 1400}, {"name": "sweep", "count": 47, "accelerators": 2, "work_s": [40, 60]},
-			{"name": "large", "count": 1, "accelerators": 96, "submit_s": 10}, {"name": "next", "count": 45, "accelerators": 2, "submit_s": 11}],
-		"events": [{"at_s": 78, "do": "cancel", "group": "next"}, {"at_s": 78, "do": "cancel", "group": "large"}]}`)
-}
-
 func TestOneSmallJobDoesNotSlowALargeOneThatSwingsWidely(t *testing.T) {
 	t.Parallel()
 	goodput := func(beside string) float64 {
@@ -97,22 +82,6 @@ func TestOneSmallJobDoesNotSlowALargeOneThatSwingsWidely(t *testing.T) {
 	}
 	alone, beside := goodput(""), goodput(`{"name": "small", "count": 1, "accelerators": 1},`)
 	openbug.Expect(t, "one small job slows a large newcomer", beside < 0.9*alone, "the goodput is %.2f, and %.2f with the large job alone", beside, alone)
-}
-
-func TestTheDipOfTheLastLargeJobsEndKeepsTheSwing(t *testing.T) {
-	t.Parallel()
-	for name, scenario := range map[string]string{
-		"it is computing": endingApart(6, ""),
-		"the leader dies": endingApart(2, `{"at_s": 76, "do": "kill", "target": "leader", "for_s": 20}`),
-	} {
-		t.Run(name, func(t *testing.T) {
-			stillSwings(t, "the dip of a large job's end is deeper than the budget that is left", scenario)
-		})
-	}
-}
-
-func TestTheHandOverFromALoneLargeJobKeepsTheSwing(t *testing.T) {
-	stillSwings(t, "the draw sags as a large job's stand-in is taken over", endingAlone(16))
 }
 
 // The nodes do not overestimate U here. The large jobs' dips last about 0.1 s, and some fall together by chance.
@@ -124,44 +93,7 @@ func TestBriefDipsOfLargeJobsKeepTheSwing(t *testing.T) {
 			{"name": "sweep", "count": 12, "accelerators": 12, "period_s": 8, "duty": 0.7, "jitter": 0.045, "exchange_w": 900, "start": "locked", `+dips+`}]}`)
 }
 
-// This leaves out the first two seconds of the stall, in which no ballast could have acted.
-func TestBallastFillsAllOfAStallOfVeryQuickJobs(t *testing.T) {
-	t.Parallel()
-	run, err := Run(t.Context(), parse(t, `{"seed": 10, "duration_s": 105, "settle_s": 42, %s, "accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100},
-		"jobs": [{"name": "a", "count": 160, "accelerators": 1, "period_s": 0.62, "duty": 0.81, "jitter": 0.01, "compute_w": 1500, "exchange_w": 420}],
-		"events": [{"at_s": 90, "do": "stall", "for_s": 10}]}`, twentyNodes), Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	var before, during float64
-	for _, row := range run.Power[420:900] {
-		before = max(before, row.DrawW)
-	}
-	for _, row := range run.Power[920:950] {
-		during = max(during, row.DrawW)
-	}
-	units := (before - during) / run.Judge().UnitW
-	openbug.Expect(t, "ballast falls short in a stall of very quick jobs", units >= 3, "the draw stayed %.2f U under its highest", units)
-}
-
-func TestBallastOfAFeederThatEmptiedComesDownByTheBudget(t *testing.T) {
-	stillSwings(t, "a feeder takes its minute for lost, and puts out its ballast", `{"seed": 11, "duration_s": 140, "settle_s": 70,
-		"site": {"cap_w": 198000, "nodes": 12, "accelerators_per_node": 8, "feeders": 2},
-		"jobs": [{"name": "sweep", "count": 23, "accelerators": 4, "period_s": 3, "duty": 0.85, "work_s": [45, 60]},
-			{"name": "a", "count": 1, "accelerators": 2, "period_s": 3, "duty": 0.7, "exchange_w": 1200},
-			{"name": "waits", "count": 1, "accelerators": 96, "submit_s": 5}]}`)
-}
-
-func TestACutThatBallastFitsUnderKeepsTheSwing(t *testing.T) {
-	breaksItsBudget(t, "a cut puts out all ballast", `{"seed": 92, "duration_s": 130, "settle_s": 45,
-		"site": {"cap_w": 158400, "nodes": 12, "accelerators_per_node": 8, "feeders": 2},
-		"jobs": [{"name": "sweep", "count": 44, "accelerators": 2, "period_s": 3, "duty": 0.7, "work_s": [45, 60]},
-			{"name": "a", "count": 4, "accelerators": 2, "period_s": 3, "duty": 0.7}, {"name": "waits", "count": 1, "accelerators": 96, "submit_s": 5}],
-		"events": [{"at_s": 64, "do": "set_cap", "cap_w": 108000}]}`)
-}
-
-func TestLargeJobsThatEndKeepAnOperatorsBudget(t *testing.T) {
-	breaksItsBudget(t, "an ended job's draw is burnt twice under a set budget", `{"seed": 43, "duration_s": 110, "settle_s": 45,
-		"site": {"cap_w": 130000, "nodes": 8, "accelerators_per_node": 8, "swing_w": 20000},
-		"jobs": [{"name": "big", "count": 2, "accelerators": 16, "period_s": 3, "duty": 0.6, "exchange_w": 1300, "start": "locked", "work_s": [65, 71]}]}`)
+func TestTheDipOfAnEndKeepsAnOperatorsBudget(t *testing.T) {
+	got := keepsAllButTheSwing(t, twoLargeEnds(58))
+	openbug.Expect(t, "a job's end is quicker than ballast", !got.Held(), "the draw swung by %.0f W", got.SwingW)
 }

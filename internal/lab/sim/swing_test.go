@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,7 +18,7 @@ func keepsSwing(t *testing.T, scenarios map[string][2]string) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			got := judged(t, `{"site": {"nodes": 20, "accelerators_per_node": 8, %s}, %s}`, parts[0], parts[1])
-			if !got.Held() || got.WindowsJudged == 0 {
+			if !got.Held() || got.WindowsJudged == 0 || got.SwingUnits >= 3 && !strings.Contains(parts[0], "swing_w") {
 				t.Error(got.Promises)
 			}
 		})

@@ -44,8 +44,8 @@ func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.
 	if claim.Foreseen {
 		if until := t.compute.until.Add(-a.usual.Down); t.started && t.compute.from < now && now < until {
 			t.due = min(t.due, until)
-		} else {
-			t.ownLeast = 0
+		} else { // what is under the exchange's draw is free too, and is there for the job's end
+			t.ownLeast = min(t.ownLeast, site.Watts(freeLeast*float64(t.naturalRest)))
 		}
 		return
 	}
@@ -53,8 +53,12 @@ func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.
 	claim.Rest = min(max(claim.Rest, site.Watts(sense.Distinct(float64(t.ownLeast), &a.hw))), claim.Need)
 }
 
-// endsLarge reports whether the job is so much of U that its end leaves a smaller budget.
+// endsLarge reports whether the job is so much of U that its end leaves a smaller budget,
+// or so much of an operator's budget that it would be a spike if its draw were burnt twice.
 func (a *Agent) endsLarge(claim *level.Claim) bool {
+	if a.offer.Deepest > 0 {
+		return float64(claim.Size)*(a.computing(claim)-float64(a.hw.Idle)) > largeEnd*float64(a.offer.Deepest)
+	}
 	return float64(claim.EndFall(&a.offer)) > readyToEnd*float64(claim.Swing)
 }
 

@@ -46,9 +46,7 @@ type band struct {
 	gathering  float64
 	sinceStart float64 // seconds
 
-	// shedding is by how many watts a second the highs are lowered, to put out ballast that no job waits for.
-	shedding float64
-
+	fall fall
 	dips dips
 
 	// limit is the feeder's floors and share, and steered is what that was when the last advice came.
@@ -105,7 +103,8 @@ func (b *band) shift(watts, earlier float64, recent time.Duration) {
 // steer takes what changed in the leader's advice. Under the default budget a raised cap is used as quickly
 // as power returns after an outage; an operator's budget makes no such exception. Nothing is burnt to undo
 // a cut. Neither counts above need, where the cap holds no job down.
-func (b *band) steer(old, next *Steering, need float64) {
+// natural is what the feeder would draw with no limits and no ballast.
+func (b *band) steer(old, next *Steering, need, natural float64) {
 	// The share may have followed a new cap before the advice told of it.
 	was := cmp.Or(b.steered, b.limit)
 	if b.steered = b.limit; old.Cap > 0 && next.Cap != old.Cap {
@@ -119,10 +118,16 @@ func (b *band) steer(old, next *Steering, need float64) {
 		}
 		change := min(will, need) - min(was, need)
 		b.credit, b.lapses = max(b.credit+change, 0), b.age+recovery.Seconds()
-		for i := range b.seconds {
-			b.seconds[i].high += min(change, 0)
+		// Where ballast holds the draw above jobs that fit under the new cap, the history stands. The
+		// bottom never passes the limit, so the cut takes only what is over it.
+		cut := min(change, 0)
+		if b.bottom > natural && will > natural {
+			cut = 0
 		}
-		b.bottom += min(change, 0)
+		for i := range b.seconds {
+			b.seconds[i].high += cut
+		}
+		b.bottom += cut
 	}
 	if next.Limit > 0 {
 		b.credit = 0
@@ -140,6 +145,9 @@ func (b *band) started(ago time.Duration, budget float64) {
 		s.startBudget = max(s.startBudget, budget)
 	}
 }
+
+// highestBudget returns the site's highest budget in the window, leaving out those of starts.
+func (b *band) highestBudget() float64 { return b.back(len(b.seconds) - 1).budget }
 
 // starting reports whether a job on the feeder is starting.
 func (b *band) starting() bool { return b.begun && b.sinceStart < startTakes.Seconds() }
@@ -164,14 +172,13 @@ func (b *band) move(r *round, w *wobble, a *anchor, apart, fill, alarm float64) 
 	}
 	highest := a.unlimited + mix(anchorReach, burningReach, min(fill/burningFill, 1))*r.width
 	b.noteLost(r, w.draw-apart, highest)
-	b.noteRelease(r, w, apart, fill, alarm)
+	b.noteRelease(r, w, a, apart, fill, alarm)
 	if b.releasedFor <= 0 {
 		b.dips.watch(r, w.draw+apart, min(b.bottom-outsideUse*r.width, a.afforded-deepDip*r.width-r.chanceDip()*r.many()))
 	}
 	b.reachFloors(r, w.draw)
-	b.shed(r)
 	b.record(r, w, apart)
-	if r.returning() || b.lostFor > 0 || b.releasedFor > 0 {
+	if r.returning() || b.lostFor > 0 && !r.replaces(a) || b.releasedFor > 0 {
 		b.excuse(r, w, a)
 	}
 	middle := b.moveEdges(r, highest)
@@ -191,20 +198,6 @@ func (b *band) reachFloors(r *round, draw float64) {
 	b.top = drawn
 }
 
-// shed lets ballast down that holds no job's place, if the budget of the few jobs that are left would keep it burning for long.
-func (b *band) shed(r *round) {
-	if r.bridges() || r.idleBallast == 0 {
-		b.shedding = 0
-		return
-	}
-	if r.idleBallast > shedFrom*r.width {
-		b.shedding = max(b.shedding, r.idleBallast/shedS)
-	}
-	for i := range b.seconds {
-		b.seconds[i].high -= b.shedding * r.elapsed
-	}
-}
-
 // noteLost marks the minute as lost if the draw is far above the band, and above the highest that the top may be.
 func (b *band) noteLost(r *round, draw, highest float64) {
 	if b.lostFor -= r.elapsed; draw > max(b.lowest+lostUse*max(r.width, b.widest), highest) {
@@ -214,13 +207,14 @@ func (b *band) noteLost(r *round, draw, highest float64) {
 
 // noteRelease lets the bottom go, so that nothing is burnt to undo a cut, nor while a lock is being
 // broken with no regard for the swing.
-func (b *band) noteRelease(r *round, w *wobble, apart, fill, alarm float64) {
+func (b *band) noteRelease(r *round, w *wobble, a *anchor, apart, fill, alarm float64) {
 	// Shares also move between feeders, most of all after a stall, and that is no cut.
 	cut := min(b.limit, r.need)-r.limit > max(cutFrom*b.limit, r.width/2) && alarm < troubled
 	if cut {
 		w.seconds = 0 // or the trend would lag the fall, which would count as a wobble that all feeders share
 	}
-	if b.releasedFor -= r.elapsed; cut && fill < burningFill || r.draw.delayed > r.width && w.draw < b.bottom-apart-r.width {
+	b.releasedFor -= r.elapsed
+	if cut && fill < burningFill && !r.replaces(a) || r.draw.delayed > r.width && w.draw < b.bottom-apart-r.width {
 		b.releasedFor = releasedS
 	}
 }
@@ -237,8 +231,13 @@ func (b *band) excuse(r *round, w *wobble, a *anchor) {
 // moveEdges sets the bottom and the top from the history, and returns the middle.
 func (b *band) moveEdges(r *round, highest float64) (middle float64) {
 	lift := b.lift(r)
+	bottom := b.bottom
 	top := b.review(r, lift)
 
+	// The history would let a steep fall down by a whole budget at once, and then hold it for a minute.
+	if b.fall.steep {
+		b.bottom = max(b.bottom, bottom-r.use*r.width*r.elapsed/Window.Seconds())
+	}
 	// Ballast must not take watts that the cap has left the jobs short of.
 	b.bottom = min(b.bottom, r.limit-r.use*r.width/2)
 	middle = b.bottom + r.use*r.width/2

@@ -35,6 +35,9 @@ type Memory struct {
 	Stuck, Before float64
 	// Deferred is as in Offer.
 	Deferred float32
+	// FallBudget and SteepFall are as in fall.
+	FallBudget float64
+	SteepFall  bool
 }
 
 // Second is one second of a band's history, with the fields of second.
@@ -66,6 +69,7 @@ func (f *Feeder) Memory(now mono.Time) *Memory {
 		Paused: f.stall.usual, Spread: f.stall.spread, Alarm: f.stall.alarm, Stuck: f.stall.stuck, Before: f.stall.before,
 		Usual: f.observer.usual, Over: f.observer.over, Under: f.observer.under,
 		Least: f.offer.Least, Readiness: f.offer.Readiness, Cushion: f.offer.Cushion, Deferred: f.offer.Deferred,
+		FallBudget: b.fall.budget, SteepFall: b.fall.steep,
 	}
 	for ago := range m.Seconds {
 		s := b.back(ago)
@@ -109,7 +113,7 @@ func (b *band) resume(m *Memory, ago time.Duration, part float64) {
 	*b = band{
 		begun: true, lowest: math.Inf(1), top: m.Top, bottom: m.Bottom, credit: m.Credit, lapses: m.CreditFor - ago.Seconds(),
 		lostFor: m.LostFor - ago.Seconds(), releasedFor: m.ReleasedFor - ago.Seconds(), sinceStart: m.SinceStart + ago.Seconds(),
-		dips: dips{m.SinceDip, m.RecurFor - ago.Seconds()},
+		dips: dips{m.SinceDip, m.RecurFor - ago.Seconds()}, fall: fall{m.FallBudget, m.SteepFall},
 	}
 	for back := range b.seconds {
 		s := m.Seconds[min(max(back-int(ago/time.Second), 0), len(m.Seconds)-1)]

@@ -62,8 +62,8 @@ func (o *observer) recall(age float64) (p *prediction, under, over float64) {
 }
 
 // compare takes the survey's measurement. The mean reading in it is a renewal old,
-// and the mean prediction was for half a renewal after the offer's lead.
-func (o *observer) compare(r *round, calm float64) {
+// and the mean prediction was for half a renewal after the offer's lead. The part stalled of the jobs is in a stall.
+func (o *observer) compare(r *round, calm, stalled float64) {
 	if o.count == 0 {
 		return
 	}
@@ -75,6 +75,11 @@ func (o *observer) compare(r *round, calm float64) {
 	miss := r.measured - r.fixed - p.idle - p.watts*r.running/max(p.running, 1)
 	o.seconds += r.elapsed
 	o.bias += (miss - o.bias) * weight(r.elapsed, min(o.seconds/2, biasMemoryS))
+	// A bias that came from jobs computing more than their claims said must stall with them,
+	// or the feeder would count on watts that nobody draws, and fill too little.
+	if stalled > troubled {
+		o.bias -= max(o.bias-max(miss, 0), 0) * stalled * weight(r.elapsed, stalledBiasS)
+	}
 	// Nor is a large edge that comes a little early or late, which foreseen allows for.
 	miss -= o.bias
 	miss -= clamp(miss, min(r.chance()/4-under, 0), max(over-r.chance()/4, 0))

@@ -95,6 +95,9 @@ func (f *Feeder) newRound(elapsed float64, books Books) round {
 		writes: max(s.mean(s.writing).Seconds()-freeWriting, 0),
 	}
 	r.need, r.idleBallast = f.need(), max(float64(f.offer.Least)*s.idle.peak-s.idle.idle, 0)
+	if steering.Limit == 0 {
+		r.budget = f.band.fall.keep(r.budget, f.band.highestBudget(), cmp.Or(steering.Part, 1), r.idleBallast)
+	}
 	r.width = cmp.Or(steering.Part, 1) * r.budget
 	r.use = bandUse - quickMargin*s.draw.quickness() - averageMargin*min(s.mean(s.averaging).Seconds(), 1)
 	r.follow = weight(elapsed, min(targetSmoothing*r.writes, mostSmoothingS))
@@ -112,6 +115,12 @@ func (f *Feeder) need() float64 { return float64(Need(site.Watts(f.survey.floors
 
 // bridges reports whether the fall from jobs that end counts against the budget.
 func (s *Steering) bridges() bool { return s.Limit > 0 || s.Waiting > 0 }
+
+// replaces reports whether ballast stands in for ended jobs, with watts that the running ones do not need.
+// The band then keeps its history whatever happens, or all that ballast would go out in one step.
+func (r *round) replaces(a *anchor) bool {
+	return (r.idleBallast > 0 || r.keptDraw > 0) && r.limit > a.unlimited
+}
 
 // trending returns the gain of a mean over some cycles. It is higher while the feeder is young.
 func (r *round) trending() float64 { return weight(r.elapsed, min(r.age/4, wobbleMemoryS)) }
@@ -188,7 +197,7 @@ func (o *outlook) least(proposed bounds) (level float64, binds Bound) {
 // look takes the measurements, and returns where the draw may go.
 func (f *Feeder) look(r *round) outlook {
 	e, d := &f.observer, &r.draw
-	e.compare(r, f.calm())
+	e.compare(r, f.calm(), f.stall.stuck)
 	f.wobble.add(r)
 	f.stall.watch(r, max(-e.surprise*d.all-r.chance()-f.band.gathering, 0))
 	rise, fall := e.foreseen(r)

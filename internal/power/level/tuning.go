@@ -72,6 +72,8 @@ const (
 	// biasMemoryS is how slowly the forecast is corrected by the sensors. It is longer
 	// than most cycles, so that the correction cannot attract their phases.
 	biasMemoryS = 8
+	// stalledBiasS is how quickly that correction goes while all jobs are stalled.
+	stalledBiasS = 0.3
 	// shavingCost is the mean draw, as a part of peak, that is given up to shave the
 	// peaks off the wobble, and shavingDepth bounds it in mean absolute deviations.
 	shavingCost  = 0.005
@@ -172,8 +174,8 @@ const (
 	sharedFallMargin = 0.15
 	// sharedDip is how much more is kept there for the dips of the jobs that are left, in the site's U.
 	sharedDip = 0.8
-	// Ballast of over shedFrom default budgets goes out within shedS once no job waits.
-	shedFrom, shedS = 20, 300
+	// Ballast of over steepFall times the present 3 U comes down by the budget of the jobs that it replaces.
+	steepFall = 20
 	// endFall is how far, in U, the draw would fall at once if every job ended while others wait. The rest of the band is for the wobble.
 	endFall = 2.3
 	// deepestFall is the part of an operator's budget by which one job may fall.

@@ -181,6 +181,7 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 	if before := s.latest(); before != nil {
 		sample.joules, sample.ended = sample.joulesSince(before), sample.load.endedSince(before.load)
 	}
+	sample.load.squares = keptSquares(s.window(), &sample)
 	sample.budget, sample.threeU = site.Watts(level.Budget(limits.Swing, sample.load.squares)), limits.Swing == 0
 	sample.stress = stressAfter(s.history, &sample)
 	s.history, s.started, s.caps = append(s.history, sample), false, limits.caps()

@@ -114,6 +114,19 @@ func unreplaced(minute []Sample) (deepest site.Watts) {
 	return deepest
 }
 
+// keptSquares returns the squared swings by which a new sample's default budget goes.
+// That budget does not shrink while ballast holds the place of jobs that have ended.
+func keptSquares(history []Sample, next *Sample) float64 {
+	squares := next.load.squares
+	if !level.HoldsFall(float64(next.Ballast), squares) {
+		return squares
+	}
+	for i := len(history) - 1; i >= 0 && next.At.Sub(history[i].At) <= SwingWindow; i-- {
+		squares = max(squares, history[i].load.squares)
+	}
+	return squares
+}
+
 // lastOf returns the samples of the last span.
 func lastOf(history []Sample, span time.Duration) []Sample {
 	first := len(history) - 1

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"splay/internal/power/level"
+)
+
+// keepsItsBudget runs a scenario in which no promise may break. Under the default budget, that
+// allows for the budget of ended jobs for as long as ballast holds their place.
+func keepsItsBudget(t *testing.T, scenario string) {
+	t.Helper()
+	t.Parallel()
+	got := judged(t, "%s", scenario)
+	if !got.Held() || got.WindowsJudged == 0 {
+		t.Error(got.Promises)
+	}
+}
+
+func TestBallastThatOutlastsItsQueueGoesOutWithinTheSwing(t *testing.T) {
+	keepsItsBudget(t, `{"duration_s": 280, "settle_s": 70,
+		"site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+		"jobs": [{"name": "last", "count": 1, "accelerators": 1, "exchange_w": 1400}, {"name": "sweep", "count": 47, "accelerators": 2, "work_s": [40, 60]},
+			{"name": "large", "count": 1, "accelerators": 96, "submit_s": 10}, {"name": "next", "count": 45, "accelerators": 2, "submit_s": 11}],
+		"events": [{"at_s": 78, "do": "cancel", "group": "next"}, {"at_s": 78, "do": "cancel", "group": "large"}]}`)
+}
+
+func TestBallastOfAFeederThatEmptiedComesDownByTheBudget(t *testing.T) {
+	keepsItsBudget(t, `{"seed": 11, "duration_s": 140, "settle_s": 70,
+		"site": {"cap_w": 198000, "nodes": 12, "accelerators_per_node": 8, "feeders": 2},
+		"jobs": [{"name": "sweep", "count": 23, "accelerators": 4, "period_s": 3, "duty": 0.85, "work_s": [45, 60]},
+			{"name": "a", "count": 1, "accelerators": 2, "period_s": 3, "duty": 0.7, "exchange_w": 1200},
+			{"name": "waits", "count": 1, "accelerators": 96, "submit_s": 5}]}`)
+}
+
+func TestACutThatBallastFitsUnderKeepsTheSwing(t *testing.T) {
+	keepsItsBudget(t, `{"seed": 92, "duration_s": 130, "settle_s": 45,
+		"site": {"cap_w": 158400, "nodes": 12, "accelerators_per_node": 8, "feeders": 2},
+		"jobs": [{"name": "sweep", "count": 44, "accelerators": 2, "period_s": 3, "duty": 0.7, "work_s": [45, 60]},
+			{"name": "a", "count": 4, "accelerators": 2, "period_s": 3, "duty": 0.7}, {"name": "waits", "count": 1, "accelerators": 96, "submit_s": 5}],
+		"events": [{"at_s": 64, "do": "set_cap", "cap_w": 108000}]}`)
+}
+
+// twoLargeEnds is a site on which two jobs end that each draw more than the operator's budget.
+func twoLargeEnds(seed int) string {
+	return fmt.Sprintf(`{"seed": %d, "duration_s": 110, "settle_s": 45,
+		"site": {"cap_w": 130000, "nodes": 8, "accelerators_per_node": 8, "swing_w": 20000},
+		"jobs": [{"name": "big", "count": 2, "accelerators": 16, "period_s": 3, "duty": 0.6, "exchange_w": 1300, "start": "locked", "work_s": [65, 71]}]}`, seed)
+}
+
+func TestLargeJobsThatEndKeepAnOperatorsBudget(t *testing.T) {
+	keepsItsBudget(t, twoLargeEnds(43))
+}
+
+func TestACutUnderTheDrawTakesOnlyTheBallastThatIsOverIt(t *testing.T) {
+	t.Parallel()
+	run, err := Run(t.Context(), parse(t, `{"duration_s": 100, "settle_s": 45,
+		"site": {"cap_w": 160000, "nodes": 12, "accelerators_per_node": 8, "feeders": 2, "swing_w": 30000},
+		"jobs": [{"name": "sweep", "count": 44, "accelerators": 2, "work_s": [45, 60]}, {"name": "a", "count": 4, "accelerators": 2}],
+		"events": [{"at_s": 80, "do": "set_cap", "cap_w": 90000}]}`), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, before, after := run.Judge(), run.Power[790].DrawW, run.Power[900].DrawW; !got.Held() || before < 100_000 || after < 70_000 {
+		t.Errorf("the draw went from %.0f to %.0f W: %v", before, after, got.Promises)
+	}
+}
+
+// Two small jobs are left, whose 3 U would take most of an hour to put out what holds the others' place.
+func TestTheBudgetDoesNotShrinkWhileBallastHoldsAFall(t *testing.T) {
+	t.Parallel()
+	w := watch(t, `{"duration_s": 420, "settle_s": 42, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8, "feeders": 2},
+		"jobs": [{"name": "long", "count": 2, "accelerators": 1, "exchange_w": 1400}, {"name": "sweep", "count": 46, "accelerators": 2, "work_s": [45, 60]},
+			{"name": "large", "count": 1, "accelerators": 96, "submit_s": 10}], "events": [{"at_s": 140, "do": "kill", "target": "leader", "for_s": 5}]}`)
+	w.RunUntil(45 * time.Second)
+	before := w.site().SwingBudget
+	for at := 90 * time.Second; at <= 180*time.Second; at += 15 * time.Second {
+		w.RunUntil(at)
+		if news := w.site(); news.Burning() != level.ForEndedJobs || news.SwingBudget < before || news.Swing > news.SwingBound {
+			t.Errorf("at %v the swing is %v and the budget %v, which was %v; the reason for ballast is %d", at, news.Swing, news.SwingBudget, before, news.Burning())
+		}
+	}
+	w.RunUntil(420 * time.Second)
+	if news := w.site(); news.Burning() != level.NotBurning || news.SwingBudget > 3000 {
+		t.Errorf("after six minutes the budget is %v, and the reason for ballast %d", news.SwingBudget, news.Burning())
+	}
+}
+
+// This leaves out the first two seconds of the stall, in which no ballast could have acted.
+func TestBallastFillsAllOfAStallOfVeryQuickJobs(t *testing.T) {
+	t.Parallel()
+	run, err := Run(t.Context(), parse(t, `{"seed": 10, "duration_s": 105, "settle_s": 42, %s, "accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100},
+		"jobs": [{"name": "a", "count": 160, "accelerators": 1, "period_s": 0.62, "duty": 0.81, "jitter": 0.01, "compute_w": 1500, "exchange_w": 420}],
+		"events": [{"at_s": 90, "do": "stall", "for_s": 10}]}`, twentyNodes), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var before, during float64
+	for _, row := range run.Power[420:900] {
+		before = max(before, row.DrawW)
+	}
+	for _, row := range run.Power[920:950] {
+		during = max(during, row.DrawW)
+	}
+	units := (before - during) / run.Judge().UnitW
+	if units >= 3 {
+		t.Errorf("the draw stayed %.2f U under its highest", units)
+	}
+}
+
+func TestTheDipOfTheLastLargeJobsEndKeepsTheSwing(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]string{
+		"it is computing": endingApart(6, ""),
+		"the leader dies": endingApart(2, `{"at_s": 76, "do": "kill", "target": "leader", "for_s": 20}`),
+	} {
+		t.Run(name, func(t *testing.T) {
+			keepsItsBudget(t, scenario)
+		})
+	}
+}
+
+func TestTheHandOverFromALoneLargeJobKeepsTheSwing(t *testing.T) {
+	keepsItsBudget(t, endingAlone(16))
+}
