@@ -19,7 +19,7 @@ var (
 	// bracketed is the ranges within a name.
 	bracketed = regexp.MustCompile(`\[([\d,: -]+)\]`)
 	// listItem is a run of text up to a comma or a space that is outside any brackets.
-	listItem = regexp.MustCompile(`(?:\[[^\[\]]*\]|[^,\s])+`)
+	listItem = regexp.MustCompile(`(?:\[[^\[\]]*\]|[^,\s\p{Z}])+`)
 )
 
 // EachIndex reads ranges as Slurm writes them, such as 0-99, 1,3,5 or 0-90:10. It gives take each

@@ -9,7 +9,7 @@ import (
 func TestNodesMayBeWrittenInSeveralWays(t *testing.T) {
 	want := []string{"r1n08", "r1n09", "r1n10", "r2n08", "r2n09", "r2n10", "spare"}
 	for _, nodes := range []string{
-		"r[1-2]n[08-10],spare", "r[1,2]n[08, 09-10] spare", `["r[1-2]n[08-10]", spare]`, "\n      - r1n[08-10]\n      - r2n[08-10], spare",
+		"r[1-2]n[08-10],spare", "r[1-2]n[08-10],\u00a0spare", "r[1,2]n[08, 09-10] spare", `["r[1-2]n[08-10]", spare]`, "\n      - r1n[08-10]\n      - r2n[08-10], spare",
 	} {
 		wiring, err := parse([]byte("racks:\n  - name: 01\n    nodes: " + nodes + "\n    feeder: 010\n    node_peak: 10.2 kW\n"))
 		if err != nil {

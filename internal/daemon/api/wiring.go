@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"math"
 
 	pb "splay/api/splayv1"
@@ -73,11 +74,13 @@ func (s *service) GetWiring(ctx context.Context, q *pb.GetWiringRequest) (*pb.Ge
 
 // absentNodeOf describes a record that stands in for a machine whose hardware is not known.
 func absentNodeOf(node *state.Node) *pb.Node {
-	m := &pb.Node{
-		Id: uint32(node.ID), Name: node.Name, Feeder: uint32(node.Feeder), FloorW: float64(node.Reserved()),
-		Reason: "restore: the wiring lists it and the backup does not, so it counts at its peak of " + node.Hardware.NodePeak().String() +
-			" and the backup's jobs wait; delete its node.json and start its agent with a new enrol token, or remove it if it is off",
+	reserved := "is reserved"
+	if node.Margin == 0 { // the cap has yet to be confirmed, or that was forced
+		reserved = "has not been reserved"
 	}
+	m := &pb.Node{Id: uint32(node.ID), Name: node.Name, Feeder: uint32(node.Feeder), FloorW: float64(node.Reserved())}
+	m.Reason = fmt.Sprintf("restore: the wiring lists it and the backup does not; its peak of %v %s, and the backup's jobs wait for it; "+
+		"delete its node.json and start its agent with a new enrol token, or remove it if it is off", node.Hardware.NodePeak(), reserved)
 	if node.Revoked {
 		m.State = pb.NodeState_NODE_STATE_REVOKED
 	}
