@@ -21,3 +21,7 @@ A alone fails where the limit that was spared a write lies under the resting dra
 **What failed.** B for every need raised the swing of faint jobs under sensors that average, from 2.38 U to 2.50 U over eight seeds. Their limit is held just under the peak on purpose, and the spared write had been holding it a little lower still. A need that close to the peak has nothing to hide.
 
 **What is left** of the slowest job's loss is mostly the start of the run, when every limit rises from the floor.
+
+## A lone job at its floor after its probe
+
+A developer (a model) found a case on mock cards that failed in 4 of 6 runs: with writes of 30 ms a card, a steady job's limit fell to the floor for about 2 s. Their guess was that the limit's own changes were taken for edges. In simulation it was the probe. A job that is probed gets 0.6 more than the level, so where it is most of the feeder, the level falls by that much. When the probe ended, the level came back at the pace of slow writes. The level now goes back at once to where it was. To quicken its rise for 0.3 s instead did not work, since the probe also raises the stall's alarm, which slows the rise.

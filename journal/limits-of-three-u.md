@@ -72,6 +72,16 @@ The test's own job has a visible third level, and a rule that took the shallowes
 
 **Proof.** Nothing shows that a stall is about to begin, so take the site on which it begins now and lasts for a cycle. Every job comes to draw its exchange's r, and no limit can raise a draw. So the mean draw of N running jobs must always be within 3 √N s of N r, which is 3 s ÷ √N for each. With 80 default jobs that is a mean of 1,003 W, where they want about 1,590 W. With 3,000 it is 582 W. A job that computes at its floor for nine tenths of the time has a mean of 590 W, so no limits suffice. Running fewer jobs at once does suffice, and leaves the site idle. ∎
 
+## 7. A fall that ballast holds, with few jobs left
+
+`TestBallastThatHoldsAFallKeepsTheThreeUThatIsLeft`
+
+**Claim.** No scheduler both puts such ballast out in a bounded time and keeps 3 U.
+
+**Proof.** By section 2, G = F − 2 B₀ of ballast still burns when the windows cease to hold the ended jobs, and it can then fall by B in a minute. That takes G ÷ B minutes, and the job that is left may swing as little as we like. So any bound on the time is passed on some site. ∎
+
+That covers the cancelled queue and the emptied feeder. The other triggers are the dip as the last large job ends. The window that begins an instant after that end has the budget B, and the dip and its return lie in it. Whatever the job drew above its least draw is gone before any write can act. But the draw need not return, so I have **no proof** for those: a scheduler that let the dip stand would keep the promise if the dip fitted the earlier budget. [An attempt at that](stand-ins-were-burnt-twice.md) mended one site and broke two.
+
 ## Not proven
 
 Four rows are of changes that are quicker than feedback: ends in one instant, brief dips, and the stall or the checkpoint of very quick jobs. Until a reading and a write have passed, only least draws that are already in force can help. But for a job whose edges are foreseen, a least draw that follows its compute phase burns almost nothing, so I have no proof that these must cost energy. They are not the formula's limits, and stay open.

@@ -149,7 +149,7 @@ func (m *minute) describe(inUnits bool) string {
 		}
 	}
 	if m.kept >= 1 {
-		named = append(named, fmt.Sprintf("%v for the budget of ended jobs whose place ballast holds", watts(m.kept)))
+		named = append(named, fmt.Sprintf("%v for the budget of ended jobs whose place ballast holds, over the 3 U of the jobs that are left", watts(m.kept)))
 	}
 	if len(named) > 0 {
 		text += ", with an allowance of " + strings.Join(named, " and ")

@@ -19,20 +19,24 @@ func keepsItsBudget(t *testing.T, scenario string) {
 	}
 }
 
+const outlastsItsQueue = `{"duration_s": 280, "settle_s": 70,
+	"site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+	"jobs": [{"name": "last", "count": 1, "accelerators": 1, "exchange_w": 1400}, {"name": "sweep", "count": 47, "accelerators": 2, "work_s": [40, 60]},
+		{"name": "large", "count": 1, "accelerators": 96, "submit_s": 10}, {"name": "next", "count": 45, "accelerators": 2, "submit_s": 11}],
+	"events": [{"at_s": 78, "do": "cancel", "group": "next"}, {"at_s": 78, "do": "cancel", "group": "large"}]}`
+
 func TestBallastThatOutlastsItsQueueGoesOutWithinTheSwing(t *testing.T) {
-	keepsItsBudget(t, `{"duration_s": 280, "settle_s": 70,
-		"site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
-		"jobs": [{"name": "last", "count": 1, "accelerators": 1, "exchange_w": 1400}, {"name": "sweep", "count": 47, "accelerators": 2, "work_s": [40, 60]},
-			{"name": "large", "count": 1, "accelerators": 96, "submit_s": 10}, {"name": "next", "count": 45, "accelerators": 2, "submit_s": 11}],
-		"events": [{"at_s": 78, "do": "cancel", "group": "next"}, {"at_s": 78, "do": "cancel", "group": "large"}]}`)
+	keepsItsBudget(t, outlastsItsQueue)
 }
 
+const feederEmpties = `{"seed": 11, "duration_s": 140, "settle_s": 70,
+	"site": {"cap_w": 198000, "nodes": 12, "accelerators_per_node": 8, "feeders": 2},
+	"jobs": [{"name": "sweep", "count": 23, "accelerators": 4, "period_s": 3, "duty": 0.85, "work_s": [45, 60]},
+		{"name": "a", "count": 1, "accelerators": 2, "period_s": 3, "duty": 0.7, "exchange_w": 1200},
+		{"name": "waits", "count": 1, "accelerators": 96, "submit_s": 5}]}`
+
 func TestBallastOfAFeederThatEmptiedComesDownByTheBudget(t *testing.T) {
-	keepsItsBudget(t, `{"seed": 11, "duration_s": 140, "settle_s": 70,
-		"site": {"cap_w": 198000, "nodes": 12, "accelerators_per_node": 8, "feeders": 2},
-		"jobs": [{"name": "sweep", "count": 23, "accelerators": 4, "period_s": 3, "duty": 0.85, "work_s": [45, 60]},
-			{"name": "a", "count": 1, "accelerators": 2, "period_s": 3, "duty": 0.7, "exchange_w": 1200},
-			{"name": "waits", "count": 1, "accelerators": 96, "submit_s": 5}]}`)
+	keepsItsBudget(t, feederEmpties)
 }
 
 func TestACutThatBallastFitsUnderKeepsTheSwing(t *testing.T) {

@@ -97,3 +97,19 @@ func TestTheDipOfAnEndKeepsAnOperatorsBudget(t *testing.T) {
 	got := keepsAllButTheSwing(t, twoLargeEnds(58))
 	openbug.Expect(t, "a job's end is quicker than ballast", !got.Held(), "the draw swung by %.0f W", got.SwingW)
 }
+
+// These keep the budget of the jobs that ended, which the tests of the fall check.
+func TestBallastThatHoldsAFallKeepsTheThreeUThatIsLeft(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]string{
+		"the queue is cancelled":            outlastsItsQueue,
+		"a feeder empties":                  feederEmpties,
+		"the last large job is computing":   endingApart(6, ""),
+		"the leader dies as large jobs end": endingApart(2, `{"at_s": 76, "do": "kill", "target": "leader", "for_s": 20}`),
+		"a lone large job hands over":       endingAlone(16),
+	} {
+		t.Run(name, func(t *testing.T) {
+			stillSwings(t, "a fall that ballast holds passes the 3 U of the jobs that are left", scenario)
+		})
+	}
+}

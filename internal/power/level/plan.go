@@ -62,6 +62,7 @@ func (f *Feeder) plan(now mono.Time, books Books) {
 	}
 	r := f.newRound(elapsed, books)
 	f.inherit(now, &r)
+	f.undoProbe(&r)
 	f.summarize(elapsed, f.decide(&r))
 	if f.market.due(now) {
 		f.shelf.tidy(f.nodes)
@@ -108,6 +109,18 @@ func (f *Feeder) newRound(elapsed float64, books Books) round {
 		r.follow, r.rise = max(r.follow, weight(elapsed, startTakes.Seconds()/3)), 1
 	}
 	return r
+}
+
+// undoProbe takes the level up again from where it was, once a job that is most of the feeder has had its probe. That pushes
+// the level down by nearly all of probeBonus, and the job would be at its floor for seconds if it came back at the usual pace.
+func (f *Feeder) undoProbe(r *round) {
+	switch probing := r.probing > r.running/2; {
+	case probing && f.unprobed == 0:
+		f.unprobed = f.envelope.level
+	case !probing && f.unprobed != 0:
+		f.envelope.level, f.target.level = max(f.envelope.level, f.unprobed), max(f.target.level, f.unprobed)
+		f.unprobed = 0
+	}
 }
 
 // need returns round.need.

@@ -35,6 +35,7 @@ type fleet struct {
 	recovering float64  // the part of running on nodes that lately had no lease
 	replacing  float64  // what the accelerators with no job are to burn
 	undrawn    float64  // as in Summary
+	probing    float64  // the part of running whose jobs are being probed
 	limits     float64  // the sum of the jobs' compute limits
 
 	lead, sensing, averaging, writing time.Duration // sums over the nodes
@@ -139,6 +140,9 @@ func (f *fleet) addSizes(b *bid) {
 	n := float64(b.Accelerators)
 	seen, span, size := float64(b.Swing), float64(b.hw.Peak-b.hw.Floor), n*float64(b.Size)
 	f.limits += n * float64(b.limit)
+	if b.Probing {
+		f.probing += n * float64(b.hw.Peak)
+	}
 	f.undrawn += n * float64(b.Undrawn)
 	f.swings += n * seen
 	f.squares += size * seen * seen
