@@ -48,6 +48,7 @@ The new figures are from `go test ./internal/cluster/controller -bench AWideGang
 
 - The plan judged a failure by its running time alone. A rank that began later than its peer then fails "before the limit" when the peer is stopped, so the last window had to go to the limit. That would have been worse than before for short limits. The dates now decide within that window only.
 - The search then found, at seed 20,703, that a clock which is set back while a job is stopping made such a failure look early. Dates by which the task began before its release are now ignored.
+- It also found that a clock which is set back hid a rank that never began, so that the job failed for its limit. A peer that has run for the whole limit now proves that without a date.
 - A backup can show a gang at its barrier that has long been running, and running tasks claim no more. A restore therefore takes such an attempt as released.
 - An agent that restarted during the wait would have lost its task, as its directory existed. A mark that names the boot now lets the next agent take its place.
 

@@ -31,3 +31,5 @@ An independent tester (a model) confirmed the gain for the cap. Beside 150 busy 
 A log reader could also take the agent out of real time at will, and it used 13% of a processor where it had used 5%. The cap does not rest on the agent, so only the guard and the backstop are now raised, and a thread that raises the others rises first.
 
 **Still open.** Busy jobs can starve the agent, as before. It would have to start tasks and serve logs from another process to run in real time safely. `TestTheAgentOfStandInCardsIsAheadOfBusyJobs` is expected to fail, and the test of the fix is now `TestTheGuardOfStandInCardsRunsInRealTimeAndJobsDoNot`.
+
+**Since then.** [Containment by cgroups](containment-by-cgroups.md) ended what is open here, on nodes that have them.

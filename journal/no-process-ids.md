@@ -18,3 +18,5 @@
 **What is left.** Two leaking accounts can still take every id. Running tasks and the floor then hold, but a task that starts just then fails or is lost, and a daemon that dies cannot be replaced until ids are free. An agent with more calls blocked on its disk than it has threads still aborts then, and its guard floors the node.
 
 **Tests.** `TestFlooringSlowStandInCardsTakesNoNewThread` in `test/e2e`, and `TestARunningTasksKeepersTakeNoNewThread` and `TestATaskCannotTakeEveryProcessID` in `runner`. Each fails without its part. They count threads, so that no test uses up a machine's ids.
+
+**Since then.** [Containment by cgroups](containment-by-cgroups.md) ended what is open here, on nodes that have them.

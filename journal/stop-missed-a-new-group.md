@@ -11,3 +11,5 @@
 **Not chosen.** Stopping every group before the signal would close the gap, but a job's shells would see their children stop.
 
 **Tests.** `TestAHandlerThatMakesAGroupGetsNoSecondSIGTERM`, and `TestAStopReachesAGroupThatIsMadeAtThatInstant`, which is expected to fail now and then.
+
+**Since then.** [Containment by cgroups](containment-by-cgroups.md) ended what is open here, on nodes that have them.

@@ -15,3 +15,5 @@ The warden holds the task's line open until no process is left, so the agent rep
 Killing the warden, the supervisor and the agent together still leaves the workers until an agent starts, and with no cgroups a worker that hides can then stay.
 
 `TestNoProcessOutlivesAKilledSupervisorThoughThereIsNoAgent` shows the fix, and `TestNoProcessOutlivesItsSupervisorWardenAndAgent`, which is marked as expected to fail, shows what is left.
+
+**Since then.** [Containment by cgroups](containment-by-cgroups.md) ended what is open here, on nodes that have them.

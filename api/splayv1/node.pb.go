@@ -289,7 +289,9 @@ type Node struct {
 	AsideUntil *timestamppb.Timestamp `protobuf:"bytes,31,opt,name=aside_until,json=asideUntil,proto3" json:"aside_until,omitempty"`
 	Mode       NodeMode               `protobuf:"varint,20,opt,name=mode,proto3,enum=splay.v1.NodeMode" json:"mode,omitempty"`
 	// Its agent's release, with a probe. Empty if no controller has heard it, or it does not say.
-	Version       string `protobuf:"bytes,12,opt,name=version,proto3" json:"version,omitempty"`
+	Version string `protobuf:"bytes,12,opt,name=version,proto3" json:"version,omitempty"`
+	// Unset if it runs none of splay's tasks, or has not said.
+	Containment   *Containment `protobuf:"bytes,140,opt,name=containment,proto3" json:"containment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +431,85 @@ func (x *Node) GetVersion() string {
 	return ""
 }
 
+func (x *Node) GetContainment() *Containment {
+	if x != nil {
+		return x.Containment
+	}
+	return nil
+}
+
+// Containment is what a node has to hold its tasks with. The manual's page on jobs says what each part guarantees.
+type Containment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each task has a control group of version 2.
+	Cgroup bool `protobuf:"varint,1,opt,name=cgroup,proto3" json:"cgroup,omitempty"`
+	// Those groups have these two controllers.
+	Pids bool `protobuf:"varint,2,opt,name=pids,proto3" json:"pids,omitempty"`
+	Cpu  bool `protobuf:"varint,3,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	// Each task has a reaper that systemd keeps running.
+	Systemd       bool `protobuf:"varint,4,opt,name=systemd,proto3" json:"systemd,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Containment) Reset() {
+	*x = Containment{}
+	mi := &file_splay_v1_node_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Containment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Containment) ProtoMessage() {}
+
+func (x *Containment) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_node_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Containment.ProtoReflect.Descriptor instead.
+func (*Containment) Descriptor() ([]byte, []int) {
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Containment) GetCgroup() bool {
+	if x != nil {
+		return x.Cgroup
+	}
+	return false
+}
+
+func (x *Containment) GetPids() bool {
+	if x != nil {
+		return x.Pids
+	}
+	return false
+}
+
+func (x *Containment) GetCpu() bool {
+	if x != nil {
+		return x.Cpu
+	}
+	return false
+}
+
+func (x *Containment) GetSystemd() bool {
+	if x != nil {
+		return x.Systemd
+	}
+	return false
+}
+
 // Grant is the watts that a node has said it holds.
 type Grant struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -456,7 +537,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_splay_v1_node_proto_msgTypes[2]
+	mi := &file_splay_v1_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +549,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[2]
+	mi := &file_splay_v1_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +562,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{2}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Grant) GetNode() uint32 {
@@ -585,7 +666,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[3]
+	mi := &file_splay_v1_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +678,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[3]
+	mi := &file_splay_v1_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +691,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{3}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListNodesRequest) GetConsistency() Consistency {
@@ -666,7 +747,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[4]
+	mi := &file_splay_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +759,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[4]
+	mi := &file_splay_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +772,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListNodesResponse) GetFreshness() *Freshness {
@@ -728,7 +809,7 @@ type ListGrantsRequest struct {
 
 func (x *ListGrantsRequest) Reset() {
 	*x = ListGrantsRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[5]
+	mi := &file_splay_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +821,7 @@ func (x *ListGrantsRequest) String() string {
 func (*ListGrantsRequest) ProtoMessage() {}
 
 func (x *ListGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[5]
+	mi := &file_splay_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +834,7 @@ func (x *ListGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGrantsRequest.ProtoReflect.Descriptor instead.
 func (*ListGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListGrantsRequest) GetConsistency() Consistency {
@@ -797,7 +878,7 @@ type ListGrantsResponse struct {
 
 func (x *ListGrantsResponse) Reset() {
 	*x = ListGrantsResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[6]
+	mi := &file_splay_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +890,7 @@ func (x *ListGrantsResponse) String() string {
 func (*ListGrantsResponse) ProtoMessage() {}
 
 func (x *ListGrantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[6]
+	mi := &file_splay_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +903,7 @@ func (x *ListGrantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGrantsResponse.ProtoReflect.Descriptor instead.
 func (*ListGrantsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListGrantsResponse) GetFreshness() *Freshness {
@@ -875,7 +956,8 @@ type EnrolRequest struct {
 	// The certificate of its log server names its era, so the controllers are to take no other.
 	Certified bool `protobuf:"varint,63,opt,name=certified,proto3" json:"certified,omitempty"`
 	// The highest limit that an accelerator gets when splay gives it back, if that is above the hardware's peak.
-	UngovernedPeakW float64 `protobuf:"fixed64,64,opt,name=ungoverned_peak_w,json=ungovernedPeakW,proto3" json:"ungoverned_peak_w,omitempty"`
+	UngovernedPeakW float64      `protobuf:"fixed64,64,opt,name=ungoverned_peak_w,json=ungovernedPeakW,proto3" json:"ungoverned_peak_w,omitempty"`
+	Containment     *Containment `protobuf:"bytes,140,opt,name=containment,proto3" json:"containment,omitempty"`
 	// The lowest limit that was set out of band, as by the BMC, and that holds accelerators under splay's; 0 if there is none.
 	ImposedLimitW uint32 `protobuf:"varint,155,opt,name=imposed_limit_w,json=imposedLimitW,proto3" json:"imposed_limit_w,omitempty"`
 	// The accelerators that have that limit.
@@ -886,7 +968,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[7]
+	mi := &file_splay_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +980,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[7]
+	mi := &file_splay_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +993,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EnrolRequest) GetName() string {
@@ -1019,6 +1101,13 @@ func (x *EnrolRequest) GetUngovernedPeakW() float64 {
 	return 0
 }
 
+func (x *EnrolRequest) GetContainment() *Containment {
+	if x != nil {
+		return x.Containment
+	}
+	return nil
+}
+
 func (x *EnrolRequest) GetImposedLimitW() uint32 {
 	if x != nil {
 		return x.ImposedLimitW
@@ -1049,6 +1138,8 @@ type EnrolResponse struct {
 	Unsettled bool `protobuf:"varint,60,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	// As it is stored. It is dropped, without partial, while some controller has yet to be upgraded.
 	Certified bool `protobuf:"varint,63,opt,name=certified,proto3" json:"certified,omitempty"`
+	// Likewise.
+	Containment *Containment `protobuf:"bytes,140,opt,name=containment,proto3" json:"containment,omitempty"`
 	// As it is stored.
 	ImposedLimitW uint32 `protobuf:"varint,155,opt,name=imposed_limit_w,json=imposedLimitW,proto3" json:"imposed_limit_w,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1057,7 +1148,7 @@ type EnrolResponse struct {
 
 func (x *EnrolResponse) Reset() {
 	*x = EnrolResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[8]
+	mi := &file_splay_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1160,7 @@ func (x *EnrolResponse) String() string {
 func (*EnrolResponse) ProtoMessage() {}
 
 func (x *EnrolResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[8]
+	mi := &file_splay_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1173,7 @@ func (x *EnrolResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolResponse.ProtoReflect.Descriptor instead.
 func (*EnrolResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EnrolResponse) GetNode() uint32 {
@@ -1148,6 +1239,13 @@ func (x *EnrolResponse) GetCertified() bool {
 	return false
 }
 
+func (x *EnrolResponse) GetContainment() *Containment {
+	if x != nil {
+		return x.Containment
+	}
+	return nil
+}
+
 func (x *EnrolResponse) GetImposedLimitW() uint32 {
 	if x != nil {
 		return x.ImposedLimitW
@@ -1168,7 +1266,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[9]
+	mi := &file_splay_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1278,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[9]
+	mi := &file_splay_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1291,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -1226,7 +1324,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[10]
+	mi := &file_splay_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1336,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[10]
+	mi := &file_splay_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1349,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DrainNodeResponse) GetNode() *Node {
@@ -1270,7 +1368,7 @@ type RevokeNodeRequest struct {
 
 func (x *RevokeNodeRequest) Reset() {
 	*x = RevokeNodeRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[11]
+	mi := &file_splay_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1380,7 @@ func (x *RevokeNodeRequest) String() string {
 func (*RevokeNodeRequest) ProtoMessage() {}
 
 func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[11]
+	mi := &file_splay_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1393,7 @@ func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RevokeNodeRequest) GetNode() string {
@@ -1313,7 +1411,7 @@ type RevokeNodeResponse struct {
 
 func (x *RevokeNodeResponse) Reset() {
 	*x = RevokeNodeResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[12]
+	mi := &file_splay_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1423,7 @@ func (x *RevokeNodeResponse) String() string {
 func (*RevokeNodeResponse) ProtoMessage() {}
 
 func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[12]
+	mi := &file_splay_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1436,7 @@ func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 type RemoveNodeRequest struct {
@@ -1353,7 +1451,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[13]
+	mi := &file_splay_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1463,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[13]
+	mi := &file_splay_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1476,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -1403,7 +1501,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[14]
+	mi := &file_splay_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1513,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[14]
+	mi := &file_splay_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1526,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 var File_splay_v1_node_proto protoreflect.FileDescriptor
@@ -1449,7 +1547,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\fsensor_noise\x18\n" +
 	" \x01(\x01R\vsensorNoise\x12!\n" +
 	"\fsensor_error\x18\v \x01(\x01R\vsensorError\x12\x18\n" +
-	"\aballast\x18\f \x01(\bR\aballast\"\xd4\x03\n" +
+	"\aballast\x18\f \x01(\bR\aballast\"\x8e\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1467,7 +1565,13 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\vaside_until\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"asideUntil\x12&\n" +
 	"\x04mode\x18\x14 \x01(\x0e2\x12.splay.v1.NodeModeR\x04mode\x12\x18\n" +
-	"\aversion\x18\f \x01(\tR\aversion\"\xdd\x02\n" +
+	"\aversion\x18\f \x01(\tR\aversion\x128\n" +
+	"\vcontainment\x18\x8c\x01 \x01(\v2\x15.splay.v1.ContainmentR\vcontainment\"e\n" +
+	"\vContainment\x12\x16\n" +
+	"\x06cgroup\x18\x01 \x01(\bR\x06cgroup\x12\x12\n" +
+	"\x04pids\x18\x02 \x01(\bR\x04pids\x12\x10\n" +
+	"\x03cpu\x18\x03 \x01(\bR\x03cpu\x12\x18\n" +
+	"\asystemd\x18\x04 \x01(\bR\asystemd\"\xdd\x02\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12\x16\n" +
@@ -1509,7 +1613,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x12ListGrantsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12'\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0f.splay.v1.GrantR\x06grants\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xa2\x04\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xdc\x04\n" +
 	"\fEnrolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -1527,10 +1631,11 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"by_command\x18= \x01(\bR\tbyCommand\x12\x12\n" +
 	"\x04lent\x18> \x01(\bR\x04lent\x12\x1c\n" +
 	"\tcertified\x18? \x01(\bR\tcertified\x12*\n" +
-	"\x11ungoverned_peak_w\x18@ \x01(\x01R\x0fungovernedPeakW\x12'\n" +
+	"\x11ungoverned_peak_w\x18@ \x01(\x01R\x0fungovernedPeakW\x128\n" +
+	"\vcontainment\x18\x8c\x01 \x01(\v2\x15.splay.v1.ContainmentR\vcontainment\x12'\n" +
 	"\x0fimposed_limit_w\x18\x9b\x01 \x01(\rR\rimposedLimitW\x12\x1e\n" +
 	"\n" +
-	"imposed_on\x18\x9c\x01 \x03(\rR\timposedOn\"\xa3\x02\n" +
+	"imposed_on\x18\x9c\x01 \x03(\rR\timposedOn\"\xdd\x02\n" +
 	"\rEnrolResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12!\n" +
@@ -1540,7 +1645,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x05model\x18\x1e \x01(\tR\x05model\x12\x18\n" +
 	"\apartial\x18\x1f \x01(\bR\apartial\x12\x1c\n" +
 	"\tunsettled\x18< \x01(\bR\tunsettled\x12\x1c\n" +
-	"\tcertified\x18? \x01(\bR\tcertified\x12'\n" +
+	"\tcertified\x18? \x01(\bR\tcertified\x128\n" +
+	"\vcontainment\x18\x8c\x01 \x01(\v2\x15.splay.v1.ContainmentR\vcontainment\x12'\n" +
 	"\x0fimposed_limit_w\x18\x9b\x01 \x01(\rR\rimposedLimitW\"R\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -1580,48 +1686,52 @@ func file_splay_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_splay_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_splay_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_splay_v1_node_proto_goTypes = []any{
 	(NodeState)(0),                // 0: splay.v1.NodeState
 	(NodeMode)(0),                 // 1: splay.v1.NodeMode
 	(*Hardware)(nil),              // 2: splay.v1.Hardware
 	(*Node)(nil),                  // 3: splay.v1.Node
-	(*Grant)(nil),                 // 4: splay.v1.Grant
-	(*ListNodesRequest)(nil),      // 5: splay.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),     // 6: splay.v1.ListNodesResponse
-	(*ListGrantsRequest)(nil),     // 7: splay.v1.ListGrantsRequest
-	(*ListGrantsResponse)(nil),    // 8: splay.v1.ListGrantsResponse
-	(*EnrolRequest)(nil),          // 9: splay.v1.EnrolRequest
-	(*EnrolResponse)(nil),         // 10: splay.v1.EnrolResponse
-	(*DrainNodeRequest)(nil),      // 11: splay.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),     // 12: splay.v1.DrainNodeResponse
-	(*RevokeNodeRequest)(nil),     // 13: splay.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil),    // 14: splay.v1.RevokeNodeResponse
-	(*RemoveNodeRequest)(nil),     // 15: splay.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 16: splay.v1.RemoveNodeResponse
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
-	(Consistency)(0),              // 18: splay.v1.Consistency
-	(*Freshness)(nil),             // 19: splay.v1.Freshness
+	(*Containment)(nil),           // 4: splay.v1.Containment
+	(*Grant)(nil),                 // 5: splay.v1.Grant
+	(*ListNodesRequest)(nil),      // 6: splay.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),     // 7: splay.v1.ListNodesResponse
+	(*ListGrantsRequest)(nil),     // 8: splay.v1.ListGrantsRequest
+	(*ListGrantsResponse)(nil),    // 9: splay.v1.ListGrantsResponse
+	(*EnrolRequest)(nil),          // 10: splay.v1.EnrolRequest
+	(*EnrolResponse)(nil),         // 11: splay.v1.EnrolResponse
+	(*DrainNodeRequest)(nil),      // 12: splay.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),     // 13: splay.v1.DrainNodeResponse
+	(*RevokeNodeRequest)(nil),     // 14: splay.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),    // 15: splay.v1.RevokeNodeResponse
+	(*RemoveNodeRequest)(nil),     // 16: splay.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 17: splay.v1.RemoveNodeResponse
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(Consistency)(0),              // 19: splay.v1.Consistency
+	(*Freshness)(nil),             // 20: splay.v1.Freshness
 }
 var file_splay_v1_node_proto_depIdxs = []int32{
 	2,  // 0: splay.v1.Node.hardware:type_name -> splay.v1.Hardware
 	0,  // 1: splay.v1.Node.state:type_name -> splay.v1.NodeState
-	17, // 2: splay.v1.Node.aside_until:type_name -> google.protobuf.Timestamp
+	18, // 2: splay.v1.Node.aside_until:type_name -> google.protobuf.Timestamp
 	1,  // 3: splay.v1.Node.mode:type_name -> splay.v1.NodeMode
-	18, // 4: splay.v1.ListNodesRequest.consistency:type_name -> splay.v1.Consistency
-	19, // 5: splay.v1.ListNodesResponse.freshness:type_name -> splay.v1.Freshness
-	3,  // 6: splay.v1.ListNodesResponse.nodes:type_name -> splay.v1.Node
-	18, // 7: splay.v1.ListGrantsRequest.consistency:type_name -> splay.v1.Consistency
-	19, // 8: splay.v1.ListGrantsResponse.freshness:type_name -> splay.v1.Freshness
-	4,  // 9: splay.v1.ListGrantsResponse.grants:type_name -> splay.v1.Grant
-	2,  // 10: splay.v1.EnrolRequest.hardware:type_name -> splay.v1.Hardware
-	1,  // 11: splay.v1.EnrolRequest.mode:type_name -> splay.v1.NodeMode
-	3,  // 12: splay.v1.DrainNodeResponse.node:type_name -> splay.v1.Node
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 4: splay.v1.Node.containment:type_name -> splay.v1.Containment
+	19, // 5: splay.v1.ListNodesRequest.consistency:type_name -> splay.v1.Consistency
+	20, // 6: splay.v1.ListNodesResponse.freshness:type_name -> splay.v1.Freshness
+	3,  // 7: splay.v1.ListNodesResponse.nodes:type_name -> splay.v1.Node
+	19, // 8: splay.v1.ListGrantsRequest.consistency:type_name -> splay.v1.Consistency
+	20, // 9: splay.v1.ListGrantsResponse.freshness:type_name -> splay.v1.Freshness
+	5,  // 10: splay.v1.ListGrantsResponse.grants:type_name -> splay.v1.Grant
+	2,  // 11: splay.v1.EnrolRequest.hardware:type_name -> splay.v1.Hardware
+	1,  // 12: splay.v1.EnrolRequest.mode:type_name -> splay.v1.NodeMode
+	4,  // 13: splay.v1.EnrolRequest.containment:type_name -> splay.v1.Containment
+	4,  // 14: splay.v1.EnrolResponse.containment:type_name -> splay.v1.Containment
+	3,  // 15: splay.v1.DrainNodeResponse.node:type_name -> splay.v1.Node
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_node_proto_init() }
@@ -1630,14 +1740,14 @@ func file_splay_v1_node_proto_init() {
 		return
 	}
 	file_splay_v1_common_proto_init()
-	file_splay_v1_node_proto_msgTypes[2].OneofWrappers = []any{}
+	file_splay_v1_node_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_node_proto_rawDesc), len(file_splay_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

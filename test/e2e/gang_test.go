@@ -15,6 +15,7 @@ func TestAGangBeginsTogetherAndKeepsItsWholeLimit(t *testing.T) {
 	s.agent("a")
 	late := s.agent("b")
 	s.eventually("both nodes are ready", func() bool { return strings.Count(s.run("nodes"), "ready") == 2 })
+	s.eventually("both say how they contain their tasks", func() bool { return strings.Count(s.run("nodes -o json"), `"containment": {`) == 2 })
 	s.run("swing set 10MW")
 	signal := func(signal syscall.Signal) {
 		if err := late.cmd.Process.Signal(signal); err != nil {

@@ -15,7 +15,6 @@ import (
 
 	"splay/internal/daemon/guardd"
 	"splay/internal/daemon/pidlock"
-	"splay/test/openbug"
 )
 
 // scheduledAs reports whether every thread of a process has a real-time priority, which may be none.
@@ -38,15 +37,6 @@ func needRealTime(t *testing.T) {
 	if err := <-allowed; err != nil {
 		t.Skip("nothing may run in real time here:", err)
 	}
-}
-
-// The kernel shares processors among sessions, so enough busy ones starve any process that is not in real time.
-func TestTheAgentOfStandInCardsIsAheadOfBusyJobs(t *testing.T) {
-	needRealTime(t)
-	s := newCardSite(t)
-	s.startAgent()
-	s.shows("nodes", "ready")
-	openbug.Expect(t, "busy jobs can starve the agent", scheduledAs(s.agent.cmd.Process.Pid, 0), "none of its threads is in real time")
 }
 
 func TestTheGuardOfStandInCardsRunsInRealTimeAndJobsDoNot(t *testing.T) {

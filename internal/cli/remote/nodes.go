@@ -18,15 +18,30 @@ func nodesCommand() *cobra.Command {
 			return r.ListNodes(ctx, &pb.ListNodesRequest{Consistency: r.consistency, Node: *node, PageSize: size, PageToken: token, Probe: true})
 		})
 	}, func(out io.Writer, list *pb.ListNodesResponse) {
-		t := newTable(out, "ID", "NAME", "FEEDER", "STATE", "MODE", "GPUS", "FREE", "JOBS", "FLOOR", "VERSION", "MODEL", "REASON")
+		t := newTable(out, "ID", "NAME", "FEEDER", "STATE", "MODE", "GPUS", "FREE", "JOBS", "FLOOR", "VERSION", "MODEL", "CONTAINMENT", "REASON")
 		for _, n := range list.GetNodes() {
 			t.row(n.GetId(), n.GetName(), n.GetFeeder(), word(n.GetState()), modeOf(n), n.GetHardware().GetGpus(), n.GetFreeGpus(),
-				len(n.GetJobs()), watts(n.GetFloorW()), n.GetVersion(), n.GetModel(), n.GetReason())
+				len(n.GetJobs()), watts(n.GetFloorW()), n.GetVersion(), n.GetModel(), containment(n.GetContainment()), n.GetReason())
 		}
 		t.Flush()
 	})
 	cmd.AddCommand(revokeNodeCommand(), removeNodeCommand())
 	return cmd
+}
+
+// containment names what a node lacks to hold its tasks.
+func containment(has *pb.Containment) string {
+	switch {
+	case has == nil:
+		return ""
+	case !has.GetCgroup():
+		return "no cgroup"
+	}
+	lacks := when(!has.GetPids(), ", pids") + when(!has.GetCpu(), ", cpu") + when(!has.GetSystemd(), ", systemd")
+	if lacks == "" {
+		return "full"
+	}
+	return "no" + lacks[1:]
 }
 
 func modeOf(n *pb.Node) string {

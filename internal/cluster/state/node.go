@@ -35,7 +35,21 @@ type NodeSpec struct {
 	// it. It only explains why they are slow. No watts are freed for it, since it may be lifted at any time.
 	Imposed   site.Watts `cbor:"155,keyasint,omitempty" since:"3,optional"`
 	ImposedOn site.Slots `cbor:"156,keyasint,omitempty" since:"3,optional"`
+	// Containment is what it has to hold its tasks with. It is 0 for a node that runs none, or has not said.
+	Containment Containment `cbor:"143,keyasint,omitempty" since:"3,optional"`
 }
+
+// Containment is a set of the means by which a node holds its tasks.
+type Containment uint8
+
+// The means. ContainmentTold is in every set that a node has given.
+const (
+	ContainmentTold Containment = 1 << iota
+	ByCgroup
+	ByPidsController
+	ByCPUController
+	BySystemd
+)
 
 // Node is a node's record. It is never changed once the State shows it.
 type Node struct {

@@ -43,6 +43,7 @@ func Run(ctx context.Context, config *Config, supply Supplier) error {
 		runner:  runner.Config{Dir: filepath.Join(config.DataDir, "tasks"), User: config.JobUser, SameUser: config.SameUser, Hook: config.Hook},
 		address: config.Advertise, seeds: config.Controllers, notes: config.Notes,
 	}
+	jobs.runner.SystemdRun = runner.SystemdRun()
 	r.Model = config.Hardware.Model
 	if config.Simulate {
 		var supplied *Supplied

@@ -84,8 +84,12 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 	e.Floored, e.Certified = h.floored(), r.machine.certificate.namesEra.Load()
 	e.UngovernedPeakW = float64(r.machine.ungoverned)
 	e.ImposedLimitW, e.ImposedOn = h.lowestImposed()
+	e.Containment = r.machine.containment
 	stored, err := r.api.Enrol(ctx, e)
 	r.unsettled, r.repeatDue = stored.GetUnsettled(), time.Time{}
+	if e.GetContainment() != nil && stored.GetContainment() == nil { // until an upgrade has ended
+		r.repeatDue = time.Now().Add(certifyEvery)
+	}
 	if issued := translate.Credential(stored); err == nil && e.GetAddress() != "" && issued.Era() != 0 && !stored.GetCertified() {
 		err, r.repeatDue = r.machine.certificate.offer(issued), time.Now().Add(certifyEvery)
 	}

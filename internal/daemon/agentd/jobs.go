@@ -34,6 +34,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 		return nil, err
 	}
 	config.Secret = string(m.record.Credential.Key)
+	config.Accelerators = m.record.Hardware.Accelerators
 	ask := func(ctx context.Context, q *pb.GetTaskRequest) (runner.Spec, error) {
 		task, err := api.GetTask(ctx, q)
 		spec := task.GetSpec()
@@ -74,6 +75,8 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	if c.Runner, err = runner.Open(config); err != nil {
 		return nil, errors.Join(err, c.hook.Close())
 	}
+	has := c.Containment()
+	m.containment = &pb.Containment{Cgroup: has.Cgroup, Pids: has.Pids, Cpu: has.CPU, Systemd: has.Systemd}
 	go nodelog.Serve(ctx, logs, m.certificate.listener(), c.ReadLog)
 	return c, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	pb "splay/api/splayv1"
 	"splay/internal/base/device"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
@@ -69,6 +70,8 @@ type machine struct {
 	health  health
 	rosters chan datagram.Roster
 	current atomic.Pointer[node]
+
+	containment *pb.Containment // nil unless it runs commands
 }
 
 // serve runs the node's agent until ctx ends, and a new one after each restore of the cluster, or when a rival has gone.

@@ -126,6 +126,7 @@ func nodeOf(node *state.Node) *pb.Node {
 		Id: uint32(node.ID), Name: node.Name, Address: node.Address, Feeder: uint32(node.Feeder), Hardware: translate.HardwareMessage(node.Hardware),
 		Reason: node.Reason, FreeGpus: uint32(node.Usable().Count()), FloorW: float64(node.Hardware.NodeFloor()),
 		OutOfService: indexes(node.OutOfService), Model: node.ModelName(), AsideUntil: date(node.Aside.Until), Mode: pb.NodeMode(node.Mode),
+		Containment: containmentOf(node.Containment),
 	}
 	if m.GetReason() == "" && node.BeingFenced() {
 		m.Reason = "takes no job while the fencing command may still power it off"
@@ -249,7 +250,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	spec := state.NodeSpec{
 		Name: q.GetName(), Address: q.GetAddress(), Feeder: site.FeederID(q.GetFeeder()), Hardware: translate.Hardware(q.GetHardware()), Proof: proof,
 		OutOfService: out, Floored: floored, Foreign: q.GetForeignGpus(), Model: q.GetModel(), Mode: site.Mode(q.GetMode()), Certified: q.GetCertified(),
-		Ungoverned: site.Watts(q.GetUngovernedPeakW()), Imposed: site.Watts(q.GetImposedLimitW()),
+		Ungoverned: site.Watts(q.GetUngovernedPeakW()), Containment: storedContainment(q.GetContainment()), Imposed: site.Watts(q.GetImposedLimitW()),
 	}
 	for _, accelerator := range q.GetImposedOn() {
 		spec.ImposedOn |= 1 << accelerator
@@ -286,10 +287,11 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		}
 		return state.Node{}
 	})
-	spec.Certified = stored.Certified
+	spec.Certified, spec.Containment = stored.Certified, stored.Containment
 	return &pb.EnrolResponse{
 		Node: uint32(credential.Node), Token: credential.Token, DatagramKey: credential.Key, Certificate: credential.Certificate, Ca: credential.CA,
 		Model: stored.Model, Partial: stored.NodeSpec != spec, Unsettled: stored.Unsettled, Certified: stored.Certified,
+		Containment:   containmentOf(stored.Containment),
 		ImposedLimitW: uint32(stored.Imposed),
 	}, nil
 }
@@ -298,6 +300,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 func keepFacts(spec *state.NodeSpec, known *state.Node, lent bool) {
 	spec.Model, spec.OutOfService, spec.Floored, spec.Certified = known.Model, known.OutOfService, known.Floored, known.Certified
 	spec.Ungoverned, spec.Imposed, spec.ImposedOn = known.Ungoverned, known.Imposed, known.ImposedOn
+	spec.Containment = known.Containment
 	switch {
 	case !lent || spec.Mode != site.Shadow:
 	case known.Mode == site.Schedule:

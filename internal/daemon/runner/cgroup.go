@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -90,6 +91,26 @@ func (g cgroup) kill() bool {
 	}
 	events, err := os.ReadFile(g.path("cgroup.events"))
 	return !errors.Is(err, fs.ErrNotExist) && !bytes.Contains(events, []byte("populated 0"))
+}
+
+// freezePatience is how long a stop waits for a task to freeze. A process that waits for a file server or the driver
+// freezes only once that answers, but it runs none of its program before then either.
+const freezePatience = 200 * time.Millisecond
+
+// whileFrozen calls do while no process of g can fork or change its process group. Unlike SIGSTOP, that is not seen by a
+// job's shells. If g is empty, as on a node with no cgroups, it only calls do.
+func (g cgroup) whileFrozen(do func()) {
+	if g == "" || g.write("cgroup.freeze", "1") != nil {
+		do()
+		return
+	}
+	for patience := time.Now().Add(freezePatience); time.Now().Before(patience); time.Sleep(time.Millisecond) {
+		if events, _ := os.ReadFile(g.path("cgroup.events")); !bytes.Contains(events, []byte("frozen 0")) {
+			break
+		}
+	}
+	do()
+	_ = g.write("cgroup.freeze", "0") // it fails only if the group is gone
 }
 
 // remove deletes g if it is empty.

@@ -11,13 +11,17 @@ import (
 	"splay/internal/power/wire"
 )
 
+func needCgroup(t *testing.T) {
+	if _, err := tasksCgroup(); err != nil {
+		t.Skip(err)
+	}
+}
+
 // inEachEnclosure runs a test with cgroups, if this account may make them, and without.
 func inEachEnclosure(t *testing.T, test func(t *testing.T, kind func(*Config))) {
 	t.Parallel()
 	t.Run("cgroup", func(t *testing.T) {
-		if _, err := tasksCgroup(); err != nil {
-			t.Skip(err)
-		}
+		needCgroup(t)
 		test(t, func(*Config) {})
 	})
 	t.Run("no cgroup", func(t *testing.T) {

@@ -59,27 +59,53 @@ func (g cgroup) limit(limits Limits) error {
 // enable hands a controller down to a task's group, through the two above it.
 func (g cgroup) enable(controller string) error {
 	tasks, top := g.parent(), g.parent().parent()
-	offered, err := os.ReadFile(top.path("cgroup.controllers"))
-	if err != nil {
+	if err := top.checkOffers(controller); err != nil {
 		return err
-	}
-	if !slices.Contains(strings.Fields(string(offered)), controller) {
-		return fmt.Errorf("the cgroup %s has not been given the %s controller", top, controller)
 	}
 	if err := top.vacate(); err != nil {
 		return err
 	}
-	if err := top.write("cgroup.subtree_control", "+"+controller); err != nil {
+	if err := top.handDown(controller); err != nil {
 		return err
 	}
 	return tasks.write("cgroup.subtree_control", "+"+controller)
+}
+
+func (g cgroup) checkOffers(controller string) error {
+	offered, err := os.ReadFile(g.path("cgroup.controllers"))
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(strings.Fields(string(offered)), controller) {
+		return fmt.Errorf("the cgroup %s has not been given the %s controller", g, controller)
+	}
+	return nil
+}
+
+// handDown gives the groups in g a controller. It refuses if g would first have to be vacated, since its processes may be anybody's.
+func (g cgroup) handDown(controller string) error {
+	if err := g.checkOffers(controller); err != nil {
+		return err
+	}
+	if !g.isRoot() {
+		if listed, _ := os.ReadFile(g.path("cgroup.procs")); len(listed) > 0 {
+			return fmt.Errorf("the cgroup %s holds processes, and so cannot hand down the %s controller", g, controller)
+		}
+	}
+	return g.write("cgroup.subtree_control", "+"+controller)
+}
+
+// isRoot reports whether g is the machine's root group, which alone has no type.
+func (g cgroup) isRoot() bool {
+	_, err := os.Stat(g.path("cgroup.type"))
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // vacate moves the processes of g into its [agentLeaf], since only the machine's root group may both hold
 // processes and hand down controllers. The kernel refuses the memory controller to any other. Worse, it
 // allows the cpu controller, and then lets no process into any group below.
 func (g cgroup) vacate() error {
-	if _, err := os.Stat(g.path("cgroup.type")); errors.Is(err, fs.ErrNotExist) { // only the root has none
+	if g.isRoot() {
 		return nil
 	}
 	leaf, err := g.child(agentLeaf)

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"os"
 	"sync"
 	"time"
@@ -80,6 +81,10 @@ type Config struct {
 	// Owner is the one user whose jobs run where users cannot be kept apart, if
 	// SameUser is not set.
 	Owner string
+	// Accelerators is how many the node has. If it is set, a task may take only its own part of the process ids.
+	Accelerators int
+	// SystemdRun, if set, is the command that starts a task's reaper as a service: see [SystemdRun].
+	SystemdRun []string
 	// Hook is the address of the agent's hook socket, if it has one.
 	Hook string
 	// Device names an accelerator in CUDA_VISIBLE_DEVICES. If it is nil, the name is the number.
@@ -96,6 +101,8 @@ type Config struct {
 
 	// findCgroup is [tasksCgroup] if nil.
 	findCgroup func() (cgroup, error)
+	// processIDs is how many all tasks may take together; [processIDsForTasks] if zero.
+	processIDs uint64
 	// patience is how long the node tries for a task's command, and then for its account; 30 s if zero.
 	patience time.Duration
 	// diskPatience is how long a start waits for the disk, and endPatience how long a result does; 30 s if zero.
@@ -114,12 +121,13 @@ var ErrHeld = errors.New("the task may not start yet")
 // Runner is the Run and Ended half of an agent's ports. Its methods may be
 // called from any goroutine, and those two never wait for a disk or a network.
 type Runner struct {
-	config  Config
-	cgroups cgroup        // the parent of the tasks' groups; empty if the agent may make none
-	untidy  chan struct{} // asks for an early tidy
-	ctx     context.Context
-	cancel  context.CancelFunc
-	workers sync.WaitGroup
+	config      Config
+	cgroups     cgroup // the parent of the tasks' groups; empty if the agent may make none
+	containment Containment
+	untidy      chan struct{} // asks for an early tidy
+	ctx         context.Context
+	cancel      context.CancelFunc
+	workers     sync.WaitGroup
 
 	mu         sync.Mutex
 	tasks      map[key]*task // those that are listed or have not ended
@@ -148,6 +156,7 @@ func Open(config Config) (*Runner, error) {
 	if config.findCgroup == nil {
 		config.findCgroup = tasksCgroup
 	}
+	config.processIDs = cmp.Or(config.processIDs, processIDsForTasks(math.MaxInt32))
 	config.patience = cmp.Or(config.patience, 30*time.Second)
 	config.diskPatience = cmp.Or(config.diskPatience, 30*time.Second)
 	config.endPatience = cmp.Or(config.endPatience, 30*time.Second)
@@ -168,11 +177,7 @@ func Open(config Config) (*Runner, error) {
 		return nil, fmt.Errorf("task directory: %w", err)
 	}
 	r := &Runner{config: config, tasks: map[key]*task{}, spent: map[key]bool{}, logEnds: map[key]int64{}, untidy: make(chan struct{}, 1)}
-	if parent, err := config.findCgroup(); err == nil {
-		r.cgroups = parent
-	} else if os.Geteuid() == 0 {
-		config.Log.Warn("tasks get no cgroups, so a job that means to can outlive its supervisor and warden if both are killed", "error", err)
-	}
+	r.contain()
 	known, err := r.onDisk()
 	if err != nil {
 		return nil, fmt.Errorf("task directory: %w", err)

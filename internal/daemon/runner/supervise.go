@@ -117,7 +117,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	}
 	stopCounting := here.keepCount(began)
 	ended, ordered := await(ctx, exited, told)
-	if ordered && !askToEnd(pid, ready) {
+	if ordered && !askToEnd(pid, ready, l.Enclosure.Cgroup) {
 		// It came to its own end first. Its exit may still wait for another of the task's processes, so the order holds for those.
 		l.endAll(l.Grace, told.expired, exited.done)
 		ended = ownEnd(ctx, exited.code)
@@ -143,7 +143,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		close(drafted)
 	}()
 	if !ordered {
-		askToEnd(pid, ready)
+		askToEnd(pid, ready, l.Enclosure.Cgroup)
 	}
 	if l.endAll(grace, told.expired, empty); stopped {
 		ended.ExitCode = exited.code
@@ -310,23 +310,31 @@ func reap(pid int, exited *exit) {
 // still go on, so it gets another as it becomes the command. No other process gets two, since
 // many programs take a second for an order to quit at once.
 // It reports whether the child was still able to take the signal.
-func askToEnd(child int, ready *os.File) (reached bool) {
-	if entered(ready) {
-		// The search of all processes is slow, so it comes first, and nothing lies between the look at the child and its signal.
-		pids := descendants(os.Getpid())
-		i := slices.Index(pids, child)
-		if i >= 0 {
-			pids[0], pids[i] = child, pids[0]
-		}
-		groups := groupsOf(pids)
-		reached = i >= 0 && !exiting(child)
-		terminate(groups)
+//
+// A process that is forked after the list is made, and leaves its process group before the signal, would get none. So
+// the task is frozen meanwhile. Without a cgroup that can still happen, and the process is killed when the grace period ends.
+func askToEnd(child int, ready *os.File, group cgroup) (reached bool) {
+	signalAll := func() (reached bool) {
+		group.whileFrozen(func() {
+			// The search of all processes is slow, so it comes first, and nothing lies between the look at the child and its signal.
+			pids := descendants(os.Getpid())
+			i := slices.Index(pids, child)
+			if i >= 0 {
+				pids[0], pids[i] = child, pids[0]
+			}
+			groups := groupsOf(pids)
+			reached = i >= 0 && !exiting(child)
+			terminate(groups)
+		})
 		return reached
+	}
+	if entered(ready) {
+		return signalAll()
 	}
 	_ = unix.Kill(-child, unix.SIGTERM)
 	go func() {
 		if _, err := io.Copy(io.Discard, ready); err == nil {
-			terminate(groupsOf(descendants(os.Getpid()))) // On a busy node the command may have run for a while by now.
+			signalAll() // On a busy node the command may have run for a while by now.
 		}
 	}()
 	return true

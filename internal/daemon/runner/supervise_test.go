@@ -46,6 +46,7 @@ func TestNoProcessOutlivesAKilledSupervisorThoughThereIsNoAgent(t *testing.T) {
 	})
 }
 
+// The node has no systemd, and so the task no reaper.
 func TestNoProcessOutlivesItsSupervisorWardenAndAgent(t *testing.T) {
 	r := newRig(t, shell(family+"wait"))
 	pids := r.pids(3)

@@ -1,0 +1,18 @@
+package remote
+
+import (
+	"testing"
+
+	pb "splay/api/splayv1"
+)
+
+func TestANodeIsListedWithTheContainmentThatItLacks(t *testing.T) {
+	for want, has := range map[string]*pb.Containment{
+		"": nil, "no cgroup": {}, "no pids, cpu, systemd": {Cgroup: true}, "no cpu": {Cgroup: true, Pids: true, Systemd: true},
+		"full": {Cgroup: true, Pids: true, Cpu: true, Systemd: true},
+	} {
+		if got := containment(has); got != want {
+			t.Errorf("%v is listed as %q, not %q", has, got, want)
+		}
+	}
+}
