@@ -21,6 +21,79 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Verdict is how a claim stands.
+type Verdict int32
+
+const (
+	// The leader has yet to decide.
+	Verdict_VERDICT_UNSPECIFIED Verdict = 0
+	// Its watts are reserved in the replicated state, so it may start.
+	Verdict_VERDICT_HELD Verdict = 1
+	// It lacks watts.
+	Verdict_VERDICT_WATTS Verdict = 2
+	// The watts that come free are kept for jobs ahead of it.
+	Verdict_VERDICT_TURN Verdict = 3
+	// Starting it now would break the swing budget.
+	Verdict_VERDICT_RAMP Verdict = 4
+	// It would lack watts even if no other job ran.
+	Verdict_VERDICT_TOO_LARGE Verdict = 5
+	// A restored cluster holds its queue.
+	Verdict_VERDICT_RESTORE Verdict = 6
+	// It is a probe, and is not too large.
+	Verdict_VERDICT_POSSIBLE Verdict = 7
+)
+
+// Enum value maps for Verdict.
+var (
+	Verdict_name = map[int32]string{
+		0: "VERDICT_UNSPECIFIED",
+		1: "VERDICT_HELD",
+		2: "VERDICT_WATTS",
+		3: "VERDICT_TURN",
+		4: "VERDICT_RAMP",
+		5: "VERDICT_TOO_LARGE",
+		6: "VERDICT_RESTORE",
+		7: "VERDICT_POSSIBLE",
+	}
+	Verdict_value = map[string]int32{
+		"VERDICT_UNSPECIFIED": 0,
+		"VERDICT_HELD":        1,
+		"VERDICT_WATTS":       2,
+		"VERDICT_TURN":        3,
+		"VERDICT_RAMP":        4,
+		"VERDICT_TOO_LARGE":   5,
+		"VERDICT_RESTORE":     6,
+		"VERDICT_POSSIBLE":    7,
+	}
+)
+
+func (x Verdict) Enum() *Verdict {
+	p := new(Verdict)
+	*p = x
+	return p
+}
+
+func (x Verdict) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Verdict) Descriptor() protoreflect.EnumDescriptor {
+	return file_splay_v1_adopt_proto_enumTypes[0].Descriptor()
+}
+
+func (Verdict) Type() protoreflect.EnumType {
+	return &file_splay_v1_adopt_proto_enumTypes[0]
+}
+
+func (x Verdict) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Verdict.Descriptor instead.
+func (Verdict) EnumDescriptor() ([]byte, []int) {
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{0}
+}
+
 // Work is one node's part of a job that splay did not start.
 type Work struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -32,8 +105,10 @@ type Work struct {
 	// Bit i stands for the node's accelerator i.
 	GpuMask uint64 `protobuf:"varint,5,opt,name=gpu_mask,json=gpuMask,proto3" json:"gpu_mask,omitempty"`
 	// The gang's members on this node, and on all nodes; the second is 0 if it is not known.
-	Members       uint32 `protobuf:"varint,6,opt,name=members,proto3" json:"members,omitempty"`
-	Total         uint32 `protobuf:"varint,7,opt,name=total,proto3" json:"total,omitempty"`
+	Members uint32 `protobuf:"varint,6,opt,name=members,proto3" json:"members,omitempty"`
+	Total   uint32 `protobuf:"varint,7,opt,name=total,proto3" json:"total,omitempty"`
+	// The account or namespace that the job is for. It becomes the job's label "project".
+	Project       string `protobuf:"bytes,8,opt,name=project,proto3" json:"project,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,6 +190,13 @@ func (x *Work) GetTotal() uint32 {
 		return x.Total
 	}
 	return 0
+}
+
+func (x *Work) GetProject() string {
+	if x != nil {
+		return x.Project
+	}
+	return ""
 }
 
 type AdoptRequest struct {
@@ -429,6 +511,7 @@ type NodeRoom struct {
 	Gpus   uint32            `protobuf:"varint,7,opt,name=gpus,proto3" json:"gpus,omitempty"`
 	// How many of the spare watts each of its accelerators takes once it is in use.
 	LeastW        float64 `protobuf:"fixed64,8,opt,name=least_w,json=leastW,proto3" json:"least_w,omitempty"`
+	Id            uint32  `protobuf:"varint,9,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,11 +595,476 @@ func (x *NodeRoom) GetLeastW() float64 {
 	return 0
 }
 
+func (x *NodeRoom) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+// ReserveRequest is all that another scheduler has to say, and replaces its last. It repeats the call until its claims
+// are held, and at least every few seconds while it has any reservation. A minute of silence releases them all.
+type ReserveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Begins the name of each of the scheduler's gangs, and ends with a slash, as in "slurm/CLUSTER/".
+	Scheduler string `protobuf:"bytes,1,opt,name=scheduler,proto3" json:"scheduler,omitempty"`
+	// The jobs that it would start now, in its own order. There may be 1,024, and one for each gang.
+	Claims []*Claim `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
+	// Gangs that need no reservation any more. It lists each until the answer no longer shows one.
+	Released []string `protobuf:"bytes,3,rep,name=released,proto3" json:"released,omitempty"`
+	// Gangs that it has stopped or given up. That releases them too, and frees their watts on silent nodes.
+	Ended []string `protobuf:"bytes,4,rep,name=ended,proto3" json:"ended,omitempty"`
+	// Running gangs that it would stop for a cut, the first to go first. They are needed only after an answer with short set.
+	Sheddable     []string `protobuf:"bytes,5,rep,name=sheddable,proto3" json:"sheddable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveRequest) Reset() {
+	*x = ReserveRequest{}
+	mi := &file_splay_v1_adopt_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveRequest) ProtoMessage() {}
+
+func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_adopt_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
+func (*ReserveRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReserveRequest) GetScheduler() string {
+	if x != nil {
+		return x.Scheduler
+	}
+	return ""
+}
+
+func (x *ReserveRequest) GetClaims() []*Claim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *ReserveRequest) GetReleased() []string {
+	if x != nil {
+		return x.Released
+	}
+	return nil
+}
+
+func (x *ReserveRequest) GetEnded() []string {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *ReserveRequest) GetSheddable() []string {
+	if x != nil {
+		return x.Sheddable
+	}
+	return nil
+}
+
+// Claim asks for one gang's watts. It gives either node_gpus or gpus.
+type Claim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Work.
+	Gang     string `protobuf:"bytes,1,opt,name=gang,proto3" json:"gang,omitempty"`
+	Project  string `protobuf:"bytes,2,opt,name=project,proto3" json:"project,omitempty"`
+	Priority int32  `protobuf:"varint,3,opt,name=priority,proto3" json:"priority,omitempty"`
+	// Its accelerators on each node, by the node's id.
+	NodeGpus map[uint32]uint32 `protobuf:"bytes,4,rep,name=node_gpus,json=nodeGpus,proto3" json:"node_gpus,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Its size, if its nodes are yet to be chosen, and the most of that which must be on one node.
+	Gpus        uint32 `protobuf:"varint,5,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	GpusPerNode uint32 `protobuf:"varint,6,opt,name=gpus_per_node,json=gpusPerNode,proto3" json:"gpus_per_node,omitempty"`
+	// The pools that the scheduler could keep such a gang to.
+	Pools []*Pool `protobuf:"bytes,7,rep,name=pools,proto3" json:"pools,omitempty"`
+	// The scheduler has let it start already, and the claim restores or resizes its reservation.
+	Started bool `protobuf:"varint,8,opt,name=started,proto3" json:"started,omitempty"`
+	// Only asks whether it is too large.
+	Probe         bool `protobuf:"varint,9,opt,name=probe,proto3" json:"probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_splay_v1_adopt_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_adopt_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Claim) GetGang() string {
+	if x != nil {
+		return x.Gang
+	}
+	return ""
+}
+
+func (x *Claim) GetProject() string {
+	if x != nil {
+		return x.Project
+	}
+	return ""
+}
+
+func (x *Claim) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *Claim) GetNodeGpus() map[uint32]uint32 {
+	if x != nil {
+		return x.NodeGpus
+	}
+	return nil
+}
+
+func (x *Claim) GetGpus() uint32 {
+	if x != nil {
+		return x.Gpus
+	}
+	return 0
+}
+
+func (x *Claim) GetGpusPerNode() uint32 {
+	if x != nil {
+		return x.GpusPerNode
+	}
+	return 0
+}
+
+func (x *Claim) GetPools() []*Pool {
+	if x != nil {
+		return x.Pools
+	}
+	return nil
+}
+
+func (x *Claim) GetStarted() bool {
+	if x != nil {
+		return x.Started
+	}
+	return false
+}
+
+func (x *Claim) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
+}
+
+// Pool is the nodes of one feeder that are in mode shadow, or those in mode adopt.
+type Pool struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Feeder        uint32                 `protobuf:"varint,1,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	Shadow        bool                   `protobuf:"varint,2,opt,name=shadow,proto3" json:"shadow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pool) Reset() {
+	*x = Pool{}
+	mi := &file_splay_v1_adopt_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pool) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pool) ProtoMessage() {}
+
+func (x *Pool) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_adopt_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pool.ProtoReflect.Descriptor instead.
+func (*Pool) Descriptor() ([]byte, []int) {
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Pool) GetFeeder() uint32 {
+	if x != nil {
+		return x.Feeder
+	}
+	return 0
+}
+
+func (x *Pool) GetShadow() bool {
+	if x != nil {
+		return x.Shadow
+	}
+	return false
+}
+
+// ReserveResponse is never stale: the call fails instead.
+type ReserveResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each claim.
+	Judgements []*Judgement `protobuf:"bytes,1,rep,name=judgements,proto3" json:"judgements,omitempty"`
+	// All the scheduler's reservations, by gang.
+	Reservations map[string]*Reservation `protobuf:"bytes,2,rep,name=reservations,proto3" json:"reservations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Its gangs that hold watts on silent nodes. It should list those that it has given up as ended.
+	Silent []string `protobuf:"bytes,3,rep,name=silent,proto3" json:"silent,omitempty"`
+	// A cut has left the running jobs under the least level.
+	Short bool `protobuf:"varint,4,opt,name=short,proto3" json:"short,omitempty"`
+	// The gangs that it should stop for that, and then list as ended.
+	Shed []string `protobuf:"bytes,5,rep,name=shed,proto3" json:"shed,omitempty"`
+	// Its gangs that run without having been admitted, and so crawl.
+	Unadmitted    []string `protobuf:"bytes,6,rep,name=unadmitted,proto3" json:"unadmitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveResponse) Reset() {
+	*x = ReserveResponse{}
+	mi := &file_splay_v1_adopt_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveResponse) ProtoMessage() {}
+
+func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_adopt_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
+func (*ReserveResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReserveResponse) GetJudgements() []*Judgement {
+	if x != nil {
+		return x.Judgements
+	}
+	return nil
+}
+
+func (x *ReserveResponse) GetReservations() map[string]*Reservation {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
+}
+
+func (x *ReserveResponse) GetSilent() []string {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
+func (x *ReserveResponse) GetShort() bool {
+	if x != nil {
+		return x.Short
+	}
+	return false
+}
+
+func (x *ReserveResponse) GetShed() []string {
+	if x != nil {
+		return x.Shed
+	}
+	return nil
+}
+
+func (x *ReserveResponse) GetUnadmitted() []string {
+	if x != nil {
+		return x.Unadmitted
+	}
+	return nil
+}
+
+type Judgement struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Verdict Verdict                `protobuf:"varint,1,opt,name=verdict,proto3,enum=splay.v1.Verdict" json:"verdict,omitempty"`
+	// The feeder whose cap is in the way, if it is not the site's.
+	Feeder        *uint32 `protobuf:"varint,2,opt,name=feeder,proto3,oneof" json:"feeder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Judgement) Reset() {
+	*x = Judgement{}
+	mi := &file_splay_v1_adopt_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Judgement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Judgement) ProtoMessage() {}
+
+func (x *Judgement) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_adopt_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Judgement.ProtoReflect.Descriptor instead.
+func (*Judgement) Descriptor() ([]byte, []int) {
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Judgement) GetVerdict() Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return Verdict_VERDICT_UNSPECIFIED
+}
+
+func (x *Judgement) GetFeeder() uint32 {
+	if x != nil && x.Feeder != nil {
+		return *x.Feeder
+	}
+	return 0
+}
+
+// Reservation keeps a gang's watts. Those of its accelerators that run take the place of the reserved ones.
+type Reservation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Gpus  uint32                 `protobuf:"varint,1,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	// How many of them do not run.
+	PendingGpus uint32 `protobuf:"varint,2,opt,name=pending_gpus,json=pendingGpus,proto3" json:"pending_gpus,omitempty"`
+	// The pool that they are all in, if there is one. A gang that was claimed by its size must be kept to it.
+	Pool          *Pool `protobuf:"bytes,3,opt,name=pool,proto3" json:"pool,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_splay_v1_adopt_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_adopt_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Reservation) GetGpus() uint32 {
+	if x != nil {
+		return x.Gpus
+	}
+	return 0
+}
+
+func (x *Reservation) GetPendingGpus() uint32 {
+	if x != nil {
+		return x.PendingGpus
+	}
+	return 0
+}
+
+func (x *Reservation) GetPool() *Pool {
+	if x != nil {
+		return x.Pool
+	}
+	return nil
+}
+
 var File_splay_v1_adopt_proto protoreflect.FileDescriptor
 
 const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/adopt.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\"\xa9\x01\n" +
+	"\x14splay/v1/adopt.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\"\xc3\x01\n" +
 	"\x04Work\x12\x12\n" +
 	"\x04gang\x18\x01 \x01(\tR\x04gang\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -524,7 +1072,8 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\bpriority\x18\x04 \x01(\x05R\bpriority\x12\x19\n" +
 	"\bgpu_mask\x18\x05 \x01(\x04R\agpuMask\x12\x18\n" +
 	"\amembers\x18\x06 \x01(\rR\amembers\x12\x14\n" +
-	"\x05total\x18\a \x01(\rR\x05total\"L\n" +
+	"\x05total\x18\a \x01(\rR\x05total\x12\x18\n" +
+	"\aproject\x18\b \x01(\tR\aproject\"L\n" +
 	"\fAdoptRequest\x12\"\n" +
 	"\x04work\x18\x01 \x03(\v2\x0e.splay.v1.WorkR\x04work\x12\x18\n" +
 	"\aoverdue\x18\x02 \x01(\bR\aoverdue\"<\n" +
@@ -545,7 +1094,7 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\x0efeeder_spare_w\x18\a \x03(\v2+.splay.v1.GetRoomResponse.FeederSpareWEntryR\ffeederSpareW\x1a?\n" +
 	"\x11FeederSpareWEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x88\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x98\x02\n" +
 	"\bNodeRoom\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shadow\x18\x02 \x01(\bR\x06shadow\x12\x16\n" +
@@ -553,11 +1102,65 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\x05gangs\x18\x05 \x03(\v2\x1d.splay.v1.NodeRoom.GangsEntryR\x05gangs\x12\x16\n" +
 	"\x06feeder\x18\x06 \x01(\rR\x06feeder\x12\x12\n" +
 	"\x04gpus\x18\a \x01(\rR\x04gpus\x12\x17\n" +
-	"\aleast_w\x18\b \x01(\x01R\x06leastW\x1a8\n" +
+	"\aleast_w\x18\b \x01(\x01R\x06leastW\x12\x0e\n" +
+	"\x02id\x18\t \x01(\rR\x02id\x1a8\n" +
 	"\n" +
 	"GangsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\x05B\x13Z\x11splay/api/splayv1b\x06proto3"
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\x05\"\xa7\x01\n" +
+	"\x0eReserveRequest\x12\x1c\n" +
+	"\tscheduler\x18\x01 \x01(\tR\tscheduler\x12'\n" +
+	"\x06claims\x18\x02 \x03(\v2\x0f.splay.v1.ClaimR\x06claims\x12\x1a\n" +
+	"\breleased\x18\x03 \x03(\tR\breleased\x12\x14\n" +
+	"\x05ended\x18\x04 \x03(\tR\x05ended\x12\x1c\n" +
+	"\tsheddable\x18\x05 \x03(\tR\tsheddable\"\xd8\x02\n" +
+	"\x05Claim\x12\x12\n" +
+	"\x04gang\x18\x01 \x01(\tR\x04gang\x12\x18\n" +
+	"\aproject\x18\x02 \x01(\tR\aproject\x12\x1a\n" +
+	"\bpriority\x18\x03 \x01(\x05R\bpriority\x12:\n" +
+	"\tnode_gpus\x18\x04 \x03(\v2\x1d.splay.v1.Claim.NodeGpusEntryR\bnodeGpus\x12\x12\n" +
+	"\x04gpus\x18\x05 \x01(\rR\x04gpus\x12\"\n" +
+	"\rgpus_per_node\x18\x06 \x01(\rR\vgpusPerNode\x12$\n" +
+	"\x05pools\x18\a \x03(\v2\x0e.splay.v1.PoolR\x05pools\x12\x18\n" +
+	"\astarted\x18\b \x01(\bR\astarted\x12\x14\n" +
+	"\x05probe\x18\t \x01(\bR\x05probe\x1a;\n" +
+	"\rNodeGpusEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"6\n" +
+	"\x04Pool\x12\x16\n" +
+	"\x06feeder\x18\x01 \x01(\rR\x06feeder\x12\x16\n" +
+	"\x06shadow\x18\x02 \x01(\bR\x06shadow\"\xd1\x02\n" +
+	"\x0fReserveResponse\x123\n" +
+	"\n" +
+	"judgements\x18\x01 \x03(\v2\x13.splay.v1.JudgementR\n" +
+	"judgements\x12O\n" +
+	"\freservations\x18\x02 \x03(\v2+.splay.v1.ReserveResponse.ReservationsEntryR\freservations\x12\x16\n" +
+	"\x06silent\x18\x03 \x03(\tR\x06silent\x12\x14\n" +
+	"\x05short\x18\x04 \x01(\bR\x05short\x12\x12\n" +
+	"\x04shed\x18\x05 \x03(\tR\x04shed\x12\x1e\n" +
+	"\n" +
+	"unadmitted\x18\x06 \x03(\tR\n" +
+	"unadmitted\x1aV\n" +
+	"\x11ReservationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.splay.v1.ReservationR\x05value:\x028\x01\"`\n" +
+	"\tJudgement\x12+\n" +
+	"\averdict\x18\x01 \x01(\x0e2\x11.splay.v1.VerdictR\averdict\x12\x1b\n" +
+	"\x06feeder\x18\x02 \x01(\rH\x00R\x06feeder\x88\x01\x01B\t\n" +
+	"\a_feeder\"h\n" +
+	"\vReservation\x12\x12\n" +
+	"\x04gpus\x18\x01 \x01(\rR\x04gpus\x12!\n" +
+	"\fpending_gpus\x18\x02 \x01(\rR\vpendingGpus\x12\"\n" +
+	"\x04pool\x18\x03 \x01(\v2\x0e.splay.v1.PoolR\x04pool*\xad\x01\n" +
+	"\aVerdict\x12\x17\n" +
+	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fVERDICT_HELD\x10\x01\x12\x11\n" +
+	"\rVERDICT_WATTS\x10\x02\x12\x10\n" +
+	"\fVERDICT_TURN\x10\x03\x12\x10\n" +
+	"\fVERDICT_RAMP\x10\x04\x12\x15\n" +
+	"\x11VERDICT_TOO_LARGE\x10\x05\x12\x13\n" +
+	"\x0fVERDICT_RESTORE\x10\x06\x12\x14\n" +
+	"\x10VERDICT_POSSIBLE\x10\aB\x13Z\x11splay/api/splayv1b\x06proto3"
 
 var (
 	file_splay_v1_adopt_proto_rawDescOnce sync.Once
@@ -571,31 +1174,49 @@ func file_splay_v1_adopt_proto_rawDescGZIP() []byte {
 	return file_splay_v1_adopt_proto_rawDescData
 }
 
-var file_splay_v1_adopt_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_splay_v1_adopt_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_splay_v1_adopt_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_splay_v1_adopt_proto_goTypes = []any{
-	(*Work)(nil),            // 0: splay.v1.Work
-	(*AdoptRequest)(nil),    // 1: splay.v1.AdoptRequest
-	(*AdoptResponse)(nil),   // 2: splay.v1.AdoptResponse
-	(*AdoptedTask)(nil),     // 3: splay.v1.AdoptedTask
-	(*GetRoomRequest)(nil),  // 4: splay.v1.GetRoomRequest
-	(*GetRoomResponse)(nil), // 5: splay.v1.GetRoomResponse
-	(*NodeRoom)(nil),        // 6: splay.v1.NodeRoom
-	nil,                     // 7: splay.v1.GetRoomResponse.FeederSpareWEntry
-	nil,                     // 8: splay.v1.NodeRoom.GangsEntry
-	(*Freshness)(nil),       // 9: splay.v1.Freshness
+	(Verdict)(0),            // 0: splay.v1.Verdict
+	(*Work)(nil),            // 1: splay.v1.Work
+	(*AdoptRequest)(nil),    // 2: splay.v1.AdoptRequest
+	(*AdoptResponse)(nil),   // 3: splay.v1.AdoptResponse
+	(*AdoptedTask)(nil),     // 4: splay.v1.AdoptedTask
+	(*GetRoomRequest)(nil),  // 5: splay.v1.GetRoomRequest
+	(*GetRoomResponse)(nil), // 6: splay.v1.GetRoomResponse
+	(*NodeRoom)(nil),        // 7: splay.v1.NodeRoom
+	(*ReserveRequest)(nil),  // 8: splay.v1.ReserveRequest
+	(*Claim)(nil),           // 9: splay.v1.Claim
+	(*Pool)(nil),            // 10: splay.v1.Pool
+	(*ReserveResponse)(nil), // 11: splay.v1.ReserveResponse
+	(*Judgement)(nil),       // 12: splay.v1.Judgement
+	(*Reservation)(nil),     // 13: splay.v1.Reservation
+	nil,                     // 14: splay.v1.GetRoomResponse.FeederSpareWEntry
+	nil,                     // 15: splay.v1.NodeRoom.GangsEntry
+	nil,                     // 16: splay.v1.Claim.NodeGpusEntry
+	nil,                     // 17: splay.v1.ReserveResponse.ReservationsEntry
+	(*Freshness)(nil),       // 18: splay.v1.Freshness
 }
 var file_splay_v1_adopt_proto_depIdxs = []int32{
-	0, // 0: splay.v1.AdoptRequest.work:type_name -> splay.v1.Work
-	3, // 1: splay.v1.AdoptResponse.tasks:type_name -> splay.v1.AdoptedTask
-	9, // 2: splay.v1.GetRoomResponse.freshness:type_name -> splay.v1.Freshness
-	6, // 3: splay.v1.GetRoomResponse.nodes:type_name -> splay.v1.NodeRoom
-	7, // 4: splay.v1.GetRoomResponse.feeder_spare_w:type_name -> splay.v1.GetRoomResponse.FeederSpareWEntry
-	8, // 5: splay.v1.NodeRoom.gangs:type_name -> splay.v1.NodeRoom.GangsEntry
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1,  // 0: splay.v1.AdoptRequest.work:type_name -> splay.v1.Work
+	4,  // 1: splay.v1.AdoptResponse.tasks:type_name -> splay.v1.AdoptedTask
+	18, // 2: splay.v1.GetRoomResponse.freshness:type_name -> splay.v1.Freshness
+	7,  // 3: splay.v1.GetRoomResponse.nodes:type_name -> splay.v1.NodeRoom
+	14, // 4: splay.v1.GetRoomResponse.feeder_spare_w:type_name -> splay.v1.GetRoomResponse.FeederSpareWEntry
+	15, // 5: splay.v1.NodeRoom.gangs:type_name -> splay.v1.NodeRoom.GangsEntry
+	9,  // 6: splay.v1.ReserveRequest.claims:type_name -> splay.v1.Claim
+	16, // 7: splay.v1.Claim.node_gpus:type_name -> splay.v1.Claim.NodeGpusEntry
+	10, // 8: splay.v1.Claim.pools:type_name -> splay.v1.Pool
+	12, // 9: splay.v1.ReserveResponse.judgements:type_name -> splay.v1.Judgement
+	17, // 10: splay.v1.ReserveResponse.reservations:type_name -> splay.v1.ReserveResponse.ReservationsEntry
+	0,  // 11: splay.v1.Judgement.verdict:type_name -> splay.v1.Verdict
+	10, // 12: splay.v1.Reservation.pool:type_name -> splay.v1.Pool
+	13, // 13: splay.v1.ReserveResponse.ReservationsEntry.value:type_name -> splay.v1.Reservation
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_adopt_proto_init() }
@@ -604,18 +1225,20 @@ func file_splay_v1_adopt_proto_init() {
 		return
 	}
 	file_splay_v1_common_proto_init()
+	file_splay_v1_adopt_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_adopt_proto_rawDesc), len(file_splay_v1_adopt_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   9,
+			NumEnums:      1,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_splay_v1_adopt_proto_goTypes,
 		DependencyIndexes: file_splay_v1_adopt_proto_depIdxs,
+		EnumInfos:         file_splay_v1_adopt_proto_enumTypes,
 		MessageInfos:      file_splay_v1_adopt_proto_msgTypes,
 	}.Build()
 	File_splay_v1_adopt_proto = out.File

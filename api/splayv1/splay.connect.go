@@ -49,6 +49,8 @@ const (
 	SplayGetTaskProcedure = "/splay.v1.Splay/GetTask"
 	// SplayAdoptProcedure is the procedure name of the Splay's Adopt RPC.
 	SplayAdoptProcedure = "/splay.v1.Splay/Adopt"
+	// SplayReserveProcedure is the procedure name of the Splay's Reserve RPC.
+	SplayReserveProcedure = "/splay.v1.Splay/Reserve"
 	// SplayGetRoomProcedure is the procedure name of the Splay's GetRoom RPC.
 	SplayGetRoomProcedure = "/splay.v1.Splay/GetRoom"
 	// SplayListNodesProcedure is the procedure name of the Splay's ListNodes RPC.
@@ -211,6 +213,14 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("Adopt"),
 			Procedure:  SplayAdoptProcedure,
+		}
+	})
+	splayReserveSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("Reserve"),
+			Procedure:        SplayReserveProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
 	splayGetRoomSpec = sync.OnceValue(func() connect.Spec {
@@ -471,7 +481,9 @@ type SplayClient interface {
 	GetTask(context.Context, *GetTaskRequest) (*GetTaskResponse, error)
 	// Adopt takes a node's word on the work that another scheduler has started there.
 	Adopt(context.Context, *AdoptRequest) (*AdoptResponse, error)
-	// GetRoom says how many accelerators the caps can power, for a scheduler that holds starts.
+	// Reserve keeps watts for the jobs that another scheduler is about to start, and says which it should stop for a cut.
+	Reserve(context.Context, *ReserveRequest) (*ReserveResponse, error)
+	// GetRoom says how many accelerators the caps can power. It keeps no watts for the caller.
 	GetRoom(context.Context, *GetRoomRequest) (*GetRoomResponse, error)
 	// ListNodes pages through the nodes.
 	ListNodes(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
@@ -589,7 +601,9 @@ type SplayHandler interface {
 	GetTask(context.Context, *GetTaskRequest) (*GetTaskResponse, error)
 	// Adopt takes a node's word on the work that another scheduler has started there.
 	Adopt(context.Context, *AdoptRequest) (*AdoptResponse, error)
-	// GetRoom says how many accelerators the caps can power, for a scheduler that holds starts.
+	// Reserve keeps watts for the jobs that another scheduler is about to start, and says which it should stop for a cut.
+	Reserve(context.Context, *ReserveRequest) (*ReserveResponse, error)
+	// GetRoom says how many accelerators the caps can power. It keeps no watts for the caller.
 	GetRoom(context.Context, *GetRoomRequest) (*GetRoomResponse, error)
 	// ListNodes pages through the nodes.
 	ListNodes(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
@@ -670,6 +684,7 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayListQuotasSpec(), Handler: adapter.listQuotas},
 		connect.Method{Spec: splayGetTaskSpec(), Handler: adapter.getTask},
 		connect.Method{Spec: splayAdoptSpec(), Handler: adapter.adopt},
+		connect.Method{Spec: splayReserveSpec(), Handler: adapter.reserve},
 		connect.Method{Spec: splayGetRoomSpec(), Handler: adapter.getRoom},
 		connect.Method{Spec: splayListNodesSpec(), Handler: adapter.listNodes},
 		connect.Method{Spec: splayListGrantsSpec(), Handler: adapter.listGrants},
@@ -772,6 +787,10 @@ func (UnimplementedSplayHandler) GetTask(context.Context, *GetTaskRequest) (*Get
 
 func (UnimplementedSplayHandler) Adopt(context.Context, *AdoptRequest) (*AdoptResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.Adopt is not implemented")
+}
+
+func (UnimplementedSplayHandler) Reserve(context.Context, *ReserveRequest) (*ReserveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.Reserve is not implemented")
 }
 
 func (UnimplementedSplayHandler) GetRoom(context.Context, *GetRoomRequest) (*GetRoomResponse, error) {
@@ -1001,6 +1020,14 @@ func (c *splayClient) GetTask(ctx context.Context, req *GetTaskRequest) (*GetTas
 func (c *splayClient) Adopt(ctx context.Context, req *AdoptRequest) (*AdoptResponse, error) {
 	var res AdoptResponse
 	if err := c.client.CallUnary(ctx, splayAdoptSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) Reserve(ctx context.Context, req *ReserveRequest) (*ReserveResponse, error) {
+	var res ReserveResponse
+	if err := c.client.CallUnary(ctx, splayReserveSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1406,6 +1433,18 @@ func (h splayHandler) adopt(ctx context.Context, _ connect.Spec, stream connect.
 		return err
 	}
 	res, err := h.svc.Adopt(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) reserve(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ReserveRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Reserve(ctx, &req)
 	if err != nil {
 		return err
 	}

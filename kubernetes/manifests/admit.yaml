@@ -12,10 +12,9 @@ apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
 metadata: {name: splay-admit}
 rules:
-  - {apiGroups: [kueue.x-k8s.io], resources: [workloads, admissionchecks], verbs: [list, watch]}
+  - {apiGroups: [kueue.x-k8s.io], resources: [workloads, admissionchecks, resourceflavors], verbs: [list, watch]}
   - {apiGroups: [kueue.x-k8s.io], resources: [workloads/status, admissionchecks/status], verbs: [patch]}
-  - {apiGroups: [""], resources: [limitranges], verbs: [list, watch]}
-  - {apiGroups: [""], resources: [pods], verbs: [list]}
+  - {apiGroups: [""], resources: [limitranges, nodes], verbs: [list, watch]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding
@@ -28,7 +27,7 @@ apiVersion: apps/v1
 kind: Deployment
 metadata: {name: splay-admit, namespace: splay}
 spec:
-  # Two at once could each give out the same watts.
+  # Each of two at once would replace the other's claims.
   replicas: 1
   strategy: {type: Recreate}
   selector:
@@ -58,5 +57,5 @@ spec:
             sources:
               - configMap: {name: splay}
               - secret:
-                  name: splay-viewer
+                  name: splay-scheduler
                   items: [{key: ca.pem, path: secret/ca.pem}, {key: token, path: secret/token}]

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"math"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	pb "splay/api/splayv1"
+	"splay/internal/daemon/nvml/nvmltest"
 )
 
 // What must hold beneath any scheduler, and the means of running that scheduler's programs.
@@ -49,6 +51,28 @@ func (f *fleet) sees(line, want string) {
 		return string(got) == want
 	})
 }
+
+// newMixedFleet starts a fleet whose nodes each have their own settings, such as "adopt, feeder: 1".
+func newMixedFleet(t *testing.T, capW int, modes ...string) *fleet {
+	t.Helper()
+	f := newFleet(t, 0, "", capW)
+	for i, mode := range modes {
+		name := fmt.Sprint("n", i+1)
+		f.mu.Lock()
+		f.cards[name] = must(nvmltest.OpenCards(filepath.Join(f.dir, name+".cards")))
+		f.mu.Unlock()
+		f.startAgent(name, mode)
+	}
+	f.matches("nodes", fmt.Sprintf(`(?s)(ready.*){%d}`, len(modes)))
+	return f
+}
+
+// capFor returns the cap under which governed nodes can power so many accelerators.
+// A node's floor is 2,424 W, and each accelerator needs 128 W more for half its peak.
+func capFor(nodes, accelerators int) int { return 2424*nodes + 128*accelerators + 20 }
+
+// shadowW is the floor of a node in the shadow, which is its peak.
+const shadowW = 6380
 
 // describe says who has a job and what it is made of.
 func describe(j *pb.Job) string {

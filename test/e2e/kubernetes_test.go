@@ -52,7 +52,13 @@ spec:
 
 func newKubeSite(t *testing.T, nodes, capW int) *kubeSite {
 	t.Helper()
-	s := &kubeSite{fleet: newFleet(t, nodes, "adopt", capW)}
+	return startKube(newFleet(t, nodes, "adopt", capW))
+}
+
+// startKube starts Kubernetes and Kueue on a fleet's nodes.
+func startKube(f *fleet) *kubeSite {
+	f.Helper()
+	s, nodes := &kubeSite{fleet: f}, len(f.cards)
 	s.startKubernetes()
 	s.startKueue()
 	manifests := must(filepath.Abs("../../kubernetes/manifests"))
@@ -162,6 +168,8 @@ func TestKubernetesJobsAreNamedHeldAndBilledAndOutliveSplay(t *testing.T) {
 	})
 	jobs := s.running(2)
 
+	s.matches("jobs --label project=ada", "unqueued")
+
 	// There are accelerators for this one, and no power until the cap is raised.
 	s.train("held", shape{2, 2, 2}, "main", "")
 	s.sees(`kubectl get workloads --output jsonpath={.items[*].status.admissionChecks[?(@.state=="Pending")].message}`, "waiting for power for its 4 accelerators")
@@ -199,6 +207,32 @@ func TestKubernetesWorkloadThatIsTooLargeLeavesItsQuotaToOthers(t *testing.T) {
 	s.write("end-small", "")
 	s.run("cap set 20kW")
 	s.pods("huge", "3//")
+}
+
+func TestKubernetesWorkloadsGoWhereTheWattsAreAndAreShedForACut(t *testing.T) {
+	nvmltest.Install(t)
+	s := startKube(newMixedFleet(t, 60_000, "adopt", "adopt", "adopt, feeder: 1", "shadow, feeder: 1"))
+	s.tool("kubectl label node n1 n2 splay/feeder=0")
+	s.tool("kubectl label node n3 splay/feeder=1 splay/mode=adopt")
+	s.tool("kubectl label node n4 splay/feeder=1 splay/mode=shadow")
+	s.apply("{apiVersion: scheduling.k8s.io/v1, kind: PriorityClass, metadata: {name: scavenger}, value: -10}")
+	s.run(fmt.Sprintf("cap set --feeder 0 %dW", capFor(2, 0)))
+	s.run(fmt.Sprintf("cap set --feeder 1 %dW", capFor(1, 0)+shadowW))
+	time.Sleep(3 * time.Second) // until the check has read the labels
+	runsOn := func(name, node string) {
+		t.Helper()
+		s.sees("kubectl get pods --selector job-name="+name+" --output jsonpath={.items[*].spec.nodeName}", node)
+	}
+	s.train("watched", shape{1, 8, 2}, "main", "")
+	runsOn("watched", "n4")
+	s.run(fmt.Sprintf("cap set --feeder 1 %dW", capFor(1, 8)+shadowW))
+	s.train("governed", shape{1, 8, 2}, "main", "scavenger")
+	runsOn("governed", "n3")
+	s.running(2)
+
+	s.run(fmt.Sprintf("cap set --feeder 1 %dW", capFor(1, 4)+shadowW))
+	s.sees("kubectl get job governed --output jsonpath={.spec.suspend}", "true")
+	s.pods("watched", "1//")
 }
 
 func TestKubernetesJobsAreKeptUnderTheCapAndOutOfStep(t *testing.T) {

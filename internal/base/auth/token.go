@@ -23,6 +23,8 @@ const (
 	Operator Role = "operator" // also sets caps, membership and tokens, and manages every job
 	Enroller Role = "enrol"    // may only enrol nodes
 	Node     Role = "node"     // speaks for one node
+	// Scheduler sees what a viewer does, and reserves watts for another scheduler's jobs.
+	Scheduler Role = "scheduler"
 )
 
 // Claims is what a token says of its bearer. It is no secret.

@@ -2,14 +2,13 @@ package remote
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"os"
 	"os/exec"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	pb "splay/api/splayv1"
-	"splay/internal/base/wait"
 	"splay/internal/daemon/hold"
 )
 
@@ -19,19 +18,36 @@ func slurmHoldCommand() *cobra.Command {
 		Short: "Keep Slurm from starting more than the caps can power",
 		Long: `Keep Slurm from starting more than the caps can power, until interrupted.
 
-Each job takes one licence for each accelerator. This keeps those that cannot be
-powered in a reservation of the same name, and keeps room for the job that is next.
-It reserves a node that the caps have no watts for, whose agent is silent or which has
-a bad accelerator, and raises the time limits of jobs that run at the floor.
+The script splay-gate holds each job that Slurm has placed, and this lets it start
+once its watts are reserved. It requeues a waiting job whose nodes a more urgent one
+needs, and running jobs that allow it when a cut leaves too few watts. It also
+reserves a node whose agent is silent or which has a bad accelerator, and raises the
+time limits of jobs that run at the floor.
 
-Run it as Slurm's own user, where scontrol works; a viewer's token is enough. When it
-stops, and while the controllers do not answer, it withholds every licence.`,
+Run it as Slurm's own user on the host of slurmctld, with a token of the role
+scheduler. While it or the controllers are down, jobs on governed nodes wait.`,
 	}
-	licence := cmd.Flags().String("licence", "splay", "the licence's `name` in slurm.conf")
+	path := cmd.Flags().String("settings", "/etc/slurm/splay.conf", "the `file` of settings that splay-gate reads")
 	return action(cmd, func(ctx context.Context, s *session) error {
+		if _, err := exec.LookPath("scontrol"); err != nil {
+			return InputError{err}
+		}
+		if _, err := os.Stat(*path); err != nil && cmd.Flags().Changed("settings") {
+			return InputError{fmt.Errorf("--settings: %w", err)}
+		}
+		settings, err := hold.ReadSettings(ctx, *path)
+		if err != nil {
+			return InputError{err}
+		}
+		if err := os.MkdirAll(settings.Gate, 0o755); err != nil {
+			return InputError{fmt.Errorf("the gate's directory: %w", err)}
+		}
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
-		go (&hold.Nodes{Name: *licence, Slurm: hold.Exec}).Run(ctx, func(ctx context.Context) ([]*pb.Node, bool, error) {
+		gate := &hold.Gate{Slurm: hold.Exec, Splay: s.Client, Settings: settings}
+		nodes := &hold.Nodes{Slurm: hold.Exec, Dir: settings.Gate, Crawling: gate.Crawling}
+		gate.Governed = nodes.Governed
+		go nodes.Run(ctx, func(ctx context.Context) ([]*pb.Node, bool, error) {
 			list, err := pages(0, func(size uint32, token string) (*pb.ListNodesResponse, error) {
 				return s.ListNodes(ctx, &pb.ListNodesRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT, PageSize: size, PageToken: token})
 			})
@@ -41,14 +57,6 @@ stops, and while the controllers do not answer, it withholds every licence.`,
 			site, err := s.GetSite(ctx, &pb.GetSiteRequest{})
 			return list.GetNodes(), site.GetPowerHeld(), err
 		})
-		slurm := &hold.Licence{Name: *licence, Slurm: hold.Exec}
-		defer slurm.Close(ctx)
-		return hold.Run(ctx, s.Client, func(room *pb.GetRoomResponse) error {
-			err := slurm.Resize(ctx, time.Now(), room)
-			if errors.Is(err, hold.ErrNoLicence) || errors.Is(err, exec.ErrNotFound) {
-				return wait.Fatal(InputError{err})
-			}
-			return err
-		})
+		return gate.Run(ctx)
 	})
 }

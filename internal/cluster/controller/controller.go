@@ -66,6 +66,7 @@ type Controller struct {
 	// Every controller keeps these up, so that taking the lead stalls nothing.
 	admitter *admit.Admitter
 	ramp     *ramp.Governor
+	expected expected
 	lead     *leader // nil unless this controller leads
 
 	host      hostLink

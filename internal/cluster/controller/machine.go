@@ -70,6 +70,7 @@ func (m machine) Apply(index uint64, data []byte) {
 	for _, change := range changes.Jobs {
 		switch job := change.New; {
 		case began(change):
+			m.unexpect(command.At, job.Gang)
 			m.ramp.Started(job.Started, m.rampJob(job, job.Placement))
 		case whole(change.Old) && !whole(job):
 			m.ramp.Ended(command.At, job.ID)

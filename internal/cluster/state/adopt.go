@@ -20,6 +20,8 @@ type Adopt struct {
 	// Overdue says that the node has waited long enough for the rest of its gangs,
 	// and asks for them to be placed as far as they are known.
 	Overdue bool `cbor:"3,keyasint,omitempty"`
+	// Checked admits only the work that the caps have room for: see [State.Waiting].
+	Checked bool `cbor:"125,keyasint,omitempty" since:"3,optional"`
 }
 
 // Work is one node's part of a job that splay did not start.
@@ -34,6 +36,8 @@ type Work struct {
 	// if that is not known. A member is a node under Slurm, and a pod under Kubernetes.
 	Members int `cbor:"6,keyasint,omitempty"`
 	Total   int `cbor:"7,keyasint,omitempty"`
+	// Project is the account or namespace that the job is for. It becomes the job's label of that name.
+	Project string `cbor:"125,keyasint,omitempty" since:"3,optional"`
 }
 
 // UnknownUser is billed for adopted work whose user is not known.
@@ -66,7 +70,7 @@ func (c *Adopt) check() *Refusal {
 		}
 		taken |= w.Slots
 		spec := w.spec(w.Slots.Count())
-		if refusal := first(checkName("gang", w.Gang), spec.check()); refusal != nil {
+		if refusal := first(checkName("gang", w.Gang), spec.check(), checkText("project", w.Project, MaxNameBytes)); refusal != nil {
 			return refusal
 		}
 	}
@@ -75,6 +79,21 @@ func (c *Adopt) check() *Refusal {
 
 func (w *Work) spec(accelerators int) Spec {
 	return Spec{Name: w.Name, User: w.User, Priority: w.Priority, Accelerators: accelerators}
+}
+
+// ProjectLabel is the label that holds an adopted job's project.
+const ProjectLabel = "project"
+
+// specOf describes a new adopted job. Its reservation gives what its nodes do not.
+func (s *State) specOf(w *Work, accelerators int) Spec {
+	spec, project := w.spec(accelerators), w.Project
+	if r := s.Reservation(w.Gang); r != nil {
+		spec.Priority, project = cmp.Or(r.Priority, w.Priority), cmp.Or(project, r.Project)
+	}
+	if project != "" {
+		spec.Labels = map[string]string{ProjectLabel: project}
+	}
+	return spec
 }
 
 // Settled reports whether the command would change nothing: the node has already
@@ -87,11 +106,8 @@ func (s *State) Settled(c *Adopt) bool {
 
 // taskOf returns the job and the accelerators of a node's task in a gang, if it has one.
 func (s *State) taskOf(node *Node, gang string) (*Job, site.Slots) {
-	for i := range node.Assignment.Tasks {
-		task := &node.Assignment.Tasks[i]
-		if job := s.Job(task.Job); job.Gang == gang {
-			return job, task.Slots
-		}
+	if _, task := s.GangTask(node.ID, gang); task != nil {
+		return s.Job(task.Job), task.Slots
 	}
 	return nil, 0
 }
@@ -181,7 +197,7 @@ func (s *State) gather(at site.Time, w *Work, overdue bool, displaced *Job) {
 	if !changed || size == 0 || !whole && !overdue {
 		return
 	}
-	job := &Job{ID: s.head.LastJob + 1, Spec: w.spec(size), Gang: w.Gang, State: Queued, Submitted: at}
+	job := &Job{ID: s.head.LastJob + 1, Spec: s.specOf(w, size), Gang: w.Gang, State: Queued, Submitted: at}
 	if running != nil {
 		s.vacate(running)
 		*job = *running

@@ -58,6 +58,7 @@ func (s *State) Apply(c *Command) (Result, Changes) {
 	}
 	result := s.dispatchInTurn(c)
 	s.keepMetering(c)
+	s.followEnds()
 	s.retire()
 	return result, s.changes
 }
@@ -89,6 +90,8 @@ func (s *State) dispatch(c *Command) Result {
 		return s.revokeNode(c.At, c.RevokeNode.Node)
 	case c.RemoveNode != nil:
 		return s.removeNode(c.At, c.RemoveNode.Node)
+	case c.Adopt != nil && c.Adopt.Checked:
+		return s.adoptChecked(c.At, c.Adopt)
 	case c.Adopt != nil:
 		return s.adopt(c.At, c.Adopt)
 	case c.Claim != nil:
@@ -128,6 +131,9 @@ func (s *State) applyBatch(c *Command) {
 		if s.Takes(change) {
 			_ = s.head.Book.Apply(change) // a step that is refused came twice or late
 		}
+	}
+	if c.Admission != nil {
+		s.applyAdmission(c.Admission)
 	}
 	for i := range c.Starts {
 		started := !s.head.QueueHeld && s.affords(c.Starts[i].Placement) && s.Place(c.At, &c.Starts[i])

@@ -72,6 +72,7 @@ func (s *State) Encode() []byte {
 	put := func(record any) bool { return must(true, encoder.Encode(record)) }
 	head := s.head
 	head.Marks, head.SpentKeys = s.marks.Len(), s.spent.byUser.Len()
+	head.Reservations = s.reservations.Len()
 	put(contents{Head: head, Users: s.users.Len(), Tokens: s.tokens.Len(), Nodes: s.nodes.Len(), Jobs: s.jobs.Len()})
 	s.users.Scan(func(_ string, user User) bool { return put(user) })
 	s.tokens.Scan(func(_ string, token Token) bool { return put(token) })
@@ -79,6 +80,7 @@ func (s *State) Encode() []byte {
 	s.jobs.Scan(func(_ site.JobID, job *Job) bool { return put(job) })
 	s.marks.Scan(func(_ string, m mark) bool { return put(m) })
 	s.spent.byUser.Scan(func(key *spentKey) bool { return put(key) })
+	s.reservations.Scan(func(_ string, r *Reservation) bool { return put(r) })
 	return binary.BigEndian.AppendUint32(out.Bytes(), crc32.ChecksumIEEE(out.Bytes()))
 }
 
@@ -112,7 +114,7 @@ func decode(data []byte) (*State, error) {
 	rest, err := decoding.UnmarshalFirst(data[1:end], &c)
 	s := New(c.Head.Least)
 	s.head = c.Head
-	s.head.Marks, s.head.SpentKeys = 0, 0
+	s.head.Marks, s.head.SpentKeys, s.head.Reservations = 0, 0, 0
 	if s.version = Version(data[0]); s.version == V1 {
 		s.version = V0 // until something shows otherwise
 	}
@@ -122,7 +124,8 @@ func decode(data []byte) (*State, error) {
 	rest, err = each(s, rest, err, c.Nodes, func(node *Node) { s.putNode(nil, node) })
 	rest, err = each(s, rest, err, c.Jobs, func(job *Job) { s.putJob(nil, job) })
 	rest, err = each(s, rest, err, c.Head.Marks, s.putMark)
-	_, err = each(s, rest, err, c.Head.SpentKeys, s.spent.put)
+	rest, err = each(s, rest, err, c.Head.SpentKeys, s.spent.put)
+	_, err = each(s, rest, err, c.Head.Reservations, func(r *Reservation) { s.putReservation(nil, r) })
 	if err != nil {
 		return nil, err
 	}

@@ -91,6 +91,8 @@ type Command struct {
 	// Skip is a step of the site clock that the running jobs' time limits do not count.
 	Skip time.Duration `cbor:"48,keyasint,omitempty" since:"1"`
 
+	Admission *Admission `cbor:"125,keyasint,omitempty" since:"3"`
+
 	Preemptions []Preemption `cbor:"70,keyasint,omitempty" since:"1"`
 	Nominations []Nominate   `cbor:"177,keyasint,omitempty" since:"3,optional"`
 	Abandons    []Abandon    `cbor:"71,keyasint,omitempty" since:"1"`

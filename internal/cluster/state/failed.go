@@ -38,14 +38,13 @@ func (n *Node) Counted() site.Slots {
 
 // countFailed enters a node's accelerators that are out of service, or with sign -1 takes them out.
 func (s *State) countFailed(node *Node, sign int) {
-	s.feedersFailed = append(s.feedersFailed, make([]failed, len(s.feeders)-len(s.feedersFailed))...)
 	h, out := &node.Hardware, node.OutOfService&^(node.Floored&node.Free())
 	if node.Margin > 0 { // the whole node is reserved at its peak
 		out &^= node.Free()
 	}
 	for _, f := range [...]*failed{&s.failed, &s.feedersFailed[node.Feeder]} {
 		f.peaks += site.Watts(sign) * node.toPeaks(out)
-		f.least += site.Watts(sign*(out&^node.Free()).Count()) * s.LeastWatts(h)
+		f.least += site.Watts(sign*(out&^node.Free()&^node.unadmitted()).Count()) * s.LeastWatts(h)
 	}
 }
 

@@ -105,12 +105,18 @@ func (s *State) putNode(old, node *Node) {
 	s.tally(node, +1)
 }
 
-func (s *State) tally(node *Node, sign int) {
-	for len(s.feeders) <= int(node.Feeder) {
-		s.feeders = append(s.feeders, Tally{})
+// growFeeders makes sure that a feeder has its sums.
+func (s *State) growFeeders(id site.FeederID) {
+	for len(s.feeders) <= int(id) {
+		s.feeders, s.feedersFailed = append(s.feeders, Tally{}), append(s.feedersFailed, failed{})
 	}
+}
+
+func (s *State) tally(node *Node, sign int) {
+	s.growFeeders(node.Feeder)
 	s.sizes[node.Hardware.Accelerators] += int32(sign)
 	s.indexWork(node, sign)
+	s.countWaiting(node, sign)
 	s.countFailed(node, sign)
 	s.addNode(&s.total, node, sign)
 	s.addNode(&s.feeders[node.Feeder], node, sign)
@@ -140,7 +146,9 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	if node.Mode != site.Schedule {
 		t.Adopting += sign * h.Accelerators
 	}
-	t.Least += site.Watts(sign*used) * each
+	admitted := site.Watts(sign * (used - node.unadmitted().Count()))
+	t.Least += admitted * each
+	t.Peaks += admitted * h.Cost(h.Peak-h.Floor)
 	t.LeastFull += site.Watts(sign*h.Accelerators) * each
 }
 

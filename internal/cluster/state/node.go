@@ -130,9 +130,13 @@ type Tally struct {
 	WithoutBallast int
 	// Adopting counts those of the nodes that take no job from the queue.
 	Adopting int
-	// Floors is the sum of the nodes' floors and margins. Least is what the used accelerators
-	// need above that to compute at the least level all at once.
+	// Floors is the sum of the nodes' floors and margins. Least is what the admitted and the reserved
+	// accelerators need above that to compute at the least level all at once.
 	Floors, Least site.Watts
+	// Reserved is the part of Least that is for the reserved ones, and Waiting what the waiting tasks would add to it.
+	Reserved, Waiting site.Watts
+	// Peaks is what the admitted accelerators need above their floors to be at their peaks.
+	Peaks site.Watts
 	// LeastFull is what Least would be with every accelerator used.
 	LeastFull site.Watts
 }

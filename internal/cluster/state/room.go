@@ -8,7 +8,7 @@ import (
 	"splay/internal/base/site"
 )
 
-// Room is what the caps leave for another scheduler, which chooses its jobs' nodes itself.
+// Room is what the caps leave for another scheduler. It is only a reading: a [Reservation] keeps the watts.
 type Room struct {
 	// Powerable is how many accelerators may be in use at once, with all at the least level.
 	Powerable int
@@ -57,7 +57,7 @@ func (s *State) Room() Room {
 		batches[batch{inUse, each, node.Feeder}] += used - failedInUse
 		batches[batch{kind, each, node.Feeder}] += node.Hardware.Accelerators - used - failedIdle
 		unusable += failedIdle
-		idle := site.Watts(held-failedHeld-(used-failedInUse)) * each
+		idle := site.Watts(held-failedHeld-(used-failedInUse)-(node.unadmitted()&^node.OutOfService).Count()) * each
 		room.Used, room.Spare = room.Used+used, room.Spare+idle
 		if s.head.Book.Feeders[node.Feeder].Cap != 0 {
 			if _, begun := room.FeederSpare[node.Feeder]; !begun {

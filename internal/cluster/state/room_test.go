@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"splay/internal/base/site"
-	"splay/test/openbug"
 )
 
 // roomRig has a node in mode adopt on each of these feeders.
@@ -88,16 +87,6 @@ func TestTheRoomLeavesOutTheAcceleratorsOfPodsThatHaveEnded(t *testing.T) {
 			t.Errorf("with %d in use, the room is %+v", used, room)
 		}
 	}
-}
-
-// A hold only reads the room, so the watts that it gives out are not taken until the job shows on its nodes.
-func TestTheQueueLeavesTheWattsThatAnotherSchedulerWasGiven(t *testing.T) {
-	r := roomRig(t, 0, 0)
-	r.ok(r.inMode(2, site.Schedule))
-	r.capFor(nil, 8)
-	r.wantRoom(8)
-	openbug.Expect(t, "splay's queue may spend the watts of another scheduler's job that is starting",
-		r.affords([]Piece{{Node: 2, Slots: 0xff}}), "the queue may start 8 accelerators beside the 8 that were offered")
 }
 
 func TestTheRoomLeavesOutTheWattsOfFailedAccelerators(t *testing.T) {

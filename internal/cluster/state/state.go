@@ -34,6 +34,8 @@ type State struct {
 	marks  *btree.Map[string, mark]
 	spent  spentKeys
 
+	reservations *btree.Map[string, *Reservation] // by gang
+
 	// The rest is derived from the above.
 	listed        *btree.BTreeG[listKey]
 	keys          *btree.Map[string, site.JobID] // by userKey
@@ -41,6 +43,7 @@ type State struct {
 	names         *btree.Map[string, site.NodeID]
 	racks         map[string]*Rack // by node's name; replaced, never changed
 	declared      *btree.BTreeG[member]
+	waiting       *btree.BTreeG[waiter]
 	feeders       []Tally
 	total         Tally
 	failed        failed
@@ -108,6 +111,8 @@ type head struct {
 	// Marks and SpentKeys are set only in a snapshot, and count those that follow its jobs.
 	Marks     int `cbor:"41,keyasint,omitempty" since:"2"`
 	SpentKeys int `cbor:"42,keyasint,omitempty" since:"2"`
+	// Reservations is the same for those that follow the spent keys.
+	Reservations int `cbor:"125,keyasint,omitempty" since:"3"`
 }
 
 // Spread counts, over every start so far, the nodes that the jobs took and the
@@ -134,6 +139,9 @@ func New(least float64) *State {
 		finished: new(btree.Map[uint64, site.JobID]),
 		names:    new(btree.Map[string, site.NodeID]),
 		declared: btree.NewBTreeGOptions(member.less, btree.Options{NoLocks: true}),
+		waiting:  btree.NewBTreeGOptions(waiter.less, btree.Options{NoLocks: true}),
+
+		reservations: new(btree.Map[string, *Reservation]),
 	}
 }
 
@@ -146,6 +154,7 @@ func (s *State) Clone() *State {
 	c.declared, c.feeders, c.kinds = s.declared.Copy(), slices.Clone(s.feeders), slices.Clone(s.kinds)
 	c.feedersFailed = slices.Clone(s.feedersFailed)
 	c.marks, c.spent = s.marks.Copy(), s.spent.clone()
+	c.reservations, c.waiting = s.reservations.Copy(), s.waiting.Copy()
 	c.lots = slices.Clone(s.lots)
 	c.head.Book = *s.head.Book.Clone()
 	c.changes = Changes{}

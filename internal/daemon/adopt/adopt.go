@@ -31,6 +31,7 @@ const (
 // Work is this node's part of one job. Its fields are as in [splay/internal/cluster/state.Work].
 type Work struct {
 	Gang, Name, User string
+	Project          string
 	Priority         int32
 	Slots            site.Slots
 	Members, Total   int
@@ -179,7 +180,8 @@ func (a *Adopter) request(now time.Time, hangUp func()) ([]Work, *pb.AdoptReques
 	request, waiting := &pb.AdoptRequest{}, map[string]time.Time{}
 	for _, w := range a.work {
 		request.Work = append(request.Work, &pb.Work{
-			Gang: w.Gang, Name: w.Name, User: w.User, Priority: w.Priority, GpuMask: uint64(w.Slots), Members: uint32(w.Members), Total: uint32(w.Total),
+			Gang: w.Gang, Name: w.Name, User: w.User, Project: w.Project, Priority: w.Priority,
+			GpuMask: uint64(w.Slots), Members: uint32(w.Members), Total: uint32(w.Total),
 		})
 		if slices.ContainsFunc(a.tasks, func(t task) bool { return !t.ended && a.gangs[t.Job] == w.Gang && w.Slots&^t.Slots == 0 }) {
 			continue

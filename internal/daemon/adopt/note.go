@@ -114,6 +114,7 @@ func (n *Notes) read(w *note) error {
 	}
 	w.slurmConf = fields["slurm_conf"]
 	w.Work = Work{Gang: fields["gang"], Name: Printable(fields["name"]), User: cmp.Or(Printable(fields["user"]), state.UnknownUser), Members: 1}
+	w.Project = Printable(fields["project"])
 	if w.Gang == "" || w.Gang != Printable(w.Gang) {
 		return fmt.Errorf("gang: must be 1 to %d bytes of plain text", state.MaxNameBytes)
 	}

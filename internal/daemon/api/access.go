@@ -20,8 +20,8 @@ import (
 var (
 	operators = []auth.Role{auth.Operator}
 	users     = []auth.Role{auth.User, auth.Operator}
-	viewers   = []auth.Role{auth.Viewer, auth.User, auth.Operator}
-	everyone  = []auth.Role{auth.Viewer, auth.User, auth.Operator, auth.Enroller, auth.Node}
+	viewers   = []auth.Role{auth.Viewer, auth.User, auth.Operator, auth.Scheduler}
+	everyone  = []auth.Role{auth.Viewer, auth.User, auth.Operator, auth.Scheduler, auth.Enroller, auth.Node}
 )
 
 // allowed says who may make each call. One that is not here is for operators.
@@ -49,6 +49,7 @@ var allowed = map[string][]auth.Role{
 	pb.SplayListControllersProcedure: everyone,
 	pb.SplayWhoAmIProcedure:          everyone,
 	pb.SplayEnrolProcedure:           {auth.Enroller, auth.Operator, auth.Node},
+	pb.SplayReserveProcedure:         {auth.Scheduler, auth.Operator},
 	pb.SplayAdoptProcedure:           {auth.Node},
 	pb.SplayGetTaskProcedure:         {auth.Node},
 }

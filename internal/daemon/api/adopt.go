@@ -14,9 +14,9 @@ import (
 )
 
 func (s *service) Adopt(ctx context.Context, q *pb.AdoptRequest) (*pb.AdoptResponse, error) {
-	command := &state.Adopt{Node: callerOf(ctx).Node, Overdue: q.GetOverdue(), Work: each(q.GetWork(), func(w *pb.Work) state.Work {
+	command := &state.Adopt{Node: callerOf(ctx).Node, Overdue: q.GetOverdue(), Checked: true, Work: each(q.GetWork(), func(w *pb.Work) state.Work {
 		return state.Work{
-			Gang: w.GetGang(), Name: w.GetName(), User: w.GetUser(), Priority: w.GetPriority(),
+			Gang: w.GetGang(), Name: w.GetName(), User: w.GetUser(), Project: w.GetProject(), Priority: w.GetPriority(),
 			Slots: site.Slots(w.GetGpuMask()), Members: int(w.GetMembers()), Total: int(w.GetTotal()),
 		}
 	})}
@@ -81,7 +81,7 @@ func (s *service) GetRoom(ctx context.Context, q *pb.GetRoomRequest) (*pb.GetRoo
 			gangs[gang] = uint32(count)
 		}
 		response.Nodes = append(response.Nodes, &pb.NodeRoom{
-			Name: node.Name, Shadow: node.Mode == site.Shadow, Silent: silent[i], Gangs: gangs,
+			Id: uint32(node.ID), Name: node.Name, Shadow: node.Mode == site.Shadow, Silent: silent[i], Gangs: gangs,
 			Feeder: uint32(node.Feeder), Gpus: uint32(node.Hardware.Accelerators), LeastW: float64(v.State.LeastWatts(&node.Hardware)),
 		})
 	}

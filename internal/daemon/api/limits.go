@@ -63,7 +63,7 @@ func kindOf(spec connect.Spec) kind {
 		return submitting
 	case spec.Procedure == pb.SplayWaitJobProcedure:
 		return waiting
-	case spec.IdempotencyLevel == connect.IdempotencyNoSideEffects:
+	case spec.IdempotencyLevel == connect.IdempotencyNoSideEffects || spec.Procedure == pb.SplayReserveProcedure:
 		return reading
 	}
 	return managing

@@ -15,6 +15,7 @@ declare namespace pb {
     ListQuotas: [ListQuotasRequest, ListQuotasResponse];
     GetTask: [GetTaskRequest, GetTaskResponse];
     Adopt: [AdoptRequest, AdoptResponse];
+    Reserve: [ReserveRequest, ReserveResponse];
     GetRoom: [GetRoomRequest, GetRoomResponse];
     ListNodes: [ListNodesRequest, ListNodesResponse];
     ListGrants: [ListGrantsRequest, ListGrantsResponse];
@@ -73,6 +74,8 @@ declare namespace pb {
   interface GetTaskResponse { user: string; spec?: JobSpec; master_addr: string; array: string; array_index: number; abandoned: boolean; started_before: boolean; stop_after_s: number; master_port: number; counted_s: number; barrier: string; start_window_s: number; }
   interface AdoptRequest { work: Array<Work>; overdue: boolean; }
   interface AdoptResponse { tasks: Array<AdoptedTask>; }
+  interface ReserveRequest { scheduler: string; claims: Array<Claim>; released: Array<string>; ended: Array<string>; sheddable: Array<string>; }
+  interface ReserveResponse { judgements: Array<Judgement>; reservations: Record<string, Reservation>; silent: Array<string>; short: boolean; shed: Array<string>; unadmitted: Array<string>; }
   interface GetRoomRequest { nodes: boolean; }
   interface GetRoomResponse { freshness?: Freshness; gpus: number; powerable_gpus: number; used_gpus: number; nodes: Array<NodeRoom>; spare_w: number; feeder_spare_w: Record<string, number>; }
   interface ListNodesRequest { consistency: string; node: string; page_size: number; page_token: string; probe: boolean; out_of_service: boolean; }
@@ -145,9 +148,11 @@ declare namespace pb {
   interface Offset { job: string; seq: number; delay_s: number; from?: string; total_s: number; }
   interface UserEnergy { user: string; energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; unmeasured_gpu_s: number; }
   interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; }
-  interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; }
+  interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; }
   interface AdoptedTask { job: string; gang: string; }
-  interface NodeRoom { name: string; shadow: boolean; silent: boolean; gangs: Record<string, number>; feeder: number; gpus: number; least_w: number; }
+  interface Claim { gang: string; project: string; priority: number; node_gpus: Record<string, number>; gpus: number; gpus_per_node: number; pools: Array<Pool>; started: boolean; probe: boolean; }
+  interface Judgement { verdict: string; feeder?: number; }
+  interface NodeRoom { name: string; shadow: boolean; silent: boolean; gangs: Record<string, number>; feeder: number; gpus: number; least_w: number; id: number; }
   interface Node { id: number; name: string; address: string; feeder: number; hardware?: Hardware; state: string; reason: string; free_gpus: number; jobs: Array<string>; floor_w: number; out_of_service: Array<number>; model: string; aside_until?: string; mode: string; version: string; containment?: Containment; }
   interface Grant { node: number; node_name: string; feeder: number; watts: number; floor_w: number; draw_w: number; stale: boolean; age_s?: number; controller: number; bad_sensors: Array<number>; bad_limits: Array<number>; called_s?: number; }
   interface Hardware { gpus: number; base_w: number; peak_w: number; floor_w: number; idle_w: number; overshoot: number; actuation_ms: number; sensor_lag_ms: number; sensor_average_ms: number; sensor_noise: number; sensor_error: number; ballast: boolean; }
@@ -169,6 +174,7 @@ declare namespace pb {
   interface Allocator { id: number; address: string; feeders: Array<number>; up: boolean; nodes: number; overloaded: boolean; version: string; }
   interface Token { id: string; role: string; name: string; expires?: string; issued_by: string; revoked: boolean; }
   interface Simulated { period_s: number; duty: number; work_s: number; }
+  interface Pool { feeder: number; shadow: boolean; }
   interface Margin { limit?: GridLimit; budget: boolean; measured_w?: number; at_most_w: number; }
   interface Line { period_s: number; amplitude_w: number; chance_w: number; }
 }

@@ -13,27 +13,16 @@ import (
 
 // host is one of Slurm's nodes.
 type host struct {
-	name string
-	node string // its name in splay, or ""
-	used int    // the accelerators that Slurm has given to jobs
-
-	partitions []string
-	unusable   bool // it can take no new job, even if splay does not reserve it
-	full       bool // it is unusable only because all its processors are taken
-	asleep     bool // Slurm's power saving has switched it off, or is switching it off or on
+	name   string
+	node   string // its name in splay, or ""
+	asleep bool   // Slurm's power saving has switched it off, or is switching it off or on
 }
-
-// usable matches the states of a node that can take a job. A "*" marks one that does not respond.
-var usable = regexp.MustCompile(`^(idle|mix|comp|resv|plnd)[^*]*$`)
-
-// full matches the states of a node that has no processor left, and responds.
-var full = regexp.MustCompile(`^alloc[^*]*$`)
 
 var bracketed = regexp.MustCompile(`\([^)]*\)`)
 
 // hosts returns Slurm's nodes. One is among splay's if its name or its host's is the same there, with or without a domain.
 func (s Slurm) hosts(ctx context.Context, nodes iter.Seq[string]) (hosts []host, _ error) {
-	rows, err := s.table(ctx, "sinfo", []string{"NodeList", "NodeHost", "GresUsed", "StateCompact", "PartitionName"}, "--Node")
+	rows, err := s.table(ctx, "sinfo", []string{"NodeList", "NodeHost", "StateCompact"}, "--Node")
 	whole, short := map[string]string{}, map[string]string{}
 	for name := range nodes {
 		whole[name] = name
@@ -43,18 +32,12 @@ func (s Slurm) hosts(ctx context.Context, nodes iter.Seq[string]) (hosts []host,
 		}
 		short[first] = name
 	}
-	listed := map[string]int{} // a node has a row in each of its partitions
+	listed := map[string]bool{} // a node has a row in each of its partitions
 	for _, row := range rows {
-		if _, ok := listed[row[0]]; !ok {
-			listed[row[0]] = len(hosts)
-			hosts = append(hosts, host{
-				name: row[0], node: cmp.Or(whole[row[0]], whole[row[1]], short[row[0]], short[row[1]]),
-				used: gpusIn(row[2]), unusable: !usable.MatchString(row[3]),
-				full: full.MatchString(row[3]), asleep: strings.ContainsAny(row[3], "~%#"),
-			})
+		if !listed[row[0]] {
+			listed[row[0]] = true
+			hosts = append(hosts, host{row[0], cmp.Or(whole[row[0]], whole[row[1]], short[row[0]], short[row[1]]), strings.ContainsAny(row[2], "~%#")})
 		}
-		h := &hosts[listed[row[0]]]
-		h.partitions = append(h.partitions, row[4])
 	}
 	return hosts, err
 }
@@ -80,8 +63,8 @@ func (s Slurm) reserved(ctx context.Context, reservation record) ([]string, erro
 
 // expand returns the names in a list such as "n[1-3]".
 func (s Slurm) expand(ctx context.Context, list string) ([]string, error) {
-	if list == "" || list == "(null)" {
-		return nil, nil
+	if !strings.ContainsAny(list, "[,") {
+		return strings.Fields(given(list)), nil
 	}
 	names, err := s(ctx, "scontrol", "show", "hostnames", list)
 	return strings.Fields(names), err

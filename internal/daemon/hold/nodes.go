@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "splay/api/splayv1"
@@ -19,18 +20,20 @@ const (
 	// told. An agent's restart and an election are over sooner.
 	steadyFor = 5 * time.Second
 
-	// The faults, each of which ends the name of a reservation.
-	silent  = "-silent-agent"
-	badCard = "-bad-accelerator"
+	// The faults, each of which names a reservation.
+	silent  = "splay-silent-agent"
+	badCard = "splay-bad-accelerator"
 )
 
 // Nodes tells Slurm what is wrong with the nodes that splay governs. It reserves those on which a new job
 // would crawl or fail, and gives more time to the jobs that run at the floor. It reserves
 // nothing for a failure of splay as a whole.
 type Nodes struct {
-	// Name begins the names of its reservations.
-	Name  string
 	Slurm Slurm
+	// Dir is the gate's directory, in which it keeps the list of the governed nodes.
+	Dir string
+	// Crawling returns jobs that are at the floor although their nodes are not.
+	Crawling func() []string
 
 	// governed holds the nodes in mode adopt, as of heard, by their names in splay. It is nil until then.
 	governed map[string]condition
@@ -38,10 +41,21 @@ type Nodes struct {
 	lapsed   bool // a call has failed since heard
 	held     bool // a restore keeps every node at its floor
 	limits   timeLimits
+	ids      atomic.Pointer[map[string]uint32]
+}
+
+// Governed returns splay's id for each governed node by its name in Slurm, or nil until the controllers have answered.
+// It is safe for concurrent use.
+func (n *Nodes) Governed() map[string]uint32 {
+	if ids := n.ids.Load(); ids != nil {
+		return *ids
+	}
+	return nil
 }
 
 // condition is what is wrong with a node, or "" if nothing is.
 type condition struct {
+	id    uint32
 	fault string
 	since time.Time
 	bad   bool // it has a bad accelerator, or had when it fell silent
@@ -76,7 +90,7 @@ func (n *Nodes) Update(ctx context.Context, now time.Time, nodes []*pb.Node) err
 		if fault := faultOf(node); !known || fault != last.fault || n.lapsed || node.GetState() == pb.NodeState_NODE_STATE_UNSPECIFIED {
 			last = condition{fault: fault, since: now}
 		}
-		last.bad = len(node.GetOutOfService()) > 0
+		last.id, last.bad = node.GetId(), len(node.GetOutOfService()) > 0
 		governed[node.GetName()] = last
 	}
 	n.governed, n.heard, n.lapsed = governed, now, false
@@ -85,17 +99,23 @@ func (n *Nodes) Update(ctx context.Context, now time.Time, nodes []*pb.Node) err
 	if err != nil {
 		return err
 	}
-	var floored []host
+	var floored []string
+	ids := map[string]uint32{}
 	for _, h := range hosts {
-		if c, ok := governed[h.node]; ok && n.held || c.fault == silent && now.Sub(c.since) >= steadyFor {
-			floored = append(floored, h)
+		c, ok := governed[h.node]
+		if ok {
+			ids[h.name] = c.id
+		}
+		if ok && n.held || c.fault == silent && now.Sub(c.since) >= steadyFor {
+			floored = append(floored, h.name)
 		}
 	}
-	return errors.Join(n.setAside(ctx, now, hosts), n.limits.extend(ctx, n.Slurm, n.Name, now, floored))
+	n.ids.Store(&ids)
+	return errors.Join(writeGoverned(n.Dir, slices.Sorted(maps.Keys(ids))), n.setAside(ctx, now, hosts), n.limits.extend(ctx, n.Slurm, now, floored, n.Crawling()))
 }
 
 // Outage says that the controllers did not answer. If that lasts, every governed node is at its floor.
-// If they have never said which those are, all are taken to be, unless an earlier process noted that all are in the shadow.
+// If they have never said which those are, to this process or an earlier one, all are taken to be.
 func (n *Nodes) Outage(ctx context.Context, now time.Time) error {
 	if n.heard.IsZero() {
 		n.heard = now
@@ -103,22 +123,18 @@ func (n *Nodes) Outage(ctx context.Context, now time.Time) error {
 	if n.lapsed = true; now.Sub(n.heard) < steadyFor {
 		return nil
 	}
-	if n.governed == nil {
-		if reservations, err := n.Slurm.show(ctx, "reservations", "ReservationName"); err != nil || reservations[n.Name+shadowSuffix] != nil {
-			return err
+	floored, listed, err := readGoverned(n.Dir)
+	if err == nil && !listed {
+		var hosts []host
+		hosts, err = n.Slurm.hosts(ctx, maps.Keys(n.governed))
+		for _, h := range hosts {
+			floored = append(floored, h.name)
 		}
 	}
-	hosts, err := n.Slurm.hosts(ctx, maps.Keys(n.governed))
 	if err != nil {
 		return err
 	}
-	var floored []host
-	for _, h := range hosts {
-		if h.node != "" || n.governed == nil {
-			floored = append(floored, h)
-		}
-	}
-	return n.limits.extend(ctx, n.Slurm, n.Name, now, floored)
+	return n.limits.extend(ctx, n.Slurm, now, floored, nil)
 }
 
 func faultOf(node *pb.Node) string {
@@ -144,14 +160,17 @@ func (n *Nodes) setAside(ctx context.Context, now time.Time, hosts []host) error
 	}
 	for name, c := range n.governed {
 		if !asleep[name] {
-			awake, quiet = awake+1, quiet+one(c.fault == silent)
+			awake++
+		}
+		if !asleep[name] && c.fault == silent {
+			quiet++
 		}
 	}
 	// That is a failure of splay or of its network, which must not stop the site.
 	widespread := 2*quiet > awake
 	var failures error
 	for _, fault := range []string{silent, badCard} {
-		had, failed := n.Slurm.reserved(ctx, reservations[n.Name+fault])
+		had, failed := n.Slurm.reserved(ctx, reservations[fault])
 		if failed != nil {
 			return failed
 		}
@@ -171,7 +190,7 @@ func (n *Nodes) setAside(ctx context.Context, now time.Time, hosts []host) error
 				nodes = append(nodes, h.name)
 			}
 		}
-		failures = errors.Join(failures, n.Slurm.reserveNodes(ctx, n.Name+fault, reservations[n.Name+fault], had, nodes))
+		failures = errors.Join(failures, n.Slurm.reserveNodes(ctx, fault, reservations[fault], had, nodes))
 	}
 	return errors.Join(err, failures)
 }

@@ -33,9 +33,9 @@ type account struct {
 	limit, asked int           // its limit, and by how much Slurm was then asked to raise that, in minutes
 }
 
-// extend takes the nodes that are at their floors now.
-func (t *timeLimits) extend(ctx context.Context, slurm Slurm, licence string, now time.Time, floored []host) error {
-	if len(floored) == 0 {
+// extend takes the nodes that are at their floors now, and any other jobs that are.
+func (t *timeLimits) extend(ctx context.Context, slurm Slurm, now time.Time, floored, crawling []string) error {
+	if len(floored)+len(crawling) == 0 {
 		t.last = time.Time{}
 		return nil
 	}
@@ -46,9 +46,12 @@ func (t *timeLimits) extend(ctx context.Context, slurm Slurm, licence string, no
 	if elapsed < extendEvery {
 		return nil
 	}
-	slowed, err := slowedJobs(ctx, slurm, licence, floored)
+	slowed, err := slowedJobs(ctx, slurm, floored)
 	if err != nil {
 		return err
+	}
+	for _, job := range crawling {
+		slowed[job] = true
 	}
 	// The parts of a heterogeneous job wait for each other, and each has a limit.
 	rows, err := slurm.table(ctx, "squeue", []string{"JobArrayID", "TimeLimit"}, "--states=RUNNING")
@@ -99,35 +102,33 @@ func minutes(limit string) (sum int, ok bool) {
 	return sum, true
 }
 
-// slowedJobs returns the jobs that have accelerators, and run on any of some nodes. A job may get them without
-// naming any. It then has the licence, or Slurm accounts for accelerators, or else it has whole nodes where some are in use.
-func slowedJobs(ctx context.Context, slurm Slurm, licence string, hosts []host) (map[string]bool, error) {
-	var all, inUse []string
-	for _, h := range hosts {
-		if all = append(all, h.name); h.used > 0 {
-			inUse = append(inUse, h.name)
+// slowedJobs returns the jobs that have accelerators, and run on any of some nodes.
+// A job may get them without naming any, so it is its allocation that counts.
+func slowedJobs(ctx context.Context, slurm Slurm, nodes []string) (map[string]bool, error) {
+	details, err := slurm(ctx, "scontrol", "--all", "--details", "--oneliner", "show", "job")
+	if err != nil {
+		return nil, err
+	}
+	accelerated, id := map[string]bool{}, ""
+	for line := range strings.Lines(details) {
+		if rest, begins := strings.CutPrefix(line, "JobId="); begins {
+			id, _, _ = strings.Cut(rest, " ")
+		}
+		for _, found := range allocation.FindAllStringSubmatch(line, -1) {
+			accelerated[id] = accelerated[id] || gpusIn(found[2]) > 0
 		}
 	}
 	slowed := map[string]bool{}
-	find := func(nodes, columns []string, has func(row []string) bool) error {
-		for names := range slices.Chunk(nodes, mostNames) {
-			rows, err := slurm.table(ctx, "squeue", columns, "--states=RUNNING", "--nodelist="+strings.Join(names, ","))
-			if err != nil {
-				return err
-			}
-			for _, row := range rows {
-				if has(row) {
-					slowed[whole(row[0])] = true
-				}
+	for names := range slices.Chunk(nodes, mostNames) {
+		rows, err := slurm.table(ctx, "squeue", []string{"JobArrayID", "JobID"}, "--states=RUNNING", "--nodelist="+strings.Join(names, ","))
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range rows {
+			if accelerated[row[1]] {
+				slowed[whole(row[0])] = true
 			}
 		}
-		return nil
 	}
-	return slowed, errors.Join(
-		find(all, []string{"JobArrayID", "tres-per-job", "tres-per-node", "tres-per-socket", "tres-per-task", "tres-alloc", "Licenses"}, func(row []string) bool {
-			_, licensed := counts(row[6])[licence]
-			return licensed || strings.Contains(strings.Join(row[1:5], ","), "gpu") || strings.Contains(row[5], "gres/gpu")
-		}),
-		find(inUse, []string{"JobArrayID", "OverSubscribe"}, func(row []string) bool { return row[1] == "NO" }),
-	)
+	return slowed, nil
 }

@@ -32,6 +32,9 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	if a.hw.SensorAverage > 2*lease.Renewal && !a.offer.Free && now >= t.probed {
 		claim.Need = min(claim.Need, max(a.hw.Afford(site.Watts(clip*float64(a.hw.Peak))), a.hw.Floor))
 	}
+	if t.Ceiling != 0 { // it has not been admitted
+		claim.Need = min(claim.Need, t.Ceiling)
+	}
 	if forecast.Started && !t.started {
 		t.began = forecast.Start
 	}

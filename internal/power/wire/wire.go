@@ -85,6 +85,10 @@ type Task struct {
 	Offset rhythm.Offset `cbor:"Offset"`
 	// Kill leaves the task no grace period once Stop is set.
 	Kill bool `cbor:"Kill,omitempty" since:"2"`
+	// Unadmitted are those of an adopted task's Slots for which the caps keep no watts.
+	Unadmitted site.Slots `cbor:"Unadmitted,omitempty" since:"3"`
+	// Ceiling is set while any of those is in use. It is the highest limit that the task may have.
+	Ceiling site.Watts `cbor:"Ceiling,omitempty" since:"3"`
 }
 
 // MasterPort returns the port on which an attempt meets, unless another on its first node has that one. It lies

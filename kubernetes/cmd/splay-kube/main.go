@@ -23,11 +23,9 @@ import (
 	"k8s.io/client-go/tools/clientcmd"
 	podresources "k8s.io/kubelet/pkg/apis/podresources/v1"
 
-	pb "splay/api/splayv1"
 	"splay/client"
 	"splay/internal/base/version"
 	"splay/internal/base/wait"
-	"splay/internal/daemon/hold"
 	"splay/internal/daemon/spool"
 	"splay/kubernetes/internal/admission"
 	"splay/kubernetes/internal/podnotes"
@@ -100,7 +98,8 @@ func notesCommand(o *options) *cobra.Command {
 
 func admitCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{Use: "admit", Short: "Answer Kueue's admission check: hold each workload until the caps can power it", Args: cobra.NoArgs}
-	profile := cmd.Flags().String("config", "/etc/splay/client.yaml", "splay's client configuration `file`; a viewer's token is enough")
+	profile := cmd.Flags().String("config", "/etc/splay/client.yaml", "splay's client configuration `file`; its token needs the role scheduler")
+	priorities := cmd.Flags().StringToInt("priorities", nil, "as for the command notes")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		splay, err := connect(*profile)
 		if err != nil {
@@ -116,13 +115,14 @@ func admitCommand(o *options) *cobra.Command {
 		}
 		ctx, caches := cmd.Context(), dynamicinformer.NewDynamicSharedInformerFactory(api, 0)
 		c := &admission.Controller{
-			API: api, Resource: corev1.ResourceName(o.resource),
+			API: api, Resource: corev1.ResourceName(o.resource), Splay: splay, Priorities: *priorities,
 			Workloads: caches.ForResource(admission.Workloads).Lister(), Checks: caches.ForResource(admission.Checks).Lister(),
 			LimitRanges: caches.ForResource(admission.LimitRanges).Lister(),
+			Nodes:       caches.ForResource(admission.Nodes).Lister(), Flavors: caches.ForResource(admission.Flavors).Lister(),
 		}
 		caches.Start(ctx.Done())
 		caches.WaitForCacheSync(ctx.Done())
-		return hold.Run(ctx, splay, func(room *pb.GetRoomResponse) error { return c.Update(ctx, time.Now(), room) })
+		return wait.Repeat(ctx, admission.Every, "workloads may be waiting for nothing", func() error { return c.Update(ctx, time.Now()) })
 	}
 	return cmd
 }

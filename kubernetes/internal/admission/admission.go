@@ -1,6 +1,5 @@
-// Package admission is a Kueue AdmissionCheck that passes a workload once the caps can power it.
-// It keeps nothing that the workloads' own status does not show, so it can restart at any time.
-// Only one may run at once.
+// Package admission is a Kueue AdmissionCheck that passes a workload once splay has reserved its watts, and keeps
+// them reserved until it ends. The workloads and the controllers know all that matters, so it can restart at any time.
 package admission
 
 import (
@@ -35,111 +34,105 @@ import (
 const ControllerName = "splay/power"
 
 const (
-	// answerFor is how long one reading of the room is acted on. What is left then waits for the next.
-	answerFor = hold.Every
+	// Every is the pause between two updates.
+	Every = 250 * time.Millisecond
+	// answerFor is how long one answer of the controllers is acted on. What is left then waits for the next.
+	answerFor = time.Second
 	// asideFor is how long Kueue is told to leave a workload that is too large. That is renewed for as long
 	// as it is, because each time that it took its quota again it could preempt others for nothing.
 	asideFor = 10 * time.Minute
+	// fits is the message of a pass.
+	fits = "the caps can power it"
 )
 
 // Controller answers the checks. Its listers are caches, which may lag.
 type Controller struct {
-	API                            dynamic.Interface
-	Workloads, Checks, LimitRanges cache.GenericLister
-	Resource                       corev1.ResourceName
+	API                                            dynamic.Interface
+	Workloads, Checks, LimitRanges, Nodes, Flavors cache.GenericLister
+	Splay                                          pb.SplayClient
+	Resource                                       corev1.ResourceName
+	// Priorities gives the priority in splay of each priority class.
+	Priorities map[string]int
 
-	allowance hold.Allowance
-	// passed holds the version that each workload had before it was passed, for as long as the
-	// cache shows that version. Without it the workload's watts could be given out again.
+	answer *pb.ReserveResponse // the latest
+	pools  pools
+	// passed holds the version that each workload had before it was passed, for as long as the cache shows that version.
 	passed map[types.UID]string
-	// gangs holds those of splay's running jobs that are or were workloads.
-	gangs map[string]bool
-	// pods holds those of each namespace whose default has risen under an admitted workload.
-	pods map[string]podList
+	// sizes holds the size that each workload which is aside was admitted with. Kueue may have
+	// admitted it in part, and forgets that on eviction. It would admit as much again.
+	sizes map[types.UID]int
 }
 
-// claim is a workload that has one of this controller's checks.
-type claim struct {
+// entry is a workload that has one of this controller's checks.
+type entry struct {
 	*workload
 	check, gpus, pods int
+	parts             []*part
 }
 
-func (w claim) state() checkState { return w.Status.Checks[w.check] }
+func (w entry) state() checkState { return w.Status.Checks[w.check] }
 
 // verdict is what a check should say.
 type verdict struct {
-	claim
+	entry
 	state, why string
 }
 
 // sorted are the workloads that have not finished.
 type sorted struct {
 	// admitted have been passed, and run or are about to. waiting have their quota, and are in their turn.
-	admitted, waiting []claim
+	admitted, waiting []entry
 	// aside gave up their quota, because they were too large.
-	aside []claim
-	// settled need no reading of the room.
+	aside []entry
+	// settled need no word of the controllers.
 	settled []verdict
 	// smallest is the size of the smallest that waits for quota.
 	smallest int
 }
 
-// Update passes the workloads that fit the site's room, and tells the others why they wait. With a nil room none fits.
-func (c *Controller) Update(ctx context.Context, now time.Time, room *pb.GetRoomResponse) error {
+// Update asks for the watts of the workloads that wait, passes those that have them, and tells the others why they wait.
+func (c *Controller) Update(ctx context.Context, now time.Time) error {
 	names, err := c.activate(ctx)
-	if err != nil {
+	workloads, noWorkloads := list[workload](c.Workloads)
+	ranges, noRanges := list[corev1.LimitRange](c.LimitRanges)
+	if err := errors.Join(err, noWorkloads, noRanges); err != nil {
 		return err
 	}
-	workloads, err := list[workload](c.Workloads)
-	if err != nil {
-		return err
+	byNamespace := map[string][]*corev1.LimitRange{}
+	for _, r := range ranges {
+		byNamespace[r.Namespace] = append(byNamespace[r.Namespace], r)
 	}
-	ranges, err := list[corev1.LimitRange](c.LimitRanges)
-	if err != nil {
-		return err
+	for _, w := range workloads {
+		w.takeDefault(c.Resource, defaultOf(c.Resource, byNamespace[w.Namespace]))
 	}
-	err = c.takeDefaults(ctx, now, workloads, ranges, names)
-	all, admitted := c.sort(now, workloads, names), 0
-	for _, w := range all.admitted {
-		admitted += w.gpus
-	}
-	var verdicts []verdict
-	whenEmpty := 0
-	if room != nil {
-		own, leaving := c.own(room, workloads, all.admitted)
-		allowed := c.allowance.Update(now, room, own, leaving)
-		whenEmpty = c.allowance.WhenEmpty(room)
-		verdicts = decide(&all, allowed-admitted, whenEmpty)
-	} else {
-		for _, w := range all.waiting {
-			verdicts = append(verdicts, verdict{w, pending, "waiting for splay's controllers, which do not answer"})
-			if w.gpus == 0 {
-				verdicts[len(verdicts)-1] = verdict{w, ready, fits}
-			}
-		}
+	all := c.sort(now, workloads, names)
+	var judged judgements
+	err = c.readPools(ctx, now)
+	if err == nil {
+		judged, err = c.reserve(ctx, &all)
 	}
 
 	// Passes are taken back before any is given, and both come before mere changes of reason.
-	verdicts = append(all.settled, verdicts...)
+	verdicts := slices.Concat(all.settled, c.decide(&all, judged))
 	slices.SortStableFunc(verdicts, func(a, b verdict) int { return a.urgency() - b.urgency() })
 	ctx, cancel := context.WithTimeout(ctx, 2*answerFor) // for a write that is under way at the end
 	defer cancel()
-	end := time.Now().Add(answerFor)
+	began := time.Now()
 	for _, v := range verdicts {
-		if time.Now().Before(end) {
-			err = errors.Join(err, c.answer(ctx, now, v))
+		if spent := time.Since(began); spent < Every || spent < answerFor && v.state != v.entry.state().State {
+			err = errors.Join(err, c.write(ctx, now, v))
 		}
 	}
 	for _, w := range all.aside {
-		if time.Now().Before(end) && room != nil {
-			err = errors.Join(err, c.requeue(ctx, now, w, w.sizeOnReturn() <= whenEmpty))
+		if time.Since(began) < answerFor && judged != nil {
+			err = errors.Join(err, c.requeue(ctx, now, w, judged[w.UID].GetVerdict() == pb.Verdict_VERDICT_POSSIBLE))
 		}
 	}
 	return err
 }
 
 func (v verdict) urgency() int {
-	switch v.claim.state().State {
+	switch v.entry.state().State {
 	case v.state:
 		return 2
 	case ready:
@@ -149,18 +142,20 @@ func (v verdict) urgency() int {
 }
 
 func (c *Controller) sort(now time.Time, workloads []*workload, checks []string) sorted {
-	all, passed := sorted{smallest: math.MaxInt}, map[types.UID]string{}
+	all, passed, sizes := sorted{smallest: math.MaxInt}, map[types.UID]string{}, map[types.UID]int{}
 	for _, workload := range workloads {
-		w := claim{workload: workload, check: workload.check(checks)}
+		w := entry{workload: workload, check: workload.check(checks)}
 		if w.is("Finished") {
 			continue
 		}
-		if w.gpus, w.pods = w.size(c.Resource); w.wantsQuota(now) {
+		if w.wantsQuota(now) {
 			all.smallest = min(all.smallest, w.leastSize(c.Resource))
 		}
 		if w.check < 0 {
 			continue
 		}
+		w.parts, w.gpus, w.pods = w.split(c.Resource)
+		sizes[w.UID] = cmp.Or(w.gpus, c.sizes[w.UID])
 		switch state := w.state(); {
 		case c.passed[w.UID] == w.ResourceVersion:
 			passed[w.UID], all.admitted = w.ResourceVersion, append(all.admitted, w)
@@ -172,119 +167,60 @@ func (c *Controller) sort(now time.Time, workloads []*workload, checks []string)
 			}
 		case w.is("Admitted") && state.State == ready:
 			all.admitted = append(all.admitted, w)
-		case w.is("Admitted"): // its accelerators count as those of any work that did not ask
+		case w.is("Admitted") && state.State == pending: // its accelerators count as those of any work that did not ask
 			all.settled = append(all.settled, verdict{w, pending, "it was running before its queue had this check"})
 		case state.State == pending || state.State == ready:
 			all.waiting = append(all.waiting, w)
 		}
 	}
-	c.passed = passed
-	slices.SortFunc(all.waiting, func(a, b claim) int {
-		return cmp.Or(cmp.Compare(b.state().State, a.state().State), // Ready comes first
-			cmp.Compare(b.Spec.Priority, a.Spec.Priority), a.CreationTimestamp.Compare(b.CreationTimestamp.Time), cmp.Compare(a.UID, b.UID))
-	})
+	c.passed, c.sizes = passed, sizes
+	slices.SortFunc(all.admitted, ahead)
+	slices.SortFunc(all.waiting, ahead)
 	return all
 }
 
-// own returns how many of the accelerators that splay finds in use are not other work's. Those are the
-// admitted workloads', and those of any workload on a silent node, where Kubernetes knows better what runs.
-// Of the rest, those that are leaving belong to the pods of workloads that were evicted, have finished or are gone.
-func (c *Controller) own(room *pb.GetRoomResponse, workloads []*workload, admitted []claim) (own, leaving int) {
-	if len(room.GetNodes()) == 0 { // the controllers are of an earlier release
-		for _, w := range admitted {
-			own += w.gpus
-		}
-		return own, 0
-	}
-	named, running := map[string]bool{}, map[string]bool{}
-	for _, w := range workloads {
-		for _, name := range w.gangs() {
-			named[name], running[name] = true, running[name] || w.is("Admitted") && w.holdsQuota() && !w.is("Finished")
-		}
-	}
-	found, gangs := map[string]int{}, map[string]bool{}
-	for _, node := range room.GetNodes() {
-		for name, gpus := range node.GetGangs() {
-			if gangs[name] = named[name] || c.gangs[name]; gangs[name] && node.GetSilent() {
-				own += int(gpus)
-			} else {
-				found[name] += int(gpus)
-			}
-		}
-	}
-	c.gangs = gangs
-	for _, w := range admitted {
-		for _, name := range w.gangs() {
-			shown := min(w.gpus, found[name])
-			own, w.gpus, found[name] = own+shown, w.gpus-shown, found[name]-shown
-			running[name] = false // any more are those of pods that it has replaced
-		}
-	}
-	for name, gpus := range found {
-		if gangs[name] && !running[name] {
-			leaving += gpus
-		}
-	}
-	return own, leaving
+// ahead orders workloads by priority and then by age, after those that have been passed.
+func ahead(a, b entry) int {
+	return cmp.Or(cmp.Compare(b.state().State, a.state().State), // Ready comes first
+		cmp.Compare(b.Spec.Priority, a.Spec.Priority), a.CreationTimestamp.Compare(b.CreationTimestamp.Time), cmp.Compare(a.UID, b.UID))
 }
 
-const (
-	// fits is the message of a pass.
-	fits = "the caps can power it"
-	// fitsWithDefault is that of a pass which counted a LimitRange's default. It is read back, so its words must stay.
-	fitsWithDefault = fits + ", with a default of %d for each container"
-	// tooLarge is the message of a workload that may be set aside. It is read back, so its words must stay.
-	tooLarge = "waiting for a higher cap: it needs %d accelerators, and the caps can power %d beside other work"
-)
-
-// sizeOnReturn returns the size that a workload which was set aside is expected to be admitted with. Kueue may have
-// admitted it in part, and forgets that on eviction, so only the check's message shows it. Its least size would not do:
-// Kueue admits as much as the quota allows, so it would return too large, again and again.
-func (w claim) sizeOnReturn() int {
-	var admitted, powered int
-	if _, err := fmt.Sscanf(w.state().Message, tooLarge, &admitted, &powered); err != nil {
-		return w.gpus
-	}
-	return min(admitted, w.gpus)
-}
-
-// decide judges the workloads that wait, given the accelerators that may still start. One that does not fit keeps
-// what comes free from those behind it, unless it would not fit even if every workload ended. Then it gives up
-// its quota, if one that could run waits for quota.
+// decide judges the workloads that wait, and evicts those that are shed. One that is too large gives up its quota,
+// if one that could run waits for quota. judged is nil if the controllers did not answer.
 //
 // This check answers last. Another may take hours, and a pass would stand whatever became of the caps or of splay.
-func decide(all *sorted, free, whenEmpty int) []verdict {
-	verdicts, blocked := make([]verdict, len(all.waiting)), false
-	for i, w := range all.waiting {
-		v := verdict{claim: w, state: pending}
-		switch room := w.gpus == 0 || !blocked && w.gpus <= free; {
-		case room && w.gpus > 0 && w.awaitsOthers(w.check):
-			v.why = fits + " now; waiting for its other checks"
-		case room:
-			v.state, v.why, free = ready, fits, free-w.gpus
-			if w.Default > 0 {
-				v.why = fmt.Sprintf(fitsWithDefault, w.Default)
-			}
-		case w.gpus > whenEmpty:
-			v.why = fmt.Sprintf(tooLarge, w.gpus, whenEmpty)
-			if all.smallest <= whenEmpty {
-				v.state = retry
+func (c *Controller) decide(all *sorted, judged judgements) (verdicts []verdict) {
+	for _, w := range all.waiting {
+		v := verdict{w, pending, hold.Why(judged[w.UID])}
+		switch said := judged[w.UID].GetVerdict(); {
+		case w.gpus == 0 || said == pb.Verdict_VERDICT_HELD || judged == nil && c.pools.allShadow && !w.awaitsOthers(w.check):
+			v.state, v.why = ready, fits
+		case judged == nil:
+			v.why = "waiting for splay's controllers, which do not answer"
+		case said == pb.Verdict_VERDICT_TOO_LARGE:
+			if all.smallest == 0 || judged[smallest].GetVerdict() == pb.Verdict_VERDICT_POSSIBLE {
+				v.state = aside
 			}
 		case w.awaitsOthers(w.check):
-			v.why = "waiting for power, and for its other checks"
-		case blocked:
-			v.why = "waiting for power, behind a workload that is older or has a higher priority"
-		default:
-			v.why, blocked = fmt.Sprintf("waiting for power for its %d accelerators", w.gpus), true
+			v.why = "waiting for its other checks, and then for power"
+		case said == pb.Verdict_VERDICT_UNSPECIFIED:
+			continue
+		case said == pb.Verdict_VERDICT_WATTS && judged[w.UID].Feeder == nil:
+			v.why = fmt.Sprintf("waiting for power for its %d accelerators", w.gpus)
 		}
-		verdicts[i] = v
+		verdicts = append(verdicts, v)
+	}
+	for _, w := range all.admitted {
+		if judged != nil && slices.ContainsFunc(w.parts, func(p *part) bool { return slices.Contains(c.answer.GetShed(), p.gang) }) {
+			verdicts = append(verdicts, verdict{w, retry, "a cut has left too few watts for all the workloads that run"})
+		}
 	}
 	return verdicts
 }
 
-// answer writes a workload's check, if that changes it.
-func (c *Controller) answer(ctx context.Context, now time.Time, v verdict) error {
-	was := v.claim.state()
+// write writes a workload's check, if that changes it.
+func (c *Controller) write(ctx context.Context, now time.Time, v verdict) error {
+	was := v.entry.state()
 	if was.State == v.state && (was.Message == v.why || v.state == ready) {
 		return nil
 	}
@@ -294,8 +230,10 @@ func (c *Controller) answer(ctx context.Context, now time.Time, v verdict) error
 	case was.State:
 		state.Changed = was.Changed
 	case ready:
-		state.Updates = v.annotations()
+		state.Updates = c.updates(v.entry)
 	case retry:
+		slog.Warn("evicting a workload", "namespace", v.Namespace, "name", v.Name, "why", v.why)
+	case aside:
 		// Given the state Retry and a delay, Kueue 0.17 leaves the quota taken until the delay is over.
 		// So this writes what Kueue would on that eviction, and the delay with it.
 		state.State, state.RetryAfter = pending, int32(asideFor/time.Second)
@@ -312,7 +250,7 @@ func (c *Controller) answer(ctx context.Context, now time.Time, v verdict) error
 }
 
 // requeue has a workload that was set aside go back into Kueue's queue now, or else stay out of it for longer.
-func (c *Controller) requeue(ctx context.Context, now time.Time, w claim, fits bool) error {
+func (c *Controller) requeue(ctx context.Context, now time.Time, w entry, fits bool) error {
 	const path = "/status/requeueState/requeueAt"
 	switch {
 	case fits: // Kueue waits until the time is gone, and cannot remove one that another has written
@@ -323,8 +261,19 @@ func (c *Controller) requeue(ctx context.Context, now time.Time, w claim, fits b
 	return c.patch(ctx, Workloads, &w.ObjectMeta, change{"replace", path, metav1.NewTime(now.Add(asideFor))})
 }
 
-// annotations returns what the workload's pods need for their nodes to put its gang together.
-func (w claim) annotations() (updates []podSetUpdate) {
+// updates returns what the workload's pods need for their nodes to put its gang together, and to stay in the pool that has
+// their watts.
+func (c *Controller) updates(w entry) (updates []podSetUpdate) {
+	selectors := map[string]labels.Set{}
+	for _, p := range w.parts {
+		held := c.answer.GetReservations()[p.gang].GetPool()
+		if held == nil {
+			continue
+		}
+		for _, set := range p.sets {
+			selectors[set] = c.pools.selectors[pool{held.GetFeeder(), held.GetShadow()}]
+		}
+	}
 	name := w.Name
 	if len(w.OwnerReferences) == 1 {
 		name = w.OwnerReferences[0].Name
@@ -335,7 +284,7 @@ func (w claim) annotations() (updates []podSetUpdate) {
 		for key := range w.spec(set.Name).Template.Annotations {
 			delete(annotations, key)
 		}
-		updates = append(updates, podSetUpdate{set.Name, annotations})
+		updates = append(updates, podSetUpdate{set.Name, annotations, selectors[set.Name]})
 	}
 	return updates
 }

@@ -1,7 +1,10 @@
 package admission
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -10,44 +13,36 @@ import (
 
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/runtime"
-	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/client-go/dynamic/fake"
 	clienttesting "k8s.io/client-go/testing"
 	"k8s.io/client-go/tools/cache"
 
 	pb "splay/api/splayv1"
 	"splay/kubernetes/internal/gang"
-	"splay/test/openbug"
 )
 
 // rig is a Controller whose caches never catch up with what it writes.
 type rig struct {
 	Controller
 	*testing.T
-	workloads cache.Indexer
-	ranges    cache.Indexer
-	nodes     []*pb.NodeRoom
-	pods      []string
-	lists     int
-	passes    []string
-	patches   []string
+	workloads      cache.Indexer
+	ranges         cache.Indexer
+	nodes, flavors cache.Indexer
+	splay          fakeSplay
+	passes         []string
+	patches        []string
 }
 
 func newRig(t *testing.T) *rig {
 	t.Helper()
 	r, checks := &rig{T: t, workloads: cache.NewIndexer(cache.MetaNamespaceKeyFunc, nil)}, cache.NewIndexer(cache.MetaNamespaceKeyFunc, nil)
-	r.ranges = cache.NewIndexer(cache.MetaNamespaceKeyFunc, nil)
+	for _, indexer := range []*cache.Indexer{&r.ranges, &r.nodes, &r.flavors} {
+		*indexer = cache.NewIndexer(cache.MetaNamespaceKeyFunc, nil)
+	}
+	r.splay.held = map[string]*pb.Reservation{}
 	r.add(checks, `{"kind": "AdmissionCheck", "metadata": {"name": "splay"}, "spec": {"controllerName": "splay/power"}}`)
 	r.add(checks, `{"kind": "AdmissionCheck", "metadata": {"name": "other"}, "spec": {"controllerName": "other"}}`)
-	api := fake.NewSimpleDynamicClientWithCustomListKinds(runtime.NewScheme(), map[schema.GroupVersionResource]string{Pods: "PodList"})
-	api.PrependReactor("list", "pods", func(clienttesting.Action) (bool, runtime.Object, error) {
-		var pods unstructured.UnstructuredList
-		r.lists++
-		if err := pods.UnmarshalJSON([]byte(`{"kind": "PodList", "items": [` + strings.Join(r.pods, ",") + `]}`)); err != nil {
-			return true, nil, err
-		}
-		return true, &pods, nil
-	})
+	api := fake.NewSimpleDynamicClient(runtime.NewScheme())
 	api.PrependReactor("patch", "*", func(action clienttesting.Action) (bool, runtime.Object, error) {
 		patch := action.(clienttesting.PatchAction)
 		r.patches = append(r.patches, patch.GetName()+" "+string(patch.GetPatch()))
@@ -60,7 +55,8 @@ func newRig(t *testing.T) *rig {
 		return true, nil, nil
 	})
 	r.Controller = Controller{
-		API: api, Resource: "nvidia.com/gpu",
+		API: api, Resource: "nvidia.com/gpu", Splay: &r.splay,
+		Nodes: cache.NewGenericLister(r.nodes, Nodes.GroupResource()), Flavors: cache.NewGenericLister(r.flavors, Flavors.GroupResource()),
 		Workloads: cache.NewGenericLister(r.workloads, Workloads.GroupResource()), Checks: cache.NewGenericLister(checks, Checks.GroupResource()),
 		LimitRanges: cache.NewGenericLister(r.ranges, LimitRanges.GroupResource()),
 	}
@@ -82,16 +78,62 @@ func (r *rig) workload(name string, priority, gpus int, state, condition string,
 		"conditions": [{"type": "QuotaReserved", "status": "True"}, {"type": %q, "status": "True"}]}}`, name, priority, gpus, state, condition)))
 }
 
+// fakeSplay holds claims in their order, as far as it can power them. Package reserve has the real rules, and their tests.
+type fakeSplay struct {
+	pb.SplayClient
+	powers uint32
+	down   bool
+	nodes  []*pb.NodeRoom
+	shed   []string
+	held   map[string]*pb.Reservation
+	asked  *pb.ReserveRequest
+}
+
+func (f *fakeSplay) GetRoom(context.Context, *pb.GetRoomRequest) (*pb.GetRoomResponse, error) {
+	return &pb.GetRoomResponse{Nodes: f.nodes}, nil
+}
+
+func (f *fakeSplay) Reserve(_ context.Context, q *pb.ReserveRequest) (*pb.ReserveResponse, error) {
+	if f.down {
+		return nil, errors.New("down")
+	}
+	f.asked = q
+	for _, gang := range q.GetEnded() {
+		delete(f.held, gang)
+	}
+	answer, blocked := &pb.ReserveResponse{Short: f.shed != nil, Shed: f.shed}, false
+	for _, claim := range q.GetClaims() {
+		all, verdict := claim.GetGpus(), pb.Verdict_VERDICT_HELD
+		for gang, held := range f.held {
+			if gang != claim.GetGang() {
+				all += held.GetGpus()
+			}
+		}
+		switch {
+		case claim.GetGpus() > f.powers:
+			verdict = pb.Verdict_VERDICT_TOO_LARGE
+		case claim.GetProbe():
+			verdict = pb.Verdict_VERDICT_POSSIBLE
+		case blocked || all > f.powers:
+			verdict, blocked = pb.Verdict_VERDICT_WATTS, true
+		default:
+			f.held[claim.GetGang()] = &pb.Reservation{Gpus: claim.GetGpus()}
+			for _, pool := range claim.GetPools() {
+				f.held[claim.GetGang()].Pool = pool
+			}
+		}
+		answer.Judgements = append(answer.Judgements, &pb.Judgement{Verdict: verdict})
+	}
+	answer.Reservations = maps.Clone(f.held)
+	return answer, nil
+}
+
+// wantPassed updates twice, since the first answer shows the check what is reserved.
 func (r *rig) wantPassed(powerable uint32, want ...string) {
 	r.Helper()
-	r.passes, r.patches = nil, nil
-	room := &pb.GetRoomResponse{Gpus: 64, PowerableGpus: powerable, Nodes: r.nodes}
-	for _, node := range r.nodes {
-		for _, gpus := range node.GetGangs() {
-			room.UsedGpus += gpus
-		}
-	}
-	if err := r.Update(r.Context(), time.Now(), room); err != nil || !slices.Equal(r.passes, want) {
+	r.passes, r.patches, r.splay.powers = nil, nil, powerable
+	err := errors.Join(r.Update(r.Context(), time.Now()), r.Update(r.Context(), time.Now()))
+	if (err != nil) != r.splay.down || !slices.Equal(r.passes, want) {
 		r.Errorf("with power for %d, %v passed (%v); want %v", powerable, r.passes, err, want)
 	}
 }
@@ -99,6 +141,7 @@ func (r *rig) wantPassed(powerable uint32, want ...string) {
 func TestSmallWorkloadsPassOnlyOneThatCouldNeverFit(t *testing.T) {
 	r := newRig(t)
 	r.workload("running", 0, 8, ready, "Admitted")
+	r.wantPassed(20)
 	r.workload("finished", 0, 8, ready, "Finished")
 	r.workload("huge", 9, 40, pending, "")
 	r.workload("first", 8, 8, pending, "")
@@ -107,7 +150,7 @@ func TestSmallWorkloadsPassOnlyOneThatCouldNeverFit(t *testing.T) {
 	r.workload("none", 5, 0, pending, "")
 	r.wantPassed(20, "first", "none")
 	r.wantPassed(32, "large")
-	r.wantPassed(64, "huge", "small")
+	r.wantPassed(73, "huge", "small")
 }
 
 func TestACacheThatLagsGivesOutNoWattsTwice(t *testing.T) {
@@ -147,36 +190,45 @@ func TestOneReadingOfTheRoomIsNotActedOnForLong(t *testing.T) {
 		for i := range 200 {
 			r.workload(fmt.Sprint("w", i), 0, 1, pending, "")
 		}
-		if err := r.Update(t.Context(), began, &pb.GetRoomResponse{Gpus: 64, PowerableGpus: 64}); err != nil || len(r.passes) == 0 || time.Since(began) > 2*time.Second {
+		r.splay.powers = 200
+		if err := r.Update(t.Context(), began); err != nil || len(r.passes) == 0 || time.Since(began) > 2*time.Second {
 			t.Errorf("%d passed in %v (%v)", len(r.passes), time.Since(began), err)
 		}
 	})
 }
 
-func TestEachAcceleratorIsCountedOnce(t *testing.T) {
+func TestEachAcceleratorIsReservedOnce(t *testing.T) {
 	for name, c := range map[string]struct {
-		state, gang string
-		silent      bool
-		edits       []string
-		need        uint32 // for 4 more, beside a workload of 8 and a gang of 8
+		state string
+		edits []string
+		need  uint32 // for 4 more, beside a workload of 8
 	}{
-		"it runs":                    {state: ready, gang: "kubernetes//long", need: 12},
-		"it has yet to start":        {state: ready, gang: "other", need: 20},
-		"it ran before the check":    {state: pending, gang: "kubernetes//job", need: 12},
-		"it was evicted from a dead": {state: pending, gang: "kubernetes//long", silent: true, edits: []string{"Admitted", "Evicted"}, need: 4},
-		"half its pods have ended": {state: ready, gang: "other", need: 16, edits: []string{
+		"it was passed":           {state: ready, need: 12},
+		"it ran before the check": {state: pending, need: 4}, // the controllers count what runs
+		"it was evicted":          {state: pending, edits: []string{"Admitted", "Evicted"}, need: 4},
+		"half its pods have ended": {state: ready, need: 8, edits: []string{
 			`"priority"`, asks(4), `"count": 1`, `"count": 2`, `"admission"`, `"reclaimablePods": [{"name": "main", "count": 1}], "admission"`,
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			r.nodes = []*pb.NodeRoom{{Silent: c.silent, Gangs: map[string]uint32{c.gang: 8}}}
+			r.workload("long", 1, 8, ready, "Admitted")
+			r.wantPassed(8)
 			r.workload("long", 1, 8, c.state, "Admitted", c.edits...)
 			r.workload("next", 0, 4, pending, "")
 			r.wantPassed(c.need - 1)
 			r.wantPassed(c.need, "next")
 		})
 	}
+}
+
+func TestWorkloadsOfOneGangShareAReservation(t *testing.T) {
+	r := newRig(t)
+	spec := strings.Replace(asks(4), `"template": {`, `"template": {"metadata": {"annotations": {"splay/gang": "ours"}}, `, 1)
+	r.workload("a", 1, 4, pending, "", `"priority"`, spec)
+	r.workload("b", 0, 4, pending, "", `"priority"`, spec)
+	r.wantPassed(7, "a")
+	r.wantPassed(8, "b")
 }
 
 func TestAWorkloadThatIsTooLargeGivesUpItsQuotaUntilItFits(t *testing.T) {
@@ -191,34 +243,76 @@ func TestAWorkloadThatIsTooLargeGivesUpItsQuotaUntilItFits(t *testing.T) {
 
 	requeue := fmt.Sprintf(`"requeueState": {"requeueAt": %q}, "admission"`, time.Now().Add(asideFor/2).Format(time.RFC3339))
 	r.workload("huge", 0, 0, pending, "", append(noQuota, `"priority"`, asks(12), `"admission"`, requeue, `"splay",`, `"splay", "requeueAfterSeconds": 600,`)...)
-	now := time.Now()
-	for powerable, want := range map[uint32]string{17: now.Add(asideFor).UTC().Format(time.RFC3339), 24: "remove"} {
-		if err := r.Update(t.Context(), now, &pb.GetRoomResponse{Gpus: 64, PowerableGpus: powerable}); err != nil {
-			t.Fatal(err)
-		}
-		r.wantPatch("huge", want)
-	}
+	r.wantPassed(17)
+	r.wantPatch("huge", `"path":"/status/requeueState/requeueAt","value"`)
+	r.wantPassed(24)
+	r.wantPatch("huge", "remove")
 }
 
 func TestAWorkloadKeepsItsQuotaWhileItsVictimStops(t *testing.T) {
 	r := newRig(t)
-	r.nodes = []*pb.NodeRoom{{Gangs: map[string]uint32{"kubernetes//victim": 2}}}
+	r.splay.held["its victim's pods"] = &pb.Reservation{Gpus: 2}
 	r.workload("victim", 0, 0, pending, "", "QuotaReserved", "Requeued", "podSetAssignments", "none", `"priority"`, asks(1))
 	r.workload("urgent", 9, 7, pending, "")
-	r.wantPassed(7)
+	r.splay.powers = 7
+	if err := r.Update(t.Context(), time.Now()); err != nil {
+		t.Fatal(err)
+	}
 	r.wantPatch("urgent", "waiting for power for its 7")
 }
 
-// The check cannot say where a workload's pods go, and Kubernetes is not told which nodes lack watts.
-func TestAWorkloadIsKeptOffAFeederThatCannotPowerIt(t *testing.T) {
-	r := newRig(t)
-	r.workload("a", 0, 8, pending, "")
-	room := &pb.GetRoomResponse{Gpus: 16, PowerableGpus: 8, FeederSpareW: map[uint32]float64{1: 0}, Nodes: []*pb.NodeRoom{{Name: "open"}, {Name: "spent", Feeder: 1}}}
-	if err := r.Update(t.Context(), time.Now(), room); err != nil {
-		t.Fatal(err)
+func TestAWorkloadIsKeptOnlyToAPoolThatItsPodsCanUse(t *testing.T) {
+	const tainted = `"spec": {"taints": [{"key": "mine", "effect": "NoSchedule"}]},`
+	for name, c := range map[string]struct {
+		labels, node, pod, flavor string
+		shadow                    bool
+		want                      string
+	}{
+		"a feeder":             {labels: `"splay/feeder": "1"`, want: `"nodeSelector":{"splay/feeder":"1"}`},
+		"no label":             {},
+		"the shadow":           {labels: `"splay/feeder": "0", "splay/mode": "shadow"`, shadow: true, want: `"nodeSelector":{"splay/feeder":"0","splay/mode":"shadow"}`},
+		"no label of the mode": {labels: `"splay/feeder": "0"`, shadow: true},
+		"another selector":     {labels: `"splay/feeder": "1"`, pod: `"nodeSelector": {"model": "new"},`},
+		"another flavor":       {labels: `"splay/feeder": "1"`, flavor: `"nodeLabels": {"model": "new"}`},
+		"a taint":              {labels: `"splay/feeder": "1"`, node: tainted},
+		"a tolerated taint":    {labels: `"splay/feeder": "1"`, node: tainted, flavor: `"tolerations": [{"key": "mine"}]`, want: "nodeSelector"},
+	} {
+		r := newRig(t)
+		r.splay.nodes = []*pb.NodeRoom{{Name: "n1"}, {Name: "n2", Feeder: 1}}
+		if c.shadow {
+			r.splay.nodes[1] = &pb.NodeRoom{Name: "n2", Shadow: true}
+		}
+		r.add(r.nodes, `{"kind": "Node", "metadata": {"name": "n1"}}`)
+		r.add(r.nodes, `{"kind": "Node", "metadata": {"name": "n2", "labels": {`+c.labels+`}}, `+c.node+` "status": {"allocatable": {"nvidia.com/gpu": "8"}}}`)
+		r.add(r.flavors, `{"kind": "ResourceFlavor", "metadata": {"name": "f"}, "spec": {`+c.flavor+`}}`)
+		r.workload("a", 0, 8, pending, "", `"priority"`, strings.Replace(asks(8), `"containers"`, c.pod+`"containers"`, 1),
+			`"resourceUsage"`, `"flavors": {"nvidia.com/gpu": "f"}, "resourceUsage"`)
+		r.wantPassed(8, "a")
+		if all := strings.Join(r.patches, ""); !strings.Contains(all, c.want) || c.want == "" && strings.Contains(all, "nodeSelector") {
+			t.Errorf("%s: %s", name, all)
+		}
 	}
-	openbug.Expect(t, "Kueue's workloads may start on a feeder that cannot power them",
-		len(r.passes) > 0 && !strings.Contains(strings.Join(r.patches, ""), "nodeSelector"), "it was passed for any node")
+}
+
+func TestOnlyAWorkloadThatAllowsItIsOfferedForACut(t *testing.T) {
+	r := newRig(t)
+	r.workload("kept", 0, 1, ready, "Admitted")
+	r.workload("low", -1, 1, ready, "Admitted")
+	r.workload("willing", 5, 1, ready, "Admitted", `"priority"`,
+		strings.Replace(asks(1), `"template": {`, `"template": {"metadata": {"annotations": {"splay/sheddable": "true"}}, `, 1))
+	r.splay.shed = []string{gang.Name("", "low")}
+	r.wantPassed(8)
+	r.wantPatch("low", retry)
+	if got := r.splay.asked.GetSheddable(); !slices.Equal(got, []string{gang.Name("", "low"), gang.Name("", "willing")}) {
+		t.Errorf("%v were offered", got)
+	}
+}
+
+func TestAPilotInTheShadowOutlivesTheControllers(t *testing.T) {
+	r := newRig(t)
+	r.splay.nodes, r.splay.down = []*pb.NodeRoom{{Name: "n1", Shadow: true}}, true
+	r.workload("a", 0, 8, pending, "")
+	r.wantPassed(0, "a")
 }
 
 func TestAcceleratorsThatKueueCountsUnderAnotherNameAreHeld(t *testing.T) {
@@ -229,9 +323,9 @@ func TestAcceleratorsThatKueueCountsUnderAnotherNameAreHeld(t *testing.T) {
 		r := newRig(t)
 		spec := strings.Replace(asks(2), `"containers"`, `"initContainers": [`+inits+`], "containers"`, 1)
 		r.workload("a", 0, 1, pending, "", `"priority"`, spec, `"count": 1`, `"count": 2`, "nvidia.com/gpu", "example.com/credits")
-		if err := r.Update(t.Context(), time.Now(), nil); err != nil || len(r.passes) > 0 {
-			t.Errorf("%v passed while splay was down (%v)", r.passes, err)
-		}
+		r.splay.down = true
+		r.wantPassed(need)
+		r.splay.down = false
 		r.wantPassed(need - 1)
 		r.wantPassed(need, "a")
 		r.wantPatch("a", `"splay/workload-pods":"2"`)
@@ -254,92 +348,15 @@ func TestDefaultAcceleratorsThatKueueCountsUnderAnotherNameAreHeld(t *testing.T)
 func TestAnAdmittedWorkloadKeepsTheDefaultThatItWasPassedWith(t *testing.T) {
 	spec := strings.Replace(asks(1), `"limits": {"nvidia.com/gpu": "1"}`, "", 1)
 	const limits = `{"kind": "LimitRange", "metadata": {"name": "gpus"}, "spec": {"limits": [{"type": "Container", "default": {"nvidia.com/gpu": "%d"}}]}}`
-	for _, c := range []struct{ then, now int }{{0, 4}, {2, 4}, {2, 0}} {
-		r := newRig(t)
-		r.add(r.ranges, fmt.Sprintf(limits, c.then))
-		r.workload("a", 0, 0, pending, "", `"priority"`, spec)
-		r.wantPassed(8, "a")
-		_, message, _ := strings.Cut(r.patches[len(r.patches)-1], `"message":"`)
-		message, _, _ = strings.Cut(message, `"`)
-
-		r.pods = []string{podOf("a", c.then, "Running")}
-		r.add(r.ranges, fmt.Sprintf(limits, c.now))
-		r.workload("a", 0, 0, ready, "Admitted", `"priority"`, spec, `"resourceVersion": "1"`, `"resourceVersion": "2"`,
-			`"name": "splay"`, fmt.Sprintf(`"name": "splay", "message": %q`, message))
-		r.workload("b", 0, 8, pending, "")
-		r.wantPassed(uint32(7 + c.then))
-		r.wantPassed(uint32(8+c.then), "b")
-	}
-}
-
-func podOf(workload string, gpus int, phase string) string {
-	return fmt.Sprintf(`{"kind": "Pod", "metadata": {"annotations": {%q: %q}}, "status": {"phase": %q},
-		"spec": {"containers": [{"resources": {"limits": {"nvidia.com/gpu": "%d"}}}]}}`, gang.Checks.ID, workload, phase, gpus)
-}
-
-// newRisenRig has an admitted workload of two pods that was passed with a default of 1, and one of 8 that waits.
-func newRisenRig(t *testing.T, today int, pods ...string) *rig {
-	t.Helper()
 	r := newRig(t)
-	r.pods = pods
-	r.add(r.ranges, fmt.Sprintf(`{"kind": "LimitRange", "metadata": {"name": "gpus"}, "spec": {"limits": [{"type": "Container", "default": {"nvidia.com/gpu": "%d"}}]}}`, today))
-	r.workload("a", 0, 0, ready, "Admitted", `"priority"`, strings.Replace(asks(1), `"limits": {"nvidia.com/gpu": "1"}`, "", 1), `"count": 1`, `"count": 2`,
-		`"name": "splay"`, fmt.Sprintf(`"name": "splay", "message": %q`, fmt.Sprintf(fitsWithDefault, 1)))
+	r.add(r.ranges, fmt.Sprintf(limits, 2))
+	r.workload("a", 0, 0, pending, "", `"priority"`, spec)
+	r.wantPassed(8, "a")
+	r.add(r.ranges, fmt.Sprintf(limits, 4))
+	r.workload("a", 0, 0, ready, "Admitted", `"priority"`, spec, `"resourceVersion": "1"`, `"resourceVersion": "2"`)
 	r.workload("b", 0, 8, pending, "")
-	return r
-}
-
-func TestPodsThatAreMadeAfterADefaultHasRisenAreCounted(t *testing.T) {
-	old := podOf("a", 1, "Running")
-	for name, c := range map[string]struct {
-		pods []string
-		want uint32
-	}{
-		"none is made":         {nil, 8},
-		"one is made":          {[]string{old, podOf("another", 1, "Running")}, 5},
-		"both were made":       {[]string{old, old}, 2},
-		"one was made later":   {[]string{old, podOf("a", 4, "Pending")}, 5},
-		"one has failed":       {[]string{old, podOf("a", 1, "Failed")}, 5},
-		"one is being ended":   {[]string{old, strings.Replace(old, `"annotations"`, `"deletionTimestamp": "2026-01-01T00:00:00Z", "annotations"`, 1)}, 5},
-		"one has done its job": {[]string{old, podOf("a", 1, "Succeeded")}, 2},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRisenRig(t, 4, c.pods...)
-			r.wantPassed(7 + c.want)
-			r.wantPassed(8+c.want, "b")
-		})
-	}
-}
-
-func TestAPodThatIsReplacedAfterADefaultHasRisenWaitsForPower(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRisenRig(t, 4, podOf("a", 1, "Running"), podOf("a", 1, "Running"))
-		r.wantPassed(10, "b")
-		r.pods[1] = podOf("a", 4, "Pending")
-		time.Sleep(podsFor)
-		r.wantPassed(10)
-		held := slices.ContainsFunc(r.patches, func(patch string) bool { return strings.HasPrefix(patch, "a ") })
-		openbug.Expect(t, "a pod that is replaced after a default has risen does not wait", !held, "13 accelerators may run with power for 10")
-	})
-}
-
-func TestPodsAreReadSeldomAndOnlyAfterADefaultHasRisen(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRisenRig(t, 1)
-		if r.wantPassed(9); r.lists > 0 {
-			t.Error("they were read though the default is the same")
-		}
-		r = newRisenRig(t, 4, "not JSON")
-		if err := r.Update(t.Context(), time.Now(), &pb.GetRoomResponse{Gpus: 64, PowerableGpus: 15}); err == nil || len(r.passes) > 0 {
-			t.Errorf("%v passed beside pods that could not be read (%v)", r.passes, err)
-		}
-		r.pods = []string{podOf("a", 1, "Running"), podOf("a", 1, "Running")}
-		time.Sleep(podsFor)
-		r.wantPassed(9)
-		if r.wantPassed(10, "b"); r.lists != 2 {
-			t.Errorf("they were read %d times, want 2", r.lists)
-		}
-	})
+	r.wantPassed(9)
+	r.wantPassed(10, "b")
 }
 
 func TestAWorkloadThatWasAdmittedInPartReturnsWhenThatPartFits(t *testing.T) {
@@ -348,7 +365,7 @@ func TestAWorkloadThatWasAdmittedInPartReturnsWhenThatPartFits(t *testing.T) {
 	r.workload("big", 0, 16, pending, "", `"priority"`, partial, `"count": 1`, `"count": 4`)
 	r.workload("next", 0, 0, pending, "", append(noQuota, `"priority"`, partial)...) // of which a part could run
 	r.wantPassed(8)
-	const why = "waiting for a higher cap: it needs 16 accelerators, and the caps can power 8 beside other work"
+	const why = "waiting for a higher cap"
 	r.wantPatch("big", "Evicted")
 	r.wantPatch("big", why)
 
@@ -359,15 +376,4 @@ func TestAWorkloadThatWasAdmittedInPartReturnsWhenThatPartFits(t *testing.T) {
 	}
 	r.wantPassed(16)
 	r.wantPatch("big", "remove")
-}
-
-// The controllers count the accelerators that are powered wherever the pods go: here six, on the governed node.
-func TestAWorkloadThatOnlyNodesInTheShadowCanPowerStarts(t *testing.T) {
-	r := newRig(t)
-	r.workload("a", 0, 8, pending, "")
-	room := &pb.GetRoomResponse{Gpus: 16, PowerableGpus: 6, SpareW: 600, Nodes: []*pb.NodeRoom{{Name: "governed", Gpus: 8, LeastW: 100}, {Name: "watched", Gpus: 8, Shadow: true}}}
-	if err := r.Update(t.Context(), time.Now(), room); err != nil {
-		t.Fatal(err)
-	}
-	openbug.Expect(t, "Kueue's workload may wait for watts that nodes in the shadow do not need", len(r.passes) == 0, "it was not passed")
 }

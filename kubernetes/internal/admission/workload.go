@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 	pending = "Pending"
 	ready   = "Ready"
 	retry   = "Retry"
+	// aside is no state of Kueue's. It takes the quota, and keeps the workload out of the queue.
+	aside = "aside"
 )
 
 type admissionCheck struct {
@@ -60,10 +63,6 @@ type workload struct {
 			At    metav1.Time `json:"requeueAt"`
 		} `json:"requeueState"`
 	} `json:"status"`
-	// Default is what takeDefault gave any of its containers.
-	Default int `json:"-"`
-	// Grown is its size by its pods, if its default has risen since it was passed.
-	Grown int `json:"-"`
 }
 
 type podSetSpec struct {
@@ -79,19 +78,23 @@ type podSetSpec struct {
 type podSpec struct {
 	InitContainers []container `json:"initContainers"`
 	Containers     []container `json:"containers"`
+
+	PriorityClass string              `json:"priorityClassName"`
+	NodeSelector  map[string]string   `json:"nodeSelector"`
+	Affinity      *corev1.Affinity    `json:"affinity"`
+	Tolerations   []corev1.Toleration `json:"tolerations"`
 }
 
 type container struct {
 	Resources     corev1.ResourceRequirements   `json:"resources"`
 	RestartPolicy corev1.ContainerRestartPolicy `json:"restartPolicy"`
-	// Defaulted shows that its resources are those that takeDefault gave it.
-	Defaulted bool `json:"-"`
 }
 
 type podSet struct {
-	Name  string              `json:"name"`
-	Count int                 `json:"count"`
-	Usage corev1.ResourceList `json:"resourceUsage"` // of all its pods
+	Name    string              `json:"name"`
+	Count   int                 `json:"count"`
+	Usage   corev1.ResourceList `json:"resourceUsage"` // of all its pods
+	Flavors map[string]string   `json:"flavors"`       // by resource
 }
 
 type checkState struct {
@@ -105,8 +108,9 @@ type checkState struct {
 }
 
 type podSetUpdate struct {
-	Name        string            `json:"name"`
-	Annotations map[string]string `json:"annotations,omitempty"`
+	Name         string            `json:"name"`
+	Annotations  map[string]string `json:"annotations,omitempty"`
+	NodeSelector map[string]string `json:"nodeSelector,omitempty"`
 }
 
 func (w *workload) is(condition string) bool {
@@ -164,47 +168,55 @@ func defaultOf(resource corev1.ResourceName, ranges []*corev1.LimitRange) (most 
 	return most
 }
 
-// takeDefault gives each container that does not name the resource so much of it, in place of any earlier default.
+// takeDefault gives each container that does not name the resource so much of it.
 func (w *workload) takeDefault(resource corev1.ResourceName, each int) {
 	for _, set := range w.Spec.PodSets {
 		for _, containers := range [][]container{set.Template.Spec.InitContainers, set.Template.Spec.Containers} {
 			for i, c := range containers {
 				_, limited := c.Resources.Limits[resource]
-				if _, requested := c.Resources.Requests[resource]; c.Defaulted || !limited && !requested {
+				if _, requested := c.Resources.Requests[resource]; !limited && !requested {
 					containers[i].Resources.Limits = corev1.ResourceList{resource: *quantity.NewQuantity(int64(each), quantity.DecimalSI)}
-					containers[i].Defaulted, w.Default = true, each
 				}
 			}
 		}
 	}
 }
 
-// size returns the accelerators that the workload still needs, and how many of its admitted pods have any.
+// part is those of a workload's sets of pods that are one gang in splay. Most workloads have one.
+type part struct {
+	gang string
+	sets []string
+	// gpus is the accelerators that it still needs, and perPod the most that one pod has.
+	gpus, perPod int
+}
+
+// split returns the parts of a workload that has quota, the accelerators that they still need, and how many pods have any.
 // Kueue's own count has the pods' overhead, but lacks a resource that it is set to exclude or replace.
-func (w *workload) size(resource corev1.ResourceName) (gpus, pods int) {
-	if len(w.Status.Admission.PodSets) == 0 {
-		return w.asked(resource, func(set *podSetSpec) int { return set.Count }), 0
-	}
+func (w *workload) split(resource corev1.ResourceName) (parts []*part, gpus, pods int) {
 	for _, set := range w.Status.Admission.PodSets {
-		usage := set.Usage[resource]
-		if all := max(int(usage.Value()), w.spec(set.Name).each(resource)*set.Count); all > 0 && set.Count > 0 {
-			left := w.left(set.Name, set.Count)
-			gpus, pods = gpus+all*left/set.Count, pods+left
+		usage, spec, left := set.Usage[resource], w.spec(set.Name), w.left(set.Name, set.Count)
+		each := max(int(usage.Value())/max(set.Count, 1), spec.each(resource))
+		if each*left == 0 {
+			continue
 		}
+		annotations := spec.Template.Annotations
+		name := gang.Name(w.Namespace, cmp.Or(annotations[gang.Users.ID], annotations[gang.Checks.ID], string(w.UID)))
+		i := slices.IndexFunc(parts, func(p *part) bool { return p.gang == name })
+		if i < 0 {
+			i, parts = len(parts), append(parts, &part{gang: name})
+		}
+		p := parts[i]
+		p.sets, p.gpus, p.perPod = append(p.sets, set.Name), p.gpus+each*left, max(p.perPod, each)
+		gpus, pods = gpus+each*left, pods+left
 	}
-	return max(gpus, w.Grown), pods
+	return parts, gpus, pods
 }
 
 // leastSize returns the fewest accelerators that Kueue may admit the workload with.
-func (w *workload) leastSize(resource corev1.ResourceName) int {
-	return w.asked(resource, func(set *podSetSpec) int { return cmp.Or(set.MinCount, set.Count) })
-}
-
-// asked returns the accelerators that the workload's spec asks for, with so many pods of each set at once.
-func (w *workload) asked(resource corev1.ResourceName, count func(*podSetSpec) int) (gpus int) {
+func (w *workload) leastSize(resource corev1.ResourceName) (gpus int) {
 	for i := range w.Spec.PodSets {
 		set := &w.Spec.PodSets[i]
-		gpus += set.each(resource) * w.left(set.Name, count(set))
+		gpus += set.each(resource) * w.left(set.Name, cmp.Or(set.MinCount, set.Count))
 	}
 	return gpus
 }
@@ -231,18 +243,16 @@ func (c container) asks(resource corev1.ResourceName) int {
 	return int(max(limit.Value(), request.Value()))
 }
 
-// gangs returns what splay calls the workload's pods, once the check has passed it. A name may be repeated.
-func (w *workload) gangs() []string {
-	names := []string{gang.Name(w.Namespace, string(w.UID))}
-	for i := range w.Spec.PodSets {
-		if id := gangID(w.Spec.PodSets[i].Template.Annotations); id != "" {
-			names = append(names, gang.Name(w.Namespace, id))
-		}
-	}
-	return names
+// hasFlavor reports whether Kueue has given a set of pods a flavor.
+func (w *workload) hasFlavor(set, name string) bool {
+	return slices.ContainsFunc(w.Status.Admission.PodSets, func(s podSet) bool {
+		return s.Name == set && slices.Contains(slices.Collect(maps.Values(s.Flavors)), name)
+	})
 }
 
-// gangID returns the id of the gang that a pod with these annotations is in, if they give one.
-func gangID(annotations map[string]string) string {
-	return cmp.Or(annotations[gang.Users.ID], annotations[gang.Checks.ID])
+// sheddable reports whether the workload may be evicted for a cut: its priority is negative, or its pods say so.
+func (w *workload) sheddable() bool {
+	return w.Spec.Priority < 0 || slices.ContainsFunc(w.Spec.PodSets, func(set podSetSpec) bool {
+		return set.Template.Annotations["splay/sheddable"] == "true"
+	})
 }

@@ -26,12 +26,15 @@ var (
 	Checks = Keys{ID: "splay/workload", Name: "splay/workload-name", Pods: "splay/workload-pods"}
 )
 
+// Scheduler begins the name of each gang.
+const Scheduler = "kubernetes/"
+
 // Name returns what splay calls the gang that has an id in a namespace. The id is a user's text, and an agent
 // refuses a note whose gang is too long or not plain. That would lose the job its user and its priority.
 func Name(namespace, id string) string {
-	name := "kubernetes/" + namespace + "/" + id
+	name := Scheduler + namespace + "/" + id
 	if name != adopt.Printable(name) {
-		return fmt.Sprintf("kubernetes/%s/%.16x", namespace, sha256.Sum256([]byte(id)))
+		return fmt.Sprintf("%s%s/%.16x", Scheduler, namespace, sha256.Sum256([]byte(id)))
 	}
 	return name
 }

@@ -108,7 +108,7 @@ func (w *Writer) note(pod *corev1.Pod, cards []string) string {
 		id, members = named, count(pod.Annotations[gang.Users.Pods])
 	}
 	name = cmp.Or(pod.Annotations[gang.Users.Name], name)
-	return fmt.Sprintf("gang=%s\nname=%s\nuser=%s\nmembers=%d\npriority=%d\ngpus=%s\n",
+	return fmt.Sprintf("gang=%s\nname=%s\nuser=%s\nproject=%[3]s\nmembers=%d\npriority=%d\ngpus=%s\n",
 		gang.Name(pod.Namespace, id), adopt.Printable(name), pod.Namespace, members, w.Priorities[pod.Spec.PriorityClassName], strings.Join(cards, ","))
 }
 

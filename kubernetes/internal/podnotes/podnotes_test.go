@@ -63,10 +63,10 @@ func TestTheAgentReadsTheGangsThatThePodsMake(t *testing.T) {
 
 	w := Writer{Kubelet: k, Pods: listers.NewPodLister(pods), Dir: dir, Resource: "gpu", Priorities: map[string]int{"urgent": 7}}
 	want := []adopt.Work{
-		{Gang: "kubernetes/ada/g", Name: "a user=bob", User: "ada", Priority: 7, Slots: 0b11, Members: 2, Total: 4},
-		{Gang: "kubernetes/ada/j", Name: "j", User: "ada", Slots: 0b100, Members: 1},
-		{Gang: "kubernetes/ada/lone", Name: "lone", User: "ada", Slots: 0b1000, Members: 1, Total: 1},
-		{Gang: "kubernetes/ada/mine", Name: "job", User: "ada", Slots: 0b1000000, Members: 1, Total: 9},
+		{Gang: "kubernetes/ada/g", Name: "a user=bob", User: "ada", Project: "ada", Priority: 7, Slots: 0b11, Members: 2, Total: 4},
+		{Gang: "kubernetes/ada/j", Name: "j", User: "ada", Project: "ada", Slots: 0b100, Members: 1},
+		{Gang: "kubernetes/ada/lone", Name: "lone", User: "ada", Project: "ada", Slots: 0b1000, Members: 1, Total: 1},
+		{Gang: "kubernetes/ada/mine", Name: "job", User: "ada", Project: "ada", Slots: 0b1000000, Members: 1, Total: 9},
 		{Gang: "slurm", User: "eve", Slots: 0b100000, Members: 1},
 	}
 	check := func(when string, want []adopt.Work) {

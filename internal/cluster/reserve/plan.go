@@ -1,0 +1,319 @@
+package reserve
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// World is what the leader knows beside the state.
+type World struct {
+	// Alive reports whether a node is heard from.
+	Alive func(site.NodeID) bool
+	// Ramp reports whether a gang of so many accelerators like this node's may start now, and if so counts it as started.
+	Ramp func(gang string, accelerators int, like *state.Node) bool
+	// Front is the job at the front of splay's own queue if it waits for watts, or for the ramp if FrontPaced is set.
+	// FrontWatts is about what it needs.
+	Front      *state.Job
+	FrontWatts site.Watts
+	FrontPaced bool
+}
+
+// place is a place in the line.
+type place struct {
+	priority int32
+	since    site.Time
+}
+
+// running is the place of the adopted jobs that wait, which is ahead of every job that has yet to start.
+var running = place{priority: math.MaxInt32}
+
+func (a place) compare(b place) int {
+	return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(a.since, b.since))
+}
+
+// A keep is what one in the line keeps from those behind: watts, and the ramp's next turn if paced is set.
+type keep struct {
+	place
+	load  state.Load
+	paced bool
+}
+
+// round is the work of one Plan.
+type round struct {
+	*Planner
+	World
+	state *state.State
+	plan  state.Admission
+	// spent is what has been given out so far, and kept what is kept for those who have been passed.
+	spent, kept state.Load
+	paced       bool
+	pools       []pool // nil until a claim needs them
+}
+
+// Plan returns the next decisions, or nil if there are none. Apply it, or give it up, before planning again.
+func (p *Planner) Plan(now site.Time, s *state.State, world World) *state.Admission {
+	p.began = cmp.Or(p.began, now)
+	p.judged, p.keeps, p.contending = map[string]Judgement{}, nil, 0
+	p.followShortage(now, s)
+	r := &round{Planner: p, World: world, state: s, spent: state.Load{}, kept: state.Load{}}
+	r.release(now)
+	r.admitWaiting()
+	r.reserve(now)
+	plan := &r.plan
+	if len(plan.Releases)+len(plan.Disowns)+len(plan.Admits)+len(plan.Reserves) == 0 && !s.CeilingsStale() {
+		return nil
+	}
+	return plan
+}
+
+// release ends the reservations that are not wanted, and takes the watts from tasks that a silent node's scheduler has given up.
+func (r *round) release(now site.Time) {
+	for _, scheduler := range r.inOrder() {
+		if now.Sub(scheduler.heard).Abs() >= ReservationsLast {
+			delete(r.schedulers, scheduler.Scheduler)
+			continue
+		}
+		for _, gang := range slices.Concat(scheduler.Released, scheduler.Ended) {
+			if r.state.Reservation(gang) != nil {
+				r.plan.Releases = append(r.plan.Releases, gang)
+			}
+		}
+		for _, gang := range slices.Sorted(maps.Keys(scheduler.leaving)) {
+			if state.CountOf(r.state.Admitted(gang)) == 0 {
+				delete(scheduler.leaving, gang)
+			}
+			r.disownSilent(gang)
+		}
+	}
+	if now.Sub(r.began).Abs() < ReservationsLast { // a new leader has yet to hear from them all
+		return
+	}
+	names := slices.Collect(maps.Keys(r.schedulers))
+	for held := range r.state.Reservations("") {
+		wanted := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(held.Gang, name) })
+		if !wanted && len(r.plan.Releases) < mostDecisions {
+			r.plan.Releases = append(r.plan.Releases, held.Gang)
+		}
+	}
+}
+
+func (r *round) disownSilent(gang string) {
+	tasks := r.state.TasksOf(gang)
+	tasks.Nodes = slices.DeleteFunc(tasks.Nodes, func(id site.NodeID) bool {
+		_, task := r.state.GangTask(id, gang)
+		return r.Alive(id) || task.Unadmitted == task.Slots
+	})
+	if len(tasks.Nodes) > 0 {
+		r.plan.Disowns = append(r.plan.Disowns, tasks)
+	}
+}
+
+// admitWaiting takes the adopted jobs that wait: those with a reservation, and then the rest by priority and age.
+// They run already, so the ramp has counted them.
+func (r *round) admitWaiting() {
+	type waiter struct {
+		state.Tasks
+		priority int32
+	}
+	var waiters []waiter
+	for job, nodes := range r.state.Waiting() {
+		w := waiter{state.Tasks{Gang: job.Gang, Nodes: slices.DeleteFunc(nodes, func(id site.NodeID) bool { return !r.Alive(id) })}, job.Priority}
+		if len(w.Nodes) == 0 {
+			continue
+		}
+		if r.state.Reservation(job.Gang) != nil {
+			w.priority = running.priority
+		}
+		waiters = append(waiters, w)
+	}
+	slices.SortStableFunc(waiters, func(a, b waiter) int { return cmp.Compare(b.priority, a.priority) })
+	for _, w := range waiters {
+		need, reserved := r.state.Lacking(w.Tasks), r.state.Reserved(w.Gang)
+		room := func(limit site.FeederID) site.Watts {
+			return r.state.RoomFor(limit, reserved[limit], need[limit]) - r.spent[limit] - r.kept[limit]
+		}
+		if _, short := shortOf(need, room); !short {
+			add(r.spent, less(need, reserved))
+			if len(r.plan.Admits) < mostDecisions {
+				r.plan.Admits = append(r.plan.Admits, w.Tasks)
+			}
+			continue
+		}
+		if r.outgrown(w.Tasks) { // its scheduler has replaced what it had on silent nodes
+			r.disownSilent(w.Gang)
+		}
+		whole := state.LoadOf(r.state.Admitted(w.Gang))
+		add(whole, need)
+		if _, never := shortOf(whole, r.whenEmpty); !never {
+			r.keep(keep{place: running, load: less(need, reserved)})
+		}
+	}
+}
+
+// outgrown reports whether a gang has tasks that wait although all its reservation is in use.
+func (r *round) outgrown(tasks state.Tasks) bool {
+	held := r.state.Reservation(tasks.Gang)
+	return held != nil && len(held.Pending) == 0
+}
+
+// reserve takes the claims in turn.
+func (r *round) reserve(now site.Time) {
+	type turn struct {
+		place
+		claim *Claim // nil for the front of splay's own queue
+	}
+	var line []turn
+	for _, scheduler := range r.inOrder() {
+		if now.Sub(scheduler.heard).Abs() >= claimsLast {
+			continue
+		}
+		ahead := running
+		for i := range scheduler.Claims {
+			claim := &scheduler.Claims[i]
+			at := place{claim.Priority, scheduler.since[claim.Gang]}
+			switch {
+			case claim.Started || claim.Probe:
+				at = running
+			case at.compare(ahead) < 0: // its scheduler's order stands
+				at = ahead
+			default:
+				ahead = at
+			}
+			line = append(line, turn{at, claim})
+		}
+	}
+	if r.Front != nil {
+		line = append(line, turn{place: placeOf(r.Front)})
+	}
+	slices.SortStableFunc(line, func(a, b turn) int { return a.compare(b.place) })
+	for _, t := range line {
+		switch {
+		case t.claim == nil:
+			r.kept.Add(state.WholeSite, r.FrontWatts)
+			r.paced = r.paced || r.FrontPaced
+		case r.Judge(r.state, t.claim).Verdict != Held:
+			r.judged[t.claim.Gang] = r.try(t.place, t.claim)
+		}
+	}
+}
+
+func placeOf(job *state.Job) place { return place{job.Priority, job.Submitted} }
+
+// try plans a claim's reservation, or says what is in its way.
+func (r *round) try(at place, claim *Claim) Judgement {
+	held := r.state.Reservation(claim.Gang)
+	if held != nil && !claim.Started && !claim.Probe && !funded(r.state, held) {
+		r.plan.Releases = append(r.plan.Releases, claim.Gang)
+		return Judgement{}
+	}
+	chosen, possible := r.choose(claim)
+	limit, short := shortOf(chosen.load, r.left)
+	free := len(chosen.load) == 0 // it is in the shadow, or has its watts already
+	switch {
+	case !possible && chosen.load[state.WholeSite] > r.whenEmpty(state.WholeSite):
+		return Judgement{TooLarge, state.WholeSite}
+	case !possible:
+		limit, _ = shortOf(chosen.load, r.whenEmpty)
+		return Judgement{TooLarge, limit}
+	case claim.Probe:
+		return Judgement{Verdict: Possible}
+	case r.state.QueueHeld() && !free:
+		return Judgement{Verdict: Restore}
+	case short || chosen.later:
+		r.contending += state.CountOf(chosen.shares)
+		judgement := Judgement{Watts, limit}
+		if r.kept[limit] > 0 {
+			judgement.Verdict = Turn
+		}
+		r.keep(keep{place: at, load: chosen.load})
+		return judgement
+	}
+	// Once one must wait for the ramp, all behind it do.
+	paces := !claim.Started && chosen.like != nil
+	if len(r.plan.Reserves) == mostDecisions || paces && (r.paced || !r.Ramp(claim.Gang, chosen.governed(), chosen.like)) {
+		r.contending += state.CountOf(chosen.shares)
+		r.paced = true
+		r.keep(keep{place: at, load: chosen.load, paced: true})
+		return Judgement{Verdict: Ramp}
+	}
+	r.take(chosen)
+	r.plan.Reserves = append(r.plan.Reserves, state.Reservation{Gang: claim.Gang, Project: claim.Project, Priority: claim.Priority, Shares: chosen.shares})
+	return Judgement{}
+}
+
+// keep keeps watts for one who must wait. If one of its feeders is all kept for others already, it keeps only its feeders' watts.
+// Otherwise a long line on one spent feeder would keep the whole site's.
+func (r *round) keep(k keep) {
+	k.load = maps.Clone(k.load)
+	for limit := range k.load {
+		if limit != state.WholeSite && r.kept[limit] > 0 && r.left(limit) < 0 {
+			delete(k.load, state.WholeSite)
+		}
+	}
+	add(r.kept, k.load)
+	r.keeps = append(r.keeps, k)
+}
+
+// left returns the watts under a cap that the next in the line may have.
+func (r *round) left(limit site.FeederID) site.Watts {
+	return r.state.SpareUnder(limit) - r.spent[limit] - r.kept[limit]
+}
+
+// whenEmpty returns the watts that a cap would have to spare if no job ran and none was reserved for.
+func (r *round) whenEmpty(limit site.FeederID) site.Watts {
+	return r.state.SpareUnder(limit) + r.state.Under(limit).Least
+}
+
+// Yields reports whether a job of splay's own queue must wait for those who were ahead of it in the last plan. The load is its own,
+// together with that of the starts which are planned before it.
+func (p *Planner) Yields(s *state.State, job *state.Job, load state.Load) bool {
+	kept := state.Load{}
+	for _, k := range p.keeps {
+		if k.compare(placeOf(job)) >= 0 {
+			break
+		}
+		if k.paced {
+			return true
+		}
+		add(kept, k.load)
+	}
+	_, short := shortOf(load, func(limit site.FeederID) site.Watts { return s.SpareUnder(limit) - kept[limit] })
+	return short && len(kept) > 0
+}
+
+// Keeps reports whether the last plan kept anything for anybody.
+func (p *Planner) Keeps() bool { return len(p.keeps) > 0 }
+
+// shortOf returns a cap that has too little room for a load, if there is one. Feeders come before the site.
+func shortOf(load state.Load, room func(site.FeederID) site.Watts) (limit site.FeederID, short bool) {
+	limit = state.WholeSite
+	for under, watts := range load {
+		if watts > room(under) {
+			limit, short = min(limit, under), true
+		}
+	}
+	return limit, short
+}
+
+func add(sum, load state.Load) {
+	for limit, watts := range load {
+		sum[limit] += watts
+	}
+}
+
+// less returns by how much a load is more than another, under the caps where it is.
+func less(load, other state.Load) state.Load {
+	rest := state.Load{}
+	for limit, watts := range load {
+		if watts > other[limit] {
+			rest[limit] = watts - other[limit]
+		}
+	}
+	return rest
+}

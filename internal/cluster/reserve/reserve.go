@@ -1,0 +1,166 @@
+// Package reserve decides when the jobs of other schedulers get their watts. Like package admit it only proposes,
+// and package state checks each decision again.
+//
+// A scheduler keeps repeating its claims: the jobs that it would start now, in its own order. They stand in one line with the
+// adopted jobs that wait for watts, which go first, and with the front of splay's own queue. The line is by priority and then by age.
+// Whoever does not fit keeps what comes free from all behind, so small jobs cannot starve a large one.
+// A job that would not fit even on an empty site keeps nothing.
+//
+// Only the leader plans, and it remembers nothing that the schedulers will not tell its successor.
+package reserve
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+const (
+	// claimsLast is how long claims stand without being repeated.
+	claimsLast = 5 * time.Second
+	// ReservationsLast is how long a scheduler may be silent before its reservations are released.
+	ReservationsLast = time.Minute
+	// ShedAfter is how long jobs must run under the least level before any is shed. A mistaken cut can be undone in that time.
+	ShedAfter = 10 * time.Second
+	// mostDecisions bounds the reservations and the admissions of one plan, and the releases of a silent scheduler's.
+	mostDecisions = 256
+)
+
+// A Claim asks for a gang's watts. It gives either Nodes or Accelerators.
+type Claim struct {
+	Gang, Project string
+	Priority      int32
+	// Nodes is the gang's accelerators on each of its nodes.
+	Nodes map[site.NodeID]int
+	// Accelerators is the size of a gang whose nodes are yet to be chosen. Up to PerNode of them must be on one node.
+	// Pools are those that the scheduler could keep it to.
+	Accelerators, PerNode int
+	Pools                 []Pool
+	// Started says that the scheduler has let the gang start already. The claim restores or resizes its reservation.
+	Started bool
+	// Probe only asks whether the gang is too large.
+	Probe bool
+}
+
+// A Pool is the nodes of one feeder that another scheduler has, either those in the shadow or the governed ones.
+type Pool struct {
+	Feeder site.FeederID
+	Shadow bool
+}
+
+// Request is all that a scheduler has to say. It replaces the last.
+type Request struct {
+	// Scheduler begins the name of each of its gangs.
+	Scheduler string
+	Claims    []Claim
+	// Released are gangs that need no reservation any more, and Ended those that the scheduler has also stopped or given up.
+	Released, Ended []string
+	// Sheddable are the running gangs that it would stop for a cut, the first to go first.
+	Sheddable []string
+}
+
+// Verdict is how a claim stands.
+type Verdict uint8
+
+// The verdicts. Their numbers are those of the API.
+const (
+	Unjudged Verdict = iota
+	Held             // its watts are reserved, so it may start
+	Watts            // it lacks watts
+	Turn             // the watts are kept for jobs ahead of it
+	Ramp             // starting it now would break the swing budget
+	TooLarge         // it would lack watts even if no other job ran
+	Restore          // a restored cluster holds its queue
+	Possible         // it is a probe, and is not too large
+)
+
+// Judgement is a verdict, and the cap that it is about if there is one.
+type Judgement struct {
+	Verdict Verdict
+	Limit   site.FeederID
+}
+
+// Planner holds what the schedulers last said. The zero value is ready.
+type Planner struct {
+	schedulers map[string]*scheduler
+	began      site.Time // of the first plan
+	short      site.Time // since when some cap has been too low for the running jobs, or 0
+
+	// These are of the last plan.
+	judged     map[string]Judgement
+	keeps      []keep
+	contending int
+}
+
+type scheduler struct {
+	Request
+	heard site.Time
+	since map[string]site.Time // when each claim was first made
+	// leaving are the gangs that it has ended, for as long as they have admitted accelerators.
+	leaving map[string]bool
+}
+
+// Ask takes a scheduler's request, which the planner keeps.
+func (p *Planner) Ask(now site.Time, request Request) {
+	if p.schedulers == nil {
+		p.schedulers = map[string]*scheduler{}
+	}
+	next := &scheduler{Request: request, heard: now, since: map[string]site.Time{}, leaving: map[string]bool{}}
+	last := p.schedulers[request.Scheduler]
+	for _, claim := range request.Claims {
+		next.since[claim.Gang] = now
+		if last != nil && last.since[claim.Gang] != 0 {
+			next.since[claim.Gang] = last.since[claim.Gang]
+		}
+	}
+	if last != nil {
+		next.leaving = last.leaving
+	}
+	for _, gang := range request.Ended {
+		next.leaving[gang] = true
+	}
+	for _, claim := range request.Claims { // a gang may be started again under its name
+		delete(next.leaving, claim.Gang)
+	}
+	p.schedulers[request.Scheduler] = next
+}
+
+// Judge says how a claim stands. Only the state can show that it is held.
+func (p *Planner) Judge(s *state.State, claim *Claim) Judgement {
+	if r := s.Reservation(claim.Gang); !claim.Probe && r != nil && serves(s, r, claim) && (claim.Started || funded(s, r)) {
+		return Judgement{Verdict: Held}
+	}
+	return p.judged[claim.Gang]
+}
+
+// Contending returns the accelerators of the claims that only wait for their turn or for watts.
+func (p *Planner) Contending() int { return p.contending }
+
+// serves reports whether a reservation is what a claim asks for.
+func serves(s *state.State, r *state.Reservation, claim *Claim) bool {
+	if claim.Accelerators > 0 {
+		return state.CountOf(r.Shares) == claim.Accelerators
+	}
+	return slices.Equal(r.Shares, placed(s, claim))
+}
+
+// funded reports whether the caps still have a reservation's watts. A cut or a restore may have taken them since.
+func funded(s *state.State, r *state.Reservation) bool {
+	for limit := range state.LoadOf(r.Pending) {
+		if s.SpareUnder(limit) < 0 || s.QueueHeld() {
+			return false
+		}
+	}
+	return true
+}
+
+// inOrder returns the schedulers by name, so that a plan can be replayed.
+func (p *Planner) inOrder() (all []*scheduler) {
+	for _, name := range slices.Sorted(maps.Keys(p.schedulers)) {
+		all = append(all, p.schedulers[name])
+	}
+	return all
+}

@@ -1,0 +1,124 @@
+package reserve
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// uncapped adds up, for each cap, what the accelerators that have no ceiling need. It goes only by what nodes run and are told.
+func uncapped(s *state.State) state.Load {
+	load := state.Load{}
+	for node := range s.Nodes(0) {
+		for _, task := range node.Assignment.Tasks {
+			slots := task.Slots
+			if job := s.Job(task.Job); job.Adopted() {
+				slots &= node.InUse(job.Gang)
+			}
+			if task.Ceiling != 0 {
+				slots &^= task.Unadmitted
+			}
+			load.Add(node.Feeder, site.Watts(slots.Count())*s.LeastWatts(&node.Hardware))
+		}
+	}
+	return load
+}
+
+// The invariant: whatever a scheduler starts, and however late a plan is applied, no command
+// raises what is admitted or reserved under a cap to more than that cap can power.
+func TestSearchForAnAdmissionOverBudget(t *testing.T) {
+	waited, held := 0, 0
+	for seed := range uint64(150) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w, h := search(t, rand.New(rand.NewPCG(seed, 1)))
+			waited, held = waited+w, held+h
+		})
+	}
+	if waited < 1000 || held < 1000 {
+		t.Errorf("the search met only %d waiting jobs and %d reservations", waited, held)
+	}
+}
+
+func search(t *testing.T, random *rand.Rand) (waited, held int) {
+	pools := []Pool{first, first, second, second, shadow}
+	limits := []site.FeederID{whole, 0, 1}
+	r := newRig(t, pools...)
+	start := r.own()
+	r.applied = func(before *state.State, c *state.Command) {
+		was, is := uncapped(before), uncapped(r.State)
+		for _, limit := range limits {
+			tally := r.Under(limit)
+			if room := r.HeadroomUnder(limit) + tally.Least; is[limit] > was[limit] && is[limit] > room {
+				t.Fatalf("cap %d powers %v, and has gone from %v to %v admitted by %+v", limit, room, was[limit], is[limit], c)
+			}
+			onlyReserves := c.Admission != nil && len(c.Admission.Admits)+len(c.Admission.Disowns) == 0
+			if (onlyReserves || c.Starts != nil) && tally.Least > before.Under(limit).Least && r.HeadroomUnder(limit) < 0 {
+				t.Fatalf("cap %d is overdrawn by %+v", limit, c)
+			}
+		}
+	}
+	var late *state.Admission
+	for range 200 {
+		name, id := fmt.Sprint(random.IntN(6)), site.NodeID(1+random.IntN(len(pools)))
+		switch random.IntN(12) {
+		case 0:
+			r.powers(limits[random.IntN(len(limits))], site.Watts(random.IntN(30)))
+		case 1, 2, 3, 4:
+			slots := site.Slots(random.IntN(256) * random.IntN(2))
+			for _, w := range r.Node(id).Work {
+				if w.Gang != "s/"+name {
+					slots &^= w.Slots
+				}
+			}
+			r.run(name, id, slots)
+		case 5, 6:
+			claim := on(name, 1+random.IntN(8), id, site.NodeID(1+random.IntN(len(pools))))
+			if random.IntN(2) == 0 {
+				claim = sized(name, 1+random.IntN(16), pools[:random.IntN(len(pools)+1)]...)
+			}
+			others := slices.DeleteFunc(slices.Clone(r.request.Claims), func(c Claim) bool { return c.Gang == claim.Gang || random.IntN(3) == 0 })
+			r.request = Request{Scheduler: "s/", Claims: append(others, claim)}
+		case 7:
+			r.request = Request{Scheduler: "s/", Ended: []string{"s/" + name}}
+		case 8:
+			r.silent[id] = random.IntN(3) == 0
+		case 9:
+			if late != nil {
+				r.apply(state.Command{Admission: late})
+			}
+			r.Ask(r.now, r.request)
+			late = r.Plan(r.now, r.State, r.World)
+		case 10:
+			r.apply(state.Command{Starts: []state.Start{start}})
+		}
+		if random.IntN(2) == 0 {
+			r.settle()
+		}
+		for range r.Waiting() {
+			waited++
+		}
+		held += len(slices.Collect(r.Reservations("")))
+	}
+	snapshot := r.Encode()
+	restored, err := state.Decode(snapshot)
+	if err != nil || restored.Total() != r.Total() || !slices.Equal(restored.Feeders(), r.Feeders()) || !bytes.Equal(restored.Encode(), snapshot) {
+		t.Fatalf("a snapshot gives another state (%v)", err)
+	}
+
+	// Once the faults are over and there are watts for all, nothing waits.
+	clear(r.silent)
+	for _, limit := range limits {
+		r.powers(limit, 1000)
+	}
+	r.request = Request{Scheduler: "s/"}
+	r.settle()
+	for job := range r.Waiting() {
+		t.Errorf("job %d still waits", job.ID)
+	}
+	return waited, held
+}

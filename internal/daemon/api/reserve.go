@@ -1,0 +1,138 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/controller"
+	"splay/internal/cluster/reserve"
+	"splay/internal/cluster/state"
+)
+
+// maxClaims is how many claims one request may have.
+const maxClaims = 1024
+
+// Reserve changes only what the leader remembers of a scheduler, and the next call replaces that. So it needs no ticket.
+func (s *service) Reserve(ctx context.Context, q *pb.ReserveRequest) (*pb.ReserveResponse, error) {
+	request, err := reserveRequest(q)
+	if err != nil {
+		return nil, err
+	}
+	if leader, elsewhere := s.leaderElsewhere(ctx); elsewhere {
+		ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+		defer cancel()
+		response, err := forward(ctx, s, leader, pb.SplayClient.Reserve, q)
+		if err != nil {
+			_, cause := pb.Status(err)
+			return nil, connect.Errorf(connect.CodeUnavailable, "the leader did not take the call: %s", cause)
+		}
+		return response, nil
+	}
+	// A leader that has been replaced would not know of a cut.
+	if _, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT); err != nil {
+		return nil, err
+	}
+	type outcome struct {
+		controller.Reserved
+		err error
+	}
+	got, err := lookAfterRollCall(ctx, s, func(now mono.Time, c *controller.Controller) outcome {
+		reserved, err := c.Reserve(now, request)
+		return outcome{reserved, err}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if got.err != nil {
+		return nil, answer(got.err)
+	}
+	return reserveResponse(request.Scheduler, &got.Reserved), nil
+}
+
+func reserveRequest(q *pb.ReserveRequest) (reserve.Request, error) {
+	request := reserve.Request{Scheduler: q.GetScheduler(), Released: q.GetReleased(), Ended: q.GetEnded(), Sheddable: q.GetSheddable()}
+	switch {
+	case !strings.HasSuffix(request.Scheduler, "/") || len(request.Scheduler) > state.MaxNameBytes:
+		return request, invalid("scheduler: %.40q is not a short name that ends with a slash", request.Scheduler)
+	case len(q.GetClaims()) > maxClaims:
+		return request, invalid("claims: there are %d; the limit is %d", len(q.GetClaims()), maxClaims)
+	}
+	gangs := slices.Concat(request.Released, request.Ended, request.Sheddable)
+	listed := map[string]bool{}
+	for _, gang := range slices.Concat(request.Released, request.Ended) {
+		listed[gang] = true
+	}
+	for i, c := range q.GetClaims() {
+		claim, err := gangClaim(c)
+		if err == nil && listed[claim.Gang] {
+			err = &state.Refusal{Reason: "its gang is claimed twice, or is also released or ended"}
+		}
+		if err != nil {
+			return request, invalid("claim %d: %s", i+1, err.Reason)
+		}
+		listed[claim.Gang] = true
+		request.Claims, gangs = append(request.Claims, claim), append(gangs, claim.Gang)
+	}
+	for _, gang := range gangs {
+		if !strings.HasPrefix(gang, request.Scheduler) {
+			return request, invalid("gang: %.64q does not begin with the scheduler's name, %q", gang, request.Scheduler)
+		}
+	}
+	return request, nil
+}
+
+func gangClaim(c *pb.Claim) (reserve.Claim, *state.Refusal) {
+	claim := reserve.Claim{
+		Gang: c.GetGang(), Project: c.GetProject(), Priority: c.GetPriority(), Started: c.GetStarted(), Probe: c.GetProbe(),
+		Nodes: map[site.NodeID]int{}, Accelerators: int(c.GetGpus()), PerNode: int(c.GetGpusPerNode()),
+	}
+	for id, count := range c.GetNodeGpus() {
+		if count == 0 {
+			return claim, &state.Refusal{Reason: "node_gpus: a count is 0"}
+		}
+		claim.Nodes[site.NodeID(id)] = int(count)
+	}
+	for _, pool := range c.GetPools() {
+		if pool.GetFeeder() >= state.MaxFeeders {
+			return claim, &state.Refusal{Reason: "pools: no site has such a feeder"}
+		}
+		claim.Pools = append(claim.Pools, reserve.Pool{Feeder: site.FeederID(pool.GetFeeder()), Shadow: pool.GetShadow()})
+	}
+	switch {
+	case (len(claim.Nodes) > 0) == (claim.Accelerators > 0):
+		return claim, &state.Refusal{Reason: "give either node_gpus or gpus"}
+	case claim.Accelerators > state.MaxNodes*site.MaxAccelerators:
+		return claim, &state.Refusal{Reason: "gpus: no site has so many"}
+	}
+	return claim, state.CheckGang(claim.Gang, claim.Project, claim.Priority)
+}
+
+func reserveResponse(scheduler string, got *controller.Reserved) *pb.ReserveResponse {
+	response := &pb.ReserveResponse{Silent: got.Silent, Short: got.Short, Shed: got.Shed, Reservations: map[string]*pb.Reservation{}}
+	for _, j := range got.Judgements {
+		judgement := &pb.Judgement{Verdict: pb.Verdict(j.Verdict)}
+		if j.Limit != state.WholeSite && (j.Verdict == reserve.Watts || j.Verdict == reserve.Turn || j.Verdict == reserve.TooLarge) {
+			judgement.Feeder = new(uint32(j.Limit))
+		}
+		response.Judgements = append(response.Judgements, judgement)
+	}
+	for job := range got.State.Waiting() {
+		if strings.HasPrefix(job.Gang, scheduler) {
+			response.Unadmitted = append(response.Unadmitted, job.Gang)
+		}
+	}
+	for r := range got.State.Reservations(scheduler) {
+		held := &pb.Reservation{Gpus: uint32(state.CountOf(r.Shares)), PendingGpus: uint32(state.CountOf(r.Pending))}
+		if len(r.Shares) == 1 && r.Shares[0].Feeder != state.WholeSite {
+			held.Pool = &pb.Pool{Feeder: uint32(r.Shares[0].Feeder), Shadow: r.Shares[0].Shadow}
+		}
+		response.Reservations[r.Gang] = held
+	}
+	return response
+}

@@ -1,0 +1,383 @@
+package hold
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/wait"
+	"splay/internal/daemon/adopt"
+)
+
+const (
+	// gateEvery is how often the gate's pipes are looked at, and the controllers asked while any job waits.
+	gateEvery = 100 * time.Millisecond
+	// Slurm's jobs are listed when a new one is at the gate, but no sooner than listSoonest after
+	// the last time. Otherwise they are listed every listBusy, or every listIdle while nothing is under way.
+	listSoonest, listBusy, listIdle = 250 * time.Millisecond, time.Second, 10 * time.Second
+	// policyEvery is how often Slurm's configuration is read.
+	policyEvery = 30 * time.Second
+	// startsWithin is how long a job that Slurm has started keeps its reservation, if its nodes do not report it.
+	startsWithin = 30 * time.Second
+	// slipsWithin is how soon a job that has slipped through the gate must be seen, for it to have done no work worth keeping.
+	slipsWithin = time.Minute
+	// pipeSuffix ends the name of the pipe on which packaging/slurm/splay-gate holds a job.
+	pipeSuffix = ".pipe"
+)
+
+// Gate lets the jobs that packaging/slurm/splay-gate holds start, each once its watts are reserved.
+// Slurm and the controllers know all that matters, so it can restart at any time.
+type Gate struct {
+	Slurm    Slurm
+	Splay    pb.SplayClient
+	Settings Settings
+	// Governed returns splay's id for each of Slurm's nodes that it governs, or nil if that is not known yet.
+	Governed func() map[string]uint32
+
+	policy policy
+	read   time.Time // when the policy was
+
+	// jobs, and the pipes by their jobs' numbers, are as of listed.
+	jobs   []*job
+	pipes  []string
+	listed time.Time
+	// starts are the gangs that are configuring or have a reservation. line is those that wait, in their order.
+	starts map[string]*start
+	line   []*start
+	live   map[string]bool // the gangs that have nodes
+
+	answer *pb.ReserveResponse
+	asked  time.Time
+	shed   map[string]bool // gangs that the controllers have yet to be told were requeued
+	yield  yielder
+	// slipped are the starts that something else has just let through, and crawling the jobs that have not been admitted.
+	slipped  []*start
+	crawling atomic.Pointer[[]string]
+}
+
+// Crawling returns the jobs that run without having been admitted. It is safe for concurrent use.
+func (g *Gate) Crawling() []string {
+	if jobs := g.crawling.Load(); jobs != nil {
+		return *jobs
+	}
+	return nil
+}
+
+// start is a gang that Slurm has placed.
+type start struct {
+	gang  string
+	parts []*job
+	// cards and account are read when its turn nears. cards is by Slurm's names, and is nil until then.
+	cards   map[string]int
+	account string
+
+	judgement *pb.Judgement
+	// since is when it was first seen, and starting when it was last seen to be on its way to running.
+	since, starting time.Time
+	// opened says that it may start, and recalled that it has been requeued.
+	opened, recalled bool
+}
+
+// Run serves the gate until ctx ends, or the controllers refuse the token.
+func (g *Gate) Run(ctx context.Context) error {
+	g.starts, g.shed = map[string]*start{}, map[string]bool{}
+	g.yield = yielder{Gate: g, aside: map[string]*setAside{}, served: map[string]time.Time{}}
+	return wait.Repeat(ctx, gateEvery, "jobs on governed nodes wait", func() error {
+		err := g.round(ctx, time.Now())
+		if err != nil {
+			wait.For(ctx, listSoonest)
+		}
+		return err
+	})
+}
+
+func (g *Gate) round(ctx context.Context, now time.Time) error {
+	governed := g.Governed()
+	if governed == nil {
+		return nil
+	}
+	if err := g.list(ctx, now); err != nil {
+		return err
+	}
+	if err := g.requeueSlipped(ctx, now, governed); err != nil {
+		return err
+	}
+	waiting, claims := g.claims(ctx, governed)
+	if len(claims) == 0 && now.Sub(g.asked) < listBusy {
+		return nil
+	}
+	probes := g.yield.probes(governed)
+	request := g.request(now)
+	request.Claims = slices.Concat(claims, probes)
+	answer, err := Reserve(ctx, g.Splay, request)
+	if err != nil {
+		return err
+	}
+	g.answer, g.asked = answer, now
+	clear(g.shed)
+	for i, s := range waiting {
+		g.judge(s, answer.GetJudgements()[i])
+	}
+	return errors.Join(
+		g.yield.followProbes(ctx, now, probes, answer.GetJudgements()[len(claims):]),
+		g.requeueShed(ctx), g.yield.makeWay(ctx, now, governed))
+}
+
+// list reads the pipes, and Slurm's jobs if that is due.
+func (g *Gate) list(ctx context.Context, now time.Time) error {
+	entries, err := os.ReadDir(g.Settings.Gate)
+	if err != nil {
+		return err
+	}
+	var pipes []string
+	due := listIdle
+	if len(g.starts)+len(g.yield.aside)+len(g.answer.GetSilent()) > 0 || g.answer.GetShort() {
+		due = listBusy
+	}
+	for _, entry := range entries {
+		if id, isPipe := strings.CutSuffix(entry.Name(), pipeSuffix); isPipe {
+			pipes = append(pipes, id)
+			if !g.atGate(id) {
+				due = listSoonest
+			}
+		}
+	}
+	if now.Sub(g.listed) < due {
+		return nil
+	}
+	if now.Sub(g.read) >= policyEvery {
+		policy, err := g.Slurm.policy(ctx, g.Settings.Priorities)
+		if err != nil {
+			return err
+		}
+		g.policy, g.read = policy, now
+	}
+	jobs, err := g.Slurm.jobs(ctx)
+	if err != nil {
+		return err
+	}
+	slices.Sort(pipes)
+	g.jobs, g.pipes, g.listed = jobs, pipes, time.Now()
+	g.follow(now)
+	return nil
+}
+
+// atGate reports whether a job had a pipe at the last listing.
+func (g *Gate) atGate(id string) bool {
+	_, found := slices.BinarySearch(g.pipes, id)
+	return found
+}
+
+// follow brings the starts up to date with a listing.
+func (g *Gate) follow(now time.Time) {
+	parts, held := map[string][]*job{}, map[string]bool{}
+	g.live, g.line = map[string]bool{}, nil
+	for _, j := range g.jobs {
+		if j.nodes != "" && j.state != pending && j.state != "COMPLETING" {
+			gang := g.policy.gang(j)
+			g.live[gang], parts[gang] = true, append(parts[gang], j)
+		}
+		held[j.id] = j.state == configuring
+	}
+	for gang, jobs := range parts {
+		waits := slices.ContainsFunc(jobs, func(j *job) bool { return j.state == configuring })
+		s := g.starts[gang]
+		if s == nil && (waits || g.answer.GetReservations()[gang] != nil) {
+			s = &start{gang: gang, since: now, starting: now, opened: !waits}
+			g.starts[gang] = s
+		}
+		if s == nil {
+			continue
+		}
+		s.parts = jobs
+		if waits || jobs[0].reason == "Prolog" {
+			s.starting = now
+		}
+		switch {
+		case s.opened: // slurmctld runs the gate again when it restarts
+			g.open(s)
+		case waits:
+			g.line = append(g.line, s)
+		default:
+			s.opened, g.slipped = true, append(g.slipped, s)
+		}
+	}
+	var crawling []string
+	for _, gang := range g.answer.GetUnadmitted() {
+		for _, j := range parts[gang] {
+			crawling = append(crawling, whole(j.ref))
+		}
+	}
+	g.crawling.Store(&crawling)
+	maps.DeleteFunc(g.starts, func(gang string, s *start) bool {
+		return !g.live[gang] || !s.starting.Equal(now) && g.answer.GetReservations()[gang] == nil
+	})
+	slices.SortFunc(g.line, func(a, b *start) int { return g.policy.ahead(a.parts[0], b.parts[0]) })
+	// The pipes were read before the jobs, so these are left over from gates that Slurm has killed.
+	for _, id := range g.pipes {
+		if !held[id] {
+			g.wake(id)
+			_ = os.Remove(g.pipe(id))
+		}
+	}
+}
+
+// claims returns the first of the starts that wait, and a claim for each. It lets those start that have no governed accelerator.
+func (g *Gate) claims(ctx context.Context, governed map[string]uint32) (waiting []*start, claims []*pb.Claim) {
+	var budget Budget
+	full, until := false, time.Now().Add(listSoonest)
+	for _, s := range g.line {
+		if s.opened || s.recalled {
+			continue
+		}
+		if s.cards == nil && time.Now().After(until) {
+			break
+		}
+		if err := g.describe(ctx, s); err != nil {
+			slog.Warn("cannot tell where Slurm has placed a job, so it waits", "job", s.parts[0].ref, "error", err)
+			g.line = slices.DeleteFunc(slices.Clone(g.line), func(other *start) bool { return other == s }) // until the next listing
+			continue
+		}
+		claim := g.claim(s, governed)
+		if len(claim.GetNodeGpus()) == 0 {
+			g.open(s)
+			continue
+		}
+		if full = full || !budget.Take(claim); !full {
+			waiting, claims = append(waiting, s), append(claims, claim)
+		}
+	}
+	return waiting, claims
+}
+
+// describe reads a start's placement and account, once.
+func (g *Gate) describe(ctx context.Context, s *start) error {
+	if s.cards != nil {
+		return nil
+	}
+	cards := map[string]int{}
+	for _, part := range s.parts {
+		counts, err := g.Slurm.placement(ctx, part)
+		if err != nil {
+			return err
+		}
+		for node, count := range counts {
+			cards[node] += count
+		}
+	}
+	account, err := g.Slurm.account(ctx, s.parts[0])
+	if err == nil {
+		s.cards, s.account = cards, adopt.Printable(account)
+	}
+	return err
+}
+
+func (g *Gate) claim(s *start, governed map[string]uint32) *pb.Claim {
+	claim := &pb.Claim{Gang: s.gang, Project: s.account, Priority: g.policy.urgency(s.parts[0]).priority, NodeGpus: map[uint32]uint32{}}
+	for node, count := range s.cards {
+		if id, known := governed[node]; known {
+			claim.NodeGpus[id] += uint32(count)
+		}
+	}
+	return claim
+}
+
+// request returns all that the controllers are to be told but the claims.
+func (g *Gate) request(now time.Time) *pb.ReserveRequest {
+	request := &pb.ReserveRequest{Scheduler: g.policy.scheduler(), Ended: slices.Collect(maps.Keys(g.shed))}
+	for gang, held := range g.answer.GetReservations() {
+		s := g.starts[gang]
+		over := !g.live[gang] || s != nil && s.recalled
+		if over || s != nil && s.opened && (held.GetPendingGpus() == 0 || now.Sub(s.starting) >= startsWithin) {
+			request.Released = append(request.Released, gang)
+		}
+	}
+	for _, gang := range g.answer.GetSilent() {
+		if !g.live[gang] && g.listed.After(g.asked) { // an older listing may lack a job that has only just started
+			request.Ended = append(request.Ended, gang)
+		}
+	}
+	if g.answer.GetShort() {
+		jobs := slices.DeleteFunc(slices.Clone(g.jobs), func(j *job) bool { return j.state != running || j.id != j.first || !g.policy.sheddable(j) })
+		slices.SortFunc(jobs, func(a, b *job) int { return g.policy.ahead(b, a) })
+		for _, j := range jobs {
+			request.Sheddable = append(request.Sheddable, g.policy.gang(j))
+		}
+	}
+	return request
+}
+
+// judge takes the controllers' word on a start.
+func (g *Gate) judge(s *start, judgement *pb.Judgement) {
+	verdict, was := judgement.GetVerdict(), s.judgement.GetVerdict()
+	s.judgement = judgement
+	switch {
+	case verdict == pb.Verdict_VERDICT_HELD:
+		slog.Info("a job may start", "job", s.parts[0].ref)
+		g.open(s)
+	case verdict != was && verdict != pb.Verdict_VERDICT_UNSPECIFIED && verdict != pb.Verdict_VERDICT_RAMP:
+		slog.Info("a job waits", "job", s.parts[0].ref, "why", Why(judgement))
+	}
+}
+
+// requeueSlipped takes back the jobs that have begun although they were waiting for watts. Slurm kills the gate
+// when slurmctld stops or is reconfigured, and takes that for success. A job that must not be requeued runs on, unadmitted.
+func (g *Gate) requeueSlipped(ctx context.Context, now time.Time, governed map[string]uint32) (err error) {
+	slipped := g.slipped
+	g.slipped = nil
+	if _, closed := os.Stat(filepath.Join(g.Settings.Gate, "open")); closed == nil {
+		return nil
+	}
+	for _, s := range slipped {
+		first, needsWatts := s.parts[0], len(g.claim(s, governed).GetNodeGpus()) > 0
+		if needsWatts && first.batch && first.requeue && now.Sub(s.starting) < slipsWithin {
+			err = errors.Join(err, g.yield.recall(ctx, s, returnAfter, "Slurm has started it without its watts"))
+		}
+	}
+	return err
+}
+
+// requeueShed requeues the jobs that the controllers have chosen for a cut.
+func (g *Gate) requeueShed(ctx context.Context) (err error) {
+	for _, gang := range g.answer.GetShed() {
+		i := slices.IndexFunc(g.jobs, func(j *job) bool { return j.state == running && g.policy.gang(j) == gang })
+		if i < 0 {
+			continue
+		}
+		slog.Warn("requeueing a job, because a cut has left too few watts for all that run", "job", g.jobs[i].ref)
+		if failed := g.Slurm.change(ctx, "requeue", whole(g.jobs[i].ref)); failed != nil {
+			err = errors.Join(err, failed)
+			continue
+		}
+		g.shed[gang] = true
+	}
+	return err
+}
+
+func (g *Gate) open(s *start) {
+	s.opened = true
+	for _, part := range s.parts {
+		g.wake(part.id)
+	}
+}
+
+func (g *Gate) pipe(id string) string { return filepath.Join(g.Settings.Gate, id+pipeSuffix) }
+
+// wake lets a job's gate end, if it is reading its pipe. One that has yet to is woken after the next listing.
+// A gate that a killed slurmctld left behind may be reading too, so there is a line for each of several.
+func (g *Gate) wake(id string) {
+	if pipe, err := os.OpenFile(g.pipe(id), os.O_WRONLY|syscall.O_NONBLOCK, 0); err == nil {
+		_, _ = fmt.Fprint(pipe, "\n\n\n\n")
+		_ = pipe.Close()
+	}
+}

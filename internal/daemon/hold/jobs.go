@@ -1,0 +1,182 @@
+package hold
+
+import (
+	"cmp"
+	"context"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// job is one of Slurm's jobs, or one part of a heterogeneous job.
+type job struct {
+	// id is its own number, and ref what commands must call it: an array's number would mean all its tasks.
+	id, ref string
+	// first is the number of its first part, which names its gang.
+	first         string
+	state, reason string
+	restarts      int
+	// partitions has one unless the job is pending.
+	partitions []string
+	qos        string
+	priority   int
+	started    string // sorts by time
+	// nodeCount is the least that a pending job needs. The three lists are as in "n[1-3]", or empty.
+	nodeCount                 int
+	nodes, required, excluded string
+	batch, requeue, reserved  bool
+}
+
+// The states of a job that matter here. One that waits at the gate is configuring.
+const pending, configuring, running = "PENDING", "CONFIGURING", "RUNNING"
+
+// jobs lists the jobs that have not finished. It asks for no field that is a user's own text, which could forge a row.
+func (s Slurm) jobs(ctx context.Context) ([]*job, error) {
+	rows, err := s.table(ctx, "squeue", []string{
+		"JobID", "JobArrayID", "State", "RestartCnt", "Partition", "QOS", "PriorityLong", "StartTime",
+		"NumNodes", "NodeList", "ReqNodes", "ExcNodes", "BatchFlag", "Requeue", "Reservation", "Reason",
+	})
+	jobs := make([]*job, len(rows))
+	for i, row := range rows {
+		jobs[i] = &job{
+			id: row[0], ref: row[1], first: row[0], state: row[2], restarts: number(row[3]), partitions: strings.Split(row[4], ","), qos: row[5],
+			priority: number(row[6]), started: row[7], nodeCount: number(row[8]), nodes: given(row[9]), required: given(row[10]), excluded: given(row[11]),
+			batch: row[12] != "0", requeue: row[13] != "0", reserved: given(row[14]) != "", reason: row[15],
+		}
+		if strings.Contains(row[1], "+") {
+			jobs[i].first = whole(row[1])
+		}
+	}
+	return jobs, err
+}
+
+// number reads a count, or the first of a range.
+func number(text string) int {
+	least, _, _ := strings.Cut(text, "-")
+	n, _ := strconv.Atoi(least)
+	return n
+}
+
+// given returns a field, or "" if that is Slurm's word for none.
+func given(field string) string {
+	if field == "(null)" {
+		return ""
+	}
+	return field
+}
+
+// wantsNodes reports whether only busy nodes, or the jobs ahead of it, keep a job pending.
+func (j *job) wantsNodes() bool {
+	return j.state == pending && (j.reason == "Resources" || j.reason == "Priority" || strings.HasPrefix(j.reason, "Nodes required"))
+}
+
+// allocation matches what `scontrol --details show job` says that a job has on some of its nodes.
+var allocation = regexp.MustCompile(` Nodes=(\w[\w.,\[\]-]*) CPU_IDs=\S* Mem=\d+ GRES=(\S*)`)
+
+// placement returns the accelerators that a job has on each of its nodes. Its name or its comment may
+// hold text that looks like more, so only its real nodes count, and such text can never make it smaller.
+func (s Slurm) placement(ctx context.Context, j *job) (map[string]int, error) {
+	output, err := s(ctx, "scontrol", "--all", "--details", "--oneliner", "show", "job", j.ref)
+	if err != nil {
+		return nil, err
+	}
+	own, err := s.expand(ctx, j.nodes)
+	if err != nil {
+		return nil, err
+	}
+	lists, counts := map[int][]string{}, map[string]int{}
+	for _, found := range allocation.FindAllStringSubmatch(output, -1) {
+		count := gpusIn(found[2])
+		lists[count] = append(lists[count], found[1])
+	}
+	delete(lists, 0)
+	slices.Sort(own)
+	for count, list := range lists {
+		names, err := s.expand(ctx, strings.Join(list, ","))
+		if err != nil { // the text is no list, so the job is taken to have that many everywhere
+			names = own
+		}
+		for _, name := range names {
+			if _, has := slices.BinarySearch(own, name); has {
+				counts[name] = max(counts[name], count)
+			}
+		}
+	}
+	return counts, nil
+}
+
+// account returns a job's. Without accounting it is the user's own text.
+func (s Slurm) account(ctx context.Context, j *job) (string, error) {
+	output, err := s(ctx, "squeue", "--all", "--noheader", "--Format=Account:0", "--jobs="+j.ref)
+	return given(strings.TrimSpace(output)), err
+}
+
+// policy is what orders Slurm's jobs.
+type policy struct {
+	cluster string
+	// priorities are those in splay, by QOS or partition.
+	priorities map[string]int32
+	partitions map[string]record
+	// byPartition says that Slurm preempts by partition, so that a partition's PreemptMode is about its jobs.
+	byPartition bool
+}
+
+func (s Slurm) policy(ctx context.Context, priorities map[string]int32) (policy, error) {
+	p := policy{priorities: priorities}
+	config, err := s(ctx, "scontrol", "show", "config")
+	if err != nil {
+		return p, err
+	}
+	for line := range strings.Lines(config) {
+		switch name, value, _ := strings.Cut(line, "="); strings.TrimSpace(name) {
+		case "ClusterName":
+			p.cluster = strings.TrimSpace(value)
+		case "PreemptType":
+			p.byPartition = strings.Contains(value, "partition_prio")
+		}
+	}
+	p.partitions, err = s.show(ctx, "partitions", "PartitionName")
+	return p, err
+}
+
+// scheduler begins the name of each gang.
+func (p *policy) scheduler() string { return "slurm/" + p.cluster + "/" }
+
+// gang names a job's present attempt, as packaging/slurm/splay-note does.
+func (p *policy) gang(j *job) string { return p.scheduler() + j.first + "/" + strconv.Itoa(j.restarts) }
+
+// urgency is a job's priority in splay, and then its partition's tier.
+type urgency struct {
+	priority int32
+	tier     int
+}
+
+func (a urgency) compare(b urgency) int {
+	return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.tier, b.tier))
+}
+
+// urgency returns a job's in the best of its partitions. Its QOS counts before its partition.
+func (p *policy) urgency(j *job) urgency {
+	all := make([]urgency, len(j.partitions))
+	for i, name := range j.partitions {
+		priority, listed := p.priorities[j.qos]
+		if !listed {
+			priority = p.priorities[name]
+		}
+		all[i] = urgency{priority, number(p.partitions[name]["PriorityTier"])}
+	}
+	return slices.MaxFunc(all, urgency.compare)
+}
+
+// ahead orders jobs that have their nodes: the most urgent first, and then as Slurm started them.
+func (p *policy) ahead(a, b *job) int {
+	return cmp.Or(p.urgency(b).compare(p.urgency(a)), strings.Compare(a.started, b.started), cmp.Compare(b.priority, a.priority),
+		cmp.Compare(len(a.ref), len(b.ref)), strings.Compare(a.ref, b.ref))
+}
+
+// sheddable reports whether the operator and the user both allow a running job to be requeued.
+func (p *policy) sheddable(j *job) bool {
+	preemptible := p.byPartition && strings.Contains(p.partitions[j.partitions[0]]["PreemptMode"], "REQUEUE")
+	return j.batch && j.requeue && (preemptible || p.urgency(j).priority < 0)
+}

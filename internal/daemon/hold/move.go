@@ -1,0 +1,200 @@
+package hold
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	pb "splay/api/splayv1"
+)
+
+// Slurm knows nothing of feeders, so it may place a job where watts are short while idle nodes elsewhere have them.
+// Such a job is requeued with the nodes that could not power it excluded. Its own list of excluded nodes is kept in a
+// file, and is put back if the job is pending movedFor later, or in a later attempt.
+
+const (
+	movedFor    = time.Minute
+	movedSuffix = ".moved"
+)
+
+// inventory is Slurm's nodes by their names.
+type inventory map[string]stock
+
+// stock is what Slurm says of a node.
+type stock struct {
+	partitions  []string
+	idle, mixed bool
+	// kind is the same for nodes that any job could take in each other's place.
+	kind string
+}
+
+func (n stock) in(partitions []string) bool {
+	return slices.ContainsFunc(n.partitions, func(name string) bool { return slices.Contains(partitions, name) })
+}
+
+func (s Slurm) inventory(ctx context.Context) (inventory, error) {
+	rows, err := s.table(ctx, "sinfo", []string{"NodeList", "PartitionName", "StateCompact", "Gres", "SocketCoreThread", "Memory", "Features"}, "--Node")
+	nodes := inventory{}
+	for _, row := range rows {
+		nodes[row[0]] = stock{append(nodes[row[0]].partitions, row[1]), row[2] == "idle", row[2] == "mix", strings.Join(row[3:], "|")}
+	}
+	return nodes, err
+}
+
+// supply is the watts that are there for the taking, and what an accelerator needs on each governed node.
+type supply struct {
+	site    float64
+	feeders map[uint32]float64 // of those that have a cap
+	nodes   map[string]*pb.NodeRoom
+}
+
+// powers reports whether count accelerators of a node could have their watts.
+func (s *supply) powers(name string, count int) bool {
+	node, governed := s.nodes[name]
+	if !governed {
+		return true
+	}
+	room, capped := s.feeders[node.GetFeeder()]
+	if !capped {
+		room = math.Inf(1)
+	}
+	return !node.GetSilent() && float64(count)*node.GetLeastW() <= min(s.site, room)
+}
+
+func (s *supply) spend(name string, count int) {
+	node := s.nodes[name]
+	watts := float64(count) * node.GetLeastW()
+	s.site -= watts
+	if _, capped := s.feeders[node.GetFeeder()]; capped {
+		s.feeders[node.GetFeeder()] -= watts
+	}
+}
+
+// move requeues the first waiting job that could start at once on other nodes.
+func (y *yielder) move(ctx context.Context, waiting []*start, nodes inventory, governed map[string]uint32) error {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(nodes)), func(n stock) bool { return n.idle }) {
+		return nil
+	}
+	room, err := y.Splay.GetRoom(ctx, &pb.GetRoomRequest{Nodes: true})
+	if err != nil {
+		return err
+	}
+	left := supply{room.GetSpareW(), room.GetFeederSpareW(), map[string]*pb.NodeRoom{}}
+	byID := map[uint32]*pb.NodeRoom{}
+	for _, node := range room.GetNodes() {
+		byID[node.GetId()] = node
+	}
+	for name, id := range governed {
+		left.nodes[name] = byID[id]
+	}
+	for _, s := range y.line {
+		j, verdict := s.parts[0], s.judgement.GetVerdict()
+		keeps := verdict == pb.Verdict_VERDICT_WATTS || verdict == pb.Verdict_VERDICT_TURN
+		if s.opened || s.recalled || !keeps && verdict != pb.Verdict_VERDICT_TOO_LARGE {
+			continue
+		}
+		if verdict == pb.Verdict_VERDICT_TURN {
+			left.close(s.judgement)
+		}
+		_, unmoved := os.Stat(y.moved(j.id))
+		if slices.Contains(waiting, s) && len(s.parts) == 1 && j.required == "" && !j.reserved && unmoved != nil {
+			excluded, err := y.Slurm.expand(ctx, j.excluded)
+			if err != nil {
+				return err
+			}
+			if more := left.elsewhere(s.cards, j.partitions, excluded, nodes); len(more) > 0 {
+				return y.exclude(ctx, s, append(excluded, more...))
+			}
+		}
+		if keeps {
+			left.close(s.judgement)
+		}
+	}
+	return nil
+}
+
+// close takes away the watts of a cap under which they are kept for a job that waits.
+func (s *supply) close(waits *pb.Judgement) {
+	if waits.Feeder == nil {
+		s.site = 0
+	} else if _, capped := s.feeders[waits.GetFeeder()]; capped {
+		s.feeders[waits.GetFeeder()] = 0
+	}
+}
+
+// elsewhere looks for watts for a job on its own nodes and on idle ones of the same kinds. If it finds them, it returns the
+// nodes that Slurm must keep the job off: all the others that could not power the whole of it.
+func (s *supply) elsewhere(cards map[string]int, partitions, excluded []string, nodes inventory) (avoid []string) {
+	var free []string
+	for name, n := range nodes {
+		if (n.idle || cards[name] > 0) && n.in(partitions) && !slices.Contains(excluded, name) {
+			free = append(free, name)
+		}
+	}
+	slices.SortFunc(free, func(a, b string) int {
+		return cmp.Or(cmp.Compare(s.nodes[a].GetLeastW(), s.nodes[b].GetLeastW()), strings.Compare(a, b))
+	})
+	trial, chosen, size, moves := supply{s.site, maps.Clone(s.feeders), s.nodes}, map[string]bool{}, 0, false
+	for _, own := range slices.SortedFunc(maps.Keys(cards), func(a, b string) int { return cmp.Or(cards[b]-cards[a], strings.Compare(a, b)) }) {
+		i := slices.IndexFunc(free, func(name string) bool {
+			return !chosen[name] && nodes[name].kind == nodes[own].kind && (nodes[name].idle || cards[name] >= cards[own]) && trial.powers(name, cards[own])
+		})
+		if i < 0 {
+			return nil
+		}
+		trial.spend(free[i], cards[own])
+		chosen[free[i]], size, moves = true, size+cards[own], moves || cards[free[i]] == 0
+	}
+	for name, n := range nodes {
+		if moves && !chosen[name] && n.in(partitions) && !s.powers(name, size) {
+			avoid = append(avoid, name)
+		}
+	}
+	return avoid
+}
+
+func (y *yielder) moved(id string) string { return filepath.Join(y.Settings.Gate, id+movedSuffix) }
+
+// exclude requeues a job with another list of excluded nodes.
+func (y *yielder) exclude(ctx context.Context, s *start, nodes []string) error {
+	j := s.parts[0]
+	if err := os.WriteFile(y.moved(j.id), fmt.Appendf(nil, "%d %s", j.restarts+1, j.excluded), 0o644); err != nil {
+		return err
+	}
+	slices.Sort(nodes)
+	return y.recall(ctx, s, returnAfter, "other nodes have watts for it", "ExcNodeList="+strings.Join(nodes, ","))
+}
+
+// undoMoves gives moved jobs their own lists back. Slurm changes only that of a pending job.
+func (y *yielder) undoMoves(ctx context.Context, now time.Time) error {
+	files, err := filepath.Glob(y.moved("*"))
+	for _, file := range files {
+		info, failed := os.Stat(file)
+		text, unread := os.ReadFile(file)
+		if failed != nil || unread != nil || info.ModTime().After(y.listed) {
+			continue
+		}
+		attempt, own, _ := strings.Cut(string(text), " ")
+		i := slices.IndexFunc(y.jobs, func(j *job) bool { return y.moved(j.id) == file })
+		if i >= 0 {
+			j := y.jobs[i]
+			if j.state != pending || j.restarts == number(attempt) && now.Sub(info.ModTime()) < movedFor {
+				continue
+			}
+			failed = y.Slurm.change(ctx, "update", "JobId="+j.ref, "ExcNodeList="+own)
+		}
+		if failed == nil {
+			failed = os.Remove(file)
+		}
+		err = errors.Join(err, failed)
+	}
+	return err
+}

@@ -1,0 +1,66 @@
+package hold
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	pb "splay/api/splayv1"
+	"splay/client"
+	"splay/internal/base/wait"
+)
+
+// A request must stay under the controllers' limit of 256 KiB. What is left out goes in a later one.
+const (
+	mostClaims, mostClaimBytes = 256, 128 << 10
+	mostGangs                  = 256
+)
+
+// Budget counts the claims of one request. The zero value has counted none.
+type Budget struct{ claims, bytes int }
+
+// Take counts a claim, and reports whether the request has room for it. The first always has.
+func (b *Budget) Take(claim *pb.Claim) bool {
+	b.claims++
+	b.bytes += proto.Size(claim)
+	return b.claims == 1 || b.claims <= mostClaims && b.bytes <= mostClaimBytes
+}
+
+// Reserve makes the call of that name. Its error is fatal if the token will never do.
+func Reserve(ctx context.Context, splay pb.SplayClient, request *pb.ReserveRequest) (*pb.ReserveResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, steadyFor)
+	defer cancel()
+	for _, gangs := range []*[]string{&request.Released, &request.Ended, &request.Sheddable} {
+		*gangs = (*gangs)[:min(len(*gangs), mostGangs)]
+	}
+	answer, err := splay.Reserve(ctx, request)
+	if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == connect.CodePermissionDenied {
+		return nil, wait.Fatal(fmt.Errorf("%w; make one with `splay tokens create NAME --role scheduler`", err))
+	}
+	return answer, err
+}
+
+// Why says in words why a claim waits.
+func Why(judgement *pb.Judgement) string {
+	limit := "the site's cap"
+	if judgement != nil && judgement.Feeder != nil {
+		limit = fmt.Sprintf("the cap of feeder %d", judgement.GetFeeder())
+	}
+	switch judgement.GetVerdict() {
+	case pb.Verdict_VERDICT_WATTS:
+		return "waiting for power under " + limit
+	case pb.Verdict_VERDICT_TURN:
+		return "waiting for power, behind a job that is older or has a higher priority"
+	case pb.Verdict_VERDICT_RAMP:
+		return "waiting for its turn to start within the swing budget"
+	case pb.Verdict_VERDICT_TOO_LARGE:
+		return "waiting for a higher cap: " + limit + " could not power it even with no other job"
+	case pb.Verdict_VERDICT_RESTORE:
+		return "waiting for an operator to run `splay release` after a restore"
+	default:
+		return "waiting for its turn"
+	}
+}
