@@ -16,8 +16,13 @@ func (c *Controller) readable(command *state.Command) (*state.Command, error) {
 	switch {
 	case c.applied == 0: // its disk was empty, so it has yet to learn the version
 		return nil, ErrUnavailable
-	case version < state.Oldest: // the leader is about to raise it
+	case version < state.Oldest && c.lead == nil: // the leader is about to raise it
 		return nil, ErrUnavailable
+	case version < state.Oldest:
+		// A new leader has duties before its first entry is applied. Each raises the version itself, in case that entry is lost.
+		raising := *command.For(state.Oldest)
+		raising.Upgrade = max(raising.Upgrade, state.Oldest)
+		command, version = &raising, state.Oldest
 	case version == state.Newest:
 		return command, nil
 	}

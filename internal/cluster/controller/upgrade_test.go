@@ -26,6 +26,17 @@ func format1Cluster(t *testing.T) *cluster {
 	return newClusterOf(t, 1, g, 0)
 }
 
+// The first leader must have the limit skip the outage before its own first entry is applied.
+func TestAJobOnDisksOfFormat1IsStoppedAtItsLimit(t *testing.T) {
+	g := testSite(2)
+	g.Behind = state.Newest - state.V1
+	g.Jobs = []state.Spec{{User: "ada", Accelerators: 8, TimeLimit: 3 * time.Minute}}
+	c := newClusterOf(t, 1, g, 0)
+	if took := c.await(1, state.Stopping); took > 3*time.Minute {
+		t.Errorf("it was stopped after %v", took)
+	}
+}
+
 func TestALeaderRaisesFormat1AtOnceThoughAMemberIsDead(t *testing.T) {
 	g := testSite(2)
 	g.Behind = state.Newest - state.V1
