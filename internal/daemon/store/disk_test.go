@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -106,6 +107,15 @@ func TestAStagedSnapshotChangesNothing(t *testing.T) {
 }
 
 func TestAFailedWriteChangesNothingAndCanBeRepeated(t *testing.T) {
+	// The limit on a file's size is the whole process's, and would also stop the go command's log of this run.
+	if os.Getenv("SPLAY_TEST_ALONE") == "" {
+		alone := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		alone.Env = append(os.Environ(), "SPLAY_TEST_ALONE=1")
+		if output, err := alone.CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, output)
+		}
+		return
+	}
 	large := make([]byte, 4<<20)
 	for name, b := range map[string]*consensus.Batch{
 		"entries":  {Entries: []consensus.Entry{{Index: 43, Term: 4, Data: large}}},
