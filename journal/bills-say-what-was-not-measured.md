@@ -18,6 +18,13 @@ A task's time is its command's own, where the supervisor gives it. So a rank tha
 
 The applier keeps `Metering` only for attempts that a command of format 3 begins. Older attempts have meters with no time in them, and would seem wholly unmeasured.
 
+## What a tester found
+
+An independent tester (a model) found two things that I had got wrong, on real processes.
+
+- "Any loss shows as the difference" holds only for time that the state knows a task held. An adopted job that began while its agent was down had a silent gap, since its time counted from the adoption. The node now gives the age of its note, and the wait counts if it passes 3 s.
+- I took an end with no date, after any gap, for one that nobody saw. But an adopted job's end never has a date. The agent now says whether it was watching.
+
 ## What it costs
 
 A task that ends while its agent is down is no longer billed for any of that gap: the bill is true, and less full. A meter on the wire gains one number.

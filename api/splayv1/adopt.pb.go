@@ -108,7 +108,9 @@ type Work struct {
 	Members uint32 `protobuf:"varint,6,opt,name=members,proto3" json:"members,omitempty"`
 	Total   uint32 `protobuf:"varint,7,opt,name=total,proto3" json:"total,omitempty"`
 	// The account or namespace that the job is for. It becomes the job's label "project".
-	Project       string `protobuf:"bytes,8,opt,name=project,proto3" json:"project,omitempty"`
+	Project string `protobuf:"bytes,8,opt,name=project,proto3" json:"project,omitempty"`
+	// How long it has run on this node, as far as is known. The time before it is adopted counts as not measured.
+	AgeS          float64 `protobuf:"fixed64,9,opt,name=age_s,json=ageS,proto3" json:"age_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +199,13 @@ func (x *Work) GetProject() string {
 		return x.Project
 	}
 	return ""
+}
+
+func (x *Work) GetAgeS() float64 {
+	if x != nil {
+		return x.AgeS
+	}
+	return 0
 }
 
 type AdoptRequest struct {
@@ -1064,7 +1073,7 @@ var File_splay_v1_adopt_proto protoreflect.FileDescriptor
 
 const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/adopt.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\"\xc3\x01\n" +
+	"\x14splay/v1/adopt.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\"\xd8\x01\n" +
 	"\x04Work\x12\x12\n" +
 	"\x04gang\x18\x01 \x01(\tR\x04gang\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1073,7 +1082,8 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\bgpu_mask\x18\x05 \x01(\x04R\agpuMask\x12\x18\n" +
 	"\amembers\x18\x06 \x01(\rR\amembers\x12\x14\n" +
 	"\x05total\x18\a \x01(\rR\x05total\x12\x18\n" +
-	"\aproject\x18\b \x01(\tR\aproject\"L\n" +
+	"\aproject\x18\b \x01(\tR\aproject\x12\x13\n" +
+	"\x05age_s\x18\t \x01(\x01R\x04ageS\"L\n" +
 	"\fAdoptRequest\x12\"\n" +
 	"\x04work\x18\x01 \x03(\v2\x0e.splay.v1.WorkR\x04work\x12\x18\n" +
 	"\aoverdue\x18\x02 \x01(\bR\aoverdue\"<\n" +

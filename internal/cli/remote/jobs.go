@@ -39,7 +39,7 @@ func jobsCommand() *cobra.Command {
 		t := newTable(out, "ID", "NAME", "USER", "STATE", "GPUS", "NODES", "TIME", "ENERGY", "REASON")
 		for _, job := range list.GetJobs() {
 			t.row(job.GetId(), job.GetSpec().GetName()+when(job.GetArray() != 0, "[%d]", job.GetArrayIndex()), job.GetUser(), word(job.GetState()), job.GetSpec().GetGpus(),
-				when(job.GetNodes() > 0, "%d", job.GetNodes()), when(job.GetEndUnseen(), "<=")+elapsed(job),
+				when(job.GetNodes() > 0, "%d", job.GetNodes()), when(job.GetEndUnseen() && elapsed(job) != "", "<=")+elapsed(job),
 				shortBill(job.GetEnergyJ(), job.GetUnmeasuredGpuS()), job.GetReason())
 		}
 		t.Flush()

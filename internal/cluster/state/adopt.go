@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"splay/internal/base/site"
 )
@@ -22,6 +23,8 @@ type Adopt struct {
 	Overdue bool `cbor:"3,keyasint,omitempty"`
 	// Checked admits only the work that the caps have room for: see [State.Waiting].
 	Checked bool `cbor:"125,keyasint,omitempty" since:"3,optional"`
+	// Ages says for each Work how long it has run.
+	Ages []time.Duration `cbor:"175,keyasint,omitempty" since:"3,optional"`
 }
 
 // Work is one node's part of a job that splay did not start.
@@ -139,7 +142,7 @@ func (s *State) adopt(at site.Time, c *Adopt) Result {
 	}
 	if !slices.Equal(node.Work, c.Work) {
 		next := *node
-		next.Work = c.Work
+		next.Work, next.Unadopted = c.Work, node.unadoptedAfter(at, c)
 		s.putNode(node, &next)
 	}
 	for i := range c.Work {
@@ -207,6 +210,7 @@ func (s *State) gather(at site.Time, w *Work, overdue bool, displaced *Job) {
 			job.User = UnknownUser
 		}
 	}
+	s.noteAdoption(at, job, pieces)
 	// Whatever follows the changes sees what it would of any job: it leaves the queue, and begins.
 	s.putJob(running, job)
 	s.begin(at, job, &Start{Job: job.ID, Attempt: job.AttemptNumber + 1, Placement: pieces}, fmt.Sprintf("adopted on %d of its nodes", len(pieces)))
@@ -250,7 +254,7 @@ func (s *State) changeMode(old, node *Node) *Refusal {
 		return refuse(Conflict, "node %q still has jobs from its mode %v; put that mode back until they have ended", old.Name, old.Mode)
 	}
 	if node.Mode == site.Schedule {
-		node.Work = nil
+		node.Work, node.Unadopted = nil, nil
 	}
 	if err := s.reserveAnew(old, node); err != nil {
 		return refuse(NeverFits, "node %q cannot change to mode %v, in which it may always draw %v: %v", old.Name, node.Mode, node.Hardware.NodeFloor(), err)

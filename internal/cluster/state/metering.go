@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"time"
 
 	"splay/internal/base/site"
@@ -19,6 +20,12 @@ import (
 
 // meterSlack is how far a task's meter may differ from its running time with no gap. The two start and stop a moment apart.
 const meterSlack = 2 * time.Second
+
+// adoptionSlack is how long work usually waits to be adopted, at its floor. longestAge bounds what a wrong clock can add.
+const (
+	adoptionSlack = 3 * time.Second
+	longestAge    = 365 * 24 * time.Hour
+)
 
 // meterDelay is how far the stored count of a running task may be behind. The leader writes one each minute.
 const meterDelay = 150 * time.Second
@@ -77,7 +84,7 @@ func (s *State) noteEnd(at site.Time, node *Node, i int, status wire.TaskStatus)
 		// A meter that ran a little longer than its task must not hide another's gap.
 		r.heldMS = status.MeasuredMS
 	} else {
-		r.unseen = status.Ago <= 0 && status.Lasted <= 0 && status.Ran <= 0
+		r.unseen = status.Lasted <= 0 && status.Ran <= 0 && (status.Unseen || status.State == wire.TaskLost)
 	}
 	s.changes.releases = append(s.changes.releases, r)
 }
@@ -89,8 +96,57 @@ func (s *State) noteWithdrawal(node *Node, i int) {
 	s.changes.releases = append(s.changes.releases, release{job: task.Job, attempt: task.Attempt, heldMS: int64(task.Slots.Count()) * ran.Milliseconds()})
 }
 
+// Unadopted is work that a node has declared, and that has yet to get a task there. Since is when it began.
+type Unadopted struct {
+	Gang  string    `cbor:"1,keyasint"`
+	Since site.Time `cbor:"2,keyasint"`
+}
+
+// unadoptedAfter returns what a node's Unadopted becomes with a new declaration.
+func (n *Node) unadoptedAfter(at site.Time, c *Adopt) (waiting []Unadopted) {
+	for i, w := range c.Work {
+		known := slices.IndexFunc(n.Unadopted, func(u Unadopted) bool { return u.Gang == w.Gang })
+		declared := slices.ContainsFunc(n.Work, func(old Work) bool { return old.Gang == w.Gang })
+		switch {
+		case known >= 0:
+			waiting = append(waiting, n.Unadopted[known])
+		case !declared && i < len(c.Ages):
+			waiting = append(waiting, Unadopted{Gang: w.Gang, Since: at.Add(-min(max(c.Ages[i], 0), longestAge))})
+		}
+	}
+	return waiting
+}
+
+// noteAdoption counts the time for which a job's work ran on its nodes before they had a task for it, and so a meter.
+func (s *State) noteAdoption(at site.Time, job *Job, pieces []Piece) {
+	for _, piece := range pieces {
+		node := s.Node(piece.Node)
+		i := slices.IndexFunc(node.Unadopted, func(u Unadopted) bool { return u.Gang == job.Gang })
+		if i < 0 {
+			continue
+		}
+		if waited := at.Sub(node.Unadopted[i].Since); waited > adoptionSlack {
+			s.changes.releases = append(s.changes.releases, release{job: job.ID, heldMS: int64(piece.Slots.Count()) * waited.Milliseconds()})
+		}
+		next := *node
+		next.Unadopted = slices.Delete(slices.Clone(node.Unadopted), i, i+1)
+		s.putNode(node, &next)
+	}
+}
+
 // keepMetering follows every command, once the rest of it has been applied.
 func (s *State) keepMetering(c *Command) {
+	for _, change := range s.changes.Jobs {
+		began := change.New.State.Placed() && (change.Old == nil || !change.Old.State.Placed())
+		if began && c.BeginMetering {
+			s.editMetering(change.New.ID, func(job *Job, m *Metering) {
+				if m.From == 0 {
+					m.From = job.AttemptNumber
+				}
+				m.RunningMS, m.EndUnseen = 0, false
+			})
+		}
+	}
 	for _, r := range s.changes.releases {
 		s.editMetering(r.job, func(job *Job, m *Metering) {
 			if m.From != 0 {
@@ -109,17 +165,6 @@ func (s *State) keepMetering(c *Command) {
 				m.RunningMS = max(m.RunningMS+measured.MS-measured.ClosedMS, 0)
 			}
 		})
-	}
-	for _, change := range s.changes.Jobs {
-		began := change.New.State.Placed() && (change.Old == nil || !change.Old.State.Placed())
-		if began && c.BeginMetering {
-			s.editMetering(change.New.ID, func(job *Job, m *Metering) {
-				if m.From == 0 {
-					m.From = job.AttemptNumber
-				}
-				m.RunningMS, m.EndUnseen = 0, false
-			})
-		}
 	}
 }
 
@@ -145,8 +190,8 @@ func (s *State) editMetering(id site.JobID, edit func(*Job, *Metering)) {
 	}
 }
 
-// UnmeasuredMS returns the time for which the job has held accelerators and is not billed. That of
-// a task which still runs is known once it passes meterDelay, and in full when the task ends.
+// UnmeasuredMS returns the time for which the job has held accelerators and is not billed. That of tasks which still
+// run is known only as far as it passes meterDelay on all the job's accelerators, and in full once they end.
 func (j *Job) UnmeasuredMS(now site.Time) int64 {
 	m := j.Metering
 	if m.From == 0 || j.State != Running || j.Tasks < len(j.Placement) {

@@ -93,7 +93,8 @@ type Node struct {
 	// OldAgent says that the node has asked for a task as agents did before V2, and has not enrolled again since.
 	OldAgent bool `cbor:"13,keyasint,omitempty" since:"2"`
 	// Work is what a node that adopts jobs last said it had found.
-	Work []Work `cbor:"20,keyasint,omitempty"`
+	Work      []Work      `cbor:"20,keyasint,omitempty"`
+	Unadopted []Unadopted `cbor:"175,keyasint,omitempty" since:"3"`
 }
 
 // Open reports whether jobs may be placed on the node, if it is heard from.

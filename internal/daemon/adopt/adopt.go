@@ -35,6 +35,8 @@ type Work struct {
 	Priority         int32
 	Slots            site.Slots
 	Members, Total   int
+	// Began is the date of its note, in nanoseconds since 1970, or 0 if it has none.
+	Began int64
 }
 
 // Declare is the API's call Adopt.
@@ -49,6 +51,7 @@ type Adopter struct {
 	tasks []task
 	fresh bool                  // tasks have changed since the last declaration
 	gangs map[site.JobID]string // as the controllers last said
+	began map[string]time.Time  // by gang: the earliest that its work is known to have been here
 	// declared is the work of the last call that was answered, and told says that no call has been made since.
 	declared []Work
 	told     bool
@@ -141,6 +144,18 @@ func (a *Adopter) found(work []Work) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.work, a.seen = work, true
+	began := map[string]time.Time{}
+	for _, w := range work {
+		switch known, was := a.began[w.Gang]; {
+		case was:
+			began[w.Gang] = known
+		case w.Began != 0:
+			began[w.Gang] = time.Unix(0, w.Began)
+		default:
+			began[w.Gang] = time.Now()
+		}
+	}
+	a.began = began
 	// A call's retries would adopt a job again after its end. The controllers refuse the copies already sent.
 	if a.withdraw != nil {
 		a.withdraw(work)
@@ -182,6 +197,7 @@ func (a *Adopter) request(now time.Time, hangUp func()) ([]Work, *pb.AdoptReques
 		request.Work = append(request.Work, &pb.Work{
 			Gang: w.Gang, Name: w.Name, User: w.User, Project: w.Project, Priority: w.Priority,
 			GpuMask: uint64(w.Slots), Members: uint32(w.Members), Total: uint32(w.Total),
+			AgeS: max(now.Sub(a.began[w.Gang]), 0).Seconds(),
 		})
 		if slices.ContainsFunc(a.tasks, func(t task) bool { return !t.ended && a.gangs[t.Job] == w.Gang && w.Slots&^t.Slots == 0 }) {
 			continue

@@ -14,7 +14,7 @@ import (
 	"splay/internal/cluster/state"
 )
 
-func readNotes(t *testing.T, dir string) []Work {
+func readDatedNotes(t *testing.T, dir string) []Work {
 	t.Helper()
 	work, err := (&Notes{Dir: dir, Cards: []string{"GPU-a", "GPU-b", "", "GPU-d"}}).Read()
 	if err != nil {
@@ -159,4 +159,16 @@ func TestANoteGoesOnlyWhenSlurmSaysThatItsJobHas(t *testing.T) {
 			t.Errorf("after %q the work is %+v", answer, got)
 		}
 	}
+}
+
+// readNotes checks that each piece of work has a date, and leaves that out.
+func readNotes(t *testing.T, dir string) []Work {
+	work := readDatedNotes(t, dir)
+	for i := range work {
+		if began := time.Unix(0, work[i].Began); work[i].Began == 0 || time.Until(began) > time.Minute {
+			t.Errorf("the work of %s began at %v", work[i].Gang, began)
+		}
+		work[i].Began = 0
+	}
+	return work
 }

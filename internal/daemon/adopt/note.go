@@ -56,6 +56,7 @@ func (n *Notes) Read() ([]Work, error) {
 	n.refused = refused
 	var work []Work
 	for _, note := range notes {
+		note.Began = note.written.UnixNano()
 		work = add(work, note.Work)
 	}
 	return work, nil
@@ -96,6 +97,7 @@ func add(work []Work, more Work) []Work {
 	case found:
 		work[i].Slots |= more.Slots
 		work[i].Members += more.Members
+		work[i].Began = min(work[i].Began, more.Began)
 	default:
 		work = slices.Insert(work, i, more)
 	}

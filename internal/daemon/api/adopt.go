@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -20,6 +21,7 @@ func (s *service) Adopt(ctx context.Context, q *pb.AdoptRequest) (*pb.AdoptRespo
 			Slots: site.Slots(w.GetGpuMask()), Members: int(w.GetMembers()), Total: int(w.GetTotal()),
 		}
 	})}
+	command.Ages = each(q.GetWork(), func(w *pb.Work) time.Duration { return time.Duration(w.GetAgeS() * float64(time.Second)) })
 	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
 	// A node also calls only to learn what its tasks are, which needs no entry in the log.
 	if err == nil && !v.State.Settled(command) {

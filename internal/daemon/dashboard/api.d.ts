@@ -148,7 +148,7 @@ declare namespace pb {
   interface Offset { job: string; seq: number; delay_s: number; from?: string; total_s: number; }
   interface UserEnergy { user: string; energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; unmeasured_gpu_s: number; }
   interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; }
-  interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; }
+  interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; age_s: number; }
   interface AdoptedTask { job: string; gang: string; }
   interface Claim { gang: string; project: string; priority: number; node_gpus: Record<string, number>; gpus: number; gpus_per_node: number; pools: Array<Pool>; started: boolean; probe: boolean; }
   interface Judgement { verdict: string; feeder?: number; }

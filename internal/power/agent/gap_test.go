@@ -165,3 +165,32 @@ func TestAnEndedTaskIsNotBilledForLaterWorkAboveTheFloors(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEndWithNoDateIsUnseenOnlyRightAfterAGap(t *testing.T) {
+	for watched, want := range map[time.Duration]bool{0: true, 5 * time.Second: false} {
+		n := &reportingNode{countingNode: newCountingNode()}
+		n.wait(time.Minute)
+		n.agent = agent.New(n.now, agent.Config{
+			Node: 1, Controllers: []site.ControllerID{1}, Boot: 2, Hardware: site.Hardware{Accelerators: 2, Peak: 2000, Floor: 600, Idle: 300},
+		}, n)
+		n.work(watched)
+		n.idleFrom = n.now
+		n.work(5 * time.Second)
+		if n.last.Job == 0 || n.last.Unseen != want {
+			t.Errorf("after %v of watching, the last report is %+v", watched, n.last)
+		}
+	}
+}
+
+// reportingNode keeps the last end that its agent has reported.
+type reportingNode struct {
+	*countingNode
+	last wire.TaskStatus
+}
+
+func (n *reportingNode) Send(to site.ControllerID, request *wire.Request) {
+	if len(request.Tasks) > 0 {
+		n.last = request.Tasks[0]
+	}
+	n.countingNode.Send(to, request)
+}

@@ -24,13 +24,14 @@ type meter struct {
 	joules       float64
 	seconds      float64   // that joules covers, summed over the accelerators
 	until        mono.Time // how far it has counted
+	watched      mono.Time // since when it has counted with no gap
 	whole        mono.Time // when every accelerator was last believed
 	sent         mono.Time
 	stopped      bool // the task has ended
 }
 
 func newMeter(now mono.Time, slots site.Slots) meter {
-	return meter{accelerators: float64(slots.Count()), until: now, whole: now, sent: now}
+	return meter{accelerators: float64(slots.Count()), until: now, watched: now, whole: now, sent: now}
 }
 
 // countEnergy takes the latest draw of a task's accelerators, once its command has begun.
@@ -39,6 +40,9 @@ func (a *Agent) countEnergy(now mono.Time, t *task) {
 	m, watts, billed := &t.meter, t.cards.Measured, float64(t.cards.Believed)
 	if a.waiting != nil && a.waiting(t.Job, t.Attempt) {
 		m.until = now
+	}
+	if now.Sub(m.until) >= leastGap {
+		m.watched = now
 	}
 	if billed == m.accelerators {
 		m.whole = now
@@ -51,6 +55,11 @@ func (a *Agent) countEnergy(now mono.Time, t *task) {
 		m.seconds += seconds
 		m.until = now
 	}
+}
+
+// missedEnd reports whether a task that is found ended, with no date, may have ended while no agent looked.
+func (m *meter) missedEnd(now mono.Time) bool {
+	return now.Sub(m.until) >= leastGap || now.Sub(m.watched) < gapSettles
 }
 
 // appendMeter appends the task's meter if it is due. Once the task is among the

@@ -25,6 +25,7 @@ type task struct {
 	started       bool      // the forecast's phase was seen to begin
 	ended         bool
 	endedAt       mono.Time
+	endUnseen     bool // as in [wire.TaskStatus.Unseen]
 	predicted     bool // the plan rests on a forecast of its edges
 
 	// probed is when its first moments at full power end, and highest is the most
@@ -123,9 +124,11 @@ func (a *Agent) retire(now mono.Time, ended []wire.TaskStatus) {
 			switch t := &a.tasks[i]; {
 			case t.Job != status.Job || t.Attempt != status.Attempt:
 			case t.ended:
-				status.Ago = now.Sub(t.endedAt)
+				status.Ago, status.Unseen = now.Sub(t.endedAt), t.endUnseen
 			default:
 				t.endedAt = now.Add(-status.Ago)
+				t.endUnseen = status.Ago == 0 && status.Ran == 0 && t.meter.missedEnd(now)
+				status.Unseen = t.endUnseen
 				t.gap = gap{}
 				a.standInForEnd(now, t, &a.demand.Claims[i])
 				t.ended, t.standing, t.ownLeast, t.due = true, false, 0, mono.Never

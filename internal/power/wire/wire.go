@@ -126,6 +126,8 @@ type TaskStatus struct {
 	Lasted time.Duration `cbor:"Lasted,omitempty" since:"2,optional"`
 	// MeasuredMS is that of the task's last [Meter]. The leader enters it.
 	MeasuredMS int64 `cbor:"MeasuredMS,omitempty" since:"3,optional"`
+	// Unseen says that the task had ended by the time that an agent looked, so that Ago may be far too short.
+	Unseen bool `cbor:"Unseen,omitempty" since:"3,optional"`
 }
 
 // Report is a job's rhythm as one of its nodes sees it.
