@@ -39,6 +39,8 @@ func (p *pool) patience(procedure string, request any) (wait time.Duration, repe
 		return time.Hour, false
 	case pb.SplayAddControllerProcedure, pb.SplayRemoveControllerProcedure, pb.SplayRemoveNodeProcedure, pb.SplaySetCapProcedure:
 		return time.Second, true
+	case pb.SplaySetOutageCapProcedure, pb.SplayDeclareOffProcedure:
+		return time.Second, true
 	case pb.SplayListGrantsProcedure, pb.SplayReadLogsProcedure, pb.SplayCreateTokenProcedure:
 		return 3 * p.hedge, true
 	case pb.SplayWaitJobProcedure:

@@ -116,13 +116,13 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: No controller leads. No job starts, and without a majority every node is at its floor.
+          summary: No controller leads. No job starts, and without a majority every node is on its allocation, and no cut can be ordered.
       - alert: SplayNeedsTrustDisk
         expr: count(splay_controller_needs_trust == 1) unless count((splay_controller_leader == 1) and (splay_controller_ready == 1))
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: Restarted controllers wait for one that is down, and every node is at its floor. Start it, or if their disks are current run `splay controllers trust-disk`.
+          summary: Restarted controllers wait for one that is down, and every node is on its allocation. Start it, or if their disks are current run `splay controllers trust-disk`.
       - alert: SplayControllerSuperseded
         expr: splay_controller_superseded == 1
         labels: {severity: page}
@@ -163,7 +163,19 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Over 5% of the nodes are silent. They are at their floors, which stay reserved.
+          summary: Over 5% of the nodes are silent. They keep their allocations, and count at their peaks.
+      - alert: SplayCapRestsOnSilentNodes
+        expr: splay_silent_exposed_watts > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The cap holds only if silent nodes' accelerators obey their limits. If the nodes are off, run `splay nodes down`.
+      - alert: SplayOutageCapNotInForce
+        expr: splay_outage_draw_watts > splay_outage_cap_watts
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: An outage of the controllers could leave the site drawing more than its outage cap.
       - alert: SplayAcceleratorsOutOfService
         expr: splay_gpus_out_of_service > 0
         for: 1m

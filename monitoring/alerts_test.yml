@@ -127,6 +127,23 @@ tests:
         eval_time: 4m
         exp_samples:
           - {labels: '{alertname="SplayAcceleratorsOutOfService"}', value: 1}
+  - name: silent nodes that the loans do not cover, and that keep an outage cap from being in force
+    interval: 1m
+    input_series:
+      - {series: 'splay_controller_leader', values: '1x20'}
+      - {series: 'splay_controller_ready', values: '1x20'}
+      - {series: 'splay_silent_exposed_watts', values: '0 900 0 900x17'}
+      - {series: 'splay_outage_cap_watts', values: '500x20'}
+      - {series: 'splay_outage_draw_watts', values: '500x9 501x10'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="SplayCapRestsOnSilentNodes"}', value: 1}
+          - {labels: '{alertname="SplayOutageCapNotInForce"}', value: 1}
   - name: another scheduler starts jobs on a node in mode schedule
     interval: 15s
     input_series:

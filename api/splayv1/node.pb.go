@@ -530,7 +530,9 @@ type Grant struct {
 	BadSensors []uint32 `protobuf:"varint,10,rep,packed,name=bad_sensors,json=badSensors,proto3" json:"bad_sensors,omitempty"`
 	BadLimits  []uint32 `protobuf:"varint,11,rep,packed,name=bad_limits,json=badLimits,proto3" json:"bad_limits,omitempty"`
 	// The node asked for a lease at most this long ago, whether or not it was served. Unset if no call is known.
-	CalledS       *float64 `protobuf:"fixed64,12,opt,name=called_s,json=calledS,proto3,oneof" json:"called_s,omitempty"`
+	CalledS *float64 `protobuf:"fixed64,12,opt,name=called_s,json=calledS,proto3,oneof" json:"called_s,omitempty"`
+	// The most that it may draw with no lease, floor included.
+	AllocationW   float64 `protobuf:"fixed64,100,opt,name=allocation_w,json=allocationW,proto3" json:"allocation_w,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -645,6 +647,13 @@ func (x *Grant) GetBadLimits() []uint32 {
 func (x *Grant) GetCalledS() float64 {
 	if x != nil && x.CalledS != nil {
 		return *x.CalledS
+	}
+	return 0
+}
+
+func (x *Grant) GetAllocationW() float64 {
+	if x != nil {
+		return x.AllocationW
 	}
 	return 0
 }
@@ -1571,7 +1580,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x06cgroup\x18\x01 \x01(\bR\x06cgroup\x12\x12\n" +
 	"\x04pids\x18\x02 \x01(\bR\x04pids\x12\x10\n" +
 	"\x03cpu\x18\x03 \x01(\bR\x03cpu\x12\x18\n" +
-	"\asystemd\x18\x04 \x01(\bR\asystemd\"\xdd\x02\n" +
+	"\asystemd\x18\x04 \x01(\bR\asystemd\"\x80\x03\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12\x16\n" +
@@ -1589,7 +1598,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"badSensors\x12\x1d\n" +
 	"\n" +
 	"bad_limits\x18\v \x03(\rR\tbadLimits\x12\x1e\n" +
-	"\bcalled_s\x18\f \x01(\x01H\x01R\acalledS\x88\x01\x01B\b\n" +
+	"\bcalled_s\x18\f \x01(\x01H\x01R\acalledS\x88\x01\x01\x12!\n" +
+	"\fallocation_w\x18d \x01(\x01R\vallocationWB\b\n" +
 	"\x06_age_sB\v\n" +
 	"\t_called_s\"\xd7\x01\n" +
 	"\x10ListNodesRequest\x127\n" +

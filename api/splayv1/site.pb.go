@@ -301,6 +301,8 @@ type GetSiteResponse struct {
 	GpusOutOfService uint32 `protobuf:"varint,22,opt,name=gpus_out_of_service,json=gpusOutOfService,proto3" json:"gpus_out_of_service,omitempty"`
 	// Those of nodes in mode schedule that run work which splay did not start, and so holds at the floor.
 	ForeignGpus uint32 `protobuf:"varint,40,opt,name=foreign_gpus,json=foreignGpus,proto3" json:"foreign_gpus,omitempty"`
+	// Unset from a controller that has not been upgraded.
+	Outage *Outage `protobuf:"bytes,100,opt,name=outage,proto3" json:"outage,omitempty"`
 	// The operator's alert levels: for the change of the draw in one second (0 for none), and in a band (unset for none).
 	SecondLimitW float64 `protobuf:"fixed64,23,opt,name=second_limit_w,json=secondLimitW,proto3" json:"second_limit_w,omitempty"`
 	Band         *Band   `protobuf:"bytes,24,opt,name=band,proto3" json:"band,omitempty"`
@@ -508,6 +510,13 @@ func (x *GetSiteResponse) GetForeignGpus() uint32 {
 	return 0
 }
 
+func (x *GetSiteResponse) GetOutage() *Outage {
+	if x != nil {
+		return x.Outage
+	}
+	return nil
+}
+
 func (x *GetSiteResponse) GetSecondLimitW() float64 {
 	if x != nil {
 		return x.SecondLimitW
@@ -580,7 +589,7 @@ type Telemetry struct {
 	// The most of the site's surge rating that the measured draw used in the last 60 s, in
 	// height or in energy; 1 is all of it. 0 with no rating.
 	SurgeUsed float64 `protobuf:"fixed64,26,opt,name=surge_used,json=surgeUsed,proto3" json:"surge_used,omitempty"`
-	// The most that the nodes which are not heard can draw: their floors.
+	// The most that the nodes which are not heard may draw: their floors and their allocations.
 	SilentFloorsW float64 `protobuf:"fixed64,27,opt,name=silent_floors_w,json=silentFloorsW,proto3" json:"silent_floors_w,omitempty"`
 	// What has held the most accelerators' limits down in the last seconds, and the same in words.
 	// These five are unset until an upgrade of the cluster is over.
@@ -2172,8 +2181,8 @@ type SetCapResponse struct {
 	Nodes uint32 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	// The rating that the cap had before, if this order states none.
 	SurgeRemoved *Surge `protobuf:"bytes,3,opt,name=surge_removed,json=surgeRemoved,proto3" json:"surge_removed,omitempty"`
-	// in_force takes on trust that the nodes which are not heard are at their floors. This is the sum of
-	// those floors: 0 if every node is heard, and unset if that is not known or in_force is false.
+	// in_force takes on trust that the nodes which are not heard keep to their floors and allocations. This is the sum of
+	// both: 0 if every node is heard, and unset if that is not known or in_force is false.
 	SilentFloorsW *float64 `protobuf:"fixed64,20,opt,name=silent_floors_w,json=silentFloorsW,proto3,oneof" json:"silent_floors_w,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2593,10 +2602,10 @@ var File_splay_v1_site_proto protoreflect.FileDescriptor
 
 const file_splay_v1_site_proto_rawDesc = "" +
 	"\n" +
-	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"f\n" +
+	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x15splay/v1/outage.proto\"f\n" +
 	"\x0eGetSiteRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x1b\n" +
-	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xc4\a\n" +
+	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xee\a\n" +
 	"\x0fGetSiteResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x13\n" +
 	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\x12#\n" +
@@ -2625,7 +2634,8 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x05ready\x18\x19 \x01(\bR\x05ready\x120\n" +
 	"\x14gpus_without_ballast\x18\x15 \x01(\rR\x12gpusWithoutBallast\x12-\n" +
 	"\x13gpus_out_of_service\x18\x16 \x01(\rR\x10gpusOutOfService\x12!\n" +
-	"\fforeign_gpus\x18( \x01(\rR\vforeignGpus\x12$\n" +
+	"\fforeign_gpus\x18( \x01(\rR\vforeignGpus\x12(\n" +
+	"\x06outage\x18d \x01(\v2\x10.splay.v1.OutageR\x06outage\x12$\n" +
 	"\x0esecond_limit_w\x18\x17 \x01(\x01R\fsecondLimitW\x12\"\n" +
 	"\x04band\x18\x18 \x01(\v2\x0e.splay.v1.BandR\x04band\x12.\n" +
 	"\bcontract\x18s \x01(\v2\x12.splay.v1.ContractR\bcontract\"\xb2\v\n" +
@@ -2890,7 +2900,8 @@ var file_splay_v1_site_proto_goTypes = []any{
 	(*StallResponse)(nil),          // 28: splay.v1.StallResponse
 	(Consistency)(0),               // 29: splay.v1.Consistency
 	(*Freshness)(nil),              // 30: splay.v1.Freshness
-	(*timestamppb.Timestamp)(nil),  // 31: google.protobuf.Timestamp
+	(*Outage)(nil),                 // 31: splay.v1.Outage
+	(*timestamppb.Timestamp)(nil),  // 32: google.protobuf.Timestamp
 }
 var file_splay_v1_site_proto_depIdxs = []int32{
 	29, // 0: splay.v1.GetSiteRequest.consistency:type_name -> splay.v1.Consistency
@@ -2899,35 +2910,36 @@ var file_splay_v1_site_proto_depIdxs = []int32{
 	6,  // 3: splay.v1.GetSiteResponse.feeders:type_name -> splay.v1.Feeder
 	13, // 4: splay.v1.GetSiteResponse.surge:type_name -> splay.v1.Surge
 	13, // 5: splay.v1.GetSiteResponse.surge_in_force:type_name -> splay.v1.Surge
-	14, // 6: splay.v1.GetSiteResponse.band:type_name -> splay.v1.Band
-	16, // 7: splay.v1.GetSiteResponse.contract:type_name -> splay.v1.Contract
-	0,  // 8: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
-	1,  // 9: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
-	13, // 10: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
-	13, // 11: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
-	0,  // 12: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
-	9,  // 13: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
-	10, // 14: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
-	12, // 15: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
-	11, // 16: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
-	2,  // 17: splay.v1.Contract.sealing:type_name -> splay.v1.Sealing
-	17, // 18: splay.v1.Contract.margins:type_name -> splay.v1.Margin
-	15, // 19: splay.v1.Margin.limit:type_name -> splay.v1.GridLimit
-	14, // 20: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
-	15, // 21: splay.v1.SetSwingRequest.limits:type_name -> splay.v1.GridLimit
-	2,  // 22: splay.v1.SetSwingRequest.sealing:type_name -> splay.v1.Sealing
-	13, // 23: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
-	13, // 24: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
-	29, // 25: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
-	30, // 26: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
-	24, // 27: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
-	31, // 28: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
-	13, // 29: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	31, // 6: splay.v1.GetSiteResponse.outage:type_name -> splay.v1.Outage
+	14, // 7: splay.v1.GetSiteResponse.band:type_name -> splay.v1.Band
+	16, // 8: splay.v1.GetSiteResponse.contract:type_name -> splay.v1.Contract
+	0,  // 9: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
+	1,  // 10: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
+	13, // 11: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
+	13, // 12: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
+	0,  // 13: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
+	9,  // 14: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
+	10, // 15: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
+	12, // 16: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
+	11, // 17: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
+	2,  // 18: splay.v1.Contract.sealing:type_name -> splay.v1.Sealing
+	17, // 19: splay.v1.Contract.margins:type_name -> splay.v1.Margin
+	15, // 20: splay.v1.Margin.limit:type_name -> splay.v1.GridLimit
+	14, // 21: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
+	15, // 22: splay.v1.SetSwingRequest.limits:type_name -> splay.v1.GridLimit
+	2,  // 23: splay.v1.SetSwingRequest.sealing:type_name -> splay.v1.Sealing
+	13, // 24: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
+	13, // 25: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
+	29, // 26: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
+	30, // 27: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
+	24, // 28: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
+	32, // 29: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
+	13, // 30: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_site_proto_init() }
@@ -2936,6 +2948,7 @@ func file_splay_v1_site_proto_init() {
 		return
 	}
 	file_splay_v1_common_proto_init()
+	file_splay_v1_outage_proto_init()
 	file_splay_v1_site_proto_msgTypes[2].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[3].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[14].OneofWrappers = []any{}

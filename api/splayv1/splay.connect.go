@@ -65,12 +65,16 @@ const (
 	SplayRevokeNodeProcedure = "/splay.v1.Splay/RevokeNode"
 	// SplayRemoveNodeProcedure is the procedure name of the Splay's RemoveNode RPC.
 	SplayRemoveNodeProcedure = "/splay.v1.Splay/RemoveNode"
+	// SplayDeclareOffProcedure is the procedure name of the Splay's DeclareOff RPC.
+	SplayDeclareOffProcedure = "/splay.v1.Splay/DeclareOff"
 	// SplayGetSiteProcedure is the procedure name of the Splay's GetSite RPC.
 	SplayGetSiteProcedure = "/splay.v1.Splay/GetSite"
 	// SplayGetCoherenceProcedure is the procedure name of the Splay's GetCoherence RPC.
 	SplayGetCoherenceProcedure = "/splay.v1.Splay/GetCoherence"
 	// SplaySetCapProcedure is the procedure name of the Splay's SetCap RPC.
 	SplaySetCapProcedure = "/splay.v1.Splay/SetCap"
+	// SplaySetOutageCapProcedure is the procedure name of the Splay's SetOutageCap RPC.
+	SplaySetOutageCapProcedure = "/splay.v1.Splay/SetOutageCap"
 	// SplaySetSwingProcedure is the procedure name of the Splay's SetSwing RPC.
 	SplaySetSwingProcedure = "/splay.v1.Splay/SetSwing"
 	// SplaySetWiringProcedure is the procedure name of the Splay's SetWiring RPC.
@@ -275,6 +279,13 @@ var (
 			Procedure:  SplayRemoveNodeProcedure,
 		}
 	})
+	splayDeclareOffSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("DeclareOff"),
+			Procedure:  SplayDeclareOffProcedure,
+		}
+	})
 	splayGetSiteSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType:       connect.StreamTypeUnary,
@@ -296,6 +307,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SetCap"),
 			Procedure:  SplaySetCapProcedure,
+		}
+	})
+	splaySetOutageCapSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SetOutageCap"),
+			Procedure:  SplaySetOutageCapProcedure,
 		}
 	})
 	splaySetSwingSpec = sync.OnceValue(func() connect.Spec {
@@ -497,12 +515,16 @@ type SplayClient interface {
 	RevokeNode(context.Context, *RevokeNodeRequest) (*RevokeNodeResponse, error)
 	// RemoveNode forgets a node that is powered off, and releases its floor.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*RemoveNodeResponse, error)
+	// DeclareOff says that a silent node is powered off, so that it counts at its floor until it is heard.
+	DeclareOff(context.Context, *DeclareOffRequest) (*DeclareOffResponse, error)
 	// GetSite returns the caps, the feeders and recent draw.
 	GetSite(context.Context, *GetSiteRequest) (*GetSiteResponse, error)
 	// GetCoherence says how far the jobs are in step.
 	GetCoherence(context.Context, *GetCoherenceRequest) (*GetCoherenceResponse, error)
 	// SetCap orders a cap, and waits a few seconds for it to be in force. Without a ticket it may only lower the cap and its rating.
 	SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error)
+	// SetOutageCap bounds what the site may draw while no node has a lease, and waits a few seconds for that to be in force.
+	SetOutageCap(context.Context, *SetOutageCapRequest) (*SetOutageCapResponse, error)
 	// SetSwing sets the swing budget, how much ballast is allowed, and the alert levels.
 	SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error)
 	// SetWiring replaces the list of the site's nodes. No other node may enrol.
@@ -617,12 +639,16 @@ type SplayHandler interface {
 	RevokeNode(context.Context, *RevokeNodeRequest) (*RevokeNodeResponse, error)
 	// RemoveNode forgets a node that is powered off, and releases its floor.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*RemoveNodeResponse, error)
+	// DeclareOff says that a silent node is powered off, so that it counts at its floor until it is heard.
+	DeclareOff(context.Context, *DeclareOffRequest) (*DeclareOffResponse, error)
 	// GetSite returns the caps, the feeders and recent draw.
 	GetSite(context.Context, *GetSiteRequest) (*GetSiteResponse, error)
 	// GetCoherence says how far the jobs are in step.
 	GetCoherence(context.Context, *GetCoherenceRequest) (*GetCoherenceResponse, error)
 	// SetCap orders a cap, and waits a few seconds for it to be in force. Without a ticket it may only lower the cap and its rating.
 	SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error)
+	// SetOutageCap bounds what the site may draw while no node has a lease, and waits a few seconds for that to be in force.
+	SetOutageCap(context.Context, *SetOutageCapRequest) (*SetOutageCapResponse, error)
 	// SetSwing sets the swing budget, how much ballast is allowed, and the alert levels.
 	SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error)
 	// SetWiring replaces the list of the site's nodes. No other node may enrol.
@@ -692,9 +718,11 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayDrainNodeSpec(), Handler: adapter.drainNode},
 		connect.Method{Spec: splayRevokeNodeSpec(), Handler: adapter.revokeNode},
 		connect.Method{Spec: splayRemoveNodeSpec(), Handler: adapter.removeNode},
+		connect.Method{Spec: splayDeclareOffSpec(), Handler: adapter.declareOff},
 		connect.Method{Spec: splayGetSiteSpec(), Handler: adapter.getSite},
 		connect.Method{Spec: splayGetCoherenceSpec(), Handler: adapter.getCoherence},
 		connect.Method{Spec: splaySetCapSpec(), Handler: adapter.setCap},
+		connect.Method{Spec: splaySetOutageCapSpec(), Handler: adapter.setOutageCap},
 		connect.Method{Spec: splaySetSwingSpec(), Handler: adapter.setSwing},
 		connect.Method{Spec: splaySetWiringSpec(), Handler: adapter.setWiring},
 		connect.Method{Spec: splayGetWiringSpec(), Handler: adapter.getWiring},
@@ -821,6 +849,10 @@ func (UnimplementedSplayHandler) RemoveNode(context.Context, *RemoveNodeRequest)
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.RemoveNode is not implemented")
 }
 
+func (UnimplementedSplayHandler) DeclareOff(context.Context, *DeclareOffRequest) (*DeclareOffResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.DeclareOff is not implemented")
+}
+
 func (UnimplementedSplayHandler) GetSite(context.Context, *GetSiteRequest) (*GetSiteResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetSite is not implemented")
 }
@@ -831,6 +863,10 @@ func (UnimplementedSplayHandler) GetCoherence(context.Context, *GetCoherenceRequ
 
 func (UnimplementedSplayHandler) SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetCap is not implemented")
+}
+
+func (UnimplementedSplayHandler) SetOutageCap(context.Context, *SetOutageCapRequest) (*SetOutageCapResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetOutageCap is not implemented")
 }
 
 func (UnimplementedSplayHandler) SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error) {
@@ -1089,6 +1125,14 @@ func (c *splayClient) RemoveNode(ctx context.Context, req *RemoveNodeRequest) (*
 	return &res, nil
 }
 
+func (c *splayClient) DeclareOff(ctx context.Context, req *DeclareOffRequest) (*DeclareOffResponse, error) {
+	var res DeclareOffResponse
+	if err := c.client.CallUnary(ctx, splayDeclareOffSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 func (c *splayClient) GetSite(ctx context.Context, req *GetSiteRequest) (*GetSiteResponse, error) {
 	var res GetSiteResponse
 	if err := c.client.CallUnary(ctx, splayGetSiteSpec(), req, &res); err != nil {
@@ -1108,6 +1152,14 @@ func (c *splayClient) GetCoherence(ctx context.Context, req *GetCoherenceRequest
 func (c *splayClient) SetCap(ctx context.Context, req *SetCapRequest) (*SetCapResponse, error) {
 	var res SetCapResponse
 	if err := c.client.CallUnary(ctx, splaySetCapSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) SetOutageCap(ctx context.Context, req *SetOutageCapRequest) (*SetOutageCapResponse, error) {
+	var res SetOutageCapResponse
+	if err := c.client.CallUnary(ctx, splaySetOutageCapSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1535,6 +1587,18 @@ func (h splayHandler) removeNode(ctx context.Context, _ connect.Spec, stream con
 	return stream.Send(res)
 }
 
+func (h splayHandler) declareOff(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req DeclareOffRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.DeclareOff(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h splayHandler) getSite(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req GetSiteRequest
 	if err := stream.Receive(&req); err != nil {
@@ -1565,6 +1629,18 @@ func (h splayHandler) setCap(ctx context.Context, _ connect.Spec, stream connect
 		return err
 	}
 	res, err := h.svc.SetCap(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) setOutageCap(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req SetOutageCapRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetOutageCap(ctx, &req)
 	if err != nil {
 		return err
 	}

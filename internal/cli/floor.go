@@ -39,6 +39,7 @@ goes by the mode in which the controllers count it, and any other by its file.`,
 		Args: cobra.NoArgs,
 	}
 	glance := nodeFlags(cmd)
+	spare := cmd.Flags().Bool("unless-allocated", false, "leave the limits if the agent's guard has left them at the node's allocation")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config, err := glance()
 		if err != nil {
@@ -50,6 +51,10 @@ goes by the mode in which the controllers count it, and any other by its file.`,
 		}
 		if shadow {
 			fmt.Fprintln(cmd.OutOrStdout(), "no limit was set: this node's mode is shadow")
+			return nil
+		}
+		if *spare && guardd.Allocated(dir) {
+			fmt.Fprintln(cmd.OutOrStdout(), "no limit was set: this node is on its allocation")
 			return nil
 		}
 		node, err := nvml.Open()

@@ -16,6 +16,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/daemon/clock"
 	"splay/internal/lab/freeze"
+	"splay/internal/lab/liveplant"
 	"splay/internal/lab/plant"
 	"splay/internal/lab/record"
 	"splay/internal/lab/scenario"
@@ -30,9 +31,9 @@ type lapses struct {
 	at []time.Duration
 }
 
-func (*lapses) Flow(*plant.Flow)               {}
-func (*lapses) List([]byte)                    {}
-func (*lapses) Floor(time.Duration, int, bool) {}
+func (*lapses) Flow(*plant.Flow)      {}
+func (*lapses) List([]byte)           {}
+func (*lapses) Floor(liveplant.Floor) {}
 
 func (l *lapses) Step(step record.Step) {
 	l.mu.Lock()

@@ -206,13 +206,14 @@ func (s *mixedSite) startLoad() {
 	s.Cleanup(s.stopLoad)
 }
 
-// grant is a line of a grant_log.
+// grant is the lease in a line of a grant_log. This release's lines go on to the node's allocation.
 type grant struct{ from, until, watts int64 }
 
 func (s *mixedSite) grantsIn(log string) (grants []grant) {
 	for line := range strings.Lines(s.read(log)) {
 		var g grant
-		if _, err := fmt.Sscanf(line, "%d %d %d\n", &g.from, &g.until, &g.watts); err == nil && g.until > g.from {
+		_, err := fmt.Sscan(line, &g.from, &g.until, &g.watts)
+		if err == nil && strings.HasSuffix(line, "\n") && g.until > g.from {
 			grants = append(grants, g)
 		}
 	}

@@ -255,9 +255,9 @@ func TestTheCapCoversWhatStandInCardsCanDrawWhenSplayDoesNotLimitThem(t *testing
 	s.startAgent()
 	s.logs("agent is up")
 	reserves(floors)
+	s.run("cap set 5kW") // while the node can hear of its lower allocation
 	s.agent.stop()
 
-	s.run("cap set 5kW")
 	for _, flag := range []string{"--data-dir n1", "--config agent.yaml"} {
 		if output, code := s.try("calibrate " + flag + " -- false"); code != 1 || !strings.Contains(output, "the cap does not cover") {
 			t.Errorf("calibrating with %s and no room: exit code %d\n%s", flag, code, output)

@@ -74,7 +74,10 @@ func TestARestoreCountsANodeWithNoAgentAtItsPeak(t *testing.T) {
 	s.run("backup saved")
 	agent.stop()
 	s.found("restore saved")
-	s.run("cap set 6kW") // its floor fits, and its peak does not
+	// Its floor fits, and its peak does not. Nor may its allocation, so the cut is stored and is not in force.
+	if output, _ := s.try("cap set 6kW"); !strings.Contains(output, "the order is stored and stands") {
+		t.Errorf("a cut under what the node may draw gave: %s", output)
+	}
 	s.refuses("cap confirm 6kW", `"quiet"`)
 	s.run("cap set 50kW")
 	s.run("cap confirm 50kW")

@@ -67,8 +67,11 @@ func TestStandInCardsAreFlooredWhenAgentAndGuardDieTogether(t *testing.T) {
 	_ = s.agent.end(syscall.SIGKILL)
 	check(syscall.Kill(guard, syscall.SIGKILL))
 	// The controllers cannot know whether anything has floored them.
-	const proviso = "provided that the silent nodes are at their floors"
-	if said := s.run("cap set 5kW") + s.run("status"); strings.Count(said, proviso) != 2 {
+	const proviso = "provided that the silent nodes keep to their allocations"
+	if said, code := s.try("cap set 5kW"); code == 0 {
+		t.Errorf("a cut under a silent node's allocation is said to be in force:\n%s", said)
+	}
+	if said := s.run("cap set 15kW") + s.run("status"); strings.Count(said, proviso) != 2 {
 		t.Errorf("a cut is said to be in force on a silent node:\n%s", said)
 	}
 	s.eventually("the cards are floored", func() bool { return s.limits(0, 229, 229) })

@@ -53,11 +53,15 @@ func TestTheFloorOfASilentNodeThatIsNewerThanABackupIsReserved(t *testing.T) {
 	}
 	s.agent("later")
 	s.shows("nodes --node later", "4.8 kW") // its own floor; it is not ready until its old task has ended
-	s.run("cap set 20kW")
+	// The floors now fit. The cut is in force once the node asks for leases, which it does when its old task has ended.
+	if said, _ := s.try("cap set 20kW"); !strings.Contains(said, "site cap: 20 kW") {
+		t.Errorf("the cut is refused: %s", said)
+	}
 	s.shows("describe "+job, "may still be running on node later")
 	s.write("end", "")
 	s.run("wait " + job)
 	s.shows("nodes --node later", "ready")
+	s.run("cap set 20kW")
 	if got := starts(); len(got) != 4 || got[0] != "1" || got[1] != "ended" || got[2] == "1" {
 		t.Errorf("the attempts' starts and ends were %v", got)
 	}

@@ -3,8 +3,10 @@ package faults
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
+	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/lab/scenario"
 	"splay/internal/power/lease"
@@ -19,7 +21,7 @@ type draws struct {
 
 type nodeDraw struct {
 	debt
-	leased time.Duration // when it last had a lease
+	leased time.Duration // when it last had a lease, or an agent and an allocation
 	// Its grants above the floor came to grantedJ by counted.
 	grantedJ float64
 	counted  time.Duration
@@ -31,7 +33,9 @@ type nodeDraw struct {
 // countGrant adds up a node's grant until an instant. It is called before each change.
 func (t *trial) countGrant(node int, at time.Duration) {
 	n, held, orphaned := &t.draws.nodes[node], t.meter.held[node], t.meter.orphaned[node]
-	for _, end := range []time.Duration{min(held.expiry, orphaned.expiry), max(held.expiry, orphaned.expiry), at} {
+	ends := slices.Concat(held.changes(n.counted, at), orphaned.changes(n.counted, at), []time.Duration{orphaned.ends})
+	slices.Sort(ends)
+	for _, end := range ends {
 		if end = min(end, at); end > n.counted {
 			n.grantedJ += float64(max(held.at(n.counted), orphaned.at(n.counted))) * (end - n.counted).Seconds()
 			n.counted = end
@@ -106,17 +110,17 @@ func (t *trial) surgeOf(f *lease.Feeder) site.Surge {
 	return surge
 }
 
-// holds returns the watts above its floor that a node or its guard holds, and whether it has a lease.
+// holds returns the watts above its floor that a node or its guard holds, and whether that is under a covered lease.
 func (t *trial) holds(node int) (site.Watts, bool) {
 	held, orphaned, now := t.meter.held[node], t.meter.orphaned[node], t.Now()
-	return max(held.at(now), orphaned.at(now)), now < max(held.expiry, orphaned.expiry)
+	return max(held.at(now), orphaned.at(now)), mono.Time(now) < max(held.Until, orphaned.Until)
 }
 
 // covered returns how far above the floor a node's limits may be.
 func (t *trial) covered(node int) site.Watts {
 	watts, leased := t.holds(node)
 	if !leased {
-		return 0
+		return watts
 	}
 	floors := floor * site.Watts(t.scenario.Site.AcceleratorsPerNode)
 	return surged(floors+watts, t.surgeOf(&t.meter.book.Feeders[t.scenario.Feeder(node)])) - floors
@@ -137,8 +141,9 @@ func (t *trial) checkDraw() {
 		excessJ := t.Plant.Node(node).Joules() - floors*now.Seconds() - n.grantedJ - n.excessJ
 		n.excessJ += excessJ
 		n.drawnJ, n.joules = t.Plant.Node(node).Joules()-n.joules, t.Plant.Node(node).Joules()
-		_, leased := t.holds(node)
-		if leased {
+		standing, leased := t.holds(node)
+		// Only an agent that runs burns ballast with no lease, to land on its allocation.
+		if _, up := t.Epoch(node); leased || up && (t.meter.held[node].Allocation > 0 || t.meter.held[node].expiry > now) {
 			n.leased = now
 		}
 		if ballast > 0 {
@@ -149,8 +154,11 @@ func (t *trial) checkDraw() {
 		if now < t.meter.excused[node] {
 			continue
 		}
-		if watts > floors && !leased {
-			t.failf("node %d draws %.0f W above its floor with no lease", node, watts-floors)
+		if standing > 0 && !leased {
+			t.tally["looks at a node on its allocation"]++
+		}
+		if watts > floors+float64(standing) && !leased {
+			t.failf("node %d draws %.0f W above its floor with no lease, and may draw %v", node, watts-floors, standing)
 		}
 		id := t.scenario.Feeder(node)
 		siteW, siteExcessJ, feederExcessJ[id] = siteW+watts, siteExcessJ+excessJ, feederExcessJ[id]+excessJ

@@ -2,19 +2,22 @@ package faults
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/internal/power/guard"
 	"splay/internal/power/lease"
 )
 
 // meter follows what each node holds, by the node's own word.
 type meter struct {
 	held []grant
-	// orphaned is what a node's last agent held when it died. The guard may use it
-	// until it expires.
-	orphaned []grant
+	// orphaned is what a node's last agent was entitled to when it died. The guard may use it
+	// until the next agent's first order has acted.
+	orphaned []orphan
 	excused  []time.Duration // a node's limits, until: somebody else has raised them
 	dark     []time.Duration // a node is without power, until
 	changes  [][]change      // by node
@@ -24,20 +27,38 @@ type meter struct {
 	fullest  float64         // the highest part of the cap that was granted
 }
 
-// grant is watts above the floor.
+// grant is a node's entitlement in virtual time.
 type grant struct {
-	watts  site.Watts
+	lease.Entitlement
+	// expiry is the lease's, until its end has been counted.
 	expiry time.Duration
 }
 
-func (g grant) at(now time.Duration) site.Watts {
-	if now >= g.expiry {
-		return 0
-	}
-	return g.watts
+func (g grant) at(now time.Duration) site.Watts { return g.At(mono.Time(now)) }
+
+// changes returns the instants in a span at which the watts may change, in order, and then the span's end.
+func (g grant) changes(from, to time.Duration) []time.Duration {
+	instants := slices.DeleteFunc([]time.Duration{time.Duration(g.Until), time.Duration(g.From)}, func(at time.Duration) bool { return at <= from || at >= to })
+	slices.Sort(instants)
+	return append(instants, to)
 }
 
-func (g grant) String() string { return fmt.Sprintf("%d until %.3f", g.watts, g.expiry.Seconds()) }
+func (g grant) String() string {
+	return fmt.Sprintf("%d until %.3f, %d until %.3f, then %d", g.Watts, time.Duration(g.Until).Seconds(), g.Kept, time.Duration(g.From).Seconds(), g.Allocation)
+}
+
+// orphan is a dead agent's grant, which counts before ends.
+type orphan struct {
+	grant
+	ends time.Duration
+}
+
+func (o orphan) at(now time.Duration) site.Watts {
+	if now >= o.ends {
+		return 0
+	}
+	return o.grant.at(now)
+}
 
 type change struct {
 	at    time.Duration
@@ -47,7 +68,7 @@ type change struct {
 func (t *trial) startMeter() {
 	nodes := t.scenario.Site.Nodes
 	t.meter = meter{
-		held: make([]grant, nodes), orphaned: make([]grant, nodes), excused: make([]time.Duration, nodes),
+		held: make([]grant, nodes), orphaned: make([]orphan, nodes), excused: make([]time.Duration, nodes),
 		dark: make([]time.Duration, nodes), changes: make([][]change, nodes), book: &lease.Book{},
 		most: make([]site.Watts, t.scenario.Site.Feeders),
 	}
@@ -61,43 +82,50 @@ func (m *meter) record(node int, at time.Duration, watts site.Watts) {
 	}
 }
 
-// closeUntil records that a node's lease has run out, if it has.
+// closeUntil records what has become of a node's grant by an instant.
 func (t *trial) closeUntil(node int, at time.Duration) {
+	last := &t.meter.held[node]
+	for _, changed := range last.changes(t.draws.nodes[node].counted, at) {
+		t.meter.record(node, changed, last.at(changed))
+	}
 	t.countGrant(node, at)
-	if last := &t.meter.held[node]; last.expiry > 0 && last.expiry <= at {
-		t.meter.record(node, last.expiry, 0)
+	if last.expiry > 0 && last.expiry <= at {
 		t.tally["lapses"]++
 		if t.gentle {
 			t.failf("node %d lost its lease at %v, with only one controller at fault", node, last.expiry)
 		}
-		*last = grant{}
+		last.expiry = 0
 	}
 }
 
-// checkGrant runs at every change or renewal of a grant. The sum must fit the cap
-// that the operator was told, and each feeder's the charge that Raft has for it.
-func (t *trial) checkGrant(at time.Duration, node int, watts site.Watts, expiry time.Duration) {
-	m := &t.meter
+// checkGrant runs at every change or renewal of a grant.
+func (t *trial) checkGrant(at time.Duration, node int, e lease.Entitlement) {
+	m, expiry := &t.meter, time.Duration(e.Expiry)
 	t.closeUntil(node, at)
 	if expiry <= at {
-		m.held[node].expiry = min(m.held[node].expiry, at)
-		t.closeUntil(node, at)
-		return
+		expiry = min(m.held[node].expiry, at)
 	}
-	m.held[node] = grant{watts, expiry}
-	m.record(node, at, watts)
+	if o := &m.orphaned[node]; o.ends == never {
+		o.ends = max(time.Duration(o.Until), at+t.scenario.HardwareOf(node).Actuation+guard.Margin)
+	}
+	m.held[node] = grant{e, expiry}
+	m.record(node, at, m.held[node].at(at))
 	t.tally["grants checked"]++
 	if expiry-at > 500*ms {
 		t.failf("node %d has a lease of %v", node, expiry-at)
 	}
+	t.checkSums(at, t.scenario.Feeder(node))
+}
 
+// checkSums requires the grants to fit the cap that the operator was told, and a feeder's to fit the charge that Raft has for it.
+func (t *trial) checkSums(at time.Duration, id site.FeederID) {
+	m := &t.meter
 	t.followBook()
 	granted, limit := t.Meter.Granted(), min(t.Cap(), m.book.InForce)
 	if granted > limit {
 		t.failf("grants of %d W exceed the cap of %d W", granted, limit)
 	}
 	m.fullest = max(m.fullest, float64(granted)/float64(limit))
-	id := t.scenario.Feeder(node)
 	var leased site.Watts
 	for other, held := range m.held {
 		if t.scenario.Feeder(other) == id {
@@ -125,16 +153,19 @@ func (t *trial) followBook() {
 }
 
 // checkLimits requires the limits in the hardware to fit what each node's grant covers, and so
-// a node without a lease to be at its floor. It also catches watts that exist twice
+// a node without a lease to be within its allocation. It also catches watts that exist twice
 // even when nobody happens to want the second lot.
 func (t *trial) checkLimits() {
 	m, now := &t.meter, t.Now()
 	t.followBook()
+	for id := range m.book.Feeders { // A node takes its allocation with no word.
+		t.checkSums(now, site.FeederID(id))
+	}
 	var total site.Watts
 	for index := range m.held {
 		t.closeUntil(index, now)
 		minted := m.book.Feeders[t.scenario.Feeder(index)].Minted
-		if epoch, up := t.Epoch(index); up && epoch != 0 && epoch < minted && m.held[index].at(now) > 0 {
+		if epoch, up := t.Epoch(index); up && epoch != 0 && epoch < minted && m.held[index].expiry > now && m.held[index].Watts > 0 {
 			t.failf("node %d still holds watts of epoch %d, which epoch %d has minted again", index, epoch, minted)
 		}
 		node, raised := t.Plant.Node(index), site.Watts(0)

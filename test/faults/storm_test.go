@@ -238,8 +238,9 @@ func hitNode(action scenario.Action) func(*trial, time.Duration) {
 func (t *trial) hitNode(node int, action scenario.Action, span time.Duration) {
 	m := &t.meter
 	t.countGrant(node, t.Now())
-	if held := m.held[node]; action == scenario.Kill && held.expiry > m.orphaned[node].expiry {
-		m.orphaned[node] = grant{max(held.watts, m.orphaned[node].at(t.Now())), held.expiry}
+	if held := m.held[node]; action == scenario.Kill && m.orphaned[node].ends != never {
+		held.Watts, held.Kept = max(held.Watts, m.orphaned[node].at(t.Now())), max(held.Kept, m.orphaned[node].Kept)
+		m.orphaned[node] = orphan{held, never}
 	}
 	if action == scenario.Kill || action == scenario.PowerOff {
 		// For reads, an agent's grant ends with it. The cap counts it until it expires.

@@ -40,6 +40,13 @@ func fresh(from, until float64) read { return read{span: at(from, until)} }
 
 func aged(from, until, age float64) read { return read{at(from, until), askStale, true, &age} }
 
+func leased(from, until, watts float64) hold { return hold{span: at(from, until), Watts: watts} }
+
+// lent is the lease of a node that holds some watts, and has lent the rest of its allocation until pledged.
+func lent(from, until, pledged, watts, allocation float64) hold {
+	return hold{span: at(from, until), Watts: watts, Kept: watts, Allocation: allocation, Pledged: at(pledged, 0).From}
+}
+
 // sound returns a small record of two nodes in which every promise is kept.
 func sound() *record {
 	yes := func(from, until float64, job uint64) try {
@@ -74,16 +81,16 @@ func sound() *record {
 			{aged(3, 3.1, 0.7), true, 0, floorW + 3000},
 		},
 		Holds: [][]hold{
-			{{at(2, 2.5), 4000}, {at(2.2, 2.5), 3000}},
-			{{at(2, 2.5), 2400}, {at(2.3, 2.8), 3400}, {at(19.9, 20.4), 100}},
+			{leased(2, 2.5, 4000), leased(2.2, 2.5, 3000), lent(19.8, 20.3, 21.1, 200, 1500)},
+			{leased(2, 2.5, 2400), leased(2.3, 2.8, 3400), leased(19.9, 20.4, 100)},
 		},
 		Draws: [][]draw{
-			{{at(2, 2.1), 10000, 0}, {at(2.1, 2.5), 7000, 500}, {at(2.5, 3), floorW, 500}, {at(3, 30), 3000, 0}},
+			{{at(2, 2.1), 10000, 0}, {at(2.1, 2.5), 7000, 500}, {at(2.5, 3), floorW, 500}, {at(3, 19), 3000, 0}, {at(19, 21.1), 3000, 0}, {at(21.1, 30), floorW + 1500, 500}},
 			{{at(2, 2.1), 9000, 0}, {at(2.1, 19.9), floorW, 0}, {at(19.9, 20), floorW + 100, 0}},
 		},
 		Tasks:  []task{{at(2, 7), "a", 1, 0, 4, true}, {at(2, 7.5), "a", 1, 1, 4, true}},
 		Final:  []finalJob{{jobView{1, done, 1, 8, 2}, "a", "", ""}, {jobView{2, cancelled, 1, 8, 2}, "b", "", ""}},
-		Faults: []fault{{at(20, 25), "outage", noNode, true}, {at(3, 19), "a node is off", 1, false}},
+		Faults: []fault{{at(20, 25), "outage", noNode, true}, {at(3, 19), "a node is off", 1, false}, {at(4, 19), "a node is off", 0, false}},
 
 		OutagesKnown: true,
 	}
@@ -118,10 +125,17 @@ func TestEachPlantedFaultIsCaught(t *testing.T) {
 		{"1 cap", "one watt too many", func(r *record) { r.Holds[1][0].Watts++ }},
 		{"1 cap", "watts given before they are returned", func(r *record) { r.Holds[1][1].From = at(2.19, 0).From }},
 		{"1 cap", "a feeder over its own cap", func(r *record) { r.Caps[1].Watts = 8000 }},
-		{"1 cap", "a cut said to be in force too soon", func(r *record) { r.Holds[1][1] = hold{at(5.9, 6.3), 3500} }},
+		{"1 cap", "a cut said to be in force too soon", func(r *record) { r.Holds[1][1] = leased(5.9, 6.3, 3500) }},
+		{"1 cap", "allocations that pass the cap", func(r *record) { r.Holds[1][2] = lent(19.9, 20.4, 21.2, 100, 1901) }},
+		{"1 cap", "a pledge that ends before the loan", func(r *record) { r.Holds[1][2].Watts, r.Holds[0][2].Pledged = 3000, 20.35e9 }},
+		{"1 lease", "watts that outlast their lease", func(r *record) { r.Holds[1][2].Uncovered = -time.Millisecond }},
+		{"1 lease", "more than the allocation kept", func(r *record) { r.Holds[0][2].Kept = 1501 }},
+		{"1 lease", "an allocation raised in an outage", func(r *record) { r.Holds[0] = append(r.Holds[0], lent(22, 20.3, 21.1, 0, 1501)) }},
+		{"1 floor", "a draw over the allocation", func(r *record) { r.Draws[0][5].Watts++ }},
+		{"1 floor", "an allocation drawn while it is lent", func(r *record) { r.Holds[0][2].Pledged += time.Millisecond }},
 		{"1 lease", "a long lease", func(r *record) { r.Holds[1][1].Until += time.Millisecond }},
 		{"1 lease", "a renewal without a majority", func(r *record) { r.Holds[1][2].span = at(20.1, 20.6) }},
-		{"1 lapses", "a gap on a sound node", func(r *record) { r.Holds[0] = append(r.Holds[0], hold{at(3.1, 3.6), 0}) }},
+		{"1 lapses", "a gap on a sound node", func(r *record) { r.Holds[0] = slices.Insert(r.Holds[0], 2, leased(3.1, 3.6, 0)) }},
 		{"1 draw", "a peak over the rating", func(r *record) { r.Draws[1][0] = draw{at(2, 2.01), 10001, 0} }},
 		{"1 draw", "a peak over a feeder's rating", func(r *record) { r.Draws[0][0] = draw{at(2, 2.01), 11251, 0}; r.Draws[1][0].Watts = floorW }},
 		{"1 draw", "a debt over the rating", func(r *record) { r.Draws[1][0], r.Draws[1][1].From = draw{at(2, 2.15), 10000, 0}, 2.15e9 }},

@@ -22,12 +22,13 @@
 //
 // Each is named after its promise, and says what would break it.
 //
-//   - 1 cap: at some instant the floors and grants pass a cap. A cut counts from when
-//     the operator hears that it is in force.
-//   - 1 lease: a grant is good for over 500 ms, or is held 500 ms into an outage.
+//   - 1 cap: at some instant the floors, the grants and the allocations that are not lent pass
+//     a cap. A cut counts from when the operator hears that it is in force.
+//   - 1 lease: a grant is good for over 500 ms, or is held 500 ms into an outage. Or more than
+//     the allocation outlasts a lease, or an allocation rises in an outage.
 //   - 1 lapses: a lease runs out with no outage and no fault of its node, on a machine that is running.
 //   - 1 draw: the draw passes the rating's ratio or energy, or with no rating the grants.
-//   - 1 floor: a node with no lease draws more than its floor, or goes on burning ballast.
+//   - 1 floor: a node with no lease draws more than its allocation, or has none and burns ballast.
 //   - 2 kept: an acknowledged job is missing or doubled, a retry names another job, a
 //     refused job exists, or a submission never gets an answer.
 //   - 2 ran: a job never ends, ends for no cause, is done though a rank never finished,

@@ -191,9 +191,13 @@ func (f *fleet) stop() {
 func (f *fleet) readMeters() (err error) {
 	f.Holds, f.Draws = make([][]hold, f.nodes), make([][]draw, f.nodes)
 	for i := range f.nodes {
-		var watts, ballast float64
+		var watts, ballast, kept, allocation float64
+		var covered, pledged mono.Time
+		takeHold := func(s span) {
+			f.Holds[i] = append(f.Holds[i], hold{s, watts, s.Until - covered.Sub(f.zero), kept, allocation, pledged.Sub(f.zero)})
+		}
 		err = errors.Join(err,
-			f.readSpans(f.path(i, ".grants"), func(s span) { f.Holds[i] = append(f.Holds[i], hold{s, watts}) }, &watts),
+			f.readSpans(f.path(i, ".grants"), takeHold, &watts, &covered, &kept, &pledged, &allocation),
 			f.readSpans(f.path(i, ".draws"), func(s span) { f.Draws[i] = append(f.Draws[i], draw{s, watts, ballast}) }, &watts, &ballast))
 	}
 	return err

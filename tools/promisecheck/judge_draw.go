@@ -81,22 +81,35 @@ func (r *record) leases(node int) (leases []span) {
 	for _, h := range r.Holds[node] {
 		if last := len(leases) - 1; last >= 0 && h.From <= leases[last].Until {
 			leases[last].Until = max(leases[last].Until, h.Until)
-		} else {
+		} else if h.length() > 0 {
 			leases = append(leases, h.span)
 		}
 	}
 	return leases
 }
 
-// checkFloors requires a node with no lease to draw no more than its floor, and soon to burn no ballast.
+// allocated reports whether a node had an allocation, lent or not, at any instant of a span.
+func (r *record) allocated(node int, s span) bool {
+	holds := r.Holds[node]
+	first := sort.Search(len(holds), func(i int) bool { return holds[i].From > s.From })
+	last := sort.Search(len(holds), func(i int) bool { return holds[i].From >= s.Until })
+	return slices.ContainsFunc(holds[max(first-1, 0):max(last, first)], func(h hold) bool { return h.Allocation > 0 })
+}
+
+// checkFloors requires a node with no lease to draw no more than its floor and its allocation.
+// One that has no allocation must soon burn no ballast. Any other puts that out at the pace of the swing budget.
 func checkFloors(r *record, v *verdict) {
 	var unleased, burning int
 	for node, draws := range r.Draws {
-		leases := r.leases(node)
+		leases, steps := r.leases(node), r.steps(node)
 		for _, d := range draws {
-			leasedUntil := -never + leaseTime
-			if next := sort.Search(len(leases), func(i int) bool { return leases[i].From > d.From }); next > 0 {
+			leasedUntil, leasedAgain := -never+leaseTime, never
+			next := sort.Search(len(leases), func(i int) bool { return leases[i].From > d.From })
+			if next > 0 {
 				leasedUntil = leases[next-1].Until
+			}
+			if next < len(leases) {
+				leasedAgain = leases[next].From
 			}
 			if d.BallastW > 0 {
 				burning++
@@ -104,9 +117,13 @@ func checkFloors(r *record, v *verdict) {
 			if d.Until <= leasedUntil {
 				continue
 			}
-			if unleased++; d.Watts > floorW {
-				v.breach("%s drew %.0f W in %v, with no lease", nodeName(node), d.Watts, d.span)
-			} else if d.BallastW > 0 && d.Until > leasedUntil+leaseTime {
+			unleased++
+			bare := span{max(d.From, leasedUntil) + 1, min(d.Until, leasedAgain)}
+			bare.Until = max(bare.From, bare.Until-1)
+			allowed := during(steps, bare)
+			if slices.ContainsFunc(allowed, func(s step) bool { return d.Watts > floorW+s.watts }) {
+				v.breach("%s drew %.0f W in %v, with no lease and no allocation for that", nodeName(node), d.Watts, d.span)
+			} else if d.BallastW > 0 && d.Until > leasedUntil+leaseTime && !r.allocated(node, d.span) {
 				v.breach("%s burnt %.0f W of ballast in %v, long after its lease", nodeName(node), d.BallastW, d.span)
 			}
 		}

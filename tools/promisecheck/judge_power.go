@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// step is a change in what a node holds above its floor.
+// step is a change in what a node may draw above its floor, by its lease or by its allocation.
 type step struct {
 	at    instant
 	node  int
@@ -19,9 +19,15 @@ type step struct {
 func (r *record) steps(node int) []step {
 	holds, steps := r.Holds[node], []step{{-never, node, 0}}
 	for i, h := range holds {
-		steps = append(steps, step{h.From, node, h.Watts})
-		if i+1 == len(holds) || h.Until < holds[i+1].From {
-			steps = append(steps, step{max(h.From, h.Until), node, 0})
+		next := never
+		if i+1 < len(holds) {
+			next = holds[i+1].From
+		}
+		steps = append(steps, step{h.From, node, h.at(h.From)})
+		for _, change := range slices.Sorted(slices.Values([]instant{h.Until - h.Uncovered, h.Pledged})) {
+			if h.From < change && change < next {
+				steps = append(steps, step{change, node, h.at(change)})
+			}
 		}
 	}
 	return steps
@@ -88,23 +94,33 @@ func checkCaps(r *record, v *verdict) {
 	v.saw("%d sums of grants under %d caps; the highest was %.2f%% of its cap", sums, len(r.Caps), 100*closest)
 }
 
-// checkLeases requires every lease to be short, and none to be held long into an outage.
+// checkLeases requires every lease to be short, and nothing but the allocation to outlast it.
+// Long into an outage no node may have a lease, or be given a higher allocation.
 func checkLeases(r *record, v *verdict) {
 	var count int
 	var longest time.Duration
 	for node, holds := range r.Holds {
+		var allocation float64
 		for _, h := range holds {
+			if h.Uncovered < 0 || h.Kept > h.Allocation {
+				v.breach("%s could keep more than its allocation after its lease of %v", nodeName(node), h.span)
+			}
+			for _, f := range r.Faults {
+				dark := span{f.From + leaseTime, f.Until}
+				switch {
+				case !f.Outage || dark.length() <= 0:
+				case h.Watts > 0 && h.length() > 0 && h.overlaps(dark):
+					v.breach("%s held a lease over %v into the outage of %v", nodeName(node), leaseTime, f.span)
+				case h.Allocation > allocation && dark.overlaps(span{h.From, h.From}):
+					v.breach("the allocation of %s rose at %v, in the outage of %v", nodeName(node), h.From, f.span)
+				}
+			}
+			allocation = h.Allocation
 			if h.Watts == 0 {
 				continue
 			}
 			if count, longest = count+1, max(longest, h.length()); h.length() > leaseTime {
 				v.breach("%s held a lease for %v", nodeName(node), h.span)
-			}
-		}
-		for _, f := range r.Faults {
-			dark := span{f.From + leaseTime, f.Until}
-			if f.Outage && dark.length() > 0 && slices.ContainsFunc(during(r.steps(node), dark), func(s step) bool { return s.watts > 0 }) {
-				v.breach("%s was above its floor over %v into the outage of %v", nodeName(node), leaseTime, f.span)
 			}
 		}
 	}

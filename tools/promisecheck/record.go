@@ -161,11 +161,28 @@ type grantRead struct {
 	Watts     float64
 }
 
-// hold is a line of an agent's own log: it held Watts above its floor until the
-// span's end or its next line.
+// hold is a line of an agent's own log, and stands until its next line, even if the agent dies.
+// The span is the node's lease. All watts are above its floor.
 type hold struct {
 	span
-	Watts float64
+	// Watts last until Uncovered before the lease's end.
+	Watts     float64
+	Uncovered time.Duration
+	// Whatever becomes of those, the node may draw Kept before Pledged, and its Allocation from then on.
+	Kept, Allocation float64
+	Pledged          instant
+}
+
+// at returns what the line lets the node draw at an instant.
+func (h hold) at(now instant) float64 {
+	watts := h.Allocation
+	if now < h.Pledged {
+		watts = h.Kept
+	}
+	if now < h.Until-h.Uncovered {
+		return max(watts, h.Watts)
+	}
+	return watts
 }
 
 // draw is a stretch in which a node's simulated hardware drew Watts, of which BallastW was ballast.

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	pb "splay/api/splayv1"
+	"splay/internal/daemon/clock"
+	"splay/internal/daemon/guardd"
 )
 
 // This file holds the load that makes splay stop a job and start it again: the cause of most jobs that run twice.
@@ -87,7 +89,7 @@ func (f *fleet) strand(loading context.Context, node int) (what string) {
 const fencedFault = "strand a node, which is fenced"
 
 // powerOff stands for cutting the power of the node with this data directory: it
-// kills its tasks' supervisors, and their commands die with them.
+// kills its tasks' supervisors, and their commands die with them. It ends its guard, and so its allocation.
 func powerOff(dir string) error {
 	records, err := filepath.Glob(filepath.Join(dir, "tasks", "*", "start.json"))
 	for _, path := range records {
@@ -103,5 +105,15 @@ func powerOff(dir string) error {
 		}
 	}
 	time.Sleep(200 * time.Millisecond) // for the commands to die
-	return errors.Join(err, os.WriteFile(dir+".fenced", nil, 0o600))
+	return errors.Join(err, guardd.End(dir), logPowerCut(dir+".grants"), os.WriteFile(dir+".fenced", nil, 0o600))
+}
+
+// logPowerCut adds a line to a node's log of grants, by which it holds nothing from now on.
+func logPowerCut(path string) error {
+	log, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(log, int64(clock.Now()), 0, 0, 0, 0, 0, 0)
+	return errors.Join(err, log.Close())
 }

@@ -25,7 +25,7 @@ func nodesCommand() *cobra.Command {
 		}
 		t.Flush()
 	})
-	cmd.AddCommand(revokeNodeCommand(), removeNodeCommand())
+	cmd.AddCommand(revokeNodeCommand(), removeNodeCommand(), nodesDownCommand())
 	return cmd
 }
 

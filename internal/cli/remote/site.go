@@ -55,6 +55,7 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 	} else if site.GetNodes() > 0 {
 		t.field("Draw", "unknown: there is no telemetry from a leader")
 	}
+	outageFields(t, site)
 	swingFields(t, site)
 	t.field("Nodes", fmt.Sprint(site.GetNodes(), when(site.GetTelemetry() != nil, ", %d reporting", site.GetTelemetry().GetNodes())))
 	t.field("GPUs", fmt.Sprintf("%d, %d free%s%s", site.GetGpus(), site.GetFreeGpus(),
@@ -104,9 +105,12 @@ func capCommand() *cobra.Command {
 				t.row(capOf(&f.Id), watts(f.GetFloorsW()), capInForce(f.GetCapW(), f.GetCapInForceW())+when(f.GetCapW() > 0, "%s", proviso(site, &f.Id)),
 					when(f.GetCapW() > 0, "%s", surgeInForce(f.GetSurge(), f.GetSurgeInForce())))
 			}
+			if outage := site.GetOutage(); outage.GetCapW() > 0 {
+				t.row("site in an outage", watts(site.GetFloorsW()), outageCap(outage), "")
+			}
 			t.Flush()
 		})
-	cmd.AddCommand(capSetCommand(), capConfirmCommand(), capHistoryCommand())
+	cmd.AddCommand(capSetCommand(), capOutageCommand(), capConfirmCommand(), capHistoryCommand())
 	return cmd
 }
 
@@ -154,7 +158,7 @@ func capSetCommand() *cobra.Command {
 			return err
 		case !response.GetInForce():
 			return errors.Join(s.report(response, "%s cap: %s ordered", whose, watts(request.GetCapW())),
-				&client.Error{Unknown: true, Message: "the order is stored and stands, but the grants are not yet known to be under it; see `splay cap --watch`"})
+				&client.Error{Unknown: true, Message: "the order is stored and stands, but the grants are not yet known to be under it, as when silent nodes may still have higher allocations; see `splay cap --watch`"})
 		}
 		if removed := response.GetSurgeRemoved(); removed != nil && !cmd.Flags().Changed("surge") {
 			s.note("the surge rating of %v went with the old cap; --surge gives this one a rating", translate.Surge(removed))
@@ -195,9 +199,9 @@ func grantsCommand() *cobra.Command {
 			return r.ListGrants(ctx, request)
 		})
 	}, func(out io.Writer, list *pb.ListGrantsResponse) {
-		t := newTable(out, "NODE", "FEEDER", "GRANT", "FLOOR", "DRAW", "BAD SENSORS", "BAD LIMITS", "FRESHNESS")
+		t := newTable(out, "NODE", "FEEDER", "GRANT", "ALLOCATION", "FLOOR", "DRAW", "BAD SENSORS", "BAD LIMITS", "FRESHNESS")
 		for _, g := range list.GetGrants() {
-			t.row(g.GetNodeName(), g.GetFeeder(), watts(g.GetWatts()), watts(g.GetFloorW()), when(g.AgeS != nil, "%s", watts(g.GetDrawW())),
+			t.row(g.GetNodeName(), g.GetFeeder(), watts(g.GetWatts()), watts(max(g.GetAllocationW(), g.GetFloorW())), watts(g.GetFloorW()), when(g.AgeS != nil, "%s", watts(g.GetDrawW())),
 				ranges(g.GetBadSensors()), ranges(g.GetBadLimits()), when(g.GetStale(), "stale, %s", age(g.AgeS))+when(!g.GetStale(), "confirmed"))
 		}
 		t.Flush()

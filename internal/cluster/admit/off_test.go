@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"splay/test/openbug"
+	"splay/internal/cluster/state"
 )
 
 func TestFailedAcceleratorsOfANodeThatIsSwitchedOffHoldNoJobBack(t *testing.T) {
@@ -16,5 +16,12 @@ func TestFailedAcceleratorsOfANodeThatIsSwitchedOffHoldNoJobBack(t *testing.T) {
 	r.SetAlive(2, false)
 	job := r.submit("ada", 0, 4, 0)
 	r.run(time.Minute, nil)
-	openbug.Expect(t, "the failed cards of a node that is off keep jobs waiting", !r.started(job), "it waits for %q", r.why(job))
+	if r.started(job) {
+		t.Fatal("it has started, though nothing shows that the silent node is off")
+	}
+	r.apply(state.Command{Down: &state.Down{Node: 2}})
+	r.run(time.Minute, nil)
+	if !r.started(job) {
+		t.Errorf("it waits for %q", r.why(job))
+	}
 }

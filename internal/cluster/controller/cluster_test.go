@@ -45,7 +45,7 @@ type member struct {
 	cut     bool
 	severed *member                         // the one peer that it cannot reach
 	nodes   map[site.NodeID]wire.Assignment // as its Host has been told
-	failed  []allocator.Failed              // in the latest update that changed a node
+	tallies []allocator.Tally               // in the latest update that changed a node
 	halted  error
 	behind  state.Version
 }
@@ -159,7 +159,7 @@ func (m *member) playHost(u allocator.Update) {
 		m.nodes[node.ID] = node.Assignment
 	}
 	if len(u.Nodes)+len(u.Removed) > 0 {
-		m.failed = u.Failed
+		m.tallies = u.Tallies
 	}
 	for _, id := range u.Removed {
 		delete(m.nodes, id)

@@ -6,6 +6,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
+	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
 	"splay/internal/power/level"
 	"splay/internal/power/wire"
@@ -98,22 +99,21 @@ func (c *Controller) updateHost() {
 	slices.Sort(h.touched)
 	for _, id := range slices.Compact(h.touched) {
 		node := c.state.Node(id)
-		if node != nil && node.FailedWatts() > 0 {
-			u.Failed = append(u.Failed, allocator.Failed{Node: id, Feeder: node.Feeder, Watts: node.FailedWatts()})
-		}
 		if node == nil || node.Revoked {
 			u.Removed = append(u.Removed, id)
 		} else {
 			u.Nodes = append(u.Nodes, allocator.Node{
 				ID: id, Feeder: node.Feeder, Hardware: node.Hardware, Assignment: node.Assignment, Era: node.Era, Counted: node.Counted(),
+				Weight: node.Weight(), Weighed: node.Weighed,
 			})
 		}
 	}
 	if len(h.touched) > 0 {
 		for _, tally := range c.state.Feeders() {
-			u.Least = append(u.Least, tally.Least)
+			u.Tallies = append(u.Tallies, allocator.Tally{Least: tally.Least, Basis: tally.Weights, Recorded: tally.Failed})
 		}
 	}
+	u.Allots = c.state.Version() >= state.V3
 	u.Applied, u.Vocabulary = c.applied, uint32(c.config.version())
 	changed := u.Applied != h.update.Applied || u.Ready || u.Book != nil || u.Role != nil || u.Steering != nil ||
 		len(h.touched) > 0 || len(u.Reads) > 0

@@ -1,12 +1,11 @@
 package controller
 
 import (
-	"slices"
 	"testing"
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/cluster/state"
-	"splay/internal/power/allocator"
 )
 
 func TestEveryHostIsToldWhatANodesFailedAcceleratorsMayCost(t *testing.T) {
@@ -19,8 +18,8 @@ func TestEveryHostIsToldWhatANodesFailedAcceleratorsMayCost(t *testing.T) {
 		}
 		c.run(time.Second)
 		for _, m := range c.members {
-			if want := []allocator.Failed{{Node: 2, Watts: 2 * 1400}}; !slices.Equal(m.failed, want) {
-				t.Errorf("controller %d's Host is told of %v, want %v", m.id, m.failed, want)
+			if want := site.Watts(2 * 1400); m.tallies[0].Recorded != want {
+				t.Errorf("controller %d's Host is told of %v, want %v", m.id, m.tallies[0].Recorded, want)
 			}
 		}
 	}

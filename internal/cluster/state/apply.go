@@ -76,14 +76,8 @@ func (s *State) dispatch(c *Command) Result {
 		return s.cancel(c.At, c.By, c.Cancel)
 	case c.SetQuota != nil:
 		return s.setQuota(c.SetQuota)
-	case c.Enrol != nil && c.Former != Former{} && c.Settles:
-		return s.settleDisowned(c.Enrol.Name, c.Former)
-	case c.Enrol != nil && c.Former != Former{}:
-		return s.listFormer(c.At, c.Enrol, c.Former)
-	case c.Enrol != nil && c.Settles:
-		return s.checkIn(c.At, c.Enrol)
 	case c.Enrol != nil:
-		return s.enrol(c.At, c.Enrol)
+		return s.dispatchEnrol(c)
 	case c.Drain != nil:
 		return s.drain(c.Drain)
 	case c.RevokeNode != nil:
@@ -102,6 +96,10 @@ func (s *State) dispatch(c *Command) Result {
 		return s.setCap(c.At, c.By, c.SetCap)
 	case c.SetWiring != nil:
 		return s.setWiring(c.At, c.SetWiring)
+	case c.SetOutageCap != nil:
+		return s.setOutageCap(c.SetOutageCap)
+	case c.Down != nil:
+		return s.declareOff(c.Down.Node)
 	case c.SetAllocator != nil:
 		return s.setAllocator(c.SetAllocator)
 	case c.SetSwing != nil:
@@ -119,6 +117,19 @@ func (s *State) dispatch(c *Command) Result {
 	return Result{}
 }
 
+// dispatchEnrol carries out the kinds of enrolment.
+func (s *State) dispatchEnrol(c *Command) Result {
+	switch {
+	case c.Former != Former{} && c.Settles:
+		return s.settleDisowned(c.Enrol.Name, c.Former)
+	case c.Former != Former{}:
+		return s.listFormer(c.At, c.Enrol, c.Former)
+	case c.Settles:
+		return s.checkIn(c.At, c.Enrol)
+	}
+	return s.enrol(c.At, c.Enrol)
+}
+
 // applyBatch carries out the lists in a command. An item that no longer applies is skipped.
 func (s *State) applyBatch(c *Command) {
 	if c.BearsSiteTime() && s.Version() >= V2 {
@@ -129,7 +140,7 @@ func (s *State) applyBatch(c *Command) {
 	}
 	for _, change := range c.Recounts {
 		if s.Takes(change) {
-			_ = s.head.Book.Apply(change) // a step that is refused came twice or late
+			s.recount(change)
 		}
 	}
 	if c.Admission != nil {

@@ -40,6 +40,7 @@ func (s *State) add(node *Node) {
 	s.head.LastNode++
 	s.head.Revision++
 	node.ID, node.Assignment.Version = s.head.LastNode, s.head.Revision
+	s.reweigh(nil, node)
 	s.putNode(nil, node)
 }
 

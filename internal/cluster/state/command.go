@@ -50,6 +50,9 @@ type Command struct {
 	Claim    *Claim    `cbor:"24,keyasint,omitempty" since:"2"`
 	Progress *Progress `cbor:"25,keyasint,omitempty" since:"2"`
 
+	SetOutageCap *SetOutageCap `cbor:"100,keyasint,omitempty" since:"3"`
+	Down         *Down         `cbor:"101,keyasint,omitempty" since:"3"`
+
 	SetCap       *SetCap      `cbor:"30,keyasint,omitempty"`
 	IssueToken   *Token       `cbor:"31,keyasint,omitempty"`
 	RevokeToken  *RevokeToken `cbor:"32,keyasint,omitempty"`

@@ -22,7 +22,7 @@ func (n *Node) toPeaks(slots site.Slots) site.Watts {
 
 // FailedWatts returns what the node may draw above [Node.Reserved] with no lease.
 func (n *Node) FailedWatts() site.Watts {
-	if n.Margin > 0 {
+	if n.Margin > 0 || n.Off {
 		return 0
 	}
 	return n.toPeaks(n.OutOfService &^ n.Floored)
@@ -41,6 +41,9 @@ func (s *State) countFailed(node *Node, sign int) {
 	h, out := &node.Hardware, node.OutOfService&^(node.Floored&node.Free())
 	if node.Margin > 0 { // the whole node is reserved at its peak
 		out &^= node.Free()
+	}
+	if node.Off {
+		out = 0
 	}
 	for _, f := range [...]*failed{&s.failed, &s.feedersFailed[node.Feeder]} {
 		f.peaks += site.Watts(sign) * node.toPeaks(out)

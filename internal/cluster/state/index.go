@@ -84,6 +84,7 @@ func (s *State) putNode(old, node *Node) {
 	if old == nil {
 		s.names.Set(node.Name, node.ID)
 	} else {
+		s.reweigh(old, node)
 		s.tally(old, -1)
 	}
 	if old == nil || node.Removed || old.Model != node.Model || old.Mode != node.Mode || old.Hardware != node.Hardware {
@@ -127,6 +128,8 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	used, each := h.Accelerators-node.Free().Count(), s.LeastWatts(h)
 	t.Nodes += sign
 	t.Floors += site.Watts(sign) * node.Reserved()
+	t.Weights += site.Watts(sign) * node.Weight()
+	t.Failed += site.Watts(sign) * node.FailedWatts()
 	if node.Unsettled {
 		t.Unsettled += sign
 	}

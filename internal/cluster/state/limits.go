@@ -75,6 +75,10 @@ func (c *Command) Check() *Refusal {
 		own = checkText("reason", c.Drain.Reason, MaxTextBytes)
 	case c.SetCap != nil:
 		own = c.SetCap.check()
+	case c.SetOutageCap != nil:
+		if watts := c.SetOutageCap.Watts; watts < 0 || watts >= NoCap {
+			own = refuse(Invalid, "outage cap: %v is not between 0 and 10 TW", watts)
+		}
 	case c.SetAllocator != nil:
 		own = c.SetAllocator.check()
 	case c.SetSwing != nil:

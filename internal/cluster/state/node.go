@@ -2,6 +2,7 @@ package state
 
 import (
 	"splay/internal/base/site"
+	"splay/internal/power/lease"
 	"splay/internal/power/wire"
 )
 
@@ -71,7 +72,7 @@ type Node struct {
 	Fencing Fencing `cbor:"12,keyasint,omitzero" since:"2"`
 	// Revoked ends the node's leases and placements. Its floor stays reserved.
 	Revoked bool `cbor:"6,keyasint,omitempty"`
-	// Off marks a node that has been fenced, and has not been heard since.
+	// Off marks a node that has been fenced or declared to be down, and has not been heard since.
 	Off bool `cbor:"62,keyasint,omitempty" since:"2"`
 	// Unsettled marks a node that has yet to check in after a restore, and Unreserved one whose floor then did not fit.
 	Unsettled  bool `cbor:"60,keyasint,omitempty" since:"2"`
@@ -84,6 +85,8 @@ type Node struct {
 	// Absent marks a record that stands in for a machine which the wiring lists and a restored backup does not.
 	// Of its Hardware only the peak is known.
 	Absent bool `cbor:"160,keyasint,omitempty" since:"3"`
+	// Weighed is the last epoch of its feeder that does not count its present [Node.Weight].
+	Weighed lease.Epoch `cbor:"100,keyasint,omitempty" since:"3"`
 	// Removed is set only in a Change: the node was declared off and is gone.
 	Removed bool `cbor:"-"`
 
@@ -140,4 +143,6 @@ type Tally struct {
 	Peaks site.Watts
 	// LeastFull is what Least would be with every accelerator used.
 	LeastFull site.Watts
+	// Weights and Failed are the sums of [Node.Weight] and [Node.FailedWatts].
+	Weights, Failed site.Watts
 }

@@ -82,6 +82,10 @@ func (s *State) subjects(c *Command) (own []string, other string) {
 		return one("cap ", *c.SetCap.Feeder), ""
 	case c.SetCap != nil:
 		return one("cap"), ""
+	case c.SetOutageCap != nil:
+		return one("outage cap"), ""
+	case c.Down != nil: // a node that has enrolled again is no longer off
+		return nil, s.nodeSubject(enrolling, c.Down.Node)
 	case c.SetSwing != nil:
 		w := c.SetSwing
 		return append(partsOf("swing", w.Budget != nil, w.Ballast != nil, w.Second != nil, w.Band != nil, w.Ready != nil, w.Sealing != nil), w.limitSubjects()...), ""

@@ -24,7 +24,7 @@ import (
 )
 
 // Run is a node's agent. It enrols the node if need be, and serves until ctx
-// ends. Then it floors the node, and leaves its jobs running for the next agent.
+// ends. Then it leaves its jobs running for the next agent, on the node's allocation.
 func Run(ctx context.Context, config *Config, supply Supplier) error {
 	runtime.GOMAXPROCS(guardd.Processors(config.Simulate))
 	r, err := openRecord(config.DataDir)

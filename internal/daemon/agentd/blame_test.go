@@ -10,6 +10,7 @@ import (
 	"splay/internal/base/auth"
 	"splay/internal/daemon/runner"
 	"splay/internal/lab/apitest"
+	"splay/internal/power/lease"
 )
 
 func TestANodeIsBlamedOnlyIfItAloneCannotReachTheAPI(t *testing.T) {
@@ -21,7 +22,7 @@ func TestANodeIsBlamedOnlyIfItAloneCannotReachTheAPI(t *testing.T) {
 		blamed bool
 	}{{time.Hour, silence, true}, {-time.Second, silence, false}, {time.Hour, refusal, false}} {
 		m, n := new(machine), new(node)
-		n.Holding(0, n.clock.Now().Add(c.lease))
+		n.Holding(lease.Entitlement{Expiry: n.clock.Now().Add(c.lease)})
 		m.current.Store(n)
 		if got := m.excuse(c.err); errors.Is(got, runner.ErrHeld) == c.blamed {
 			t.Errorf("with a lease of %v, %q becomes %q", c.lease, c.err, got)

@@ -23,6 +23,7 @@ import (
 	"splay/internal/daemon/loop"
 	"splay/internal/power/agent"
 	"splay/internal/power/guard"
+	"splay/internal/power/lease"
 	"splay/internal/power/wire"
 )
 
@@ -63,7 +64,7 @@ type node struct {
 	assignedIn *atomic.Uint64
 	vacated    func(job site.JobID, attempt uint32) bool
 	// meter takes what Holding is told; it may be nil.
-	meter func(watts site.Watts, expiry mono.Time)
+	meter func(lease.Entitlement)
 	// timed takes the round trip of each reply; it may be nil.
 	timed func(time.Duration)
 	// rosters takes each roster that a controller sends, for follow.
@@ -144,10 +145,10 @@ func (n *node) Order(order *guard.Order) {
 	n.guard.Order(n.ceilings.apply(order))
 }
 
-func (n *node) Holding(watts site.Watts, expiry mono.Time) {
-	n.expiry.Store(int64(expiry))
+func (n *node) Holding(entitlement lease.Entitlement) {
+	n.expiry.Store(int64(entitlement.Expiry))
 	if n.meter != nil {
-		n.meter(watts, expiry)
+		n.meter(entitlement)
 	}
 }
 

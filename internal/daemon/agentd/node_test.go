@@ -27,7 +27,7 @@ type steadyNode struct {
 func (*steadyNode) Read(int) device.Reading                        { return device.Reading{Watts: 1000} }
 func (s *steadyNode) Send(_ site.ControllerID, r *wire.Request)    { s.ask = r.Lease }
 func (*steadyNode) Order(*guard.Order)                             {}
-func (*steadyNode) Holding(site.Watts, mono.Time)                  {}
+func (*steadyNode) Holding(lease.Entitlement)                      {}
 func (*steadyNode) Run([]wire.Task)                                {}
 func (*steadyNode) Ended(into []wire.TaskStatus) []wire.TaskStatus { return into }
 func (*steadyNode) Next() mono.Time                                { return mono.Never }

@@ -105,5 +105,9 @@ func (c ceilings) apply(order *guard.Order) *guard.Order {
 	for i, limit := range order.Limits {
 		bounded.Limits[i] = min(limit, c[i])
 	}
+	bounded.Standing = make([]site.Watts, len(order.Standing))
+	for i, limit := range order.Standing {
+		bounded.Standing[i] = min(limit, c[i])
+	}
 	return &bounded
 }

@@ -23,6 +23,7 @@ import (
 	"splay/internal/daemon/quiet"
 	"splay/internal/power/agent"
 	"splay/internal/power/guard"
+	"splay/internal/power/lease"
 )
 
 // Accelerators are a node's devices, real or supplied.
@@ -44,7 +45,7 @@ type machine struct {
 	tasks      Tasks
 	work       Work   // nil on real accelerators
 	since      uint64 // as in agent.Config
-	meter      func(watts site.Watts, expiry mono.Time)
+	meter      func(lease.Entitlement)
 	timed      func(time.Duration)
 	// guard says how to start the guard's process. If its Dir is empty, the guard
 	// shares the agent's loop instead, and so cannot outlive it.
@@ -105,6 +106,12 @@ func (m *machine) runAgent(ctx context.Context) error {
 	config.ReadsIdle = m.polled != nil
 	// A filler follows the sensors, and a power floor stops at nine tenths of the limit, so no real least draw is sure.
 	config.Adopts, config.SoftBallast = r.Mode != site.Schedule, m.cards != nil
+	guarding, outer := m.guard, ctx
+	guarding.Boot = r.Boot
+	if guarding.Dir != "" {
+		guarding.Legacy = guarding.Inherit(lastBoot)
+		config.Inherited = guarding.Legacy.Fallback
+	}
 	conn, err := openSocket()
 	if err != nil {
 		return err
@@ -125,8 +132,10 @@ func (m *machine) runAgent(ctx context.Context) error {
 	if m.guard.Dir == "" {
 		n.guard = newNearGuard(m.guard.Clock, r.Hardware, m.devices, n.inbox, n.guarded)
 	} else {
-		keeper := guardd.NewKeeper(m.guard, m.devices, n.inbox, n.guarded)
+		keeper := guardd.NewKeeper(guarding, m.devices, n.inbox, n.guarded)
 		n.guard, keeper.Floored = keeper, func(now mono.Time) { n.agent.Floored(now) }
+		// A node whose agent starts afresh, as after a restore, must forget its allocation.
+		keeper.Keeps = func() bool { return outer.Err() != nil }
 		group.Go(func() error { return keeper.Run(ctx) })
 	}
 	roster := r.Roster
@@ -190,7 +199,7 @@ var _ loop.Machine = (*nearGuard)(nil)
 
 func newNearGuard(c clock.Clock, hardware site.Hardware, limits device.Limits, inbox *loop.Loop, deliver func(mono.Time, guard.Status)) *nearGuard {
 	g := &nearGuard{clock: c, deliver: deliver}
-	g.guard = guardd.New(c.Now(), hardware, limits, inbox, func(status guard.Status) { g.status, g.pending = status, true })
+	g.guard = guardd.New(c.Now(), hardware, guard.Legacy{}, limits, inbox, func(status guard.Status) { g.status, g.pending = status, true })
 	return g
 }
 

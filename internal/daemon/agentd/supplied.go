@@ -7,12 +7,12 @@ import (
 
 	"splay/client"
 	"splay/internal/base/device"
-	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/guardd"
 	"splay/internal/daemon/runner"
+	"splay/internal/power/lease"
 )
 
 // Supplied is accelerators that the caller gives an agent in place of NVML's.
@@ -24,7 +24,7 @@ type Supplied struct {
 	Work    Work
 	// Holding is told of each change or renewal of the node's grant, and RoundTrip
 	// of how long each reply took. Either may be nil.
-	Holding   func(watts site.Watts, expiry mono.Time)
+	Holding   func(lease.Entitlement)
 	RoundTrip func(time.Duration)
 }
 

@@ -38,6 +38,9 @@ func Floor(dir string, node nvml.Node) (int, error) {
 	if guardd.Unlimited(dir) {
 		return 0, guardd.ErrUnlimited
 	}
+	if guardd.Allocated(dir) { // A guard that has outlived its agent would put the allocation back.
+		_ = guardd.End(dir, func() { _, _ = nvml.Floor(node, OwnLimits(dir)) })
+	}
 	return nvml.Floor(node, OwnLimits(dir))
 }
 

@@ -231,6 +231,7 @@ func (m series) site(replicated *state.State, n news) {
 	m.gauge("ballast_allowed", "Whether the operator lets power be burnt to hold the draw up.", truth(site.GetBallast()))
 	m.gauge("swing_ready", "Whether the operator lets any amount of ballast be burnt to be ready for a stall.", truth(site.GetReady()))
 	m.gauge("gpus_without_ballast", "Accelerators that cannot burn ballast.", float64(site.GetGpusWithoutBallast()))
+	outageMetrics(m, site.GetOutage())
 	m.gauge("floors_watts", "The sum of the enrolled nodes' floors.", site.GetFloorsW())
 	m.gauge("nodes", "Enrolled nodes.", float64(site.GetNodes()))
 	m.gauge("nodes_alive", "Nodes that some controller hears.", float64(n.Alive))

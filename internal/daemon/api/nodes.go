@@ -143,6 +143,9 @@ func nodeOf(node *state.Node) *pb.Node {
 	if m.GetReason() == "" && node.Foreign > 0 {
 		m.Reason = fmt.Sprintf("work that splay did not start is held at the floor on %d of its accelerators; to govern it, set mode: adopt", node.Foreign)
 	}
+	if m.GetReason() == "" && node.Off {
+		m.Reason = "known to be powered off, so the others have its allocation until it is heard"
+	}
 	if node.Margin > 0 {
 		m.Reason = strings.TrimPrefix(m.GetReason()+"; its peak is reserved until its agent reports after the restore, or it is removed", "; ")
 	}
@@ -186,7 +189,8 @@ func (s *service) pageOfGrants(ctx context.Context, q *pb.ListGrantsRequest) (*p
 		}
 		grant := &pb.Grant{
 			Node: uint32(node.ID), NodeName: node.Name, Feeder: uint32(node.Feeder), Watts: float64(max(g.Watts, floor)), FloorW: float64(floor),
-			DrawW: float64(g.Draw), Stale: g.Stale, Controller: uint32(g.Server), BadSensors: indexes(g.BadSensors), BadLimits: indexes(g.BadLimits),
+			AllocationW: float64(max(g.Allocation, floor)),
+			DrawW:       float64(g.Draw), Stale: g.Stale, Controller: uint32(g.Server), BadSensors: indexes(g.BadSensors), BadLimits: indexes(g.BadLimits),
 		}
 		if g.Server != 0 {
 			grant.AgeS = new(g.Age.Seconds())

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -11,14 +12,20 @@ import (
 	"splay/internal/power/telemetry"
 )
 
-// silentFloors returns, by feeder, the most that the nodes missing from its telemetry can draw. A node with no
-// lease is at its floor. Telemetry says only how many nodes it covers, so the highest floors are taken to be missing.
-func silentFloors(replicated *state.State, heard []telemetry.Feeder) []site.Watts {
-	tallies := replicated.Feeders()
-	sums, missing := make([]site.Watts, len(tallies)), map[site.FeederID]int{}
+// unheard is what some nodes that are not heard are taken to draw.
+type unheard struct {
+	floors site.Watts
+	most   site.Watts // with their allocations
+}
+
+// silentNodes sums up, by feeder, the nodes that are missing from its telemetry. Telemetry says
+// only how many nodes it covers, so those that may draw most are taken to be missing.
+func silentNodes(replicated *state.State, heard []telemetry.Feeder) []unheard {
+	tallies, pages := replicated.Feeders(), replicated.Book().Feeders
+	sums, missing := make([]unheard, len(tallies)), map[site.FeederID]int{}
 	for id, tally := range tallies {
 		if id >= len(heard) || heard[id].Nodes == 0 {
-			sums[id] = tally.Floors
+			sums[id] = unheard{tally.Floors, tally.Floors + pages[id].Allocated()}
 		} else if heard[id].Nodes < tally.Nodes {
 			missing[site.FeederID(id)] = tally.Nodes - heard[id].Nodes
 		}
@@ -26,14 +33,16 @@ func silentFloors(replicated *state.State, heard []telemetry.Feeder) []site.Watt
 	if len(missing) == 0 {
 		return sums
 	}
-	floors := make([][]site.Watts, len(tallies))
+	nodes := make([][]unheard, len(tallies))
 	for node := range replicated.Nodes(0) {
-		floors[node.Feeder] = append(floors[node.Feeder], node.Reserved())
+		floor, allocation := node.Reserved(), pages[node.Feeder].Highest.Of(node.Weight())
+		nodes[node.Feeder] = append(nodes[node.Feeder], unheard{floor, floor + allocation})
 	}
 	for id, count := range missing {
-		slices.Sort(floors[id])
-		for _, floor := range floors[id][len(floors[id])-count:] {
-			sums[id] += floor
+		slices.SortFunc(nodes[id], func(a, b unheard) int { return cmp.Compare(b.most, a.most) })
+		for _, node := range nodes[id][:count] {
+			sums[id].floors += node.floors
+			sums[id].most += node.most
 		}
 	}
 	return sums
@@ -42,7 +51,7 @@ func silentFloors(replicated *state.State, heard []telemetry.Feeder) []site.Watt
 // remarkPatience is how long the answer to an order waits for a remark on it.
 const remarkPatience = 200 * time.Millisecond
 
-// takenOnTrust returns the floors of the silent nodes of a feeder, or with none of the site. It is nil if the leader cannot say.
+// takenOnTrust returns what the silent nodes of a feeder may draw, or with none those of the site. It is nil if the leader cannot say.
 func (s *service) takenOnTrust(ctx context.Context, feeder *uint32) *float64 {
 	ctx, cancel := context.WithTimeout(ctx, remarkPatience)
 	defer cancel()

@@ -14,6 +14,7 @@ import (
 	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
 	"splay/internal/daemon/translate"
+	"splay/internal/power/allocator"
 	"splay/internal/power/lease"
 	"splay/internal/power/scatter"
 	"splay/internal/power/telemetry"
@@ -34,12 +35,13 @@ type news struct {
 	at      site.Time
 	running int // jobs
 	down    []site.NodeID
+	hosts   allocator.Counters
 }
 
 func (s *service) news(ctx context.Context) (news, error) {
 	return lookAfterRollCall(ctx, s, func(now mono.Time, c *controller.Controller) news {
 		known, leading := c.SiteNews()
-		return news{known, leading, c.Leader(), c.Time(now), c.State().Count(state.Running), c.Down()}
+		return news{known, leading, c.Leader(), c.Time(now), c.State().Count(state.Running), c.Down(), c.Status(now).Counters}
 	})
 }
 
@@ -100,7 +102,7 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 		StoppingJobs: uint32(replicated.Count(state.Stopping)), Leader: uint32(n.leader),
 		Surge: translate.SurgeMessage(book.Surge), SurgeInForce: translate.SurgeMessage(book.SurgeInForce()),
 		SwingBudgetW: float64(replicated.Swing().Budget), Ballast: !replicated.Swing().NoBallast, Ready: replicated.Swing().Ready,
-		PowerHeld: book.Held, QueueHeld: replicated.QueueHeld(),
+		Outage: outageOf(book, &n.hosts), PowerHeld: book.Held, QueueHeld: replicated.QueueHeld(),
 		GpusWithoutBallast: uint32(total.WithoutBallast), GpusOutOfService: uint32(total.OutOfService), ForeignGpus: uint32(total.Foreign),
 		SecondLimitW: float64(replicated.Swing().Second), Band: bandOf(replicated.Swing().Band),
 	}
@@ -112,7 +114,7 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 	telemetry.SwingAllowedEndedW, telemetry.SwingAllowedCapW = float64(n.Allowed.Ended), float64(n.Allowed.Cap)
 	telemetry.SwingAllowedUnseenW, telemetry.AgeS = float64(n.Allowed.Unseen), n.unheard()
 	telemetry.SwingAllowedReturnedW, telemetry.SwingPartlyHeard = float64(n.Allowed.Returned), n.PartlyHeard
-	silent := silentFloors(replicated, n.Feeders)
+	silent := silentNodes(replicated, n.Feeders)
 	for id, page := range book.Feeders {
 		feeder := &pb.Feeder{
 			Id: uint32(id), CapW: float64(page.Cap), CapInForceW: float64(page.Kept()), FloorsW: float64(page.Floors),
@@ -122,20 +124,21 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 		if page.Cap != 0 {
 			feeder.Surge, feeder.SurgeInForce = translate.SurgeMessage(page.Surge), translate.SurgeMessage(page.SurgeInForce())
 		}
+		var unheardFloors float64
 		if tallies := replicated.Feeders(); id < len(tallies) {
-			feeder.Nodes, feeder.SilentFloorsW = uint32(tallies[id].Nodes), float64(silent[id])
+			feeder.Nodes, feeder.SilentFloorsW, unheardFloors = uint32(tallies[id].Nodes), float64(silent[id].most), float64(silent[id].floors)
 		}
 		if feeder.GetNodes() == 0 && page.Cap == 0 {
 			continue
 		}
 		response.Feeders = append(response.Feeders, feeder)
 		telemetry.SilentFloorsW += feeder.GetSilentFloorsW()
-		telemetry.GrantedW += feeder.GetSilentFloorsW()
+		telemetry.GrantedW += unheardFloors
 		if id >= len(n.Feeders) || n.Feeders[id].At == 0 {
 			continue
 		}
 		heard := n.Feeders[id]
-		feeder.AgeS, feeder.DrawW, feeder.GrantedW, feeder.Level = new(n.age(heard.At)), float64(heard.Draw), float64(heard.Granted)+feeder.GetSilentFloorsW(), heard.Level
+		feeder.AgeS, feeder.DrawW, feeder.GrantedW, feeder.Level = new(n.age(heard.At)), float64(heard.Draw), float64(heard.Granted)+unheardFloors, heard.Level
 		telemetry.AgeS = max(telemetry.GetAgeS(), feeder.GetAgeS())
 		telemetry.DrawW += feeder.GetDrawW()
 		telemetry.GrantedW += float64(heard.Granted)

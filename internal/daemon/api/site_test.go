@@ -132,7 +132,7 @@ func TestASilentNodesGrantIsStale(t *testing.T) {
 	refused(t, errOf(c.ListGrants(ctx, &pb.ListGrantsRequest{Consistency: strict})), connect.CodeUnavailable, "1 of 4")
 }
 
-func TestSilentNodesCountAtTheirFloors(t *testing.T) {
+func TestSilentNodesCountAtTheirAllocations(t *testing.T) {
 	s := start(t)
 	ctx, c := t.Context(), s.Client(auth.Founder)
 	for silent := range 4 { // three leave a feeder with no node that is heard
@@ -149,12 +149,23 @@ func TestSilentNodesCountAtTheirFloors(t *testing.T) {
 			got = must(c.GetSite(ctx, &pb.GetSiteRequest{}))
 			return int(got.GetTelemetry().GetNodes()) == 4-silent
 		})
-		if m := got.GetTelemetry(); m.GetSilentFloorsW() != float64(silent)*got.GetFloorsW()/4 || m.GetGrantedW() < got.GetFloorsW() {
+		if got.GetTelemetry().GetGrantedW() < got.GetFloorsW() {
 			t.Errorf("with %d nodes silent, got %v", silent, got)
 		}
+		// isAllocated reports whether some watts are the silent nodes' allocations, but for rounding.
+		isAllocated := func(watts float64) bool {
+			for _, grant := range must(c.ListGrants(ctx, &pb.ListGrantsRequest{})).GetGrants()[:silent] {
+				watts -= grant.GetAllocationW()
+			}
+			return watts >= 0 && watts <= float64(silent)
+		}
+		eventually(t, "the silent nodes count at their allocations", func() bool {
+			watts := must(c.GetSite(ctx, &pb.GetSiteRequest{})).GetTelemetry().GetSilentFloorsW()
+			return isAllocated(watts) && (silent == 0 || watts > float64(silent)*got.GetFloorsW()/4)
+		})
 		eventually(t, "an order says what it takes on trust", func() bool {
 			trusted := must(s.Client(auth.Founder).SetCap(t.Context(), &pb.SetCapRequest{CapW: got.GetCapW()})).SilentFloorsW
-			return trusted != nil && *trusted == float64(silent)*got.GetFloorsW()/4
+			return trusted != nil && isAllocated(*trusted)
 		})
 	}
 }

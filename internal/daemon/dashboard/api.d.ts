@@ -23,9 +23,11 @@ declare namespace pb {
     DrainNode: [DrainNodeRequest, DrainNodeResponse];
     RevokeNode: [RevokeNodeRequest, RevokeNodeResponse];
     RemoveNode: [RemoveNodeRequest, RemoveNodeResponse];
+    DeclareOff: [DeclareOffRequest, DeclareOffResponse];
     GetSite: [GetSiteRequest, GetSiteResponse];
     GetCoherence: [GetCoherenceRequest, GetCoherenceResponse];
     SetCap: [SetCapRequest, SetCapResponse];
+    SetOutageCap: [SetOutageCapRequest, SetOutageCapResponse];
     SetSwing: [SetSwingRequest, SetSwingResponse];
     SetWiring: [SetWiringRequest, SetWiringResponse];
     GetWiring: [GetWiringRequest, GetWiringResponse];
@@ -90,12 +92,16 @@ declare namespace pb {
   interface RevokeNodeResponse { }
   interface RemoveNodeRequest { node: string; powered_off: boolean; }
   interface RemoveNodeResponse { }
+  interface DeclareOffRequest { node: string; powered_off: boolean; }
+  interface DeclareOffResponse { }
   interface GetSiteRequest { consistency: string; history_s: number; }
-  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; ready: boolean; gpus_without_ballast: number; gpus_out_of_service: number; foreign_gpus: number; second_limit_w: number; band?: Band; contract?: Contract; }
+  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; ready: boolean; gpus_without_ballast: number; gpus_out_of_service: number; foreign_gpus: number; outage?: Outage; second_limit_w: number; band?: Band; contract?: Contract; }
   interface GetCoherenceRequest { }
   interface GetCoherenceResponse { age_s: number; jobs: number; rhythmic_jobs: number; unit_w: number; cohorts: Array<Cohort>; spectrum?: Spectrum; loops: Array<Loop>; orders: number; delayed_s: number; }
   interface SetCapRequest { cap_w: number; feeder?: number; reason: string; idempotency_key: string; surge?: Surge; }
   interface SetCapResponse { in_force: boolean; nodes: number; surge_removed?: Surge; silent_floors_w?: number; }
+  interface SetOutageCapRequest { cap_w: number; }
+  interface SetOutageCapResponse { in_force: boolean; draw_w: number; }
   interface SetSwingRequest { budget_w?: number; ballast?: boolean; second_limit_w?: number; band?: Band; ready?: boolean; limits: Array<GridLimit>; sealing: string; }
   interface SetSwingResponse { }
   interface SetWiringRequest { racks: Array<Rack>; dry_run: boolean; }
@@ -154,12 +160,13 @@ declare namespace pb {
   interface Judgement { verdict: string; feeder?: number; }
   interface NodeRoom { name: string; shadow: boolean; silent: boolean; gangs: Record<string, number>; feeder: number; gpus: number; least_w: number; id: number; }
   interface Node { id: number; name: string; address: string; feeder: number; hardware?: Hardware; state: string; reason: string; free_gpus: number; jobs: Array<string>; floor_w: number; out_of_service: Array<number>; model: string; aside_until?: string; mode: string; version: string; containment?: Containment; }
-  interface Grant { node: number; node_name: string; feeder: number; watts: number; floor_w: number; draw_w: number; stale: boolean; age_s?: number; controller: number; bad_sensors: Array<number>; bad_limits: Array<number>; called_s?: number; }
+  interface Grant { node: number; node_name: string; feeder: number; watts: number; floor_w: number; draw_w: number; stale: boolean; age_s?: number; controller: number; bad_sensors: Array<number>; bad_limits: Array<number>; called_s?: number; allocation_w: number; }
   interface Hardware { gpus: number; base_w: number; peak_w: number; floor_w: number; idle_w: number; overshoot: number; actuation_ms: number; sensor_lag_ms: number; sensor_average_ms: number; sensor_noise: number; sensor_error: number; ballast: boolean; }
   interface Containment { cgroup: boolean; pids: boolean; cpu: boolean; systemd: boolean; }
   interface Telemetry { age_s: number; draw_w: number; granted_w: number; swing_w: number; swing_bound_w: number; nodes: number; draw_history_w: Array<number>; granted_history_w: Array<number>; history_s: Array<number>; lag_median_s: number; lag_p99_s: number; line_history_w: Array<number>; returning: boolean; returned_s?: number; cap_history_w: Array<number>; swing_history_w: Array<number>; swing_bound_history_w: Array<number>; swing_budget_w: number; steepest_second_w: number; peak_draw_w: number; band_amplitude_w?: number; ballast_w: number; ballast_history_w: Array<number>; ballast_j: number; surge_relied_w: number; surge_used: number; silent_floors_w: number; bound: string; bound_reason: string; burning: string; burning_reason: string; stall_swing_w: number; cap_raised: boolean; swing_allowed_ended_w: number; swing_allowed_cap_w: number; swing_allowed_unseen_w: number; swing_allowed_returned_w: number; swing_partly_heard: boolean; }
   interface Feeder { id: number; cap_w: number; floors_w: number; charge_w: number; controller: number; epoch: string; nodes: number; age_s?: number; draw_w: number; granted_w: number; level: number; cap_in_force_w: number; surge?: Surge; surge_in_force?: Surge; allocator: boolean; silent_floors_w: number; bound: string; }
   interface Surge { ratio: number; seconds: number; }
+  interface Outage { draw_w: number; cap_w: number; exposed_w: number; resting_feeders: number; }
   interface Band { low_hz: number; high_hz: number; limit_w: number; }
   interface Contract { sealing: string; sealed: boolean; guaranteed: boolean; reason: string; lowest_w: number; highest_w: number; waiting_gpus: number; margins: Array<Margin>; }
   interface Cohort { period_s: number; cycles: number; jobs: number; swing_w: number; ripple_w: number; order: Array<number>; chance: number; locked: boolean; scattering: boolean; wheel: Array<number>; }

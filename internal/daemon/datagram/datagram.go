@@ -8,15 +8,19 @@
 //
 // The last 24 bytes of the header are the nonce. Its random part keeps it unique
 // even if a restored disk repeats a boot, or a request is answered twice.
+//
+// A body that would not fit, as the Book of a site with hundreds of feeders may not, is deflated, and the version says so.
 package datagram
 
 import (
 	"bytes"
+	"compress/flate"
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -25,6 +29,8 @@ import (
 
 const (
 	version     = 2
+	deflated    = 3 // version 2 with a deflated body
+	maxInflated = 1 << 20
 	nonceStart  = 10
 	randomStart = 26
 	headerSize  = nonceStart + chacha20poly1305.NonceSizeX
@@ -66,7 +72,7 @@ func Peek(packet []byte) (Header, error) {
 	if len(packet) < headerSize+chacha20poly1305.Overhead {
 		return Header{}, fmt.Errorf("datagram: %d bytes are too few", len(packet))
 	}
-	if packet[0] != version {
+	if packet[0] != version && packet[0] != deflated {
 		return Header{}, fmt.Errorf("datagram: version %d, but this program speaks %d", packet[0], version)
 	}
 	be := binary.BigEndian
@@ -99,7 +105,20 @@ func Plain(packet *bytes.Buffer, header Header, message any) {
 	head = be.AppendUint64(be.AppendUint64(head, header.Boot), header.Seq)
 	packet.Write(head[:headerSize])
 	codec.Append(packet, message)
+	if packet.Len()+chacha20poly1305.Overhead > MaxSize {
+		deflate(packet)
+	}
 	packet.Grow(chacha20poly1305.Overhead)
+}
+
+// deflate compresses the body of a packet. Writes to a buffer do not fail.
+func deflate(packet *bytes.Buffer) {
+	body := bytes.Clone(packet.Bytes()[headerSize:])
+	packet.Truncate(headerSize)
+	packet.Bytes()[0] = deflated
+	writer, _ := flate.NewWriter(packet, flate.BestSpeed)
+	_, _ = writer.Write(body)
+	_ = writer.Close()
 }
 
 // Seal encrypts, in place, what Plain wrote, and returns the datagram.
@@ -118,6 +137,12 @@ func (k Key) Open(packet []byte, message any) error {
 	body, err := k.aead.Open(sealed[:0], head[nonceStart:], sealed, head)
 	if err != nil {
 		return ErrForged
+	}
+	if head[0] == deflated {
+		body, err = io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(body)), maxInflated))
+		if err != nil {
+			return codec.ErrDamaged
+		}
 	}
 	return codec.Decode(body, message)
 }

@@ -25,9 +25,9 @@ type driver struct {
 
 // New returns a guard of real or simulated accelerators. The guard belongs to
 // inbox, and calls status there.
-func New(now mono.Time, hardware site.Hardware, limits device.Limits, inbox *loop.Loop, status func(guard.Status)) *guard.Guard {
+func New(now mono.Time, hardware site.Hardware, legacy guard.Legacy, limits device.Limits, inbox *loop.Loop, status func(guard.Status)) *guard.Guard {
 	d := &driver{limits: limits, inbox: inbox, status: status, failing: map[guard.Call]bool{}}
-	d.guard = guard.New(now, hardware, d)
+	d.guard = guard.Resume(now, hardware, d, legacy)
 	return d.guard
 }
 

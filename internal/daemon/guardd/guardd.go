@@ -20,6 +20,7 @@ import (
 	"splay/internal/base/device"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/base/wait"
 	"splay/internal/daemon/child"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/loop"
@@ -44,6 +45,9 @@ type Config struct {
 	Ballast nvml.Ballast
 	// ParallelWrites is as in [guard.Guard.WriteSideBySide].
 	ParallelWrites bool
+	// Boot is the agent's, and Legacy is what it has inherited.
+	Boot   uint64
+	Legacy guard.Legacy
 }
 
 // Address is where one node's supplied accelerators are. Only their supplier knows what it means.
@@ -77,12 +81,17 @@ const (
 	lockPoll = 250 * time.Millisecond
 )
 
-// Main is the whole of a guard's process. If its agent goes, it floors the limits
-// and keeps them there until the next agent replaces it. When ctx ends it floors
-// them and returns. It calls open for accelerators that are supplied.
+// leaveSignal tells a guard that its agent is stopping, and that the node is to keep its allocation.
+const leaveSignal = syscall.SIGUSR1
+
+// Main is the whole of a guard's process. If its agent goes, it keeps the node on its allocation, or else
+// at its floor, until the next agent replaces it. At leaveSignal it does the same, and returns once the limits have settled.
+// When ctx ends it floors them and returns. It calls open for accelerators that are supplied.
 func Main(ctx context.Context, open func(Address) (device.Limits, error)) error {
 	// A terminal aims these at the agent and the guard alike.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGTSTP)
+	told := make(chan os.Signal, 1)
+	signal.Notify(told, leaveSignal)
 	conn, err := child.Parent()
 	if err != nil {
 		return err
@@ -124,15 +133,17 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 	defer backstop.Wait()
 	defer stop()
 	g := new(backed)
+	backing, stopBacking := context.WithCancel(running)
+	defer stopBacking()
 	if !supplied {
-		backstop.Go(func() { config.keepBackstop(running, &g.backstop) })
+		backstop.Go(func() { config.keepBackstop(backing, &g.backstop) })
 	}
 	if config.Ballast == nvml.Filler {
 		go filler.keep(running)
 	}
 
 	inbox := loop.New(config.Clock, inboxSize, 0)
-	g.Guard = New(config.Clock.Now(), config.Hardware, limits, inbox, func(status guard.Status) { link.Supersede(&status) })
+	g.Guard = New(config.Clock.Now(), config.Hardware, config.Legacy, limits, inbox, func(status guard.Status) { link.Supersede(&status) })
 	if config.ParallelWrites {
 		g.WriteSideBySide()
 	}
@@ -141,10 +152,24 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 	ctx, leave := context.WithCancel(ctx)
 	defer leave()
 	floor := &guard.Order{Seq: math.MaxUint64}
+	// An allocation does not expire, so it needs no backstop, which would floor the node as the next agent replaced this guard.
+	keep := sync.OnceValues(func() (mono.Time, bool) {
+		settled, ok := config.bequeath(g, inbox)
+		if ok && config.awaitFallback(g, inbox) {
+			stopBacking()
+			return settled, true
+		}
+		order(floor)
+		_ = forgetLegacy(config.Dir)
+		return 0, false
+	})
 	go func() {
 		child.Each(link, order)
-		order(floor)
-		slog.Warn("the agent has gone; holding the limits at the floor")
+		if _, ok := keep(); ok {
+			slog.Warn("the agent has gone; holding the limits at the node's allocation")
+		} else {
+			slog.Warn("the agent has gone; holding the limits at the floor")
+		}
 		for isAt(lock, lockPath(config.Dir)) {
 			time.Sleep(lockPoll)
 		}
@@ -153,8 +178,15 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 	}()
 	go inbox.Run(running, g, 1)
 
-	<-ctx.Done()
+	select {
+	case <-ctx.Done():
+	case <-told:
+		if settled, ok := keep(); ok && wait.For(ctx, settled.Sub(config.Clock.Now())) {
+			return nil
+		}
+	}
 	order(floor)
+	_ = forgetLegacy(config.Dir)
 	unfloored := make(chan site.Slots, 1)
 	for deadline := time.Now().Add(config.Hardware.Actuation + time.Second); ; time.Sleep(5 * time.Millisecond) {
 		inbox.Must(func(mono.Time) { unfloored <- g.Unfloored() })
@@ -190,6 +222,12 @@ func (c *Config) openNVML(filler *fillerProcess) (device.Limits, error) {
 
 // Lock makes this process the only one that raises the limits of the node whose
 // directory is dir, until the file is closed. An agent that starts ends the holder.
-func Lock(dir string) (*os.File, error) { return pidlock.Hold(lockPath(dir)) }
+func Lock(dir string) (*os.File, error) {
+	lock, err := pidlock.Hold(lockPath(dir))
+	if err == nil {
+		_ = forgetLegacy(dir)
+	}
+	return lock, err
+}
 
 func lockPath(dir string) string { return filepath.Join(dir, "guard.lock") }

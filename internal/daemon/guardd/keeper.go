@@ -43,6 +43,8 @@ const (
 type Keeper struct {
 	// Floored is called on the agent's loop when the keeper floors the node in a guard's place.
 	Floored func(mono.Time)
+	// Keeps reports, as Run's context ends, whether the node is to keep its allocation.
+	Keeps func() bool
 
 	config Config
 	limits device.Limits
@@ -65,7 +67,7 @@ type Keeper struct {
 // while no guard answers, and only the floor.
 func NewKeeper(config Config, limits device.Limits, inbox *loop.Loop, status func(mono.Time, guard.Status)) *Keeper {
 	return &Keeper{
-		config: config, limits: limits, inbox: inbox, status: status, Floored: func(mono.Time) {},
+		config: config, limits: limits, inbox: inbox, status: status, Floored: func(mono.Time) {}, Keeps: func() bool { return false },
 		standIn:  min(standInAfter, lease.Term-config.Hardware.Actuation-guard.Margin),
 		flooring: make([]atomic.Bool, config.Hardware.Accelerators),
 	}
@@ -75,6 +77,7 @@ func NewKeeper(config Config, limits device.Limits, inbox *loop.Loop, status fun
 func (k *Keeper) Order(order *guard.Order) {
 	k.latest = *order
 	k.latest.Limits, k.latest.Least = slices.Clone(order.Limits), slices.Clone(order.Least)
+	k.latest.Standing = slices.Clone(order.Standing)
 	if k.process != nil {
 		k.link.Supersede(order)
 	}
@@ -145,12 +148,16 @@ func (k *Keeper) end() {
 	k.process = nil
 }
 
-// Run keeps a guard running until ctx ends, and then has it floor the node and stop.
+// Run keeps a guard running until ctx ends, and then has it leave the node at its floor or its allocation, and stop.
 func (k *Keeper) Run(ctx context.Context) error {
-	for ctx.Err() == nil {
+	for ; ctx.Err() == nil; k.config.Legacy = (guard.Legacy{}) {
 		// A guard that is stuck in the driver dies only when its call returns. It starts
 		// no other, so the floor need not wait for that.
-		err := End(k.config.Dir, func() { k.floor() })
+		err := End(k.config.Dir, func() {
+			if k.config.Legacy.Fallback.Allocation == 0 {
+				k.floor()
+			}
+		})
 		if errors.Is(err, pidlock.ErrLingers) {
 			slog.Error("the node stays at its floor", "error", err)
 			continue
@@ -183,7 +190,7 @@ func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 	}
 	defer context.AfterFunc(ctx, func() { k.dismiss(process.Signal) })()
 	link := child.NewLink(process.Conn, backlog)
-	link.Send(&k.config)
+	link.Send(new(k.config))
 	tooSlow := time.AfterFunc(startWithin, process.Kill)
 	defer tooSlow.Stop()
 	child.Each(link, func(status *guard.Status) {
@@ -200,7 +207,11 @@ func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 			k.status(now, *status)
 		})
 	})
+	if ctx.Err() != nil && process.Err() == nil && Allocated(k.config.Dir) {
+		return answered, nil
+	}
 	k.floor()
+	_ = forgetLegacy(k.config.Dir)
 	k.inbox.Must(func(now mono.Time) {
 		k.process = nil
 		k.Floored(now)
@@ -209,10 +220,18 @@ func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 }
 
 // dismiss tells a guard to stop, and later makes it. The agent's loop has ended, so nothing
-// would notice that the guard is frozen, and the keeper floors the node as well.
+// would notice that the guard is frozen, and the keeper floors the node unless that has soon taken its allocation.
 func (k *Keeper) dismiss(signal func(syscall.Signal)) {
+	time.AfterFunc(k.config.Hardware.Actuation+2*time.Second+lease.Term+lease.Notice, func() { signal(syscall.SIGKILL) })
+	if k.Keeps() {
+		signal(leaveSignal)
+		for deadline := time.Now().Add(k.standIn); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+			if Allocated(k.config.Dir) {
+				return
+			}
+		}
+	}
 	signal(syscall.SIGTERM)
-	time.AfterFunc(k.config.Hardware.Actuation+2*time.Second, func() { signal(syscall.SIGKILL) })
 	k.floor()
 }
 
@@ -249,10 +268,3 @@ func (k *Keeper) floor() (unfloored site.Slots) {
 
 // PID returns the process id of the guard of the node whose directory is dir, or 0 if it has none.
 func PID(dir string) (int, error) { return pidlock.Holder(lockPath(dir)) }
-
-// End kills the guard of the node whose directory is dir and its backstop, if it has
-// them, and waits until they have gone. Before it waits it calls each of meanwhile.
-func End(dir string, meanwhile ...func()) error {
-	guardErr := pidlock.End(lockPath(dir), meanwhile...)
-	return errors.Join(guardErr, pidlock.End(backstopLockPath(dir)))
-}

@@ -64,10 +64,7 @@ type result struct {
 }
 
 // bootID names the kernel's present boot. It is empty if that cannot be read.
-var bootID = sync.OnceValue(func() string {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return string(id)
-})
+var bootID = clock.BootID
 
 // timing returns how long ago the task ended, or if that is not known how long it ran. The time of day is not used,
 // since it may have been set meanwhile. Nor is the age of a later boot: in a container, that is the host's.

@@ -56,7 +56,7 @@ type Result struct {
 // meter is the records' meter as a site's.
 type meter struct {
 	*record.Meter
-	floors
+	crossings
 }
 
 // Run runs the scenario in real time. It leaves no process behind.
@@ -66,7 +66,7 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 		return nil, err
 	}
 	records := record.NewMeter(s, options.Grants)
-	floors := floors{}
+	floors := crossings{floors{}, floors{}}
 	options.Meter, options.ListGrants = meter{records, floors}, options.Grants != nil
 	bed, err := testbed.Start(ctx, options.Config)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"splay/internal/lab/liveplant"
 	"splay/internal/lab/scenario"
 	"splay/internal/lab/testbed"
 	"splay/internal/power/lease"
@@ -13,15 +14,24 @@ import (
 // back to it. They start there, so the odd places are the returns.
 type floors map[int][]time.Duration
 
+// crossings holds those of the hardware's floor, which is where a node with no guard must go, and those of the floor allocation.
+type crossings struct{ hardware, allocation floors }
+
 // Floor implements [testbed.Meter].
-func (f floors) Floor(at time.Duration, node int, _ bool) { f[node] = append(f[node], at) }
+func (c crossings) Floor(floor liveplant.Floor) {
+	f := c.hardware
+	if floor.Allocation {
+		f = c.allocation
+	}
+	f[floor.Node] = append(f[floor.Node], floor.At)
+}
 
 // never is the time to the floor of a node that did not get there.
 const never = time.Duration(math.MaxInt64)
 
 // trials returns how long each node took to its floor after each fault that must
 // send it there. A node that was there throughout is no trial.
-func (f floors) trials(hits []hit, end time.Duration) map[string][]time.Duration {
+func (c crossings) trials(hits []hit, end time.Duration) map[string][]time.Duration {
 	trials := map[string][]time.Duration{}
 	for _, h := range hits {
 		until := end
@@ -33,6 +43,10 @@ func (f floors) trials(hits []hit, end time.Duration) map[string][]time.Duration
 			continue
 		}
 		for _, name := range h.names {
+			f := c.allocation
+			if name.Role == testbed.Guard {
+				f = c.hardware
+			}
 			// A guard is replaced at once, and the node may then rise again.
 			if took, tried := f.toFloor(name.N, h.at, until, name.Role == testbed.Guard); tried {
 				trials[string(name.Role)+did] = append(trials[string(name.Role)+did], took)

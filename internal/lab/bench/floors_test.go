@@ -24,7 +24,7 @@ func TestTrials(t *testing.T) {
 	for node := range 5 {
 		agents = append(agents, testbed.Name{Role: testbed.Agent, N: node})
 	}
-	got := seen.trials([]hit{{event, agents, time.Second}, {event, guards(agents), time.Second}}, time.Minute)
+	got := crossings{seen, seen}.trials([]hit{{event, agents, time.Second}, {event, guards(agents), time.Second}}, time.Minute)
 	want := map[string][]time.Duration{"agent frozen": {400 * ms, 700 * ms, never, never}, "guard frozen": {400 * ms, 100 * ms, never}}
 	if diff := cmp.Diff(want, got); diff != "" {
 		t.Error(diff)

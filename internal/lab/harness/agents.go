@@ -13,14 +13,13 @@ import (
 
 	"splay/internal/base/auth"
 	"splay/internal/base/device"
-	"splay/internal/base/mono"
-	"splay/internal/base/site"
 	"splay/internal/daemon/agentd"
 	"splay/internal/daemon/child"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/guardd"
 	"splay/internal/daemon/runner"
 	"splay/internal/lab/liveplant"
+	"splay/internal/power/lease"
 )
 
 // Agents is what `splay bench` and `splay up` send to an agent process that they start.
@@ -84,9 +83,9 @@ func (a *Agents) guest(i int, board *liveplant.Board, plant *liveplant.Client) (
 	return agentd.NewGuest(agentd.GuestConfig{Identity: a.Nodes[i], Since: a.Since[i], Clock: a.Clock, Dir: a.Dir}, &agentd.Supplied{
 		Hardware: a.Nodes[i].Hardware, Devices: devices, Address: guardd.Address{Path: a.Board, Node: node}, Work: work{Jobs: plant.Jobs(node)},
 		RoundTrip: board.CountRoundTrip,
-		Holding: func(watts site.Watts, expiry mono.Time) {
+		Holding: func(entitlement lease.Entitlement) {
 			// A grant that the meter missed would make a run look safer than it was.
-			for !devices.Holding(watts, a.Clock.Machine(expiry)) {
+			for !devices.Holding(entitlement.On(a.Clock.Machine)) {
 				time.Sleep(time.Millisecond)
 			}
 		},

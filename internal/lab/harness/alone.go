@@ -16,6 +16,7 @@ import (
 	"splay/internal/daemon/guardd"
 	"splay/internal/lab/liveplant"
 	"splay/internal/lab/scenario"
+	"splay/internal/power/lease"
 )
 
 // Simulate is the [agentd.Supplier] that gives an agent a plant of its own, in its process.
@@ -59,7 +60,7 @@ func Simulate(ctx context.Context, config *agentd.Config) (*agentd.Supplied, err
 		if err != nil {
 			return nil, fmt.Errorf("%w: grant_log: %w", agentd.ErrConfig, err)
 		}
-		supplied.Holding = func(watts site.Watts, expiry mono.Time) { logGrant(log, watts, expiry) }
+		supplied.Holding = func(entitlement lease.Entitlement) { logGrant(log, entitlement) }
 	}
 	return supplied, nil
 }
@@ -92,8 +93,9 @@ func logDraw(log io.Writer, meter *liveplant.Plant, zero mono.Time) {
 }
 
 // logGrant writes a line for a change or renewal of the node's grant.
-func logGrant(log io.Writer, watts site.Watts, expiry mono.Time) {
-	if _, err := fmt.Fprintln(log, int64(clock.Now()), int64(expiry), int64(watts)); err != nil {
+func logGrant(log io.Writer, e lease.Entitlement) {
+	_, err := fmt.Fprintln(log, int64(clock.Now()), int64(e.Expiry), int64(e.Watts), int64(e.Until), int64(e.Kept), int64(e.From), int64(e.Allocation))
+	if err != nil {
 		panic(err) // a grant that the log missed would make a run look safer than it was
 	}
 }

@@ -47,7 +47,7 @@ const (
 )
 
 func blockWords(accelerators int) int {
-	return specWords + 3*accelerators + ringWords(accelerators*writesPerAccelerator) + ringWords(holdsPerNode)
+	return specWords + 3*accelerators + ringWords(accelerators*writesPerAccelerator, writeWidth) + ringWords(holdsPerNode, holdWidth)
 }
 
 // newBoard makes a board that has no name in any file system, and so is never
@@ -104,9 +104,10 @@ func (b *Board) Device(node int) *Device {
 	accelerators := int(b.words[wordAccelerators].Load())
 	size := blockWords(accelerators)
 	block := b.words[headerWords+(node-int(b.words[wordFirst].Load()))*size:][:size]
-	cards, holds := block[specWords:], size-ringWords(holdsPerNode)
+	cards, holds := block[specWords:], size-ringWords(holdsPerNode, holdWidth)
 	return &Device{
 		spec: block[:specWords], readings: cards[:accelerators], limits: cards[accelerators : 2*accelerators],
-		counters: cards[2*accelerators : 3*accelerators], writes: block[specWords+3*accelerators : holds], holds: block[holds:],
+		counters: cards[2*accelerators : 3*accelerators],
+		writes:   ring{block[specWords+3*accelerators : holds], writeWidth}, holds: ring{block[holds:], holdWidth},
 	}
 }

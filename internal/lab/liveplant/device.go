@@ -15,6 +15,7 @@ import (
 	"splay/internal/daemon/clock"
 	"splay/internal/lab/plant"
 	"splay/internal/lab/scenario"
+	"splay/internal/power/lease"
 )
 
 // Device is one node's simulated accelerators as its agent and guard see them. A
@@ -86,10 +87,17 @@ func (d *Device) Blocks(accelerator int, write bool) bool {
 	return d.readings[accelerator].Load()&hungBit != 0 || write && d.spec[wordSlowestWrite].Load() > 0
 }
 
-// Holding tells the meter that from now the node holds watts above its floor,
-// until expiry on the machine's clock. It reports whether there was room.
-func (d *Device) Holding(watts site.Watts, expiry mono.Time) bool {
-	return d.holds.push(int64(watts), int64(expiry))
+// Holding tells the meter what the node may draw from now on, by the machine's clock. It reports whether there was room.
+func (d *Device) Holding(e lease.Entitlement) bool {
+	return d.holds.push(int64(e.Watts), int64(e.Until), int64(e.Expiry), int64(e.Kept), int64(e.Allocation), int64(e.From))
+}
+
+// entitlementOf undoes what Holding has pushed.
+func entitlementOf(n [holdWidth]int64) lease.Entitlement {
+	return lease.Entitlement{
+		Watts: site.Watts(n[0]), Until: mono.Time(n[1]), Expiry: mono.Time(n[2]),
+		Fallback: lease.Fallback{Kept: site.Watts(n[3]), Allocation: site.Watts(n[4]), From: mono.Time(n[5])},
+	}
 }
 
 // reach waits while a card hangs, and fails if it is lost.

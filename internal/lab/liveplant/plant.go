@@ -19,6 +19,7 @@ import (
 	"splay/internal/daemon/clock"
 	"splay/internal/lab/plant"
 	"splay/internal/lab/scenario"
+	"splay/internal/power/lease"
 	"splay/internal/power/wire"
 )
 
@@ -35,16 +36,19 @@ type Readout struct {
 
 // Hold is a change or renewal of one node's grant.
 type Hold struct {
-	At, Expiry time.Duration
-	Node       int
-	Watts      site.Watts // above the floor
+	At   time.Duration
+	Node int
+	// The instants of Entitlement count from the run's start too.
+	lease.Entitlement
 }
 
 // Floor says that by At a node's limits had all come to their floor, or had left it.
 type Floor struct {
-	At    time.Duration
-	Node  int
-	Above bool
+	// Allocation says that it is the node's floor allocation that they have come within or left.
+	Allocation bool
+	At         time.Duration
+	Node       int
+	Above      bool
 }
 
 // Plant is one machine's part of the site. Its methods are safe for concurrent use.
@@ -65,12 +69,16 @@ type Plant struct {
 
 type node struct {
 	*plant.Node
-	device *Device
-	link   *child.Link       // to its agent; nil while it has none
-	ended  []wire.TaskStatus // as last told to the agent
-	limits []site.Watts      // as the physics reads them back, by accelerator
-	floor  float64           // of one accelerator
-	above  bool              // some limit is above the floor
+	device  *Device
+	link    *child.Link       // to its agent; nil while it has none
+	ended   []wire.TaskStatus // as last told to the agent
+	limits  []site.Watts      // as the physics reads them back, by accelerator
+	floor   float64           // of one accelerator
+	above   bool              // some limit is above the floor
+	borrows bool              // its limits cost more than its floor allocation
+	// allocation is the sum of the limits above their floors that this affords.
+	allocation float64
+	hardware   site.Hardware
 }
 
 // New returns the plant of count nodes from first, at time 0.
@@ -98,7 +106,7 @@ func New(s *scenario.Scenario, first, count int) (*Plant, error) {
 		hardware := s.HardwareOf(first + i)
 		p.nodes[i] = node{
 			Node: p.physics.Node(first + i), device: board.Device(first + i),
-			limits: slices.Repeat([]site.Watts{hardware.Floor}, hardware.Accelerators), floor: float64(hardware.Floor),
+			limits: slices.Repeat([]site.Watts{hardware.Floor}, hardware.Accelerators), floor: float64(hardware.Floor), hardware: hardware,
 		}
 		p.nodes[i].device.describe(&hardware, kinds[s.KindOf(first+i)].Actual.WriteMS)
 	}
@@ -176,9 +184,14 @@ func (p *Plant) step() {
 	var ended []wire.TaskStatus
 	for i := range p.nodes {
 		n := &p.nodes[i]
-		if above := n.publish(elapsed); above != n.above {
+		raised := n.publish(elapsed)
+		if above := raised > 0; above != n.above {
 			n.above = above
-			p.readout.Floors = append(p.readout.Floors, Floor{now, p.first + i, above})
+			p.readout.Floors = append(p.readout.Floors, Floor{At: now, Node: p.first + i, Above: above})
+		}
+		if borrows := raised > n.allocation; borrows != n.borrows {
+			n.borrows = borrows
+			p.readout.Floors = append(p.readout.Floors, Floor{Allocation: true, At: now, Node: p.first + i, Above: borrows})
 		}
 		if ended = n.Ended(ended[:0]); !slices.Equal(ended, n.ended) && n.tell(&toAgent{Node: p.first + i, Ended: n.Dated(ended)}) {
 			n.ended = slices.Clone(ended)
@@ -186,8 +199,8 @@ func (p *Plant) step() {
 	}
 }
 
-// publish refreshes the node's registers, and reports whether a limit in effect is above the floor.
-func (n *node) publish(elapsed time.Duration) (above bool) {
+// publish refreshes the node's registers, and returns the sum of the limits in effect above their floors.
+func (n *node) publish(elapsed time.Duration) (raised float64) {
 	for i := range n.limits {
 		n.device.publish(i, n.Read(i), elapsed, n.Hung(i), n.Lost(i))
 		// A writer keeps the read-back itself. The plant changes it only for a reset or a power cut.
@@ -195,9 +208,9 @@ func (n *node) publish(elapsed time.Duration) (above bool) {
 			n.limits[i] = limit
 			n.device.limits[i].Store(uint64(limit))
 		}
-		above = above || n.LimitInEffect(i) > n.floor
+		raised += n.LimitInEffect(i) - n.floor
 	}
-	return above
+	return raised
 }
 
 // write gives the physics a write that has returned.
@@ -218,13 +231,15 @@ func (p *Plant) takeWrites(through mono.Time) {
 	holds := len(p.readout.Holds)
 	for i := range p.nodes {
 		n := &p.nodes[i]
-		n.device.writes.drain(through, func(at mono.Time, target, watts int64) {
+		n.device.writes.drain(through, func(at mono.Time, numbers [holdWidth]int64) {
 			n.At(since(at))
-			n.write(target, site.Watts(watts))
+			n.write(numbers[0], site.Watts(numbers[1]))
 		})
-		n.device.holds.drain(through, func(at mono.Time, watts, expiry int64) {
-			n.Leased(since(at), mono.Time(expiry).Sub(p.zero))
-			p.readout.Holds = append(p.readout.Holds, Hold{since(at), mono.Time(expiry).Sub(p.zero), p.first + i, site.Watts(watts)})
+		n.device.holds.drain(through, func(at mono.Time, numbers [holdWidth]int64) {
+			e := entitlementOf(numbers).On(func(t mono.Time) mono.Time { return t - p.zero })
+			n.Leased(since(at), time.Duration(e.Expiry), e.Allocation)
+			n.allocation = float64(e.Allocation) / (1 + n.hardware.Overshoot)
+			p.readout.Holds = append(p.readout.Holds, Hold{since(at), p.first + i, e})
 		})
 	}
 	slices.SortStableFunc(p.readout.Holds[holds:], func(a, b Hold) int { return cmp.Compare(a.At, b.At) })
@@ -237,7 +252,7 @@ func (p *Plant) SetPower(index int, on bool) {
 	defer p.mu.Unlock()
 	p.nodes[index-p.first].SetPower(on)
 	if !on {
-		p.nodes[index-p.first].Leased(p.now, 0)
+		p.nodes[index-p.first].Leased(p.now, 0, 0)
 		p.readout.Holds = append(p.readout.Holds, Hold{At: p.now, Node: index})
 	}
 }

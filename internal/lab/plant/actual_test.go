@@ -271,16 +271,16 @@ func TestOnlyANodeWithNoLeaseCountsAsOverItsFloor(t *testing.T) {
 		near(t, fmt.Sprint("the excess at ", at), b.flow.OverFloorW, want)
 	}
 	over(10*ms, 800)
-	b.Node(0).Leased(20*ms, 100*ms)
+	b.Node(0).Leased(20*ms, 100*ms, 0)
 	over(19*ms, 800)
 	over(21*ms, 100) // the other node's
-	b.Node(0).Leased(90*ms, 200*ms)
+	b.Node(0).Leased(90*ms, 200*ms, 0)
 	over(150*ms, 100)
-	b.Node(0).Leased(210*ms, 400*ms) // told before the plant has come to the gap
+	b.Node(0).Leased(210*ms, 400*ms, 0) // told before the plant has come to the gap
 	over(199*ms, 100)
 	over(201*ms, 800)
 	over(211*ms, 100)
-	b.Node(0).Leased(300*ms, 0)
+	b.Node(0).Leased(300*ms, 0, 0)
 	over(301*ms, 800)
 }
 

@@ -3,6 +3,7 @@ package plant
 import (
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/lab/agenda"
 )
 
@@ -12,12 +13,18 @@ type lease struct {
 	earlier, from, until time.Duration
 	held                 bool          // at the plant's present
 	review               time.Duration // held does not change before this
+	allocationW          float64       // what the node may draw above its floor without one
 }
 
 // Leased tells the meter that from an instant, which the plant has not passed, the
 // node holds a lease until expiry. An expiry that is no later says it has none.
-func (n *Node) Leased(at, expiry time.Duration) {
+// allocation is what it may draw above its floor without one.
+func (n *Node) Leased(at, expiry time.Duration, allocation site.Watts) {
 	l, soonest := &n.lease, max(at, expiry)
+	l.allocationW = float64(allocation)
+	if max(expiry, l.until) <= at { // It had no lease, and has none.
+		return
+	}
 	if at >= l.until {
 		l.earlier, l.from, soonest = l.until, at, at
 	}

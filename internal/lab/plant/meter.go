@@ -114,8 +114,8 @@ func (n *Node) Joules() float64 {
 func (n *Node) account(draw, ballast float64) {
 	p := n.plant
 	next := share{draw: int64(draw * unitsPerWatt), ballast: int64(ballast * unitsPerWatt), feeder: n.feeder, joules: n.Joules(), since: p.now}
-	if !n.lease.held && draw > n.model.floorW {
-		next.overFloor = int64((draw - n.model.floorW) * unitsPerWatt)
+	if over := draw - n.model.floorW - n.lease.allocationW; !n.lease.held && over > 0 {
+		next.overFloor = int64(over * unitsPerWatt)
 	}
 	if next.overFloor != n.overFloor {
 		p.overFloor.Set(n.index-p.config.First, -time.Duration(next.overFloor))

@@ -129,7 +129,7 @@ func (d *driver) regulate(now time.Duration, domain *domain) {
 		if d.grantsCap {
 			grant = (site.Watts(domain.capW) - domain.floors) / site.Watts(domain.count)
 		}
-		d.Hold(now, i, grant, now+2*period)
+		d.Hold(now, i, record.Lease(grant, now+2*period))
 		// A node that is still writing the last limit skips to the newest when it is done.
 		node, limit := d.Plant.Node(i), kind.limit(domain.limit)
 		if limit == d.written[i] || d.placer.off[i] > 0 || node.WritesDone() > now {

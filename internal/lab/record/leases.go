@@ -5,9 +5,11 @@ import (
 	"strconv"
 	"time"
 
+	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/lab/agenda"
 	"splay/internal/lab/scenario"
+	"splay/internal/power/lease"
 )
 
 // Step is a change in the sums over some nodes' leases. A renewal that changes nothing makes none.
@@ -38,15 +40,32 @@ type Leases struct {
 	longest  time.Duration
 }
 
-// holding is one node's latest grant.
+// holding is one node's latest entitlement, and the stretch that is under way.
 type holding struct {
+	entitlement  lease.Entitlement
 	floor, watts site.Watts
-	from, expiry time.Duration
-	due          time.Duration // in expiries; never after expiry
+	from         time.Duration
+	due          time.Duration // in expiries; never after the next change
 	feeder       site.FeederID
 	leased       bool
 	lapsed       bool
 	counted      int // rows before this one have counted its lapses
+}
+
+// changes returns when the node's watts or its lease next change with no news, after an instant.
+func (h *holding) changes(after time.Duration) time.Duration {
+	e, next := &h.entitlement, agenda.Never
+	for _, at := range [...]mono.Time{e.Until, e.Expiry, e.From} {
+		if time.Duration(at) > after {
+			next = min(next, time.Duration(at))
+		}
+	}
+	return next
+}
+
+// Lease returns the entitlement of a node that holds watts above its floor until expiry, and has no allocation.
+func Lease(watts site.Watts, expiry time.Duration) lease.Entitlement {
+	return lease.Entitlement{Watts: watts, Until: mono.Time(expiry), Expiry: mono.Time(expiry)}
 }
 
 // NewLeases follows count nodes from first, which hold nothing at time 0. It calls step in time
@@ -60,33 +79,24 @@ func NewLeases(s *scenario.Scenario, first, count int, grants io.Writer, step fu
 	return l
 }
 
-// Hold records that from at a node (from 0 in the site) holds watts above its floor, until
-// expiry or its next Hold. An expiry that is not after at says it has no lease.
-func (l *Leases) Hold(at time.Duration, node int, watts site.Watts, expiry time.Duration) {
+// Hold records what a node (from 0 in the site) may draw above its floor, from at until its next Hold.
+// The entitlement's instants count from the run's start, as at does.
+func (l *Leases) Hold(at time.Duration, node int, e lease.Entitlement) {
 	if at >= l.end {
 		return
 	}
 	l.Follow(at)
 	i := node - l.first
-	if expiry <= l.now {
-		l.lapse(i)
-		return
-	}
-	var step Step
 	h := &l.nodes[i]
-	if !h.leased && !h.lapsed {
-		step.Joined = 1
-	}
-	if h.lapsed {
-		h.lapsed, h.counted, step.Lapsed = false, max(h.counted, rowsBefore(l.now)), -1
-	}
-	if good := expiry - l.now; good > l.longest {
+	h.entitlement = e
+	var step Step
+	if good := time.Duration(e.Expiry) - l.now; good > l.longest {
 		l.longest, step.Longest = good, good
 	}
-	l.set(i, watts, step)
-	if h.leased, h.expiry = true, expiry; expiry < h.due {
-		h.due = expiry
-		l.expiries.Set(i, expiry)
+	l.set(i, step)
+	if next := h.changes(l.now); next < h.due {
+		h.due = next
+		l.expiries.Set(i, next)
 	}
 }
 
@@ -98,11 +108,11 @@ func (l *Leases) Follow(to time.Duration) {
 	}
 	for i, at := l.expiries.First(); at < to; i, at = l.expiries.First() {
 		h := &l.nodes[i]
-		if h.due = h.expiry; h.expiry <= at {
+		if h.entitlement.At(mono.Time(at)) != h.watts || h.leased && h.entitlement.Expiry <= mono.Time(at) {
 			l.now = max(l.now, at)
-			l.lapse(i)
-			h.due = agenda.Never
+			l.set(i, Step{})
 		}
+		h.due = h.changes(at)
 		l.expiries.Set(i, h.due)
 	}
 	if l.now = to; to == l.end {
@@ -115,26 +125,28 @@ func (l *Leases) Follow(to time.Duration) {
 // rowsBefore returns how many rows begin before an instant.
 func rowsBefore(at time.Duration) int { return int((at + Interval - 1) / Interval) }
 
-func (l *Leases) lapse(i int) {
-	var step Step
-	if h := &l.nodes[i]; h.leased {
-		h.leased, h.lapsed, step.Lapsed = false, true, 1
+// set ends a node's stretch, and begins the next as its entitlement has it. The step has whatever else changes with it.
+func (l *Leases) set(i int, step Step) {
+	l.list(i)
+	h := &l.nodes[i]
+	leased, watts := time.Duration(h.entitlement.Expiry) > l.now, h.entitlement.At(mono.Time(l.now))
+	switch {
+	case leased && h.lapsed:
+		h.lapsed, h.counted, step.Lapsed = false, max(h.counted, rowsBefore(l.now)), -1
+	case leased && !h.leased:
+		step.Joined = 1
+	case !leased && h.leased:
+		h.lapsed, step.Lapsed = true, 1
 		if l.now%Interval != 0 && h.counted < rowsBefore(l.now) {
 			step.Counted = 1
 		}
 	}
-	l.set(i, 0, step)
-}
-
-// set ends a node's stretch and begins the next. The step has whatever else changes with it.
-func (l *Leases) set(i int, watts site.Watts, step Step) {
-	l.list(i)
-	h := &l.nodes[i]
-	if step.Watts = watts - h.watts; step != (Step{}) {
+	step.Watts = watts - h.watts
+	if step != (Step{}) {
 		step.At, step.Feeder = l.now, h.feeder
 		l.step(step)
 	}
-	h.watts, h.from = watts, l.now
+	h.leased, h.watts, h.from = leased, watts, l.now
 }
 
 // list writes a node's stretch up to now as a row of grants.csv.
@@ -144,7 +156,11 @@ func (l *Leases) list(i int) {
 		line = appendSeconds(append(line, ','), h.from)
 		line = appendSeconds(append(line, ','), l.now)
 		line = strconv.AppendInt(append(line, ','), int64(h.floor+h.watts), 10)
-		l.line = append(line, '\n')
+		if h.leased {
+			l.line = append(line, ",0\n"...)
+		} else {
+			l.line = append(line, ",1\n"...)
+		}
 		_, _ = l.grants.Write(l.line)
 	}
 }

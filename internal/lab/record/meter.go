@@ -10,6 +10,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/lab/plant"
 	"splay/internal/lab/scenario"
+	"splay/internal/power/lease"
 )
 
 // Interval is the time that one row of power.csv covers.
@@ -67,7 +68,7 @@ func NewMeter(s *scenario.Scenario, grants io.Writer) *Meter {
 	}
 	if grants != nil {
 		m.grants = bufio.NewWriterSize(grants, 1<<16)
-		_, _ = m.grants.WriteString("node,from_s,until_s,watts\n") // Finish reports a failed write
+		_, _ = m.grants.WriteString("node,from_s,until_s,watts,standing\n") // Finish reports a failed write
 		grants = m.grants
 	}
 	m.leases = NewLeases(s, 0, s.Site.Nodes, grants, m.Step)
@@ -120,8 +121,8 @@ func (m *Meter) Cap(at time.Duration, watts site.Watts) {
 }
 
 // Hold is [Leases.Hold] for any node of the site.
-func (m *Meter) Hold(at time.Duration, node int, watts site.Watts, expiry time.Duration) {
-	m.leases.Hold(at, node, watts, expiry)
+func (m *Meter) Hold(at time.Duration, node int, e lease.Entitlement) {
+	m.leases.Hold(at, node, e)
 }
 
 // Step records a change in the grants of nodes that a [Leases] elsewhere follows.

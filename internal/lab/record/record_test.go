@@ -371,8 +371,8 @@ func TestMeterIntegratesAndListsEachRenewal(t *testing.T) {
 	m.Flow(&plant.Flow{DrawW: 1000, Work: 2})
 	m.Flow(&plant.Flow{At: 175 * ms, DrawW: 5000})
 	m.Cap(150*ms, 20000)
-	m.Hold(10*ms, 3, 700, 400*ms)
-	m.Hold(110*ms, 3, 700, 550*ms+1)
+	m.Hold(10*ms, 3, Lease(700, 400*ms))
+	m.Hold(110*ms, 3, Lease(700, 550*ms+1))
 	r, err := m.Finish()
 	if err != nil {
 		t.Fatal(err)
@@ -380,7 +380,7 @@ func TestMeterIntegratesAndListsEachRenewal(t *testing.T) {
 	if row := r.Power[1]; math.Abs(row.DrawW-2000) > 1e-6 || row.PeakW != 5000 || math.Abs(row.Work-0.15) > 1e-9 || row.CapW != 30000 || r.Power[2].CapW != 20000 {
 		t.Errorf("%+v", r.Power[:3])
 	}
-	if want := "node,from_s,until_s,watts\n3,0.010000000,0.110000000,3100\n3,0.110000000,0.550000001,3100\n"; grants.String() != want {
+	if want := "node,from_s,until_s,watts,standing\n3,0.010000000,0.110000000,3100,0\n3,0.110000000,0.550000001,3100,0\n"; grants.String() != want {
 		t.Errorf("grants.csv is\n%s", &grants)
 	}
 }
@@ -388,7 +388,7 @@ func TestMeterIntegratesAndListsEachRenewal(t *testing.T) {
 func TestMeterFollowsEachFeedersDrawAndDebt(t *testing.T) {
 	m := NewMeter(sound(t).Scenario, nil) // each feeder's floors are 4,800 W
 	m.Flow(&plant.Flow{DrawW: 9000, Feeders: []plant.FeederStep{{Feeder: 0, Watts: 6800}, {Feeder: 1, Watts: 2200}}, Writes: 3})
-	m.Hold(100*ms, 0, 1000, 300*ms)
+	m.Hold(100*ms, 0, Lease(1000, 300*ms))
 	m.Flow(&plant.Flow{At: 350 * ms, DrawW: 5000, BallastW: 600, OverFloorW: 7, Feeders: []plant.FeederStep{{Feeder: 0, Watts: -4000}}, Writes: 2})
 	r, _ := m.Finish()
 	for i, want := range []Row{
@@ -422,7 +422,7 @@ func TestMeterFindsEveryPeakAndLapse(t *testing.T) {
 		for node := range watts {
 			if random.IntN(60) == 0 {
 				watts[node], expiry[node] = site.Watts(random.IntN(5000)), now+time.Duration(1+random.IntN(150))*ms
-				m.Hold(now, node, watts[node], expiry[node])
+				m.Hold(now, node, Lease(watts[node], expiry[node]))
 			}
 			switch {
 			case now < expiry[node]:

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"splay/internal/base/site"
 	"splay/internal/lab/plant"
 	"splay/internal/lab/record"
 	"splay/internal/lab/scenario"
+	"splay/internal/power/lease"
 )
 
 // Harmonics is how many order parameters are measured.
@@ -73,9 +73,9 @@ func Row(job *scenario.Job) record.Job {
 
 // Hold records a node's grant, as [record.Meter.Hold] does, at an instant that the
 // plant has not passed.
-func (r *Rig) Hold(at time.Duration, node int, watts site.Watts, expiry time.Duration) {
-	r.Meter.Hold(at, node, watts, expiry)
-	r.Plant.Node(node).Leased(at, expiry)
+func (r *Rig) Hold(at time.Duration, node int, e lease.Entitlement) {
+	r.Meter.Hold(at, node, e)
+	r.Plant.Node(node).Leased(at, time.Duration(e.Expiry), e.Allocation)
 }
 
 // Note puts a value into an extra column of power.csv.

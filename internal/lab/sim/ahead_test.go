@@ -1,9 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"reflect"
 	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 )
 
 // Run lets nodes go on past the window, and a World that is run by hand does not.
@@ -27,13 +29,13 @@ func TestRunningAheadChangesNothing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	const rounded = "%.9v" // the means are summed in other pieces
+	nearly := cmpopts.EquateApprox(1e-9, 0) // the means are summed in other pieces
 	sooner, ranAhead := 0, false
 	for i, want := range inStep.Power {
 		got := ahead.Power[i]
 		sooner += got.Writes - want.Writes
 		ranAhead = ranAhead || sooner > 0
-		if got.Writes = want.Writes; fmt.Sprintf(rounded, got) != fmt.Sprintf(rounded, want) || sooner < 0 {
+		if got.Writes = want.Writes; !cmp.Equal(got, want, nearly) || sooner < 0 {
 			t.Fatalf("row %d, with %d writes counted sooner, is\n%+v, want\n%+v", i, sooner, got, want)
 		}
 	}

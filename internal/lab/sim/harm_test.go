@@ -25,8 +25,8 @@ func TestALapsedLeaseThrottlesAndNeverKills(t *testing.T) {
 		t.Fatal(err)
 	}
 	s := seen{t, run}
-	s.want(s.row(150).LapsedNodes == 3 && s.row(150).Work > 0, "work at the floor")
-	s.want(s.row(199).LapsedNodes == 0 && s.row(199).Work > s.row(150).Work, "more work once the nodes are back")
+	s.want(s.row(150).LapsedNodes == 3 && speed(run, 13, 160) > equalCap, "the speed of an equal cap with no lease")
+	s.want(s.row(199).LapsedNodes == 0 && speed(run, 165, 200) > equalCap, "no less once the nodes are back")
 }
 
 func TestBaseLoadAndOvershootCountAgainstTheCap(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"splay/internal/base/site"
 	"splay/internal/lab/agenda"
 	"splay/internal/lab/footprint"
+	"splay/internal/power/lease"
 )
 
 // lane is a run of nodes that one goroutine takes through a window.
@@ -30,9 +30,9 @@ type lane struct {
 
 // hold is a node's report of its grant.
 type hold struct {
-	at, expiry time.Duration
-	node       int
-	watts      site.Watts
+	at          time.Duration
+	node        int
+	entitlement lease.Entitlement
 }
 
 func (l *lane) run(end, horizon time.Duration) {
@@ -184,9 +184,9 @@ func (c *crew) collect(until time.Duration) {
 	c.later = later
 	slices.SortStableFunc(c.holds, func(a, b hold) int { return cmp.Or(cmp.Compare(a.at, b.at), a.node-b.node) })
 	for _, h := range c.holds {
-		w.Hold(h.at, h.node, h.watts, h.expiry)
+		w.Hold(h.at, h.node, h.entitlement)
 		if w.Held != nil {
-			w.Held(h.at, h.node, h.watts, h.expiry)
+			w.Held(h.at, h.node, h.entitlement)
 		}
 	}
 	c.holds = c.holds[:0]

@@ -12,6 +12,7 @@ import (
 	"splay/internal/lab/scenario"
 	"splay/internal/power/agent"
 	"splay/internal/power/guard"
+	"splay/internal/power/lease"
 	"splay/internal/power/wire"
 )
 
@@ -83,6 +84,9 @@ func (n *node) revive() {
 	n.At(n.now)
 	n.fetches = 0
 	if n.unpowered > 0 {
+		if n.guard != nil { // Its allocation goes with its power.
+			n.lane.holds = append(n.lane.holds, hold{at: n.now, node: n.index})
+		}
 		n.guard, n.blocked, n.hung = nil, nil, nil
 	} else if n.guard == nil {
 		n.clock = w.newClock(n.random)
@@ -96,6 +100,7 @@ func (n *node) revive() {
 		n.agent = agent.New(n.clock.local(n.now), agent.Config{
 			Node: scenario.NodeID(n.index), Hardware: w.scenario.HardwareOf(n.index),
 			Controllers: w.control.members, Boot: n.boots, Since: n.Since(), Seed: n.random.Uint64(),
+			Inherited: n.guard.Legacy().Fallback,
 		}, n)
 	}
 	n.settle(n.clock.local(n.now))
@@ -229,8 +234,9 @@ func (n *node) Start(call guard.Call) (guard.Result, bool) {
 func (n *node) Status(status guard.Status) { n.status, n.unread = status, true }
 
 // Holding implements agent.Ports.
-func (n *node) Holding(watts site.Watts, expiry mono.Time) {
-	n.lane.holds = append(n.lane.holds, hold{at: n.now, expiry: n.clock.virtual(expiry), node: n.index, watts: watts})
+func (n *node) Holding(entitlement lease.Entitlement) {
+	virtual := entitlement.On(func(t mono.Time) mono.Time { return mono.Time(n.clock.virtual(t)) })
+	n.lane.holds = append(n.lane.holds, hold{at: n.now, node: n.index, entitlement: virtual})
 }
 
 // edge is a hooked job's call to an agent, which takes it at the end of the window.

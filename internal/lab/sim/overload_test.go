@@ -3,13 +3,14 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/lab/record"
 	"splay/internal/lab/scenario"
-	"splay/test/openbug"
+	"splay/internal/power/lease"
 )
 
 const crowd = 300 // nodes
@@ -69,7 +70,7 @@ func TestEveryLeaseIsBackSoonAfterAnOverload(t *testing.T) {
 	for node := range crowd {
 		agents = append(agents, NodeProcess(node))
 	}
-	w.At(48*time.Second, func() { w.At(55*time.Second, w.Starve(200*time.Millisecond, agents...)) })
+	w.At(48*time.Second, func() { w.At(55*time.Second, w.Starve(300*time.Millisecond, agents...)) })
 	run := finish(t, w)
 	for _, span := range [][2]float64{{16, 17}, {30, 40}, {50, 55}} {
 		if most := lapsed(run, span[0], span[1]); most < crowd/2 {
@@ -113,30 +114,44 @@ func onSeeds(t *testing.T, percent int, test func(t *testing.T, w *World)) {
 	}
 }
 
-// countBreaks counts how often each node's guard has had to begin lowering after 20 s.
-func countBreaks(w *World) map[site.NodeID]int {
-	var until, counted [crowd]time.Duration
-	breaks := map[site.NodeID]int{}
-	w.Held = func(at time.Duration, node int, _ site.Watts, expiry time.Duration) {
-		if lowered := until[node] - 75*time.Millisecond; at > lowered && lowered > max(20*time.Second, counted[node]) {
-			breaks[scenario.NodeID(node)]++
-			counted[node] = lowered
-		}
-		until[node] = expiry
+// speed returns the site's goodput between two instants.
+func speed(run *record.Run, fromS, untilS float64) (goodput float64) {
+	s := &run.Scenario.Site
+	for _, row := range run.Power[int(10*fromS):int(10*untilS)] {
+		goodput += row.Work / float64(s.Nodes*s.AcceleratorsPerNode) / (untilS - fromS)
 	}
-	return breaks
+	return goodput
 }
 
-func TestTheNodesThatAnOverloadedSiteCanCarryKeepTheirLeases(t *testing.T) {
+// equalCap is the goodput of the crowded site under an equal fixed limit, less the 0.01 that any fault may cost.
+const equalCap = 0.948 - 0.01
+
+// expectEqualCap requires the jobs to be as fast from 20 s on as under an equal cap, and no node's limits to keep going down and up.
+func expectEqualCap(t *testing.T, w *World) {
+	t.Helper()
+	var lowered [crowd]time.Duration // when each must next start down, if it is borrowing
+	breaks := map[site.NodeID]int{}
+	w.Held = func(at time.Duration, node int, e lease.Entitlement) {
+		if at > lowered[node] && lowered[node] > 20*time.Second {
+			breaks[scenario.NodeID(node)]++
+		}
+		if lowered[node] = time.Duration(e.Until) - 75*time.Millisecond; at > lowered[node] {
+			lowered[node] = 0
+		}
+	}
+	if goodput := speed(finish(t, w), 20, 40); goodput < equalCap {
+		t.Errorf("the goodput is %.3f", goodput)
+	}
+	maps.DeleteFunc(breaks, func(_ site.NodeID, count int) bool { return count <= 1 })
+	if len(breaks) > 0 {
+		t.Errorf("%d nodes went onto their allocations more than once", len(breaks))
+	}
+}
+
+func TestAnOverloadedSiteIsAsFastAsUnderAnEqualCap(t *testing.T) {
 	t.Parallel()
 	for _, percent := range []int{150, 300} {
-		onSeeds(t, percent, func(t *testing.T, w *World) {
-			breaks := countBreaks(w)
-			most := lapsed(finish(t, w), 20, 40)
-			if carried := crowd - most; carried < crowd*100/percent || len(breaks) > 0 {
-				t.Errorf("%d nodes kept leases and %d flapped", carried, len(breaks))
-			}
-		})
+		onSeeds(t, percent, expectEqualCap)
 	}
 }
 
@@ -153,26 +168,16 @@ func TestAnOverloadThatWaversMakesNoNodeComeAndGo(t *testing.T) {
 	t.Parallel()
 	onSeeds(t, 200, func(t *testing.T, w *World) {
 		stall(w, 40*time.Millisecond)
-		breaks := countBreaks(w)
-		if most := lapsed(finish(t, w), 20, 40); most > crowd/2 {
-			t.Errorf("%d nodes had no lease", most)
-		}
-		for node, count := range breaks {
-			if count > 1 {
-				t.Errorf("node %d lost its lease %d times", node, count)
-			}
-		}
+		expectEqualCap(t, w)
 	})
 }
 
 // Each stall is long enough for the others to send the nodes to their standby.
-func TestAFullStandbyKeepsItsOwnNodes(t *testing.T) {
+func TestAFullStandbyCostsItsOwnNodesNothing(t *testing.T) {
 	t.Parallel()
 	onSeeds(t, 300, func(t *testing.T, w *World) {
 		stall(w, 80*time.Millisecond)
-		if most := lapsed(finish(t, w), 20, 40); crowd-most < crowd/3 {
-			t.Errorf("only %d nodes kept leases", crowd-most)
-		}
+		expectEqualCap(t, w)
 	})
 }
 
@@ -181,12 +186,5 @@ func TestAnOverloadWithLongStallsMakesNoNodeComeAndGo(t *testing.T) {
 	w, controllers, full := crowded(t, 1, 40)
 	w.Starve(2*full, controllers...)
 	stall(w, 150*time.Millisecond)
-	breaks, flapped := countBreaks(w), 0
-	finish(t, w)
-	for _, count := range breaks {
-		if count > 1 {
-			flapped++
-		}
-	}
-	openbug.Expect(t, "nodes come and go in an overload with stalls", flapped > 0, "%d nodes lost their leases more than once", flapped)
+	expectEqualCap(t, w)
 }

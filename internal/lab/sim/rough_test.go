@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"testing"
 	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
 )
 
 // roughSite has two kinds of card that misbehave in every way that the plant knows.
@@ -30,21 +33,31 @@ func TestThePromisesHoldOnRoughAndFaultyCards(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// raised counts, by card, the nodes of the cut-off feeder that have it above its floor.
-	raised := func(at time.Duration) (counts [4]int) {
+	allocations := make([]site.Watts, s.Site.Nodes)
+	w.Held = func(_ time.Duration, node int, e lease.Entitlement) { allocations[node] = e.Allocation }
+	// over counts the nodes of the cut-off feeder whose limits cost more than their allocations, with their first cards and without.
+	over := func(at time.Duration) (with, without int) {
 		w.RunUntil(at)
 		for node := 100; node < 200; node++ {
-			for card := range counts {
-				if w.Plant.Node(node).LimitInEffect(card) > float64(s.HardwareOf(node).Floor) {
-					counts[card]++
-				}
+			hw := s.HardwareOf(node)
+			var raised [4]site.Watts
+			for card := range raised {
+				raised[card] = site.Watts(w.Plant.Node(node).LimitInEffect(card)) - hw.Floor
+			}
+			if hw.Cost(raised[0]+raised[1]+raised[2]+raised[3]) > allocations[node]+1 {
+				with++
+			}
+			if hw.Cost(raised[1]+raised[2]+raised[3]) > allocations[node]+1 {
+				without++
 			}
 		}
-		return counts
+		return with, without
 	}
-	stuck, mended := raised(5500*time.Millisecond), raised(9500*time.Millisecond)
-	if stuck[0] == 0 || stuck != [4]int{stuck[0]} || mended != [4]int{} {
-		t.Errorf("above the floor 500 ms after the cut: %v with the first cards stuck, and %v once they have recovered", stuck, mended)
+	if _, sound := over(5500 * time.Millisecond); sound > 0 {
+		t.Errorf("the sound cards of %d nodes are above the allocation 500 ms after the cut", sound)
+	}
+	if mended, _ := over(9500 * time.Millisecond); mended > 0 {
+		t.Errorf("once the cards have recovered, %d nodes are above their allocations 500 ms after the cut", mended)
 	}
 	run, err := w.Finish()
 	if err != nil {

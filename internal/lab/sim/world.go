@@ -5,12 +5,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/lab/plant"
 	"splay/internal/lab/record"
 	"splay/internal/lab/rig"
 	"splay/internal/lab/scenario"
+	"splay/internal/power/lease"
 )
 
 const (
@@ -45,8 +45,8 @@ type World struct {
 	// would deliver. With more than one worker it is called concurrently.
 	Link func(from, to Process, random *rand.Rand) Fate
 	// Held, if set, is called after the Meter has taken each change or renewal of
-	// a grant, in time order. It must not change the World.
-	Held func(at time.Duration, node int, watts site.Watts, expiry time.Duration)
+	// a grant, in time order. It must not change the World. The entitlement's instants are in virtual time.
+	Held func(at time.Duration, node int, entitlement lease.Entitlement)
 
 	scenario *scenario.Scenario
 	options  Options

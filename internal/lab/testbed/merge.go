@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/base/wait"
 	"splay/internal/lab/agenda"
+	"splay/internal/lab/liveplant"
 	"splay/internal/lab/plant"
 	"splay/internal/lab/record"
 )
@@ -26,9 +27,9 @@ type Meter interface {
 	Step(record.Step)
 	// List takes rows of grants.csv, if [Config.ListGrants] asks for them.
 	List(rows []byte)
-	// Floor says that a node's limits have all come to their floor, or have left it.
+	// Floor says that a node's limits have all come to their floor or within its allocation, or have left it.
 	// It is called only if the scenario has an event that hits nodes.
-	Floor(at time.Duration, node int, above bool)
+	Floor(floor liveplant.Floor)
 }
 
 // Quality says how far the readings can be trusted.
@@ -133,7 +134,7 @@ func (m *merger) add(machine int, readings *Readings) {
 	m.steps.add(machine, readings.Steps)
 	m.meter.List(readings.Grants)
 	for _, floor := range readings.Floors {
-		m.meter.Floor(floor.At, floor.Node, floor.Above)
+		m.meter.Floor(floor)
 	}
 }
 

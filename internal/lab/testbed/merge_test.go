@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/lab/liveplant"
 	"splay/internal/lab/plant"
@@ -20,7 +21,7 @@ const ms = time.Millisecond
 
 type recorder struct{ *record.Meter }
 
-func (recorder) Floor(time.Duration, int, bool) {}
+func (recorder) Floor(liveplant.Floor) {}
 
 // metering is the whole way from the plants' readouts to the records.
 type metering struct {
@@ -66,11 +67,11 @@ func TestMergerForgivesOnlyTheClocksError(t *testing.T) {
 		m, s := newMetering(t, `{"duration_s": 0.1, "site": {"cap_w": 9000, "nodes": 2, "accelerators_per_node": 1}, "jobs": []}`, 2, false)
 		m.take(1, &liveplant.Readout{
 			Through: 1200 * ms, Flows: []plant.Flow{{At: time.Second, DrawW: 300}},
-			Holds: []liveplant.Hold{{At: 1050*ms - overlap, Expiry: 1500 * ms, Node: 1, Watts: 1000}},
+			Holds: []liveplant.Hold{{At: 1050*ms - overlap, Node: 1, Entitlement: record.Lease(1000, 1500*ms)}},
 		}, Correction{Shift: -time.Second, Doubt: ms})
 		m.take(0, &liveplant.Readout{
 			Through: 200 * ms, Flows: []plant.Flow{{DrawW: 500}},
-			Holds: []liveplant.Hold{{Expiry: 400 * ms, Watts: 1000}, {At: 50 * ms, Expiry: 400 * ms}},
+			Holds: []liveplant.Hold{{Entitlement: record.Lease(1000, 400*ms)}, {At: 50 * ms, Entitlement: record.Lease(0, 400*ms)}},
 		}, Correction{Doubt: ms})
 		if row := finish(t, m.records).Power[0]; row.GrantedW-s.Floors() != want || row.PeakW != 800 {
 			t.Errorf("an overlap of %v: granted %v above the floors and drew %v, want %v and 800", overlap, row.GrantedW-s.Floors(), row.PeakW, want)
@@ -91,9 +92,9 @@ func TestTheSmallestFaultAcrossMachinesBreaksAPromise(t *testing.T) {
 		{"a watt over the cap", "grants over the cap", func(r *readouts) { r[2].Holds[1].Watts++ }},
 		{"watts taken a nanosecond early", "grants over the cap", func(r *readouts) { r[1].Holds[1].At-- }},
 		{"a watt from the other feeder", "grants over a feeder's cap", func(r *readouts) { r[2].Holds[1].Watts--; r[1].Holds[1].Watts++ }},
-		{"a lease renewed a nanosecond late", "nodes without a lease", func(r *readouts) { r[2].Holds[0].Expiry = half - 1 }},
+		{"a lease renewed a nanosecond late", "nodes without a lease", func(r *readouts) { r[2].Holds[0].Entitlement = record.Lease(r[2].Holds[0].Watts, half-1) }},
 		{"a lease that is never renewed", "nodes without a lease", func(r *readouts) { r[2].Holds = r[2].Holds[:1] }},
-		{"a lease a microsecond too long", "a grant was good for", func(r *readouts) { r[2].Holds[1].Expiry += time.Microsecond }},
+		{"a lease a microsecond too long", "a grant was good for", func(r *readouts) { r[2].Holds[1].Expiry += mono.Time(time.Microsecond) }},
 		{"a draw that rises a nanosecond early", "draw over the grants", func(r *readouts) { r[1].Flows[1].At-- }},
 	} {
 		m, _ := newMetering(t, `{"duration_s": 0.3, "jobs": [],
@@ -102,7 +103,7 @@ func TestTheSmallestFaultAcrossMachinesBreaksAPromise(t *testing.T) {
 		for node, watts := range [3][2]site.Watts{{750, 250}, {250, 750}, {500, 500}} {
 			all[node].Through = end
 			for i, at := range [2]time.Duration{0, half} {
-				all[node].Holds = append(all[node].Holds, liveplant.Hold{At: at, Expiry: at + [2]time.Duration{200 * ms, 500 * ms}[i], Node: node, Watts: watts[i]})
+				all[node].Holds = append(all[node].Holds, liveplant.Hold{At: at, Node: node, Entitlement: record.Lease(watts[i], at+[2]time.Duration{200 * ms, 500 * ms}[i])})
 				all[node].Flows = append(all[node].Flows, plant.Flow{At: at, DrawW: float64(600 + watts[i])})
 			}
 		}
@@ -145,8 +146,8 @@ func TestSummingOnEachMachineChangesNoRecord(t *testing.T) {
 			fallthrough
 		case 1, 2:
 			good := time.Duration(random.IntN(100)) * ms
-			truth.Hold(now, node, held[node], now+good)
-			r.Holds = append(r.Holds, liveplant.Hold{At: at, Expiry: at + good, Node: node, Watts: held[node]})
+			truth.Hold(now, node, record.Lease(held[node], now+good))
+			r.Holds = append(r.Holds, liveplant.Hold{At: at, Node: node, Entitlement: record.Lease(held[node], at+good)})
 		case 3, 4, 5:
 			f := &flows[machine]
 			f.At, f.Writes, f.Feeders = at, random.IntN(3), nil
@@ -219,7 +220,7 @@ func BenchmarkMeter(b *testing.B) {
 					if random.IntN(2) == 0 {
 						held[node] = site.Watts(random.IntN(11_000))
 					}
-					readout.Holds = append(readout.Holds, liveplant.Hold{At: at, Expiry: at + 450*ms, Node: node, Watts: held[node]})
+					readout.Holds = append(readout.Holds, liveplant.Hold{At: at, Node: node, Entitlement: record.Lease(held[node], at+450*ms)})
 				}
 				for i := range changes {
 					f, step := &flows[machine], plant.FeederStep{Feeder: s.Feeder(machine*each + random.IntN(each)), Watts: float64(random.IntN(1<<27)-1<<26) / perWatt}

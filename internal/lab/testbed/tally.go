@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"splay/internal/base/mono"
 	"splay/internal/lab/liveplant"
 	"splay/internal/lab/plant"
 	"splay/internal/lab/record"
@@ -95,10 +96,10 @@ func (t *tally) sum(readout *liveplant.Readout, clock Correction) Readings {
 	}
 	for _, hold := range readout.Holds {
 		latest := &t.latest[hold.Node-t.first]
-		if hold.Expiry > hold.At {
+		if time.Duration(hold.Expiry) > hold.At {
 			readings.Renewals++
 		}
-		hold.At, hold.Expiry = hold.At+clock.Shift, hold.Expiry+clock.Shift
+		hold.At, hold.Entitlement = hold.At+clock.Shift, hold.On(func(t mono.Time) mono.Time { return t.Add(clock.Shift) })
 		// Watts that one machine's node handed to another's must not count twice for
 		// the clocks' error, so a rise counts only once it certainly has happened.
 		if hold.Watts > latest.Watts {
@@ -114,7 +115,7 @@ func (t *tally) sum(readout *liveplant.Readout, clock Correction) Readings {
 		readings.Floors = append(readings.Floors, floor)
 	}
 	t.through = max(t.through, (readout.Through + clock.Shift - clock.Doubt).Truncate(time.Millisecond))
-	t.holds.take(t.through, func(hold *liveplant.Hold) { t.leases.Hold(hold.At, hold.Node, hold.Watts, hold.Expiry) })
+	t.holds.take(t.through, func(hold *liveplant.Hold) { t.leases.Hold(hold.At, hold.Node, hold.Entitlement) })
 	t.leases.Follow(t.through)
 
 	readings.Through, readings.Flows, readings.Steps, readings.Grants = t.through, t.flows.cut(), t.steps.cut(), bytes.Clone(t.grants.Bytes())

@@ -54,8 +54,10 @@ const (
 func (a *Agent) spend(now mono.Time) {
 	b := &a.bucket
 	if elapsed := now.Sub(b.at); b.sizeJ > 0 {
-		leased := min(max(a.expiry.Sub(b.at), 0), elapsed)
-		debtJ := b.drawW*min(elapsed, lease.Term).Seconds() - float64(a.held)*leased.Seconds() + b.backdatedJ
+		e := &a.entitlement
+		leased := min(max(e.Until.Sub(b.at), 0), elapsed)
+		grantedJ := float64(e.At(b.at))*leased.Seconds() + float64(e.Fallback.At(b.at))*(elapsed-leased).Seconds()
+		debtJ := b.drawW*min(elapsed, lease.Term).Seconds() - grantedJ + b.backdatedJ
 		// Nothing was measured in a long gap, so it can only have cost.
 		if b.full = min(max(b.full-debtJ/b.sizeJ, 0), 1); elapsed > lease.Term {
 			b.full = 0
@@ -80,7 +82,7 @@ func (a *Agent) backdate(before, after float64, accelerators int, gap time.Durat
 func (a *Agent) account(now mono.Time) {
 	b, surge, hw := &a.bucket, a.holder.Surge(), &a.hw
 	a.demand.Cover = level.Cover{}
-	if surge.Rated() {
+	if surge.Rated() && !a.standing.uncovered {
 		// A bucket that shrinks stays as full, and one that grows gains no joules by it.
 		sizeJ := (surge.Ratio - 1) * surge.Duration.Seconds() * a.holder.FloorShare() * float64(hw.NodeFloor())
 		b.full, b.sizeJ = b.full*min(b.sizeJ/sizeJ, 1), sizeJ

@@ -105,7 +105,7 @@ func (b *bench) Order(order *guard.Order) {
 	b.order.Limits, b.order.Least = slices.Clone(order.Limits), slices.Clone(order.Least)
 }
 
-func (b *bench) Holding(watts site.Watts, _ mono.Time)          { b.held = watts }
+func (b *bench) Holding(e lease.Entitlement)                    { b.held = e.Watts }
 func (b *bench) Run([]wire.Task)                                {}
 func (b *bench) Ended(into []wire.TaskStatus) []wire.TaskStatus { return append(into, b.ended...) }
 

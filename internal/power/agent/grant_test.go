@@ -58,7 +58,7 @@ func (r *rig) Read(accelerator int) device.Reading {
 func (r *rig) Send(_ site.ControllerID, request *wire.Request) {
 	r.request, r.answered = *request, false
 }
-func (r *rig) Holding(watts site.Watts, _ mono.Time)          { r.held = watts }
+func (r *rig) Holding(e lease.Entitlement)                    { r.held = e.Watts }
 func (r *rig) Run([]wire.Task)                                { r.ran = true }
 func (r *rig) Ended(into []wire.TaskStatus) []wire.TaskStatus { return append(into, r.ended...) }
 

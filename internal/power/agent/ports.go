@@ -2,9 +2,9 @@ package agent
 
 import (
 	"splay/internal/base/device"
-	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/guard"
+	"splay/internal/power/lease"
 	"splay/internal/power/wire"
 )
 
@@ -26,6 +26,8 @@ type Config struct {
 	// ReadsIdle has the accelerators that have no job measured, as real ones always are. A simulated
 	// one draws what is assumed of it, so reading it would add only noise and time: see journal/idle-cards.md.
 	ReadsIdle bool
+	// Inherited is as in [lease.HolderConfig].
+	Inherited lease.Fallback
 	// Seed spreads the nodes' renewals over time.
 	Seed uint64
 	// Waiting reports whether a task's command has yet to begin. It may be nil, and must not block.
@@ -45,9 +47,8 @@ type Ports interface {
 	Send(to site.ControllerID, request *wire.Request)
 	// Order sends an order to the guard.
 	Order(order *guard.Order)
-	// Holding reports each change or renewal of the grant: from now the node
-	// holds watts above its floor, until expiry or the next report.
-	Holding(watts site.Watts, expiry mono.Time)
+	// Holding reports each change or renewal of what the node may draw above its floor. It stands until the next report.
+	Holding(entitlement lease.Entitlement)
 
 	// Run makes these the node's tasks: it starts those never started, and ends
 	// those marked Stop or not listed. It never starts an attempt twice, even

@@ -42,7 +42,7 @@ func (a *Agent) takeGrant(grant *corridor.Grant) {
 			a.tasks[i].respread = true
 		}
 	case s.node == nil:
-		s.node, s.restarted = corridor.NewNode(&a.hw), a.expiry == 0
+		s.node, s.restarted = corridor.NewNode(&a.hw), a.entitlement.Expiry == 0
 		fallthrough
 	default:
 		s.node.Take(grant)
@@ -124,7 +124,7 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 		a.burner.set(now, slot, setting.Least, hw)
 	}
 	a.order.Least, a.order.Sealed = a.burner.least, true
-	if expiry > now && (s.unsent || expiry != a.order.Expiry || held > a.order.Budget) {
+	if expiry > now && (s.unsent || held > a.order.Budget || a.orderIsOld(held, expiry)) {
 		s.unsent = false
 		a.sendOrder(now, held, expiry)
 	}
@@ -227,4 +227,4 @@ func (t *task) use(now mono.Time, hw *site.Hardware) corridor.Use {
 }
 
 // allocation returns the watts above its floor that the node is sure to keep with no lease.
-func (a *Agent) allocation() site.Watts { return a.hw.NodePeak() - a.hw.NodeFloor() }
+func (a *Agent) allocation() site.Watts { return a.holder.Allocation() }

@@ -25,7 +25,7 @@ type servedNode struct {
 func (n *servedNode) Read(int) device.Reading                        { return device.Reading{Watts: 500} }
 func (n *servedNode) Send(_ site.ControllerID, r *wire.Request)      { n.ask = r.Lease }
 func (n *servedNode) Order(*guard.Order)                             {}
-func (n *servedNode) Holding(site.Watts, mono.Time)                  {}
+func (n *servedNode) Holding(lease.Entitlement)                      {}
 func (n *servedNode) Run(tasks []wire.Task)                          { n.runs = append(n.runs, len(tasks)) }
 func (n *servedNode) Ended(into []wire.TaskStatus) []wire.TaskStatus { return into }
 

@@ -6,6 +6,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/lease"
 )
 
 // The limits that a task could get, from the least to the most.
@@ -34,6 +35,9 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 		if !hides && float64(max(off, -off)) < 0.8*float64(a.offer.Step)*float64(hw.Peak) && t.could[wanted] > hw.Floor && t.could[wanted] < hw.Peak {
 			t.could[essential], t.could[wanted] = min(t.could[essential], t.limit), t.limit
 		}
+	}
+	if a.standing.on {
+		a.wantAllocation()
 	}
 	wasIdle, idle := a.demand.IdleLimit, site.Watts(0)
 	for slot := 0; (a.offer.Least > 0 || wasIdle > 0 || now < a.burner.active) && slot < hw.Accelerators; slot++ {
@@ -64,14 +68,29 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 		changed = a.limit(now, i) || changed
 	}
 	changed = a.burn(now) || changed
-	if expiry > now && (changed || expiry != a.order.Expiry || budget > a.order.Budget && a.orderedCost+a.falling(now)+a.status.Stuck > a.order.Budget) {
+	if changed || budget > a.order.Budget && a.orderedCost+a.falling(now)+a.status.Stuck > a.order.Budget || a.orderIsOld(budget, expiry) {
 		a.sendOrder(now, budget, expiry)
 	}
 }
 
+// orderIsOld reports whether the guard needs another order although no limit has changed.
+func (a *Agent) orderIsOld(budget site.Watts, expiry mono.Time) bool {
+	renewed := expiry != a.order.Expiry
+	if expiry > a.entitlement.Until { // It is a standing order, whose expiry moves with the clock.
+		renewed = expiry.Sub(a.order.Expiry) >= lease.Renewal/2 || budget < a.order.Budget
+	}
+	return renewed || a.order.Fallback.Allocation != a.holder.Allocation() || a.order.Fallback.From != a.entitlement.From
+}
+
+// sendOrder sends the guard the limits as they stand, unless the node has neither a lease nor an allocation.
 func (a *Agent) sendOrder(now mono.Time, budget site.Watts, expiry mono.Time) {
+	if expiry <= now {
+		return
+	}
 	a.order.Seq++
 	a.order.Budget, a.order.Expiry = budget, expiry
+	a.order.Fallback = a.holder.Fallback(now, a.demand.Cover.Planned().Grant(a.orderedCost, a.hw.NodeFloor(), 0)+a.excess())
+	a.orderStanding()
 	a.unheeded = cmp.Or(a.unheeded, now)
 	a.ports.Order(&a.order)
 }
@@ -163,7 +182,7 @@ func (a *Agent) falling(now mono.Time) site.Watts {
 // handBack returns what the guard's answer to the latest order shows to be
 // free, and reports whether that is worth a request at once.
 func (a *Agent) handBack(now mono.Time) bool {
-	held, expiry := a.holder.Held(now)
+	held, _ := a.holder.Held(now)
 	limits := max(a.status.Charged-a.status.Stuck, a.ordered())
 	// The node keeps what it was given toward a raise that it could not make yet.
 	if a.retry != mono.Never || a.cost(essential) > limits {
@@ -177,10 +196,12 @@ func (a *Agent) handBack(now mono.Time) bool {
 		return false
 	}
 	a.spend(now)
-	a.holder.Return(free)
-	held, _ = a.holder.Held(now)
-	a.hold(held, expiry)
-	a.order.Budget = min(a.order.Budget, a.demand.Cover.Limits(held, a.hw.NodeFloor()))
+	returned := a.holder.Return(free)
+	if returned == 0 && a.holder.Taken() > 0 {
+		return false
+	}
+	a.hold(now)
+	a.order.Budget = min(a.order.Budget, a.demand.Cover.Limits(held-returned, a.hw.NodeFloor()))
 	if float64(free) < worthHurrying*float64(a.hw.NodePeak()) || a.offer.Spare > 0 || a.status.Absent {
 		return false
 	}

@@ -14,10 +14,8 @@ import (
 func withFailedNode(t *testing.T, s setup) (*world, *member) {
 	w := calm(t, s)
 	m := w.fleet[1]
-	m.failed, m.steady = 1, true
-	for _, p := range w.hosts[1:] {
-		p.update(Update{Failed: []Failed{{m.id, m.feeder, m.most}}})
-	}
+	m.failed, m.steady, m.recorded = 1, true, m.most
+	w.tell(m)
 	w.until(time.Minute, "it holds its watts", func() bool { return m.holds() == m.most })
 	return w, m
 }
@@ -43,7 +41,7 @@ func TestNobodyGetsTheWattsOfASilentNodesFailedAccelerators(t *testing.T) {
 		room := s.cap - w.book.Floors()
 		w.isolate(m.address(), true)
 		w.check = func() {
-			if others := w.held() - m.holds(); others > room-m.most {
+			if others := w.entitled() - m.entitled(); others > room-m.most {
 				w.fail("the others hold %v of %v, and the silent node may draw %v", others, room, m.most)
 			}
 		}
@@ -105,7 +103,7 @@ func TestNobodyGetsTheWattsOfAFaultInANodesLastRenewal(t *testing.T) {
 		room := s.cap - w.book.Floors()
 		w.isolate(m.address(), true)
 		w.check = func() {
-			if others := w.held() - m.holds(); others > room-m.most {
+			if others := w.entitled() - m.entitled(); others > room-m.most {
 				w.fail("the others hold %v of %v, and the silent node may draw %v", others, room, m.most)
 			}
 		}
@@ -148,17 +146,34 @@ func TestAFaultThatHasPassedOrIsCountedCostsNoWatts(t *testing.T) {
 	}
 }
 
+// No controller hears of the fault, and all of them restart. The site's loans cover one peak.
 func TestNobodyGetsTheWattsOfAFaultAfterANodesLastRenewal(t *testing.T) {
-	s := plain()
-	w := calm(t, s)
-	m := w.fleet[1]
-	m.steady = true
-	w.until(time.Minute, "it holds its watts", func() bool { return m.holds() == m.most })
-	w.isolate(m.address(), true)
-	m.failed = 1 // while its lease lasts
-	w.run(10 * time.Second)
-	left := s.cap - w.book.Floors() - w.book.Charges()
-	openbug.Expect(t, "a fault that no controller has heard of is charged to nobody", left < m.most, "%v are kept for %v that are stuck", left, m.most)
+	for seed := range uint64(12) {
+		s := plain()
+		s.seed, s.feeders, s.nodes, s.cap = seed, 1+int(seed%2), 16, 9600
+		w := calm(t, s)
+		m := w.fleet[1]
+		m.steady = true
+		w.until(time.Minute, "it holds its watts", func() bool { return m.holds() == m.most })
+		w.isolate(m.address(), true)
+		m.failed = 1       // while its lease lasts
+		if s.feeders > 1 { // The other feeder must help, and this leveller takes watts back only as jobs rest.
+			w.run(4 * time.Second)
+		}
+		w.check = func() {
+			if others := w.entitled() - m.entitled(); others > s.cap-w.book.Floors()-m.most {
+				w.fail("the others may draw %v, and the silent node %v", others, m.most)
+			}
+		}
+		w.run(10 * time.Second)
+		for _, p := range w.hosts[1:] {
+			p.start()
+			w.run(5 * time.Second)
+		}
+		if exposed := w.hosts[w.leader].host.exposed(); exposed != 0 {
+			w.fail("%v are said to be exposed", exposed)
+		}
+	}
 }
 
 func TestACutWaitsForRoomForASilentNodesFailedAccelerators(t *testing.T) {
@@ -231,7 +246,7 @@ func TestACutAsANodeFallsSilentWaitsForItsWattsToo(t *testing.T) {
 		w.run(w.upTo(400 * ms))
 		w.must(w.book.SetCap(w.book.Floors()+m.most+site.Watts(400+100*seed), site.Surge{}))
 		w.check = func() {
-			if most := w.book.Floors() + w.book.Charges() + m.most; w.capsInForce() && most > w.book.Cap {
+			if most := w.book.Floors() + w.entitled() - m.entitled() + m.most; w.capsInForce() && most > w.book.Cap {
 				w.fail("%v is in force, and the site may draw %v", w.book.Cap, most)
 			}
 		}
@@ -312,7 +327,7 @@ func TestNobodyGetsTheWattsOfFailedAcceleratorsWhoseNodeGetsNoAnswers(t *testing
 			w.cutFor([2]int{int(p.id), m.address()}, 20*time.Second)
 		}
 		w.check = func() {
-			if others := w.held() - m.holds(); others > room-m.most {
+			if others := w.entitled() - m.entitled(); others > room-m.most {
 				w.fail("the others hold %v of %v, and the node may draw %v", others, room, m.most)
 			}
 		}
@@ -338,7 +353,7 @@ func TestACutWaitsForTheWattsOfASilentNodeThatIsHeardForAnInstant(t *testing.T) 
 		w.run(w.upTo(100 * ms))
 		w.must(w.book.SetCap(w.book.Floors()+m.most+site.Watts(400+100*seed), site.Surge{}))
 		w.check = func() {
-			if most := w.book.Floors() + w.book.Charges() + m.most; w.capsInForce() && most > w.book.Cap {
+			if most := w.book.Floors() + w.entitled() - m.entitled() + m.most; w.capsInForce() && most > w.book.Cap {
 				w.fail("%v is in force, and the site may draw %v", w.book.Cap, most)
 			}
 		}

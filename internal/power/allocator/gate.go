@@ -24,32 +24,24 @@ const (
 	// then held at lease.SparingRenewal, and falls by only holdDown at each check: for 10 s in all.
 	standingPace = 70 * time.Millisecond
 	holdDown     = 250 * time.Microsecond
-	// A node that is kept at the door asks again within awaitedChecks.
-	awaitedChecks = 20
-	// Nodes without a lease are let in while the pace, and its mean over about meanChecks,
-	// are below doorPace. The rest of the range is slack for those that have a lease.
-	// The pace is a sawtooth, and a door that opened at each trough would fill that slack.
+	// Other Hosts' nodes are served while the pace, and its mean over about meanChecks, are below
+	// doorPace. The rest of the range is slack for this one's own.
 	doorPace   = 130 * time.Millisecond
 	meanChecks = 16
-	// While there is a pace, each check lets in leastEntries of them, and one more
-	// for each requestsPerEntry requests served: about 2.5% of the nodes.
-	leastEntries     = 1
-	requestsPerEntry = 16
 
 	// While there is a pace, a request is dropped after pacedPatience. An answer any
 	// later would leave the node too little of its lease to ask again.
 	pacedPatience = 120 * time.Millisecond
 
-	// If the slowest pace has not drained the queue in pinnedChecks, the node of one request
-	// in requestsPerEviction is evicted for evictionChecks: about a fifteenth of the holders.
-	pinnedChecks        = 16 // by when the queue that a stall leaves has gone
-	evictionChecks      = 3
-	requestsPerEviction = 12
+	// If the slowest pace has not drained the queue in pinnedChecks, one more feeder is slowed.
+	// One is let go again after easedChecks in a row at a quicker pace.
+	pinnedChecks = 8
+	easedChecks  = 40
 )
 
-// gate keeps a Host's queue of requests short. It first slows the nodes down,
-// then lets no more in, and only then evicts some that hold leases. An evicted
-// node waits at the door like any other, so it does not come and go.
+// gate keeps a Host's queue of requests short. It first slows all the nodes down as far as they can go on borrowing.
+// It then leaves one whole feeder after another on its allocations, where the nodes need ask far less often.
+// A node that still gets no answer has its allocation all the same, and backs off by itself.
 type gate struct {
 	pace      time.Duration // as in lease.Grant; 0 while the Host keeps up
 	meanPace  time.Duration
@@ -58,11 +50,9 @@ type gate struct {
 	behind    bool          // the latest request had waited over standingWait
 	calm      int           // checks in a row that found no congestion, up to calmChecks
 
-	pinned   int // checks in a row that found congestion at the slowest pace
-	evicting int // checks left to evict in
-	awaited  int // checks left in which one of its own nodes may still be at the door
-
-	entries, evictions int // left until the next check
+	pinned int // checks in a row that found congestion at the slowest pace
+	eased  int // checks in a row that found a quicker one
+	slowed int // how many of its feeders are to ask at [lease.RestingPace]
 
 	strangers strangers
 
@@ -87,9 +77,6 @@ func (h *Host) Admit(now mono.Time, id site.NodeID, waited time.Duration) bool {
 	case g.pace > 0 && (n == nil || !h.lets(now, n)):
 	case waited > g.patience():
 		g.late++
-	case g.evictions > 0 && n != nil:
-		g.evictions--
-		n.answered = 0
 	default:
 		g.served++
 		return true
@@ -129,27 +116,17 @@ func (g *gate) tell() time.Duration {
 func (h *Host) lets(now mono.Time, n *node) bool {
 	g, primary := &h.gate, n.feeder.route.Primary
 	holds, unsettled := now.Sub(n.answered) < lease.Term, now.Sub(n.feeder.unsettled) < lease.Term
-	switch own := primary == h.self; {
+	switch {
+	case primary == h.self, h.helps(primary):
+		return true
 	case holds && unsettled:
 		return true // Its feeder may have just left this Host, and it must learn where to.
-	case !own && h.helps(primary):
-		return true
-	case !own && !g.easy() && (g.meanPace >= doorPace || h.voucher.Strained(primary.ID)):
+	case !g.easy() && (g.meanPace >= doorPace || h.voucher.Strained(primary.ID)):
 		return false // There has long been no room here, or there is none there; and its primary may only have stalled.
 	case unsettled:
 		return true // It may be bringing its lease from another Host.
-	case !own && g.pace >= doorPace:
-		return false // Each recount would end its lease anyway.
-	case holds:
-		return true
-	case !own || g.entries == 0 || max(g.pace, g.meanPace) >= doorPace:
-		if own {
-			g.awaited = awaitedChecks
-		}
-		return false
 	}
-	g.entries--
-	return true
+	return holds && g.pace < doorPace // Each recount would end a new lease anyway.
 }
 
 // easy reports whether the pace is only being held, and the queue has long been gone.
@@ -162,19 +139,22 @@ func (g *gate) patience() time.Duration {
 	return pacedPatience
 }
 
-// check judges the requests since the last check, and sets the terms until the next.
-func (g *gate) check() {
+// check judges the requests since the last check, and sets the terms until the next. The Host is the primary of so many feeders.
+func (g *gate) check(feeders int) {
 	g.setPace()
-	if g.pinned++; !g.congested || g.pace < lease.SlowestPace {
-		g.pinned = 0
-	} else if g.pinned > pinnedChecks {
-		g.pinned, g.evicting = 0, evictionChecks
+	switch {
+	case g.pace < lease.SlowestPace:
+		g.pinned, g.eased = 0, g.eased+1
+	case g.congested:
+		g.pinned, g.eased = g.pinned+1, 0
 	}
-	g.entries, g.evictions = leastEntries+g.served/requestsPerEntry, 0
-	if g.evicting > 0 {
-		g.evicting--
-		g.evictions = 1 + g.served/requestsPerEviction
+	switch {
+	case g.pinned > pinnedChecks:
+		g.pinned, g.slowed = 0, g.slowed+1
+	case g.eased > easedChecks || g.pace == 0:
+		g.eased, g.slowed = 0, g.slowed-1
 	}
+	g.slowed = min(max(g.slowed, 0), feeders)
 	g.served, g.late, g.shortest = 0, 0, 0
 }
 
@@ -200,16 +180,12 @@ func (g *gate) setPace() {
 	g.meanPace += (g.pace - g.meanPace) / meanChecks
 }
 
-// hold keeps the pace up while an overload stands, unless that keeps nodes at the door. A pace
+// hold keeps the pace up while an overload stands. A pace
 // that fell until the queue came back would leave no room for a burst, about once a second.
 func (g *gate) hold() {
-	switch {
-	case g.awaited > 0:
-		g.least, g.awaited = 0, g.awaited-1
-	case g.congested && g.meanPace >= standingPace:
+	g.least -= holdDown
+	if g.congested && g.meanPace >= standingPace {
 		g.least = lease.SparingRenewal
-	default:
-		g.least -= holdDown
 	}
 	if g.least < lease.Renewal {
 		g.least = 0

@@ -39,10 +39,8 @@ type Host struct {
 	contract *corridor.Contract // the leader's latest; nil until one has come
 
 	changes changes // of a controller's nodes
-	failed  map[site.NodeID]Failed
-
-	faults   map[site.NodeID]Fault // of enrolled nodes
-	faultsAt mono.Time             // when any was last sent or received
+	listed  uint64  // the Book.Version that nodes are as new as
+	allots  bool    // as in [Update]
 
 	// Only an allocator has these.
 	replica     *replica
@@ -60,7 +58,8 @@ type Host struct {
 	round     uint64
 	newcomer  bool // a node has been heard that the leader may think silent
 	witnessed uint64
-	entrusted int // the nodes of the feeders that this Host is the primary of
+	primaries int // the feeders that this Host is the primary of
+	entrusted int // their nodes
 	ended     []Ended
 	counters  Counters
 	news      News
@@ -95,16 +94,17 @@ type feeder struct {
 	serving  time.Duration // vouched running time as its primary, since empty last changed
 	loads    []heardLoad   // the latest from each Host, this one included
 	want     site.Watts
-	least    site.Watts // as in [Update]
+	tally    Tally
 	standing standing
 	sealing  sealing
+
+	lending
 }
 
 // New returns a Host that is not ready.
 func New(now mono.Time, config Config, ports Ports) *Host {
 	self := lease.Incarnation{ID: config.ID, Boot: config.Boot}
-	h := &Host{self: self, ports: ports, voucher: lease.NewVoucher(self), next: now, spareFrom: spareFrom, failed: map[site.NodeID]Failed{}}
-	h.faults = map[site.NodeID]Fault{}
+	h := &Host{self: self, ports: ports, voucher: lease.NewVoucher(self), next: now, spareFrom: spareFrom}
 	h.newLeveller = func() leveller { return level.NewFeeder() }
 	if config.Allocator {
 		h.voucher, h.replica, h.release, h.vocabulary = lease.NewVoteless(self), &replica{}, config.Version, relaysKill
@@ -146,11 +146,13 @@ func (h *Host) Tick(now mono.Time) {
 	}
 	h.reroute(now)
 	if h.round%roundsPerCheck == 0 {
-		if h.gate.check(); h.gate.pace > 0 {
+		h.gate.check(h.primaries)
+		if h.gate.pace > 0 {
 			h.voucher.Paced(h.self.ID)
 		}
 	}
 	if h.voucher.Ready() {
+		h.cover(now)
 		h.recount(now, ran)
 		h.report(now)
 	}
@@ -190,7 +192,7 @@ func (h *Host) recount(now mono.Time, ran time.Duration) {
 		}
 		census := f.census(now)
 		census.Slow = h.voucher.Strained(h.self.ID)
-		if change, due := f.ledger.Recount(now, ran, h.voucher.Witnessed(), census); due {
+		if change, due := f.ledger.Recount(now, ran, h.voucher.Witnessed(), census); due && h.weighs() && f.confirm(now, &change) {
 			changes = append(changes, change)
 		}
 		if !f.route.Up {
@@ -214,9 +216,8 @@ func (h *Host) Receive(now mono.Time, from site.ControllerID, message *Message) 
 func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 	sender := lease.Incarnation{ID: from, Boot: m.Boot}
 	if m.Ping != nil {
-		h.greet(now, sender)
 		if pong, ready := h.voucher.Answer(*m.Ping); ready {
-			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.applied, h.clock.reading(now), h.gate.pace, h.release, h.vocabulary}})
+			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.applied, h.clock.reading(now), h.gate.pace, h.release, h.vocabulary, h.covers(now), true}})
 		}
 	}
 	if m.Pong != nil {
@@ -250,7 +251,6 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 	if m.Steering != nil && from == h.role.Leader && h.peer(from).advance(m.Boot, m.Sent) {
 		h.takeSteering(now, m.Steering)
 	}
-	h.takeFaults(now, m)
 	if h.leader != nil {
 		h.takeForLeader(now, m)
 	}
@@ -281,7 +281,10 @@ func (h *Host) takeSteering(now mono.Time, s *wire.Steering) {
 func (h *Host) Update(now mono.Time, update Update) {
 	if update.Book != nil {
 		h.voucher.Adopt(update.Book)
-		h.follow(now)
+		h.listed = update.Book.Version
+	}
+	if update.Applied != 0 {
+		h.allots = update.Allots
 	}
 	if update.Ready {
 		h.vocabulary = max(h.vocabulary, update.Vocabulary)
@@ -299,20 +302,16 @@ func (h *Host) Update(now mono.Time, update Update) {
 	for i := range update.Nodes {
 		h.setNode(&update.Nodes[i])
 		h.changes.mark(update.Nodes[i].ID, changed)
-		delete(h.failed, update.Nodes[i].ID)
 	}
 	for _, id := range update.Removed {
 		h.removeNode(id)
 		h.changes.mark(id, changed)
-		delete(h.failed, id)
 	}
-	for _, failed := range update.Failed {
-		h.failed[failed.Node] = failed
+	h.grow(len(update.Tallies))
+	for id, tally := range update.Tallies {
+		h.feeders[id].tally = tally
 	}
-	h.grow(len(update.Least))
-	for id, least := range update.Least {
-		h.feeders[id].least = least
-	}
+	h.follow(now)
 	if update.Steering != nil {
 		h.broadcast(now, Message{Steering: update.Steering})
 		h.send(now, h.self.ID, Message{Steering: update.Steering})
@@ -338,6 +337,7 @@ func (h *Host) follow(now mono.Time) {
 		}
 	}
 	h.reroute(now)
+	h.cover(now) // A close ends the last cover, and watts that have been minted may be a silent node's.
 }
 
 func (h *Host) grow(feeders int) {
@@ -348,10 +348,10 @@ func (h *Host) grow(feeders int) {
 }
 
 func (h *Host) reroute(now mono.Time) {
-	h.entrusted = 0
+	h.primaries, h.entrusted = 0, 0
 	for _, f := range h.feeders {
 		if f.ledger.Primary() {
-			h.entrusted += len(f.nodes)
+			h.primaries, h.entrusted = h.primaries+1, h.entrusted+len(f.nodes)
 		}
 		route := h.voucher.Route(f.id)
 		if !route.Up || route.Primary != f.route.Primary {

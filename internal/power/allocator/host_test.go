@@ -16,7 +16,7 @@ func (w *world) read(p *process, read Read) (Answer, map[site.NodeID][]site.Watt
 	held := map[site.NodeID][]site.Watts{}
 	w.check = func() {
 		for _, m := range w.fleet[1:] {
-			if watts := hardware.NodeFloor() + m.holds(); answer == nil && !slices.Contains(held[m.id], watts) {
+			if watts := hardware.NodeFloor() + m.entitled(); answer == nil && !slices.Contains(held[m.id], watts) {
 				held[m.id] = append(held[m.id], watts)
 			}
 		}

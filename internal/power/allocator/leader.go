@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"splay/internal/base/mono"
@@ -64,31 +65,25 @@ func (h *Host) lead(now mono.Time) {
 	}
 	l.loads = l.loads[:0]
 	for _, f := range h.feeders {
-		load, page := lease.Load{Census: f.census(now), Want: f.want, Least: f.least, Favour: f.standing.favour()}, f.ledger.Page()
+		load := lease.Load{Census: f.census(now), Want: f.want, Favour: f.standing.favour(), Reweighed: f.weighed >= max(f.ledger.Page().Epoch, 1)}
+		load.Least, load.Basis, load.Recorded = f.tally.Least, f.tally.Basis, max(f.tally.Recorded, f.failed(now))
+		load.Silent = min(f.loans.Silent, load.Basis)
+		page := f.ledger.Page()
 		primary := f.load(page.Primary, now)
-		if load.Reached, load.Stuck = primary.Total.Nodes, primary.Stuck; primary.Epoch == page.Epoch {
+		load.Reached, load.Stuck, load.Failed = primary.Total.Nodes, primary.Stuck, max(primary.Failed, primary.Stuck)
+		if primary.Epoch == page.Epoch {
 			load.Frozen = primary.Frozen
 		}
-		load.Failed = max(primary.Failed, primary.Stuck)
 		l.loads = append(l.loads, load)
 	}
-	for id, failed := range h.failed {
-		if int(failed.Feeder) < len(l.loads) && !l.hears(id) {
-			l.loads[failed.Feeder].Unheard += failed.Watts
-		}
-	}
-	for id, fault := range h.faults {
-		if n := h.nodes[id]; !l.hears(id) {
-			l.loads[n.feeder.id].Unheard += fault.watts(n)
-		}
-	}
-	for i, f := range h.feeders {
-		load := &l.loads[i]
-		if load.Behind = load.Unheard > 0 && l.lacksRoll(f, load); !load.Behind {
-			load.Failed += load.Unheard
-		}
-	}
+	l.steward.Allot(h.allots && !slices.ContainsFunc(h.voucher.Peers(), h.servesWithoutCover))
 	h.news.Changes = append(h.news.Changes, l.steward.Plan(now, l.loads, &l.health)...)
+}
+
+// servesWithoutCover reports whether a server of the last release is running. It could serve no node once there are allocations.
+func (h *Host) servesWithoutCover(id site.ControllerID) bool {
+	_, up := h.voucher.Hears(id)
+	return up && h.peer(id).old
 }
 
 // takeForLeader takes the parts of a message that are for the leader.
@@ -132,23 +127,6 @@ func (h *Host) callRoll() {
 			h.news.Silent = append(h.news.Silent, n.ID)
 		}
 	}
-}
-
-// hears reports whether a node was in the latest rolls.
-func (l *leader) hears(id site.NodeID) bool {
-	return int(id) < len(l.roll) && l.roll[id].alive && l.ran-l.roll[id].heard <= lease.HeardWithin
-}
-
-// lacksRoll reports whether a feeder's primary serves more nodes than are heard of, as when a roll
-// has been lost. A node may then be both in the primary's figures and among the unheard.
-func (l *leader) lacksRoll(f *feeder, load *lease.Load) bool {
-	heard := 0
-	for _, n := range f.nodes {
-		if l.hears(n.ID) {
-			heard++
-		}
-	}
-	return heard < load.Reached
 }
 
 // presence returns a node's entry. Silence counts from when it is first looked for.

@@ -32,7 +32,7 @@ type Message struct {
 	// These go to the leader.
 	Changes []lease.Change
 	Ended   []Ended
-	Heard   *Heard // and to all while there are Faults
+	Heard   *Heard
 
 	Query *Query
 	Rows  *Rows
@@ -42,14 +42,14 @@ type Message struct {
 
 	Memory *Memory // to all, twice a second for each feeder
 
-	Faults []Fault // to all, after each roll
+	// Faults keeps its place for the last release, which sends it. Nothing reads it.
+	Faults []Fault
 }
 
-// Fault is what a node's last renewal said of accelerators that the record does not count as failed.
+// Fault is the last release's.
 type Fault struct {
 	Node site.NodeID
 	Bad  site.Slots
-	// Most is what the whole node could then draw above its floor.
 	Most site.Watts
 }
 
@@ -70,6 +70,9 @@ type Status struct {
 	Version string
 	// Vocabulary is a controller's [Update.Vocabulary]. An allocator's is relaysKill, which a controller of 064e19d asks for.
 	Vocabulary uint32
+	// Covers are the sender's own. Covering is set unless it is of the last release, which makes none.
+	Covers   []Cover
+	Covering bool
 }
 
 // relaysKill is the Vocabulary from which a Host passes [wire.Task.Kill] on to the nodes.
@@ -84,17 +87,14 @@ type Load struct {
 	Frozen, Want site.Watts
 	// Stuck and Failed are as in [lease.Load], for the nodes that this Host serves. An earlier release sends no Failed.
 	Stuck, Failed site.Watts
+	// Loans is the primary's. The last release sends none.
+	Loans *Loans
 }
 
 // Heard marks the nodes lately served: bit i of the whole stands for node First + i.
 type Heard struct {
 	First site.NodeID
 	Bits  []uint64
-}
-
-func (r *Heard) has(id site.NodeID) bool {
-	i := int(id) - int(r.First)
-	return i >= 0 && i/64 < len(r.Bits) && r.Bits[i/64]&(1<<(i%64)) != 0
 }
 
 // Query asks what a Host last heard from some nodes.

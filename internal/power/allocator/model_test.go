@@ -58,7 +58,7 @@ func TestRandomFaultsNeverBreakTheCap(t *testing.T) {
 // misfortune causes one fault or change, and undoes a fault within two seconds.
 func (w *world) misfortune() {
 	p, m, lasting := pick(w, w.hosts[1:]...), pick(w, w.fleet[1:]...), w.upTo(2*time.Second)
-	switch w.random.IntN(14) {
+	switch w.random.IntN(16) {
 	case 0:
 		if p.host != nil {
 			p.host = nil
@@ -99,10 +99,17 @@ func (w *world) misfortune() {
 		// A Steward gone wrong: any primary, any share, at any moment.
 		if page := w.book.Feeders[m.feeder]; p.host != nil {
 			share := pick(w, page.Share, page.Share/2, page.Share+300)
-			w.commit(lease.Change{Step: lease.Open, Feeder: m.feeder, Epoch: page.Epoch + 1, Primary: p.host.self, Share: share})
+			w.commit(lease.Change{Step: lease.Open, Feeder: m.feeder, Epoch: page.Epoch + 1, Primary: p.host.self, Share: share, Part: pick(w, page.Part, page.Part/2, lease.Whole)})
 		}
 	case 13:
 		w.changeVoters(p)
+	case 14:
+		if m.holder != nil && !m.off {
+			m.switchOff()
+			w.after(lasting/2, m.switchOn)
+		}
+	case 15:
+		_ = w.book.SetOutageCap(pick[site.Watts](w, 0, w.book.Floors(), 1500))
 	}
 	w.must(w.book.Check())
 }

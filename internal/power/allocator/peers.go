@@ -15,11 +15,11 @@ type peer struct {
 	applied uint64
 	pace    time.Duration
 	version string
+	old     bool // it is of the last release, and has been heard
 
 	// The latest steering that it sent.
 	boot    uint64
 	steered mono.Time
-	greeted uint64 // the Boot of its last Ping
 }
 
 func (h *Host) peer(id site.ControllerID) *peer {
@@ -46,7 +46,9 @@ func (h *Host) takeStatus(now mono.Time, from lease.Incarnation, asked mono.Time
 	if status.Pace > 0 {
 		h.voucher.Paced(from.ID)
 	}
+	p.old = !status.Covering
 	h.takeRole(status.Role)
+	h.takeCovers(asked, status.Covers)
 	if status.Clock != 0 && (!h.clock.running || from.ID == h.role.Leader) {
 		h.clock.follow(asked, now, status.Clock)
 	}

@@ -59,10 +59,10 @@ type Update struct {
 	// Nodes are new or changed, and Removed are no longer enrolled.
 	Nodes   []Node
 	Removed []site.NodeID
-	// Least is by feeder, as in [lease.Load], and comes with every change of a node.
-	Least []site.Watts
-	// Failed comes with every change of a node that has such watts, even a revoked one.
-	Failed []Failed
+	// Tallies are by feeder, and come with every change of a node.
+	Tallies []Tally
+	// Allots comes with Applied, and says that the log's format has allocations.
+	Allots bool
 	// Steering is given to the leader's Host, which passes it to the others.
 	Steering *wire.Steering
 	Reads    []Read
@@ -71,12 +71,8 @@ type Update struct {
 	Controllers []site.ControllerID
 }
 
-// Failed is what a node's failed accelerators may cost above their floors, by its last report.
-type Failed struct {
-	Node   site.NodeID
-	Feeder site.FeederID
-	Watts  site.Watts
-}
+// Tally is what the replicated state sums up of a feeder's nodes, revoked ones included. Its fields are as in [lease.Load].
+type Tally struct{ Least, Basis, Recorded site.Watts }
 
 // Role is Raft's leadership as this controller sees it.
 type Role struct {
@@ -91,8 +87,11 @@ type Node struct {
 	Hardware   site.Hardware
 	Assignment wire.Assignment
 	Era        uint64 // for the driver, which derives the node's key from it
-	// Counted are the accelerators whose faults the record already allows for.
+	// Counted are the accelerators whose faults the record already allows for. Only allocators of the last release read it.
 	Counted site.Slots
+	// Weight is what its allocation is a part of, in the epochs of its feeder after Weighed.
+	Weight  site.Watts
+	Weighed lease.Epoch
 }
 
 // News is what a Host tells its controller. Every field is optional. Changes,
@@ -178,6 +177,8 @@ type NodeGrant struct {
 	// Called is how long ago, at most, a Host had a request from the node, even one that it did not serve.
 	// It is 0 if none is known.
 	Called time.Duration
+	// Allocation is the most that the node may draw with no lease, floor included.
+	Allocation site.Watts
 }
 
 // FeederTotal sums what a feeder's nodes last said. It is always stale.
@@ -205,6 +206,8 @@ type Counters struct {
 	Pace       time.Duration // what the nodes are told; 0 unless this Host is overloaded
 	Deaf       bool          // it is ready, and no majority answers its pings
 	Allocators []Allocator   // as in the Book
+	Resting    int           // feeders of the site whose nodes are left on their allocations
+	Exposed    site.Watts    // of the site's silent nodes' peaks, what no loan covers: a cap then rests on their accelerators obeying
 	Stuck      []site.Watts  // by feeder, as in [lease.Load]; nil unless this Host's controller leads
 }
 

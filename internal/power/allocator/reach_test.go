@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"splay/internal/base/site"
-	"splay/test/openbug"
 )
 
 // tiered returns a calm world of one feeder, which three allocators can serve.
@@ -63,6 +62,10 @@ func TestNodesThatHaveNoServerInCommonKeepTheirWatts(t *testing.T) {
 	w.run(10 * time.Second)
 	w.must(w.book.SetCap(100_000, site.Surge{}))
 	w.run(20 * time.Second)
-	held := min(w.fleet[1].holds(), w.fleet[2].holds(), w.fleet[3].holds())
-	openbug.Expect(t, "a node stays at its floor if no server reaches all of its feeder", held == 0, "a node holds nothing under a slack cap")
+	if least := min(w.fleet[1].entitlement.Allocation, w.fleet[2].entitlement.Allocation, w.fleet[3].entitlement.Allocation); least != span {
+		w.fail("under a slack cap, a node's allocation is %v", least)
+	}
+	if least := min(w.fleet[1].entitled(), w.fleet[2].entitled(), w.fleet[3].entitled()); least != span {
+		w.fail("under a slack cap, a node may draw only %v", least)
+	}
 }

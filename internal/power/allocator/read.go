@@ -96,6 +96,7 @@ func (h *Host) answerQuery(now mono.Time, from site.ControllerID, query *Query) 
 			rows = append(rows, Row{Echo: n.spoke, Grant: NodeGrant{
 				Node: id, Watts: n.floor + n.said, Age: now.Sub(n.spoke), Server: h.self.ID, Epoch: n.epoch,
 				Draw: n.draw, RoundTrip: n.roundTrip, BadSensors: n.badSensors, BadLimits: n.badLimits, Version: n.version, Called: called,
+				Allocation: n.floor + n.pledge.allocation,
 			}})
 		} else if called > 0 {
 			rows = append(rows, Row{Grant: NodeGrant{Node: id, Age: ancient, Called: called}})
@@ -181,7 +182,7 @@ func (h *Host) finishRead(now mono.Time, r *read) {
 				grant.Age = 0
 			}
 		} else if n := h.node(id); n != nil {
-			grant.Watts = n.floor
+			grant.Watts, grant.Allocation = n.floor, n.floor+n.feeder.ledger.Page().Highest.Of(n.Weight)
 		}
 		if at, known := r.calls[id]; known {
 			grant.Called = now.Sub(at)

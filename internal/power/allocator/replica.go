@@ -28,6 +28,8 @@ type Page struct {
 	Removed []site.NodeID
 	// Next is the From of the next page, or 0 if this is the last. No node has an id from End on.
 	Next, End site.NodeID
+	// Listed is the Book.Version that it reflects.
+	Listed uint64
 }
 
 // replica is how an allocator, which has no Raft log, keeps its copy of the nodes.
@@ -36,6 +38,7 @@ type Page struct {
 type replica struct {
 	next   Fetch
 	first  uint64 // Applied of this pass's first page, which is the next pass's Since
+	listed uint64 // Listed of that page
 	newest uint64 // Applied of the latest page
 	asked  mono.Time
 }
@@ -66,7 +69,7 @@ func (h *Host) fetch(now mono.Time, from site.ControllerID, applied uint64) {
 
 func (h *Host) page(fetch Fetch) *Page {
 	at := h.changes.at
-	page := &Page{Fetch: fetch, Applied: h.applied, End: site.NodeID(len(at))}
+	page := &Page{Fetch: fetch, Applied: h.applied, Listed: h.listed, End: site.NodeID(len(at))}
 	for id, size := fetch.From, 0; id < page.End && h.changes.latest > fetch.Since; id++ {
 		switch {
 		case at[id] <= fetch.Since:
@@ -90,7 +93,7 @@ func (h *Host) takePage(now mono.Time, from site.ControllerID, page *Page) {
 		return
 	}
 	if r.newest, r.asked = page.Applied, 0; r.next.From == 0 {
-		r.first = page.Applied
+		r.first, r.listed = page.Applied, page.Listed
 	}
 	for i := range page.Nodes {
 		h.setNode(&page.Nodes[i])
@@ -105,6 +108,6 @@ func (h *Host) takePage(now mono.Time, from site.ControllerID, page *Page) {
 	for id := page.End; int(id) < len(h.nodes); id++ {
 		h.removeNode(id)
 	}
-	r.next.Since, h.applied = r.first, r.first
+	r.next.Since, h.applied, h.listed = r.first, r.first, r.listed
 	h.voucher.SetReady()
 }

@@ -98,7 +98,10 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 		f.empty, f.serving = empty, 0
 	}
 	if f.serving >= settling {
-		load.Want = summary.Want
+		load.Want = f.wantOfAll(summary.Want)
+	}
+	if f.ledger.Primary() {
+		load.Loans = new(f.loans)
 	}
 
 	telemetry := wire.Telemetry{
@@ -128,18 +131,13 @@ func (h *Host) sendRoll(now mono.Time) {
 			if n == nil || !inRoll(now, n.heard) {
 				continue
 			}
-			if h.noteFault(n); inRoll(now, n.present) {
-				bits = append(bits, make([]uint64, i/64+1-len(bits))...)
-				bits[i/64] |= 1 << (i % 64)
-			}
+			bits = append(bits, make([]uint64, i/64+1-len(bits))...)
+			bits[i/64] |= 1 << (i % 64)
 		}
 		if bits != nil {
-			heard := &Heard{site.NodeID(first), bits}
-			h.send(now, h.role.Leader, Message{Heard: heard})
-			h.shareRoll(now, heard)
+			h.send(now, h.role.Leader, Message{Heard: &Heard{site.NodeID(first), bits}})
 		}
 	}
-	h.sendFaults(now)
 }
 
 // inRoll reports whether an instant is recent enough for a roll that is sent now.
@@ -153,6 +151,9 @@ func (f *feeder) takeLoad(now mono.Time, from lease.Incarnation, sent mono.Time,
 		return
 	}
 	f.loads[i] = heardLoad{load, from, sent, now}
+	if from == f.ledger.Page().Primary && !f.ledger.Primary() {
+		f.takeLoans(&load)
+	}
 	// While a new primary's figure settles the last one stands, unless that was of
 	// a feeder whose nodes were all away.
 	if from == f.ledger.Page().Primary && (load.Want >= 0 || f.want == 0 && load.Total.Nodes > 0) {
@@ -182,6 +183,16 @@ func (f *feeder) census(now mono.Time) lease.Census {
 	return census
 }
 
+// failed returns the most that any one Host reports of failed accelerators. A sum would count a node twice as it moved.
+func (f *feeder) failed(now mono.Time) (watts site.Watts) {
+	for i := range f.loads {
+		if l := &f.loads[i]; l.fresh(now) {
+			watts = max(watts, l.Failed, l.Stuck)
+		}
+	}
+	return watts
+}
+
 // total sums the Hosts' accounts of the feeder.
 func (f *feeder) total(now mono.Time) (sum FeederTotal) {
 	for i := range f.loads {
@@ -206,7 +217,11 @@ func (h *Host) count(now mono.Time) *Counters {
 		if f.ledger.Primary() {
 			counters.Primaries++
 		}
+		if f.loans.Resting {
+			counters.Resting++
+		}
 	}
+	counters.Exposed = h.exposed()
 	if h.leader != nil {
 		for _, load := range h.leader.loads {
 			counters.Stuck = append(counters.Stuck, load.Stuck)

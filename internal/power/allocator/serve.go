@@ -34,11 +34,12 @@ const undershoot = 25
 // node is what a Host knows of one enrolled node.
 type node struct {
 	session lease.Session
+	pledge  pledge
 	feeder  *feeder
 	floor   site.Watts
 	span    site.Watts // from its floor to its peak
 
-	answered mono.Time // when this Host last answered it, as its server or not; 0 once evicted
+	answered mono.Time // when this Host last answered it, as its server or not
 
 	called mono.Time // when a request of its last came, whatever became of it
 
@@ -52,9 +53,6 @@ type node struct {
 	corridor   *corridor.Report
 	stuck      site.Watts // its excess, if it has bad accelerators
 	failed     site.Watts // that, or what they may cost if it is more
-
-	// present is when the rolls may last count it as heard: see [Host.listen].
-	present mono.Time
 
 	// The last of those words that can be dated, which a session's first cannot.
 	spoke mono.Time
@@ -111,6 +109,7 @@ func (h *Host) setNode(told *Node) {
 	n.keepFormer(told.Assignment.Tasks)
 	n.Node = *told
 	n.feeder.standing.add(&n.Node, +1)
+	n.feeder.weighed = max(n.feeder.weighed, n.Weighed)
 	n.floor = n.Hardware.NodeFloor()
 	n.span = n.Hardware.NodePeak() - n.floor
 }
@@ -121,13 +120,16 @@ func (h *Host) removeNode(id site.NodeID) {
 		n.feeder.standing.add(&n.Node, -1)
 		n.feeder.nodes = slices.DeleteFunc(n.feeder.nodes, func(other *node) bool { return other == n })
 		h.nodes[id] = nil
-		delete(h.faults, id)
 	}
 }
 
 // served reports whether this Host is the node's server at present.
 func (n *node) served(now mono.Time) bool {
-	return now.Sub(n.heard) <= lately && n.feeder.ledger.Keeps(&n.session)
+	within := lately
+	if n.feeder.slowed {
+		within = lease.Term
+	}
+	return now.Sub(n.heard) <= within && n.feeder.ledger.Keeps(&n.session)
 }
 
 // Serve answers a node, or returns nil if no answer is due. The driver has
@@ -140,6 +142,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		h.counters.Ignored++
 		return nil
 	}
+	ask.Taken = min(ask.Taken, n.span)
 	ask.Overdrawn = min(ask.Overdrawn, n.span+n.floor) // No sensor's nonsense can empty a pool.
 	f := n.feeder
 	outcome := f.ledger.Take(&n.session, &ask)
@@ -157,6 +160,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 			Sparing: h.entrusted >= h.spareFrom && !f.route.Rating.Surge.Rated(),
 		},
 	}
+	h.allot(now, n, &ask, &reply.Lease)
 	if n.Assignment.Version > request.Assigned {
 		reply.Assignment = &n.Assignment
 	}
@@ -169,10 +173,12 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 	switch outcome {
 	case lease.Opened:
 		h.counters.Sessions++
+		n.welcome(now)
 		fallthrough
 	case lease.Served:
 		h.listen(now, n, request)
 		n.vetDemand(&h.demand, &request.Demand)
+		n.takePledge(now, &ask, &h.demand)
 		if n.stuck = 0; n.badLimits != 0 {
 			n.stuck = min(h.demand.Excess, n.span)
 		}
@@ -190,7 +196,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 // give lets the leveller propose, within what the ledger and the node can do.
 func (h *Host) give(now mono.Time, n *node, demand *level.Demand, reply *wire.Reply) {
 	ledger := n.feeder.ledger
-	books := level.Books{Held: n.session.Held(), Share: ledger.Page().Share, Draw: n.draw}
+	books := level.Books{Held: n.session.Held(), Share: n.feeder.lendable(), Draw: n.draw, Ceiling: n.ceiling()}
 	if ledger.Overdue() {
 		// Limits are rounded, and nodes put off slight changes. Aimed at the share
 		// itself, they could keep the last few watts, and a lower cap waiting, for ever.
@@ -201,21 +207,24 @@ func (h *Host) give(now mono.Time, n *node, demand *level.Demand, reply *wire.Re
 	}
 	var watts site.Watts
 	watts, reply.Offer = n.feeder.level.Serve(now, n.ID, &n.Hardware, demand, books)
+	if n.feeder.slowed && n.feeder.loans.Resting {
+		reply.Offer = level.Offer{Fills: true} // The leveller hears of too few nodes to judge.
+	}
 	watts = h.giveSealed(now, n, &books, reply, watts)
-	ledger.Give(&n.session, min(watts, books.Pool, n.span-books.Held))
+	most := n.span
+	if grant := &reply.Lease; ledger.Page().Highest > 0 && !n.canBorrow(grant) {
+		most = grant.Allocation
+		if !grant.Raises {
+			most = min(most, n.pledge.taken)
+		}
+	}
+	ledger.Give(&n.session, min(watts, books.Pool, most-books.Held))
 }
 
 // listen keeps what a request says beside the lease.
 func (h *Host) listen(now mono.Time, n *node, request *wire.Request) {
-	ask, present := &request.Lease, now
-	if request.BadLimits != 0 {
-		// No lease charges for the bad accelerators of a node that gets no answers, so it must count as silent.
-		present = min(max(ask.Echo, 0), now)
-	}
-	if inRoll(now, present) {
-		h.newcomer = h.newcomer || n.present == 0 || now.Sub(n.present) > Silence/2
-		n.present = max(n.present, present)
-	}
+	ask := &request.Lease
+	h.newcomer = h.newcomer || n.heard == 0 || now.Sub(n.heard) > Silence/2
 	n.heard, n.epoch = now, ask.Epoch
 	if ask.Echo != 0 {
 		n.spoke, n.said = min(ask.Earliest(), now), ask.Held

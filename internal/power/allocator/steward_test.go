@@ -123,13 +123,17 @@ func TestAStreamOfEnrolmentsIsCoveredAsItGoes(t *testing.T) {
 	}
 }
 
-func TestADeadNodesWattsAreThawed(t *testing.T) {
+func TestADeadNodesWattsAreThawedOnceItIsKnownToBeOff(t *testing.T) {
 	w := calm(t, plain())
 	w.makeSteady()
 	dead := w.fleet[slices.IndexFunc(w.fleet[1:], func(m *member) bool { return m.holds() > 0 })+1]
 	dead.holder = nil
-	w.run(time.Second)
-	w.until(2*time.Second, "the others hold all", func() bool { return w.held() == 4000 })
+	w.run(5 * time.Second)
+	if others := w.entitled() - dead.entitled(); others > 3500 || dead.entitled() != 500 {
+		w.fail("the dead node may draw %v, and the others %v", dead.entitled(), others)
+	}
+	dead.switchOff()
+	w.until(3*time.Second, "the others hold all", func() bool { return w.held() == 4000 })
 	w.expectNoLapse()
 }
 

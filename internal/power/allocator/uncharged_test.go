@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"splay/internal/base/site"
-	"splay/test/openbug"
 )
 
 // strandFailed returns a world in which no one server reaches all of the feeder, and a standby serves the failed node.
@@ -27,14 +26,23 @@ func TestNobodyGetsTheWattsOfFailedAcceleratorsThatTheStandbyServes(t *testing.T
 	w.run(2 * time.Second)
 	w.must(w.book.SetCap(w.book.Cap-1000, site.Surge{}))
 	w.run(4 * time.Second)
-	most := w.book.Floors() + w.held() - m.holds() + m.most
-	openbug.Expect(t, "failed accelerators that the standby serves are charged to nobody", most > w.book.InForce,
-		"%v is in force, and the site may draw %v", w.book.InForce, most)
+	w.check = func() {
+		if most := w.book.Floors() + w.entitled() - m.entitled() + m.most; most > w.book.InForce {
+			w.fail("%v is in force, and the site may draw %v", w.book.InForce, most)
+		}
+	}
+	for _, other := range w.fleet[2:] {
+		other.steady = false // This leveller never asks for watts back.
+	}
+	w.until(10*time.Second, "the cut is in force", w.capsInForce)
+	w.run(5 * time.Second)
 }
 
 func TestASlowNodeWithABadAcceleratorIsAlive(t *testing.T) {
 	w, m := withFailedNode(t, plain())
 	w.slow = map[int]time.Duration{m.address(): 300 * ms}
 	w.run(20 * time.Second)
-	openbug.Expect(t, "a slow node with a bad accelerator counts as silent", !w.alive[m.id], "the node is silent, though each of its requests arrives")
+	if !w.alive[m.id] {
+		w.fail("the node is silent, though each of its requests arrives")
+	}
 }

@@ -16,13 +16,14 @@ import (
 
 const ms = time.Millisecond
 
-var hardware = site.Hardware{Accelerators: 1, Peak: 1100, Floor: 100}
+var hardware = site.Hardware{Accelerators: 1, Peak: 1100, Floor: 100, Actuation: 50 * ms}
 
 // setup describes a world. Each node has a floor of 100 W and can use 1,000 more.
 type setup struct {
 	seed                         uint64
 	controllers, feeders, nodes  int
 	sparing                      bool // the Hosts act as if they were busy
+	upgrading                    bool // the log's format has no allocations yet
 	allocators                   int
 	cap                          site.Watts
 	delay, jitter, actuation     time.Duration
@@ -154,7 +155,7 @@ func (w *world) until(limit time.Duration, what string, done func() bool) time.D
 	start := w.now
 	for !done() {
 		if w.now-start > limit {
-			w.fail("waited over %v until %s; the book is %+v", limit, what, w.book)
+			w.fail("waited over %v until %s; the book is %+v\n%v", limit, what, w.book, w.fleet[1:])
 		}
 		w.run(5 * ms)
 	}
@@ -164,11 +165,11 @@ func (w *world) until(limit time.Duration, what string, done func() bool) time.D
 func (w *world) checkCap() {
 	var out [8]site.Watts
 	for _, m := range w.fleet[1:] {
-		out[m.feeder] += m.holds()
+		out[m.feeder] += m.entitled()
 	}
 	for i, f := range w.book.Feeders {
 		if out[i] > f.Charge {
-			w.fail("the nodes of feeder %d hold %v, over its charge of %v", i, out[i], f.Charge)
+			w.fail("the nodes of feeder %d may draw %v, over its charge: %+v\n%v", i, out[i], f, w.fleet[1:])
 		}
 	}
 }
@@ -192,6 +193,32 @@ func (w *world) checkRatings() {
 		if total > float64(w.book.InForce) || f.InForce != 0 && parts[m.feeder] > float64(f.InForce) {
 			w.fail("the nodes' parts of the cap add up to %v: %+v", parts, w.book)
 		}
+	}
+}
+
+// entitled returns what the nodes may draw above their floors.
+func (w *world) entitled() (total site.Watts) {
+	for _, m := range w.fleet[1:] {
+		total += m.entitled()
+	}
+	return total
+}
+
+// tallies returns what the replicated state would sum up.
+func (w *world) tallies() []Tally {
+	tallies := make([]Tally, len(w.book.Feeders))
+	for _, m := range w.fleet[1:] {
+		tallies[m.feeder].Basis += m.node().Weight
+		tallies[m.feeder].Recorded += m.recorded
+	}
+	return tallies
+}
+
+// tell tells the controllers of a change in a node's record.
+func (w *world) tell(m *member) {
+	w.index++
+	for _, p := range w.hosts[1:] {
+		p.update(Update{Nodes: []Node{m.node()}, Tallies: w.tallies(), Applied: w.index, Allots: !w.upgrading})
 	}
 }
 
@@ -262,7 +289,7 @@ func (w *world) replicate() {
 	book := w.book.Clone()
 	for _, p := range w.hosts[1:] {
 		if host := p.host; !p.allocator && w.reaches(w.leader, p.id) {
-			update := Update{Book: book, Ready: w.now >= p.started+2*w.delay, Applied: w.index, Role: &Role{w.leader, w.term}}
+			update := Update{Book: book, Ready: w.now >= p.started+2*w.delay, Applied: w.index, Role: &Role{w.leader, w.term}, Allots: !w.upgrading}
 			p.applies = max(p.applies, w.now+w.delay+w.upTo(w.jitter))
 			w.after(p.applies-w.now, func() { p.call(host, func(now mono.Time) { host.Update(now, update) }) })
 		}
@@ -270,6 +297,7 @@ func (w *world) replicate() {
 }
 
 func (w *world) commit(change lease.Change) {
+	change.Basis = w.tallies()[change.Feeder].Basis
 	if w.book.Apply(change) == nil {
 		if change.Step == lease.Open {
 			w.opens++
@@ -286,10 +314,8 @@ func (w *world) enrol(feeder site.FeederID) error {
 	}
 	m := &member{w: w, id: site.NodeID(len(w.fleet)), feeder: feeder, ticket: ticket, clock: w.newClock(), most: 1000, actuation: w.actuation}
 	w.fleet = append(w.fleet, m)
-	w.index++
-	for _, p := range w.hosts[1:] {
-		p.update(Update{Nodes: []Node{m.node()}, Applied: w.index})
-	}
+	m.weighed = w.book.Reweigh(feeder)
+	w.tell(m)
 	m.start()
 	m.work()
 	return w.book.Check()
@@ -313,7 +339,7 @@ func (w *world) settled() bool {
 		}
 	}
 	out := w.book.Floors() + w.book.Charges()
-	return out == w.book.Cap || out < w.book.Cap && !room
+	return (out == w.book.Cap || out < w.book.Cap && !room) && !slices.ContainsFunc(w.fleet[1:], (*member).standing)
 }
 
 func (w *world) settle() {
@@ -355,7 +381,7 @@ func (p *process) start() {
 	if p.disk == nil {
 		p.disk = w.book.Clone()
 	}
-	update := Update{Book: p.disk, Applied: w.index}
+	update := Update{Book: p.disk, Tallies: w.tallies(), Applied: w.index}
 	for _, m := range w.fleet[1:] {
 		update.Nodes = append(update.Nodes, m.node())
 	}

@@ -21,6 +21,7 @@ type replaced struct {
 // The card is assumed to apply its writes in order.
 type card struct {
 	want, wantLeast site.Watts // as ordered, within the hardware's range
+	standing        site.Watts // what want becomes when the node takes its allocation; 0 if it stays
 
 	// limit is the last one written. If unsure is set, the last write failed or
 	// there has been none, and limit is the highest that the card may have.

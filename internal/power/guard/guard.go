@@ -3,6 +3,7 @@ package guard
 import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/lease"
 )
 
 // Guard is one node's guard. A driver calls Tick at Next, and reads Next again
@@ -13,8 +14,12 @@ type Guard struct {
 
 	cards  []card
 	budget site.Watts
-	sealed bool
-	cut    mono.Time // when to floor everything; Never once that is done
+	cut    mono.Time // when to fall back; Never once that is done
+
+	// fallback and sealed are as in the latest order. rises is when to take the allocation: Never before the cut, and once that is done.
+	fallback lease.Fallback
+	sealed   bool
+	rises    mono.Time
 
 	timing timing
 	// free is when the next write may begin: when the latest is late, or 0 if it
@@ -34,21 +39,29 @@ type Guard struct {
 // New returns a guard that has begun to floor every limit and to clear every
 // least draw. Until a floor must have taken effect, its card is charged at the peak.
 func New(now mono.Time, hw site.Hardware, ports Ports) *Guard {
-	g := &Guard{hw: hw, ports: ports, cards: make([]card, hw.Accelerators), cut: mono.Never, audited: now}
+	return Resume(now, hw, ports, Legacy{})
+}
+
+// Resume is New for a node whose last guard has left a Legacy. The limits stay as that has them.
+func Resume(now mono.Time, hw site.Hardware, ports Ports, legacy Legacy) *Guard {
+	g := &Guard{hw: hw, ports: ports, cards: make([]card, hw.Accelerators), cut: mono.Never, rises: mono.Never, audited: now}
 	for i := range g.cards {
 		g.cards[i] = card{want: hw.Floor, limit: hw.Peak, unsure: true}
 		if hw.Ballast {
 			g.cards[i].least = unknownLeast
 		}
 	}
+	if legacy.Fallback.Allocation > 0 {
+		g.take(now, &Order{Limits: legacy.Limits, Expiry: now, Fallback: legacy.Fallback, Standing: legacy.Standing})
+	}
 	g.step(now, true)
 	return g
 }
 
 // Next returns when Tick is due.
-func (g *Guard) Next() mono.Time { return min(g.cut, g.check, g.audited.Add(AuditBy)) }
+func (g *Guard) Next() mono.Time { return min(g.cut, g.rises, g.check, g.audited.Add(AuditBy)) }
 
-// Cut returns when the guard is to begin flooring the node, or Never if it has begun.
+// Cut returns when the guard is to begin lowering the node to its fallback, or Never if it has begun.
 func (g *Guard) Cut() mono.Time { return g.cut }
 
 // Tick does whatever is due, and sends the status if it has changed.
@@ -64,7 +77,7 @@ func (g *Guard) Returned(now mono.Time, accelerator int, result Result) {
 // Order takes an order, of which it keeps no part, and sends the status.
 //
 // An order whose Seq is not higher than the last changes nothing. One that comes
-// too close to its Expiry, or has the wrong number of limits, floors everything.
+// too close to its Expiry falls back at once, and one with the wrong number of limits floors everything.
 func (g *Guard) Order(now mono.Time, order *Order) {
 	changed := false
 	if order.Seq > g.status.Seq {
@@ -89,11 +102,12 @@ func (g *Guard) Unfloored() (slots site.Slots) {
 // take adopts an order, and reports whether more than its expiry is new.
 func (g *Guard) take(now mono.Time, order *Order) bool {
 	g.cut = order.Expiry.Add(-g.timing.lead(&g.hw))
+	g.fallback, g.rises = order.Fallback, mono.Never
 	if g.roomToWrite(now) {
 		g.starved = 0
 	}
 	if len(order.Limits) != len(g.cards) {
-		g.cut = now
+		g.cut, g.fallback = now, lease.Fallback{}
 		return true
 	}
 	changed := g.budget != order.Budget || g.sealed != order.Sealed
@@ -102,6 +116,10 @@ func (g *Guard) take(now mono.Time, order *Order) bool {
 		limit, least := min(max(order.Limits[i], g.hw.Floor), g.hw.Peak), site.Watts(0)
 		if g.hw.Ballast && i < len(order.Least) {
 			least = min(max(order.Least[i], 0), g.hw.Peak)
+		}
+		g.cards[i].standing = 0
+		if i < len(order.Standing) && !order.Sealed {
+			g.cards[i].standing = min(max(order.Standing[i], g.hw.Floor), g.hw.Peak)
 		}
 		if c := &g.cards[i]; limit != c.want || least != c.wantLeast {
 			c.want, c.wantLeast, changed = limit, least, true
@@ -120,10 +138,12 @@ func (g *Guard) stepAndTell(now mono.Time, changed bool) {
 
 func (g *Guard) step(now mono.Time, changed bool) {
 	if now >= g.cut {
-		g.cut, g.budget, changed = mono.Never, 0, true
-		for i := range g.cards {
-			g.cards[i].want, g.cards[i].wantLeast = g.hw.Floor, 0
-		}
+		g.fallBack()
+		changed = true
+	}
+	if now >= g.rises {
+		g.rise()
+		changed = true
 	}
 	if now >= g.check {
 		changed = true

@@ -1,5 +1,5 @@
 // Package guard is the only writer of a node's power limits. It keeps their sum
-// inside the lease, and has them at the floor before the lease ends, whatever
+// inside the lease, and has them within the node's allocation before the lease ends, whatever
 // the agent does or fails to do.
 //
 // A call to a card blocks, and may never return. So the guard only starts calls,
@@ -12,6 +12,7 @@ import (
 	"splay/internal/base/device"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/lease"
 )
 
 // Order is the agent's wish. Each one replaces the last, even in the middle of
@@ -28,7 +29,12 @@ type Order struct {
 	// of Budget, since an accelerator burns no more than its limit. It is ignored
 	// unless Hardware.Ballast is set.
 	Least []site.Watts
-	// Sealed says that the limits and least draws are a corridor's.
+
+	// Fallback is what the limits may cost once Expiry has passed with no other order. They fall to fit
+	// its Kept, with no least draw, and at its From they become Standing. If that is nil they stay.
+	Fallback lease.Fallback
+	Standing []site.Watts
+	// Sealed says that the limits and least draws are a corridor's. The guard then keeps the least draws past Expiry, and raises no limit by itself.
 	Sealed bool
 }
 

@@ -52,6 +52,15 @@ type Book struct {
 	// and AllocatorsSince is the Version at which one was last added or removed.
 	Allocators      []site.ControllerID `cbor:"Allocators,omitempty"`
 	AllocatorsSince uint64              `cbor:"AllocatorsSince,omitempty"`
+
+	// Allotting says that some epoch has had allocations, as every later one then does.
+	Allotting bool `cbor:"100,keyasint,omitempty" since:"3"`
+	// OutageCap, unless it is 0, is what the floors and the allocations are to fit.
+	OutageCap site.Watts `cbor:"101,keyasint,omitempty" since:"3"`
+	// A server whose list of nodes is as new as the Version Weighed knows each weight that any Basis counts.
+	// Reweighed says that a weight has changed since.
+	Weighed   uint64 `cbor:"102,keyasint,omitempty" since:"3"`
+	Reweighed bool   `cbor:"103,keyasint,omitempty" since:"3"`
 }
 
 // Feeder is one power domain's page of the Book.
@@ -79,10 +88,18 @@ type Feeder struct {
 	Rating  Rating `cbor:"Rating,omitzero"`
 	Loosest Rating `cbor:"Loosest,omitzero"`
 
-	// Failed is what the feeder's failed accelerators may cost whatever is leased, and Unheard is the
-	// part that is on silent nodes. Both are as the leader last noted them, and only hold back a lower cap.
+	// Failed is what the feeder's failed accelerators may cost whatever is leased, as the leader last noted it. A lower cap
+	// waits for room for it. Unheard is the part that is on silent nodes, and is noted only until the Book is Allotting.
 	Failed  site.Watts `cbor:"Failed,omitempty" since:"2"`
 	Unheard site.Watts `cbor:"Unheard,omitempty" since:"2"`
+
+	// Part is Epoch's, and Raises says that the nodes may go up to it. Highest is the most that any may still have.
+	Part    Part `cbor:"100,keyasint,omitempty" since:"3"`
+	Highest Part `cbor:"101,keyasint,omitempty" since:"3"`
+	Raises  bool `cbor:"102,keyasint,omitempty" since:"3"`
+	// Basis is the sum of the nodes' weights as Epoch opened, and Away is that of those which may have more than Part.
+	Basis site.Watts `cbor:"103,keyasint,omitempty" since:"3"`
+	Away  site.Watts `cbor:"104,keyasint,omitempty" since:"3"`
 }
 
 // Counting reports whether a recount is under way.
@@ -116,6 +133,14 @@ type Change struct {
 	Share   site.Watts    `cbor:"Share"`   // of Open, or the charge that Keep leaves, or the watts of a note
 	// Reason is for the log of the leader that proposes an Open. It is not replicated.
 	Reason Reason `cbor:"-"`
+
+	// Allots marks an Open whose epoch has allocations, of this Part.
+	Allots bool `cbor:"100,keyasint,omitempty" since:"3"`
+	Part   Part `cbor:"101,keyasint,omitempty" since:"3"`
+	// Confirmed, of Done or Keep, is the weight of the nodes that are known to have no more than the epoch's Part.
+	Confirmed site.Watts `cbor:"102,keyasint,omitempty" since:"3"`
+	// Basis, of an Open, is not replicated either. Whoever applies the change sums it from the nodes as they then are.
+	Basis site.Watts `cbor:"-"`
 }
 
 // Clone returns a copy that shares no memory with b.
@@ -209,19 +234,25 @@ func (b *Book) SetVoters(voters []site.ControllerID) {
 
 // SkipAhead readies a backup for founding a new cluster. It closes every epoch
 // that the old one can have reached, so none of the old watts is leased again.
-// The caps may have been cut since the backup, so it also sets Held.
+// The caps may have been cut since the backup, so it also sets Held. Nor does it know the allocations.
 func (b *Book) SkipAhead() {
 	for i := range b.Feeders {
 		f := &b.Feeders[i]
 		f.Epoch += 1 << 32
 		f.Oldest, f.Minted, f.Primary, f.Rating = f.Epoch, f.Epoch, Incarnation{}, Rating{}
+		if b.Allotting {
+			f.Part, f.Highest, f.Raises, f.Away = 0, Whole, false, f.Basis
+		}
 	}
 	b.Held = true
 	b.Version++
 }
 
-// Confirm clears Held.
+// Confirm clears Held. Every node has by then forgotten the old cluster's allocation, or has its peak among the floors.
 func (b *Book) Confirm() {
+	for i := range b.Feeders {
+		b.Feeders[i].Highest, b.Feeders[i].Away = 0, 0
+	}
 	b.Held = false
 	b.Version++
 }
@@ -253,9 +284,15 @@ func (b *Book) Apply(c Change) error {
 		f.Epoch, f.Primary, f.Share, f.Charge = c.Epoch, c.Primary, c.Share, max(f.Charge, c.Share)
 		f.Rating = b.nextRating(&f)
 		f.Loosest = f.Loosest.max(f.Rating)
+		if c.Allots || b.Allotting {
+			b.openAllocations(&f, &c)
+		}
 	case c.Step == Close && c.Epoch == f.Epoch && f.Oldest < f.Epoch:
 		f.Oldest = f.Epoch
 	case c.Step == Done && c.Epoch == f.Epoch && f.Oldest == f.Epoch && f.Counting():
+		if b.Allotting {
+			charge = b.settleAllocations(&f, c.Confirmed, charge)
+		}
 		f.Minted, f.Charge, f.Loosest = f.Epoch, charge, f.Rating
 	case c.Step == NoteFailed:
 		f.Failed = c.Share

@@ -1,5 +1,5 @@
-// Package lease conserves watts: the sum of unexpired grants never exceeds the
-// cap, whatever fails. It decides nothing about which node should get them.
+// Package lease conserves watts: what the nodes may draw, under leases or on their allocations,
+// never adds up to more than the cap, whatever fails. It decides nothing about which node should get them.
 //
 // A [Holder] runs on each node. Each controller has a [Voucher], which says how
 // long a lease may last, and a [Ledger] for each feeder, which says what may be
@@ -59,6 +59,11 @@
 // No lease bounds a failed accelerator. So the leader notes in the Book what each feeder's may
 // cost, and a lower cap also waits until it has room for those watts.
 //
+// # Allocations
+//
+// A node with no lease may draw its allocation, which allocation.go keeps within the charge. It lends that while it has
+// a lease, under a pledge (pledge.go), and may hold more only while a server keeps the others' in its pools (reserve.go).
+//
 // # Ratings
 //
 // Each epoch carries its feeder's surge rating, and a node may use that only while it has a
@@ -71,5 +76,5 @@
 // This package has a scripted schedule for each known unsafe simplification, and
 // testdata/planted has the simplifications. Package allocator searches at random:
 //
-//	go test ./internal/power/allocator -run 'RandomFaults|OneController' -seeds 20000 -timeout 1h
+//	go test ./internal/power/allocator -run 'RandomFaults|SilentLenders|OneController' -seeds 20000 -timeout 1h
 package lease

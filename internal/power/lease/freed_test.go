@@ -60,7 +60,7 @@ func TestANodeThatReportsAndFallsSilentKeepsItsPeak(t *testing.T) {
 	book.Release(1, 4000, 0)
 	for _, leader := range []*Steward{s, {goals: []site.Watts{1000, 0}, began: now}} {
 		for _, after := range []time.Duration{0, time.Second, time.Minute} {
-			if leader.aim(now.Add(after), book, []Load{{Want: 9000}, {Unheard: 4000}}); leader.goals[0]+leader.goals[1] > 1000 {
+			if leader.aim(now.Add(after), book, []Load{{Want: 9000}, {Recorded: 4000, Basis: 4000, Silent: 4000}}); leader.goals[0] > 1000 {
 				t.Errorf("after %v the feeders are to have %v, though the node was never served", after, leader.goals)
 			}
 		}
@@ -116,19 +116,6 @@ func TestARecountStartsOverWhenASilentNodesWattsReturn(t *testing.T) {
 		s := &Steward{watches: make([]watch, 1)}
 		if got := s.inPlace(1, book, 0, &Load{Stuck: c.stuck, Least: 1000}, c.opened+3000); got != c.want {
 			t.Errorf("with a share of %v and %v stuck, the reason to start over is %q, want %q", c.opened, c.stuck, got, c.want)
-		}
-	}
-}
-
-// The first feeder's silent node may draw 1 kW, and each feeder is to give up half of that.
-func TestASilentNodesWattsAreNotMintedBeforeOtherFeedersMakeRoom(t *testing.T) {
-	page := Feeder{Floors: 400, Reserved: 400, Epoch: 1, Minted: 1, Share: 2000, Charge: 2000}
-	book := &Book{Cap: 4800, InForce: 4800, Feeders: []Feeder{page, page}}
-	s := &Steward{unheard: 1000, freed: make([]freed, 2)}
-	for _, c := range [][2]site.Watts{{2000, 1000}, {1500, 500}} {
-		book.Feeders[1].Charge = c[0]
-		if got := s.withheld(1, book, 0, &Load{Unheard: 1000}); got != c[1] {
-			t.Errorf("while the other feeder is charged %v, %v are withheld; want %v", c[0], got, c[1])
 		}
 	}
 }
@@ -194,36 +181,5 @@ func TestAHoldIsNotRecountedOverAndOverForTheSameStuckWatts(t *testing.T) {
 	s.watches[0].observe(1, &book.Feeders[0], load)
 	if reason := s.inPlace(mono.Time(thawLate/2), book, 0, load, 0); reason != "" {
 		t.Errorf("it is recounted because %s", reason)
-	}
-}
-
-func TestANewLeaderWaitsToHearOfANodeBeforeItTakesItsWatts(t *testing.T) {
-	book := &Book{Version: 1, Cap: 5000, Feeders: []Feeder{{Floors: 2000, Reserved: 2000}}}
-	s := &Steward{goals: []site.Watts{3000}, began: mono.Time(time.Minute)}
-	for i, want := range []site.Watts{3000, 2000} {
-		if s.aim(s.began.Add(time.Duration(i)*HeardWithin), book, []Load{{Want: 9000, Unheard: 1000}}); s.goals[0] != want {
-			t.Errorf("after %v the feeder is to have %v, want %v", time.Duration(i)*HeardWithin, s.goals[0], want)
-		}
-	}
-}
-
-// The second feeder's share has long left its silent node's watts out. The first's charge still has those of its own.
-func TestAFeederWithholdsNothingForAnothersSilentNode(t *testing.T) {
-	book := &Book{Version: 1, Cap: 12_000, InForce: 12_000, Feeders: []Feeder{{Floors: 2000, Reserved: 2000, Charge: 4000}, {Floors: 2000, Reserved: 2000, Charge: 2000}}}
-	s, loads, now := &Steward{goals: make([]site.Watts, 2)}, []Load{{}, {Unheard: 2000}}, mono.Time(time.Minute)
-	s.aim(now, book, loads)
-	loads[0].Unheard, now = 2000, now.Add(time.Second)
-	s.aim(now, book, loads)
-	if first, second := s.withheld(now, book, 0, &loads[0]), s.withheld(now, book, 1, &loads[1]); first != 2000 || second != 0 {
-		t.Errorf("they withhold %v and %v", first, second)
-	}
-
-	// In format 1 a cut comes into force as soon as the charges fit it.
-	if err := book.SetCap(10_000, site.Surge{}); err != nil {
-		t.Fatal(err)
-	}
-	s.aim(now, book, loads)
-	if first, second := s.withheld(now, book, 0, &loads[0]), s.withheld(now, book, 1, &loads[1]); first != 2000 || second != 2000 {
-		t.Errorf("after a cut has taken the room away, they withhold %v and %v", first, second)
 	}
 }

@@ -33,9 +33,13 @@ type HolderConfig struct {
 	Seed uint64
 	// Lead is how long before the lease's end the guard begins to lower.
 	Lead time.Duration
+	// Span is the node's range from its floor to its peak.
+	Span site.Watts
+	// Inherited is what the guard of the node's last agent was left with, if that is known. No two agents may inherit the same.
+	Inherited Fallback
 }
 
-// Holder is a node's side of the protocol. It starts with nothing.
+// Holder is a node's side of the protocol. It starts with nothing but what it inherits.
 type Holder struct {
 	controllers []site.ControllerID
 	lead        time.Duration
@@ -72,6 +76,8 @@ type Holder struct {
 	quickest  time.Duration // round trip of late
 	turn      int           // whom to try next among the controllers
 	to        []site.ControllerID
+
+	lender
 }
 
 // NewHolder returns a Holder whose first ask is due within one Renewal.
@@ -80,6 +86,7 @@ func NewHolder(now mono.Time, config HolderConfig) *Holder {
 	return &Holder{
 		controllers: slices.Clone(config.Controllers),
 		lead:        config.Lead,
+		lender:      newLender(now, &config),
 		ask:         Ask{Serial: Serial{Boot: config.Boot}},
 		renewal:     now.Add(time.Duration(random.Int64N(int64(Renewal)))),
 		random:      random,
@@ -112,7 +119,7 @@ func (h *Holder) Next() mono.Time {
 	if overdue := h.overdueAt(); h.answered || h.ask.Sent < overdue {
 		again = min(again, overdue)
 	}
-	if again = max(again, h.ask.Sent.Add(retry)); again < h.expiry.Add(-h.lead) {
+	if again = max(again, h.ask.Sent.Add(retry)); again < h.lowersAt() {
 		return min(due, again)
 	}
 	return due
@@ -128,7 +135,15 @@ func (h *Holder) overdueAt() mono.Time {
 
 // lowAt returns when two more rounds of asks can just be answered before the
 // guard begins to lower.
-func (h *Holder) lowAt() mono.Time { return h.expiry.Add(-h.lead - h.roundTrip - 2*retry) }
+func (h *Holder) lowAt() mono.Time { return h.lowersAt().Add(-h.roundTrip - 2*retry) }
+
+// lowersAt returns when the lease's end begins to cost the node something. One that has its whole allocation has no limit to lower.
+func (h *Holder) lowersAt() mono.Time {
+	if h.taken > 0 && h.taken == h.highest && h.covered <= h.ask.Sent {
+		return h.expiry
+	}
+	return h.expiry.Add(-h.lead)
+}
 
 // Hurry makes Poll due at once: ahead of an edge, or after Return. An overloaded
 // server's pace holds that back, and so does the back-off of a node with no lease.
@@ -140,7 +155,7 @@ func (h *Holder) Poll(now mono.Time) (Ask, []site.ControllerID) {
 	if now < h.Next() {
 		return Ask{}, nil
 	}
-	held, _ := h.Held(now)
+	entitlement := h.Entitlement(now)
 	h.address(now)
 	if h.renewal <= now {
 		h.renewal = h.renewal.Add(now.Sub(h.renewal).Truncate(Renewal) + Renewal)
@@ -157,7 +172,8 @@ func (h *Holder) Poll(now mono.Time) (Ask, []site.ControllerID) {
 	}
 	h.hurried, h.answered, h.left = false, false, 0
 	h.ask.Serial.Seq++
-	h.ask.Sent, h.ask.Held, h.ask.Overdrawn = now, held, max(h.charged-held, 0)
+	h.ask.Sent, h.ask.Held, h.ask.Overdrawn = now, entitlement.At(now), max(h.charged-max(entitlement.Watts, h.taken), 0)
+	h.pledge(now)
 	h.ask.Lag = now.Sub(h.echoed)
 	return h.ask, h.to
 }
@@ -227,13 +243,16 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 	sender := Incarnation{from, grant.Boot}
 	newest := grant.Session != 0 && grant.Session == h.ask.Session && sender == h.ask.Server && grant.Serial.Seq > h.served
 	if newest {
+		// A new server needs pledges for its cover, and can date only a session's second ask.
+		h.hurried = h.hurried || grant.Lend && h.allocation > 0 && sender != h.dater && h.dater.ID != 0
+		h.dater = sender
 		h.given, h.epoch = max(h.given, grant.Given), h.ask.Epoch
 		h.served, h.ask.Echo, h.echoed, h.waiting = grant.Serial.Seq, grant.Stamp, now, 0
 		if h.served < h.ask.Serial.Seq {
 			h.waiting = h.ask.Sent
 		}
 		h.hurried = h.hurried || grant.Again
-		h.pace, h.sparing = min(max(grant.Pace, 0), SlowestPace), grant.Sparing
+		h.pace, h.sparing = min(max(grant.Pace, 0), RestingPace), grant.Sparing
 		if h.queued(now.Sub(grant.Sent)) && h.sparing {
 			h.pace = max(h.pace, Renewal) // A busy server cannot see a queue in the network before it.
 		}
@@ -243,6 +262,8 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 	}
 	if now < grant.Sent.Add(grant.For) {
 		h.backOff = 0
+		h.covered = max(h.covered, grant.Sent.Add(min(grant.For-max(grant.Uncovered, 0), Term-Drift)))
+		h.allot(now, grant)
 	}
 	// A lease that has ended is not begun again by one who does not know its epoch.
 	if h.epoch != 0 && h.epoch >= grant.Oldest && (now < h.expiry || h.epoch <= grant.Route.Epoch) {
@@ -277,9 +298,7 @@ func (h *Holder) queued(sample time.Duration) bool {
 // follow moves the session if a controller's route shows a better place for it.
 func (h *Holder) follow(now mono.Time, sender Incarnation, route *Route) {
 	leased := now < h.expiry
-	// Two controllers a moment apart must not bounce the node between them. An
-	// earlier epoch is believed only in a site restored from one backup twice.
-	if route.Epoch == 0 || route.Epoch < h.route.Epoch && (leased || now.Sub(h.routed) < Term) {
+	if !h.believes(now, route.Epoch) {
 		return
 	}
 	h.route, h.routed = *route, now
@@ -314,6 +333,15 @@ func (h *Holder) follow(now mono.Time, sender Incarnation, route *Route) {
 	}
 }
 
+// believes reports whether to follow a route of some epoch. Two controllers a moment apart must not bounce the node between them.
+// An earlier epoch is believed only in a site restored from one backup twice, and never under a pledge: see [lender.keepable].
+func (h *Holder) believes(now mono.Time, epoch Epoch) bool {
+	if epoch >= h.route.Epoch {
+		return epoch != 0
+	}
+	return epoch != 0 && now >= h.expiry && now.Sub(h.routed) >= Term && now >= h.pledged
+}
+
 // move abandons the session, and carries what the node holds into a new one.
 // The watts keep their epoch until the new server has taken them.
 func (h *Holder) move(now mono.Time, server Incarnation, epoch Epoch) {
@@ -332,12 +360,15 @@ func (h *Holder) move(now mono.Time, server Incarnation, epoch Epoch) {
 	h.opened, h.waiting, h.hurried = h.ask.Serial.Seq+1, 0, true
 }
 
-// lapse returns everything if the lease has ended.
+// lapse returns everything that the node does not still draw, if the lease has ended.
 func (h *Holder) lapse(now mono.Time) {
-	if h.leased = now < h.expiry; h.leased {
+	h.leased = now < h.expiry
+	held := h.given - h.ask.Returned
+	h.take(now, held)
+	if h.leased {
 		return
 	}
-	h.ask.Returned = h.given
+	h.ask.Returned = h.given - min(held, h.taken)
 	if h.epoch != h.ask.Epoch {
 		h.move(now, h.ask.Server, h.ask.Epoch) // It is too late for what was being carried.
 	}
@@ -347,13 +378,19 @@ func (h *Holder) lapse(now mono.Time) {
 // lease it returns no watts and an instant that is not after now.
 func (h *Holder) Held(now mono.Time) (site.Watts, mono.Time) {
 	h.lapse(now)
+	if !h.leased {
+		return 0, h.expiry
+	}
 	return h.given - h.ask.Returned, h.expiry
 }
 
 // Return hands watts back with the next ask. The devices must have let go of
 // them already, and no order that counts on them may still be on its way.
-func (h *Holder) Return(watts site.Watts) {
-	h.ask.Returned += max(min(watts, h.given-h.ask.Returned-h.charged), 0)
+// It keeps those that a pledge or the guard counts on, and returns how many went.
+func (h *Holder) Return(watts site.Watts) site.Watts {
+	watts = max(min(watts, h.given-h.ask.Returned-max(h.charged, h.taken, h.kept)), 0)
+	h.ask.Returned += watts
+	return watts
 }
 
 // Charged records the most that the devices can cost above the floor. Return

@@ -14,6 +14,7 @@ type Ledger struct {
 	page     Feeder
 	accounts []*account
 	bequest  Bequest
+	reserve
 }
 
 // account is the pool of one epoch.
@@ -63,7 +64,7 @@ func NewLedger(self Incarnation, feeder site.FeederID) *Ledger {
 // Take books an ask: it ends the session that the node has left, opens the one
 // that it names, and takes back what it has returned.
 func (l *Ledger) Take(s *Session, ask *Ask) Outcome {
-	if !ask.Serial.after(s.serial) || min(ask.Carried, ask.Returned, ask.Overdrawn) < 0 {
+	if !ask.Serial.after(s.serial) || min(ask.Carried, ask.Returned, ask.Overdrawn, ask.Taken) < 0 {
 		return Ignored
 	}
 	if ask.Serial.Boot != s.serial.Boot {
@@ -72,8 +73,8 @@ func (l *Ledger) Take(s *Session, ask *Ask) Outcome {
 	}
 	s.serial = ask.Serial
 	if ask.Session == s.number+1 {
-		// The node went straight from here, so what it did not carry is free.
-		l.leave(s, s.Held()-ask.Carried-ask.Overdrawn)
+		// The node went straight from here, so what it neither carried nor still draws is free.
+		l.leave(s, s.Held()-max(ask.Carried, ask.Taken)-ask.Overdrawn)
 	} else if ask.Session > s.number {
 		l.leave(s, 0)
 	}
@@ -102,7 +103,7 @@ func (l *Ledger) Take(s *Session, ask *Ask) Outcome {
 		s.confirmed = true
 		a.recount.confirmed++
 	}
-	a.burn()
+	l.burn(a)
 	return outcome
 }
 
@@ -158,12 +159,20 @@ func (l *Ledger) account(epoch Epoch) *account {
 // Keeps reports whether the session is open here, in an epoch that is not closed.
 func (l *Ledger) Keeps(s *Session) bool { return s.account != nil && s.account.epoch >= l.page.Oldest }
 
+// Holds returns what a session holds of watts that have not been minted again.
+func (l *Ledger) Holds(s *Session) site.Watts {
+	if s.account == nil || s.account.epoch < l.page.Minted {
+		return 0
+	}
+	return s.Held()
+}
+
 // Pool returns what may be given in a session.
 func (l *Ledger) Pool(s *Session) site.Watts {
 	if !l.Keeps(s) {
 		return 0
 	}
-	return s.account.free()
+	return l.beyond(s.account, max(l.owed, l.withheld))
 }
 
 // Give gives as much of watts as the pool has.

@@ -14,9 +14,11 @@ const Term = 500 * time.Millisecond
 const Renewal = 100 * time.Millisecond
 
 // A busy server has it wait up to SparingRenewal instead, and an overloaded one up to SlowestPace.
+// If that is not enough, it leaves some feeders on their allocations, and their nodes wait up to RestingPace.
 const (
 	SparingRenewal = 150 * time.Millisecond
 	SlowestPace    = 180 * time.Millisecond
+	RestingPace    = 270 * time.Millisecond
 )
 
 // Drift is taken off every lease and added to every wait for one to end. It
@@ -61,18 +63,24 @@ type Ask struct {
 	// when one disobeys. That much of the pool is given to nobody.
 	Overdrawn site.Watts
 
-	// Held is what the node held as it asked, and Echo is the latest Grant.Stamp
+	// Held is what the node was entitled to as it asked, and Echo is the latest Grant.Stamp
 	// that it had from the server, and Lag how long it had had that. Reads of
 	// grants rest on the three.
 	Held site.Watts
 	Echo mono.Time
 	Lag  time.Duration
+
+	// Lends is set unless the agent is of the last release, which has no allocation and heeds no cover.
+	Lends bool
+	// For Pledge after Sent, the node draws no more than it holds, or than Taken. It has no allocation over Allocation.
+	Pledge            time.Duration
+	Taken, Allocation site.Watts
 }
 
 // Earliest returns an instant on the server's clock that is no later than the
 // asking, however long the ask then waited. It needs an Echo.
 func (a *Ask) Earliest() mono.Time {
-	return a.Echo.Add(a.Lag - a.Lag/250) // Each clock may be 2,000 ppm out.
+	return a.Echo.Add(Shrunk(a.Lag))
 }
 
 // Grant is the lease protocol's part of a controller's reply.
@@ -100,6 +108,14 @@ type Grant struct {
 	Pace time.Duration
 	// Sparing asks the node to renew only after about SparingRenewal with no other ask.
 	Sparing bool
+
+	// Uncovered is the end of For in which the node may hold no more than its allocation.
+	Uncovered time.Duration
+	// Allocation is the node's in the Route's epoch. It lowers its own to that at once, and raises it only if Raises is set.
+	Allocation site.Watts
+	Raises     bool
+	// Lend asks the node to go on pledging.
+	Lend bool
 }
 
 // Route tells a node where its watts belong. It is advice: no choice of server

@@ -13,25 +13,16 @@ type notes struct {
 	lower    mono.Time  // since when they have cost less than is noted, or 0
 	most     site.Watts // since then
 	proposed mono.Time
-
-	silent   site.Watts // the most that was lately unheard, and when it last was
-	silentAt mono.Time
 }
 
-// keepUnheard is longer than a node counts as heard after its last request.
-const keepUnheard = 2*HeardWithin + Renewal
-
-// unheard returns what to note as [Feeder.Unheard]. A node that returns may fall silent again
-// before any lease charges for its watts, so they stay noted until the leader would know that.
-func (n *notes) unheard(now mono.Time, load *Load) site.Watts {
-	if !within(now, n.silentAt, keepUnheard) {
-		n.silent = 0
-	}
-	if !load.Behind && load.Unheard >= n.silent {
-		n.silent, n.silentAt = load.Unheard, now
-	}
-	return max(load.Unheard, n.silent)
+// unheard returns what the failed accelerators of a feeder's silent nodes may cost. Nothing says which node
+// a noted fault was on, so the note falls only by what the silent nodes cannot account for.
+func (l *Load) unheard(page *Feeder) site.Watts {
+	return min(max(page.Failed, l.Recorded, l.Failed)-l.Failed, l.Silent)
 }
+
+// firm returns the watts of a feeder that no level lowers.
+func (l *Load) firm(page *Feeder) site.Watts { return l.Stuck + l.unheard(page) }
 
 // failed returns what to note in place of noted, if they cost watts now. A slight fall matters only to a cut that waits.
 func (n *notes) failed(now mono.Time, noted, watts site.Watts, cutWaits bool) site.Watts {
@@ -53,8 +44,11 @@ func (s *Steward) noteFailed(now mono.Time, book *Book, loads []Load) (changes [
 	s.notes = append(s.notes, make([]notes, max(len(book.Feeders)-len(s.notes), 0))...)
 	for i := range book.Feeders {
 		page, load, n := &book.Feeders[i], &loads[i], &s.notes[i]
-		failed := n.failed(now, page.Failed, load.Failed, book.cutWaits(page))
-		unheard := n.unheard(now, load)
+		unheard := load.unheard(page)
+		failed := n.failed(now, page.Failed, load.Failed+unheard, book.cutWaits(page))
+		if s.allots { // The primary withholds those watts from the share.
+			unheard = 0
+		}
 		if within(now, n.proposed, repropose) {
 			continue
 		}

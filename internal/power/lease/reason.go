@@ -17,5 +17,7 @@ const (
 	ShareFalls    Reason = "its share falls"
 	ShareRises    Reason = "its share rises"
 	RatingChanges Reason = "its surge rating changes"
+	NodesChange   Reason = "its nodes have changed"
+	PartChanges   Reason = "its allocations change"
 	WattsFrozen   Reason = "some of its watts are unaccounted for"
 )

@@ -119,6 +119,14 @@ func (l *Ledger) Recount(now mono.Time, ran time.Duration, witnessed uint64, cen
 	return change, r.sealed && r.count <= r.share && !l.uncovered()
 }
 
+// Sealed returns from when no server can tell a node of an older epoch, or [mono.Never] if this primary does not know yet.
+func (l *Ledger) Sealed() mono.Time {
+	if a := l.find(l.page.Epoch); a != nil && a.recount != nil && a.recount.sealAt != 0 {
+		return a.recount.sealAt
+	}
+	return mono.Never
+}
+
 // Overdue reports whether the recount here waits for nothing but watts over the
 // share to be handed back.
 func (l *Ledger) Overdue() bool {
@@ -130,27 +138,27 @@ func (l *Ledger) Overdue() bool {
 // nodes hold and overdraw. The watts that it frees would go to others while they are still drawn here.
 func (l *Ledger) uncovered() bool {
 	a := l.find(l.page.Epoch)
-	return l.page.Share < l.page.Charge && a.drawn() > a.recount.share
+	return l.page.Share < l.page.Charge && a.drawn()+l.unheard > a.recount.share
 }
 
 // drawn returns what the nodes of a recount hold and overdraw.
 func (a *account) drawn() site.Watts { return a.recount.count - a.pool + a.overdrawn }
 
 // burn destroys pooled watts while the count is over the share.
-func (a *account) burn() {
+func (l *Ledger) burn(a *account) {
 	if r := a.recount; r != nil && r.count > r.share {
-		burnt := min(r.count-r.share, a.free())
+		burnt := min(r.count-r.share, l.beyond(a, l.owed))
 		a.pool -= burnt
 		r.count -= burnt
 	}
 }
 
-// drain empties the pools of the epochs before the latest.
-func (l *Ledger) drain() (total site.Watts) {
+// drain empties the pools of the epochs before the latest, as far as the pools still keep some watts.
+func (l *Ledger) drain(keep site.Watts) (total site.Watts) {
 	for _, a := range l.accounts {
 		if a.epoch < l.page.Epoch {
-			total += a.free()
-			a.pool -= a.free()
+			watts := l.beyond(a, keep)
+			total, a.pool = total+watts, a.pool-watts
 		}
 	}
 	return total
@@ -159,14 +167,14 @@ func (l *Ledger) drain() (total site.Watts) {
 // gather counts a primary's own older pools into its new epoch.
 func (l *Ledger) gather() {
 	if a := l.find(l.page.Epoch); l.counting(a) {
-		a.inherit(l.drain())
+		l.inherit(a, l.drain(0))
 	}
 }
 
-func (a *account) inherit(watts site.Watts) {
+func (l *Ledger) inherit(a *account, watts site.Watts) {
 	a.pool += watts
 	a.recount.count += watts
-	a.burn()
+	l.burn(a)
 }
 
 // Bequeath gives up the older pools to another controller that is counting, and
@@ -175,14 +183,14 @@ func (l *Ledger) Bequeath() (Bequest, bool) {
 	if l.Primary() || !l.page.Counting() {
 		return Bequest{}, false
 	}
-	l.bequest.Total += l.drain()
+	l.bequest.Total += l.drain(l.owed)
 	return l.bequest, l.bequest.Total > 0
 }
 
 // Inherit takes another controller's bequest, unless it comes too late.
 func (l *Ledger) Inherit(from Incarnation, bequest Bequest) {
 	if a := l.find(bequest.Epoch); l.counting(a) && bequest.Total > a.recount.bequests[from] {
-		a.inherit(bequest.Total - a.recount.bequests[from])
+		l.inherit(a, bequest.Total-a.recount.bequests[from])
 		a.recount.bequests[from] = bequest.Total
 	}
 }

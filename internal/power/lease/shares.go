@@ -22,6 +22,22 @@ type claim struct {
 	limit  site.Watts
 	stuck  site.Watts // as in Load
 	least  site.Watts // as in Load
+	away   site.Watts // the allocations of its silent nodes, which no recount can take back
+}
+
+// divideAboveAway is divideAboveStuck, except that a feeder which would get less than its silent nodes may have gets that.
+func divideAboveAway(total site.Watts, claims []claim) []site.Watts {
+	for {
+		shares, short := divideAboveStuck(total, slices.Clone(claims)), false
+		for i := range claims {
+			if c := &claims[i]; shares[i] < c.away && c.stuck < c.away {
+				c.stuck, c.limit, short = c.away, min(c.limit, c.away), true
+			}
+		}
+		if !short {
+			return shares
+		}
+	}
 }
 
 // divideAboveStuck gives each claim its stuck watts, as far as total goes, and divides the rest.

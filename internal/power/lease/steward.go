@@ -49,13 +49,13 @@ type Load struct {
 	Least site.Watts
 	// Stuck is what its nodes' bad accelerators cost beyond their ordered limits. No level lowers that.
 	Stuck site.Watts
-	// Unheard is what the failed accelerators of its silent nodes may cost. No lease charges for
-	// that, so it is left out of every share, as a floor is.
-	Unheard site.Watts
-	// Failed is what the failed accelerators of all its nodes may cost, each counted once. It only holds back a lower cap.
-	Failed site.Watts
-	// Behind says that a roll is missing, so that Unheard may count nodes that are being served.
-	Behind bool
+	// Failed is what the failed accelerators of the nodes that its primary serves may cost, and
+	// Recorded is the same for all its nodes, by the replicated record or by whoever serves them.
+	Failed, Recorded site.Watts
+	// Basis is the sum of its nodes' weights, and Silent that of the nodes which its primary does not hear.
+	Basis, Silent site.Watts
+	// Reweighed says that some node's weight has changed since its epoch opened.
+	Reweighed bool
 	// Reached is how many nodes the primary is serving.
 	Reached int
 }
@@ -74,12 +74,10 @@ type Steward struct {
 	watches []watch
 	freed   []freed
 	notes   []notes
+	allots  bool
 	deposed map[site.ControllerID]mono.Time // when each last lost a feeder for serving it badly
 
 	goals              []site.Watts // the shares being worked toward
-	unheard            site.Watts   // the sum over the loads that they were last checked against
-	returning          site.Watts   // what the Book noted as unheard then, and no load reported at all
-	aboveFloors        site.Watts   // of the Book that they were last checked against
 	version            uint64       // of the Book that goals were last checked against
 	enrolled           uint64
 	enrolledAt         mono.Time
@@ -99,17 +97,15 @@ type watch struct {
 	missed map[site.ControllerID]mono.Time
 }
 
-// freed follows one feeder's floors and unheard watts. They fall when a node whose peak was reserved reports,
-// or a silent one returns, which is before its leases show what its failed accelerators cost.
+// freed follows one feeder's floors. They fall when a node whose peak was reserved reports,
+// which is before its leases show what its failed accelerators cost.
 type freed struct {
 	floors site.Watts
 	falls  []fall     // those of the last keepFreed
 	kept   site.Watts // of its latest claim
-	// madeRoom is the part of its unheard watts that the charges have already left out.
-	madeRoom site.Watts
 }
 
-// fall has what a feeder's floors, unheard and stuck watts came to before they fell.
+// fall has what a feeder's floors and stuck watts came to before they fell.
 type fall struct {
 	from site.Watts
 	at   mono.Time
@@ -134,6 +130,9 @@ func NewSteward(voucher *Voucher) *Steward {
 	return &Steward{voucher: voucher, deposed: map[site.ControllerID]mono.Time{}}
 }
 
+// Allot says whether every server and the log's format know of allocations. Once one epoch has had them, all later ones do.
+func (s *Steward) Allot(known bool) { s.allots = known }
+
 // Plan returns the notes to make and the recounts to open now. loads is by feeder.
 func (s *Steward) Plan(now mono.Time, loads []Load, health *Health) []Change {
 	book := s.voucher.Book()
@@ -142,11 +141,13 @@ func (s *Steward) Plan(now mono.Time, loads []Load, health *Health) []Change {
 		s.watches = append(s.watches, watch{missed: map[site.ControllerID]mono.Time{}})
 		s.goals = append(s.goals, book.Feeders[len(s.goals)].Share)
 	}
+	s.allots = s.allots || book.Allotting
 	s.aim(now, book, loads)
+	ceiling := book.outagePart(loads)
 
 	var changes []Change
 	for i := range book.Feeders {
-		change, due := s.tend(now, book, site.FeederID(i), &loads[i], health)
+		change, due := s.tend(now, book, site.FeederID(i), &loads[i], health, ceiling)
 		if !due {
 			continue
 		}
@@ -170,15 +171,6 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 		return
 	}
 	s.version, s.checkAt = book.Version, now.Add(Renewal)
-	s.unheard, s.returning = 0, 0
-	for i := range book.Feeders {
-		s.unheard += loads[i].Unheard
-		s.returning += max(book.Feeders[i].Unheard-loads[i].Unheard-loads[i].Stuck, 0)
-	}
-	s.followRoom(book, loads)
-	if s.unheard > 0 && !book.Held && within(now, s.began, HeardWithin) {
-		return // A new leader has yet to hear of those nodes, and the last one's shares suit them either way.
-	}
 	if book.Enrolled != s.enrolled && s.enrolled != 0 {
 		s.enrolledAt = now
 	}
@@ -186,36 +178,37 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 
 	// Nodes that wait for their floors are likely to be followed by more. Without
 	// room for those too, a stream of enrolments would outrun every recount.
-	spare := max(book.Usable()-book.Floors()-s.unheard, 0)
+	spare := max(book.Usable()-book.Floors(), 0)
 	var waiting, aimed, stuck, least site.Watts
 	var over, short bool
 	claims := make([]claim, len(book.Feeders))
 	for i, f := range book.Feeders {
 		pending := f.Floors - f.Reserved
-		claims[i] = claim{want: float64(loads[i].Want), favour: loads[i].Favour, floors: float64(f.Floors), stuck: loads[i].Stuck, least: loads[i].Least, limit: math.MaxInt64}
+		claims[i] = claim{want: float64(loads[i].Want), favour: loads[i].Favour, floors: float64(f.Floors), stuck: loads[i].firm(&f), least: loads[i].Least, limit: math.MaxInt64}
+		claims[i].away = f.Highest.Over(loads[i].Silent)
 		if f.Cap != 0 {
-			own := max(f.Cap-f.Floors-loads[i].Unheard, 0)
-			claims[i].limit = lessRoom(own, pending, loads[i].Stuck)
+			own := max(f.Cap-f.Floors, 0)
+			claims[i].limit = lessRoom(own, pending, max(claims[i].stuck, claims[i].away))
 			over = over || s.goals[i] > own
 		}
-		waiting, aimed, stuck = waiting+pending, aimed+s.goals[i], stuck+loads[i].Stuck
+		waiting, aimed, stuck = waiting+pending, aimed+s.goals[i], stuck+claims[i].stuck
 	}
 	// What is known to be stuck comes first, and then what jobs already have of the watts that they were admitted on.
 	for i := range book.Feeders {
-		least += min(loads[i].Least, max(s.goals[i]-loads[i].Stuck-s.freed[i].kept, 0))
+		least += min(loads[i].Least, max(s.goals[i]-claims[i].stuck-s.freed[i].kept, 0))
 	}
 	divided := lessRoom(spare, waiting, stuck)
 	for i, f := range book.Feeders {
-		kept := min(s.freed[i].beyond(now, f.Floors+loads[i].Unheard, loads[i].Stuck), max(divided-stuck-least, 0))
+		kept := min(s.freed[i].beyond(now, f.Floors, loads[i].Stuck), max(divided-stuck-least, 0))
 		claims[i].stuck, stuck, s.freed[i].kept = claims[i].stuck+kept, stuck+kept, kept
 	}
-	shares := divideAboveStuck(divided, claims)
+	shares := divideAboveAway(divided, claims)
 
 	var total, off site.Watts
 	for i, share := range shares {
 		total, off = total+share, max(off, share-s.goals[i], s.goals[i]-share)
 		admitted := loads[i].Stuck + loads[i].Least
-		short = short || s.goals[i] < min(share, loads[i].Stuck) || s.goals[i] < admitted && admitted <= share
+		short = short || s.goals[i] < min(share, max(loads[i].firm(&book.Feeders[i]), book.Feeders[i].Highest.Over(loads[i].Silent))) || s.goals[i] < admitted && admitted <= share
 	}
 	drifted := (short || float64(off)*float64(len(shares)) > deadband*float64(total)) && now >= s.reshareAt
 	if over || aimed > spare || drifted || total > aimed && (s.settled(now) || aimed == 0) {
@@ -232,68 +225,39 @@ func lessRoom(spare, pending, stuck site.Watts) site.Watts {
 	return max(spare-2*pending, spare/2, min(stuck, spare))
 }
 
-// tend returns the open that a feeder needs now, if any.
-func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, health *Health) (Change, bool) {
+// tend returns the open that a feeder needs now, if any. ceiling is the highest Part that the outage cap allows.
+func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, health *Health, ceiling Part) (Change, bool) {
 	page, w := &book.Feeders[id], &s.watches[id]
 	w.observe(now, page, load)
 	if page.Epoch == 0 && page.Floors == 0 || within(now, w.proposed, repropose) {
 		return Change{}, false
 	}
-	room := min(book.room(page), max(book.Cap-book.Floors()-book.Charges()-s.unheard-s.returning, 0)) - s.withheld(now, book, id, load)
-	change := Change{Step: Open, Feeder: id, Epoch: page.Epoch + 1, Share: min(s.goals[id], page.Charge+room)}
-	if change.Primary, change.Reason = s.primary(now, book, id, load, health); change.Primary == page.Primary {
+	change := Change{Step: Open, Feeder: id, Epoch: page.Epoch + 1, Share: min(s.goals[id], page.Charge+book.room(page))}
+	if s.allots {
+		change.Allots, change.Basis, change.Part = true, load.Basis, min(load.part(page, change.Share), ceiling)
+	} else { // The primary may be of the last release, which withholds nothing for silent nodes.
+		change.Share = max(change.Share-load.unheard(page), 0)
+	}
+	change.Primary, change.Reason = s.primary(now, book, id, load, health)
+	if change.Primary == page.Primary {
 		change.Reason = s.inPlace(now, book, id, load, change.Share)
 	}
+	if change.Primary == page.Primary && change.Reason == "" && s.allots && !page.Counting() {
+		change.Reason = s.reallot(now, page, load, &change)
+	}
 	return change, change.Primary.ID != 0 && change.Reason != ""
-}
-
-// withheld returns how much of a feeder's charge must not be minted again yet. Its silent nodes may
-// still draw that, and the other feeders have not made their part of the room for it.
-func (s *Steward) withheld(now mono.Time, book *Book, id site.FeederID, load *Load) site.Watts {
-	if load.Unheard == 0 || within(now, s.began, HeardWithin) {
-		return 0
-	}
-	return max(min(s.excess(book), load.Unheard-s.freed[id].madeRoom, book.Feeders[id].Charge), 0)
-}
-
-// followRoom records for which unheard watts room has been made. A cut or a new floor may take that room away.
-func (s *Steward) followRoom(book *Book, loads []Load) {
-	fits, shrunk := s.excess(book) <= 0, book.aboveFloors() < s.aboveFloors
-	s.aboveFloors = book.aboveFloors()
-	for i := range book.Feeders {
-		switch f := &s.freed[i]; {
-		case fits:
-			f.madeRoom = loads[i].Unheard
-		case shrunk:
-			f.madeRoom = 0
-		default:
-			f.madeRoom = min(f.madeRoom, loads[i].Unheard)
-		}
-	}
-}
-
-// excess returns by how much the floors, the charges and the unheard watts pass the cap in force.
-func (s *Steward) excess(book *Book) site.Watts {
-	return book.Charges() + s.unheard - book.aboveFloors()
-}
-
-// aboveFloors returns what the cap in force leaves above the floors that are reserved.
-func (b *Book) aboveFloors() site.Watts {
-	return b.InForce - b.sum(func(f *Feeder) site.Watts { return f.Reserved })
 }
 
 // inPlace returns why a feeder that keeps its primary should be recounted for a share now, if it should.
 func (s *Steward) inPlace(now mono.Time, book *Book, id site.FeederID, load *Load, share site.Watts) Reason {
 	page, w := &book.Feeders[id], &s.watches[id]
 	if page.Counting() {
-		// Only a lower cap or rating is worth starting over for, or watts that a silent node may still draw.
-		// So is room for the watts of one that has returned, which would otherwise come from the feeder's other nodes.
+		// Only a lower cap or rating is worth starting over for.
+		// So is room for the watts of failed accelerators, which would otherwise come from the feeder's other nodes.
 		reaches := func(need site.Watts) bool { return page.Share < need && need <= share }
 		switch {
 		case book.cutWaits(page) && share < page.Share:
 			return CapCut
-		case load.Unheard > 0 && share < page.Share:
-			return ShareFalls
 		case load.Stuck > 0 && (reaches(load.Stuck) || reaches(load.Stuck+load.Least)):
 			return ShareRises
 		case !page.Rating.Surge.Within(book.surge(page)):
@@ -325,7 +289,7 @@ func exceeds(a, b site.Watts) bool { return float64(a) > (1+deadband)*float64(b)
 // has ended, or when a cut or a floor waits for watts that are no longer stuck.
 func (b *Book) keepsTooMuch(page *Feeder, load *Load, share site.Watts) bool {
 	waits := b.cutWaits(page) || b.Covered < b.Enrolled
-	return page.Charge > share && (!b.Held || waits && page.Charge > load.Stuck+load.Unheard)
+	return page.Charge > max(share, page.Allocated()) && (!b.Held || waits && page.Charge > load.firm(page))
 }
 
 // cutWaits reports whether a lower cap over a feeder has yet to come into force.

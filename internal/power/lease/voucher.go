@@ -35,6 +35,8 @@ type Ping struct {
 	Boot    uint64
 	Sent    mono.Time
 	Version uint64 // of the sender's Book
+	// Covers is set unless the sender is of the last release, whose leases would outlast the cover.
+	Covers bool
 }
 
 // Pong answers a Ping.
@@ -64,6 +66,7 @@ type Voucher struct {
 	due                []site.ControllerID // those of them that this round pings
 
 	since     mono.Time // a majority has answered pings sent at or after this
+	lag       time.Duration
 	witnessed uint64
 	crowded   bool // as of the latest round
 	scratch   []uint64
@@ -159,7 +162,7 @@ func (v *Voucher) Ping(now mono.Time) Ping {
 		v.call(&v.allocators[i], rest)
 	}
 	v.judgeCrowding()
-	return Ping{Boot: v.self.Boot, Sent: now, Version: v.book.Version}
+	return Ping{Boot: v.self.Boot, Sent: now, Version: v.book.Version, Covers: true}
 }
 
 // call is a peer's part in a round. If it is pinged and answers, it rests for so many rounds.
@@ -189,7 +192,7 @@ func (v *Voucher) Answer(ping Ping) (Pong, bool) {
 	if ping.Version < v.book.Version && !v.voteless {
 		pong.Book = v.book
 	}
-	return pong, v.ready
+	return pong, v.ready && (ping.Covers || !v.book.Allotting)
 }
 
 // adrift reports whether the voters that answer this process are no majority.
@@ -223,7 +226,11 @@ func (v *Voucher) Receive(now mono.Time, from site.ControllerID, pong *Pong) boo
 	if peer.adrift++; !pong.Adrift || v.adrift() {
 		peer.adrift = 0
 	}
+	before := v.since
 	v.tally()
+	if v.since > before { // One late answer, as after a pause, counts for little.
+		v.lag += (min(now.Sub(v.since), 2*v.lag+PingEvery) - v.lag) / 8
+	}
 	return true
 }
 
@@ -253,6 +260,9 @@ func (v *Voucher) Vouch(now mono.Time) time.Duration {
 	}
 	return max(min(v.since, now).Add(Term-Drift).Sub(now), 0)
 }
+
+// Lag returns the usual time that a majority takes to answer a ping, by which every lease is the shorter.
+func (v *Voucher) Lag() time.Duration { return v.lag }
 
 // Witnessed returns the latest Book.Version that a majority are known to have.
 func (v *Voucher) Witnessed() uint64 { return v.witnessed }

@@ -93,6 +93,9 @@ type Offer struct {
 	Deferred float32
 	// Room is how far the site's mean draw may fall before ballast has to hold it. It is 0 only if it is not known.
 	Room site.Watts
+	// Glide is by how much a second a node that is left on its allocation may let its jobs' mean draw fall,
+	// as a part of their peak. It is 0 if nothing need be burnt for that.
+	Glide float32
 }
 
 // Shift is what one job adds to the level, for the work that a watt buys it.
@@ -109,7 +112,9 @@ type Books struct {
 	// It falls as soon as a lower share is ordered, before the ledger enforces that.
 	Share site.Watts
 	Draw  site.Watts // what the node has measured, base included
-
+	// Ceiling, unless it is 0, is the level of the nodes' allocations while the feeder rests on them.
+	// Every accelerator may then have that limit whatever its node holds, and none may have more.
+	Ceiling float64
 }
 
 // Summary is an allocator's account of one feeder.

@@ -2,6 +2,9 @@ package level
 
 import "splay/internal/base/site"
 
+// glideUse is the part of the swing budget that goes to putting ballast out in an outage. The jobs' own wobble takes the rest.
+const glideUse = 0.5
+
 // publish turns the envelope into the offer, and lends the watts that are left.
 func (f *Feeder) publish(r *round, o *outlook, hold *curve, burn *ballast) {
 	last := &f.offer
@@ -21,6 +24,9 @@ func (f *Feeder) publish(r *round, o *outlook, hold *curve, burn *ballast) {
 		Price:  float32(f.market.price),
 		Least:  float32(burn.idle), Deepest: site.Watts(burn.deepest), Readiness: float32(burn.standIn), Cushion: float32(burn.cushion),
 		Bridge: burn.bridge, Fills: true,
+	}
+	if r.Ballast && !r.Free {
+		last.Glide = float32(glideUse * r.width / max(r.running, 1) / Window.Seconds())
 	}
 	if f.envelope.fill > 0 {
 		last.Fill = float32(f.envelope.fill / o.burnable)

@@ -17,6 +17,8 @@ type round struct {
 
 	share float64 // what the grants may come to above the floors
 	limit float64 // what the feeder may draw: its floors and its share of the cap
+	// ceiling is as in Books.
+	ceiling float64
 	// budget is the site's swing budget, and width is the feeder's part of it.
 	budget, width float64
 	// need is the limit from which the jobs could use no more.
@@ -95,6 +97,7 @@ func (f *Feeder) newRound(elapsed float64, books Books) round {
 		budget: max(Budget(steering.Limit, s.squares+steering.Squares), float64(steering.Steepest)),
 		writes: max(s.mean(s.writing).Seconds()-freeWriting, 0),
 	}
+	r.ceiling = books.Ceiling
 	r.need, r.idleBallast = f.need(), max(float64(f.offer.Least)*s.idle.peak-s.idle.idle, 0)
 	if steering.Limit == 0 {
 		r.budget = f.band.fall.keep(r.budget, f.band.highestBudget(), cmp.Or(steering.Part, 1), r.idleBallast)
@@ -155,6 +158,9 @@ func (f *Feeder) decide(r *round) (d decision) {
 	hold := total(&r.hold.local, &r.hold.striped)
 	granted := r.share - reserveUse*f.meanReserve
 	covered, afforded := hold.fill(granted), hold.fill(granted+r.hold.relief)
+	if r.ceiling > 0 {
+		covered, afforded = r.ceiling, r.ceiling
+	}
 
 	o := f.look(r)
 	f.anchor.move(r, &o, afforded, f.observer.bias)

@@ -35,7 +35,7 @@ function standing(site) {
   const most = t.draw_w + t.silent_floors_w;
   const silent =
     t.silent_floors_w > 0
-      ? ` and up to ${watts(t.silent_floors_w)} more on silent nodes, if they are at their floors, which is not confirmed`
+      ? ` and up to ${watts(t.silent_floors_w)} more on silent nodes, if they keep to their allocations, which is not confirmed`
       : "";
   const figures = `it draws ${watts(t.draw_w)}${silent}, with ${watts(t.granted_w)} granted of ${watts(cap)}${cut}`;
   if (t.draw_w <= cap) {

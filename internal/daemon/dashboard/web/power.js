@@ -73,7 +73,7 @@ function history(id, shown, times, series, limits, name, returned, raised) {
 /** @type {(site: pb.GetSiteResponse, age: number) => void} */
 export function showPower(site, age) {
   const t = site.telemetry;
-  show("power-note", t?.silent_floors_w ? `; the draw leaves out silent nodes, whose floors are ${watts(t.silent_floors_w)}` : "");
+  show("power-note", t?.silent_floors_w ? `; the draw leaves out silent nodes, which may draw ${watts(t.silent_floors_w)}` : "");
   if (!t) {
     for (const id of ["power", "swing"]) show(id, empty("No telemetry: only a leader that hears its nodes has any"));
     return;

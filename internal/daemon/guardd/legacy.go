@@ -1,0 +1,107 @@
+package guardd
+
+import (
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"splay/internal/base/bounded"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/daemon/clock"
+	"splay/internal/daemon/loop"
+	"splay/internal/daemon/pidlock"
+	"splay/internal/power/guard"
+)
+
+// A node keeps its allocation while its agent is dead or stopped, and the next agent inherits it through a file that
+// the guard leaves. That agent may be told of a lower allocation, so no later one must inherit the same. The file therefore
+// names the agent whose orders it follows, and the machine's boot, and whatever else takes charge of the limits removes it.
+
+// legacyFile is the stored form of a [guard.Legacy].
+type legacyFile struct {
+	Machine  string        `json:"machine_boot"`
+	Agent    uint64        `json:"agent_boot"`
+	Hardware site.Hardware `json:"hardware"`
+	Legacy   guard.Legacy  `json:"legacy"`
+}
+
+func legacyPath(dir string) string { return filepath.Join(dir, "allocation.json") }
+
+// Allocated reports whether a guard has left the node whose directory is dir on its allocation since the machine started.
+func Allocated(dir string) bool {
+	_, ok := readLegacy(dir)
+	return ok
+}
+
+func readLegacy(dir string) (file legacyFile, ok bool) {
+	text, err := bounded.ReadFile(legacyPath(dir), bounded.Small)
+	if err != nil || json.Unmarshal(text, &file) != nil {
+		return legacyFile{}, false
+	}
+	return file, file.Machine != "" && file.Machine == clock.BootID()
+}
+
+// forgetLegacy sees to it that no agent inherits the node's allocation.
+func forgetLegacy(dir string) error {
+	if err := os.Remove(legacyPath(dir)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// Inherit ends the guard of the agent whose boot was last, and returns what that has left. It is the zero Legacy
+// if the node is to start from its floor.
+func (c *Config) Inherit(last uint64) guard.Legacy {
+	file, ok := readLegacy(c.Dir)
+	if !ok || file.Agent != last || file.Hardware != c.Hardware || End(c.Dir) != nil {
+		return guard.Legacy{}
+	}
+	return file.Legacy
+}
+
+// bequeath has a guard go on without its agent. It returns when the limits will have settled, or false if the node has nothing to keep.
+func (c *Config) bequeath(g *backed, inbox *loop.Loop) (settled mono.Time, ok bool) {
+	left := make(chan guard.Legacy, 1)
+	inbox.Must(func(now mono.Time) {
+		g.Abandon(now)
+		left <- g.Legacy()
+	})
+	legacy := <-left
+	if legacy.Fallback.Allocation == 0 || slices.Max(legacy.Standing) <= c.Hardware.Floor {
+		return 0, false
+	}
+	text, err := json.Marshal(legacyFile{clock.BootID(), c.Boot, c.Hardware, legacy})
+	if err == nil {
+		err = os.WriteFile(legacyPath(c.Dir), text, 0o600)
+	}
+	if err != nil {
+		slog.Warn("cannot record the node's allocation, so the next agent starts from the floor", "error", err)
+	}
+	return max(legacy.Fallback.From, c.Clock.Now()).Add(c.Hardware.Actuation), true
+}
+
+// awaitFallback waits until the limits are within the node's allocation, or for as long as that may take.
+func (c *Config) awaitFallback(g *backed, inbox *loop.Loop) bool {
+	within := make(chan bool, 1)
+	for deadline := time.Now().Add(c.Hardware.Actuation + time.Second); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+		inbox.Must(func(mono.Time) { within <- g.FallenBack() })
+		if <-within {
+			return true
+		}
+	}
+	return false
+}
+
+// End kills the guard of the node whose directory is dir and its backstop, if it has them, and waits until they
+// have gone. No agent inherits from that guard afterwards. Before it waits it calls each of meanwhile.
+func End(dir string, meanwhile ...func()) error {
+	guardErr := pidlock.End(lockPath(dir), meanwhile...)
+	err := errors.Join(guardErr, pidlock.End(backstopLockPath(dir)))
+	_ = forgetLegacy(dir) // If that fails, so does all else that would use the directory.
+	return err
+}

@@ -1,0 +1,226 @@
+package allocator
+
+import (
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/guard"
+	"splay/internal/power/lease"
+	"splay/internal/power/level"
+)
+
+// A recount that lowers the allocations waits for up to confirmWithin after its seal for the nodes that are heard to confirm.
+const confirmWithin = 800 * time.Millisecond
+
+// pledge is a node's latest word on its allocation that this Host could date. Only the server of its session can.
+type pledge struct {
+	until      mono.Time
+	epoch      lease.Epoch
+	taken      site.Watts
+	allocation site.Watts
+	// confirmed is the latest epoch in which it is known to have no more than the Part.
+	confirmed lease.Epoch
+	// echo is when this Host sent the latest answer that the node has had.
+	echo mono.Time
+	// uses is the part of an equal share that its jobs hold, on average.
+	uses float64
+}
+
+// Cover tells a peer that a feeder is covered until For after the ping that it answers, unless Epoch is closed.
+type Cover struct {
+	Feeder site.FeederID
+	Epoch  lease.Epoch
+	For    time.Duration
+}
+
+// lending is a Host's part in the loans of one feeder.
+type lending struct {
+	// heard is the latest cover of another Host's, and heardIn its epoch.
+	heard   mono.Time
+	heardIn lease.Epoch
+	weighed lease.Epoch // the latest of any node's
+
+	loans Loans // as its primary last judged them
+	// withheld is what the share leaves out for silent nodes.
+	withheld site.Watts
+	// stands says that the feeder rests, and that its nodes have begun to take their allocations.
+	stands bool
+	// restsUntil is when the feeder may lend again, if it has lately been slowed or its gangs have had silent nodes.
+	restsUntil mono.Time
+	// slowed says that this Host is overloaded, and has the feeder's nodes ask at [lease.RestingPace].
+	slowed bool
+}
+
+// counted returns the node's weight if the feeder's Basis has it, and otherwise 0.
+func (n *node) counted() site.Watts {
+	if n.Weighed >= n.feeder.ledger.Page().Epoch {
+		return 0
+	}
+	return n.Weight
+}
+
+// weighs reports whether the Host's nodes are new enough to have every weight that the Book counts.
+func (h *Host) weighs() bool { return h.listed >= h.voucher.Book().Weighed }
+
+// takePledge takes the ask of a node that this Host serves.
+func (n *node) takePledge(now mono.Time, ask *lease.Ask, demand *level.Demand) {
+	if ask.Echo == 0 {
+		return
+	}
+	p, page, asked := &n.pledge, n.feeder.ledger.Page(), min(ask.Earliest(), now)
+	lasts := ask.Pledge
+	if !ask.Lends { // Its successor will keep any pledge that this one could have made.
+		lasts = lease.Term + lease.Notice
+	}
+	p.until, p.epoch, p.taken, p.allocation = asked.Add(lease.Shrunk(lasts)), ask.Epoch, ask.Taken, min(max(ask.Allocation, 0), n.span)
+	p.echo, p.uses = min(ask.Echo, now), uses(demand, &n.Hardware, lease.PartOf(page.Share, page.Basis))
+	// Until the seal, an agent that restarted could still get the Part of an older epoch from a server that lags.
+	if ask.Epoch == page.Epoch && p.allocation <= page.Part.Of(n.Weight) && asked >= n.feeder.ledger.Sealed() {
+		p.confirmed = ask.Epoch
+	}
+}
+
+// allot adds the node's allocation and the cover to an answer.
+func (h *Host) allot(now mono.Time, n *node, ask *lease.Ask, grant *lease.Grant) {
+	f, page := n.feeder, n.feeder.ledger.Page()
+	grant.Allocation, grant.Raises = page.Part.Of(n.Weight), page.Raises && n.counted() > 0 && h.weighs()
+	stray := f.strays() && ask.Server == h.self
+	grant.Lend = !f.loans.Resting && !stray
+	if f.slowed {
+		grant.Pace = lease.RestingPace
+	}
+	// With no allocations nothing is owed. With whole ones the charge has room for every peak, and no node can borrow.
+	if page.Highest == 0 || page.Part == lease.Whole && n.counted() > 0 && h.weighs() {
+		return
+	}
+	covered := f.heardCover()
+	if own, since := f.ledger.Covered(); since >= page.Oldest {
+		covered = max(covered, own)
+	}
+	grant.Uncovered = max(grant.For-max(lease.Shrunk(covered.Sub(now)), 0), 0)
+	if !ask.Lends && grant.For > 0 { // An instant is enough for it to follow the route.
+		grant.For, grant.Uncovered = max(grant.For-grant.Uncovered, 1), 0
+	}
+}
+
+// canBorrow reports whether an answer's cover is long enough for the node to raise any limit past its allocation.
+func (n *node) canBorrow(grant *lease.Grant) bool {
+	return grant.For-grant.Uncovered > n.roundTrip+n.Hardware.Actuation+guard.Margin+lease.PingEvery
+}
+
+// heardCover returns until when another Host has covered the feeder, or 0.
+func (f *feeder) heardCover() mono.Time {
+	if f.heardIn < f.ledger.Page().Oldest {
+		return 0
+	}
+	return f.heard
+}
+
+// cover does a round of the loans of each feeder that this Host serves, as its primary or in the place of one that is down.
+func (h *Host) cover(now mono.Time) {
+	if !h.voucher.Ready() {
+		return
+	}
+	pressure, toSlow := h.pressure(), h.gate.slowed
+	for _, f := range h.feeders {
+		slowed := f.ledger.Primary() && toSlow > 0
+		if slowed {
+			f.restsUntil, toSlow = max(f.restsUntil, now.Add(trialRest)), toSlow-1
+		} else if f.slowed && f.loans.Resting { // The nodes have followed none of its offers, so what it has learnt is wrong.
+			f.level = h.newLeveller()
+		}
+		f.slowed = slowed
+		if !f.ledger.Primary() && (f.route.Up || f.route.Standby != h.self) {
+			f.ledger.Save(now, 0)
+			f.ledger.Withhold(0, 0)
+			f.withheld, f.stands = 0, false
+			continue
+		}
+		roll := f.callNodes(now, h.voucher.Lag())
+		if f.ledger.Primary() {
+			f.judgeLoans(now, &roll)
+		}
+		f.withhold(&roll, pressure)
+		page := f.ledger.Page()
+		needless := page.Highest == 0 || page.Part == lease.Whole && f.weighed < page.Epoch
+		if needless || f.loans.Resting || !h.weighs() {
+			f.ledger.Save(now, 0)
+		} else {
+			f.renewCover(now, &roll)
+		}
+	}
+}
+
+// renewCover covers the feeder if the pools have what is owed, and otherwise saves up for that if it is worth it.
+func (f *feeder) renewCover(now mono.Time, r *roll) {
+	if f.ledger.Cover(now, r.owed, r.oldest) {
+		for i := 0; r.lent > 0 && i < len(f.nodes); i++ {
+			if n := f.nodes[i]; n.pledged(now) {
+				f.ledger.Repay(&n.session, n.lacks())
+			}
+		}
+		return
+	}
+	// When many nodes have not pledged, they are on their way here or have all been cut off. To save up for
+	// them would take the others far under their allocations, so those keep their watts while the last cover runs.
+	own, _ := f.ledger.Covered()
+	if r.owed-r.lent > r.room && now < max(own, f.heardCover()) {
+		f.ledger.Save(now, 0)
+		return
+	}
+	f.ledger.Save(now, r.owed)
+}
+
+// pledged reports whether the node's pledge outlasts a cover that is made now, and rests on watts that are not to be minted again.
+func (n *node) pledged(now mono.Time) bool {
+	return n.pledge.until >= now.Add(lease.Cover) && n.pledge.epoch >= n.feeder.ledger.Earliest(now)
+}
+
+// lacks returns how much more a pledged node may draw than it holds from this Host.
+func (n *node) lacks() site.Watts {
+	if !n.feeder.ledger.Keeps(&n.session) {
+		return n.pledge.taken
+	}
+	return max(n.pledge.taken-n.session.Held(), 0)
+}
+
+// covers returns this Host's covers, for the answer to a ping.
+func (h *Host) covers(now mono.Time) (covers []Cover) {
+	for _, f := range h.feeders {
+		if until, since := f.ledger.Covered(); until > now {
+			covers = append(covers, Cover{f.id, since, until.Sub(now)})
+		}
+	}
+	return covers
+}
+
+// takeCovers takes the covers that came with the answer to a ping sent at asked.
+func (h *Host) takeCovers(asked mono.Time, covers []Cover) {
+	for _, c := range covers {
+		if int(c.Feeder) >= len(h.feeders) {
+			continue
+		}
+		f, until := h.feeders[c.Feeder], asked.Add(lease.Shrunk(c.For))
+		if c.Epoch >= f.ledger.Page().Oldest && until > f.heardCover() {
+			f.heard, f.heardIn = until, c.Epoch
+		}
+	}
+}
+
+// confirm adds to a recount's last step the weight of the nodes that have the new Part, and reports whether to propose it yet.
+func (f *feeder) confirm(now mono.Time, change *lease.Change) bool {
+	page := f.ledger.Page()
+	if change.Step == lease.Close || page.Part == page.Highest {
+		return true
+	}
+	awaited := false
+	for _, n := range f.nodes {
+		if n.pledge.confirmed == page.Epoch {
+			change.Confirmed += n.counted()
+		} else if n.counted() > 0 && n.answers(now) {
+			awaited = true
+		}
+	}
+	return !awaited || now.Sub(f.ledger.Sealed()) > confirmWithin
+}

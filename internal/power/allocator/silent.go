@@ -1,0 +1,279 @@
+package allocator
+
+import (
+	"math"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/guard"
+	"splay/internal/power/lease"
+	"splay/internal/power/level"
+)
+
+// Silence proves nothing of a node's accelerators, which may have failed at any limit. So watts return only on proof:
+// a node counts at its peak until it is heard again, or is known to be off. Nothing is remembered for that,
+// since the silent nodes' peaks are the feeder's Basis less the weights of the nodes that are heard.
+//
+// Those peaks come out of the loans, and never out of what the others need for an equal share. If a feeder's own loans do not
+// cover them, it rests: no node lends or borrows, and each has its whole allocation. The other feeders then withhold
+// what is still uncovered, and whatever they cannot is [Counters.Exposed].
+
+const (
+	// A node is silent once it has had no answer from its primary for silentAfter, as far as its asks tell.
+	silentAfter = 700 * time.Millisecond
+	// lendUse is the part of what nodes leave unused that can be lent. The rest is on its way down or up.
+	lendUse = 0.7
+	// A feeder that rests lends again once its silent nodes take only resumeAt of the room that it has for them.
+	resumeAt = 0.8
+	// A feeder rests only if its allocations are nearlyEqual of an equal share. An outage cap may keep them lower.
+	nearlyEqual = 0.9
+	// A feeder rests for gangRest after most of its nodes were in gangs with a silent node.
+	gangRest = 10 * time.Second
+	// A feeder rests while the network is too slow for 1/tightPart of it to renew before their limits must start down,
+	// with time to spare for one more ask, and for slowRest after that.
+	tightPart = 4
+	spareTime = 60 * time.Millisecond
+	slowRest  = 2 * time.Second
+	// A feeder that has been slowed rests for trialRest more, which shows whether its server can carry it again.
+	trialRest = 3 * time.Second
+	// A feeder's demand is measured afresh when its silent nodes change by 1/remeasure of its Basis.
+	remeasure = 50
+)
+
+// Loans is a primary's judgement of its feeder's loans.
+type Loans struct {
+	// Silent is the weight of the nodes that it does not hear.
+	Silent site.Watts
+	// Resting says that no node is to lend or to borrow.
+	Resting bool
+	// Uncovered is the part of the silent nodes' peaks that the feeder cannot withhold. Spare is what it could withhold beyond them.
+	Uncovered, Spare site.Watts
+}
+
+// roll sums up a feeder's nodes, as one Host hears them.
+type roll struct {
+	// owed is what a cover needs, and lent is the part of it that is for pledged nodes. oldest is the earliest epoch of their pledges.
+	owed, lent site.Watts
+	oldest     lease.Epoch
+	taken      bool // some node that is heard lives on its allocation
+	// silent is the weight of the nodes that are not heard, and frozen is what they hold from this Host.
+	silent, frozen site.Watts
+	// held is what the others hold, and room is what the share has beyond their need at an equal level.
+	held, room site.Watts
+	failed     site.Watts // what their failed accelerators may cost
+	// uncharged is what their bad accelerators draw on nodes that have yet to come into the latest epoch, where nothing counts it.
+	// unheld is what they draw beyond the watts that their nodes hold.
+	uncharged, unheld site.Watts
+	tight             site.Watts // the weight of those that the network is too slow for
+}
+
+// answers reports whether the node has lately shown that it hears this Host.
+func (n *node) answers(now mono.Time) bool {
+	return n.pledge.echo != 0 && now.Sub(n.pledge.echo) <= silentAfter
+}
+
+// welcome counts a node that has opened a session as heard, since only an answer has it do that. Its peak is released at once.
+func (n *node) welcome(now mono.Time) {
+	if f := n.feeder; !n.answers(now) && f.loans.Uncovered == 0 && f.ledger.Page().Failed == 0 {
+		released := min(n.counted(), f.withheld)
+		f.withheld -= released
+		f.ledger.Release(released)
+	}
+	n.pledge.echo = now
+}
+
+// uses returns the part of an allocation that a node's jobs would hold on average, if they had no more.
+func uses(d *level.Demand, hw *site.Hardware, part lease.Part) float64 {
+	each, used := float64(part.Of(hw.Peak-hw.Floor)), 0.0
+	if each == 0 {
+		return 1
+	}
+	for i := range d.Claims {
+		c := &d.Claims[i]
+		computing, resting := min(max(float64(c.Need-hw.Floor)/each, 0), 1), min(max(float64(c.Rest-hw.Floor)/each, 0), 1)
+		used += float64(c.Accelerators) * (computing + float64(c.Resting)*min(resting-computing, 0))
+	}
+	return used / float64(hw.Accelerators)
+}
+
+// callNodes sums up the nodes. Those that this Host does not know of, such as revoked ones, are silent and have not pledged.
+// lag is the [lease.Voucher.Lag].
+func (f *feeder) callNodes(now mono.Time, lag time.Duration) roll {
+	page := f.ledger.Page()
+	basis, equal := page.Basis, lease.PartOf(page.Share-page.Failed, page.Basis)
+	if basis == 0 {
+		basis = f.tally.Basis
+	}
+	r := roll{oldest: page.Epoch, silent: basis, room: page.Share}
+	unpledged, confirmed, needed := page.Basis, site.Watts(0), 0.0
+	for _, n := range f.nodes {
+		weight := n.counted()
+		if n.pledged(now) {
+			r.lent, r.oldest, unpledged = r.lent+n.lacks(), min(r.oldest, n.pledge.epoch), unpledged-weight
+		} else if n.pledge.confirmed == page.Epoch {
+			unpledged, confirmed = unpledged-weight, confirmed+weight
+		}
+		if !n.answers(now) {
+			r.frozen += f.ledger.Holds(&n.session)
+			continue
+		}
+		r.silent, r.held, r.room = r.silent-weight, r.held+f.ledger.Holds(&n.session), r.room-n.stuck
+		r.failed, r.taken = r.failed+n.failed, r.taken || n.pledge.taken > 0
+		if n.pledge.epoch != page.Epoch {
+			r.uncharged += n.stuck
+		}
+		r.unheld += max(n.stuck-f.ledger.Holds(&n.session), 0)
+		if lag+n.roundTrip+n.Hardware.Actuation+guard.Margin+spareTime > lease.Term-lease.PingEvery {
+			r.tight += weight
+		}
+		needed += float64(weight) * (1 - lendUse*(1-n.pledge.uses))
+	}
+	r.owed = r.lent + page.Part.Over(confirmed) + page.Highest.Over(max(unpledged, 0))
+	r.silent, r.room = max(r.silent, 0), r.room-equal.Over(site.Watts(needed))
+	return r
+}
+
+// judgeLoans decides whether the feeder rests. A new primary goes by its predecessor's word until the nodes have had time to come.
+func (f *feeder) judgeLoans(now mono.Time, r *roll) {
+	page, was := f.ledger.Page(), f.loans
+	if now.Sub(f.unsettled) < silentAfter && r.silent > was.Silent {
+		return
+	}
+	if change := r.silent - was.Silent; max(change, -change) > page.Basis/remeasure || was.Resting {
+		f.serving = 0
+	}
+	f.loans = Loans{Silent: r.silent}
+	if page.Basis == 0 {
+		return
+	}
+	// Until a recount thaws the watts that the silent nodes hold, a cover needs their allocations beside those.
+	kept, room := r.silent, float64(r.room)
+	if r.silent > 0 {
+		kept = max(kept, r.frozen+page.Highest.Over(r.silent))
+	}
+	if was.Resting {
+		room *= resumeAt
+	}
+	if r.silent > 0 && page.Part < lease.Whole && f.gangsWait(now) {
+		f.restsUntil = now.Add(gangRest)
+	}
+	if r.tight*tightPart > page.Basis {
+		f.restsUntil = max(f.restsUntil, now.Add(slowRest))
+	}
+	equal := lease.PartOf(page.Share-page.Failed, page.Basis)
+	wanted := kept > 0 && float64(kept) > room || now < f.restsUntil
+	f.loans.Resting = wanted && page.Highest > 0 && float64(page.Part) >= nearlyEqual*float64(equal)
+
+	covered := max(r.room, 0)
+	if f.loans.Resting {
+		covered = max(page.Share-page.Part.Over(page.Basis-r.silent), 0)
+	}
+	f.loans.Uncovered, f.loans.Spare = max(r.silent-covered, 0), max(covered-r.silent, 0)
+}
+
+// gangsWait reports whether a few silent nodes hold most of the others down. A gang moves at the speed of its slowest
+// member, so it gains nothing by borrowing. And a member that falls silent while it lends holds it far under an equal share
+// until that pledge ends, which a rolling restart of the agents would repeat in every cycle.
+func (f *feeder) gangsWait(now mono.Time) bool {
+	var gangs map[site.JobID]bool
+	silent, waiting := 0, 0
+	for _, n := range f.nodes {
+		if n.answers(now) || n.pledge.echo == 0 {
+			continue
+		}
+		silent++
+		for _, task := range n.Assignment.Tasks {
+			if task.Nodes > 1 && !gangs[task.Job] {
+				if gangs == nil {
+					gangs = map[site.JobID]bool{}
+				}
+				gangs[task.Job], waiting = true, waiting+int(task.Nodes)-1
+			}
+		}
+	}
+	return 2*waiting > len(f.nodes) && 2*silent < len(f.nodes)
+}
+
+// takeLoans takes the judgement in the primary's Load. A primary of the last release tells only how many nodes it serves.
+func (f *feeder) takeLoans(load *Load) {
+	switch {
+	case load.Loans != nil:
+		f.loans = *load.Loans
+	case len(f.nodes) > 0:
+		f.loans = Loans{Silent: f.tally.Basis * site.Watts(max(len(f.nodes)-load.Total.Nodes, 0)) / site.Watts(len(f.nodes))}
+	}
+}
+
+// shortfall returns what the feeders leave uncovered under the site's cap, and what they could withhold for it.
+func (h *Host) shortfall() (uncovered, spare site.Watts) {
+	for _, f := range h.feeders {
+		uncovered, spare = uncovered+f.loans.Uncovered, spare+f.loans.Spare
+	}
+	if book := h.voucher.Book(); uncovered > 0 {
+		uncovered = max(uncovered-max(book.Cap-book.Floors()-book.Charges(), 0), 0)
+	}
+	return uncovered, spare
+}
+
+// pressure returns the part of its spare loans that each feeder withholds for the others.
+func (h *Host) pressure() float64 {
+	uncovered, spare := h.shortfall()
+	return min(float64(uncovered)/float64(max(spare, 1)), 1)
+}
+
+// exposed returns [Counters.Exposed].
+func (h *Host) exposed() site.Watts {
+	var underOwnCaps site.Watts
+	for _, f := range h.feeders {
+		if page := f.ledger.Page(); page.Cap != 0 {
+			underOwnCaps += max(f.loans.Uncovered-max(page.Cap-page.Floors-page.Charge, 0), 0)
+		}
+	}
+	uncovered, spare := h.shortfall()
+	return max(uncovered-spare, underOwnCaps)
+}
+
+// withhold keeps the nodes that are heard from holding more than the share leaves beside the silent ones' peaks.
+func (f *feeder) withhold(r *roll, pressure float64) {
+	page := f.ledger.Page()
+	f.withheld, f.stands = 0, f.loans.Resting && r.taken
+	if page.Basis > 0 && !f.loans.Resting {
+		f.withheld = f.loans.Silent - f.loans.Uncovered + site.Watts(math.Ceil(pressure*float64(f.loans.Spare)))
+	}
+	var pooled site.Watts
+	if f.withheld+r.unheld > 0 {
+		pooled = max(f.ledger.Pools()+r.held+r.unheld-f.lendable(), 0)
+	}
+	unheard := min(max(page.Failed-r.failed, 0), f.loans.Silent)
+	if page.Basis == 0 { // The leader has left those watts out of the share.
+		unheard = 0
+	}
+	f.ledger.Withhold(pooled, unheard+r.uncharged)
+}
+
+// lendable returns what the nodes that are heard may hold together.
+func (f *feeder) lendable() site.Watts { return max(f.ledger.Page().Share-f.withheld, 0) }
+
+// strays reports whether the nodes that this Host serves are out of reach of a primary that is up.
+// No cover counts their pledges, and they have few watts to share, so they are better off on their allocations.
+func (f *feeder) strays() bool { return !f.ledger.Primary() && f.route.Up }
+
+// ceiling returns [level.Books.Ceiling].
+func (n *node) ceiling() float64 {
+	stray := n.feeder.strays() && n.pledge.taken > 0
+	if !n.feeder.stands && !stray {
+		return 0
+	}
+	hw := &n.Hardware
+	return float64(hw.Floor+n.feeder.ledger.Page().Part.Of(hw.Peak-hw.Floor)) / float64(hw.Peak)
+}
+
+// wantOfAll returns the feeder's demand if its silent nodes are like the others, so that its share and its allocations stay as they were.
+func (f *feeder) wantOfAll(heard site.Watts) site.Watts {
+	basis := f.ledger.Page().Basis
+	if basis <= f.loans.Silent {
+		return heard
+	}
+	return site.Watts(float64(heard) * float64(basis) / float64(basis-f.loans.Silent))
+}

@@ -1,0 +1,77 @@
+package guard
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+)
+
+// An agent that is running lowers the node to its allocation itself, just before the guard would. So the guard
+// falls back only for an agent that is dead or frozen, or on a node that has no allocation.
+
+// Legacy is what a guard goes on doing without its agent.
+type Legacy struct {
+	Fallback lease.Fallback
+	// Limits hold until Fallback.From, and Standing from then on.
+	Limits, Standing []site.Watts
+}
+
+// Legacy returns what the guard does if no order follows, as far as that lasts.
+func (g *Guard) Legacy() Legacy {
+	legacy := Legacy{Fallback: g.fallback}
+	for i := range g.cards {
+		c := &g.cards[i]
+		legacy.Limits, legacy.Standing = append(legacy.Limits, c.want), append(legacy.Standing, cmp.Or(c.standing, c.want))
+	}
+	return legacy
+}
+
+// fallBack lowers the limits under one ceiling, to fit the watts that the node keeps as its lease ends. A node with a bad
+// accelerator goes to its floor and stays there, since nobody will hear what that one draws.
+func (g *Guard) fallBack() {
+	if slices.ContainsFunc(g.cards, func(c card) bool { return c.bad() }) {
+		g.fallback = lease.Fallback{}
+	}
+	g.cut, g.budget = mono.Never, g.fallback.Kept
+	if g.fallback.Allocation > 0 {
+		g.rises = g.fallback.From
+	}
+	ceiling := g.hw.Floor
+	if g.budget > 0 {
+		ceiling = g.highest(g.hw.Peak, false)
+	}
+	for i := range g.cards {
+		c := &g.cards[i]
+		c.want = min(c.want, ceiling)
+		if !g.sealed || g.fallback.Allocation == 0 {
+			c.wantLeast = 0
+		}
+	}
+}
+
+// rise takes the node's allocation, now that its pledge has ended.
+func (g *Guard) rise() {
+	g.rises, g.budget = mono.Never, g.fallback.Allocation
+	for i := range g.cards {
+		c := &g.cards[i]
+		c.want = cmp.Or(c.standing, c.want)
+	}
+}
+
+// Abandon falls back at once, and takes no further order. It is for when the agent is known to have gone.
+func (g *Guard) Abandon(now mono.Time) {
+	g.status.Seq = max(g.status.Seq, math.MaxUint64-1) // Only the order to floor the node is later.
+	if g.cut != mono.Never {
+		g.cut = now
+	}
+	g.step(now, false)
+}
+
+// FallenBack reports whether the limits are known to be within the allocation, with no order running.
+func (g *Guard) FallenBack() bool {
+	return g.cut == mono.Never && g.status.Bad == 0 && g.status.Charged <= g.fallback.Allocation
+}

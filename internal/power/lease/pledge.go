@@ -1,0 +1,227 @@
+package lease
+
+import (
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+// A node lends its allocation by a pledge: "until this instant I draw no more than I hold, or than Taken". It may
+// hold more than its allocation only while some server has covered the present: see reserve.go. So when
+// the servers fall silent, the borrowers are down before any lender is up:
+//
+//	0        the last ask that is answered
+//	0.5 s    the lease and the cover end; every node is at the lower of what it held and its allocation
+//	1.3 s    the pledge ends; every node may have its whole allocation
+//
+// A server counts on the watts that a pledged node holds. So the node hands back none that it may still draw, even
+// when its lease ends, and a server that it leaves does not free them.
+//
+// The guard does the same by itself if the agent dies, from the Fallback in its last order. So a node says
+// nothing in an ask that its guard has not been seen to take.
+
+const (
+	// Notice is how long after its lease would end a node may take its allocation.
+	Notice = 800 * time.Millisecond
+	// Cover is how far ahead a server covers. What exceeds Term is the standby's time to collect the pledges.
+	Cover = 900 * time.Millisecond
+
+	// ahead is how long before the guard would begin to lower the node that the agent does so itself.
+	ahead = 5 * time.Millisecond
+)
+
+// Shrunk returns the least that a span on one clock can be on another. Each may be 2,000 ppm out.
+func Shrunk(d time.Duration) time.Duration { return d - d/250 }
+
+// Fallback is what a node may draw above its floor if it hears nothing more: Kept before From, and Allocation from then on.
+type Fallback struct {
+	Kept, Allocation site.Watts
+	From             mono.Time
+}
+
+// At returns the watts of an instant.
+func (f Fallback) At(now mono.Time) site.Watts {
+	if now < f.From {
+		return f.Kept
+	}
+	return f.Allocation
+}
+
+// Entitlement is all that a node may draw above its floor from now on, if it hears nothing more.
+type Entitlement struct {
+	// Watts last until Until, which is no later than the lease's Expiry.
+	Watts         site.Watts
+	Until, Expiry mono.Time
+	Fallback
+}
+
+// At returns the watts of an instant.
+func (e Entitlement) At(now mono.Time) site.Watts {
+	if now < e.Until {
+		return max(e.Watts, e.Fallback.At(now))
+	}
+	return e.Fallback.At(now)
+}
+
+// On returns the same on another clock.
+func (e Entitlement) On(clock func(mono.Time) mono.Time) Entitlement {
+	e.Until, e.Expiry, e.From = clock(e.Until), clock(e.Expiry), clock(e.From)
+	return e
+}
+
+// lender is the part of a Holder that concerns its allocation.
+type lender struct {
+	span site.Watts // from the node's floor to its peak
+
+	allocation site.Watts
+	// highest is the most that the guard or the devices may still take for the allocation. It falls to falling at lowered.
+	highest, falling site.Watts
+	lowered          mono.Time
+
+	covered mono.Time // until when the node may hold more than its allocation
+	// pledged is when the node takes its allocation, and guarded is the same as far as the guard is known to have heard.
+	pledged, guarded mono.Time
+	dater            Incarnation // the last server that could date its pledges
+	// taken is what the node may draw whatever it holds, and kept is the most that its guard may keep as a lease ends.
+	taken, kept site.Watts
+	// heir bounds what a new agent keeps as its lease ends, for as long as the last one's pledges can run: see [lender.keepable].
+	heir Fallback
+	// trusted is from when the devices follow this agent's orders, and not those of the last.
+	trusted mono.Time
+}
+
+// newLender keeps any pledge that the node's last agent can have made, unless it inherits the true one.
+func newLender(now mono.Time, config *HolderConfig) lender {
+	l := lender{span: config.Span, pledged: now.Add(Term + Notice + 2*RestingPace), lowered: mono.Never, trusted: mono.Never}
+	if last := config.Inherited; last.Allocation > 0 {
+		l.allocation, l.highest, l.taken, l.pledged = last.Allocation, last.Allocation, last.At(now), last.From
+	}
+	l.heir = Fallback{Kept: l.taken, Allocation: l.span, From: l.pledged}
+	return l
+}
+
+// keepable returns how much of the watts that the node holds it may go on drawing with no cover.
+//
+// A pledge rests on watts of its own epoch or a later one. Those of an earlier epoch may be minted again while it
+// runs, so the node must keep none of them. It therefore goes back to no earlier epoch while it is pledged. A new
+// agent does not know the epoch of the last one's pledge, so it keeps only what that one did.
+func (l *lender) keepable(now mono.Time, held site.Watts) site.Watts {
+	return min(held, l.heir.At(now))
+}
+
+// Allocation returns what the node may draw above its floor with no lease, once its pledge has ended.
+func (l *lender) Allocation() site.Watts { return l.allocation }
+
+// Taken returns what the node may draw whatever it holds. It is 0 while the node lends.
+func (l *lender) Taken() site.Watts { return l.taken }
+
+// allot takes what a timely answer from a server with a majority says of the allocation.
+func (h *Holder) allot(now mono.Time, grant *Grant) {
+	if grant.Route.Epoch < h.route.Epoch {
+		return
+	}
+	if offered := min(max(grant.Allocation, 0), h.span); offered < h.allocation || grant.Raises {
+		h.allocation, h.highest = offered, max(h.highest, offered)
+		if offered > h.falling {
+			h.lowered = mono.Never
+		}
+	}
+	if grant.Lend && grant.Sent.Add(grant.For) > h.expiry {
+		// The pledge must still reach past the cover when the ask after the next is due.
+		between := max(h.pace, Renewal)
+		if h.sparing {
+			between = max(between, SparingRenewal)
+		}
+		wasOver := now >= h.pledged
+		h.pledged = max(h.pledged, grant.Sent.Add(Term+Notice+2*(between-Renewal)))
+		h.hurried = h.hurried || wasOver
+	}
+}
+
+// take brings the node's own watts up to date. held is what it holds, or held until a lease that has just ended.
+func (h *Holder) take(now mono.Time, held site.Watts) {
+	if now >= h.lowered {
+		h.highest, h.lowered = h.falling, mono.Never
+	}
+	switch {
+	case now >= h.pledged:
+		h.taken = h.highest
+	case !h.leased:
+		h.taken = min(max(h.taken, h.keepable(now, held)), h.highest)
+	case held >= h.taken && now < h.leaves():
+		h.taken = 0
+	default:
+		h.taken = min(h.taken, h.highest)
+	}
+}
+
+// until returns when the node's right to more than its allocation ends.
+func (h *Holder) until() mono.Time { return min(h.expiry, h.covered) }
+
+// leaves returns when the limits must start down toward the allocation.
+func (h *Holder) leaves() mono.Time { return h.until().Add(-h.lead - ahead) }
+
+// pledge fills in what an ask says of the allocation.
+func (h *Holder) pledge(now mono.Time) {
+	h.ask.Lends, h.ask.Taken = true, h.taken
+	if now < h.trusted {
+		h.ask.Pledge, h.ask.Allocation = 0, h.span
+		return
+	}
+	h.ask.Pledge, h.ask.Allocation = max(h.guarded.Sub(now), 0), h.highest
+}
+
+// Entitlement returns what the node may be drawing, now and later.
+func (h *Holder) Entitlement(now mono.Time) Entitlement {
+	held, expiry := h.Held(now)
+	kept := min(max(h.keepable(now, held), h.taken), h.highest)
+	return Entitlement{Watts: held, Until: h.until(), Expiry: expiry, Fallback: Fallback{kept, h.highest, h.pledged}}
+}
+
+// Usable is what the agent may order.
+type Usable struct {
+	Watts  site.Watts
+	Expiry mono.Time
+	// Standing says that the node lives on its allocation. Such an order is renewed by the agent alone.
+	Standing bool
+	// Changes is when this next changes, with no news.
+	Changes mono.Time
+}
+
+// Usable returns what the agent may order now.
+func (h *Holder) Usable(now mono.Time) Usable {
+	held, _ := h.Held(now)
+	until, own := h.until(), min(h.taken, h.allocation)
+	switch {
+	case h.highest == 0 && !h.leased:
+		return Usable{Expiry: until, Changes: mono.Never}
+	case h.highest == 0 && now < until: // The guard floors it in time.
+		return Usable{Watts: held, Expiry: until, Changes: mono.Never}
+	case now < h.leaves():
+		return Usable{Watts: max(held, own), Expiry: until, Changes: h.leaves()}
+	}
+	usable := Usable{Watts: max(min(h.keepable(now, held), h.allocation), own), Expiry: now.Add(Term - Drift), Standing: true, Changes: now.Add(Renewal)}
+	if now < h.pledged {
+		usable.Changes = min(usable.Changes, h.pledged)
+	}
+	return usable
+}
+
+// Fallback returns what an order is to tell the guard, if its limits need so many watts.
+// The node hands back none of the watts that it names until [Holder.Guarded] has had a later one.
+func (h *Holder) Fallback(now mono.Time, needed site.Watts) Fallback {
+	held, _ := h.Held(now)
+	kept := min(max(min(h.keepable(now, held), needed), h.taken), h.allocation)
+	h.kept = max(h.kept, kept)
+	return Fallback{kept, h.allocation, h.pledged}
+}
+
+// Guarded records that the guard has taken the latest order, which had this Fallback.
+func (h *Holder) Guarded(now mono.Time, fallback Fallback) {
+	h.trusted = min(h.trusted, now.Add(h.lead))
+	h.guarded, h.kept = fallback.From, fallback.Kept
+	if fallback.Allocation == h.allocation && h.allocation < h.highest && h.lowered == mono.Never {
+		h.falling, h.lowered = h.allocation, now.Add(h.lead)
+	}
+}
