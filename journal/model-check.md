@@ -38,12 +38,15 @@ There are two nodes and one feeder. In every instance any message may be lost, a
 | 1 | 1 | 1 | 1 | a cut, and late messages | 8,044,828 | no |
 | 1 | 1 | 2 | 1 | a failover with a cut, and a restart | 18,918,651 | no |
 | 1 | 1 | 2 | 2 | a failover | 19,597,960 | no |
+| 1 | 2 | 2 | 1 | a failover with a cut | 25,013,101 | no |
+| 1 | 1 | 2 | 1 | a failover, and a move | 46,426,630 | no |
+| 1 | 1 | 2 | 1 | a failover, and a restart | 51,618,672 | no |
 
-The model has 21 planted bugs, each of which drops one rule, and each breaks the cap. CI plants 20. The last, which is the third flaw above, takes minutes to find.
+The model has 21 planted bugs, each of which drops one rule, and each breaks the cap. CI plants 20. The last, which is the third flaw above, shows only after 21,771,469 states.
 
 ## What it leaves out
 
-- **All faults at once.** Each instance has only the faults of its row. Two lenders with two servers and a recount were not exhausted, and that instance contains any flaw that needs all three.
+- **All faults at once.** Each instance has only the faults of its row. Two lenders with two servers and a recount were not exhausted, so a flaw that needs all three would be missed.
 - **Size.** There is no third node or server, and no second feeder. The Book's sums over feeders are not modelled.
 - **Fine time, and drift.** A lease is 1 or 2 ticks, a cover one more, and a pledge one more again. All clocks agree, and a server dates an ask exactly. With 1 tick no lease is renewed in time, which hides some runs: the bug that burns the reserve needs 2.
 - **Raft and the pings.** The Book is one variable that servers copy when they like. A server that lacks a close can give leases for one term after a majority has it. A step of a recount commits at once.
