@@ -82,7 +82,7 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 
 	o.unburnt = max(-f.observer.surprise*r.draw.all-o.busy.watts(f.envelope.level), 0) * (1 - f.envelope.fill)
 
-	b.standing = f.envelope.fill * (1 - weight(r.elapsed, releaseS+min(riseSmoothing*r.writes, mostSmoothingS)))
+	b.standing = f.envelope.fill * (1 - weight(r.elapsed, releaseS+min(releaseSmoothing*r.writes, mostSmoothingS)))
 	if b.standing < fillStep/2 {
 		b.standing = 0
 	}

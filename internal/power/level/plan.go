@@ -225,13 +225,18 @@ func (f *Feeder) look(r *round) outlook {
 	if a := &f.anchor; r.hold.relief == 0 && a.afforded < min(a.unlimited-r.width, f.band.top) {
 		rise *= r.localSquares / max(r.squares, 1)
 	}
+	// On a calm feeder, the band's margin is enough for most of a dip that comes by chance.
+	under := e.under
+	if f.stall.alarm < troubled && f.stall.stuck < stallPart {
+		under -= unfilledChance * e.usual
+	}
 	resuming, common := f.stall.resuming(d), r.common(f.band.holding)
 	return outlook{
 		quiet: total(&d.quiet), swing: total(&d.swing), busy: total(&d.local, &d.striped),
 		beside: r.fixed + e.bias,
 		noise:  min(e.usual*max(d.all, r.width), r.width/8),
 		burst:  (resuming*d.burst/max(d.paused, 1) + d.part(resuming)*resumeMargin*r.width) * common,
-		below:  max(-e.surprise, e.under, fall),
+		below:  max(-e.surprise, under, fall),
 		// Power that is returning is outside the budget, and needs no room for surprises.
 		above: (max(e.surprise, e.over, rise, d.part(math.Sqrt(d.hiddenSquares))) + d.part(resuming)) * (1 - r.recovering/max(r.running, 1)) * common,
 	}

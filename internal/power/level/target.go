@@ -27,8 +27,13 @@ func (t *target) aim(r *round, o *outlook, last envelope, w window, covered, aff
 		agility = 0
 	}
 	shaved := t.shave(r, min(draw(afforded), watts), agility)
-	// A wide wobble would cost too much to flatten, and the band is enough for it.
+	// A wide wobble would cost too much to flatten, and the band is enough for it. But speed hardly
+	// falls over the top of the range, so a wider one is worth shaving where the cap leaves the jobs there.
+	// That takes many more requests, so it is done only while every node has its lease and the loop is quick.
 	widest := widestShaved
+	if afforded > slackLevel && r.unleased == 0 && r.mean(r.lead+r.sensing) < slackLag {
+		widest = widestSlackShaved
+	}
 	if t.shaving {
 		widest *= 1.5
 	}

@@ -80,6 +80,10 @@ const (
 	shavingDepth = 0.7
 	// widestShaved is the deviation, as a part of peak, from which a wobble is not shaved.
 	widestShaved = 0.007
+	// That is widestSlackShaved where the grants afford a level of over slackLevel.
+	widestSlackShaved, slackLevel = 0.02, 0.95
+	// slackLag is the longest that an offer and a reading may take for that.
+	slackLag = 200 * time.Millisecond
 	// shavingMemoryS is the time constant with which the target finds that height.
 	shavingMemoryS = 6
 )
@@ -158,8 +162,10 @@ const (
 const (
 	// fillStep is the step in which a job's least draw follows the fill.
 	fillStep = 0.05
-	// releaseS is the time constant with which the fill is let down.
-	releaseS = 0.3
+	// The fill is let down with a time constant of releaseS + releaseSmoothing × Demand.Writing.
+	releaseS, releaseSmoothing = 0.3, 3
+	// unfilledChance is the part of the forecast's usual error that is left to the band's margin, and not filled ahead.
+	unfilledChance = 0.7
 	// togetherRiseS is the time constant with which the level rises while all jobs rest together.
 	togetherRiseS = 1.3
 	// onsetRate is how far the level may fall in a second as a stall begins.
