@@ -59,6 +59,8 @@ type Keeper struct {
 type member struct {
 	Member
 	counted Range
+	// steady says that it has not been heard, and is left out of the sums because its draw cannot change. That is no swing, whatever it is.
+	steady bool
 	// report is its latest. It is nil until the node has answered one of this keeper's tickets.
 	report *Report
 	heard  mono.Time
@@ -89,9 +91,10 @@ func (k *Keeper) Tend(now mono.Time, terms Terms, members []Member) {
 	k.ledger.advance(now, k.ownBounds(now))
 	k.enrol(now, members)
 	for _, m := range k.members {
-		// A node with no task draws the same all the time. That is no swing, whatever it is.
-		if m.report == nil && !m.Busy && !terms.Adopting && now.Sub(k.began) > k.ledger.keep {
+		// A node with no task starts none without an order, and by now it has finished the last keeper's.
+		if m.heard == 0 && !m.Busy && !terms.Adopting && now.Sub(k.began) > k.ledger.keep {
 			k.count(now, m, Range{})
+			m.steady = true
 		}
 		if m.silent(now) && m.counted.Least > 0 {
 			k.missed = now
@@ -128,7 +131,8 @@ func (k *Keeper) enrol(now mono.Time, members []Member) {
 		if m == nil {
 			m = &member{}
 			k.index[told.ID] = m
-			if first || told.Busy || k.terms.Adopting {
+			m.steady = !first && !told.Busy && !k.terms.Adopting
+			if !m.steady {
 				k.count(now, m, anything(told.Hardware).times(told.Hardware.Accelerators))
 			}
 		}
@@ -179,6 +183,10 @@ func (k *Keeper) Serve(now mono.Time, id site.NodeID, report *Report, excess sit
 		return nil
 	}
 	m.heard, m.excess = now, excess
+	if m.steady {
+		m.steady, m.counted = false, report.holds()
+		k.ledger.rebase(m.counted)
+	}
 	if m.grant == nil {
 		m.grant = k.newGrant(nil)
 	}
@@ -210,6 +218,8 @@ func (k *Keeper) order(now mono.Time, m *member) (orders []Order) {
 	proposed := make([]Setting, len(report.Groups))
 	for i := range report.Groups {
 		proposed[i] = k.proposer.propose(m, &report.Groups[i])
+		// A higher one would count for nothing, and would make the draw of a node with no task change as its lease does.
+		proposed[i].Least = min(proposed[i].Least, report.Firm)
 	}
 	for _, may := range [...]struct{ rise, fall bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
 		var counted Range

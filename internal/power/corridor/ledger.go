@@ -50,6 +50,17 @@ func (l *ledger) enter(now mono.Time, sums Range) {
 	}
 }
 
+// rebase adds a draw that has been in a range all along to the sums, past and present.
+func (l *ledger) rebase(r Range) {
+	l.sums = l.sums.plus(r)
+	for i := range l.past.steps {
+		l.past.steps[i].Range = l.past.steps[i].plus(r)
+	}
+	for i := range l.windows {
+		l.windows[i].hull = l.windows[i].hull.plus(r)
+	}
+}
+
 // fits reports whether the sums may become these. A side that does not widen always fits.
 func (l *ledger) fits(sums Range) bool {
 	for _, w := range l.windows {

@@ -34,6 +34,8 @@ type card struct {
 	// settles is when written is sure to have acted, or Never while the guard has yet to write it.
 	settles mono.Time
 	holds   Range
+	// ready says that a setting has acted since it opened. Before that it may still have a higher limit, which counted for nothing while it was closed.
+	ready bool
 }
 
 // NewNode returns a node whose accelerators have had no order.
@@ -70,16 +72,17 @@ func (n *Node) Take(grant *Grant) {
 	for _, order := range grant.Orders {
 		for slot := range order.Slots.All {
 			if slot < len(n.cards) {
-				n.cards[slot].granted, n.cards[slot].fresh = order.Setting, false
+				c := &n.cards[slot]
+				c.granted, c.fresh, c.ready = order.Setting, false, c.ready && order.Open
 			}
 		}
 	}
 }
 
-// Open reports whether a job may start on some accelerators: they are open, and the guard has written their limits.
+// Open reports whether a job may start on some accelerators: they are open, and ready.
 func (n *Node) Open(slots site.Slots) bool {
 	for slot := range slots.All {
-		if slot >= len(n.cards) || !n.cards[slot].granted.Open || n.cards[slot].settles == mono.Never {
+		if slot >= len(n.cards) || !n.cards[slot].granted.Open || !n.cards[slot].ready {
 			return false
 		}
 	}
@@ -91,6 +94,7 @@ func (n *Node) Open(slots site.Slots) bool {
 func (n *Node) Use(slot int, use Use, running bool) {
 	c := &n.cards[slot]
 	c.use, c.granted.Open = use, running || c.granted.Open && use.Job != 0
+	c.ready = c.ready && c.granted.Open
 }
 
 // Setting returns what an accelerator is to have, as of the last Step.
@@ -127,6 +131,7 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 		default:
 			c.holds, settled = c.holds.hull(span), false
 		}
+		c.ready = c.granted.Open && (c.ready || now >= c.settles)
 	}
 	if settled {
 		n.known = min(n.known, now)

@@ -1,0 +1,92 @@
+package corridor
+
+import (
+	"testing"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+// idleReport is that of a node whose accelerators have long burnt some ballast, and have no job.
+func idleReport(ticket uint64, least site.Watts) *Report {
+	setting := Setting{Limit: max(least, testHardware.Floor), Least: least}
+	holds := setting.span(testFirm, &testHardware)
+	return &Report{Ticket: ticket, Firm: testFirm, Groups: []Group{{Slots: 0b11, Setting: setting, Holds: holds}}, Was: holds.times(2), Covers: time.Hour}
+}
+
+// kept is a keeper of two nodes, of which the first is heard.
+type kept struct {
+	*Keeper
+	now     mono.Time
+	terms   Terms
+	tickets [3]uint64
+}
+
+func newKept() *kept {
+	k := &kept{now: mono.Time(time.Hour), terms: Terms{Contract: Contract{Bounds: []Bound{{5 * time.Second, 1000}}, Sealed: true}, Part: 1, Share: 1e6}}
+	k.Keeper = NewKeeper(k.now, 1, &Drawn{})
+	return k
+}
+
+func (k *kept) hear(id site.NodeID, least site.Watts) {
+	if grant := k.Serve(k.now, id, idleReport(k.tickets[id], least), 0); grant.Ticket != 0 {
+		k.tickets[id] = grant.Ticket
+	}
+}
+
+func (k *kept) run(span time.Duration) {
+	for range span / Interval {
+		k.now = k.now.Add(Interval)
+		k.Tend(k.now, k.terms, []Member{{ID: 1, Hardware: &testHardware}, {ID: 2, Hardware: &testHardware}})
+		k.hear(1, 0)
+	}
+}
+
+func TestAnIdleNodeThatIsHeardLateIsNoSwing(t *testing.T) {
+	k := newKept()
+	k.run(4 * time.Second)
+	if doubt := k.Status(k.now).Doubt; doubt == NoDoubt {
+		t.Error("there is no doubt, although the last keeper may have just moved the silent node")
+	}
+	k.run(12 * time.Second)
+	if status := k.Status(k.now); status.Doubt != NoDoubt || status.Moved[0].Watts != 0 {
+		t.Fatalf("beside a node that has long been silent and has no task: %+v", status)
+	}
+	k.hear(2, 1400)
+	if status := k.Status(k.now); status.Moved[0].Watts != 0 || status.Corridor != (Range{3400, 3400}) {
+		t.Errorf("once it is heard to have burnt ballast all along: %+v", status)
+	}
+}
+
+func TestAFeedersPartRisesOnlyAfterAWindow(t *testing.T) {
+	k := newKept()
+	k.terms.Part = 0.5
+	k.run(time.Second)
+	k.terms.Part = 0.75
+	k.run(5 * time.Second)
+	if got := k.narrowest(); got != 500 {
+		t.Errorf("it may use %v while another feeder's old part still counts", got)
+	}
+	k.run(2 * time.Second)
+	if got := k.narrowest(); got != 750 {
+		t.Errorf("a window later it may use %v", got)
+	}
+}
+
+func TestAReportMustHaveEachAcceleratorOnce(t *testing.T) {
+	for name, slots := range map[string][]site.Slots{"none": nil, "one missing": {0b01}, "one twice": {0b11, 0b10}, "one too many": {0b111}} {
+		report := &Report{}
+		for _, s := range slots {
+			report.Groups = append(report.Groups, Group{Slots: s})
+		}
+		if report.Vetted(&testHardware) != nil {
+			t.Errorf("%s: the report is believed", name)
+		}
+	}
+	wild := &Report{Firm: 1e12, Was: Range{5, -5}, Groups: []Group{{Slots: 0b11, Setting: Setting{Limit: 1e12, Least: -1}, Holds: Range{-1e12, 1e12}}}}
+	got := wild.Vetted(&testHardware)
+	if g := got.Groups[0]; got.Firm != 2000 || got.Was.Width() < 0 || g.Setting != (Setting{Limit: 2000}) || g.Holds != anything(&testHardware) {
+		t.Errorf("a wild report became %+v", got)
+	}
+}
