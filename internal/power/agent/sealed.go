@@ -32,10 +32,11 @@ func (a *Agent) sealed() bool {
 }
 
 // takeGrant takes the corridor's part of the newest reply of the node's server.
-func (a *Agent) takeGrant(grant *corridor.Grant) {
-	s := &a.seal
+func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
+	s, grant := &a.seal, reply.Corridor
 	switch {
 	case grant == nil:
+	case grant.Ticket != 0 && now >= reply.Lease.Sent.Add(reply.Lease.For): // another server may keep the corridor by now
 	case grant.Release:
 		s.node, a.order.Sealed = nil, false
 		for i := range a.tasks {

@@ -62,7 +62,7 @@ func (n *Node) Ordered() bool {
 	return !slices.ContainsFunc(n.cards, func(c card) bool { return c.fresh })
 }
 
-// Take takes a grant from the node's present server. Step must follow before the next Report.
+// Take takes a grant from the node's present server, within the lease that came with it. Step must follow before the next Report.
 func (n *Node) Take(grant *Grant) {
 	n.memory = grant.Memory
 	if grant.Ticket == 0 || grant.Ticket == n.ticket {

@@ -17,6 +17,7 @@ var seeds = flag.Int("seeds", 150, "how many seeds the search of the ledger trie
 const (
 	tick     = 20 * time.Millisecond
 	testFirm = 1500
+	term     = 500 * time.Millisecond // of a lease
 )
 
 var testHardware = site.Hardware{Accelerators: 2, Peak: 2000, Floor: 600, Idle: 300, Overshoot: 0.02, Actuation: 200 * time.Millisecond, Ballast: true}
@@ -79,12 +80,12 @@ type write struct {
 }
 
 type packet struct {
-	at      mono.Time
-	machine *machine
-	keeper  *Keeper
-	serial  int
-	report  *Report
-	grant   *Grant
+	at, asked mono.Time
+	machine   *machine
+	keeper    *Keeper
+	serial    int
+	report    *Report
+	grant     *Grant
 }
 
 // world is one feeder, with a network that loses, repeats and delays, and primaries that die.
@@ -143,7 +144,7 @@ func (w *world) deliver(p packet) {
 			p.report = nil
 			w.send(p)
 		}
-	case p.report == nil && p.keeper == m.server && p.serial > m.answered && w.now >= m.frozen:
+	case p.report == nil && p.keeper == m.server && p.serial > m.answered && w.now >= m.frozen && w.now.Sub(p.asked) < term:
 		m.answered = p.serial
 		m.node.Take(p.grant)
 	}
@@ -225,7 +226,7 @@ func (w *world) run(m *machine) {
 			m.server, m.answered = w.keeper, m.asked
 		}
 		m.asked++
-		w.send(packet{machine: m, keeper: m.server, serial: m.asked, report: m.node.Report(w.now)})
+		w.send(packet{asked: w.now, machine: m, keeper: m.server, serial: m.asked, report: m.node.Report(w.now)})
 	}
 }
 
