@@ -17,22 +17,14 @@ const (
 	sealTakes = time.Second
 	// A site that was sealed for its giants stays so until it has had none for keepSealed.
 	keepSealed = 10 * time.Minute
-	// Before a site goes back to feedback, its corridor widens by the narrowest bound in each widenEvery, until its
-	// ballast is under 1/spentDivisor of that bound or for longestWidening. So the ballast does not go out in one step.
-	widenEvery      = 2 * time.Minute
-	longestWidening = 20 * time.Minute
-	spentDivisor    = 4
 )
-
-// floorAllocations says that a node keeps its least draws with no lease. Until it does, no site is sealed.
-const floorAllocations = false
 
 // sealer is what the leader knows of whether the site should be sealed.
 type sealer struct {
 	// needed is when giants last needed the corridor, as far as this leader knows.
 	needed mono.Time
-	// sealed is since when this leader has known the site to be sealed, and widening since when it has been on its way out. Either may be 0.
-	sealed, widening mono.Time
+	// sealed is since when this leader has known the site to be sealed, or 0.
+	sealed mono.Time
 	// due says that the site is to be sealed, and is not yet.
 	due bool
 	// harmless is the size of the largest job that has been found, since the last look, to start with no need of the corridor.
@@ -61,7 +53,7 @@ func (l *leader) obstacle() corridor.Keeping {
 	switch {
 	case len(l.state.Limits()) == 0:
 		return corridor.NoLimit
-	case l.state.Version() < state.V3 || !floorAllocations:
+	case l.state.Version() < state.V3:
 		return corridor.Upgrading
 	case l.state.Contract().Sealing == state.SealNever:
 		return corridor.TurnedOff
@@ -80,7 +72,7 @@ func (l *leader) obstacle() corridor.Keeping {
 	return corridor.Sealed
 }
 
-// hasGiants reports whether giants hold half of the accelerators in use, or would if the largest of some queued jobs started.
+// hasGiants reports whether giants and quick jobs hold half of the accelerators in use, or would if the largest of some queued jobs started.
 func (l *leader) hasGiants(queued int) bool {
 	var hw *site.Hardware
 	for node := range l.state.Nodes(0) {
@@ -93,7 +85,7 @@ func (l *leader) hasGiants(queued int) bool {
 	var giants, all int
 	for job := range l.state.Jobs(state.Running, state.Stopping) {
 		all += job.Accelerators
-		if giant(job.Accelerators) {
+		if giant(job.Accelerators) || l.pulses[job.ID].quick() {
 			giants += job.Accelerators
 		}
 	}
@@ -102,6 +94,8 @@ func (l *leader) hasGiants(queued int) bool {
 	}
 	return giants > 0 && 2*giants >= all
 }
+
+func (p pulse) quick() bool { return p.cycle > 0 && p.cycle < corridor.QuickCycle }
 
 func (l *leader) largestQueued() (accelerators int) {
 	for _, job := range l.state.List(state.Query{States: []state.JobState{state.Queued}, Limit: queueLook}) {
@@ -123,33 +117,23 @@ func (l *leader) tendSeal() *corridor.Contract {
 			keeping = corridor.NoGiants
 		}
 	}
-	bounds := l.bounds()
-	s.due = keeping == corridor.Sealed && !contract.Sealed
-	switch {
-	case !contract.Sealed:
-		s.sealed, s.widening = 0, 0
-		if s.due {
-			keeping = corridor.Sealing
-			l.post(&state.Command{SetSwing: &state.SetSwing{Sealed: new(true)}})
-		}
-	case keeping == corridor.Sealed:
-		s.sealed, s.widening = cmp.Or(s.sealed, l.now), 0
-	default:
-		s.widening = cmp.Or(s.widening, l.now)
-		widened, narrowest := l.now.Sub(s.widening), corridor.Narrowest(bounds)
-		gradual := keeping == corridor.NoGiants || keeping == corridor.TurnedOff
-		if !gradual || widened >= longestWidening || widened > widenEvery/2 && s.watch.PeakBallast(l.Time(l.now)) < narrowest/spentDivisor {
-			l.post(&state.Command{SetSwing: &state.SetSwing{Sealed: new(false)}})
-		}
-		for i := range bounds {
-			bounds[i].Watts += site.Watts(float64(narrowest) * float64(widened) / float64(widenEvery))
-		}
+	wanted := keeping == corridor.Sealed
+	if wanted != contract.Sealed {
+		l.post(&state.Command{SetSwing: &state.SetSwing{Sealed: &wanted}})
+	}
+	s.due = wanted && !contract.Sealed
+	if s.due {
+		keeping = corridor.Sealing
+	}
+	s.sealed = cmp.Or(s.sealed, l.now)
+	if !contract.Sealed {
+		s.sealed = 0
 	}
 	s.watch.Keeping, s.harmless = keeping, 0
 	if l.state.Version() < state.V3 {
 		return nil
 	}
-	return &corridor.Contract{Bounds: bounds, Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0}
+	return &corridor.Contract{Bounds: l.bounds(), Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0}
 }
 
 // sealed reports whether the nodes keep to a corridor, so that nothing else need pace the jobs' starts, ends or phases.

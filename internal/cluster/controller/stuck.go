@@ -29,6 +29,7 @@ const (
 type pulse struct {
 	quietUnder site.Watts
 	patience   time.Duration
+	cycle      time.Duration // the latest that was known
 	// longestRest is how long it may go without computing, even if it is delayed by a whole cycle to scatter it.
 	longestRest time.Duration
 	busy, last  site.Time // the latest sign of work, and the latest report
@@ -48,6 +49,7 @@ func (l *leader) takePulse(r *wire.Report) {
 			p.busy = r.At.Add(-time.Duration(bits.TrailingZeros64(uint64(r.Trail))) * rhythm.TrailStep)
 		}
 		if m := &r.Rhythm; m.Known {
+			p.cycle = m.Compute + m.Exchange
 			p.quietUnder, p.patience = m.Rest+(m.High-m.Rest)/quietDivisor, hungAfter+hungCycles*(m.Compute+m.Exchange+m.Pause)
 			if p.longestRest = m.Compute + 2*m.Exchange + restSlack; m.Every > 0 {
 				p.longestRest += m.Pause

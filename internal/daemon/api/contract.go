@@ -16,7 +16,7 @@ import (
 var whyFeedback = map[corridor.Keeping]string{
 	corridor.NoLimit:   "no budget or limit is set",
 	corridor.Sealing:   "the site is about to be sealed",
-	corridor.NoGiants:  "giant jobs hold under half of the accelerators in use, so sealing would burn much more; `splay swing seal on` seals the site even so",
+	corridor.NoGiants:  "giant and very quick jobs hold under half of the accelerators in use, so sealing would burn much more; `splay swing seal on` seals the site even so",
 	corridor.TurnedOff: "`splay swing seal` is off",
 	corridor.NoBallast: "sealing needs ballast on every accelerator, and ballast is turned off or some have none",
 	corridor.TooNarrow: "a limit is too narrow for the accelerators' overshoot",
@@ -68,8 +68,6 @@ func contractOf(replicated *state.State, view *corridor.View) *pb.Contract {
 		contract.Reason = "there is no word from a leader"
 	case view.Keeping == corridor.Sealed:
 		contract.Reason = whyDoubted[verdict.Doubt]
-	case stored.Sealed && view.Keeping != corridor.Sealing:
-		contract.Reason = "the site is going back to feedback: " + whyFeedback[view.Keeping]
 	default:
 		contract.Reason = whyFeedback[view.Keeping]
 	}
@@ -88,7 +86,7 @@ func contractOf(replicated *state.State, view *corridor.View) *pb.Contract {
 
 // explainSeal replaces the leveller's reasons, which no sealed node follows.
 func explainSeal(response *pb.GetSiteResponse) {
-	if t := response.GetTelemetry(); t != nil && response.GetContract().GetSealed() && t.GetBallastW() > 0 {
+	if t := response.GetTelemetry(); response.GetContract().GetSealed() && t.GetBallastW() > 0 {
 		t.Burning, t.BurningReason = pb.Burning_BURNING_SEALED, "because the site is sealed, and its accelerators may not fall out of the corridor"
 	}
 }

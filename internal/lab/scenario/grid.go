@@ -48,7 +48,9 @@ func (s *Scenario) SwingPolicy() *state.SetSwing {
 func (s *Scenario) LimitsFrom() time.Duration {
 	running := slices.ContainsFunc(s.Groups, func(g Group) bool { return g.SubmitS == nil })
 	hw := s.HardwareOf(0)
-	giants := slices.ContainsFunc(s.Groups, func(g Group) bool { return corridor.Giant(g.Accelerators, &hw, site.Watts(s.Site.SwingW)) })
+	giants := slices.ContainsFunc(s.Groups, func(g Group) bool {
+		return corridor.Giant(g.Accelerators, &hw, site.Watts(s.Site.SwingW)) || Seconds(g.PeriodS.Low) < corridor.QuickCycle
+	})
 	sealable := len(s.Site.Grid) > 0 || s.Site.SwingW > 0 && (giants || s.Site.SwingSeal == state.Sealings[state.SealAlways])
 	if !running || !sealable {
 		return 0

@@ -209,7 +209,7 @@ func TestThePlannedDrawStaysUnderTheCapThroughAFailover(t *testing.T) {
 func TestASiteThatIsNotReadyForAStallSaysSoUnlessItMayBurnEnough(t *testing.T) {
 	t.Parallel()
 	run := func(ready bool) *controller.SiteNews {
-		w := watch(t, `{"duration_s": 100, "site": {"cap_w": 130000, "nodes": 12, "accelerators_per_node": 8, "swing_w": 14000, "swing_ready": %t},
+		w := watch(t, `{"duration_s": 100, "site": {"cap_w": 130000, "nodes": 12, "accelerators_per_node": 8, "swing_w": 14000, "swing_ready": %t, "swing_seal": "off"},
 			"accelerator": {"actuation_ms": 200}, "jobs": [{"name": "j", "count": 96, "accelerators": 1, "period_s": [1, 1.5]}]}`, ready)
 		w.RunUntil(100 * time.Second)
 		news := w.site()

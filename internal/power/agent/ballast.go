@@ -22,6 +22,12 @@ func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.
 		claim.RestDraw = min(claim.RestDraw, max(site.Watts(t.watts), a.hw.Idle))
 	}
 	t.naturalRest = claim.RestDraw
+	// What a corridor has left behind burns only under a limit that stays up while the job rests.
+	for slot := range t.Slots.All {
+		if left := min(a.burner.leftover.of(now, slot, &a.hw), claim.Need); left > 0 {
+			claim.RestDraw, claim.Rest = max(claim.RestDraw, left), max(claim.Rest, left)
+		}
+	}
 	least := site.Watts(0)
 	// No card draws twice its peak, so for most jobs the mean draw need not be worked out.
 	if deepest := a.offer.Deepest; deepest > 0 && a.hw.Burns() && deepest < 2*a.hw.Peak*site.Watts(t.Size) {
@@ -149,7 +155,7 @@ func (a *Agent) standInForEnd(now mono.Time, t *task, claim *level.Claim) {
 
 // idleLeast returns the least draw that an accelerator with no job should have.
 func (a *Agent) idleLeast(now mono.Time, slot int) site.Watts {
-	least := max(level.IdleLeast(a.request.Node, &a.offer, &a.hw), a.keptLeast(now, slot))
+	least := max(level.IdleLeast(a.request.Node, &a.offer, &a.hw), a.keptLeast(now, slot), a.burner.leftover.of(now, slot, &a.hw))
 	if least <= a.hw.Idle {
 		return 0
 	}

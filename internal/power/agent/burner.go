@@ -1,6 +1,9 @@
 package agent
 
 import (
+	"slices"
+	"time"
+
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/lease"
@@ -13,7 +16,33 @@ type burner struct {
 	shown []float64
 	cards []burning
 	// active is until when any reading may show ballast.
-	active mono.Time
+	active   mono.Time
+	leftover leftover
+}
+
+// leftover is the least draws that a corridor has left behind. They fall by rate in each minute from since.
+type leftover struct {
+	least []site.Watts
+	rate  site.Watts
+	since mono.Time
+}
+
+// fade makes the present least draws the leftover.
+func (b *burner) fade(now mono.Time, rate site.Watts) {
+	b.leftover = leftover{slices.Clone(b.least), max(rate, 1), now}
+}
+
+// of returns what is left of an accelerator's.
+func (l *leftover) of(now mono.Time, accelerator int, hw *site.Hardware) site.Watts {
+	if l.least == nil {
+		return 0
+	}
+	// It falls once in three seconds, or every renewal would cost a write.
+	left := l.least[accelerator] - site.Watts(float64(l.rate)*now.Sub(l.since).Truncate(3*time.Second).Minutes())
+	if left <= hw.Idle {
+		return 0
+	}
+	return left
 }
 
 // burning is one accelerator's ballast.
@@ -34,6 +63,7 @@ func newBurner(accelerators int) burner {
 
 // set gives an accelerator a least draw, and reports whether that is a change.
 func (b *burner) set(now mono.Time, accelerator int, least site.Watts, hw *site.Hardware) bool {
+	least = max(least, b.leftover.of(now, accelerator, hw))
 	c, was := &b.cards[accelerator], b.least[accelerator]
 	shows := now.Add(hw.Actuation + hw.SensorLag + hw.SensorAverage + 2*lease.Renewal)
 	if least < was {

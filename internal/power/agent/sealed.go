@@ -13,6 +13,9 @@ import (
 
 // This file is the agent of a sealed site. There the corridor sets every limit and least draw, and says when a task may start.
 
+// unsealedLine is the part of its limit that a job is taken to draw on average, when feedback takes over.
+const unsealedLine = 0.85
+
 // seal is what the agent keeps for the corridor.
 type seal struct {
 	node *corridor.Node // nil unless the site is sealed
@@ -38,6 +41,9 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 	case grant == nil:
 	case grant.Ticket != 0 && now >= reply.Lease.Sent.Add(reply.Lease.For): // another server may keep the corridor by now
 	case grant.Release:
+		if a.order.Sealed {
+			a.burner.fade(now, grant.Fade)
+		}
 		s.node, a.order.Sealed = nil, false
 		for i := range a.tasks {
 			a.tasks[i].respread = true
@@ -46,7 +52,7 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 		s.node, s.restarted = corridor.NewNode(&a.hw), a.entitlement.Expiry == 0
 		fallthrough
 	default:
-		s.node.Take(grant)
+		s.node.Take(now, grant)
 	}
 }
 
@@ -111,14 +117,20 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	firm := limits(a.allocation()-a.excess()) / site.Watts(hw.Accelerators)
 	s.unsent = s.node.Step(now, limits(held-a.excess()), firm, a.lost(now)) || s.unsent
 
+	a.burner.leftover = leftover{}
 	var sum site.Watts
 	for slot := range hw.Accelerators {
 		sum += s.node.Setting(slot).Limit
 	}
 	a.orderedCost = hw.Base + hw.Cost(sum) - hw.NodeFloor()
+	highest := hw.Floor
 	for i := range a.tasks {
 		a.follow(now, i)
+		highest = max(highest, a.tasks[i].limit)
 	}
+	// The tasks' forecasts go by the offer, and the leveller starts from it if the site goes back to feedback.
+	has := float32(highest) / float32(hw.Peak)
+	a.offer = level.Offer{Level: has, Wide: has, Rest: has, Mean: has, Static: has, Line: has * unsealedLine}
 	for slot := range hw.Accelerators {
 		setting := s.node.Setting(slot)
 		a.order.Limits[slot] = setting.Limit

@@ -1,6 +1,8 @@
 package allocator
 
 import (
+	"slices"
+
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/corridor"
@@ -21,8 +23,14 @@ type sealing struct {
 
 // takeContract takes the leader's contract, which is nil from a leader whose cluster has yet to finish its upgrade.
 func (h *Host) takeContract(contract *corridor.Contract) {
-	if contract != nil {
-		h.contract = &corridor.Contract{Bounds: append([]corridor.Bound(nil), contract.Bounds...), Sealed: contract.Sealed, Adopting: contract.Adopting}
+	if contract == nil {
+		return
+	}
+	was := h.sealed()
+	h.contract = &corridor.Contract{Bounds: slices.Clone(contract.Bounds), Sealed: contract.Sealed, Adopting: contract.Adopting}
+	// No node has followed the levellers' offers, so theirs have drifted. New ones start from what the nodes have.
+	for i := 0; was && !h.sealed() && i < len(h.feeders); i++ {
+		h.feeders[i].level = h.newLeveller()
 	}
 }
 
@@ -51,13 +59,14 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 	report := n.corridor
 	if !h.sealed() {
 		if report != nil && h.contract != nil {
-			reply.Corridor = &corridor.Grant{Release: true}
+			reply.Corridor = &corridor.Grant{Release: true, Fade: h.fade(&n.Hardware)}
 		}
 		if report == nil || h.contract != nil {
 			return proposed
 		}
 	} else {
-		n.feeder.sealing.terms.Share = books.Share
+		terms := &n.feeder.sealing.terms
+		terms.Share, terms.Rests = books.Share, books.Ceiling > 0
 		reply.Corridor = &corridor.Grant{Memory: corridor.Memory(h.contract.Bounds)}
 	}
 	if report == nil {
@@ -75,6 +84,12 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 	return max(corridor.Cost(report, reply.Corridor, &n.Hardware)+h.demand.Excess-books.Held, 0)
 }
 
+// fade returns [corridor.Grant.Fade]. All the accelerators together fall by half of the narrowest bound in a minute. With none, they take a minute.
+func (h *Host) fade(hw *site.Hardware) site.Watts {
+	nodes := max(h.voucher.Book().Floors()/max(hw.NodeFloor(), 1), 1)
+	return min(corridor.Narrowest(h.contract.Bounds)/2/nodes/site.Watts(hw.Accelerators)+1, hw.Peak)
+}
+
 // tendCorridor does the keeper's periodic work, and returns its status, if this Host keeps the feeder's corridor.
 // It corrects the leveller's summary, whose offers no sealed node follows.
 func (h *Host) tendCorridor(now mono.Time, f *feeder, draw site.Watts, summary *level.Summary) *corridor.Status {
@@ -89,7 +104,9 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw site.Watts, summary *
 	members := make([]corridor.Member, len(f.nodes))
 	for i, n := range f.nodes {
 		members[i] = corridor.Member{ID: n.ID, Hardware: &n.Hardware, Busy: len(n.Assignment.Tasks) > 0}
-		summary.Want += n.span
+		if n.answers(now) {
+			summary.Want += n.span
+		}
 	}
 	if keeper == nil {
 		return nil

@@ -106,6 +106,9 @@ func Giant(accelerators int, hw *site.Hardware, budget site.Watts) bool {
 	return 10*site.Watts(accelerators)*(hw.Peak-hw.Idle) >= budget
 }
 
+// QuickCycle is the cycle under which jobs that stall together have all stopped before feedback can answer, as one giant would.
+const QuickCycle = time.Second
+
 // Narrowest returns the least of the bounds' watts, which no corridor may be wider than.
 func Narrowest(bounds []Bound) site.Watts {
 	narrowest := site.Watts(math.MaxInt64)

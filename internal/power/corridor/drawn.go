@@ -35,6 +35,7 @@ func (d *Drawn) since(at mono.Time) Range { return d.past.hull(Range{d.latest, d
 // widen returns a range that also covers the draw under the present limits, less rest, as far as it then stays within a width.
 func (d *Drawn) widen(now mono.Time, r Range, rest, width site.Watts) Range {
 	seen := d.since(max(d.bound, now.Add(-drawnFor))).minus(Range{rest, rest})
+	seen.Least = max(seen.Least, 0) // some nodes were not heard
 	r.Most = max(r.Most, min(seen.Most, r.Least+width))
 	r.Least = min(r.Least, max(seen.Least, r.Most-width))
 	return r

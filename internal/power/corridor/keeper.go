@@ -12,6 +12,8 @@ import (
 const (
 	// rollCall is how long a new keeper waits for the nodes' reports before it opens its ledger without some.
 	rollCall = 3 * time.Second
+	// steadyAfter is how long a node that has no task and is not heard may take to carry out the last keeper's orders, as if its agent is frozen.
+	steadyAfter = time.Minute
 	// silence is how long a node goes unheard before it counts as silent.
 	silence = time.Second
 )
@@ -88,11 +90,14 @@ func NewKeeper(now mono.Time, firstTicket uint64, drawn *Drawn) *Keeper {
 // Tend takes the terms and the feeder's nodes, and plans the next orders. It is called ten times a second.
 func (k *Keeper) Tend(now mono.Time, terms Terms, members []Member) {
 	k.terms = terms
+	if Memory(terms.Bounds) > k.ledger.keep { // a longer window reaches back to sums that are forgotten
+		k.proven = max(k.proven, now.Add(-k.ledger.keep))
+	}
 	k.ledger.advance(now, k.ownBounds(now))
 	k.enrol(now, members)
 	for _, m := range k.members {
 		// A node with no task starts none without an order, and by now it has finished the last keeper's.
-		if m.heard == 0 && !m.Busy && !terms.Adopting && now.Sub(k.began) > k.ledger.keep {
+		if m.heard == 0 && !m.Busy && !terms.Adopting && now.Sub(k.began) > steadyAfter {
 			k.count(now, m, Range{})
 			m.steady = true
 		}
@@ -117,7 +122,7 @@ func (k *Keeper) ownBounds(now mono.Time) []Bound {
 	least := float64(k.parts.hull(Range{part, part}, now.Add(-keep)).Least) / whole
 	bounds := slices.Clone(k.terms.Bounds)
 	for i := range bounds {
-		bounds[i].Watts = site.Watts(least * float64(bounds[i].Watts))
+		bounds[i].Watts = site.Watts(least * float64(bounds[i].Watts-1)) // so that the sum is under the bound, and not at it
 	}
 	return bounds
 }

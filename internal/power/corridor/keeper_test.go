@@ -49,7 +49,7 @@ func TestAnIdleNodeThatIsHeardLateIsNoSwing(t *testing.T) {
 	if doubt := k.Status(k.now).Doubt; doubt == NoDoubt {
 		t.Error("there is no doubt, although the last keeper may have just moved the silent node")
 	}
-	k.run(12 * time.Second)
+	k.run(steadyAfter + 2*time.Second)
 	if status := k.Status(k.now); status.Doubt != NoDoubt || status.Moved[0].Watts != 0 {
 		t.Fatalf("beside a node that has long been silent and has no task: %+v", status)
 	}
@@ -65,11 +65,11 @@ func TestAFeedersPartRisesOnlyAfterAWindow(t *testing.T) {
 	k.run(time.Second)
 	k.terms.Part = 0.75
 	k.run(5 * time.Second)
-	if got := k.narrowest(); got != 500 {
+	if got := k.narrowest(); got != 499 {
 		t.Errorf("it may use %v while another feeder's old part still counts", got)
 	}
 	k.run(2 * time.Second)
-	if got := k.narrowest(); got != 750 {
+	if got := k.narrowest(); got != 749 {
 		t.Errorf("a window later it may use %v", got)
 	}
 }
@@ -88,5 +88,17 @@ func TestAReportMustHaveEachAcceleratorOnce(t *testing.T) {
 	got := wild.Vetted(&testHardware)
 	if g := got.Groups[0]; got.Firm != 2000 || got.Was.Width() < 0 || g.Setting != (Setting{Limit: 2000}) || g.Holds != anything(&testHardware) {
 		t.Errorf("a wild report became %+v", got)
+	}
+}
+
+func TestALongerWindowIsNotGuaranteedUntilItHasPassed(t *testing.T) {
+	k := newKept()
+	k.run(steadyAfter + 10*time.Second)
+	k.terms.Bounds = append(k.terms.Bounds, Bound{20 * time.Second, 5000})
+	if k.run(14 * time.Second); k.Status(k.now).Doubt != Unproven {
+		t.Errorf("with 5 s of history and 14 s more: %+v", k.Status(k.now))
+	}
+	if k.run(2 * time.Second); k.Status(k.now).Doubt != NoDoubt {
+		t.Errorf("two seconds later: %+v", k.Status(k.now))
 	}
 }

@@ -88,8 +88,9 @@ type Grant struct {
 	Orders []Order
 	// Memory is how far back Report.Was is to look.
 	Memory time.Duration
-	// Release says that the site is no longer sealed.
+	// Release says that the site is no longer sealed. Each least draw is then to fall by Fade in a minute, so that the ballast does not go out in one step.
 	Release bool
+	Fade    site.Watts
 }
 
 // Doubt is a reason why a sealed site's limits are not guaranteed.

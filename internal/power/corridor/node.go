@@ -63,7 +63,10 @@ func (n *Node) Ordered() bool {
 }
 
 // Take takes a grant from the node's present server, within the lease that came with it. Step must follow before the next Report.
-func (n *Node) Take(grant *Grant) {
+func (n *Node) Take(now mono.Time, grant *Grant) {
+	if grant.Memory > n.memory { // a longer window reaches back to ranges that are forgotten
+		n.known = max(n.known, now.Add(-n.memory))
+	}
 	n.memory = grant.Memory
 	if grant.Ticket == 0 || grant.Ticket == n.ticket {
 		return

@@ -2,6 +2,8 @@ package corridor
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"splay/internal/base/mono"
@@ -53,6 +55,10 @@ type job struct {
 	need, low site.Watts
 	// limit is the highest that any of its accelerators has been ordered, or 0.
 	limit site.Watts
+	// start is what opening its closed accelerators adds to the upper sum. They may draw up to warmTo for now.
+	waits  bool
+	start  site.Watts
+	warmTo level
 }
 
 // item is a group as the planner sees it.
@@ -63,15 +69,15 @@ type item struct {
 	firm  site.Watts
 	// open says that work runs or may run on it.
 	open bool
-	job  job
+	job  *job
 }
 
 func (p *planner) item(m *member, group *Group) item {
 	it := item{Group: group, count: site.Watts(group.Slots.Count()), hw: m.Hardware, firm: m.report.Firm, open: group.Job != 0 || m.report.Adopts}
 	if j := p.jobs[group.Job]; j != nil {
-		it.job = *j
+		it.job = j
 	} else {
-		it.job = job{need: group.Need, low: group.Low}
+		it.job = &job{need: group.Need, low: group.Low}
 	}
 	return it
 }
@@ -139,6 +145,11 @@ func (p *planner) survey(now mono.Time, k *Keeper) (share, frozen site.Watts) {
 				p.jobs[group.Job] = j
 			}
 			j.need, j.low = max(j.need, group.Need), min(j.low, group.Low)
+			if !group.Open {
+				opened := Setting{Limit: max(min(group.Least, m.report.Firm), m.Hardware.Floor), Open: true}.span(m.report.Firm, m.Hardware)
+				j.start += site.Watts(group.Slots.Count()) * max(opened.Most-group.Holds.Most, 0)
+				j.waits = true
+			}
 			if !group.Fresh {
 				j.limit = max(j.limit, group.Limit)
 			}
@@ -159,7 +170,10 @@ func (p *planner) width(k *Keeper) site.Watts {
 		if it.Fresh {
 			return 0
 		}
-		return it.shut(p.goal(it, p.ceiling)).Most - it.span(it.firm, it.hw).Most
+		// A limit above the floor allocation moves no least draw.
+		now := it.Setting
+		now.Limit = min(now.Limit, it.firm)
+		return it.shut(min(p.goal(it, p.ceiling), it.firm)).Most - now.span(it.firm, it.hw).Most
 	})
 	width := k.narrowest()
 	for _, w := range k.ledger.windows {
@@ -170,24 +184,34 @@ func (p *planner) width(k *Keeper) site.Watts {
 
 // spend shares out the ledger's room, and sets the depth.
 func (p *planner) spend(k *Keeper, width site.Watts) {
-	var down, up site.Watts
-	if k.opened {
-		down, up = k.ledger.room()
-	}
+	down, up := k.ledger.room()
 	rise := func(l level) site.Watts {
 		p.upTo = l
-		return p.sum(func(it *item) site.Watts { return max(p.raised(it).span(it.firm, it.hw).Most-it.Holds.Most, 0) })
+		return p.sum(func(it *item) site.Watts { return max(p.raised(it).span(it.firm, it.hw).Most-it.from().Most, 0) })
 	}
-	upTo := highest(0, 2*fullLevel, func(l level) bool {
-		starting := len(p.items) > 0 && l.of(p.items[0].hw) <= p.items[0].hw.Cost(p.items[0].hw.Floor)+1
-		if starting {
-			return rise(l) <= up
+	// Starts come first, the oldest first. The oldest job that does not fit has the rest of the room to warm its accelerators.
+	var warming *job
+	left := up
+	for _, id := range slices.Sorted(maps.Keys(p.jobs)) {
+		if j := p.jobs[id]; j.waits && j.start <= left {
+			j.warmTo, left = 2*fullLevel, left-j.start
+		} else if j.waits && warming == nil {
+			warming = j
 		}
-		return rise(l) <= max(up-part(startReserve, k.narrowest()), 0)
-	})
-	up = rise(upTo)
+	}
+	if warming != nil {
+		warming.warmTo = highest(0, 2*fullLevel, func(l level) bool {
+			warming.warmTo = l
+			return rise(0) <= up
+		})
+	}
+	up = max(up-part(startReserve, k.narrowest()), rise(0))
+	up = rise(highest(0, 2*fullLevel, func(l level) bool { return rise(l) <= up }))
 
-	p.downTo = 0
+	if !k.opened {
+		p.upTo = 0
+	}
+
 	p.depth = highest(0, fullLevel, func(depth level) bool {
 		return p.sum(func(it *item) site.Watts {
 			next := p.raised(it)
@@ -195,10 +219,14 @@ func (p *planner) spend(k *Keeper, width site.Watts) {
 			return next.span(it.firm, it.hw).Width()
 		}) <= width
 	})
+	if !k.opened {
+		p.downTo = fullLevel
+		return
+	}
 	down = min(down, max(k.narrowest()-k.ledger.sums.Width()-up, 0))
 	p.downTo = fullLevel - highest(0, fullLevel, func(l level) bool {
 		p.downTo = fullLevel - l
-		return p.sum(func(it *item) site.Watts { return max(it.Holds.Least-p.next(it).span(it.firm, it.hw).Least, 0) }) <= down
+		return p.sum(func(it *item) site.Watts { return max(it.from().Least-p.next(it).span(it.firm, it.hw).Least, 0) }) <= down
 	})
 }
 
@@ -235,12 +263,15 @@ func (p *planner) raised(it *item) Setting {
 		next.Limit, next.Open = max(next.Least, hw.Floor), false
 	case it.Fresh && it.Open:
 		next.Limit = min(goal, max(cmp.Or(it.job.limit, p.entry.of(hw)), hw.Floor))
-	case !it.Open && upTo < hw.Cost(max(next.Least, hw.Floor)):
-		next.Least = max(next.Least, min(upTo, hw.Floor))
+	case !it.Open && it.job.warmTo.of(hw) < hw.Cost(max(next.Least, hw.Floor)):
+		next.Least = max(next.Least, min(it.job.warmTo.of(hw), hw.Floor))
 		next.Limit = max(next.Least, hw.Floor)
 	default:
-		next.Limit, next.Open = max(min(goal, it.Limit), next.Least, hw.Floor), true
-		if higher := min(goal, hw.Afford(upTo)); higher > it.Limit+p.step.of(hw) {
+		if !it.Open {
+			next.Limit = 0 // it counted for nothing
+		}
+		next.Limit, next.Open = max(min(goal, next.Limit), next.Least, hw.Floor), true
+		if higher := min(goal, hw.Afford(upTo)); higher > next.Limit+p.step.of(hw) {
 			next.Limit = higher
 		}
 	}
@@ -260,6 +291,15 @@ func (p *planner) next(it *item) Setting {
 		next.Least = 0
 	}
 	return next
+}
+
+// from returns the range from which an item's widenings count. One that is not known to hold its setting may go anywhere as far
+// as the ledger is concerned, but its draw would move all the same.
+func (it *item) from() Range {
+	if it.Holds == anything(it.hw) && !it.Fresh {
+		return it.span(it.firm, it.hw)
+	}
+	return it.Holds
 }
 
 // held returns the part of the item's least draw that counts. No limit may go under it.

@@ -146,7 +146,7 @@ func (w *world) deliver(p packet) {
 		}
 	case p.report == nil && p.keeper == m.server && p.serial > m.answered && w.now >= m.frozen && w.now.Sub(p.asked) < term:
 		m.answered = p.serial
-		m.node.Take(p.grant)
+		m.node.Take(w.now, p.grant)
 	}
 }
 

@@ -46,11 +46,11 @@ type heardStatus struct {
 	at site.Time
 }
 
-// Sample is the site's measured draw, and the ballast in it.
+// Sample is the site's measured draw.
 type Sample struct {
-	At            site.Time
-	Nodes         int // that it covers
-	Draw, Ballast site.Watts
+	At    site.Time
+	Nodes int // that it covers
+	Draw  site.Watts
 }
 
 // Hear takes a keeper's status as of an instant, and keeps no part of it.
@@ -69,14 +69,6 @@ func (w *Watch) Measure(sample Sample) {
 		w.samples = w.samples[1:]
 	}
 	w.samples = append(w.samples, sample)
-}
-
-// PeakBallast returns the most ballast that the site has burnt in the last minute.
-func (w *Watch) PeakBallast(now site.Time) (watts site.Watts) {
-	for _, sample := range since(w.samples, now.Add(-time.Minute)) {
-		watts = max(watts, sample.Ballast)
-	}
-	return watts
 }
 
 func since(samples []Sample, at site.Time) []Sample {
