@@ -91,8 +91,10 @@ func (a *Agent) noteUses(now mono.Time) {
 	for i := range a.tasks {
 		if t := &a.tasks[i]; !t.ended {
 			use := t.use(now, &a.hw)
+			use.First = t.Size >= leastFollowed
 			for slot := range t.Slots.All {
-				uses[slot] = use
+				use.Resting = use.Resting && use.First
+				uses[slot], use.First = use, false
 			}
 			running |= t.Slots
 		}
@@ -197,6 +199,8 @@ const (
 	// A draw of heldBack times the limit says only that the job needs more, and it is tried with triedWith times as much.
 	// Any other needs headroom times itself.
 	heldBack, triedWith, headroom = 0.95, 1.15, 1.08
+	// A job rests while it draws under restingUnder of what it may and needs. Only one of leastFollowed accelerators says so.
+	restingUnder, leastFollowed = 0.7, 16
 	// freeBelow is the part of a job's lowest reading that a least draw may be, and burn nothing.
 	freeBelow = 0.92
 )
@@ -236,7 +240,10 @@ func (t *task) use(now mono.Time, hw *site.Hardware) corridor.Use {
 	}
 	// Rounding keeps the readings' noise from costing writes.
 	grain := max(hw.Peak/50, 1)
-	return corridor.Use{Job: t.Job, Need: (seen.Most/grain + 1) * grain, Low: site.Watts(freeBelow*float64(seen.Least)) / grain * grain}
+	return corridor.Use{
+		Job: t.Job, Need: (seen.Most/grain + 1) * grain, Low: site.Watts(freeBelow*float64(seen.Least)) / grain * grain,
+		Resting: t.cards.Watts < restingUnder*float64(min(seen.Most, t.limit)),
+	}
 }
 
 // allocation returns the watts above its floor that the node is sure to keep with no lease.

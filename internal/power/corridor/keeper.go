@@ -48,6 +48,8 @@ type Keeper struct {
 
 	ledger ledger
 	opened bool
+	// partial says that the sums leave out a steady node.
+	partial bool
 	// parts has the feeder's part of late, in millionths. A part that rises waits a window, for those that fall.
 	parts history
 	// proven is since when the ledger has covered all of the draw, and missed when a node with ballast was last silent.
@@ -105,6 +107,7 @@ func (k *Keeper) Tend(now mono.Time, terms Terms, members []Member) {
 			k.missed = now
 		}
 	}
+	k.partial = slices.ContainsFunc(k.members, func(m *member) bool { return m.steady })
 	if !k.opened && (now.Sub(k.began) >= rollCall || !slices.ContainsFunc(k.members, (*member).unsettled)) {
 		k.open(now)
 	}
@@ -166,12 +169,46 @@ func (k *Keeper) open(now mono.Time) {
 		}
 		was, covers = was.plus(m.counted.hull(m.report.Was)), min(covers, m.report.Covers)
 	}
+	// The nodes' ranges add up to far more than the feeder's if they have taken turns. But every widening came
+	// with the feeder's past up to then, so the latest of those covers all, unless a node has strayed since.
+	if told, whole := k.told(); whole {
+		was = Range{max(was.Least, told.Least), min(was.Most, told.Most)}.hull(k.ledger.sums)
+	}
 	if covers < k.ledger.keep {
 		was = k.drawn.widen(now, was, k.rest(), k.narrowest())
 	}
 	k.opened, k.proven, k.ledger.past = true, now.Add(-covers), history{}
 	k.ledger.advance(now, k.ownBounds(now))
 	k.ledger.recall(now, was)
+}
+
+// told returns the hull of what the nodes were last told of the feeder's past, and whether all have been.
+func (k *Keeper) told() (past Range, whole bool) {
+	for i, m := range k.members {
+		if m.report == nil || m.report.Past == nil {
+			return Range{}, false
+		}
+		if i == 0 {
+			past = *m.report.Past
+		}
+		past = past.hull(*m.report.Past)
+	}
+	return past, len(k.members) > 0
+}
+
+// past returns Grant.Past.
+func (k *Keeper) past() *Range {
+	if !k.opened {
+		return nil
+	}
+	if k.partial {
+		return &Range{0, math.MaxInt64}
+	}
+	past := k.ledger.sums
+	for _, w := range k.ledger.windows {
+		past = past.hull(w.hull)
+	}
+	return &past
 }
 
 // count changes what a node counts for, whether or not that fits.
@@ -209,12 +246,12 @@ func (k *Keeper) Serve(now mono.Time, id site.NodeID, report *Report, excess sit
 		m.grant, m.pending = k.newGrant(orders), true
 		return m.grant
 	}
-	return &Grant{Memory: k.ledger.keep}
+	return &Grant{Memory: k.ledger.keep, Past: k.past()}
 }
 
 func (k *Keeper) newGrant(orders []Order) *Grant {
 	k.ticket += 2 // never 0
-	return &Grant{Ticket: k.ticket, Orders: orders, Memory: k.ledger.keep}
+	return &Grant{Ticket: k.ticket, Orders: orders, Memory: k.ledger.keep, Past: k.past()}
 }
 
 // order enters and returns as much of the proposal as fits: all of it, or its widenings on one side, or none of those.

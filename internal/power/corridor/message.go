@@ -44,6 +44,9 @@ type Use struct {
 	Job site.JobID
 	// Need is the highest limit that the job is seen to use, and Low a least draw under which it is not seen to fall.
 	Need, Low site.Watts
+	// First marks the first of a large job's accelerators on the node, and Resting says of that one that it draws little.
+	// That shows the job's phase only while it has no least draw.
+	First, Resting bool
 }
 
 // Report is a sealed node's part of a request. Nobody changes one that has been sent.
@@ -60,6 +63,8 @@ type Report struct {
 	Adopts bool
 	// Soft says that its least draws follow a fall late or in part, and so bound nothing for sure.
 	Soft bool
+	// Past is the latest Grant.Past, or nil if the node has lately left its range without an order.
+	Past *Range
 }
 
 // Fresh reports whether any accelerator has had no order yet.
@@ -88,6 +93,8 @@ type Grant struct {
 	Orders []Order
 	// Memory is how far back Report.Was is to look.
 	Memory time.Duration
+	// Past covers all of the feeder's sums in its longest window. It is nil until the keeper knows them.
+	Past *Range
 	// Release says that the site is no longer sealed. Each least draw is then to fall by Fade in a minute, so that the ballast does not go out in one step.
 	Release bool
 	Fade    site.Watts

@@ -22,6 +22,10 @@ type Node struct {
 	memory time.Duration
 	// known is since when every accelerator has had an order that holds, or Never.
 	known mono.Time
+	// told is as in Report.Past, and strayed is when the node last left its range without an order.
+	told    *Range
+	strayed mono.Time
+	strays  bool // it has done so since the last Step
 }
 
 // card is what a node knows of one accelerator.
@@ -68,6 +72,9 @@ func (n *Node) Take(now mono.Time, grant *Grant) {
 		n.known = max(n.known, now.Add(-n.memory))
 	}
 	n.memory = grant.Memory
+	if grant.Past != nil {
+		n.told = new(*grant.Past)
+	}
 	if grant.Ticket == 0 || grant.Ticket == n.ticket {
 		return
 	}
@@ -96,6 +103,9 @@ func (n *Node) Open(slots site.Slots) bool {
 // with an order or without. One that no job has or waits for closes.
 func (n *Node) Use(slot int, use Use, running bool) {
 	c := &n.cards[slot]
+	if running && !c.granted.Open {
+		n.strays = true
+	}
 	c.use, c.granted.Open = use, running || c.granted.Open && use.Job != 0
 	c.ready = c.ready && c.granted.Open
 }
@@ -112,8 +122,11 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 	if n.known != mono.Never {
 		n.past.note(now, n.holds(), n.memory/nodeSteps, n.memory)
 	}
-	n.firm = firm
 	ceiling, settled := n.ceiling(limits), true
+	if n.strays || lost != 0 || firm < n.firm || ceiling < n.highestLeast() {
+		n.strayed = now
+	}
+	n.firm, n.strays = firm, false
 	for i := range n.cards {
 		c := &n.cards[i]
 		next := c.granted
@@ -140,6 +153,13 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 		n.known = min(n.known, now)
 	}
 	return changed
+}
+
+func (n *Node) highestLeast() (least site.Watts) {
+	for i := range n.cards {
+		least = max(least, min(n.cards[i].granted.Least, n.cards[i].granted.Limit))
+	}
+	return least
 }
 
 // ceiling returns the highest ceiling on the granted limits under which they add up to no more than limits.
@@ -174,6 +194,9 @@ func (n *Node) Report(now mono.Time) *Report {
 	report := &Report{Ticket: n.ticket, Firm: n.firm, Was: n.past.hull(n.holds(), now.Add(-n.memory))}
 	if n.known != mono.Never {
 		report.Covers = min(now.Sub(n.known)+1, n.memory)
+	}
+	if report.Covers == n.memory && now.Sub(n.strayed) > n.memory && !n.strays {
+		report.Past = n.told
 	}
 	for i := range n.cards {
 		c := &n.cards[i]

@@ -38,6 +38,7 @@ const gathering = time.Second
 type planner struct {
 	items []item
 	jobs  map[site.JobID]*job
+	beats map[site.JobID]*beat
 	ready bool
 
 	// ceiling is the level of the limits, and entry that of the accelerators that have had no order.
@@ -59,6 +60,12 @@ type job struct {
 	waits  bool
 	start  site.Watts
 	warmTo level
+
+	span site.Watts // its accelerators' range from idle to peak
+	// witness is the node whose first accelerator has no least draw, and so shows whether the job is resting. It may be nil.
+	witness *member
+	resting bool
+	turn    turn
 }
 
 // item is a group as the planner sees it.
@@ -68,16 +75,17 @@ type item struct {
 	hw    *site.Hardware
 	firm  site.Watts
 	// open says that work runs or may run on it.
-	open bool
-	job  *job
+	open    bool
+	job     *job
+	witness bool
 }
 
 func (p *planner) item(m *member, group *Group) item {
 	it := item{Group: group, count: site.Watts(group.Slots.Count()), hw: m.Hardware, firm: m.report.Firm, open: group.Job != 0 || m.report.Adopts}
 	if j := p.jobs[group.Job]; j != nil {
-		it.job = j
+		it.job, it.witness = j, group.First && j.witness == m
 	} else {
-		it.job = &job{need: group.Need, low: group.Low}
+		it.job = &job{need: group.Need, low: group.Low, turn: blind}
 	}
 	return it
 }
@@ -103,10 +111,12 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 		cost := p.sum(func(it *item) site.Watts { return it.hw.Cost(max(p.goal(it, l), it.held())) - it.hw.Cost(it.hw.Floor) })
 		return cost <= share && p.sum(func(it *item) site.Watts { return it.shut(p.goal(it, l)).Width() }) <= max(calm, narrowest/2)
 	})
-	width := p.width(k) - frozen
+	width := k.width(p.way()) - frozen
 	p.ceiling = highest(0, p.ceiling, func(l level) bool {
 		return p.sum(func(it *item) site.Watts { return max(p.goal(it, l)-it.firm, 0) }) <= max(width, 0)
 	})
+	rise := p.sum(func(it *item) site.Watts { return it.shut(p.goal(it, p.ceiling)).Most - it.span(it.firm, it.hw).Most })
+	width = min(width, k.width(max(rise, 0))-frozen)
 
 	// The first orders put the corridor's top where the draw has lately had its peak.
 	peak := k.drawn.since(now.Add(-drawnFor)).Most - k.rest()
@@ -122,7 +132,7 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 			}
 		}) <= peak
 	})
-	p.spend(k, width)
+	p.spend(k, width, max(rise, 0))
 }
 
 // survey lists the groups of the nodes that are heard. It returns what their limits may cost, and the width of the others.
@@ -145,6 +155,10 @@ func (p *planner) survey(now mono.Time, k *Keeper) (share, frozen site.Watts) {
 				p.jobs[group.Job] = j
 			}
 			j.need, j.low = max(j.need, group.Need), min(j.low, group.Low)
+			j.span += anything(m.Hardware).times(group.Slots.Count()).Most
+			if group.First && j.witness == nil {
+				j.witness, j.resting = m, group.Resting
+			}
 			if !group.Open {
 				opened := Setting{Limit: max(min(group.Least, m.report.Firm), m.Hardware.Floor), Open: true}.span(m.report.Firm, m.Hardware)
 				j.start += site.Watts(group.Slots.Count()) * max(opened.Most-group.Holds.Most, 0)
@@ -155,6 +169,7 @@ func (p *planner) survey(now mono.Time, k *Keeper) (share, frozen site.Watts) {
 			}
 		}
 	}
+	p.follow(now, k.narrowest())
 	for _, m := range k.members {
 		for i := 0; !m.silent(now) && i < len(m.report.Groups); i++ {
 			p.items = append(p.items, p.item(m, &m.report.Groups[i]))
@@ -164,26 +179,30 @@ func (p *planner) survey(now mono.Time, k *Keeper) (share, frozen site.Watts) {
 	return share, frozen
 }
 
-// width returns how wide the corridor should be. Each bound leaves room for the way that it has yet to go.
-func (p *planner) width(k *Keeper) site.Watts {
+// way returns how far the corridor has yet to go, up or down. Limits above the floor allocation move no least draw, and do not count.
+func (p *planner) way() site.Watts {
 	far := p.sum(func(it *item) site.Watts {
 		if it.Fresh {
 			return 0
 		}
-		// A limit above the floor allocation moves no least draw.
 		now := it.Setting
 		now.Limit = min(now.Limit, it.firm)
 		return it.shut(min(p.goal(it, p.ceiling), it.firm)).Most - now.span(it.firm, it.hw).Most
 	})
+	return max(far, -far)
+}
+
+// width returns how wide the corridor should be, so that each bound leaves room for some way to go.
+func (k *Keeper) width(way site.Watts) site.Watts {
 	width := k.narrowest()
 	for _, w := range k.ledger.windows {
-		width = min(width, max(part(calmWidth, w.Watts)-max(far, -far), part(busyWidth, w.Watts)))
+		width = min(width, max(part(calmWidth, w.Watts)-way, part(busyWidth, w.Watts)))
 	}
 	return width
 }
 
 // spend shares out the ledger's room, and sets the depth.
-func (p *planner) spend(k *Keeper, width site.Watts) {
+func (p *planner) spend(k *Keeper, width, toRise site.Watts) {
 	down, up := k.ledger.room()
 	rise := func(l level) site.Watts {
 		p.upTo = l
@@ -212,7 +231,7 @@ func (p *planner) spend(k *Keeper, width site.Watts) {
 		p.upTo = 0
 	}
 
-	p.depth = highest(0, fullLevel, func(depth level) bool {
+	p.depth = highest(0, level(turns)*fullLevel, func(depth level) bool {
 		return p.sum(func(it *item) site.Watts {
 			next := p.raised(it)
 			next.Least = it.least(next, depth)
@@ -223,7 +242,9 @@ func (p *planner) spend(k *Keeper, width site.Watts) {
 		p.downTo = fullLevel
 		return
 	}
-	down = min(down, max(k.narrowest()-k.ledger.sums.Width()-up, 0))
+	// A fall that took all the room would leave none for a window, for starts or for the way up.
+	kept := part(startReserve, k.narrowest()) + min(toRise, part(calmWidth-busyWidth, k.narrowest()))
+	down = max(min(down-kept, k.narrowest()-k.ledger.sums.Width()-up), 0)
 	p.downTo = fullLevel - highest(0, fullLevel, func(l level) bool {
 		p.downTo = fullLevel - l
 		return p.sum(func(it *item) site.Watts { return max(it.from().Least-p.next(it).span(it.firm, it.hw).Least, 0) }) <= down
@@ -316,12 +337,12 @@ func (it *item) shut(limit site.Watts) Range {
 // least returns the least draw that the item should come to, with the upper side of a setting and at a depth.
 func (it *item) least(s Setting, depth level) site.Watts {
 	switch {
-	case !it.open:
+	case !it.open, it.witness:
 		return 0
 	case !s.Open:
 		return s.Least
 	}
-	return min(max(s.Limit-depth.of(it.hw), it.job.low, 0), s.Limit, it.firm)
+	return min(max(s.Limit-depthOf(it.job.turn, depth).of(it.hw), it.job.low, 0), s.Limit, it.firm)
 }
 
 func part(part float64, watts site.Watts) site.Watts { return site.Watts(part * float64(watts)) }

@@ -17,6 +17,9 @@ func (r *Report) Vetted(hw *site.Hardware) *Report {
 	vetted.Groups = make([]Group, len(r.Groups))
 	vetted.Firm, vetted.Covers = within(r.Firm, hw.Floor, hw.Peak), max(r.Covers, 0)
 	vetted.Was = confined(r.Was, anything(hw).times(hw.Accelerators))
+	if r.Past != nil {
+		vetted.Past = new(*r.Past)
+	}
 	left := site.Slots(1)<<hw.Accelerators - 1
 	for i, group := range r.Groups {
 		if group.Slots&^left != 0 {
