@@ -23,6 +23,8 @@ type seal struct {
 	adopts, soft bool
 	// restarted says that the guard may still have the last agent's order, which stands until the corridor's first.
 	restarted bool
+	// unsure says that the guard has the last agent's order, and that no server has yet said whether the site is sealed.
+	unsure bool
 	// waiting are the assigned tasks that have not been started, because their accelerators are not open yet.
 	waiting []wire.Task
 	// unsent says that the guard has yet to be told of the latest settings.
@@ -31,12 +33,14 @@ type seal struct {
 
 // sealed reports whether the corridor, and not the leveller's offer, sets the limits.
 func (a *Agent) sealed() bool {
-	return a.seal.node != nil && (a.seal.restarted || a.seal.node.Ordered())
+	return a.seal.unsure || a.seal.node != nil && (a.seal.restarted || a.seal.node.Ordered())
 }
 
 // takeGrant takes the corridor's part of the newest reply of the node's server.
 func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 	s, grant := &a.seal, reply.Corridor
+	restarted := s.unsure || a.entitlement.Expiry == 0
+	s.unsure = false
 	switch {
 	case grant == nil:
 	case grant.Ticket != 0 && now >= reply.Lease.Sent.Add(reply.Lease.For): // another server may keep the corridor by now
@@ -49,7 +53,7 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 			a.tasks[i].respread = true
 		}
 	case s.node == nil:
-		s.node, s.restarted = corridor.NewNode(&a.hw), a.entitlement.Expiry == 0
+		s.node, s.restarted = corridor.NewNode(&a.hw), restarted
 		fallthrough
 	default:
 		s.node.Take(now, grant)
@@ -59,7 +63,10 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 // mayStart reports whether a task that has not run under this agent may be started.
 func (a *Agent) mayStart(task wire.Task) bool {
 	// A task that is to stop starts nothing, and one that an earlier agent was given is running already.
-	return a.seal.node == nil || a.seal.adopts || task.Stop || task.Since <= a.since || a.seal.node.Open(task.Slots)
+	if a.seal.adopts || task.Stop || task.Since <= a.since {
+		return true
+	}
+	return !a.seal.unsure && (a.seal.node == nil || a.seal.node.Open(task.Slots))
 }
 
 // admitted returns the assigned tasks, less those that must wait for the corridor.
@@ -107,6 +114,9 @@ func (a *Agent) noteUses(now mono.Time) {
 // splitSealed stands for split. It gives the accelerators the corridor's settings, as far as the node's watts go.
 func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	s, hw := &a.seal, &a.hw
+	if s.unsure {
+		return
+	}
 	a.noteUses(now)
 	if !s.node.Ordered() {
 		return

@@ -47,8 +47,8 @@ type planner struct {
 	// No accelerator's draw may newly pass upTo, nor newly fall under downTo.
 	upTo, downTo level
 	// step is the least widening that is worth a write.
-	step  level
-	rests bool
+	step          level
+	rests, opened bool
 }
 
 // job is what a feeder's nodes say of one job.
@@ -100,7 +100,9 @@ func (p *planner) sum(of func(*item) site.Watts) (watts site.Watts) {
 func (p *planner) plan(now mono.Time, k *Keeper) {
 	share, frozen := p.survey(now, k)
 	narrowest := k.narrowest()
-	p.rests = k.terms.Rests
+	// Whatever is withheld from the loans, a node that is heard keeps its allocation.
+	share = max(share, p.sum(func(it *item) site.Watts { return it.hw.Cost(it.firm) - it.hw.Cost(it.hw.Floor) }))
+	p.rests, p.opened = k.terms.Rests, k.opened
 	p.step = highest(0, fullLevel/500, func(l level) bool {
 		return p.sum(func(it *item) site.Watts { return l.of(it.hw) }) <= narrowest/20
 	})
@@ -303,6 +305,10 @@ func (p *planner) raised(it *item) Setting {
 func (p *planner) next(it *item) Setting {
 	next := p.raised(it)
 	least := it.least(next, p.depth)
+	// Once the ledger is open, a new agent's accelerators may have had any least draw. Only the highest is sure to be no fall.
+	if it.Fresh && it.Open && p.opened {
+		least = it.least(next, 0)
+	}
 	if lower := max(least, p.downTo.of(it.hw)); least >= next.Least || it.Fresh && it.Open {
 		next.Least = least
 	} else if lower < next.Least-p.step.of(it.hw) || lower <= it.hw.Idle {
