@@ -29,6 +29,7 @@ var whyDoubted = map[corridor.Doubt]string{
 	corridor.Unproven:     "the corridor has not been known on every feeder for a whole window",
 	corridor.Overdrawn:    "a cut, lost power, a fault or a tighter limit has moved the corridor by more than a limit allows, and a window has yet to pass",
 	corridor.SilentNodes:  "nodes have been silent within the last window, and may have lost their power",
+	corridor.OutageCap:    "an outage cap is set, so an outage would move the draw out of the corridor",
 	corridor.SoftBallast:  "the accelerators' ballast follows a fall late or only in part",
 }
 

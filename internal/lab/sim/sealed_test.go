@@ -213,3 +213,23 @@ func TestTheRelayBurnsLessThanAStandingCorridor(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestAnOutageCapEndsTheGuaranteeAndCostsNoSpeed(t *testing.T) {
+	t.Parallel()
+	w, err := New(parse(t, `{"duration_s": 150, "settle_s": 30, "site": {%s}, "jobs": [%s]}`, giantSite, oneGiant), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.RunUntil(40 * time.Second)
+	w.Propose(state.Command{SetOutageCap: &state.SetOutageCap{Watts: 110000}}, func(state.Result) {})
+	if w.RunUntil(149 * time.Second); verdict(w).Doubt != corridor.OutageCap {
+		t.Errorf("%+v", verdict(w))
+	}
+	run, err := w.Finish()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := run.Judge(); !got.Held() || got.Goodput < 0.93 {
+		t.Errorf("goodput of %.3f, and %v", got.Goodput, got.Broken())
+	}
+}

@@ -25,6 +25,7 @@ type seal struct {
 	restarted bool
 	// unsure says that the guard has the last agent's order, and that no server has yet said whether the site is sealed.
 	unsure bool
+	equal  site.Watts // as in the latest grant
 	// waiting are the assigned tasks that have not been started, because their accelerators are not open yet.
 	waiting []wire.Task
 	// unsent says that the guard has yet to be told of the latest settings.
@@ -57,6 +58,7 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 		fallthrough
 	default:
 		s.node.Take(now, grant)
+		s.equal = grant.Equal
 	}
 }
 
@@ -256,5 +258,5 @@ func (t *task) use(now mono.Time, hw *site.Hardware) corridor.Use {
 	}
 }
 
-// allocation returns the watts above its floor that the node is sure to keep with no lease.
-func (a *Agent) allocation() site.Watts { return a.holder.Allocation() }
+// allocation returns the watts above its floor on which the node's least draws may rest.
+func (a *Agent) allocation() site.Watts { return max(a.holder.Allocation(), a.seal.equal) }

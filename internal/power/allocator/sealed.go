@@ -78,6 +78,10 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 			reply.Corridor = grant
 		}
 	}
+	if page := n.feeder.ledger.Page(); reply.Corridor != nil && h.outageCapped() {
+		grant := *reply.Corridor
+		grant.Equal, reply.Corridor = max(lease.PartOf(page.Share-page.Share/50, page.Basis).Of(n.span), 1), &grant
+	}
 	if report.Fresh() && (reply.Corridor == nil || reply.Corridor.Orders == nil) {
 		return proposed
 	}
@@ -113,5 +117,15 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw site.Watts, summary *
 	}
 	s.terms.Contract, s.terms.Part = *h.contract, float64(f.ledger.Page().Floors)/float64(max(h.voucher.Book().Floors(), 1))
 	keeper.Tend(now, s.terms, members)
-	return keeper.Status(now)
+	status := keeper.Status(now)
+	if h.outageCapped() {
+		status.Doubt = max(status.Doubt, corridor.OutageCap)
+	}
+	return status
+}
+
+// outageCapped reports whether the operator has ordered the site to draw less with no leases than with them.
+func (h *Host) outageCapped() bool {
+	book := h.voucher.Book()
+	return book.OutageCap != 0 && book.OutageCap < book.Cap
 }

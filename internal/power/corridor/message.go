@@ -95,6 +95,9 @@ type Grant struct {
 	Memory time.Duration
 	// Past covers all of the feeder's sums in its longest window. It is nil until the keeper knows them.
 	Past *Range
+	// Equal, unless it is 0, stands for the node's allocation, which an outage cap keeps low. The operator has then ordered a fall
+	// in an outage, and the corridor does not hold through one. It would otherwise keep the jobs near that cap all the time.
+	Equal site.Watts
 	// Release says that the site is no longer sealed. Each least draw is then to fall by Fade in a minute, so that the ballast does not go out in one step.
 	Release bool
 	Fade    site.Watts
@@ -110,6 +113,7 @@ const (
 	Unproven           // the corridor has not been known for a whole window
 	Overdrawn          // a cut, lost power, a fault or a tighter limit has taken the ledger past a bound
 	SilentNodes        // nodes that burn ballast have been silent, and may have lost their power
+	OutageCap          // as in Grant.Equal
 	SoftBallast        // as in Report.Soft
 )
 
