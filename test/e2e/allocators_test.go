@@ -80,7 +80,16 @@ listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true, hardware: 
 	if swing := sh.run("swing"); strings.Contains(swing, "Hz") || !strings.Contains(swing, "1.5 kW") {
 		t.Errorf("with no band the swing is:\n%s", swing)
 	}
+	sh.run("swing limit 5s 2 kW")
+	sh.run("swing limit 20s 0.2-0.5Hz 700W")
+	sh.run("swing seal on")
+	sh.run("swing limit 5s none")
+	if swing := sh.run("swing"); !strings.Contains(swing, "from 0.2 to 0.5 Hz in 20 s of at most 700 W") || strings.Contains(swing, "in 5 s") || !strings.Contains(swing, "feedback") {
+		t.Errorf("with a grid's limit and no ballast the swing is:\n%s", swing)
+	}
+	sh.run("swing limit 20s 0.2-0.5Hz none")
 	for _, line := range []string{
+		"swing limit 5s 0", "swing limit 7s none", "swing limit 1h 1kW", "swing limit 20s 0.5-0.2Hz 1kW", "swing seal maybe",
 		"swing band 0.1-2Hz", "swing band 1Hz 2kW", "swing second 0", "stall --for 0s",
 		"cap set 18kW --surge 0.9x10s", "cap set 18kW --surge 1.25", "cap set 18kW --surge 2x0s", "swing set 0", "swing ballast maybe",
 	} {

@@ -21,13 +21,20 @@ func contractFields(t table, contract *pb.Contract) {
 	if len(contract.GetMargins()) == 0 {
 		return
 	}
+	// A corridor keeps only what the operator has set.
+	kept := "Limits kept by"
+	if contract.GetMargins()[0].GetBudget() {
+		kept = "Kept by"
+	} else if contract.GetSealed() {
+		t.field("Default budget", "not kept on a sealed site; `splay swing set` sets one that is")
+	}
 	switch {
 	case contract.GetGuaranteed():
-		t.field("Kept by", "a corridor: guaranteed, while the accelerators obey and have power, and no cap is cut")
+		t.field(kept, "a corridor: guaranteed, while the accelerators obey and have power, and no cap is cut")
 	case contract.GetSealed():
-		t.field("Kept by", "a corridor, but NOT guaranteed at present: "+contract.GetReason())
+		t.field(kept, "a corridor, but NOT guaranteed at present: "+contract.GetReason())
 	default:
-		t.field("Kept by", "feedback, which is not guaranteed: "+contract.GetReason())
+		t.field(kept, "feedback, which is not guaranteed: "+contract.GetReason())
 	}
 	if contract.GetHighestW() > 0 {
 		t.field("Corridor", watts(contract.GetLowestW())+" to "+watts(contract.GetHighestW())+

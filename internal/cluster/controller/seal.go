@@ -2,12 +2,14 @@ package controller
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/corridor"
+	"splay/internal/power/wire"
 )
 
 const (
@@ -136,8 +138,27 @@ func (l *leader) tendSeal() *corridor.Contract {
 	return &corridor.Contract{Bounds: l.bounds(), Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0}
 }
 
-// sealed reports whether the nodes keep to a corridor, so that nothing else need pace the jobs' starts, ends or phases.
+// sealed reports whether the nodes keep to a corridor.
 func (c *Controller) sealed() bool { return c.state.Contract().Sealed }
+
+// ramps reports whether the jobs' starts and stops need pacing. A corridor keeps a budget that the operator has set, and not the default one.
+func (c *Controller) ramps() bool { return !c.sealed() || c.state.Swing().Budget == 0 }
+
+// warms reports whether a placed job that has not begun everywhere may be waiting for a corridor to rise.
+func (l *leader) warms(job *state.Job) bool {
+	return l.sealed() && slices.ContainsFunc(job.Placement, func(piece state.Piece) bool {
+		node := l.state.Node(piece.Node)
+		return node != nil && l.sealer.watch.Waiting(node.Feeder)
+	})
+}
+
+// whyWarming says that a job waits for a corridor, if it does.
+func (l *leader) whyWarming(job *state.Job, report *wire.Report) string {
+	if (report.At == 0 || waitsAtBarrier(job)) && l.warms(job) {
+		return "waiting for the site's corridor to rise: the draw may rise only by the swing budget and the grid's limits; see `splay swing`"
+	}
+	return ""
+}
 
 // awaitsSeal reports whether a job must wait to start until the nodes know that the site is sealed.
 func (l *leader) awaitsSeal(job *state.Job) bool {
@@ -156,7 +177,7 @@ func (l *leader) awaitsSeal(job *state.Job) bool {
 
 // stops returns how many of some jobs, in order, may be stopped now.
 func (c *Controller) stops(now site.Time, jobs []site.JobID) int {
-	if c.sealed() {
+	if !c.ramps() {
 		return len(jobs)
 	}
 	return c.ramp.Stops(now, jobs)

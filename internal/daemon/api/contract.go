@@ -72,7 +72,7 @@ func contractOf(replicated *state.State, view *corridor.View) *pb.Contract {
 	default:
 		contract.Reason = whyFeedback[view.Keeping]
 	}
-	if view != nil && view.Whole {
+	if stored.Sealed && view != nil && view.Whole {
 		contract.LowestW, contract.HighestW, contract.WaitingGpus = float64(view.Corridor.Least), float64(view.Corridor.Most), uint32(view.Waiting)
 	}
 	for i, margin := range verdict.Margins {

@@ -68,6 +68,7 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 	records := record.NewMeter(s, options.Grants)
 	floors := crossings{floors{}, floors{}}
 	options.Meter, options.ListGrants = meter{records, floors}, options.Grants != nil
+	options.LimitsLater = true
 	bed, err := testbed.Start(ctx, options.Config)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -158,7 +159,18 @@ func TestWhichSitesAreSealed(t *testing.T) {
 
 func TestAGiantClimbsOntoAnEmptySiteWithinTheBudget(t *testing.T) {
 	t.Parallel()
-	run, _ := runSealed(t, `{"duration_s": 480, "site": {%s}, "jobs": [{"name": "a", "count": 1, "accelerators": 128, "submit_s": 3}]}`, giantSite)
+	w, err := New(parse(t, `{"duration_s": 480, "site": {%s}, "jobs": [{"name": "a", "count": 1, "accelerators": 128, "submit_s": 3}]}`, giantSite), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.RunUntil(30 * time.Second)
+	if why := w.Controller(w.Leader()).JobNews(w.JobID(0)).Why; !strings.Contains(why, "corridor to rise") {
+		t.Errorf("while its accelerators warm: %q", why)
+	}
+	run, err := w.Finish()
+	if err != nil {
+		t.Fatal(err)
+	}
 	got, last := run.Judge(), run.Power[len(run.Power)-50:]
 	if top := run.Swing(0, 480*time.Second) + 128*300; !got.Held() || top < 0.97*192000 || last[0].Work == 0 {
 		t.Errorf("the draw came to %.0f W, and %v", top, got.Promises)

@@ -31,6 +31,9 @@ import (
 
 // Config describes a site to stand up.
 type Config struct {
+	// LimitsLater founds the site without the limits that the caller is to set at [scenario.Scenario.LimitsFrom].
+	LimitsLater bool
+
 	Scenario *scenario.Scenario
 	// Dir takes the data and logs of the processes on this machine.
 	Dir string
@@ -154,8 +157,11 @@ func (s *Site) genesis() (*state.State, error) {
 	sc := s.config.Scenario
 	plan := genesis.Site{
 		At: site.Time(time.Now().UnixNano()), Cap: site.Watts(sc.Site.CapW), FeederCap: site.Watts(sc.Site.FeederCapW),
-		Surge: sc.Rating(), Swing: sc.FoundingSwingPolicy(),
+		Surge: sc.Rating(), Swing: sc.SwingPolicy(),
 		Demo: s.config.Demo,
+	}
+	if s.config.LimitsLater {
+		plan.Swing = sc.FoundingSwingPolicy()
 	}
 	for node := range sc.Site.Nodes {
 		plan.Nodes = append(plan.Nodes, state.NodeSpec{

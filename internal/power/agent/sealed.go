@@ -64,11 +64,12 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 
 // mayStart reports whether a task that has not run under this agent may be started.
 func (a *Agent) mayStart(task wire.Task) bool {
-	// A task that is to stop starts nothing, and one that an earlier agent was given is running already.
-	if a.seal.adopts || task.Stop || task.Since <= a.since {
+	if !a.seal.unsure && (a.seal.node == nil || a.seal.node.Open(task.Slots)) {
 		return true
 	}
-	return !a.seal.unsure && (a.seal.node == nil || a.seal.node.Open(task.Slots))
+	// A task that is to stop starts nothing. To hold back one that an earlier agent was given would end it.
+	given := task.Since <= a.since || a.runs != nil && a.runs(task.Job, task.Attempt) || a.waiting != nil && a.waiting(task.Job, task.Attempt)
+	return a.seal.adopts || task.Stop || given
 }
 
 // admitted returns the assigned tasks, less those that must wait for the corridor.

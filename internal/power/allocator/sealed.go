@@ -96,7 +96,7 @@ func (h *Host) fade(hw *site.Hardware) site.Watts {
 
 // tendCorridor does the keeper's periodic work, and returns its status, if this Host keeps the feeder's corridor.
 // It corrects the leveller's summary, whose offers no sealed node follows.
-func (h *Host) tendCorridor(now mono.Time, f *feeder, draw site.Watts, summary *level.Summary) *corridor.Status {
+func (h *Host) tendCorridor(now mono.Time, f *feeder, draw, granted site.Watts, summary *level.Summary) *corridor.Status {
 	s := &f.sealing
 	s.drawn.Note(now, draw, h.contract != nil && len(h.contract.Bounds) > 0)
 	keeper := h.keeper(now, f)
@@ -118,6 +118,16 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw site.Watts, summary *
 	s.terms.Contract, s.terms.Part = *h.contract, float64(f.ledger.Page().Floors)/float64(max(h.voucher.Book().Floors(), 1))
 	keeper.Tend(now, s.terms, members)
 	status := keeper.Status(now)
+	summary.Level, summary.Offered, summary.Line = status.Level, status.Level, status.Corridor.Most
+	// The jobs are held by the share if they have nearly all of it, and otherwise by the corridor.
+	switch page := f.ledger.Page(); {
+	case !status.Short:
+		summary.Bound = level.Unbound
+	case granted >= page.Floors+page.Share-page.Share/20:
+		summary.Bound = level.ByGrants
+	default:
+		summary.Bound = level.ByBand
+	}
 	if h.outageCapped() {
 		status.Doubt = max(status.Doubt, corridor.OutageCap)
 	}

@@ -337,16 +337,23 @@ func (k *Keeper) Status(now mono.Time) *Status {
 		status.Moved = append(status.Moved, Bound{w.Window, w.hull.Width()})
 		doubt(Overdrawn, k.opened && w.hull.Width() > w.Watts)
 	}
+	var limits, peaks site.Watts
 	for _, m := range k.members {
 		if m.report == nil {
 			continue
 		}
 		doubt(SoftBallast, m.report.Soft)
 		for _, group := range m.report.Groups {
-			if group.Job != 0 && !group.Open {
-				status.Waiting += group.Slots.Count()
+			switch count := group.Slots.Count(); {
+			case group.Job == 0:
+			case !group.Open:
+				status.Waiting += count
+			default:
+				limits, peaks = limits+group.Limit*site.Watts(count), peaks+m.Hardware.Peak*site.Watts(count)
+				status.Short = status.Short || group.Limit < m.Hardware.Peak && heldBack(group.Need, group.Limit)
 			}
 		}
 	}
+	status.Level = float64(limits) / float64(max(peaks, 1))
 	return status
 }

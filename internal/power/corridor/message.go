@@ -126,4 +126,7 @@ type Status struct {
 	Doubt Doubt
 	// Waiting counts the accelerators on which a job waits for the corridor to rise.
 	Waiting int
+	// Level is the mean limit of those that run one, as a part of their peak. Short says that some could use more.
+	Level float64
+	Short bool
 }

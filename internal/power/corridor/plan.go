@@ -266,7 +266,7 @@ func (p *planner) goal(it *item, ceiling level) site.Watts {
 	limit := ceiling.of(it.hw)
 	if it.Job == 0 {
 		limit = 0
-	} else if it.Fresh || it.job.need < it.Limit+it.Limit/10 {
+	} else if it.Fresh || !heldBack(it.job.need, it.Limit) {
 		limit = min(limit, it.job.need)
 	}
 	if p.rests {
@@ -274,6 +274,9 @@ func (p *planner) goal(it *item, ceiling level) site.Watts {
 	}
 	return max(limit, it.hw.Floor)
 }
+
+// heldBack reports whether a job's need is that of one which draws all that a limit allows.
+func heldBack(need, limit site.Watts) bool { return need >= limit+limit/10 }
 
 // raised returns an item's setting with its upper side moved as far toward its goal as it may go now.
 // Accelerators that a job waits for burn ballast up to the lowest limit, and open only then.

@@ -63,6 +63,11 @@ func (w *Watch) Hear(feeder site.FeederID, at site.Time, status *Status) {
 	}
 }
 
+// Waiting reports whether a job waits for a feeder's corridor to rise, by its keeper's last word.
+func (w *Watch) Waiting(feeder site.FeederID) bool {
+	return int(feeder) < len(w.statuses) && w.statuses[feeder].Status != nil && w.statuses[feeder].Waiting > 0
+}
+
 // Measure takes the next sample.
 func (w *Watch) Measure(sample Sample) {
 	for len(w.samples) > 0 && sample.At.Sub(w.samples[0].At) > LongestWindow+Interval {
