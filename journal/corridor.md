@@ -42,7 +42,7 @@ The aims were 0.953 with 8% for two and three giants, 0.948 with 10.5% for `domi
 
 That cannot hold through an outage. When leases end, borrowers are down after 0.5 s and lenders are up after 1.3 s. With two giants of 1,800 cards, the draw in between is 1,800 × (600 + 1,482) + 400 × 1,482 W, or 4.3 MW. That is 1.7 B under the corridor's top. So a least draw above the allocation cannot count, and the resting giant cannot fall below about 1,000 W.
 
-Limits could still move above least draws that count. That saves no ballast. On paper it gains about 0.005 of goodput for two giants and 0.003 for three, since seeing a rest and passing the watts on takes about 450 ms of it. A lender that kept its low limit through an outage would run at 0.7 of its speed, so each loan needs an end that the nodes keep by themselves. It is not built. Nor is any lock of giants in counter-phase, which the ideal needs for most of its gain.
+Limits could still move above least draws that count. That saves no ballast. On paper it gains about 0.005 of goodput for two giants and 0.003 for three, since seeing a rest and passing the watts on takes about 450 ms of it. A lender that kept its low limit through an outage would run at 0.7 of its speed, so each loan needs an end that the nodes keep by themselves. The simplest sound form is a loan that lasts only as long as its lease, and is made only while the ledger counts the feeder's whole charge as its upper sum, since the leases then bound the top. It is not built. Nor is any lock of giants in counter-phase, which the ideal needs for most of its gain.
 
 The grid code's amplitude of 180 kW becomes a width of 277 kW, because the worst draw in a corridor is a square wave. The true amplitude is about a third of the limit. A ledger of the spectrum could use a wider corridor while giants rest, but an outage may freeze the corridor at its widest, so that would be no guarantee.
 

@@ -50,7 +50,7 @@ func TestACutThatBallastFitsUnderKeepsTheSwing(t *testing.T) {
 // twoLargeEnds is a site on which two jobs end that each draw more than the operator's budget.
 func twoLargeEnds(seed int) string {
 	return fmt.Sprintf(`{"seed": %d, "duration_s": 110, "settle_s": 45,
-		"site": {"cap_w": 130000, "nodes": 8, "accelerators_per_node": 8, "swing_w": 20000},
+		"site": {"cap_w": 130000, "nodes": 8, "accelerators_per_node": 8, "swing_w": 20000, "swing_seal": "off"},
 		"jobs": [{"name": "big", "count": 2, "accelerators": 16, "period_s": 3, "duty": 0.6, "exchange_w": 1300, "start": "locked", "work_s": [65, 71]}]}`, seed)
 }
 
@@ -61,7 +61,7 @@ func TestLargeJobsThatEndKeepAnOperatorsBudget(t *testing.T) {
 func TestACutUnderTheDrawTakesOnlyTheBallastThatIsOverIt(t *testing.T) {
 	t.Parallel()
 	run, err := Run(t.Context(), parse(t, `{"duration_s": 100, "settle_s": 45,
-		"site": {"cap_w": 160000, "nodes": 12, "accelerators_per_node": 8, "feeders": 2, "swing_w": 30000},
+		"site": {"cap_w": 160000, "nodes": 12, "accelerators_per_node": 8, "feeders": 2, "swing_w": 30000, "swing_seal": "off"},
 		"jobs": [{"name": "sweep", "count": 44, "accelerators": 2, "work_s": [45, 60]}, {"name": "a", "count": 4, "accelerators": 2}],
 		"events": [{"at_s": 80, "do": "set_cap", "cap_w": 90000}]}`), Options{})
 	if err != nil {
