@@ -102,3 +102,31 @@ func TestALongerWindowIsNotGuaranteedUntilItHasPassed(t *testing.T) {
 		t.Errorf("two seconds later: %+v", k.Status(k.now))
 	}
 }
+
+// BenchmarkTend times a turn of the keeper of 1,000 nodes, which no lease is served during.
+func BenchmarkTend(b *testing.B) {
+	for name, nodesPerJob := range map[string]int{"giants": 300, "a job on each node": 1} {
+		b.Run(name, func(b *testing.B) {
+			k := newKept()
+			k.terms.Bounds[0].Watts, k.terms.Share = 5e5, 1.8e6
+			var members []Member
+			for id := range site.NodeID(1000) {
+				members = append(members, Member{id, &testHardware, true})
+			}
+			k.Tend(k.now, k.terms, members)
+			setting := Setting{1500, 1250, true}
+			for _, m := range k.members {
+				use := Use{Job: site.JobID(1 + int(m.ID)/nodesPerJob), Need: 2000}
+				m.report = &Report{Firm: testFirm, Covers: time.Hour, Groups: []Group{{Slots: 0b11, Setting: setting, Holds: setting.span(testFirm, &testHardware), Use: use}}}
+				k.count(k.now, m, m.report.holds())
+			}
+			for b.Loop() {
+				k.now = k.now.Add(time.Second)
+				for _, m := range k.members {
+					m.heard = k.now
+				}
+				k.Tend(k.now, k.terms, members)
+			}
+		})
+	}
+}

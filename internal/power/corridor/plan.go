@@ -29,6 +29,12 @@ const (
 	startReserve = 0.015
 )
 
+// A widening is worth a write from coarsestStep of the peak, or from less if all such steps would add up to over stepsWidth of a bound.
+const coarsestStep, stepsWidth = 0.002, 0.05
+
+// itemsPerInterval bounds the planner's share of a processor: with more unlike groups than this, it plans less often.
+const itemsPerInterval = 1000
+
 // gathering is how long a new keeper waits for every node before it gives the first orders.
 const gathering = time.Second
 
@@ -40,6 +46,7 @@ type planner struct {
 	jobs  map[site.JobID]*job
 	beats map[site.JobID]*beat
 	ready bool
+	due   mono.Time
 
 	// ceiling is the level of the limits, and entry that of the accelerators that have had no order.
 	ceiling, entry level
@@ -90,6 +97,20 @@ func (p *planner) item(m *member, group *Group) item {
 	return it
 }
 
+// add lists an item, or counts it with one of the last few if that is alike. A gang's nodes mostly are.
+func (p *planner) add(it item) {
+	const lookBack = 4
+	for i := max(len(p.items)-lookBack, 0); i < len(p.items); i++ {
+		other := &p.items[i]
+		if other.Job == it.Job && other.Setting == it.Setting && other.Holds == it.Holds && other.Fresh == it.Fresh &&
+			other.firm == it.firm && other.open == it.open && other.witness == it.witness && *other.hw == *it.hw {
+			other.count += it.count
+			return
+		}
+	}
+	p.items = append(p.items, it)
+}
+
 func (p *planner) sum(of func(*item) site.Watts) (watts site.Watts) {
 	for i := range p.items {
 		watts += p.items[i].count * of(&p.items[i])
@@ -98,14 +119,17 @@ func (p *planner) sum(of func(*item) site.Watts) (watts site.Watts) {
 }
 
 func (p *planner) plan(now mono.Time, k *Keeper) {
+	if now < p.due {
+		return
+	}
+	defer func() { p.due = now.Add(time.Duration(len(p.items)/itemsPerInterval) * Interval) }()
 	share, frozen := p.survey(now, k)
 	narrowest := k.narrowest()
 	// Whatever is withheld from the loans, a node that is heard keeps its allocation.
 	share = max(share, p.sum(func(it *item) site.Watts { return it.hw.Cost(it.firm) - it.hw.Cost(it.hw.Floor) }))
 	p.rests, p.opened = k.terms.Rests, k.opened
-	p.step = highest(0, fullLevel/500, func(l level) bool {
-		return p.sum(func(it *item) site.Watts { return l.of(it.hw) }) <= narrowest/20
-	})
+	peaks := max(p.sum(func(it *item) site.Watts { return it.hw.Peak }), 1)
+	p.step = level(min(coarsestStep, stepsWidth*float64(narrowest)/float64(peaks)) * float64(fullLevel))
 
 	// Overshoot, and limits above the floor allocation, take up width that no least draw can close.
 	calm := part(calmWidth, narrowest) - frozen
@@ -120,7 +144,12 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 	rise := p.sum(func(it *item) site.Watts { return it.shut(p.goal(it, p.ceiling)).Most - it.span(it.firm, it.hw).Most })
 	width = min(width, k.width(max(rise, 0))-frozen)
 
-	// The first orders put the corridor's top where the draw has lately had its peak.
+	p.enter(now, k)
+	p.spend(k, width, max(rise, 0))
+}
+
+// enter sets the level of the first orders. They put the corridor's top where the draw has lately had its peak.
+func (p *planner) enter(now mono.Time, k *Keeper) {
 	peak := k.drawn.since(now.Add(-drawnFor)).Most - k.rest()
 	p.entry = highest(0, p.ceiling, func(l level) bool {
 		return p.sum(func(it *item) site.Watts {
@@ -134,7 +163,6 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 			}
 		}) <= peak
 	})
-	p.spend(k, width, max(rise, 0))
 }
 
 // survey lists the groups of the nodes that are heard. It returns what their limits may cost, and the width of the others.
@@ -174,7 +202,7 @@ func (p *planner) survey(now mono.Time, k *Keeper) (share, frozen site.Watts) {
 	p.follow(now, k.narrowest())
 	for _, m := range k.members {
 		for i := 0; !m.silent(now) && i < len(m.report.Groups); i++ {
-			p.items = append(p.items, p.item(m, &m.report.Groups[i]))
+			p.add(p.item(m, &m.report.Groups[i]))
 		}
 	}
 	p.ready = everyone || now.Sub(k.began) >= gathering
