@@ -74,24 +74,35 @@ func (l *leader) obstacle() corridor.Keeping {
 	return corridor.Sealed
 }
 
-// hasGiants reports whether giants and quick jobs hold half of the accelerators in use, or would if the largest of some queued jobs started.
+// hasGiants reports whether giants and quick jobs hold half of the accelerators in use, or would if a queued job of some size started.
+// There are none on a site that could not pass its budget even from idle to peak.
 func (l *leader) hasGiants(queued int) bool {
-	var hw *site.Hardware
+	var hw *site.Hardware // the kind with the widest range
+	var span site.Watts
 	for node := range l.state.Nodes(0) {
-		hw = &node.Hardware
-		break
-	}
-	giant := func(accelerators int) bool {
-		return hw != nil && corridor.Giant(accelerators, hw, l.state.Swing().Budget)
-	}
-	var giants, all int
-	for job := range l.state.Jobs(state.Running, state.Stopping) {
-		all += job.Accelerators
-		if giant(job.Accelerators) || l.pulses[job.ID].quick() {
-			giants += job.Accelerators
+		h := &node.Hardware
+		span += h.NodePeak() - h.Base - site.Watts(h.Accelerators)*h.Idle
+		if hw == nil || h.Peak-h.Idle > hw.Peak-hw.Idle {
+			hw = h
 		}
 	}
-	if giant(queued) {
+	budget := l.state.Swing().Budget
+	if span < budget {
+		return false
+	}
+	var giants, quick, all int
+	for job := range l.state.Jobs(state.Running, state.Stopping) {
+		all += job.Accelerators
+		if corridor.Giant(job.Accelerators, hw, budget) {
+			giants += job.Accelerators
+		} else if l.pulses[job.ID].quick() {
+			quick += job.Accelerators
+		}
+	}
+	if corridor.Giant(quick, hw, budget) {
+		giants += quick
+	}
+	if corridor.Giant(queued, hw, budget) {
 		giants, all = giants+queued, min(all+queued, l.state.Total().Accelerators)
 	}
 	return giants > 0 && 2*giants >= all

@@ -16,7 +16,7 @@ import (
 var whyFeedback = map[corridor.Keeping]string{
 	corridor.NoLimit:   "no budget or limit is set",
 	corridor.Sealing:   "the site is about to be sealed",
-	corridor.NoGiants:  "giant and very quick jobs hold under half of the accelerators in use, so sealing would burn much more; `splay swing seal on` seals the site even so",
+	corridor.NoGiants:  "the site has too few giant jobs, beside its budget, for sealing to be worth its ballast; `splay swing seal on` seals the site even so",
 	corridor.TurnedOff: "`splay swing seal` is off",
 	corridor.NoBallast: "sealing needs ballast on every accelerator, and ballast is turned off or some have none",
 	corridor.TooNarrow: "a limit is too narrow for the accelerators' overshoot",

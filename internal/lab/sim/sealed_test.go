@@ -126,6 +126,7 @@ func TestASealedSiteKeepsAGridsLimits(t *testing.T) {
 	}
 }
 
+// Each case's site follows the last digit of the budget.
 func TestWhichSitesAreSealed(t *testing.T) {
 	t.Parallel()
 	const small = `{"name": "small", "count": 120, "accelerators": 1%s}`
@@ -133,14 +134,15 @@ func TestWhichSitesAreSealed(t *testing.T) {
 		site, jobs string
 		want       corridor.Keeping
 	}{
-		"giants":                {`}`, oneGiant, corridor.Sealed},
-		"a giant in the queue":  {`}`, fmt.Sprintf(small, "") + `, {"name": "a", "count": 1, "accelerators": 100, "submit_s": 5}`, corridor.Sealed},
-		"quick jobs":            {`}`, fmt.Sprintf(small, `, "period_s": 0.6`), corridor.Sealed},
-		"small jobs":            {`}`, fmt.Sprintf(small, ""), corridor.NoGiants},
-		"small jobs, on demand": {`, "swing_seal": "on"}`, fmt.Sprintf(small, ""), corridor.Sealed},
-		"turned off":            {`, "swing_seal": "off"}`, oneGiant, corridor.TurnedOff},
-		"no ballast":            {`}, "accelerator": {"ballast": false}`, oneGiant, corridor.NoBallast},
-		"too much overshoot":    {`}, "accelerator": {"overshoot": 0.25}`, oneGiant, corridor.TooNarrow},
+		"giants":                    {`}`, oneGiant, corridor.Sealed},
+		"a giant in the queue":      {`}`, fmt.Sprintf(small, "") + `, {"name": "a", "count": 1, "accelerators": 100, "submit_s": 5}`, corridor.Sealed},
+		"quick jobs":                {`}`, fmt.Sprintf(small, `, "period_s": 0.6`), corridor.Sealed},
+		"small jobs":                {`}`, fmt.Sprintf(small, ""), corridor.NoGiants},
+		"small jobs, on demand":     {`, "swing_seal": "on"}`, fmt.Sprintf(small, ""), corridor.Sealed},
+		"a budget too wide to pass": {`0}`, oneGiant, corridor.NoGiants},
+		"turned off":                {`, "swing_seal": "off"}`, oneGiant, corridor.TurnedOff},
+		"no ballast":                {`}, "accelerator": {"ballast": false}`, oneGiant, corridor.NoBallast},
+		"too much overshoot":        {`}, "accelerator": {"overshoot": 0.25}`, oneGiant, corridor.TooNarrow},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
