@@ -50,6 +50,19 @@ To refuse plain cuts too would have been simpler to state. But a site's curtailm
 
 Not built: a plain call could be dated by its connection's TLS handshake, which its caller must have been alive for. That needs no change in `curl`, and covers a stalled network. It covers no proxy, and would refuse a program with a lasting connection whenever another had made a change since it connected.
 
+## What an independent tester found
+
+A tester (a model) ran all three on real processes. Most of its finds had one cause: code that knew of the nodes which hail, and not of the records that only the wiring makes.
+
+| find | cure |
+|---|---|
+| The records counted as silent nodes, so 36 of them beside 4 real nodes stopped all fencing. | They count neither as silent nor in the whole. |
+| Such a record could be removed while its machine called, which left that machine out of the caps. | A removal or an enrolment listens for a hail by the record's name. |
+| `splay nodes remove` took one name and 2.5 s, so a wiring with 3,000 machines still to come held the backup's jobs for two hours. | It takes ranges, and removes 32 at a time. Dropping the records when a wiring omits them would have been quicker, but would listen for nobody. |
+| A plain cut from 100 kW to 50 kW was refused if it stated a rating that the present order lacked. | The applier compares the watts that each order allows, and not only their ratios. |
+| A mistaken founding overwrote the only `operator.token` of a running cluster of 064e19d. | The old token is kept beside it. The file is written in place, so it keeps its owner too. |
+| A dry run said that a wiring would be taken before the upgrade had ended. | It is refused as the real call is. |
+
 ## The limits that are left, with their proofs
 
 Each proof gives two histories that the controllers cannot tell apart, of which one must be served.

@@ -3,8 +3,10 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -23,8 +25,8 @@ func handOverToken(out io.Writer, config *controllerd.Config, key *auth.Cluster,
 	if err := auth.WriteSecret(own, token); err != nil {
 		return fmt.Errorf("the cluster is founded, but its first token could not be written; get one with `splay recover-token`: %w", err)
 	}
-	if holdsFirstToken(beside, key) {
-		err := auth.WriteSecret(beside, token)
+	if earlier := firstTokenIn(beside, key); earlier != nil {
+		err := replaceToken(out, beside, earlier, token)
 		if err == nil {
 			fmt.Fprintf(out, "The first operator's token is in %s.\n", beside)
 			return nil
@@ -35,12 +37,32 @@ func handOverToken(out io.Writer, config *controllerd.Config, key *auth.Cluster,
 	return nil
 }
 
-// holdsFirstToken reports whether a file has a first token of this key, and so nothing that the key could not sign again.
-func holdsFirstToken(path string, key *auth.Cluster) bool {
+// replaceToken puts token in the file that holds earlier. It keeps a copy of that, since the founding may be a mistake,
+// and a running cluster of 064e19d has no other. It writes in place, so that a founding under sudo leaves the file its owner's.
+func replaceToken(out io.Writer, path string, earlier, token []byte) error {
+	if bytes.Equal(earlier, token) {
+		return nil
+	}
+	kept := fmt.Sprintf("%s.before-%d", path, time.Now().UnixMilli())
+	if err := auth.WriteSecret(kept, earlier); err != nil {
+		return err
+	}
+	if err := os.WriteFile(path, token, 0o600); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "The token from before, which this cluster refuses, is kept in %s.\n", kept)
+	return nil
+}
+
+// firstTokenIn returns the text of a file that has a first token of this key, or else nil.
+func firstTokenIn(path string, key *auth.Cluster) []byte {
 	text, err := bounded.ReadFile(path, bounded.Small)
 	if err != nil {
-		return false
+		return nil
 	}
 	claims, err := key.Verify(strings.TrimSpace(string(text)), time.Now())
-	return err == nil && claims.ID == auth.Founder.ID
+	if err != nil || claims.ID != auth.Founder.ID {
+		return nil
+	}
+	return text
 }

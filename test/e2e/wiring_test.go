@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -97,4 +99,40 @@ func TestARevokedFirstTokenStaysRevokedInASecondFounding(t *testing.T) {
 	s.found("found --cap 50kW")
 	s.run("cap set 40kW --ca-file apart/ca.pem --token-file c/operator.token")
 	s.refuses("cap set 60kW --ca-file apart/ca.pem --token-file init.token", "splay controller found")
+}
+
+// The wiring lists many more machines than the backup. One of them comes back after both holds have ended.
+func TestListedNodesAreRemovedTogetherUnlessTheyCall(t *testing.T) {
+	s := newSingle(t)
+	s.write("wiring.yaml", `racks: [{name: r1, nodes: "later,spare[01-32]", node_peak: 20kW}]`)
+	s.run("wiring apply wiring.yaml")
+	s.token("enrol", "enrol")
+	s.run("backup saved")
+	later := s.agent("later")
+	s.shows("nodes", "ready")
+	later.stop()
+
+	s.wipe()
+	s.refuses("controller restore saved --config c.yaml", "`racks: []`")
+	s.found("restore saved --wiring wiring.yaml")
+	s.run("cap confirm 50kW --force")
+	s.agent("later")
+	// The spares fill one batch, so the agent is calling well before its turn.
+	s.refuses("nodes remove spare[01-32] later --powered-off", "later is not powered off")
+	if left := s.run("nodes"); strings.Contains(left, "spare") || !strings.Contains(left, "later") {
+		t.Errorf("these nodes are left:\n%s", left)
+	}
+}
+
+func TestAMistakenFoundingLosesNoFirstToken(t *testing.T) {
+	s := newSingle(t)
+	token, linked := filepath.Join(s.dir, "splay", "operator.token"), filepath.Join(s.dir, "linked.token")
+	if err := errors.Join(os.Rename(token, linked), os.Symlink(linked, token)); err != nil {
+		t.Fatal(err)
+	}
+	s.write("other.yaml", `{id: 2, listen: "127.0.0.1:1", data_dir: other, credentials: splay, peers: {2: "127.0.0.1:1"}}`)
+	kept := regexp.MustCompile(`\S+before-\d+`).FindString(s.run("controller found --cap 50kW --config other.yaml"))
+	s.run("cap set 40kW --token-file " + kept)
+	// The file is the one that it was, so it has kept its owner too.
+	s.refuses("cap set 30kW --token-file linked.token", "another founding")
 }

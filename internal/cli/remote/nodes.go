@@ -2,11 +2,17 @@ package remote
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
+	"slices"
+	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
 	pb "splay/api/splayv1"
+	"splay/client"
 )
 
 func nodesCommand() *cobra.Command {
@@ -93,21 +99,48 @@ func revokeNodeCommand() *cobra.Command {
 	})
 }
 
+// removalsAtOnce is how many nodes are removed side by side. The controllers listen for each for 2.5 s.
+const removalsAtOnce = 32
+
 func removeNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "remove NODE --powered-off",
-		Short: "Forget a node that is powered off, and give its floor to the others",
-		Args:  cobra.ExactArgs(1),
+		Use:     "remove NODE... --powered-off",
+		Short:   "Forget nodes that are powered off, and give their floors to the others",
+		Example: `  splay nodes remove 'gpu[01-16,20]' spare --powered-off`,
+		Args:    cobra.MinimumNArgs(1),
 	}
-	off := cmd.Flags().Bool("powered-off", false, "your word that the node draws nothing and runs nothing (required)")
+	off := cmd.Flags().Bool("powered-off", false, "your word that the nodes draw nothing and run nothing (required)")
 	return action(cmd, func(ctx context.Context, s *session) error {
-		if !*off {
-			return wrong("--powered-off: power %s off first, and say so; if it still draws, the site may pass its cap", s.args[0])
-		}
-		response, err := s.RemoveNode(ctx, &pb.RemoveNodeRequest{Node: s.args[0], PoweredOff: true})
+		names, err := parseNodes(s.args)
 		if err != nil {
 			return err
 		}
-		return s.report(response, "%s is removed", s.args[0])
+		if !*off {
+			return wrong("--powered-off: power %s off first, and say so; if it still draws, the site may pass its cap", strings.Join(s.args, " "))
+		}
+		var failures []error
+		for some := range slices.Chunk(names, removalsAtOnce) {
+			if slices.ContainsFunc(failures, client.Temporary) || ctx.Err() != nil {
+				return errors.Join(append(failures, fmt.Errorf("not tried: %s and the nodes after it", some[0]))...)
+			}
+			failures = append(failures, s.removeNodes(ctx, some)...)
+		}
+		return errors.Join(failures...)
 	})
+}
+
+// removeNodes removes nodes side by side, and reports on them in their order. It returns the error of each, or nil.
+func (s *session) removeNodes(ctx context.Context, names []string) []error {
+	failures := make([]error, len(names))
+	var calls sync.WaitGroup
+	for i, name := range names {
+		calls.Go(func() { _, failures[i] = s.RemoveNode(ctx, &pb.RemoveNodeRequest{Node: name, PoweredOff: true}) })
+	}
+	calls.Wait()
+	for i, name := range names {
+		if failures[i] == nil {
+			failures[i] = s.report(&pb.RemoveNodeResponse{}, "%s is removed", name)
+		}
+	}
+	return failures
 }

@@ -80,6 +80,11 @@ func foundCluster(t testing.TB, seed uint64, g genesis.Site, behind state.Versio
 	if err != nil {
 		t.Fatal(err)
 	}
+	return foundClusterOn(t, seed, founding, behind)
+}
+
+func foundClusterOn(t testing.TB, seed uint64, founding *state.State, behind state.Version) *cluster {
+	t.Helper()
 	c := &cluster{TB: t, now: 1e15, random: rand.New(rand.NewPCG(seed, 0)), events: map[mono.Time][]func(){}, silent: map[site.NodeID]bool{}}
 	for range 3 {
 		m := c.add()

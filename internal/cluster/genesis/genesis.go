@@ -140,7 +140,8 @@ func Rewire(restored *state.State, now site.Time, present *state.Wiring) error {
 			return refusal
 		}
 	case len(restored.Wiring().Racks) > 0:
-		return errors.New("the site has a wiring, which may have gained nodes since this backup; give the present file with --wiring")
+		return errors.New("the site has a wiring, which may have gained nodes since this backup; give the present file with --wiring; " +
+			"if that is lost, write it again, or give one that says `racks: []` and compare `splay nodes` with your machines yourself")
 	}
 	return nil
 }

@@ -152,13 +152,19 @@ func (s *State) setCap(at site.Time, by string, c *SetCap) Result {
 func (s *State) raises(c *SetCap) bool {
 	book := &s.head.Book
 	if c.Feeder == nil {
-		return c.Watts > book.Cap || !c.Surge.Within(book.Surge)
+		return c.exceeds(book.Cap, book.Surge)
 	}
 	if int(*c.Feeder) >= len(book.Feeders) || book.Feeders[*c.Feeder].Cap == 0 {
 		return false
 	}
 	page := &book.Feeders[*c.Feeder]
-	return c.Watts == 0 || c.Watts > page.Cap || !c.Surge.Within(page.Surge)
+	return c.Watts == 0 || c.exceeds(page.Cap, page.Surge)
+}
+
+// exceeds reports whether an order allows a draw that a cap with a rating does not. A cut whose surges
+// stay under that cap allows none, whatever its rating: 50 MW at 1.25 is within a plain 100 MW.
+func (c *SetCap) exceeds(watts site.Watts, rating site.Surge) bool {
+	return c.Watts > watts || !c.Surge.Within(rating) && float64(c.Watts)*c.Surge.Ratio > float64(watts)
 }
 
 // repeats reports whether the key of an order has been used, and if so what comes of the order.

@@ -172,15 +172,18 @@ func TestAnOrderWithNoTicketOnlyLowers(t *testing.T) {
 		order SetCap
 		taken bool
 	}{
-		"a cut":                   {SetCap{Watts: 8000}, true},
-		"the same":                {SetCap{Watts: 9000, Surge: rated}, true},
-		"a raise":                 {SetCap{Watts: 9001}, false},
-		"a cut with more surge":   {SetCap{Watts: 8999, Surge: site.Surge{Ratio: 1.5, Duration: 1e9}}, false},
-		"a feeder's cut":          {SetCap{Watts: 4000, Feeder: feeder}, true},
-		"a feeder's raise":        {SetCap{Watts: 6000, Feeder: feeder}, false},
-		"a feeder's first rating": {SetCap{Watts: 5000, Feeder: feeder, Surge: rated}, false},
-		"a feeder's cap removed":  {SetCap{Feeder: feeder}, false},
-		"a feeder's first cap":    {SetCap{Watts: 6000, Feeder: other}, true},
+		"a cut":                      {SetCap{Watts: 8000}, true},
+		"the same":                   {SetCap{Watts: 9000, Surge: rated}, true},
+		"a raise":                    {SetCap{Watts: 9001}, false},
+		"a cut with more surge":      {SetCap{Watts: 8999, Surge: site.Surge{Ratio: 1.5, Duration: 1e9}}, false},
+		"a deep cut with more surge": {SetCap{Watts: 6000, Surge: site.Surge{Ratio: 1.5, Duration: 9e9}}, true},
+		"a surge just over the cap":  {SetCap{Watts: 6001, Surge: site.Surge{Ratio: 1.5, Duration: 9e9}}, false},
+		"a feeder's rated cut":       {SetCap{Watts: 4000, Feeder: feeder, Surge: rated}, true},
+		"a feeder's cut":             {SetCap{Watts: 4000, Feeder: feeder}, true},
+		"a feeder's raise":           {SetCap{Watts: 6000, Feeder: feeder}, false},
+		"a feeder's first rating":    {SetCap{Watts: 5000, Feeder: feeder, Surge: rated}, false},
+		"a feeder's cap removed":     {SetCap{Feeder: feeder}, false},
+		"a feeder's first cap":       {SetCap{Watts: 6000, Feeder: other}, true},
 	} {
 		m := &machines{T: t, state: New(DefaultLeast)}
 		m.carryOut(Command{SetCap: &SetCap{Watts: 9000, Surge: rated}})

@@ -254,14 +254,16 @@ func unlisted(calls []hail, results []*state.Refusal, also *state.Refusal) error
 			"correct the caps, power the nodes off, or delete their node.json and restart their agents with a new enrol token%s", strings.Join(refusals, ", "), besides)
 }
 
-// stillCalls reports whether a node is listed by its former credential, and calls with it. Its record
-// must then neither go nor pass to another machine. An operator ends that by revoking it.
+// stillCalls reports whether a node that the backup lacks calls with its former credential. Its record must then neither
+// go nor pass to another machine. An operator ends that by revoking it. One that only the wiring lists is known by its name.
 func (s *service) stillCalls(ctx context.Context, node *state.Node) (bool, error) {
-	if node == nil || !node.Forgotten() || node.Revoked {
+	if node == nil || !node.Forgotten() && !node.Absent || node.Revoked {
 		return false, nil
 	}
 	calls, err := s.hearForgotten(ctx)
-	return slices.ContainsFunc(calls, func(call hail) bool { return call.who == node.Former }), err
+	return slices.ContainsFunc(calls, func(call hail) bool {
+		return call.who == node.Former || node.Absent && call.spec.Name == node.Name
+	}), err
 }
 
 // keepName refuses a new machine the name of a forgotten node that still calls.

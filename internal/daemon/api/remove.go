@@ -26,7 +26,7 @@ const (
 func (s *service) confirmOff(ctx context.Context, members consensus.Membership, node *state.Node) error {
 	if calls, err := s.stillCalls(ctx, node); calls {
 		return errNotOff(node)
-	} else if err != nil {
+	} else if err != nil || node.Absent { // no server can hear such a node, since nobody has its record's credential
 		return err
 	}
 	if err := s.takeTicket(ctx); err != nil {

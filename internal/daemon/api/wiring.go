@@ -49,7 +49,11 @@ func (s *service) tryWiring(ctx context.Context, wiring *state.Wiring) error {
 	if err != nil {
 		return err
 	}
-	_, err = outcome(state.Result{Refusal: refusalOf(trial, state.Command{SetWiring: wiring})}, nil)
+	command := state.Command{SetWiring: wiring}
+	if command.Needs() > trial.Version() {
+		return answer(controller.ErrOutdated)
+	}
+	_, err = outcome(state.Result{Refusal: refusalOf(trial, command)}, nil)
 	return err
 }
 
