@@ -135,7 +135,7 @@ func agentCommand() *cobra.Command {
 		Long: `Run a node's agent, which enrols the node, holds its power lease and runs its jobs,
 and the guard, a second process that floors the limits if the agent dies or freezes.
 
-On SIGTERM the node goes to its floor, and its jobs run on for the next agent.`,
+On SIGTERM its jobs run on for the next agent, on the node's allocation.`,
 		Args: cobra.NoArgs,
 	}
 	flags := cmd.PersistentFlags()

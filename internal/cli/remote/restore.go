@@ -14,7 +14,7 @@ import (
 func holds(site *pb.GetSiteResponse) string {
 	switch {
 	case site.GetPowerHeld():
-		return "nodes are at their floors and no job starts; check the restored caps, and run `splay cap confirm WATTS`"
+		return "the nodes that are heard are at their floors, and no job starts; check the restored caps, and run `splay cap confirm WATTS`"
 	case site.GetQueueHeld():
 		return "no job starts; check the restored queue, and run `splay release`"
 	}

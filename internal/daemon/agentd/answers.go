@@ -27,7 +27,7 @@ func (a *answers) sent(now mono.Time) {
 	case a.explain == 0:
 		a.explain = now.Add(explainAfter)
 	case now >= a.explain:
-		slog.Error("this node gets no lease, and is at its floor", "why", cmp.Or(a.refusal,
+		slog.Error("this node gets no lease, and has only its allocation", "why", cmp.Or(a.refusal,
 			"no controller answers: they are down, overloaded or out of reach by UDP, or cannot open its requests, which their logs would say"))
 		a.explain, a.explained = now.Add(explainEvery), true
 	}

@@ -90,6 +90,10 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 	if e.GetContainment() != nil && stored.GetContainment() == nil { // until an upgrade has ended
 		r.repeatDue = time.Now().Add(certifyEvery)
 	}
+	// A restored cluster takes this report to mean that the node has forgotten the old one's allocation.
+	if r.unsettled {
+		r.machine.renounce()
+	}
 	if issued := translate.Credential(stored); err == nil && e.GetAddress() != "" && issued.Era() != 0 && !stored.GetCertified() {
 		err, r.repeatDue = r.machine.certificate.offer(issued), time.Now().Add(certifyEvery)
 	}

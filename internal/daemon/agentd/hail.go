@@ -16,7 +16,7 @@ import (
 )
 
 // A cluster that was restored from a backup older than this node cannot open the node's requests. So a node that
-// nobody serves hails every controller that it knows of. If one disowns it, it stops its tasks, which that cluster may
+// nobody serves hails every controller that it knows of. If one disowns it, it gives up its allocation and stops its tasks, which that cluster may
 // start again elsewhere, and from then on hails that cluster's too, so that none overlooks it or its tasks.
 
 const hailEvery = time.Second
@@ -78,6 +78,7 @@ func (n *node) disowned(by *datagram.Roster) {
 		return
 	}
 	n.answers.refusal = forgotten
+	n.agent.Renounce(n.clock.Now())
 	if n.hailing.by.Swap(by) == nil {
 		slog.Error("stopping every task: " + forgotten)
 		n.Tasks.Run(nil)

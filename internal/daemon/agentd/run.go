@@ -71,6 +71,8 @@ type machine struct {
 	health  health
 	rosters chan datagram.Roster
 	current atomic.Pointer[node]
+	// unallotted says that the node was to give up its allocation before it had an agent.
+	unallotted atomic.Bool
 
 	containment *pb.Containment // nil unless it runs commands
 }
@@ -127,6 +129,9 @@ func (m *machine) runAgent(ctx context.Context) error {
 	defer end(nil)
 	n.outlived = func() { end(errRivalGone) }
 	m.current.Store(n)
+	if m.unallotted.Swap(false) {
+		m.renounce()
+	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	if m.guard.Dir == "" {
@@ -147,6 +152,14 @@ func (m *machine) runAgent(ctx context.Context) error {
 		return err
 	}
 	return errRivalGone
+}
+
+// renounce has the node's agent give up its allocation, as soon as there is one.
+func (m *machine) renounce() {
+	m.unallotted.Store(true)
+	if n := m.current.Load(); n != nil {
+		go n.inbox.Must(func(now mono.Time) { n.agent.Renounce(now) })
+	}
 }
 
 func openSocket() (socket, error) {

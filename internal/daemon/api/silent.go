@@ -12,20 +12,14 @@ import (
 	"splay/internal/power/telemetry"
 )
 
-// unheard is what some nodes that are not heard are taken to draw.
-type unheard struct {
-	floors site.Watts
-	most   site.Watts // with their allocations
-}
-
-// silentNodes sums up, by feeder, the nodes that are missing from its telemetry. Telemetry says
+// silentNodes sums up, by feeder, the floors and allocations of the nodes that are missing from its telemetry. Telemetry says
 // only how many nodes it covers, so those that may draw most are taken to be missing.
-func silentNodes(replicated *state.State, heard []telemetry.Feeder) []unheard {
+func silentNodes(replicated *state.State, heard []telemetry.Feeder) []site.Watts {
 	tallies, pages := replicated.Feeders(), replicated.Book().Feeders
-	sums, missing := make([]unheard, len(tallies)), map[site.FeederID]int{}
+	sums, missing := make([]site.Watts, len(tallies)), map[site.FeederID]int{}
 	for id, tally := range tallies {
 		if id >= len(heard) || heard[id].Nodes == 0 {
-			sums[id] = unheard{tally.Floors, tally.Floors + pages[id].Allocated()}
+			sums[id] = tally.Floors + replicated.Book().Unleased(&pages[id])
 		} else if heard[id].Nodes < tally.Nodes {
 			missing[site.FeederID(id)] = tally.Nodes - heard[id].Nodes
 		}
@@ -33,16 +27,15 @@ func silentNodes(replicated *state.State, heard []telemetry.Feeder) []unheard {
 	if len(missing) == 0 {
 		return sums
 	}
-	nodes := make([][]unheard, len(tallies))
+	nodes := make([][]site.Watts, len(tallies))
 	for node := range replicated.Nodes(0) {
 		floor, allocation := node.Reserved(), pages[node.Feeder].Highest.Of(node.Weight())
-		nodes[node.Feeder] = append(nodes[node.Feeder], unheard{floor, floor + allocation})
+		nodes[node.Feeder] = append(nodes[node.Feeder], floor+allocation)
 	}
 	for id, count := range missing {
-		slices.SortFunc(nodes[id], func(a, b unheard) int { return cmp.Compare(b.most, a.most) })
-		for _, node := range nodes[id][:count] {
-			sums[id].floors += node.floors
-			sums[id].most += node.most
+		slices.SortFunc(nodes[id], func(a, b site.Watts) int { return cmp.Compare(b, a) })
+		for _, most := range nodes[id][:count] {
+			sums[id] += most
 		}
 	}
 	return sums

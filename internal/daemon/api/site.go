@@ -124,21 +124,20 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 		if page.Cap != 0 {
 			feeder.Surge, feeder.SurgeInForce = translate.SurgeMessage(page.Surge), translate.SurgeMessage(page.SurgeInForce())
 		}
-		var unheardFloors float64
 		if tallies := replicated.Feeders(); id < len(tallies) {
-			feeder.Nodes, feeder.SilentFloorsW, unheardFloors = uint32(tallies[id].Nodes), float64(silent[id].most), float64(silent[id].floors)
+			feeder.Nodes, feeder.SilentFloorsW = uint32(tallies[id].Nodes), float64(silent[id])
 		}
 		if feeder.GetNodes() == 0 && page.Cap == 0 {
 			continue
 		}
 		response.Feeders = append(response.Feeders, feeder)
 		telemetry.SilentFloorsW += feeder.GetSilentFloorsW()
-		telemetry.GrantedW += unheardFloors
+		telemetry.GrantedW += feeder.GetSilentFloorsW()
 		if id >= len(n.Feeders) || n.Feeders[id].At == 0 {
 			continue
 		}
 		heard := n.Feeders[id]
-		feeder.AgeS, feeder.DrawW, feeder.GrantedW, feeder.Level = new(n.age(heard.At)), float64(heard.Draw), float64(heard.Granted)+unheardFloors, heard.Level
+		feeder.AgeS, feeder.DrawW, feeder.GrantedW, feeder.Level = new(n.age(heard.At)), float64(heard.Draw), float64(heard.Granted)+feeder.GetSilentFloorsW(), heard.Level
 		telemetry.AgeS = max(telemetry.GetAgeS(), feeder.GetAgeS())
 		telemetry.DrawW += feeder.GetDrawW()
 		telemetry.GrantedW += float64(heard.Granted)

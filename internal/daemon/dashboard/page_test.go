@@ -317,7 +317,7 @@ func TestStaleDataAndALostConnectionAreMarked(t *testing.T) {
 	p.see("#notice", fmt.Sprint("Stale: this is what controller ", follower))
 	p.see("#feeders-panel[data-stale]", "")
 	p.see(".tile:first-child", "Granted under its cap")
-	p.see(".tile:first-child", "With no majority, nodes fall to their floors")
+	p.see(".tile:first-child", "With no majority, nodes keep their allocations")
 	p.see(".tile:first-child", "of headroom")
 
 	site.Cut(sim.Client)

@@ -22,7 +22,11 @@ func (a *Agent) measureIdle(now mono.Time) site.Watts {
 		if now < a.burner.active {
 			assumed = max(assumed, a.burner.least[slot])
 		}
-		if watts, believed := s.cards.ReadIdle(now, a.ports, slot, a.order.Limits[slot]); believed {
+		limit := a.order.Limits[slot]
+		if a.order.Expiry == 0 && a.standing.inherits { // The last agent's limits stand, and its jobs may be running.
+			limit = a.hw.Peak
+		}
+		if watts, believed := s.cards.ReadIdle(now, a.ports, slot, limit); believed {
 			surplus += watts - float64(assumed)
 		}
 	}

@@ -23,6 +23,7 @@ const (
 type standing struct {
 	// uncovered says that the node may hold no more than its allocation, and on that it also has one.
 	uncovered, on bool
+	inherits      bool // the agent began with the last one's allocation
 	// level is the highest that the node has come to: that of the latest offer that it followed, and on from there by climb.
 	level float64
 	at    mono.Time
@@ -34,7 +35,7 @@ type standing struct {
 func newStanding(now mono.Time, config *Config) standing {
 	s := standing{level: float64(config.Hardware.Floor) / float64(config.Hardware.Peak), at: now}
 	if config.Inherited.Allocation > 0 {
-		s.level = 1
+		s.level, s.inherits = 1, true
 	}
 	return s
 }
@@ -73,6 +74,14 @@ func (a *Agent) stand(now mono.Time) lease.Usable {
 	}
 	s.landing.hold(now, &a.offer, usable.Watts < a.holder.Allocation())
 	return usable
+}
+
+// Renounce gives up the allocation of a node that has no lease. It is for when the cluster is found not to count on that, as after a restore.
+func (a *Agent) Renounce(now mono.Time) {
+	if _, expiry := a.holder.Held(now); expiry <= now {
+		a.holder.Renounce()
+		a.step(now)
+	}
 }
 
 // evenLimit returns the limit that the allocation affords every accelerator that has a job.

@@ -180,3 +180,18 @@ func TestNoNodeHasAnAllocationUntilTheUpgradeEnds(t *testing.T) {
 	w.run(2 * time.Second)
 	w.expectAllocations(w.fleet[1:], 500)
 }
+
+// The allocator fetched its nodes while the controllers were of the last release, whose pages have no weights.
+func TestAnAllocatorThatWasUpgradedFirstGivesItsNodesAllocations(t *testing.T) {
+	s := plain()
+	s.upgrading, s.allocators = true, 3
+	w := calm(t, s)
+	w.run(3 * time.Second)
+	w.upgrading = false
+	w.run(5 * time.Second)
+	w.expectNoLapse()
+	w.until(time.Second, "every node may borrow", w.settled)
+	w.stopControllers()
+	w.run(2 * time.Second)
+	w.expectAllocations(w.fleet[1:], 500)
+}

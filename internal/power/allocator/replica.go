@@ -28,7 +28,7 @@ type Page struct {
 	Removed []site.NodeID
 	// Next is the From of the next page, or 0 if this is the last. No node has an id from End on.
 	Next, End site.NodeID
-	// Listed is the Book.Version that it reflects.
+	// Listed is the Book.Version that it reflects. The last release sends none.
 	Listed uint64
 }
 
@@ -95,8 +95,13 @@ func (h *Host) takePage(now mono.Time, from site.ControllerID, page *Page) {
 	if r.newest, r.asked = page.Applied, 0; r.next.From == 0 {
 		r.first, r.listed = page.Applied, page.Listed
 	}
-	for i := range page.Nodes {
-		h.setNode(&page.Nodes[i])
+	for _, node := range page.Nodes {
+		// The last release sends no weights, and a node that does not change is never fetched again. One that is off
+		// or has its peak reserved weighs less than this, but its record changes as it comes back.
+		if page.Listed == 0 {
+			node.Weight = node.Hardware.NodePeak() - node.Hardware.NodeFloor()
+		}
+		h.setNode(&node)
 	}
 	for _, id := range page.Removed {
 		h.removeNode(id)

@@ -60,7 +60,7 @@ func TestAnAllocatorsNodesBecomeTheControllers(t *testing.T) {
 			switch steps[random.IntN(len(steps))] {
 			case "enrol":
 				last++
-				nodes[last] = Node{ID: last, Hardware: hardware, Assignment: wire.Assignment{Tasks: make([]wire.Task, perPage/2)}}
+				nodes[last] = Node{ID: last, Hardware: hardware, Weight: span, Assignment: wire.Assignment{Tasks: make([]wire.Task, perPage/2)}}
 			case "assign":
 				if n, known := nodes[id]; known {
 					n.Assignment.Version++

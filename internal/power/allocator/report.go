@@ -81,7 +81,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 	for _, n := range f.nodes {
 		if n.served(now) {
 			total.Nodes++
-			total.Granted += n.floor + n.session.Held()
+			total.Granted += n.floor + max(n.session.Held(), n.pledge.taken)
 			total.Draw += n.draw
 			load.Stuck += n.stuck
 			load.Failed += n.failed

@@ -64,7 +64,15 @@ func (f *Feeder) needs(part Part, away site.Watts) site.Watts {
 
 // OutageDraw returns the most that the site may draw while no node has a lease.
 // An OutageCap is in force once this is within it.
-func (b *Book) OutageDraw() site.Watts { return b.Floors() + b.sum((*Feeder).Allocated) }
+func (b *Book) OutageDraw() site.Watts { return b.Floors() + b.sum(b.Unleased) }
+
+// Unleased is [Feeder.Allocated], except in a restored Book that is Held. Its charges say nothing of the allocations that were given after the backup.
+func (b *Book) Unleased(f *Feeder) site.Watts {
+	if b.Held {
+		return f.needs(f.Part, f.Away)
+	}
+	return f.Allocated()
+}
 
 // SetOutageCap orders the most that the site may draw with no lease, or with 0 leaves that to the caps.
 // Nodes that enrol later may take the floors past it, and no node then has an allocation.

@@ -113,6 +113,9 @@ func (l *lender) keepable(now mono.Time, held site.Watts) site.Watts {
 // Allocation returns what the node may draw above its floor with no lease, once its pledge has ended.
 func (l *lender) Allocation() site.Watts { return l.allocation }
 
+// Renounce lowers the allocation to nothing, until a server raises it again.
+func (l *lender) Renounce() { l.allocation = 0 }
+
 // Taken returns what the node may draw whatever it holds. It is 0 while the node lends.
 func (l *lender) Taken() site.Watts { return l.taken }
 

@@ -15,7 +15,7 @@ function unmeasured({ cap_w: ordered, cap_in_force_w: cap, floors_w: floors, fre
   const room = cut
     ? `; ${watts(ordered)} is ordered and not yet in force, and leaves ${watts(ordered - floors)}`
     : `, or ${watts(cap - floors)}`;
-  const why = freshness?.stale ? "With no majority, nodes fall to their floors" : "Nodes with no lease are at their floors";
+  const why = freshness?.stale ? "With no majority, nodes keep their allocations" : "Nodes with no lease keep their allocations";
   return {
     value: "Granted under its cap",
     bar: meter(["granted", floors / cap]),

@@ -105,7 +105,7 @@ function holds({ power_held, queue_held }, stale) {
     warning(
       "This cluster was restored from a backup",
       stale,
-      power_held && until("Every node stays at its floor until an operator checks the caps", "splay cap confirm"),
+      power_held && until("Each node that is heard stays at its floor until an operator checks the caps", "splay cap confirm"),
       queue_held && until("No job starts until an operator checks the queue", "splay release"),
     )
   );

@@ -1,0 +1,46 @@
+//go:build nvml
+
+package e2e
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// stays fails the test unless every card's limit is in a range for a while.
+func (s *cardSite) stays(what string, low, high uint32) {
+	s.Helper()
+	for end := time.Now().Add(2 * time.Second); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+		if !s.limits(0, low, high) {
+			s.Fatalf("%s, the first card's limit is %d mW", what, s.Cards[0].LimitMW.Load())
+		}
+	}
+}
+
+func TestStandInCardsKeepTheirAllocationThroughAnOutageAndRestartsOfTheAgent(t *testing.T) {
+	s := newCardSite(t)
+	s.startAgent()
+	defer s.busy()()
+	s.run("cap outage 6700W") // which leaves each card 500 W
+	s.matches("grants -o json", `"allocation_w":\s*6[67]\d\d`)
+	s.eventually("the limits are raised", func() bool { return s.limits(0, 550, 700) })
+
+	check(s.controller.cmd.Process.Signal(syscall.SIGSTOP))
+	defer func() { _ = s.controller.cmd.Process.Signal(syscall.SIGCONT) }()
+	s.eventually("the node is on its allocation", func() bool { return s.limits(0, 480, 500) })
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		_ = s.agent.end(signal)
+		s.stays("with no agent", 480, 500)
+		s.run("floor --unless-allocated --config agent.yaml")
+		s.agent = s.start("agent --config agent.yaml")
+		s.stays("under a new agent", 480, 500)
+	}
+
+	check(s.controller.cmd.Process.Signal(syscall.SIGCONT))
+	s.eventually("the node borrows again", func() bool { return s.limits(0, 550, 700) })
+	if log := s.agent.output(); strings.Contains(log, "out of service") {
+		t.Errorf("the last agent took sound cards for bad ones:\n%s", log)
+	}
+}
