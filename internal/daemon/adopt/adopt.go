@@ -26,6 +26,8 @@ const (
 	// gatherFor is how long work waits at its floor for the rest of its gang. A node that
 	// comes later still joins, at the price of the gang's rhythm being learnt again.
 	gatherFor = 2 * time.Second
+	// freshFor is how long a call that brings new work is retried. It is then made anew, since it gives the work's age.
+	freshFor = 3 * time.Second
 )
 
 // Work is this node's part of one job. Its fields are as in [splay/internal/cluster/state.Work].
@@ -171,7 +173,13 @@ func (a *Adopter) declare(ctx context.Context, now time.Time, declare Declare) e
 	if request == nil {
 		return nil
 	}
-	response, err := declare(call, request)
+	patient := call
+	if slices.ContainsFunc(work, func(w Work) bool { return !hasGang(a.lastDeclared(), w.Gang) }) {
+		var stop func()
+		patient, stop = context.WithTimeout(call, freshFor)
+		defer stop()
+	}
+	response, err := declare(patient, request)
 	switch {
 	case err != nil && call.Err() != nil: // the next call has the present work
 		return nil
@@ -186,6 +194,12 @@ func (a *Adopter) declare(ctx context.Context, now time.Time, declare Declare) e
 	}
 	a.markEnded()
 	return nil
+}
+
+func (a *Adopter) lastDeclared() []Work {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.declared
 }
 
 // request returns the call that is due, if one is.
