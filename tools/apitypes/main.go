@@ -41,7 +41,11 @@ func main() {
 			if field.HasPresence() {
 				name += "?"
 			}
-			if inner := field.Message(); inner != nil && kind == string(inner.Name()) {
+			value := field
+			if field.IsMap() {
+				value = field.MapValue()
+			}
+			if inner := value.Message(); inner != nil && typeOf(value) == string(inner.Name()) {
 				messages = append(messages, inner)
 			}
 			if field.IsList() {

@@ -73,6 +73,9 @@ func TestTheAgentReadsTheGangsThatThePodsMake(t *testing.T) {
 		t.Helper()
 		failed := w.Update(t.Context())
 		got, err := (&adopt.Notes{Dir: dir, Cards: []string{"A", "B", "C", "D", "E", "F", "G"}}).Read()
+		for i := range got {
+			got[i].Began = 0 // which is the file's date
+		}
 		if err != nil || !errors.Is(failed, k.err) || !slices.Equal(got, want) {
 			t.Errorf("%s: %+v (%v, %v)", when, got, failed, err)
 		}
