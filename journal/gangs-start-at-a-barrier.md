@@ -56,6 +56,8 @@ The new figures are from `go test ./internal/cluster/controller -bench AWideGang
 
 A gang's start takes one more round trip, and up to a quarter of a second of polling. If the controllers are out of reach for over 3 s just as a gang with a limit is released, the attempt is lost and queued again. A failure in the last window before the limit is taken for the limit if its node reboots before it is heard, or the site clock steps.
 
+**Since then.** [The window was widened](the-start-window-was-too-narrow.md).
+
 ## What stays for one release
 
 An attempt that was placed before format 3 has no phase, and keeps the old rules to its end, with their faults. An upgraded agent must also be no worse under controllers that are not yet upgraded. So the repeated claims and the onset are not deleted, but moved to `format2.go` in `state`, `api` and `runner`. The last two go with the next format.

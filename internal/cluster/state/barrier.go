@@ -11,7 +11,7 @@ import (
 // only then claims it. The last claim releases the gang, and a rank begins once it hears so.
 //
 // The invariant: no command of a gang begins before the release, and if the gang has a time limit, none begins more
-// than [Attempt.StartWindow] after it. A rank that cannot be sure of that gives up its task, which counts as lost.
+// than [Job.StartWindow] after it. A rank that cannot be sure of that gives up its task, which counts as lost.
 // So each supervisor counts the limit from its own command's start, on its own machine's clock, and all agree
 // to within the window. No site clock is involved, and the leader gives no order of its own for the limit.
 //
@@ -38,15 +38,43 @@ const (
 	Released
 )
 
-// windowPerNode widens a gang's window, since the ranks of a wide one ask less often whether it is released.
-const windowPerNode = 500 * time.Microsecond
+const (
+	// windowPerNode widens a gang's window, since the ranks of a wide one ask less often whether it is released.
+	windowPerNode = 500 * time.Microsecond
+	// A window is one of windowParts parts of a long time limit. No limit and no loss takes it past widestWindow.
+	windowParts  = 20
+	widestWindow = time.Minute
+)
 
 // HasBarrier reports whether the attempt's commands wait for each other.
 func (a *Attempt) HasBarrier() bool { return a.Phase != NoPhase && len(a.Placement) > 1 }
 
-// StartWindow returns how long after its release a node may take to begin its command.
-func (a *Attempt) StartWindow() time.Duration {
+// promptStart returns how long after its release a sound node takes to begin its command.
+func (a *Attempt) promptStart() time.Duration {
 	return startPatience + time.Duration(len(a.Placement))*windowPerNode
+}
+
+// StartWindow returns how long after its release a node may take to begin its command:
+//
+//	window = max(promptStart, limit ÷ 20) × 2^losses, and at most a minute
+//
+// A miss costs the whole attempt, whose other commands have begun. A wide window costs only that a late rank can pass
+// the gang's limit by as much, and then only while no earlier rank is heard. So a long job rides out an election or an
+// agent's restart. The doubling lets a short one start where every start is slow. Losses changes only between attempts.
+func (j *Job) StartWindow() time.Duration {
+	window := max(j.promptStart(), j.WarnAfter()/windowParts)
+	for range j.Losses {
+		window = min(2*window, widestWindow)
+	}
+	return max(min(window, widestWindow), j.promptStart())
+}
+
+// startDelay returns how long after its claim, or its gang's release, a command is taken to have begun if nothing dates it.
+func (j *Job) startDelay() time.Duration {
+	if j.HasBarrier() && j.TimeLimit > 0 {
+		return j.StartWindow()
+	}
+	return startPatience
 }
 
 // awaitClaims gives its first phase to an attempt that has just been placed.
@@ -99,7 +127,7 @@ func (j *Job) neverStarted(node *Node, ended site.Time) bool {
 	// If a peer has run for about the whole limit, no date is needed.
 	e := &j.Ending
 	peerRanLong := e.Reported == byLimit || j.Phase == Released && j.TimeLimit > 0 && e.Reported == byFailure && !e.FailedFirst
-	return e.Ordered == byLimit || peerRanLong || ended.Sub(j.RunningFrom()) >= j.StartWindow()
+	return e.Ordered == byLimit || peerRanLong || ended.Sub(j.RunningFrom()) >= j.promptStart()
 }
 
 // failedFirst reports whether a task's failure is the first to be heard that came before anything could have stopped a peer.
@@ -114,7 +142,7 @@ func (j *Job) failedFirst(at site.Time, node *Node, status wire.TaskStatus) bool
 		return unordered && j.withinLimit(failed)
 	}
 	if ran >= j.WarnAfter()-j.StartWindow() {
-		setBack := failed.Sub(j.RunningFrom()) < ran-j.StartWindow() // or else it began long before its release
+		setBack := failed.Sub(j.RunningFrom()) < ran-j.promptStart() // or else it began long before its release
 		return ran < j.WarnAfter() && unordered && j.withinLimit(failed) && !setBack
 	}
 	onlyTheLimit := j.Ending.Ordered == 0 || j.Ending.Ordered == byLimit

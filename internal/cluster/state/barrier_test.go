@@ -81,6 +81,42 @@ func TestALateRankKeepsItsGangsLimitThoughTheFirstIsUnheard(t *testing.T) {
 	}
 }
 
+func TestAGangsWindowWidensWithItsLimit(t *testing.T) {
+	for limit, want := range map[time.Duration]time.Duration{
+		time.Second: 3 * time.Second, time.Minute: 3 * time.Second, 10 * time.Minute: 30 * time.Second, 24 * time.Hour: time.Minute,
+	} {
+		job := Job{Spec: Spec{TimeLimit: limit}}
+		if got := job.StartWindow(); got != want {
+			t.Errorf("with a limit of %v the window is %v", limit, got)
+		}
+	}
+}
+
+// One rank always takes 20 s to begin, and gives up whenever that is past its window.
+func TestAGangWhoseEveryStartIsSlowBeginsInTheEnd(t *testing.T) {
+	r := timedGang(t)
+	for r.claims(1, 2); r.Job(1).StartWindow() < 20*time.Second; r.claims(1, 2) {
+		r.now = r.now.Add(20 * time.Second)
+		r.end(1, 2, wire.TaskUnstarted, 0)
+		r.end(1, 1, wire.TaskStopped, 143)
+		r.want(1, Queued, "never started")
+		r.start(1, 1, 2)
+	}
+	if job := r.Job(1); job.Losses != 3 || job.Failures != 0 {
+		t.Errorf("the job is %+v", job)
+	}
+}
+
+func TestARankThatNeverBeganExplainsItsPeersFailureWithinAWideWindow(t *testing.T) {
+	r := newRig(t, 2)
+	r.start(r.add(Spec{Accelerators: 16, Command: []string{"train"}, TimeLimit: time.Hour}), 1, 2)
+	r.claims(1, 2)
+	r.now = r.now.Add(10 * time.Second)
+	r.end(1, 1, wire.TaskFailed, 1)
+	r.end(1, 2, wire.TaskUnstarted, 0)
+	r.want(1, Queued, "node n2 never started")
+}
+
 func TestOnlyASupervisorStopsAReleasedJobForItsLimit(t *testing.T) {
 	r := timedGang(t)
 	r.claims(1, 2)

@@ -97,7 +97,7 @@ func (j *Job) dateFailure(at site.Time, node *Node, status wire.TaskStatus) (fai
 	}
 	failed = node.endOf(at, j, status)
 	if status.Ran > 0 { // which is counted from the claim, and the command began later
-		failed = failed.Add(startPatience)
+		failed = failed.Add(j.startDelay())
 	}
 	return failed, j.Ending.Ordered == 0 || failed < j.Since()
 }

@@ -109,7 +109,7 @@ func TestAGangIsReleasedOnceEveryRankIsReady(t *testing.T) {
 	} {
 		agent := s.Client(auth.NodeClaims(site.NodeID(pieces[call.rank].GetNode())), site.ControllerID(1+i%3))
 		task := must(agent.GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Claim: 7, Unready: call.unready}))
-		if len(pieces) != 2 || task.GetBarrier() != call.want || int(task.GetStartWindowS()) != 3 {
+		if len(pieces) != 2 || task.GetBarrier() != call.want || int(task.GetStartWindowS()) != 30 {
 			t.Errorf("call %d, of rank %d, gets %v", i, call.rank, task)
 		}
 	}

@@ -3,12 +3,15 @@ package runner
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"sync"
 	"time"
 
 	"splay/internal/base/bounded"
 	"splay/internal/base/mono"
 	"splay/internal/base/wait"
+	"splay/internal/daemon/clock"
 )
 
 // A rank of a gang is claimed only once it is ready: its records are on the disk, and its supervisor waits for the
@@ -31,6 +34,8 @@ const (
 	firstPause   = 20 * time.Millisecond
 	lastPause    = 250 * time.Millisecond
 	pausePerNode = 250 * time.Microsecond
+	// slowClaim is how long a rank waits for the answer to its claim before it asks beside it, and between such questions.
+	slowClaim = time.Second
 )
 
 var (
@@ -66,15 +71,23 @@ func (r *release) startBy(window time.Duration) mono.Time {
 	return r.after.Add(window)
 }
 
+// knownAfter returns what the first answer and an earlier agent's mark show of the release.
+func (t *task) knownAfter(first Spec) release {
+	known := t.runner.waited[key{t.Job, t.Attempt}]
+	known.hear(first.Barrier, first.asked)
+	return known
+}
+
 // passBarrier claims a task that is ready, and waits for its gang's release. It returns the last answer, and by when the
 // command must begin. The wait ends with the attempt if a peer cannot be readied, and so needs no bound of its own.
 func (t *task) passBarrier(ctx context.Context, spec Spec) (Spec, mono.Time, error) {
 	trying, cancel := t.whileWanted(ctx)
 	defer cancel()
-	var known release
-	known.hear(spec.Barrier, spec.asked)
+	known := t.knownAfter(spec)
 	for pause := firstPause; ; pause = min(2*pause, lastPause) {
+		stopAsking := t.askBeside(trying, &known)
 		spec, err := t.fetch(trying, t.runner.config.Ready)
+		stopAsking()
 		switch {
 		case trying.Err() != nil || spec.Abandoned:
 			return spec, 0, t.cutShort(ctx, err, t.checkAPI)
@@ -89,17 +102,47 @@ func (t *task) passBarrier(ctx context.Context, spec Spec) (Spec, mono.Time, err
 	}
 }
 
+// askBeside keeps what is known of the release fresh while a claim waits for its answer. The caller may not use known
+// until stop has returned. A claim must reach the controllers' disks and a question need not, so without this a disk
+// that is slow there would use up the window before any rank could begin:
+//
+//	claim      asked ........................................ "opening"
+//	questions  ....... "closed" ..... "closed" ..... "closed"     the window counts from the last of these
+func (t *task) askBeside(ctx context.Context, known *release) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		for wait.For(ctx, slowClaim+time.Duration(t.Nodes)*pausePerNode) {
+			asked := clock.Now()
+			spec, err := t.runner.config.Fetch(ctx, t.Job, t.Attempt, t.claim)
+			if err == nil && spec.Barrier == Closed {
+				known.hear(Closed, asked)
+			}
+		}
+	})
+	return func() { cancel(); asking.Wait() }
+}
+
+// waitingMark is the content of waitingFile.
+const waitingMark = "%q %d" // the kernel's boot, and a [release.after]
+
 // markWaiting records that the task's command has not begun, and will not before [taskDir.unmarkWaiting].
-// Neither is synced, so the record names the kernel's boot, and counts in no other.
-func (d taskDir) markWaiting() error {
-	return os.WriteFile(d.path(waitingFile), []byte(bootID()), 0o600)
+// Neither is synced, so the record names the kernel's boot, and counts in no other. It also keeps what is known
+// of the release, without which an agent that returns to a released gang could never be sure of its window.
+func (d taskDir) markWaiting(known release) error {
+	return os.WriteFile(d.path(waitingFile), fmt.Appendf(nil, waitingMark, bootID(), int64(known.after)), 0o600)
 }
 
 func (d taskDir) unmarkWaiting() error { return os.Remove(d.path(waitingFile)) }
 
 // dropIfWaiting removes the directory of a task that waited at its barrier when the last agent stopped, and reports whether
 // it did. The task's supervisor went with that agent. This one readies it again, and comes to the same claim.
-func (d taskDir) dropIfWaiting() bool {
-	boot, _ := bounded.ReadFile(d.path(waitingFile), bounded.Small) // most have none
-	return len(boot) > 0 && string(boot) == bootID() && !d.ended() && os.RemoveAll(string(d)) == nil
+func (d taskDir) dropIfWaiting() (known release, dropped bool) {
+	mark, _ := bounded.ReadFile(d.path(waitingFile), bounded.Small) // most have none
+	var boot string
+	_, err := fmt.Sscanf(string(mark), waitingMark, &boot, &known.after)
+	if err != nil || boot == "" || boot != bootID() || d.ended() {
+		return release{}, false
+	}
+	return known, os.RemoveAll(string(d)) == nil
 }

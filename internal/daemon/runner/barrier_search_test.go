@@ -27,9 +27,11 @@ func TestBarrierSearch(t *testing.T) {
 	t.Parallel()
 	outcomes := map[string]int{}
 	for seed := range *gangs {
-		g := newGangTrial(t, seed)
-		g.run()
-		outcomes[g.judge()]++
+		for _, limit := range []time.Duration{20 * time.Second, 5 * time.Minute} { // whose windows are 3 s and 15 s
+			g := newGangTrial(t, seed, limit)
+			g.run()
+			outcomes[g.judge()]++
+		}
 	}
 	t.Log(outcomes)
 	if len(outcomes) < 4 {
@@ -37,11 +39,11 @@ func TestBarrierSearch(t *testing.T) {
 	}
 }
 
-const trialLimit = 20 * time.Second
-
 type gangTrial struct {
 	t      *testing.T
 	seed   uint64
+	limit  time.Duration
+	window time.Duration
 	random *rand.Rand
 	rough  float64 // the chance that any one step goes wrong
 	state  *state.State
@@ -68,8 +70,8 @@ type trialRank struct {
 	ownFailure  time.Duration // how long it had run when it failed by itself
 }
 
-func newGangTrial(t *testing.T, seed uint64) *gangTrial {
-	g := &gangTrial{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 1)), rough: float64(seed%5) / 20, state: state.New(state.DefaultLeast), now: time.Second}
+func newGangTrial(t *testing.T, seed uint64, limit time.Duration) *gangTrial {
+	g := &gangTrial{t: t, seed: seed, limit: limit, random: rand.New(rand.NewPCG(seed, 1)), rough: float64(seed%5) / 20, state: state.New(state.DefaultLeast), now: time.Second}
 	g.apply(state.Command{SetCap: &state.SetCap{Watts: 1e6}})
 	start := state.Start{Job: 1, Attempt: 1}
 	for i := range 2 + g.random.IntN(3) {
@@ -78,15 +80,16 @@ func newGangTrial(t *testing.T, seed uint64) *gangTrial {
 		g.ranks = append(g.ranks, &trialRank{node: node, booted: mono.Time(g.upTo(time.Hour))})
 		start.Placement = append(start.Placement, state.Piece{Node: node, Slots: 0xff})
 	}
-	spec := state.Spec{User: "ada", Accelerators: 8 * len(g.ranks), Command: []string{"train"}, TimeLimit: trialLimit, Retries: 1}
+	spec := state.Spec{User: "ada", Accelerators: 8 * len(g.ranks), Command: []string{"train"}, TimeLimit: g.limit, Retries: 1}
 	g.apply(state.Command{Submit: &state.Submit{Spec: spec}})
 	g.apply(state.Command{Starts: []state.Start{start}, Phased: true})
+	g.window = g.job().StartWindow()
 	return g
 }
 
 func (g *gangTrial) fail(format string, args ...any) {
 	g.t.Helper()
-	g.t.Fatalf("seed %d, at %v: %s; the job is %v (%s)", g.seed, g.now, fmt.Sprintf(format, args...), g.job().State, g.job().Reason)
+	g.t.Fatalf("seed %d, limit %v, at %v: %s; the job is %v (%s)", g.seed, g.limit, g.now, fmt.Sprintf(format, args...), g.job().State, g.job().Reason)
 }
 
 func (g *gangTrial) job() *state.Job { return g.state.Job(1) }
@@ -119,7 +122,7 @@ func (g *gangTrial) apply(command state.Command) state.Result {
 	if before == nil || before.State != state.Running || g.job().State == state.Running {
 		return result
 	}
-	usedUp := func(r *trialRank) bool { return r.began != 0 && g.now-r.began >= trialLimit }
+	usedUp := func(r *trialRank) bool { return r.began != 0 && g.now-r.began >= g.limit }
 	if before.Phase == state.Released && strings.Contains(g.job().Reason, "time limit") && !slices.ContainsFunc(g.ranks, usedUp) {
 		g.fail("it is stopped before any command has had its time")
 	}
@@ -219,8 +222,7 @@ func (g *gangTrial) begin(r *trialRank, agent int) {
 	if r.agent != agent || r.ended != 0 {
 		return
 	}
-	window := g.job().StartWindow()
-	if r.booted.Add(g.now) > r.known.startBy(window) {
+	if r.booted.Add(g.now) > r.known.startBy(g.window) {
 		g.end(r, wire.TaskUnstarted)
 		return
 	}
@@ -229,19 +231,19 @@ func (g *gangTrial) begin(r *trialRank, agent int) {
 		if !peer.ready {
 			g.fail("node %d begins before node %d is ready", r.node, peer.node)
 		}
-		if peer.began != 0 && r.began-peer.began > window {
+		if peer.began != 0 && r.began-peer.began > g.window {
 			g.fail("node %d begins %v after node %d", r.node, r.began-peer.began, peer.node)
 		}
 	}
 	if g.random.IntN(6) == 0 {
-		g.after(g.upTo(trialLimit), func() {
+		g.after(g.upTo(g.limit), func() {
 			if r.ended == 0 && !r.told {
 				r.ownFailure = g.now - r.began
 				g.end(r, wire.TaskFailed)
 			}
 		})
 	}
-	g.after(trialLimit, func() { g.overrun(r) })
+	g.after(g.limit, func() { g.overrun(r) })
 }
 
 // overrun stops a rank at its own limit. Its peers may fail for want of it.
@@ -298,7 +300,7 @@ func (g *gangTrial) judge() string {
 	job := g.job()
 	some := func(is func(*trialRank) bool) bool { return slices.ContainsFunc(g.ranks, is) }
 	failed := some(func(r *trialRank) bool { return r.ownFailure != 0 })
-	failedEarly := some(func(r *trialRank) bool { return r.ownFailure != 0 && r.ownFailure < trialLimit-job.StartWindow() })
+	failedEarly := some(func(r *trialRank) bool { return r.ownFailure != 0 && r.ownFailure < g.limit-g.window })
 	switch {
 	case job.State.Placed():
 		g.fail("it is left with %d tasks", job.Tasks)

@@ -24,6 +24,13 @@ func newAtBarrier(t *testing.T, spec Spec, delay time.Duration, adjust ...func(*
 	spec.Barrier = Closed
 	b.rig = newRig(t, spec, append(adjust, func(c *Config) {
 		fetch := c.Fetch
+		c.Fetch = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error) {
+			spec, err := fetch(ctx, job, attempt, claim)
+			if b.open.Load() {
+				spec.Barrier = Opened
+			}
+			return spec, err
+		}
 		c.Ready = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error) {
 			spec, err := fetch(ctx, job, attempt, claim)
 			b.first.CompareAndSwap(0, claim)
@@ -76,6 +83,20 @@ func TestARankThatHearsLateOfItsReleaseBeginsOnlyIfItHasNoLimit(t *testing.T) {
 	}
 }
 
+func TestAClaimThatIsSlowToCommitDoesNotUseUpTheWindow(t *testing.T) {
+	spec := shell("touch began")
+	spec.Barrier, spec.Window = Closed, 3*time.Second
+	r := newRig(t, spec, func(c *Config) {
+		c.Ready = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error) {
+			time.Sleep(spec.Window + slowClaim/5)
+			answer, err := c.Fetch(ctx, job, attempt, claim)
+			answer.Barrier = Opening
+			return answer, err
+		}
+	})
+	r.expectEnd(wire.TaskDone, 0)
+}
+
 func TestARankKeepsItsPlaceAtTheBarrierWhenItsAgentRestarts(t *testing.T) {
 	b := newAtBarrier(t, shell("touch began; echo $$; until [ -e finish ]; do sleep 0.02; done"), 0)
 	restart := func() {
@@ -92,6 +113,24 @@ func TestARankKeepsItsPlaceAtTheBarrierWhenItsAgentRestarts(t *testing.T) {
 	b.expectEnd(wire.TaskDone, 0)
 	if words := numbers([]byte(b.output())); len(words) != 1 {
 		t.Errorf("the log is %q", b.output())
+	}
+}
+
+func TestARankWhoseGangIsReleasedWhileItHasNoAgentBeginsOnlyWithinItsWindow(t *testing.T) {
+	t.Parallel()
+	const short = 100 * time.Millisecond
+	for window, want := range map[time.Duration]wire.TaskState{short: wire.TaskUnstarted, time.Minute: wire.TaskDone} {
+		t.Run(window.String(), func(t *testing.T) {
+			spec := shell("touch began")
+			spec.Window = window
+			b := newAtBarrier(t, spec, 0)
+			b.Close()
+			b.open.Store(true)
+			time.Sleep(short)
+			b.rig.open()
+			b.assign()
+			b.expectEnd(want, 0)
+		})
 	}
 }
 

@@ -128,6 +128,7 @@ type Runner struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 	workers     sync.WaitGroup
+	waited      map[key]release // of the tasks that an earlier agent left at their barriers; only Open writes it
 
 	mu         sync.Mutex
 	tasks      map[key]*task // those that are listed or have not ended
@@ -182,11 +183,17 @@ func Open(config Config) (*Runner, error) {
 	if err != nil {
 		return nil, fmt.Errorf("task directory: %w", err)
 	}
+	r.waited = map[key]release{}
+	for _, k := range known {
+		if release, dropped := r.dir(k).dropIfWaiting(); dropped {
+			r.waited[k] = release
+		}
+	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, k := range known {
-		if r.dir(k).dropIfWaiting() {
+		if _, dropped := r.waited[k]; dropped {
 			continue
 		}
 		if r.spent[k] = true; !r.dir(k).ended() {
