@@ -30,6 +30,7 @@ type rig struct {
 	floored   bool    // the accelerators are at their floors, whatever was ordered
 	overdraw  float64 // what accelerator 0 draws beyond its limit
 
+	restarts uint32 // how often job 1 has begun again
 	ended    []wire.TaskStatus
 	request  wire.Request
 	answered bool
@@ -68,8 +69,8 @@ func (r *rig) Order(order *guard.Order) {
 }
 
 func (r *rig) run(d time.Duration) {
-	assignment := wire.Assignment{Version: 1, Tasks: []wire.Task{
-		{Job: 1, Attempt: 1, Slots: 1, Nodes: 1, Size: 1}, {Job: 2, Attempt: 1, Slots: 2, Nodes: 1, Size: 1},
+	assignment := wire.Assignment{Version: 1 + uint64(r.restarts), Tasks: []wire.Task{
+		{Job: 1, Attempt: 1 + r.restarts, Slots: 1, Nodes: 1, Size: 1}, {Job: 2, Attempt: 1, Slots: 2, Nodes: 1, Size: 1},
 	}}
 	for end := r.now.Add(d); r.now < end; r.now = r.now.Add(time.Millisecond) {
 		r.agent.Tick(r.now)

@@ -109,9 +109,19 @@ func (a *Agent) assign(now mono.Time) {
 		a.demand.Claims[i].Job = assigned.Job
 		t.take(assigned.Offset, now, &a.clock)
 	}
-	a.sensors.release(used)
+	// What is known of an accelerator that stays idle is kept too. Or else a stream of short jobs on the others would
+	// begin its record again and again, and it would never be named for what it draws.
+	staysIdle := ^(slotsOf(old) | slotsOf(a.tasks))
+	a.sensors.release(used | staysIdle)
 	a.floorIdle()
 	a.order.Expiry = 0 // so that the guard hears of it
+}
+
+func slotsOf(tasks []task) (slots site.Slots) {
+	for i := range tasks {
+		slots |= tasks[i].Slots
+	}
+	return slots
 }
 
 // retire gives up the claims of the tasks that have ended. They stay assigned for a

@@ -62,16 +62,16 @@ func (n *Node) blame(now mono.Time, slot int) {
 	}
 }
 
-// Release stops charging and blaming the cards that have no task, for what they did under the last.
-func (n *Node) Release(used site.Slots) {
+// Release stops charging and blaming all but the kept cards. Those others have gained or lost a task.
+func (n *Node) Release(kept site.Slots) {
 	for i := range n.cards {
-		if c := &n.cards[i]; used&(1<<i) == 0 {
+		if c := &n.cards[i]; kept&(1<<i) == 0 {
 			n.Excess -= c.excess
 			c.obedience = unwatched(n.hw)
 		}
 	}
-	n.Disobedient &= used
-	n.Overdrawing &= used
+	n.Disobedient &= kept
+	n.Overdrawing &= kept
 }
 
 // Excuse takes the cards whose limits somebody else has changed. What they draw until
