@@ -28,4 +28,12 @@ On a stand-in driver with the last row's figures, a node drew 5.78 kW under a ca
 - *Refuse to start an enrolled node whose floor is too low.* An upgrade would then stop its agent, and nothing would report its draw. It logs the fault, and its cards go out of service as they are seen to overdraw.
 - *Read idle cards in the simulator too.* There they draw exactly what is assumed, so the readings would add only noise and time. `Config.ReadsIdle` is therefore set for real cards alone. The cost is that the fault search does not cover this code; `TestAnAcceleratorWithNoJobCountsAsItIsRead` and a test on real processes do.
 
+**Found later,** by an independent tester (a model), on real processes:
+
+- Every change of a node's tasks began the idle cards' records again. With a short job every 0.2 s, a card that drew 600 W under a floor of 229 W was never named, and a cap with no room for it was called in force. Only cards that gain or lose a task now begin again.
+- A node whose data directory was wiped took the measured floor on its cards for the site's own limit, and so ran its jobs at 410 W of 2,300. A limit within a tenth of the floor that is measured now counts as splay's.
+- An agent whose `idle.json` was damaged refused to start. It now takes the floor from its enrolment.
+
+Unlisted work of 400 W on one card at a node's first start raises the floor of all eight. That was left, since it errs toward the cap.
+
 **What is left.** A node whose cards are all busy at its first start gets the default floor. A draw over 40% of the way from floor to peak is never taken for an idle one, since a site's own smoothing holds a card that high after a job.

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -63,6 +65,25 @@ func TestStandInCardsThatIdleOverTheirLowestLimitAreCountedAsTheyDraw(t *testing
 	if rate := float64(s.Cards[0].Calls.Load()-before) / time.Since(begun).Seconds(); rate > 30 {
 		t.Errorf("an idle card gets %.0f calls a second", rate)
 	}
+}
+
+func TestAMeasuredFloorOutlastsTheLossOfItsRecord(t *testing.T) {
+	s := newCardSite(t)
+	s.eachCard(func(c *nvmltest.Card) { c.LeastW.Store(305) })
+	s.startAgent()
+	s.agent.stop()
+	s.write("n1/idle.json", "")
+	s.startAgent()
+	s.logs("agent is up")
+	s.eventually("the floor stands", func() bool { return s.limits(0, 310, 310) })
+
+	// With nothing left of the directory, the floor on the cards must not pass for a limit of the site's.
+	s.agent.stop()
+	s.run("nodes remove n1 --powered-off")
+	check(os.RemoveAll(filepath.Join(s.dir, "n1")))
+	s.startAgent()
+	defer s.busy()()
+	s.eventually("the limits are raised", func() bool { return s.limits(0, 500, 700) })
 }
 
 func TestAFailedStandInCardStaysOutOfServiceUntilItIsReset(t *testing.T) {

@@ -29,6 +29,8 @@ type cardWatch struct {
 	faults *nvml.Faults
 	// xids passes each card's Xids to its own goroutine, since any call to the card may hang.
 	xids []chan nvml.Xid
+	// unseen counts, for each card, the looks in a row that have not shown its out-of-band limit.
+	unseen [site.MaxAccelerators]int
 }
 
 // watchCards takes out of service the cards that cannot run a job, now and as the driver reports them.
@@ -117,13 +119,21 @@ func warnUnrecorded(err error) {
 // enforceWithin is how long a card is given to enforce a limit that has been raised.
 const enforceWithin = 500 * time.Millisecond
 
+// mostUnseen is how many looks, of examineEvery each, an out-of-band limit is named for once nothing shows it.
+const mostUnseen = 15
+
 // findImposed looks for a limit that was set out of band, as by the BMC. The card enforces the lower of that and
-// splay's, so it shows only while splay's is higher, and it stands until the card is seen to enforce more.
+// splay's, so it shows only while splay's is higher. It stands until the card is seen to enforce more, or has long
+// not shown it: on an idle card its end cannot be seen, and it holds nothing back.
 // A raise that has yet to act looks the same, so the card must go on enforcing the one figure for enforceWithin.
 func (w *cardWatch) findImposed(ctx context.Context, accelerator int) {
 	first, under := w.enforced(accelerator)
 	known := w.health.imposedOn(accelerator)
-	if known != 0 && first > known {
+	w.unseen[accelerator]++
+	if under {
+		w.unseen[accelerator] = 0
+	}
+	if known != 0 && (first > known || w.unseen[accelerator] > mostUnseen) {
 		w.health.impose(accelerator, 0)
 	}
 	if !under || first == known {

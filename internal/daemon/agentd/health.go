@@ -91,7 +91,7 @@ func (h *health) needs(accelerator int, recovery nvml.Recovery) {
 func (h *health) impose(accelerator int, limit site.Watts) {
 	h.imposed[accelerator].Store(int64(limit))
 	if limit == 0 {
-		slog.Info("an accelerator's out-of-band limit has been raised or lifted", "accelerator", accelerator)
+		slog.Info("an accelerator's out-of-band limit no longer holds it back, or has been raised or lifted", "accelerator", accelerator)
 		return
 	}
 	slog.Warn("a limit that was set out of band, as by the BMC, holds an accelerator under the one that it was given", "accelerator", accelerator, "enforced", limit)

@@ -14,6 +14,7 @@ import (
 //
 // The controllers reserve a governed node's floor as it was enrolled. So the measurement that it was enrolled
 // with is kept on record and goes on setting the floor, and a later one can only say that this is too low.
+// If that record is lost, the enrolment itself gives the floor.
 func (m *machine) measureIdle(config *Config, node nvml.Node, found *nvml.Survey) error {
 	recorded, err := nvml.RecordedIdle(config.DataDir)
 	if err != nil {
@@ -22,12 +23,17 @@ func (m *machine) measureIdle(config *Config, node nvml.Node, found *nvml.Survey
 	defaults := found.Hardware
 	idle := cmp.Or(found.MeasureIdle(node), recorded)
 	reserved := m.record.enrolled() && m.record.Mode != site.Shadow
-	measured := idle.Over(defaults)
+	found.TakeIdle(idle)
+	measured := &found.Hardware
 	if reserved {
-		measured.Floor = recorded.Over(defaults).Floor
-		measured.Idle = min(measured.Idle, measured.Floor)
+		floor := recorded.Over(defaults).Floor
+		lost := recorded == nvml.Idle{} && (err != nil || measured.Floor > defaults.Floor)
+		if lost {
+			floor = max(floor, m.record.Hardware.Floor)
+		}
+		measured.Floor, measured.Idle = floor, min(measured.Idle, floor)
 	}
-	hardware := config.Hardware.over(measured)
+	hardware := config.Hardware.over(*measured)
 	covered := idle.Most <= hardware.Cost(hardware.Floor) || config.mode == site.Shadow
 	switch {
 	case !covered && reserved:
@@ -39,7 +45,6 @@ func (m *machine) measureIdle(config *Config, node nvml.Node, found *nvml.Survey
 	case measured.Floor > defaults.Floor:
 		slog.Info("idle accelerators draw more than their lowest limit, so the default floor is higher", "idle", idle.Most, "floor", measured.Floor)
 	}
-	found.Hardware = measured
 	if reserved || idle == recorded {
 		return nil
 	}

@@ -55,7 +55,11 @@ func (d *driver) log(call guard.Call, result guard.Result) guard.Result {
 		delete(d.failing, kind)
 	} else if !d.failing[kind] {
 		d.failing[kind] = true
-		slog.Error("an accelerator returns errors", "accelerator", call.Accelerator, "error", result.Err)
+		if call.Op == guard.SetLeast { // which is no fault of the card's, and may only be a filler that was killed
+			slog.Warn("an accelerator's ballast cannot be set", "accelerator", call.Accelerator, "error", result.Err)
+		} else {
+			slog.Error("an accelerator returns errors", "accelerator", call.Accelerator, "error", result.Err)
+		}
 	}
 	return result
 }

@@ -24,6 +24,9 @@ const (
 	idleGap      = 100 * time.Millisecond
 )
 
+// idleDrift is the part by which two measurements of one node's floor may differ. It is a guess.
+const idleDrift = 0.1
+
 // Idle is what a node's cards draw with no work. It is zero if none of them was idle.
 type Idle struct {
 	Mean site.Watts `json:"mean_w"`
@@ -84,6 +87,18 @@ func (i Idle) Over(hardware site.Hardware) site.Hardware {
 		hardware.Idle = min(i.Mean, hardware.Floor)
 	}
 	return hardware
+}
+
+// TakeIdle gives the survey its cards' idle draw. The floor that this calls for is then known for splay's
+// when it is found on a card, and not taken for a limit of the site's, though the agent's directory is new.
+func (s *Survey) TakeIdle(idle Idle) {
+	measured := idle.Over(s.Hardware)
+	if measured.Floor > s.Hardware.Floor {
+		for i := range s.Cards {
+			s.Cards[i].idleFloor = measured.Floor
+		}
+	}
+	s.Hardware = measured
 }
 
 // Record keeps the idle draw in an agent's directory.

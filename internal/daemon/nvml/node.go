@@ -97,6 +97,8 @@ type Card struct {
 	Module bool
 	// Partitioned says that MIG is on, so that no job can use the card whole.
 	Partitioned bool
+
+	idleFloor site.Watts // the floor that its idle draw calls for, if that is over the default
 }
 
 // floor is the limit at which the usual margin covers what the card may draw at its lowest.
@@ -105,7 +107,11 @@ func (c Card) floor() site.Watts {
 }
 
 // Floored reports whether a limit is one that [Floor] or a guard leaves on the card.
-func (c Card) Floored(limit site.Watts) bool { return limit == c.Lowest || limit == c.floor() }
+// A floor that was measured may have come out a little higher or lower than it does now.
+func (c Card) Floored(limit site.Watts) bool {
+	measured := c.idleFloor != 0 && math.Abs(float64(limit-c.idleFloor)) <= idleDrift*float64(c.idleFloor)
+	return measured || limit == c.Lowest || limit == c.floor()
+}
 
 // Survey is a node's accelerators as they were found.
 type Survey struct {
