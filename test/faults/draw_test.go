@@ -71,6 +71,7 @@ func (t *trial) rateSite() string {
 	s := t.scenario
 	s.Site.Surge = &scenario.Surge{Ratio: pick(t, 1.1, 1.25, 2), Seconds: pick(t, 0.3, 1, 3)}
 	s.Site.SwingW = pick(t, 0, 0.1, 0.3) * s.Site.CapW
+	s.Site.SwingSeal = "off" // the checks of ballast and of progress are feedback's
 	s.Accelerator.SensorError = pick(t, 0, 0.05, 0.3)
 	s.Actual.SensorOffset = s.Accelerator.SensorError * pick(t, -1.0, -1, 1)
 	s.Actual.SensorHoldMS = pick(t, 0.0, 50)
