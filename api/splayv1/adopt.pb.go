@@ -520,7 +520,6 @@ type NodeRoom struct {
 	Gpus   uint32            `protobuf:"varint,7,opt,name=gpus,proto3" json:"gpus,omitempty"`
 	// How many of the spare watts each of its accelerators takes once it is in use.
 	LeastW        float64 `protobuf:"fixed64,8,opt,name=least_w,json=leastW,proto3" json:"least_w,omitempty"`
-	Id            uint32  `protobuf:"varint,9,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,13 +599,6 @@ func (x *NodeRoom) GetGpus() uint32 {
 func (x *NodeRoom) GetLeastW() float64 {
 	if x != nil {
 		return x.LeastW
-	}
-	return 0
-}
-
-func (x *NodeRoom) GetId() uint32 {
-	if x != nil {
-		return x.Id
 	}
 	return 0
 }
@@ -1104,7 +1096,7 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\x0efeeder_spare_w\x18\a \x03(\v2+.splay.v1.GetRoomResponse.FeederSpareWEntryR\ffeederSpareW\x1a?\n" +
 	"\x11FeederSpareWEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x98\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x88\x02\n" +
 	"\bNodeRoom\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shadow\x18\x02 \x01(\bR\x06shadow\x12\x16\n" +
@@ -1112,8 +1104,7 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\x05gangs\x18\x05 \x03(\v2\x1d.splay.v1.NodeRoom.GangsEntryR\x05gangs\x12\x16\n" +
 	"\x06feeder\x18\x06 \x01(\rR\x06feeder\x12\x12\n" +
 	"\x04gpus\x18\a \x01(\rR\x04gpus\x12\x17\n" +
-	"\aleast_w\x18\b \x01(\x01R\x06leastW\x12\x0e\n" +
-	"\x02id\x18\t \x01(\rR\x02id\x1a8\n" +
+	"\aleast_w\x18\b \x01(\x01R\x06leastW\x1a8\n" +
 	"\n" +
 	"GangsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

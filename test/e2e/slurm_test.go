@@ -48,8 +48,7 @@ func startSlurm(f *fleet, edits ...string) *slurmSite {
 	s := &slurmSite{fleet: f, slurmds: map[string]*daemon{}}
 	s.endJobs = sync.OnceFunc(func() {
 		if t.Failed() {
-			t.Log("\n" + s.tool("squeue --states all --Format JobArrayID,State,Reason,RestartCnt,NodeList"))
-			t.Log(s.ListJobs(context.Background(), &pb.ListJobsRequest{}))
+			t.Log("\n" + s.tool("squeue --Format JobArrayID,State,Reason,RestartCnt,NodeList"))
 		}
 		s.write("end", "")
 		s.tool("scancel --user root")

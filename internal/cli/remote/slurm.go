@@ -44,9 +44,7 @@ scheduler. While it or the controllers are down, jobs on governed nodes wait.`,
 		}
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
-		gate := &hold.Gate{Slurm: hold.Exec, Splay: s.Client, Settings: settings}
-		nodes := &hold.Nodes{Slurm: hold.Exec, Dir: settings.Gate, Crawling: gate.Crawling}
-		gate.Governed = nodes.Governed
+		nodes := &hold.Nodes{Slurm: hold.Exec, Dir: settings.Gate}
 		go nodes.Run(ctx, func(ctx context.Context) ([]*pb.Node, bool, error) {
 			list, err := pages(0, func(size uint32, token string) (*pb.ListNodesResponse, error) {
 				return s.ListNodes(ctx, &pb.ListNodesRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT, PageSize: size, PageToken: token})
@@ -57,6 +55,6 @@ scheduler. While it or the controllers are down, jobs on governed nodes wait.`,
 			site, err := s.GetSite(ctx, &pb.GetSiteRequest{})
 			return list.GetNodes(), site.GetPowerHeld(), err
 		})
-		return gate.Run(ctx)
+		return (&hold.Gate{Slurm: hold.Exec, Splay: s.Client, Settings: settings, Nodes: nodes}).Run(ctx)
 	})
 }

@@ -49,6 +49,8 @@ func (c *Controller) Reserve(now mono.Time, request reserve.Request) (Reserved, 
 		return Reserved{}, ErrUnavailable
 	case c.state.Version() < state.V3:
 		return Reserved{}, fmt.Errorf("%w: see `splay controllers`", ErrOutdated)
+	case l.reserver.Full(request.Scheduler):
+		return Reserved{}, &state.Refusal{Code: state.Full, Reason: fmt.Sprintf("%d other schedulers have asked in the last minute", reserve.MaxSchedulers)}
 	}
 	l.reserver.Ask(c.Time(now), request)
 	l.reserveDue, c.due = true, true

@@ -25,6 +25,8 @@ const (
 	ReservationsLast = time.Minute
 	// ShedAfter is how long jobs must run under the least level before any is shed. A mistaken cut can be undone in that time.
 	ShedAfter = 10 * time.Second
+	// MaxSchedulers is how many may ask at once.
+	MaxSchedulers = 64
 	// mostDecisions bounds the reservations and the admissions of one plan, and the releases of a silent scheduler's.
 	mostDecisions = 256
 )
@@ -101,6 +103,11 @@ type scheduler struct {
 	since map[string]site.Time // when each claim was first made
 	// leaving are the gangs that it has ended, for as long as they have admitted accelerators.
 	leaving map[string]bool
+}
+
+// Full reports whether there is no room to remember a scheduler, because MaxSchedulers others have asked in the last minute.
+func (p *Planner) Full(name string) bool {
+	return p.schedulers[name] == nil && len(p.schedulers) >= MaxSchedulers
 }
 
 // Ask takes a scheduler's request, which the planner keeps.

@@ -263,3 +263,10 @@ func TestAJobThatStartsJustAfterACutMayBeShed(t *testing.T) {
 		t.Errorf("%v are shed", got)
 	}
 }
+
+func TestARestoredClusterReservesNothing(t *testing.T) {
+	r := newRig(t, first, shadow)
+	r.SkipAhead(r.now, 1)
+	r.claim(on("governed", 8, 1), on("watched", 8, 2))
+	r.want(Restore, Held)
+}

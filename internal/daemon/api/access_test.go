@@ -51,10 +51,11 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 	for token, calls := range map[string]string{
 		"":                                  "",
 		must(auth.New()).Sign(auth.Founder): "",
-		s.Cluster.Sign(auth.NewClaims(auth.Viewer, "v")):   seeing,
-		s.Cluster.Sign(auth.NewClaims(auth.User, "u")):     seeing + " Submit CancelJob CancelJobs ReadLogs",
-		s.Cluster.Sign(auth.NewClaims(auth.Enroller, "e")): anyone + " Enrol",
-		s.Cluster.Sign(auth.NodeClaims(1)):                 anyone + " Enrol GetTask Adopt",
+		s.Cluster.Sign(auth.NewClaims(auth.Viewer, "v")):    seeing,
+		s.Cluster.Sign(auth.NewClaims(auth.User, "u")):      seeing + " Submit CancelJob CancelJobs ReadLogs",
+		s.Cluster.Sign(auth.NewClaims(auth.Enroller, "e")):  anyone + " Enrol",
+		s.Cluster.Sign(auth.NodeClaims(1)):                  anyone + " Enrol GetTask Adopt",
+		s.Cluster.Sign(auth.NewClaims(auth.Scheduler, "s")): seeing + " Reserve",
 	} {
 		for i := range methods.Len() {
 			name := string(methods.Get(i).Name())

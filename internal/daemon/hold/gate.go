@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -41,8 +40,9 @@ type Gate struct {
 	Slurm    Slurm
 	Splay    pb.SplayClient
 	Settings Settings
-	// Governed returns splay's id for each of Slurm's nodes that it governs, or nil if that is not known yet.
-	Governed func() map[string]uint32
+	Nodes    *Nodes
+
+	hosts inventory
 
 	policy policy
 	read   time.Time // when the policy was
@@ -56,21 +56,11 @@ type Gate struct {
 	line   []*start
 	live   map[string]bool // the gangs that have nodes
 
-	answer *pb.ReserveResponse
-	asked  time.Time
-	shed   map[string]bool // gangs that the controllers have yet to be told were requeued
-	yield  yielder
-	// slipped are the starts that something else has just let through, and crawling the jobs that have not been admitted.
-	slipped  []*start
-	crawling atomic.Pointer[[]string]
-}
-
-// Crawling returns the jobs that run without having been admitted. It is safe for concurrent use.
-func (g *Gate) Crawling() []string {
-	if jobs := g.crawling.Load(); jobs != nil {
-		return *jobs
-	}
-	return nil
+	answer  *pb.ReserveResponse
+	asked   time.Time
+	shed    map[string]bool // gangs that the controllers have yet to be told were requeued
+	yield   yielder
+	slipped []*start // those that something else has just let through
 }
 
 // start is a gang that Slurm has placed.
@@ -84,8 +74,8 @@ type start struct {
 	judgement *pb.Judgement
 	// since is when it was first seen, and starting when it was last seen to be on its way to running.
 	since, starting time.Time
-	// opened says that it may start, and recalled that it has been requeued.
-	opened, recalled bool
+	// gated says that it has waited on this host, opened that it may start, and recalled that it has been requeued.
+	gated, opened, recalled bool
 }
 
 // Run serves the gate until ctx ends, or the controllers refuse the token.
@@ -102,21 +92,21 @@ func (g *Gate) Run(ctx context.Context) error {
 }
 
 func (g *Gate) round(ctx context.Context, now time.Time) error {
-	governed := g.Governed()
-	if governed == nil {
+	g.hosts = g.Nodes.inventory()
+	if g.hosts == nil {
 		return nil
 	}
 	if err := g.list(ctx, now); err != nil {
 		return err
 	}
-	if err := g.requeueSlipped(ctx, now, governed); err != nil {
+	if err := g.requeueSlipped(ctx, now); err != nil {
 		return err
 	}
-	waiting, claims := g.claims(ctx, governed)
+	waiting, claims := g.claims(ctx)
 	if len(claims) == 0 && now.Sub(g.asked) < listBusy {
 		return nil
 	}
-	probes := g.yield.probes(governed)
+	probes := g.yield.probes()
 	request := g.request(now)
 	request.Claims = slices.Concat(claims, probes)
 	answer, err := Reserve(ctx, g.Splay, request)
@@ -130,7 +120,7 @@ func (g *Gate) round(ctx context.Context, now time.Time) error {
 	}
 	return errors.Join(
 		g.yield.followProbes(ctx, now, probes, answer.GetJudgements()[len(claims):]),
-		g.requeueShed(ctx), g.yield.makeWay(ctx, now, governed))
+		g.requeueShed(ctx), g.yield.makeWay(ctx, now))
 }
 
 // list reads the pipes, and Slurm's jobs if that is due.
@@ -200,6 +190,7 @@ func (g *Gate) follow(now time.Time) {
 			continue
 		}
 		s.parts = jobs
+		s.gated = s.gated || slices.ContainsFunc(jobs, func(j *job) bool { return g.atGate(j.id) })
 		if waits || jobs[0].reason == "Prolog" {
 			s.starting = now
 		}
@@ -218,7 +209,7 @@ func (g *Gate) follow(now time.Time) {
 			crawling = append(crawling, whole(j.ref))
 		}
 	}
-	g.crawling.Store(&crawling)
+	g.Nodes.crawling.Store(crawling)
 	maps.DeleteFunc(g.starts, func(gang string, s *start) bool {
 		return !g.live[gang] || !s.starting.Equal(now) && g.answer.GetReservations()[gang] == nil
 	})
@@ -233,7 +224,7 @@ func (g *Gate) follow(now time.Time) {
 }
 
 // claims returns the first of the starts that wait, and a claim for each. It lets those start that have no governed accelerator.
-func (g *Gate) claims(ctx context.Context, governed map[string]uint32) (waiting []*start, claims []*pb.Claim) {
+func (g *Gate) claims(ctx context.Context) (waiting []*start, claims []*pb.Claim) {
 	var budget Budget
 	full, until := false, time.Now().Add(listSoonest)
 	for _, s := range g.line {
@@ -248,7 +239,7 @@ func (g *Gate) claims(ctx context.Context, governed map[string]uint32) (waiting 
 			g.line = slices.DeleteFunc(slices.Clone(g.line), func(other *start) bool { return other == s }) // until the next listing
 			continue
 		}
-		claim := g.claim(s, governed)
+		claim := g.claim(s)
 		if len(claim.GetNodeGpus()) == 0 {
 			g.open(s)
 			continue
@@ -282,11 +273,11 @@ func (g *Gate) describe(ctx context.Context, s *start) error {
 	return err
 }
 
-func (g *Gate) claim(s *start, governed map[string]uint32) *pb.Claim {
+func (g *Gate) claim(s *start) *pb.Claim {
 	claim := &pb.Claim{Gang: s.gang, Project: s.account, Priority: g.policy.urgency(s.parts[0]).priority, NodeGpus: map[uint32]uint32{}}
 	for node, count := range s.cards {
-		if id, known := governed[node]; known {
-			claim.NodeGpus[id] += uint32(count)
+		if h := g.hosts[node]; h.node != "" {
+			claim.NodeGpus[h.id] += uint32(count)
 		}
 	}
 	return claim
@@ -332,15 +323,15 @@ func (g *Gate) judge(s *start, judgement *pb.Judgement) {
 
 // requeueSlipped takes back the jobs that have begun although they were waiting for watts. Slurm kills the gate
 // when slurmctld stops or is reconfigured, and takes that for success. A job that must not be requeued runs on, unadmitted.
-func (g *Gate) requeueSlipped(ctx context.Context, now time.Time, governed map[string]uint32) (err error) {
+func (g *Gate) requeueSlipped(ctx context.Context, now time.Time) (err error) {
 	slipped := g.slipped
 	g.slipped = nil
 	if _, closed := os.Stat(filepath.Join(g.Settings.Gate, "open")); closed == nil {
 		return nil
 	}
 	for _, s := range slipped {
-		first, needsWatts := s.parts[0], len(g.claim(s, governed).GetNodeGpus()) > 0
-		if needsWatts && first.batch && first.requeue && now.Sub(s.starting) < slipsWithin {
+		first, needsWatts := s.parts[0], len(g.claim(s).GetNodeGpus()) > 0
+		if s.gated && needsWatts && first.batch && first.requeue && now.Sub(s.starting) < slipsWithin {
 			err = errors.Join(err, g.yield.recall(ctx, s, returnAfter, "Slurm has started it without its watts"))
 		}
 	}

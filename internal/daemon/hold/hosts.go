@@ -3,7 +3,6 @@ package hold
 import (
 	"cmp"
 	"context"
-	"iter"
 	"log/slog"
 	"regexp"
 	"slices"
@@ -13,18 +12,36 @@ import (
 
 // host is one of Slurm's nodes.
 type host struct {
-	name   string
-	node   string // its name in splay, or ""
-	asleep bool   // Slurm's power saving has switched it off, or is switching it off or on
+	name string
+	// node is its name in splay and id its number there, if splay governs it.
+	node string
+	id   uint32
+
+	partitions []string
+	state      string
+	// kind is the same for nodes that any job could take in each other's place.
+	kind string
+}
+
+// inventory is Slurm's nodes by their names.
+type inventory map[string]host
+
+func (h host) idle() bool { return h.state == "idle" }
+
+// asleep reports whether Slurm's power saving has switched the node off, or is switching it off or on.
+func (h host) asleep() bool { return strings.ContainsAny(h.state, "~%#") }
+
+func (h host) in(partitions []string) bool {
+	return slices.ContainsFunc(h.partitions, func(name string) bool { return slices.Contains(partitions, name) })
 }
 
 var bracketed = regexp.MustCompile(`\([^)]*\)`)
 
 // hosts returns Slurm's nodes. One is among splay's if its name or its host's is the same there, with or without a domain.
-func (s Slurm) hosts(ctx context.Context, nodes iter.Seq[string]) (hosts []host, _ error) {
-	rows, err := s.table(ctx, "sinfo", []string{"NodeList", "NodeHost", "StateCompact"}, "--Node")
+func (s Slurm) hosts(ctx context.Context, governed map[string]condition) (inventory, error) {
+	rows, err := s.table(ctx, "sinfo", []string{"NodeList", "NodeHost", "StateCompact", "PartitionName", "Gres", "SocketCoreThread", "Memory", "Features"}, "--Node")
 	whole, short := map[string]string{}, map[string]string{}
-	for name := range nodes {
+	for name := range governed {
 		whole[name] = name
 		first, _, _ := strings.Cut(name, ".")
 		if _, shared := short[first]; shared {
@@ -32,12 +49,10 @@ func (s Slurm) hosts(ctx context.Context, nodes iter.Seq[string]) (hosts []host,
 		}
 		short[first] = name
 	}
-	listed := map[string]bool{} // a node has a row in each of its partitions
-	for _, row := range rows {
-		if !listed[row[0]] {
-			listed[row[0]] = true
-			hosts = append(hosts, host{row[0], cmp.Or(whole[row[0]], whole[row[1]], short[row[0]], short[row[1]]), strings.ContainsAny(row[2], "~%#")})
-		}
+	hosts := inventory{}
+	for _, row := range rows { // a node has one in each of its partitions
+		node := cmp.Or(whole[row[0]], whole[row[1]], short[row[0]], short[row[1]])
+		hosts[row[0]] = host{row[0], node, governed[node].id, append(hosts[row[0]].partitions, row[3]), row[2], strings.Join(row[4:], "|")}
 	}
 	return hosts, err
 }
@@ -75,7 +90,8 @@ func (s Slurm) expand(ctx context.Context, list string) ([]string, error) {
 // A drain would not do. Slurm has one drain for each node and keeps only its first reason, so ending
 // splay's could end that of a failed health check, and a drained node does not return to service by itself.
 func (s Slurm) reserveNodes(ctx context.Context, name string, old record, had, nodes []string) (err error) {
-	if slices.Equal(slices.Sorted(slices.Values(had)), slices.Sorted(slices.Values(nodes))) {
+	slices.Sort(nodes)
+	if slices.Equal(slices.Sorted(slices.Values(had)), nodes) {
 		return nil
 	}
 	key, list := "ReservationName="+name, strings.Join(nodes, ",")

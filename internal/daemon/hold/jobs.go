@@ -3,6 +3,7 @@ package hold
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -51,10 +52,9 @@ func (s Slurm) jobs(ctx context.Context) ([]*job, error) {
 	return jobs, err
 }
 
-// number reads a count, or the first of a range.
-func number(text string) int {
-	least, _, _ := strings.Cut(text, "-")
-	n, _ := strconv.Atoi(least)
+// number reads the number that a text begins with, such as the least of a range.
+func number(text string) (n int) {
+	_, _ = fmt.Sscanf(text, "%d", &n)
 	return n
 }
 
@@ -109,7 +109,8 @@ func (s Slurm) placement(ctx context.Context, j *job) (map[string]int, error) {
 // account returns a job's. Without accounting it is the user's own text.
 func (s Slurm) account(ctx context.Context, j *job) (string, error) {
 	output, err := s(ctx, "squeue", "--all", "--noheader", "--Format=Account:0", "--jobs="+j.ref)
-	return given(strings.TrimSpace(output)), err
+	account, _, _ := strings.Cut(output, "\n") // each part of a heterogeneous job has a line
+	return given(strings.TrimSpace(account)), err
 }
 
 // policy is what orders Slurm's jobs.
@@ -172,7 +173,7 @@ func (p *policy) urgency(j *job) urgency {
 // ahead orders jobs that have their nodes: the most urgent first, and then as Slurm started them.
 func (p *policy) ahead(a, b *job) int {
 	return cmp.Or(p.urgency(b).compare(p.urgency(a)), strings.Compare(a.started, b.started), cmp.Compare(b.priority, a.priority),
-		cmp.Compare(len(a.ref), len(b.ref)), strings.Compare(a.ref, b.ref))
+		cmp.Compare(number(a.ref), number(b.ref)), cmp.Compare(len(a.ref), len(b.ref)), strings.Compare(a.ref, b.ref))
 }
 
 // sheddable reports whether the operator and the user both allow a running job to be requeued.

@@ -25,31 +25,7 @@ const (
 	movedSuffix = ".moved"
 )
 
-// inventory is Slurm's nodes by their names.
-type inventory map[string]stock
-
-// stock is what Slurm says of a node.
-type stock struct {
-	partitions  []string
-	idle, mixed bool
-	// kind is the same for nodes that any job could take in each other's place.
-	kind string
-}
-
-func (n stock) in(partitions []string) bool {
-	return slices.ContainsFunc(n.partitions, func(name string) bool { return slices.Contains(partitions, name) })
-}
-
-func (s Slurm) inventory(ctx context.Context) (inventory, error) {
-	rows, err := s.table(ctx, "sinfo", []string{"NodeList", "PartitionName", "StateCompact", "Gres", "SocketCoreThread", "Memory", "Features"}, "--Node")
-	nodes := inventory{}
-	for _, row := range rows {
-		nodes[row[0]] = stock{append(nodes[row[0]].partitions, row[1]), row[2] == "idle", row[2] == "mix", strings.Join(row[3:], "|")}
-	}
-	return nodes, err
-}
-
-// supply is the watts that are there for the taking, and what an accelerator needs on each governed node.
+// supply is the watts that are there for the taking, and what an accelerator needs on each node, which is nil unless it is governed.
 type supply struct {
 	site    float64
 	feeders map[uint32]float64 // of those that have a cap
@@ -58,15 +34,12 @@ type supply struct {
 
 // powers reports whether count accelerators of a node could have their watts.
 func (s *supply) powers(name string, count int) bool {
-	node, governed := s.nodes[name]
-	if !governed {
-		return true
-	}
+	node := s.nodes[name]
 	room, capped := s.feeders[node.GetFeeder()]
 	if !capped {
 		room = math.Inf(1)
 	}
-	return !node.GetSilent() && float64(count)*node.GetLeastW() <= min(s.site, room)
+	return node == nil || !node.GetSilent() && float64(count)*node.GetLeastW() <= min(s.site, room)
 }
 
 func (s *supply) spend(name string, count int) {
@@ -79,8 +52,8 @@ func (s *supply) spend(name string, count int) {
 }
 
 // move requeues the first waiting job that could start at once on other nodes.
-func (y *yielder) move(ctx context.Context, waiting []*start, nodes inventory, governed map[string]uint32) error {
-	if !slices.ContainsFunc(slices.Collect(maps.Values(nodes)), func(n stock) bool { return n.idle }) {
+func (y *yielder) move(ctx context.Context, waiting []*start) error {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(y.hosts)), host.idle) {
 		return nil
 	}
 	room, err := y.Splay.GetRoom(ctx, &pb.GetRoomRequest{Nodes: true})
@@ -88,12 +61,12 @@ func (y *yielder) move(ctx context.Context, waiting []*start, nodes inventory, g
 		return err
 	}
 	left := supply{room.GetSpareW(), room.GetFeederSpareW(), map[string]*pb.NodeRoom{}}
-	byID := map[uint32]*pb.NodeRoom{}
+	byName := map[string]*pb.NodeRoom{}
 	for _, node := range room.GetNodes() {
-		byID[node.GetId()] = node
+		byName[node.GetName()] = node
 	}
-	for name, id := range governed {
-		left.nodes[name] = byID[id]
+	for name, h := range y.hosts {
+		left.nodes[name] = byName[h.node]
 	}
 	for _, s := range y.line {
 		j, verdict := s.parts[0], s.judgement.GetVerdict()
@@ -110,7 +83,7 @@ func (y *yielder) move(ctx context.Context, waiting []*start, nodes inventory, g
 			if err != nil {
 				return err
 			}
-			if more := left.elsewhere(s.cards, j.partitions, excluded, nodes); len(more) > 0 {
+			if more := left.elsewhere(s.cards, j.partitions, excluded, y.hosts); len(more) > 0 {
 				return y.exclude(ctx, s, append(excluded, more...))
 			}
 		}
@@ -135,7 +108,7 @@ func (s *supply) close(waits *pb.Judgement) {
 func (s *supply) elsewhere(cards map[string]int, partitions, excluded []string, nodes inventory) (avoid []string) {
 	var free []string
 	for name, n := range nodes {
-		if (n.idle || cards[name] > 0) && n.in(partitions) && !slices.Contains(excluded, name) {
+		if (n.idle() || cards[name] > 0) && n.in(partitions) && !slices.Contains(excluded, name) {
 			free = append(free, name)
 		}
 	}
@@ -145,7 +118,7 @@ func (s *supply) elsewhere(cards map[string]int, partitions, excluded []string, 
 	trial, chosen, size, moves := supply{s.site, maps.Clone(s.feeders), s.nodes}, map[string]bool{}, 0, false
 	for _, own := range slices.SortedFunc(maps.Keys(cards), func(a, b string) int { return cmp.Or(cards[b]-cards[a], strings.Compare(a, b)) }) {
 		i := slices.IndexFunc(free, func(name string) bool {
-			return !chosen[name] && nodes[name].kind == nodes[own].kind && (nodes[name].idle || cards[name] >= cards[own]) && trial.powers(name, cards[own])
+			return !chosen[name] && nodes[name].kind == nodes[own].kind && (nodes[name].idle() || cards[name] >= cards[own]) && trial.powers(name, cards[own])
 		})
 		if i < 0 {
 			return nil

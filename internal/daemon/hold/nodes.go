@@ -32,8 +32,6 @@ type Nodes struct {
 	Slurm Slurm
 	// Dir is the gate's directory, in which it keeps the list of the governed nodes.
 	Dir string
-	// Crawling returns jobs that are at the floor although their nodes are not.
-	Crawling func() []string
 
 	// governed holds the nodes in mode adopt, as of heard, by their names in splay. It is nil until then.
 	governed map[string]condition
@@ -41,16 +39,14 @@ type Nodes struct {
 	lapsed   bool // a call has failed since heard
 	held     bool // a restore keeps every node at its floor
 	limits   timeLimits
-	ids      atomic.Pointer[map[string]uint32]
+	// These are shared with the gate: an inventory, and the jobs that run without having been admitted.
+	hosts, crawling atomic.Value
 }
 
-// Governed returns splay's id for each governed node by its name in Slurm, or nil until the controllers have answered.
-// It is safe for concurrent use.
-func (n *Nodes) Governed() map[string]uint32 {
-	if ids := n.ids.Load(); ids != nil {
-		return *ids
-	}
-	return nil
+// inventory returns Slurm's nodes as last read, or nil until the controllers have answered. It is safe for concurrent use.
+func (n *Nodes) inventory() inventory {
+	hosts, _ := n.hosts.Load().(inventory)
+	return hosts
 }
 
 // condition is what is wrong with a node, or "" if nothing is.
@@ -95,23 +91,23 @@ func (n *Nodes) Update(ctx context.Context, now time.Time, nodes []*pb.Node) err
 	}
 	n.governed, n.heard, n.lapsed = governed, now, false
 
-	hosts, err := n.Slurm.hosts(ctx, maps.Keys(governed))
+	hosts, err := n.Slurm.hosts(ctx, governed)
 	if err != nil {
 		return err
 	}
-	var floored []string
-	ids := map[string]uint32{}
-	for _, h := range hosts {
-		c, ok := governed[h.node]
+	n.hosts.Store(hosts)
+	var names, floored []string
+	for _, name := range slices.Sorted(maps.Keys(hosts)) {
+		c, ok := governed[hosts[name].node]
 		if ok {
-			ids[h.name] = c.id
+			names = append(names, name)
 		}
 		if ok && n.held || c.fault == silent && now.Sub(c.since) >= steadyFor {
-			floored = append(floored, h.name)
+			floored = append(floored, name)
 		}
 	}
-	n.ids.Store(&ids)
-	return errors.Join(writeGoverned(n.Dir, slices.Sorted(maps.Keys(ids))), n.setAside(ctx, now, hosts), n.limits.extend(ctx, n.Slurm, now, floored, n.Crawling()))
+	crawling, _ := n.crawling.Load().([]string)
+	return errors.Join(writeGoverned(n.Dir, names), n.setAside(ctx, now, hosts), n.limits.extend(ctx, n.Slurm, now, floored, crawling))
 }
 
 // Outage says that the controllers did not answer. If that lasts, every governed node is at its floor.
@@ -125,11 +121,9 @@ func (n *Nodes) Outage(ctx context.Context, now time.Time) error {
 	}
 	floored, listed, err := readGoverned(n.Dir)
 	if err == nil && !listed {
-		var hosts []host
-		hosts, err = n.Slurm.hosts(ctx, maps.Keys(n.governed))
-		for _, h := range hosts {
-			floored = append(floored, h.name)
-		}
+		var hosts inventory
+		hosts, err = n.Slurm.hosts(ctx, nil)
+		floored = slices.Sorted(maps.Keys(hosts))
 	}
 	if err != nil {
 		return err
@@ -149,14 +143,14 @@ func faultOf(node *pb.Node) string {
 
 // setAside keeps the nodes that have each fault in a reservation. A node stays where it is until its condition is steady.
 // One that Slurm has switched off is not reserved for its silence, since Slurm would then never switch it on.
-func (n *Nodes) setAside(ctx context.Context, now time.Time, hosts []host) error {
+func (n *Nodes) setAside(ctx context.Context, now time.Time, hosts inventory) error {
 	reservations, err := n.Slurm.show(ctx, "reservations", "ReservationName")
 	if err != nil {
 		return err
 	}
 	awake, quiet, asleep := 0, 0, map[string]bool{}
 	for _, h := range hosts {
-		asleep[h.node] = h.asleep
+		asleep[h.node] = h.asleep()
 	}
 	for name, c := range n.governed {
 		if !asleep[name] {
@@ -179,7 +173,7 @@ func (n *Nodes) setAside(ctx context.Context, now time.Time, hosts []host) error
 			c := n.governed[h.node]
 			aside, steady := slices.Contains(had, h.name), now.Sub(c.since) >= steadyFor
 			switch {
-			case h.asleep:
+			case h.asleep():
 				aside = fault == badCard && c.bad
 			case steady && c.fault == silent && widespread:
 				err = errors.New("most agents are silent, so no node is reserved for that")

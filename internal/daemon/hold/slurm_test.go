@@ -57,9 +57,9 @@ type nodesRig struct {
 func newNodesRig(t *testing.T) *nodesRig {
 	t.Helper()
 	r := &nodesRig{T: t, now: time.Now()}
-	r.answers = map[string]string{"sinfo": "n1|n1|mix\nn1|n1|mix\nn2|n2|mix\nn3|host3|mix\nn4|n4|mix\nn5|n5|mix\n"}
+	r.answers = map[string]string{"sinfo": "n1|n1|mix|batch||||\nn1|n1|mix|batch||||\nn2|n2|mix|batch||||\nn3|host3|mix|batch||||\nn4|n4|mix|batch||||\nn5|n5|mix|batch||||\n"}
 	r.answers["job"] = allocated("1", "gpu:8(IDX:0-7)") + allocated("2", "") + allocated("4", "nic:1,gpu:a100:1(IDX:0)") + allocated("6", "gpu:1(IDX:3)")
-	r.Nodes = Nodes{Slurm: r.run, Dir: t.TempDir(), Crawling: new(Gate).Crawling}
+	r.Nodes = Nodes{Slurm: r.run, Dir: t.TempDir()}
 	for _, name := range []string{"n1", "n2.example", "host3", "n4", "n5"} {
 		r.nodes = append(r.nodes, &pb.Node{Name: name, Mode: pb.NodeMode_NODE_MODE_ADOPT, State: pb.NodeState_NODE_STATE_READY})
 	}
@@ -105,7 +105,7 @@ func TestOnlyALastingFaultOfAGovernedNodeReservesIt(t *testing.T) {
 func TestANodeThatSlurmHasSwitchedOffIsNotReservedForItsSilence(t *testing.T) {
 	for _, state := range []string{"idle~", "idle%", "mix#"} {
 		r := newNodesRig(t)
-		r.answers["sinfo"] = fmt.Sprintf("n1|n1|%s\nn2|n2|idle\nn3|host3|%[1]s\nn4|n4|idle\n", state)
+		r.answers["sinfo"] = fmt.Sprintf("n1|n1|%s|batch||||\nn2|n2|idle|batch||||\nn3|host3|%[1]s|batch||||\nn4|n4|idle|batch||||\n", state)
 		r.answers["reservations"] = "ReservationName=splay-silent-agent Nodes=n1 State=ACTIVE\nReservationName=splay-bad-accelerator Nodes=n3 State=ACTIVE\n"
 		r.silence(0, 2, 3)
 		r.nodes[2].OutOfService = []uint32{5}
@@ -116,7 +116,7 @@ func TestANodeThatSlurmHasSwitchedOffIsNotReservedForItsSilence(t *testing.T) {
 
 func TestNodesThatAreSwitchedOffHideNoFailureOfSplay(t *testing.T) {
 	r := newNodesRig(t)
-	r.answers["sinfo"] = "n1|n1|idle\nn2|n2|idle\nn3|host3|idle~\nn4|n4|idle~\n"
+	r.answers["sinfo"] = "n1|n1|idle|batch||||\nn2|n2|idle|batch||||\nn3|host3|idle~\nn4|n4|idle~\n"
 	r.silence(0, 1, 2, 3)
 	r.after(0, "")
 	r.after(time.Minute, "")

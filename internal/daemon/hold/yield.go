@@ -41,30 +41,25 @@ type setAside struct {
 }
 
 // makeWay requeues the waiting jobs that should give up their nodes now.
-func (y *yielder) makeWay(ctx context.Context, now time.Time, governed map[string]uint32) error {
+func (y *yielder) makeWay(ctx context.Context, now time.Time) error {
 	if now.Sub(y.looked) < yieldEvery {
 		return nil
 	}
 	y.looked = now
 	err := y.undoMoves(ctx, now)
 	waiting := slices.DeleteFunc(slices.Clone(y.line), func(s *start) bool {
-		return s.opened || s.recalled || now.Sub(s.since) < yieldEvery || !s.parts[0].batch ||
-			!slices.ContainsFunc(s.parts, func(j *job) bool { return y.atGate(j.id) })
+		return s.opened || s.recalled || now.Sub(s.since) < yieldEvery || !s.parts[0].batch || !s.gated
 	})
 	if len(waiting) == 0 {
 		return err
 	}
-	nodes, failed := y.Slurm.inventory(ctx)
-	if failed != nil {
-		return errors.Join(err, failed)
-	}
 	queue := slices.DeleteFunc(slices.Clone(y.jobs), func(j *job) bool { return !j.wantsNodes() })
 	slices.SortFunc(queue, func(a, b *job) int { return y.policy.urgency(b).compare(y.policy.urgency(a)) })
-	err = errors.Join(err, y.move(ctx, waiting, nodes, governed), y.putAside(ctx, now, waiting, queue, nodes))
+	err = errors.Join(err, y.move(ctx, waiting), y.putAside(ctx, now, waiting, queue))
 	maps.DeleteFunc(y.served, func(_ string, at time.Time) bool { return now.Sub(at) >= returnAfter })
 	for _, urgent := range queue[:min(len(queue), mostUrgent)] {
 		if _, recently := y.served[urgent.id]; !recently {
-			err = errors.Join(err, y.serve(ctx, now, urgent, waiting, nodes))
+			err = errors.Join(err, y.serve(ctx, now, urgent, waiting))
 		}
 	}
 	return err
@@ -72,7 +67,7 @@ func (y *yielder) makeWay(ctx context.Context, now time.Time, governed map[strin
 
 // serve requeues less urgent jobs from as many nodes as a pending job needs, the last in the line first.
 // It does nothing if the job would still lack nodes that running jobs have.
-func (y *yielder) serve(ctx context.Context, now time.Time, urgent *job, waiting []*start, nodes inventory) error {
+func (y *yielder) serve(ctx context.Context, now time.Time, urgent *job, waiting []*start) error {
 	lower := slices.DeleteFunc(slices.Clone(waiting), func(s *start) bool {
 		return s.recalled || y.policy.urgency(s.parts[0]).compare(y.policy.urgency(urgent)) >= 0
 	})
@@ -84,13 +79,13 @@ func (y *yielder) serve(ctx context.Context, now time.Time, urgent *job, waiting
 		return err
 	}
 	suits := func(name string) bool {
-		return nodes[name].in(urgent.partitions) && (len(required) < urgent.nodeCount || slices.Contains(required, name))
+		return y.hosts[name].in(urgent.partitions) && (len(required) < urgent.nodeCount || slices.Contains(required, name))
 	}
 	freed, idle, partly := map[string]bool{}, 0, map[string]bool{}
-	for name, n := range nodes {
-		if suits(name) && n.idle {
+	for name, n := range y.hosts {
+		if suits(name) && n.idle() {
 			idle++
-		} else if suits(name) && n.mixed {
+		} else if suits(name) && n.state == "mix" {
 			partly[name] = true
 		}
 	}
@@ -119,14 +114,14 @@ func (y *yielder) serve(ctx context.Context, now time.Time, urgent *job, waiting
 }
 
 // putAside requeues each job that is too large, if a pending job could use its nodes.
-func (y *yielder) putAside(ctx context.Context, now time.Time, waiting []*start, queue []*job, nodes inventory) (err error) {
+func (y *yielder) putAside(ctx context.Context, now time.Time, waiting []*start, queue []*job) (err error) {
 	var wanted []string
 	for _, j := range queue {
 		wanted = append(wanted, j.partitions...)
 	}
 	wanted = slices.Compact(slices.Sorted(slices.Values(wanted)))
 	for _, s := range waiting {
-		inTheWay := slices.ContainsFunc(slices.Collect(maps.Keys(s.cards)), func(name string) bool { return nodes[name].in(wanted) })
+		inTheWay := slices.ContainsFunc(slices.Collect(maps.Keys(s.cards)), func(name string) bool { return y.hosts[name].in(wanted) })
 		if s.recalled || s.judgement.GetVerdict() != pb.Verdict_VERDICT_TOO_LARGE || !inTheWay {
 			continue
 		}
@@ -139,7 +134,7 @@ func (y *yielder) putAside(ctx context.Context, now time.Time, waiting []*start,
 }
 
 // probes asks whether the jobs that are aside are still too large for the nodes that they had.
-func (y *yielder) probes(governed map[string]uint32) (claims []*pb.Claim) {
+func (y *yielder) probes() (claims []*pb.Claim) {
 	if len(y.aside) == 0 {
 		return nil
 	}
@@ -149,7 +144,7 @@ func (y *yielder) probes(governed map[string]uint32) (claims []*pb.Claim) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(y.aside)) {
 		a := y.aside[id]
-		claim := y.claim(a.start, governed)
+		claim := y.claim(a.start)
 		claim.Gang, claim.Probe = y.policy.scheduler()+id, true
 		switch {
 		case !delayed[id] && y.listed.Sub(a.told) > returnAfter || len(claim.GetNodeGpus()) == 0:

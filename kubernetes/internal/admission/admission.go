@@ -103,7 +103,7 @@ func (c *Controller) Update(ctx context.Context, now time.Time) error {
 		byNamespace[r.Namespace] = append(byNamespace[r.Namespace], r)
 	}
 	for _, w := range workloads {
-		w.takeDefault(c.Resource, defaultOf(c.Resource, byNamespace[w.Namespace]))
+		w.takeDefault(c.Resource, byNamespace[w.Namespace])
 	}
 	all := c.sort(now, workloads, names)
 	var judged judgements

@@ -92,7 +92,7 @@ func (c *Controller) reserve(ctx context.Context, all *sorted) (judgements, erro
 	}
 	for _, w := range turns {
 		for _, p := range w.parts {
-			priority := min(max(c.Priorities[w.spec(p.sets[0]).Template.Spec.PriorityClass], -state.MaxPriority), state.MaxPriority)
+			priority := min(max(c.Priorities[w.spec(p.sets[0]).Template.Spec.PriorityClassName], -state.MaxPriority), state.MaxPriority)
 			a.add(w.UID, &pb.Claim{
 				Gang: p.gang, Priority: int32(priority), Gpus: uint32(sizes[p.gang] + p.gpus), GpusPerNode: uint32(p.perPod),
 				Pools: c.pools.suit(w.workload, p, c.Resource),

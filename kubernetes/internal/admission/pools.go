@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -107,12 +106,11 @@ func (p *pools) suit(w *workload, part *part, resource corev1.ResourceName) []*p
 		return known
 	}
 	var suiting []*pb.Pool
-	for in := range maps.Keys(p.selectors) {
+	for in := range p.selectors {
 		gpus := 0
 		for _, node := range p.nodes[in] {
 			if !node.Spec.Unschedulable && !slices.ContainsFunc(part.sets, func(set string) bool { return !p.allows(w, set, node) }) {
-				have := node.Status.Allocatable[resource]
-				gpus += int(have.Value()) / part.perPod * part.perPod
+				gpus += count(node.Status.Allocatable, resource) / part.perPod * part.perPod
 			}
 		}
 		if gpus >= part.gpus {
@@ -138,9 +136,8 @@ func (p *pools) allows(w *workload, set string, node *corev1.Node) bool {
 	}
 	// Most clusters add the toleration of a taint that is named after the accelerators as each pod is made.
 	_, repelled := taints.FindMatchingUntoleratedTaint(node.Spec.Taints, tolerations, func(t *corev1.Taint) bool {
-		return t.Effect != corev1.TaintEffectPreferNoSchedule && node.Status.Allocatable.Name(corev1.ResourceName(t.Key), "").IsZero()
+		return t.Effect != corev1.TaintEffectPreferNoSchedule && count(node.Status.Allocatable, corev1.ResourceName(t.Key)) == 0
 	})
-	pod := &corev1.Pod{Spec: corev1.PodSpec{NodeSelector: spec.NodeSelector, Affinity: spec.Affinity}}
-	matches, _ := nodeaffinity.GetRequiredNodeAffinity(pod).Match(node) // an affinity that is wrong matches nothing
+	matches, _ := nodeaffinity.GetRequiredNodeAffinity(&corev1.Pod{Spec: spec}).Match(node) // an affinity that is wrong matches nothing
 	return matches && !repelled
 }

@@ -11,6 +11,7 @@ import (
 	quantity "k8s.io/apimachinery/pkg/api/resource"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime/schema"
+	helpers "k8s.io/component-helpers/resource"
 
 	"splay/kubernetes/internal/gang"
 )
@@ -66,28 +67,10 @@ type workload struct {
 }
 
 type podSetSpec struct {
-	Name     string `json:"name"`
-	Count    int    `json:"count"`
-	MinCount int    `json:"minCount"` // if Kueue may admit fewer
-	Template struct {
-		metav1.ObjectMeta `json:"metadata"`
-		Spec              podSpec `json:"spec"`
-	} `json:"template"`
-}
-
-type podSpec struct {
-	InitContainers []container `json:"initContainers"`
-	Containers     []container `json:"containers"`
-
-	PriorityClass string              `json:"priorityClassName"`
-	NodeSelector  map[string]string   `json:"nodeSelector"`
-	Affinity      *corev1.Affinity    `json:"affinity"`
-	Tolerations   []corev1.Toleration `json:"tolerations"`
-}
-
-type container struct {
-	Resources     corev1.ResourceRequirements   `json:"resources"`
-	RestartPolicy corev1.ContainerRestartPolicy `json:"restartPolicy"`
+	Name     string                 `json:"name"`
+	Count    int                    `json:"count"`
+	MinCount int                    `json:"minCount"` // if Kueue may admit fewer
+	Template corev1.PodTemplateSpec `json:"template"`
 }
 
 type podSet struct {
@@ -155,23 +138,19 @@ func (w *workload) left(podSet string, most int) int {
 	return most
 }
 
-// defaultOf returns how much of a resource a namespace's LimitRanges give a container.
+// takeDefault gives each container that does not name the resource the default of its namespace's LimitRanges.
 // Kubernetes does not say which of several counts, so the largest does.
-func defaultOf(resource corev1.ResourceName, ranges []*corev1.LimitRange) (most int) {
+func (w *workload) takeDefault(resource corev1.ResourceName, ranges []*corev1.LimitRange) {
+	each := 0
 	for _, r := range ranges {
 		for _, item := range r.Spec.Limits {
 			if item.Type == corev1.LimitTypeContainer {
-				most = max(most, container{Resources: corev1.ResourceRequirements{Limits: item.Default, Requests: item.DefaultRequest}}.asks(resource))
+				each = max(each, count(item.Default, resource), count(item.DefaultRequest, resource))
 			}
 		}
 	}
-	return most
-}
-
-// takeDefault gives each container that does not name the resource so much of it.
-func (w *workload) takeDefault(resource corev1.ResourceName, each int) {
 	for _, set := range w.Spec.PodSets {
-		for _, containers := range [][]container{set.Template.Spec.InitContainers, set.Template.Spec.Containers} {
+		for _, containers := range [][]corev1.Container{set.Template.Spec.InitContainers, set.Template.Spec.Containers} {
 			for i, c := range containers {
 				_, limited := c.Resources.Limits[resource]
 				if _, requested := c.Resources.Requests[resource]; !limited && !requested {
@@ -180,6 +159,10 @@ func (w *workload) takeDefault(resource corev1.ResourceName, each int) {
 			}
 		}
 	}
+}
+
+func count(list corev1.ResourceList, resource corev1.ResourceName) int {
+	return int(list.Name(resource, quantity.DecimalSI).Value())
 }
 
 // part is those of a workload's sets of pods that are one gang in splay. Most workloads have one.
@@ -194,8 +177,8 @@ type part struct {
 // Kueue's own count has the pods' overhead, but lacks a resource that it is set to exclude or replace.
 func (w *workload) split(resource corev1.ResourceName) (parts []*part, gpus, pods int) {
 	for _, set := range w.Status.Admission.PodSets {
-		usage, spec, left := set.Usage[resource], w.spec(set.Name), w.left(set.Name, set.Count)
-		each := max(int(usage.Value())/max(set.Count, 1), spec.each(resource))
+		spec, left := w.spec(set.Name), w.left(set.Name, set.Count)
+		each := max(count(set.Usage, resource)/max(set.Count, 1), spec.each(resource))
 		if each*left == 0 {
 			continue
 		}
@@ -222,25 +205,9 @@ func (w *workload) leastSize(resource corev1.ResourceName) (gpus int) {
 }
 
 // each returns the accelerators of one pod.
-func (s *podSetSpec) each(resource corev1.ResourceName) int { return s.Template.Spec.asks(resource) }
-
-// asks returns a pod's accelerators. An init container ends before the next starts, unless it is a sidecar.
-func (s podSpec) asks(resource corev1.ResourceName) int {
-	running, most := 0, 0
-	for _, c := range s.InitContainers {
-		if most = max(most, running+c.asks(resource)); c.RestartPolicy == corev1.ContainerRestartPolicyAlways {
-			running += c.asks(resource)
-		}
-	}
-	for _, c := range s.Containers {
-		running += c.asks(resource)
-	}
-	return max(most, running)
-}
-
-func (c container) asks(resource corev1.ResourceName) int {
-	limit, request := c.Resources.Limits[resource], c.Resources.Requests[resource]
-	return int(max(limit.Value(), request.Value()))
+func (s *podSetSpec) each(resource corev1.ResourceName) int {
+	pod, all := &corev1.Pod{Spec: s.Template.Spec}, helpers.PodResourcesOptions{}
+	return max(count(helpers.PodLimits(pod, all), resource), count(helpers.PodRequests(pod, all), resource))
 }
 
 // hasFlavor reports whether Kueue has given a set of pods a flavor.

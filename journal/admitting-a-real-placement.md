@@ -1,0 +1,48 @@
+# Other schedulers' jobs are admitted at their real placement
+
+This replaces the design of `telling-slurm.md`, `holds-that-cannot-choose.md` and the entries on licences, loans and openings.
+
+## The problem
+
+splay counted accelerators before Slurm had chosen nodes. `job_submit.lua` (446 lines) predicted the placement, and the service steered Slurm with six reservations, loans of licences and openings of 5 s. Fourteen open bugs came from that, seven of which started jobs over the budget. Only Slurm 22.05 had been tried. On 25.11 a reservation of no licences is refused, and a job of 24 accelerators then started under a cap that powers 17. Twelve of the 18 tests failed on 26.05.
+
+## The design
+
+**The applier decides.** The invariant is that no accelerator is admitted unless each cap over it could keep all its admitted ones at the least level. `Task.Unadmitted` stores which accelerators have no watts counted, and `Task.Ceiling` limits a task that uses any. `TestSearchForAnAdmissionOverBudget` searches for a breach, with late plans, silent nodes, cuts and gangs that change shape. It catches three planted bugs.
+
+**One call reserves.** A scheduler repeats its whole line of claims. The leader merges it with its own queue's front job and the waiting adopted jobs, asks the ramp, and proposes reservations, which the applier checks again. Only granted reservations are stored, and they hold no time: they end when the scheduler says so, or when the leader has not heard from it for a minute.
+
+**Slurm waits in `PrologSlurmctld`.** A trial on 22.05.8 had shown that the hook sees the exact placement (4 and 1 accelerators for `-N2 --gpus=5`), that 96 jobs can wait there for 150 s with no node drained, and that the wait uses no time limit but counts as running time.
+
+## Options
+
+None of the losers below was built, so their costs are reasoned and not measured.
+
+| question | chosen | not chosen |
+|---|---|---|
+| What does a job that does not fit get? | What would be left with every admitted job at its peak. | Its floor always. A pilot with no connector would then hold a job of 24 at its floor on an empty site whose cap powers 17. A low priority moves a limit by only 0.2 of peak. |
+| What is admitted? | Accelerators. | Whole jobs. One replaced pod would floor a running gang, and the watts of a pod that has ended would stay counted. |
+| Who calls? | The service, for all waiting jobs. The gate is a shell that reads a pipe. | The gate itself. Prologs that start together would race for their order, and each waiting job would keep a Go process on the host of `slurmctld`. |
+| What does a refusal do? | Nothing: the gate never fails. The service requeues. | A failed prolog holds a batch job unless `nohold_on_prolog_fail` is set, and kills an interactive one. |
+| Who may be shed? | Jobs with a negative priority, or that are preemptible by their partition. | Every job with `Requeue=1`. That is Slurm's default, so a cut would kill work that nobody had offered. |
+| Hierarchical resources of 25.11 | | They count by node, and a count cannot be changed without a reconfiguration. |
+
+## Figures
+
+FIGURES
+
+## What went wrong
+
+- **Slurm takes a gate that it has killed itself for success.** On 26.05 `scontrol reconfigure` started the waiting job, and the log of 22.05 shows the same call as `slurmctld` stops. The trial had not restarted anything, and the first design assumed that Slurm would simply run the gate again. No script survives SIGKILL. The service now requeues such a job at once, and the applier covers the rest. This is why the applier, and not the gate, must keep the promise.
+- `PrologSlurmctld` gets no `SLURM_CONF`. The gate's own `scontrol` failed unseen, since the service let those jobs through. It showed only with the service dead.
+- After a restart, Slurm 22.05 started a job that it had placed earlier, and the prolog wrote no note for it. The job is adopted by its processes, and waits until its reservation ends 30 s later if there are no other watts.
+- A pod that started just after a cut was not admitted, so nothing was short, and it sat at its floor beside its own reservation. Reserved watts now count towards shedding.
+- The review expected about 400 new lines for 1,300 deleted. SIZES
+
+## What is left
+
+- A node selector names one feeder. A workload that no one feeder can power goes anywhere, and a pod that lands on a spent feeder waits there.
+- The line has no backfill: watts that are kept for a large job are idle until it starts, though running jobs use them meanwhile.
+- An urgent job preempts for nodes, as Slurm is set to, but waits for watts.
+- An interactive job that waits cannot be requeued, so it keeps its nodes.
+- No `slurmdbd` was run, so priorities by QOS are untested.
