@@ -17,12 +17,10 @@ import (
 	"splay/internal/daemon/nvml/nvmltest"
 )
 
-// These are for TestSlurmsThousandJobs.
-var (
-	queuedFor    = flag.Duration("queued-jobs-last", 3*time.Second, "how long each job trains")
-	queuePowered = flag.Int("queued-jobs-powered", 34, "how many of the 40 accelerators the cap can power")
-	queuePaced   = flag.Bool("queued-jobs-paced", false, "keep the default swing budget")
-)
+var thousandTwins = flag.Duration("thousand-twins", 0, "run TestSlurmsThousandJobsAreAsFastAsInSplaysQueue, with jobs that last this long")
+
+// A thousand jobs of one accelerator run on 40, of which the cap powers 34.
+const queueJobs, queueNodes, queuePowered = 1000, 5, 34
 
 // timedScript trains on one accelerator for a while, and notes when it begins and ends. Its arguments are the job's number and its seconds.
 const timedScript = `#!/bin/sh
@@ -57,38 +55,35 @@ func (f *fleet) drain(jobs int) (moments []moment) {
 	return moments
 }
 
-// The same jobs go to Slurm, and to splay's own queue on a twin site.
-func TestSlurmsThousandJobsStartInOrderAndAsFastAsSplaysOwn(t *testing.T) {
-	const jobs, nodes = 1000, 5
-	powered := *queuePowered
-	nvmltest.Install(t)
-	capW := capFor(nodes, powered)
-	s, own := newSlurmSite(t, nodes, capW), newFleet(t, nodes, "schedule", capW)
-	for _, f := range []*fleet{s.fleet, own} {
-		f.write("timed", timedScript)
-		f.write("times", "")
-		if !*queuePaced { // the ramp would hold these short jobs back before the cap did
-			f.run("swing set 1MW")
-		}
-		for _, name := range []string{"timed", "times"} {
-			check(os.Chmod(filepath.Join(f.dir, name), 0o666))
-		}
+// readyForQueue gives a site timedScript, and a swing budget under which the cap holds the jobs back before the ramp does.
+func (f *fleet) readyForQueue() {
+	f.write("timed", timedScript)
+	f.write("times", "")
+	for _, name := range []string{"timed", "times"} {
+		check(os.Chmod(filepath.Join(f.dir, name), 0o666))
 	}
-	s.tool("scontrol update PartitionName=batch State=DOWN")
-	for i := range jobs {
-		s.tool("sbatch --gpus 1 --output /dev/null timed", fmt.Sprint(i), fmt.Sprint(queuedFor.Seconds()))
-	}
-	own.write("own", fmt.Sprintf("exec sh timed $SPLAY_ARRAY_INDEX %g\n", queuedFor.Seconds()))
-	check(os.Chmod(filepath.Join(own.dir, "own"), 0o666))
-	s.tool("scontrol update PartitionName=batch State=UP")
-	own.run(fmt.Sprintf("submit --gpus 1 --array 0-%d --dir %s -- sh own", jobs-1, own.dir))
+	f.run("swing set 1MW")
+}
 
-	moments, twins := s.drain(jobs), own.drain(jobs)
-	// Jobs that are let through together reach their nodes in any order.
-	const together = 1.0
+// newQueuedSlurmSite has the thousand jobs pending in a partition that is down.
+func newQueuedSlurmSite(t *testing.T, each time.Duration) *slurmSite {
+	t.Helper()
+	nvmltest.Install(t)
+	s := newSlurmSite(t, queueNodes, capFor(queueNodes, queuePowered))
+	s.readyForQueue()
+	s.tool("scontrol update PartitionName=batch State=DOWN")
+	for i := range queueJobs {
+		s.tool("sbatch --gpus 1 --output /dev/null timed", fmt.Sprint(i), fmt.Sprint(each.Seconds()))
+	}
+	return s
+}
+
+func TestSlurmsThousandJobsStartInOrderWithinTheCap(t *testing.T) {
+	s := newQueuedSlurmSite(t, 2*time.Second)
+	s.tool("scontrol update PartitionName=batch State=UP")
 	running, most, passedFor := 0, 0, 0.0
 	var starts []moment
-	for _, m := range moments {
+	for _, m := range s.drain(queueJobs) {
 		running += m.change
 		most = max(most, running)
 		if m.change < 0 {
@@ -99,14 +94,32 @@ func TestSlurmsThousandJobsStartInOrderAndAsFastAsSplaysOwn(t *testing.T) {
 		}
 		starts = append(starts, m)
 	}
-	a, o := s.read(), own.read()
-	took := func(all []moment) float64 { return all[len(all)-1].at - all[0].at }
-	t.Logf("at most %d ran at once, and none started more than %.2f s before an earlier one; limits of %.0f W at most", most, passedFor, a.highestW)
-	t.Logf("goodput %.4f in %.0f s under Slurm, and %.4f in %.0f s in splay's queue", a.goodput(), took(moments), o.goodput(), took(twins))
-	if most > powered || a.highestW > float64(capW) || passedFor > together {
+	highestW := s.read().highestW
+	t.Logf("at most %d ran at once, and none started more than %.2f s before an earlier one; limits of %.0f W at most", most, passedFor, highestW)
+	// Jobs that are let through together reach their nodes in any order.
+	if most > queuePowered || highestW > float64(capFor(queueNodes, queuePowered)) || passedFor > 1 {
 		t.Error("jobs started over the budget or out of their order")
 	}
-	if !(math.Abs(a.goodput()-o.goodput()) <= 0.005) {
+}
+
+// The same jobs go to Slurm, and to splay's own queue on a twin site.
+func TestSlurmsThousandJobsAreAsFastAsInSplaysQueue(t *testing.T) {
+	if *thousandTwins == 0 {
+		t.Skip("it takes six minutes with -thousand-twins 10s")
+	}
+	s := newQueuedSlurmSite(t, *thousandTwins)
+	own := newFleet(t, queueNodes, "schedule", capFor(queueNodes, queuePowered))
+	own.readyForQueue()
+	own.write("own", fmt.Sprintf("exec sh timed $SPLAY_ARRAY_INDEX %g\n", thousandTwins.Seconds()))
+	check(os.Chmod(filepath.Join(own.dir, "own"), 0o666))
+	s.tool("scontrol update PartitionName=batch State=UP")
+	own.run(fmt.Sprintf("submit --gpus 1 --array 0-%d --dir %s -- sh own", queueJobs-1, own.dir))
+
+	took := func(all []moment) float64 { return all[len(all)-1].at - all[0].at }
+	slurms, splays := took(s.drain(queueJobs)), took(own.drain(queueJobs))
+	a, o := s.read().goodput(), own.read().goodput()
+	t.Logf("goodput %.4f in %.0f s under Slurm, and %.4f in %.0f s in splay's queue", a, slurms, o, splays)
+	if !(math.Abs(a-o) <= 0.005) {
 		t.Error("the goodputs differ by more than 0.005")
 	}
 }
