@@ -264,7 +264,9 @@ func TestSlurmsJobsOnANodeWithNoModeAreReported(t *testing.T) {
 
 func TestSlurmIsToldOfBadNodesAndOfTimeLost(t *testing.T) {
 	nvmltest.Install(t)
-	s := newSlurmSite(t, 3, 20_000)
+	f := newFleet(t, 3, "adopt", 20_000)
+	f.run(fmt.Sprintf("cap outage %dW", capFor(3, 0))) // so that a node with no lease is at its floor
+	s := startSlurm(f)
 	reserved := func(want string) {
 		t.Helper()
 		s.eventually("the reserved nodes are "+want, func() bool {

@@ -45,15 +45,15 @@ scheduler. While it or the controllers are down, jobs on governed nodes wait.`,
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		nodes := &hold.Nodes{Slurm: hold.Exec, Dir: settings.Gate}
-		go nodes.Run(ctx, func(ctx context.Context) ([]*pb.Node, bool, error) {
+		go nodes.Run(ctx, func(ctx context.Context) ([]*pb.Node, *pb.GetSiteResponse, error) {
 			list, err := pages(0, func(size uint32, token string) (*pb.ListNodesResponse, error) {
 				return s.ListNodes(ctx, &pb.ListNodesRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT, PageSize: size, PageToken: token})
 			})
 			if err != nil {
-				return nil, false, err
+				return nil, nil, err
 			}
 			site, err := s.GetSite(ctx, &pb.GetSiteRequest{})
-			return list.GetNodes(), site.GetPowerHeld(), err
+			return list.GetNodes(), site, err
 		})
 		return (&hold.Gate{Slurm: hold.Exec, Splay: s.Client, Settings: settings, Nodes: nodes}).Run(ctx)
 	})

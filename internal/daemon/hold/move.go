@@ -52,8 +52,10 @@ func (s *supply) spend(name string, count int) {
 }
 
 // move requeues the first waiting job that could start at once on other nodes.
-func (y *yielder) move(ctx context.Context, waiting []*start) error {
-	if !slices.ContainsFunc(slices.Collect(maps.Values(y.hosts)), host.idle) {
+func (y *yielder) move(ctx context.Context, now time.Time, waiting []*start) error {
+	// The list of idle nodes may be older than a job that has only just been placed.
+	waiting = slices.DeleteFunc(slices.Clone(waiting), func(s *start) bool { return now.Sub(s.since) < 2*nodesEvery })
+	if len(waiting) == 0 || !slices.ContainsFunc(slices.Collect(maps.Values(y.hosts)), host.idle) {
 		return nil
 	}
 	room, err := y.Splay.GetRoom(ctx, &pb.GetRoomRequest{Nodes: true})

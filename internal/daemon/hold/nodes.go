@@ -38,7 +38,9 @@ type Nodes struct {
 	heard    time.Time
 	lapsed   bool // a call has failed since heard
 	held     bool // a restore keeps every node at its floor
-	limits   timeLimits
+	// keepsPace says that the operator has set no outage cap, so a node with no lease keeps about its usual speed.
+	keepsPace bool
+	limits    timeLimits
 	// These are shared with the gate: an inventory, and the jobs that run without having been admitted.
 	hosts, crawling atomic.Value
 }
@@ -57,14 +59,14 @@ type condition struct {
 	bad   bool // it has a bad accelerator, or had when it fell silent
 }
 
-// Run follows the nodes until ctx ends. list returns them all, and whether a restore holds the power.
-func (n *Nodes) Run(ctx context.Context, list func(context.Context) (_ []*pb.Node, held bool, _ error)) {
+// Run follows the nodes until ctx ends. list returns them all, and the site.
+func (n *Nodes) Run(ctx context.Context, list func(context.Context) ([]*pb.Node, *pb.GetSiteResponse, error)) {
 	_ = wait.Repeat(ctx, nodesEvery, "Slurm has not been told all that is wrong with its nodes", func() error { // no error here is fatal
 		asking, cancel := context.WithTimeout(ctx, steadyFor)
 		defer cancel()
-		switch nodes, held, err := list(asking); {
+		switch nodes, site, err := list(asking); {
 		case err == nil:
-			n.held = held
+			n.held, n.keepsPace = site.GetPowerHeld(), site.GetOutage().GetCapW() == 0
 			return n.Update(ctx, time.Now(), nodes)
 		case client.Temporary(err) || client.Unknown(err) || asking.Err() != nil:
 			return n.Outage(ctx, time.Now())
@@ -102,7 +104,7 @@ func (n *Nodes) Update(ctx context.Context, now time.Time, nodes []*pb.Node) err
 		if ok {
 			names = append(names, name)
 		}
-		if ok && n.held || c.fault == silent && now.Sub(c.since) >= steadyFor {
+		if ok && n.held || c.fault == silent && now.Sub(c.since) >= steadyFor && !n.keepsPace {
 			floored = append(floored, name)
 		}
 	}
@@ -110,13 +112,13 @@ func (n *Nodes) Update(ctx context.Context, now time.Time, nodes []*pb.Node) err
 	return errors.Join(writeGoverned(n.Dir, names), n.setAside(ctx, now, hosts), n.limits.extend(ctx, n.Slurm, now, floored, crawling))
 }
 
-// Outage says that the controllers did not answer. If that lasts, every governed node is at its floor.
+// Outage says that the controllers did not answer. If that lasts under an outage cap, every governed node is at its floor.
 // If they have never said which those are, to this process or an earlier one, all are taken to be.
 func (n *Nodes) Outage(ctx context.Context, now time.Time) error {
 	if n.heard.IsZero() {
 		n.heard = now
 	}
-	if n.lapsed = true; now.Sub(n.heard) < steadyFor {
+	if n.lapsed = true; now.Sub(n.heard) < steadyFor || n.keepsPace && !n.held {
 		return nil
 	}
 	floored, listed, err := readGoverned(n.Dir)

@@ -127,13 +127,27 @@ func TestJobsGetTheirTimeBackWhileARestoreHoldsThePower(t *testing.T) {
 		r := newNodesRig(t)
 		r.answers["--nodelist=n1,n2,n3,n4"], r.answers["squeue"] = "1|1\n", "1|5:00\n"
 		ctx, stop := context.WithCancel(t.Context())
-		r.Nodes.Run(ctx, func(context.Context) ([]*pb.Node, bool, error) {
+		r.Nodes.Run(ctx, func(context.Context) ([]*pb.Node, *pb.GetSiteResponse, error) {
 			stop()
-			return r.nodes, held, nil
+			return r.nodes, &pb.GetSiteResponse{PowerHeld: held}, nil
 		})
 		if did := r.did(); did != want {
 			t.Errorf("held is %v: did %q, want %q", held, did, want)
 		}
+	}
+}
+
+func TestJobsGetTimeBackInAnOutageOnlyUnderAnOutageCap(t *testing.T) {
+	for capW, want := range map[float64]string{0: "", 10_000: "update JobId=1 TimeLimit=6"} {
+		r := newNodesRig(t)
+		r.answers["--nodelist=n1,n2,n3,n4"], r.answers["squeue"] = "1|1\n", "1|5:00\n"
+		ctx, stop := context.WithCancel(t.Context())
+		r.Nodes.Run(ctx, func(context.Context) ([]*pb.Node, *pb.GetSiteResponse, error) {
+			stop()
+			return r.nodes, &pb.GetSiteResponse{Outage: &pb.Outage{CapW: capW}}, nil
+		})
+		r.nodes = nil
+		r.after(time.Minute, want)
 	}
 }
 

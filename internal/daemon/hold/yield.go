@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// yieldEvery is how often it is asked whether a waiting job should give up its nodes. It must have waited that long too.
-	yieldEvery = 2 * time.Second
+	// yieldEvery is how often it is asked whether a waiting job should give up its nodes.
+	yieldEvery = 500 * time.Millisecond
 	// returnAfter is how long a job that gives up its nodes stays out of Slurm's queue. Slurm has that long to give them to another.
 	returnAfter = 10 * time.Second
 	// asideFor is the same for a job that is too large. That is renewed for as long as it is, because
@@ -48,14 +48,15 @@ func (y *yielder) makeWay(ctx context.Context, now time.Time) error {
 	y.looked = now
 	err := y.undoMoves(ctx, now)
 	waiting := slices.DeleteFunc(slices.Clone(y.line), func(s *start) bool {
-		return s.opened || s.recalled || now.Sub(s.since) < yieldEvery || !s.parts[0].batch || !s.gated
+		unjudged := s.judgement.GetVerdict() == pb.Verdict_VERDICT_UNSPECIFIED && now.Sub(s.since) < listBusy
+		return s.opened || s.recalled || unjudged || !s.parts[0].batch || !s.gated
 	})
 	if len(waiting) == 0 {
 		return err
 	}
 	queue := slices.DeleteFunc(slices.Clone(y.jobs), func(j *job) bool { return !j.wantsNodes() })
 	slices.SortFunc(queue, func(a, b *job) int { return y.policy.urgency(b).compare(y.policy.urgency(a)) })
-	err = errors.Join(err, y.move(ctx, waiting), y.putAside(ctx, now, waiting, queue))
+	err = errors.Join(err, y.move(ctx, now, waiting), y.putAside(ctx, now, waiting, queue))
 	maps.DeleteFunc(y.served, func(_ string, at time.Time) bool { return now.Sub(at) >= returnAfter })
 	for _, urgent := range queue[:min(len(queue), mostUrgent)] {
 		if _, recently := y.served[urgent.id]; !recently {
