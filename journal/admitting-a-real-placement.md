@@ -29,7 +29,18 @@ None of the losers below was built, so their costs are reasoned and not measured
 
 ## Figures
 
-FIGURES
+All are from real Slurms with simulated accelerators, one run each, on a machine that was busy with other work. Swing, ballast and the slowest job were not measured.
+
+| 1,000 jobs of one accelerator, on 40 of which the cap powers 34 | Slurm 22.05 | splay's queue |
+|---|---|---|
+| jobs of 10 s and a wide swing budget: goodput, and time for all | 0.7496, 322 s | 0.7504, 313 s |
+| jobs of 3 s and the default budget, so the ramp binds | 0.9044, 311 s | 0.8977, 283 s |
+
+The second row misses the aim of 0.005. Slurm's jobs are faster there, probably because fewer run at once: each spends a larger part of its short life being launched. No job started more than 0.26 s before an earlier one in either run.
+
+A job of 16 accelerators among 80 small ones was passed by 5 of them while waiting jobs were requeued for it only after 2 s. With 0.5 s it was passed by 2, and waited 11 s in place of 16.
+
+On 26.05 a job with a limit of one minute waited 130 s at the gate and then ran, and another was requeued seven times without being held.
 
 ## What went wrong
 
@@ -37,7 +48,7 @@ FIGURES
 - `PrologSlurmctld` gets no `SLURM_CONF`. The gate's own `scontrol` failed unseen, since the service let those jobs through. It showed only with the service dead.
 - After a restart, Slurm 22.05 started a job that it had placed earlier, and the prolog wrote no note for it. The job is adopted by its processes, and waits until its reservation ends 30 s later if there are no other watts.
 - A pod that started just after a cut was not admitted, so nothing was short, and it sat at its floor beside its own reservation. Reserved watts now count towards shedding.
-- The review expected about 400 new lines for 1,300 deleted. SIZES
+- The review expected about 400 new lines for 1,300 deleted. That was wrong. The Slurm connector went from 1,832 lines to 1,782, and the Kubernetes one from 867 to 971; together they have 5% fewer bytes. Making way, moving, shedding and choosing a feeder are new, and took what the deletions saved. The controllers gained about 1,750 lines.
 
 ## What is left
 
