@@ -206,7 +206,7 @@ func (s *mixedSite) startLoad() {
 	s.Cleanup(s.stopLoad)
 }
 
-// grant is the lease in a line of a grant_log. This release's lines go on to the node's allocation.
+// grant is a line of a grant_log.
 type grant struct{ from, until, watts int64 }
 
 func (s *mixedSite) grantsIn(log string) (grants []grant) {

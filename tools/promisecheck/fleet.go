@@ -131,7 +131,7 @@ func (r *run) startAgents(ctx context.Context) (*fleet, error) {
 			"controllers": r.cluster.Controllers, "ca_file": r.cluster.CAFile, "token_file": tokenFile,
 			"name": nodeName(i), "feeder": i % feeders, "data_dir": f.path(i, ""), "listen": fmt.Sprint("127.0.0.1:", port+i),
 			"hook": fmt.Sprintf("@splay-check-%d-%d", os.Getpid(), i), "same_user": true, "simulate": true,
-			"grant_log": f.path(i, ".grants"), "draw_log": f.path(i, ".draws"),
+			"allocation_log": f.path(i, ".grants"), "draw_log": f.path(i, ".draws"),
 		}), agent.start()); err != nil {
 			return f, err
 		}

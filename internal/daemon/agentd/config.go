@@ -43,10 +43,12 @@ type Config struct {
 	SameUser bool   `yaml:"same_user"`
 	Hook     string `yaml:"hook"`
 
-	Simulate bool     `yaml:"simulate"`
-	GrantLog string   `yaml:"grant_log"`
-	DrawLog  string   `yaml:"draw_log"`
-	Hardware Hardware `yaml:"hardware"`
+	Simulate bool   `yaml:"simulate"`
+	GrantLog string `yaml:"grant_log"`
+	// AllocationLog is like GrantLog, and each of its lines also has the node's pledge and allocation.
+	AllocationLog string   `yaml:"allocation_log"`
+	DrawLog       string   `yaml:"draw_log"`
+	Hardware      Hardware `yaml:"hardware"`
 }
 
 // Hardware is the operator's word on the node. What is nil is as the accelerators say.
@@ -106,6 +108,9 @@ func (c *Config) Complete() error {
 	c.Advertise = cmp.Or(c.Advertise, net.JoinHostPort(host, port))
 	if _, _, err := net.SplitHostPort(c.Advertise); err != nil {
 		return fmt.Errorf("advertise: %q is not HOST:PORT", c.Advertise)
+	}
+	if c.AllocationLog != "" && !c.Simulate {
+		return errors.New("allocation_log: only with simulate, since a slow disk would delay the lease")
 	}
 	if c.GrantLog != "" && !c.Simulate {
 		return errors.New("grant_log: only with simulate, since a slow disk would delay the lease")

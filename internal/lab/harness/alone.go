@@ -2,6 +2,7 @@ package harness
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -38,11 +39,9 @@ func Simulate(ctx context.Context, config *agentd.Config) (*agentd.Supplied, err
 	if err != nil {
 		return nil, err
 	}
-	draws := io.Discard
-	if config.DrawLog != "" {
-		if draws, err = openLog(config.DrawLog); err != nil {
-			return nil, fmt.Errorf("%w: draw_log: %w", agentd.ErrConfig, err)
-		}
+	draws, err := optionalLog("draw_log", config.DrawLog)
+	if err != nil {
+		return nil, err
 	}
 	zero := clock.Now()
 	plant.Begin(context.WithoutCancel(ctx), zero) // the guard needs it to the last
@@ -55,18 +54,28 @@ func Simulate(ctx context.Context, config *agentd.Config) (*agentd.Supplied, err
 	supplied := &agentd.Supplied{
 		Hardware: hardware, Devices: board.Device(0), Address: guardd.Address{Path: plant.BoardPath()}, Work: work{client.Jobs(0), true},
 	}
-	if config.GrantLog != "" {
-		log, err := openLog(config.GrantLog)
-		if err != nil {
-			return nil, fmt.Errorf("%w: grant_log: %w", agentd.ErrConfig, err)
-		}
-		supplied.Holding = func(entitlement lease.Entitlement) { logGrant(log, entitlement) }
+	grants, err := optionalLog("grant_log", config.GrantLog)
+	if err != nil {
+		return nil, err
 	}
+	allocations, err := optionalLog("allocation_log", config.AllocationLog)
+	if err != nil {
+		return nil, err
+	}
+	supplied.Holding = func(entitlement lease.Entitlement) { logEntitlement(grants, allocations, entitlement) }
 	return supplied, nil
 }
 
-func openLog(path string) (*os.File, error) {
-	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+// optionalLog opens the file that a setting names. With no path, what is written is dropped.
+func optionalLog(setting, path string) (io.Writer, error) {
+	if path == "" {
+		return io.Discard, nil
+	}
+	log, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", agentd.ErrConfig, setting, err)
+	}
+	return log, nil
 }
 
 // logDraw empties the plant's meter for ever, and writes a line for each stretch of one draw.
@@ -92,11 +101,14 @@ func logDraw(log io.Writer, meter *liveplant.Plant, zero mono.Time) {
 	}
 }
 
-// logGrant writes a line for a change or renewal of the node's grant.
-func logGrant(log io.Writer, e lease.Entitlement) {
-	_, err := fmt.Fprintln(log, int64(clock.Now()), int64(e.Expiry), int64(e.Watts), int64(e.Until), int64(e.Kept), int64(e.From), int64(e.Allocation))
-	if err != nil {
-		panic(err) // a grant that the log missed would make a run look safer than it was
+// logEntitlement writes a line to each log for a change or renewal of what the node may draw. That in grants
+// has the time and the lease. That in allocations goes on to the pledge and the allocation.
+func logEntitlement(grants, allocations io.Writer, e lease.Entitlement) {
+	now := int64(clock.Now())
+	_, ofGrant := fmt.Fprintln(grants, now, int64(e.Expiry), int64(e.Watts))
+	_, ofAllocation := fmt.Fprintln(allocations, now, int64(e.Expiry), int64(e.Watts), int64(e.Until), int64(e.Kept), int64(e.From), int64(e.Allocation))
+	if err := errors.Join(ofGrant, ofAllocation); err != nil {
+		panic(err) // a grant that a log missed would make a run look safer than it was
 	}
 }
 
