@@ -1,5 +1,7 @@
 # An overload that ends when its cause does
 
+The door and the evictions that this entry describes are gone, with their tests. See `resting-feeders.md` for what replaced them.
+
 ## The problem
 
 With three controllers at 80% of one core, a 2 s pause left the site at 40 to 80% of its draw a minute later. A node whose answer is late asks again, and asks others; one with no lease asked twice as

@@ -3,6 +3,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -43,4 +45,21 @@ func TestStandInCardsKeepTheirAllocationThroughAnOutageAndRestartsOfTheAgent(t *
 	if log := s.agent.output(); strings.Contains(log, "out of service") {
 		t.Errorf("the last agent took sound cards for bad ones:\n%s", log)
 	}
+}
+
+func TestAnAgentThatInheritsOnStandInCardsFloorsThemWhenARestoreDisownsIt(t *testing.T) {
+	s := newCardSite(t)
+	s.run("backup saved")
+	s.startAgent()
+	s.busy()
+	s.matches("grants -o json", `"allocation_w":\s*8380`)
+	s.eventually("the limits are raised", func() bool { return s.limits(0, 550, 700) })
+	s.agent.stop()
+	s.controller.stop()
+	check(os.RemoveAll(filepath.Join(s.dir, "c1")))
+	s.run("controller restore saved --config controller.yaml")
+	s.controller = s.start("controller --config controller.yaml")
+	s.agent = s.start("agent --config agent.yaml")
+	s.logs("stopping every task")
+	s.eventually("the cards are floored", func() bool { return s.limits(0, 229, 229) })
 }

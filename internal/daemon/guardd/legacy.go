@@ -58,7 +58,7 @@ func forgetLegacy(dir string) error {
 // if the node is to start from its floor.
 func (c *Config) Inherit(last uint64) guard.Legacy {
 	file, ok := readLegacy(c.Dir)
-	if !ok || file.Agent != last || file.Hardware != c.Hardware || End(c.Dir) != nil {
+	if !ok || file.Agent != last || !file.Hardware.SameFloor(&c.Hardware) || End(c.Dir) != nil {
 		return guard.Legacy{}
 	}
 	return file.Legacy

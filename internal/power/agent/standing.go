@@ -80,6 +80,7 @@ func (a *Agent) stand(now mono.Time) lease.Usable {
 func (a *Agent) Renounce(now mono.Time) {
 	if _, expiry := a.holder.Held(now); expiry <= now {
 		a.holder.Renounce()
+		a.seal.unsure = false // The last agent's order must not stand.
 		a.step(now)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/lease"
+	"splay/internal/power/level"
 )
 
 // A few nodes keep their feeder's pool empty, so that one node's allocation is enough to break the cap. The faults are
@@ -194,4 +195,50 @@ func TestAnAllocatorThatWasUpgradedFirstGivesItsNodesAllocations(t *testing.T) {
 	w.stopControllers()
 	w.run(2 * time.Second)
 	w.expectAllocations(w.fleet[1:], 500)
+}
+
+// closeEarly opens an epoch and closes the last before any node can have moved, and has every Host apply both.
+func (w *world) closeEarly() {
+	page := w.book.Feeders[0]
+	w.commit(lease.Change{Step: lease.Open, Epoch: page.Epoch + 1, Primary: page.Primary, Share: page.Share, Part: page.Part})
+	w.commit(lease.Change{Step: lease.Close, Epoch: page.Epoch + 1})
+	for _, p := range w.hosts[1:] {
+		p.update(Update{Book: w.book.Clone()})
+	}
+}
+
+// The pledges rest on watts that are to be minted again while a cover that counted them would still run.
+func TestACloseEndsEveryCoverThatRestsOnItsEpoch(t *testing.T) {
+	w := lendingWorld(t, 1)
+	w.makeSteady()
+	w.run(time.Second)
+	covered := func(p *process) bool {
+		grant := lease.Grant{For: lease.Term}
+		p.host.allot(p.clock.at(w.now), p.host.nodes[1], &lease.Ask{Lends: true}, &grant)
+		return grant.Uncovered < grant.For
+	}
+	for _, closed := range []bool{false, true} {
+		if closed {
+			w.closeEarly()
+		}
+		for _, p := range w.hosts[1:] {
+			if covered(p) == closed {
+				w.fail("with the epoch closed: %t, controller %d gives a cover: %t", closed, p.id, closed)
+			}
+		}
+	}
+	primary := w.primaryOf(0)
+	if primary.host.nodes[1].pledged(primary.clock.at(w.now)) {
+		w.fail("a pledge of the closed epoch counts")
+	}
+}
+
+func TestAPledgeThatComesLateIsNoLongerForIt(t *testing.T) {
+	w := lendingWorld(t, 1)
+	primary, ask := w.primaryOf(0), w.fleet[1].ask
+	n, late := primary.host.nodes[1], primary.clock.at(w.now+time.Second)
+	n.takePledge(late, &ask, &level.Demand{})
+	if ask.Pledge < lease.Cover || n.pledged(late) {
+		w.fail("a pledge of %v counts a second after it was made", ask.Pledge)
+	}
 }

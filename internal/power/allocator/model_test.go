@@ -30,29 +30,36 @@ func eachSeed(t *testing.T, try func(t *testing.T, seed uint64)) {
 
 func pick[T any](w *world, among ...T) T { return among[w.random.IntN(len(among))] }
 
-func TestRandomFaultsNeverBreakTheCap(t *testing.T) {
-	eachSeed(t, func(t *testing.T, seed uint64) {
-		w := newWorld(t, setup{
-			seed: seed, controllers: 3 + 2*int(seed%2), feeders: 1 + int(seed/2%2), nodes: 6, cap: 2600,
-			allocators: []int{0, 1, 3}[seed/4%3], sparing: seed/12%2 == 1,
-			delay: ms, actuation: 50 * ms, drifted: 0.002,
-		})
-		w.settle()
-		for _, m := range w.fleet[1:] {
-			m.steady = w.chance(0.3)
-		}
-		for end := w.now + 8*time.Second; w.now < end; {
-			w.misfortune()
-			w.run(w.upTo(500 * ms))
-		}
+func TestRandomFaultsNeverBreakTheCap(t *testing.T) { eachSeed(t, randomFaults) }
 
-		w.run(2 * time.Second) // Every fault has been undone by now.
-		w.delay, w.jitter, w.loss, w.repeats, w.late = ms, 0, 0, 0, 0
-		for _, m := range w.fleet[1:] {
-			m.steady = false // The reckless leveller never asks for watts back.
-		}
-		w.until(30*time.Second, "all is handed out again", w.settled)
+// In these, a feeder stayed charged over its share: its recount waited for room for newcomers, which waited for the recount.
+func TestAFeederChargedOverItsShareIsRecountedWhileNewcomersWait(t *testing.T) {
+	for _, seed := range []uint64{1082, 1249, 2088, 4219} {
+		randomFaults(t, seed)
+	}
+}
+
+func randomFaults(t *testing.T, seed uint64) {
+	w := newWorld(t, setup{
+		seed: seed, controllers: 3 + 2*int(seed%2), feeders: 1 + int(seed/2%2), nodes: 6, cap: 2600,
+		allocators: []int{0, 1, 3}[seed/4%3], sparing: seed/12%2 == 1,
+		delay: ms, actuation: 50 * ms, drifted: 0.002,
 	})
+	w.settle()
+	for _, m := range w.fleet[1:] {
+		m.steady = w.chance(0.3)
+	}
+	for end := w.now + 8*time.Second; w.now < end; {
+		w.misfortune()
+		w.run(w.upTo(500 * ms))
+	}
+
+	w.run(2 * time.Second) // Every fault has been undone by now.
+	w.delay, w.jitter, w.loss, w.repeats, w.late = ms, 0, 0, 0, 0
+	for _, m := range w.fleet[1:] {
+		m.steady = false // The reckless leveller never asks for watts back.
+	}
+	w.until(30*time.Second, "all is handed out again", w.settled)
 }
 
 // misfortune causes one fault or change, and undoes a fault within two seconds.

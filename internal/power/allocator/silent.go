@@ -240,6 +240,8 @@ func (f *feeder) withhold(r *roll, pressure float64) {
 	f.withheld, f.stands = 0, f.loans.Resting && r.taken
 	if page.Basis > 0 && !f.loans.Resting {
 		f.withheld = f.loans.Silent - f.loans.Uncovered + site.Watts(math.Ceil(pressure*float64(f.loans.Spare)))
+		// The silent nodes keep their allocations whatever the others need.
+		f.withheld = max(f.withheld, page.Highest.Over(f.loans.Silent))
 	}
 	var pooled site.Watts
 	if f.withheld+r.unheld > 0 {

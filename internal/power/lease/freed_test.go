@@ -183,3 +183,13 @@ func TestAHoldIsNotRecountedOverAndOverForTheSameStuckWatts(t *testing.T) {
 		t.Errorf("it is recounted because %s", reason)
 	}
 }
+
+// The newcomers' floors fit beside the silent node's allocation, but twice their floors would not.
+func TestRoomForMoreNodesIsNotTakenFromASilentNodesAllocation(t *testing.T) {
+	book := &Book{Version: 1, Cap: 9000, Feeders: []Feeder{{Floors: 6000, Reserved: 3000, Highest: Whole / 2}}}
+	s := &Steward{goals: []site.Watts{6000}}
+	s.aim(mono.Time(time.Minute), book, []Load{{Want: 9000, Basis: 12_000, Silent: 4000}})
+	if s.goals[0] != 2000 {
+		t.Errorf("the feeder is to have %v, and its silent node may draw 2 kW", s.goals[0])
+	}
+}

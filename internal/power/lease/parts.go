@@ -54,7 +54,8 @@ func (s *Steward) reallot(now mono.Time, page *Feeder, load *Load, open *Change)
 		return PartChanges
 	case !rested:
 		return ""
-	case (load.Basis != page.Basis || load.Reweighed) && book.Covered == book.Enrolled:
+	// A page that is charged over its share cannot wait for the newcomers, whose room may be in that charge.
+	case (load.Basis != page.Basis || load.Reweighed) && (book.Covered == book.Enrolled || page.Charge > open.Share):
 		return NodesChange
 	case exceeds(site.Watts(open.Part), site.Watts(page.Part)), page.Away > 0 && load.Silent == 0,
 		!page.Raises && page.needs(open.Part, min(load.Silent, page.Basis)) <= open.Share:

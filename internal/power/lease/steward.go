@@ -179,7 +179,7 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	// Nodes that wait for their floors are likely to be followed by more. Without
 	// room for those too, a stream of enrolments would outrun every recount.
 	spare := max(book.Usable()-book.Floors(), 0)
-	var waiting, aimed, stuck, least site.Watts
+	var waiting, aimed, stuck, least, firm site.Watts
 	var over, short bool
 	claims := make([]claim, len(book.Feeders))
 	for i, f := range book.Feeders {
@@ -192,12 +192,13 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 			over = over || s.goals[i] > own
 		}
 		waiting, aimed, stuck = waiting+pending, aimed+s.goals[i], stuck+claims[i].stuck
+		firm += max(claims[i].stuck, claims[i].away)
 	}
 	// What is known to be stuck comes first, and then what jobs already have of the watts that they were admitted on.
 	for i := range book.Feeders {
 		least += min(loads[i].Least, max(s.goals[i]-claims[i].stuck-s.freed[i].kept, 0))
 	}
-	divided := lessRoom(spare, waiting, stuck)
+	divided := lessRoom(spare, waiting, firm)
 	for i, f := range book.Feeders {
 		kept := min(s.freed[i].beyond(now, f.Floors, loads[i].Stuck), max(divided-stuck-least, 0))
 		claims[i].stuck, stuck, s.freed[i].kept = claims[i].stuck+kept, stuck+kept, kept
@@ -220,7 +221,7 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 func (s *Steward) settled(now mono.Time) bool { return !within(now, s.enrolledAt, enrolling) }
 
 // lessRoom returns spare less room for twice the pending floors, but at least half. It keeps what
-// failed accelerators hold, since no recount to a lower share could end.
+// failed accelerators and silent nodes hold, since no recount to a lower share could end.
 func lessRoom(spare, pending, stuck site.Watts) site.Watts {
 	return max(spare-2*pending, spare/2, min(stuck, spare))
 }

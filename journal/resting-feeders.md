@@ -1,0 +1,33 @@
+# Resting feeders
+
+A node is never worse off on its allocation than at its floor, so the cure for every trouble with lending is to stop lending.
+A feeder that *rests* has no loans: its primary sends no cover, the pledges run out, and each node takes its whole allocation.
+The rule is `judgeLoans` in `internal/power/allocator/silent.go`. A feeder rests when
+
+- its loans cannot cover its silent nodes' peaks,
+- the network is too slow for a quarter of it to renew in time,
+- most of it is in gangs with a silent node, or
+- its server is overloaded.
+
+This replaced the gate's door and evictions, which kept a server alive by leaving some nodes at their floors. `overload.md` describes those.
+
+## Figures
+
+Goodput in the simulator, of one seed each. The first three rows are of a quarter of the full site, whose calm goodput is 0.975.
+
+| fault | before feeders rested | after |
+|---|---|---|
+| A round trip of 200 ms | 0.62 | 0.954 |
+| Overload of 200% to 500% | 0.76 to 0.59 | 0.948 |
+| A round trip of 100 ms, on rough cards | not recorded | 0.905 |
+| A rolling restart under gangs, at full size (calm: 0.959) | not recorded | 0.948 |
+
+With the whole network out for 10 s, the full site ran at 0.948, the speed of a static split.
+The soft landing took its swing in 5 s from 14.6 MW to 6.97 MW. With half of it cut off the swing was 8.67 MW.
+
+Live, 200 nodes went through a blip of 0.6 s and 15 s with no majority. Goodput was 0.968, and the swing was 16% of the cap.
+A node that was cut off was within its allocation after 458 ms at the worst.
+
+## Not measured
+
+Not every outage scenario was run at full size on the final code, and the live runs have no calm baseline.
