@@ -66,10 +66,12 @@ type second struct {
 	running, ended, part float64
 }
 
-// begin starts the history as if the feeder had always drawn what it does now.
+// begin starts the history as if the feeder had always drawn what it does now. Nobody has watched the
+// wobble of nodes that were on their allocations, so their draw is taken to have dipped by unwatchedDip.
 func (b *band) begin(r *round) {
+	low := r.measured - unwatchedDip*r.width*r.rejoined/max(r.running, 1)
 	for i := range b.seconds {
-		b.seconds[i] = second{low: r.measured, high: r.measured, running: r.running, part: 1}
+		b.seconds[i] = second{low: low, high: r.measured, running: r.running, part: 1}
 	}
 	b.begun, b.top, b.lowest, b.sinceStart = true, r.measured, r.measured, Window.Seconds()
 }
@@ -208,8 +210,8 @@ func (b *band) noteLost(r *round, draw, highest float64) {
 // noteRelease lets the bottom go, so that nothing is burnt to undo a cut, nor while a lock is being
 // broken with no regard for the swing.
 func (b *band) noteRelease(r *round, w *wobble, a *anchor, apart, fill, alarm float64) {
-	// Shares also move between feeders, most of all after a stall, and that is no cut.
-	cut := min(b.limit, r.need)-r.limit > max(cutFrom*b.limit, r.width/2) && alarm < troubled
+	// Shares also move between feeders, most of all after a stall or an outage, and that is no cut.
+	cut := min(b.limit, r.need)-r.limit > max(cutFrom*b.limit, r.width/2) && alarm < troubled && r.rejoined <= r.running/2
 	if cut {
 		w.seconds = 0 // or the trend would lag the fall, which would count as a wobble that all feeders share
 	}

@@ -40,6 +40,8 @@ type Demand struct {
 	// for a large job that has just ended. KeptDraw is the sum of their least draws.
 	Kept     int
 	KeptDraw site.Watts
+	// FromAllocation says that the node was on its allocation when its lease began, and not at its floor.
+	FromAllocation bool
 }
 
 // Offer tells a node how to split its grant among its jobs.

@@ -32,7 +32,8 @@ type fleet struct {
 	kept       capacity // of those among them that stand in for large jobs that have ended
 	keptDraw   float64  // what those draw
 	running    float64  // the summed peak of those that have a job
-	recovering float64  // the part of running on nodes that lately had no lease
+	recovering float64  // the part of running on nodes that lately had no lease, and were at their floors
+	rejoined   float64  // the part on nodes that lately had none, and were on their allocations
 	replacing  float64  // what the accelerators with no job are to burn
 	undrawn    float64  // as in Summary
 	probing    float64  // the part of running whose jobs are being probed
@@ -105,7 +106,12 @@ func (s *survey) addNode(m *member, now mono.Time, offer *Offer) {
 	s.sensing += hw.SensorLag + hw.SensorAverage/2
 	s.averaging += hw.SensorAverage
 	s.writing += d.Writing
-	if d.Leased < recovery {
+	// A node that kept its allocation has lost little, and gets that back by the budget like any other rise.
+	switch {
+	case d.Leased >= recovery:
+	case d.FromAllocation:
+		s.rejoined += m.running
+	default:
 		s.recovering += min(m.returned, m.running)
 	}
 	if hw.Burns() {

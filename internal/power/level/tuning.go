@@ -95,6 +95,8 @@ const (
 	bandUse, quickMargin = 0.84, 0.15
 	// averageMargin is left as well where the sensors give a second's mean, which hides much of the wobble.
 	averageMargin = 0.2
+	// unwatchedDip is how far under its mean the draw of scattered jobs goes in a minute with no feedback.
+	unwatchedDip = 0.35
 	// outsideUse is the most by which a draw is remembered as having been outside the band.
 	outsideUse = 0.1
 	// anchorReach is how far above the anchor the top may be. It falls to burningReach as the fill rises to burningFill.
