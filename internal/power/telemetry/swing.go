@@ -137,8 +137,12 @@ func lastOf(history []Sample, span time.Duration) []Sample {
 }
 
 // partlyHeard reports whether the swing may have been more than was measured, because
-// some nodes were heard in only a part of its window, or none were for a time.
+// some nodes were heard in only a part of its window, or none were for a time. So it is for
+// the first minute after all the controllers have restarted, since the minute before was only in their memory.
 func partlyHeard(history []Sample) bool {
+	if history[len(history)-1].At.Sub(history[0].At) < SwingWindow-longestGap {
+		return true
+	}
 	minute := lastOf(history, SwingWindow)
 	for i := max(len(history)-len(minute), 1); i < len(history); i++ {
 		if history[i].At.Sub(history[i-1].At) > longestGap || !alike(history[i].Nodes, minute[0].Nodes) {

@@ -123,7 +123,12 @@ func TestASwingThatWasNotAllHeardIsSaidToBeALeast(t *testing.T) {
 		want         bool
 	}{"all are heard": {11, 16, false}, "one falls silent": {11, 15, true}, "all are silent for a time": {60, 16, true}} {
 		s, limits := New(), Limits{NodePeak: 16_000}
-		hear(s, 10, 16, 100_000, limits)
+		for tenth := -590; tenth <= 10; tenth++ {
+			hear(s, tenth, 16, 100_000, limits)
+			if tenth == -100 && !s.Picture().PartlyHeard {
+				t.Errorf("%s: a first 49 s pass for the whole minute", name)
+			}
+		}
 		hear(s, c.tenth, c.nodes, 100_000, limits)
 		if got := s.Picture().PartlyHeard; got != c.want {
 			t.Errorf("%s: partly heard is %t", name, got)
