@@ -71,7 +71,10 @@ func (t *trial) rateSite() string {
 	s := t.scenario
 	s.Site.Surge = &scenario.Surge{Ratio: pick(t, 1.1, 1.25, 2), Seconds: pick(t, 0.3, 1, 3)}
 	s.Site.SwingW = pick(t, 0, 0.1, 0.3) * s.Site.CapW
-	s.Site.SwingSeal = "off" // the checks of ballast and of progress are feedback's
+	s.Site.SwingSeal = "off"
+	if t.sealed {
+		s.Site.SwingW, s.Site.SwingSeal = max(s.Site.SwingW, 0.2*s.Site.CapW), "on"
+	}
 	s.Accelerator.SensorError = pick(t, 0, 0.05, 0.3)
 	s.Actual.SensorOffset = s.Accelerator.SensorError * pick(t, -1.0, -1, 1)
 	s.Actual.SensorHoldMS = pick(t, 0.0, 50)
@@ -148,7 +151,7 @@ func (t *trial) checkDraw() {
 			n.leased = now
 		}
 		if ballast > 0 {
-			if t.tally["looks at ballast"]++; now > n.leased+lease.Term {
+			if t.tally["looks at ballast"]++; now > n.leased+lease.Term && !t.sealed { // a sealed node keeps its least draws
 				t.failf("node %d burns %.0f W of ballast, %v after its lease", node, ballast, now-n.leased)
 			}
 		}

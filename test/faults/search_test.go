@@ -43,6 +43,10 @@ func TestRatedSearch(t *testing.T) {
 	search(t, mustHappenIfRated, func(t *trial) { t.rated, t.lingers = true, max(t.lingers, time.Minute) })
 }
 
+func TestSealedSearch(t *testing.T) {
+	search(t, []string{"lapses", "caps lowered", "stalls", "looks at ballast"}, func(t *trial) { t.rated, t.sealed = true, true })
+}
+
 func TestUpgradeSearch(t *testing.T) { search(t, mustHappenInUpgrades, (*trial).startOld) }
 
 func search(t *testing.T, mustHappen []string, prepare func(*trial)) {

@@ -47,6 +47,8 @@ type trial struct {
 	gentle bool
 	// rated trials have a short-time rating and ballast, and faults of those too.
 	rated bool
+	// sealed trials are rated ones whose swing a corridor keeps. Power then returns only by the budget in a minute.
+	sealed bool
 	// fencing trials strand a node for most of the storm, and have an eager driver to fence it.
 	fencing bool
 	upgrade upgrade
@@ -212,7 +214,7 @@ func (t *trial) awaitRecovery() {
 	}{
 		{10 * time.Second, t.unwell},
 		{20 * time.Second, t.unpowered},
-		{time.Minute, t.starved},
+		{t.climbTime(), t.starved},
 	} {
 		for missing := stage.missing(); missing != ""; missing = stage.missing() {
 			if t.Now() > stormUntil+stage.within {
@@ -223,6 +225,14 @@ func (t *trial) awaitRecovery() {
 	}
 	t.awaitJobs()
 	t.readAll()
+}
+
+// climbTime is how long the power may take to return. A corridor rises by about two thirds of the budget in a minute, and may have to do so for each job in turn.
+func (t *trial) climbTime() time.Duration {
+	if t.sealed {
+		return 40 * time.Minute
+	}
+	return time.Minute
 }
 
 func (t *trial) awaitJobs() {
@@ -239,6 +249,7 @@ func (t *trial) awaitJobs() {
 		if strings.Contains(missing, "faster than the swing budget allows") {
 			deadline, paced = deadline+step, paced+step
 		}
+		deadline = max(deadline, stormUntil+t.climbTime())
 		if t.Now() > min(deadline, latest) || paced > rampWait {
 			t.failf("%v after healing, and %v after the ramp began to hold the next start, %s", t.Now()-stormUntil, paced, missing)
 		}

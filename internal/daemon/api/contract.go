@@ -25,7 +25,7 @@ var whyFeedback = map[corridor.Keeping]string{
 
 // whyDoubted says why a sealed site's limits are not guaranteed.
 var whyDoubted = map[corridor.Doubt]string{
-	corridor.Contradicted: "the measured draw has passed a limit, so some accelerators do not obey, or the rest of the nodes' draw varies",
+	corridor.Contradicted: "the measured draw has passed a limit, which may be the sensors' noise, accelerators that do not obey, or a change in the rest of the nodes' draw",
 	corridor.Unproven:     "the corridor has not been known on every feeder for a whole window",
 	corridor.Overdrawn:    "a cut, lost power, a fault or a tighter limit has moved the corridor by more than a limit allows, and a window has yet to pass",
 	corridor.SilentNodes:  "nodes have been silent within the last window, and may have lost their power",

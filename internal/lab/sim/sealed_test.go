@@ -65,9 +65,12 @@ func TestASealedSiteKeepsItsBudgetWhateverHappens(t *testing.T) {
 		jobs, events string
 		goodput      float64
 	}{
-		"a giant stalls, ends and is replaced": {life, `{"at_s": 70, "do": "stall", "for_s": 8}`, 0.55},
-		"the leader dies as a giant ends":      {life, `{"at_s": 88, "do": "kill", "target": "leader", "for_s": 10}`, 0.55},
-		"the controllers are down":             {twoGiants, `{"at_s": 95, "do": "kill", "target": "controllers:2", "for_s": 20}`, 0.93},
+		"a giant stalls, ends and is replaced":        {life, `{"at_s": 70, "do": "stall", "for_s": 8}`, 0.55},
+		"the leader dies as a giant ends":             {life, `{"at_s": 88, "do": "kill", "target": "leader", "for_s": 10}`, 0.55},
+		"agents restart while idle accelerators burn": {life, `{"at_s": 100, "do": "kill", "target": "nodes:16", "for_s": 3}`, 0.3},
+		"agents freeze while idle accelerators burn": {life, `{"at_s": 92, "do": "pause", "target": "nodes:16", "for_s": 20},
+			{"at_s": 95, "do": "kill", "target": "leader", "for_s": 10}`, 0.3},
+		"the controllers are down": {twoGiants, `{"at_s": 95, "do": "kill", "target": "controllers:2", "for_s": 20}`, 0.93},
 		"a giant stalls in an outage": {oneGiant, `{"at_s": 95, "do": "set_network", "loss": 1, "for_s": 20},
 			{"at_s": 100, "do": "stall", "for_s": 5}`, 0.88},
 		"a feeder is cut off": {twoGiants, `{"at_s": 95, "do": "isolate", "target": "feeder:0", "for_s": 20},
@@ -184,7 +187,7 @@ func TestASiteIsSealedAndUnsealedWithNoStep(t *testing.T) {
 	for _, capW := range []int{96000, 128000} {
 		t.Run(fmt.Sprint(capW), func(t *testing.T) {
 			t.Parallel()
-			w, err := New(parse(t, `{"duration_s": 300, "settle_s": 40, "site": {"cap_w": %d, "nodes": 8, "accelerators_per_node": 8, "swing_w": 24000},
+			w, err := New(parse(t, `{"duration_s": 300, "settle_s": 40, "site": {"cap_w": %d, "nodes": 8, "accelerators_per_node": 8, "swing_w": 20000},
 				"jobs": [{"name": "small", "count": 64, "accelerators": 1}]}`, capW), Options{})
 			if err != nil {
 				t.Fatal(err)
@@ -245,5 +248,16 @@ func TestAnOutageCapEndsTheGuaranteeAndCostsNoSpeed(t *testing.T) {
 	}
 	if got := run.Judge(); !got.Held() || got.Goodput < 0.93 {
 		t.Errorf("goodput of %.3f, and %v", got.Goodput, got.Broken())
+	}
+}
+
+func TestACutAfterAnOutageComesIntoForceOnASealedSite(t *testing.T) {
+	t.Parallel()
+	for _, at := range []float64{45, 50.5, 51} {
+		got := judged(t, `{"duration_s": 60, "settle_s": 30, "site": {%s}, "jobs": [%s], "events": [
+			{"at_s": 40, "do": "kill", "target": "controllers:2", "for_s": 10}, {"at_s": %v, "do": "set_cap", "cap_w": 120000}]}`, giantSite, oneGiant, at)
+		if !got.Held() {
+			t.Errorf("ordered at %v s: %v", at, got.Promises)
+		}
 	}
 }

@@ -101,6 +101,11 @@ func (a *Agent) burning(now mono.Time) (inJobs, idle site.Watts) {
 	for i := range a.tasks {
 		if t := &a.tasks[i]; !t.ended {
 			inJobs += site.Watts(t.cards.Burnt)
+			for slot := range t.Slots.All {
+				if t.read == 0 && a.sealed() { // it has no reading yet, and counts as idle
+					inJobs += max(a.burner.least[slot]-a.hw.Idle, 0)
+				}
+			}
 		}
 	}
 	return inJobs, idle

@@ -13,9 +13,6 @@ import (
 
 // This file is the agent of a sealed site. There the corridor sets every limit and least draw, and says when a task may start.
 
-// unsealedLine is the part of its limit that a job is taken to draw on average, when feedback takes over.
-const unsealedLine = 0.85
-
 // seal is what the agent keeps for the corridor.
 type seal struct {
 	node *corridor.Node // nil unless the site is sealed
@@ -26,6 +23,7 @@ type seal struct {
 	// unsure says that the guard has the last agent's order, and that no server has yet said whether the site is sealed.
 	unsure bool
 	equal  site.Watts // as in the latest grant
+	shed   bool       // likewise
 	// waiting are the assigned tasks that have not been started, because their accelerators are not open yet.
 	waiting []wire.Task
 	// unsent says that the guard has yet to be told of the latest settings.
@@ -58,7 +56,8 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 		fallthrough
 	default:
 		s.node.Take(now, grant)
-		s.equal = grant.Equal
+		s.equal, s.shed = grant.Equal, grant.Shed
+		s.restarted = s.restarted && !grant.Shed // the last agent's limits may be over the new allocation
 	}
 }
 
@@ -130,7 +129,11 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 
 	limits := func(watts site.Watts) site.Watts { return hw.Afford(hw.NodeFloor() - hw.Base + max(watts, 0)) }
 	firm := limits(a.allocation()-a.excess()) / site.Watts(hw.Accelerators)
-	s.unsent = s.node.Step(now, limits(held-a.excess()), firm, a.lost(now)) || s.unsent
+	usable := held
+	if s.shed {
+		usable = min(held, a.allocation())
+	}
+	s.unsent = s.node.Step(now, limits(usable-a.excess()), firm, a.lost(now)) || s.unsent
 
 	a.burner.leftover = leftover{}
 	var sum site.Watts
@@ -145,7 +148,7 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	}
 	// The tasks' forecasts go by the offer, and the leveller starts from it if the site goes back to feedback.
 	has := float32(highest) / float32(hw.Peak)
-	a.offer = level.Offer{Level: has, Wide: has, Rest: has, Mean: has, Static: has, Line: has * unsealedLine}
+	a.offer = level.Offer{Level: has, Wide: has, Rest: has, Mean: has, Static: has, Line: has}
 	for slot := range hw.Accelerators {
 		setting := s.node.Setting(slot)
 		a.order.Limits[slot] = setting.Limit
@@ -171,6 +174,19 @@ func (a *Agent) follow(now mono.Time, i int) {
 	t.could = [tiers]site.Watts{wanted: limit}
 	t.computingDraw = float64(min(limit, a.demand.Claims[i].Need))
 	a.limit(now, i)
+}
+
+// keepLeftover keeps the limits up to the least draws that a corridor has left behind, whatever a new leveller offers.
+// It uses only the node's allocation, so no cut waits for it.
+func (a *Agent) keepLeftover(now mono.Time) {
+	for i := 0; a.burner.leftover.least != nil && i < len(a.tasks); i++ {
+		t := &a.tasks[i]
+		firm := a.hw.Floor + a.hw.Afford(a.holder.Allocation())/site.Watts(a.hw.Accelerators)
+		for slot := range t.Slots.All {
+			left := min(a.burner.leftover.of(now, slot, &a.hw), firm)
+			t.could[essential], t.could[wanted] = max(t.could[essential], left), max(t.could[wanted], left)
+		}
+	}
 }
 
 // lost returns the accelerators that may not have what was ordered.

@@ -39,6 +39,7 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 	if a.standing.on {
 		a.wantAllocation()
 	}
+	a.keepLeftover(now)
 	wasIdle, idle := a.demand.IdleLimit, site.Watts(0)
 	for slot := 0; (a.offer.Least > 0 || wasIdle > 0 || now < a.burner.active) && slot < hw.Accelerators; slot++ {
 		if a.burner.cards[slot].idle {

@@ -82,6 +82,13 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 		grant := *reply.Corridor
 		grant.Equal, reply.Corridor = max(lease.PartOf(page.Share-page.Share/50, page.Basis).Of(n.span), 1), &grant
 	}
+	if page := n.feeder.ledger.Page(); h.sealed() && n.feeder.sealing.keeper == nil && page.Counting() && page.Share < page.Charge {
+		grant := *reply.Corridor
+		grant.Shed, reply.Corridor = true, &grant
+		if !report.Fresh() {
+			return max(min(corridor.Cost(report, nil, &n.Hardware), max(reply.Lease.Allocation, grant.Equal))-books.Held, 0)
+		}
+	}
 	if report.Fresh() && (reply.Corridor == nil || reply.Corridor.Orders == nil) {
 		return proposed
 	}

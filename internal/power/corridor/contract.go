@@ -101,9 +101,9 @@ type Contract struct {
 	Adopting bool
 }
 
-// Giant reports whether a job can move the draw by a tenth of a swing budget.
+// Giant reports whether a job can move the draw by a quarter of a swing budget.
 func Giant(accelerators int, hw *site.Hardware, budget site.Watts) bool {
-	return 10*site.Watts(accelerators)*(hw.Peak-hw.Idle) >= budget
+	return 4*site.Watts(accelerators)*(hw.Peak-hw.Idle) >= budget
 }
 
 // QuickCycle is the cycle under which jobs that stall together have all stopped before feedback can answer, as one giant would.

@@ -32,11 +32,19 @@ func (d *Drawn) Note(now mono.Time, watts site.Watts, bounded bool) {
 
 func (d *Drawn) since(at mono.Time) Range { return d.past.hull(Range{d.latest, d.latest}, at) }
 
+// middle returns the middle of the draw's range in the last few cycles, if the site has had a limit all that time.
+func (d *Drawn) middle(now mono.Time) (watts site.Watts, known bool) {
+	const span = 15 * time.Second
+	seen := d.since(now.Add(-span))
+	return seen.Least + seen.Width()/2, d.bound != 0 && now.Sub(d.bound) >= span
+}
+
 // widen returns a range that also covers the draw under the present limits, less rest, as far as it then stays within a width.
 func (d *Drawn) widen(now mono.Time, r Range, rest, width site.Watts) Range {
 	seen := d.since(max(d.bound, now.Add(-drawnFor))).minus(Range{rest, rest})
-	seen.Least = max(seen.Least, 0) // some nodes were not heard
-	r.Most = max(r.Most, min(seen.Most, r.Least+width))
+	// Readings that are not taken together miss the extremes, and one of under nothing is of nodes that were not heard.
+	seen = Range{max(seen.Least-width/8, 0), seen.Most + width/8}
 	r.Least = min(r.Least, max(seen.Least, r.Most-width))
+	r.Most = max(r.Most, min(seen.Most, r.Least+width))
 	return r
 }

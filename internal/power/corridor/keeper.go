@@ -72,6 +72,8 @@ type member struct {
 	grant   *Grant
 	pending bool
 	excess  site.Watts
+	// leasts are its accelerators' latest least draws. Its guard keeps them through a restart of its agent, which forgets them.
+	leasts [site.MaxAccelerators]site.Watts
 }
 
 // proposer says what the accelerators should have. The bounds hold whatever it says, so the tests put a reckless one in its place.
@@ -116,6 +118,23 @@ func (k *Keeper) Tend(now mono.Time, terms Terms, members []Member) {
 
 func (m *member) silent(now mono.Time) bool { return m.report == nil || now.Sub(m.heard) > silence }
 func (m *member) unsettled() bool           { return m.report == nil || m.report.Covers == 0 }
+
+// recall notes the least draws in a report, which the keeper owns, and puts them back into its fresh groups.
+func (m *member) recall(report *Report) {
+	for i := range report.Groups {
+		group := &report.Groups[i]
+		var sum site.Watts
+		for slot := range group.Slots.All {
+			if !group.Fresh {
+				m.leasts[slot] = group.Least
+			}
+			sum += m.leasts[slot]
+		}
+		if group.Fresh {
+			group.Least = max(group.Least, sum/site.Watts(max(group.Slots.Count(), 1)))
+		}
+	}
+}
 
 // ownBounds returns the feeder's part of the site's bounds.
 func (k *Keeper) ownBounds(now mono.Time) []Bound {
@@ -241,6 +260,7 @@ func (k *Keeper) Serve(now mono.Time, id site.NodeID, report *Report, excess sit
 		return m.grant
 	}
 	k.count(now, m, report.holds())
+	m.recall(report)
 	m.report, m.pending = report, false
 	if orders := k.order(now, m); orders != nil {
 		m.grant, m.pending = k.newGrant(orders), true

@@ -98,6 +98,9 @@ type Grant struct {
 	// Equal, unless it is 0, stands for the node's allocation, which an outage cap keeps low. The operator has then ordered a fall
 	// in an outage, and the corridor does not hold through one. It would otherwise keep the jobs near that cap all the time.
 	Equal site.Watts
+	// Shed has the node keep within its allocation, whatever it has been granted. A recount with a lower share cannot end until
+	// the nodes have come down, and a new keeper cannot begin until the recount has ended.
+	Shed bool
 	// Release says that the site is no longer sealed. Each least draw is then to fall by Fade in a minute, so that the ballast does not go out in one step.
 	Release bool
 	Fade    site.Watts

@@ -147,7 +147,7 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 		default:
 			c.holds, settled = c.holds.hull(span), false
 		}
-		c.ready = c.granted.Open && (c.ready || now >= c.settles)
+		c.ready = c.granted.Open && (c.ready || now >= c.settles || lost&(1<<i) != 0) // one that is lost counts for anything already
 	}
 	if settled {
 		n.known = min(n.known, now)

@@ -151,6 +151,9 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 // enter sets the level of the first orders. They put the corridor's top where the draw has lately had its peak.
 func (p *planner) enter(now mono.Time, k *Keeper) {
 	peak := k.drawn.since(now.Add(-drawnFor)).Most - k.rest()
+	if middle, known := k.drawn.middle(now); known && !k.opened { // the feeders' peaks do not come together
+		peak = min(peak, middle-k.rest()+k.narrowest()/4)
+	}
 	p.entry = highest(0, p.ceiling, func(l level) bool {
 		return p.sum(func(it *item) site.Watts {
 			switch span := it.span(it.firm, it.hw); {
@@ -202,7 +205,11 @@ func (p *planner) survey(now mono.Time, k *Keeper) (share, frozen site.Watts) {
 	p.follow(now, k.narrowest())
 	for _, m := range k.members {
 		for i := 0; !m.silent(now) && i < len(m.report.Groups); i++ {
-			p.add(p.item(m, &m.report.Groups[i]))
+			it := p.item(m, &m.report.Groups[i])
+			p.add(it)
+			if k.opened && !it.Fresh && it.Holds == anything(it.hw) { // no order narrows a failed accelerator
+				frozen += it.count * (it.Holds.Width() - it.span(it.firm, it.hw).Width())
+			}
 		}
 	}
 	p.ready = everyone || now.Sub(k.began) >= gathering
@@ -286,7 +293,13 @@ func (p *planner) propose(m *member, group *Group) Setting {
 		return Setting{}
 	}
 	it := p.item(m, group)
-	return p.next(&it)
+	next := p.next(&it)
+	// The ledger would let an accelerator that counts for anything go anywhere, and the plan may be older than its node's return.
+	if group.Holds == anything(it.hw) && (!group.Fresh || !group.Open) {
+		next.Least = max(next.Least, it.held())
+		next.Limit = max(min(next.Limit, max(group.Limit, it.job.limit)), next.Least)
+	}
+	return next
 }
 
 // goal returns the limit that an item should come to under a ceiling. Nobody knows what a job needs while its limit holds it back.
