@@ -46,3 +46,9 @@ While a leader of 064e19d still leads, upgraded servers no longer tell it of a f
 ## Not built
 
 An agent that stops at its floor could say so as its last word. But its cards return to their peaks if the driver reloads, so that is no proof. `splay nodes down` is.
+
+## Open: stopped nodes crowd out a newcomer
+
+A node whose agent has stopped keeps its allocation even if it is idle, so a newcomer's floor may find no room (`TestStoppedIdleNodesLeaveRoomForANewcomer`).
+The cure is a last word: an agent that stops with no task, and has left its cards at their floor and no allocation to inherit, tells its primary so.
+It must free only the allocation. A draft that had the node declare itself off was dropped, because it also freed the peak of a machine that is still powered.
