@@ -362,6 +362,7 @@ type process struct {
 	paused    time.Duration // until then
 	stalled   bool
 	applies   time.Duration
+	updates   []Update // those that its Host has yet to take
 }
 
 func (w *world) addHost() *process {
@@ -372,7 +373,7 @@ func (w *world) addHost() *process {
 
 func (p *process) start() {
 	w := p.w
-	p.clock, p.started = w.newClock(), w.now
+	p.clock, p.started, p.updates = w.newClock(), w.now, nil
 	host := New(p.clock.at(w.now), Config{ID: p.id, Boot: w.random.Uint64() | 1, Clock: site.Time(1 + w.upTo(time.Hour)), Allocator: p.allocator}, p)
 	host.newLeveller = func() leveller { return &reckless{wants: map[site.NodeID]site.Watts{}} }
 	if p.host = host; w.sparing {
@@ -409,7 +410,13 @@ func (p *process) update(update Update) {
 	if p.allocator {
 		update = Update{Controllers: slices.Clone(p.w.book.Voters)}
 	}
-	p.call(p.host, func(now mono.Time) { p.host.Update(now, update) })
+	// Updates come in the log's order, even to a process that has been paused.
+	p.updates = append(p.updates, update)
+	p.call(p.host, func(now mono.Time) {
+		next := p.updates[0]
+		p.updates = p.updates[1:]
+		p.host.Update(now, next)
+	})
 }
 
 func (p *process) Send(to site.ControllerID, message *Message) {
