@@ -65,7 +65,7 @@ A tester (a model) ran all three on real processes. Most of its finds had one ca
 
 ## The limits that are left, with their proofs
 
-Each proof gives two histories that the controllers cannot tell apart, of which one must be served.
+Each proof gives two histories that the controllers cannot tell apart, of which one must be served. [Under challenge](limits-under-challenge.md), only the last stood.
 
 **A restore with no wiring overlooks a silent node that is newer than its backup** (`TestARestoreWithNoWiringKnowsOfASilentNewerNode`). In one history a node enrols after the backup and is cut off. In the other it never exists. The restored cluster has the same backup, the same commands and the same datagrams in both. In the second it must in the end give out the whole cap, so it does in the first. No finite reserve helps, since there may be any number of such nodes. Only a word from outside parts the two, and the wiring is that word. The same holds for a file that is older than the one last applied.
 

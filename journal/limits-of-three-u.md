@@ -1,6 +1,6 @@
 # What follows from the formula of the swing
 
-The promise is that, in every window of 60 s, the highest draw less the lowest is under 3 U, where U² is the sum of the running jobs' squared swings at its highest in the window. This entry proves that some known issues cannot be mended, so that nobody patches them again. A model wrote the proofs. Each row stays a known issue until somebody else has tried to refute its proof.
+The promise is that, in every window of 60 s, the highest draw less the lowest is under 3 U, where U² is the sum of the running jobs' squared swings at its highest in the window. This entry proves that some known issues cannot be mended, so that nobody patches them again. A model wrote the proofs. [Under challenge](limits-under-challenge.md), only section 6 and the first row of section 2 stood, and the other rows stay known issues.
 
 **What a scheduler can do.** It can delay a start, but an acknowledged job must run in the end. It can set a limit, but none under the floor. It can set a least draw. It sees the draws, the throttle flags and a job's size. It is not told how long a job will run, nor what the job would draw under a higher limit, nor, without a hook, which phase is the exchange.
 

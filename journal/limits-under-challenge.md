@@ -1,0 +1,67 @@
+# Four proofs stood, and eighteen did not
+
+A known issue becomes a [limit](../docs/reference/known-issues.md#limits) only once somebody else has tried to refute its proof. An independent checker (a model) tried 22, by reasoning alone. None of the designs below was built or measured, so each is a lead and no more. Where this entry and an earlier one disagree on whether a fix exists, this one is the later word.
+
+A proof falls if some design would mend the row as it is worded, and still keep many jobs fast under the five promises. A cost, a step for the operator or a break with old scripts is no impossibility. A design does not count if it only takes away what the user asked for, or leaves the site idle.
+
+Most of the proofs that fell have one flaw. They show that two histories look alike to today's protocol, and take it that no other protocol could ask for more.
+
+## The proofs that stood
+
+| row and proof | what was tried |
+|---|---|
+| [An old `ca.pem` vouches for any website](credentials.md#the-limits-that-are-left-with-their-proofs) | A new key, with the old one destroyed, stops later thefts but not a copy that exists. A revocation list is no help, since the imported file names none, and its dates cannot be changed. Only the browser's owner can end it. |
+| [A frozen machine's task runs beside the next attempt](containment-by-cgroups.md#two-limits-with-their-proofs) | A watchdog, or a check of the clock on waking, comes after a write that was already on its way. Waiting for a fence is safe, but it is what a job without `--requeue-after` does, and the option asks not to wait. |
+| [A first shared pause, with no ballast](limits-of-three-u.md#6-a-first-shared-pause-with-no-ballast) | Staggered starts would mend the test's own jobs, and a hook can stagger checkpoints, but nothing foretells a stall of shared storage. Other jobs' work could fill the pause, but the queue may be empty. A filler is ballast. What is left is to run few jobs, or all of them slowly. |
+| [Ballast holds the place of a large job that waits](limits-of-three-u.md#2-ballast-for-a-job-that-cannot-start) | Slowing the other jobs once the large one waits fails where they end just as it arrives. Backfill needs small jobs, and preemption needs the long jobs' consent. So the site burns or breaks the promise. The proof says that its section 1 rules out slowing every site in case, which it does not. The aim of keeping many jobs fast does. |
+
+## Old disks
+
+The three proofs assume that only the controllers' disks can bear witness. The nodes have disks too.
+
+| row | a design that would mend it | its cost |
+|---|---|---|
+| [Removed controllers come back from images](second-clusters-and-lost-history.md) | A removal is complete only once most nodes have stored the new membership. Controllers that all start cold serve nothing until most nodes have said that they know of no later one. The two majorities meet. | A cold start waits for half of the nodes, or for the operator. |
+| [A revoked token runs `trust-disk`](revoked-first-token-trusted-a-disk.md) | While any controller is silent, `trust-disk` takes only a token from `splay recover-token`, which needs the key. The proof rests on the manual's procedure, which can change. | The operator needs the key at hand. |
+| [One of three is dead and another restarts](one-dead-and-one-restarted.md) | The nodes store which controllers hold every committed entry, and a leader commits without one of those only after most nodes have struck it off. The survivor then learns from the nodes that its own log is whole. A counter in a TPM would also tell a restart from an image. | A round to the nodes whenever a controller falls behind. |
+
+## Silent nodes and failed accelerators
+
+These proofs are in [the entry on silent nodes](silent-nodes.md#what-no-design-can-mend).
+
+| row | a design that would mend it | its cost |
+|---|---|---|
+| A cut is said to be in force before a card is seen to ignore it. | The answer waits until each card has been seen held at its new limit, and a resting card is loaded with ballast to show it. A card that has shown nothing counts at its peak. The proof only shows that the answer cannot come before the reading. | Every cut is confirmed a second or a cycle later. |
+| The agent, guard and backstop die together, and no unit runs `splay floor`. | The agent arms a transient unit itself, as it does for a task's reaper. A node with no service manager borrows nothing, so the limits that it keeps are within its allocation. | Such a node runs at the speed of an equal cap. |
+| A card that has just failed counts as sound. | The proof covers one message's delay, and the row says a second. [A trial](start-beside-failed-cards.md) reached 0.4 s and passed the row's test. Report a doubtful card at once, and let that hold starts but cause no preemption. For what is left, requeue the newest job when the news comes. | Starts pause for passing errors. |
+| A restart forgets that failed cards are at their floors. | The guard outlives the agent, keeps the devices open, and hands its record to the next one. [The proof](floored-cards-forgotten-at-restart.md) grants that a running guard sees a reset. | A hand-over between releases. A reboot or a dead guard still loses the record. |
+
+## Credentials and restores
+
+The first three proofs are in [the entry on credentials](credentials.md#the-limits-that-are-left-with-their-proofs).
+
+| row | a design that would mend it | its cost |
+|---|---|---|
+| A restore with no wiring misses a silent node. | `splay cap confirm` refuses until it is given a wiring, or a bound on the watts of nodes that are newer than the backup. The proof shows that a word from outside is needed, and splay can insist on one. | One more step in a restore. |
+| An `enrol` token can pose as a listed node. | The machine makes a key of its own. The wiring lists its fingerprint, or the operator approves it before the node gets watts or jobs. The proof assumes that the token is the machine's only secret. | The fingerprints must be gathered. |
+| A plain call is held up on the way. | Take no change without a ticket, a deadline or the version that it expects. The proof itself says that this is a choice. | Scripts that use `curl` must change. |
+| [Nodes of two clusters with no era pass for each other.](credentials-across-foundings.md) | An upgraded agent enrols at every start. Give it a certificate with a random name that its record stores, and ask for that name. The proof assumes that only the era can part them. | A stored field, and a node's logs wait for its first enrolment. |
+
+## Containing tasks
+
+| row | a design that would mend it | its cost |
+|---|---|---|
+| [Workers outlive their supervisor, warden and agent.](containment-by-cgroups.md#two-limits-with-their-proofs) | A PID namespace where the agent is root or has user namespaces, and `PTRACE_O_EXITKILL` elsewhere. The proof lists both, and sets them aside for their costs. | Jobs lose the host's process ids, or their debuggers. |
+
+## The swing
+
+The numbers are those of [the proofs' sections](limits-of-three-u.md).
+
+| row | a design that would mend it | its cost |
+|---|---|---|
+| 1. Work ends with nothing queued. | Hold the fall with ballast, and let it down by the budget. The proof grants this where a few jobs are left, as in the row's test. With none left, its own claim is "or burn for ever", and no promise bounds the energy. | Energy, without bound on an empty site. |
+| 2. Ballast burns for jobs that wait for a quota. | Let those jobs run over the quota, as preemptible work, in place of the ballast. The entry itself calls this row unproven. | A quota becomes soft while ballast would burn. |
+| 3. The first jobs swing little. | Start them one at a time and raise them by 3 σ a minute, which serves any σ over 100 W. The row's test has 200 W. For less, keep a standing draw that new jobs take over: the proof assumes that an empty site idles. | 0.09 of the goodput over five minutes, [as tried](swings-that-stay-open.md), or energy. |
+| 4. A large newcomer is slow beside a small job. | A job states its swing, as the proof grants, or splay remembers it from the last run. Also, the twins do not look alike until all 64 limits pass 900 W: raising one card's limit shows the exchange for under 2 kW. | A field of the job, which must be checked against its draw. |
+| 5. Jobs dip while they compute. | Tell the exchange by the interconnect's counters, by the hook, or by a stated swing. The proof assumes that only the draw is seen. | Another source of readings. |
+| 7. A fall that ballast holds passes the 3 U that is left. | Come down by that 3 U. The proof adds a bound on the time, which no promise asks for, and it has no argument for the dips. | Hours of ballast. |
