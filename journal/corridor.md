@@ -53,6 +53,8 @@ The grid code's amplitude of 180 kW becomes a width of 277 kW, because the worst
 | Giants hold half of the accelerators. | It leaves three of the open bugs' scenarios, of many very quick jobs, at 1.3 to 2.6 B. |
 | Also if feedback reckons that a stall would pass the budget. | It also sealed a quarter of `giants-limit`: 0.939, 16.2% against 0.967, 3.2%. The reckoning takes up to 45 s to settle. Dropped. |
 | Jobs with cycles under a second count as giants. | Those three keep 0.43 to 0.76 B, and burn 10 to 22% where they burnt 4 to 13%. `giants-limit` keeps feedback. Chosen. |
+| A giant can move the draw by a tenth of the budget. | All 75 runs of the open bugs' scenarios keep a fixed budget. But an independent tester (a model) found healthy sites of 32 and 64 jobs sealed: 0.947, 10 to 14%, against 0.973, 0%. |
+| A giant can move it by a quarter. | Those sites keep feedback. So do two of the open bugs' scenarios, of brief dips and of a sweep that ends in one instant, and they break on all five seeds unless the operator seals them. The sweep's jobs are the same part of its budget as the healthy site's are, so no rule of sizes tells them apart. Chosen. |
 
 ## What failed, and wrong guesses
 
@@ -64,6 +66,15 @@ The grid code's amplitude of 180 kW becomes a width of 277 kW, because the worst
 - **Sealing was a step of 2.4 B.** A node whose orders had yet to act counted from idle to peak, so any rise looked free.
 - **A silent feeder's peaks emptied the other's share.** The witness has no least draw to hold its limit up, so it went to the floor and took its gang along: 0.73. A node that is heard now always has its allocation.
 - **A restarted agent put its ballast out** in the moment between its lease and its server's first answer.
+
+An independent tester (a model) and the search of the whole stack found these:
+
+- **A cut never came into force** if it was ordered as a feeder changed its primary. The keeper waited for the recount, the recount for the nodes to come down, and the nodes for the keeper's orders. A server with no keeper now tells the nodes to keep within their allocations.
+- **A restarted agent put out its idle accelerators' ballast**, by up to 3 B. The keeper now remembers it. If the keeper changes too, nobody does, which is a known issue. The guard should tell the new agent.
+- **A new leveller lowered the limits under the fading least draws**, by 1.45 B. The old one, left in place, stepped by 2.35 B under a slack cap. The node now keeps its limits up to those least draws.
+- **A raise that waited for its watts took them from the node's other accelerators**, and so from their least draws. This was a wrong guess at the next one's cause, but a unit test shows it. The ledger's search gives every node all the watts that it wants.
+- **A job with a priority moved the feeders' shares**, and with them the allocations under the least draws: 1.18 times a limit, with no fault. A sealed site's shares now ignore its jobs.
+- **A job never began on a lost accelerator**, which was never ready.
 
 The search with reckless proposers found four more. A job could start under the limit that its card had while it was closed. An idle node that was heard late shifted the present sums and not the past ones. A least draw above the allocation made an idle node's draw follow its lease. And a frozen agent could carry out an old keeper's order after the new one had counted it as steady. The wait for that is now a minute, which is an assumption and no proof.
 

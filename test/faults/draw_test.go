@@ -73,7 +73,7 @@ func (t *trial) rateSite() string {
 	s.Site.SwingW = pick(t, 0, 0.1, 0.3) * s.Site.CapW
 	s.Site.SwingSeal = "off"
 	if t.sealed {
-		s.Site.SwingW, s.Site.SwingSeal = max(s.Site.SwingW, 0.2*s.Site.CapW), "on"
+		s.Site.SwingW, s.Site.SwingSeal = max(s.Site.SwingW, 0.1*s.Site.CapW), "on"
 	}
 	s.Accelerator.SensorError = pick(t, 0, 0.05, 0.3)
 	s.Actual.SensorOffset = s.Accelerator.SensorError * pick(t, -1.0, -1, 1)
@@ -151,7 +151,7 @@ func (t *trial) checkDraw() {
 			n.leased = now
 		}
 		if ballast > 0 {
-			if t.tally["looks at ballast"]++; now > n.leased+lease.Term && !t.sealed { // a sealed node keeps its least draws
+			if t.tally["looks at ballast"]++; now > n.leased+lease.Term && (!t.sealed || t.meter.held[node].Allocation == 0) { // a sealed node keeps its least draws with its allocation
 				t.failf("node %d burns %.0f W of ballast, %v after its lease", node, ballast, now-n.leased)
 			}
 		}

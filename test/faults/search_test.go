@@ -43,13 +43,18 @@ func TestRatedSearch(t *testing.T) {
 	search(t, mustHappenIfRated, func(t *trial) { t.rated, t.lingers = true, max(t.lingers, time.Minute) })
 }
 
+// Its trials are longer, so it tries an eighth as many.
 func TestSealedSearch(t *testing.T) {
-	search(t, []string{"lapses", "caps lowered", "stalls", "looks at ballast"}, func(t *trial) { t.rated, t.sealed = true, true })
+	searchSome(t, (*seeds+7)/8, []string{"lapses", "caps lowered", "stalls", "looks at ballast"}, func(t *trial) { t.rated, t.sealed = true, true })
 }
 
 func TestUpgradeSearch(t *testing.T) { search(t, mustHappenInUpgrades, (*trial).startOld) }
 
 func search(t *testing.T, mustHappen []string, prepare func(*trial)) {
+	searchSome(t, *seeds, mustHappen, prepare)
+}
+
+func searchSome(t *testing.T, count int64, mustHappen []string, prepare func(*trial)) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // the live heap is tiny
 	var (
 		next, failures atomic.Int64
@@ -59,7 +64,7 @@ func search(t *testing.T, mustHappen []string, prepare func(*trial)) {
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := next.Add(1) - 1; n < *seeds && failures.Load() < *enough; n = next.Add(1) - 1 {
+			for n := next.Add(1) - 1; n < count && failures.Load() < *enough; n = next.Add(1) - 1 {
 				trial := newTrial(*firstSeed + n)
 				trial.lingers = *linger
 				prepare(trial)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/lab/record"
 	"splay/internal/power/corridor"
@@ -259,5 +260,20 @@ func TestACutAfterAnOutageComesIntoForceOnASealedSite(t *testing.T) {
 		if !got.Held() {
 			t.Errorf("ordered at %v s: %v", at, got.Promises)
 		}
+	}
+}
+
+func TestAnUrgentJobMovesNoSharesOnASealedSite(t *testing.T) {
+	t.Parallel()
+	w, err := New(parse(t, `{"duration_s": 60, "settle_s": 30, "site": {%s}, "jobs": [{"name": "a", "count": 1, "accelerators": 96},
+		{"name": "urgent", "count": 1, "accelerators": 8, "priority": 5, "submit_s": 45}]}`, giantSite), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	share := func() site.Watts { return w.Controller(w.Leader()).State().Book().Feeders[0].Share }
+	w.RunUntil(44 * time.Second)
+	before := share()
+	if w.RunUntil(time.Minute); share() != before {
+		t.Errorf("a feeder's share went from %v to %v", before, share())
 	}
 }

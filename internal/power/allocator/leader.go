@@ -74,6 +74,9 @@ func (h *Host) lead(now mono.Time) {
 		if primary.Epoch == page.Epoch {
 			load.Frozen = primary.Frozen
 		}
+		if h.sealed() { // the least draws rest on the allocations, so no job may move the shares
+			load.Least, load.Favour = 0, 0
+		}
 		l.loads = append(l.loads, load)
 	}
 	l.steward.Allot(h.allots && !slices.ContainsFunc(h.voucher.Peers(), h.servesWithoutCover))

@@ -130,3 +130,16 @@ func BenchmarkTend(b *testing.B) {
 		})
 	}
 }
+
+func TestARaiseThatWaitsForWattsLowersNoLeastDraw(t *testing.T) {
+	n, now := NewNode(&testHardware), mono.Time(time.Hour)
+	n.Take(now, &Grant{Ticket: 1, Orders: []Order{{0b01, Setting{Limit: 1400, Least: 1400}}, {0b10, Setting{Limit: 600}}}})
+	n.Step(now, 2000, testFirm, 0)
+	n.Take(now, &Grant{Ticket: 2, Orders: []Order{{0b10, Setting{Limit: 1500, Open: true}}}})
+	if n.Step(now, 2100, testFirm, 0); n.Setting(0).Least != 1400 || n.Setting(1).Limit != 700 {
+		t.Errorf("with 100 W for the raise: %+v and %+v", n.Setting(0), n.Setting(1))
+	}
+	if n.Step(now, 1600, testFirm, 0); n.Setting(0).Limit+n.Setting(1).Limit > 1600 {
+		t.Errorf("after a cut: %+v and %+v", n.Setting(0), n.Setting(1))
+	}
+}

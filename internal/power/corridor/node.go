@@ -122,15 +122,16 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 	if n.known != mono.Never {
 		n.past.note(now, n.holds(), n.memory/nodeSteps, n.memory)
 	}
-	ceiling, settled := n.ceiling(limits), true
-	if n.strays || lost != 0 || firm < n.firm || ceiling < n.highestLeast() {
+	ceiling, spares := n.ceiling(limits)
+	settled := true
+	if n.strays || lost != 0 || firm < n.firm || !spares {
 		n.strayed = now
 	}
 	n.firm, n.strays = firm, false
 	for i := range n.cards {
 		c := &n.cards[i]
 		next := c.granted
-		next.Limit = min(next.Limit, ceiling)
+		next.Limit = c.under(ceiling, spares)
 		next.Least = min(next.Least, next.Limit)
 		if next.Limit != c.written.Limit || next.Least != c.written.Least {
 			c.settles, changed = mono.Never, true
@@ -155,22 +156,27 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 	return changed
 }
 
-func (n *Node) highestLeast() (least site.Watts) {
-	for i := range n.cards {
-		least = max(least, min(n.cards[i].granted.Least, n.cards[i].granted.Limit))
-	}
-	return least
-}
-
-// ceiling returns the highest ceiling on the granted limits under which they add up to no more than limits.
-func (n *Node) ceiling(limits site.Watts) site.Watts {
-	return highest(n.hw.Floor, n.hw.Peak, func(ceiling site.Watts) bool {
+// ceiling returns the highest ceiling on the granted limits under which they add up to no more than limits. It spares
+// the least draws that are in force, if there are watts for those, so a raise that waits for watts takes none from them.
+func (n *Node) ceiling(limits site.Watts) (ceiling site.Watts, spares bool) {
+	fits := func(ceiling site.Watts) bool {
 		var sum site.Watts
 		for i := range n.cards {
-			sum += min(n.cards[i].granted.Limit, ceiling)
+			sum += n.cards[i].under(ceiling, spares)
 		}
 		return sum <= limits
-	})
+	}
+	spares = true
+	spares = fits(n.hw.Floor)
+	return highest(n.hw.Floor, n.hw.Peak, fits), spares
+}
+
+// under returns the accelerator's limit under a ceiling, which may spare its least draw.
+func (c *card) under(ceiling site.Watts, spares bool) site.Watts {
+	if spares {
+		ceiling = max(ceiling, min(c.granted.Least, c.written.Least))
+	}
+	return min(c.granted.Limit, ceiling)
 }
 
 // Written takes the guard's word that it has the latest settings, and has written all but those of some accelerators.
