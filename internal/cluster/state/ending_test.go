@@ -123,7 +123,7 @@ func TestAFailureCountsOnANodeThatWasSetAside(t *testing.T) {
 	r.want(1, Failed, "code 1")
 }
 
-func TestAnAttempthatWasStoppingBeforeV2IsChargedOnce(t *testing.T) {
+func TestAnAttemptThatWasStoppingBeforeV2IsChargedOnce(t *testing.T) {
 	r := newRig(t, 2)
 	r.SetVersion(V1)
 	r.start(r.add(Spec{Accelerators: 16, Retries: 1}), 1, 2)
