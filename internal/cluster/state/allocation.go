@@ -76,6 +76,23 @@ func (s *State) setOutageCap(c *SetOutageCap) Result {
 	return Result{}
 }
 
+// forgetOff is for a restore. A node that was off as the backup was taken may have
+// come back since, and have an allocation. So it counts again, as any silent node does.
+func (s *State) forgetOff() {
+	for _, node := range s.nodes.Values() {
+		if !node.Off {
+			continue
+		}
+		next := *node
+		next.Off = false
+		s.putNode(node, &next)
+		if book := &s.head.Book; book.Allotting {
+			page := &book.Feeders[node.Feeder]
+			page.Basis = max(page.Basis, s.feeders[node.Feeder].Weights)
+		}
+	}
+}
+
 func (s *State) declareOff(id site.NodeID) Result {
 	node := s.Node(id)
 	if node == nil {

@@ -365,10 +365,11 @@ func (b *Book) settle() {
 }
 
 // drawable returns a feeder's charge with the watts that its silent nodes may draw beside it.
-// While the Book is Held nothing is leased, and the charge stands for those same watts.
+// While the Book is Held nothing is leased, and the charge stands for those same watts. But it is
+// the backup's, and a node that has not confirmed a recount since may have any allocation.
 func (b *Book) drawable(f *Feeder) site.Watts {
 	if b.Held {
-		return f.Charge
+		return max(f.Charge, b.Unleased(f))
 	}
 	return f.Charge + f.Unheard
 }
