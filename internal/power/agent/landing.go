@@ -11,7 +11,8 @@ import (
 //
 //	burnt(t) = mean draw before − mean draw on the allocation − Glide × peak × t
 //
-// Until its pledge ends it burns all that its limits allow, since the nodes whose jobs are starting have yet to get their watts.
+// Until its pledge ends it burns four times that, as far as its limits allow, since the nodes whose jobs are starting have yet
+// to get their watts. On a full site that is all. On one whose cap does not bind there is little to make up, and all would be a spike.
 
 // landing is the ballast of a node that has gone onto its allocation.
 type landing struct {
@@ -56,7 +57,7 @@ func (l *landing) hold(now mono.Time, offer *level.Offer, pledged bool) {
 	since := now.Sub(l.began).Seconds()
 	fill := l.fill - l.fillRate*since
 	if pledged && fill > 0 && since < changeOver.Seconds() {
-		fill = 1
+		fill = min(4*fill, 1)
 	}
 	offer.Fill = max(offer.Fill, float32(fill))
 	offer.Least = max(offer.Least, float32(l.least-l.leastRate*since))
