@@ -27,7 +27,7 @@ The three proofs assume that only the controllers' disks can bear witness. The n
 
 ## Silent nodes and failed accelerators
 
-These proofs are in [the entry on silent nodes](silent-nodes.md#what-no-design-can-mend).
+These proofs are in [the entry on silent nodes](silent-nodes.md#what-i-thought-no-design-could-mend).
 
 | row | a design that would mend it | its cost |
 |---|---|---|

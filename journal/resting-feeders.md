@@ -31,3 +31,15 @@ A node that was cut off was within its allocation after 458 ms at the worst.
 ## Not measured
 
 Not every outage scenario was run at full size on the final code, and the live runs have no calm baseline.
+
+## The landing's first moment
+
+Until its pledge ended, a landing node burnt all that it could. On a site of 400 small jobs whose cap does not bind, an outage then made the draw spike. It now burns four times its landing's fill, up to all. Simulated, one seed each:
+
+| site | all | four times the fill |
+|---|---|---|
+| a cap that does not bind | 6.35 U | 3.00 U |
+| a tenth of the brief's site, the network out for 10 s | 845 kW | 849 kW |
+| a tenth of `rough`, the same | 96 kW | 95 kW |
+
+Goodput differed by at most 0.0001. No other factor was tried. An independent checker (a model) showed that no test failed if a landing never ended, and `TestTheBallastOfALandingFallsAndGoesOut` now does.

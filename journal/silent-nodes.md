@@ -35,7 +35,7 @@ While a leader of 064e19d still leads, upgraded servers no longer tell it of a f
 - Summing what every server reports of failed cards counted a node twice as it moved, and the note then never fell while any node was silent. It is now the most that any one reports.
 - A cut could come into force while the nodes that were heard still held a silent node's known watts. A recount now lowers no charge past them.
 
-## What no design can mend
+## What I thought no design could mend
 
 - **A cut is said to be in force before a card is seen to ignore it.** Take two sites that differ only in that one card will ignore a limit under its present draw. Every message is the same until the lower limit has
   been written and a reading has come back, and a card whose job is resting shows nothing even then, for as long as it rests. So any rule that ever reports the cut on the sound site reports it on the other.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/cluster/state"
 	"splay/internal/power/lease"
 )
 
@@ -58,6 +59,43 @@ func TestThePromisesHoldOnRoughAndFaultyCards(t *testing.T) {
 	}
 	if mended, _ := over(9500 * time.Millisecond); mended > 0 {
 		t.Errorf("once the cards have recovered, %d nodes are above their allocations 500 ms after the cut", mended)
+	}
+	run, err := w.Finish()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if summary := run.Judge(); !summary.Held() {
+		t.Errorf("%+v", summary.Promises)
+	}
+}
+
+func TestFaultyCardsAreFlooredOnceTheyRecoverIfNodesHaveNoAllocation(t *testing.T) {
+	s := parse(t, roughSite)
+	w, err := New(s, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var floors site.Watts
+	for node := range s.Site.Nodes {
+		hw := s.HardwareOf(node)
+		floors += hw.NodeFloor()
+	}
+	w.Propose(state.Command{SetOutageCap: &state.SetOutageCap{Watts: floors}}, func(state.Result) {})
+	// raised counts, by card, the nodes of the cut-off feeder that have it above its floor.
+	raised := func(at time.Duration) (counts [4]int) {
+		w.RunUntil(at)
+		for node := 100; node < 200; node++ {
+			for card := range counts {
+				if w.Plant.Node(node).LimitInEffect(card) > float64(s.HardwareOf(node).Floor) {
+					counts[card]++
+				}
+			}
+		}
+		return counts
+	}
+	stuck, mended := raised(5500*time.Millisecond), raised(9500*time.Millisecond)
+	if stuck[0] == 0 || stuck != [4]int{stuck[0]} || mended != [4]int{} {
+		t.Errorf("above the floor 500 ms after the cut: %v with the first cards stuck, and %v once they have recovered", stuck, mended)
 	}
 	run, err := w.Finish()
 	if err != nil {
