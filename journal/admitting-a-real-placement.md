@@ -50,6 +50,14 @@ On 26.05 a job with a limit of one minute waited 130 s at the gate and then ran,
 - A pod that started just after a cut was not admitted, so nothing was short, and it sat at its floor beside its own reservation. Reserved watts now count towards shedding.
 - The review expected about 400 new lines for 1,300 deleted. That was wrong. The Slurm connector went from 1,832 lines to 1,782, and the Kubernetes one from 867 to 971; together they have 5% fewer bytes. Making way, moving, shedding and choosing a feeder are new, and took what the deletions saved. The controllers gained about 1,750 lines.
 
+An independent tester (a model) then found these on real Slurms:
+
+- **A job whose gate is killed is not always started.** On 25.11 and 26.05 it showed as `RUNNING` with the reason `Prolog`, was never launched, and ended as `TIMEOUT` with no output, in 6 runs of 6. A reconfiguration lost each waiting job with `--no-requeue`, and a restart of both daemons lost every waiting job. The pipe that a killed gate leaves is the evidence, and it outlasts the service. The reason alone is not enough, since a site's prolog may be slow.
+- The `squeue` of 22.05 has no column `ExcNodes`, and says so only on its standard error. A job that was moved ran on a node that its user had excluded.
+- Every partition inherits the cluster's `PreemptMode`, so a cut requeued jobs of the highest tier, which Slurm never preempts.
+- `squeue` folds an array's requeued tasks into the row of its unstarted ones. They stayed aside for 10 minutes after the cap was raised.
+- An urgent job with a `--constraint` had a job on other nodes requeued every 13 s. The pause now doubles. It begins at 2 s, because with 10 s a large job was once passed by 9 small ones: way had been made on one node, and Slurm was keeping another for it. To end that, the service would have to know which nodes Slurm would give a job.
+
 ## What is left
 
 - A node selector names one feeder. A workload that no one feeder can power goes anywhere, and a pod that lands on a spent feeder waits there.

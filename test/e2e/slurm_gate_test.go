@@ -14,6 +14,7 @@ import (
 	pb "splay/api/splayv1"
 	"splay/internal/daemon/guardd"
 	"splay/internal/daemon/nvml/nvmltest"
+	"splay/test/openbug"
 )
 
 // These tests are about when Slurm's jobs start.
@@ -293,6 +294,14 @@ func TestSlurmsNodesInTheShadowNeedNoWattsAndNoSplay(t *testing.T) {
 	if nodes := s.nodesOf(moved); nodes != "n3" && nodes != "n4" {
 		t.Errorf("the job runs on %s", nodes)
 	}
+	s.tool("scancel " + moved)
+	s.sees("sinfo --noheader --nodes n[2-4] --partition batch --format %T", "idle\n")
+	// A move keeps to the job's own list of excluded nodes.
+	moved = s.batch("--gres gpu:8 --exclude n3")
+	s.runs(moved)
+	if nodes := s.nodesOf(moved); nodes != "n4" {
+		t.Errorf("the job that excludes n3 runs on %s", nodes)
+	}
 	s.clear()
 
 	_ = s.controller.end(syscall.SIGKILL)
@@ -334,6 +343,25 @@ func TestSlurmsWaitingJobOutlastsRestarts(t *testing.T) {
 	s.runs(second)
 	s.training(1)
 	s.running(1)
+}
+
+// The srun of Slurm 22.05 waits for five times the sum of two timeouts, which are cut here from 450 s to 10 s.
+func TestSlurmsInteractiveJobOutlastsALongWait(t *testing.T) {
+	nvmltest.Install(t)
+	s := newSlurmSite(t, 1, capFor(1, 4), "GresTypes", "SuspendTimeout=1\nResumeTimeout=1\nGresTypes")
+	interactive := s.program(t.Context(), "srun --job-name interactive --gres gpu:8 true")
+	var complaint strings.Builder
+	interactive.Stderr = &complaint
+	check(interactive.Start())
+	s.sees("squeue --noheader --format %T --name interactive", "CONFIGURING\n")
+	time.Sleep(12 * time.Second)
+	s.powers(8)
+	err := interactive.Wait()
+	gaveUp := strings.Contains(complaint.String(), "still not ready")
+	if err != nil && !gaveUp {
+		t.Fatalf("srun: %v: %s", err, &complaint)
+	}
+	openbug.Expect(t, "srun gives up", gaveUp, "%s", &complaint)
 }
 
 func TestSlurmsLostJobsHoldNoWatts(t *testing.T) {

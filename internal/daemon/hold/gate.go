@@ -30,6 +30,8 @@ const (
 	startsWithin = 30 * time.Second
 	// slipsWithin is how soon a job that has slipped through the gate must be seen, for it to have done no work worth keeping.
 	slipsWithin = time.Minute
+	// strandedAfter is how long a job whose gate Slurm has killed may wait for its prolog, before it is taken never to begin.
+	strandedAfter = 20 * time.Second
 	// pipeSuffix ends the name of the pipe on which packaging/slurm/splay-gate holds a job.
 	pipeSuffix = ".pipe"
 )
@@ -74,14 +76,20 @@ type start struct {
 	judgement *pb.Judgement
 	// since is when it was first seen, and starting when it was last seen to be on its way to running.
 	since, starting time.Time
+	// killed is when Slurm was seen to have started it by killing its gate, or zero.
+	killed time.Time
 	// gated says that it has waited on this host, opened that it may start, and recalled that it has been requeued.
 	gated, opened, recalled bool
 }
 
+func (g *Gate) begin() {
+	g.starts, g.shed = map[string]*start{}, map[string]bool{}
+	g.yield = yielder{Gate: g, aside: map[string]*setAside{}, served: map[string]service{}}
+}
+
 // Run serves the gate until ctx ends, or the controllers refuse the token.
 func (g *Gate) Run(ctx context.Context) error {
-	g.starts, g.shed = map[string]*start{}, map[string]bool{}
-	g.yield = yielder{Gate: g, aside: map[string]*setAside{}, served: map[string]time.Time{}}
+	g.begin()
 	return wait.Repeat(ctx, gateEvery, "jobs on governed nodes wait", func() error {
 		err := g.round(ctx, time.Now())
 		if err != nil {
@@ -168,6 +176,15 @@ func (g *Gate) atGate(id string) bool {
 	return found
 }
 
+// leftPipe reports whether a job that Slurm has started still has its pipe. A gate that ends by itself removes that first.
+func (g *Gate) leftPipe(j *job) bool {
+	if !g.atGate(j.id) {
+		return false
+	}
+	_, err := os.Stat(g.pipe(j.id))
+	return err == nil
+}
+
 // follow brings the starts up to date with a listing.
 func (g *Gate) follow(now time.Time) {
 	parts, held := map[string][]*job{}, map[string]bool{}
@@ -181,9 +198,10 @@ func (g *Gate) follow(now time.Time) {
 	}
 	for gang, jobs := range parts {
 		waits := slices.ContainsFunc(jobs, func(j *job) bool { return j.state == configuring })
+		killed := !waits && jobs[0].inProlog() && slices.ContainsFunc(jobs, g.leftPipe)
 		s := g.starts[gang]
-		if s == nil && (waits || g.answer.GetReservations()[gang] != nil) {
-			s = &start{gang: gang, since: now, starting: now, opened: !waits}
+		if s == nil && (waits || killed || g.answer.GetReservations()[gang] != nil) {
+			s = &start{gang: gang, since: now, starting: now, opened: !waits && !killed}
 			g.starts[gang] = s
 		}
 		if s == nil {
@@ -191,8 +209,11 @@ func (g *Gate) follow(now time.Time) {
 		}
 		s.parts = jobs
 		s.gated = s.gated || slices.ContainsFunc(jobs, func(j *job) bool { return g.atGate(j.id) })
-		if waits || jobs[0].reason == "Prolog" {
+		if waits || jobs[0].inProlog() {
 			s.starting = now
+		}
+		if killed {
+			s.killed = now
 		}
 		switch {
 		case s.opened: // slurmctld runs the gate again when it restarts
@@ -323,16 +344,24 @@ func (g *Gate) judge(s *start, judgement *pb.Judgement) {
 
 // requeueSlipped takes back the jobs that have begun although they were waiting for watts. Slurm kills the gate
 // when slurmctld stops or is reconfigured, and takes that for success. A job that must not be requeued runs on, unadmitted.
+//
+// Slurm may also never send such a job's prolog to its nodes, which it then holds until its time limit.
+// That job has not begun, so it is requeued whatever it allows.
 func (g *Gate) requeueSlipped(ctx context.Context, now time.Time) (err error) {
 	slipped := g.slipped
 	g.slipped = nil
-	if _, closed := os.Stat(filepath.Join(g.Settings.Gate, "open")); closed == nil {
-		return nil
-	}
+	_, closed := os.Stat(filepath.Join(g.Settings.Gate, "open"))
 	for _, s := range slipped {
 		first, needsWatts := s.parts[0], len(g.claim(s).GetNodeGpus()) > 0
-		if s.gated && needsWatts && first.batch && first.requeue && now.Sub(s.starting) < slipsWithin {
+		switch {
+		case !first.batch || s.recalled || !g.live[s.gang]:
+		case closed != nil && s.gated && needsWatts && first.requeue && now.Sub(s.starting) < slipsWithin:
 			err = errors.Join(err, g.yield.recall(ctx, s, returnAfter, "Slurm has started it without its watts"))
+		case s.killed.IsZero() || !first.inProlog():
+		case g.listed.Sub(s.killed) >= strandedAfter:
+			err = errors.Join(err, g.yield.recall(ctx, s, returnAfter, "Slurm has killed its gate, and has not launched it"))
+		default:
+			g.slipped = append(g.slipped, s)
 		}
 	}
 	return err

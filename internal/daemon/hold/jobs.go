@@ -23,27 +23,28 @@ type job struct {
 	qos        string
 	priority   int
 	started    string // sorts by time
-	// nodeCount is the least that a pending job needs. The three lists are as in "n[1-3]", or empty.
-	nodeCount                 int
-	nodes, required, excluded string
-	batch, requeue, reserved  bool
+	// nodeCount is the least that a pending job needs. The two lists are as in "n[1-3]", or empty.
+	nodeCount                int
+	nodes, required          string
+	batch, requeue, reserved bool
 }
 
 // The states of a job that matter here. One that waits at the gate is configuring.
 const pending, configuring, running = "PENDING", "CONFIGURING", "RUNNING"
 
 // jobs lists the jobs that have not finished. It asks for no field that is a user's own text, which could forge a row.
-func (s Slurm) jobs(ctx context.Context) ([]*job, error) {
+// While an array has tasks that never started, all its pending tasks share one row, unless a filter picks one out.
+func (s Slurm) jobs(ctx context.Context, filters ...string) ([]*job, error) {
 	rows, err := s.table(ctx, "squeue", []string{
 		"JobID", "JobArrayID", "State", "RestartCnt", "Partition", "QOS", "PriorityLong", "StartTime",
-		"NumNodes", "NodeList", "ReqNodes", "ExcNodes", "BatchFlag", "Requeue", "Reservation", "Reason",
-	})
+		"NumNodes", "NodeList", "ReqNodes", "BatchFlag", "Requeue", "Reservation", "Reason",
+	}, filters...)
 	jobs := make([]*job, len(rows))
 	for i, row := range rows {
 		jobs[i] = &job{
 			id: row[0], ref: row[1], first: row[0], state: row[2], restarts: number(row[3]), partitions: strings.Split(row[4], ","), qos: row[5],
-			priority: number(row[6]), started: row[7], nodeCount: number(row[8]), nodes: given(row[9]), required: given(row[10]), excluded: given(row[11]),
-			batch: row[12] != "0", requeue: row[13] != "0", reserved: given(row[14]) != "", reason: row[15],
+			priority: number(row[6]), started: row[7], nodeCount: number(row[8]), nodes: given(row[9]), required: given(row[10]),
+			batch: row[11] != "0", requeue: row[12] != "0", reserved: given(row[13]) != "", reason: row[14],
 		}
 		if strings.Contains(row[1], "+") {
 			jobs[i].first = whole(row[1])
@@ -70,6 +71,9 @@ func given(field string) string {
 func (j *job) wantsNodes() bool {
 	return j.state == pending && (j.reason == "Resources" || j.reason == "Priority" || strings.HasPrefix(j.reason, "Nodes required"))
 }
+
+// inProlog reports whether a job that has its nodes still waits for their prologs.
+func (j *job) inProlog() bool { return j.reason == "Prolog" }
 
 // allocation matches what `scontrol --details show job` says that a job has on some of its nodes.
 var allocation = regexp.MustCompile(` Nodes=(\w[\w.,\[\]-]*) CPU_IDs=\S* Mem=\d+ GRES=(\S*)`)
@@ -111,6 +115,12 @@ func (s Slurm) account(ctx context.Context, j *job) (string, error) {
 	output, err := s(ctx, "squeue", "--all", "--noheader", "--Format=Account:0", "--jobs="+j.ref)
 	account, _, _ := strings.Cut(output, "\n") // each part of a heterogeneous job has a line
 	return given(strings.TrimSpace(account)), err
+}
+
+// excluded returns a job's list of excluded nodes. Slurm 22.05 prints it only with --format, and leaves the column of --Format empty.
+func (s Slurm) excluded(ctx context.Context, j *job) (string, error) {
+	output, err := s(ctx, "squeue", "--all", "--noheader", "--format=%x", "--jobs="+j.ref)
+	return given(strings.TrimSpace(output)), err
 }
 
 // policy is what orders Slurm's jobs.
@@ -178,6 +188,20 @@ func (p *policy) ahead(a, b *job) int {
 
 // sheddable reports whether the operator and the user both allow a running job to be requeued.
 func (p *policy) sheddable(j *job) bool {
-	preemptible := p.byPartition && strings.Contains(p.partitions[j.partitions[0]]["PreemptMode"], "REQUEUE")
-	return j.batch && j.requeue && (preemptible || p.urgency(j).priority < 0)
+	return j.batch && j.requeue && (p.preemptible(j.partitions[0]) || p.urgency(j).priority < 0)
+}
+
+// preemptible reports whether Slurm itself could requeue a partition's jobs for others.
+// Every partition inherits the cluster's PreemptMode, but nothing preempts the highest tier.
+func (p *policy) preemptible(name string) bool {
+	own := p.partitions[name]
+	if !p.byPartition || !strings.Contains(own["PreemptMode"], "REQUEUE") {
+		return false
+	}
+	for _, other := range p.partitions {
+		if number(other["PriorityTier"]) > number(own["PriorityTier"]) {
+			return true
+		}
+	}
+	return false
 }

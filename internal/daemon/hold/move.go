@@ -80,13 +80,18 @@ func (y *yielder) move(ctx context.Context, now time.Time, waiting []*start) err
 			left.close(s.judgement)
 		}
 		_, unmoved := os.Stat(y.moved(j.id))
-		if slices.Contains(waiting, s) && len(s.parts) == 1 && j.required == "" && !j.reserved && unmoved != nil {
-			excluded, err := y.Slurm.expand(ctx, j.excluded)
+		movable := slices.Contains(waiting, s) && len(s.parts) == 1 && j.required == "" && !j.reserved && unmoved != nil
+		if movable && len(left.elsewhere(s.cards, j.partitions, nil, y.hosts)) > 0 { // only then is its own list worth a command
+			own, err := y.Slurm.excluded(ctx, j)
+			if err != nil {
+				return err
+			}
+			excluded, err := y.Slurm.expand(ctx, own)
 			if err != nil {
 				return err
 			}
 			if more := left.elsewhere(s.cards, j.partitions, excluded, y.hosts); len(more) > 0 {
-				return y.exclude(ctx, s, append(excluded, more...))
+				return y.exclude(ctx, s, own, append(excluded, more...))
 			}
 		}
 		if keeps {
@@ -138,14 +143,26 @@ func (s *supply) elsewhere(cards map[string]int, partitions, excluded []string, 
 
 func (y *yielder) moved(id string) string { return filepath.Join(y.Settings.Gate, id+movedSuffix) }
 
-// exclude requeues a job with another list of excluded nodes.
-func (y *yielder) exclude(ctx context.Context, s *start, nodes []string) error {
+// exclude requeues a job with another list of excluded nodes in place of its own.
+func (y *yielder) exclude(ctx context.Context, s *start, own string, nodes []string) error {
 	j := s.parts[0]
-	if err := os.WriteFile(y.moved(j.id), fmt.Appendf(nil, "%d %s", j.restarts+1, j.excluded), 0o644); err != nil {
+	if err := os.WriteFile(y.moved(j.id), fmt.Appendf(nil, "%d %s", j.restarts+1, own), 0o644); err != nil {
 		return err
 	}
 	slices.Sort(nodes)
 	return y.recall(ctx, s, returnAfter, "other nodes have watts for it", "ExcNodeList="+strings.Join(nodes, ","))
+}
+
+// find returns the job that has a number, or nil if it has finished. A task that the listing hides in its array's row is asked for.
+func (y *yielder) find(ctx context.Context, id string) *job {
+	jobs, has := y.jobs, func(j *job) bool { return j.id == id }
+	if !slices.ContainsFunc(jobs, has) {
+		jobs, _ = y.Slurm.jobs(ctx, "--jobs="+id) // it fails for a job that Slurm has forgotten
+	}
+	if i := slices.IndexFunc(jobs, has); i >= 0 {
+		return jobs[i]
+	}
+	return nil
 }
 
 // undoMoves gives moved jobs their own lists back. Slurm changes only that of a pending job.
@@ -158,9 +175,8 @@ func (y *yielder) undoMoves(ctx context.Context, now time.Time) error {
 			continue
 		}
 		attempt, own, _ := strings.Cut(string(text), " ")
-		i := slices.IndexFunc(y.jobs, func(j *job) bool { return y.moved(j.id) == file })
-		if i >= 0 {
-			j := y.jobs[i]
+		j := y.find(ctx, strings.TrimSuffix(filepath.Base(file), movedSuffix))
+		if j != nil {
 			if j.state != pending || j.restarts == number(attempt) && now.Sub(info.ModTime()) < movedFor {
 				continue
 			}

@@ -18,6 +18,8 @@ const (
 	yieldEvery = 500 * time.Millisecond
 	// returnAfter is how long a job that gives up its nodes stays out of Slurm's queue. Slurm has that long to give them to another.
 	returnAfter = 10 * time.Second
+	// servesIn is how long the first way that is made for a job is given to work. It is short, since Slurm may be keeping other nodes for that job.
+	servesIn = 2 * time.Second
 	// asideFor is the same for a job that is too large. That is renewed for as long as it is, because
 	// Slurm would otherwise empty its nodes for it again and again.
 	asideFor = 10 * time.Minute
@@ -31,7 +33,14 @@ type yielder struct {
 	*Gate
 	looked time.Time
 	aside  map[string]*setAside // by the jobs' numbers
-	served map[string]time.Time // when way was last made for each pending job
+	served map[string]service   // by the pending jobs' refs, of which an array's changes as its tasks start
+}
+
+// service is when way was last made for a pending job, and how long that is given to work.
+// A job that stays pending may be unable to use those nodes, so the pause doubles each time, up to asideFor.
+type service struct {
+	at    time.Time
+	pause time.Duration
 }
 
 // setAside is a job that was too large, and when it was last told to stay out.
@@ -57,9 +66,9 @@ func (y *yielder) makeWay(ctx context.Context, now time.Time) error {
 	queue := slices.DeleteFunc(slices.Clone(y.jobs), func(j *job) bool { return !j.wantsNodes() })
 	slices.SortFunc(queue, func(a, b *job) int { return y.policy.urgency(b).compare(y.policy.urgency(a)) })
 	err = errors.Join(err, y.move(ctx, now, waiting), y.putAside(ctx, now, waiting, queue))
-	maps.DeleteFunc(y.served, func(_ string, at time.Time) bool { return now.Sub(at) >= returnAfter })
+	maps.DeleteFunc(y.served, func(_ string, last service) bool { return now.Sub(last.at) >= last.pause+2*returnAfter })
 	for _, urgent := range queue[:min(len(queue), mostUrgent)] {
-		if _, recently := y.served[urgent.id]; !recently {
+		if last := y.served[urgent.ref]; now.Sub(last.at) >= last.pause {
 			err = errors.Join(err, y.serve(ctx, now, urgent, waiting))
 		}
 	}
@@ -104,10 +113,10 @@ func (y *yielder) serve(ctx context.Context, now time.Time, urgent *job, waiting
 			delete(partly, name)
 		}
 	}
-	if len(freed)+idle+len(partly) < urgent.nodeCount {
+	if len(freed)+idle+len(partly) < urgent.nodeCount || len(victims) == 0 {
 		return nil
 	}
-	y.served[urgent.id] = now
+	y.served[urgent.ref] = service{now, min(max(2*y.served[urgent.ref].pause, servesIn), asideFor)}
 	for _, s := range victims {
 		err = errors.Join(err, y.recall(ctx, s, returnAfter, "job "+urgent.ref+" is more urgent"))
 	}
@@ -139,16 +148,21 @@ func (y *yielder) probes() (claims []*pb.Claim) {
 	if len(y.aside) == 0 {
 		return nil
 	}
-	delayed := map[string]bool{}
+	// An array's one row hides the tasks that are aside, and gives the reason of only some.
+	delayed, hides := map[string]bool{}, map[string]bool{}
 	for _, j := range y.jobs {
 		delayed[j.id] = j.reason == "BeginTime" || j.state == "COMPLETING"
+		array, _, several := strings.Cut(j.ref, "_[")
+		hides[array] = hides[array] || several
 	}
 	for _, id := range slices.Sorted(maps.Keys(y.aside)) {
 		a := y.aside[id]
 		claim := y.claim(a.start)
 		claim.Gang, claim.Probe = y.policy.scheduler()+id, true
+		array, _, _ := strings.Cut(a.parts[0].ref, "_")
+		out, listed := delayed[id]
 		switch {
-		case !delayed[id] && y.listed.Sub(a.told) > returnAfter || len(claim.GetNodeGpus()) == 0:
+		case !out && (listed || !hides[array]) && y.listed.Sub(a.told) > returnAfter || len(claim.GetNodeGpus()) == 0:
 			delete(y.aside, id)
 		case len(claims) < mostProbes:
 			claims = append(claims, claim)

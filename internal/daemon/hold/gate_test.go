@@ -1,0 +1,182 @@
+package hold
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "splay/api/splayv1"
+	"splay/test/openbug"
+)
+
+// fakeSplay gives every claim one verdict, and every probe another. It has no watts to spare.
+type fakeSplay struct {
+	pb.SplayClient
+	claims, probes pb.Verdict
+}
+
+func (f *fakeSplay) Reserve(_ context.Context, request *pb.ReserveRequest) (*pb.ReserveResponse, error) {
+	answer := &pb.ReserveResponse{}
+	for _, claim := range request.GetClaims() {
+		judgement := &pb.Judgement{Verdict: f.claims}
+		if claim.GetProbe() {
+			judgement.Verdict = f.probes
+		}
+		answer.Judgements = append(answer.Judgements, judgement)
+	}
+	return answer, nil
+}
+
+// gateRig is a gate in simulated time, with one governed node that is full.
+type gateRig struct {
+	*testing.T
+	fakeSlurm
+	splay fakeSplay
+	gate  *Gate
+	dir   string
+}
+
+func testGate(t *testing.T, test func(*gateRig)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		r := &gateRig{T: t, dir: t.TempDir(), splay: fakeSplay{claims: pb.Verdict_VERDICT_WATTS}}
+		r.answers = map[string]string{
+			"job":                "JobId=1 Nodes=n1 CPU_IDs=0 Mem=0 GRES=gpu:8(IDX:0-7)\n",
+			"partitions":         "PartitionName=batch PriorityTier=1\nPartitionName=urgent PriorityTier=2\n",
+			"--Format=Account:0": "physics\n",
+		}
+		r.gate = &Gate{Slurm: r.run, Splay: &r.splay, Settings: Settings{Gate: r.dir}, Nodes: &Nodes{}}
+		r.gate.Nodes.hosts.Store(inventory{"n1": {name: "n1", node: "n1", id: 1, partitions: []string{"batch", "urgent"}, state: "alloc"}})
+		r.gate.begin()
+		test(r)
+	})
+}
+
+// row is squeue's for a batch job that may not be requeued.
+func row(id, ref, state, partition, reason string) string {
+	nodes := "n1"
+	if state == pending {
+		nodes = ""
+	}
+	return fmt.Sprintf("%s|%s|%s|0|%s|normal|1|N/A|1|%s||1|0|(null)|%s\n", id, ref, state, partition, nodes, reason)
+}
+
+// lists has squeue give these rows for a time, and returns the changes that were made meanwhile.
+func (r *gateRig) lists(d time.Duration, rows ...string) string {
+	r.answers["squeue"] = strings.Join(rows, "")
+	for range d / yieldEvery {
+		time.Sleep(yieldEvery)
+		if err := r.gate.round(r.Context(), time.Now()); err != nil {
+			r.Fatal(err)
+		}
+	}
+	return r.did()
+}
+
+// leaves puts a file in the gate's directory.
+func (r *gateRig) leaves(name, text string) {
+	path := filepath.Join(r.dir, name)
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		r.Fatal(err)
+	}
+	if err := os.Chtimes(path, time.Now(), time.Now()); err != nil {
+		r.Fatal(err)
+	}
+}
+
+// Slurm 25.11 and 26.05 kill the gates when slurmctld stops or is reconfigured, and never launch those jobs.
+func TestAJobThatSlurmNeverLaunchesIsRequeued(t *testing.T) {
+	for name, c := range map[string]struct {
+		seen, killed, launched, want bool
+	}{
+		"it was seen waiting":         {seen: true, killed: true, want: true},
+		"the service has restarted":   {killed: true, want: true},
+		"Slurm launches it after all": {seen: true, killed: true, launched: true},
+		"its prolog is only slow":     {},
+	} {
+		testGate(t, func(r *gateRig) {
+			if c.killed {
+				r.leaves("1.pipe", "")
+			}
+			if c.seen {
+				r.lists(time.Minute, row("1", "1", configuring, "batch", "None"))
+			}
+			did := r.lists(5*time.Second, row("1", "1", running, "batch", "Prolog"))
+			reason := "Prolog"
+			if c.launched {
+				reason = "None"
+			}
+			did += r.lists(time.Minute, row("1", "1", running, "batch", reason))
+			if requeued := strings.Count(did, "requeue 1") == 1; requeued != c.want {
+				r.Errorf("%s: did %q", name, did)
+			}
+		})
+	}
+}
+
+func TestTasksThatTheirArraysRowHidesAreNotForgotten(t *testing.T) {
+	testGate(t, func(r *gateRig) {
+		r.splay.claims, r.splay.probes = pb.Verdict_VERDICT_TOO_LARGE, pb.Verdict_VERDICT_TOO_LARGE
+		r.leaves("2.pipe", "")
+		did := r.lists(2*time.Second, row("2", "1_1", configuring, "batch", "None"), row("1", "1_[2-9]", pending, "batch", "Resources"))
+		if !strings.Contains(did, "requeue 1_1") {
+			r.Fatalf("the task was not put aside: did %q", did)
+		}
+		merged := row("1", "1_[1-9]", pending, "batch", "Resources")
+		r.lists(time.Minute, merged)
+		r.splay.probes = pb.Verdict_VERDICT_POSSIBLE
+		if did := r.lists(2*time.Second, merged); did != "update JobId=1_1" {
+			r.Errorf("once the cap was raised: did %q", did)
+		}
+
+		r.answers["--jobs=2"] = row("2", "1_1", pending, "batch", "Resources")
+		r.leaves("2.moved", "1 n7")
+		if did := r.lists(listIdle+2*time.Second, merged); did != "update JobId=1_1 ExcNodeList=n7" {
+			r.Errorf("after a move: did %q", did)
+		}
+	})
+}
+
+// futileRequeues counts how often in an hour a waiting job makes way for one that never takes its node.
+func futileRequeues(t *testing.T) (count int) {
+	t.Helper()
+	testGate(t, func(r *gateRig) {
+		urgent := row("2", "2", pending, "urgent", "Resources")
+		for end := time.Now().Add(time.Hour); time.Now().Before(end); {
+			r.leaves("1.pipe", "")
+			if strings.Contains(r.lists(2*time.Second, row("1", "1", configuring, "batch", "None"), urgent), "requeue 1") {
+				count++
+				r.lists(returnAfter, row("1", "1", pending, "batch", "BeginTime"), urgent)
+			}
+		}
+	})
+	return count
+}
+
+func TestWayIsMadeEverLessOftenForAJobThatDoesNotTakeIt(t *testing.T) {
+	if count := futileRequeues(t); count < 2 || count > 16 {
+		t.Errorf("the waiting job was requeued %d times in an hour", count)
+	}
+}
+
+func TestWayIsNotMadeForEverForAJobThatCannotTakeIt(t *testing.T) {
+	count := futileRequeues(t)
+	openbug.Expect(t, "futile requeues", count > 3, "the waiting job was requeued %d times in an hour", count)
+}
+
+func TestACutSparesTheTierThatNothingPreempts(t *testing.T) {
+	p := policy{byPartition: true, partitions: map[string]record{
+		"batch":  {"PreemptMode": "REQUEUE", "PriorityTier": "1"},
+		"urgent": {"PreemptMode": "REQUEUE", "PriorityTier": "2"},
+	}}
+	for partition, want := range map[string]bool{"batch": true, "urgent": false} {
+		if got := p.sheddable(&job{partitions: []string{partition}, batch: true, requeue: true}); got != want {
+			t.Errorf("a job of %s is sheddable: %v", partition, got)
+		}
+	}
+}
