@@ -10,7 +10,7 @@ import (
 	"splay/test/openbug"
 )
 
-// This file has the open bugs of sealed sites.
+// This file has what random sites of giant jobs have shown. Some of it is still open.
 
 // begin returns the world of a scenario at some second.
 func begin(t *testing.T, second int, format string, values ...any) *World {
@@ -46,7 +46,9 @@ func TestAJobThatIsPlacedOnBallastKeepsAGridsLimit(t *testing.T) {
 			{"name": "n1", "count": 1, "accelerators": 28, "period_s": 7.31, "duty": 0.86, "exchange_w": 666, "compute_w": 1600,
 				"submit_s": 206, "priority": 5, "work_s": 48}],
 		"events": [{"at_s": 94, "do": "set_cap", "cap_w": 79245}, {"at_s": 104, "do": "set_cap", "cap_w": 92700}]}`)
-	openbug.Expect(t, "a placement deepens a fall", got.GridShares[0] > 1, "the swing was %.2f times the limit", got.GridShares[0])
+	if got.GridShares[0] > 1 {
+		t.Errorf("the swing was %.2f times the limit", got.GridShares[0])
+	}
 }
 
 func TestTurningTheSealOffBesideAGiantKeepsTheBudget(t *testing.T) {
