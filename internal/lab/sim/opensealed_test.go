@@ -91,3 +91,10 @@ func TestAJobStartsBesideDeadAgentsUnderANewLeader(t *testing.T) {
 	waiting := news.Corridor.Waiting
 	openbug.Expect(t, "silent nodes hold up every start", waiting > 0, "after five minutes a job still waits on %d sound accelerators", waiting)
 }
+
+func TestIdleBallastOutlastsARestartOfBothAgentsAndControllers(t *testing.T) {
+	t.Parallel()
+	got := judged(t, `{"duration_s": 125, "settle_s": 50, "site": {%s}, "jobs": [{"name": "a", "count": 1, "accelerators": 112, "work_s": 60}],
+		"events": [{"at_s": 90, "do": "kill", "target": "nodes:16", "for_s": 3}, {"at_s": 90, "do": "kill", "target": "controllers:3", "for_s": 2}]}`, giantSite)
+	openbug.Expect(t, "nobody remembers the idle accelerators' least draws", got.SwingW >= 32000, "the draw swung by %.0f W", got.SwingW)
+}
