@@ -83,14 +83,18 @@ func (p *Plant) measure() {
 func (n *Node) measure() {
 	p, watts := n.plant, n.plant.watts[:len(n.cards)]
 	var limited site.Slots
-	draw, ballast := n.model.baseW, 0.0
+	var draw, ballast, busy float64
 	for i := range n.cards {
 		card := n.cards[i].draw(n.model)
 		if card.limited {
 			limited |= 1 << i
 		}
 		watts[i], draw, ballast = card.watts, draw+card.watts, ballast+card.ballast
+		if n.cards[i].regime != nil {
+			busy++
+		}
 	}
+	draw += n.model.baseW(busy/float64(len(n.cards)), draw)
 	if n.off {
 		clear(watts)
 		draw, ballast, limited = 0, 0, 0
@@ -106,13 +110,19 @@ func (n *Node) Draw() (watts, ballast float64) {
 }
 
 // Joules returns all that the node has drawn until that instant.
-func (n *Node) Joules() float64 {
-	return n.joules + float64(n.draw)/unitsPerWatt*(n.plant.now-n.since).Seconds()
+func (n *Node) Joules() float64 { return n.joulesAt(n.plant.now) }
+
+// joulesAt returns all that the node will have drawn by an instant, if its draw does not change.
+func (n *Node) joulesAt(at time.Duration) float64 {
+	return n.joules + float64(n.draw)/unitsPerWatt*(at-n.since).Seconds()
 }
 
 // account replaces the node's share of the totals.
 func (n *Node) account(draw, ballast float64) {
 	p := n.plant
+	if n.nodeMeter != nil {
+		n.closeWindows(p.now)
+	}
 	next := share{draw: int64(draw * unitsPerWatt), ballast: int64(ballast * unitsPerWatt), feeder: n.feeder, joules: n.Joules(), since: p.now}
 	if over := draw - n.model.floorW - n.lease.allocationW; !n.lease.held && over > 0 {
 		next.overFloor = int64(over * unitsPerWatt)

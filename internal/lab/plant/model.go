@@ -14,11 +14,12 @@ import (
 type model struct {
 	site.Hardware
 	scenario.Actual
-	kind         int     // as in scenario.KindOf
-	scale        float64 // as in scenario.Scale
-	baseW, idleW float64
-	floorW       float64 // the node's floor allocation
-	obeys        float64 // what a card draws for each watt of its limit
+	kind   int     // as in scenario.KindOf
+	scale  float64 // as in scenario.Scale
+	idleW  float64
+	baseW  func(busy, cardsW float64) float64 // as scenario.Kind.TrueBaseW
+	floorW float64                            // the node's floor allocation
+	obeys  float64                            // what a card draws for each watt of its limit
 
 	writing, acting     delay
 	raiseExtra, settle  time.Duration
@@ -30,7 +31,7 @@ func newModel(s *scenario.Scenario, index int, kind *scenario.Kind) *model {
 	believed, actual, hardware := &kind.Accelerator, &kind.Actual, s.HardwareOfKind(kind)
 	m := &model{
 		Hardware: hardware, Actual: *actual, kind: index, scale: s.Scale(kind),
-		baseW: kind.NodeBaseW, idleW: believed.IdleW, floorW: float64(hardware.NodeFloor()),
+		baseW: kind.TrueBaseW, idleW: believed.IdleW, floorW: float64(hardware.NodeFloor()),
 		obeys:      1 + *cmp.Or(actual.Overshoot, &believed.Overshoot),
 		writing:    newDelay(actual.WriteMS),
 		acting:     newDelay(*cmp.Or(actual.ActuationMS, &scenario.Range{Low: believed.ActuationMS, High: believed.ActuationMS})),

@@ -29,7 +29,8 @@ type Node struct {
 	stirred bool
 	off     bool
 	share
-	history history
+	history   history
+	nodeMeter *nodeMeter `footprint:"-"` // nil if it has none
 
 	present time.Duration
 	faults  faults
@@ -85,6 +86,10 @@ func (n *Node) init(p *Plant, index int, m *model) {
 		n.cards[i].obey(m)
 	}
 	n.measure()
+	if spec := s.Site.NodeMeter; spec != nil {
+		watts, _ := n.Draw()
+		n.nodeMeter = newNodeMeter(spec, watts, s.Rand("node meter", index))
+	}
 }
 
 // At sets the node's present. Nothing is lost while that is ahead of the plant by

@@ -86,6 +86,9 @@ func New(config Config) *Plant {
 		}
 		models, p.lag = append(models, m), min(p.lag, m.lag)
 	}
+	if spec := s.Site.NodeMeter; spec != nil {
+		p.lag = min(p.lag, scenario.Millis(spec.LagMS))
+	}
 	for i := range p.nodes {
 		p.nodes[i].init(p, config.First+i, models[s.KindOf(config.First+i)])
 	}

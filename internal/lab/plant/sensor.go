@@ -70,8 +70,9 @@ func (n *Node) sample(accelerator int, at time.Duration) device.Reading {
 }
 
 // SetBadSensors breaks the node's sensors in one of the ways that real ones
-// break, drawn at random, or mends them.
+// break, drawn at random, or mends them. Its own meter is one of them.
 func (n *Node) SetBadSensors(bad bool) {
+	n.SetBadMeter(bad)
 	n.broken = nil
 	if !bad {
 		return

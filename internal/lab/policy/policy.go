@@ -23,6 +23,10 @@ var Names = []string{"splay", "uncapped", "static", "reactive", "banded", "avera
 // period is how often a policy gets telemetry and may act.
 const period = 100 * time.Millisecond
 
+// baseMean is how long a policy averages the difference between the nodes' meters and their cards' sensors.
+// So it follows the cards as quickly as it would with no meters, and takes only the base from those.
+const baseMean = 10 * time.Second
+
 // Run simulates a scenario under the named policy.
 func Run(ctx context.Context, name string, s *scenario.Scenario, options sim.Options) (*record.Run, error) {
 	switch name {
@@ -61,6 +65,7 @@ type domain struct {
 	limit        site.Watts   // of every accelerator
 	readings     []reading    // one a period, from time 0
 	recent       []site.Watts // earlier limits that may still be in force
+	unusedW      float64      // how much of their stated bases the nodes' own meters show them not to draw
 }
 
 // reading is a domain's sensors at one instant.
@@ -145,20 +150,30 @@ func (d *driver) regulate(now time.Duration, domain *domain) {
 // read samples the sensors, and returns the sample that telemetry has brought by now.
 func (d *driver) read(domain *domain) reading {
 	var sum reading
+	var unusedW float64
 	for i := domain.first; i < domain.first+domain.count; i++ {
 		if d.placer.off[i] > 0 {
 			continue
 		}
 		node, kind := d.Plant.Node(i), &domain.kinds[d.scenario.KindOf(i)]
 		quiet := float64(kind.Floor) * (1 + kind.Overshoot) * (1 + 4*kind.SensorNoise)
-		sum.drawW += kind.baseW
+		statedW := kind.baseW
 		for a := range kind.Accelerators {
 			r := node.Read(a)
-			if sum.drawW += r.Watts; r.Limited || r.Watts > quiet {
+			statedW += r.Watts
+			if r.Limited || r.Watts > quiet {
 				sum.computing += kind.scale
 			}
 		}
+		sum.drawW += statedW
+		// A node that has no meter, or whose readings are nonsense, counts at its stated base.
+		meteredW := node.ReadMeter()
+		if meteredW > 0 && max(meteredW, statedW) < 2*float64(kind.NodePeak()) {
+			unusedW += statedW - meteredW
+		}
 	}
+	domain.unusedW += (unusedW - domain.unusedW) * float64(period) / float64(baseMean)
+	sum.drawW -= domain.unusedW
 	domain.readings = append(domain.readings, sum)
 	return domain.readings[max(0, len(domain.readings)-1-int((d.lag+period/2)/period))]
 }

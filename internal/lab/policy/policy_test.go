@@ -142,3 +142,19 @@ func TestSlowWritesDoNotPileUp(t *testing.T) {
 		t.Errorf("a node's last write returns %v after the run", behind)
 	}
 }
+
+func TestAFeedbackPolicySpendsTheBaseThatTheNodesMetersShowUnused(t *testing.T) {
+	s, err := scenario.Parse([]byte(`{"duration_s": 150, "site": {"cap_w": 230e3, "nodes": 40, "accelerators_per_node": 8, "node_base_w": 3000},
+		"accelerator": {"peak_w": 700, "floor_w": 200, "idle_w": 70}, "actual": {"base_w": 2500},
+		"jobs": [{"name": "a", "count": 40, "accelerators": 8, "duty": 1}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const aim, unused = 0.96 * 230e3, 40 * 500
+	for meter, want := range map[*scenario.NodeMeter]float64{nil: aim - unused, {EveryMS: 1000, LagMS: 500, Error: 0.01}: aim} {
+		s.Site.NodeMeter = meter
+		if got := run(t, "averaged", s).Column("draw_w")[1490]; math.Abs(got-want) > 1000 {
+			t.Errorf("with the meter %+v the site draws %.0f W, want %.0f", meter, got, want)
+		}
+	}
+}

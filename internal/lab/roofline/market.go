@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"splay/internal/lab/scenario"
 )
@@ -15,7 +16,6 @@ type market struct {
 	scenario *scenario.Scenario
 	pay      payment
 	kinds    []scenario.Kind
-	baseW    float64 // of all the nodes
 	idleW    float64 // of an average card
 
 	classes map[likeness]*class
@@ -47,7 +47,6 @@ func newMarket(s *scenario.Scenario, pay payment) *market {
 	m := &market{scenario: s, pay: pay, kinds: s.AllKinds(), classes: map[likeness]*class{}}
 	for i := range m.kinds {
 		kind := &m.kinds[i]
-		m.baseW += float64(kind.Nodes) * kind.NodeBaseW
 		m.idleW += m.weight(kind) * pay.idleW(&kind.Accelerator)
 	}
 	return m
@@ -93,6 +92,31 @@ func pausedShare(s *scenario.Scenario, job *scenario.Job) float64 {
 	return (pausedBy(to) - pausedBy(from)) / (to - from)
 }
 
+// forCards returns what a cap leaves for the cards. Grants pay for the stated base. The true one
+// grows with the cards' draw, and every node is taken to be as busy as the site.
+func (m *market) forCards(capW float64) float64 {
+	busy, scales := 0.0, 0.0
+	for _, c := range m.all {
+		busy += float64(c.cards) / float64(m.scenario.Accelerators())
+	}
+	for i := range m.kinds {
+		scales += float64(m.kinds[i].Nodes) * m.scenario.Scale(&m.kinds[i])
+	}
+	baseW := func(cardsW float64) (sum float64) {
+		for i := range m.kinds {
+			kind := &m.kinds[i]
+			each := kind.NodeBaseW
+			if m.pay == drawn {
+				each = kind.TrueBaseW(busy, cardsW*m.scenario.Scale(kind)/scales)
+			}
+			sum += float64(kind.Nodes) * each
+		}
+		return sum
+	}
+	cardsW := sort.Search(int(capW), func(watts int) bool { return float64(watts)+baseW(float64(watts)) >= capW })
+	return capW - baseW(float64(cardsW))
+}
+
 // share sets each class's speed: all run at their fastest, less the cheapest savings that bring the site within a cap.
 func (m *market) share(capW float64) {
 	if !m.sorted {
@@ -102,7 +126,7 @@ func (m *market) share(capW float64) {
 	if site := &m.scenario.Site; site.FeederCapW > 0 {
 		capW = min(capW, site.FeederCapW*float64(site.Feeders))
 	}
-	excess := m.baseW + float64(m.scenario.Accelerators())*m.idleW - capW
+	excess := float64(m.scenario.Accelerators())*m.idleW - m.forCards(capW)
 	for _, c := range m.all {
 		c.speed = c.fullSpeed
 		excess += float64(c.cards) * (c.fullW - m.idleW)

@@ -88,3 +88,16 @@ func TestNoRunThatKeepsTheCapPassesItsBound(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyThePhysicalBoundGainsByATrueBase(t *testing.T) {
+	s, err := scenario.Parse(fmt.Appendf(nil, plainSite, `"cap_w": 3570, "node_base_w": 1500`, jobs("a", 5, ""), ""))
+	if err != nil {
+		t.Fatal(err)
+	}
+	stated := Of(s)
+	// With half of the cards busy the base is 600 W and a tenth of the cards' draw, which leaves them 2,700 W.
+	s.Actual.BaseW, s.Actual.Loss = &scenario.Range{Low: 400, High: 800}, 0.1
+	if got := Of(s); math.Abs(got.Physical-0.5*440/550) > 1e-4 || got.Granted != stated.Granted {
+		t.Errorf("got %+v, and %+v with the stated base", got, stated)
+	}
+}

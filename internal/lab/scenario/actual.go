@@ -1,6 +1,6 @@
 package scenario
 
-// Actual is how the accelerators really behave. Only the plant may read it. A
+// Actual is how the nodes and their accelerators really behave. Only the plant may read it. A
 // field that is left out behaves as [Accelerator] says.
 type Actual struct {
 	Overshoot   *float64 `json:"overshoot,omitzero"`
@@ -29,6 +29,11 @@ type Actual struct {
 
 	// A card needs a fixed factor in 1 ± CardSpread times the watts for the same speed.
 	CardSpread float64 `json:"card_spread,omitzero"`
+
+	// The rest of a node draws from BaseW.Low with no job to BaseW.High with a job on every
+	// card, and Loss times what the cards draw. See [Kind.TrueBaseW].
+	BaseW *Range  `json:"base_w,omitzero"`
+	Loss  float64 `json:"loss,omitzero"`
 }
 
 func (a *Actual) check(c *checker) {
@@ -45,4 +50,6 @@ func (a *Actual) check(c *checker) {
 	c.within("raise_extra_ms", a.RaiseExtraMS, 0, MaxLagMS)
 	c.within("settle_ms", a.SettleMS, 0, MaxLagMS)
 	c.within("card_spread", a.CardSpread, 0, 0.9)
+	c.span("base_w", a.BaseW, 0, maxDeviceW)
+	c.within("loss", a.Loss, 0, 1)
 }

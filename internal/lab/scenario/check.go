@@ -168,6 +168,7 @@ func (s *Scenario) checkFields(c *checker) {
 	c.within("swing_w", s.Site.SwingW, 0, maxWatts)
 	c.surge(s.Site.Surge)
 	c.grid(&s.Site)
+	c.nodeMeter(s.Site.NodeMeter)
 
 	c.cards("", &s.Accelerator, &s.Actual)
 

@@ -41,6 +41,7 @@ type Site struct {
 	SwingReady          bool        `json:"swing_ready,omitzero"`  // as `splay swing ready on`
 	SwingSeal           string      `json:"swing_seal,omitzero"`   // as `splay swing seal`; "": auto
 	Grid                []GridLimit `json:"grid,omitzero"`
+	NodeMeter           *NodeMeter  `json:"node_meter,omitzero"` // nil: the nodes have none
 }
 
 // Surge is the feed's short-time rating: it may carry Ratio times its cap for
