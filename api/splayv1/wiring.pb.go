@@ -29,7 +29,10 @@ type Rack struct {
 	Nodes  string `protobuf:"bytes,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Feeder uint32 `protobuf:"varint,3,opt,name=feeder,proto3" json:"feeder,omitempty"`
 	// The most that each of the nodes can draw, with no limit set.
-	NodePeakW     float64 `protobuf:"fixed64,4,opt,name=node_peak_w,json=nodePeakW,proto3" json:"node_peak_w,omitempty"`
+	NodePeakW float64 `protobuf:"fixed64,4,opt,name=node_peak_w,json=nodePeakW,proto3" json:"node_peak_w,omitempty"`
+	// The nodes' NVLink domain and network leaf, if they are stated. Racks may share either.
+	Nvlink        string `protobuf:"bytes,5,opt,name=nvlink,proto3" json:"nvlink,omitempty"`
+	Leaf          string `protobuf:"bytes,6,opt,name=leaf,proto3" json:"leaf,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +93,20 @@ func (x *Rack) GetNodePeakW() float64 {
 		return x.NodePeakW
 	}
 	return 0
+}
+
+func (x *Rack) GetNvlink() string {
+	if x != nil {
+		return x.Nvlink
+	}
+	return ""
+}
+
+func (x *Rack) GetLeaf() string {
+	if x != nil {
+		return x.Leaf
+	}
+	return ""
 }
 
 // SetWiringRequest replaces the whole wiring. With no racks, any node may enrol.
@@ -353,12 +370,14 @@ var File_splay_v1_wiring_proto protoreflect.FileDescriptor
 
 const file_splay_v1_wiring_proto_rawDesc = "" +
 	"\n" +
-	"\x15splay/v1/wiring.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\"h\n" +
+	"\x15splay/v1/wiring.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\"\x94\x01\n" +
 	"\x04Rack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x16\n" +
 	"\x06feeder\x18\x03 \x01(\rR\x06feeder\x12\x1e\n" +
-	"\vnode_peak_w\x18\x04 \x01(\x01R\tnodePeakW\"Q\n" +
+	"\vnode_peak_w\x18\x04 \x01(\x01R\tnodePeakW\x12\x16\n" +
+	"\x06nvlink\x18\x05 \x01(\tR\x06nvlink\x12\x12\n" +
+	"\x04leaf\x18\x06 \x01(\tR\x04leaf\"Q\n" +
 	"\x10SetWiringRequest\x12$\n" +
 	"\x05racks\x18\x01 \x03(\v2\x0e.splay.v1.RackR\x05racks\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\")\n" +

@@ -54,7 +54,7 @@ func applyWiringCommand() *cobra.Command {
 		}
 		request := &pb.SetWiringRequest{DryRun: *dryRun}
 		for _, rack := range wiring.Racks {
-			request.Racks = append(request.Racks, &pb.Rack{Name: rack.Name, Nodes: rack.Nodes, Feeder: uint32(rack.Feeder), NodePeakW: float64(rack.NodePeak)})
+			request.Racks = append(request.Racks, &pb.Rack{Name: rack.Name, Nodes: rack.Nodes, Feeder: uint32(rack.Feeder), NodePeakW: float64(rack.NodePeak), Nvlink: rack.NVLink, Leaf: rack.Leaf})
 		}
 		response, err := s.SetWiring(ctx, request)
 		switch {

@@ -26,6 +26,8 @@ type rack struct {
 	Nodes    list `yaml:"nodes"`
 	Feeder   text `yaml:"feeder"`
 	NodePeak text `yaml:"node_peak"`
+	NVLink   text `yaml:"nvlink"`
+	Leaf     text `yaml:"leaf"`
 }
 
 // text is a value as it is written, and its line, which is 0 if it is left out.
@@ -101,7 +103,7 @@ func (r *rack) place(index int) string {
 }
 
 func (r *rack) parse() (state.Rack, error) {
-	parsed := state.Rack{Name: r.Name.value, Nodes: strings.Join(site.SplitNames(r.Nodes.value), ",")}
+	parsed := state.Rack{Name: r.Name.value, Nodes: strings.Join(site.SplitNames(r.Nodes.value), ","), NVLink: r.NVLink.value, Leaf: r.Leaf.value}
 	if r.Feeder.line != 0 {
 		feeder, err := strconv.ParseUint(r.Feeder.value, 10, 16)
 		if err != nil {

@@ -19,6 +19,8 @@ type Changes struct {
 	Losses []Loss
 	// Quotas reports that some quota may have changed.
 	Quotas bool
+	// Wiring reports that the wiring was replaced.
+	Wiring bool
 
 	releases []release
 }

@@ -38,7 +38,13 @@ type Rack struct {
 	Feeder site.FeederID `cbor:"162,keyasint,omitempty" since:"3"`
 	// NodePeak is the most that each of the nodes can draw, with no limit set.
 	NodePeak site.Watts `cbor:"163,keyasint,omitempty" since:"3"`
+	// NVLink and Leaf name the nodes' NVLink domain and network leaf, or are empty. Racks may share either.
+	NVLink string `cbor:"240,keyasint,omitempty" since:"3"`
+	Leaf   string `cbor:"241,keyasint,omitempty" since:"3"`
 }
+
+// RackOf returns the rack that lists a node, or nil if none does. The caller must not change it.
+func (s *State) RackOf(name string) *Rack { return s.racks[name] }
 
 // Wiring returns the site's. The caller must not change it.
 func (s *State) Wiring() Wiring { return s.head.Wiring }
@@ -112,7 +118,7 @@ func (r *Rack) check() *Refusal {
 	case r.NodePeak < 1 || r.NodePeak > MaxNodePeak:
 		return refuse(Invalid, "node_peak: %v is not between 1 W and 1 MW", r.NodePeak)
 	}
-	return checkName("name", r.Name)
+	return first(checkName("name", r.Name), checkText("nvlink", r.NVLink, MaxNameBytes), checkText("leaf", r.Leaf, MaxNameBytes))
 }
 
 // enter adds the rack's nodes to an index.
@@ -192,6 +198,7 @@ func (s *State) setWiring(at site.Time, w *Wiring) Result {
 		return Result{Refusal: refusal}
 	}
 	s.head.Wiring, s.racks = *w, racks
+	s.changes.Wiring = true
 	return Result{}
 }
 

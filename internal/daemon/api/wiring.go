@@ -23,6 +23,7 @@ func (s *service) SetWiring(ctx context.Context, q *pb.SetWiringRequest) (*pb.Se
 		}
 		wiring.Racks = append(wiring.Racks, state.Rack{
 			Name: rack.GetName(), Nodes: rack.GetNodes(), Feeder: site.FeederID(rack.GetFeeder()), NodePeak: site.Watts(math.Round(rack.GetNodePeakW())),
+			NVLink: rack.GetNvlink(), Leaf: rack.GetLeaf(),
 		})
 	}
 	if wrong := wiring.Check(); wrong != nil {
@@ -64,7 +65,7 @@ func (s *service) GetWiring(ctx context.Context, q *pb.GetWiringRequest) (*pb.Ge
 	}
 	response := &pb.GetWiringResponse{Freshness: v.freshness}
 	for _, rack := range v.State.Wiring().Racks {
-		status := &pb.RackStatus{Rack: &pb.Rack{Name: rack.Name, Nodes: rack.Nodes, Feeder: uint32(rack.Feeder), NodePeakW: float64(rack.NodePeak)}}
+		status := &pb.RackStatus{Rack: &pb.Rack{Name: rack.Name, Nodes: rack.Nodes, Feeder: uint32(rack.Feeder), NodePeakW: float64(rack.NodePeak), Nvlink: rack.NVLink, Leaf: rack.Leaf}}
 		for _, name := range rack.Listed() {
 			status.Listed++
 			if node := v.State.NodeByName(name); node != nil && !node.Absent {

@@ -174,7 +174,7 @@ declare namespace pb {
   interface Spectrum { step_hz: number; amplitude_w: Array<number>; chance_w: Array<number>; lines: Array<Line>; }
   interface Loop { name: string; lag_s: number; period_s: number; attractive_s: Array<number>; compensated: boolean; backed_off: boolean; lag_source: string; corrected: number; }
   interface GridLimit { window_s: number; from_hz: number; to_hz: number; limit_w: number; }
-  interface Rack { name: string; nodes: string; feeder: number; node_peak_w: number; }
+  interface Rack { name: string; nodes: string; feeder: number; node_peak_w: number; nvlink: string; leaf: string; }
   interface RackStatus { rack?: Rack; listed: number; enrolled: number; }
   interface CapChange { at?: string; by: string; feeder?: number; from_w: number; to_w: number; reason: string; surge?: Surge; }
   interface Controller { id: number; address: string; leader: boolean; voter: boolean; reachable: boolean; applied: string; problem: string; version: string; needs_trust: boolean; waits_for: Array<number>; }
