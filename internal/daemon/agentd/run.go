@@ -112,7 +112,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	guarding.Boot = r.Boot
 	if guarding.Dir != "" {
 		guarding.Legacy = guarding.Inherit(lastBoot)
-		config.Inherited = guarding.Legacy.Fallback
+		config.Inherited = guarding.Legacy
 	}
 	conn, err := openSocket()
 	if err != nil {

@@ -100,7 +100,7 @@ func (n *node) revive() {
 		n.agent = agent.New(n.clock.local(n.now), agent.Config{
 			Node: scenario.NodeID(n.index), Hardware: w.scenario.HardwareOf(n.index),
 			Controllers: w.control.members, Boot: n.boots, Since: n.Since(), Seed: n.random.Uint64(),
-			Inherited: n.guard.Legacy().Fallback,
+			Inherited: n.guard.Legacy(),
 		}, n)
 	}
 	n.settle(n.clock.local(n.now))

@@ -7,10 +7,9 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/lab/record"
 	"splay/internal/power/corridor"
-	"splay/test/openbug"
 )
 
-// This file has what random sites of giant jobs have shown. Some of it is still open.
+// This file has what random sites of giant jobs have shown.
 
 // begin returns the world of a scenario at some second.
 func begin(t *testing.T, second int, format string, values ...any) *World {
@@ -53,10 +52,12 @@ func TestAJobThatIsPlacedOnBallastKeepsAGridsLimit(t *testing.T) {
 
 func TestTurningTheSealOffBesideAGiantKeepsTheBudget(t *testing.T) {
 	t.Parallel()
-	w := begin(t, 100, `{"duration_s": 125, "settle_s": 60, "site": {%s}, "jobs": [%s]}`, giantSite, oneGiant)
+	w := begin(t, 100, `{"duration_s": 200, "settle_s": 60, "site": {%s}, "jobs": [%s]}`, giantSite, oneGiant)
 	w.Propose(state.Command{SetSwing: &state.SetSwing{Sealing: new(state.SealNever)}}, func(state.Result) {})
 	swing := recordOf(t, w).Judge().SwingW
-	openbug.Expect(t, "the draw falls as feedback takes over", swing >= 32000, "the swing was %.0f W", swing)
+	if swing >= 32000 {
+		t.Errorf("the swing was %.0f W", swing)
+	}
 }
 
 func TestARestartedAgentReportsTheBallastThatItsGuardKept(t *testing.T) {
@@ -66,7 +67,9 @@ func TestARestartedAgentReportsTheBallastThatItsGuardKept(t *testing.T) {
 		"events": [{"at_s": 110, "do": "kill", "target": "nodes:8", "for_s": 3}]}`, giantSite)
 	news, _ := w.Controller(w.Leader()).SiteNews()
 	shown, drawn := float64(news.Swing), recordOf(t, w).Swing(55*time.Second, 120*time.Second)
-	openbug.Expect(t, "a restart reads as a dip", shown > 1.2*drawn, "the swing was %.0f W, and %.0f W was shown", drawn, shown)
+	if shown > 1.2*drawn {
+		t.Errorf("the swing was %.0f W, and %.0f W was shown", drawn, shown)
+	}
 }
 
 func TestNoiseDoesNotContradictACorridor(t *testing.T) {
@@ -79,7 +82,9 @@ func TestNoiseDoesNotContradictACorridor(t *testing.T) {
 	if drawn >= 9000 {
 		t.Fatalf("the swing was %.0f W", drawn)
 	}
-	openbug.Expect(t, "noise is taken for a breach", doubt == corridor.Contradicted, "the swing was %.0f W, and is said to have passed 9 kW", drawn)
+	if doubt == corridor.Contradicted {
+		t.Errorf("the swing was %.0f W, and is said to have passed 9 kW", drawn)
+	}
 }
 
 func TestAJobStartsBesideDeadAgentsUnderANewLeader(t *testing.T) {
@@ -89,12 +94,28 @@ func TestAJobStartsBesideDeadAgentsUnderANewLeader(t *testing.T) {
 		"events": [{"at_s": 40, "do": "kill", "target": "nodes:5"}, {"at_s": 50, "do": "kill", "target": "leader", "for_s": 10}]}`)
 	news, _ := w.Controller(w.Leader()).SiteNews()
 	waiting := news.Corridor.Waiting
-	openbug.Expect(t, "silent nodes hold up every start", waiting > 0, "after five minutes a job still waits on %d sound accelerators", waiting)
+	if waiting > 0 {
+		t.Errorf("after five minutes a job still waits on %d sound accelerators", waiting)
+	}
 }
 
 func TestIdleBallastOutlastsARestartOfBothAgentsAndControllers(t *testing.T) {
 	t.Parallel()
 	got := judged(t, `{"duration_s": 125, "settle_s": 50, "site": {%s}, "jobs": [{"name": "a", "count": 1, "accelerators": 112, "work_s": 60}],
 		"events": [{"at_s": 90, "do": "kill", "target": "nodes:16", "for_s": 3}, {"at_s": 90, "do": "kill", "target": "controllers:3", "for_s": 2}]}`, giantSite)
-	openbug.Expect(t, "nobody remembers the idle accelerators' least draws", got.SwingW >= 32000, "the draw swung by %.0f W", got.SwingW)
+	if got.SwingW >= 32000 {
+		t.Errorf("the draw swung by %.0f W", got.SwingW)
+	}
+}
+
+func TestAnIdleSiteStopsBurningBesideDeadAgentsUnderANewLeader(t *testing.T) {
+	t.Parallel()
+	run := recordOf(t, begin(t, 1, `{"duration_s": 400, "settle_s": 30, "site": {"cap_w": 72000, "nodes": 6, "accelerators_per_node": 8, "swing_w": 20000},
+		"jobs": [{"name": "a", "count": 1, "accelerators": 48, "work_s": 40}],
+		"events": [{"at_s": 40, "do": "kill", "target": "nodes:2"}, {"at_s": 40, "do": "kill", "target": "controllers:3", "for_s": 2}]}`))
+	// Nobody can tell the dead agents' guards to stop.
+	const dead = 16 * (1500 - 300)
+	if got, burnt := run.Judge(), run.Power[len(run.Power)-1].BallastW; burnt > dead || got.SwingW >= 20000 {
+		t.Errorf("it still burns %.0f W, after a swing of %.0f W", burnt, got.SwingW)
+	}
 }

@@ -104,8 +104,13 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 	}
 	t.computingDraw = a.computing(claim)
 	rest, swing := float64(t.naturalRest), max(t.computingDraw-float64(t.naturalRest), 0)
-	if t.ownLeast > t.naturalRest && swing > 0 {
-		first, each := claim.Fills(min(float64(t.ownLeast-t.naturalRest)/swing, 1))
+	// The leveller was told that the job rests at these least draws, so its fill goes on top of them.
+	base := t.ownLeast
+	for slot := range t.Slots.All {
+		base = max(base, a.burner.leftover.of(now, slot, &a.hw))
+	}
+	if base > t.naturalRest && swing > 0 {
+		first, each := claim.Fills(min(float64(base-t.naturalRest)/swing, 1))
 		witness, others = first+(1-first)*witness, each+(1-each)*others
 	}
 	// A least draw does nothing while its job computes, and can wait until the end is near.

@@ -6,6 +6,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/guard"
 	"splay/internal/power/lease"
 )
 
@@ -61,6 +62,14 @@ func newBurner(accelerators int) burner {
 	return burner{least: make([]site.Watts, accelerators), shown: make([]float64, accelerators), cards: make([]burning, accelerators)}
 }
 
+// inheritBallast takes over the least draws that a sealed node's guard has kept since the last agent.
+func (a *Agent) inheritBallast(now mono.Time, legacy *guard.Legacy) {
+	for slot := range min(len(legacy.Least), len(legacy.Limits), a.hw.Accelerators) {
+		a.burner.set(now, slot, min(legacy.Least[slot], legacy.Limits[slot]), &a.hw)
+		a.seal.inherited = true
+	}
+}
+
 // set gives an accelerator a least draw, and reports whether that is a change.
 func (b *burner) set(now mono.Time, accelerator int, least site.Watts, hw *site.Hardware) bool {
 	least = max(least, b.leftover.of(now, accelerator, hw))
@@ -90,7 +99,7 @@ func (b *burner) shows(slots site.Slots) bool {
 
 // burning returns the node's ballast. Accelerators with no job are not read, and count at their least draws.
 func (a *Agent) burning(now mono.Time) (inJobs, idle site.Watts) {
-	if now >= a.burner.active {
+	if now >= a.burner.active && !a.sealed() {
 		return 0, 0
 	}
 	for slot, c := range a.burner.cards {

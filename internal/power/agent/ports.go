@@ -26,8 +26,8 @@ type Config struct {
 	// ReadsIdle has the accelerators that have no job measured, as real ones always are. A simulated
 	// one draws what is assumed of it, so reading it would add only noise and time: see journal/idle-cards.md.
 	ReadsIdle bool
-	// Inherited is as in [lease.HolderConfig].
-	Inherited lease.Fallback
+	// Inherited is what the guard of the node's last agent was left with, if that is known. No two agents may inherit the same.
+	Inherited guard.Legacy
 	// Seed spreads the nodes' renewals over time.
 	Seed uint64
 	// Waiting reports whether a task's command has yet to begin. It may be nil, and must not block.

@@ -22,8 +22,10 @@ type seal struct {
 	restarted bool
 	// unsure says that the guard has the last agent's order, and that no server has yet said whether the site is sealed.
 	unsure bool
-	equal  site.Watts // as in the latest grant
-	shed   bool       // likewise
+	// inherited says that the least draws came from a sealed agent before this one, and have not been released.
+	inherited bool
+	equal     site.Watts // as in the latest grant
+	shed      bool       // likewise
 	// waiting are the assigned tasks that have not been started, because their accelerators are not open yet.
 	waiting []wire.Task
 	// unsent says that the guard has yet to be told of the latest settings.
@@ -44,15 +46,18 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 	case grant == nil:
 	case grant.Ticket != 0 && now >= reply.Lease.Sent.Add(reply.Lease.For): // another server may keep the corridor by now
 	case grant.Release:
-		if a.order.Sealed {
+		if a.order.Sealed || s.inherited {
 			a.burner.fade(now, grant.Fade)
 		}
-		s.node, a.order.Sealed = nil, false
+		s.node, s.inherited, a.order.Sealed = nil, false, false
 		for i := range a.tasks {
 			a.tasks[i].respread = true
 		}
 	case s.node == nil:
 		s.node, s.restarted = corridor.NewNode(&a.hw), restarted
+		if s.inherited {
+			s.node.Forgotten(now)
+		}
 		fallthrough
 	default:
 		s.node.Take(now, grant)

@@ -34,7 +34,7 @@ type standing struct {
 
 func newStanding(now mono.Time, config *Config) standing {
 	s := standing{level: float64(config.Hardware.Floor) / float64(config.Hardware.Peak), at: now}
-	if config.Inherited.Allocation > 0 {
+	if config.Inherited.Fallback.Allocation > 0 {
 		s.level, s.inherits = 1, true
 	}
 	return s

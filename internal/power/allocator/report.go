@@ -91,6 +91,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 	}
 	summary := f.level.Summary(now)
 	kept := h.tendCorridor(now, f, total.Draw, total.Granted, &summary)
+	total.Draw = f.sealing.correct(now, total.Draw)
 	if f.ledger.Primary() && !page.Counting() {
 		load.Frozen = max(page.Share-accounted, 0)
 	}

@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"slices"
+	"time"
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
@@ -13,12 +14,16 @@ import (
 
 // This file is a Host's part in a sealed site, where the corridor and not the leveller says what each node has.
 
+// levellerLearns is how long the shares stay as they are once a site is no longer sealed. A new leveller wants too little until it has seen its jobs' cycles.
+const levellerLearns = time.Minute
+
 // sealing is what a Host keeps of one feeder for the corridor.
 type sealing struct {
 	keeper *corridor.Keeper // nil unless this Host keeps the corridor
 	epoch  lease.Epoch      // the latest that it has seen
 	drawn  corridor.Drawn
 	terms  corridor.Terms
+	sealed mono.Time // when the site last was; 0 if never
 }
 
 // takeContract takes the leader's contract, which is nil from a leader whose cluster has yet to finish its upgrade.
@@ -107,7 +112,9 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw, granted site.Watts, 
 	s := &f.sealing
 	s.drawn.Note(now, draw, h.contract != nil && len(h.contract.Bounds) > 0)
 	keeper := h.keeper(now, f)
-	if !h.sealed() {
+	if h.sealed() {
+		s.sealed = now
+	} else if s.sealed == 0 || now.Sub(s.sealed) > levellerLearns {
 		return nil
 	}
 	// A want that followed the jobs would move the shares, and with them the floor allocations that the least draws rest on.
@@ -145,4 +152,12 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw, granted site.Watts, 
 func (h *Host) outageCapped() bool {
 	book := h.voucher.Book()
 	return book.OutageCap != 0 && book.OutageCap < book.Cap
+}
+
+// correct is as [corridor.Keeper.Correct], if this Host keeps the corridor.
+func (s *sealing) correct(now mono.Time, measured site.Watts) site.Watts {
+	if s.keeper == nil {
+		return measured
+	}
+	return s.keeper.Correct(now, measured)
 }

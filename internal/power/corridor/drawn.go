@@ -1,6 +1,7 @@
 package corridor
 
 import (
+	"math"
 	"time"
 
 	"splay/internal/base/mono"
@@ -47,4 +48,27 @@ func (d *Drawn) widen(now mono.Time, r Range, rest, width site.Watts) Range {
 	r.Least = min(r.Least, max(seen.Least, r.Most-width))
 	r.Most = max(r.Most, min(seen.Most, r.Least+width))
 	return r
+}
+
+// Correct returns the best estimate of the feeder's draw, from the sum of its nodes' readings. A sum that is outside the corridor by
+// no more than the sensors may err is taken to be at its edge. One that is further out stands, and can contradict the ledger.
+func (k *Keeper) Correct(now mono.Time, measured site.Watts) site.Watts {
+	const deviations = 5
+	var bias, variance float64
+	for _, m := range k.members {
+		if m.silent(now) || m.report.Soft {
+			return measured
+		}
+		for _, group := range m.report.Groups {
+			count, most := float64(group.Slots.Count()), float64(group.Holds.Most+m.Hardware.Idle)
+			noise := most * m.Hardware.SensorNoise
+			bias, variance = bias+count*most*m.Hardware.SensorError, variance+count*noise*noise
+		}
+	}
+	rest, tolerance := k.rest(), site.Watts(bias+deviations*math.Sqrt(variance))
+	edges := k.ledger.past.hull(k.ledger.sums, now.Add(-silence)).plus(Range{rest, rest})
+	if k.partial || measured < edges.Least-tolerance || measured > edges.Most+tolerance {
+		return measured
+	}
+	return min(max(measured, edges.Least), edges.Most)
 }

@@ -48,8 +48,9 @@ type Keeper struct {
 
 	ledger ledger
 	opened bool
-	// partial says that the sums leave out a steady node.
+	// partial says that the sums leave out a steady or a pooled node.
 	partial bool
+	pool    pool
 	// parts has the feeder's part of late, in millionths. A part that rises waits a window, for those that fall.
 	parts history
 	// proven is since when the ledger has covered all of the draw, and missed when a node with ballast was last silent.
@@ -72,8 +73,9 @@ type member struct {
 	grant   *Grant
 	pending bool
 	excess  site.Watts
-	// leasts are its accelerators' latest least draws. Its guard keeps them through a restart of its agent, which forgets them.
-	leasts [site.MaxAccelerators]site.Watts
+	// pooled says that it counts in the pool, and firstWidth is the width that it had from earlier keepers.
+	pooled     bool
+	firstWidth site.Watts
 }
 
 // proposer says what the accelerators should have. The bounds hold whatever it says, so the tests put a reckless one in its place.
@@ -109,7 +111,8 @@ func (k *Keeper) Tend(now mono.Time, terms Terms, members []Member) {
 			k.missed = now
 		}
 	}
-	k.partial = slices.ContainsFunc(k.members, func(m *member) bool { return m.steady })
+	k.tendPool(now)
+	k.partial = k.pool.width > 0 || slices.ContainsFunc(k.members, func(m *member) bool { return m.steady || m.pooled })
 	if !k.opened && (now.Sub(k.began) >= rollCall || !slices.ContainsFunc(k.members, (*member).unsettled)) {
 		k.open(now)
 	}
@@ -118,23 +121,6 @@ func (k *Keeper) Tend(now mono.Time, terms Terms, members []Member) {
 
 func (m *member) silent(now mono.Time) bool { return m.report == nil || now.Sub(m.heard) > silence }
 func (m *member) unsettled() bool           { return m.report == nil || m.report.Covers == 0 }
-
-// recall notes the least draws in a report, which the keeper owns, and puts them back into its fresh groups.
-func (m *member) recall(report *Report) {
-	for i := range report.Groups {
-		group := &report.Groups[i]
-		var sum site.Watts
-		for slot := range group.Slots.All {
-			if !group.Fresh {
-				m.leasts[slot] = group.Least
-			}
-			sum += m.leasts[slot]
-		}
-		if group.Fresh {
-			group.Least = max(group.Least, sum/site.Watts(max(group.Slots.Count(), 1)))
-		}
-	}
-}
 
 // ownBounds returns the feeder's part of the site's bounds.
 func (k *Keeper) ownBounds(now mono.Time) []Bound {
@@ -248,6 +234,9 @@ func (k *Keeper) Serve(now mono.Time, id site.NodeID, report *Report, excess sit
 		m.steady, m.counted = false, report.holds()
 		k.ledger.rebase(m.counted)
 	}
+	if m.pooled {
+		k.unpool(now, m, report)
+	}
 	if m.grant == nil {
 		m.grant = k.newGrant(nil)
 	}
@@ -260,13 +249,16 @@ func (k *Keeper) Serve(now mono.Time, id site.NodeID, report *Report, excess sit
 		return m.grant
 	}
 	k.count(now, m, report.holds())
-	m.recall(report)
+	if m.report == nil {
+		m.firstWidth, k.pool.inherited = report.orderedWidth(m.Hardware), max(k.pool.inherited, report.Widest)
+	}
 	m.report, m.pending = report, false
 	if orders := k.order(now, m); orders != nil {
 		m.grant, m.pending = k.newGrant(orders), true
+		m.grant.Widest = k.pool.widest
 		return m.grant
 	}
-	return &Grant{Memory: k.ledger.keep, Past: k.past()}
+	return &Grant{Memory: k.ledger.keep, Past: k.past(), Widest: k.pool.widest}
 }
 
 func (k *Keeper) newGrant(orders []Order) *Grant {

@@ -65,6 +65,8 @@ type Report struct {
 	Soft bool
 	// Past is the latest Grant.Past, or nil if the node has lately left its range without an order.
 	Past *Range
+	// Widest is the latest Grant.Widest.
+	Widest site.Watts
 }
 
 // Fresh reports whether any accelerator has had no order yet.
@@ -104,6 +106,8 @@ type Grant struct {
 	// Release says that the site is no longer sealed. Each least draw is then to fall by Fade in a minute, so that the ballast does not go out in one step.
 	Release bool
 	Fade    site.Watts
+	// Widest, unless it is 0, is the widest that any of the feeder's nodes has lately been, for each of its accelerators.
+	Widest site.Watts
 }
 
 // Doubt is a reason why a sealed site's limits are not guaranteed.

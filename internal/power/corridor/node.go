@@ -1,6 +1,7 @@
 package corridor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ type Node struct {
 	cards  []card
 	ticket uint64
 	firm   site.Watts
+	widest site.Watts // as in Report
 
 	past   history
 	memory time.Duration
@@ -71,7 +73,7 @@ func (n *Node) Take(now mono.Time, grant *Grant) {
 	if grant.Memory > n.memory { // a longer window reaches back to ranges that are forgotten
 		n.known = max(n.known, now.Add(-n.memory))
 	}
-	n.memory = grant.Memory
+	n.memory, n.widest = grant.Memory, cmp.Or(grant.Widest, n.widest)
 	if grant.Past != nil {
 		n.told = new(*grant.Past)
 	}
@@ -87,6 +89,11 @@ func (n *Node) Take(now mono.Time, grant *Grant) {
 			}
 		}
 	}
+}
+
+// Forgotten records that the node had a past in the corridor under an earlier agent. It may have been anywhere.
+func (n *Node) Forgotten(now mono.Time) {
+	n.past.note(now, anything(n.hw).times(len(n.cards)), n.memory/nodeSteps, n.memory)
 }
 
 // Open reports whether a job may start on some accelerators: they are open, and ready.
@@ -197,7 +204,7 @@ func (n *Node) holds() (sum Range) {
 
 // Report returns what the node tells its server.
 func (n *Node) Report(now mono.Time) *Report {
-	report := &Report{Ticket: n.ticket, Firm: n.firm, Was: n.past.hull(n.holds(), now.Add(-n.memory))}
+	report := &Report{Ticket: n.ticket, Firm: n.firm, Widest: n.widest, Was: n.past.hull(n.holds(), now.Add(-n.memory))}
 	if n.known != mono.Never {
 		report.Covers = min(now.Sub(n.known)+1, n.memory)
 	}

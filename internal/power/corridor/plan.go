@@ -171,6 +171,7 @@ func (p *planner) enter(now mono.Time, k *Keeper) {
 // survey lists the groups of the nodes that are heard. It returns what their limits may cost, and the width of the others.
 func (p *planner) survey(now mono.Time, k *Keeper) (share, frozen site.Watts) {
 	share, p.jobs, p.items = k.terms.Share, map[site.JobID]*job{}, p.items[:0]
+	frozen = k.pool.width
 	everyone := true
 	for _, m := range k.members {
 		if m.silent(now) {

@@ -17,6 +17,7 @@ func (r *Report) Vetted(hw *site.Hardware) *Report {
 	vetted.Groups = make([]Group, len(r.Groups))
 	vetted.Firm, vetted.Covers = within(r.Firm, hw.Floor, hw.Peak), max(r.Covers, 0)
 	vetted.Was = confined(r.Was, anything(hw).times(hw.Accelerators))
+	vetted.Widest = within(r.Widest, 0, anything(hw).Most)
 	if r.Past != nil {
 		vetted.Past = new(*r.Past)
 	}

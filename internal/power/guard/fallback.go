@@ -18,6 +18,8 @@ type Legacy struct {
 	Fallback lease.Fallback
 	// Limits hold until Fallback.From, and Standing from then on.
 	Limits, Standing []site.Watts
+	// Least has the least draws of a sealed node, and is nil on any other.
+	Least []site.Watts
 }
 
 // Legacy returns what the guard does if no order follows, as far as that lasts.
@@ -26,6 +28,9 @@ func (g *Guard) Legacy() Legacy {
 	for i := range g.cards {
 		c := &g.cards[i]
 		legacy.Limits, legacy.Standing = append(legacy.Limits, c.want), append(legacy.Standing, cmp.Or(c.standing, c.want))
+		if g.sealed && g.fallback.Allocation > 0 {
+			legacy.Least = append(legacy.Least, c.wantLeast)
+		}
 	}
 	return legacy
 }

@@ -52,7 +52,10 @@ func Resume(now mono.Time, hw site.Hardware, ports Ports, legacy Legacy) *Guard 
 		}
 	}
 	if legacy.Fallback.Allocation > 0 {
-		g.take(now, &Order{Limits: legacy.Limits, Expiry: now, Fallback: legacy.Fallback, Standing: legacy.Standing})
+		g.take(now, &Order{
+			Limits: legacy.Limits, Expiry: now, Fallback: legacy.Fallback, Standing: legacy.Standing,
+			Least: legacy.Least, Sealed: legacy.Least != nil,
+		})
 	}
 	g.step(now, true)
 	return g
