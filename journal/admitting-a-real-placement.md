@@ -58,10 +58,21 @@ An independent tester (a model) then found these on real Slurms:
 - `squeue` folds an array's requeued tasks into the row of its unstarted ones. They stayed aside for 10 minutes after the cap was raised.
 - An urgent job with a `--constraint` had a job on other nodes requeued every 13 s. The pause now doubles. It begins at 2 s, because with 10 s a large job was once passed by 9 small ones: way had been made on one node, and Slurm was keeping another for it. To end that, the service would have to know which nodes Slurm would give a job.
 
+## Making way for a job that cannot take it
+
+Only Slurm knows whether an urgent job can use a waiting job's nodes. With nothing but a pause that doubled, a waiting job lost its place for ever, at last once in 10 minutes. Worse, the victim was always the last in line, so an urgent job whose `--constraint` ruled that node out was never served.
+
+| option | outcome |
+|---|---|
+| Count the tries for each node | Rejected by reasoning. Where several urgent jobs are pending, a node that rightly went to another would count against this one, until no node was left for it. |
+| Work out Slurm's whole choice: memory, licences, reservations | That is the prediction which this design replaced. |
+| Rule nodes out by partitions, lists and features, and count the tries for each waiting job | Chosen. A ruled-out node costs no requeue, and any other three. The count begins again when Slurm's reason for the urgent job changes, or its idle nodes do. |
+
 ## What is left
 
 - A node selector names one feeder. A workload that no one feeder can power goes anywhere, and a pod that lands on a spent feeder waits there.
 - The line has no backfill: watts that are kept for a large job are idle until it starts, though running jobs use them meanwhile.
 - An urgent job preempts for nodes, as Slurm is set to, but waits for watts.
 - An interactive job that waits cannot be requeued, so it keeps its nodes.
+- The `srun` of 22.05 gives up by a timer of its own, which the gate cannot reach. Letting the job through just before that would keep the session, but would start it without its watts, so the explicit failure stays.
 - No `slurmdbd` was run, so priorities by QOS are untested.

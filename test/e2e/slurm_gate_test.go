@@ -417,3 +417,16 @@ func TestSlurmsJobThatDoesNotFitTakesNoWattsFromOthers(t *testing.T) {
 	s.eventually("it gets its watts", func() bool { return !s.firstNodeIsAt(floorW) })
 	s.admitted(1)
 }
+
+func TestSlurmsUrgentJobGetsTheNodeThatItsConstraintNeeds(t *testing.T) {
+	nvmltest.Install(t)
+	s := newSlurmSite(t, 2, capFor(2, 9), "NodeName=n[1-$N] NodeAddr=127.0.0.1 Port=[7001-700$N]",
+		"NodeName=n1 NodeAddr=127.0.0.1 Port=7001 CPUs=16 Gres=gpu:8 Features=fast,ib\nNodeName=n2 NodeAddr=127.0.0.1 Port=7002 Features=ib")
+	s.runs(s.batch("--gres gpu:4 --nodelist n2"))
+	suitable := s.batch("--gres gpu:8 --nodelist n1")
+	s.waits(suitable)
+	lastInLine := s.batch("--gres gpu:4 --nodelist n2")
+	s.waits(lastInLine)
+	s.runs(s.batch("--gres gpu:1 --partition urgent --constraint fast&ib"))
+	s.sees("squeue --noheader --Format RestartCnt:0 --jobs "+lastInLine, "0\n")
+}

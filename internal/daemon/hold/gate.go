@@ -84,7 +84,7 @@ type start struct {
 
 func (g *Gate) begin() {
 	g.starts, g.shed = map[string]*start{}, map[string]bool{}
-	g.yield = yielder{Gate: g, aside: map[string]*setAside{}, served: map[string]service{}}
+	g.yield = yielder{Gate: g, aside: map[string]*setAside{}, served: map[string]*service{}}
 }
 
 // Run serves the gate until ctx ends, or the controllers refuse the token.
@@ -287,7 +287,7 @@ func (g *Gate) describe(ctx context.Context, s *start) error {
 			cards[node] += count
 		}
 	}
-	account, err := g.Slurm.account(ctx, s.parts[0])
+	account, err := g.Slurm.field(ctx, s.parts[0], "--Format=Account:0")
 	if err == nil {
 		s.cards, s.account = cards, adopt.Printable(account)
 	}

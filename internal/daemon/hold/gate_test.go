@@ -11,7 +11,6 @@ import (
 	"time"
 
 	pb "splay/api/splayv1"
-	"splay/test/openbug"
 )
 
 // fakeSplay gives every claim one verdict, and every probe another. It has no watts to spare.
@@ -49,9 +48,11 @@ func testGate(t *testing.T, test func(*gateRig)) {
 			"job":                "JobId=1 Nodes=n1 CPU_IDs=0 Mem=0 GRES=gpu:8(IDX:0-7)\n",
 			"partitions":         "PartitionName=batch PriorityTier=1\nPartitionName=urgent PriorityTier=2\n",
 			"--Format=Account:0": "physics\n",
+			"--format=%x":        "\n",
+			"--format=%f":        "(null)\n",
 		}
 		r.gate = &Gate{Slurm: r.run, Splay: &r.splay, Settings: Settings{Gate: r.dir}, Nodes: &Nodes{}}
-		r.gate.Nodes.hosts.Store(inventory{"n1": {name: "n1", node: "n1", id: 1, partitions: []string{"batch", "urgent"}, state: "alloc"}})
+		r.gate.Nodes.hosts.Store(inventory{"n1": {name: "n1", node: "n1", id: 1, partitions: []string{"batch", "urgent"}, features: []string{"h100", "ib"}, state: "alloc"}})
 		r.gate.begin()
 		test(r)
 	})
@@ -143,30 +144,53 @@ func TestTasksThatTheirArraysRowHidesAreNotForgotten(t *testing.T) {
 }
 
 // futileRequeues counts how often in an hour a waiting job makes way for one that never takes its node.
-func futileRequeues(t *testing.T) (count int) {
-	t.Helper()
-	testGate(t, func(r *gateRig) {
-		urgent := row("2", "2", pending, "urgent", "Resources")
-		for end := time.Now().Add(time.Hour); time.Now().Before(end); {
-			r.leaves("1.pipe", "")
-			if strings.Contains(r.lists(2*time.Second, row("1", "1", configuring, "batch", "None"), urgent), "requeue 1") {
-				count++
-				r.lists(returnAfter, row("1", "1", pending, "batch", "BeginTime"), urgent)
-			}
+func (r *gateRig) futileRequeues(reason string) (count int) {
+	urgent := row("2", "2", pending, "urgent", reason)
+	for end := time.Now().Add(time.Hour); time.Now().Before(end); {
+		r.leaves("1.pipe", "")
+		if strings.Contains(r.lists(2*time.Second, row("1", "1", configuring, "batch", "None"), urgent), "requeue 1") {
+			count++
+			r.lists(returnAfter, row("1", "1", pending, "batch", "BeginTime"), urgent)
 		}
-	})
+	}
 	return count
 }
 
-func TestWayIsMadeEverLessOftenForAJobThatDoesNotTakeIt(t *testing.T) {
-	if count := futileRequeues(t); count < 2 || count > 16 {
-		t.Errorf("the waiting job was requeued %d times in an hour", count)
-	}
+func TestWayIsNotMadeForEverForAJobThatCannotTakeIt(t *testing.T) {
+	testGate(t, func(r *gateRig) {
+		// Once Slurm ranks the urgent job first, it is worth trying again.
+		for _, reason := range []string{"Priority", "Resources"} {
+			if count := r.futileRequeues(reason); count < 2 || count > 3 {
+				r.Errorf("for a job that waits for %s, the other was requeued %d times in an hour", reason, count)
+			}
+		}
+	})
 }
 
-func TestWayIsNotMadeForEverForAJobThatCannotTakeIt(t *testing.T) {
-	count := futileRequeues(t)
-	openbug.Expect(t, "futile requeues", count > 3, "the waiting job was requeued %d times in an hour", count)
+func TestNoWayIsMadeOnANodeThatTheUrgentJobRulesOut(t *testing.T) {
+	for _, c := range []struct {
+		format, value string
+		want          bool
+	}{
+		{"%x", "n1", false},
+		{"%x", "n2", true},
+		{"%f", "b200", false},
+		{"%f", "h100&nvme", false},
+		{"%f", "[a100|b200]", false},
+		{"%f", "h100&ib", true},
+		{"%f", "(a100|h100)&ib", true},
+		{"%f", "login*1", true},
+		{"%f", "(null)", true},
+	} {
+		testGate(t, func(r *gateRig) {
+			r.answers["--format="+c.format] = c.value + "\n"
+			r.leaves("1.pipe", "")
+			did := r.lists(time.Minute, row("1", "1", configuring, "batch", "None"), row("2", "2", pending, "urgent", "Resources"))
+			if strings.Contains(did, "requeue 1") != c.want {
+				r.Errorf("for a job whose %s is %s: did %q", c.format, c.value, did)
+			}
+		})
+	}
 }
 
 func TestACutSparesTheTierThatNothingPreempts(t *testing.T) {

@@ -17,8 +17,8 @@ type host struct {
 	node string
 	id   uint32
 
-	partitions []string
-	state      string
+	partitions, features []string
+	state                string
 	// kind is the same for nodes that any job could take in each other's place.
 	kind string
 }
@@ -52,7 +52,7 @@ func (s Slurm) hosts(ctx context.Context, governed map[string]condition) (invent
 	hosts := inventory{}
 	for _, row := range rows { // a node has one in each of its partitions
 		node := cmp.Or(whole[row[0]], whole[row[1]], short[row[0]], short[row[1]])
-		hosts[row[0]] = host{row[0], node, governed[node].id, append(hosts[row[0]].partitions, row[3]), row[2], strings.Join(row[4:], "|")}
+		hosts[row[0]] = host{row[0], node, governed[node].id, append(hosts[row[0]].partitions, row[3]), strings.Split(row[7], ","), row[2], strings.Join(row[4:], "|")}
 	}
 	return hosts, err
 }

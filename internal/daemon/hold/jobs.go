@@ -110,17 +110,16 @@ func (s Slurm) placement(ctx context.Context, j *job) (map[string]int, error) {
 	return counts, nil
 }
 
-// account returns a job's. Without accounting it is the user's own text.
-func (s Slurm) account(ctx context.Context, j *job) (string, error) {
-	output, err := s(ctx, "squeue", "--all", "--noheader", "--Format=Account:0", "--jobs="+j.ref)
-	account, _, _ := strings.Cut(output, "\n") // each part of a heterogeneous job has a line
-	return given(strings.TrimSpace(account)), err
+// field returns one field of a job, by a command of its own. So it may be a user's own text, such as an account.
+func (s Slurm) field(ctx context.Context, j *job, format string) (string, error) {
+	output, err := s(ctx, "squeue", "--all", "--noheader", format, "--jobs="+j.ref)
+	first, _, _ := strings.Cut(output, "\n") // each part of a heterogeneous job has a line
+	return given(strings.TrimSpace(first)), err
 }
 
 // excluded returns a job's list of excluded nodes. Slurm 22.05 prints it only with --format, and leaves the column of --Format empty.
 func (s Slurm) excluded(ctx context.Context, j *job) (string, error) {
-	output, err := s(ctx, "squeue", "--all", "--noheader", "--format=%x", "--jobs="+j.ref)
-	return given(strings.TrimSpace(output)), err
+	return s.field(ctx, j, "--format=%x")
 }
 
 // policy is what orders Slurm's jobs.

@@ -18,13 +18,11 @@ const (
 	yieldEvery = 500 * time.Millisecond
 	// returnAfter is how long a job that gives up its nodes stays out of Slurm's queue. Slurm has that long to give them to another.
 	returnAfter = 10 * time.Second
-	// servesIn is how long the first way that is made for a job is given to work. It is short, since Slurm may be keeping other nodes for that job.
-	servesIn = 2 * time.Second
 	// asideFor is the same for a job that is too large. That is renewed for as long as it is, because
 	// Slurm would otherwise empty its nodes for it again and again.
 	asideFor = 10 * time.Minute
-	// mostUrgent bounds the pending jobs that are made way for at once, and mostProbes the jobs aside that are asked about.
-	mostUrgent, mostProbes = 32, 64
+	// mostProbes bounds the jobs aside that are asked about.
+	mostProbes = 64
 )
 
 // yielder takes their nodes back from jobs that wait at the gate, by requeueing them. They have not begun, so they lose no work.
@@ -33,14 +31,7 @@ type yielder struct {
 	*Gate
 	looked time.Time
 	aside  map[string]*setAside // by the jobs' numbers
-	served map[string]service   // by the pending jobs' refs, of which an array's changes as its tasks start
-}
-
-// service is when way was last made for a pending job, and how long that is given to work.
-// A job that stays pending may be unable to use those nodes, so the pause doubles each time, up to asideFor.
-type service struct {
-	at    time.Time
-	pause time.Duration
+	served map[string]*service  // by the pending jobs' refs, of which an array's changes as its tasks start
 }
 
 // setAside is a job that was too large, and when it was last told to stay out.
@@ -65,62 +56,7 @@ func (y *yielder) makeWay(ctx context.Context, now time.Time) error {
 	}
 	queue := slices.DeleteFunc(slices.Clone(y.jobs), func(j *job) bool { return !j.wantsNodes() })
 	slices.SortFunc(queue, func(a, b *job) int { return y.policy.urgency(b).compare(y.policy.urgency(a)) })
-	err = errors.Join(err, y.move(ctx, now, waiting), y.putAside(ctx, now, waiting, queue))
-	maps.DeleteFunc(y.served, func(_ string, last service) bool { return now.Sub(last.at) >= last.pause+2*returnAfter })
-	for _, urgent := range queue[:min(len(queue), mostUrgent)] {
-		if last := y.served[urgent.ref]; now.Sub(last.at) >= last.pause {
-			err = errors.Join(err, y.serve(ctx, now, urgent, waiting))
-		}
-	}
-	return err
-}
-
-// serve requeues less urgent jobs from as many nodes as a pending job needs, the last in the line first.
-// It does nothing if the job would still lack nodes that running jobs have.
-func (y *yielder) serve(ctx context.Context, now time.Time, urgent *job, waiting []*start) error {
-	lower := slices.DeleteFunc(slices.Clone(waiting), func(s *start) bool {
-		return s.recalled || y.policy.urgency(s.parts[0]).compare(y.policy.urgency(urgent)) >= 0
-	})
-	if len(lower) == 0 {
-		return nil
-	}
-	required, err := y.Slurm.expand(ctx, urgent.required)
-	if err != nil {
-		return err
-	}
-	suits := func(name string) bool {
-		return y.hosts[name].in(urgent.partitions) && (len(required) < urgent.nodeCount || slices.Contains(required, name))
-	}
-	freed, idle, partly := map[string]bool{}, 0, map[string]bool{}
-	for name, n := range y.hosts {
-		if suits(name) && n.idle() {
-			idle++
-		} else if suits(name) && n.state == "mix" {
-			partly[name] = true
-		}
-	}
-	var victims []*start
-	for _, s := range slices.Backward(lower) {
-		own := slices.DeleteFunc(slices.Collect(maps.Keys(s.cards)), func(name string) bool { return !suits(name) })
-		enough := len(freed) > 0 && len(freed)+idle >= urgent.nodeCount
-		// The job may need all of a node that several share.
-		if len(own) == 0 || enough && !slices.ContainsFunc(own, func(name string) bool { return freed[name] }) {
-			continue
-		}
-		victims = append(victims, s)
-		for _, name := range own {
-			freed[name] = true
-			delete(partly, name)
-		}
-	}
-	if len(freed)+idle+len(partly) < urgent.nodeCount || len(victims) == 0 {
-		return nil
-	}
-	y.served[urgent.ref] = service{now, min(max(2*y.served[urgent.ref].pause, servesIn), asideFor)}
-	for _, s := range victims {
-		err = errors.Join(err, y.recall(ctx, s, returnAfter, "job "+urgent.ref+" is more urgent"))
-	}
-	return err
+	return errors.Join(err, y.move(ctx, now, waiting), y.putAside(ctx, now, waiting, queue), y.serveAll(ctx, now, waiting, queue))
 }
 
 // putAside requeues each job that is too large, if a pending job could use its nodes.
