@@ -5,4 +5,4 @@ package proto
 //go:generate go tool -modfile=../tools/buf.mod buf lint
 //go:generate go tool -modfile=../tools/buf.mod buf format -w
 //go:generate go tool -modfile=../tools/buf.mod buf generate
-//go:generate go run ../tools/apitypes ../internal/daemon/dashboard/api.d.ts
+//go:generate go run ../tools/apitypes ../internal/daemon/dashboard/api.d.ts ../python/splay/api.py

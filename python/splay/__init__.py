@@ -8,6 +8,8 @@
 
 With PyTorch use splay.pytorch, which knows where the device and DDP's exchange are.
 No call holds a job up when no agent is there, and none raises for that.
+
+splay.Client submits jobs, and makes the other calls of the API.
 """
 
 from __future__ import annotations
@@ -21,7 +23,10 @@ import threading
 import time
 import traceback
 
-__all__ = ["checkpoint", "compute", "exchange"]
+from splay.client import Client
+from splay.errors import Error, OutcomeUnknown
+
+__all__ = ["Client", "Error", "OutcomeUnknown", "checkpoint", "compute", "exchange"]
 
 _REPLY_S = 0.1  # an agent that takes longer is treated as absent
 _RETRY_S = 2.0  # and is not tried again for this long
