@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	pb "splay/api/splayv1"
 )
@@ -13,8 +14,21 @@ import (
 
 // needsUpgrade reports whether a request means something else without the fields that 064e19d lacks.
 func needsUpgrade(request any) bool {
+	if q, submits := request.(*pb.SubmitRequest); submits {
+		return hasNewField(q) || hasNewField(q.GetSpec())
+	}
 	q, setsSwing := request.(*pb.SetSwingRequest)
 	return setsSwing && (len(q.GetLimits()) > 0 || q.GetSealing() != pb.Sealing_SEALING_UNSPECIFIED)
+}
+
+// firstNewField is the lowest number of a field that has been added to a submission since 064e19d.
+const firstNewField = 100
+
+func hasNewField(message proto.Message) (found bool) {
+	for field := range message.ProtoReflect().Range {
+		found = found || field.Number() >= firstNewField
+	}
+	return found
 }
 
 // awaitUpgrade makes the refusal of an unknown field a temporary one, so that the other controllers are asked.

@@ -157,6 +157,9 @@ type JobSpec struct {
 	Env     map[string]string `protobuf:"bytes,5,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The working directory on the nodes.
 	Dir string `protobuf:"bytes,6,opt,name=dir,proto3" json:"dir,omitempty"`
+	// A file on the nodes, relative to dir, to which the output is appended instead of being kept for ReadLogs.
+	// %j is the job, %A its array, %a its index, %n the rank, %N the node and %u the user.
+	Log string `protobuf:"bytes,180,opt,name=log,proto3" json:"log,omitempty"`
 	// 0 for no limit.
 	TimeLimitS float64 `protobuf:"fixed64,7,opt,name=time_limit_s,json=timeLimitS,proto3" json:"time_limit_s,omitempty"`
 	// How many times to start again after a failure.
@@ -256,6 +259,13 @@ func (x *JobSpec) GetEnv() map[string]string {
 func (x *JobSpec) GetDir() string {
 	if x != nil {
 		return x.Dir
+	}
+	return ""
+}
+
+func (x *JobSpec) GetLog() string {
+	if x != nil {
+		return x.Log
 	}
 	return ""
 }
@@ -1792,7 +1802,9 @@ type ReadLogsRequest struct {
 	// Where to begin, in bytes.
 	Offset uint64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The node to read from, for an attempt so old that its nodes are not on record.
-	Node          uint32 `protobuf:"varint,5,opt,name=node,proto3" json:"node,omitempty"`
+	Node uint32 `protobuf:"varint,5,opt,name=node,proto3" json:"node,omitempty"`
+	// Ask no node for any output, and only say how many ranks the attempt has.
+	RanksOnly     bool `protobuf:"varint,6,opt,name=ranks_only,json=ranksOnly,proto3" json:"ranks_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1862,6 +1874,13 @@ func (x *ReadLogsRequest) GetNode() uint32 {
 	return 0
 }
 
+func (x *ReadLogsRequest) GetRanksOnly() bool {
+	if x != nil {
+		return x.RanksOnly
+	}
+	return false
+}
+
 type ReadLogsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Standard output and error together; empty if there is no more yet.
@@ -1876,7 +1895,9 @@ type ReadLogsResponse struct {
 	// Of what is said about the job; the output itself is the node's.
 	Freshness *Freshness `protobuf:"bytes,7,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	// The offset that the output had reached, or 0 if the node did not say.
-	Written       uint64 `protobuf:"varint,8,opt,name=written,proto3" json:"written,omitempty"`
+	Written uint64 `protobuf:"varint,8,opt,name=written,proto3" json:"written,omitempty"`
+	// How many ranks the attempt has, or 0 if its nodes are not on record.
+	Ranks         uint32 `protobuf:"varint,9,opt,name=ranks,proto3" json:"ranks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1963,6 +1984,13 @@ func (x *ReadLogsResponse) GetFreshness() *Freshness {
 func (x *ReadLogsResponse) GetWritten() uint64 {
 	if x != nil {
 		return x.Written
+	}
+	return 0
+}
+
+func (x *ReadLogsResponse) GetRanks() uint32 {
+	if x != nil {
+		return x.Ranks
 	}
 	return 0
 }
@@ -2319,7 +2347,9 @@ type GetTaskRequest struct {
 	// The node has yet to ready the task, so the claim is only checked if the attempt has a barrier.
 	Unready bool `protobuf:"varint,7,opt,name=unready,proto3" json:"unready,omitempty"`
 	// The running task's supervisor has told its command to stop, for its time limit.
-	Overran       bool `protobuf:"varint,8,opt,name=overran,proto3" json:"overran,omitempty"`
+	Overran bool `protobuf:"varint,8,opt,name=overran,proto3" json:"overran,omitempty"`
+	// How the node's prolog or epilog has failed. The node is set aside.
+	Unfit         string `protobuf:"bytes,9,opt,name=unfit,proto3" json:"unfit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2408,6 +2438,13 @@ func (x *GetTaskRequest) GetOverran() bool {
 		return x.Overran
 	}
 	return false
+}
+
+func (x *GetTaskRequest) GetUnfit() string {
+	if x != nil {
+		return x.Unfit
+	}
+	return ""
 }
 
 // GetTaskResponse is what a node needs to run its part of a job.
@@ -2555,14 +2592,15 @@ var File_splay_v1_job_proto protoreflect.FileDescriptor
 
 const file_splay_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xc3\x05\n" +
+	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xd6\x05\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04gpus\x18\x02 \x01(\rR\x04gpus\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\x05R\bpriority\x12\x18\n" +
 	"\acommand\x18\x04 \x03(\tR\acommand\x12,\n" +
 	"\x03env\x18\x05 \x03(\v2\x1a.splay.v1.JobSpec.EnvEntryR\x03env\x12\x10\n" +
-	"\x03dir\x18\x06 \x01(\tR\x03dir\x12 \n" +
+	"\x03dir\x18\x06 \x01(\tR\x03dir\x12\x11\n" +
+	"\x03log\x18\xb4\x01 \x01(\tR\x03log\x12 \n" +
 	"\ftime_limit_s\x18\a \x01(\x01R\n" +
 	"timeLimitS\x12\x18\n" +
 	"\aretries\x18\b \x01(\rR\aretries\x121\n" +
@@ -2699,13 +2737,15 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\ttimeout_s\x18\x03 \x01(\x01R\btimeoutS\"e\n" +
 	"\x0fWaitJobResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x1f\n" +
-	"\x03job\x18\x02 \x01(\v2\r.splay.v1.JobR\x03job\"{\n" +
+	"\x03job\x18\x02 \x01(\v2\r.splay.v1.JobR\x03job\"\x9a\x01\n" +
 	"\x0fReadLogsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04node\x18\x05 \x01(\rR\x04node\"\xee\x01\n" +
+	"\x04node\x18\x05 \x01(\rR\x04node\x12\x1d\n" +
+	"\n" +
+	"ranks_only\x18\x06 \x01(\bR\tranksOnly\"\x84\x02\n" +
 	"\x10ReadLogsResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
@@ -2715,7 +2755,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\aretried\x18\x05 \x01(\bR\aretried\x12\x12\n" +
 	"\x04node\x18\x06 \x01(\rR\x04node\x121\n" +
 	"\tfreshness\x18\a \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x18\n" +
-	"\awritten\x18\b \x01(\x04R\awritten\"\x9b\x01\n" +
+	"\awritten\x18\b \x01(\x04R\awritten\x12\x14\n" +
+	"\x05ranks\x18\t \x01(\rR\x05ranks\"\x9b\x01\n" +
 	"\x12ListOffsetsRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x1b\n" +
@@ -2743,7 +2784,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"queuedJobs\x12!\n" +
 	"\frunning_jobs\x18\x04 \x01(\rR\vrunningJobs\x12\x12\n" +
 	"\x04gpus\x18\x05 \x01(\rR\x04gpus\x12(\n" +
-	"\x10unmeasured_gpu_s\x18\x06 \x01(\x01R\x0eunmeasuredGpuS\"\xcc\x01\n" +
+	"\x10unmeasured_gpu_s\x18\x06 \x01(\x01R\x0eunmeasuredGpuS\"\xe2\x01\n" +
 	"\x0eGetTaskRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -2752,7 +2793,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x05ran_s\x18\x05 \x01(\x01R\x04ranS\x12\x15\n" +
 	"\x06held_s\x18\x06 \x01(\x01R\x05heldS\x12\x18\n" +
 	"\aunready\x18\a \x01(\bR\aunready\x12\x18\n" +
-	"\aoverran\x18\b \x01(\bR\aoverran\"\x9c\x03\n" +
+	"\aoverran\x18\b \x01(\bR\aoverran\x12\x14\n" +
+	"\x05unfit\x18\t \x01(\tR\x05unfit\"\x9c\x03\n" +
 	"\x0fGetTaskResponse\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.splay.v1.JobSpecR\x04spec\x12\x1f\n" +

@@ -78,6 +78,7 @@ ReadLogsRequest = TypedDict("ReadLogsRequest", {
     "attempt": "int",
     "offset": "int",
     "node": "int",
+    "ranks_only": "bool",
 }, total=False)
 ReadLogsResponse = TypedDict("ReadLogsResponse", {
     "data": "bytes",
@@ -88,6 +89,7 @@ ReadLogsResponse = TypedDict("ReadLogsResponse", {
     "node": "int",
     "freshness": "Freshness",
     "written": "int",
+    "ranks": "int",
 }, total=False)
 ListOffsetsRequest = TypedDict("ListOffsetsRequest", {
     "consistency": "str",
@@ -139,6 +141,7 @@ GetTaskRequest = TypedDict("GetTaskRequest", {
     "held_s": "float",
     "unready": "bool",
     "overran": "bool",
+    "unfit": "str",
 }, total=False)
 GetTaskResponse = TypedDict("GetTaskResponse", {
     "user": "str",
@@ -480,6 +483,7 @@ JobSpec = TypedDict("JobSpec", {
     "command": "List[str]",
     "env": "Dict[str, str]",
     "dir": "str",
+    "log": "str",
     "time_limit_s": "float",
     "retries": "int",
     "simulated": "Simulated",
@@ -794,6 +798,8 @@ Rack = TypedDict("Rack", {
     "nodes": "str",
     "feeder": "int",
     "node_peak_w": "float",
+    "nvlink": "str",
+    "leaf": "str",
 }, total=False)
 RackStatus = TypedDict("RackStatus", {
     "rack": "Rack",
@@ -937,8 +943,9 @@ class Calls(abc.ABC):
         attempt: int | None = None,
         offset: int | None = None,
         node: int | None = None,
+        ranks_only: bool | None = None,
     ) -> ReadLogsResponse:
-        return self._call("ReadLogs", ReadLogsResponse, False, {"id": id, "rank": rank, "attempt": attempt, "offset": offset, "node": node})
+        return self._call("ReadLogs", ReadLogsResponse, False, {"id": id, "rank": rank, "attempt": attempt, "offset": offset, "node": node, "ranks_only": ranks_only})
 
     def list_offsets(
         self,
@@ -990,8 +997,9 @@ class Calls(abc.ABC):
         held_s: float | None = None,
         unready: bool | None = None,
         overran: bool | None = None,
+        unfit: str | None = None,
     ) -> GetTaskResponse:
-        return self._call("GetTask", GetTaskResponse, True, {"job": job, "attempt": attempt, "claim": claim, "running": running, "ran_s": ran_s, "held_s": held_s, "unready": unready, "overran": overran})
+        return self._call("GetTask", GetTaskResponse, True, {"job": job, "attempt": attempt, "claim": claim, "running": running, "ran_s": ran_s, "held_s": held_s, "unready": unready, "overran": overran, "unfit": unfit})
 
     def adopt(
         self,

@@ -113,9 +113,10 @@ func (s *single) token(name, role string) {
 	s.write(name+".token", regexp.MustCompile(`splay1\.\S+`).FindString(s.run("token create "+name+" --role "+role)))
 }
 
-func (s *single) agent(name string) *daemon {
+func (s *single) agent(name string, settings ...string) *daemon {
 	s.write(name+".yaml", fmt.Sprintf(`{controllers: ["%s"], ca_file: splay/ca.pem, token_file: enrol.token, name: %s, data_dir: %[2]s,
-listen: "127.0.0.1:%d", hook: "@%s%[2]s", same_user: true, simulate: true}`, s.address, name, freePort(s.T), filepath.Base(filepath.Dir(s.dir))))
+listen: "127.0.0.1:%d", hook: "@%s%[2]s", same_user: true, simulate: true, %[5]s}`,
+		s.address, name, freePort(s.T), filepath.Base(filepath.Dir(s.dir)), strings.Join(settings, ", ")))
 	return s.start("agent --config " + name + ".yaml")
 }
 

@@ -29,6 +29,7 @@ type jobFile struct {
 	Command  command `yaml:"command"`
 	Env      pairs   `yaml:"env"`
 	Dir      string  `yaml:"dir"`
+	Log      string  `yaml:"log"`
 	Time     string  `yaml:"time"`
 	Retries  uint32  `yaml:"retries"`
 	Labels   pairs   `yaml:"labels"`
@@ -157,7 +158,7 @@ func (j *jobFile) request() (request *pb.SubmitRequest, err error) {
 
 func (j *jobFile) spec() (*pb.JobSpec, error) {
 	spec := &pb.JobSpec{
-		Name: j.Name, Gpus: j.GPUs, Priority: j.Priority, Command: j.Command, Env: j.Env, Retries: j.Retries, Labels: j.Labels,
+		Name: j.Name, Gpus: j.GPUs, Priority: j.Priority, Command: j.Command, Env: j.Env, Log: j.Log, Retries: j.Retries, Labels: j.Labels,
 		Nodes: j.Nodes, Split: j.Split, Model: j.Model, Cpus: j.CPUs, PowerPriority: j.PowerPriority, Preemptible: j.Preemptible,
 	}
 	if j.GPUs == 0 {

@@ -100,6 +100,7 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.field("Preemptible", when(spec.GetPreemptible(), "yes")+when(job.GetPreemptions() > 0, "; preemptions so far: %d", job.GetPreemptions()))
 	t.field("Command", commandLine(spec.GetCommand()))
 	t.field("Directory", spec.GetDir())
+	t.field("Log", spec.GetLog())
 	for _, name := range slices.Sorted(maps.Keys(spec.GetEnv())) {
 		t.field("Env", name+"="+spec.GetEnv()[name])
 	}

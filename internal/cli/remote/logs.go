@@ -22,9 +22,13 @@ func logsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "logs JOB", Short: "Print a job's output", Args: cobra.ExactArgs(1)}
 	follow := cmd.Flags().BoolP("follow", "f", false, "keep printing until the job ends, through its retries")
 	rank := cmd.Flags().Uint32("rank", 0, "which of the job's nodes, from 0")
+	all := cmd.Flags().Bool("all", false, "every rank, each line after its rank's number")
 	attempt := cmd.Flags().Uint32("attempt", 0, "which attempt, from 1 (default the latest)")
 	node := cmd.Flags().Uint32("node", 0, "`id` of the node to read, for an attempt so old that its nodes are not on record")
 	raw := cmd.Flags().Bool("raw", false, "let control characters reach the terminal")
+	for _, other := range []string{"rank", "node"} {
+		cmd.MarkFlagsMutuallyExclusive("all", other)
+	}
 	return action(cmd, func(ctx context.Context, s *session) error {
 		id, err := parseID[uint64]("job", s.args[0])
 		if err != nil {
@@ -35,6 +39,15 @@ func logsCommand() *cobra.Command {
 			shown := transform.NewWriter(out, runes.Map(visibleInLog))
 			defer shown.Close()
 			out = shown
+		}
+		switch {
+		case *all && s.json:
+			return wrong("--all prints only text; for JSON, ask for each --rank")
+		case *all && *attempt != 0:
+			_, err := s.readAttempt(ctx, id, *attempt, *follow, out)
+			return err
+		case *all:
+			return s.readAllRanks(ctx, id, *follow, out)
 		}
 		request := &pb.ReadLogsRequest{Id: id, Rank: *rank, Attempt: *attempt, Node: *node}
 		return s.readLogs(ctx, request, *follow, func(piece *pb.ReadLogsResponse) error {
@@ -59,6 +72,8 @@ type logReader struct {
 	*session
 	follow bool
 	pinned bool // to one attempt
+	// pause is the time between a follower's calls, if that is to be longer than poll.
+	pause time.Duration
 }
 
 // read returns the next piece. A follower outlasts any outage of the controllers, and one of the node
@@ -90,11 +105,16 @@ func (r logReader) read(ctx context.Context, request *pb.ReadLogsRequest) (*pb.R
 }
 
 func (s *session) readLogs(ctx context.Context, request *pb.ReadLogsRequest, follow bool, show func(*pb.ReadLogsResponse) error) error {
-	reader := logReader{session: s, follow: follow, pinned: request.GetAttempt() != 0}
-	pinned, stale, begun := reader.pinned, false, false
+	return logReader{session: s, follow: follow, pinned: request.GetAttempt() != 0}.readLogs(ctx, request, show)
+}
+
+// readLogs shows each piece of one rank's output.
+func (r logReader) readLogs(ctx context.Context, request *pb.ReadLogsRequest, show func(*pb.ReadLogsResponse) error) error {
+	s, follow, pinned := r.session, r.follow, r.pinned
+	stale, begun := false, false
 	var until uint64 // without follow, the output that there was at first
 	for {
-		piece, err := reader.read(ctx, request)
+		piece, err := r.read(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -128,7 +148,7 @@ func (s *session) readLogs(ctx context.Context, request *pb.ReadLogsRequest, fol
 			s.note("splay: attempt %d follows", request.GetAttempt())
 		case piece.GetEnd() || !follow:
 			return nil
-		case !wait.For(ctx, poll):
+		case !wait.For(ctx, max(poll, r.pause)):
 			return ctx.Err()
 		}
 	}

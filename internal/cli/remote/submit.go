@@ -59,6 +59,7 @@ The command runs once on each of the job's nodes, in this directory unless --dir
 	f.Uint32Var(&o.job.Retries, "retries", 0, "`number` of times to start again after a failure")
 	f.StringArrayVarP(&o.env, "env", "e", nil, "set `NAME=VALUE`, or pass on NAME from here; repeatable")
 	f.StringVarP(&o.job.Dir, "dir", "D", "", "working `directory` on the nodes")
+	f.StringVar(&o.job.Log, "log", "", "append the output to this `file` on the nodes: %j is the job, %n the rank, %a the index")
 	f.StringArrayVar(&o.labels, "label", nil, "attach `NAME=VALUE`; repeatable")
 	f.StringVar(&o.job.Work, "work", "", "simulated job: ends after this `span` at full speed")
 	f.StringVar(&o.job.Period, "period", "", "simulated job: the `span` of one cycle")
@@ -130,6 +131,7 @@ func (o *submitFlags) request(cmd *cobra.Command, args []string) (*pb.SubmitRequ
 	override(&job.Grace, o.job.Grace, given("grace"))
 	override(&job.RequeueAfter, o.job.RequeueAfter, given("requeue-after"))
 	override(&job.Dir, o.job.Dir, given("dir"))
+	override(&job.Log, o.job.Log, given("log"))
 	override(&job.Work, o.job.Work, given("work"))
 	override(&job.Period, o.job.Period, given("period"))
 	override(&job.Duty, o.job.Duty, given("duty"))
@@ -149,6 +151,7 @@ func (o *submitFlags) request(cmd *cobra.Command, args []string) (*pb.SubmitRequ
 	if job.Name == "" && len(files) == 1 && files[0] != "-" {
 		job.Name = strings.TrimSuffix(filepath.Base(files[0]), filepath.Ext(files[0]))
 	}
+	job.passPath()
 	return job.request()
 }
 

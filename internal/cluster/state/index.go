@@ -67,6 +67,7 @@ func (s *State) retire() {
 		job := *s.Job(id)
 		s.recordBytes -= job.bytes()
 		job.Command, job.Env, job.Dir, job.Labels, job.Placement, job.Events = nil, nil, "", nil, nil, nil
+		job.Log = ""
 		job.Earlier, job.Lags, job.Trimmed = nil, nil, true
 		s.jobs.Set(id, &job)
 	}

@@ -17,6 +17,7 @@ type Spec struct {
 	Command []string          `cbor:"5,keyasint,omitempty"`
 	Env     map[string]string `cbor:"6,keyasint,omitempty"`
 	Dir     string            `cbor:"7,keyasint,omitempty"`
+	Log     string            `cbor:"180,keyasint,omitempty" since:"3"` // a pattern for [site.LogName]
 	// TimeLimit bounds each attempt. Zero is no limit.
 	TimeLimit time.Duration `cbor:"8,keyasint,omitempty"`
 	// Retries is how often the job is run again after it fails by itself.

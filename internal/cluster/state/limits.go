@@ -111,6 +111,11 @@ func (s *Spec) check() *Refusal {
 		return refuse(Invalid, "command: the program's name is empty")
 	case !passable(s.Dir):
 		return refuse(Invalid, "dir: must be UTF-8 without a NUL")
+	case !passable(s.Log):
+		return refuse(Invalid, "log: must be UTF-8 without a NUL")
+	}
+	if _, err := (site.LogName{}).Expand(s.Log); err != nil {
+		return refuse(Invalid, "log: %v", err)
 	}
 	for i, word := range s.Command {
 		if !passable(word) {
@@ -171,7 +176,7 @@ func (c *Submit) checkArray() *Refusal {
 // bytes is about the memory that the parts of a spec with no fixed size take.
 func (s *Spec) bytes() int {
 	const header = 16
-	n := len(s.Dir)
+	n := len(s.Dir) + len(s.Log)
 	for _, word := range s.Command {
 		n += header + len(word)
 	}

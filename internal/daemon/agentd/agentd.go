@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"maps"
 	"net"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -40,7 +39,7 @@ func Run(ctx context.Context, config *Config, supply Supplier) error {
 	}
 	m := &machine{record: r, guard: guardd.Config{Dir: config.DataDir}, rosters: make(chan datagram.Roster, 1)}
 	jobs := jobsConfig{
-		runner:  runner.Config{Dir: filepath.Join(config.DataDir, "tasks"), User: config.JobUser, SameUser: config.SameUser, Hook: config.Hook},
+		runner:  config.runner(),
 		address: config.Advertise, seeds: config.Controllers, notes: config.Notes,
 	}
 	jobs.runner.SystemdRun = runner.SystemdRun()

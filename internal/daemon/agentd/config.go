@@ -42,6 +42,11 @@ type Config struct {
 	JobUser  string `yaml:"job_user"`
 	SameUser bool   `yaml:"same_user"`
 	Hook     string `yaml:"hook"`
+	Homes    string `yaml:"homes"`
+
+	Prolog         []string `yaml:"prolog"`
+	Epilog         []string `yaml:"epilog"`
+	ScriptTimeoutS *int     `yaml:"script_timeout_s"`
 
 	Simulate bool   `yaml:"simulate"`
 	GrantLog string `yaml:"grant_log"`
@@ -85,6 +90,10 @@ func (c *Config) Complete() error {
 	if c.DataDir, err = filepath.Abs(cmp.Or(c.DataDir, DefaultDataDir)); err != nil {
 		return err
 	}
+	// Jobs cannot enter the data directory, so their homes lie beside it.
+	if c.Homes, err = filepath.Abs(cmp.Or(c.Homes, c.DataDir+"-homes")); err != nil {
+		return err
+	}
 	// The notes are not under /run/splay, which containers mount for the hook.
 	c.Notes = cmp.Or(c.Notes, "/run/splay-jobs")
 	if c.mode, err = c.ParseMode(); err != nil {
@@ -121,7 +130,7 @@ func (c *Config) Complete() error {
 	if c.Hardware.BaseW == nil && !c.Simulate {
 		return errors.New("hardware.base_w: required: the most that the node draws beside its accelerators, which the cap must cover too")
 	}
-	return c.Hardware.check()
+	return errors.Join(c.completeScripts(), c.Hardware.check())
 }
 
 // mostSensorMS bounds a sensor's lag and the time over which it averages.

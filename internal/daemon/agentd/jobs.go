@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"strings"
 	"time"
 
 	pb "splay/api/splayv1"
@@ -42,7 +43,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 			return runner.Spec{}, fmt.Errorf("%w: it is for the simulated accelerators to play", runner.ErrHeld)
 		}
 		return runner.Spec{
-			User: task.GetUser(), Command: spec.GetCommand(), Env: spec.GetEnv(), Dir: spec.GetDir(),
+			User: task.GetUser(), Command: spec.GetCommand(), Env: spec.GetEnv(), Dir: spec.GetDir(), LogFile: spec.GetLog(),
 			MasterAddr: task.GetMasterAddr(), MasterPort: uint16(task.GetMasterPort()),
 			Limits: runner.Limits{MilliCPUs: int64(math.Round(1000 * spec.GetCpus())), MemoryBytes: int64(spec.GetMemoryBytes())},
 			Array:  site.JobID(task.GetArray()), Index: task.GetArrayIndex(),
@@ -67,6 +68,13 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	config.Held = func(ctx context.Context, job site.JobID, attempt uint32, held time.Duration) error {
 		_, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Running: true, HeldS: held.Seconds()})
 		return err
+	}
+	config.Unfit = func(ctx context.Context, job site.JobID, attempt uint32, why string) error {
+		_, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Running: true, Unfit: strings.ToValidUTF8(why, "?")})
+		if !client.Temporary(err) { // A node that no longer has the task is set aside all the same, and a revoked one need not be.
+			return nil
+		}
+		return m.excuse(err)
 	}
 	c := &commands{}
 	if c.hook, err = hook.Listen(config.Hook); err != nil {

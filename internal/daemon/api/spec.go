@@ -49,7 +49,7 @@ func specOf(m *pb.JobSpec, user string) (state.Spec, error) {
 	}
 	spec := state.Spec{
 		Name: m.GetName(), User: user, Priority: m.GetPriority(), Accelerators: int(m.GetGpus()),
-		Command: m.GetCommand(), Env: m.GetEnv(), Dir: m.GetDir(), Labels: m.GetLabels(),
+		Command: m.GetCommand(), Env: m.GetEnv(), Dir: m.GetDir(), Log: m.GetLog(), Labels: m.GetLabels(),
 		TimeLimit: pb.Duration(m.GetTimeLimitS()), Retries: int(m.GetRetries()),
 		Shape: state.Even, Nodes: int(m.GetNodes()), Model: m.GetModel(),
 		MilliCPUs: int64(math.Round(1000 * m.GetCpus())), MemoryBytes: int64(min(m.GetMemoryBytes(), math.MaxInt64)),
@@ -107,6 +107,7 @@ func publicSpec(spec *state.Spec) *pb.JobSpec {
 func wholeSpec(spec *state.Spec) *pb.JobSpec {
 	m := publicSpec(spec)
 	m.Command, m.Env, m.Dir, m.Labels = spec.Command, spec.Env, spec.Dir, maps.Clone(spec.Labels)
+	m.Log = spec.Log
 	simulated := new(pb.Simulated)
 	for _, field := range simulatedFields(simulated) {
 		if value, err := strconv.ParseFloat(m.GetLabels()[field.name], 64); err == nil {

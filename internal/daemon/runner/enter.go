@@ -63,9 +63,7 @@ func (l *launch) enter(ctx context.Context) int {
 	}
 	// From here on, all is done with the job's own rights. A file server that
 	// does not answer holds up only this process, which can be killed.
-	if l.AtHome {
-		l.leaveMissingHome()
-	}
+	l.leaveMissingHome()
 	if err := unix.Chdir(l.Dir); err != nil {
 		return fail(cannotStart, "user %s cannot enter the directory %s: %v", l.Env["USER"], l.Dir, err)
 	}
@@ -78,6 +76,9 @@ func (l *launch) enter(ctx context.Context) int {
 		if err != nil && !errors.Is(err, exec.ErrDot) {
 			return fail(notFound, "there is no program %q in PATH, which is %s", l.Command[0], l.Env["PATH"])
 		}
+	}
+	if err := l.redirect(); err != nil {
+		return fail(cannotStart, "user %s cannot write the log: %v", l.Env["USER"], err)
 	}
 	var env []string
 	for name, value := range l.Env {
@@ -98,17 +99,6 @@ func (l *launch) enter(ctx context.Context) int {
 		return fail(notFound, "cannot start %s: it is not there, or the interpreter on its first line is not", program)
 	}
 	return fail(cannotStart, "cannot start %s: %v", program, err)
-}
-
-// leaveMissingHome has the task start in the root if its account's home is not there.
-func (l *launch) leaveMissingHome() {
-	if _, err := os.Stat(l.Dir); err == nil {
-		return
-	}
-	if l.Env["PWD"] == l.Dir {
-		l.Env["PWD"] = "/"
-	}
-	l.Dir = "/"
 }
 
 // confine moves this process into the task's enclosure and account, and takes

@@ -7,11 +7,13 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"splay/internal/base/mono"
+	"splay/internal/base/site"
 	"splay/internal/power/wire"
 )
 
@@ -20,10 +22,12 @@ type launch struct {
 	Command []string
 	Env     map[string]string
 	Dir     string
-	// AtHome says that Dir is the account's home, for which the root stands in if it is not there.
-	AtHome    bool
-	Account   *ids // nil to stay the same user
-	Enclosure enclosure
+	LogFile string
+	// Home is the account's, for which SpareHome stands in if it is not there. AtHome says that Dir is Home.
+	Home, SpareHome string
+	AtHome          bool
+	Account         *ids // nil to stay the same user
+	Enclosure       enclosure
 	// Grace is for a task that is stopped, and Cleanup for what a command leaves behind when it exits.
 	Grace, Cleanup time.Duration
 	// Deadline, if set, is when the task is killed unless the agent has put that off.
@@ -43,13 +47,17 @@ func (c *Config) launch(task wire.Task, spec Spec, account account) (launch, err
 	if len(spec.Command) == 0 {
 		return launch{}, errors.New("the job has no command, and this node's accelerators are not simulated")
 	}
+	logFile, err := c.logFile(task, spec)
+	if err != nil {
+		return launch{}, err
+	}
 	dir := cmp.Or(spec.Dir, account.home)
 	if !filepath.IsAbs(dir) {
 		dir = "/" + dir
 	}
 	// Nothing of the agent's environment but its PATH reaches a job.
 	env := map[string]string{
-		"PATH": cmp.Or(os.Getenv("PATH"), "/usr/local/bin:/usr/bin:/bin"),
+		"PATH": pathWith(spec.Env[site.PathVariable]),
 		"HOME": account.home, "USER": account.name, "LOGNAME": account.name, "PWD": dir,
 		"LANG": "C.UTF-8", "PYTHONUNBUFFERED": "1",
 	}
@@ -59,9 +67,17 @@ func (c *Config) launch(task wire.Task, spec Spec, account account) (launch, err
 		env["SPLAY_ARRAY_JOB"], env["SPLAY_ARRAY_INDEX"] = fmt.Sprint(spec.Array), fmt.Sprint(spec.Index)
 	}
 	l := launch{Command: spec.Command, Env: env, Dir: dir, AtHome: spec.Dir == "", Account: account.ids, Grace: cmp.Or(spec.Grace, c.Grace), LogBytes: c.LogBytes}
+	l.Home, l.LogFile = account.home, logFile
 	l.Cleanup, l.EndPatience = min(l.Grace, c.Grace), c.endPatience
 	l.Deadline, l.StopAfter = spec.deadline(), spec.StopAfter
 	return l, nil
+}
+
+// pathWith returns the agent's PATH, after those of some directories that it lacks.
+func pathWith(first string) string {
+	own := filepath.SplitList(cmp.Or(os.Getenv("PATH"), "/usr/local/bin:/usr/bin:/bin"))
+	dirs := slices.DeleteFunc(filepath.SplitList(first), func(dir string) bool { return slices.Contains(own, dir) })
+	return strings.Join(append(dirs, own...), ":")
 }
 
 // deadline returns the [launch.Deadline] that an answer allows.

@@ -28,6 +28,7 @@ type Spec struct {
 	Command    []string
 	Env        map[string]string
 	Dir        string // the account's home if empty
+	LogFile    string // a pattern for [site.LogName]; the node keeps the output if empty
 	MasterAddr string // the host of rank 0
 	MasterPort uint16 // [wire.MasterPort] if zero
 	Limits     Limits
@@ -70,6 +71,15 @@ type Config struct {
 	Report func(ctx context.Context, job site.JobID, attempt uint32, ran time.Duration) (Spec, error)
 	// Held, if set, says how long after the answer to its claim a command began that was held up. It is called until it succeeds.
 	Held func(ctx context.Context, job site.JobID, attempt uint32, held time.Duration) error
+	// Prolog and Epilog, if set, are the operator's commands that run before and after each task, each within ScriptTimeout.
+	Prolog, Epilog []string
+	ScriptTimeout  time.Duration
+	// Unfit, if set, has the node set aside because one of those has failed.
+	Unfit func(ctx context.Context, job site.JobID, attempt uint32, why string) error
+	// Homes, if set, is where an account that has no home is given one. Only root may be able to write there.
+	Homes string
+	// Node is the node's name.
+	Node string
 	// Secret is the node's own, and the same for each of its agents. It lets the runner find the
 	// processes of a task that Dir does not show. It is random if empty.
 	Secret string
@@ -196,7 +206,8 @@ func Open(config Config) (*Runner, error) {
 		if _, dropped := r.waited[k]; dropped {
 			continue
 		}
-		if r.spent[k] = true; !r.dir(k).ended() {
+		r.spent[k] = true
+		if !r.dir(k).ended() || r.epilogDue(k) {
 			var started start
 			_ = r.dir(k).load(startFile, &started) // without it, the task is lost anyway
 			r.add(wire.Task{Job: k.job, Attempt: k.attempt, Since: started.Since})
@@ -356,8 +367,8 @@ func (r *Runner) add(assigned wire.Task) *task {
 	}
 	r.tasks[k] = t
 	r.workers.Go(func() {
-		result, logBytes := t.live(r.ctx), t.dir.logBytes()
-		t.end(result, logBytes)
+		ended := t.epilog(r.ctx, t.live(r.ctx))
+		t.end(ended, t.dir.logBytes())
 	})
 	return t
 }

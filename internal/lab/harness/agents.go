@@ -103,7 +103,7 @@ func (a *Agents) serveCommands(ctx context.Context, guest *agentd.Guest, identit
 }
 
 func commandsIn(dir string) runner.Config {
-	return runner.Config{Dir: filepath.Join(dir, "tasks"), Owner: auth.Founder.Name}
+	return runner.Config{Dir: filepath.Join(dir, "tasks"), Owner: auth.Founder.Name, Homes: filepath.Dir(dir) + "-homes"}
 }
 
 // EndCommands ends the users' commands of the node whose directory is dir, and whose agent is not running.

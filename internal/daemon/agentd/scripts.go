@@ -1,0 +1,44 @@
+package agentd
+
+import (
+	"cmp"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/daemon/runner"
+)
+
+// defaultScriptS and longestScriptS are of the time that a prolog or an epilog may take.
+const defaultScriptS, longestScriptS = 300, 3600
+
+// completeScripts checks the prolog and the epilog. One that could never start would have every task set the node aside.
+func (c *Config) completeScripts() error {
+	c.ScriptTimeoutS = cmp.Or(c.ScriptTimeoutS, new(defaultScriptS))
+	if *c.ScriptTimeoutS < 1 || *c.ScriptTimeoutS > longestScriptS {
+		return fmt.Errorf("script_timeout_s: must be from 1 to %d, not %d", longestScriptS, *c.ScriptTimeoutS)
+	}
+	for name, command := range map[string][]string{"prolog": c.Prolog, "epilog": c.Epilog} {
+		if len(command) == 0 || c.mode != site.Schedule {
+			continue
+		}
+		program, err := exec.LookPath(command[0])
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		if !filepath.IsAbs(program) {
+			return fmt.Errorf("%s: give the whole path of %q", name, program)
+		}
+	}
+	return nil
+}
+
+// runner returns how the node's tasks are run.
+func (c *Config) runner() runner.Config {
+	return runner.Config{
+		Dir: filepath.Join(c.DataDir, "tasks"), User: c.JobUser, SameUser: c.SameUser, Hook: c.Hook, Homes: c.Homes, Node: c.Name,
+		Prolog: c.Prolog, Epilog: c.Epilog, ScriptTimeout: time.Duration(*c.ScriptTimeoutS) * time.Second,
+	}
+}

@@ -1,0 +1,38 @@
+package runner
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"splay/internal/base/site"
+	"splay/internal/power/wire"
+)
+
+// logFile returns the name of the file that the job wants a task's output in, or "".
+func (c *Config) logFile(task wire.Task, spec Spec) (string, error) {
+	name := site.LogName{Job: task.Job, Array: cmp.Or(spec.Array, task.Job), Index: spec.Index, Rank: task.Rank, Node: c.Node, User: spec.User}
+	return name.Expand(spec.LogFile)
+}
+
+// redirect sends this process's output to the job's own file, if it has one. It is called with the job's own rights, in its
+// directory. The file is appended to, since other ranks may share it, and a retry must not erase the cause of a failure.
+func (l *launch) redirect() error {
+	if l.LogFile == "" {
+		return nil
+	}
+	if err := os.MkdirAll(filepath.Dir(l.LogFile), 0o777); err != nil { //nolint:gosec // the umask applies, as in a shell
+		return err
+	}
+	file, err := os.OpenFile(l.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666) //nolint:gosec // likewise
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	fmt.Printf("splay: the output goes to %s\n", l.LogFile)
+	return errors.Join(unix.Dup3(int(file.Fd()), unix.Stdout, 0), unix.Dup3(int(file.Fd()), unix.Stderr, 0))
+}

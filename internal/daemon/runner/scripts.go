@@ -1,0 +1,129 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"splay/internal/base/wait"
+	"splay/internal/daemon/clock"
+	"splay/internal/power/wire"
+)
+
+// The operator's prolog and epilog check the node's health around each task.
+//
+// The invariant: no command begins unless its prolog has exited with 0. Once a prolog has run, the task's end is not
+// reported until its epilog has run too, and until the controllers have set the node aside if either failed. The end is
+// what frees the task's accelerators, so no job is placed on them between a check and its outcome:
+//
+//	fetch, prolog, [epilog.json], command ... last process ends, epilog, Unfit if need be, [epilog.json], Ended
+//
+// An agent that stops kills the script that it is running, and the next agent runs that script again.
+
+// epilogFile holds a [checked]. A task has one only if the node has a script.
+const epilogFile = "epilog.json"
+
+// checked is how far a task's scripts have got.
+type checked struct {
+	// Env is the scripts' environment. It has nothing that the job's user chose, since they run as the agent.
+	Env []string `json:"env"`
+	// Fault says which script failed first, and how.
+	Fault string `json:"fault,omitempty"`
+	// Over says that the epilog has run, and that the controllers have been told of any fault.
+	Over bool `json:"over,omitempty"`
+}
+
+func (c *Config) hasScripts() bool { return len(c.Prolog)+len(c.Epilog) > 0 }
+
+// prolog runs the prolog, if there is one. Its failure is an [unfitError].
+func (t *task) prolog(ctx context.Context, spec Spec, as account) error {
+	config := &t.runner.config
+	if !config.hasScripts() {
+		return nil
+	}
+	uid := os.Geteuid()
+	if as.ids != nil {
+		uid = as.ids.UID
+	}
+	t.checked.Env = []string{"SPLAY_USER=" + spec.User, fmt.Sprint("SPLAY_UID=", uid)}
+	for name, value := range config.placement(t.Task, spec) {
+		t.checked.Env = append(t.checked.Env, name+"="+value)
+	}
+	trying, cancel := t.whileWanted(ctx)
+	defer cancel()
+	began := clock.Now()
+	t.runScript(trying, "prolog", config.Prolog)
+	switch {
+	case t.checked.Fault != "":
+		return unfitError{errors.New(t.checked.Fault)}
+	case trying.Err() != nil:
+		t.cutAt = began // A job that is cancelled during a slow check is no loss of the node's.
+		return errUnwanted
+	}
+	return nil
+}
+
+// epilog runs the epilog of a task that has no process left, and returns its result. That is zero if ctx is done first.
+//
+// A task that failed on a node which then fails its check counts as lost, and so costs the job no retry.
+// Unlike an unfit node, a loss is bounded, so a job that itself breaks each of its nodes does not go round the site for ever.
+func (t *task) epilog(ctx context.Context, ended result) result {
+	if ended.State == 0 || !t.runner.config.hasScripts() {
+		return ended
+	}
+	if t.checked.Env == nil {
+		_ = t.dir.load(epilogFile, &t.checked) // there is none if the task never came as far as its prolog
+	}
+	if t.checked.Env != nil && !t.checked.Over {
+		t.vacated.Store(true)
+		t.runScript(ctx, "epilog", t.runner.config.Epilog, fmt.Sprint("SPLAY_EXIT_CODE=", ended.ExitCode))
+		t.tellFault(ctx)
+		if ctx.Err() != nil {
+			return result{}
+		}
+		t.checked.Over = true
+		_ = t.dir.save(epilogFile, t.checked) // without it, the next agent runs the epilog again
+	}
+	if t.checked.Fault != "" && ended.State == wire.TaskFailed {
+		ended.State, ended.ExitCode = wire.TaskLost, 0
+	}
+	return ended
+}
+
+// runScript runs a script, if it is given, and notes its failure unless ctx cut it short.
+func (t *task) runScript(ctx context.Context, name string, command []string, env ...string) {
+	if len(command) == 0 {
+		return
+	}
+	deadline := clock.Now().Add(t.runner.config.ScriptTimeout)
+	err := Errand{Command: command, Env: append(env, t.checked.Env...), Dir: "/", Deadline: deadline}.Run(ctx)
+	if err == nil || ctx.Err() != nil {
+		return
+	}
+	t.log.Error("the node's "+name+" failed", "error", err)
+	if t.checked.Fault == "" {
+		t.checked.Fault = fmt.Sprintf("its %s failed for job %d: %v", name, t.Job, err)
+	}
+}
+
+// tellFault has the node set aside, if a script has failed. It gives up only where
+// [task.fetch] would, when the node has leases and cannot reach the API. Its next task then has it set aside.
+func (t *task) tellFault(ctx context.Context) {
+	config := &t.runner.config
+	for since := clock.Now(); t.checked.Fault != "" && config.Unfit != nil && clock.Now().Sub(since) < config.patience; {
+		err := config.Unfit(ctx, t.Job, t.Attempt, t.checked.Fault)
+		if err == nil || !wait.For(ctx, pollsPerOffer*pollEvery) {
+			return
+		}
+		if errors.Is(err, ErrHeld) {
+			since = clock.Now()
+		}
+	}
+}
+
+// epilogDue reports whether an earlier agent left a task's scripts unfinished.
+func (r *Runner) epilogDue(k key) bool {
+	var record checked
+	return r.config.hasScripts() && r.dir(k).load(epilogFile, &record) == nil && !record.Over
+}
