@@ -18,3 +18,31 @@ I expected the first change to be enough. But the shares settle anew after an ou
 **The cost.** That site is back at its full draw after 65 s, where it took 8. With ballast, which holds the draw up through a short outage, the first change alone took the swing of 800 accelerators from 2.56 to 1.99 U for an outage of 0.6 s, and from 2.34 to 2.12 U for one of 60 s. The goodput was the same to four places.
 
 **What is left.** Nodes that really come from their floors keep the quick return: those with no allocation, those of the last release, and those of a scenario at time 0. So do jobs that refill nodes which lost their power. By the budget, a site of 3,000 jobs would take over ten minutes to rise from its floors. `TestPowerReturnsWithinTheSwing` is still expected to fail.
+
+## A band that began too low
+
+That change made a long outage worse than it had been. On the brief's site, with three of five controllers dead for 60 s, the draw fell by 13.4 MW in 5 s as they came back. The jobs then ran at 0.86, under a static cap's 0.948, for four minutes.
+
+I guessed that a new leader's ramp had no memory. A trace of the levellers showed three other causes, all in the first second.
+
+- A new band began at one reading. A feeder that is not levelled wobbles by about 100 kW where its band is 213 kW wide, so some bands began far under the jobs' mean.
+- Its top began at that reading too, and the level must leave room under the top for surprises. So the first offers were under the allocations.
+- A node follows no offer for up to a second. The observer took that for a bias, and lowered the level further.
+
+The nodes then all followed at once. The band recorded the dip, and could rise from it only by its width in a minute. A pure outage of the network had hidden this, and so had the test's site of two feeders.
+
+A rejoining feeder now learns no bias, and lifts its band to the mean that the nodes drew on their allocations, which it works out from their claims (`level/rejoin.go`). The parts were not measured one by one.
+
+These are of a tenth of the brief's site. Speed is a part of that before the outage, and was 0.972 during each.
+
+| outage | speed from 4 to 10 s after it, before | now | largest move in 5 s, of the cap, before | now |
+|---|---|---|---|---|
+| three controllers, 3 s | 0.995 | 0.998 | 0.094 | 0.104 |
+| three, 15 s | 0.894 | 0.996 | 0.234 | 0.077 |
+| three, 60 s | 0.894 | 0.990 | 0.194 | 0.107 |
+| three, 130 s | 0.873 | 0.987 | 0.191 | 0.100 |
+| all five, 30 s | 0.991 | 1.000 | 0.129 | 0.109 |
+| the network, 30 s | 0.999 | 0.999 | 0.083 | 0.089 |
+| three, 15 s, no ballast | 0.850 | 0.984 | 0.214 | 0.118 |
+
+A band that begins where it should also reaches its top sooner. On the 480 jobs above, the worst of twelve seeds swung by 3.01 U before and 3.05 U after, and two passed 3 U. The unwatched dip is therefore now 0.45 budgets, which is 2.7 standard deviations, and the worst is 2.82 U. That costs up to 0.004 of speed for half a minute.

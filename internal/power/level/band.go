@@ -180,6 +180,9 @@ func (b *band) move(r *round, w *wobble, a *anchor, apart, fill, alarm float64) 
 	}
 	b.reachFloors(r, w.draw)
 	b.record(r, w, apart)
+	if r.rejoining() {
+		b.reachAllocations(r)
+	}
 	if r.returning() || b.lostFor > 0 && !r.replaces(a) || b.releasedFor > 0 {
 		b.excuse(r, w, a)
 	}

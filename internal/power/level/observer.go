@@ -64,7 +64,7 @@ func (o *observer) recall(age float64) (p *prediction, under, over float64) {
 // compare takes the survey's measurement. The mean reading in it is a renewal old,
 // and the mean prediction was for half a renewal after the offer's lead. The part stalled of the jobs is in a stall.
 func (o *observer) compare(r *round, calm, stalled float64) {
-	if o.count == 0 {
+	if o.count == 0 || r.rejoining() {
 		return
 	}
 	p, under, over := o.recall(r.age - (r.mean(r.lead+r.sensing) + lease.Renewal*3/2).Seconds())

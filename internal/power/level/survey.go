@@ -34,6 +34,8 @@ type fleet struct {
 	running    float64  // the summed peak of those that have a job
 	recovering float64  // the part of running on nodes that lately had no lease, and were at their floors
 	rejoined   float64  // the part on nodes that lately had none, and were on their allocations
+	unsettled  float64  // the part of rejoined whose leases are younger than rejoinTakes
+	stood      float64  // the mean draw of the nodes on their allocations, and the present draw of any that did not rejoin
 	replacing  float64  // what the accelerators with no job are to burn
 	undrawn    float64  // as in Summary
 	probing    float64  // the part of running whose jobs are being probed
@@ -98,6 +100,7 @@ func (s *survey) addNode(m *member, now mono.Time, offer *Offer) {
 	idle := float64(hw.Accelerators) - m.running/float64(hw.Peak)
 	s.nodes++
 	s.measured += m.draw
+	s.stood += m.draw
 	s.ballast += float64(d.Ballast)
 	s.fixed += float64(hw.Base) + idle*float64(hw.Idle)
 	s.unsure += (m.draw - float64(hw.Base)) * hw.SensorError
@@ -111,6 +114,10 @@ func (s *survey) addNode(m *member, now mono.Time, offer *Offer) {
 	case d.Leased >= recovery:
 	case d.FromAllocation:
 		s.rejoined += m.running
+		s.stood += m.stood - m.draw
+		if d.Leased < rejoinTakes {
+			s.unsettled += m.running
+		}
 	default:
 		s.recovering += min(m.returned, m.running)
 	}

@@ -9,6 +9,8 @@ const (
 	replan = 10 * time.Millisecond
 	// arrival is how long it takes all of a feeder's nodes to reach a new allocator.
 	arrival = 150 * time.Millisecond
+	// rejoinTakes is how long after its lease began a node that was on its allocation follows the offers, and its readings show that.
+	rejoinTakes = 1300 * time.Millisecond
 	// adviceTakes is how long an allocator that has just started waits for the leader's advice.
 	adviceTakes = time.Second
 	// memoryLasts is for how long another allocator's Memory is worth going on from.
@@ -96,7 +98,7 @@ const (
 	// averageMargin is left as well where the sensors give a second's mean, which hides much of the wobble.
 	averageMargin = 0.2
 	// unwatchedDip is how far under its mean the draw of scattered jobs goes in a minute with no feedback.
-	unwatchedDip = 0.35
+	unwatchedDip = 0.45
 	// outsideUse is the most by which a draw is remembered as having been outside the band.
 	outsideUse = 0.1
 	// anchorReach is how far above the anchor the top may be. It falls to burningReach as the fill rises to burningFill.
