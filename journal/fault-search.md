@@ -92,3 +92,12 @@ Each of the four searches was run on 20,000 seeds after the wiring had landed. T
   Doing so for rises alone errs on the safe side, and cost only 0.0002 on 70 small rated sites. But it cost 0.002 on `rough-surge` and 0.01 on `rough-twins`, so falls count too.
 - **Upgrade, seeds 12656 and 16958: a controller that was being taken back halted.** It had stopped a moment before the last one was upgraded, and still counted as heard. The members must now agree for a second.
 - **Wired, seed 14284: a rack's cap never came into force.** It left 39 W above the floors, and the job's limit was rounded up from the floor by 50 W. The wider margin for a recount that waits applied only if the feeder's share was passed, and could not go under nothing. It now applies for a rack too, and the ceiling goes a step under the floor.
+
+## After allocations
+
+A seed now costs about 58 ms of one core, a rated one 360 ms, an upgrade 88 ms and a sealed one 740 ms. The profile is flat, and the largest part is the servers' pings, at a third. So nothing was made cheaper.
+
+- **3 plain seeds in 4,000: a node's limits were above what it said that it could draw.** A new agent sends no order until it knows whether the site is sealed. It renewed its pledge meanwhile, though its guard still took the allocation as the last agent's pledge ended.
+  No server counted that pledge, so the cap held, but a read of the grant was too low. An agent that inherits now renews no pledge until its guard has taken an order.
+- **3 rated seeds in 1,000: a feeder had not handed out its share a minute after healing.** The check was wrong. Each seed had an operator's swing budget, which makes no exception for returning power, and the storm's lowest draw bounds the highest for that whole minute.
+  Such a feeder now gets the minute after that one, and only if the leader names the budget as what holds it down.

@@ -10,10 +10,15 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/power/guard"
 	"splay/internal/power/lease"
+	"splay/internal/power/level"
+	"splay/internal/power/telemetry"
 )
 
 // meter follows what each node holds, by the node's own word.
 type meter struct {
+	// paced says that the swing budget was what held the jobs down, when their power should otherwise have been back.
+	paced bool
+
 	held []grant
 	// orphaned is what a node's last agent was entitled to when it died. The guard may use it
 	// until the next agent's first order has acted.
@@ -245,11 +250,36 @@ func (t *trial) starved() string {
 	if t.scenario.Accelerator.SensorError > 0.1 { // then nobody can tell what the jobs want
 		return ""
 	}
-	for id, feeder := range t.meter.book.Feeders {
-		wanted := min(feeder.Share, site.Watts(t.newest.State.Feeders()[id].Used)*(peak-floor))
-		if most := t.meter.most[id]; most < wanted*3/4 {
-			return fmt.Sprintf("feeder %d has leased at most %v of the %v that its jobs could have", id, most, wanted)
+	for id := range t.meter.book.Feeders {
+		if t.starves(id) {
+			return fmt.Sprintf("feeder %d has leased at most %v of the %v that its jobs could have", id, t.meter.most[id], t.wanted(id))
 		}
 	}
 	return ""
+}
+
+// wanted returns how much of its share a feeder's jobs could use.
+func (t *trial) wanted(feeder int) site.Watts {
+	return min(t.meter.book.Feeders[feeder].Share, site.Watts(t.newest.State.Feeders()[feeder].Used)*(peak-floor))
+}
+
+func (t *trial) starves(feeder int) bool { return t.meter.most[feeder] < t.wanted(feeder)*3/4 }
+
+// climbsByTheBudget reports whether the starved feeders may have more time. An operator's budget makes no exception for power
+// that returns, and the storm's lowest draw bounds the highest for a whole minute. The leader must name that as the cause.
+func (t *trial) climbsByTheBudget() bool {
+	if t.scenario.Site.SwingW == 0 || t.Leader() == 0 || t.Now() > stormUntil+level.Window+t.climbTime() {
+		return false
+	}
+	if t.meter.paced {
+		return true
+	}
+	news, _ := t.Controller(t.Leader()).SiteNews()
+	for id := range t.meter.book.Feeders {
+		if t.starves(id) && (id >= len(news.Feeders) || news.Feeders[id].Bound(&t.meter.book.Feeders[id]) != telemetry.BySwing) {
+			return false
+		}
+	}
+	t.meter.paced = true
+	return true
 }

@@ -110,6 +110,15 @@ func TestAnOutbidCandidateDoesNotWaitOutItsBackOff(t *testing.T) {
 	}
 }
 
+// A new agent sends no order until it knows whether the site is sealed, and its guard takes the allocation meanwhile.
+func TestANewAgentCountsWhatItsGuardTakesForTheLast(t *testing.T) {
+	for _, seed := range []int64{2000104, 2002017, 2002236} {
+		if err := newTrial(seed).run(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 func TestARaiseForIdleBallastIsChargedAtOnce(t *testing.T) {
 	trial := newTrial(73504950)
 	trial.rated = true

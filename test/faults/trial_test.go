@@ -211,13 +211,14 @@ func (t *trial) awaitRecovery() {
 	for _, stage := range []struct {
 		within  time.Duration
 		missing func() string
+		paced   bool // by the swing budget
 	}{
-		{10 * time.Second, t.unwell},
-		{20 * time.Second, t.unpowered},
-		{t.climbTime(), t.starved},
+		{10 * time.Second, t.unwell, false},
+		{20 * time.Second, t.unpowered, false},
+		{t.climbTime(), t.starved, true},
 	} {
 		for missing := stage.missing(); missing != ""; missing = stage.missing() {
-			if t.Now() > stormUntil+stage.within {
+			if t.Now() > stormUntil+stage.within && (!stage.paced || !t.climbsByTheBudget()) {
 				t.failf("%v after healing, %s", stage.within, missing)
 			}
 			t.RunUntil(t.Now() + 100*ms)

@@ -89,6 +89,8 @@ type lender struct {
 	heir Fallback
 	// trusted is from when the devices follow this agent's orders, and not those of the last.
 	trusted mono.Time
+	// inherits says that the guard still follows the last agent's Fallback, and so takes the allocation as that one's pledge ends.
+	inherits bool
 }
 
 // newLender keeps any pledge that the node's last agent can have made, unless it inherits the true one.
@@ -96,6 +98,7 @@ func newLender(now mono.Time, config *HolderConfig) lender {
 	l := lender{span: config.Span, pledged: now.Add(Term + Notice + 2*RestingPace), lowered: mono.Never, trusted: mono.Never}
 	if last := config.Inherited; last.Allocation > 0 {
 		l.allocation, l.highest, l.taken, l.pledged = last.Allocation, last.Allocation, last.At(now), last.From
+		l.inherits = true
 	}
 	l.heir = Fallback{Kept: l.taken, Allocation: l.span, From: l.pledged}
 	return l
@@ -130,7 +133,7 @@ func (h *Holder) allot(now mono.Time, grant *Grant) {
 			h.lowered = mono.Never
 		}
 	}
-	if grant.Lend && grant.Sent.Add(grant.For) > h.expiry {
+	if grant.Lend && !h.inherits && grant.Sent.Add(grant.For) > h.expiry {
 		// The pledge must still reach past the cover when the ask after the next is due.
 		between := max(h.pace, Renewal)
 		if h.sparing {
@@ -222,7 +225,7 @@ func (h *Holder) Fallback(now mono.Time, needed site.Watts) Fallback {
 
 // Guarded records that the guard has taken the latest order, which had this Fallback.
 func (h *Holder) Guarded(now mono.Time, fallback Fallback) {
-	h.trusted = min(h.trusted, now.Add(h.lead))
+	h.trusted, h.inherits = min(h.trusted, now.Add(h.lead)), false
 	h.guarded, h.kept = fallback.From, fallback.Kept
 	if fallback.Allocation == h.allocation && h.allocation < h.highest && h.lowered == mono.Never {
 		h.falling, h.lowered = h.allocation, now.Add(h.lead)
