@@ -225,9 +225,10 @@ func TestASiteIsSealedAndUnsealedWithNoStep(t *testing.T) {
 func TestTheRelayBurnsLessThanAStandingCorridor(t *testing.T) {
 	t.Parallel()
 	// With one depth for all, each accelerator would rest at 1,260 W, and 12.6% of the draw would be ballast.
+	// With no loans it would be 10%, and the goodput 0.947.
 	got := judged(t, `{"duration_s": 130, "settle_s": 60, "site": {"cap_w": 768000, "nodes": 32, "accelerators_per_node": 16, "swing_w": 128000},
 		"jobs": [{"name": "a", "count": 1, "accelerators": 256, "period_s": 5, "duty": 0.75}, {"name": "b", "count": 1, "accelerators": 256, "period_s": 3.7, "duty": 0.75}]}`)
-	if !got.Held() || got.BallastShare > 0.105 || got.Goodput < 0.94 {
+	if !got.Held() || got.BallastShare > 0.085 || got.Goodput < 0.95 {
 		t.Fail()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/corridor"
+	"splay/internal/power/guard"
 	"splay/internal/power/level"
 	"splay/internal/power/wire"
 )
@@ -50,6 +51,7 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 			a.burner.fade(now, grant.Fade)
 		}
 		s.node, s.inherited, a.order.Sealed = nil, false, false
+		a.order.Permit = guard.Permit{}
 		for i := range a.tasks {
 			a.tasks[i].respread = true
 		}
@@ -61,6 +63,7 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 		fallthrough
 	default:
 		s.node.Take(now, grant)
+		s.node.Offer(reply.Lease.Sent, grant.Loan, a.permitLead())
 		s.equal, s.shed = grant.Equal, grant.Shed
 		s.restarted = s.restarted && !grant.Shed // the last agent's limits may be over the new allocation
 	}
@@ -107,14 +110,17 @@ func (a *Agent) noteUses(now mono.Time) {
 			use := t.use(now, &a.hw)
 			use.First = t.Size >= leastFollowed
 			for slot := range t.Slots.All {
-				use.Resting = use.Resting && use.First
-				uses[slot], use.First = use, false
+				uses[slot] = use
+				if use.First {
+					t.witness(now, &uses[slot], a.seal.node.Standing(slot))
+				}
+				use.First = false
 			}
 			running |= t.Slots
 		}
 	}
 	for slot := range a.hw.Accelerators {
-		a.seal.node.Use(slot, uses[slot], a.seal.adopts || running&(1<<slot) != 0)
+		a.seal.node.Use(now, slot, uses[slot], a.seal.adopts || running&(1<<slot) != 0)
 	}
 }
 
@@ -160,6 +166,7 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 		a.burner.set(now, slot, setting.Least, hw)
 	}
 	a.order.Least, a.order.Sealed = a.burner.least, true
+	s.unsent = a.orderPermit(now) || s.unsent
 	if expiry > now && (s.unsent || held > a.order.Budget || a.orderIsOld(held, expiry)) {
 		s.unsent = false
 		a.sendOrder(now, held, expiry)
@@ -206,6 +213,8 @@ func (a *Agent) lost(now mono.Time) site.Slots {
 func (a *Agent) noteWritten(now mono.Time) {
 	if s := &a.seal; a.order.Sealed && !s.unsent && a.status.Seq == a.order.Seq {
 		s.node.Written(now, a.status.Unwritten)
+		s.node.Guarded(min(a.order.Expiry, a.entitlement.Until).Add(-a.permitLead()), a.order.Fallback.From)
+		a.next = min(a.next, s.node.Next(now))
 	}
 }
 
@@ -237,6 +246,8 @@ const (
 	restingUnder, leastFollowed = 0.7, 16
 	// freeBelow is the part of a job's lowest reading that a least draw may be, and burn nothing.
 	freeBelow = 0.92
+	// restMargin is how many standard deviations of each edge are left out of a foreseen rest.
+	restMargin = 0.5
 )
 
 // appetite is what a task's readings say of the range that it uses, with no model of its rhythm.
@@ -274,10 +285,27 @@ func (t *task) use(now mono.Time, hw *site.Hardware) corridor.Use {
 	}
 	// Rounding keeps the readings' noise from costing writes.
 	grain := max(hw.Peak/50, 1)
-	return corridor.Use{
-		Job: t.Job, Need: (seen.Most/grain + 1) * grain, Low: site.Watts(freeBelow*float64(seen.Least)) / grain * grain,
-		Resting: t.cards.Watts < restingUnder*float64(min(seen.Most, t.limit)),
+	return corridor.Use{Job: t.Job, Need: (seen.Most/grain + 1) * grain, Low: site.Watts(freeBelow*float64(seen.Least)) / grain * grain}
+}
+
+// witness adds the job's phase to the use of its first accelerator, which has a setting.
+func (t *task) witness(now mono.Time, use *corridor.Use, setting corridor.Setting) {
+	if t.blind() || now.Sub(t.appetite.first) < newFor {
+		return
 	}
+	use.Resting = t.cards.Watts < restingUnder*float64(min(use.Need, setting.Limit))
+	if setting.Least > 0 {
+		return
+	}
+	f := t.rhythm.Forecast(now, max(t.limit, setting.Limit))
+	if !f.Known {
+		return
+	}
+	from, until := f.End.Add(scaled(f.EndError, restMargin)), f.Next.Add(-scaled(f.NextError, restMargin))
+	if !f.Started {
+		from, until = min(f.Start.Add(f.End.Sub(f.Next)), now), f.Start.Add(-scaled(f.StartError, restMargin))
+	}
+	use.Rest = corridor.Rest{From: from.Sub(now), Until: until.Sub(now), Limit: max(f.Rest, site.Watts(gangGap*float64(f.RestDraw)))}
 }
 
 // allocation returns the watts above its floor on which the node's least draws may rest.

@@ -30,7 +30,7 @@ func newKept() *kept {
 }
 
 func (k *kept) hear(id site.NodeID, least site.Watts) {
-	if grant := k.Serve(k.now, id, idleReport(k.tickets[id], least), 0); grant.Ticket != 0 {
+	if grant := k.Serve(k.now, k.now, id, idleReport(k.tickets[id], least), 0); grant.Ticket != 0 {
 		k.tickets[id] = grant.Ticket
 	}
 }
@@ -141,5 +141,20 @@ func TestARaiseThatWaitsForWattsLowersNoLeastDraw(t *testing.T) {
 	}
 	if n.Step(now, 1600, testFirm, 0); n.Setting(0).Limit+n.Setting(1).Limit > 1600 {
 		t.Errorf("after a cut: %+v and %+v", n.Setting(0), n.Setting(1))
+	}
+}
+
+func TestABorrowerPromisesNothingBeyondItsLease(t *testing.T) {
+	n, now := NewNode(&testHardware), mono.Time(time.Hour)
+	n.Take(now, &Grant{Ticket: 1, Orders: []Order{{0b11, Setting{testFirm, testFirm, true}}}})
+	n.Offer(now, &Loan{Narrow: 0b11, Until: LongestLoan, Widen: 0b11, By: 300, For: LongestLoan}, 0)
+	n.Step(now, 4000, testFirm, 0)
+	n.Written(now, 0)
+	n.Guarded(now.Add(300*time.Millisecond), mono.Never)
+	if got := n.Report(now).Promise; got.Watts != 0 {
+		t.Errorf("before its least draws have acted: %+v", got)
+	}
+	if got := n.Report(now.Add(250 * time.Millisecond)).Promise; got != (Promise{Watts: 600, For: 50 * time.Millisecond}) {
+		t.Errorf("50 ms before its guard would lower it: %+v", got)
 	}
 }

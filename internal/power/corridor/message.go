@@ -47,6 +47,22 @@ type Use struct {
 	// First marks the first of a large job's accelerators on the node, and Resting says of that one that it draws little.
 	// That shows the job's phase only while it has no least draw.
 	First, Resting bool
+	// Rest is the job's present or next one, if that first accelerator has no least draw and foresees it.
+	Rest Rest
+}
+
+// Rest is a stretch in which a job is all but sure to rest, counted from the report. Limit is the lowest that does not slow it then.
+type Rest struct {
+	From, Until time.Duration
+	Limit       site.Watts
+}
+
+// after returns the same rest, counted from some time later.
+func (r Rest) after(d time.Duration) Rest {
+	if r == (Rest{}) {
+		return r
+	}
+	return Rest{r.From - d, r.Until - d, r.Limit}
 }
 
 // Report is a sealed node's part of a request. Nobody changes one that has been sent.
@@ -67,6 +83,9 @@ type Report struct {
 	Past *Range
 	// Widest is the latest Grant.Widest.
 	Widest site.Watts
+	// Loaned is what its loan adds to the sum of the limits that it wants. It is under 0 if the node lends.
+	Loaned  site.Watts
+	Promise Promise
 }
 
 // Fresh reports whether any accelerator has had no order yet.
@@ -108,6 +127,8 @@ type Grant struct {
 	Fade    site.Watts
 	// Widest, unless it is 0, is the widest that any of the feeder's nodes has lately been, for each of its accelerators.
 	Widest site.Watts
+	// Loan is nil if the node is to have none.
+	Loan *Loan
 }
 
 // Doubt is a reason why a sealed site's limits are not guaranteed.

@@ -28,6 +28,10 @@ type Node struct {
 	told    *Range
 	strayed mono.Time
 	strays  bool // it has done so since the last Step
+
+	// used and reported are when Use and Report were last called.
+	used, reported mono.Time
+	loans
 }
 
 // card is what a node knows of one accelerator.
@@ -35,8 +39,13 @@ type card struct {
 	granted Setting
 	fresh   bool
 	use     Use
-	// written is granted, under the ceiling that the node's watts allow.
+	// wanted is granted's limit under the node's loan.
+	wanted site.Watts
+	// written is granted with that loan, under the ceiling that the node's watts allow. least is its least draw without the loan.
 	written Setting
+	least   site.Watts
+	// bound, unless it is 0, is promised: a lender's limit stays under it, and a borrower's least draw above it.
+	bound site.Watts
 	// settles is when written is sure to have acted, or Never while the guard has yet to write it.
 	settles mono.Time
 	holds   Range
@@ -108,7 +117,8 @@ func (n *Node) Open(slots site.Slots) bool {
 
 // Use says what an accelerator is for, and whether work may be running on it. One on which it may is open,
 // with an order or without. One that no job has or waits for closes.
-func (n *Node) Use(slot int, use Use, running bool) {
+func (n *Node) Use(now mono.Time, slot int, use Use, running bool) {
+	n.used = now
 	c := &n.cards[slot]
 	if running && !c.granted.Open {
 		n.strays = true
@@ -129,6 +139,11 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 	if n.known != mono.Never {
 		n.past.note(now, n.holds(), n.memory/nodeSteps, n.memory)
 	}
+	wasLending := slices.ContainsFunc(n.cards, func(c card) bool { return c.wanted < c.granted.Limit }) && n.loan.Lends
+	n.adopt(now)
+	for i := range n.cards {
+		n.cards[i].wanted = n.wanted(now, i)
+	}
 	ceiling, spares := n.ceiling(limits)
 	settled := true
 	if n.strays || lost != 0 || firm < n.firm || !spares {
@@ -139,17 +154,19 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 		c := &n.cards[i]
 		next := c.granted
 		next.Limit = c.under(ceiling, spares)
-		next.Least = min(next.Least, next.Limit)
-		if next.Limit != c.written.Limit || next.Least != c.written.Least {
+		next.Least = min(next.Least, next.Limit, c.granted.Limit)
+		loaned := n.loaned(now, i, next)
+		if loaned.Limit != c.written.Limit || loaned.Least != c.written.Least {
 			c.settles, changed = mono.Never, true
 		}
-		c.written = next
+		c.written, c.least = loaned, next.Least
 
 		// The limit may rise to the granted one at any time, as watts come.
 		span := Range{next.span(firm, n.hw).Least, c.granted.span(firm, n.hw).Most}
+		span = n.keepPromise(c, span)
 		switch {
 		case lost&(1<<i) != 0:
-			c.holds, c.settles = anything(n.hw), mono.Never
+			c.holds, c.settles, c.bound = anything(n.hw), mono.Never, 0
 		case now >= c.settles:
 			c.holds = span
 		default:
@@ -160,10 +177,11 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 	if settled {
 		n.known = min(n.known, now)
 	}
+	n.hurry(now, wasLending)
 	return changed
 }
 
-// ceiling returns the highest ceiling on the granted limits under which they add up to no more than limits. It spares
+// ceiling returns the highest ceiling on the wanted limits under which they add up to no more than limits. It spares
 // the least draws that are in force, if there are watts for those, so a raise that waits for watts takes none from them.
 func (n *Node) ceiling(limits site.Watts) (ceiling site.Watts, spares bool) {
 	fits := func(ceiling site.Watts) bool {
@@ -181,9 +199,9 @@ func (n *Node) ceiling(limits site.Watts) (ceiling site.Watts, spares bool) {
 // under returns the accelerator's limit under a ceiling, which may spare its least draw.
 func (c *card) under(ceiling site.Watts, spares bool) site.Watts {
 	if spares {
-		ceiling = max(ceiling, min(c.granted.Least, c.written.Least))
+		ceiling = max(ceiling, min(c.granted.Least, c.least), min(c.bound, c.written.Least))
 	}
-	return min(c.granted.Limit, ceiling)
+	return min(c.wanted, ceiling)
 }
 
 // Written takes the guard's word that it has the latest settings, and has written all but those of some accelerators.
@@ -205,6 +223,10 @@ func (n *Node) holds() (sum Range) {
 // Report returns what the node tells its server.
 func (n *Node) Report(now mono.Time) *Report {
 	report := &Report{Ticket: n.ticket, Firm: n.firm, Widest: n.widest, Was: n.past.hull(n.holds(), now.Add(-n.memory))}
+	report.Promise, n.reported = n.promise(now), now
+	if n.asks <= now {
+		n.asks = 0
+	}
 	if n.known != mono.Never {
 		report.Covers = min(now.Sub(n.known)+1, n.memory)
 	}
@@ -214,6 +236,10 @@ func (n *Node) Report(now mono.Time) *Report {
 	for i := range n.cards {
 		c := &n.cards[i]
 		group := Group{Setting: c.granted, Holds: c.holds, Fresh: c.fresh, Use: c.use}
+		group.Rest = c.use.Rest.after(now.Sub(n.used))
+		if !c.fresh && c.wanted != 0 {
+			report.Loaned += c.wanted - c.granted.Limit
+		}
 		at := slices.IndexFunc(report.Groups, func(other Group) bool {
 			other.Slots = 0
 			return other == group

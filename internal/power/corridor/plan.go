@@ -38,7 +38,7 @@ const itemsPerInterval = 1000
 // gathering is how long a new keeper waits for every node before it gives the first orders.
 const gathering = time.Second
 
-// planner is the proposer. It knows no rhythm and makes no forecast. Every job's limit is what it needs, under
+// planner is the proposer. Every job's limit is what it needs, under
 // one level that the share allows. The least draws lie one depth below the limits, which uses up the width.
 // What the ledger has room for goes first to the lowest limits, and to the highest least draws.
 type planner struct {
@@ -56,6 +56,8 @@ type planner struct {
 	// step is the least widening that is worth a write.
 	step          level
 	rests, opened bool
+
+	lending
 }
 
 // job is what a feeder's nodes say of one job.
@@ -73,6 +75,12 @@ type job struct {
 	witness *member
 	resting bool
 	turn    turn
+
+	// cards counts its accelerators that run, and short those that their limits hold back. burns is their ballast while it rests.
+	cards, short, burns site.Watts
+	// rest is as its witness reports. If that is worth a loan, it lends from when the rest begins until it must raise its limits.
+	rest        Rest
+	from, until mono.Time
 }
 
 // item is a group as the planner sees it.
@@ -146,6 +154,7 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 
 	p.enter(now, k)
 	p.spend(k, width, max(rise, 0))
+	p.tally(share)
 }
 
 // enter sets the level of the first orders. They put the corridor's top where the draw has lately had its peak.
@@ -191,7 +200,7 @@ func (p *planner) survey(now mono.Time, k *Keeper) (share, frozen site.Watts) {
 			j.need, j.low = max(j.need, group.Need), min(j.low, group.Low)
 			j.span += anything(m.Hardware).times(group.Slots.Count()).Most
 			if group.First && j.witness == nil {
-				j.witness, j.resting = m, group.Resting
+				j.witness, j.resting, j.rest = m, group.Resting, group.Rest
 			}
 			if !group.Open {
 				opened := Setting{Limit: max(min(group.Least, m.report.Firm), m.Hardware.Floor), Open: true}.span(m.report.Firm, m.Hardware)
@@ -201,6 +210,7 @@ func (p *planner) survey(now mono.Time, k *Keeper) (share, frozen site.Watts) {
 			if !group.Fresh {
 				j.limit = max(j.limit, group.Limit)
 			}
+			j.count(&group, m.Hardware)
 		}
 	}
 	p.follow(now, k.narrowest())

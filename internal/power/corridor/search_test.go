@@ -53,6 +53,23 @@ func (r *reckless) propose(m *member, group *Group) Setting {
 	return next
 }
 
+// lend keeps a node in one role and at one amount for a while, so that promises and permits come to rest on each other.
+func (r *reckless) lend(_ mono.Time, _ *Keeper, m *member) Loan {
+	if *r.quiet || r.random.IntN(40) == 0 {
+		return Loan{}
+	}
+	loan := m.loan
+	if loan.Until == 0 || r.random.IntN(25) == 0 {
+		slots := func() site.Slots { return site.Slots(min(1+r.random.IntN(6), 0b11)) }
+		loan = Loan{Lends: r.random.IntN(2) == 0, Narrow: slots(), Widen: slots()}
+	}
+	if loan.By == 0 || r.random.IntN(6) == 0 {
+		loan.By = site.Watts(r.random.IntN(32 << r.random.IntN(5)))
+	}
+	loan.Until = 1 + time.Duration(r.random.Int64N(int64(3*time.Second)))
+	return loan
+}
+
 // machine is a node with its hardware, which the checker alone reads.
 type machine struct {
 	id    site.NodeID
@@ -65,6 +82,9 @@ type machine struct {
 	// It is cut off until cutOff, and its agent is frozen until frozen. Either way it soon has only its allocation.
 	cutOff, frozen mono.Time
 	wrote          mono.Time // when its guard will have written the latest settings
+	// From lapses it has only its allocation. At permitEnds its guard goes back to the standing settings, whatever its agent does.
+	lapses, permitEnds mono.Time
+	overruled          bool // it has done so since the agent last wrote
 }
 
 type hardware struct {
@@ -72,6 +92,8 @@ type hardware struct {
 	writes  []write
 	job     site.JobID
 	running bool
+	// written is the latest setting, and standing the one with no loan.
+	written, standing Setting
 }
 
 type write struct {
@@ -90,9 +112,14 @@ type packet struct {
 
 // world is one feeder, with a network that loses, repeats and delays, and primaries that die.
 type world struct {
-	random   *rand.Rand
-	now      mono.Time
-	terms    Terms
+	random  *rand.Rand
+	now     mono.Time
+	terms   Terms
+	hw      site.Hardware
+	writing time.Duration // the longest that a guard takes to write
+	firm    site.Watts
+	// loaned counts the ticks in which any accelerator was outside its range on each side.
+	loaned   [sides]int
 	machines []*machine
 	keeper   *Keeper // nil between two
 	drawn    Drawn
@@ -105,14 +132,19 @@ type world struct {
 }
 
 func newWorld(seed uint64) *world {
-	w := &world{random: rand.New(rand.NewPCG(seed, 1)), now: mono.Time(time.Hour), quiet: true, restarts: seed%4 == 0}
+	w := &world{random: rand.New(rand.NewPCG(seed, 1)), now: mono.Time(time.Hour), quiet: true, restarts: seed%8 < 2}
+	w.hw, w.firm, w.writing = testHardware, testFirm, 100*time.Millisecond
 	w.terms = Terms{Contract: Contract{Sealed: true}, Part: 1, Share: 1e6}
 	for range 1 + w.random.IntN(3) {
 		w.terms.Bounds = append(w.terms.Bounds, Bound{time.Duration(1+w.random.IntN(6)) * time.Second, site.Watts(700 + w.random.IntN(3000))})
 	}
 	w.slow = time.Duration(1+w.random.IntN(200)) * time.Millisecond
+	if seed%2 == 1 { // quick enough for a lender's permit to fit in a borrower's lease
+		w.hw.Actuation, w.writing, w.slow = 2*tick, tick, w.slow/5
+		w.firm = 800 + site.Watts(w.random.IntN(200))
+	}
 	for i := range 2 + w.random.IntN(4) {
-		m := &machine{id: site.NodeID(i + 1), node: NewNode(&testHardware), cards: make([]hardware, testHardware.Accelerators), taken: map[*Keeper]int{}}
+		m := &machine{id: site.NodeID(i + 1), node: NewNode(&w.hw), cards: make([]hardware, testHardware.Accelerators), taken: map[*Keeper]int{}}
 		w.machines = append(w.machines, m)
 	}
 	return w
@@ -140,13 +172,16 @@ func (w *world) deliver(p packet) {
 	case w.now < m.cutOff:
 	case p.report != nil && w.keeper != nil && p.keeper == w.keeper && p.serial > m.taken[p.keeper]:
 		m.taken[p.keeper] = p.serial
-		if p.grant = p.keeper.Serve(w.now, m.id, p.report.Vetted(&testHardware), 0); p.grant != nil {
+		if p.grant = p.keeper.Serve(w.now, p.asked, m.id, p.report.Vetted(&w.hw), 0); p.grant != nil {
 			p.report = nil
 			w.send(p)
 		}
 	case p.report == nil && p.keeper == m.server && p.serial > m.answered && w.now >= m.frozen && w.now.Sub(p.asked) < term:
 		m.answered = p.serial
+		lead := w.hw.Actuation + w.writing + tick
+		m.lapses = p.asked.Add(term - w.hw.Actuation)
 		m.node.Take(w.now, p.grant)
+		m.node.Offer(p.asked, p.grant.Loan, lead)
 	}
 }
 
@@ -161,7 +196,7 @@ func (w *world) step() {
 	if w.keeper != nil && w.now%mono.Time(5*tick) == 0 {
 		var members []Member
 		for _, m := range w.machines {
-			members = append(members, Member{m.id, &testHardware, slices.ContainsFunc(m.cards, func(c hardware) bool { return c.job != 0 })})
+			members = append(members, Member{m.id, &w.hw, slices.ContainsFunc(m.cards, func(c hardware) bool { return c.job != 0 })})
 		}
 		w.keeper.Tend(w.now, w.terms, members)
 	}
@@ -177,7 +212,7 @@ func (w *world) step() {
 	var draw Range
 	for _, m := range w.machines {
 		w.run(m)
-		draw = draw.plus(m.draw(w.now))
+		draw = draw.plus(w.draw(m))
 	}
 	if !w.quiet {
 		w.draws = append(w.draws, draw)
@@ -191,8 +226,9 @@ func (w *world) run(m *machine) {
 	case w.chance(60 * time.Second):
 		m.frozen = w.upTo(5 * time.Second)
 	case w.restarts && w.chance(40*time.Second):
-		m.node, m.answered = NewNode(&testHardware), m.asked
+		m.node, m.answered = NewNode(&w.hw), m.asked
 	}
+	w.guard(m)
 	if w.now < m.frozen {
 		return
 	}
@@ -206,20 +242,25 @@ func (w *world) run(m *machine) {
 			c.job, c.running = 0, false
 		}
 		c.running = c.running || c.job != 0 && w.now >= m.cutOff && m.node.Open(1<<slot)
-		m.node.Use(slot, Use{Job: c.job, Need: testHardware.Peak}, c.running)
+		m.node.Use(w.now, slot, Use{Job: c.job, Need: testHardware.Peak}, c.running)
 	}
 	if !m.node.Ordered() {
-		m.node.Has([]site.Watts{600, 600}, []site.Watts{0, 0}, testFirm)
+		m.node.Has([]site.Watts{600, 600}, []site.Watts{0, 0}, w.firm)
 	}
-	if m.node.Step(w.now, 2*testHardware.Peak, testFirm, 0) {
-		m.wrote = max(m.wrote, w.upTo(100*time.Millisecond))
-		for slot := range m.cards {
-			acts := m.wrote.Add(time.Duration(w.random.Int64N(int64(testHardware.Actuation))))
-			m.cards[slot].writes = append(m.cards[slot].writes, write{acts, m.node.Setting(slot)})
-		}
+	limits := 2 * w.hw.Peak
+	if w.now >= m.lapses {
+		limits = 2 * w.firm
+	}
+	if m.node.Step(w.now, limits, w.firm, 0) || m.overruled && m.node.Ordered() {
+		w.write(m, m.node.Setting)
+		m.overruled = false
+	}
+	for slot := 0; m.node.Ordered() && slot < len(m.cards); slot++ {
+		m.permitEnds, m.cards[slot].standing = m.node.PermitEnds(w.now), m.node.Standing(slot)
 	}
 	if m.node.Ordered() && w.now >= m.wrote {
 		m.node.Written(w.now, 0)
+		m.node.Guarded(m.lapses, mono.Never)
 	}
 	if w.now >= m.cutOff && w.random.IntN(5) == 0 {
 		if w.keeper != nil && m.server != w.keeper && w.random.IntN(3) == 0 {
@@ -230,9 +271,33 @@ func (w *world) run(m *machine) {
 	}
 }
 
+// guard ends a permit that the agent does not.
+func (w *world) guard(m *machine) {
+	if m.permitEnds != 0 && w.now >= m.permitEnds {
+		m.permitEnds = 0
+		if w.now < m.frozen || !m.node.Ordered() {
+			w.write(m, func(slot int) Setting {
+				c := &m.cards[slot]
+				return Setting{Limit: min(c.written.Limit, c.standing.Limit), Least: c.standing.Least}
+			})
+			m.overruled = true
+		}
+	}
+}
+
+// write has a machine's guard write some settings.
+func (w *world) write(m *machine, setting func(slot int) Setting) {
+	m.wrote = max(m.wrote, w.upTo(w.writing))
+	for slot := range m.cards {
+		c := &m.cards[slot]
+		c.written = setting(slot)
+		c.writes = append(c.writes, write{m.wrote.Add(time.Duration(w.random.Int64N(int64(w.hw.Actuation)))), c.written})
+	}
+}
+
 // draw returns the least and the most that any jobs could make the machine draw.
-func (m *machine) draw(now mono.Time) (sum Range) {
-	hw := &testHardware
+func (w *world) draw(m *machine) (sum Range) {
+	hw, now := &w.hw, w.now
 	for slot := range m.cards {
 		c := &m.cards[slot]
 		for i, write := range slices.Backward(c.writes) {
@@ -242,12 +307,17 @@ func (m *machine) draw(now mono.Time) (sum Range) {
 			}
 		}
 		limit := max(c.inForce.Limit, hw.Floor)
-		if now < max(m.cutOff, m.frozen) {
-			limit = min(limit, testFirm)
+		if now >= m.lapses {
+			limit = min(limit, w.firm)
 		}
 		least := max(min(c.inForce.Least, limit), hw.Idle)
 		if sum = sum.plus(Range{least, least}); c.running {
 			sum.Most += hw.Cost(limit) - least
+		}
+		if holds := m.node.cards[slot].holds; least-hw.Idle < holds.Least {
+			w.loaned[bottom]++
+		} else if least-hw.Idle > holds.Most {
+			w.loaned[top]++
 		}
 	}
 	return sum
@@ -262,9 +332,20 @@ func (w *world) moved(window time.Duration) site.Watts {
 	return hull.Width()
 }
 
+// checkLoans returns an error if the loans have taken the draw outside the sum of the nodes' ranges.
+func (w *world) checkLoans() error {
+	var holds Range
+	for _, m := range w.machines {
+		holds = holds.plus(m.node.holds()).plus(Range{w.hw.Idle, w.hw.Idle}.times(len(m.cards)))
+	}
+	if draw := w.draws[len(w.draws)-1]; !w.restarts && !holds.contains(draw) {
+		return fmt.Errorf("the draw could be %v, where the nodes' ranges add up to %v", draw, holds)
+	}
+	return nil
+}
+
 // search runs one seed. It returns the most of a bound that was used, and for how many ticks the bounds were said to be guaranteed.
-func search(seed uint64) (used float64, guaranteed int, err error) {
-	w := newWorld(seed)
+func (w *world) search() (used float64, guaranteed int, err error) {
 	for began := w.now; w.keeper == nil || w.keeper.Status(w.now).Doubt != NoDoubt; w.step() {
 		if w.now.Sub(began) > time.Minute {
 			return 0, 0, fmt.Errorf("a quiet site has no guarantee after a minute: %+v", w.keeper.Status(w.now))
@@ -273,6 +354,9 @@ func search(seed uint64) (used float64, guaranteed int, err error) {
 	w.quiet = false
 	for range 60 * time.Second / tick {
 		w.step()
+		if err := w.checkLoans(); err != nil {
+			return 0, 0, err
+		}
 		var status *Status
 		if w.keeper != nil {
 			status = w.keeper.Status(w.now)
@@ -297,9 +381,10 @@ func search(seed uint64) (used float64, guaranteed int, err error) {
 
 func TestNoProposerOrFaultCanPassABound(t *testing.T) {
 	t.Parallel()
-	var near, sure int
+	var near, sure, loaned int
 	for seed := range uint64(*seeds) {
-		used, guaranteed, err := search(seed)
+		w := newWorld(seed)
+		used, guaranteed, err := w.search()
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
@@ -309,9 +394,12 @@ func TestNoProposerOrFaultCanPassABound(t *testing.T) {
 		if guaranteed > 0 {
 			sure++
 		}
+		if w.loaned[top] > 0 && w.loaned[bottom] > 0 {
+			loaned++
+		}
 	}
 	// A ledger that refused everything, or never gave its word, would pass too.
-	if near < *seeds/2 || sure < *seeds/2 {
-		t.Errorf("of %d seeds, %d came within a tenth of a bound, and %d were ever guaranteed", *seeds, near, sure)
+	if near < *seeds/2 || sure < *seeds/2 || loaned < *seeds/4 {
+		t.Errorf("of %d seeds, %d came within a tenth of a bound, %d were ever guaranteed, and %d had loans on both sides", *seeds, near, sure, loaned)
 	}
 }

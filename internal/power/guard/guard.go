@@ -20,6 +20,8 @@ type Guard struct {
 	fallback lease.Fallback
 	sealed   bool
 	rises    mono.Time
+	// permitted is when a permit ends, or Never if none runs.
+	permitted mono.Time
 
 	timing timing
 	// free is when the next write may begin: when the latest is late, or 0 if it
@@ -44,7 +46,7 @@ func New(now mono.Time, hw site.Hardware, ports Ports) *Guard {
 
 // Resume is New for a node whose last guard has left a Legacy. The limits stay as that has them.
 func Resume(now mono.Time, hw site.Hardware, ports Ports, legacy Legacy) *Guard {
-	g := &Guard{hw: hw, ports: ports, cards: make([]card, hw.Accelerators), cut: mono.Never, rises: mono.Never, audited: now}
+	g := &Guard{hw: hw, ports: ports, cards: make([]card, hw.Accelerators), cut: mono.Never, rises: mono.Never, permitted: mono.Never, audited: now}
 	for i := range g.cards {
 		g.cards[i] = card{want: hw.Floor, limit: hw.Peak, unsure: true}
 		if hw.Ballast {
@@ -62,7 +64,9 @@ func Resume(now mono.Time, hw site.Hardware, ports Ports, legacy Legacy) *Guard 
 }
 
 // Next returns when Tick is due.
-func (g *Guard) Next() mono.Time { return min(g.cut, g.rises, g.check, g.audited.Add(AuditBy)) }
+func (g *Guard) Next() mono.Time {
+	return min(g.cut, g.rises, g.permitted, g.check, g.audited.Add(AuditBy))
+}
 
 // Cut returns when the guard is to begin lowering the node to its fallback, or Never if it has begun.
 func (g *Guard) Cut() mono.Time { return g.cut }
@@ -106,6 +110,7 @@ func (g *Guard) Unfloored() (slots site.Slots) {
 func (g *Guard) take(now mono.Time, order *Order) bool {
 	g.cut = order.Expiry.Add(-g.timing.lead(&g.hw))
 	g.fallback, g.rises = order.Fallback, mono.Never
+	g.takePermit(&order.Permit)
 	if g.roomToWrite(now) {
 		g.starved = 0
 	}
@@ -121,7 +126,7 @@ func (g *Guard) take(now mono.Time, order *Order) bool {
 			least = min(max(order.Least[i], 0), g.hw.Peak)
 		}
 		g.cards[i].standing = 0
-		if i < len(order.Standing) && !order.Sealed {
+		if i < len(order.Standing) {
 			g.cards[i].standing = min(max(order.Standing[i], g.hw.Floor), g.hw.Peak)
 		}
 		if c := &g.cards[i]; limit != c.want || least != c.wantLeast {
@@ -140,6 +145,10 @@ func (g *Guard) stepAndTell(now mono.Time, changed bool) {
 }
 
 func (g *Guard) step(now mono.Time, changed bool) {
+	if now >= min(g.permitted, g.cut) {
+		g.endPermit()
+		changed = true
+	}
 	if now >= g.cut {
 		g.fallBack()
 		changed = true

@@ -34,8 +34,9 @@ type Order struct {
 	// its Kept, with no least draw, and at its From they become Standing. If that is nil they stay.
 	Fallback lease.Fallback
 	Standing []site.Watts
-	// Sealed says that the limits and least draws are a corridor's. The guard then keeps the least draws past Expiry, and raises no limit by itself.
+	// Sealed says that the limits and least draws are a corridor's. The guard then keeps the least draws past Expiry.
 	Sealed bool
+	Permit Permit
 }
 
 // Status is the guard's answer: sent for each order, and whenever more than
