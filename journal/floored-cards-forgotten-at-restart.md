@@ -1,13 +1,21 @@
 # A restart forgets that failed cards are at their floors
 
-**Found by** an independent tester (a model), on real processes. The bug is open.
+**Found by** an independent tester (a model), on real processes. It is mended for a crash and a restart, and open where the guard ends too.
 
 **How it showed.** Idle cards fell off the bus at their floors under a tight cap. After the agent restarted, a job for the sound cards stayed queued.
 
 **Cause.** A new guard cannot read a lost card's limit, and charges the highest that it may have. Nothing on disk says where the last guard left it.
 
-**Why no safe fix exists.** Take two histories. In one the agent is stopped and started. In the other it is stopped, the operator reloads the driver or resets the card, which puts its limit back to the default, and the card fails again before the agent starts. The node's disk, its boot id and the card's answers are the same in both, and the limit is 229 W in one and 700 W in the other. So any record that frees the watts in the first counts the card too low in the second, which is the usual way to try to cure such a card. The sound cards cannot tell the two apart either: one card can be reset alone, and `splay floor` may have run since a reload. A running guard is better placed, because it holds the device open and sees any answer that a reset brings back.
+**Why no record on disk is safe.** Take two histories. In one the agent is stopped and started. In the other it is stopped, the operator reloads the driver or resets the card, which puts its limit back to the default, and the card fails again before the agent starts. The node's disk, its boot id and the card's answers are the same in both, and the limit is 229 W in one and 700 W in the other. So any record that frees the watts in the first counts the card too low in the second, which is the usual way to try to cure such a card. The sound cards cannot tell the two apart either: one card can be reset alone, and `splay floor` may have run since a reload. A running guard is better placed, because it holds the device open and sees any answer that a reset brings back.
 
 The second history was run on real processes with stand-in cards. Today's count keeps the limits under a cap of 6,600 W. Counting the four cards at their floors would free about 2 kW that they may draw.
 
-**Test.** `TestACardThatFailedAtItsFloorIsReportedSoAfterARestart`, which is expected to fail. It gives the agent the status that a new guard sends, so a fix in the guard must replace it.
+**Fix.** The living guard hands its knowledge to the next agent. It holds a lock on one byte of `floored.lock` for each card that has failed at its floor. The kernel drops those locks with the process, so the record cannot outlast the watch that makes it true, and there is no format to keep.
+
+| option | verdict |
+|---|---|
+| A file that names the guard's process | It needs a write to a disk that may be stalled, just when a reset must strike a card off. |
+| The guard stays for 10 s after every stop | Built first. It would have broken the manual's own cure, which stops the agent and at once resets the card: the driver refuses that while the guard has the card open. |
+| The unit sends SIGHUP for a restart, and only then does the guard stay | Chosen. An older agent dies of that signal, which it survives like any crash. We have not run this under systemd. |
+
+**Tests.** `TestStandInCardsThatFailedAtTheirFloorsCountSoAfterARestart`, on real processes. `TestACardThatFailedAtItsFloorIsReportedSoAfterItsGuardHasGone` is expected to fail, by the argument above.

@@ -15,3 +15,14 @@ The others have no fix in software on the node, since a limit stays in the card 
 | All sensors read low, or the overshoot is worse than stated and the sensors hide it. | The sensors are the node's only measure of its draw. | Without a surge rating the cap does not rest on the sensors, and a card that is seen to overdraw is charged its draw. |
 
 `TestStandInCardsAreFlooredWhenAllOfANodesProcessesDieTogether` shows the death of all three, and is expected to fail.
+
+**An attempt at that.** Where systemd runs the agent, the packaged unit floors the node. Anywhere else, the only design that is known has the node borrow nothing, so that the limits which it dies with are within its allocation. We built that by treating every lease as uncovered, and simulated it on rough 700 W cards under a cap of 1.29 MW.
+
+| site | | goodput | slowest job | swing | ballast |
+|---|---|---|---|---|---|
+| every card trains, 195 nodes | borrowing | 0.935 | 0.81 | 1.1 U | 0 |
+| | not borrowing | 0.906 | 0.77 | 1.3 U | 0.01% |
+| mixed work, 225 nodes, rated 1.25 for 10 s | borrowing | 0.813 | 0.86 | 1.5 U | 0 |
+| | not borrowing | 0.716 | 0.62 | 0.6 U | 0.13% |
+
+So every site that runs its agents in containers would lose 3 to 12% of its work all the time. The fault costs the cap nothing until so many nodes die in this way at once that the loans cannot cover their peaks. The design was dropped, and the row stays. A transient unit that the agent arms itself was not built: it helps only where systemd is present and the packaged unit is not used.

@@ -26,6 +26,8 @@ import (
 // ends. Then it leaves its jobs running for the next agent, on the node's allocation.
 func Run(ctx context.Context, config *Config, supply Supplier) error {
 	runtime.GOMAXPROCS(guardd.Processors(config.Simulate))
+	ctx, stop := untilRestart(ctx)
+	defer stop(nil)
 	r, err := openRecord(config.DataDir)
 	if err != nil {
 		return err

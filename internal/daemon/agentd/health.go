@@ -153,8 +153,8 @@ func (h *health) guarded(now mono.Time, hardware *site.Hardware, status guard.St
 	if status.Seq == h.orderSeq {
 		h.low.Store(uint64(h.lowOrdered))
 	}
-	if status.Stuck > 0 { // it does not say which of them
-		h.low.And(^uint64(status.Bad))
+	if status.Stuck > 0 {
+		h.low.And(^uint64(status.Bad &^ status.Floored))
 	}
 	h.silent.Store(uint64(status.Hung | status.Bad&^status.Changed))
 	h.note(now, status.Changed, changed)

@@ -96,14 +96,14 @@ func TestOnlyACardThatIsKnownToBeAtItsFloorIsReportedSo(t *testing.T) {
 	want("after one has overdrawn", 1)
 }
 
-// A new guard cannot read a lost card's limit, so it reports the card as stuck whatever the last one left it at.
-func TestACardThatFailedAtItsFloorIsReportedSoAfterARestart(t *testing.T) {
+// A new guard cannot read a lost card's limit, so it reports the card as stuck unless the last one has lived to say otherwise.
+func TestACardThatFailedAtItsFloorIsReportedSoAfterItsGuardHasGone(t *testing.T) {
 	var h health
 	hardware := &site.Hardware{Accelerators: 2, Floor: 100, Peak: 700}
 	h.condemned.Store(0b01)
 	h.ordered(hardware, &guard.Order{Seq: 1, Limits: []site.Watts{100, 100}})
 	h.guarded(1, hardware, guard.Status{Seq: 1, Bad: 0b01, Stuck: 600})
-	openbug.Expect(t, "a restart forgets that a failed card is at its floor", len(h.floored()) == 0, "the card counts at its peak")
+	openbug.Expect(t, "a node whose guard has gone forgets that a failed card is at its floor", len(h.floored()) == 0, "the card counts at its peak")
 }
 
 // Until the node names a card, the controllers start jobs on it, and on its watts.

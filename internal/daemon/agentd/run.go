@@ -141,6 +141,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 		n.guard, keeper.Floored = keeper, func(now mono.Time) { n.agent.Floored(now) }
 		// A node whose agent starts afresh, as after a restore, must forget its allocation.
 		keeper.Keeps = func() bool { return outer.Err() != nil }
+		keeper.Restarts = func() bool { return errors.Is(context.Cause(outer), errRestart) }
 		group.Go(func() error { return keeper.Run(ctx) })
 	}
 	roster := r.Roster

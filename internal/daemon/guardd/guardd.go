@@ -143,7 +143,11 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 	}
 
 	inbox := loop.New(config.Clock, inboxSize, 0)
-	g.Guard = New(config.Clock.Now(), config.Hardware, config.Legacy, limits, inbox, func(status guard.Status) { link.Supersede(&status) })
+	floored := config.newFlooredRecord()
+	g.Guard = New(config.Clock.Now(), config.Hardware, config.Legacy, limits, inbox, func(status guard.Status) {
+		floored.set(status.Floored)
+		link.Supersede(&status)
+	})
 	if config.ParallelWrites {
 		g.WriteSideBySide()
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -45,6 +46,8 @@ type Keeper struct {
 	Floored func(mono.Time)
 	// Keeps reports, as Run's context ends, whether the node is to keep its allocation.
 	Keeps func() bool
+	// Restarts reports, at the same time, whether another agent is about to start.
+	Restarts func() bool
 
 	config Config
 	limits device.Limits
@@ -61,6 +64,8 @@ type Keeper struct {
 
 	// flooring marks the cards that are in a call from the keeper.
 	flooring []atomic.Bool
+	// recorded says that the guard's flooredRecord names some card.
+	recorded atomic.Bool
 }
 
 // NewKeeper returns a Keeper that calls status on inbox. It writes to limits only
@@ -68,6 +73,7 @@ type Keeper struct {
 func NewKeeper(config Config, limits device.Limits, inbox *loop.Loop, status func(mono.Time, guard.Status)) *Keeper {
 	return &Keeper{
 		config: config, limits: limits, inbox: inbox, status: status, Floored: func(mono.Time) {}, Keeps: func() bool { return false },
+		Restarts: func() bool { return false },
 		standIn:  min(standInAfter, lease.Term-config.Hardware.Actuation-guard.Margin),
 		flooring: make([]atomic.Bool, config.Hardware.Accelerators),
 	}
@@ -150,6 +156,7 @@ func (k *Keeper) end() {
 
 // Run keeps a guard running until ctx ends, and then has it leave the node at its floor or its allocation, and stop.
 func (k *Keeper) Run(ctx context.Context) error {
+	k.config.Legacy.Floored = k.config.flooredCards()
 	for ; ctx.Err() == nil; k.config.Legacy = (guard.Legacy{}) {
 		// A guard that is stuck in the driver dies only when its call returns. It starts
 		// no other, so the floor need not wait for that.
@@ -184,11 +191,19 @@ func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 	if k.config.ExitWithStdin {
 		options.Stdin = os.Stdin
 	}
+	// A guard whose record the next agent needs is left running, as if this one had died.
+	handsOver := sync.OnceValue(func() bool { return k.Restarts() && k.recorded.Load() })
 	process, err := child.Start(options)
 	if err != nil {
 		return false, err
 	}
-	defer context.AfterFunc(ctx, func() { k.dismiss(process.Signal) })()
+	defer context.AfterFunc(ctx, func() {
+		if handsOver() {
+			_ = process.Conn.Close()
+		} else {
+			k.dismiss(process.Signal)
+		}
+	})()
 	link := child.NewLink(process.Conn, backlog)
 	link.Send(new(k.config))
 	tooSlow := time.AfterFunc(startWithin, process.Kill)
@@ -197,6 +212,7 @@ func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 		first := !answered
 		answered = true
 		tooSlow.Stop()
+		k.recorded.Store(status.Floored != 0)
 		k.inbox.Must(func(now mono.Time) {
 			// No order goes to a guard before it is watched.
 			if first {
@@ -207,6 +223,10 @@ func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 			k.status(now, *status)
 		})
 	})
+	if ctx.Err() != nil && handsOver() {
+		k.floor()
+		return answered, nil
+	}
 	if ctx.Err() != nil && process.Err() == nil && Allocated(k.config.Dir) {
 		return answered, nil
 	}

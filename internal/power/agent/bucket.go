@@ -92,7 +92,7 @@ func (a *Agent) account(now mono.Time) {
 	}
 	if b.sizeJ > 0 {
 		b.drawW = a.chargedDraw(now) - float64(hw.NodeFloor())
-		a.holder.Charged(a.grantFor(a.status.Charged, 0))
+		a.holder.Charged(a.grantFor(a.charged(), 0))
 	}
 }
 

@@ -177,7 +177,7 @@ func (a *Agent) falling(now mono.Time) site.Watts {
 			return a.tasks[i].limit
 		})
 	}
-	return max(tied-a.ordered(), 0)
+	return max(tied-a.ordered(), a.unobeyed()-a.excess(), 0)
 }
 
 // handBack returns what the guard's answer to the latest order shows to be

@@ -279,6 +279,7 @@ func TestACapIsNotSaidToBeKeptOnceFailedAcceleratorsAreSeenToPassIt(t *testing.T
 	}
 }
 
+// The node's accelerators show nothing until the cut is in force, as when their job rests all that while.
 func TestACutWaitsUntilAcceleratorsAreSeenToObeyIt(t *testing.T) {
 	w, m := withFaultFoundByACut(t)
 	openbug.Expect(t, "a cut is said to be in force before an accelerator is seen to ignore it", w.book.Kept() == w.book.Cap,

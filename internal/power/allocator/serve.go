@@ -184,6 +184,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		}
 		n.failed = max(n.stuck, min(request.Failed, n.span))
 		h.give(now, n, &h.demand, reply)
+		reply.Cutting = f.ledger.Cutting()
 		reply.Lease.Session, reply.Lease.Given = ask.Session, n.session.Given()
 		reply.Lease.Again = n.spoke < n.wanted && now.Sub(n.wanted) < ReadTimeout
 	case lease.Refused: // This is no extension.

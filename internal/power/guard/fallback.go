@@ -20,6 +20,8 @@ type Legacy struct {
 	Limits, Standing []site.Watts
 	// Least has the least draws of a sealed node, and is nil on any other.
 	Least []site.Watts
+	// Floored is as in that guard's Status. It holds only while that guard lives, so it is never stored.
+	Floored site.Slots `json:"-"`
 }
 
 // Legacy returns what the guard does if no order follows, as far as that lasts.

@@ -49,6 +49,9 @@ func Resume(now mono.Time, hw site.Hardware, ports Ports, legacy Legacy) *Guard 
 	g := &Guard{hw: hw, ports: ports, cards: make([]card, hw.Accelerators), cut: mono.Never, rises: mono.Never, permitted: mono.Never, audited: now}
 	for i := range g.cards {
 		g.cards[i] = card{want: hw.Floor, limit: hw.Peak, unsure: true}
+		if legacy.Floored&(1<<i) != 0 {
+			g.cards[i].limit = hw.Floor
+		}
 		if hw.Ballast {
 			g.cards[i].least = unknownLeast
 		}
@@ -237,6 +240,9 @@ func (g *Guard) account(now mono.Time) {
 		}
 		if g.sealed && (c.writing() || !c.asOrdered(g.hw.Peak)) {
 			status.Unwritten |= 1 << i
+		}
+		if c.bad() && !c.changed && charge <= g.hw.Floor {
+			status.Floored |= 1 << i
 		}
 		if c.hung {
 			status.Hung |= 1 << i

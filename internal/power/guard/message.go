@@ -63,6 +63,8 @@ type Status struct {
 	Absent bool
 	// Unwritten are the accelerators whose limit or least draw has yet to be written as ordered. It is empty unless the order is Sealed.
 	Unwritten site.Slots
+	// Floored are those of Bad that hang or return errors, and are known to have no limit above their floor.
+	Floored site.Slots
 }
 
 // Op is what a call does to a card, after reading its limit back.

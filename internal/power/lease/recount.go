@@ -127,6 +127,12 @@ func (l *Ledger) Sealed() mono.Time {
 	return mono.Never
 }
 
+// Cutting reports whether a lower cap or rating waits for the recount here, in a cluster that is not held.
+func (l *Ledger) Cutting() bool {
+	a := l.find(l.page.Epoch)
+	return a != nil && a.recount != nil && a.recount.pressed && !a.recount.held && !a.recount.minted
+}
+
 // Overdue reports whether the recount here waits for nothing but watts over the
 // share to be handed back.
 func (l *Ledger) Overdue() bool {

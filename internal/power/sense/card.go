@@ -97,15 +97,19 @@ func (o *obedience) allowed(hw *site.Hardware) float64 {
 	return float64(hw.Cost(max(o.limit, o.recent)))
 }
 
+// exceeds reports whether a reading is further over some watts than its sensor's bias and noise explain.
+func exceeds(reading, watts float64, hw *site.Hardware) bool {
+	return reading > watts*(1+mostBias+hw.SensorError+4*hw.SensorNoise)+1
+}
+
 // judge takes a new reading. The card is charged if two in a row are further over
 // than bias and noise explain, or if their running mean is further over than bias does.
 func (o *obedience) judge(now mono.Time, watts float64, hw *site.Hardware) {
 	const memory = 16 // readings
 	bias := 1 + mostBias + hw.SensorError
-	exceeds := func(covered float64) bool { return watts > covered*(bias+4*hw.SensorNoise)+1 }
 	covered := o.allowed(hw)
 	o.overshoot += (min(watts/covered, 2*bias-1) - o.overshoot) / memory
-	if o.over++; !exceeds(covered) {
+	if o.over++; !exceeds(watts, covered, hw) {
 		o.over = 0
 	}
 	excess, charged := site.Watts(0), o.over > 1 || o.overshoot > bias+hw.SensorNoise
@@ -120,7 +124,7 @@ func (o *obedience) judge(now mono.Time, watts float64, hw *site.Hardware) {
 	o.offending, o.rested = offending, watts < restPart*float64(o.limit)
 	// While it is unclear which limit the reading shows, a charge stands as far as either bears it out.
 	if o.excess > 0 {
-		if present := float64(hw.Cost(o.limit)); exceeds(present) {
+		if present := float64(hw.Cost(o.limit)); exceeds(watts, present, hw) {
 			excess = max(excess, min(o.excess, site.Watts(watts-present)))
 		}
 	}

@@ -92,6 +92,15 @@ func (n *Node) Unbound(slots site.Slots) (watts site.Watts) {
 	return watts
 }
 
+// Over returns by how much a card's latest reading passes what a limit covers, or 0 if bias and noise explain that.
+func (n *Node) Over(slot int, limit site.Watts) site.Watts {
+	c, covered := &n.cards[slot], n.hw.Cost(limit)
+	if !c.believed() || !exceeds(c.watts, float64(covered), n.hw) {
+		return 0
+	}
+	return min(site.Watts(c.watts), n.hw.Cost(n.hw.Peak)) - covered
+}
+
 // grace is for how long a reading may still show a limit that was replaced.
 func (n *Node) grace() time.Duration {
 	return n.hw.Actuation + n.hw.SensorLag + n.hw.SensorAverage + n.Refresh() + lateReading

@@ -60,6 +60,8 @@ type Reply struct {
 	Assignment *Assignment
 	// Corridor is nil unless the site is sealed, or the node believes so.
 	Corridor *corridor.Grant
+	// Cutting says that a lower cap or rating waits for the node's feeder to be recounted.
+	Cutting bool
 }
 
 // Assignment is everything that the replicated state wants of one node.
