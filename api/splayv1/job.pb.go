@@ -22,6 +22,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Tier is a level of the network, at which the wiring groups the nodes into domains.
+type Tier int32
+
+const (
+	Tier_TIER_UNSPECIFIED Tier = 0
+	Tier_TIER_NVLINK      Tier = 1
+	Tier_TIER_LEAF        Tier = 2
+)
+
+// Enum value maps for Tier.
+var (
+	Tier_name = map[int32]string{
+		0: "TIER_UNSPECIFIED",
+		1: "TIER_NVLINK",
+		2: "TIER_LEAF",
+	}
+	Tier_value = map[string]int32{
+		"TIER_UNSPECIFIED": 0,
+		"TIER_NVLINK":      1,
+		"TIER_LEAF":        2,
+	}
+)
+
+func (x Tier) Enum() *Tier {
+	p := new(Tier)
+	*p = x
+	return p
+}
+
+func (x Tier) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Tier) Descriptor() protoreflect.EnumDescriptor {
+	return file_splay_v1_job_proto_enumTypes[0].Descriptor()
+}
+
+func (Tier) Type() protoreflect.EnumType {
+	return &file_splay_v1_job_proto_enumTypes[0]
+}
+
+func (x Tier) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Tier.Descriptor instead.
+func (Tier) EnumDescriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{0}
+}
+
 type JobState int32
 
 const (
@@ -68,11 +118,11 @@ func (x JobState) String() string {
 }
 
 func (JobState) Descriptor() protoreflect.EnumDescriptor {
-	return file_splay_v1_job_proto_enumTypes[0].Descriptor()
+	return file_splay_v1_job_proto_enumTypes[1].Descriptor()
 }
 
 func (JobState) Type() protoreflect.EnumType {
-	return &file_splay_v1_job_proto_enumTypes[0]
+	return &file_splay_v1_job_proto_enumTypes[1]
 }
 
 func (x JobState) Number() protoreflect.EnumNumber {
@@ -81,7 +131,7 @@ func (x JobState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JobState.Descriptor instead.
 func (JobState) EnumDescriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{0}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{1}
 }
 
 // Barrier says whether a task's command may begin. Those of a gang wait until all of its nodes have claimed theirs.
@@ -129,11 +179,11 @@ func (x Barrier) String() string {
 }
 
 func (Barrier) Descriptor() protoreflect.EnumDescriptor {
-	return file_splay_v1_job_proto_enumTypes[1].Descriptor()
+	return file_splay_v1_job_proto_enumTypes[2].Descriptor()
 }
 
 func (Barrier) Type() protoreflect.EnumType {
-	return &file_splay_v1_job_proto_enumTypes[1]
+	return &file_splay_v1_job_proto_enumTypes[2]
 }
 
 func (x Barrier) Number() protoreflect.EnumNumber {
@@ -142,14 +192,15 @@ func (x Barrier) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Barrier.Descriptor instead.
 func (Barrier) EnumDescriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{1}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{2}
 }
 
 // JobSpec is what a user asks for.
 type JobSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Gpus  uint32                 `protobuf:"varint,2,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	// In all. A job with a command may have none, and then reserves one processor unless cpus is set.
+	Gpus uint32 `protobuf:"varint,2,opt,name=gpus,proto3" json:"gpus,omitempty"`
 	// A higher priority starts sooner, and preempts lower ones that allow it. Over 0 it needs a quota.
 	Priority int32 `protobuf:"varint,3,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Run once on each of the job's nodes, with no shell. Empty for a simulated job.
@@ -174,7 +225,7 @@ type JobSpec struct {
 	Split bool `protobuf:"varint,12,opt,name=split,proto3" json:"split,omitempty"`
 	// Only accelerators whose name has all these words, such as "h100".
 	Model string `protobuf:"bytes,13,opt,name=model,proto3" json:"model,omitempty"`
-	// Limits on what the job takes on each of its nodes; 0 for none.
+	// What is reserved for the job on each of its nodes, which is also the most that it may take there; 0 for neither.
 	Cpus        float64 `protobuf:"fixed64,14,opt,name=cpus,proto3" json:"cpus,omitempty"`
 	MemoryBytes uint64  `protobuf:"varint,15,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// A higher one is slowed later when watts are short. Over 0 it needs a quota.
@@ -187,6 +238,14 @@ type JobSpec struct {
 	// Queue the job again if one of its nodes is silent for this long; 0 for never.
 	// A task that has no word from the controllers for half of that kills itself.
 	RequeueAfterS float64 `protobuf:"fixed64,19,opt,name=requeue_after_s,json=requeueAfterS,proto3" json:"requeue_after_s,omitempty"`
+	// Nodes by name, as in "gpu[01-04],gpu09". The job takes only these, or if they are too few, all of them and others.
+	Nodelist string `protobuf:"bytes,280,opt,name=nodelist,proto3" json:"nodelist,omitempty"`
+	// Nodes to keep off, written in the same way.
+	Exclude string `protobuf:"bytes,281,opt,name=exclude,proto3" json:"exclude,omitempty"`
+	// The job must lie in one domain of this tier.
+	Within Tier `protobuf:"varint,282,opt,name=within,proto3,enum=splay.v1.Tier" json:"within,omitempty"`
+	// Only each run of so many nodes, in order of rank, must. Then within is TIER_NVLINK unless it is set.
+	Segment       uint32 `protobuf:"varint,283,opt,name=segment,proto3" json:"segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +420,34 @@ func (x *JobSpec) GetRequeueAfterS() float64 {
 	return 0
 }
 
+func (x *JobSpec) GetNodelist() string {
+	if x != nil {
+		return x.Nodelist
+	}
+	return ""
+}
+
+func (x *JobSpec) GetExclude() string {
+	if x != nil {
+		return x.Exclude
+	}
+	return ""
+}
+
+func (x *JobSpec) GetWithin() Tier {
+	if x != nil {
+		return x.Within
+	}
+	return Tier_TIER_UNSPECIFIED
+}
+
+func (x *JobSpec) GetSegment() uint32 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
 // Simulated describes a job for the simulated plant. The scheduler never reads it.
 type Simulated struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -428,7 +515,7 @@ type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	User  string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	// Command, env, dir and labels are in GetJob only, and for the owner and operators only.
+	// Command, env, dir, labels, nodelist and exclude are in GetJob only, and for the owner and operators only.
 	Spec  *JobSpec `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`
 	State JobState `protobuf:"varint,4,opt,name=state,proto3,enum=splay.v1.JobState" json:"state,omitempty"`
 	// Why the job waits, is slow, or ended. For one that has not ended this is the
@@ -2592,7 +2679,7 @@ var File_splay_v1_job_proto protoreflect.FileDescriptor
 
 const file_splay_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xd6\x05\n" +
+	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xd2\x06\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04gpus\x18\x02 \x01(\rR\x04gpus\x12\x1a\n" +
@@ -2615,7 +2702,11 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x0epower_priority\x18\x10 \x01(\x05R\rpowerPriority\x12 \n" +
 	"\vpreemptible\x18\x11 \x01(\bR\vpreemptible\x12\x17\n" +
 	"\agrace_s\x18\x12 \x01(\x01R\x06graceS\x12&\n" +
-	"\x0frequeue_after_s\x18\x13 \x01(\x01R\rrequeueAfterS\x1a6\n" +
+	"\x0frequeue_after_s\x18\x13 \x01(\x01R\rrequeueAfterS\x12\x1b\n" +
+	"\bnodelist\x18\x98\x02 \x01(\tR\bnodelist\x12\x19\n" +
+	"\aexclude\x18\x99\x02 \x01(\tR\aexclude\x12'\n" +
+	"\x06within\x18\x9a\x02 \x01(\x0e2\x0e.splay.v1.TierR\x06within\x12\x19\n" +
+	"\asegment\x18\x9b\x02 \x01(\rR\asegment\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
@@ -2812,7 +2903,11 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tcounted_s\x18\n" +
 	" \x01(\x01R\bcountedS\x12+\n" +
 	"\abarrier\x18\v \x01(\x0e2\x11.splay.v1.BarrierR\abarrier\x12$\n" +
-	"\x0estart_window_s\x18\f \x01(\x01R\fstartWindowS*\xad\x01\n" +
+	"\x0estart_window_s\x18\f \x01(\x01R\fstartWindowS*<\n" +
+	"\x04Tier\x12\x14\n" +
+	"\x10TIER_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vTIER_NVLINK\x10\x01\x12\r\n" +
+	"\tTIER_LEAF\x10\x02*\xad\x01\n" +
 	"\bJobState\x12\x19\n" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10JOB_STATE_QUEUED\x10\x01\x12\x15\n" +
@@ -2840,93 +2935,95 @@ func file_splay_v1_job_proto_rawDescGZIP() []byte {
 	return file_splay_v1_job_proto_rawDescData
 }
 
-var file_splay_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_splay_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_splay_v1_job_proto_goTypes = []any{
-	(JobState)(0),                 // 0: splay.v1.JobState
-	(Barrier)(0),                  // 1: splay.v1.Barrier
-	(*JobSpec)(nil),               // 2: splay.v1.JobSpec
-	(*Simulated)(nil),             // 3: splay.v1.Simulated
-	(*Job)(nil),                   // 4: splay.v1.Job
-	(*Placement)(nil),             // 5: splay.v1.Placement
-	(*Event)(nil),                 // 6: splay.v1.Event
-	(*Rhythm)(nil),                // 7: splay.v1.Rhythm
-	(*Offset)(nil),                // 8: splay.v1.Offset
-	(*SubmitRequest)(nil),         // 9: splay.v1.SubmitRequest
-	(*SubmitResponse)(nil),        // 10: splay.v1.SubmitResponse
-	(*JobFilter)(nil),             // 11: splay.v1.JobFilter
-	(*ListJobsRequest)(nil),       // 12: splay.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 13: splay.v1.ListJobsResponse
-	(*GetJobRequest)(nil),         // 14: splay.v1.GetJobRequest
-	(*GetJobResponse)(nil),        // 15: splay.v1.GetJobResponse
-	(*CancelJobRequest)(nil),      // 16: splay.v1.CancelJobRequest
-	(*CancelJobResponse)(nil),     // 17: splay.v1.CancelJobResponse
-	(*CancelJobsRequest)(nil),     // 18: splay.v1.CancelJobsRequest
-	(*CancelJobsResponse)(nil),    // 19: splay.v1.CancelJobsResponse
-	(*WaitJobRequest)(nil),        // 20: splay.v1.WaitJobRequest
-	(*WaitJobResponse)(nil),       // 21: splay.v1.WaitJobResponse
-	(*ReadLogsRequest)(nil),       // 22: splay.v1.ReadLogsRequest
-	(*ReadLogsResponse)(nil),      // 23: splay.v1.ReadLogsResponse
-	(*ListOffsetsRequest)(nil),    // 24: splay.v1.ListOffsetsRequest
-	(*ListOffsetsResponse)(nil),   // 25: splay.v1.ListOffsetsResponse
-	(*ListEnergyRequest)(nil),     // 26: splay.v1.ListEnergyRequest
-	(*ListEnergyResponse)(nil),    // 27: splay.v1.ListEnergyResponse
-	(*UserEnergy)(nil),            // 28: splay.v1.UserEnergy
-	(*GetTaskRequest)(nil),        // 29: splay.v1.GetTaskRequest
-	(*GetTaskResponse)(nil),       // 30: splay.v1.GetTaskResponse
-	nil,                           // 31: splay.v1.JobSpec.EnvEntry
-	nil,                           // 32: splay.v1.JobSpec.LabelsEntry
-	nil,                           // 33: splay.v1.JobFilter.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 34: google.protobuf.Timestamp
-	(Consistency)(0),              // 35: splay.v1.Consistency
-	(*Freshness)(nil),             // 36: splay.v1.Freshness
+	(Tier)(0),                     // 0: splay.v1.Tier
+	(JobState)(0),                 // 1: splay.v1.JobState
+	(Barrier)(0),                  // 2: splay.v1.Barrier
+	(*JobSpec)(nil),               // 3: splay.v1.JobSpec
+	(*Simulated)(nil),             // 4: splay.v1.Simulated
+	(*Job)(nil),                   // 5: splay.v1.Job
+	(*Placement)(nil),             // 6: splay.v1.Placement
+	(*Event)(nil),                 // 7: splay.v1.Event
+	(*Rhythm)(nil),                // 8: splay.v1.Rhythm
+	(*Offset)(nil),                // 9: splay.v1.Offset
+	(*SubmitRequest)(nil),         // 10: splay.v1.SubmitRequest
+	(*SubmitResponse)(nil),        // 11: splay.v1.SubmitResponse
+	(*JobFilter)(nil),             // 12: splay.v1.JobFilter
+	(*ListJobsRequest)(nil),       // 13: splay.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 14: splay.v1.ListJobsResponse
+	(*GetJobRequest)(nil),         // 15: splay.v1.GetJobRequest
+	(*GetJobResponse)(nil),        // 16: splay.v1.GetJobResponse
+	(*CancelJobRequest)(nil),      // 17: splay.v1.CancelJobRequest
+	(*CancelJobResponse)(nil),     // 18: splay.v1.CancelJobResponse
+	(*CancelJobsRequest)(nil),     // 19: splay.v1.CancelJobsRequest
+	(*CancelJobsResponse)(nil),    // 20: splay.v1.CancelJobsResponse
+	(*WaitJobRequest)(nil),        // 21: splay.v1.WaitJobRequest
+	(*WaitJobResponse)(nil),       // 22: splay.v1.WaitJobResponse
+	(*ReadLogsRequest)(nil),       // 23: splay.v1.ReadLogsRequest
+	(*ReadLogsResponse)(nil),      // 24: splay.v1.ReadLogsResponse
+	(*ListOffsetsRequest)(nil),    // 25: splay.v1.ListOffsetsRequest
+	(*ListOffsetsResponse)(nil),   // 26: splay.v1.ListOffsetsResponse
+	(*ListEnergyRequest)(nil),     // 27: splay.v1.ListEnergyRequest
+	(*ListEnergyResponse)(nil),    // 28: splay.v1.ListEnergyResponse
+	(*UserEnergy)(nil),            // 29: splay.v1.UserEnergy
+	(*GetTaskRequest)(nil),        // 30: splay.v1.GetTaskRequest
+	(*GetTaskResponse)(nil),       // 31: splay.v1.GetTaskResponse
+	nil,                           // 32: splay.v1.JobSpec.EnvEntry
+	nil,                           // 33: splay.v1.JobSpec.LabelsEntry
+	nil,                           // 34: splay.v1.JobFilter.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 35: google.protobuf.Timestamp
+	(Consistency)(0),              // 36: splay.v1.Consistency
+	(*Freshness)(nil),             // 37: splay.v1.Freshness
 }
 var file_splay_v1_job_proto_depIdxs = []int32{
-	31, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
-	3,  // 1: splay.v1.JobSpec.simulated:type_name -> splay.v1.Simulated
-	32, // 2: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
-	2,  // 3: splay.v1.Job.spec:type_name -> splay.v1.JobSpec
-	0,  // 4: splay.v1.Job.state:type_name -> splay.v1.JobState
-	34, // 5: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	34, // 6: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
-	34, // 7: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	34, // 8: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
-	34, // 9: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
-	34, // 10: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
-	2,  // 11: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
-	33, // 12: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
-	35, // 13: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
-	0,  // 14: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
-	11, // 15: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
-	36, // 16: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
-	4,  // 17: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
-	35, // 18: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
-	36, // 19: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
-	4,  // 20: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
-	5,  // 21: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
-	6,  // 22: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
-	7,  // 23: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
-	8,  // 24: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
-	0,  // 25: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
-	0,  // 26: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
-	11, // 27: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
-	0,  // 28: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
-	36, // 29: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
-	4,  // 30: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
-	36, // 31: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
-	35, // 32: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
-	36, // 33: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
-	8,  // 34: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
-	35, // 35: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
-	36, // 36: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
-	28, // 37: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
-	2,  // 38: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
-	1,  // 39: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	32, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
+	4,  // 1: splay.v1.JobSpec.simulated:type_name -> splay.v1.Simulated
+	33, // 2: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
+	0,  // 3: splay.v1.JobSpec.within:type_name -> splay.v1.Tier
+	3,  // 4: splay.v1.Job.spec:type_name -> splay.v1.JobSpec
+	1,  // 5: splay.v1.Job.state:type_name -> splay.v1.JobState
+	35, // 6: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	35, // 7: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
+	35, // 8: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	35, // 9: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
+	35, // 10: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
+	35, // 11: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
+	3,  // 12: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
+	34, // 13: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
+	36, // 14: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
+	1,  // 15: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
+	12, // 16: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
+	37, // 17: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
+	5,  // 18: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
+	36, // 19: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
+	37, // 20: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
+	5,  // 21: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
+	6,  // 22: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
+	7,  // 23: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
+	8,  // 24: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
+	9,  // 25: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
+	1,  // 26: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
+	1,  // 27: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
+	12, // 28: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
+	1,  // 29: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
+	37, // 30: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
+	5,  // 31: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
+	37, // 32: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
+	36, // 33: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
+	37, // 34: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
+	9,  // 35: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
+	36, // 36: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
+	37, // 37: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
+	29, // 38: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
+	3,  // 39: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
+	2,  // 40: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_job_proto_init() }
@@ -2940,7 +3037,7 @@ func file_splay_v1_job_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_job_proto_rawDesc), len(file_splay_v1_job_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,

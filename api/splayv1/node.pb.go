@@ -291,7 +291,10 @@ type Node struct {
 	// Its agent's release, with a probe. Empty if no controller has heard it, or it does not say.
 	Version string `protobuf:"bytes,12,opt,name=version,proto3" json:"version,omitempty"`
 	// Unset if it runs none of splay's tasks, or has not said.
-	Containment   *Containment `protobuf:"bytes,140,opt,name=containment,proto3" json:"containment,omitempty"`
+	Containment *Containment `protobuf:"bytes,140,opt,name=containment,proto3" json:"containment,omitempty"`
+	// What its tasks may request together, and in ListNodes what is left of that. Unset if it has not said.
+	Resources     *Resources `protobuf:"bytes,280,opt,name=resources,proto3" json:"resources,omitempty"`
+	FreeResources *Resources `protobuf:"bytes,281,opt,name=free_resources,json=freeResources,proto3" json:"free_resources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +441,73 @@ func (x *Node) GetContainment() *Containment {
 	return nil
 }
 
+func (x *Node) GetResources() *Resources {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
+func (x *Node) GetFreeResources() *Resources {
+	if x != nil {
+		return x.FreeResources
+	}
+	return nil
+}
+
+// Resources are processors and memory.
+type Resources struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cpus          float64                `protobuf:"fixed64,1,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	MemoryBytes   uint64                 `protobuf:"varint,2,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resources) Reset() {
+	*x = Resources{}
+	mi := &file_splay_v1_node_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resources) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resources) ProtoMessage() {}
+
+func (x *Resources) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_node_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resources.ProtoReflect.Descriptor instead.
+func (*Resources) Descriptor() ([]byte, []int) {
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Resources) GetCpus() float64 {
+	if x != nil {
+		return x.Cpus
+	}
+	return 0
+}
+
+func (x *Resources) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
 // Containment is what a node has to hold its tasks with. The manual's page on jobs says what each part guarantees.
 type Containment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -454,7 +524,7 @@ type Containment struct {
 
 func (x *Containment) Reset() {
 	*x = Containment{}
-	mi := &file_splay_v1_node_proto_msgTypes[2]
+	mi := &file_splay_v1_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +536,7 @@ func (x *Containment) String() string {
 func (*Containment) ProtoMessage() {}
 
 func (x *Containment) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[2]
+	mi := &file_splay_v1_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +549,7 @@ func (x *Containment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Containment.ProtoReflect.Descriptor instead.
 func (*Containment) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{2}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Containment) GetCgroup() bool {
@@ -539,7 +609,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_splay_v1_node_proto_msgTypes[3]
+	mi := &file_splay_v1_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +621,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[3]
+	mi := &file_splay_v1_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +634,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{3}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Grant) GetNode() uint32 {
@@ -675,7 +745,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[4]
+	mi := &file_splay_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +757,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[4]
+	mi := &file_splay_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +770,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListNodesRequest) GetConsistency() Consistency {
@@ -756,7 +826,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[5]
+	mi := &file_splay_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +838,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[5]
+	mi := &file_splay_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +851,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListNodesResponse) GetFreshness() *Freshness {
@@ -818,7 +888,7 @@ type ListGrantsRequest struct {
 
 func (x *ListGrantsRequest) Reset() {
 	*x = ListGrantsRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[6]
+	mi := &file_splay_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +900,7 @@ func (x *ListGrantsRequest) String() string {
 func (*ListGrantsRequest) ProtoMessage() {}
 
 func (x *ListGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[6]
+	mi := &file_splay_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +913,7 @@ func (x *ListGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGrantsRequest.ProtoReflect.Descriptor instead.
 func (*ListGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListGrantsRequest) GetConsistency() Consistency {
@@ -887,7 +957,7 @@ type ListGrantsResponse struct {
 
 func (x *ListGrantsResponse) Reset() {
 	*x = ListGrantsResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[7]
+	mi := &file_splay_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +969,7 @@ func (x *ListGrantsResponse) String() string {
 func (*ListGrantsResponse) ProtoMessage() {}
 
 func (x *ListGrantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[7]
+	mi := &file_splay_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +982,7 @@ func (x *ListGrantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGrantsResponse.ProtoReflect.Descriptor instead.
 func (*ListGrantsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListGrantsResponse) GetFreshness() *Freshness {
@@ -970,14 +1040,16 @@ type EnrolRequest struct {
 	// The lowest limit that was set out of band, as by the BMC, and that holds accelerators under splay's; 0 if there is none.
 	ImposedLimitW uint32 `protobuf:"varint,155,opt,name=imposed_limit_w,json=imposedLimitW,proto3" json:"imposed_limit_w,omitempty"`
 	// The accelerators that have that limit.
-	ImposedOn     []uint32 `protobuf:"varint,156,rep,packed,name=imposed_on,json=imposedOn,proto3" json:"imposed_on,omitempty"`
+	ImposedOn []uint32 `protobuf:"varint,156,rep,packed,name=imposed_on,json=imposedOn,proto3" json:"imposed_on,omitempty"`
+	// What its tasks may request together.
+	Resources     *Resources `protobuf:"bytes,280,opt,name=resources,proto3" json:"resources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[8]
+	mi := &file_splay_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1061,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[8]
+	mi := &file_splay_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1074,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EnrolRequest) GetName() string {
@@ -1131,6 +1203,13 @@ func (x *EnrolRequest) GetImposedOn() []uint32 {
 	return nil
 }
 
+func (x *EnrolRequest) GetResources() *Resources {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
 type EnrolResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1149,6 +1228,7 @@ type EnrolResponse struct {
 	Certified bool `protobuf:"varint,63,opt,name=certified,proto3" json:"certified,omitempty"`
 	// Likewise.
 	Containment *Containment `protobuf:"bytes,140,opt,name=containment,proto3" json:"containment,omitempty"`
+	Resources   *Resources   `protobuf:"bytes,280,opt,name=resources,proto3" json:"resources,omitempty"`
 	// As it is stored.
 	ImposedLimitW uint32 `protobuf:"varint,155,opt,name=imposed_limit_w,json=imposedLimitW,proto3" json:"imposed_limit_w,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1157,7 +1237,7 @@ type EnrolResponse struct {
 
 func (x *EnrolResponse) Reset() {
 	*x = EnrolResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[9]
+	mi := &file_splay_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1249,7 @@ func (x *EnrolResponse) String() string {
 func (*EnrolResponse) ProtoMessage() {}
 
 func (x *EnrolResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[9]
+	mi := &file_splay_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1262,7 @@ func (x *EnrolResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolResponse.ProtoReflect.Descriptor instead.
 func (*EnrolResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EnrolResponse) GetNode() uint32 {
@@ -1255,6 +1335,13 @@ func (x *EnrolResponse) GetContainment() *Containment {
 	return nil
 }
 
+func (x *EnrolResponse) GetResources() *Resources {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
 func (x *EnrolResponse) GetImposedLimitW() uint32 {
 	if x != nil {
 		return x.ImposedLimitW
@@ -1275,7 +1362,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[10]
+	mi := &file_splay_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1374,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[10]
+	mi := &file_splay_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1387,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -1333,7 +1420,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[11]
+	mi := &file_splay_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1432,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[11]
+	mi := &file_splay_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1445,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DrainNodeResponse) GetNode() *Node {
@@ -1377,7 +1464,7 @@ type RevokeNodeRequest struct {
 
 func (x *RevokeNodeRequest) Reset() {
 	*x = RevokeNodeRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[12]
+	mi := &file_splay_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1476,7 @@ func (x *RevokeNodeRequest) String() string {
 func (*RevokeNodeRequest) ProtoMessage() {}
 
 func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[12]
+	mi := &file_splay_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1489,7 @@ func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RevokeNodeRequest) GetNode() string {
@@ -1420,7 +1507,7 @@ type RevokeNodeResponse struct {
 
 func (x *RevokeNodeResponse) Reset() {
 	*x = RevokeNodeResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[13]
+	mi := &file_splay_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1519,7 @@ func (x *RevokeNodeResponse) String() string {
 func (*RevokeNodeResponse) ProtoMessage() {}
 
 func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[13]
+	mi := &file_splay_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1532,7 @@ func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 type RemoveNodeRequest struct {
@@ -1460,7 +1547,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[14]
+	mi := &file_splay_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1559,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[14]
+	mi := &file_splay_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1572,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -1510,7 +1597,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[15]
+	mi := &file_splay_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1609,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[15]
+	mi := &file_splay_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1622,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 var File_splay_v1_node_proto protoreflect.FileDescriptor
@@ -1556,7 +1643,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\fsensor_noise\x18\n" +
 	" \x01(\x01R\vsensorNoise\x12!\n" +
 	"\fsensor_error\x18\v \x01(\x01R\vsensorError\x12\x18\n" +
-	"\aballast\x18\f \x01(\bR\aballast\"\x8e\x04\n" +
+	"\aballast\x18\f \x01(\bR\aballast\"\xff\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1575,7 +1662,12 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"asideUntil\x12&\n" +
 	"\x04mode\x18\x14 \x01(\x0e2\x12.splay.v1.NodeModeR\x04mode\x12\x18\n" +
 	"\aversion\x18\f \x01(\tR\aversion\x128\n" +
-	"\vcontainment\x18\x8c\x01 \x01(\v2\x15.splay.v1.ContainmentR\vcontainment\"e\n" +
+	"\vcontainment\x18\x8c\x01 \x01(\v2\x15.splay.v1.ContainmentR\vcontainment\x122\n" +
+	"\tresources\x18\x98\x02 \x01(\v2\x13.splay.v1.ResourcesR\tresources\x12;\n" +
+	"\x0efree_resources\x18\x99\x02 \x01(\v2\x13.splay.v1.ResourcesR\rfreeResources\"B\n" +
+	"\tResources\x12\x12\n" +
+	"\x04cpus\x18\x01 \x01(\x01R\x04cpus\x12!\n" +
+	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\"e\n" +
 	"\vContainment\x12\x16\n" +
 	"\x06cgroup\x18\x01 \x01(\bR\x06cgroup\x12\x12\n" +
 	"\x04pids\x18\x02 \x01(\bR\x04pids\x12\x10\n" +
@@ -1623,7 +1715,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x12ListGrantsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12'\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0f.splay.v1.GrantR\x06grants\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xdc\x04\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x90\x05\n" +
 	"\fEnrolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -1645,7 +1737,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\vcontainment\x18\x8c\x01 \x01(\v2\x15.splay.v1.ContainmentR\vcontainment\x12'\n" +
 	"\x0fimposed_limit_w\x18\x9b\x01 \x01(\rR\rimposedLimitW\x12\x1e\n" +
 	"\n" +
-	"imposed_on\x18\x9c\x01 \x03(\rR\timposedOn\"\xdd\x02\n" +
+	"imposed_on\x18\x9c\x01 \x03(\rR\timposedOn\x122\n" +
+	"\tresources\x18\x98\x02 \x01(\v2\x13.splay.v1.ResourcesR\tresources\"\x91\x03\n" +
 	"\rEnrolResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12!\n" +
@@ -1656,7 +1749,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\apartial\x18\x1f \x01(\bR\apartial\x12\x1c\n" +
 	"\tunsettled\x18< \x01(\bR\tunsettled\x12\x1c\n" +
 	"\tcertified\x18? \x01(\bR\tcertified\x128\n" +
-	"\vcontainment\x18\x8c\x01 \x01(\v2\x15.splay.v1.ContainmentR\vcontainment\x12'\n" +
+	"\vcontainment\x18\x8c\x01 \x01(\v2\x15.splay.v1.ContainmentR\vcontainment\x122\n" +
+	"\tresources\x18\x98\x02 \x01(\v2\x13.splay.v1.ResourcesR\tresources\x12'\n" +
 	"\x0fimposed_limit_w\x18\x9b\x01 \x01(\rR\rimposedLimitW\"R\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -1696,52 +1790,57 @@ func file_splay_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_splay_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_splay_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_splay_v1_node_proto_goTypes = []any{
 	(NodeState)(0),                // 0: splay.v1.NodeState
 	(NodeMode)(0),                 // 1: splay.v1.NodeMode
 	(*Hardware)(nil),              // 2: splay.v1.Hardware
 	(*Node)(nil),                  // 3: splay.v1.Node
-	(*Containment)(nil),           // 4: splay.v1.Containment
-	(*Grant)(nil),                 // 5: splay.v1.Grant
-	(*ListNodesRequest)(nil),      // 6: splay.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),     // 7: splay.v1.ListNodesResponse
-	(*ListGrantsRequest)(nil),     // 8: splay.v1.ListGrantsRequest
-	(*ListGrantsResponse)(nil),    // 9: splay.v1.ListGrantsResponse
-	(*EnrolRequest)(nil),          // 10: splay.v1.EnrolRequest
-	(*EnrolResponse)(nil),         // 11: splay.v1.EnrolResponse
-	(*DrainNodeRequest)(nil),      // 12: splay.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),     // 13: splay.v1.DrainNodeResponse
-	(*RevokeNodeRequest)(nil),     // 14: splay.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil),    // 15: splay.v1.RevokeNodeResponse
-	(*RemoveNodeRequest)(nil),     // 16: splay.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 17: splay.v1.RemoveNodeResponse
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
-	(Consistency)(0),              // 19: splay.v1.Consistency
-	(*Freshness)(nil),             // 20: splay.v1.Freshness
+	(*Resources)(nil),             // 4: splay.v1.Resources
+	(*Containment)(nil),           // 5: splay.v1.Containment
+	(*Grant)(nil),                 // 6: splay.v1.Grant
+	(*ListNodesRequest)(nil),      // 7: splay.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),     // 8: splay.v1.ListNodesResponse
+	(*ListGrantsRequest)(nil),     // 9: splay.v1.ListGrantsRequest
+	(*ListGrantsResponse)(nil),    // 10: splay.v1.ListGrantsResponse
+	(*EnrolRequest)(nil),          // 11: splay.v1.EnrolRequest
+	(*EnrolResponse)(nil),         // 12: splay.v1.EnrolResponse
+	(*DrainNodeRequest)(nil),      // 13: splay.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),     // 14: splay.v1.DrainNodeResponse
+	(*RevokeNodeRequest)(nil),     // 15: splay.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),    // 16: splay.v1.RevokeNodeResponse
+	(*RemoveNodeRequest)(nil),     // 17: splay.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 18: splay.v1.RemoveNodeResponse
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	(Consistency)(0),              // 20: splay.v1.Consistency
+	(*Freshness)(nil),             // 21: splay.v1.Freshness
 }
 var file_splay_v1_node_proto_depIdxs = []int32{
 	2,  // 0: splay.v1.Node.hardware:type_name -> splay.v1.Hardware
 	0,  // 1: splay.v1.Node.state:type_name -> splay.v1.NodeState
-	18, // 2: splay.v1.Node.aside_until:type_name -> google.protobuf.Timestamp
+	19, // 2: splay.v1.Node.aside_until:type_name -> google.protobuf.Timestamp
 	1,  // 3: splay.v1.Node.mode:type_name -> splay.v1.NodeMode
-	4,  // 4: splay.v1.Node.containment:type_name -> splay.v1.Containment
-	19, // 5: splay.v1.ListNodesRequest.consistency:type_name -> splay.v1.Consistency
-	20, // 6: splay.v1.ListNodesResponse.freshness:type_name -> splay.v1.Freshness
-	3,  // 7: splay.v1.ListNodesResponse.nodes:type_name -> splay.v1.Node
-	19, // 8: splay.v1.ListGrantsRequest.consistency:type_name -> splay.v1.Consistency
-	20, // 9: splay.v1.ListGrantsResponse.freshness:type_name -> splay.v1.Freshness
-	5,  // 10: splay.v1.ListGrantsResponse.grants:type_name -> splay.v1.Grant
-	2,  // 11: splay.v1.EnrolRequest.hardware:type_name -> splay.v1.Hardware
-	1,  // 12: splay.v1.EnrolRequest.mode:type_name -> splay.v1.NodeMode
-	4,  // 13: splay.v1.EnrolRequest.containment:type_name -> splay.v1.Containment
-	4,  // 14: splay.v1.EnrolResponse.containment:type_name -> splay.v1.Containment
-	3,  // 15: splay.v1.DrainNodeResponse.node:type_name -> splay.v1.Node
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 4: splay.v1.Node.containment:type_name -> splay.v1.Containment
+	4,  // 5: splay.v1.Node.resources:type_name -> splay.v1.Resources
+	4,  // 6: splay.v1.Node.free_resources:type_name -> splay.v1.Resources
+	20, // 7: splay.v1.ListNodesRequest.consistency:type_name -> splay.v1.Consistency
+	21, // 8: splay.v1.ListNodesResponse.freshness:type_name -> splay.v1.Freshness
+	3,  // 9: splay.v1.ListNodesResponse.nodes:type_name -> splay.v1.Node
+	20, // 10: splay.v1.ListGrantsRequest.consistency:type_name -> splay.v1.Consistency
+	21, // 11: splay.v1.ListGrantsResponse.freshness:type_name -> splay.v1.Freshness
+	6,  // 12: splay.v1.ListGrantsResponse.grants:type_name -> splay.v1.Grant
+	2,  // 13: splay.v1.EnrolRequest.hardware:type_name -> splay.v1.Hardware
+	1,  // 14: splay.v1.EnrolRequest.mode:type_name -> splay.v1.NodeMode
+	5,  // 15: splay.v1.EnrolRequest.containment:type_name -> splay.v1.Containment
+	4,  // 16: splay.v1.EnrolRequest.resources:type_name -> splay.v1.Resources
+	5,  // 17: splay.v1.EnrolResponse.containment:type_name -> splay.v1.Containment
+	4,  // 18: splay.v1.EnrolResponse.resources:type_name -> splay.v1.Resources
+	3,  // 19: splay.v1.DrainNodeResponse.node:type_name -> splay.v1.Node
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_node_proto_init() }
@@ -1750,14 +1849,14 @@ func file_splay_v1_node_proto_init() {
 		return
 	}
 	file_splay_v1_common_proto_init()
-	file_splay_v1_node_proto_msgTypes[3].OneofWrappers = []any{}
+	file_splay_v1_node_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_node_proto_rawDesc), len(file_splay_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

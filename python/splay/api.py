@@ -234,6 +234,7 @@ EnrolRequest = TypedDict("EnrolRequest", {
     "containment": "Containment",
     "imposed_limit_w": "int",
     "imposed_on": "List[int]",
+    "resources": "Resources",
 }, total=False)
 EnrolResponse = TypedDict("EnrolResponse", {
     "node": "int",
@@ -246,6 +247,7 @@ EnrolResponse = TypedDict("EnrolResponse", {
     "unsettled": "bool",
     "certified": "bool",
     "containment": "Containment",
+    "resources": "Resources",
     "imposed_limit_w": "int",
 }, total=False)
 DrainNodeRequest = TypedDict("DrainNodeRequest", {
@@ -497,6 +499,10 @@ JobSpec = TypedDict("JobSpec", {
     "preemptible": "bool",
     "grace_s": "float",
     "requeue_after_s": "float",
+    "nodelist": "str",
+    "exclude": "str",
+    "within": "str",
+    "segment": "int",
 }, total=False)
 JobFilter = TypedDict("JobFilter", {
     "labels": "Dict[str, str]",
@@ -639,6 +645,8 @@ Node = TypedDict("Node", {
     "mode": "str",
     "version": "str",
     "containment": "Containment",
+    "resources": "Resources",
+    "free_resources": "Resources",
 }, total=False)
 Grant = TypedDict("Grant", {
     "node": "int",
@@ -674,6 +682,10 @@ Containment = TypedDict("Containment", {
     "pids": "bool",
     "cpu": "bool",
     "systemd": "bool",
+}, total=False)
+Resources = TypedDict("Resources", {
+    "cpus": "float",
+    "memory_bytes": "int",
 }, total=False)
 Telemetry = TypedDict("Telemetry", {
     "age_s": "float",
@@ -1070,8 +1082,9 @@ class Calls(abc.ABC):
         containment: Containment | None = None,
         imposed_limit_w: int | None = None,
         imposed_on: List[int] | None = None,
+        resources: Resources | None = None,
     ) -> EnrolResponse:
-        return self._call("Enrol", EnrolResponse, True, {"name": name, "address": address, "feeder": feeder, "hardware": hardware, "secret": secret, "out_of_service": out_of_service, "floored": floored, "foreign_gpus": foreign_gpus, "model": model, "mode": mode, "settled_in": settled_in, "by_command": by_command, "lent": lent, "certified": certified, "ungoverned_peak_w": ungoverned_peak_w, "containment": containment, "imposed_limit_w": imposed_limit_w, "imposed_on": imposed_on})
+        return self._call("Enrol", EnrolResponse, True, {"name": name, "address": address, "feeder": feeder, "hardware": hardware, "secret": secret, "out_of_service": out_of_service, "floored": floored, "foreign_gpus": foreign_gpus, "model": model, "mode": mode, "settled_in": settled_in, "by_command": by_command, "lent": lent, "certified": certified, "ungoverned_peak_w": ungoverned_peak_w, "containment": containment, "imposed_limit_w": imposed_limit_w, "imposed_on": imposed_on, "resources": resources})
 
     def drain_node(
         self,

@@ -31,8 +31,14 @@ type world struct {
 func newWorld(jobs []*job, o options) *world {
 	w := &world{options: o, jobs: jobs, state: state.New(state.DefaultLeast), ends: map[time.Duration][]site.JobID{}}
 	w.admitter = admit.New(w.state)
+	var wiring state.Wiring
+	for first := 0; first < o.nodes && o.rack > 0 && !o.blind; first += o.rack {
+		name, nodes := fmt.Sprint("r", first/o.rack), fmt.Sprintf("n[%d-%d]", first, first+o.rack-1)
+		wiring.Racks = append(wiring.Racks, state.Rack{Name: name, Nodes: nodes, NodePeak: state.MaxNodePeak, NVLink: name})
+	}
+	w.apply(state.Command{SetWiring: &wiring})
 	for i := range o.nodes {
-		node := &state.NodeSpec{Name: fmt.Sprint("n", i), Hardware: site.Hardware{Accelerators: width, Peak: 700, Floor: 200}}
+		node := &state.NodeSpec{Name: fmt.Sprint("n", i), Hardware: site.Hardware{Accelerators: o.width, Peak: 700, Floor: 200}}
 		w.admitter.SetAlive(w.apply(state.Command{Enrol: node}).Node, true)
 	}
 	return w
@@ -53,7 +59,7 @@ func replay(jobs []*job, o options) (result outcome) {
 		}
 		if w.state.Count(state.Queued) > 0 {
 			result.backlog += time.Second
-			result.used += float64(w.state.Total().Used) / float64(o.nodes*width)
+			result.used += float64(w.state.Total().Used) / float64(o.nodes*o.width)
 		}
 	}
 	result.used /= max(1, result.backlog.Seconds())
@@ -107,16 +113,24 @@ func (w *world) start() bool {
 			w.jobs[two[1].ID-1].first = w.now
 		}
 		w.apply(state.Command{Starts: []state.Start{start}})
-		j.start = w.now
+		j.start, j.racks = w.now, w.racksOf(start.Placement)
 		w.ends[w.now+j.length] = append(w.ends[w.now+j.length], start.Job)
 	}
 	return true
 }
 
+func (w *world) racksOf(pieces []state.Piece) int {
+	racks := map[int]bool{}
+	for _, piece := range pieces {
+		racks[int(piece.Node-1)/max(w.rack, 1)] = true
+	}
+	return len(racks)
+}
+
 // firstCome starts the oldest job if enough accelerators are free, wherever they are.
 func (w *world) firstCome() []state.Start {
 	oldest := w.state.List(state.Query{States: []state.JobState{state.Queued}, Limit: 1})
-	if len(oldest) == 0 || oldest[0].Accelerators > w.nodes*width-w.state.Total().Used {
+	if len(oldest) == 0 || oldest[0].Accelerators > w.nodes*w.width-w.state.Total().Used {
 		return nil
 	}
 	start, need := state.Start{Job: oldest[0].ID, Attempt: 1}, oldest[0].Accelerators

@@ -13,7 +13,7 @@ func threeJobs() []*job {
 }
 
 func TestASmallJobDoesNotPassALargeOne(t *testing.T) {
-	for _, o := range []options{{nodes: 1}, {nodes: 1, fcfs: true}, {nodes: 1, limits: 2}} {
+	for _, o := range []options{{width: 8, nodes: 1}, {width: 8, nodes: 1, fcfs: true}, {width: 8, nodes: 1, limits: 2}} {
 		jobs := threeJobs()
 		result := replay(jobs, o)
 		if want := (10*0.5 + 1) / 11; jobs[1].start != 10*time.Minute || jobs[1].passed || result.backlog != 11*time.Minute || result.used-want > 1e-9 || want-result.used > 1e-9 {
@@ -23,7 +23,7 @@ func TestASmallJobDoesNotPassALargeOne(t *testing.T) {
 }
 
 func TestAJobThatIsPassedIsCounted(t *testing.T) {
-	w := newWorld(threeJobs(), options{nodes: 1})
+	w := newWorld(threeJobs(), options{width: 8, nodes: 1})
 	for _, j := range w.jobs {
 		w.submit(j)
 	}

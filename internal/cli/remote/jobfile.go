@@ -24,7 +24,7 @@ import (
 // jobFile is a job as a person writes it, in YAML or JSON or as flags.
 type jobFile struct {
 	Name     string  `yaml:"name"`
-	GPUs     uint32  `yaml:"gpus"`
+	GPUs     *uint32 `yaml:"gpus"`
 	Priority int32   `yaml:"priority"`
 	Command  command `yaml:"command"`
 	Env      pairs   `yaml:"env"`
@@ -41,6 +41,11 @@ type jobFile struct {
 	CPUs  float64 `yaml:"cpus"`
 	Mem   string  `yaml:"mem"`
 
+	NodeList string `yaml:"nodelist"`
+	Exclude  string `yaml:"exclude"`
+	Within   string `yaml:"within"`
+	Segment  uint32 `yaml:"segment"`
+
 	PowerPriority int32  `yaml:"power_priority"`
 	Preemptible   bool   `yaml:"preemptible"`
 	Grace         string `yaml:"grace"`
@@ -51,6 +56,8 @@ type jobFile struct {
 	Period string  `yaml:"period"`
 	Duty   float64 `yaml:"duty"`
 }
+
+var tiers = map[string]pb.Tier{"nvlink": pb.Tier_TIER_NVLINK, "leaf": pb.Tier_TIER_LEAF}
 
 // command is a list of words, or one string for the shell.
 type command []string
@@ -158,11 +165,16 @@ func (j *jobFile) request() (request *pb.SubmitRequest, err error) {
 
 func (j *jobFile) spec() (*pb.JobSpec, error) {
 	spec := &pb.JobSpec{
-		Name: j.Name, Gpus: j.GPUs, Priority: j.Priority, Command: j.Command, Env: j.Env, Log: j.Log, Retries: j.Retries, Labels: j.Labels,
+		Name: j.Name, Priority: j.Priority, Command: j.Command, Env: j.Env, Log: j.Log, Retries: j.Retries, Labels: j.Labels,
 		Nodes: j.Nodes, Split: j.Split, Model: j.Model, Cpus: j.CPUs, PowerPriority: j.PowerPriority, Preemptible: j.Preemptible,
+		Nodelist: j.NodeList, Exclude: j.Exclude, Within: tiers[j.Within], Segment: j.Segment,
 	}
-	if j.GPUs == 0 {
-		return nil, errors.New("gpus: say how many accelerators the job needs, as in --gpus 8")
+	if j.GPUs == nil || *j.GPUs == 0 && len(j.Command) == 0 {
+		return nil, errors.New("gpus: say how many accelerators the job needs, as in --gpus 8, or --gpus 0 for a command that needs none")
+	}
+	spec.Gpus = *j.GPUs
+	if j.Within != "" && spec.GetWithin() == pb.Tier_TIER_UNSPECIFIED {
+		return nil, fmt.Errorf("within: %.32q is neither nvlink nor leaf", j.Within)
 	}
 	simulated := &pb.Simulated{Duty: j.Duty}
 	for _, span := range []struct {

@@ -94,6 +94,10 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.field("Model", spec.GetModel())
 	t.field("CPUs", when(spec.GetCpus() > 0, "at most %g on each node", spec.GetCpus()))
 	t.field("Memory", when(spec.GetMemoryBytes() > 0, "at most %.6g GiB on each node", float64(spec.GetMemoryBytes())/(1<<30)))
+	t.field("Nodelist", spec.GetNodelist())
+	t.field("Exclude", spec.GetExclude())
+	t.field("Within", map[pb.Tier]string{pb.Tier_TIER_NVLINK: "one NVLink domain", pb.Tier_TIER_LEAF: "one leaf"}[spec.GetWithin()]+
+		when(spec.GetSegment() > 0, " for each segment of %d nodes", spec.GetSegment()))
 	t.field("Array", when(job.GetArray() != 0, "index %d of array %d", job.GetArrayIndex(), job.GetArray()))
 	t.field("Priority", fmt.Sprint(spec.GetPriority()))
 	t.field("Power priority", when(spec.GetPowerPriority() != 0, "%d", spec.GetPowerPriority()))

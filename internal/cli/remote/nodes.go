@@ -24,10 +24,13 @@ func nodesCommand() *cobra.Command {
 			return r.ListNodes(ctx, &pb.ListNodesRequest{Consistency: r.consistency, Node: *node, PageSize: size, PageToken: token, Probe: true})
 		})
 	}, func(out io.Writer, list *pb.ListNodesResponse) {
-		t := newTable(out, "ID", "NAME", "FEEDER", "STATE", "MODE", "GPUS", "FREE", "JOBS", "FLOOR", "VERSION", "MODEL", "CONTAINMENT", "REASON")
+		t := newTable(out, "ID", "NAME", "FEEDER", "STATE", "MODE", "GPUS", "FREE", "JOBS", "FLOOR", "VERSION", "MODEL", "CPUS", "MEMORY", "CONTAINMENT", "REASON")
 		for _, n := range list.GetNodes() {
+			has, free := n.GetResources(), n.GetFreeResources()
+			cpus := when(has != nil, "%g/%g", free.GetCpus(), has.GetCpus())
+			memory := when(has != nil, "%d/%dG", free.GetMemoryBytes()>>30, has.GetMemoryBytes()>>30)
 			t.row(n.GetId(), n.GetName(), n.GetFeeder(), word(n.GetState()), modeOf(n), n.GetHardware().GetGpus(), n.GetFreeGpus(),
-				len(n.GetJobs()), watts(n.GetFloorW()), n.GetVersion(), n.GetModel(), containment(n.GetContainment()), n.GetReason())
+				len(n.GetJobs()), watts(n.GetFloorW()), n.GetVersion(), n.GetModel(), cpus, memory, containment(n.GetContainment()), n.GetReason())
 		}
 		t.Flush()
 	})

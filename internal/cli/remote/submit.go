@@ -30,6 +30,7 @@ func submitCommand() *cobra.Command {
 		Long: `Queue a job from flags, or from a YAML or JSON file with the same names; a flag beats the file.
 The command runs once on each of the job's nodes, in this directory unless --dir says otherwise.`,
 		Example: `  splay submit --gpus 16 --time 2h -- python train.py
+  splay submit --gpus 72 --within nvlink --cpus 128 --mem 800G -- python train.py
   splay submit job.yaml --wait
   splay submit --gpus 1 --array 0-99 --preemptible --grace 2m -- python sweep.py
   splay submit --gpus 8 --work 30s    # a simulated job, for splay up`,
@@ -42,12 +43,16 @@ The command runs once on each of the job's nodes, in this directory unless --dir
 	}
 	var o submitFlags
 	f := cmd.Flags()
-	f.Uint32VarP(&o.job.GPUs, "gpus", "G", 0, "`number` of accelerators in all: of one model, in equal parts on few nodes")
+	o.job.GPUs = f.Uint32P("gpus", "G", 0, "`number` of accelerators in all: of one model, in equal parts on few nodes; may be 0")
 	f.Uint32VarP(&o.job.Nodes, "nodes", "N", 0, "exactly this `number` of nodes")
 	f.BoolVar(&o.job.Split, "split", false, "take any accelerators, in unequal parts and of mixed models, to start sooner")
 	f.StringVar(&o.job.Model, "model", "", "only accelerators with these `words` in their name, such as h100")
-	f.Float64Var(&o.job.CPUs, "cpus", 0, "limit the job to this `number` of processors on each node")
-	f.StringVar(&o.job.Mem, "mem", "", "limit its memory on each node to this `size`: 512M, 64G")
+	f.Float64Var(&o.job.CPUs, "cpus", 0, "reserve this `number` of processors on each node, and limit the job to that")
+	f.StringVar(&o.job.Mem, "mem", "", "reserve memory of this `size` on each node, and limit the job to that: 512M, 64G")
+	f.StringVarP(&o.job.NodeList, "nodelist", "w", "", "take only these `nodes`, or if they are too few, all of them and others: gpu[01-04],gpu09")
+	f.StringVarP(&o.job.Exclude, "exclude", "x", "", "keep off these `nodes`")
+	f.StringVar(&o.job.Within, "within", "", "require one domain of this `tier`: nvlink or leaf")
+	f.Uint32Var(&o.job.Segment, "segment", 0, "require one NVLink domain, or one of --within, for each run of this `number` of nodes")
 	f.StringVarP(&o.job.Array, "array", "a", "", "one job for each of these `indexes`, in $SPLAY_ARRAY_INDEX: 0-99, 1,3,5, 0-90:10")
 	f.StringVarP(&o.job.Name, "name", "J", "", "a name to show in lists")
 	f.StringVarP(&o.job.Time, "time", "t", "", "time `limit`: 90m, 2h30m, 3d or, as in Slurm, MINUTES, HH:MM:SS, D-HH:MM")
@@ -126,6 +131,10 @@ func (o *submitFlags) request(cmd *cobra.Command, args []string) (*pb.SubmitRequ
 	override(&job.Model, o.job.Model, given("model"))
 	override(&job.CPUs, o.job.CPUs, given("cpus"))
 	override(&job.Mem, o.job.Mem, given("mem"))
+	override(&job.NodeList, o.job.NodeList, given("nodelist"))
+	override(&job.Exclude, o.job.Exclude, given("exclude"))
+	override(&job.Within, o.job.Within, given("within"))
+	override(&job.Segment, o.job.Segment, given("segment"))
 	override(&job.PowerPriority, o.job.PowerPriority, given("power-priority"))
 	override(&job.Preemptible, o.job.Preemptible, given("preemptible"))
 	override(&job.Grace, o.job.Grace, given("grace"))

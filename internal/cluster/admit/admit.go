@@ -45,8 +45,11 @@ type Admitter struct {
 	arrivals map[site.JobID]int // tally.started when each of the queued jobs was queued
 	paced    site.Time          // when the front job last waited for the ramp, or 0
 	vain     vainWait
-	ranked   site.Time // when the users' use was last renewed
-	outlook  outlook   // as it was when the parked jobs were last looked at
+	behind   map[site.JobID]lack      // of the jobs that keepForNext last found no room for
+	drained  btree.Set[site.NodeID]   // those with free accelerators
+	packing  map[site.JobID]site.Time // since when each has waited for a block: see keepTogether
+	ranked   site.Time                // when the users' use was last renewed
+	outlook  outlook                  // as it was when the parked jobs were last looked at
 	awake    bool
 	changed  bool // some job or node has, since jobs to preempt or backfill were last looked for
 
@@ -61,10 +64,13 @@ func New(s *state.State) *Admitter {
 		state: s, pool: pool{classes: map[class]*group{}}, queue: newQueue(), covered: s.Book().Covered,
 		waits: map[site.JobID]*wait{}, hurried: map[site.JobID]hurry{}, arrivals: map[site.JobID]int{}, placed: newTree(timed.less),
 		parked: newTree(parking.less), backingOff: newTree(timed.less), ends: newTree(timed.less), victims: newTree(victim.less),
+		behind:   map[site.JobID]lack{},
+		packing:  map[site.JobID]site.Time{},
 		losses:   map[site.JobID][]loss{},
 		misfits:  misfits{demands: map[request]wanted{}},
 		suspects: suspects{map[site.NodeID]*streak{}, map[site.NodeID]*streak{}, map[site.NodeID]bool{}, map[site.NodeID]bool{}},
 	}
+	a.pool.rewire(s)
 	for node := range s.Nodes(0) {
 		a.followNode(node)
 	}
@@ -85,6 +91,9 @@ func (a *Admitter) Follow(changes state.Changes) {
 	a.awake, a.changed = true, a.changed || len(changes.Nodes)+len(changes.Jobs) > 0
 	for _, node := range changes.Nodes {
 		a.followNode(node)
+	}
+	if changes.Wiring {
+		a.pool.rewire(a.state)
 	}
 	lostQuickly := map[site.JobID]bool{} // however late that is heard, which is no success of their nodes'
 	for _, lost := range changes.Losses {
@@ -136,6 +145,11 @@ func (a *Admitter) Follow(changes state.Changes) {
 func (a *Admitter) followNode(node *state.Node) {
 	a.pool.update(a.state, node)
 	a.suspects.followNode(node)
+	if node.Drained && !node.Removed && node.Usable() != 0 {
+		a.drained.Insert(node.ID)
+	} else {
+		a.drained.Delete(node.ID)
+	}
 	if !a.state.Covered(node) {
 		a.young = append(a.young, node.ID)
 	}
@@ -175,6 +189,7 @@ func (a *Admitter) followQueued(e entry, job *state.Job, sign int) {
 		a.parked.Delete(parking{e, job.Demand()})
 		delete(a.hurried, e.id)
 		delete(a.waits, e.id)
+		delete(a.packing, e.id)
 		delete(a.arrivals, e.id)
 		if a.front.id == e.id { // it may come back, and must then wait its turn
 			a.front = front{}

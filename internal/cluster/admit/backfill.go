@@ -10,11 +10,11 @@ import (
 
 // backfill starts jobs from behind the front job. Room is kept for that job, and for those with claims.
 //
-// The running jobs' time limits may say when and where the front job will fit. If they do not, any node that it
-// could use may be the one that it needs. Jobs may then take the room only on the terms that lend.go sets out.
+// The running jobs' time limits may say when and where the front job will fit. If they do not, its room
+// is as nearest.go guesses. Jobs may then take that only on the terms that lend.go sets out.
 func (r *round) backfill(claims []claim) {
 	f, w := &r.front, r.wantOf(r.front.entry)
-	if r.pool.total.free == 0 {
+	if r.pool.total.free < r.queue.firstFrom(0).size {
 		return
 	}
 	r.startClaims(claims, w)
@@ -32,8 +32,8 @@ func (r *round) backfill(claims []claim) {
 		// Each new victim would let one more job pass the oldest.
 		others = slices.DeleteFunc(others, func(t turn) bool { return t.preemptible && t.priority >= elder.priority })
 	}
-	pass := func(allowed func(entry) bool) {
-		r.startAny(others, func(e entry) bool { return allowed(e) && r.leavesQuota(e, ahead) })
+	pass := func(jobs []turn, allowed func(entry) bool) {
+		r.startAny(jobs, func(e entry) bool { return allowed(e) && r.leavesQuota(e, ahead) })
 	}
 
 	spare := r.now.Sub(f.since) / lendDivisor
@@ -45,11 +45,11 @@ func (r *round) backfill(claims []claim) {
 		for _, c := range claims {
 			soonest = min(soonest, c.due.Sub(r.now))
 		}
-		pass(func(e entry) bool { return r.endsWithin(e, soonest) })
+		pass(others, func(e entry) bool { return r.endsWithin(e, soonest) })
 	}
 	for _, c := range claims {
 		if c.entry == f.entry {
-			defer r.pool.withhold(c.pieces)()
+			defer r.pool.withholdFor(c.want, c.pieces)()
 		} else {
 			defer r.keep(c.want, c.pieces)()
 		}
@@ -59,19 +59,30 @@ func (r *round) backfill(claims []claim) {
 			defer r.keep(blocked, nil)()
 		}
 	}
-	pass(func(e entry) bool {
-		return r.endsWithin(e, spare) || f.due == 0 && r.soonRepaid(e) || f.awaitsLike && e.priority >= f.priority && e.size < f.size
-	})
+	lend := func(jobs []turn) {
+		pass(jobs, func(e entry) bool {
+			return r.endsWithin(e, spare) || f.due == 0 && r.soonRepaid(e) || f.awaitsLike && e.priority >= f.priority && e.size < f.size
+		})
 
-	kept := f.room
-	if f.due == 0 {
+		undo := r.keep(w, r.frontRoom(w))
+		pass(jobs, func(entry) bool { return true })
+		undo()
+
+		r.lendStalled(jobs)
+	}
+	if r.narrow(w) || f.stalled(r.now) {
+		defer r.keepForNext(w, others, lend)()
+	}
+	lend(others)
+}
+
+// frontRoom returns the room that is kept for the front job.
+func (r *round) frontRoom(w want) []state.Piece {
+	kept := r.front.room
+	if r.front.due == 0 {
 		kept = r.mayNeed(w)
 	}
-	undo := r.keep(w, kept)
-	pass(func(entry) bool { return true })
-	undo()
-
-	r.lendStalled(others)
+	return kept
 }
 
 // startClaims starts the jobs behind the front job whose victims have left them room. One that must still wait keeps its claim from the later ones.
@@ -82,7 +93,7 @@ func (r *round) startClaims(claims []claim, front want) {
 	for _, c := range claims {
 		switch {
 		case c.entry == r.front.entry: // these may differ from its room, which a later claim may then count on
-			defer r.pool.withhold(c.pieces)()
+			defer r.pool.withholdFor(c.want, c.pieces)()
 		case !r.spent():
 			obstacle := r.startAs(c.entry, c.want)
 			if r.refused = obstacle == ramp; obstacle != none {
@@ -147,7 +158,7 @@ func (r *round) keep(w want, pieces []state.Piece) (undo func()) {
 
 // keepFree is keep for all that is free and that a job could use. What comes free afterwards is not kept.
 func (r *round) keepFree(w want) (undo func()) {
-	return r.setAside(w, r.allUsable(w), func(need, left site.Watts) site.Watts { return min(need, max(left, 0)) })
+	return r.setAside(w, r.roomFor(w, 1<<mostDoublings), func(need, left site.Watts) site.Watts { return min(need, max(left, 0)) })
 }
 
 // setAside withholds the pieces, and takes some of what a job needs from the watts that are left. It is
@@ -164,7 +175,7 @@ func (r *round) setAside(w want, pieces []state.Piece, part func(need, left site
 	for left, watts := range taken {
 		*left -= watts
 	}
-	giveBack := r.pool.withhold(pieces)
+	giveBack := r.pool.withholdFor(w, pieces)
 	return func() {
 		giveBack()
 		for left, watts := range taken {

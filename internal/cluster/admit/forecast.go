@@ -32,6 +32,7 @@ func (r *round) vacate(sign int, jobs ...*state.Job) {
 		for _, piece := range job.Placement {
 			if r.Alive(piece.Node) && (job.Tasks == len(job.Placement) || r.holds(piece.Node, job)) {
 				r.pool.take(piece, -sign)
+				r.pool.reserve([]state.Piece{piece}, job.Request(), -sign)
 			}
 		}
 	}
@@ -45,7 +46,7 @@ func (r *round) holds(id site.NodeID, job *state.Job) bool {
 // try returns where a job would go as the pool stands, or nil.
 func (r *round) try(w want) []state.Piece {
 	pieces, _ := r.place(w, w.size)
-	r.pool.release(pieces)
+	r.unplace(w, pieces)
 	return pieces
 }
 

@@ -72,33 +72,14 @@ func (t *turnover) ended(at site.Time, job *state.Job) {
 func (r *round) mayNeed(w want) (pieces []state.Piece) {
 	waiting := r.waits[r.front.id]
 	if waiting.blockers == 0 || waiting.blockers > maxPruned {
-		return r.allUsable(w)
+		return r.roomFor(w, r.keptTimes(r.front.entry))
 	}
 	for _, job := range r.startedBetween(0, waiting.since) {
 		room := r.tryWithout(w, job)
 		if room == nil {
-			return r.allUsable(w)
+			return r.roomFor(w, r.keptTimes(r.front.entry))
 		}
 		pieces = append(pieces, room...)
-	}
-	return pieces
-}
-
-// allUsable returns every free accelerator that a job could use.
-func (r *round) allUsable(w want) (pieces []state.Piece) {
-	defer r.pool.withhold(w.avoided)()
-	for _, o := range w.options {
-		for _, g := range o.groups {
-			for free := 1; free <= g.size; free++ {
-				for _, id := range g.byFree[free] {
-					slots := r.pool.nodes[id].free
-					if o.Each > 0 {
-						slots = lowest(slots, o.Each)
-					}
-					pieces = append(pieces, state.Piece{Node: id, Slots: slots})
-				}
-			}
-		}
 	}
 	return pieces
 }
@@ -110,6 +91,8 @@ type wait struct {
 	// began ≤ since ≤ grew.
 	began, since, grew site.Time
 	blockers           int
+	// started is the tally's when it began.
+	started int
 	// room is the accelerators that are free or held by later jobs, of the site's capacity.
 	room, capacity int
 }
@@ -131,7 +114,7 @@ func (r *round) followWait(w want) {
 	f := &r.front
 	waiting := r.waits[f.id]
 	if waiting == nil || waiting.grew > r.now { // or the clock was set back
-		waiting = &wait{began: r.now, since: r.now, grew: r.now, blockers: r.placed.Len()}
+		waiting = &wait{began: r.now, since: r.now, grew: r.now, blockers: r.placed.Len(), started: r.tally.started}
 		r.waits[f.id] = waiting
 	}
 	later := r.startedBetween(waiting.since+1, math.MaxInt64)

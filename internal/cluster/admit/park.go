@@ -18,9 +18,7 @@ type parking struct {
 
 // kindOrder keeps together the parked jobs that can leave together.
 func kindOrder(a, b parking) int {
-
-	return cmp.Or(cmp.Compare(a.size, b.size), cmp.Compare(a.demand.Nodes, b.demand.Nodes), cmp.Compare(a.demand.Shape, b.demand.Shape),
-		cmp.Compare(a.demand.Model, b.demand.Model), cmp.Compare(a.user.name, b.user.name))
+	return cmp.Or(a.demand.Compare(b.demand), cmp.Compare(a.user.name, b.user.name))
 }
 
 func (a parking) less(b parking) bool { return cmp.Or(kindOrder(a, b), cmp.Compare(a.id, b.id)) < 0 }
@@ -34,7 +32,12 @@ type outlook struct {
 
 // possible reports whether a job could start if every other job ended.
 func (r *round) possible(p parking) bool {
-	return p.size <= p.user.quota && r.couldRun(p.size, r.pool.options(r.state, p.demand), nil)
+	return p.size <= p.user.quota && r.couldRun(p.size, r.pool.options(r.state, p.demand), idsIn(r.state, p.demand.Exclude)) && !r.unpoweredThere(p.demand)
+}
+
+// unpoweredThere reports whether the caps rule out a job's nodelist or its domains, of which couldPower knows nothing.
+func (a *Admitter) unpoweredThere(d state.Demand) bool {
+	return (d.NodeList != "" || d.Within != state.NoTier) && a.state.CapsBind() && a.state.NeverFits(d) != nil
 }
 
 // couldRun reports whether a job would have accelerators and watts if every other ended, without some of the nodes.

@@ -16,46 +16,12 @@ type obstacle uint8
 const (
 	none obstacle = iota
 	accelerators
-	shape     // enough are free, but not on the nodes that an even gang needs
+	shape     // enough are free, but not on nodes such as the job needs
 	fragments // a job that may be split would be spread over too many nodes
 	watts
 	quota
 	ramp
 )
-
-// option is one way to run a job: on these groups, and if it is even, in this layout.
-type option struct {
-	state.Layout
-	groups []*group
-}
-
-// options returns the ways in which a job could run if the nodes were free and up.
-func (p *pool) options(s *state.State, d state.Demand) (options []option) {
-	where := func(suits func(*group) bool) []*group {
-		return slices.DeleteFunc(slices.Clone(p.groups), func(g *group) bool { return g.capacity == 0 || !suits(g) })
-	}
-	if d.Shape != state.Even {
-		return []option{{groups: where(func(g *group) bool { return d.Allows(g.model) })}}
-	}
-	for _, layout := range s.Layouts(d) {
-		options = append(options, option{layout, where(func(g *group) bool { return g.model == layout.Model && g.size >= layout.Each })})
-	}
-	return options
-}
-
-// couldHold reports whether a job would fit if every other ended, without some of the nodes.
-func (p *pool) couldHold(size int, options []option, without []site.NodeID) bool {
-	return slices.ContainsFunc(options, func(o option) bool {
-		sum := p.sum(o.groups)
-		for _, id := range without {
-			if n := &p.nodes[id]; n.usable() && slices.Contains(o.groups, n.group) {
-				sum.usable--
-				sum.capacity -= n.group.size
-			}
-		}
-		return sum.capacity >= size && sum.usable >= o.Nodes
-	})
-}
 
 func (p *pool) sum(groups []*group) (sum stock) {
 	if len(groups) == len(p.groups) {
@@ -70,15 +36,20 @@ func (p *pool) sum(groups []*group) (sum stock) {
 	return sum
 }
 
-// place takes a job's accelerators out of the pool. One that may be split takes at most limit nodes.
+// place takes a job's accelerators, processors and memory out of the pool. One that may be split takes at most limit nodes.
 func (p *pool) place(size int, options []option, limit int) ([]state.Piece, obstacle) {
 	nearest := accelerators
 	for _, o := range options {
 		pieces, obstacle := p.placeOn(size, o, limit)
-		if obstacle == none {
-			return pieces, none
+		if obstacle != none {
+			nearest = max(nearest, obstacle)
+			continue
 		}
-		nearest = max(nearest, obstacle)
+		p.reserve(pieces, o.request, +1)
+		if o.packs {
+			p.rank(pieces, o.within)
+		}
+		return pieces, none
 	}
 	return nil, nearest
 }
@@ -89,13 +60,36 @@ func (p *pool) placeOn(size int, o option, limit int) ([]state.Piece, obstacle) 
 	switch {
 	case sum.free < size:
 		return nil, accelerators
-	case o.Nodes > 0 && need > o.Nodes:
+	case o.Nodes > 0 && need > o.Nodes, o.request != state.Resources{} && p.roomWithRequest(size, o) < cmp.Or(o.Nodes, size):
 		return nil, shape
 	case o.Nodes > 0:
 		limit = o.Nodes
 	case need > limit:
 		return nil, fragments
 	}
+	for _, layout := range o.compact {
+		if layout.Nodes > limit {
+			continue
+		}
+		if pieces, obstacle := p.placeOn(size, o.in(layout), limit); obstacle == none {
+			return pieces, none
+		}
+	}
+	switch {
+	case o.Nodes == 0 && o.listed != nil:
+		return p.splitOverList(size, o)
+	case o.listed != nil || o.segment > 0 || size == 0:
+		return p.pack(size, o)
+	case o.packs && (o.Nodes > 1 || o.Nodes == 1 && !p.hasHole(o)):
+		if pieces, obstacle := p.pack(size, o); obstacle == none {
+			return pieces, none
+		}
+	}
+	return p.stripe(size, o, need, limit)
+}
+
+// stripe places a job by the feeders alone: a small one on one, and a large one across all. It needs at least need nodes.
+func (p *pool) stripe(size int, o option, need, limit int) ([]state.Piece, obstacle) {
 	preferred := o
 	if need < level.StripeNodes || size <= level.StripeFrom(p.total.capacity, len(p.feeders)) {
 		// Staying on one feeder is worth a node more than the site at large would take.
@@ -104,17 +98,61 @@ func (p *pool) placeOn(size int, o option, limit int) ([]state.Piece, obstacle) 
 		}
 	}
 	pieces, short := p.gather(size, preferred)
+	if (short > 0 || len(pieces) > limit) && o.request != (state.Resources{}) { // home counts only accelerators
+		p.release(pieces)
+		pieces, short = p.gather(size, o)
+	}
 	if short > 0 || p.headroom < 0 {
 		p.release(pieces)
-		if pieces = p.cheapest(size, o); pieces == nil {
-			return nil, watts
-		}
+		pieces = p.cheapestWithRequest(size, o)
 	}
-	if len(pieces) > limit { // the caps spread it, and may do so even on an empty site
+	if pieces == nil {
+		return nil, watts
+	}
+	if len(pieces) > limit { // the caps or its request spread it, and may do so even on an empty site
 		p.release(pieces)
 		return nil, fragments
 	}
 	return pieces, none
+}
+
+// hasHole reports whether a job of one node fits one that is partly in use.
+func (p *pool) hasHole(o option) bool {
+	return slices.ContainsFunc(o.groups, func(g *group) bool {
+		if free := g.tightest(o.Each); free < o.Each || free == g.size {
+			return false
+		}
+		id, count := p.offer(g, o.Each, o.request)
+		return count == o.Each && p.nodes[id].free.Count() < g.size
+	})
+}
+
+// splitOverList places a job that may be split on its listed nodes: those that need the fewest watts, and then the emptiest.
+func (p *pool) splitOverList(size int, o option) (pieces []state.Piece, _ obstacle) {
+	k := p.newPacking(size, o)
+	nodes := slices.DeleteFunc(slices.Clone(o.listed), func(id site.NodeID) bool { return !k.hasRoom(id) })
+	slices.SortStableFunc(nodes, func(a, b site.NodeID) int {
+		m, n := &p.nodes[a], &p.nodes[b]
+		return cmp.Or(cmp.Compare(m.group.each, n.group.each), n.free.Count()-m.free.Count())
+	})
+	short, free := size, 0
+	for _, id := range nodes {
+		slots := p.nodes[id].free
+		free += slots.Count()
+		if count := p.affordable(id, min(slots.Count(), short)); count > 0 {
+			piece := state.Piece{Node: id, Slots: lowest(slots, count)}
+			p.take(piece, +1)
+			pieces, short = append(pieces, piece), short-count
+		}
+	}
+	if short == 0 && p.headroom >= 0 {
+		return pieces, none
+	}
+	p.release(pieces)
+	if free < size {
+		return nil, shape
+	}
+	return nil, watts
 }
 
 // nodesFor returns the fewest nodes of a stock that could take a job now, or math.MaxInt.
@@ -183,7 +221,7 @@ func (p *pool) gather(size int, o option) (pieces []state.Piece, short int) {
 			least = need
 		}
 		for i, g := range o.groups {
-			node, count := p.offer(g, need)
+			node, count := p.offer(g, need, o.request)
 			if count < max(least, best.count) {
 				continue
 			}
@@ -216,18 +254,44 @@ func (g *group) tightest(need int) (best int) {
 	return best
 }
 
-// offer returns the group's tightest node, and how many of need accelerators it has free and its feeder's cap allows.
-func (p *pool) offer(g *group, need int) (site.NodeID, int) {
-	free, headroom := g.tightest(need), p.feeders[g.feeder].headroom
-	if free == 0 || headroom < 0 {
+// offer returns the group's tightest node that has a request's resources, and how many of need accelerators it has free and the caps allow.
+func (p *pool) offer(g *group, need int, request state.Resources) (site.NodeID, int) {
+	free := g.tightest(need)
+	if free == 0 {
 		return 0, 0
 	}
 	id := g.byFree[free][len(g.byFree[free])-1]
-	count := min(free, need)
-	if g.each > 0 {
-		count = int(min(site.Watts(count), headroom/g.each))
+	if request != (state.Resources{}) {
+		id, free = p.tightestWithRequest(g, min(need, free), request)
 	}
-	return id, count
+	if free == 0 {
+		return 0, 0
+	}
+	return id, max(p.affordable(id, min(free, need)), 0)
+}
+
+// affordable returns how many of count accelerators the caps beneath the site's allow on a node, or -1 if they allow no task there at all.
+func (p *pool) affordable(id site.NodeID, count int) int {
+	g := p.nodes[id].group
+	switch headroom := p.feeders[g.feeder].headroom; {
+	case headroom < 0:
+		return -1
+	case site.Watts(count)*g.each > headroom:
+		return int(headroom / g.each)
+	}
+	return count
+}
+
+// strain returns by how many steps the jobs under a node's feeder would be held below their peaks, with so many accelerators more.
+// It is 0 where the cap would not bind. The steps are coarse, so that a tight fit decides among feeders that are about as short.
+func (p *pool) strain(id site.NodeID, accelerators int) int {
+	g := p.nodes[id].group
+	f := &p.feeders[g.feeder]
+	wanted := site.Watts(f.capacity-f.free+accelerators) * g.peak
+	if wanted <= max(f.aboveFloors, 0) {
+		return 0
+	}
+	return 1 + int(strainSteps*(wanted-f.aboveFloors)/wanted)
 }
 
 // lowest returns the first count of slots.

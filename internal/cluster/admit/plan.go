@@ -2,6 +2,7 @@ package admit
 
 import (
 	"cmp"
+	"slices"
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
@@ -28,8 +29,8 @@ type front struct {
 	lendFrom site.Time
 	// awaitsLike says that smaller jobs may pass it for now, as it waits for the end of one of its own size.
 	awaitsLike bool
-	// lack says which accelerators it lacked when jobs were last looked for.
-	lack string
+	// lack says what it lacked when jobs were last looked for.
+	lack lack
 }
 
 // A vainWait is the latest wait for compact room that brought none. The jobs that were queued
@@ -47,7 +48,7 @@ type planStep struct {
 	tally   tally
 }
 
-// A tally counts the accelerators of the jobs that have been started.
+// A tally counts the accelerators of the jobs that have been started, and one for a job that has none.
 type tally struct {
 	started int
 	byElder int // what started was once an oldest job had last started
@@ -93,9 +94,10 @@ func (a *Admitter) Plan(now site.Time, ramp Ramp) Plan {
 	r := round{Admitter: a, now: now, ramp: ramp, spread: a.state.Spread()}
 	r.run()
 	for _, start := range r.plan.Starts {
-		e := a.entry(a.state.Job(start.Job))
+		job := a.state.Job(start.Job)
+		e := a.entry(job)
 		a.account(e, start.Placement, -1, now)
-		a.pool.release(start.Placement)
+		r.unplace(want{request: job.Request()}, start.Placement)
 		a.queue.add(e)
 	}
 	return r.plan
@@ -136,8 +138,8 @@ func (r *round) run() {
 		if f.obstacle != watts {
 			f.scattered = 0
 		}
-		if f.lack == "" {
-			f.lack = r.describeLack(r.wantOf(f.entry))
+		if f.lack == (lack{}) {
+			f.lack = r.describeLack(f.entry, r.wantOf(f.entry))
 		}
 		// The forecast knows only of jobs whose start has been applied.
 		if since := r.now.Sub(f.looked).Abs(); r.plan.Empty() && (since >= lookEvery && r.changed || since >= lookAnyway) {
@@ -149,11 +151,13 @@ func (r *round) run() {
 
 // lookAhead makes room for the front job, or else uses the room that is kept for it.
 func (r *round) lookAhead() {
+	r.hurryPacking()
 	f, w, ending := &r.front, r.wantOf(r.front.entry), r.ending()
-	f.lack = r.describeLack(w)
+	f.lack = r.describeLack(f.entry, w)
+	clear(r.behind)
 	r.foresee(w, ending)
 	r.followWait(w)
-	f.awaitsLike = f.due == 0 && r.awaitsItsLike()
+	f.awaitsLike = f.due == 0 && w.takesAnyNodes() && r.awaitsItsLike()
 	if claims := r.preempt(ending); r.plan.Empty() {
 		r.backfill(claims)
 	}
@@ -256,7 +260,12 @@ func (r *round) noteSpread(e entry, nodes int) {
 type want struct {
 	size    int
 	options []option
-	avoided []state.Piece
+	request state.Resources
+	// avoided are whole nodes. The first so many are those that it excludes.
+	avoided  []state.Piece
+	excluded int
+	// loose, if set, are the options that it will have once it stops waiting for a block.
+	loose []option
 }
 
 // groups returns the groups in any of the options, some perhaps twice.
@@ -267,14 +276,22 @@ func (w want) groups() (groups []*group) {
 	return groups
 }
 
+// takesAnyNodes reports whether the nodes of any other job of its size are likely to do for the job.
+func (w want) takesAnyNodes() bool {
+	return w.size > 0 && !slices.ContainsFunc(w.options, func(o option) bool { return o.listed != nil || o.within != state.NoTier })
+}
+
 func (r *round) wantOf(e entry) want {
 	job := r.state.Job(e.id)
-	w := want{size: e.size, options: r.pool.options(r.state, job.Demand())}
-	w.avoided = wholeNodes(r.avoided(r.now, job, w.options))
+	excluded := idsIn(r.state, job.Exclude)
+	w := want{size: e.size, options: r.pool.options(r.state, job.Demand()), request: job.Request(), excluded: len(excluded)}
+	avoided := slices.Concat(excluded, r.avoided(r.now, job, w.options, excluded))
+	w.avoided = wholeNodes(avoided)
+	r.keepTogether(e, &w, avoided)
 	return w
 }
 
-// place takes a job's accelerators out of the pool.
+// place takes a job's room out of the pool.
 func (r *round) place(w want, mostNodes int) ([]state.Piece, obstacle) {
 	defer r.pool.withhold(w.avoided)()
 	return r.pool.place(w.size, w.options, mostNodes)
@@ -290,14 +307,16 @@ func (r *round) startAs(e entry, w want) obstacle {
 	job := r.state.Job(e.id)
 	pieces, obstacle := r.placeAnew(job, w, r.mostNodes(e))
 	if obstacle != none {
+		r.notePacking(e, w)
 		return obstacle
 	}
-	if !r.ramp(job, pieces) {
-		r.pool.release(pieces)
+	if e.size > 0 && !r.ramp(job, pieces) {
+		r.unplace(w, pieces)
 		return ramp
 	}
 	r.steps = append(r.steps, planStep{e.id, job.NextAttempt(), r.front, r.tally})
-	if r.tally.started += e.size; e == r.queue.oldest() {
+	r.tally.started += max(e.size, 1)
+	if e == r.queue.oldest() {
 		r.tally.byElder = r.tally.started
 	}
 	r.noteSpread(e, len(pieces))

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"math"
 	"math/bits"
 
 	"splay/internal/base/site"
@@ -20,6 +21,9 @@ type pool struct {
 	headroom site.Watts
 	// edition rises whenever the usable nodes change in any way but what is free on them.
 	edition uint64
+	survey  survey
+	// searches counts the packings that have begun.
+	searches uint64
 }
 
 type node struct {
@@ -27,9 +31,16 @@ type node struct {
 	free, out   site.Slots
 	open, alive bool
 	at          int // place in its group's byFree
+	// left is its processors and memory that no task has requested.
+	left state.Resources
+	// barred counts the times that all of it is withheld.
+	barred int
 }
 
 func (n *node) usable() bool { return n.open && n.alive }
+
+// offered reports whether the job in hand may be placed on the node.
+func (n *node) offered() bool { return n.usable() && n.barred == 0 }
 
 // stock counts over usable nodes.
 type stock struct {
@@ -44,6 +55,9 @@ type class struct {
 	model  string
 	size   int        // accelerators in service
 	each   site.Watts // what an accelerator needs above its floor
+	// peak is what it could use above its floor.
+	peak      site.Watts
+	resources state.Resources
 }
 
 // group is the nodes of one class.
@@ -51,6 +65,9 @@ type group struct {
 	class
 	stock
 	byFree [site.MaxAccelerators + 1][]site.NodeID
+	roster roster
+	// search is the latest of the pool's searches that could use the group.
+	search uint64
 }
 
 type feeder struct {
@@ -59,6 +76,8 @@ type feeder struct {
 	kinds    [bits.UintSize + 1]int
 	alive    int
 	headroom site.Watts
+	// aboveFloors is what its cap leaves for all its jobs.
+	aboveFloors site.Watts
 }
 
 // kind sorts jobs by the only thing known of them before they run.
@@ -72,10 +91,15 @@ func (p *pool) update(s *state.State, record *state.Node) {
 	}
 	for len(p.nodes) <= int(record.ID) {
 		p.nodes = append(p.nodes, node{})
+		p.survey.nodes = append(p.survey.nodes, surveyed{})
 	}
-	g := p.group(class{record.Feeder, record.ModelName(), h.Accelerators - record.OutOfService.Count(), s.LeastWatts(h)})
+	g := p.group(class{record.Feeder, record.ModelName(), h.Accelerators - record.OutOfService.Count(), s.LeastWatts(h), h.Cost(h.Peak - h.Floor), record.Resources})
+	if g != p.nodes[record.ID].group {
+		p.survey.place(record.ID, s.Position(record), g.model)
+	}
 	p.edit(record.ID, func(n *node) {
 		n.group, n.free, n.out = g, record.Usable(), record.OutOfService
+		n.left = s.Unrequested(record)
 		n.open, n.alive = record.Open() && s.Covered(record), n.alive && !record.Removed && !record.Revoked
 	})
 	p.widest = max(p.widest, h.Accelerators)
@@ -83,7 +107,7 @@ func (p *pool) update(s *state.State, record *state.Node) {
 
 func (p *pool) group(c class) *group {
 	if p.classes[c] == nil {
-		p.classes[c] = &group{class: c}
+		p.classes[c] = &group{class: c, roster: newRoster()}
 		p.groups = append(p.groups, p.classes[c])
 	}
 	return p.classes[c]
@@ -91,11 +115,12 @@ func (p *pool) group(c class) *group {
 
 func (p *pool) edit(id site.NodeID, change func(*node)) {
 	n := &p.nodes[id]
-	before := *n
+	group, usable := n.group, n.usable()
 	p.index(id, -1)
 	change(n)
 	p.index(id, +1)
-	if n.group != before.group || n.usable() != before.usable() {
+	p.survey.touch(id)
+	if n.group != group || n.usable() != usable {
 		p.edition++
 	}
 }
@@ -140,6 +165,7 @@ func (p *pool) setHeadroom(s *state.State) {
 	p.headroom = s.Spare()
 	for id := range p.feeders {
 		p.feeders[id].headroom = s.FeederSpare(site.FeederID(id))
+		p.feeders[id].aboveFloors = p.feeders[id].headroom + s.Feeders()[id].Least
 	}
 }
 
@@ -161,9 +187,22 @@ func (p *pool) release(pieces []state.Piece) {
 }
 
 // withhold makes what is free of the pieces look taken, at no cost in watts, and returns a function that undoes it.
+// A piece with every slot keeps jobs with no accelerator off its node too.
 func (p *pool) withhold(pieces []state.Piece) (undo func()) {
+	if len(pieces) == 0 {
+		return func() {}
+	}
 	var held []state.Piece
 	flip := func(piece state.Piece) { p.edit(piece.Node, func(n *node) { n.free ^= piece.Slots }) }
+	bar := func(sign int) {
+		for _, piece := range pieces {
+			if piece.Slots == math.MaxUint64 {
+				p.nodes[piece.Node].barred += sign
+				p.survey.touch(piece.Node)
+			}
+		}
+	}
+	bar(+1)
 	for _, piece := range pieces {
 		if piece.Slots &= p.nodes[piece.Node].free; piece.Slots != 0 {
 			flip(piece)
@@ -171,6 +210,7 @@ func (p *pool) withhold(pieces []state.Piece) (undo func()) {
 		}
 	}
 	return func() {
+		bar(-1)
 		for _, piece := range held {
 			flip(piece)
 		}

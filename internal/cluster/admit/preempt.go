@@ -115,6 +115,7 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 	line = slices.DeleteFunc(line, func(t turn) bool { return t.id == f.id || !r.urgent(t.entry) && !entitled[t.id] })
 	promised, closed, tried := map[*user]int{}, fence{}, 0
 	var blocked []want
+	var awaited []state.Piece // nodes that are closed as by a fence, for jobs that take no others
 	var behindSenior []*group // closed only to the jobs that do not outrank it
 	for _, t := range slices.Insert(line, 0, turn{entry: f.entry}) {
 		h, hurried := r.hurried[t.id]
@@ -123,6 +124,9 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		}
 		h.closed = r.fenceFor(t.entry, h, closed)
 		w := r.wantOf(t.entry).outside(h.closed)
+		if !hurried {
+			w.avoided = slices.Concat(w.avoided, awaited)
+		}
 		if t.id != f.id && !r.urgent(t.entry) && r.try(w) == nil {
 			continue // it can make no room, so it fences none
 		}
@@ -136,6 +140,13 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		if !enough {
 			switch {
 			case f.stalled(r.now):
+			case w.size == 0: // it holds back no accelerators
+			case w.options[0].confined():
+				if t.id != f.id || !f.senior {
+					awaited = append(awaited, wholeNodes(w.options[0].listed)...)
+				}
+				blocked = append(blocked, w)
+				defer r.keep(w, nil)()
 			case t.id == f.id && f.senior: // a job of a higher priority leaves it what is free, but may make room of its own
 				behindSenior, blocked = w.groups(), append(blocked, w)
 				defer r.keepFree(w)()
@@ -147,16 +158,9 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 			continue
 		}
 		gone = append(gone, victims...)
-		var pieces []state.Piece
-		if t.id == f.id && f.roomLeftBy(gone, ending) { // backfill keeps that room, so no later claim may count on it
-			pieces = f.room
-			for _, piece := range pieces {
-				r.pool.take(piece, +1)
-			}
-		} else {
-			pieces, _ = r.place(w, w.size)
-		}
+		pieces := r.claimRoom(t.entry, w, gone, ending)
 		taken = append(taken, pieces...)
+		defer r.pool.reserve(pieces, w.request, -1)
 		for _, job := range victims {
 			h.by = max(h.by, r.now.Add(job.GracePeriod()))
 			r.plan.Preemptions = append(r.plan.Preemptions, state.Preemption{Job: job.ID, Attempt: job.AttemptNumber, For: t.id})
@@ -168,15 +172,34 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 			r.hurried[t.id] = hurry{maps.Clone(h.closed), pieces, h.by}
 		}
 		if hurried || t.id == f.id || entitled[t.id] {
-			c := claim{t.entry, w, pieces, r.now, blocked}
-			if i := slices.IndexFunc(gone, onNodesOf(pieces)); i >= 0 {
-				end, _ := latestEnd(gone[i])
-				c.due = end.at
-			}
-			claims = append(claims, c)
+			claims = append(claims, claim{t.entry, w, pieces, r.firstEnd(pieces, gone), blocked})
 		}
 	}
 	return claims
+}
+
+// firstEnd returns the latest that the first of the jobs on the pieces' nodes ends, or now if there is none.
+func (r *round) firstEnd(pieces []state.Piece, jobs []*state.Job) site.Time {
+	i := slices.IndexFunc(jobs, onNodesOf(pieces))
+	if i < 0 {
+		return r.now
+	}
+	end, _ := latestEnd(jobs[i])
+	return end.at
+}
+
+// claimRoom takes out of the pool the room that a job will have once some of the ending jobs are gone.
+func (r *round) claimRoom(e entry, w want, gone, ending []*state.Job) []state.Piece {
+	f := &r.front
+	if e.id != f.id || !f.roomLeftBy(gone, ending) {
+		pieces, _ := r.place(w, w.size)
+		return pieces
+	}
+	for _, piece := range f.room { // backfill keeps that room, so no later claim may count on it
+		r.pool.take(piece, +1)
+	}
+	r.pool.reserve(f.room, w.request, +1)
+	return f.room
 }
 
 // roomLeftBy reports whether the front job's room is known, and needs none of the ending jobs to end but those that are gone.

@@ -138,8 +138,8 @@ func (s *suspects) followNode(node *state.Node) {
 
 func (a *Admitter) mostSuspects() int { return max(1, a.state.Total().Nodes/suspectDivisor) }
 
-// avoided returns the nodes that a job keeps off, which are none if it could never run without them.
-func (a *Admitter) avoided(now site.Time, job *state.Job, options []option) (nodes []site.NodeID) {
+// avoided returns the nodes that a job keeps off beside those that it excludes, which are none if it could never run without them.
+func (a *Admitter) avoided(now site.Time, job *state.Job, options []option, excluded []site.NodeID) (nodes []site.NodeID) {
 	for id, until := range a.entry(job).user.avoid {
 		if now < until && until.Sub(now) <= 2*avoidFor {
 			nodes = append(nodes, id)
@@ -153,8 +153,8 @@ func (a *Admitter) avoided(now site.Time, job *state.Job, options []option) (nod
 		}
 	}
 	slices.Sort(nodes)
-	nodes = slices.DeleteFunc(slices.Compact(nodes), func(id site.NodeID) bool { return !a.pool.known(id) })
-	if len(nodes) == 0 || !a.couldRun(job.Accelerators, options, nodes) {
+	nodes = slices.DeleteFunc(slices.Compact(nodes), func(id site.NodeID) bool { return !a.pool.known(id) || slices.Contains(excluded, id) })
+	if len(nodes) == 0 || !a.couldRun(job.Accelerators, options, slices.Concat(excluded, nodes)) {
 		return nil
 	}
 	return nodes

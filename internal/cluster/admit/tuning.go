@@ -63,6 +63,25 @@ const (
 	maxAvoided = 256
 )
 
+const (
+	// Where the wiring names no domain, feeders of up to rackAccelerators are taken for racks. That is an NVL72's.
+	rackAccelerators = 72
+	// A gang that fits one block waits for one for packPatience, or until no job has ended for packLull.
+	packPatience = 90 * time.Minute
+	packLull     = 5 * time.Minute
+	// The nodes that are kept for a gang double whenever passedBy times its size has passed it, or 1/widenDivisor of the site if that is more.
+	widenDivisor = 8
+	// strainSteps is into how many steps a feeder's shortage of watts is sorted.
+	strainSteps = 10
+	// A packing looks for the tightest bin until maxMisses bins have had less room than they seemed to.
+	maxMisses = 8
+	// maxProspects is how many nodes more than are to be kept for a job are compared.
+	maxProspects = 64
+	// Room is kept for up to maxNext jobs behind one that can use under narrowShare of the site.
+	maxNext     = 8
+	narrowShare = 0.75
+)
+
 // Shares of nodes to the fewest possible, for jobs that may be split. One that would itself take more than
 // mostSpread starts only while all jobs so far, together, stay under it; and, for the first easyFor of its
 // wait, the running ones under easySpread. Both give way after scatteredFor, since a job must run in the end.

@@ -18,6 +18,9 @@ func (a *Admitter) Why(now site.Time, job *state.Job) string {
 	if f.obstacle == none || !a.queue.ready(f.entry) {
 		return "starting: its turn is being worked out"
 	}
+	if own, next := a.behind[job.ID]; next && f.id != job.ID {
+		return own.topic + ": it " + own.text
+	}
 	topic, text := a.explain(now)
 	switch {
 	case f.id == job.ID:
@@ -34,15 +37,16 @@ func (a *Admitter) Why(now site.Time, job *state.Job) string {
 func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 	size, u := job.Accelerators, a.entry(job).user
 	next, _ := u.jobs.Min()
+	options, excluded := a.pool.options(a.state, job.Demand()), idsIn(a.state, job.Exclude)
 	switch t, failed := backoff(job); {
 	case a.state.InDoubt(job):
 		return fmt.Sprintf("restore: a later attempt may still be running on node %s, which has yet to check in or to stop its tasks from after the backup; "+
 			"if it is powered off, remove it", a.state.FirstUnsettled().Name)
 	case size > a.pool.total.capacity:
 		return fmt.Sprintf("nodes: it needs %d accelerators, and those that are heard from and not drained have %d in service", size, a.pool.total.capacity)
-	case (job.Shape == state.Even || job.Model != "") && !a.pool.couldHold(size, a.pool.options(a.state, job.Demand()), nil):
-		return fmt.Sprintf("nodes: too few of those that are heard from and not drained have the model and the number in service for its %d accelerators", size)
-	case a.state.CapsBind() && !a.couldPower(size, a.pool.options(a.state, job.Demand()), nil):
+	case !a.pool.couldHold(size, options, excluded):
+		return "nodes: " + a.whyNoNodes(job)
+	case !a.couldPower(size, options, excluded) || a.unpoweredThere(job.Demand()):
 		if refusal := a.state.NeverFits(job.Demand()); refusal != nil {
 			return "power: it" + strings.TrimPrefix(refusal.Reason, "the job")
 		}
@@ -56,6 +60,37 @@ func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 		return fmt.Sprintf("quota: job %d is ahead; that needs %d accelerators, and user %s holds %d of the %d allowed", next.id, next.size, u.name, u.held, u.quota)
 	}
 	return ""
+}
+
+// whyNoNodes says why the nodes that are up could not take a job even if they were empty.
+func (a *Admitter) whyNoNodes(job *state.Job) string {
+	listed, unknown := a.state.NodesIn(job.NodeList)
+	if unknown != "" {
+		return fmt.Sprintf("node %s of its nodelist has been removed", unknown)
+	}
+	for _, node := range listed {
+		if !a.pool.nodes[node.ID].usable() {
+			return fmt.Sprintf("node %s of its nodelist is drained or not heard from", node.Name)
+		}
+	}
+	text := fmt.Sprintf("too few of those that are heard from and not drained have the model and the number in service for its %d accelerators", job.Accelerators)
+	if job.Accelerators == 0 {
+		text = fmt.Sprintf("too few of those that are heard from and not drained have %v", job.Request())
+	} else if job.Request() != (state.Resources{}) {
+		text += fmt.Sprintf(", with %v", job.Request())
+	}
+	if job.Segment > 0 {
+		text += fmt.Sprintf(", in segments of %d nodes that share one %v", job.Segment, job.Within)
+	} else if job.Within != state.NoTier {
+		text += fmt.Sprintf(", in one %v", job.Within)
+	}
+	if job.NodeList != "" {
+		text += ", with its nodelist"
+	}
+	if job.Exclude != "" {
+		text += ", apart from those that it excludes"
+	}
+	return text
 }
 
 // besideFailed ends a sentence about too few watts, if accelerators that are out of service have some.
@@ -83,7 +118,7 @@ func (a *Admitter) explain(now site.Time) (topic, text string) {
 		text = fmt.Sprintf("would leave too few watts under the site's or a feeder's cap for every job to compute at %.0f%% of peak%s",
 			100*a.state.Least(), a.besideFailed())
 	default:
-		topic, text = "accelerators", f.lack
+		topic, text = f.lack.topic, f.lack.text
 	}
 	switch {
 	case f.thenPreempts:
@@ -100,34 +135,6 @@ func (a *Admitter) explain(now site.Time) (topic, text string) {
 		text += fmt.Sprintf("; if no running job ends within %v, other jobs begin to pass it", roundUp(f.lendFrom.Sub(now)))
 	}
 	return topic, text
-}
-
-// describeLack says which accelerators a job lacks.
-func (r *round) describeLack(w want) string {
-	defer r.pool.withhold(w.avoided)()
-	var o option
-	if len(w.options) > 0 {
-		o = w.options[0]
-	}
-	sum := r.pool.sum(o.groups)
-	text := fmt.Sprintf("needs %d accelerators, and %d are free", w.size, sum.free)
-	if o.Nodes == 1 {
-		text = fmt.Sprintf("needs %d accelerators on one node, and none has so many free", w.size)
-	} else if o.Nodes > 1 {
-		text = fmt.Sprintf("needs %d accelerators on each of %d nodes, and has room on %d", o.Each, o.Nodes, r.pool.ready(&sum, o.Layout))
-	}
-	for node := range r.state.Nodes(0) {
-		if node.Drained && !node.Removed && node.Usable() != 0 {
-			text += fmt.Sprintf(", apart from drained nodes such as %s", node.Name)
-			break
-		}
-	}
-	if len(w.avoided) > 0 {
-		if node := r.state.Node(w.avoided[0].Node); node != nil {
-			text += fmt.Sprintf(", apart from %d of the nodes, such as %s, where jobs have just failed", len(w.avoided), node.Name)
-		}
-	}
-	return text
 }
 
 // Blocked returns how long room has been kept for a job without any time limit to say when it will fit.

@@ -20,7 +20,7 @@ func (s *State) submit(at site.Time, c *Submit) Result {
 			return Result{Job: known.ID, Duplicate: true}
 		}
 	}
-	if refusal := first(s.NeverFits(job.Demand()), s.overQuota(&job.Spec), s.queueFull(c)); refusal != nil {
+	if refusal := first(s.misnamed(&job.Spec), s.NeverFits(job.Demand()), s.overQuota(&job.Spec), s.queueFull(c)); refusal != nil {
 		return Result{Refusal: refusal}
 	}
 	for i := range c.count() {
@@ -38,10 +38,12 @@ func (s *State) submit(at site.Time, c *Submit) Result {
 }
 
 func (c *Submit) digest() uint64 {
+	spec := c.Spec
+	spec.Reserves = false // the user did not choose it, and may repeat a request across the end of an upgrade
 	if len(c.Array) > 0 {
-		return digest([]any{&c.Spec, c.Array})
+		return digest([]any{&spec, c.Array})
 	}
-	return digest(&c.Spec)
+	return digest(&spec)
 }
 
 // repeats reports whether a job was made by the same request. One whose shape
@@ -119,7 +121,7 @@ func askToStop(task *wire.Task) { task.Stop = true }
 func (s *State) Place(at site.Time, c *Start) bool {
 	job := s.Job(c.Job)
 	if job == nil || job.State != Queued || c.Attempt != job.NextAttempt() || s.InDoubt(job) ||
-		!s.vacant(c.Placement, job.Accelerators) || !s.shaped(c.Placement, job.Demand()) || !s.withinQuota(job) {
+		!s.vacant(c.Placement, job.Accelerators) || !s.meets(c.Placement, job.Demand()) || !s.withinQuota(job) {
 		return false
 	}
 	s.head.Spread.Nodes += len(c.Placement)
@@ -159,9 +161,10 @@ func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
 // vacant reports whether the pieces are size free accelerators on distinct open nodes.
 func (s *State) vacant(pieces []Piece, size int) bool {
 	seen := make(map[site.NodeID]bool, len(pieces))
+	needsSome := size > 0
 	for _, piece := range pieces {
 		node := s.Node(piece.Node)
-		if node == nil || !node.Open() || !s.Covered(node) || seen[piece.Node] || piece.Slots == 0 || piece.Slots&^node.Usable() != 0 {
+		if node == nil || !node.Open() || !s.Covered(node) || seen[piece.Node] || needsSome && piece.Slots == 0 || piece.Slots&^node.Usable() != 0 {
 			return false
 		}
 		seen[piece.Node] = true

@@ -67,7 +67,7 @@ func (s *State) retire() {
 		job := *s.Job(id)
 		s.recordBytes -= job.bytes()
 		job.Command, job.Env, job.Dir, job.Labels, job.Placement, job.Events = nil, nil, "", nil, nil, nil
-		job.Log = ""
+		job.Log, job.NodeList, job.Exclude = "", "", ""
 		job.Earlier, job.Lags, job.Trimmed = nil, nil, true
 		s.jobs.Set(id, &job)
 	}
@@ -88,7 +88,7 @@ func (s *State) putNode(old, node *Node) {
 		s.reweigh(old, node)
 		s.tally(old, -1)
 	}
-	if old == nil || node.Removed || old.Model != node.Model || old.Mode != node.Mode || old.Hardware != node.Hardware {
+	if old == nil || node.Removed || old.Model != node.Model || old.Mode != node.Mode || old.Hardware != node.Hardware || old.Resources != node.Resources {
 		if old != nil {
 			s.countKind(old, -1)
 			s.countLot(old, -1)

@@ -33,6 +33,14 @@ type Spec struct {
 	// MilliCPUs and MemoryBytes limit each task. Zero is no limit.
 	MilliCPUs   int64 `cbor:"14,keyasint,omitempty" since:"1"`
 	MemoryBytes int64 `cbor:"15,keyasint,omitempty" since:"1"`
+	// Reserves makes those two requests as well: see [Spec.Request]. Before V3 they were only limits, and may be more than any node has.
+	Reserves bool `cbor:"280,keyasint,omitempty" since:"3,optional"`
+	// NodeList and Exclude are nodes to use and to keep off, as [site.SplitNames] and [site.ExpandName] read them.
+	NodeList string `cbor:"281,keyasint,omitempty" since:"3"`
+	Exclude  string `cbor:"282,keyasint,omitempty" since:"3"`
+	// Within, if set, keeps the job in one domain of that tier, or with Segment each run of so many ranks.
+	Within  Tier `cbor:"283,keyasint,omitempty" since:"3"`
+	Segment int  `cbor:"284,keyasint,omitempty" since:"3"`
 
 	// PowerPriority is the job's claim to watts, if that is not Priority.
 	PowerPriority *int32 `cbor:"16,keyasint,omitempty" since:"1"`

@@ -97,8 +97,10 @@ func (c *Command) Check() *Refusal {
 
 func (s *Spec) check() *Refusal {
 	switch {
-	case s.Accelerators < 1:
-		return refuse(Invalid, "accelerators: %d is not at least 1", s.Accelerators)
+	case s.Accelerators == 0 && !s.Reserves:
+		return refuse(Invalid, "accelerators: a job needs at least 1 until every controller has been upgraded")
+	case s.Accelerators < 0:
+		return refuse(Invalid, "accelerators: %d is negative", s.Accelerators)
 	case s.Priority < -MaxPriority || s.Priority > MaxPriority:
 		return refuse(Invalid, "priority: %d is not between %d and %d", s.Priority, -MaxPriority, MaxPriority)
 	case s.Retries < 0 || s.Retries > MaxRetries:
@@ -123,14 +125,18 @@ func (s *Spec) check() *Refusal {
 		}
 	}
 	return first(checkText("name", s.Name, MaxNameBytes), checkName("user", s.User),
-		checkPairs("env", s.Env), checkPairs("labels", s.Labels), s.checkShape(), s.checkPolicy())
+		checkPairs("env", s.Env), checkPairs("labels", s.Labels), s.checkShape(), s.checkPolicy(), s.checkLists(), s.checkTopology())
 }
 
 func (s *Spec) checkShape() *Refusal {
 	switch {
 	case s.Shape > Split:
 		return refuse(Invalid, "shape: %d is none that this release knows", s.Shape)
-	case s.Nodes < 0 || s.Nodes > s.Accelerators:
+	case s.Accelerators == 0 && s.Shape != Even:
+		return refuse(Invalid, "split: the job has no accelerators to split")
+	case !MaxResources.Covers(s.Request()):
+		return refuse(Invalid, "cpus and memory: no node can have over %v", MaxResources)
+	case s.Nodes < 0 || s.Nodes > s.Accelerators && s.Accelerators > 0:
 		return refuse(Invalid, "nodes: %d is not between 1 and the job's %d accelerators, which are counted over all its nodes", s.Nodes, s.Accelerators)
 	case s.Nodes > 0 && s.Shape != Even:
 		return refuse(Invalid, "nodes: a job that may be split takes any number of nodes")
@@ -176,7 +182,7 @@ func (c *Submit) checkArray() *Refusal {
 // bytes is about the memory that the parts of a spec with no fixed size take.
 func (s *Spec) bytes() int {
 	const header = 16
-	n := len(s.Dir) + len(s.Log)
+	n := len(s.Dir) + len(s.Log) + len(s.NodeList) + len(s.Exclude)
 	for _, word := range s.Command {
 		n += header + len(word)
 	}
@@ -217,7 +223,7 @@ func (n *NodeSpec) check() *Refusal {
 		return refuse(Invalid, "out of service: the node has only %d accelerators", h.Accelerators)
 	}
 	return first(checkName("name", n.Name), checkText("address", n.Address, MaxTextBytes), checkText("proof", n.Proof, MaxNameBytes),
-		checkText("model", n.Model, MaxNameBytes))
+		checkText("model", n.Model, MaxNameBytes), n.Resources.check())
 }
 
 func (c *SetCap) check() *Refusal {

@@ -38,6 +38,8 @@ type NodeSpec struct {
 	ImposedOn site.Slots `cbor:"156,keyasint,omitempty" since:"3,optional"`
 	// Containment is what it has to hold its tasks with. It is 0 for a node that runs none, or has not said.
 	Containment Containment `cbor:"143,keyasint,omitempty" since:"3,optional"`
+	// Resources are what its tasks may request together, or zero if it has not said.
+	Resources Resources `cbor:"280,keyasint,omitzero" since:"3,optional"`
 }
 
 // Containment is a set of the means by which a node holds its tasks.

@@ -26,14 +26,30 @@ const (
 )
 
 // Demand is the part of a Spec that decides where a job can run.
+//
+// Invariant: an attempt begins only on nodes that meet all of its job's Demand, and that still have its Request beside
+// their other tasks'. A submission is refused exactly if no such nodes would be found on an empty site.
 type Demand struct {
 	Accelerators, Nodes int
 	Shape               Shape
 	Model               string
+	Request             Resources
+	NodeList, Exclude   string
+	Within              Tier
+	Segment             int
 }
 
 // Demand returns what the job asks of the nodes.
-func (s *Spec) Demand() Demand { return Demand{s.Accelerators, s.Nodes, s.Shape, s.Model} }
+func (s *Spec) Demand() Demand {
+	return Demand{s.Accelerators, s.Nodes, s.Shape, s.Model, s.Request(), s.NodeList, s.Exclude, s.Within, s.Segment}
+}
+
+// Compare orders demands, the smallest first. It ties only equal ones.
+func (d Demand) Compare(e Demand) int {
+	return cmp.Or(cmp.Compare(d.Accelerators, e.Accelerators), cmp.Compare(d.Nodes, e.Nodes), cmp.Compare(d.Shape, e.Shape), cmp.Compare(d.Model, e.Model),
+		cmp.Compare(d.Request.MilliCPUs, e.Request.MilliCPUs), cmp.Compare(d.Request.MemoryBytes, e.Request.MemoryBytes),
+		cmp.Compare(d.NodeList, e.NodeList), cmp.Compare(d.Exclude, e.Exclude), cmp.Compare(d.Within, e.Within), cmp.Compare(d.Segment, e.Segment))
+}
 
 // Allows reports whether the job may use a model of accelerator. Each word of the job's choice must
 // be a word of the model's name, so "h100" allows "NVIDIA H100 PCIe", and "a10" does not allow "A100".
@@ -57,10 +73,15 @@ type Layout struct {
 	Each int
 }
 
-// nodeKind counts the nodes that have Size accelerators of a Model.
+// nodeKind counts the nodes that have Size accelerators of a Model, and these Resources.
 type nodeKind struct {
 	Model       string
 	Size, Nodes int
+	Resources   Resources
+}
+
+func kindOf(node *Node) nodeKind {
+	return nodeKind{Model: node.ModelName(), Size: node.Hardware.Accelerators, Resources: node.Resources}
 }
 
 // ModelName names the node's accelerators. Those that gave no name are told apart by their peak.
@@ -71,45 +92,95 @@ func (n *NodeSpec) ModelName() string {
 	return strconv.Itoa(int(n.Hardware.Peak)) + "W"
 }
 
-// countKind keeps s.kinds in order of model, and then of falling size. It counts only nodes that take jobs from the queue.
 func (s *State) countKind(node *Node, sign int) {
+	s.kinds, s.census = withKind(s.kinds, node, sign), nil
+}
+
+// withKind enters a node in kinds, or with sign -1 takes it out. They stay in order of
+// model, and then of falling size. It counts only nodes that take jobs from the queue.
+func withKind(kinds []nodeKind, node *Node, sign int) []nodeKind {
 	if node.Mode != site.Schedule {
-		return
+		return kinds
 	}
-	kind := nodeKind{Model: node.ModelName(), Size: node.Hardware.Accelerators}
-	i, found := slices.BinarySearchFunc(s.kinds, kind, func(a, b nodeKind) int {
-		return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(b.Size, a.Size))
+	kind := kindOf(node)
+	i, found := slices.BinarySearchFunc(kinds, kind, func(a, b nodeKind) int {
+		return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(b.Size, a.Size),
+			cmp.Compare(a.Resources.MilliCPUs, b.Resources.MilliCPUs), cmp.Compare(a.Resources.MemoryBytes, b.Resources.MemoryBytes))
 	})
 	if !found {
-		s.kinds = slices.Insert(s.kinds, i, kind)
+		kinds = slices.Insert(kinds, i, kind)
 	}
-	if s.kinds[i].Nodes += sign; s.kinds[i].Nodes == 0 {
-		s.kinds = slices.Delete(s.kinds, i, i+1)
+	kinds[i].Nodes += sign
+	if kinds[i].Nodes == 0 {
+		kinds = slices.Delete(kinds, i, i+1)
 	}
+	return kinds
+}
+
+// siteKinds returns the nodes that a job could use, leaving its NodeList and its topology aside.
+func (s *State) siteKinds(d Demand) []nodeKind {
+	if d.Model == "" && d.Exclude == "" && d.Request == (Resources{}) {
+		return s.kinds
+	}
+	kinds := slices.Clone(s.kinds)
+	excluded, _ := s.NodesIn(d.Exclude)
+	for _, node := range excluded {
+		kinds = withKind(kinds, node, -1)
+	}
+	return d.usable(kinds)
+}
+
+// kindsOf returns those of some nodes that a job could use. It may wait for one that is being calibrated.
+func (d Demand) kindsOf(nodes []*Node) (kinds []nodeKind) {
+	for _, node := range nodes {
+		if node.Lent() {
+			node = new(*node)
+			node.Mode = site.Schedule
+		}
+		kinds = withKind(kinds, node, +1)
+	}
+	return d.usable(kinds)
+}
+
+func (d Demand) usable(kinds []nodeKind) []nodeKind {
+	return slices.DeleteFunc(kinds, func(kind nodeKind) bool { return !d.Allows(kind.Model) || !d.RunsOn(kind.Resources) })
+}
+
+// suits reports whether a kind of node could take a part of the job in a layout.
+func (d Demand) suits(kind nodeKind, layout Layout) bool {
+	return kind.Model == layout.Model && kind.Size >= layout.Each && d.RunsOn(kind.Resources)
+}
+
+func (d Demand) nodesFor(layout Layout, kinds []nodeKind) (nodes int) {
+	for _, kind := range kinds {
+		if d.suits(kind, layout) {
+			nodes += kind.Nodes
+		}
+	}
+	return nodes
 }
 
 // Layouts returns how an even gang would lie on each model that it allows and that has nodes enough.
-//
-// Unless the job names a number of nodes, it takes the fewest that share it equally, up to one and a half
-// times the fewest that hold it, rounded up. If there are none, it takes the fewest, with shares that differ by one.
-func (s *State) Layouts(d Demand) (layouts []Layout) {
-	for _, widest := range s.kinds {
-		if !d.Allows(widest.Model) || len(layouts) > 0 && layouts[len(layouts)-1].Model == widest.Model {
+// If its NodeList is too short for any, those nodes must all suit one that takes others too.
+func (s *State) Layouts(d Demand) []Layout {
+	if d.NodeList == "" {
+		return d.layoutsOn(s.siteKinds(d))
+	}
+	listed, unknown := s.NodesIn(d.NodeList)
+	kinds := d.kindsOf(listed)
+	if layouts := d.layoutsOn(kinds); len(layouts) > 0 || unknown != "" || d.Within != NoTier {
+		return layouts
+	}
+	return slices.DeleteFunc(d.layoutsOn(s.siteKinds(d)), func(layout Layout) bool { return d.nodesFor(layout, kinds) < len(listed) })
+}
+
+func (d Demand) layoutsOn(kinds []nodeKind) (layouts []Layout) {
+	for _, widest := range kinds {
+		if len(layouts) > 0 && layouts[len(layouts)-1].Model == widest.Model {
 			continue
 		}
-		fewest := (d.Accelerators + widest.Size - 1) / widest.Size
-		counts := []int{d.Nodes}
-		if d.Nodes == 0 {
-			counts = nil
-			for each := widest.Size; each > 0 && 2*(d.Accelerators/each) <= 3*fewest+1; each-- {
-				if d.Accelerators%each == 0 {
-					counts = append(counts, d.Accelerators/each)
-				}
-			}
-			counts = append(counts, fewest)
-		}
-		for _, nodes := range counts {
-			if layout := (Layout{widest.Model, nodes, (d.Accelerators + nodes - 1) / nodes}); s.nodesFor(layout) >= nodes {
+		for _, nodes := range d.nodeCounts(widest.Size) {
+			if layout := (Layout{widest.Model, nodes, (d.Accelerators + nodes - 1) / nodes}); d.nodesFor(layout, kinds) >= nodes {
 				layouts = append(layouts, layout)
 				break
 			}
@@ -118,50 +189,117 @@ func (s *State) Layouts(d Demand) (layouts []Layout) {
 	return layouts
 }
 
-func (s *State) nodesFor(layout Layout) (nodes int) {
-	for _, kind := range s.kinds {
-		if kind.Model == layout.Model && kind.Size >= layout.Each {
-			nodes += kind.Nodes
+// nodeCounts returns how many nodes of some width an even gang may take, the best first.
+//
+// Unless the job names a number of nodes, it takes the fewest that share it equally, up to one and a half
+// times the fewest that hold it, rounded up. If there are none, it takes the fewest, with shares that differ by one.
+// A job in segments takes the fewest whole ones that share it equally.
+func (d Demand) nodeCounts(width int) (counts []int) {
+	if d.Nodes > 0 || d.Accelerators == 0 {
+		return []int{cmp.Or(d.Nodes, d.Segment, 1)}
+	}
+	if d.Segment > 0 {
+		each := width
+		for d.Accelerators/d.Segment%each != 0 {
+			each--
+		}
+		return []int{d.Accelerators / each}
+	}
+	fewest := (d.Accelerators + width - 1) / width
+	for each := width; each > 0 && 2*(d.Accelerators/each) <= 3*fewest+1; each-- {
+		if d.Accelerators%each == 0 {
+			counts = append(counts, d.Accelerators/each)
 		}
 	}
-	return nodes
+	return append(counts, fewest)
 }
 
-// misshapen refuses a job that the site's nodes could not take in its shape, even with no other job.
-func (s *State) misshapen(d Demand) *Refusal {
-	allowed := 0
-	for _, kind := range s.kinds {
-		if d.Allows(kind.Model) {
-			allowed += kind.Size * kind.Nodes
-		}
+func acceleratorsOf(kinds []nodeKind) (count int) {
+	for _, kind := range kinds {
+		count += kind.Size * kind.Nodes
 	}
+	return count
+}
+
+// hasNodes reports whether the site's nodes could take a job, leaving its topology aside.
+func (s *State) hasNodes(d Demand) bool {
+	switch {
+	case d.Shape == Even:
+		return len(s.Layouts(d)) > 0
+	case d.NodeList != "":
+		listed, _ := s.NodesIn(d.NodeList)
+		return acceleratorsOf(d.kindsOf(listed)) >= d.Accelerators
+	}
+	return acceleratorsOf(s.siteKinds(d)) >= d.Accelerators
+}
+
+// misshapen refuses a job that the site's nodes could not take, even with no other job.
+// To name the cause, it adds the job's demands one at a time.
+func (s *State) misshapen(d Demand) *Refusal {
+	if s.hasNodes(d) {
+		return first(s.outOfReach(d), s.unpowerableThere(d))
+	}
+	some := Demand{Accelerators: d.Accelerators, Nodes: d.Nodes, Shape: d.Shape, Model: d.Model}
+	if d.Accelerators > 0 && !s.hasNodes(some) {
+		return s.tooFewAccelerators(some)
+	}
+	some.Request = d.Request
+	if !s.hasNodes(some) {
+		return s.tooLittleOnNodes(some)
+	}
+	some.Exclude = d.Exclude
+	if !s.hasNodes(some) {
+		return refuse(NeverFits, "exclude: it leaves too few nodes that the job could use: %s", describeKinds(s.siteKinds(some)))
+	}
+	some.Segment = d.Segment
+	if !s.hasNodes(some) {
+		return refuse(NeverFits, "the job needs whole segments of %d nodes, and those that it could use are %s", d.Segment, describeKinds(s.siteKinds(some)))
+	}
+	return s.unfitList(d)
+}
+
+func (s *State) tooFewAccelerators(d Demand) *Refusal {
+	allowed, kinds := acceleratorsOf(s.siteKinds(d)), describeKinds(s.kinds)
 	switch {
 	case allowed < d.Accelerators:
-		return refuse(NeverFits, "the job needs %d accelerators of the model %q, and the site has %d; its nodes are %s",
-			d.Accelerators, d.Model, allowed, s.describeKinds())
-	case d.Shape != Even || len(s.Layouts(d)) > 0:
-		return nil
+		return refuse(NeverFits, "the job needs %d accelerators of the model %q, and the site has %d; its nodes are %s", d.Accelerators, d.Model, allowed, kinds)
 	case d.Nodes > 0:
-		return refuse(NeverFits, "the job needs %d accelerators of one model on exactly %d nodes, and the site's nodes are %s",
-			d.Accelerators, d.Nodes, s.describeKinds())
+		return refuse(NeverFits, "the job needs %d accelerators of one model on exactly %d nodes, and the site's nodes are %s", d.Accelerators, d.Nodes, kinds)
 	}
-	return refuse(NeverFits, "the job needs %d accelerators of one model in equal parts, and the site's nodes are %s; --split takes any",
-		d.Accelerators, s.describeKinds())
+	return refuse(NeverFits, "the job needs %d accelerators of one model in equal parts, and the site's nodes are %s; --split takes any", d.Accelerators, kinds)
 }
 
-func (s *State) describeKinds() string {
+func describeKinds(kinds []nodeKind) string {
 	const most = 8
 	var parts []string
-	for _, kind := range s.kinds[:min(most, len(s.kinds))] {
-		parts = append(parts, fmt.Sprintf("%d with %d × %s", kind.Nodes, kind.Size, kind.Model))
+	nodes := 0
+	for i, kind := range kinds {
+		nodes += kind.Nodes
+		if i+1 < len(kinds) && kinds[i+1].Model == kind.Model && kinds[i+1].Size == kind.Size {
+			continue
+		}
+		parts = append(parts, fmt.Sprintf("%d with %d × %s", nodes, kind.Size, kind.Model))
+		nodes = 0
 	}
-	if len(s.kinds) > most {
-		parts = append(parts, "and others")
+	if len(parts) > most {
+		parts = append(parts[:most], "and others")
 	}
-	return strings.Join(parts, ", ")
+	return cmp.Or(strings.Join(parts, ", "), "none")
 }
 
-// shaped reports whether pieces on known nodes are as the job asked.
+// meets reports whether pieces on distinct known nodes meet all of a job's demand.
+func (s *State) meets(pieces []Piece, d Demand) bool {
+	lacks := func(piece Piece) bool {
+		node := s.Node(piece.Node)
+		return !d.RunsOn(node.Resources) || !s.Unrequested(node).Covers(d.Request)
+	}
+	if len(pieces) == 0 || d.Request != (Resources{}) && slices.ContainsFunc(pieces, lacks) {
+		return false
+	}
+	return s.shaped(pieces, d) && s.asListed(pieces, d) && s.inSegments(pieces, d)
+}
+
+// shaped reports whether pieces on known nodes have the accelerators that the job asked for.
 func (s *State) shaped(pieces []Piece, d Demand) bool {
 	if d.Shape != Even && d.Model == "" {
 		return true

@@ -50,6 +50,7 @@ type State struct {
 	feedersFailed []failed
 	sizes         [site.MaxAccelerators + 1]int32 // how many nodes have each number of accelerators
 	kinds         []nodeKind
+	census        *census
 	lots          []stocked // in the order of Cheaper
 	counts        [Cancelled + 1]int
 	activeBytes   int // of unfinished jobs' specs

@@ -198,7 +198,7 @@ func (s *State) setWiring(at site.Time, w *Wiring) Result {
 		return Result{Refusal: refusal}
 	}
 	s.head.Wiring, s.racks = *w, racks
-	s.changes.Wiring = true
+	s.changes.Wiring, s.census = true, nil
 	return Result{}
 }
 

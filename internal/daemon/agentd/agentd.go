@@ -46,6 +46,10 @@ func Run(ctx context.Context, config *Config, supply Supplier) error {
 	}
 	jobs.runner.SystemdRun = runner.SystemdRun()
 	r.Model = config.Hardware.Model
+	r.Resources, err = config.Hardware.resources()
+	if err != nil {
+		return err
+	}
 	if config.Simulate {
 		var supplied *Supplied
 		if supplied, err = supply(ctx, config); err == nil {
@@ -153,7 +157,7 @@ func (i *Identity) enrolment(address string) *pb.EnrolRequest {
 	}
 	return &pb.EnrolRequest{
 		Name: i.Name, Address: address, Feeder: uint32(i.Feeder), Hardware: translate.HardwareMessage(i.Hardware), Secret: i.Secret, Mode: pb.NodeMode(i.Mode),
-		Model: i.Model,
+		Model: i.Model, Resources: translate.ResourcesMessage(i.Resources),
 	}
 }
 

@@ -87,7 +87,7 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 	e.Containment = r.machine.containment
 	stored, err := r.api.Enrol(ctx, e)
 	r.unsettled, r.repeatDue = stored.GetUnsettled(), time.Time{}
-	if e.GetContainment() != nil && stored.GetContainment() == nil { // until an upgrade has ended
+	if e.GetContainment() != nil && stored.GetContainment() == nil || e.GetResources() != nil && stored.GetResources() == nil { // until an upgrade has ended
 		r.repeatDue = time.Now().Add(certifyEvery)
 	}
 	// A restored cluster takes this report to mean that the node has forgotten the old one's allocation.

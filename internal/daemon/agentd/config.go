@@ -61,6 +61,8 @@ type Hardware struct {
 	Model           string      `yaml:"model"`
 	BaseW           *site.Watts `yaml:"base_w"`
 	GPUs            *int        `yaml:"gpus"`
+	CPUs            *int64      `yaml:"cpus"`
+	MemoryGiB       *int64      `yaml:"memory_gib"`
 	PeakW           *site.Watts `yaml:"peak_w"`
 	FloorW          *site.Watts `yaml:"floor_w"`
 	IdleW           *site.Watts `yaml:"idle_w"`

@@ -14,6 +14,7 @@ import (
 	"splay/internal/base/bounded"
 	"splay/internal/base/durable"
 	"splay/internal/base/site"
+	"splay/internal/cluster/state"
 	"splay/internal/daemon/datagram"
 )
 
@@ -30,6 +31,8 @@ type Identity struct {
 	Mode     site.Mode     `json:"mode,omitzero"`
 	// Model is what the accelerators are called. It is found anew at each start.
 	Model string `json:"-"`
+	// So are its processors and memory.
+	Resources state.Resources `json:"-"`
 	// Secret is stored before enrolling, so that an enrolment whose answer was lost can be repeated.
 	Secret     string              `json:"secret"`
 	Credential auth.NodeCredential `json:"credential"`

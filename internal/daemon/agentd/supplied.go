@@ -96,7 +96,11 @@ func (g *Guest) Serve(ctx context.Context) error { return g.machine.serve(ctx) }
 
 // ServeCommands is Serve for a node that runs users' commands too, and serves their output on logs.
 // It ends them when it stops.
-func (g *Guest) ServeCommands(ctx context.Context, commands runner.Config, logs net.Listener) error {
+func (g *Guest) ServeCommands(ctx context.Context, commands runner.Config, logs net.Listener) (err error) {
+	g.machine.record.Resources, err = new(Hardware).resources()
+	if err != nil {
+		return err
+	}
 	return g.machine.serveJobs(ctx, jobsConfig{runner: commands, logs: logs, address: logs.Addr().String(), endTasks: true})
 }
 

@@ -90,6 +90,11 @@ func (s *service) ListNodes(ctx context.Context, q *pb.ListNodesRequest) (*pb.Li
 		return each(nodes, func(node *state.Node) bool { return c.Alive(node.ID) })
 	})
 	response := &pb.ListNodesResponse{Freshness: v.freshness, Nodes: each(nodes, nodeOf), NextPageToken: next}
+	for i, m := range response.GetNodes() {
+		if m.GetResources() != nil {
+			m.FreeResources = translate.FreeResourcesMessage(v.State.Unrequested(nodes[i]))
+		}
+	}
 	for i, node := range response.GetNodes() {
 		switch {
 		case nodes[i].Revoked:
@@ -126,7 +131,7 @@ func nodeOf(node *state.Node) *pb.Node {
 		Id: uint32(node.ID), Name: node.Name, Address: node.Address, Feeder: uint32(node.Feeder), Hardware: translate.HardwareMessage(node.Hardware),
 		Reason: node.Reason, FreeGpus: uint32(node.Usable().Count()), FloorW: float64(node.Hardware.NodeFloor()),
 		OutOfService: indexes(node.OutOfService), Model: node.ModelName(), AsideUntil: date(node.Aside.Until), Mode: pb.NodeMode(node.Mode),
-		Containment: containmentOf(node.Containment),
+		Containment: containmentOf(node.Containment), Resources: translate.ResourcesMessage(node.Resources),
 	}
 	if m.GetReason() == "" && node.BeingFenced() {
 		m.Reason = "takes no job while the fencing command may still power it off"
@@ -256,6 +261,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		OutOfService: out, Floored: floored, Foreign: q.GetForeignGpus(), Model: q.GetModel(), Mode: site.Mode(q.GetMode()), Certified: q.GetCertified(),
 		Ungoverned: site.Watts(q.GetUngovernedPeakW()), Containment: storedContainment(q.GetContainment()), Imposed: site.Watts(q.GetImposedLimitW()),
 	}
+	spec.Resources = translate.Resources(q.GetResources())
 	for _, accelerator := range q.GetImposedOn() {
 		spec.ImposedOn |= 1 << accelerator
 	}
@@ -291,11 +297,12 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		}
 		return state.Node{}
 	})
-	spec.Certified, spec.Containment = stored.Certified, stored.Containment
+	spec.Certified, spec.Containment, spec.Resources = stored.Certified, stored.Containment, stored.Resources
 	return &pb.EnrolResponse{
 		Node: uint32(credential.Node), Token: credential.Token, DatagramKey: credential.Key, Certificate: credential.Certificate, Ca: credential.CA,
 		Model: stored.Model, Partial: stored.NodeSpec != spec, Unsettled: stored.Unsettled, Certified: stored.Certified,
 		Containment:   containmentOf(stored.Containment),
+		Resources:     translate.ResourcesMessage(stored.Resources),
 		ImposedLimitW: uint32(stored.Imposed),
 	}, nil
 }
@@ -304,7 +311,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 func keepFacts(spec *state.NodeSpec, known *state.Node, lent bool) {
 	spec.Model, spec.OutOfService, spec.Floored, spec.Certified = known.Model, known.OutOfService, known.Floored, known.Certified
 	spec.Ungoverned, spec.Imposed, spec.ImposedOn = known.Ungoverned, known.Imposed, known.ImposedOn
-	spec.Containment = known.Containment
+	spec.Containment, spec.Resources = known.Containment, known.Resources
 	switch {
 	case !lent || spec.Mode != site.Shadow:
 	case known.Mode == site.Schedule:

@@ -44,8 +44,11 @@ func simulatedFields(m *pb.Simulated) []number {
 
 // specOf checks what the translation could hide. The state checks the rest.
 func specOf(m *pb.JobSpec, user string) (state.Spec, error) {
-	if m.GetGpus() == 0 {
-		return state.Spec{}, invalid("spec.gpus: must be at least 1")
+	if m.GetGpus() == 0 && len(m.GetCommand()) == 0 {
+		return state.Spec{}, invalid("spec.gpus: must be at least 1, unless the job has a command")
+	}
+	if _, known := pb.Tier_name[int32(m.GetWithin())]; !known {
+		return state.Spec{}, invalid("spec.within: %d is no tier", m.GetWithin())
 	}
 	spec := state.Spec{
 		Name: m.GetName(), User: user, Priority: m.GetPriority(), Accelerators: int(m.GetGpus()),
@@ -54,6 +57,11 @@ func specOf(m *pb.JobSpec, user string) (state.Spec, error) {
 		Shape: state.Even, Nodes: int(m.GetNodes()), Model: m.GetModel(),
 		MilliCPUs: int64(math.Round(1000 * m.GetCpus())), MemoryBytes: int64(min(m.GetMemoryBytes(), math.MaxInt64)),
 		Preemptible: m.GetPreemptible(), Grace: pb.Duration(m.GetGraceS()), RequeueAfter: pb.Duration(m.GetRequeueAfterS()),
+		Reserves: m.GetCpus() != 0 || m.GetMemoryBytes() != 0 || m.GetGpus() == 0,
+		NodeList: m.GetNodelist(), Exclude: m.GetExclude(), Within: state.Tier(m.GetWithin()), Segment: int(m.GetSegment()),
+	}
+	if spec.Segment > 0 && spec.Within == state.NoTier {
+		spec.Within = state.NVLink
 	}
 	if m.GetSplit() {
 		spec.Shape = state.Split
@@ -100,6 +108,7 @@ func publicSpec(spec *state.Spec) *pb.JobSpec {
 		Split: spec.Shape != state.Even, Nodes: uint32(spec.Nodes), Model: spec.Model,
 		Cpus: float64(spec.MilliCPUs) / 1000, MemoryBytes: uint64(spec.MemoryBytes), PowerPriority: spec.PriorityForWatts(),
 		Preemptible: spec.Preemptible, GraceS: spec.Grace.Seconds(), RequeueAfterS: spec.RequeueAfter.Seconds(),
+		Within: pb.Tier(spec.Within), Segment: uint32(spec.Segment),
 	}
 }
 
@@ -108,6 +117,7 @@ func wholeSpec(spec *state.Spec) *pb.JobSpec {
 	m := publicSpec(spec)
 	m.Command, m.Env, m.Dir, m.Labels = spec.Command, spec.Env, spec.Dir, maps.Clone(spec.Labels)
 	m.Log = spec.Log
+	m.Nodelist, m.Exclude = spec.NodeList, spec.Exclude
 	simulated := new(pb.Simulated)
 	for _, field := range simulatedFields(simulated) {
 		if value, err := strconv.ParseFloat(m.GetLabels()[field.name], 64); err == nil {

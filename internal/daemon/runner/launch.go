@@ -115,7 +115,7 @@ func (c *Config) placement(task wire.Task, spec Spec) map[string]string {
 	for name, value := range map[string]any{
 		"NNODES":         task.Nodes,
 		"NODE_RANK":      task.Rank,
-		"NPROC_PER_NODE": len(devices),
+		"NPROC_PER_NODE": max(len(devices), 1),
 		"MASTER_ADDR":    spec.MasterAddr,
 		"MASTER_PORT":    cmp.Or(spec.MasterPort, wire.MasterPort(task.Job, task.Attempt)),
 	} {

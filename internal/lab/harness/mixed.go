@@ -23,10 +23,10 @@ type work struct {
 	alone bool
 }
 
-// play hands tasks to the plant.
+// play hands the plant those of the tasks that have accelerators.
 func (w work) play(tasks []wire.Task, profiles map[site.JobID]liveplant.Profile) {
+	tasks = slices.DeleteFunc(slices.Clone(tasks), func(t wire.Task) bool { return t.Slots == 0 })
 	if w.alone {
-		tasks = slices.Clone(tasks)
 		for i := range tasks {
 			tasks[i].Rank, tasks[i].Nodes = 0, 1
 		}

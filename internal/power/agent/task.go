@@ -87,6 +87,8 @@ func (a *Agent) assign(now mono.Time) {
 	a.running = a.assigned.Version
 	admitted := a.admitted()
 	a.ports.Run(admitted)
+	// A task with no accelerator has no limit, rhythm or bill.
+	admitted = slices.DeleteFunc(slices.Clone(admitted), func(t wire.Task) bool { return t.Slots == 0 })
 	old, oldClaims := a.tasks, a.demand.Claims
 	a.tasks, a.demand.Claims = make([]task, len(admitted)), make([]level.Claim, len(admitted))
 	var used site.Slots // by the tasks that go on
