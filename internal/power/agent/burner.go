@@ -15,7 +15,9 @@ type burner struct {
 	least []site.Watts // by accelerator, as last ordered
 	// shown is, by accelerator, the highest least draw that a reading may still show.
 	shown []float64
-	cards []burning
+	// likely is the result of Agent.likelyLeasts.
+	likely [][]float64
+	cards  []burning
 	// active is until when any reading may show ballast.
 	active   mono.Time
 	leftover leftover
@@ -56,10 +58,12 @@ type burning struct {
 	large bool
 	// fades is when a reading can no longer show a higher least draw than the present one.
 	fades mono.Time
+	// replaced are its last least draws, the newest first.
+	replaced [6]replacedLeast
 }
 
 func newBurner(accelerators int) burner {
-	return burner{least: make([]site.Watts, accelerators), shown: make([]float64, accelerators), cards: make([]burning, accelerators)}
+	return burner{least: make([]site.Watts, accelerators), shown: make([]float64, accelerators), likely: make([][]float64, accelerators), cards: make([]burning, accelerators)}
 }
 
 // inheritBallast takes over the least draws that a sealed node's guard has kept since the last agent.
@@ -75,6 +79,10 @@ func (b *burner) set(now mono.Time, accelerator int, least site.Watts, hw *site.
 	least = max(least, b.leftover.of(now, accelerator, hw))
 	c, was := &b.cards[accelerator], b.least[accelerator]
 	shows := now.Add(hw.Actuation + hw.SensorLag + hw.SensorAverage + 2*lease.Renewal)
+	if least != was {
+		copy(c.replaced[1:], c.replaced[:])
+		c.replaced[0] = replacedLeast{was, now}
+	}
 	if least < was {
 		c.fades = shows
 	}

@@ -80,7 +80,7 @@ func (a *Agent) read(now mono.Time, t *task) {
 	// t.written must be when t.limit was ordered: a.usual is timed from it.
 	limits := sense.Limits{Job: t.limit, Ordered: t.written, Cards: a.order.Limits, Replaced: t.replaced, Quiet: t.rhythm.Quiet()}
 	if now < a.burner.active {
-		limits.Ballast = sense.Ballast{Least: a.burner.shown, Rest: float64(t.naturalRest), Computing: t.computingDraw}
+		limits.Ballast = sense.Ballast{Least: a.burner.shown, Likely: a.likelyLeasts(now), Rest: float64(t.naturalRest), Computing: t.computingDraw}
 	}
 	before, wasBlind := t.drawn(), t.blind()
 	sample, fresh := t.cards.Read(now, s.cards, a.ports, t.Slots, limits)

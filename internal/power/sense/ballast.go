@@ -9,6 +9,8 @@ const usualGain = 0.04
 type Ballast struct {
 	// Least is, by slot, the highest least draw that a reading may show. It is nil if there is none.
 	Least []float64
+	// Likely has, by slot, the least draws that a reading is likely to show while they are changing, and none otherwise.
+	Likely [][]float64
 	// Rest and Computing are what one of the task's cards draws in each phase.
 	Rest, Computing float64
 }
@@ -33,4 +35,21 @@ func (b *Ballast) own(slot int, c *card, witness float64, hw *site.Hardware) (wa
 		return c.watts, true
 	}
 	return b.Rest, true
+}
+
+// likelyOwn returns the best guess at what the job itself draws on a card that reads watts under a limit, given
+// that it draws at least own. A rhythm must learn nothing from ballast, so [Ballast.own] doubts every reading under
+// a least draw that may still show. For a quick job that is much of each compute phase, which is too much doubt for
+// a status or a bill. Ballast holds a card at its least draw, so a reading that is near no likely one is the job's.
+func (b *Ballast) likelyOwn(slot int, watts, own, limit float64, hw *site.Hardware) float64 {
+	if own >= watts || b.Likely == nil || len(b.Likely[slot]) == 0 {
+		return min(own, watts)
+	}
+	margin := usualGain + hw.SensorNoise
+	for _, least := range b.Likely[slot] {
+		if watts > min(least, limit)*(1-margin) && watts < least*(1+margin) {
+			return own
+		}
+	}
+	return watts
 }

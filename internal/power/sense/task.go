@@ -15,10 +15,12 @@ type Task struct {
 	// Watts is the mean of the cards' latest believable readings. A card that has
 	// none counts at what its limit allows.
 	Watts float64
-	// Measured is the same over the believed cards alone, as of when there last were any.
+	// Measured is the same over the believed cards alone, as of when there last were any, and with Mistaken in it.
 	Measured float64
-	// Burnt is the sum of the cards' ballast, which those two leave out.
+	// Burnt is the sum of all that may be ballast on the cards, which Watts leaves out.
 	Burnt float64
+	// Mistaken is the part of Burnt that is more likely the job's own draw.
+	Mistaken float64
 	// Believed counts the cards whose readings are believed.
 	Believed int
 	// Blind is set while no card is believed.
@@ -113,8 +115,8 @@ func (t *Task) poll(now mono.Time, gap time.Duration, n *Node, sensors device.Se
 		stale = 0
 	}
 	var believed, changes int
-	var measured, assumed, witness float64
-	t.fresh, t.Burnt = t.fresh[:0], 0
+	var measured, assumed, witness, likelyWitness float64
+	t.fresh, t.Burnt, t.Mistaken = t.fresh[:0], 0, 0
 	for i := range t.members {
 		m := &t.members[i]
 		c, bit, reading := &n.cards[m.slot], site.Slots(1)<<m.slot, sensors.Read(m.slot)
@@ -131,8 +133,10 @@ func (t *Task) poll(now mono.Time, gap time.Duration, n *Node, sensors device.Se
 		}
 		own, tells := limits.Ballast.own(m.slot, c, witness, hw)
 		believed, measured, t.Burnt = believed+1, measured+own, t.Burnt+c.watts-own
+		likely := limits.Ballast.likelyOwn(m.slot, c.watts, max(own, likelyWitness), float64(limits.Cards[m.slot]), hw)
+		t.Mistaken += likely - own
 		if i == 0 {
-			witness = own
+			witness, likelyWitness = own, likely
 		}
 		if changed {
 			changes++
@@ -149,7 +153,7 @@ func (t *Task) poll(now mono.Time, gap time.Duration, n *Node, sensors device.Se
 	}
 	t.Watts, t.Blind = (measured+assumed)/float64(len(t.members)), believed == 0
 	if t.Believed = believed; !t.Blind {
-		t.Measured = measured / float64(believed)
+		t.Measured = (measured + t.Mistaken) / float64(believed)
 		n.flag.weigh()
 	}
 	if stale > 0 {

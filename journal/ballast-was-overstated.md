@@ -1,0 +1,35 @@
+# The status overstated ballast beside quick jobs
+
+All figures are simulated, and ballast is a part of the site's energy.
+
+**How it showed.** On generated sites with cycles of about a second, the status gave two to five times the ballast that burnt. The difference was also missing from the jobs' bills.
+
+**Cause.** A node must learn no rhythm from ballast, so it doubts every reading under a least draw that may still show. That doubt lasts from the order until about 450 ms after the least draw is cleared, and a quick job has a stand-in before every start. The status and the bills took all that was doubted for ballast.
+
+**Fix.** The rhythm, the surge rating's bucket and the corridor keep the doubt. The status, the feeder and the bills take a best guess. Ballast holds a card at its least draw, so while that is changing, a reading that is near none of the likely least draws is the job's own. Under a steady least draw nothing changes, so a biased sensor or a filler that falls short does not get that ballast billed.
+
+Each cell gives what was said, and what burnt.
+
+| rule | seed 820029 | seed 5156 | seed 702455 | cards quicker than configured |
+|---|---|---|---|---|
+| before | 1.00%, 0.24% | 2.08%, 0.85% | 5.08%, 1.01% | 3.74%, 2.60% |
+| only the least draw that the usual delays put in force counts | 0.22%, 0.24% | 0.45%, 0.76% | 2.04%, 0.94% | 0.15%, 2.67% |
+| the same, but a raise counts from its order | 0.64%, 0.27% | 1.50%, 0.79% | 4.25%, 0.98% | 2.79%, 2.48% |
+| nothing burns where the witness draws over the least draw | 0.96%, 0.24% | 1.99%, 0.74% | 5.38%, 0.96% | 3.34%, 2.42% |
+| chosen: the reading must be near a likely least draw | 0.31%, 0.26% | 1.43%, 0.88% | 2.71%, 0.97% | 2.65%, 2.60% |
+
+The first rule looked best until it met the last site, which is a test's. A node whose limits never bite cannot time its writes, so that rule hid nearly all the ballast there and billed it to the jobs. I then guessed that the rest came from the noise between a job's cards, and was wrong.
+
+**Cost.** None showed beyond chance. Any change of the control moves one site's swing by some tenths of U.
+
+| sites | before | after |
+|---|---|---|
+| `halvard` cut to one feeder: goodput, swing, ballast, slowest job | 0.9715, 0.65 U, 0, 0.958 | 0.9716, 0.69 U, 0, 0.958 |
+| `rough`, likewise | 0.9271, 1.35 U, 0, 0.817 | 0.9274, 1.26 U, 0, 0.818 |
+| 197 generated sites from seed 820001: mean goodput and ballast | 0.9315, 0.152% | 0.9316, 0.154% |
+| 66 sites of quick jobs that stall: mean goodput, swing and ballast, and sites that broke | 0.9038, 2.41 U, 0.96%, 4 | 0.9038, 2.42 U, 0.97%, 7 |
+| six of those seven, on four new seeds each | 0.9221, 3.11 U, 2.31%, 14 | 0.9219, 2.99 U, 2.32%, 11 |
+
+**What is left.** A stand-in is set just under the draw with which a compute phase opens, and the dips between micro-batches come back to that draw. With cycles of about half a second, the status still gives up to four times the ballast. The next thing to try is to count nothing as burnt once the start is known to have come.
+
+**Tests.** `TestBallastIsToldFromTheDrawOfQuickJobs` in `internal/lab/sim`. `TestBallastIsToldFromTheDipsOfVeryQuickJobs` is expected to fail.
