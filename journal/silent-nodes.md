@@ -43,12 +43,22 @@ While a leader of 064e19d still leads, upgraded servers no longer tell it of a f
 - **A card counts as sound until its fault has been reported.** The report takes at least one message, and a start can be committed meanwhile.
 - **After a restart, a card that has failed counts at its peak.** The new agent cannot read it, and anything may have set its limit since the last one could.
 
-## Not built
+## A stopped agent's last word
 
-An agent that stops at its floor could say so as its last word. But its cards return to their peaks if the driver reloads, so that is no proof. `splay nodes down` is.
+A node whose agent had stopped kept its allocation even if it was idle, so a newcomer's floor or a cut could wait for ever. 064e19d had no such wait.
 
-## Open: stopped nodes crowd out a newcomer
+| option | verdict |
+|---|---|
+| The node declares itself off. | That frees its peak too, and its cards return to their peaks if the driver reloads. |
+| It tells its primary. | The next primary does not know. |
+| Its weight falls to 0. | Each stop and each start costs a recount, and the peak needs a second sum. |
+| **It keeps its weight, and counts as having confirmed every Part.** | Built. A stop costs no recount, and the peak is withheld as before. |
 
-A node whose agent has stopped keeps its allocation even if it is idle, so a newcomer's floor may find no room (`TestStoppedIdleNodesLeaveRoomForANewcomer`).
-The cure is a last word: an agent that stops with no task, and has left its cards at their floor and no allocation to inherit, tells its primary so.
-It must free only the allocation. A draft that had the node declare itself off was dropped, because it also freed the peak of a machine that is still powered.
+The word may be committed after the next agent has been given an allocation, as in `systemctl restart`. So the agent first writes it to its disk, and no server raises the allocation of a node whose last word it has not seen taken back (`allocator/stopped.go`).
+The price is that an idle node which was stopped cleanly has no allocation until its next agent has reached the API. It gets leases meanwhile.
+
+## Three figures that were too low or too high
+
+- An outage cap was said to be in force without room for failed cards. They now count, and the allocations make room for them.
+- A node that was off was shown with another's allocation, since telemetry gives only a count of the silent. Those that are off or stopped are now taken to be the first of them.
+- A restored cluster showed its backup's cap as in force, though a node may have been allotted more since. It now shows the unconfirmed nodes at their peaks.

@@ -1042,7 +1042,9 @@ type EnrolRequest struct {
 	// The accelerators that have that limit.
 	ImposedOn []uint32 `protobuf:"varint,156,rep,packed,name=imposed_on,json=imposedOn,proto3" json:"imposed_on,omitempty"`
 	// What its tasks may request together.
-	Resources     *Resources `protobuf:"bytes,280,opt,name=resources,proto3" json:"resources,omitempty"`
+	Resources *Resources `protobuf:"bytes,280,opt,name=resources,proto3" json:"resources,omitempty"`
+	// From a running agent: takes back every DeclareStopped up to this boot number. It is 1 if there was none.
+	Resumes       uint64 `protobuf:"varint,200,opt,name=resumes,proto3" json:"resumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1210,6 +1212,13 @@ func (x *EnrolRequest) GetResources() *Resources {
 	return nil
 }
 
+func (x *EnrolRequest) GetResumes() uint64 {
+	if x != nil {
+		return x.Resumes
+	}
+	return 0
+}
+
 type EnrolResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1231,6 +1240,8 @@ type EnrolResponse struct {
 	Resources   *Resources   `protobuf:"bytes,280,opt,name=resources,proto3" json:"resources,omitempty"`
 	// As it is stored.
 	ImposedLimitW uint32 `protobuf:"varint,155,opt,name=imposed_limit_w,json=imposedLimitW,proto3" json:"imposed_limit_w,omitempty"`
+	// The highest boot number of a DeclareStopped that is stored or taken back.
+	LastStop      uint64 `protobuf:"varint,200,opt,name=last_stop,json=lastStop,proto3" json:"last_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1345,6 +1356,13 @@ func (x *EnrolResponse) GetResources() *Resources {
 func (x *EnrolResponse) GetImposedLimitW() uint32 {
 	if x != nil {
 		return x.ImposedLimitW
+	}
+	return 0
+}
+
+func (x *EnrolResponse) GetLastStop() uint64 {
+	if x != nil {
+		return x.LastStop
 	}
 	return 0
 }
@@ -1715,7 +1733,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x12ListGrantsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12'\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0f.splay.v1.GrantR\x06grants\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x90\x05\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xab\x05\n" +
 	"\fEnrolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -1738,7 +1756,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x0fimposed_limit_w\x18\x9b\x01 \x01(\rR\rimposedLimitW\x12\x1e\n" +
 	"\n" +
 	"imposed_on\x18\x9c\x01 \x03(\rR\timposedOn\x122\n" +
-	"\tresources\x18\x98\x02 \x01(\v2\x13.splay.v1.ResourcesR\tresources\"\x91\x03\n" +
+	"\tresources\x18\x98\x02 \x01(\v2\x13.splay.v1.ResourcesR\tresources\x12\x19\n" +
+	"\aresumes\x18\xc8\x01 \x01(\x04R\aresumes\"\xaf\x03\n" +
 	"\rEnrolResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12!\n" +
@@ -1751,7 +1770,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\tcertified\x18? \x01(\bR\tcertified\x128\n" +
 	"\vcontainment\x18\x8c\x01 \x01(\v2\x15.splay.v1.ContainmentR\vcontainment\x122\n" +
 	"\tresources\x18\x98\x02 \x01(\v2\x13.splay.v1.ResourcesR\tresources\x12'\n" +
-	"\x0fimposed_limit_w\x18\x9b\x01 \x01(\rR\rimposedLimitW\"R\n" +
+	"\x0fimposed_limit_w\x18\x9b\x01 \x01(\rR\rimposedLimitW\x12\x1c\n" +
+	"\tlast_stop\x18\xc8\x01 \x01(\x04R\blastStop\"R\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +

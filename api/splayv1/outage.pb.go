@@ -284,6 +284,87 @@ func (*DeclareOffResponse) Descriptor() ([]byte, []int) {
 	return file_splay_v1_outage_proto_rawDescGZIP(), []int{4}
 }
 
+type DeclareStoppedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The boot number of the agent that has stopped.
+	Boot          uint64 `protobuf:"varint,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareStoppedRequest) Reset() {
+	*x = DeclareStoppedRequest{}
+	mi := &file_splay_v1_outage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareStoppedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareStoppedRequest) ProtoMessage() {}
+
+func (x *DeclareStoppedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_outage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareStoppedRequest.ProtoReflect.Descriptor instead.
+func (*DeclareStoppedRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_outage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DeclareStoppedRequest) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+type DeclareStoppedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareStoppedResponse) Reset() {
+	*x = DeclareStoppedResponse{}
+	mi := &file_splay_v1_outage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareStoppedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareStoppedResponse) ProtoMessage() {}
+
+func (x *DeclareStoppedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_outage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareStoppedResponse.ProtoReflect.Descriptor instead.
+func (*DeclareStoppedResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_outage_proto_rawDescGZIP(), []int{6}
+}
+
 var File_splay_v1_outage_proto protoreflect.FileDescriptor
 
 const file_splay_v1_outage_proto_rawDesc = "" +
@@ -303,7 +384,10 @@ const file_splay_v1_outage_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vpowered_off\x18\x02 \x01(\bR\n" +
 	"poweredOff\"\x14\n" +
-	"\x12DeclareOffResponseB\x13Z\x11splay/api/splayv1b\x06proto3"
+	"\x12DeclareOffResponse\"+\n" +
+	"\x15DeclareStoppedRequest\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x04R\x04boot\"\x18\n" +
+	"\x16DeclareStoppedResponseB\x13Z\x11splay/api/splayv1b\x06proto3"
 
 var (
 	file_splay_v1_outage_proto_rawDescOnce sync.Once
@@ -317,13 +401,15 @@ func file_splay_v1_outage_proto_rawDescGZIP() []byte {
 	return file_splay_v1_outage_proto_rawDescData
 }
 
-var file_splay_v1_outage_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_splay_v1_outage_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_splay_v1_outage_proto_goTypes = []any{
-	(*Outage)(nil),               // 0: splay.v1.Outage
-	(*SetOutageCapRequest)(nil),  // 1: splay.v1.SetOutageCapRequest
-	(*SetOutageCapResponse)(nil), // 2: splay.v1.SetOutageCapResponse
-	(*DeclareOffRequest)(nil),    // 3: splay.v1.DeclareOffRequest
-	(*DeclareOffResponse)(nil),   // 4: splay.v1.DeclareOffResponse
+	(*Outage)(nil),                 // 0: splay.v1.Outage
+	(*SetOutageCapRequest)(nil),    // 1: splay.v1.SetOutageCapRequest
+	(*SetOutageCapResponse)(nil),   // 2: splay.v1.SetOutageCapResponse
+	(*DeclareOffRequest)(nil),      // 3: splay.v1.DeclareOffRequest
+	(*DeclareOffResponse)(nil),     // 4: splay.v1.DeclareOffResponse
+	(*DeclareStoppedRequest)(nil),  // 5: splay.v1.DeclareStoppedRequest
+	(*DeclareStoppedResponse)(nil), // 6: splay.v1.DeclareStoppedResponse
 }
 var file_splay_v1_outage_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -344,7 +430,7 @@ func file_splay_v1_outage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_outage_proto_rawDesc), len(file_splay_v1_outage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

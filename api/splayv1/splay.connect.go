@@ -67,6 +67,8 @@ const (
 	SplayRemoveNodeProcedure = "/splay.v1.Splay/RemoveNode"
 	// SplayDeclareOffProcedure is the procedure name of the Splay's DeclareOff RPC.
 	SplayDeclareOffProcedure = "/splay.v1.Splay/DeclareOff"
+	// SplayDeclareStoppedProcedure is the procedure name of the Splay's DeclareStopped RPC.
+	SplayDeclareStoppedProcedure = "/splay.v1.Splay/DeclareStopped"
 	// SplayGetSiteProcedure is the procedure name of the Splay's GetSite RPC.
 	SplayGetSiteProcedure = "/splay.v1.Splay/GetSite"
 	// SplayGetCoherenceProcedure is the procedure name of the Splay's GetCoherence RPC.
@@ -284,6 +286,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("DeclareOff"),
 			Procedure:  SplayDeclareOffProcedure,
+		}
+	})
+	splayDeclareStoppedSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("DeclareStopped"),
+			Procedure:  SplayDeclareStoppedProcedure,
 		}
 	})
 	splayGetSiteSpec = sync.OnceValue(func() connect.Spec {
@@ -517,6 +526,8 @@ type SplayClient interface {
 	RemoveNode(context.Context, *RemoveNodeRequest) (*RemoveNodeResponse, error)
 	// DeclareOff says that a silent node is powered off, so that it counts at its floor until it is heard.
 	DeclareOff(context.Context, *DeclareOffRequest) (*DeclareOffResponse, error)
+	// DeclareStopped is an agent's last word that it has left its node at the floor, with no allocation.
+	DeclareStopped(context.Context, *DeclareStoppedRequest) (*DeclareStoppedResponse, error)
 	// GetSite returns the caps, the feeders and recent draw.
 	GetSite(context.Context, *GetSiteRequest) (*GetSiteResponse, error)
 	// GetCoherence says how far the jobs are in step.
@@ -641,6 +652,8 @@ type SplayHandler interface {
 	RemoveNode(context.Context, *RemoveNodeRequest) (*RemoveNodeResponse, error)
 	// DeclareOff says that a silent node is powered off, so that it counts at its floor until it is heard.
 	DeclareOff(context.Context, *DeclareOffRequest) (*DeclareOffResponse, error)
+	// DeclareStopped is an agent's last word that it has left its node at the floor, with no allocation.
+	DeclareStopped(context.Context, *DeclareStoppedRequest) (*DeclareStoppedResponse, error)
 	// GetSite returns the caps, the feeders and recent draw.
 	GetSite(context.Context, *GetSiteRequest) (*GetSiteResponse, error)
 	// GetCoherence says how far the jobs are in step.
@@ -719,6 +732,7 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayRevokeNodeSpec(), Handler: adapter.revokeNode},
 		connect.Method{Spec: splayRemoveNodeSpec(), Handler: adapter.removeNode},
 		connect.Method{Spec: splayDeclareOffSpec(), Handler: adapter.declareOff},
+		connect.Method{Spec: splayDeclareStoppedSpec(), Handler: adapter.declareStopped},
 		connect.Method{Spec: splayGetSiteSpec(), Handler: adapter.getSite},
 		connect.Method{Spec: splayGetCoherenceSpec(), Handler: adapter.getCoherence},
 		connect.Method{Spec: splaySetCapSpec(), Handler: adapter.setCap},
@@ -851,6 +865,10 @@ func (UnimplementedSplayHandler) RemoveNode(context.Context, *RemoveNodeRequest)
 
 func (UnimplementedSplayHandler) DeclareOff(context.Context, *DeclareOffRequest) (*DeclareOffResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.DeclareOff is not implemented")
+}
+
+func (UnimplementedSplayHandler) DeclareStopped(context.Context, *DeclareStoppedRequest) (*DeclareStoppedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.DeclareStopped is not implemented")
 }
 
 func (UnimplementedSplayHandler) GetSite(context.Context, *GetSiteRequest) (*GetSiteResponse, error) {
@@ -1128,6 +1146,14 @@ func (c *splayClient) RemoveNode(ctx context.Context, req *RemoveNodeRequest) (*
 func (c *splayClient) DeclareOff(ctx context.Context, req *DeclareOffRequest) (*DeclareOffResponse, error) {
 	var res DeclareOffResponse
 	if err := c.client.CallUnary(ctx, splayDeclareOffSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) DeclareStopped(ctx context.Context, req *DeclareStoppedRequest) (*DeclareStoppedResponse, error) {
+	var res DeclareStoppedResponse
+	if err := c.client.CallUnary(ctx, splayDeclareStoppedSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1593,6 +1619,18 @@ func (h splayHandler) declareOff(ctx context.Context, _ connect.Spec, stream con
 		return err
 	}
 	res, err := h.svc.DeclareOff(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) declareStopped(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req DeclareStoppedRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.DeclareStopped(ctx, &req)
 	if err != nil {
 		return err
 	}

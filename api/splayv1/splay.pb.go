@@ -24,7 +24,7 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x12splay/v1/job.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x15splay/v1/wiring.proto2\xee\x1a\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x12splay/v1/job.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x15splay/v1/wiring.proto2\xc3\x1b\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
@@ -54,7 +54,8 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
 	"RemoveNode\x12\x1b.splay.v1.RemoveNodeRequest\x1a\x1c.splay.v1.RemoveNodeResponse\x12G\n" +
 	"\n" +
-	"DeclareOff\x12\x1b.splay.v1.DeclareOffRequest\x1a\x1c.splay.v1.DeclareOffResponse\x12C\n" +
+	"DeclareOff\x12\x1b.splay.v1.DeclareOffRequest\x1a\x1c.splay.v1.DeclareOffResponse\x12S\n" +
+	"\x0eDeclareStopped\x12\x1f.splay.v1.DeclareStoppedRequest\x1a .splay.v1.DeclareStoppedResponse\x12C\n" +
 	"\aGetSite\x12\x18.splay.v1.GetSiteRequest\x1a\x19.splay.v1.GetSiteResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\fGetCoherence\x12\x1d.splay.v1.GetCoherenceRequest\x1a\x1e.splay.v1.GetCoherenceResponse\"\x03\x90\x02\x01\x12;\n" +
 	"\x06SetCap\x12\x17.splay.v1.SetCapRequest\x1a\x18.splay.v1.SetCapResponse\x12M\n" +
@@ -106,78 +107,80 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*RevokeNodeRequest)(nil),        // 19: splay.v1.RevokeNodeRequest
 	(*RemoveNodeRequest)(nil),        // 20: splay.v1.RemoveNodeRequest
 	(*DeclareOffRequest)(nil),        // 21: splay.v1.DeclareOffRequest
-	(*GetSiteRequest)(nil),           // 22: splay.v1.GetSiteRequest
-	(*GetCoherenceRequest)(nil),      // 23: splay.v1.GetCoherenceRequest
-	(*SetCapRequest)(nil),            // 24: splay.v1.SetCapRequest
-	(*SetOutageCapRequest)(nil),      // 25: splay.v1.SetOutageCapRequest
-	(*SetSwingRequest)(nil),          // 26: splay.v1.SetSwingRequest
-	(*SetWiringRequest)(nil),         // 27: splay.v1.SetWiringRequest
-	(*GetWiringRequest)(nil),         // 28: splay.v1.GetWiringRequest
-	(*ListCapChangesRequest)(nil),    // 29: splay.v1.ListCapChangesRequest
-	(*LockRequest)(nil),              // 30: splay.v1.LockRequest
-	(*StallRequest)(nil),             // 31: splay.v1.StallRequest
-	(*ListControllersRequest)(nil),   // 32: splay.v1.ListControllersRequest
-	(*AddControllerRequest)(nil),     // 33: splay.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 34: splay.v1.RemoveControllerRequest
-	(*ListAllocatorsRequest)(nil),    // 35: splay.v1.ListAllocatorsRequest
-	(*AddAllocatorRequest)(nil),      // 36: splay.v1.AddAllocatorRequest
-	(*RemoveAllocatorRequest)(nil),   // 37: splay.v1.RemoveAllocatorRequest
-	(*StepDownRequest)(nil),          // 38: splay.v1.StepDownRequest
-	(*TrustDiskRequest)(nil),         // 39: splay.v1.TrustDiskRequest
-	(*BackupRequest)(nil),            // 40: splay.v1.BackupRequest
-	(*ConfirmCapRequest)(nil),        // 41: splay.v1.ConfirmCapRequest
-	(*ReleaseQueueRequest)(nil),      // 42: splay.v1.ReleaseQueueRequest
-	(*CreateTokenRequest)(nil),       // 43: splay.v1.CreateTokenRequest
-	(*ListTokensRequest)(nil),        // 44: splay.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 45: splay.v1.RevokeTokenRequest
-	(*WhoAmIRequest)(nil),            // 46: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),           // 47: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),         // 48: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),           // 49: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),        // 50: splay.v1.CancelJobResponse
-	(*CancelJobsResponse)(nil),       // 51: splay.v1.CancelJobsResponse
-	(*WaitJobResponse)(nil),          // 52: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),         // 53: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),      // 54: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),       // 55: splay.v1.ListEnergyResponse
-	(*SetQuotaResponse)(nil),         // 56: splay.v1.SetQuotaResponse
-	(*ListQuotasResponse)(nil),       // 57: splay.v1.ListQuotasResponse
-	(*GetTaskResponse)(nil),          // 58: splay.v1.GetTaskResponse
-	(*AdoptResponse)(nil),            // 59: splay.v1.AdoptResponse
-	(*ReserveResponse)(nil),          // 60: splay.v1.ReserveResponse
-	(*GetRoomResponse)(nil),          // 61: splay.v1.GetRoomResponse
-	(*ListNodesResponse)(nil),        // 62: splay.v1.ListNodesResponse
-	(*ListGrantsResponse)(nil),       // 63: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),            // 64: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),        // 65: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),       // 66: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),       // 67: splay.v1.RemoveNodeResponse
-	(*DeclareOffResponse)(nil),       // 68: splay.v1.DeclareOffResponse
-	(*GetSiteResponse)(nil),          // 69: splay.v1.GetSiteResponse
-	(*GetCoherenceResponse)(nil),     // 70: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),           // 71: splay.v1.SetCapResponse
-	(*SetOutageCapResponse)(nil),     // 72: splay.v1.SetOutageCapResponse
-	(*SetSwingResponse)(nil),         // 73: splay.v1.SetSwingResponse
-	(*SetWiringResponse)(nil),        // 74: splay.v1.SetWiringResponse
-	(*GetWiringResponse)(nil),        // 75: splay.v1.GetWiringResponse
-	(*ListCapChangesResponse)(nil),   // 76: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),             // 77: splay.v1.LockResponse
-	(*StallResponse)(nil),            // 78: splay.v1.StallResponse
-	(*ListControllersResponse)(nil),  // 79: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),    // 80: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil), // 81: splay.v1.RemoveControllerResponse
-	(*ListAllocatorsResponse)(nil),   // 82: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorResponse)(nil),     // 83: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorResponse)(nil),  // 84: splay.v1.RemoveAllocatorResponse
-	(*StepDownResponse)(nil),         // 85: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),        // 86: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),           // 87: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),       // 88: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),     // 89: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),      // 90: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),       // 91: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),      // 92: splay.v1.RevokeTokenResponse
-	(*WhoAmIResponse)(nil),           // 93: splay.v1.WhoAmIResponse
+	(*DeclareStoppedRequest)(nil),    // 22: splay.v1.DeclareStoppedRequest
+	(*GetSiteRequest)(nil),           // 23: splay.v1.GetSiteRequest
+	(*GetCoherenceRequest)(nil),      // 24: splay.v1.GetCoherenceRequest
+	(*SetCapRequest)(nil),            // 25: splay.v1.SetCapRequest
+	(*SetOutageCapRequest)(nil),      // 26: splay.v1.SetOutageCapRequest
+	(*SetSwingRequest)(nil),          // 27: splay.v1.SetSwingRequest
+	(*SetWiringRequest)(nil),         // 28: splay.v1.SetWiringRequest
+	(*GetWiringRequest)(nil),         // 29: splay.v1.GetWiringRequest
+	(*ListCapChangesRequest)(nil),    // 30: splay.v1.ListCapChangesRequest
+	(*LockRequest)(nil),              // 31: splay.v1.LockRequest
+	(*StallRequest)(nil),             // 32: splay.v1.StallRequest
+	(*ListControllersRequest)(nil),   // 33: splay.v1.ListControllersRequest
+	(*AddControllerRequest)(nil),     // 34: splay.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 35: splay.v1.RemoveControllerRequest
+	(*ListAllocatorsRequest)(nil),    // 36: splay.v1.ListAllocatorsRequest
+	(*AddAllocatorRequest)(nil),      // 37: splay.v1.AddAllocatorRequest
+	(*RemoveAllocatorRequest)(nil),   // 38: splay.v1.RemoveAllocatorRequest
+	(*StepDownRequest)(nil),          // 39: splay.v1.StepDownRequest
+	(*TrustDiskRequest)(nil),         // 40: splay.v1.TrustDiskRequest
+	(*BackupRequest)(nil),            // 41: splay.v1.BackupRequest
+	(*ConfirmCapRequest)(nil),        // 42: splay.v1.ConfirmCapRequest
+	(*ReleaseQueueRequest)(nil),      // 43: splay.v1.ReleaseQueueRequest
+	(*CreateTokenRequest)(nil),       // 44: splay.v1.CreateTokenRequest
+	(*ListTokensRequest)(nil),        // 45: splay.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 46: splay.v1.RevokeTokenRequest
+	(*WhoAmIRequest)(nil),            // 47: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),           // 48: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),         // 49: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),           // 50: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),        // 51: splay.v1.CancelJobResponse
+	(*CancelJobsResponse)(nil),       // 52: splay.v1.CancelJobsResponse
+	(*WaitJobResponse)(nil),          // 53: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),         // 54: splay.v1.ReadLogsResponse
+	(*ListOffsetsResponse)(nil),      // 55: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),       // 56: splay.v1.ListEnergyResponse
+	(*SetQuotaResponse)(nil),         // 57: splay.v1.SetQuotaResponse
+	(*ListQuotasResponse)(nil),       // 58: splay.v1.ListQuotasResponse
+	(*GetTaskResponse)(nil),          // 59: splay.v1.GetTaskResponse
+	(*AdoptResponse)(nil),            // 60: splay.v1.AdoptResponse
+	(*ReserveResponse)(nil),          // 61: splay.v1.ReserveResponse
+	(*GetRoomResponse)(nil),          // 62: splay.v1.GetRoomResponse
+	(*ListNodesResponse)(nil),        // 63: splay.v1.ListNodesResponse
+	(*ListGrantsResponse)(nil),       // 64: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),            // 65: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),        // 66: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),       // 67: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),       // 68: splay.v1.RemoveNodeResponse
+	(*DeclareOffResponse)(nil),       // 69: splay.v1.DeclareOffResponse
+	(*DeclareStoppedResponse)(nil),   // 70: splay.v1.DeclareStoppedResponse
+	(*GetSiteResponse)(nil),          // 71: splay.v1.GetSiteResponse
+	(*GetCoherenceResponse)(nil),     // 72: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),           // 73: splay.v1.SetCapResponse
+	(*SetOutageCapResponse)(nil),     // 74: splay.v1.SetOutageCapResponse
+	(*SetSwingResponse)(nil),         // 75: splay.v1.SetSwingResponse
+	(*SetWiringResponse)(nil),        // 76: splay.v1.SetWiringResponse
+	(*GetWiringResponse)(nil),        // 77: splay.v1.GetWiringResponse
+	(*ListCapChangesResponse)(nil),   // 78: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),             // 79: splay.v1.LockResponse
+	(*StallResponse)(nil),            // 80: splay.v1.StallResponse
+	(*ListControllersResponse)(nil),  // 81: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),    // 82: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil), // 83: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),   // 84: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),     // 85: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),  // 86: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),         // 87: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),        // 88: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),           // 89: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),       // 90: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),     // 91: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),      // 92: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),       // 93: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),      // 94: splay.v1.RevokeTokenResponse
+	(*WhoAmIResponse)(nil),           // 95: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
 	0,  // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
@@ -202,80 +205,82 @@ var file_splay_v1_splay_proto_depIdxs = []int32{
 	19, // 19: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
 	20, // 20: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
 	21, // 21: splay.v1.Splay.DeclareOff:input_type -> splay.v1.DeclareOffRequest
-	22, // 22: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
-	23, // 23: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
-	24, // 24: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
-	25, // 25: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
-	26, // 26: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
-	27, // 27: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
-	28, // 28: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
-	29, // 29: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
-	30, // 30: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
-	31, // 31: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
-	32, // 32: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
-	33, // 33: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
-	34, // 34: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
-	35, // 35: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
-	36, // 36: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
-	37, // 37: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
-	38, // 38: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
-	39, // 39: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
-	40, // 40: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
-	41, // 41: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
-	42, // 42: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
-	43, // 43: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
-	44, // 44: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
-	45, // 45: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
-	46, // 46: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	47, // 47: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	48, // 48: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	49, // 49: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	50, // 50: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	51, // 51: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
-	52, // 52: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	53, // 53: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	54, // 54: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	55, // 55: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	56, // 56: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
-	57, // 57: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
-	58, // 58: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	59, // 59: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
-	60, // 60: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
-	61, // 61: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
-	62, // 62: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	63, // 63: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	64, // 64: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	65, // 65: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	66, // 66: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	67, // 67: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	68, // 68: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
-	69, // 69: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	70, // 70: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	71, // 71: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	72, // 72: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
-	73, // 73: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
-	74, // 74: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
-	75, // 75: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
-	76, // 76: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	77, // 77: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	78, // 78: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
-	79, // 79: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	80, // 80: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	81, // 81: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	82, // 82: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
-	83, // 83: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
-	84, // 84: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
-	85, // 85: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	86, // 86: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	87, // 87: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	88, // 88: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	89, // 89: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	90, // 90: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	91, // 91: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	92, // 92: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	93, // 93: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	47, // [47:94] is the sub-list for method output_type
-	0,  // [0:47] is the sub-list for method input_type
+	22, // 22: splay.v1.Splay.DeclareStopped:input_type -> splay.v1.DeclareStoppedRequest
+	23, // 23: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
+	24, // 24: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
+	25, // 25: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
+	26, // 26: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
+	27, // 27: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
+	28, // 28: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
+	29, // 29: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
+	30, // 30: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
+	31, // 31: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
+	32, // 32: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
+	33, // 33: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
+	34, // 34: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
+	35, // 35: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
+	36, // 36: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
+	37, // 37: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
+	38, // 38: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
+	39, // 39: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
+	40, // 40: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
+	41, // 41: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
+	42, // 42: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
+	43, // 43: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
+	44, // 44: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
+	45, // 45: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
+	46, // 46: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
+	47, // 47: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	48, // 48: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	49, // 49: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	50, // 50: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	51, // 51: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	52, // 52: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
+	53, // 53: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	54, // 54: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	55, // 55: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	56, // 56: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	57, // 57: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
+	58, // 58: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
+	59, // 59: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	60, // 60: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
+	61, // 61: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
+	62, // 62: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
+	63, // 63: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	64, // 64: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	65, // 65: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	66, // 66: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	67, // 67: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	68, // 68: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	69, // 69: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
+	70, // 70: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
+	71, // 71: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	72, // 72: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	73, // 73: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	74, // 74: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
+	75, // 75: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	76, // 76: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
+	77, // 77: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
+	78, // 78: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	79, // 79: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	80, // 80: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
+	81, // 81: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	82, // 82: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	83, // 83: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	84, // 84: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	85, // 85: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	86, // 86: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	87, // 87: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	88, // 88: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	89, // 89: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	90, // 90: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	91, // 91: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	92, // 92: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	93, // 93: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	94, // 94: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	95, // 95: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	48, // [48:96] is the sub-list for method output_type
+	0,  // [0:48] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -235,6 +235,7 @@ EnrolRequest = TypedDict("EnrolRequest", {
     "imposed_limit_w": "int",
     "imposed_on": "List[int]",
     "resources": "Resources",
+    "resumes": "int",
 }, total=False)
 EnrolResponse = TypedDict("EnrolResponse", {
     "node": "int",
@@ -249,6 +250,7 @@ EnrolResponse = TypedDict("EnrolResponse", {
     "containment": "Containment",
     "resources": "Resources",
     "imposed_limit_w": "int",
+    "last_stop": "int",
 }, total=False)
 DrainNodeRequest = TypedDict("DrainNodeRequest", {
     "node": "str",
@@ -274,6 +276,11 @@ DeclareOffRequest = TypedDict("DeclareOffRequest", {
     "powered_off": "bool",
 }, total=False)
 DeclareOffResponse = TypedDict("DeclareOffResponse", {
+}, total=False)
+DeclareStoppedRequest = TypedDict("DeclareStoppedRequest", {
+    "boot": "int",
+}, total=False)
+DeclareStoppedResponse = TypedDict("DeclareStoppedResponse", {
 }, total=False)
 GetSiteRequest = TypedDict("GetSiteRequest", {
     "consistency": "str",
@@ -1083,8 +1090,9 @@ class Calls(abc.ABC):
         imposed_limit_w: int | None = None,
         imposed_on: List[int] | None = None,
         resources: Resources | None = None,
+        resumes: int | None = None,
     ) -> EnrolResponse:
-        return self._call("Enrol", EnrolResponse, True, {"name": name, "address": address, "feeder": feeder, "hardware": hardware, "secret": secret, "out_of_service": out_of_service, "floored": floored, "foreign_gpus": foreign_gpus, "model": model, "mode": mode, "settled_in": settled_in, "by_command": by_command, "lent": lent, "certified": certified, "ungoverned_peak_w": ungoverned_peak_w, "containment": containment, "imposed_limit_w": imposed_limit_w, "imposed_on": imposed_on, "resources": resources})
+        return self._call("Enrol", EnrolResponse, True, {"name": name, "address": address, "feeder": feeder, "hardware": hardware, "secret": secret, "out_of_service": out_of_service, "floored": floored, "foreign_gpus": foreign_gpus, "model": model, "mode": mode, "settled_in": settled_in, "by_command": by_command, "lent": lent, "certified": certified, "ungoverned_peak_w": ungoverned_peak_w, "containment": containment, "imposed_limit_w": imposed_limit_w, "imposed_on": imposed_on, "resources": resources, "resumes": resumes})
 
     def drain_node(
         self,
@@ -1117,6 +1125,13 @@ class Calls(abc.ABC):
         powered_off: bool | None = None,
     ) -> DeclareOffResponse:
         return self._call("DeclareOff", DeclareOffResponse, True, {"node": node, "powered_off": powered_off})
+
+    def declare_stopped(
+        self,
+        *,
+        boot: int | None = None,
+    ) -> DeclareStoppedResponse:
+        return self._call("DeclareStopped", DeclareStoppedResponse, True, {"boot": boot})
 
     def get_site(
         self,

@@ -4,12 +4,9 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
-
-	"splay/test/openbug"
 )
 
-var largeAllocation = regexp.MustCompile(`"allocation_w":\s*[3-9]\d{3}`)
+var largeAllocation = regexp.MustCompile(`"allocation_w":\s*[6-9]\d{3}`)
 
 // The cap has room for three floors of 4.8 kW, but the first two nodes are allotted nearly all that their own floors leave.
 func TestStoppedIdleNodesLeaveRoomForANewcomer(t *testing.T) {
@@ -29,14 +26,11 @@ func TestStoppedIdleNodesLeaveRoomForANewcomer(t *testing.T) {
 	s.eventually("both are down", ready(0))
 
 	s.agent("third")
-	for deadline := time.Now().Add(3 * time.Second); !ready(1)() && time.Now().Before(deadline); {
-		time.Sleep(100 * time.Millisecond)
-	}
-	waits := !ready(1)()
-	if waits { // The way out must work.
-		s.agent("first")
-		s.agent("second")
-		s.eventually("all three are ready", ready(3))
-	}
-	openbug.Expect(t, "stopped idle nodes keep their allocations", waits, "a new node waited until the stopped ones came back")
+	s.eventually("the newcomer is ready", ready(1))
+
+	s.agent("first")
+	s.agent("second")
+	s.eventually("all three have allocations", func() bool {
+		return len(largeAllocation.FindAllString(s.run("grants -o json"), -1)) == 3
+	})
 }

@@ -104,7 +104,7 @@ func (c *Controller) updateHost() {
 		} else {
 			u.Nodes = append(u.Nodes, allocator.Node{
 				ID: id, Feeder: node.Feeder, Hardware: node.Hardware, Assignment: node.Assignment, Era: node.Era, Counted: node.Counted(),
-				Weight: node.Weight(), Weighed: node.Weighed,
+				Weight: node.Weight(), Weighed: node.Weighed, Stopped: node.Stopped, LastStop: node.LastStop,
 			})
 		}
 	}

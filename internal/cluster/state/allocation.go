@@ -26,7 +26,7 @@ func (n *Node) Weight() site.Watts {
 
 // reweigh dates a change of a node's weight, in a record that is not stored yet. old is nil for a new node.
 func (s *State) reweigh(old, node *Node) {
-	if old == nil || old.Weight() != node.Weight() {
+	if old == nil || old.Weight() != node.Weight() || old.Stopped && !node.Stopped {
 		node.Weighed = s.head.Book.Reweigh(node.Feeder)
 	}
 }
@@ -76,15 +76,15 @@ func (s *State) setOutageCap(c *SetOutageCap) Result {
 	return Result{}
 }
 
-// forgetOff is for a restore. A node that was off as the backup was taken may have
+// forgetOff is for a restore. A node that was off or stopped as the backup was taken may have
 // come back since, and have an allocation. So it counts again, as any silent node does.
 func (s *State) forgetOff() {
 	for _, node := range s.nodes.Values() {
-		if !node.Off {
+		if !node.Off && !node.Stopped {
 			continue
 		}
 		next := *node
-		next.Off = false
+		next.Off, next.Stopped = false, false
 		s.putNode(node, &next)
 		if book := &s.head.Book; book.Allotting {
 			page := &book.Feeders[node.Feeder]

@@ -78,6 +78,10 @@ func (s *State) dispatch(c *Command) Result {
 		return s.cancel(c.At, c.By, c.Cancel)
 	case c.SetQuota != nil:
 		return s.setQuota(c.SetQuota)
+	case c.Enrol != nil && c.Resumes != 0:
+		return s.enrolAndResume(c)
+	case c.Stop != nil:
+		return s.stopAgent(c.Stop)
 	case c.Enrol != nil:
 		return s.dispatchEnrol(c)
 	case c.Drain != nil:

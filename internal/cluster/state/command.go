@@ -52,6 +52,9 @@ type Command struct {
 
 	SetOutageCap *SetOutageCap `cbor:"100,keyasint,omitempty" since:"3"`
 	Down         *Down         `cbor:"101,keyasint,omitempty" since:"3"`
+	Stop         *Stop         `cbor:"200,keyasint,omitempty" since:"3"`
+	// Resumes goes with Enrol, and takes back every Stop up to this boot number.
+	Resumes uint64 `cbor:"201,keyasint,omitempty" since:"3,optional"`
 
 	SetCap       *SetCap      `cbor:"30,keyasint,omitempty"`
 	IssueToken   *Token       `cbor:"31,keyasint,omitempty"`

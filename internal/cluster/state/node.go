@@ -89,6 +89,10 @@ type Node struct {
 	Absent bool `cbor:"160,keyasint,omitempty" since:"3"`
 	// Weighed is the last epoch of its feeder that does not count its present [Node.Weight].
 	Weighed lease.Epoch `cbor:"100,keyasint,omitempty" since:"3"`
+	// Stopped says that the node's last agent left it no allocation, and that none has enrolled since.
+	// LastStop is the boot number of the latest agent that is known to have said so.
+	Stopped  bool   `cbor:"200,keyasint,omitempty" since:"3"`
+	LastStop uint64 `cbor:"201,keyasint,omitempty" since:"3"`
 	// Removed is set only in a Change: the node was declared off and is gone.
 	Removed bool `cbor:"-"`
 

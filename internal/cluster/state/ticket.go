@@ -70,7 +70,7 @@ func (s *State) drawTicket() Ticket {
 
 // NeedsTicket reports whether a late copy of the command could undo a later change.
 func (c *Command) NeedsTicket() bool {
-	return c.Submit == nil && c.Cancel == nil && c.Claim == nil && c.Progress == nil && c.RevokeToken == nil
+	return c.Submit == nil && c.Cancel == nil && c.Claim == nil && c.Progress == nil && c.Stop == nil && c.RevokeToken == nil
 }
 
 // subjects returns what a command changes, and another subject whose later change rules it out. Either may be empty.

@@ -95,9 +95,14 @@ func Run(ctx context.Context, config *Config, supply Supplier) error {
 		}
 	}()
 	if r.Mode != site.Schedule {
-		return m.serveAdopted(ctx, config, jobs)
+		err = m.serveAdopted(ctx, config, jobs)
+	} else {
+		err = m.serveJobs(ctx, jobs)
 	}
-	return m.serveJobs(ctx, jobs)
+	if err == nil {
+		m.giveLastWord(ctx, config.Controllers)
+	}
+	return err
 }
 
 // enrol enrols the node, or checks that it is still what it was enrolled as. Once the
@@ -210,6 +215,7 @@ func (m *machine) connect(seeds []string) (*client.Client, error) {
 // keepInTouch checks in, and then reports each change of the node, until ctx ends.
 func (m *machine) keepInTouch(ctx context.Context, api *client.Client, identity Identity, address string) {
 	r := &reporter{machine: m, api: api, enrolment: identity.enrolment(address), toldIn: identity.Roster.Edition.Founding}
+	r.enrolment.Resumes = max(identity.LastStop, 1) // An old copy of the disk may not know of the last stop.
 	m.checkIn(ctx, r)
 	go m.seek(ctx, api)
 	r.report(ctx)

@@ -97,7 +97,8 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 	if issued := translate.Credential(stored); err == nil && e.GetAddress() != "" && issued.Era() != 0 && !stored.GetCertified() {
 		err, r.repeatDue = r.machine.certificate.offer(issued), time.Now().Add(certifyEvery)
 	}
-	if err != nil || r.unsettled || stored.GetPartial() || stored.GetModel() != e.GetModel() || stored.GetImposedLimitW() != e.GetImposedLimitW() {
+	unresumed := e.GetResumes() > max(stored.GetLastStop(), 1)
+	if err != nil || unresumed || r.unsettled || stored.GetPartial() || stored.GetModel() != e.GetModel() || stored.GetImposedLimitW() != e.GetImposedLimitW() {
 		r.repeatDue = time.Now().Add(repeatEvery)
 	}
 	return err

@@ -37,6 +37,8 @@ type Identity struct {
 	Secret     string              `json:"secret"`
 	Credential auth.NodeCredential `json:"credential"`
 	Roster     datagram.Roster     `json:"controllers"`
+	// LastStop is the boot number of the latest agent that may have told the controllers that it left no allocation.
+	LastStop uint64 `json:"last_stop,omitzero"`
 }
 
 // record is what an agent keeps on its disk.

@@ -105,7 +105,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	defer counts.keep(r.countsPath())()
 	config := agent.Config{Node: r.Credential.Node, Hardware: m.ceilings.bound(r.Hardware), Boot: r.Boot, Since: m.since, Meters: counts.now().Meters, Seed: rand.Uint64()}
 	config.Marks, config.Counters, config.Waiting, config.Runs = counts.now().Marks, m.counters, m.waiting, m.runs
-	config.ReadsIdle = m.polled != nil
+	config.ReadsIdle, config.LastStop = m.polled != nil, r.LastStop
 	// A filler follows the sensors, and a power floor stops at nine tenths of the limit, so no real least draw is sure.
 	config.Adopts, config.SoftBallast = r.Mode != site.Schedule, m.cards != nil
 	guarding, outer := m.guard, ctx

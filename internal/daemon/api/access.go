@@ -50,6 +50,7 @@ var allowed = map[string][]auth.Role{
 	pb.SplayWhoAmIProcedure:          everyone,
 	pb.SplayEnrolProcedure:           {auth.Enroller, auth.Operator, auth.Node},
 	pb.SplayReserveProcedure:         {auth.Scheduler, auth.Operator},
+	pb.SplayDeclareStoppedProcedure:  {auth.Node},
 	pb.SplayAdoptProcedure:           {auth.Node},
 	pb.SplayGetTaskProcedure:         {auth.Node},
 }

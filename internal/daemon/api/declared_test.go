@@ -7,7 +7,6 @@ import (
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
 	"splay/internal/lab/sim"
-	"splay/test/openbug"
 )
 
 func TestANodeThatIsDeclaredOffIsTakenToHaveNoAllocation(t *testing.T) {
@@ -25,6 +24,7 @@ func TestANodeThatIsDeclaredOffIsTakenToHaveNoAllocation(t *testing.T) {
 	must(c.DeclareOff(ctx, &pb.DeclareOffRequest{Node: "1", PoweredOff: true}))
 	eventually(t, "the others are heard", oneIsSilent)
 	silent, floor := site.GetTelemetry().GetSilentFloorsW(), site.GetFloorsW()/float64(site.GetNodes())
-	openbug.Expect(t, "a node that is off is shown with another's allocation", silent > floor,
-		"silent nodes are said to draw up to %v W, and the only one is off, with a floor of %v W", silent, floor)
+	if silent != floor {
+		t.Errorf("silent nodes are said to draw up to %v W, and the only one is off, with a floor of %v W", silent, floor)
+	}
 }

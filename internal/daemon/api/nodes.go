@@ -275,7 +275,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	if response, answered, err := s.turnAway(ctx, q, proof, status.Counters.Stuck); answered {
 		return response, err
 	}
-	result, err := s.propose(ctx, state.Command{Enrol: new(spec), Settles: q.GetSettledIn() != 0 && q.GetSettledIn() == uint64(status.Cluster)})
+	result, err := s.propose(ctx, state.Command{Enrol: new(spec), Resumes: q.GetResumes(), Settles: q.GetSettledIn() != 0 && q.GetSettledIn() == uint64(status.Cluster)})
 	if err != nil {
 		return nil, err
 	}
@@ -303,7 +303,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		Model: stored.Model, Partial: stored.NodeSpec != spec, Unsettled: stored.Unsettled, Certified: stored.Certified,
 		Containment:   containmentOf(stored.Containment),
 		Resources:     translate.ResourcesMessage(stored.Resources),
-		ImposedLimitW: uint32(stored.Imposed),
+		ImposedLimitW: uint32(stored.Imposed), LastStop: stored.LastStop,
 	}, nil
 }
 

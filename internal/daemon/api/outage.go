@@ -57,3 +57,8 @@ func (s *service) DeclareOff(ctx context.Context, q *pb.DeclareOffRequest) (*pb.
 	_, err = s.propose(ctx, state.Command{Down: &state.Down{Node: node.ID}})
 	return &pb.DeclareOffResponse{}, err
 }
+
+func (s *service) DeclareStopped(ctx context.Context, q *pb.DeclareStoppedRequest) (*pb.DeclareStoppedResponse, error) {
+	_, err := s.propose(ctx, state.Command{Stop: &state.Stop{Node: callerOf(ctx).Node, Boot: q.GetBoot()}})
+	return &pb.DeclareStoppedResponse{}, err
+}

@@ -13,15 +13,17 @@ import (
 )
 
 // silentNodes sums up, by feeder, the floors and allocations of the nodes that are missing from its telemetry. Telemetry says
-// only how many nodes it covers, so those that may draw most are taken to be missing.
+// only how many nodes it covers, so those that are off or stopped are taken to be missing, and then those that may draw most.
 func silentNodes(replicated *state.State, heard []telemetry.Feeder) []site.Watts {
 	tallies, pages := replicated.Feeders(), replicated.Book().Feeders
 	sums, missing := make([]site.Watts, len(tallies)), map[site.FeederID]int{}
 	for id, tally := range tallies {
-		if id >= len(heard) || heard[id].Nodes == 0 {
-			sums[id] = tally.Floors + replicated.Book().Unleased(&pages[id])
-		} else if heard[id].Nodes < tally.Nodes {
-			missing[site.FeederID(id)] = tally.Nodes - heard[id].Nodes
+		count := tally.Nodes
+		if id < len(heard) {
+			count -= heard[id].Nodes
+		}
+		if count > 0 {
+			missing[site.FeederID(id)] = count
 		}
 	}
 	if len(missing) == 0 {
@@ -30,6 +32,11 @@ func silentNodes(replicated *state.State, heard []telemetry.Feeder) []site.Watts
 	nodes := make([][]site.Watts, len(tallies))
 	for node := range replicated.Nodes(0) {
 		floor, allocation := node.Reserved(), pages[node.Feeder].Highest.Of(node.Weight())
+		if (node.Off || node.Stopped) && missing[node.Feeder] > 0 {
+			sums[node.Feeder] += floor
+			missing[node.Feeder]--
+			continue
+		}
 		nodes[node.Feeder] = append(nodes[node.Feeder], floor+allocation)
 	}
 	for id, count := range missing {
@@ -37,6 +44,7 @@ func silentNodes(replicated *state.State, heard []telemetry.Feeder) []site.Watts
 		for _, most := range nodes[id][:count] {
 			sums[id] += most
 		}
+		sums[id] = min(sums[id], tallies[id].Floors+replicated.Book().Unleased(&pages[id]))
 	}
 	return sums
 }

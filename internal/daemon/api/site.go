@@ -117,7 +117,7 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 	silent := silentNodes(replicated, n.Feeders)
 	for id, page := range book.Feeders {
 		feeder := &pb.Feeder{
-			Id: uint32(id), CapW: float64(page.Cap), CapInForceW: float64(page.Kept()), FloorsW: float64(page.Floors),
+			Id: uint32(id), CapW: float64(page.Cap), CapInForceW: float64(book.KeptBy(&page)), FloorsW: float64(page.Floors),
 			ChargeW: float64(page.Reserved + page.Charge), Controller: uint32(page.Primary.ID), Epoch: uint64(page.Epoch),
 			Allocator: replicated.Allocators()[page.Primary.ID] != "",
 		}
@@ -244,7 +244,7 @@ func (s *service) SetCap(ctx context.Context, q *pb.SetCapRequest) (*pb.SetCapRe
 			response.Nodes = uint32(tallies[id].Nodes)
 		}
 		page := &book.Feeders[id]
-		return order.Watts == 0 || page.InForce != 0 && page.Kept() <= order.Watts && page.SurgeInForce().Within(order.Surge)
+		return order.Watts == 0 || page.InForce != 0 && book.KeptBy(page) <= order.Watts && page.SurgeInForce().Within(order.Surge)
 	})
 	if response.GetInForce() {
 		response.SilentFloorsW = s.takenOnTrust(ctx, q.Feeder)

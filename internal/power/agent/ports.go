@@ -15,6 +15,8 @@ type Config struct {
 	Controllers []site.ControllerID
 	// Boot is higher at every start of this node's agent.
 	Boot uint64
+	// LastStop is as in [wire.Request].
+	LastStop uint64
 	// Since is the highest Since of the tasks that the node is already running. An
 	// older assignment, from a controller that lags, would end them and is ignored.
 	Since uint64

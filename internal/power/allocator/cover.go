@@ -40,6 +40,7 @@ type lending struct {
 	heard   mono.Time
 	heardIn lease.Epoch
 	weighed lease.Epoch // the latest of any node's
+	stopped site.Watts  // as in [lease.Load]
 
 	loans Loans // as its primary last judged them
 	// withheld is what the share leaves out for silent nodes.
@@ -216,7 +217,7 @@ func (f *feeder) confirm(now mono.Time, change *lease.Change) bool {
 	}
 	awaited := false
 	for _, n := range f.nodes {
-		if n.pledge.confirmed == page.Epoch {
+		if n.confirmed() {
 			change.Confirmed += n.counted()
 		} else if n.counted() > 0 && n.answers(now) {
 			awaited = true

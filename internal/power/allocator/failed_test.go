@@ -269,13 +269,13 @@ func withFaultFoundByACut(t *testing.T) (*world, *member) {
 func TestACapIsNotSaidToBeKeptOnceFailedAcceleratorsAreSeenToPassIt(t *testing.T) {
 	w, m := withFaultFoundByACut(t)
 	w.run(time.Second)
-	if page := &w.book.Feeders[m.feeder]; w.book.Kept() != w.book.Floors()+m.most || page.Kept() != page.Floors+m.most {
-		w.fail("the site keeps %v and the feeder %v", w.book.Kept(), page.Kept())
+	if page := &w.book.Feeders[m.feeder]; w.book.Kept() != w.book.Floors()+m.most || w.book.KeptBy(page) != page.Floors+m.most {
+		w.fail("the site keeps %v and the feeder %v", w.book.Kept(), w.book.KeptBy(page))
 	}
 	m.failed = 0
 	w.run(6 * time.Second)
-	if page := &w.book.Feeders[m.feeder]; w.book.Kept() != w.book.Cap || page.Kept() != page.Cap {
-		w.fail("once they are mended, the site keeps %v and the feeder %v", w.book.Kept(), page.Kept())
+	if page := &w.book.Feeders[m.feeder]; w.book.Kept() != w.book.Cap || w.book.KeptBy(page) != page.Cap {
+		w.fail("once they are mended, the site keeps %v and the feeder %v", w.book.Kept(), w.book.KeptBy(page))
 	}
 }
 

@@ -52,6 +52,10 @@ type member struct {
 	weighed  lease.Epoch
 	recorded site.Watts // what the record says that its failed accelerators may cost
 
+	// lastStop is on its disk. stopped and recordedStop are the record's.
+	lastStop, recordedStop uint64
+	stopped                bool
+
 	tasks    []wire.TaskStatus
 	made     site.Time
 	assigned uint64
@@ -60,7 +64,7 @@ type member struct {
 func (m *member) address() int { return 100 + int(m.id) }
 
 func (m *member) node() Node {
-	node := Node{ID: m.id, Feeder: m.feeder, Hardware: hardware, Weighed: m.weighed}
+	node := Node{ID: m.id, Feeder: m.feeder, Hardware: hardware, Weighed: m.weighed, Stopped: m.stopped, LastStop: m.recordedStop}
 	if !m.off {
 		node.Weight = span
 	}
@@ -175,6 +179,7 @@ func (m *member) step() {
 		}
 		m.ask = ask
 		request := &wire.Request{Node: m.id, Lease: ask, Demand: level.Demand{Claims: m.claims(), Falling: m.want, Excess: m.most, Leased: w.now - m.since}, RoundTrip: holder.RoundTrip(), Tasks: m.tasks, Made: m.made, Assigned: m.assigned, BadLimits: m.failed, Failed: m.deaf}
+		request.LastStop = m.lastStop
 		for _, id := range controllers {
 			m.send(w.hosts[id], request)
 		}

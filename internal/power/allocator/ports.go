@@ -92,6 +92,9 @@ type Node struct {
 	// Weight is what its allocation is a part of, in the epochs of its feeder after Weighed.
 	Weight  site.Watts
 	Weighed lease.Epoch
+	// Stopped says that its last agent left it no allocation. LastStop is the boot number of the latest that said so.
+	Stopped  bool
+	LastStop uint64
 }
 
 // News is what a Host tells its controller. Every field is optional. Changes,

@@ -107,6 +107,7 @@ func (h *Host) setNode(told *Node) {
 	}
 	n.feeder.standing.add(&n.Node, -1)
 	n.keepFormer(told.Assignment.Tasks)
+	n.feeder.stopped += told.stoppedWeight() - n.stoppedWeight()
 	n.Node = *told
 	n.feeder.standing.add(&n.Node, +1)
 	n.feeder.weighed = max(n.feeder.weighed, n.Weighed)
@@ -117,6 +118,7 @@ func (h *Host) setNode(told *Node) {
 func (h *Host) removeNode(id site.NodeID) {
 	if n := h.node(id); n != nil {
 		n.feeder.ledger.Forget(&n.session)
+		n.feeder.stopped -= n.stoppedWeight()
 		n.feeder.standing.add(&n.Node, -1)
 		n.feeder.nodes = slices.DeleteFunc(n.feeder.nodes, func(other *node) bool { return other == n })
 		h.nodes[id] = nil
@@ -161,6 +163,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		},
 	}
 	h.allot(now, n, &ask, &reply.Lease)
+	reply.Lease.Raises = reply.Lease.Raises && n.resumed(request)
 	if n.Assignment.Version > request.Assigned {
 		reply.Assignment = &n.Assignment
 	}

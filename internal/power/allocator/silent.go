@@ -111,7 +111,7 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration) roll {
 		weight := n.counted()
 		if n.pledged(now) {
 			r.lent, r.oldest, unpledged = r.lent+n.lacks(), min(r.oldest, n.pledge.epoch), unpledged-weight
-		} else if n.pledge.confirmed == page.Epoch {
+		} else if n.confirmed() {
 			unpledged, confirmed = unpledged-weight, confirmed+weight
 		}
 		if !n.answers(now) {

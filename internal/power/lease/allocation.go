@@ -64,7 +64,12 @@ func (f *Feeder) needs(part Part, away site.Watts) site.Watts {
 
 // OutageDraw returns the most that the site may draw while no node has a lease.
 // An OutageCap is in force once this is within it.
-func (b *Book) OutageDraw() site.Watts { return b.Floors() + b.sum(b.Unleased) }
+func (b *Book) OutageDraw() site.Watts { return b.Floors() + b.sum(b.inOutage) }
+
+// inOutage returns the most that a feeder's nodes may draw above their floors with no lease, failed accelerators included.
+func (b *Book) inOutage(f *Feeder) site.Watts {
+	return min(b.Unleased(f)+f.Failed, max(f.Basis, f.Failed))
+}
 
 // Unleased is [Feeder.Allocated], except in a restored Book that is Held. Its charges say nothing of the allocations that were given after the backup.
 func (b *Book) Unleased(f *Feeder) site.Watts {

@@ -63,15 +63,22 @@ func (s *Steward) noteFailed(now mono.Time, book *Book, loads []Load) (changes [
 }
 
 // Kept returns the lowest cap that the site is known to keep. It is InForce, unless accelerators
-// that have been found to fail since then may draw more than that leaves them.
-func (b *Book) Kept() site.Watts {
-	return max(b.InForce, b.sum(func(f *Feeder) site.Watts { return f.Reserved + f.Failed }))
+// that have been found to fail since then may draw more than that leaves them, or the nodes of a restored
+// cluster may still have allocations that were given after the backup.
+func (b *Book) Kept() site.Watts { return max(b.InForce, b.sum(b.beyondReach)) }
+
+// beyondReach returns what a feeder may draw whatever its servers do.
+func (b *Book) beyondReach(f *Feeder) site.Watts {
+	if b.Held {
+		return f.Reserved + max(f.Failed, b.Unleased(f))
+	}
+	return f.Reserved + f.Failed
 }
 
-// Kept is as the Book's, or 0 if the feeder has no cap in force.
-func (f *Feeder) Kept() site.Watts {
+// KeptBy is Kept for one feeder, or 0 if that has no cap in force.
+func (b *Book) KeptBy(f *Feeder) site.Watts {
 	if f.InForce == 0 {
 		return 0
 	}
-	return max(f.InForce, f.Reserved+f.Failed)
+	return max(f.InForce, b.beyondReach(f))
 }

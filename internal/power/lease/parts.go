@@ -13,17 +13,21 @@ const reallotEvery = time.Second
 // A lower Part leaves room for one node in stragglers to miss it, so that a cut seldom needs a second recount.
 const stragglers = 20
 
+// away returns the weight of the nodes that would miss a lower Part, and keep a higher one.
+func (l *Load) away() site.Watts { return max(l.Silent-l.Stopped, 0) }
+
 // part returns the highest Part that a share has room for, beside the failed accelerators and whatever the silent nodes may still have.
 func (l *Load) part(page *Feeder, share site.Watts) Part {
 	share -= page.Failed
 	if equal := PartOf(share, l.Basis); equal >= page.Highest {
 		return equal
 	}
-	away := l.Silent + (l.Basis-l.Silent)/stragglers
+	away := l.away() + (l.Basis-l.away())/stragglers
 	return min(PartOf(share-page.Highest.Over(away), l.Basis-away), page.Highest)
 }
 
-// outagePart returns the highest Part that all feeders can have under the outage cap. Silent nodes may keep a higher one.
+// outagePart returns the highest Part that all feeders can have under the outage cap, beside the failed accelerators.
+// Silent nodes may keep a higher one.
 func (b *Book) outagePart(loads []Load) Part {
 	if b.OutageCap == 0 {
 		return Whole
@@ -31,12 +35,12 @@ func (b *Book) outagePart(loads []Load) Part {
 	// Each feeder's watts are rounded up twice.
 	room, basis := b.OutageCap-b.Floors()-2*site.Watts(len(b.Feeders)), site.Watts(0)
 	for i := range b.Feeders {
-		basis += loads[i].Basis
+		room, basis = room-b.Feeders[i].Failed, basis+loads[i].Basis
 	}
 	equal := PartOf(room, basis)
 	for i := range b.Feeders {
 		if highest := b.Feeders[i].Highest; highest > equal {
-			room, basis = room-highest.Over(loads[i].Silent), basis-loads[i].Silent
+			room, basis = room-highest.Over(loads[i].away()), basis-loads[i].away()
 		}
 	}
 	return PartOf(room, basis)
@@ -47,7 +51,7 @@ func (s *Steward) reallot(now mono.Time, page *Feeder, load *Load, open *Change)
 	book, w := s.voucher.Book(), &s.watches[open.Feeder]
 	rested := lasted(now, w.opened, reallotEvery)
 	// A recount would leave less for the nodes that missed the last, since some are back or the others are to have less.
-	frees := page.needs(open.Part, min(load.Silent, page.Basis)) < page.Allocated()
+	frees := page.needs(open.Part, min(load.away(), page.Basis)) < page.Allocated()
 	overCap := book.OutageCap != 0 && book.OutageDraw() > book.OutageCap
 	switch {
 	case frees && (page.Charge > open.Share || overCap), exceeds(site.Watts(page.Part), site.Watts(open.Part)):
@@ -57,8 +61,8 @@ func (s *Steward) reallot(now mono.Time, page *Feeder, load *Load, open *Change)
 	// A page that is charged over its share cannot wait for the newcomers, whose room may be in that charge.
 	case (load.Basis != page.Basis || load.Reweighed) && (book.Covered == book.Enrolled || page.Charge > open.Share):
 		return NodesChange
-	case exceeds(site.Watts(open.Part), site.Watts(page.Part)), page.Away > 0 && load.Silent == 0,
-		!page.Raises && page.needs(open.Part, min(load.Silent, page.Basis)) <= open.Share:
+	case exceeds(site.Watts(open.Part), site.Watts(page.Part)), page.Away > 0 && load.away() == 0,
+		!page.Raises && page.needs(open.Part, min(load.away(), page.Basis)) <= open.Share:
 		return PartChanges
 	}
 	return ""

@@ -54,6 +54,8 @@ type Load struct {
 	Failed, Recorded site.Watts
 	// Basis is the sum of its nodes' weights, and Silent that of the nodes which its primary does not hear.
 	Basis, Silent site.Watts
+	// Stopped is the weight of those that are known to have no allocation.
+	Stopped site.Watts
 	// Reweighed says that some node's weight has changed since its epoch opened.
 	Reweighed bool
 	// Reached is how many nodes the primary is serving.
@@ -185,7 +187,7 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	for i, f := range book.Feeders {
 		pending := f.Floors - f.Reserved
 		claims[i] = claim{want: float64(loads[i].Want), favour: loads[i].Favour, floors: float64(f.Floors), stuck: loads[i].firm(&f), least: loads[i].Least, limit: math.MaxInt64}
-		claims[i].away = f.Highest.Over(loads[i].Silent)
+		claims[i].away = f.Highest.Over(loads[i].away())
 		if f.Cap != 0 {
 			own := max(f.Cap-f.Floors, 0)
 			claims[i].limit = lessRoom(own, pending, max(claims[i].stuck, claims[i].away))
@@ -209,7 +211,7 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	for i, share := range shares {
 		total, off = total+share, max(off, share-s.goals[i], s.goals[i]-share)
 		admitted := loads[i].Stuck + loads[i].Least
-		short = short || s.goals[i] < min(share, max(loads[i].firm(&book.Feeders[i]), book.Feeders[i].Highest.Over(loads[i].Silent))) || s.goals[i] < admitted && admitted <= share
+		short = short || s.goals[i] < min(share, max(loads[i].firm(&book.Feeders[i]), book.Feeders[i].Highest.Over(loads[i].away()))) || s.goals[i] < admitted && admitted <= share
 	}
 	drifted := (short || float64(off)*float64(len(shares)) > deadband*float64(total)) && now >= s.reshareAt
 	if over || aimed > spare || drifted || total > aimed && (s.settled(now) || aimed == 0) {

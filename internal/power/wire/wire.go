@@ -48,6 +48,8 @@ type Request struct {
 	Failed site.Watts
 	// Corridor is nil unless the node knows that the site is sealed.
 	Corridor *corridor.Report
+	// LastStop is the boot number of the latest of the node's agents that gave up its allocation as it stopped, or 0.
+	LastStop uint64
 }
 
 // Reply answers one Request.
