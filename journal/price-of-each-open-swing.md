@@ -15,6 +15,22 @@ The last was my best guess. Three of the four sites that broke have cards that t
 
 Seeds 5156 and 810124 are this row: each swings by 2.9 to 3.5 U from one build to the next. Seed 704881 swings by 3.78 U, and is the row of dips in the compute phase.
 
+Of seeds 820001 to 820300, only 820258 broke the promise, by 3.13 U. It too is a stall of quick jobs on cards that are slow to raise.
+
+## A narrow band climbs slowly
+
+The fault search found a feeder of two nodes whose jobs were still slow two minutes after its faults had ended (`TestRatedSearch`, seed 2010957). A band rises only as its lows do, so one that holds jobs down is filled to half a budget under its top. With two jobs, the dip at an edge passes that fill by nearly a third of the budget, which is about all that the fill would gain. The site of 4 nodes below rises by a fifth of its budget in a minute, and that of 40 by about two fifths.
+
+Filling to a quarter under the top was not kept, since larger sites pay for it and gain no speed. Each site here has its cap doubled under an operator's budget, with sealing off. A cell gives the means of three seeds: goodput, swing in budgets, ballast and slowest job.
+
+| nodes | half | a quarter |
+|---|---|---|
+| 4 | 0.835, 1.11, 8.2%, 0.80 | 0.885, 1.10, 11.5%, 0.85 |
+| 8 | 0.847, 0.91, 8.1%, 0.81 | 0.880, 0.92, 11.5%, 0.84 |
+| 40 | 0.873, 0.96, 6.2%, 0.83 | 0.873, 0.85, 10.9%, 0.83 |
+
+A fill that goes by the dips that are seen is the next thing to try. The smallest site also passes its budget, which is less than one job's swing. [The corridor](../docs/concepts/corridor.md) is meant for such sites.
+
 ## One card's limit does not show a newcomer's swing
 
 The challenge said that a large newcomer need not be slow beside a small job, since raising one card's limit shows its exchange. It does, but that is not its swing. A gang moves at its slowest card's speed, and the others draw what that speed needs, and no less than in an exchange (`TestFasterAcceleratorsDrawNoLessThanInAnExchange`). With 63 cards at 650 W, the free card of a job that goes between 2,000 W and 900 W draws 900 W in both phases. So does that of a job that always draws 900 W, and adds nothing to U. Either must rise by 38 kW over idle before the two differ, so [the proof](limits-of-three-u.md) holds with this twin. This was reasoned, and not built.
