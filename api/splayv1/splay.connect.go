@@ -83,6 +83,12 @@ const (
 	SplaySetWiringProcedure = "/splay.v1.Splay/SetWiring"
 	// SplayGetWiringProcedure is the procedure name of the Splay's GetWiring RPC.
 	SplayGetWiringProcedure = "/splay.v1.Splay/GetWiring"
+	// SplaySetLimitProcedure is the procedure name of the Splay's SetLimit RPC.
+	SplaySetLimitProcedure = "/splay.v1.Splay/SetLimit"
+	// SplayReportSourcesProcedure is the procedure name of the Splay's ReportSources RPC.
+	SplayReportSourcesProcedure = "/splay.v1.Splay/ReportSources"
+	// SplayTryLossesProcedure is the procedure name of the Splay's TryLosses RPC.
+	SplayTryLossesProcedure = "/splay.v1.Splay/TryLosses"
 	// SplayListCapChangesProcedure is the procedure name of the Splay's ListCapChanges RPC.
 	SplayListCapChangesProcedure = "/splay.v1.Splay/ListCapChanges"
 	// SplayLockProcedure is the procedure name of the Splay's Lock RPC.
@@ -347,6 +353,29 @@ var (
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
+	splaySetLimitSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SetLimit"),
+			Procedure:  SplaySetLimitProcedure,
+		}
+	})
+	splayReportSourcesSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ReportSources"),
+			Procedure:        SplayReportSourcesProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
+		}
+	})
+	splayTryLossesSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("TryLosses"),
+			Procedure:        SplayTryLossesProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
 	splayListCapChangesSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType:       connect.StreamTypeUnary,
@@ -538,10 +567,16 @@ type SplayClient interface {
 	SetOutageCap(context.Context, *SetOutageCapRequest) (*SetOutageCapResponse, error)
 	// SetSwing sets the swing budget, how much ballast is allowed, and the alert levels.
 	SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error)
-	// SetWiring replaces the list of the site's nodes. No other node may enrol.
+	// SetWiring replaces the site's racks and named limits, and waits a while for those to hold. No node that it leaves out may enrol.
 	SetWiring(context.Context, *SetWiringRequest) (*SetWiringResponse, error)
-	// GetWiring returns that list, and how many of its nodes have enrolled.
+	// GetWiring returns those, and what each carries.
 	GetWiring(context.Context, *GetWiringRequest) (*GetWiringResponse, error)
+	// SetLimit lowers a named limit, and waits a while for that to hold.
+	SetLimit(context.Context, *SetLimitRequest) (*SetLimitResponse, error)
+	// ReportSources says which of the named limits are sound, and which carry nothing.
+	ReportSources(context.Context, *ReportSourcesRequest) (*ReportSourcesResponse, error)
+	// TryLosses says what each loss would leave the other limits to carry.
+	TryLosses(context.Context, *TryLossesRequest) (*TryLossesResponse, error)
 	// ListCapChanges says who changed the caps.
 	ListCapChanges(context.Context, *ListCapChangesRequest) (*ListCapChangesResponse, error)
 	// Lock throws a simulated fleet into step.
@@ -664,10 +699,16 @@ type SplayHandler interface {
 	SetOutageCap(context.Context, *SetOutageCapRequest) (*SetOutageCapResponse, error)
 	// SetSwing sets the swing budget, how much ballast is allowed, and the alert levels.
 	SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error)
-	// SetWiring replaces the list of the site's nodes. No other node may enrol.
+	// SetWiring replaces the site's racks and named limits, and waits a while for those to hold. No node that it leaves out may enrol.
 	SetWiring(context.Context, *SetWiringRequest) (*SetWiringResponse, error)
-	// GetWiring returns that list, and how many of its nodes have enrolled.
+	// GetWiring returns those, and what each carries.
 	GetWiring(context.Context, *GetWiringRequest) (*GetWiringResponse, error)
+	// SetLimit lowers a named limit, and waits a while for that to hold.
+	SetLimit(context.Context, *SetLimitRequest) (*SetLimitResponse, error)
+	// ReportSources says which of the named limits are sound, and which carry nothing.
+	ReportSources(context.Context, *ReportSourcesRequest) (*ReportSourcesResponse, error)
+	// TryLosses says what each loss would leave the other limits to carry.
+	TryLosses(context.Context, *TryLossesRequest) (*TryLossesResponse, error)
 	// ListCapChanges says who changed the caps.
 	ListCapChanges(context.Context, *ListCapChangesRequest) (*ListCapChangesResponse, error)
 	// Lock throws a simulated fleet into step.
@@ -740,6 +781,9 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splaySetSwingSpec(), Handler: adapter.setSwing},
 		connect.Method{Spec: splaySetWiringSpec(), Handler: adapter.setWiring},
 		connect.Method{Spec: splayGetWiringSpec(), Handler: adapter.getWiring},
+		connect.Method{Spec: splaySetLimitSpec(), Handler: adapter.setLimit},
+		connect.Method{Spec: splayReportSourcesSpec(), Handler: adapter.reportSources},
+		connect.Method{Spec: splayTryLossesSpec(), Handler: adapter.tryLosses},
 		connect.Method{Spec: splayListCapChangesSpec(), Handler: adapter.listCapChanges},
 		connect.Method{Spec: splayLockSpec(), Handler: adapter.lock},
 		connect.Method{Spec: splayStallSpec(), Handler: adapter.stall},
@@ -897,6 +941,18 @@ func (UnimplementedSplayHandler) SetWiring(context.Context, *SetWiringRequest) (
 
 func (UnimplementedSplayHandler) GetWiring(context.Context, *GetWiringRequest) (*GetWiringResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetWiring is not implemented")
+}
+
+func (UnimplementedSplayHandler) SetLimit(context.Context, *SetLimitRequest) (*SetLimitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetLimit is not implemented")
+}
+
+func (UnimplementedSplayHandler) ReportSources(context.Context, *ReportSourcesRequest) (*ReportSourcesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ReportSources is not implemented")
+}
+
+func (UnimplementedSplayHandler) TryLosses(context.Context, *TryLossesRequest) (*TryLossesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.TryLosses is not implemented")
 }
 
 func (UnimplementedSplayHandler) ListCapChanges(context.Context, *ListCapChangesRequest) (*ListCapChangesResponse, error) {
@@ -1210,6 +1266,30 @@ func (c *splayClient) SetWiring(ctx context.Context, req *SetWiringRequest) (*Se
 func (c *splayClient) GetWiring(ctx context.Context, req *GetWiringRequest) (*GetWiringResponse, error) {
 	var res GetWiringResponse
 	if err := c.client.CallUnary(ctx, splayGetWiringSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) SetLimit(ctx context.Context, req *SetLimitRequest) (*SetLimitResponse, error) {
+	var res SetLimitResponse
+	if err := c.client.CallUnary(ctx, splaySetLimitSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) ReportSources(ctx context.Context, req *ReportSourcesRequest) (*ReportSourcesResponse, error) {
+	var res ReportSourcesResponse
+	if err := c.client.CallUnary(ctx, splayReportSourcesSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) TryLosses(ctx context.Context, req *TryLossesRequest) (*TryLossesResponse, error) {
+	var res TryLossesResponse
+	if err := c.client.CallUnary(ctx, splayTryLossesSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1715,6 +1795,42 @@ func (h splayHandler) getWiring(ctx context.Context, _ connect.Spec, stream conn
 		return err
 	}
 	res, err := h.svc.GetWiring(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) setLimit(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req SetLimitRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetLimit(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) reportSources(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ReportSourcesRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ReportSources(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) tryLosses(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req TryLossesRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.TryLosses(ctx, &req)
 	if err != nil {
 		return err
 	}

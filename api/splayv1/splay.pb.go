@@ -24,7 +24,7 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x12splay/v1/job.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x15splay/v1/wiring.proto2\xc3\x1b\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x12splay/v1/job.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x15splay/v1/wiring.proto2\xa8\x1d\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
@@ -62,7 +62,10 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"\fSetOutageCap\x12\x1d.splay.v1.SetOutageCapRequest\x1a\x1e.splay.v1.SetOutageCapResponse\x12A\n" +
 	"\bSetSwing\x12\x19.splay.v1.SetSwingRequest\x1a\x1a.splay.v1.SetSwingResponse\x12D\n" +
 	"\tSetWiring\x12\x1a.splay.v1.SetWiringRequest\x1a\x1b.splay.v1.SetWiringResponse\x12I\n" +
-	"\tGetWiring\x12\x1a.splay.v1.GetWiringRequest\x1a\x1b.splay.v1.GetWiringResponse\"\x03\x90\x02\x01\x12X\n" +
+	"\tGetWiring\x12\x1a.splay.v1.GetWiringRequest\x1a\x1b.splay.v1.GetWiringResponse\"\x03\x90\x02\x01\x12A\n" +
+	"\bSetLimit\x12\x19.splay.v1.SetLimitRequest\x1a\x1a.splay.v1.SetLimitResponse\x12U\n" +
+	"\rReportSources\x12\x1e.splay.v1.ReportSourcesRequest\x1a\x1f.splay.v1.ReportSourcesResponse\"\x03\x90\x02\x02\x12I\n" +
+	"\tTryLosses\x12\x1a.splay.v1.TryLossesRequest\x1a\x1b.splay.v1.TryLossesResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\x0eListCapChanges\x12\x1f.splay.v1.ListCapChangesRequest\x1a .splay.v1.ListCapChangesResponse\"\x03\x90\x02\x01\x125\n" +
 	"\x04Lock\x12\x15.splay.v1.LockRequest\x1a\x16.splay.v1.LockResponse\x128\n" +
 	"\x05Stall\x12\x16.splay.v1.StallRequest\x1a\x17.splay.v1.StallResponse\x12[\n" +
@@ -115,175 +118,187 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*SetSwingRequest)(nil),          // 27: splay.v1.SetSwingRequest
 	(*SetWiringRequest)(nil),         // 28: splay.v1.SetWiringRequest
 	(*GetWiringRequest)(nil),         // 29: splay.v1.GetWiringRequest
-	(*ListCapChangesRequest)(nil),    // 30: splay.v1.ListCapChangesRequest
-	(*LockRequest)(nil),              // 31: splay.v1.LockRequest
-	(*StallRequest)(nil),             // 32: splay.v1.StallRequest
-	(*ListControllersRequest)(nil),   // 33: splay.v1.ListControllersRequest
-	(*AddControllerRequest)(nil),     // 34: splay.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 35: splay.v1.RemoveControllerRequest
-	(*ListAllocatorsRequest)(nil),    // 36: splay.v1.ListAllocatorsRequest
-	(*AddAllocatorRequest)(nil),      // 37: splay.v1.AddAllocatorRequest
-	(*RemoveAllocatorRequest)(nil),   // 38: splay.v1.RemoveAllocatorRequest
-	(*StepDownRequest)(nil),          // 39: splay.v1.StepDownRequest
-	(*TrustDiskRequest)(nil),         // 40: splay.v1.TrustDiskRequest
-	(*BackupRequest)(nil),            // 41: splay.v1.BackupRequest
-	(*ConfirmCapRequest)(nil),        // 42: splay.v1.ConfirmCapRequest
-	(*ReleaseQueueRequest)(nil),      // 43: splay.v1.ReleaseQueueRequest
-	(*CreateTokenRequest)(nil),       // 44: splay.v1.CreateTokenRequest
-	(*ListTokensRequest)(nil),        // 45: splay.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 46: splay.v1.RevokeTokenRequest
-	(*WhoAmIRequest)(nil),            // 47: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),           // 48: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),         // 49: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),           // 50: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),        // 51: splay.v1.CancelJobResponse
-	(*CancelJobsResponse)(nil),       // 52: splay.v1.CancelJobsResponse
-	(*WaitJobResponse)(nil),          // 53: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),         // 54: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),      // 55: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),       // 56: splay.v1.ListEnergyResponse
-	(*SetQuotaResponse)(nil),         // 57: splay.v1.SetQuotaResponse
-	(*ListQuotasResponse)(nil),       // 58: splay.v1.ListQuotasResponse
-	(*GetTaskResponse)(nil),          // 59: splay.v1.GetTaskResponse
-	(*AdoptResponse)(nil),            // 60: splay.v1.AdoptResponse
-	(*ReserveResponse)(nil),          // 61: splay.v1.ReserveResponse
-	(*GetRoomResponse)(nil),          // 62: splay.v1.GetRoomResponse
-	(*ListNodesResponse)(nil),        // 63: splay.v1.ListNodesResponse
-	(*ListGrantsResponse)(nil),       // 64: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),            // 65: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),        // 66: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),       // 67: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),       // 68: splay.v1.RemoveNodeResponse
-	(*DeclareOffResponse)(nil),       // 69: splay.v1.DeclareOffResponse
-	(*DeclareStoppedResponse)(nil),   // 70: splay.v1.DeclareStoppedResponse
-	(*GetSiteResponse)(nil),          // 71: splay.v1.GetSiteResponse
-	(*GetCoherenceResponse)(nil),     // 72: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),           // 73: splay.v1.SetCapResponse
-	(*SetOutageCapResponse)(nil),     // 74: splay.v1.SetOutageCapResponse
-	(*SetSwingResponse)(nil),         // 75: splay.v1.SetSwingResponse
-	(*SetWiringResponse)(nil),        // 76: splay.v1.SetWiringResponse
-	(*GetWiringResponse)(nil),        // 77: splay.v1.GetWiringResponse
-	(*ListCapChangesResponse)(nil),   // 78: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),             // 79: splay.v1.LockResponse
-	(*StallResponse)(nil),            // 80: splay.v1.StallResponse
-	(*ListControllersResponse)(nil),  // 81: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),    // 82: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil), // 83: splay.v1.RemoveControllerResponse
-	(*ListAllocatorsResponse)(nil),   // 84: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorResponse)(nil),     // 85: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorResponse)(nil),  // 86: splay.v1.RemoveAllocatorResponse
-	(*StepDownResponse)(nil),         // 87: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),        // 88: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),           // 89: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),       // 90: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),     // 91: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),      // 92: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),       // 93: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),      // 94: splay.v1.RevokeTokenResponse
-	(*WhoAmIResponse)(nil),           // 95: splay.v1.WhoAmIResponse
+	(*SetLimitRequest)(nil),          // 30: splay.v1.SetLimitRequest
+	(*ReportSourcesRequest)(nil),     // 31: splay.v1.ReportSourcesRequest
+	(*TryLossesRequest)(nil),         // 32: splay.v1.TryLossesRequest
+	(*ListCapChangesRequest)(nil),    // 33: splay.v1.ListCapChangesRequest
+	(*LockRequest)(nil),              // 34: splay.v1.LockRequest
+	(*StallRequest)(nil),             // 35: splay.v1.StallRequest
+	(*ListControllersRequest)(nil),   // 36: splay.v1.ListControllersRequest
+	(*AddControllerRequest)(nil),     // 37: splay.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 38: splay.v1.RemoveControllerRequest
+	(*ListAllocatorsRequest)(nil),    // 39: splay.v1.ListAllocatorsRequest
+	(*AddAllocatorRequest)(nil),      // 40: splay.v1.AddAllocatorRequest
+	(*RemoveAllocatorRequest)(nil),   // 41: splay.v1.RemoveAllocatorRequest
+	(*StepDownRequest)(nil),          // 42: splay.v1.StepDownRequest
+	(*TrustDiskRequest)(nil),         // 43: splay.v1.TrustDiskRequest
+	(*BackupRequest)(nil),            // 44: splay.v1.BackupRequest
+	(*ConfirmCapRequest)(nil),        // 45: splay.v1.ConfirmCapRequest
+	(*ReleaseQueueRequest)(nil),      // 46: splay.v1.ReleaseQueueRequest
+	(*CreateTokenRequest)(nil),       // 47: splay.v1.CreateTokenRequest
+	(*ListTokensRequest)(nil),        // 48: splay.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 49: splay.v1.RevokeTokenRequest
+	(*WhoAmIRequest)(nil),            // 50: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),           // 51: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),         // 52: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),           // 53: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),        // 54: splay.v1.CancelJobResponse
+	(*CancelJobsResponse)(nil),       // 55: splay.v1.CancelJobsResponse
+	(*WaitJobResponse)(nil),          // 56: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),         // 57: splay.v1.ReadLogsResponse
+	(*ListOffsetsResponse)(nil),      // 58: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),       // 59: splay.v1.ListEnergyResponse
+	(*SetQuotaResponse)(nil),         // 60: splay.v1.SetQuotaResponse
+	(*ListQuotasResponse)(nil),       // 61: splay.v1.ListQuotasResponse
+	(*GetTaskResponse)(nil),          // 62: splay.v1.GetTaskResponse
+	(*AdoptResponse)(nil),            // 63: splay.v1.AdoptResponse
+	(*ReserveResponse)(nil),          // 64: splay.v1.ReserveResponse
+	(*GetRoomResponse)(nil),          // 65: splay.v1.GetRoomResponse
+	(*ListNodesResponse)(nil),        // 66: splay.v1.ListNodesResponse
+	(*ListGrantsResponse)(nil),       // 67: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),            // 68: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),        // 69: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),       // 70: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),       // 71: splay.v1.RemoveNodeResponse
+	(*DeclareOffResponse)(nil),       // 72: splay.v1.DeclareOffResponse
+	(*DeclareStoppedResponse)(nil),   // 73: splay.v1.DeclareStoppedResponse
+	(*GetSiteResponse)(nil),          // 74: splay.v1.GetSiteResponse
+	(*GetCoherenceResponse)(nil),     // 75: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),           // 76: splay.v1.SetCapResponse
+	(*SetOutageCapResponse)(nil),     // 77: splay.v1.SetOutageCapResponse
+	(*SetSwingResponse)(nil),         // 78: splay.v1.SetSwingResponse
+	(*SetWiringResponse)(nil),        // 79: splay.v1.SetWiringResponse
+	(*GetWiringResponse)(nil),        // 80: splay.v1.GetWiringResponse
+	(*SetLimitResponse)(nil),         // 81: splay.v1.SetLimitResponse
+	(*ReportSourcesResponse)(nil),    // 82: splay.v1.ReportSourcesResponse
+	(*TryLossesResponse)(nil),        // 83: splay.v1.TryLossesResponse
+	(*ListCapChangesResponse)(nil),   // 84: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),             // 85: splay.v1.LockResponse
+	(*StallResponse)(nil),            // 86: splay.v1.StallResponse
+	(*ListControllersResponse)(nil),  // 87: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),    // 88: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil), // 89: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),   // 90: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),     // 91: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),  // 92: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),         // 93: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),        // 94: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),           // 95: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),       // 96: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),     // 97: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),      // 98: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),       // 99: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),      // 100: splay.v1.RevokeTokenResponse
+	(*WhoAmIResponse)(nil),           // 101: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
-	0,  // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
-	1,  // 1: splay.v1.Splay.ListJobs:input_type -> splay.v1.ListJobsRequest
-	2,  // 2: splay.v1.Splay.GetJob:input_type -> splay.v1.GetJobRequest
-	3,  // 3: splay.v1.Splay.CancelJob:input_type -> splay.v1.CancelJobRequest
-	4,  // 4: splay.v1.Splay.CancelJobs:input_type -> splay.v1.CancelJobsRequest
-	5,  // 5: splay.v1.Splay.WaitJob:input_type -> splay.v1.WaitJobRequest
-	6,  // 6: splay.v1.Splay.ReadLogs:input_type -> splay.v1.ReadLogsRequest
-	7,  // 7: splay.v1.Splay.ListOffsets:input_type -> splay.v1.ListOffsetsRequest
-	8,  // 8: splay.v1.Splay.ListEnergy:input_type -> splay.v1.ListEnergyRequest
-	9,  // 9: splay.v1.Splay.SetQuota:input_type -> splay.v1.SetQuotaRequest
-	10, // 10: splay.v1.Splay.ListQuotas:input_type -> splay.v1.ListQuotasRequest
-	11, // 11: splay.v1.Splay.GetTask:input_type -> splay.v1.GetTaskRequest
-	12, // 12: splay.v1.Splay.Adopt:input_type -> splay.v1.AdoptRequest
-	13, // 13: splay.v1.Splay.Reserve:input_type -> splay.v1.ReserveRequest
-	14, // 14: splay.v1.Splay.GetRoom:input_type -> splay.v1.GetRoomRequest
-	15, // 15: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
-	16, // 16: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
-	17, // 17: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
-	18, // 18: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
-	19, // 19: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
-	20, // 20: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
-	21, // 21: splay.v1.Splay.DeclareOff:input_type -> splay.v1.DeclareOffRequest
-	22, // 22: splay.v1.Splay.DeclareStopped:input_type -> splay.v1.DeclareStoppedRequest
-	23, // 23: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
-	24, // 24: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
-	25, // 25: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
-	26, // 26: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
-	27, // 27: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
-	28, // 28: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
-	29, // 29: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
-	30, // 30: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
-	31, // 31: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
-	32, // 32: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
-	33, // 33: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
-	34, // 34: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
-	35, // 35: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
-	36, // 36: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
-	37, // 37: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
-	38, // 38: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
-	39, // 39: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
-	40, // 40: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
-	41, // 41: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
-	42, // 42: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
-	43, // 43: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
-	44, // 44: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
-	45, // 45: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
-	46, // 46: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
-	47, // 47: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	48, // 48: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	49, // 49: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	50, // 50: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	51, // 51: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	52, // 52: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
-	53, // 53: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	54, // 54: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	55, // 55: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	56, // 56: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	57, // 57: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
-	58, // 58: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
-	59, // 59: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	60, // 60: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
-	61, // 61: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
-	62, // 62: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
-	63, // 63: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	64, // 64: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	65, // 65: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	66, // 66: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	67, // 67: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	68, // 68: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	69, // 69: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
-	70, // 70: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
-	71, // 71: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	72, // 72: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	73, // 73: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	74, // 74: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
-	75, // 75: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
-	76, // 76: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
-	77, // 77: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
-	78, // 78: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	79, // 79: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	80, // 80: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
-	81, // 81: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	82, // 82: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	83, // 83: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	84, // 84: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
-	85, // 85: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
-	86, // 86: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
-	87, // 87: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	88, // 88: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	89, // 89: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	90, // 90: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	91, // 91: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	92, // 92: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	93, // 93: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	94, // 94: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	95, // 95: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	48, // [48:96] is the sub-list for method output_type
-	0,  // [0:48] is the sub-list for method input_type
-	0,  // [0:0] is the sub-list for extension type_name
-	0,  // [0:0] is the sub-list for extension extendee
-	0,  // [0:0] is the sub-list for field type_name
+	0,   // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
+	1,   // 1: splay.v1.Splay.ListJobs:input_type -> splay.v1.ListJobsRequest
+	2,   // 2: splay.v1.Splay.GetJob:input_type -> splay.v1.GetJobRequest
+	3,   // 3: splay.v1.Splay.CancelJob:input_type -> splay.v1.CancelJobRequest
+	4,   // 4: splay.v1.Splay.CancelJobs:input_type -> splay.v1.CancelJobsRequest
+	5,   // 5: splay.v1.Splay.WaitJob:input_type -> splay.v1.WaitJobRequest
+	6,   // 6: splay.v1.Splay.ReadLogs:input_type -> splay.v1.ReadLogsRequest
+	7,   // 7: splay.v1.Splay.ListOffsets:input_type -> splay.v1.ListOffsetsRequest
+	8,   // 8: splay.v1.Splay.ListEnergy:input_type -> splay.v1.ListEnergyRequest
+	9,   // 9: splay.v1.Splay.SetQuota:input_type -> splay.v1.SetQuotaRequest
+	10,  // 10: splay.v1.Splay.ListQuotas:input_type -> splay.v1.ListQuotasRequest
+	11,  // 11: splay.v1.Splay.GetTask:input_type -> splay.v1.GetTaskRequest
+	12,  // 12: splay.v1.Splay.Adopt:input_type -> splay.v1.AdoptRequest
+	13,  // 13: splay.v1.Splay.Reserve:input_type -> splay.v1.ReserveRequest
+	14,  // 14: splay.v1.Splay.GetRoom:input_type -> splay.v1.GetRoomRequest
+	15,  // 15: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
+	16,  // 16: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
+	17,  // 17: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
+	18,  // 18: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
+	19,  // 19: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
+	20,  // 20: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
+	21,  // 21: splay.v1.Splay.DeclareOff:input_type -> splay.v1.DeclareOffRequest
+	22,  // 22: splay.v1.Splay.DeclareStopped:input_type -> splay.v1.DeclareStoppedRequest
+	23,  // 23: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
+	24,  // 24: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
+	25,  // 25: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
+	26,  // 26: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
+	27,  // 27: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
+	28,  // 28: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
+	29,  // 29: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
+	30,  // 30: splay.v1.Splay.SetLimit:input_type -> splay.v1.SetLimitRequest
+	31,  // 31: splay.v1.Splay.ReportSources:input_type -> splay.v1.ReportSourcesRequest
+	32,  // 32: splay.v1.Splay.TryLosses:input_type -> splay.v1.TryLossesRequest
+	33,  // 33: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
+	34,  // 34: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
+	35,  // 35: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
+	36,  // 36: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
+	37,  // 37: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
+	38,  // 38: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
+	39,  // 39: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
+	40,  // 40: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
+	41,  // 41: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
+	42,  // 42: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
+	43,  // 43: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
+	44,  // 44: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
+	45,  // 45: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
+	46,  // 46: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
+	47,  // 47: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
+	48,  // 48: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
+	49,  // 49: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
+	50,  // 50: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	51,  // 51: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	52,  // 52: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	53,  // 53: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	54,  // 54: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	55,  // 55: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
+	56,  // 56: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	57,  // 57: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	58,  // 58: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	59,  // 59: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	60,  // 60: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
+	61,  // 61: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
+	62,  // 62: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	63,  // 63: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
+	64,  // 64: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
+	65,  // 65: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
+	66,  // 66: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	67,  // 67: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	68,  // 68: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	69,  // 69: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	70,  // 70: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	71,  // 71: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	72,  // 72: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
+	73,  // 73: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
+	74,  // 74: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	75,  // 75: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	76,  // 76: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	77,  // 77: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
+	78,  // 78: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	79,  // 79: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
+	80,  // 80: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
+	81,  // 81: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
+	82,  // 82: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
+	83,  // 83: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
+	84,  // 84: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	85,  // 85: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	86,  // 86: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
+	87,  // 87: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	88,  // 88: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	89,  // 89: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	90,  // 90: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	91,  // 91: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	92,  // 92: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	93,  // 93: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	94,  // 94: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	95,  // 95: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	96,  // 96: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	97,  // 97: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	98,  // 98: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	99,  // 99: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	100, // 100: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	101, // 101: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	51,  // [51:102] is the sub-list for method output_type
+	0,   // [0:51] is the sub-list for method input_type
+	0,   // [0:0] is the sub-list for extension type_name
+	0,   // [0:0] is the sub-list for extension extendee
+	0,   // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_splay_proto_init() }

@@ -31,8 +31,9 @@ type Rack struct {
 	// The most that each of the nodes can draw, with no limit set.
 	NodePeakW float64 `protobuf:"fixed64,4,opt,name=node_peak_w,json=nodePeakW,proto3" json:"node_peak_w,omitempty"`
 	// The nodes' NVLink domain and network leaf, if they are stated. Racks may share either.
-	Nvlink        string `protobuf:"bytes,5,opt,name=nvlink,proto3" json:"nvlink,omitempty"`
-	Leaf          string `protobuf:"bytes,6,opt,name=leaf,proto3" json:"leaf,omitempty"`
+	Nvlink        string  `protobuf:"bytes,5,opt,name=nvlink,proto3" json:"nvlink,omitempty"`
+	Leaf          string  `protobuf:"bytes,6,opt,name=leaf,proto3" json:"leaf,omitempty"`
+	Supply        *Supply `protobuf:"bytes,7,opt,name=supply,proto3" json:"supply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,19 +110,271 @@ func (x *Rack) GetLeaf() string {
 	return ""
 }
 
+func (x *Rack) GetSupply() *Supply {
+	if x != nil {
+		return x.Supply
+	}
+	return nil
+}
+
+// NamedLimit is a piece of the supply above the racks, such as a UPS or a busway.
+type NamedLimit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Supply        *Supply                `protobuf:"bytes,2,opt,name=supply,proto3" json:"supply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedLimit) Reset() {
+	*x = NamedLimit{}
+	mi := &file_splay_v1_wiring_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedLimit) ProtoMessage() {}
+
+func (x *NamedLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_wiring_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedLimit.ProtoReflect.Descriptor instead.
+func (*NamedLimit) Descriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NamedLimit) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NamedLimit) GetSupply() *Supply {
+	if x != nil {
+		return x.Supply
+	}
+	return nil
+}
+
+// Supply says what a limit or a rack can carry, and where its power comes from.
+type Supply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most that it can carry, or 0 if that is not stated.
+	HardW float64 `protobuf:"fixed64,1,opt,name=hard_w,json=hardW,proto3" json:"hard_w,omitempty"`
+	// A load on it that is no node's.
+	OtherW float64 `protobuf:"fixed64,2,opt,name=other_w,json=otherW,proto3" json:"other_w,omitempty"`
+	// Its short-time rating in ordinary use.
+	Surge *Surge `protobuf:"bytes,3,opt,name=surge,proto3" json:"surge,omitempty"`
+	// What it can carry once, after a loss. Without this its reserve is never used.
+	Overload *Surge `protobuf:"bytes,4,opt,name=overload,proto3" json:"overload,omitempty"`
+	// The limit that carries all of its load.
+	From string `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
+	// The limits that share its load.
+	Cords         []*Cord `protobuf:"bytes,6,rep,name=cords,proto3" json:"cords,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Supply) Reset() {
+	*x = Supply{}
+	mi := &file_splay_v1_wiring_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Supply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Supply) ProtoMessage() {}
+
+func (x *Supply) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_wiring_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Supply.ProtoReflect.Descriptor instead.
+func (*Supply) Descriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Supply) GetHardW() float64 {
+	if x != nil {
+		return x.HardW
+	}
+	return 0
+}
+
+func (x *Supply) GetOtherW() float64 {
+	if x != nil {
+		return x.OtherW
+	}
+	return 0
+}
+
+func (x *Supply) GetSurge() *Surge {
+	if x != nil {
+		return x.Surge
+	}
+	return nil
+}
+
+func (x *Supply) GetOverload() *Surge {
+	if x != nil {
+		return x.Overload
+	}
+	return nil
+}
+
+func (x *Supply) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Supply) GetCords() []*Cord {
+	if x != nil {
+		return x.Cords
+	}
+	return nil
+}
+
+// Cord leads to a limit. The live cords share a load by their weights, or equally if all of those are 0.
+type Cord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Weight        uint32                 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cord) Reset() {
+	*x = Cord{}
+	mi := &file_splay_v1_wiring_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cord) ProtoMessage() {}
+
+func (x *Cord) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_wiring_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cord.ProtoReflect.Descriptor instead.
+func (*Cord) Descriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Cord) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Cord) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+// Loss names limits that may fail together.
+type Loss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Limits        []string               `protobuf:"bytes,1,rep,name=limits,proto3" json:"limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_splay_v1_wiring_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_wiring_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Loss) GetLimits() []string {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
 // SetWiringRequest replaces the whole wiring. With no racks, any node may enrol.
 type SetWiringRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Racks []*Rack                `protobuf:"bytes,1,rep,name=racks,proto3" json:"racks,omitempty"`
 	// Only say whether the wiring would be taken.
-	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool          `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	Limits []*NamedLimit `protobuf:"bytes,3,rep,name=limits,proto3" json:"limits,omitempty"`
+	// The losses after which every limit must still hold.
+	Survive       []*Loss `protobuf:"bytes,4,rep,name=survive,proto3" json:"survive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetWiringRequest) Reset() {
 	*x = SetWiringRequest{}
-	mi := &file_splay_v1_wiring_proto_msgTypes[1]
+	mi := &file_splay_v1_wiring_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -133,7 +386,7 @@ func (x *SetWiringRequest) String() string {
 func (*SetWiringRequest) ProtoMessage() {}
 
 func (x *SetWiringRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_wiring_proto_msgTypes[1]
+	mi := &file_splay_v1_wiring_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -146,7 +399,7 @@ func (x *SetWiringRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWiringRequest.ProtoReflect.Descriptor instead.
 func (*SetWiringRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{1}
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetWiringRequest) GetRacks() []*Rack {
@@ -163,17 +416,33 @@ func (x *SetWiringRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *SetWiringRequest) GetLimits() []*NamedLimit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *SetWiringRequest) GetSurvive() []*Loss {
+	if x != nil {
+		return x.Survive
+	}
+	return nil
+}
+
 type SetWiringResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many nodes the wiring lists.
-	Nodes         uint32 `protobuf:"varint,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes uint32 `protobuf:"varint,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// Why some limit is not yet known to hold, or empty if all are. The wiring is stored either way.
+	Pending       string `protobuf:"bytes,2,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetWiringResponse) Reset() {
 	*x = SetWiringResponse{}
-	mi := &file_splay_v1_wiring_proto_msgTypes[2]
+	mi := &file_splay_v1_wiring_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +454,7 @@ func (x *SetWiringResponse) String() string {
 func (*SetWiringResponse) ProtoMessage() {}
 
 func (x *SetWiringResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_wiring_proto_msgTypes[2]
+	mi := &file_splay_v1_wiring_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +467,7 @@ func (x *SetWiringResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWiringResponse.ProtoReflect.Descriptor instead.
 func (*SetWiringResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{2}
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetWiringResponse) GetNodes() uint32 {
@@ -208,16 +477,27 @@ func (x *SetWiringResponse) GetNodes() uint32 {
 	return 0
 }
 
+func (x *SetWiringResponse) GetPending() string {
+	if x != nil {
+		return x.Pending
+	}
+	return ""
+}
+
 type GetWiringRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Consistency   Consistency            `protobuf:"varint,1,opt,name=consistency,proto3,enum=splay.v1.Consistency" json:"consistency,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Consistency Consistency            `protobuf:"varint,1,opt,name=consistency,proto3,enum=splay.v1.Consistency" json:"consistency,omitempty"`
+	// Only this limit or rack, and what is beneath it.
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// If this is not 0, `limits` has at most so many: those in trouble or binding, and then the highest. `racks` is left out.
+	Most          uint32 `protobuf:"varint,3,opt,name=most,proto3" json:"most,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetWiringRequest) Reset() {
 	*x = GetWiringRequest{}
-	mi := &file_splay_v1_wiring_proto_msgTypes[3]
+	mi := &file_splay_v1_wiring_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +509,7 @@ func (x *GetWiringRequest) String() string {
 func (*GetWiringRequest) ProtoMessage() {}
 
 func (x *GetWiringRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_wiring_proto_msgTypes[3]
+	mi := &file_splay_v1_wiring_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +522,7 @@ func (x *GetWiringRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWiringRequest.ProtoReflect.Descriptor instead.
 func (*GetWiringRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{3}
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetWiringRequest) GetConsistency() Consistency {
@@ -252,17 +532,45 @@ func (x *GetWiringRequest) GetConsistency() Consistency {
 	return Consistency_CONSISTENCY_UNSPECIFIED
 }
 
+func (x *GetWiringRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GetWiringRequest) GetMost() uint32 {
+	if x != nil {
+		return x.Most
+	}
+	return 0
+}
+
 type GetWiringResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Freshness     *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	Racks         []*RackStatus          `protobuf:"bytes,2,rep,name=racks,proto3" json:"racks,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Racks     []*RackStatus          `protobuf:"bytes,2,rep,name=racks,proto3" json:"racks,omitempty"`
+	// The limits and the racks, each after the first that supplies it. It is empty if none has a hard figure.
+	Limits []*LimitStatus `protobuf:"bytes,3,rep,name=limits,proto3" json:"limits,omitempty"`
+	// How many `most` has left out.
+	Omitted uint32  `protobuf:"varint,4,opt,name=omitted,proto3" json:"omitted,omitempty"`
+	Survive []*Loss `protobuf:"bytes,5,rep,name=survive,proto3" json:"survive,omitempty"`
+	// What the nodes' ceilings gain while the reserve may be used, and how much longer that is with no further report.
+	ReserveW    float64 `protobuf:"fixed64,6,opt,name=reserve_w,json=reserveW,proto3" json:"reserve_w,omitempty"`
+	ReserveForS float64 `protobuf:"fixed64,7,opt,name=reserve_for_s,json=reserveForS,proto3" json:"reserve_for_s,omitempty"`
+	// How long a report that every source is sound is good for.
+	ReportLastsS float64 `protobuf:"fixed64,8,opt,name=report_lasts_s,json=reportLastsS,proto3" json:"report_lasts_s,omitempty"`
+	// The limits that carry nothing.
+	Down []string `protobuf:"bytes,9,rep,name=down,proto3" json:"down,omitempty"`
+	// How many silent nodes have missed a lower ceiling, and count at their old ones.
+	Holdouts      uint32 `protobuf:"varint,10,opt,name=holdouts,proto3" json:"holdouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetWiringResponse) Reset() {
 	*x = GetWiringResponse{}
-	mi := &file_splay_v1_wiring_proto_msgTypes[4]
+	mi := &file_splay_v1_wiring_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +582,7 @@ func (x *GetWiringResponse) String() string {
 func (*GetWiringResponse) ProtoMessage() {}
 
 func (x *GetWiringResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_wiring_proto_msgTypes[4]
+	mi := &file_splay_v1_wiring_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +595,7 @@ func (x *GetWiringResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWiringResponse.ProtoReflect.Descriptor instead.
 func (*GetWiringResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{4}
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetWiringResponse) GetFreshness() *Freshness {
@@ -304,6 +612,62 @@ func (x *GetWiringResponse) GetRacks() []*RackStatus {
 	return nil
 }
 
+func (x *GetWiringResponse) GetLimits() []*LimitStatus {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *GetWiringResponse) GetOmitted() uint32 {
+	if x != nil {
+		return x.Omitted
+	}
+	return 0
+}
+
+func (x *GetWiringResponse) GetSurvive() []*Loss {
+	if x != nil {
+		return x.Survive
+	}
+	return nil
+}
+
+func (x *GetWiringResponse) GetReserveW() float64 {
+	if x != nil {
+		return x.ReserveW
+	}
+	return 0
+}
+
+func (x *GetWiringResponse) GetReserveForS() float64 {
+	if x != nil {
+		return x.ReserveForS
+	}
+	return 0
+}
+
+func (x *GetWiringResponse) GetReportLastsS() float64 {
+	if x != nil {
+		return x.ReportLastsS
+	}
+	return 0
+}
+
+func (x *GetWiringResponse) GetDown() []string {
+	if x != nil {
+		return x.Down
+	}
+	return nil
+}
+
+func (x *GetWiringResponse) GetHoldouts() uint32 {
+	if x != nil {
+		return x.Holdouts
+	}
+	return 0
+}
+
 // RackStatus is a rack, and how many of its nodes there are.
 type RackStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -317,7 +681,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_splay_v1_wiring_proto_msgTypes[5]
+	mi := &file_splay_v1_wiring_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +693,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_wiring_proto_msgTypes[5]
+	mi := &file_splay_v1_wiring_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +706,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{5}
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RackStatus) GetRack() *Rack {
@@ -366,33 +730,756 @@ func (x *RackStatus) GetEnrolled() uint32 {
 	return 0
 }
 
+// LimitStatus is how a limit or a rack stands.
+type LimitStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Supply *Supply                `protobuf:"bytes,2,opt,name=supply,proto3" json:"supply,omitempty"`
+	Depth  uint32                 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"`
+	// The listed nodes whose load can reach it.
+	Nodes uint32 `protobuf:"varint,4,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// Its hard figure, unless that has been lowered.
+	CapW float64 `protobuf:"fixed64,5,opt,name=cap_w,json=capW,proto3" json:"cap_w,omitempty"`
+	// What it is known to be kept within, or 0 if nothing is known yet.
+	InForceW float64 `protobuf:"fixed64,6,opt,name=in_force_w,json=inForceW,proto3" json:"in_force_w,omitempty"`
+	// What it carries, and would if every node drew its grant. Both include other load, and count
+	// a silent node at its ceiling. They are left out if the leader's telemetry is not at hand.
+	DrawW    *float64 `protobuf:"fixed64,7,opt,name=draw_w,json=drawW,proto3,oneof" json:"draw_w,omitempty"`
+	GrantedW *float64 `protobuf:"fixed64,8,opt,name=granted_w,json=grantedW,proto3,oneof" json:"granted_w,omitempty"`
+	// The part of the last seconds in which it held jobs back, and the level that it then allowed them.
+	Binding float64 `protobuf:"fixed64,9,opt,name=binding,proto3" json:"binding,omitempty"`
+	Level   float64 `protobuf:"fixed64,10,opt,name=level,proto3" json:"level,omitempty"`
+	// It was reported to carry nothing, or all that supplies it was.
+	Down          bool `protobuf:"varint,11,opt,name=down,proto3" json:"down,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitStatus) Reset() {
+	*x = LimitStatus{}
+	mi := &file_splay_v1_wiring_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitStatus) ProtoMessage() {}
+
+func (x *LimitStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_wiring_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitStatus.ProtoReflect.Descriptor instead.
+func (*LimitStatus) Descriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LimitStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LimitStatus) GetSupply() *Supply {
+	if x != nil {
+		return x.Supply
+	}
+	return nil
+}
+
+func (x *LimitStatus) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+func (x *LimitStatus) GetNodes() uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+func (x *LimitStatus) GetCapW() float64 {
+	if x != nil {
+		return x.CapW
+	}
+	return 0
+}
+
+func (x *LimitStatus) GetInForceW() float64 {
+	if x != nil {
+		return x.InForceW
+	}
+	return 0
+}
+
+func (x *LimitStatus) GetDrawW() float64 {
+	if x != nil && x.DrawW != nil {
+		return *x.DrawW
+	}
+	return 0
+}
+
+func (x *LimitStatus) GetGrantedW() float64 {
+	if x != nil && x.GrantedW != nil {
+		return *x.GrantedW
+	}
+	return 0
+}
+
+func (x *LimitStatus) GetBinding() float64 {
+	if x != nil {
+		return x.Binding
+	}
+	return 0
+}
+
+func (x *LimitStatus) GetLevel() float64 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *LimitStatus) GetDown() bool {
+	if x != nil {
+		return x.Down
+	}
+	return false
+}
+
+// SetLimitRequest lowers a limit or a rack until a later request.
+type SetLimitRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// With 0 it has its hard figure again.
+	CapW          float64 `protobuf:"fixed64,2,opt,name=cap_w,json=capW,proto3" json:"cap_w,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLimitRequest) Reset() {
+	*x = SetLimitRequest{}
+	mi := &file_splay_v1_wiring_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLimitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLimitRequest) ProtoMessage() {}
+
+func (x *SetLimitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_wiring_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLimitRequest.ProtoReflect.Descriptor instead.
+func (*SetLimitRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SetLimitRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetLimitRequest) GetCapW() float64 {
+	if x != nil {
+		return x.CapW
+	}
+	return 0
+}
+
+type SetLimitResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why the cap is not yet known to hold, or empty if it is. The order is stored either way.
+	Pending       string `protobuf:"bytes,1,opt,name=pending,proto3" json:"pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLimitResponse) Reset() {
+	*x = SetLimitResponse{}
+	mi := &file_splay_v1_wiring_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLimitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLimitResponse) ProtoMessage() {}
+
+func (x *SetLimitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_wiring_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLimitResponse.ProtoReflect.Descriptor instead.
+func (*SetLimitResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SetLimitResponse) GetPending() string {
+	if x != nil {
+		return x.Pending
+	}
+	return ""
+}
+
+// ReportSourcesRequest is the building's word on some limits.
+type ReportSourcesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These count only with a stamp. Leases may use the reserve if they include every limit that a stated loss names.
+	Sound []string `protobuf:"bytes,1,rep,name=sound,proto3" json:"sound,omitempty"`
+	// These carry nothing, until a later report has them sound.
+	Down []string `protobuf:"bytes,2,rep,name=down,proto3" json:"down,omitempty"`
+	// From an earlier answer of the same controller's.
+	Stamp string `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// How long before that answer came the limits were seen to be so, or 0 if they were seen after it.
+	AgeS          float64 `protobuf:"fixed64,4,opt,name=age_s,json=ageS,proto3" json:"age_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportSourcesRequest) Reset() {
+	*x = ReportSourcesRequest{}
+	mi := &file_splay_v1_wiring_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportSourcesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportSourcesRequest) ProtoMessage() {}
+
+func (x *ReportSourcesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_wiring_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportSourcesRequest.ProtoReflect.Descriptor instead.
+func (*ReportSourcesRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReportSourcesRequest) GetSound() []string {
+	if x != nil {
+		return x.Sound
+	}
+	return nil
+}
+
+func (x *ReportSourcesRequest) GetDown() []string {
+	if x != nil {
+		return x.Down
+	}
+	return nil
+}
+
+func (x *ReportSourcesRequest) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
+func (x *ReportSourcesRequest) GetAgeS() float64 {
+	if x != nil {
+		return x.AgeS
+	}
+	return 0
+}
+
+type ReportSourcesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// To date the next report by.
+	Stamp string `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// All of the report has counted. If not, send it again with this stamp.
+	Taken bool `protobuf:"varint,2,opt,name=taken,proto3" json:"taken,omitempty"`
+	// The limits that now count as down.
+	Down          []string `protobuf:"bytes,3,rep,name=down,proto3" json:"down,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportSourcesResponse) Reset() {
+	*x = ReportSourcesResponse{}
+	mi := &file_splay_v1_wiring_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportSourcesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportSourcesResponse) ProtoMessage() {}
+
+func (x *ReportSourcesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_wiring_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportSourcesResponse.ProtoReflect.Descriptor instead.
+func (*ReportSourcesResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReportSourcesResponse) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
+func (x *ReportSourcesResponse) GetTaken() bool {
+	if x != nil {
+		return x.Taken
+	}
+	return false
+}
+
+func (x *ReportSourcesResponse) GetDown() []string {
+	if x != nil {
+		return x.Down
+	}
+	return nil
+}
+
+// TryLossesRequest asks what a loss would do. With none, it asks that of each stated loss.
+type TryLossesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Consistency   Consistency            `protobuf:"varint,1,opt,name=consistency,proto3,enum=splay.v1.Consistency" json:"consistency,omitempty"`
+	Loss          *Loss                  `protobuf:"bytes,2,opt,name=loss,proto3" json:"loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TryLossesRequest) Reset() {
+	*x = TryLossesRequest{}
+	mi := &file_splay_v1_wiring_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TryLossesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TryLossesRequest) ProtoMessage() {}
+
+func (x *TryLossesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_wiring_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TryLossesRequest.ProtoReflect.Descriptor instead.
+func (*TryLossesRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TryLossesRequest) GetConsistency() Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return Consistency_CONSISTENCY_UNSPECIFIED
+}
+
+func (x *TryLossesRequest) GetLoss() *Loss {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+type TryLossesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Freshness     *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Outcomes      []*LossOutcome         `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TryLossesResponse) Reset() {
+	*x = TryLossesResponse{}
+	mi := &file_splay_v1_wiring_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TryLossesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TryLossesResponse) ProtoMessage() {}
+
+func (x *TryLossesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_wiring_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TryLossesResponse.ProtoReflect.Descriptor instead.
+func (*TryLossesResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *TryLossesResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *TryLossesResponse) GetOutcomes() []*LossOutcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+// LossOutcome is what the site would come to after one loss, with nothing else down.
+type LossOutcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Loss  *Loss                  `protobuf:"bytes,1,opt,name=loss,proto3" json:"loss,omitempty"`
+	// The wiring has it among those to survive.
+	Stated bool `protobuf:"varint,2,opt,name=stated,proto3" json:"stated,omitempty"`
+	// The listed nodes that would be without power.
+	DarkNodes uint32 `protobuf:"varint,3,opt,name=dark_nodes,json=darkNodes,proto3" json:"dark_nodes,omitempty"`
+	// The fullest of the limits that would have more to carry.
+	Limits        []*LimitLoad `protobuf:"bytes,4,rep,name=limits,proto3" json:"limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossOutcome) Reset() {
+	*x = LossOutcome{}
+	mi := &file_splay_v1_wiring_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossOutcome) ProtoMessage() {}
+
+func (x *LossOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_wiring_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossOutcome.ProtoReflect.Descriptor instead.
+func (*LossOutcome) Descriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LossOutcome) GetLoss() *Loss {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+func (x *LossOutcome) GetStated() bool {
+	if x != nil {
+		return x.Stated
+	}
+	return false
+}
+
+func (x *LossOutcome) GetDarkNodes() uint32 {
+	if x != nil {
+		return x.DarkNodes
+	}
+	return 0
+}
+
+func (x *LossOutcome) GetLimits() []*LimitLoad {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+// LimitLoad is what one limit would carry after a loss.
+type LimitLoad struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	CapW     float64                `protobuf:"fixed64,2,opt,name=cap_w,json=capW,proto3" json:"cap_w,omitempty"`
+	Overload *Surge                 `protobuf:"bytes,3,opt,name=overload,proto3" json:"overload,omitempty"`
+	// With the nodes drawing as they do now, if that is known.
+	DrawW *float64 `protobuf:"fixed64,4,opt,name=draw_w,json=drawW,proto3,oneof" json:"draw_w,omitempty"`
+	// With every node at its ceiling: while the reserve is in use, and once that has been taken back.
+	AtOnceW  float64 `protobuf:"fixed64,5,opt,name=at_once_w,json=atOnceW,proto3" json:"at_once_w,omitempty"`
+	SettledW float64 `protobuf:"fixed64,6,opt,name=settled_w,json=settledW,proto3" json:"settled_w,omitempty"`
+	// With every enrolled node at its floor.
+	FloorsW       float64 `protobuf:"fixed64,7,opt,name=floors_w,json=floorsW,proto3" json:"floors_w,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitLoad) Reset() {
+	*x = LimitLoad{}
+	mi := &file_splay_v1_wiring_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitLoad) ProtoMessage() {}
+
+func (x *LimitLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_wiring_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitLoad.ProtoReflect.Descriptor instead.
+func (*LimitLoad) Descriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LimitLoad) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LimitLoad) GetCapW() float64 {
+	if x != nil {
+		return x.CapW
+	}
+	return 0
+}
+
+func (x *LimitLoad) GetOverload() *Surge {
+	if x != nil {
+		return x.Overload
+	}
+	return nil
+}
+
+func (x *LimitLoad) GetDrawW() float64 {
+	if x != nil && x.DrawW != nil {
+		return *x.DrawW
+	}
+	return 0
+}
+
+func (x *LimitLoad) GetAtOnceW() float64 {
+	if x != nil {
+		return x.AtOnceW
+	}
+	return 0
+}
+
+func (x *LimitLoad) GetSettledW() float64 {
+	if x != nil {
+		return x.SettledW
+	}
+	return 0
+}
+
+func (x *LimitLoad) GetFloorsW() float64 {
+	if x != nil {
+		return x.FloorsW
+	}
+	return 0
+}
+
 var File_splay_v1_wiring_proto protoreflect.FileDescriptor
 
 const file_splay_v1_wiring_proto_rawDesc = "" +
 	"\n" +
-	"\x15splay/v1/wiring.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\"\x94\x01\n" +
+	"\x15splay/v1/wiring.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\x1a\x13splay/v1/site.proto\"\xbe\x01\n" +
 	"\x04Rack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x16\n" +
 	"\x06feeder\x18\x03 \x01(\rR\x06feeder\x12\x1e\n" +
 	"\vnode_peak_w\x18\x04 \x01(\x01R\tnodePeakW\x12\x16\n" +
 	"\x06nvlink\x18\x05 \x01(\tR\x06nvlink\x12\x12\n" +
-	"\x04leaf\x18\x06 \x01(\tR\x04leaf\"Q\n" +
+	"\x04leaf\x18\x06 \x01(\tR\x04leaf\x12(\n" +
+	"\x06supply\x18\a \x01(\v2\x10.splay.v1.SupplyR\x06supply\"J\n" +
+	"\n" +
+	"NamedLimit\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
+	"\x06supply\x18\x02 \x01(\v2\x10.splay.v1.SupplyR\x06supply\"\xc6\x01\n" +
+	"\x06Supply\x12\x15\n" +
+	"\x06hard_w\x18\x01 \x01(\x01R\x05hardW\x12\x17\n" +
+	"\aother_w\x18\x02 \x01(\x01R\x06otherW\x12%\n" +
+	"\x05surge\x18\x03 \x01(\v2\x0f.splay.v1.SurgeR\x05surge\x12+\n" +
+	"\boverload\x18\x04 \x01(\v2\x0f.splay.v1.SurgeR\boverload\x12\x12\n" +
+	"\x04from\x18\x05 \x01(\tR\x04from\x12$\n" +
+	"\x05cords\x18\x06 \x03(\v2\x0e.splay.v1.CordR\x05cords\".\n" +
+	"\x04Cord\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
+	"\x06weight\x18\x02 \x01(\rR\x06weight\"\x1e\n" +
+	"\x04Loss\x12\x16\n" +
+	"\x06limits\x18\x01 \x03(\tR\x06limits\"\xa9\x01\n" +
 	"\x10SetWiringRequest\x12$\n" +
 	"\x05racks\x18\x01 \x03(\v2\x0e.splay.v1.RackR\x05racks\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\")\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12,\n" +
+	"\x06limits\x18\x03 \x03(\v2\x14.splay.v1.NamedLimitR\x06limits\x12(\n" +
+	"\asurvive\x18\x04 \x03(\v2\x0e.splay.v1.LossR\asurvive\"C\n" +
 	"\x11SetWiringResponse\x12\x14\n" +
-	"\x05nodes\x18\x01 \x01(\rR\x05nodes\"K\n" +
+	"\x05nodes\x18\x01 \x01(\rR\x05nodes\x12\x18\n" +
+	"\apending\x18\x02 \x01(\tR\apending\"s\n" +
 	"\x10GetWiringRequest\x127\n" +
-	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\"r\n" +
+	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
+	"\x04most\x18\x03 \x01(\rR\x04most\"\xfc\x02\n" +
 	"\x11GetWiringResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12*\n" +
-	"\x05racks\x18\x02 \x03(\v2\x14.splay.v1.RackStatusR\x05racks\"d\n" +
+	"\x05racks\x18\x02 \x03(\v2\x14.splay.v1.RackStatusR\x05racks\x12-\n" +
+	"\x06limits\x18\x03 \x03(\v2\x15.splay.v1.LimitStatusR\x06limits\x12\x18\n" +
+	"\aomitted\x18\x04 \x01(\rR\aomitted\x12(\n" +
+	"\asurvive\x18\x05 \x03(\v2\x0e.splay.v1.LossR\asurvive\x12\x1b\n" +
+	"\treserve_w\x18\x06 \x01(\x01R\breserveW\x12\"\n" +
+	"\rreserve_for_s\x18\a \x01(\x01R\vreserveForS\x12$\n" +
+	"\x0ereport_lasts_s\x18\b \x01(\x01R\freportLastsS\x12\x12\n" +
+	"\x04down\x18\t \x03(\tR\x04down\x12\x1a\n" +
+	"\bholdouts\x18\n" +
+	" \x01(\rR\bholdouts\"d\n" +
 	"\n" +
 	"RackStatus\x12\"\n" +
 	"\x04rack\x18\x01 \x01(\v2\x0e.splay.v1.RackR\x04rack\x12\x16\n" +
 	"\x06listed\x18\x02 \x01(\rR\x06listed\x12\x1a\n" +
-	"\benrolled\x18\x03 \x01(\rR\benrolledB\x13Z\x11splay/api/splayv1b\x06proto3"
+	"\benrolled\x18\x03 \x01(\rR\benrolled\"\xc5\x02\n" +
+	"\vLimitStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
+	"\x06supply\x18\x02 \x01(\v2\x10.splay.v1.SupplyR\x06supply\x12\x14\n" +
+	"\x05depth\x18\x03 \x01(\rR\x05depth\x12\x14\n" +
+	"\x05nodes\x18\x04 \x01(\rR\x05nodes\x12\x13\n" +
+	"\x05cap_w\x18\x05 \x01(\x01R\x04capW\x12\x1c\n" +
+	"\n" +
+	"in_force_w\x18\x06 \x01(\x01R\binForceW\x12\x1a\n" +
+	"\x06draw_w\x18\a \x01(\x01H\x00R\x05drawW\x88\x01\x01\x12 \n" +
+	"\tgranted_w\x18\b \x01(\x01H\x01R\bgrantedW\x88\x01\x01\x12\x18\n" +
+	"\abinding\x18\t \x01(\x01R\abinding\x12\x14\n" +
+	"\x05level\x18\n" +
+	" \x01(\x01R\x05level\x12\x12\n" +
+	"\x04down\x18\v \x01(\bR\x04downB\t\n" +
+	"\a_draw_wB\f\n" +
+	"\n" +
+	"_granted_w\":\n" +
+	"\x0fSetLimitRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
+	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\",\n" +
+	"\x10SetLimitResponse\x12\x18\n" +
+	"\apending\x18\x01 \x01(\tR\apending\"k\n" +
+	"\x14ReportSourcesRequest\x12\x14\n" +
+	"\x05sound\x18\x01 \x03(\tR\x05sound\x12\x12\n" +
+	"\x04down\x18\x02 \x03(\tR\x04down\x12\x14\n" +
+	"\x05stamp\x18\x03 \x01(\tR\x05stamp\x12\x13\n" +
+	"\x05age_s\x18\x04 \x01(\x01R\x04ageS\"W\n" +
+	"\x15ReportSourcesResponse\x12\x14\n" +
+	"\x05stamp\x18\x01 \x01(\tR\x05stamp\x12\x14\n" +
+	"\x05taken\x18\x02 \x01(\bR\x05taken\x12\x12\n" +
+	"\x04down\x18\x03 \x03(\tR\x04down\"o\n" +
+	"\x10TryLossesRequest\x127\n" +
+	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\"\n" +
+	"\x04loss\x18\x02 \x01(\v2\x0e.splay.v1.LossR\x04loss\"y\n" +
+	"\x11TryLossesResponse\x121\n" +
+	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x121\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x15.splay.v1.LossOutcomeR\boutcomes\"\x95\x01\n" +
+	"\vLossOutcome\x12\"\n" +
+	"\x04loss\x18\x01 \x01(\v2\x0e.splay.v1.LossR\x04loss\x12\x16\n" +
+	"\x06stated\x18\x02 \x01(\bR\x06stated\x12\x1d\n" +
+	"\n" +
+	"dark_nodes\x18\x03 \x01(\rR\tdarkNodes\x12+\n" +
+	"\x06limits\x18\x04 \x03(\v2\x13.splay.v1.LimitLoadR\x06limits\"\xdc\x01\n" +
+	"\tLimitLoad\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
+	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\x12+\n" +
+	"\boverload\x18\x03 \x01(\v2\x0f.splay.v1.SurgeR\boverload\x12\x1a\n" +
+	"\x06draw_w\x18\x04 \x01(\x01H\x00R\x05drawW\x88\x01\x01\x12\x1a\n" +
+	"\tat_once_w\x18\x05 \x01(\x01R\aatOnceW\x12\x1b\n" +
+	"\tsettled_w\x18\x06 \x01(\x01R\bsettledW\x12\x19\n" +
+	"\bfloors_w\x18\a \x01(\x01R\afloorsWB\t\n" +
+	"\a_draw_wB\x13Z\x11splay/api/splayv1b\x06proto3"
 
 var (
 	file_splay_v1_wiring_proto_rawDescOnce sync.Once
@@ -406,28 +1493,59 @@ func file_splay_v1_wiring_proto_rawDescGZIP() []byte {
 	return file_splay_v1_wiring_proto_rawDescData
 }
 
-var file_splay_v1_wiring_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_splay_v1_wiring_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_splay_v1_wiring_proto_goTypes = []any{
-	(*Rack)(nil),              // 0: splay.v1.Rack
-	(*SetWiringRequest)(nil),  // 1: splay.v1.SetWiringRequest
-	(*SetWiringResponse)(nil), // 2: splay.v1.SetWiringResponse
-	(*GetWiringRequest)(nil),  // 3: splay.v1.GetWiringRequest
-	(*GetWiringResponse)(nil), // 4: splay.v1.GetWiringResponse
-	(*RackStatus)(nil),        // 5: splay.v1.RackStatus
-	(Consistency)(0),          // 6: splay.v1.Consistency
-	(*Freshness)(nil),         // 7: splay.v1.Freshness
+	(*Rack)(nil),                  // 0: splay.v1.Rack
+	(*NamedLimit)(nil),            // 1: splay.v1.NamedLimit
+	(*Supply)(nil),                // 2: splay.v1.Supply
+	(*Cord)(nil),                  // 3: splay.v1.Cord
+	(*Loss)(nil),                  // 4: splay.v1.Loss
+	(*SetWiringRequest)(nil),      // 5: splay.v1.SetWiringRequest
+	(*SetWiringResponse)(nil),     // 6: splay.v1.SetWiringResponse
+	(*GetWiringRequest)(nil),      // 7: splay.v1.GetWiringRequest
+	(*GetWiringResponse)(nil),     // 8: splay.v1.GetWiringResponse
+	(*RackStatus)(nil),            // 9: splay.v1.RackStatus
+	(*LimitStatus)(nil),           // 10: splay.v1.LimitStatus
+	(*SetLimitRequest)(nil),       // 11: splay.v1.SetLimitRequest
+	(*SetLimitResponse)(nil),      // 12: splay.v1.SetLimitResponse
+	(*ReportSourcesRequest)(nil),  // 13: splay.v1.ReportSourcesRequest
+	(*ReportSourcesResponse)(nil), // 14: splay.v1.ReportSourcesResponse
+	(*TryLossesRequest)(nil),      // 15: splay.v1.TryLossesRequest
+	(*TryLossesResponse)(nil),     // 16: splay.v1.TryLossesResponse
+	(*LossOutcome)(nil),           // 17: splay.v1.LossOutcome
+	(*LimitLoad)(nil),             // 18: splay.v1.LimitLoad
+	(*Surge)(nil),                 // 19: splay.v1.Surge
+	(Consistency)(0),              // 20: splay.v1.Consistency
+	(*Freshness)(nil),             // 21: splay.v1.Freshness
 }
 var file_splay_v1_wiring_proto_depIdxs = []int32{
-	0, // 0: splay.v1.SetWiringRequest.racks:type_name -> splay.v1.Rack
-	6, // 1: splay.v1.GetWiringRequest.consistency:type_name -> splay.v1.Consistency
-	7, // 2: splay.v1.GetWiringResponse.freshness:type_name -> splay.v1.Freshness
-	5, // 3: splay.v1.GetWiringResponse.racks:type_name -> splay.v1.RackStatus
-	0, // 4: splay.v1.RackStatus.rack:type_name -> splay.v1.Rack
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2,  // 0: splay.v1.Rack.supply:type_name -> splay.v1.Supply
+	2,  // 1: splay.v1.NamedLimit.supply:type_name -> splay.v1.Supply
+	19, // 2: splay.v1.Supply.surge:type_name -> splay.v1.Surge
+	19, // 3: splay.v1.Supply.overload:type_name -> splay.v1.Surge
+	3,  // 4: splay.v1.Supply.cords:type_name -> splay.v1.Cord
+	0,  // 5: splay.v1.SetWiringRequest.racks:type_name -> splay.v1.Rack
+	1,  // 6: splay.v1.SetWiringRequest.limits:type_name -> splay.v1.NamedLimit
+	4,  // 7: splay.v1.SetWiringRequest.survive:type_name -> splay.v1.Loss
+	20, // 8: splay.v1.GetWiringRequest.consistency:type_name -> splay.v1.Consistency
+	21, // 9: splay.v1.GetWiringResponse.freshness:type_name -> splay.v1.Freshness
+	9,  // 10: splay.v1.GetWiringResponse.racks:type_name -> splay.v1.RackStatus
+	10, // 11: splay.v1.GetWiringResponse.limits:type_name -> splay.v1.LimitStatus
+	4,  // 12: splay.v1.GetWiringResponse.survive:type_name -> splay.v1.Loss
+	0,  // 13: splay.v1.RackStatus.rack:type_name -> splay.v1.Rack
+	2,  // 14: splay.v1.LimitStatus.supply:type_name -> splay.v1.Supply
+	20, // 15: splay.v1.TryLossesRequest.consistency:type_name -> splay.v1.Consistency
+	4,  // 16: splay.v1.TryLossesRequest.loss:type_name -> splay.v1.Loss
+	21, // 17: splay.v1.TryLossesResponse.freshness:type_name -> splay.v1.Freshness
+	17, // 18: splay.v1.TryLossesResponse.outcomes:type_name -> splay.v1.LossOutcome
+	4,  // 19: splay.v1.LossOutcome.loss:type_name -> splay.v1.Loss
+	18, // 20: splay.v1.LossOutcome.limits:type_name -> splay.v1.LimitLoad
+	19, // 21: splay.v1.LimitLoad.overload:type_name -> splay.v1.Surge
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_wiring_proto_init() }
@@ -436,13 +1554,16 @@ func file_splay_v1_wiring_proto_init() {
 		return
 	}
 	file_splay_v1_common_proto_init()
+	file_splay_v1_site_proto_init()
+	file_splay_v1_wiring_proto_msgTypes[10].OneofWrappers = []any{}
+	file_splay_v1_wiring_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_wiring_proto_rawDesc), len(file_splay_v1_wiring_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -363,16 +363,55 @@ SetSwingResponse = TypedDict("SetSwingResponse", {
 SetWiringRequest = TypedDict("SetWiringRequest", {
     "racks": "List[Rack]",
     "dry_run": "bool",
+    "limits": "List[NamedLimit]",
+    "survive": "List[Loss]",
 }, total=False)
 SetWiringResponse = TypedDict("SetWiringResponse", {
     "nodes": "int",
+    "pending": "str",
 }, total=False)
 GetWiringRequest = TypedDict("GetWiringRequest", {
     "consistency": "str",
+    "name": "str",
+    "most": "int",
 }, total=False)
 GetWiringResponse = TypedDict("GetWiringResponse", {
     "freshness": "Freshness",
     "racks": "List[RackStatus]",
+    "limits": "List[LimitStatus]",
+    "omitted": "int",
+    "survive": "List[Loss]",
+    "reserve_w": "float",
+    "reserve_for_s": "float",
+    "report_lasts_s": "float",
+    "down": "List[str]",
+    "holdouts": "int",
+}, total=False)
+SetLimitRequest = TypedDict("SetLimitRequest", {
+    "name": "str",
+    "cap_w": "float",
+}, total=False)
+SetLimitResponse = TypedDict("SetLimitResponse", {
+    "pending": "str",
+}, total=False)
+ReportSourcesRequest = TypedDict("ReportSourcesRequest", {
+    "sound": "List[str]",
+    "down": "List[str]",
+    "stamp": "str",
+    "age_s": "float",
+}, total=False)
+ReportSourcesResponse = TypedDict("ReportSourcesResponse", {
+    "stamp": "str",
+    "taken": "bool",
+    "down": "List[str]",
+}, total=False)
+TryLossesRequest = TypedDict("TryLossesRequest", {
+    "consistency": "str",
+    "loss": "Loss",
+}, total=False)
+TryLossesResponse = TypedDict("TryLossesResponse", {
+    "freshness": "Freshness",
+    "outcomes": "List[LossOutcome]",
 }, total=False)
 ListCapChangesRequest = TypedDict("ListCapChangesRequest", {
     "consistency": "str",
@@ -819,11 +858,38 @@ Rack = TypedDict("Rack", {
     "node_peak_w": "float",
     "nvlink": "str",
     "leaf": "str",
+    "supply": "Supply",
+}, total=False)
+NamedLimit = TypedDict("NamedLimit", {
+    "name": "str",
+    "supply": "Supply",
+}, total=False)
+Loss = TypedDict("Loss", {
+    "limits": "List[str]",
 }, total=False)
 RackStatus = TypedDict("RackStatus", {
     "rack": "Rack",
     "listed": "int",
     "enrolled": "int",
+}, total=False)
+LimitStatus = TypedDict("LimitStatus", {
+    "name": "str",
+    "supply": "Supply",
+    "depth": "int",
+    "nodes": "int",
+    "cap_w": "float",
+    "in_force_w": "float",
+    "draw_w": "float",
+    "granted_w": "float",
+    "binding": "float",
+    "level": "float",
+    "down": "bool",
+}, total=False)
+LossOutcome = TypedDict("LossOutcome", {
+    "loss": "Loss",
+    "stated": "bool",
+    "dark_nodes": "int",
+    "limits": "List[LimitLoad]",
 }, total=False)
 CapChange = TypedDict("CapChange", {
     "at": "str",
@@ -887,6 +953,27 @@ Line = TypedDict("Line", {
     "period_s": "float",
     "amplitude_w": "float",
     "chance_w": "float",
+}, total=False)
+Supply = TypedDict("Supply", {
+    "hard_w": "float",
+    "other_w": "float",
+    "surge": "Surge",
+    "overload": "Surge",
+    "from": "str",
+    "cords": "List[Cord]",
+}, total=False)
+LimitLoad = TypedDict("LimitLoad", {
+    "name": "str",
+    "cap_w": "float",
+    "overload": "Surge",
+    "draw_w": "float",
+    "at_once_w": "float",
+    "settled_w": "float",
+    "floors_w": "float",
+}, total=False)
+Cord = TypedDict("Cord", {
+    "to": "str",
+    "weight": "int",
 }, total=False)
 
 
@@ -1182,15 +1269,45 @@ class Calls(abc.ABC):
         *,
         racks: List[Rack] | None = None,
         dry_run: bool | None = None,
+        limits: List[NamedLimit] | None = None,
+        survive: List[Loss] | None = None,
     ) -> SetWiringResponse:
-        return self._call("SetWiring", SetWiringResponse, True, {"racks": racks, "dry_run": dry_run})
+        return self._call("SetWiring", SetWiringResponse, True, {"racks": racks, "dry_run": dry_run, "limits": limits, "survive": survive})
 
     def get_wiring(
         self,
         *,
         consistency: str | None = None,
+        name: str | None = None,
+        most: int | None = None,
     ) -> GetWiringResponse:
-        return self._call("GetWiring", GetWiringResponse, False, {"consistency": consistency})
+        return self._call("GetWiring", GetWiringResponse, False, {"consistency": consistency, "name": name, "most": most})
+
+    def set_limit(
+        self,
+        *,
+        name: str | None = None,
+        cap_w: float | None = None,
+    ) -> SetLimitResponse:
+        return self._call("SetLimit", SetLimitResponse, True, {"name": name, "cap_w": cap_w})
+
+    def report_sources(
+        self,
+        *,
+        sound: List[str] | None = None,
+        down: List[str] | None = None,
+        stamp: str | None = None,
+        age_s: float | None = None,
+    ) -> ReportSourcesResponse:
+        return self._call("ReportSources", ReportSourcesResponse, True, {"sound": sound, "down": down, "stamp": stamp, "age_s": age_s})
+
+    def try_losses(
+        self,
+        *,
+        consistency: str | None = None,
+        loss: Loss | None = None,
+    ) -> TryLossesResponse:
+        return self._call("TryLosses", TryLossesResponse, False, {"consistency": consistency, "loss": loss})
 
     def list_cap_changes(
         self,

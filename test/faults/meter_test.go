@@ -130,6 +130,9 @@ func (t *trial) checkSums(at time.Duration, id site.FeederID) {
 	if granted > limit {
 		t.failf("grants of %d W exceed the cap of %d W", granted, limit)
 	}
+	if t.wired != nil {
+		t.checkWiring(at)
+	}
 	m.fullest = max(m.fullest, float64(granted)/float64(limit))
 	var leased site.Watts
 	for other, held := range m.held {
@@ -150,6 +153,9 @@ func (t *trial) followBook() {
 	for _, id := range t.controllers {
 		if c := t.Controller(id); c != nil && c.State().Book().Version > t.meter.book.Version {
 			t.meter.book = c.State().Book().Clone()
+			if t.wired != nil {
+				t.followWiring(c.State())
+			}
 			if err := t.meter.book.Check(); err != nil {
 				t.failf("%v", err)
 			}
@@ -260,7 +266,7 @@ func (t *trial) starved() string {
 
 // wanted returns how much of its share a feeder's jobs could use.
 func (t *trial) wanted(feeder int) site.Watts {
-	return min(t.meter.book.Feeders[feeder].Share, site.Watts(t.newest.State.Feeders()[feeder].Used)*(peak-floor))
+	return min(t.meter.book.Feeders[feeder].Share, t.underCeilings(feeder))
 }
 
 func (t *trial) starves(feeder int) bool { return t.meter.most[feeder] < t.wanted(feeder)*3/4 }

@@ -52,6 +52,8 @@ type trial struct {
 	// fencing trials strand a node for most of the storm, and have an eager driver to fence it.
 	fencing bool
 	upgrade upgrade
+	// wired trials have named limits, and faults of those too.
+	wired *wired
 	// lingers is for how long the trial goes on after its jobs have finished.
 	lingers time.Duration
 
@@ -97,6 +99,9 @@ func (t *trial) every(gap time.Duration, do func()) {
 // drawSite draws a site whose cap binds hard, so that a watt counted twice shows.
 func (t *trial) drawSite() string {
 	nodes, feeders := pick(t, 3, 4, 6), pick(t, 1, 1, 2, 3)
+	if t.wired != nil {
+		nodes = wiredNodes
+	}
 	each := least
 	delay, loss := pick(t, 0.2, 0.5, 2, 10, 25), pick(t, 0, 0, 0.01, 0.05)
 	if t.gentle {
@@ -134,6 +139,9 @@ func (t *trial) run() (err error) {
 		text += t.rateSite()
 	}
 	options := sim.Options{SnapshotBytes: pick(t, 2<<10, 8<<10, 1<<20), Allocators: t.allocators, Behind: t.upgrade.behind}
+	if t.wired != nil {
+		options.Wiring = t.wireSite()
+	}
 	if t.World, err = sim.New(t.scenario, options); err != nil {
 		return err
 	}
@@ -142,6 +150,9 @@ func (t *trial) run() (err error) {
 	t.startMeter()
 	t.look()
 	t.startClients()
+	if t.wired != nil {
+		t.startWiring()
+	}
 	t.At(stormFrom, t.startStorm)
 	t.RunUntil(stormUntil)
 	t.heal()
@@ -161,6 +172,9 @@ func (t *trial) look() {
 	t.catchUp()
 	t.checkLimits()
 	t.checkDraw()
+	if t.wired != nil {
+		t.lookAtWiring()
+	}
 	if *story && t.Now()%time.Second < lookEvery && t.Now() < 3*stormUntil {
 		t.say("%s", t.describe())
 	}
@@ -215,6 +229,7 @@ func (t *trial) awaitRecovery() {
 	}{
 		{10 * time.Second, t.unwell, false},
 		{20 * time.Second, t.unpowered, false},
+		{20 * time.Second, t.unfitted, false},
 		{t.climbTime(), t.starved, true},
 	} {
 		for missing := stage.missing(); missing != ""; missing = stage.missing() {

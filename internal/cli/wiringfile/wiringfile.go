@@ -1,10 +1,9 @@
-// Package wiringfile reads the YAML file in which an operator lists a site's nodes.
+// Package wiringfile reads the YAML file in which an operator describes a site's nodes and named limits.
 package wiringfile
 
 import (
 	"errors"
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 
@@ -12,22 +11,27 @@ import (
 
 	"splay/internal/base/bounded"
 	"splay/internal/base/site"
-	"splay/internal/base/units"
 	"splay/internal/base/yamlfile"
 	"splay/internal/cluster/state"
+	"splay/internal/power/wiring"
 )
 
-type file struct {
-	Racks *[]rack `yaml:"racks"`
+// maxFileBytes has room for the largest wiring, written out field by field.
+const maxFileBytes = 8 << 20
+
+type document struct {
+	Racks   *[]rack `yaml:"racks"`
+	Limits  []limit `yaml:"limits"`
+	Survive []names `yaml:"survive"`
 }
 
 type rack struct {
-	Name     text `yaml:"name"`
-	Nodes    list `yaml:"nodes"`
-	Feeder   text `yaml:"feeder"`
-	NodePeak text `yaml:"node_peak"`
-	NVLink   text `yaml:"nvlink"`
-	Leaf     text `yaml:"leaf"`
+	Limit    limit `yaml:",inline"`
+	Nodes    list  `yaml:"nodes"`
+	Feeder   text  `yaml:"feeder"`
+	NodePeak text  `yaml:"node_peak"`
+	NVLink   text  `yaml:"nvlink"`
+	Leaf     text  `yaml:"leaf"`
 }
 
 // text is a value as it is written, and its line, which is 0 if it is left out.
@@ -57,53 +61,115 @@ func (l *list) UnmarshalYAML(node *yaml.Node) error {
 	return err
 }
 
-// Read returns the wiring in a file, checked. Its errors give the file and the line.
-func Read(path string) (*state.Wiring, error) {
-	data, err := bounded.ReadFile(path, bounded.Small)
+// firstLine returns that of the first of some fields that is given, or 0.
+func firstLine(fields ...text) int {
+	for _, field := range fields {
+		if field.line != 0 {
+			return field.line
+		}
+	}
+	return 0
+}
+
+// File is a checked wiring, and where its parts were written.
+type File struct {
+	*state.Wiring
+	path string
+	// lines has that of each rack, limit and loss, in that order, or 0 for one that has no field.
+	lines []int
+}
+
+// Open reads a file. Its errors give the file and the line.
+func Open(path string) (*File, error) {
+	data, err := bounded.ReadFile(path, maxFileBytes)
 	if err != nil {
 		return nil, err
 	}
-	wiring, err := parse(data)
+	file, err := parse(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return wiring, nil
+	file.path = path
+	return file, nil
 }
 
-func parse(data []byte) (*state.Wiring, error) {
-	var f file
-	if err := yamlfile.Decode(data, &f); err != nil {
+// Read is Open, for the wiring alone.
+func Read(path string) (*state.Wiring, error) {
+	file, err := Open(path)
+	if err != nil {
 		return nil, err
 	}
-	if f.Racks == nil {
+	return file.Wiring, nil
+}
+
+// Locate adds the file and the line to the controllers' refusal of the wiring, if that names a rack or a limit.
+func (f *File) Locate(refusal error) error {
+	var titles []string
+	for _, rack := range f.Racks {
+		titles = append(titles, fmt.Sprintf("rack %.64q", rack.Name))
+	}
+	for _, limit := range f.Limits {
+		titles = append(titles, fmt.Sprintf("limit %.64q", limit.Name))
+	}
+	for i, title := range titles {
+		if strings.Contains(refusal.Error(), title) {
+			return fmt.Errorf("%s: %w", f.path, f.at(i, refusal))
+		}
+	}
+	return refusal
+}
+
+// at says where the rack, limit or loss with an index is.
+func (f *File) at(index int, err error) error {
+	if f.lines[index] == 0 {
+		return fmt.Errorf("entry number %d, counting the racks first: %w", index+1, err)
+	}
+	return fmt.Errorf("line %d: %w", f.lines[index], err)
+}
+
+func parse(data []byte) (*File, error) {
+	var written document
+	if err := yamlfile.Decode(data, &written); err != nil {
+		return nil, err
+	}
+	if written.Racks == nil {
 		return nil, errors.New("it has no list of racks; to let any node enrol, write `racks: []`")
 	}
-	wiring := &state.Wiring{}
-	for i, written := range *f.Racks {
-		parsed, err := written.parse()
+	var whole yaml.Node
+	if yaml.Load(data, &whole) == nil { // it fails only on text that Decode has had to mend
+		if err := empty(&whole); err != nil {
+			return nil, err
+		}
+	}
+
+	f := &File{Wiring: &state.Wiring{}}
+	for _, r := range *written.Racks {
+		f.lines = append(f.lines, firstLine(r.Limit.Name, r.Nodes.text, r.Feeder, r.NodePeak))
+		parsed, err := r.parse()
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", written.place(i), err)
+			return nil, f.at(len(f.lines)-1, err)
 		}
-		wiring.Racks = append(wiring.Racks, parsed)
+		f.Racks = append(f.Racks, parsed)
 	}
-	if wrong := wiring.Check(); wrong != nil {
-		return nil, fmt.Errorf("%s: %w", (*f.Racks)[wrong.Rack].place(wrong.Rack), wrong)
+	for _, l := range written.Limits {
+		f.lines = append(f.lines, l.line())
+		supply, err := l.supply()
+		if err != nil {
+			return nil, f.at(len(f.lines)-1, err)
+		}
+		f.Limits = append(f.Limits, wiring.Limit{Name: l.Name.value, Supply: supply})
 	}
-	return wiring, nil
+	for _, loss := range written.Survive {
+		f.lines, f.Survive = append(f.lines, loss.line), append(f.Survive, loss.values)
+	}
+	if wrong := f.Check(); wrong != nil {
+		return nil, f.at(wrong.Index, wrong)
+	}
+	return f, nil
 }
 
-// place says where the rack with an index is in the file.
-func (r *rack) place(index int) string {
-	for _, field := range []text{r.Name, r.Nodes.text, r.Feeder, r.NodePeak} {
-		if field.line != 0 {
-			return fmt.Sprint("line ", field.line)
-		}
-	}
-	return fmt.Sprint("rack number ", index+1)
-}
-
-func (r *rack) parse() (state.Rack, error) {
-	parsed := state.Rack{Name: r.Name.value, Nodes: strings.Join(site.SplitNames(r.Nodes.value), ","), NVLink: r.NVLink.value, Leaf: r.Leaf.value}
+func (r *rack) parse() (parsed state.Rack, err error) {
+	parsed = state.Rack{Name: r.Limit.Name.value, Nodes: strings.Join(site.SplitNames(r.Nodes.value), ","), NVLink: r.NVLink.value, Leaf: r.Leaf.value}
 	if r.Feeder.line != 0 {
 		feeder, err := strconv.ParseUint(r.Feeder.value, 10, 16)
 		if err != nil {
@@ -114,10 +180,9 @@ func (r *rack) parse() (state.Rack, error) {
 	if r.NodePeak.line == 0 {
 		return parsed, errors.New("node_peak: is missing; give the most that one of the rack's nodes can draw, such as 10.2kW")
 	}
-	peak, err := units.ParseWatts(r.NodePeak.value)
-	if err != nil {
-		return parsed, fmt.Errorf("node_peak: %w", err)
+	if parsed.NodePeak, err = r.NodePeak.watts("node_peak"); err != nil {
+		return parsed, err
 	}
-	parsed.NodePeak = site.Watts(min(math.Round(peak), state.NoCap))
-	return parsed, nil
+	parsed.Supply, err = r.Limit.supply()
+	return parsed, err
 }

@@ -102,9 +102,10 @@ func (c *Controller) updateHost() {
 		if node == nil || node.Revoked {
 			u.Removed = append(u.Removed, id)
 		} else {
+			outlet, rack := c.state.Outlet(node)
 			u.Nodes = append(u.Nodes, allocator.Node{
 				ID: id, Feeder: node.Feeder, Hardware: node.Hardware, Assignment: node.Assignment, Era: node.Era, Counted: node.Counted(),
-				Weight: node.Weight(), Weighed: node.Weighed, Stopped: node.Stopped, LastStop: node.LastStop,
+				Weight: node.Weight(), Weighed: node.Weighed, Stopped: node.Stopped, LastStop: node.LastStop, Outlet: outlet, Rack: uint32(rack),
 			})
 		}
 	}
@@ -115,7 +116,7 @@ func (c *Controller) updateHost() {
 	}
 	u.Allots = c.state.Version() >= state.V3
 	u.Applied, u.Vocabulary = c.applied, uint32(c.config.version())
-	changed := u.Applied != h.update.Applied || u.Ready || u.Book != nil || u.Role != nil || u.Steering != nil ||
+	changed := u.Applied != h.update.Applied || u.Ready || u.Book != nil || u.Role != nil || u.Steering != nil || u.Soundness != nil ||
 		len(h.touched) > 0 || len(u.Reads) > 0
 	h.update, h.touched = allocator.Update{Applied: c.applied}, h.touched[:0]
 	if changed {

@@ -64,6 +64,9 @@ func (m machine) Apply(index uint64, data []byte) {
 	m.led.read(command)
 	m.admitter.Follow(changes)
 	m.setPolicy()
+	if changes.Slices {
+		m.touchRewired(changes.Racks)
+	}
 	for _, node := range changes.Nodes {
 		m.host.touch(node.ID)
 	}

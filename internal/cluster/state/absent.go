@@ -14,7 +14,13 @@ import "splay/internal/base/site"
 
 // RestoreWiring gives a state that [State.SkipAhead] has readied the site's present wiring.
 func (s *State) RestoreWiring(now site.Time, w *Wiring) *Refusal {
-	s.head.Wiring, s.racks = Wiring{}, nil // so that every name is a new one
+	// Every name is a new one, and no ceiling is known. What is lowered or down stays so until somebody says otherwise.
+	kept := Division{Lowered: s.head.Division.Lowered, Down: s.head.Division.Down}
+	s.head.Wiring = Wiring{}
+	s.rewire(noWiring)
+	if len(w.Racks) > 0 {
+		s.head.Division = kept
+	}
 	return s.setWiring(now, w).Refusal
 }
 
@@ -25,7 +31,7 @@ func (s *State) listAbsent(at site.Time, w *Wiring) *Refusal {
 	for i := range w.Racks {
 		rack := &w.Racks[i]
 		for _, name := range rack.Listed() {
-			if s.racks[name] == nil && s.NodeByName(name) == nil {
+			if s.RackOf(name) == nil && s.NodeByName(name) == nil {
 				spec := NodeSpec{Name: name, Feeder: rack.Feeder, Mode: site.Adopt, Hardware: site.Hardware{Accelerators: 1, Peak: rack.NodePeak}}
 				absent = append(absent, &Node{NodeSpec: spec, Enrolled: at, Era: s.head.Era, Absent: true, Unreported: true, Unsettled: true})
 			}

@@ -21,6 +21,10 @@ type Changes struct {
 	Quotas bool
 	// Wiring reports that the wiring was replaced.
 	Wiring bool
+	// Slices reports that any node's slices of the named limits may have changed.
+	// Unless Racks is nil, only those of the racks that it marks have.
+	Slices bool
+	Racks  []bool
 
 	releases []release
 }
@@ -61,6 +65,7 @@ func (s *State) Apply(c *Command) (Result, Changes) {
 	result := s.dispatchInTurn(c)
 	s.keepMetering(c)
 	s.followEnds()
+	s.followFloors()
 	s.retire()
 	return result, s.changes
 }
@@ -102,6 +107,10 @@ func (s *State) dispatch(c *Command) Result {
 		return s.setCap(c.At, c.By, c.SetCap)
 	case c.SetWiring != nil:
 		return s.setWiring(c.At, c.SetWiring)
+	case len(c.LowerLimits) > 0:
+		return s.lowerLimits(c.LowerLimits)
+	case c.Sources != nil:
+		return s.reportSources(c.Sources)
 	case c.SetOutageCap != nil:
 		return s.setOutageCap(c.SetOutageCap)
 	case c.Down != nil:
@@ -148,6 +157,9 @@ func (s *State) applyBatch(c *Command) {
 		if s.Takes(change) {
 			s.recount(change)
 		}
+	}
+	if c.Fit != nil {
+		s.fit(c.Fit)
 	}
 	if c.Admission != nil {
 		s.applyAdmission(c.Admission)

@@ -129,11 +129,13 @@ func decode(data []byte) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	racks, wrong := s.head.Wiring.index()
+	wired, wrong := s.head.Wiring.index(s.head.Division.Down)
 	if wrong != nil {
 		return nil, wrong
 	}
-	s.racks, s.changes = racks, Changes{}
+	s.wired, s.changes = wired, Changes{}
+	s.findOutlets()
+	s.tallyPools()
 	return s, s.head.Book.Check()
 }
 

@@ -64,6 +64,10 @@ type Command struct {
 
 	// SetWiring replaces the list of the site's nodes.
 	SetWiring *Wiring `cbor:"160,keyasint,omitempty" since:"3"`
+	// LowerLimits stands alone in a command, as a pointer does.
+	LowerLimits []LimitCap `cbor:"240,keyasint,omitempty" since:"3"`
+	Sources     *Sources   `cbor:"241,keyasint,omitempty" since:"3"`
+	Fit         *Fit       `cbor:"242,keyasint,omitempty" since:"3"`
 
 	// These end the two holds that a restore begins with.
 	ConfirmCap   *ConfirmCap   `cbor:"38,keyasint,omitempty" since:"1"`

@@ -82,6 +82,7 @@ func (s *State) retire() {
 // putNode stores node in place of old, which is nil for a new one.
 func (s *State) putNode(old, node *Node) {
 	s.changes.Nodes = append(s.changes.Nodes, node)
+	s.followFloor(old, node)
 	if old == nil {
 		s.names.Set(node.Name, node.ID)
 	} else {
@@ -120,6 +121,7 @@ func (s *State) tally(node *Node, sign int) {
 	s.indexWork(node, sign)
 	s.countWaiting(node, sign)
 	s.countFailed(node, sign)
+	s.countInPools(node, sign)
 	s.addNode(&s.total, node, sign)
 	s.addNode(&s.feeders[node.Feeder], node, sign)
 }

@@ -22,7 +22,7 @@ func (s *State) reserveMargins() *Refusal {
 	var total site.Watts
 	for node := range s.Nodes(0) {
 		peak := node.ungovernedPeak()
-		if rack := s.racks[node.Name]; rack != nil { // its name may have passed to a larger machine
+		if rack := s.RackOf(node.Name); rack != nil { // its name may have passed to a larger machine
 			peak = max(peak, rack.NodePeak)
 		}
 		if node.Unreported && node.Reserved() < peak {

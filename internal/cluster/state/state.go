@@ -16,6 +16,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/lease"
+	"splay/internal/power/wiring"
 )
 
 // DefaultLeast is the least level unless a site is founded with another.
@@ -41,7 +42,10 @@ type State struct {
 	keys          *btree.Map[string, site.JobID] // by userKey
 	finished      *btree.Map[uint64, site.JobID] // by Job.Finish
 	names         *btree.Map[string, site.NodeID]
-	racks         map[string]*Rack // by node's name; replaced, never changed
+	wired         *wired
+	outlets       []wiring.Outlet // by rack; replaced, never changed
+	pools         []poolTally
+	redivide      bool // the command has changed a floor that the slices depend on
 	declared      *btree.BTreeG[member]
 	waiting       *btree.BTreeG[waiter]
 	feeders       []Tally
@@ -107,6 +111,8 @@ type head struct {
 	FounderEra uint64 `cbor:"160,keyasint,omitempty" since:"3"`
 	Wiring     Wiring `cbor:"161,keyasint,omitzero" since:"3"`
 
+	Division Division `cbor:"240,keyasint,omitzero" since:"3"`
+
 	// Tickets counts those that have been drawn.
 	Tickets uint64 `cbor:"40,keyasint,omitempty" since:"2"`
 	// Marks and SpentKeys are set only in a snapshot, and count those that follow its jobs.
@@ -128,6 +134,7 @@ type Spread struct {
 func New(least float64) *State {
 	return &State{
 		version:  Newest,
+		wired:    noWiring,
 		head:     head{Least: least, Book: lease.Book{Cap: NoCap, InForce: NoCap}},
 		jobs:     new(btree.Map[site.JobID, *Job]),
 		nodes:    new(btree.Map[site.NodeID, *Node]),
@@ -156,7 +163,7 @@ func (s *State) Clone() *State {
 	c.feedersFailed = slices.Clone(s.feedersFailed)
 	c.marks, c.spent = s.marks.Copy(), s.spent.clone()
 	c.reservations, c.waiting = s.reservations.Copy(), s.waiting.Copy()
-	c.lots = slices.Clone(s.lots)
+	c.lots, c.pools = slices.Clone(s.lots), slices.Clone(s.pools)
 	c.head.Book = *s.head.Book.Clone()
 	c.changes = Changes{}
 	return &c

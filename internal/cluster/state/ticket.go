@@ -70,7 +70,7 @@ func (s *State) drawTicket() Ticket {
 
 // NeedsTicket reports whether a late copy of the command could undo a later change.
 func (c *Command) NeedsTicket() bool {
-	return c.Submit == nil && c.Cancel == nil && c.Claim == nil && c.Progress == nil && c.Stop == nil && c.RevokeToken == nil
+	return c.Submit == nil && c.Cancel == nil && c.Claim == nil && c.Progress == nil && c.Stop == nil && c.Sources == nil && c.RevokeToken == nil
 }
 
 // subjects returns what a command changes, and another subject whose later change rules it out. Either may be empty.
@@ -94,6 +94,8 @@ func (s *State) subjects(c *Command) (own []string, other string) {
 		return partsOf("quota "+c.SetQuota.User, all || q.Accelerators != nil, all || q.Priority != nil, all || q.PowerPriority != nil), ""
 	case c.SetWiring != nil:
 		return one("wiring"), ""
+	case len(c.LowerLimits) > 0:
+		return one("limit ", c.LowerLimits[0].Name), ""
 	case c.SetAllocator != nil:
 		return one("allocator ", c.SetAllocator.ID), ""
 	case c.Member != 0:

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"splay/internal/base/site"
+	"splay/internal/power/wiring"
 )
 
 // The controllers know a new node only by its own word, and a restored cluster knows nothing of the nodes that
@@ -18,9 +19,10 @@ import (
 
 // Limits on a wiring.
 const (
-	// MaxWiringBytes bounds the racks' names and lists, with rackBytes more for each. It fits one request.
-	MaxWiringBytes = 250 << 10
-	rackBytes      = 24
+	// MaxWiringBytes bounds all its names and lists, with rackBytes more for each rack or limit, and itemBytes for each cord or loss.
+	MaxWiringBytes = 3 << 20
+	rackBytes      = 64
+	itemBytes      = 8
 	// MaxNodePeak is the most that the wiring may state for one node.
 	MaxNodePeak = 1_000_000
 )
@@ -28,6 +30,9 @@ const (
 // Wiring lists a site's nodes. One with no racks lists none, and lets any node enrol.
 type Wiring struct {
 	Racks []Rack `cbor:"160,keyasint,omitempty" since:"3"`
+	// Limits are the named limits above the racks, and Survive the losses after which each must still hold.
+	Limits  []wiring.Limit `cbor:"240,keyasint,omitempty" since:"3"`
+	Survive []wiring.Loss  `cbor:"241,keyasint,omitempty" since:"3"`
 }
 
 // Rack is some nodes that are wired alike.
@@ -41,10 +46,12 @@ type Rack struct {
 	// NVLink and Leaf name the nodes' NVLink domain and network leaf, or are empty. Racks may share either.
 	NVLink string `cbor:"240,keyasint,omitempty" since:"3"`
 	Leaf   string `cbor:"241,keyasint,omitempty" since:"3"`
+	// Supply is the rack's own limit, and the way to those above it.
+	Supply wiring.Supply `cbor:"242,keyasint,omitzero" since:"3"`
 }
 
 // RackOf returns the rack that lists a node, or nil if none does. The caller must not change it.
-func (s *State) RackOf(name string) *Rack { return s.racks[name] }
+func (s *State) RackOf(name string) *Rack { return s.wired.rackOf(name) }
 
 // Wiring returns the site's. The caller must not change it.
 func (s *State) Wiring() Wiring { return s.head.Wiring }
@@ -75,40 +82,111 @@ func (r *Rack) expand(most int) ([]string, error) {
 // firstNumber matches the ranges in a name, and captures the number that they begin with.
 var firstNumber = regexp.MustCompile(`\[ *(\d*)[^\[\]]*\]`)
 
-// RackError says what is wrong with one of a wiring's racks.
-type RackError struct {
-	// Rack is its index.
-	Rack int
-	Err  error
+// wired is what is derived from a checked wiring. It is replaced, never changed.
+type wired struct {
+	// The Tree's elements are the racks, and then the limits.
+	*wiring.Tree
+	racks  []Rack
+	listed map[string]int // the rack of each node, by its name
+	// limited says that some element has a hard figure.
+	limited bool
 }
 
-func (e *RackError) Error() string { return e.Err.Error() }
+var noWiring = &wired{Tree: &wiring.Tree{}}
 
-// Check returns what is wrong with the wiring by itself, or nil.
-func (w *Wiring) Check() *RackError {
-	_, err := w.index()
-	return err
+// Tree returns the racks, in the wiring's order, and then the limits.
+func (s *State) Tree() *wiring.Tree { return s.wired.Tree }
+
+func (w *wired) element(node string) (rack int, listed bool) {
+	rack, listed = w.listed[node]
+	return rack, listed
 }
 
-// index returns the rack of each node.
-func (w *Wiring) index() (map[string]*Rack, *RackError) {
-	racks, named, size := map[string]*Rack{}, map[string]bool{}, 0
+func (w *wired) rackOf(node string) *Rack {
+	if rack, listed := w.listed[node]; listed {
+		return &w.racks[rack]
+	}
+	return nil
+}
+
+// hard returns the hard figure of a limit or a rack, or 0 if there is none.
+func (w *wired) hard(name string) site.Watts {
+	if i, known := w.Find(name); known {
+		return w.Elements[i].Hard
+	}
+	return 0
+}
+
+// Check returns what is wrong with the wiring by itself, or nil. The error's Index counts the racks, the limits and the losses.
+func (w *Wiring) Check() *wiring.Error {
+	index, wrong := w.index(nil)
+	if wrong != nil {
+		return wrong
+	}
+	empty := make(wiring.Fixed, len(index.Elements))
+	if short := index.Short(empty); short != nil {
+		return &wiring.Error{Index: short.Limit, Err: index.overloaded(empty)}
+	}
+	return nil
+}
+
+// index checks the wiring, and finds the rack of each node. down names the limits that carry nothing.
+func (w *Wiring) index(down []string) (*wired, *wiring.Error) {
+	if over := w.overflows(); over >= 0 {
+		return nil, &wiring.Error{Index: over, Err: refuse(Invalid, "the wiring is over its limit of %d KiB; write the nodes as ranges, such as gpu[001-016]", MaxWiringBytes>>10)}
+	}
+	index := &wired{racks: w.Racks, listed: map[string]int{}}
+	var elements []wiring.Element
 	for i := range w.Racks {
-		rack := &w.Racks[i]
-		size += len(rack.Name) + len(rack.Nodes) + rackBytes
-		if size > MaxWiringBytes {
-			return nil, &RackError{i, refuse(Invalid, "the wiring is over its limit of %d KiB; write the nodes as ranges, such as gpu[001-016]", MaxWiringBytes>>10)}
+		rack, before := &w.Racks[i], len(index.listed)
+		if refusal := first(rack.check(), index.enter(i)); refusal != nil {
+			return nil, &wiring.Error{Index: i, Err: refuse(Invalid, "rack %.64q: %s", rack.Name, refusal.Reason)}
 		}
-		refusal := first(rack.check(), rack.enter(racks))
-		if named[rack.Name] {
-			refusal = refuse(Invalid, "an earlier rack has that name")
+		elements = append(elements, wiring.Element{Name: rack.Name, Supply: rack.Supply, Nodes: len(index.listed) - before, NodePeak: rack.NodePeak, Feeder: rack.Feeder})
+	}
+	for _, limit := range w.Limits {
+		elements = append(elements, wiring.Element{Name: limit.Name, Supply: limit.Supply})
+	}
+	named := map[string]bool{}
+	for i, e := range elements {
+		refusal := checkName("name", e.Name)
+		if named[e.Name] {
+			refusal = refuse(Invalid, "an earlier rack or limit has that name")
 		}
 		if refusal != nil {
-			return nil, &RackError{i, refuse(Invalid, "rack %.64q: %s", rack.Name, refusal.Reason)}
+			return nil, &wiring.Error{Index: i, Err: refuse(Invalid, "%s: %s", e.Title(), refusal.Reason)}
 		}
-		named[rack.Name] = true
+		named[e.Name], index.limited = true, index.limited || e.Hard != 0
 	}
-	return racks, nil
+	var wrong *wiring.Error
+	index.Tree, wrong = wiring.New(elements, w.Survive, down)
+	return index, wrong
+}
+
+// overflows returns the first rack, limit or loss that takes the wiring over MaxWiringBytes, or -1.
+func (w *Wiring) overflows() int {
+	var sizes []int
+	supply := func(s *wiring.Supply) int {
+		size := len(s.From)
+		for _, cord := range s.Cords {
+			size += len(cord.To) + itemBytes
+		}
+		return size
+	}
+	for _, r := range w.Racks {
+		sizes = append(sizes, rackBytes+len(r.Name)+len(r.Nodes)+len(r.NVLink)+len(r.Leaf)+supply(&r.Supply))
+	}
+	for _, limit := range w.Limits {
+		sizes = append(sizes, rackBytes+len(limit.Name)+supply(&limit.Supply))
+	}
+	for _, loss := range w.Survive {
+		sizes = append(sizes, itemBytes*(1+len(loss))+len(strings.Join(loss, "")))
+	}
+	total := 0
+	return slices.IndexFunc(sizes, func(size int) bool {
+		total += size
+		return total > MaxWiringBytes
+	})
 }
 
 func (r *Rack) check() *Refusal {
@@ -118,12 +196,12 @@ func (r *Rack) check() *Refusal {
 	case r.NodePeak < 1 || r.NodePeak > MaxNodePeak:
 		return refuse(Invalid, "node_peak: %v is not between 1 W and 1 MW", r.NodePeak)
 	}
-	return first(checkName("name", r.Name), checkText("nvlink", r.NVLink, MaxNameBytes), checkText("leaf", r.Leaf, MaxNameBytes))
+	return first(checkText("nvlink", r.NVLink, MaxNameBytes), checkText("leaf", r.Leaf, MaxNameBytes))
 }
 
-// enter adds the rack's nodes to an index.
-func (r *Rack) enter(racks map[string]*Rack) *Refusal {
-	names, err := r.expand(MaxNodes - len(racks))
+// enter lists a rack's nodes.
+func (w *wired) enter(rack int) *Refusal {
+	names, err := w.racks[rack].expand(MaxNodes - len(w.listed))
 	if err != nil {
 		return refuse(Invalid, "nodes: %v", err)
 	}
@@ -136,13 +214,13 @@ func (r *Rack) enter(racks map[string]*Rack) *Refusal {
 			return refuse(Invalid, "nodes: %.64q is neither a name nor a range such as gpu[001-016,020]", name)
 		case strings.Trim(name, "0123456789") == "":
 			return refuse(Invalid, "nodes: %.64q must have more than digits in it", name)
-		case racks[name] != nil:
-			return refuse(Invalid, "nodes: %.64q is already in rack %.64q", name, racks[name].Name)
+		case w.rackOf(name) != nil:
+			return refuse(Invalid, "nodes: %.64q is already in rack %.64q", name, w.rackOf(name).Name)
 		}
 		if refusal := checkName("nodes", name); refusal != nil {
 			return refusal
 		}
-		racks[name] = r
+		w.listed[name] = rack
 	}
 	return nil
 }
@@ -166,12 +244,12 @@ func (r *Rack) misplaced(node *NodeSpec) *Refusal {
 func (s *State) unwired(spec *NodeSpec) *Refusal {
 	known := s.NodeByName(spec.Name)
 	enrolled := known != nil && !known.Absent && !known.Forgotten()
-	if len(s.racks) == 0 || enrolled && spec.ungovernedPeak() <= known.ungovernedPeak() {
-		return nil
+	if len(s.wired.racks) == 0 || enrolled && spec.ungovernedPeak() <= known.ungovernedPeak() {
+		return s.crowds(spec)
 	}
-	refusal := s.racks[spec.Name].misplaced(spec)
+	refusal := s.RackOf(spec.Name).misplaced(spec)
 	if refusal == nil {
-		return nil
+		return s.crowds(spec)
 	}
 	return refuse(NeverFits, "%s; correct the agent's file, or the wiring with `splay wiring apply`", refusal.Reason)
 }
@@ -181,33 +259,46 @@ func (s *State) unwired(spec *NodeSpec) *Refusal {
 // While a restore holds the power, the records are as old as the backup, and so prove nothing against the wiring.
 // Instead, each name that the wiring adds may be a machine that is powered on.
 func (s *State) setWiring(at site.Time, w *Wiring) Result {
-	if slices.Equal(w.Racks, s.head.Wiring.Racks) {
+	if digest(w) == digest(&s.head.Wiring) {
 		return Result{Duplicate: true}
 	}
-	racks, err := w.index()
+	next, err := w.index(s.head.Division.Down)
 	if err != nil {
 		return refused(Invalid, "%v", err)
 	}
 	var refusal *Refusal
 	if s.head.Book.Held {
 		refusal = s.listAbsent(at, w)
-	} else if len(racks) > 0 {
-		refusal = s.uncovered(racks)
+	} else {
+		refusal = first(s.uncovered(next), next.overloaded(s.fixed(next, nil, "")), s.dropsLowered(next))
 	}
 	if refusal != nil {
 		return Result{Refusal: refusal}
 	}
-	s.head.Wiring, s.racks = *w, racks
-	s.changes.Wiring, s.census = true, nil
+	s.head.Wiring, s.changes.Wiring = *w, true
+	s.rewire(next)
 	return Result{}
 }
 
+// dropsLowered refuses a wiring that lacks a limit which is lowered, since a change of name would silently lift that cap.
+func (s *State) dropsLowered(next *wired) *Refusal {
+	for _, order := range s.head.Division.Lowered {
+		if next.hard(order.Name) == 0 {
+			return refuse(Conflict, "limit %q is lowered to %v, and this wiring gives it no hard figure; first lift that cap, or end its curtailment", order.Name, order.Watts)
+		}
+	}
+	return nil
+}
+
 // uncovered says which enrolled nodes a wiring leaves out or misstates.
-func (s *State) uncovered(racks map[string]*Rack) *Refusal {
+func (s *State) uncovered(next *wired) *Refusal {
+	if len(next.racks) == 0 {
+		return nil
+	}
 	var earliest *Refusal
 	count := 0
 	for node := range s.Nodes(0) {
-		if refusal := racks[node.Name].misplaced(&node.NodeSpec); refusal != nil {
+		if refusal := next.rackOf(node.Name).misplaced(&node.NodeSpec); refusal != nil {
 			earliest = first(earliest, refusal)
 			count++
 		}

@@ -61,11 +61,11 @@ func (m *machines) enrol() {
 	if m.do(Command{Enrol: &spec, Settles: true}) != nil {
 		return
 	}
-	racks, _ := m.wiring.index()
-	if rack := racks[spec.Name]; (known == nil || known.Absent) && (rack == nil || rack.Feeder != spec.Feeder || rack.NodePeak < spec.Hardware.NodePeak()) {
+	racks, _ := m.wiring.index(nil)
+	if rack := racks.rackOf(spec.Name); (known == nil || known.Absent) && (rack == nil || rack.Feeder != spec.Feeder || rack.NodePeak < spec.Hardware.NodePeak()) {
 		m.Fatalf("%+v has enrolled under the wiring %+v", spec, m.wiring)
 	}
-	if rack := racks[spec.Name]; rack != nil && rack.NodePeak >= spec.Hardware.NodePeak() { // or else the file is untrue to an old record
+	if rack := racks.rackOf(spec.Name); rack != nil && rack.NodePeak >= spec.Hardware.NodePeak() { // or else the file is untrue to an old record
 		m.on[spec.Name] = spec.Hardware.NodePeak()
 	}
 }

@@ -46,6 +46,9 @@ var allowed = map[string][]auth.Role{
 
 	pb.SplayGetSiteProcedure: viewers,
 
+	pb.SplayGetWiringProcedure: viewers,
+	pb.SplayTryLossesProcedure: viewers,
+
 	pb.SplayListControllersProcedure: everyone,
 	pb.SplayWhoAmIProcedure:          everyone,
 	pb.SplayEnrolProcedure:           {auth.Enroller, auth.Operator, auth.Node},
@@ -126,7 +129,7 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 		if err := s.vouchFor(ctx, who.Claims, spec.Procedure, kind == submitting || kind == managing); err != nil {
 			return err
 		}
-		if stream = weighedBy(ctx, who.pass, stream); who.turn != nil {
+		if stream = weighedBy(ctx, who.pass, spec.Procedure, stream); who.turn != nil {
 			stream = inTurn{stream, spec.Procedure, who}
 		}
 		err = next(ctx, spec, stream)

@@ -87,7 +87,9 @@ func New(config Config) *Server {
 
 	server := &Server{ServeMux: http.NewServeMux(), Registry: s.registry(), service: s}
 	connecthttp.Mount(server.ServeMux, rpc,
-		connecthttp.WithReadMaxBytes(MaxRequestBytes),
+		connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {
+			return []connecthttp.Option{connecthttp.WithReadMaxBytes(requestLimit(spec.Procedure))}
+		}),
 		connecthttp.WithCompressMinBytes(8<<10),
 		connecthttp.WithCodecs(connectproto.NewBinaryCodec(), &connectproto.JSONCodec{MarshalOptions: pb.JSON}))
 	server.HandleFunc("GET /healthz", s.health)

@@ -105,12 +105,13 @@ func (t *transfer) Flush() {
 type weighed struct {
 	connect.ServerStream
 	transfer *transfer
+	limit    int // of the request, in bytes
 }
 
-func weighedBy(ctx context.Context, p *pass, stream connect.ServerStream) weighed {
+func weighedBy(ctx context.Context, p *pass, procedure string, stream connect.ServerStream) weighed {
 	t := transferOf(ctx)
 	t.pass, t.task = p, taskOf(ctx)
-	return weighed{stream, t}
+	return weighed{stream, t, requestLimit(procedure)}
 }
 
 func (w weighed) Receive(request any) error {
@@ -120,7 +121,7 @@ func (w weighed) Receive(request any) error {
 		return w.transfer.refusal
 	case connect.CodeOf(err) == connect.CodeResourceExhausted:
 		// The library's own code means back-pressure here, and would have clients send it again.
-		return invalid("the request is over the limit of %d KiB", MaxRequestBytes>>10)
+		return invalid("the request is over the limit of %d KiB", w.limit>>10)
 	case err != nil:
 		return err
 	}

@@ -3,29 +3,33 @@ package api
 import (
 	"context"
 	"fmt"
-	"math"
+	"slices"
+	"time"
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
+	"splay/internal/daemon/translate"
 )
 
-func (s *service) SetWiring(ctx context.Context, q *pb.SetWiringRequest) (*pb.SetWiringResponse, error) {
-	wiring := &state.Wiring{}
-	for _, rack := range q.GetRacks() {
-		if err := (number{"node_peak_w", &rack.NodePeakW, 1, state.MaxNodePeak}).check(); err != nil {
-			return nil, err
-		}
-		if rack.GetFeeder() >= state.MaxFeeders {
-			return nil, invalid("feeder: %d is not under %d", rack.GetFeeder(), state.MaxFeeders)
-		}
-		wiring.Racks = append(wiring.Racks, state.Rack{
-			Name: rack.GetName(), Nodes: rack.GetNodes(), Feeder: site.FeederID(rack.GetFeeder()), NodePeak: site.Watts(math.Round(rack.GetNodePeakW())),
-			NVLink: rack.GetNvlink(), Leaf: rack.GetLeaf(),
-		})
+// limitPatience is how long a change of the named limits waits for them to hold. It allows for a second round, after silent nodes have missed the first.
+const limitPatience = 6 * time.Second
+
+// requestLimit returns the most bytes that a call's request may have. Only an operator's token gets as far as sending a wiring.
+func requestLimit(procedure string) int {
+	if procedure == pb.SplaySetWiringProcedure {
+		return 2 * state.MaxWiringBytes
 	}
+	return MaxRequestBytes
+}
+
+// stampFormat is a [controller.Stamp].
+const stampFormat = "%x.%x.%x"
+
+func (s *service) SetWiring(ctx context.Context, q *pb.SetWiringRequest) (*pb.SetWiringResponse, error) {
+	wiring := translate.Wiring(q)
 	if wrong := wiring.Check(); wrong != nil {
 		return nil, invalid("%v", wrong)
 	}
@@ -36,9 +40,11 @@ func (s *service) SetWiring(ctx context.Context, q *pb.SetWiringRequest) (*pb.Se
 	if q.GetDryRun() {
 		return response, s.tryWiring(ctx, wiring)
 	}
-	defer s.forgetLatest()
-	_, err := s.propose(ctx, state.Command{SetWiring: wiring})
-	return response, err
+	if _, err := s.propose(ctx, state.Command{SetWiring: wiring}); err != nil {
+		return nil, err
+	}
+	response.Pending = s.awaitLimits(ctx, "")
+	return response, nil
 }
 
 // tryWiring applies a wiring to a copy of the state.
@@ -58,23 +64,80 @@ func (s *service) tryWiring(ctx context.Context, wiring *state.Wiring) error {
 	return err
 }
 
-func (s *service) GetWiring(ctx context.Context, q *pb.GetWiringRequest) (*pb.GetWiringResponse, error) {
-	v, err := s.read(ctx, q.GetConsistency())
+func (s *service) SetLimit(ctx context.Context, q *pb.SetLimitRequest) (*pb.SetLimitResponse, error) {
+	if err := (number{"cap_w", &q.CapW, 1, state.NoCap}).check(); err != nil {
+		return nil, err
+	}
+	order := state.LimitCap{Name: q.GetName(), Cause: state.ByOperator, Watts: site.Watts(q.GetCapW())}
+	if _, err := s.propose(ctx, state.Command{LowerLimits: []state.LimitCap{order}}); err != nil {
+		return nil, err
+	}
+	if order.Watts == 0 {
+		return &pb.SetLimitResponse{}, nil
+	}
+	return &pb.SetLimitResponse{Pending: s.awaitLimits(ctx, q.GetName())}, nil
+}
+
+// awaitLimits waits for a named limit to hold, or with no name for all. It returns why one is not known to, or "".
+func (s *service) awaitLimits(ctx context.Context, name string) string {
+	const unconfirmed = "the nodes have yet to confirm their ceilings"
+	s.forgetLatest()
+	why := unconfirmed
+	s.until(ctx, limitPatience, func(now snapshot) bool {
+		tree, division, fitting := now.State.Tree(), now.State.Division(), now.State.Book().Wiring.Fitting()
+		if fitting && name == "" {
+			return false
+		}
+		for i, share := range division.Shares {
+			limit := &tree.Elements[i]
+			if division.InForce[i] == share.Cap || name != "" && limit.Name != name {
+				continue
+			}
+			if !fitting {
+				why = fmt.Sprintf("%s may still carry %v, which is its nodes' floors, its other load and what silent nodes have", limit.Title(), division.InForce[i])
+			}
+			return !fitting
+		}
+		why = ""
+		return true
+	})
+	return why
+}
+
+func (s *service) ReportSources(ctx context.Context, q *pb.ReportSourcesRequest) (*pb.ReportSourcesResponse, error) {
+	var stamp controller.Stamp
+	if _, err := fmt.Sscanf(q.GetStamp()+"\n", stampFormat+"\n", &stamp.Boot, &stamp.At, &stamp.Changed); err != nil && q.GetStamp() != "" {
+		return nil, invalid("stamp: %.64q is not from an earlier answer", q.GetStamp())
+	}
+	if err := (number{"age_s", &q.AgeS, 0, 24 * time.Hour.Seconds()}).check(); err != nil {
+		return nil, err
+	}
+	report, age := &state.Sources{Sound: q.GetSound(), Down: q.GetDown()}, pb.Duration(q.GetAgeS())
+	dated, err := look(ctx, s, func(now mono.Time, c *controller.Controller) bool { return c.NoteSound(now, report, stamp, age) })
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.GetWiringResponse{Freshness: v.freshness}
-	for _, rack := range v.State.Wiring().Racks {
-		status := &pb.RackStatus{Rack: &pb.Rack{Name: rack.Name, Nodes: rack.Nodes, Feeder: uint32(rack.Feeder), NodePeakW: float64(rack.NodePeak), Nvlink: rack.NVLink, Leaf: rack.Leaf}}
-		for _, name := range rack.Listed() {
-			status.Listed++
-			if node := v.State.NodeByName(name); node != nil && !node.Absent {
-				status.Enrolled++
-			}
-		}
-		response.Racks = append(response.Racks, status)
+	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
+	if err != nil {
+		return nil, err
 	}
-	return response, nil
+	news, refusal := controller.SourceNews(v.State, report, stamp, age)
+	if refusal != nil {
+		return nil, answer(refusal)
+	}
+	if news != nil {
+		if _, err := s.propose(ctx, state.Command{Sources: news}); err != nil {
+			return nil, err
+		}
+		s.Log.InfoContext(ctx, "the sources have changed", "down", news.Down, "sound", news.Sound, "by", callerOf(ctx).Name)
+	}
+	return look(ctx, s, func(now mono.Time, c *controller.Controller) *pb.ReportSourcesResponse {
+		next, down := c.Stamp(now), c.State().Division().Down
+		stillDown := slices.ContainsFunc(down, func(name string) bool { return slices.Contains(report.Sound, name) })
+		return &pb.ReportSourcesResponse{
+			Stamp: fmt.Sprintf(stampFormat, next.Boot, int64(next.At), next.Changed), Taken: len(report.Sound) == 0 || dated && !stillDown, Down: down,
+		}
+	})
 }
 
 // absentNodeOf describes a record that stands in for a machine whose hardware is not known.

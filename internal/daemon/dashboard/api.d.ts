@@ -32,6 +32,9 @@ declare namespace pb {
     SetSwing: [SetSwingRequest, SetSwingResponse];
     SetWiring: [SetWiringRequest, SetWiringResponse];
     GetWiring: [GetWiringRequest, GetWiringResponse];
+    SetLimit: [SetLimitRequest, SetLimitResponse];
+    ReportSources: [ReportSourcesRequest, ReportSourcesResponse];
+    TryLosses: [TryLossesRequest, TryLossesResponse];
     ListCapChanges: [ListCapChangesRequest, ListCapChangesResponse];
     Lock: [LockRequest, LockResponse];
     Stall: [StallRequest, StallResponse];
@@ -107,10 +110,16 @@ declare namespace pb {
   interface SetOutageCapResponse { in_force: boolean; draw_w: number; }
   interface SetSwingRequest { budget_w?: number; ballast?: boolean; second_limit_w?: number; band?: Band; ready?: boolean; limits: Array<GridLimit>; sealing: string; }
   interface SetSwingResponse { }
-  interface SetWiringRequest { racks: Array<Rack>; dry_run: boolean; }
-  interface SetWiringResponse { nodes: number; }
-  interface GetWiringRequest { consistency: string; }
-  interface GetWiringResponse { freshness?: Freshness; racks: Array<RackStatus>; }
+  interface SetWiringRequest { racks: Array<Rack>; dry_run: boolean; limits: Array<NamedLimit>; survive: Array<Loss>; }
+  interface SetWiringResponse { nodes: number; pending: string; }
+  interface GetWiringRequest { consistency: string; name: string; most: number; }
+  interface GetWiringResponse { freshness?: Freshness; racks: Array<RackStatus>; limits: Array<LimitStatus>; omitted: number; survive: Array<Loss>; reserve_w: number; reserve_for_s: number; report_lasts_s: number; down: Array<string>; holdouts: number; }
+  interface SetLimitRequest { name: string; cap_w: number; }
+  interface SetLimitResponse { pending: string; }
+  interface ReportSourcesRequest { sound: Array<string>; down: Array<string>; stamp: string; age_s: number; }
+  interface ReportSourcesResponse { stamp: string; taken: boolean; down: Array<string>; }
+  interface TryLossesRequest { consistency: string; loss?: Loss; }
+  interface TryLossesResponse { freshness?: Freshness; outcomes: Array<LossOutcome>; }
   interface ListCapChangesRequest { consistency: string; }
   interface ListCapChangesResponse { freshness?: Freshness; changes: Array<CapChange>; }
   interface LockRequest { clusters: number; }
@@ -178,8 +187,12 @@ declare namespace pb {
   interface Spectrum { step_hz: number; amplitude_w: Array<number>; chance_w: Array<number>; lines: Array<Line>; }
   interface Loop { name: string; lag_s: number; period_s: number; attractive_s: Array<number>; compensated: boolean; backed_off: boolean; lag_source: string; corrected: number; }
   interface GridLimit { window_s: number; from_hz: number; to_hz: number; limit_w: number; }
-  interface Rack { name: string; nodes: string; feeder: number; node_peak_w: number; nvlink: string; leaf: string; }
+  interface Rack { name: string; nodes: string; feeder: number; node_peak_w: number; nvlink: string; leaf: string; supply?: Supply; }
+  interface NamedLimit { name: string; supply?: Supply; }
+  interface Loss { limits: Array<string>; }
   interface RackStatus { rack?: Rack; listed: number; enrolled: number; }
+  interface LimitStatus { name: string; supply?: Supply; depth: number; nodes: number; cap_w: number; in_force_w: number; draw_w?: number; granted_w?: number; binding: number; level: number; down: boolean; }
+  interface LossOutcome { loss?: Loss; stated: boolean; dark_nodes: number; limits: Array<LimitLoad>; }
   interface CapChange { at?: string; by: string; feeder?: number; from_w: number; to_w: number; reason: string; surge?: Surge; }
   interface Controller { id: number; address: string; leader: boolean; voter: boolean; reachable: boolean; applied: string; problem: string; version: string; needs_trust: boolean; waits_for: Array<number>; }
   interface ForgottenNode { node: number; era: string; enrolment?: EnrolRequest; }
@@ -189,4 +202,7 @@ declare namespace pb {
   interface Pool { feeder: number; shadow: boolean; }
   interface Margin { limit?: GridLimit; budget: boolean; measured_w?: number; at_most_w: number; }
   interface Line { period_s: number; amplitude_w: number; chance_w: number; }
+  interface Supply { hard_w: number; other_w: number; surge?: Surge; overload?: Surge; from: string; cords: Array<Cord>; }
+  interface LimitLoad { name: string; cap_w: number; overload?: Surge; draw_w?: number; at_once_w: number; settled_w: number; floors_w: number; }
+  interface Cord { to: string; weight: number; }
 }

@@ -95,6 +95,9 @@ func startUsers(ctx context.Context, bed *testbed.Site, s *scenario.Scenario, me
 			}
 		}
 	})
+	if every := s.Site.Sources.ReportEvery(); every > 0 {
+		u.calls.Go(func() { u.reportSources(every) })
+	}
 	return u, nil
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/lab/agenda"
+	"splay/internal/lab/scenario"
 )
 
 // Flow is what a plant's nodes draw and do from an instant until the next Flow.
@@ -20,9 +21,10 @@ type Flow struct {
 	Feeders []FeederStep
 }
 
-// FeederStep is a change in the draw of one feeder. Steps add up without rounding.
+// FeederStep is a change in the draw of one feeder's nodes that have the same sources. Steps add up without rounding.
 type FeederStep struct {
 	Feeder site.FeederID
+	Pair   int // of sources, as [scenario.Sources.Pair] gives it
 	Watts  float64
 }
 
@@ -36,13 +38,19 @@ const (
 type meter struct {
 	changed         []*Node // since they were last measured
 	total, reported totals
-	writes          int // since the last report
-	feeders         []feeder
-	moved           []site.FeederID // since the last report
+	writes          int      // since the last report
+	feeders         []feeder // by feeder, and within that by pair of sources
+	pairs           int
+	moved           []int // since the last report
 	// overFloor has minus each node's share.overFloor for a time, so the first is the highest.
 	overFloor agenda.Queue
 	watts     [site.MaxAccelerators]float64 // room for one node's draws
 	flow      Flow
+}
+
+func newMeter(s *scenario.Scenario) meter {
+	pairs := max(len(s.Site.Sources.Pairs()), 1)
+	return meter{feeders: make([]feeder, s.Site.Feeders*pairs), pairs: pairs}
 }
 
 // totals are in units.
@@ -56,7 +64,7 @@ type feeder struct {
 // share is a node's part of the totals, in units.
 type share struct {
 	draw, ballast, overFloor int64
-	feeder                   site.FeederID
+	feeder                   int // its place in meter.feeders
 	changed                  bool
 	// The node had drawn joules by since.
 	joules float64
@@ -154,7 +162,7 @@ func (p *Plant) report() {
 	f.At, f.DrawW, f.BallastW, f.OverFloorW = p.now, watts(p.total.draw), watts(p.total.ballast), watts(p.total.overFloor)
 	f.Work, f.Writes, f.Feeders = float64(p.total.work)/unitsPerWork, p.writes, f.Feeders[:0]
 	for _, id := range p.moved {
-		f.Feeders = append(f.Feeders, FeederStep{id, watts(p.feeders[id].step)})
+		f.Feeders = append(f.Feeders, FeederStep{site.FeederID(id / p.pairs), id % p.pairs, watts(p.feeders[id].step)})
 		p.feeders[id] = feeder{}
 	}
 	p.reported, p.writes, p.moved = p.total, 0, p.moved[:0]

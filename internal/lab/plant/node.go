@@ -75,7 +75,7 @@ func (n *Node) init(p *Plant, index int, m *model) {
 		plant: p, model: m, index: index, known: map[attempt]*task{},
 		cards: make([]card, count), sensors: make([]sensor, count), written: make([][controls]site.Watts, count),
 		history: history{make([]moment, 0, usualMoments), make([]float64, 0, usualMoments*count), count},
-		lease:   lease{review: agenda.Never}, share: share{feeder: s.Feeder(index)},
+		lease:   lease{review: agenda.Never}, share: share{feeder: int(s.Feeder(index))*p.pairs + s.Site.Sources.Pair(index)},
 	}
 	seeds := s.Rand("sensors", index)
 	n.source.Seed(seeds.Uint64(), seeds.Uint64())

@@ -76,7 +76,7 @@ func New(config Config) *Plant {
 	p := &Plant{
 		config: config, lag: agenda.Never, nodes: make([]Node, count), stirred: make([]*Node, count),
 		gangs: map[attempt]*gang{}, outcomes: map[int]*Outcome{}, stalls: map[string]time.Duration{},
-		meter: meter{feeders: make([]feeder, s.Site.Feeders)},
+		meter: newMeter(s),
 	}
 	var models []*model
 	for i, kind := range s.AllKinds() {

@@ -21,6 +21,7 @@ const (
 	faultyNodes
 	lostLeases
 	thrownIntoStep
+	lostSource
 	excuses
 )
 
@@ -29,6 +30,7 @@ var excuseNames = [excuses]string{
 	changedCap:     "a change of the cap",
 	faultyNodes:    "faults of nodes",
 	lostLeases:     "lost leases",
+	lostSource:     "the loss of a source",
 	thrownIntoStep: "jobs that were thrown into step",
 }
 
@@ -67,6 +69,8 @@ func (r *Run) allowances(loads []load) []allowance {
 		switch e := &sc.Events[i]; {
 		case e.Do == scenario.Lock:
 			add(stretchOf(e), r.groupSwing(e.Group, kinds), thrownIntoStep, e.Group)
+		case e.Do == scenario.LoseSource:
+			add(stretch{scenario.Seconds(e.AtS), scenario.Seconds(e.AtS)}, sc.Site.Sources.HardW, lostSource, fmt.Sprint(i))
 		case e.Target.HitsNodes():
 			span, nodes := 0.0, sc.TargetNodes(i)
 			for _, node := range nodes {

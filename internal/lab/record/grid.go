@@ -44,7 +44,8 @@ func (r *Run) forced() (forced []stretch) {
 	capW := r.Scenario.Site.CapW
 	for _, step := range r.Scenario.Steps() {
 		_, next := r.Scenario.Conditions(step.At)
-		if next < capW || r.Scenario.Events[step.Event].Do == scenario.PowerOff && !step.Undo {
+		do := r.Scenario.Events[step.Event].Do
+		if next < capW || (do == scenario.PowerOff || do == scenario.LoseSource) && !step.Undo {
 			forced = append(forced, stretch{step.At - Interval + 1, step.At + forcedFor - 1})
 		}
 		capW = next

@@ -16,6 +16,7 @@ import (
 type Step struct {
 	At     time.Duration
 	Feeder site.FeederID
+	Node   int
 	Watts  site.Watts // added to the circuit's grants
 	// Lapsed is added to the nodes that have lost their lease, and Counted to the
 	// lapses of the row that is under way, which counts each node once.
@@ -143,7 +144,7 @@ func (l *Leases) set(i int, step Step) {
 	}
 	step.Watts = watts - h.watts
 	if step != (Step{}) {
-		step.At, step.Feeder = l.now, h.feeder
+		step.At, step.Feeder, step.Node = l.now, h.feeder, l.first+i
 		l.step(step)
 	}
 	h.leased, h.watts, h.from = leased, watts, l.now

@@ -49,6 +49,9 @@ type Meter struct {
 	longest time.Duration
 	leases  *Leases
 	grants  *bufio.Writer
+
+	levels  []levelMeter
+	sources *sourceMeter // nil if the site has none
 }
 
 // NewMeter returns a meter at time 0. If grants is not nil, grants.csv is written
@@ -66,6 +69,7 @@ func NewMeter(s *scenario.Scenario, grants io.Writer) *Meter {
 	for i := range m.feeders {
 		m.feeders[i].excessJ = make([]float64, len(m.rows))
 	}
+	m.levels, m.sources = newLevelMeters(s, len(m.rows)), newSourceMeter(s, len(m.rows))
 	if grants != nil {
 		m.grants = bufio.NewWriterSize(grants, 1<<16)
 		_, _ = m.grants.WriteString("node,from_s,until_s,watts,standing\n") // Finish reports a failed write
@@ -102,6 +106,12 @@ func (m *Meter) Flow(next *plant.Flow) {
 	if at < m.end {
 		m.rows[at/Interval].Writes += next.Writes
 	}
+	if m.sources != nil {
+		m.sources.pass(f.At, min(at, m.end))
+		for _, step := range next.Feeders {
+			m.sources.drawW[step.Pair] += step.Watts
+		}
+	}
 	for _, step := range next.Feeders {
 		feeder := &m.feeders[step.Feeder]
 		m.enterDraw(feeder, at)
@@ -132,6 +142,9 @@ func (m *Meter) Step(step Step) {
 	m.joined += step.Joined
 	if step.Counted > 0 {
 		m.rows[step.At/Interval].LapsedNodes += step.Counted
+	}
+	for i := range m.levels {
+		m.levels[i].step(&step)
 	}
 	if step.Watts > 0 {
 		m.raised = append(m.raised, step.Feeder)
@@ -173,6 +186,9 @@ func (m *Meter) moveTo(at time.Duration) {
 			row.FeederGrantedW = max(row.FeederGrantedW, m.feeders[i].granted)
 		}
 	}
+	for i := range m.levels {
+		m.levels[i].leave(m.held, at)
+	}
 	m.held, m.raised = at, m.raised[:0]
 }
 
@@ -188,6 +204,7 @@ func (m *Meter) Finish() (*Run, error) {
 		last.BallastW *= float64(Interval) / float64(part)
 	}
 	run := &Run{Scenario: m.scenario, Policy: "splay", Power: m.rows, LongestGrant: m.longest}
+	m.addWiring(run)
 	if m.grants == nil {
 		return run, nil
 	}

@@ -96,6 +96,7 @@ func (r *Run) judgeCap(s *Summary) Promise {
 	p.Evidence = fmt.Sprintf("grants reached %.2f%% of the cap, and the draw %.2f%%", 100*s.HighestGrantsShare, 100*s.HighestDrawShare)
 	r.everyRow(&p, "grants over the cap", func(_ int, row *Row) bool { return row.GrantedW > row.CapW })
 	r.judgeDrawAgainstCaps(&p)
+	r.judgeWiring(&p)
 	if feederCap := r.Scenario.Site.FeederCapW; feederCap > 0 {
 		r.everyRow(&p, "grants over a feeder's cap", func(_ int, row *Row) bool { return float64(row.FeederGrantedW) > feederCap })
 	}

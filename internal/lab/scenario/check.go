@@ -168,6 +168,7 @@ func (s *Scenario) checkFields(c *checker) {
 	c.within("swing_w", s.Site.SwingW, 0, maxWatts)
 	c.surge(s.Site.Surge)
 	c.grid(&s.Site)
+	c.wiring(&s.Site)
 	c.nodeMeter(s.Site.NodeMeter)
 
 	c.cards("", &s.Accelerator, &s.Actual)
@@ -270,7 +271,7 @@ var takes = map[Action][]string{
 	SetCap: {"cap_w"}, SetTelemetryLag: {"lag_ms"}, SetNetwork: {"delay_ms", "jitter_ms", "loss"},
 	Cancel: {"group"}, Stall: {"group"}, Lock: {"group", "clusters"}, Isolate: {"target", "one_way"},
 	Kill: {"target"}, Pause: {"target"}, StallDisk: {"target"}, Wipe: {"target"}, Rollback: {"target"},
-	PowerOff: {"target"}, BadSensor: {"target"}, ResetLimits: {"target"},
+	PowerOff: {"target"}, BadSensor: {"target"}, ResetLimits: {"target"}, LoseSource: {"source"},
 	HangCard: {"target"}, LoseCard: {"target"}, DeafenCard: {"target"},
 }
 
@@ -291,7 +292,7 @@ func (s *Scenario) checkEvents(c *checker) {
 			given, required bool
 		}{
 			{"cap_w", e.CapW != 0, true}, {"lag_ms", e.LagMS != nil, true}, {"group", e.Group != "", e.Do != Stall},
-			{"target", e.Target != Target{}, true}, {"clusters", e.Clusters != 0, false}, {"one_way", e.OneWay, false},
+			{"target", e.Target != Target{}, true}, {"clusters", e.Clusters != 0, false}, {"one_way", e.OneWay, false}, {"source", e.Source != nil, true},
 			{"delay_ms", e.DelayMS != nil, false}, {"jitter_ms", e.JitterMS != nil, false}, {"loss", e.Loss != nil, false},
 		} {
 			taken := slices.Contains(fields, field.name)
@@ -311,6 +312,7 @@ func (s *Scenario) checkEvents(c *checker) {
 		named := func(g Group) bool { return g.Name == e.Group }
 		c.need(e.Group == "" || slices.ContainsFunc(s.Groups, named), "group", "no group of jobs is named %.40q", e.Group)
 		s.checkTarget(c, e)
+		s.checkSource(c, e)
 	}
 }
 

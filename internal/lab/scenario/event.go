@@ -24,6 +24,7 @@ const (
 	Wipe            Action = "wipe"
 	Rollback        Action = "rollback"
 	PowerOff        Action = "power_off"
+	LoseSource      Action = "lose_source"
 	BadSensor       Action = "bad_sensor"
 	ResetLimits     Action = "reset_limits"
 	HangCard        Action = "hang_card"
@@ -56,6 +57,7 @@ type Event struct {
 	Clusters int      `json:"clusters,omitzero"`
 	Target   Target   `json:"target,omitzero"`
 	OneWay   bool     `json:"one_way,omitzero"`
+	Source   *int     `json:"source,omitzero"`
 }
 
 // TargetKind is the word with which a target begins.

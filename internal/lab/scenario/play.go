@@ -51,6 +51,7 @@ func (p *Player) Take(step Step) {
 	case e.Do == SetNetwork || e.Do == SetTelemetryLag:
 		conditions, _ := s.Conditions(step.At)
 		p.stage.SetNetwork(conditions)
+	case e.Do == LoseSource: // The meter and the building both go by [Scenario.Lost].
 	case step.Undo:
 		if undo := p.undo[step.Event]; undo != nil {
 			undo()

@@ -42,6 +42,9 @@ type Site struct {
 	SwingSeal           string      `json:"swing_seal,omitzero"`   // as `splay swing seal`; "": auto
 	Grid                []GridLimit `json:"grid,omitzero"`
 	NodeMeter           *NodeMeter  `json:"node_meter,omitzero"` // nil: the nodes have none
+
+	Wiring  []Level  `json:"wiring,omitzero"` // from the top
+	Sources *Sources `json:"sources,omitzero"`
 }
 
 // Surge is the feed's short-time rating: it may carry Ratio times its cap for

@@ -15,16 +15,21 @@ import (
 // ErrRefused marks a scenario whose site or first jobs the controllers would not take.
 var ErrRefused = errors.New("the controllers refuse the scenario")
 
+func nodeName(node int) string { return fmt.Sprint("node-", node) }
+
 // found starts the controllers of a new cluster, and returns its first state.
 func (w *World) found() (*state.State, error) {
 	s := w.scenario
 	plan := genesis.Site{
 		At: epoch.Add(w.now), Cap: site.Watts(s.Site.CapW), FeederCap: site.Watts(s.Site.FeederCapW),
 		Surge: s.Rating(), Swing: s.FoundingSwingPolicy(),
-		Behind: w.options.Behind,
+		Behind: w.options.Behind, Wiring: s.Wiring(nodeName),
+	}
+	if w.options.Wiring != nil {
+		plan.Wiring = *w.options.Wiring
 	}
 	for i := range s.Site.Nodes {
-		plan.Nodes = append(plan.Nodes, state.NodeSpec{Name: fmt.Sprint("node-", i), Feeder: s.Feeder(i), Hardware: s.HardwareOf(i)})
+		plan.Nodes = append(plan.Nodes, state.NodeSpec{Name: nodeName(i), Feeder: s.Feeder(i), Hardware: s.HardwareOf(i)})
 	}
 	for _, job := range w.Jobs {
 		if job.Running {

@@ -20,6 +20,9 @@ func (w *World) schedule() {
 			w.Propose(state.Command{By: "operator", SetSwing: w.scenario.SwingPolicy()}, func(state.Result) {})
 		})
 	}
+	if w.scenario.Site.Sources.ReportEvery() > 0 {
+		w.At(0, w.NewBuilding().follow)
+	}
 	for _, step := range w.scenario.Steps() {
 		w.At(step.At, func() { player.Take(step) })
 	}

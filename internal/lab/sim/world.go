@@ -24,7 +24,7 @@ const (
 	plantStride = 2 * time.Millisecond
 )
 
-// Options tunes a run. Only SnapshotBytes and Allocators change its outcome.
+// Options tunes a run. Workers does not change its outcome.
 type Options struct {
 	rig.Options
 	// Workers is how many goroutines share the work; 0 means 1.
@@ -35,6 +35,8 @@ type Options struct {
 	Allocators int
 	// Behind founds the site with a release that many versions before the newest: see [World.Install].
 	Behind state.Version
+	// Wiring, if it is not nil, replaces the scenario's.
+	Wiring *state.Wiring
 }
 
 // World is a site in virtual time. Its methods are for use between runs, and in

@@ -144,7 +144,7 @@ func (m *merger) flush() time.Duration {
 	m.flows.take(through, m.takeFlow)
 	m.steps.take(through, func(_ int, at time.Duration, n *numbers) {
 		m.meter.Step(record.Step{
-			At: at, Feeder: site.FeederID(n[stepFeeder]), Watts: site.Watts(n[stepWatts]),
+			At: at, Feeder: site.FeederID(n[stepFeeder]), Node: int(n[stepNode]), Watts: site.Watts(n[stepWatts]),
 			Lapsed: int(n[stepLapsed]), Counted: int(n[stepCounted]), Longest: time.Duration(n[stepLongest]), Joined: int(n[stepJoined]),
 		})
 	})
@@ -162,7 +162,7 @@ func (m *merger) takeFlow(machine int, at time.Duration, n *numbers) {
 		f.OverFloorW = float64(slices.Max(m.overFloor)) / perWatt
 	}
 	if n[flowFeederDraw] != 0 {
-		f.Feeders = append(f.Feeders, plant.FeederStep{Feeder: site.FeederID(n[flowFeeder]), Watts: float64(n[flowFeederDraw]) / perWatt})
+		f.Feeders = append(f.Feeders, plant.FeederStep{Feeder: site.FeederID(n[flowFeeder]), Pair: int(n[flowPair]), Watts: float64(n[flowFeederDraw]) / perWatt})
 	}
 	m.meter.Flow(f)
 }

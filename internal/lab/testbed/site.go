@@ -158,7 +158,7 @@ func (s *Site) genesis() (*state.State, error) {
 	plan := genesis.Site{
 		At: site.Time(time.Now().UnixNano()), Cap: site.Watts(sc.Site.CapW), FeederCap: site.Watts(sc.Site.FeederCapW),
 		Surge: sc.Rating(), Swing: sc.SwingPolicy(),
-		Demo: s.config.Demo,
+		Demo: s.config.Demo, Wiring: sc.Wiring(func(node int) string { return Name{Agent, node}.String() }),
 	}
 	if s.config.LimitsLater {
 		plan.Swing = sc.FoundingSwingPolicy()

@@ -40,6 +40,7 @@ const (
 	flowWork
 	flowOverFloor
 	flowWrites
+	flowPair
 )
 
 // The numbers of an entry of Readings.Steps, which are those of a [record.Step].
@@ -50,6 +51,7 @@ const (
 	stepCounted
 	stepLongest
 	stepJoined
+	stepNode
 )
 
 // tally sums one machine's readings. It follows each node's lease, so that the caller, which
@@ -81,7 +83,7 @@ func newTally(s *scenario.Scenario, first, count int, listGrants bool) *tally {
 	t.leases = record.NewLeases(s, first, count, grants, func(step record.Step) {
 		t.lapses += max(step.Lapsed, 0)
 		t.steps.add(step.At, &numbers{
-			stepFeeder: int64(step.Feeder), stepWatts: int64(step.Watts),
+			stepFeeder: int64(step.Feeder), stepNode: int64(step.Node), stepWatts: int64(step.Watts),
 			stepLapsed: int64(step.Lapsed), stepCounted: int64(step.Counted), stepLongest: int64(step.Longest), stepJoined: int64(step.Joined),
 		})
 	})
@@ -140,7 +142,7 @@ func (t *tally) packFlow(at time.Duration, flow *plant.Flow) {
 		if i > 0 {
 			t.flows.add(at, &entry)
 		}
-		entry[flowFeeder], entry[flowFeederDraw] = int64(step.Feeder), parts(step.Watts, perWatt)
+		entry[flowFeeder], entry[flowPair], entry[flowFeederDraw] = int64(step.Feeder), int64(step.Pair), parts(step.Watts, perWatt)
 	}
 	entry[flowDraw] = parts(flow.DrawW, perWatt) - parts(t.flow.DrawW, perWatt)
 	entry[flowBallast] = parts(flow.BallastW, perWatt) - parts(t.flow.BallastW, perWatt)

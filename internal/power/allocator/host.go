@@ -41,6 +41,7 @@ type Host struct {
 	changes changes // of a controller's nodes
 	listed  uint64  // the Book.Version that nodes are as new as
 	allots  bool    // as in [Update]
+	wired   wired
 
 	// Only an allocator has these.
 	replica     *replica
@@ -76,6 +77,8 @@ type leveller interface {
 	Summary(now mono.Time) level.Summary
 	Memory(now mono.Time) *level.Memory
 	Remember(now mono.Time, memory *level.Memory)
+	Bindings() []level.Binding
+	Keep(node site.NodeID) site.Watts
 }
 
 // feeder is a Host's part in one feeder.
@@ -97,6 +100,7 @@ type feeder struct {
 	tally    Tally
 	standing standing
 	sealing  sealing
+	limits   lease.Limits
 
 	lending
 }
@@ -152,6 +156,7 @@ func (h *Host) Tick(now mono.Time) {
 		}
 	}
 	if h.voucher.Ready() {
+		h.followWiring(now)
 		h.cover(now)
 		h.recount(now, ran)
 		h.report(now)
@@ -217,12 +222,13 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 	sender := lease.Incarnation{ID: from, Boot: m.Boot}
 	if m.Ping != nil {
 		if pong, ready := h.voucher.Answer(*m.Ping); ready {
-			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.applied, h.clock.reading(now), h.gate.pace, h.release, h.vocabulary, h.covers(now), true}})
+			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.applied, h.clock.reading(now), h.gate.pace, h.release, h.vocabulary, h.covers(now), true, h.soundAge(now)}})
 		}
 	}
 	if m.Pong != nil {
 		if h.voucher.Receive(now, from, m.Pong) && m.Status != nil {
 			h.takeStatus(now, sender, m.Pong.Ping.Sent, m.Status)
+			h.takeSoundAge(m.Pong.Ping.Sent, m.Status.Sound)
 			if h.replica != nil && !m.Pong.Voteless {
 				h.fetch(now, from, m.Status.Applied)
 			}
@@ -312,6 +318,9 @@ func (h *Host) Update(now mono.Time, update Update) {
 		h.feeders[id].tally = tally
 	}
 	h.follow(now)
+	if update.Soundness != nil {
+		h.takeSoundness(*update.Soundness)
+	}
 	if update.Steering != nil {
 		h.broadcast(now, Message{Steering: update.Steering})
 		h.send(now, h.self.ID, Message{Steering: update.Steering})
@@ -395,7 +404,7 @@ func (h *Host) tell() {
 	if witnessed := h.voucher.Witnessed(); witnessed > h.witnessed {
 		h.witnessed, n.Witnessed = witnessed, witnessed
 	}
-	if len(n.Changes)+len(n.Ended)+len(n.Alive)+len(n.Silent)+len(n.Answers) > 0 || n.Witnessed != 0 || n.Clock != nil || n.Counters != nil || n.Minute != nil {
+	if len(n.Changes)+len(n.Ended)+len(n.Alive)+len(n.Silent)+len(n.Answers) > 0 || n.Witnessed != 0 || n.Clock != nil || n.Counters != nil || n.Minute != nil || n.Fit != nil {
 		h.ports.Tell(*n)
 		*n = News{}
 	}

@@ -26,6 +26,8 @@ type leader struct {
 	marks  [2]uint64
 	loads  []lease.Load
 	health lease.Health
+
+	fitting fitting
 }
 
 type presence struct {
@@ -50,6 +52,7 @@ func (h *Host) lead(now mono.Time) {
 	if h.round%roundsPerRoll == 0 {
 		h.callRoll()
 	}
+	h.callFits()
 
 	own := h.peer(h.self.ID)
 	own.applied, own.pace = h.applied, h.gate.pace
@@ -107,6 +110,10 @@ func (h *Host) takeForLeader(now mono.Time, m *Message) {
 		for ; word != 0; word &= word - 1 {
 			id := m.Heard.First + site.NodeID(i*64+bits.TrailingZeros64(word))
 			if h.node(id) == nil {
+				continue
+			}
+			if m.Heard.Fitted != 0 {
+				h.node(id).fitted = max(h.node(id).fitted, m.Heard.Fitted)
 				continue
 			}
 			p := l.presence(id)

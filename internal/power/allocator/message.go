@@ -73,6 +73,8 @@ type Status struct {
 	// Covers are the sender's own. Covering is set unless it is of the last release, which makes none.
 	Covers   []Cover
 	Covering bool
+	// Sound is its latest report that every source is, unless that is too old to be of use.
+	Sound *SoundAge
 }
 
 // relaysKill is the Vocabulary from which a Host passes [wire.Task.Kill] on to the nodes.
@@ -95,6 +97,8 @@ type Load struct {
 type Heard struct {
 	First site.NodeID
 	Bits  []uint64
+	// With Fitted, it marks instead those that have confirmed the slices of that [lease.Wiring.Changed].
+	Fitted uint64
 }
 
 // Query asks what a Host last heard from some nodes.

@@ -13,6 +13,7 @@ import (
 	"splay/internal/power/lease"
 	"splay/internal/power/level"
 	"splay/internal/power/wire"
+	"splay/internal/power/wiring"
 )
 
 // Config is what a Host knows when its process starts.
@@ -66,6 +67,8 @@ type Update struct {
 	// Steering is given to the leader's Host, which passes it to the others.
 	Steering *wire.Steering
 	Reads    []Read
+	// Soundness is a report that this controller has taken.
+	Soundness *Soundness
 
 	// Controllers is all that an allocator's Host is ever told: whom to ask for a Book.
 	Controllers []site.ControllerID
@@ -95,6 +98,9 @@ type Node struct {
 	// Stopped says that its last agent left it no allocation. LastStop is the boot number of the latest that said so.
 	Stopped  bool
 	LastStop uint64
+	// Outlet has its slices of the named limits. Nodes of one rack have the same Rack.
+	Outlet wiring.Outlet
+	Rack   uint32
 }
 
 // News is what a Host tells its controller. Every field is optional. Changes,
@@ -122,6 +128,8 @@ type News struct {
 	Minute []wire.Second
 	// Advice is the leader's latest for the feeders.
 	Advice []level.Steering
+	// Fit is told to the leader, and again until the Book has it.
+	Fit *Fit
 }
 
 // Silence is how long a node goes unheard before it is reported silent.
@@ -212,6 +220,7 @@ type Counters struct {
 	Resting    int           // feeders of the site whose nodes are left on their allocations
 	Exposed    site.Watts    // of the site's silent nodes' peaks, what no loan covers: a cap then rests on their accelerators obeying
 	Stuck      []site.Watts  // by feeder, as in [lease.Load]; nil unless this Host's controller leads
+	ReserveFor time.Duration // how much longer leases may use the reserve, with no further report
 }
 
 // Allocator is how one allocator looks from a Host.

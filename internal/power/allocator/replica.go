@@ -12,6 +12,8 @@ const (
 	refetch = 100 * time.Millisecond
 	// perPage bounds the nodes and tasks of a Page, but for its last node's tasks.
 	perPage = 256
+	// slicesPerTask is how many of a node's slices take the room of a task.
+	slicesPerTask = 6
 )
 
 // Fetch asks a controller for the nodes, from an id on, that have changed after a Raft index.
@@ -78,7 +80,7 @@ func (h *Host) page(fetch Fetch) *Page {
 			return page
 		case h.node(id) != nil:
 			page.Nodes = append(page.Nodes, h.nodes[id].Node)
-			size += 1 + len(h.nodes[id].Assignment.Tasks)
+			size += 1 + len(h.nodes[id].Assignment.Tasks) + len(h.nodes[id].Outlet.Slices)/slicesPerTask
 		case fetch.Since != 0:
 			page.Removed = append(page.Removed, id)
 			size++

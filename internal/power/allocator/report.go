@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -33,6 +34,7 @@ func (h *Host) report(now mono.Time) {
 	if h.round%roundsPerRoll == 0 || h.newcomer && h.role.Leader != 0 && h.round%2 == 0 {
 		h.sendRoll(now)
 	}
+	h.sendFits(now)
 	h.sendMemories(now)
 	if h.round%roundsPerReport != 0 {
 		return
@@ -116,6 +118,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 		telemetry.Meters, meters = meters[:m], meters[m:]
 		h.ports.Telemetry(h.role.Leader, &telemetry)
 	}
+	h.sendLoads(now, f, &telemetry)
 	f.reports, f.meters = f.reports[:0], f.meters[:0]
 	return load
 }
@@ -125,18 +128,27 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 // over a lossy link, and it leaves a new leader nothing to ask for.
 func (h *Host) sendRoll(now mono.Time) {
 	h.newcomer = false
-	const span = perMessage * 64
-	for first := 0; first < len(h.nodes); first += span {
-		var bits []uint64
-		for i, n := range h.nodes[first:min(first+span, len(h.nodes))] {
-			if n == nil || !inRoll(now, n.heard) {
-				continue
+	for heard := range h.roll(func(n *node) bool { return inRoll(now, n.heard) }) {
+		h.send(now, h.role.Leader, Message{Heard: heard})
+	}
+}
+
+// roll yields the nodes that are to be marked, in pieces that fit a datagram.
+func (h *Host) roll(marked func(*node) bool) iter.Seq[*Heard] {
+	return func(yield func(*Heard) bool) {
+		const span = perMessage * 64
+		for first := 0; first < len(h.nodes); first += span {
+			var bits []uint64
+			for i, n := range h.nodes[first:min(first+span, len(h.nodes))] {
+				if n == nil || !marked(n) {
+					continue
+				}
+				bits = append(bits, make([]uint64, i/64+1-len(bits))...)
+				bits[i/64] |= 1 << (i % 64)
 			}
-			bits = append(bits, make([]uint64, i/64+1-len(bits))...)
-			bits[i/64] |= 1 << (i % 64)
-		}
-		if bits != nil {
-			h.send(now, h.role.Leader, Message{Heard: &Heard{site.NodeID(first), bits}})
+			if bits != nil && !yield(&Heard{First: site.NodeID(first), Bits: bits}) {
+				return
+			}
 		}
 	}
 }
@@ -222,6 +234,7 @@ func (h *Host) count(now mono.Time) *Counters {
 			counters.Resting++
 		}
 	}
+	counters.ReserveFor = max(h.soundUntil().Sub(now), 0)
 	counters.Exposed = h.exposed()
 	if h.leader != nil {
 		for _, load := range h.leader.loads {

@@ -35,6 +35,8 @@ const undershoot = 25
 type node struct {
 	session lease.Session
 	pledge  pledge
+	outlet  lease.Outlet
+	fitted  uint64 // the latest [lease.Wiring.Changed] that it is known to have confirmed
 	feeder  *feeder
 	floor   site.Watts
 	span    site.Watts // from its floor to its peak
@@ -113,12 +115,14 @@ func (h *Host) setNode(told *Node) {
 	n.feeder.weighed = max(n.feeder.weighed, n.Weighed)
 	n.floor = n.Hardware.NodeFloor()
 	n.span = n.Hardware.NodePeak() - n.floor
+	n.connect()
 }
 
 func (h *Host) removeNode(id site.NodeID) {
 	if n := h.node(id); n != nil {
 		n.feeder.ledger.Forget(&n.session)
 		n.feeder.stopped -= n.stoppedWeight()
+		n.feeder.limits.Disconnect(&n.outlet)
 		n.feeder.standing.add(&n.Node, -1)
 		n.feeder.nodes = slices.DeleteFunc(n.feeder.nodes, func(other *node) bool { return other == n })
 		h.nodes[id] = nil
@@ -164,6 +168,8 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 	}
 	h.allot(now, n, &ask, &reply.Lease)
 	reply.Lease.Raises = reply.Lease.Raises && n.resumed(request)
+	h.stateCeiling(now, n, &reply.Lease)
+	restrain(&ask, &reply.Lease)
 	if n.Assignment.Version > request.Assigned {
 		reply.Assignment = &n.Assignment
 	}
@@ -182,11 +188,12 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		h.listen(now, n, request)
 		n.vetDemand(&h.demand, &request.Demand)
 		n.takePledge(now, &ask, &h.demand)
+		h.takeBounds(now, n, &ask)
 		if n.stuck = 0; n.badLimits != 0 {
 			n.stuck = min(h.demand.Excess, n.span)
 		}
 		n.failed = max(n.stuck, min(request.Failed, n.span))
-		h.give(now, n, &h.demand, reply)
+		h.give(now, n, &ask, &h.demand, reply)
 		reply.Cutting = f.ledger.Cutting()
 		reply.Lease.Session, reply.Lease.Given = ask.Session, n.session.Given()
 		reply.Lease.Again = n.spoke < n.wanted && now.Sub(n.wanted) < ReadTimeout
@@ -198,9 +205,9 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 }
 
 // give lets the leveller propose, within what the ledger and the node can do.
-func (h *Host) give(now mono.Time, n *node, demand *level.Demand, reply *wire.Reply) {
+func (h *Host) give(now mono.Time, n *node, ask *lease.Ask, demand *level.Demand, reply *wire.Reply) {
 	ledger := n.feeder.ledger
-	books := level.Books{Held: n.session.Held(), Share: n.feeder.lendable(), Draw: n.draw, Ceiling: n.ceiling()}
+	books := level.Books{Held: n.session.Held(), Share: n.feeder.lendable(), Draw: n.draw, Ceiling: n.ceiling(), Limits: h.limitsOf(now, n)}
 	if ledger.Overdue() {
 		// Limits are rounded, and nodes put off slight changes. Aimed at the share
 		// itself, they could keep the last few watts, and a lower cap waiting, for ever.
@@ -222,7 +229,7 @@ func (h *Host) give(now mono.Time, n *node, demand *level.Demand, reply *wire.Re
 			most = min(most, n.pledge.taken)
 		}
 	}
-	ledger.Give(&n.session, min(watts, books.Pool, most-books.Held))
+	h.giveWithin(now, n, ask, &reply.Lease, min(watts, books.Pool, most-books.Held))
 }
 
 // listen keeps what a request says beside the lease.

@@ -470,6 +470,10 @@ func (p *process) Tell(news News) {
 // share. Nodes put what they want in Demand.Falling and their most in Excess.
 type reckless struct{ wants map[site.NodeID]site.Watts }
 
+func (r *reckless) Bindings() []level.Binding { return nil }
+
+func (r *reckless) Keep(node site.NodeID) site.Watts { return site.Watts(node%3) * 1000 }
+
 func (r *reckless) Serve(_ mono.Time, id site.NodeID, _ *site.Hardware, demand *level.Demand, books level.Books) (site.Watts, level.Offer) {
 	r.wants[id] = demand.Excess
 	return demand.Falling - books.Held, level.Offer{}

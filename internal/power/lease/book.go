@@ -61,6 +61,8 @@ type Book struct {
 	// Reweighed says that a weight has changed since.
 	Weighed   uint64 `cbor:"102,keyasint,omitempty" since:"3"`
 	Reweighed bool   `cbor:"103,keyasint,omitempty" since:"3"`
+
+	Wiring Wiring `cbor:"240,keyasint,omitzero" since:"3"`
 }
 
 // Feeder is one power domain's page of the Book.

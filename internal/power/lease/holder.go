@@ -78,6 +78,7 @@ type Holder struct {
 	to        []site.ControllerID
 
 	lender
+	outlet outlet
 }
 
 // NewHolder returns a Holder whose first ask is due within one Renewal.
@@ -87,6 +88,7 @@ func NewHolder(now mono.Time, config HolderConfig) *Holder {
 		controllers: slices.Clone(config.Controllers),
 		lead:        config.Lead,
 		lender:      newLender(now, &config),
+		outlet:      newOutlet(now, &config),
 		ask:         Ask{Serial: Serial{Boot: config.Boot}},
 		renewal:     now.Add(time.Duration(random.Int64N(int64(Renewal)))),
 		random:      random,
@@ -240,7 +242,7 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 	h.measure(now.Sub(grant.Sent))
 	h.answered = true
 
-	sender := Incarnation{from, grant.Boot}
+	sender, before := Incarnation{from, grant.Boot}, h.given-h.ask.Returned
 	newest := grant.Session != 0 && grant.Session == h.ask.Session && sender == h.ask.Server && grant.Serial.Seq > h.served
 	if newest {
 		// A new server needs pledges for its cover, and can date only a session's second ask.
@@ -257,6 +259,7 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 			h.pace = max(h.pace, Renewal) // A busy server cannot see a queue in the network before it.
 		}
 	}
+	h.takeCeiling(now, grant, newest, before)
 	if grant.For <= 0 {
 		return newest // Without a majority, the sender's route is no better than ours.
 	}

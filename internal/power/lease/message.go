@@ -75,6 +75,8 @@ type Ask struct {
 	// For Pledge after Sent, the node draws no more than it holds, or than Taken. It has no allocation over Allocation.
 	Pledge            time.Duration
 	Taken, Allocation site.Watts
+
+	Bounds Bounds
 }
 
 // Earliest returns an instant on the server's clock that is no later than the
@@ -116,6 +118,8 @@ type Grant struct {
 	Raises     bool
 	// Lend asks the node to go on pledging.
 	Lend bool
+
+	Ceiling Ceiling
 }
 
 // Route tells a node where its watts belong. It is advice: no choice of server

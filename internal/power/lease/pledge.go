@@ -127,7 +127,7 @@ func (h *Holder) allot(now mono.Time, grant *Grant) {
 	if grant.Route.Epoch < h.route.Epoch {
 		return
 	}
-	if offered := min(max(grant.Allocation, 0), h.span); offered < h.allocation || grant.Raises {
+	if offered := min(max(grant.Allocation, 0), h.span, h.outlet.ceiling); offered < h.allocation || grant.Raises {
 		h.allocation, h.highest = offered, max(h.highest, offered)
 		if offered > h.falling {
 			h.lowered = mono.Never
@@ -135,14 +135,18 @@ func (h *Holder) allot(now mono.Time, grant *Grant) {
 	}
 	if grant.Lend && !h.inherits && grant.Sent.Add(grant.For) > h.expiry {
 		// The pledge must still reach past the cover when the ask after the next is due.
-		between := max(h.pace, Renewal)
-		if h.sparing {
-			between = max(between, SparingRenewal)
-		}
 		wasOver := now >= h.pledged
-		h.pledged = max(h.pledged, grant.Sent.Add(Term+Notice+2*(between-Renewal)))
+		h.pledged = max(h.pledged, grant.Sent.Add(Term+Notice+2*(h.between()-Renewal)))
 		h.hurried = h.hurried || wasOver
 	}
+}
+
+// between returns the longest that the node leaves between two asks.
+func (h *Holder) between() time.Duration {
+	if h.sparing {
+		return max(h.pace, SparingRenewal)
+	}
+	return max(h.pace, Renewal)
 }
 
 // take brings the node's own watts up to date. held is what it holds, or held until a lease that has just ended.
@@ -163,14 +167,14 @@ func (h *Holder) take(now mono.Time, held site.Watts) {
 }
 
 // until returns when the node's right to more than its allocation ends.
-func (h *Holder) until() mono.Time { return min(h.expiry, h.covered) }
+func (h *Holder) until() mono.Time { return min(h.expiry, h.covered, h.permitted()) }
 
 // leaves returns when the limits must start down toward the allocation.
 func (h *Holder) leaves() mono.Time { return h.until().Add(-h.lead - ahead) }
 
 // pledge fills in what an ask says of the allocation.
 func (h *Holder) pledge(now mono.Time) {
-	h.ask.Lends, h.ask.Taken = true, h.taken
+	h.ask.Lends, h.ask.Taken, h.ask.Bounds = true, h.taken, h.bounds(now)
 	if now < h.trusted {
 		h.ask.Pledge, h.ask.Allocation = 0, h.span
 		return
@@ -195,8 +199,8 @@ type Usable struct {
 	Changes mono.Time
 }
 
-// Usable returns what the agent may order now.
-func (h *Holder) Usable(now mono.Time) Usable {
+// usable is [Holder.Usable], but for the named limits.
+func (h *Holder) usable(now mono.Time) Usable {
 	held, _ := h.Held(now)
 	until, own := h.until(), min(h.taken, h.allocation)
 	switch {

@@ -117,6 +117,7 @@ type Books struct {
 	// Ceiling, unless it is 0, is the level of the nodes' allocations while the feeder rests on them.
 	// Every accelerator may then have that limit whatever its node holds, and none may have more.
 	Ceiling float64
+	Limits  Limits
 }
 
 // Summary is an allocator's account of one feeder.

@@ -45,8 +45,10 @@ func (f *Feeder) plan(now mono.Time, books Books) {
 
 	s := &f.survey
 	*s = survey{}
+	f.lids.confine(now, f.nodes, &f.offer)
 	for i := range f.nodes {
-		s.addNode(&f.nodes[i], now, &f.offer)
+		m, offer := f.lids.confined(&f.nodes[i], &f.offer)
+		s.addNode(m, now, offer)
 	}
 	if s.nodes == 0 { // the whole feeder is at its floor
 		f.loops = loops{offer: Offer{Level: lowest, Wide: lowest, Rest: lowest}}
@@ -77,9 +79,11 @@ func (f *Feeder) carry(now mono.Time) {
 	o := &f.offer
 	o.Level, o.Wide, o.Rest = lowest, lowest, lowest
 	for i := range f.nodes {
-		if d := &f.nodes[i].demand; d.Line != 0 {
+		if d := &f.nodes[i].demand; d.Line != 0 && d.Level >= o.Level {
 			o.Level, o.Wide, o.Rest, o.Fill, f.target.height = d.Level, d.Wide, d.Rest, d.Fill, float64(d.Line)
-			break
+			if len(f.nodes[i].Pools) == 0 { // or it may have had a lid, and not the feeder's level
+				break
+			}
 		}
 	}
 	if m := &f.inherited; m.fresh(now) {

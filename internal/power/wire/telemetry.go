@@ -24,6 +24,10 @@ type Telemetry struct {
 
 	// Corridor is nil unless this allocator keeps the feeder's.
 	Corridor *corridor.Status
+
+	// Racks and Bindings come once a second, in as many datagrams as they take.
+	Racks    []RackLoad
+	Bindings []level.Binding
 }
 
 // Steering is the leader's slow advice to every allocator, once a second.

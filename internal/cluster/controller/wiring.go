@@ -1,0 +1,134 @@
+package controller
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/cluster/state"
+	"splay/internal/power/allocator"
+	"splay/internal/power/level"
+	"splay/internal/power/wire"
+	"splay/internal/power/wiring"
+)
+
+// loadsLast is how long the leader goes by what it was told of a rack or a pool. That comes once a second.
+const loadsLast = 2500 * time.Millisecond
+
+// touchRewired has the Host told of the nodes whose slices have changed.
+func (c *Controller) touchRewired(racks []bool) {
+	for node := range c.state.Nodes(0) {
+		if _, rack := c.state.Outlet(node); racks == nil || racks[rack] {
+			c.host.touch(node.ID)
+		}
+	}
+}
+
+// takeFit proposes what the Host has found of the nodes' ceilings, if that is news.
+func (l *leader) takeFit(found *allocator.Fit) {
+	if found == nil {
+		return
+	}
+	if fit := (&state.Fit{Changed: found.Changed, Missing: found.Missing}); l.state.Fits(fit) {
+		l.post(&state.Command{Fit: fit})
+	}
+}
+
+// dated is some telemetry, and when it came.
+type dated[T any] struct {
+	value T
+	at    mono.Time
+}
+
+func (d dated[T]) fresh(now mono.Time) (value T) {
+	if d.at != 0 && now.Sub(d.at) <= loadsLast {
+		return d.value
+	}
+	return value
+}
+
+// wiringWatch is the leader's telemetry of the named limits.
+type wiringWatch struct {
+	tree     *wiring.Tree // that racks is by
+	racks    []dated[wire.RackLoad]
+	bindings map[wiring.PoolID]dated[level.Binding]
+}
+
+// watchedWiring returns the telemetry, which begins afresh with each tree.
+func (l *leader) watchedWiring() *wiringWatch {
+	if tree := l.state.Tree(); l.wiring.tree != tree {
+		l.wiring = wiringWatch{tree, make([]dated[wire.RackLoad], len(tree.Elements)), map[wiring.PoolID]dated[level.Binding]{}}
+	}
+	return &l.wiring
+}
+
+func (l *leader) observeWiring(t *wire.Telemetry) {
+	w := l.watchedWiring()
+	for _, load := range t.Racks {
+		if node := l.state.Node(load.Node); node != nil && l.state.RackOf(node.Name) != nil {
+			_, rack := l.state.Outlet(node)
+			w.racks[rack] = dated[wire.RackLoad]{load, l.now}
+		}
+	}
+	for _, binding := range t.Bindings {
+		w.bindings[binding.Pool] = dated[level.Binding]{binding, l.now}
+	}
+}
+
+// WiringNews is what only the leader knows of the named limits. Its slices are by element of the Tree.
+type WiringNews struct {
+	Tree  *wiring.Tree
+	Heard bool // some rack has reported since the tree changed
+	Racks []wire.RackLoad
+	// Bindings has that of the pool which holds jobs back the most.
+	Bindings []level.Binding
+}
+
+// WiringNews returns the leader's, or none.
+func (c *Controller) WiringNews() WiringNews {
+	if c.lead == nil {
+		return WiringNews{}
+	}
+	w := c.lead.watchedWiring()
+	news := WiringNews{w.tree, false, make([]wire.RackLoad, len(w.racks)), make([]level.Binding, len(w.racks))}
+	for i, rack := range w.racks {
+		news.Racks[i] = rack.fresh(c.now)
+		news.Heard = news.Heard || rack.at != 0
+	}
+	for i := range w.tree.Pools {
+		pool := &w.tree.Pools[i]
+		if binding := w.bindings[pool.ID].fresh(c.now); binding.Part > news.Bindings[pool.Limit].Part {
+			news.Bindings[pool.Limit] = binding
+		}
+	}
+	return news
+}
+
+// whyLimited names the limit of the wiring that allows a job's nodes the least, if that holds the job back.
+func (l *leader) whyLimited(job *state.Job, report *wire.Report) string {
+	w, lowest, why := l.watchedWiring(), float32(math.Inf(1)), ""
+	if len(w.bindings) == 0 || report == nil {
+		return ""
+	}
+	for _, piece := range job.Placement {
+		node := l.state.Node(piece.Node)
+		if node == nil {
+			continue
+		}
+		for _, at := range l.state.PoolsOf(node) {
+			pool := &w.tree.Pools[at]
+			binding := w.bindings[pool.ID].fresh(l.now)
+			// A job that draws well under the lid is not the one that it holds back.
+			reaches := float32(report.Rhythm.High) >= 0.9*binding.Level*float32(node.Hardware.Peak)
+			if binding.Part >= mostlyBinds && binding.Level < lowest && reaches {
+				lowest = binding.Level
+				why = fmt.Sprintf("slowed by %s, which is full at %v; see `splay wiring`", w.tree.Elements[pool.Limit].Title(), l.state.Division().Shares[pool.Limit].Cap)
+			}
+		}
+	}
+	return why
+}
+
+// mostlyBinds is the part of the time from which a pool is named as what slows a job.
+const mostlyBinds = 0.5

@@ -1,0 +1,374 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"splay/internal/base/site"
+	"splay/internal/power/wiring"
+)
+
+// The named limits are kept by the nodes' ceilings: see lease/ceiling.go. This file keeps the slices that those come from.
+//
+// Invariant: while the Book is not fitting, every enrolled node that has power either has no ceiling over its least
+// firm slice, or is a Holdout. The slices leave room for the holdouts and for floors that are over their slices.
+
+// Division is how the named limits are divided among the nodes. Its slices are by element of the [State.Tree].
+type Division struct {
+	Shares []wiring.Share `cbor:"1,keyasint,omitempty" since:"3"`
+	// InForce is what each limit is known to be kept within, or 0 if nothing is known yet.
+	InForce []site.Watts `cbor:"2,keyasint,omitempty" since:"3"`
+	// Highest is the highest ceiling, floor included, that a node of each rack may have unless it is a holdout.
+	Highest  []site.Watts `cbor:"3,keyasint,omitempty" since:"3"`
+	Holdouts []Holdout    `cbor:"4,keyasint,omitempty" since:"3"`
+	Lowered  []LimitCap   `cbor:"5,keyasint,omitempty" since:"3"`
+	// Down names the limits that were last reported to carry nothing, in order.
+	Down []string `cbor:"6,keyasint,omitempty" since:"3"`
+}
+
+// Holdout is a node that has missed a lower ceiling, and may still draw so much with no lease.
+type Holdout struct {
+	Node  site.NodeID `cbor:"1,keyasint,omitempty" since:"3"`
+	Watts site.Watts  `cbor:"2,keyasint,omitempty" since:"3"`
+}
+
+// LimitCap lowers a named limit for a cause, or with no Watts ends that. A limit has the lowest of its causes' caps.
+type LimitCap struct {
+	Name  string     `cbor:"1,keyasint,omitempty" since:"3"`
+	Cause LimitCause `cbor:"2,keyasint,omitempty" since:"3"`
+	Watts site.Watts `cbor:"3,keyasint,omitempty" since:"3"`
+}
+
+// LimitCause is why a named limit is lowered.
+type LimitCause uint8
+
+// The causes.
+const (
+	ByOperator LimitCause = iota
+	ByCurtailment
+)
+
+// Fit is the leader's word that all nodes but some have confirmed a change of the slices.
+type Fit struct {
+	Changed uint64        `cbor:"1,keyasint,omitempty" since:"3"`
+	Missing []site.NodeID `cbor:"2,keyasint,omitempty" since:"3"`
+}
+
+// Sources is the building's word that some limits carry nothing, and that others are sound.
+type Sources struct {
+	Down  []string `cbor:"1,keyasint,omitempty" since:"3"`
+	Sound []string `cbor:"2,keyasint,omitempty" since:"3"`
+}
+
+// Division returns the present one. The caller must not change it.
+func (s *State) Division() *Division { return &s.head.Division }
+
+// Outlet returns a node's slices, and its rack's place in the [State.Tree]. One that is not listed has none.
+func (s *State) Outlet(node *Node) (_ wiring.Outlet, rack int) {
+	rack, listed := s.wired.element(node.Name)
+	if !listed || !s.wired.limited {
+		return wiring.Outlet{}, 0
+	}
+	return s.outlets[rack], rack
+}
+
+// Ceiling returns the most that the named limits let a node draw on its own slices, floor included. It is NoCap if none binds.
+func (s *State) Ceiling(name string) site.Watts {
+	ceiling := site.Watts(NoCap)
+	if rack, listed := s.wired.element(name); listed && s.wired.limited {
+		for _, slice := range s.outlets[rack].Slices {
+			ceiling = min(ceiling, slice.Firm)
+		}
+	}
+	return ceiling
+}
+
+// FloorFits reports whether the named limits are known to have room for a node's floor.
+func (s *State) FloorFits(node *Node) bool {
+	if node.Reserved() <= s.Ceiling(node.Name) {
+		return true
+	}
+	_, rack := s.Outlet(node)
+	return !s.head.Book.Wiring.Fitting() && !slices.ContainsFunc(s.wired.Above(rack), func(i int) bool {
+		return s.head.Division.InForce[i] > s.wired.Elements[i].Hard
+	})
+}
+
+// Fixed returns what the nodes may draw whatever their slices are: their floors, or what they have as holdouts.
+func (s *State) Fixed() wiring.Fixed { return s.fixed(s.wired, s.head.Division.Holdouts, "") }
+
+// fixed is [State.Fixed] under any wiring, with one node left out.
+func (s *State) fixed(w *wired, holdouts []Holdout, except string) wiring.Fixed {
+	fixed := make(wiring.Fixed, len(w.Elements))
+	for node := range s.Nodes(0) {
+		if rack, listed := w.element(node.Name); listed && node.Name != except {
+			fixed.Add(rack, max(node.Reserved(), heldBy(holdouts, node.ID)))
+		}
+	}
+	return fixed
+}
+
+// heldBy returns what a node has among holdouts that are in order, or 0.
+func heldBy(holdouts []Holdout, id site.NodeID) site.Watts {
+	i, found := slices.BinarySearchFunc(holdouts, id, func(h Holdout, id site.NodeID) int { return cmp.Compare(h.Node, id) })
+	if !found {
+		return 0
+	}
+	return holdouts[i].Watts
+}
+
+// overloaded refuses floors that some limit of a wiring has no room for.
+func (w *wired) overloaded(floors wiring.Fixed) *Refusal {
+	short := w.Short(floors)
+	if short == nil {
+		return nil
+	}
+	limit, when := &w.Elements[short.Limit], ""
+	if short.Lost != nil {
+		when = " with " + strings.Join(w.Names(short.Lost), " and ") + " lost"
+	}
+	return refuse(NeverFits, "%s can carry %v, and its nodes' floors and other load come to %v%s", limit.Title(), limit.Hard, short.Load, when)
+}
+
+// crowds refuses an enrolment whose floor the limits above the node have no room for.
+func (s *State) crowds(spec *NodeSpec) *Refusal {
+	floor, known := spec.Hardware.NodeFloor(), s.NodeByName(spec.Name)
+	if floor <= s.Ceiling(spec.Name) || known != nil && floor <= known.Reserved() {
+		return nil
+	}
+	rack, _ := s.wired.element(spec.Name)
+	floors := s.fixed(s.wired, nil, spec.Name)
+	floors.Add(rack, floor)
+	refusal := s.wired.overloaded(floors)
+	if refusal == nil {
+		return nil
+	}
+	return refuse(NeverFits, "node %q cannot be enrolled with a floor of %v: %s", spec.Name, floor, refusal.Reason)
+}
+
+// followFloor notes a change of a node's record that the slices depend on. old is nil for a new node.
+func (s *State) followFloor(old, node *Node) {
+	if !s.wired.limited {
+		return
+	}
+	var before, after site.Watts
+	if old != nil {
+		before = old.Reserved()
+	}
+	if !node.Removed {
+		after = node.Reserved()
+	}
+	s.redivide = s.redivide || before != after && max(before, after) > s.Ceiling(node.Name)
+}
+
+// followFloors ends a command.
+func (s *State) followFloors() {
+	if s.redivide {
+		s.divide(false)
+	}
+}
+
+// divide works out the slices afresh. A higher cap is in force at once, and a lower one when the nodes have confirmed.
+// regrouped says that the tree is a new one.
+func (s *State) divide(regrouped bool) {
+	d, tree, book := &s.head.Division, s.wired.Tree, &s.head.Book
+	lowered := map[int]site.Watts{}
+	for _, order := range d.Lowered {
+		i, _ := tree.Find(order.Name)
+		lowered[i] = min(cmp.Or(lowered[i], tree.Elements[i].Hard), order.Watts)
+	}
+	shares := tree.Divide(lowered, s.Fixed())
+	moved := regrouped || !slices.EqualFunc(shares, d.Shares, func(a, b wiring.Share) bool { return a.Firm == b.Firm && a.Sound == b.Sound && a.Cap == b.Cap })
+	d.Shares, d.InForce, d.Highest, s.redivide = shares, slices.Clone(d.InForce), slices.Clone(d.Highest), false
+	for i, share := range shares {
+		if d.InForce[i] != 0 {
+			d.InForce[i] = max(d.InForce[i], share.Cap, share.Least)
+		}
+		ceiling, _ := tree.Ceiling(i, shares)
+		d.Highest[i] = max(d.Highest[i], ceiling)
+	}
+	if !moved {
+		return
+	}
+	book.Rewire(tree.Digest(tree.Sources()), tree.ReportLasts(shares))
+	before, all := s.outlets, regrouped || s.changes.Slices
+	s.findOutlets()
+	s.changes.Slices, s.changes.Racks = true, nil
+	for i := 0; !all && i < len(before); i++ {
+		s.changes.Racks = append(s.changes.Racks, before[i].Surge != s.outlets[i].Surge || !slices.Equal(before[i].Slices, s.outlets[i].Slices))
+	}
+}
+
+func (s *State) findOutlets() {
+	s.outlets = make([]wiring.Outlet, len(s.head.Division.Shares))
+	for i := range s.outlets {
+		s.outlets[i] = s.wired.Outlet(i, s.head.Division.Shares)
+	}
+}
+
+// rewire puts a checked wiring in place of the present one. Each node brings the ceiling that it may have to its new rack.
+func (s *State) rewire(next *wired) {
+	old, was := s.wired, s.head.Division
+	s.wired, s.head.Division, s.outlets, s.census = next, Division{}, nil, nil
+	defer s.tallyPools()
+	if !next.limited {
+		if s.head.Book.Wiring.Changed != 0 {
+			s.head.Book.Rewire(0, 0)
+			s.head.Book.Fit()
+			s.changes.Slices = true
+		}
+		return
+	}
+
+	d := &s.head.Division
+	d.InForce, d.Highest, d.Holdouts = make([]site.Watts, len(next.Elements)), make([]site.Watts, len(next.Elements)), was.Holdouts
+	d.Down = slices.Sorted(slices.Values(next.Names(next.Down)))
+	d.Lowered = slices.DeleteFunc(slices.Clone(was.Lowered), func(order LimitCap) bool { return next.hard(order.Name) == 0 })
+	for node := range s.Nodes(0) {
+		rack, listed := next.element(node.Name)
+		if !listed {
+			continue
+		}
+		highest := next.Elements[rack].NodePeak
+		if from, moved := old.element(node.Name); moved && old.limited {
+			highest = was.Highest[from]
+		}
+		d.Highest[rack] = max(d.Highest[rack], highest)
+	}
+	s.divide(true)
+	for i := range next.Elements {
+		from, known := old.Find(next.Elements[i].Name)
+		// With a Part that has fallen under the same cap, the limit has more to carry than was known.
+		if known && old.limited && was.InForce[from] != 0 && (d.Shares[i].Firm >= was.Shares[from].Firm || d.Shares[i].Cap < was.Shares[from].Cap) {
+			d.InForce[i] = max(was.InForce[from], d.Shares[i].Cap, d.Shares[i].Least)
+		}
+	}
+}
+
+// holdouts returns those that there are if some nodes have not confirmed the latest slices. A revoked node never does.
+func (s *State) holdouts(missing []site.NodeID) (holdouts []Holdout) {
+	d, ids := &s.head.Division, slices.Clone(missing)
+	if s.head.Book.Wiring.Fitting() {
+		for node := range s.Nodes(0) {
+			if node.Revoked {
+				ids = append(ids, node.ID)
+			}
+		}
+	}
+	for _, h := range d.Holdouts {
+		if node := s.Node(h.Node); node != nil && node.Revoked {
+			ids = append(ids, node.ID)
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		node := s.Node(id)
+		if node == nil || node.Off || node.Absent {
+			continue
+		}
+		_, rack := s.Outlet(node)
+		watts := min(max(d.Highest[rack], heldBy(d.Holdouts, id)), node.Hardware.NodePeak())
+		if watts > max(s.Ceiling(node.Name), node.Hardware.NodeFloor()) {
+			holdouts = append(holdouts, Holdout{id, watts})
+		}
+	}
+	return holdouts
+}
+
+// Fits reports whether a Fit would change anything.
+func (s *State) Fits(c *Fit) bool {
+	book := &s.head.Book.Wiring
+	return s.wired.limited && c.Changed == book.Changed && (book.Fitting() || !slices.Equal(s.holdouts(c.Missing), s.head.Division.Holdouts))
+}
+
+// fit puts the limits in force. One whose slices have to shrink for a holdout waits until those are confirmed in turn.
+func (s *State) fit(c *Fit) {
+	if !s.Fits(c) {
+		return
+	}
+	d := &s.head.Division
+	confirmed := d.Shares
+	d.Holdouts = s.holdouts(c.Missing)
+	d.Highest = make([]site.Watts, len(confirmed))
+	for i := range d.Highest {
+		d.Highest[i], _ = s.wired.Ceiling(i, confirmed)
+	}
+	s.divide(false)
+	shrunk := false
+	for i, share := range d.Shares {
+		if share.Firm < confirmed[i].Firm || share.Sound < confirmed[i].Sound {
+			shrunk = true
+		} else {
+			d.InForce[i] = max(share.Cap, share.Least)
+		}
+	}
+	if !shrunk {
+		s.head.Book.Fit()
+	}
+}
+
+// lowerLimits takes orders for some limits' caps. One that is under the floors leaves the nodes at those.
+func (s *State) lowerLimits(orders []LimitCap) Result {
+	lowered := slices.Clone(s.head.Division.Lowered)
+	for _, order := range orders {
+		switch hard := s.wired.hard(order.Name); {
+		case hard == 0:
+			return refused(NotFound, "the wiring has no limit %.64q with a hard figure", order.Name)
+		case order.Watts < 0 || order.Cause > ByCurtailment:
+			return refused(Invalid, "cap: %v is negative, or its cause is not known", order.Watts)
+		case order.Watts > hard && order.Cause == ByOperator:
+			return refused(NeverFits, "%v is over the hard figure of %q, which is %v; if that is wrong, correct the wiring", order.Watts, order.Name, hard)
+		}
+		lowered = slices.DeleteFunc(lowered, func(old LimitCap) bool { return old.Name == order.Name && old.Cause == order.Cause })
+		if order.Watts > 0 {
+			lowered = append(lowered, order)
+		}
+	}
+	slices.SortFunc(lowered, func(a, b LimitCap) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Cause, b.Cause)) })
+	if slices.Equal(lowered, s.head.Division.Lowered) {
+		return Result{Duplicate: true}
+	}
+	s.head.Division.Lowered = lowered
+	s.divide(false)
+	return Result{}
+}
+
+// CheckSources refuses a report that does not fit the wiring.
+func (s *State) CheckSources(c *Sources) *Refusal {
+	named, err := s.wired.FindAll(slices.Concat(c.Down, c.Sound))
+	switch {
+	case err != nil:
+		return refuse(NotFound, "%v", err)
+	case len(named) < len(c.Down)+len(c.Sound):
+		return refuse(Invalid, "a limit is named twice; each is either sound or down")
+	case !s.wired.limited:
+		return refuse(Conflict, "the wiring has no limit with a hard figure, so no report can change anything")
+	}
+	return nil
+}
+
+// DownAfter returns what would be down after a report.
+func (s *State) DownAfter(c *Sources) []string {
+	sound := slices.Sorted(slices.Values(c.Sound))
+	down := slices.DeleteFunc(slices.Concat(s.head.Division.Down, c.Down), func(name string) bool {
+		_, found := slices.BinarySearch(sound, name)
+		return found
+	})
+	slices.Sort(down)
+	return slices.Compact(down)
+}
+
+func (s *State) reportSources(c *Sources) Result {
+	if refusal := s.CheckSources(c); refusal != nil {
+		return Result{Refusal: refusal}
+	}
+	down := s.DownAfter(c)
+	if slices.Equal(down, s.head.Division.Down) {
+		return Result{Duplicate: true}
+	}
+	next := *s.wired
+	next.Tree, _ = wiring.New(next.Elements, s.head.Wiring.Survive, down) // what is down makes no wiring wrong
+	s.rewire(&next)
+	return Result{}
+}

@@ -1,0 +1,162 @@
+package allocator
+
+import (
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+	"splay/internal/power/level"
+)
+
+// This file is a Host's part in the named limits. lease/ceiling.go and lease/limit.go have the rules.
+
+// wired is what a Host knows of the named limits as a whole.
+type wired struct {
+	// states is until when a ceiling from its records may be stated.
+	states mono.Time
+	report Soundness // the latest
+
+	// An ask that is sent from sealed on can confirm the change sealing, once that is not 0.
+	sealing uint64
+	sealed  mono.Time
+
+	slices []site.Watts // of the node being served
+}
+
+// Soundness says that the sources with a digest were all sound at an instant on this Host's clock, or later.
+type Soundness struct {
+	Sources uint64
+	At      mono.Time
+}
+
+// SoundAge is a Soundness that comes with the answer to a ping. Its Age is as of that answer.
+type SoundAge struct {
+	Sources uint64
+	Age     time.Duration
+}
+
+// takeSoundness keeps the later of two reports, if they are of the sources that the Book has.
+func (h *Host) takeSoundness(report Soundness) {
+	last := &h.wired.report
+	if report.Sources == h.voucher.Book().Wiring.Sources && (last.Sources != report.Sources || report.At > last.At) {
+		*last = report
+	}
+}
+
+// takeSoundAge takes another Host's report, which came with the answer to a ping sent at asked. It can only seem older here.
+func (h *Host) takeSoundAge(asked mono.Time, told *SoundAge) {
+	if told != nil && told.Age >= 0 {
+		drift := told.Age - lease.Shrunk(told.Age)
+		h.takeSoundness(Soundness{told.Sources, asked.Add(-told.Age - 2*drift)})
+	}
+}
+
+// soundAge returns the report to pass on, if there is one that is still good.
+func (h *Host) soundAge(now mono.Time) *SoundAge {
+	if now >= h.soundUntil() {
+		return nil
+	}
+	return &SoundAge{h.wired.report.Sources, now.Sub(h.wired.report.At)}
+}
+
+// soundUntil returns when the last loan of the reserve must have ended, or 0 if there may be none.
+func (h *Host) soundUntil() mono.Time {
+	book, report := &h.voucher.Book().Wiring, &h.wired.report
+	if book.ReportLasts == 0 || report.Sources != book.Sources {
+		return 0
+	}
+	return report.At.Add(lease.Shrunk(book.ReportLasts))
+}
+
+// followWiring notes for how long the Host's records of the slices are good, and from when nodes can confirm them.
+func (h *Host) followWiring(now mono.Time) {
+	w, changed := &h.wired, h.voucher.Book().Wiring.Changed
+	if vouched := h.voucher.Vouch(now); vouched > 0 && h.listed >= changed {
+		w.states = now.Add(vouched + lease.Shrunk(lease.Outdated))
+	}
+	if w.sealing != changed && h.voucher.Witnessed() >= changed {
+		w.sealing, w.sealed = changed, now.Add(lease.Term+lease.Drift+lease.Outdated)
+	}
+}
+
+// connect gives a node the slices in its record.
+func (n *node) connect() {
+	n.feeder.limits.Connect(&n.outlet, n.Outlet, n.floor, n.span)
+	n.outlet.Off = n.Weight == 0
+}
+
+// stateCeiling adds the node's ceiling to an answer, and lowers its allocation and its rating to that.
+func (h *Host) stateCeiling(now mono.Time, n *node, grant *lease.Grant) {
+	if h.listed < h.voucher.Book().Wiring.Changed && now.Add(grant.For) > h.wired.states {
+		grant.Ceiling.Kind, grant.Route.Rating = lease.CeilingUnknown, lease.Rating{}
+	}
+	if !n.outlet.Limited() {
+		return
+	}
+	limits, ceiling := &n.feeder.limits, n.outlet.Ceiling()
+	limits.Review(now, h.soundUntil())
+	grant.Allocation, grant.Route.Rating = min(grant.Allocation, ceiling), n.outlet.Rating(grant.Route.Rating)
+	if grant.Ceiling.Kind != lease.CeilingUnknown {
+		grant.Ceiling = lease.Ceiling{Kind: lease.CeilingStated, Watts: ceiling, Loan: limits.Own(&n.outlet)}
+	}
+}
+
+// takeBounds takes the ask of a node that this Host serves.
+func (h *Host) takeBounds(now mono.Time, n *node, ask *lease.Ask) {
+	changed := h.voucher.Book().Wiring.Changed
+	if n.outlet.Limited() {
+		n.outlet.Hear(now.Add(silentAfter))
+		n.feeder.limits.Take(now, &n.outlet, &n.session, ask)
+	}
+	if n.fitted == changed || h.wired.sealing != changed || h.listed < changed || ask.Echo == 0 {
+		return
+	}
+	highest := max(ask.Bounds.Highest, ask.Allocation)
+	if !ask.Lends { // It knows of no ceiling, but no server extends what it holds over one.
+		highest = ask.Held
+	}
+	if min(ask.Earliest(), now) >= h.wired.sealed && highest <= n.outlet.Ceiling() {
+		n.fitted = changed
+	}
+}
+
+// limitsOf returns what the leveller is to know of the limits above a node. It is valid until the next call.
+func (h *Host) limitsOf(now mono.Time, n *node) level.Limits {
+	if !n.outlet.Limited() {
+		return level.Limits{}
+	}
+	limits, w := &n.feeder.limits, &h.wired
+	w.slices = w.slices[:0]
+	for i := range n.outlet.Pools {
+		w.slices = append(w.slices, limits.Slice(&n.outlet, i))
+	}
+	return level.Limits{Pools: n.outlet.Pools, Slices: w.slices, Pooled: limits.Pooled(now, &n.outlet)}
+}
+
+// giveWithin gives as much of some watts as the limits above the node have room for, and says what is on loan.
+func (h *Host) giveWithin(now mono.Time, n *node, ask *lease.Ask, grant *lease.Grant, watts site.Watts) {
+	f, told, room := n.feeder, &grant.Ceiling, n.span
+	if told.Kind == lease.CeilingUnknown {
+		room = ask.Bounds.Ceiling
+	}
+	if n.outlet.Limited() {
+		room = min(room, f.limits.Room(now, &n.outlet, ask))
+	}
+	if !ask.Lends {
+		room = min(room, n.outlet.Ceiling())
+	}
+	f.ledger.Give(&n.session, min(watts, room-n.session.Held()))
+	if !n.outlet.Limited() {
+		return
+	}
+	told.Keep = min(f.level.Keep(n.ID), f.limits.Own(&n.outlet), room)
+	told.Loan = f.limits.Gave(now, &n.outlet, n.session.Held(), told.Keep, room)
+}
+
+// restrain ends the lease of an agent of the last release that holds more than its ceiling, of which it knows nothing.
+func restrain(ask *lease.Ask, grant *lease.Grant) {
+	if !ask.Lends && grant.Ceiling.Kind != lease.NoCeiling && ask.Held > grant.Ceiling.Watts {
+		grant.For = min(grant.For, 1)
+	}
+}

@@ -1,0 +1,96 @@
+package allocator
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/wire"
+)
+
+// This file tells the leader which nodes fit their ceilings, and what the named limits carry.
+
+// fitWithin is how long the leader waits for every node to confirm a change of the slices. Asks confirm from about 1.5 s on.
+const fitWithin = 2200 * time.Millisecond
+
+// Fit says that every node beneath a limit has confirmed the slices of a [lease.Wiring.Changed], but for those Missing.
+type Fit struct {
+	Changed uint64
+	Missing []site.NodeID
+}
+
+// fitting is the leader's wait for the nodes to confirm one change.
+type fitting struct {
+	changed uint64
+	since   time.Duration // in leader.ran
+}
+
+// sendFits tells the leader which of this Host's nodes have confirmed the latest change.
+// It goes on doing so afterwards, for a new leader and for nodes that return.
+func (h *Host) sendFits(now mono.Time) {
+	book := &h.voucher.Book().Wiring
+	if book.Changed == 0 || !h.fitsDue() {
+		return
+	}
+	for heard := range h.roll(func(n *node) bool { return n.fitted == book.Changed }) {
+		heard.Fitted = book.Changed
+		h.send(now, h.role.Leader, Message{Heard: heard})
+	}
+}
+
+func (h *Host) fitsDue() bool {
+	return h.round%roundsPerSecond == 0 || h.voucher.Book().Wiring.Fitting() && h.round%roundsPerReport == 0
+}
+
+// callFits tells the controller who has confirmed, once all have or the wait is over.
+func (h *Host) callFits() {
+	l, changed := h.leader, h.voucher.Book().Wiring.Changed
+	if l.fitting.changed != changed {
+		l.fitting = fitting{changed: changed, since: l.ran}
+	}
+	if changed == 0 || h.listed < changed || !h.fitsDue() {
+		return
+	}
+	fit, patient := Fit{Changed: changed}, l.ran-l.fitting.since < fitWithin
+	for _, n := range h.nodes {
+		if n == nil || !n.outlet.Limited() || n.fitted == changed || n.Weight == 0 {
+			continue
+		}
+		if patient {
+			return
+		}
+		fit.Missing = append(fit.Missing, n.ID)
+	}
+	h.news.Fit = &fit
+}
+
+// sendLoads sends the leader what a feeder's racks draw, and which of its pools hold jobs back. Each feeder has one turn a second.
+func (h *Host) sendLoads(now mono.Time, f *feeder, telemetry *wire.Telemetry) {
+	const turns = roundsPerSecond / roundsPerReport
+	if h.voucher.Book().Wiring.Changed == 0 || h.role.Leader == 0 || !f.ledger.Primary() || (h.round/roundsPerReport+uint64(f.id))%turns != 0 {
+		return
+	}
+	var racks []wire.RackLoad
+	places := map[uint32]int{}
+	for _, n := range f.nodes {
+		if !n.served(now) {
+			continue
+		}
+		if _, known := places[n.Rack]; !known {
+			places[n.Rack], racks = len(racks), append(racks, wire.RackLoad{Node: n.ID})
+		}
+		rack := &racks[places[n.Rack]]
+		rack.Nodes++
+		rack.Draw += n.draw
+		rack.Granted += n.floor + max(n.session.Held(), n.pledge.taken)
+	}
+	telemetry.Reports, telemetry.Meters = nil, nil
+	for telemetry.Racks = range slices.Chunk(racks, perMessage) {
+		h.ports.Telemetry(h.role.Leader, telemetry)
+	}
+	telemetry.Racks = nil
+	for telemetry.Bindings = range slices.Chunk(f.level.Bindings(), perMessage) {
+		h.ports.Telemetry(h.role.Leader, telemetry)
+	}
+}

@@ -1,0 +1,371 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/wiring"
+)
+
+// A node lends its slices by a promise to its server: "until this instant I take no more than you know of".
+// That server then knows the most that the node can have, its count, and may lend the rest of its slices to the
+// other nodes of the same pools. A raise or a loan commits it for a Term, through which it keeps, in each pool,
+//
+//	(1)  Σ over the nodes that have promised: slice − count ≥ 0
+//
+// No majority is needed, and two servers may each believe themselves to be the primary. When all fall silent,
+// the borrowers are down before any lender is up:
+//
+//	0       the last ask that is answered
+//	0.5 s   the loans end, whoever has extended the leases; no node is over its ceiling
+//	0.8 s   the promises end, and any server may raise any node to its ceiling
+//
+// # Moving
+//
+// A node lends only what the others are about to need, and keeps the rest. That is in its count, and it carries it away.
+//
+// If the next server had to wait for the promises to end, few jobs could start to compute meanwhile, and the feeder's draw would dip by
+// a sixth. So a node that moves promises to the next server at once, and is its guest. The last server may
+// still be lending, and counts the node at no less than it carried away. The next one therefore also keeps
+//
+//	(2)  Σ over the same nodes: (what the last server counts it at, or else its slice) − count ≥ 0
+//
+// It can pass on what guests hand back, and renew the loans that they came with, as a standby does with watts.
+// At any instant, add up one sum of each server that is committed: (2) if the one before it is, and otherwise (1).
+// What was carried cancels out, and Σ slice − count ≥ 0 is left. Three rules keep that so:
+//
+//   - A guest is raised over what it carried only in the last Term of its earlier promise, so a commitment covers the rest of that.
+//   - A borrower counts at what it carried only if all guests come from one server, and the last server counts it so for Credit longer.
+//   - A node that moves again before then makes no third promise, and is not raised.
+
+// Credit is how long after its promise a borrower that has left is still counted. It outlasts a Term by
+// the time between the first and the last promise to a server that has died.
+const Credit = Term + 350*time.Millisecond
+
+// Review is how long a server may go by its sums of the promises before it looks at their ends again.
+const Review = 2 * PingEvery
+
+// Limits is one server's account of the named limits above a feeder's nodes. The zero Limits has none.
+type Limits struct {
+	pools   map[wiring.PoolID]*Pool
+	outlets []*Outlet
+	// sound says that the reserve may be lent.
+	sound    bool
+	reviewed mono.Time
+	// lent is when the last loan of a promised slice ends, and no count may rise before frozen.
+	lent, frozen mono.Time
+	// The guests come from the server former. One is counted until guests, and some from another are until mixed.
+	former        uint64
+	guests, mixed mono.Time
+}
+
+// Pool is one [wiring.Pool].
+type Pool struct {
+	ID wiring.PoolID
+	// own and carried are the sums (1) and (2).
+	own, carried sum
+	// Withheld is what the silent nodes could draw beyond their slices, if their accelerators have failed. It is not lent.
+	Withheld site.Watts
+	outlets  int
+}
+
+// sum has spare over the promises that are running, and lasting over those that outlast a loan made now.
+// A node that is over its slice is in both.
+type sum struct{ spare, lasting site.Watts }
+
+// add enters what a node leaves of its slice, or with sign -1 takes that out.
+func (s *sum) add(stage stage, left, sign site.Watts) {
+	if stage >= running || left < 0 {
+		s.spare += sign * left
+	}
+	if stage == lasting || left < 0 {
+		s.lasting += sign * left
+	}
+}
+
+// Outlet is a node's place beneath the limits. The zero Outlet is beneath none.
+type Outlet struct {
+	wiring.Outlet
+	// Pools are those of the Slices.
+	Pools       []*Pool
+	floor, span site.Watts
+	// Off says that the node can draw nothing above its floor, so that its silence costs nothing.
+	Off bool
+
+	// Until promised, the node holds, takes and overdraws no more than count. What that is over a slice counts until owed.
+	promised, owed   mono.Time
+	count, overdrawn site.Watts
+	// keep is the most that it may have been left to keep, by answers up to the one at kept.
+	keep site.Watts
+	kept mono.Time
+	// Another server counts it at carried: until bound at the latest if that is under its slice, and until credit at least if it is over.
+	carried       site.Watts
+	bound, credit mono.Time
+	// heard is until when the node does not count as silent.
+	heard mono.Time
+	standing
+}
+
+// standing is how an Outlet is counted in its pools.
+type standing struct {
+	stage                   stage
+	silent, guest, credited bool
+}
+
+// stage says how much is left of a node's promise.
+type stage uint8
+
+const (
+	unpromised stage = iota
+	owing            // it has ended, but what the node borrowed still counts
+	ending           // it may end before the next review
+	running          // it may end before a loan made now would
+	lasting
+)
+
+func (l *Limits) standingOf(now mono.Time, o *Outlet) standing {
+	s := standing{silent: o.heard <= now && !o.Off, guest: now < o.bound, credited: now.Add(Term+Review) <= o.credit && now >= l.mixed}
+	switch {
+	case o.promised >= now.Add(Term+Review):
+		s.stage = lasting
+	case o.promised >= now.Add(Review):
+		s.stage = running
+	case o.promised > now:
+		s.stage = ending
+	case o.owed > now:
+		s.stage = owing
+	}
+	return s
+}
+
+// Limited reports whether any named limit can bind the node.
+func (o *Outlet) Limited() bool { return len(o.Slices) > 0 }
+
+// Ceiling returns the node's, above its floor.
+func (o *Outlet) Ceiling() site.Watts {
+	ceiling := o.span
+	for _, slice := range o.Slices {
+		ceiling = min(ceiling, slice.Firm-o.floor)
+	}
+	return max(ceiling, 0)
+}
+
+// Rating returns as much of a feeder's rating as the limits allow the node. Its bucket goes by its ceiling.
+func (o *Outlet) Rating(feeder Rating) Rating {
+	surge := feeder.Surge.Min(o.Surge)
+	if !surge.Rated() {
+		return Rating{}
+	}
+	steps := (o.floor + o.Ceiling()) * floorShareSteps / max(o.floor, 1)
+	return Rating{surge, uint32(min(site.Watts(feeder.Steps), steps))}
+}
+
+// Slice returns a node's slice of its ith pool, above its floor.
+func (l *Limits) Slice(o *Outlet, i int) site.Watts {
+	if l.sound {
+		return max(o.Slices[i].Sound-o.floor, 0)
+	}
+	return max(o.Slices[i].Firm-o.floor, 0)
+}
+
+// Own returns what the node may hold with no promise of another's.
+func (l *Limits) Own(o *Outlet) site.Watts {
+	own := o.span
+	for i := range o.Slices {
+		own = min(own, l.Slice(o, i))
+	}
+	return own
+}
+
+// enter adds an outlet to the sums of its pools, or with sign -1 takes it out.
+func (l *Limits) enter(o *Outlet, sign site.Watts) {
+	for i, pool := range o.Pools {
+		slice := l.Slice(o, i)
+		if o.silent {
+			pool.Withheld += sign * max(o.span-slice, 0)
+		}
+		if o.stage == unpromised {
+			continue
+		}
+		pool.own.add(o.stage, slice-o.count, sign)
+		if o.guest && o.carried < slice || o.credited && o.carried > slice {
+			slice = o.carried
+		}
+		pool.carried.add(o.stage, slice-o.count, sign)
+	}
+}
+
+func (l *Limits) set(o *Outlet, standing standing, count site.Watts) {
+	if standing == o.standing && count == o.count {
+		return
+	}
+	l.enter(o, -1)
+	o.standing, o.count = standing, count
+	l.enter(o, +1)
+}
+
+// Connect gives a node its slices, or with none takes it out.
+func (l *Limits) Connect(o *Outlet, next wiring.Outlet, floor, span site.Watts) {
+	if floor == o.floor && span == o.span && slices.Equal(next.Slices, o.Slices) {
+		o.Outlet = next
+		return
+	}
+	l.enter(o, -1)
+	if !slices.EqualFunc(next.Slices, o.Pools, func(s wiring.Slice, p *Pool) bool { return s.Pool == p.ID }) {
+		l.regroup(o, next.Slices)
+	}
+	o.Outlet, o.floor, o.span = next, floor, span
+	l.enter(o, +1)
+}
+
+// Disconnect takes out a node that is no longer enrolled.
+func (l *Limits) Disconnect(o *Outlet) { l.Connect(o, wiring.Outlet{}, 0, 0) }
+
+// regroup moves an outlet to other pools. Its slices may be out on loan in the old ones, which the new ones
+// know nothing of. So nobody is raised until those loans have ended.
+func (l *Limits) regroup(o *Outlet, next []wiring.Slice) {
+	old := o.Pools
+	o.Pools = nil
+	for _, slice := range next {
+		if l.pools == nil {
+			l.pools = map[wiring.PoolID]*Pool{}
+		}
+		if l.pools[slice.Pool] == nil {
+			l.pools[slice.Pool] = &Pool{ID: slice.Pool}
+		}
+		l.pools[slice.Pool].outlets++
+		o.Pools = append(o.Pools, l.pools[slice.Pool])
+	}
+	for _, pool := range old {
+		pool.outlets--
+		if pool.outlets == 0 {
+			delete(l.pools, pool.ID)
+		}
+		if o.stage != unpromised && !slices.Contains(o.Pools, pool) {
+			l.frozen = l.lent
+		}
+	}
+	switch {
+	case len(old) == 0:
+		l.outlets = append(l.outlets, o)
+	case len(next) == 0:
+		l.outlets = slices.DeleteFunc(l.outlets, func(other *Outlet) bool { return other == o })
+		o.promised, o.owed, o.stage = 0, 0, unpromised // Nothing counts what it is given from now on.
+	}
+}
+
+// Review brings the sums up to date, if that is due. It must come before every other use at an instant.
+// Every source is known to be sound for as long as loans of the reserve may last, until soundUntil.
+func (l *Limits) Review(now, soundUntil mono.Time) {
+	if sound := now.Add(Term) <= soundUntil; sound != l.sound {
+		for _, o := range l.outlets {
+			l.enter(o, -1)
+		}
+		l.sound = sound
+		for _, o := range l.outlets {
+			l.enter(o, +1)
+		}
+	}
+	if now.Sub(l.reviewed) >= Review {
+		l.review(now)
+	}
+}
+
+func (l *Limits) review(now mono.Time) {
+	l.reviewed = now
+	for _, o := range l.outlets {
+		l.set(o, l.standingOf(now, o), o.count)
+	}
+}
+
+// Hear records that the node does not count as silent before an instant.
+func (o *Outlet) Hear(until mono.Time) { o.heard = until }
+
+// Take follows a [Ledger.Take] that opened or served a session.
+func (l *Limits) Take(now mono.Time, o *Outlet, s *Session, ask *Ask) {
+	told, asked := &ask.Bounds, min(ask.Earliest(), now)
+	if told.Promise > 0 && ask.Echo >= o.kept {
+		o.keep = min(told.Keep, o.span)
+	}
+	count := max(s.Held(), ask.Taken, o.keep) + ask.Overdrawn
+	o.overdrawn = ask.Overdrawn
+	if told.Promise > 0 {
+		o.owed = now.Add(stretched(longestPromise + Credit))
+	}
+	if told.Promise <= 0 || ask.Echo == 0 { // A new agent says nothing of what its guard still has from the last.
+		l.set(o, l.standingOf(now, o), max(count, o.count))
+		return
+	}
+	l.enter(o, -1)
+	// A node whose pledge has ended takes its allocation, whatever it holds.
+	o.promised = asked.Add(Shrunk(min(told.Promise, ask.Pledge, longestPromise)))
+	o.carried, o.bound, o.credit = min(max(told.Carried, 0), o.span), 0, 0
+	earlier := min(told.Earlier, longestPromise+Credit)
+	if earlier > 0 {
+		o.bound, o.credit = now.Add(stretched(earlier-Credit)), asked.Add(Shrunk(earlier))
+	}
+	o.standing, o.count = l.standingOf(now, o), count
+	l.enter(o, +1)
+	if earlier > 0 {
+		l.receive(now, told.Former, now.Add(stretched(earlier)))
+	}
+}
+
+// receive notes a guest that another server may count until an instant.
+func (l *Limits) receive(now mono.Time, former uint64, until mono.Time) {
+	if former != l.former && now < l.guests {
+		wasMixed := now < l.mixed
+		l.mixed = max(l.guests, until)
+		if !wasMixed {
+			l.review(now)
+		}
+	}
+	l.former, l.guests = former, max(l.guests, until)
+}
+
+// stretched returns the most that a span on one clock can be on another.
+func stretched(d time.Duration) time.Duration { return d + d/200 }
+
+// Pooled reports whether a node may lend and borrow now.
+func (l *Limits) Pooled(now mono.Time, o *Outlet) bool { return o.stage == lasting && now >= l.frozen }
+
+// Room returns the most that a node may hold after the answer to an ask that this server has taken.
+func (l *Limits) Room(now mono.Time, o *Outlet, ask *Ask) site.Watts {
+	most, counted := o.span, o.count-o.overdrawn
+	borrows := o.stage == lasting && ask.Bounds.Promise > 0
+	if bound := ask.Bounds.Earlier - Credit; bound > 0 && (!borrows || stretched(bound) > Term) {
+		most = min(most, ask.Bounds.Carried)
+	}
+	switch {
+	case o.stage < ending:
+		return min(most, l.Own(o))
+	case now < l.frozen:
+		return min(most, l.Own(o), counted)
+	}
+	for i, pool := range o.Pools {
+		rise, lendable, reach := min(pool.own.spare, pool.carried.spare), min(pool.own.lasting, pool.carried.lasting), l.Slice(o, i)
+		if o.stage == lasting {
+			rise = min(rise, lendable)
+		}
+		if borrows {
+			reach = max(reach, counted+lendable-pool.Withheld)
+		}
+		most = min(most, reach, counted+max(rise, 0))
+	}
+	return most
+}
+
+// Gave records what a node holds and may keep after an answer, and returns that answer's [Ceiling.Loan]. room is as [Limits.Room] gave it.
+func (l *Limits) Gave(now mono.Time, o *Outlet, held, keep, room site.Watts) site.Watts {
+	if keep > 0 {
+		o.keep, o.kept = max(o.keep, keep), now
+	}
+	l.set(o, o.standing, max(o.count, max(held, keep)+o.overdrawn))
+	own, loan := l.Own(o), min(held, room)
+	if loan > own || o.guest && max(held, keep) > o.carried {
+		l.lent = now.Add(Term)
+	}
+	return max(own, loan)
+}

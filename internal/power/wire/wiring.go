@@ -1,0 +1,11 @@
+package wire
+
+import "splay/internal/base/site"
+
+// RackLoad sums up those of a rack's nodes that their feeder's primary is serving.
+type RackLoad struct {
+	// Node is one of them. It tells the rack however the wiring has been reordered.
+	Node          site.NodeID
+	Nodes         int
+	Draw, Granted site.Watts
+}

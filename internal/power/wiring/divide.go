@@ -1,0 +1,238 @@
+package wiring
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"splay/internal/base/site"
+)
+
+// Part is a fraction of a rack's NodePeak, in steps of 1/Whole.
+type Part uint32
+
+// Whole is the Part of a limit that its nodes cannot exceed.
+const Whole Part = 1 << 20
+
+// Of returns the Part of some watts, rounded down.
+func (p Part) Of(peak site.Watts) site.Watts { return peak * site.Watts(p) / site.Watts(Whole) }
+
+// Share is how one limit is divided among its nodes.
+type Share struct {
+	// Cap is its hard figure, unless that has been lowered. It is 0 if there is none.
+	Cap site.Watts `cbor:"1,keyasint,omitempty" since:"3"`
+	// Firm fits Cap after any stated loss. Sound, which is never lower, may be used while no source is lost.
+	Firm  Part `cbor:"2,keyasint,omitempty" since:"3"`
+	Sound Part `cbor:"3,keyasint,omitempty" since:"3"`
+	// Least is the most that it may have to carry with no slices at all. The limit holds only if Cap has room for it.
+	Least site.Watts `cbor:"4,keyasint,omitempty" since:"3"`
+}
+
+// Fixed has, by element, what its nodes may draw whatever their slices are.
+type Fixed [][]Draw
+
+// Draw is what each of some nodes may draw.
+type Draw struct {
+	Watts site.Watts
+	Nodes int
+}
+
+// Add enters one node of a rack.
+func (f Fixed) Add(rack int, watts site.Watts) {
+	// A rack has few kinds of node, and the search is bounded for one that has many.
+	recent := f[rack][max(len(f[rack])-4, 0):]
+	if i := slices.IndexFunc(recent, func(d Draw) bool { return d.Watts == watts }); i >= 0 {
+		recent[i].Nodes++
+		return
+	}
+	f[rack] = append(f[rack], Draw{watts, 1})
+}
+
+// Own returns the most that an element's own nodes and other load come to, if no node has more than a slice.
+func (t *Tree) Own(i int, slice site.Watts, fixed Fixed) site.Watts {
+	e := &t.Elements[i]
+	watts := e.Other + site.Watts(e.Nodes)*slice
+	for _, draw := range fixed[i] {
+		watts += site.Watts(draw.Nodes) * max(draw.Watts-slice, 0)
+	}
+	return watts
+}
+
+// scale weighs the limits of a Tree.
+type scale struct {
+	*Tree
+	fixed Fixed
+	rises []weight // by case, in watts × all; all 0 between calls
+}
+
+func (t *Tree) scale(fixed Fixed) *scale { return &scale{t, fixed, make([]weight, len(t.Losses)+1)} }
+
+// burden is what a limit carries while all is sound, and in the worst case. That is -1 if none is worse.
+type burden struct {
+	sound, worst site.Watts
+	when         int
+}
+
+func (s *scale) weigh(limit int, part Part) burden {
+	var sound, rise weight
+	pools := s.places[limit].own
+	for _, at := range pools {
+		pool := &s.Pools[at]
+		var watts site.Watts
+		for _, i := range pool.Members {
+			watts += s.Own(i, part.Of(s.Elements[i].NodePeak), s.fixed)
+		}
+		sound += pool.sound * weight(watts)
+		for _, shift := range pool.after {
+			s.rises[shift.when] += (shift.weight - pool.sound) * weight(watts)
+		}
+	}
+	when := -1
+	for _, at := range pools {
+		for _, shift := range s.Pools[at].after {
+			if s.rises[shift.when] > rise {
+				rise, when = s.rises[shift.when], shift.when
+			}
+			s.rises[shift.when] = 0
+		}
+	}
+	return burden{roundUp(sound), roundUp(sound + rise), when}
+}
+
+func roundUp(weighted weight) site.Watts { return site.Watts((weighted + all - 1) / all) }
+
+// highest returns the highest Part, from least on, with which a limit's burden fits.
+func (s *scale) highest(limit int, least Part, fits func(burden) bool) Part {
+	if fits(s.weigh(limit, Whole)) {
+		return Whole
+	}
+	return least + Part(sort.Search(int(Whole-least), func(above int) bool { return !fits(s.weigh(limit, least+Part(above)+1)) }))
+}
+
+// Divide returns each element's Share. lowered has the caps that are under their hard figures, by element.
+func (t *Tree) Divide(lowered map[int]site.Watts, fixed Fixed) []Share {
+	s, shares := t.scale(fixed), make([]Share, len(t.Elements))
+	for i := range shares {
+		e, share := &t.Elements[i], &shares[i]
+		share.Cap, share.Least = cmp.Or(lowered[i], e.Hard), s.weigh(i, 0).worst
+		share.Firm = s.highest(i, 0, func(b burden) bool { return b.worst <= share.Cap })
+		share.Sound = share.Firm
+		if len(t.Down) == 0 && e.Overload.Rated() {
+			// A loss may come during a surge.
+			overload := site.Watts(float64(float64(share.Cap)*e.Overload.Ratio) / max(e.Surge.Ratio, 1))
+			share.Sound = s.highest(i, share.Firm, func(b burden) bool { return b.sound <= share.Cap && b.worst <= overload })
+		}
+	}
+	return shares
+}
+
+// Shortfall is a limit that cannot carry its nodes' floors and its other load.
+type Shortfall struct {
+	Limit int
+	Load  site.Watts
+	// Lost are the limits after whose loss that is so, if it is not so already.
+	Lost []int
+}
+
+// Short returns the first limit whose hard figure has no room for what is fixed after a stated loss, or nil.
+func (t *Tree) Short(fixed Fixed) *Shortfall {
+	s := t.scale(fixed)
+	for i := range t.Elements {
+		switch b, hard := s.weigh(i, 0), t.Elements[i].Hard; {
+		case b.sound > hard:
+			return &Shortfall{Limit: i, Load: b.sound}
+		case b.worst > hard && b.when < len(t.Losses):
+			return &Shortfall{i, b.worst, t.Losses[b.when]}
+		}
+	}
+	return nil
+}
+
+// Slice is a node's part of one limit, floor included.
+type Slice struct {
+	Pool        PoolID
+	Firm, Sound site.Watts
+}
+
+// Outlet is all that the limits above a rack mean for one of its nodes.
+type Outlet struct {
+	// Slices has one for each limit that its nodes could exceed. With none, nothing here binds.
+	Slices []Slice
+	// Surge is the lowest of those limits' ratings. One that has been lowered has none.
+	Surge site.Surge
+}
+
+// Outlet returns a rack's.
+func (t *Tree) Outlet(rack int, shares []Share) (o Outlet) {
+	peak := t.Elements[rack].NodePeak
+	for _, at := range t.Joined(rack) {
+		pool := &t.Pools[at]
+		limit, share := &t.Elements[pool.Limit], &shares[pool.Limit]
+		if share.Firm == Whole {
+			continue
+		}
+		surge := limit.Surge
+		if share.Cap < limit.Hard {
+			surge = site.Surge{}
+		}
+		if o.Slices != nil {
+			surge = surge.Min(o.Surge)
+		}
+		o.Slices, o.Surge = append(o.Slices, Slice{pool.ID, share.Firm.Of(peak), share.Sound.Of(peak)}), surge
+	}
+	return o
+}
+
+// Ceiling returns the least of a rack's firm slices, and the least of its sound ones. Neither is over its NodePeak.
+func (t *Tree) Ceiling(rack int, shares []Share) (firm, sound site.Watts) {
+	least := Share{Firm: Whole, Sound: Whole}
+	for _, at := range t.Joined(rack) {
+		share := &shares[t.Pools[at].Limit]
+		least.Firm, least.Sound = min(least.Firm, share.Firm), min(least.Sound, share.Sound)
+	}
+	return least.Firm.Of(t.Elements[rack].NodePeak), least.Sound.Of(t.Elements[rack].NodePeak)
+}
+
+// longestReport bounds [Tree.ReportLasts], however long the overloads are.
+const longestReport = time.Minute
+
+// ReportLasts returns for how long the reserve may be used after every source was seen to be sound, or 0 if there is no reserve.
+// That is half of the shortest overload. The other half is for the building to notice a loss.
+func (t *Tree) ReportLasts(shares []Share) (lasts time.Duration) {
+	for i, share := range shares {
+		if share.Sound > share.Firm {
+			lasts = min(cmp.Or(lasts, longestReport), t.Elements[i].Overload.Duration/2)
+		}
+	}
+	return lasts
+}
+
+// Carried returns what each element carries while some are lost, given each one's own load. It also returns those that have no power.
+func (t *Tree) Carried(lost []int, own func(i int) site.Watts) (carried []site.Watts, dark []int) {
+	f, sums := t.flow(lost), make([]weight, len(t.Elements))
+	for i := range t.Elements {
+		weights, watts := f.of(i), weight(own(i))
+		if weights == nil {
+			dark = append(dark, i)
+		}
+		for at, w := range weights {
+			sums[t.Above(i)[at]] += w * watts
+		}
+	}
+	for _, sum := range sums {
+		carried = append(carried, roundUp(sum))
+	}
+	return carried, dark
+}
+
+// Borne returns how much of a pool's load its limit carries at present.
+func (t *Tree) Borne(pool *Pool, watts site.Watts) site.Watts {
+	w := pool.sound
+	for _, s := range pool.after {
+		if s.when == len(t.Losses) || slices.Equal(t.Losses[s.when], t.Down) {
+			w = s.weight
+		}
+	}
+	return roundUp(w * weight(watts))
+}

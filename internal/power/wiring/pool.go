@@ -1,0 +1,130 @@
+package wiring
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
+
+// PoolID names a pool by its limit, its feeder and its weights. So it outlasts any change of the wiring that leaves those alone.
+type PoolID uint64
+
+// Pool is the loads on one feeder that weigh the same on a limit, whatever is lost.
+type Pool struct {
+	ID    PoolID
+	Limit int
+	// Members are the racks, and the limits that have some other load.
+	Members []int
+
+	sound weight
+	after []shift // in the order of their cases
+}
+
+// shift is a pool's weight in a case where that differs from the sound one.
+// The cases are the stated losses, and then what is down, unless that is one of them.
+type shift struct {
+	when   int
+	weight weight
+}
+
+// Joined returns the pools that an element's own load is in, as indexes of Pools.
+func (t *Tree) Joined(i int) []int { return t.places[i].joined }
+
+// pool puts each load in a pool of every limit above it that has a hard figure. A loss costs only the loads beneath it.
+func (t *Tree) pool() *Error {
+	cases := t.Losses
+	if len(t.Down) > 0 && !slices.ContainsFunc(cases, func(loss []int) bool { return slices.Equal(loss, t.Down) }) {
+		cases = append(slices.Clip(cases), t.Down)
+	}
+	sound, flows, labels, naming := t.flow(nil), make([]*flow, len(cases)), make([]uint64, len(cases)), map[int][]int{}
+	for k, lost := range cases {
+		flows[k], labels[k] = t.flow(lost), t.Digest(lost)
+		for _, i := range lost {
+			naming[i] = append(naming[i], k)
+		}
+	}
+	known := map[PoolID]int{}
+	for i := range t.Elements {
+		if t.Elements[i].Nodes == 0 && t.Elements[i].Other == 0 {
+			continue
+		}
+		var touching []int
+		for _, limit := range t.Above(i) {
+			touching = append(touching, naming[limit]...)
+		}
+		slices.Sort(touching)
+		touching = slices.Compact(touching)
+		if stated, _ := slices.BinarySearch(touching, len(t.Losses)); stated > MaxLosses {
+			return t.blame(i, fmt.Errorf("more than %d of the losses to survive touch it", MaxLosses))
+		}
+		for _, pool := range t.poolsOf(i, sound, flows, touching) {
+			pool.ID = t.identify(&pool, &t.Elements[i], labels)
+			t.join(i, pool, known)
+		}
+	}
+	return nil
+}
+
+// poolsOf returns an element's weights on each limit above it that has a hard figure.
+func (t *Tree) poolsOf(i int, sound *flow, flows []*flow, touching []int) []Pool {
+	pools := make([]Pool, len(t.Above(i)))
+	for at, w := range sound.of(i) {
+		pools[at] = Pool{Limit: t.Above(i)[at], sound: w}
+	}
+	for _, k := range touching {
+		weights := flows[k].of(i)
+		if weights == nil {
+			weights = make([]weight, len(pools))
+		}
+		for at, w := range weights {
+			if w != pools[at].sound {
+				pools[at].after = append(pools[at].after, shift{k, w})
+			}
+		}
+	}
+	return slices.DeleteFunc(pools, func(p Pool) bool { return t.Elements[p.Limit].Hard == 0 || p.sound == 0 && p.after == nil })
+}
+
+func (t *Tree) identify(pool *Pool, member *Element, labels []uint64) PoolID {
+	key := append([]byte(t.Elements[pool.Limit].Name), 0)
+	key = binary.AppendVarint(binary.AppendUvarint(key, uint64(member.Feeder)), pool.sound)
+	for _, s := range pool.after {
+		key = binary.AppendVarint(binary.AppendUvarint(key, labels[s.when]), s.weight)
+	}
+	return PoolID(digest(key))
+}
+
+// join puts an element in a pool, which is added unless it is known.
+func (t *Tree) join(i int, pool Pool, known map[PoolID]int) {
+	at, exists := known[pool.ID]
+	if !exists {
+		at = len(t.Pools)
+		known[pool.ID] = at
+		t.Pools = append(t.Pools, pool)
+		t.places[pool.Limit].own = append(t.places[pool.Limit].own, at)
+	}
+	t.Pools[at].Members = append(t.Pools[at].Members, i)
+	t.places[i].joined = append(t.places[i].joined, at)
+}
+
+// Digest identifies some elements by their names, in whatever order the wiring lists them.
+func (t *Tree) Digest(elements []int) (sum uint64) {
+	for _, i := range elements {
+		sum += digest([]byte(t.Elements[i].Name))
+	}
+	return sum
+}
+
+// Names returns those of some elements.
+func (t *Tree) Names(elements []int) (names []string) {
+	for _, i := range elements {
+		names = append(names, t.Elements[i].Name)
+	}
+	return names
+}
+
+func digest(key []byte) uint64 {
+	sum := sha256.Sum256(key)
+	return binary.BigEndian.Uint64(sum[:])
+}
