@@ -20,7 +20,7 @@ import (
 
 func TestWiredSearch(t *testing.T) {
 	mustHappen := []string{
-		"lapses", "limits lowered", "wirings changed", "sources lost", "looks at a holdout", "looks at the reserve in use",
+		"lapses", "limits lowered", "wirings changed", "sources lost", "looks at a holdout", "looks at a borrower", "looks at the reserve in use",
 		"looks at a full hall", "looks at a full ups", "looks at a full bus", "looks at a full row", "looks at a full rack",
 	}
 	searchSome(t, (*seeds+1)/2, mustHappen, func(t *trial) { t.wired, t.rated = &wired{}, t.seed%4 == 0 })

@@ -152,6 +152,7 @@ func (h *Host) giveWithin(now mono.Time, n *node, ask *lease.Ask, grant *lease.G
 	}
 	told.Keep = min(f.level.Keep(n.ID), f.limits.Own(&n.outlet), room)
 	told.Loan = f.limits.Gave(now, &n.outlet, n.session.Held(), told.Keep, room)
+	told.Promise = grant.Lend && !h.sealed() // A sealed node's limits move only as the corridor orders.
 }
 
 // restrain ends the lease of an agent of the last release that holds more than its ceiling, of which it knows nothing.
