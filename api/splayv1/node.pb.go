@@ -133,6 +133,71 @@ func (NodeMode) EnumDescriptor() ([]byte, []int) {
 	return file_splay_v1_node_proto_rawDescGZIP(), []int{1}
 }
 
+// MeterState says whether a node's meter of its whole draw is believed. Unless it is sound, the node is charged its whole base.
+type MeterState int32
+
+const (
+	// The node has no meter, or has not been heard.
+	MeterState_METER_STATE_UNSPECIFIED MeterState = 0
+	MeterState_METER_STATE_STARTING    MeterState = 1
+	MeterState_METER_STATE_SOUND       MeterState = 2
+	// It does not answer, or too slowly for its readings to be dated.
+	MeterState_METER_STATE_LATE   MeterState = 3
+	MeterState_METER_STATE_FROZEN MeterState = 4
+	// In the last minute it has read less than the node can be drawing, or more than its base and accelerators explain.
+	MeterState_METER_STATE_LOW  MeterState = 5
+	MeterState_METER_STATE_HIGH MeterState = 6
+)
+
+// Enum value maps for MeterState.
+var (
+	MeterState_name = map[int32]string{
+		0: "METER_STATE_UNSPECIFIED",
+		1: "METER_STATE_STARTING",
+		2: "METER_STATE_SOUND",
+		3: "METER_STATE_LATE",
+		4: "METER_STATE_FROZEN",
+		5: "METER_STATE_LOW",
+		6: "METER_STATE_HIGH",
+	}
+	MeterState_value = map[string]int32{
+		"METER_STATE_UNSPECIFIED": 0,
+		"METER_STATE_STARTING":    1,
+		"METER_STATE_SOUND":       2,
+		"METER_STATE_LATE":        3,
+		"METER_STATE_FROZEN":      4,
+		"METER_STATE_LOW":         5,
+		"METER_STATE_HIGH":        6,
+	}
+)
+
+func (x MeterState) Enum() *MeterState {
+	p := new(MeterState)
+	*p = x
+	return p
+}
+
+func (x MeterState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MeterState) Descriptor() protoreflect.EnumDescriptor {
+	return file_splay_v1_node_proto_enumTypes[2].Descriptor()
+}
+
+func (MeterState) Type() protoreflect.EnumType {
+	return &file_splay_v1_node_proto_enumTypes[2]
+}
+
+func (x MeterState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MeterState.Descriptor instead.
+func (MeterState) EnumDescriptor() ([]byte, []int) {
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{2}
+}
+
 // Hardware is what an operator says of a node. Peak, floor and idle are one accelerator's.
 type Hardware struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -295,6 +360,9 @@ type Node struct {
 	// What its tasks may request together, and in ListNodes what is left of that. Unset if it has not said.
 	Resources     *Resources `protobuf:"bytes,280,opt,name=resources,proto3" json:"resources,omitempty"`
 	FreeResources *Resources `protobuf:"bytes,281,opt,name=free_resources,json=freeResources,proto3" json:"free_resources,omitempty"`
+	// Its own meter, with a probe, and how much of hardware.base_w that shows it not to draw.
+	Meter         MeterState `protobuf:"varint,220,opt,name=meter,proto3,enum=splay.v1.MeterState" json:"meter,omitempty"`
+	UnusedBaseW   float64    `protobuf:"fixed64,221,opt,name=unused_base_w,json=unusedBaseW,proto3" json:"unused_base_w,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +521,20 @@ func (x *Node) GetFreeResources() *Resources {
 		return x.FreeResources
 	}
 	return nil
+}
+
+func (x *Node) GetMeter() MeterState {
+	if x != nil {
+		return x.Meter
+	}
+	return MeterState_METER_STATE_UNSPECIFIED
+}
+
+func (x *Node) GetUnusedBaseW() float64 {
+	if x != nil {
+		return x.UnusedBaseW
+	}
+	return 0
 }
 
 // Resources are processors and memory.
@@ -735,7 +817,7 @@ type ListNodesRequest struct {
 	Node      string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	PageSize  uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// Ask those who serve the nodes for their agents' versions.
+	// Ask those who serve the nodes for their agents' versions and their meters.
 	Probe bool `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
 	// List only the nodes that have an accelerator out of service.
 	OutOfService  bool `protobuf:"varint,6,opt,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
@@ -1661,7 +1743,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\fsensor_noise\x18\n" +
 	" \x01(\x01R\vsensorNoise\x12!\n" +
 	"\fsensor_error\x18\v \x01(\x01R\vsensorError\x12\x18\n" +
-	"\aballast\x18\f \x01(\bR\aballast\"\xff\x04\n" +
+	"\aballast\x18\f \x01(\bR\aballast\"\xd1\x05\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1682,7 +1764,9 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\aversion\x18\f \x01(\tR\aversion\x128\n" +
 	"\vcontainment\x18\x8c\x01 \x01(\v2\x15.splay.v1.ContainmentR\vcontainment\x122\n" +
 	"\tresources\x18\x98\x02 \x01(\v2\x13.splay.v1.ResourcesR\tresources\x12;\n" +
-	"\x0efree_resources\x18\x99\x02 \x01(\v2\x13.splay.v1.ResourcesR\rfreeResources\"B\n" +
+	"\x0efree_resources\x18\x99\x02 \x01(\v2\x13.splay.v1.ResourcesR\rfreeResources\x12+\n" +
+	"\x05meter\x18\xdc\x01 \x01(\x0e2\x14.splay.v1.MeterStateR\x05meter\x12#\n" +
+	"\runused_base_w\x18\xdd\x01 \x01(\x01R\vunusedBaseW\"B\n" +
 	"\tResources\x12\x12\n" +
 	"\x04cpus\x18\x01 \x01(\x01R\x04cpus\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\"e\n" +
@@ -1795,7 +1879,16 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\bNodeMode\x12\x19\n" +
 	"\x15NODE_MODE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fNODE_MODE_ADOPT\x10\x01\x12\x14\n" +
-	"\x10NODE_MODE_SHADOW\x10\x02B\x13Z\x11splay/api/splayv1b\x06proto3"
+	"\x10NODE_MODE_SHADOW\x10\x02*\xb3\x01\n" +
+	"\n" +
+	"MeterState\x12\x1b\n" +
+	"\x17METER_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14METER_STATE_STARTING\x10\x01\x12\x15\n" +
+	"\x11METER_STATE_SOUND\x10\x02\x12\x14\n" +
+	"\x10METER_STATE_LATE\x10\x03\x12\x16\n" +
+	"\x12METER_STATE_FROZEN\x10\x04\x12\x13\n" +
+	"\x0fMETER_STATE_LOW\x10\x05\x12\x14\n" +
+	"\x10METER_STATE_HIGH\x10\x06B\x13Z\x11splay/api/splayv1b\x06proto3"
 
 var (
 	file_splay_v1_node_proto_rawDescOnce sync.Once
@@ -1809,58 +1902,60 @@ func file_splay_v1_node_proto_rawDescGZIP() []byte {
 	return file_splay_v1_node_proto_rawDescData
 }
 
-var file_splay_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_splay_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_splay_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_splay_v1_node_proto_goTypes = []any{
 	(NodeState)(0),                // 0: splay.v1.NodeState
 	(NodeMode)(0),                 // 1: splay.v1.NodeMode
-	(*Hardware)(nil),              // 2: splay.v1.Hardware
-	(*Node)(nil),                  // 3: splay.v1.Node
-	(*Resources)(nil),             // 4: splay.v1.Resources
-	(*Containment)(nil),           // 5: splay.v1.Containment
-	(*Grant)(nil),                 // 6: splay.v1.Grant
-	(*ListNodesRequest)(nil),      // 7: splay.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),     // 8: splay.v1.ListNodesResponse
-	(*ListGrantsRequest)(nil),     // 9: splay.v1.ListGrantsRequest
-	(*ListGrantsResponse)(nil),    // 10: splay.v1.ListGrantsResponse
-	(*EnrolRequest)(nil),          // 11: splay.v1.EnrolRequest
-	(*EnrolResponse)(nil),         // 12: splay.v1.EnrolResponse
-	(*DrainNodeRequest)(nil),      // 13: splay.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),     // 14: splay.v1.DrainNodeResponse
-	(*RevokeNodeRequest)(nil),     // 15: splay.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil),    // 16: splay.v1.RevokeNodeResponse
-	(*RemoveNodeRequest)(nil),     // 17: splay.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 18: splay.v1.RemoveNodeResponse
-	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
-	(Consistency)(0),              // 20: splay.v1.Consistency
-	(*Freshness)(nil),             // 21: splay.v1.Freshness
+	(MeterState)(0),               // 2: splay.v1.MeterState
+	(*Hardware)(nil),              // 3: splay.v1.Hardware
+	(*Node)(nil),                  // 4: splay.v1.Node
+	(*Resources)(nil),             // 5: splay.v1.Resources
+	(*Containment)(nil),           // 6: splay.v1.Containment
+	(*Grant)(nil),                 // 7: splay.v1.Grant
+	(*ListNodesRequest)(nil),      // 8: splay.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),     // 9: splay.v1.ListNodesResponse
+	(*ListGrantsRequest)(nil),     // 10: splay.v1.ListGrantsRequest
+	(*ListGrantsResponse)(nil),    // 11: splay.v1.ListGrantsResponse
+	(*EnrolRequest)(nil),          // 12: splay.v1.EnrolRequest
+	(*EnrolResponse)(nil),         // 13: splay.v1.EnrolResponse
+	(*DrainNodeRequest)(nil),      // 14: splay.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),     // 15: splay.v1.DrainNodeResponse
+	(*RevokeNodeRequest)(nil),     // 16: splay.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),    // 17: splay.v1.RevokeNodeResponse
+	(*RemoveNodeRequest)(nil),     // 18: splay.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 19: splay.v1.RemoveNodeResponse
+	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
+	(Consistency)(0),              // 21: splay.v1.Consistency
+	(*Freshness)(nil),             // 22: splay.v1.Freshness
 }
 var file_splay_v1_node_proto_depIdxs = []int32{
-	2,  // 0: splay.v1.Node.hardware:type_name -> splay.v1.Hardware
+	3,  // 0: splay.v1.Node.hardware:type_name -> splay.v1.Hardware
 	0,  // 1: splay.v1.Node.state:type_name -> splay.v1.NodeState
-	19, // 2: splay.v1.Node.aside_until:type_name -> google.protobuf.Timestamp
+	20, // 2: splay.v1.Node.aside_until:type_name -> google.protobuf.Timestamp
 	1,  // 3: splay.v1.Node.mode:type_name -> splay.v1.NodeMode
-	5,  // 4: splay.v1.Node.containment:type_name -> splay.v1.Containment
-	4,  // 5: splay.v1.Node.resources:type_name -> splay.v1.Resources
-	4,  // 6: splay.v1.Node.free_resources:type_name -> splay.v1.Resources
-	20, // 7: splay.v1.ListNodesRequest.consistency:type_name -> splay.v1.Consistency
-	21, // 8: splay.v1.ListNodesResponse.freshness:type_name -> splay.v1.Freshness
-	3,  // 9: splay.v1.ListNodesResponse.nodes:type_name -> splay.v1.Node
-	20, // 10: splay.v1.ListGrantsRequest.consistency:type_name -> splay.v1.Consistency
-	21, // 11: splay.v1.ListGrantsResponse.freshness:type_name -> splay.v1.Freshness
-	6,  // 12: splay.v1.ListGrantsResponse.grants:type_name -> splay.v1.Grant
-	2,  // 13: splay.v1.EnrolRequest.hardware:type_name -> splay.v1.Hardware
-	1,  // 14: splay.v1.EnrolRequest.mode:type_name -> splay.v1.NodeMode
-	5,  // 15: splay.v1.EnrolRequest.containment:type_name -> splay.v1.Containment
-	4,  // 16: splay.v1.EnrolRequest.resources:type_name -> splay.v1.Resources
-	5,  // 17: splay.v1.EnrolResponse.containment:type_name -> splay.v1.Containment
-	4,  // 18: splay.v1.EnrolResponse.resources:type_name -> splay.v1.Resources
-	3,  // 19: splay.v1.DrainNodeResponse.node:type_name -> splay.v1.Node
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	6,  // 4: splay.v1.Node.containment:type_name -> splay.v1.Containment
+	5,  // 5: splay.v1.Node.resources:type_name -> splay.v1.Resources
+	5,  // 6: splay.v1.Node.free_resources:type_name -> splay.v1.Resources
+	2,  // 7: splay.v1.Node.meter:type_name -> splay.v1.MeterState
+	21, // 8: splay.v1.ListNodesRequest.consistency:type_name -> splay.v1.Consistency
+	22, // 9: splay.v1.ListNodesResponse.freshness:type_name -> splay.v1.Freshness
+	4,  // 10: splay.v1.ListNodesResponse.nodes:type_name -> splay.v1.Node
+	21, // 11: splay.v1.ListGrantsRequest.consistency:type_name -> splay.v1.Consistency
+	22, // 12: splay.v1.ListGrantsResponse.freshness:type_name -> splay.v1.Freshness
+	7,  // 13: splay.v1.ListGrantsResponse.grants:type_name -> splay.v1.Grant
+	3,  // 14: splay.v1.EnrolRequest.hardware:type_name -> splay.v1.Hardware
+	1,  // 15: splay.v1.EnrolRequest.mode:type_name -> splay.v1.NodeMode
+	6,  // 16: splay.v1.EnrolRequest.containment:type_name -> splay.v1.Containment
+	5,  // 17: splay.v1.EnrolRequest.resources:type_name -> splay.v1.Resources
+	6,  // 18: splay.v1.EnrolResponse.containment:type_name -> splay.v1.Containment
+	5,  // 19: splay.v1.EnrolResponse.resources:type_name -> splay.v1.Resources
+	4,  // 20: splay.v1.DrainNodeResponse.node:type_name -> splay.v1.Node
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_node_proto_init() }
@@ -1875,7 +1970,7 @@ func file_splay_v1_node_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_node_proto_rawDesc), len(file_splay_v1_node_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -151,7 +151,8 @@ On SIGTERM its jobs run on for the next agent, on the node's allocation.`,
 			overrideWith(file, "feeder", &c.Feeder, site.FeederID(*feeder))
 			overrideWith(file, "data-dir", &c.DataDir, *dataDir)
 			overrideWith(file, "listen", &c.Listen, *listen)
-		}, &c.DataDir, &c.CAFile, &c.TokenFile, &c.GrantLog, &c.AllocationLog, &c.DrawLog, &c.Hook, &c.Homes, &c.Notes)
+		}, &c.DataDir, &c.CAFile, &c.TokenFile, &c.GrantLog, &c.AllocationLog, &c.DrawLog, &c.Hook, &c.Homes, &c.Notes,
+			&c.NodeMeter.PasswordFile, &c.NodeMeter.CAFile)
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config, err := load()

@@ -693,6 +693,8 @@ Node = TypedDict("Node", {
     "containment": "Containment",
     "resources": "Resources",
     "free_resources": "Resources",
+    "meter": "str",
+    "unused_base_w": "float",
 }, total=False)
 Grant = TypedDict("Grant", {
     "node": "int",

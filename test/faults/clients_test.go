@@ -205,7 +205,7 @@ func (t *trial) readGrants() {
 		for node, grant := range answer.Grants {
 			if !grant.Stale {
 				t.tally["grants confirmed"]++
-				above := grant.Watts - floor*site.Watts(t.scenario.Site.AcceleratorsPerNode)
+				above := grant.Watts - new(t.scenario.Hardware()).NodeFloor()
 				t.clients.grants[node] = append(t.clients.grants[node], porcupine.Operation{Output: above, Call: int64(began), Return: int64(t.Now())})
 			}
 		}

@@ -28,6 +28,9 @@ type nodeDraw struct {
 	excessJ  float64 // all that it had drawn by the last look, less its floor and grants
 	// It had drawn joules by the last look, and drawnJ since the one before.
 	joules, drawnJ float64
+	// Its debt would have been statedDebtJ when it was last looked at, if it drew its whole stated base.
+	statedDebtJ float64
+	looked      time.Duration
 }
 
 // countGrant adds up a node's grant until an instant. It is called before each change.
@@ -126,7 +129,7 @@ func (t *trial) covered(node int) site.Watts {
 	if !leased {
 		return watts
 	}
-	floors := floor * site.Watts(t.scenario.Site.AcceleratorsPerNode)
+	floors := new(t.scenario.Hardware()).NodeFloor()
 	return surged(floors+watts, t.surgeOf(&t.meter.book.Feeders[t.scenario.Feeder(node)])) - floors
 }
 
@@ -135,7 +138,7 @@ func (t *trial) covered(node int) site.Watts {
 // keeps the others whatever the rest do. The limits bound the draw of an instant.
 func (t *trial) checkDraw() {
 	d, book, now := &t.draws, t.meter.book, t.Now()
-	floors := float64(floor * t.scenario.Site.AcceleratorsPerNode)
+	floors := float64(new(t.scenario.Hardware()).NodeFloor())
 	var siteW, siteExcessJ float64
 	feederExcessJ := make([]float64, len(d.feeders))
 	for node := range d.nodes {
@@ -169,6 +172,9 @@ func (t *trial) checkDraw() {
 		rating := book.Feeders[id].Loosest
 		if n.add(excessJ, floors*rating.FloorShare(), rating.Surge) {
 			t.failf("node %d has drawn more than its %.0f J beyond its grants", node, n.allowanceJ)
+		}
+		if t.metered && t.spendsUnusedBase(n, excessJ) {
+			t.tally["looks at a node that has spent its unused base"]++
 		}
 		if n.part > 0.5 {
 			t.tally["looks at a bucket half spent"]++

@@ -47,6 +47,8 @@ type trial struct {
 	gentle bool
 	// rated trials have a short-time rating and ballast, and faults of those too.
 	rated bool
+	// metered trials are rated ones whose nodes have meters of their own.
+	metered bool
 	// sealed trials are rated ones whose swing a corridor keeps. Power then returns only by the budget in a minute.
 	sealed bool
 	// fencing trials strand a node for most of the storm, and have an eager driver to fence it.
@@ -137,6 +139,9 @@ func (t *trial) run() (err error) {
 	}
 	if t.rated {
 		text += t.rateSite()
+	}
+	if t.metered {
+		text += t.meterSite()
 	}
 	options := sim.Options{SnapshotBytes: pick(t, 2<<10, 8<<10, 1<<20), Allocators: t.allocators, Behind: t.upgrade.behind}
 	if t.wired != nil {

@@ -24,13 +24,13 @@ func nodesCommand() *cobra.Command {
 			return r.ListNodes(ctx, &pb.ListNodesRequest{Consistency: r.consistency, Node: *node, PageSize: size, PageToken: token, Probe: true})
 		})
 	}, func(out io.Writer, list *pb.ListNodesResponse) {
-		t := newTable(out, "ID", "NAME", "FEEDER", "STATE", "MODE", "GPUS", "FREE", "JOBS", "FLOOR", "VERSION", "MODEL", "CPUS", "MEMORY", "CONTAINMENT", "REASON")
+		t := newTable(out, "ID", "NAME", "FEEDER", "STATE", "MODE", "GPUS", "FREE", "JOBS", "FLOOR", "METER", "VERSION", "MODEL", "CPUS", "MEMORY", "CONTAINMENT", "REASON")
 		for _, n := range list.GetNodes() {
 			has, free := n.GetResources(), n.GetFreeResources()
 			cpus := when(has != nil, "%g/%g", free.GetCpus(), has.GetCpus())
 			memory := when(has != nil, "%d/%dG", free.GetMemoryBytes()>>30, has.GetMemoryBytes()>>30)
 			t.row(n.GetId(), n.GetName(), n.GetFeeder(), word(n.GetState()), modeOf(n), n.GetHardware().GetGpus(), n.GetFreeGpus(),
-				len(n.GetJobs()), watts(n.GetFloorW()), n.GetVersion(), n.GetModel(), cpus, memory, containment(n.GetContainment()), n.GetReason())
+				len(n.GetJobs()), watts(n.GetFloorW()), meterOf(n), n.GetVersion(), n.GetModel(), cpus, memory, containment(n.GetContainment()), n.GetReason())
 		}
 		t.Flush()
 	})
@@ -51,6 +51,14 @@ func containment(has *pb.Containment) string {
 		return "full"
 	}
 	return "no" + lacks[1:]
+}
+
+// meterOf describes a node's own meter, or returns "" if it has none.
+func meterOf(n *pb.Node) string {
+	if n.GetMeter() == pb.MeterState_METER_STATE_SOUND {
+		return "base " + watts(n.GetHardware().GetBaseW()-n.GetUnusedBaseW())
+	}
+	return when(n.GetMeter() != pb.MeterState_METER_STATE_UNSPECIFIED, "%s", word(n.GetMeter()))
 }
 
 func modeOf(n *pb.Node) string {

@@ -45,6 +45,9 @@ func Run(ctx context.Context, config *Config, supply Supplier) error {
 		address: config.Advertise, seeds: config.Controllers, notes: config.Notes,
 	}
 	jobs.runner.SystemdRun = runner.SystemdRun()
+	if err := m.pollMeter(ctx, &config.NodeMeter); err != nil {
+		return err
+	}
 	r.Model = config.Hardware.Model
 	r.Resources, err = config.Hardware.resources()
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/daemon/powermeter"
 	"splay/internal/power/guard"
 )
 
@@ -54,6 +55,8 @@ type Config struct {
 	AllocationLog string   `yaml:"allocation_log"`
 	DrawLog       string   `yaml:"draw_log"`
 	Hardware      Hardware `yaml:"hardware"`
+	// NodeMeter is zero unless the node has a meter of its whole draw.
+	NodeMeter powermeter.Config `yaml:"node_meter"`
 }
 
 // Hardware is the operator's word on the node. What is nil is as the accelerators say.
@@ -128,6 +131,9 @@ func (c *Config) Complete() error {
 	}
 	if c.DrawLog != "" && !c.Simulate {
 		return errors.New("draw_log: only with simulate, since only simulated accelerators have a true meter")
+	}
+	if err := c.NodeMeter.Check(); err != nil {
+		return fmt.Errorf("node_meter.%w", err)
 	}
 	if c.Hardware.BaseW == nil && !c.Simulate {
 		return errors.New("hardware.base_w: required: the most that the node draws beside its accelerators, which the cap must cover too")

@@ -63,6 +63,7 @@ type machine struct {
 	// These are as in agent.Config.
 	waiting, runs func(job site.JobID, attempt uint32) bool
 	counters      device.Counters
+	nodeMeter     *device.Meter
 	// assignedIn is the founding of the cluster that the latest assignment came from, or 0.
 	assignedIn atomic.Uint64
 
@@ -106,6 +107,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	config := agent.Config{Node: r.Credential.Node, Hardware: m.ceilings.bound(r.Hardware), Boot: r.Boot, Since: m.since, Meters: counts.now().Meters, Seed: rand.Uint64()}
 	config.Marks, config.Counters, config.Waiting, config.Runs = counts.now().Marks, m.counters, m.waiting, m.runs
 	config.ReadsIdle, config.LastStop = m.polled != nil, r.LastStop
+	config.NodeMeter = m.nodeMeter
 	// A filler follows the sensors, and a power floor stops at nine tenths of the limit, so no real least draw is sure.
 	config.Adopts, config.SoftBallast = r.Mode != site.Schedule, m.cards != nil
 	guarding, outer := m.guard, ctx

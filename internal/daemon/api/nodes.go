@@ -110,6 +110,7 @@ func (s *service) ListNodes(ctx context.Context, q *pb.ListNodesRequest) (*pb.Li
 	words, err := s.grants(ctx, nodes, true)
 	for i, grant := range words.Grants {
 		response.Nodes[i].Version = grant.Version
+		describeMeter(response.GetNodes()[i], grant.Meter)
 	}
 	return response, answer(err)
 }
@@ -195,7 +196,7 @@ func (s *service) pageOfGrants(ctx context.Context, q *pb.ListGrantsRequest) (*p
 		grant := &pb.Grant{
 			Node: uint32(node.ID), NodeName: node.Name, Feeder: uint32(node.Feeder), Watts: float64(max(g.Watts, floor)), FloorW: float64(floor),
 			AllocationW: float64(max(g.Allocation, floor)),
-			DrawW:       float64(g.Draw), Stale: g.Stale, Controller: uint32(g.Server), BadSensors: indexes(g.BadSensors), BadLimits: indexes(g.BadLimits),
+			DrawW:       float64(g.Draw - g.Meter.Unused), Stale: g.Stale, Controller: uint32(g.Server), BadSensors: indexes(g.BadSensors), BadLimits: indexes(g.BadLimits),
 		}
 		if g.Server != 0 {
 			grant.AgeS = new(g.Age.Seconds())

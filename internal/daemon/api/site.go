@@ -137,7 +137,7 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 			continue
 		}
 		heard := n.Feeders[id]
-		feeder.AgeS, feeder.DrawW, feeder.GrantedW, feeder.Level = new(n.age(heard.At)), float64(heard.Draw), float64(heard.Granted)+feeder.GetSilentFloorsW(), heard.Level
+		feeder.AgeS, feeder.DrawW, feeder.GrantedW, feeder.Level = new(n.age(heard.At)), float64(heard.Draw-heard.Unused), float64(heard.Granted)+feeder.GetSilentFloorsW(), heard.Level
 		telemetry.AgeS = max(telemetry.GetAgeS(), feeder.GetAgeS())
 		telemetry.DrawW += feeder.GetDrawW()
 		telemetry.GrantedW += float64(heard.Granted)
@@ -158,9 +158,9 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 		}
 		if age < historyS {
 			telemetry.HistoryS = append(telemetry.HistoryS, at)
-			telemetry.DrawHistoryW = append(telemetry.DrawHistoryW, float64(sample.Draw))
+			telemetry.DrawHistoryW = append(telemetry.DrawHistoryW, float64(sample.Draw-sample.Unused))
 			telemetry.GrantedHistoryW = append(telemetry.GrantedHistoryW, float64(sample.Granted))
-			telemetry.LineHistoryW = append(telemetry.LineHistoryW, float64(sample.Line))
+			telemetry.LineHistoryW = append(telemetry.LineHistoryW, float64(sample.Line-sample.Unused))
 			telemetry.BallastHistoryW = append(telemetry.BallastHistoryW, float64(sample.Ballast))
 			telemetry.CapHistoryW = append(telemetry.CapHistoryW, float64(sample.Cap))
 			telemetry.SwingHistoryW = append(telemetry.SwingHistoryW, float64(sample.Swing))

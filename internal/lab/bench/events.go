@@ -83,7 +83,7 @@ func (e *events) strike(key int, h hit) error {
 		return e.bed.Signal(syscall.SIGSTOP, h.names...)
 	case scenario.Isolate, scenario.StallDisk:
 		return e.impose()
-	case scenario.BadSensor, scenario.ResetLimits, scenario.HangCard, scenario.LoseCard, scenario.DeafenCard:
+	case scenario.BadSensor, scenario.FreezeMeter, scenario.ResetLimits, scenario.HangCard, scenario.LoseCard, scenario.DeafenCard:
 		return e.bed.Act(testbed.Act{Do: h.Do, Nodes: indexes(h.names)})
 	default:
 	}
@@ -121,7 +121,7 @@ func (e *events) undo(key int) error {
 		return nil
 	case scenario.BadSensor:
 		return e.bed.Act(testbed.Act{Do: h.Do, Undo: true, Nodes: indexes(free)})
-	case scenario.HangCard, scenario.LoseCard, scenario.DeafenCard:
+	case scenario.FreezeMeter, scenario.HangCard, scenario.LoseCard, scenario.DeafenCard:
 		return e.bed.Act(testbed.Act{Do: h.Do, Undo: true, Nodes: indexes(h.names)}) // the plant counts overlaps
 	case scenario.PowerOff:
 		if err := e.bed.Act(testbed.Act{Do: h.Do, Undo: true, Nodes: indexes(free)}); err != nil {

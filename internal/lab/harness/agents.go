@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"net"
 	"path/filepath"
 	"runtime"
@@ -17,8 +18,10 @@ import (
 	"splay/internal/daemon/child"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/guardd"
+	"splay/internal/daemon/powermeter"
 	"splay/internal/daemon/runner"
 	"splay/internal/lab/liveplant"
+	"splay/internal/lab/scenario"
 	"splay/internal/power/lease"
 )
 
@@ -34,6 +37,9 @@ type Agents struct {
 	Dir string
 	// Commands lets users' commands run on the node.
 	Commands bool
+	// NodeMeter is nil unless the nodes have meters of their own, which the plant serves at the address BMC.
+	NodeMeter *scenario.NodeMeter
+	BMC       string
 }
 
 // linkBacklog is how many messages, for each node, may wait for the plant.
@@ -66,6 +72,9 @@ func RunAgents(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if err := guest.PollMeter(ctx, config.meterOf(config.First+i)); err != nil {
+			return err
+		}
 		guests[i] = guest
 		if config.Commands {
 			group.Go(func() error { return config.serveCommands(ctx, guest, &config.Nodes[i]) })
@@ -75,6 +84,15 @@ func RunAgents(ctx context.Context) error {
 	}
 	go plant.Listen(func(node int) liveplant.Agent { return guests[node-config.First] })
 	return group.Wait()
+}
+
+// meterOf returns what an operator would configure for a node's meter.
+func (a *Agents) meterOf(node int) *powermeter.Config {
+	m := a.NodeMeter
+	if m == nil {
+		return &powermeter.Config{}
+	}
+	return &powermeter.Config{Redfish: liveplant.MeterURL(a.BMC, node), EveryMS: new(int(math.Round(m.EveryMS))), LagMS: new(int(math.Ceil(m.LagMS))), Error: &m.Error}
 }
 
 func (a *Agents) guest(i int, board *liveplant.Board, plant *liveplant.Client) (*agentd.Guest, error) {

@@ -19,6 +19,9 @@ type nodeMeter struct {
 	end    time.Duration
 
 	broken func() float64 // nil while it is sound
+	// It shows frozenW for as long as any of freezes is in force.
+	freezes int
+	frozenW float64
 }
 
 // newNodeMeter returns the meter of a node that has always drawn watts.
@@ -45,6 +48,9 @@ func (n *Node) ReadMeter() float64 {
 	if m == nil {
 		return math.NaN()
 	}
+	if m.freezes > 0 {
+		return m.frozenW
+	}
 	if m.broken != nil {
 		return m.broken()
 	}
@@ -55,6 +61,17 @@ func (n *Node) ReadMeter() float64 {
 		last -= int((m.end - shown + m.every - 1) / m.every)
 	}
 	return math.Round(m.gain * (m.joules[last] - m.joules[last-1]) / m.every.Seconds())
+}
+
+// FreezeMeter begins or ends a time in which the node's own meter shows what it did at first. Such times may overlap.
+func (n *Node) FreezeMeter(on bool) {
+	m := n.nodeMeter
+	m.frozenW = n.ReadMeter()
+	if on {
+		m.freezes++
+	} else {
+		m.freezes--
+	}
 }
 
 // SetBadMeter breaks the node's own meter, if it has one, in a way that is drawn at random, or mends it.

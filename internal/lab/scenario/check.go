@@ -271,7 +271,7 @@ var takes = map[Action][]string{
 	SetCap: {"cap_w"}, SetTelemetryLag: {"lag_ms"}, SetNetwork: {"delay_ms", "jitter_ms", "loss"},
 	Cancel: {"group"}, Stall: {"group"}, Lock: {"group", "clusters"}, Isolate: {"target", "one_way"},
 	Kill: {"target"}, Pause: {"target"}, StallDisk: {"target"}, Wipe: {"target"}, Rollback: {"target"},
-	PowerOff: {"target"}, BadSensor: {"target"}, ResetLimits: {"target"}, LoseSource: {"source"},
+	PowerOff: {"target"}, BadSensor: {"target"}, FreezeMeter: {"target"}, ResetLimits: {"target"}, LoseSource: {"source"},
 	HangCard: {"target"}, LoseCard: {"target"}, DeafenCard: {"target"},
 }
 
@@ -328,7 +328,8 @@ func (s *Scenario) checkTarget(c *checker, e *Event) {
 		c.need(n >= 0 && n < s.Site.Feeders, "target", "%s, but the feeders are 0 to %d", e.Target, s.Site.Feeders-1)
 	default:
 	}
-	if e.Do == PowerOff || e.Do == BadSensor || e.Do == ResetLimits || e.Do.HitsOneCard() {
+	c.need(e.Do != FreezeMeter || s.Site.NodeMeter != nil, "do", "%s needs site.node_meter", e.Do)
+	if e.Do == PowerOff || e.Do == BadSensor || e.Do == FreezeMeter || e.Do == ResetLimits || e.Do.HitsOneCard() {
 		c.need(e.Target.ControllerCount() == 0, "target", `%s hits nodes: want "nodes:K" or "feeder:I"`, e.Do)
 	}
 }

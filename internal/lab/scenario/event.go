@@ -26,6 +26,7 @@ const (
 	PowerOff        Action = "power_off"
 	LoseSource      Action = "lose_source"
 	BadSensor       Action = "bad_sensor"
+	FreezeMeter     Action = "freeze_meter"
 	ResetLimits     Action = "reset_limits"
 	HangCard        Action = "hang_card"
 	LoseCard        Action = "lose_card"

@@ -1,10 +1,17 @@
 package scenario
 
+import "splay/internal/base/device"
+
 // NodeMeter describes the meter that each node has of its whole draw. The scheduler is told all of it.
 type NodeMeter struct {
 	EveryMS float64 `json:"every_ms"` // a reading is a mean over this long, and is replaced this often
 	LagMS   float64 `json:"lag_ms"`   // it appears this long after the end of that time
 	Error   float64 `json:"error"`    // each meter has a fixed factor in 1 ± this
+}
+
+// Spec returns the meter as the product is told of it.
+func (m *NodeMeter) Spec() device.MeterSpec {
+	return device.MeterSpec{Every: Millis(m.EveryMS), Lag: Millis(m.LagMS), Error: m.Error}
 }
 
 func (c *checker) nodeMeter(m *NodeMeter) {

@@ -80,7 +80,7 @@ const FillDisk scenario.Action = "fill_disk"
 const Busy scenario.Action = "busy"
 
 // Hit makes a fault befall processes: Kill, Pause, StallDisk, FillDisk, Busy, Wipe,
-// Rollback, PowerOff, BadSensor, ResetLimits or a fault of one card. Faults may overlap.
+// Rollback, PowerOff, BadSensor, FreezeMeter, ResetLimits or a fault of one card. Faults may overlap.
 func (w *World) Hit(fault scenario.Action, targets ...Process) (undo func()) {
 	targets = slices.Clone(targets)
 	count := func(by int) {
@@ -148,6 +148,8 @@ func (n *node) suffer(fault scenario.Action, by int) {
 	case scenario.BadSensor:
 		n.misread += by
 		n.SetBadSensors(n.misread > 0)
+	case scenario.FreezeMeter:
+		n.FreezeMeter(by > 0)
 	case scenario.ResetLimits:
 		if by > 0 {
 			n.ResetLimits()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"splay/internal/base/device"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/lab/agenda"
@@ -100,10 +101,22 @@ func (n *node) revive() {
 		n.agent = agent.New(n.clock.local(n.now), agent.Config{
 			Node: scenario.NodeID(n.index), Hardware: w.scenario.HardwareOf(n.index),
 			Controllers: w.control.members, Boot: n.boots, Since: n.Since(), Seed: n.random.Uint64(),
+			NodeMeter: n.ownMeter(),
 			Inherited: n.guard.Legacy(),
 		}, n)
 	}
 	n.settle(n.clock.local(n.now))
+}
+
+// ownMeter returns the node's meter of its whole draw, which answers at once, or nil if it has none.
+func (n *node) ownMeter() *device.Meter {
+	described := n.world.scenario.Site.NodeMeter
+	if described == nil {
+		return nil
+	}
+	return &device.Meter{MeterSpec: described.Spec(), Latest: func(now mono.Time) device.MeterReading {
+		return device.MeterReading{Watts: n.ReadMeter(), Asked: now, Answered: now}
+	}}
 }
 
 func (n *node) awake() bool { return n.agent != nil && n.paused == 0 }

@@ -191,7 +191,7 @@ func (w *World) second() {
 	var level, line, expected float64
 	for _, feeder := range news.Feeders {
 		level += feeder.Level / float64(len(news.Feeders))
-		line += float64(feeder.Line)
+		line += float64(feeder.Line - feeder.Unused)
 		expected += float64(feeder.Expected)
 	}
 	w.Note(w.now, "leader", float64(w.Leader()))

@@ -33,6 +33,7 @@ type Machine struct {
 	plan  Plan
 	jobs  []scenario.Job
 	plant *liveplant.Plant // nil if the machine has no node
+	bmc   string           // the address of its nodes' meters, if they have any
 	tally *tally           // nil also if the site has no meter
 	// Every child ends with its standard input, which is lifeline. Only this
 	// process has the other end, so none outlasts it.
@@ -120,6 +121,12 @@ func (m *Machine) Setup(plan Plan, _ *None) error {
 	if m.plant, err = liveplant.New(s, plan.First, plan.Count); err != nil {
 		return err
 	}
+	if s.Site.NodeMeter != nil {
+		m.bmc, err = m.plant.ServeMeters(m.ctx)
+		if err != nil {
+			return err
+		}
+	}
 	if plan.Metered {
 		m.tally = newTally(s, plan.First, plan.Count, plan.ListGrants)
 	}
@@ -192,7 +199,7 @@ func (m *Machine) Exchange(tidings Tidings, report *Report) error {
 
 // Act is something done to the hardware. Nodes of other machines are skipped.
 type Act struct {
-	Do       scenario.Action // Lock, Stall, PowerOff, BadSensor, ResetLimits or a fault of one card
+	Do       scenario.Action // Lock, Stall, PowerOff, BadSensor, FreezeMeter, ResetLimits or a fault of one card
 	Undo     bool
 	Nodes    []int
 	Group    string // "" stands for every job
@@ -225,6 +232,8 @@ func (m *Machine) Act(act Act, _ *None) error {
 			m.plant.SetPower(node, act.Undo)
 		case scenario.BadSensor:
 			m.plant.Do(func(physics *plant.Plant) { physics.Node(node).SetBadSensors(!act.Undo) })
+		case scenario.FreezeMeter:
+			m.plant.Do(func(physics *plant.Plant) { physics.Node(node).FreezeMeter(!act.Undo) })
 		case scenario.ResetLimits:
 			m.plant.Do(func(physics *plant.Plant) { physics.Node(node).ResetLimits() })
 		case scenario.HangCard, scenario.LoseCard, scenario.DeafenCard:

@@ -167,7 +167,7 @@ func (s *Site) Crashed() error {
 	})
 }
 
-// AgentStart starts an agent process. The machine fills in Board and Since, and Dir if it is to have one.
+// AgentStart starts an agent process. The machine fills in Board, BMC and Since, and Dir if it is to have one.
 type AgentStart struct {
 	harness.Agents
 	// Hold keeps it waiting until Begin.
@@ -181,6 +181,7 @@ func (m *Machine) StartAgents(starts []AgentStart, _ *None) error {
 			return errors.New("a machine that is lent runs simulated jobs only")
 		}
 		name := Name{Agent, start.First}
+		start.BMC = m.bmc
 		if start.Board = m.plant.BoardPath(); len(start.Nodes) == 1 {
 			start.Dir = m.dir(name)
 		}

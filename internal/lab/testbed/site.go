@@ -382,7 +382,7 @@ func (s *Site) startAgents(nodes []int, hold bool) error {
 			if first < m.first || first >= m.first+m.count || (first-m.first)%s.config.AgentsPerProcess != 0 {
 				continue
 			}
-			start := AgentStart{harness.Agents{First: first, Clock: s.clockOf(Name{Agent, first}), Commands: s.config.Demo}, hold}
+			start := AgentStart{harness.Agents{First: first, Clock: s.clockOf(Name{Agent, first}), Commands: s.config.Demo, NodeMeter: sc.Site.NodeMeter}, hold}
 			for node := first; node < min(first+s.config.AgentsPerProcess, m.first+m.count); node++ {
 				credential, err := s.cluster.Node(scenario.NodeID(node), 0)
 				if err != nil {

@@ -18,6 +18,8 @@ import (
 // dies. Then dE/dt ≥ −E(t − δ) / (e × δ), and no solution of that reaches 0.
 //
 // A bucket begins empty, since the agent before this one may have spent it.
+//
+// It is charged the node's whole stated base. Package nodemeter gives back what the node's own meter shows unused.
 type bucket struct {
 	sizeJ float64
 	full  float64 // the part of sizeJ that is in it
@@ -53,13 +55,17 @@ const (
 // spend brings the bucket up to now. It must come before every change of the grant.
 func (a *Agent) spend(now mono.Time) {
 	b := &a.bucket
-	if elapsed := now.Sub(b.at); b.sizeJ > 0 {
+	elapsed, debtJ := now.Sub(b.at), 0.0
+	if b.sizeJ > 0 {
 		e := &a.entitlement
 		leased := min(max(e.Until.Sub(b.at), 0), elapsed)
 		grantedJ := float64(e.At(b.at))*leased.Seconds() + float64(e.Fallback.At(b.at))*(elapsed-leased).Seconds()
-		debtJ := b.drawW*min(elapsed, lease.Term).Seconds() - grantedJ + b.backdatedJ
-		// Nothing was measured in a long gap, so it can only have cost.
-		if b.full = min(max(b.full-debtJ/b.sizeJ, 0), 1); elapsed > lease.Term {
+		debtJ = b.drawW*min(elapsed, lease.Term).Seconds() - grantedJ + b.backdatedJ
+	}
+	debtJ -= a.refund(now, elapsed, debtJ)
+	if b.sizeJ > 0 {
+		b.full = min(max(b.full-debtJ/b.sizeJ, 0), 1)
+		if elapsed > lease.Term { // Nothing was measured in a long gap, so it can only have cost.
 			b.full = 0
 		}
 	}
@@ -85,6 +91,9 @@ func (a *Agent) account(now mono.Time) {
 	if surge.Rated() && !a.standing.uncovered {
 		// A bucket that shrinks stays as full, and one that grows gains no joules by it.
 		sizeJ := (surge.Ratio - 1) * surge.Duration.Seconds() * a.holder.FloorShare() * float64(hw.NodeFloor())
+		if a.audit != nil && sizeJ != b.sizeJ {
+			a.audit.Forfeit(now)
+		}
 		b.full, b.sizeJ = b.full*min(b.sizeJ/sizeJ, 1), sizeJ
 		delay := hw.SensorLag + hw.SensorAverage + lease.Renewal + lease.Term
 		credit := min(max(b.full*b.sizeJ-a.reserveJ(), 0)/(math.E*delay.Seconds()), float64(hw.NodePeak()))

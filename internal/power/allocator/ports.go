@@ -12,6 +12,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/power/lease"
 	"splay/internal/power/level"
+	"splay/internal/power/nodemeter"
 	"splay/internal/power/wire"
 	"splay/internal/power/wiring"
 )
@@ -190,6 +191,7 @@ type NodeGrant struct {
 	Called time.Duration
 	// Allocation is the most that the node may draw with no lease, floor included.
 	Allocation site.Watts
+	Meter      nodemeter.Report
 }
 
 // FeederTotal sums what a feeder's nodes last said. It is always stale.

@@ -95,7 +95,8 @@ func (h *Host) answerQuery(now mono.Time, from site.ControllerID, query *Query) 
 		if called := h.sinceCall(now, id); n != nil && n.spoke != 0 {
 			rows = append(rows, Row{Echo: n.spoke, Grant: NodeGrant{
 				Node: id, Watts: n.floor + n.said, Age: now.Sub(n.spoke), Server: h.self.ID, Epoch: n.epoch,
-				Draw: n.draw, RoundTrip: n.roundTrip, BadSensors: n.badSensors, BadLimits: n.badLimits, Version: n.version, Called: called,
+				Meter: n.meter,
+				Draw:  n.draw, RoundTrip: n.roundTrip, BadSensors: n.badSensors, BadLimits: n.badLimits, Version: n.version, Called: called,
 				Allocation: n.floor + n.pledge.allocation,
 			}})
 		} else if called > 0 {

@@ -119,6 +119,7 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw, granted site.Watts, 
 	}
 	// A want that followed the jobs would move the shares, and with them the floor allocations that the least draws rest on.
 	summary.Want, summary.Unready, summary.Returning = 0, 0, 0
+	summary.Forgone = level.Forgone{}
 	members := make([]corridor.Member, len(f.nodes))
 	for i, n := range f.nodes {
 		members[i] = corridor.Member{ID: n.ID, Hardware: &n.Hardware, Busy: len(n.Assignment.Tasks) > 0}

@@ -10,6 +10,7 @@ import (
 	"splay/internal/power/corridor"
 	"splay/internal/power/lease"
 	"splay/internal/power/level"
+	"splay/internal/power/nodemeter"
 	"splay/internal/power/wire"
 )
 
@@ -51,6 +52,7 @@ type node struct {
 	draw       site.Watts
 	roundTrip  time.Duration
 	badSensors site.Slots
+	meter      nodemeter.Report
 	badLimits  site.Slots
 	corridor   *corridor.Report
 	stuck      site.Watts // its excess, if it has bad accelerators
@@ -187,6 +189,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 	case lease.Served:
 		h.listen(now, n, request)
 		n.vetDemand(&h.demand, &request.Demand)
+		n.meter = h.demand.Meter
 		n.takePledge(now, &ask, &h.demand)
 		h.takeBounds(now, n, &ask)
 		if n.stuck = 0; n.badLimits != 0 {

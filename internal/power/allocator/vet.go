@@ -54,6 +54,8 @@ func (n *node) vetDemand(into, said *level.Demand) {
 	confine(&into.IdleLimit, 0, hw.Peak)
 	confine(&into.Cover.Ratio, 0, site.MaxSurgeRatio)
 	confine(&into.Cover.Credit, 0, n.span)
+	confine(&into.Meter.Unused, 0, hw.Base)
+	confine(&into.Meter.Doubt, 0, into.Meter.Unused)
 	confine(&into.Linger, 0, hw.Actuation)
 	confine(&into.Writing, 0, time.Second)
 	for _, part := range [...]*float32{&into.Level, &into.Wide, &into.Rest} {

@@ -53,7 +53,7 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 		missing += firstRestMargin * f.band.widest
 	}
 	if missing > 0 && r.idle.peak > 0 {
-		b.idle = min((r.idle.idle+missing)/r.idle.peak, r.idle.afforded(r.limit-r.floors)-coarsestStep, 1)
+		b.idle = min((r.idle.idle+missing)/r.idle.peak, r.idle.afforded(r.limit-r.floors-r.refunded)-coarsestStep, 1)
 		b.idleDraw = max(b.idle*r.idle.peak-r.idle.idle, 0)
 		b.idle = r.besideKept(b.idle)
 	}

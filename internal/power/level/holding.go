@@ -15,8 +15,9 @@ type holding struct {
 	// flow is what will be asked for, less what will be handed back, in each step.
 	flow [flowSlots]float64
 
-	excess float64 // what is held for accelerators that disobey their limits
-	relief float64 // by how much the grants may fall short of the limits
+	excess       float64 // what is held for accelerators that disobey their limits
+	relief       float64 // by how much the grants may fall short of the limits
+	modestRelief float64 // what that would be under a rating of ModestRatio
 }
 
 // add adds one task, and returns what its limits will cost under the previous offer.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/power/nodemeter"
 )
 
 // Demand is what a node could use, now and in the next moments.
@@ -42,6 +43,8 @@ type Demand struct {
 	KeptDraw site.Watts
 	// FromAllocation says that the node was on its allocation when its lease began, and not at its floor.
 	FromAllocation bool
+	// Meter is the word of the node's own meter. Every other figure of its draw counts the whole stated base.
+	Meter nodemeter.Report
 }
 
 // Offer tells a node how to split its grant among its jobs.
@@ -172,6 +175,9 @@ type Summary struct {
 	// Turnover is what the jobs that this allocator has seen start came to draw over idle in their first minute,
 	// less what those that it has seen end drew in their last. It is in watts, and only its changes mean anything.
 	Turnover float64
+	// Unused is how much of their stated bases the nodes' own meters show them not to draw. The other figures include it.
+	Unused  site.Watts
+	Forgone Forgone
 }
 
 // Bound names what holds a feeder's level down.

@@ -20,7 +20,7 @@ func (f *Feeder) publish(r *round, o *outlook, hold *curve, burn *ballast) {
 		Spare:  float32(clamp((left-lent.watts(rest))/max(r.hold.relief, 1), 0, 1)),
 		Step:   float32(min(finestStep+stepGrowth*r.writes, coarsestStep)),
 		Mean:   float32(mix(float64(last.Mean), min(f.envelope.level, 1+MostShift), weight(r.elapsed, min(r.age, meanMemoryS)))),
-		Static: float32(r.installed.afforded(r.limit - r.floors)),
+		Static: float32(r.installed.afforded(r.limit - r.floors - r.refunded)),
 		Price:  float32(f.market.price),
 		Least:  float32(burn.idle), Deepest: site.Watts(burn.deepest), Readiness: float32(burn.standIn), Cushion: float32(burn.cushion),
 		Bridge: burn.bridge, Fills: true,

@@ -16,7 +16,7 @@ type round struct {
 	age, elapsed float64 // seconds since the feeder's first leased node, and since the last round
 
 	share float64 // what the grants may come to above the floors
-	limit float64 // what the feeder may draw: its floors and its share of the cap
+	limit float64 // what the feeder may draw: its floors and its share of the cap, and the stated base that it does not really draw
 	// ceiling is as in Books.
 	ceiling float64
 	// budget is the site's swing budget, and width is the feeder's part of it.
@@ -96,7 +96,7 @@ func (f *Feeder) newRound(elapsed float64, books Books) round {
 	s, steering := &f.survey, &f.steering
 	r := round{
 		survey: s, Steering: steering, age: f.age, elapsed: elapsed,
-		share: float64(min(f.held+books.Pool, books.Share)) - s.hold.excess, limit: s.floors + float64(books.Share),
+		share: float64(min(f.held+books.Pool, books.Share)) - s.hold.excess, limit: s.floors + float64(books.Share) + s.refunded,
 		// Jobs that a limit holds down in both phases show no swing, and still need some room.
 		budget: max(Budget(steering.Limit, s.squares+steering.Squares), float64(steering.Steepest)),
 		writes: max(s.mean(s.writing).Seconds()-freeWriting, 0),
@@ -176,6 +176,7 @@ func (f *Feeder) decide(r *round) (d decision) {
 	level = min(level, max(mix(f.envelope.level, level, f.rise(r)), o.fillable(w.bottom)))
 	f.envelope = envelope{level, max(o.fillFor(level, w.bottom), burn.standing)}
 
+	f.forgone.follow(r, level, bound, afforded, hold.fill(granted+r.hold.modestRelief))
 	d.expected = o.draw(f.envelope, 0)
 	f.observer.predict(prediction{r.age, d.expected - f.observer.bias - r.fixed - burn.idleDraw, max(burn.idleDraw, r.keptDraw-r.kept.idle), (1 - f.envelope.fill) * o.swing.watts(level), r.running})
 	f.market.noteBound(f.target.level < afforded, weight(r.elapsed, min(r.age, meanMemoryS)))
@@ -184,7 +185,7 @@ func (f *Feeder) decide(r *round) (d decision) {
 	f.offer.Room = 1 + site.Watts(max(f.anchor.afforded-f.band.bottom, 0)/cmp.Or(r.Part, 1)) // 0 means unknown
 
 	unlimited := o.draw(envelope{highest, f.envelope.fill}, 0)
-	d.want = max(hold.watts(highest)-r.hold.relief, unlimited-r.floors)
+	d.want = max(hold.watts(highest)-r.hold.relief, unlimited-r.floors-r.refunded)
 	d.line = min(target, w.top, unlimited+site.Unit(r.squares), r.limit-r.unleased)
 	d.bound, d.burning, d.unready = bound, burn.reason(r, f.envelope.fill, &f.stall), max(burn.short, 0)
 	return d
@@ -289,6 +290,7 @@ func (f *Feeder) summarize(elapsed float64, d decision) {
 		Offered:   float64(f.offer.Mean),
 		Relief:    site.Watts(float64(1-f.offer.Spare) * s.hold.relief),
 		Deviation: site.Watts(f.wobble.deviation()), Reach: site.Watts(f.wobble.reach), Apart: f.steering.Apart,
+		Unused: site.Watts(s.unused), Forgone: f.forgone.Forgone,
 		Bound: d.bound, Burning: d.burning, Unready: site.Watts(d.unready), Dip: site.Watts(f.alone.dip),
 	}
 }

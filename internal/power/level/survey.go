@@ -1,6 +1,7 @@
 package level
 
 import (
+	"math"
 	"time"
 
 	"splay/internal/base/mono"
@@ -13,8 +14,9 @@ import (
 // unleased, floors and installed.
 type survey struct {
 	fleet
-	hold holding
-	draw drawing
+	hold  holding
+	draw  drawing
+	yield yield
 }
 
 // fleet is the size of the feeder and of its jobs, in watts unless a field says otherwise.
@@ -25,6 +27,8 @@ type fleet struct {
 	unleased float64 // the draw of the nodes with no lease
 	fixed    float64 // the draw that no level changes: the nodes' base, and idle accelerators
 	unsure   float64 // by how much the sensors may all be reading low
+	unused   float64 // as in Summary
+	refunded float64 // the part of unused that a rating lets the nodes spend
 	floors   float64 // the sum of the nodes' floors
 
 	installed  capacity // of all accelerators
@@ -93,6 +97,7 @@ func (s *survey) addNode(m *member, now mono.Time, offer *Offer) {
 	hw, d := &m.hw, &m.demand
 	s.floors += float64(hw.NodeFloor())
 	s.installed.add(float64(hw.Accelerators), hw)
+	s.unused += float64(d.Meter.Unused)
 	if d.Leased == 0 {
 		s.unleased += m.draw
 		return
@@ -104,6 +109,9 @@ func (s *survey) addNode(m *member, now mono.Time, offer *Offer) {
 	s.ballast += float64(d.Ballast)
 	s.fixed += float64(hw.Base) + idle*float64(hw.Idle)
 	s.unsure += (m.draw - float64(hw.Base)) * hw.SensorError
+	if d.Cover.Ratio > 0 {
+		s.refunded += float64(d.Meter.Unused - d.Meter.Doubt)
+	}
 	s.running += m.running
 	s.lead += d.Lead
 	s.sensing += hw.SensorLag + hw.SensorAverage/2
@@ -143,9 +151,11 @@ func (s *survey) addNode(m *member, now mono.Time, offer *Offer) {
 		b.cushion = c.cushion(offer, hw)
 		s.addSizes(&b)
 		s.draw.add(&b)
+		s.yield.add(&b)
 		held += s.hold.add(&b)
 	}
 	s.hold.excess += float64(d.Excess)
+	s.hold.modestRelief += Cover{Ratio: ModestRatio - 1, Credit: math.MaxInt32}.relief(held, float64(hw.NodeFloor()))
 	s.hold.relief += d.Cover.Planned().relief(held, float64(hw.NodeFloor()))
 }
 

@@ -34,6 +34,9 @@ type Feeder struct {
 	want                       site.Watts
 	load                       load
 	causes                     causes
+	// Unused is the part of Draw and Line that the nodes' own meters show them not to draw.
+	Unused  site.Watts
+	forgone level.Forgone
 }
 
 // feeder is what has been heard of one feeder.
@@ -102,7 +105,7 @@ func (f *feeder) sum() Feeder {
 		return Feeder{}
 	}
 	main := f.main()
-	sum := Feeder{At: main.at, Level: main.plan.Level, Lag: main.plan.Lag, causes: f.causes}
+	sum := Feeder{At: main.at, Level: main.plan.Level, Lag: main.plan.Lag, causes: f.causes, forgone: main.plan.Forgone}
 	for i := range f.words {
 		w := &f.words[i]
 		sum.Nodes += w.nodes
@@ -116,6 +119,7 @@ func (f *feeder) sum() Feeder {
 		sum.Expected += w.plan.Expected
 		sum.Returning += w.plan.Returning
 		sum.Ballast += w.plan.Ballast
+		sum.Unused += w.plan.Unused
 		sum.Relief += w.plan.Relief
 		sum.load = sum.load.plus(load{w.plan.Running, w.plan.Undrawn, w.plan.Squares, w.plan.Spans, w.plan.StartSquares})
 	}

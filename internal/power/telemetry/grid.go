@@ -41,7 +41,7 @@ func stressAfter(history []Sample, to *Sample) stress {
 	if to.Cap == 0 {
 		return stress{steepest: steepest}
 	}
-	return stress{steepest, max(float64(to.Draw-to.Cap), 0) / float64(to.Cap), to.joules / float64(to.Cap)}
+	return stress{steepest, max(float64(to.Draw-to.Unused-to.Cap), 0) / float64(to.Cap), to.joules / float64(to.Cap)}
 }
 
 // lastMinute yields the samples of the last SwingWindow, an earlier leader's included.
@@ -71,7 +71,7 @@ func (p *Picture) SteepestSecond() (steepest site.Watts) {
 // PeakDraw returns the highest draw of the last minute.
 func (p *Picture) PeakDraw() (peak site.Watts) {
 	for s := range p.lastMinute {
-		peak = max(peak, s.Draw)
+		peak = max(peak, s.Draw-s.Unused)
 	}
 	return peak
 }

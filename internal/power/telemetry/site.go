@@ -48,6 +48,9 @@ type Sample struct {
 	Draw, Granted site.Watts
 	Line          site.Watts // the sum of the feeders' lines
 	Ballast       site.Watts // the part of Draw that does no work
+	// Unused is the part of Draw and Line that the nodes' own meters show them not to draw. It is known
+	// only as a mean over many seconds, so the swing leaves it in.
+	Unused site.Watts
 	// Returning reports that power is coming back, after a start or an outage or under a raised cap.
 	Returning bool
 	// Cap is the one in force; 0 if none is.
@@ -161,6 +164,7 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 		sample.Nodes += f.Nodes
 		sample.Draw += f.Draw
 		sample.Granted += f.Granted
+		sample.Unused += f.Unused
 		sample.Line += f.Line
 		sample.Ballast += f.Ballast
 		returning, sample.load = returning+f.Returning, sample.load.plus(f.load)
@@ -213,7 +217,7 @@ func (s *Sample) joulesSince(last *Sample) float64 {
 	if gap > SwingWindow { // the nodes have most likely been at their floors
 		return 0
 	}
-	return max(last.joules+float64(s.Draw-s.Cap)*min(gap, longestBridge).Seconds(), 0)
+	return max(last.joules+float64(s.Draw-s.Unused-s.Cap)*min(gap, longestBridge).Seconds(), 0)
 }
 
 // peakOf returns the most that some nodes can draw, or 0 if there are none.

@@ -1,0 +1,25 @@
+package nodemeter
+
+import "splay/internal/base/site"
+
+// State says whether a node's meter is believed. In any but Sound, the node is charged its whole stated base.
+type State uint8
+
+// The states of a meter.
+const (
+	None     State = iota // the node has no meter
+	Starting              // it has yet to give a reading that can be dated
+	Sound
+	Late    // it does not answer, or too slowly for its readings to be dated
+	Frozen  // it answers, and its reading does not change
+	TooLow  // it has lately shown less than the cards alone draw, or no number
+	TooHigh // it has lately shown more than the cards and the stated base together
+)
+
+// Report is what a node says of its meter.
+type Report struct {
+	State State
+	// Unused is how much of its stated base the node has lately not drawn, by the meter's word.
+	// Doubt is the part of that which the meter's error could explain.
+	Unused, Doubt site.Watts
+}
