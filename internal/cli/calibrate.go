@@ -22,6 +22,7 @@ import (
 	"splay/internal/daemon/calibrate"
 	"splay/internal/daemon/guardd"
 	"splay/internal/daemon/nvml"
+	"splay/internal/daemon/powermeter"
 	"splay/internal/power/guard"
 )
 
@@ -30,7 +31,7 @@ func calibrateCommand() *cobra.Command {
 		Use:   "calibrate -- COMMAND...",
 		Short: "Measure how this node's accelerators obey their limits",
 		Long: `Measure how this node's accelerators obey their limits, and print the hardware
-section of its agent's configuration.
+section of its agent's configuration. If that has a node_meter, it measures base_w too.
 
 Run it as root on an idle node whose agent is stopped. COMMAND must keep every
 accelerator steadily busy until it is ended. For about a minute the node draws up
@@ -65,6 +66,10 @@ works. An agent uses ballast only on the accelerators that this record names.`,
 		bench, found, err := openBench(node)
 		if err != nil {
 			return err
+		}
+		bench.Meter, err = openMeter(cmd.Context(), &config.NodeMeter)
+		if err != nil {
+			return badInput(fmt.Errorf("node_meter.%w", err))
 		}
 		if err := durable.MkdirAll(dir); err != nil {
 			return badInput(fmt.Errorf("the data directory: %w", err))
@@ -181,6 +186,18 @@ func openBench(node nvml.Node) (*calibrate.Bench, *nvml.Survey, error) {
 		bench.Ballast = append(bench.Ballast, calibrate.Way{Name: string(way), Limits: burner, Steered: way == nvml.Filler})
 	}
 	return bench, found, errors.Join(found.Errors...)
+}
+
+// openMeter opens the node's own meter, or returns nil if it has none.
+func openMeter(ctx context.Context, config *powermeter.Config) (*calibrate.Meter, error) {
+	if err := config.Check(); err != nil || !config.Given() {
+		return nil, err
+	}
+	read, err := config.Open()
+	if err != nil {
+		return nil, err
+	}
+	return &calibrate.Meter{MeterSpec: config.Spec(), Read: func() (float64, error) { return read(ctx) }}, nil
 }
 
 // load is the operator's command, with every process that it starts.

@@ -49,16 +49,21 @@ func (f *configFile) load(config interface{ Complete() error }, override func(),
 			return badInput(fmt.Errorf("%s: %w", f.path, err))
 		}
 	}
-	for _, path := range paths {
-		if *path != "" && !filepath.IsAbs(*path) && (*path)[0] != '@' { // an abstract socket is in no directory
-			*path = filepath.Join(filepath.Dir(f.path), *path)
-		}
-	}
+	f.anchor(paths...)
 	override()
 	if err := config.Complete(); err != nil {
 		return badInput(fmt.Errorf("%s: %w", source, err))
 	}
 	return nil
+}
+
+// anchor makes paths that the file has set relative to it.
+func (f *configFile) anchor(paths ...*string) {
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) && (*path)[0] != '@' { // an abstract socket is in no directory
+			*path = filepath.Join(filepath.Dir(f.path), *path)
+		}
+	}
 }
 
 // overrideWith sets field to a flag's value if the flag was given.

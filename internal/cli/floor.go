@@ -163,6 +163,7 @@ func nodeFlags(cmd *cobra.Command) (glance func() (*agentd.Config, error)) {
 		if c.DataDir = cmp.Or(c.DataDir, agentd.DefaultDataDir); !filepath.IsAbs(c.DataDir) {
 			c.DataDir = filepath.Join(filepath.Dir(file.path), c.DataDir)
 		}
+		file.anchor(&c.NodeMeter.PasswordFile, &c.NodeMeter.CAFile)
 		c.DataDir = cmp.Or(*dataDir, c.DataDir)
 		return c, nil
 	}

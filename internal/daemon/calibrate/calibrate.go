@@ -36,6 +36,8 @@ type Bench struct {
 	Hardware site.Hardware
 	Sensors  device.Sensors
 	Limits   device.Limits
+	// Meter is nil if the node has none.
+	Meter *Meter
 	// Ballast lists the ways to try, the better first.
 	Ballast []Way
 	// Cycles is how many times the limits go down and up.
@@ -51,6 +53,7 @@ type Bench struct {
 	Progress func(string)
 
 	writing Writing
+	base    *Base
 }
 
 // Way is one way to give the cards a least draw.
@@ -92,6 +95,9 @@ func (b *Bench) Run() (report *Report, err error) {
 	if i := slices.IndexFunc(idle, b.busy); i >= 0 {
 		return nil, fmt.Errorf("accelerator %d draws %.0f W with no load: the node must be idle", i, idle[i].level())
 	}
+	if err := b.weighIdle(); err != nil {
+		return nil, err
+	}
 	if b.Concurrent {
 		b.Progress("timing the writes, in turn and side by side")
 		if b.writing, err = b.compareWrites(); err != nil {
@@ -104,6 +110,7 @@ func (b *Bench) Run() (report *Report, err error) {
 		return nil, err
 	}
 	report = measure(b.Hardware, b.writing, idle, downs, ups)
+	report.Base = b.base
 	report.FloorRaised = b.Hardware.Floor > assumed
 	for _, way := range b.Ballast {
 		b.Progress("trying ballast by " + way.Name)
@@ -155,7 +162,7 @@ func (b *Bench) cycle() (downs, ups [][]response, err error) {
 		}
 		downs, ups = append(downs, down), append(ups, up)
 	}
-	return downs, ups, nil
+	return downs, ups, b.weighBusy()
 }
 
 // await waits until something is true of every card.

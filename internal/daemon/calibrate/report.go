@@ -37,6 +37,8 @@ func (s Spread) String() string {
 // Report is what was measured, and the configuration that follows from it.
 type Report struct {
 	Hardware site.Hardware
+	// Base is nil if the node has no meter.
+	Base *Base
 
 	// FloorRaised says that the cards draw more at the assumed floor than it covers, so that Hardware has another.
 	FloorRaised bool
@@ -149,8 +151,9 @@ func (r *Report) Print(out io.Writer) {
 	if r.Way != "" {
 		fmt.Fprintf(out, "# Ballast works, by %s.\n", r.Way)
 	}
-	fmt.Fprintf(out, `hardware:
-  # base_w is required, and the cards cannot measure it. Nor can they measure sensor_error.
+	fmt.Fprintln(out, "hardware:")
+	r.Base.print(out)
+	fmt.Fprintf(out, `  # The cards cannot measure sensor_error.
   gpus: %d
   idle_w: %d
   overshoot: %g

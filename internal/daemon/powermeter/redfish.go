@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -118,9 +119,13 @@ func (r *redfish) read(ctx context.Context) (float64, error) {
 	if err != nil {
 		return 0, r.explain(err)
 	}
-	defer schemas.DeferredCleanupHTTPResponse(response)
+	defer func() { _ = response.Body.Close() }()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", r.path, err)
+	}
 	var d document
-	if err := json.NewDecoder(response.Body).Decode(&d); err != nil {
+	if err := json.Unmarshal(body, &d); err != nil {
 		return 0, fmt.Errorf("%s: %w", r.path, err)
 	}
 	watts := cmp.Or(d.Reading, d.PowerWatts.Reading)
