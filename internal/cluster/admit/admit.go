@@ -45,6 +45,7 @@ type Admitter struct {
 	arrivals map[site.JobID]int // tally.started when each of the queued jobs was queued
 	paced    site.Time          // when the front job last waited for the ramp, or 0
 	vain     vainWait
+	never    map[state.Demand]string  // see whyNever
 	behind   map[site.JobID]lack      // of the jobs that keepForNext last found no room for
 	drained  btree.Set[site.NodeID]   // those with free accelerators
 	packing  map[site.JobID]site.Time // since when each has waited for a block: see keepTogether
@@ -89,6 +90,7 @@ func (a *Admitter) entry(job *state.Job) entry { return a.queue.entry(a.state, j
 // Follow takes what a command changed.
 func (a *Admitter) Follow(changes state.Changes) {
 	a.awake, a.changed = true, a.changed || len(changes.Nodes)+len(changes.Jobs) > 0
+	a.never = nil
 	for _, node := range changes.Nodes {
 		a.followNode(node)
 	}
@@ -190,6 +192,7 @@ func (a *Admitter) followQueued(e entry, job *state.Job, sign int) {
 		delete(a.hurried, e.id)
 		delete(a.waits, e.id)
 		delete(a.packing, e.id)
+		delete(a.behind, e.id)
 		delete(a.arrivals, e.id)
 		if a.front.id == e.id { // it may come back, and must then wait its turn
 			a.front = front{}
@@ -217,6 +220,9 @@ func mark[T any](tree *btree.BTreeG[T], item T, sign int) {
 
 // account enters a running job in the sums from a given time, or with sign -1 takes it out.
 func (a *Admitter) account(e entry, pieces []state.Piece, sign int, at site.Time) {
+	if e.size == 0 {
+		e.user.bare += sign * len(pieces)
+	}
 	a.queue.charge(e.user, sign*e.size, at)
 	a.pool.count(e.size, pieces, sign)
 	a.running.Nodes += sign * len(pieces)
@@ -230,8 +236,9 @@ func (a *Admitter) TakeOver() {
 			a.pool.edit(site.NodeID(id), func(n *node) { n.alive = false })
 		}
 	}
-	a.front, a.steps = front{}, nil
+	a.front, a.steps, a.never = front{}, nil, nil
 	clear(a.waits)
+	clear(a.behind)
 	a.misfits.forget()
 	a.recallHurries()
 }
@@ -246,7 +253,7 @@ func (a *Admitter) Defer(now site.Time) { a.front.looked = now.Add(lookAgain - l
 func (a *Admitter) SetAlive(id site.NodeID, alive bool) {
 	if a.state.Node(id) != nil {
 		a.pool.edit(id, func(n *node) { n.alive = alive })
-		a.awake, a.changed = true, true
+		a.awake, a.changed, a.never = true, true, nil
 	}
 }
 

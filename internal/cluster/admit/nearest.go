@@ -3,6 +3,7 @@ package admit
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 
 	"splay/internal/base/site"
@@ -153,28 +154,25 @@ func (k *packing) emptiest(count int) (nodes []site.NodeID) {
 // nearestDomains is nearest for a gang in segments. It looks at the nodes of only those domains in which most is free.
 func (k *packing) nearestDomains(times int) (nodes []prospect) {
 	type candidate struct {
-		bin
-		free  int
 		nodes []prospect
 		// gives is how many of those the gang could take, and lack their mean.
 		gives int
 		lack  float64
 	}
-	var all, examined []candidate
+	byFree := map[int][]bin{}
 	for b := range k.largeEnough {
-		all = append(all, candidate{bin: b, free: b.standing(b.counts, 0).free})
+		byFree[b.free] = append(byFree[b.free], b)
 	}
-	slices.SortFunc(all, func(a, b candidate) int { return cmp.Or(b.free-a.free, a.id-b.id) })
+	var examined []candidate
 	enough := 2*times*k.Nodes + maxProspects
-	for _, c := range all {
-		if enough <= 0 {
-			break
-		}
-		c.nodes = k.prospects(c.members(0, state.Resources{}))
-		c.gives = min(len(c.nodes)-len(c.nodes)%k.segment, k.Nodes)
-		if c.gives > 0 {
-			c.lack = meanLack(c.nodes[:c.gives])
-			examined, enough = append(examined, c), enough-c.gives
+	for _, free := range slices.Backward(slices.Sorted(maps.Keys(byFree))) {
+		for bins := byFree[free]; len(bins) > 0 && enough > 0; bins = bins[1:] {
+			found := k.prospects(bins[0].members(0, state.Resources{}))
+			gives := min(len(found)-len(found)%k.segment, k.Nodes)
+			if gives > 0 {
+				examined = append(examined, candidate{found, gives, meanLack(found[:gives])})
+				enough -= gives
+			}
 		}
 	}
 	slices.SortStableFunc(examined, func(a, b candidate) int { return cmp.Compare(a.lack, b.lack) })

@@ -159,7 +159,7 @@ func (k *packing) largeEnough(yield func(bin) bool) {
 	more := true
 	for s := range k.shelves {
 		s.ranking(0).Ascend(standing{room: k.segment}, func(d standing) bool {
-			more = yield(bin{domain: d.domain, room: d.room})
+			more = yield(bin{domain: d.domain, room: d.room, free: d.free})
 			return more
 		})
 		if !more {

@@ -33,6 +33,8 @@ type bin struct {
 	*domain
 	// room is at least how many there are. It counts only accelerators until an attempt shows it to be too high.
 	room int
+	// free counts the domain's free accelerators. Only largeEnough sets it.
+	free int
 	// only, if set, limits them to these.
 	only []site.NodeID
 }
@@ -221,34 +223,38 @@ func (k *packing) spread(bins []bin) bool {
 	taken := len(k.pieces)
 	need := k.Nodes - taken
 	k.order(bins)
-	if few := oneLeaf(bins, need, k.unit()); few != nil {
-		if k.fewest(few, need, k.unit()) == need {
+	if onLeaf, count := oneLeaf(bins, need, k.unit()); onLeaf != nil {
+		got, used := k.fewest(onLeaf, need, k.unit())
+		if got == need && used == count {
 			return true
 		}
 		k.undo(taken)
 	}
-	return k.fewest(bins, need, k.unit()) == need
+	got, _ := k.fewest(bins, need, k.unit())
+	return got == need
 }
 
-// order puts the roomiest bins first. Among equals, those with watts to spare go first, and then those of the roomiest
-// leaf. Where there are no leaves, they are taken from each feeder in turn, so that other jobs can offset the gang's swing.
+// order puts the roomiest bins first. Among equals, those with watts to spare go first, and then those of the roomiest leaf.
+// Leaves that tie, or bins that have none, are taken from each feeder in turn, so that other jobs there can offset the gang's swing.
 func (k *packing) order(bins []bin) {
 	type ranked struct {
 		bin
 		key [6]int
 	}
-	onLeaf, onFeeder := map[*domain]int{}, make([]int, len(k.feeders))
-	for _, b := range bins {
-		onLeaf[b.leaf] += b.room
+	type tally struct{ room, turn int }
+	leaves, turns := map[*domain]*tally{}, make([]int, len(k.feeders))
+	for _, b := range slices.Backward(bins) { // each feeder's roomiest is last
+		leaf := cmp.Or(b.leaf, b.domain)
+		if leaves[leaf] == nil {
+			leaves[leaf] = &tally{turn: turns[b.shelf.feeder]}
+			turns[b.shelf.feeder]++
+		}
+		leaves[leaf].room += b.room
 	}
 	all := make([]ranked, len(bins))
-	for i, b := range slices.Backward(bins) { // each feeder's roomiest is last
-		leafRoom, leaf := 0, 0
-		if b.leaf != nil {
-			leafRoom, leaf = onLeaf[b.leaf], b.leaf.id
-		}
-		onFeeder[b.shelf.feeder]++
-		all[i] = ranked{b, [...]int{-b.room, k.strain(b.first, b.room*k.Each), -leafRoom, leaf, onFeeder[b.shelf.feeder], b.id}}
+	for i, b := range bins {
+		leaf := cmp.Or(b.leaf, b.domain)
+		all[i] = ranked{b, [...]int{-b.room, k.strain(b.first, b.room*k.Each), -leaves[leaf].room, leaves[leaf].turn, leaf.id, b.id}}
 	}
 	slices.SortFunc(all, func(a, b ranked) int { return slices.Compare(a.key[:], b.key[:]) })
 	for i := range all {
@@ -256,8 +262,9 @@ func (k *packing) order(bins []bin) {
 	}
 }
 
-// oneLeaf returns the bins of the tightest leaf that holds need nodes in as few bins as the whole site does, or nil. The roomiest come first.
-func oneLeaf(bins []bin, need, unit int) []bin {
+// oneLeaf returns the bins of the tightest leaf that holds need nodes in as few bins as the whole site does, or nil,
+// and how many that takes. The roomiest come first.
+func oneLeaf(bins []bin, need, unit int) ([]bin, int) {
 	type sum struct{ room, bins int }
 	add := func(s sum, b bin) sum {
 		if s.room < need {
@@ -277,16 +284,17 @@ func oneLeaf(bins []bin, need, unit int) []bin {
 		}
 	}
 	if best == nil {
-		return nil
+		return nil, 0
 	}
-	return slices.DeleteFunc(slices.Clone(bins), func(b bin) bool { return b.leaf != best })
+	return slices.DeleteFunc(slices.Clone(bins), func(b bin) bool { return b.leaf != best }), all.bins
 }
 
-// fewest takes up to want nodes from bins, the roomiest of which come first, and a whole number of units from each. It returns how many it took.
+// fewest takes up to want nodes from bins, the roomiest of which come first, and a whole number of units from each.
+// It returns how many it took, and from how many bins.
 //
 // It empties the roomiest bin until one holds all the rest, and then takes the tightest that does. No other choice uses fewer.
 // A bin that gives less than its room has what it gave taken back, and returns to the line with its true room.
-func (k *packing) fewest(bins []bin, want, unit int) (got int) {
+func (k *packing) fewest(bins []bin, want, unit int) (got, used int) {
 	misses := 0
 	for got < want && len(bins) > 0 && bins[0].room >= unit {
 		if misses < maxMisses {
@@ -297,7 +305,7 @@ func (k *packing) fewest(bins []bin, want, unit int) (got int) {
 		gave := k.fill(*b, hoped)
 		if gave == hoped {
 			k.noteLeaf(b.domain)
-			got, bins = got+gave, bins[1:]
+			got, used, bins = got+gave, used+1, bins[1:]
 			continue
 		}
 		k.undo(before)
@@ -310,7 +318,7 @@ func (k *packing) fewest(bins []bin, want, unit int) (got int) {
 		place, _ := slices.BinarySearchFunc(bins[1:], gave, func(other bin, room int) int { return room - other.room })
 		moveTo(bins, 0, place)
 	}
-	return got
+	return got, used
 }
 
 // moveTo moves one bin, and leaves the others in their order.
@@ -357,7 +365,8 @@ func (k *packing) fill(b bin, want int) int {
 	}
 	blocks := k.binsOf(slices.Collect(nodes), state.NoTier)
 	k.order(blocks)
-	return k.fewest(blocks, want, 1)
+	got, _ := k.fewest(blocks, want, 1)
+	return got
 }
 
 func (k *packing) takeFrom(nodes iter.Seq[site.NodeID], want int) (got int) {

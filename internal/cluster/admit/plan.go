@@ -161,7 +161,10 @@ func (r *round) lookAhead() {
 	if claims := r.preempt(ending); r.plan.Empty() {
 		r.backfill(claims)
 	}
-	r.changed = r.refused // so that the job is tried again soon
+	r.changed = r.refused        // so that the job is tried again soon
+	if r.spent() && !r.refused { // more may fit, and the front job may be there for days
+		f.looked = 0
+	}
 }
 
 // choose settles who is at the front.
@@ -183,6 +186,7 @@ func (r *round) choose() {
 	}
 	if next != f.entry || !waiting {
 		*f = front{entry: next, senior: senior, since: r.now}
+		clear(r.behind)
 	}
 }
 
@@ -324,7 +328,7 @@ func (r *round) startAs(e entry, w want) obstacle {
 	r.account(e, pieces, +1, r.now)
 	r.spread.Nodes += len(pieces)
 	r.spread.Fewest += r.state.Fewest(e.size)
-	r.pieces += len(pieces)
+	r.pieces += len(pieces) + (w.excluded+len(w.options[0].listed))/listedPerPiece
 	r.plan.Starts = append(r.plan.Starts, state.Start{Job: e.id, Attempt: job.NextAttempt(), Placement: pieces})
 	return none
 }

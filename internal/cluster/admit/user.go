@@ -11,6 +11,8 @@ type user struct {
 	name        string
 	held, quota int // accelerators
 	past        state.Use
+	// bare counts the user's tasks that hold no accelerator.
+	bare int
 
 	jobs, byAge *btree.BTreeG[entry]
 	// turn and elder are as they stand in the queue's trees of those names.
@@ -21,8 +23,9 @@ type user struct {
 	avoid map[site.NodeID]site.Time
 }
 
-// use orders the users within a priority: the least goes first.
-func (u *user) use() float64 { return float64(u.held) + u.past.Mean }
+// use orders the users within a priority: the least goes first. A task with no accelerator
+// counts as one while it runs, or a user with a stream of those would always be first.
+func (u *user) use() float64 { return float64(u.held+u.bare) + u.past.Mean }
 
 func (u *user) affords(accelerators int) bool { return u.held+accelerators <= u.quota }
 

@@ -37,21 +37,12 @@ func (a *Admitter) Why(now site.Time, job *state.Job) string {
 func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 	size, u := job.Accelerators, a.entry(job).user
 	next, _ := u.jobs.Min()
-	options, excluded := a.pool.options(a.state, job.Demand()), idsIn(a.state, job.Exclude)
 	switch t, failed := backoff(job); {
 	case a.state.InDoubt(job):
 		return fmt.Sprintf("restore: a later attempt may still be running on node %s, which has yet to check in or to stop its tasks from after the backup; "+
 			"if it is powered off, remove it", a.state.FirstUnsettled().Name)
-	case size > a.pool.total.capacity:
-		return fmt.Sprintf("nodes: it needs %d accelerators, and those that are heard from and not drained have %d in service", size, a.pool.total.capacity)
-	case !a.pool.couldHold(size, options, excluded):
-		return "nodes: " + a.whyNoNodes(job)
-	case !a.couldPower(size, options, excluded) || a.unpoweredThere(job.Demand()):
-		if refusal := a.state.NeverFits(job.Demand()); refusal != nil {
-			return "power: it" + strings.TrimPrefix(refusal.Reason, "the job")
-		}
-		return fmt.Sprintf("power: it needs %d accelerators, and the caps cannot power them at %.0f%% of peak on the nodes that are heard from and not drained%s",
-			size, 100*a.state.Least(), a.besideFailed())
+	case a.whyNever(job) != "":
+		return a.whyNever(job)
 	case failed && now < t.at:
 		return fmt.Sprintf("back-off: it %s, and is tried again in %v", job.Reason, roundUp(t.at.Sub(now)))
 	case !u.affords(size):
@@ -60,6 +51,38 @@ func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 		return fmt.Sprintf("quota: job %d is ahead; that needs %d accelerators, and user %s holds %d of the %d allowed", next.id, next.size, u.name, u.held, u.quota)
 	}
 	return ""
+}
+
+// whyNever says why a job could not start even if every other ended, or returns "". A page
+// of reasons asks that of many jobs with one demand, so the answers are kept until anything changes.
+func (a *Admitter) whyNever(job *state.Job) string {
+	d := job.Demand()
+	text, known := a.never[d]
+	if known {
+		return text
+	}
+	size, options, excluded := d.Accelerators, a.pool.options(a.state, d), idsIn(a.state, d.Exclude)
+	switch {
+	case size > a.pool.total.capacity:
+		text = fmt.Sprintf("nodes: it needs %d accelerators, and those that are heard from and not drained have %d in service", size, a.pool.total.capacity)
+	case !a.pool.couldHold(size, options, excluded):
+		text = "nodes: " + a.whyNoNodes(job)
+	case !a.couldPower(size, options, excluded) || a.unpoweredThere(d):
+		text = "power: " + a.whyNoWatts(d)
+	}
+	if a.never == nil {
+		a.never = map[state.Demand]string{}
+	}
+	a.never[d] = text
+	return text
+}
+
+func (a *Admitter) whyNoWatts(d state.Demand) string {
+	if refusal := a.state.NeverFits(d); refusal != nil {
+		return "it" + strings.TrimPrefix(refusal.Reason, "the job")
+	}
+	return fmt.Sprintf("it needs %d accelerators, and the caps cannot power them at %.0f%% of peak on the nodes that are heard from and not drained%s",
+		d.Accelerators, 100*a.state.Least(), a.besideFailed())
 }
 
 // whyNoNodes says why the nodes that are up could not take a job even if they were empty.

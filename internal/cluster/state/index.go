@@ -89,7 +89,7 @@ func (s *State) putNode(old, node *Node) {
 		s.reweigh(old, node)
 		s.tally(old, -1)
 	}
-	if old == nil || node.Removed || old.Model != node.Model || old.Mode != node.Mode || old.Hardware != node.Hardware || old.Resources != node.Resources {
+	if old == nil || node.Removed || !sameKind(old, node) {
 		if old != nil {
 			s.countKind(old, -1)
 			s.countLot(old, -1)

@@ -92,6 +92,11 @@ func (n *NodeSpec) ModelName() string {
 	return strconv.Itoa(int(n.Hardware.Peak)) + "W"
 }
 
+// sameKind reports whether two records of a node count alike in the kinds, the lots and the census.
+func sameKind(a, b *Node) bool {
+	return a.Model == b.Model && a.Mode == b.Mode && a.Hardware == b.Hardware && a.Resources == b.Resources && a.Feeder == b.Feeder && a.LentFrom == b.LentFrom
+}
+
 func (s *State) countKind(node *Node, sign int) {
 	s.kinds, s.census = withKind(s.kinds, node, sign), nil
 }

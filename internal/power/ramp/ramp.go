@@ -98,7 +98,7 @@ func (g *Governor) Waiting() site.Watts { return site.Watts(g.waiting) * g.peak 
 // Started records a job that the replicated state shows running since at.
 // Recording one again changes nothing, so the leader may do it as it proposes.
 func (g *Governor) Started(at site.Time, job Job) {
-	if _, known := g.jobs[job.ID]; !known {
+	if _, known := g.jobs[job.ID]; !known && job.Accelerators > 0 {
 		g.jobs[job.ID] = sizeOf(job)
 		g.sum, g.started = g.sum.plus(sizeOf(job), 1), max(g.started, at)
 		g.peak = job.Hardware.Peak
