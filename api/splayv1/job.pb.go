@@ -533,6 +533,8 @@ type Job struct {
 	EnergyJ float64 `protobuf:"fixed64,12,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
 	// The time for which it held accelerators that energy_j leaves out, in seconds summed over the accelerators.
 	UnmeasuredGpuS float64 `protobuf:"fixed64,40,opt,name=unmeasured_gpu_s,json=unmeasuredGpuS,proto3" json:"unmeasured_gpu_s,omitempty"`
+	// What power control has cost it, over all its attempts. For a running job it may be a minute behind.
+	Slowdown *Slowdown `protobuf:"bytes,181,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
 	// Nobody saw some task of its latest attempt end. It ended no later than `ended` or `requeued`.
 	EndUnseen bool `protobuf:"varint,41,opt,name=end_unseen,json=endUnseen,proto3" json:"end_unseen,omitempty"`
 	// The id of the first job of its array, or 0, and its own index in that.
@@ -669,6 +671,13 @@ func (x *Job) GetUnmeasuredGpuS() float64 {
 		return x.UnmeasuredGpuS
 	}
 	return 0
+}
+
+func (x *Job) GetSlowdown() *Slowdown {
+	if x != nil {
+		return x.Slowdown
+	}
+	return nil
 }
 
 func (x *Job) GetEndUnseen() bool {
@@ -2675,6 +2684,97 @@ func (x *GetTaskResponse) GetStartWindowS() float64 {
 	return 0
 }
 
+// Slowdown is how much longer a job has run than it would have with no limit, by cause.
+// It is an estimate, from the job's speed curve as its nodes have learnt it.
+type Slowdown struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TotalS float64                `protobuf:"fixed64,1,opt,name=total_s,json=totalS,proto3" json:"total_s,omitempty"`
+	// To keep the site, or a part of it, under a cap.
+	CapsS float64 `protobuf:"fixed64,2,opt,name=caps_s,json=capsS,proto3" json:"caps_s,omitempty"`
+	// To keep the site's draw steady.
+	SwingS float64 `protobuf:"fixed64,3,opt,name=swing_s,json=swingS,proto3" json:"swing_s,omitempty"`
+	// To keep it out of step with other jobs.
+	OffsetsS float64 `protobuf:"fixed64,4,opt,name=offsets_s,json=offsetsS,proto3" json:"offsets_s,omitempty"`
+	// While one of its nodes had no lease.
+	OutagesS float64 `protobuf:"fixed64,5,opt,name=outages_s,json=outagesS,proto3" json:"outages_s,omitempty"`
+	// While nothing held its feeder down, as before its draw had been learnt.
+	OtherS        float64 `protobuf:"fixed64,6,opt,name=other_s,json=otherS,proto3" json:"other_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slowdown) Reset() {
+	*x = Slowdown{}
+	mi := &file_splay_v1_job_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slowdown) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slowdown) ProtoMessage() {}
+
+func (x *Slowdown) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slowdown.ProtoReflect.Descriptor instead.
+func (*Slowdown) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Slowdown) GetTotalS() float64 {
+	if x != nil {
+		return x.TotalS
+	}
+	return 0
+}
+
+func (x *Slowdown) GetCapsS() float64 {
+	if x != nil {
+		return x.CapsS
+	}
+	return 0
+}
+
+func (x *Slowdown) GetSwingS() float64 {
+	if x != nil {
+		return x.SwingS
+	}
+	return 0
+}
+
+func (x *Slowdown) GetOffsetsS() float64 {
+	if x != nil {
+		return x.OffsetsS
+	}
+	return 0
+}
+
+func (x *Slowdown) GetOutagesS() float64 {
+	if x != nil {
+		return x.OutagesS
+	}
+	return 0
+}
+
+func (x *Slowdown) GetOtherS() float64 {
+	if x != nil {
+		return x.OtherS
+	}
+	return 0
+}
+
 var File_splay_v1_job_proto protoreflect.FileDescriptor
 
 const file_splay_v1_job_proto_rawDesc = "" +
@@ -2716,7 +2816,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tSimulated\x12\x19\n" +
 	"\bperiod_s\x18\x01 \x01(\x01R\aperiodS\x12\x12\n" +
 	"\x04duty\x18\x02 \x01(\x01R\x04duty\x12\x15\n" +
-	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\xab\x05\n" +
+	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\xdc\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -2731,7 +2831,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	" \x01(\x05R\bexitCode\x12\x14\n" +
 	"\x05nodes\x18\v \x01(\rR\x05nodes\x12\x19\n" +
 	"\benergy_j\x18\f \x01(\x01R\aenergyJ\x12(\n" +
-	"\x10unmeasured_gpu_s\x18( \x01(\x01R\x0eunmeasuredGpuS\x12\x1d\n" +
+	"\x10unmeasured_gpu_s\x18( \x01(\x01R\x0eunmeasuredGpuS\x12/\n" +
+	"\bslowdown\x18\xb5\x01 \x01(\v2\x12.splay.v1.SlowdownR\bslowdown\x12\x1d\n" +
 	"\n" +
 	"end_unseen\x18) \x01(\bR\tendUnseen\x12\x14\n" +
 	"\x05array\x18\r \x01(\x04R\x05array\x12\x1f\n" +
@@ -2903,7 +3004,14 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tcounted_s\x18\n" +
 	" \x01(\x01R\bcountedS\x12+\n" +
 	"\abarrier\x18\v \x01(\x0e2\x11.splay.v1.BarrierR\abarrier\x12$\n" +
-	"\x0estart_window_s\x18\f \x01(\x01R\fstartWindowS*<\n" +
+	"\x0estart_window_s\x18\f \x01(\x01R\fstartWindowS\"\xa6\x01\n" +
+	"\bSlowdown\x12\x17\n" +
+	"\atotal_s\x18\x01 \x01(\x01R\x06totalS\x12\x15\n" +
+	"\x06caps_s\x18\x02 \x01(\x01R\x05capsS\x12\x17\n" +
+	"\aswing_s\x18\x03 \x01(\x01R\x06swingS\x12\x1b\n" +
+	"\toffsets_s\x18\x04 \x01(\x01R\boffsetsS\x12\x1b\n" +
+	"\toutages_s\x18\x05 \x01(\x01R\boutagesS\x12\x17\n" +
+	"\aother_s\x18\x06 \x01(\x01R\x06otherS*<\n" +
 	"\x04Tier\x12\x14\n" +
 	"\x10TIER_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vTIER_NVLINK\x10\x01\x12\r\n" +
@@ -2936,7 +3044,7 @@ func file_splay_v1_job_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_splay_v1_job_proto_goTypes = []any{
 	(Tier)(0),                     // 0: splay.v1.Tier
 	(JobState)(0),                 // 1: splay.v1.JobState
@@ -2970,60 +3078,62 @@ var file_splay_v1_job_proto_goTypes = []any{
 	(*UserEnergy)(nil),            // 29: splay.v1.UserEnergy
 	(*GetTaskRequest)(nil),        // 30: splay.v1.GetTaskRequest
 	(*GetTaskResponse)(nil),       // 31: splay.v1.GetTaskResponse
-	nil,                           // 32: splay.v1.JobSpec.EnvEntry
-	nil,                           // 33: splay.v1.JobSpec.LabelsEntry
-	nil,                           // 34: splay.v1.JobFilter.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 35: google.protobuf.Timestamp
-	(Consistency)(0),              // 36: splay.v1.Consistency
-	(*Freshness)(nil),             // 37: splay.v1.Freshness
+	(*Slowdown)(nil),              // 32: splay.v1.Slowdown
+	nil,                           // 33: splay.v1.JobSpec.EnvEntry
+	nil,                           // 34: splay.v1.JobSpec.LabelsEntry
+	nil,                           // 35: splay.v1.JobFilter.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 36: google.protobuf.Timestamp
+	(Consistency)(0),              // 37: splay.v1.Consistency
+	(*Freshness)(nil),             // 38: splay.v1.Freshness
 }
 var file_splay_v1_job_proto_depIdxs = []int32{
-	32, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
+	33, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
 	4,  // 1: splay.v1.JobSpec.simulated:type_name -> splay.v1.Simulated
-	33, // 2: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
+	34, // 2: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
 	0,  // 3: splay.v1.JobSpec.within:type_name -> splay.v1.Tier
 	3,  // 4: splay.v1.Job.spec:type_name -> splay.v1.JobSpec
 	1,  // 5: splay.v1.Job.state:type_name -> splay.v1.JobState
-	35, // 6: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	35, // 7: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
-	35, // 8: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	35, // 9: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
-	35, // 10: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
-	35, // 11: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
-	3,  // 12: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
-	34, // 13: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
-	36, // 14: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
-	1,  // 15: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
-	12, // 16: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
-	37, // 17: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
-	5,  // 18: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
-	36, // 19: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
-	37, // 20: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
-	5,  // 21: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
-	6,  // 22: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
-	7,  // 23: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
-	8,  // 24: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
-	9,  // 25: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
-	1,  // 26: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
-	1,  // 27: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
-	12, // 28: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
-	1,  // 29: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
-	37, // 30: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
-	5,  // 31: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
-	37, // 32: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
-	36, // 33: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
-	37, // 34: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
-	9,  // 35: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
-	36, // 36: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
-	37, // 37: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
-	29, // 38: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
-	3,  // 39: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
-	2,  // 40: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	36, // 6: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	36, // 7: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
+	36, // 8: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	32, // 9: splay.v1.Job.slowdown:type_name -> splay.v1.Slowdown
+	36, // 10: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
+	36, // 11: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
+	36, // 12: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
+	3,  // 13: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
+	35, // 14: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
+	37, // 15: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
+	1,  // 16: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
+	12, // 17: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
+	38, // 18: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
+	5,  // 19: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
+	37, // 20: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
+	38, // 21: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
+	5,  // 22: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
+	6,  // 23: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
+	7,  // 24: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
+	8,  // 25: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
+	9,  // 26: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
+	1,  // 27: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
+	1,  // 28: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
+	12, // 29: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
+	1,  // 30: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
+	38, // 31: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
+	5,  // 32: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
+	38, // 33: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
+	37, // 34: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
+	38, // 35: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
+	9,  // 36: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
+	37, // 37: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
+	38, // 38: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
+	29, // 39: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
+	3,  // 40: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
+	2,  // 41: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_job_proto_init() }
@@ -3038,7 +3148,7 @@ func file_splay_v1_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_job_proto_rawDesc), len(file_splay_v1_job_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -577,6 +577,7 @@ Job = TypedDict("Job", {
     "nodes": "int",
     "energy_j": "float",
     "unmeasured_gpu_s": "float",
+    "slowdown": "Slowdown",
     "end_unseen": "bool",
     "array": "int",
     "array_index": "int",
@@ -940,6 +941,14 @@ Simulated = TypedDict("Simulated", {
     "period_s": "float",
     "duty": "float",
     "work_s": "float",
+}, total=False)
+Slowdown = TypedDict("Slowdown", {
+    "total_s": "float",
+    "caps_s": "float",
+    "swing_s": "float",
+    "offsets_s": "float",
+    "outages_s": "float",
+    "other_s": "float",
 }, total=False)
 Pool = TypedDict("Pool", {
     "feeder": "int",

@@ -119,6 +119,7 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.field("Exit code", when(job.GetExitCode() != 0 || job.GetState() == pb.JobState_JOB_STATE_DONE, "%d", job.GetExitCode()))
 	t.field("Submitted", instant(job.GetSubmitted()))
 	t.field("Ran for", elapsed(job)+when(job.GetEndUnseen() && elapsed(job) != "", " at most, since nobody saw it end"))
+	t.field("Time lost", slowdown(job.GetSlowdown()))
 	t.field("Energy", when(job.GetEnergyJ() > 0, "%s", energy(job.GetEnergyJ())))
 	t.field("Not measured", when(job.GetUnmeasuredGpuS() > 0, "%s, whose energy is left out", gpuTime(job.GetUnmeasuredGpuS())))
 	t.field("Power", when(rhythm != nil, "%s, computing at %s of peak (%s old)",

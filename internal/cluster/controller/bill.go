@@ -6,6 +6,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/telemetry"
+	"splay/internal/power/wire"
 )
 
 // energyEvery is how often each running job's energy is written to the log.
@@ -16,9 +17,10 @@ type biller struct {
 	last  site.JobID // the last job that had its turn
 	turns float64    // how many jobs are owed one
 
-	energy   []state.Energy
-	closed   []state.ClosedMeter
-	measured []state.Measured
+	energy    []state.Energy
+	closed    []state.ClosedMeter
+	measured  []state.Measured
+	slowdowns []state.Slowdown
 }
 
 // add takes what an attempt has used, and the counts of its meters that no running task will show again.
@@ -38,6 +40,7 @@ func (b *biller) add(id site.JobID, attempt uint32, used, closed telemetry.Usage
 func (b *biller) moveTo(command *state.Command) {
 	command.Energy, command.ClosedMeters, command.Measured = b.energy, b.closed, b.measured
 	b.energy, b.closed, b.measured = nil, nil, nil
+	command.Slowdowns, b.slowdowns = b.slowdowns, nil
 }
 
 // takeBack undoes moveTo, for a command that is known not to be in the log.
@@ -45,6 +48,7 @@ func (b *biller) takeBack(command *state.Command) {
 	b.energy = append(b.energy, command.Energy...)
 	b.closed = append(b.closed, command.ClosedMeters...)
 	b.measured = append(b.measured, command.Measured...)
+	b.slowdowns = append(b.slowdowns, command.Slowdowns...)
 }
 
 // meterSome gives the next few running jobs their turn to have energy written.
@@ -68,6 +72,22 @@ func (l *leader) meterSome() {
 func (l *leader) bill(job *state.Job) {
 	used, closed := l.site.Take(job.ID)
 	l.biller.add(job.ID, job.AttemptNumber, used, closed)
+	lost := l.site.TakeSlowdown(job.ID)
+	if lost.Total() > 0 {
+		l.biller.slowdowns = append(l.biller.slowdowns, state.Slowdown{Job: job.ID, Attempt: job.AttemptNumber, By: lost})
+	}
+}
+
+// countLosses takes from some meters of a feeder's nodes the time that their tasks have lost.
+func (l *leader) countLosses(feeder site.FeederID, meters ...wire.Meter) {
+	pages := l.state.Book().Feeders
+	if len(meters) == 0 || int(feeder) >= len(pages) {
+		return
+	}
+	bound := l.site.Limiting(feeder, &pages[feeder])
+	for _, m := range meters {
+		l.site.CountLoss(m, bound)
+	}
 }
 
 // billLate takes the usage of an attempt that is over. The meters of a later one will not show it,
@@ -83,7 +103,7 @@ func (l *leader) billLate(id site.JobID, attempt uint32, used telemetry.Usage) {
 func (l *leader) postBills() {
 	var command state.Command
 	l.biller.moveTo(&command)
-	if len(command.Energy)+len(command.ClosedMeters)+len(command.Measured) > 0 {
+	if len(command.Energy)+len(command.ClosedMeters)+len(command.Measured)+len(command.Slowdowns) > 0 {
 		l.post(&command)
 	}
 }

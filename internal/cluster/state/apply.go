@@ -64,6 +64,9 @@ func (s *State) Apply(c *Command) (Result, Changes) {
 	}
 	result := s.dispatchInTurn(c)
 	s.keepMetering(c)
+	for _, slowdown := range c.Slowdowns {
+		s.addSlowdown(slowdown)
+	}
 	s.followEnds()
 	s.followFloors()
 	s.retire()

@@ -91,7 +91,8 @@ type Command struct {
 	// ClosedMeters follow the Energy that they counted.
 	ClosedMeters []ClosedMeter `cbor:"49,keyasint,omitempty" since:"2,optional"`
 	// Measured is the time that the Energy covers.
-	Measured []Measured `cbor:"175,keyasint,omitempty" since:"3,optional"`
+	Measured  []Measured `cbor:"175,keyasint,omitempty" since:"3,optional"`
+	Slowdowns []Slowdown `cbor:"181,keyasint,omitempty" since:"3,optional"`
 	// BeginMetering has the attempts that this command begins keep their [Metering].
 	BeginMetering bool `cbor:"176,keyasint,omitempty" since:"3,optional"`
 	// Misfits are queued jobs to judge again, because the site or a quota has changed under them: see [Job.MisfitDue].

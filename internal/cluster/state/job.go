@@ -124,6 +124,7 @@ type Job struct {
 	// ClosedJoules is the part of Joules that no running task's meter shows. A new leader bills what those show beyond the rest.
 	ClosedJoules int64    `cbor:"70,keyasint,omitempty" since:"2"`
 	Metering     Metering `cbor:"175,keyasint,omitzero" since:"3"`
+	Slowed       Slowed   `cbor:"181,keyasint,omitzero" since:"3"`
 	// LostOn are the different nodes that Losses has counted.
 	LostOn []site.NodeID `cbor:"178,keyasint,omitempty" since:"3"`
 	// Nominated is set on a queued job that has preempted others.

@@ -159,7 +159,7 @@ declare namespace pb {
   interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; time_limit_s: number; retries: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; nodelist: string; exclude: string; within: string; segment: number; }
   interface JobFilter { labels: Record<string, string>; array: string; from_id: string; to_id: string; }
   interface Freshness { stale: boolean; age_s?: number; reason: string; controller: number; cut_off: boolean; }
-  interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; failed_rank: number; }
+  interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; failed_rank: number; }
   interface Placement { rank: number; node: number; node_name: string; gpus: Array<number>; }
   interface Event { at?: string; text: string; }
   interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; speed: number; }
@@ -199,6 +199,7 @@ declare namespace pb {
   interface Allocator { id: number; address: string; feeders: Array<number>; up: boolean; nodes: number; overloaded: boolean; version: string; }
   interface Token { id: string; role: string; name: string; expires?: string; issued_by: string; revoked: boolean; }
   interface Simulated { period_s: number; duty: number; work_s: number; }
+  interface Slowdown { total_s: number; caps_s: number; swing_s: number; offsets_s: number; outages_s: number; other_s: number; }
   interface Pool { feeder: number; shadow: boolean; }
   interface Margin { limit?: GridLimit; budget: boolean; measured_w?: number; at_most_w: number; }
   interface Line { period_s: number; amplitude_w: number; chance_w: number; }

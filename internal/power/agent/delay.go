@@ -68,6 +68,7 @@ func (t *task) edge(now mono.Time, compute bool) time.Duration {
 	wait := time.Duration(t.owed * float64(time.Second))
 	t.owed, t.resumes, t.paid = 0, now.Add(wait), now.Add(wait)
 	t.rhythm.Wait(wait)
+	t.meter.lost.Offsets += wait
 	return wait
 }
 

@@ -7,6 +7,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/lease"
+	"splay/internal/power/rhythm"
 	"splay/internal/power/wire"
 )
 
@@ -28,6 +29,9 @@ type meter struct {
 	whole        mono.Time // when every accelerator was last believed
 	sent         mono.Time
 	stopped      bool // the task has ended
+	// lost is the time that the task has lost, apart from that in computed.
+	lost     wire.Lost
+	computed rhythm.Computed
 }
 
 func newMeter(now mono.Time, slots site.Slots) meter {
@@ -86,6 +90,7 @@ func (a *Agent) count(t *task) wire.Meter {
 	}
 	count.Joules += int64(t.meter.joules)
 	count.MeasuredMS += int64(1000 * t.meter.seconds)
+	count.Lost = count.Lost.Plus(t.lost())
 	return count
 }
 

@@ -99,6 +99,7 @@ func (a *Agent) read(now mono.Time, t *task) {
 	s.bad, s.disobedient, s.excess = s.cards.Bad, s.cards.Disobedient, s.cards.Excess
 	a.usual.Up, a.usual.Down = s.cards.Delays()
 
+	a.countLoss(now, t, min(now.Sub(t.meter.until), lease.Term))
 	elapsed := min(now.Sub(t.read), lease.Term).Seconds()
 	t.read, t.next, t.watts = now, t.cards.NextRead(t.rhythm.Next(), s.cards), t.cards.Watts
 	t.recent.add(now, site.Watts(t.drawn()/float64(max(t.Slots.Count(), 1))))

@@ -137,7 +137,8 @@ func (n *node) vetMeters(into, said []wire.Meter) []wire.Meter {
 
 func (n *node) couldCount(m wire.Meter) bool {
 	return m.Joules >= 0 && m.Joules <= int64(n.mostDraw())*longestRunSeconds &&
-		m.MeasuredMS >= 0 && m.MeasuredMS <= site.MaxAccelerators*1000*longestRunSeconds
+		m.MeasuredMS >= 0 && m.MeasuredMS <= site.MaxAccelerators*1000*longestRunSeconds &&
+		min(m.Lost.Leased, m.Lost.Unleased, m.Lost.Offsets) >= 0 && max(m.Lost.Leased, m.Lost.Unleased, m.Lost.Offsets) <= longestRunSeconds*time.Second
 }
 
 // finalMeter returns the meter of a task that has ended, or the zero Meter if the node sent none. A Host that is

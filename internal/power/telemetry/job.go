@@ -2,17 +2,19 @@ package telemetry
 
 import (
 	"math"
+	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
 )
 
 type job struct {
-	report wire.Report
-	phases Phases
-	draws  []reportedDraw // the oldest first
-	bill   bill
-	counts []counts // by rank
+	report   wire.Report
+	phases   Phases
+	draws    []reportedDraw // the oldest first
+	bill     bill
+	slowdown slowdown
+	counts   []counts // by rank
 	// tracked is when the Site began to listen for it, and metered is the time of the latest of its counts.
 	tracked, metered site.Time
 }
@@ -24,6 +26,8 @@ type Attempt struct {
 	Nodes  int
 	// Written is what is stored of the counts of its running tasks' meters.
 	Written Usage
+	// Slowed is what is stored of the time that it has lost.
+	Slowed time.Duration
 	// Ended are the ranks whose tasks have ended, and have been billed in full.
 	Ended []int
 }
@@ -35,6 +39,7 @@ func (s *Site) Track(now site.Time, a Attempt) {
 		phases: Phases{first: stepOf(now), end: stepOf(now)},
 		bill:   bill{attempt: a.Number, meters: make([]reading, a.Nodes), joules: total{written: a.Written.Joules}, measured: total{written: a.Written.MeasuredMS}},
 		counts: make([]counts, a.Nodes), tracked: now,
+		slowdown: slowdown{tasks: make([]taskLoss, a.Nodes), most: a.Slowed},
 	}
 	for _, rank := range a.Ended {
 		s.jobs[a.Job].bill.meters[rank] = reading{heard: true, boot: math.MaxUint64} // so that any reading is too old

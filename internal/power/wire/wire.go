@@ -164,6 +164,7 @@ type Meter struct {
 	Joules int64
 	// MeasuredMS is the time that Joules covers, in milliseconds, summed over the task's accelerators.
 	MeasuredMS int64
+	Lost       Lost
 }
 
 // SameTask reports whether both meters are of one task.

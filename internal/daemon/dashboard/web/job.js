@@ -86,6 +86,14 @@ export function jobPage(id) {
         note: `${energy(job.energy_j)} used${job.unmeasured_gpu_s > 0 ? `, and ${seconds(job.unmeasured_gpu_s)} of GPU time not measured` : ""}`,
         stale,
       }),
+      job.slowdown &&
+        job.slowdown.total_s >= 0.5 &&
+        tile({
+          title: "Time lost",
+          value: `about ${seconds(job.slowdown.total_s)}`,
+          note: `${seconds(job.slowdown.caps_s)} of it under the caps`,
+          stale,
+        }),
       rhythmTiles(answer, heardAge),
     );
     showPhases(rhythm, feed.age);

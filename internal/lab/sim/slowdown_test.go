@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+)
+
+func TestFinishedJobsSayWhatTheyLostAndToWhat(t *testing.T) {
+	caps := func(s site.Slowdown) time.Duration { return s.Caps }
+	for name, c := range map[string]struct {
+		capW         int
+		jobs, events string
+		cause        func(site.Slowdown) time.Duration
+	}{
+		"a tight cap":        {44_000, "", "", caps},
+		"a change of leader": {44_000, "", `{"at_s": 70, "do": "kill", "target": "leader"}`, caps},
+		"a burst of starts":  {200_000, `, "submit_s": 2`, "", func(s site.Slowdown) time.Duration { return s.Swing }},
+		"an outage": {
+			44_000, "", `{"at_s": 20, "do": "isolate", "target": "feeder:0", "for_s": 70}`, func(s site.Slowdown) time.Duration { return s.Outages },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := watch(t, `{"duration_s": 300, "site": {"cap_w": %d, "nodes": 16, "accelerators_per_node": 2},
+				"jobs": [{"name": "j", "count": 8, "accelerators": 4, "work_s": 90 %s}], "events": [%s]}`, c.capW, c.jobs, c.events)
+			w.RunUntil(300 * time.Second)
+			var truth float64
+			var said site.Slowdown
+			for i, outcome := range w.Plant.Outcomes() {
+				if !outcome.Done {
+					t.Fatalf("job %d has not finished", i)
+				}
+				truth += (outcome.Ended - outcome.Started).Seconds() - outcome.WorkS
+				said = said.Plus(w.Controller(w.Leader()).State().Job(w.JobID(i)).Slowed.By)
+			}
+			if share := said.Total().Seconds() / truth; share < 0.75 || share > 1.25 || 2*c.cause(said) < said.Total() {
+				t.Errorf("the jobs lost %.1f s, and say %+v", truth, said)
+			}
+		})
+	}
+}
+
+func TestAJobThatDrawsUnderItsFloorLosesNothing(t *testing.T) {
+	w := watch(t, `{"duration_s": 60, "site": {"cap_w": 5000, "nodes": 1, "accelerators_per_node": 8},
+		"jobs": [{"name": "j", "count": 1, "accelerators": 8, "work_s": 50, "compute_w": 350, "exchange_w": 340}]}`)
+	w.RunUntil(60 * time.Second)
+	if said := w.Controller(w.Leader()).State().Job(w.JobID(0)).Slowed.By; said.Total() > 500*time.Millisecond {
+		t.Errorf("it says that it lost %+v", said)
+	}
+}
