@@ -134,6 +134,62 @@ func (JobState) EnumDescriptor() ([]byte, []int) {
 	return file_splay_v1_job_proto_rawDescGZIP(), []int{1}
 }
 
+type Condition int32
+
+const (
+	// As CONDITION_OK.
+	Condition_CONDITION_UNSPECIFIED Condition = 0
+	// The job, or each of the array's, is done.
+	Condition_CONDITION_OK Condition = 1
+	// The job, or each of the array's, has ended in any way.
+	Condition_CONDITION_ANY Condition = 2
+	// The job, or any of the array's, has failed or been cancelled.
+	Condition_CONDITION_NOTOK Condition = 3
+)
+
+// Enum value maps for Condition.
+var (
+	Condition_name = map[int32]string{
+		0: "CONDITION_UNSPECIFIED",
+		1: "CONDITION_OK",
+		2: "CONDITION_ANY",
+		3: "CONDITION_NOTOK",
+	}
+	Condition_value = map[string]int32{
+		"CONDITION_UNSPECIFIED": 0,
+		"CONDITION_OK":          1,
+		"CONDITION_ANY":         2,
+		"CONDITION_NOTOK":       3,
+	}
+)
+
+func (x Condition) Enum() *Condition {
+	p := new(Condition)
+	*p = x
+	return p
+}
+
+func (x Condition) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Condition) Descriptor() protoreflect.EnumDescriptor {
+	return file_splay_v1_job_proto_enumTypes[2].Descriptor()
+}
+
+func (Condition) Type() protoreflect.EnumType {
+	return &file_splay_v1_job_proto_enumTypes[2]
+}
+
+func (x Condition) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Condition.Descriptor instead.
+func (Condition) EnumDescriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{2}
+}
+
 // Barrier says whether a task's command may begin. Those of a gang wait until all of its nodes have claimed theirs.
 type Barrier int32
 
@@ -179,11 +235,11 @@ func (x Barrier) String() string {
 }
 
 func (Barrier) Descriptor() protoreflect.EnumDescriptor {
-	return file_splay_v1_job_proto_enumTypes[2].Descriptor()
+	return file_splay_v1_job_proto_enumTypes[3].Descriptor()
 }
 
 func (Barrier) Type() protoreflect.EnumType {
-	return &file_splay_v1_job_proto_enumTypes[2]
+	return &file_splay_v1_job_proto_enumTypes[3]
 }
 
 func (x Barrier) Number() protoreflect.EnumNumber {
@@ -192,7 +248,7 @@ func (x Barrier) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Barrier.Descriptor instead.
 func (Barrier) EnumDescriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{2}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{3}
 }
 
 // JobSpec is what a user asks for.
@@ -211,6 +267,15 @@ type JobSpec struct {
 	// A file on the nodes, relative to dir, to which the output is appended instead of being kept for ReadLogs.
 	// %j is the job, %A its array, %a its index, %n the rank, %N the node and %u the user.
 	Log string `protobuf:"bytes,180,opt,name=log,proto3" json:"log,omitempty"`
+	// It starts only once all of these are met, and is cancelled if one cannot be.
+	After []*Dependency `protobuf:"bytes,182,rep,name=after,proto3" json:"after,omitempty"`
+	// It starts no sooner than this time, nor than delay_s after its submission.
+	Begin  *timestamppb.Timestamp `protobuf:"bytes,183,opt,name=begin,proto3" json:"begin,omitempty"`
+	DelayS float64                `protobuf:"fixed64,184,opt,name=delay_s,json=delayS,proto3" json:"delay_s,omitempty"`
+	// The most jobs of its array that may run at once, or 0 for all.
+	ArrayLimit uint32 `protobuf:"varint,185,opt,name=array_limit,json=arrayLimit,proto3" json:"array_limit,omitempty"`
+	// It is held until HoldJobs releases it.
+	Hold bool `protobuf:"varint,186,opt,name=hold,proto3" json:"hold,omitempty"`
 	// 0 for no limit.
 	TimeLimitS float64 `protobuf:"fixed64,7,opt,name=time_limit_s,json=timeLimitS,proto3" json:"time_limit_s,omitempty"`
 	// How many times to start again after a failure.
@@ -327,6 +392,41 @@ func (x *JobSpec) GetLog() string {
 		return x.Log
 	}
 	return ""
+}
+
+func (x *JobSpec) GetAfter() []*Dependency {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *JobSpec) GetBegin() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Begin
+	}
+	return nil
+}
+
+func (x *JobSpec) GetDelayS() float64 {
+	if x != nil {
+		return x.DelayS
+	}
+	return 0
+}
+
+func (x *JobSpec) GetArrayLimit() uint32 {
+	if x != nil {
+		return x.ArrayLimit
+	}
+	return 0
+}
+
+func (x *JobSpec) GetHold() bool {
+	if x != nil {
+		return x.Hold
+	}
+	return false
 }
 
 func (x *JobSpec) GetTimeLimitS() float64 {
@@ -1062,6 +1162,175 @@ func (x *Offset) GetTotalS() float64 {
 	return 0
 }
 
+// Dependency is a condition on jobs that were submitted earlier.
+type Dependency struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A job. Without to_id, the first job of an array stands for the whole array.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The last of a range. The condition must hold for each whole array in it, and for each other job.
+	ToId          uint64    `protobuf:"varint,2,opt,name=to_id,json=toId,proto3" json:"to_id,omitempty"`
+	On            Condition `protobuf:"varint,3,opt,name=on,proto3,enum=splay.v1.Condition" json:"on,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dependency) Reset() {
+	*x = Dependency{}
+	mi := &file_splay_v1_job_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dependency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dependency) ProtoMessage() {}
+
+func (x *Dependency) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dependency.ProtoReflect.Descriptor instead.
+func (*Dependency) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Dependency) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Dependency) GetToId() uint64 {
+	if x != nil {
+		return x.ToId
+	}
+	return 0
+}
+
+func (x *Dependency) GetOn() Condition {
+	if x != nil {
+		return x.On
+	}
+	return Condition_CONDITION_UNSPECIFIED
+}
+
+type HoldJobsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lowest and the highest id, at most 5,000 jobs. Without to_id, it is the one job.
+	FromId        uint64 `protobuf:"varint,1,opt,name=from_id,json=fromId,proto3" json:"from_id,omitempty"`
+	ToId          uint64 `protobuf:"varint,2,opt,name=to_id,json=toId,proto3" json:"to_id,omitempty"`
+	Release       bool   `protobuf:"varint,3,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldJobsRequest) Reset() {
+	*x = HoldJobsRequest{}
+	mi := &file_splay_v1_job_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldJobsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldJobsRequest) ProtoMessage() {}
+
+func (x *HoldJobsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldJobsRequest.ProtoReflect.Descriptor instead.
+func (*HoldJobsRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HoldJobsRequest) GetFromId() uint64 {
+	if x != nil {
+		return x.FromId
+	}
+	return 0
+}
+
+func (x *HoldJobsRequest) GetToId() uint64 {
+	if x != nil {
+		return x.ToId
+	}
+	return 0
+}
+
+func (x *HoldJobsRequest) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
+}
+
+type HoldJobsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many queued jobs are now as asked, or 0 if the call repeats one that was carried out.
+	Jobs          uint32 `protobuf:"varint,1,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldJobsResponse) Reset() {
+	*x = HoldJobsResponse{}
+	mi := &file_splay_v1_job_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldJobsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldJobsResponse) ProtoMessage() {}
+
+func (x *HoldJobsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldJobsResponse.ProtoReflect.Descriptor instead.
+func (*HoldJobsResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HoldJobsResponse) GetJobs() uint32 {
+	if x != nil {
+		return x.Jobs
+	}
+	return 0
+}
+
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spec  *JobSpec               `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -1078,7 +1347,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[7]
+	mi := &file_splay_v1_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1359,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[7]
+	mi := &file_splay_v1_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1372,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{7}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubmitRequest) GetSpec() *JobSpec {
@@ -1146,7 +1415,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[8]
+	mi := &file_splay_v1_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1427,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[8]
+	mi := &file_splay_v1_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1440,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{8}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SubmitResponse) GetId() uint64 {
@@ -1204,7 +1473,7 @@ type JobFilter struct {
 
 func (x *JobFilter) Reset() {
 	*x = JobFilter{}
-	mi := &file_splay_v1_job_proto_msgTypes[9]
+	mi := &file_splay_v1_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1485,7 @@ func (x *JobFilter) String() string {
 func (*JobFilter) ProtoMessage() {}
 
 func (x *JobFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[9]
+	mi := &file_splay_v1_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1498,7 @@ func (x *JobFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobFilter.ProtoReflect.Descriptor instead.
 func (*JobFilter) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{9}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JobFilter) GetLabels() map[string]string {
@@ -1277,7 +1546,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[10]
+	mi := &file_splay_v1_job_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1558,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[10]
+	mi := &file_splay_v1_job_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1571,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{10}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListJobsRequest) GetConsistency() Consistency {
@@ -1366,7 +1635,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[11]
+	mi := &file_splay_v1_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1647,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[11]
+	mi := &file_splay_v1_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1660,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{11}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListJobsResponse) GetFreshness() *Freshness {
@@ -1425,7 +1694,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[12]
+	mi := &file_splay_v1_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1706,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[12]
+	mi := &file_splay_v1_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1719,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{12}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetJobRequest) GetConsistency() Consistency {
@@ -1481,7 +1750,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[13]
+	mi := &file_splay_v1_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1762,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[13]
+	mi := &file_splay_v1_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1775,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{13}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetJobResponse) GetFreshness() *Freshness {
@@ -1562,7 +1831,7 @@ type CancelJobRequest struct {
 
 func (x *CancelJobRequest) Reset() {
 	*x = CancelJobRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[14]
+	mi := &file_splay_v1_job_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1843,7 @@ func (x *CancelJobRequest) String() string {
 func (*CancelJobRequest) ProtoMessage() {}
 
 func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[14]
+	mi := &file_splay_v1_job_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1856,7 @@ func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobRequest.ProtoReflect.Descriptor instead.
 func (*CancelJobRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{14}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CancelJobRequest) GetId() uint64 {
@@ -1614,7 +1883,7 @@ type CancelJobResponse struct {
 
 func (x *CancelJobResponse) Reset() {
 	*x = CancelJobResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[15]
+	mi := &file_splay_v1_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1895,7 @@ func (x *CancelJobResponse) String() string {
 func (*CancelJobResponse) ProtoMessage() {}
 
 func (x *CancelJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[15]
+	mi := &file_splay_v1_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1908,7 @@ func (x *CancelJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobResponse.ProtoReflect.Descriptor instead.
 func (*CancelJobResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{15}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CancelJobResponse) GetState() JobState {
@@ -1665,7 +1934,7 @@ type CancelJobsRequest struct {
 
 func (x *CancelJobsRequest) Reset() {
 	*x = CancelJobsRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[16]
+	mi := &file_splay_v1_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1946,7 @@ func (x *CancelJobsRequest) String() string {
 func (*CancelJobsRequest) ProtoMessage() {}
 
 func (x *CancelJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[16]
+	mi := &file_splay_v1_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1959,7 @@ func (x *CancelJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobsRequest.ProtoReflect.Descriptor instead.
 func (*CancelJobsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{16}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CancelJobsRequest) GetUser() string {
@@ -1733,7 +2002,7 @@ type CancelJobsResponse struct {
 
 func (x *CancelJobsResponse) Reset() {
 	*x = CancelJobsResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[17]
+	mi := &file_splay_v1_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +2014,7 @@ func (x *CancelJobsResponse) String() string {
 func (*CancelJobsResponse) ProtoMessage() {}
 
 func (x *CancelJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[17]
+	mi := &file_splay_v1_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +2027,7 @@ func (x *CancelJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobsResponse.ProtoReflect.Descriptor instead.
 func (*CancelJobsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{17}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CancelJobsResponse) GetIds() []uint64 {
@@ -1788,7 +2057,7 @@ type WaitJobRequest struct {
 
 func (x *WaitJobRequest) Reset() {
 	*x = WaitJobRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[18]
+	mi := &file_splay_v1_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +2069,7 @@ func (x *WaitJobRequest) String() string {
 func (*WaitJobRequest) ProtoMessage() {}
 
 func (x *WaitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[18]
+	mi := &file_splay_v1_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +2082,7 @@ func (x *WaitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitJobRequest.ProtoReflect.Descriptor instead.
 func (*WaitJobRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{18}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WaitJobRequest) GetId() uint64 {
@@ -1847,7 +2116,7 @@ type WaitJobResponse struct {
 
 func (x *WaitJobResponse) Reset() {
 	*x = WaitJobResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[19]
+	mi := &file_splay_v1_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +2128,7 @@ func (x *WaitJobResponse) String() string {
 func (*WaitJobResponse) ProtoMessage() {}
 
 func (x *WaitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[19]
+	mi := &file_splay_v1_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +2141,7 @@ func (x *WaitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitJobResponse.ProtoReflect.Descriptor instead.
 func (*WaitJobResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{19}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WaitJobResponse) GetFreshness() *Freshness {
@@ -1907,7 +2176,7 @@ type ReadLogsRequest struct {
 
 func (x *ReadLogsRequest) Reset() {
 	*x = ReadLogsRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[20]
+	mi := &file_splay_v1_job_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2188,7 @@ func (x *ReadLogsRequest) String() string {
 func (*ReadLogsRequest) ProtoMessage() {}
 
 func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[20]
+	mi := &file_splay_v1_job_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2201,7 @@ func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{20}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadLogsRequest) GetId() uint64 {
@@ -2000,7 +2269,7 @@ type ReadLogsResponse struct {
 
 func (x *ReadLogsResponse) Reset() {
 	*x = ReadLogsResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[21]
+	mi := &file_splay_v1_job_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2281,7 @@ func (x *ReadLogsResponse) String() string {
 func (*ReadLogsResponse) ProtoMessage() {}
 
 func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[21]
+	mi := &file_splay_v1_job_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2294,7 @@ func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{21}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadLogsResponse) GetData() []byte {
@@ -2104,7 +2373,7 @@ type ListOffsetsRequest struct {
 
 func (x *ListOffsetsRequest) Reset() {
 	*x = ListOffsetsRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[22]
+	mi := &file_splay_v1_job_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2385,7 @@ func (x *ListOffsetsRequest) String() string {
 func (*ListOffsetsRequest) ProtoMessage() {}
 
 func (x *ListOffsetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[22]
+	mi := &file_splay_v1_job_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2398,7 @@ func (x *ListOffsetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOffsetsRequest.ProtoReflect.Descriptor instead.
 func (*ListOffsetsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{22}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListOffsetsRequest) GetConsistency() Consistency {
@@ -2172,7 +2441,7 @@ type ListOffsetsResponse struct {
 
 func (x *ListOffsetsResponse) Reset() {
 	*x = ListOffsetsResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[23]
+	mi := &file_splay_v1_job_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2453,7 @@ func (x *ListOffsetsResponse) String() string {
 func (*ListOffsetsResponse) ProtoMessage() {}
 
 func (x *ListOffsetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[23]
+	mi := &file_splay_v1_job_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2466,7 @@ func (x *ListOffsetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOffsetsResponse.ProtoReflect.Descriptor instead.
 func (*ListOffsetsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{23}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListOffsetsResponse) GetFreshness() *Freshness {
@@ -2232,7 +2501,7 @@ type ListEnergyRequest struct {
 
 func (x *ListEnergyRequest) Reset() {
 	*x = ListEnergyRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[24]
+	mi := &file_splay_v1_job_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2513,7 @@ func (x *ListEnergyRequest) String() string {
 func (*ListEnergyRequest) ProtoMessage() {}
 
 func (x *ListEnergyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[24]
+	mi := &file_splay_v1_job_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2526,7 @@ func (x *ListEnergyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEnergyRequest.ProtoReflect.Descriptor instead.
 func (*ListEnergyRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{24}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListEnergyRequest) GetConsistency() Consistency {
@@ -2292,7 +2561,7 @@ type ListEnergyResponse struct {
 
 func (x *ListEnergyResponse) Reset() {
 	*x = ListEnergyResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[25]
+	mi := &file_splay_v1_job_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2573,7 @@ func (x *ListEnergyResponse) String() string {
 func (*ListEnergyResponse) ProtoMessage() {}
 
 func (x *ListEnergyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[25]
+	mi := &file_splay_v1_job_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2586,7 @@ func (x *ListEnergyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEnergyResponse.ProtoReflect.Descriptor instead.
 func (*ListEnergyResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{25}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListEnergyResponse) GetFreshness() *Freshness {
@@ -2358,7 +2627,7 @@ type UserEnergy struct {
 
 func (x *UserEnergy) Reset() {
 	*x = UserEnergy{}
-	mi := &file_splay_v1_job_proto_msgTypes[26]
+	mi := &file_splay_v1_job_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2639,7 @@ func (x *UserEnergy) String() string {
 func (*UserEnergy) ProtoMessage() {}
 
 func (x *UserEnergy) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[26]
+	mi := &file_splay_v1_job_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2652,7 @@ func (x *UserEnergy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserEnergy.ProtoReflect.Descriptor instead.
 func (*UserEnergy) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{26}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UserEnergy) GetUser() string {
@@ -2452,7 +2721,7 @@ type GetTaskRequest struct {
 
 func (x *GetTaskRequest) Reset() {
 	*x = GetTaskRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[27]
+	mi := &file_splay_v1_job_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2733,7 @@ func (x *GetTaskRequest) String() string {
 func (*GetTaskRequest) ProtoMessage() {}
 
 func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[27]
+	mi := &file_splay_v1_job_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2746,7 @@ func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskRequest.ProtoReflect.Descriptor instead.
 func (*GetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{27}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetTaskRequest) GetJob() uint64 {
@@ -2572,7 +2841,7 @@ type GetTaskResponse struct {
 
 func (x *GetTaskResponse) Reset() {
 	*x = GetTaskResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[28]
+	mi := &file_splay_v1_job_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2853,7 @@ func (x *GetTaskResponse) String() string {
 func (*GetTaskResponse) ProtoMessage() {}
 
 func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[28]
+	mi := &file_splay_v1_job_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2866,7 @@ func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskResponse.ProtoReflect.Descriptor instead.
 func (*GetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{28}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetTaskResponse) GetUser() string {
@@ -2705,7 +2974,7 @@ type Slowdown struct {
 
 func (x *Slowdown) Reset() {
 	*x = Slowdown{}
-	mi := &file_splay_v1_job_proto_msgTypes[29]
+	mi := &file_splay_v1_job_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2986,7 @@ func (x *Slowdown) String() string {
 func (*Slowdown) ProtoMessage() {}
 
 func (x *Slowdown) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[29]
+	mi := &file_splay_v1_job_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2999,7 @@ func (x *Slowdown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slowdown.ProtoReflect.Descriptor instead.
 func (*Slowdown) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{29}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Slowdown) GetTotalS() float64 {
@@ -2779,7 +3048,7 @@ var File_splay_v1_job_proto protoreflect.FileDescriptor
 
 const file_splay_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xd2\x06\n" +
+	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\x83\b\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04gpus\x18\x02 \x01(\rR\x04gpus\x12\x1a\n" +
@@ -2787,7 +3056,13 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\acommand\x18\x04 \x03(\tR\acommand\x12,\n" +
 	"\x03env\x18\x05 \x03(\v2\x1a.splay.v1.JobSpec.EnvEntryR\x03env\x12\x10\n" +
 	"\x03dir\x18\x06 \x01(\tR\x03dir\x12\x11\n" +
-	"\x03log\x18\xb4\x01 \x01(\tR\x03log\x12 \n" +
+	"\x03log\x18\xb4\x01 \x01(\tR\x03log\x12+\n" +
+	"\x05after\x18\xb6\x01 \x03(\v2\x14.splay.v1.DependencyR\x05after\x121\n" +
+	"\x05begin\x18\xb7\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05begin\x12\x18\n" +
+	"\adelay_s\x18\xb8\x01 \x01(\x01R\x06delayS\x12 \n" +
+	"\varray_limit\x18\xb9\x01 \x01(\rR\n" +
+	"arrayLimit\x12\x13\n" +
+	"\x04hold\x18\xba\x01 \x01(\bR\x04hold\x12 \n" +
 	"\ftime_limit_s\x18\a \x01(\x01R\n" +
 	"timeLimitS\x12\x18\n" +
 	"\aretries\x18\b \x01(\rR\aretries\x121\n" +
@@ -2869,7 +3144,18 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x03seq\x18\x02 \x01(\rR\x03seq\x12\x17\n" +
 	"\adelay_s\x18\x03 \x01(\x01R\x06delayS\x12.\n" +
 	"\x04from\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12\x17\n" +
-	"\atotal_s\x18\x05 \x01(\x01R\x06totalS\"\x89\x01\n" +
+	"\atotal_s\x18\x05 \x01(\x01R\x06totalS\"V\n" +
+	"\n" +
+	"Dependency\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n" +
+	"\x05to_id\x18\x02 \x01(\x04R\x04toId\x12#\n" +
+	"\x02on\x18\x03 \x01(\x0e2\x13.splay.v1.ConditionR\x02on\"Y\n" +
+	"\x0fHoldJobsRequest\x12\x17\n" +
+	"\afrom_id\x18\x01 \x01(\x04R\x06fromId\x12\x13\n" +
+	"\x05to_id\x18\x02 \x01(\x04R\x04toId\x12\x18\n" +
+	"\arelease\x18\x03 \x01(\bR\arelease\"&\n" +
+	"\x10HoldJobsResponse\x12\x12\n" +
+	"\x04jobs\x18\x01 \x01(\rR\x04jobs\"\x89\x01\n" +
 	"\rSubmitRequest\x12%\n" +
 	"\x04spec\x18\x01 \x01(\v2\x11.splay.v1.JobSpecR\x04spec\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x12\n" +
@@ -3023,7 +3309,12 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x12JOB_STATE_STOPPING\x10\x03\x12\x12\n" +
 	"\x0eJOB_STATE_DONE\x10\x04\x12\x14\n" +
 	"\x10JOB_STATE_FAILED\x10\x05\x12\x17\n" +
-	"\x13JOB_STATE_CANCELLED\x10\x06*o\n" +
+	"\x13JOB_STATE_CANCELLED\x10\x06*`\n" +
+	"\tCondition\x12\x19\n" +
+	"\x15CONDITION_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fCONDITION_OK\x10\x01\x12\x11\n" +
+	"\rCONDITION_ANY\x10\x02\x12\x13\n" +
+	"\x0fCONDITION_NOTOK\x10\x03*o\n" +
 	"\aBarrier\x12\x17\n" +
 	"\x13BARRIER_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fBARRIER_NONE\x10\x01\x12\x12\n" +
@@ -3043,97 +3334,104 @@ func file_splay_v1_job_proto_rawDescGZIP() []byte {
 	return file_splay_v1_job_proto_rawDescData
 }
 
-var file_splay_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_splay_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_splay_v1_job_proto_goTypes = []any{
 	(Tier)(0),                     // 0: splay.v1.Tier
 	(JobState)(0),                 // 1: splay.v1.JobState
-	(Barrier)(0),                  // 2: splay.v1.Barrier
-	(*JobSpec)(nil),               // 3: splay.v1.JobSpec
-	(*Simulated)(nil),             // 4: splay.v1.Simulated
-	(*Job)(nil),                   // 5: splay.v1.Job
-	(*Placement)(nil),             // 6: splay.v1.Placement
-	(*Event)(nil),                 // 7: splay.v1.Event
-	(*Rhythm)(nil),                // 8: splay.v1.Rhythm
-	(*Offset)(nil),                // 9: splay.v1.Offset
-	(*SubmitRequest)(nil),         // 10: splay.v1.SubmitRequest
-	(*SubmitResponse)(nil),        // 11: splay.v1.SubmitResponse
-	(*JobFilter)(nil),             // 12: splay.v1.JobFilter
-	(*ListJobsRequest)(nil),       // 13: splay.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 14: splay.v1.ListJobsResponse
-	(*GetJobRequest)(nil),         // 15: splay.v1.GetJobRequest
-	(*GetJobResponse)(nil),        // 16: splay.v1.GetJobResponse
-	(*CancelJobRequest)(nil),      // 17: splay.v1.CancelJobRequest
-	(*CancelJobResponse)(nil),     // 18: splay.v1.CancelJobResponse
-	(*CancelJobsRequest)(nil),     // 19: splay.v1.CancelJobsRequest
-	(*CancelJobsResponse)(nil),    // 20: splay.v1.CancelJobsResponse
-	(*WaitJobRequest)(nil),        // 21: splay.v1.WaitJobRequest
-	(*WaitJobResponse)(nil),       // 22: splay.v1.WaitJobResponse
-	(*ReadLogsRequest)(nil),       // 23: splay.v1.ReadLogsRequest
-	(*ReadLogsResponse)(nil),      // 24: splay.v1.ReadLogsResponse
-	(*ListOffsetsRequest)(nil),    // 25: splay.v1.ListOffsetsRequest
-	(*ListOffsetsResponse)(nil),   // 26: splay.v1.ListOffsetsResponse
-	(*ListEnergyRequest)(nil),     // 27: splay.v1.ListEnergyRequest
-	(*ListEnergyResponse)(nil),    // 28: splay.v1.ListEnergyResponse
-	(*UserEnergy)(nil),            // 29: splay.v1.UserEnergy
-	(*GetTaskRequest)(nil),        // 30: splay.v1.GetTaskRequest
-	(*GetTaskResponse)(nil),       // 31: splay.v1.GetTaskResponse
-	(*Slowdown)(nil),              // 32: splay.v1.Slowdown
-	nil,                           // 33: splay.v1.JobSpec.EnvEntry
-	nil,                           // 34: splay.v1.JobSpec.LabelsEntry
-	nil,                           // 35: splay.v1.JobFilter.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 36: google.protobuf.Timestamp
-	(Consistency)(0),              // 37: splay.v1.Consistency
-	(*Freshness)(nil),             // 38: splay.v1.Freshness
+	(Condition)(0),                // 2: splay.v1.Condition
+	(Barrier)(0),                  // 3: splay.v1.Barrier
+	(*JobSpec)(nil),               // 4: splay.v1.JobSpec
+	(*Simulated)(nil),             // 5: splay.v1.Simulated
+	(*Job)(nil),                   // 6: splay.v1.Job
+	(*Placement)(nil),             // 7: splay.v1.Placement
+	(*Event)(nil),                 // 8: splay.v1.Event
+	(*Rhythm)(nil),                // 9: splay.v1.Rhythm
+	(*Offset)(nil),                // 10: splay.v1.Offset
+	(*Dependency)(nil),            // 11: splay.v1.Dependency
+	(*HoldJobsRequest)(nil),       // 12: splay.v1.HoldJobsRequest
+	(*HoldJobsResponse)(nil),      // 13: splay.v1.HoldJobsResponse
+	(*SubmitRequest)(nil),         // 14: splay.v1.SubmitRequest
+	(*SubmitResponse)(nil),        // 15: splay.v1.SubmitResponse
+	(*JobFilter)(nil),             // 16: splay.v1.JobFilter
+	(*ListJobsRequest)(nil),       // 17: splay.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 18: splay.v1.ListJobsResponse
+	(*GetJobRequest)(nil),         // 19: splay.v1.GetJobRequest
+	(*GetJobResponse)(nil),        // 20: splay.v1.GetJobResponse
+	(*CancelJobRequest)(nil),      // 21: splay.v1.CancelJobRequest
+	(*CancelJobResponse)(nil),     // 22: splay.v1.CancelJobResponse
+	(*CancelJobsRequest)(nil),     // 23: splay.v1.CancelJobsRequest
+	(*CancelJobsResponse)(nil),    // 24: splay.v1.CancelJobsResponse
+	(*WaitJobRequest)(nil),        // 25: splay.v1.WaitJobRequest
+	(*WaitJobResponse)(nil),       // 26: splay.v1.WaitJobResponse
+	(*ReadLogsRequest)(nil),       // 27: splay.v1.ReadLogsRequest
+	(*ReadLogsResponse)(nil),      // 28: splay.v1.ReadLogsResponse
+	(*ListOffsetsRequest)(nil),    // 29: splay.v1.ListOffsetsRequest
+	(*ListOffsetsResponse)(nil),   // 30: splay.v1.ListOffsetsResponse
+	(*ListEnergyRequest)(nil),     // 31: splay.v1.ListEnergyRequest
+	(*ListEnergyResponse)(nil),    // 32: splay.v1.ListEnergyResponse
+	(*UserEnergy)(nil),            // 33: splay.v1.UserEnergy
+	(*GetTaskRequest)(nil),        // 34: splay.v1.GetTaskRequest
+	(*GetTaskResponse)(nil),       // 35: splay.v1.GetTaskResponse
+	(*Slowdown)(nil),              // 36: splay.v1.Slowdown
+	nil,                           // 37: splay.v1.JobSpec.EnvEntry
+	nil,                           // 38: splay.v1.JobSpec.LabelsEntry
+	nil,                           // 39: splay.v1.JobFilter.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 40: google.protobuf.Timestamp
+	(Consistency)(0),              // 41: splay.v1.Consistency
+	(*Freshness)(nil),             // 42: splay.v1.Freshness
 }
 var file_splay_v1_job_proto_depIdxs = []int32{
-	33, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
-	4,  // 1: splay.v1.JobSpec.simulated:type_name -> splay.v1.Simulated
-	34, // 2: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
-	0,  // 3: splay.v1.JobSpec.within:type_name -> splay.v1.Tier
-	3,  // 4: splay.v1.Job.spec:type_name -> splay.v1.JobSpec
-	1,  // 5: splay.v1.Job.state:type_name -> splay.v1.JobState
-	36, // 6: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	36, // 7: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
-	36, // 8: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	32, // 9: splay.v1.Job.slowdown:type_name -> splay.v1.Slowdown
-	36, // 10: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
-	36, // 11: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
-	36, // 12: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
-	3,  // 13: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
-	35, // 14: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
-	37, // 15: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
-	1,  // 16: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
-	12, // 17: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
-	38, // 18: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
-	5,  // 19: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
-	37, // 20: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
-	38, // 21: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
-	5,  // 22: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
-	6,  // 23: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
-	7,  // 24: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
-	8,  // 25: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
-	9,  // 26: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
-	1,  // 27: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
-	1,  // 28: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
-	12, // 29: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
-	1,  // 30: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
-	38, // 31: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
-	5,  // 32: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
-	38, // 33: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
-	37, // 34: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
-	38, // 35: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
-	9,  // 36: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
-	37, // 37: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
-	38, // 38: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
-	29, // 39: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
-	3,  // 40: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
-	2,  // 41: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	37, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
+	11, // 1: splay.v1.JobSpec.after:type_name -> splay.v1.Dependency
+	40, // 2: splay.v1.JobSpec.begin:type_name -> google.protobuf.Timestamp
+	5,  // 3: splay.v1.JobSpec.simulated:type_name -> splay.v1.Simulated
+	38, // 4: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
+	0,  // 5: splay.v1.JobSpec.within:type_name -> splay.v1.Tier
+	4,  // 6: splay.v1.Job.spec:type_name -> splay.v1.JobSpec
+	1,  // 7: splay.v1.Job.state:type_name -> splay.v1.JobState
+	40, // 8: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	40, // 9: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
+	40, // 10: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	36, // 11: splay.v1.Job.slowdown:type_name -> splay.v1.Slowdown
+	40, // 12: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
+	40, // 13: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
+	40, // 14: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
+	2,  // 15: splay.v1.Dependency.on:type_name -> splay.v1.Condition
+	4,  // 16: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
+	39, // 17: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
+	41, // 18: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
+	1,  // 19: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
+	16, // 20: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
+	42, // 21: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
+	6,  // 22: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
+	41, // 23: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
+	42, // 24: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
+	6,  // 25: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
+	7,  // 26: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
+	8,  // 27: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
+	9,  // 28: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
+	10, // 29: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
+	1,  // 30: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
+	1,  // 31: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
+	16, // 32: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
+	1,  // 33: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
+	42, // 34: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
+	6,  // 35: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
+	42, // 36: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
+	41, // 37: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
+	42, // 38: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
+	10, // 39: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
+	41, // 40: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
+	42, // 41: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
+	33, // 42: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
+	4,  // 43: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
+	3,  // 44: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_job_proto_init() }
@@ -3147,8 +3445,8 @@ func file_splay_v1_job_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_job_proto_rawDesc), len(file_splay_v1_job_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   33,
+			NumEnums:      4,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,8 @@ const (
 	SplayCancelJobProcedure = "/splay.v1.Splay/CancelJob"
 	// SplayCancelJobsProcedure is the procedure name of the Splay's CancelJobs RPC.
 	SplayCancelJobsProcedure = "/splay.v1.Splay/CancelJobs"
+	// SplayHoldJobsProcedure is the procedure name of the Splay's HoldJobs RPC.
+	SplayHoldJobsProcedure = "/splay.v1.Splay/HoldJobs"
 	// SplayWaitJobProcedure is the procedure name of the Splay's WaitJob RPC.
 	SplayWaitJobProcedure = "/splay.v1.Splay/WaitJob"
 	// SplayReadLogsProcedure is the procedure name of the Splay's ReadLogs RPC.
@@ -163,6 +165,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("CancelJobs"),
 			Procedure:  SplayCancelJobsProcedure,
+		}
+	})
+	splayHoldJobsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("HoldJobs"),
+			Procedure:  SplayHoldJobsProcedure,
 		}
 	})
 	splayWaitJobSpec = sync.OnceValue(func() connect.Spec {
@@ -521,6 +530,8 @@ type SplayClient interface {
 	CancelJob(context.Context, *CancelJobRequest) (*CancelJobResponse, error)
 	// CancelJobs ends the jobs that a filter picks.
 	CancelJobs(context.Context, *CancelJobsRequest) (*CancelJobsResponse, error)
+	// Holds or releases queued jobs. A range picks only the caller's own, unless that is an operator.
+	HoldJobs(context.Context, *HoldJobsRequest) (*HoldJobsResponse, error)
 	// WaitJob waits for a job to end, or to change state.
 	WaitJob(context.Context, *WaitJobRequest) (*WaitJobResponse, error)
 	// ReadLogs returns a piece of one rank's output.
@@ -653,6 +664,8 @@ type SplayHandler interface {
 	CancelJob(context.Context, *CancelJobRequest) (*CancelJobResponse, error)
 	// CancelJobs ends the jobs that a filter picks.
 	CancelJobs(context.Context, *CancelJobsRequest) (*CancelJobsResponse, error)
+	// Holds or releases queued jobs. A range picks only the caller's own, unless that is an operator.
+	HoldJobs(context.Context, *HoldJobsRequest) (*HoldJobsResponse, error)
 	// WaitJob waits for a job to end, or to change state.
 	WaitJob(context.Context, *WaitJobRequest) (*WaitJobResponse, error)
 	// ReadLogs returns a piece of one rank's output.
@@ -756,6 +769,7 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayGetJobSpec(), Handler: adapter.getJob},
 		connect.Method{Spec: splayCancelJobSpec(), Handler: adapter.cancelJob},
 		connect.Method{Spec: splayCancelJobsSpec(), Handler: adapter.cancelJobs},
+		connect.Method{Spec: splayHoldJobsSpec(), Handler: adapter.holdJobs},
 		connect.Method{Spec: splayWaitJobSpec(), Handler: adapter.waitJob},
 		connect.Method{Spec: splayReadLogsSpec(), Handler: adapter.readLogs},
 		connect.Method{Spec: splayListOffsetsSpec(), Handler: adapter.listOffsets},
@@ -841,6 +855,10 @@ func (UnimplementedSplayHandler) CancelJob(context.Context, *CancelJobRequest) (
 
 func (UnimplementedSplayHandler) CancelJobs(context.Context, *CancelJobsRequest) (*CancelJobsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.CancelJobs is not implemented")
+}
+
+func (UnimplementedSplayHandler) HoldJobs(context.Context, *HoldJobsRequest) (*HoldJobsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.HoldJobs is not implemented")
 }
 
 func (UnimplementedSplayHandler) WaitJob(context.Context, *WaitJobRequest) (*WaitJobResponse, error) {
@@ -1066,6 +1084,14 @@ func (c *splayClient) CancelJob(ctx context.Context, req *CancelJobRequest) (*Ca
 func (c *splayClient) CancelJobs(ctx context.Context, req *CancelJobsRequest) (*CancelJobsResponse, error) {
 	var res CancelJobsResponse
 	if err := c.client.CallUnary(ctx, splayCancelJobsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) HoldJobs(ctx context.Context, req *HoldJobsRequest) (*HoldJobsResponse, error) {
+	var res HoldJobsResponse
+	if err := c.client.CallUnary(ctx, splayHoldJobsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1495,6 +1521,18 @@ func (h splayHandler) cancelJobs(ctx context.Context, _ connect.Spec, stream con
 		return err
 	}
 	res, err := h.svc.CancelJobs(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) holdJobs(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req HoldJobsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.HoldJobs(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -24,14 +24,15 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x12splay/v1/job.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x15splay/v1/wiring.proto2\xa8\x1d\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x12splay/v1/job.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x15splay/v1/wiring.proto2\xeb\x1d\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
 	"\x06GetJob\x12\x17.splay.v1.GetJobRequest\x1a\x18.splay.v1.GetJobResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\tCancelJob\x12\x1a.splay.v1.CancelJobRequest\x1a\x1b.splay.v1.CancelJobResponse\x12G\n" +
 	"\n" +
-	"CancelJobs\x12\x1b.splay.v1.CancelJobsRequest\x1a\x1c.splay.v1.CancelJobsResponse\x12C\n" +
+	"CancelJobs\x12\x1b.splay.v1.CancelJobsRequest\x1a\x1c.splay.v1.CancelJobsResponse\x12A\n" +
+	"\bHoldJobs\x12\x19.splay.v1.HoldJobsRequest\x1a\x1a.splay.v1.HoldJobsResponse\x12C\n" +
 	"\aWaitJob\x12\x18.splay.v1.WaitJobRequest\x1a\x19.splay.v1.WaitJobResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\bReadLogs\x12\x19.splay.v1.ReadLogsRequest\x1a\x1a.splay.v1.ReadLogsResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\vListOffsets\x12\x1c.splay.v1.ListOffsetsRequest\x1a\x1d.splay.v1.ListOffsetsResponse\"\x03\x90\x02\x01\x12L\n" +
@@ -93,103 +94,105 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*GetJobRequest)(nil),            // 2: splay.v1.GetJobRequest
 	(*CancelJobRequest)(nil),         // 3: splay.v1.CancelJobRequest
 	(*CancelJobsRequest)(nil),        // 4: splay.v1.CancelJobsRequest
-	(*WaitJobRequest)(nil),           // 5: splay.v1.WaitJobRequest
-	(*ReadLogsRequest)(nil),          // 6: splay.v1.ReadLogsRequest
-	(*ListOffsetsRequest)(nil),       // 7: splay.v1.ListOffsetsRequest
-	(*ListEnergyRequest)(nil),        // 8: splay.v1.ListEnergyRequest
-	(*SetQuotaRequest)(nil),          // 9: splay.v1.SetQuotaRequest
-	(*ListQuotasRequest)(nil),        // 10: splay.v1.ListQuotasRequest
-	(*GetTaskRequest)(nil),           // 11: splay.v1.GetTaskRequest
-	(*AdoptRequest)(nil),             // 12: splay.v1.AdoptRequest
-	(*ReserveRequest)(nil),           // 13: splay.v1.ReserveRequest
-	(*GetRoomRequest)(nil),           // 14: splay.v1.GetRoomRequest
-	(*ListNodesRequest)(nil),         // 15: splay.v1.ListNodesRequest
-	(*ListGrantsRequest)(nil),        // 16: splay.v1.ListGrantsRequest
-	(*EnrolRequest)(nil),             // 17: splay.v1.EnrolRequest
-	(*DrainNodeRequest)(nil),         // 18: splay.v1.DrainNodeRequest
-	(*RevokeNodeRequest)(nil),        // 19: splay.v1.RevokeNodeRequest
-	(*RemoveNodeRequest)(nil),        // 20: splay.v1.RemoveNodeRequest
-	(*DeclareOffRequest)(nil),        // 21: splay.v1.DeclareOffRequest
-	(*DeclareStoppedRequest)(nil),    // 22: splay.v1.DeclareStoppedRequest
-	(*GetSiteRequest)(nil),           // 23: splay.v1.GetSiteRequest
-	(*GetCoherenceRequest)(nil),      // 24: splay.v1.GetCoherenceRequest
-	(*SetCapRequest)(nil),            // 25: splay.v1.SetCapRequest
-	(*SetOutageCapRequest)(nil),      // 26: splay.v1.SetOutageCapRequest
-	(*SetSwingRequest)(nil),          // 27: splay.v1.SetSwingRequest
-	(*SetWiringRequest)(nil),         // 28: splay.v1.SetWiringRequest
-	(*GetWiringRequest)(nil),         // 29: splay.v1.GetWiringRequest
-	(*SetLimitRequest)(nil),          // 30: splay.v1.SetLimitRequest
-	(*ReportSourcesRequest)(nil),     // 31: splay.v1.ReportSourcesRequest
-	(*TryLossesRequest)(nil),         // 32: splay.v1.TryLossesRequest
-	(*ListCapChangesRequest)(nil),    // 33: splay.v1.ListCapChangesRequest
-	(*LockRequest)(nil),              // 34: splay.v1.LockRequest
-	(*StallRequest)(nil),             // 35: splay.v1.StallRequest
-	(*ListControllersRequest)(nil),   // 36: splay.v1.ListControllersRequest
-	(*AddControllerRequest)(nil),     // 37: splay.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 38: splay.v1.RemoveControllerRequest
-	(*ListAllocatorsRequest)(nil),    // 39: splay.v1.ListAllocatorsRequest
-	(*AddAllocatorRequest)(nil),      // 40: splay.v1.AddAllocatorRequest
-	(*RemoveAllocatorRequest)(nil),   // 41: splay.v1.RemoveAllocatorRequest
-	(*StepDownRequest)(nil),          // 42: splay.v1.StepDownRequest
-	(*TrustDiskRequest)(nil),         // 43: splay.v1.TrustDiskRequest
-	(*BackupRequest)(nil),            // 44: splay.v1.BackupRequest
-	(*ConfirmCapRequest)(nil),        // 45: splay.v1.ConfirmCapRequest
-	(*ReleaseQueueRequest)(nil),      // 46: splay.v1.ReleaseQueueRequest
-	(*CreateTokenRequest)(nil),       // 47: splay.v1.CreateTokenRequest
-	(*ListTokensRequest)(nil),        // 48: splay.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 49: splay.v1.RevokeTokenRequest
-	(*WhoAmIRequest)(nil),            // 50: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),           // 51: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),         // 52: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),           // 53: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),        // 54: splay.v1.CancelJobResponse
-	(*CancelJobsResponse)(nil),       // 55: splay.v1.CancelJobsResponse
-	(*WaitJobResponse)(nil),          // 56: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),         // 57: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),      // 58: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),       // 59: splay.v1.ListEnergyResponse
-	(*SetQuotaResponse)(nil),         // 60: splay.v1.SetQuotaResponse
-	(*ListQuotasResponse)(nil),       // 61: splay.v1.ListQuotasResponse
-	(*GetTaskResponse)(nil),          // 62: splay.v1.GetTaskResponse
-	(*AdoptResponse)(nil),            // 63: splay.v1.AdoptResponse
-	(*ReserveResponse)(nil),          // 64: splay.v1.ReserveResponse
-	(*GetRoomResponse)(nil),          // 65: splay.v1.GetRoomResponse
-	(*ListNodesResponse)(nil),        // 66: splay.v1.ListNodesResponse
-	(*ListGrantsResponse)(nil),       // 67: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),            // 68: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),        // 69: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),       // 70: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),       // 71: splay.v1.RemoveNodeResponse
-	(*DeclareOffResponse)(nil),       // 72: splay.v1.DeclareOffResponse
-	(*DeclareStoppedResponse)(nil),   // 73: splay.v1.DeclareStoppedResponse
-	(*GetSiteResponse)(nil),          // 74: splay.v1.GetSiteResponse
-	(*GetCoherenceResponse)(nil),     // 75: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),           // 76: splay.v1.SetCapResponse
-	(*SetOutageCapResponse)(nil),     // 77: splay.v1.SetOutageCapResponse
-	(*SetSwingResponse)(nil),         // 78: splay.v1.SetSwingResponse
-	(*SetWiringResponse)(nil),        // 79: splay.v1.SetWiringResponse
-	(*GetWiringResponse)(nil),        // 80: splay.v1.GetWiringResponse
-	(*SetLimitResponse)(nil),         // 81: splay.v1.SetLimitResponse
-	(*ReportSourcesResponse)(nil),    // 82: splay.v1.ReportSourcesResponse
-	(*TryLossesResponse)(nil),        // 83: splay.v1.TryLossesResponse
-	(*ListCapChangesResponse)(nil),   // 84: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),             // 85: splay.v1.LockResponse
-	(*StallResponse)(nil),            // 86: splay.v1.StallResponse
-	(*ListControllersResponse)(nil),  // 87: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),    // 88: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil), // 89: splay.v1.RemoveControllerResponse
-	(*ListAllocatorsResponse)(nil),   // 90: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorResponse)(nil),     // 91: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorResponse)(nil),  // 92: splay.v1.RemoveAllocatorResponse
-	(*StepDownResponse)(nil),         // 93: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),        // 94: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),           // 95: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),       // 96: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),     // 97: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),      // 98: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),       // 99: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),      // 100: splay.v1.RevokeTokenResponse
-	(*WhoAmIResponse)(nil),           // 101: splay.v1.WhoAmIResponse
+	(*HoldJobsRequest)(nil),          // 5: splay.v1.HoldJobsRequest
+	(*WaitJobRequest)(nil),           // 6: splay.v1.WaitJobRequest
+	(*ReadLogsRequest)(nil),          // 7: splay.v1.ReadLogsRequest
+	(*ListOffsetsRequest)(nil),       // 8: splay.v1.ListOffsetsRequest
+	(*ListEnergyRequest)(nil),        // 9: splay.v1.ListEnergyRequest
+	(*SetQuotaRequest)(nil),          // 10: splay.v1.SetQuotaRequest
+	(*ListQuotasRequest)(nil),        // 11: splay.v1.ListQuotasRequest
+	(*GetTaskRequest)(nil),           // 12: splay.v1.GetTaskRequest
+	(*AdoptRequest)(nil),             // 13: splay.v1.AdoptRequest
+	(*ReserveRequest)(nil),           // 14: splay.v1.ReserveRequest
+	(*GetRoomRequest)(nil),           // 15: splay.v1.GetRoomRequest
+	(*ListNodesRequest)(nil),         // 16: splay.v1.ListNodesRequest
+	(*ListGrantsRequest)(nil),        // 17: splay.v1.ListGrantsRequest
+	(*EnrolRequest)(nil),             // 18: splay.v1.EnrolRequest
+	(*DrainNodeRequest)(nil),         // 19: splay.v1.DrainNodeRequest
+	(*RevokeNodeRequest)(nil),        // 20: splay.v1.RevokeNodeRequest
+	(*RemoveNodeRequest)(nil),        // 21: splay.v1.RemoveNodeRequest
+	(*DeclareOffRequest)(nil),        // 22: splay.v1.DeclareOffRequest
+	(*DeclareStoppedRequest)(nil),    // 23: splay.v1.DeclareStoppedRequest
+	(*GetSiteRequest)(nil),           // 24: splay.v1.GetSiteRequest
+	(*GetCoherenceRequest)(nil),      // 25: splay.v1.GetCoherenceRequest
+	(*SetCapRequest)(nil),            // 26: splay.v1.SetCapRequest
+	(*SetOutageCapRequest)(nil),      // 27: splay.v1.SetOutageCapRequest
+	(*SetSwingRequest)(nil),          // 28: splay.v1.SetSwingRequest
+	(*SetWiringRequest)(nil),         // 29: splay.v1.SetWiringRequest
+	(*GetWiringRequest)(nil),         // 30: splay.v1.GetWiringRequest
+	(*SetLimitRequest)(nil),          // 31: splay.v1.SetLimitRequest
+	(*ReportSourcesRequest)(nil),     // 32: splay.v1.ReportSourcesRequest
+	(*TryLossesRequest)(nil),         // 33: splay.v1.TryLossesRequest
+	(*ListCapChangesRequest)(nil),    // 34: splay.v1.ListCapChangesRequest
+	(*LockRequest)(nil),              // 35: splay.v1.LockRequest
+	(*StallRequest)(nil),             // 36: splay.v1.StallRequest
+	(*ListControllersRequest)(nil),   // 37: splay.v1.ListControllersRequest
+	(*AddControllerRequest)(nil),     // 38: splay.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 39: splay.v1.RemoveControllerRequest
+	(*ListAllocatorsRequest)(nil),    // 40: splay.v1.ListAllocatorsRequest
+	(*AddAllocatorRequest)(nil),      // 41: splay.v1.AddAllocatorRequest
+	(*RemoveAllocatorRequest)(nil),   // 42: splay.v1.RemoveAllocatorRequest
+	(*StepDownRequest)(nil),          // 43: splay.v1.StepDownRequest
+	(*TrustDiskRequest)(nil),         // 44: splay.v1.TrustDiskRequest
+	(*BackupRequest)(nil),            // 45: splay.v1.BackupRequest
+	(*ConfirmCapRequest)(nil),        // 46: splay.v1.ConfirmCapRequest
+	(*ReleaseQueueRequest)(nil),      // 47: splay.v1.ReleaseQueueRequest
+	(*CreateTokenRequest)(nil),       // 48: splay.v1.CreateTokenRequest
+	(*ListTokensRequest)(nil),        // 49: splay.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 50: splay.v1.RevokeTokenRequest
+	(*WhoAmIRequest)(nil),            // 51: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),           // 52: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),         // 53: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),           // 54: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),        // 55: splay.v1.CancelJobResponse
+	(*CancelJobsResponse)(nil),       // 56: splay.v1.CancelJobsResponse
+	(*HoldJobsResponse)(nil),         // 57: splay.v1.HoldJobsResponse
+	(*WaitJobResponse)(nil),          // 58: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),         // 59: splay.v1.ReadLogsResponse
+	(*ListOffsetsResponse)(nil),      // 60: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),       // 61: splay.v1.ListEnergyResponse
+	(*SetQuotaResponse)(nil),         // 62: splay.v1.SetQuotaResponse
+	(*ListQuotasResponse)(nil),       // 63: splay.v1.ListQuotasResponse
+	(*GetTaskResponse)(nil),          // 64: splay.v1.GetTaskResponse
+	(*AdoptResponse)(nil),            // 65: splay.v1.AdoptResponse
+	(*ReserveResponse)(nil),          // 66: splay.v1.ReserveResponse
+	(*GetRoomResponse)(nil),          // 67: splay.v1.GetRoomResponse
+	(*ListNodesResponse)(nil),        // 68: splay.v1.ListNodesResponse
+	(*ListGrantsResponse)(nil),       // 69: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),            // 70: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),        // 71: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),       // 72: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),       // 73: splay.v1.RemoveNodeResponse
+	(*DeclareOffResponse)(nil),       // 74: splay.v1.DeclareOffResponse
+	(*DeclareStoppedResponse)(nil),   // 75: splay.v1.DeclareStoppedResponse
+	(*GetSiteResponse)(nil),          // 76: splay.v1.GetSiteResponse
+	(*GetCoherenceResponse)(nil),     // 77: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),           // 78: splay.v1.SetCapResponse
+	(*SetOutageCapResponse)(nil),     // 79: splay.v1.SetOutageCapResponse
+	(*SetSwingResponse)(nil),         // 80: splay.v1.SetSwingResponse
+	(*SetWiringResponse)(nil),        // 81: splay.v1.SetWiringResponse
+	(*GetWiringResponse)(nil),        // 82: splay.v1.GetWiringResponse
+	(*SetLimitResponse)(nil),         // 83: splay.v1.SetLimitResponse
+	(*ReportSourcesResponse)(nil),    // 84: splay.v1.ReportSourcesResponse
+	(*TryLossesResponse)(nil),        // 85: splay.v1.TryLossesResponse
+	(*ListCapChangesResponse)(nil),   // 86: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),             // 87: splay.v1.LockResponse
+	(*StallResponse)(nil),            // 88: splay.v1.StallResponse
+	(*ListControllersResponse)(nil),  // 89: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),    // 90: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil), // 91: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),   // 92: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),     // 93: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),  // 94: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),         // 95: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),        // 96: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),           // 97: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),       // 98: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),     // 99: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),      // 100: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),       // 101: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),      // 102: splay.v1.RevokeTokenResponse
+	(*WhoAmIResponse)(nil),           // 103: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
 	0,   // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
@@ -197,105 +200,107 @@ var file_splay_v1_splay_proto_depIdxs = []int32{
 	2,   // 2: splay.v1.Splay.GetJob:input_type -> splay.v1.GetJobRequest
 	3,   // 3: splay.v1.Splay.CancelJob:input_type -> splay.v1.CancelJobRequest
 	4,   // 4: splay.v1.Splay.CancelJobs:input_type -> splay.v1.CancelJobsRequest
-	5,   // 5: splay.v1.Splay.WaitJob:input_type -> splay.v1.WaitJobRequest
-	6,   // 6: splay.v1.Splay.ReadLogs:input_type -> splay.v1.ReadLogsRequest
-	7,   // 7: splay.v1.Splay.ListOffsets:input_type -> splay.v1.ListOffsetsRequest
-	8,   // 8: splay.v1.Splay.ListEnergy:input_type -> splay.v1.ListEnergyRequest
-	9,   // 9: splay.v1.Splay.SetQuota:input_type -> splay.v1.SetQuotaRequest
-	10,  // 10: splay.v1.Splay.ListQuotas:input_type -> splay.v1.ListQuotasRequest
-	11,  // 11: splay.v1.Splay.GetTask:input_type -> splay.v1.GetTaskRequest
-	12,  // 12: splay.v1.Splay.Adopt:input_type -> splay.v1.AdoptRequest
-	13,  // 13: splay.v1.Splay.Reserve:input_type -> splay.v1.ReserveRequest
-	14,  // 14: splay.v1.Splay.GetRoom:input_type -> splay.v1.GetRoomRequest
-	15,  // 15: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
-	16,  // 16: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
-	17,  // 17: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
-	18,  // 18: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
-	19,  // 19: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
-	20,  // 20: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
-	21,  // 21: splay.v1.Splay.DeclareOff:input_type -> splay.v1.DeclareOffRequest
-	22,  // 22: splay.v1.Splay.DeclareStopped:input_type -> splay.v1.DeclareStoppedRequest
-	23,  // 23: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
-	24,  // 24: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
-	25,  // 25: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
-	26,  // 26: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
-	27,  // 27: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
-	28,  // 28: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
-	29,  // 29: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
-	30,  // 30: splay.v1.Splay.SetLimit:input_type -> splay.v1.SetLimitRequest
-	31,  // 31: splay.v1.Splay.ReportSources:input_type -> splay.v1.ReportSourcesRequest
-	32,  // 32: splay.v1.Splay.TryLosses:input_type -> splay.v1.TryLossesRequest
-	33,  // 33: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
-	34,  // 34: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
-	35,  // 35: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
-	36,  // 36: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
-	37,  // 37: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
-	38,  // 38: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
-	39,  // 39: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
-	40,  // 40: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
-	41,  // 41: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
-	42,  // 42: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
-	43,  // 43: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
-	44,  // 44: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
-	45,  // 45: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
-	46,  // 46: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
-	47,  // 47: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
-	48,  // 48: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
-	49,  // 49: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
-	50,  // 50: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	51,  // 51: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	52,  // 52: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	53,  // 53: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	54,  // 54: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	55,  // 55: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
-	56,  // 56: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	57,  // 57: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	58,  // 58: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	59,  // 59: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	60,  // 60: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
-	61,  // 61: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
-	62,  // 62: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	63,  // 63: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
-	64,  // 64: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
-	65,  // 65: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
-	66,  // 66: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	67,  // 67: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	68,  // 68: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	69,  // 69: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	70,  // 70: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	71,  // 71: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	72,  // 72: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
-	73,  // 73: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
-	74,  // 74: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	75,  // 75: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	76,  // 76: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	77,  // 77: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
-	78,  // 78: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
-	79,  // 79: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
-	80,  // 80: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
-	81,  // 81: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
-	82,  // 82: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
-	83,  // 83: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
-	84,  // 84: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	85,  // 85: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	86,  // 86: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
-	87,  // 87: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	88,  // 88: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	89,  // 89: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	90,  // 90: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
-	91,  // 91: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
-	92,  // 92: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
-	93,  // 93: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	94,  // 94: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	95,  // 95: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	96,  // 96: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	97,  // 97: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	98,  // 98: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	99,  // 99: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	100, // 100: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	101, // 101: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	51,  // [51:102] is the sub-list for method output_type
-	0,   // [0:51] is the sub-list for method input_type
+	5,   // 5: splay.v1.Splay.HoldJobs:input_type -> splay.v1.HoldJobsRequest
+	6,   // 6: splay.v1.Splay.WaitJob:input_type -> splay.v1.WaitJobRequest
+	7,   // 7: splay.v1.Splay.ReadLogs:input_type -> splay.v1.ReadLogsRequest
+	8,   // 8: splay.v1.Splay.ListOffsets:input_type -> splay.v1.ListOffsetsRequest
+	9,   // 9: splay.v1.Splay.ListEnergy:input_type -> splay.v1.ListEnergyRequest
+	10,  // 10: splay.v1.Splay.SetQuota:input_type -> splay.v1.SetQuotaRequest
+	11,  // 11: splay.v1.Splay.ListQuotas:input_type -> splay.v1.ListQuotasRequest
+	12,  // 12: splay.v1.Splay.GetTask:input_type -> splay.v1.GetTaskRequest
+	13,  // 13: splay.v1.Splay.Adopt:input_type -> splay.v1.AdoptRequest
+	14,  // 14: splay.v1.Splay.Reserve:input_type -> splay.v1.ReserveRequest
+	15,  // 15: splay.v1.Splay.GetRoom:input_type -> splay.v1.GetRoomRequest
+	16,  // 16: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
+	17,  // 17: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
+	18,  // 18: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
+	19,  // 19: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
+	20,  // 20: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
+	21,  // 21: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
+	22,  // 22: splay.v1.Splay.DeclareOff:input_type -> splay.v1.DeclareOffRequest
+	23,  // 23: splay.v1.Splay.DeclareStopped:input_type -> splay.v1.DeclareStoppedRequest
+	24,  // 24: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
+	25,  // 25: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
+	26,  // 26: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
+	27,  // 27: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
+	28,  // 28: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
+	29,  // 29: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
+	30,  // 30: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
+	31,  // 31: splay.v1.Splay.SetLimit:input_type -> splay.v1.SetLimitRequest
+	32,  // 32: splay.v1.Splay.ReportSources:input_type -> splay.v1.ReportSourcesRequest
+	33,  // 33: splay.v1.Splay.TryLosses:input_type -> splay.v1.TryLossesRequest
+	34,  // 34: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
+	35,  // 35: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
+	36,  // 36: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
+	37,  // 37: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
+	38,  // 38: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
+	39,  // 39: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
+	40,  // 40: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
+	41,  // 41: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
+	42,  // 42: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
+	43,  // 43: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
+	44,  // 44: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
+	45,  // 45: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
+	46,  // 46: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
+	47,  // 47: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
+	48,  // 48: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
+	49,  // 49: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
+	50,  // 50: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
+	51,  // 51: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	52,  // 52: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	53,  // 53: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	54,  // 54: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	55,  // 55: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	56,  // 56: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
+	57,  // 57: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
+	58,  // 58: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	59,  // 59: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	60,  // 60: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	61,  // 61: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	62,  // 62: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
+	63,  // 63: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
+	64,  // 64: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	65,  // 65: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
+	66,  // 66: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
+	67,  // 67: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
+	68,  // 68: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	69,  // 69: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	70,  // 70: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	71,  // 71: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	72,  // 72: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	73,  // 73: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	74,  // 74: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
+	75,  // 75: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
+	76,  // 76: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	77,  // 77: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	78,  // 78: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	79,  // 79: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
+	80,  // 80: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	81,  // 81: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
+	82,  // 82: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
+	83,  // 83: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
+	84,  // 84: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
+	85,  // 85: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
+	86,  // 86: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	87,  // 87: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	88,  // 88: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
+	89,  // 89: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	90,  // 90: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	91,  // 91: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	92,  // 92: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	93,  // 93: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	94,  // 94: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	95,  // 95: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	96,  // 96: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	97,  // 97: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	98,  // 98: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	99,  // 99: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	100, // 100: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	101, // 101: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	102, // 102: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	103, // 103: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	52,  // [52:104] is the sub-list for method output_type
+	0,   // [0:52] is the sub-list for method input_type
 	0,   // [0:0] is the sub-list for extension type_name
 	0,   // [0:0] is the sub-list for extension extendee
 	0,   // [0:0] is the sub-list for field type_name

@@ -63,6 +63,14 @@ CancelJobsResponse = TypedDict("CancelJobsResponse", {
     "ids": "List[int]",
     "more": "bool",
 }, total=False)
+HoldJobsRequest = TypedDict("HoldJobsRequest", {
+    "from_id": "int",
+    "to_id": "int",
+    "release": "bool",
+}, total=False)
+HoldJobsResponse = TypedDict("HoldJobsResponse", {
+    "jobs": "int",
+}, total=False)
 WaitJobRequest = TypedDict("WaitJobRequest", {
     "id": "int",
     "while_state": "str",
@@ -532,6 +540,11 @@ JobSpec = TypedDict("JobSpec", {
     "env": "Dict[str, str]",
     "dir": "str",
     "log": "str",
+    "after": "List[Dependency]",
+    "begin": "str",
+    "delay_s": "float",
+    "array_limit": "int",
+    "hold": "bool",
     "time_limit_s": "float",
     "retries": "int",
     "simulated": "Simulated",
@@ -937,6 +950,11 @@ Token = TypedDict("Token", {
     "issued_by": "str",
     "revoked": "bool",
 }, total=False)
+Dependency = TypedDict("Dependency", {
+    "id": "int",
+    "to_id": "int",
+    "on": "str",
+}, total=False)
 Simulated = TypedDict("Simulated", {
     "period_s": "float",
     "duty": "float",
@@ -1042,6 +1060,15 @@ class Calls(abc.ABC):
         now: bool | None = None,
     ) -> CancelJobsResponse:
         return self._call("CancelJobs", CancelJobsResponse, True, {"user": user, "states": states, "filter": filter, "now": now})
+
+    def hold_jobs(
+        self,
+        *,
+        from_id: int | None = None,
+        to_id: int | None = None,
+        release: bool | None = None,
+    ) -> HoldJobsResponse:
+        return self._call("HoldJobs", HoldJobsResponse, True, {"from_id": from_id, "to_id": to_id, "release": release})
 
     def wait_job(
         self,

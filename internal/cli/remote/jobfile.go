@@ -35,6 +35,10 @@ type jobFile struct {
 	Labels   pairs   `yaml:"labels"`
 	Array    string  `yaml:"array"`
 
+	After dependencies `yaml:"after"`
+	Begin string       `yaml:"begin"`
+	Hold  bool         `yaml:"hold"`
+
 	Nodes uint32  `yaml:"nodes"`
 	Split bool    `yaml:"split"`
 	Model string  `yaml:"model"`
@@ -160,7 +164,7 @@ func (j *jobFile) request() (request *pb.SubmitRequest, err error) {
 	if request.Array, err = parseArray(j.Array); err != nil {
 		return nil, fmt.Errorf("array: %w", err)
 	}
-	return request, nil
+	return request, j.conditions(request.GetSpec())
 }
 
 func (j *jobFile) spec() (*pb.JobSpec, error) {

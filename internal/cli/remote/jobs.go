@@ -114,6 +114,8 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.field("Time limit", when(spec.GetTimeLimitS() > 0, "%s", seconds(spec.GetTimeLimitS())))
 	t.field("Grace", when(spec.GetGraceS() > 0, "%s", seconds(spec.GetGraceS())))
 	t.field("Requeue after", when(spec.GetRequeueAfterS() > 0, "%s", seconds(spec.GetRequeueAfterS())))
+	t.field("After", afterText(spec.GetAfter()))
+	t.field("Begin", instant(spec.GetBegin())+when(spec.GetDelayS() > 0, "%s after its submission", seconds(spec.GetDelayS())))
 	t.field("Retries", when(spec.GetRetries() > 0, "%d", spec.GetRetries()))
 	t.field("Attempt", when(job.GetAttempt() > 1, "%d", job.GetAttempt()))
 	t.field("Exit code", when(job.GetExitCode() != 0 || job.GetState() == pb.JobState_JOB_STATE_DONE, "%d", job.GetExitCode()))

@@ -92,12 +92,10 @@ func parseJobs(args []string) ([]idRange, error) {
 
 // parseArray returns an array's indexes in rising order, or none for no text.
 func parseArray(text string) (indexes []uint32, err error) {
-	switch {
-	case text == "":
+	if text == "" {
 		return nil, nil
-	case strings.Contains(text, "%"):
-		return nil, errors.New("splay has no % limit on an array's running jobs; an operator can limit a user's accelerators with `splay quota set`")
 	}
+	text, _, _ = strings.Cut(text, "%") // which begins its limit
 	err = site.EachIndex(text, state.MaxArray, func(index, _ int) { indexes = append(indexes, uint32(index)) })
 	if errors.Is(err, site.ErrTooMany) {
 		err = fmt.Errorf("%w jobs; the limit is %d", err, state.MaxArray)

@@ -33,7 +33,7 @@ var ErrJobFailed = errors.New("did not succeed")
 
 // JobCommands returns the commands for those who run jobs.
 func JobCommands() []*cobra.Command {
-	return []*cobra.Command{submitCommand(), jobsCommand(), describeCommand(), logsCommand(), waitCommand(), cancelCommand(), quotaCommand()}
+	return []*cobra.Command{submitCommand(), jobsCommand(), describeCommand(), logsCommand(), waitCommand(), cancelCommand(), holdCommand(), quotaCommand()}
 }
 
 // SiteCommands returns the commands that show and steer the site's power.

@@ -47,13 +47,19 @@ WATTS must be the site's cap. A node that has not reported since the restore has
 
 func releaseCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "release",
-		Short: "After a restore, let queued jobs start",
-		Long: `A restored cluster has the queue of its backup, whose jobs may have been cancelled or run since.
+		Use:   "release [JOB | FIRST-LAST...]",
+		Short: "Let held jobs start, or after a restore all queued jobs",
+		Args:  cobra.ArbitraryArgs,
+		Long: `Release jobs that were held. With no job, end the hold that a restore puts on the whole queue.
+
+A restored cluster has the queue of its backup, whose jobs may have been cancelled or run since.
 It starts no job until you release the queue. Cancel those that are not wanted first.`,
 	}
 	force := cmd.Flags().Bool("force", false, "do not listen for nodes that the backup does not list, and reserve nothing for them")
 	return action(cmd, func(ctx context.Context, s *session) error {
+		if len(s.args) > 0 {
+			return s.holdJobs(ctx, true)
+		}
 		response, err := s.ReleaseQueue(ctx, &pb.ReleaseQueueRequest{Force: *force})
 		if err != nil {
 			return err

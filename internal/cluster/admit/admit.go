@@ -27,6 +27,7 @@ type Admitter struct {
 	parked     *btree.BTreeG[parking]
 	backingOff *btree.BTreeG[timed]
 	inDoubt    btree.Set[site.JobID]
+	eligibility
 	// placed holds the placed jobs by their start, and ends those that are sure to end by the latest time that they will.
 	placed, ends *btree.BTreeG[timed]
 	victims      *btree.BTreeG[victim]
@@ -71,6 +72,7 @@ func New(s *state.State) *Admitter {
 		misfits:  misfits{demands: map[request]wanted{}},
 		suspects: suspects{map[site.NodeID]*streak{}, map[site.NodeID]*streak{}, map[site.NodeID]bool{}, map[site.NodeID]bool{}},
 	}
+	a.early, a.arrays = newTree(timed.less), map[site.JobID]*window{}
 	a.pool.rewire(s)
 	for node := range s.Nodes(0) {
 		a.followNode(node)
@@ -81,7 +83,9 @@ func New(s *state.State) *Admitter {
 	for job := range s.Jobs(state.Queued, state.Running, state.Stopping) {
 		a.followJob(job, +1, job.Started)
 		a.followNomination(job)
+		a.followWindow(job)
 	}
+	a.fillWindows()
 	return a
 }
 
@@ -105,7 +109,8 @@ func (a *Admitter) Follow(changes state.Changes) {
 	}
 	for _, c := range changes.Jobs {
 		a.followNomination(c.New)
-		if c.Old != nil && c.Old.State == c.New.State && c.Old.Skipped == c.New.Skipped {
+		a.followWindow(c.New)
+		if c.Old != nil && c.Old.State == c.New.State && c.Old.Skipped == c.New.Skipped && c.Old.Withheld() == c.New.Withheld() {
 			continue
 		}
 		if c.Old != nil {
@@ -130,6 +135,7 @@ func (a *Admitter) Follow(changes state.Changes) {
 		}
 		a.inDoubt.Clear()
 	}
+	a.fillWindows()
 	if changes.Quotas {
 		a.followQuotas()
 	}
@@ -187,6 +193,7 @@ func (a *Admitter) followQueued(e entry, job *state.Job, sign int) {
 			a.backingOff.Delete(until)
 		}
 		a.inDoubt.Delete(job.ID)
+		a.early.Delete(timed{job.EarliestStart(), job.ID})
 		a.queue.remove(e)
 		a.parked.Delete(parking{e, job.Demand()})
 		delete(a.hurried, e.id)
@@ -197,15 +204,6 @@ func (a *Admitter) followQueued(e entry, job *state.Job, sign int) {
 		if a.front.id == e.id { // it may come back, and must then wait its turn
 			a.front = front{}
 		}
-	}
-}
-
-// offer lets a queued job compete for a start, once any back-off is over.
-func (a *Admitter) offer(job *state.Job) {
-	if until, failed := backoff(job); failed {
-		a.backingOff.Set(until)
-	} else {
-		a.enqueue(a.entry(job))
 	}
 }
 

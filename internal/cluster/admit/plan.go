@@ -116,6 +116,7 @@ func (a *Admitter) rewind() {
 
 func (r *round) run() {
 	r.unpark()
+	r.endEarliness()
 	r.endBackoffs()
 	f := &r.front
 	for steps := 0; ; steps++ {

@@ -11,6 +11,9 @@ import (
 
 // Why says why a queued job is waiting.
 func (a *Admitter) Why(now site.Time, job *state.Job) string {
+	if own := a.whyIneligible(now, job); own != "" {
+		return own
+	}
 	if own := a.whyItself(now, job); own != "" {
 		return own
 	}

@@ -63,6 +63,7 @@ func (s *State) Apply(c *Command) (Result, Changes) {
 		return refused(Forbidden, "the token has been revoked"), s.changes
 	}
 	result := s.dispatchInTurn(c)
+	s.ripen(c.At)
 	s.keepMetering(c)
 	for _, slowdown := range c.Slowdowns {
 		s.addSlowdown(slowdown)
@@ -77,13 +78,8 @@ func (s *State) dispatch(c *Command) Result {
 	switch {
 	case c.DrawTicket:
 		return Result{Ticket: s.drawTicket()}
-	case c.Submit != nil:
-		if refusal := s.unfair(c.Submit); refusal != nil {
-			return Result{Refusal: refusal}
-		}
-		return s.submit(c.At, c.Submit)
-	case c.Cancel != nil:
-		return s.cancel(c.At, c.By, c.Cancel)
+	case c.Submit != nil, c.Cancel != nil, c.Hold != nil:
+		return s.dispatchJob(c)
 	case c.SetQuota != nil:
 		return s.setQuota(c.SetQuota)
 	case c.Enrol != nil && c.Resumes != 0:
@@ -133,6 +129,20 @@ func (s *State) dispatch(c *Command) Result {
 	}
 	s.applyBatch(c)
 	return Result{}
+}
+
+// dispatchJob carries out what users ask for their jobs.
+func (s *State) dispatchJob(c *Command) Result {
+	switch {
+	case c.Cancel != nil:
+		return s.cancel(c.At, c.By, c.Cancel)
+	case c.Hold != nil:
+		return s.hold(c.By, c.Hold)
+	}
+	if refusal := s.unfair(c.Submit); refusal != nil {
+		return Result{Refusal: refusal}
+	}
+	return s.submit(c.At, c.Submit)
 }
 
 // dispatchEnrol carries out the kinds of enrolment.

@@ -23,6 +23,14 @@ func (s *State) submit(at site.Time, c *Submit) Result {
 	if refusal := first(s.misnamed(&job.Spec), s.NeverFits(job.Demand()), s.overQuota(&job.Spec), s.queueFull(c)); refusal != nil {
 		return Result{Refusal: refusal}
 	}
+	awaits, refusal := s.awaitsOf(c)
+	if refusal != nil {
+		return Result{Refusal: refusal}
+	}
+	job.Awaits = awaits
+	if job.Hold {
+		job.Held = HeldByUser
+	}
 	for i := range c.count() {
 		member := job
 		if len(c.Array) > 0 {
@@ -120,7 +128,7 @@ func askToStop(task *wire.Task) { task.Stop = true }
 // whose jobs are already running, calls it directly.
 func (s *State) Place(at site.Time, c *Start) bool {
 	job := s.Job(c.Job)
-	if job == nil || job.State != Queued || c.Attempt != job.NextAttempt() || s.InDoubt(job) ||
+	if job == nil || job.State != Queued || c.Attempt != job.NextAttempt() || s.InDoubt(job) || !s.mayStart(job) ||
 		!s.vacant(c.Placement, job.Accelerators) || !s.meets(c.Placement, job.Demand()) || !s.withinQuota(job) {
 		return false
 	}

@@ -93,6 +93,9 @@ type Command struct {
 	// Measured is the time that the Energy covers.
 	Measured  []Measured `cbor:"175,keyasint,omitempty" since:"3,optional"`
 	Slowdowns []Slowdown `cbor:"181,keyasint,omitempty" since:"3,optional"`
+	Hold      *Hold      `cbor:"182,keyasint,omitempty" since:"3"`
+	// Ripen asks for nothing but what follows every command: see [State.Ripe].
+	Ripen bool `cbor:"183,keyasint,omitempty" since:"3"`
 	// BeginMetering has the attempts that this command begins keep their [Metering].
 	BeginMetering bool `cbor:"176,keyasint,omitempty" since:"3,optional"`
 	// Misfits are queued jobs to judge again, because the site or a quota has changed under them: see [Job.MisfitDue].

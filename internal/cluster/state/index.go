@@ -4,8 +4,8 @@ import "splay/internal/base/site"
 
 // putJob stores job in place of old, which is nil for a new one.
 func (s *State) putJob(old, job *Job) {
-	if job.Nominated != nil && job.State != Queued {
-		job.Nominated = nil
+	if job.State != Queued {
+		job.Nominated, job.Awaits, job.Held = nil, nil, NotHeld
 	}
 	s.jobs.Set(job.ID, job)
 	s.changes.Jobs = append(s.changes.Jobs, JobChange{old, job})
@@ -37,17 +37,20 @@ func (s *State) indexJob(job *Job, sign int) {
 		s.recordBytes += sign * job.bytes()
 		if sign > 0 {
 			s.finished.Set(job.Finish, job.ID)
+			s.noteFinish(job)
 		} else {
 			s.finished.Delete(job.Finish)
 		}
 		return
 	}
+	s.indexAwaits(job, job.Awaits, sign)
 	s.activeBytes += sign * job.Spec.bytes()
 	user := s.User(job.User)
 	user.ActiveBytes += sign * job.Spec.bytes()
 	if job.State == Queued {
 		user.Queued += sign
 	} else {
+		s.countPlaced(job, sign)
 		user.Running += sign
 		user.Accelerators += sign * job.Accelerators
 	}
@@ -68,10 +71,10 @@ func (s *State) retire() {
 		s.recordBytes -= job.bytes()
 		job.Command, job.Env, job.Dir, job.Labels, job.Placement, job.Events = nil, nil, "", nil, nil, nil
 		job.Log, job.NodeList, job.Exclude = "", "", ""
-		job.Earlier, job.Lags, job.Trimmed = nil, nil, true
+		job.After, job.Earlier, job.Lags, job.Trimmed = nil, nil, nil, true
 		s.jobs.Set(id, &job)
 	}
-	for s.finished.Len() > KeepRecords+KeepOutcomes {
+	for s.finished.Len() > KeepRecords+KeepOutcomes && !s.Ripe() {
 		_, id, _ := s.finished.Min()
 		job, _ := s.jobs.Delete(id)
 		s.indexJob(job, -1)

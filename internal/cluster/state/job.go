@@ -42,6 +42,13 @@ type Spec struct {
 	Within  Tier `cbor:"283,keyasint,omitempty" since:"3"`
 	Segment int  `cbor:"284,keyasint,omitempty" since:"3"`
 
+	// These say when it may start. Delay counts from the submission, and ArrayLimit is the most of its array that run at once.
+	After      []Dependency  `cbor:"182,keyasint,omitempty" since:"3"`
+	Begin      site.Time     `cbor:"183,keyasint,omitempty" since:"3"`
+	Delay      time.Duration `cbor:"184,keyasint,omitempty" since:"3"`
+	ArrayLimit int           `cbor:"185,keyasint,omitempty" since:"3"`
+	Hold       bool          `cbor:"186,keyasint,omitempty" since:"3"`
+
 	// PowerPriority is the job's claim to watts, if that is not Priority.
 	PowerPriority *int32 `cbor:"16,keyasint,omitempty" since:"1"`
 	// Preemptible lets a job of a higher priority stop this one, which is then queued again.
@@ -129,6 +136,9 @@ type Job struct {
 	LostOn []site.NodeID `cbor:"178,keyasint,omitempty" since:"3"`
 	// Nominated is set on a queued job that has preempted others.
 	Nominated *Nomination `cbor:"176,keyasint,omitempty" since:"3"`
+	// Awaits are a queued job's dependencies that are yet to be met, in order. Each is of one job or of a whole array.
+	Awaits []Dependency `cbor:"182,keyasint,omitempty" since:"3"`
+	Held   Holder       `cbor:"183,keyasint,omitempty" since:"3"`
 	// Misfit is since when a queued job has been one that would be refused, or 0.
 	Misfit site.Time `cbor:"71,keyasint,omitempty" since:"2"`
 	// Events are the latest since the submission, the oldest first.

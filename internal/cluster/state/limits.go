@@ -64,7 +64,9 @@ func (c *Command) Check() *Refusal {
 	var own *Refusal
 	switch {
 	case c.Submit != nil:
-		own = first(c.Submit.Spec.check(), c.Submit.checkArray(), checkText("key", c.Submit.Key, MaxNameBytes))
+		own = first(c.Submit.Spec.check(), c.Submit.Spec.checkDependencies(), c.Submit.checkArray(), checkText("key", c.Submit.Key, MaxNameBytes))
+	case c.Hold != nil:
+		own = c.Hold.check()
 	case c.SetQuota != nil:
 		own = c.SetQuota.check()
 	case c.Enrol != nil:
@@ -166,6 +168,8 @@ func (s *Spec) checkPolicy() *Refusal {
 
 func (c *Submit) checkArray() *Refusal {
 	switch {
+	case c.Spec.ArrayLimit < 0 || c.Spec.ArrayLimit > 0 && len(c.Array) == 0:
+		return refuse(Invalid, "array: a limit of %d needs an array, and must be over 0", c.Spec.ArrayLimit)
 	case len(c.Array) > MaxArray:
 		return refuse(Invalid, "array: has %d jobs; the limit is %d", len(c.Array), MaxArray)
 	case c.Bytes() > MaxArrayBytes:
@@ -182,7 +186,7 @@ func (c *Submit) checkArray() *Refusal {
 // bytes is about the memory that the parts of a spec with no fixed size take.
 func (s *Spec) bytes() int {
 	const header = 16
-	n := len(s.Dir) + len(s.Log) + len(s.NodeList) + len(s.Exclude)
+	n := len(s.Dir) + len(s.Log) + len(s.NodeList) + len(s.Exclude) + 2*header*len(s.After)
 	for _, word := range s.Command {
 		n += header + len(word)
 	}

@@ -38,9 +38,12 @@ type State struct {
 	reservations *btree.Map[string, *Reservation] // by gang
 
 	// The rest is derived from the above.
-	listed        *btree.BTreeG[listKey]
-	keys          *btree.Map[string, site.JobID] // by userKey
-	finished      *btree.Map[uint64, site.JobID] // by Job.Finish
+	listed     *btree.BTreeG[listKey]
+	keys       *btree.Map[string, site.JobID] // by userKey
+	finished   *btree.Map[uint64, site.JobID] // by Job.Finish
+	dependents dependents
+	// placedOfArray counts the placed jobs of each array that has a limit.
+	placedOfArray *btree.Map[site.JobID, int]
 	names         *btree.Map[string, site.NodeID]
 	wired         *wired
 	outlets       []wiring.Outlet // by rack; replaced, never changed
@@ -145,6 +148,9 @@ func New(least float64) *State {
 		listed:   btree.NewBTreeGOptions(listKey.less, btree.Options{NoLocks: true}),
 		keys:     new(btree.Map[string, site.JobID]),
 		finished: new(btree.Map[uint64, site.JobID]),
+
+		dependents: newDependents(), placedOfArray: new(btree.Map[site.JobID, int]),
+
 		names:    new(btree.Map[string, site.NodeID]),
 		declared: btree.NewBTreeGOptions(member.less, btree.Options{NoLocks: true}),
 		waiting:  btree.NewBTreeGOptions(waiter.less, btree.Options{NoLocks: true}),
@@ -164,6 +170,7 @@ func (s *State) Clone() *State {
 	c.marks, c.spent = s.marks.Copy(), s.spent.clone()
 	c.reservations, c.waiting = s.reservations.Copy(), s.waiting.Copy()
 	c.lots, c.pools = slices.Clone(s.lots), slices.Clone(s.pools)
+	c.dependents, c.placedOfArray = s.dependents.clone(), s.placedOfArray.Copy()
 	c.head.Book = *s.head.Book.Clone()
 	c.changes = Changes{}
 	return &c

@@ -92,6 +92,8 @@ func (s *State) subjects(c *Command) (own []string, other string) {
 	case c.SetQuota != nil:
 		q, all := c.SetQuota.Quota, c.SetQuota.Reset
 		return partsOf("quota "+c.SetQuota.User, all || q.Accelerators != nil, all || q.Priority != nil, all || q.PowerPriority != nil), ""
+	case c.Hold != nil:
+		return one(s.holdSubject(c)), ""
 	case c.SetWiring != nil:
 		return one("wiring"), ""
 	case len(c.LowerLimits) > 0:

@@ -29,6 +29,7 @@ var allowed = map[string][]auth.Role{
 	pb.SplaySubmitProcedure:     users,
 	pb.SplayCancelJobProcedure:  users,
 	pb.SplayCancelJobsProcedure: users,
+	pb.SplayHoldJobsProcedure:   users,
 	pb.SplayReadLogsProcedure:   users,
 
 	pb.SplayListJobsProcedure:       viewers,

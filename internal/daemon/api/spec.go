@@ -79,6 +79,9 @@ func specOf(m *pb.JobSpec, user string) (state.Spec, error) {
 			return spec, err
 		}
 	}
+	if err := readConditions(&spec, m); err != nil {
+		return spec, err
+	}
 	for name := range spec.Labels {
 		if strings.HasPrefix(name, simulatedPrefix) {
 			return spec, invalid("spec.labels: names that begin with %q are reserved", simulatedPrefix)
@@ -117,6 +120,7 @@ func wholeSpec(spec *state.Spec) *pb.JobSpec {
 	m := publicSpec(spec)
 	m.Command, m.Env, m.Dir, m.Labels = spec.Command, spec.Env, spec.Dir, maps.Clone(spec.Labels)
 	m.Log = spec.Log
+	writeConditions(m, spec)
 	m.Nodelist, m.Exclude = spec.NodeList, spec.Exclude
 	simulated := new(pb.Simulated)
 	for _, field := range simulatedFields(simulated) {

@@ -7,6 +7,7 @@ declare namespace pb {
     GetJob: [GetJobRequest, GetJobResponse];
     CancelJob: [CancelJobRequest, CancelJobResponse];
     CancelJobs: [CancelJobsRequest, CancelJobsResponse];
+    HoldJobs: [HoldJobsRequest, HoldJobsResponse];
     WaitJob: [WaitJobRequest, WaitJobResponse];
     ReadLogs: [ReadLogsRequest, ReadLogsResponse];
     ListOffsets: [ListOffsetsRequest, ListOffsetsResponse];
@@ -64,6 +65,8 @@ declare namespace pb {
   interface CancelJobResponse { state: string; }
   interface CancelJobsRequest { user: string; states: Array<string>; filter?: JobFilter; now: boolean; }
   interface CancelJobsResponse { ids: Array<string>; more: boolean; }
+  interface HoldJobsRequest { from_id: string; to_id: string; release: boolean; }
+  interface HoldJobsResponse { jobs: number; }
   interface WaitJobRequest { id: string; while_state: string; timeout_s: number; }
   interface WaitJobResponse { freshness?: Freshness; job?: Job; }
   interface ReadLogsRequest { id: string; rank: number; attempt: number; offset: string; node: number; ranks_only: boolean; }
@@ -156,7 +159,7 @@ declare namespace pb {
   interface RevokeTokenResponse { }
   interface WhoAmIRequest { }
   interface WhoAmIResponse { token?: Token; version: string; }
-  interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; time_limit_s: number; retries: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; nodelist: string; exclude: string; within: string; segment: number; }
+  interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; nodelist: string; exclude: string; within: string; segment: number; }
   interface JobFilter { labels: Record<string, string>; array: string; from_id: string; to_id: string; }
   interface Freshness { stale: boolean; age_s?: number; reason: string; controller: number; cut_off: boolean; }
   interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; failed_rank: number; }
@@ -198,6 +201,7 @@ declare namespace pb {
   interface ForgottenNode { node: number; era: string; enrolment?: EnrolRequest; }
   interface Allocator { id: number; address: string; feeders: Array<number>; up: boolean; nodes: number; overloaded: boolean; version: string; }
   interface Token { id: string; role: string; name: string; expires?: string; issued_by: string; revoked: boolean; }
+  interface Dependency { id: string; to_id: string; on: string; }
   interface Simulated { period_s: number; duty: number; work_s: number; }
   interface Slowdown { total_s: number; caps_s: number; swing_s: number; offsets_s: number; outages_s: number; other_s: number; }
   interface Pool { feeder: number; shadow: boolean; }

@@ -15,7 +15,7 @@ func TestAGangLosesWhatItsSlowestTaskDoesOnce(t *testing.T) {
 		what        string
 		rank        uint32
 		boot        uint64
-		count, want time.Duration
+		count, want int
 	}{
 		{"a new leader takes off what is stored", 0, 1, 12, 2},
 		{"a quicker task adds nothing", 1, 1, 4, 0},
@@ -25,8 +25,8 @@ func TestAGangLosesWhatItsSlowestTaskDoesOnce(t *testing.T) {
 		{"its agent restarts, and counts from 0", 1, 2, 1, 1},
 		{"a copy from the old agent adds nothing", 1, 1, 50, 0},
 	} {
-		s.CountLoss(wire.Meter{Job: 7, Attempt: 1, Rank: c.rank, Boot: c.boot, Lost: wire.Lost{Leased: c.count * time.Second}}, ByCap)
-		if got := s.TakeSlowdown(7); got != (site.Slowdown{Caps: c.want * time.Second}) {
+		s.CountLoss(wire.Meter{Job: 7, Attempt: 1, Rank: c.rank, Boot: c.boot, Lost: wire.Lost{Leased: time.Duration(c.count) * time.Second}}, ByCap)
+		if got := s.TakeSlowdown(7); got != (site.Slowdown{Caps: time.Duration(c.want) * time.Second}) {
 			t.Errorf("%s: got %+v, want %d s", c.what, got, c.want)
 		}
 	}

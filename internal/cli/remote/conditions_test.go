@@ -1,0 +1,42 @@
+package remote
+
+import (
+	"testing"
+	"time"
+)
+
+func TestDependenciesAreReadAsSlurmWritesThem(t *testing.T) {
+	for text, want := range map[string]string{
+		"41":                          "ok:41",
+		"40-40, any:50-59":            "ok:40-40,any:50-59",
+		"afterok:41:42,afternotok:43": "ok:41,ok:42,notok:43",
+	} {
+		if after, err := parseAfter(text); err != nil || afterText(after) != want {
+			t.Errorf("%q gives %q, %v", text, afterText(after), err)
+		}
+	}
+	for _, text := range []string{"", "ok:", "ok", "after:41", "aftercorr:41", "ok:41?ok:42", "singleton", "9-3"} {
+		if _, err := parseAfter(text); err == nil {
+			t.Errorf("%q is taken", text)
+		}
+	}
+}
+
+func TestATimeToBegin(t *testing.T) {
+	now := time.Date(2027, 3, 1, 12, 0, 0, 0, time.FixedZone("east", 3600))
+	for text, want := range map[string]time.Duration{
+		"16:00": 4 * time.Hour, "9:30": 21*time.Hour + 30*time.Minute, "2027-03-02": 12 * time.Hour, "2027-03-01 13:00": time.Hour,
+		"2027-03-01T13:00:00Z": 2 * time.Hour, "now+90": 90 * time.Second, "now+2hours": 2 * time.Hour, "+1d": 24 * time.Hour,
+	} {
+		at, got, err := parseBegin(text, now)
+		if !at.IsZero() {
+			got = at.Sub(now)
+		}
+		if err != nil || got != want {
+			t.Errorf("%q is in %v (%v), want %v", text, got, err, want)
+		}
+	}
+	if _, _, err := parseBegin("25:00", now); err == nil {
+		t.Error("25:00 is taken")
+	}
+}
