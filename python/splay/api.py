@@ -231,6 +231,7 @@ EnrolRequest = TypedDict("EnrolRequest", {
     "secret": "str",
     "out_of_service": "List[int]",
     "floored": "List[int]",
+    "doubtful": "List[int]",
     "foreign_gpus": "int",
     "model": "str",
     "mode": "str",
@@ -1203,6 +1204,7 @@ class Calls(abc.ABC):
         secret: str | None = None,
         out_of_service: List[int] | None = None,
         floored: List[int] | None = None,
+        doubtful: List[int] | None = None,
         foreign_gpus: int | None = None,
         model: str | None = None,
         mode: str | None = None,
@@ -1217,7 +1219,7 @@ class Calls(abc.ABC):
         resources: Resources | None = None,
         resumes: int | None = None,
     ) -> EnrolResponse:
-        return self._call("Enrol", EnrolResponse, True, {"name": name, "address": address, "feeder": feeder, "hardware": hardware, "secret": secret, "out_of_service": out_of_service, "floored": floored, "foreign_gpus": foreign_gpus, "model": model, "mode": mode, "settled_in": settled_in, "by_command": by_command, "lent": lent, "certified": certified, "ungoverned_peak_w": ungoverned_peak_w, "containment": containment, "imposed_limit_w": imposed_limit_w, "imposed_on": imposed_on, "resources": resources, "resumes": resumes})
+        return self._call("Enrol", EnrolResponse, True, {"name": name, "address": address, "feeder": feeder, "hardware": hardware, "secret": secret, "out_of_service": out_of_service, "floored": floored, "doubtful": doubtful, "foreign_gpus": foreign_gpus, "model": model, "mode": mode, "settled_in": settled_in, "by_command": by_command, "lent": lent, "certified": certified, "ungoverned_peak_w": ungoverned_peak_w, "containment": containment, "imposed_limit_w": imposed_limit_w, "imposed_on": imposed_on, "resources": resources, "resumes": resumes})
 
     def drain_node(
         self,

@@ -93,12 +93,12 @@ func (p *pool) update(s *state.State, record *state.Node) {
 		p.nodes = append(p.nodes, node{})
 		p.survey.nodes = append(p.survey.nodes, surveyed{})
 	}
-	g := p.group(class{record.Feeder, record.ModelName(), h.Accelerators - record.OutOfService.Count(), s.LeastWatts(h), h.Cost(h.Peak - h.Floor), record.Resources})
+	g := p.group(class{record.Feeder, record.ModelName(), h.Accelerators - record.Unsound().Count(), s.LeastWatts(h), h.Cost(h.Peak - h.Floor), record.Resources})
 	if g != p.nodes[record.ID].group {
 		p.survey.place(record.ID, s.Position(record), g.model)
 	}
 	p.edit(record.ID, func(n *node) {
-		n.group, n.free, n.out = g, record.Usable(), record.OutOfService
+		n.group, n.free, n.out = g, record.Free()&^record.Unsound(), record.Unsound()
 		n.left = s.Unrequested(record)
 		n.open, n.alive = record.Open() && s.Covered(record), n.alive && !record.Removed && !record.Revoked
 	})

@@ -15,6 +15,9 @@ type failed struct {
 	least site.Watts
 }
 
+// Unsound returns the accelerators that are out of service or doubtful.
+func (n *Node) Unsound() site.Slots { return n.OutOfService | n.Doubtful }
+
 // toPeaks returns what some of the node's accelerators need above their floors to be at their peaks.
 func (n *Node) toPeaks(slots site.Slots) site.Watts {
 	return site.Watts(slots.Count()) * n.Hardware.Cost(n.Hardware.Peak-n.Hardware.Floor)
@@ -38,7 +41,7 @@ func (n *Node) Counted() site.Slots {
 
 // countFailed enters a node's accelerators that are out of service, or with sign -1 takes them out.
 func (s *State) countFailed(node *Node, sign int) {
-	h, out := &node.Hardware, node.OutOfService&^(node.Floored&node.Free())
+	h, out := &node.Hardware, node.Unsound()&^(node.Floored&node.Free())
 	if node.Margin > 0 { // the whole node is reserved at its peak
 		out &^= node.Free()
 	}

@@ -148,6 +148,7 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	t.Accelerators += sign * h.Accelerators
 	t.Used += sign * used
 	t.OutOfService += sign * node.OutOfService.Count()
+	t.Doubtful += sign * node.Doubtful.Count()
 	t.Foreign += sign * int(node.Foreign)
 	if !h.Burns() {
 		t.WithoutBallast += sign * h.Accelerators

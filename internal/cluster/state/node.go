@@ -20,6 +20,8 @@ type NodeSpec struct {
 	OutOfService site.Slots `cbor:"6,keyasint,omitempty" since:"1"`
 	// Floored are those of them whose limits it knows to be at the floor.
 	Floored site.Slots `cbor:"8,keyasint,omitempty" since:"2,optional"`
+	// Doubtful are others that have just shown a fault, which may yet pass. Those who choose what to start treat them as out of service.
+	Doubtful site.Slots `cbor:"210,keyasint,omitempty" since:"3,optional"`
 	// Mode says whether the node takes jobs from the queue, or adopts those that it finds.
 	Mode site.Mode `cbor:"20,keyasint,omitempty" since:"1"`
 	// Foreign counts the accelerators that run work which splay did not start, if the node does not adopt it.
@@ -132,8 +134,8 @@ type Tally struct {
 	Passing int
 	// Used counts the accelerators that tasks hold.
 	Used int
-	// OutOfService counts those that their nodes have found bad.
-	OutOfService int
+	// OutOfService counts those that their nodes have found bad, and Doubtful those that may be.
+	OutOfService, Doubtful int
 	// Foreign counts those with work that splay neither started nor adopts.
 	Foreign int
 	// WithoutBallast counts those that take no least draw.

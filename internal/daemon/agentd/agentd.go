@@ -40,6 +40,7 @@ func Run(ctx context.Context, config *Config, supply Supplier) error {
 		defer func() { _ = lock.Close() }()
 	}
 	m := &machine{record: r, guard: guardd.Config{Dir: config.DataDir}, rosters: make(chan datagram.Roster, 1)}
+	m.health.doubted = make(chan struct{}, 1)
 	jobs := jobsConfig{
 		runner:  config.runner(),
 		address: config.Advertise, seeds: config.Controllers, notes: config.Notes,

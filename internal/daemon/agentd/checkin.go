@@ -9,7 +9,6 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/client"
-	"splay/internal/base/wait"
 	"splay/internal/daemon/translate"
 	"splay/internal/power/wire"
 )
@@ -44,7 +43,7 @@ type reporter struct {
 
 // report enrols the node again whenever the controllers' record may differ from it, until ctx ends.
 func (r *reporter) report(ctx context.Context) {
-	for wait.For(ctx, reportEvery) {
+	for r.machine.health.awaitDoubt(ctx, reportEvery) {
 		if !r.due() {
 			continue
 		}
@@ -59,7 +58,7 @@ func (r *reporter) due() bool {
 	h, founding := &r.machine.health, r.machine.assignedIn.Load()
 	imposed, imposedOn := h.lowestImposed()
 	return !slices.Equal(r.enrolment.GetOutOfService(), h.outOfService()) || int(r.enrolment.GetForeignGpus()) != h.foreign.Slots().Count() ||
-		!slices.Equal(r.enrolment.GetFloored(), h.floored()) ||
+		!slices.Equal(r.enrolment.GetFloored(), h.floored()) || !slices.Equal(r.enrolment.GetDoubtful(), h.doubtful(r.enrolment.GetHardware().GetGpus())) ||
 		r.enrolment.GetImposedLimitW() != imposed || !slices.Equal(r.enrolment.GetImposedOn(), imposedOn) ||
 		r.enrolment.GetCertified() != r.machine.certificate.namesEra.Load() ||
 		founding != 0 && founding != r.toldIn ||
@@ -80,6 +79,7 @@ func (r *reporter) settledIn() uint64 {
 func (r *reporter) enrolAgain(ctx context.Context) error {
 	h, e := &r.machine.health, r.enrolment
 	r.toldIn = cmp.Or(r.machine.assignedIn.Load(), r.toldIn)
+	e.Doubtful = h.doubtful(e.GetHardware().GetGpus()) // first, so that a card which goes out of service meanwhile is in either list
 	e.OutOfService, e.ForeignGpus, e.SettledIn = h.outOfService(), uint32(h.foreign.Slots().Count()), r.settledIn()
 	e.Floored, e.Certified = h.floored(), r.machine.certificate.namesEra.Load()
 	e.UngovernedPeakW = float64(r.machine.ungoverned)

@@ -48,6 +48,11 @@ type health struct {
 	imposed [site.MaxAccelerators]atomic.Int64
 	// low are known to be at the floor, and deaf have overdrawn since they were last in service.
 	low, deaf atomic.Uint64
+	// faulty have shown a fault within outAfter, and judged is set once the guard has looked at the cards.
+	faulty atomic.Uint64
+	judged atomic.Bool
+	// doubted is signalled when another card becomes faulty. It may be nil.
+	doubted chan struct{}
 	// foreign finds nothing unless the node is in mode schedule.
 	foreign adopt.Foreign
 
@@ -158,6 +163,8 @@ func (h *health) guarded(now mono.Time, hardware *site.Hardware, status guard.St
 	}
 	h.silent.Store(uint64(status.Hung | status.Bad&^status.Changed))
 	h.note(now, status.Changed, changed)
+	h.doubt(status.Hung | status.Bad&^status.Changed)
+	h.judged.Store(true)
 	if writes := time.Duration(hardware.Accelerators) * status.WriteTime; writes > hardware.Actuation && !h.slow {
 		h.slow = true
 		slog.Error("writing every limit takes longer than hardware.actuation_ms, so the node may pass its grant; run splay calibrate",
@@ -172,6 +179,7 @@ func (h *health) complete(now mono.Time, request *wire.Request, overdrawing site
 	h.note(now, h.guard.Bad&^h.guard.Hung&^h.guard.Changed, fails)
 	h.note(now, overdrawing&^h.guard.Bad, overdraws)
 	h.note(now, request.BadSensors, misreads)
+	h.reviewDoubts(now)
 	h.deaf.Store(uint64(site.Slots(h.deaf.Load())&h.out() | overdrawing))
 	for i, until := range h.until {
 		if now >= until {

@@ -106,14 +106,6 @@ func TestACardThatFailedAtItsFloorIsReportedSoAfterItsGuardHasGone(t *testing.T)
 	openbug.Expect(t, "a node whose guard has gone forgets that a failed card is at its floor", len(h.floored()) == 0, "the card counts at its peak")
 }
 
-// Until the node names a card, the controllers start jobs on it, and on its watts.
-func TestACardCountsAsFailedFromItsFirstFault(t *testing.T) {
-	var h health
-	h.guarded(1, &site.Hardware{Accelerators: 2}, guard.Status{Bad: 0b01, Stuck: 600})
-	h.complete(1, &wire.Request{BadLimits: 0b01}, 0)
-	openbug.Expect(t, "a card counts as sound for a second after it fails", h.outOfService() == nil, "it is still in service")
-}
-
 func TestACardIsReportedAsDeafForAsLongAsItIsOutOfService(t *testing.T) {
 	var h health
 	now, request := mono.Time(1), &wire.Request{}

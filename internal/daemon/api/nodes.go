@@ -266,6 +266,12 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	for _, accelerator := range q.GetImposedOn() {
 		spec.ImposedOn |= 1 << accelerator
 	}
+	for _, accelerator := range q.GetDoubtful() {
+		if accelerator >= q.GetHardware().GetGpus() {
+			return nil, invalid("doubtful: the node has no accelerator %d", accelerator)
+		}
+		spec.Doubtful |= 1 << accelerator
+	}
 	if known != nil && q.GetByCommand() {
 		keepFacts(&spec, known, q.GetLent())
 	}
