@@ -214,7 +214,9 @@ type Hardware struct {
 	// The part by which all readings may be wrong in one direction.
 	SensorError float64 `protobuf:"fixed64,11,opt,name=sensor_error,json=sensorError,proto3" json:"sensor_error,omitempty"`
 	// The accelerators take a least draw.
-	Ballast       bool `protobuf:"varint,12,opt,name=ballast,proto3" json:"ballast,omitempty"`
+	Ballast bool `protobuf:"varint,12,opt,name=ballast,proto3" json:"ballast,omitempty"`
+	// The most that the whole node draws with no job and no ballast, or 0 if that is not stated.
+	NodeIdleW     float64 `protobuf:"fixed64,210,opt,name=node_idle_w,json=nodeIdleW,proto3" json:"node_idle_w,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +333,13 @@ func (x *Hardware) GetBallast() bool {
 		return x.Ballast
 	}
 	return false
+}
+
+func (x *Hardware) GetNodeIdleW() float64 {
+	if x != nil {
+		return x.NodeIdleW
+	}
+	return 0
 }
 
 type Node struct {
@@ -1738,7 +1747,7 @@ var File_splay_v1_node_proto protoreflect.FileDescriptor
 
 const file_splay_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x13splay/v1/node.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xed\x02\n" +
+	"\x13splay/v1/node.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\x8e\x03\n" +
 	"\bHardware\x12\x12\n" +
 	"\x04gpus\x18\x01 \x01(\rR\x04gpus\x12\x15\n" +
 	"\x06base_w\x18\x02 \x01(\x01R\x05baseW\x12\x15\n" +
@@ -1752,7 +1761,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\fsensor_noise\x18\n" +
 	" \x01(\x01R\vsensorNoise\x12!\n" +
 	"\fsensor_error\x18\v \x01(\x01R\vsensorError\x12\x18\n" +
-	"\aballast\x18\f \x01(\bR\aballast\"\xd1\x05\n" +
+	"\aballast\x18\f \x01(\bR\aballast\x12\x1f\n" +
+	"\vnode_idle_w\x18\xd2\x01 \x01(\x01R\tnodeIdleW\"\xd1\x05\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

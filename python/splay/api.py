@@ -739,6 +739,7 @@ Hardware = TypedDict("Hardware", {
     "sensor_noise": "float",
     "sensor_error": "float",
     "ballast": "bool",
+    "node_idle_w": "float",
 }, total=False)
 Containment = TypedDict("Containment", {
     "cgroup": "bool",

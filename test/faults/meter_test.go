@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -60,7 +61,7 @@ type orphan struct {
 
 func (o orphan) at(now time.Duration) site.Watts {
 	if now >= o.ends {
-		return 0
+		return math.MinInt64 // under any grant
 	}
 	return o.grant.at(now)
 }
@@ -134,15 +135,16 @@ func (t *trial) checkSums(at time.Duration, id site.FeederID) {
 		t.checkWiring(at)
 	}
 	m.fullest = max(m.fullest, float64(granted)/float64(limit))
-	var leased site.Watts
+	var leased, lent site.Watts
 	for other, held := range m.held {
 		if t.scenario.Feeder(other) == id {
 			leased += held.at(at)
+			lent -= min(held.at(at), 0)
 		}
 	}
 	if at > stormUntil+lease.Term {
 		floors := m.book.Feeders[id].Floors
-		m.most[id] = max(m.most[id], surged(floors+leased, t.surgeOf(&m.book.Feeders[id]))-floors)
+		m.most[id] = max(m.most[id], surged(floors+leased+lent, t.surgeOf(&m.book.Feeders[id]))-floors)
 	}
 	if charge := m.book.Feeders[id].Charge; leased > charge {
 		t.failf("feeder %d has leased %d W, and is charged %d W", id, leased, charge)
@@ -183,10 +185,11 @@ func (t *trial) checkLimits() {
 		for accelerator := range t.scenario.Site.AcceleratorsPerNode {
 			raised += site.Watts(node.LimitInEffect(accelerator)) - floor
 		}
+		total += t.underFloor(index)
 		if now < m.excused[index] {
 			continue
 		}
-		if covered := t.covered(index); raised > covered {
+		if covered := t.covered(index); raised > max(covered, 0) {
 			t.failf("node %d has its limits %d W above the floor, and its grant covers %d W", index, raised, covered)
 		}
 		total += raised

@@ -239,7 +239,9 @@ func (t *trial) hitNode(node int, action scenario.Action, span time.Duration) {
 	m := &t.meter
 	t.countGrant(node, t.Now())
 	if held := m.held[node]; action == scenario.Kill && m.orphaned[node].ends != never {
-		held.Watts, held.Kept = max(held.Watts, m.orphaned[node].at(t.Now())), max(held.Kept, m.orphaned[node].Kept)
+		if last := m.orphaned[node]; t.Now() < last.ends {
+			held.Watts, held.Kept = max(held.Watts, last.at(t.Now())), max(held.Kept, last.Kept)
+		}
 		m.orphaned[node] = orphan{held, never}
 	}
 	if action == scenario.Kill || action == scenario.PowerOff {

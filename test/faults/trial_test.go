@@ -51,6 +51,8 @@ type trial struct {
 	metered bool
 	// sealed trials are rated ones whose swing a corridor keeps. Power then returns only by the budget in a minute.
 	sealed bool
+	// vacant trials have nodes with no job, which lend part of their floors.
+	vacant bool
 	// fencing trials strand a node for most of the storm, and have an eager driver to fence it.
 	fencing bool
 	upgrade upgrade
@@ -77,9 +79,14 @@ func (t *trial) failf(format string, args ...any) {
 }
 
 func (t *trial) say(format string, args ...any) {
-	if *story {
-		fmt.Printf("%8.3f  %s\n", t.Now().Seconds(), fmt.Sprintf(format, args...))
+	if !*story {
+		return
 	}
+	var now time.Duration
+	if t.World != nil {
+		now = t.Now()
+	}
+	fmt.Printf("%8.3f  %s\n", now.Seconds(), fmt.Sprintf(format, args...))
 }
 
 func pick[T any](t *trial, from ...T) T { return from[t.random.IntN(len(from))] }
@@ -143,6 +150,9 @@ func (t *trial) run() (err error) {
 	if t.metered {
 		text += t.meterSite()
 	}
+	if t.vacant {
+		text += t.vacateSite()
+	}
 	options := sim.Options{SnapshotBytes: pick(t, 2<<10, 8<<10, 1<<20), Allocators: t.allocators, Behind: t.upgrade.behind}
 	if t.wired != nil {
 		options.Wiring = t.wireSite()
@@ -180,6 +190,7 @@ func (t *trial) look() {
 	if t.wired != nil {
 		t.lookAtWiring()
 	}
+	t.checkFloors()
 	if *story && t.Now()%time.Second < lookEvery && t.Now() < 3*stormUntil {
 		t.say("%s", t.describe())
 	}

@@ -28,11 +28,21 @@ type Hardware struct {
 	SensorError float64 `cbor:"SensorError,omitempty" json:"SensorError,omitzero" since:"1,optional"`
 	// Ballast is true if the accelerators take a least draw.
 	Ballast bool `cbor:"Ballast,omitempty" json:"Ballast,omitzero" since:"1,optional"`
+	// NodeIdle is the most that the whole node draws with no job and no ballast, or 0 if that is not stated.
+	NodeIdle Watts `cbor:"210,keyasint,omitempty" json:"NodeIdle,omitzero" since:"3,optional"`
 }
 
 // NodeFloor is the allocation reserved for the node whether or not it has a lease.
 func (h *Hardware) NodeFloor() Watts {
 	return h.Base + h.Cost(Watts(h.Accelerators)*h.Floor)
+}
+
+// Gap is the part of its floor that the node cannot draw while it is idle.
+func (h *Hardware) Gap() Watts {
+	if h.NodeIdle == 0 {
+		return 0
+	}
+	return max(h.NodeFloor()-h.NodeIdle, 0)
 }
 
 // SameFloor reports whether other has the same accelerators and costs as much at

@@ -111,7 +111,7 @@ func (c *Controller) updateHost() {
 	}
 	if len(h.touched) > 0 {
 		for _, tally := range c.state.Feeders() {
-			u.Tallies = append(u.Tallies, allocator.Tally{Least: tally.Least, Basis: tally.Weights, Recorded: tally.Failed})
+			u.Tallies = append(u.Tallies, allocator.Tally{Least: tally.Least, Basis: tally.Weights, Recorded: tally.Failed, Gaps: tally.Gaps})
 		}
 	}
 	u.Allots = c.state.Version() >= state.V3

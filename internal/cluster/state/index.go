@@ -135,6 +135,8 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	t.Nodes += sign
 	t.Floors += site.Watts(sign) * node.Reserved()
 	t.Weights += site.Watts(sign) * node.Weight()
+	t.Gaps += site.Watts(sign) * node.Gap()
+	t.IdleGaps += site.Watts(sign) * node.IdleGap()
 	t.Failed += site.Watts(sign) * node.FailedWatts()
 	if node.Unsettled {
 		t.Unsettled += sign

@@ -211,6 +211,8 @@ func (n *NodeSpec) check() *Refusal {
 		return refuse(Invalid, "ungoverned peak: %v is not between 0 and 1 MW", n.Ungoverned)
 	case h.Base < 0 || h.Base > 1e7 || h.Idle < 0:
 		return refuse(Invalid, "base and idle: %v and %v are out of range", h.Base, h.Idle)
+	case h.NodeIdle != 0 && h.NodeIdle < site.Watts(h.Accelerators)*h.Idle:
+		return refuse(Invalid, "node idle: %v is less than its %d idle accelerators alone draw, at %v each", h.NodeIdle, h.Accelerators, h.Idle)
 	case !(h.Overshoot >= 0 && h.Overshoot <= 10):
 		return refuse(Invalid, "overshoot: %v is not between 0 and 10", h.Overshoot)
 	case h.Actuation < 0 || h.SensorLag < 0 || h.SensorAverage < 0 || !(h.SensorNoise >= 0):

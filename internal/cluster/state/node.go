@@ -151,6 +151,8 @@ type Tally struct {
 	Peaks site.Watts
 	// LeastFull is what Least would be with every accelerator used.
 	LeastFull site.Watts
+	// Gaps and IdleGaps are the sums of [Node.Gap] and [Node.IdleGap].
+	Gaps, IdleGaps site.Watts
 	// Weights and Failed are the sums of [Node.Weight] and [Node.FailedWatts].
 	Weights, Failed site.Watts
 }

@@ -16,10 +16,12 @@ import (
 	pb "splay/api/splayv1"
 	"splay/client"
 	"splay/internal/base/site"
+	"splay/internal/base/wait"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/guardd"
 	"splay/internal/daemon/runner"
 	"splay/internal/daemon/translate"
+	"splay/internal/power/lease"
 )
 
 // Run is a node's agent. It enrols the node if need be, and serves until ctx
@@ -89,6 +91,9 @@ func Run(ctx context.Context, config *Config, supply Supplier) error {
 	}
 	if r.Hardware.Peak != m.guard.Hardware.Peak {
 		m.changePeak(ctx, config)
+	}
+	if m.guard.Hardware.Gap() < r.Hardware.Gap() { // the last agent may have lent more than this one knows of
+		wait.For(ctx, lease.LongestPledge)
 	}
 	r.Hardware = m.guard.Hardware // the controllers hear of any other change when the node checks in
 	slog.Info("agent is up", "node", r.Credential.Node, "name", r.Name, "feeder", r.Feeder, "mode", r.Mode,

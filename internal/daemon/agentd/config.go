@@ -63,6 +63,7 @@ type Config struct {
 type Hardware struct {
 	Model           string      `yaml:"model"`
 	BaseW           *site.Watts `yaml:"base_w"`
+	NodeIdleW       *site.Watts `yaml:"node_idle_w"`
 	GPUs            *int        `yaml:"gpus"`
 	CPUs            *int64      `yaml:"cpus"`
 	MemoryGiB       *int64      `yaml:"memory_gib"`
@@ -159,6 +160,8 @@ func (h *Hardware) check() error {
 		return fmt.Errorf("hardware.sensor_noise: must be a part from 0 to 1, such as 0.02, not %v", *h.SensorNoise)
 	case h.SensorError != nil && !(*h.SensorError >= 0 && *h.SensorError < 1):
 		return fmt.Errorf("hardware.sensor_error: must be a part from 0 to under 1, such as 0.05, not %v", *h.SensorError)
+	case h.NodeIdleW != nil && *h.NodeIdleW <= 0:
+		return fmt.Errorf("hardware.node_idle_w: must be over 0, not %v; leave it out to have an idle node keep its floor", *h.NodeIdleW)
 	case h.IdleW != nil && *h.IdleW < 0:
 		return fmt.Errorf("hardware.idle_w: must not be negative, as %v is", *h.IdleW)
 	}
@@ -193,6 +196,6 @@ func (h *Hardware) over(found site.Hardware) site.Hardware {
 		Overshoot: *cmp.Or(h.Overshoot, &found.Overshoot), Actuation: millis(h.ActuationMS, found.Actuation),
 		SensorLag: millis(h.SensorLagMS, found.SensorLag), SensorAverage: millis(h.SensorAverageMS, found.SensorAverage),
 		SensorNoise: *cmp.Or(h.SensorNoise, &found.SensorNoise), SensorError: *cmp.Or(h.SensorError, &found.SensorError),
-		Ballast: *cmp.Or(h.Ballast, &found.Ballast),
+		Ballast: *cmp.Or(h.Ballast, &found.Ballast), NodeIdle: *cmp.Or(h.NodeIdleW, &found.NodeIdle),
 	}
 }

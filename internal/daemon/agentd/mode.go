@@ -24,6 +24,9 @@ func inMode(mode site.Mode, hardware site.Hardware) site.Hardware {
 	if mode == site.Shadow {
 		hardware.Floor, hardware.Ballast = hardware.Peak, false
 	}
+	if mode != site.Schedule { // work may start there unasked, so the node keeps its floor
+		hardware.NodeIdle = 0
+	}
 	return hardware
 }
 

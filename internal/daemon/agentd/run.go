@@ -110,6 +110,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	config.NodeMeter = m.nodeMeter
 	// A filler follows the sensors, and a power floor stops at nine tenths of the limit, so no real least draw is sure.
 	config.Adopts, config.SoftBallast = r.Mode != site.Schedule, m.cards != nil
+	config.Busy, config.Occupied = m.busy(), m.occupied
 	guarding, outer := m.guard, ctx
 	guarding.Boot = r.Boot
 	if guarding.Dir != "" {
@@ -155,6 +156,19 @@ func (m *machine) runAgent(ctx context.Context) error {
 		return err
 	}
 	return errRivalGone
+}
+
+// occupied is as in agent.Config.
+func (m *machine) occupied() bool {
+	return m.health.foreign.Slots() != 0 || m.strays != nil && m.strays()
+}
+
+// busy is as in agent.Config.
+func (m *machine) busy() bool {
+	if last := m.current.Load(); last != nil && last.agent.Assigned() != 0 {
+		return len(last.hailing.assigned) > 0 || m.occupied()
+	}
+	return m.since > 0 || m.occupied()
 }
 
 // renounce has the node's agent give up its allocation, as soon as there is one.

@@ -24,6 +24,7 @@ func HardwareMessage(h site.Hardware) *pb.Hardware {
 		SensorNoise:     h.SensorNoise,
 		SensorError:     h.SensorError,
 		Ballast:         h.Ballast,
+		NodeIdleW:       float64(h.NodeIdle),
 	}
 }
 
@@ -42,5 +43,6 @@ func Hardware(h *pb.Hardware) site.Hardware {
 		SensorNoise:   h.GetSensorNoise(),
 		SensorError:   h.GetSensorError(),
 		Ballast:       h.GetBallast(),
+		NodeIdle:      site.Watts(h.GetNodeIdleW()),
 	}
 }

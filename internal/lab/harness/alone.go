@@ -117,6 +117,7 @@ func describe(s *scenario.Scenario, h site.Hardware) {
 	a := &s.Accelerator
 	s.Site.AcceleratorsPerNode, s.Site.NodeBaseW = h.Accelerators, float64(h.Base)
 	a.PeakW, a.FloorW, a.IdleW, a.Overshoot, a.SensorNoise = float64(h.Peak), float64(h.Floor), float64(h.Idle), h.Overshoot, h.SensorNoise
+	s.Site.NodeIdleW = float64(h.NodeIdle)
 	a.SensorError, a.Ballast = h.SensorError, h.Ballast
 	a.ActuationMS, a.SensorLagMS, a.SensorAverageMS = 1e3*h.Actuation.Seconds(), 1e3*h.SensorLag.Seconds(), 1e3*h.SensorAverage.Seconds()
 }

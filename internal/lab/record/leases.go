@@ -45,6 +45,7 @@ type Leases struct {
 type holding struct {
 	entitlement  lease.Entitlement
 	floor, watts site.Watts
+	gap          site.Watts // a stretch that is this far under the floor has no row
 	from         time.Duration
 	due          time.Duration // in expiries; never after the next change
 	feeder       site.FeederID
@@ -69,13 +70,18 @@ func Lease(watts site.Watts, expiry time.Duration) lease.Entitlement {
 	return lease.Entitlement{Watts: watts, Until: mono.Time(expiry), Expiry: mono.Time(expiry)}
 }
 
+// Unpowered returns the entitlement of a node that has lost its power. It runs no job until its next agent has a lease.
+func Unpowered(hardware site.Hardware) lease.Entitlement {
+	return lease.Entitlement{Fallback: lease.Fallback{Kept: -hardware.Gap(), From: mono.Never}}
+}
+
 // NewLeases follows count nodes from first, which hold nothing at time 0. It calls step in time
 // order. If grants is not nil it takes their rows of grants.csv, and must remember its own errors.
 func NewLeases(s *scenario.Scenario, first, count int, grants io.Writer, step func(Step)) *Leases {
 	l := &Leases{step: step, grants: grants, first: first, nodes: make([]holding, count), end: s.Duration()}
 	for i := range l.nodes {
 		hardware := s.HardwareOf(first + i)
-		l.nodes[i] = holding{floor: hardware.NodeFloor(), feeder: s.Feeder(first + i), due: agenda.Never}
+		l.nodes[i] = holding{floor: hardware.NodeFloor(), gap: hardware.Gap(), feeder: s.Feeder(first + i), due: agenda.Never}
 	}
 	return l
 }
@@ -152,7 +158,7 @@ func (l *Leases) set(i int, step Step) {
 
 // list writes a node's stretch up to now as a row of grants.csv.
 func (l *Leases) list(i int) {
-	if h := &l.nodes[i]; l.grants != nil && h.watts > 0 && l.now > h.from {
+	if h := &l.nodes[i]; l.grants != nil && h.watts > -h.gap && l.now > h.from {
 		line := strconv.AppendInt(l.line[:0], int64(l.first+i), 10)
 		line = appendSeconds(append(line, ','), h.from)
 		line = appendSeconds(append(line, ','), l.now)

@@ -162,6 +162,11 @@ func (s *Scenario) checkFields(c *checker) {
 	c.count("nodes", s.Site.Nodes, MaxNodes)
 	c.count("accelerators_per_node", s.Site.AcceleratorsPerNode, site.MaxAccelerators)
 	c.within("node_base_w", s.Site.NodeBaseW, 0, maxDeviceW)
+	c.within("node_idle_w", s.Site.NodeIdleW, 0, maxDeviceW)
+	for _, k := range s.AllKinds() {
+		cards := float64(s.Site.AcceleratorsPerNode) * math.Ceil(k.Accelerator.IdleW)
+		c.need(s.Site.NodeIdleW == 0 || s.Site.NodeIdleW >= cards, "node_idle_w", "less than the %v W that a node's idle accelerators alone draw", cards)
+	}
 	c.within("controllers", float64(s.Site.Controllers), 1, MaxControllers)
 	c.within("feeders", float64(s.Site.Feeders), 1, float64(min(MaxFeeders, max(1, s.Site.Nodes))))
 	c.within("feeder_cap_w", s.Site.FeederCapW, 0, maxWatts)

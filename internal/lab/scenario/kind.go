@@ -82,6 +82,7 @@ func (s *Scenario) HardwareOfKind(k *Kind) site.Hardware {
 		SensorNoise:   a.SensorNoise,
 		SensorError:   a.SensorError,
 		Ballast:       a.Ballast,
+		NodeIdle:      site.Watts(math.Ceil(s.Site.NodeIdleW)),
 	}
 }
 

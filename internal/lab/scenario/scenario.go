@@ -33,6 +33,7 @@ type Site struct {
 	Nodes               int         `json:"nodes"`
 	AcceleratorsPerNode int         `json:"accelerators_per_node"`
 	NodeBaseW           float64     `json:"node_base_w"`
+	NodeIdleW           float64     `json:"node_idle_w,omitzero"` // 0: its floor
 	Controllers         int         `json:"controllers"`
 	Feeders             int         `json:"feeders"`
 	FeederCapW          float64     `json:"feeder_cap_w,omitzero"` // 0: none

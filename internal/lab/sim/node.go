@@ -10,6 +10,7 @@ import (
 	"splay/internal/lab/agenda"
 	"splay/internal/lab/footprint"
 	"splay/internal/lab/plant"
+	"splay/internal/lab/record"
 	"splay/internal/lab/scenario"
 	"splay/internal/power/agent"
 	"splay/internal/power/guard"
@@ -69,10 +70,11 @@ type blocked struct {
 	result      guard.Result
 }
 
-func (n *node) init(w *World, index int) {
+func (n *node) init(w *World, index int, running []wire.Task) {
 	n.Node, n.world, n.index = w.Plant.Node(index), w, index
 	n.inbox = n.room[:0]
 	n.sender = sender{process: NodeProcess(index), random: w.scenario.Rand("node", index)}
+	n.Run(running)
 	n.revive()
 	n.agentDue = n.agentDue.Add(time.Duration(n.random.Int64N(int64(startSpread))))
 	n.schedule()
@@ -86,7 +88,7 @@ func (n *node) revive() {
 	n.fetches = 0
 	if n.unpowered > 0 {
 		if n.guard != nil { // Its allocation goes with its power.
-			n.lane.holds = append(n.lane.holds, hold{at: n.now, node: n.index})
+			n.lane.holds = append(n.lane.holds, hold{at: n.now, node: n.index, entitlement: record.Unpowered(w.scenario.HardwareOf(n.index))})
 		}
 		n.guard, n.blocked, n.hung = nil, nil, nil
 	} else if n.guard == nil {
@@ -102,7 +104,7 @@ func (n *node) revive() {
 			Node: scenario.NodeID(n.index), Hardware: w.scenario.HardwareOf(n.index),
 			Controllers: w.control.members, Boot: n.boots, Since: n.Since(), Seed: n.random.Uint64(),
 			NodeMeter: n.ownMeter(),
-			Inherited: n.guard.Legacy(),
+			Inherited: n.guard.Legacy(), Busy: n.Since() > 0,
 		}, n)
 	}
 	n.settle(n.clock.local(n.now))

@@ -109,8 +109,7 @@ func New(s *scenario.Scenario, options Options) (*World, error) {
 	w.nodes = make([]node, s.Site.Nodes)
 	w.crew.init(w)
 	for i := range w.nodes {
-		w.nodes[i].init(w, i)
-		w.nodes[i].Run(founded.Node(scenario.NodeID(i)).Assignment.Tasks)
+		w.nodes[i].init(w, i, founded.Node(scenario.NodeID(i)).Assignment.Tasks)
 	}
 	for _, job := range w.Jobs {
 		w.enlist(job.Job)

@@ -38,6 +38,10 @@ type Config struct {
 	Waiting func(job site.JobID, attempt uint32) bool
 	// Runs likewise reports whether a task is known to be running. If it is nil, any is that has not ended.
 	Runs func(job site.JobID, attempt uint32) bool
+	// Busy says that an earlier agent's tasks may be running. Occupied reports whether the node has any work that is not
+	// assigned to it. It may be nil, and must not block. Either keeps the node from lending any of its floor.
+	Busy     bool
+	Occupied func() bool
 	// Adopts says that something else starts the node's work, and SoftBallast that its least draws follow a fall late or in part.
 	Adopts, SoftBallast bool
 }

@@ -71,7 +71,7 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 
 // mayStart reports whether a task that has not run under this agent may be started.
 func (a *Agent) mayStart(task wire.Task) bool {
-	if !a.seal.unsure && (a.seal.node == nil || a.seal.node.Open(task.Slots)) {
+	if a.vacancy.hasFloor && !a.seal.unsure && (a.seal.node == nil || a.seal.node.Open(task.Slots)) {
 		return true
 	}
 	// A task that is to stop starts nothing. To hold back one that an earlier agent was given would end it.

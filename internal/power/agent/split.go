@@ -189,7 +189,7 @@ func (a *Agent) handBack(now mono.Time) bool {
 	if a.retry != mono.Never || a.cost(essential) > limits {
 		limits = max(limits, a.cost(essential))
 	}
-	free := held - a.demand.Cover.Planned().Grant(limits, a.hw.NodeFloor(), a.offer.Spare) - a.excess()
+	free := held - a.holder.Needs(a.demand.Cover.Planned().Grant(limits, a.hw.NodeFloor(), a.offer.Spare)+a.excess())
 	// Watts sent to an allocator that has stopped answering are frozen with it.
 	// The node's own jobs can use them in the meantime.
 	unanswered := a.asked != 0 && now.Sub(a.asked) > 2*a.holder.RoundTrip()+10*time.Millisecond
@@ -198,11 +198,11 @@ func (a *Agent) handBack(now mono.Time) bool {
 	}
 	a.spend(now)
 	returned := a.holder.Return(free)
-	if returned == 0 && a.holder.Taken() > 0 {
+	if returned == 0 && (a.holder.Taken() > 0 || free > held) {
 		return false
 	}
 	a.hold(now)
-	a.order.Budget = min(a.order.Budget, a.demand.Cover.Limits(held-returned, a.hw.NodeFloor()))
+	a.order.Budget = min(a.order.Budget, a.demand.Cover.Limits(max(held-returned, 0), a.hw.NodeFloor()))
 	if float64(free) < worthHurrying*float64(a.hw.NodePeak()) || a.offer.Spare > 0 || a.status.Absent {
 		return false
 	}

@@ -146,12 +146,12 @@ func (h *Host) giveWithin(now mono.Time, n *node, ask *lease.Ask, grant *lease.G
 	if !ask.Lends {
 		room = min(room, n.outlet.Ceiling())
 	}
-	f.ledger.Give(&n.session, min(watts, room-n.session.Held()))
+	f.ledger.Give(&n.session, min(watts, room-n.held()))
 	if !n.outlet.Limited() {
 		return
 	}
 	told.Keep = min(f.level.Keep(n.ID), f.limits.Own(&n.outlet), room)
-	told.Loan = f.limits.Gave(now, &n.outlet, n.session.Held(), told.Keep, room)
+	told.Loan = f.limits.Gave(now, &n.outlet, max(n.held(), 0), told.Keep, room)
 	told.Promise = grant.Lend && !h.sealed() // A sealed node's limits move only as the corridor orders.
 }
 

@@ -17,7 +17,7 @@ const confirmWithin = 800 * time.Millisecond
 type pledge struct {
 	until      mono.Time
 	epoch      lease.Epoch
-	taken      site.Watts
+	taken, gap site.Watts // taken counts from the floor
 	allocation site.Watts
 	// confirmed is the latest epoch in which it is known to have no more than the Part.
 	confirmed lease.Epoch
@@ -45,6 +45,8 @@ type lending struct {
 	loans Loans // as its primary last judged them
 	// withheld is what the share leaves out for silent nodes.
 	withheld site.Watts
+	// spared is how much of their floors the pledged nodes can do without.
+	spared site.Watts
 	// stands says that the feeder rests, and that its nodes have begun to take their allocations.
 	stands bool
 	// restsUntil is when the feeder may lend again, if it has lately been slowed or its gangs have had silent nodes.
@@ -75,6 +77,7 @@ func (n *node) takePledge(now mono.Time, ask *lease.Ask, demand *level.Demand) {
 		lasts = lease.Term + lease.Notice
 	}
 	p.until, p.epoch, p.taken, p.allocation = asked.Add(lease.Shrunk(lasts)), ask.Epoch, ask.Taken, min(max(ask.Allocation, 0), n.span)
+	p.gap, p.taken = ask.Gap, p.taken-ask.Gap
 	p.echo, p.uses = min(ask.Echo, now), uses(demand, &n.Hardware, lease.PartOf(page.Share, page.Basis))
 	// Until the seal, an agent that restarted could still get the Part of an older epoch from a server that lags.
 	if ask.Epoch == page.Epoch && p.allocation <= page.Part.Of(n.Weight) && asked >= n.feeder.ledger.Sealed() {
@@ -88,11 +91,12 @@ func (h *Host) allot(now mono.Time, n *node, ask *lease.Ask, grant *lease.Grant)
 	grant.Allocation, grant.Raises = page.Part.Of(n.Weight), page.Raises && n.counted() > 0 && h.weighs()
 	stray := f.strays() && ask.Server == h.self
 	grant.Lend = !f.loans.Resting && !stray
+	grant.Gaps = page.MostGaps > 0
 	if f.slowed {
 		grant.Pace = lease.RestingPace
 	}
-	// With no allocations nothing is owed. With whole ones the charge has room for every peak, and no node can borrow.
-	if page.Highest == 0 || page.Part == lease.Whole && n.counted() > 0 && h.weighs() {
+	// With no allocations and no gaps nothing is owed. With whole ones the charge has room for every peak, and no node can borrow.
+	if page.Highest == 0 && page.MostGaps == 0 || page.Part == lease.Whole && n.counted() > 0 && h.weighs() {
 		return
 	}
 	covered := f.heardCover()
@@ -135,7 +139,7 @@ func (h *Host) cover(now mono.Time) {
 		if !f.ledger.Primary() && (f.route.Up || f.route.Standby != h.self) {
 			f.ledger.Save(now, 0)
 			f.ledger.Withhold(0, 0)
-			f.withheld, f.stands = 0, false
+			f.withheld, f.spared, f.stands = 0, 0, false
 			continue
 		}
 		roll := f.callNodes(now, h.voucher.Lag())
@@ -143,8 +147,9 @@ func (h *Host) cover(now mono.Time) {
 			f.judgeLoans(now, &roll)
 		}
 		f.withhold(&roll, pressure)
+		f.spared = roll.spared
 		page := f.ledger.Page()
-		needless := page.Highest == 0 || page.Part == lease.Whole && f.weighed < page.Epoch
+		needless := page.Highest == 0 && page.MostGaps == 0 || page.Part == lease.Whole && f.weighed < page.Epoch
 		if needless || f.loans.Resting || !h.weighs() {
 			f.ledger.Save(now, 0)
 		} else {
@@ -181,9 +186,9 @@ func (n *node) pledged(now mono.Time) bool {
 // lacks returns how much more a pledged node may draw than it holds from this Host.
 func (n *node) lacks() site.Watts {
 	if !n.feeder.ledger.Keeps(&n.session) {
-		return n.pledge.taken
+		return n.pledge.taken + n.pledge.gap
 	}
-	return max(n.pledge.taken-n.session.Held(), 0)
+	return max(n.pledge.taken+n.pledge.gap-n.session.Held(), 0)
 }
 
 // covers returns this Host's covers, for the answer to a ping.

@@ -83,7 +83,7 @@ func (h *Host) sendLoads(now mono.Time, f *feeder, telemetry *wire.Telemetry) {
 		rack := &racks[places[n.Rack]]
 		rack.Nodes++
 		rack.Draw += n.draw
-		rack.Granted += n.floor + max(n.session.Held(), n.pledge.taken)
+		rack.Granted += n.floor + max(n.held(), n.pledge.taken)
 	}
 	telemetry.Reports, telemetry.Meters = nil, nil
 	for telemetry.Racks = range slices.Chunk(racks, perMessage) {

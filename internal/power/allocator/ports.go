@@ -76,7 +76,7 @@ type Update struct {
 }
 
 // Tally is what the replicated state sums up of a feeder's nodes, revoked ones included. Its fields are as in [lease.Load].
-type Tally struct{ Least, Basis, Recorded site.Watts }
+type Tally struct{ Least, Basis, Recorded, Gaps site.Watts }
 
 // Role is Raft's leadership as this controller sees it.
 type Role struct {

@@ -83,7 +83,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 	for _, n := range f.nodes {
 		if n.served(now) {
 			total.Nodes++
-			total.Granted += n.floor + max(n.session.Held(), n.pledge.taken)
+			total.Granted += n.floor + max(n.held(), n.pledge.taken)
 			total.Draw += n.draw
 			load.Stuck += n.stuck
 			load.Failed += n.failed
@@ -95,7 +95,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 	kept := h.tendCorridor(now, f, total.Draw, total.Granted, &summary)
 	total.Draw = f.sealing.correct(now, total.Draw)
 	if f.ledger.Primary() && !page.Counting() {
-		load.Frozen = max(page.Share-accounted, 0)
+		load.Frozen = max(page.Mint()-accounted, 0)
 	}
 	if empty := total.Nodes == 0; empty != f.empty {
 		f.empty, f.serving = empty, 0

@@ -41,6 +41,8 @@ type node struct {
 	feeder  *feeder
 	floor   site.Watts
 	span    site.Watts // from its floor to its peak
+	// gap and spare are as in its latest [lease.Ask].
+	gap, spare site.Watts
 
 	answered mono.Time // when this Host last answered it, as its server or not
 
@@ -146,11 +148,11 @@ func (n *node) served(now mono.Time) bool {
 func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 	h.NoteCall(now, request.Node)
 	n, ask := h.node(request.Node), request.Lease
-	if n == nil || !h.voucher.Ready() || ask.Carried > n.span {
+	if n == nil || !h.voucher.Ready() || ask.Gap < 0 || ask.Gap > n.floor || ask.Carried > n.span+ask.Gap {
 		h.counters.Ignored++
 		return nil
 	}
-	ask.Taken = min(ask.Taken, n.span)
+	ask.Taken = min(ask.Taken, n.span+ask.Gap)
 	ask.Overdrawn = min(ask.Overdrawn, n.span+n.floor) // No sensor's nonsense can empty a pool.
 	f := n.feeder
 	outcome := f.ledger.Take(&n.session, &ask)
@@ -190,6 +192,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		h.listen(now, n, request)
 		n.vetDemand(&h.demand, &request.Demand)
 		n.meter = h.demand.Meter
+		n.takeSpare(&ask, request)
 		n.takePledge(now, &ask, &h.demand)
 		h.takeBounds(now, n, &ask)
 		if n.stuck = 0; n.badLimits != 0 {
@@ -210,7 +213,11 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 // give lets the leveller propose, within what the ledger and the node can do.
 func (h *Host) give(now mono.Time, n *node, ask *lease.Ask, demand *level.Demand, reply *wire.Reply) {
 	ledger := n.feeder.ledger
-	books := level.Books{Held: n.session.Held(), Share: n.feeder.lendable(), Draw: n.draw, Ceiling: n.ceiling(), Limits: h.limitsOf(now, n)}
+	if reply.Lease.For > 0 {
+		n.giveFloor(n.spare)
+	}
+	books := level.Books{Held: max(n.held(), 0), Share: n.feeder.lendable(), Draw: n.draw, Ceiling: n.ceiling(), Limits: h.limitsOf(now, n)}
+	books.Share, books.Spared = books.Share+n.feeder.spared, n.feeder.spared
 	if ledger.Overdue() {
 		// Limits are rounded, and nodes put off slight changes. Aimed at the share
 		// itself, they could keep the last few watts, and a lower cap waiting, for ever.
@@ -225,11 +232,14 @@ func (h *Host) give(now mono.Time, n *node, ask *lease.Ask, demand *level.Demand
 		reply.Offer = level.Offer{Fills: true} // The leveller hears of too few nodes to judge.
 	}
 	watts = h.giveSealed(now, n, &books, reply, watts)
+	if reply.Lease.For > 0 && affordsIdleBallast(&reply.Offer) && n.Hardware.Burns() {
+		n.giveFloor(0)
+	}
 	most := n.span
 	if grant := &reply.Lease; ledger.Page().Highest > 0 && !n.canBorrow(grant) {
 		most = grant.Allocation
 		if !grant.Raises {
-			most = min(most, n.pledge.taken)
+			most = min(most, max(n.pledge.taken, 0))
 		}
 	}
 	h.giveWithin(now, n, ask, &reply.Lease, min(watts, books.Pool, most-books.Held))

@@ -56,7 +56,8 @@ type roll struct {
 	// owed is what a cover needs, and lent is the part of it that is for pledged nodes. oldest is the earliest epoch of their pledges.
 	owed, lent site.Watts
 	oldest     lease.Epoch
-	taken      bool // some node that is heard lives on its allocation
+	spared     site.Watts // by the pledged nodes, from under their floors
+	taken      bool       // some node that is heard lives on its allocation
 	// silent is the weight of the nodes that are not heard, and frozen is what they hold from this Host.
 	silent, frozen site.Watts
 	// held is what the others hold, and room is what the share has beyond their need at an equal level.
@@ -107,10 +108,13 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration) roll {
 	}
 	r := roll{oldest: page.Epoch, silent: basis, room: page.Share}
 	unpledged, confirmed, needed := page.Basis, site.Watts(0), 0.0
+	gaps := page.MostGaps // that are not pledged
 	for _, n := range f.nodes {
 		weight := n.counted()
 		if n.pledged(now) {
 			r.lent, r.oldest, unpledged = r.lent+n.lacks(), min(r.oldest, n.pledge.epoch), unpledged-weight
+			gaps -= n.pledgedGap()
+			r.spared += min(n.spare, n.pledgedGap())
 		} else if n.confirmed() {
 			unpledged, confirmed = unpledged-weight, confirmed+weight
 		}
@@ -118,18 +122,20 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration) roll {
 			r.frozen += f.ledger.Holds(&n.session)
 			continue
 		}
-		r.silent, r.held, r.room = r.silent-weight, r.held+f.ledger.Holds(&n.session), r.room-n.stuck
+		r.silent, r.held, r.room = r.silent-weight, r.held+f.ledger.Holds(&n.session)-n.gap, r.room-n.stuck
 		r.failed, r.taken = r.failed+n.failed, r.taken || n.pledge.taken > 0
 		if n.pledge.epoch != page.Epoch {
 			r.uncharged += n.stuck
 		}
-		r.unheld += max(n.stuck-f.ledger.Holds(&n.session), 0)
+		r.unheld += max(n.stuck-max(f.ledger.Holds(&n.session)-n.gap, 0), 0)
 		if lag+n.roundTrip+n.Hardware.Actuation+guard.Margin+spareTime > lease.Term-lease.PingEvery {
 			r.tight += weight
 		}
+		r.room += n.spare
 		needed += float64(weight) * (1 - lendUse*(1-n.pledge.uses))
 	}
 	r.owed = r.lent + page.Part.Over(confirmed) + page.Highest.Over(max(unpledged, 0))
+	r.owed += max(gaps, 0)
 	r.silent, r.room = max(r.silent, 0), r.room-equal.Over(site.Watts(needed))
 	return r
 }

@@ -44,7 +44,7 @@ func (g *Guard) fallBack() {
 	if slices.ContainsFunc(g.cards, func(c card) bool { return c.bad() }) {
 		g.fallback = lease.Fallback{}
 	}
-	g.cut, g.budget = mono.Never, g.fallback.Kept
+	g.cut, g.budget = mono.Never, max(g.fallback.Kept, 0)
 	if g.fallback.Allocation > 0 {
 		g.rises = g.fallback.From
 	}

@@ -102,6 +102,10 @@ type Feeder struct {
 	// Basis is the sum of the nodes' weights as Epoch opened, and Away is that of those which may have more than Part.
 	Basis site.Watts `cbor:"103,keyasint,omitempty" since:"3"`
 	Away  site.Watts `cbor:"104,keyasint,omitempty" since:"3"`
+
+	// Gaps is what Epoch mints beside its Share, and MostGaps is the highest such figure from Minted on: see gap.go.
+	Gaps     site.Watts `cbor:"210,keyasint,omitempty" since:"3"`
+	MostGaps site.Watts `cbor:"211,keyasint,omitempty" since:"3"`
 }
 
 // Counting reports whether a recount is under way.
@@ -143,6 +147,8 @@ type Change struct {
 	Confirmed site.Watts `cbor:"102,keyasint,omitempty" since:"3"`
 	// Basis, of an Open, is not replicated either. Whoever applies the change sums it from the nodes as they then are.
 	Basis site.Watts `cbor:"-"`
+	// Gaps, of an Open, is the sum of the nodes' gaps.
+	Gaps site.Watts `cbor:"210,keyasint,omitempty" since:"3"`
 }
 
 // Clone returns a copy that shares no memory with b.
@@ -242,6 +248,7 @@ func (b *Book) SkipAhead() {
 		f := &b.Feeders[i]
 		f.Epoch += 1 << 32
 		f.Oldest, f.Minted, f.Primary, f.Rating = f.Epoch, f.Epoch, Incarnation{}, Rating{}
+		f.Gaps, f.MostGaps = 0, 0
 		if b.Allotting {
 			f.Part, f.Highest, f.Raises, f.Away = 0, Whole, false, f.Basis
 		}
@@ -286,6 +293,7 @@ func (b *Book) Apply(c Change) error {
 		f.Epoch, f.Primary, f.Share, f.Charge = c.Epoch, c.Primary, c.Share, max(f.Charge, c.Share)
 		f.Rating = b.nextRating(&f)
 		f.Loosest = f.Loosest.max(f.Rating)
+		f.Gaps, f.MostGaps = c.Gaps, max(f.MostGaps, c.Gaps)
 		if c.Allots || b.Allotting {
 			b.openAllocations(&f, &c)
 		}
@@ -296,6 +304,7 @@ func (b *Book) Apply(c Change) error {
 			charge = b.settleAllocations(&f, c.Confirmed, charge)
 		}
 		f.Minted, f.Charge, f.Loosest = f.Epoch, charge, f.Rating
+		f.MostGaps = f.Gaps
 	case c.Step == NoteFailed:
 		f.Failed = c.Share
 	case c.Step == NoteUnheard:

@@ -143,7 +143,7 @@ func (h *Holder) takeCeiling(now mono.Time, grant *Grant, newest bool, before si
 		o.loan, o.loanUntil = told.Loan, ends
 	}
 
-	held := h.given - h.ask.Returned
+	held := h.holds()
 	if unlent := held - max(before, h.most(now)); unlent > 0 { // as when the answer is late
 		h.ask.Returned += unlent
 		held -= unlent
@@ -170,7 +170,7 @@ func (h *Holder) promiseUntil(now, until mono.Time) {
 	case o.promise.to == h.ask.Server:
 		o.promise.until = max(o.promise.until, until)
 	case now >= o.earlier.until.Add(Credit):
-		o.earlier, o.promise, o.carried = o.promise, promise{h.ask.Server, until}, max(h.ask.Carried, o.keep)
+		o.earlier, o.promise, o.carried = o.promise, promise{h.ask.Server, until}, max(h.ask.Carried-h.ask.Gap, o.keep)
 	}
 }
 
@@ -205,7 +205,7 @@ func (h *Holder) most(now mono.Time) site.Watts {
 
 // permitted returns until when the named limits let the node hold what it does.
 func (h *Holder) permitted() mono.Time {
-	if h.given-h.ask.Returned <= h.outlet.ceiling {
+	if h.holds() <= h.outlet.ceiling {
 		return mono.Never
 	}
 	return h.outlet.permitted
@@ -234,9 +234,9 @@ func (h *Holder) bounds(now mono.Time) Bounds {
 	case o.promise.to == h.ask.Server && o.promise.to.ID != 0:
 		b.Promise, b.Keep = max(o.promise.until.Sub(now), 0), o.keep
 	case now < o.earlier.until:
-		earlier.until, carried = max(earlier.until, o.promise.until), min(carried, max(h.ask.Carried, o.keep))
+		earlier.until, carried = max(earlier.until, o.promise.until), min(carried, max(h.ask.Carried-h.ask.Gap, o.keep))
 	default:
-		earlier, carried = o.promise, max(h.ask.Carried, o.keep)
+		earlier, carried = o.promise, max(h.ask.Carried-h.ask.Gap, o.keep)
 	}
 	if left := earlier.until.Add(Credit).Sub(now); left > 0 {
 		b.Earlier, b.Former, b.Carried = left, earlier.to.Boot, carried

@@ -63,6 +63,7 @@
 //
 // A node with no lease may draw its allocation, which allocation.go keeps within the charge. It lends that while it has
 // a lease, under a pledge (pledge.go), and may hold more only while a server keeps the others' in its pools (reserve.go).
+// An idle node lends part of its floor in the same way (gap.go).
 //
 // # Ratings
 //

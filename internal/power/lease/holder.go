@@ -37,12 +37,17 @@ type HolderConfig struct {
 	Span site.Watts
 	// Inherited is what the guard of the node's last agent was left with, if that is known. No two agents may inherit the same.
 	Inherited Fallback
+	// Gap is the part of its floor that the node cannot draw while it is idle, and Busy says that an earlier agent's jobs may be running.
+	Gap  site.Watts
+	Busy bool
 }
 
 // Holder is a node's side of the protocol. It starts with nothing but what it inherits.
 type Holder struct {
 	controllers []site.ControllerID
 	lead        time.Duration
+	gap         site.Watts
+	busy        bool
 
 	// ask holds the session. The node holds given − ask.Returned, which belongs
 	// to epoch and is leased until expiry.
@@ -87,6 +92,8 @@ func NewHolder(now mono.Time, config HolderConfig) *Holder {
 	return &Holder{
 		controllers: slices.Clone(config.Controllers),
 		lead:        config.Lead,
+		gap:         config.Gap,
+		busy:        config.Busy,
 		lender:      newLender(now, &config),
 		outlet:      newOutlet(now, &config),
 		ask:         Ask{Serial: Serial{Boot: config.Boot}},
@@ -174,7 +181,7 @@ func (h *Holder) Poll(now mono.Time) (Ask, []site.ControllerID) {
 	}
 	h.hurried, h.answered, h.left = false, false, 0
 	h.ask.Serial.Seq++
-	h.ask.Sent, h.ask.Held, h.ask.Overdrawn = now, entitlement.At(now), max(h.charged-max(entitlement.Watts, h.taken), 0)
+	h.ask.Sent, h.ask.Held, h.ask.Overdrawn = now, entitlement.At(now), max(h.charged-max(entitlement.Watts, h.taken, 0), 0)
 	h.pledge(now)
 	h.ask.Lag = now.Sub(h.echoed)
 	return h.ask, h.to
@@ -242,7 +249,10 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 	h.measure(now.Sub(grant.Sent))
 	h.answered = true
 
-	sender, before := Incarnation{from, grant.Boot}, h.given-h.ask.Returned
+	if grant.Gaps {
+		h.countFromGap()
+	}
+	sender, before := Incarnation{from, grant.Boot}, h.holds()
 	newest := grant.Session != 0 && grant.Session == h.ask.Session && sender == h.ask.Server && grant.Serial.Seq > h.served
 	if newest {
 		// A new server needs pledges for its cover, and can date only a session's second ask.
@@ -358,7 +368,7 @@ func (h *Holder) move(now mono.Time, server Incarnation, epoch Epoch) {
 	h.ask = Ask{
 		Serial: h.ask.Serial, Sent: h.ask.Sent,
 		Session: h.ask.Session + 1, Server: server, Epoch: epoch,
-		Carried: h.given, From: h.epoch,
+		Carried: h.given, From: h.epoch, Gap: h.ask.Gap, Spare: h.ask.Spare,
 	}
 	h.opened, h.waiting, h.hurried = h.ask.Serial.Seq+1, 0, true
 }
@@ -366,12 +376,12 @@ func (h *Holder) move(now mono.Time, server Incarnation, epoch Epoch) {
 // lapse returns everything that the node does not still draw, if the lease has ended.
 func (h *Holder) lapse(now mono.Time) {
 	h.leased = now < h.expiry
-	held := h.given - h.ask.Returned
+	held := h.holds()
 	h.take(now, held)
 	if h.leased {
 		return
 	}
-	h.ask.Returned = h.given - min(held, h.taken)
+	h.ask.Returned = h.given - max(min(held, h.taken)+h.ask.Gap, 0)
 	if h.epoch != h.ask.Epoch {
 		h.move(now, h.ask.Server, h.ask.Epoch) // It is too late for what was being carried.
 	}
@@ -382,16 +392,16 @@ func (h *Holder) lapse(now mono.Time) {
 func (h *Holder) Held(now mono.Time) (site.Watts, mono.Time) {
 	h.lapse(now)
 	if !h.leased {
-		return 0, h.expiry
+		return -h.ask.Gap, h.expiry
 	}
-	return h.given - h.ask.Returned, h.expiry
+	return h.holds(), h.expiry
 }
 
 // Return hands watts back with the next ask. The devices must have let go of
 // them already, and no order that counts on them may still be on its way.
 // It keeps those that a pledge or the guard counts on, and returns how many went.
 func (h *Holder) Return(watts site.Watts) site.Watts {
-	watts = max(min(watts, h.given-h.ask.Returned-max(h.charged, h.taken, h.kept)), 0)
+	watts = max(min(watts, h.holds()-max(h.Needs(h.charged), h.taken, h.kept)), 0)
 	h.ask.Returned += watts
 	return watts
 }

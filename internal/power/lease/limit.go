@@ -289,7 +289,7 @@ func (l *Limits) Take(now mono.Time, o *Outlet, s *Session, ask *Ask) {
 	if told.Promise > 0 && ask.Echo >= o.kept {
 		o.keep = min(told.Keep, o.span)
 	}
-	count := max(s.Held(), ask.Taken, o.keep) + ask.Overdrawn
+	count := max(s.Held()-ask.Gap, ask.Taken-ask.Gap, o.keep, 0) + ask.Overdrawn
 	o.overdrawn = ask.Overdrawn
 	if told.Promise > 0 {
 		o.owed = now.Add(stretched(longestPromise + Credit))

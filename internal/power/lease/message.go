@@ -77,6 +77,8 @@ type Ask struct {
 	Taken, Allocation site.Watts
 
 	Bounds Bounds
+	// Gap is how far under the node's floor Taken and the session's watts count from, and Spare is how much of that it can do without.
+	Gap, Spare site.Watts
 }
 
 // Earliest returns an instant on the server's clock that is no later than the
@@ -120,6 +122,8 @@ type Grant struct {
 	Lend bool
 
 	Ceiling Ceiling
+	// Gaps says that the feeder's watts include its nodes' gaps.
+	Gaps bool
 }
 
 // Route tells a node where its watts belong. It is advice: no choice of server

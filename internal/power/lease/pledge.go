@@ -24,6 +24,8 @@ import (
 const (
 	// Notice is how long after its lease would end a node may take its allocation.
 	Notice = 800 * time.Millisecond
+	// LongestPledge is the furthest ahead that any pledge reaches.
+	LongestPledge = Term + Notice + 2*RestingPace
 	// Cover is how far ahead a server covers. What exceeds Term is the standby's time to collect the pledges.
 	Cover = 900 * time.Millisecond
 
@@ -95,10 +97,13 @@ type lender struct {
 
 // newLender keeps any pledge that the node's last agent can have made, unless it inherits the true one.
 func newLender(now mono.Time, config *HolderConfig) lender {
-	l := lender{span: config.Span, pledged: now.Add(Term + Notice + 2*RestingPace), lowered: mono.Never, trusted: mono.Never}
+	l := lender{span: config.Span, pledged: now.Add(LongestPledge), lowered: mono.Never, trusted: mono.Never}
 	if last := config.Inherited; last.Allocation > 0 {
 		l.allocation, l.highest, l.taken, l.pledged = last.Allocation, last.Allocation, last.At(now), last.From
 		l.inherits = true
+	}
+	if config.Busy { // The last agent may have died between a start and its next order.
+		l.taken = max(l.taken, 0)
 	}
 	l.heir = Fallback{Kept: l.taken, Allocation: l.span, From: l.pledged}
 	return l
@@ -119,7 +124,7 @@ func (l *lender) Allocation() site.Watts { return l.allocation }
 // Renounce lowers the allocation to nothing, until a server raises it again.
 func (l *lender) Renounce() { l.allocation = 0 }
 
-// Taken returns what the node may draw whatever it holds. It is 0 while the node lends.
+// Taken returns what the node may draw whatever it holds. It is no more than 0 while the node lends.
 func (l *lender) Taken() site.Watts { return l.taken }
 
 // allot takes what a timely answer from a server with a majority says of the allocation.
@@ -160,7 +165,7 @@ func (h *Holder) take(now mono.Time, held site.Watts) {
 	case !h.leased:
 		h.taken = min(max(h.taken, h.keepable(now, held)), h.highest)
 	case held >= h.taken && now < h.leaves():
-		h.taken = 0
+		h.taken = -h.ask.Gap
 	default:
 		h.taken = min(h.taken, h.highest)
 	}
@@ -174,7 +179,7 @@ func (h *Holder) leaves() mono.Time { return h.until().Add(-h.lead - ahead) }
 
 // pledge fills in what an ask says of the allocation.
 func (h *Holder) pledge(now mono.Time) {
-	h.ask.Lends, h.ask.Taken, h.ask.Bounds = true, h.taken, h.bounds(now)
+	h.ask.Lends, h.ask.Taken, h.ask.Bounds = true, max(h.taken+h.ask.Gap, 0), h.bounds(now)
 	if now < h.trusted {
 		h.ask.Pledge, h.ask.Allocation = 0, h.span
 		return
@@ -222,7 +227,7 @@ func (h *Holder) usable(now mono.Time) Usable {
 // The node hands back none of the watts that it names until [Holder.Guarded] has had a later one.
 func (h *Holder) Fallback(now mono.Time, needed site.Watts) Fallback {
 	held, _ := h.Held(now)
-	kept := min(max(min(h.keepable(now, held), needed), h.taken), h.allocation)
+	kept := min(max(min(h.keepable(now, held), h.Needs(needed)), h.taken), h.allocation)
 	h.kept = max(h.kept, kept)
 	return Fallback{kept, h.allocation, h.pledged}
 }

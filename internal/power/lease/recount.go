@@ -68,7 +68,7 @@ func (l *Ledger) Follow(book *Book) (minted bool) {
 	if l.Primary() {
 		a := l.account(l.page.Epoch)
 		if a.recount == nil {
-			a.recount = &recount{share: l.page.Share, bequests: map[Incarnation]site.Watts{}}
+			a.recount = &recount{share: l.page.Mint(), bequests: map[Incarnation]site.Watts{}}
 		}
 		a.recount.pressed = book.cutWaits(&l.page) || book.derating()
 		a.recount.held = book.Held

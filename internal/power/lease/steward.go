@@ -56,6 +56,8 @@ type Load struct {
 	Basis, Silent site.Watts
 	// Stopped is the weight of those that are known to have no allocation.
 	Stopped site.Watts
+	// Gaps is the sum of its nodes' gaps.
+	Gaps site.Watts
 	// Reweighed says that some node's weight has changed since its epoch opened.
 	Reweighed bool
 	// Reached is how many nodes the primary is serving.
@@ -240,6 +242,9 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 		change.Allots, change.Basis, change.Part = true, load.Basis, min(load.part(page, change.Share), ceiling)
 	} else { // The primary may be of the last release, which withholds nothing for silent nodes.
 		change.Share = max(change.Share-load.unheard(page), 0)
+	}
+	if s.allots && !book.Held {
+		change.Gaps = load.Gaps
 	}
 	change.Primary, change.Reason = s.primary(now, book, id, load, health)
 	if change.Primary == page.Primary {

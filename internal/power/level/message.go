@@ -116,7 +116,9 @@ type Books struct {
 	// Share is the most that the feeder's nodes should hold together above their floors.
 	// It falls as soon as a lower share is ordered, before the ledger enforces that.
 	Share site.Watts
-	Draw  site.Watts // what the node has measured, base included
+	// Spared is the part of Share that nodes lend from under their floors, and that so adds nothing to what the feeder may draw.
+	Spared site.Watts
+	Draw   site.Watts // what the node has measured, base included
 	// Ceiling, unless it is 0, is the level of the nodes' allocations while the feeder rests on them.
 	// Every accelerator may then have that limit whatever its node holds, and none may have more.
 	Ceiling float64

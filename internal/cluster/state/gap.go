@@ -1,0 +1,27 @@
+package state
+
+import "splay/internal/base/site"
+
+// Gap returns the part of its floor that the node lends while it is idle. Only a node on which nothing but splay starts work has one.
+func (n *Node) Gap() site.Watts {
+	if n.Mode != site.Schedule || n.Revoked || n.Weight() == 0 {
+		return 0
+	}
+	return n.Hardware.Gap()
+}
+
+// EmptyGap returns what the node would lend if it had no task. It keeps its floor for a bad accelerator, and for work that splay did not start.
+func (n *Node) EmptyGap() site.Watts {
+	if n.Unsound() != 0 || n.Foreign > 0 {
+		return 0
+	}
+	return n.Gap()
+}
+
+// IdleGap returns what the node lends as it is.
+func (n *Node) IdleGap() site.Watts {
+	if len(n.Assignment.Tasks) > 0 {
+		return 0
+	}
+	return n.EmptyGap()
+}

@@ -1,0 +1,43 @@
+package allocator
+
+import (
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+	"splay/internal/power/level"
+	"splay/internal/power/wire"
+)
+
+// This file is a Host's part in lending the idle nodes' gaps, which package lease describes. The leveller knows nothing
+// of them. It is told of a share that is larger by what the nodes spare, and of no node that holds less than its floor.
+
+// held returns what the node holds from its session above its floor. That is negative while it lends its gap.
+func (n *node) held() site.Watts { return n.session.Held() - n.gap }
+
+// takeSpare takes a node's word on its gap. One that has yet to hear of a job spares nothing.
+func (n *node) takeSpare(ask *lease.Ask, request *wire.Request) {
+	n.gap, n.spare = ask.Gap, min(max(ask.Spare, 0), ask.Gap, n.Hardware.Gap())
+	if n.Assignment.Version > request.Assigned && len(n.Assignment.Tasks) > 0 {
+		n.spare = 0
+	}
+}
+
+// pledgedGap returns the gap that a cover need not keep for a pledged node. A node that the epoch does not count may have no floor to lend from.
+func (n *node) pledgedGap() site.Watts {
+	if n.counted() == 0 {
+		return 0
+	}
+	return min(n.pledge.gap, n.Hardware.Gap())
+}
+
+// giveFloor gives the node its floor but for some watts, as far as the pool goes.
+func (n *node) giveFloor(but site.Watts) {
+	if lacks := -but - n.held(); lacks > 0 {
+		n.feeder.ledger.Give(&n.session, lacks)
+	}
+}
+
+// affordsIdleBallast reports whether an idle node is to have its floor so that it can burn. That
+// costs far more than it burns, so while the jobs could use those watts it would lower the draw.
+func affordsIdleBallast(offer *level.Offer) bool {
+	return offer.Least > 0 && offer.Rest >= min(offer.Level, 1)-offer.Step
+}
