@@ -306,6 +306,9 @@ func (t *task) witness(now mono.Time, use *corridor.Use, setting corridor.Settin
 		from, until = min(f.Start.Add(f.End.Sub(f.Next)), now), f.Start.Add(-scaled(f.StartError, restMargin))
 	}
 	use.Rest = corridor.Rest{From: from.Sub(now), Until: until.Sub(now), Limit: max(f.Rest, site.Watts(gangGap*float64(f.RestDraw)))}
+	if !f.Started && t.limit <= setting.Limit {
+		use.Rest.Cycle = f.Next.Sub(f.Start)
+	}
 }
 
 // allocation returns the watts above its floor on which the node's least draws may rest.

@@ -18,7 +18,9 @@ const (
 	// A rest is worth a loan if it lasts for shortestRest of those ends: one for each promise and permit.
 	shortestRest = 4
 	// A permit is not changed for under 1/permitDivisor of itself, which would not be worth the writes.
-	permitDivisor = 8
+	permitDivisor = 32
+	// While its permit is changing or missing, a node asks again after unsettled.
+	unsettled = 40 * time.Millisecond
 )
 
 // lending is what the planner knows of the feeder's loans.
@@ -56,7 +58,6 @@ func (p *planner) tally(share site.Watts) {
 		}
 		p.followed += j.short
 		if j.rest.Until-j.rest.From >= shortestRest*(m.Hardware.Actuation+loanSlack) {
-			j.from, j.until = m.reported.Add(j.rest.From), m.reported.Add(j.rest.Until-m.Hardware.Actuation-reportTakes/2)
 			p.lenders = append(p.lenders, j)
 		}
 	}
@@ -84,6 +85,7 @@ func (p *planner) lend(now mono.Time, k *Keeper, m *member) (loan Loan) {
 		return Loan{}
 	}
 	loan, unfollowed := p.role(now, m)
+	wanted := loan.By
 	_, permitted := sidesOf(loan.Lends)
 	// A permit is of use only if it lasts until the next.
 	promised := k.loans[permitted].promised(now.Add(hw.Actuation + loanSlack + renewal))
@@ -107,6 +109,9 @@ func (p *planner) lend(now mono.Time, k *Keeper, m *member) (loan Loan) {
 		loan = Loan{}
 	}
 	loan.Again = p.again(now, hw, loan.Lends)
+	if loan.Again == 0 && lending > 0 && wanted > 0 && (loan.By == 0 || loan.By != m.loan.By) {
+		loan.Again = max(unsettled, hw.Actuation/2)
+	}
 	return loan
 }
 

@@ -55,6 +55,8 @@ type Use struct {
 type Rest struct {
 	From, Until time.Duration
 	Limit       site.Watts
+	// Cycle is the time from one rest to the next with no loan, or 0.
+	Cycle time.Duration
 }
 
 // after returns the same rest, counted from some time later.
@@ -62,7 +64,7 @@ func (r Rest) after(d time.Duration) Rest {
 	if r == (Rest{}) {
 		return r
 	}
-	return Rest{r.From - d, r.Until - d, r.Limit}
+	return Rest{r.From - d, r.Until - d, r.Limit, r.Cycle}
 }
 
 // Report is a sealed node's part of a request. Nobody changes one that has been sent.

@@ -162,6 +162,8 @@ func (p *planner) enter(now mono.Time, k *Keeper) {
 	peak := k.drawn.since(now.Add(-drawnFor)).Most - k.rest()
 	if middle, known := k.drawn.middle(now); known && !k.opened { // the feeders' peaks do not come together
 		peak = min(peak, middle-k.rest()+k.narrowest()/4)
+	} else if !k.opened { // the small jobs never all compute at once
+		peak += k.narrowest() / 6
 	}
 	p.entry = highest(0, p.ceiling, func(l level) bool {
 		return p.sum(func(it *item) site.Watts {

@@ -1,6 +1,7 @@
 package corridor
 
 import (
+	"cmp"
 	"time"
 
 	"splay/internal/base/mono"
@@ -43,6 +44,9 @@ type beat struct {
 	changed, rested mono.Time
 	// cycles are the latest times between the beginnings of its rests, and rests their lengths. Each is 0 until it is known.
 	cycles, rests [3]time.Duration
+	// cycle is the latest Rest.Cycle, and yields is until when the job goes on lending so as to fall out of step.
+	cycle  time.Duration
+	yields mono.Time
 }
 
 // take notes whether the job rests.
@@ -66,7 +70,7 @@ func (b *beat) take(now mono.Time, resting bool) {
 func (b *beat) turn(now mono.Time, ahead time.Duration) turn {
 	cycle, rest := median(b.cycles), median(b.rests)
 	switch since := now.Sub(b.rested); {
-	case b.resting && since > rest+ahead: // it is late to compute, as in a checkpoint
+	case b.late(now, ahead):
 		return resting
 	case cycle == 0 || cycle < 3*ahead || now.Sub(b.changed) > longestPhase:
 		return blind
@@ -74,6 +78,11 @@ func (b *beat) turn(now mono.Time, ahead time.Duration) turn {
 		return resting
 	}
 	return working
+}
+
+// late reports whether the job has rested for longer than usual by some time, as in a checkpoint.
+func (b *beat) late(now mono.Time, by time.Duration) bool {
+	return b.resting && now.Sub(b.rested) > median(b.rests)+by
 }
 
 func median(d [3]time.Duration) time.Duration {
@@ -95,8 +104,45 @@ func (p *planner) follow(now mono.Time, narrowest site.Watts) {
 		}
 		b.take(now, j.resting)
 		beats[id], j.turn = b, b.turn(now, handOver+2*j.witness.Hardware.Actuation)
+		if j.rest != (Rest{}) {
+			j.foresee(now, b)
+		}
 	}
 	p.beats = beats
+	p.stagger(now)
+	p.passOn(now)
+}
+
+// foresee dates the rest that a job's witness foresees, and gives the job its turn by that, which is finer than its beat.
+func (j *job) foresee(now mono.Time, b *beat) {
+	reported, actuation := j.witness.reported, j.witness.Hardware.Actuation
+	j.from, j.until = reported.Add(j.rest.From), reported.Add(j.rest.Until-actuation-reportTakes/2)
+	b.cycle = cmp.Or(j.rest.Cycle, b.cycle)
+	ahead := handOver + 2*actuation
+	if j.turn == blind || b.late(now, ahead) {
+		return
+	}
+	j.turn = working
+	if j.from.Sub(now) < ahead && j.until.Sub(now) > handOver/4 {
+		j.turn = resting
+	}
+}
+
+// passOn ends the turn of a job whose rest runs into a longer one. If they shared the width, the
+// second would have little to lend as the first began to compute.
+func (p *planner) passOn(now mono.Time) {
+	var last *job
+	for id := range p.beats {
+		j := p.jobs[id]
+		if j.from != 0 && j.turn == resting && j.from.Sub(now) < handOver*3/4 && (last == nil || j.until > last.until || j.until == last.until && j.from < last.from) {
+			last = j
+		}
+	}
+	for id := range p.beats {
+		if j := p.jobs[id]; last != nil && j.from != 0 && j.turn == resting && last.from < j.until && j.until < last.until {
+			j.turn = blind
+		}
+	}
 }
 
 // depthOf returns the depth of a turn, where the turns' depths add up to total.

@@ -37,7 +37,7 @@ func (r *Report) Vetted(hw *site.Hardware) *Report {
 		left &^= group.Slots
 		group.Limit, group.Least = within(group.Limit, hw.Floor, hw.Peak), within(group.Least, 0, hw.Peak)
 		group.Need, group.Low = within(group.Need, 0, 2*hw.Peak), within(group.Low, 0, hw.Peak)
-		group.Rest = Rest{near(group.Rest.From), near(group.Rest.Until), within(group.Rest.Limit, 0, hw.Peak)}
+		group.Rest = Rest{near(group.Rest.From), near(group.Rest.Until), within(group.Rest.Limit, 0, hw.Peak), near(group.Rest.Cycle)}
 		group.Holds = confined(group.Holds, anything(hw))
 		vetted.Groups[i] = group
 	}
