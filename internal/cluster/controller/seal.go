@@ -74,14 +74,15 @@ func (l *leader) obstacle() corridor.Keeping {
 	return corridor.Sealed
 }
 
-// hasGiants reports whether giants and quick jobs hold half of the accelerators in use, or would if a queued job of some size started.
-// There are none on a site that could not pass its budget even from idle to peak.
+// hasGiants reports whether giants, quick jobs and a sweep that is cheap to seal hold half of the accelerators in use, or would if
+// a queued job of some size started. There are none on a site that could not pass its budget even from idle to peak.
 func (l *leader) hasGiants(queued int) bool {
 	var hw *site.Hardware // the kind with the widest range
-	var span site.Watts
+	var span, bases site.Watts
 	for node := range l.state.Nodes(0) {
 		h := &node.Hardware
 		span += h.NodePeak() - h.Base - site.Watts(h.Accelerators)*h.Idle
+		bases += h.Base
 		if hw == nil || h.Peak-h.Idle > hw.Peak-hw.Idle {
 			hw = h
 		}
@@ -91,13 +92,22 @@ func (l *leader) hasGiants(queued int) bool {
 		return false
 	}
 	var giants, quick, all int
+	var rhythms, others []corridor.Rhythm
 	for job := range l.state.Jobs(state.Running, state.Stopping) {
 		all += job.Accelerators
+		rhythm := l.rhythmOf(job)
+		rhythms = append(rhythms, rhythm)
 		if corridor.Giant(job.Accelerators, hw, budget) {
 			giants += job.Accelerators
 		} else if l.pulses[job.ID].quick() {
 			quick += job.Accelerators
+		} else {
+			others = append(others, rhythm)
 		}
+	}
+	equal := hw.Afford(max(l.state.Book().Cap-bases, 0)) / site.Watts(max(l.state.Total().Accelerators, 1))
+	if corridor.Cheap(rhythms, equal, budget) {
+		giants += corridor.Sweep(others, hw.Idle, budget)
 	}
 	if corridor.Giant(quick, hw, budget) {
 		giants += quick
@@ -106,6 +116,16 @@ func (l *leader) hasGiants(queued int) bool {
 		giants, all = giants+queued, min(all+queued, l.state.Total().Accelerators)
 	}
 	return giants > 0 && 2*giants >= all
+}
+
+func (l *leader) rhythmOf(job *state.Job) corridor.Rhythm {
+	report, _ := l.site.Report(job.ID)
+	model := &report.Rhythm
+	rhythm := corridor.Rhythm{Accelerators: job.Accelerators, High: model.High, Low: model.Low, Speed: float64(report.Speed)}
+	if model.Known {
+		rhythm.Cycle, rhythm.Rest = model.Compute+model.Exchange, model.Exchange
+	}
+	return rhythm
 }
 
 func (p pulse) quick() bool { return p.cycle > 0 && p.cycle < corridor.QuickCycle }

@@ -163,6 +163,22 @@ func TestWhichSitesAreSealed(t *testing.T) {
 	}
 }
 
+func TestASweepSealsASiteOnlyWhereThatIsCheap(t *testing.T) {
+	t.Parallel()
+	for jobs, want := range map[string]bool{
+		`"period_s": 1.5, "compute_w": 1400, "exchange_w": 1000`: true,
+		`"compute_w": 1400, "exchange_w": 1000`:                  false, // they are not alike
+		`"period_s": 1.5, "compute_w": 1400`:                     false, // they would burn 13%
+		`"period_s": 1.5, "exchange_w": 1200`:                    false, // they would be slowed
+	} {
+		w := begin(t, 40, `{"duration_s": 41, "site": {"cap_w": 96000, "nodes": 8, "accelerators_per_node": 8, "swing_w": 16000},
+			"jobs": [{"name": "small", "count": 32, "accelerators": 2, %s}]}`, jobs)
+		if sealed := w.Controller(w.Leader()).State().Contract().Sealed; sealed != want {
+			t.Errorf("with %s it is sealed: %v", jobs, sealed)
+		}
+	}
+}
+
 func TestAGiantClimbsOntoAnEmptySiteWithinTheBudget(t *testing.T) {
 	t.Parallel()
 	w, err := New(parse(t, `{"duration_s": 480, "site": {%s}, "jobs": [{"name": "a", "count": 1, "accelerators": 128, "submit_s": 3}]}`, giantSite), Options{})
@@ -230,6 +246,58 @@ func TestTheRelayBurnsLessThanAStandingCorridor(t *testing.T) {
 		"jobs": [{"name": "a", "count": 1, "accelerators": 256, "period_s": 5, "duty": 0.75}, {"name": "b", "count": 1, "accelerators": 256, "period_s": 3.7, "duty": 0.75}]}`)
 	if !got.Held() || got.BallastShare > 0.085 || got.Goodput < 0.95 {
 		t.Fail()
+	}
+}
+
+const twins = `{"duration_s": 150, "settle_s": %d, "site": {"cap_w": 384000, "nodes": 16, "accelerators_per_node": 16, "swing_w": 64000},
+	"jobs": [{"name": "a", "count": 2, "accelerators": 128, "period_s": 4, "duty": 0.75, "start": "locked"}], "events": [%s]}`
+
+func TestTwinGiantsAreMovedOutOfStep(t *testing.T) {
+	t.Parallel()
+	// In step they would burn 12%, with a goodput of 0.947.
+	if got := judged(t, twins, 90, ""); !got.Held() || got.BallastShare > 0.07 || got.Goodput < 0.952 {
+		t.Fail()
+	}
+}
+
+func TestLoansLeaveTheGuaranteeStanding(t *testing.T) {
+	t.Parallel()
+	_, guaranteed := runSealed(t, twins, 60, "")
+	for second := 90; second < 150; second++ {
+		if !guaranteed[second] {
+			t.Fatalf("there is none at %d s", second)
+		}
+	}
+}
+
+func TestTheSealCanBeTurnedOffInTheMiddleOfALoan(t *testing.T) {
+	t.Parallel()
+	for second := 110; second < 114; second++ {
+		w := begin(t, second, twins, 60, "")
+		w.Propose(state.Command{SetSwing: &state.SetSwing{Sealing: new(state.SealNever)}}, func(state.Result) {})
+		if got := recordOf(t, w).Judge(); !got.Held() {
+			t.Errorf("at %d s: a swing of %.0f W, and %v", second, got.SwingW, got.Broken())
+		}
+	}
+}
+
+func TestLoansUnwindWithinTheBudgetWhoeverFallsSilent(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{
+		`"do": "set_network", "loss": 1`, `"do": "set_network", "loss": 0.4`, `"do": "isolate", "target": "nodes:8"`,
+		`"do": "pause", "target": "nodes:16"`, `"do": "kill", "target": "leader"`,
+	} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			var events []string
+			for at := 70.0; at < 140; at += 7.3 { // so that they fall all through the cycle
+				events = append(events, fmt.Sprintf(`{"at_s": %.1f, %s, "for_s": 3}`, at, fault))
+			}
+			run := recordOf(t, begin(t, 1, twins, 60, strings.Join(events, ",")))
+			if got, swing := run.Judge(), run.Swing(time.Minute, 150*time.Second); !got.Held() || swing >= 64000 || got.Goodput < 0.93 {
+				t.Errorf("a swing of %.0f W, goodput of %.3f, and %v", swing, got.Goodput, got.Broken())
+			}
+		})
 	}
 }
 

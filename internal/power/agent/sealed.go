@@ -46,6 +46,8 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 	switch {
 	case grant == nil:
 	case grant.Ticket != 0 && now >= reply.Lease.Sent.Add(reply.Lease.For): // another server may keep the corridor by now
+	case grant.Release && s.node != nil && s.node.InLoan(now): // the server will say so again
+		s.node.Offer(now, nil, 0)
 	case grant.Release:
 		if a.order.Sealed || s.inherited {
 			a.burner.fade(now, grant.Fade)

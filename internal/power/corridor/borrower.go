@@ -10,7 +10,7 @@ import (
 // This file is a node's side of the loans, whether it lends or borrows.
 
 // A lender whose watts have yet to come back asks for them every recallEvery, for recallFor.
-const recallEvery, recallFor = 15 * time.Millisecond, 100 * time.Millisecond
+const recallEvery, recallFor = 15 * time.Millisecond, 200 * time.Millisecond
 
 // dated is a Loan on the node's clock. The instants are those at which to write.
 type dated struct {
@@ -181,10 +181,15 @@ func (n *Node) hurry(now mono.Time, wasLending bool) {
 		bound, short := n.bindable(now, i), c.written.Limit < c.wanted
 		if bound != 0 && bound != c.bound && c.settles > n.reported || short && wasLending && n.lent != now {
 			n.askBy(now)
-		} else if short && now.Sub(n.lent) < recallFor+Interval {
+		} else if short && now.Sub(n.lent) < recallFor {
 			n.askBy(n.reported.Add(recallEvery))
 		}
 	}
+}
+
+// InLoan reports whether the node has a promise or a permit, or has lent so lately that its watts may not be back.
+func (n *Node) InLoan(now mono.Time) bool {
+	return n.loan.Narrow|n.loan.Widen != 0 || now.Sub(n.lent) < recallFor
 }
 
 // Asks reports whether the node should ask its server now, ahead of its next renewal.

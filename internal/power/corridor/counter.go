@@ -21,6 +21,8 @@ const (
 	permitDivisor = 32
 	// While its permit is changing or missing, a node asks again after unsettled.
 	unsettled = 40 * time.Millisecond
+	// The network counts as poor for waryFor after any node's report is overdue.
+	overdue, waryFor = 350 * time.Millisecond, 10 * time.Second
 )
 
 // lending is what the planner knows of the feeder's loans.
@@ -29,6 +31,8 @@ type lending struct {
 	lenders []*job
 	// short counts the accelerators whose limits hold them back, and followed those of them whose phases are known.
 	short, followed site.Watts
+	// wary is until when the network counts as poor.
+	wary mono.Time
 }
 
 // count adds a group to what its job could lend or borrow.
@@ -44,10 +48,16 @@ func (j *job) count(group *Group, hw *site.Hardware) {
 }
 
 // tally lists the lenders and counts the borrowers. There are no loans while watts must come back for a cut.
-func (p *planner) tally(share site.Watts) {
-	p.lending = lending{lenders: p.lenders[:0]}
+// Nor are there any while the network is poor: a lender whose watts came back late would hold up its whole gang.
+func (p *planner) tally(now mono.Time, k *Keeper, share site.Watts) {
+	p.lending = lending{lenders: p.lenders[:0], wary: p.wary}
+	for _, m := range k.members {
+		if !m.silent(now) && now.Sub(m.heard) > overdue {
+			p.wary = now.Add(waryFor)
+		}
+	}
 	cost := p.sum(func(it *item) site.Watts { return it.hw.Cost(it.Limit) - it.hw.Cost(it.hw.Floor) })
-	if p.rests || cost > share+share/100 {
+	if p.rests || now < p.wary || cost > share+share/100 {
 		return
 	}
 	for _, j := range p.jobs {

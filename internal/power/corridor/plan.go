@@ -154,7 +154,7 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 
 	p.enter(now, k)
 	p.spend(k, width, max(rise, 0))
-	p.tally(share)
+	p.tally(now, k, share)
 }
 
 // enter sets the level of the first orders. They put the corridor's top where the draw has lately had its peak.
