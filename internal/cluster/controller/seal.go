@@ -17,6 +17,8 @@ const (
 	queueLook = 1024
 	// sealTakes is how long the word that the site is sealed may take to reach the nodes. No job starts meanwhile.
 	sealTakes = time.Second
+	// ordersTake is how long it may be until the corridor's first orders hold.
+	ordersTake = 4 * time.Second
 	// A site that was sealed for its giants stays so until it has had none for keepSealed.
 	keepSealed = 10 * time.Minute
 )
@@ -37,7 +39,7 @@ type sealer struct {
 func newSealer(c *Controller) sealer {
 	s := sealer{needed: c.now}
 	if c.state.Contract().Sealed {
-		s.sealed = c.now.Add(-sealTakes)
+		s.sealed = c.now.Add(-ordersTake)
 	}
 	return s
 }
@@ -97,16 +99,17 @@ func (l *leader) hasGiants(queued int) bool {
 		all += job.Accelerators
 		rhythm := l.rhythmOf(job)
 		rhythms = append(rhythms, rhythm)
-		if corridor.Giant(job.Accelerators, hw, budget) {
+		switch {
+		case corridor.Giant(job.Accelerators, hw, budget):
 			giants += job.Accelerators
-		} else if l.pulses[job.ID].quick() {
+		case l.pulses[job.ID].quick():
 			quick += job.Accelerators
-		} else {
+		default:
 			others = append(others, rhythm)
 		}
 	}
 	equal := hw.Afford(max(l.state.Book().Cap-bases, 0)) / site.Watts(max(l.state.Total().Accelerators, 1))
-	if corridor.Cheap(rhythms, equal, budget) {
+	if corridor.Cheap(rhythms, l.state.Total().Accelerators, equal, budget) {
 		giants += corridor.Sweep(others, hw.Idle, budget)
 	}
 	if corridor.Giant(quick, hw, budget) {
@@ -173,7 +176,14 @@ func (l *leader) tendSeal() *corridor.Contract {
 func (c *Controller) sealed() bool { return c.state.Contract().Sealed }
 
 // ramps reports whether the jobs' starts and stops need pacing. A corridor keeps a budget that the operator has set, and not the default one.
-func (c *Controller) ramps() bool { return !c.sealed() || c.state.Swing().Budget == 0 }
+// It does so only once its first orders hold, so stops that were being paced as the site was sealed go on being so until then.
+func (c *Controller) ramps() bool {
+	if !c.sealed() || c.state.Swing().Budget == 0 || c.lead == nil {
+		return true
+	}
+	sealed := c.lead.sealer.sealed
+	return sealed == 0 || c.now.Sub(sealed) < ordersTake
+}
 
 // warms reports whether a placed job that has not begun everywhere may be waiting for a corridor to rise.
 func (l *leader) warms(job *state.Job) bool {

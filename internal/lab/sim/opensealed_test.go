@@ -119,3 +119,15 @@ func TestAnIdleSiteStopsBurningBesideDeadAgentsUnderANewLeader(t *testing.T) {
 		t.Errorf("it still burns %.0f W, after a swing of %.0f W", burnt, got.SwingW)
 	}
 }
+
+func TestASiteIsSealedWhileItsJobsAreBeingCancelled(t *testing.T) {
+	t.Parallel()
+	for _, second := range []int{91, 97} {
+		w := begin(t, second, `{"duration_s": 110, "settle_s": 45, "site": {"nodes": 20, "accelerators_per_node": 8, "cap_w": 320000, "swing_w": 80000},
+			"jobs": [{"name": "all", "count": 80, "accelerators": 2}], "events": [{"at_s": 90, "do": "cancel", "group": "all"}]}`)
+		w.Propose(state.Command{SetSwing: &state.SetSwing{Sealing: new(state.SealAlways)}}, func(state.Result) {})
+		if got := recordOf(t, w).Judge(); !got.Held() {
+			t.Errorf("sealed at %d s, it swung by %.0f W", second, got.SwingW)
+		}
+	}
+}

@@ -44,9 +44,10 @@ func (d *Drawn) middle(now mono.Time) (watts site.Watts, known bool) {
 func (d *Drawn) widen(now mono.Time, r Range, rest, width site.Watts) Range {
 	seen := d.since(max(d.bound, now.Add(-drawnFor))).minus(Range{rest, rest})
 	// Readings that are not taken together miss the extremes, and one of under nothing is of nodes that were not heard.
-	seen = Range{max(seen.Least-width/8, 0), seen.Most + width/8}
-	r.Least = min(r.Least, max(seen.Least, r.Most-width))
-	r.Most = max(r.Most, min(seen.Most, r.Least+width))
+	// The highest was surely drawn, so it counts whether or not it fits.
+	r.Most = max(r.Most, seen.Most+width/32)
+	r.Least = min(r.Least, max(seen.Least-width/8, 0, r.Most-width))
+	r.Most = max(r.Most, min(seen.Most+width/8, r.Least+width))
 	return r
 }
 

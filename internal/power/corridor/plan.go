@@ -152,6 +152,10 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 	rise := p.sum(func(it *item) site.Watts { return it.shut(p.goal(it, p.ceiling)).Most - it.span(it.firm, it.hw).Most })
 	width = min(width, k.width(max(rise, 0))-frozen)
 
+	// No ledger checks the first orders, so they stay near the draw.
+	if _, known := k.drawn.middle(now); known && !k.opened {
+		width = min(width, k.narrowest()/2)
+	}
 	p.enter(now, k)
 	p.spend(k, width, max(rise, 0))
 	p.tally(now, k, share)

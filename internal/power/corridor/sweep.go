@@ -54,12 +54,11 @@ func Sweep(jobs []Rhythm, idle, budget site.Watts) (largest int) {
 //
 //	ballast = Σ swing × rest ÷ cycle × (1 − budget ÷ Σ swing)
 //
-// Jobs that have yet to show a cycle are taken to be like the others.
-func Cheap(jobs []Rhythm, equal, budget site.Watts) bool {
-	var all, known, speeds, peaks, over, swings, resting float64
+// All of the site's accelerators are taken to run jobs like those that have shown a cycle, or a site that is filling or emptying would look cheap.
+func Cheap(jobs []Rhythm, accelerators int, equal, budget site.Watts) bool {
+	var known, speeds, peaks, over, swings, resting float64
 	for _, job := range jobs {
 		count := float64(job.Accelerators)
-		all += count
 		if job.Cycle == 0 {
 			continue
 		}
@@ -68,6 +67,6 @@ func Cheap(jobs []Rhythm, equal, budget site.Watts) bool {
 		speeds += count * job.Speed
 		swings, resting = swings+swing, resting+swing*float64(job.Rest)/float64(job.Cycle)
 	}
-	ballast := resting * max(1-float64(budget)*known/max(all*swings, 1), 0)
+	ballast := resting * max(1-float64(budget)*known/max(float64(accelerators)*swings, 1), 0)
 	return speeds >= unhindered*known && over <= peaks/100 && ballast <= fairBallast*(peaks-resting+ballast)
 }
