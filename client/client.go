@@ -117,6 +117,14 @@ func (c *Client) SetCap(ctx context.Context, request *pb.SetCapRequest) (*pb.Set
 	return c.SplayClient.SetCap(ctx, withDefaults(&pb.SetCapRequest{IdempotencyKey: rand.Text()}, request))
 }
 
+// Curtail orders a curtailment. A request with no idempotency key is given one, unless an OpenADR event brings its own.
+func (c *Client) Curtail(ctx context.Context, request *pb.CurtailRequest) (*pb.CurtailResponse, error) {
+	if request.GetOpenadrEvent() == "" {
+		request = withDefaults(&pb.CurtailRequest{IdempotencyKey: rand.Text()}, request)
+	}
+	return c.SplayClient.Curtail(ctx, request)
+}
+
 // withDefaults returns defaults, with every field that a request sets copied over it. The request is left as it was.
 func withDefaults[M proto.Message](defaults, request M) M {
 	proto.Merge(defaults, request)

@@ -17,6 +17,9 @@ func needsUpgrade(request any) bool {
 	if q, submits := request.(*pb.SubmitRequest); submits {
 		return hasNewField(q) || hasNewField(q.GetSpec())
 	}
+	if q, setsQuota := request.(*pb.SetQuotaRequest); setsQuota {
+		return hasNewField(q)
+	}
 	q, setsSwing := request.(*pb.SetSwingRequest)
 	return setsSwing && (len(q.GetLimits()) > 0 || q.GetSealing() != pb.Sealing_SEALING_UNSPECIFIED)
 }

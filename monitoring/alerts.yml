@@ -24,11 +24,18 @@ groups:
         # Until a first cap is in force, the site has no such series and a feeder has 0.
         expr: |
           (splay_cap_watts unless splay_cap_in_force_watts <= splay_cap_watts)
-          or splay_feeder_cap_watts != splay_feeder_cap_in_force_watts
+          or splay_feeder_cap_watts < splay_feeder_cap_in_force_watts
+          or (splay_feeder_cap_watts and splay_feeder_cap_in_force_watts == 0)
         for: 30s
         labels: {severity: page}
         annotations:
           summary: A lower cap was ordered{{ with $labels.feeder }} for feeder {{ . }}{{ end }}, and the grants are not yet known to be under it.
+      - alert: SplayCurtailmentNotMet
+        expr: splay_curtailments_unmet > 0 or splay_curtailment_short_watts > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: A curtailment is due and not known to be met, or cannot be met. See `splay curtail`.
       - alert: SplaySwingBroken
         expr: splay_swing_watts > splay_swing_bound_watts unless splay_power_returning == 1
         labels: {severity: warning}

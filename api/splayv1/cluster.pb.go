@@ -1342,7 +1342,7 @@ func (*ReleaseQueueResponse) Descriptor() ([]byte, []int) {
 type Token struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// viewer, user, operator, scheduler, enrol or node.
+	// viewer, user, operator, scheduler, facility, enrol or node.
 	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Expires       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expires,proto3" json:"expires,omitempty"`
@@ -1426,7 +1426,7 @@ func (x *Token) GetRevoked() bool {
 
 type CreateTokenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// viewer, user, operator, scheduler or enrol.
+	// viewer, user, operator, scheduler, facility or enrol.
 	Role string `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// If 0, a token of the role enrol expires after a day, and any other never does.

@@ -303,6 +303,8 @@ type JobSpec struct {
 	// Queue the job again if one of its nodes is silent for this long; 0 for never.
 	// A task that has no word from the controllers for half of that kills itself.
 	RequeueAfterS float64 `protobuf:"fixed64,19,opt,name=requeue_after_s,json=requeueAfterS,proto3" json:"requeue_after_s,omitempty"`
+	// The job is admitted at full power, and is neither slowed nor delayed while any other can give way. It needs a quota.
+	Protected bool `protobuf:"varint,260,opt,name=protected,proto3" json:"protected,omitempty"`
 	// Nodes by name, as in "gpu[01-04],gpu09". The job takes only these, or if they are too few, all of them and others.
 	Nodelist string `protobuf:"bytes,280,opt,name=nodelist,proto3" json:"nodelist,omitempty"`
 	// Nodes to keep off, written in the same way.
@@ -518,6 +520,13 @@ func (x *JobSpec) GetRequeueAfterS() float64 {
 		return x.RequeueAfterS
 	}
 	return 0
+}
+
+func (x *JobSpec) GetProtected() bool {
+	if x != nil {
+		return x.Protected
+	}
+	return false
 }
 
 func (x *JobSpec) GetNodelist() string {
@@ -3048,7 +3057,7 @@ var File_splay_v1_job_proto protoreflect.FileDescriptor
 
 const file_splay_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\x83\b\n" +
+	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xa2\b\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04gpus\x18\x02 \x01(\rR\x04gpus\x12\x1a\n" +
@@ -3077,7 +3086,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x0epower_priority\x18\x10 \x01(\x05R\rpowerPriority\x12 \n" +
 	"\vpreemptible\x18\x11 \x01(\bR\vpreemptible\x12\x17\n" +
 	"\agrace_s\x18\x12 \x01(\x01R\x06graceS\x12&\n" +
-	"\x0frequeue_after_s\x18\x13 \x01(\x01R\rrequeueAfterS\x12\x1b\n" +
+	"\x0frequeue_after_s\x18\x13 \x01(\x01R\rrequeueAfterS\x12\x1d\n" +
+	"\tprotected\x18\x84\x02 \x01(\bR\tprotected\x12\x1b\n" +
 	"\bnodelist\x18\x98\x02 \x01(\tR\bnodelist\x12\x19\n" +
 	"\aexclude\x18\x99\x02 \x01(\tR\aexclude\x12'\n" +
 	"\x06within\x18\x9a\x02 \x01(\x0e2\x0e.splay.v1.TierR\x06within\x12\x19\n" +

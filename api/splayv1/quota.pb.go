@@ -33,7 +33,9 @@ type Quota struct {
 	Priority      int32 `protobuf:"varint,3,opt,name=priority,proto3" json:"priority,omitempty"`
 	PowerPriority int32 `protobuf:"varint,4,opt,name=power_priority,json=powerPriority,proto3" json:"power_priority,omitempty"`
 	// What the user's jobs hold now.
-	HeldGpus      uint32 `protobuf:"varint,5,opt,name=held_gpus,json=heldGpus,proto3" json:"held_gpus,omitempty"`
+	HeldGpus uint32 `protobuf:"varint,5,opt,name=held_gpus,json=heldGpus,proto3" json:"held_gpus,omitempty"`
+	// Whether the user may submit protected jobs.
+	Protected     bool `protobuf:"varint,260,opt,name=protected,proto3" json:"protected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,6 +105,13 @@ func (x *Quota) GetHeldGpus() uint32 {
 	return 0
 }
 
+func (x *Quota) GetProtected() bool {
+	if x != nil {
+		return x.Protected
+	}
+	return false
+}
+
 // SetQuotaRequest changes the fields that it sets.
 type SetQuotaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -113,7 +122,8 @@ type SetQuotaRequest struct {
 	Priority      *int32  `protobuf:"varint,3,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
 	PowerPriority *int32  `protobuf:"varint,4,opt,name=power_priority,json=powerPriority,proto3,oneof" json:"power_priority,omitempty"`
 	// The fields that are not set go back to the default.
-	ResetOthers   bool `protobuf:"varint,5,opt,name=reset_others,json=resetOthers,proto3" json:"reset_others,omitempty"`
+	ResetOthers   bool  `protobuf:"varint,5,opt,name=reset_others,json=resetOthers,proto3" json:"reset_others,omitempty"`
+	Protected     *bool `protobuf:"varint,260,opt,name=protected,proto3,oneof" json:"protected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +189,13 @@ func (x *SetQuotaRequest) GetPowerPriority() int32 {
 func (x *SetQuotaRequest) GetResetOthers() bool {
 	if x != nil {
 		return x.ResetOthers
+	}
+	return false
+}
+
+func (x *SetQuotaRequest) GetProtected() bool {
+	if x != nil && x.Protected != nil {
+		return *x.Protected
 	}
 	return false
 }
@@ -352,23 +369,27 @@ var File_splay_v1_quota_proto protoreflect.FileDescriptor
 
 const file_splay_v1_quota_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/quota.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\"\x9d\x01\n" +
+	"\x14splay/v1/quota.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\"\xbc\x01\n" +
 	"\x05Quota\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x17\n" +
 	"\x04gpus\x18\x02 \x01(\rH\x00R\x04gpus\x88\x01\x01\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\x05R\bpriority\x12%\n" +
 	"\x0epower_priority\x18\x04 \x01(\x05R\rpowerPriority\x12\x1b\n" +
-	"\theld_gpus\x18\x05 \x01(\rR\bheldGpusB\a\n" +
-	"\x05_gpus\"\xd7\x01\n" +
+	"\theld_gpus\x18\x05 \x01(\rR\bheldGpus\x12\x1d\n" +
+	"\tprotected\x18\x84\x02 \x01(\bR\tprotectedB\a\n" +
+	"\x05_gpus\"\x89\x02\n" +
 	"\x0fSetQuotaRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x17\n" +
 	"\x04gpus\x18\x02 \x01(\rH\x00R\x04gpus\x88\x01\x01\x12\x1f\n" +
 	"\bpriority\x18\x03 \x01(\x05H\x01R\bpriority\x88\x01\x01\x12*\n" +
 	"\x0epower_priority\x18\x04 \x01(\x05H\x02R\rpowerPriority\x88\x01\x01\x12!\n" +
-	"\freset_others\x18\x05 \x01(\bR\vresetOthersB\a\n" +
+	"\freset_others\x18\x05 \x01(\bR\vresetOthers\x12\"\n" +
+	"\tprotected\x18\x84\x02 \x01(\bH\x03R\tprotected\x88\x01\x01B\a\n" +
 	"\x05_gpusB\v\n" +
 	"\t_priorityB\x11\n" +
-	"\x0f_power_priority\"9\n" +
+	"\x0f_power_priorityB\f\n" +
+	"\n" +
+	"_protected\"9\n" +
 	"\x10SetQuotaResponse\x12%\n" +
 	"\x05quota\x18\x01 \x01(\v2\x0f.splay.v1.QuotaR\x05quota\"\x88\x01\n" +
 	"\x11ListQuotasRequest\x127\n" +

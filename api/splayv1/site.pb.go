@@ -307,7 +307,9 @@ type GetSiteResponse struct {
 	SecondLimitW float64 `protobuf:"fixed64,23,opt,name=second_limit_w,json=secondLimitW,proto3" json:"second_limit_w,omitempty"`
 	Band         *Band   `protobuf:"bytes,24,opt,name=band,proto3" json:"band,omitempty"`
 	// How the swing budget and the grid's limits are kept. Unset from a controller that has not been upgraded.
-	Contract      *Contract `protobuf:"bytes,115,opt,name=contract,proto3" json:"contract,omitempty"`
+	Contract *Contract `protobuf:"bytes,115,opt,name=contract,proto3" json:"contract,omitempty"`
+	// Those that are not over, in the order in which they begin.
+	Curtailments  []*Curtailment `protobuf:"bytes,260,rep,name=curtailments,proto3" json:"curtailments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +536,13 @@ func (x *GetSiteResponse) GetBand() *Band {
 func (x *GetSiteResponse) GetContract() *Contract {
 	if x != nil {
 		return x.Contract
+	}
+	return nil
+}
+
+func (x *GetSiteResponse) GetCurtailments() []*Curtailment {
+	if x != nil {
+		return x.Curtailments
 	}
 	return nil
 }
@@ -2184,6 +2193,8 @@ type SetCapResponse struct {
 	// in_force takes on trust that the nodes which are not heard keep to their floors and allocations. This is the sum of
 	// both: 0 if every node is heard, and unset if that is not known or in_force is false.
 	SilentFloorsW *float64 `protobuf:"fixed64,20,opt,name=silent_floors_w,json=silentFloorsW,proto3,oneof" json:"silent_floors_w,omitempty"`
+	// Set if the cap is under the floors. It can then never be in force, and this says how far the draw has been shed.
+	Shedding      *Curtailment `protobuf:"bytes,260,opt,name=shedding,proto3" json:"shedding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2244,6 +2255,13 @@ func (x *SetCapResponse) GetSilentFloorsW() float64 {
 		return *x.SilentFloorsW
 	}
 	return 0
+}
+
+func (x *SetCapResponse) GetShedding() *Curtailment {
+	if x != nil {
+		return x.Shedding
+	}
+	return nil
 }
 
 type ListCapChangesRequest struct {
@@ -2602,10 +2620,10 @@ var File_splay_v1_site_proto protoreflect.FileDescriptor
 
 const file_splay_v1_site_proto_rawDesc = "" +
 	"\n" +
-	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x15splay/v1/outage.proto\"f\n" +
+	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x16splay/v1/curtail.proto\x1a\x15splay/v1/outage.proto\"f\n" +
 	"\x0eGetSiteRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x1b\n" +
-	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xee\a\n" +
+	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xaa\b\n" +
 	"\x0fGetSiteResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x13\n" +
 	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\x12#\n" +
@@ -2638,7 +2656,8 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x06outage\x18d \x01(\v2\x10.splay.v1.OutageR\x06outage\x12$\n" +
 	"\x0esecond_limit_w\x18\x17 \x01(\x01R\fsecondLimitW\x12\"\n" +
 	"\x04band\x18\x18 \x01(\v2\x0e.splay.v1.BandR\x04band\x12.\n" +
-	"\bcontract\x18s \x01(\v2\x12.splay.v1.ContractR\bcontract\"\xb2\v\n" +
+	"\bcontract\x18s \x01(\v2\x12.splay.v1.ContractR\bcontract\x12:\n" +
+	"\fcurtailments\x18\x84\x02 \x03(\v2\x15.splay.v1.CurtailmentR\fcurtailments\"\xb2\v\n" +
 	"\tTelemetry\x12\x13\n" +
 	"\x05age_s\x18\x01 \x01(\x01R\x04ageS\x12\x15\n" +
 	"\x06draw_w\x18\x02 \x01(\x01R\x05drawW\x12\x1b\n" +
@@ -2804,12 +2823,13 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12%\n" +
 	"\x05surge\x18\x05 \x01(\v2\x0f.splay.v1.SurgeR\x05surgeB\t\n" +
-	"\a_feeder\"\xb8\x01\n" +
+	"\a_feeder\"\xec\x01\n" +
 	"\x0eSetCapResponse\x12\x19\n" +
 	"\bin_force\x18\x01 \x01(\bR\ainForce\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x124\n" +
 	"\rsurge_removed\x18\x03 \x01(\v2\x0f.splay.v1.SurgeR\fsurgeRemoved\x12+\n" +
-	"\x0fsilent_floors_w\x18\x14 \x01(\x01H\x00R\rsilentFloorsW\x88\x01\x01B\x12\n" +
+	"\x0fsilent_floors_w\x18\x14 \x01(\x01H\x00R\rsilentFloorsW\x88\x01\x01\x122\n" +
+	"\bshedding\x18\x84\x02 \x01(\v2\x15.splay.v1.CurtailmentR\bsheddingB\x12\n" +
 	"\x10_silent_floors_w\"P\n" +
 	"\x15ListCapChangesRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\"z\n" +
@@ -2901,7 +2921,8 @@ var file_splay_v1_site_proto_goTypes = []any{
 	(Consistency)(0),               // 29: splay.v1.Consistency
 	(*Freshness)(nil),              // 30: splay.v1.Freshness
 	(*Outage)(nil),                 // 31: splay.v1.Outage
-	(*timestamppb.Timestamp)(nil),  // 32: google.protobuf.Timestamp
+	(*Curtailment)(nil),            // 32: splay.v1.Curtailment
+	(*timestamppb.Timestamp)(nil),  // 33: google.protobuf.Timestamp
 }
 var file_splay_v1_site_proto_depIdxs = []int32{
 	29, // 0: splay.v1.GetSiteRequest.consistency:type_name -> splay.v1.Consistency
@@ -2913,33 +2934,35 @@ var file_splay_v1_site_proto_depIdxs = []int32{
 	31, // 6: splay.v1.GetSiteResponse.outage:type_name -> splay.v1.Outage
 	14, // 7: splay.v1.GetSiteResponse.band:type_name -> splay.v1.Band
 	16, // 8: splay.v1.GetSiteResponse.contract:type_name -> splay.v1.Contract
-	0,  // 9: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
-	1,  // 10: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
-	13, // 11: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
-	13, // 12: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
-	0,  // 13: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
-	9,  // 14: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
-	10, // 15: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
-	12, // 16: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
-	11, // 17: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
-	2,  // 18: splay.v1.Contract.sealing:type_name -> splay.v1.Sealing
-	17, // 19: splay.v1.Contract.margins:type_name -> splay.v1.Margin
-	15, // 20: splay.v1.Margin.limit:type_name -> splay.v1.GridLimit
-	14, // 21: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
-	15, // 22: splay.v1.SetSwingRequest.limits:type_name -> splay.v1.GridLimit
-	2,  // 23: splay.v1.SetSwingRequest.sealing:type_name -> splay.v1.Sealing
-	13, // 24: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
-	13, // 25: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
-	29, // 26: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
-	30, // 27: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
-	24, // 28: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
-	32, // 29: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
-	13, // 30: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	32, // 9: splay.v1.GetSiteResponse.curtailments:type_name -> splay.v1.Curtailment
+	0,  // 10: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
+	1,  // 11: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
+	13, // 12: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
+	13, // 13: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
+	0,  // 14: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
+	9,  // 15: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
+	10, // 16: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
+	12, // 17: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
+	11, // 18: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
+	2,  // 19: splay.v1.Contract.sealing:type_name -> splay.v1.Sealing
+	17, // 20: splay.v1.Contract.margins:type_name -> splay.v1.Margin
+	15, // 21: splay.v1.Margin.limit:type_name -> splay.v1.GridLimit
+	14, // 22: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
+	15, // 23: splay.v1.SetSwingRequest.limits:type_name -> splay.v1.GridLimit
+	2,  // 24: splay.v1.SetSwingRequest.sealing:type_name -> splay.v1.Sealing
+	13, // 25: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
+	13, // 26: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
+	32, // 27: splay.v1.SetCapResponse.shedding:type_name -> splay.v1.Curtailment
+	29, // 28: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
+	30, // 29: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
+	24, // 30: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
+	33, // 31: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
+	13, // 32: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_site_proto_init() }
@@ -2948,6 +2971,7 @@ func file_splay_v1_site_proto_init() {
 		return
 	}
 	file_splay_v1_common_proto_init()
+	file_splay_v1_curtail_proto_init()
 	file_splay_v1_outage_proto_init()
 	file_splay_v1_site_proto_msgTypes[2].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[3].OneofWrappers = []any{}

@@ -79,6 +79,14 @@ const (
 	SplaySetCapProcedure = "/splay.v1.Splay/SetCap"
 	// SplaySetOutageCapProcedure is the procedure name of the Splay's SetOutageCap RPC.
 	SplaySetOutageCapProcedure = "/splay.v1.Splay/SetOutageCap"
+	// SplayCurtailProcedure is the procedure name of the Splay's Curtail RPC.
+	SplayCurtailProcedure = "/splay.v1.Splay/Curtail"
+	// SplayEndCurtailmentProcedure is the procedure name of the Splay's EndCurtailment RPC.
+	SplayEndCurtailmentProcedure = "/splay.v1.Splay/EndCurtailment"
+	// SplayListCurtailmentsProcedure is the procedure name of the Splay's ListCurtailments RPC.
+	SplayListCurtailmentsProcedure = "/splay.v1.Splay/ListCurtailments"
+	// SplayGetFlexProcedure is the procedure name of the Splay's GetFlex RPC.
+	SplayGetFlexProcedure = "/splay.v1.Splay/GetFlex"
 	// SplaySetSwingProcedure is the procedure name of the Splay's SetSwing RPC.
 	SplaySetSwingProcedure = "/splay.v1.Splay/SetSwing"
 	// SplaySetWiringProcedure is the procedure name of the Splay's SetWiring RPC.
@@ -340,6 +348,36 @@ var (
 			Procedure:  SplaySetOutageCapProcedure,
 		}
 	})
+	splayCurtailSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("Curtail"),
+			Procedure:  SplayCurtailProcedure,
+		}
+	})
+	splayEndCurtailmentSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("EndCurtailment"),
+			Procedure:  SplayEndCurtailmentProcedure,
+		}
+	})
+	splayListCurtailmentsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ListCurtailments"),
+			Procedure:        SplayListCurtailmentsProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	splayGetFlexSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("GetFlex"),
+			Procedure:        SplayGetFlexProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
 	splaySetSwingSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -576,6 +614,14 @@ type SplayClient interface {
 	SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error)
 	// SetOutageCap bounds what the site may draw while no node has a lease, and waits a few seconds for that to be in force.
 	SetOutageCap(context.Context, *SetOutageCapRequest) (*SetOutageCapResponse, error)
+	// Curtail bounds the draw for a time. If that holds already, it waits a few seconds for the caps to follow.
+	Curtail(context.Context, *CurtailRequest) (*CurtailResponse, error)
+	// EndCurtailment ends a curtailment now, on its ramp.
+	EndCurtailment(context.Context, *EndCurtailmentRequest) (*EndCurtailmentResponse, error)
+	// ListCurtailments lists the curtailments, and says how each is being met.
+	ListCurtailments(context.Context, *ListCurtailmentsRequest) (*ListCurtailmentsResponse, error)
+	// GetFlex says how low the draw can be brought in a second, a minute and ten minutes.
+	GetFlex(context.Context, *GetFlexRequest) (*GetFlexResponse, error)
 	// SetSwing sets the swing budget, how much ballast is allowed, and the alert levels.
 	SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error)
 	// SetWiring replaces the site's racks and named limits, and waits a while for those to hold. No node that it leaves out may enrol.
@@ -710,6 +756,14 @@ type SplayHandler interface {
 	SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error)
 	// SetOutageCap bounds what the site may draw while no node has a lease, and waits a few seconds for that to be in force.
 	SetOutageCap(context.Context, *SetOutageCapRequest) (*SetOutageCapResponse, error)
+	// Curtail bounds the draw for a time. If that holds already, it waits a few seconds for the caps to follow.
+	Curtail(context.Context, *CurtailRequest) (*CurtailResponse, error)
+	// EndCurtailment ends a curtailment now, on its ramp.
+	EndCurtailment(context.Context, *EndCurtailmentRequest) (*EndCurtailmentResponse, error)
+	// ListCurtailments lists the curtailments, and says how each is being met.
+	ListCurtailments(context.Context, *ListCurtailmentsRequest) (*ListCurtailmentsResponse, error)
+	// GetFlex says how low the draw can be brought in a second, a minute and ten minutes.
+	GetFlex(context.Context, *GetFlexRequest) (*GetFlexResponse, error)
 	// SetSwing sets the swing budget, how much ballast is allowed, and the alert levels.
 	SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error)
 	// SetWiring replaces the site's racks and named limits, and waits a while for those to hold. No node that it leaves out may enrol.
@@ -792,6 +846,10 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayGetCoherenceSpec(), Handler: adapter.getCoherence},
 		connect.Method{Spec: splaySetCapSpec(), Handler: adapter.setCap},
 		connect.Method{Spec: splaySetOutageCapSpec(), Handler: adapter.setOutageCap},
+		connect.Method{Spec: splayCurtailSpec(), Handler: adapter.curtail},
+		connect.Method{Spec: splayEndCurtailmentSpec(), Handler: adapter.endCurtailment},
+		connect.Method{Spec: splayListCurtailmentsSpec(), Handler: adapter.listCurtailments},
+		connect.Method{Spec: splayGetFlexSpec(), Handler: adapter.getFlex},
 		connect.Method{Spec: splaySetSwingSpec(), Handler: adapter.setSwing},
 		connect.Method{Spec: splaySetWiringSpec(), Handler: adapter.setWiring},
 		connect.Method{Spec: splayGetWiringSpec(), Handler: adapter.getWiring},
@@ -947,6 +1005,22 @@ func (UnimplementedSplayHandler) SetCap(context.Context, *SetCapRequest) (*SetCa
 
 func (UnimplementedSplayHandler) SetOutageCap(context.Context, *SetOutageCapRequest) (*SetOutageCapResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetOutageCap is not implemented")
+}
+
+func (UnimplementedSplayHandler) Curtail(context.Context, *CurtailRequest) (*CurtailResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.Curtail is not implemented")
+}
+
+func (UnimplementedSplayHandler) EndCurtailment(context.Context, *EndCurtailmentRequest) (*EndCurtailmentResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.EndCurtailment is not implemented")
+}
+
+func (UnimplementedSplayHandler) ListCurtailments(context.Context, *ListCurtailmentsRequest) (*ListCurtailmentsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ListCurtailments is not implemented")
+}
+
+func (UnimplementedSplayHandler) GetFlex(context.Context, *GetFlexRequest) (*GetFlexResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetFlex is not implemented")
 }
 
 func (UnimplementedSplayHandler) SetSwing(context.Context, *SetSwingRequest) (*SetSwingResponse, error) {
@@ -1268,6 +1342,38 @@ func (c *splayClient) SetCap(ctx context.Context, req *SetCapRequest) (*SetCapRe
 func (c *splayClient) SetOutageCap(ctx context.Context, req *SetOutageCapRequest) (*SetOutageCapResponse, error) {
 	var res SetOutageCapResponse
 	if err := c.client.CallUnary(ctx, splaySetOutageCapSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) Curtail(ctx context.Context, req *CurtailRequest) (*CurtailResponse, error) {
+	var res CurtailResponse
+	if err := c.client.CallUnary(ctx, splayCurtailSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) EndCurtailment(ctx context.Context, req *EndCurtailmentRequest) (*EndCurtailmentResponse, error) {
+	var res EndCurtailmentResponse
+	if err := c.client.CallUnary(ctx, splayEndCurtailmentSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) ListCurtailments(ctx context.Context, req *ListCurtailmentsRequest) (*ListCurtailmentsResponse, error) {
+	var res ListCurtailmentsResponse
+	if err := c.client.CallUnary(ctx, splayListCurtailmentsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) GetFlex(ctx context.Context, req *GetFlexRequest) (*GetFlexResponse, error) {
+	var res GetFlexResponse
+	if err := c.client.CallUnary(ctx, splayGetFlexSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1797,6 +1903,54 @@ func (h splayHandler) setOutageCap(ctx context.Context, _ connect.Spec, stream c
 		return err
 	}
 	res, err := h.svc.SetOutageCap(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) curtail(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req CurtailRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Curtail(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) endCurtailment(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req EndCurtailmentRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.EndCurtailment(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) listCurtailments(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ListCurtailmentsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListCurtailments(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) getFlex(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req GetFlexRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetFlex(ctx, &req)
 	if err != nil {
 		return err
 	}

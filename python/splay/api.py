@@ -126,6 +126,7 @@ SetQuotaRequest = TypedDict("SetQuotaRequest", {
     "priority": "int",
     "power_priority": "int",
     "reset_others": "bool",
+    "protected": "bool",
 }, total=False)
 SetQuotaResponse = TypedDict("SetQuotaResponse", {
     "quota": "Quota",
@@ -324,6 +325,7 @@ GetSiteResponse = TypedDict("GetSiteResponse", {
     "second_limit_w": "float",
     "band": "Band",
     "contract": "Contract",
+    "curtailments": "List[Curtailment]",
 }, total=False)
 GetCoherenceRequest = TypedDict("GetCoherenceRequest", {
 }, total=False)
@@ -350,6 +352,7 @@ SetCapResponse = TypedDict("SetCapResponse", {
     "nodes": "int",
     "surge_removed": "Surge",
     "silent_floors_w": "float",
+    "shedding": "Curtailment",
 }, total=False)
 SetOutageCapRequest = TypedDict("SetOutageCapRequest", {
     "cap_w": "float",
@@ -357,6 +360,48 @@ SetOutageCapRequest = TypedDict("SetOutageCapRequest", {
 SetOutageCapResponse = TypedDict("SetOutageCapResponse", {
     "in_force": "bool",
     "draw_w": "float",
+}, total=False)
+CurtailRequest = TypedDict("CurtailRequest", {
+    "cap_w": "float",
+    "feeder": "int",
+    "limit": "str",
+    "by": "str",
+    "in_s": "float",
+    "until": "str",
+    "for_s": "float",
+    "ramp_s": "float",
+    "reason": "str",
+    "idempotency_key": "str",
+    "openadr_event": "str",
+}, total=False)
+CurtailResponse = TypedDict("CurtailResponse", {
+    "curtailments": "List[Curtailment]",
+    "duplicate": "bool",
+    "clock_skew_s": "float",
+}, total=False)
+EndCurtailmentRequest = TypedDict("EndCurtailmentRequest", {
+    "id": "int",
+}, total=False)
+EndCurtailmentResponse = TypedDict("EndCurtailmentResponse", {
+    "curtailment": "Curtailment",
+}, total=False)
+ListCurtailmentsRequest = TypedDict("ListCurtailmentsRequest", {
+    "consistency": "str",
+    "all": "bool",
+}, total=False)
+ListCurtailmentsResponse = TypedDict("ListCurtailmentsResponse", {
+    "freshness": "Freshness",
+    "curtailments": "List[Curtailment]",
+}, total=False)
+GetFlexRequest = TypedDict("GetFlexRequest", {
+    "consistency": "str",
+    "feeder": "int",
+    "limit": "str",
+}, total=False)
+GetFlexResponse = TypedDict("GetFlexResponse", {
+    "freshness": "Freshness",
+    "draw_w": "float",
+    "flex": "List[Flex]",
 }, total=False)
 SetSwingRequest = TypedDict("SetSwingRequest", {
     "budget_w": "float",
@@ -559,6 +604,7 @@ JobSpec = TypedDict("JobSpec", {
     "preemptible": "bool",
     "grace_s": "float",
     "requeue_after_s": "float",
+    "protected": "bool",
     "nodelist": "str",
     "exclude": "str",
     "within": "str",
@@ -644,6 +690,7 @@ Quota = TypedDict("Quota", {
     "priority": "int",
     "power_priority": "int",
     "held_gpus": "int",
+    "protected": "bool",
 }, total=False)
 Work = TypedDict("Work", {
     "gang": "str",
@@ -835,6 +882,28 @@ Contract = TypedDict("Contract", {
     "waiting_gpus": "int",
     "margins": "List[Margin]",
 }, total=False)
+Curtailment = TypedDict("Curtailment", {
+    "id": "int",
+    "feeder": "int",
+    "limit": "str",
+    "cap_w": "float",
+    "state": "str",
+    "by": "str",
+    "until": "str",
+    "in_s": "float",
+    "down_s": "float",
+    "up_s": "float",
+    "met": "bool",
+    "draw_w": "float",
+    "shed_jobs": "int",
+    "protected_cut_w": "float",
+    "short_w": "float",
+    "silent_nodes": "int",
+    "ordered_by": "str",
+    "reason": "str",
+    "idempotency_key": "str",
+    "ended_by": "str",
+}, total=False)
 Cohort = TypedDict("Cohort", {
     "period_s": "float",
     "cycles": "int",
@@ -862,6 +931,12 @@ Loop = TypedDict("Loop", {
     "backed_off": "bool",
     "lag_source": "str",
     "corrected": "float",
+}, total=False)
+Flex = TypedDict("Flex", {
+    "within_s": "float",
+    "sparing_w": "float",
+    "lowest_w": "float",
+    "jobs": "int",
 }, total=False)
 GridLimit = TypedDict("GridLimit", {
     "window_s": "float",
@@ -1120,8 +1195,9 @@ class Calls(abc.ABC):
         priority: int | None = None,
         power_priority: int | None = None,
         reset_others: bool | None = None,
+        protected: bool | None = None,
     ) -> SetQuotaResponse:
-        return self._call("SetQuota", SetQuotaResponse, True, {"user": user, "gpus": gpus, "priority": priority, "power_priority": power_priority, "reset_others": reset_others})
+        return self._call("SetQuota", SetQuotaResponse, True, {"user": user, "gpus": gpus, "priority": priority, "power_priority": power_priority, "reset_others": reset_others, "protected": protected})
 
     def list_quotas(
         self,
@@ -1291,6 +1367,47 @@ class Calls(abc.ABC):
         cap_w: float | None = None,
     ) -> SetOutageCapResponse:
         return self._call("SetOutageCap", SetOutageCapResponse, True, {"cap_w": cap_w})
+
+    def curtail(
+        self,
+        *,
+        cap_w: float | None = None,
+        feeder: int | None = None,
+        limit: str | None = None,
+        by: str | None = None,
+        in_s: float | None = None,
+        until: str | None = None,
+        for_s: float | None = None,
+        ramp_s: float | None = None,
+        reason: str | None = None,
+        idempotency_key: str | None = None,
+        openadr_event: str | None = None,
+    ) -> CurtailResponse:
+        return self._call("Curtail", CurtailResponse, True, {"cap_w": cap_w, "feeder": feeder, "limit": limit, "by": by, "in_s": in_s, "until": until, "for_s": for_s, "ramp_s": ramp_s, "reason": reason, "idempotency_key": idempotency_key, "openadr_event": openadr_event})
+
+    def end_curtailment(
+        self,
+        *,
+        id: int | None = None,
+    ) -> EndCurtailmentResponse:
+        return self._call("EndCurtailment", EndCurtailmentResponse, True, {"id": id})
+
+    def list_curtailments(
+        self,
+        *,
+        consistency: str | None = None,
+        all: bool | None = None,
+    ) -> ListCurtailmentsResponse:
+        return self._call("ListCurtailments", ListCurtailmentsResponse, False, {"consistency": consistency, "all": all})
+
+    def get_flex(
+        self,
+        *,
+        consistency: str | None = None,
+        feeder: int | None = None,
+        limit: str | None = None,
+    ) -> GetFlexResponse:
+        return self._call("GetFlex", GetFlexResponse, False, {"consistency": consistency, "feeder": feeder, "limit": limit})
 
     def set_swing(
         self,

@@ -82,7 +82,7 @@ func TestARestoreCountsANodeWithNoAgentAtItsPeak(t *testing.T) {
 	s.run("cap set 50kW")
 	s.run("cap confirm 50kW")
 	s.shows("nodes", "its peak is reserved")
-	s.refuses("cap set 6kW", "floors")
+	s.isUnderFloors("6kW", "50kW")
 	s.agent("quiet")
 	s.run("release")
 	s.run("submit --gpus 8 --wait -- true")
@@ -193,7 +193,7 @@ func TestOnlyAForgottenNodeItselfTakesOverItsRecord(t *testing.T) {
 	s.shows("nodes", "ready")
 	s.restoreAndRelease()
 	s.shows("nodes --node later", "node.json")
-	s.refuses("cap set 1kW", "floors")
+	s.isUnderFloors("1kW", "50kW")
 
 	s.write("twin.yaml", fmt.Sprintf(`{controllers: ["%s"], ca_file: splay/ca.pem, token_file: enrol.token, name: later, data_dir: twin,
 listen: "127.0.0.1:%d", same_user: true, simulate: true}`, s.address, freePort(t)))

@@ -45,7 +45,7 @@ func TestTheFloorOfASilentNodeThatIsNewerThanABackupIsReserved(t *testing.T) {
 	s.run("nodes remove spare --powered-off")
 	s.run("cap confirm 40kW")
 	s.shows("nodes --node later", "its peak of 20 kW is reserved")
-	s.refuses("cap set 20kW", "floors")
+	s.isUnderFloors("20kW", "40kW")
 	s.run("release")
 	s.run("drain --undo known")
 	s.shows("describe "+job, "may still be running on node later")

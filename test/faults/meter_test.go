@@ -217,6 +217,9 @@ func (t *trial) checkAdmissions(before, after *state.State) {
 		}
 	}
 	budget := before.Book().Cap
+	if before.Book().Lowered() { // a curtailment may have let it rise meanwhile
+		budget = max(budget, after.Book().Cap)
+	}
 	for _, order := range after.CapChanges()[len(before.CapChanges()):] {
 		if order.Feeder == nil {
 			budget = max(budget, order.New)

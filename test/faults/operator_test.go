@@ -58,7 +58,11 @@ func (t *trial) operate(order func(*controller.Controller, mono.Time)) {
 		func(c *controller.Controller, now mono.Time, _ func(bool)) { order(c, now) }, func(bool, bool) {})
 }
 
-func (t *trial) setCap(time.Duration) {
+func (t *trial) setCap(span time.Duration) {
+	if t.curtailing && t.random.IntN(2) == 0 {
+		t.curtail(span)
+		return
+	}
 	floors := float64(t.scenario.Floors())
 	watts := site.Watts(floors + (t.scenario.Site.CapW-floors)*pick(t, 0, 0.3, 0.7, 0.9, 1, 1.3))
 	if t.say("  to %v", watts); watts < t.Cap() {
@@ -109,7 +113,7 @@ func (t *trial) tidyUp() {
 	for node := range t.newest.State.Nodes(site.NodeID(t.scenario.Site.Nodes)) {
 		t.Propose(state.Command{RemoveNode: &state.RemoveNode{Node: node.ID}}, func(state.Result) {})
 	}
-	if want := site.Watts(t.scenario.Site.CapW); t.Now() == stormUntil || t.meter.book.Cap != want {
+	if want := site.Watts(t.scenario.Site.CapW); t.Now() == stormUntil || t.meter.book.Ordered() != want {
 		t.SetCap(want)
 	}
 }

@@ -27,6 +27,8 @@ func (t *trial) drawSpec(group *scenario.Group) state.Spec {
 		spec.Priority = 1
 	case 1:
 		spec.Preemptible, group.WorkS = true, &scenario.Range{Low: 0.3, High: 2}
+	case 2:
+		spec.Protected = t.curtailing && spec.Accelerators <= 2
 	}
 	if spec.Accelerators == 1 { // the jobs that never end might leave no room for a larger one
 		spec.Shape = state.Even

@@ -68,6 +68,7 @@ type trial struct {
 	draws       draws
 	storm       storm
 	clients     clients
+	curtailing  bool // some jobs are protected, and half of the cuts are curtailments
 }
 
 func newTrial(seed int64) *trial {

@@ -25,6 +25,8 @@ const (
 	Node     Role = "node"     // speaks for one node
 	// Scheduler sees what a viewer does, and reserves watts for another scheduler's jobs.
 	Scheduler Role = "scheduler"
+	// Facility is for the building's automation. It sees what a viewer does, and can only bring the site's draw down.
+	Facility Role = "facility"
 )
 
 // Claims is what a token says of its bearer. It is no secret.

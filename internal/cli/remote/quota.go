@@ -20,9 +20,10 @@ func quotaCommand() *cobra.Command {
 			return r.ListQuotas(ctx, &pb.ListQuotasRequest{Consistency: r.consistency, PageSize: size, PageToken: token})
 		})
 	}, func(out io.Writer, list *pb.ListQuotasResponse) {
-		t := newTable(out, "USER", "GPUS", "HELD", "PRIORITY", "POWER-PRIORITY")
+		t := newTable(out, "USER", "GPUS", "HELD", "PRIORITY", "POWER-PRIORITY", "PROTECTED")
 		for _, q := range list.GetQuotas() {
-			t.row(cmp.Or(q.GetUser(), "(default)"), gpusOf(q), when(q.GetUser() != "", "%d", q.GetHeldGpus()), q.GetPriority(), q.GetPowerPriority())
+			t.row(cmp.Or(q.GetUser(), "(default)"), gpusOf(q), when(q.GetUser() != "", "%d", q.GetHeldGpus()), q.GetPriority(), q.GetPowerPriority(),
+				when(q.GetProtected(), "allowed"))
 		}
 		t.Flush()
 	})
@@ -51,6 +52,7 @@ func setQuotaCommand() *cobra.Command {
 	gpus := f.String("gpus", "", "the `number` of accelerators that the user's jobs may hold at once, or \"any\"")
 	priority := f.Int32("priority", 0, "the highest priority `number` in the queue")
 	power := f.Int32("power-priority", 0, "the highest priority `number` for watts")
+	protected := f.Bool("protected", false, "let the user submit protected jobs; --protected=false ends that")
 	reset := f.Bool("reset", false, "put what is not given back to the default")
 	return action(cmd, func(ctx context.Context, s *session) error {
 		request := &pb.SetQuotaRequest{User: append(s.args, "")[0], ResetOthers: *reset}
@@ -59,6 +61,7 @@ func setQuotaCommand() *cobra.Command {
 		}
 		override(&request.Priority, priority, f.Changed("priority"))
 		override(&request.PowerPriority, power, f.Changed("power-priority"))
+		override(&request.Protected, protected, f.Changed("protected"))
 		if number, err := strconv.ParseUint(*gpus, 10, 31); err == nil {
 			request.Gpus = new(uint32(number))
 		} else if *gpus == "any" {
@@ -71,7 +74,7 @@ func setQuotaCommand() *cobra.Command {
 			return err
 		}
 		q := response.GetQuota()
-		return s.report(response, "%s may hold %s accelerators, at a priority of up to %d in the queue and %d for watts",
-			cmp.Or(request.GetUser(), "by default a user"), gpusOf(q), q.GetPriority(), q.GetPowerPriority())
+		return s.report(response, "%s may hold %s accelerators, at a priority of up to %d in the queue and %d for watts%s",
+			cmp.Or(request.GetUser(), "by default a user"), gpusOf(q), q.GetPriority(), q.GetPowerPriority(), when(q.GetProtected(), ", and may protect jobs"))
 	})
 }

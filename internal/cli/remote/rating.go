@@ -14,6 +14,9 @@ func surgeInForce(ordered, inForce *pb.Surge) string {
 	if translate.Surge(ordered) == translate.Surge(inForce) {
 		return translate.Surge(ordered).String()
 	}
+	if translate.Surge(inForce).Within(translate.Surge(ordered)) {
+		return fmt.Sprintf("%v, curtailed to %v", translate.Surge(ordered), translate.Surge(inForce))
+	}
 	return fmt.Sprintf("%v ordered, not yet in force; %v is", translate.Surge(ordered), translate.Surge(inForce))
 }
 

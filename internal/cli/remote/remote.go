@@ -39,7 +39,7 @@ func JobCommands() []*cobra.Command {
 // SiteCommands returns the commands that show and steer the site's power.
 func SiteCommands() []*cobra.Command {
 	return []*cobra.Command{
-		statusCommand(), dashboardCommand(), capCommand(), swingCommand(), grantsCommand(), coherenceCommand(), offsetsCommand(), energyCommand(),
+		statusCommand(), dashboardCommand(), capCommand(), curtailCommand(), flexCommand(), swingCommand(), grantsCommand(), coherenceCommand(), offsetsCommand(), energyCommand(),
 		lockCommand(), stallCommand(), slurmHoldCommand(),
 	}
 }

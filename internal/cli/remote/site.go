@@ -34,6 +34,7 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 		t.field("Holding", held)
 	}
 	t.field("Cap", siteCap(site))
+	curtailmentFields(t, site.GetCurtailments())
 	t.field("Surge rating", surgeInForce(site.GetSurge(), site.GetSurgeInForce()))
 	t.field("Surge in use", surgeInUse(site))
 	if m := site.GetTelemetry(); m != nil {
@@ -81,6 +82,9 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 }
 
 func siteCap(site *pb.GetSiteResponse) string {
+	if ordered := site.GetCapW(); ordered > 0 && ordered < site.GetFloorsW() {
+		return fmt.Sprintf("%s ordered, not in force: it is under the floors of %s", watts(ordered), watts(site.GetFloorsW()))
+	}
 	return capInForce(site.GetCapW(), site.GetCapInForceW()) + when(site.GetCapInForceW() > 0, "%s", proviso(site, nil))
 }
 
@@ -90,6 +94,9 @@ func capInForce(ordered, inForce float64) string {
 		return "none"
 	case inForce:
 		return watts(ordered)
+	}
+	if inForce > 0 && inForce < ordered {
+		return fmt.Sprintf("%s, curtailed to %s", watts(ordered), watts(inForce))
 	}
 	return watts(ordered) + " ordered, not yet in force" + when(inForce > 0, "; %s is", watts(inForce))
 }
@@ -156,6 +163,9 @@ func capSetCommand() *cobra.Command {
 			return fmt.Errorf("%w; `splay cap history` shows whether it was stored", err)
 		case err != nil:
 			return err
+		case response.GetShedding() != nil:
+			return errors.Join(s.report(response, "%s cap: %s ordered; it is under the floors, so it is not in force, and the draw is shed instead%s",
+				whose, watts(request.GetCapW()), outlook(response.GetShedding())), unmet(response.GetShedding()))
 		case !response.GetInForce():
 			return errors.Join(s.report(response, "%s cap: %s ordered", whose, watts(request.GetCapW())),
 				&client.Error{Unknown: true, Message: "the order is stored and stands, but the grants are not yet known to be under it, as when silent nodes may still have higher allocations; see `splay cap --watch`"})

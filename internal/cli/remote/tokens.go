@@ -43,7 +43,7 @@ func createTokenCommand() *cobra.Command {
 		Example: "  (umask 077; splay tokens create ada > ada.token)\n  splay tokens create rack-12 --role enrol --ttl 1d",
 		Args:    cobra.ExactArgs(1),
 	}
-	role := cmd.Flags().String("role", "user", "viewer, user, operator, scheduler or enrol")
+	role := cmd.Flags().String("role", "user", "viewer, user, operator, scheduler, facility or enrol")
 	ttl := cmd.Flags().String("ttl", "", "the `span` until it expires, or never (default 1d for the role enrol, and otherwise never)")
 	complete(cmd, "role", "viewer", "user", "operator", "scheduler", "enrol")
 	return action(cmd, func(ctx context.Context, s *session) error {

@@ -2,6 +2,7 @@ package reserve
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -43,9 +44,37 @@ func holding(s *state.State, gang string) state.Load {
 // Short reports whether a cut has left the running jobs under the least level.
 func (p *Planner) Short() bool { return p.short != 0 }
 
-// Shed returns the gangs that a scheduler should stop so that the rest can run at the least level. It takes those of the
+// Offers returns the gangs that the schedulers would stop for a curtailment, and those that they are stopping.
+func (p *Planner) Offers(now site.Time) (offered, leaving map[string]bool) {
+	offered, leaving = map[string]bool{}, map[string]bool{}
+	for _, scheduler := range p.inOrder() {
+		maps.Copy(leaving, scheduler.leaving)
+		for _, gang := range scheduler.Sheddable {
+			offered[gang] = now.Sub(scheduler.heard) < claimsLast
+		}
+	}
+	return offered, leaving
+}
+
+// Shed returns the gangs that a scheduler should stop: those whose time package shed has set, and those that crowd the others.
+func (p *Planner) Shed(now site.Time, s *state.State, name string) []string {
+	gangs := p.crowding(now, s, name)
+	if len(s.Book().Cuts) == 0 {
+		return gangs
+	}
+	offered, leaving := p.Offers(now)
+	for job := range s.Jobs(state.Running) {
+		due := job.Shedding.At != 0 && job.Shedding.At <= now
+		if due && offered[job.Gang] && !leaving[job.Gang] && strings.HasPrefix(job.Gang, name) && !slices.Contains(gangs, job.Gang) {
+			gangs = append(gangs, job.Gang)
+		}
+	}
+	return gangs
+}
+
+// crowding returns the gangs that a scheduler should stop so that the rest can run at the least level. It takes those of the
 // lowest priority from all the schedulers, counts those that are stopping already as gone, and spares any that it turns out not to need.
-func (p *Planner) Shed(now site.Time, s *state.State, name string) (gangs []string) {
+func (p *Planner) crowding(now site.Time, s *state.State, name string) (gangs []string) {
 	if p.short == 0 || now.Sub(p.short) < ShedAfter {
 		return nil
 	}

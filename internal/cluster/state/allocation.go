@@ -26,7 +26,17 @@ func (n *Node) Weight() site.Watts {
 
 // reweigh dates a change of a node's weight, in a record that is not stored yet. old is nil for a new node.
 func (s *State) reweigh(old, node *Node) {
-	if old == nil || old.Weight() != node.Weight() || old.Stopped && !node.Stopped {
+	protected := node.ProtectedWatts()
+	if node.Removed {
+		protected = 0
+	}
+	if old != nil {
+		protected -= old.ProtectedWatts()
+	}
+	if protected != 0 {
+		s.head.Book.Protect(node.Feeder, protected)
+	}
+	if old == nil || old.Weight() != node.Weight() || old.Stopped && !node.Stopped || protected != 0 {
 		node.Weighed = s.head.Book.Reweigh(node.Feeder)
 	}
 }

@@ -110,6 +110,10 @@ func (s *State) dispatch(c *Command) Result {
 		return s.lowerLimits(c.LowerLimits)
 	case c.Sources != nil:
 		return s.reportSources(c.Sources)
+	case c.Curtail != nil:
+		return s.curtail(c.At, c.By, c.Curtail)
+	case c.EndCurtailment != nil:
+		return s.endCurtailment(c.At, c.By, c.EndCurtailment)
 	case c.SetOutageCap != nil:
 		return s.setOutageCap(c.SetOutageCap)
 	case c.Down != nil:
@@ -174,6 +178,9 @@ func (s *State) applyBatch(c *Command) {
 	if c.Fit != nil {
 		s.fit(c.Fit)
 	}
+	if c.Curb != nil {
+		s.curb(c.At, c.Curb)
+	}
 	if c.Admission != nil {
 		s.applyAdmission(c.Admission)
 	}
@@ -188,6 +195,7 @@ func (s *State) applyBatch(c *Command) {
 	}
 	for _, end := range c.Ends {
 		s.outdateWork(end)
+		s.shedByNode(c.At, end)
 		s.end(c.At, end)
 	}
 	if c.Skip != 0 {

@@ -146,7 +146,7 @@ func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
 		s.assign(node, slices.Concat(node.Assignment.Tasks, []wire.Task{{
 			Job: job.ID, Attempt: c.Attempt, Slots: piece.Slots, Priority: job.PriorityForWatts(),
 			Rank: uint32(rank), Nodes: uint32(len(c.Placement)), Size: uint32(job.Accelerators),
-			Since: s.head.Revision + 1,
+			Since: s.head.Revision + 1, Protected: job.Protected,
 		}}))
 	}
 	next := *job
@@ -336,9 +336,12 @@ func (j *Job) enter(at site.Time, state JobState, text string) {
 	j.Events = appendLatest(j.Events, Event{At: at, State: state, Text: text}, MaxEvents)
 }
 
+// Undelayed reports whether a job is never ordered to fall back.
+func (s *State) Undelayed(job *Job) bool { return job.Protected || s.Shadowed(job) }
+
 func (s *State) setOffset(c *SetOffset) {
 	job := s.Job(c.Job)
-	if job == nil || job.State != Running || c.Seq <= job.Offset.Seq || s.Shadowed(job) {
+	if job == nil || job.State != Running || c.Seq <= job.Offset.Seq || s.Undelayed(job) {
 		return
 	}
 	next := *job

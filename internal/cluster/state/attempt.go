@@ -55,6 +55,9 @@ type Attempt struct {
 	Preempted bool `cbor:"29,keyasint,omitempty"`
 	Abandoned bool `cbor:"30,keyasint,omitempty"`
 
+	// Shedding is set once it has been chosen to make room for a curtailment.
+	Shedding Shedding `cbor:"260,keyasint,omitzero" since:"3"`
+
 	// Interrupted says that the attempt cannot count as done even if the rest of its tasks are.
 	Interrupted bool `cbor:"31,keyasint,omitempty"`
 

@@ -69,6 +69,11 @@ type Command struct {
 	Sources     *Sources   `cbor:"241,keyasint,omitempty" since:"3"`
 	Fit         *Fit       `cbor:"242,keyasint,omitempty" since:"3"`
 
+	// Curb is the leader's, and may go with the slices.
+	Curtail        *Curtail        `cbor:"260,keyasint,omitempty" since:"3"`
+	EndCurtailment *EndCurtailment `cbor:"261,keyasint,omitempty" since:"3"`
+	Curb           *Curb           `cbor:"262,keyasint,omitempty" since:"3"`
+
 	// These end the two holds that a restore begins with.
 	ConfirmCap   *ConfirmCap   `cbor:"38,keyasint,omitempty" since:"1"`
 	ReleaseQueue *ReleaseQueue `cbor:"39,keyasint,omitempty" since:"1"`
@@ -184,6 +189,8 @@ type SetCap struct {
 	// LowerOnly marks an order whose caller drew no ticket, so that nothing shows how old it is.
 	// It is refused if it would raise the cap or its rating, since that could undo a later cut.
 	LowerOnly bool `cbor:"160,keyasint,omitempty" since:"3,optional"`
+	// Sheds takes a cap that is under the floors too: see [State.CapsUnderFloors].
+	Sheds bool `cbor:"260,keyasint,omitempty" since:"3,optional"`
 }
 
 // SetSwing changes those parts of the [Swing] that it sets.
@@ -264,6 +271,8 @@ type Result struct {
 	Era     uint64      // of that node
 	// SurgeRemoved is the rating that a SetCap with none has taken from a cap.
 	SurgeRemoved site.Surge
+	// Order is the Digest of the curtailments that a Curtail has made.
+	Order uint64
 	// Released says that the attempt of a Claim may begin.
 	Released bool
 	// Ticket is the one that was drawn.

@@ -59,6 +59,8 @@ type Spec struct {
 	// RequeueAfter, if set, is how long one of the job's nodes may be silent before it is queued
 	// again. A task ends itself after half of that without word that it is still wanted.
 	RequeueAfter time.Duration `cbor:"19,keyasint,omitempty" since:"1"`
+	// Protected has the job admitted at full power, and neither slowed nor delayed while any other can give way.
+	Protected bool `cbor:"260,keyasint,omitempty" since:"3"`
 }
 
 // DefaultGrace is the time from the warning to the kill for a job that sets none.

@@ -77,6 +77,8 @@ func (c *Command) Check() *Refusal {
 		own = checkText("reason", c.Drain.Reason, MaxTextBytes)
 	case c.SetCap != nil:
 		own = c.SetCap.check()
+	case c.Curtail != nil:
+		own = c.Curtail.check()
 	case c.SetOutageCap != nil:
 		if watts := c.SetOutageCap.Watts; watts < 0 || watts >= NoCap {
 			own = refuse(Invalid, "outage cap: %v is not between 0 and 10 TW", watts)
@@ -156,6 +158,8 @@ func (s *Spec) checkPolicy() *Refusal {
 	switch power := s.PriorityForWatts(); {
 	case power < -MaxPriority || power > MaxPriority:
 		return refuse(Invalid, "power priority: %d is not between %d and %d", power, -MaxPriority, MaxPriority)
+	case s.Protected && s.Preemptible:
+		return refuse(Invalid, "protected: a job cannot be both protected and preemptible")
 	case s.Grace < 0 || s.Grace > MaxGrace:
 		return refuse(Invalid, "grace: %v is not between 0 and %v", s.Grace, MaxGrace)
 	case s.TimeLimit > 0 && s.Grace >= s.TimeLimit:

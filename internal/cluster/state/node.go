@@ -125,6 +125,9 @@ func (n *Node) Free() site.Slots {
 // Usable returns the accelerators that a job may be placed on.
 func (n *Node) Usable() site.Slots { return n.Free() &^ n.OutOfService }
 
+// ProtectedWatts returns what the accelerators of protected jobs need above their floors to be at their peaks.
+func (n *Node) ProtectedWatts() site.Watts { return n.Assignment.ProtectedWatts(&n.Hardware) }
+
 // Tally sums up the nodes of a feeder or of the site.
 type Tally struct {
 	Nodes, Accelerators int

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"splay/internal/base/site"
+	"splay/internal/power/curtail"
 	"splay/internal/power/lease"
 )
 
@@ -59,6 +60,9 @@ func (t *Tally) within(headroom site.Watts) int {
 // NeverFits says why a job could not start even on an empty site with every node up, or returns nil.
 func (s *State) NeverFits(d Demand) *Refusal {
 	refusal := s.doesNotFit(d)
+	if refusal != nil && s.head.Book.Lowered() {
+		return s.withStandingCaps().NeverFits(d)
+	}
 	if refusal != nil && s.total.Passing > 0 {
 		return s.withUsualFloors().doesNotFit(d)
 	}
@@ -113,7 +117,6 @@ func (s *State) setSwing(c *SetSwing) Result {
 }
 
 func (s *State) setCap(at site.Time, by string, c *SetCap) Result {
-	book := &s.head.Book
 	change := CapChange{At: at, By: by, Feeder: c.Feeder, New: c.Watts, Reason: c.Reason, Key: c.Key, Surge: c.Surge}
 	same := func(known *CapChange) bool {
 		return known.New == c.Watts && known.Surge == c.Surge && reflect.DeepEqual(known.Feeder, c.Feeder)
@@ -125,17 +128,10 @@ func (s *State) setCap(at site.Time, by string, c *SetCap) Result {
 		return refused(Conflict, "a call with no ticket may only lower a cap or its rating, since it may be an old one that a cut has overtaken; "+
 			"use `splay cap set`, or send the header \"Splay-Ticket: new\" and then repeat the call with the ticket that comes back")
 	}
-	var oldSurge site.Surge
-	var err error
-	if c.Feeder == nil {
-		change.Old, oldSurge = book.Cap%NoCap, book.Surge // a first cap replaces none
-		err = book.SetCap(c.Watts, c.Surge)
-	} else {
-		if int(*c.Feeder) < len(book.Feeders) {
-			change.Old, oldSurge = book.Feeders[*c.Feeder].Cap, book.Feeders[*c.Feeder].Surge
-		}
-		err = book.SetFeederCap(*c.Feeder, c.Watts, c.Surge)
-	}
+	old := s.standingCap(c.Feeder)
+	oldSurge := old.Rated
+	change.Old = old.Ordered % NoCap // a first cap replaces none
+	err := s.orderCap(c)
 	switch {
 	case err != nil:
 		return refused(NeverFits, "%v", err)
@@ -148,17 +144,42 @@ func (s *State) setCap(at site.Time, by string, c *SetCap) Result {
 	return Result{SurgeRemoved: oldSurge}
 }
 
+// standingCap returns the site's cap as it was ordered, or a feeder's.
+func (s *State) standingCap(feeder *site.FeederID) lease.Lowering {
+	book := &s.head.Book
+	switch {
+	case feeder == nil:
+		return book.Standing()
+	case int(*feeder) < len(book.Feeders):
+		return book.Feeders[*feeder].Standing()
+	}
+	return lease.Lowering{}
+}
+
+// Scope returns what the cap bounds.
+func (c *SetCap) Scope() curtail.Scope {
+	if c.Feeder == nil {
+		return curtail.Scope{}
+	}
+	return curtail.OnFeeder(*c.Feeder)
+}
+
+func (s *State) orderCap(c *SetCap) error {
+	book := &s.head.Book
+	switch {
+	case c.Sheds:
+		book.ForceCap(c.Scope(), c.Watts, c.Surge)
+		return nil
+	case c.Feeder == nil:
+		return book.SetCap(c.Watts, c.Surge)
+	}
+	return book.SetFeederCap(*c.Feeder, c.Watts, c.Surge)
+}
+
 // raises reports whether an order allows anything that the present one for its cap does not.
 func (s *State) raises(c *SetCap) bool {
-	book := &s.head.Book
-	if c.Feeder == nil {
-		return c.exceeds(book.Cap, book.Surge)
-	}
-	if int(*c.Feeder) >= len(book.Feeders) || book.Feeders[*c.Feeder].Cap == 0 {
-		return false
-	}
-	page := &book.Feeders[*c.Feeder]
-	return c.Watts == 0 || c.exceeds(page.Cap, page.Surge)
+	old := s.standingCap(c.Feeder)
+	return old.Ordered != 0 && (c.Watts == 0 || c.exceeds(old.Ordered, old.Rated))
 }
 
 // exceeds reports whether an order allows a draw that a cap with a rating does not. A cut whose surges

@@ -63,12 +63,17 @@ func (s *State) preempt(at site.Time, c Preemption) (stopped bool) {
 		urgent == nil || urgent.State != Queued || urgent.Priority <= job.Priority || s.head.QueueHeld {
 		return false
 	}
+	s.requeue(at, job, fmt.Sprintf(preemptedFor, urgent.ID))
+	return true
+}
+
+// requeue stops a running job through no fault of its own, so that it is queued again.
+func (s *State) requeue(at site.Time, job *Job, reason string) {
 	next := *job
 	next.Preempted = true
 	next.Preemptions++
-	s.order(at, &next, byPreemption, Queued, fmt.Sprintf(preemptedFor, urgent.ID))
+	s.order(at, &next, byPreemption, Queued, reason)
 	s.settle(at, job, &next)
-	return true
 }
 
 // Abandon gives up on an attempt because one of its nodes has been silent too long. The attempt is

@@ -1,13 +1,15 @@
 package state
 
 // Quota is what the operator allows a user. A field that is nil is the site's default.
-// Where that is nil too, no priority may be over 0, and accelerators have no limit.
+// Where that is nil too, no priority may be over 0, no job may be protected, and accelerators have no limit.
 type Quota struct {
 	// Accelerators is the most that the user's jobs may hold at once.
 	Accelerators *int `cbor:"1,keyasint,omitempty"`
 	// Priority and PowerPriority are the highest that the user may ask for.
 	Priority      *int32 `cbor:"2,keyasint,omitempty"`
 	PowerPriority *int32 `cbor:"3,keyasint,omitempty"`
+	// Protected says whether the user may ask for [Spec.Protected].
+	Protected *bool `cbor:"260,keyasint,omitempty" since:"3"`
 }
 
 // NoQuota is the accelerators of a user who has no limit on them.
@@ -25,6 +27,7 @@ type SetQuota struct {
 type Allowance struct {
 	Accelerators            int
 	Priority, PowerPriority int32
+	Protected               bool
 }
 
 func (q Quota) over(under Quota) Quota {
@@ -37,14 +40,17 @@ func (q Quota) over(under Quota) Quota {
 	if q.PowerPriority != nil {
 		under.PowerPriority = q.PowerPriority
 	}
+	if q.Protected != nil {
+		under.Protected = q.Protected
+	}
 	return under
 }
 
 // Allowance returns what a user is allowed, or the site's default if name is empty.
 func (s *State) Allowance(name string) Allowance {
-	unset := Quota{new(NoQuota), new(int32), new(int32)}
+	unset := Quota{new(NoQuota), new(int32), new(int32), new(bool)}
 	q := s.User(name).Quota.over(s.head.Quota.over(unset))
-	return Allowance{*q.Accelerators, *q.Priority, *q.PowerPriority}
+	return Allowance{*q.Accelerators, *q.Priority, *q.PowerPriority, *q.Protected}
 }
 
 func (c *SetQuota) check() *Refusal {
@@ -100,6 +106,8 @@ func (s *State) overPriority(spec *Spec) *Refusal {
 		return refuse(Forbidden, "priority: %d is over the %d that user %q may take; %s", spec.Priority, most.Priority, spec.User, advice)
 	case spec.PriorityForWatts() > most.PowerPriority:
 		return refuse(Forbidden, "power priority: %d is over the %d that user %q may take; %s", spec.PriorityForWatts(), most.PowerPriority, spec.User, advice)
+	case spec.Protected && !most.Protected:
+		return refuse(Forbidden, "protected: user %q may not ask for protection; %s", spec.User, advice)
 	}
 	return nil
 }

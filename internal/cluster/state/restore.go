@@ -117,8 +117,8 @@ func (s *State) Unvetted(id string) bool {
 func (s *State) confirmCap(at site.Time, by string, c *ConfirmCap) Result {
 	book, watts := &s.head.Book, c.Watts
 	switch {
-	case max(watts-book.Cap, book.Cap-watts) > book.Cap/10_000: // a cap is printed to five digits
-		return refused(Conflict, "the site's cap is %v, not %v; if that is wrong, change it first with `splay cap set`", book.Cap, watts)
+	case max(watts-book.Ordered(), book.Ordered()-watts) > book.Ordered()/10_000: // a cap is printed to five digits
+		return refused(Conflict, "the site's cap is %v, not %v; if that is wrong, change it first with `splay cap set`", book.Ordered(), watts)
 	case !book.Held:
 		return Result{Duplicate: true}
 	}
@@ -131,7 +131,7 @@ func (s *State) confirmCap(at site.Time, by string, c *ConfirmCap) Result {
 		}
 	}
 	book.Confirm()
-	s.recordCapChange(CapChange{At: at, By: by, Old: book.Cap, New: book.Cap, Surge: book.Surge, Reason: "confirmed after a restore"})
+	s.recordCapChange(CapChange{At: at, By: by, Old: book.Ordered(), New: book.Ordered(), Surge: book.Standing().Rated, Reason: "confirmed after a restore"})
 	return Result{}
 }
 

@@ -114,7 +114,9 @@ type head struct {
 	FounderEra uint64 `cbor:"160,keyasint,omitempty" since:"3"`
 	Wiring     Wiring `cbor:"161,keyasint,omitzero" since:"3"`
 
-	Division Division `cbor:"240,keyasint,omitzero" since:"3"`
+	Division        Division      `cbor:"240,keyasint,omitzero" since:"3"`
+	Curtailments    []Curtailment `cbor:"260,keyasint,omitempty" since:"3"`
+	LastCurtailment uint64        `cbor:"261,keyasint,omitempty" since:"3"`
 
 	// Tickets counts those that have been drawn.
 	Tickets uint64 `cbor:"40,keyasint,omitempty" since:"2"`

@@ -70,7 +70,7 @@ func (s *State) drawTicket() Ticket {
 
 // NeedsTicket reports whether a late copy of the command could undo a later change.
 func (c *Command) NeedsTicket() bool {
-	return c.Submit == nil && c.Cancel == nil && c.Claim == nil && c.Progress == nil && c.Stop == nil && c.Sources == nil && c.RevokeToken == nil
+	return c.Submit == nil && c.Cancel == nil && c.Claim == nil && c.Progress == nil && c.Stop == nil && c.Sources == nil && c.RevokeToken == nil && c.Curtail == nil && c.EndCurtailment == nil
 }
 
 // subjects returns what a command changes, and another subject whose later change rules it out. Either may be empty.
@@ -91,7 +91,7 @@ func (s *State) subjects(c *Command) (own []string, other string) {
 		return append(partsOf("swing", w.Budget != nil, w.Ballast != nil, w.Second != nil, w.Band != nil, w.Ready != nil, w.Sealing != nil), w.limitSubjects()...), ""
 	case c.SetQuota != nil:
 		q, all := c.SetQuota.Quota, c.SetQuota.Reset
-		return partsOf("quota "+c.SetQuota.User, all || q.Accelerators != nil, all || q.Priority != nil, all || q.PowerPriority != nil), ""
+		return partsOf("quota "+c.SetQuota.User, all || q.Accelerators != nil, all || q.Priority != nil, all || q.PowerPriority != nil, q.Protected != nil), ""
 	case c.Hold != nil:
 		return one(s.holdSubject(c)), ""
 	case c.SetWiring != nil:

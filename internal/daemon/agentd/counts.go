@@ -11,6 +11,7 @@ import (
 
 	"splay/internal/base/bounded"
 	"splay/internal/base/site"
+	"splay/internal/daemon/clock"
 	"splay/internal/power/agent"
 	"splay/internal/power/wire"
 )
@@ -38,6 +39,9 @@ type keptCounts struct {
 	Boot   uint64       `json:"boot"`
 	Meters []wire.Meter `json:"meters"` // the latest to change is the last
 	Marks  []agent.Mark `json:"marks,omitempty"`
+	// Curtailed is dated by the clock of one boot of the machine, which Machine names.
+	Curtailed agent.Curtailed `json:"curtailed,omitzero"`
+	Machine   string          `json:"machine_boot,omitempty"`
 }
 
 // countsPath returns "" for a record that is kept in memory only.
@@ -54,7 +58,11 @@ func takeCounts(path string, last, boot uint64) *counts {
 	if !c.read(path) || c.kept.Boot != last {
 		c.kept = keptCounts{}
 	}
-	if c.kept.Boot = boot; len(c.kept.Meters) > 0 {
+	if machine := clock.BootID(); c.kept.Machine != machine {
+		c.kept.Curtailed, c.kept.Machine = agent.Curtailed{}, machine
+	}
+	c.kept.Boot = boot
+	if len(c.kept.Meters) > 0 || c.kept.Curtailed.Schedule.Digest != 0 {
 		c.changed <- struct{}{}
 	}
 	return c
@@ -70,7 +78,7 @@ func (c *counts) inherit(from keptCounts, last uint64, ended []wire.TaskStatus) 
 func (c *counts) now() keptCounts {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return keptCounts{c.kept.Boot, slices.Clone(c.kept.Meters), c.kept.Marks}
+	return keptCounts{c.kept.Boot, slices.Clone(c.kept.Meters), c.kept.Marks, c.kept.Curtailed, c.kept.Machine}
 }
 
 // mark replaces the marks. They are written with the next change of a count.
@@ -90,10 +98,25 @@ func (c *counts) update(meters []wire.Meter) {
 		}
 		others := slices.DeleteFunc(c.kept.Meters, m.SameTask)
 		c.kept.Meters = append(others[max(0, len(others)+1-keepCounts):], m)
-		select {
-		case c.changed <- struct{}{}:
-		default:
-		}
+		c.touch()
+	}
+}
+
+// curtail takes what the next agent needs to keep the curtailments. A newer reading of the clock alone is seldom worth a write.
+func (c *counts) curtail(next *agent.Curtailed) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	last := &c.kept.Curtailed
+	if next.Schedule.Digest != last.Schedule.Digest || next.Assignment.Version != last.Assignment.Version || next.Clock.Asked.Sub(last.Clock.Asked) > time.Minute {
+		*last = *next
+		c.touch()
+	}
+}
+
+func (c *counts) touch() {
+	select {
+	case c.changed <- struct{}{}:
+	default:
 	}
 }
 

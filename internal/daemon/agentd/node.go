@@ -132,6 +132,7 @@ func (n *node) Tick(now mono.Time) {
 // count keeps what the next agent would go on from.
 func (n *node) count() {
 	n.counts.mark(n.agent.Marks())
+	n.counts.curtail(new(n.agent.Curtailed()))
 	n.counts.update(n.agent.Meters(nil))
 }
 

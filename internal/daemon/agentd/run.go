@@ -108,6 +108,9 @@ func (m *machine) runAgent(ctx context.Context) error {
 	config.Marks, config.Counters, config.Waiting, config.Runs = counts.now().Marks, m.counters, m.waiting, m.runs
 	config.ReadsIdle, config.LastStop = m.polled != nil, r.LastStop
 	config.NodeMeter = m.nodeMeter
+	if m.current.Load() == nil { // an agent that starts afresh, as after a restore, must not take up the old cluster's tasks
+		config.Curtailed = counts.now().Curtailed
+	}
 	// A filler follows the sensors, and a power floor stops at nine tenths of the limit, so no real least draw is sure.
 	config.Adopts, config.SoftBallast = r.Mode != site.Schedule, m.cards != nil
 	config.Busy, config.Occupied = m.busy(), m.occupied

@@ -18,10 +18,11 @@ import (
 )
 
 var (
-	operators = []auth.Role{auth.Operator}
-	users     = []auth.Role{auth.User, auth.Operator}
-	viewers   = []auth.Role{auth.Viewer, auth.User, auth.Operator, auth.Scheduler}
-	everyone  = []auth.Role{auth.Viewer, auth.User, auth.Operator, auth.Scheduler, auth.Enroller, auth.Node}
+	operators  = []auth.Role{auth.Operator}
+	facilities = []auth.Role{auth.Facility, auth.Operator}
+	users      = []auth.Role{auth.User, auth.Operator}
+	viewers    = []auth.Role{auth.Viewer, auth.User, auth.Operator, auth.Scheduler, auth.Facility}
+	everyone   = []auth.Role{auth.Viewer, auth.User, auth.Operator, auth.Scheduler, auth.Facility, auth.Enroller, auth.Node}
 )
 
 // allowed says who may make each call. One that is not here is for operators.
@@ -47,8 +48,13 @@ var allowed = map[string][]auth.Role{
 
 	pb.SplayGetSiteProcedure: viewers,
 
-	pb.SplayGetWiringProcedure: viewers,
-	pb.SplayTryLossesProcedure: viewers,
+	pb.SplayGetWiringProcedure:        viewers,
+	pb.SplayTryLossesProcedure:        viewers,
+	pb.SplayListCurtailmentsProcedure: viewers,
+	pb.SplayGetFlexProcedure:          viewers,
+	pb.SplayReportSourcesProcedure:    facilities,
+	pb.SplayCurtailProcedure:          facilities,
+	pb.SplayEndCurtailmentProcedure:   facilities,
 
 	pb.SplayListControllersProcedure: everyone,
 	pb.SplayWhoAmIProcedure:          everyone,

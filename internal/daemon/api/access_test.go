@@ -45,7 +45,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 	s := start(t)
 	const (
 		anyone = "ListControllers WhoAmI"
-		seeing = anyone + " ListJobs GetJob WaitJob ListOffsets ListQuotas ListEnergy ListNodes ListGrants GetSite GetRoom GetCoherence ListCapChanges ListAllocators GetWiring TryLosses"
+		seeing = anyone + " ListJobs GetJob WaitJob ListOffsets ListQuotas ListEnergy ListNodes ListGrants GetSite GetRoom GetCoherence ListCapChanges ListAllocators GetWiring TryLosses ListCurtailments GetFlex"
 	)
 	methods := pb.File_splay_v1_splay_proto.Services().Get(0).Methods()
 	for token, calls := range map[string]string{
@@ -56,6 +56,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 		s.Cluster.Sign(auth.NewClaims(auth.Enroller, "e")):  anyone + " Enrol",
 		s.Cluster.Sign(auth.NodeClaims(1)):                  anyone + " Enrol GetTask Adopt DeclareStopped",
 		s.Cluster.Sign(auth.NewClaims(auth.Scheduler, "s")): seeing + " Reserve",
+		s.Cluster.Sign(auth.NewClaims(auth.Facility, "f")):  seeing + " Curtail EndCurtailment ReportSources",
 	} {
 		for i := range methods.Len() {
 			name := string(methods.Get(i).Name())

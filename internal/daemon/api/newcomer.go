@@ -71,7 +71,7 @@ func crowdsOut(book *lease.Book, feeder site.FeederID, stuck []site.Watts) site.
 	for _, held := range stuck {
 		total += held
 	}
-	if book.Floors()+total > book.Cap {
+	if book.Floors()+total > book.Ordered() {
 		return total
 	}
 	return 0

@@ -10,12 +10,12 @@ import (
 )
 
 func (s *service) SetQuota(ctx context.Context, q *pb.SetQuotaRequest) (*pb.SetQuotaResponse, error) {
-	order := &state.SetQuota{User: q.GetUser(), Reset: q.GetResetOthers(), Quota: state.Quota{Priority: q.Priority, PowerPriority: q.PowerPriority}}
+	order := &state.SetQuota{User: q.GetUser(), Reset: q.GetResetOthers(), Quota: state.Quota{Priority: q.Priority, PowerPriority: q.PowerPriority, Protected: q.Protected}}
 	if q.Gpus != nil {
 		order.Quota.Accelerators = new(int(q.GetGpus()))
 	}
 	if order.Quota == (state.Quota{}) && !order.Reset {
-		return nil, invalid("give gpus, priority, power_priority or reset_others")
+		return nil, invalid("give gpus, priority, power_priority, protected or reset_others")
 	}
 	if _, err := s.propose(ctx, state.Command{SetQuota: order}); err != nil {
 		return nil, err
@@ -49,7 +49,7 @@ func (s *service) ListQuotas(ctx context.Context, q *pb.ListQuotasRequest) (*pb.
 
 func quotaOf(replicated *state.State, user string) *pb.Quota {
 	a := replicated.Allowance(user)
-	m := &pb.Quota{User: user, Priority: a.Priority, PowerPriority: a.PowerPriority, HeldGpus: uint32(replicated.User(user).Accelerators)}
+	m := &pb.Quota{User: user, Priority: a.Priority, PowerPriority: a.PowerPriority, Protected: a.Protected, HeldGpus: uint32(replicated.User(user).Accelerators)}
 	if a.Accelerators != state.NoQuota {
 		m.Gpus = new(uint32(a.Accelerators))
 	}

@@ -31,7 +31,7 @@ func silentNodes(replicated *state.State, heard []telemetry.Feeder) []site.Watts
 	}
 	nodes := make([][]site.Watts, len(tallies))
 	for node := range replicated.Nodes(0) {
-		floor, allocation := node.Reserved(), pages[node.Feeder].Highest.Of(node.Weight())
+		floor, allocation := node.Reserved(), pages[node.Feeder].MostOf(node.Weight(), node.ProtectedWatts())
 		if (node.Off || node.Stopped) && missing[node.Feeder] > 0 {
 			sums[node.Feeder] += floor
 			missing[node.Feeder]--

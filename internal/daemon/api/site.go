@@ -12,6 +12,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/controller"
+	"splay/internal/cluster/shed"
 	"splay/internal/cluster/state"
 	"splay/internal/daemon/translate"
 	"splay/internal/power/allocator"
@@ -36,12 +37,13 @@ type news struct {
 	running int // jobs
 	down    []site.NodeID
 	hosts   allocator.Counters
+	world   shed.World
 }
 
 func (s *service) news(ctx context.Context) (news, error) {
 	return lookAfterRollCall(ctx, s, func(now mono.Time, c *controller.Controller) news {
 		known, leading := c.SiteNews()
-		return news{known, leading, c.Leader(), c.Time(now), c.State().Count(state.Running), c.Down(), c.Status(now).Counters}
+		return news{known, leading, c.Leader(), c.Time(now), c.State().Count(state.Running), c.Down(), c.Status(now).Counters, c.ShedWorld()}
 	})
 }
 
@@ -96,11 +98,11 @@ func freeAccelerators(replicated *state.State, down []site.NodeID) (free int) {
 func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteResponse {
 	book, total := replicated.Book(), replicated.Total()
 	response := &pb.GetSiteResponse{
-		CapW: float64(book.Cap % state.NoCap), CapInForceW: float64(book.Kept() % state.NoCap), FloorsW: float64(total.Floors),
+		CapW: float64(book.Ordered() % state.NoCap), CapInForceW: float64(book.Kept() % state.NoCap), FloorsW: float64(total.Floors),
 		Nodes: uint32(total.Nodes), Gpus: uint32(total.Accelerators), FreeGpus: uint32(freeAccelerators(replicated, n.down)),
 		QueuedJobs: uint32(replicated.Count(state.Queued)), RunningJobs: uint32(replicated.Count(state.Running)),
 		StoppingJobs: uint32(replicated.Count(state.Stopping)), Leader: uint32(n.leader),
-		Surge: translate.SurgeMessage(book.Surge), SurgeInForce: translate.SurgeMessage(book.SurgeInForce()),
+		Surge: translate.SurgeMessage(book.Standing().Rated), SurgeInForce: translate.SurgeMessage(book.SurgeInForce()),
 		SwingBudgetW: float64(replicated.Swing().Budget), Ballast: !replicated.Swing().NoBallast, Ready: replicated.Swing().Ready,
 		Outage: outageOf(book, &n.hosts), PowerHeld: book.Held, QueueHeld: replicated.QueueHeld(),
 		GpusWithoutBallast: uint32(total.WithoutBallast), GpusOutOfService: uint32(total.OutOfService), ForeignGpus: uint32(total.Foreign),
@@ -117,12 +119,12 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 	silent := silentNodes(replicated, n.Feeders)
 	for id, page := range book.Feeders {
 		feeder := &pb.Feeder{
-			Id: uint32(id), CapW: float64(page.Cap), CapInForceW: float64(book.KeptBy(&page)), FloorsW: float64(page.Floors),
+			Id: uint32(id), CapW: float64(page.Ordered()), CapInForceW: float64(book.KeptBy(&page)), FloorsW: float64(page.Floors),
 			ChargeW: float64(page.Reserved + page.Charge), Controller: uint32(page.Primary.ID), Epoch: uint64(page.Epoch),
 			Allocator: replicated.Allocators()[page.Primary.ID] != "",
 		}
 		if page.Cap != 0 {
-			feeder.Surge, feeder.SurgeInForce = translate.SurgeMessage(page.Surge), translate.SurgeMessage(page.SurgeInForce())
+			feeder.Surge, feeder.SurgeInForce = translate.SurgeMessage(page.Standing().Rated), translate.SurgeMessage(page.SurgeInForce())
 		}
 		if tallies := replicated.Feeders(); id < len(tallies) {
 			feeder.Nodes, feeder.SilentFloorsW = uint32(tallies[id].Nodes), float64(silent[id])
@@ -149,6 +151,7 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 	n.explain(replicated, response)
 	response.Contract = contractOf(replicated, n.Corridor)
 	explainSeal(response)
+	response.Curtailments = n.curtailments(replicated)
 	var returned site.Time
 	for _, sample := range n.History {
 		age := n.age(sample.At)
@@ -220,7 +223,7 @@ func (s *service) SetCap(ctx context.Context, q *pb.SetCapRequest) (*pb.SetCapRe
 		return nil, err
 	}
 	order := &state.SetCap{Watts: site.Watts(q.GetCapW()), Surge: translate.Surge(q.GetSurge()), Reason: q.GetReason(), Key: q.GetIdempotencyKey()}
-	order.LowerOnly = callerOf(ctx).turn.bare
+	order.LowerOnly, order.Sheds = callerOf(ctx).turn.bare, true
 	if q.Feeder != nil {
 		if q.GetFeeder() >= lease.MaxFeeders {
 			return nil, invalid("feeder: %d is not under %d", q.GetFeeder(), lease.MaxFeeders)
@@ -233,6 +236,13 @@ func (s *service) SetCap(ctx context.Context, q *pb.SetCapRequest) (*pb.SetCapRe
 	}
 	s.forgetLatest()
 	response := &pb.SetCapResponse{SurgeRemoved: translate.SurgeMessage(result.SurgeRemoved)}
+	if now, err := s.latest(ctx); err == nil && len(now.State.CapsUnderFloors()) > 0 {
+		shedding := s.awaitCurtailments(ctx, func(c *state.Curtailment) bool { return c.ID == 0 && c.Scope == order.Scope() })
+		if len(shedding) > 0 {
+			response.Shedding = shedding[0]
+			return response, nil
+		}
+	}
 	response.InForce = s.until(ctx, capPatience, func(now snapshot) bool {
 		book, tallies := now.State.Book(), now.State.Feeders()
 		if order.Feeder == nil {

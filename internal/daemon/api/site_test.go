@@ -63,7 +63,6 @@ func TestACapIsInForceWhenTheCallSaysSo(t *testing.T) {
 	must(c.SetCap(ctx, &pb.SetCapRequest{CapW: 22000}))
 	must(c.SetCap(ctx, order)) // a late repeat must not undo the later order
 	must(c.SetCap(ctx, &pb.SetCapRequest{CapW: 10000, Feeder: new(uint32(1))}))
-	refused(t, errOf(c.SetCap(ctx, &pb.SetCapRequest{CapW: 100})), connect.CodeFailedPrecondition, "floors")
 	refused(t, errOf(c.SetCap(ctx, &pb.SetCapRequest{CapW: math.Inf(1)})), connect.CodeInvalidArgument, "cap_w")
 	refused(t, errOf(c.SetCap(ctx, &pb.SetCapRequest{CapW: 1e4, Feeder: new(uint32(1 << 16))})), connect.CodeInvalidArgument, "feeder")
 

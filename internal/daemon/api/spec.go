@@ -56,7 +56,7 @@ func specOf(m *pb.JobSpec, user string) (state.Spec, error) {
 		TimeLimit: pb.Duration(m.GetTimeLimitS()), Retries: int(m.GetRetries()),
 		Shape: state.Even, Nodes: int(m.GetNodes()), Model: m.GetModel(),
 		MilliCPUs: int64(math.Round(1000 * m.GetCpus())), MemoryBytes: int64(min(m.GetMemoryBytes(), math.MaxInt64)),
-		Preemptible: m.GetPreemptible(), Grace: pb.Duration(m.GetGraceS()), RequeueAfter: pb.Duration(m.GetRequeueAfterS()),
+		Preemptible: m.GetPreemptible(), Protected: m.GetProtected(), Grace: pb.Duration(m.GetGraceS()), RequeueAfter: pb.Duration(m.GetRequeueAfterS()),
 		Reserves: m.GetCpus() != 0 || m.GetMemoryBytes() != 0 || m.GetGpus() == 0,
 		NodeList: m.GetNodelist(), Exclude: m.GetExclude(), Within: state.Tier(m.GetWithin()), Segment: int(m.GetSegment()),
 	}
@@ -110,7 +110,7 @@ func publicSpec(spec *state.Spec) *pb.JobSpec {
 		TimeLimitS: spec.TimeLimit.Seconds(), Retries: uint32(spec.Retries),
 		Split: spec.Shape != state.Even, Nodes: uint32(spec.Nodes), Model: spec.Model,
 		Cpus: float64(spec.MilliCPUs) / 1000, MemoryBytes: uint64(spec.MemoryBytes), PowerPriority: spec.PriorityForWatts(),
-		Preemptible: spec.Preemptible, GraceS: spec.Grace.Seconds(), RequeueAfterS: spec.RequeueAfter.Seconds(),
+		Preemptible: spec.Preemptible, Protected: spec.Protected, GraceS: spec.Grace.Seconds(), RequeueAfterS: spec.RequeueAfter.Seconds(),
 		Within: pb.Tier(spec.Within), Segment: uint32(spec.Segment),
 	}
 }

@@ -31,7 +31,7 @@ func (s *service) CreateToken(ctx context.Context, q *pb.CreateTokenRequest) (*p
 	claims := auth.NewRecordedClaims(auth.Role(q.GetRole()), q.GetName())
 	switch {
 	case claims.Role == auth.Node || !slices.Contains(everyone, claims.Role):
-		return nil, invalid("role: %.40q is not viewer, user, operator, scheduler or enrol", q.GetRole())
+		return nil, invalid("role: %.40q is not viewer, user, operator, scheduler, facility or enrol", q.GetRole())
 	case claims.Name == "":
 		return nil, invalid("name: is empty")
 	}

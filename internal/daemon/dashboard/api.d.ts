@@ -30,6 +30,10 @@ declare namespace pb {
     GetCoherence: [GetCoherenceRequest, GetCoherenceResponse];
     SetCap: [SetCapRequest, SetCapResponse];
     SetOutageCap: [SetOutageCapRequest, SetOutageCapResponse];
+    Curtail: [CurtailRequest, CurtailResponse];
+    EndCurtailment: [EndCurtailmentRequest, EndCurtailmentResponse];
+    ListCurtailments: [ListCurtailmentsRequest, ListCurtailmentsResponse];
+    GetFlex: [GetFlexRequest, GetFlexResponse];
     SetSwing: [SetSwingRequest, SetSwingResponse];
     SetWiring: [SetWiringRequest, SetWiringResponse];
     GetWiring: [GetWiringRequest, GetWiringResponse];
@@ -75,7 +79,7 @@ declare namespace pb {
   interface ListOffsetsResponse { freshness?: Freshness; offsets: Array<Offset>; next_page_token: string; }
   interface ListEnergyRequest { consistency: string; page_size: number; page_token: string; }
   interface ListEnergyResponse { freshness?: Freshness; users: Array<UserEnergy>; next_page_token: string; }
-  interface SetQuotaRequest { user: string; gpus?: number; priority?: number; power_priority?: number; reset_others: boolean; }
+  interface SetQuotaRequest { user: string; gpus?: number; priority?: number; power_priority?: number; reset_others: boolean; protected?: boolean; }
   interface SetQuotaResponse { quota?: Quota; }
   interface ListQuotasRequest { consistency: string; page_size: number; page_token: string; }
   interface ListQuotasResponse { freshness?: Freshness; quotas: Array<Quota>; next_page_token: string; }
@@ -104,13 +108,21 @@ declare namespace pb {
   interface DeclareStoppedRequest { boot: string; }
   interface DeclareStoppedResponse { }
   interface GetSiteRequest { consistency: string; history_s: number; }
-  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; ready: boolean; gpus_without_ballast: number; gpus_out_of_service: number; foreign_gpus: number; outage?: Outage; second_limit_w: number; band?: Band; contract?: Contract; }
+  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; ready: boolean; gpus_without_ballast: number; gpus_out_of_service: number; foreign_gpus: number; outage?: Outage; second_limit_w: number; band?: Band; contract?: Contract; curtailments: Array<Curtailment>; }
   interface GetCoherenceRequest { }
   interface GetCoherenceResponse { age_s: number; jobs: number; rhythmic_jobs: number; unit_w: number; cohorts: Array<Cohort>; spectrum?: Spectrum; loops: Array<Loop>; orders: number; delayed_s: number; }
   interface SetCapRequest { cap_w: number; feeder?: number; reason: string; idempotency_key: string; surge?: Surge; }
-  interface SetCapResponse { in_force: boolean; nodes: number; surge_removed?: Surge; silent_floors_w?: number; }
+  interface SetCapResponse { in_force: boolean; nodes: number; surge_removed?: Surge; silent_floors_w?: number; shedding?: Curtailment; }
   interface SetOutageCapRequest { cap_w: number; }
   interface SetOutageCapResponse { in_force: boolean; draw_w: number; }
+  interface CurtailRequest { cap_w: number; feeder?: number; limit: string; by?: string; in_s: number; until?: string; for_s: number; ramp_s: number; reason: string; idempotency_key: string; openadr_event: string; }
+  interface CurtailResponse { curtailments: Array<Curtailment>; duplicate: boolean; clock_skew_s: number; }
+  interface EndCurtailmentRequest { id: string; }
+  interface EndCurtailmentResponse { curtailment?: Curtailment; }
+  interface ListCurtailmentsRequest { consistency: string; all: boolean; }
+  interface ListCurtailmentsResponse { freshness?: Freshness; curtailments: Array<Curtailment>; }
+  interface GetFlexRequest { consistency: string; feeder?: number; limit: string; }
+  interface GetFlexResponse { freshness?: Freshness; draw_w?: number; flex: Array<Flex>; }
   interface SetSwingRequest { budget_w?: number; ballast?: boolean; second_limit_w?: number; band?: Band; ready?: boolean; limits: Array<GridLimit>; sealing: string; }
   interface SetSwingResponse { }
   interface SetWiringRequest { racks: Array<Rack>; dry_run: boolean; limits: Array<NamedLimit>; survive: Array<Loss>; }
@@ -159,7 +171,7 @@ declare namespace pb {
   interface RevokeTokenResponse { }
   interface WhoAmIRequest { }
   interface WhoAmIResponse { token?: Token; version: string; }
-  interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; nodelist: string; exclude: string; within: string; segment: number; }
+  interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; protected: boolean; nodelist: string; exclude: string; within: string; segment: number; }
   interface JobFilter { labels: Record<string, string>; array: string; from_id: string; to_id: string; }
   interface Freshness { stale: boolean; age_s?: number; reason: string; controller: number; cut_off: boolean; }
   interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; failed_rank: number; }
@@ -168,7 +180,7 @@ declare namespace pb {
   interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; speed: number; }
   interface Offset { job: string; seq: number; delay_s: number; from?: string; total_s: number; }
   interface UserEnergy { user: string; energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; unmeasured_gpu_s: number; }
-  interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; }
+  interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; protected: boolean; }
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; age_s: number; }
   interface AdoptedTask { job: string; gang: string; }
   interface Claim { gang: string; project: string; priority: number; node_gpus: Record<string, number>; gpus: number; gpus_per_node: number; pools: Array<Pool>; started: boolean; probe: boolean; }
@@ -186,9 +198,11 @@ declare namespace pb {
   interface Outage { draw_w: number; cap_w: number; exposed_w: number; resting_feeders: number; }
   interface Band { low_hz: number; high_hz: number; limit_w: number; }
   interface Contract { sealing: string; sealed: boolean; guaranteed: boolean; reason: string; lowest_w: number; highest_w: number; waiting_gpus: number; margins: Array<Margin>; }
+  interface Curtailment { id: string; feeder?: number; limit: string; cap_w: number; state: string; by?: string; until?: string; in_s: number; down_s: number; up_s: number; met: boolean; draw_w?: number; shed_jobs: number; protected_cut_w: number; short_w: number; silent_nodes: number; ordered_by: string; reason: string; idempotency_key: string; ended_by: string; }
   interface Cohort { period_s: number; cycles: number; jobs: number; swing_w: number; ripple_w: number; order: Array<number>; chance: number; locked: boolean; scattering: boolean; wheel: Array<number>; }
   interface Spectrum { step_hz: number; amplitude_w: Array<number>; chance_w: Array<number>; lines: Array<Line>; }
   interface Loop { name: string; lag_s: number; period_s: number; attractive_s: Array<number>; compensated: boolean; backed_off: boolean; lag_source: string; corrected: number; }
+  interface Flex { within_s: number; sparing_w: number; lowest_w: number; jobs: number; }
   interface GridLimit { window_s: number; from_hz: number; to_hz: number; limit_w: number; }
   interface Rack { name: string; nodes: string; feeder: number; node_peak_w: number; nvlink: string; leaf: string; supply?: Supply; }
   interface NamedLimit { name: string; supply?: Supply; }

@@ -54,6 +54,7 @@ type driver struct {
 	placer    placer
 	lag       time.Duration
 	now       time.Duration // of the latest event
+	curtailed bool
 }
 
 // domain is the nodes under one cap: a feeder if feeders have caps, else the site.
@@ -106,6 +107,9 @@ func (d *driver) run(ctx context.Context, name string) (*record.Run, error) {
 		}
 		d.Plant.Advance(now)
 		d.placer.tend(now)
+		if d.curtailed {
+			d.divide(now)
+		}
 		for _, domain := range d.domains {
 			d.regulate(now, domain)
 		}

@@ -21,10 +21,14 @@ func (d *driver) SetCap(site.Watts) {
 	d.Meter.Cap(now, site.Watts(capW))
 }
 
+// Curtail has the cap follow the curtailments' ramps from now on. No rule stops a job, so none goes under the floors.
+func (d *driver) Curtail(int) { d.curtailed = true }
+
 // divide gives the domains their parts of the cap.
 func (d *driver) divide(now time.Duration) {
 	s := d.scenario
 	_, capW := s.Conditions(now)
+	capW = min(capW, max(s.Curtailed(now, now+2*period+d.actuation), float64(s.Floors())))
 	accelerators := 0.0
 	for _, domain := range d.domains {
 		accelerators += domain.accelerators

@@ -46,7 +46,7 @@ type allowance struct {
 }
 
 func (r *Run) allowances(loads []load) []allowance {
-	var list []allowance
+	list := r.rampAllowances()
 	add := func(when stretch, watts float64, why excuse, of string) {
 		list = append(list, allowance{stretch: stretch{when.from, when.to + recovery}, watts: watts, why: why, of: of})
 	}

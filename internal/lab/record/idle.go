@@ -105,7 +105,7 @@ func (r *Run) calm(during stretch) bool {
 func (r *Run) wattsToSpare(during stretch) bool {
 	for i := max(0, r.rowAt(during.from)); i < r.rowAt(during.to); i++ {
 		// A cap that is lowered for a time keeps large jobs waiting, however little is drawn.
-		if row := &r.Power[i]; row.DrawW >= 0.9*float64(row.CapW) {
+		if row := &r.Power[i]; row.DrawW >= 0.9*float64(row.CapW) || r.Scenario.Curtailed(startOf(i), startOf(i)) < float64(row.CapW) {
 			return false
 		}
 	}

@@ -94,6 +94,9 @@ func (r *Run) Judge() *Summary {
 	if len(sc.Site.Grid) > 0 {
 		s.Promises = append(s.Promises, r.judgeGrid(s))
 	}
+	if r.curtailed() {
+		s.Promises = append(s.Promises, r.judgeCurtailments())
+	}
 	if records := r.judgeRecords(); len(records.Breaches) > 0 {
 		s.Promises = append(s.Promises, records)
 	}

@@ -77,9 +77,10 @@ func (f *flow) goodput() float64 {
 	return done / float64(s.Accelerators()) / (s.Duration() - settled).Seconds()
 }
 
-// A flow is a [scenario.Stage] that takes no notice of faults, the network or the jobs' phases.
+// A flow is a [scenario.Stage] that takes no notice of faults, curtailments, the network or the jobs' phases.
 
 func (f *flow) SetNetwork(scenario.Network)         {}
+func (f *flow) Curtail(int)                         {}
 func (f *flow) Lock(string, int)                    {}
 func (f *flow) Leader() site.ControllerID           { return 1 }
 func (f *flow) Strike(scenario.Fault) (undo func()) { return func() {} }

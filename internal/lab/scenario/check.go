@@ -236,6 +236,7 @@ func (s *Scenario) checkGroups(c *checker) {
 		c.need(g.User != "" && len(g.User) <= maxUserBytes && !strings.ContainsFunc(g.User, unicode.IsControl),
 			"user", "must be one line of 1 to %d bytes", maxUserBytes)
 		c.within("priority", float64(g.Priority), -maxPriority, maxPriority)
+		c.need(!g.Protected || !g.Preemptible, "protected", "a job cannot be both protected and preemptible")
 		c.count("count", g.Count, MaxJobs)
 		c.count("accelerators", g.Accelerators, MaxNodes*site.MaxAccelerators)
 		c.span("period_s", &g.PeriodS, 0.01, MaxDurationS)
@@ -274,7 +275,7 @@ func (s *Scenario) checkGroups(c *checker) {
 // takes lists the fields that each action reads.
 var takes = map[Action][]string{
 	SetCap: {"cap_w"}, SetTelemetryLag: {"lag_ms"}, SetNetwork: {"delay_ms", "jitter_ms", "loss"},
-	Cancel: {"group"}, Stall: {"group"}, Lock: {"group", "clusters"}, Isolate: {"target", "one_way"},
+	Curtail: {"cap_w", "ramp_s", "notice_s"}, Cancel: {"group"}, Stall: {"group"}, Lock: {"group", "clusters"}, Isolate: {"target", "one_way"},
 	Kill: {"target"}, Pause: {"target"}, StallDisk: {"target"}, Wipe: {"target"}, Rollback: {"target"},
 	PowerOff: {"target"}, BadSensor: {"target"}, FreezeMeter: {"target"}, ResetLimits: {"target"}, LoseSource: {"source"},
 	HangCard: {"target"}, LoseCard: {"target"}, DeafenCard: {"target"},
@@ -299,6 +300,7 @@ func (s *Scenario) checkEvents(c *checker) {
 			{"cap_w", e.CapW != 0, true}, {"lag_ms", e.LagMS != nil, true}, {"group", e.Group != "", e.Do != Stall},
 			{"target", e.Target != Target{}, true}, {"clusters", e.Clusters != 0, false}, {"one_way", e.OneWay, false}, {"source", e.Source != nil, true},
 			{"delay_ms", e.DelayMS != nil, false}, {"jitter_ms", e.JitterMS != nil, false}, {"loss", e.Loss != nil, false},
+			{"ramp_s", e.RampS != 0, false}, {"notice_s", e.NoticeS != 0, false},
 		} {
 			taken := slices.Contains(fields, field.name)
 			c.need(taken || !field.given, field.name, "%s takes no such field", e.Do)
@@ -306,8 +308,11 @@ func (s *Scenario) checkEvents(c *checker) {
 		}
 		c.need(e.Do != Stall || e.ForS > 0, "for_s", "required by %s", e.Do)
 		c.within("cap_w", e.CapW, 0, maxWatts)
+		c.within("ramp_s", e.RampS, 0, maxRampS)
+		c.within("notice_s", e.NoticeS, 0, maxSpanS)
+		c.need(e.Do != Curtail || e.CapW >= 1, "cap_w", "must be at least 1")
 		if e.Do == SetCap {
-			c.need(e.CapW >= floors, "cap_w", "%.12g is under the sum of the nodes' floors, %.12g, so splay would refuse that cap", e.CapW, floors)
+			c.need(e.CapW >= floors, "cap_w", "%.12g is under the sum of the nodes' floors, %.12g, so it could never be in force; a curtail event may go under them", e.CapW, floors)
 		}
 		c.optional("lag_ms", e.LagMS, MaxLagMS)
 		c.optional("delay_ms", e.DelayMS, MaxLagMS)

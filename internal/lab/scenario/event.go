@@ -12,6 +12,7 @@ type Action string
 // The actions.
 const (
 	SetCap          Action = "set_cap"
+	Curtail         Action = "curtail"
 	SetTelemetryLag Action = "set_telemetry_lag"
 	SetNetwork      Action = "set_network"
 	Cancel          Action = "cancel"
@@ -50,6 +51,8 @@ type Event struct {
 	ForS float64 `json:"for_s,omitzero"` // 0: never undone
 
 	CapW     float64  `json:"cap_w,omitzero"`
+	RampS    float64  `json:"ramp_s,omitzero"`
+	NoticeS  float64  `json:"notice_s,omitzero"`
 	LagMS    *float64 `json:"lag_ms,omitzero"`
 	DelayMS  *float64 `json:"delay_ms,omitzero"`
 	JitterMS *float64 `json:"jitter_ms,omitzero"`
@@ -94,6 +97,9 @@ func (t Target) ControllerCount() int {
 	}
 }
 
+// Ordered returns when the event is set off. That is its time, less the notice of a curtailment.
+func (e *Event) Ordered() time.Duration { return Seconds(max(e.AtS-e.NoticeS, 0)) }
+
 // Step is an event, or its undoing.
 type Step struct {
 	At    time.Duration
@@ -105,8 +111,8 @@ type Step struct {
 func (s *Scenario) Steps() []Step {
 	var undone, done []Step
 	for i, e := range s.Events {
-		done = append(done, Step{At: Seconds(e.AtS), Event: i})
-		if e.ForS > 0 {
+		done = append(done, Step{At: e.Ordered(), Event: i})
+		if e.ForS > 0 && e.Do != Curtail {
 			undone = append(undone, Step{At: Seconds(e.AtS + e.ForS), Event: i, Undo: true})
 		}
 	}

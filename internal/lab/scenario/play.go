@@ -10,6 +10,8 @@ import (
 type Stage interface {
 	// SetCap has the operator order a cap.
 	SetCap(watts site.Watts)
+	// Curtail has the operator order the curtailment that is an event, by its place in the list.
+	Curtail(event int)
 	// SetNetwork replaces the conditions on every link.
 	SetNetwork(conditions Network)
 	// Cancel cancels those of a group's jobs that have been submitted.
@@ -48,6 +50,8 @@ func (p *Player) Take(step Step) {
 	case e.Do == SetCap:
 		_, watts := s.Conditions(step.At)
 		p.stage.SetCap(site.Watts(watts))
+	case e.Do == Curtail:
+		p.stage.Curtail(step.Event)
 	case e.Do == SetNetwork || e.Do == SetTelemetryLag:
 		conditions, _ := s.Conditions(step.At)
 		p.stage.SetNetwork(conditions)

@@ -87,6 +87,7 @@ type Group struct {
 	User         string     `json:"user"`
 	Priority     int32      `json:"priority"`
 	Preemptible  bool       `json:"preemptible,omitempty"`
+	Protected    bool       `json:"protected,omitempty"`
 	Even         bool       `json:"even,omitempty"` // placed as users' jobs are by default, and not split
 	PeriodS      Range      `json:"period_s"`
 	Duty         Range      `json:"duty"`

@@ -5,7 +5,7 @@ import "splay/internal/cluster/state"
 // Spec returns all that the controllers are told of the job.
 func (j *Job) Spec() state.Spec {
 	g := j.Group
-	spec := state.Spec{Name: j.Name, User: g.User, Priority: g.Priority, Preemptible: g.Preemptible, Accelerators: g.Accelerators, Shape: state.Split}
+	spec := state.Spec{Name: j.Name, User: g.User, Priority: g.Priority, Preemptible: g.Preemptible, Protected: g.Protected, Accelerators: g.Accelerators, Shape: state.Split}
 	if g.Even {
 		spec.Shape = state.Even
 	}

@@ -36,6 +36,10 @@ type stage struct {
 
 func (s stage) Cancel(group string) { s.users.CancelGroup(group) }
 
+func (s stage) Curtail(event int) {
+	s.Propose(state.Command{By: "operator", Curtail: s.scenario.Order(event, epoch)}, func(state.Result) {})
+}
+
 func (s stage) Strike(fault scenario.Fault) (undo func()) {
 	var targets []Process
 	for _, id := range fault.Controllers {

@@ -39,8 +39,9 @@ type node struct {
 	agent              *agent.Agent // nil while it is dead
 	guard              *guard.Guard // nil while the power is off
 	agentDue, guardDue mono.Time
-	blocked            []blocked    // in the order in which they return
-	hung               []guard.Call // to a card that hangs; they are made when it recovers
+	blocked            []blocked       // in the order in which they return
+	hung               []guard.Call    // to a card that hangs; they are made when it recovers
+	curtailed          agent.Curtailed // as the last agent left it
 	status             guard.Status
 	unread             bool // the agent has yet to get status
 	inbox              inbox
@@ -95,6 +96,12 @@ func (n *node) revive() {
 		n.clock = w.newClock(n.random)
 		n.guard = guard.New(n.clock.local(n.now), w.scenario.HardwareOf(n.index), n)
 	}
+	if n.agent != nil {
+		n.curtailed = n.agent.Curtailed()
+	}
+	if n.unpowered > 0 {
+		n.curtailed = agent.Curtailed{}
+	}
 	if n.unpowered+n.killed > 0 {
 		n.agent = nil
 	} else if n.agent == nil {
@@ -104,7 +111,7 @@ func (n *node) revive() {
 			Node: scenario.NodeID(n.index), Hardware: w.scenario.HardwareOf(n.index),
 			Controllers: w.control.members, Boot: n.boots, Since: n.Since(), Seed: n.random.Uint64(),
 			NodeMeter: n.ownMeter(),
-			Inherited: n.guard.Legacy(), Busy: n.Since() > 0,
+			Inherited: n.guard.Legacy(), Curtailed: n.curtailed, Busy: n.Since() > 0,
 		}, n)
 	}
 	n.settle(n.clock.local(n.now))

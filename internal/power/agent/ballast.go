@@ -161,6 +161,7 @@ func (a *Agent) standInForEnd(now mono.Time, t *task, claim *level.Claim) {
 // idleLeast returns the least draw that an accelerator with no job should have.
 func (a *Agent) idleLeast(now mono.Time, slot int) site.Watts {
 	least := max(level.IdleLeast(a.request.Node, &a.offer, &a.hw), a.keptLeast(now, slot), a.burner.leftover.of(now, slot, &a.hw))
+	least = a.highestBallast(least)
 	if least <= a.hw.Idle || !a.vacancy.hasFloor {
 		return 0
 	}

@@ -75,6 +75,9 @@ func (t *task) edge(now mono.Time, compute bool) time.Duration {
 // Turn returns how long a job should go on working before it takes a checkpoint
 // that can wait for as long as within.
 func (a *Agent) Turn(now mono.Time, job site.JobID, within time.Duration) time.Duration {
+	if a.protects(job) {
+		return 0
+	}
 	return rhythm.UntilTurn(job, a.clock.Site(now), within)
 }
 

@@ -13,6 +13,7 @@ import (
 func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	wasRaised, wasShort, wasCeiling := claim.Raised, claim.Short, claim.Ceiling
 	claim.Accelerators, claim.Size, claim.Priority = t.Slots.Count(), int(t.Size), t.Priority
+	claim.Protected = t.Protected
 	if claim.Need == 0 {
 		claim.Need = a.hw.Peak
 	}
@@ -32,9 +33,13 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	if a.hw.SensorAverage > 2*lease.Renewal && !a.offer.Free && now >= t.probed {
 		claim.Need = min(claim.Need, max(a.hw.Afford(site.Watts(clip*float64(a.hw.Peak))), a.hw.Floor))
 	}
+	if t.Protected { // a burst that was never seen must find its watts there
+		claim.Need = a.hw.Peak
+	}
 	if t.Ceiling != 0 { // it has not been admitted
 		claim.Need = min(claim.Need, t.Ceiling)
 	}
+	claim.Need = min(claim.Need, a.curtailedLimit(t, claim))
 	if forecast.Started && !t.started {
 		t.began = forecast.Start
 	}
@@ -57,6 +62,9 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 		a.watch(now, t, claim, &forecast)
 	} else {
 		a.steady(now, t, claim, &forecast, t.rhythm.MeanDraw(limit), notice)
+	}
+	if t.Protected {
+		t.keepLimit(claim)
 	}
 	if now.Sub(t.valued) >= valueEvery {
 		a.value(now, t, claim, &forecast, limit)

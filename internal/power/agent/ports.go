@@ -32,6 +32,8 @@ type Config struct {
 	ReadsIdle bool
 	// Inherited is what the guard of the node's last agent was left with, if that is known. No two agents may inherit the same.
 	Inherited guard.Legacy
+	// Curtailed is what the last agent left, if the machine has not restarted since.
+	Curtailed Curtailed
 	// Seed spreads the nodes' renewals over time.
 	Seed uint64
 	// Waiting reports whether a task's command has yet to begin. It may be nil, and must not block.

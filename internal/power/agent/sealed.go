@@ -110,7 +110,7 @@ func (a *Agent) noteUses(now mono.Time) {
 	for i := range a.tasks {
 		if t := &a.tasks[i]; !t.ended {
 			use := t.use(now, &a.hw)
-			use.First = t.Size >= leastFollowed
+			use.First, use.Protected = t.Size >= leastFollowed, t.Protected
 			for slot := range t.Slots.All {
 				uses[slot] = use
 				if use.First {
@@ -146,7 +146,9 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	if s.shed {
 		usable = min(held, a.allocation())
 	}
-	s.unsent = s.node.Step(now, limits(usable-a.excess()), firm, a.lost(now)) || s.unsent
+	curtailed := a.curtailedLimits()
+	firm = min(firm, curtailed/site.Watts(hw.Accelerators))
+	s.unsent = s.node.Step(now, min(limits(usable-a.excess()), curtailed), firm, a.lost(now)) || s.unsent
 
 	a.burner.leftover = leftover{}
 	var sum site.Watts
@@ -165,6 +167,9 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	for slot := range hw.Accelerators {
 		setting := s.node.Setting(slot)
 		a.order.Limits[slot] = setting.Limit
+		if a.burner.cards[slot].idle {
+			setting.Least = a.highestBallast(setting.Least)
+		}
 		a.burner.set(now, slot, setting.Least, hw)
 	}
 	a.order.Least, a.order.Sealed = a.burner.least, true
@@ -300,7 +305,7 @@ func (t *task) witness(now mono.Time, use *corridor.Use, setting corridor.Settin
 		return
 	}
 	f := t.rhythm.Forecast(now, max(t.limit, setting.Limit))
-	if !f.Known {
+	if !f.Known || t.Protected { // which lends nothing
 		return
 	}
 	from, until := f.End.Add(scaled(f.EndError, restMargin)), f.Next.Add(-scaled(f.NextError, restMargin))

@@ -40,6 +40,7 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 		a.wantAllocation()
 	}
 	a.keepLeftover(now)
+	a.wantCurtailed()
 	wasIdle, idle := a.demand.IdleLimit, site.Watts(0)
 	for slot := 0; (a.offer.Least > 0 || wasIdle > 0 || now < a.burner.active) && slot < hw.Accelerators; slot++ {
 		if a.burner.cards[slot].idle {
@@ -131,6 +132,7 @@ func (a *Agent) ration(now mono.Time, usable site.Watts) {
 		could[kept] = min(a.tasks[i].limit, could[wanted])
 		could[essential] = max(could[kept], could[essential])
 	}
+	a.protect(usable)
 	tier := essential
 	for a.cost(tier) > usable {
 		tier--
@@ -151,7 +153,7 @@ func (a *Agent) ration(now mono.Time, usable site.Watts) {
 		} else if next < t.limit+step || tier < essential && (a.asked != 0 || a.holder.Next() <= now) && a.retries == 0 {
 			next = t.limit
 		}
-		t.could[wanted] = min(next, t.could[wanted])
+		t.could[wanted], t.could[floor] = min(max(next, t.could[floor]), t.could[wanted]), 0
 	}
 }
 

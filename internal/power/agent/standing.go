@@ -85,17 +85,8 @@ func (a *Agent) Renounce(now mono.Time) {
 	}
 }
 
-// evenLimit returns the limit that the allocation affords every accelerator that has a job.
-func (a *Agent) evenLimit() site.Watts {
-	busy := 0
-	for i := range a.tasks {
-		if t := &a.tasks[i]; !t.ended {
-			busy += t.Slots.Count()
-		}
-	}
-	// A watt less allows for the rounding of the floor's cost.
-	return min(a.hw.Floor+a.hw.Afford(max(a.holder.Allocation()-1, 0))/site.Watts(max(busy, 1)), a.hw.Peak)
-}
+// evenLimit returns the limit that the allocation affords every accelerator that has an ordinary job.
+func (a *Agent) evenLimit() site.Watts { return a.allottedLimit(false) }
 
 // wantAllocation replaces what the tasks could get by the even limit, or by the offer's if that is lower.
 func (a *Agent) wantAllocation() {
@@ -105,6 +96,9 @@ func (a *Agent) wantAllocation() {
 		limit := a.hw.Floor + site.Watts(float64(even-a.hw.Floor)/float64(1+max(claim.Skew, 0)))
 		if offered := site.Watts(float64(a.offer.Level) * float64(a.hw.Peak)); offered < limit-a.hw.Peak/100 {
 			limit = max(offered, a.hw.Floor)
+		}
+		if t.Protected {
+			limit = a.allottedLimit(true)
 		}
 		if claim.Ceiling != 0 {
 			limit = min(limit, max(claim.Ceiling, a.hw.Floor))
@@ -135,4 +129,6 @@ func (a *Agent) orderStanding() {
 		}
 		a.order.Standing = append(a.order.Standing, limit)
 	}
+	a.protectStanding()
+	a.curtailStanding()
 }

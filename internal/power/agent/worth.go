@@ -116,6 +116,9 @@ func (a *Agent) even(t *task, claim *level.Claim, limit site.Watts) {
 	for slot := range t.Slots.All {
 		own := min((floor+above)*t.weight(slot), float64(a.hw.Peak))
 		spread := min(max((own-floor)/above, 1-level.MostShift), 1+level.MostShift)
+		if t.Protected { // each of its accelerators has the whole limit
+			spread = 1
+		}
 		next[slot], sum, moved = float32(spread), sum+spread, max(moved, (spread-float64(t.spread[slot]))*above, (float64(t.spread[slot])-spread)*above)
 	}
 	if moved > 0.003*float64(a.hw.Peak) {

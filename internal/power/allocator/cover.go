@@ -78,9 +78,9 @@ func (n *node) takePledge(now mono.Time, ask *lease.Ask, demand *level.Demand) {
 	}
 	p.until, p.epoch, p.taken, p.allocation = asked.Add(lease.Shrunk(lasts)), ask.Epoch, ask.Taken, min(max(ask.Allocation, 0), n.span)
 	p.gap, p.taken = ask.Gap, p.taken-ask.Gap
-	p.echo, p.uses = min(ask.Echo, now), uses(demand, &n.Hardware, lease.PartOf(page.Share, page.Basis))
+	p.echo, p.uses = min(ask.Echo, now), uses(demand, &n.Hardware, page.Equal(page.Share))
 	// Until the seal, an agent that restarted could still get the Part of an older epoch from a server that lags.
-	if ask.Epoch == page.Epoch && p.allocation <= page.Part.Of(n.Weight) && asked >= n.feeder.ledger.Sealed() {
+	if ask.Epoch == page.Epoch && p.allocation <= page.Allocation(n.Weight, n.protected) && asked >= n.feeder.ledger.Sealed() {
 		p.confirmed = ask.Epoch
 	}
 }
@@ -88,7 +88,7 @@ func (n *node) takePledge(now mono.Time, ask *lease.Ask, demand *level.Demand) {
 // allot adds the node's allocation and the cover to an answer.
 func (h *Host) allot(now mono.Time, n *node, ask *lease.Ask, grant *lease.Grant) {
 	f, page := n.feeder, n.feeder.ledger.Page()
-	grant.Allocation, grant.Raises = page.Part.Of(n.Weight), page.Raises && n.counted() > 0 && h.weighs()
+	grant.Allocation, grant.Raises = page.Allocation(n.Weight, n.protected), page.Raises && n.counted() > 0 && h.weighs()
 	stray := f.strays() && ask.Server == h.self
 	grant.Lend = !f.loans.Resting && !stray
 	grant.Gaps = page.MostGaps > 0
@@ -96,7 +96,7 @@ func (h *Host) allot(now mono.Time, n *node, ask *lease.Ask, grant *lease.Grant)
 		grant.Pace = lease.RestingPace
 	}
 	// With no allocations and no gaps nothing is owed. With whole ones the charge has room for every peak, and no node can borrow.
-	if page.Highest == 0 && page.MostGaps == 0 || page.Part == lease.Whole && n.counted() > 0 && h.weighs() {
+	if !page.Allots() && page.MostGaps == 0 || page.Part == lease.Whole && n.counted() > 0 && h.weighs() {
 		return
 	}
 	covered := f.heardCover()
@@ -149,7 +149,7 @@ func (h *Host) cover(now mono.Time) {
 		f.withhold(&roll, pressure)
 		f.spared = roll.spared
 		page := f.ledger.Page()
-		needless := page.Highest == 0 && page.MostGaps == 0 || page.Part == lease.Whole && f.weighed < page.Epoch
+		needless := !page.Allots() && page.MostGaps == 0 || page.Part == lease.Whole && f.weighed < page.Epoch
 		if needless || f.loans.Resting || !h.weighs() {
 			f.ledger.Save(now, 0)
 		} else {
@@ -217,7 +217,7 @@ func (h *Host) takeCovers(asked mono.Time, covers []Cover) {
 // confirm adds to a recount's last step the weight of the nodes that have the new Part, and reports whether to propose it yet.
 func (f *feeder) confirm(now mono.Time, change *lease.Change) bool {
 	page := f.ledger.Page()
-	if change.Step == lease.Close || page.Part == page.Highest {
+	if change.Step == lease.Close || !page.Lowers() {
 		return true
 	}
 	awaited := false

@@ -102,6 +102,8 @@ type feeder struct {
 	sealing  sealing
 	limits   lease.Limits
 
+	scheduled scheduled
+
 	lending
 }
 

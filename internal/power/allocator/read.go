@@ -183,7 +183,7 @@ func (h *Host) finishRead(now mono.Time, r *read) {
 				grant.Age = 0
 			}
 		} else if n := h.node(id); n != nil {
-			grant.Watts, grant.Allocation = n.floor, n.floor+n.feeder.ledger.Page().Highest.Of(n.Weight)
+			grant.Watts, grant.Allocation = n.floor, n.floor+n.feeder.ledger.Page().MostOf(n.Weight, n.protected)
 		}
 		if at, known := r.calls[id]; known {
 			grant.Called = now.Sub(at)

@@ -44,6 +44,8 @@ type node struct {
 	// gap and spare are as in its latest [lease.Ask].
 	gap, spare site.Watts
 
+	protected site.Watts // the part of span that protected jobs have
+
 	answered mono.Time // when this Host last answered it, as its server or not
 
 	called mono.Time // when a request of its last came, whatever became of it
@@ -117,6 +119,9 @@ func (h *Host) setNode(told *Node) {
 	n.Node = *told
 	n.feeder.standing.add(&n.Node, +1)
 	n.feeder.weighed = max(n.feeder.weighed, n.Weighed)
+	if protected := n.Assignment.ProtectedWatts(&n.Hardware); protected != n.protected {
+		n.protected, n.pledge.confirmed = protected, 0
+	}
 	n.floor = n.Hardware.NodeFloor()
 	n.span = n.Hardware.NodePeak() - n.floor
 	n.connect()
@@ -174,6 +179,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 	reply.Lease.Raises = reply.Lease.Raises && n.resumed(request)
 	h.stateCeiling(now, n, &reply.Lease)
 	restrain(&ask, &reply.Lease)
+	h.tellSchedule(n, request, reply)
 	if n.Assignment.Version > request.Assigned {
 		reply.Assignment = &n.Assignment
 	}
@@ -236,7 +242,7 @@ func (h *Host) give(now mono.Time, n *node, ask *lease.Ask, demand *level.Demand
 		n.giveFloor(0)
 	}
 	most := n.span
-	if grant := &reply.Lease; ledger.Page().Highest > 0 && !n.canBorrow(grant) {
+	if grant := &reply.Lease; ledger.Page().Allots() && !n.canBorrow(grant) {
 		most = grant.Allocation
 		if !grant.Raises {
 			most = min(most, max(n.pledge.taken, 0))

@@ -102,12 +102,13 @@ func uses(d *level.Demand, hw *site.Hardware, part lease.Part) float64 {
 // lag is the [lease.Voucher.Lag].
 func (f *feeder) callNodes(now mono.Time, lag time.Duration) roll {
 	page := f.ledger.Page()
-	basis, equal := page.Basis, lease.PartOf(page.Share-page.Failed, page.Basis)
+	basis, equal := page.Basis, page.Equal(page.Share-page.Failed)
 	if basis == 0 {
 		basis = f.tally.Basis
 	}
 	r := roll{oldest: page.Epoch, silent: basis, room: page.Share}
 	unpledged, confirmed, needed := page.Basis, site.Watts(0), 0.0
+	var boosts site.Watts // of the confirmed
 	gaps := page.MostGaps // that are not pledged
 	for _, n := range f.nodes {
 		weight := n.counted()
@@ -117,6 +118,7 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration) roll {
 			r.spared += min(n.spare, n.pledgedGap())
 		} else if n.confirmed() {
 			unpledged, confirmed = unpledged-weight, confirmed+weight
+			boosts += page.Protection.Boost.Over(min(n.protected, weight))
 		}
 		if !n.answers(now) {
 			r.frozen += f.ledger.Holds(&n.session)
@@ -132,10 +134,12 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration) roll {
 			r.tight += weight
 		}
 		r.room += n.spare
-		needed += float64(weight) * (1 - lendUse*(1-n.pledge.uses))
+		protected := min(n.protected, weight)
+		r.room -= protected
+		needed += float64(weight-protected) * (1 - lendUse*(1-n.pledge.uses))
 	}
 	r.owed = r.lent + page.Part.Over(confirmed) + page.Highest.Over(max(unpledged, 0))
-	r.owed += max(gaps, 0)
+	r.owed += max(gaps, 0) + boosts + page.Protection.Most(max(unpledged, 0))
 	r.silent, r.room = max(r.silent, 0), r.room-equal.Over(site.Watts(needed))
 	return r
 }
@@ -156,7 +160,7 @@ func (f *feeder) judgeLoans(now mono.Time, r *roll) {
 	// Until a recount thaws the watts that the silent nodes hold, a cover needs their allocations beside those.
 	kept, room := r.silent, float64(r.room)
 	if r.silent > 0 {
-		kept = max(kept, r.frozen+page.Highest.Over(r.silent))
+		kept = max(kept, r.frozen+page.Most(r.silent))
 	}
 	if was.Resting {
 		room *= resumeAt
@@ -167,13 +171,13 @@ func (f *feeder) judgeLoans(now mono.Time, r *roll) {
 	if r.tight*tightPart > page.Basis {
 		f.restsUntil = max(f.restsUntil, now.Add(slowRest))
 	}
-	equal := lease.PartOf(page.Share-page.Failed, page.Basis)
+	equal := page.Equal(page.Share - page.Failed)
 	wanted := kept > 0 && float64(kept) > room || now < f.restsUntil
-	f.loans.Resting = wanted && page.Highest > 0 && float64(page.Part) >= nearlyEqual*float64(equal)
+	f.loans.Resting = wanted && page.Allots() && float64(page.Part) >= nearlyEqual*float64(equal)
 
 	covered := max(r.room, 0)
 	if f.loans.Resting {
-		covered = max(page.Share-page.Part.Over(page.Basis-r.silent), 0)
+		covered = max(page.Share-page.Part.Over(page.Basis-r.silent)-page.Protection.Most(page.Basis), 0)
 	}
 	f.loans.Uncovered, f.loans.Spare = max(r.silent-covered, 0), max(covered-r.silent, 0)
 }
@@ -247,7 +251,7 @@ func (f *feeder) withhold(r *roll, pressure float64) {
 	if page.Basis > 0 && !f.loans.Resting {
 		f.withheld = f.loans.Silent - f.loans.Uncovered + site.Watts(math.Ceil(pressure*float64(f.loans.Spare)))
 		// The silent nodes keep their allocations whatever the others need.
-		f.withheld = max(f.withheld, page.Highest.Over(f.loans.Silent))
+		f.withheld = max(f.withheld, page.Most(f.loans.Silent))
 	}
 	var pooled site.Watts
 	if f.withheld+r.unheld > 0 {

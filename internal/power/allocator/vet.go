@@ -72,6 +72,7 @@ func (n *node) vetDemand(into, said *level.Demand) {
 		if !slices.ContainsFunc(n.Assignment.Tasks, func(t wire.Task) bool { return t.Job == c.Job }) {
 			c.Worth = level.Worth{}
 		}
+		c.Protected = c.Protected && slices.ContainsFunc(n.Assignment.Tasks, func(t wire.Task) bool { return t.Job == c.Job && t.Protected })
 		for _, part := range [...]*float32{&c.Busy, &c.Slack, &c.Resting, &c.Fall, &c.StandInFall, &c.Worth.Speed, &c.Worth.Static, &c.Worth.Trust, &c.Worth.Sure} {
 			confine(part, 0, 1)
 		}

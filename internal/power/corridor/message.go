@@ -49,6 +49,8 @@ type Use struct {
 	First, Resting bool
 	// Rest is the job's present or next one, if that first accelerator has no least draw and foresees it.
 	Rest Rest
+	// Protected says that the job is to have at least what the node is sure to keep.
+	Protected bool
 }
 
 // Rest is a stretch in which a job is all but sure to rest, counted from the report. Limit is the lowest that does not slow it then.

@@ -51,6 +51,8 @@ type planner struct {
 	// ceiling is the level of the limits, and entry that of the accelerators that have had no order.
 	ceiling, entry level
 	depth          level
+	// protected is the highest level of the protected jobs.
+	protected level
 	// No accelerator's draw may newly pass upTo, nor newly fall under downTo.
 	upTo, downTo level
 	// step is the least widening that is worth a write.
@@ -138,6 +140,8 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 	p.rests, p.opened = k.terms.Rests, k.opened
 	peaks := max(p.sum(func(it *item) site.Watts { return it.hw.Peak }), 1)
 	p.step = level(min(coarsestStep, stepsWidth*float64(narrowest)/float64(peaks)) * float64(fullLevel))
+
+	p.protect(narrowest)
 
 	// Overshoot, and limits above the floor allocation, take up width that no least draw can close.
 	calm := part(calmWidth, narrowest) - frozen
@@ -322,6 +326,9 @@ func (p *planner) propose(m *member, group *Group) Setting {
 // goal returns the limit that an item should come to under a ceiling. Nobody knows what a job needs while its limit holds it back.
 func (p *planner) goal(it *item, ceiling level) site.Watts {
 	limit := ceiling.of(it.hw)
+	if it.Protected {
+		limit = max(limit, it.firm, min(protectedGain*ceiling, p.protected).of(it.hw))
+	}
 	if it.Job == 0 {
 		limit = 0
 	} else if it.Fresh || !heldBack(it.job.need, it.Limit) {

@@ -49,17 +49,18 @@ func PartOf(watts, weight site.Watts) Part {
 // Allocated returns the most that the feeder's nodes may draw above their floors with no lease.
 func (f *Feeder) Allocated() site.Watts {
 	if f.Counting() {
-		return min(f.Highest.Over(f.Basis), f.Charge)
+		return min(f.Most(f.Basis), f.Charge)
 	}
 	return min(f.needs(f.Part, f.Away), f.Charge)
 }
 
 // needs returns what the allocations come to with a Part, if nodes of some weight have not heard of it.
 func (f *Feeder) needs(part Part, away site.Watts) site.Watts {
-	if part >= f.Highest {
-		return part.Over(f.Basis)
+	watts := part.Over(f.Basis)
+	if part < f.Highest {
+		watts = part.Over(f.Basis-away) + f.Highest.Over(away)
 	}
-	return part.Over(f.Basis-away) + f.Highest.Over(away)
+	return max(watts, min(watts+f.Protection.needs(away), f.Basis))
 }
 
 // OutageDraw returns the most that the site may draw while no node has a lease.
@@ -108,15 +109,17 @@ func (b *Book) openAllocations(f *Feeder, c *Change) {
 	f.Basis, f.Away = c.Basis, min(f.Away, c.Basis)
 	f.Part, f.Raises = min(c.Part, PartOf(f.Share, f.Basis)), false
 	f.Highest = max(f.Highest, f.Part)
+	f.Protection = f.Protection.opened(min(c.Boost, Whole-f.Part, PartOf(f.Share-f.Part.Over(f.Basis), f.Protection.Now)))
 }
 
 // settleAllocations ends a recount that nodes of some weight have confirmed. It returns the charge to leave, which
 // is over the one proposed if the others may still have more than that has room for.
 func (b *Book) settleAllocations(f *Feeder, confirmed, charge site.Watts) site.Watts {
 	f.Away = max(f.Basis-confirmed, 0)
-	if f.Away == 0 || f.Part == f.Highest {
+	if f.Away == 0 || !f.Lowers() {
 		f.Highest, f.Away = f.Part, 0
 	}
+	f.Protection.settle(f.Away)
 	need := f.needs(f.Part, f.Away)
 	charge = max(charge, min(need, f.Charge))
 	f.Raises = need <= charge

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"splay/internal/base/site"
+	"splay/internal/power/curtail"
 )
 
 // MaxFeeders is the most feeders that a site may have.
@@ -31,7 +32,7 @@ var (
 type Book struct {
 	// Version rises with every change, so the later of two copies can be told.
 	Version uint64 `cbor:"Version"`
-	// Cap is the site's cap as ordered. InForce is the one that the grants are
+	// Cap is the site's cap as ordered, or as Lowering leaves it. InForce is the one that the grants are
 	// known to fit: it follows a higher Cap at once, a lower one after recounts,
 	// and only if it has room for the failed accelerators too.
 	Cap     site.Watts `cbor:"Cap"`
@@ -63,6 +64,9 @@ type Book struct {
 	Reweighed bool   `cbor:"103,keyasint,omitempty" since:"3"`
 
 	Wiring Wiring `cbor:"240,keyasint,omitzero" since:"3"`
+	// Lowering is set while Cap is not the one that was ordered. Cuts are the next curtailments, for the nodes; the slice is replaced, never changed.
+	Lowering Lowering      `cbor:"260,keyasint,omitzero" since:"3"`
+	Cuts     []curtail.Cut `cbor:"261,keyasint,omitempty" since:"3"`
 }
 
 // Feeder is one power domain's page of the Book.
@@ -106,6 +110,10 @@ type Feeder struct {
 	// Gaps is what Epoch mints beside its Share, and MostGaps is the highest such figure from Minted on: see gap.go.
 	Gaps     site.Watts `cbor:"210,keyasint,omitempty" since:"3"`
 	MostGaps site.Watts `cbor:"211,keyasint,omitempty" since:"3"`
+	// Lowering is as the Book's.
+	Lowering Lowering `cbor:"260,keyasint,omitzero" since:"3"`
+	// Protection adds to the allocations of the nodes that have protected jobs.
+	Protection Protection `cbor:"261,keyasint,omitzero" since:"3"`
 }
 
 // Counting reports whether a recount is under way.
@@ -149,6 +157,8 @@ type Change struct {
 	Basis site.Watts `cbor:"-"`
 	// Gaps, of an Open, is the sum of the nodes' gaps.
 	Gaps site.Watts `cbor:"210,keyasint,omitempty" since:"3"`
+	// Boost goes with Part: see [Protection].
+	Boost Part `cbor:"260,keyasint,omitempty" since:"3"`
 }
 
 // Clone returns a copy that shares no memory with b.
@@ -181,8 +191,7 @@ func (b *Book) SetCap(watts site.Watts, surge site.Surge) error {
 	if floors := b.Floors(); watts < floors {
 		return fmt.Errorf("%w: %v is under %v", ErrBelowFloors, watts, floors)
 	}
-	b.Cap, b.InForce, b.Surge = watts, max(b.InForce, watts), surge
-	b.settle()
+	b.ForceCap(curtail.Scope{}, watts, surge)
 	return nil
 }
 
@@ -195,11 +204,7 @@ func (b *Book) SetFeederCap(id site.FeederID, watts site.Watts, surge site.Surge
 	if watts != 0 && watts < f.Floors {
 		return fmt.Errorf("%w: on feeder %d, %v is under %v", ErrBelowFloors, id, watts, f.Floors)
 	}
-	f.Cap, f.Surge = watts, surge
-	if watts == 0 || f.InForce != 0 && watts > f.InForce {
-		f.InForce = watts
-	}
-	b.write(id, f)
+	b.ForceCap(curtail.OnFeeder(id), watts, surge)
 	return nil
 }
 
@@ -210,11 +215,12 @@ func (b *Book) Enrol(id site.FeederID, floor site.Watts) (ticket uint64, err err
 	if err != nil {
 		return 0, err
 	}
-	if floors := b.Floors() + floor; floors > b.Cap {
-		return 0, fmt.Errorf("%w: %v is under %v", ErrBelowFloors, b.Cap, floors)
+	if floors := b.Floors() + floor; floors > b.Ordered() {
+		return 0, fmt.Errorf("%w: %v is under %v", ErrBelowFloors, b.Ordered(), floors)
 	}
-	if f.Floors += floor; f.Cap != 0 && f.Floors > f.Cap {
-		return 0, fmt.Errorf("%w: on feeder %d, %v is under %v", ErrBelowFloors, id, f.Cap, f.Floors)
+	f.Floors += floor
+	if f.Ordered() != 0 && f.Floors > f.Ordered() {
+		return 0, fmt.Errorf("%w: on feeder %d, %v is under %v", ErrBelowFloors, id, f.Ordered(), f.Floors)
 	}
 	b.Enrolled++
 	b.write(id, f)
@@ -251,6 +257,7 @@ func (b *Book) SkipAhead() {
 		f.Gaps, f.MostGaps = 0, 0
 		if b.Allotting {
 			f.Part, f.Highest, f.Raises, f.Away = 0, Whole, false, f.Basis
+			f.Protection.Boost, f.Protection.Highest = 0, 0
 		}
 	}
 	b.Held = true
@@ -350,6 +357,7 @@ func (b *Book) write(id site.FeederID, f Feeder) {
 // settle ends every change: it puts in force the caps and floors that now fit.
 func (b *Book) settle() {
 	b.Version++
+	b.followLowerings()
 	floors := b.Floors()
 	fits := floors+b.Charges() <= b.Cap
 	for i := range b.Feeders {

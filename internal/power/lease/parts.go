@@ -51,7 +51,8 @@ func (s *Steward) reallot(now mono.Time, page *Feeder, load *Load, open *Change)
 	book, w := s.voucher.Book(), &s.watches[open.Feeder]
 	rested := lasted(now, w.opened, reallotEvery)
 	// A recount would leave less for the nodes that missed the last, since some are back or the others are to have less.
-	frees := page.needs(open.Part, min(load.away(), page.Basis)) < page.Allocated()
+	needs := page.needsFor(open, load.away())
+	frees := needs < page.Allocated()
 	overCap := book.OutageCap != 0 && book.OutageDraw() > book.OutageCap
 	switch {
 	case frees && (page.Charge > open.Share || overCap), exceeds(site.Watts(page.Part), site.Watts(open.Part)):
@@ -62,7 +63,7 @@ func (s *Steward) reallot(now mono.Time, page *Feeder, load *Load, open *Change)
 	case (load.Basis != page.Basis || load.Reweighed || open.Gaps != page.Gaps) && (book.Covered == book.Enrolled || page.Charge > open.Share):
 		return NodesChange
 	case exceeds(site.Watts(open.Part), site.Watts(page.Part)), page.Away > 0 && load.away() == 0,
-		!page.Raises && page.needs(open.Part, min(load.away(), page.Basis)) <= open.Share:
+		!page.Raises && needs <= open.Share, exceeds(site.Watts(open.Part+open.Boost), site.Watts(page.Part+page.Protection.Boost)):
 		return PartChanges
 	}
 	return ""

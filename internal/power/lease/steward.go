@@ -189,7 +189,7 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	for i, f := range book.Feeders {
 		pending := f.Floors - f.Reserved
 		claims[i] = claim{want: float64(loads[i].Want), favour: loads[i].Favour, floors: float64(f.Floors), stuck: loads[i].firm(&f), least: loads[i].Least, limit: math.MaxInt64}
-		claims[i].away = f.Highest.Over(loads[i].away())
+		claims[i].away = f.Most(loads[i].away())
 		if f.Cap != 0 {
 			own := max(f.Cap-f.Floors, 0)
 			claims[i].limit = lessRoom(own, pending, max(claims[i].stuck, claims[i].away))
@@ -207,13 +207,14 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 		kept := min(s.freed[i].beyond(now, f.Floors, loads[i].Stuck), max(divided-stuck-least, 0))
 		claims[i].stuck, stuck, s.freed[i].kept = claims[i].stuck+kept, stuck+kept, kept
 	}
+	book.protectFirst(divided, claims)
 	shares := divideAboveAway(divided, claims)
 
 	var total, off site.Watts
 	for i, share := range shares {
 		total, off = total+share, max(off, share-s.goals[i], s.goals[i]-share)
 		admitted := loads[i].Stuck + loads[i].Least
-		short = short || s.goals[i] < min(share, max(loads[i].firm(&book.Feeders[i]), book.Feeders[i].Highest.Over(loads[i].away()))) || s.goals[i] < admitted && admitted <= share
+		short = short || s.goals[i] < min(share, max(loads[i].firm(&book.Feeders[i]), book.Feeders[i].Most(loads[i].away()))) || s.goals[i] < admitted && admitted <= share
 	}
 	drifted := (short || float64(off)*float64(len(shares)) > deadband*float64(total)) && now >= s.reshareAt
 	if over || aimed > spare || drifted || total > aimed && (s.settled(now) || aimed == 0) {
@@ -240,6 +241,7 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 	change := Change{Step: Open, Feeder: id, Epoch: page.Epoch + 1, Share: min(s.goals[id], page.Charge+book.room(page))}
 	if s.allots {
 		change.Allots, change.Basis, change.Part = true, load.Basis, min(load.part(page, change.Share), ceiling)
+		load.favourProtected(page, &change, ceiling)
 	} else { // The primary may be of the last release, which withholds nothing for silent nodes.
 		change.Share = max(change.Share-load.unheard(page), 0)
 	}

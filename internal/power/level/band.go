@@ -123,7 +123,7 @@ func (b *band) steer(old, next *Steering, need, natural float64) {
 		// Where ballast holds the draw above jobs that fit under the new cap, the history stands. The
 		// bottom never passes the limit, so the cut takes only what is over it.
 		cut := min(change, 0)
-		if b.bottom > natural && will > natural {
+		if b.bottom > natural && will > natural || next.Ramping && next.Limit > 0 {
 			cut = 0
 		}
 		for i := range b.seconds {

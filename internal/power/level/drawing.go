@@ -61,7 +61,7 @@ func (d *drawing) gauge(b *bid, busy float64) {
 	// c is the limit's cost up to the bend, and takes less of each watt from there to the top.
 	cost := 1 + hw.Overshoot
 	rest, top := b.level(min(b.RestDraw, b.top())), b.level(b.top())
-	bend, slope := b.level(min(max(b.Bend, b.RestDraw), b.top())), n*float64(hw.Peak)*cost
+	bend, slope := b.level(min(max(b.Bend, b.RestDraw), b.top())), n*float64(hw.Peak)*cost*b.gain()
 	quiet := n * float64(min(b.RestDraw, hw.Floor))
 	atFloor := n*float64(hw.Floor)*cost - quiet
 	d.quiet.base += quiet

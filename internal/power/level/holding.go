@@ -39,7 +39,7 @@ func (h *holding) add(b *bid) float64 {
 			h.flow[slot] -= stepWatts
 		}
 	}
-	slope, rest, top := watt*float64(b.hw.Peak), b.level(min(max(b.Rest, b.resting), b.top())), b.level(b.top())
+	slope, rest, top := watt*float64(b.hw.Peak)*b.gain(), b.level(min(max(b.Rest, b.resting), b.top())), b.level(b.top())
 	g.add(slope, b.level(0), rest)
 	g.add(slope*held, rest, top)
 	h.lent.add(slope*(1-held), rest, top)

@@ -96,7 +96,7 @@ func (m *market) gather(nodes []member, mean float32) (fair float64) {
 		for k := range nodes[i].demand.Claims {
 			c := &nodes[i].demand.Claims[k]
 			cost := mix(float64(c.Worth.Hold), float64(c.Worth.Draw), m.drawBound)
-			if c.Accelerators == 0 || cost <= 0 {
+			if c.Accelerators == 0 || cost <= 0 || c.Protected {
 				continue
 			}
 			at, known := m.index[c.Job]

@@ -251,6 +251,8 @@ type Steering struct {
 	FeederCap site.Watts
 	// Shown is the part of the site's jobs that have shown a swing.
 	Shown float64
+	// Ramping says that the caps follow a curtailment's ramp, which an operator's budget does not excuse.
+	Ramping bool
 }
 
 // SteepestStep is the part of the budget that Steering.Steepest is, at the least.

@@ -90,7 +90,11 @@ type bid struct {
 
 // level returns the level at which the claim has a limit.
 func (b *bid) level(limit site.Watts) float64 {
-	return float64(max(limit, b.hw.Floor))/float64(b.hw.Peak) - b.bonus
+	part := float64(max(limit, b.hw.Floor)) / float64(b.hw.Peak)
+	if b.Protected {
+		return lowest + part/protectedGain
+	}
+	return part - b.bonus
 }
 
 func (s *survey) addNode(m *member, now mono.Time, offer *Offer) {

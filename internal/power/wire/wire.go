@@ -13,6 +13,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/corridor"
+	"splay/internal/power/curtail"
 	"splay/internal/power/lease"
 	"splay/internal/power/level"
 	"splay/internal/power/rhythm"
@@ -50,6 +51,8 @@ type Request struct {
 	Corridor *corridor.Report
 	// LastStop is the boot number of the latest of the node's agents that gave up its allocation as it stopped, or 0.
 	LastStop uint64
+	// Scheduled is the Digest of the schedule of curtailments that the agent has.
+	Scheduled uint64
 }
 
 // Reply answers one Request.
@@ -64,12 +67,25 @@ type Reply struct {
 	Corridor *corridor.Grant
 	// Cutting says that a lower cap or rating waits for the node's feeder to be recounted.
 	Cutting bool
+	// Schedule is set when the server has another than Request.Scheduled.
+	Schedule *curtail.Schedule
 }
 
 // Assignment is everything that the replicated state wants of one node.
 type Assignment struct {
 	Version uint64 `cbor:"Version"` // rises with every change; at least 1
 	Tasks   []Task `cbor:"Tasks"`
+}
+
+// ProtectedWatts returns what the accelerators of the protected tasks need above their floors to be at their peaks.
+func (a *Assignment) ProtectedWatts(hw *site.Hardware) site.Watts {
+	var slots site.Slots
+	for i := range a.Tasks {
+		if a.Tasks[i].Protected {
+			slots |= a.Tasks[i].Slots
+		}
+	}
+	return hw.Cost(site.Watts(slots.Count()) * (hw.Peak - hw.Floor))
 }
 
 // Task is one node's part of one attempt at a job.
@@ -93,6 +109,11 @@ type Task struct {
 	Unadmitted site.Slots `cbor:"Unadmitted,omitempty" since:"3"`
 	// Ceiling is set while any of those is in use. It is the highest limit that the task may have.
 	Ceiling site.Watts `cbor:"Ceiling,omitempty" since:"3"`
+	// Protected is the job's: it is slowed only once no other can give way.
+	Protected bool `cbor:"Protected,omitempty" since:"3"`
+	// ShedAt and KillAt, unless they are 0, are when the node is to set Stop and Kill by itself, for a curtailment.
+	ShedAt site.Time `cbor:"ShedAt,omitempty" since:"3"`
+	KillAt site.Time `cbor:"KillAt,omitempty" since:"3"`
 }
 
 // MasterPort returns the port on which an attempt meets, unless another on its first node has that one. It lies

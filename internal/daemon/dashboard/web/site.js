@@ -2,6 +2,7 @@
 
 import { call, Feed } from "./api.js";
 import { showCoherence, strongest } from "./coherence.js";
+import { curtailmentsPanel } from "./curtailments.js";
 import { html, show } from "./dom.js";
 import { between, count, several, watts } from "./format.js";
 import { limitTiles } from "./limits.js";
@@ -166,7 +167,14 @@ export function sitePage() {
     const stateAge = site.staleness(s);
     const heardAge = site.staleness(s.telemetry ?? s);
     const coherenceAge = coherence.staleness(coherence.value);
-    show("attention", holds(s, stateAge), unready(s, heardAge), foreignWork(s, stateAge), badCards(s, badNodes.value, stateAge));
+    show(
+      "attention",
+      holds(s, stateAge),
+      curtailmentsPanel(s, stateAge),
+      unready(s, heardAge),
+      foreignWork(s, stateAge),
+      badCards(s, badNodes.value, stateAge),
+    );
     show(
       "tiles",
       limitTiles(s, heardAge),

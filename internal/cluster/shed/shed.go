@@ -1,0 +1,215 @@
+// Package shed is the leader's plan for meeting the curtailments, and any cap that is under the floors. Like package admit it only
+// proposes. It remembers nothing, so a new leader carries on from the state. Package curtail has the invariant.
+//
+// The draw comes down in this order, and each step is taken only as far as it is needed:
+//
+//  1. Ordinary jobs are slowed, down to their floors.
+//  2. Accelerators with no job burn no ballast, and count at what they draw idle.
+//  3. Preemptible jobs are stopped and queued again: the lowest priority first, and then the latest to start.
+//  4. Protected jobs are slowed, down to their floors.
+//
+// No other job is ever stopped. What is still over the curtailment then is its [Outlook.Short].
+package shed
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/power/curtail"
+)
+
+const (
+	// Interval is the time between two steps of a ramp. Each takes a recount, and a lower cap begins that anew.
+	Interval = time.Second
+	// lead is how far ahead of its line a cap is ordered. It covers a step, an election and two recounts.
+	lead = 4500 * time.Millisecond
+	// A ramp down is also finished early by one part in earlyPart, up to mostEarly, for accelerators that are slow to obey.
+	earlyPart, mostEarly = 25, 10 * time.Second
+	// ratioStep is the step in which a rating is withdrawn.
+	ratioStep = 0.002
+	// surplusPart is the part of a ramp in which a rating comes down to what the draw uses of it.
+	surplusPart = 0.1
+)
+
+// World is what only the leader knows.
+type World struct {
+	// Silent are the nodes that are not heard. They can be told nothing new.
+	Silent []site.NodeID
+	// Returning says that those are being heard again, as after an outage or an election. Only then are they counted on to stop their
+	// marked jobs. At other times their agents may be dead, so other jobs are shed as well.
+	Returning bool
+	// Offered are the gangs that other schedulers would stop, and Leaving are those that they are stopping.
+	Offered, Leaving map[string]bool
+}
+
+// Outlook says how one curtailment is to be met.
+type Outlook struct {
+	state.Curtailment
+	state.Beneath
+	// Jobs counts those that have yet to be stopped for it, or are stopping. Freed is what their accelerators will then leave undrawn.
+	Jobs  int
+	Freed site.Watts
+	// Short is by how much the draw may still be over it when all has been shed that may be.
+	Short site.Watts
+
+	offered site.Watts // what Freed would be with every job shed that may be
+}
+
+// lowest returns the most that is drawn once the jobs are shed, with the protected ones at their peaks.
+func (o *Outlook) lowest() site.Watts { return o.Floors + o.kept() - o.Idle - o.Freed }
+
+// kept returns the watts that jobs are shed to keep for protected ones. A cap bounds the grants as well as the draw, so one that is under the floors leaves none.
+func (o *Outlook) kept() site.Watts {
+	if o.ID == 0 {
+		return 0
+	}
+	return o.Protected
+}
+
+// Plan is what the curtailments that are not over come to at one instant.
+type Plan struct {
+	// Outlooks are in the order in which they begin.
+	Outlooks []Outlook
+
+	now   site.Time
+	state *state.State
+	world World
+	marks map[site.JobID]state.Shedding
+}
+
+// Needed reports whether there is anything to plan.
+func Needed(now site.Time, s *state.State) bool {
+	return len(s.Book().Cuts) > 0 || s.Book().Lowered() ||
+		slices.ContainsFunc(s.Curtailments(), func(c state.Curtailment) bool { return !c.Course.Over(now) })
+}
+
+// New returns the plan. It visits every node for each scope that is curtailed.
+func New(now site.Time, s *state.State, world World) *Plan {
+	p := &Plan{now: now, state: s, world: world, marks: map[site.JobID]state.Shedding{}}
+	sums := map[curtail.Scope]state.Beneath{}
+	for _, c := range slices.Concat(s.CapsUnderFloors(), s.Curtailments()) {
+		if c.Course.Over(now) {
+			continue
+		}
+		if _, known := sums[c.Scope]; !known {
+			sums[c.Scope] = s.Beneath(c.Scope)
+		}
+		p.Outlooks = append(p.Outlooks, Outlook{Curtailment: c, Beneath: sums[c.Scope]})
+	}
+	slices.SortStableFunc(p.Outlooks, func(a, b Outlook) int { return cmp.Compare(a.Course.Begins(), b.Course.Begins()) })
+	victims := map[curtail.Scope][]victim{}
+	for i := range p.Outlooks {
+		o := &p.Outlooks[i]
+		if now >= o.Course.Until || o.Floors+o.Span <= o.Course.Watts {
+			continue
+		}
+		if victims[o.Scope] == nil {
+			victims[o.Scope] = p.victims(o.Scope)
+		}
+		p.choose(o, victims[o.Scope])
+		o.Short = max(o.lowest()-o.kept()-o.Course.Watts, 0)
+	}
+	return p
+}
+
+// Curb returns what the leader is to store, or nil if the state has all of it.
+func (p *Plan) Curb() *state.Curb {
+	curb := &state.Curb{Lowered: p.lowered(), Sheds: p.sheds()}
+	for i := range min(len(p.Outlooks), curtail.MaxCuts) {
+		curb.Cuts = append(curb.Cuts, p.cut(&p.Outlooks[i]))
+	}
+	if len(curb.Lowered)+len(curb.Sheds) == 0 && slices.Equal(curb.Cuts, p.state.Book().Cuts) {
+		return nil
+	}
+	return curb
+}
+
+// cut returns the limits that meet a curtailment if every node keeps to them.
+//
+// The nodes may have any of the Cuts so far, and the sum must hold whichever each has. So watts are first kept for a new protected
+// job, and it is counted only in a later Cut, once the others have had the time to hear. While any is silent, that waits.
+func (p *Plan) cut(o *Outlook) curtail.Cut {
+	cut := curtail.Cut{Scope: o.Scope, Course: o.Course, Top: o.Top, Kept: o.kept(), Counted: o.LatestProtected}
+	for _, last := range p.state.Book().Cuts {
+		same := last.Scope == o.Scope && last.Course.By == o.Course.By && last.Course.Watts == o.Course.Watts
+		if same && (cut.Kept > last.Kept || p.Silent(o.Scope) > 0) {
+			cut.Kept, cut.Counted = max(cut.Kept, last.Kept), last.Counted
+		}
+	}
+	spare := o.Course.Watts - o.Floors
+	cut.Others = steps(spare-cut.Kept, o.Span-cut.Kept)
+	cut.Protected = steps(spare+o.Idle+o.Freed, cut.Kept)
+	cut.NoBallast = spare < cut.Kept
+	return cut
+}
+
+// steps returns how many of the [curtail.Steps] of a span some watts afford.
+func steps(watts, span site.Watts) uint16 {
+	if span <= 0 {
+		return 0
+	}
+	return uint16(min(max(watts, 0), span) * curtail.Steps / span)
+}
+
+// lowered returns the caps whose lowering is not what the curtailments now come to.
+func (p *Plan) lowered() (changes []state.Lowered) {
+	changes = p.state.Lowerings()
+	stored := slices.Clone(changes)
+	for i := range changes {
+		changes[i] = state.Lowered{Scope: changes[i].Scope}
+	}
+	for i := range p.Outlooks {
+		next := p.Outlooks[i].step(p.now)
+		switch at := slices.IndexFunc(changes, func(l state.Lowered) bool { return l.Scope == next.Scope }); {
+		case next.Watts == 0:
+		case at < 0:
+			changes = append(changes, next)
+		case changes[at].Watts == 0:
+			changes[at] = next
+		default:
+			changes[at].Watts, changes[at].Surge = min(changes[at].Watts, next.Watts), changes[at].Surge.Min(next.Surge)
+		}
+	}
+	return slices.DeleteFunc(changes, func(l state.Lowered) bool { return slices.Contains(stored, l) })
+}
+
+// Slope returns the watts a second of the steepest ramp down that is under way, or begins within some time.
+func (p *Plan) Slope(now site.Time, within time.Duration) (steepest site.Watts) {
+	for i := range p.Outlooks {
+		o := &p.Outlooks[i]
+		if c := &o.Course; c.Down > 0 && now.Add(within+lead) >= c.Begins() && now < min(c.By, c.Until) {
+			steepest = max(steepest, site.Watts(math.Ceil(float64(o.Top-c.Watts)/c.Down.Seconds())))
+		}
+	}
+	return steepest
+}
+
+// step returns what one curtailment lowers its cap to now. It has no watts until the ramp is about to begin.
+func (o *Outlook) step(now site.Time) state.Lowered {
+	course := o.Course
+	early := min(course.Down/earlyPart, mostEarly)
+	course.By, course.Down = course.By.Add(-early-lead), course.Down-early
+	depth := course.Depth(now, now)
+	if depth == 0 || o.ID == 0 {
+		return state.Lowered{Scope: o.Scope}
+	}
+	// The floors count idle accelerators in full. What those leave undrawn is granted to protected jobs that would otherwise
+	// be slowed. The cap in force is then over the line, so the nodes keep to their own ceilings.
+	line := course.Line(o.Top, depth)
+	next := state.Lowered{Scope: o.Scope, Watts: max(line, min(line+o.Idle+o.Freed, o.Floors+o.Protected)), Surge: o.Rated}
+
+	// A breaker's rating means nothing to a utility. Its top adds nothing to the draw and goes first, and the rest goes along the whole ramp.
+	if o.Rated.Rated() && o.Rated.Ratio*float64(o.Top) > float64(course.Watts) {
+		excess := o.Rated.Ratio - 1
+		excess = max(excess*(1-depth/surplusPart), min(excess, state.RatingAdds)*(1-depth))
+		next.Surge.Ratio = 1 + ratioStep*math.Floor(excess/ratioStep)
+	}
+	if next.Surge.Ratio <= 1 {
+		next.Surge = site.Surge{}
+	}
+	return next
+}

@@ -1,0 +1,46 @@
+package shed
+
+import (
+	"slices"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/power/curtail"
+)
+
+// Followed reports whether the nodes have been given a curtailment that holds, and the grants are as low as it is going to bring them.
+func Followed(s *state.State, c *state.Curtailment) bool {
+	told := slices.ContainsFunc(s.Book().Cuts, func(cut curtail.Cut) bool { return cut.Scope == c.Scope && cut.Course == c.Course })
+	if !told {
+		return false
+	}
+	o := Outlook{Curtailment: *c, Beneath: s.Beneath(c.Scope)}
+	return o.followed()
+}
+
+func (o *Outlook) followed() bool { return o.Surging <= max(o.Course.Watts, o.Floors+o.kept()) }
+
+// Proved reports whether the cap in force meets a curtailment.
+func (p *Plan) Proved(o *Outlook) bool {
+	return o.Course.Holds(max(p.now, o.Ordered)) && o.Surging <= o.Course.Watts
+}
+
+// Reckoned reports whether a curtailment is met as long as the accelerators with no job draw what is stated of them.
+func (p *Plan) Reckoned(o *Outlook) bool {
+	return o.Course.Holds(p.now) && o.Jobs == 0 && o.Short == 0 && p.Silent(o.Scope) == 0 && Followed(p.state, &o.Curtailment)
+}
+
+// Silent counts the nodes beneath a scope that are not heard, and are not known to be off.
+func (p *Plan) Silent(scope curtail.Scope) (count int) {
+	for _, id := range p.world.Silent {
+		if node := p.state.Node(id); node != nil && !node.Off && p.state.IsBeneath(node, scope) {
+			count++
+		}
+	}
+	return count
+}
+
+// ProtectedCut returns what the curtailment takes from protected jobs.
+func (o *Outlook) ProtectedCut() site.Watts {
+	return o.Protected - o.kept() + min(max(o.lowest()-o.Course.Watts, 0), o.kept())
+}

@@ -1,0 +1,181 @@
+package shed
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/power/curtail"
+)
+
+const (
+	// killTakes is the time from a kill until the job's accelerators are idle.
+	killTakes = 2 * time.Second
+	// othersTake is how long another scheduler is given to stop a job.
+	othersTake = time.Minute
+	// A job's time is not moved by less than one part in restlessPart of the ramp, since each move is an entry in the log.
+	restlessPart = 10
+	// mostSheds bounds the jobs of one command.
+	mostSheds = 4096
+)
+
+// victim is a job whose end would lower the draw beneath a curtailment.
+type victim struct {
+	*state.Job
+	frees site.Watts
+	// leaving says that it has been told to stop.
+	leaving bool
+	// deaf says that one of its nodes is silent, so that its time stays as it is.
+	deaf bool
+}
+
+// takes returns how long the job may take to end once it is told.
+func (v *victim) takes() time.Duration {
+	if v.Adopted() {
+		return othersTake
+	}
+	return v.GracePeriod()
+}
+
+// victims returns the jobs that may be shed beneath a scope, the first to go first.
+func (p *Plan) victims(scope curtail.Scope) (victims []victim) {
+	for job := range p.state.Jobs(state.Running, state.Stopping) {
+		marked := job.Shedding.At != 0
+		v := victim{Job: job, leaving: job.State == state.Stopping && marked || job.Adopted() && p.world.Leaving[job.Gang]}
+		offered := job.Preemptible || job.Adopted() && p.world.Offered[job.Gang]
+		if !v.leaving && (!offered || job.State != state.Running) {
+			continue
+		}
+		for _, piece := range job.Placement {
+			node := p.state.Node(piece.Node)
+			if node == nil || !node.Holds(job.ID, job.AttemptNumber) {
+				continue
+			}
+			_, silent := slices.BinarySearch(p.world.Silent, node.ID)
+			v.deaf = v.deaf || silent && !job.Adopted()
+			if p.state.IsBeneath(node, scope) {
+				v.frees += node.Undrawn(piece.Slots)
+			}
+		}
+		if v.frees > 0 && (marked || !v.deaf) {
+			victims = append(victims, v)
+		}
+	}
+	settled := func(v victim) int {
+		if v.leaving || v.deaf {
+			return 0
+		}
+		return 1
+	}
+	slices.SortFunc(victims, func(a, b victim) int {
+		return cmp.Or(cmp.Compare(settled(a), settled(b)), cmp.Compare(a.Priority, b.Priority), cmp.Compare(b.Started, a.Started), cmp.Compare(b.ID, a.ID))
+	})
+	return victims
+}
+
+// choose marks victims in order until the curtailment can be met, and spares any that a later and larger one makes needless.
+// Each is told so as to have had its grace period as the line comes down to where its watts are needed. So they go one by one along the ramp.
+func (p *Plan) choose(o *Outlook, victims []victim) {
+	var chosen []victim
+	lack := o.lowest() - o.Course.Watts
+	for _, v := range victims {
+		if v.deaf && !p.world.Returning {
+			if v.Shedding.For == o.ID {
+				p.marks[v.ID] = v.Shedding
+			}
+			continue
+		}
+		o.offered += v.frees
+		if lack > 0 && (!v.deaf || v.Shedding.At <= max(o.Course.By, p.now)) {
+			chosen, lack = append(chosen, v), lack-v.frees
+		}
+	}
+	for i, v := range slices.Backward(chosen) {
+		if !v.leaving && !v.deaf && lack+v.frees <= 0 {
+			chosen, lack = slices.Delete(chosen, i, i+1), lack+v.frees
+		}
+	}
+	for _, v := range chosen {
+		mark := state.Shedding{For: o.ID, At: max(o.Course.Reaches(o.Top, o.lowest()).Add(-v.takes()-killTakes), p.now)}
+		if o.Timed {
+			mark.KillAt = max(o.Course.By.Add(-killTakes), 1)
+		}
+		stands := v.Shedding.For == o.ID && v.Shedding.At.Sub(mark.At).Abs() <= o.Course.Down/restlessPart
+		if v.Shedding.At != 0 && (stands || v.deaf) {
+			mark.At = v.Shedding.At
+		}
+		if other, marked := p.marks[v.ID]; marked {
+			mark = sooner(mark, other)
+		}
+		p.marks[v.ID] = mark
+		o.Jobs, o.Freed = o.Jobs+1, o.Freed+v.frees
+	}
+}
+
+// sooner returns the Shedding that serves two curtailments.
+func sooner(a, b state.Shedding) state.Shedding {
+	if b.At <= a.At {
+		a, b = b, a
+	}
+	a.KillAt = min(cmp.Or(a.KillAt, b.KillAt), cmp.Or(b.KillAt, a.KillAt))
+	return a
+}
+
+// sheds returns the running jobs whose marks are to change, or whose time has come.
+func (p *Plan) sheds() (sheds []state.Shed) {
+	for job := range p.state.Jobs(state.Running) {
+		mark := p.marks[job.ID]
+		if at := job.Shedding.At; mark.At == 0 && at != 0 && at <= p.now && !job.Adopted() { // its nodes have stopped it by now
+			mark = job.Shedding
+		}
+		due := mark.At != 0 && mark.At <= p.now
+		changed := mark != job.Shedding || due
+		if job.Adopted() && due { // it runs on until its scheduler has stopped it
+			changed = job.Shedding.At == 0 || job.Shedding.At > p.now
+		}
+		if changed && len(sheds) < mostSheds {
+			sheds = append(sheds, state.Shed{Job: job.ID, Attempt: job.AttemptNumber, Shedding: mark})
+		}
+	}
+	return sheds
+}
+
+// Reach is how low the draw can be brought within some time.
+type Reach struct {
+	Within time.Duration
+	// Sparing leaves the protected jobs at their peaks, and Lowest takes them to their floors too.
+	Sparing, Lowest site.Watts
+	// Jobs are stopped for either, and each has its whole grace period.
+	Jobs int
+}
+
+// Reaches returns the Reach beneath a scope for each of some times.
+func Reaches(s *state.State, world World, scope curtail.Scope, times ...time.Duration) []Reach {
+	p, sums := Plan{state: s, world: world}, s.Beneath(scope)
+	victims, reaches := p.victims(scope), make([]Reach, len(times))
+	for i, within := range times {
+		r := Reach{Within: within, Lowest: sums.Floors - sums.Idle}
+		protected := sums.Protected
+		for node := range s.Nodes(0) {
+			_, silent := slices.BinarySearch(world.Silent, node.ID)
+			if s.IsBeneath(node, scope) && (silent && !node.Off || node.Hardware.Actuation+orderTakes > within) {
+				r.Lowest += node.Weight() + node.Undrawn(node.Free())
+				protected -= node.ProtectedWatts()
+			}
+		}
+		for _, v := range victims {
+			if !v.deaf && v.takes()+killTakes <= within {
+				r.Jobs, r.Lowest = r.Jobs+1, r.Lowest-v.frees
+			}
+		}
+		most := max(sums.Top, sums.Floors)
+		r.Lowest, r.Sparing = min(r.Lowest, most), min(r.Lowest+protected, most)
+		reaches[i] = r
+	}
+	return reaches
+}
+
+// orderTakes is the time from an order until every node that is heard has written its limits.
+const orderTakes = 500 * time.Millisecond

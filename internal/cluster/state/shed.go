@@ -1,0 +1,133 @@
+package state
+
+import (
+	"fmt"
+
+	"splay/internal/base/site"
+	"splay/internal/power/curtail"
+	"splay/internal/power/lease"
+	"splay/internal/power/wire"
+)
+
+// Curb is the leader's word on what the curtailments come to for the present: see package shed.
+type Curb struct {
+	// Lowered are the caps whose lowering changes.
+	Lowered []Lowered `cbor:"1,keyasint,omitempty"`
+	// Cuts replace the Book's.
+	Cuts  []curtail.Cut `cbor:"2,keyasint,omitempty"`
+	Sheds []Shed        `cbor:"3,keyasint,omitempty"`
+}
+
+// Lowered holds a cap down to some watts and a rating, or with 0 lets it go.
+type Lowered struct {
+	Scope curtail.Scope `cbor:"1,keyasint,omitzero"`
+	Watts site.Watts    `cbor:"2,keyasint,omitempty"`
+	Surge site.Surge    `cbor:"3,keyasint,omitzero"`
+}
+
+// Shed gives a running attempt its Shedding, and stops it if the time has come. The zero Shedding spares it.
+type Shed struct {
+	Job      site.JobID `cbor:"1,keyasint"`
+	Attempt  uint32     `cbor:"2,keyasint"`
+	Shedding Shedding   `cbor:"3,keyasint,omitzero"`
+}
+
+// Shedding says when an attempt is to be stopped to bring the draw down. Its nodes know, and need no further word.
+type Shedding struct {
+	At site.Time `cbor:"1,keyasint,omitempty"`
+	// KillAt ends its grace period early, unless it is 0.
+	KillAt site.Time `cbor:"2,keyasint,omitempty"`
+	// For is the curtailment, or 0 for a cap that is under the floors.
+	For uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// Cause names what the attempt is shed for.
+func (s Shedding) Cause() string {
+	if s.For == 0 {
+		return "a cap that is under the floors"
+	}
+	return fmt.Sprint("curtailment ", s.For)
+}
+
+// Lowerings returns the caps that curtailments hold down now.
+func (s *State) Lowerings() (lowered []Lowered) {
+	add := func(scope curtail.Scope, l lease.Lowering) {
+		if l.To != 0 {
+			lowered = append(lowered, Lowered{scope, l.To, l.Surge})
+		}
+	}
+	book := &s.head.Book
+	add(curtail.Scope{}, book.Lowering)
+	for id := range book.Feeders {
+		add(curtail.OnFeeder(site.FeederID(id)), book.Feeders[id].Lowering)
+	}
+	return lowered
+}
+
+func (s *State) curb(at site.Time, c *Curb) {
+	for _, lowered := range c.Lowered {
+		s.head.Book.Lower(lowered.Scope, lowered.Watts, lowered.Surge)
+	}
+	s.head.Book.SetCuts(c.Cuts)
+	for _, shed := range c.Sheds {
+		job := s.Job(shed.Job)
+		if job == nil || job.State != Running || job.AttemptNumber != shed.Attempt || !job.Preemptible && !job.Adopted() {
+			continue
+		}
+		next := *job
+		next.Shedding = shed.Shedding
+		if !job.Adopted() { // only its own scheduler can stop it
+			s.editTasks(job, func(task *wire.Task) { task.ShedAt, task.KillAt = shed.Shedding.At, shed.Shedding.KillAt })
+		}
+		s.putJob(job, &next)
+		if shed.Shedding.At <= at {
+			s.shed(at, job.ID)
+		}
+	}
+}
+
+// shed stops a job of splay's own, if it is running and is marked for that. It is queued again as any preempted job is.
+func (s *State) shed(at site.Time, id site.JobID) {
+	job := s.Job(id)
+	if job.State != Running || job.Shedding.At == 0 || job.Adopted() {
+		return
+	}
+	s.requeue(at, job, "shed for "+job.Shedding.Cause())
+}
+
+// shedByNode is for a task that is about to be entered as ended. If its job's time to be shed had come by then, its
+// nodes have stopped it with no order. A rank that failed may only have missed the others, so the job is charged nothing.
+func (s *State) shedByNode(at site.Time, end End) {
+	node, job := s.Node(end.Node), s.Job(end.Status.Job)
+	if node == nil || !node.Holds(end.Status.Job, end.Status.Attempt) || job.Shedding.At == 0 {
+		return
+	}
+	ended := at.Add(-end.Status.Ago)
+	if end.Status.State == wire.TaskStopped || ended >= job.Shedding.At {
+		s.shed(max(min(ended, job.Shedding.At), job.Since()), job.ID)
+	}
+}
+
+// CapsUnderFloors returns each such cap as a curtailment with no id, which holds from the beginning of time until the cap is raised.
+func (s *State) CapsUnderFloors() (caps []Curtailment) {
+	add := func(scope curtail.Scope, ordered, floors site.Watts) {
+		if ordered != 0 && ordered < floors {
+			caps = append(caps, Curtailment{Scope: scope, Course: curtail.Course{Watts: ordered, Until: curtail.Forever}})
+		}
+	}
+	book := &s.head.Book
+	add(curtail.Scope{}, book.Lowering.Ordered, s.total.Floors)
+	for id := range book.Feeders {
+		add(curtail.OnFeeder(site.FeederID(id)), book.Feeders[id].Lowering.Ordered, book.Feeders[id].Floors)
+	}
+	return caps
+}
+
+// withStandingCaps returns a view of the State, not to be changed, in which no curtailment lowers a cap. Nor does it have
+// a cap that is under the floors, which is an emergency and no reason to refuse a job for good.
+func (s *State) withStandingCaps() *State {
+	view := *s
+	view.head.Book = *s.head.Book.Clone()
+	view.head.Book.Unlower()
+	return &view
+}

@@ -1,0 +1,262 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/auth"
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/controller"
+	"splay/internal/cluster/shed"
+	"splay/internal/cluster/state"
+	"splay/internal/daemon/openadr"
+	"splay/internal/power/curtail"
+	"splay/internal/power/lease"
+)
+
+// The site clock and a wall clock count as one within leastSkew. Beyond mostSkew one of them is simply wrong, and an alert says so.
+const leastSkew, mostSkew = 250 * time.Millisecond, time.Hour
+
+func scopeOf(feeder *uint32, limit string) (curtail.Scope, error) {
+	switch {
+	case feeder == nil:
+		return curtail.Scope{Limit: limit}, nil
+	case limit != "":
+		return curtail.Scope{}, invalid("feeder and limit: give at most one")
+	case *feeder >= lease.MaxFeeders:
+		return curtail.Scope{}, invalid("feeder: %d is not under %d", *feeder, lease.MaxFeeders)
+	}
+	return curtail.OnFeeder(site.FeederID(*feeder)), nil
+}
+
+// siteTime undoes date.
+func siteTime(field string, t *timestamppb.Timestamp) (site.Time, error) {
+	if t == nil {
+		return 0, nil
+	}
+	if at := t.AsTime(); !t.IsValid() || at.Year() < 1971 || at.Year() > 2200 {
+		return 0, invalid("%s: it is not a date between 1971 and 2200", field)
+	}
+	return site.Time(t.AsTime().UnixNano()), nil
+}
+
+func intervalOf(q *pb.CurtailRequest) (state.Interval, error) {
+	by, byErr := siteTime("by", q.GetBy())
+	until, untilErr := siteTime("until", q.GetUntil())
+	interval := state.Interval{Watts: site.Watts(q.GetCapW()), By: by, In: pb.Duration(q.GetInS()), Until: until, For: pb.Duration(q.GetForS())}
+	return interval, cmp.Or(byErr, untilErr, number{"cap_w", &q.CapW, 1, state.NoCap}.check(), number{"ramp_s", &q.RampS, 0, state.MaxRamp.Seconds()}.check(),
+		number{"in_s", &q.InS, 0.001, year}.check(), number{"for_s", &q.ForS, 0.001, year}.check())
+}
+
+func curtailOf(q *pb.CurtailRequest) (*state.Curtail, error) {
+	interval, err := intervalOf(q)
+	switch {
+	case err != nil:
+		return nil, err
+	case q.GetOpenadrEvent() == "":
+		return &state.Curtail{Intervals: []state.Interval{interval}, Key: q.GetIdempotencyKey()}, nil
+	case interval != state.Interval{} || q.GetIdempotencyKey() != "":
+		return nil, invalid("openadr_event: it gives the cap, the times and the key, so leave those out")
+	}
+	order, err := openadr.Order([]byte(q.GetOpenadrEvent()))
+	if err != nil {
+		return nil, invalid("openadr_event: %v", err)
+	}
+	return order, nil
+}
+
+func (s *service) Curtail(ctx context.Context, q *pb.CurtailRequest) (*pb.CurtailResponse, error) {
+	order, err := curtailOf(q)
+	if err != nil {
+		return nil, err
+	}
+	order.Ramp, order.Reason, order.Operator = pb.Duration(q.GetRampS()), cmp.Or(q.GetReason(), order.Reason), callerOf(ctx).Role == auth.Operator
+	order.Scope, err = scopeOf(q.Feeder, q.GetLimit())
+	if err != nil {
+		return nil, err
+	}
+	skew, err := look(ctx, s, func(now mono.Time, c *controller.Controller) time.Duration {
+		return c.Time(now).Sub(site.Time(time.Now().UnixNano()))
+	})
+	if err != nil {
+		return nil, err
+	}
+	if skew.Abs() >= leastSkew && skew.Abs() <= mostSkew {
+		order.Skew = skew
+	}
+	result, err := s.propose(ctx, state.Command{Curtail: order})
+	if err != nil {
+		return nil, err
+	}
+	orderer := state.Orderer{Name: callerOf(ctx).Name, Operator: order.Operator}
+	ours := func(c *state.Curtailment) bool { return c.Digest == result.Order && c.Orderer == orderer }
+	return &pb.CurtailResponse{Curtailments: s.awaitCurtailments(ctx, ours), Duplicate: result.Duplicate, ClockSkewS: order.Skew.Seconds()}, nil
+}
+
+// awaitCurtailments describes some curtailments, after waiting a few seconds for the caps to follow those that hold now.
+// They are stored by then, so a failure to look only leaves the answer empty.
+func (s *service) awaitCurtailments(ctx context.Context, picks func(*state.Curtailment) bool) (list []*pb.Curtailment) {
+	s.forgetLatest()
+	n, err := s.news(ctx)
+	if err != nil {
+		return nil
+	}
+	var ids []uint64
+	var scope curtail.Scope
+	s.until(ctx, capPatience, func(now snapshot) bool {
+		ids = ids[:0]
+		followed := true
+		for _, c := range slices.Concat(now.State.CapsUnderFloors(), now.State.Curtailments()) {
+			if picks(&c) {
+				ids, scope = append(ids, c.ID), c.Scope
+				followed = followed && (!c.Course.Holds(max(n.at, c.Ordered)) || shed.Followed(now.State, &c))
+			}
+		}
+		return followed
+	})
+	all, _ := s.ListCurtailments(ctx, &pb.ListCurtailmentsRequest{All: true})
+	return slices.DeleteFunc(all.GetCurtailments(), func(c *pb.Curtailment) bool {
+		of, _ := scopeOf(c.Feeder, c.GetLimit())
+		return of != scope || !slices.Contains(ids, c.GetId())
+	})
+}
+
+func (s *service) EndCurtailment(ctx context.Context, q *pb.EndCurtailmentRequest) (*pb.EndCurtailmentResponse, error) {
+	order := &state.EndCurtailment{ID: q.GetId(), Operator: callerOf(ctx).Role == auth.Operator}
+	if _, err := s.propose(ctx, state.Command{EndCurtailment: order}); err != nil {
+		return nil, err
+	}
+	list := s.awaitCurtailments(ctx, func(c *state.Curtailment) bool { return c.ID == order.ID })
+	return &pb.EndCurtailmentResponse{Curtailment: append(list, nil)[0]}, nil
+}
+
+func (s *service) ListCurtailments(ctx context.Context, q *pb.ListCurtailmentsRequest) (*pb.ListCurtailmentsResponse, error) {
+	if response, ok := fromLeader(ctx, s, pb.SplayClient.ListCurtailments, q); ok {
+		return response, nil
+	}
+	v, err := s.read(ctx, q.GetConsistency())
+	if err != nil {
+		return nil, err
+	}
+	n, err := s.news(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ListCurtailmentsResponse{Freshness: v.freshness}
+	for _, c := range v.State.Curtailments() {
+		if q.GetAll() && c.Course.Over(n.at) {
+			response.Curtailments = append(response.Curtailments, curtailmentOf(&c, n.at))
+		}
+	}
+	response.Curtailments = append(response.Curtailments, n.curtailments(v.State)...)
+	return response, nil
+}
+
+// curtailments describes those that are not over, and the caps that are under their floors.
+func (n news) curtailments(replicated *state.State) []*pb.Curtailment {
+	if !shed.Needed(n.at, replicated) {
+		return nil
+	}
+	plan := shed.New(n.at, replicated, n.world)
+	return each(plan.Outlooks, func(o shed.Outlook) *pb.Curtailment {
+		m := curtailmentOf(&o.Curtailment, n.at)
+		m.ShedJobs, m.ShortW, m.ProtectedCutW = uint32(o.Jobs), float64(o.Short), float64(o.ProtectedCut())
+		m.DrawW, m.SilentNodes = n.drawBeneath(o.Scope), uint32(plan.Silent(o.Scope))
+		// Under the floors no grant proves it, so the leader must hear every node, and their readings must agree.
+		m.Met = plan.Proved(&o) || plan.Reckoned(&o) && n.leading && m.GetDrawW() <= m.GetCapW()*(1+readingsError)
+		return m
+	})
+}
+
+// readingsError is the part by which a sum of readings may pass a bound that the true draw keeps.
+const readingsError = 0.02
+
+// drawBeneath returns the measured draw of the site or a feeder, or nil if that is not known.
+func (n news) drawBeneath(scope curtail.Scope) *float64 {
+	var draw site.Watts
+	heard := false
+	for id := range n.Feeders {
+		if f := &n.Feeders[id]; f.At != 0 && (scope == curtail.Scope{} || scope == curtail.OnFeeder(site.FeederID(id))) {
+			draw, heard = draw+f.Draw, true
+		}
+	}
+	if !heard {
+		return nil
+	}
+	return new(float64(draw))
+}
+
+func curtailmentOf(c *state.Curtailment, now site.Time) *pb.Curtailment {
+	course := &c.Course
+	m := &pb.Curtailment{
+		Id: c.ID, Limit: c.Scope.Limit, CapW: float64(course.Watts), By: date(course.By), DownS: course.Down.Seconds(), UpS: course.Up.Seconds(),
+		OrderedBy: c.Orderer.Name, Reason: c.Reason, IdempotencyKey: c.Key, EndedBy: c.EndedBy,
+	}
+	if c.Scope.OnFeeder {
+		m.Feeder = new(uint32(c.Scope.Feeder))
+	}
+	if course.Until != curtail.Forever {
+		m.Until = date(course.Until)
+	}
+	now = max(now, c.Ordered) // another controller may have dated it
+	if c.ID != 0 {
+		m.InS = course.By.Sub(now).Seconds()
+	}
+	switch {
+	case course.Over(now):
+		m.State = pb.CurtailmentState_CURTAILMENT_STATE_OVER
+	case now >= course.Until:
+		m.State = pb.CurtailmentState_CURTAILMENT_STATE_RISING
+	case now >= course.By:
+		m.State = pb.CurtailmentState_CURTAILMENT_STATE_HOLDING
+	case now >= course.Begins():
+		m.State = pb.CurtailmentState_CURTAILMENT_STATE_FALLING
+	default:
+		m.State = pb.CurtailmentState_CURTAILMENT_STATE_SCHEDULED
+	}
+	return m
+}
+
+func (s *service) GetFlex(ctx context.Context, q *pb.GetFlexRequest) (*pb.GetFlexResponse, error) {
+	scope, err := scopeOf(q.Feeder, q.GetLimit())
+	if err != nil {
+		return nil, err
+	}
+	if response, ok := fromLeader(ctx, s, pb.SplayClient.GetFlex, q); ok {
+		return response, nil
+	}
+	v, err := s.read(ctx, q.GetConsistency())
+	if err != nil {
+		return nil, err
+	}
+	if refusal := v.State.CheckScope(scope); refusal != nil {
+		return nil, answer(refusal)
+	}
+	n, err := s.news(ctx)
+	if err != nil {
+		return nil, err
+	}
+	flex := each(shed.Reaches(v.State, n.world, scope, time.Second, time.Minute, 10*time.Minute), func(r shed.Reach) *pb.Flex {
+		return &pb.Flex{WithinS: r.Within.Seconds(), SparingW: float64(r.Sparing), LowestW: float64(r.Lowest), Jobs: uint32(r.Jobs)}
+	})
+	return &pb.GetFlexResponse{Freshness: v.freshness, DrawW: n.drawBeneath(scope), Flex: flex}, nil
+}
+
+func curtailmentMetrics(m series, list []*pb.Curtailment) {
+	var unmet, short float64
+	for _, c := range list {
+		short = max(short, c.GetShortW())
+		if c.GetState() == pb.CurtailmentState_CURTAILMENT_STATE_HOLDING && !c.GetMet() {
+			unmet++
+		}
+	}
+	m.gauge("curtailments", "Curtailments that are not over, and caps that are under their floors.", float64(len(list)))
+	m.gauge("curtailments_unmet", "Those that hold now, and are not known to be met.", unmet)
+	m.gauge("curtailment_short_watts", "The most by which any of them may be missed when all has been shed that may be.", short)
+}

@@ -1,0 +1,186 @@
+package agent
+
+import (
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/curtail"
+	"splay/internal/power/lease"
+	"splay/internal/power/level"
+	"splay/internal/power/wire"
+)
+
+// This file keeps the curtailments that the controllers have not put in force: see package curtail.
+
+// unattended is how far ahead the limits that an agent leaves behind allow for curtailments. Nothing follows a ramp once the agent has
+// gone, so those limits are the ones of its end. If the agent stays away for longer, the controllers take its part from the other nodes.
+const unattended = 15 * time.Minute
+
+// Curtailed is what an agent leaves to the next on the same boot of its machine, so that one keeps the curtailments with no controller.
+type Curtailed struct {
+	Schedule   curtail.Schedule
+	Clock      curtail.Reading
+	Assignment wire.Assignment
+}
+
+type curtailing struct {
+	schedule curtail.Schedule
+	clock    curtail.Reading
+	// ceilings apply now, and coming within unattended.
+	ceilings, coming []curtail.Ceiling
+	// usual is the limit that ordinary jobs had when the ceilings began to apply.
+	usual site.Watts
+	// inherited is the last agent's assignment, until this one has its own.
+	inherited wire.Assignment
+}
+
+func newCurtailing(config *Config) curtailing {
+	last := &config.Curtailed
+	c := curtailing{schedule: last.Schedule, clock: last.Clock, usual: config.Hardware.Peak}
+	if last.Assignment.Version >= config.Since { // an older one would end the tasks that it lacks
+		c.inherited = last.Assignment
+	}
+	return c
+}
+
+// Curtailed returns what the next agent needs. It is zero while the node knows of no curtailment.
+func (a *Agent) Curtailed() Curtailed {
+	c := &a.curtailing
+	if c.schedule.Digest == 0 {
+		return Curtailed{}
+	}
+	if a.running == 0 {
+		return Curtailed{c.schedule, c.clock, c.inherited}
+	}
+	return Curtailed{c.schedule, c.clock, wire.Assignment{Version: a.running, Tasks: a.listed()}}
+}
+
+// listed returns the tasks as they were last given to Ports.Run.
+func (a *Agent) listed() []wire.Task {
+	tasks := make([]wire.Task, len(a.tasks))
+	for i := range a.tasks {
+		tasks[i] = a.tasks[i].Task
+	}
+	return tasks
+}
+
+// takeSchedule takes the newest reply of the node's server.
+func (a *Agent) takeSchedule(now mono.Time, reply *wire.Reply) {
+	if reply.Lease.For <= 0 { // its clock may be a guess
+		return
+	}
+	a.curtailing.clock = curtail.Reading{Site: reply.Clock, Asked: reply.Lease.Sent, Answered: now}
+	if reply.Schedule != nil {
+		a.curtailing.schedule = *reply.Schedule
+	}
+}
+
+// followSchedule works out the ceilings. They look as far ahead as a limit that is ordered now can stay in force.
+func (a *Agent) followSchedule(now mono.Time) {
+	c := &a.curtailing
+	if c.schedule.Digest == 0 && len(c.coming) == 0 {
+		return
+	}
+	earliest, latest := c.clock.Bounds(now)
+	before := len(c.ceilings)
+	c.ceilings = c.schedule.Ceilings(c.ceilings[:0], earliest, latest.Add(2*lease.Term+a.hw.Actuation+a.writing()))
+	c.coming = c.schedule.Ceilings(c.coming[:0], earliest, latest.Add(unattended))
+	if before == 0 && a.running != 0 {
+		c.usual = max(site.Watts(min(a.standing.level, 1)*float64(a.hw.Peak)), a.evenLimit())
+	}
+	if len(c.ceilings) > 0 && a.running == 0 && a.assigned.Version == 0 && c.inherited.Version != 0 {
+		a.assigned = c.inherited
+		a.seal.unsure = false // The last agent's order must not stand.
+		a.assign(now)
+	}
+	if len(c.ceilings) != before {
+		for i := range a.tasks {
+			a.tasks[i].due = min(a.tasks[i].due, now)
+		}
+	}
+	a.shed(latest)
+}
+
+// shed stops the tasks whose time may have come.
+func (a *Agent) shed(latest site.Time) {
+	changed := false
+	for i := range a.tasks {
+		t := &a.tasks[i]
+		stop, kill := t.ShedAt != 0 && t.ShedAt <= latest, t.KillAt != 0 && t.KillAt <= latest
+		if stop && !t.Stop || kill && !t.Kill {
+			t.Stop, t.Kill, changed = true, t.Kill || kill, true
+		}
+	}
+	if changed {
+		a.ports.Run(a.listed())
+	}
+}
+
+// highestLimit returns the highest limit that some ceilings allow a task.
+func (a *Agent) highestLimit(ceilings []curtail.Ceiling, t *wire.Task) site.Watts {
+	limit := a.hw.Peak
+	if len(ceilings) == 0 {
+		return limit
+	}
+	usual, since := a.curtailing.usual, uint64(0)
+	if a.standing.on {
+		usual = min(usual, a.evenLimit())
+	}
+	if t.Protected {
+		usual, since = a.hw.Peak, t.Since
+	}
+	for _, ceiling := range ceilings {
+		limit = min(limit, ceiling.Limit(&a.hw, usual, since))
+	}
+	return limit
+}
+
+// curtailedLimit returns the highest limit that a task may have now. Its accelerators together take more than that by its skew.
+func (a *Agent) curtailedLimit(t *task, claim *level.Claim) site.Watts {
+	limit := a.highestLimit(a.curtailing.ceilings, &t.Task)
+	if limit == a.hw.Peak {
+		return limit
+	}
+	return a.hw.Floor + site.Watts(float64(limit-a.hw.Floor)/float64(1+max(claim.Skew, 0)))
+}
+
+// wantCurtailed lowers what the tasks could get to their ceilings.
+func (a *Agent) wantCurtailed() {
+	for i := 0; len(a.curtailing.ceilings) > 0 && i < len(a.tasks); i++ {
+		t := &a.tasks[i]
+		limit := a.curtailedLimit(t, &a.demand.Claims[i])
+		t.could[essential], t.could[wanted] = min(t.could[essential], limit), min(t.could[wanted], limit)
+	}
+}
+
+// curtailedLimits returns the most that the limits of a sealed node may add up to. The corridor shares that out.
+func (a *Agent) curtailedLimits() site.Watts {
+	ceilings := a.curtailing.ceilings
+	ordinary := a.highestLimit(ceilings, &wire.Task{})
+	sum := site.Watts(a.hw.Accelerators) * ordinary
+	for i := range a.tasks {
+		t := &a.tasks[i]
+		sum += site.Watts(t.Slots.Count()) * (a.highestLimit(ceilings, &t.Task) - ordinary)
+	}
+	return sum
+}
+
+// highestBallast returns what the ceilings leave of the least draw of an accelerator with no job.
+func (a *Agent) highestBallast(least site.Watts) site.Watts {
+	usual := least
+	for _, ceiling := range a.curtailing.ceilings {
+		least = min(least, ceiling.Ballast(&a.hw, usual))
+	}
+	return least
+}
+
+// curtailStanding lowers the limits that the guard is to take if the agent dies.
+func (a *Agent) curtailStanding() {
+	for i := 0; len(a.curtailing.coming) > 0 && i < len(a.tasks); i++ {
+		limit := a.highestLimit(a.curtailing.coming, &a.tasks[i].Task)
+		for slot := range a.tasks[i].Slots.All {
+			a.order.Standing[slot] = min(a.order.Standing[slot], limit)
+		}
+	}
+}

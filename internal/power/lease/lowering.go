@@ -1,0 +1,146 @@
+package lease
+
+import (
+	"slices"
+
+	"splay/internal/base/site"
+	"splay/internal/power/curtail"
+)
+
+// Lowering says why the Cap of a Book or of a page is not the one that the operator ordered. It is zero while the two are the same.
+// A Cap is always what the grants are to fit, so the rest of the protocol knows nothing of this:
+//
+//	Cap = max(floors, min(Ordered, To))
+type Lowering struct {
+	// Ordered is the standing cap, which may be under the floors, and Rated is its rating.
+	Ordered site.Watts `cbor:"1,keyasint,omitempty"`
+	Rated   site.Surge `cbor:"2,keyasint,omitzero"`
+	// To is what a curtailment lowers it to for now, or 0, and Surge is the highest rating meanwhile.
+	To    site.Watts `cbor:"3,keyasint,omitempty"`
+	Surge site.Surge `cbor:"4,keyasint,omitzero"`
+}
+
+// over returns the Lowering with its standing cap filled in, given the present cap and rating.
+func (l Lowering) over(watts site.Watts, surge site.Surge) Lowering {
+	if l == (Lowering{}) {
+		return Lowering{Ordered: watts, Rated: surge}
+	}
+	return l
+}
+
+// resolve returns the cap and the rating that it comes to, and what is to be kept of it.
+func (l Lowering) resolve(floors site.Watts) (site.Watts, site.Surge, Lowering) {
+	watts, surge := l.Ordered, l.Rated
+	switch {
+	case l.To == 0 && (watts == 0 || watts >= floors):
+		return watts, surge, Lowering{}
+	case l.To != 0 && watts == 0:
+		watts, surge = l.To, l.Surge
+	case l.To != 0:
+		watts, surge = min(watts, l.To), surge.Min(l.Surge)
+	}
+	if watts < floors {
+		return floors, site.Surge{}, l
+	}
+	return watts, surge, l
+}
+
+// Standing returns the site's cap and rating as the operator ordered them, with what lowers them now.
+func (b *Book) Standing() Lowering { return b.Lowering.over(b.Cap, b.Surge) }
+
+// Standing is as the Book's.
+func (f *Feeder) Standing() Lowering { return f.Lowering.over(f.Cap, f.Surge) }
+
+// Ordered returns the site's cap as the operator ordered it. It is what anything that lasts should be judged by.
+func (b *Book) Ordered() site.Watts { return b.Standing().Ordered }
+
+// Ordered is as the Book's.
+func (f *Feeder) Ordered() site.Watts { return f.Standing().Ordered }
+
+// ForceCap is SetCap or SetFeederCap for an order that may be under the floors. The grants then go down to the floors.
+func (b *Book) ForceCap(scope curtail.Scope, watts site.Watts, surge site.Surge) {
+	b.editLowering(scope, func(l *Lowering) { l.Ordered, l.Rated = watts, surge })
+}
+
+// Lower holds the site's cap or a feeder's down for a curtailment, or with 0 lets it go.
+func (b *Book) Lower(scope curtail.Scope, watts site.Watts, surge site.Surge) {
+	b.editLowering(scope, func(l *Lowering) { l.To, l.Surge = watts, surge })
+}
+
+// Lowered reports whether any cap is not the one that was ordered.
+func (b *Book) Lowered() bool {
+	return b.Lowering != Lowering{} || slices.ContainsFunc(b.Feeders, func(f Feeder) bool { return f.Lowering != Lowering{} })
+}
+
+// Unlower puts every cap back as it was ordered, and removes one that is under its floors. It is for a copy that only judges what could ever fit.
+func (b *Book) Unlower() {
+	b.Cap, b.Lowering = b.Ordered(), Lowering{}
+	if b.Cap < b.Floors() {
+		b.Cap = NoCap
+	}
+	for i := range b.Feeders {
+		f := &b.Feeders[i]
+		f.Cap, f.Lowering = f.Ordered(), Lowering{}
+		if f.Cap < f.Floors {
+			f.Cap = 0
+		}
+	}
+}
+
+// SetCuts replaces what the nodes are told of the curtailments.
+func (b *Book) SetCuts(cuts []curtail.Cut) {
+	b.Cuts = cuts
+	b.Version++
+}
+
+func (b *Book) editLowering(scope curtail.Scope, edit func(*Lowering)) {
+	if !scope.OnFeeder {
+		b.Lowering = b.Standing()
+		edit(&b.Lowering)
+		b.settle()
+		return
+	}
+	f, err := b.page(scope.Feeder)
+	if err != nil {
+		return
+	}
+	lowering := f.Standing()
+	edit(&lowering)
+	f.follow(lowering)
+	b.write(scope.Feeder, f)
+}
+
+func (f *Feeder) follow(lowering Lowering) {
+	f.Cap, f.Surge, f.Lowering = lowering.resolve(f.Floors)
+	if f.Cap == 0 || f.InForce != 0 && f.Cap > f.InForce {
+		f.InForce = f.Cap
+	}
+}
+
+// followLowerings brings the caps up to date with their Lowerings and with the floors.
+func (b *Book) followLowerings() {
+	if b.Lowering != (Lowering{}) {
+		b.Cap, b.Surge, b.Lowering = b.Lowering.resolve(b.Floors())
+		b.InForce = max(b.InForce, b.Cap)
+	}
+	for i := range b.Feeders {
+		if f := &b.Feeders[i]; f.Lowering != (Lowering{}) {
+			f.follow(f.Lowering)
+		}
+	}
+}
+
+// Beneath returns what the grants beneath the site or a feeder are known to fit, and what a rating lets their draw come to.
+func (b *Book) Beneath(scope curtail.Scope) (inForce, surging site.Watts) {
+	rated := func(watts site.Watts, surge site.Surge) site.Watts {
+		return site.Watts(float64(watts) * max(surge.Ratio, 1))
+	}
+	if !scope.OnFeeder {
+		return b.Kept(), rated(b.Kept(), b.SurgeInForce())
+	}
+	if int(scope.Feeder) >= len(b.Feeders) || b.Feeders[scope.Feeder].InForce == 0 {
+		return NoCap, NoCap
+	}
+	f := &b.Feeders[scope.Feeder]
+	return b.KeptBy(f), rated(b.KeptBy(f), f.SurgeInForce())
+}
