@@ -38,7 +38,7 @@ The trial's figures and feedback's are means of three seeds. Sealing `halvard` g
 
 ## Why the relay stops short of the trial's
 
-The aims were 0.953 with 8% for two and three giants, 0.948 with 10.5% for `dominant`, and 13% under the grid code. **None is met.** The trial also moved limits: a resting giant went down to 600 W, and a computing one up to 2,000 W with a least draw to match.
+The aims were 0.953 with 8% for two and three giants, 0.948 with 10.5% for `dominant`, and 13% under the grid code. **The relay meets none.** [Loans](loans-between-giants.md) came later, and got round the argument below. The trial also moved limits: a resting giant went down to 600 W, and a computing one up to 2,000 W with a least draw to match.
 
 That cannot hold through an outage. When leases end, borrowers are down after 0.5 s and lenders are up after 1.3 s. With two giants of 1,800 cards, the draw in between is 1,800 × (600 + 1,482) + 400 × 1,482 W, or 4.3 MW. That is 1.7 B under the corridor's top. So a least draw above the allocation cannot count, and the resting giant cannot fall below about 1,000 W.
 
@@ -55,6 +55,9 @@ The grid code's amplitude of 180 kW becomes a width of 277 kW, because the worst
 | Jobs with cycles under a second count as giants. | Those three keep 0.43 to 0.76 B, and burn 10 to 22% where they burnt 4 to 13%. `giants-limit` keeps feedback. Chosen. |
 | A giant can move the draw by a tenth of the budget. | All 75 runs of the open bugs' scenarios keep a fixed budget. But an independent tester (a model) found healthy sites of 32 and 64 jobs sealed: 0.947, 10 to 14%, against 0.973, 0%. |
 | A giant can move it by a quarter. | Those sites keep feedback. So do two of the open bugs' scenarios, of brief dips and of a sweep that ends in one instant, and they break on all five seeds unless the operator seals them. The sweep's jobs are the same part of its budget as the healthy site's are, so no rule of sizes tells them apart. Chosen. |
+| Jobs of one size and cycle count as one giant, if sealing would slow none and burn at most 7%. | Cycles do tell them apart. All 75 runs keep the budget. The brief dips go from 1.10 B and 1.4% to 0.83 B and 7.2%, and the sweep from 4.3 B and 8.2% to 0.90 B and 1.1%. The 7% was chosen with those two in view. A deep sweep, or one under a binding cap, keeps feedback and its risk. Added. |
+
+A site whose limits were still rising looked cheap to seal, and so did one whose jobs were being cancelled. So the jobs must be at full speed, and are judged as if they filled the site.
 
 ## What failed, and wrong guesses
 
@@ -70,13 +73,20 @@ The grid code's amplitude of 180 kW becomes a width of 277 kW, because the worst
 An independent tester (a model) and the search of the whole stack found these:
 
 - **A cut never came into force** if it was ordered as a feeder changed its primary. The keeper waited for the recount, the recount for the nodes to come down, and the nodes for the keeper's orders. A server with no keeper now tells the nodes to keep within their allocations.
-- **A restarted agent put out its idle accelerators' ballast**, by up to 3 B. The keeper now remembers it. If the keeper changes too, nobody does, which is a known issue. The guard should tell the new agent.
+- **A restarted agent put out its idle accelerators' ballast**, by up to 3 B. The keeper first remembered it, which failed if the keeper changed too. The guard now leaves its least draws to the next guard and agent. That showed that a real guard, unlike a simulated one, had dropped them at every restart.
 - **A new leveller lowered the limits under the fading least draws**, by 1.45 B. The old one, left in place, stepped by 2.35 B under a slack cap. The node now keeps its limits up to those least draws.
 - **A raise that waited for its watts took them from the node's other accelerators**, and so from their least draws. This was a wrong guess at the next one's cause, but a unit test shows it. The ledger's search gives every node all the watts that it wants.
 - **A job with a priority moved the feeders' shares**, and with them the allocations under the least draws: 1.18 times a limit, with no fault. A sealed site's shares now ignore its jobs.
 - **A job never began on a lost accelerator**, which was never ready.
 
 The search with reckless proposers found four more. A job could start under the limit that its card had while it was closed. An idle node that was heard late shifted the present sums and not the past ones. A least draw above the allocation made an idle node's draw follow its lease. And a frozen agent could carry out an old keeper's order after the new one had counted it as steady. The wait for that is now a minute, which is an assumption and no proof.
+
+These were mended later:
+
+- **Turning the seal off swung by 1.8 B.** The new leveller wanted so little that one feeder lost two thirds of its allocations. Holding the shares for a minute left 1.45 B, because the agent put the fill on the job's own rest while the leveller put it on the fading least draw. With both mended it is 0.92 B, and goodput is 0.945 where it was 0.906. Keeping the old limits too gained nothing.
+- **Dead agents blocked a new keeper for ever**, and so an idle site went on burning. They are now pooled. The bound that follows from the invariant gave the pool the whole budget when the other nodes were idle, so each grant also tells how wide any node has been. The dead agents' own ballast still burns: a guard cannot tell whether its job has ended, and no ledger would count its fall.
+- **Noise contradicted the corridor.** A feeder's sum is now taken to be at the corridor's edge if it is past that by no more than the sensors' stated error.
+- **Sealing a site while its jobs were being cancelled swung by up to 2.9 B.** Pacing the stops until the first orders hold left 1.5 B. Always counting the minute's highest draw left 1.08 B, and halving the first orders' width gave 0.97 B.
 
 ## Not shown
 
