@@ -66,6 +66,6 @@ Writes rise from 1.3 to about 4 for each accelerator and second with two giants,
 
 A lender's permit must fit in what is left of a borrower's lease, less two actuations and two renewals. So slow accelerators save almost no ballast. On quick ones about 300 ms of each rest goes on the three steps in and the three out, which is our estimate of most of the gap to the ideal.
 
-A loan is at most the corridor's width, so `grid-code` gains least, and **misses its 13% on most seeds**. On two seeds in ten it burnt 13.7%, and the borrowers gained little speed. The guess was that the last node to ask found no watts left. But holding back a twenty-fifth gave only 13.6%, and was dropped.
+A loan is at most the corridor's width, so `grid-code` gains least, and **misses its 13% by about a tenth of a point**. On two seeds in ten it burnt 13.7%, and the borrowers gained little speed. The last nodes to ask had found no room, and a gang is as slow as its slowest. The first guess was rounding, but holding back a twenty-fifth gave only 13.6%. In truth a least draw hid from some nodes that their job was held back, so the borrowers were undercounted. Counting whole gangs gave 13.0%.
 
 The search with reckless proposers found one bug: a borrower's raised limit let a least draw count above the limit that the ledger knew.

@@ -42,8 +42,9 @@ func (j *job) count(group *Group, hw *site.Hardware) {
 	}
 	count := site.Watts(group.Slots.Count())
 	j.cards, j.burns = j.cards+count, j.burns+count*max(group.Least-j.low, 0)
-	if group.Limit < hw.Peak && heldBack(group.Need, group.Limit) {
-		j.short += count
+	// A least draw can hide from a node that its job is held back, but the whole gang borrows.
+	if j.short > 0 || group.Limit < hw.Peak && heldBack(group.Need, group.Limit) {
+		j.short = j.cards
 	}
 }
 

@@ -78,7 +78,7 @@ type job struct {
 	resting bool
 	turn    turn
 
-	// cards counts its accelerators that run, and short those that their limits hold back. burns is their ballast while it rests.
+	// cards counts its accelerators that run, and short is the same if its limits hold it back. burns is their ballast while it rests.
 	cards, short, burns site.Watts
 	// rest is as its witness reports. If that is worth a loan, it lends from when the rest begins until it must raise its limits.
 	rest        Rest
