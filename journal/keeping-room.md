@@ -147,6 +147,29 @@ Even gangs leave gaps: a job of 16 on a node of 20 leaves four accelerators that
 | split | 0.978 | 0.969 | 0.898 | 0.973 | 0.923 |
 | even | 0.846 | 0.867 | 0.740 | 0.951 | 0.886 |
 
+## Keeping only the emptiest nodes
+
+With even gangs, keeping every free accelerator cost 2.5 points on `production-mix` and 3.3 on `skewed-users`, as much as power control gains on `halvard`. A trial that kept only as many nodes as the gang needs, the emptiest first, took them from 0.951 to 0.972 and from 0.888 to 0.898.
+It is close to the rule that lost above, and has the same fault: if a job on the emptiest node never ends, the gang never starts. A planted bug of that kind starves a job in the seeded search.
+
+So the nodes that are kept double each time that other jobs have passed the gang by eight times its size, or an eighth of the site. In the end that is the old rule. I count starts and not time, because no one span suits both a scenario of minutes and a trace of days.
+
+| rule, simulated | `production-mix` with even gangs: goodput | slowest job | swing | ballast | the trace, eight weeks: in use |
+|---|---|---|---|---|---|
+| keep all | 0.955 to 0.958 | 0.91 | 1.0 to 1.2 U | 0.03% | 93.5 to 96.8% |
+| the emptiest, never more (three tuning seeds) | 0.973 to 0.976 | 0.91 | not noted | 0.03% | not run |
+| **the emptiest, doubling** (six fresh seeds) | 0.972 to 0.975 | 0.90 to 0.91 | 0.85 to 1.03 U | 0.03% | 96.0 to 97.6% |
+
+I expected the doubling to cost a part of the gain. On the three tuning seeds it changed no digit, whether its step was an eighth of the site or a half.
+In the trace's second week, 22 jobs are passed where 4 were, and yet every size waits less: 10.2, 15.0, 14.3, 17.6 and 19.7 hours, from 21.5, 21.4, 16.5, 19.4 and 23.3. To judge by passes was the mistake.
+
+What is given up: the jobs that pass a gang may themselves never end, and may take the nodes that would have come free for it.
+
+## Room for the second in line
+
+A job with `--nodelist` can be at the front for as long as one other job runs, and a stalled job for ever. No room was kept for the gang behind either, so small jobs passed it for all that time.
+Room is now kept for the next few kinds of job too. My first rule kept it behind a stalled job for any gang, and a second job that could never fit then idled the site again: two older tests failed. It is kept only for a gang that the borrowers alone hold up.
+
 ## The queue's figures
 
 These were measured at or before bf03b58, and not since.

@@ -49,10 +49,7 @@ func (r *round) keepForNext(front want, line []turn, lend func([]turn)) (undo fu
 		if !r.state.CapsBind() && r.try(w) == nil {
 			r.behind[t.id] = r.describeLack(t.entry, w)
 		}
-		giveBack := r.pool.withholdFor(front, r.frontRoom(front))
-		room := r.roomFor(w, r.keptTimes(t.entry))
-		giveBack()
-		undos = append(undos, r.keep(w, room))
+		undos = append(undos, r.keep(w, r.roomBehind(front, t.entry, w)))
 		if !r.narrow(w) {
 			break
 		}
@@ -62,6 +59,14 @@ func (r *round) keepForNext(front want, line []turn, lend func([]turn)) (undo fu
 			undo()
 		}
 	}
+}
+
+// roomBehind returns the room to keep for a job behind the front one. It is apart from that one's, unless that is being lent.
+func (r *round) roomBehind(front want, e entry, w want) []state.Piece {
+	if !r.front.stalled(r.now) {
+		defer r.pool.withholdFor(front, r.frontRoom(front))()
+	}
+	return r.roomFor(w, r.keptTimes(e))
 }
 
 // heldUpByBorrowers reports whether a job lacks room only because of those that have passed the front job.

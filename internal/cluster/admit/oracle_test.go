@@ -156,9 +156,10 @@ type trial struct {
 	capped, labelled bool
 }
 
-func newTrial(t *testing.T, seed uint64) *trial {
+func newTrial(t *testing.T, seed uint64, peaks []site.Watts) *trial {
 	c := &trial{rig: emptyRig(t), pick: rand.New(rand.NewPCG(seed, 41)).IntN}
 	c.nodes, c.capped, c.labelled = 4+c.pick(5), c.pick(3) == 0, c.pick(4) > 0
+	t.Cleanup(c.describe)
 	var wiring state.Wiring
 	for i := range c.nodes {
 		domain := c.pick(3)
@@ -170,7 +171,7 @@ func newTrial(t *testing.T, seed uint64) *trial {
 		wiring.Racks = append(wiring.Racks, rack)
 		spec := &state.NodeSpec{
 			Name: rack.Nodes, Feeder: rack.Feeder, Model: []string{"a", "a", "a", "a", "b"}[c.pick(5)],
-			Hardware: site.Hardware{Accelerators: []int{2, 4, 4, 4}[c.pick(4)], Peak: 2000, Floor: 600},
+			Hardware: site.Hardware{Accelerators: []int{2, 4, 4, 4}[c.pick(4)], Peak: peaks[(i+int(seed))%len(peaks)], Floor: 600},
 		}
 		if c.pick(8) > 0 {
 			spec.Resources = state.Resources{MilliCPUs: 4000 << c.pick(2), MemoryBytes: 4 * gib << c.pick(2)}
@@ -290,9 +291,12 @@ func (c *trial) describe() {
 	}
 }
 
-func eachTrial(t *testing.T, seeds uint64, run func(*trial)) {
+// With equalPeaks, every accelerator needs the 400 W above its floor that the oracle counts.
+var equalPeaks = []site.Watts{2000}
+
+func eachTrial(t *testing.T, seeds uint64, peaks []site.Watts, run func(*trial)) {
 	for seed := range seeds * *trialsTimes {
-		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { run(newTrial(t, seed)) }) {
+		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { run(newTrial(t, seed, peaks)) }) {
 			t.FailNow()
 		}
 	}
@@ -300,7 +304,7 @@ func eachTrial(t *testing.T, seeds uint64, run func(*trial)) {
 
 func TestAJobIsPlacedExactlyWhereAndWhenItsDemandsAllow(t *testing.T) {
 	outcomes := map[string]int{}
-	eachTrial(t, 600, func(c *trial) {
+	eachTrial(t, 600, equalPeaks, func(c *trial) {
 		for range 40 {
 			job := c.offer(c.spec(), c.about(3*time.Second))
 			if job == nil {
@@ -322,7 +326,7 @@ func TestAJobIsPlacedExactlyWhereAndWhenItsDemandsAllow(t *testing.T) {
 
 // Some jobs never end, and two other users never stop submitting small ones. Preemption and time limits are in play.
 func TestNoJobStarvesThatFitsBesideTheEndlessOnes(t *testing.T) {
-	eachTrial(t, 150, func(c *trial) {
+	eachTrial(t, 150, equalPeaks, func(c *trial) {
 		for range c.pick(3) {
 			c.offer(&state.Spec{Accelerators: 1, Nodes: 1, Shape: state.Even, NodeList: fmt.Sprint("n", c.pick(c.nodes))}, 0)
 		}
@@ -338,7 +342,6 @@ func TestNoJobStarvesThatFitsBesideTheEndlessOnes(t *testing.T) {
 		}
 		c.run(10*time.Second, stream)
 		var jobs []site.JobID
-		c.Cleanup(c.describe)
 		for range 12 {
 			spec := c.spec()
 			spec.Priority, spec.Preemptible, spec.TimeLimit = int32(c.pick(2)), c.pick(3) == 0, time.Duration(c.pick(2))*time.Minute
@@ -357,4 +360,27 @@ func TestNoJobStarvesThatFitsBesideTheEndlessOnes(t *testing.T) {
 			c.await(id, 20*time.Minute, stream)
 		}
 	})
+}
+
+// The oracle knows only equal parts and equal watts. Here they differ, and the site's cap binds too.
+func TestEveryConstrainedJobThatIsTakenStartsOnAnEmptySite(t *testing.T) {
+	taken := 0
+	eachTrial(t, 300, []site.Watts{1400, 2000, 1700}, func(c *trial) {
+		c.setCap(c.state.Total().Floors + site.Watts(400+c.pick(4000)))
+		for range 30 {
+			spec := c.spec()
+			if spec.Segment == 0 && spec.Accelerators > spec.Nodes+1 {
+				spec.Accelerators -= c.pick(2)
+			}
+			if c.state.NeverFits(spec.Demand()) == nil {
+				taken++
+				job := c.add(*spec, step)
+				c.packing[job] = c.now.Add(-packPatience)
+				c.await(job, scatteredFor+3*time.Second, nil)
+			}
+		}
+	})
+	if taken < 2000 {
+		t.Errorf("only %d jobs were taken", taken)
+	}
 }

@@ -24,7 +24,8 @@ type packing struct {
 	leaves map[*domain]bool
 	// cheapest is the fewest watts that any accelerator needs.
 	cheapest site.Watts
-	// starved says that a cap has kept it from some node. It then tries again, thrifty: the nodes that need the fewest watts go first.
+	// starved says that a cap has kept it from some node. It then tries again, thrifty:
+	// the nodes that need the fewest watts go first, and among those, the ones whose feeders have most left.
 	starved, thrifty bool
 }
 
@@ -357,10 +358,10 @@ func (b bin) members(each int, request state.Resources) iter.Seq[site.NodeID] {
 	}
 }
 
-// fill takes up to want nodes from a bin, and returns how many it took. On a leaf, it takes the fewest blocks.
+// fill takes up to want nodes from a bin, and returns how many it took. On a leaf, it takes the fewest blocks, unless it is thrifty.
 func (k *packing) fill(b bin, want int) int {
 	nodes := b.members(k.Each, k.request)
-	if b.shelf.block {
+	if b.shelf.block || k.thrifty {
 		return k.takeFrom(nodes, want)
 	}
 	blocks := k.binsOf(slices.Collect(nodes), state.NoTier)
@@ -371,7 +372,10 @@ func (k *packing) fill(b bin, want int) int {
 
 func (k *packing) takeFrom(nodes iter.Seq[site.NodeID], want int) (got int) {
 	if k.thrifty {
-		nodes = slices.Values(slices.SortedStableFunc(nodes, func(a, b site.NodeID) int { return cmp.Compare(k.nodes[a].group.each, k.nodes[b].group.each) }))
+		nodes = slices.Values(slices.SortedStableFunc(nodes, func(a, b site.NodeID) int {
+			g, h := k.nodes[a].group, k.nodes[b].group
+			return cmp.Or(cmp.Compare(g.each, h.each), cmp.Compare(k.feeders[h.feeder].headroom, k.feeders[g.feeder].headroom))
+		}))
 	}
 	for id := range nodes {
 		if got == want {

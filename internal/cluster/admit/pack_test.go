@@ -187,6 +187,24 @@ func TestAJobThatWaitsForOneNodeHoldsUpNoOther(t *testing.T) {
 	r.waits(pinned, "nodes: it needs 4 accelerators on one node, and waits for busy nodes of its nodelist, such as r0n1")
 }
 
+func TestAGangStartsBehindAJobThatNeverFits(t *testing.T) {
+	r, _ := halfHeld(t, state.Even, 0)
+	stream := func() { r.topUp(20, "small", of(1), time.Minute) }
+	r.run(3*firstPatience, stream)
+	r.await(r.submit("gang", 0, 24, 0), 5*time.Minute, stream)
+}
+
+func TestARepeatedSubmissionIsTheSameJobOnceItsLimitsAreRequests(t *testing.T) {
+	r := newRig(t, 1, 8, 1)
+	before := state.Submit{Key: "k", Spec: state.Spec{User: "u", Accelerators: 1, Shape: state.Even, MilliCPUs: 1000}}
+	after := before
+	after.Spec.Reserves = true
+	first, second := r.apply(state.Command{Submit: &before}), r.apply(state.Command{Submit: &after})
+	if second.Job != first.Job || !second.Duplicate {
+		t.Errorf("it was job %d, and is now %+v", first.Job, second)
+	}
+}
+
 func TestOnlyTheEmptiestNodesAreKeptUntilTheyProveAWrongGuess(t *testing.T) {
 	r := newRig(t, 4, 8, 1)
 	r.shape = state.Even

@@ -98,16 +98,33 @@ func (s *State) domainsFor(d Demand, tier Tier) iter.Seq[[]feederKind] {
 	}
 }
 
-// holdsSegments reports whether the domains of an empty site could take a job in a layout, with so many watts on each feeder.
+// dearest returns the most watts that an accelerator of a model needs.
+//
+// Nodes of one model seldom differ in that. If they do, to find the cheapest segments is a knapsack problem, which placement does not solve.
+// So a job that asks for domains, or for more nodes than its list has, is taken only if the caps would power its largest
+// part on every node at this figure. Then any choice of nodes will do, and no job is taken that would never start.
+func (s *State) dearest(model string) (each site.Watts) {
+	for _, lot := range s.lots {
+		if lot.mode == site.Schedule && lot.Model == model {
+			each = max(each, lot.Each)
+		}
+	}
+	return each
+}
+
+// holdsSegments reports whether the domains of an empty site could take a job in a layout, if it needs so many watts on each node.
 // If not, it also returns the most nodes that any one could give it.
-func (s *State) holdsSegments(d Demand, layout Layout, watts []site.Watts) (holds bool, most int) {
-	spent := map[site.FeederID]site.Watts{}
+func (s *State) holdsSegments(d Demand, layout Layout, each site.Watts) (holds bool, most int) {
+	empty, spent := s.whenEmptyAndSound(nil), map[site.FeederID]site.Watts{}
+	if empty.Site < site.Watts(layout.Nodes)*each {
+		return false, 0
+	}
+	watts := empty.Feeders
 	// give returns how many nodes a domain can give, up to limit, and leaves their watts in spent.
 	give := func(kinds []feederKind, limit int) (given int) {
 		clear(spent)
 		for _, kind := range kinds {
 			if d.suits(kind.nodeKind, layout) {
-				each := site.Watts(d.Accelerators) * s.LeastWatts(&kind.hardware) / site.Watts(layout.Nodes)
 				count := afford(watts[kind.feeder]-spent[kind.feeder], each, min(kind.Nodes, limit-given))
 				spent[kind.feeder] += site.Watts(count) * each
 				given += count
@@ -143,11 +160,15 @@ func (s *State) outOfReach(d Demand) *Refusal {
 	}
 	var refusal *Refusal
 	for _, layout := range s.Layouts(d) {
-		if powered, _ := s.holdsSegments(d, layout, s.whenEmptyAndSound(nil).Feeders); powered {
+		var each site.Watts
+		if s.binds(s.whenEmptyAndSound(nil)) {
+			each = site.Watts(layout.Each) * s.dearest(layout.Model)
+		}
+		if powered, _ := s.holdsSegments(d, layout, each); powered {
 			return nil
 		}
 		segment := d.SegmentOf(layout.Nodes)
-		holds, most := s.holdsSegments(d, layout, slices.Repeat([]site.Watts{NoCap}, len(s.feeders)))
+		holds, most := s.holdsSegments(d, layout, 0)
 		switch {
 		case holds:
 			refusal = refuse(NeverFits, "the job needs %d nodes in one %v, and the caps cannot power them there at %.0f%% of peak even with no other job",
@@ -172,11 +193,12 @@ func (s *State) unpowerableThere(d Demand) *Refusal {
 	}
 	listed, _ := s.NodesIn(d.NodeList)
 	for _, layout := range layouts {
-		powered := s.powers(d, d.Accelerators, layout)
+		powered := s.powers(d, d.Accelerators, layout, 0)
 		if len(listed) > 0 && len(listed) < layout.Nodes { // it takes all of them, and others
-			anywhere, each := d, d.Accelerators/layout.Nodes
+			anywhere, each := d, s.dearest(layout.Model)
 			anywhere.NodeList = ""
-			powered = s.powers(d, each*len(listed), Layout{layout.Model, len(listed), each}) && s.powers(anywhere, d.Accelerators, layout)
+			powered = s.powers(d, len(listed)*layout.Each, Layout{layout.Model, len(listed), layout.Each}, each) &&
+				s.powers(anywhere, layout.Nodes*layout.Each, layout, each)
 		}
 		if powered {
 			return nil
@@ -186,13 +208,13 @@ func (s *State) unpowerableThere(d Demand) *Refusal {
 		"on the nodes that it could use, even with no other job", d.Accelerators, 100*s.Least()))
 }
 
-// powers reports whether the caps of an empty site would power so many accelerators on the nodes that a job could use.
-func (s *State) powers(d Demand, size int, layout Layout) bool {
+// powers reports whether the caps of an empty site would power so many accelerators on the nodes that a job could use, at no less than each.
+func (s *State) powers(d Demand, size int, layout Layout, each site.Watts) bool {
 	var lots []Lot
 	for kinds := range s.domainsFor(d, NoTier) {
 		for _, kind := range kinds {
 			if d.Allows(kind.Model) && d.RunsOn(kind.Resources) && (d.Shape != Even || kind.Model == layout.Model) {
-				lots = append(lots, Lot{Feeder: kind.feeder, Model: kind.Model, Size: kind.Size, Each: s.LeastWatts(&kind.hardware), Nodes: kind.Nodes})
+				lots = append(lots, Lot{Feeder: kind.feeder, Model: kind.Model, Size: kind.Size, Each: max(each, s.LeastWatts(&kind.hardware)), Nodes: kind.Nodes})
 			}
 		}
 	}

@@ -1,0 +1,30 @@
+# `--cpus 4000 --mem 900T` was accepted and placed
+
+## The problem
+
+Processors and memory were only limits on a task. Nodes did not say what they had, a job needed at least one accelerator, and nobody could name a node to use or avoid.
+
+## The invariant
+
+A job is given a place exactly if some set of nodes meets all of its demands, and the place is such a set. That holds of an empty site for a submission, of the site as it is for the search, and of any proposed start for the applier.
+A seeded search compares all three with an oracle that tries every subset of up to eight nodes. A second runs such jobs beside endless ones and streams of small ones, and requires each to start. Eight planted bugs are caught.
+
+## Decisions
+
+| question | choice | why not the other |
+|---|---|---|
+| A stored job has `--cpus 4000`. | A stored flag says whether the figures are requests, and older jobs lack it. | To read them as requests would fail jobs that were accepted, and replay old logs to other states. The flag is left out of the idempotency digest, so a retry across the end of an upgrade is the same job. |
+| A node reports nothing. | It takes any job that has accelerators. | To count it as having nothing would stop every job with `--mem` during an upgrade. |
+| A job gives neither flag. | It reserves nothing. | A share for each accelerator would change where every existing job fits. |
+| A job has no accelerator. | It reserves at least one processor. | At `--cpus 0.01`, a node's assignment would outgrow a datagram. The processor is no limit, so such a job also runs where cgroups lack the controller. |
+| `--nodelist` is shorter than the job. | All of them, and others, as `sbatch` does. | |
+| `--segment` counts nodes. | As in Slurm. | The customer's sketch counted accelerators. |
+
+Memory is reported in whole GiB, so that like machines stay one class.
+
+## What the search found
+
+- A user's use counted only accelerators, so a stream of jobs with none always had the first turn, and starved a preemptible gang of memory. Such a task now counts as one accelerator while it runs.
+- Keeping to one leaf was judged by free accelerators alone, and could cost an NVLink domain once processors were counted.
+- Where nodes of one model need different watts, a job with a short list was accepted, and then never started. Such jobs, and those that ask for domains, are now judged by their largest part on the dearest nodes. That can refuse a job that would only just have fitted.
+- At seed 6,054, a job of two segments missed its only place. A leaf spanned two feeders, whose caps bound. The second attempt now takes the feeder with most watts first. That is still a greedy choice, so the search is not proved exact where a domain spans feeders whose caps bind.
