@@ -101,3 +101,6 @@ A seed now costs about 58 ms of one core, a rated one 360 ms, an upgrade 88 ms a
   No server counted that pledge, so the cap held, but a read of the grant was too low. An agent that inherits now renews no pledge until its guard has taken an order.
 - **3 rated seeds in 1,000: a feeder had not handed out its share a minute after healing.** The check was wrong. Each seed had an operator's swing budget, which makes no exception for returning power, and the storm's lowest draw bounds the highest for that whole minute.
   Such a feeder now gets the minute after that one, and only if the leader names the budget as what holds it down.
+- **3 seeds in 20,000: ballast outlasted a lease by up to half a second.** A node with no allocation and no cover gave its guard a standing order. That order now ends with the lease.
+- **1 upgrade seed in 12,000 was a false alarm.** The check read a sum that the simulator updates only when some node is leased, and none had been for three seconds. It now adds up the nodes' grants itself.
+- **1 plain seed in 40,000: a read gave an allocation that the record lacked.** The node had been given it with no lease, and its agent told the meter only of what it could use. The read was right.

@@ -44,7 +44,15 @@ There are two nodes and one feeder. In every instance any message may be lost, a
 
 The model has 21 planted bugs, each of which drops one rule, and each breaks the cap. CI plants 20. The last, which is the third flaw above, shows only after 21,771,469 states.
 
-## What it leaves out
+## An idle node's gap
+
+With `GAP=1` the lender's watt is the gap under its floor, and a recount may mint more gaps than exist. It holds with a restart and a move (120,913 states) and with a recount (301,362). Its two planted bugs are caught. No instance has a gap and an allocation together, or a gap and a failover.
+
+## Two smaller models
+
+Imports between feeders and a stopped agent's last word each have a model of their own, which takes what the first shows as given. `imports.pml` holds in all 2,411,756 states, and `stopped.pml` in 7,868. Their eight planted bugs are caught. Neither found a flaw.
+
+## What the first model leaves out
 
 - **All faults at once.** Each instance has only the faults of its row. Two lenders with two servers and a recount were not exhausted, so a flaw that needs all three would be missed.
 - **Size.** There is no third node or server, and no second feeder. The Book's sums over feeders are not modelled.

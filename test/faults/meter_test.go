@@ -127,7 +127,15 @@ func (t *trial) checkGrant(at time.Duration, node int, e lease.Entitlement) {
 func (t *trial) checkSums(at time.Duration, id site.FeederID) {
 	m := &t.meter
 	t.followBook()
-	granted, limit := t.Meter.Granted(), min(t.Cap(), m.book.InForce)
+	var all, leased, lent site.Watts
+	for node, held := range m.held {
+		all += held.at(at)
+		if t.scenario.Feeder(node) == id {
+			leased += held.at(at)
+			lent -= min(held.at(at), 0)
+		}
+	}
+	granted, limit := t.scenario.Floors()+all, min(t.Cap(), m.book.InForce)
 	if granted > limit {
 		t.failf("grants of %d W exceed the cap of %d W", granted, limit)
 	}
@@ -135,18 +143,17 @@ func (t *trial) checkSums(at time.Duration, id site.FeederID) {
 		t.checkWiring(at)
 	}
 	m.fullest = max(m.fullest, float64(granted)/float64(limit))
-	var leased, lent site.Watts
-	for other, held := range m.held {
-		if t.scenario.Feeder(other) == id {
-			leased += held.at(at)
-			lent -= min(held.at(at), 0)
-		}
-	}
 	if at > stormUntil+lease.Term {
 		floors := m.book.Feeders[id].Floors
 		m.most[id] = max(m.most[id], surged(floors+leased+lent, t.surgeOf(&m.book.Feeders[id]))-floors)
 	}
-	if charge := m.book.Feeders[id].Charge; leased > charge {
+	if all > m.book.Charges() {
+		t.failf("the feeders have leased %d W, and are charged %d W", all, m.book.Charges())
+	}
+	if leased > m.book.Feeders[id].Charge {
+		t.tally["looks at a feeder that imports"]++
+	}
+	if charge := m.book.Feeders[id].Carries(); leased > charge {
 		t.failf("feeder %d has leased %d W, and is charged %d W", id, leased, charge)
 	}
 }

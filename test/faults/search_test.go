@@ -27,7 +27,7 @@ type tally map[string]int
 var mustHappen = []string{
 	"jobs acknowledged", "jobs run again", "reads checked", "offsets read", "stale reads checked", "grants confirmed",
 	"trials within 1% of the cap", "lapses", "recounts", "snapshots", "changes of membership", "caps lowered",
-	"preemptions", "nodes fenced", "members of arrays acknowledged",
+	"preemptions", "nodes fenced", "members of arrays acknowledged", "looks at a feeder that imports",
 }
 
 // mustHappenIfRated is the same for the trials with a rating.

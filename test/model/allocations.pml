@@ -50,6 +50,9 @@
 #ifndef SHARE /* in watts */
 #define SHARE LENDERS
 #endif
+#ifndef GAP /* whether the lender's watt is the gap under its floor (lease/gap.go), which it has whatever it is told */
+#define GAP 0
+#endif
 #define COVER (TERM + 1)
 #define PLEDGE (COVER + 1) /* Term + Notice */
 #define NODES 2
@@ -83,6 +86,8 @@
 #define GOES_BACK_WITH_NO_ALLOCATION 19
 #define HEIR_KEEPS_ALL 20
 #define COVER_FALLS_BACK 21
+#define OWES_NO_GAP 22
+#define FORGETS_EARLIER_GAPS 23
 
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
@@ -92,6 +97,7 @@
 typedef Page {
 	unsigned epoch : 2, oldest : 2, minted : 2, primary : 1;
 	unsigned share : 2, charge : 2, part : 1, highest : 1, raises : 1;
+	unsigned gaps : 2, mostGaps : 2;
 }
 
 /* Node is lease.Holder. Its session's totals count from what the server knows to have been returned. */
@@ -152,6 +158,8 @@ hidden byte i, j, e, watts, owing, oldest, sum, keeping;
 #define HELD(x) (node[x].given - node[x].returned)
 #define KEEPS(x) (S.record[x].account != 0 && S.record[x].account >= S.page.oldest)
 #define PRIMARY (S.page.primary == s && S.counts == S.page.epoch)
+#define MINT(page) (page.share + page.gaps)
+#define NEEDS_COVER (GAP -> S.page.mostGaps > 0 : S.page.highest > 0)
 #define SEALED (PRIMARY && S.witnessed && S.seal == 0)
 #define COUNTING (PRIMARY && S.page.minted != S.page.epoch && !SEALED)
 /* LEAST is the earliest epoch that a new cover may rest on. */
@@ -160,7 +168,7 @@ hidden byte i, j, e, watts, owing, oldest, sum, keeping;
 	(S.record[x].epoch >= LEAST || BUG == PLEDGE_OUTLIVES_EPOCH))
 #define LACKS(x) (BUG == IGNORES_TAKEN -> 0 : (KEEPS(x) -> LESS(S.record[x].taken, S.record[x].held) : S.record[x].taken))
 
-/* lender.keepable */
+/* Holder.keepable */
 #define KEEPABLE(x, held) (node[x].heirUntil > 0 -> MIN(held, node[x].heirKept) : held)
 
 /* ENTITLED is Holder.Entitlement, at the present instant. */
@@ -236,7 +244,7 @@ inline receive() {
 		N.covered = MAX(N.covered, LESS(M.cover, M.age));
 		if
 		:: M.epoch >= N.route ->
-			when(M.allocation < N.allocation || M.raises, N.allocation = M.allocation);
+			when(!GAP && (M.allocation < N.allocation || M.raises), N.allocation = M.allocation);
 			when(M.lend && WEIGHT(n), N.pledged = MAX(N.pledged, LESS(PLEDGE, M.age)))
 		:: else
 		fi
@@ -255,7 +263,7 @@ inline restart(inherits) {
 	printf("node %d restarts, inheriting: %d\n", n, inherits);
 	if
 	:: inherits -> N.taken = STANDING(n)
-	:: else -> N.allocation = 0; N.taken = 0; N.pledged = (BUG == RESTART_FORGETS_PLEDGE -> 0 : PLEDGE * WEIGHT(n))
+	:: else -> N.allocation = GAP; N.taken = 0; N.pledged = (BUG == RESTART_FORGETS_PLEDGE -> 0 : PLEDGE * WEIGHT(n))
 	fi;
 	N.given = 0; N.returned = 0; N.carried = 0; N.expiry = 0; N.covered = 0;
 	N.epoch = 0; N.from = 0; N.sessionEpoch = 0; N.server = 0; N.route = 0;
@@ -281,9 +289,9 @@ inline beyond(which, keep) {
 /* Ledger.burn */
 inline burn() {
 	if
-	:: PRIMARY && S.count > S.page.share ->
+	:: PRIMARY && S.count > MINT(S.page) ->
 		beyond(S.counts, (BUG == BURNS_RESERVE -> 0 : S.owed));
-		watts = MIN(watts, S.count - S.page.share);
+		watts = MIN(watts, S.count - MINT(S.page));
 		S.pool[S.counts] = S.pool[S.counts] - watts; S.count = S.count - watts
 	:: else
 	fi
@@ -355,16 +363,16 @@ inline serve(ticks, lends) {
 	for (j : 0 .. SERVERS - 1) {
 		when(server[j].since >= S.page.oldest || BUG == COVER_OUTLIVES_EPOCH, M.cover = MAX(M.cover, server[j].covered))
 	}
-	M.cover = (S.page.highest == 0 -> M.lease : MIN(M.cover, M.lease))
+	M.cover = (!NEEDS_COVER -> M.lease : MIN(M.cover, M.lease))
 }
 
 /* feeder.callNodes sets owing to what a cover needs, and oldest to the earliest epoch of the pledges that it counts. */
 inline callNodes() {
-	owing = 0; oldest = S.page.epoch;
+	owing = (BUG == OWES_NO_GAP -> 0 : LESS(S.page.mostGaps, PLEDGED(0))); oldest = S.page.epoch;
 	for (i : 0 .. NODES - 1) {
 		if
 		:: PLEDGED(i) -> owing = owing + LACKS(i); oldest = MIN(oldest, MAX(S.record[i].epoch, LEAST))
-		:: !PLEDGED(i) && BUG != RESERVES_NOTHING_FOR_SILENT ->
+		:: !PLEDGED(i) && !GAP && BUG != RESERVES_NOTHING_FOR_SILENT ->
 			owing = owing + WEIGHT(i) * (S.record[i].confirmed == S.page.epoch -> S.page.part : S.page.highest)
 		:: else
 		fi
@@ -399,6 +407,7 @@ inline follow() {
 	printf("server %d reads the Book\n", s);
 	S.page.epoch = book.epoch; S.page.oldest = book.oldest; S.page.minted = book.minted; S.page.primary = book.primary;
 	S.page.share = book.share; S.page.part = book.part; S.page.highest = book.highest; S.page.raises = book.raises;
+	S.page.gaps = book.gaps; S.page.mostGaps = book.mostGaps;
 	S.stale = 0; S.grace = 0;
 	for (e : 1 .. EPOCHS) {
 		when(e < book.minted, S.pool[e] = 0)
@@ -407,7 +416,7 @@ inline follow() {
 		when(S.record[i].account < book.minted, S.record[i].session = OLDER; S.record[i].account = 0; S.record[i].held = 0)
 	}
 	when(book.primary == s && S.counts != book.epoch, S.counts = book.epoch; S.count = 0; S.witnessed = 0; S.seal = 0);
-	when(PRIMARY && book.minted == book.epoch, S.pool[S.counts] = S.pool[S.counts] + book.share - S.count; S.count = book.share);
+	when(PRIMARY && book.minted == book.epoch, S.pool[S.counts] = S.pool[S.counts] + MINT(book) - S.count; S.count = MINT(book));
 	gather()
 }
 
@@ -419,6 +428,7 @@ inline follow() {
 inline open(newShare, newPart) {
 	printf("a recount opens with share %d and Part %d\n", newShare, newPart);
 	book.epoch++; book.primary = PRIMARY_AFTER; book.share = newShare; book.charge = MAX(book.charge, newShare);
+	book.gaps = choice; book.mostGaps = (BUG == FORGETS_EARLIER_GAPS -> choice : MAX(book.mostGaps, choice));
 	book.part = newPart; book.highest = MAX(book.highest, newPart); book.raises = (BUG == RAISES_AT_OPEN)
 }
 
@@ -430,7 +440,8 @@ inline done() {
 		when(S.record[i].confirmed != book.epoch && BUG != NO_CHARGE_FOR_UNCONFIRMED, sum = sum + WEIGHT(i))
 	}
 	when(sum == 0, book.highest = book.part);
-	watts = book.part * (LENDERS - sum) + book.highest * sum;
+	watts = (GAP -> 0 : book.part * (LENDERS - sum) + book.highest * sum);
+	book.mostGaps = book.gaps;
 	book.minted = book.epoch; book.charge = MAX(book.share, MIN(watts, book.charge)); book.raises = (watts <= book.charge)
 }
 
@@ -459,7 +470,7 @@ inline tick() {
 inline finish() {
 	printf("    the nodes may draw %d and %d, of %d\n", ENTITLED(0), ENTITLED(1), book.charge);
 	sum = ENTITLED(0) + ENTITLED(1);
-	assert(sum <= book.charge);
+	assert(sum <= book.charge + GAP);
 	for (n : 0 .. NODES - 1) {
 		sum = 0; /* servers that may yet read what the node carried */
 		for (s : 0 .. SERVERS - 1) {
@@ -492,6 +503,7 @@ inline pickServer() {
 /* The site starts with the first epoch minted, and each node on its allocation in a session that holds nothing. */
 inline begin() {
 	book.epoch = 1; book.oldest = 1; book.minted = 1; book.share = SHARE; book.charge = SHARE;
+	book.gaps = GAP; book.mostGaps = GAP;
 	book.part = FIRST_PART; book.highest = FIRST_PART; book.raises = 1;
 	for (s : 0 .. SERVERS - 1) {
 		follow()
@@ -554,11 +566,13 @@ active proctype site() {
 		   fi
 
 		:: d_step { book.epoch < EPOCHS && ((OPENS) & SAME) -> open(SHARE, 1) }
+		/* The leader may propose any Gaps. */
+		:: GAP && book.epoch < EPOCHS -> if :: choice = 1 :: choice = 2 fi; d_step { open(SHARE, 1) }
 		:: d_step { book.epoch < EPOCHS && ((OPENS) & CUT) -> open(SHARE - 1, 0) }
 
 		:: pickServer();
 		   if
-		   :: d_step { when(S.page.highest > 0, renewCover()); skip }
+		   :: d_step { when(NEEDS_COVER, renewCover()); skip }
 		   :: d_step { BEHIND -> follow() }
 		   /* Ledger.Recount: the primary may lose patience at any time. */
 		   :: d_step { PRIMARY && S.counts == book.epoch && book.oldest < book.epoch -> printf("the recount closes\n"); book.oldest = book.epoch }
@@ -571,7 +585,7 @@ active proctype site() {
 			}
 			skip
 		      }
-		   :: d_step { SEALED && S.count <= S.page.share && S.counts == book.epoch && book.minted != book.epoch -> done() }
+		   :: d_step { SEALED && S.count <= MINT(S.page) && S.counts == book.epoch && book.minted != book.epoch -> done() }
 #if SERVERS > 1
 		   /* Ledger.Bequeath and Ledger.Inherit. A bequest that comes at the wrong time is lost. */
 		   :: d_step {

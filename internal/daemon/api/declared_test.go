@@ -21,7 +21,9 @@ func TestANodeThatIsDeclaredOffIsTakenToHaveNoAllocation(t *testing.T) {
 		return site.GetTelemetry().GetNodes() == site.GetNodes()-1
 	}
 	eventually(t, "the node is silent", oneIsSilent)
-	must(c.DeclareOff(ctx, &pb.DeclareOffRequest{Node: "1", PoweredOff: true}))
+	eventually(t, "its last call is old enough for it to be declared off", func() bool {
+		return errOf(c.DeclareOff(ctx, &pb.DeclareOffRequest{Node: "1", PoweredOff: true})) == nil
+	})
 	eventually(t, "the others are heard", oneIsSilent)
 	silent, floor := site.GetTelemetry().GetSilentFloorsW(), site.GetFloorsW()/float64(site.GetNodes())
 	if silent != floor {

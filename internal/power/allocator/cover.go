@@ -111,7 +111,12 @@ func (h *Host) allot(now mono.Time, n *node, ask *lease.Ask, grant *lease.Grant)
 
 // canBorrow reports whether an answer's cover is long enough for the node to raise any limit past its allocation.
 func (n *node) canBorrow(grant *lease.Grant) bool {
-	return grant.For-grant.Uncovered > n.roundTrip+n.Hardware.Actuation+guard.Margin+lease.PingEvery
+	return grant.For-grant.Uncovered > n.shortestLoan()
+}
+
+// shortestLoan returns for how long watts must be lent for the node to raise any limit on them.
+func (n *node) shortestLoan() time.Duration {
+	return n.roundTrip + n.Hardware.Actuation + guard.Margin + lease.PingEvery
 }
 
 // heardCover returns until when another Host has covered the feeder, or 0.
@@ -156,6 +161,7 @@ func (h *Host) cover(now mono.Time) {
 			f.renewCover(now, &roll)
 		}
 	}
+	h.trade(now)
 }
 
 // renewCover covers the feeder if the pools have what is owed, and otherwise saves up for that if it is worth it.

@@ -32,6 +32,7 @@ func (n *node) pledgedGap() site.Watts {
 // giveFloor gives the node its floor but for some watts, as far as the pool goes.
 func (n *node) giveFloor(but site.Watts) {
 	if lacks := -but - n.held(); lacks > 0 {
+		n.feeder.pool.exchange.Recall(n.feeder.ledger, lacks-n.feeder.ledger.Pool(&n.session))
 		n.feeder.ledger.Give(&n.session, lacks)
 	}
 }

@@ -31,6 +31,7 @@ type Host struct {
 
 	newLeveller func() leveller
 	spareFrom   int
+	smallFeeder int
 
 	nodes   []*node // by id; nil if not enrolled
 	feeders []*feeder
@@ -86,7 +87,9 @@ type feeder struct {
 	id        site.FeederID
 	ledger    *lease.Ledger
 	level     leveller
+	pool      *pool
 	route     lease.Route
+	floorless mono.Time // when a node last lacked some of its floor, which no import can stand for
 	unsettled mono.Time // when its primary was last down, or new
 	nodes     []*node
 	reports   []wire.Report
@@ -110,7 +113,7 @@ type feeder struct {
 // New returns a Host that is not ready.
 func New(now mono.Time, config Config, ports Ports) *Host {
 	self := lease.Incarnation{ID: config.ID, Boot: config.Boot}
-	h := &Host{self: self, ports: ports, voucher: lease.NewVoucher(self), next: now, spareFrom: spareFrom}
+	h := &Host{self: self, ports: ports, voucher: lease.NewVoucher(self), next: now, spareFrom: spareFrom, smallFeeder: lease.SmallFeeder}
 	h.newLeveller = func() leveller { return level.NewFeeder() }
 	if config.Allocator {
 		h.voucher, h.replica, h.release, h.vocabulary = lease.NewVoteless(self), &replica{}, config.Version, relaysKill
@@ -354,7 +357,11 @@ func (h *Host) follow(now mono.Time) {
 func (h *Host) grow(feeders int) {
 	for len(h.feeders) < feeders {
 		id := site.FeederID(len(h.feeders))
-		h.feeders = append(h.feeders, &feeder{id: id, ledger: lease.NewLedger(h.self, id), level: h.newLeveller(), want: -1})
+		shared := &pool{}
+		if id%poolSpan > 0 {
+			shared = h.feeders[id-1].pool
+		}
+		h.feeders = append(h.feeders, &feeder{id: id, pool: shared, ledger: lease.NewLedger(h.self, id), level: h.newLeveller(), want: -1})
 	}
 }
 

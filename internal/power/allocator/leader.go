@@ -72,6 +72,7 @@ func (h *Host) lead(now mono.Time) {
 		load.Least, load.Basis, load.Recorded = f.tally.Least, f.tally.Basis, max(f.tally.Recorded, f.failed(now))
 		load.Gaps = f.tally.Gaps
 		load.Silent, load.Stopped = min(f.loans.Silent, load.Basis), f.stopped
+		load.Pools = h.pools(f)
 		page := f.ledger.Page()
 		primary := f.load(page.Primary, now)
 		load.Reached, load.Stuck, load.Failed = primary.Total.Nodes, primary.Stuck, max(primary.Failed, primary.Stuck)

@@ -31,6 +31,7 @@ type member struct {
 	failed     site.Slots // its bad accelerators, which are stuck at its most
 	deaf       site.Watts // what it says that those which ignore their limits may cost
 	steady     bool       // it always wants its most
+	resting    bool       // it wants nothing
 	actuation  time.Duration
 	charged    site.Watts
 	lowering   bool
@@ -128,7 +129,7 @@ func (m *member) lead() time.Duration { return m.w.actuation + 25*ms }
 
 func (m *member) work() {
 	m.want = m.most
-	if !m.steady && m.w.chance(0.4) {
+	if m.resting || !m.steady && m.w.chance(0.4) {
 		m.want = 0
 	}
 	m.call(m.holder, func() {

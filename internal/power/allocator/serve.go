@@ -45,6 +45,8 @@ type node struct {
 	gap, spare site.Watts
 
 	protected site.Watts // the part of span that protected jobs have
+	importer  lease.Importer
+	importing bool // it is among its pool's importers
 
 	answered mono.Time // when this Host last answered it, as its server or not
 
@@ -229,6 +231,7 @@ func (h *Host) give(now mono.Time, n *node, ask *lease.Ask, demand *level.Demand
 		// itself, they could keep the last few watts, and a lower cap waiting, for ever.
 		books.Share = max(books.Share-n.span*site.Watts(len(n.feeder.nodes))/undershoot, 0)
 	}
+	n.addPool(now, &books, ask, reply.Lease.For > 0)
 	if reply.Lease.For > 0 {
 		books.Pool = ledger.Pool(&n.session)
 	}
@@ -248,7 +251,10 @@ func (h *Host) give(now mono.Time, n *node, ask *lease.Ask, demand *level.Demand
 			most = min(most, max(n.pledge.taken, 0))
 		}
 	}
-	h.giveWithin(now, n, ask, &reply.Lease, min(watts, books.Pool, most-books.Held))
+	watts = min(watts, most-books.Held)
+	own := n.recall(watts, &books)
+	h.giveWithin(now, n, ask, &reply.Lease, own)
+	n.giveImport(now, ask, &reply.Lease, watts-own)
 }
 
 // listen keeps what a request says beside the lease.

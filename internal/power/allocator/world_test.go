@@ -25,6 +25,7 @@ type setup struct {
 	sparing                      bool // the Hosts act as if they were busy
 	upgrading                    bool // the log's format has no allocations yet
 	allocators                   int
+	pooling                      bool // its feeders count as small ones
 	cap                          site.Watts
 	delay, jitter, actuation     time.Duration
 	loss, repeats, late, drifted float64
@@ -163,20 +164,23 @@ func (w *world) until(limit time.Duration, what string, done func() bool) time.D
 }
 
 func (w *world) checkCap() {
-	var out [8]site.Watts
+	var out [16]site.Watts
 	for _, m := range w.fleet[1:] {
 		out[m.feeder] += m.entitled()
 	}
 	for i, f := range w.book.Feeders {
-		if out[i] > f.Charge {
+		if out[i] > f.Carries() || f.InForce != 0 && f.Reserved+out[i] > f.InForce {
 			w.fail("the nodes of feeder %d may draw %v, over its charge: %+v\n%v", i, out[i], f, w.fleet[1:])
 		}
+	}
+	if w.pooling && w.entitled() > w.book.Charges() {
+		w.fail("the nodes may draw %v, over the charges: %+v\n%v", w.entitled(), w.book, w.fleet[1:])
 	}
 }
 
 // checkRatings checks what the Book reports in force against the ratings that the nodes use.
 func (w *world) checkRatings() {
-	var parts [8]float64 // of the cap, by feeder
+	var parts [16]float64 // of the cap, by feeder
 	var total float64
 	for _, m := range w.fleet[1:] {
 		f, surge := &w.book.Feeders[m.feeder], m.surge
@@ -376,6 +380,9 @@ func (p *process) start() {
 	p.clock, p.started, p.updates = w.newClock(), w.now, nil
 	host := New(p.clock.at(w.now), Config{ID: p.id, Boot: w.random.Uint64() | 1, Clock: site.Time(1 + w.upTo(time.Hour)), Allocator: p.allocator}, p)
 	host.newLeveller = func() leveller { return &reckless{wants: map[site.NodeID]site.Watts{}} }
+	if !w.pooling {
+		host.smallFeeder = 0
+	}
 	if p.host = host; w.sparing {
 		host.spareFrom = 0
 	}

@@ -114,6 +114,10 @@ type Feeder struct {
 	Lowering Lowering `cbor:"260,keyasint,omitzero" since:"3"`
 	// Protection adds to the allocations of the nodes that have protected jobs.
 	Protection Protection `cbor:"261,keyasint,omitzero" since:"3"`
+
+	// Reach is what the charge and the imports may come to in Epoch, and Reached is the highest from Minted on: see imports.go.
+	Reach   site.Watts `cbor:"200,keyasint,omitempty" since:"3"`
+	Reached site.Watts `cbor:"201,keyasint,omitempty" since:"3"`
 }
 
 // Counting reports whether a recount is under way.
@@ -151,6 +155,8 @@ type Change struct {
 	// Allots marks an Open whose epoch has allocations, of this Part.
 	Allots bool `cbor:"100,keyasint,omitempty" since:"3"`
 	Part   Part `cbor:"101,keyasint,omitempty" since:"3"`
+	// Imports marks an Open whose epoch is to have a Reach.
+	Imports bool `cbor:"200,keyasint,omitempty" since:"3"`
 	// Confirmed, of Done or Keep, is the weight of the nodes that are known to have no more than the epoch's Part.
 	Confirmed site.Watts `cbor:"102,keyasint,omitempty" since:"3"`
 	// Basis, of an Open, is not replicated either. Whoever applies the change sums it from the nodes as they then are.
@@ -301,6 +307,7 @@ func (b *Book) Apply(c Change) error {
 		f.Rating = b.nextRating(&f)
 		f.Loosest = f.Loosest.max(f.Rating)
 		f.Gaps, f.MostGaps = c.Gaps, max(f.MostGaps, c.Gaps)
+		b.openReach(&f, &c)
 		if c.Allots || b.Allotting {
 			b.openAllocations(&f, &c)
 		}
@@ -310,7 +317,7 @@ func (b *Book) Apply(c Change) error {
 		if b.Allotting {
 			charge = b.settleAllocations(&f, c.Confirmed, charge)
 		}
-		f.Minted, f.Charge, f.Loosest = f.Epoch, charge, f.Rating
+		f.Minted, f.Charge, f.Loosest, f.Reached = f.Epoch, charge, f.Rating, f.Reach
 		f.MostGaps = f.Gaps
 	case c.Step == NoteFailed:
 		f.Failed = c.Share
@@ -367,7 +374,7 @@ func (b *Book) settle() {
 		b.InForce = b.Cap
 	}
 	for i := range b.Feeders {
-		if f := &b.Feeders[i]; f.Floors+f.Charge <= f.Cap && b.allows(f, f.Loosest, floors) {
+		if f := &b.Feeders[i]; f.Floors+f.Carries() <= f.Cap && b.allows(f, f.Loosest, floors) {
 			if f.Floors+max(b.drawable(f), f.Failed) <= f.Cap {
 				f.InForce = f.Cap
 			}
@@ -398,8 +405,8 @@ func (b *Book) drawable(f *Feeder) site.Watts {
 func (b *Book) Check() error {
 	var out site.Watts
 	for i, f := range b.Feeders {
-		if f.InForce != 0 && f.Reserved+f.Charge > f.InForce {
-			return fmt.Errorf("feeder %d: floors of %v and a charge of %v exceed its cap of %v", i, f.Reserved, f.Charge, f.InForce)
+		if f.InForce != 0 && f.Reserved+f.Carries() > f.InForce {
+			return fmt.Errorf("feeder %d: floors of %v and a charge of %v exceed its cap of %v", i, f.Reserved, f.Carries(), f.InForce)
 		}
 		out += f.Reserved + f.Charge
 	}

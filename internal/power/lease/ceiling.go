@@ -229,6 +229,9 @@ func (h *Holder) bounds(now mono.Time) Bounds {
 	if now < o.formerUntil {
 		b.Highest = max(b.Highest, o.former)
 	}
+	if h.imported.watts > 0 {
+		b.Highest = h.span
+	}
 	earlier, carried := o.earlier, o.carried
 	switch {
 	case o.promise.to == h.ask.Server && o.promise.to.ID != 0:

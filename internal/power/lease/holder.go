@@ -51,12 +51,13 @@ type Holder struct {
 
 	// ask holds the session. The node holds given − ask.Returned, which belongs
 	// to epoch and is leased until expiry.
-	ask     Ask
-	given   site.Watts
-	epoch   Epoch
-	expiry  mono.Time
-	leased  bool // as of the latest call
-	charged site.Watts
+	ask      Ask
+	given    site.Watts
+	epoch    Epoch
+	expiry   mono.Time
+	leased   bool // as of the latest call
+	charged  site.Watts
+	imported imported
 
 	opened  uint64    // Seq of the session's first ask
 	served  uint64    // Seq of the newest ask that the server answered
@@ -183,6 +184,7 @@ func (h *Holder) Poll(now mono.Time) (Ask, []site.ControllerID) {
 	h.ask.Serial.Seq++
 	h.ask.Sent, h.ask.Held, h.ask.Overdrawn = now, entitlement.At(now), max(h.charged-max(entitlement.Watts, h.taken, 0), 0)
 	h.pledge(now)
+	h.ask.Imported = h.importedFrom(h.ask.Server)
 	h.ask.Lag = now.Sub(h.echoed)
 	return h.ask, h.to
 }
@@ -258,6 +260,7 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 		// A new server needs pledges for its cover, and can date only a session's second ask.
 		h.hurried = h.hurried || grant.Lend && h.allocation > 0 && sender != h.dater && h.dater.ID != 0
 		h.dater = sender
+		h.takeImport(now, grant)
 		h.given, h.epoch = max(h.given, grant.Given), h.ask.Epoch
 		h.served, h.ask.Echo, h.echoed, h.waiting = grant.Serial.Seq, grant.Stamp, now, 0
 		if h.served < h.ask.Serial.Seq {
@@ -347,7 +350,7 @@ func (h *Holder) follow(now mono.Time, sender Incarnation, route *Route) {
 }
 
 // believes reports whether to follow a route of some epoch. Two controllers a moment apart must not bounce the node between them.
-// An earlier epoch is believed only in a site restored from one backup twice, and never under a pledge: see [lender.keepable].
+// An earlier epoch is believed only in a site restored from one backup twice, and never under a pledge: see [Holder.keepable].
 func (h *Holder) believes(now mono.Time, epoch Epoch) bool {
 	if epoch >= h.route.Epoch {
 		return epoch != 0
@@ -376,6 +379,9 @@ func (h *Holder) move(now mono.Time, server Incarnation, epoch Epoch) {
 // lapse returns everything that the node does not still draw, if the lease has ended.
 func (h *Holder) lapse(now mono.Time) {
 	h.leased = now < h.expiry
+	if now >= h.until() {
+		h.imported.watts = 0
+	}
 	held := h.holds()
 	h.take(now, held)
 	if h.leased {
@@ -394,16 +400,19 @@ func (h *Holder) Held(now mono.Time) (site.Watts, mono.Time) {
 	if !h.leased {
 		return -h.ask.Gap, h.expiry
 	}
-	return h.holds(), h.expiry
+	return h.holds() + h.imported.watts, h.expiry
 }
 
 // Return hands watts back with the next ask. The devices must have let go of
 // them already, and no order that counts on them may still be on its way.
 // It keeps those that a pledge or the guard counts on, and returns how many went.
 func (h *Holder) Return(watts site.Watts) site.Watts {
-	watts = max(min(watts, h.holds()-max(h.Needs(h.charged), h.taken, h.kept)), 0)
+	own := h.holds()
+	imported := max(min(watts, h.imported.watts, max(own, 0)+h.imported.watts-h.charged), 0)
+	watts = max(min(watts-imported, own-max(h.Needs(h.charged), h.taken, h.kept)), 0)
+	h.imported.watts -= imported
 	h.ask.Returned += watts
-	return watts
+	return imported + watts
 }
 
 // Charged records the most that the devices can cost above the floor. Return

@@ -42,6 +42,23 @@ func TestANodeAsksMoreOnlyWhileALeaseIsAtStake(t *testing.T) {
 	}
 }
 
+func TestANodeWithNoAllocationOrdersNothingPastAnUncoveredLease(t *testing.T) {
+	r := newRig(t)
+	n := r.join(r.a, 0)
+	for range 10 {
+		r.tick(Renewal)
+		ask, _ := n.Poll(r.now)
+		grant := r.a.serve(n, ask, 0)
+		grant.Uncovered = grant.For
+		r.deliver(n, r.a, grant)
+	}
+	r.wait(Renewal)
+	_, expiry := n.Held(r.now)
+	if usable := n.Usable(r.now); !usable.Standing || usable.Expiry != expiry {
+		t.Errorf("it may order %+v, and its lease ends at %v", usable, expiry)
+	}
+}
+
 func TestNodesThatStartTogetherRenewApart(t *testing.T) {
 	var tenths [10]int
 	for seed := range uint64(1000) {

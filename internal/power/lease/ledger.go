@@ -15,6 +15,7 @@ type Ledger struct {
 	accounts []*account
 	bequest  Bequest
 	reserve
+	trade
 }
 
 // account is the pool of one epoch.

@@ -79,6 +79,8 @@ type Ask struct {
 	Bounds Bounds
 	// Gap is how far under the node's floor Taken and the session's watts count from, and Spare is how much of that it can do without.
 	Gap, Spare site.Watts
+	// Imported is what the node still has of the session's server's [Import].
+	Imported site.Watts
 }
 
 // Earliest returns an instant on the server's clock that is no later than the
@@ -124,6 +126,8 @@ type Grant struct {
 	Ceiling Ceiling
 	// Gaps says that the feeder's watts include its nodes' gaps.
 	Gaps bool
+	// Import is the zero Import unless it extends the node's.
+	Import Import
 }
 
 // Route tells a node where its watts belong. It is advice: no choice of server

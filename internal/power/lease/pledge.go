@@ -87,7 +87,7 @@ type lender struct {
 	dater            Incarnation // the last server that could date its pledges
 	// taken is what the node may draw whatever it holds, and kept is the most that its guard may keep as a lease ends.
 	taken, kept site.Watts
-	// heir bounds what a new agent keeps as its lease ends, for as long as the last one's pledges can run: see [lender.keepable].
+	// heir bounds what a new agent keeps as its lease ends, for as long as the last one's pledges can run: see [Holder.keepable].
 	heir Fallback
 	// trusted is from when the devices follow this agent's orders, and not those of the last.
 	trusted mono.Time
@@ -114,8 +114,8 @@ func newLender(now mono.Time, config *HolderConfig) lender {
 // A pledge rests on watts of its own epoch or a later one. Those of an earlier epoch may be minted again while it
 // runs, so the node must keep none of them. It therefore goes back to no earlier epoch while it is pledged. A new
 // agent does not know the epoch of the last one's pledge, so it keeps only what that one did.
-func (l *lender) keepable(now mono.Time, held site.Watts) site.Watts {
-	return min(held, l.heir.At(now))
+func (h *Holder) keepable(now mono.Time, held site.Watts) site.Watts {
+	return min(held-h.imported.watts, h.heir.At(now))
 }
 
 // Allocation returns what the node may draw above its floor with no lease, once its pledge has ended.
@@ -172,7 +172,7 @@ func (h *Holder) take(now mono.Time, held site.Watts) {
 }
 
 // until returns when the node's right to more than its allocation ends.
-func (h *Holder) until() mono.Time { return min(h.expiry, h.covered, h.permitted()) }
+func (h *Holder) until() mono.Time { return min(h.expiry, h.covered, h.permitted(), h.importedUntil()) }
 
 // leaves returns when the limits must start down toward the allocation.
 func (h *Holder) leaves() mono.Time { return h.until().Add(-h.lead - ahead) }
@@ -217,6 +217,9 @@ func (h *Holder) usable(now mono.Time) Usable {
 		return Usable{Watts: max(held, own), Expiry: until, Changes: h.leaves()}
 	}
 	usable := Usable{Watts: max(min(h.keepable(now, held), h.allocation), own), Expiry: now.Add(Term - Drift), Standing: true, Changes: now.Add(Renewal)}
+	if h.highest == 0 { // With no allocation to land on, its ballast ends with its lease.
+		usable.Expiry = h.expiry
+	}
 	if now < h.pledged {
 		usable.Changes = min(usable.Changes, h.pledged)
 	}

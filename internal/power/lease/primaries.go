@@ -38,6 +38,9 @@ func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, load *Loa
 		if within(now, s.began, muster) && slices.ContainsFunc(book.Allocators, starting) {
 			return Incarnation{}, ""
 		}
+		if followed, follows := s.followed(book, id); follows {
+			return followed, NewFeeder
+		}
 		idlest, _ := s.idlest(book, s.voucher.Servers(), func(site.ControllerID) bool { return true })
 		return idlest, NewFeeder
 	}
@@ -72,7 +75,7 @@ func (s *Steward) better(now mono.Time, book *Book, id site.FeederID, load *Load
 	stranding := page.Counting() && load.Strays > 0 && s.voucher.Strained(primary)
 	if overloaded || stranding {
 		if relief := s.relief(book, rested); relief.ID != 0 {
-			if !stranding && (book.served(primary) == 1 || within(now, s.deposed[primary], moveEvery)) {
+			if !stranding && (s.served(book, primary) == 1 || within(now, s.deposed[primary], moveEvery)) {
 				return page.Primary, ""
 			}
 			s.deposed[primary] = now
@@ -81,8 +84,15 @@ func (s *Steward) better(now mono.Time, book *Book, id site.FeederID, load *Load
 	}
 
 	if !page.Counting() && now >= s.moveAt {
+		if followed, follows := s.followed(book, id); follows && rested(followed.ID) {
+			if followed == page.Primary {
+				return followed, ""
+			}
+			s.moveAt = now.Add(moveEvery)
+			return followed, JoinsGroup
+		}
 		// Slow nodes stray from any primary, so an overload from too many feeders outweighs that suspicion.
-		laden := overloaded && s.tooMany(book, book.served(primary))
+		laden := overloaded && s.tooMany(book, s.served(book, primary))
 		return s.evenOut(now, book, page.Primary, !slices.Contains(health.Fit, primary), func(id site.ControllerID) bool {
 			return able(id) && (laden || trusted(id))
 		})
@@ -93,7 +103,7 @@ func (s *Steward) better(now mono.Time, book *Book, id site.FeederID, load *Load
 // evenOut returns the idlest candidate in place of a primary that is unfit, or has two feeders more.
 func (s *Steward) evenOut(now mono.Time, book *Book, primary Incarnation, unfit bool, candidate func(site.ControllerID) bool) (Incarnation, Reason) {
 	idlest, feeders := s.idlest(book, s.voucher.Servers(), candidate)
-	if idlest.ID == 0 || !unfit && book.served(primary.ID) <= feeders+1 {
+	if idlest.ID == 0 || !unfit && s.served(book, primary.ID) <= feeders+1 {
 		return primary, ""
 	}
 	if s.moveAt = now.Add(moveEvery); unfit {
@@ -157,19 +167,9 @@ func (s *Steward) idlest(book *Book, among []site.ControllerID, candidate func(s
 		if !up || !candidate(id) {
 			continue
 		}
-		if n := book.served(id); best.ID == 0 || n < feeders {
+		if n := s.served(book, id); best.ID == 0 || n < feeders {
 			best, feeders = who, n
 		}
 	}
 	return best, feeders
-}
-
-// served returns how many feeders a controller is the primary of.
-func (b *Book) served(id site.ControllerID) (feeders int) {
-	for i := range b.Feeders {
-		if b.Feeders[i].Primary.ID == id {
-			feeders++
-		}
-	}
-	return feeders
 }

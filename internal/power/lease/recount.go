@@ -144,7 +144,7 @@ func (l *Ledger) Overdue() bool {
 // nodes hold and overdraw. The watts that it frees would go to others while they are still drawn here.
 func (l *Ledger) uncovered() bool {
 	a := l.find(l.page.Epoch)
-	return l.page.Share < l.page.Charge && a.drawn()+l.unheard > a.recount.share
+	return l.page.Share < l.page.Charge && a.drawn()+l.exports+l.unheard > a.recount.share
 }
 
 // drawn returns what the nodes of a recount hold and overdraw.
@@ -173,7 +173,7 @@ func (l *Ledger) drain(keep site.Watts) (total site.Watts) {
 // gather counts a primary's own older pools into its new epoch.
 func (l *Ledger) gather() {
 	if a := l.find(l.page.Epoch); l.counting(a) {
-		l.inherit(a, l.drain(0))
+		l.inherit(a, l.drain(-l.exports)) // The exports come too.
 	}
 }
 

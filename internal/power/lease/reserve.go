@@ -43,11 +43,11 @@ func (l *Ledger) Earliest(now mono.Time) Epoch {
 func (l *Ledger) Cover(now mono.Time, owed site.Watts, oldest Epoch) bool {
 	var pools site.Watts
 	for _, a := range l.accounts {
-		if owed > 0 && a.epoch >= l.Earliest(now) && a.pool > 0 {
+		if owed+l.exports > 0 && a.epoch >= l.Earliest(now) && a.pool > 0 {
 			pools, oldest = pools+a.pool, min(oldest, a.epoch)
 		}
 	}
-	if pools < owed {
+	if pools < owed+l.exports {
 		return false
 	}
 	l.owed, l.since, l.covered = owed, oldest, now.Add(Cover)
@@ -86,7 +86,7 @@ func (l *Ledger) beyond(a *account, keep site.Watts) site.Watts {
 	if a.epoch < l.since {
 		return a.free()
 	}
-	spare := -keep
+	spare := -keep - l.exports
 	for _, other := range l.accounts {
 		if other.epoch >= l.since {
 			spare += other.free()

@@ -60,6 +60,8 @@ type Load struct {
 	Gaps site.Watts
 	// Reweighed says that some node's weight has changed since its epoch opened.
 	Reweighed bool
+	// Pools says that it is small enough to gain by pooling its watts with others.
+	Pools bool
 	// Reached is how many nodes the primary is serving.
 	Reached int
 }
@@ -78,6 +80,7 @@ type Steward struct {
 	watches []watch
 	freed   []freed
 	notes   []notes
+	firsts  []site.FeederID // of each feeder's group
 	allots  bool
 	deposed map[site.ControllerID]mono.Time // when each last lost a feeder for serving it badly
 
@@ -146,6 +149,7 @@ func (s *Steward) Plan(now mono.Time, loads []Load, health *Health) []Change {
 		s.goals = append(s.goals, book.Feeders[len(s.goals)].Share)
 	}
 	s.allots = s.allots || book.Allotting
+	s.group(book, loads)
 	s.aim(now, book, loads)
 	ceiling := book.outagePart(loads)
 
@@ -242,6 +246,7 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 	if s.allots {
 		change.Allots, change.Basis, change.Part = true, load.Basis, min(load.part(page, change.Share), ceiling)
 		load.favourProtected(page, &change, ceiling)
+		change.Imports = load.Pools
 	} else { // The primary may be of the last release, which withholds nothing for silent nodes.
 		change.Share = max(change.Share-load.unheard(page), 0)
 	}
@@ -254,6 +259,9 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 	}
 	if change.Primary == page.Primary && change.Reason == "" && s.allots && !page.Counting() {
 		change.Reason = s.reallot(now, page, load, &change)
+	}
+	if change.Primary == page.Primary && change.Reason == "" && !page.Counting() && s.reachChanges(now, book, &change) {
+		change.Reason = ReachChanges
 	}
 	return change, change.Primary.ID != 0 && change.Reason != ""
 }

@@ -2,6 +2,7 @@ package level
 
 import (
 	"cmp"
+	"iter"
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
@@ -37,7 +38,7 @@ type bidder struct {
 func (m *market) due(now mono.Time) bool { return now.Sub(m.held) >= priceEvery }
 
 // hold sets the price, and moves each job's shift by one step of priceEvery.
-func (m *market) hold(now mono.Time, nodes []member, offer *Offer) {
+func (m *market) hold(now mono.Time, nodes iter.Seq[*member], offer *Offer) {
 	m.held = now
 	fair := m.gather(nodes, offer.Mean)
 	mean := float64(offer.Mean)
@@ -84,17 +85,17 @@ func (m *market) noteBound(byDraw bool, weight float64) {
 }
 
 // gather sums the claims by job, and returns the jobs' mean speed under a static limit.
-func (m *market) gather(nodes []member, mean float32) (fair float64) {
+func (m *market) gather(nodes iter.Seq[*member], mean float32) (fair float64) {
 	if m.index == nil {
 		m.index = map[site.JobID]int{}
 	}
 	clear(m.index)
 	m.jobs = m.jobs[:0]
 	var all float64
-	for i := range nodes {
-		hw := &nodes[i].hw
-		for k := range nodes[i].demand.Claims {
-			c := &nodes[i].demand.Claims[k]
+	for node := range nodes {
+		hw := &node.hw
+		for k := range node.demand.Claims {
+			c := &node.demand.Claims[k]
 			cost := mix(float64(c.Worth.Hold), float64(c.Worth.Draw), m.drawBound)
 			if c.Accelerators == 0 || cost <= 0 || c.Protected {
 				continue

@@ -21,7 +21,7 @@ func (f *Feeder) publish(r *round, o *outlook, hold *curve, burn *ballast) {
 		Step:   float32(min(finestStep+stepGrowth*r.writes, coarsestStep)),
 		Mean:   float32(mix(float64(last.Mean), min(f.envelope.level, 1+MostShift), weight(r.elapsed, min(r.age, meanMemoryS)))),
 		Static: float32(r.installed.afforded(r.limit - r.floors - r.refunded)),
-		Price:  float32(f.market.price),
+		Price:  float32(f.trader().price),
 		Least:  float32(burn.idle), Deepest: site.Watts(burn.deepest), Readiness: float32(burn.standIn), Cushion: float32(burn.cushion),
 		Bridge: burn.bridge, Fills: true,
 	}

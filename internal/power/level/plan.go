@@ -70,7 +70,7 @@ func (f *Feeder) plan(now mono.Time, books Books) {
 	f.summarize(elapsed, f.decide(&r))
 	if f.market.due(now) {
 		f.shelf.tidy(f.nodes)
-		f.market.hold(now, f.nodes, &f.offer)
+		f.holdMarket(now)
 	}
 }
 
@@ -96,10 +96,13 @@ func (f *Feeder) newRound(elapsed float64, books Books) round {
 	s, steering := &f.survey, &f.steering
 	r := round{
 		survey: s, Steering: steering, age: f.age, elapsed: elapsed,
-		share: float64(min(f.held+books.Pool, books.Share)) - s.hold.excess, limit: s.floors + float64(books.Share-books.Spared) + s.refunded,
+		share: float64(min(f.held-books.Imported+books.Pool, books.Share)) - s.hold.excess, limit: s.floors + float64(books.Share-books.Spared) + s.refunded,
 		// Jobs that a limit holds down in both phases show no swing, and still need some room.
 		budget: max(Budget(steering.Limit, s.squares+steering.Squares), float64(steering.Steepest)),
 		writes: max(s.mean(s.writing).Seconds()-freeWriting, 0),
+	}
+	if books.Common != nil {
+		r.share = books.Common.share(f, r.share, books.MostImports)
 	}
 	r.ceiling = books.Ceiling
 	r.need, r.idleBallast = f.need(), max(float64(f.offer.Least)*s.idle.peak-s.idle.idle, 0)
