@@ -104,3 +104,5 @@ A seed now costs about 58 ms of one core, a rated one 360 ms, an upgrade 88 ms a
 - **3 seeds in 20,000: ballast outlasted a lease by up to half a second.** A node with no allocation and no cover gave its guard a standing order. That order now ends with the lease.
 - **1 upgrade seed in 12,000 was a false alarm.** The check read a sum that the simulator updates only when some node is leased, and none had been for three seconds. It now adds up the nodes' grants itself.
 - **1 plain seed in 40,000: a read gave an allocation that the record lacked.** The node had been given it with no lease, and its agent told the meter only of what it could use. The read was right.
+- **1 plain seed in 44,000 passed the cap.** A fenced machine had booted again and been given an allocation before the fence's success was committed, since there was no leader. That record freed its watts, and it was then cut off. No server now raises the allocation of a node that is being fenced.
+- **1 sealed seed in 1,100: a node passed its allocation.** Its standing limits were of a higher allocation. The guard refused to raise to them, but after a reset it lowered only that far. It now fits them to the allocation.

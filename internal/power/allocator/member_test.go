@@ -55,7 +55,7 @@ type member struct {
 
 	// lastStop is on its disk. stopped and recordedStop are the record's.
 	lastStop, recordedStop uint64
-	stopped                bool
+	stopped, fenced        bool
 
 	tasks    []wire.TaskStatus
 	made     site.Time
@@ -65,7 +65,7 @@ type member struct {
 func (m *member) address() int { return 100 + int(m.id) }
 
 func (m *member) node() Node {
-	node := Node{ID: m.id, Feeder: m.feeder, Hardware: hardware, Weighed: m.weighed, Stopped: m.stopped, LastStop: m.recordedStop}
+	node := Node{ID: m.id, Feeder: m.feeder, Hardware: hardware, Weighed: m.weighed, Stopped: m.stopped, LastStop: m.recordedStop, Fenced: m.fenced}
 	if !m.off {
 		node.Weight = span
 	}

@@ -102,6 +102,8 @@ type Node struct {
 	// Outlet has its slices of the named limits. Nodes of one rack have the same Rack.
 	Outlet wiring.Outlet
 	Rack   uint32
+	// Fenced says that a command may be powering it off.
+	Fenced bool
 }
 
 // News is what a Host tells its controller. Every field is optional. Changes,

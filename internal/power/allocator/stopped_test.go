@@ -102,3 +102,21 @@ func TestStoppedAgentsNeverBreakTheCap(t *testing.T) {
 		}
 	})
 }
+
+// The machine boots and is served before the success of its fence is recorded, and is then cut off.
+func TestALateRecordOfAFenceFreesNoAllocationThatTheNodeHas(t *testing.T) {
+	w := lendingWorld(t, 1)
+	m := w.fleet[1]
+	m.fenced = true
+	w.tell(m)
+	m.holder, m.entitlement, m.order = nil, lease.Entitlement{}, lease.Fallback{}
+	w.run(time.Second)
+	m.start()
+	w.run(3 * time.Second)
+	w.isolate(m.address(), true)
+	m.fenced, m.off, m.weighed = false, true, w.book.Reweigh(m.feeder)
+	w.tell(m)
+	w.run(5 * time.Second)
+	w.stopControllers()
+	w.run(2 * time.Second)
+}

@@ -68,6 +68,11 @@ func (g *Guard) rise() {
 		c := &g.cards[i]
 		c.want = cmp.Or(c.standing, c.want)
 	}
+	// A sealed node's standing limits may be of a higher allocation than it now has.
+	ceiling := g.highest(g.hw.Peak, false)
+	for i := range g.cards {
+		g.cards[i].want = min(g.cards[i].want, ceiling)
+	}
 }
 
 // Abandon falls back at once or as a permit ends, and takes no further order. It is for when the agent is known to have gone.
