@@ -54,13 +54,11 @@ func (p *Plan) adds(now site.Time, o *Outlook, job *state.Job, placement []state
 	}
 	for _, piece := range placement {
 		node := p.state.Node(piece.Node)
-		if !p.state.IsBeneath(node, o.Scope) {
-			continue
-		}
-		watts += node.Undrawn(piece.Slots)
+		own := node.Raises(piece.Slots)
 		if h := &node.Hardware; job.Protected {
-			watts += h.Cost(site.Watts(piece.Slots.Count()) * (h.Peak - h.Floor))
+			own += h.Cost(site.Watts(piece.Slots.Count()) * (h.Peak - h.Floor))
 		}
+		watts += p.state.Borne(node, o.Scope, own)
 	}
 	return watts
 }

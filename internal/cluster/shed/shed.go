@@ -83,7 +83,7 @@ type Plan struct {
 
 // Needed reports whether there is anything to plan.
 func Needed(now site.Time, s *state.State) bool {
-	return len(s.Book().Cuts) > 0 || s.Book().Lowered() ||
+	return len(s.Book().Cuts) > 0 || len(s.Lowerings())+len(s.CapsUnderFloors()) > 0 ||
 		slices.ContainsFunc(s.Curtailments(), func(c state.Curtailment) bool { return !c.Course.Over(now) })
 }
 
@@ -92,7 +92,7 @@ func New(now site.Time, s *state.State, world World) *Plan {
 	p := &Plan{now: now, state: s, world: world, marks: map[site.JobID]state.Shedding{}}
 	sums := map[curtail.Scope]state.Beneath{}
 	for _, c := range slices.Concat(s.CapsUnderFloors(), s.Curtailments()) {
-		if c.Course.Over(now) {
+		if c.Course.Over(now) || c.Scope.Limit != "" && s.CheckScope(c.Scope) != nil { // the wiring no longer has it
 			continue
 		}
 		if _, known := sums[c.Scope]; !known {
@@ -139,6 +139,10 @@ func (p *Plan) cut(o *Outlook) curtail.Cut {
 		if same && (cut.Kept > last.Kept || p.Silent(o.Scope) > 0) {
 			cut.Kept, cut.Counted = max(cut.Kept, last.Kept), last.Counted
 		}
+	}
+	if o.Scope.Limit != "" {
+		element, _ := p.state.Tree().Find(o.Scope.Limit)
+		cut.Element, cut.Surging = element, o.Surging
 	}
 	spare := o.Course.Watts - o.Floors
 	cut.Others = steps(spare-cut.Kept, o.Span-cut.Kept)

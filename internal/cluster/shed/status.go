@@ -18,7 +18,7 @@ func Followed(s *state.State, c *state.Curtailment) bool {
 	return o.followed()
 }
 
-func (o *Outlook) followed() bool { return o.Surging <= max(o.Course.Watts, o.Floors+o.kept()) }
+func (o *Outlook) followed() bool { return o.Surging <= max(o.Course.Watts, o.Least+o.kept()) }
 
 // Proved reports whether the cap in force meets a curtailment.
 func (p *Plan) Proved(o *Outlook) bool {
@@ -33,7 +33,7 @@ func (p *Plan) Reckoned(o *Outlook) bool {
 // Silent counts the nodes beneath a scope that are not heard, and are not known to be off.
 func (p *Plan) Silent(scope curtail.Scope) (count int) {
 	for _, id := range p.world.Silent {
-		if node := p.state.Node(id); node != nil && !node.Off && p.state.IsBeneath(node, scope) {
+		if node := p.state.Node(id); node != nil && !node.Off && !node.Stopped && p.state.IsBeneath(node, scope) {
 			count++
 		}
 	}

@@ -55,9 +55,7 @@ func (p *Plan) victims(scope curtail.Scope) (victims []victim) {
 			}
 			_, silent := slices.BinarySearch(p.world.Silent, node.ID)
 			v.deaf = v.deaf || silent && !job.Adopted()
-			if p.state.IsBeneath(node, scope) {
-				v.frees += node.Undrawn(piece.Slots)
-			}
+			v.frees += p.state.Borne(node, scope, node.Raises(piece.Slots))
 		}
 		if v.frees > 0 && (marked || !v.deaf) {
 			victims = append(victims, v)
@@ -160,9 +158,9 @@ func Reaches(s *state.State, world World, scope curtail.Scope, times ...time.Dur
 		protected := sums.Protected
 		for node := range s.Nodes(0) {
 			_, silent := slices.BinarySearch(world.Silent, node.ID)
-			if s.IsBeneath(node, scope) && (silent && !node.Off || node.Hardware.Actuation+orderTakes > within) {
-				r.Lowest += node.Weight() + node.Undrawn(node.Free())
-				protected -= node.ProtectedWatts()
+			if silent && !node.Off && !node.Stopped || node.Hardware.Actuation+orderTakes > within {
+				r.Lowest += s.Borne(node, scope, node.Weight()+node.Undrawn(node.Free()))
+				protected -= s.Borne(node, scope, node.ProtectedWatts())
 			}
 		}
 		for _, v := range victims {

@@ -2,9 +2,11 @@ package state
 
 import (
 	"cmp"
+	"slices"
 
 	"splay/internal/base/site"
 	"splay/internal/power/curtail"
+	"splay/internal/power/wire"
 )
 
 // Beneath sums up the nodes that a curtailment bounds.
@@ -20,39 +22,58 @@ type Beneath struct {
 	// Top is the most that their peaks and the standing caps let them be granted, and Rated is the rating of that.
 	Top   site.Watts
 	Rated site.Surge
-	// Surging is the most that the caps in force and their ratings let them draw.
-	Surging site.Watts
+	// Surging is the most that the caps in force and their ratings let them draw. No cap can bring that under Least.
+	Surging, Least site.Watts
 }
 
 // IsBeneath reports whether a curtailment of some scope bounds a node.
-func (s *State) IsBeneath(node *Node, scope curtail.Scope) bool {
-	return !scope.OnFeeder || node.Feeder == scope.Feeder
+func (s *State) IsBeneath(node *Node, scope curtail.Scope) bool { return s.Borne(node, scope, 1) > 0 }
+
+// Borne returns how much of some watts that a node draws counts under a scope. A node with two cords puts only a part on each.
+func (s *State) Borne(node *Node, scope curtail.Scope, watts site.Watts) site.Watts {
+	if scope.Limit == "" {
+		if scope.OnFeeder && node.Feeder != scope.Feeder {
+			return 0
+		}
+		return watts
+	}
+	for _, at := range s.PoolsOf(node) {
+		if pool := &s.wired.Pools[at]; s.wired.Elements[pool.Limit].Name == scope.Limit {
+			return s.wired.Borne(pool, watts)
+		}
+	}
+	return 0
+}
+
+// Above returns the named limits that a node's load can reach, by their places in the [State.Tree]. The caller must not change them.
+func (s *State) Above(node *Node) []int {
+	if rack, listed := s.wired.element(node.Name); listed && s.wired.limited {
+		return s.wired.Above(rack)
+	}
+	return nil
 }
 
 // CheckScope refuses a scope that the site does not have.
 func (s *State) CheckScope(scope curtail.Scope) *Refusal {
-	switch {
+	switch _, named := s.Limit(scope.Limit); {
 	case scope.OnFeeder && (int(scope.Feeder) >= len(s.feeders) || s.feeders[scope.Feeder].Nodes == 0):
 		return refuse(NotFound, "feeder %d has no nodes", scope.Feeder)
-	case scope.Limit != "":
-		return refuse(NotFound, "the wiring has no limit named %q", scope.Limit)
+	case scope.Limit != "" && !named:
+		return refuse(NotFound, "the wiring has no limit %.64q with a hard figure", scope.Limit)
 	}
 	return nil
 }
 
 // Beneath visits every node.
 func (s *State) Beneath(scope curtail.Scope) (b Beneath) {
-	var peaks site.Watts
 	for node := range s.Nodes(0) {
 		if !s.IsBeneath(node, scope) {
 			continue
 		}
-		peak := max(node.Hardware.NodePeak(), node.Reserved())
-		peaks += peak
-		b.Floors += node.Reserved() + node.FailedWatts()
-		b.Span += peak - node.Reserved()
-		b.Protected += node.ProtectedWatts()
-		b.Idle += node.Undrawn(node.Free())
+		b.Floors += s.Borne(node, scope, node.Reserved()+node.FailedWatts())
+		b.Span += s.Borne(node, scope, max(node.Hardware.NodePeak()-node.Reserved(), 0))
+		b.Protected += s.Borne(node, scope, node.ProtectedWatts())
+		b.Idle += s.Borne(node, scope, node.Undrawn(node.Free()))
 		for i := range node.Assignment.Tasks {
 			if task := &node.Assignment.Tasks[i]; task.Protected {
 				b.LatestProtected = max(b.LatestProtected, task.Since)
@@ -60,19 +81,53 @@ func (s *State) Beneath(scope curtail.Scope) (b Beneath) {
 		}
 	}
 	book := &s.head.Book
+	b.Top, b.Rated, b.Least = book.Ordered(), book.Standing().Rated, b.Floors
 	_, b.Surging = book.Beneath(scope)
-	b.Top, b.Rated = min(peaks, book.Ordered()), book.Standing().Rated
 	if scope.OnFeeder && int(scope.Feeder) < len(book.Feeders) {
 		b.Top = min(b.Top, cmp.Or(book.Feeders[scope.Feeder].Ordered(), NoCap))
 	}
+	if scope.Limit != "" {
+		s.beneathLimit(scope.Limit, &b)
+	}
+	b.Top = min(b.Top, b.Floors+b.Span)
 	return b
 }
 
-// Undrawn returns how far under their floors some of the node's accelerators are sure to stay while they have no job and no ballast.
+// beneathLimit adds a named limit's other load and its own figures. One that is lowered at all has no rating.
+func (s *State) beneathLimit(name string, b *Beneath) {
+	limit, known := s.Limit(name)
+	if !known {
+		return
+	}
+	element, _ := s.wired.Find(name)
+	for at := range s.wired.Pools {
+		pool := &s.wired.Pools[at]
+		for i := 0; pool.Limit == element && i < len(pool.Members); i++ {
+			b.Floors += s.wired.Borne(pool, s.wired.Elements[pool.Members[i]].Other)
+		}
+	}
+	b.Top, b.Rated, b.Least, b.Surging = limit.Hard, site.Surge{}, max(limit.Floors, b.Floors), cmp.Or(limit.InForce, NoCap)
+	if b.Surging >= limit.Hard {
+		b.Surging = site.Watts(float64(b.Surging) * max(s.wired.Elements[element].Surge.Ratio, 1))
+	}
+}
+
+// Undrawn returns how far under its floor the node is sure to stay while some of its accelerators have no job and no ballast.
 func (n *Node) Undrawn(slots site.Slots) site.Watts {
 	h := &n.Hardware
 	if n.Mode == site.Shadow || n.Margin > 0 || n.Foreign > 0 || n.Absent || n.Revoked { // anything may be running there
 		return 0
 	}
-	return site.Watts((slots &^ n.OutOfService).Count()) * max(h.Cost(h.Floor)-h.Cost(h.Idle), 0)
+	idle := (slots &^ n.Unsound()).Count()
+	watts := site.Watts(idle) * max(h.Cost(h.Floor)-h.Cost(h.Idle), 0)
+	processorsOnly := slices.ContainsFunc(n.Assignment.Tasks, func(task wire.Task) bool { return task.Slots == 0 })
+	if idle == h.Accelerators && n.Mode == site.Schedule && !processorsOnly {
+		return max(watts, h.Gap())
+	}
+	return watts
+}
+
+// Raises returns by how much a job on some of the node's accelerators raises its lowest draw.
+func (n *Node) Raises(slots site.Slots) site.Watts {
+	return n.Undrawn(n.Free()|slots) - n.Undrawn(n.Free()&^slots)
 }

@@ -61,12 +61,25 @@ func (s *State) Lowerings() (lowered []Lowered) {
 	for id := range book.Feeders {
 		add(curtail.OnFeeder(site.FeederID(id)), book.Feeders[id].Lowering)
 	}
+	for _, order := range s.head.Division.Lowered {
+		if order.Cause == ByCurtailment {
+			lowered = append(lowered, Lowered{Scope: curtail.Scope{Limit: order.Name}, Watts: order.Watts})
+		}
+	}
 	return lowered
 }
 
 func (s *State) curb(at site.Time, c *Curb) {
+	var limits []LimitCap
 	for _, lowered := range c.Lowered {
-		s.head.Book.Lower(lowered.Scope, lowered.Watts, lowered.Surge)
+		if lowered.Scope.Limit == "" {
+			s.head.Book.Lower(lowered.Scope, lowered.Watts, lowered.Surge)
+		} else if s.CheckScope(lowered.Scope) == nil {
+			limits = append(limits, LimitCap{lowered.Scope.Limit, ByCurtailment, lowered.Watts})
+		}
+	}
+	if len(limits) > 0 {
+		s.lowerLimits(limits)
 	}
 	s.head.Book.SetCuts(c.Cuts)
 	for _, shed := range c.Sheds {
@@ -119,6 +132,11 @@ func (s *State) CapsUnderFloors() (caps []Curtailment) {
 	add(curtail.Scope{}, book.Lowering.Ordered, s.total.Floors)
 	for id := range book.Feeders {
 		add(curtail.OnFeeder(site.FeederID(id)), book.Feeders[id].Lowering.Ordered, book.Feeders[id].Floors)
+	}
+	for _, order := range s.head.Division.Lowered {
+		if limit, _ := s.Limit(order.Name); order.Cause == ByOperator {
+			add(curtail.Scope{Limit: order.Name}, order.Watts, limit.Floors)
+		}
 	}
 	return caps
 }

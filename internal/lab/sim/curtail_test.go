@@ -50,7 +50,8 @@ func curtailedSite(seed int) string {
 			{"name": "brief", "count": 12, "accelerators": 2, "preemptible": true, "priority": -1, "submit_s": [1, 50], "work_s": [3, 20]},
 			{"name": "late", "count": 3, "accelerators": 2, "protected": %v, "submit_s": [1, 50], "work_s": [5, 30]}],
 		"events": [%s]}`, seed,
-		oneOf(random, ``, `, "surge": {"ratio": 1.25, "seconds": 10}`, `, "swing_w": 30000`, `, "swing_w": 40000, "swing_seal": "on"`),
+		oneOf(random, ``, `, "surge": {"ratio": 1.25, "seconds": 10}`, `, "swing_w": 30000`, `, "swing_w": 40000, "swing_seal": "on"`,
+			`, "node_idle_w": 1300`, `, "wiring": [{"name": "rack", "nodes": 3, "hard_w": 20000}]`),
 		oneOf(random, ``, `"accelerator": {"actuation_ms": 230, "overshoot": 0.05}, "actual": {"write_ms": [2, 10], "actuation_ms": [20, 90], "card_spread": 0.05},`),
 		oneOf(random, 200, 2000), random.IntN(2) == 0, strings.Join(events, ", "))
 }
@@ -171,29 +172,42 @@ func TestNoJobStartsThatACurtailmentCouldNotShed(t *testing.T) {
 	}
 }
 
-func TestACurtailedFeederLeavesItsWattsToTheOther(t *testing.T) {
+// Feeder 1 and row-1 are both the second half of the site. Their floors are 48 kW.
+func TestACurtailedPartLeavesItsWattsToTheRest(t *testing.T) {
 	t.Parallel()
-	for _, outage := range []bool{false, true} {
-		w := begin(t, 10, servingSite, 40, 240000, "")
-		order := &state.Curtail{Scope: curtail.OnFeeder(1), Intervals: []state.Interval{{Watts: 80000, In: 15 * time.Second}}, Ramp: 10 * time.Second}
-		w.Propose(state.Command{Curtail: order}, func(state.Result) {})
-		if w.RunUntil(12 * time.Second); outage {
-			w.Hit(scenario.Kill, ControllerProcess(1), ControllerProcess(2))
-		}
-		var most [2]float64
-		for at := 25 * time.Second; at < 40*time.Second; at += 100 * time.Millisecond {
-			w.RunUntil(at)
-			var limits [2]site.Watts
-			for node := range 20 {
-				for card := range 8 {
-					limit, _ := w.Plant.Node(node).Limit(card)
-					limits[node/10] += limit
-				}
+	wired := strings.Replace(servingSite, `"feeders": 2`, `"feeders": 2, "wiring": [{"name": "row", "nodes": 10, "hard_w": 155000}]`, 1)
+	for _, scope := range []curtail.Scope{curtail.OnFeeder(1), {Limit: "row-1"}} {
+		for _, outage := range []bool{false, true} {
+			w := begin(t, 10, wired, 40, 240000, "")
+			order := &state.Curtail{Scope: scope, Intervals: []state.Interval{{Watts: 80000, In: 15 * time.Second, For: 10 * time.Second}}, Ramp: 8 * time.Second}
+			w.Propose(state.Command{Curtail: order}, func(state.Result) {})
+			w.RunUntil(12 * time.Second)
+			if outage {
+				w.Hit(scenario.Kill, ControllerProcess(1), ControllerProcess(2))
 			}
-			most = [2]float64{max(most[0], float64(limits[0])), max(most[1], float64(limits[1]))}
-		}
-		if most[1] > 80000 || most[1] < 75000 || most[0] < 110000 || !outage && most[0] < 140000 {
-			t.Errorf("with an outage %v, the feeders' limits came to %v", outage, most)
+			most := highestLimits(w, 25*time.Second, 35*time.Second)
+			if most[1] > 80000 || most[1] < 75000 || most[0] < 110000 || !outage && most[0] < 140000 {
+				t.Errorf("%v, with an outage %v: the halves' limits came to %v", scope, outage, most)
+			}
+			if after := highestLimits(w, 39*time.Second, 40*time.Second); after[1] < 90000 {
+				t.Errorf("%v, with an outage %v: afterwards they came to %v", scope, outage, after)
+			}
 		}
 	}
+}
+
+// highestLimits returns the highest sum of the limits on each half of the site.
+func highestLimits(w *World, from, until time.Duration) (most [2]site.Watts) {
+	for at := from; at < until; at += 100 * time.Millisecond {
+		w.RunUntil(at)
+		var limits [2]site.Watts
+		for node := range 20 {
+			for card := range 8 {
+				limit, _ := w.Plant.Node(node).Limit(card)
+				limits[node/10] += limit
+			}
+		}
+		most = [2]site.Watts{max(most[0], limits[0]), max(most[1], limits[1])}
+	}
+	return most
 }

@@ -104,6 +104,8 @@ type Node struct {
 	Rack   uint32
 	// Fenced says that a command may be powering it off.
 	Fenced bool
+	// Above are the limits that its load can reach, by their places in the wiring.
+	Above []int
 }
 
 // News is what a Host tells its controller. Every field is optional. Changes,

@@ -28,6 +28,9 @@ type Cut struct {
 	Kept site.Watts `cbor:"7,keyasint,omitempty"`
 	// NoBallast says that the sum counts on accelerators with no job burning nothing.
 	NoBallast bool `cbor:"8,keyasint,omitempty"`
+	// Element is a named limit's place in the wiring, and Surging is as in its [Entry]. The Book has neither.
+	Element int        `cbor:"9,keyasint,omitempty"`
+	Surging site.Watts `cbor:"10,keyasint,omitempty"`
 }
 
 // Entry is a Cut, and how far the caps have followed it.
