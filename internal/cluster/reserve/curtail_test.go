@@ -1,0 +1,38 @@
+package reserve
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/shed"
+	"splay/internal/cluster/state"
+)
+
+func TestASchedulerIsAskedInTimeToShedForACurtailment(t *testing.T) {
+	r := newRig(t, first, first, first)
+	for id, name := range []string{"kept", "older", "newer"} {
+		r.now = r.now.Add(time.Second)
+		r.run(name, site.NodeID(id+1), 0xff)
+	}
+	r.request.Sheddable = []string{"s/newer", "s/older"}
+	r.apply(state.Command{Curtail: &state.Curtail{Intervals: []state.Interval{{Watts: r.Total().Floors - 1, In: time.Hour}}}})
+	wantShed := func(after time.Duration, want ...string) {
+		t.Helper()
+		r.now = r.now.Add(after)
+		r.settle()
+		offered, leaving := r.Offers(r.now)
+		if curb := shed.New(r.now, r.State, shed.World{Offered: offered, Leaving: leaving}).Curb(); curb != nil {
+			r.apply(state.Command{Curb: curb})
+		}
+		if got := r.Shed(r.now, r.State, "s/"); !slices.Equal(got, want) {
+			t.Fatalf("%v are shed, want %v", got, want)
+		}
+	}
+	wantShed(0)
+	wantShed(58 * time.Minute)
+	wantShed(time.Minute, "s/newer")
+	r.request.Ended, r.request.Sheddable = []string{"s/newer"}, []string{"s/older"}
+	wantShed(time.Second)
+}
