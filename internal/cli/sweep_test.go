@@ -17,7 +17,7 @@ func TestSweepsAreSubmittedListedAndCancelledTogether(t *testing.T) {
 	sh.expect("wait 10-11", 5, "job 10 did not succeed", "job 11 did not succeed")
 	for line, text := range map[string]string{
 		"cancel": "name the jobs", "cancel --state queued": "name the jobs", "cancel --user= --label a=b": "need a value", "cancel 9-3": "backward",
-		"submit -G 1 --work 1s --array 0-99999999": "limit is 5000", "submit -G 1 --work 1s --array 0-9%2": "quota", "submit -G 1 --work 1s --mem lots": "not a size",
+		"submit -G 1 --work 1s --array 0-99999999": "limit is 5000", "submit -G 1 --work 1s --array 0-9%0": "over 0", "submit -G 1 --work 1s --mem lots": "not a size",
 		"quota set --priority 1": "name one user", "quota set ada --gpus -1": "--gpus",
 	} {
 		sh.expect(line, 2, text)
