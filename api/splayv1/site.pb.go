@@ -309,7 +309,9 @@ type GetSiteResponse struct {
 	// How the swing budget and the grid's limits are kept. Unset from a controller that has not been upgraded.
 	Contract *Contract `protobuf:"bytes,115,opt,name=contract,proto3" json:"contract,omitempty"`
 	// Those that are not over, in the order in which they begin.
-	Curtailments  []*Curtailment `protobuf:"bytes,260,rep,name=curtailments,proto3" json:"curtailments,omitempty"`
+	Curtailments []*Curtailment `protobuf:"bytes,260,rep,name=curtailments,proto3" json:"curtailments,omitempty"`
+	// Unset if there are none.
+	ImposedLimits *ImposedLimits `protobuf:"bytes,220,opt,name=imposed_limits,json=imposedLimits,proto3" json:"imposed_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +549,76 @@ func (x *GetSiteResponse) GetCurtailments() []*Curtailment {
 	return nil
 }
 
+func (x *GetSiteResponse) GetImposedLimits() *ImposedLimits {
+	if x != nil {
+		return x.ImposedLimits
+	}
+	return nil
+}
+
+// ImposedLimits sums up the limits that were set out of band, as by a BMC, and that hold accelerators under splay's.
+type ImposedLimits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many nodes have one.
+	Nodes uint32 `protobuf:"varint,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// The lowest of them, and a node that has it.
+	LowestW       float64 `protobuf:"fixed64,2,opt,name=lowest_w,json=lowestW,proto3" json:"lowest_w,omitempty"`
+	LowestNode    string  `protobuf:"bytes,3,opt,name=lowest_node,json=lowestNode,proto3" json:"lowest_node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImposedLimits) Reset() {
+	*x = ImposedLimits{}
+	mi := &file_splay_v1_site_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImposedLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImposedLimits) ProtoMessage() {}
+
+func (x *ImposedLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_site_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImposedLimits.ProtoReflect.Descriptor instead.
+func (*ImposedLimits) Descriptor() ([]byte, []int) {
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ImposedLimits) GetNodes() uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+func (x *ImposedLimits) GetLowestW() float64 {
+	if x != nil {
+		return x.LowestW
+	}
+	return 0
+}
+
+func (x *ImposedLimits) GetLowestNode() string {
+	if x != nil {
+		return x.LowestNode
+	}
+	return ""
+}
+
 type Telemetry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the oldest feeder's latest report, or the time for which this leader has waited for a feeder's first.
@@ -621,13 +693,17 @@ type Telemetry struct {
 	SwingAllowedReturnedW float64 `protobuf:"fixed64,37,opt,name=swing_allowed_returned_w,json=swingAllowedReturnedW,proto3" json:"swing_allowed_returned_w,omitempty"`
 	// Some nodes were not heard throughout the last 60 s. swing_w is then the least that the swing can have been.
 	SwingPartlyHeard bool `protobuf:"varint,38,opt,name=swing_partly_heard,json=swingPartlyHeard,proto3" json:"swing_partly_heard,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Estimates of how much more work the running jobs would do, as parts of what they do now: under a rating
+	// of 1.1 for 10 s if the site has none, and with no swing budget. Both are 0 on a sealed site.
+	RatingGain    float64 `protobuf:"fixed64,220,opt,name=rating_gain,json=ratingGain,proto3" json:"rating_gain,omitempty"`
+	SwingCost     float64 `protobuf:"fixed64,221,opt,name=swing_cost,json=swingCost,proto3" json:"swing_cost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Telemetry) Reset() {
 	*x = Telemetry{}
-	mi := &file_splay_v1_site_proto_msgTypes[2]
+	mi := &file_splay_v1_site_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +715,7 @@ func (x *Telemetry) String() string {
 func (*Telemetry) ProtoMessage() {}
 
 func (x *Telemetry) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[2]
+	mi := &file_splay_v1_site_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +728,7 @@ func (x *Telemetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Telemetry.ProtoReflect.Descriptor instead.
 func (*Telemetry) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{2}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Telemetry) GetAgeS() float64 {
@@ -921,6 +997,20 @@ func (x *Telemetry) GetSwingPartlyHeard() bool {
 	return false
 }
 
+func (x *Telemetry) GetRatingGain() float64 {
+	if x != nil {
+		return x.RatingGain
+	}
+	return 0
+}
+
+func (x *Telemetry) GetSwingCost() float64 {
+	if x != nil {
+		return x.SwingCost
+	}
+	return 0
+}
+
 type Feeder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -954,7 +1044,7 @@ type Feeder struct {
 
 func (x *Feeder) Reset() {
 	*x = Feeder{}
-	mi := &file_splay_v1_site_proto_msgTypes[3]
+	mi := &file_splay_v1_site_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1056,7 @@ func (x *Feeder) String() string {
 func (*Feeder) ProtoMessage() {}
 
 func (x *Feeder) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[3]
+	mi := &file_splay_v1_site_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1069,7 @@ func (x *Feeder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feeder.ProtoReflect.Descriptor instead.
 func (*Feeder) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{3}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Feeder) GetId() uint32 {
@@ -1109,7 +1199,7 @@ type GetCoherenceRequest struct {
 
 func (x *GetCoherenceRequest) Reset() {
 	*x = GetCoherenceRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[4]
+	mi := &file_splay_v1_site_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1211,7 @@ func (x *GetCoherenceRequest) String() string {
 func (*GetCoherenceRequest) ProtoMessage() {}
 
 func (x *GetCoherenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[4]
+	mi := &file_splay_v1_site_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1224,7 @@ func (x *GetCoherenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoherenceRequest.ProtoReflect.Descriptor instead.
 func (*GetCoherenceRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{4}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{5}
 }
 
 // GetCoherenceResponse is telemetry, so it always has an age.
@@ -1159,7 +1249,7 @@ type GetCoherenceResponse struct {
 
 func (x *GetCoherenceResponse) Reset() {
 	*x = GetCoherenceResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[5]
+	mi := &file_splay_v1_site_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1261,7 @@ func (x *GetCoherenceResponse) String() string {
 func (*GetCoherenceResponse) ProtoMessage() {}
 
 func (x *GetCoherenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[5]
+	mi := &file_splay_v1_site_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1274,7 @@ func (x *GetCoherenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoherenceResponse.ProtoReflect.Descriptor instead.
 func (*GetCoherenceResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{5}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetCoherenceResponse) GetAgeS() float64 {
@@ -1273,7 +1363,7 @@ type Cohort struct {
 
 func (x *Cohort) Reset() {
 	*x = Cohort{}
-	mi := &file_splay_v1_site_proto_msgTypes[6]
+	mi := &file_splay_v1_site_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1375,7 @@ func (x *Cohort) String() string {
 func (*Cohort) ProtoMessage() {}
 
 func (x *Cohort) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[6]
+	mi := &file_splay_v1_site_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1388,7 @@ func (x *Cohort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cohort.ProtoReflect.Descriptor instead.
 func (*Cohort) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{6}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Cohort) GetPeriodS() float64 {
@@ -1385,7 +1475,7 @@ type Spectrum struct {
 
 func (x *Spectrum) Reset() {
 	*x = Spectrum{}
-	mi := &file_splay_v1_site_proto_msgTypes[7]
+	mi := &file_splay_v1_site_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1487,7 @@ func (x *Spectrum) String() string {
 func (*Spectrum) ProtoMessage() {}
 
 func (x *Spectrum) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[7]
+	mi := &file_splay_v1_site_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1500,7 @@ func (x *Spectrum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spectrum.ProtoReflect.Descriptor instead.
 func (*Spectrum) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{7}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Spectrum) GetStepHz() float64 {
@@ -1452,7 +1542,7 @@ type Line struct {
 
 func (x *Line) Reset() {
 	*x = Line{}
-	mi := &file_splay_v1_site_proto_msgTypes[8]
+	mi := &file_splay_v1_site_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1554,7 @@ func (x *Line) String() string {
 func (*Line) ProtoMessage() {}
 
 func (x *Line) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[8]
+	mi := &file_splay_v1_site_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1567,7 @@ func (x *Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Line.ProtoReflect.Descriptor instead.
 func (*Line) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{8}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Line) GetPeriodS() float64 {
@@ -1522,7 +1612,7 @@ type Loop struct {
 
 func (x *Loop) Reset() {
 	*x = Loop{}
-	mi := &file_splay_v1_site_proto_msgTypes[9]
+	mi := &file_splay_v1_site_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1624,7 @@ func (x *Loop) String() string {
 func (*Loop) ProtoMessage() {}
 
 func (x *Loop) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[9]
+	mi := &file_splay_v1_site_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1637,7 @@ func (x *Loop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loop.ProtoReflect.Descriptor instead.
 func (*Loop) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{9}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Loop) GetName() string {
@@ -1618,7 +1708,7 @@ type Surge struct {
 
 func (x *Surge) Reset() {
 	*x = Surge{}
-	mi := &file_splay_v1_site_proto_msgTypes[10]
+	mi := &file_splay_v1_site_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1720,7 @@ func (x *Surge) String() string {
 func (*Surge) ProtoMessage() {}
 
 func (x *Surge) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[10]
+	mi := &file_splay_v1_site_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1733,7 @@ func (x *Surge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surge.ProtoReflect.Descriptor instead.
 func (*Surge) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{10}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Surge) GetRatio() float64 {
@@ -1673,7 +1763,7 @@ type Band struct {
 
 func (x *Band) Reset() {
 	*x = Band{}
-	mi := &file_splay_v1_site_proto_msgTypes[11]
+	mi := &file_splay_v1_site_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1775,7 @@ func (x *Band) String() string {
 func (*Band) ProtoMessage() {}
 
 func (x *Band) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[11]
+	mi := &file_splay_v1_site_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1788,7 @@ func (x *Band) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Band.ProtoReflect.Descriptor instead.
 func (*Band) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{11}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Band) GetLowHz() float64 {
@@ -1736,7 +1826,7 @@ type GridLimit struct {
 
 func (x *GridLimit) Reset() {
 	*x = GridLimit{}
-	mi := &file_splay_v1_site_proto_msgTypes[12]
+	mi := &file_splay_v1_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1838,7 @@ func (x *GridLimit) String() string {
 func (*GridLimit) ProtoMessage() {}
 
 func (x *GridLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[12]
+	mi := &file_splay_v1_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1851,7 @@ func (x *GridLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridLimit.ProtoReflect.Descriptor instead.
 func (*GridLimit) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{12}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GridLimit) GetWindowS() float64 {
@@ -1812,7 +1902,7 @@ type Contract struct {
 
 func (x *Contract) Reset() {
 	*x = Contract{}
-	mi := &file_splay_v1_site_proto_msgTypes[13]
+	mi := &file_splay_v1_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1914,7 @@ func (x *Contract) String() string {
 func (*Contract) ProtoMessage() {}
 
 func (x *Contract) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[13]
+	mi := &file_splay_v1_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1927,7 @@ func (x *Contract) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contract.ProtoReflect.Descriptor instead.
 func (*Contract) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{13}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Contract) GetSealing() Sealing {
@@ -1912,7 +2002,7 @@ type Margin struct {
 
 func (x *Margin) Reset() {
 	*x = Margin{}
-	mi := &file_splay_v1_site_proto_msgTypes[14]
+	mi := &file_splay_v1_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2014,7 @@ func (x *Margin) String() string {
 func (*Margin) ProtoMessage() {}
 
 func (x *Margin) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[14]
+	mi := &file_splay_v1_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2027,7 @@ func (x *Margin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Margin.ProtoReflect.Descriptor instead.
 func (*Margin) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{14}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Margin) GetLimit() *GridLimit {
@@ -1988,7 +2078,7 @@ type SetSwingRequest struct {
 
 func (x *SetSwingRequest) Reset() {
 	*x = SetSwingRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[15]
+	mi := &file_splay_v1_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2090,7 @@ func (x *SetSwingRequest) String() string {
 func (*SetSwingRequest) ProtoMessage() {}
 
 func (x *SetSwingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[15]
+	mi := &file_splay_v1_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2103,7 @@ func (x *SetSwingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwingRequest.ProtoReflect.Descriptor instead.
 func (*SetSwingRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{15}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetSwingRequest) GetBudgetW() float64 {
@@ -2073,7 +2163,7 @@ type SetSwingResponse struct {
 
 func (x *SetSwingResponse) Reset() {
 	*x = SetSwingResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[16]
+	mi := &file_splay_v1_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2175,7 @@ func (x *SetSwingResponse) String() string {
 func (*SetSwingResponse) ProtoMessage() {}
 
 func (x *SetSwingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[16]
+	mi := &file_splay_v1_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2188,7 @@ func (x *SetSwingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwingResponse.ProtoReflect.Descriptor instead.
 func (*SetSwingResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{16}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{17}
 }
 
 type SetCapRequest struct {
@@ -2118,7 +2208,7 @@ type SetCapRequest struct {
 
 func (x *SetCapRequest) Reset() {
 	*x = SetCapRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[17]
+	mi := &file_splay_v1_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2220,7 @@ func (x *SetCapRequest) String() string {
 func (*SetCapRequest) ProtoMessage() {}
 
 func (x *SetCapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[17]
+	mi := &file_splay_v1_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2233,7 @@ func (x *SetCapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCapRequest.ProtoReflect.Descriptor instead.
 func (*SetCapRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{17}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetCapRequest) GetCapW() float64 {
@@ -2201,7 +2291,7 @@ type SetCapResponse struct {
 
 func (x *SetCapResponse) Reset() {
 	*x = SetCapResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[18]
+	mi := &file_splay_v1_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2303,7 @@ func (x *SetCapResponse) String() string {
 func (*SetCapResponse) ProtoMessage() {}
 
 func (x *SetCapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[18]
+	mi := &file_splay_v1_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2316,7 @@ func (x *SetCapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCapResponse.ProtoReflect.Descriptor instead.
 func (*SetCapResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{18}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetCapResponse) GetInForce() bool {
@@ -2273,7 +2363,7 @@ type ListCapChangesRequest struct {
 
 func (x *ListCapChangesRequest) Reset() {
 	*x = ListCapChangesRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[19]
+	mi := &file_splay_v1_site_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2375,7 @@ func (x *ListCapChangesRequest) String() string {
 func (*ListCapChangesRequest) ProtoMessage() {}
 
 func (x *ListCapChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[19]
+	mi := &file_splay_v1_site_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2388,7 @@ func (x *ListCapChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCapChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListCapChangesRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{19}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListCapChangesRequest) GetConsistency() Consistency {
@@ -2319,7 +2409,7 @@ type ListCapChangesResponse struct {
 
 func (x *ListCapChangesResponse) Reset() {
 	*x = ListCapChangesResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[20]
+	mi := &file_splay_v1_site_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2421,7 @@ func (x *ListCapChangesResponse) String() string {
 func (*ListCapChangesResponse) ProtoMessage() {}
 
 func (x *ListCapChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[20]
+	mi := &file_splay_v1_site_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2434,7 @@ func (x *ListCapChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCapChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListCapChangesResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{20}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListCapChangesResponse) GetFreshness() *Freshness {
@@ -2377,7 +2467,7 @@ type CapChange struct {
 
 func (x *CapChange) Reset() {
 	*x = CapChange{}
-	mi := &file_splay_v1_site_proto_msgTypes[21]
+	mi := &file_splay_v1_site_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2479,7 @@ func (x *CapChange) String() string {
 func (*CapChange) ProtoMessage() {}
 
 func (x *CapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[21]
+	mi := &file_splay_v1_site_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2492,7 @@ func (x *CapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapChange.ProtoReflect.Descriptor instead.
 func (*CapChange) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{21}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CapChange) GetAt() *timestamppb.Timestamp {
@@ -2464,7 +2554,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[22]
+	mi := &file_splay_v1_site_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2566,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[22]
+	mi := &file_splay_v1_site_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2579,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{22}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LockRequest) GetClusters() uint32 {
@@ -2507,7 +2597,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[23]
+	mi := &file_splay_v1_site_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2609,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[23]
+	mi := &file_splay_v1_site_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2622,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{23}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{24}
 }
 
 type StallRequest struct {
@@ -2545,7 +2635,7 @@ type StallRequest struct {
 
 func (x *StallRequest) Reset() {
 	*x = StallRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[24]
+	mi := &file_splay_v1_site_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2647,7 @@ func (x *StallRequest) String() string {
 func (*StallRequest) ProtoMessage() {}
 
 func (x *StallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[24]
+	mi := &file_splay_v1_site_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2660,7 @@ func (x *StallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StallRequest.ProtoReflect.Descriptor instead.
 func (*StallRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{24}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StallRequest) GetSeconds() float64 {
@@ -2588,7 +2678,7 @@ type StallResponse struct {
 
 func (x *StallResponse) Reset() {
 	*x = StallResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[25]
+	mi := &file_splay_v1_site_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2690,7 @@ func (x *StallResponse) String() string {
 func (*StallResponse) ProtoMessage() {}
 
 func (x *StallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[25]
+	mi := &file_splay_v1_site_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2703,7 @@ func (x *StallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StallResponse.ProtoReflect.Descriptor instead.
 func (*StallResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{25}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{26}
 }
 
 var File_splay_v1_site_proto protoreflect.FileDescriptor
@@ -2623,7 +2713,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x16splay/v1/curtail.proto\x1a\x15splay/v1/outage.proto\"f\n" +
 	"\x0eGetSiteRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x1b\n" +
-	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xaa\b\n" +
+	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xeb\b\n" +
 	"\x0fGetSiteResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x13\n" +
 	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\x12#\n" +
@@ -2657,7 +2747,13 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x0esecond_limit_w\x18\x17 \x01(\x01R\fsecondLimitW\x12\"\n" +
 	"\x04band\x18\x18 \x01(\v2\x0e.splay.v1.BandR\x04band\x12.\n" +
 	"\bcontract\x18s \x01(\v2\x12.splay.v1.ContractR\bcontract\x12:\n" +
-	"\fcurtailments\x18\x84\x02 \x03(\v2\x15.splay.v1.CurtailmentR\fcurtailments\"\xb2\v\n" +
+	"\fcurtailments\x18\x84\x02 \x03(\v2\x15.splay.v1.CurtailmentR\fcurtailments\x12?\n" +
+	"\x0eimposed_limits\x18\xdc\x01 \x01(\v2\x17.splay.v1.ImposedLimitsR\rimposedLimits\"a\n" +
+	"\rImposedLimits\x12\x14\n" +
+	"\x05nodes\x18\x01 \x01(\rR\x05nodes\x12\x19\n" +
+	"\blowest_w\x18\x02 \x01(\x01R\alowestW\x12\x1f\n" +
+	"\vlowest_node\x18\x03 \x01(\tR\n" +
+	"lowestNode\"\xf4\v\n" +
 	"\tTelemetry\x12\x13\n" +
 	"\x05age_s\x18\x01 \x01(\x01R\x04ageS\x12\x15\n" +
 	"\x06draw_w\x18\x02 \x01(\x01R\x05drawW\x12\x1b\n" +
@@ -2701,7 +2797,11 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x13swing_allowed_cap_w\x18# \x01(\x01R\x10swingAllowedCapW\x123\n" +
 	"\x16swing_allowed_unseen_w\x18$ \x01(\x01R\x13swingAllowedUnseenW\x127\n" +
 	"\x18swing_allowed_returned_w\x18% \x01(\x01R\x15swingAllowedReturnedW\x12,\n" +
-	"\x12swing_partly_heard\x18& \x01(\bR\x10swingPartlyHeardB\r\n" +
+	"\x12swing_partly_heard\x18& \x01(\bR\x10swingPartlyHeard\x12 \n" +
+	"\vrating_gain\x18\xdc\x01 \x01(\x01R\n" +
+	"ratingGain\x12\x1e\n" +
+	"\n" +
+	"swing_cost\x18\xdd\x01 \x01(\x01R\tswingCostB\r\n" +
 	"\v_returned_sB\x13\n" +
 	"\x11_band_amplitude_w\"\x8d\x04\n" +
 	"\x06Feeder\x12\x0e\n" +
@@ -2887,82 +2987,84 @@ func file_splay_v1_site_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_site_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_splay_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_splay_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_splay_v1_site_proto_goTypes = []any{
 	(Bound)(0),                     // 0: splay.v1.Bound
 	(Burning)(0),                   // 1: splay.v1.Burning
 	(Sealing)(0),                   // 2: splay.v1.Sealing
 	(*GetSiteRequest)(nil),         // 3: splay.v1.GetSiteRequest
 	(*GetSiteResponse)(nil),        // 4: splay.v1.GetSiteResponse
-	(*Telemetry)(nil),              // 5: splay.v1.Telemetry
-	(*Feeder)(nil),                 // 6: splay.v1.Feeder
-	(*GetCoherenceRequest)(nil),    // 7: splay.v1.GetCoherenceRequest
-	(*GetCoherenceResponse)(nil),   // 8: splay.v1.GetCoherenceResponse
-	(*Cohort)(nil),                 // 9: splay.v1.Cohort
-	(*Spectrum)(nil),               // 10: splay.v1.Spectrum
-	(*Line)(nil),                   // 11: splay.v1.Line
-	(*Loop)(nil),                   // 12: splay.v1.Loop
-	(*Surge)(nil),                  // 13: splay.v1.Surge
-	(*Band)(nil),                   // 14: splay.v1.Band
-	(*GridLimit)(nil),              // 15: splay.v1.GridLimit
-	(*Contract)(nil),               // 16: splay.v1.Contract
-	(*Margin)(nil),                 // 17: splay.v1.Margin
-	(*SetSwingRequest)(nil),        // 18: splay.v1.SetSwingRequest
-	(*SetSwingResponse)(nil),       // 19: splay.v1.SetSwingResponse
-	(*SetCapRequest)(nil),          // 20: splay.v1.SetCapRequest
-	(*SetCapResponse)(nil),         // 21: splay.v1.SetCapResponse
-	(*ListCapChangesRequest)(nil),  // 22: splay.v1.ListCapChangesRequest
-	(*ListCapChangesResponse)(nil), // 23: splay.v1.ListCapChangesResponse
-	(*CapChange)(nil),              // 24: splay.v1.CapChange
-	(*LockRequest)(nil),            // 25: splay.v1.LockRequest
-	(*LockResponse)(nil),           // 26: splay.v1.LockResponse
-	(*StallRequest)(nil),           // 27: splay.v1.StallRequest
-	(*StallResponse)(nil),          // 28: splay.v1.StallResponse
-	(Consistency)(0),               // 29: splay.v1.Consistency
-	(*Freshness)(nil),              // 30: splay.v1.Freshness
-	(*Outage)(nil),                 // 31: splay.v1.Outage
-	(*Curtailment)(nil),            // 32: splay.v1.Curtailment
-	(*timestamppb.Timestamp)(nil),  // 33: google.protobuf.Timestamp
+	(*ImposedLimits)(nil),          // 5: splay.v1.ImposedLimits
+	(*Telemetry)(nil),              // 6: splay.v1.Telemetry
+	(*Feeder)(nil),                 // 7: splay.v1.Feeder
+	(*GetCoherenceRequest)(nil),    // 8: splay.v1.GetCoherenceRequest
+	(*GetCoherenceResponse)(nil),   // 9: splay.v1.GetCoherenceResponse
+	(*Cohort)(nil),                 // 10: splay.v1.Cohort
+	(*Spectrum)(nil),               // 11: splay.v1.Spectrum
+	(*Line)(nil),                   // 12: splay.v1.Line
+	(*Loop)(nil),                   // 13: splay.v1.Loop
+	(*Surge)(nil),                  // 14: splay.v1.Surge
+	(*Band)(nil),                   // 15: splay.v1.Band
+	(*GridLimit)(nil),              // 16: splay.v1.GridLimit
+	(*Contract)(nil),               // 17: splay.v1.Contract
+	(*Margin)(nil),                 // 18: splay.v1.Margin
+	(*SetSwingRequest)(nil),        // 19: splay.v1.SetSwingRequest
+	(*SetSwingResponse)(nil),       // 20: splay.v1.SetSwingResponse
+	(*SetCapRequest)(nil),          // 21: splay.v1.SetCapRequest
+	(*SetCapResponse)(nil),         // 22: splay.v1.SetCapResponse
+	(*ListCapChangesRequest)(nil),  // 23: splay.v1.ListCapChangesRequest
+	(*ListCapChangesResponse)(nil), // 24: splay.v1.ListCapChangesResponse
+	(*CapChange)(nil),              // 25: splay.v1.CapChange
+	(*LockRequest)(nil),            // 26: splay.v1.LockRequest
+	(*LockResponse)(nil),           // 27: splay.v1.LockResponse
+	(*StallRequest)(nil),           // 28: splay.v1.StallRequest
+	(*StallResponse)(nil),          // 29: splay.v1.StallResponse
+	(Consistency)(0),               // 30: splay.v1.Consistency
+	(*Freshness)(nil),              // 31: splay.v1.Freshness
+	(*Outage)(nil),                 // 32: splay.v1.Outage
+	(*Curtailment)(nil),            // 33: splay.v1.Curtailment
+	(*timestamppb.Timestamp)(nil),  // 34: google.protobuf.Timestamp
 }
 var file_splay_v1_site_proto_depIdxs = []int32{
-	29, // 0: splay.v1.GetSiteRequest.consistency:type_name -> splay.v1.Consistency
-	30, // 1: splay.v1.GetSiteResponse.freshness:type_name -> splay.v1.Freshness
-	5,  // 2: splay.v1.GetSiteResponse.telemetry:type_name -> splay.v1.Telemetry
-	6,  // 3: splay.v1.GetSiteResponse.feeders:type_name -> splay.v1.Feeder
-	13, // 4: splay.v1.GetSiteResponse.surge:type_name -> splay.v1.Surge
-	13, // 5: splay.v1.GetSiteResponse.surge_in_force:type_name -> splay.v1.Surge
-	31, // 6: splay.v1.GetSiteResponse.outage:type_name -> splay.v1.Outage
-	14, // 7: splay.v1.GetSiteResponse.band:type_name -> splay.v1.Band
-	16, // 8: splay.v1.GetSiteResponse.contract:type_name -> splay.v1.Contract
-	32, // 9: splay.v1.GetSiteResponse.curtailments:type_name -> splay.v1.Curtailment
-	0,  // 10: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
-	1,  // 11: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
-	13, // 12: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
-	13, // 13: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
-	0,  // 14: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
-	9,  // 15: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
-	10, // 16: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
-	12, // 17: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
-	11, // 18: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
-	2,  // 19: splay.v1.Contract.sealing:type_name -> splay.v1.Sealing
-	17, // 20: splay.v1.Contract.margins:type_name -> splay.v1.Margin
-	15, // 21: splay.v1.Margin.limit:type_name -> splay.v1.GridLimit
-	14, // 22: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
-	15, // 23: splay.v1.SetSwingRequest.limits:type_name -> splay.v1.GridLimit
-	2,  // 24: splay.v1.SetSwingRequest.sealing:type_name -> splay.v1.Sealing
-	13, // 25: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
-	13, // 26: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
-	32, // 27: splay.v1.SetCapResponse.shedding:type_name -> splay.v1.Curtailment
-	29, // 28: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
-	30, // 29: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
-	24, // 30: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
-	33, // 31: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
-	13, // 32: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	30, // 0: splay.v1.GetSiteRequest.consistency:type_name -> splay.v1.Consistency
+	31, // 1: splay.v1.GetSiteResponse.freshness:type_name -> splay.v1.Freshness
+	6,  // 2: splay.v1.GetSiteResponse.telemetry:type_name -> splay.v1.Telemetry
+	7,  // 3: splay.v1.GetSiteResponse.feeders:type_name -> splay.v1.Feeder
+	14, // 4: splay.v1.GetSiteResponse.surge:type_name -> splay.v1.Surge
+	14, // 5: splay.v1.GetSiteResponse.surge_in_force:type_name -> splay.v1.Surge
+	32, // 6: splay.v1.GetSiteResponse.outage:type_name -> splay.v1.Outage
+	15, // 7: splay.v1.GetSiteResponse.band:type_name -> splay.v1.Band
+	17, // 8: splay.v1.GetSiteResponse.contract:type_name -> splay.v1.Contract
+	33, // 9: splay.v1.GetSiteResponse.curtailments:type_name -> splay.v1.Curtailment
+	5,  // 10: splay.v1.GetSiteResponse.imposed_limits:type_name -> splay.v1.ImposedLimits
+	0,  // 11: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
+	1,  // 12: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
+	14, // 13: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
+	14, // 14: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
+	0,  // 15: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
+	10, // 16: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
+	11, // 17: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
+	13, // 18: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
+	12, // 19: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
+	2,  // 20: splay.v1.Contract.sealing:type_name -> splay.v1.Sealing
+	18, // 21: splay.v1.Contract.margins:type_name -> splay.v1.Margin
+	16, // 22: splay.v1.Margin.limit:type_name -> splay.v1.GridLimit
+	15, // 23: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
+	16, // 24: splay.v1.SetSwingRequest.limits:type_name -> splay.v1.GridLimit
+	2,  // 25: splay.v1.SetSwingRequest.sealing:type_name -> splay.v1.Sealing
+	14, // 26: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
+	14, // 27: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
+	33, // 28: splay.v1.SetCapResponse.shedding:type_name -> splay.v1.Curtailment
+	30, // 29: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
+	31, // 30: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
+	25, // 31: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
+	34, // 32: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
+	14, // 33: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_site_proto_init() }
@@ -2973,20 +3075,20 @@ func file_splay_v1_site_proto_init() {
 	file_splay_v1_common_proto_init()
 	file_splay_v1_curtail_proto_init()
 	file_splay_v1_outage_proto_init()
-	file_splay_v1_site_proto_msgTypes[2].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[3].OneofWrappers = []any{}
-	file_splay_v1_site_proto_msgTypes[14].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[4].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[15].OneofWrappers = []any{}
-	file_splay_v1_site_proto_msgTypes[17].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[16].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[18].OneofWrappers = []any{}
-	file_splay_v1_site_proto_msgTypes[21].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[19].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_site_proto_rawDesc), len(file_splay_v1_site_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

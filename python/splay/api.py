@@ -326,6 +326,7 @@ GetSiteResponse = TypedDict("GetSiteResponse", {
     "band": "Band",
     "contract": "Contract",
     "curtailments": "List[Curtailment]",
+    "imposed_limits": "ImposedLimits",
 }, total=False)
 GetCoherenceRequest = TypedDict("GetCoherenceRequest", {
 }, total=False)
@@ -837,6 +838,8 @@ Telemetry = TypedDict("Telemetry", {
     "swing_allowed_unseen_w": "float",
     "swing_allowed_returned_w": "float",
     "swing_partly_heard": "bool",
+    "rating_gain": "float",
+    "swing_cost": "float",
 }, total=False)
 Feeder = TypedDict("Feeder", {
     "id": "int",
@@ -903,6 +906,11 @@ Curtailment = TypedDict("Curtailment", {
     "reason": "str",
     "idempotency_key": "str",
     "ended_by": "str",
+}, total=False)
+ImposedLimits = TypedDict("ImposedLimits", {
+    "nodes": "int",
+    "lowest_w": "float",
+    "lowest_node": "str",
 }, total=False)
 Cohort = TypedDict("Cohort", {
     "period_s": "float",

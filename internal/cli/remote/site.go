@@ -56,6 +56,7 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 	} else if site.GetNodes() > 0 {
 		t.field("Draw", "unknown: there is no telemetry from a leader")
 	}
+	forgoneFields(t, site)
 	outageFields(t, site)
 	swingFields(t, site)
 	t.field("Nodes", fmt.Sprint(site.GetNodes(), when(site.GetTelemetry() != nil, ", %d reporting", site.GetTelemetry().GetNodes())))

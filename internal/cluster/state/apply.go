@@ -151,6 +151,11 @@ func (s *State) dispatchJob(c *Command) Result {
 
 // dispatchEnrol carries out the kinds of enrolment.
 func (s *State) dispatchEnrol(c *Command) Result {
+	if c.Rebase {
+		if refusal := s.rebase(c.Enrol); refusal != nil {
+			return Result{Refusal: refusal}
+		}
+	}
 	switch {
 	case c.Former != Former{} && c.Settles:
 		return s.settleDisowned(c.Enrol.Name, c.Former)

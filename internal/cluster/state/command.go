@@ -35,6 +35,8 @@ type Command struct {
 	// Enrol adds a node. With a known name and the same proof it returns the same
 	// id and updates what the node's floor does not depend on.
 	Enrol *NodeSpec `cbor:"20,keyasint,omitempty"`
+	// Rebase goes with Enrol, from a node that states another base than it has.
+	Rebase bool `cbor:"220,keyasint,omitempty" since:"3"`
 	// Settles goes with Enrol, from a node that runs nothing but what this cluster has assigned to it.
 	Settles    bool        `cbor:"61,keyasint,omitempty" since:"2,optional"`
 	Drain      *Drain      `cbor:"21,keyasint,omitempty"`

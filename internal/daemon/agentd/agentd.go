@@ -77,6 +77,11 @@ func Run(ctx context.Context, config *Config, supply Supplier) error {
 	if err != nil {
 		return err
 	}
+	// A new base waits until any other change is over.
+	base := m.guard.Hardware.Base
+	if r.enrolled() {
+		m.guard.Hardware.Base = r.Hardware.Base
+	}
 	accepted := func() error { return clearTasks(ctx, jobs.runner) }
 	if err := r.enrol(ctx, config, m.guard.Hardware, m.health.outOfService(), accepted); err != nil {
 		return err
@@ -92,8 +97,13 @@ func Run(ctx context.Context, config *Config, supply Supplier) error {
 	if r.Hardware.Peak != m.guard.Hardware.Peak {
 		m.changePeak(ctx, config)
 	}
-	if m.guard.Hardware.Gap() < r.Hardware.Gap() { // the last agent may have lent more than this one knows of
+	if m.guard.Hardware.Gap() < r.Hardware.Gap() || base < r.Hardware.Base { // the last agent may have lent more than this one knows of
 		wait.For(ctx, lease.LongestPledge)
+	}
+	if base != r.Hardware.Base {
+		if err := m.changeBase(ctx, config, base); err != nil {
+			return err
+		}
 	}
 	r.Hardware = m.guard.Hardware // the controllers hear of any other change when the node checks in
 	slog.Info("agent is up", "node", r.Credential.Node, "name", r.Name, "feeder", r.Feeder, "mode", r.Mode,

@@ -53,6 +53,10 @@ func (n news) explain(replicated *state.State, response *pb.GetSiteResponse) {
 	default:
 		t.BoundReason = "jobs are limited " + bound.Purpose()
 	}
+	t.RatingGain, t.SwingCost = n.Forgone()
+	if response.GetSurge() != nil {
+		t.RatingGain = 0
+	}
 	burning := burnings[n.Burning()]
 	t.Burning, t.BurningReason, t.StallSwingW = burning.name, burning.reason, float64(n.StallSwing())
 }

@@ -282,7 +282,10 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	if response, answered, err := s.turnAway(ctx, q, proof, status.Counters.Stuck); answered {
 		return response, err
 	}
-	result, err := s.propose(ctx, state.Command{Enrol: new(spec), Resumes: q.GetResumes(), Settles: q.GetSettledIn() != 0 && q.GetSettledIn() == uint64(status.Cluster)})
+	result, err := s.propose(ctx, state.Command{
+		Enrol: new(spec), Resumes: q.GetResumes(), Settles: q.GetSettledIn() != 0 && q.GetSettledIn() == uint64(status.Cluster),
+		Rebase: known != nil && known.Rebases(&spec),
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -149,6 +149,7 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 		response.Telemetry = telemetry
 	}
 	n.explain(replicated, response)
+	response.ImposedLimits = imposedLimits(replicated)
 	response.Contract = contractOf(replicated, n.Corridor)
 	explainSeal(response)
 	response.Curtailments = n.curtailments(replicated)

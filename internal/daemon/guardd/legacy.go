@@ -58,6 +58,7 @@ func forgetLegacy(dir string) error {
 // if the node is to start from its floor.
 func (c *Config) Inherit(last uint64) guard.Legacy {
 	file, ok := readLegacy(c.Dir)
+	file.Hardware.Base = c.Hardware.Base // An allocation counts from the floor, whatever the base.
 	if !ok || file.Agent != last || !file.Hardware.SameFloor(&c.Hardware) || End(c.Dir) != nil {
 		return guard.Legacy{}
 	}

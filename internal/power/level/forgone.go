@@ -7,7 +7,7 @@ const ModestRatio = 1.1
 // accelerators at full speed. They are estimates from the jobs' learnt speed curves, and steer nothing.
 type Forgone struct {
 	Work float32
-	// Rating is what a rating of ModestRatio would add. Swing is what the band takes.
+	// Rating is what a rating of ModestRatio would add. Swing is what the band and the jobs' delays take.
 	Rating, Swing float32
 }
 
@@ -15,6 +15,10 @@ type Forgone struct {
 type yield struct {
 	accelerators, work float64
 	gain, watts        float64 // for a unit of level, in work and in mean draw
+	// withheld is the work that the present limits cost, by that gain. It shows dips that are too brief for Worth.Speed to.
+	withheld float64
+	// delayed is the work that is given up just now to keep jobs out of step.
+	delayed float64
 }
 
 func (y *yield) add(b *bid) {
@@ -24,8 +28,11 @@ func (y *yield) add(b *bid) {
 	}
 	y.accelerators += n
 	y.work += n * float64(w.Speed)
-	if b.limit < b.Need {
+	if b.Ceiling != 0 {
+		y.delayed += n * max(1-float64(b.Ceiling)/float64(max(b.Need, 1)), 0)
+	} else if b.limit < b.Need {
 		y.gain += n * float64(w.Gain)
+		y.withheld += n * float64(w.Gain) * float64(b.Need-b.limit) / float64(b.hw.Peak)
 		y.watts += n * float64(w.Draw) * float64(b.hw.Peak)
 	}
 }
@@ -33,7 +40,7 @@ func (y *yield) add(b *bid) {
 // of returns the work that a higher level adds. Speed is taken to be a parabola that has
 // the present slope, and levels out at full speed.
 func (y *yield) of(rise float64) float64 {
-	lacking := y.accelerators - y.work
+	lacking := max(y.accelerators-y.work, y.withheld/2)
 	if lacking <= 0 {
 		return 0
 	}
@@ -41,30 +48,30 @@ func (y *yield) of(rise float64) float64 {
 	return lacking * (1 - left*left)
 }
 
-// forgoneMemoryS is the time over which the rises are averaged, which is several of any job's cycles.
+// forgoneMemoryS is the time over which the figures are averaged, which is several of any job's cycles.
 const forgoneMemoryS = 20
 
-// forgone follows how much higher the level could be.
+// ratingUse is the part of the worked-out gain that a modest rating brings in simulation, since the
+// nodes run short of credit at times. See journal/what-status-says-is-forgone.md.
+const ratingUse = 0.75
+
+// forgone has the means of each round's Forgone, and of the watts that the cap leaves undrawn.
 type forgone struct {
-	// These are the mean rises that the grants would allow if there were no band, and that a modest
-	// rating would then add. spare is the mean of the watts that the cap leaves undrawn.
-	unbanded, rated, spare float64
 	Forgone
+	spare float64
 }
 
 // follow takes a round's level and its bound, and the levels that the grants allow as they are and under a modest rating.
+// Either rise is of use only as far as the cap has watts to spare in the mean.
 func (f *forgone) follow(r *round, level float64, bound Bound, afforded, rated float64) {
-	const top = 1 + MostShift
-	w, unbanded := weight(r.elapsed, min(r.age/2, forgoneMemoryS)), 0.0
-	if bound == ByBand {
-		unbanded = max(min(afforded, top)-level, 0)
-	}
-	f.unbanded = mix(f.unbanded, unbanded, w)
-	f.rated = mix(f.rated, max(min(rated, top)-afforded, 0), w)
+	w, y := weight(r.elapsed, min(r.age/4, forgoneMemoryS)), &r.yield
 	f.spare = mix(f.spare, r.limit-r.unleased-r.unsure-r.measured+r.ballast, w)
-
-	y := &r.yield
-	drawn := f.spare / max(y.watts, 1)
-	swing := y.of(min(f.unbanded, drawn))
-	f.Forgone = Forgone{float32(y.work), float32(y.of(min(f.unbanded+f.rated, drawn)) - swing), float32(swing)}
+	drawn, unbanded := f.spare/max(y.watts, 1), 0.0
+	if bound == ByBand {
+		unbanded = afforded - level
+	}
+	swing := y.of(min(unbanded, drawn))
+	rating := ratingUse * (y.of(min(unbanded+max(rated-afforded, 0), drawn)) - swing)
+	toward := func(mean float32, now float64) float32 { return float32(mix(float64(mean), now, w)) }
+	f.Forgone = Forgone{toward(f.Work, y.work), toward(f.Rating, rating), toward(f.Swing, swing+y.delayed)}
 }
