@@ -23,6 +23,7 @@ type launch struct {
 	Env     map[string]string
 	Dir     string
 	LogFile string
+	Notes   []string // with which the log begins
 	// Home is the account's, for which SpareHome stands in if it is not there. AtHome says that Dir is Home.
 	Home, SpareHome string
 	AtHome          bool

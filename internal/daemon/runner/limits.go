@@ -12,7 +12,7 @@ import (
 )
 
 // Limits bounds what a task's processes take together. Zero is no limit. A task
-// with a limit that its node cannot enforce does not start.
+// runs without a limit whose controller its node lacks, and its log says so.
 type Limits struct {
 	// MilliCPUs is processor time, in thousandths of a processor. Over it, the task is slowed.
 	MilliCPUs int64
@@ -28,36 +28,51 @@ const (
 	vacateRounds = 16
 )
 
-// limit puts limits on a group that holds no process yet.
-func (g cgroup) limit(limits Limits) error {
-	switch {
-	case limits == Limits{}:
-		return nil
-	case limits.MemoryBytes < 0 || limits.MilliCPUs != 0 && limits.MilliCPUs < leastMilliCPUs:
-		return fmt.Errorf("the limits %+v are too low", limits)
-	case g == "":
-		return errors.New("this node gives tasks no cgroups, and so cannot limit their processors or memory")
+// limit puts limits on a group that holds no process yet. It returns a note for each whose controller the node lacks.
+func (g cgroup) limit(limits Limits) (notes []string, _ error) {
+	if limits.MemoryBytes < 0 || limits.MilliCPUs != 0 && limits.MilliCPUs < leastMilliCPUs {
+		return nil, fmt.Errorf("the limits %+v are too low", limits)
 	}
-	if limits.MilliCPUs > 0 {
-		quota := fmt.Sprint(limits.MilliCPUs*(cpuPeriodMicros/1000), cpuPeriodMicros)
-		if err := cmp.Or(g.enable("cpu"), g.write("cpu.max", quota)); err != nil {
-			return fmt.Errorf("this node cannot limit a task's processors: %w", err)
+	for _, l := range []struct {
+		flag, controller string
+		amount           int64
+		set              func(int64) error
+	}{
+		{"--cpus", "cpu", limits.MilliCPUs, g.limitProcessors},
+		{"--mem", "memory", limits.MemoryBytes, g.limitMemory},
+	} {
+		if l.amount == 0 {
+			continue
+		}
+		if err := g.enable(l.controller); err != nil {
+			notes = append(notes, fmt.Sprintf("%s is not enforced on this node: %v", l.flag, err))
+			continue
+		}
+		if err := l.set(l.amount); err != nil {
+			return nil, fmt.Errorf("this node cannot enforce %s: %w", l.flag, err)
 		}
 	}
-	if limits.MemoryBytes > 0 {
-		err := cmp.Or(g.enable("memory"), g.write("memory.max", strconv.FormatInt(limits.MemoryBytes, 10)), g.write("memory.oom.group", "1"))
-		if swap := g.write("memory.swap.max", "0"); !errors.Is(swap, fs.ErrNotExist) { // a kernel without swap has no such file
-			err = cmp.Or(err, swap)
-		}
-		if err != nil {
-			return fmt.Errorf("this node cannot limit a task's memory: %w", err)
-		}
+	return notes, nil
+}
+
+func (g cgroup) limitProcessors(milliCPUs int64) error {
+	return g.write("cpu.max", fmt.Sprint(milliCPUs*(cpuPeriodMicros/1000), cpuPeriodMicros))
+}
+
+func (g cgroup) limitMemory(bytes int64) error {
+	err := cmp.Or(g.write("memory.max", strconv.FormatInt(bytes, 10)), g.write("memory.oom.group", "1"))
+	swap := g.write("memory.swap.max", "0")
+	if errors.Is(swap, fs.ErrNotExist) { // a kernel without swap has no such file
+		return err
 	}
-	return nil
+	return cmp.Or(err, swap)
 }
 
 // enable hands a controller down to a task's group, through the two above it.
 func (g cgroup) enable(controller string) error {
+	if g == "" {
+		return errors.New("it gives tasks no cgroups")
+	}
 	tasks, top := g.parent(), g.parent().parent()
 	if err := top.checkOffers(controller); err != nil {
 		return err

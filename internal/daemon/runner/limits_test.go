@@ -55,15 +55,32 @@ func TestATaskOverItsProcessorsIsSlowed(t *testing.T) {
 	})
 }
 
-func TestALimitThatCannotBeKeptStopsTheTaskFromStarting(t *testing.T) {
-	r := newRig(t, limited(Limits{MemoryBytes: 1 << 30}, shell("true")), func(c *Config) {
+func TestATaskRunsWithoutALimitThatCannotBeKeptAndIsToldSo(t *testing.T) {
+	r := newRig(t, limited(Limits{MilliCPUs: 1000, MemoryBytes: 1 << 30}, shell("echo ran")), func(c *Config) {
 		c.findCgroup = func() (cgroup, error) { return "", errors.ErrUnsupported }
 	})
-	r.expectEnd(wire.TaskFailed, cannotStart)
-	r.expectOutput("cannot limit")
+	r.expectEnd(wire.TaskDone, 0)
+	const why = " is not enforced on this node: it gives tasks no cgroups\n"
+	r.expectOutput("splay: --cpus" + why + "splay: --mem" + why + "ran\n")
 	r.next(limited(Limits{MilliCPUs: 1}, shell("true")))
 	r.expectEnd(wire.TaskFailed, cannotStart)
 	r.expectOutput("too low")
+}
+
+func TestAMissingControllerCostsOnlyItsOwnLimit(t *testing.T) {
+	top := cgroup(t.TempDir())
+	task := cgroup(top.path("splay/task"))
+	must(t, os.MkdirAll(string(task), 0o700))
+	must(t, os.WriteFile(top.path("cgroup.controllers"), []byte("memory pids\n"), 0o600))
+	for _, file := range []string{"cgroup.subtree_control", "splay/cgroup.subtree_control", "splay/task/memory.max", "splay/task/memory.oom.group"} {
+		must(t, os.WriteFile(top.path(file), nil, 0o600))
+	}
+	notes, err := task.limit(Limits{MilliCPUs: 1000, MemoryBytes: 4096})
+	must(t, err)
+	most, _ := os.ReadFile(task.path("memory.max"))
+	if len(notes) != 1 || !strings.HasPrefix(notes[0], "--cpus is not enforced") || string(most) != "4096" {
+		t.Errorf("the notes are %q, and the memory's limit is %q", notes, most)
+	}
 }
 
 // occupiedGroup returns a group with a process in it, as a service manager delegates one.

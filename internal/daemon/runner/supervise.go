@@ -48,6 +48,9 @@ func Supervise(ctx context.Context) error {
 	threads.Reserve(supervisorThreads)
 	told := takeOrders(os.NewFile(lineDescriptor, lineFile), l.Deadline)
 	log := openLog(here, l.LogBytes)
+	for _, note := range l.Notes {
+		fmt.Fprintln(log, "splay:", note)
+	}
 	ended, err := supervise(ctx, l, log, told)
 	if err != nil {
 		fmt.Fprintf(log, "splay: this node cannot start a task: %v\n", err)
