@@ -106,3 +106,4 @@ A seed now costs about 58 ms of one core, a rated one 360 ms, an upgrade 88 ms a
 - **1 plain seed in 40,000: a read gave an allocation that the record lacked.** The node had been given it with no lease, and its agent told the meter only of what it could use. The read was right.
 - **1 plain seed in 44,000 passed the cap.** A fenced machine had booted again and been given an allocation before the fence's success was committed, since there was no leader. That record freed its watts, and it was then cut off. No server now raises the allocation of a node that is being fenced.
 - **1 sealed seed in 1,100: a node passed its allocation.** Its standing limits were of a higher allocation. The guard refused to raise to them, but after a reset it lowered only that far. It now fits them to the allocation.
+- **1 vacant seed in 250: an idle node burnt ballast on a floor that it had lent.** It had a task that was stopped before it could start, and only accelerators with no task checked for the floor.

@@ -20,6 +20,15 @@ func TestVacantSearch(t *testing.T) {
 	})
 }
 
+// A task that is told to stop before it starts is taken at once, and the feeder's fill applies to it.
+func TestANodeThatLacksItsFloorBurnsNothingForATaskThatNeverStarts(t *testing.T) {
+	trial := newTrial(3100233)
+	trial.vacant, trial.rated, trial.wired = true, true, &wired{}
+	if err := trial.run(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // vacateSite leaves about half of the nodes without a steady job, and states what they then draw.
 func (t *trial) vacateSite() string {
 	s := t.scenario

@@ -84,7 +84,8 @@ func (a *Agent) burn(now mono.Time) (changed bool) {
 		return false
 	}
 	for i := range a.tasks {
-		changed = !a.tasks[i].ended && a.burnIn(now, &a.tasks[i], &a.demand.Claims[i]) || changed
+		// A node that lacks its floor may have a task that was told to stop before it could start.
+		changed = !a.tasks[i].ended && a.vacancy.hasFloor && a.burnIn(now, &a.tasks[i], &a.demand.Claims[i]) || changed
 	}
 	for slot := range b.cards {
 		if b.cards[slot].idle {
