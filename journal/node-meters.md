@@ -62,4 +62,6 @@ The fixed limit draws 101% of the cap, since a run of 240 s lets it spend the ra
 
 The agent reads one resource that the operator names, and searches for none: a node can have several chassis, and only the operator knows which is the whole. The properties were checked against DMTF's mockups of `Sensor` and `EnvironmentMetrics`, and against the text of the `Power` schema as gofish carries it.
 
+On real processes, 12 nodes read a Redfish mock for 150 s while six meters froze and three nodes' sensors broke. They drew 93.5% of the cap and used 2% of the rating, where a simulation with no meters drew 86.5%.
+
 A base changes by the enrolment that an agent repeats at each start. A lower floor is released, and a higher one waits for its ticket as a new node's does.
