@@ -36,17 +36,20 @@ const (
 	// The peaks of the draw are being trimmed, well under any cap.
 	Bound_BOUND_PEAKS        Bound = 4
 	Bound_BOUND_SWING_BUDGET Bound = 5
+	// A limit of the wiring, such as a rack.
+	Bound_BOUND_NAMED_LIMIT Bound = 240
 )
 
 // Enum value maps for Bound.
 var (
 	Bound_name = map[int32]string{
-		0: "BOUND_UNSPECIFIED",
-		1: "BOUND_NONE",
-		2: "BOUND_CAP",
-		3: "BOUND_FEEDER_CAP",
-		4: "BOUND_PEAKS",
-		5: "BOUND_SWING_BUDGET",
+		0:   "BOUND_UNSPECIFIED",
+		1:   "BOUND_NONE",
+		2:   "BOUND_CAP",
+		3:   "BOUND_FEEDER_CAP",
+		4:   "BOUND_PEAKS",
+		5:   "BOUND_SWING_BUDGET",
+		240: "BOUND_NAMED_LIMIT",
 	}
 	Bound_value = map[string]int32{
 		"BOUND_UNSPECIFIED":  0,
@@ -55,6 +58,7 @@ var (
 		"BOUND_FEEDER_CAP":   3,
 		"BOUND_PEAKS":        4,
 		"BOUND_SWING_BUDGET": 5,
+		"BOUND_NAMED_LIMIT":  240,
 	}
 )
 
@@ -310,6 +314,8 @@ type GetSiteResponse struct {
 	Contract *Contract `protobuf:"bytes,115,opt,name=contract,proto3" json:"contract,omitempty"`
 	// Those that are not over, in the order in which they begin.
 	Curtailments []*Curtailment `protobuf:"bytes,260,rep,name=curtailments,proto3" json:"curtailments,omitempty"`
+	// Left out unless the wiring has a limit with a hard figure.
+	Wiring *WiringSummary `protobuf:"bytes,240,opt,name=wiring,proto3" json:"wiring,omitempty"`
 	// Unset if there are none.
 	ImposedLimits *ImposedLimits `protobuf:"bytes,220,opt,name=imposed_limits,json=imposedLimits,proto3" json:"imposed_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -545,6 +551,13 @@ func (x *GetSiteResponse) GetContract() *Contract {
 func (x *GetSiteResponse) GetCurtailments() []*Curtailment {
 	if x != nil {
 		return x.Curtailments
+	}
+	return nil
+}
+
+func (x *GetSiteResponse) GetWiring() *WiringSummary {
+	if x != nil {
+		return x.Wiring
 	}
 	return nil
 }
@@ -1011,6 +1024,76 @@ func (x *Telemetry) GetSwingCost() float64 {
 	return 0
 }
 
+// WiringSummary counts the named limits that need a look. GetWiring names them.
+type WiringSummary struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Binding    uint32                 `protobuf:"varint,1,opt,name=binding,proto3" json:"binding,omitempty"`
+	NotInForce uint32                 `protobuf:"varint,2,opt,name=not_in_force,json=notInForce,proto3" json:"not_in_force,omitempty"`
+	Down       uint32                 `protobuf:"varint,3,opt,name=down,proto3" json:"down,omitempty"`
+	// The supply has a reserve, which goes unused for want of a fresh report.
+	ReserveUnreported bool `protobuf:"varint,4,opt,name=reserve_unreported,json=reserveUnreported,proto3" json:"reserve_unreported,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *WiringSummary) Reset() {
+	*x = WiringSummary{}
+	mi := &file_splay_v1_site_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WiringSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WiringSummary) ProtoMessage() {}
+
+func (x *WiringSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_site_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WiringSummary.ProtoReflect.Descriptor instead.
+func (*WiringSummary) Descriptor() ([]byte, []int) {
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WiringSummary) GetBinding() uint32 {
+	if x != nil {
+		return x.Binding
+	}
+	return 0
+}
+
+func (x *WiringSummary) GetNotInForce() uint32 {
+	if x != nil {
+		return x.NotInForce
+	}
+	return 0
+}
+
+func (x *WiringSummary) GetDown() uint32 {
+	if x != nil {
+		return x.Down
+	}
+	return 0
+}
+
+func (x *WiringSummary) GetReserveUnreported() bool {
+	if x != nil {
+		return x.ReserveUnreported
+	}
+	return false
+}
+
 type Feeder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1044,7 +1127,7 @@ type Feeder struct {
 
 func (x *Feeder) Reset() {
 	*x = Feeder{}
-	mi := &file_splay_v1_site_proto_msgTypes[4]
+	mi := &file_splay_v1_site_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1139,7 @@ func (x *Feeder) String() string {
 func (*Feeder) ProtoMessage() {}
 
 func (x *Feeder) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[4]
+	mi := &file_splay_v1_site_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1152,7 @@ func (x *Feeder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feeder.ProtoReflect.Descriptor instead.
 func (*Feeder) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{4}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Feeder) GetId() uint32 {
@@ -1199,7 +1282,7 @@ type GetCoherenceRequest struct {
 
 func (x *GetCoherenceRequest) Reset() {
 	*x = GetCoherenceRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[5]
+	mi := &file_splay_v1_site_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1294,7 @@ func (x *GetCoherenceRequest) String() string {
 func (*GetCoherenceRequest) ProtoMessage() {}
 
 func (x *GetCoherenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[5]
+	mi := &file_splay_v1_site_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1307,7 @@ func (x *GetCoherenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoherenceRequest.ProtoReflect.Descriptor instead.
 func (*GetCoherenceRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{5}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{6}
 }
 
 // GetCoherenceResponse is telemetry, so it always has an age.
@@ -1249,7 +1332,7 @@ type GetCoherenceResponse struct {
 
 func (x *GetCoherenceResponse) Reset() {
 	*x = GetCoherenceResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[6]
+	mi := &file_splay_v1_site_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1344,7 @@ func (x *GetCoherenceResponse) String() string {
 func (*GetCoherenceResponse) ProtoMessage() {}
 
 func (x *GetCoherenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[6]
+	mi := &file_splay_v1_site_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1357,7 @@ func (x *GetCoherenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoherenceResponse.ProtoReflect.Descriptor instead.
 func (*GetCoherenceResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{6}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetCoherenceResponse) GetAgeS() float64 {
@@ -1363,7 +1446,7 @@ type Cohort struct {
 
 func (x *Cohort) Reset() {
 	*x = Cohort{}
-	mi := &file_splay_v1_site_proto_msgTypes[7]
+	mi := &file_splay_v1_site_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1458,7 @@ func (x *Cohort) String() string {
 func (*Cohort) ProtoMessage() {}
 
 func (x *Cohort) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[7]
+	mi := &file_splay_v1_site_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1471,7 @@ func (x *Cohort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cohort.ProtoReflect.Descriptor instead.
 func (*Cohort) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{7}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Cohort) GetPeriodS() float64 {
@@ -1475,7 +1558,7 @@ type Spectrum struct {
 
 func (x *Spectrum) Reset() {
 	*x = Spectrum{}
-	mi := &file_splay_v1_site_proto_msgTypes[8]
+	mi := &file_splay_v1_site_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1570,7 @@ func (x *Spectrum) String() string {
 func (*Spectrum) ProtoMessage() {}
 
 func (x *Spectrum) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[8]
+	mi := &file_splay_v1_site_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1583,7 @@ func (x *Spectrum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spectrum.ProtoReflect.Descriptor instead.
 func (*Spectrum) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{8}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Spectrum) GetStepHz() float64 {
@@ -1542,7 +1625,7 @@ type Line struct {
 
 func (x *Line) Reset() {
 	*x = Line{}
-	mi := &file_splay_v1_site_proto_msgTypes[9]
+	mi := &file_splay_v1_site_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1637,7 @@ func (x *Line) String() string {
 func (*Line) ProtoMessage() {}
 
 func (x *Line) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[9]
+	mi := &file_splay_v1_site_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1650,7 @@ func (x *Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Line.ProtoReflect.Descriptor instead.
 func (*Line) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{9}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Line) GetPeriodS() float64 {
@@ -1612,7 +1695,7 @@ type Loop struct {
 
 func (x *Loop) Reset() {
 	*x = Loop{}
-	mi := &file_splay_v1_site_proto_msgTypes[10]
+	mi := &file_splay_v1_site_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1707,7 @@ func (x *Loop) String() string {
 func (*Loop) ProtoMessage() {}
 
 func (x *Loop) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[10]
+	mi := &file_splay_v1_site_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1720,7 @@ func (x *Loop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loop.ProtoReflect.Descriptor instead.
 func (*Loop) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{10}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Loop) GetName() string {
@@ -1708,7 +1791,7 @@ type Surge struct {
 
 func (x *Surge) Reset() {
 	*x = Surge{}
-	mi := &file_splay_v1_site_proto_msgTypes[11]
+	mi := &file_splay_v1_site_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1803,7 @@ func (x *Surge) String() string {
 func (*Surge) ProtoMessage() {}
 
 func (x *Surge) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[11]
+	mi := &file_splay_v1_site_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1816,7 @@ func (x *Surge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surge.ProtoReflect.Descriptor instead.
 func (*Surge) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{11}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Surge) GetRatio() float64 {
@@ -1763,7 +1846,7 @@ type Band struct {
 
 func (x *Band) Reset() {
 	*x = Band{}
-	mi := &file_splay_v1_site_proto_msgTypes[12]
+	mi := &file_splay_v1_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1858,7 @@ func (x *Band) String() string {
 func (*Band) ProtoMessage() {}
 
 func (x *Band) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[12]
+	mi := &file_splay_v1_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1871,7 @@ func (x *Band) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Band.ProtoReflect.Descriptor instead.
 func (*Band) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{12}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Band) GetLowHz() float64 {
@@ -1826,7 +1909,7 @@ type GridLimit struct {
 
 func (x *GridLimit) Reset() {
 	*x = GridLimit{}
-	mi := &file_splay_v1_site_proto_msgTypes[13]
+	mi := &file_splay_v1_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1921,7 @@ func (x *GridLimit) String() string {
 func (*GridLimit) ProtoMessage() {}
 
 func (x *GridLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[13]
+	mi := &file_splay_v1_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1934,7 @@ func (x *GridLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridLimit.ProtoReflect.Descriptor instead.
 func (*GridLimit) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{13}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GridLimit) GetWindowS() float64 {
@@ -1902,7 +1985,7 @@ type Contract struct {
 
 func (x *Contract) Reset() {
 	*x = Contract{}
-	mi := &file_splay_v1_site_proto_msgTypes[14]
+	mi := &file_splay_v1_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1997,7 @@ func (x *Contract) String() string {
 func (*Contract) ProtoMessage() {}
 
 func (x *Contract) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[14]
+	mi := &file_splay_v1_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2010,7 @@ func (x *Contract) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contract.ProtoReflect.Descriptor instead.
 func (*Contract) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{14}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Contract) GetSealing() Sealing {
@@ -2002,7 +2085,7 @@ type Margin struct {
 
 func (x *Margin) Reset() {
 	*x = Margin{}
-	mi := &file_splay_v1_site_proto_msgTypes[15]
+	mi := &file_splay_v1_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2097,7 @@ func (x *Margin) String() string {
 func (*Margin) ProtoMessage() {}
 
 func (x *Margin) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[15]
+	mi := &file_splay_v1_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2110,7 @@ func (x *Margin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Margin.ProtoReflect.Descriptor instead.
 func (*Margin) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{15}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Margin) GetLimit() *GridLimit {
@@ -2078,7 +2161,7 @@ type SetSwingRequest struct {
 
 func (x *SetSwingRequest) Reset() {
 	*x = SetSwingRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[16]
+	mi := &file_splay_v1_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2173,7 @@ func (x *SetSwingRequest) String() string {
 func (*SetSwingRequest) ProtoMessage() {}
 
 func (x *SetSwingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[16]
+	mi := &file_splay_v1_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2186,7 @@ func (x *SetSwingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwingRequest.ProtoReflect.Descriptor instead.
 func (*SetSwingRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{16}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetSwingRequest) GetBudgetW() float64 {
@@ -2163,7 +2246,7 @@ type SetSwingResponse struct {
 
 func (x *SetSwingResponse) Reset() {
 	*x = SetSwingResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[17]
+	mi := &file_splay_v1_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2258,7 @@ func (x *SetSwingResponse) String() string {
 func (*SetSwingResponse) ProtoMessage() {}
 
 func (x *SetSwingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[17]
+	mi := &file_splay_v1_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2271,7 @@ func (x *SetSwingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwingResponse.ProtoReflect.Descriptor instead.
 func (*SetSwingResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{17}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{18}
 }
 
 type SetCapRequest struct {
@@ -2208,7 +2291,7 @@ type SetCapRequest struct {
 
 func (x *SetCapRequest) Reset() {
 	*x = SetCapRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[18]
+	mi := &file_splay_v1_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2303,7 @@ func (x *SetCapRequest) String() string {
 func (*SetCapRequest) ProtoMessage() {}
 
 func (x *SetCapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[18]
+	mi := &file_splay_v1_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2316,7 @@ func (x *SetCapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCapRequest.ProtoReflect.Descriptor instead.
 func (*SetCapRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{18}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetCapRequest) GetCapW() float64 {
@@ -2291,7 +2374,7 @@ type SetCapResponse struct {
 
 func (x *SetCapResponse) Reset() {
 	*x = SetCapResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[19]
+	mi := &file_splay_v1_site_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2386,7 @@ func (x *SetCapResponse) String() string {
 func (*SetCapResponse) ProtoMessage() {}
 
 func (x *SetCapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[19]
+	mi := &file_splay_v1_site_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2399,7 @@ func (x *SetCapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCapResponse.ProtoReflect.Descriptor instead.
 func (*SetCapResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{19}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetCapResponse) GetInForce() bool {
@@ -2363,7 +2446,7 @@ type ListCapChangesRequest struct {
 
 func (x *ListCapChangesRequest) Reset() {
 	*x = ListCapChangesRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[20]
+	mi := &file_splay_v1_site_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2458,7 @@ func (x *ListCapChangesRequest) String() string {
 func (*ListCapChangesRequest) ProtoMessage() {}
 
 func (x *ListCapChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[20]
+	mi := &file_splay_v1_site_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2471,7 @@ func (x *ListCapChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCapChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListCapChangesRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{20}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListCapChangesRequest) GetConsistency() Consistency {
@@ -2409,7 +2492,7 @@ type ListCapChangesResponse struct {
 
 func (x *ListCapChangesResponse) Reset() {
 	*x = ListCapChangesResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[21]
+	mi := &file_splay_v1_site_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2504,7 @@ func (x *ListCapChangesResponse) String() string {
 func (*ListCapChangesResponse) ProtoMessage() {}
 
 func (x *ListCapChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[21]
+	mi := &file_splay_v1_site_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2517,7 @@ func (x *ListCapChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCapChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListCapChangesResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{21}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListCapChangesResponse) GetFreshness() *Freshness {
@@ -2467,7 +2550,7 @@ type CapChange struct {
 
 func (x *CapChange) Reset() {
 	*x = CapChange{}
-	mi := &file_splay_v1_site_proto_msgTypes[22]
+	mi := &file_splay_v1_site_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2562,7 @@ func (x *CapChange) String() string {
 func (*CapChange) ProtoMessage() {}
 
 func (x *CapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[22]
+	mi := &file_splay_v1_site_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2575,7 @@ func (x *CapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapChange.ProtoReflect.Descriptor instead.
 func (*CapChange) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{22}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CapChange) GetAt() *timestamppb.Timestamp {
@@ -2554,7 +2637,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[23]
+	mi := &file_splay_v1_site_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2649,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[23]
+	mi := &file_splay_v1_site_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2662,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{23}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LockRequest) GetClusters() uint32 {
@@ -2597,7 +2680,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[24]
+	mi := &file_splay_v1_site_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2692,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[24]
+	mi := &file_splay_v1_site_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2705,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{24}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{25}
 }
 
 type StallRequest struct {
@@ -2635,7 +2718,7 @@ type StallRequest struct {
 
 func (x *StallRequest) Reset() {
 	*x = StallRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[25]
+	mi := &file_splay_v1_site_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2730,7 @@ func (x *StallRequest) String() string {
 func (*StallRequest) ProtoMessage() {}
 
 func (x *StallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[25]
+	mi := &file_splay_v1_site_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2743,7 @@ func (x *StallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StallRequest.ProtoReflect.Descriptor instead.
 func (*StallRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{25}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StallRequest) GetSeconds() float64 {
@@ -2678,7 +2761,7 @@ type StallResponse struct {
 
 func (x *StallResponse) Reset() {
 	*x = StallResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[26]
+	mi := &file_splay_v1_site_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2773,7 @@ func (x *StallResponse) String() string {
 func (*StallResponse) ProtoMessage() {}
 
 func (x *StallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[26]
+	mi := &file_splay_v1_site_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2786,7 @@ func (x *StallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StallResponse.ProtoReflect.Descriptor instead.
 func (*StallResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{26}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{27}
 }
 
 var File_splay_v1_site_proto protoreflect.FileDescriptor
@@ -2713,7 +2796,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x16splay/v1/curtail.proto\x1a\x15splay/v1/outage.proto\"f\n" +
 	"\x0eGetSiteRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x1b\n" +
-	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xeb\b\n" +
+	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\x9d\t\n" +
 	"\x0fGetSiteResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x13\n" +
 	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\x12#\n" +
@@ -2747,7 +2830,8 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x0esecond_limit_w\x18\x17 \x01(\x01R\fsecondLimitW\x12\"\n" +
 	"\x04band\x18\x18 \x01(\v2\x0e.splay.v1.BandR\x04band\x12.\n" +
 	"\bcontract\x18s \x01(\v2\x12.splay.v1.ContractR\bcontract\x12:\n" +
-	"\fcurtailments\x18\x84\x02 \x03(\v2\x15.splay.v1.CurtailmentR\fcurtailments\x12?\n" +
+	"\fcurtailments\x18\x84\x02 \x03(\v2\x15.splay.v1.CurtailmentR\fcurtailments\x120\n" +
+	"\x06wiring\x18\xf0\x01 \x01(\v2\x17.splay.v1.WiringSummaryR\x06wiring\x12?\n" +
 	"\x0eimposed_limits\x18\xdc\x01 \x01(\v2\x17.splay.v1.ImposedLimitsR\rimposedLimits\"a\n" +
 	"\rImposedLimits\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\rR\x05nodes\x12\x19\n" +
@@ -2803,7 +2887,13 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\n" +
 	"swing_cost\x18\xdd\x01 \x01(\x01R\tswingCostB\r\n" +
 	"\v_returned_sB\x13\n" +
-	"\x11_band_amplitude_w\"\x8d\x04\n" +
+	"\x11_band_amplitude_w\"\x8e\x01\n" +
+	"\rWiringSummary\x12\x18\n" +
+	"\abinding\x18\x01 \x01(\rR\abinding\x12 \n" +
+	"\fnot_in_force\x18\x02 \x01(\rR\n" +
+	"notInForce\x12\x12\n" +
+	"\x04down\x18\x03 \x01(\rR\x04down\x12-\n" +
+	"\x12reserve_unreported\x18\x04 \x01(\bR\x11reserveUnreported\"\x8d\x04\n" +
 	"\x06Feeder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x13\n" +
 	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\x12\x19\n" +
@@ -2950,7 +3040,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\fLockResponse\"(\n" +
 	"\fStallRequest\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\"\x0f\n" +
-	"\rStallResponse*|\n" +
+	"\rStallResponse*\x94\x01\n" +
 	"\x05Bound\x12\x15\n" +
 	"\x11BOUND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2958,7 +3048,8 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\tBOUND_CAP\x10\x02\x12\x14\n" +
 	"\x10BOUND_FEEDER_CAP\x10\x03\x12\x0f\n" +
 	"\vBOUND_PEAKS\x10\x04\x12\x16\n" +
-	"\x12BOUND_SWING_BUDGET\x10\x05*\xab\x01\n" +
+	"\x12BOUND_SWING_BUDGET\x10\x05\x12\x16\n" +
+	"\x11BOUND_NAMED_LIMIT\x10\xf0\x01*\xab\x01\n" +
 	"\aBurning\x12\x17\n" +
 	"\x13BURNING_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fBURNING_NONE\x10\x01\x12\x15\n" +
@@ -2987,7 +3078,7 @@ func file_splay_v1_site_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_site_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_splay_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_splay_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_splay_v1_site_proto_goTypes = []any{
 	(Bound)(0),                     // 0: splay.v1.Bound
 	(Burning)(0),                   // 1: splay.v1.Burning
@@ -2996,75 +3087,77 @@ var file_splay_v1_site_proto_goTypes = []any{
 	(*GetSiteResponse)(nil),        // 4: splay.v1.GetSiteResponse
 	(*ImposedLimits)(nil),          // 5: splay.v1.ImposedLimits
 	(*Telemetry)(nil),              // 6: splay.v1.Telemetry
-	(*Feeder)(nil),                 // 7: splay.v1.Feeder
-	(*GetCoherenceRequest)(nil),    // 8: splay.v1.GetCoherenceRequest
-	(*GetCoherenceResponse)(nil),   // 9: splay.v1.GetCoherenceResponse
-	(*Cohort)(nil),                 // 10: splay.v1.Cohort
-	(*Spectrum)(nil),               // 11: splay.v1.Spectrum
-	(*Line)(nil),                   // 12: splay.v1.Line
-	(*Loop)(nil),                   // 13: splay.v1.Loop
-	(*Surge)(nil),                  // 14: splay.v1.Surge
-	(*Band)(nil),                   // 15: splay.v1.Band
-	(*GridLimit)(nil),              // 16: splay.v1.GridLimit
-	(*Contract)(nil),               // 17: splay.v1.Contract
-	(*Margin)(nil),                 // 18: splay.v1.Margin
-	(*SetSwingRequest)(nil),        // 19: splay.v1.SetSwingRequest
-	(*SetSwingResponse)(nil),       // 20: splay.v1.SetSwingResponse
-	(*SetCapRequest)(nil),          // 21: splay.v1.SetCapRequest
-	(*SetCapResponse)(nil),         // 22: splay.v1.SetCapResponse
-	(*ListCapChangesRequest)(nil),  // 23: splay.v1.ListCapChangesRequest
-	(*ListCapChangesResponse)(nil), // 24: splay.v1.ListCapChangesResponse
-	(*CapChange)(nil),              // 25: splay.v1.CapChange
-	(*LockRequest)(nil),            // 26: splay.v1.LockRequest
-	(*LockResponse)(nil),           // 27: splay.v1.LockResponse
-	(*StallRequest)(nil),           // 28: splay.v1.StallRequest
-	(*StallResponse)(nil),          // 29: splay.v1.StallResponse
-	(Consistency)(0),               // 30: splay.v1.Consistency
-	(*Freshness)(nil),              // 31: splay.v1.Freshness
-	(*Outage)(nil),                 // 32: splay.v1.Outage
-	(*Curtailment)(nil),            // 33: splay.v1.Curtailment
-	(*timestamppb.Timestamp)(nil),  // 34: google.protobuf.Timestamp
+	(*WiringSummary)(nil),          // 7: splay.v1.WiringSummary
+	(*Feeder)(nil),                 // 8: splay.v1.Feeder
+	(*GetCoherenceRequest)(nil),    // 9: splay.v1.GetCoherenceRequest
+	(*GetCoherenceResponse)(nil),   // 10: splay.v1.GetCoherenceResponse
+	(*Cohort)(nil),                 // 11: splay.v1.Cohort
+	(*Spectrum)(nil),               // 12: splay.v1.Spectrum
+	(*Line)(nil),                   // 13: splay.v1.Line
+	(*Loop)(nil),                   // 14: splay.v1.Loop
+	(*Surge)(nil),                  // 15: splay.v1.Surge
+	(*Band)(nil),                   // 16: splay.v1.Band
+	(*GridLimit)(nil),              // 17: splay.v1.GridLimit
+	(*Contract)(nil),               // 18: splay.v1.Contract
+	(*Margin)(nil),                 // 19: splay.v1.Margin
+	(*SetSwingRequest)(nil),        // 20: splay.v1.SetSwingRequest
+	(*SetSwingResponse)(nil),       // 21: splay.v1.SetSwingResponse
+	(*SetCapRequest)(nil),          // 22: splay.v1.SetCapRequest
+	(*SetCapResponse)(nil),         // 23: splay.v1.SetCapResponse
+	(*ListCapChangesRequest)(nil),  // 24: splay.v1.ListCapChangesRequest
+	(*ListCapChangesResponse)(nil), // 25: splay.v1.ListCapChangesResponse
+	(*CapChange)(nil),              // 26: splay.v1.CapChange
+	(*LockRequest)(nil),            // 27: splay.v1.LockRequest
+	(*LockResponse)(nil),           // 28: splay.v1.LockResponse
+	(*StallRequest)(nil),           // 29: splay.v1.StallRequest
+	(*StallResponse)(nil),          // 30: splay.v1.StallResponse
+	(Consistency)(0),               // 31: splay.v1.Consistency
+	(*Freshness)(nil),              // 32: splay.v1.Freshness
+	(*Outage)(nil),                 // 33: splay.v1.Outage
+	(*Curtailment)(nil),            // 34: splay.v1.Curtailment
+	(*timestamppb.Timestamp)(nil),  // 35: google.protobuf.Timestamp
 }
 var file_splay_v1_site_proto_depIdxs = []int32{
-	30, // 0: splay.v1.GetSiteRequest.consistency:type_name -> splay.v1.Consistency
-	31, // 1: splay.v1.GetSiteResponse.freshness:type_name -> splay.v1.Freshness
+	31, // 0: splay.v1.GetSiteRequest.consistency:type_name -> splay.v1.Consistency
+	32, // 1: splay.v1.GetSiteResponse.freshness:type_name -> splay.v1.Freshness
 	6,  // 2: splay.v1.GetSiteResponse.telemetry:type_name -> splay.v1.Telemetry
-	7,  // 3: splay.v1.GetSiteResponse.feeders:type_name -> splay.v1.Feeder
-	14, // 4: splay.v1.GetSiteResponse.surge:type_name -> splay.v1.Surge
-	14, // 5: splay.v1.GetSiteResponse.surge_in_force:type_name -> splay.v1.Surge
-	32, // 6: splay.v1.GetSiteResponse.outage:type_name -> splay.v1.Outage
-	15, // 7: splay.v1.GetSiteResponse.band:type_name -> splay.v1.Band
-	17, // 8: splay.v1.GetSiteResponse.contract:type_name -> splay.v1.Contract
-	33, // 9: splay.v1.GetSiteResponse.curtailments:type_name -> splay.v1.Curtailment
-	5,  // 10: splay.v1.GetSiteResponse.imposed_limits:type_name -> splay.v1.ImposedLimits
-	0,  // 11: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
-	1,  // 12: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
-	14, // 13: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
-	14, // 14: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
-	0,  // 15: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
-	10, // 16: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
-	11, // 17: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
-	13, // 18: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
-	12, // 19: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
-	2,  // 20: splay.v1.Contract.sealing:type_name -> splay.v1.Sealing
-	18, // 21: splay.v1.Contract.margins:type_name -> splay.v1.Margin
-	16, // 22: splay.v1.Margin.limit:type_name -> splay.v1.GridLimit
-	15, // 23: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
-	16, // 24: splay.v1.SetSwingRequest.limits:type_name -> splay.v1.GridLimit
-	2,  // 25: splay.v1.SetSwingRequest.sealing:type_name -> splay.v1.Sealing
-	14, // 26: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
-	14, // 27: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
-	33, // 28: splay.v1.SetCapResponse.shedding:type_name -> splay.v1.Curtailment
-	30, // 29: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
-	31, // 30: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
-	25, // 31: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
-	34, // 32: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
-	14, // 33: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	8,  // 3: splay.v1.GetSiteResponse.feeders:type_name -> splay.v1.Feeder
+	15, // 4: splay.v1.GetSiteResponse.surge:type_name -> splay.v1.Surge
+	15, // 5: splay.v1.GetSiteResponse.surge_in_force:type_name -> splay.v1.Surge
+	33, // 6: splay.v1.GetSiteResponse.outage:type_name -> splay.v1.Outage
+	16, // 7: splay.v1.GetSiteResponse.band:type_name -> splay.v1.Band
+	18, // 8: splay.v1.GetSiteResponse.contract:type_name -> splay.v1.Contract
+	34, // 9: splay.v1.GetSiteResponse.curtailments:type_name -> splay.v1.Curtailment
+	7,  // 10: splay.v1.GetSiteResponse.wiring:type_name -> splay.v1.WiringSummary
+	5,  // 11: splay.v1.GetSiteResponse.imposed_limits:type_name -> splay.v1.ImposedLimits
+	0,  // 12: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
+	1,  // 13: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
+	15, // 14: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
+	15, // 15: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
+	0,  // 16: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
+	11, // 17: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
+	12, // 18: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
+	14, // 19: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
+	13, // 20: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
+	2,  // 21: splay.v1.Contract.sealing:type_name -> splay.v1.Sealing
+	19, // 22: splay.v1.Contract.margins:type_name -> splay.v1.Margin
+	17, // 23: splay.v1.Margin.limit:type_name -> splay.v1.GridLimit
+	16, // 24: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
+	17, // 25: splay.v1.SetSwingRequest.limits:type_name -> splay.v1.GridLimit
+	2,  // 26: splay.v1.SetSwingRequest.sealing:type_name -> splay.v1.Sealing
+	15, // 27: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
+	15, // 28: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
+	34, // 29: splay.v1.SetCapResponse.shedding:type_name -> splay.v1.Curtailment
+	31, // 30: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
+	32, // 31: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
+	26, // 32: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
+	35, // 33: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
+	15, // 34: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_site_proto_init() }
@@ -3076,19 +3169,19 @@ func file_splay_v1_site_proto_init() {
 	file_splay_v1_curtail_proto_init()
 	file_splay_v1_outage_proto_init()
 	file_splay_v1_site_proto_msgTypes[3].OneofWrappers = []any{}
-	file_splay_v1_site_proto_msgTypes[4].OneofWrappers = []any{}
-	file_splay_v1_site_proto_msgTypes[15].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[5].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[16].OneofWrappers = []any{}
-	file_splay_v1_site_proto_msgTypes[18].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[17].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[19].OneofWrappers = []any{}
-	file_splay_v1_site_proto_msgTypes[22].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[20].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_site_proto_rawDesc), len(file_splay_v1_site_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -326,6 +326,7 @@ GetSiteResponse = TypedDict("GetSiteResponse", {
     "band": "Band",
     "contract": "Contract",
     "curtailments": "List[Curtailment]",
+    "wiring": "WiringSummary",
     "imposed_limits": "ImposedLimits",
 }, total=False)
 GetCoherenceRequest = TypedDict("GetCoherenceRequest", {
@@ -906,6 +907,12 @@ Curtailment = TypedDict("Curtailment", {
     "reason": "str",
     "idempotency_key": "str",
     "ended_by": "str",
+}, total=False)
+WiringSummary = TypedDict("WiringSummary", {
+    "binding": "int",
+    "not_in_force": "int",
+    "down": "int",
+    "reserve_unreported": "bool",
 }, total=False)
 ImposedLimits = TypedDict("ImposedLimits", {
     "nodes": "int",

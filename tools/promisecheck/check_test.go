@@ -59,6 +59,7 @@ func sound() *record {
 			{0, 9000, change{yes(0.2, 0.3, 0)}, surge{1.25, 0.1}},
 			{wholeSite, 13000, change{yes(5, 6, 0)}, surge{}},
 		},
+		Wirings: []*wiringOrder{{[]limit{{"ups", 1, 16000, [sources][]float64{{0.5, 0.5}, {1, 1}}}}, change{yes(0, 0.1, 0)}, at(0.2, 0).From}},
 		Submissions: []*submission{
 			{Key: "a", GPUs: 8, Command: true, Submit: change{{span: at(1, 1.1), Outcome: unknown}, yes(1.2, 1.3, 1), yes(1.4, 1.5, 1)}},
 			{Key: "b", GPUs: 8, Submit: change{yes(1, 1.1, 2)}, Cancel: change{{span: at(8, 8.1), Outcome: acked, State: stopping}}},
@@ -133,6 +134,7 @@ func TestEachPlantedFaultIsCaught(t *testing.T) {
 		{"1 lease", "an allocation raised in an outage", func(r *record) { r.Holds[0] = append(r.Holds[0], lent(22, 20.3, 21.1, 0, 1501)) }},
 		{"1 floor", "a draw over the allocation", func(r *record) { r.Draws[0][5].Watts++ }},
 		{"1 floor", "an allocation drawn while it is lent", func(r *record) { r.Holds[0][2].Pledged += time.Millisecond }},
+		{"1 wiring", "a source one watt over after a loss", func(r *record) { r.Wirings[0].Limits[0].Watts-- }},
 		{"1 lease", "a long lease", func(r *record) { r.Holds[1][1].Until += time.Millisecond }},
 		{"1 lease", "a renewal without a majority", func(r *record) { r.Holds[1][2].span = at(20.1, 20.6) }},
 		{"1 lapses", "a gap on a sound node", func(r *record) { r.Holds[0] = slices.Insert(r.Holds[0], 2, leased(3.1, 3.6, 0)) }},

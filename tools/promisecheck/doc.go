@@ -8,7 +8,7 @@
 //
 // The first form starts three controllers here, and kills, freezes and wipes them. With the
 // second, you inflict the controllers' faults. That cluster must be newly founded, since the
-// check changes its caps and enrols simulated nodes; list also any controller that you mean to
+// check changes its caps and its wiring, and enrols simulated nodes; list also any controller that you mean to
 // add. Afterwards, say when no majority could be reached, in Unix seconds on this machine's
 // clock, from after each fault was in place until before you began to undo it:
 //
@@ -24,6 +24,7 @@
 //
 //   - 1 cap: at some instant the floors, the grants and the allocations that are not lent pass
 //     a cap. A cut counts from when the operator hears that it is in force.
+//   - 1 wiring: the same for any of five levels of named limits, whichever source is lost then.
 //   - 1 lease: a grant is good for over 500 ms, or is held 500 ms into an outage. Or more than
 //     the allocation outlasts a lease, or an allocation rises in an outage.
 //   - 1 lapses: a lease runs out with no outage and no fault of its node, on a machine that is running.

@@ -32,6 +32,7 @@ var checks = []struct {
 	judge func(*record, *verdict)
 }{
 	{"1 cap", checkCaps},
+	{"1 wiring", checkWiring},
 	{"1 lease", checkLeases},
 	{"1 lapses", checkLapses},
 	{"1 draw", checkDraw},

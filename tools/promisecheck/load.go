@@ -51,6 +51,7 @@ func (r *run) load(ctx, loading context.Context) {
 	}
 	all.Go(func() { paced(loading, r.rate/10, func() { r.submitAndCancel(ctx) }) })
 	all.Go(func() { r.changeCaps(ctx, loading) })
+	all.Go(func() { r.changeWiring(ctx, loading) })
 
 	reading, stop := context.WithCancel(ctx)
 	watching.Go(func() { paced(reading, r.rate*6/10, func() { r.readSomething(ctx) }) })

@@ -223,6 +223,7 @@ type record struct {
 
 	Submissions []*submission
 	Caps        []*capOrder
+	Wirings     []*wiringOrder
 	JobReads    []jobRead
 	OffsetReads []offsetRead
 	CapReads    []capRead

@@ -25,7 +25,7 @@ func statusCommand() *cobra.Command {
 
 var boundNames = map[pb.Bound]string{
 	pb.Bound_BOUND_NONE: "nothing", pb.Bound_BOUND_CAP: "the cap", pb.Bound_BOUND_FEEDER_CAP: "a feeder's cap",
-	pb.Bound_BOUND_PEAKS: "trimmed peaks", pb.Bound_BOUND_SWING_BUDGET: "the swing budget",
+	pb.Bound_BOUND_PEAKS: "trimmed peaks", pb.Bound_BOUND_SWING_BUDGET: "the swing budget", pb.Bound_BOUND_NAMED_LIMIT: "a named limit",
 }
 
 func status(out io.Writer, site *pb.GetSiteResponse) {
@@ -58,6 +58,7 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 	}
 	forgoneFields(t, site)
 	outageFields(t, site)
+	wiringField(t, site.GetWiring())
 	swingFields(t, site)
 	t.field("Nodes", fmt.Sprint(site.GetNodes(), when(site.GetTelemetry() != nil, ", %d reporting", site.GetTelemetry().GetNodes())))
 	t.field("GPUs", fmt.Sprintf("%d, %d free%s%s", site.GetGpus(), site.GetFreeGpus(),

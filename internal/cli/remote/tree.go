@@ -105,3 +105,11 @@ func lossVerdict(load *pb.LimitLoad, stated bool) string {
 	}
 	return "holds"
 }
+
+// wiringField adds to the status what of the wiring needs an operator.
+func wiringField(t table, summary *pb.WiringSummary) {
+	troubles := when(summary.GetDown() > 0, "limits that are down: %d; ", summary.GetDown()) +
+		when(summary.GetNotInForce() > 0, "limits that are not known to hold: %d; ", summary.GetNotInForce()) +
+		when(summary.GetReserveUnreported(), "the reserve is not used, for want of a fresh report; ")
+	t.field("Wiring", when(troubles != "", "%ssee `splay wiring`", troubles))
+}

@@ -209,6 +209,7 @@ type SiteNews struct {
 	Stuck Stuck
 	// Corridor says how the swing is kept.
 	Corridor *corridor.View
+	Binding  Binding
 }
 
 // SiteNews returns the leader's news of the site, or false on another controller.
@@ -216,5 +217,5 @@ func (c *Controller) SiteNews() (SiteNews, bool) {
 	if c.lead == nil {
 		return SiteNews{}, false
 	}
-	return SiteNews{c.lead.site.Picture(), c.lead.scatterer.view, c.ramp.Unit(), c.lead.admitter.AliveNodes(), c.lead.stuck, c.lead.viewCorridor()}, true
+	return SiteNews{c.lead.site.Picture(), c.lead.scatterer.view, c.ramp.Unit(), c.lead.admitter.AliveNodes(), c.lead.stuck, c.lead.viewCorridor(), c.lead.binding()}, true
 }

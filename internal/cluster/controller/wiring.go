@@ -53,12 +53,13 @@ type wiringWatch struct {
 	tree     *wiring.Tree // that racks is by
 	racks    []dated[wire.RackLoad]
 	bindings map[wiring.PoolID]dated[level.Binding]
+	summary  dated[Binding]
 }
 
 // watchedWiring returns the telemetry, which begins afresh with each tree.
 func (l *leader) watchedWiring() *wiringWatch {
 	if tree := l.state.Tree(); l.wiring.tree != tree {
-		l.wiring = wiringWatch{tree, make([]dated[wire.RackLoad], len(tree.Elements)), map[wiring.PoolID]dated[level.Binding]{}}
+		l.wiring = wiringWatch{tree: tree, racks: make([]dated[wire.RackLoad], len(tree.Elements)), bindings: map[wiring.PoolID]dated[level.Binding]{}}
 	}
 	return &l.wiring
 }
@@ -103,6 +104,31 @@ func (c *Controller) WiringNews() WiringNews {
 		}
 	}
 	return news
+}
+
+// Binding counts the named limits that hold jobs back, and gives the title of the one that does so the most.
+type Binding struct {
+	Limits int
+	Most   string
+}
+
+// binding returns the site's. It is worked out afresh only as often as it can have changed.
+func (l *leader) binding() Binding {
+	w := l.watchedWiring()
+	if len(w.bindings) == 0 || l.now.Sub(w.summary.at) < loadsLast/5 {
+		return w.summary.value
+	}
+	w.summary = dated[Binding]{at: l.now}
+	var most float32
+	for i, binding := range l.WiringNews().Bindings {
+		if binding.Part > 0 {
+			w.summary.value.Limits++
+		}
+		if binding.Part > most {
+			most, w.summary.value.Most = binding.Part, w.tree.Elements[i].Title()
+		}
+	}
+	return w.summary.value
 }
 
 // whyLimited names the limit of the wiring that allows a job's nodes the least, if that holds the job back.

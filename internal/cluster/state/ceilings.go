@@ -264,7 +264,7 @@ func (s *State) holdouts(missing []site.NodeID) (holdouts []Holdout) {
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
 		node := s.Node(id)
-		if node == nil || node.Off || node.Absent {
+		if node == nil || node.Off || node.Absent || node.Stopped {
 			continue
 		}
 		_, rack := s.Outlet(node)

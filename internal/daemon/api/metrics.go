@@ -233,6 +233,7 @@ func (m series) site(replicated *state.State, n news) {
 	m.gauge("gpus_without_ballast", "Accelerators that cannot burn ballast.", float64(site.GetGpusWithoutBallast()))
 	outageMetrics(m, site.GetOutage())
 	curtailmentMetrics(m, site.GetCurtailments())
+	wiringMetrics(m, site.GetWiring())
 	m.gauge("floors_watts", "The sum of the enrolled nodes' floors.", site.GetFloorsW())
 	m.gauge("nodes", "Enrolled nodes.", float64(site.GetNodes()))
 	m.gauge("nodes_alive", "Nodes that some controller hears.", float64(n.Alive))

@@ -106,6 +106,7 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 		SwingBudgetW: float64(replicated.Swing().Budget), Ballast: !replicated.Swing().NoBallast, Ready: replicated.Swing().Ready,
 		Outage: outageOf(book, &n.hosts), PowerHeld: book.Held, QueueHeld: replicated.QueueHeld(),
 		GpusWithoutBallast: uint32(total.WithoutBallast), GpusOutOfService: uint32(total.OutOfService), ForeignGpus: uint32(total.Foreign),
+		Wiring:       n.wiringOf(replicated),
 		SecondLimitW: float64(replicated.Swing().Second), Band: bandOf(replicated.Swing().Band),
 	}
 	telemetry := &pb.Telemetry{

@@ -55,6 +55,7 @@ func Open(cluster pb.SplayClient, port int) (*Gateway, error) {
 		pb.SplayGetJobProcedure:          relay(publicJob(cluster)),
 		pb.SplayLockProcedure:            relay(cluster.Lock),
 		pb.SplayStallProcedure:           relay(cluster.Stall),
+		pb.SplayGetWiringProcedure:       relay(cluster.GetWiring),
 		pb.SplayListNodesProcedure:       relay(cluster.ListNodes),
 	} {
 		mux.Handle("POST "+procedure, call.behind(key))

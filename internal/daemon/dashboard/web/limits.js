@@ -58,6 +58,7 @@ const boundNames = {
   BOUND_NONE: "Nothing",
   BOUND_CAP: "The cap",
   BOUND_FEEDER_CAP: "A feeder's cap",
+  BOUND_NAMED_LIMIT: "A named limit",
   BOUND_PEAKS: "Trimmed peaks",
   BOUND_SWING_BUDGET: "The swing budget",
 };

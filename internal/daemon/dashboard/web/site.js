@@ -8,6 +8,7 @@ import { between, count, several, watts } from "./format.js";
 import { limitTiles } from "./limits.js";
 import { empty, jobLink, markStale, meter, staleLabel, table, tag, tile, usersText } from "./parts.js";
 import { needed, showFeeders, showPower } from "./power.js";
+import { wiringPanel } from "./wiring.js";
 
 const queueRows = 20;
 const badNodeRows = 20;
@@ -159,6 +160,7 @@ export function sitePage() {
     site.value?.gpus_out_of_service ? call("ListNodes", { out_of_service: true, page_size: badNodeRows }) : undefined,
   );
 
+  const wiring = wiringPanel(site);
   const [powerChanged, coherenceChanged] = [changes(), changes()];
 
   function draw() {
@@ -182,6 +184,7 @@ export function sitePage() {
       countTiles(s, stateAge, heardAge),
       controllersTile(controllers.value?.controllers ?? [], controllers.staleness(controllers.value)),
     );
+    wiring.draw();
     const late = Math.floor(site.age);
     if (powerChanged(s, late, innerWidth, innerHeight)) {
       showPower(s, late);
@@ -198,5 +201,5 @@ export function sitePage() {
     markStale("feeders-panel", stateAge);
     markStale("queue-panel", queue.staleness(queue.value));
   }
-  return { id: "site", title: "Site", main: site, others: [coherence, controllers, queue, badNodes], draw };
+  return { id: "site", title: "Site", main: site, others: [coherence, controllers, queue, badNodes, wiring.feed], draw };
 }
