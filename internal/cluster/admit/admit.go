@@ -98,6 +98,9 @@ func (a *Admitter) Follow(changes state.Changes) {
 	for _, node := range changes.Nodes {
 		a.followNode(node)
 	}
+	if changes.Slices { // a parked job may have become possible
+		a.pool.edition++
+	}
 	if changes.Wiring {
 		a.pool.rewire(a.state)
 	}

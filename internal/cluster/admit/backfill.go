@@ -172,6 +172,9 @@ func (r *round) setAside(w want, pieces []state.Piece, part func(need, left site
 			}
 		}
 	}
+	for left, need := range r.pool.limitsNeeded(w.size, pieces) {
+		taken[left] = part(need, *left)
+	}
 	for left, watts := range taken {
 		*left -= watts
 	}

@@ -160,12 +160,15 @@ func (k *packing) tightest() (best bin, found bool) {
 	}
 	bestStrain, bestLoad := math.MaxInt, 0.0
 	for s := range k.shelves {
+		looked := 0
 		s.ranking(each).Ascend(standing{room: k.Nodes}, func(d standing) bool {
+			looked++
 			strain, load := k.strain(d.domain.first, k.size), k.feeders[s.feeder].load(k.size)
 			if cmp.Or(cmp.Compare(strain, bestStrain), cmp.Compare(d.room, best.room), cmp.Compare(load, bestLoad)) < 0 {
 				best, bestStrain, bestLoad = bin{domain: d.domain, room: d.room}, strain, load
 			}
-			return false
+			// A shelf's domains have one feeder, but each may have a limit of its own.
+			return looked < maxStrained && k.limits.strain(d.domain.first, site.Watts(k.size)*k.nodes[d.domain.first].group.peak) > 0
 		})
 	}
 	return best, best.domain != nil

@@ -104,7 +104,11 @@ func (p *pool) stripe(size int, o option, need, limit int) ([]state.Piece, obsta
 	}
 	if short > 0 || p.headroom < 0 {
 		p.release(pieces)
-		pieces = p.cheapestWithRequest(size, o)
+		if p.limits.bind() {
+			pieces = p.beneathLimits(size, o)
+		} else {
+			pieces = p.cheapestWithRequest(size, o)
+		}
 	}
 	if pieces == nil {
 		return nil, watts
@@ -273,7 +277,7 @@ func (p *pool) offer(g *group, need int, request state.Resources) (site.NodeID, 
 // affordable returns how many of count accelerators the caps beneath the site's allow on a node, or -1 if they allow no task there at all.
 func (p *pool) affordable(id site.NodeID, count int) int {
 	g := p.nodes[id].group
-	switch headroom := p.feeders[g.feeder].headroom; {
+	switch headroom := min(p.feeders[g.feeder].headroom, p.limits.headroom(id)); {
 	case headroom < 0:
 		return -1
 	case site.Watts(count)*g.each > headroom:
@@ -282,16 +286,19 @@ func (p *pool) affordable(id site.NodeID, count int) int {
 	return count
 }
 
-// strain returns by how many steps the jobs under a node's feeder would be held below their peaks, with so many accelerators more.
+// strain returns by how many steps the jobs under a node's feeder or limits would be held below their peaks, with so many accelerators more.
 // It is 0 where the cap would not bind. The steps are coarse, so that a tight fit decides among feeders that are about as short.
 func (p *pool) strain(id site.NodeID, accelerators int) int {
 	g := p.nodes[id].group
 	f := &p.feeders[g.feeder]
-	wanted := site.Watts(f.capacity-f.free+accelerators) * g.peak
-	if wanted <= max(f.aboveFloors, 0) {
+	return max(strainOf(site.Watts(f.capacity-f.free+accelerators)*g.peak, f.aboveFloors), p.limits.strain(id, site.Watts(accelerators)*g.peak))
+}
+
+func strainOf(wanted, aboveFloors site.Watts) int {
+	if wanted <= max(aboveFloors, 0) {
 		return 0
 	}
-	return 1 + int(strainSteps*(wanted-f.aboveFloors)/wanted)
+	return 1 + int(strainSteps*(wanted-aboveFloors)/wanted)
 }
 
 // lowest returns the first count of slots.

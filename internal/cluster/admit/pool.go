@@ -22,6 +22,7 @@ type pool struct {
 	// edition rises whenever the usable nodes change in any way but what is free on them.
 	edition uint64
 	survey  survey
+	limits  limits
 	// searches counts the packings that have begun.
 	searches uint64
 }
@@ -162,7 +163,7 @@ func (p *pool) known(id site.NodeID) bool { return int(id) < len(p.nodes) && p.n
 
 // setHeadroom reads the watts that are left.
 func (p *pool) setHeadroom(s *state.State) {
-	p.headroom = s.Spare()
+	p.headroom, p.limits = s.Spare(), limits{state: s}
 	for id := range p.feeders {
 		p.feeders[id].headroom = s.FeederSpare(site.FeederID(id))
 		p.feeders[id].aboveFloors = p.feeders[id].headroom + s.Feeders()[id].Least
@@ -176,6 +177,7 @@ func (p *pool) take(piece state.Piece, sign int) {
 		n.free ^= sound
 		watts := site.Watts(sign*sound.Count()) * n.group.each
 		p.headroom -= watts
+		p.limits.take(piece.Node, watts, site.Watts(sign*sound.Count())*n.group.peak)
 		p.feeders[n.group.feeder].headroom -= watts
 	})
 }

@@ -29,7 +29,7 @@ func (a *Admitter) couldPower(size int, options []option, without []site.NodeID)
 			lots[i] = g.lot(g.size, g.usable-lost[g])
 		}
 		slices.SortFunc(lots, state.Cheaper)
-		return a.state.WhenEmpty(lots).Pack(size, o.Layout) != nil
+		return a.state.WhenEmpty(lots).Pack(size, o.Layout) != nil && a.limitsCouldPower(size, o, without)
 	})
 }
 

@@ -141,7 +141,7 @@ func (a *Admitter) explain(now site.Time) (topic, text string) {
 		return "ramp", "has room, but starting it now would raise the site's draw faster than the swing budget allows (see `splay swing`)"
 	case watts:
 		topic = "power"
-		text = fmt.Sprintf("would leave too few watts under the site's or a feeder's cap for every job to compute at %.0f%% of peak%s",
+		text = fmt.Sprintf("would leave too few watts under the site's cap, a feeder's or a named limit for every job to compute at %.0f%% of peak%s",
 			100*a.state.Least(), a.besideFailed())
 	default:
 		topic, text = f.lack.topic, f.lack.text

@@ -11,15 +11,15 @@ import (
 
 // poolTally sums up the enrolled nodes of one pool.
 type poolTally struct {
-	// peaks is the sum of their racks' NodePeak, of which the pool has its limit's firm Part.
-	peaks site.Watts
-	// floors and least are as in [Tally].
-	floors, least site.Watts
+	// nodePeaks is the sum of their racks' NodePeak, of which the pool has its limit's firm Part.
+	nodePeaks site.Watts
+	// The rest are as in [Tally].
+	floors, least, leastFull, peaks site.Watts
 }
 
 // tallyPools sums up every pool afresh.
 func (s *State) tallyPools() {
-	s.pools = make([]poolTally, len(s.wired.Pools))
+	s.pools, s.tightPools = make([]poolTally, len(s.wired.Pools)), 0
 	for node := range s.Nodes(0) {
 		s.countInPools(node, +1)
 	}
@@ -32,12 +32,23 @@ func (s *State) countInPools(node *Node, sign int) {
 	}
 	var own Tally
 	s.addNode(&own, node, sign)
-	peak := site.Watts(sign) * s.RackOf(node.Name).NodePeak
+	peak, floor := site.Watts(sign)*s.RackOf(node.Name).NodePeak, site.Watts(sign)*node.Reserved()
 	for _, at := range pools {
 		p := &s.pools[at]
-		p.peaks, p.floors, p.least = p.peaks+peak, p.floors+site.Watts(sign)*node.Reserved(), p.least+own.Least
+		s.countTight(at, -1)
+		*p = poolTally{p.nodePeaks + peak, p.floors + floor, p.least + own.Least, p.leastFull + own.LeastFull, p.peaks + own.Peaks}
+		s.countTight(at, +1)
 	}
 }
+
+func (s *State) countTight(pool, sign int) {
+	if s.PoolRoom(pool).AboveFloors < s.pools[pool].leastFull {
+		s.tightPools += sign
+	}
+}
+
+// LimitsBind is [State.CapsBind] for the named limits alone.
+func (s *State) LimitsBind() bool { return s.tightPools > 0 }
 
 // PoolsOf returns the pools that a node is in, as indexes of the [State.Tree]'s. The caller must not change them.
 func (s *State) PoolsOf(node *Node) []int {
@@ -51,19 +62,102 @@ func (s *State) PoolsOf(node *Node) []int {
 	return s.wired.Joined(rack)
 }
 
-// PoolHeadroom is [State.Headroom] for one pool of a named limit. No job is admitted on the reserve.
-func (s *State) PoolHeadroom(pool int) site.Watts {
+// PoolRoom is what one pool of a named limit has above its nodes' floors, and what their jobs need at the least level
+// and could use at their peaks. It leaves out the reserve, on which no job is admitted.
+type PoolRoom struct{ AboveFloors, Least, Peaks site.Watts }
+
+// PoolRoom returns that of one of the [State.Tree]'s pools.
+func (s *State) PoolRoom(pool int) PoolRoom {
 	p, share := &s.pools[pool], &s.head.Division.Shares[s.wired.Pools[pool].Limit]
-	return share.Firm.Of(p.peaks) - p.floors - p.least
+	// The Part was rounded down, and a limit that is exactly enough must not be a watt short.
+	return PoolRoom{(share.Firm + 1).Of(p.nodePeaks) - p.floors, p.least, p.peaks}
 }
 
-// LimitHeadroom returns the least [State.PoolHeadroom] above a node, which is vast if it is beneath no limit.
-func (s *State) LimitHeadroom(node *Node) site.Watts {
-	headroom := site.Watts(NoCap)
-	for _, pool := range s.PoolsOf(node) {
-		headroom = min(headroom, s.PoolHeadroom(pool))
+// limitsAfford is [State.affords] for the named limits.
+func (s *State) limitsAfford(pieces []Piece) bool {
+	needs := map[int]site.Watts{}
+	for i := 0; s.LimitsBind() && i < len(pieces); i++ {
+		node := s.Node(pieces[i].Node)
+		if node == nil {
+			return false
+		}
+		for _, pool := range s.PoolsOf(node) {
+			needs[pool] += site.Watts(pieces[i].Slots.Count()) * s.LeastWatts(&node.Hardware)
+			if room := s.PoolRoom(pool); room.Least+needs[pool] > room.AboveFloors {
+				return false
+			}
+		}
 	}
-	return headroom
+	return true
+}
+
+// Parts deals a job's accelerators out to one node after another.
+type Parts struct {
+	// Short is how many are left. Nodes is how many nodes they are for, or 0 if the job may be split.
+	Short, Nodes int
+}
+
+// Take returns how many accelerators go to a node that offers so many. An even gang's parts differ by one at most.
+func (p *Parts) Take(offered int) int {
+	count := max(min(offered, p.Short), 0)
+	if p.Nodes > 0 {
+		if count < p.Short/p.Nodes {
+			return 0
+		}
+		count = min(count, (p.Short+p.Nodes-1)/p.Nodes)
+		p.Nodes--
+	}
+	p.Short -= count
+	return count
+}
+
+// LimitsCouldPower reports whether the named limits would power a job at the least level if no other ran.
+// offers returns how many accelerators a node has for it.
+func (s *State) LimitsCouldPower(size int, layout Layout, offers func(*Node) int) bool {
+	if !s.LimitsBind() || size == 0 {
+		return true
+	}
+	parts, spent := Parts{size, layout.Nodes}, map[int]site.Watts{}
+	for node := range s.Nodes(0) {
+		count, each, pools := offers(node), s.LeastWatts(&node.Hardware), s.PoolsOf(node)
+		for _, pool := range pools {
+			if left := s.PoolRoom(pool).AboveFloors - spent[pool]; left < site.Watts(count)*each {
+				count = int(max(left, 0) / max(each, 1))
+			}
+		}
+		count = parts.Take(count)
+		if parts.Short == 0 {
+			return true
+		}
+		for _, pool := range pools {
+			spent[pool] += site.Watts(count) * each
+		}
+	}
+	return false
+}
+
+// overLimits refuses a job that the named limits could never power. While any has less than it usually does, the job waits instead.
+func (s *State) overLimits(d Demand) *Refusal {
+	division := &s.head.Division
+	if !s.LimitsBind() || len(division.Lowered)+len(division.Down)+len(division.Holdouts)+s.total.Passing > 0 {
+		return nil
+	}
+	layouts := []Layout{{}}
+	if d.Shape == Even {
+		layouts = s.Layouts(d)
+	}
+	for _, layout := range layouts {
+		offers := func(node *Node) int {
+			if node.Mode != site.Schedule || !d.Allows(node.ModelName()) || layout.Nodes > 0 && node.ModelName() != layout.Model {
+				return 0
+			}
+			return node.Hardware.Accelerators
+		}
+		if s.LimitsCouldPower(d.Accelerators, layout, offers) {
+			return nil
+		}
+	}
+	return refuse(NeverFits, "the job needs %d accelerators, and the wiring's limits cannot power them at %.0f%% of peak even with no other job", d.Accelerators, 100*s.head.Least)
 }
 
 // NamedLimit is how a limit or a rack stands.

@@ -194,6 +194,10 @@ func (s *State) divide(regrouped bool) {
 	book.Rewire(tree.Digest(tree.Sources()), tree.ReportLasts(shares))
 	before, all := s.outlets, regrouped || s.changes.Slices
 	s.findOutlets()
+	s.tightPools = 0
+	for pool := range s.pools {
+		s.countTight(pool, +1)
+	}
 	s.changes.Slices, s.changes.Racks = true, nil
 	for i := 0; !all && i < len(before); i++ {
 		s.changes.Racks = append(s.changes.Racks, before[i].Surge != s.outlets[i].Surge || !slices.Equal(before[i].Slices, s.outlets[i].Slices))
@@ -211,6 +215,7 @@ func (s *State) findOutlets() {
 func (s *State) rewire(next *wired) {
 	old, was := s.wired, s.head.Division
 	s.wired, s.head.Division, s.outlets, s.census = next, Division{}, nil, nil
+	s.pools = nil
 	defer s.tallyPools()
 	if !next.limited {
 		if s.head.Book.Wiring.Changed != 0 {

@@ -76,4 +76,4 @@ func (s *State) WhenEmpty(lots []Lot) Supply {
 }
 
 // CapsBind reports whether some cap may be too low for every accelerator in service under it to compute at the least level.
-func (s *State) CapsBind() bool { return s.binds(s.WhenEmpty(nil)) }
+func (s *State) CapsBind() bool { return s.LimitsBind() || s.binds(s.WhenEmpty(nil)) }

@@ -66,6 +66,9 @@ func (s *State) NeverFits(d Demand) *Refusal {
 	if refusal != nil && s.total.Passing > 0 {
 		return s.withUsualFloors().doesNotFit(d)
 	}
+	if refusal == nil {
+		return s.overLimits(d)
+	}
 	return refusal
 }
 

@@ -48,6 +48,7 @@ type State struct {
 	wired         *wired
 	outlets       []wiring.Outlet // by rack; replaced, never changed
 	pools         []poolTally
+	tightPools    int  // those that could not have all their accelerators at the least level
 	redivide      bool // the command has changed a floor that the slices depend on
 	declared      *btree.BTreeG[member]
 	waiting       *btree.BTreeG[waiter]

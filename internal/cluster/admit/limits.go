@@ -1,0 +1,130 @@
+package admit
+
+import (
+	"cmp"
+	"slices"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// This file keeps starts within the named limits, as they stand after any stated loss.
+
+// maxStrained is how many of a shelf's tightest domains are looked at for one whose limits have watts to spare.
+const maxStrained = 16
+
+// limit is one pool of a named limit.
+type limit struct {
+	// headroom is as a feeder's. aboveFloors is what it leaves for all its jobs, and peaks what they could use.
+	headroom, aboveFloors, peaks site.Watts
+}
+
+// limits are the pools of a state's wiring. Each is read when a round first meets it, so that a round costs nothing for the others.
+type limits struct {
+	state *state.State
+	read  map[int]*limit
+}
+
+// above yields those above a node.
+func (l *limits) above(id site.NodeID) func(func(*limit) bool) {
+	return func(yield func(*limit) bool) {
+		if l.state == nil || len(l.state.Tree().Pools) == 0 || l.state.Node(id) == nil {
+			return
+		}
+		for _, pool := range l.state.PoolsOf(l.state.Node(id)) {
+			if l.read == nil {
+				l.read = map[int]*limit{}
+			}
+			if l.read[pool] == nil {
+				room := l.state.PoolRoom(pool)
+				l.read[pool] = &limit{room.AboveFloors - room.Least, room.AboveFloors, room.Peaks}
+			}
+			if !yield(l.read[pool]) {
+				return
+			}
+		}
+	}
+}
+
+// bind reports whether some limit may be too low for all its accelerators to compute at the least level.
+func (l *limits) bind() bool { return l.state != nil && l.state.LimitsBind() }
+
+// headroom returns the least above a node.
+func (l *limits) headroom(id site.NodeID) site.Watts {
+	headroom := site.Watts(state.NoCap)
+	if l.bind() {
+		for above := range l.above(id) {
+			headroom = min(headroom, above.headroom)
+		}
+	}
+	return headroom
+}
+
+// take uses up what some accelerators need at the least level, and could use at their peak.
+func (l *limits) take(id site.NodeID, least, peak site.Watts) {
+	for above := range l.above(id) {
+		above.headroom -= least
+		above.peaks += peak
+	}
+}
+
+// strain is [pool.strain] for the limits above a node, whose jobs could use so many watts more.
+func (l *limits) strain(id site.NodeID, more site.Watts) (steps int) {
+	for above := range l.above(id) {
+		steps = max(steps, strainOf(above.peaks+more, above.aboveFloors))
+	}
+	return steps
+}
+
+// beneathLimits takes a job's accelerators from one node after another, or returns nil if the limits allow it none.
+// gather asks only each group's tightest node, and cheapest knows only the feeders.
+func (p *pool) beneathLimits(size int, o option) (pieces []state.Piece) {
+	free := slices.DeleteFunc(p.allFree(o), func(piece state.Piece) bool { return !p.nodes[piece.Node].left.Covers(o.request) })
+	slices.SortFunc(free, func(a, b state.Piece) int {
+		return cmp.Or(cmp.Compare(p.nodes[a.Node].group.each, p.nodes[b.Node].group.each), b.Slots.Count()-a.Slots.Count(), cmp.Compare(a.Node, b.Node))
+	})
+	parts := state.Parts{Short: size, Nodes: o.Nodes}
+	for _, piece := range free {
+		count := parts.Take(p.affordable(piece.Node, piece.Slots.Count()))
+		if count > 0 {
+			piece.Slots = lowest(piece.Slots, count)
+			p.take(piece, +1)
+			pieces = append(pieces, piece)
+		}
+		if parts.Short == 0 && p.headroom >= 0 {
+			return pieces
+		}
+	}
+	p.release(pieces)
+	return nil
+}
+
+// limitsCouldPower is [Admitter.couldPower] for the named limits.
+func (a *Admitter) limitsCouldPower(size int, o option, without []site.NodeID) bool {
+	return a.state.LimitsCouldPower(size, o.Layout, func(record *state.Node) int {
+		if !a.pool.known(record.ID) {
+			return 0
+		}
+		n := &a.pool.nodes[record.ID]
+		if !n.usable() || !slices.Contains(o.groups, n.group) || slices.Contains(without, record.ID) {
+			return 0
+		}
+		if o.listed != nil && len(o.listed) >= o.Nodes && !slices.Contains(o.listed, record.ID) {
+			return 0
+		}
+		return n.group.size
+	})
+}
+
+// limitsNeeded returns what the kept pieces of a job would need of each limit above them.
+func (p *pool) limitsNeeded(size int, pieces []state.Piece) map[*site.Watts]site.Watts {
+	needs := map[*site.Watts]site.Watts{}
+	for i := 0; p.limits.bind() && i < len(pieces); i++ {
+		g := p.nodes[pieces[i].Node].group
+		watts := site.Watts(min(pieces[i].Slots.Count(), g.size)) * g.each
+		for above := range p.limits.above(pieces[i].Node) {
+			needs[&above.headroom] = min(needs[&above.headroom]+watts, site.Watts(size)*g.each)
+		}
+	}
+	return needs
+}

@@ -1,0 +1,69 @@
+package admit
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/power/wiring"
+)
+
+// wireRacks puts each two nodes of 8 accelerators in a rack that has so many watts above their floors.
+func (r *rig) wireRacks(aboveFloors ...site.Watts) {
+	w, nodes := &state.Wiring{}, slices.Collect(r.state.Nodes(0))
+	for i, watts := range aboveFloors {
+		name := string(rune('a' + i))
+		w.Racks = append(w.Racks, state.Rack{
+			Name: name, NVLink: name, Nodes: nodes[2*i].Name + "," + nodes[2*i+1].Name, NodePeak: 16_000, Supply: wiring.Supply{Hard: 2*4800 + watts},
+		})
+	}
+	r.apply(state.Command{SetWiring: w})
+}
+
+func TestJobsStartOnlyWhereTheirRacksCanPowerThem(t *testing.T) {
+	r := newRig(t, 6, 8, 1)
+	r.wireRacks(4*400, 16*400, 8*400)
+	for range 8 {
+		r.submit("u", 0, 4, 0)
+	}
+	r.tick()
+	used := make([]int, 3)
+	for node := range r.state.Nodes(0) {
+		used[(node.ID-1)/2] += 8 - node.Free().Count()
+	}
+	if !slices.Equal(used, []int{4, 16, 8}) {
+		t.Errorf("the racks have %v accelerators in use", used)
+	}
+	r.waits(8, "power:")
+
+	r.state.Apply(&state.Command{Starts: []state.Start{{Job: 8, Attempt: 1, Placement: []state.Piece{{Node: 1, Slots: lowest(r.state.Node(1).Free(), 4)}}}}})
+	if r.state.Job(8).State != state.Queued {
+		t.Error("the applier has started a job in a full rack")
+	}
+	if refusal := r.state.NeverFits(state.Demand{Accelerators: 29, Shape: state.Split}); refusal == nil || !strings.Contains(refusal.Reason, "wiring") {
+		t.Errorf("a job that the racks could never power is answered %v", refusal)
+	}
+}
+
+func TestAJobThatALoweredLimitRulesOutHoldsNobodyBack(t *testing.T) {
+	r := newRig(t, 4, 8, 1)
+	r.wireRacks(16*400, 16*400)
+	r.apply(state.Command{LowerLimits: []state.LimitCap{{Name: "a", Watts: 2 * 4800}}})
+	large, small := r.submit("u", 0, 24, 0), r.submit("u", 0, 8, 0)
+	r.await(small, step, nil)
+	r.waits(large, "power:")
+	r.apply(state.Command{LowerLimits: []state.LimitCap{{Name: "a"}}})
+	r.await(large, step, nil)
+}
+
+func TestAGangPrefersTheRackWithWattsToSpare(t *testing.T) {
+	r := newRig(t, 6, 8, 1)
+	r.wireRacks(16*600, 16*1400, 16*600)
+	r.apply(state.Command{Submit: &state.Submit{Spec: state.Spec{User: "u", Accelerators: 16, Shape: state.Even}}})
+	r.tick()
+	if placed := r.state.Job(1).Placement; len(placed) != 2 || placed[0].Node != 3 {
+		t.Errorf("the gang is on %v", placed)
+	}
+}
