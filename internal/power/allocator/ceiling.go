@@ -96,6 +96,9 @@ func (h *Host) stateCeiling(now mono.Time, n *node, grant *lease.Grant) {
 	}
 	limits, ceiling := &n.feeder.limits, n.outlet.Ceiling()
 	limits.Review(now, h.soundUntil())
+	if h.listed < h.voucher.Book().Wiring.Changed {
+		limits.Doubt(now, now.Add(lease.Term))
+	}
 	grant.Allocation, grant.Route.Rating = min(grant.Allocation, ceiling), n.outlet.Rating(grant.Route.Rating)
 	if grant.Ceiling.Kind != lease.CeilingUnknown {
 		grant.Ceiling = lease.Ceiling{Kind: lease.CeilingStated, Watts: ceiling, Loan: limits.Own(&n.outlet)}
@@ -151,7 +154,7 @@ func (h *Host) giveWithin(now mono.Time, n *node, ask *lease.Ask, grant *lease.G
 		return
 	}
 	told.Keep = min(f.level.Keep(n.ID), f.limits.Own(&n.outlet), room)
-	told.Loan = f.limits.Gave(now, &n.outlet, max(n.held(), 0), told.Keep, room)
+	told.Loan = f.limits.Gave(&n.outlet, max(n.held(), 0), told.Keep, room)
 	told.Promise = grant.Lend && !h.sealed() // A sealed node's limits move only as the corridor orders.
 }
 

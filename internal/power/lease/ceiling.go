@@ -64,6 +64,8 @@ type Bounds struct {
 	Earlier time.Duration
 	Former  uint64
 	Carried site.Watts
+	// Answered is the Seq of the ask whose answer gave Keep.
+	Answered uint64
 }
 
 // Rewire records that the nodes' slices have changed. For reportLasts after the sources with a digest
@@ -171,6 +173,9 @@ func (h *Holder) promiseUntil(now, until mono.Time) {
 		o.promise.until = max(o.promise.until, until)
 	case now >= o.earlier.until.Add(Credit):
 		o.earlier, o.promise, o.carried = o.promise, promise{h.ask.Server, until}, max(h.ask.Carried-h.ask.Gap, o.keep)
+		if now >= o.permitted { // The last server may never have had room for a loan that has ended.
+			o.carried = min(o.carried, max(o.ceiling, o.keep))
+		}
 	}
 }
 
@@ -235,7 +240,7 @@ func (h *Holder) bounds(now mono.Time) Bounds {
 	earlier, carried := o.earlier, o.carried
 	switch {
 	case o.promise.to == h.ask.Server && o.promise.to.ID != 0:
-		b.Promise, b.Keep = max(o.promise.until.Sub(now), 0), o.keep
+		b.Promise, b.Keep, b.Answered = max(o.promise.until.Sub(now), 0), o.keep, h.served
 	case now < o.earlier.until:
 		earlier.until, carried = max(earlier.until, o.promise.until), min(carried, max(h.ask.Carried-h.ask.Gap, o.keep))
 	default:

@@ -37,7 +37,8 @@ import (
 // What was carried cancels out, and Σ slice − count ≥ 0 is left. Three rules keep that so:
 //
 //   - A guest is raised over what it carried only in the last Term of its earlier promise, so a commitment covers the rest of that.
-//   - A borrower counts at what it carried only if all guests come from one server, and the last server counts it so for Credit longer.
+//   - A borrower counts at what it carried only if all guests come from one server, which has the same pools.
+//     That server counts it so for Credit longer.
 //   - A node that moves again before then makes no third promise, and is not raised.
 
 // Credit is how long after its promise a borrower that has left is still counted. It outlasts a Term by
@@ -54,9 +55,10 @@ type Limits struct {
 	// sound says that the reserve may be lent.
 	sound    bool
 	reviewed mono.Time
-	// lent is when the last loan of a promised slice ends, and no count may rise before frozen.
-	lent, frozen mono.Time
-	// The guests come from the server former. One is counted until guests, and some from another are until mixed.
+	// regrouped says that a node has left a pool since the last Review. No count may then rise before frozen.
+	regrouped bool
+	frozen    mono.Time
+	// The guests come from the server former. One is counted until guests, and no borrower counts at what it carried before mixed.
 	former        uint64
 	guests, mixed mono.Time
 }
@@ -64,25 +66,11 @@ type Limits struct {
 // Pool is one [wiring.Pool].
 type Pool struct {
 	ID wiring.PoolID
-	// own and carried are the sums (1) and (2).
-	own, carried sum
+	// own and carried are the sums (1) and (2), as low as they can be within a Term.
+	own, carried site.Watts
 	// Withheld is what the silent nodes could draw beyond their slices, if their accelerators have failed. It is not lent.
 	Withheld site.Watts
 	outlets  int
-}
-
-// sum has spare over the promises that are running, and lasting over those that outlast a loan made now.
-// A node that is over its slice is in both.
-type sum struct{ spare, lasting site.Watts }
-
-// add enters what a node leaves of its slice, or with sign -1 takes that out.
-func (s *sum) add(stage stage, left, sign site.Watts) {
-	if stage >= running || left < 0 {
-		s.spare += sign * left
-	}
-	if stage == lasting || left < 0 {
-		s.lasting += sign * left
-	}
 }
 
 // Outlet is a node's place beneath the limits. The zero Outlet is beneath none.
@@ -97,9 +85,9 @@ type Outlet struct {
 	// Until promised, the node holds, takes and overdraws no more than count. What that is over a slice counts until owed.
 	promised, owed   mono.Time
 	count, overdrawn site.Watts
-	// keep is the most that it may have been left to keep, by answers up to the one at kept.
-	keep site.Watts
-	kept mono.Time
+	// keep is the most that it may have been left to keep, by the answers up to that to the ask kept. asked is its latest.
+	keep        site.Watts
+	kept, asked Serial
 	// Another server counts it at carried: until bound at the latest if that is under its slice, and until credit at least if it is over.
 	carried       site.Watts
 	bound, credit mono.Time
@@ -120,7 +108,6 @@ type stage uint8
 const (
 	unpromised stage = iota
 	owing            // it has ended, but what the node borrowed still counts
-	ending           // it may end before the next review
 	running          // it may end before a loan made now would
 	lasting
 )
@@ -130,10 +117,8 @@ func (l *Limits) standingOf(now mono.Time, o *Outlet) standing {
 	switch {
 	case o.promised >= now.Add(Term+Review):
 		s.stage = lasting
-	case o.promised >= now.Add(Review):
-		s.stage = running
 	case o.promised > now:
-		s.stage = ending
+		s.stage = running
 	case o.owed > now:
 		s.stage = owing
 	}
@@ -182,19 +167,27 @@ func (l *Limits) Own(o *Outlet) site.Watts {
 // enter adds an outlet to the sums of its pools, or with sign -1 takes it out.
 func (l *Limits) enter(o *Outlet, sign site.Watts) {
 	for i, pool := range o.Pools {
-		slice := l.Slice(o, i)
 		if o.silent {
-			pool.Withheld += sign * max(o.span-slice, 0)
+			pool.Withheld += sign * max(o.span-l.Slice(o, i), 0)
 		}
 		if o.stage == unpromised {
 			continue
 		}
-		pool.own.add(o.stage, slice-o.count, sign)
-		if o.guest && o.carried < slice || o.credited && o.carried > slice {
-			slice = o.carried
+		own, carried := l.left(o, i)
+		if o.stage != lasting {
+			own, carried = min(own, 0), min(carried, 0)
 		}
-		pool.carried.add(o.stage, slice-o.count, sign)
+		pool.own, pool.carried = pool.own+sign*own, pool.carried+sign*carried
 	}
+}
+
+// left returns a node's terms of the two sums of its ith pool.
+func (l *Limits) left(o *Outlet, i int) (own, carried site.Watts) {
+	slice := l.Slice(o, i)
+	if o.guest && o.carried < slice || o.credited && o.carried > slice {
+		return slice - o.count, o.carried - o.count
+	}
+	return slice - o.count, slice - o.count
 }
 
 func (l *Limits) set(o *Outlet, standing standing, count site.Watts) {
@@ -243,8 +236,8 @@ func (l *Limits) regroup(o *Outlet, next []wiring.Slice) {
 		if pool.outlets == 0 {
 			delete(l.pools, pool.ID)
 		}
-		if o.stage != unpromised && !slices.Contains(o.Pools, pool) {
-			l.frozen = l.lent
+		if (o.stage != unpromised || len(next) > 0) && !slices.Contains(o.Pools, pool) {
+			l.regrouped = true
 		}
 	}
 	switch {
@@ -268,6 +261,10 @@ func (l *Limits) Review(now, soundUntil mono.Time) {
 			l.enter(o, +1)
 		}
 	}
+	if l.regrouped {
+		l.regrouped, l.frozen = false, now.Add(Term)
+		l.Doubt(now, now.Add(2*Term+Outdated))
+	}
 	if now.Sub(l.reviewed) >= Review {
 		l.review(now)
 	}
@@ -286,7 +283,8 @@ func (o *Outlet) Hear(until mono.Time) { o.heard = until }
 // Take follows a [Ledger.Take] that opened or served a session.
 func (l *Limits) Take(now mono.Time, o *Outlet, s *Session, ask *Ask) {
 	told, asked := &ask.Bounds, min(ask.Earliest(), now)
-	if told.Promise > 0 && ask.Echo >= o.kept {
+	o.asked = ask.Serial
+	if told.Promise > 0 && !o.kept.after(Serial{ask.Serial.Boot, told.Answered}) {
 		o.keep = min(told.Keep, o.span)
 	}
 	count := max(s.Held()-ask.Gap, ask.Taken-ask.Gap, o.keep, 0) + ask.Overdrawn
@@ -316,13 +314,18 @@ func (l *Limits) Take(now mono.Time, o *Outlet, s *Session, ask *Ask) {
 // receive notes a guest that another server may count until an instant.
 func (l *Limits) receive(now mono.Time, former uint64, until mono.Time) {
 	if former != l.former && now < l.guests {
-		wasMixed := now < l.mixed
-		l.mixed = max(l.guests, until)
-		if !wasMixed {
-			l.review(now)
-		}
+		l.Doubt(now, max(l.guests, until))
 	}
 	l.former, l.guests = former, max(l.guests, until)
+}
+
+// Doubt has no borrower count at what it carried before an instant, since the sums of the servers before this one may not cancel that.
+func (l *Limits) Doubt(now, until mono.Time) {
+	was := l.mixed
+	l.mixed = max(was, until)
+	if now >= was {
+		l.review(now)
+	}
 }
 
 // stretched returns the most that a span on one clock can be on another.
@@ -335,37 +338,35 @@ func (l *Limits) Pooled(now mono.Time, o *Outlet) bool { return o.stage == lasti
 func (l *Limits) Room(now mono.Time, o *Outlet, ask *Ask) site.Watts {
 	most, counted := o.span, o.count-o.overdrawn
 	borrows := o.stage == lasting && ask.Bounds.Promise > 0
-	if bound := ask.Bounds.Earlier - Credit; bound > 0 && (!borrows || stretched(bound) > Term) {
+	if bound := ask.Bounds.Earlier - Credit; bound > 0 && (!borrows || now < l.frozen || stretched(bound) > Term) {
 		most = min(most, ask.Bounds.Carried)
 	}
 	switch {
-	case o.stage < ending:
+	case o.stage < running:
 		return min(most, l.Own(o))
 	case now < l.frozen:
 		return min(most, l.Own(o), counted)
 	}
 	for i, pool := range o.Pools {
-		rise, lendable, reach := min(pool.own.spare, pool.carried.spare), min(pool.own.lasting, pool.carried.lasting), l.Slice(o, i)
-		if o.stage == lasting {
-			rise = min(rise, lendable)
+		rise, reach := min(pool.own, pool.carried), l.Slice(o, i)
+		// Loans may still rest on this node. Other promises that are about to end cannot take its place, since they may end first.
+		if o.stage == running {
+			own, carried := l.left(o, i)
+			rise = min(pool.own+max(own, 0), pool.carried+max(carried, 0))
 		}
 		if borrows {
-			reach = max(reach, counted+lendable-pool.Withheld)
+			reach = max(reach, counted+rise-pool.Withheld)
 		}
-		most = min(most, reach, counted+max(rise, 0))
+		most = min(most, reach, counted+rise)
 	}
 	return most
 }
 
 // Gave records what a node holds and may keep after an answer, and returns that answer's [Ceiling.Loan]. room is as [Limits.Room] gave it.
-func (l *Limits) Gave(now mono.Time, o *Outlet, held, keep, room site.Watts) site.Watts {
+func (l *Limits) Gave(o *Outlet, held, keep, room site.Watts) site.Watts {
 	if keep > 0 {
-		o.keep, o.kept = max(o.keep, keep), now
+		o.keep, o.kept = max(o.keep, keep), o.asked
 	}
 	l.set(o, o.standing, max(o.count, max(held, keep)+o.overdrawn))
-	own, loan := l.Own(o), min(held, room)
-	if loan > own || o.guest && max(held, keep) > o.carried {
-		l.lent = now.Add(Term)
-	}
-	return max(own, loan)
+	return max(l.Own(o), min(held, room))
 }
