@@ -79,15 +79,18 @@ func (l *limits) strain(id site.NodeID, more site.Watts) (steps int) {
 // beneathLimits takes a job's accelerators from one node after another, or returns nil if the limits allow it none.
 // gather asks only each group's tightest node, and cheapest knows only the feeders.
 func (p *pool) beneathLimits(size int, o option) (pieces []state.Piece) {
-	free := slices.DeleteFunc(p.allFree(o), func(piece state.Piece) bool { return !p.nodes[piece.Node].left.Covers(o.request) })
-	slices.SortFunc(free, func(a, b state.Piece) int {
-		return cmp.Or(cmp.Compare(p.nodes[a.Node].group.each, p.nodes[b.Node].group.each), b.Slots.Count()-a.Slots.Count(), cmp.Compare(a.Node, b.Node))
-	})
+	if p.headroom < site.Watts(size)*o.leastEach() {
+		return nil
+	}
 	parts := state.Parts{Short: size, Nodes: o.Nodes}
-	for _, piece := range free {
-		count := parts.Take(p.affordable(piece.Node, piece.Slots.Count()))
+	for _, id := range emptiestFirst(o) {
+		n := &p.nodes[id]
+		if !n.left.Covers(o.request) {
+			continue
+		}
+		count := parts.Take(p.affordable(id, n.free.Count()))
 		if count > 0 {
-			piece.Slots = lowest(piece.Slots, count)
+			piece := state.Piece{Node: id, Slots: lowest(n.free, count)}
 			p.take(piece, +1)
 			pieces = append(pieces, piece)
 		}
@@ -97,6 +100,24 @@ func (p *pool) beneathLimits(size int, o option) (pieces []state.Piece) {
 	}
 	p.release(pieces)
 	return nil
+}
+
+// emptiestFirst returns the nodes that have room for a part of a job: those that need the fewest watts, and then the emptiest.
+func emptiestFirst(o option) (nodes []site.NodeID) {
+	groups := slices.SortedStableFunc(slices.Values(o.groups), func(a, b *group) int { return cmp.Compare(a.each, b.each) })
+	for len(groups) > 0 {
+		alike := 1
+		for alike < len(groups) && groups[alike].each == groups[0].each {
+			alike++
+		}
+		for free := site.MaxAccelerators; free >= max(o.Each, 1); free-- {
+			for _, g := range groups[:alike] {
+				nodes = append(nodes, g.byFree[free]...)
+			}
+		}
+		groups = groups[alike:]
+	}
+	return nodes
 }
 
 // limitsCouldPower is [Admitter.couldPower] for the named limits.

@@ -42,8 +42,22 @@ func TestJobsStartOnlyWhereTheirRacksCanPowerThem(t *testing.T) {
 	if r.state.Job(8).State != state.Queued {
 		t.Error("the applier has started a job in a full rack")
 	}
-	if refusal := r.state.NeverFits(state.Demand{Accelerators: 29, Shape: state.Split}); refusal == nil || !strings.Contains(refusal.Reason, "wiring") {
-		t.Errorf("a job that the racks could never power is answered %v", refusal)
+}
+
+func TestAJobThatTheRacksCouldNeverPowerIsRefused(t *testing.T) {
+	r := newRig(t, 6, 8, 1)
+	r.wireRacks(4*400, 12*400, 8*400)
+	for demand, fits := range map[state.Demand]bool{
+		{Accelerators: 24, Shape: state.Split}:                               true,
+		{Accelerators: 25, Shape: state.Split}:                               false,
+		{Accelerators: 16, Shape: state.Even}:                                true,
+		{Accelerators: 16, Shape: state.Even, Within: state.NVLink}:          false,
+		{Accelerators: 12, Shape: state.Even, Within: state.NVLink}:          true,
+		{Accelerators: 8, Shape: state.Even, NodeList: r.state.Node(1).Name}: false,
+	} {
+		if refusal := r.state.NeverFits(demand); fits != (refusal == nil) || !fits && !strings.Contains(refusal.Reason, "wiring") {
+			t.Errorf("%+v is answered %v", demand, refusal)
+		}
 	}
 }
 

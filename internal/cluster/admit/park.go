@@ -37,7 +37,7 @@ func (r *round) possible(p parking) bool {
 
 // unpoweredThere reports whether the caps rule out a job's nodelist or its domains, of which couldPower knows nothing.
 func (a *Admitter) unpoweredThere(d state.Demand) bool {
-	return (d.NodeList != "" || d.Within != state.NoTier) && a.state.CapsBind() && a.state.NeverFits(d) != nil
+	return (d.NodeList != "" || d.Within != state.NoTier) && a.state.CapsBind() && (a.state.NeverFits(d) != nil || a.state.BeyondLimits(d))
 }
 
 // couldRun reports whether a job would have accelerators and watts if every other ended, without some of the nodes.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -114,48 +115,79 @@ func (p *Parts) Take(offered int) int {
 // LimitsCouldPower reports whether the named limits would power a job at the least level if no other ran.
 // offers returns how many accelerators a node has for it.
 func (s *State) LimitsCouldPower(size int, layout Layout, offers func(*Node) int) bool {
-	if !s.LimitsBind() || size == 0 {
-		return true
+	return !s.LimitsBind() || size == 0 || s.limitsPower(1, Parts{size, layout.Nodes}, NoTier, offers)
+}
+
+// limitsPower reports whether the limits would power so many segments, each within one domain of a tier.
+// It takes no account of a limit that two domains share.
+func (s *State) limitsPower(segments int, segment Parts, tier Tier, offers func(*Node) int) bool {
+	type inDomain struct {
+		domain string
+		pool   int
 	}
-	parts, spent := Parts{size, layout.Nodes}, map[int]site.Watts{}
+	begun, spent := map[string]Parts{}, map[inDomain]site.Watts{}
 	for node := range s.Nodes(0) {
+		domain := s.Position(node)[tier]
 		count, each, pools := offers(node), s.LeastWatts(&node.Hardware), s.PoolsOf(node)
 		for _, pool := range pools {
-			if left := s.PoolRoom(pool).AboveFloors - spent[pool]; left < site.Watts(count)*each {
+			if left := s.PoolRoom(pool).AboveFloors - spent[inDomain{domain, pool}]; left < site.Watts(count)*each {
 				count = int(max(left, 0) / max(each, 1))
 			}
 		}
+		parts := cmp.Or(begun[domain], segment)
 		count = parts.Take(count)
+		begun[domain] = parts
 		if parts.Short == 0 {
+			segments--
+		}
+		if segments == 0 {
 			return true
 		}
 		for _, pool := range pools {
-			spent[pool] += site.Watts(count) * each
+			spent[inDomain{domain, pool}] += site.Watts(count) * each
 		}
 	}
 	return false
 }
 
-// overLimits refuses a job that the named limits could never power. While any has less than it usually does, the job waits instead.
-func (s *State) overLimits(d Demand) *Refusal {
-	division := &s.head.Division
-	if !s.LimitsBind() || len(division.Lowered)+len(division.Down)+len(division.Holdouts)+s.total.Passing > 0 {
-		return nil
+// BeyondLimits reports whether the named limits, as they are now, could not power a job even if no other ran.
+func (s *State) BeyondLimits(d Demand) bool {
+	if !s.LimitsBind() || d.Accelerators == 0 {
+		return false
 	}
 	layouts := []Layout{{}}
 	if d.Shape == Even {
 		layouts = s.Layouts(d)
 	}
-	for _, layout := range layouts {
+	nodes, _ := s.NodesIn(d.NodeList)
+	listed := map[site.NodeID]bool{}
+	for _, node := range nodes {
+		listed[node.ID] = true
+	}
+	return !slices.ContainsFunc(layouts, func(layout Layout) bool {
+		confined := len(listed) >= max(layout.Nodes, 1)
 		offers := func(node *Node) int {
-			if node.Mode != site.Schedule || !d.Allows(node.ModelName()) || layout.Nodes > 0 && node.ModelName() != layout.Model {
+			suits := d.Allows(node.ModelName()) && (layout.Nodes == 0 || node.ModelName() == layout.Model)
+			if node.Mode != site.Schedule || !suits || confined && !listed[node.ID] {
 				return 0
 			}
 			return node.Hardware.Accelerators
 		}
-		if s.LimitsCouldPower(d.Accelerators, layout, offers) {
-			return nil
+		if d.Within != NoTier && layout.Nodes > 0 {
+			nodes := d.SegmentOf(layout.Nodes)
+			if !s.limitsPower(layout.Nodes/nodes, Parts{nodes * layout.Each, nodes}, d.Within, offers) {
+				return false
+			}
 		}
+		return s.LimitsCouldPower(d.Accelerators, layout, offers)
+	})
+}
+
+// overLimits refuses a job that the named limits could never power. While any has less than it usually does, the job waits instead.
+func (s *State) overLimits(d Demand) *Refusal {
+	division := &s.head.Division
+	if len(division.Lowered)+len(division.Down)+len(division.Holdouts)+s.total.Passing > 0 || !s.BeyondLimits(d) {
+		return nil
 	}
 	return refuse(NeverFits, "the job needs %d accelerators, and the wiring's limits cannot power them at %.0f%% of peak even with no other job", d.Accelerators, 100*s.head.Least)
 }

@@ -57,13 +57,13 @@ func goodputBetween(run *record.Run, fromS, toS int) (goodput float64) {
 	return goodput
 }
 
-// A node's own slice is 1,200 W a card, at which the jobs would make under 0.89.
 func TestNeighboursShareARackThroughAFailover(t *testing.T) {
 	t.Parallel()
 	run := runWired(t, `"wiring": [{"name": "row", "nodes": 12, "hard_w": 120000}, {"name": "rack", "nodes": 4, "hard_w": 38400}]`,
 		`{"at_s": 60, "do": "kill", "target": "leader", "for_s": 5}, {"at_s": 75, "do": "kill", "target": "controllers:2"}`)
-	if goodput := goodputBetween(run, 30, 75); goodput < 0.9 {
-		t.Errorf("goodput is %.4f", goodput)
+	alone := goodputBetween(runWired(t, `"wiring": [{"name": "node", "nodes": 1, "hard_w": 9600}]`, ""), 30, 75)
+	if goodput := goodputBetween(run, 30, 75); goodput < alone+0.005 {
+		t.Errorf("goodput is %.4f, and %.4f with each node on its own slice", goodput, alone)
 	}
 	if goodput := goodputBetween(run, 80, 90); goodput < 0.86 {
 		t.Errorf("goodput in the outage is %.4f", goodput)
