@@ -171,6 +171,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over 5% of the nodes are silent. They keep their allocations, and count at their peaks.
+      - alert: SplayLimitNotInForce
+        expr: splay_limits_not_in_force > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Some named limit is not known to hold. `splay wiring` names it.
+      - alert: SplayReserveUnreported
+        expr: splay_reserve_unreported > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The building's reports on the sources have stopped, so jobs have lost the supply's reserve.
       - alert: SplayCapRestsOnSilentNodes
         expr: splay_silent_exposed_watts > 0
         for: 5m

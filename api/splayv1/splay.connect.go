@@ -97,6 +97,8 @@ const (
 	SplaySetLimitProcedure = "/splay.v1.Splay/SetLimit"
 	// SplayReportSourcesProcedure is the procedure name of the Splay's ReportSources RPC.
 	SplayReportSourcesProcedure = "/splay.v1.Splay/ReportSources"
+	// SplayReportMetersProcedure is the procedure name of the Splay's ReportMeters RPC.
+	SplayReportMetersProcedure = "/splay.v1.Splay/ReportMeters"
 	// SplayTryLossesProcedure is the procedure name of the Splay's TryLosses RPC.
 	SplayTryLossesProcedure = "/splay.v1.Splay/TryLosses"
 	// SplayListCapChangesProcedure is the procedure name of the Splay's ListCapChanges RPC.
@@ -415,6 +417,14 @@ var (
 			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
+	splayReportMetersSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ReportMeters"),
+			Procedure:        SplayReportMetersProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
+		}
+	})
 	splayTryLossesSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType:       connect.StreamTypeUnary,
@@ -632,6 +642,8 @@ type SplayClient interface {
 	SetLimit(context.Context, *SetLimitRequest) (*SetLimitResponse, error)
 	// ReportSources says which of the named limits are sound, and which carry nothing.
 	ReportSources(context.Context, *ReportSourcesRequest) (*ReportSourcesResponse, error)
+	// ReportMeters sends readings of the meters on named limits.
+	ReportMeters(context.Context, *ReportMetersRequest) (*ReportMetersResponse, error)
 	// TryLosses says what each loss would leave the other limits to carry.
 	TryLosses(context.Context, *TryLossesRequest) (*TryLossesResponse, error)
 	// ListCapChanges says who changed the caps.
@@ -774,6 +786,8 @@ type SplayHandler interface {
 	SetLimit(context.Context, *SetLimitRequest) (*SetLimitResponse, error)
 	// ReportSources says which of the named limits are sound, and which carry nothing.
 	ReportSources(context.Context, *ReportSourcesRequest) (*ReportSourcesResponse, error)
+	// ReportMeters sends readings of the meters on named limits.
+	ReportMeters(context.Context, *ReportMetersRequest) (*ReportMetersResponse, error)
 	// TryLosses says what each loss would leave the other limits to carry.
 	TryLosses(context.Context, *TryLossesRequest) (*TryLossesResponse, error)
 	// ListCapChanges says who changed the caps.
@@ -855,6 +869,7 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayGetWiringSpec(), Handler: adapter.getWiring},
 		connect.Method{Spec: splaySetLimitSpec(), Handler: adapter.setLimit},
 		connect.Method{Spec: splayReportSourcesSpec(), Handler: adapter.reportSources},
+		connect.Method{Spec: splayReportMetersSpec(), Handler: adapter.reportMeters},
 		connect.Method{Spec: splayTryLossesSpec(), Handler: adapter.tryLosses},
 		connect.Method{Spec: splayListCapChangesSpec(), Handler: adapter.listCapChanges},
 		connect.Method{Spec: splayLockSpec(), Handler: adapter.lock},
@@ -1041,6 +1056,10 @@ func (UnimplementedSplayHandler) SetLimit(context.Context, *SetLimitRequest) (*S
 
 func (UnimplementedSplayHandler) ReportSources(context.Context, *ReportSourcesRequest) (*ReportSourcesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ReportSources is not implemented")
+}
+
+func (UnimplementedSplayHandler) ReportMeters(context.Context, *ReportMetersRequest) (*ReportMetersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ReportMeters is not implemented")
 }
 
 func (UnimplementedSplayHandler) TryLosses(context.Context, *TryLossesRequest) (*TryLossesResponse, error) {
@@ -1414,6 +1433,14 @@ func (c *splayClient) SetLimit(ctx context.Context, req *SetLimitRequest) (*SetL
 func (c *splayClient) ReportSources(ctx context.Context, req *ReportSourcesRequest) (*ReportSourcesResponse, error) {
 	var res ReportSourcesResponse
 	if err := c.client.CallUnary(ctx, splayReportSourcesSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) ReportMeters(ctx context.Context, req *ReportMetersRequest) (*ReportMetersResponse, error) {
+	var res ReportMetersResponse
+	if err := c.client.CallUnary(ctx, splayReportMetersSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2011,6 +2038,18 @@ func (h splayHandler) reportSources(ctx context.Context, _ connect.Spec, stream 
 		return err
 	}
 	res, err := h.svc.ReportSources(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) reportMeters(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ReportMetersRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ReportMeters(ctx, &req)
 	if err != nil {
 		return err
 	}

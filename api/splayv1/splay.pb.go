@@ -24,7 +24,7 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x12splay/v1/job.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x15splay/v1/wiring.proto2\xa5 \n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x12splay/v1/job.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x15splay/v1/wiring.proto2\xf9 \n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
@@ -69,7 +69,8 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"\tSetWiring\x12\x1a.splay.v1.SetWiringRequest\x1a\x1b.splay.v1.SetWiringResponse\x12I\n" +
 	"\tGetWiring\x12\x1a.splay.v1.GetWiringRequest\x1a\x1b.splay.v1.GetWiringResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\bSetLimit\x12\x19.splay.v1.SetLimitRequest\x1a\x1a.splay.v1.SetLimitResponse\x12U\n" +
-	"\rReportSources\x12\x1e.splay.v1.ReportSourcesRequest\x1a\x1f.splay.v1.ReportSourcesResponse\"\x03\x90\x02\x02\x12I\n" +
+	"\rReportSources\x12\x1e.splay.v1.ReportSourcesRequest\x1a\x1f.splay.v1.ReportSourcesResponse\"\x03\x90\x02\x02\x12R\n" +
+	"\fReportMeters\x12\x1d.splay.v1.ReportMetersRequest\x1a\x1e.splay.v1.ReportMetersResponse\"\x03\x90\x02\x02\x12I\n" +
 	"\tTryLosses\x12\x1a.splay.v1.TryLossesRequest\x1a\x1b.splay.v1.TryLossesResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\x0eListCapChanges\x12\x1f.splay.v1.ListCapChangesRequest\x1a .splay.v1.ListCapChangesResponse\"\x03\x90\x02\x01\x125\n" +
 	"\x04Lock\x12\x15.splay.v1.LockRequest\x1a\x16.splay.v1.LockResponse\x128\n" +
@@ -130,81 +131,83 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*GetWiringRequest)(nil),         // 34: splay.v1.GetWiringRequest
 	(*SetLimitRequest)(nil),          // 35: splay.v1.SetLimitRequest
 	(*ReportSourcesRequest)(nil),     // 36: splay.v1.ReportSourcesRequest
-	(*TryLossesRequest)(nil),         // 37: splay.v1.TryLossesRequest
-	(*ListCapChangesRequest)(nil),    // 38: splay.v1.ListCapChangesRequest
-	(*LockRequest)(nil),              // 39: splay.v1.LockRequest
-	(*StallRequest)(nil),             // 40: splay.v1.StallRequest
-	(*ListControllersRequest)(nil),   // 41: splay.v1.ListControllersRequest
-	(*AddControllerRequest)(nil),     // 42: splay.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 43: splay.v1.RemoveControllerRequest
-	(*ListAllocatorsRequest)(nil),    // 44: splay.v1.ListAllocatorsRequest
-	(*AddAllocatorRequest)(nil),      // 45: splay.v1.AddAllocatorRequest
-	(*RemoveAllocatorRequest)(nil),   // 46: splay.v1.RemoveAllocatorRequest
-	(*StepDownRequest)(nil),          // 47: splay.v1.StepDownRequest
-	(*TrustDiskRequest)(nil),         // 48: splay.v1.TrustDiskRequest
-	(*BackupRequest)(nil),            // 49: splay.v1.BackupRequest
-	(*ConfirmCapRequest)(nil),        // 50: splay.v1.ConfirmCapRequest
-	(*ReleaseQueueRequest)(nil),      // 51: splay.v1.ReleaseQueueRequest
-	(*CreateTokenRequest)(nil),       // 52: splay.v1.CreateTokenRequest
-	(*ListTokensRequest)(nil),        // 53: splay.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 54: splay.v1.RevokeTokenRequest
-	(*WhoAmIRequest)(nil),            // 55: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),           // 56: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),         // 57: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),           // 58: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),        // 59: splay.v1.CancelJobResponse
-	(*CancelJobsResponse)(nil),       // 60: splay.v1.CancelJobsResponse
-	(*HoldJobsResponse)(nil),         // 61: splay.v1.HoldJobsResponse
-	(*WaitJobResponse)(nil),          // 62: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),         // 63: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),      // 64: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),       // 65: splay.v1.ListEnergyResponse
-	(*SetQuotaResponse)(nil),         // 66: splay.v1.SetQuotaResponse
-	(*ListQuotasResponse)(nil),       // 67: splay.v1.ListQuotasResponse
-	(*GetTaskResponse)(nil),          // 68: splay.v1.GetTaskResponse
-	(*AdoptResponse)(nil),            // 69: splay.v1.AdoptResponse
-	(*ReserveResponse)(nil),          // 70: splay.v1.ReserveResponse
-	(*GetRoomResponse)(nil),          // 71: splay.v1.GetRoomResponse
-	(*ListNodesResponse)(nil),        // 72: splay.v1.ListNodesResponse
-	(*ListGrantsResponse)(nil),       // 73: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),            // 74: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),        // 75: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),       // 76: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),       // 77: splay.v1.RemoveNodeResponse
-	(*DeclareOffResponse)(nil),       // 78: splay.v1.DeclareOffResponse
-	(*DeclareStoppedResponse)(nil),   // 79: splay.v1.DeclareStoppedResponse
-	(*GetSiteResponse)(nil),          // 80: splay.v1.GetSiteResponse
-	(*GetCoherenceResponse)(nil),     // 81: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),           // 82: splay.v1.SetCapResponse
-	(*SetOutageCapResponse)(nil),     // 83: splay.v1.SetOutageCapResponse
-	(*CurtailResponse)(nil),          // 84: splay.v1.CurtailResponse
-	(*EndCurtailmentResponse)(nil),   // 85: splay.v1.EndCurtailmentResponse
-	(*ListCurtailmentsResponse)(nil), // 86: splay.v1.ListCurtailmentsResponse
-	(*GetFlexResponse)(nil),          // 87: splay.v1.GetFlexResponse
-	(*SetSwingResponse)(nil),         // 88: splay.v1.SetSwingResponse
-	(*SetWiringResponse)(nil),        // 89: splay.v1.SetWiringResponse
-	(*GetWiringResponse)(nil),        // 90: splay.v1.GetWiringResponse
-	(*SetLimitResponse)(nil),         // 91: splay.v1.SetLimitResponse
-	(*ReportSourcesResponse)(nil),    // 92: splay.v1.ReportSourcesResponse
-	(*TryLossesResponse)(nil),        // 93: splay.v1.TryLossesResponse
-	(*ListCapChangesResponse)(nil),   // 94: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),             // 95: splay.v1.LockResponse
-	(*StallResponse)(nil),            // 96: splay.v1.StallResponse
-	(*ListControllersResponse)(nil),  // 97: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),    // 98: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil), // 99: splay.v1.RemoveControllerResponse
-	(*ListAllocatorsResponse)(nil),   // 100: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorResponse)(nil),     // 101: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorResponse)(nil),  // 102: splay.v1.RemoveAllocatorResponse
-	(*StepDownResponse)(nil),         // 103: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),        // 104: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),           // 105: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),       // 106: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),     // 107: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),      // 108: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),       // 109: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),      // 110: splay.v1.RevokeTokenResponse
-	(*WhoAmIResponse)(nil),           // 111: splay.v1.WhoAmIResponse
+	(*ReportMetersRequest)(nil),      // 37: splay.v1.ReportMetersRequest
+	(*TryLossesRequest)(nil),         // 38: splay.v1.TryLossesRequest
+	(*ListCapChangesRequest)(nil),    // 39: splay.v1.ListCapChangesRequest
+	(*LockRequest)(nil),              // 40: splay.v1.LockRequest
+	(*StallRequest)(nil),             // 41: splay.v1.StallRequest
+	(*ListControllersRequest)(nil),   // 42: splay.v1.ListControllersRequest
+	(*AddControllerRequest)(nil),     // 43: splay.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 44: splay.v1.RemoveControllerRequest
+	(*ListAllocatorsRequest)(nil),    // 45: splay.v1.ListAllocatorsRequest
+	(*AddAllocatorRequest)(nil),      // 46: splay.v1.AddAllocatorRequest
+	(*RemoveAllocatorRequest)(nil),   // 47: splay.v1.RemoveAllocatorRequest
+	(*StepDownRequest)(nil),          // 48: splay.v1.StepDownRequest
+	(*TrustDiskRequest)(nil),         // 49: splay.v1.TrustDiskRequest
+	(*BackupRequest)(nil),            // 50: splay.v1.BackupRequest
+	(*ConfirmCapRequest)(nil),        // 51: splay.v1.ConfirmCapRequest
+	(*ReleaseQueueRequest)(nil),      // 52: splay.v1.ReleaseQueueRequest
+	(*CreateTokenRequest)(nil),       // 53: splay.v1.CreateTokenRequest
+	(*ListTokensRequest)(nil),        // 54: splay.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 55: splay.v1.RevokeTokenRequest
+	(*WhoAmIRequest)(nil),            // 56: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),           // 57: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),         // 58: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),           // 59: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),        // 60: splay.v1.CancelJobResponse
+	(*CancelJobsResponse)(nil),       // 61: splay.v1.CancelJobsResponse
+	(*HoldJobsResponse)(nil),         // 62: splay.v1.HoldJobsResponse
+	(*WaitJobResponse)(nil),          // 63: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),         // 64: splay.v1.ReadLogsResponse
+	(*ListOffsetsResponse)(nil),      // 65: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),       // 66: splay.v1.ListEnergyResponse
+	(*SetQuotaResponse)(nil),         // 67: splay.v1.SetQuotaResponse
+	(*ListQuotasResponse)(nil),       // 68: splay.v1.ListQuotasResponse
+	(*GetTaskResponse)(nil),          // 69: splay.v1.GetTaskResponse
+	(*AdoptResponse)(nil),            // 70: splay.v1.AdoptResponse
+	(*ReserveResponse)(nil),          // 71: splay.v1.ReserveResponse
+	(*GetRoomResponse)(nil),          // 72: splay.v1.GetRoomResponse
+	(*ListNodesResponse)(nil),        // 73: splay.v1.ListNodesResponse
+	(*ListGrantsResponse)(nil),       // 74: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),            // 75: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),        // 76: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),       // 77: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),       // 78: splay.v1.RemoveNodeResponse
+	(*DeclareOffResponse)(nil),       // 79: splay.v1.DeclareOffResponse
+	(*DeclareStoppedResponse)(nil),   // 80: splay.v1.DeclareStoppedResponse
+	(*GetSiteResponse)(nil),          // 81: splay.v1.GetSiteResponse
+	(*GetCoherenceResponse)(nil),     // 82: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),           // 83: splay.v1.SetCapResponse
+	(*SetOutageCapResponse)(nil),     // 84: splay.v1.SetOutageCapResponse
+	(*CurtailResponse)(nil),          // 85: splay.v1.CurtailResponse
+	(*EndCurtailmentResponse)(nil),   // 86: splay.v1.EndCurtailmentResponse
+	(*ListCurtailmentsResponse)(nil), // 87: splay.v1.ListCurtailmentsResponse
+	(*GetFlexResponse)(nil),          // 88: splay.v1.GetFlexResponse
+	(*SetSwingResponse)(nil),         // 89: splay.v1.SetSwingResponse
+	(*SetWiringResponse)(nil),        // 90: splay.v1.SetWiringResponse
+	(*GetWiringResponse)(nil),        // 91: splay.v1.GetWiringResponse
+	(*SetLimitResponse)(nil),         // 92: splay.v1.SetLimitResponse
+	(*ReportSourcesResponse)(nil),    // 93: splay.v1.ReportSourcesResponse
+	(*ReportMetersResponse)(nil),     // 94: splay.v1.ReportMetersResponse
+	(*TryLossesResponse)(nil),        // 95: splay.v1.TryLossesResponse
+	(*ListCapChangesResponse)(nil),   // 96: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),             // 97: splay.v1.LockResponse
+	(*StallResponse)(nil),            // 98: splay.v1.StallResponse
+	(*ListControllersResponse)(nil),  // 99: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),    // 100: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil), // 101: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),   // 102: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),     // 103: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),  // 104: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),         // 105: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),        // 106: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),           // 107: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),       // 108: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),     // 109: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),      // 110: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),       // 111: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),      // 112: splay.v1.RevokeTokenResponse
+	(*WhoAmIResponse)(nil),           // 113: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
 	0,   // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
@@ -244,83 +247,85 @@ var file_splay_v1_splay_proto_depIdxs = []int32{
 	34,  // 34: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
 	35,  // 35: splay.v1.Splay.SetLimit:input_type -> splay.v1.SetLimitRequest
 	36,  // 36: splay.v1.Splay.ReportSources:input_type -> splay.v1.ReportSourcesRequest
-	37,  // 37: splay.v1.Splay.TryLosses:input_type -> splay.v1.TryLossesRequest
-	38,  // 38: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
-	39,  // 39: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
-	40,  // 40: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
-	41,  // 41: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
-	42,  // 42: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
-	43,  // 43: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
-	44,  // 44: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
-	45,  // 45: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
-	46,  // 46: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
-	47,  // 47: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
-	48,  // 48: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
-	49,  // 49: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
-	50,  // 50: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
-	51,  // 51: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
-	52,  // 52: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
-	53,  // 53: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
-	54,  // 54: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
-	55,  // 55: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	56,  // 56: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	57,  // 57: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	58,  // 58: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	59,  // 59: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	60,  // 60: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
-	61,  // 61: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
-	62,  // 62: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	63,  // 63: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	64,  // 64: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	65,  // 65: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	66,  // 66: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
-	67,  // 67: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
-	68,  // 68: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	69,  // 69: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
-	70,  // 70: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
-	71,  // 71: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
-	72,  // 72: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	73,  // 73: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	74,  // 74: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	75,  // 75: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	76,  // 76: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	77,  // 77: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	78,  // 78: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
-	79,  // 79: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
-	80,  // 80: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	81,  // 81: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	82,  // 82: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	83,  // 83: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
-	84,  // 84: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
-	85,  // 85: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
-	86,  // 86: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
-	87,  // 87: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
-	88,  // 88: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
-	89,  // 89: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
-	90,  // 90: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
-	91,  // 91: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
-	92,  // 92: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
-	93,  // 93: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
-	94,  // 94: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	95,  // 95: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	96,  // 96: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
-	97,  // 97: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	98,  // 98: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	99,  // 99: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	100, // 100: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
-	101, // 101: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
-	102, // 102: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
-	103, // 103: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	104, // 104: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	105, // 105: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	106, // 106: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	107, // 107: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	108, // 108: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	109, // 109: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	110, // 110: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	111, // 111: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	56,  // [56:112] is the sub-list for method output_type
-	0,   // [0:56] is the sub-list for method input_type
+	37,  // 37: splay.v1.Splay.ReportMeters:input_type -> splay.v1.ReportMetersRequest
+	38,  // 38: splay.v1.Splay.TryLosses:input_type -> splay.v1.TryLossesRequest
+	39,  // 39: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
+	40,  // 40: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
+	41,  // 41: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
+	42,  // 42: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
+	43,  // 43: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
+	44,  // 44: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
+	45,  // 45: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
+	46,  // 46: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
+	47,  // 47: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
+	48,  // 48: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
+	49,  // 49: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
+	50,  // 50: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
+	51,  // 51: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
+	52,  // 52: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
+	53,  // 53: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
+	54,  // 54: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
+	55,  // 55: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
+	56,  // 56: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	57,  // 57: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	58,  // 58: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	59,  // 59: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	60,  // 60: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	61,  // 61: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
+	62,  // 62: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
+	63,  // 63: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	64,  // 64: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	65,  // 65: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	66,  // 66: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	67,  // 67: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
+	68,  // 68: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
+	69,  // 69: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	70,  // 70: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
+	71,  // 71: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
+	72,  // 72: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
+	73,  // 73: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	74,  // 74: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	75,  // 75: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	76,  // 76: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	77,  // 77: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	78,  // 78: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	79,  // 79: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
+	80,  // 80: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
+	81,  // 81: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	82,  // 82: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	83,  // 83: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	84,  // 84: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
+	85,  // 85: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
+	86,  // 86: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
+	87,  // 87: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
+	88,  // 88: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
+	89,  // 89: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	90,  // 90: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
+	91,  // 91: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
+	92,  // 92: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
+	93,  // 93: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
+	94,  // 94: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
+	95,  // 95: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
+	96,  // 96: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	97,  // 97: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	98,  // 98: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
+	99,  // 99: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	100, // 100: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	101, // 101: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	102, // 102: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	103, // 103: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	104, // 104: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	105, // 105: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	106, // 106: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	107, // 107: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	108, // 108: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	109, // 109: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	110, // 110: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	111, // 111: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	112, // 112: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	113, // 113: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	57,  // [57:114] is the sub-list for method output_type
+	0,   // [0:57] is the sub-list for method input_type
 	0,   // [0:0] is the sub-list for extension type_name
 	0,   // [0:0] is the sub-list for extension extendee
 	0,   // [0:0] is the sub-list for field type_name

@@ -21,6 +21,76 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// MeterStanding says whether a meter is trusted, and if not why.
+type MeterStanding int32
+
+const (
+	// Only the leader knows.
+	MeterStanding_METER_STANDING_UNSPECIFIED MeterStanding = 0
+	// There are too few readings yet to keep less.
+	MeterStanding_METER_STANDING_LEARNING MeterStanding = 1
+	MeterStanding_METER_STANDING_TRUSTED  MeterStanding = 2
+	MeterStanding_METER_STANDING_SILENT   MeterStanding = 3
+	// Every reading is the same.
+	MeterStanding_METER_STANDING_FROZEN MeterStanding = 4
+	MeterStanding_METER_STANDING_LATE   MeterStanding = 5
+	// The readings are under the nodes' own draw, or far over the limit.
+	MeterStanding_METER_STANDING_IMPLAUSIBLE MeterStanding = 6
+	// The nodes' own draw is not known.
+	MeterStanding_METER_STANDING_UNMATCHED MeterStanding = 7
+)
+
+// Enum value maps for MeterStanding.
+var (
+	MeterStanding_name = map[int32]string{
+		0: "METER_STANDING_UNSPECIFIED",
+		1: "METER_STANDING_LEARNING",
+		2: "METER_STANDING_TRUSTED",
+		3: "METER_STANDING_SILENT",
+		4: "METER_STANDING_FROZEN",
+		5: "METER_STANDING_LATE",
+		6: "METER_STANDING_IMPLAUSIBLE",
+		7: "METER_STANDING_UNMATCHED",
+	}
+	MeterStanding_value = map[string]int32{
+		"METER_STANDING_UNSPECIFIED": 0,
+		"METER_STANDING_LEARNING":    1,
+		"METER_STANDING_TRUSTED":     2,
+		"METER_STANDING_SILENT":      3,
+		"METER_STANDING_FROZEN":      4,
+		"METER_STANDING_LATE":        5,
+		"METER_STANDING_IMPLAUSIBLE": 6,
+		"METER_STANDING_UNMATCHED":   7,
+	}
+)
+
+func (x MeterStanding) Enum() *MeterStanding {
+	p := new(MeterStanding)
+	*p = x
+	return p
+}
+
+func (x MeterStanding) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MeterStanding) Descriptor() protoreflect.EnumDescriptor {
+	return file_splay_v1_wiring_proto_enumTypes[0].Descriptor()
+}
+
+func (MeterStanding) Type() protoreflect.EnumType {
+	return &file_splay_v1_wiring_proto_enumTypes[0]
+}
+
+func (x MeterStanding) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MeterStanding.Descriptor instead.
+func (MeterStanding) EnumDescriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{0}
+}
+
 // Rack is some nodes that are wired alike.
 type Rack struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -184,7 +254,11 @@ type Supply struct {
 	// The limit that carries all of its load.
 	From string `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
 	// The limits that share its load.
-	Cords         []*Cord `protobuf:"bytes,6,rep,name=cords,proto3" json:"cords,omitempty"`
+	Cords []*Cord `protobuf:"bytes,6,rep,name=cords,proto3" json:"cords,omitempty"`
+	// If this is not 0 it has a meter, whose readings are no later or further apart than this.
+	MeterS float64 `protobuf:"fixed64,7,opt,name=meter_s,json=meterS,proto3" json:"meter_s,omitempty"`
+	// The least that the meter can make all the other load on it count as.
+	OtherLeastW   float64 `protobuf:"fixed64,8,opt,name=other_least_w,json=otherLeastW,proto3" json:"other_least_w,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +333,20 @@ func (x *Supply) GetCords() []*Cord {
 		return x.Cords
 	}
 	return nil
+}
+
+func (x *Supply) GetMeterS() float64 {
+	if x != nil {
+		return x.MeterS
+	}
+	return 0
+}
+
+func (x *Supply) GetOtherLeastW() float64 {
+	if x != nil {
+		return x.OtherLeastW
+	}
+	return 0
 }
 
 // Cord leads to a limit. The live cords share a load by their weights, or equally if all of those are 0.
@@ -750,7 +838,8 @@ type LimitStatus struct {
 	Binding float64 `protobuf:"fixed64,9,opt,name=binding,proto3" json:"binding,omitempty"`
 	Level   float64 `protobuf:"fixed64,10,opt,name=level,proto3" json:"level,omitempty"`
 	// It was reported to carry nothing, or all that supplies it was.
-	Down          bool `protobuf:"varint,11,opt,name=down,proto3" json:"down,omitempty"`
+	Down          bool         `protobuf:"varint,11,opt,name=down,proto3" json:"down,omitempty"`
+	Meter         *MeterStatus `protobuf:"bytes,12,opt,name=meter,proto3" json:"meter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -862,6 +951,226 @@ func (x *LimitStatus) GetDown() bool {
 	return false
 }
 
+func (x *LimitStatus) GetMeter() *MeterStatus {
+	if x != nil {
+		return x.Meter
+	}
+	return nil
+}
+
+// MeterStatus is how a limit's meter stands.
+type MeterStatus struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Standing MeterStanding          `protobuf:"varint,1,opt,name=standing,proto3,enum=splay.v1.MeterStanding" json:"standing,omitempty"`
+	// The latest, credible or not.
+	ReadingW *float64 `protobuf:"fixed64,2,opt,name=reading_w,json=readingW,proto3,oneof" json:"reading_w,omitempty"`
+	// What is kept for all the other load on the limit, and what the wiring states for that.
+	OtherW        float64 `protobuf:"fixed64,3,opt,name=other_w,json=otherW,proto3" json:"other_w,omitempty"`
+	StatedW       float64 `protobuf:"fixed64,4,opt,name=stated_w,json=statedW,proto3" json:"stated_w,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeterStatus) Reset() {
+	*x = MeterStatus{}
+	mi := &file_splay_v1_wiring_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeterStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeterStatus) ProtoMessage() {}
+
+func (x *MeterStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_wiring_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeterStatus.ProtoReflect.Descriptor instead.
+func (*MeterStatus) Descriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *MeterStatus) GetStanding() MeterStanding {
+	if x != nil {
+		return x.Standing
+	}
+	return MeterStanding_METER_STANDING_UNSPECIFIED
+}
+
+func (x *MeterStatus) GetReadingW() float64 {
+	if x != nil && x.ReadingW != nil {
+		return *x.ReadingW
+	}
+	return 0
+}
+
+func (x *MeterStatus) GetOtherW() float64 {
+	if x != nil {
+		return x.OtherW
+	}
+	return 0
+}
+
+func (x *MeterStatus) GetStatedW() float64 {
+	if x != nil {
+		return x.StatedW
+	}
+	return 0
+}
+
+// MeterReading is all that a limit carries, by its meter.
+type MeterReading struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Limit string                 `protobuf:"bytes,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	Watts float64                `protobuf:"fixed64,2,opt,name=watts,proto3" json:"watts,omitempty"`
+	// How old it is known to be.
+	AgeS          float64 `protobuf:"fixed64,3,opt,name=age_s,json=ageS,proto3" json:"age_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeterReading) Reset() {
+	*x = MeterReading{}
+	mi := &file_splay_v1_wiring_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeterReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeterReading) ProtoMessage() {}
+
+func (x *MeterReading) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_wiring_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeterReading.ProtoReflect.Descriptor instead.
+func (*MeterReading) Descriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MeterReading) GetLimit() string {
+	if x != nil {
+		return x.Limit
+	}
+	return ""
+}
+
+func (x *MeterReading) GetWatts() float64 {
+	if x != nil {
+		return x.Watts
+	}
+	return 0
+}
+
+func (x *MeterReading) GetAgeS() float64 {
+	if x != nil {
+		return x.AgeS
+	}
+	return 0
+}
+
+type ReportMetersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Readings      []*MeterReading        `protobuf:"bytes,1,rep,name=readings,proto3" json:"readings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportMetersRequest) Reset() {
+	*x = ReportMetersRequest{}
+	mi := &file_splay_v1_wiring_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportMetersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportMetersRequest) ProtoMessage() {}
+
+func (x *ReportMetersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_wiring_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportMetersRequest.ProtoReflect.Descriptor instead.
+func (*ReportMetersRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReportMetersRequest) GetReadings() []*MeterReading {
+	if x != nil {
+		return x.Readings
+	}
+	return nil
+}
+
+type ReportMetersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportMetersResponse) Reset() {
+	*x = ReportMetersResponse{}
+	mi := &file_splay_v1_wiring_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportMetersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportMetersResponse) ProtoMessage() {}
+
+func (x *ReportMetersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_wiring_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportMetersResponse.ProtoReflect.Descriptor instead.
+func (*ReportMetersResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{14}
+}
+
 // SetLimitRequest lowers a limit or a rack until a later request.
 type SetLimitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -874,7 +1183,7 @@ type SetLimitRequest struct {
 
 func (x *SetLimitRequest) Reset() {
 	*x = SetLimitRequest{}
-	mi := &file_splay_v1_wiring_proto_msgTypes[11]
+	mi := &file_splay_v1_wiring_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1195,7 @@ func (x *SetLimitRequest) String() string {
 func (*SetLimitRequest) ProtoMessage() {}
 
 func (x *SetLimitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_wiring_proto_msgTypes[11]
+	mi := &file_splay_v1_wiring_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1208,7 @@ func (x *SetLimitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{11}
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetLimitRequest) GetName() string {
@@ -926,7 +1235,7 @@ type SetLimitResponse struct {
 
 func (x *SetLimitResponse) Reset() {
 	*x = SetLimitResponse{}
-	mi := &file_splay_v1_wiring_proto_msgTypes[12]
+	mi := &file_splay_v1_wiring_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1247,7 @@ func (x *SetLimitResponse) String() string {
 func (*SetLimitResponse) ProtoMessage() {}
 
 func (x *SetLimitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_wiring_proto_msgTypes[12]
+	mi := &file_splay_v1_wiring_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1260,7 @@ func (x *SetLimitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitResponse.ProtoReflect.Descriptor instead.
 func (*SetLimitResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{12}
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetLimitResponse) GetPending() string {
@@ -978,7 +1287,7 @@ type ReportSourcesRequest struct {
 
 func (x *ReportSourcesRequest) Reset() {
 	*x = ReportSourcesRequest{}
-	mi := &file_splay_v1_wiring_proto_msgTypes[13]
+	mi := &file_splay_v1_wiring_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1299,7 @@ func (x *ReportSourcesRequest) String() string {
 func (*ReportSourcesRequest) ProtoMessage() {}
 
 func (x *ReportSourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_wiring_proto_msgTypes[13]
+	mi := &file_splay_v1_wiring_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1312,7 @@ func (x *ReportSourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportSourcesRequest.ProtoReflect.Descriptor instead.
 func (*ReportSourcesRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{13}
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportSourcesRequest) GetSound() []string {
@@ -1048,7 +1357,7 @@ type ReportSourcesResponse struct {
 
 func (x *ReportSourcesResponse) Reset() {
 	*x = ReportSourcesResponse{}
-	mi := &file_splay_v1_wiring_proto_msgTypes[14]
+	mi := &file_splay_v1_wiring_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1369,7 @@ func (x *ReportSourcesResponse) String() string {
 func (*ReportSourcesResponse) ProtoMessage() {}
 
 func (x *ReportSourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_wiring_proto_msgTypes[14]
+	mi := &file_splay_v1_wiring_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1382,7 @@ func (x *ReportSourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportSourcesResponse.ProtoReflect.Descriptor instead.
 func (*ReportSourcesResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{14}
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReportSourcesResponse) GetStamp() string {
@@ -1108,7 +1417,7 @@ type TryLossesRequest struct {
 
 func (x *TryLossesRequest) Reset() {
 	*x = TryLossesRequest{}
-	mi := &file_splay_v1_wiring_proto_msgTypes[15]
+	mi := &file_splay_v1_wiring_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1429,7 @@ func (x *TryLossesRequest) String() string {
 func (*TryLossesRequest) ProtoMessage() {}
 
 func (x *TryLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_wiring_proto_msgTypes[15]
+	mi := &file_splay_v1_wiring_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1442,7 @@ func (x *TryLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryLossesRequest.ProtoReflect.Descriptor instead.
 func (*TryLossesRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{15}
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TryLossesRequest) GetConsistency() Consistency {
@@ -1160,7 +1469,7 @@ type TryLossesResponse struct {
 
 func (x *TryLossesResponse) Reset() {
 	*x = TryLossesResponse{}
-	mi := &file_splay_v1_wiring_proto_msgTypes[16]
+	mi := &file_splay_v1_wiring_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1481,7 @@ func (x *TryLossesResponse) String() string {
 func (*TryLossesResponse) ProtoMessage() {}
 
 func (x *TryLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_wiring_proto_msgTypes[16]
+	mi := &file_splay_v1_wiring_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1494,7 @@ func (x *TryLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryLossesResponse.ProtoReflect.Descriptor instead.
 func (*TryLossesResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{16}
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TryLossesResponse) GetFreshness() *Freshness {
@@ -1218,7 +1527,7 @@ type LossOutcome struct {
 
 func (x *LossOutcome) Reset() {
 	*x = LossOutcome{}
-	mi := &file_splay_v1_wiring_proto_msgTypes[17]
+	mi := &file_splay_v1_wiring_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1539,7 @@ func (x *LossOutcome) String() string {
 func (*LossOutcome) ProtoMessage() {}
 
 func (x *LossOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_wiring_proto_msgTypes[17]
+	mi := &file_splay_v1_wiring_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1552,7 @@ func (x *LossOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossOutcome.ProtoReflect.Descriptor instead.
 func (*LossOutcome) Descriptor() ([]byte, []int) {
-	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{17}
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LossOutcome) GetLoss() *Loss {
@@ -1293,7 +1602,7 @@ type LimitLoad struct {
 
 func (x *LimitLoad) Reset() {
 	*x = LimitLoad{}
-	mi := &file_splay_v1_wiring_proto_msgTypes[18]
+	mi := &file_splay_v1_wiring_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1614,7 @@ func (x *LimitLoad) String() string {
 func (*LimitLoad) ProtoMessage() {}
 
 func (x *LimitLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_wiring_proto_msgTypes[18]
+	mi := &file_splay_v1_wiring_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1627,7 @@ func (x *LimitLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitLoad.ProtoReflect.Descriptor instead.
 func (*LimitLoad) Descriptor() ([]byte, []int) {
-	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{18}
+	return file_splay_v1_wiring_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LimitLoad) GetName() string {
@@ -1386,14 +1695,16 @@ const file_splay_v1_wiring_proto_rawDesc = "" +
 	"\n" +
 	"NamedLimit\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
-	"\x06supply\x18\x02 \x01(\v2\x10.splay.v1.SupplyR\x06supply\"\xc6\x01\n" +
+	"\x06supply\x18\x02 \x01(\v2\x10.splay.v1.SupplyR\x06supply\"\x83\x02\n" +
 	"\x06Supply\x12\x15\n" +
 	"\x06hard_w\x18\x01 \x01(\x01R\x05hardW\x12\x17\n" +
 	"\aother_w\x18\x02 \x01(\x01R\x06otherW\x12%\n" +
 	"\x05surge\x18\x03 \x01(\v2\x0f.splay.v1.SurgeR\x05surge\x12+\n" +
 	"\boverload\x18\x04 \x01(\v2\x0f.splay.v1.SurgeR\boverload\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\tR\x04from\x12$\n" +
-	"\x05cords\x18\x06 \x03(\v2\x0e.splay.v1.CordR\x05cords\".\n" +
+	"\x05cords\x18\x06 \x03(\v2\x0e.splay.v1.CordR\x05cords\x12\x17\n" +
+	"\ameter_s\x18\a \x01(\x01R\x06meterS\x12\"\n" +
+	"\rother_least_w\x18\b \x01(\x01R\votherLeastW\".\n" +
 	"\x04Cord\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\"\x1e\n" +
@@ -1427,7 +1738,7 @@ const file_splay_v1_wiring_proto_rawDesc = "" +
 	"RackStatus\x12\"\n" +
 	"\x04rack\x18\x01 \x01(\v2\x0e.splay.v1.RackR\x04rack\x12\x16\n" +
 	"\x06listed\x18\x02 \x01(\rR\x06listed\x12\x1a\n" +
-	"\benrolled\x18\x03 \x01(\rR\benrolled\"\xc5\x02\n" +
+	"\benrolled\x18\x03 \x01(\rR\benrolled\"\xf2\x02\n" +
 	"\vLimitStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x06supply\x18\x02 \x01(\v2\x10.splay.v1.SupplyR\x06supply\x12\x14\n" +
@@ -1441,10 +1752,25 @@ const file_splay_v1_wiring_proto_rawDesc = "" +
 	"\abinding\x18\t \x01(\x01R\abinding\x12\x14\n" +
 	"\x05level\x18\n" +
 	" \x01(\x01R\x05level\x12\x12\n" +
-	"\x04down\x18\v \x01(\bR\x04downB\t\n" +
+	"\x04down\x18\v \x01(\bR\x04down\x12+\n" +
+	"\x05meter\x18\f \x01(\v2\x15.splay.v1.MeterStatusR\x05meterB\t\n" +
 	"\a_draw_wB\f\n" +
 	"\n" +
-	"_granted_w\":\n" +
+	"_granted_w\"\xa6\x01\n" +
+	"\vMeterStatus\x123\n" +
+	"\bstanding\x18\x01 \x01(\x0e2\x17.splay.v1.MeterStandingR\bstanding\x12 \n" +
+	"\treading_w\x18\x02 \x01(\x01H\x00R\breadingW\x88\x01\x01\x12\x17\n" +
+	"\aother_w\x18\x03 \x01(\x01R\x06otherW\x12\x19\n" +
+	"\bstated_w\x18\x04 \x01(\x01R\astatedWB\f\n" +
+	"\n" +
+	"_reading_w\"O\n" +
+	"\fMeterReading\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\tR\x05limit\x12\x14\n" +
+	"\x05watts\x18\x02 \x01(\x01R\x05watts\x12\x13\n" +
+	"\x05age_s\x18\x03 \x01(\x01R\x04ageS\"I\n" +
+	"\x13ReportMetersRequest\x122\n" +
+	"\breadings\x18\x01 \x03(\v2\x16.splay.v1.MeterReadingR\breadings\"\x16\n" +
+	"\x14ReportMetersResponse\":\n" +
 	"\x0fSetLimitRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
 	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\",\n" +
@@ -1479,7 +1805,16 @@ const file_splay_v1_wiring_proto_rawDesc = "" +
 	"\tat_once_w\x18\x05 \x01(\x01R\aatOnceW\x12\x1b\n" +
 	"\tsettled_w\x18\x06 \x01(\x01R\bsettledW\x12\x19\n" +
 	"\bfloors_w\x18\a \x01(\x01R\afloorsWB\t\n" +
-	"\a_draw_wB\x13Z\x11splay/api/splayv1b\x06proto3"
+	"\a_draw_w*\xf5\x01\n" +
+	"\rMeterStanding\x12\x1e\n" +
+	"\x1aMETER_STANDING_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17METER_STANDING_LEARNING\x10\x01\x12\x1a\n" +
+	"\x16METER_STANDING_TRUSTED\x10\x02\x12\x19\n" +
+	"\x15METER_STANDING_SILENT\x10\x03\x12\x19\n" +
+	"\x15METER_STANDING_FROZEN\x10\x04\x12\x17\n" +
+	"\x13METER_STANDING_LATE\x10\x05\x12\x1e\n" +
+	"\x1aMETER_STANDING_IMPLAUSIBLE\x10\x06\x12\x1c\n" +
+	"\x18METER_STANDING_UNMATCHED\x10\aB\x13Z\x11splay/api/splayv1b\x06proto3"
 
 var (
 	file_splay_v1_wiring_proto_rawDescOnce sync.Once
@@ -1493,59 +1828,68 @@ func file_splay_v1_wiring_proto_rawDescGZIP() []byte {
 	return file_splay_v1_wiring_proto_rawDescData
 }
 
-var file_splay_v1_wiring_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_splay_v1_wiring_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_splay_v1_wiring_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_splay_v1_wiring_proto_goTypes = []any{
-	(*Rack)(nil),                  // 0: splay.v1.Rack
-	(*NamedLimit)(nil),            // 1: splay.v1.NamedLimit
-	(*Supply)(nil),                // 2: splay.v1.Supply
-	(*Cord)(nil),                  // 3: splay.v1.Cord
-	(*Loss)(nil),                  // 4: splay.v1.Loss
-	(*SetWiringRequest)(nil),      // 5: splay.v1.SetWiringRequest
-	(*SetWiringResponse)(nil),     // 6: splay.v1.SetWiringResponse
-	(*GetWiringRequest)(nil),      // 7: splay.v1.GetWiringRequest
-	(*GetWiringResponse)(nil),     // 8: splay.v1.GetWiringResponse
-	(*RackStatus)(nil),            // 9: splay.v1.RackStatus
-	(*LimitStatus)(nil),           // 10: splay.v1.LimitStatus
-	(*SetLimitRequest)(nil),       // 11: splay.v1.SetLimitRequest
-	(*SetLimitResponse)(nil),      // 12: splay.v1.SetLimitResponse
-	(*ReportSourcesRequest)(nil),  // 13: splay.v1.ReportSourcesRequest
-	(*ReportSourcesResponse)(nil), // 14: splay.v1.ReportSourcesResponse
-	(*TryLossesRequest)(nil),      // 15: splay.v1.TryLossesRequest
-	(*TryLossesResponse)(nil),     // 16: splay.v1.TryLossesResponse
-	(*LossOutcome)(nil),           // 17: splay.v1.LossOutcome
-	(*LimitLoad)(nil),             // 18: splay.v1.LimitLoad
-	(*Surge)(nil),                 // 19: splay.v1.Surge
-	(Consistency)(0),              // 20: splay.v1.Consistency
-	(*Freshness)(nil),             // 21: splay.v1.Freshness
+	(MeterStanding)(0),            // 0: splay.v1.MeterStanding
+	(*Rack)(nil),                  // 1: splay.v1.Rack
+	(*NamedLimit)(nil),            // 2: splay.v1.NamedLimit
+	(*Supply)(nil),                // 3: splay.v1.Supply
+	(*Cord)(nil),                  // 4: splay.v1.Cord
+	(*Loss)(nil),                  // 5: splay.v1.Loss
+	(*SetWiringRequest)(nil),      // 6: splay.v1.SetWiringRequest
+	(*SetWiringResponse)(nil),     // 7: splay.v1.SetWiringResponse
+	(*GetWiringRequest)(nil),      // 8: splay.v1.GetWiringRequest
+	(*GetWiringResponse)(nil),     // 9: splay.v1.GetWiringResponse
+	(*RackStatus)(nil),            // 10: splay.v1.RackStatus
+	(*LimitStatus)(nil),           // 11: splay.v1.LimitStatus
+	(*MeterStatus)(nil),           // 12: splay.v1.MeterStatus
+	(*MeterReading)(nil),          // 13: splay.v1.MeterReading
+	(*ReportMetersRequest)(nil),   // 14: splay.v1.ReportMetersRequest
+	(*ReportMetersResponse)(nil),  // 15: splay.v1.ReportMetersResponse
+	(*SetLimitRequest)(nil),       // 16: splay.v1.SetLimitRequest
+	(*SetLimitResponse)(nil),      // 17: splay.v1.SetLimitResponse
+	(*ReportSourcesRequest)(nil),  // 18: splay.v1.ReportSourcesRequest
+	(*ReportSourcesResponse)(nil), // 19: splay.v1.ReportSourcesResponse
+	(*TryLossesRequest)(nil),      // 20: splay.v1.TryLossesRequest
+	(*TryLossesResponse)(nil),     // 21: splay.v1.TryLossesResponse
+	(*LossOutcome)(nil),           // 22: splay.v1.LossOutcome
+	(*LimitLoad)(nil),             // 23: splay.v1.LimitLoad
+	(*Surge)(nil),                 // 24: splay.v1.Surge
+	(Consistency)(0),              // 25: splay.v1.Consistency
+	(*Freshness)(nil),             // 26: splay.v1.Freshness
 }
 var file_splay_v1_wiring_proto_depIdxs = []int32{
-	2,  // 0: splay.v1.Rack.supply:type_name -> splay.v1.Supply
-	2,  // 1: splay.v1.NamedLimit.supply:type_name -> splay.v1.Supply
-	19, // 2: splay.v1.Supply.surge:type_name -> splay.v1.Surge
-	19, // 3: splay.v1.Supply.overload:type_name -> splay.v1.Surge
-	3,  // 4: splay.v1.Supply.cords:type_name -> splay.v1.Cord
-	0,  // 5: splay.v1.SetWiringRequest.racks:type_name -> splay.v1.Rack
-	1,  // 6: splay.v1.SetWiringRequest.limits:type_name -> splay.v1.NamedLimit
-	4,  // 7: splay.v1.SetWiringRequest.survive:type_name -> splay.v1.Loss
-	20, // 8: splay.v1.GetWiringRequest.consistency:type_name -> splay.v1.Consistency
-	21, // 9: splay.v1.GetWiringResponse.freshness:type_name -> splay.v1.Freshness
-	9,  // 10: splay.v1.GetWiringResponse.racks:type_name -> splay.v1.RackStatus
-	10, // 11: splay.v1.GetWiringResponse.limits:type_name -> splay.v1.LimitStatus
-	4,  // 12: splay.v1.GetWiringResponse.survive:type_name -> splay.v1.Loss
-	0,  // 13: splay.v1.RackStatus.rack:type_name -> splay.v1.Rack
-	2,  // 14: splay.v1.LimitStatus.supply:type_name -> splay.v1.Supply
-	20, // 15: splay.v1.TryLossesRequest.consistency:type_name -> splay.v1.Consistency
-	4,  // 16: splay.v1.TryLossesRequest.loss:type_name -> splay.v1.Loss
-	21, // 17: splay.v1.TryLossesResponse.freshness:type_name -> splay.v1.Freshness
-	17, // 18: splay.v1.TryLossesResponse.outcomes:type_name -> splay.v1.LossOutcome
-	4,  // 19: splay.v1.LossOutcome.loss:type_name -> splay.v1.Loss
-	18, // 20: splay.v1.LossOutcome.limits:type_name -> splay.v1.LimitLoad
-	19, // 21: splay.v1.LimitLoad.overload:type_name -> splay.v1.Surge
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	3,  // 0: splay.v1.Rack.supply:type_name -> splay.v1.Supply
+	3,  // 1: splay.v1.NamedLimit.supply:type_name -> splay.v1.Supply
+	24, // 2: splay.v1.Supply.surge:type_name -> splay.v1.Surge
+	24, // 3: splay.v1.Supply.overload:type_name -> splay.v1.Surge
+	4,  // 4: splay.v1.Supply.cords:type_name -> splay.v1.Cord
+	1,  // 5: splay.v1.SetWiringRequest.racks:type_name -> splay.v1.Rack
+	2,  // 6: splay.v1.SetWiringRequest.limits:type_name -> splay.v1.NamedLimit
+	5,  // 7: splay.v1.SetWiringRequest.survive:type_name -> splay.v1.Loss
+	25, // 8: splay.v1.GetWiringRequest.consistency:type_name -> splay.v1.Consistency
+	26, // 9: splay.v1.GetWiringResponse.freshness:type_name -> splay.v1.Freshness
+	10, // 10: splay.v1.GetWiringResponse.racks:type_name -> splay.v1.RackStatus
+	11, // 11: splay.v1.GetWiringResponse.limits:type_name -> splay.v1.LimitStatus
+	5,  // 12: splay.v1.GetWiringResponse.survive:type_name -> splay.v1.Loss
+	1,  // 13: splay.v1.RackStatus.rack:type_name -> splay.v1.Rack
+	3,  // 14: splay.v1.LimitStatus.supply:type_name -> splay.v1.Supply
+	12, // 15: splay.v1.LimitStatus.meter:type_name -> splay.v1.MeterStatus
+	0,  // 16: splay.v1.MeterStatus.standing:type_name -> splay.v1.MeterStanding
+	13, // 17: splay.v1.ReportMetersRequest.readings:type_name -> splay.v1.MeterReading
+	25, // 18: splay.v1.TryLossesRequest.consistency:type_name -> splay.v1.Consistency
+	5,  // 19: splay.v1.TryLossesRequest.loss:type_name -> splay.v1.Loss
+	26, // 20: splay.v1.TryLossesResponse.freshness:type_name -> splay.v1.Freshness
+	22, // 21: splay.v1.TryLossesResponse.outcomes:type_name -> splay.v1.LossOutcome
+	5,  // 22: splay.v1.LossOutcome.loss:type_name -> splay.v1.Loss
+	23, // 23: splay.v1.LossOutcome.limits:type_name -> splay.v1.LimitLoad
+	24, // 24: splay.v1.LimitLoad.overload:type_name -> splay.v1.Surge
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_wiring_proto_init() }
@@ -1556,19 +1900,21 @@ func file_splay_v1_wiring_proto_init() {
 	file_splay_v1_common_proto_init()
 	file_splay_v1_site_proto_init()
 	file_splay_v1_wiring_proto_msgTypes[10].OneofWrappers = []any{}
-	file_splay_v1_wiring_proto_msgTypes[18].OneofWrappers = []any{}
+	file_splay_v1_wiring_proto_msgTypes[11].OneofWrappers = []any{}
+	file_splay_v1_wiring_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_wiring_proto_rawDesc), len(file_splay_v1_wiring_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   19,
+			NumEnums:      1,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_splay_v1_wiring_proto_goTypes,
 		DependencyIndexes: file_splay_v1_wiring_proto_depIdxs,
+		EnumInfos:         file_splay_v1_wiring_proto_enumTypes,
 		MessageInfos:      file_splay_v1_wiring_proto_msgTypes,
 	}.Build()
 	File_splay_v1_wiring_proto = out.File

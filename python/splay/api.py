@@ -461,6 +461,11 @@ ReportSourcesResponse = TypedDict("ReportSourcesResponse", {
     "taken": "bool",
     "down": "List[str]",
 }, total=False)
+ReportMetersRequest = TypedDict("ReportMetersRequest", {
+    "readings": "List[MeterReading]",
+}, total=False)
+ReportMetersResponse = TypedDict("ReportMetersResponse", {
+}, total=False)
 TryLossesRequest = TypedDict("TryLossesRequest", {
     "consistency": "str",
     "loss": "Loss",
@@ -992,6 +997,12 @@ LimitStatus = TypedDict("LimitStatus", {
     "binding": "float",
     "level": "float",
     "down": "bool",
+    "meter": "MeterStatus",
+}, total=False)
+MeterReading = TypedDict("MeterReading", {
+    "limit": "str",
+    "watts": "float",
+    "age_s": "float",
 }, total=False)
 LossOutcome = TypedDict("LossOutcome", {
     "loss": "Loss",
@@ -1082,6 +1093,14 @@ Supply = TypedDict("Supply", {
     "overload": "Surge",
     "from": "str",
     "cords": "List[Cord]",
+    "meter_s": "float",
+    "other_least_w": "float",
+}, total=False)
+MeterStatus = TypedDict("MeterStatus", {
+    "standing": "str",
+    "reading_w": "float",
+    "other_w": "float",
+    "stated_w": "float",
 }, total=False)
 LimitLoad = TypedDict("LimitLoad", {
     "name": "str",
@@ -1473,6 +1492,13 @@ class Calls(abc.ABC):
         age_s: float | None = None,
     ) -> ReportSourcesResponse:
         return self._call("ReportSources", ReportSourcesResponse, True, {"sound": sound, "down": down, "stamp": stamp, "age_s": age_s})
+
+    def report_meters(
+        self,
+        *,
+        readings: List[MeterReading] | None = None,
+    ) -> ReportMetersResponse:
+        return self._call("ReportMeters", ReportMetersResponse, True, {"readings": readings})
 
     def try_losses(
         self,

@@ -28,6 +28,7 @@ func showTree(out io.Writer, wiring *pb.GetWiringResponse, keep func(*pb.LimitSt
 			when(limit.GetBinding() > 0, "%s of the time, at %s of peak", percent(limit.GetBinding()), percent(limit.GetLevel())), strings.Join(cords, ", "))
 	}
 	t.Flush()
+	showMeters(out, wiring.GetLimits())
 
 	t = newTable(out)
 	if len(wiring.GetSurvive())+len(wiring.GetDown())+int(wiring.GetHoldouts()) > 0 {

@@ -39,7 +39,7 @@ func wiringCommand() *cobra.Command {
 			showRacks(out, wiring.GetRacks())
 		}
 	})
-	cmd.AddCommand(applyWiringCommand(), capLimitCommand(), reportSourcesCommand(), whatIfCommand())
+	cmd.AddCommand(applyWiringCommand(), capLimitCommand(), reportSourcesCommand(), reportMetersCommand(), whatIfCommand())
 	return cmd
 }
 

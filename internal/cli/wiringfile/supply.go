@@ -16,13 +16,15 @@ import (
 
 // limit is a named limit, and also the part of a rack that is one.
 type limit struct {
-	Name     text  `yaml:"name"`
-	Hard     text  `yaml:"hard"`
-	Other    text  `yaml:"other"`
-	Surge    text  `yaml:"surge"`
-	Overload text  `yaml:"overload"`
-	From     text  `yaml:"from"`
-	Cords    cords `yaml:"cords"`
+	Name       text  `yaml:"name"`
+	Hard       text  `yaml:"hard"`
+	Other      text  `yaml:"other"`
+	Surge      text  `yaml:"surge"`
+	Overload   text  `yaml:"overload"`
+	From       text  `yaml:"from"`
+	Cords      cords `yaml:"cords"`
+	Meter      text  `yaml:"meter"`
+	OtherLeast text  `yaml:"other_least"`
 }
 
 // line returns where the limit is in the file, or 0 if it has no field.
@@ -40,6 +42,15 @@ func (l *limit) supply() (s wiring.Supply, err error) {
 	}
 	if s.Other, err = l.Other.watts("other"); err != nil {
 		return s, err
+	}
+	if s.OtherLeast, err = l.OtherLeast.watts("other_least"); err != nil {
+		return s, err
+	}
+	if l.Meter.line != 0 {
+		s.Meter, err = units.ParseSpan(l.Meter.value)
+	}
+	if err != nil || l.Meter.line != 0 && s.Meter == 0 {
+		return s, fmt.Errorf("meter: give the most that its readings are late or apart, such as 10s, and not %.40q", l.Meter.value)
 	}
 	if s.Surge, err = l.Surge.rating("surge"); err != nil {
 		return s, err

@@ -1,6 +1,7 @@
 package wiringfile
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -42,6 +43,36 @@ func TestAWrongFileIsRefusedWithItsLine(t *testing.T) {
 		first + "{name: b, nodes: '" + strings.Repeat("node,", 700_000) + "', node_peak: 9kW}":      "limit of 3072 KiB",
 	} {
 		if _, err := parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.120q: got %v, want %q", text, err, want)
+		}
+	}
+}
+
+func TestWrongLimitsAreRefusedWithTheirLines(t *testing.T) {
+	const first = "racks:\n  - {name: r, nodes: n, node_peak: 9kW, from: a}\nlimits:\n  - {name: a, hard: 9kW}\n  - "
+	chain := ""
+	for i := range 40 {
+		chain += fmt.Sprintf("{name: l%d, from: l%d}\n  - ", i, i+1)
+	}
+	for text, want := range map[string]string{
+		"{name: r}":                                       `line 5: limit "r": an earlier rack or limit`,
+		"{name: b, from: c}":                              `line 5: limit "b": from: the wiring has no limit "c"`,
+		"{name: b, cords: [a, r]}":                        `line 5: limit "b": cords: "r" is a rack`,
+		"{name: b, cords: [a, a]}":                        "named twice",
+		"{name: b, cords: {a: 0.5}}":                      "not a whole number",
+		"{name: b, cords: [a, b]}":                        "leads back to itself",
+		"{name: b, hard: 2500kVA}":                        "line 5: hard:",
+		"{name: b, hard: 0}":                              "line 5: hard: must be above 0",
+		"{name: b, hard: }":                               "line 5: hard: has no value",
+		"{name: b, hard: 1kW, overload: 1.4x1s}":          "too short",
+		"{name: b, overload: 1.4x10s}":                    "hard: is missing",
+		"{name: b, from: a, other: 10kW}":                 `line 4: limit "a" can carry 9 kW`,
+		"{name: b, hard: 1kW, meter: true}":               "line 5: meter: give the most",
+		"{name: b, hard: 1kW, meter: 9s, other_least: 1}": "other_least: 1 W is over",
+		"{name: b}\nsurvive:\n  - a\n  - [b, c]":          `line 8: survive: the wiring has no limit "c"`,
+		chain + "{name: l40}":                             "beneath more than 32 limits",
+	} {
+		if _, err := parse([]byte(first + text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.120q: got %v, want %q", text, err, want)
 		}
 	}

@@ -73,6 +73,8 @@ type Controller struct {
 	proposals proposals
 	reads     reads
 	reforms   []*reform
+
+	meters map[string]*limitMeter // by the name of their limit
 }
 
 // New returns a controller with an empty state, which its Raft node then restores.

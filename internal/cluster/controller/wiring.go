@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"splay/internal/base/mono"
+	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
 	"splay/internal/power/level"
+	"splay/internal/power/otherload"
 	"splay/internal/power/wire"
 	"splay/internal/power/wiring"
 )
@@ -84,6 +86,7 @@ type WiringNews struct {
 	Racks []wire.RackLoad
 	// Bindings has that of the pool which holds jobs back the most.
 	Bindings []level.Binding
+	Meters   map[string]otherload.Status // by name
 }
 
 // WiringNews returns the leader's, or none.
@@ -92,7 +95,10 @@ func (c *Controller) WiringNews() WiringNews {
 		return WiringNews{}
 	}
 	w := c.lead.watchedWiring()
-	news := WiringNews{w.tree, false, make([]wire.RackLoad, len(w.racks)), make([]level.Binding, len(w.racks))}
+	news := WiringNews{w.tree, false, make([]wire.RackLoad, len(w.racks)), make([]level.Binding, len(w.racks)), map[string]otherload.Status{}}
+	for name, meter := range c.meters {
+		news.Meters[name] = meter.Status()
+	}
 	for i, rack := range w.racks {
 		news.Racks[i] = rack.fresh(c.now)
 		news.Heard = news.Heard || rack.at != 0
@@ -108,8 +114,9 @@ func (c *Controller) WiringNews() WiringNews {
 
 // Binding counts the named limits that hold jobs back, and gives the title of the one that does so the most.
 type Binding struct {
-	Limits int
-	Most   string
+	Limits  int
+	Most    string
+	Feeders map[site.FeederID]bool // those with such jobs
 }
 
 // binding returns the site's. It is worked out afresh only as often as it can have changed.
@@ -119,6 +126,12 @@ func (l *leader) binding() Binding {
 		return w.summary.value
 	}
 	w.summary = dated[Binding]{at: l.now}
+	w.summary.value.Feeders = map[site.FeederID]bool{}
+	for _, pool := range w.tree.Pools {
+		if w.bindings[pool.ID].fresh(l.now).Part > 0 {
+			w.summary.value.Feeders[w.tree.Elements[pool.Members[0]].Feeder] = true
+		}
+	}
 	var most float32
 	for i, binding := range l.WiringNews().Bindings {
 		if binding.Part > 0 {

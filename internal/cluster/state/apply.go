@@ -180,6 +180,7 @@ func (s *State) applyBatch(c *Command) {
 			s.recount(change)
 		}
 	}
+	s.setMetered(c.Metered)
 	if c.Fit != nil {
 		s.fit(c.Fit)
 	}

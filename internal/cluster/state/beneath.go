@@ -186,7 +186,7 @@ func (s *State) BeyondLimits(d Demand) bool {
 // overLimits refuses a job that the named limits could never power. While any has less than it usually does, the job waits instead.
 func (s *State) overLimits(d Demand) *Refusal {
 	division := &s.head.Division
-	if len(division.Lowered)+len(division.Down)+len(division.Holdouts)+s.total.Passing > 0 || !s.BeyondLimits(d) {
+	if len(division.Lowered)+len(division.Down)+len(division.Holdouts)+len(division.Metered)+s.total.Passing > 0 || !s.BeyondLimits(d) {
 		return nil
 	}
 	return refuse(NeverFits, "the job needs %d accelerators, and the wiring's limits cannot power them at %.0f%% of peak even with no other job", d.Accelerators, 100*s.head.Least)

@@ -24,7 +24,8 @@ type Division struct {
 	Holdouts []Holdout    `cbor:"4,keyasint,omitempty" since:"3"`
 	Lowered  []LimitCap   `cbor:"5,keyasint,omitempty" since:"3"`
 	// Down names the limits that were last reported to carry nothing, in order.
-	Down []string `cbor:"6,keyasint,omitempty" since:"3"`
+	Down    []string  `cbor:"6,keyasint,omitempty" since:"3"`
+	Metered []Metered `cbor:"7,keyasint,omitempty" since:"3"`
 }
 
 // Holdout is a node that has missed a lower ceiling, and may still draw so much with no lease.
@@ -178,7 +179,12 @@ func (s *State) divide(regrouped bool) {
 		i, _ := tree.Find(order.Name)
 		lowered[i] = min(cmp.Or(lowered[i], tree.Elements[i].Hard), order.Watts)
 	}
-	shares := tree.Divide(lowered, s.Fixed())
+	excess := map[int]site.Watts{}
+	for _, m := range d.Metered {
+		i, _ := tree.Find(m.Name)
+		excess[i] = m.Excess
+	}
+	shares := tree.Divide(lowered, excess, s.Fixed())
 	moved := regrouped || !slices.EqualFunc(shares, d.Shares, func(a, b wiring.Share) bool { return a.Firm == b.Firm && a.Sound == b.Sound && a.Cap == b.Cap })
 	d.Shares, d.InForce, d.Highest, s.redivide = shares, slices.Clone(d.InForce), slices.Clone(d.Highest), false
 	for i, share := range shares {
@@ -229,6 +235,7 @@ func (s *State) rewire(next *wired) {
 	d := &s.head.Division
 	d.InForce, d.Highest, d.Holdouts = make([]site.Watts, len(next.Elements)), make([]site.Watts, len(next.Elements)), was.Holdouts
 	d.Down = slices.Sorted(slices.Values(next.Names(next.Down)))
+	d.Metered = slices.DeleteFunc(slices.Clone(was.Metered), func(m Metered) bool { return !m.applies(next) })
 	d.Lowered = slices.DeleteFunc(slices.Clone(was.Lowered), func(order LimitCap) bool { return next.hard(order.Name) == 0 })
 	for node := range s.Nodes(0) {
 		rack, listed := next.element(node.Name)

@@ -100,12 +100,8 @@ func (s *State) beneathLimit(name string, b *Beneath) {
 		return
 	}
 	element, _ := s.wired.Find(name)
-	for at := range s.wired.Pools {
-		pool := &s.wired.Pools[at]
-		for i := 0; pool.Limit == element && i < len(pool.Members); i++ {
-			b.Floors += s.wired.Borne(pool, s.wired.Elements[pool.Members[i]].Other)
-		}
-	}
+	metered := s.OtherLoad(element) - s.wired.Other(element)
+	b.Floors += s.wired.Load(element, func(i int) site.Watts { return s.wired.Elements[i].Other }) + metered
 	b.Top, b.Rated, b.Least, b.Surging = limit.Hard, site.Surge{}, max(limit.Floors, b.Floors), cmp.Or(limit.InForce, NoCap)
 	if b.Surging >= limit.Hard {
 		b.Surging = site.Watts(float64(b.Surging) * max(s.wired.Elements[element].Surge.Ratio, 1))

@@ -52,6 +52,7 @@ var allowed = map[string][]auth.Role{
 	pb.SplayTryLossesProcedure:        viewers,
 	pb.SplayListCurtailmentsProcedure: viewers,
 	pb.SplayGetFlexProcedure:          viewers,
+	pb.SplayReportMetersProcedure:     facilities,
 	pb.SplayReportSourcesProcedure:    facilities,
 	pb.SplayCurtailProcedure:          facilities,
 	pb.SplayEndCurtailmentProcedure:   facilities,

@@ -56,7 +56,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 		s.Cluster.Sign(auth.NewClaims(auth.Enroller, "e")):  anyone + " Enrol",
 		s.Cluster.Sign(auth.NodeClaims(1)):                  anyone + " Enrol GetTask Adopt DeclareStopped",
 		s.Cluster.Sign(auth.NewClaims(auth.Scheduler, "s")): seeing + " Reserve",
-		s.Cluster.Sign(auth.NewClaims(auth.Facility, "f")):  seeing + " Curtail EndCurtailment ReportSources",
+		s.Cluster.Sign(auth.NewClaims(auth.Facility, "f")):  seeing + " Curtail EndCurtailment ReportSources ReportMeters",
 	} {
 		for i := range methods.Len() {
 			name := string(methods.Get(i).Name())

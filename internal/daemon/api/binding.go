@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	pb "splay/api/splayv1"
+	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 )
 
@@ -26,9 +27,15 @@ func (n news) wiringOf(replicated *state.State) *pb.WiringSummary {
 }
 
 // blameWiring names the limits that hold jobs back, beside whatever the feeders' own levels are held by.
-func (n news) blameWiring(t *pb.Telemetry) {
+func (n news) blameWiring(response *pb.GetSiteResponse) {
+	t := response.GetTelemetry()
 	if t == nil || n.Binding.Limits == 0 {
 		return
+	}
+	for _, f := range response.GetFeeders() {
+		if n.Binding.Feeders[site.FeederID(f.GetId())] && f.GetBound() == pb.Bound_BOUND_NONE {
+			f.Bound = pb.Bound_BOUND_NAMED_LIMIT
+		}
 	}
 	reason := "jobs are held back by " + n.Binding.Most
 	if more := n.Binding.Limits - 1; more > 0 {

@@ -57,7 +57,7 @@ func (n news) explain(replicated *state.State, response *pb.GetSiteResponse) {
 	if response.GetSurge() != nil {
 		t.RatingGain = 0
 	}
-	n.blameWiring(t)
+	n.blameWiring(response)
 	burning := burnings[n.Burning()]
 	t.Burning, t.BurningReason, t.StallSwingW = burning.name, burning.reason, float64(n.StallSwing())
 }

@@ -100,6 +100,7 @@ func (t *loadedTree) statuses() []*pb.LimitStatus {
 	for i := range rows {
 		e := &t.Elements[i]
 		rows[i] = &pb.LimitStatus{Name: e.Name, Supply: translate.SupplyMessage(&e.Supply), CapW: float64(t.division.Shares[i].Cap), InForceW: float64(t.division.InForce[i])}
+		rows[i].Meter = t.meterOf(i)
 	}
 	for i := range rows {
 		for _, above := range t.Above(i) {

@@ -39,6 +39,7 @@ declare namespace pb {
     GetWiring: [GetWiringRequest, GetWiringResponse];
     SetLimit: [SetLimitRequest, SetLimitResponse];
     ReportSources: [ReportSourcesRequest, ReportSourcesResponse];
+    ReportMeters: [ReportMetersRequest, ReportMetersResponse];
     TryLosses: [TryLossesRequest, TryLossesResponse];
     ListCapChanges: [ListCapChangesRequest, ListCapChangesResponse];
     Lock: [LockRequest, LockResponse];
@@ -133,6 +134,8 @@ declare namespace pb {
   interface SetLimitResponse { pending: string; }
   interface ReportSourcesRequest { sound: Array<string>; down: Array<string>; stamp: string; age_s: number; }
   interface ReportSourcesResponse { stamp: string; taken: boolean; down: Array<string>; }
+  interface ReportMetersRequest { readings: Array<MeterReading>; }
+  interface ReportMetersResponse { }
   interface TryLossesRequest { consistency: string; loss?: Loss; }
   interface TryLossesResponse { freshness?: Freshness; outcomes: Array<LossOutcome>; }
   interface ListCapChangesRequest { consistency: string; }
@@ -210,7 +213,8 @@ declare namespace pb {
   interface NamedLimit { name: string; supply?: Supply; }
   interface Loss { limits: Array<string>; }
   interface RackStatus { rack?: Rack; listed: number; enrolled: number; }
-  interface LimitStatus { name: string; supply?: Supply; depth: number; nodes: number; cap_w: number; in_force_w: number; draw_w?: number; granted_w?: number; binding: number; level: number; down: boolean; }
+  interface LimitStatus { name: string; supply?: Supply; depth: number; nodes: number; cap_w: number; in_force_w: number; draw_w?: number; granted_w?: number; binding: number; level: number; down: boolean; meter?: MeterStatus; }
+  interface MeterReading { limit: string; watts: number; age_s: number; }
   interface LossOutcome { loss?: Loss; stated: boolean; dark_nodes: number; limits: Array<LimitLoad>; }
   interface CapChange { at?: string; by: string; feeder?: number; from_w: number; to_w: number; reason: string; surge?: Surge; }
   interface Controller { id: number; address: string; leader: boolean; voter: boolean; reachable: boolean; applied: string; problem: string; version: string; needs_trust: boolean; waits_for: Array<number>; }
@@ -223,7 +227,8 @@ declare namespace pb {
   interface Pool { feeder: number; shadow: boolean; }
   interface Margin { limit?: GridLimit; budget: boolean; measured_w?: number; at_most_w: number; }
   interface Line { period_s: number; amplitude_w: number; chance_w: number; }
-  interface Supply { hard_w: number; other_w: number; surge?: Surge; overload?: Surge; from: string; cords: Array<Cord>; }
+  interface Supply { hard_w: number; other_w: number; surge?: Surge; overload?: Surge; from: string; cords: Array<Cord>; meter_s: number; other_least_w: number; }
+  interface MeterStatus { standing: string; reading_w?: number; other_w: number; stated_w: number; }
   interface LimitLoad { name: string; cap_w: number; overload?: Surge; draw_w?: number; at_once_w: number; settled_w: number; floors_w: number; }
   interface Cord { to: string; weight: number; }
 }

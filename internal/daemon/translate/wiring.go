@@ -2,6 +2,7 @@ package translate
 
 import (
 	"math"
+	"time"
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/site"
@@ -39,6 +40,7 @@ func RackMessage(r *state.Rack) *pb.Rack {
 // SupplyMessage describes a supply.
 func SupplyMessage(s *wiring.Supply) *pb.Supply {
 	m := &pb.Supply{HardW: float64(s.Hard), OtherW: float64(s.Other), Surge: SurgeMessage(s.Surge), Overload: SurgeMessage(s.Overload), From: s.From}
+	m.MeterS, m.OtherLeastW = s.Meter.Seconds(), float64(s.OtherLeast)
 	for _, cord := range s.Cords {
 		m.Cords = append(m.Cords, &pb.Cord{To: cord.To, Weight: cord.Weight})
 	}
@@ -65,6 +67,7 @@ func Wiring(m *pb.SetWiringRequest) *state.Wiring {
 
 func supply(m *pb.Supply) wiring.Supply {
 	s := wiring.Supply{Hard: wholeWatts(m.GetHardW()), Other: wholeWatts(m.GetOtherW()), Surge: Surge(m.GetSurge()), Overload: Surge(m.GetOverload()), From: m.GetFrom()}
+	s.Meter, s.OtherLeast = pb.Duration(m.GetMeterS()).Round(time.Microsecond), wholeWatts(m.GetOtherLeastW())
 	for _, cord := range m.GetCords() {
 		s.Cords = append(s.Cords, wiring.Cord{To: cord.GetTo(), Weight: cord.GetWeight()})
 	}

@@ -110,18 +110,19 @@ func (s *scale) highest(limit int, least Part, fits func(burden) bool) Part {
 	return least + Part(sort.Search(int(Whole-least), func(above int) bool { return !fits(s.weigh(limit, least+Part(above)+1)) }))
 }
 
-// Divide returns each element's Share. lowered has the caps that are under their hard figures, by element.
-func (t *Tree) Divide(lowered map[int]site.Watts, fixed Fixed) []Share {
+// Divide returns each element's Share. lowered has the caps that are under their hard figures, by element,
+// and excess by how much a meter has shown the other load to be over what is stated.
+func (t *Tree) Divide(lowered, excess map[int]site.Watts, fixed Fixed) []Share {
 	s, shares := t.scale(fixed), make([]Share, len(t.Elements))
 	for i := range shares {
 		e, share := &t.Elements[i], &shares[i]
-		share.Cap, share.Least = cmp.Or(lowered[i], e.Hard), s.weigh(i, 0).worst
-		share.Firm = s.highest(i, 0, func(b burden) bool { return b.worst <= share.Cap })
+		share.Cap, share.Least = cmp.Or(lowered[i], e.Hard), s.weigh(i, 0).worst+excess[i]
+		share.Firm = s.highest(i, 0, func(b burden) bool { return b.worst+excess[i] <= share.Cap })
 		share.Sound = share.Firm
 		if len(t.Down) == 0 && e.Overload.Rated() {
 			// A loss may come during a surge.
-			overload := site.Watts(float64(float64(share.Cap)*e.Overload.Ratio) / max(e.Surge.Ratio, 1))
-			share.Sound = s.highest(i, share.Firm, func(b burden) bool { return b.sound <= share.Cap && b.worst <= overload })
+			overload := site.Watts(float64(float64(share.Cap)*e.Overload.Ratio)/max(e.Surge.Ratio, 1)) - excess[i]
+			share.Sound = s.highest(i, share.Firm, func(b burden) bool { return b.sound+excess[i] <= share.Cap && b.worst <= overload })
 		}
 	}
 	return shares
@@ -228,11 +229,35 @@ func (t *Tree) Carried(lost []int, own func(i int) site.Watts) (carried []site.W
 
 // Borne returns how much of a pool's load its limit carries at present.
 func (t *Tree) Borne(pool *Pool, watts site.Watts) site.Watts {
-	w := pool.sound
+	return roundUp(t.present(pool) * weight(watts))
+}
+
+// Load returns what a limit that has a hard figure carries at present, given each element's own load.
+func (t *Tree) Load(limit int, own func(i int) site.Watts) site.Watts {
+	return t.sum(limit, own, t.present)
+}
+
+func (t *Tree) present(pool *Pool) weight {
 	for _, s := range pool.after {
 		if s.when == len(t.Losses) || slices.Equal(t.Losses[s.when], t.Down) {
-			w = s.weight
+			return s.weight
 		}
 	}
-	return roundUp(w * weight(watts))
+	return pool.sound
+}
+
+// Other returns all the other load that is stated to reach such a limit while all is sound.
+func (t *Tree) Other(limit int) site.Watts {
+	return t.sum(limit, func(i int) site.Watts { return t.Elements[i].Other }, func(pool *Pool) weight { return pool.sound })
+}
+
+func (t *Tree) sum(limit int, own func(i int) site.Watts, weightOf func(*Pool) weight) site.Watts {
+	var sum weight
+	for _, at := range t.places[limit].own {
+		w := weightOf(&t.Pools[at])
+		for _, i := range t.Pools[at].Members {
+			sum += w * weight(own(i))
+		}
+	}
+	return roundUp(sum)
 }

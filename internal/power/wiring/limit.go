@@ -19,6 +19,9 @@ const (
 	MaxLosses = 64
 	// MinOverload is the shortest overload that leaves time to hear of a loss and to take the leases back.
 	MinOverload = 4 * time.Second
+	// MaxMeters is how many limits may have one, each with a lag from MinMeterLag to MaxMeterLag.
+	MaxMeters                = 256
+	MinMeterLag, MaxMeterLag = 2 * time.Second, 5 * time.Minute
 )
 
 // Limit is a named piece of the site's supply, such as a UPS or a busway.
@@ -38,6 +41,10 @@ type Supply struct {
 	// From names a limit that carries all of its load. The Cords share that load among them.
 	From  string `cbor:"5,keyasint,omitempty" since:"3"`
 	Cords []Cord `cbor:"6,keyasint,omitempty" since:"3"`
+	// Meter, unless it is 0, says that it has one, whose readings are no later or further apart than this.
+	// All the other load on it then counts as the meter shows it, but as no less than OtherLeast.
+	Meter      time.Duration `cbor:"7,keyasint,omitempty" since:"3"`
+	OtherLeast site.Watts    `cbor:"8,keyasint,omitempty" since:"3"`
 }
 
 // Cord leads to a limit. The live cords share a load by their weights, or equally if all of those are 0.
@@ -92,6 +99,12 @@ func (s *Supply) check() error {
 		return errors.New("hard: is missing, and a surge or an overload is a multiple of it")
 	case s.Overload.Rated() && s.Overload.Duration < MinOverload:
 		return fmt.Errorf("overload: %v is too short to take the reserve back in; the least is %v", s.Overload.Duration, MinOverload)
+	case s.Meter != 0 && (s.Meter < MinMeterLag || s.Meter > MaxMeterLag):
+		return fmt.Errorf("meter: %v is not between %v and %v", s.Meter, MinMeterLag, MaxMeterLag)
+	case s.Meter != 0 && s.Hard == 0:
+		return errors.New("hard: is missing, so a meter has nothing to take the other load off")
+	case s.OtherLeast < 0 || s.OtherLeast > 0 && s.Meter == 0:
+		return errors.New("other_least: must be positive, and is only for a limit with a meter")
 	case len(s.Cords) > MaxCords:
 		return fmt.Errorf("cords: there are %d, and the limit is %d", len(s.Cords), MaxCords)
 	}

@@ -64,7 +64,27 @@ func New(elements []Element, losses []Loss, down []string) (*Tree, *Error) {
 		}
 	}
 	slices.Sort(t.Down)
-	return t, t.pool()
+	if wrong := t.pool(); wrong != nil {
+		return nil, wrong
+	}
+	return t, t.checkMeters()
+}
+
+func (t *Tree) checkMeters() *Error {
+	meters := 0
+	for i, e := range t.Elements {
+		if e.Meter == 0 {
+			continue
+		}
+		meters++
+		if meters > MaxMeters {
+			return t.blame(i, fmt.Errorf("meter: at most %d limits may have one", MaxMeters))
+		}
+		if other := t.Other(i); e.OtherLeast > other {
+			return t.blame(i, fmt.Errorf("other_least: %v is over the %v of other load that is stated on it and beneath it", e.OtherLeast, other))
+		}
+	}
+	return nil
 }
 
 func (t *Tree) blame(i int, err error) *Error {

@@ -46,7 +46,7 @@ func TestTheReserveIsAsMuchAsTheOverloadAllows(t *testing.T) {
 		{1.4, []string{"ups0", "ups1"}, 24_000, 24_000, 0},
 	} {
 		tree := fourMakesThree(t, c.overload, c.down...)
-		shares := tree.Divide(nil, make(Fixed, len(tree.Elements)))
+		shares := tree.Divide(nil, nil, make(Fixed, len(tree.Elements)))
 		firm, sound := tree.Ceiling(len(tree.Elements)-1, shares)
 		if lasts := tree.ReportLasts(shares); firm != c.firm || sound != c.sound || lasts != c.lasts {
 			t.Errorf("%+v: the ceilings are %v and %v, and a report lasts %v", c, firm, sound, lasts)
@@ -109,7 +109,7 @@ func TestSlicesFillEachLimitAndFitItAfterAnyLoss(t *testing.T) {
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		tree := drawTree(t, random)
-		for limit, share := range tree.Divide(nil, make(Fixed, len(tree.Elements))) {
+		for limit, share := range tree.Divide(nil, nil, make(Fixed, len(tree.Elements))) {
 			loads := make([]site.Watts, len(tree.Elements))
 			for _, at := range tree.places[limit].own {
 				members := tree.Pools[at].Members
@@ -139,7 +139,7 @@ func TestANodeThatIsOverItsSliceCostsItsNeighbours(t *testing.T) {
 	for _, watts := range []site.Watts{8000, 3000, 3000} {
 		fixed.Add(0, watts)
 	}
-	shares := tree.Divide(nil, fixed)
+	shares := tree.Divide(nil, nil, fixed)
 	if ceiling, _ := tree.Ceiling(0, shares); ceiling != 4000 || shares[0].Least != 14_000 {
 		t.Errorf("the ceiling is %v, with %+v", ceiling, shares[0])
 	}

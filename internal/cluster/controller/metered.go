@@ -1,0 +1,116 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/power/otherload"
+	"splay/internal/power/telemetry"
+	"splay/internal/power/wiring"
+)
+
+// This file follows the meters on named limits. The readings stay in the leader's memory, and only what they show goes in the log.
+
+const (
+	gaugeEvery = 500 * time.Millisecond
+	// A meter counts as silent once patienceLags of its stated lag have passed with no good reading.
+	patienceLags = 3
+	// historyMargin is how much more of the nodes' draw is kept than the oldest reading can need.
+	historyMargin = 5 * time.Second
+)
+
+// limitMeter is what a controller knows of one. It outlasts a term in the lead, so that frequent elections do not hide a silence.
+type limitMeter struct {
+	otherload.Gauge
+	history []telemetry.Sample // of the nodes' draw on the limit
+}
+
+// metering is the leader's part in the meters.
+type metering struct {
+	tree        *wiring.Tree
+	limits      []int // those of the tree that have one
+	sensorError float64
+	nodes       int // how many were enrolled when that was found
+	next        mono.Time
+}
+
+// followMeters keeps a limitMeter for each metered limit of the present wiring.
+func (l *leader) followMeters() {
+	m, tree := &l.metering, l.state.Tree()
+	if m.tree == tree {
+		return
+	}
+	old, begins := l.meters, m.tree == nil
+	l.meters, *m = map[string]*limitMeter{}, metering{tree: tree}
+	for i, e := range tree.Elements {
+		if e.Meter == 0 {
+			continue
+		}
+		meter := old[e.Name]
+		if meter == nil {
+			meter = &limitMeter{}
+		}
+		if begins {
+			meter.history = nil
+			meter.TakeOver()
+		}
+		l.meters[e.Name], m.limits = meter, append(m.limits, i)
+	}
+}
+
+// ReadMeter takes a reading of a limit's meter, which is said to be of some age. Only the leader heeds it.
+func (c *Controller) ReadMeter(now mono.Time, name string, watts float64, age time.Duration) {
+	c.now = now
+	if c.lead == nil {
+		return
+	}
+	c.lead.followMeters()
+	if i, _ := c.state.Tree().Find(name); c.meters[name] != nil {
+		c.meters[name].Read(c.Time(now), watts, age, patienceLags*c.state.Tree().Elements[i].Meter)
+	}
+}
+
+// tendMeters proposes what the meters show of the other load, where that has changed.
+func (l *leader) tendMeters(now site.Time) {
+	l.followMeters()
+	m := &l.metering
+	if len(m.limits) == 0 || l.now < m.next {
+		return
+	}
+	m.next = l.now.Add(gaugeEvery - telemetry.Interval/2)
+	if nodes := l.state.Total().Nodes; nodes != m.nodes {
+		m.nodes = nodes
+		for node := range l.state.Nodes(0) {
+			m.sensorError = max(m.sensorError, node.Hardware.SensorError)
+		}
+	}
+
+	racks := l.watchedWiring().racks
+	var findings []state.Metered
+	for _, i := range m.limits {
+		e, stated, kept := &m.tree.Elements[i], m.tree.Other(i), l.state.OtherLoad(i)
+		settings, meter := otherload.Settings{Most: stated, Least: e.OtherLeast, Lag: e.Meter, Patience: patienceLags * e.Meter}, l.meters[e.Name]
+		if len(m.tree.Down) > 0 {
+			settings.Least = stated
+		}
+		// A node that is not heard counts as other load, which is on the safe side.
+		if draw := m.tree.Load(i, func(rack int) site.Watts { return racks[rack].fresh(l.now).Draw }); draw > 0 {
+			meter.note(now, draw, settings.Lag+settings.Patience+historyMargin)
+		}
+		next := meter.Keep(now, &otherload.Limit{Settings: settings, Cap: e.Hard, Kept: kept, History: meter.history, HistoryLag: time.Second, SensorError: m.sensorError})
+		if next != kept {
+			findings = append(findings, state.Metered{Name: e.Name, Excess: next - stated, Stated: stated})
+		}
+	}
+	if findings != nil {
+		l.post(&state.Command{Metered: findings})
+	}
+}
+
+func (m *limitMeter) note(now site.Time, draw site.Watts, keep time.Duration) {
+	m.history = slices.DeleteFunc(m.history, func(s telemetry.Sample) bool { return now.Sub(s.At) > keep || s.At >= now })
+	m.history = append(m.history, telemetry.Sample{At: now, Draw: draw})
+}
