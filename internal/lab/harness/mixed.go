@@ -66,6 +66,8 @@ type mixed struct {
 	latest   chan list
 	// given numbers the latest list from the agent, and handed the latest that has been handed on.
 	given, handed atomic.Uint64
+	// hurry gives up the question that is on its way to the API.
+	hurry atomic.Pointer[context.CancelFunc]
 
 	mu       sync.Mutex
 	profiles map[site.JobID]liveplant.Profile // of the tasks handed on
@@ -101,7 +103,13 @@ func (m *mixed) Run(tasks []wire.Task) {
 	default:
 	}
 	m.latest <- list{m.given.Add(1), slices.Clone(tasks)}
+	if hurry := m.hurry.Load(); hurry != nil && slices.ContainsFunc(tasks, shed) {
+		(*hurry)()
+	}
 }
+
+// shed reports whether a task is being stopped for a curtailment, which cannot wait for the API.
+func shed(task wire.Task) bool { return task.Stop && task.ShedAt != 0 }
 
 func (m *mixed) Ended(into []wire.TaskStatus) []wire.TaskStatus {
 	m.mu.Lock()
@@ -123,6 +131,9 @@ func (m *mixed) sort(ctx context.Context) {
 			return
 		case next = <-m.latest:
 		case <-retry:
+		}
+		if slices.ContainsFunc(next.tasks, shed) {
+			m.hand(next, m.profiles)
 		}
 		profiles, err := m.describe(ctx, next.tasks)
 		if retry = nil; err != nil {
@@ -152,6 +163,7 @@ func (m *mixed) hand(next list, profiles map[site.JobID]liveplant.Profile) {
 func (m *mixed) describe(ctx context.Context, tasks []wire.Task) (_ map[site.JobID]liveplant.Profile, failed error) {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
+	m.hurry.Store(&cancel)
 	profiles := map[site.JobID]liveplant.Profile{}
 	for _, task := range tasks {
 		profile, known := m.profiles[task.Job] // only this goroutine writes it

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"splay/internal/base/mono"
@@ -89,7 +90,7 @@ func (a *Agent) followSchedule(now mono.Time) {
 	if before == 0 && a.running != 0 {
 		c.usual = max(site.Watts(min(a.standing.level, 1)*float64(a.hw.Peak)), a.evenLimit())
 	}
-	if len(c.ceilings) > 0 && a.running == 0 && a.assigned.Version == 0 && c.inherited.Version != 0 {
+	if a.running == 0 && a.assigned.Version == 0 && c.inherited.Version != 0 && c.needsTasks(latest) {
 		a.assigned = c.inherited
 		a.seal.unsure = false // The last agent's order must not stand.
 		a.assign(now)
@@ -100,6 +101,13 @@ func (a *Agent) followSchedule(now mono.Time) {
 		}
 	}
 	a.shed(latest)
+}
+
+// needsTasks reports whether a new agent must take up the last one's tasks with no lease: a ceiling applies, or one of them is about to be shed.
+// Until then it wakes only once a second.
+func (c *curtailing) needsTasks(latest site.Time) bool {
+	soon := latest.Add(2 * time.Second)
+	return len(c.ceilings) > 0 || slices.ContainsFunc(c.inherited.Tasks, func(t wire.Task) bool { return t.ShedAt != 0 && t.ShedAt <= soon })
 }
 
 // shed stops the tasks whose time may have come.
