@@ -306,7 +306,8 @@ type GetSiteResponse struct {
 	// Those of nodes in mode schedule that run work which splay did not start, and so holds at the floor.
 	ForeignGpus uint32 `protobuf:"varint,40,opt,name=foreign_gpus,json=foreignGpus,proto3" json:"foreign_gpus,omitempty"`
 	// Unset from a controller that has not been upgraded.
-	Outage *Outage `protobuf:"bytes,100,opt,name=outage,proto3" json:"outage,omitempty"`
+	Outage     *Outage     `protobuf:"bytes,100,opt,name=outage,proto3" json:"outage,omitempty"`
+	LeastLevel *LeastLevel `protobuf:"bytes,210,opt,name=least_level,json=leastLevel,proto3" json:"least_level,omitempty"`
 	// The operator's alert levels: for the change of the draw in one second (0 for none), and in a band (unset for none).
 	SecondLimitW float64 `protobuf:"fixed64,23,opt,name=second_limit_w,json=secondLimitW,proto3" json:"second_limit_w,omitempty"`
 	Band         *Band   `protobuf:"bytes,24,opt,name=band,proto3" json:"band,omitempty"`
@@ -523,6 +524,13 @@ func (x *GetSiteResponse) GetForeignGpus() uint32 {
 func (x *GetSiteResponse) GetOutage() *Outage {
 	if x != nil {
 		return x.Outage
+	}
+	return nil
+}
+
+func (x *GetSiteResponse) GetLeastLevel() *LeastLevel {
+	if x != nil {
+		return x.LeastLevel
 	}
 	return nil
 }
@@ -2793,10 +2801,10 @@ var File_splay_v1_site_proto protoreflect.FileDescriptor
 
 const file_splay_v1_site_proto_rawDesc = "" +
 	"\n" +
-	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x16splay/v1/curtail.proto\x1a\x15splay/v1/outage.proto\"f\n" +
+	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x16splay/v1/curtail.proto\x1a\x14splay/v1/least.proto\x1a\x15splay/v1/outage.proto\"f\n" +
 	"\x0eGetSiteRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x1b\n" +
-	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\x9d\t\n" +
+	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xd5\t\n" +
 	"\x0fGetSiteResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x13\n" +
 	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\x12#\n" +
@@ -2826,7 +2834,9 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x14gpus_without_ballast\x18\x15 \x01(\rR\x12gpusWithoutBallast\x12-\n" +
 	"\x13gpus_out_of_service\x18\x16 \x01(\rR\x10gpusOutOfService\x12!\n" +
 	"\fforeign_gpus\x18( \x01(\rR\vforeignGpus\x12(\n" +
-	"\x06outage\x18d \x01(\v2\x10.splay.v1.OutageR\x06outage\x12$\n" +
+	"\x06outage\x18d \x01(\v2\x10.splay.v1.OutageR\x06outage\x126\n" +
+	"\vleast_level\x18\xd2\x01 \x01(\v2\x14.splay.v1.LeastLevelR\n" +
+	"leastLevel\x12$\n" +
 	"\x0esecond_limit_w\x18\x17 \x01(\x01R\fsecondLimitW\x12\"\n" +
 	"\x04band\x18\x18 \x01(\v2\x0e.splay.v1.BandR\x04band\x12.\n" +
 	"\bcontract\x18s \x01(\v2\x12.splay.v1.ContractR\bcontract\x12:\n" +
@@ -3114,8 +3124,9 @@ var file_splay_v1_site_proto_goTypes = []any{
 	(Consistency)(0),               // 31: splay.v1.Consistency
 	(*Freshness)(nil),              // 32: splay.v1.Freshness
 	(*Outage)(nil),                 // 33: splay.v1.Outage
-	(*Curtailment)(nil),            // 34: splay.v1.Curtailment
-	(*timestamppb.Timestamp)(nil),  // 35: google.protobuf.Timestamp
+	(*LeastLevel)(nil),             // 34: splay.v1.LeastLevel
+	(*Curtailment)(nil),            // 35: splay.v1.Curtailment
+	(*timestamppb.Timestamp)(nil),  // 36: google.protobuf.Timestamp
 }
 var file_splay_v1_site_proto_depIdxs = []int32{
 	31, // 0: splay.v1.GetSiteRequest.consistency:type_name -> splay.v1.Consistency
@@ -3125,39 +3136,40 @@ var file_splay_v1_site_proto_depIdxs = []int32{
 	15, // 4: splay.v1.GetSiteResponse.surge:type_name -> splay.v1.Surge
 	15, // 5: splay.v1.GetSiteResponse.surge_in_force:type_name -> splay.v1.Surge
 	33, // 6: splay.v1.GetSiteResponse.outage:type_name -> splay.v1.Outage
-	16, // 7: splay.v1.GetSiteResponse.band:type_name -> splay.v1.Band
-	18, // 8: splay.v1.GetSiteResponse.contract:type_name -> splay.v1.Contract
-	34, // 9: splay.v1.GetSiteResponse.curtailments:type_name -> splay.v1.Curtailment
-	7,  // 10: splay.v1.GetSiteResponse.wiring:type_name -> splay.v1.WiringSummary
-	5,  // 11: splay.v1.GetSiteResponse.imposed_limits:type_name -> splay.v1.ImposedLimits
-	0,  // 12: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
-	1,  // 13: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
-	15, // 14: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
-	15, // 15: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
-	0,  // 16: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
-	11, // 17: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
-	12, // 18: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
-	14, // 19: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
-	13, // 20: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
-	2,  // 21: splay.v1.Contract.sealing:type_name -> splay.v1.Sealing
-	19, // 22: splay.v1.Contract.margins:type_name -> splay.v1.Margin
-	17, // 23: splay.v1.Margin.limit:type_name -> splay.v1.GridLimit
-	16, // 24: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
-	17, // 25: splay.v1.SetSwingRequest.limits:type_name -> splay.v1.GridLimit
-	2,  // 26: splay.v1.SetSwingRequest.sealing:type_name -> splay.v1.Sealing
-	15, // 27: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
-	15, // 28: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
-	34, // 29: splay.v1.SetCapResponse.shedding:type_name -> splay.v1.Curtailment
-	31, // 30: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
-	32, // 31: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
-	26, // 32: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
-	35, // 33: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
-	15, // 34: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	34, // 7: splay.v1.GetSiteResponse.least_level:type_name -> splay.v1.LeastLevel
+	16, // 8: splay.v1.GetSiteResponse.band:type_name -> splay.v1.Band
+	18, // 9: splay.v1.GetSiteResponse.contract:type_name -> splay.v1.Contract
+	35, // 10: splay.v1.GetSiteResponse.curtailments:type_name -> splay.v1.Curtailment
+	7,  // 11: splay.v1.GetSiteResponse.wiring:type_name -> splay.v1.WiringSummary
+	5,  // 12: splay.v1.GetSiteResponse.imposed_limits:type_name -> splay.v1.ImposedLimits
+	0,  // 13: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
+	1,  // 14: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
+	15, // 15: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
+	15, // 16: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
+	0,  // 17: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
+	11, // 18: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
+	12, // 19: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
+	14, // 20: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
+	13, // 21: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
+	2,  // 22: splay.v1.Contract.sealing:type_name -> splay.v1.Sealing
+	19, // 23: splay.v1.Contract.margins:type_name -> splay.v1.Margin
+	17, // 24: splay.v1.Margin.limit:type_name -> splay.v1.GridLimit
+	16, // 25: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
+	17, // 26: splay.v1.SetSwingRequest.limits:type_name -> splay.v1.GridLimit
+	2,  // 27: splay.v1.SetSwingRequest.sealing:type_name -> splay.v1.Sealing
+	15, // 28: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
+	15, // 29: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
+	35, // 30: splay.v1.SetCapResponse.shedding:type_name -> splay.v1.Curtailment
+	31, // 31: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
+	32, // 32: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
+	26, // 33: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
+	36, // 34: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
+	15, // 35: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_site_proto_init() }
@@ -3167,6 +3179,7 @@ func file_splay_v1_site_proto_init() {
 	}
 	file_splay_v1_common_proto_init()
 	file_splay_v1_curtail_proto_init()
+	file_splay_v1_least_proto_init()
 	file_splay_v1_outage_proto_init()
 	file_splay_v1_site_proto_msgTypes[3].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[5].OneofWrappers = []any{}

@@ -77,6 +77,8 @@ const (
 	SplayGetCoherenceProcedure = "/splay.v1.Splay/GetCoherence"
 	// SplaySetCapProcedure is the procedure name of the Splay's SetCap RPC.
 	SplaySetCapProcedure = "/splay.v1.Splay/SetCap"
+	// SplaySetLeastLevelProcedure is the procedure name of the Splay's SetLeastLevel RPC.
+	SplaySetLeastLevelProcedure = "/splay.v1.Splay/SetLeastLevel"
 	// SplaySetOutageCapProcedure is the procedure name of the Splay's SetOutageCap RPC.
 	SplaySetOutageCapProcedure = "/splay.v1.Splay/SetOutageCap"
 	// SplayCurtailProcedure is the procedure name of the Splay's Curtail RPC.
@@ -341,6 +343,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SetCap"),
 			Procedure:  SplaySetCapProcedure,
+		}
+	})
+	splaySetLeastLevelSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SetLeastLevel"),
+			Procedure:  SplaySetLeastLevelProcedure,
 		}
 	})
 	splaySetOutageCapSpec = sync.OnceValue(func() connect.Spec {
@@ -622,6 +631,8 @@ type SplayClient interface {
 	GetCoherence(context.Context, *GetCoherenceRequest) (*GetCoherenceResponse, error)
 	// SetCap orders a cap, and waits a few seconds for it to be in force. Without a ticket it may only lower the cap and its rating.
 	SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error)
+	// SetLeastLevel changes the level at which every job must still be able to compute for another to start.
+	SetLeastLevel(context.Context, *SetLeastLevelRequest) (*SetLeastLevelResponse, error)
 	// SetOutageCap bounds what the site may draw while no node has a lease, and waits a few seconds for that to be in force.
 	SetOutageCap(context.Context, *SetOutageCapRequest) (*SetOutageCapResponse, error)
 	// Curtail bounds the draw for a time. If that holds already, it waits a few seconds for the caps to follow.
@@ -766,6 +777,8 @@ type SplayHandler interface {
 	GetCoherence(context.Context, *GetCoherenceRequest) (*GetCoherenceResponse, error)
 	// SetCap orders a cap, and waits a few seconds for it to be in force. Without a ticket it may only lower the cap and its rating.
 	SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error)
+	// SetLeastLevel changes the level at which every job must still be able to compute for another to start.
+	SetLeastLevel(context.Context, *SetLeastLevelRequest) (*SetLeastLevelResponse, error)
 	// SetOutageCap bounds what the site may draw while no node has a lease, and waits a few seconds for that to be in force.
 	SetOutageCap(context.Context, *SetOutageCapRequest) (*SetOutageCapResponse, error)
 	// Curtail bounds the draw for a time. If that holds already, it waits a few seconds for the caps to follow.
@@ -859,6 +872,7 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayGetSiteSpec(), Handler: adapter.getSite},
 		connect.Method{Spec: splayGetCoherenceSpec(), Handler: adapter.getCoherence},
 		connect.Method{Spec: splaySetCapSpec(), Handler: adapter.setCap},
+		connect.Method{Spec: splaySetLeastLevelSpec(), Handler: adapter.setLeastLevel},
 		connect.Method{Spec: splaySetOutageCapSpec(), Handler: adapter.setOutageCap},
 		connect.Method{Spec: splayCurtailSpec(), Handler: adapter.curtail},
 		connect.Method{Spec: splayEndCurtailmentSpec(), Handler: adapter.endCurtailment},
@@ -1016,6 +1030,10 @@ func (UnimplementedSplayHandler) GetCoherence(context.Context, *GetCoherenceRequ
 
 func (UnimplementedSplayHandler) SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetCap is not implemented")
+}
+
+func (UnimplementedSplayHandler) SetLeastLevel(context.Context, *SetLeastLevelRequest) (*SetLeastLevelResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetLeastLevel is not implemented")
 }
 
 func (UnimplementedSplayHandler) SetOutageCap(context.Context, *SetOutageCapRequest) (*SetOutageCapResponse, error) {
@@ -1353,6 +1371,14 @@ func (c *splayClient) GetCoherence(ctx context.Context, req *GetCoherenceRequest
 func (c *splayClient) SetCap(ctx context.Context, req *SetCapRequest) (*SetCapResponse, error) {
 	var res SetCapResponse
 	if err := c.client.CallUnary(ctx, splaySetCapSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) SetLeastLevel(ctx context.Context, req *SetLeastLevelRequest) (*SetLeastLevelResponse, error) {
+	var res SetLeastLevelResponse
+	if err := c.client.CallUnary(ctx, splaySetLeastLevelSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1918,6 +1944,18 @@ func (h splayHandler) setCap(ctx context.Context, _ connect.Spec, stream connect
 		return err
 	}
 	res, err := h.svc.SetCap(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) setLeastLevel(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req SetLeastLevelRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetLeastLevel(ctx, &req)
 	if err != nil {
 		return err
 	}

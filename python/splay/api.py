@@ -322,6 +322,7 @@ GetSiteResponse = TypedDict("GetSiteResponse", {
     "gpus_out_of_service": "int",
     "foreign_gpus": "int",
     "outage": "Outage",
+    "least_level": "LeastLevel",
     "second_limit_w": "float",
     "band": "Band",
     "contract": "Contract",
@@ -355,6 +356,12 @@ SetCapResponse = TypedDict("SetCapResponse", {
     "surge_removed": "Surge",
     "silent_floors_w": "float",
     "shedding": "Curtailment",
+}, total=False)
+SetLeastLevelRequest = TypedDict("SetLeastLevelRequest", {
+    "level": "float",
+}, total=False)
+SetLeastLevelResponse = TypedDict("SetLeastLevelResponse", {
+    "least_level": "LeastLevel",
 }, total=False)
 SetOutageCapRequest = TypedDict("SetOutageCapRequest", {
     "cap_w": "float",
@@ -876,6 +883,12 @@ Outage = TypedDict("Outage", {
     "exposed_w": "float",
     "resting_feeders": "int",
 }, total=False)
+LeastLevel = TypedDict("LeastLevel", {
+    "level": "float",
+    "needed_w": "float",
+    "saved_w": "float",
+    "spare_w": "float",
+}, total=False)
 Band = TypedDict("Band", {
     "low_hz": "float",
     "high_hz": "float",
@@ -1394,6 +1407,13 @@ class Calls(abc.ABC):
         surge: Surge | None = None,
     ) -> SetCapResponse:
         return self._call("SetCap", SetCapResponse, True, {"cap_w": cap_w, "feeder": feeder, "reason": reason, "idempotency_key": idempotency_key, "surge": surge})
+
+    def set_least_level(
+        self,
+        *,
+        level: float | None = None,
+    ) -> SetLeastLevelResponse:
+        return self._call("SetLeastLevel", SetLeastLevelResponse, True, {"level": level})
 
     def set_outage_cap(
         self,

@@ -57,6 +57,7 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 		t.field("Draw", "unknown: there is no telemetry from a leader")
 	}
 	forgoneFields(t, site)
+	leastLevelField(t, site)
 	outageFields(t, site)
 	wiringField(t, site.GetWiring())
 	swingFields(t, site)
@@ -119,7 +120,7 @@ func capCommand() *cobra.Command {
 			}
 			t.Flush()
 		})
-	cmd.AddCommand(capSetCommand(), capOutageCommand(), capConfirmCommand(), capHistoryCommand())
+	cmd.AddCommand(capSetCommand(), capOutageCommand(), capLeastLevelCommand(), capConfirmCommand(), capHistoryCommand())
 	return cmd
 }
 

@@ -32,11 +32,17 @@ func (r *round) vacate(sign int, jobs ...*state.Job) {
 		for _, piece := range job.Placement {
 			if r.Alive(piece.Node) && (job.Tasks == len(job.Placement) || r.holds(piece.Node, job)) {
 				r.pool.take(piece, -sign)
+				node := r.state.Node(piece.Node)
+				if saved := r.state.Saved(node, piece.Slots&^node.Unsound()); saved > 0 { // a measured job frees only what it needs
+					r.pool.spend(piece.Node, site.Watts(sign)*saved, unchanged)
+				}
 				r.pool.reserve([]state.Piece{piece}, job.Request(), -sign)
 			}
 		}
 	}
 }
+
+func unchanged(*node) {}
 
 func (r *round) holds(id site.NodeID, job *state.Job) bool {
 	node := r.state.Node(id)

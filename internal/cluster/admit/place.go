@@ -41,6 +41,10 @@ func (p *pool) place(size int, options []option, limit int) ([]state.Piece, obst
 	nearest := accelerators
 	for _, o := range options {
 		pieces, obstacle := p.placeOn(size, o, limit)
+		if obstacle == none && p.overspent(pieces) {
+			p.release(pieces)
+			obstacle = watts
+		}
 		if obstacle != none {
 			nearest = max(nearest, obstacle)
 			continue

@@ -3,6 +3,7 @@ package admit
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
@@ -19,6 +20,8 @@ type pool struct {
 	alive   int
 	// headroom is the site's, in watts.
 	headroom site.Watts
+	// lends says that the idle nodes' gaps count.
+	lends bool
 	// edition rises whenever the usable nodes change in any way but what is free on them.
 	edition uint64
 	survey  survey
@@ -34,6 +37,9 @@ type node struct {
 	at          int // place in its group's byFree
 	// left is its processors and memory that no task has requested.
 	left state.Resources
+	// gap is what it lends while it has no tasks.
+	gap   site.Watts
+	tasks int
 	// barred counts the times that all of it is withheld.
 	barred int
 }
@@ -77,6 +83,8 @@ type feeder struct {
 	kinds    [bits.UintSize + 1]int
 	alive    int
 	headroom site.Watts
+	// least is what its jobs need, and idle is the gaps of its nodes that are heard from and have no task.
+	least, idle site.Watts
 	// aboveFloors is what its cap leaves for all its jobs.
 	aboveFloors site.Watts
 }
@@ -101,6 +109,7 @@ func (p *pool) update(s *state.State, record *state.Node) {
 	p.edit(record.ID, func(n *node) {
 		n.group, n.free, n.out = g, record.Free()&^record.Unsound(), record.Unsound()
 		n.left = s.Unrequested(record)
+		n.gap, n.tasks = record.EmptyGap(), len(record.Assignment.Tasks)
 		n.open, n.alive = record.Open() && s.Covered(record), n.alive && !record.Removed && !record.Revoked
 	})
 	p.widest = max(p.widest, h.Accelerators)
@@ -137,6 +146,9 @@ func (p *pool) index(id site.NodeID, sign int) {
 	if n.alive {
 		p.alive += sign
 		f.alive += sign
+		if n.tasks == 0 {
+			f.idle += site.Watts(sign) * n.gap
+		}
 	}
 	if !n.usable() {
 		return
@@ -161,24 +173,54 @@ func (p *pool) index(id site.NodeID, sign int) {
 // known reports whether the pool has ever seen a node.
 func (p *pool) known(id site.NodeID) bool { return int(id) < len(p.nodes) && p.nodes[id].group != nil }
 
-// setHeadroom reads the watts that are left.
+// setHeadroom reads the watts that are left. A silent node lends no gap, which the state cannot know.
 func (p *pool) setHeadroom(s *state.State) {
-	p.headroom, p.limits = s.Spare(), limits{state: s}
-	for id := range p.feeders {
-		p.feeders[id].headroom = s.FeederSpare(site.FeederID(id))
-		p.feeders[id].aboveFloors = p.feeders[id].headroom + s.Feeders()[id].Least
+	p.headroom, p.lends = s.Spare()-s.LentUnder(state.WholeSite), s.LendsGaps()
+	p.limits = limits{state: s}
+	for i := range p.feeders {
+		f, id := &p.feeders[i], site.FeederID(i)
+		f.headroom, f.least = s.FeederSpare(id)-s.LentUnder(id), s.Feeders()[id].Least
+		f.aboveFloors = f.headroom + f.least
+		p.countGaps(f, +1)
 	}
+}
+
+// countGaps enters a feeder's idle gaps in the headroom, as [state.State.LentUnder] does, or with sign -1 takes them out.
+func (p *pool) countGaps(f *feeder, sign site.Watts) {
+	if p.lends {
+		p.headroom += sign * min(f.idle, f.least)
+		f.headroom += sign * f.idle
+	}
+}
+
+// spend changes a node, and enters the watts that its jobs then need beyond those before.
+func (p *pool) spend(id site.NodeID, watts site.Watts, change func(*node)) {
+	f := &p.feeders[p.nodes[id].group.feeder]
+	p.countGaps(f, -1)
+	p.edit(id, change)
+	p.headroom -= watts
+	f.headroom -= watts
+	f.least += watts
+	p.limits.take(id, watts, 0)
+	p.countGaps(f, +1)
 }
 
 // take uses up a piece's accelerators and watts, or with sign -1 gives them back.
 func (p *pool) take(piece state.Piece, sign int) {
-	p.edit(piece.Node, func(n *node) {
-		sound := piece.Slots &^ n.out // the others keep their watts, with a job or without
+	n := &p.nodes[piece.Node]
+	sound := piece.Slots &^ n.out // the others keep their watts, with a job or without
+	p.limits.take(piece.Node, 0, site.Watts(sign*sound.Count())*n.group.peak)
+	p.spend(piece.Node, site.Watts(sign*sound.Count())*n.group.each, func(n *node) {
 		n.free ^= sound
-		watts := site.Watts(sign*sound.Count()) * n.group.each
-		p.headroom -= watts
-		p.limits.take(piece.Node, watts, site.Watts(sign*sound.Count())*n.group.peak)
-		p.feeders[n.group.feeder].headroom -= watts
+		n.tasks += sign
+	})
+}
+
+// overspent reports whether pieces that have been taken leave some cap short, as the gaps of the nodes that they wake can.
+func (p *pool) overspent(pieces []state.Piece) bool {
+	return slices.ContainsFunc(pieces, func(piece state.Piece) bool {
+		n := &p.nodes[piece.Node]
+		return n.gap > 0 && min(p.headroom, p.feeders[n.group.feeder].headroom) < 0
 	})
 }
 

@@ -70,6 +70,8 @@ func (s *State) Apply(c *Command) (Result, Changes) {
 	}
 	s.followEnds()
 	s.followFloors()
+	s.followRating()
+	s.markBorrowers()
 	s.retire()
 	return result, s.changes
 }
@@ -116,6 +118,8 @@ func (s *State) dispatch(c *Command) Result {
 		return s.endCurtailment(c.At, c.By, c.EndCurtailment)
 	case c.SetOutageCap != nil:
 		return s.setOutageCap(c.SetOutageCap)
+	case c.SetLeast != nil:
+		return s.setLeast(c.SetLeast)
 	case c.Down != nil:
 		return s.declareOff(c.Down.Node)
 	case c.SetAllocator != nil:
@@ -186,6 +190,12 @@ func (s *State) applyBatch(c *Command) {
 	}
 	if c.Curb != nil {
 		s.curb(c.At, c.Curb)
+	}
+	for _, draw := range c.Draws {
+		s.setDraw(draw)
+	}
+	for _, order := range c.GiveWays {
+		s.giveWay(order)
 	}
 	if c.Admission != nil {
 		s.applyAdmission(c.Admission)

@@ -158,6 +158,7 @@ func (s *State) assign(node *Node, tasks []wire.Task) {
 	next := *node
 	next.Assignment = wire.Assignment{Version: s.head.Revision, Tasks: tasks}
 	next.Claims = next.heldClaims()
+	next.Draws = next.heldDraws()
 	s.putNode(node, &next)
 }
 

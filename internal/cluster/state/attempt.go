@@ -21,6 +21,10 @@ type Attempt struct {
 	// Offset is the latest order to fall back.
 	Offset rhythm.Offset `cbor:"16,keyasint,omitzero"`
 
+	// Borrows says that it fitted only because other jobs had been measured, and GivesWay that those need the watts back: see [GiveWay].
+	Borrows  bool `cbor:"210,keyasint,omitempty" since:"3"`
+	GivesWay bool `cbor:"211,keyasint,omitempty" since:"3"`
+
 	// Started is when it was placed.
 	Started site.Time `cbor:"9,keyasint,omitempty"`
 	// Begun is when its first command began, if that had to wait for a node: see [Attempt.RunningFrom].

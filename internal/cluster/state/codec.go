@@ -119,6 +119,7 @@ func decode(data []byte) (*State, error) {
 		s.version = V0 // until something shows otherwise
 	}
 	s.shows(&s.head)
+	s.rating = s.leastRating()
 	rest, err = each(s, rest, err, c.Users, func(user *User) { s.users.Set(user.Name, *user) })
 	rest, err = each(s, rest, err, c.Tokens, func(token *Token) { s.tokens.Set(token.ID, *token) })
 	rest, err = each(s, rest, err, c.Nodes, func(node *Node) { s.putNode(nil, node) })

@@ -53,6 +53,7 @@ type Command struct {
 	Progress *Progress `cbor:"25,keyasint,omitempty" since:"2"`
 
 	SetOutageCap *SetOutageCap `cbor:"100,keyasint,omitempty" since:"3"`
+	SetLeast     *SetLeast     `cbor:"210,keyasint,omitempty" since:"3"`
 	Down         *Down         `cbor:"101,keyasint,omitempty" since:"3"`
 	Stop         *Stop         `cbor:"200,keyasint,omitempty" since:"3"`
 	// Resumes goes with Enrol, and takes back every Stop up to this boot number.
@@ -112,6 +113,9 @@ type Command struct {
 	Stops []site.JobID `cbor:"47,keyasint,omitempty"`
 	// Skip is a step of the site clock that the running jobs' time limits do not count.
 	Skip time.Duration `cbor:"48,keyasint,omitempty" since:"1"`
+
+	Draws    []Draw    `cbor:"211,keyasint,omitempty" since:"3"`
+	GiveWays []GiveWay `cbor:"212,keyasint,omitempty" since:"3"`
 
 	Admission *Admission `cbor:"125,keyasint,omitempty" since:"3"`
 

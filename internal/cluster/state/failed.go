@@ -51,6 +51,7 @@ func (s *State) countFailed(node *Node, sign int) {
 	for _, f := range [...]*failed{&s.failed, &s.feedersFailed[node.Feeder]} {
 		f.peaks += site.Watts(sign) * node.toPeaks(out)
 		f.least += site.Watts(sign*(out&^node.Free()&^node.unadmitted()).Count()) * s.LeastWatts(h)
+		f.least -= site.Watts(sign) * s.Saved(node, out)
 	}
 }
 

@@ -25,3 +25,21 @@ func (n *Node) IdleGap() site.Watts {
 	}
 	return n.EmptyGap()
 }
+
+// LendsGaps reports whether idle nodes lend their gaps at all. Those of a sealed site keep them for their least draws.
+func (s *State) LendsGaps() bool { return !s.head.Contract.Sealed }
+
+// LentUnder returns what the idle nodes' gaps add to the room under one cap. They stay
+// on their own feeder, so under the site's cap they count only as far as that feeder's jobs need them.
+func (s *State) LentUnder(limit site.FeederID) (lent site.Watts) {
+	if s.total.IdleGaps == 0 || !s.LendsGaps() {
+		return 0
+	}
+	if limit != WholeSite {
+		return s.feeders[limit].IdleGaps
+	}
+	for i := range s.feeders {
+		lent += min(s.feeders[i].IdleGaps, s.feeders[i].Least)
+	}
+	return lent
+}

@@ -159,7 +159,9 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 		t.Adopting += sign * h.Accelerators
 	}
 	admitted := site.Watts(sign * (used - node.unadmitted().Count()))
-	t.Least += admitted * each
+	saved := site.Watts(sign) * s.Saved(node, ^site.Slots(0))
+	t.Least += admitted*each - saved
+	t.Saved += saved
 	t.Peaks += admitted * h.Cost(h.Peak-h.Floor)
 	t.LeastFull += site.Watts(sign*h.Accelerators) * each
 }

@@ -83,6 +83,8 @@ func (c *Command) Check() *Refusal {
 		if watts := c.SetOutageCap.Watts; watts < 0 || watts >= NoCap {
 			own = refuse(Invalid, "outage cap: %v is not between 0 and 10 TW", watts)
 		}
+	case c.SetLeast != nil:
+		own = c.SetLeast.check()
 	case c.SetAllocator != nil:
 		own = c.SetAllocator.check()
 	case c.SetSwing != nil:

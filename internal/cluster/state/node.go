@@ -101,6 +101,8 @@ type Node struct {
 	Assignment wire.Assignment `cbor:"7,keyasint"`
 	// Claims are on the assigned tasks that the node has started.
 	Claims []Claim `cbor:"11,keyasint,omitempty" since:"2"`
+	// Draws are those of the assigned tasks that have been measured.
+	Draws []Draw `cbor:"210,keyasint,omitempty" since:"3"`
 	// OldAgent says that the node has asked for a task as agents did before V2, and has not enrolled again since.
 	OldAgent bool `cbor:"13,keyasint,omitempty" since:"2"`
 	// Work is what a node that adopts jobs last said it had found.
@@ -150,6 +152,8 @@ type Tally struct {
 	Floors, Least site.Watts
 	// Reserved is the part of Least that is for the reserved ones, and Waiting what the waiting tasks would add to it.
 	Reserved, Waiting site.Watts
+	// Saved is what Least would have on top if no job had been measured.
+	Saved site.Watts
 	// Peaks is what the admitted accelerators need above their floors to be at their peaks.
 	Peaks site.Watts
 	// LeastFull is what Least would be with every accelerator used.

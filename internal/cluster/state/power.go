@@ -20,7 +20,9 @@ func (s *State) Covered(node *Node) bool { return node.Ticket <= s.head.Book.Cov
 
 // Headroom returns the watts left under the site's cap with every
 // running job computing at the least level. A cap cut can make it negative.
-func (s *State) Headroom() site.Watts { return s.head.Book.Cap - s.total.Floors - s.total.Least }
+func (s *State) Headroom() site.Watts {
+	return s.head.Book.Cap - s.total.Floors - s.total.Least + s.LentUnder(WholeSite)
+}
 
 // FeederHeadroom is Headroom for one feeder, and is vast if that has no cap.
 func (s *State) FeederHeadroom(id site.FeederID) site.Watts {
@@ -28,25 +30,30 @@ func (s *State) FeederHeadroom(id site.FeederID) site.Watts {
 	if limit == 0 {
 		return NoCap
 	}
-	return limit - s.feeders[id].Floors - s.feeders[id].Least
+	return limit - s.feeders[id].Floors - s.feeders[id].Least + s.LentUnder(id)
 }
 
-// affords reports whether the caps have room for the pieces at the least level.
+// affords reports whether the caps have room for the pieces at the least level, and for the gaps of the idle nodes among them.
 func (s *State) affords(pieces []Piece) bool {
-	var total site.Watts
-	byFeeder := map[site.FeederID]site.Watts{}
+	needs, woken := map[site.FeederID]site.Watts{}, map[site.FeederID]site.Watts{}
 	for _, piece := range pieces {
 		node := s.Node(piece.Node)
 		if node == nil {
 			return false
 		}
-		need := site.Watts(piece.Slots.Count()) * s.LeastWatts(&node.Hardware)
-		total += need
-		if byFeeder[node.Feeder] += need; byFeeder[node.Feeder] > s.FeederHeadroom(node.Feeder) {
+		needs[node.Feeder] += site.Watts(piece.Slots.Count()) * s.LeastWatts(&node.Hardware)
+		woken[node.Feeder] += node.IdleGap()
+	}
+	left := s.Headroom()
+	for id, need := range needs {
+		lent, least := s.LentUnder(id), s.feeders[id].Least
+		lost := min(woken[id], lent)
+		if need+lost > s.FeederHeadroom(id) {
 			return false
 		}
+		left += min(lent-lost, least+need) - min(lent, least) - need
 	}
-	return total <= s.Headroom()
+	return left >= 0
 }
 
 // within returns about how many of its accelerators could compute at the least level, if they had this headroom now.

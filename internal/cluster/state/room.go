@@ -88,7 +88,10 @@ func (s *State) Gangs(node *Node) map[string]int {
 // powered gives the batches their watts in order, and returns how many accelerators got them.
 func (s *State) powered(batches map[batch]int) (count int) {
 	empty := s.WhenEmpty(nil)
-	left, feeders, spent := empty.Site, empty.Feeders, false
+	left, feeders, spent := empty.Site+s.total.Saved, empty.Feeders, false
+	for id := range feeders {
+		feeders[id] += s.feeders[id].Saved
+	}
 	for _, l := range slices.SortedFunc(maps.Keys(batches), func(a, b batch) int {
 		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(b.each, a.each), cmp.Compare(a.feeder, b.feeder))
 	}) {

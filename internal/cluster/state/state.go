@@ -54,6 +54,7 @@ type State struct {
 	waiting       *btree.BTreeG[waiter]
 	feeders       []Tally
 	total         Tally
+	rating        site.Surge // by which the sums count the measured tasks
 	failed        failed
 	feedersFailed []failed
 	sizes         [site.MaxAccelerators + 1]int32 // how many nodes have each number of accelerators

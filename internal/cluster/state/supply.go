@@ -167,9 +167,9 @@ func (s *State) countLot(node *Node, sign int) {
 
 // whenEmptyAndSound returns the lots with the watts that the caps would leave them if no job ran and no accelerator had failed.
 func (s *State) whenEmptyAndSound(lots []Lot) Supply {
-	supply := Supply{Lots: lots, Site: s.Headroom() + s.total.Least, Feeders: make([]site.Watts, len(s.feeders))}
+	supply := Supply{Lots: lots, Site: s.Headroom() + s.total.Least - s.LentUnder(WholeSite), Feeders: make([]site.Watts, len(s.feeders))}
 	for id := range s.feeders {
-		supply.Feeders[id] = s.FeederHeadroom(site.FeederID(id)) + s.feeders[id].Least
+		supply.Feeders[id] = s.FeederHeadroom(site.FeederID(id)) + s.feeders[id].Least - s.LentUnder(site.FeederID(id))
 	}
 	return supply
 }

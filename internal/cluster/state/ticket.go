@@ -82,6 +82,8 @@ func (s *State) subjects(c *Command) (own []string, other string) {
 		return one("cap ", *c.SetCap.Feeder), ""
 	case c.SetCap != nil:
 		return one("cap"), ""
+	case c.SetLeast != nil:
+		return one("least level"), ""
 	case c.SetOutageCap != nil:
 		return one("outage cap"), ""
 	case c.Down != nil: // a node that has enrolled again is no longer off

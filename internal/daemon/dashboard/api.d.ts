@@ -29,6 +29,7 @@ declare namespace pb {
     GetSite: [GetSiteRequest, GetSiteResponse];
     GetCoherence: [GetCoherenceRequest, GetCoherenceResponse];
     SetCap: [SetCapRequest, SetCapResponse];
+    SetLeastLevel: [SetLeastLevelRequest, SetLeastLevelResponse];
     SetOutageCap: [SetOutageCapRequest, SetOutageCapResponse];
     Curtail: [CurtailRequest, CurtailResponse];
     EndCurtailment: [EndCurtailmentRequest, EndCurtailmentResponse];
@@ -109,11 +110,13 @@ declare namespace pb {
   interface DeclareStoppedRequest { boot: string; }
   interface DeclareStoppedResponse { }
   interface GetSiteRequest { consistency: string; history_s: number; }
-  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; ready: boolean; gpus_without_ballast: number; gpus_out_of_service: number; foreign_gpus: number; outage?: Outage; second_limit_w: number; band?: Band; contract?: Contract; curtailments: Array<Curtailment>; wiring?: WiringSummary; imposed_limits?: ImposedLimits; }
+  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; ready: boolean; gpus_without_ballast: number; gpus_out_of_service: number; foreign_gpus: number; outage?: Outage; least_level?: LeastLevel; second_limit_w: number; band?: Band; contract?: Contract; curtailments: Array<Curtailment>; wiring?: WiringSummary; imposed_limits?: ImposedLimits; }
   interface GetCoherenceRequest { }
   interface GetCoherenceResponse { age_s: number; jobs: number; rhythmic_jobs: number; unit_w: number; cohorts: Array<Cohort>; spectrum?: Spectrum; loops: Array<Loop>; orders: number; delayed_s: number; }
   interface SetCapRequest { cap_w: number; feeder?: number; reason: string; idempotency_key: string; surge?: Surge; }
   interface SetCapResponse { in_force: boolean; nodes: number; surge_removed?: Surge; silent_floors_w?: number; shedding?: Curtailment; }
+  interface SetLeastLevelRequest { level: number; }
+  interface SetLeastLevelResponse { least_level?: LeastLevel; }
   interface SetOutageCapRequest { cap_w: number; }
   interface SetOutageCapResponse { in_force: boolean; draw_w: number; }
   interface CurtailRequest { cap_w: number; feeder?: number; limit: string; by?: string; in_s: number; until?: string; for_s: number; ramp_s: number; reason: string; idempotency_key: string; openadr_event: string; }
@@ -199,6 +202,7 @@ declare namespace pb {
   interface Feeder { id: number; cap_w: number; floors_w: number; charge_w: number; controller: number; epoch: string; nodes: number; age_s?: number; draw_w: number; granted_w: number; level: number; cap_in_force_w: number; surge?: Surge; surge_in_force?: Surge; allocator: boolean; silent_floors_w: number; bound: string; }
   interface Surge { ratio: number; seconds: number; }
   interface Outage { draw_w: number; cap_w: number; exposed_w: number; resting_feeders: number; }
+  interface LeastLevel { level: number; needed_w: number; saved_w: number; spare_w?: number; }
   interface Band { low_hz: number; high_hz: number; limit_w: number; }
   interface Contract { sealing: string; sealed: boolean; guaranteed: boolean; reason: string; lowest_w: number; highest_w: number; waiting_gpus: number; margins: Array<Margin>; }
   interface Curtailment { id: string; feeder?: number; limit: string; cap_w: number; state: string; by?: string; until?: string; in_s: number; down_s: number; up_s: number; met: boolean; draw_w?: number; shed_jobs: number; protected_cut_w: number; short_w: number; silent_nodes: number; ordered_by: string; reason: string; idempotency_key: string; ended_by: string; }

@@ -28,6 +28,7 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	if t.Nodes > 1 {
 		claim.Need = min(site.Watts(float64(claim.Need)*gangRoom), a.hw.Peak)
 	}
+	t.need = claim.Need
 	a.weigh(now, t, claim, &forecast)
 	// Sensors that average hide a faint swing from the band too, so the limit must bite to show it.
 	if a.hw.SensorAverage > 2*lease.Renewal && !a.offer.Free && now >= t.probed {

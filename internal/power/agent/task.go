@@ -33,6 +33,7 @@ type task struct {
 	probed  mono.Time
 	rest    site.Watts // the exchange's draw when one last stood out; 0 if none has
 	highest site.Watts
+	need    site.Watts // as in [wire.Report]
 	tried   site.Watts // the highest limit that it has had
 	valued  mono.Time  // when its Worth was last worked out
 	profile profile    // as of then
@@ -185,6 +186,9 @@ func (t *task) report(reports []wire.Report, now mono.Time, clock *site.Clock) [
 
 		Predicted: t.predicted,
 		Deferred:  t.deferred > t.reported,
+	}
+	if !t.blind() {
+		report.Need = t.need
 	}
 	if t.computing > 0 {
 		report.Limit = site.Watts(t.limits / t.computing)

@@ -103,7 +103,7 @@ func (n *node) vetReports(into, said []wire.Report, now site.Time) []wire.Report
 			continue
 		}
 		r.Size = tasks[i].Size
-		for _, watts := range [...]*site.Watts{&r.Draw, &r.Limit, &r.Rhythm.High, &r.Rhythm.Low, &r.Rhythm.Rest} {
+		for _, watts := range [...]*site.Watts{&r.Draw, &r.Limit, &r.Need, &r.Rhythm.High, &r.Rhythm.Low, &r.Rhythm.Rest} {
 			confine(watts, 0, implausible*n.Hardware.Peak)
 		}
 		confine(&r.Speed, 0, 1)

@@ -173,6 +173,8 @@ type Report struct {
 	Speed float32
 	// Deferred reports that the job has had to wait for its turn to serve a delay since the last report.
 	Deferred bool
+	// Need is the highest limit that the job can use, which is the peak until that has shown. It is 0 if the readings cannot be believed.
+	Need site.Watts
 }
 
 // Meter is the energy that one task's accelerators have used.

@@ -1,0 +1,132 @@
+package controller
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/power/wire"
+)
+
+const (
+	// A job counts as measured once it has run for cycleShown with a steady cycle, or for drawShown with
+	// none. A job that has no cycle yet may only be loading its data.
+	cycleShown = 30 * time.Second
+	drawShown  = 2 * time.Minute
+	// A job's measurement is stored anew when its need has moved by 1/needSteps of the stated one.
+	needSteps = 16
+	// The first node speaks for a gang unless the others draw unevenBy times what its cycle explains.
+	unevenBy = 1.15
+)
+
+// measurer is the leader's part in counting jobs at what they draw, which package state describes.
+type measurer struct {
+	reported  []site.JobID // since the last round
+	givingWay bool         // some job may be, as at the start of a term
+}
+
+// measure stores what the latest reports show, where that changes a job's need. A site whose caps hold no job back stores nothing.
+func (l *leader) measure(now site.Time) {
+	reported := l.measurer.reported
+	l.measurer.reported = reported[:0]
+	if l.state.Version() < state.V3 || l.state.Total().Saved == 0 && !l.state.CapsBind() {
+		return
+	}
+	var draws []state.Draw
+	for _, id := range reported {
+		job := l.state.Job(id)
+		if !placed(job) {
+			continue
+		}
+		first := l.state.Node(job.Placement[0].Node)
+		if first == nil || !first.Holds(id, job.AttemptNumber) {
+			continue
+		}
+		report, _ := l.site.Report(id)
+		draw := l.drawShown(now, job, &report)
+		h := &first.Hardware
+		stated, was, is := l.state.LeastWatts(h), l.state.Need(h, first.DrawOf(id)), l.state.Need(h, &draw)
+		if max(is-was, was-is)*needSteps > stated || is == stated && was < stated {
+			draws = append(draws, draw)
+		}
+	}
+	for batch := range slices.Chunk(draws, maxBatch) {
+		l.post(&state.Command{Draws: batch})
+	}
+}
+
+// drawShown returns what a report shows of a job's draw. The Limit is 0 if the job is to count at the stated level.
+func (l *leader) drawShown(now site.Time, job *state.Job, report *wire.Report) state.Draw {
+	none := state.Draw{Job: job.ID, Attempt: job.AttemptNumber}
+	draw, m, shown := none, &report.Rhythm, drawShown
+	draw.Limit, draw.High = report.Need, m.High
+	mean := float64(report.Need)
+	if m.Known && m.Compute > 0 && m.Exchange > 0 {
+		draw.Rest, draw.Compute, draw.Exchange = m.Rest, m.Compute, m.Exchange
+		mean = float64(m.High) - float64(m.High-m.Rest)*m.Exchange.Seconds()/(m.Compute+m.Exchange).Seconds()
+		shown = cycleShown
+	}
+	if now.Sub(job.RunningFrom()) < shown {
+		return none
+	}
+	if len(job.Placement) > 1 {
+		steady := *report
+		steady.Draw = site.Watts(mean)
+		if float64(l.drawOf(job, &steady, draw.Compute+draw.Exchange)) > unevenBy*mean*float64(job.Accelerators) {
+			return none
+		}
+	}
+	return draw
+}
+
+// giveWay has the newest borrowers give way, as many as it takes for the other jobs' needs to fit every cap.
+func (l *leader) giveWay() {
+	short := state.Load{state.WholeSite: -l.state.Spare()}
+	for id := range l.state.Feeders() {
+		short[site.FeederID(id)] = -l.state.FeederSpare(site.FeederID(id))
+	}
+	lacking := false
+	for limit := range short {
+		// The measurements of many jobs wobble a little, which is no reason to floor one of them.
+		if short[limit] <= l.state.Under(limit).Saved/needSteps/2 {
+			short[limit] = 0
+		}
+		lacking = lacking || short[limit] > 0
+	}
+	if !lacking && !l.measurer.givingWay {
+		return
+	}
+	borrowers := slices.DeleteFunc(slices.Collect(l.state.Jobs(state.Running)), func(job *state.Job) bool { return !job.Borrows })
+	slices.SortFunc(borrowers, func(a, b *state.Job) int {
+		return cmp.Or(cmp.Compare(a.PriorityForWatts(), b.PriorityForWatts()), cmp.Compare(b.Started, a.Started), cmp.Compare(b.ID, a.ID))
+	})
+	var orders []state.GiveWay
+	for _, job := range borrowers {
+		need, helps := l.state.NeedOf(job), false
+		for limit := range maps.Keys(need) {
+			helps = helps || short[limit] > 0
+		}
+		if helps {
+			for limit, watts := range need {
+				short[limit] -= watts
+			}
+		}
+		if helps != job.GivesWay {
+			orders = append(orders, state.GiveWay{Job: job.ID, Attempt: job.AttemptNumber, Undo: !helps})
+		}
+	}
+	l.measurer.givingWay = lacking || len(orders) > 0
+	if len(orders) > 0 {
+		l.post(&state.Command{GiveWays: orders[:min(len(orders), maxBatch)]})
+	}
+}
+
+func whyGivingWay(job *state.Job) string {
+	if !job.GivesWay {
+		return ""
+	}
+	return "giving way: it started on watts that other jobs were not drawing, and runs near its floor until the caps have room for it again"
+}

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/lab/scenario"
+)
+
+// tightSite is a site of four nodes whose cap powers 20 accelerators at the least level, which is 1,000 W.
+// Two jobs of 8 run from the start, and a third is submitted. Each of them has the given fields.
+func tightSite(t *testing.T, surge, first, later string) *World {
+	w, err := New(parse(t, `{"duration_s": 600, "site": {"cap_w": 39200, "swing_w": 1000000, "swing_seal": "off", "nodes": 4, "accelerators_per_node": 8, "node_base_w": 3000 %s},
+		"jobs": [{"name": "first", "count": 2, "accelerators": 8, %s}, {"name": "later", "count": 1, "accelerators": 8, "submit_s": 1, %s}]}`, surge, first, later), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+const (
+	rated    = `, "surge": {"ratio": 1.25, "seconds": 10}`
+	resting  = `"period_s": 2, "duty": 0.3`
+	laterJob = site.JobID(3)
+)
+
+func (w *World) laterRuns(at time.Duration) bool {
+	w.RunUntil(at)
+	return w.Controller(w.Leader()).State().Job(laterJob).State == state.Running
+}
+
+// computingLimit returns the mean limit of a job's first node over the next 30 s, at the instants when it draws more than in an exchange.
+func (w *World) computingLimit(id site.JobID) float64 {
+	node := w.Plant.Node(int(w.Controller(w.Leader()).State().Job(id).Placement[0].Node) - 1)
+	var sum, looks float64
+	for end := w.Now() + 30*time.Second; w.Now() < end; w.RunUntil(w.Now() + 20*time.Millisecond) {
+		if watts, ballast := node.Draw(); watts-ballast > 3000+8*550 {
+			sum, looks = sum+node.LimitInEffect(0), looks+1
+		}
+	}
+	return sum / looks
+}
+
+func TestAJobIsHeldBackForPowerUnlessTheOthersAreMeasuredToNeedLess(t *testing.T) {
+	for name, c := range map[string]struct {
+		surge, first string
+		starts       bool
+	}{
+		"they draw little":              {"", `"compute_w": 620, "exchange_w": 400`, true},
+		"they rest, under a rating":     {rated, resting, true},
+		"they rest, with no rating":     {"", resting, false},
+		"they hardly rest, with rating": {rated, `"duty": 0.95`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := tightSite(t, c.surge, c.first, `"duty": 0.9`)
+			if w.laterRuns(25 * time.Second) {
+				t.Fatal("it started before the others were measured")
+			}
+			if why := w.Controller(w.Leader()).JobNews(laterJob).Why; !strings.HasPrefix(why, "power:") {
+				t.Errorf("it waits for %q", why)
+			}
+			if w.laterRuns(150*time.Second) != c.starts {
+				t.Fatalf("it runs: %v", !c.starts)
+			}
+			if !c.starts {
+				return
+			}
+			if limit := w.computingLimit(laterJob); limit < 1000 {
+				t.Errorf("it computes under %.0f W", limit)
+			}
+		})
+	}
+}
+
+func TestJobsThatWereCountedAtTheirMeanDrawComputeAtTheLeastLevel(t *testing.T) {
+	w := tightSite(t, rated, resting+`, "start": "locked"`, `"duty": 0.9`)
+	if !w.laterRuns(time.Minute) {
+		t.Fatal("the third job waits")
+	}
+	for id := range laterJob {
+		if limit := w.computingLimit(id + 1); limit < 1000 {
+			t.Errorf("job %d computes under %.0f W", id+1, limit)
+		}
+	}
+}
+
+// The first jobs draw next to nothing for 200 s, and then compute for as long.
+func TestAJobThatStartedOnAnothersWattsGivesWayWhenThatGrows(t *testing.T) {
+	w := tightSite(t, "", `"period_s": 400, "duty": 0.99, "jitter": 0, "exchange_w": 300, "shape": [[0.5, 0.2], [0.5, 1]], "start": "locked", "work_s": 320`, `"duty": 0.9`)
+	if !w.laterRuns(150 * time.Second) {
+		t.Fatal("the third job waits")
+	}
+	w.Hit(scenario.Kill, ControllerProcess(w.Leader()))
+	w.RunUntil(230 * time.Second)
+	if why := w.Controller(w.Leader()).JobNews(laterJob).Why; !strings.HasPrefix(why, "giving way") {
+		t.Errorf("the third job says %q", why)
+	}
+	if limit := w.computingLimit(1); limit < 1000 {
+		t.Errorf("the first job computes under %.0f W", limit)
+	}
+	w.RunUntil(450 * time.Second)
+	if job := w.Controller(w.Leader()).State().Job(laterJob); job.GivesWay {
+		t.Error("it still gives way once the others have ended")
+	}
+}
+
+func TestALowerLeastLevelStartsAJobOnARunningSite(t *testing.T) {
+	w := tightSite(t, "", `"duty": 0.9`, `"duty": 0.9`)
+	if w.laterRuns(10 * time.Second) {
+		t.Fatal("it started at the default level")
+	}
+	w.Propose(state.Command{SetLeast: &state.SetLeast{Level: 0.45}}, func(state.Result) {})
+	if !w.laterRuns(12 * time.Second) {
+		t.Error("it still waits")
+	}
+}
