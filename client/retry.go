@@ -39,7 +39,7 @@ func (p *pool) patience(procedure string, request any) (wait time.Duration, repe
 		return time.Hour, false
 	case pb.SplayAddControllerProcedure, pb.SplayRemoveControllerProcedure, pb.SplayRemoveNodeProcedure, pb.SplaySetCapProcedure:
 		return time.Second, true
-	case pb.SplaySetOutageCapProcedure, pb.SplayDeclareOffProcedure, pb.SplaySetLimitProcedure:
+	case pb.SplaySetOutageCapProcedure, pb.SplayDeclareOffProcedure, pb.SplayUnlockNodeProcedure, pb.SplaySetLimitProcedure:
 		return time.Second, true
 	case pb.SplaySetWiringProcedure: // it may be large, and it takes two seconds to come into force
 		return 3 * time.Second, true

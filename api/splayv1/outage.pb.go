@@ -199,7 +199,9 @@ type DeclareOffRequest struct {
 	// By name or number.
 	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Required: the operator's word that the node draws nothing, since its allocation goes to the others.
-	PoweredOff    bool `protobuf:"varint,2,opt,name=powered_off,json=poweredOff,proto3" json:"powered_off,omitempty"`
+	PoweredOff bool `protobuf:"varint,2,opt,name=powered_off,json=poweredOff,proto3" json:"powered_off,omitempty"`
+	// The further word that nobody will start the machine before UnlockNode has succeeded. Its floor then goes to the others too.
+	LockedOut     bool `protobuf:"varint,210,opt,name=locked_out,json=lockedOut,proto3" json:"locked_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +250,13 @@ func (x *DeclareOffRequest) GetPoweredOff() bool {
 	return false
 }
 
+func (x *DeclareOffRequest) GetLockedOut() bool {
+	if x != nil {
+		return x.LockedOut
+	}
+	return false
+}
+
 type DeclareOffResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -284,6 +293,87 @@ func (*DeclareOffResponse) Descriptor() ([]byte, []int) {
 	return file_splay_v1_outage_proto_rawDescGZIP(), []int{4}
 }
 
+type UnlockNodeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By name or number.
+	Node          string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnlockNodeRequest) Reset() {
+	*x = UnlockNodeRequest{}
+	mi := &file_splay_v1_outage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnlockNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnlockNodeRequest) ProtoMessage() {}
+
+func (x *UnlockNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_outage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnlockNodeRequest.ProtoReflect.Descriptor instead.
+func (*UnlockNodeRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_outage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UnlockNodeRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type UnlockNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnlockNodeResponse) Reset() {
+	*x = UnlockNodeResponse{}
+	mi := &file_splay_v1_outage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnlockNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnlockNodeResponse) ProtoMessage() {}
+
+func (x *UnlockNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_outage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnlockNodeResponse.ProtoReflect.Descriptor instead.
+func (*UnlockNodeResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_outage_proto_rawDescGZIP(), []int{6}
+}
+
 type DeclareStoppedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The boot number of the agent that has stopped.
@@ -294,7 +384,7 @@ type DeclareStoppedRequest struct {
 
 func (x *DeclareStoppedRequest) Reset() {
 	*x = DeclareStoppedRequest{}
-	mi := &file_splay_v1_outage_proto_msgTypes[5]
+	mi := &file_splay_v1_outage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +396,7 @@ func (x *DeclareStoppedRequest) String() string {
 func (*DeclareStoppedRequest) ProtoMessage() {}
 
 func (x *DeclareStoppedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_outage_proto_msgTypes[5]
+	mi := &file_splay_v1_outage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +409,7 @@ func (x *DeclareStoppedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareStoppedRequest.ProtoReflect.Descriptor instead.
 func (*DeclareStoppedRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_outage_proto_rawDescGZIP(), []int{5}
+	return file_splay_v1_outage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeclareStoppedRequest) GetBoot() uint64 {
@@ -337,7 +427,7 @@ type DeclareStoppedResponse struct {
 
 func (x *DeclareStoppedResponse) Reset() {
 	*x = DeclareStoppedResponse{}
-	mi := &file_splay_v1_outage_proto_msgTypes[6]
+	mi := &file_splay_v1_outage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +439,7 @@ func (x *DeclareStoppedResponse) String() string {
 func (*DeclareStoppedResponse) ProtoMessage() {}
 
 func (x *DeclareStoppedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_outage_proto_msgTypes[6]
+	mi := &file_splay_v1_outage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +452,7 @@ func (x *DeclareStoppedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareStoppedResponse.ProtoReflect.Descriptor instead.
 func (*DeclareStoppedResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_outage_proto_rawDescGZIP(), []int{6}
+	return file_splay_v1_outage_proto_rawDescGZIP(), []int{8}
 }
 
 var File_splay_v1_outage_proto protoreflect.FileDescriptor
@@ -379,12 +469,17 @@ const file_splay_v1_outage_proto_rawDesc = "" +
 	"\x05cap_w\x18\x01 \x01(\x01R\x04capW\"H\n" +
 	"\x14SetOutageCapResponse\x12\x19\n" +
 	"\bin_force\x18\x01 \x01(\bR\ainForce\x12\x15\n" +
-	"\x06draw_w\x18\x02 \x01(\x01R\x05drawW\"H\n" +
+	"\x06draw_w\x18\x02 \x01(\x01R\x05drawW\"h\n" +
 	"\x11DeclareOffRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vpowered_off\x18\x02 \x01(\bR\n" +
-	"poweredOff\"\x14\n" +
-	"\x12DeclareOffResponse\"+\n" +
+	"poweredOff\x12\x1e\n" +
+	"\n" +
+	"locked_out\x18\xd2\x01 \x01(\bR\tlockedOut\"\x14\n" +
+	"\x12DeclareOffResponse\"'\n" +
+	"\x11UnlockNodeRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\x14\n" +
+	"\x12UnlockNodeResponse\"+\n" +
 	"\x15DeclareStoppedRequest\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x04R\x04boot\"\x18\n" +
 	"\x16DeclareStoppedResponseB\x13Z\x11splay/api/splayv1b\x06proto3"
@@ -401,15 +496,17 @@ func file_splay_v1_outage_proto_rawDescGZIP() []byte {
 	return file_splay_v1_outage_proto_rawDescData
 }
 
-var file_splay_v1_outage_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_splay_v1_outage_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_splay_v1_outage_proto_goTypes = []any{
 	(*Outage)(nil),                 // 0: splay.v1.Outage
 	(*SetOutageCapRequest)(nil),    // 1: splay.v1.SetOutageCapRequest
 	(*SetOutageCapResponse)(nil),   // 2: splay.v1.SetOutageCapResponse
 	(*DeclareOffRequest)(nil),      // 3: splay.v1.DeclareOffRequest
 	(*DeclareOffResponse)(nil),     // 4: splay.v1.DeclareOffResponse
-	(*DeclareStoppedRequest)(nil),  // 5: splay.v1.DeclareStoppedRequest
-	(*DeclareStoppedResponse)(nil), // 6: splay.v1.DeclareStoppedResponse
+	(*UnlockNodeRequest)(nil),      // 5: splay.v1.UnlockNodeRequest
+	(*UnlockNodeResponse)(nil),     // 6: splay.v1.UnlockNodeResponse
+	(*DeclareStoppedRequest)(nil),  // 7: splay.v1.DeclareStoppedRequest
+	(*DeclareStoppedResponse)(nil), // 8: splay.v1.DeclareStoppedResponse
 }
 var file_splay_v1_outage_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -430,7 +527,7 @@ func file_splay_v1_outage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_outage_proto_rawDesc), len(file_splay_v1_outage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

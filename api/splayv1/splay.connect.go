@@ -69,6 +69,8 @@ const (
 	SplayRemoveNodeProcedure = "/splay.v1.Splay/RemoveNode"
 	// SplayDeclareOffProcedure is the procedure name of the Splay's DeclareOff RPC.
 	SplayDeclareOffProcedure = "/splay.v1.Splay/DeclareOff"
+	// SplayUnlockNodeProcedure is the procedure name of the Splay's UnlockNode RPC.
+	SplayUnlockNodeProcedure = "/splay.v1.Splay/UnlockNode"
 	// SplayDeclareStoppedProcedure is the procedure name of the Splay's DeclareStopped RPC.
 	SplayDeclareStoppedProcedure = "/splay.v1.Splay/DeclareStopped"
 	// SplayGetSiteProcedure is the procedure name of the Splay's GetSite RPC.
@@ -313,6 +315,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("DeclareOff"),
 			Procedure:  SplayDeclareOffProcedure,
+		}
+	})
+	splayUnlockNodeSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("UnlockNode"),
+			Procedure:  SplayUnlockNodeProcedure,
 		}
 	})
 	splayDeclareStoppedSpec = sync.OnceValue(func() connect.Spec {
@@ -623,6 +632,8 @@ type SplayClient interface {
 	RemoveNode(context.Context, *RemoveNodeRequest) (*RemoveNodeResponse, error)
 	// DeclareOff says that a silent node is powered off, so that it counts at its floor until it is heard.
 	DeclareOff(context.Context, *DeclareOffRequest) (*DeclareOffResponse, error)
+	// UnlockNode reserves the floor of a node that was locked out. Once it has succeeded, the machine may be started.
+	UnlockNode(context.Context, *UnlockNodeRequest) (*UnlockNodeResponse, error)
 	// DeclareStopped is an agent's last word that it has left its node at the floor, with no allocation.
 	DeclareStopped(context.Context, *DeclareStoppedRequest) (*DeclareStoppedResponse, error)
 	// GetSite returns the caps, the feeders and recent draw.
@@ -769,6 +780,8 @@ type SplayHandler interface {
 	RemoveNode(context.Context, *RemoveNodeRequest) (*RemoveNodeResponse, error)
 	// DeclareOff says that a silent node is powered off, so that it counts at its floor until it is heard.
 	DeclareOff(context.Context, *DeclareOffRequest) (*DeclareOffResponse, error)
+	// UnlockNode reserves the floor of a node that was locked out. Once it has succeeded, the machine may be started.
+	UnlockNode(context.Context, *UnlockNodeRequest) (*UnlockNodeResponse, error)
 	// DeclareStopped is an agent's last word that it has left its node at the floor, with no allocation.
 	DeclareStopped(context.Context, *DeclareStoppedRequest) (*DeclareStoppedResponse, error)
 	// GetSite returns the caps, the feeders and recent draw.
@@ -868,6 +881,7 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayRevokeNodeSpec(), Handler: adapter.revokeNode},
 		connect.Method{Spec: splayRemoveNodeSpec(), Handler: adapter.removeNode},
 		connect.Method{Spec: splayDeclareOffSpec(), Handler: adapter.declareOff},
+		connect.Method{Spec: splayUnlockNodeSpec(), Handler: adapter.unlockNode},
 		connect.Method{Spec: splayDeclareStoppedSpec(), Handler: adapter.declareStopped},
 		connect.Method{Spec: splayGetSiteSpec(), Handler: adapter.getSite},
 		connect.Method{Spec: splayGetCoherenceSpec(), Handler: adapter.getCoherence},
@@ -1014,6 +1028,10 @@ func (UnimplementedSplayHandler) RemoveNode(context.Context, *RemoveNodeRequest)
 
 func (UnimplementedSplayHandler) DeclareOff(context.Context, *DeclareOffRequest) (*DeclareOffResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.DeclareOff is not implemented")
+}
+
+func (UnimplementedSplayHandler) UnlockNode(context.Context, *UnlockNodeRequest) (*UnlockNodeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.UnlockNode is not implemented")
 }
 
 func (UnimplementedSplayHandler) DeclareStopped(context.Context, *DeclareStoppedRequest) (*DeclareStoppedResponse, error) {
@@ -1339,6 +1357,14 @@ func (c *splayClient) RemoveNode(ctx context.Context, req *RemoveNodeRequest) (*
 func (c *splayClient) DeclareOff(ctx context.Context, req *DeclareOffRequest) (*DeclareOffResponse, error) {
 	var res DeclareOffResponse
 	if err := c.client.CallUnary(ctx, splayDeclareOffSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) UnlockNode(ctx context.Context, req *UnlockNodeRequest) (*UnlockNodeResponse, error) {
+	var res UnlockNodeResponse
+	if err := c.client.CallUnary(ctx, splayUnlockNodeSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1896,6 +1922,18 @@ func (h splayHandler) declareOff(ctx context.Context, _ connect.Spec, stream con
 		return err
 	}
 	res, err := h.svc.DeclareOff(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) unlockNode(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req UnlockNodeRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.UnlockNode(ctx, &req)
 	if err != nil {
 		return err
 	}

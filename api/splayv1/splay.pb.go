@@ -24,7 +24,7 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x12splay/v1/job.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x15splay/v1/wiring.proto2\xcb!\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x12splay/v1/job.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x15splay/v1/wiring.proto2\x94\"\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
@@ -55,7 +55,9 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
 	"RemoveNode\x12\x1b.splay.v1.RemoveNodeRequest\x1a\x1c.splay.v1.RemoveNodeResponse\x12G\n" +
 	"\n" +
-	"DeclareOff\x12\x1b.splay.v1.DeclareOffRequest\x1a\x1c.splay.v1.DeclareOffResponse\x12S\n" +
+	"DeclareOff\x12\x1b.splay.v1.DeclareOffRequest\x1a\x1c.splay.v1.DeclareOffResponse\x12G\n" +
+	"\n" +
+	"UnlockNode\x12\x1b.splay.v1.UnlockNodeRequest\x1a\x1c.splay.v1.UnlockNodeResponse\x12S\n" +
 	"\x0eDeclareStopped\x12\x1f.splay.v1.DeclareStoppedRequest\x1a .splay.v1.DeclareStoppedResponse\x12C\n" +
 	"\aGetSite\x12\x18.splay.v1.GetSiteRequest\x1a\x19.splay.v1.GetSiteResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\fGetCoherence\x12\x1d.splay.v1.GetCoherenceRequest\x1a\x1e.splay.v1.GetCoherenceResponse\"\x03\x90\x02\x01\x12;\n" +
@@ -118,99 +120,101 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*RevokeNodeRequest)(nil),        // 20: splay.v1.RevokeNodeRequest
 	(*RemoveNodeRequest)(nil),        // 21: splay.v1.RemoveNodeRequest
 	(*DeclareOffRequest)(nil),        // 22: splay.v1.DeclareOffRequest
-	(*DeclareStoppedRequest)(nil),    // 23: splay.v1.DeclareStoppedRequest
-	(*GetSiteRequest)(nil),           // 24: splay.v1.GetSiteRequest
-	(*GetCoherenceRequest)(nil),      // 25: splay.v1.GetCoherenceRequest
-	(*SetCapRequest)(nil),            // 26: splay.v1.SetCapRequest
-	(*SetLeastLevelRequest)(nil),     // 27: splay.v1.SetLeastLevelRequest
-	(*SetOutageCapRequest)(nil),      // 28: splay.v1.SetOutageCapRequest
-	(*CurtailRequest)(nil),           // 29: splay.v1.CurtailRequest
-	(*EndCurtailmentRequest)(nil),    // 30: splay.v1.EndCurtailmentRequest
-	(*ListCurtailmentsRequest)(nil),  // 31: splay.v1.ListCurtailmentsRequest
-	(*GetFlexRequest)(nil),           // 32: splay.v1.GetFlexRequest
-	(*SetSwingRequest)(nil),          // 33: splay.v1.SetSwingRequest
-	(*SetWiringRequest)(nil),         // 34: splay.v1.SetWiringRequest
-	(*GetWiringRequest)(nil),         // 35: splay.v1.GetWiringRequest
-	(*SetLimitRequest)(nil),          // 36: splay.v1.SetLimitRequest
-	(*ReportSourcesRequest)(nil),     // 37: splay.v1.ReportSourcesRequest
-	(*ReportMetersRequest)(nil),      // 38: splay.v1.ReportMetersRequest
-	(*TryLossesRequest)(nil),         // 39: splay.v1.TryLossesRequest
-	(*ListCapChangesRequest)(nil),    // 40: splay.v1.ListCapChangesRequest
-	(*LockRequest)(nil),              // 41: splay.v1.LockRequest
-	(*StallRequest)(nil),             // 42: splay.v1.StallRequest
-	(*ListControllersRequest)(nil),   // 43: splay.v1.ListControllersRequest
-	(*AddControllerRequest)(nil),     // 44: splay.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 45: splay.v1.RemoveControllerRequest
-	(*ListAllocatorsRequest)(nil),    // 46: splay.v1.ListAllocatorsRequest
-	(*AddAllocatorRequest)(nil),      // 47: splay.v1.AddAllocatorRequest
-	(*RemoveAllocatorRequest)(nil),   // 48: splay.v1.RemoveAllocatorRequest
-	(*StepDownRequest)(nil),          // 49: splay.v1.StepDownRequest
-	(*TrustDiskRequest)(nil),         // 50: splay.v1.TrustDiskRequest
-	(*BackupRequest)(nil),            // 51: splay.v1.BackupRequest
-	(*ConfirmCapRequest)(nil),        // 52: splay.v1.ConfirmCapRequest
-	(*ReleaseQueueRequest)(nil),      // 53: splay.v1.ReleaseQueueRequest
-	(*CreateTokenRequest)(nil),       // 54: splay.v1.CreateTokenRequest
-	(*ListTokensRequest)(nil),        // 55: splay.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 56: splay.v1.RevokeTokenRequest
-	(*WhoAmIRequest)(nil),            // 57: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),           // 58: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),         // 59: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),           // 60: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),        // 61: splay.v1.CancelJobResponse
-	(*CancelJobsResponse)(nil),       // 62: splay.v1.CancelJobsResponse
-	(*HoldJobsResponse)(nil),         // 63: splay.v1.HoldJobsResponse
-	(*WaitJobResponse)(nil),          // 64: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),         // 65: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),      // 66: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),       // 67: splay.v1.ListEnergyResponse
-	(*SetQuotaResponse)(nil),         // 68: splay.v1.SetQuotaResponse
-	(*ListQuotasResponse)(nil),       // 69: splay.v1.ListQuotasResponse
-	(*GetTaskResponse)(nil),          // 70: splay.v1.GetTaskResponse
-	(*AdoptResponse)(nil),            // 71: splay.v1.AdoptResponse
-	(*ReserveResponse)(nil),          // 72: splay.v1.ReserveResponse
-	(*GetRoomResponse)(nil),          // 73: splay.v1.GetRoomResponse
-	(*ListNodesResponse)(nil),        // 74: splay.v1.ListNodesResponse
-	(*ListGrantsResponse)(nil),       // 75: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),            // 76: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),        // 77: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),       // 78: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),       // 79: splay.v1.RemoveNodeResponse
-	(*DeclareOffResponse)(nil),       // 80: splay.v1.DeclareOffResponse
-	(*DeclareStoppedResponse)(nil),   // 81: splay.v1.DeclareStoppedResponse
-	(*GetSiteResponse)(nil),          // 82: splay.v1.GetSiteResponse
-	(*GetCoherenceResponse)(nil),     // 83: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),           // 84: splay.v1.SetCapResponse
-	(*SetLeastLevelResponse)(nil),    // 85: splay.v1.SetLeastLevelResponse
-	(*SetOutageCapResponse)(nil),     // 86: splay.v1.SetOutageCapResponse
-	(*CurtailResponse)(nil),          // 87: splay.v1.CurtailResponse
-	(*EndCurtailmentResponse)(nil),   // 88: splay.v1.EndCurtailmentResponse
-	(*ListCurtailmentsResponse)(nil), // 89: splay.v1.ListCurtailmentsResponse
-	(*GetFlexResponse)(nil),          // 90: splay.v1.GetFlexResponse
-	(*SetSwingResponse)(nil),         // 91: splay.v1.SetSwingResponse
-	(*SetWiringResponse)(nil),        // 92: splay.v1.SetWiringResponse
-	(*GetWiringResponse)(nil),        // 93: splay.v1.GetWiringResponse
-	(*SetLimitResponse)(nil),         // 94: splay.v1.SetLimitResponse
-	(*ReportSourcesResponse)(nil),    // 95: splay.v1.ReportSourcesResponse
-	(*ReportMetersResponse)(nil),     // 96: splay.v1.ReportMetersResponse
-	(*TryLossesResponse)(nil),        // 97: splay.v1.TryLossesResponse
-	(*ListCapChangesResponse)(nil),   // 98: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),             // 99: splay.v1.LockResponse
-	(*StallResponse)(nil),            // 100: splay.v1.StallResponse
-	(*ListControllersResponse)(nil),  // 101: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),    // 102: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil), // 103: splay.v1.RemoveControllerResponse
-	(*ListAllocatorsResponse)(nil),   // 104: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorResponse)(nil),     // 105: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorResponse)(nil),  // 106: splay.v1.RemoveAllocatorResponse
-	(*StepDownResponse)(nil),         // 107: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),        // 108: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),           // 109: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),       // 110: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),     // 111: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),      // 112: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),       // 113: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),      // 114: splay.v1.RevokeTokenResponse
-	(*WhoAmIResponse)(nil),           // 115: splay.v1.WhoAmIResponse
+	(*UnlockNodeRequest)(nil),        // 23: splay.v1.UnlockNodeRequest
+	(*DeclareStoppedRequest)(nil),    // 24: splay.v1.DeclareStoppedRequest
+	(*GetSiteRequest)(nil),           // 25: splay.v1.GetSiteRequest
+	(*GetCoherenceRequest)(nil),      // 26: splay.v1.GetCoherenceRequest
+	(*SetCapRequest)(nil),            // 27: splay.v1.SetCapRequest
+	(*SetLeastLevelRequest)(nil),     // 28: splay.v1.SetLeastLevelRequest
+	(*SetOutageCapRequest)(nil),      // 29: splay.v1.SetOutageCapRequest
+	(*CurtailRequest)(nil),           // 30: splay.v1.CurtailRequest
+	(*EndCurtailmentRequest)(nil),    // 31: splay.v1.EndCurtailmentRequest
+	(*ListCurtailmentsRequest)(nil),  // 32: splay.v1.ListCurtailmentsRequest
+	(*GetFlexRequest)(nil),           // 33: splay.v1.GetFlexRequest
+	(*SetSwingRequest)(nil),          // 34: splay.v1.SetSwingRequest
+	(*SetWiringRequest)(nil),         // 35: splay.v1.SetWiringRequest
+	(*GetWiringRequest)(nil),         // 36: splay.v1.GetWiringRequest
+	(*SetLimitRequest)(nil),          // 37: splay.v1.SetLimitRequest
+	(*ReportSourcesRequest)(nil),     // 38: splay.v1.ReportSourcesRequest
+	(*ReportMetersRequest)(nil),      // 39: splay.v1.ReportMetersRequest
+	(*TryLossesRequest)(nil),         // 40: splay.v1.TryLossesRequest
+	(*ListCapChangesRequest)(nil),    // 41: splay.v1.ListCapChangesRequest
+	(*LockRequest)(nil),              // 42: splay.v1.LockRequest
+	(*StallRequest)(nil),             // 43: splay.v1.StallRequest
+	(*ListControllersRequest)(nil),   // 44: splay.v1.ListControllersRequest
+	(*AddControllerRequest)(nil),     // 45: splay.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),  // 46: splay.v1.RemoveControllerRequest
+	(*ListAllocatorsRequest)(nil),    // 47: splay.v1.ListAllocatorsRequest
+	(*AddAllocatorRequest)(nil),      // 48: splay.v1.AddAllocatorRequest
+	(*RemoveAllocatorRequest)(nil),   // 49: splay.v1.RemoveAllocatorRequest
+	(*StepDownRequest)(nil),          // 50: splay.v1.StepDownRequest
+	(*TrustDiskRequest)(nil),         // 51: splay.v1.TrustDiskRequest
+	(*BackupRequest)(nil),            // 52: splay.v1.BackupRequest
+	(*ConfirmCapRequest)(nil),        // 53: splay.v1.ConfirmCapRequest
+	(*ReleaseQueueRequest)(nil),      // 54: splay.v1.ReleaseQueueRequest
+	(*CreateTokenRequest)(nil),       // 55: splay.v1.CreateTokenRequest
+	(*ListTokensRequest)(nil),        // 56: splay.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 57: splay.v1.RevokeTokenRequest
+	(*WhoAmIRequest)(nil),            // 58: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),           // 59: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),         // 60: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),           // 61: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),        // 62: splay.v1.CancelJobResponse
+	(*CancelJobsResponse)(nil),       // 63: splay.v1.CancelJobsResponse
+	(*HoldJobsResponse)(nil),         // 64: splay.v1.HoldJobsResponse
+	(*WaitJobResponse)(nil),          // 65: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),         // 66: splay.v1.ReadLogsResponse
+	(*ListOffsetsResponse)(nil),      // 67: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),       // 68: splay.v1.ListEnergyResponse
+	(*SetQuotaResponse)(nil),         // 69: splay.v1.SetQuotaResponse
+	(*ListQuotasResponse)(nil),       // 70: splay.v1.ListQuotasResponse
+	(*GetTaskResponse)(nil),          // 71: splay.v1.GetTaskResponse
+	(*AdoptResponse)(nil),            // 72: splay.v1.AdoptResponse
+	(*ReserveResponse)(nil),          // 73: splay.v1.ReserveResponse
+	(*GetRoomResponse)(nil),          // 74: splay.v1.GetRoomResponse
+	(*ListNodesResponse)(nil),        // 75: splay.v1.ListNodesResponse
+	(*ListGrantsResponse)(nil),       // 76: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),            // 77: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),        // 78: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),       // 79: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),       // 80: splay.v1.RemoveNodeResponse
+	(*DeclareOffResponse)(nil),       // 81: splay.v1.DeclareOffResponse
+	(*UnlockNodeResponse)(nil),       // 82: splay.v1.UnlockNodeResponse
+	(*DeclareStoppedResponse)(nil),   // 83: splay.v1.DeclareStoppedResponse
+	(*GetSiteResponse)(nil),          // 84: splay.v1.GetSiteResponse
+	(*GetCoherenceResponse)(nil),     // 85: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),           // 86: splay.v1.SetCapResponse
+	(*SetLeastLevelResponse)(nil),    // 87: splay.v1.SetLeastLevelResponse
+	(*SetOutageCapResponse)(nil),     // 88: splay.v1.SetOutageCapResponse
+	(*CurtailResponse)(nil),          // 89: splay.v1.CurtailResponse
+	(*EndCurtailmentResponse)(nil),   // 90: splay.v1.EndCurtailmentResponse
+	(*ListCurtailmentsResponse)(nil), // 91: splay.v1.ListCurtailmentsResponse
+	(*GetFlexResponse)(nil),          // 92: splay.v1.GetFlexResponse
+	(*SetSwingResponse)(nil),         // 93: splay.v1.SetSwingResponse
+	(*SetWiringResponse)(nil),        // 94: splay.v1.SetWiringResponse
+	(*GetWiringResponse)(nil),        // 95: splay.v1.GetWiringResponse
+	(*SetLimitResponse)(nil),         // 96: splay.v1.SetLimitResponse
+	(*ReportSourcesResponse)(nil),    // 97: splay.v1.ReportSourcesResponse
+	(*ReportMetersResponse)(nil),     // 98: splay.v1.ReportMetersResponse
+	(*TryLossesResponse)(nil),        // 99: splay.v1.TryLossesResponse
+	(*ListCapChangesResponse)(nil),   // 100: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),             // 101: splay.v1.LockResponse
+	(*StallResponse)(nil),            // 102: splay.v1.StallResponse
+	(*ListControllersResponse)(nil),  // 103: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),    // 104: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil), // 105: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),   // 106: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),     // 107: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),  // 108: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),         // 109: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),        // 110: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),           // 111: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),       // 112: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),     // 113: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),      // 114: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),       // 115: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),      // 116: splay.v1.RevokeTokenResponse
+	(*WhoAmIResponse)(nil),           // 117: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
 	0,   // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
@@ -236,101 +240,103 @@ var file_splay_v1_splay_proto_depIdxs = []int32{
 	20,  // 20: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
 	21,  // 21: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
 	22,  // 22: splay.v1.Splay.DeclareOff:input_type -> splay.v1.DeclareOffRequest
-	23,  // 23: splay.v1.Splay.DeclareStopped:input_type -> splay.v1.DeclareStoppedRequest
-	24,  // 24: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
-	25,  // 25: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
-	26,  // 26: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
-	27,  // 27: splay.v1.Splay.SetLeastLevel:input_type -> splay.v1.SetLeastLevelRequest
-	28,  // 28: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
-	29,  // 29: splay.v1.Splay.Curtail:input_type -> splay.v1.CurtailRequest
-	30,  // 30: splay.v1.Splay.EndCurtailment:input_type -> splay.v1.EndCurtailmentRequest
-	31,  // 31: splay.v1.Splay.ListCurtailments:input_type -> splay.v1.ListCurtailmentsRequest
-	32,  // 32: splay.v1.Splay.GetFlex:input_type -> splay.v1.GetFlexRequest
-	33,  // 33: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
-	34,  // 34: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
-	35,  // 35: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
-	36,  // 36: splay.v1.Splay.SetLimit:input_type -> splay.v1.SetLimitRequest
-	37,  // 37: splay.v1.Splay.ReportSources:input_type -> splay.v1.ReportSourcesRequest
-	38,  // 38: splay.v1.Splay.ReportMeters:input_type -> splay.v1.ReportMetersRequest
-	39,  // 39: splay.v1.Splay.TryLosses:input_type -> splay.v1.TryLossesRequest
-	40,  // 40: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
-	41,  // 41: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
-	42,  // 42: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
-	43,  // 43: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
-	44,  // 44: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
-	45,  // 45: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
-	46,  // 46: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
-	47,  // 47: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
-	48,  // 48: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
-	49,  // 49: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
-	50,  // 50: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
-	51,  // 51: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
-	52,  // 52: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
-	53,  // 53: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
-	54,  // 54: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
-	55,  // 55: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
-	56,  // 56: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
-	57,  // 57: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	58,  // 58: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	59,  // 59: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	60,  // 60: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	61,  // 61: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	62,  // 62: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
-	63,  // 63: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
-	64,  // 64: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	65,  // 65: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	66,  // 66: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	67,  // 67: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	68,  // 68: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
-	69,  // 69: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
-	70,  // 70: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	71,  // 71: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
-	72,  // 72: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
-	73,  // 73: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
-	74,  // 74: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	75,  // 75: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	76,  // 76: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	77,  // 77: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	78,  // 78: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	79,  // 79: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	80,  // 80: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
-	81,  // 81: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
-	82,  // 82: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	83,  // 83: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	84,  // 84: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	85,  // 85: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
-	86,  // 86: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
-	87,  // 87: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
-	88,  // 88: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
-	89,  // 89: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
-	90,  // 90: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
-	91,  // 91: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
-	92,  // 92: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
-	93,  // 93: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
-	94,  // 94: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
-	95,  // 95: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
-	96,  // 96: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
-	97,  // 97: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
-	98,  // 98: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	99,  // 99: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	100, // 100: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
-	101, // 101: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	102, // 102: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	103, // 103: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	104, // 104: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
-	105, // 105: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
-	106, // 106: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
-	107, // 107: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	108, // 108: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	109, // 109: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	110, // 110: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	111, // 111: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	112, // 112: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	113, // 113: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	114, // 114: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	115, // 115: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	58,  // [58:116] is the sub-list for method output_type
-	0,   // [0:58] is the sub-list for method input_type
+	23,  // 23: splay.v1.Splay.UnlockNode:input_type -> splay.v1.UnlockNodeRequest
+	24,  // 24: splay.v1.Splay.DeclareStopped:input_type -> splay.v1.DeclareStoppedRequest
+	25,  // 25: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
+	26,  // 26: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
+	27,  // 27: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
+	28,  // 28: splay.v1.Splay.SetLeastLevel:input_type -> splay.v1.SetLeastLevelRequest
+	29,  // 29: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
+	30,  // 30: splay.v1.Splay.Curtail:input_type -> splay.v1.CurtailRequest
+	31,  // 31: splay.v1.Splay.EndCurtailment:input_type -> splay.v1.EndCurtailmentRequest
+	32,  // 32: splay.v1.Splay.ListCurtailments:input_type -> splay.v1.ListCurtailmentsRequest
+	33,  // 33: splay.v1.Splay.GetFlex:input_type -> splay.v1.GetFlexRequest
+	34,  // 34: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
+	35,  // 35: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
+	36,  // 36: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
+	37,  // 37: splay.v1.Splay.SetLimit:input_type -> splay.v1.SetLimitRequest
+	38,  // 38: splay.v1.Splay.ReportSources:input_type -> splay.v1.ReportSourcesRequest
+	39,  // 39: splay.v1.Splay.ReportMeters:input_type -> splay.v1.ReportMetersRequest
+	40,  // 40: splay.v1.Splay.TryLosses:input_type -> splay.v1.TryLossesRequest
+	41,  // 41: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
+	42,  // 42: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
+	43,  // 43: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
+	44,  // 44: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
+	45,  // 45: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
+	46,  // 46: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
+	47,  // 47: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
+	48,  // 48: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
+	49,  // 49: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
+	50,  // 50: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
+	51,  // 51: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
+	52,  // 52: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
+	53,  // 53: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
+	54,  // 54: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
+	55,  // 55: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
+	56,  // 56: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
+	57,  // 57: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
+	58,  // 58: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	59,  // 59: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	60,  // 60: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	61,  // 61: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	62,  // 62: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	63,  // 63: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
+	64,  // 64: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
+	65,  // 65: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	66,  // 66: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	67,  // 67: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	68,  // 68: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	69,  // 69: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
+	70,  // 70: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
+	71,  // 71: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	72,  // 72: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
+	73,  // 73: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
+	74,  // 74: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
+	75,  // 75: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	76,  // 76: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	77,  // 77: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	78,  // 78: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	79,  // 79: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	80,  // 80: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	81,  // 81: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
+	82,  // 82: splay.v1.Splay.UnlockNode:output_type -> splay.v1.UnlockNodeResponse
+	83,  // 83: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
+	84,  // 84: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	85,  // 85: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	86,  // 86: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	87,  // 87: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
+	88,  // 88: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
+	89,  // 89: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
+	90,  // 90: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
+	91,  // 91: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
+	92,  // 92: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
+	93,  // 93: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	94,  // 94: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
+	95,  // 95: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
+	96,  // 96: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
+	97,  // 97: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
+	98,  // 98: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
+	99,  // 99: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
+	100, // 100: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	101, // 101: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	102, // 102: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
+	103, // 103: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	104, // 104: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	105, // 105: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	106, // 106: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	107, // 107: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	108, // 108: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	109, // 109: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	110, // 110: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	111, // 111: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	112, // 112: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	113, // 113: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	114, // 114: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	115, // 115: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	116, // 116: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	117, // 117: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	59,  // [59:118] is the sub-list for method output_type
+	0,   // [0:59] is the sub-list for method input_type
 	0,   // [0:0] is the sub-list for extension type_name
 	0,   // [0:0] is the sub-list for extension extendee
 	0,   // [0:0] is the sub-list for field type_name

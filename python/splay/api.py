@@ -284,8 +284,14 @@ RemoveNodeResponse = TypedDict("RemoveNodeResponse", {
 DeclareOffRequest = TypedDict("DeclareOffRequest", {
     "node": "str",
     "powered_off": "bool",
+    "locked_out": "bool",
 }, total=False)
 DeclareOffResponse = TypedDict("DeclareOffResponse", {
+}, total=False)
+UnlockNodeRequest = TypedDict("UnlockNodeRequest", {
+    "node": "str",
+}, total=False)
+UnlockNodeResponse = TypedDict("UnlockNodeResponse", {
 }, total=False)
 DeclareStoppedRequest = TypedDict("DeclareStoppedRequest", {
     "boot": "int",
@@ -1374,8 +1380,16 @@ class Calls(abc.ABC):
         *,
         node: str | None = None,
         powered_off: bool | None = None,
+        locked_out: bool | None = None,
     ) -> DeclareOffResponse:
-        return self._call("DeclareOff", DeclareOffResponse, True, {"node": node, "powered_off": powered_off})
+        return self._call("DeclareOff", DeclareOffResponse, True, {"node": node, "powered_off": powered_off, "locked_out": locked_out})
+
+    def unlock_node(
+        self,
+        *,
+        node: str | None = None,
+    ) -> UnlockNodeResponse:
+        return self._call("UnlockNode", UnlockNodeResponse, True, {"node": node})
 
     def declare_stopped(
         self,

@@ -14,6 +14,7 @@ var mustHappenIfVacant = []string{"lapses", "caps lowered", "trials within 1% of
 func TestVacantSearch(t *testing.T) {
 	searchSome(t, (*seeds+1)/2, mustHappenIfVacant, func(t *trial) {
 		t.vacant, t.rated = true, t.seed%3 == 0
+		t.metered = t.seed%6 == 0
 		if t.seed%4 == 1 {
 			t.wired = &wired{}
 		}

@@ -34,7 +34,7 @@ func nodesCommand() *cobra.Command {
 		}
 		t.Flush()
 	})
-	cmd.AddCommand(revokeNodeCommand(), removeNodeCommand(), nodesDownCommand())
+	cmd.AddCommand(revokeNodeCommand(), removeNodeCommand(), nodesDownCommand(), nodesUnlockCommand())
 	return cmd
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	pb "splay/api/splayv1"
 	"splay/client"
@@ -85,6 +86,7 @@ func nodesDownCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	off := cmd.Flags().Bool("powered-off", false, "your word that the nodes draw nothing (required)")
+	locked := cmd.Flags().Bool("locked-out", false, "your word that nobody will switch them on before they are unlocked, which frees their floors too")
 	return action(cmd, func(ctx context.Context, s *session) error {
 		names, err := parseNodes(s.args)
 		if err != nil {
@@ -93,21 +95,50 @@ func nodesDownCommand() *cobra.Command {
 		if !*off {
 			return wrong("--powered-off: check that the nodes are without power, and say so; if they still draw, the site may pass its cap")
 		}
-		failures := make([]error, len(names))
-		var calls errgroup.Group
-		calls.SetLimit(declaredAtOnce)
-		for i, name := range names {
-			calls.Go(func() error {
-				_, failures[i] = s.DeclareOff(ctx, &pb.DeclareOffRequest{Node: name, PoweredOff: true})
-				return nil
-			})
+		done := "%s counts as off until it is heard"
+		if *locked {
+			done = "%s is locked out; run `splay nodes unlock` before it is switched on"
 		}
-		_ = calls.Wait() // each failure is in its place
-		for i, name := range names {
-			if failures[i] == nil {
-				failures[i] = s.report(&pb.DeclareOffResponse{}, "%s counts as off until it is heard", name)
-			}
-		}
-		return errors.Join(failures...)
+		return callForEach(s, names, done, func(name string) (proto.Message, error) {
+			return s.DeclareOff(ctx, &pb.DeclareOffRequest{Node: name, PoweredOff: true, LockedOut: *locked})
+		})
 	})
+}
+
+func nodesUnlockCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "unlock NODE...",
+		Short:   "Reserve the floors of nodes that were locked out, so that they may be switched on",
+		Example: `  splay nodes unlock 'gpu[01-16]'`,
+		Args:    cobra.MinimumNArgs(1),
+	}
+	return action(cmd, func(ctx context.Context, s *session) error {
+		names, err := parseNodes(s.args)
+		if err != nil {
+			return err
+		}
+		return callForEach(s, names, "%s has its floor, and may be switched on", func(name string) (proto.Message, error) {
+			return s.UnlockNode(ctx, &pb.UnlockNodeRequest{Node: name})
+		})
+	})
+}
+
+// callForEach makes a call for each of the nodes, several at once, and reports each success in the format done.
+func callForEach(s *session, names []string, done string, call func(name string) (proto.Message, error)) error {
+	responses, failures := make([]proto.Message, len(names)), make([]error, len(names))
+	var calls errgroup.Group
+	calls.SetLimit(declaredAtOnce)
+	for i, name := range names {
+		calls.Go(func() error {
+			responses[i], failures[i] = call(name)
+			return nil
+		})
+	}
+	_ = calls.Wait() // each failure is in its place
+	for i, name := range names {
+		if failures[i] == nil {
+			failures[i] = s.report(responses[i], done, name)
+		}
+	}
+	return errors.Join(failures...)
 }

@@ -13,12 +13,14 @@ type SetOutageCap struct {
 // Down is an operator's word that a node is without power. It stands until the node enrols again or is heard.
 type Down struct {
 	Node site.NodeID `cbor:"100,keyasint" since:"3"`
+	// LockedOut adds that nobody will start the machine before an [Unlock].
+	LockedOut bool `cbor:"210,keyasint,omitempty" since:"3"`
 }
 
 // Weight returns what the node's allocation is a part of, and what it counts at while it is silent:
 // the watts that it can draw above what is reserved for it. A node that is off draws none.
 func (n *Node) Weight() site.Watts {
-	if n.Off || n.Removed || n.Absent {
+	if n.Off || n.LockedOut || n.Removed || n.Absent {
 		return 0
 	}
 	return max(n.Hardware.NodePeak()-n.Reserved(), 0)
@@ -96,6 +98,7 @@ func (s *State) forgetOff() {
 		next := *node
 		next.Off, next.Stopped = false, false
 		s.putNode(node, &next)
+		s.setLockedOut(node.ID, false) // if there is no room, the caps cannot be confirmed until it is accounted for
 		if book := &s.head.Book; book.Allotting {
 			page := &book.Feeders[node.Feeder]
 			page.Basis = max(page.Basis, s.feeders[node.Feeder].Weights)

@@ -69,6 +69,7 @@ func (s *State) Apply(c *Command) (Result, Changes) {
 		s.addSlowdown(slowdown)
 	}
 	s.followEnds()
+	s.unlockHeard()
 	s.followFloors()
 	s.followRating()
 	s.markBorrowers()
@@ -120,6 +121,10 @@ func (s *State) dispatch(c *Command) Result {
 		return s.setOutageCap(c.SetOutageCap)
 	case c.SetLeast != nil:
 		return s.setLeast(c.SetLeast)
+	case c.Unlock != nil:
+		return s.setLockedOut(c.Unlock.Node, false)
+	case c.Down != nil && c.Down.LockedOut:
+		return s.lockOut(c.Down.Node)
 	case c.Down != nil:
 		return s.declareOff(c.Down.Node)
 	case c.SetAllocator != nil:

@@ -53,6 +53,7 @@ type Command struct {
 	Progress *Progress `cbor:"25,keyasint,omitempty" since:"2"`
 
 	SetOutageCap *SetOutageCap `cbor:"100,keyasint,omitempty" since:"3"`
+	Unlock       *Unlock       `cbor:"213,keyasint,omitempty" since:"3"`
 	SetLeast     *SetLeast     `cbor:"210,keyasint,omitempty" since:"3"`
 	Down         *Down         `cbor:"101,keyasint,omitempty" since:"3"`
 	Stop         *Stop         `cbor:"200,keyasint,omitempty" since:"3"`

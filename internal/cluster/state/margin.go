@@ -7,7 +7,12 @@ import "splay/internal/base/site"
 // peak reserved, until it does report or is removed. A revoked node never does.
 
 // Reserved returns what the caps keep for the node whatever it is granted.
-func (n *Node) Reserved() site.Watts { return n.Hardware.NodeFloor() + n.Margin }
+func (n *Node) Reserved() site.Watts {
+	if n.LockedOut {
+		return 0
+	}
+	return n.Hardware.NodeFloor() + n.Margin
+}
 
 // ungovernedPeak returns what the node may draw once it has left splay's limits.
 func (n *NodeSpec) ungovernedPeak() site.Watts {
@@ -27,6 +32,7 @@ func (s *State) reserveMargins() *Refusal {
 		}
 		if node.Unreported && node.Reserved() < peak {
 			next := *node
+			next.LockedOut = false
 			next.Margin = peak - node.Hardware.NodeFloor()
 			nodes, total = append(nodes, &next), total+next.Margin
 		}

@@ -78,6 +78,8 @@ type Node struct {
 	Revoked bool `cbor:"6,keyasint,omitempty"`
 	// Off marks a node that has been fenced or declared to be down, and has not been heard since.
 	Off bool `cbor:"62,keyasint,omitempty" since:"2"`
+	// LockedOut marks one that stays off until its floor is reserved again.
+	LockedOut bool `cbor:"211,keyasint,omitempty" since:"3"`
 	// Unsettled marks a node that has yet to check in after a restore, and Unreserved one whose floor then did not fit.
 	Unsettled  bool `cbor:"60,keyasint,omitempty" since:"2"`
 	Unreserved bool `cbor:"61,keyasint,omitempty" since:"2"`
@@ -112,7 +114,7 @@ type Node struct {
 
 // Open reports whether jobs may be placed on the node, if it is heard from.
 func (n *Node) Open() bool {
-	return !n.Drained && !n.Revoked && !n.Removed && !n.BeingFenced() && !n.Unsettled && !n.Forgotten() && n.Mode == site.Schedule
+	return !n.Drained && !n.LockedOut && !n.Revoked && !n.Removed && !n.BeingFenced() && !n.Unsettled && !n.Forgotten() && n.Mode == site.Schedule
 }
 
 // Free returns the accelerators that no task holds.

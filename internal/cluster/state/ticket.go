@@ -86,6 +86,10 @@ func (s *State) subjects(c *Command) (own []string, other string) {
 		return one("least level"), ""
 	case c.SetOutageCap != nil:
 		return one("outage cap"), ""
+	case c.Unlock != nil:
+		return one("lockout ", c.Unlock.Node), ""
+	case c.Down != nil && c.Down.LockedOut:
+		return one("lockout ", c.Down.Node), s.nodeSubject(enrolling, c.Down.Node)
 	case c.Down != nil: // a node that has enrolled again is no longer off
 		return nil, s.nodeSubject(enrolling, c.Down.Node)
 	case c.SetSwing != nil:

@@ -149,6 +149,9 @@ func nodeOf(node *state.Node) *pb.Node {
 	if m.GetReason() == "" && node.Foreign > 0 {
 		m.Reason = fmt.Sprintf("work that splay did not start is held at the floor on %d of its accelerators; to govern it, set mode: adopt", node.Foreign)
 	}
+	if node.LockedOut {
+		m.Reason = strings.TrimPrefix(m.GetReason()+"; locked out: no floor is reserved for it, so it must stay off until `splay nodes unlock` succeeds", "; ")
+	}
 	if m.GetReason() == "" && node.Off {
 		m.Reason = "known to be powered off, so the others have its allocation until it is heard"
 	}

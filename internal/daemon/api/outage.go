@@ -54,7 +54,7 @@ func (s *service) DeclareOff(ctx context.Context, q *pb.DeclareOffRequest) (*pb.
 	if err := s.confirmOff(ctx, v.Members, node); err != nil {
 		return nil, err
 	}
-	_, err = s.propose(ctx, state.Command{Down: &state.Down{Node: node.ID}})
+	_, err = s.propose(ctx, state.Command{Down: &state.Down{Node: node.ID, LockedOut: q.GetLockedOut()}})
 	return &pb.DeclareOffResponse{}, err
 }
 

@@ -25,6 +25,7 @@ declare namespace pb {
     RevokeNode: [RevokeNodeRequest, RevokeNodeResponse];
     RemoveNode: [RemoveNodeRequest, RemoveNodeResponse];
     DeclareOff: [DeclareOffRequest, DeclareOffResponse];
+    UnlockNode: [UnlockNodeRequest, UnlockNodeResponse];
     DeclareStopped: [DeclareStoppedRequest, DeclareStoppedResponse];
     GetSite: [GetSiteRequest, GetSiteResponse];
     GetCoherence: [GetCoherenceRequest, GetCoherenceResponse];
@@ -105,8 +106,10 @@ declare namespace pb {
   interface RevokeNodeResponse { }
   interface RemoveNodeRequest { node: string; powered_off: boolean; }
   interface RemoveNodeResponse { }
-  interface DeclareOffRequest { node: string; powered_off: boolean; }
+  interface DeclareOffRequest { node: string; powered_off: boolean; locked_out: boolean; }
   interface DeclareOffResponse { }
+  interface UnlockNodeRequest { node: string; }
+  interface UnlockNodeResponse { }
   interface DeclareStoppedRequest { boot: string; }
   interface DeclareStoppedResponse { }
   interface GetSiteRequest { consistency: string; history_s: number; }

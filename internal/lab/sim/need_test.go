@@ -11,10 +11,10 @@ import (
 )
 
 // tightSite is a site of four nodes whose cap powers 20 accelerators at the least level, which is 1,000 W.
-// Two jobs of 8 run from the start, and a third is submitted. Each of them has the given fields.
+// Two jobs of 8 come first, and a third is submitted. Each of them has the given fields.
 func tightSite(t *testing.T, surge, first, later string) *World {
 	w, err := New(parse(t, `{"duration_s": 600, "site": {"cap_w": 39200, "swing_w": 1000000, "swing_seal": "off", "nodes": 4, "accelerators_per_node": 8, "node_base_w": 3000 %s},
-		"jobs": [{"name": "first", "count": 2, "accelerators": 8, %s}, {"name": "later", "count": 1, "accelerators": 8, "submit_s": 1, %s}]}`, surge, first, later), Options{})
+		"jobs": [{"name": "first", "count": 2, "accelerators": 8, %s}, {"name": "later", "count": 1, "accelerators": 8, "submit_s": 3, %s}]}`, surge, first, later), Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -55,7 +55,7 @@ func TestAJobIsHeldBackForPowerUnlessTheOthersAreMeasuredToNeedLess(t *testing.T
 		"they hardly rest, with rating": {rated, `"duty": 0.95`, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := tightSite(t, c.surge, c.first, `"duty": 0.9`)
+			w := tightSite(t, c.surge, c.first+`, "submit_s": 0`, `"duty": 0.9`)
 			if w.laterRuns(25 * time.Second) {
 				t.Fatal("it started before the others were measured")
 			}

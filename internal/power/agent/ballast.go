@@ -76,7 +76,7 @@ func (a *Agent) computing(claim *level.Claim) float64 {
 // burn sets every accelerator's least draw, and reports whether any has changed.
 func (a *Agent) burn(now mono.Time) (changed bool) {
 	b := &a.burner
-	wanted := a.offer.Least > 0 || a.offer.Fill > 0 || a.offer.Cushion > 0 || now < b.active
+	wanted := a.offer.Least > 0 || a.offer.Fill > 0 || a.offer.Cushion > 0 || now < b.active || b.shows(1<<a.hw.Accelerators-1)
 	for i := range a.tasks {
 		wanted = wanted || a.tasks[i].standing || a.tasks[i].ownLeast > 0
 	}
