@@ -202,7 +202,7 @@ func (s *service) pageOfGrants(ctx context.Context, q *pb.ListGrantsRequest) (*p
 			DrawW:       float64(g.Draw - g.Meter.Unused), Stale: g.Stale, Controller: uint32(g.Server), BadSensors: indexes(g.BadSensors), BadLimits: indexes(g.BadLimits),
 		}
 		if g.Server != 0 {
-			grant.AgeS = new(g.Age.Seconds())
+			grant.Watts, grant.AgeS = float64(g.Watts), new(g.Age.Seconds()) // an idle node may hold less than its floor
 		}
 		if g.Called > 0 {
 			grant.CalledS = new(g.Called.Seconds())
