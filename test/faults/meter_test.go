@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/internal/lab/record"
 	"splay/internal/power/guard"
 	"splay/internal/power/lease"
 	"splay/internal/power/level"
@@ -213,7 +214,7 @@ func (t *trial) checkAdmissions(before, after *state.State) {
 	for job := range after.Jobs(state.Running, state.Stopping) {
 		for _, piece := range job.Placement {
 			if after.Node(piece.Node).Holds(job.ID, job.AttemptNumber) {
-				need += site.Watts(piece.Slots.Count()) * (least - floor)
+				need += site.Watts(piece.Slots.Count()) * t.trueNeed(job, piece.Node, before, after)
 			}
 		}
 		if old := before.Job(job.ID); old == nil || old.AttemptNumber < job.AttemptNumber {
@@ -221,6 +222,11 @@ func (t *trial) checkAdmissions(before, after *state.State) {
 			if job.AttemptNumber > 1 {
 				t.tally["jobs run again"]++
 			}
+		}
+	}
+	for node := range after.Nodes(0) {
+		if len(node.Assignment.Tasks) == 0 {
+			need -= node.Hardware.Gap()
 		}
 	}
 	budget := before.Book().Cap
@@ -235,6 +241,18 @@ func (t *trial) checkAdmissions(before, after *state.State) {
 	if started && need > budget {
 		t.failf("a job was admitted over budget: the jobs need %d W, and the cap is %d W", need, budget)
 	}
+}
+
+// trueNeed returns what one of a job's accelerators needs to compute at the least level. Every job here could use its peak,
+// so only a rating lowers that: for a job that has been measured, to its mean draw by the duty that the plant plays.
+func (t *trial) trueNeed(job *state.Job, node site.NodeID, states ...*state.State) site.Watts {
+	measured := slices.ContainsFunc(states, func(s *state.State) bool { return s.Node(node).DrawOf(job.ID) != nil })
+	rated := slices.ContainsFunc(states, func(s *state.State) bool { return s.Book().Surge.Rated() })
+	if !measured || !rated {
+		return least - floor
+	}
+	played := t.Jobs[slices.IndexFunc(t.Jobs, func(j record.Job) bool { return j.Name == job.Name })]
+	return max(site.Watts(played.Duty*least+(1-played.Duty)*played.Group.ExchangeW)-floor, 0)
 }
 
 // unpowered returns what keeps the site from having its power back, or "".

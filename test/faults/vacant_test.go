@@ -34,7 +34,7 @@ func TestANodeThatLacksItsFloorBurnsNothingForATaskThatNeverStarts(t *testing.T)
 func (t *trial) vacateSite() string {
 	s := t.scenario
 	s.Groups[0].Count = max(s.Groups[0].Count-s.Site.Nodes, 1)
-	s.Site.NodeIdleW = float64(s.Site.AcceleratorsPerNode) * pick(t, s.Accelerator.IdleW, s.Accelerator.IdleW, floor-50)
+	s.Site.NodeIdleW = s.Site.NodeBaseW + float64(s.Site.AcceleratorsPerNode)*pick(t, s.Accelerator.IdleW, s.Accelerator.IdleW, floor-50)
 	return fmt.Sprintf("\nwith %d steady jobs, and nodes that idle at %v W", s.Groups[0].Count, s.Site.NodeIdleW)
 }
 
