@@ -226,7 +226,7 @@ func (h *Host) give(now mono.Time, n *node, ask *lease.Ask, demand *level.Demand
 		n.giveFloor(n.spare)
 	}
 	books := level.Books{Held: max(n.held(), 0), Share: n.feeder.lendable(), Draw: n.draw, Ceiling: n.ceiling(), Limits: h.limitsOf(now, n)}
-	books.Share, books.Spared = books.Share+n.feeder.spared, n.feeder.spared
+	books.Share, books.Spared, books.Spare = books.Share+n.feeder.spared, n.feeder.spared, n.spare
 	if ledger.Overdue() {
 		// Limits are rounded, and nodes put off slight changes. Aimed at the share
 		// itself, they could keep the last few watts, and a lower cap waiting, for ever.

@@ -118,7 +118,9 @@ type Books struct {
 	Share site.Watts
 	// Spared is the part of Share that nodes lend from under their floors, and that so adds nothing to what the feeder may draw.
 	Spared site.Watts
-	Draw   site.Watts // what the node has measured, base included
+	// Spare is the part of Spared that is this node's.
+	Spare site.Watts
+	Draw  site.Watts // what the node has measured, base included
 	// Ceiling, unless it is 0, is the level of the nodes' allocations while the feeder rests on them.
 	// Every accelerator may then have that limit whatever its node holds, and none may have more.
 	Ceiling float64

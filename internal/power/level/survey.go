@@ -113,7 +113,11 @@ func (s *survey) addNode(m *member, now mono.Time, offer *Offer) {
 	s.ballast += float64(d.Ballast)
 	s.fixed += float64(hw.Base) + idle*float64(hw.Idle)
 	s.unsure += (m.draw - float64(hw.Base)) * hw.SensorError
-	if d.Cover.Ratio > 0 {
+	switch {
+	case d.Cover.Ratio == 0:
+	case m.spare > 0 && m.running == 0: // Its draw counts its stated base, and the meter of an idle node may be too steady to be believed.
+		s.refunded += m.draw - float64(hw.NodeFloor()-m.spare)
+	default:
 		s.refunded += float64(d.Meter.Unused - d.Meter.Doubt)
 	}
 	s.running += m.running
