@@ -164,7 +164,7 @@ func (t *trial) checkDraw() {
 		if standing > 0 && !leased {
 			t.tally["looks at a node on its allocation"]++
 		}
-		if watts > floors+float64(standing) && !leased {
+		if watts > floors+float64(max(standing, 0)) && !leased {
 			t.failf("node %d draws %.0f W above its floor with no lease, and may draw %v", node, watts-floors, standing)
 		}
 		id := t.scenario.Feeder(node)

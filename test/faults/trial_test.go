@@ -53,6 +53,7 @@ type trial struct {
 	sealed bool
 	// vacant trials have nodes with no job, which lend part of their floors.
 	vacant bool
+	lately ratioAt // the highest
 	// fencing trials strand a node for most of the storm, and have an eager driver to fence it.
 	fencing bool
 	upgrade upgrade

@@ -15,6 +15,7 @@ import (
 	"splay/internal/base/device"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/base/wait"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/guardd"
@@ -119,6 +120,9 @@ func (m *machine) runAgent(ctx context.Context) error {
 	if guarding.Dir != "" {
 		guarding.Legacy = guarding.Inherit(lastBoot)
 		config.Inherited = guarding.Legacy
+	}
+	if config.Busy && config.Hardware.Gap() > 0 && lastBoot != 0 && config.Inherited.Fallback.Allocation == 0 {
+		wait.For(ctx, lease.LongestPledge) // nothing says how much of the floor the last agent lent
 	}
 	conn, err := openSocket()
 	if err != nil {

@@ -85,7 +85,7 @@ func (a *Agent) burn(now mono.Time) (changed bool) {
 	}
 	for i := range a.tasks {
 		// A node that lacks its floor may have a task that was told to stop before it could start.
-		changed = !a.tasks[i].ended && a.vacancy.hasFloor && a.burnIn(now, &a.tasks[i], &a.demand.Claims[i]) || changed
+		changed = !a.tasks[i].ended && a.vacancy.working && a.burnIn(now, &a.tasks[i], &a.demand.Claims[i]) || changed
 	}
 	for slot := range b.cards {
 		if b.cards[slot].idle {
@@ -163,7 +163,7 @@ func (a *Agent) standInForEnd(now mono.Time, t *task, claim *level.Claim) {
 func (a *Agent) idleLeast(now mono.Time, slot int) site.Watts {
 	least := max(level.IdleLeast(a.request.Node, &a.offer, &a.hw), a.keptLeast(now, slot), a.burner.leftover.of(now, slot, &a.hw))
 	least = a.highestBallast(least)
-	if least <= a.hw.Idle || !a.vacancy.hasFloor {
+	if least <= a.hw.Idle || !a.vacancy.working {
 		return 0
 	}
 	return least

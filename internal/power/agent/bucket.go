@@ -90,12 +90,12 @@ func (a *Agent) account(now mono.Time) {
 	a.demand.Cover = level.Cover{}
 	if surge.Rated() && !a.standing.uncovered {
 		// A bucket that shrinks stays as full, and one that grows gains no joules by it.
-		sizeJ := (surge.Ratio - 1) * surge.Duration.Seconds() * a.holder.FloorShare() * float64(hw.NodeFloor())
+		sizeJ := a.bucketSizeJ()
 		if a.audit != nil && sizeJ != b.sizeJ {
 			a.audit.Forfeit(now)
 		}
 		b.full, b.sizeJ = b.full*min(b.sizeJ/sizeJ, 1), sizeJ
-		delay := hw.SensorLag + hw.SensorAverage + lease.Renewal + lease.Term
+		delay := a.bucketDelay()
 		credit := min(max(b.full*b.sizeJ-a.reserveJ(), 0)/(math.E*delay.Seconds()), float64(hw.NodePeak()))
 		a.demand.Cover = level.Cover{Ratio: math.Nextafter32(float32(surge.Ratio-1), 0), Credit: site.Watts(credit)}
 	}
@@ -103,6 +103,17 @@ func (a *Agent) account(now mono.Time) {
 		b.drawW = a.chargedDraw(now) - float64(hw.NodeFloor())
 		a.holder.Charged(a.grantFor(a.charged(), 0))
 	}
+}
+
+// bucketSizeJ returns the node's share of the rating that it has now.
+func (a *Agent) bucketSizeJ() float64 {
+	surge, hw := a.holder.Surge(), &a.hw
+	return (surge.Ratio - 1) * surge.Duration.Seconds() * a.holder.FloorShare() * float64(hw.NodeFloor())
+}
+
+// bucketDelay returns δ, as in [bucket].
+func (a *Agent) bucketDelay() time.Duration {
+	return a.hw.SensorLag + a.hw.SensorAverage + lease.Renewal + lease.Term
 }
 
 // reserveJ returns the joules that give no credit. A bucket begins empty, so a large one must not wait for a large reserve.

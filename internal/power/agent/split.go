@@ -21,7 +21,7 @@ const (
 // split divides what the node holds among its tasks, and tells the guard.
 func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 	if a.sealed() {
-		a.splitSealed(now, held, expiry)
+		a.splitSealed(now, max(held, 0), expiry)
 		return
 	}
 	hw := &a.hw
@@ -48,7 +48,7 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 		}
 	}
 	a.demand.IdleLimit = idle
-	budget := a.demand.Cover.Limits(held, hw.NodeFloor())
+	budget := max(a.demand.Cover.Limits(held, hw.NodeFloor()), 0)
 	if usable := max(budget-a.excess(), 0); a.cost(wanted) > usable {
 		// Ballast on idle accelerators waits for watts that no job is using.
 		if a.demand.IdleLimit = min(idle, a.idleLimit); a.cost(floor) > usable {
@@ -204,7 +204,7 @@ func (a *Agent) handBack(now mono.Time) bool {
 		return false
 	}
 	a.hold(now)
-	a.order.Budget = min(a.order.Budget, a.demand.Cover.Limits(max(held-returned, 0), a.hw.NodeFloor()))
+	a.order.Budget = min(a.order.Budget, max(a.demand.Cover.Limits(held-returned, a.hw.NodeFloor()), 0))
 	if float64(free) < worthHurrying*float64(a.hw.NodePeak()) || a.offer.Spare > 0 || a.status.Absent {
 		return false
 	}

@@ -22,6 +22,9 @@ import (
 //	≤ 0.1 s  the node asks; the answer has the job, and the gap as far as the pool does
 //	         the node starts the job once it holds the whole gap, and hands none of it back until the job has gone
 //
+// Under a surge rating a node with light jobs may lend some of its gap too. What it then draws beyond its grant
+// is the rating's, like any other excess, and the agent keeps enough in its bucket to last until the pledge ends.
+//
 // Outside of an Ask and a Ledger, watts still count from the floor. Those of a node that lends its gap are negative.
 
 // holds returns what the session has above the node's floor, leased or not.
@@ -33,19 +36,33 @@ func (h *Holder) countFromGap() {
 	if h.ask.Gap == h.gap || h.holds() > h.highest {
 		return
 	}
-	if h.expiry == 0 && !h.busy { // Nothing has started, and the last agent may have lent the gap.
-		h.taken, h.heir.Kept = -h.gap, -h.gap
-	} else {
+	if h.expiry != 0 {
 		h.taken = max(h.taken, h.holds())
+	} else if !h.busy { // Nothing has started, and the last agent may have lent the gap.
+		h.taken, h.heir.Kept = -h.gap, -h.gap
 	}
 	h.ask.Gap = h.gap
 }
 
 // Spare says how much of its floor the node can do without for now. It hands back no more than that.
-func (h *Holder) Spare(watts site.Watts) {
+// working says that it may be drawing the rest already, and is not only waiting for it.
+func (h *Holder) Spare(watts site.Watts, working bool) {
+	h.working = working
 	watts = min(watts, h.ask.Gap)
 	h.hurried = h.hurried || watts < h.ask.Spare && h.holds() < -watts
 	h.ask.Spare = watts
+}
+
+// short reports whether a working node has lent more of its floor than it can now spare. It then pledges
+// no further, and states what it needs as taken, so that every later cover keeps that for it.
+func (h *Holder) short() bool { return h.working && max(h.holds(), h.taken) < -h.ask.Spare }
+
+// stated returns [Ask.Taken].
+func (h *Holder) stated() site.Watts {
+	if h.short() {
+		return h.ask.Gap - h.ask.Spare
+	}
+	return max(h.taken+h.ask.Gap, 0)
 }
 
 // Needs returns what the node must hold if its limits cost so many watts above the floor.
@@ -58,7 +75,7 @@ func (h *Holder) Needs(cost site.Watts) site.Watts {
 
 // HasFloor reports whether the node may draw its whole floor from now on, even if it hears nothing more, provided that it spares none.
 func (h *Holder) HasFloor(now mono.Time) bool {
-	return h.ask.Gap == 0 || h.Entitlement(now).Fallback.At(now) >= 0
+	return h.ask.Gap == 0 && h.expiry != 0 || h.ask.Gap > 0 && h.Entitlement(now).Fallback.At(now) >= 0
 }
 
 // Mint returns all the watts of the feeder's latest epoch.

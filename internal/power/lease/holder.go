@@ -47,7 +47,8 @@ type Holder struct {
 	controllers []site.ControllerID
 	lead        time.Duration
 	gap         site.Watts
-	busy        bool
+	busy        bool // as in HolderConfig
+	working     bool // as in [Holder.Spare]
 
 	// ask holds the session. The node holds given − ask.Returned, which belongs
 	// to epoch and is leased until expiry.
@@ -94,6 +95,7 @@ func NewHolder(now mono.Time, config HolderConfig) *Holder {
 		controllers: slices.Clone(config.Controllers),
 		lead:        config.Lead,
 		gap:         config.Gap,
+		working:     config.Busy,
 		busy:        config.Busy,
 		lender:      newLender(now, &config),
 		outlet:      newOutlet(now, &config),

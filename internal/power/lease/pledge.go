@@ -98,12 +98,9 @@ type lender struct {
 // newLender keeps any pledge that the node's last agent can have made, unless it inherits the true one.
 func newLender(now mono.Time, config *HolderConfig) lender {
 	l := lender{span: config.Span, pledged: now.Add(LongestPledge), lowered: mono.Never, trusted: mono.Never}
-	if last := config.Inherited; last.Allocation > 0 {
+	if last := config.Inherited; last.Allocation > 0 || last.Kept < 0 {
 		l.allocation, l.highest, l.taken, l.pledged = last.Allocation, last.Allocation, last.At(now), last.From
 		l.inherits = true
-	}
-	if config.Busy { // The last agent may have died between a start and its next order.
-		l.taken = max(l.taken, 0)
 	}
 	l.heir = Fallback{Kept: l.taken, Allocation: l.span, From: l.pledged}
 	return l
@@ -138,7 +135,7 @@ func (h *Holder) allot(now mono.Time, grant *Grant) {
 			h.lowered = mono.Never
 		}
 	}
-	if grant.Lend && !h.inherits && grant.Sent.Add(grant.For) > h.expiry {
+	if grant.Lend && !h.short() && !h.inherits && grant.Sent.Add(grant.For) > h.expiry {
 		// The pledge must still reach past the cover when the ask after the next is due.
 		wasOver := now >= h.pledged
 		h.pledged = max(h.pledged, grant.Sent.Add(Term+Notice+2*(h.between()-Renewal)))
@@ -179,7 +176,7 @@ func (h *Holder) leaves() mono.Time { return h.until().Add(-h.lead - ahead) }
 
 // pledge fills in what an ask says of the allocation.
 func (h *Holder) pledge(now mono.Time) {
-	h.ask.Lends, h.ask.Taken, h.ask.Bounds = true, max(h.taken+h.ask.Gap, 0), h.bounds(now)
+	h.ask.Lends, h.ask.Taken, h.ask.Bounds = true, h.stated(), h.bounds(now)
 	if now < h.trusted {
 		h.ask.Pledge, h.ask.Allocation = 0, h.span
 		return
