@@ -297,7 +297,8 @@ func (t *trial) starved() string {
 
 // wanted returns how much of its share a feeder's jobs could use.
 func (t *trial) wanted(feeder int) site.Watts {
-	return min(t.meter.book.Feeders[feeder].Share, t.underCeilings(feeder))
+	lightest := site.Watts(t.scenario.Groups[0].ComputeW)
+	return min(t.meter.book.Feeders[feeder].Share, t.underCeilings(feeder), site.Watts(t.newest.State.Feeders()[feeder].Used)*(lightest-floor))
 }
 
 func (t *trial) starves(feeder int) bool { return t.meter.most[feeder] < t.wanted(feeder)*3/4 }
