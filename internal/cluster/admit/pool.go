@@ -201,7 +201,6 @@ func (p *pool) spend(id site.NodeID, watts site.Watts, change func(*node)) {
 	p.headroom -= watts
 	f.headroom -= watts
 	f.least += watts
-	p.limits.take(id, watts, 0)
 	p.countGaps(f, +1)
 }
 
@@ -209,7 +208,7 @@ func (p *pool) spend(id site.NodeID, watts site.Watts, change func(*node)) {
 func (p *pool) take(piece state.Piece, sign int) {
 	n := &p.nodes[piece.Node]
 	sound := piece.Slots &^ n.out // the others keep their watts, with a job or without
-	p.limits.take(piece.Node, 0, site.Watts(sign*sound.Count())*n.group.peak)
+	p.limits.take(piece.Node, site.Watts(sign*sound.Count())*n.group.each, site.Watts(sign*sound.Count())*n.group.peak)
 	p.spend(piece.Node, site.Watts(sign*sound.Count())*n.group.each, func(n *node) {
 		n.free ^= sound
 		n.tasks += sign

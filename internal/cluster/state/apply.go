@@ -119,14 +119,21 @@ func (s *State) dispatch(c *Command) Result {
 		return s.endCurtailment(c.At, c.By, c.EndCurtailment)
 	case c.SetOutageCap != nil:
 		return s.setOutageCap(c.SetOutageCap)
-	case c.SetLeast != nil:
-		return s.setLeast(c.SetLeast)
 	case c.Unlock != nil:
 		return s.setLockedOut(c.Unlock.Node, false)
 	case c.Down != nil && c.Down.LockedOut:
 		return s.lockOut(c.Down.Node)
 	case c.Down != nil:
 		return s.declareOff(c.Down.Node)
+	}
+	return s.dispatchSetting(c)
+}
+
+// dispatchSetting carries out the changes of the site's policy, servers and credentials, or else a command's lists.
+func (s *State) dispatchSetting(c *Command) Result {
+	switch {
+	case c.SetLeast != nil:
+		return s.setLeast(c.SetLeast)
 	case c.SetAllocator != nil:
 		return s.setAllocator(c.SetAllocator)
 	case c.SetSwing != nil:
@@ -196,12 +203,7 @@ func (s *State) applyBatch(c *Command) {
 	if c.Curb != nil {
 		s.curb(c.At, c.Curb)
 	}
-	for _, draw := range c.Draws {
-		s.setDraw(draw)
-	}
-	for _, order := range c.GiveWays {
-		s.giveWay(order)
-	}
+	s.applyNeeds(c)
 	if c.Admission != nil {
 		s.applyAdmission(c.Admission)
 	}

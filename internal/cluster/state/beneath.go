@@ -14,7 +14,7 @@ import (
 type poolTally struct {
 	// nodePeaks is the sum of their racks' NodePeak, of which the pool has its limit's firm Part.
 	nodePeaks site.Watts
-	// The rest are as in [Tally].
+	// The rest are as in [Tally], except that least counts measured jobs at the stated level: none gives way under a named limit.
 	floors, least, leastFull, peaks site.Watts
 }
 
@@ -37,7 +37,7 @@ func (s *State) countInPools(node *Node, sign int) {
 	for _, at := range pools {
 		p := &s.pools[at]
 		s.countTight(at, -1)
-		*p = poolTally{p.nodePeaks + peak, p.floors + floor, p.least + own.Least, p.leastFull + own.LeastFull, p.peaks + own.Peaks}
+		*p = poolTally{p.nodePeaks + peak, p.floors + floor, p.least + own.Least + own.Saved, p.leastFull + own.LeastFull, p.peaks + own.Peaks}
 		s.countTight(at, +1)
 	}
 }

@@ -112,6 +112,16 @@ func (s *State) Saved(node *Node, slots site.Slots) (saved site.Watts) {
 	return saved
 }
 
+// applyNeeds carries out a command's measurements, and its orders to give way.
+func (s *State) applyNeeds(c *Command) {
+	for _, draw := range c.Draws {
+		s.setDraw(draw)
+	}
+	for _, order := range c.GiveWays {
+		s.giveWay(order)
+	}
+}
+
 // setDraw stores a measurement. It was made on the job's first node, and so holds only on those whose accelerators are like that one's.
 func (s *State) setDraw(d Draw) {
 	job := s.Job(d.Job)

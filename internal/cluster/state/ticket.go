@@ -87,11 +87,9 @@ func (s *State) subjects(c *Command) (own []string, other string) {
 	case c.SetOutageCap != nil:
 		return one("outage cap"), ""
 	case c.Unlock != nil:
-		return one("lockout ", c.Unlock.Node), ""
-	case c.Down != nil && c.Down.LockedOut:
-		return one("lockout ", c.Down.Node), s.nodeSubject(enrolling, c.Down.Node)
+		return partsOf(fmt.Sprint("lockout ", c.Unlock.Node), true), ""
 	case c.Down != nil: // a node that has enrolled again is no longer off
-		return nil, s.nodeSubject(enrolling, c.Down.Node)
+		return partsOf(fmt.Sprint("lockout ", c.Down.Node), c.Down.LockedOut), s.nodeSubject(enrolling, c.Down.Node)
 	case c.SetSwing != nil:
 		w := c.SetSwing
 		return append(partsOf("swing", w.Budget != nil, w.Ballast != nil, w.Second != nil, w.Band != nil, w.Ready != nil, w.Sealing != nil), w.limitSubjects()...), ""

@@ -11,10 +11,10 @@ import (
 )
 
 // tightSite is a site of four nodes whose cap powers 20 accelerators at the least level, which is 1,000 W.
-// Two jobs of 8 come first, and a third is submitted. Each of them has the given fields.
-func tightSite(t *testing.T, surge, first, later string) *World {
+// Two jobs of 8 come first, and a third is submitted. The first have the given fields.
+func tightSite(t *testing.T, surge, first string) *World {
 	w, err := New(parse(t, `{"duration_s": 600, "site": {"cap_w": 39200, "swing_w": 1000000, "swing_seal": "off", "nodes": 4, "accelerators_per_node": 8, "node_base_w": 3000 %s},
-		"jobs": [{"name": "first", "count": 2, "accelerators": 8, %s}, {"name": "later", "count": 1, "accelerators": 8, "submit_s": 3, %s}]}`, surge, first, later), Options{})
+		"jobs": [{"name": "first", "count": 2, "accelerators": 8, %s}, {"name": "later", "count": 1, "accelerators": 8, "submit_s": 3, "duty": 0.9}]}`, surge, first), Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -55,7 +55,7 @@ func TestAJobIsHeldBackForPowerUnlessTheOthersAreMeasuredToNeedLess(t *testing.T
 		"they hardly rest, with rating": {rated, `"duty": 0.95`, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := tightSite(t, c.surge, c.first+`, "submit_s": 0`, `"duty": 0.9`)
+			w := tightSite(t, c.surge, c.first+`, "submit_s": 0`)
 			if w.laterRuns(25 * time.Second) {
 				t.Fatal("it started before the others were measured")
 			}
@@ -76,7 +76,7 @@ func TestAJobIsHeldBackForPowerUnlessTheOthersAreMeasuredToNeedLess(t *testing.T
 }
 
 func TestJobsThatWereCountedAtTheirMeanDrawComputeAtTheLeastLevel(t *testing.T) {
-	w := tightSite(t, rated, resting+`, "start": "locked"`, `"duty": 0.9`)
+	w := tightSite(t, rated, resting+`, "start": "locked"`)
 	if !w.laterRuns(time.Minute) {
 		t.Fatal("the third job waits")
 	}
@@ -89,7 +89,7 @@ func TestJobsThatWereCountedAtTheirMeanDrawComputeAtTheLeastLevel(t *testing.T) 
 
 // The first jobs draw next to nothing for 200 s, and then compute for as long.
 func TestAJobThatStartedOnAnothersWattsGivesWayWhenThatGrows(t *testing.T) {
-	w := tightSite(t, "", `"period_s": 400, "duty": 0.99, "jitter": 0, "exchange_w": 300, "shape": [[0.5, 0.2], [0.5, 1]], "start": "locked", "work_s": 320`, `"duty": 0.9`)
+	w := tightSite(t, "", `"period_s": 400, "duty": 0.99, "jitter": 0, "exchange_w": 300, "shape": [[0.5, 0.2], [0.5, 1]], "start": "locked", "work_s": 320`)
 	if !w.laterRuns(150 * time.Second) {
 		t.Fatal("the third job waits")
 	}
@@ -108,7 +108,7 @@ func TestAJobThatStartedOnAnothersWattsGivesWayWhenThatGrows(t *testing.T) {
 }
 
 func TestALowerLeastLevelStartsAJobOnARunningSite(t *testing.T) {
-	w := tightSite(t, "", `"duty": 0.9`, `"duty": 0.9`)
+	w := tightSite(t, "", `"duty": 0.9`)
 	if w.laterRuns(10 * time.Second) {
 		t.Fatal("it started at the default level")
 	}
