@@ -1,6 +1,6 @@
 # Small feeders pool their watts
 
-All figures are simulated. The site has 210 nodes of 8 rough cards, at a nameplate of 1.4 times its cap, with no rating.
+All figures are simulated unless they say otherwise. The site has 210 nodes of 8 rough cards, at a nameplate of 1.4 times its cap, with no rating.
 
 ## The problem
 
@@ -40,6 +40,8 @@ One seed each, on 15 feeders and three controllers. Each row adds to the one bef
 | each feeder's cap is 10% over its equal part | 0.8635 | 0.8793, and 0.8729 without the last step |
 | each is 1% over | 0.8638 | 0.8634 before the last step, with no pooling |
 | a rating of 1.25 for 10 s | 0.9315 | 0.9354, before the last two steps |
+
+On real processes, 24 nodes on 12 feeders scored 0.935 with room under their caps and 0.914 without, while the leader was killed once. No lease lapsed. On 12 generated sites with 4 to 16 feeders, goodput changed by −0.0002 to +0.009, and the swing held on all, at 2.54 U or less.
 
 ## Wrong guesses
 

@@ -30,7 +30,7 @@ A node that was cut off was within its allocation after 458 ms at the worst.
 
 ## Not measured
 
-Not every outage scenario was run at full size on the final code, and the live runs have no calm baseline.
+Not every outage scenario was run at full size on the final code.
 
 ## The landing's first moment
 

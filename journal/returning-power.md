@@ -46,3 +46,7 @@ These are of a tenth of the brief's site. Speed is a part of that before the out
 | three, 15 s, no ballast | 0.850 | 0.984 | 0.214 | 0.118 |
 
 A band that begins where it should also reaches its top sooner. On the 480 jobs above, the worst of twelve seeds swung by 3.01 U before and 3.05 U after, and two passed 3 U. The unwatched dip is therefore now 0.45 budgets, which is 2.7 standard deviations, and the worst is 2.82 U. That costs up to 0.004 of speed for half a minute.
+
+At full size, the outage of 60 s now moves the draw by 4.3 MW in 5 s. Goodput is 0.970 for 0.918, the slowest job is at 0.948 for 0.714, and ballast is 1.7% for 2.0%.
+
+**Open: the end of a rest.** On the brief's site, after two minutes of a 200 ms round trip, the draw swung by 3.16 U. The nodes had kept their leases, so this is no rejoining. Each puts out its landing's ballast in one step as it may borrow again, the draw dips by 1.3 MW, and the band then rises as if it had not. Letting that ballast fade is the thing to try. Sites of 30 and 250 nodes did not show it, so it has no test, and I did not establish whether it is older than this change.
