@@ -92,7 +92,7 @@ const (
 	valueEvery = time.Second
 	valueSpan  = 0.04
 	// caution is how far a job that knows nothing of its speed curve allows for its being straight.
-	caution = 0.2
+	caution = 0.6
 	// A job's duty is taken to be usualDuty under a limit of faintFrom times its exchange's draw, and what
 	// it is seen to be from faintSpan more. With no known rhythm it is at least leastUnknownDuty.
 	usualDuty, leastUnknownDuty = 0.75, 0.6

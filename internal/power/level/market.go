@@ -32,8 +32,6 @@ type bidder struct {
 	accelerators, shift, gain, cost, trust, speed, need, floor float64
 	steeper, sure                                              float64
 	kind                                                       kind
-	// static is its speed under a static cap, and least is the speed from which it gives up no more watts.
-	static, least float64
 }
 
 // due reports whether it is time to hold the market again.
@@ -51,8 +49,7 @@ func (m *market) hold(now mono.Time, nodes iter.Seq[*member], offer *Offer) {
 		j := &m.jobs[i]
 		n := j.accelerators
 		j.shift, j.speed, j.floor, j.gain = j.shift/n, j.speed/n, j.floor/n, j.gain/j.cost
-		j.least = max(fair, j.static/n-mostYielded)
-		if level := mean + j.shift; level > j.floor && level < j.need && (j.speed > j.least || level > float64(offer.Static)+0.01) {
+		if level := mean + j.shift; level > j.floor && level < j.need && (j.speed > fair || level > float64(offer.Static)+0.01) {
 			say := j.trust + 0.02*n
 			price, traded = price+say*j.gain, traded+say
 		}
@@ -68,9 +65,8 @@ func (m *market) hold(now mono.Time, nodes iter.Seq[*member], offer *Offer) {
 		elsewhere := max(1-j.accelerators/float64(j.kind.size), 0)
 		doubt := (shiftDoubt + priceDoubt*price) * (1 + splitDoubt*elsewhere)
 		level, pull := mean+j.shift, max(j.trust/j.accelerators*(j.gain-price)-doubt*j.shift, -1)
-		// No job goes under the static limit unless it stays faster than the mean job would be there,
-		// and within mostYielded of its own speed there.
-		pull = min(max(pull, 10*min(j.least-j.speed, float64(offer.Static)-level)), 1)
+		// No job goes under the static limit unless it stays faster than the mean job would be there.
+		pull = min(max(pull, 10*min(fair-j.speed, float64(offer.Static)-level)), 1)
 		// A job that is well past its range has nothing more to gain or give.
 		if level > j.need+0.1 {
 			pull = min(pull, 0)
@@ -123,7 +119,6 @@ func (m *market) gather(nodes iter.Seq[*member], mean float32) (fair float64) {
 			j.steeper += n * float64(cmp.Or(c.Worth.Steeper, 1))
 			j.sure += n * float64(c.Worth.Sure)
 			j.speed += n * float64(c.Worth.Speed)
-			j.static += n * float64(c.Worth.Static)
 			j.need = max(j.need, need)
 			j.floor += n * float64(hw.Floor) / float64(hw.Peak)
 			fair, all = fair+n*float64(c.Worth.Static), all+n
