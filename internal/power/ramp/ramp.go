@@ -29,8 +29,6 @@ const (
 	entryDepth = 0.6
 	// borrowed is the part of its peak that the newest job may lack of that draw.
 	borrowed = 0.15
-	// yielded is the part of the default budget that running jobs give up to new ones, by going under that draw.
-	yielded = 0.2
 	// staleAfter is the age at which telemetry no longer shows what room there is.
 	staleAfter = 10 * time.Second
 )
@@ -175,12 +173,7 @@ func (g *Governor) hasRoom(now site.Time, jobs, added size, budget float64) bool
 	if g.policy.Budget == 0 {
 		const gentle, wide = 0.2, 0.5
 		shown := math.Sqrt(seen.Level.Squares / max(seen.Level.StartSquares, 1))
-		known := min(max((shown-gentle)/(wide-gentle), 0), 1)
-		burst = gentleBurst + (admissible-gentleBurst)*known
-		// Jobs that the band holds down fill it to its top, about 0.8 of the budget, which is more than is admissible.
-		// If they kept all of that, each rise of the top would go to them and the queue would wait for minutes,
-		// though a watt does more work in a job that has none. They yield only what they have above dilutedEntry.
-		need -= min(known*yielded*budget, jobs.peak*(entry-dilutedEntry))
+		burst = gentleBurst + (admissible-gentleBurst)*min(max((shown-gentle)/(wide-gentle), 0), 1)
 	}
 	for age, low := range g.feeders.draws.lows(seen.At) {
 		if need > float64(low)+budget*(burst+(admissible-burst)*age.Seconds()/level.Window.Seconds()) && age > now.Sub(g.started) {

@@ -245,23 +245,3 @@ func TestAFeederThatChangesAllocatorsWidensNoBand(t *testing.T) {
 		t.Errorf("another feeder's advice went from %+v to %+v", before, s)
 	}
 }
-
-func TestJobsThatFillTheBandYieldToANewOneIfTheyCan(t *testing.T) {
-	const jobs = 100
-	for draw, want := range map[site.Watts]bool{jobs * 13_000: true, jobs * 9_000: false} {
-		// The gentler jobs are admitted at 0.7 of peak, and the others at dilutedEntry.
-		swing := 1.0
-		if want {
-			swing = 0.5
-		}
-		g, summary := running(jobs), seen(jobs, swing, draw)
-		summary.StartSquares = summary.Squares
-		summary.Lowest -= site.Watts(0.75 * level.Budget(0, summary.Squares))
-		g.Observe(&wire.Telemetry{At: start, Draw: draw, Level: summary})
-		g.started = start.Add(-time.Second)
-		got := g.Fits(start, job(jobs, 10))
-		if got != want {
-			t.Errorf("beside jobs that draw %v, a new one fits: %v", draw, got)
-		}
-	}
-}
