@@ -1,0 +1,47 @@
+# Where a static cap still wins
+
+**The problem.** Of generated sites 820001 to 820300, a static cap keeps its promises on 245, if every job counts as swinging from floor to peak in a minute with a start. splay is over 0.01 of goodput under it on 6, and has a job that is 0.05 slower on 11. All figures are simulated single runs. **No change below is in the product.**
+
+| cause | seeds (820...) | miss |
+|---|---|---|
+| The market lets a fast job fall to the mean job's static speed. | 005, 024, 062, 108, 133, 247, 297 | a job |
+| A sweep arrives, and waits while running jobs take each rise of the band. | 027, 060, 208, 265 | goodput |
+| A sweep arrives, and the band climbs by only about half a budget a minute. | 058, 116 | both |
+| A job of 64 s spends its first seconds rising from the floor. This was not traced. | 125 | a job |
+| A shared checkpoint is probably put in shifts. This was not traced. | 300 | a job |
+
+On 027, 058, 060 and 208 the static cap swings by 3.3 to 6.2 times the jobs' true U, which splay's own promise forbids.
+
+## A bound on what a job gives up
+
+| change | `rough` on one feeder, three seeds | worst lag on the market's seeds |
+|---|---|---|
+| none | 0.9274, 0.9267, 0.9270 | 0.083 |
+| A job yields at most 0.04 of its own static speed. | 0.9270, 0.9265, 0.9267 | 0.054 (three seeds) |
+| At most 0.03. | 0.9266, 0.9262, 0.9261 | 0.039 (all seven) |
+| 0.03, and `priceDoubt` 0.3 | 0.9268, 0.9262, 0.9267 | 0.025 (133 alone) |
+| 0.03, and `caution` 0.2 | 0.9271, 0.9268, 0.9268 | 0.052 (all seven, with the yielding below) |
+| 0.03, and `caution` 0 | 0.9270, 0.9266, 0.9272 | not run |
+| 0.03, `priceDoubt` 0.3, `shiftDoubt` 0.02 and `caution` 0.3 | 0.9274, 0.9268, 0.9269 | 0.046 (133 alone) |
+
+In every row `rough` swings by 1.1 to 1.4 U with no ballast, and its slowest job runs at 0.79 to 0.83. The fifth row is the commit "Bound the speed that a job gives up to the others". It was taken out because `TestARampKeepsTheSwingBudgetThroughAChangeOfLeader` swung by 60.4 kW with it, where 60 are allowed. That test's margin must be understood first.
+
+## Arriving sweeps
+
+The band fills to 0.81 of the budget, but starts may take only 0.7. Each cell is goodput less the static cap's.
+
+| change | 027 | 058 | 060 | 116 | 208 | 265 | worst true swing | most ballast | slowest job |
+|---|---|---|---|---|---|---|---|---|---|
+| none | −0.021 | −0.073 | −0.026 | −0.015 | −0.042 | −0.029 | 2.37 U | 0.12% | 0.82 |
+| A band that holds jobs down is 0.1 wider. | −0.051 | −0.079 | −0.042 | −0.011 | −0.039 | −0.051 | 2.70 U | 0.25% | 0.84 |
+| It is filled to a quarter under its top. | −0.046 | −0.070 | −0.027 | −0.014 | −0.042 | −0.050 | 2.37 U | 0.51% | 0.84 |
+| `entryDepth` is 1.2. | −0.001 | −0.068 | −0.011 | −0.015 | −0.036 | −0.013 | 2.34 U | 0.14% | 0.83 |
+| `admissible` is 0.85. | 0.000 | −0.070 | −0.010 | −0.015 | −0.007 | −0.008 | 2.34 U | 0.15% | 0.84 |
+
+My first guess was that the band climbed too slowly. A higher draw only left less room for starts.
+
+The commit "Let running jobs yield the band to queued ones" gains as much as the last row. It was taken out because `TestGentleJobsGoOnFillingAnEmptySiteWithinThePromise` swung by 4.26 U. The next thing to try is to yield only where the jobs' swings are known to be wide.
+
+## Fresh seeds
+
+With both commits, seeds 830001 to 830061 had no miss of goodput and one slow job (830053, by 0.107) among the 43 on which the static cap held. But 830004 swung by 6.23 U, 830027 broke splay's own verdict, and the mean ballast was 0.33%. None of those was traced.
