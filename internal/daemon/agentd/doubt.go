@@ -18,9 +18,20 @@ import (
 // doubt takes cards that have a fault now.
 func (h *health) doubt(cards site.Slots) {
 	before := site.Slots(h.faulty.Or(uint64(cards)))
-	if cards&^before == 0 {
-		return
+	if cards&^before != 0 {
+		h.reportNow()
 	}
+}
+
+// noteJudged ends the doubt that an agent starts in. That is reported at once, or the node would show as ready and take no job.
+func (h *health) noteJudged() {
+	before := h.judged.Swap(true)
+	if !before {
+		h.reportNow()
+	}
+}
+
+func (h *health) reportNow() {
 	select {
 	case h.doubted <- struct{}{}:
 	default:

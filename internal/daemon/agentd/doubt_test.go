@@ -42,3 +42,17 @@ func TestAPassingFaultLeavesACardInServiceAndSoonBeyondDoubt(t *testing.T) {
 		t.Errorf("later %v are doubtful, and %v out of service", got, h.outOfService())
 	}
 }
+
+func TestTheFirstJudgementAndANewFaultAreEachReportedAtOnce(t *testing.T) {
+	var h health
+	for i, c := range []struct {
+		bad     site.Slots
+		reports int
+	}{{0, 1}, {0, 0}, {0b01, 1}, {0b01, 0}} {
+		h.doubted = make(chan struct{}, 1)
+		h.guarded(1, &site.Hardware{Accelerators: 2}, guard.Status{Bad: c.bad})
+		if len(h.doubted) != c.reports {
+			t.Errorf("status %d brings %d reports, want %d", i, len(h.doubted), c.reports)
+		}
+	}
+}

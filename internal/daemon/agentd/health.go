@@ -51,7 +51,7 @@ type health struct {
 	// faulty have shown a fault within outAfter, and judged is set once the guard has looked at the cards.
 	faulty atomic.Uint64
 	judged atomic.Bool
-	// doubted is signalled when another card becomes faulty. It may be nil.
+	// doubted is signalled when another card becomes faulty, and when the cards are first judged. It may be nil.
 	doubted chan struct{}
 	// foreign finds nothing unless the node is in mode schedule.
 	foreign adopt.Foreign
@@ -164,7 +164,7 @@ func (h *health) guarded(now mono.Time, hardware *site.Hardware, status guard.St
 	h.silent.Store(uint64(status.Hung | status.Bad&^status.Changed))
 	h.note(now, status.Changed, changed)
 	h.doubt(status.Hung | status.Bad&^status.Changed)
-	h.judged.Store(true)
+	h.noteJudged()
 	if writes := time.Duration(hardware.Accelerators) * status.WriteTime; writes > hardware.Actuation && !h.slow {
 		h.slow = true
 		slog.Error("writing every limit takes longer than hardware.actuation_ms, so the node may pass its grant; run splay calibrate",
