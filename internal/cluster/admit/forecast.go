@@ -36,6 +36,7 @@ func (r *round) vacate(sign int, jobs ...*state.Job) {
 				if saved := r.state.Saved(node, piece.Slots&^node.Unsound()); saved > 0 { // a measured job frees only what it needs
 					r.pool.spend(piece.Node, site.Watts(sign)*saved, unchanged)
 				}
+				r.protect(want{protected: job.Protected}, []state.Piece{piece}, site.Watts(-sign))
 				r.pool.reserve([]state.Piece{piece}, job.Request(), -sign)
 			}
 		}

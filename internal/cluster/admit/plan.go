@@ -97,7 +97,7 @@ func (a *Admitter) Plan(now site.Time, ramp Ramp) Plan {
 		job := a.state.Job(start.Job)
 		e := a.entry(job)
 		a.account(e, start.Placement, -1, now)
-		r.unplace(want{request: job.Request()}, start.Placement)
+		r.unplace(want{request: job.Request(), protected: job.Protected}, start.Placement)
 		a.queue.add(e)
 	}
 	return r.plan
@@ -263,9 +263,10 @@ func (r *round) noteSpread(e entry, nodes int) {
 
 // want is a queued job, and where it may go.
 type want struct {
-	size    int
-	options []option
-	request state.Resources
+	size      int
+	options   []option
+	request   state.Resources
+	protected bool
 	// avoided are whole nodes. The first so many are those that it excludes.
 	avoided  []state.Piece
 	excluded int
@@ -289,7 +290,7 @@ func (w want) takesAnyNodes() bool {
 func (r *round) wantOf(e entry) want {
 	job := r.state.Job(e.id)
 	excluded := idsIn(r.state, job.Exclude)
-	w := want{size: e.size, options: r.pool.options(r.state, job.Demand()), request: job.Request(), excluded: len(excluded)}
+	w := want{size: e.size, options: r.pool.options(r.state, job.Demand()), request: job.Request(), protected: job.Protected && e.size > 0, excluded: len(excluded)}
 	avoided := slices.Concat(excluded, r.avoided(r.now, job, w.options, excluded))
 	w.avoided = wholeNodes(avoided)
 	r.keepTogether(e, &w, avoided)
@@ -299,6 +300,9 @@ func (r *round) wantOf(e entry) want {
 // place takes a job's room out of the pool.
 func (r *round) place(w want, mostNodes int) ([]state.Piece, obstacle) {
 	defer r.pool.withhold(w.avoided)()
+	if w.protected {
+		return r.placeProtected(w, mostNodes)
+	}
 	return r.pool.place(w.size, w.options, mostNodes)
 }
 

@@ -161,6 +161,7 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		pieces := r.claimRoom(t.entry, w, gone, ending)
 		taken = append(taken, pieces...)
 		defer r.pool.reserve(pieces, w.request, -1)
+		defer r.protect(w, pieces, -1)
 		for _, job := range victims {
 			h.by = max(h.by, r.now.Add(job.GracePeriod()))
 			r.plan.Preemptions = append(r.plan.Preemptions, state.Preemption{Job: job.ID, Attempt: job.AttemptNumber, For: t.id})
@@ -199,6 +200,7 @@ func (r *round) claimRoom(e entry, w want, gone, ending []*state.Job) []state.Pi
 		r.pool.take(piece, +1)
 	}
 	r.pool.reserve(f.room, w.request, +1)
+	r.protect(w, f.room, +1)
 	return f.room
 }
 

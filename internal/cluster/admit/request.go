@@ -40,6 +40,7 @@ func (p *pool) withholdFor(w want, pieces []state.Piece) (undo func()) {
 
 // unplace undoes [round.place].
 func (r *round) unplace(w want, pieces []state.Piece) {
+	r.protect(w, pieces, -1)
 	r.pool.release(pieces)
 	r.pool.reserve(pieces, w.request, -1)
 }

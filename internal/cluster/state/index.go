@@ -161,6 +161,7 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	admitted := site.Watts(sign * (used - node.unadmitted().Count()))
 	saved := site.Watts(sign) * s.Saved(node, ^site.Slots(0))
 	t.Least += admitted*each - saved
+	t.Least += site.Watts(sign) * s.beyondLeast(node)
 	t.Saved += saved
 	t.Peaks += admitted * h.Cost(h.Peak-h.Floor)
 	t.LeastFull += site.Watts(sign*h.Accelerators) * each

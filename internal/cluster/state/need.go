@@ -76,6 +76,9 @@ func (s *State) Need(h *site.Hardware, d *Draw) site.Watts {
 
 // TaskNeed returns what each accelerator of one of a node's tasks needs above its floor.
 func (s *State) TaskNeed(node *Node, task *wire.Task) site.Watts {
+	if task.Protected {
+		return s.StartNeed(&node.Hardware, true)
+	}
 	return s.Need(&node.Hardware, node.DrawOf(task.Job))
 }
 

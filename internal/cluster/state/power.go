@@ -34,14 +34,14 @@ func (s *State) FeederHeadroom(id site.FeederID) site.Watts {
 }
 
 // affords reports whether the caps have room for the pieces at the least level, and for the gaps of the idle nodes among them.
-func (s *State) affords(pieces []Piece) bool {
+func (s *State) affords(pieces []Piece, protected bool) bool {
 	needs, woken := map[site.FeederID]site.Watts{}, map[site.FeederID]site.Watts{}
 	for _, piece := range pieces {
 		node := s.Node(piece.Node)
 		if node == nil {
 			return false
 		}
-		needs[node.Feeder] += site.Watts(piece.Slots.Count()) * s.LeastWatts(&node.Hardware)
+		needs[node.Feeder] += site.Watts(piece.Slots.Count()) * s.StartNeed(&node.Hardware, protected)
 		woken[node.Feeder] += node.IdleGap()
 	}
 	left := s.Headroom()
@@ -96,7 +96,7 @@ func (s *State) doesNotFit(d Demand) *Refusal {
 	if refusal := s.misshapen(d); refusal != nil {
 		return refusal
 	}
-	return s.unpowerable(d)
+	return first(s.unpowerable(d), s.unprotectable(d))
 }
 
 // Swing returns the operator's policy on the swing.

@@ -37,18 +37,20 @@ type Demand struct {
 	NodeList, Exclude   string
 	Within              Tier
 	Segment             int
+	Protected           bool
 }
 
 // Demand returns what the job asks of the nodes.
 func (s *Spec) Demand() Demand {
-	return Demand{s.Accelerators, s.Nodes, s.Shape, s.Model, s.Request(), s.NodeList, s.Exclude, s.Within, s.Segment}
+	return Demand{s.Accelerators, s.Nodes, s.Shape, s.Model, s.Request(), s.NodeList, s.Exclude, s.Within, s.Segment, s.Protected}
 }
 
 // Compare orders demands, the smallest first. It ties only equal ones.
 func (d Demand) Compare(e Demand) int {
 	return cmp.Or(cmp.Compare(d.Accelerators, e.Accelerators), cmp.Compare(d.Nodes, e.Nodes), cmp.Compare(d.Shape, e.Shape), cmp.Compare(d.Model, e.Model),
 		cmp.Compare(d.Request.MilliCPUs, e.Request.MilliCPUs), cmp.Compare(d.Request.MemoryBytes, e.Request.MemoryBytes),
-		cmp.Compare(d.NodeList, e.NodeList), cmp.Compare(d.Exclude, e.Exclude), cmp.Compare(d.Within, e.Within), cmp.Compare(d.Segment, e.Segment))
+		cmp.Compare(d.NodeList, e.NodeList), cmp.Compare(d.Exclude, e.Exclude), cmp.Compare(d.Within, e.Within), cmp.Compare(d.Segment, e.Segment),
+		cmp.Compare(strconv.FormatBool(d.Protected), strconv.FormatBool(e.Protected)))
 }
 
 // Allows reports whether the job may use a model of accelerator. Each word of the job's choice must

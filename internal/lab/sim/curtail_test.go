@@ -211,3 +211,27 @@ func highestLimits(w *World, from, until time.Duration) (most [2]site.Watts) {
 	}
 	return most
 }
+
+// The cap leaves 12.4 kW above the floors. A job of 4 needs 1.6 kW of that, or 5.6 kW if it is protected.
+func TestAProtectedJobIsAdmittedAtFullPower(t *testing.T) {
+	t.Parallel()
+	run := finish(t, begin(t, 0, `{"duration_s": 60, "settle_s": 59, "site": {"cap_w": 26800, "nodes": 6, "accelerators_per_node": 4, "swing_w": 64000},
+		"jobs": [{"name": "spot", "count": 3, "accelerators": 4, "preemptible": true, "priority": -1},
+			{"name": "vast", "count": 1, "accelerators": 12, "protected": true, "submit_s": 2},
+			{"name": "first", "count": 2, "accelerators": 4, "protected": true, "submit_s": 5, "work_s": 25},
+			{"name": "third", "count": 1, "accelerators": 4, "protected": true, "submit_s": 10}]}`))
+	for _, job := range run.Jobs {
+		wrong := false
+		switch job.Group.Name {
+		case "vast":
+			wrong = job.State != record.Refused
+		case "first": // the second of them has all the others preempted
+			wrong = job.State != record.Done || job.Ended > 34*time.Second
+		case "third":
+			wrong = job.State != record.Running || job.Started < 30*time.Second
+		}
+		if wrong {
+			t.Errorf("%s ran from %v to %v, and is %v", job.Name, job.Started, job.Ended, job.State)
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package state
+
+import "splay/internal/base/site"
+
+// StartNeed returns what each accelerator of a job that is about to start needs above its floor. A protected job is admitted at full power.
+func (s *State) StartNeed(h *site.Hardware, protected bool) site.Watts {
+	if protected {
+		return h.Cost(h.Peak - h.Floor)
+	}
+	return s.LeastWatts(h)
+}
+
+// beyondLeast returns what a node's protected tasks need above the least level.
+func (s *State) beyondLeast(node *Node) (watts site.Watts) {
+	for i := range node.Assignment.Tasks {
+		if task := &node.Assignment.Tasks[i]; task.Protected {
+			watts += site.Watts(task.Slots.Count()) * (s.TaskNeed(node, task) - s.LeastWatts(&node.Hardware))
+		}
+	}
+	return watts
+}
+
+func (s *State) protects(id site.JobID) bool {
+	job := s.Job(id)
+	return job != nil && job.Protected
+}
+
+// unprotectable refuses a protected job that the caps could not power at its peak, even on the cheapest accelerators and with no other job.
+func (s *State) unprotectable(d Demand) *Refusal {
+	if !d.Protected {
+		return nil
+	}
+	supply, cheapest := s.supply(d.Allows), map[string]site.Watts{}
+	for node := range s.Nodes(0) {
+		each := s.StartNeed(&node.Hardware, true)
+		if known, seen := cheapest[node.ModelName()]; !seen || each < known {
+			cheapest[node.ModelName()] = each
+		}
+	}
+	for i := range supply.Lots {
+		supply.Lots[i].Each = cheapest[supply.Lots[i].Model]
+	}
+	if _, short := supply.fill(d.Accelerators); short > 0 {
+		return refuse(NeverFits, "the job is protected and needs %d accelerators, and the caps can power %d at their peak even with no other job",
+			d.Accelerators, d.Accelerators-short)
+	}
+	return nil
+}
