@@ -241,6 +241,7 @@ func (t *trial) hitNode(node int, action scenario.Action, span time.Duration) {
 	if held := m.held[node]; action == scenario.Kill && m.orphaned[node].ends != never {
 		if last := m.orphaned[node]; t.Now() < last.ends {
 			held.Watts, held.Kept = max(held.Watts, last.at(t.Now())), max(held.Kept, last.Kept)
+			held.Until = max(held.Until, last.Until) // This agent may have died before its first order.
 		}
 		m.orphaned[node] = orphan{held, never}
 	}

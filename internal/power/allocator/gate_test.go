@@ -47,3 +47,19 @@ func TestAnOverloadSlowsOneFeederAtATimeAndLetsThemGoAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerWithNoRoomTakesNoNodeOfAPrimaryThatStalls(t *testing.T) {
+	w := lendingWorld(t, 1)
+	standby := w.hosts[w.book.Feeders[0].Primary.ID%3+1]
+	h, now := standby.host, standby.clock.at(w.now)
+	h.feeders[0].unsettled = now
+	for _, step := range []struct {
+		overload time.Duration
+		admits   bool
+	}{{200 * ms, true}, {5 * time.Second, false}} {
+		h.gate.run(step.overload, 2*standingWait)
+		if h.Admit(now, 1, 0) != step.admits {
+			t.Errorf("after an overload of %v, it admits the node: %v", step.overload, !step.admits)
+		}
+	}
+}

@@ -59,6 +59,23 @@ func TestANodeWithNoAllocationOrdersNothingPastAnUncoveredLease(t *testing.T) {
 	}
 }
 
+func TestANodeKeepsToItsServersPace(t *testing.T) {
+	r := newRig(t)
+	n := r.join(r.a, 1000)
+	for range 1800 {
+		r.tick(ms)
+		n.Hurry()
+		if ask, to := n.Poll(r.now); len(to) > 0 {
+			grant := r.a.serve(n, ask, 0)
+			grant.Pace = SlowestPace
+			r.deliver(n, r.a, grant)
+		}
+	}
+	if asks := n.ask.Serial.Seq - 1; asks > 11 {
+		t.Errorf("%d asks in ten times the pace", asks)
+	}
+}
+
 func TestNodesThatStartTogetherRenewApart(t *testing.T) {
 	var tenths [10]int
 	for seed := range uint64(1000) {
