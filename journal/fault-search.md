@@ -107,3 +107,8 @@ A seed now costs about 58 ms of one core, a rated one 360 ms, an upgrade 88 ms a
 - **1 plain seed in 44,000 passed the cap.** A fenced machine had booted again and been given an allocation before the fence's success was committed, since there was no leader. That record freed its watts, and it was then cut off. No server now raises the allocation of a node that is being fenced.
 - **1 sealed seed in 1,100: a node passed its allocation.** Its standing limits were of a higher allocation. The guard refused to raise to them, but after a reset it lowered only that far. It now fits them to the allocation.
 - **1 vacant seed in 250: an idle node burnt ballast on a floor that it had lent.** It had a task that was stopped before it could start, and only accelerators with no task checked for the floor.
+- **The mend of that read took four tries.** An agent that reported an inherited allocation as it started hid the last one's running lease. Two narrower rules each left a read that the record lacked. It now reports from its first answer on.
+
+Twelve successive builds had 52,000 plain seeds, 13,000 rated ones, 24,000 upgrades and 1,200 sealed ones between them. No one build has had 100,000.
+
+Three planted bugs of the lease protocol no longer compiled. Three more, all of overload, were missed by the tests that they name, probably because a node that gets no answer now keeps its speed. Two of those have a test again. `first-to-recover-takes-all` is still missed.
