@@ -28,3 +28,9 @@ Memory is reported in whole GiB, so that like machines stay one class.
 - Keeping to one leaf was judged by free accelerators alone, and could cost an NVLink domain once processors were counted.
 - Where nodes of one model need different watts, a job with a short list was accepted, and then never started. Such jobs, and those that ask for domains, are now judged by their largest part on the dearest nodes. That can refuse a job that would only just have fitted.
 - At seed 6,054, a job of two segments missed its only place. A leaf spanned two feeders, whose caps bound. The second attempt now takes the feeder with most watts first. That is still a greedy choice, so the search is not proved exact where a domain spans feeders whose caps bind.
+
+## What an independent tester (a model) found
+
+A job with no accelerator waited for "power" whenever the headroom was negative. That is so after a cut, and also for as long as watts are kept for a gang, so on a site whose cap binds, preparation waited behind training. The searches had missed it. To exempt such a job in `State.affords`, `pool.affordable` and `pool.pack` mended all three triggers, but was not kept: a task on an idle node ends that node's loan of its gap, and so does cost watts. Only one that wakes no node can be exempt. It is a known issue.
+
+Two live runs of 332 random jobs, with all the flags, through killed and frozen leaders and restarted agents, broke no list, domain, request, hold, limit or dependency, by the jobs' own records.

@@ -27,7 +27,9 @@ type user struct {
 // counts as one while it runs, or a user with a stream of those would always be first.
 func (u *user) use() float64 { return float64(u.held+u.bare) + u.past.Mean }
 
-func (u *user) affords(accelerators int) bool { return u.held+accelerators <= u.quota }
+func (u *user) affords(accelerators int) bool {
+	return accelerators == 0 || u.held+accelerators <= u.quota
+}
 
 // charge adds to held from a given time on. Charges may come in any order.
 func (u *user) charge(accelerators int, at site.Time) {

@@ -95,7 +95,7 @@ func (s *State) overQuota(spec *Spec) *Refusal {
 
 // withinQuota reports whether the job's user may hold its accelerators too.
 func (s *State) withinQuota(job *Job) bool {
-	return s.User(job.User).Accelerators+job.Accelerators <= s.Allowance(job.User).Accelerators
+	return job.Accelerators == 0 || s.User(job.User).Accelerators+job.Accelerators <= s.Allowance(job.User).Accelerators
 }
 
 // overPriority refuses a priority that the job's user may not take.

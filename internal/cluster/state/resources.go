@@ -98,6 +98,8 @@ func (s *State) tooLittleOnNodes(d Demand) *Refusal {
 		}
 	}
 	switch {
+	case d.Model != "" && len(s.siteKinds(Demand{Model: d.Model})) == 0:
+		return refuse(NeverFits, "the job needs a node of the model %q, and the site's nodes are %s", d.Model, describeKinds(s.kinds))
 	case most == Resources{}:
 		return refuse(NeverFits, "a job with no accelerator needs a node whose agent reports its processors and memory, and none has yet")
 	case nodes == 0 && !most.Covers(d.Request):
