@@ -20,6 +20,9 @@ func needsUpgrade(request any) bool {
 	if q, setsQuota := request.(*pb.SetQuotaRequest); setsQuota {
 		return hasNewField(q)
 	}
+	if q, readsLogs := request.(*pb.ReadLogsRequest); readsLogs {
+		return q.GetRanksOnly()
+	}
 	q, setsSwing := request.(*pb.SetSwingRequest)
 	return setsSwing && (len(q.GetLimits()) > 0 || q.GetSealing() != pb.Sealing_SEALING_UNSPECIFIED)
 }

@@ -65,7 +65,7 @@ func TestACallThatAControllerLacksPointsToTheUpgrade(t *testing.T) {
 func TestEveryOptionThatTheLastReleaseLacksWaitsForTheUpgrade(t *testing.T) {
 	const lastReleased = 19 // of JobSpec's fields
 	requests := []proto.Message{&pb.SetSwingRequest{Sealing: pb.Sealing_SEALING_ON}, &pb.SetSwingRequest{Limits: []*pb.GridLimit{{}}}}
-	requests = append(requests, &pb.SetQuotaRequest{Protected: new(true)})
+	requests = append(requests, &pb.SetQuotaRequest{Protected: new(true)}, &pb.ReadLogsRequest{RanksOnly: true})
 	fields := new(pb.JobSpec).ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
 		if field, spec := fields.Get(i), new(pb.JobSpec); field.Number() > lastReleased {

@@ -32,3 +32,14 @@ A directory for each task would be clean, but every job would fetch its models a
 ## The log file
 
 The task opens the file itself, with its own rights, just before it becomes the command. To keep a copy for `splay logs` too, the supervisor would have to write to the file, and a file server that hangs would then hold up a process that keeps the task's deadlines. So the output goes to one or the other, as in Slurm.
+
+## What an independent tester (a model) found
+
+| fault | mend |
+|---|---|
+| A rank hung on a bad node, its peer failed, and the job paid for it although that node failed its epilog. | A rank that is stopped there counts as lost too. One that is stopped for the time limit does not, or a job that wedges its cards would run out its limit six times. The node tells the two apart by how long the rank ran. |
+| After a failed prolog, the node took jobs until its epilog had ended. | It is set aside first. |
+| `homes: /scratch` changed that directory's mode from 1777 to 0711. | One that exists is only checked. |
+| An agent or a calibration that made `/var/lib/splay` closed it to jobs, which then had no home. | Only the data directory is closed. |
+| With a program from conda and Python from a virtual environment, the job got conda's Python. | The two keep the shell's order, and always come before the agent's. |
+| One command with one `--key` was "a different job" from a shell with another `PATH`, or after the command line was upgraded. | The API looks again without `SPLAY_PATH`. To leave it out of the digest would have made old and new controllers apply one log differently. |

@@ -57,3 +57,11 @@ func TestANodeThatFailsItsPrologIsSetAsideAtNoCostToTheJob(t *testing.T) {
 	s.shows("logs 1", "attempt 2")
 	s.shows("nodes", "its prolog failed for job 1: the link of n")
 }
+
+func TestAGangWhoseRankHangsOnABadNodeUsesNoRetry(t *testing.T) {
+	s := newPair(t, `epilog: [sh, -c, "[ $RANK = 0 ]"]`)
+	s.run("submit --gpus 2 --nodes 2 -- sh -c", "echo begun; [ $RANK = 0 ] || exec sleep 600; until [ -e go ]; do sleep 0.05; done; exit 1")
+	s.eventually("both ranks have begun", func() bool { return strings.Count(s.run("logs 1 --all"), "begun") == 2 })
+	s.write("go", "")
+	s.shows("describe 1", "queued: lost its task")
+}

@@ -46,12 +46,15 @@ func Remove(path string) error {
 }
 
 // MkdirAll makes a directory that only its owner can use, and any above it, and makes their names durable.
-func MkdirAll(dir string) error {
+// Anybody may pass through those above it, since jobs' homes lie beside an agent's directory.
+func MkdirAll(dir string) error { return mkdirAll(dir, 0o700) }
+
+func mkdirAll(dir string, mode fs.FileMode) error {
 	parent := filepath.Dir(filepath.Clean(dir))
 	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
-		return os.MkdirAll(dir, 0o700)
+		return os.MkdirAll(dir, mode)
 	}
-	if err := errors.Join(MkdirAll(parent), os.MkdirAll(dir, 0o700)); err != nil {
+	if err := errors.Join(mkdirAll(parent, 0o711), os.MkdirAll(dir, mode)); err != nil {
 		return err
 	}
 	return SyncDir(parent)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"go.yaml.in/yaml/v4"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "splay/api/splayv1"
@@ -19,17 +18,6 @@ import (
 
 // conditionNames are Slurm's, without the "after" that each begins with there.
 var conditionNames = map[string]pb.Condition{"ok": pb.Condition_CONDITION_OK, "any": pb.Condition_CONDITION_ANY, "notok": pb.Condition_CONDITION_NOTOK}
-
-// dependencies is one text for parseAfter, or a list of them.
-type dependencies []string
-
-func (d *dependencies) UnmarshalYAML(node *yaml.Node) error {
-	if node.Kind == yaml.ScalarNode {
-		*d = dependencies{node.Value}
-		return nil
-	}
-	return node.Load((*[]string)(d))
-}
 
 // conditions enters in a spec when the job may start.
 func (j *jobFile) conditions(spec *pb.JobSpec) error {
@@ -119,7 +107,7 @@ func parseBegin(text string, now time.Time) (at time.Time, delay time.Duration, 
 			return at, 0, nil
 		}
 	}
-	for _, layout := range []string{time.DateOnly, "2006-01-02T15:04", "2006-01-02T15:04:05", time.RFC3339} {
+	for _, layout := range []string{time.DateOnly, "2006-01-02T15:04", "2006-01-02T15:04:05", "2006-01-02T15:04Z07:00", time.RFC3339} {
 		if at, err := time.ParseInLocation(layout, strings.Replace(text, " ", "T", 1), now.Location()); err == nil {
 			return at, 0, nil
 		}

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -26,7 +27,7 @@ func TestATimeToBegin(t *testing.T) {
 	now := time.Date(2027, 3, 1, 12, 0, 0, 0, time.FixedZone("east", 3600))
 	for text, want := range map[string]time.Duration{
 		"16:00": 4 * time.Hour, "9:30": 21*time.Hour + 30*time.Minute, "2027-03-02": 12 * time.Hour, "2027-03-01 13:00": time.Hour,
-		"2027-03-01T13:00:00Z": 2 * time.Hour, "now+90": 90 * time.Second, "now+2hours": 2 * time.Hour, "+1d": 24 * time.Hour,
+		"2027-03-01T13:00Z": 2 * time.Hour, "2027-03-01T13:00:00Z": 2 * time.Hour, "now+90": 90 * time.Second, "now+2hours": 2 * time.Hour, "+1d": 24 * time.Hour,
 	} {
 		at, got, err := parseBegin(text, now)
 		if !at.IsZero() {
@@ -38,5 +39,17 @@ func TestATimeToBegin(t *testing.T) {
 	}
 	if _, _, err := parseBegin("25:00", now); err == nil {
 		t.Error("25:00 is taken")
+	}
+}
+
+func TestAJobFilesListsLoseNoItem(t *testing.T) {
+	job, err := readJobFile("-", strings.NewReader("{after: [1, 'any:2'], nodelist: [a, 'b[1-2]'], exclude: c}"))
+	if err != nil || len(job.After) != 2 || job.NodeList != "a,b[1-2]" || job.Exclude != "c" {
+		t.Errorf("got %+v, %v", job, err)
+	}
+	for _, text := range []string{`{"after": [1, null]}`, "exclude:\n- a\n-\n"} {
+		if _, err := readJobFile("-", strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), "item 2 is empty") {
+			t.Errorf("%q gives %v", text, err)
+		}
 	}
 }

@@ -35,9 +35,9 @@ type jobFile struct {
 	Labels   pairs   `yaml:"labels"`
 	Array    string  `yaml:"array"`
 
-	After dependencies `yaml:"after"`
-	Begin string       `yaml:"begin"`
-	Hold  bool         `yaml:"hold"`
+	After texts  `yaml:"after"`
+	Begin string `yaml:"begin"`
+	Hold  bool   `yaml:"hold"`
 
 	Nodes uint32  `yaml:"nodes"`
 	Split bool    `yaml:"split"`
@@ -45,10 +45,10 @@ type jobFile struct {
 	CPUs  float64 `yaml:"cpus"`
 	Mem   string  `yaml:"mem"`
 
-	NodeList string `yaml:"nodelist"`
-	Exclude  string `yaml:"exclude"`
-	Within   string `yaml:"within"`
-	Segment  uint32 `yaml:"segment"`
+	NodeList nodeList `yaml:"nodelist"`
+	Exclude  nodeList `yaml:"exclude"`
+	Within   string   `yaml:"within"`
+	Segment  uint32   `yaml:"segment"`
 
 	PowerPriority int32  `yaml:"power_priority"`
 	Preemptible   bool   `yaml:"preemptible"`
@@ -86,6 +86,33 @@ func (c *command) UnmarshalYAML(node *yaml.Node) error {
 		*c = append(*c, word.Value)
 	}
 	return nil
+}
+
+// texts is one text, or a list of them.
+type texts []string
+
+// UnmarshalYAML refuses an empty item, which the library would leave out. A job would then not wait for it.
+func (t *texts) UnmarshalYAML(node *yaml.Node) error {
+	if node.Kind == yaml.ScalarNode {
+		*t = texts{node.Value}
+		return nil
+	}
+	for i, item := range node.Content {
+		if item.ShortTag() == "!!null" {
+			return fmt.Errorf("item %d is empty", i+1)
+		}
+	}
+	return node.Load((*[]string)(t))
+}
+
+// nodeList is names with commas between them, or a list of those.
+type nodeList string
+
+func (l *nodeList) UnmarshalYAML(node *yaml.Node) error {
+	var names texts
+	err := names.UnmarshalYAML(node)
+	*l = nodeList(strings.Join(names, ","))
+	return err
 }
 
 // pairs is names, each with its text.
@@ -172,7 +199,7 @@ func (j *jobFile) spec() (*pb.JobSpec, error) {
 	spec := &pb.JobSpec{
 		Name: j.Name, Priority: j.Priority, Command: j.Command, Env: j.Env, Log: j.Log, Retries: j.Retries, Labels: j.Labels,
 		Nodes: j.Nodes, Split: j.Split, Model: j.Model, Cpus: j.CPUs, PowerPriority: j.PowerPriority, Preemptible: j.Preemptible, Protected: j.Protected,
-		Nodelist: j.NodeList, Exclude: j.Exclude, Within: tiers[j.Within], Segment: j.Segment,
+		Nodelist: string(j.NodeList), Exclude: string(j.Exclude), Within: tiers[j.Within], Segment: j.Segment,
 	}
 	if j.GPUs == nil || *j.GPUs == 0 && len(j.Command) == 0 {
 		return nil, errors.New("gpus: say how many accelerators the job needs, as in --gpus 8, or --gpus 0 for a command that needs none")

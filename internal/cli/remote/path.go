@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -28,6 +29,12 @@ func (j *jobFile) passPath() {
 			dirs = append(dirs, dir)
 		}
 	}
+	// The program's directory may hold another Python, so they keep the order that they have here.
+	own := filepath.SplitList(os.Getenv("PATH"))
+	place := func(dir string) int {
+		return slices.IndexFunc(own, func(entry string) bool { return filepath.Clean(entry) == dir })
+	}
+	slices.SortFunc(dirs, func(a, b string) int { return place(a) - place(b) })
 	if len(dirs) > 0 {
 		put((*map[string]string)(&j.Env), site.PathVariable, strings.Join(slices.Compact(dirs), ":"))
 	}

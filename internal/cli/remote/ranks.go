@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -33,7 +32,7 @@ func (s *session) readAllRanks(ctx context.Context, id uint64, follow bool, out 
 		response, err := s.GetJob(ctx, &pb.GetJobRequest{Id: id})
 		job := response.GetJob()
 		switch {
-		case err != nil && (!follow || !client.Temporary(err)):
+		case err != nil && (!follow || !client.Temporary(err) || ctx.Err() != nil):
 			return err
 		case err != nil:
 			s.note("splay: %v; still trying", err)
@@ -41,6 +40,7 @@ func (s *session) readAllRanks(ctx context.Context, id uint64, follow bool, out 
 			next := job.GetAttempt()
 			if shown > 0 { // an attempt may have come and gone since the last look
 				next = shown + 1
+				s.note("splay: the next attempt follows")
 			}
 			shown, unread = s.readAttempt(ctx, id, next, follow, out)
 			if !follow {
@@ -69,9 +69,6 @@ func (s *session) readAttempt(ctx context.Context, id uint64, attempt uint32, fo
 	}
 	if about.GetNode() == 0 {
 		return attempt, fmt.Errorf("job %d has no attempt %d", id, attempt)
-	}
-	if about.GetRanks() == 0 {
-		return attempt, errors.New("--all must wait until every controller has been upgraded")
 	}
 	reader.pause = time.Duration(about.GetRanks()) * pollPerRank
 	var readers errgroup.Group

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"maps"
 	"strings"
 
 	"github.com/tidwall/btree"
@@ -88,4 +89,24 @@ func (s *State) submittedAs(user, key string) *Job {
 		return &Job{ID: spent.Job, Digest: spent.Digest}
 	}
 	return nil
+}
+
+// SubmittedButForPath returns the job that a submission repeats in all but [site.PathVariable], or 0.
+// Once a job's environment is no longer kept, it is found only if it had no such variable.
+func (s *State) SubmittedButForPath(c *Submit) site.JobID {
+	known := s.submittedAs(c.Spec.User, c.Key)
+	if known == nil {
+		return 0
+	}
+	earlier := *c
+	earlier.Spec.Env = map[string]string{}
+	maps.Copy(earlier.Spec.Env, c.Spec.Env)
+	delete(earlier.Spec.Env, site.PathVariable)
+	if path, set := known.Env[site.PathVariable]; set {
+		earlier.Spec.Env[site.PathVariable] = path
+	}
+	if !earlier.repeats(known) {
+		return 0
+	}
+	return known.ID
 }

@@ -192,3 +192,20 @@ func TestAWaitEndsOnlyWithItsJobItsTimeOrItsControllersMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyNamesTheSameJobFromAShellWithAnotherPath(t *testing.T) {
+	ada := start(t).Client(auth.NewClaims(auth.User, "ada"))
+	submit := func(key string, env map[string]string) (*pb.SubmitResponse, error) {
+		return ada.Submit(t.Context(), &pb.SubmitRequest{Spec: &pb.JobSpec{Gpus: 32, Env: env}, IdempotencyKey: key})
+	}
+	shells := map[string]map[string]string{"cron": nil, "venv": {site.PathVariable: "/venv"}, "conda": {site.PathVariable: "/conda"}}
+	for key, first := range shells {
+		id := must(submit(key, first)).GetId()
+		for name, env := range shells {
+			if again, err := submit(key, env); again.GetId() != id || !again.GetDuplicate() {
+				t.Errorf("from %s and then from %s: %v, %v", key, name, again, err)
+			}
+		}
+		refused(t, errOf(submit(key, map[string]string{"SEED": "2"})), connect.CodeFailedPrecondition, "different job")
+	}
+}

@@ -74,10 +74,11 @@ func (c *Config) launch(task wire.Task, spec Spec, account account) (launch, err
 	return l, nil
 }
 
-// pathWith returns the agent's PATH, after those of some directories that it lacks.
+// pathWith returns the agent's PATH, with some directories put first.
 func pathWith(first string) string {
 	own := filepath.SplitList(cmp.Or(os.Getenv("PATH"), "/usr/local/bin:/usr/bin:/bin"))
-	dirs := slices.DeleteFunc(filepath.SplitList(first), func(dir string) bool { return slices.Contains(own, dir) })
+	dirs := filepath.SplitList(first)
+	own = slices.DeleteFunc(own, func(dir string) bool { return slices.Contains(dirs, dir) })
 	return strings.Join(append(dirs, own...), ":")
 }
 

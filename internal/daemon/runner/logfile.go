@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -24,6 +25,9 @@ func (c *Config) logFile(task wire.Task, spec Spec) (string, error) {
 func (l *launch) redirect() error {
 	if l.LogFile == "" {
 		return nil
+	}
+	if rest, atHome := strings.CutPrefix(l.LogFile, "~/"); atHome { // no shell has expanded it in a job file, or after "--log="
+		l.LogFile = filepath.Join(l.Env["HOME"], rest)
 	}
 	if err := os.MkdirAll(filepath.Dir(l.LogFile), 0o777); err != nil { //nolint:gosec // the umask applies, as in a shell
 		return err

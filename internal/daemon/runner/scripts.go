@@ -1,10 +1,13 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
+	"time"
 
 	"splay/internal/base/wait"
 	"splay/internal/daemon/clock"
@@ -30,6 +33,8 @@ type checked struct {
 	Env []string `json:"env"`
 	// Fault says which script failed first, and how.
 	Fault string `json:"fault,omitempty"`
+	// ByPeerUntil is for how long of its run the task can be stopped because a peer has failed, and not for the time limit.
+	ByPeerUntil time.Duration `json:"by_peer_until,omitempty"`
 	// Over says that the epilog has run, and that the controllers have been told of any fault.
 	Over bool `json:"over,omitempty"`
 }
@@ -50,6 +55,9 @@ func (t *task) prolog(ctx context.Context, spec Spec, as account) error {
 	for name, value := range config.placement(t.Task, spec) {
 		t.checked.Env = append(t.checked.Env, name+"="+value)
 	}
+	if t.Nodes > 1 {
+		t.checked.ByPeerUntil = cmp.Or(spec.StopAfter, math.MaxInt64) - spec.Window
+	}
 	trying, cancel := t.whileWanted(ctx)
 	defer cancel()
 	began := clock.Now()
@@ -66,7 +74,8 @@ func (t *task) prolog(ctx context.Context, spec Spec, as account) error {
 
 // epilog runs the epilog of a task that has no process left, and returns its result. That is zero if ctx is done first.
 //
-// A task that failed on a node which then fails its check counts as lost, and so costs the job no retry.
+// A task that failed on a node which then fails its check counts as lost, and so costs the job no retry. So does a
+// rank that was stopped there before its time limit: a rank on a bad node often hangs, and it is its peers that fail.
 // Unlike an unfit node, a loss is bounded, so a job that itself breaks each of its nodes does not go round the site for ever.
 func (t *task) epilog(ctx context.Context, ended result) result {
 	if ended.State == 0 || !t.runner.config.hasScripts() {
@@ -77,6 +86,9 @@ func (t *task) epilog(ctx context.Context, ended result) result {
 	}
 	if t.checked.Env != nil && !t.checked.Over {
 		t.vacated.Store(true)
+		if len(t.runner.config.Epilog) > 0 { // A node that has failed its prolog must take no jobs while this runs.
+			t.tellFault(ctx)
+		}
 		t.runScript(ctx, "epilog", t.runner.config.Epilog, fmt.Sprint("SPLAY_EXIT_CODE=", ended.ExitCode))
 		t.tellFault(ctx)
 		if ctx.Err() != nil {
@@ -85,7 +97,8 @@ func (t *task) epilog(ctx context.Context, ended result) result {
 		t.checked.Over = true
 		_ = t.dir.save(epilogFile, t.checked) // without it, the next agent runs the epilog again
 	}
-	if t.checked.Fault != "" && ended.State == wire.TaskFailed {
+	stoppedEarly := ended.State == wire.TaskStopped && ended.Ran < t.checked.ByPeerUntil
+	if t.checked.Fault != "" && (ended.State == wire.TaskFailed || stoppedEarly) {
 		ended.State, ended.ExitCode = wire.TaskLost, 0
 	}
 	return ended

@@ -121,3 +121,29 @@ func TestTheEndWaitsForTheEpilogThroughARestartAndAnOutage(t *testing.T) {
 	s.expectEnd(wire.TaskDone, 0)
 	s.expect("prolog 2,3;command;epilog 0;epilog 0;", "its epilog failed")
 }
+
+func TestAFailedPrologSetsTheNodeAsideBeforeASlowEpilogEnds(t *testing.T) {
+	s := newScripted(t, "exit 1", "", "until [ -e go ]; do sleep 0.02; done", func(c *Config) { c.ScriptTimeout = time.Hour })
+	defer s.touch("go")
+	s.await("the node to call", func() bool { return s.fault.Load() != nil })
+}
+
+func TestOnlyARankThatIsStoppedBeforeItsLimitIsLostToAFailedEpilog(t *testing.T) {
+	for _, c := range []struct {
+		nodes      uint32
+		limit, ran time.Duration
+		want       wire.TaskState
+	}{
+		{2, 0, time.Hour, wire.TaskLost},
+		{2, time.Hour, time.Minute, wire.TaskLost},
+		{2, time.Hour, time.Hour - time.Second, wire.TaskStopped},
+		{1, 0, time.Hour, wire.TaskStopped},
+	} {
+		rank := &task{Task: wire.Task{Nodes: c.nodes}, runner: &Runner{config: Config{Epilog: []string{"false"}}}, wanted: t.Context()}
+		must(t, rank.prolog(t.Context(), Spec{StopAfter: c.limit, Window: c.limit / 60}, account{}))
+		rank.checked.Fault, rank.checked.Over = "its epilog failed", true
+		if got := rank.epilog(t.Context(), result{State: wire.TaskStopped, Ran: c.ran}); got.State != c.want {
+			t.Errorf("%+v: got %v", c, got.State)
+		}
+	}
+}
