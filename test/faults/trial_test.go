@@ -113,7 +113,10 @@ func (t *trial) drawSite() string {
 	if t.wired != nil {
 		nodes = wiredNodes
 	}
-	each := least
+	each, spare := least, 0
+	if t.curtailing {
+		spare = 2 * (peak - least) // for one protected job at full power
+	}
 	delay, loss := pick(t, 0.2, 0.5, 2, 10, 25), pick(t, 0, 0, 0.01, 0.05)
 	if t.gentle {
 		delay, loss = min(delay, 10), 0
@@ -125,7 +128,7 @@ func (t *trial) drawSite() string {
   "network": {"delay_ms": %v, "jitter_ms": %v, "loss": %v, "clock_drift_ppm": %d},
   "jobs": [{"name": "steady", "count": %d, "accelerators": 2, "period_s": %v, "duty": [0.5, 0.9], "start": %s},
            {"name": "gang", "count": 1, "accelerators": 6, "period_s": 1.3}]
-}`, t.seed, (stormUntil + recoveryTime).Seconds(), 4*nodes*(each+t.random.IntN(100)), nodes, pick(t, 3, 3, 5), feeders,
+}`, t.seed, (stormUntil + recoveryTime).Seconds(), 4*nodes*(each+t.random.IntN(100))+spare, nodes, pick(t, 3, 3, 5), feeders,
 		peak, floor, pick(t, 10, 50, 50, 100), delay, delay*pick(t, 0.1, 1), loss, pick(t, 200, 2000),
 		2*nodes-5, pick(t, 0.6, 1, 2), pick(t, `"scattered"`, `"locked"`))
 }
