@@ -107,7 +107,7 @@ func foundCommand(load loadController) *cobra.Command {
 const afterRestore = `
 The cluster comes up holding: the nodes that reach it go to their floors, and no job starts.
   1. Revoke again each token and node that was revoked after the backup.
-  2. Check "splay cap", correct the caps, and run "splay cap confirm WATTS".
+  2. Check "splay cap", correct the caps, order any newer curtailment again, and run "splay cap confirm WATTS".
   3. Check "splay jobs", cancel those that were cancelled or ran after the backup, and run "splay release".
 `
 

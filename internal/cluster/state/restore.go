@@ -46,6 +46,9 @@ const (
 // jobsSkipped is the least that a restore adds to the last job id, and more than any cluster gives out.
 const jobsSkipped = 1_000_000_000
 
+// curtailmentsSkipped is the same for the ids of curtailments.
+const curtailmentsSkipped = 1_000_000
+
 // SkipAhead readies a backup for founding a new cluster, and begins both holds. Ids and
 // versions that the old cluster gave out after the backup was made are passed over, so that
 // none comes to mean two things. The backup cannot know of an earlier restore
@@ -59,6 +62,7 @@ func (s *State) SkipAhead(now site.Time, luck uint64) {
 	s.head.LastJob = max(s.head.LastJob+jobsSkipped, site.JobID(s.head.Era)) + site.JobID(luck%jobsAtRandom)
 	s.head.PassedOver = append(slices.Clip(s.head.PassedOver), [2]site.JobID{first, s.head.LastJob})
 	s.head.LastNode += MaxNodes
+	s.head.LastCurtailment += curtailmentsSkipped * (1 + luck%attemptsAtRandom)
 	s.head.Revision = max(s.head.Revision+1<<30, uint64(now))
 	s.head.Origins = nil
 	s.head.QueueHeld = true

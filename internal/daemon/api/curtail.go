@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -163,19 +164,35 @@ func (n news) curtailments(replicated *state.State) []*pb.Curtailment {
 	if !shed.Needed(n.at, replicated) {
 		return nil
 	}
-	plan := shed.New(n.at, replicated, n.world)
+	plan, draw := shed.New(n.at, replicated, n.world), n.draws(replicated)
 	return each(plan.Outlooks, func(o shed.Outlook) *pb.Curtailment {
 		m := curtailmentOf(&o.Curtailment, n.at)
 		m.ShedJobs, m.ShortW, m.ProtectedCutW = uint32(o.Jobs), float64(o.Short), float64(o.ProtectedCut())
-		m.DrawW, m.SilentNodes = n.drawBeneath(o.Scope), uint32(plan.Silent(o.Scope))
+		m.DrawW, m.SilentNodes = draw(o.Scope), uint32(plan.Silent(o.Scope))
 		// Under the floors no grant proves it, so the leader must hear every node, and their readings must agree.
-		m.Met = plan.Proved(&o) || plan.Reckoned(&o) && n.leading && m.GetDrawW() <= m.GetCapW()*(1+readingsError)
+		m.Met = plan.Proved(&o) || plan.Reckoned(&o) && n.leading && m.DrawW != nil && m.GetDrawW() <= m.GetCapW()*(1+readingsError)
 		return m
 	})
 }
 
 // readingsError is the part by which a sum of readings may pass a bound that the true draw keeps.
 const readingsError = 0.02
+
+// draws returns what gives the measured draw beneath any scope, or nil if that is not known.
+func (n news) draws(replicated *state.State) func(curtail.Scope) *float64 {
+	limits := sync.OnceValue(func() []*pb.LimitStatus { return loadTree(replicated, n.wiring).statuses() })
+	return func(scope curtail.Scope) *float64 {
+		if scope.Limit == "" {
+			return n.drawBeneath(scope)
+		}
+		at, _ := replicated.Tree().Find(scope.Limit)
+		limit := limits()[at]
+		if meter := limit.GetMeter(); meter.GetStanding() == pb.MeterStanding_METER_STANDING_TRUSTED {
+			return meter.ReadingW
+		}
+		return limit.DrawW
+	}
+}
 
 // drawBeneath returns the measured draw of the site or a feeder, or nil if that is not known.
 func (n news) drawBeneath(scope curtail.Scope) *float64 {
@@ -245,7 +262,7 @@ func (s *service) GetFlex(ctx context.Context, q *pb.GetFlexRequest) (*pb.GetFle
 	flex := each(shed.Reaches(v.State, n.world, scope, time.Second, time.Minute, 10*time.Minute), func(r shed.Reach) *pb.Flex {
 		return &pb.Flex{WithinS: r.Within.Seconds(), SparingW: float64(r.Sparing), LowestW: float64(r.Lowest), Jobs: uint32(r.Jobs)}
 	})
-	return &pb.GetFlexResponse{Freshness: v.freshness, DrawW: n.drawBeneath(scope), Flex: flex}, nil
+	return &pb.GetFlexResponse{Freshness: v.freshness, DrawW: n.draws(v.State)(scope), Flex: flex}, nil
 }
 
 func curtailmentMetrics(m series, list []*pb.Curtailment) {

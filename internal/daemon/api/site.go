@@ -38,12 +38,13 @@ type news struct {
 	down    []site.NodeID
 	hosts   allocator.Counters
 	world   shed.World
+	wiring  controller.WiringNews
 }
 
 func (s *service) news(ctx context.Context) (news, error) {
 	return lookAfterRollCall(ctx, s, func(now mono.Time, c *controller.Controller) news {
 		known, leading := c.SiteNews()
-		return news{known, leading, c.Leader(), c.Time(now), c.State().Count(state.Running), c.Down(), c.Status(now).Counters, c.ShedWorld()}
+		return news{known, leading, c.Leader(), c.Time(now), c.State().Count(state.Running), c.Down(), c.Status(now).Counters, c.ShedWorld(), c.WiringNews()}
 	})
 }
 

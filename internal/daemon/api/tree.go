@@ -31,19 +31,26 @@ func (s *service) readTree(ctx context.Context, consistency pb.Consistency) (*lo
 	if err != nil {
 		return nil, err
 	}
-	t := &loadedTree{Tree: v.State.Tree(), view: v, division: v.State.Division()}
+	news, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) controller.WiringNews { return c.WiringNews() })
+	t := loadTree(v.State, news)
+	t.view = v
+	return t, err
+}
+
+func loadTree(replicated *state.State, news controller.WiringNews) *loadedTree {
+	t := &loadedTree{Tree: replicated.Tree(), division: replicated.Division()}
+	t.State = replicated
 	t.enrolled = make([]int, len(t.Elements))
-	for node := range v.State.Nodes(0) {
-		if rack := v.State.RackOf(node.Name); rack != nil && !node.Absent {
+	for node := range replicated.Nodes(0) {
+		if rack := replicated.RackOf(node.Name); rack != nil && !node.Absent {
 			i, _ := t.Find(rack.Name)
 			t.enrolled[i]++
 		}
 	}
-	news, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) controller.WiringNews { return c.WiringNews() })
 	if news.Tree == t.Tree && news.Heard {
 		t.news = news
 	}
-	return t, err
+	return t
 }
 
 // measured returns each element's own load, given that of its rack's nodes that are heard. The others count at their ceilings.
