@@ -65,3 +65,13 @@ The numbers are those of [the proofs' sections](limits-of-three-u.md).
 | 4. A large newcomer is slow beside a small job. | A job states its swing, as the proof grants, or splay remembers it from the last run. Also, the twins do not look alike until all 64 limits pass 900 W: raising one card's limit shows the exchange for under 2 kW. | A field of the job, which must be checked against its draw. |
 | 5. Jobs dip while they compute. | Tell the exchange by the interconnect's counters, by the hook, or by a stated swing. The proof assumes that only the draw is seen. | Another source of readings. |
 | 7. A fall that ballast holds passes the 3 U that is left. | Come down by that 3 U. The proof adds a bound on the time, which no promise asks for, and it has no argument for the dips. | Hours of ballast. |
+
+## What became of the designs
+
+The designs for silent nodes and failed accelerators were built or measured. One ended its row, two narrowed theirs, and one cost more than its bug. [The swing's](price-of-each-open-swing.md) have an entry of their own.
+
+Those for old disks, credentials and containing tasks are not built, and their rows stay open.
+
+- Three would each break a procedure that the last release documents, in the emergency that it is for: `splay cap confirm` after a restore, `trust-disk` with `operator.token`, and a cut with `curl`. Each of those bugs needs a second fault or a thief, and every such site would meet the break.
+- Nodes as witnesses of the controllers' disks, and a key for each machine, are new protocols. Nobody has tried them.
+- A PID namespace is the only design found that ends the row on containment. A pipe whose closing has the kernel kill one process group would narrow it, if the supervisor made one for each group that it found. That would be a fifth way of containing a task, and would still miss the newest groups.
