@@ -26,3 +26,9 @@ So a range is split at the submission into whole arrays and single jobs. A job's
 A chain of dependencies, each job after the one eight before it, needs no new mechanism. But one long job would then stall an eighth of the sweep, and a held one too. The admitter instead lets a window of the array's eligible jobs compete. The others are in no queue, so no room is kept for them and no ballast burns for them.
 
 The time to begin is the one condition that the applier leaves to the leader. If it checked, a clock that was set back would have it refuse the front job again and again, and nothing behind would start.
+
+## Figures
+
+With 100,000 jobs queued on 50,000 nodes, half of them dependent, one job's submission, start and end cost the applier and the admitter 99 to 131 µs (`BenchmarkTurnoverWithDependencies`). With no dependencies, 064e19d takes 188 to 235 µs. Those are three runs each, in turn, on a quiet machine. The gain is that of the new placement.
+
+A preparation, a sweep of six under `torchrun` with a limit of two, and an evaluation ran on real processes. The leader was killed in the sweep, and each step ran once.
