@@ -169,11 +169,15 @@ func (w *world) checkCap() {
 		out[m.feeder] += m.entitled()
 	}
 	for i, f := range w.book.Feeders {
-		if out[i] > f.Carries() || f.InForce != 0 && f.Reserved+out[i] > f.InForce {
+		most := f.Charge
+		if w.pooling {
+			most = f.Carries()
+		}
+		if out[i] > most || f.InForce != 0 && f.Reserved+out[i] > f.InForce {
 			w.fail("the nodes of feeder %d may draw %v, over its charge: %+v\n%v", i, out[i], f, w.fleet[1:])
 		}
 	}
-	if w.pooling && w.entitled() > w.book.Charges() {
+	if w.entitled() > w.book.Charges() {
 		w.fail("the nodes may draw %v, over the charges: %+v\n%v", w.entitled(), w.book, w.fleet[1:])
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"splay/internal/base/site"
 )
 
-var seeds = flag.Int("seeds", 150, "how many seeds the search of the ledger tries")
+var seeds = flag.Int("seeds", 300, "how many seeds the search of the ledger tries")
 
 const (
 	tick     = 20 * time.Millisecond
