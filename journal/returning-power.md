@@ -49,4 +49,4 @@ A band that begins where it should also reaches its top sooner. On the 480 jobs 
 
 At full size, the outage of 60 s now moves the draw by 4.3 MW in 5 s. Goodput is 0.970 for 0.918, the slowest job is at 0.948 for 0.714, and ballast is 1.7% for 2.0%.
 
-**Open: the end of a rest.** On the brief's site, after two minutes of a 200 ms round trip, the draw swung by 3.16 U. The nodes had kept their leases, so this is no rejoining. Each puts out its landing's ballast in one step as it may borrow again, the draw dips by 1.3 MW, and the band then rises as if it had not. Letting that ballast fade is the thing to try. Sites of 30 and 250 nodes did not show it, so it has no test, and I did not establish whether it is older than this change.
+**Open: the end of a rest.** On the brief's site, after two minutes of a 200 ms round trip, the draw swung by 3.16 U. The nodes had kept their leases, so this is no rejoining. Each puts out its landing's ballast in one step as it may borrow again, the draw dips by 1.3 MW, and the band then rises as if it had not. Letting that ballast fade is the thing to try. Sites of 30 and 250 nodes did not show it, and I did not establish whether it is older than this change. An independent checker (a model) later got 4.28 U after the same fault on 24 simulated nodes with jobs of one accelerator each, without tracing the cause. That is `TestTheEndOfASlowNetworkKeepsTheSwing`.

@@ -113,3 +113,18 @@ func TestBallastThatHoldsAFallKeepsTheThreeUThatIsLeft(t *testing.T) {
 		})
 	}
 }
+
+func TestALockedSweepWithLongCyclesKeepsTheSwingInItsSecondMinute(t *testing.T) {
+	stillSwings(t, "a sweep with long cycles swings in its second minute", `{"duration_s": 125, "settle_s": 60,
+		"site": {"cap_w": 337000, "nodes": 51, "accelerators_per_node": 8, "node_base_w": 2400, "surge": {"ratio": 1.25, "seconds": 60}},
+		"accelerator": {"peak_w": 700, "floor_w": 229, "idle_w": 70, "actuation_ms": 98, "overshoot": 0.05, "sensor_lag_ms": 100, "sensor_noise": 0.02},
+		"jobs": [{"name": "a", "count": 51, "accelerators": 8, "period_s": 22.34, "duty": 0.73, "jitter": 0.006,
+			"compute_w": 492, "exchange_w": 139, "hook": true, "start": "locked"}]}`)
+}
+
+// The swing is judged only from the instant at which the network recovers.
+func TestTheEndOfASlowNetworkKeepsTheSwing(t *testing.T) {
+	stillSwings(t, "the draw swings after a slow network has recovered", `{"seed": 2, "duration_s": 186, "settle_s": 125,
+		"site": {"cap_w": 720000, "nodes": 24, "accelerators_per_node": 20}, "jobs": [{"name": "a", "count": 480, "accelerators": 1}],
+		"events": [{"at_s": 35, "do": "set_network", "delay_ms": 100, "jitter_ms": 0.2, "for_s": 90}]}`)
+}
