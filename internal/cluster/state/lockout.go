@@ -40,11 +40,21 @@ func (s *State) setLockedOut(id site.NodeID, locked bool) Result {
 	return Result{Node: id}
 }
 
-// unlockHeard reserves the floors of the locked-out nodes that a command shows to be running after all. One that does not fit takes no job.
+// unlockHeard reserves the floors of the locked-out nodes that a command shows to be running after all. They draw those
+// whether or not the caps have room. A node that has not reported since a restore is only not known to be off, and is never forced in.
 func (s *State) unlockHeard() {
 	for _, changed := range slices.Clip(s.changes.Nodes) {
-		if changed.LockedOut && !changed.Off && !changed.Removed {
-			s.setLockedOut(changed.ID, false)
+		if !changed.LockedOut || changed.Off || changed.Removed {
+			continue
 		}
+		s.setLockedOut(changed.ID, false)
+		node := s.Node(changed.ID)
+		if node == nil || !node.LockedOut || node.Unreported {
+			continue
+		}
+		next := *node
+		next.LockedOut = false
+		next.Ticket = s.head.Book.ForceEnrol(node.Feeder, next.Reserved())
+		s.putNode(node, &next)
 	}
 }

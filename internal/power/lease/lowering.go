@@ -62,6 +62,16 @@ func (b *Book) ForceCap(scope curtail.Scope, watts site.Watts, surge site.Surge)
 	b.editLowering(scope, func(l *Lowering) { l.Ordered, l.Rated = watts, surge })
 }
 
+// ForceEnrol is Enrol for a node that draws its floor whether or not that fits. A cap that it passes is then one under the floors.
+func (b *Book) ForceEnrol(id site.FeederID, floor site.Watts) (ticket uint64) {
+	f := b.Feeders[id]
+	b.Lowering, f.Lowering = b.Standing(), f.Standing()
+	f.Floors += floor
+	b.Enrolled++
+	b.write(id, f)
+	return b.Enrolled
+}
+
 // Lower holds the site's cap or a feeder's down for a curtailment, or with 0 lets it go.
 func (b *Book) Lower(scope curtail.Scope, watts site.Watts, surge site.Surge) {
 	b.editLowering(scope, func(l *Lowering) { l.To, l.Surge = watts, surge })
