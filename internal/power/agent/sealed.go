@@ -77,7 +77,7 @@ func (a *Agent) mayStart(task wire.Task) bool {
 		return true
 	}
 	// A task that is to stop starts nothing. To hold back one that an earlier agent was given would end it.
-	given := task.Since <= a.since || a.runs != nil && a.runs(task.Job, task.Attempt) || a.waiting != nil && a.waiting(task.Job, task.Attempt)
+	given := task.Since <= a.since || a.runs != nil && a.runs(task.Job, task.Attempt)
 	return a.seal.adopts || task.Stop || given
 }
 
