@@ -44,6 +44,7 @@ type Leases struct {
 // holding is one node's latest entitlement, and the stretch that is under way.
 type holding struct {
 	entitlement  lease.Entitlement
+	orphan       lease.Entitlement // see [Leases.Orphan]
 	floor, watts site.Watts
 	gap          site.Watts // a stretch that is this far under the floor has no row
 	from         time.Duration
@@ -57,12 +58,37 @@ type holding struct {
 // changes returns when the node's watts or its lease next change with no news, after an instant.
 func (h *holding) changes(after time.Duration) time.Duration {
 	e, next := &h.entitlement, agenda.Never
-	for _, at := range [...]mono.Time{e.Until, e.Expiry, e.From} {
+	for _, at := range [...]mono.Time{e.Until, e.Expiry, e.From, h.orphan.Until, h.orphan.Expiry} {
 		if time.Duration(at) > after {
 			next = min(next, time.Duration(at))
 		}
 	}
 	return next
+}
+
+// at returns whether the node has a lease at an instant, and its watts.
+func (h *holding) at(at time.Duration) (leased bool, watts site.Watts) {
+	now := mono.Time(at)
+	watts = h.entitlement.At(now)
+	if now < h.orphan.Until {
+		watts = max(watts, h.orphan.Watts)
+	}
+	return now < max(h.entitlement.Expiry, h.orphan.Expiry), watts
+}
+
+// Orphan takes it that a node's agent has died. Its lease stays in force until it expires, whatever less the next agent
+// holds meanwhile: the guard goes on under it, and so it counts toward the cap.
+func (l *Leases) Orphan(node int) {
+	h := &l.nodes[node-l.first]
+	if h.entitlement.Until > h.orphan.Until {
+		h.orphan = h.entitlement
+	}
+}
+
+// Expiry returns when the last of a node's leases ends.
+func (l *Leases) Expiry(node int) time.Duration {
+	h := &l.nodes[node-l.first]
+	return time.Duration(max(h.entitlement.Expiry, h.orphan.Expiry))
 }
 
 // Lease returns the entitlement of a node that holds watts above its floor until expiry, and has no allocation.
@@ -115,7 +141,7 @@ func (l *Leases) Follow(to time.Duration) {
 	}
 	for i, at := l.expiries.First(); at < to; i, at = l.expiries.First() {
 		h := &l.nodes[i]
-		if h.entitlement.At(mono.Time(at)) != h.watts || h.leased && h.entitlement.Expiry <= mono.Time(at) {
+		if leased, watts := h.at(at); watts != h.watts || h.leased && !leased {
 			l.now = max(l.now, at)
 			l.set(i, Step{})
 		}
@@ -136,7 +162,7 @@ func rowsBefore(at time.Duration) int { return int((at + Interval - 1) / Interva
 func (l *Leases) set(i int, step Step) {
 	l.list(i)
 	h := &l.nodes[i]
-	leased, watts := time.Duration(h.entitlement.Expiry) > l.now, h.entitlement.At(mono.Time(l.now))
+	leased, watts := h.at(l.now)
 	switch {
 	case leased && h.lapsed:
 		h.lapsed, h.counted, step.Lapsed = false, max(h.counted, rowsBefore(l.now)), -1

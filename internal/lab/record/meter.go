@@ -210,3 +210,6 @@ func (m *Meter) Finish() (*Run, error) {
 	}
 	return run, m.grants.Flush()
 }
+
+// Leases returns what the meter knows of the nodes' leases.
+func (m *Meter) Leases() *Leases { return m.leases }

@@ -75,7 +75,7 @@ func Row(job *scenario.Job) record.Job {
 // plant has not passed.
 func (r *Rig) Hold(at time.Duration, node int, e lease.Entitlement) {
 	r.Meter.Hold(at, node, e)
-	r.Plant.Node(node).Leased(at, time.Duration(e.Expiry), e.Allocation)
+	r.Plant.Node(node).Leased(at, r.Meter.Leases().Expiry(node), e.Allocation)
 }
 
 // Note puts a value into an extra column of power.csv.

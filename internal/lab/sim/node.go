@@ -102,6 +102,9 @@ func (n *node) revive() {
 	if n.unpowered > 0 {
 		n.curtailed = agent.Curtailed{}
 	}
+	if n.agent != nil && n.killed > 0 && n.unpowered == 0 {
+		w.Meter.Leases().Orphan(n.index)
+	}
 	if n.unpowered+n.killed > 0 {
 		n.agent = nil
 	} else if n.agent == nil {
