@@ -52,6 +52,10 @@ func (h *Host) callFits() {
 	if changed == 0 || h.listed < changed || !h.fitsDue() {
 		return
 	}
+	// A server of the last release knows of no ceiling, and would lift those of the nodes that came to it.
+	if slices.ContainsFunc(h.voucher.Peers(), h.servesWithoutCover) {
+		return
+	}
 	fit, patient := Fit{Changed: changed}, l.ran-l.fitting.since < fitWithin
 	for _, n := range h.nodes {
 		if n == nil || !n.outlet.Limited() || n.fitted == changed || n.Weight == 0 {
