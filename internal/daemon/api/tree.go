@@ -61,6 +61,17 @@ func (t *loadedTree) measured(heard func(rack int) site.Watts) func(int) site.Wa
 	}
 }
 
+// carried is [wiring.Tree.Carried], except that a limit with a meter has the other load that is kept for it.
+func (t *loadedTree) carried(lost []int, own func(int) site.Watts) (carried []site.Watts, dark []int) {
+	carried, dark = t.Carried(lost, own)
+	for _, m := range t.division.Metered {
+		if i, known := t.Find(m.Name); known && carried[i] > 0 {
+			carried[i] = max(carried[i]+m.Excess, 0)
+		}
+	}
+	return carried, dark
+}
+
 func (t *loadedTree) drawn(rack int) site.Watts   { return t.news.Racks[rack].Draw }
 func (t *loadedTree) granted(rack int) site.Watts { return t.news.Racks[rack].Granted }
 
@@ -121,8 +132,8 @@ func (t *loadedTree) statuses() []*pb.LimitStatus {
 	if t.news.Tree == nil {
 		return rows
 	}
-	drawn, _ := t.Carried(t.Down, t.measured(t.drawn))
-	granted, _ := t.Carried(t.Down, t.measured(t.granted))
+	drawn, _ := t.carried(t.Down, t.measured(t.drawn))
+	granted, _ := t.carried(t.Down, t.measured(t.granted))
 	for i, row := range rows {
 		row.DrawW, row.GrantedW = new(float64(drawn[i])), new(float64(granted[i]))
 		row.Binding, row.Level = float64(t.news.Bindings[i].Part), min(max(float64(t.news.Bindings[i].Level), 0), 1)
@@ -204,7 +215,7 @@ func (s *service) TryLosses(ctx context.Context, q *pb.TryLossesRequest) (*pb.Tr
 		return nil, invalid("the wiring states %d losses, and at most %d can be tried at once; name one", len(losses), lossesShown)
 	}
 	response, floors := &pb.TryLossesResponse{Freshness: t.freshness}, t.State.Fixed()
-	before, _ := t.Carried(nil, t.atCeilings(floors, false))
+	before, _ := t.carried(nil, t.atCeilings(floors, false))
 	for _, lost := range losses {
 		response.Outcomes = append(response.Outcomes, t.outcome(lost, floors, before))
 	}
@@ -226,12 +237,12 @@ func (t *loadedTree) atCeilings(floors wiring.Fixed, reserve bool) func(int) sit
 func (t *loadedTree) outcome(lost []int, floors wiring.Fixed, before []site.Watts) *pb.LossOutcome {
 	outcome := &pb.LossOutcome{Loss: &pb.Loss{Limits: t.Names(lost)}}
 	outcome.Stated = slices.ContainsFunc(t.Losses, func(stated []int) bool { return slices.Equal(stated, lost) })
-	settled, dark := t.Carried(lost, t.atCeilings(floors, false))
-	atOnce, _ := t.Carried(lost, t.atCeilings(floors, true))
-	least, _ := t.Carried(lost, func(i int) site.Watts { return t.Own(i, 0, floors) })
+	settled, dark := t.carried(lost, t.atCeilings(floors, false))
+	atOnce, _ := t.carried(lost, t.atCeilings(floors, true))
+	least, _ := t.carried(lost, func(i int) site.Watts { return t.Own(i, 0, floors) })
 	var drawn []site.Watts
 	if t.news.Tree != nil {
-		drawn, _ = t.Carried(lost, t.measured(t.drawn))
+		drawn, _ = t.carried(lost, t.measured(t.drawn))
 	}
 	for _, i := range dark {
 		outcome.DarkNodes += uint32(t.Elements[i].Nodes)
