@@ -103,6 +103,9 @@ func (c *Controller) updateHost() {
 			u.Removed = append(u.Removed, id)
 		} else {
 			outlet, rack := c.state.Outlet(node)
+			if c.state.RackOf(node.Name) == nil {
+				rack = len(c.state.Wiring().Racks) // a restore's wiring may leave a node out
+			}
 			u.Nodes = append(u.Nodes, allocator.Node{
 				ID: id, Feeder: node.Feeder, Hardware: node.Hardware, Assignment: node.Assignment, Era: node.Era, Counted: node.Counted(),
 				Weight: node.Weight(), Weighed: node.Weighed, Stopped: node.Stopped, LastStop: node.LastStop, Fenced: node.BeingFenced(), Outlet: outlet, Rack: uint32(rack),

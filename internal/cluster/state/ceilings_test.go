@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/power/curtail"
 	"splay/internal/power/wiring"
 )
 
@@ -91,6 +92,24 @@ func TestALowerLimitWaitsForTheNeighboursOfASilentNode(t *testing.T) {
 	s.has(0, 6000)
 	s.must(lower(0))
 	s.has(6000, 24_000)
+}
+
+func TestARenamingUndoesNoReportAndNoComingCurtailment(t *testing.T) {
+	s := newWiredSite(t, 24_000)
+	fedBy := func(name string) Command {
+		c := oneRack("r", 24_000)
+		c.SetWiring.Limits = []wiring.Limit{{Name: name, Supply: wiring.Supply{Hard: 30_000}}, {Name: "b", Supply: wiring.Supply{Hard: 30_000}}}
+		c.SetWiring.Racks[0].Supply.Cords = []wiring.Cord{{To: name}, {To: "b"}}
+		return c
+	}
+	s.must(fedBy("a"))
+	s.must(Command{Sources: &Sources{Down: []string{"a"}}})
+	s.refuses(fedBy("ups-a"), "is down")
+	s.must(Command{Sources: &Sources{Sound: []string{"a"}}})
+	s.must(Command{Curtail: &Curtail{Scope: curtail.Scope{Limit: "r"}, Intervals: []Interval{{Watts: 14_000, In: time.Hour}}, Operator: true}})
+	s.refuses(oneRack("renamed", 24_000), "has curtailment")
+	s.must(Command{EndCurtailment: &EndCurtailment{ID: s.Curtailments()[0].ID, Operator: true}})
+	s.must(oneRack("renamed", 24_000))
 }
 
 func TestARevokedNodeKeepsItsCeilingUntilItIsRemoved(t *testing.T) {

@@ -270,7 +270,7 @@ func (s *State) setWiring(at site.Time, w *Wiring) Result {
 	if s.head.Book.Held {
 		refusal = s.listAbsent(at, w)
 	} else {
-		refusal = first(s.uncovered(next), next.overloaded(s.fixed(next, nil, "")), s.dropsLowered(next))
+		refusal = first(s.uncovered(next), next.overloaded(s.fixed(next, nil, "")), s.dropsOrders(at, next))
 	}
 	if refusal != nil {
 		return Result{Refusal: refusal}
@@ -281,10 +281,21 @@ func (s *State) setWiring(at site.Time, w *Wiring) Result {
 }
 
 // dropsLowered refuses a wiring that lacks a limit which is lowered, since a change of name would silently lift that cap.
-func (s *State) dropsLowered(next *wired) *Refusal {
+// dropsOrders refuses a wiring that would silently undo what has been ordered or reported of a limit, as by renaming it.
+func (s *State) dropsOrders(at site.Time, next *wired) *Refusal {
 	for _, order := range s.head.Division.Lowered {
 		if next.hard(order.Name) == 0 {
 			return refuse(Conflict, "limit %q is lowered to %v, and this wiring gives it no hard figure; first lift that cap, or end its curtailment", order.Name, order.Watts)
+		}
+	}
+	for _, c := range s.head.Curtailments {
+		if c.Scope.Limit != "" && at < c.Course.Until && next.hard(c.Scope.Limit) == 0 {
+			return refuse(Conflict, "limit %q has curtailment %d, and this wiring gives it no hard figure; first end that curtailment", c.Scope.Limit, c.ID)
+		}
+	}
+	for _, name := range s.head.Division.Down {
+		if _, kept := next.Find(name); !kept {
+			return refuse(Conflict, "limit %q is down, and this wiring leaves it out; keep its name until it is reported sound", name)
 		}
 	}
 	return nil

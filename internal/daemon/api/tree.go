@@ -23,6 +23,7 @@ type loadedTree struct {
 	view
 	division *state.Division
 	enrolled []int                 // by rack
+	silent   []site.Watts          // by rack: the most that its nodes that are not heard may draw
 	news     controller.WiringNews // none unless it is of this tree
 }
 
@@ -49,16 +50,37 @@ func loadTree(replicated *state.State, news controller.WiringNews) *loadedTree {
 	}
 	if news.Tree == t.Tree && news.Heard {
 		t.news = news
+		t.silent = t.unheard()
 	}
 	return t
 }
 
-// measured returns each element's own load, given that of its rack's nodes that are heard. The others count at their ceilings.
-func (t *loadedTree) measured(heard func(rack int) site.Watts) func(int) site.Watts {
-	return func(i int) site.Watts {
-		ceiling, _ := t.Ceiling(i, t.division.Shares)
-		return t.Elements[i].Other + heard(i) + ceiling*site.Watts(max(t.enrolled[i]-t.news.Racks[i].Nodes, 0))
+// unheard works out silent. Only the number of a rack's nodes that are heard is known, so the others are taken to be those that may draw the most.
+func (t *loadedTree) unheard() []site.Watts {
+	held := map[site.NodeID]site.Watts{}
+	for _, holdout := range t.division.Holdouts {
+		held[holdout.Node] = holdout.Watts
 	}
+	bounds, sums := make([][]site.Watts, len(t.Elements)), make([]site.Watts, len(t.Elements))
+	for node := range t.State.Nodes(0) {
+		if rack := t.State.RackOf(node.Name); rack != nil && !node.Off && !node.LockedOut {
+			i, _ := t.Find(rack.Name)
+			ceiling, _ := t.Ceiling(i, t.division.Shares)
+			bounds[i] = append(bounds[i], max(ceiling, node.Reserved(), held[node.ID]))
+		}
+	}
+	for i, rack := range bounds {
+		slices.Sort(rack)
+		for _, bound := range rack[min(t.news.Racks[i].Nodes, len(rack)):] {
+			sums[i] += bound
+		}
+	}
+	return sums
+}
+
+// measured returns each element's own load, given that of its rack's nodes that are heard.
+func (t *loadedTree) measured(heard func(rack int) site.Watts) func(int) site.Watts {
+	return func(i int) site.Watts { return t.Elements[i].Other + heard(i) + t.silent[i] }
 }
 
 // carried is [wiring.Tree.Carried], except that a limit with a meter has the other load that is kept for it.
@@ -136,7 +158,9 @@ func (t *loadedTree) statuses() []*pb.LimitStatus {
 	granted, _ := t.carried(t.Down, t.measured(t.granted))
 	for i, row := range rows {
 		row.DrawW, row.GrantedW = new(float64(drawn[i])), new(float64(granted[i]))
-		row.Binding, row.Level = float64(t.news.Bindings[i].Part), min(max(float64(t.news.Bindings[i].Level), 0), 1)
+		if !row.GetDown() {
+			row.Binding, row.Level = float64(t.news.Bindings[i].Part), min(max(float64(t.news.Bindings[i].Level), 0), 1)
+		}
 	}
 	return rows
 }
@@ -215,7 +239,7 @@ func (s *service) TryLosses(ctx context.Context, q *pb.TryLossesRequest) (*pb.Tr
 		return nil, invalid("the wiring states %d losses, and at most %d can be tried at once; name one", len(losses), lossesShown)
 	}
 	response, floors := &pb.TryLossesResponse{Freshness: t.freshness}, t.State.Fixed()
-	before, _ := t.carried(nil, t.atCeilings(floors, false))
+	before, _ := t.carried(t.Down, t.atCeilings(floors, false))
 	for _, lost := range losses {
 		response.Outcomes = append(response.Outcomes, t.outcome(lost, floors, before))
 	}
@@ -233,9 +257,12 @@ func (t *loadedTree) atCeilings(floors wiring.Fixed, reserve bool) func(int) sit
 	}
 }
 
-// outcome tries one loss. before is what each element carries at the nodes' ceilings while all is sound.
+// outcome tries one loss, on top of what is down. before is what each element now carries at the nodes' ceilings.
 func (t *loadedTree) outcome(lost []int, floors wiring.Fixed, before []site.Watts) *pb.LossOutcome {
 	outcome := &pb.LossOutcome{Loss: &pb.Loss{Limits: t.Names(lost)}}
+	if len(t.Down) > 0 {
+		lost = slices.Compact(slices.Sorted(slices.Values(slices.Concat(lost, t.Down))))
+	}
 	outcome.Stated = slices.ContainsFunc(t.Losses, func(stated []int) bool { return slices.Equal(stated, lost) })
 	settled, dark := t.carried(lost, t.atCeilings(floors, false))
 	atOnce, _ := t.carried(lost, t.atCeilings(floors, true))

@@ -74,3 +74,12 @@ func TestALossIsTriedAndACutUnderTheFloorsSaysWhatIsLeft(t *testing.T) {
 		t.Errorf("a cut under the floors was answered %q", pending)
 	}
 }
+
+func TestALossIsTriedOnTopOfWhatIsDown(t *testing.T) {
+	operator, ctx := redundant(t), t.Context()
+	must(operator.Report(ctx, time.Now(), nil, []string{"b"}))
+	outcome := must(operator.TryLosses(ctx, &pb.TryLossesRequest{})).GetOutcomes()[0]
+	if outcome.GetStated() || outcome.GetDarkNodes() != 4 {
+		t.Errorf("with b down, the loss of a comes to %v", outcome)
+	}
+}

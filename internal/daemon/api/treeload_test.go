@@ -1,0 +1,35 @@
+package api
+
+import (
+	"testing"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/power/level"
+	"splay/internal/power/wire"
+	"splay/internal/power/wiring"
+)
+
+func TestADrawCountsHoldoutsAndMetersButNoNodeThatIsOff(t *testing.T) {
+	s := state.New(state.DefaultLeast)
+	apply := func(c state.Command) {
+		t.Helper()
+		if result, _ := s.Apply(&c); result.Refusal != nil {
+			t.Fatal(result.Refusal)
+		}
+	}
+	for _, name := range []string{"n1", "n2", "n3"} {
+		apply(state.Command{Enrol: &state.NodeSpec{Name: name, Hardware: site.Hardware{Accelerators: 4, Floor: 500, Peak: 2000}}})
+	}
+	apply(state.Command{SetWiring: &state.Wiring{Racks: []state.Rack{{Name: "r", Nodes: "n[1-3]", NodePeak: 8000, Supply: wiring.Supply{Hard: 20_000, Other: 5000}}}}})
+	apply(state.Command{Down: &state.Down{Node: 3}})
+
+	tree := &loadedTree{Tree: s.Tree(), division: new(*s.Division())}
+	tree.State = s
+	tree.division.Holdouts, tree.division.Metered = []state.Holdout{{Node: 2, Watts: 7000}}, []state.Metered{{Name: "r", Excess: -4000}}
+	tree.news.Tree, tree.news.Racks, tree.news.Bindings = s.Tree(), []wire.RackLoad{{Nodes: 1, Draw: 3000}}, make([]level.Binding, 1)
+	tree.silent = tree.unheard()
+	if got := tree.statuses()[0].GetDrawW(); got != 3000+7000+1000 {
+		t.Errorf("the draw is %v W", got)
+	}
+}
