@@ -92,7 +92,7 @@ func New(now site.Time, s *state.State, world World) *Plan {
 	p := &Plan{now: now, state: s, world: world, marks: map[site.JobID]state.Shedding{}}
 	sums := map[curtail.Scope]state.Beneath{}
 	for _, c := range slices.Concat(s.CapsUnderFloors(), s.Curtailments()) {
-		if c.Course.Over(now) || c.Scope.Limit != "" && s.CheckScope(c.Scope) != nil { // the wiring no longer has it
+		if c.Course.Over(now) && c.Course.Depth(now.Add(-curtail.Linger), now) == 0 || c.Scope.Limit != "" && s.CheckScope(c.Scope) != nil { // the wiring no longer has it
 			continue
 		}
 		if _, known := sums[c.Scope]; !known {
@@ -197,7 +197,7 @@ func (o *Outlook) step(now site.Time) state.Lowered {
 	course := o.Course
 	early := min(course.Down/earlyPart, mostEarly)
 	course.By, course.Down = course.By.Add(-early-lead), course.Down-early
-	depth := course.Depth(now, now)
+	depth := course.Depth(now.Add(-curtail.Linger), now)
 	if depth == 0 || o.ID == 0 {
 		return state.Lowered{Scope: o.Scope}
 	}

@@ -111,3 +111,15 @@ func TestANewProtectedJobCountsOnlyOnceEveryNodeHasMadeRoom(t *testing.T) {
 		t.Errorf("its ceilings were %v, and the Cut is %+v", got, r.Book().Cuts[0])
 	}
 }
+
+func TestAJobThatIsStoppingIsKilledInTimeForALaterOrder(t *testing.T) {
+	r := newRig(t)
+	r.run(state.Spec{Accelerators: 8, Preemptible: true, Grace: 10 * time.Minute})
+	r.order(state.Interval{Watts: 15000})
+	r.plan(World{})
+	r.order(state.Interval{Watts: 15000, In: time.Minute})
+	r.plan(World{})
+	if task := r.Node(1).Assignment.Tasks[0]; !task.Stop || task.KillAt == 0 || task.KillAt > r.now.Add(time.Minute) {
+		t.Errorf("its task is %+v", task)
+	}
+}

@@ -121,7 +121,7 @@ func sooner(a, b state.Shedding) state.Shedding {
 	return a
 }
 
-// sheds returns the running jobs whose marks are to change, or whose time has come.
+// sheds returns the jobs whose marks are to change, or whose time has come.
 func (p *Plan) sheds() (sheds []state.Shed) {
 	for job := range p.state.Jobs(state.Running) {
 		mark := p.marks[job.ID]
@@ -134,6 +134,12 @@ func (p *Plan) sheds() (sheds []state.Shed) {
 			changed = job.Shedding.At == 0 || job.Shedding.At > p.now
 		}
 		if changed && len(sheds) < mostSheds {
+			sheds = append(sheds, state.Shed{Job: job.ID, Attempt: job.AttemptNumber, Shedding: mark})
+		}
+	}
+	for job := range p.state.Jobs(state.Stopping) {
+		if mark := p.marks[job.ID]; mark.KillAt != 0 && mark.KillAt != job.Shedding.KillAt && len(sheds) < mostSheds {
+			mark.At = min(mark.At, job.Shedding.At)
 			sheds = append(sheds, state.Shed{Job: job.ID, Attempt: job.AttemptNumber, Shedding: mark})
 		}
 	}

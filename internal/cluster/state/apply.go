@@ -218,7 +218,7 @@ func (s *State) applyBatch(c *Command) {
 	}
 	for _, end := range c.Ends {
 		s.outdateWork(end)
-		s.shedByNode(c.At, end)
+		end = s.shedByNode(c.At, end)
 		s.end(c.At, end)
 	}
 	if c.Skip != 0 {

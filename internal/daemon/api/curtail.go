@@ -165,7 +165,7 @@ func (n news) curtailments(replicated *state.State) []*pb.Curtailment {
 		return nil
 	}
 	plan, draw := shed.New(n.at, replicated, n.world), n.draws(replicated)
-	return each(plan.Outlooks, func(o shed.Outlook) *pb.Curtailment {
+	return each(slices.DeleteFunc(plan.Outlooks, func(o shed.Outlook) bool { return o.Course.Over(n.at) }), func(o shed.Outlook) *pb.Curtailment {
 		m := curtailmentOf(&o.Curtailment, n.at)
 		m.ShedJobs, m.ShortW, m.ProtectedCutW = uint32(o.Jobs), float64(o.Short), float64(o.ProtectedCut())
 		m.DrawW, m.SilentNodes = draw(o.Scope), uint32(plan.Silent(o.Scope))

@@ -84,6 +84,7 @@ func (a *Agent) followSchedule(now mono.Time) {
 		return
 	}
 	earliest, latest := c.clock.Bounds(now)
+	earliest = earliest.Add(-curtail.Linger)
 	before := len(c.ceilings)
 	c.ceilings = c.schedule.Ceilings(c.ceilings[:0], earliest, latest.Add(2*lease.Term+a.hw.Actuation+a.writing()))
 	c.coming = c.schedule.Ceilings(c.coming[:0], earliest, latest.Add(unattended))

@@ -11,6 +11,9 @@ import (
 // Forever is the Until of a curtailment that lasts until somebody ends it. It leaves room to add a ramp.
 const Forever = site.Time(math.MaxInt64 / 4 * 3)
 
+// Linger is how much later than its course a curtailment is let go, since the site clock may be a little fast.
+const Linger = 500 * time.Millisecond
+
 // Scope is what a curtailment bounds: a feeder, a named limit, or with neither the whole site.
 type Scope struct {
 	OnFeeder bool          `cbor:"1,keyasint,omitempty"`

@@ -64,14 +64,14 @@ type Reading struct {
 	Asked, Answered mono.Time
 }
 
-// driftPart is the part of a span by which two clocks may come to differ. Each may be 2,000 ppm out.
-const driftPart = 250
+// DriftPart is the part of a span by which two clocks may come to differ. Each may be 2,000 ppm out.
+const DriftPart = 250
 
 // Bounds returns the earliest and the latest that the site clock can show at an instant. A node begins a cut by the latest,
 // and ends it by the earliest. After an hour with no word it is so 14 s early on the way down, and as late on the way up.
 func (r Reading) Bounds(now mono.Time) (earliest, latest site.Time) {
 	least, most := now.Sub(r.Answered), now.Sub(r.Asked)
-	return r.Site.Add(least - least/driftPart), r.Site.Add(most + most/driftPart)
+	return r.Site.Add(least - least/DriftPart), r.Site.Add(most + most/DriftPart)
 }
 
 // Ceiling is how far a node must go toward a Cut's limits by itself.
