@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"splay/test/openbug"
 )
 
 // Node a holds all that the cap leaves beside the idle node b, so b has to wait for its floor of 4.8 kW.
@@ -48,5 +46,7 @@ func TestAJobWaitsUntilItsIdleNodeHasItsFloorBack(t *testing.T) {
 			held = watts // above the floor
 		}
 	}
-	openbug.Expect(t, "a simulated node starts a job on a floor that it has lent", held < 0, "it lacked %.0f W of its floor", -held)
+	if held < 0 {
+		t.Errorf("the job began while its node lacked %.0f W of its floor", -held)
+	}
 }
