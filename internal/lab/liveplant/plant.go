@@ -18,6 +18,7 @@ import (
 	"splay/internal/daemon/child"
 	"splay/internal/daemon/clock"
 	"splay/internal/lab/plant"
+	"splay/internal/lab/record"
 	"splay/internal/lab/scenario"
 	"splay/internal/power/lease"
 	"splay/internal/power/wire"
@@ -253,6 +254,6 @@ func (p *Plant) SetPower(index int, on bool) {
 	p.nodes[index-p.first].SetPower(on)
 	if !on {
 		p.nodes[index-p.first].Leased(p.now, 0, 0)
-		p.readout.Holds = append(p.readout.Holds, Hold{At: p.now, Node: index})
+		p.readout.Holds = append(p.readout.Holds, Hold{p.now, index, record.Unpowered(p.scenario.HardwareOf(index))})
 	}
 }
