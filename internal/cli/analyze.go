@@ -47,8 +47,8 @@ period, duty and swing, and how far the jobs are in step. A LOG of - is standard
 
 // run analyzes the logs at paths. The zero flags print text.
 func (f *analyzeFlags) run(cmd *cobra.Command, paths []string) error {
-	if f.output != "" && f.output != "text" && f.output != "json" {
-		return badInput(fmt.Errorf("--output: %q is not text or json", f.output))
+	if err := checkOutput(f.output); err != nil {
+		return badInput(err)
 	}
 	paths, nodes, err := f.withNodes(paths)
 	if err != nil {
@@ -110,6 +110,17 @@ func (f *analyzeFlags) print(cmd *cobra.Command, result *analyze.Result) error {
 	if f.output != "json" {
 		return result.Print(cmd.OutOrStdout(), remote.Plain)
 	}
+	return printJSON(cmd, result)
+}
+
+func checkOutput(format string) error {
+	if format != "" && format != "text" && format != "json" {
+		return fmt.Errorf("--output: %q is not text or json", format)
+	}
+	return nil
+}
+
+func printJSON(cmd *cobra.Command, result any) error {
 	encoder := json.NewEncoder(cmd.OutOrStdout())
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(result)

@@ -8,6 +8,7 @@ func linuxCommands() []*cobra.Command {
 		simCommand(),
 		compareCommand(),
 		sweepCommand(),
+		planCommand(),
 		upCommand(),
 		benchCommand(),
 		controllerCommand(),

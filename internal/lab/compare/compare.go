@@ -56,7 +56,7 @@ func drawPanels(s *scenario.Scenario, runs []*record.Run) []chart.Panel {
 	var panels []chart.Panel
 	low, high := math.Inf(1), 0.0
 	for _, run := range runs {
-		draw := chart.Series{Colour: colours[run.Policy]}
+		draw := chart.Series{Colour: Colours[run.Policy]}
 		ceiling := chart.Series{Name: "cap", Colour: boundColour, Style: chart.Dashed}
 		rows := run.Settled()
 		for i, row := range rows {
@@ -102,7 +102,7 @@ func tradeoffPanel(s *scenario.Scenario, groups [][]*trial, report *Report) char
 	panel := chart.Panel{XLabel: "swing in the worst minute, " + unit + "    (* broke a promise)", YLabel: "goodput"}
 	widest := 0.0
 	for i, trials := range groups {
-		series := chart.Series{Name: trials[0].policy, Colour: colours[trials[0].policy], Style: chart.Dots}
+		series := chart.Series{Name: trials[0].policy, Colour: Colours[trials[0].policy], Style: chart.Dots}
 		if len(report.Results[i].Broken) > 0 {
 			series.Name += "*"
 		}
@@ -115,6 +115,6 @@ func tradeoffPanel(s *scenario.Scenario, groups [][]*trial, report *Report) char
 	level := func(name, colour string, goodput float64) chart.Series {
 		return chart.Series{Name: name, Colour: colour, Style: chart.Dashed, Points: []chart.Point{{X: 0, Y: goodput}, {X: widest, Y: goodput}}}
 	}
-	panel.Series = append(panel.Series, level("physical bound", boundColour, report.Physical), level("bound for grants", colours["splay"], report.Granted))
+	panel.Series = append(panel.Series, level("physical bound", boundColour, report.Physical), level("bound for grants", Colours["splay"], report.Granted))
 	return panel
 }

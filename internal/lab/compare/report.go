@@ -80,8 +80,8 @@ func (r *Report) write(dir string) error {
 	return record.WriteCSV(filepath.Join(dir, "results.csv"), table)
 }
 
-// colours can be told apart with the common kinds of colour blindness.
-var colours = map[string]string{
+// Colours are those of the policies in every plot. They can be told apart with the common kinds of colour blindness.
+var Colours = map[string]string{
 	"splay": "#0072b2", "uncapped": "#777777", "static": "#009e73", "reactive": "#d55e00", "banded": "#cc79a7", "averaged": "#e69f00",
 	"fixed": "#56b4e9",
 }

@@ -83,7 +83,7 @@ func (b *Batch) Sweep(ctx context.Context, s *scenario.Scenario, lag *Lag, value
 	promise := chart.Series{Name: "the promise", Colour: boundColour, Style: chart.Dashed}
 	for results := range slices.Chunk(report.Results, len(values)) {
 		series := func(y func(*Result) float64) chart.Series {
-			line := chart.Series{Name: results[0].Policy, Colour: colours[results[0].Policy], Style: chart.Marked}
+			line := chart.Series{Name: results[0].Policy, Colour: Colours[results[0].Policy], Style: chart.Marked}
 			for i := range results {
 				line.Points = append(line.Points, chart.Point{X: results[i].LagS, Y: y(&results[i])})
 			}

@@ -18,7 +18,7 @@ func runFixed(ctx context.Context, s *scenario.Scenario, options rig.Options) (*
 	safe, unsafe := fleet.floor, fleet.peak+1
 	for unsafe-safe > 1 {
 		limit := (safe + unsafe) / 2
-		run, err := runAt(ctx, s, limit, rig.Options{})
+		run, err := RunAt(ctx, s, limit, rig.Options{})
 		if err != nil {
 			return nil, err
 		}
@@ -28,12 +28,12 @@ func runFixed(ctx context.Context, s *scenario.Scenario, options rig.Options) (*
 			safe = limit
 		}
 	}
-	return runAt(ctx, s, safe, options)
+	return RunAt(ctx, s, safe, options)
 }
 
-// runAt runs a scenario with one limit throughout. The cap itself is recorded as
+// RunAt runs a scenario with one limit throughout. The cap itself is recorded as
 // the grants, so that the judge holds the draw to it.
-func runAt(ctx context.Context, s *scenario.Scenario, limit site.Watts, options rig.Options) (*record.Run, error) {
+func RunAt(ctx context.Context, s *scenario.Scenario, limit site.Watts, options rig.Options) (*record.Run, error) {
 	d := newDriver(s, func() rule { return func(*view) float64 { return float64(limit) } }, options)
 	d.grantsCap = true
 	run, err := d.run(ctx, "fixed")

@@ -48,13 +48,21 @@ func (k *kind) cost(shared site.Watts) site.Watts {
 	return k.Base + k.Cost(site.Watts(k.Accelerators)*k.limit(shared))
 }
 
+// Cost returns the most that a site can draw under a fixed limit, whatever the jobs do.
+func Cost(s *scenario.Scenario, limit site.Watts) site.Watts {
+	return newFleet(s, 0, s.Site.Nodes).cost(limit)
+}
+
+func (f *fleet) cost(limit site.Watts) (sum site.Watts) {
+	for i := range f.kinds {
+		sum += site.Watts(f.kinds[i].nodes) * f.kinds[i].cost(limit)
+	}
+	return sum
+}
+
 // afford returns the highest limit that keeps a cap whatever the jobs do.
 func (f *fleet) afford(capW float64) site.Watts {
 	return f.floor + site.Watts(sort.Search(int(f.peak-f.floor), func(above int) bool {
-		var sum site.Watts
-		for i := range f.kinds {
-			sum += site.Watts(f.kinds[i].nodes) * f.kinds[i].cost(f.floor+site.Watts(above)+1)
-		}
-		return float64(sum) > capW
+		return float64(f.cost(f.floor+site.Watts(above)+1)) > capW
 	}))
 }

@@ -121,7 +121,7 @@ func TestFixedFindsTheHighestLimitThatKeepsTheDrawWithinBounds(t *testing.T) {
 	for _, site := range []string{"", `, "surge": {"ratio": 1.25, "seconds": 10}`} {
 		s := parseMixed(t, site)
 		best := run(t, "fixed", s).Judge()
-		higher, err := runAt(t.Context(), s, best.FixedLimitW+1, rig.Options{})
+		higher, err := RunAt(t.Context(), s, best.FixedLimitW+1, rig.Options{})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -24,6 +24,8 @@ type Options struct {
 	Grants io.Writer
 	// Progress is told the time after each second of the run. It may be nil.
 	Progress func(now time.Duration)
+	// Watch is shown the plant at the same times, and must not change it. It may be nil.
+	Watch func(now time.Duration, p *plant.Plant)
 }
 
 // Rig is the hardware of a run and its records.
@@ -107,6 +109,9 @@ func (r *Rig) Second(now time.Duration) {
 		r.Note(now, "r2", order[1])
 		r.Note(now, "r_highest", highest)
 		r.Note(now, "r_highest_harmonic", float64(1+slices.Index(order, highest)))
+	}
+	if r.options.Watch != nil {
+		r.options.Watch(now, r.Plant)
 	}
 	if r.options.Progress != nil {
 		r.options.Progress(now)

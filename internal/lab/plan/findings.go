@@ -1,0 +1,131 @@
+package plan
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"splay/internal/lab/scenario"
+)
+
+// worthwhile is the least gain in accelerators that counts as one. A plan is good to about half of it.
+const worthwhile = 0.02
+
+// worstCase is how the two guaranteed options do in [Question.Worst].
+type worstCase struct{ equal, splay Outcome }
+
+func (p *Plan) findings(q *Question, worst *worstCase) []string {
+	found := []string{p.verdict(p.Option(Splay), "With no rating")}
+	if q.Rating.Rated() {
+		found = append(found, p.verdict(p.Option(SplayRated), fmt.Sprintf("If the feed is rated %v", q.Rating)))
+	}
+	found = append(found, p.ownLimit(), p.tunedLimit(), p.workPeak(), p.brokenPromises())
+	if q.Worst != nil {
+		found = append(found, fmt.Sprintf("%s, splay would fit %s with no rating, and an equal cap %s.",
+			q.Worst.About, count(float64(worst.splay.Accelerators)), count(float64(worst.equal.Accelerators))))
+	}
+	return slices.DeleteFunc(found, func(sentence string) bool { return sentence == "" })
+}
+
+// gain returns the least and the most by which one option fits more than another in the same case, as parts of the other.
+func gain(o, over *Option) (least, most float64) {
+	least, most = math.Inf(1), math.Inf(-1)
+	for i := range o.Outcomes {
+		part := float64(o.Outcomes[i].Accelerators)/float64(max(over.Outcomes[i].Accelerators, 1)) - 1
+		least, most = min(least, part), max(most, part)
+	}
+	return least, most
+}
+
+// verdict sets splay beside the only rival that guarantees the cap.
+func (p *Plan) verdict(splay *Option, condition string) string {
+	equal := p.Option(Equal)
+	least, most := gain(splay, equal)
+	figures := fmt.Sprintf("%s accelerators, against %s under an equal cap", splay.accelerators(), equal.accelerators())
+	if equal.Fewest > 0 {
+		figures += " (" + between(least, most, signedPercent) + ")"
+	}
+	switch {
+	case most < worthwhile:
+		return fmt.Sprintf("%s, splay would not help: it fits %s.", condition, figures)
+	case least < worthwhile:
+		return fmt.Sprintf("%s, splay may not help: it fits %s.", condition, figures)
+	default:
+		return fmt.Sprintf("%s, splay fits %s.", condition, figures)
+	}
+}
+
+func (p *Plan) ownLimit() string {
+	own := p.Option(Own)
+	if own == nil {
+		return ""
+	}
+	least, most := own.span(func(o *Outcome) float64 { return 1 - o.Speed })
+	text := fmt.Sprintf("Your limit slows the jobs by %s", between(least, most, percent))
+	if least > p.Slowdown {
+		text += ", which is more than you allow"
+	}
+	return fmt.Sprintf("%s. It guarantees the cap for up to %s accelerators.", text, count(float64(own.Outcomes[0].SafeUpTo)))
+}
+
+func (p *Plan) tunedLimit() string {
+	splay := p.Option(Splay)
+	least, most := gain(p.Option(Tuned), splay)
+	if most < 0 || splay.Fewest == 0 {
+		return ""
+	}
+	return fmt.Sprintf("If you need no guarantee, a tuned limit may serve as well as splay (%s). "+
+		"It is tuned to these very jobs with no margin, so heavier ones, or jobs that fall into step, take it over the cap.", between(least, most, signedPercent))
+}
+
+func (p *Plan) workPeak() string {
+	splay := p.Option(Splay)
+	fewest, most := splay.span(func(o *Outcome) float64 { return float64(o.MostWorkAt) })
+	if most == 0 {
+		curve := splay.Outcomes[0].Curve
+		return fmt.Sprintf("Under splay, total work still rises at %s accelerators, the most that were tried. The nodes' floors must always fit the cap.",
+			count(float64(curve[len(curve)-1].Accelerators)))
+	}
+	if fewest == 0 {
+		fewest = most
+	}
+	return fmt.Sprintf("Warning: under splay with no rating, total work peaks near %s accelerators. More than that do less work in all.", between(fewest, most, count))
+}
+
+func (p *Plan) brokenPromises() string {
+	var broken []string
+	for _, option := range p.Options {
+		for _, o := range option.Outcomes {
+			broken = append(broken, o.Broken...)
+		}
+	}
+	if len(broken) == 0 {
+		return ""
+	}
+	slices.Sort(broken)
+	return "Warning: at the size shown, splay broke a promise in the simulation: " + strings.Join(slices.Compact(broken), ", ") + "."
+}
+
+// assumed says how the study differs from the scenario that it was made from.
+func (st *study) assumed(from *scenario.Scenario) []string {
+	s := st.sample
+	all := []string{
+		fmt.Sprintf("New accelerators run the same mix of jobs, which keeps %s of them busy.", percent(float64(busy(st.site))/float64(st.site.Accelerators()))),
+		fmt.Sprintf("Speeds, and splay's draw, come from %g s on a sample of %s accelerators; --sample takes more. splay's swing is scaled from that as chance would have it.",
+			s.DurationS-s.SettleS, count(float64(s.Accelerators()))),
+	}
+	if churns(from) {
+		all = append(all, "The jobs of the scenario's busiest instant run for ever, so the cost of starting jobs is left out.")
+	}
+	if len(from.Events) > 0 {
+		all = append(all, "The scenario's events are left out.")
+	}
+	if from.Site.FeederCapW > 0 || len(from.Site.Wiring) > 0 || from.Site.Sources != nil {
+		all = append(all, "Only the site's cap binds. The limits of feeders, wiring and sources are left out, so check that they can carry the new nodes.")
+	}
+	if limitsSwing(from) {
+		all = append(all, "splay alone keeps the limits on the swing, which are taken to grow with U, and its speed pays for that. The other options ignore them.")
+	}
+	return all
+}

@@ -1,0 +1,72 @@
+package plan
+
+import (
+	"context"
+
+	"splay/internal/base/site"
+	"splay/internal/lab/policy"
+)
+
+func (t task) nameplate(ctx context.Context) (Outcome, error) {
+	nodes := t.nameplateNodes()
+	drawn, err := t.run(ctx, roomy(t.whole(nodes)), setting{policy: "uncapped"})
+	if err != nil {
+		return Outcome{}, err
+	}
+	o := t.outcomeAt(nodes, &result{speeds: t.free}, drawn)
+	o.Guaranteed = nodes <= t.nodesAt((*site.Hardware).NodePeak)
+	return o, nil
+}
+
+// tuned finds the lowest limit that keeps the speed. A job's speed under a fixed limit does not depend on the site's size.
+func (t task) tuned(ctx context.Context) (Outcome, error) {
+	hardware := t.site.Hardware()
+	slow, fast := hardware.Floor-1, hardware.Peak
+	for fast-slow > 1 {
+		limit := (slow + fast) / 2
+		r, err := t.run(ctx, roomy(t.sample), setting{limit: limit})
+		if err != nil {
+			return Outcome{}, err
+		}
+		speed, _ := t.speed(r)
+		if speed >= 1-t.Slowdown {
+			fast = limit
+		} else {
+			slow = limit
+		}
+	}
+	return t.fixed(ctx, fast)
+}
+
+// fixed finds how many nodes keep the cap under one limit. The sample gives a first figure, which is
+// too low. A site of that size gives the highest draw of a node, which a few more nodes hardly change.
+func (t task) fixed(ctx context.Context, limit site.Watts) (Outcome, error) {
+	sampled, err := t.run(ctx, roomy(t.sample), setting{limit: limit})
+	if err != nil {
+		return Outcome{}, err
+	}
+	drawn, err := t.run(ctx, roomy(t.whole(t.fitting(sampled))), setting{limit: limit})
+	if err != nil {
+		return Outcome{}, err
+	}
+	perNode := t.site.Site.AcceleratorsPerNode
+	o := t.outcomeAt(t.fitting(drawn), sampled, drawn)
+	o.Limit = limit
+	o.SafeUpTo = perNode * int(t.site.Site.CapW*float64(t.site.Site.Nodes)/float64(policy.Cost(t.site, limit)))
+	o.Guaranteed = o.Accelerators <= o.SafeUpTo
+	rated := perNode * t.nameplateNodes()
+	if t.kind == Own && rated < o.Accelerators {
+		o.Curve = o.Curve.with(Point{rated, o.Speed})
+	}
+	return o, nil
+}
+
+// fitting returns how many nodes that draw as in a run keep the cap. With a rating the peaks may pass the cap
+// by its ratio, but the mean may not, since any lasting excess uses up the rating in the end.
+func (t task) fitting(r *result) int {
+	watts := r.peakW
+	if t.kind == TunedRated {
+		watts = max(r.peakW/t.Rating.Ratio, r.meanW)
+	}
+	return int(t.site.Site.CapW / max(watts, 1))
+}
