@@ -8,28 +8,28 @@ import (
 // Hardware is what an operator configures about a node. It says nothing of how
 // fast a job runs under a limit, which splay learns.
 type Hardware struct {
-	Accelerators int   `cbor:"Accelerators" json:"Accelerators"`
-	Base         Watts `cbor:"Base" json:"Base"` // the node's constant draw beside its accelerators
+	Accelerators int   `cbor:"Accelerators" json:"Accelerators" wire:"1"`
+	Base         Watts `cbor:"Base" json:"Base" wire:"2"` // the node's constant draw beside its accelerators
 
-	Peak  Watts `cbor:"Peak" json:"Peak"`   // an accelerator's highest limit
-	Floor Watts `cbor:"Floor" json:"Floor"` // its lowest limit
-	Idle  Watts `cbor:"Idle" json:"Idle"`   // its draw with no job
+	Peak  Watts `cbor:"Peak" json:"Peak" wire:"3"`   // an accelerator's highest limit
+	Floor Watts `cbor:"Floor" json:"Floor" wire:"4"` // its lowest limit
+	Idle  Watts `cbor:"Idle" json:"Idle" wire:"5"`   // its draw with no job
 
-	Overshoot     float64       `cbor:"Overshoot" json:"Overshoot"`         // a device really obeys (1 + Overshoot) × its limit
-	Actuation     time.Duration `cbor:"Actuation" json:"Actuation"`         // a new limit takes effect at most this much later
-	SensorLag     time.Duration `cbor:"SensorLag" json:"SensorLag"`         // a reading is this old
-	SensorAverage time.Duration `cbor:"SensorAverage" json:"SensorAverage"` // the watts read are a mean over this long
-	SensorNoise   float64       `cbor:"SensorNoise" json:"SensorNoise"`     // relative standard deviation of a reading
+	Overshoot     float64       `cbor:"Overshoot" json:"Overshoot" wire:"6"`         // a device really obeys (1 + Overshoot) × its limit
+	Actuation     time.Duration `cbor:"Actuation" json:"Actuation" wire:"7"`         // a new limit takes effect at most this much later
+	SensorLag     time.Duration `cbor:"SensorLag" json:"SensorLag" wire:"8"`         // a reading is this old
+	SensorAverage time.Duration `cbor:"SensorAverage" json:"SensorAverage" wire:"9"` // the watts read are a mean over this long
+	SensorNoise   float64       `cbor:"SensorNoise" json:"SensorNoise" wire:"10"`    // relative standard deviation of a reading
 
 	// The fields below are left out of what is stored while they are zero, so
 	// that a release which does not know them can still read it.
 
 	// SensorError is the part by which all readings may be wrong in one direction.
-	SensorError float64 `cbor:"SensorError,omitempty" json:"SensorError,omitzero" since:"1,optional"`
+	SensorError float64 `cbor:"SensorError,omitempty" json:"SensorError,omitzero" since:"1,optional" wire:"11"`
 	// Ballast is true if the accelerators take a least draw.
-	Ballast bool `cbor:"Ballast,omitempty" json:"Ballast,omitzero" since:"1,optional"`
+	Ballast bool `cbor:"Ballast,omitempty" json:"Ballast,omitzero" since:"1,optional" wire:"12"`
 	// NodeIdle is the most that the whole node draws with no job and no ballast, or 0 if that is not stated.
-	NodeIdle Watts `cbor:"210,keyasint,omitempty" json:"NodeIdle,omitzero" since:"3,optional"`
+	NodeIdle Watts `cbor:"210,keyasint,omitempty" json:"NodeIdle,omitzero" since:"3,optional" wire:"13"`
 }
 
 // NodeFloor is the allocation reserved for the node whether or not it has a lease.

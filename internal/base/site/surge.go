@@ -14,8 +14,8 @@ const (
 // Surge is a feed's short-time rating: it may carry Ratio times its cap for
 // Duration, or a smaller excess for longer in proportion. The zero Surge is none.
 type Surge struct {
-	Ratio    float64       `cbor:"Ratio"`
-	Duration time.Duration `cbor:"Duration"`
+	Ratio    float64       `cbor:"Ratio" wire:"1"`
+	Duration time.Duration `cbor:"Duration" wire:"2"`
 }
 
 // Rated reports whether there is a rating.

@@ -9,32 +9,32 @@ import (
 
 // RequestBody is the body of a [Request].
 type RequestBody struct {
-	Request *wire.Request
-	Roster  Edition // of the roster that the node has
+	Request *wire.Request `wire:"1"`
+	Roster  Edition       `wire:"2"` // of the roster that the node has
 	// Version is the agent's release. It is sent only until a session's first answer.
-	Version string
+	Version string `wire:"3"`
 }
 
 // ReplyBody is the body of a [Reply].
 type ReplyBody struct {
-	Reply *wire.Reply
+	Reply *wire.Reply `wire:"1"`
 	// Roster is set if it supersedes the node's. So nodes follow changes of
 	// membership with no connection to the API.
-	Roster *Roster
+	Roster *Roster `wire:"2"`
 	// Refusal says why there is no Reply, if the node is to blame.
-	Refusal string
+	Refusal string `wire:"3"`
 	// Rival is the later boot of another agent that has asked as this node, and so shuts
 	// this one out. RivalGone says that the sender has not heard that one for some time.
-	Rival     uint64
-	RivalGone bool
+	Rival     uint64 `wire:"4"`
+	RivalGone bool   `wire:"5"`
 }
 
 // Roster says where the controllers and the allocators are.
 type Roster struct {
-	Edition   Edition                      `json:"edition"`
-	Addresses map[site.ControllerID]string `json:"addresses"`
+	Edition   Edition                      `json:"edition" wire:"1"`
+	Addresses map[site.ControllerID]string `json:"addresses" wire:"2"`
 	// Allocators serve leases, but not the API.
-	Allocators map[site.ControllerID]string `json:"allocators,omitempty"`
+	Allocators map[site.ControllerID]string `json:"allocators,omitempty" wire:"3"`
 }
 
 // Servers returns the addresses of all who may serve a lease.
@@ -47,13 +47,13 @@ func (r *Roster) Servers() map[site.ControllerID]string {
 
 // Edition names one membership of one founding of the cluster.
 type Edition struct {
-	Founding uint64 `json:"founding"` // 0 if not known
-	Version  uint64 `json:"version"`
+	Founding uint64 `json:"founding" wire:"1"` // 0 if not known
+	Version  uint64 `json:"version" wire:"2"`
 	// Seal shows that a controller gave out this edition. A node's word of a later edition
 	// can stop a cluster, so it must not be able to make one up.
-	Seal uint64 `json:"seal,omitempty"`
+	Seal uint64 `json:"seal,omitempty" wire:"3"`
 	// Allocators rises whenever those change.
-	Allocators uint64 `json:"allocators,omitzero"`
+	Allocators uint64 `json:"allocators,omitzero" wire:"4"`
 }
 
 // Supersedes reports whether e is later than old, or of a cluster restored since.

@@ -32,8 +32,8 @@ type Soundness struct {
 
 // SoundAge is a Soundness that comes with the answer to a ping. Its Age is as of that answer.
 type SoundAge struct {
-	Sources uint64
-	Age     time.Duration
+	Sources uint64        `wire:"1"`
+	Age     time.Duration `wire:"2"`
 }
 
 // takeSoundness keeps the later of two reports, if they are of the sources that the Book has.

@@ -29,9 +29,9 @@ type pledge struct {
 
 // Cover tells a peer that a feeder is covered until For after the ping that it answers, unless Epoch is closed.
 type Cover struct {
-	Feeder site.FeederID
-	Epoch  lease.Epoch
-	For    time.Duration
+	Feeder site.FeederID `wire:"1"`
+	Epoch  lease.Epoch   `wire:"2"`
+	For    time.Duration `wire:"3"`
 }
 
 // lending is a Host's part in the loans of one feeder.

@@ -17,64 +17,64 @@ const perMessage = 128
 // Message is a datagram between Hosts. It may be lost, repeated or late. All of
 // its fields are exported and optional, and it encodes to well under 60 kB.
 type Message struct {
-	Boot uint64    // the sender's
-	Sent mono.Time // on its clock
+	Boot uint64    `wire:"1"` // the sender's
+	Sent mono.Time `wire:"2"` // on its clock
 
-	Ping *lease.Ping
-	Pong *lease.Pong
+	Ping *lease.Ping `wire:"3"`
+	Pong *lease.Pong `wire:"4"`
 	// Status comes with a Pong.
-	Status *Status
+	Status *Status `wire:"5"`
 
-	Loads    []Load          // to all, ten times a second
-	Steering *wire.Steering  // from the leader
-	Bequests []lease.Bequest // to a counting primary
+	Loads    []Load          `wire:"6"` // to all, ten times a second
+	Steering *wire.Steering  `wire:"7"` // from the leader
+	Bequests []lease.Bequest `wire:"8"` // to a counting primary
 
 	// These go to the leader.
-	Changes []lease.Change
-	Ended   []Ended
-	Heard   *Heard
+	Changes []lease.Change `wire:"9"`
+	Ended   []Ended        `wire:"10"`
+	Heard   *Heard         `wire:"11"`
 
-	Query *Query
-	Rows  *Rows
+	Query *Query `wire:"12"`
+	Rows  *Rows  `wire:"13"`
 
-	Fetch *Fetch // from an allocator to a controller
-	Page  *Page
+	Fetch *Fetch `wire:"14"` // from an allocator to a controller
+	Page  *Page  `wire:"15"`
 
-	Memory *Memory // to all, twice a second for each feeder
+	Memory *Memory `wire:"16"` // to all, twice a second for each feeder
 
 	// Faults keeps its place for the last release, which sends it. Nothing reads it.
-	Faults []Fault
+	Faults []Fault `wire:"17"`
 }
 
 // Fault is the last release's.
 type Fault struct {
-	Node site.NodeID
-	Bad  site.Slots
-	Most site.Watts
+	Node site.NodeID `wire:"1"`
+	Bad  site.Slots  `wire:"2"`
+	Most site.Watts  `wire:"3"`
 }
 
 // Memory is what the Host that serves a feeder leaves to the next.
 type Memory struct {
-	Feeder site.FeederID
-	Level  level.Memory
+	Feeder site.FeederID `wire:"1"`
+	Level  level.Memory  `wire:"2"`
 }
 
 // Status is how a controller stands.
 type Status struct {
-	Role    Role
-	Applied uint64
+	Role    Role   `wire:"1"`
+	Applied uint64 `wire:"2"`
 	// Clock is the site time as the Pong was sent; 0 if the sender only has a guess.
-	Clock site.Time
-	Pace  time.Duration // as in lease.Grant
+	Clock site.Time     `wire:"3"`
+	Pace  time.Duration `wire:"4"` // as in lease.Grant
 	// Version is an allocator's [Config.Version].
-	Version string
+	Version string `wire:"5"`
 	// Vocabulary is a controller's [Update.Vocabulary]. An allocator's is relaysKill, which a controller of 064e19d asks for.
-	Vocabulary uint32
+	Vocabulary uint32 `wire:"6"`
 	// Covers are the sender's own. Covering is set unless it is of the last release, which makes none.
-	Covers   []Cover
-	Covering bool
+	Covers   []Cover `wire:"7"`
+	Covering bool    `wire:"8"`
 	// Sound is its latest report that every source is, unless that is too old to be of use.
-	Sound *SoundAge
+	Sound *SoundAge `wire:"9"`
 }
 
 // relaysKill is the Vocabulary from which a Host passes [wire.Task.Kill] on to the nodes.
@@ -82,48 +82,53 @@ const relaysKill = 2
 
 // Load is one Host's account of one feeder.
 type Load struct {
-	Feeder site.FeederID
-	Epoch  lease.Epoch
-	Total  FeederTotal
+	Feeder site.FeederID `wire:"1"`
+	Epoch  lease.Epoch   `wire:"2"`
+	Total  FeederTotal   `wire:"3"`
 	// Frozen and Want are the primary's. Want is negative until it has settled.
-	Frozen, Want site.Watts
+	Frozen site.Watts `wire:"4"`
+	Want   site.Watts `wire:"5"`
 	// Stuck and Failed are as in [lease.Load], for the nodes that this Host serves. An earlier release sends no Failed.
-	Stuck, Failed site.Watts
+	Stuck  site.Watts `wire:"6"`
+	Failed site.Watts `wire:"7"`
 	// Loans is the primary's. The last release sends none.
-	Loans *Loans
+	Loans *Loans `wire:"8"`
 }
 
 // Heard marks the nodes lately served: bit i of the whole stands for node First + i.
 type Heard struct {
-	First site.NodeID
-	Bits  []uint64
+	First site.NodeID `wire:"1"`
+	Bits  []uint64    `wire:"2"`
 	// With Fitted, it marks instead those that have confirmed the slices of that [lease.Wiring.Changed].
-	Fitted uint64
+	Fitted uint64 `wire:"3"`
 }
 
 // Query asks what a Host last heard from some nodes.
 type Query struct {
-	Boot, Read uint64
-	Sent       mono.Time
-	Nodes      []site.NodeID
+	Boot  uint64        `wire:"1"`
+	Read  uint64        `wire:"2"`
+	Sent  mono.Time     `wire:"3"`
+	Nodes []site.NodeID `wire:"4"`
 	// Hurry makes those nodes confirm as soon as they can.
-	Hurry bool
+	Hurry bool `wire:"5"`
 }
 
 // Rows answers a Query, in as many messages as it takes.
 type Rows struct {
-	Boot, Read uint64    // the Query's
-	Asked      mono.Time // its Sent
-	Rows       []Row
+	Boot  uint64    `wire:"1"`
+	Read  uint64    `wire:"2"` // the Query's
+	Asked mono.Time `wire:"3"` // its Sent
+	Rows  []Row     `wire:"4"`
 	// Part counts this message from 0 among the answer's Parts. Earlier releases give no Parts.
-	Part, Parts uint8
+	Part  uint8 `wire:"5"`
+	Parts uint8 `wire:"6"`
 }
 
 // Row is a node's last word to a Host. The node spoke after the instant Echo on
 // that Host's clock. A Row whose Grant has no Server tells only when the node called.
 type Row struct {
-	Grant NodeGrant
-	Echo  mono.Time
+	Grant NodeGrant `wire:"1"`
+	Echo  mono.Time `wire:"2"`
 }
 
 // Clone returns a copy that shares nothing that the sender may change. A Host

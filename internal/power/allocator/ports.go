@@ -80,32 +80,32 @@ type Tally struct{ Least, Basis, Recorded, Gaps site.Watts }
 
 // Role is Raft's leadership as this controller sees it.
 type Role struct {
-	Leader site.ControllerID // 0 if unknown
-	Term   uint64
+	Leader site.ControllerID `wire:"1"` // 0 if unknown
+	Term   uint64            `wire:"2"`
 }
 
 // Node is what the replicated state says of one node.
 type Node struct {
-	ID         site.NodeID
-	Feeder     site.FeederID
-	Hardware   site.Hardware
-	Assignment wire.Assignment
-	Era        uint64 // for the driver, which derives the node's key from it
+	ID         site.NodeID     `wire:"1"`
+	Feeder     site.FeederID   `wire:"2"`
+	Hardware   site.Hardware   `wire:"3"`
+	Assignment wire.Assignment `wire:"4"`
+	Era        uint64          `wire:"5"` // for the driver, which derives the node's key from it
 	// Counted are the accelerators whose faults the record already allows for. Only allocators of the last release read it.
-	Counted site.Slots
+	Counted site.Slots `wire:"6"`
 	// Weight is what its allocation is a part of, in the epochs of its feeder after Weighed.
-	Weight  site.Watts
-	Weighed lease.Epoch
+	Weight  site.Watts  `wire:"7"`
+	Weighed lease.Epoch `wire:"8"`
 	// Stopped says that its last agent left it no allocation. LastStop is the boot number of the latest that said so.
-	Stopped  bool
-	LastStop uint64
+	Stopped  bool   `wire:"9"`
+	LastStop uint64 `wire:"10"`
 	// Outlet has its slices of the named limits. Nodes of one rack have the same Rack.
-	Outlet wiring.Outlet
-	Rack   uint32
+	Outlet wiring.Outlet `wire:"11"`
+	Rack   uint32        `wire:"12"`
 	// Fenced says that a command may be powering it off.
-	Fenced bool
+	Fenced bool `wire:"13"`
 	// Above are the limits that its load can reach, by their places in the wiring.
-	Above []int
+	Above []int `wire:"14"`
 }
 
 // News is what a Host tells its controller. Every field is optional. Changes,
@@ -142,12 +142,12 @@ const Silence = 2 * time.Second
 
 // Ended is a node's report of a task's end.
 type Ended struct {
-	Node   site.NodeID
-	Status wire.TaskStatus
+	Node   site.NodeID     `wire:"1"`
+	Status wire.TaskStatus `wire:"2"`
 	// Meter is the task's final count. Telemetry would bring it only after the job has ended.
-	Meter wire.Meter
+	Meter wire.Meter `wire:"3"`
 	// Made is as in [wire.Request].
-	Made site.Time
+	Made site.Time `wire:"4"`
 }
 
 // MaxRead is the most nodes that one Read may name.
@@ -176,35 +176,36 @@ type Answer struct {
 // held exactly that at some instant during the read. The instants of different
 // nodes differ, so a page is no snapshot.
 type NodeGrant struct {
-	Node  site.NodeID
-	Watts site.Watts // floor included
-	Stale bool
-	Age   time.Duration // the most that a stale grant can have
+	Node  site.NodeID   `wire:"1"`
+	Watts site.Watts    `wire:"2"` // floor included
+	Stale bool          `wire:"3"`
+	Age   time.Duration `wire:"4"` // the most that a stale grant can have
 	// Server is the controller that heard it. If 0, none that answered has ever
 	// heard the node, Watts is its floor, and the grant is Stale.
-	Server site.ControllerID
-	Epoch  lease.Epoch
+	Server site.ControllerID `wire:"5"`
+	Epoch  lease.Epoch       `wire:"6"`
 
-	Draw                  site.Watts
-	RoundTrip             time.Duration
-	BadSensors, BadLimits site.Slots
-	Version               string // of its agent
+	Draw       site.Watts    `wire:"7"`
+	RoundTrip  time.Duration `wire:"8"`
+	BadSensors site.Slots    `wire:"9"`
+	BadLimits  site.Slots    `wire:"10"`
+	Version    string        `wire:"11"` // of its agent
 
 	// Called is how long ago, at most, a Host had a request from the node, even one that it did not serve.
 	// It is 0 if none is known.
-	Called time.Duration
+	Called time.Duration `wire:"12"`
 	// Allocation is the most that the node may draw with no lease, floor included.
-	Allocation site.Watts
-	Meter      nodemeter.Report
+	Allocation site.Watts       `wire:"13"`
+	Meter      nodemeter.Report `wire:"14"`
 }
 
 // FeederTotal sums what a feeder's nodes last said. It is always stale.
 type FeederTotal struct {
-	Nodes   int           // that are being served
-	Granted site.Watts    // floors included
-	Draw    site.Watts    // as measured
-	Pool    site.Watts    // free to be given
-	Age     time.Duration // of the oldest word in the sums
+	Nodes   int           `wire:"1"` // that are being served
+	Granted site.Watts    `wire:"2"` // floors included
+	Draw    site.Watts    `wire:"3"` // as measured
+	Pool    site.Watts    `wire:"4"` // free to be given
+	Age     time.Duration `wire:"5"` // of the oldest word in the sums
 }
 
 // Counters count from the Host's start, except for the gauges at the end.

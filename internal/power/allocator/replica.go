@@ -18,20 +18,21 @@ const (
 
 // Fetch asks a controller for the nodes, from an id on, that have changed after a Raft index.
 type Fetch struct {
-	Since uint64
-	From  site.NodeID
+	Since uint64      `wire:"1"`
+	From  site.NodeID `wire:"2"`
 }
 
 // Page answers a Fetch. It may hold nodes that have not changed.
 type Page struct {
-	Fetch   Fetch
-	Applied uint64 // the index that it reflects
-	Nodes   []Node
-	Removed []site.NodeID
+	Fetch   Fetch         `wire:"1"`
+	Applied uint64        `wire:"2"` // the index that it reflects
+	Nodes   []Node        `wire:"3"`
+	Removed []site.NodeID `wire:"4"`
 	// Next is the From of the next page, or 0 if this is the last. No node has an id from End on.
-	Next, End site.NodeID
+	Next site.NodeID `wire:"5"`
+	End  site.NodeID `wire:"6"`
 	// Listed is the Book.Version that it reflects. The last release sends none.
-	Listed uint64
+	Listed uint64 `wire:"7"`
 }
 
 // replica is how an allocator, which has no Raft log, keeps its copy of the nodes.

@@ -44,11 +44,12 @@ const (
 // Loans is a primary's judgement of its feeder's loans.
 type Loans struct {
 	// Silent is the weight of the nodes that it does not hear.
-	Silent site.Watts
+	Silent site.Watts `wire:"1"`
 	// Resting says that no node is to lend or to borrow.
-	Resting bool
+	Resting bool `wire:"2"`
 	// Uncovered is the part of the silent nodes' peaks that the feeder cannot withhold. Spare is what it could withhold beyond them.
-	Uncovered, Spare site.Watts
+	Uncovered site.Watts `wire:"3"`
+	Spare     site.Watts `wire:"4"`
 }
 
 // roll sums up a feeder's nodes, as one Host hears them.

@@ -87,18 +87,18 @@ func (l Limit) Bound() Bound { return Bound{l.Window, site.Watts(float64(l.Watts
 
 // Bound is the most by which the draw may move within any window of some length.
 type Bound struct {
-	Window time.Duration
-	Watts  site.Watts
+	Window time.Duration `wire:"1"`
+	Watts  site.Watts    `wire:"2"`
 }
 
 // Contract is what the leader tells every keeper.
 type Contract struct {
 	// Bounds are the site's.
-	Bounds []Bound
+	Bounds []Bound `wire:"1"`
 	// Sealed says that the corridor keeps them. If not, feedback does what it can.
-	Sealed bool
+	Sealed bool `wire:"2"`
 	// Adopting says that some nodes run work which splay does not start, so that a silent one may have begun some.
-	Adopting bool
+	Adopting bool `wire:"3"`
 }
 
 // Giant reports whether a job can move the draw by a quarter of a swing budget.

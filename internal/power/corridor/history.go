@@ -8,7 +8,10 @@ import (
 )
 
 // Range is a lowest and a highest draw.
-type Range struct{ Least, Most site.Watts }
+type Range struct {
+	Least site.Watts `wire:"1"`
+	Most  site.Watts `wire:"2"`
+}
 
 // Width returns how far a draw can move within the range.
 func (r Range) Width() site.Watts { return r.Most - r.Least }

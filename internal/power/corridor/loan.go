@@ -43,24 +43,25 @@ const (
 
 // Loan is a node's part in the loans. It replaces the last, as soon as the node's promises allow. Its times count from when the node asked.
 type Loan struct {
-	Lends bool
+	Lends bool `wire:"1"`
 	// Narrow are the accelerators that are to make promises, from From until Until. A lender's keep a limit of at least Floor.
-	Narrow      site.Slots
-	From, Until time.Duration
-	Floor       site.Watts
+	Narrow site.Slots    `wire:"2"`
+	From   time.Duration `wire:"3"`
+	Until  time.Duration `wire:"4"`
+	Floor  site.Watts    `wire:"5"`
 	// Widen are those with a permit, each for By. They must be back in their ranges after For.
-	Widen site.Slots
-	By    site.Watts
-	For   time.Duration
+	Widen site.Slots    `wire:"6"`
+	By    site.Watts    `wire:"7"`
+	For   time.Duration `wire:"8"`
 	// Again, unless it is 0, is when there may be a better loan to ask for.
-	Again time.Duration
+	Again time.Duration `wire:"9"`
 }
 
 // Promise says that a node stays so many watts inside its range: under the top if it lends, and otherwise above the bottom.
 type Promise struct {
-	Lends bool
-	Watts site.Watts
-	For   time.Duration
+	Lends bool          `wire:"1"`
+	Watts site.Watts    `wire:"2"`
+	For   time.Duration `wire:"3"`
 }
 
 // A side is the top of the corridor or its bottom.

@@ -9,9 +9,10 @@ import (
 
 // Setting is what one accelerator may have.
 type Setting struct {
-	Limit, Least site.Watts
+	Limit site.Watts `wire:"1"`
+	Least site.Watts `wire:"2"`
 	// Open says that a job may run on it. One that is not open draws its least draw and no more.
-	Open bool
+	Open bool `wire:"3"`
 }
 
 // span returns the range that an accelerator stays in once a setting has acted, lease or no lease.
@@ -29,36 +30,39 @@ func anything(hw *site.Hardware) Range { return Range{0, max(hw.Cost(hw.Peak)-hw
 
 // Group is some of a node's accelerators that are alike in every way.
 type Group struct {
-	Slots site.Slots
-	Setting
+	Slots   site.Slots `wire:"1"`
+	Setting `wire:"2"`
 	// Holds is the range that each will stay in until it takes another order.
-	Holds Range
+	Holds Range `wire:"3"`
 	// Fresh says that they have had no order yet. Their setting is then what feedback gave them.
-	Fresh bool
-	Use
+	Fresh bool `wire:"4"`
+	Use   `wire:"5"`
 }
 
 // Use is what runs on an accelerator. It is for the proposer, and never enters the ledger.
 type Use struct {
 	// Job runs on it, or waits for it to open. It is 0 if there is none.
-	Job site.JobID
+	Job site.JobID `wire:"1"`
 	// Need is the highest limit that the job is seen to use, and Low a least draw under which it is not seen to fall.
-	Need, Low site.Watts
+	Need site.Watts `wire:"2"`
+	Low  site.Watts `wire:"3"`
 	// First marks the first of a large job's accelerators on the node, and Resting says of that one that it draws little.
 	// That shows the job's phase only while it has no least draw.
-	First, Resting bool
+	First   bool `wire:"4"`
+	Resting bool `wire:"5"`
 	// Rest is the job's present or next one, if that first accelerator has no least draw and foresees it.
-	Rest Rest
+	Rest Rest `wire:"6"`
 	// Protected says that the job is to have at least what the node is sure to keep.
-	Protected bool
+	Protected bool `wire:"7"`
 }
 
 // Rest is a stretch in which a job is all but sure to rest, counted from the report. Limit is the lowest that does not slow it then.
 type Rest struct {
-	From, Until time.Duration
-	Limit       site.Watts
+	From  time.Duration `wire:"1"`
+	Until time.Duration `wire:"2"`
+	Limit site.Watts    `wire:"3"`
 	// Cycle is the time from one rest to the next with no loan, or 0.
-	Cycle time.Duration
+	Cycle time.Duration `wire:"4"`
 }
 
 // after returns the same rest, counted from some time later.
@@ -72,24 +76,24 @@ func (r Rest) after(d time.Duration) Rest {
 // Report is a sealed node's part of a request. Nobody changes one that has been sent.
 type Report struct {
 	// Ticket is that of the latest grant that the node has taken.
-	Ticket uint64
-	Groups []Group
+	Ticket uint64  `wire:"1"`
+	Groups []Group `wire:"2"`
 	// Firm is the limit that every accelerator is sure to keep with no lease.
-	Firm site.Watts
+	Firm site.Watts `wire:"3"`
 	// The node has stayed within Was for the last Covers, which is 0 until its first orders hold.
-	Was    Range
-	Covers time.Duration
+	Was    Range         `wire:"4"`
+	Covers time.Duration `wire:"5"`
 	// Adopts says that work may start on any accelerator at any time.
-	Adopts bool
+	Adopts bool `wire:"6"`
 	// Soft says that its least draws follow a fall late or in part, and so bound nothing for sure.
-	Soft bool
+	Soft bool `wire:"7"`
 	// Past is the latest Grant.Past, or nil if the node has lately left its range without an order.
-	Past *Range
+	Past *Range `wire:"8"`
 	// Widest is the latest Grant.Widest.
-	Widest site.Watts
+	Widest site.Watts `wire:"9"`
 	// Loaned is what its loan adds to the sum of the limits that it wants. It is under 0 if the node lends.
-	Loaned  site.Watts
-	Promise Promise
+	Loaned  site.Watts `wire:"10"`
+	Promise Promise    `wire:"11"`
 }
 
 // Fresh reports whether any accelerator has had no order yet.
@@ -107,32 +111,32 @@ func (r *Report) holds() (sum Range) {
 
 // Order gives some accelerators a setting.
 type Order struct {
-	Slots site.Slots
-	Setting
+	Slots   site.Slots `wire:"1"`
+	Setting `wire:"2"`
 }
 
 // Grant is a sealed feeder's part of a reply. Nobody changes one that has been sent.
 type Grant struct {
 	// Ticket names the grant, and is 0 from a server that does not keep the corridor. A node takes each grant once.
-	Ticket uint64
-	Orders []Order
+	Ticket uint64  `wire:"1"`
+	Orders []Order `wire:"2"`
 	// Memory is how far back Report.Was is to look.
-	Memory time.Duration
+	Memory time.Duration `wire:"3"`
 	// Past covers all of the feeder's sums in its longest window. It is nil until the keeper knows them.
-	Past *Range
+	Past *Range `wire:"4"`
 	// Equal, unless it is 0, stands for the node's allocation, which an outage cap keeps low. The operator has then ordered a fall
 	// in an outage, and the corridor does not hold through one. It would otherwise keep the jobs near that cap all the time.
-	Equal site.Watts
+	Equal site.Watts `wire:"5"`
 	// Shed has the node keep within its allocation, whatever it has been granted. A recount with a lower share cannot end until
 	// the nodes have come down, and a new keeper cannot begin until the recount has ended.
-	Shed bool
+	Shed bool `wire:"6"`
 	// Release says that the site is no longer sealed. Each least draw is then to fall by Fade in a minute, so that the ballast does not go out in one step.
-	Release bool
-	Fade    site.Watts
+	Release bool       `wire:"7"`
+	Fade    site.Watts `wire:"8"`
 	// Widest, unless it is 0, is the widest that any of the feeder's nodes has lately been, for each of its accelerators.
-	Widest site.Watts
+	Widest site.Watts `wire:"9"`
 	// Loan is nil if the node is to have none.
-	Loan *Loan
+	Loan *Loan `wire:"10"`
 }
 
 // Doubt is a reason why a sealed site's limits are not guaranteed.
@@ -152,13 +156,13 @@ const (
 // Status is a keeper's account of its feeder.
 type Status struct {
 	// Corridor is the range of the whole draw, with the nodes' base and idle draws.
-	Corridor Range
+	Corridor Range `wire:"1"`
 	// Moved is, for each window of the contract, the most by which the draw can have moved in the latest one.
-	Moved []Bound
-	Doubt Doubt
+	Moved []Bound `wire:"2"`
+	Doubt Doubt   `wire:"3"`
 	// Waiting counts the accelerators on which a job waits for the corridor to rise.
-	Waiting int
+	Waiting int `wire:"4"`
 	// Level is the mean limit of those that run one, as a part of their peak. Short says that some could use more.
-	Level float64
-	Short bool
+	Level float64 `wire:"5"`
+	Short bool    `wire:"6"`
 }

@@ -16,9 +16,9 @@ const Linger = 500 * time.Millisecond
 
 // Scope is what a curtailment bounds: a feeder, a named limit, or with neither the whole site.
 type Scope struct {
-	OnFeeder bool          `cbor:"1,keyasint,omitempty"`
-	Feeder   site.FeederID `cbor:"2,keyasint,omitempty"`
-	Limit    string        `cbor:"3,keyasint,omitempty"`
+	OnFeeder bool          `cbor:"1,keyasint,omitempty" wire:"1"`
+	Feeder   site.FeederID `cbor:"2,keyasint,omitempty" wire:"2"`
+	Limit    string        `cbor:"3,keyasint,omitempty" wire:"3"`
 }
 
 // OnFeeder returns the Scope of a feeder.
@@ -37,11 +37,11 @@ func (s Scope) String() string {
 // Course is a curtailment in time. Its line falls straight to Watts in the Down before By, and rises again in the Up after Until.
 // One that is ended on its way down has an Until before its By, and turns back from where it has got to.
 type Course struct {
-	Watts site.Watts    `cbor:"1,keyasint"`
-	By    site.Time     `cbor:"2,keyasint"`
-	Until site.Time     `cbor:"3,keyasint"`
-	Down  time.Duration `cbor:"4,keyasint,omitempty"`
-	Up    time.Duration `cbor:"5,keyasint,omitempty"`
+	Watts site.Watts    `cbor:"1,keyasint" wire:"1"`
+	By    site.Time     `cbor:"2,keyasint" wire:"2"`
+	Until site.Time     `cbor:"3,keyasint" wire:"3"`
+	Down  time.Duration `cbor:"4,keyasint,omitempty" wire:"4"`
+	Up    time.Duration `cbor:"5,keyasint,omitempty" wire:"5"`
 }
 
 // Begins returns when the line starts to fall.

@@ -16,36 +16,37 @@ const Steps = 1000
 
 // Cut is a curtailment with the limits that meet it if every node beneath it keeps to them.
 type Cut struct {
-	Scope  Scope  `cbor:"1,keyasint,omitzero"`
-	Course Course `cbor:"2,keyasint"`
+	Scope  Scope  `cbor:"1,keyasint,omitzero" wire:"1"`
+	Course Course `cbor:"2,keyasint" wire:"2"`
 	// Top is what its line falls from.
-	Top site.Watts `cbor:"3,keyasint"`
+	Top site.Watts `cbor:"3,keyasint" wire:"3"`
 	// Protected is the limit, in Steps, of the protected tasks whose Since is at most Counted. Others is that of all other accelerators.
-	Protected uint16 `cbor:"4,keyasint,omitempty"`
-	Others    uint16 `cbor:"5,keyasint,omitempty"`
-	Counted   uint64 `cbor:"6,keyasint,omitempty"`
+	Protected uint16 `cbor:"4,keyasint,omitempty" wire:"4"`
+	Others    uint16 `cbor:"5,keyasint,omitempty" wire:"5"`
+	Counted   uint64 `cbor:"6,keyasint,omitempty" wire:"6"`
 	// Kept is the watts above the floors that Others leaves for protected tasks at their peaks.
-	Kept site.Watts `cbor:"7,keyasint,omitempty"`
+	Kept site.Watts `cbor:"7,keyasint,omitempty" wire:"7"`
 	// NoBallast says that the sum counts on accelerators with no job burning nothing.
-	NoBallast bool `cbor:"8,keyasint,omitempty"`
+	NoBallast bool `cbor:"8,keyasint,omitempty" wire:"8"`
 	// Element is a named limit's place in the wiring, and Surging is as in its [Entry]. The Book has neither.
-	Element int        `cbor:"9,keyasint,omitempty"`
-	Surging site.Watts `cbor:"10,keyasint,omitempty"`
+	Element int        `cbor:"9,keyasint,omitempty" wire:"9"`
+	Surging site.Watts `cbor:"10,keyasint,omitempty" wire:"10"`
 }
 
 // Entry is a Cut, and how far the caps have followed it.
 type Entry struct {
-	Cut Cut
+	Cut Cut `wire:"1"`
 	// InForce is what the grants beneath it are known to fit, and Surging is what a rating lets the draw come to.
 	// Neither rises over the line later, so both stay true through an outage.
-	InForce, Surging site.Watts
+	InForce site.Watts `wire:"2"`
+	Surging site.Watts `wire:"3"`
 }
 
 // Schedule is what a node is told of the curtailments above it. Nobody changes one that has been made.
 type Schedule struct {
 	// Digest tells one Schedule from another. It is 0 for one with no entries.
-	Digest  uint64
-	Entries []Entry
+	Digest  uint64  `wire:"1"`
+	Entries []Entry `wire:"2"`
 }
 
 // NewSchedule returns the Schedule of some entries, which it keeps.

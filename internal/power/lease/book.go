@@ -31,93 +31,93 @@ var (
 // feeder's own sum within its own cap in force.
 type Book struct {
 	// Version rises with every change, so the later of two copies can be told.
-	Version uint64 `cbor:"Version"`
+	Version uint64 `cbor:"Version" wire:"1"`
 	// Cap is the site's cap as ordered, or as Lowering leaves it. InForce is the one that the grants are
 	// known to fit: it follows a higher Cap at once, a lower one after recounts,
 	// and only if it has room for the failed accelerators too.
-	Cap     site.Watts `cbor:"Cap"`
-	InForce site.Watts `cbor:"InForce"`
+	Cap     site.Watts `cbor:"Cap" wire:"2"`
+	InForce site.Watts `cbor:"InForce" wire:"3"`
 	// Enrolled counts enrolments, and Covered those whose floor is reserved.
-	Enrolled uint64 `cbor:"Enrolled"`
-	Covered  uint64 `cbor:"Covered"`
+	Enrolled uint64 `cbor:"Enrolled" wire:"4"`
+	Covered  uint64 `cbor:"Covered" wire:"5"`
 	// Voters are the controllers whose majority vouches for leases, in order.
-	Voters []site.ControllerID `cbor:"Voters"`
+	Voters []site.ControllerID `cbor:"Voters" wire:"6"`
 	// VotersSince is the Version at which Voters last changed.
-	VotersSince uint64   `cbor:"VotersSince"`
-	Feeders     []Feeder `cbor:"Feeders"`
+	VotersSince uint64   `cbor:"VotersSince" wire:"7"`
+	Feeders     []Feeder `cbor:"Feeders" wire:"8"`
 	// Surge is the rating that was ordered with Cap.
-	Surge site.Surge `cbor:"Surge,omitzero"`
+	Surge site.Surge `cbor:"Surge,omitzero" wire:"9"`
 	// Held keeps every share at 0 and gives no node a rating, from a restore until the operator confirms the caps.
-	Held bool `cbor:"Held,omitempty"`
+	Held bool `cbor:"Held,omitempty" wire:"10"`
 	// Allocators are the processes that serve feeders but have no vote, in order,
 	// and AllocatorsSince is the Version at which one was last added or removed.
-	Allocators      []site.ControllerID `cbor:"Allocators,omitempty"`
-	AllocatorsSince uint64              `cbor:"AllocatorsSince,omitempty"`
+	Allocators      []site.ControllerID `cbor:"Allocators,omitempty" wire:"11"`
+	AllocatorsSince uint64              `cbor:"AllocatorsSince,omitempty" wire:"12"`
 
 	// Allotting says that some epoch has had allocations, as every later one then does.
-	Allotting bool `cbor:"100,keyasint,omitempty" since:"3"`
+	Allotting bool `cbor:"100,keyasint,omitempty" since:"3" wire:"13"`
 	// OutageCap, unless it is 0, is what the floors and the allocations are to fit.
-	OutageCap site.Watts `cbor:"101,keyasint,omitempty" since:"3"`
+	OutageCap site.Watts `cbor:"101,keyasint,omitempty" since:"3" wire:"14"`
 	// A server whose list of nodes is as new as the Version Weighed knows each weight that any Basis counts.
 	// Reweighed says that a weight has changed since.
-	Weighed   uint64 `cbor:"102,keyasint,omitempty" since:"3"`
-	Reweighed bool   `cbor:"103,keyasint,omitempty" since:"3"`
+	Weighed   uint64 `cbor:"102,keyasint,omitempty" since:"3" wire:"15"`
+	Reweighed bool   `cbor:"103,keyasint,omitempty" since:"3" wire:"16"`
 
-	Wiring Wiring `cbor:"240,keyasint,omitzero" since:"3"`
+	Wiring Wiring `cbor:"240,keyasint,omitzero" since:"3" wire:"17"`
 	// Lowering is set while Cap is not the one that was ordered. Cuts are the next curtailments, for the nodes; the slice is replaced, never changed.
-	Lowering Lowering      `cbor:"260,keyasint,omitzero" since:"3"`
-	Cuts     []curtail.Cut `cbor:"261,keyasint,omitempty" since:"3"`
+	Lowering Lowering      `cbor:"260,keyasint,omitzero" since:"3" wire:"18"`
+	Cuts     []curtail.Cut `cbor:"261,keyasint,omitempty" since:"3" wire:"19"`
 }
 
 // Feeder is one power domain's page of the Book.
 type Feeder struct {
 	// Cap and InForce are as the Book's; 0 means that the feeder has no cap.
-	Cap     site.Watts `cbor:"Cap"`
-	InForce site.Watts `cbor:"InForce"`
+	Cap     site.Watts `cbor:"Cap" wire:"1"`
+	InForce site.Watts `cbor:"InForce" wire:"2"`
 	// Floors is the sum over the enrolled nodes, and Reserved over those covered.
-	Floors   site.Watts `cbor:"Floors"`
-	Reserved site.Watts `cbor:"Reserved"`
+	Floors   site.Watts `cbor:"Floors" wire:"3"`
+	Reserved site.Watts `cbor:"Reserved" wire:"4"`
 
-	Epoch   Epoch       `cbor:"Epoch"`  // the latest opened; 0 before the first
-	Oldest  Epoch       `cbor:"Oldest"` // the earliest not closed
-	Minted  Epoch       `cbor:"Minted"` // the latest whose recount was done
-	Primary Incarnation `cbor:"Primary"`
+	Epoch   Epoch       `cbor:"Epoch" wire:"5"`  // the latest opened; 0 before the first
+	Oldest  Epoch       `cbor:"Oldest" wire:"6"` // the earliest not closed
+	Minted  Epoch       `cbor:"Minted" wire:"7"` // the latest whose recount was done
+	Primary Incarnation `cbor:"Primary" wire:"8"`
 	// Share is what Epoch is to hold. Charge is the most that may be out, which
 	// is the highest share from Minted on, or what [Keep] has left.
-	Share  site.Watts `cbor:"Share"`
-	Charge site.Watts `cbor:"Charge"`
+	Share  site.Watts `cbor:"Share" wire:"9"`
+	Charge site.Watts `cbor:"Charge" wire:"10"`
 
 	// Surge is the rating that was ordered with Cap.
-	Surge site.Surge `cbor:"Surge,omitzero"`
+	Surge site.Surge `cbor:"Surge,omitzero" wire:"11"`
 	// Rating is Epoch's. Loosest is the most that may be in use, which covers
 	// every epoch's from Minted on.
-	Rating  Rating `cbor:"Rating,omitzero"`
-	Loosest Rating `cbor:"Loosest,omitzero"`
+	Rating  Rating `cbor:"Rating,omitzero" wire:"12"`
+	Loosest Rating `cbor:"Loosest,omitzero" wire:"13"`
 
 	// Failed is what the feeder's failed accelerators may cost whatever is leased, as the leader last noted it. A lower cap
 	// waits for room for it. Unheard is the part that is on silent nodes, and is noted only until the Book is Allotting.
-	Failed  site.Watts `cbor:"Failed,omitempty" since:"2"`
-	Unheard site.Watts `cbor:"Unheard,omitempty" since:"2"`
+	Failed  site.Watts `cbor:"Failed,omitempty" since:"2" wire:"14"`
+	Unheard site.Watts `cbor:"Unheard,omitempty" since:"2" wire:"15"`
 
 	// Part is Epoch's, and Raises says that the nodes may go up to it. Highest is the most that any may still have.
-	Part    Part `cbor:"100,keyasint,omitempty" since:"3"`
-	Highest Part `cbor:"101,keyasint,omitempty" since:"3"`
-	Raises  bool `cbor:"102,keyasint,omitempty" since:"3"`
+	Part    Part `cbor:"100,keyasint,omitempty" since:"3" wire:"16"`
+	Highest Part `cbor:"101,keyasint,omitempty" since:"3" wire:"17"`
+	Raises  bool `cbor:"102,keyasint,omitempty" since:"3" wire:"18"`
 	// Basis is the sum of the nodes' weights as Epoch opened, and Away is that of those which may have more than Part.
-	Basis site.Watts `cbor:"103,keyasint,omitempty" since:"3"`
-	Away  site.Watts `cbor:"104,keyasint,omitempty" since:"3"`
+	Basis site.Watts `cbor:"103,keyasint,omitempty" since:"3" wire:"19"`
+	Away  site.Watts `cbor:"104,keyasint,omitempty" since:"3" wire:"20"`
 
 	// Gaps is what Epoch mints beside its Share, and MostGaps is the highest such figure from Minted on: see gap.go.
-	Gaps     site.Watts `cbor:"210,keyasint,omitempty" since:"3"`
-	MostGaps site.Watts `cbor:"211,keyasint,omitempty" since:"3"`
+	Gaps     site.Watts `cbor:"210,keyasint,omitempty" since:"3" wire:"21"`
+	MostGaps site.Watts `cbor:"211,keyasint,omitempty" since:"3" wire:"22"`
 	// Lowering is as the Book's.
-	Lowering Lowering `cbor:"260,keyasint,omitzero" since:"3"`
+	Lowering Lowering `cbor:"260,keyasint,omitzero" since:"3" wire:"23"`
 	// Protection adds to the allocations of the nodes that have protected jobs.
-	Protection Protection `cbor:"261,keyasint,omitzero" since:"3"`
+	Protection Protection `cbor:"261,keyasint,omitzero" since:"3" wire:"24"`
 
 	// Reach is what the charge and the imports may come to in Epoch, and Reached is the highest from Minted on: see imports.go.
-	Reach   site.Watts `cbor:"200,keyasint,omitempty" since:"3"`
-	Reached site.Watts `cbor:"201,keyasint,omitempty" since:"3"`
+	Reach   site.Watts `cbor:"200,keyasint,omitempty" since:"3" wire:"25"`
+	Reached site.Watts `cbor:"201,keyasint,omitempty" since:"3" wire:"26"`
 }
 
 // Counting reports whether a recount is under way.
@@ -144,27 +144,27 @@ const (
 // Change is a step of a recount or a note, as proposed to Raft. Applying a step twice, or
 // late, is refused and harmless. The Steward corrects a note that is out of date.
 type Change struct {
-	Step    Step          `cbor:"Step"`
-	Feeder  site.FeederID `cbor:"Feeder"`
-	Epoch   Epoch         `cbor:"Epoch"`
-	Primary Incarnation   `cbor:"Primary"` // of Open
-	Share   site.Watts    `cbor:"Share"`   // of Open, or the charge that Keep leaves, or the watts of a note
+	Step    Step          `cbor:"Step" wire:"1"`
+	Feeder  site.FeederID `cbor:"Feeder" wire:"2"`
+	Epoch   Epoch         `cbor:"Epoch" wire:"3"`
+	Primary Incarnation   `cbor:"Primary" wire:"4"` // of Open
+	Share   site.Watts    `cbor:"Share" wire:"5"`   // of Open, or the charge that Keep leaves, or the watts of a note
 	// Reason is for the log of the leader that proposes an Open. It is not replicated.
-	Reason Reason `cbor:"-"`
+	Reason Reason `cbor:"-" wire:"6"`
 
 	// Allots marks an Open whose epoch has allocations, of this Part.
-	Allots bool `cbor:"100,keyasint,omitempty" since:"3"`
-	Part   Part `cbor:"101,keyasint,omitempty" since:"3"`
+	Allots bool `cbor:"100,keyasint,omitempty" since:"3" wire:"7"`
+	Part   Part `cbor:"101,keyasint,omitempty" since:"3" wire:"8"`
 	// Imports marks an Open whose epoch is to have a Reach.
-	Imports bool `cbor:"200,keyasint,omitempty" since:"3"`
+	Imports bool `cbor:"200,keyasint,omitempty" since:"3" wire:"9"`
 	// Confirmed, of Done or Keep, is the weight of the nodes that are known to have no more than the epoch's Part.
-	Confirmed site.Watts `cbor:"102,keyasint,omitempty" since:"3"`
+	Confirmed site.Watts `cbor:"102,keyasint,omitempty" since:"3" wire:"10"`
 	// Basis, of an Open, is not replicated either. Whoever applies the change sums it from the nodes as they then are.
-	Basis site.Watts `cbor:"-"`
+	Basis site.Watts `cbor:"-" wire:"11"`
 	// Gaps, of an Open, is the sum of the nodes' gaps.
-	Gaps site.Watts `cbor:"210,keyasint,omitempty" since:"3"`
+	Gaps site.Watts `cbor:"210,keyasint,omitempty" since:"3" wire:"12"`
 	// Boost goes with Part: see [Protection].
-	Boost Part `cbor:"260,keyasint,omitempty" since:"3"`
+	Boost Part `cbor:"260,keyasint,omitempty" since:"3" wire:"13"`
 }
 
 // Clone returns a copy that shares no memory with b.

@@ -34,12 +34,13 @@ const Outdated = time.Second
 
 // Ceiling is what an answer says of the named limits above a node. The zero Ceiling says that none can bind.
 type Ceiling struct {
-	Kind CeilingKind
+	Kind CeilingKind `wire:"1"`
 	// Watts is the node's ceiling. Loan, which is no lower, is the most that it may hold until the answer's lease ends.
-	Watts, Loan site.Watts
+	Watts site.Watts `wire:"2"`
+	Loan  site.Watts `wire:"3"`
 	// Promise asks the node to go on promising, and the server counts it at no less than Keep.
-	Promise bool
-	Keep    site.Watts
+	Promise bool       `wire:"4"`
+	Keep    site.Watts `wire:"5"`
 }
 
 // CeilingKind says how much a server knows of a node's ceiling.
@@ -55,17 +56,18 @@ const (
 // Bounds is what an ask says of the node's ceiling.
 type Bounds struct {
 	// Ceiling is the node's. Highest is the most that it may still hold on the strength of any.
-	Ceiling, Highest site.Watts
+	Ceiling site.Watts `wire:"1"`
+	Highest site.Watts `wire:"2"`
 	// Promise is how long the node's promise to the session's server lasts.
-	Promise time.Duration
-	Keep    site.Watts // as that server last said
+	Promise time.Duration `wire:"3"`
+	Keep    site.Watts    `wire:"4"` // as that server last said
 	// Earlier is the same for its promise to another, with the Credit that follows it. That server's Boot is
 	// Former, and it counts the node at no less than Carried.
-	Earlier time.Duration
-	Former  uint64
-	Carried site.Watts
+	Earlier time.Duration `wire:"5"`
+	Former  uint64        `wire:"6"`
+	Carried site.Watts    `wire:"7"`
 	// Answered is the Seq of the ask whose answer gave Keep.
-	Answered uint64
+	Answered uint64 `wire:"8"`
 }
 
 // Rewire records that the nodes' slices have changed. For reportLasts after the sources with a digest
@@ -84,11 +86,11 @@ func (b *Book) Fit() {
 // Wiring is the Book's word on the named limits, however many there are.
 type Wiring struct {
 	// Changed is the Version at which the slices last changed, and Fitted the latest of those that the nodes are known to fit.
-	Changed uint64 `cbor:"1,keyasint,omitempty" since:"3"`
-	Fitted  uint64 `cbor:"2,keyasint,omitempty" since:"3"`
+	Changed uint64 `cbor:"1,keyasint,omitempty" since:"3" wire:"1"`
+	Fitted  uint64 `cbor:"2,keyasint,omitempty" since:"3" wire:"2"`
 	// Sources and ReportLasts are as in [Book.Rewire].
-	Sources     uint64        `cbor:"3,keyasint,omitempty" since:"3"`
-	ReportLasts time.Duration `cbor:"4,keyasint,omitempty" since:"3"`
+	Sources     uint64        `cbor:"3,keyasint,omitempty" since:"3" wire:"3"`
+	ReportLasts time.Duration `cbor:"4,keyasint,omitempty" since:"3" wire:"4"`
 }
 
 // Fitting reports whether some node may have a ceiling that the slices do not allow for.

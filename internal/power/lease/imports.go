@@ -30,8 +30,8 @@ const SmallFeeder = 100
 
 // Import is what a node may draw beside the watts of its session, for some time after it asked.
 type Import struct {
-	Watts site.Watts
-	For   time.Duration
+	Watts site.Watts    `wire:"1"`
+	For   time.Duration `wire:"2"`
 }
 
 // Carries returns the most that the feeder's nodes may draw above their floors.

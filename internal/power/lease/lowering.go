@@ -13,11 +13,11 @@ import (
 //	Cap = max(floors, min(Ordered, To))
 type Lowering struct {
 	// Ordered is the standing cap, which may be under the floors, and Rated is its rating.
-	Ordered site.Watts `cbor:"1,keyasint,omitempty"`
-	Rated   site.Surge `cbor:"2,keyasint,omitzero"`
+	Ordered site.Watts `cbor:"1,keyasint,omitempty" wire:"1"`
+	Rated   site.Surge `cbor:"2,keyasint,omitzero" wire:"2"`
 	// To is what a curtailment lowers it to for now, or 0, and Surge is the highest rating meanwhile.
-	To    site.Watts `cbor:"3,keyasint,omitempty"`
-	Surge site.Surge `cbor:"4,keyasint,omitzero"`
+	To    site.Watts `cbor:"3,keyasint,omitempty" wire:"3"`
+	Surge site.Surge `cbor:"4,keyasint,omitzero" wire:"4"`
 }
 
 // over returns the Lowering with its standing cap filled in, given the present cap and rating.

@@ -30,15 +30,15 @@ type Epoch uint64
 
 // Incarnation is one run of a controller's process.
 type Incarnation struct {
-	ID site.ControllerID `cbor:"ID"`
+	ID site.ControllerID `cbor:"ID" wire:"1"`
 	// Boot differs at every start, even one from an empty or old disk.
-	Boot uint64 `cbor:"Boot"`
+	Boot uint64 `cbor:"Boot" wire:"2"`
 }
 
 // Serial orders all that one node ever sends.
 type Serial struct {
-	Boot uint64 // rises at each start of the agent
-	Seq  uint64 // rises with each round of asks
+	Boot uint64 `wire:"1"` // rises at each start of the agent
+	Seq  uint64 `wire:"2"` // rises with each round of asks
 }
 
 func (s Serial) after(t Serial) bool {
@@ -49,38 +49,40 @@ func (s Serial) after(t Serial) bool {
 // one session in full, so no ask depends on another arriving. Controllers other
 // than the session's only extend the lease.
 type Ask struct {
-	Serial Serial
-	Sent   mono.Time // on the node's clock, which dates the lease
+	Serial Serial    `wire:"1"`
+	Sent   mono.Time `wire:"2"` // on the node's clock, which dates the lease
 
-	Session uint64      // rises within Serial.Boot; 0 if the node has none
-	Server  Incarnation // who keeps the session
-	Epoch   Epoch       // the session's
-	Carried site.Watts  // what the node brought into the session
-	From    Epoch       // the epoch that Carried belonged to
+	Session uint64      `wire:"3"` // rises within Serial.Boot; 0 if the node has none
+	Server  Incarnation `wire:"4"` // who keeps the session
+	Epoch   Epoch       `wire:"5"` // the session's
+	Carried site.Watts  `wire:"6"` // what the node brought into the session
+	From    Epoch       `wire:"7"` // the epoch that Carried belonged to
 	// Returned is the total handed back in this session.
-	Returned site.Watts
+	Returned site.Watts `wire:"8"`
 	// Overdrawn is what the devices may draw beyond Held: after a lapse, or
 	// when one disobeys. That much of the pool is given to nobody.
-	Overdrawn site.Watts
+	Overdrawn site.Watts `wire:"9"`
 
 	// Held is what the node was entitled to as it asked, and Echo is the latest Grant.Stamp
 	// that it had from the server, and Lag how long it had had that. Reads of
 	// grants rest on the three.
-	Held site.Watts
-	Echo mono.Time
-	Lag  time.Duration
+	Held site.Watts    `wire:"10"`
+	Echo mono.Time     `wire:"11"`
+	Lag  time.Duration `wire:"12"`
 
 	// Lends is set unless the agent is of the last release, which has no allocation and heeds no cover.
-	Lends bool
+	Lends bool `wire:"13"`
 	// For Pledge after Sent, the node draws no more than it holds, or than Taken. It has no allocation over Allocation.
-	Pledge            time.Duration
-	Taken, Allocation site.Watts
+	Pledge     time.Duration `wire:"14"`
+	Taken      site.Watts    `wire:"15"`
+	Allocation site.Watts    `wire:"16"`
 
-	Bounds Bounds
+	Bounds Bounds `wire:"17"`
 	// Gap is how far under the node's floor Taken and the session's watts count from, and Spare is how much of that it can do without.
-	Gap, Spare site.Watts
+	Gap   site.Watts `wire:"18"`
+	Spare site.Watts `wire:"19"`
 	// Imported is what the node still has of the session's server's [Import].
-	Imported site.Watts
+	Imported site.Watts `wire:"20"`
 }
 
 // Earliest returns an instant on the server's clock that is no later than the
@@ -91,54 +93,54 @@ func (a *Ask) Earliest() mono.Time {
 
 // Grant is the lease protocol's part of a controller's reply.
 type Grant struct {
-	Serial Serial    // the ask's
-	Sent   mono.Time // the ask's
-	Boot   uint64    // of the controller that answers
-	Stamp  mono.Time // its clock as it answers
+	Serial Serial    `wire:"1"` // the ask's
+	Sent   mono.Time `wire:"2"` // the ask's
+	Boot   uint64    `wire:"3"` // of the controller that answers
+	Stamp  mono.Time `wire:"4"` // its clock as it answers
 
 	// Watts of epoch Oldest or later are leased until For after Sent.
-	Oldest Epoch
-	For    time.Duration
+	Oldest Epoch         `wire:"5"`
+	For    time.Duration `wire:"6"`
 
 	// Session is the ask's if this controller keeps it, and otherwise 0.
-	Session uint64
+	Session uint64 `wire:"7"`
 	// Given is the session's total, with what was carried in.
-	Given site.Watts
+	Given site.Watts `wire:"8"`
 	// Again asks the node to ask again at once, because a read is waiting.
-	Again bool
+	Again bool `wire:"9"`
 
-	Route Route
+	Route Route `wire:"10"`
 
 	// Pace is the least time that the node is to leave between its asks, unless its
 	// lease is in danger. It is 0 unless the server is overloaded.
-	Pace time.Duration
+	Pace time.Duration `wire:"11"`
 	// Sparing asks the node to renew only after about SparingRenewal with no other ask.
-	Sparing bool
+	Sparing bool `wire:"12"`
 
 	// Uncovered is the end of For in which the node may hold no more than its allocation.
-	Uncovered time.Duration
+	Uncovered time.Duration `wire:"13"`
 	// Allocation is the node's in the Route's epoch. It lowers its own to that at once, and raises it only if Raises is set.
-	Allocation site.Watts
-	Raises     bool
+	Allocation site.Watts `wire:"14"`
+	Raises     bool       `wire:"15"`
 	// Lend asks the node to go on pledging.
-	Lend bool
+	Lend bool `wire:"16"`
 
-	Ceiling Ceiling
+	Ceiling Ceiling `wire:"17"`
 	// Gaps says that the feeder's watts include its nodes' gaps.
-	Gaps bool
+	Gaps bool `wire:"18"`
 	// Import is the zero Import unless it extends the node's.
-	Import Import
+	Import Import `wire:"19"`
 }
 
 // Route tells a node where its watts belong. It is advice: no choice of server
 // can break the cap.
 type Route struct {
-	Epoch   Epoch // the feeder's latest
-	Primary Incarnation
-	Up      bool // whether the controller that answers hears the primary
+	Epoch   Epoch       `wire:"1"` // the feeder's latest
+	Primary Incarnation `wire:"2"`
+	Up      bool        `wire:"3"` // whether the controller that answers hears the primary
 	// Standby is where to go without the primary, so that a feeder's nodes all
 	// meet in one pool.
-	Standby Incarnation
+	Standby Incarnation `wire:"4"`
 	// Rating is Epoch's.
-	Rating Rating
+	Rating Rating `wire:"5"`
 }

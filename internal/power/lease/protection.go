@@ -20,14 +20,14 @@ import (
 // Protection is the part of a feeder's page for the protected jobs. It is zero on a feeder that has never had one.
 type Protection struct {
 	// Boost is Epoch's, and Highest is the most that any node may still have.
-	Boost   Part `cbor:"1,keyasint,omitempty"`
-	Highest Part `cbor:"2,keyasint,omitempty"`
+	Boost   Part `cbor:"1,keyasint,omitempty" wire:"1"`
+	Highest Part `cbor:"2,keyasint,omitempty" wire:"2"`
 	// Basis is the sum of P as Epoch opened.
-	Basis site.Watts `cbor:"3,keyasint,omitempty"`
-	Ever  site.Watts `cbor:"4,keyasint,omitempty"`
+	Basis site.Watts `cbor:"3,keyasint,omitempty" wire:"3"`
+	Ever  site.Watts `cbor:"4,keyasint,omitempty" wire:"4"`
 	// Now is the sum of P at present, and Grown the sum of its rises since Epoch opened.
-	Now   site.Watts `cbor:"5,keyasint,omitempty"`
-	Grown site.Watts `cbor:"6,keyasint,omitempty"`
+	Now   site.Watts `cbor:"5,keyasint,omitempty" wire:"5"`
+	Grown site.Watts `cbor:"6,keyasint,omitempty" wire:"6"`
 }
 
 // Protect records a change of some node's P. It goes with [Book.Reweigh].

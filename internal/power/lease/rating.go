@@ -14,8 +14,8 @@ const floorShareSteps = 64
 // may use while it has a lease. Like a share, it belongs to an epoch, and only a
 // recount changes it. The zero Rating is none.
 type Rating struct {
-	Surge site.Surge `cbor:"Surge"`
-	Steps uint32     `cbor:"Steps"` // FloorShare × floorShareSteps
+	Surge site.Surge `cbor:"Surge" wire:"1"`
+	Steps uint32     `cbor:"Steps" wire:"2"` // FloorShare × floorShareSteps
 }
 
 // FloorShare × its floor is a node's part of the cap. Those parts add up to no more

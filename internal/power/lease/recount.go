@@ -37,9 +37,9 @@ type recount struct {
 // that they are not stranded until it mints. Total only grows, so a bequest may
 // be repeated or lost.
 type Bequest struct {
-	Feeder site.FeederID
-	Epoch  Epoch
-	Total  site.Watts
+	Feeder site.FeederID `wire:"1"`
+	Epoch  Epoch         `wire:"2"`
+	Total  site.Watts    `wire:"3"`
 }
 
 // Census is what a primary knows of a feeder's nodes.

@@ -32,24 +32,24 @@ const recovery = 3 * time.Second
 
 // Ping asks a controller to bear witness that it knows of no later Book.
 type Ping struct {
-	Boot    uint64
-	Sent    mono.Time
-	Version uint64 // of the sender's Book
+	Boot    uint64    `wire:"1"`
+	Sent    mono.Time `wire:"2"`
+	Version uint64    `wire:"3"` // of the sender's Book
 	// Covers is set unless the sender is of the last release, whose leases would outlast the cover.
-	Covers bool
+	Covers bool `wire:"4"`
 }
 
 // Pong answers a Ping.
 type Pong struct {
-	Ping    Ping
-	Boot    uint64
-	Version uint64
+	Ping    Ping   `wire:"1"`
+	Boot    uint64 `wire:"2"`
+	Version uint64 `wire:"3"`
 	// Book is the sender's, if it is later than the Ping's.
-	Book *Book
+	Book *Book `wire:"4"`
 	// Voteless marks an allocator's answer, which shows only that it is up.
-	Voteless bool
+	Voteless bool `wire:"5"`
 	// Adrift says that the sender does not hear a majority of the controllers.
-	Adrift bool
+	Adrift bool `wire:"6"`
 }
 
 // Voucher decides how long this controller may extend leases. It keeps the

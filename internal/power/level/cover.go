@@ -16,8 +16,8 @@ import (
 // add up to no more than the cap. The second keeps the node's debt of energy
 // within its bucket. The zero Cover keeps the limits inside the grant.
 type Cover struct {
-	Ratio  float32 // the rating's ratio, less 1
-	Credit site.Watts
+	Ratio  float32    `wire:"1"` // the rating's ratio, less 1
+	Credit site.Watts `wire:"2"`
 }
 
 // Limits returns the most that the limits may cost under a grant. Both are above the floor.

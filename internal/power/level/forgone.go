@@ -6,9 +6,10 @@ const ModestRatio = 1.1
 // Forgone is the work that a feeder's jobs do, and how much more they would do if a rule were lifted. Each figure is in
 // accelerators at full speed. They are estimates from the jobs' learnt speed curves, and steer nothing.
 type Forgone struct {
-	Work float32
+	Work float32 `wire:"1"`
 	// Rating is what a rating of ModestRatio would add. Swing is what the band and the jobs' delays take.
-	Rating, Swing float32
+	Rating float32 `wire:"2"`
+	Swing  float32 `wire:"3"`
 }
 
 // yield sums the claims' Worth over their accelerators.

@@ -106,8 +106,9 @@ type seat struct{ member, slice int }
 
 // Binding has the part of the last seconds in which a pool held jobs back, and the mean level that it allowed then.
 type Binding struct {
-	Pool        wiring.PoolID
-	Part, Level float32
+	Pool  wiring.PoolID `wire:"1"`
+	Part  float32       `wire:"2"`
+	Level float32       `wire:"3"`
 }
 
 // Bindings returns those of the pools that have lately held jobs back.

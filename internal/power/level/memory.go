@@ -12,36 +12,57 @@ import (
 // keep the latest, so that one which takes the feeder over holds the same band and burns the same ballast.
 type Memory struct {
 	// Age is 0 unless it is passed on by an allocator that had it from another.
-	Age time.Duration
+	Age time.Duration `wire:"1"`
 	// Seconds is the band's history, the latest first.
-	Seconds []Second
+	Seconds []Second `wire:"2"`
 	// Nodes is how many had a lease, and Draw is what they drew.
-	Nodes int
-	Draw  float64
+	Nodes int     `wire:"3"`
+	Draw  float64 `wire:"4"`
 
 	// These are as in band.
-	Top, Bottom, LostFor, ReleasedFor, SinceStart float64
+	Top         float64 `wire:"5"`
+	Bottom      float64 `wire:"6"`
+	LostFor     float64 `wire:"7"`
+	ReleasedFor float64 `wire:"8"`
+	SinceStart  float64 `wire:"9"`
 	// Credit is as in band too, and lasts for CreditFor more seconds.
-	Credit, CreditFor float64
+	Credit    float64 `wire:"10"`
+	CreditFor float64 `wire:"11"`
 
 	// Paused, Spread and Alarm are the stallWatch's, and Usual, Over and Under are the observer's.
-	Paused, Spread, Alarm float64
-	Usual, Over, Under    float64
+	Paused float64 `wire:"12"`
+	Spread float64 `wire:"13"`
+	Alarm  float64 `wire:"14"`
+	Usual  float64 `wire:"15"`
+	Over   float64 `wire:"16"`
+	Under  float64 `wire:"17"`
 	// Least, Readiness and Cushion are as in Offer.
-	Least, Readiness, Cushion float32
+	Least     float32 `wire:"18"`
+	Readiness float32 `wire:"19"`
+	Cushion   float32 `wire:"20"`
 	// SinceDip and RecurFor are as in dips.
-	SinceDip, RecurFor float64
+	SinceDip float64 `wire:"21"`
+	RecurFor float64 `wire:"22"`
 	// Stuck and Before are the stallWatch's too.
-	Stuck, Before float64
+	Stuck  float64 `wire:"23"`
+	Before float64 `wire:"24"`
 	// Deferred is as in Offer.
-	Deferred float32
+	Deferred float32 `wire:"25"`
 	// FallBudget and SteepFall are as in fall.
-	FallBudget float64
-	SteepFall  bool
+	FallBudget float64 `wire:"26"`
+	SteepFall  bool    `wire:"27"`
 }
 
 // Second is one second of a band's history, with the fields of second.
-type Second struct{ Low, High, Budget, StartBudget, Running, Ended, Part float32 }
+type Second struct {
+	Low         float32 `wire:"1"`
+	High        float32 `wire:"2"`
+	Budget      float32 `wire:"3"`
+	StartBudget float32 `wire:"4"`
+	Running     float32 `wire:"5"`
+	Ended       float32 `wire:"6"`
+	Part        float32 `wire:"7"`
+}
 
 // inheritance is the latest Memory of a feeder, and when it was made.
 type inheritance struct {

@@ -9,104 +9,111 @@ import (
 
 // Demand is what a node could use, now and in the next moments.
 type Demand struct {
-	Claims []Claim // one for each task
+	Claims []Claim `wire:"1"` // one for each task
 	// Falling is held for limits that are on their way down, and Excess for
 	// accelerators that disobey theirs. The claims can use neither.
-	Falling, Excess site.Watts
+	Falling site.Watts `wire:"2"`
+	Excess  site.Watts `wire:"3"`
 	// Lead is the usual time from an offer's leaving the allocator to its taking effect.
-	Lead time.Duration
+	Lead time.Duration `wire:"4"`
 	// Leased is how long the node has had a lease without a break; 0 if it has none.
-	Leased time.Duration
+	Leased time.Duration `wire:"5"`
 	// Line, Level, Wide and Rest are those of the node's latest offer, or 0 after a
 	// lapse. An allocator that takes over starts from them.
-	Line, Level, Wide, Rest float32
+	Line  float32 `wire:"6"`
+	Level float32 `wire:"7"`
+	Wide  float32 `wire:"8"`
+	Rest  float32 `wire:"9"`
 
 	// Cover is how far the node's limits may exceed its grant.
-	Cover Cover
+	Cover Cover `wire:"10"`
 	// Linger is how long a lowered limit stays charged after it has usually acted.
-	Linger time.Duration
+	Linger time.Duration `wire:"11"`
 	// Writing is how long it takes the node to write all of its accelerators once.
-	Writing time.Duration
+	Writing time.Duration `wire:"12"`
 	// Ballast is the part of the node's measured draw that does no work.
-	Ballast site.Watts
+	Ballast site.Watts `wire:"13"`
 	// Burn is Ballast again, for allocators of the last release.
-	Burn site.Watts
+	Burn site.Watts `wire:"14"`
 	// IdleLimit is the limit that accelerators with no job need for their ballast.
-	IdleLimit site.Watts
+	IdleLimit site.Watts `wire:"15"`
 	// Fill is that of the node's latest offer, like Line.
-	Fill float32
+	Fill float32 `wire:"16"`
 	// Fills is always set, or an allocator of 064e19d would take the node for a still earlier one.
-	Fills bool
+	Fills bool `wire:"17"`
 	// Kept counts the accelerators with no job that burn more than Offer.Least, because they stand in
 	// for a large job that has just ended. KeptDraw is the sum of their least draws.
-	Kept     int
-	KeptDraw site.Watts
+	Kept     int        `wire:"18"`
+	KeptDraw site.Watts `wire:"19"`
 	// FromAllocation says that the node was on its allocation when its lease began, and not at its floor.
-	FromAllocation bool
+	FromAllocation bool `wire:"20"`
 	// Meter is the word of the node's own meter. Every other figure of its draw counts the whole stated base.
-	Meter nodemeter.Report
+	Meter nodemeter.Report `wire:"21"`
 }
 
 // Offer tells a node how to split its grant among its jobs.
 type Offer struct {
 	// Level is for those who compute. Rest, never higher, is for the others:
 	// when watts are plentiful they keep them, and a wrong prediction is free.
-	Level, Rest float32
+	Level float32 `wire:"1"`
+	Rest  float32 `wire:"2"`
 	// Wide replaces Level for jobs whose summed peak is over WideFrom, if that is not 0.
-	Wide     float32
-	WideFrom site.Watts
+	Wide     float32    `wire:"3"`
+	WideFrom site.Watts `wire:"4"`
 	// Line is the feeder's draw target, as a part of the running accelerators' peak.
-	Line float32
+	Line float32 `wire:"5"`
 	// Steepest is the most by which a whole job should change its limits at once;
 	// 0 if any amount will do.
-	Steepest site.Watts
+	Steepest site.Watts `wire:"6"`
 	// Free is as in Steering.
-	Free bool
+	Free bool `wire:"7"`
 
 	// Spare is the part of its relief that a node should leave unused, because the
 	// feeder has the watts to cover that much of its limits outright.
-	Spare float32
+	Spare float32 `wire:"8"`
 	// Step is the size of the steps in which limits follow the level.
-	Step float32
+	Step float32 `wire:"9"`
 	// Mean is the level's mean over some seconds, and Static the level that every
 	// accelerator could have at once.
-	Mean, Static float32
+	Mean   float32 `wire:"10"`
+	Static float32 `wire:"11"`
 	// Price is the speed that a unit of level buys at the margin; 0 if unknown.
-	Price float32
+	Price float32 `wire:"12"`
 	// Shifts has the shift of each of the node's jobs.
-	Shifts []Shift
+	Shifts []Shift `wire:"13"`
 
 	// Least is the least draw of every accelerator that has no job, as a part of its peak.
-	Least float32
+	Least float32 `wire:"14"`
 	// These three are unused, and hold their places in the datagram.
-	StandIn, Stalled bool
-	Resume           float32
+	StandIn bool    `wire:"15"`
+	Stalled bool    `wire:"16"`
+	Resume  float32 `wire:"17"`
 	// Deepest, if not 0, is the most by which the draw may fall when one job rests or ends.
-	Deepest site.Watts
+	Deepest site.Watts `wire:"18"`
 	// Fill is the part of its swing that every job burns while it rests.
-	Fill float32
+	Fill float32 `wire:"19"`
 	// Readiness says how soon a node burns the draw of a job that is late to compute. At 0 it
 	// leaves that to Fill, and at 1 it does so as soon as the start's error allows.
-	Readiness float32
+	Readiness float32 `wire:"20"`
 	// Cushion, times a job's StandInFall, is a standing fill of its own. The quickest jobs are the cheapest to make ready.
-	Cushion float32
+	Cushion float32 `wire:"21"`
 	// Bridge says that the fall from jobs that end counts against the budget.
-	Bridge bool
+	Bridge bool `wire:"22"`
 	// Fills is always set, or a node of 064e19d would take the allocator for a still earlier one.
-	Fills bool
+	Fills bool `wire:"23"`
 	// Deferred is the part of the jobs that must wait before they serve a delay: see Claim.HasTurn.
-	Deferred float32
+	Deferred float32 `wire:"24"`
 	// Room is how far the site's mean draw may fall before ballast has to hold it. It is 0 only if it is not known.
-	Room site.Watts
+	Room site.Watts `wire:"25"`
 	// Glide is by how much a second a node that is left on its allocation may let its jobs' mean draw fall,
 	// as a part of their peak. It is 0 if nothing need be burnt for that.
-	Glide float32
+	Glide float32 `wire:"26"`
 }
 
 // Shift is what one job adds to the level, for the work that a watt buys it.
 type Shift struct {
-	Job site.JobID
-	By  float32
+	Job site.JobID `wire:"1"`
+	By  float32    `wire:"2"`
 }
 
 // Books is what the allocator knows of a node as its request is served.
@@ -134,59 +141,65 @@ type Books struct {
 
 // Summary is an allocator's account of one feeder.
 type Summary struct {
-	Level float64 // the mean limit of a computing accelerator, as a part of its peak
+	Level float64 `wire:"1"` // the mean limit of a computing accelerator, as a part of its peak
 	// Want is the share, above the floors, that would let every job compute at
 	// full speed, averaged over some seconds. Shares follow it.
-	Want site.Watts
+	Want site.Watts `wire:"2"`
 
 	// Line is the draw target, and Expected is what the jobs are predicted to draw.
-	Line, Expected site.Watts
+	Line     site.Watts `wire:"3"`
+	Expected site.Watts `wire:"4"`
 	// Returning is how far the draw may rise outside the swing budget, because power
 	// is coming back after an outage or under a raised cap.
-	Returning site.Watts
+	Returning site.Watts `wire:"5"`
 	// Running is the summed peak of the accelerators that have a job.
-	Running site.Watts
+	Running site.Watts `wire:"6"`
 	// Swings is the sum of the jobs' swings as far as they were seen, and
 	// Squares the sum of their squares. Spans is the same with each swing taken
 	// as from floor to peak. StartSquares is what the budget goes by as jobs start: Spans while
 	// few have shown a swing, and then Squares or a small least. A job counts by the part of it that is on this feeder.
-	Swings                       site.Watts
-	Squares, Spans, StartSquares float64
+	Swings       site.Watts `wire:"7"`
+	Squares      float64    `wire:"8"`
+	Spans        float64    `wire:"9"`
+	StartSquares float64    `wire:"10"`
 	// Lag is the mean Demand.Lead, plus half a renewal.
-	Lag time.Duration
+	Lag time.Duration `wire:"11"`
 	// Fixed is the part of the draw that no level changes: base draw and idle accelerators.
-	Fixed site.Watts
+	Fixed site.Watts `wire:"12"`
 
 	// Lowest and Highest are the extremes of the last minute's draw, or 0 if it is not known yet.
-	Lowest, Highest site.Watts
+	Lowest  site.Watts `wire:"13"`
+	Highest site.Watts `wire:"14"`
 	// Ballast is the part of the draw that is being burnt.
-	Ballast site.Watts
+	Ballast site.Watts `wire:"15"`
 	// Offered is Offer.Mean.
-	Offered float64
+	Offered float64 `wire:"16"`
 	// Relief is by how much the limits may exceed the grants now, on the strength of the surge rating.
-	Relief site.Watts
+	Relief site.Watts `wire:"17"`
 
 	// Deviation is the draw less its trend, and Reach is the largest of late, either way.
-	Deviation, Reach site.Watts
+	Deviation site.Watts `wire:"18"`
+	Reach     site.Watts `wire:"19"`
 	// Apart is as in the latest Steering. A new leader starts from it.
-	Apart float64
+	Apart float64 `wire:"20"`
 
-	Bound   Bound
-	Burning Burning
+	Bound   Bound   `wire:"21"`
+	Burning Burning `wire:"22"`
 	// Unready is by how much a stall of every job would take the draw out of the band.
-	Unready site.Watts
+	Unready site.Watts `wire:"23"`
 	// Dip is how far the jobs' own draw is under its mean.
-	Dip site.Watts
+	Dip site.Watts `wire:"24"`
 	// Jobs counts the jobs, each by the part of it that is on this feeder, and ShownJobs those that have shown a swing.
-	Jobs, ShownJobs float64
+	Jobs      float64 `wire:"25"`
+	ShownJobs float64 `wire:"26"`
 	// Undrawn is the part of Running that is the claims' Undrawn.
-	Undrawn site.Watts
+	Undrawn site.Watts `wire:"27"`
 	// Turnover is what the jobs that this allocator has seen start came to draw over idle in their first minute,
 	// less what those that it has seen end drew in their last. It is in watts, and only its changes mean anything.
-	Turnover float64
+	Turnover float64 `wire:"28"`
 	// Unused is how much of their stated bases the nodes' own meters show them not to draw. The other figures include it.
-	Unused  site.Watts
-	Forgone Forgone
+	Unused  site.Watts `wire:"29"`
+	Forgone Forgone    `wire:"30"`
 }
 
 // Bound names what holds a feeder's level down.
@@ -215,51 +228,54 @@ const (
 // Steering is the leader's advice for one feeder.
 type Steering struct {
 	// Free says that the jobs cannot break the swing budget even in step.
-	Free bool
+	Free bool `wire:"1"`
 	// Rise is how many watts a second the draw may rise outside the swing budget,
 	// while jobs fill nodes that lost their power.
-	Rise site.Watts
+	Rise site.Watts `wire:"2"`
 	// Nothing reads these three. They keep the later fields in their places on the wire.
-	Burst site.Watts
-	Entry float64
-	Spare site.Watts
+	Burst site.Watts `wire:"3"`
+	Entry float64    `wire:"4"`
+	Spare site.Watts `wire:"5"`
 	// Cap is the site's.
-	Cap site.Watts
+	Cap site.Watts `wire:"6"`
 	// Level is the mean of the feeders' levels over some seconds; 0 if unknown.
-	Level float64
+	Level float64 `wire:"7"`
 	// WideFrom and Steepest are passed on in every Offer.
-	WideFrom, Steepest site.Watts
+	WideFrom site.Watts `wire:"8"`
+	Steepest site.Watts `wire:"9"`
 
 	// Part is the feeder's part of the swing budget.
-	Part float64
+	Part float64 `wire:"10"`
 	// Limit is the operator's swing budget for the site, or 0 if there is none.
-	Limit site.Watts
+	Limit site.Watts `wire:"11"`
 	// Lowest and Highest are what the feeder's allocator last reported. Only allocators of the last release read them.
-	Lowest, Highest site.Watts
+	Lowest  site.Watts `wire:"12"`
+	Highest site.Watts `wire:"13"`
 	// Squares is the sum of Summary.Squares over the other feeders.
-	Squares float64
+	Squares float64 `wire:"14"`
 	// StartBudget is the site's budget in a minute in which a job starts, and
 	// SinceStart is how long ago one last did.
-	StartBudget site.Watts
-	SinceStart  time.Duration
+	StartBudget site.Watts    `wire:"15"`
+	SinceStart  time.Duration `wire:"16"`
 	// Ballast says that watts may be burnt to hold the draw up.
-	Ballast bool
+	Ballast bool `wire:"17"`
 	// Nothing reads these two either.
-	Under, Over site.Watts
+	Under site.Watts `wire:"18"`
+	Over  site.Watts `wire:"19"`
 	// Apart is the part of the feeders' wobbles that cancels in their sum.
-	Apart float64
+	Apart float64 `wire:"20"`
 	// Ready says that any amount of ballast may be burnt to be ready for a stall.
-	Ready bool
+	Ready bool `wire:"21"`
 	// Steady goes from 1 to 0 as the recent sums of the feeders' dips come to be deeper than chance makes them.
-	Steady float64
+	Steady float64 `wire:"22"`
 	// Waiting is the summed peak of the queued jobs. So much of the fall from jobs that end will come back.
-	Waiting site.Watts
+	Waiting site.Watts `wire:"23"`
 	// FeederCap is the feeder's own cap, or 0.
-	FeederCap site.Watts
+	FeederCap site.Watts `wire:"24"`
 	// Shown is the part of the site's jobs that have shown a swing.
-	Shown float64
+	Shown float64 `wire:"25"`
 	// Ramping says that the caps follow a curtailment's ramp, which an operator's budget does not excuse.
-	Ramping bool
+	Ramping bool `wire:"26"`
 }
 
 // SteepestStep is the part of the budget that Steering.Steepest is, at the least.

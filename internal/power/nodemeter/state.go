@@ -18,8 +18,9 @@ const (
 
 // Report is what a node says of its meter.
 type Report struct {
-	State State
+	State State `wire:"1"`
 	// Unused is how much of its stated base the node has lately not drawn, by the meter's word.
 	// Doubt is the part of that which the meter's error could explain.
-	Unused, Doubt site.Watts
+	Unused site.Watts `wire:"2"`
+	Doubt  site.Watts `wire:"3"`
 }

@@ -16,36 +16,38 @@ const LongCompute = 5 * time.Second
 type Model struct {
 	// Known is false while the job shows no steady rhythm. Only the watts mean
 	// anything then.
-	Known bool
+	Known bool `wire:"1"`
 
-	Compute, Exchange time.Duration // the lengths of the two phases
+	Compute  time.Duration `wire:"2"`
+	Exchange time.Duration `wire:"3"` // the lengths of the two phases
 	// Every n-th exchange is Pause longer; Every is 0 if none is.
-	Every int
-	Pause time.Duration
+	Every int           `wire:"4"`
+	Pause time.Duration `wire:"5"`
 	// Watched is set, with Pause and Step, if one long pause has been seen and
 	// no second yet. It is for how long the job has been followed, at its present speed.
-	Watched time.Duration
+	Watched time.Duration `wire:"6"`
 	// Start is a recent instant at which a compute phase began, or would have to
 	// end when it did, and Step is how
 	// many compute phases had passed by then since the last long pause.
-	Start site.Time
-	Step  int
+	Start site.Time `wire:"7"`
+	Step  int       `wire:"8"`
 
 	// High is the most, and Low the least, that one accelerator has lately been
 	// seen to draw, noise aside. High − Low never overstates the natural swing.
-	High, Low site.Watts
+	High site.Watts `wire:"9"`
+	Low  site.Watts `wire:"10"`
 	// Rest is the ordinary exchange's draw. It is over Low if long pauses draw less.
-	Rest site.Watts
+	Rest site.Watts `wire:"11"`
 }
 
 // Offset orders a job to fall back in its cycle, by waiting in its hook or by
 // computing at the floor for a while. The zero Offset orders nothing.
 type Offset struct {
-	Seq   uint32        `cbor:"Seq"`   // rises with each order for the job
-	Delay time.Duration `cbor:"Delay"` // how far to fall back
+	Seq   uint32        `cbor:"Seq" wire:"1"`   // rises with each order for the job
+	Delay time.Duration `cbor:"Delay" wire:"2"` // how far to fall back
 	// From is when to begin: at once if the job is computing, or else when it next does.
 	// An order that a node first hears of long after From is dropped.
-	From site.Time `cbor:"From"`
+	From site.Time `cbor:"From" wire:"3"`
 }
 
 // Forecast predicts the compute phase that is under way, or else the next one,

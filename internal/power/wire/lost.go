@@ -5,9 +5,10 @@ import "time"
 // Lost is how much longer a task has taken than it would have with no limit, as its node estimates.
 type Lost struct {
 	// Leased and Unleased are what its limits cost while the node had a lease, and while it had none.
-	Leased, Unleased time.Duration
+	Leased   time.Duration `wire:"1"`
+	Unleased time.Duration `wire:"2"`
 	// Offsets is the delay that it was given on purpose, to keep it out of step with others.
-	Offsets time.Duration
+	Offsets time.Duration `wire:"3"`
 }
 
 // Total adds up the causes.

@@ -9,72 +9,81 @@ import (
 // Telemetry is what an allocator tells the leader of one feeder, ten times a
 // second. It may be seconds old on arrival, so nothing is throttled on it.
 type Telemetry struct {
-	From   site.ControllerID
-	Feeder site.FeederID
-	At     site.Time
+	From   site.ControllerID `wire:"1"`
+	Feeder site.FeederID     `wire:"2"`
+	At     site.Time         `wire:"3"`
 
-	Nodes   int        // nodes that this allocator is serving
-	Draw    site.Watts // the sum of their measured draws
-	Granted site.Watts // the sum of their grants, floors included
-	Level   level.Summary
+	Nodes   int           `wire:"4"` // nodes that this allocator is serving
+	Draw    site.Watts    `wire:"5"` // the sum of their measured draws
+	Granted site.Watts    `wire:"6"` // the sum of their grants, floors included
+	Level   level.Summary `wire:"7"`
 
 	// Reports and Meters are those that arrived since the last Telemetry.
-	Reports []Report
-	Meters  []Meter
+	Reports []Report `wire:"8"`
+	Meters  []Meter  `wire:"9"`
 
 	// Corridor is nil unless this allocator keeps the feeder's.
-	Corridor *corridor.Status
+	Corridor *corridor.Status `wire:"10"`
 
 	// Racks and Bindings come once a second, in as many datagrams as they take.
-	Racks    []RackLoad
-	Bindings []level.Binding
+	Racks    []RackLoad      `wire:"11"`
+	Bindings []level.Binding `wire:"12"`
 }
 
 // Steering is the leader's slow advice to every allocator, once a second.
 type Steering struct {
-	Feeders []level.Steering // by feeder
+	Feeders []level.Steering `wire:"1"` // by feeder
 	// Minute is for the next leader, so that it can give the swing of a whole minute. The oldest comes first.
-	Minute []Second
+	Minute []Second `wire:"2"`
 	// Contract is nil until the cluster's format is 3.
-	Contract *corridor.Contract
+	Contract *corridor.Contract `wire:"3"`
 }
 
 // Second sums up the leader's samples of the site in one second, or in less if nodes came or went.
 type Second struct {
-	At        site.Time
-	Nodes     int
-	Low, High site.Watts // of the draw
+	At    site.Time  `wire:"1"`
+	Nodes int        `wire:"2"`
+	Low   site.Watts `wire:"3"`
+	High  site.Watts `wire:"4"` // of the draw
 	// Peak is the running jobs', of which ballast would replace so much. CapsMoved is what steps of
 	// caps add to the allowance, beside those in CapSteps.
-	Peak, Replaced, CapsMoved site.Watts
+	Peak      site.Watts `wire:"5"`
+	Replaced  site.Watts `wire:"6"`
+	CapsMoved site.Watts `wire:"7"`
 	// These are as in level.Summary.
-	Squares, Spans, StartSquares float64
+	Squares      float64 `wire:"8"`
+	Spans        float64 `wire:"9"`
+	StartSquares float64 `wire:"10"`
 	// Started says that a job did, and Returning that power was.
-	Started, Returning bool
+	Started   bool `wire:"11"`
+	Returning bool `wire:"12"`
 	// Joules is the energy drawn over the cap, less what has since been left unused. Only the latest Second has it.
-	Joules int64
+	Joules int64 `wire:"13"`
 	// Undrawn is the part of Peak that is as in level.Summary, and Ended is what the jobs that ended had drawn.
-	Undrawn, Ended site.Watts
+	Undrawn site.Watts `wire:"14"`
+	Ended   site.Watts `wire:"15"`
 	// Steepest is the greatest change of the draw within any second that ended in this one.
-	Steepest site.Watts
+	Steepest site.Watts `wire:"16"`
 	// Over is the most that was drawn over the cap, and Debt the most that Joules was, both as parts of the cap.
-	Over, Debt float64
+	Over float64 `wire:"17"`
+	Debt float64 `wire:"18"`
 	// CapSteps leaves out those that the steps of later seconds cover.
-	CapSteps []CapStep
+	CapSteps []CapStep `wire:"19"`
 	// Budget is the swing's, at its widest.
-	Budget site.Watts
+	Budget site.Watts `wire:"20"`
 	// NodePeak is the most that any one node could draw.
-	NodePeak site.Watts
+	NodePeak site.Watts `wire:"21"`
 	// Caps are those that the leader last saw, numbered as in CapStep, with 0 for none. Only the latest Second has them.
-	Caps []site.Watts
+	Caps []site.Watts `wire:"22"`
 	// ThreeU says that the operator had set no budget.
-	ThreeU bool
+	ThreeU bool `wire:"23"`
 	// Turnover is the change in level.Summary.Turnover.
-	Turnover site.Watts
+	Turnover site.Watts `wire:"24"`
 }
 
 // CapStep is a change of one cap, up or down, as far as it holds jobs down.
 type CapStep struct {
-	Cap       int // 0 for the site's, or a feeder's id plus 1
-	Low, High site.Watts
+	Cap  int        `wire:"1"` // 0 for the site's, or a feeder's id plus 1
+	Low  site.Watts `wire:"2"`
+	High site.Watts `wire:"3"`
 }

@@ -21,60 +21,60 @@ import (
 
 // Request is what an agent sends at every renewal and ahead of every edge.
 type Request struct {
-	Node   site.NodeID
-	Lease  lease.Ask
-	Demand level.Demand
+	Node   site.NodeID  `wire:"1"`
+	Lease  lease.Ask    `wire:"2"`
+	Demand level.Demand `wire:"3"`
 
 	// Assigned is the version of the assignment that the agent has; 0 if none.
-	Assigned uint64
+	Assigned uint64 `wire:"4"`
 	// Tasks holds the statuses that the assignment does not reflect yet. They
 	// are repeated until it does.
-	Tasks []TaskStatus
+	Tasks []TaskStatus `wire:"5"`
 
 	// Reports holds fresh news of the jobs whose rank 0 is on this node.
-	Reports []Report
+	Reports []Report `wire:"6"`
 	// Draw is the node's measured draw, base included.
-	Draw site.Watts
+	Draw site.Watts `wire:"7"`
 	// RoundTrip is the smoothed time that replies take.
-	RoundTrip time.Duration
+	RoundTrip time.Duration `wire:"8"`
 	// BadSensors are the accelerators whose readings cannot be believed.
-	BadSensors site.Slots
+	BadSensors site.Slots `wire:"9"`
 	// BadLimits are those whose limit is not what the guard set.
-	BadLimits site.Slots
+	BadLimits site.Slots `wire:"10"`
 	// Meters holds those that are due, and always those of the ended Tasks.
-	Meters []Meter
+	Meters []Meter `wire:"11"`
 	// Made comes with Tasks, and is a site time no earlier than the one from which their ages count. It is 0 if none is known.
-	Made site.Time
+	Made site.Time `wire:"12"`
 	// Failed is what the bad accelerators may cost whatever the node is leased. It is 0 unless some are known to ignore their limits.
-	Failed site.Watts
+	Failed site.Watts `wire:"13"`
 	// Corridor is nil unless the node knows that the site is sealed.
-	Corridor *corridor.Report
+	Corridor *corridor.Report `wire:"14"`
 	// LastStop is the boot number of the latest of the node's agents that gave up its allocation as it stopped, or 0.
-	LastStop uint64
+	LastStop uint64 `wire:"15"`
 	// Scheduled is the Digest of the schedule of curtailments that the agent has.
-	Scheduled uint64
+	Scheduled uint64 `wire:"16"`
 }
 
 // Reply answers one Request.
 type Reply struct {
-	Lease lease.Grant
-	Offer level.Offer
+	Lease lease.Grant `wire:"1"`
+	Offer level.Offer `wire:"2"`
 	// Clock is the site time at which the reply was sent.
-	Clock site.Time
+	Clock site.Time `wire:"3"`
 	// Assignment is set when the controller knows a later one than Request.Assigned.
-	Assignment *Assignment
+	Assignment *Assignment `wire:"4"`
 	// Corridor is nil unless the site is sealed, or the node believes so.
-	Corridor *corridor.Grant
+	Corridor *corridor.Grant `wire:"5"`
 	// Cutting says that a lower cap or rating waits for the node's feeder to be recounted.
-	Cutting bool
+	Cutting bool `wire:"6"`
 	// Schedule is set when the server has another than Request.Scheduled.
-	Schedule *curtail.Schedule
+	Schedule *curtail.Schedule `wire:"7"`
 }
 
 // Assignment is everything that the replicated state wants of one node.
 type Assignment struct {
-	Version uint64 `cbor:"Version"` // rises with every change; at least 1
-	Tasks   []Task `cbor:"Tasks"`
+	Version uint64 `cbor:"Version" wire:"1"` // rises with every change; at least 1
+	Tasks   []Task `cbor:"Tasks" wire:"2"`
 }
 
 // ProtectedWatts returns what the accelerators of the protected tasks need above their floors to be at their peaks.
@@ -90,30 +90,30 @@ func (a *Assignment) ProtectedWatts(hw *site.Hardware) site.Watts {
 
 // Task is one node's part of one attempt at a job.
 type Task struct {
-	Job      site.JobID `cbor:"Job"`
-	Attempt  uint32     `cbor:"Attempt"`
-	Slots    site.Slots `cbor:"Slots"`
-	Rank     uint32     `cbor:"Rank"`  // this node's place in the gang, from 0
-	Nodes    uint32     `cbor:"Nodes"` // nodes in the gang
-	Size     uint32     `cbor:"Size"`  // accelerators in the gang
-	Priority int32      `cbor:"Priority"`
+	Job      site.JobID `cbor:"Job" wire:"1"`
+	Attempt  uint32     `cbor:"Attempt" wire:"2"`
+	Slots    site.Slots `cbor:"Slots" wire:"3"`
+	Rank     uint32     `cbor:"Rank" wire:"4"`  // this node's place in the gang, from 0
+	Nodes    uint32     `cbor:"Nodes" wire:"5"` // nodes in the gang
+	Size     uint32     `cbor:"Size" wire:"6"`  // accelerators in the gang
+	Priority int32      `cbor:"Priority" wire:"7"`
 	// Since is the version of the first assignment that listed the task.
-	Since uint64 `cbor:"Since"`
+	Since uint64 `cbor:"Since" wire:"8"`
 	// Stop asks for the task to end. It stays assigned, and keeps its slots,
 	// until the node has reported that it did.
-	Stop   bool          `cbor:"Stop"`
-	Offset rhythm.Offset `cbor:"Offset"`
+	Stop   bool          `cbor:"Stop" wire:"9"`
+	Offset rhythm.Offset `cbor:"Offset" wire:"10"`
 	// Kill leaves the task no grace period once Stop is set.
-	Kill bool `cbor:"Kill,omitempty" since:"2"`
+	Kill bool `cbor:"Kill,omitempty" since:"2" wire:"11"`
 	// Unadmitted are those of an adopted task's Slots for which the caps keep no watts.
-	Unadmitted site.Slots `cbor:"Unadmitted,omitempty" since:"3"`
+	Unadmitted site.Slots `cbor:"Unadmitted,omitempty" since:"3" wire:"12"`
 	// Ceiling is set while any of those is in use. It is the highest limit that the task may have.
-	Ceiling site.Watts `cbor:"Ceiling,omitempty" since:"3"`
+	Ceiling site.Watts `cbor:"Ceiling,omitempty" since:"3" wire:"13"`
 	// Protected is the job's: it is slowed only once no other can give way.
-	Protected bool `cbor:"Protected,omitempty" since:"3"`
+	Protected bool `cbor:"Protected,omitempty" since:"3" wire:"14"`
 	// ShedAt and KillAt, unless they are 0, are when the node is to set Stop and Kill by itself, for a curtailment.
-	ShedAt site.Time `cbor:"ShedAt,omitempty" since:"3"`
-	KillAt site.Time `cbor:"KillAt,omitempty" since:"3"`
+	ShedAt site.Time `cbor:"ShedAt,omitempty" since:"3" wire:"15"`
+	KillAt site.Time `cbor:"KillAt,omitempty" since:"3" wire:"16"`
 }
 
 // MasterPort returns the port on which an attempt meets, unless another on its first node has that one. It lies
@@ -139,55 +139,56 @@ const (
 
 // TaskStatus reports a task that has ended and left no process behind.
 type TaskStatus struct {
-	Job      site.JobID `cbor:"Job"`
-	Attempt  uint32     `cbor:"Attempt"`
-	State    TaskState  `cbor:"State"`
-	ExitCode int32      `cbor:"ExitCode"`
+	Job      site.JobID `cbor:"Job" wire:"1"`
+	Attempt  uint32     `cbor:"Attempt" wire:"2"`
+	State    TaskState  `cbor:"State" wire:"3"`
+	ExitCode int32      `cbor:"ExitCode" wire:"4"`
 	// Ago is how long before the report the task ended, at least. It grows as the report is repeated.
-	Ago time.Duration `cbor:"Ago,omitempty" since:"2,optional"`
+	Ago time.Duration `cbor:"Ago,omitempty" since:"2,optional" wire:"5"`
 	// Ran is how long the task is known to have run. It is set only if the node cannot tell when it ended.
-	Ran time.Duration `cbor:"Ran,omitempty" since:"2,optional"`
+	Ran time.Duration `cbor:"Ran,omitempty" since:"2,optional" wire:"6"`
 	// Lasted is how long the task ran, if Ago is known and it had a command.
-	Lasted time.Duration `cbor:"Lasted,omitempty" since:"2,optional"`
+	Lasted time.Duration `cbor:"Lasted,omitempty" since:"2,optional" wire:"7"`
 	// MeasuredMS is that of the task's last [Meter]. The leader enters it.
-	MeasuredMS int64 `cbor:"MeasuredMS,omitempty" since:"3,optional"`
+	MeasuredMS int64 `cbor:"MeasuredMS,omitempty" since:"3,optional" wire:"8"`
 	// Unseen says that the task had ended by the time that an agent looked, so that Ago may be far too short.
-	Unseen bool `cbor:"Unseen,omitempty" since:"3,optional"`
+	Unseen bool `cbor:"Unseen,omitempty" since:"3,optional" wire:"9"`
 }
 
 // Report is a job's rhythm as one of its nodes sees it.
 type Report struct {
-	Job    site.JobID
-	Size   uint32    // accelerators in the gang
-	At     site.Time // when the report was made
-	Rhythm rhythm.Model
+	Job    site.JobID   `wire:"1"`
+	Size   uint32       `wire:"2"` // accelerators in the gang
+	At     site.Time    `wire:"3"` // when the report was made
+	Rhythm rhythm.Model `wire:"4"`
 	// Applied is the Seq of the latest offset that Rhythm wholly reflects.
-	Applied uint32
+	Applied uint32 `wire:"5"`
 	// Draw and Limit are one accelerator's mean draw, and its mean limit while
 	// computing, since the last report.
-	Draw, Limit site.Watts
-	Trail       rhythm.Trail // ends at At
+	Draw  site.Watts   `wire:"6"`
+	Limit site.Watts   `wire:"7"`
+	Trail rhythm.Trail `wire:"8"` // ends at At
 	// Predicted reports that the node sets the job's limit ahead of its edges.
-	Predicted bool
+	Predicted bool `wire:"9"`
 	// Speed is the job's estimated speed under Limit, as a part of its speed with no limit; 0 if unknown.
-	Speed float32
+	Speed float32 `wire:"10"`
 	// Deferred reports that the job has had to wait for its turn to serve a delay since the last report.
-	Deferred bool
+	Deferred bool `wire:"11"`
 	// Need is the highest limit that the job can use, which is the peak until that has shown. It is 0 if the readings cannot be believed.
-	Need site.Watts
+	Need site.Watts `wire:"12"`
 }
 
 // Meter is the energy that one task's accelerators have used.
 type Meter struct {
-	Job     site.JobID
-	Attempt uint32
-	Rank    uint32
+	Job     site.JobID `wire:"1"`
+	Attempt uint32     `wire:"2"`
+	Rank    uint32     `wire:"3"`
 	// Boot is that of the agent that began the count. One that restarts without it counts from 0 again.
-	Boot   uint64
-	Joules int64
+	Boot   uint64 `wire:"4"`
+	Joules int64  `wire:"5"`
 	// MeasuredMS is the time that Joules covers, in milliseconds, summed over the task's accelerators.
-	MeasuredMS int64
-	Lost       Lost
+	MeasuredMS int64 `wire:"6"`
+	Lost       Lost  `wire:"7"`
 }
 
 // SameTask reports whether both meters are of one task.

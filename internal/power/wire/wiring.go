@@ -5,7 +5,8 @@ import "splay/internal/base/site"
 // RackLoad sums up those of a rack's nodes that their feeder's primary is serving.
 type RackLoad struct {
 	// Node is one of them. It tells the rack however the wiring has been reordered.
-	Node          site.NodeID
-	Nodes         int
-	Draw, Granted site.Watts
+	Node    site.NodeID `wire:"1"`
+	Nodes   int         `wire:"2"`
+	Draw    site.Watts  `wire:"3"`
+	Granted site.Watts  `wire:"4"`
 }

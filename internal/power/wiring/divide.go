@@ -152,16 +152,17 @@ func (t *Tree) Short(fixed Fixed) *Shortfall {
 
 // Slice is a node's part of one limit, floor included.
 type Slice struct {
-	Pool        PoolID
-	Firm, Sound site.Watts
+	Pool  PoolID     `wire:"1"`
+	Firm  site.Watts `wire:"2"`
+	Sound site.Watts `wire:"3"`
 }
 
 // Outlet is all that the limits above a rack mean for one of its nodes.
 type Outlet struct {
 	// Slices has one for each limit that its nodes could exceed. With none, nothing here binds.
-	Slices []Slice
+	Slices []Slice `wire:"1"`
 	// Surge is the lowest of those limits' ratings. One that has been lowered has none.
-	Surge site.Surge
+	Surge site.Surge `wire:"2"`
 }
 
 // Outlet returns a rack's.
