@@ -28,6 +28,7 @@ type Admitter struct {
 	backingOff *btree.BTreeG[timed]
 	inDoubt    btree.Set[site.JobID]
 	eligibility
+	curtailed
 	// placed holds the placed jobs by their start, and ends those that are sure to end by the latest time that they will.
 	placed, ends *btree.BTreeG[timed]
 	victims      *btree.BTreeG[victim]
@@ -73,6 +74,7 @@ func New(s *state.State) *Admitter {
 		suspects: suspects{map[site.NodeID]*streak{}, map[site.NodeID]*streak{}, map[site.NodeID]bool{}, map[site.NodeID]bool{}},
 	}
 	a.early, a.arrays = newTree(timed.less), map[site.JobID]*window{}
+	a.held = newTree(heldJob.less)
 	a.pool.rewire(s)
 	for node := range s.Nodes(0) {
 		a.followNode(node)
@@ -199,6 +201,7 @@ func (a *Admitter) followQueued(e entry, job *state.Job, sign int) {
 		a.early.Delete(timed{job.EarliestStart(), job.ID})
 		a.queue.remove(e)
 		a.parked.Delete(parking{e, job.Demand()})
+		a.held.Delete(heldJobOf(e, job))
 		delete(a.hurried, e.id)
 		delete(a.waits, e.id)
 		delete(a.packing, e.id)
@@ -237,7 +240,7 @@ func (a *Admitter) TakeOver() {
 			a.pool.edit(site.NodeID(id), func(n *node) { n.alive = false })
 		}
 	}
-	a.front, a.steps, a.never = front{}, nil, nil
+	a.front, a.steps, a.never, a.gate = front{}, nil, nil, nil
 	clear(a.waits)
 	clear(a.behind)
 	a.misfits.forget()

@@ -146,7 +146,8 @@ func (r *round) startAny(jobs []turn, allowed func(entry) bool) {
 		job := r.state.Job(t.id)
 		if its := (sort{t.user, job.Demand(), len(job.FailedOn) > 0}); !noRoom[its] {
 			obstacle := r.start(t.entry)
-			noRoom[its], r.refused = obstacle != none, obstacle == ramp
+			// A curtailment goes by more than a job's demand.
+			noRoom[its], r.refused = obstacle != none && obstacle != curtailment, obstacle == ramp
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
-	"splay/test/openbug"
 )
 
 func TestAJobWithNoAcceleratorWaitsForNoWatts(t *testing.T) {
@@ -27,9 +26,7 @@ func TestAJobWithNoAcceleratorWaitsForNoWatts(t *testing.T) {
 			r.await(r.submit("u", 0, 8, 0), time.Second, nil)
 			scarcity(r)
 			r.run(awaitLikeFor+time.Second, nil)
-			job := r.add(state.Spec{User: "u", Reserves: true}, 0)
-			r.run(10*time.Second, nil)
-			openbug.Expect(t, "a job with no accelerator waits for watts", !r.started(job), "the job waits: %s", r.why(job))
+			r.await(r.add(state.Spec{User: "u", Reserves: true}, 0), 10*time.Second, nil)
 		})
 	}
 }
@@ -45,5 +42,22 @@ func TestAJobWithNoAcceleratorIsToldOfAModelThatTheSiteLacks(t *testing.T) {
 	spec := state.Spec{Reserves: true, Shape: state.Even, Model: "h100"}
 	if refusal := rackedRig(t, 1, 1, 1).state.NeverFits(spec.Demand()); refusal == nil || !strings.Contains(refusal.Reason, `"h100"`) {
 		t.Errorf("the refusal is %v", refusal)
+	}
+}
+
+// The running job has the least level only with the gap that the idle node lends.
+func TestAJobWithNoAcceleratorTakesBackNoGapThatIsInUse(t *testing.T) {
+	r := emptyRig(t)
+	r.shape = state.Even
+	hardware := site.Hardware{Accelerators: 4, Peak: 2000, Floor: 600, Idle: 100, NodeIdle: 400}
+	for _, name := range []string{"a", "b"} {
+		r.SetAlive(r.apply(state.Command{Enrol: &state.NodeSpec{Name: name, Hardware: hardware, Resources: state.MaxResources}}).Node, true)
+	}
+	r.await(r.add(state.Spec{Accelerators: 4, NodeList: "b"}, 0), time.Second, nil)
+	r.setCap(r.state.Total().Floors)
+	waking := r.add(state.Spec{Reserves: true, NodeList: "a"}, 0)
+	r.await(r.add(state.Spec{Reserves: true}, 0), 10*time.Second, nil)
+	if r.started(waking) || len(r.state.NodeByName("a").Assignment.Tasks) > 0 {
+		t.Error("the idle node was woken")
 	}
 }

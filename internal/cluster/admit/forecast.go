@@ -7,13 +7,10 @@ import (
 	"splay/internal/cluster/state"
 )
 
-// latestEnd returns the latest that a placed job will have ended, or false if it has no time limit.
+// latestEnd is [state.Job.LatestEnd] with the job's id.
 func latestEnd(job *state.Job) (timed, bool) {
-	told := job.Since()
-	if job.State == state.Running {
-		told = job.CountedFrom().Add(job.WarnAfter())
-	}
-	return timed{told.Add(job.GracePeriod()), job.ID}, job.State == state.Stopping || job.TimeLimit > 0
+	at, sure := job.LatestEnd()
+	return timed{at, job.ID}, sure
 }
 
 // ending returns the placed jobs that are sure to end, the soonest first, and leaves out any that is overdue.

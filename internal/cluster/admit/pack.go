@@ -45,7 +45,7 @@ func (p *pool) pack(size int, o option) ([]state.Piece, obstacle) {
 	k := p.newPacking(size, o)
 	k.cheapest = o.leastEach()
 	switch {
-	case p.headroom < site.Watts(size)*k.cheapest:
+	case size > 0 && p.headroom < site.Watts(size)*k.cheapest:
 		return nil, watts
 	case k.run():
 		return k.pieces, none
@@ -126,7 +126,7 @@ func (k *packing) fullest() (nodes []site.NodeID) {
 		enough := len(found) + k.Nodes
 		for v := range g.roster.fitting(0, k.request) {
 			found = append(found, v)
-			if len(found) == enough {
+			if len(found) == enough && !k.thrifty {
 				break
 			}
 		}
@@ -394,6 +394,9 @@ func (k *packing) takeFrom(nodes iter.Seq[site.NodeID], want int) (got int) {
 // takeNode takes the gang's next part on a node that has room for it, unless a cap forbids that.
 // Where the parts differ by one, it takes a larger one if it can, and a smaller one only while any of those is left.
 func (k *packing) takeNode(id site.NodeID) bool {
+	if k.size == 0 {
+		return k.takeBare(id)
+	}
 	nodes := k.Nodes - len(k.pieces)
 	count := k.affordable(id, (k.short+nodes-1)/nodes)
 	if count < k.short/nodes {
@@ -404,6 +407,21 @@ func (k *packing) takeNode(id site.NodeID) bool {
 	k.take(piece, +1)
 	k.pieces, k.short = append(k.pieces, piece), k.short-count
 	if k.headroom < site.Watts(k.short)*k.cheapest {
+		k.undo(len(k.pieces) - 1)
+		k.starved = true
+		return false
+	}
+	return true
+}
+
+// takeBare is takeNode for a job with no accelerator. The node's floor covers that, so
+// it needs watts only where it takes back the gap of an idle node, and other jobs count on that.
+func (k *packing) takeBare(id site.NodeID) bool {
+	f := &k.feeders[k.nodes[id].group.feeder]
+	siteHad, feederHad := k.headroom, f.headroom
+	k.take(state.Piece{Node: id}, +1)
+	k.pieces = append(k.pieces, state.Piece{Node: id})
+	if k.headroom < min(siteHad, 0) || f.headroom < min(feederHad, 0) {
 		k.undo(len(k.pieces) - 1)
 		k.starved = true
 		return false

@@ -32,7 +32,7 @@ type outlook struct {
 
 // possible reports whether a job could start if every other job ended.
 func (r *round) possible(p parking) bool {
-	return p.size <= p.user.quota && r.couldRun(p.size, r.pool.options(r.state, p.demand), idsIn(r.state, p.demand.Exclude)) && !r.unpoweredThere(p.demand)
+	return p.size <= p.user.quota && r.couldRun(p.demand, r.pool.options(r.state, p.demand), idsIn(r.state, p.demand.Exclude)) && !r.unpoweredThere(p.demand)
 }
 
 // unpoweredThere reports whether the caps rule out a job's nodelist or its domains, of which couldPower knows nothing.
@@ -41,8 +41,8 @@ func (a *Admitter) unpoweredThere(d state.Demand) bool {
 }
 
 // couldRun reports whether a job would have accelerators and watts if every other ended, without some of the nodes.
-func (a *Admitter) couldRun(size int, options []option, without []site.NodeID) bool {
-	return a.pool.couldHold(size, options, without) && a.couldPower(size, options, without)
+func (a *Admitter) couldRun(d state.Demand, options []option, without []site.NodeID) bool {
+	return a.pool.couldHold(d.Accelerators, options, without) && a.couldPower(d, options, without)
 }
 
 // unpark queues again the parked jobs that have become possible.

@@ -19,6 +19,7 @@ const (
 	shape     // enough are free, but not on nodes such as the job needs
 	fragments // a job that may be split would be spread over too many nodes
 	watts
+	curtailment // one could not be met if it started where there is room
 	quota
 	ramp
 )
@@ -41,7 +42,7 @@ func (p *pool) place(size int, options []option, limit int) ([]state.Piece, obst
 	nearest := accelerators
 	for _, o := range options {
 		pieces, obstacle := p.placeOn(size, o, limit)
-		if obstacle == none && p.overspent(pieces) {
+		if obstacle == none && size > 0 && p.overspent(pieces) {
 			p.release(pieces)
 			obstacle = watts
 		}

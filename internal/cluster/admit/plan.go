@@ -31,6 +31,8 @@ type front struct {
 	awaitsLike bool
 	// lack says what it lacked when jobs were last looked for.
 	lack lack
+	// closed is the part of the site that a curtailment keeps it out of.
+	closed closure
 }
 
 // A vainWait is the latest wait for compact room that brought none. The jobs that were queued
@@ -42,10 +44,9 @@ type vainWait struct {
 
 // A planStep is one of the last plan's starts, and whose turn it was just before.
 type planStep struct {
-	job     site.JobID
-	attempt uint32
-	front   front
-	tally   tally
+	state.Start
+	front front
+	tally tally
 }
 
 // A tally counts the accelerators of the jobs that have been started, and one for a job that has none.
@@ -77,6 +78,8 @@ type round struct {
 	pieces int
 	// refused reports that the ramp has turned down a job from behind the front.
 	refused bool
+	// closure is that of the last placement.
+	closure closure
 }
 
 // Plan returns the next jobs to start or to preempt. It does not assume that they
@@ -106,7 +109,7 @@ func (a *Admitter) Plan(now site.Time, ramp Ramp) Plan {
 // rewind gives the turn back to the first job of the last plan that has not started.
 func (a *Admitter) rewind() {
 	for _, step := range a.steps {
-		if job := a.state.Job(step.job); job != nil && job.State == state.Queued && job.NextAttempt() == step.attempt {
+		if a.pending(&step) {
 			a.front, a.tally = step.front, step.tally
 			break
 		}
@@ -114,8 +117,15 @@ func (a *Admitter) rewind() {
 	a.steps = a.steps[:0]
 }
 
+// pending reports whether a planned start has yet to be applied.
+func (a *Admitter) pending(step *planStep) bool {
+	job := a.state.Job(step.Job)
+	return job != nil && job.State == state.Queued && job.NextAttempt() == step.Attempt
+}
+
 func (r *round) run() {
 	r.unpark()
+	r.reviewHeld()
 	r.endEarliness()
 	r.endBackoffs()
 	f := &r.front
@@ -126,7 +136,9 @@ func (r *round) run() {
 		if r.parkFront() {
 			continue
 		}
-		if f.obstacle = r.start(f.entry); f.obstacle != none {
+		f.closed = closure{}
+		f.obstacle = r.start(f.entry)
+		if f.obstacle != none && r.queue.has(f.entry) {
 			break
 		}
 	}
@@ -136,7 +148,7 @@ func (r *round) run() {
 	case ramp:
 		r.paced = r.now
 	default:
-		if f.obstacle != watts {
+		if f.obstacle < watts || f.obstacle == quota {
 			f.scattered = 0
 		}
 		if f.lack == (lack{}) {
@@ -152,6 +164,9 @@ func (r *round) run() {
 
 // lookAhead makes room for the front job, or else uses the room that is kept for it.
 func (r *round) lookAhead() {
+	if r.holdAhead() {
+		return
+	}
 	r.hurryPacking()
 	f, w, ending := &r.front, r.wantOf(r.front.entry), r.ending()
 	f.lack = r.describeLack(f.entry, w)
@@ -243,6 +258,8 @@ func (r *round) mostNodes(e entry) int {
 	switch {
 	case r.hasPreempted(e) || waited >= scatteredFor || r.vain.from != 0 && r.state.Job(e.id).Since() <= r.vain.from:
 		return e.size
+	case r.front.stalled(r.now.Add(-scatteredFor)): // those behind it may never come to the front, where that wait is counted
+		return e.size
 	case waited < easyFor:
 		limit = min(limit, allowed(r.running, easySpread))
 	}
@@ -263,6 +280,7 @@ func (r *round) noteSpread(e entry, nodes int) {
 
 // want is a queued job, and where it may go.
 type want struct {
+	job       *state.Job
 	size      int
 	options   []option
 	request   state.Resources
@@ -290,23 +308,31 @@ func (w want) takesAnyNodes() bool {
 func (r *round) wantOf(e entry) want {
 	job := r.state.Job(e.id)
 	excluded := idsIn(r.state, job.Exclude)
-	w := want{size: e.size, options: r.pool.options(r.state, job.Demand()), request: job.Request(), protected: job.Protected && e.size > 0, excluded: len(excluded)}
+	w := want{job: job, size: e.size, options: r.pool.options(r.state, job.Demand()), request: job.Request(), protected: job.Protected && e.size > 0, excluded: len(excluded)}
 	avoided := slices.Concat(excluded, r.avoided(r.now, job, w.options, excluded))
 	w.avoided = wholeNodes(avoided)
 	r.keepTogether(e, &w, avoided)
+	if e == r.front.entry {
+		w.avoided = append(w.avoided, wholeNodes(r.front.closed.nodes)...)
+	}
 	return w
 }
 
 // place takes a job's room out of the pool.
 func (r *round) place(w want, mostNodes int) ([]state.Piece, obstacle) {
 	defer r.pool.withhold(w.avoided)()
+	return r.placeCurtailed(w, mostNodes)
+}
+
+// placePowered is [round.place] by the caps alone.
+func (r *round) placePowered(w want, mostNodes int) ([]state.Piece, obstacle) {
 	if w.protected {
 		return r.placeProtected(w, mostNodes)
 	}
 	return r.pool.place(w.size, w.options, mostNodes)
 }
 
-// start plans a job's start, or says what is in its way.
+// start plans a job's start, or says what is in its way. A job that a curtailment holds leaves the queue.
 func (r *round) start(e entry) obstacle { return r.startAs(e, r.wantOf(e)) }
 
 func (r *round) startAs(e entry, w want) obstacle {
@@ -315,6 +341,9 @@ func (r *round) startAs(e entry, w want) obstacle {
 	}
 	job := r.state.Job(e.id)
 	pieces, obstacle := r.placeAnew(job, w, r.mostNodes(e))
+	if obstacle == curtailment {
+		r.hold(e)
+	}
 	if obstacle != none {
 		r.notePacking(e, w)
 		return obstacle
@@ -323,7 +352,11 @@ func (r *round) startAs(e entry, w want) obstacle {
 		r.unplace(w, pieces)
 		return ramp
 	}
-	r.steps = append(r.steps, planStep{e.id, job.NextAttempt(), r.front, r.tally})
+	if r.gate != nil {
+		r.gate.Started(r.now, job, pieces)
+	}
+	start := state.Start{Job: e.id, Attempt: job.NextAttempt(), Placement: pieces}
+	r.steps = append(r.steps, planStep{start, r.front, r.tally})
 	r.tally.started += max(e.size, 1)
 	if e == r.queue.oldest() {
 		r.tally.byElder = r.tally.started
@@ -334,6 +367,6 @@ func (r *round) startAs(e entry, w want) obstacle {
 	r.spread.Nodes += len(pieces)
 	r.spread.Fewest += r.state.Fewest(e.size)
 	r.pieces += len(pieces) + (w.excluded+len(w.options[0].listed))/listedPerPiece
-	r.plan.Starts = append(r.plan.Starts, state.Start{Job: e.id, Attempt: job.NextAttempt(), Placement: pieces})
+	r.plan.Starts = append(r.plan.Starts, start)
 	return none
 }

@@ -154,7 +154,7 @@ func (a *Admitter) avoided(now site.Time, job *state.Job, options []option, excl
 	}
 	slices.Sort(nodes)
 	nodes = slices.DeleteFunc(slices.Compact(nodes), func(id site.NodeID) bool { return !a.pool.known(id) || slices.Contains(excluded, id) })
-	if len(nodes) == 0 || !a.couldRun(job.Accelerators, options, slices.Concat(excluded, nodes)) {
+	if len(nodes) == 0 || !a.couldRun(job.Demand(), options, slices.Concat(excluded, nodes)) {
 		return nil
 	}
 	return nodes

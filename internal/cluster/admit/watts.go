@@ -13,8 +13,9 @@ func (g *group) lot(size, nodes int) state.Lot {
 }
 
 // couldPower reports whether the caps would power a job on the nodes that are up, without some of them, if every other job ended.
-func (a *Admitter) couldPower(size int, options []option, without []site.NodeID) bool {
-	if !a.state.CapsBind() {
+func (a *Admitter) couldPower(d state.Demand, options []option, without []site.NodeID) bool {
+	size := d.Accelerators
+	if size == 0 || !a.state.CapsBind() {
 		return true
 	}
 	lost := map[*group]int{}

@@ -46,6 +46,8 @@ func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 			"if it is powered off, remove it", a.state.FirstUnsettled().Name)
 	case a.whyNever(job) != "":
 		return a.whyNever(job)
+	case a.whyHeld(job) != "":
+		return a.whyHeld(job)
 	case failed && now < t.at:
 		return fmt.Sprintf("back-off: it %s, and is tried again in %v", job.Reason, roundUp(t.at.Sub(now)))
 	case !u.affords(size):
@@ -70,7 +72,7 @@ func (a *Admitter) whyNever(job *state.Job) string {
 		text = fmt.Sprintf("nodes: it needs %d accelerators, and those that are heard from and not drained have %d in service", size, a.pool.total.capacity)
 	case !a.pool.couldHold(size, options, excluded):
 		text = "nodes: " + a.whyNoNodes(job)
-	case !a.couldPower(size, options, excluded) || a.unpoweredThere(d):
+	case !a.couldPower(d, options, excluded) || a.unpoweredThere(d):
 		text = "power: " + a.whyNoWatts(d)
 	}
 	if a.never == nil {
@@ -84,8 +86,11 @@ func (a *Admitter) whyNoWatts(d state.Demand) string {
 	if refusal := a.state.NeverFits(d); refusal != nil {
 		return "it" + strings.TrimPrefix(refusal.Reason, "the job")
 	}
-	return fmt.Sprintf("it needs %d accelerators, and the caps cannot power them at %.0f%% of peak on the nodes that are heard from and not drained%s",
-		d.Accelerators, 100*a.state.Least(), a.besideFailed())
+	where := "on the nodes that are heard from and not drained"
+	if len(a.state.Lowerings()) > 0 {
+		where = "during the curtailment"
+	}
+	return fmt.Sprintf("it needs %d accelerators, and the caps cannot power them at %.0f%% of peak %s%s", d.Accelerators, 100*a.state.Least(), where, a.besideFailed())
 }
 
 // whyNoNodes says why the nodes that are up could not take a job even if they were empty.

@@ -20,17 +20,7 @@ type curtailer struct {
 	silent int // nodes, as of that plan
 	// orders and caps are what the plan was made from.
 	orders, caps []state.Curtailment
-	// held are the queued jobs that a curtailment has lately kept from starting.
-	held map[site.JobID]heldBack
 }
-
-type heldBack struct {
-	by state.Shedding
-	at mono.Time
-}
-
-// heldFor is how long a job is said to wait for a curtailment after it was last tried.
-const heldFor = 3 * time.Second
 
 func (l *leader) shedWorld() shed.World {
 	offered, leaving := l.reserver.Offers(l.Time(l.now))
@@ -52,6 +42,7 @@ func (l *leader) curtail(now site.Time) {
 	c := &l.curtailer
 	if !shed.Needed(now, l.state) {
 		*c = curtailer{}
+		l.admitter.SetCurtailments(now, nil)
 		return
 	}
 	orders, caps := l.state.Curtailments(), l.state.CapsUnderFloors()
@@ -61,31 +52,10 @@ func (l *leader) curtail(now site.Time) {
 	c.orders, c.caps, c.next = orders, caps, l.now.Add(shed.Interval-telemetry.Interval/2)
 	world := l.shedWorld()
 	c.plan, c.silent = shed.New(now, l.state, world), len(world.Silent)
+	l.admitter.SetCurtailments(now, c.plan)
 	if curb := c.plan.Curb(); curb != nil {
 		l.post(&state.Command{Curb: curb})
 	}
-	for id, held := range c.held {
-		if l.now.Sub(held.at) > heldFor {
-			delete(c.held, id)
-		}
-	}
-}
-
-// awaitsCurtailment reports whether a job must not start, because a curtailment could then not be met.
-func (l *leader) awaitsCurtailment(now site.Time, job *state.Job, placement []state.Piece) bool {
-	c := &l.curtailer
-	if c.plan == nil {
-		return false
-	}
-	obstacle := c.plan.Obstacle(now, job, placement)
-	if obstacle == nil {
-		return false
-	}
-	if c.held == nil {
-		c.held = map[site.JobID]heldBack{}
-	}
-	c.held[job.ID] = heldBack{state.Shedding{For: obstacle.ID}, l.now}
-	return true
 }
 
 // slope is [shed.Plan.Slope].
@@ -96,21 +66,10 @@ func (c *curtailer) slope(now site.Time, within time.Duration) site.Watts {
 	return c.plan.Slope(now, within)
 }
 
-// started counts a job that is about to start.
-func (c *curtailer) started(now site.Time, job *state.Job, placement []state.Piece) {
-	if c.plan != nil {
-		c.plan.Started(now, job, placement)
-	}
-}
-
-// whyCurtailed gives the reason of a job that a curtailment keeps waiting, or is going to stop.
+// whyCurtailed gives the reason of a job that a curtailment is going to stop.
 func (l *leader) whyCurtailed(job *state.Job) string {
-	held, waits := l.curtailer.held[job.ID]
-	switch {
-	case job.State == state.Queued && waits:
-		return fmt.Sprintf("power: %s could not be met if it started", held.by.Cause())
-	case job.State == state.Running && job.Shedding.At != 0:
-		return fmt.Sprintf("it will be stopped in %v for %s, and queued again", max(job.Shedding.At.Sub(l.Time(l.now)), 0).Round(time.Second), job.Shedding.Cause())
+	if job.State != state.Running || job.Shedding.At == 0 {
+		return ""
 	}
-	return ""
+	return fmt.Sprintf("it will be stopped in %v for %s, and queued again", max(job.Shedding.At.Sub(l.Time(l.now)), 0).Round(time.Second), job.Shedding.Cause())
 }

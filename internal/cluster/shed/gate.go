@@ -10,32 +10,65 @@ import (
 // worthStarting is the least time that a preemptible job must have left before it may be shed.
 const worthStarting = time.Minute
 
-// Obstacle returns a curtailment that could not be met if a job started now, or nil.
+// Obstacle returns a curtailment that could not be met if a job started now, or nil. The first so many of the pieces would fit it.
 // The caps do not see to that, since they count an idle accelerator at its floor, and know nothing of what is to come.
-func (p *Plan) Obstacle(now site.Time, job *state.Job, placement []state.Piece) *Outlook {
+func (p *Plan) Obstacle(now site.Time, job *state.Job, placement []state.Piece) (_ *Outlook, fitting int) {
 	for i := range p.Outlooks {
 		o := &p.Outlooks[i]
-		line := o.Course.Watts
-		if now >= o.Course.Until {
-			line = o.Course.Line(o.Top, o.Course.Depth(now, now))
+		if !o.concerns(now, job) {
+			continue
 		}
-		if adds := p.adds(now, o, job, placement); adds > 0 && o.lowest()+adds-o.sheddable(now, job) > line {
-			return o
+		room := max(o.line(now)-o.lowest()+o.Ending+o.sheddable(now, job), 0)
+		for fitting, piece := range placement {
+			room -= p.adds(now, o, job, piece)
+			if room < 0 {
+				return o, fitting
+			}
 		}
 	}
-	return nil
+	return nil, 0
+}
+
+// MayHold reports whether there could be an Obstacle to a job on any nodes.
+func (p *Plan) MayHold(now site.Time, job *state.Job) bool {
+	for i := range p.Outlooks {
+		o := &p.Outlooks[i]
+		if o.concerns(now, job) && (job.Protected || max(o.Floors+o.kept(), o.lowest()) > o.line(now)) {
+			return true
+		}
+	}
+	return false
+}
+
+// line returns the lowest that the curtailment bounds the draw to from now on.
+func (o *Outlook) line(now site.Time) site.Watts {
+	if now >= o.Course.Until {
+		return o.Course.Line(o.Top, o.Course.Depth(now, now))
+	}
+	return o.Course.Watts
 }
 
 // Started counts a job that has been let start, until the next plan does.
 func (p *Plan) Started(now site.Time, job *state.Job, placement []state.Piece) {
 	for i := range p.Outlooks {
-		p.Outlooks[i].Idle -= p.adds(now, &p.Outlooks[i], job, placement)
+		o := &p.Outlooks[i]
+		if !o.concerns(now, job) {
+			continue
+		}
+		for _, piece := range placement {
+			o.Idle -= p.adds(now, o, job, piece)
+		}
 	}
+}
+
+// outlasts reports whether a job that ends at some time has gone before its watts could be needed.
+func (o *Outlook) outlasts(end site.Time) bool {
+	return end.Add(killTakes) < o.Course.Reaches(o.Top, o.Floors+o.kept())
 }
 
 // far reports whether there is still the time to shed a job that takes so long to end, in its turn.
 func (o *Outlook) far(now site.Time, takes time.Duration) bool {
-	return o.Course.Reaches(o.Top, o.Floors+o.kept()).Sub(now) > takes+killTakes+worthStarting
+	return o.outlasts(now.Add(takes + worthStarting))
 }
 
 // sheddable returns what more could be shed to make room for a job.
@@ -46,19 +79,40 @@ func (o *Outlook) sheddable(now site.Time, job *state.Job) site.Watts {
 	return o.offered - o.Freed
 }
 
-// adds returns by how much a job would raise the lowest draw under a curtailment. That is nothing if it will have ended or can be shed.
-func (p *Plan) adds(now site.Time, o *Outlook, job *state.Job, placement []state.Piece) (watts site.Watts) {
+// concerns reports whether a job that started now would count under the curtailment. It would not if it will have ended or can be shed.
+func (o *Outlook) concerns(now site.Time, job *state.Job) bool {
 	ends := job.TimeLimit > 0 && o.far(now, min(job.TimeLimit, state.MaxAhead)+job.GracePeriod())
-	if ends || job.Preemptible && o.far(now, job.GracePeriod()) {
+	shed := job.Preemptible && o.far(now, job.GracePeriod())
+	return !ends && !shed
+}
+
+// stays reports whether a placed job is counted as running under the curtailment, whatever is shed.
+func (o *Outlook) stays(now site.Time, job *state.Job) bool {
+	end, sure := job.LatestEnd()
+	ends := sure && o.outlasts(max(end, now))
+	return !ends && !job.Preemptible
+}
+
+// adds returns by how much a piece of a job would raise the lowest draw under a curtailment.
+// In a forecast other jobs may still hold its accelerators, and what is counted for those is not counted twice.
+func (p *Plan) adds(now site.Time, o *Outlook, job *state.Job, piece state.Piece) site.Watts {
+	node := p.state.Node(piece.Node)
+	if node == nil { // it was removed while the start was in the log
 		return 0
 	}
-	for _, piece := range placement {
-		node := p.state.Node(piece.Node)
-		own := node.Raises(piece.Slots)
-		if h := &node.Hardware; job.Protected {
-			own += h.Cost(site.Watts(piece.Slots.Count()) * (h.Peak - h.Floor))
+	idle, unprotected, wakes := piece.Slots, piece.Slots, node.Wakes()
+	for i := range node.Assignment.Tasks {
+		task := &node.Assignment.Tasks[i]
+		if o.stays(now, p.state.Job(task.Job)) {
+			idle, wakes = idle&^task.Slots, 0
 		}
-		watts += p.state.Borne(node, o.Scope, own)
+		if task.Protected {
+			unprotected &^= task.Slots
+		}
 	}
-	return watts
+	own := node.Raises(idle) + wakes
+	if h := &node.Hardware; job.Protected {
+		own += h.Cost(site.Watts(unprotected.Count()) * (h.Peak - h.Floor))
+	}
+	return p.state.Borne(node, o.Scope, own)
 }

@@ -53,6 +53,9 @@ type Outlook struct {
 	// Jobs counts those that have yet to be stopped for it, or are stopping. Freed is what their accelerators will then leave undrawn.
 	Jobs  int
 	Freed site.Watts
+	// Ending is what the jobs that may not be shed will leave undrawn, because their time limits end them first. Only a leader
+	// enforces those, so other jobs stay marked until that has happened. But no order is said to be short for them, and no start waits.
+	Ending site.Watts
 	// Short is by how much the draw may still be over it when all has been shed that may be.
 	Short site.Watts
 
@@ -111,13 +114,16 @@ func New(now site.Time, s *state.State, world World) *Plan {
 			victims[o.Scope] = p.victims(o.Scope)
 		}
 		p.choose(o, victims[o.Scope])
-		o.Short = max(o.lowest()-o.kept()-o.Course.Watts, 0)
+		o.Short = max(o.lowest()-o.Ending-o.kept()-o.Course.Watts, 0)
 	}
 	return p
 }
 
 // Curb returns what the leader is to store, or nil if the state has all of it.
 func (p *Plan) Curb() *state.Curb {
+	if p.state.ClockWentBack(p.now) { // nothing is lifted until the curtailments have their new dates
+		return &state.Curb{Cuts: p.state.Book().Cuts}
+	}
 	curb := &state.Curb{Lowered: p.lowered(), Sheds: p.sheds()}
 	for i := range min(len(p.Outlooks), curtail.MaxCuts) {
 		curb.Cuts = append(curb.Cuts, p.cut(&p.Outlooks[i]))

@@ -42,5 +42,5 @@ func (p *Plan) Silent(scope curtail.Scope) (count int) {
 
 // ProtectedCut returns what the curtailment takes from protected jobs.
 func (o *Outlook) ProtectedCut() site.Watts {
-	return o.Protected - o.kept() + min(max(o.lowest()-o.Course.Watts, 0), o.kept())
+	return o.Protected - o.kept() + min(max(o.lowest()-o.Ending-o.Course.Watts, 0), o.kept())
 }

@@ -29,6 +29,10 @@ type victim struct {
 	leaving bool
 	// deaf says that one of its nodes is silent, so that its time stays as it is.
 	deaf bool
+	// ends, unless it is 0, says that the job may not be shed, but will have ended by then.
+	ends site.Time
+	// clears are the later victims that count on this one's end, to leave a node that they share idle.
+	clears []site.JobID
 }
 
 // takes returns how long the job may take to end once it is told.
@@ -39,15 +43,20 @@ func (v *victim) takes() time.Duration {
 	return v.GracePeriod()
 }
 
-// victims returns the jobs that may be shed beneath a scope, the first to go first.
+// victims returns the jobs that may be shed beneath a scope, the first to go first, and then the others that are sure to end.
 func (p *Plan) victims(scope curtail.Scope) (victims []victim) {
 	for job := range p.state.Jobs(state.Running, state.Stopping) {
 		marked := job.Shedding.At != 0
-		v := victim{Job: job, leaving: job.State == state.Stopping && marked || job.Adopted() && p.world.Leaving[job.Gang]}
+		v := victim{Job: job, leaving: job.State == state.Stopping && (marked || job.Preemptible) || job.Adopted() && p.world.Leaving[job.Gang]}
 		offered := job.Preemptible || job.Adopted() && p.world.Offered[job.Gang]
 		if !v.leaving && (!offered || job.State != state.Running) {
-			continue
+			end, sure := job.LatestEnd()
+			if !sure || job.Adopted() {
+				continue
+			}
+			v.ends = max(end, p.now)
 		}
+		var wakes site.Watts
 		for _, piece := range job.Placement {
 			node := p.state.Node(piece.Node)
 			if node == nil || !node.Holds(job.ID, job.AttemptNumber) {
@@ -56,8 +65,9 @@ func (p *Plan) victims(scope curtail.Scope) (victims []victim) {
 			_, silent := slices.BinarySearch(p.world.Silent, node.ID)
 			v.deaf = v.deaf || silent && !job.Adopted()
 			v.frees += p.state.Borne(node, scope, node.Raises(piece.Slots))
+			wakes += p.state.Borne(node, scope, node.Wakes())
 		}
-		if v.frees > 0 && (marked || !v.deaf) {
+		if v.frees+wakes > 0 && (marked || !v.deaf) {
 			victims = append(victims, v)
 		}
 	}
@@ -68,9 +78,36 @@ func (p *Plan) victims(scope curtail.Scope) (victims []victim) {
 		return 1
 	}
 	slices.SortFunc(victims, func(a, b victim) int {
-		return cmp.Or(cmp.Compare(settled(a), settled(b)), cmp.Compare(a.Priority, b.Priority), cmp.Compare(b.Started, a.Started), cmp.Compare(b.ID, a.ID))
+		return cmp.Or(cmp.Compare(a.ends, b.ends), cmp.Compare(settled(a), settled(b)),
+			cmp.Compare(a.Priority, b.Priority), cmp.Compare(b.Started, a.Started), cmp.Compare(b.ID, a.ID))
 	})
+	p.countClearedNodes(scope, victims)
 	return victims
+}
+
+// countClearedNodes credits the last victim to leave a node with what the node then saves by being idle.
+func (p *Plan) countClearedNodes(scope curtail.Scope, victims []victim) {
+	gone := map[site.NodeID][]*victim{}
+	for i := range victims {
+		v := &victims[i]
+		if v.deaf && !p.world.Returning {
+			continue
+		}
+		for _, piece := range v.Placement {
+			node := p.state.Node(piece.Node)
+			if node == nil || node.Wakes() == 0 || !node.Holds(v.ID, v.AttemptNumber) {
+				continue
+			}
+			if len(gone[node.ID])+1 < len(node.Assignment.Tasks) {
+				gone[node.ID] = append(gone[node.ID], v)
+				continue
+			}
+			v.frees += p.state.Borne(node, scope, node.Wakes())
+			for _, earlier := range gone[node.ID] {
+				earlier.clears = append(earlier.clears, v.ID)
+			}
+		}
+	}
 }
 
 // choose marks victims in order until the curtailment can be met, and spares any that a later and larger one makes needless.
@@ -79,6 +116,12 @@ func (p *Plan) choose(o *Outlook, victims []victim) {
 	var chosen []victim
 	lack := o.lowest() - o.Course.Watts
 	for _, v := range victims {
+		if v.ends != 0 {
+			if o.outlasts(v.ends) {
+				o.Ending += v.frees
+			}
+			continue
+		}
 		if v.deaf && !p.world.Returning {
 			if v.Shedding.For == o.ID {
 				p.marks[v.ID] = v.Shedding
@@ -90,8 +133,11 @@ func (p *Plan) choose(o *Outlook, victims []victim) {
 			chosen, lack = append(chosen, v), lack-v.frees
 		}
 	}
+	needed := map[site.JobID]bool{}
 	for i, v := range slices.Backward(chosen) {
-		if !v.leaving && !v.deaf && lack+v.frees <= 0 {
+		countedOn := slices.ContainsFunc(v.clears, func(later site.JobID) bool { return needed[later] })
+		needed[v.ID] = v.leaving || v.deaf || countedOn || lack+v.frees > 0
+		if !needed[v.ID] {
 			chosen, lack = slices.Delete(chosen, i, i+1), lack+v.frees
 		}
 	}
@@ -139,7 +185,7 @@ func (p *Plan) sheds() (sheds []state.Shed) {
 	}
 	for job := range p.state.Jobs(state.Stopping) {
 		if mark := p.marks[job.ID]; mark.KillAt != 0 && mark.KillAt != job.Shedding.KillAt && len(sheds) < mostSheds {
-			mark.At = min(mark.At, job.Shedding.At)
+			mark.At = min(mark.At, cmp.Or(job.Shedding.At, p.now))
 			sheds = append(sheds, state.Shed{Job: job.ID, Attempt: job.AttemptNumber, Shedding: mark})
 		}
 	}
@@ -165,12 +211,12 @@ func Reaches(s *state.State, world World, scope curtail.Scope, times ...time.Dur
 		for node := range s.Nodes(0) {
 			_, silent := slices.BinarySearch(world.Silent, node.ID)
 			if silent && !node.Off && !node.Stopped || node.Hardware.Actuation+orderTakes > within {
-				r.Lowest += s.Borne(node, scope, node.Weight()+node.Undrawn(node.Free()))
+				r.Lowest += s.Borne(node, scope, node.Weight()+node.Undrawn())
 				protected -= s.Borne(node, scope, node.ProtectedWatts())
 			}
 		}
 		for _, v := range victims {
-			if !v.deaf && v.takes()+killTakes <= within {
+			if !v.deaf && v.ends == 0 && v.takes()+killTakes <= within {
 				r.Jobs, r.Lowest = r.Jobs+1, r.Lowest-v.frees
 			}
 		}

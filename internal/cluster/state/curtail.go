@@ -46,6 +46,8 @@ type Curtailment struct {
 	EndedBy string `cbor:"10,keyasint,omitempty"`
 	// Timed says that the order stated a time, for which a job's grace period is cut short if need be.
 	Timed bool `cbor:"11,keyasint,omitempty"`
+	// Undated says that the order named no date, so that all its times count from when it was given.
+	Undated bool `cbor:"300,keyasint,omitempty" since:"3"`
 }
 
 // Curtail orders one curtailment for each of its intervals, all or none. Repeating an orderer's Key with the same order
@@ -145,6 +147,9 @@ func (s *State) curtail(at site.Time, name string, c *Curtail) Result {
 	plain := *c
 	plain.Skew = 0 // A repeat may reach another controller.
 	order := Curtailment{Scope: c.Scope, Orderer: Orderer{name, c.Operator}, Ordered: at, Reason: c.Reason, Key: c.Key, Revision: c.Revision, Digest: digest(&plain)}
+	if len(c.Intervals) == 0 {
+		return s.withdrawCurtailment(&order)
+	}
 	if result, known := s.repeatsCurtailment(&order); known {
 		return result
 	}
@@ -163,7 +168,7 @@ func (s *State) curtail(at site.Time, name string, c *Curtail) Result {
 			kept[i].end(at, name)
 		}
 	}
-	if len(added) == 0 && len(c.Intervals) > 0 && !replaces {
+	if len(added) == 0 && !replaces {
 		return refused(Invalid, "until: it has passed")
 	}
 	if refusal := roomForCurtailments(at, kept, added); refusal != nil {
@@ -182,6 +187,39 @@ func (s *State) curtail(at site.Time, name string, c *Curtail) Result {
 	return Result{Order: order.Digest}
 }
 
+// withdrawCurtailment takes an order with no intervals. An operator's ends what anybody has ordered with its key.
+// It never succeeds while it leaves such a curtailment standing, unless it ends the orderer's own.
+func (s *State) withdrawCurtailment(order *Curtailment) Result {
+	kept, result := slices.Clone(s.head.Curtailments), Result{Order: order.Digest, Duplicate: true}
+	nothingEnded := refuse(NotFound, "no curtailment has the key %q, so nothing was ended", order.Key)
+	found := false
+	for i := range kept {
+		c := &kept[i]
+		switch {
+		case c.Key != order.Key || c.Key == "":
+		case !c.sameKey(order) && !order.Orderer.Operator:
+			nothingEnded = c.notYours()
+		case c.Digest == order.Digest:
+			found = true
+		case c.Revision > order.Revision || c.Revision == order.Revision && c.EndedBy == "":
+			return refused(Conflict, "key %q names curtailment %d, and this order is no later revision of that", order.Key, c.ID)
+		default:
+			c.end(order.Ordered, order.Orderer.Name)
+			c.Revision, c.Digest = order.Revision, order.Digest // so that no earlier revision can come back
+			found, result.Duplicate = true, false
+		}
+	}
+	if !found {
+		return Result{Refusal: nothingEnded}
+	}
+	s.head.Curtailments = kept
+	return result
+}
+
+func (c *Curtailment) notYours() *Refusal {
+	return refuse(Forbidden, "curtailment %d is not yours: only %s, who ordered it, or an operator may end it", c.ID, c.Orderer.Name)
+}
+
 // curtailmentsOf returns a copy of an order's record for each of its intervals that has not passed.
 func (s *State) curtailmentsOf(order *Curtailment, c *Curtail) (added []Curtailment, refusal *Refusal) {
 	sums, wobble := s.Beneath(c.Scope), s.wobble()
@@ -196,6 +234,7 @@ func (s *State) curtailmentsOf(order *Curtailment, c *Curtail) (added []Curtailm
 			continue
 		}
 		next.Timed = interval.By != 0 || interval.In != 0
+		next.Undated = interval.By == 0 && interval.Until == 0
 		next.Course.Up = max(c.Ramp, s.gentlestRamp(top-interval.Watts, wobble))
 		next.Course.Down = min(next.Course.Up, next.Course.By.Sub(order.Ordered))
 		added = append(added, next)
@@ -282,7 +321,7 @@ func (s *State) endCurtailment(at site.Time, name string, c *EndCurtailment) Res
 	case i < 0:
 		return refused(NotFound, "there is no curtailment %d", c.ID)
 	case !c.Operator && kept[i].Orderer != Orderer{Name: name}:
-		return refused(Forbidden, "curtailment %d is not yours: only %s, who ordered it, or an operator may end it", c.ID, kept[i].Orderer.Name)
+		return Result{Refusal: kept[i].notYours()}
 	}
 	ended := kept[i].end(at, name)
 	s.head.Curtailments = kept

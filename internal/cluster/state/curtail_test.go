@@ -111,3 +111,19 @@ func TestAJobThatIsKilledOrShedEarlyByItsNodesIsQueuedAgain(t *testing.T) {
 		r.want(id, Queued, "shed for curtailment 7")
 	}
 }
+
+func TestAWithdrawalEndsItsOrderOrIsRefused(t *testing.T) {
+	r := newRig(t, 2)
+	r.ok(curtailment("bms", "k", 5, Interval{Watts: 15000}))
+	r.refuses(curtailment("bms", "unknown", 6), NotFound, "nothing was ended")
+	r.refuses(curtailment("other", "k", 6), Forbidden, "not yours")
+	r.refuses(curtailment("admin", "k", 5), Conflict, "no later revision")
+	if r.ok(curtailment("admin", "k", 6)).Duplicate || r.Curtailments()[0].EndedBy != "admin" {
+		t.Errorf("an operator's left %+v", r.Curtailments())
+	}
+	if !r.ok(curtailment("admin", "k", 6)).Duplicate {
+		t.Error("its repeat is a new order")
+	}
+	r.ok(curtailment("bms", "k", 6))
+	r.refuses(curtailment("bms", "k", 5, Interval{Watts: 15000}), Conflict, "later revision")
+}

@@ -34,6 +34,7 @@ func (s *State) FeederHeadroom(id site.FeederID) site.Watts {
 }
 
 // affords reports whether the caps have room for the pieces at the least level, and for the gaps of the idle nodes among them.
+// A job with no accelerator may start under a cap that is short already, if it makes that no worse.
 func (s *State) affords(pieces []Piece, protected bool) bool {
 	needs, woken := map[site.FeederID]site.Watts{}, map[site.FeederID]site.Watts{}
 	for _, piece := range pieces {
@@ -44,11 +45,18 @@ func (s *State) affords(pieces []Piece, protected bool) bool {
 		needs[node.Feeder] += site.Watts(piece.Slots.Count()) * s.StartNeed(&node.Hardware, protected)
 		woken[node.Feeder] += node.IdleGap()
 	}
-	left := s.Headroom()
+	bare := !slices.ContainsFunc(pieces, func(piece Piece) bool { return piece.Slots != 0 })
+	room := func(limit site.FeederID) site.Watts {
+		if bare {
+			return max(s.HeadroomUnder(limit), 0)
+		}
+		return s.HeadroomUnder(limit)
+	}
+	left := room(WholeSite)
 	for id, need := range needs {
 		lent, least := s.LentUnder(id), s.feeders[id].Least
 		lost := min(woken[id], lent)
-		if need+lost > s.FeederHeadroom(id) {
+		if need+lost > room(id) {
 			return false
 		}
 		left += min(lent-lost, least+need) - min(lent, least) - need

@@ -103,3 +103,12 @@ func (s *State) abandon(at site.Time, c Abandon) {
 	}
 	s.settle(at, job, &next)
 }
+
+// LatestEnd returns the latest that a placed job will have ended, or false if it runs with no time limit.
+func (j *Job) LatestEnd() (site.Time, bool) {
+	told := j.Since()
+	if j.State == Running {
+		told = j.CountedFrom().Add(j.WarnAfter())
+	}
+	return told.Add(j.GracePeriod()), j.State == Stopping || j.TimeLimit > 0
+}

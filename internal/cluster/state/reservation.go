@@ -33,6 +33,8 @@ type Share struct {
 	// Each is what one of them needs, as in [State.LeastWatts].
 	Each  site.Watts `cbor:"3,keyasint,omitempty"`
 	Count int        `cbor:"4,keyasint"`
+	// Node is set if they are all on one node that has named limits above it.
+	Node site.NodeID `cbor:"300,keyasint,omitempty" since:"3"`
 }
 
 // ShareOn returns count of a node's accelerators.

@@ -2,11 +2,9 @@ package state
 
 import (
 	"cmp"
-	"slices"
 
 	"splay/internal/base/site"
 	"splay/internal/power/curtail"
-	"splay/internal/power/wire"
 )
 
 // Beneath sums up the nodes that a curtailment bounds.
@@ -73,7 +71,7 @@ func (s *State) Beneath(scope curtail.Scope) (b Beneath) {
 		b.Floors += s.Borne(node, scope, node.Reserved()+node.FailedWatts())
 		b.Span += s.Borne(node, scope, max(node.Hardware.NodePeak()-node.Reserved(), 0))
 		b.Protected += s.Borne(node, scope, node.ProtectedWatts())
-		b.Idle += s.Borne(node, scope, node.Undrawn(node.Free()))
+		b.Idle += s.Borne(node, scope, node.Undrawn())
 		for i := range node.Assignment.Tasks {
 			if task := &node.Assignment.Tasks[i]; task.Protected {
 				b.LatestProtected = max(b.LatestProtected, task.Since)
@@ -106,24 +104,4 @@ func (s *State) beneathLimit(name string, b *Beneath) {
 	if b.Surging >= limit.Hard {
 		b.Surging = site.Watts(float64(b.Surging) * max(s.wired.Elements[element].Surge.Ratio, 1))
 	}
-}
-
-// Undrawn returns how far under its floor the node is sure to stay while some of its accelerators have no job and no ballast.
-func (n *Node) Undrawn(slots site.Slots) site.Watts {
-	h := &n.Hardware
-	if n.Mode == site.Shadow || n.Margin > 0 || n.Foreign > 0 || n.Absent || n.Revoked { // anything may be running there
-		return 0
-	}
-	idle := (slots &^ n.Unsound()).Count()
-	watts := site.Watts(idle) * max(h.Cost(h.Floor)-h.Cost(h.Idle), 0)
-	processorsOnly := slices.ContainsFunc(n.Assignment.Tasks, func(task wire.Task) bool { return task.Slots == 0 })
-	if idle == h.Accelerators && n.Mode == site.Schedule && !processorsOnly {
-		return max(watts, h.Gap())
-	}
-	return watts
-}
-
-// Raises returns by how much a job on some of the node's accelerators raises its lowest draw.
-func (n *Node) Raises(slots site.Slots) site.Watts {
-	return n.Undrawn(n.Free()|slots) - n.Undrawn(n.Free()&^slots)
 }

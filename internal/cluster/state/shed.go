@@ -71,6 +71,7 @@ func (s *State) Lowerings() (lowered []Lowered) {
 }
 
 func (s *State) curb(at site.Time, c *Curb) {
+	s.redateCurtailments(at)
 	var limits []LimitCap
 	for _, lowered := range c.Lowered {
 		if lowered.Scope.Limit == "" {

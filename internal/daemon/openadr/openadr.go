@@ -80,6 +80,9 @@ func Order(text []byte) (*state.Curtail, error) {
 	if kind := cmp.Or(whole.ObjectType, "EVENT"); kind != "EVENT" {
 		return nil, fmt.Errorf("objectType: %.40q is not EVENT", kind)
 	}
+	if whole.Operation == "DELETE" && e.ID == "" {
+		return nil, errors.New("object.id: a DELETE needs that of the event")
+	}
 	order := &state.Curtail{Key: "openadr/" + cmp.Or(e.ID, fmt.Sprintf("%x", sha256.Sum256(text))), Reason: e.Name, Revision: 1}
 	modified, err := date("modificationDateTime", cmp.Or(e.Modified, e.Created))
 	if err != nil {
@@ -88,6 +91,9 @@ func Order(text []byte) (*state.Curtail, error) {
 	order.Revision = max(order.Revision, int64(modified))
 	if whole.Operation == "DELETE" {
 		order.Revision++
+		if e.Modified == "" { // it ends whichever revision stands
+			order.Revision = math.MaxInt64
+		}
 		return order, nil
 	}
 	order.Intervals, err = e.intervals()

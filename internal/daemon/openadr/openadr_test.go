@@ -26,14 +26,15 @@ func TestAnEventsIntervalsBecomeCurtailments(t *testing.T) {
 		text []byte
 		want []state.Interval
 	}{
-		"plain":        {[]byte(sample), plain},
-		"notified":     {[]byte(`{"objectType": "EVENT", "operation": "UPDATE", "object": ` + sample + `}`), plain},
-		"deleted":      {[]byte(`{"objectType": "EVENT", "operation": "DELETE", "object": ` + sample + `}`), nil},
-		"cut short":    {edited(`"targets": null`, `"duration": "PT1H"`), []state.Interval{at(45e6, 0, 60)}},
-		"repeated":     {edited(`"targets": null`, `"duration": "PT4H"`), append(slices.Clone(plain), at(45e6, 195, 45))},
-		"with a gap":   {edited(`{"duration": "PT15M"}`, `{"start": "2027-01-09T22:00:00Z", "duration": "P9999Y"}`), append(plain[:2:2], at(1, 360, 0))},
-		"at once":      {edited(`"2027-01-09T17:00:00+01:00", "duration": "PT1H"`, `"0001-01-01", "duration": "P9999Y"`), []state.Interval{{Watts: 45e6}}},
-		"of no length": {[]byte(strings.NewReplacer("PT1H", "PT0S", "PT15M", "PT0S").Replace(sample)), nil},
+		"plain":         {[]byte(sample), plain},
+		"notified":      {[]byte(`{"objectType": "EVENT", "operation": "UPDATE", "object": ` + sample + `}`), plain},
+		"deleted":       {[]byte(`{"objectType": "EVENT", "operation": "DELETE", "object": ` + sample + `}`), nil},
+		"deleted by id": {[]byte(`{"operation": "DELETE", "object": {"id": "ev-881"}}`), nil},
+		"cut short":     {edited(`"targets": null`, `"duration": "PT1H"`), []state.Interval{at(45e6, 0, 60)}},
+		"repeated":      {edited(`"targets": null`, `"duration": "PT4H"`), append(slices.Clone(plain), at(45e6, 195, 45))},
+		"with a gap":    {edited(`{"duration": "PT15M"}`, `{"start": "2027-01-09T22:00:00Z", "duration": "P9999Y"}`), append(plain[:2:2], at(1, 360, 0))},
+		"at once":       {edited(`"2027-01-09T17:00:00+01:00", "duration": "PT1H"`, `"0001-01-01", "duration": "P9999Y"`), []state.Interval{{Watts: 45e6}}},
+		"of no length":  {[]byte(strings.NewReplacer("PT1H", "PT0S", "PT15M", "PT0S").Replace(sample)), nil},
 	} {
 		order, err := Order(c.text)
 		if err != nil || !slices.Equal(order.Intervals, c.want) || order.Key != "openadr/ev-881" || order.Revision < int64(start.Add(-30*time.Hour)) {
@@ -45,6 +46,7 @@ func TestAnEventsIntervalsBecomeCurtailments(t *testing.T) {
 func TestAWrongEventIsRefusedWithItsField(t *testing.T) {
 	for want, text := range map[string][]byte{
 		"not the JSON":                         []byte("[" + sample + "]"),
+		"object.id":                            []byte(`{"operation": "DELETE", "object": {}}`),
 		"only KW":                              edited(`"KW"`, `"PERCENT"`),
 		"not EVENT":                            edited(`"EVENT"`, `"REPORT"`),
 		"with its zone":                        edited("17:00:00+01:00", "17:00:00"),

@@ -124,7 +124,7 @@ func (r *Run) idleWithQueue() bool {
 		switch {
 		case job.Started != Never && job.Started >= lastMinute.from:
 			return false
-		case job.State == Running:
+		case job.State == Running, job.Started != Never && r.until(job) > end-time.Second: // a start takes a few tenths of a second
 			free.take(&job)
 		case job.State == Queued && job.Acked < lastTwo.from:
 			waiting = append(waiting, job.Group)

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"splay/internal/lab/record"
-	"splay/test/openbug"
 )
 
 func TestAJobThatACurtailmentHoldsKeepsNoOtherWaiting(t *testing.T) {
@@ -16,8 +15,8 @@ func TestAJobThatACurtailmentHoldsKeepsNoOtherWaiting(t *testing.T) {
 					{"name": "spot", "count": 1, "accelerators": 4, "preemptible": true, "submit_s": %d, "work_s": 100}],
 				"events": [{"at_s": 395, "do": "curtail", "cap_w": 4000, "notice_s": 393}]}`, submitted))
 			for _, job := range run.Jobs {
-				if job.Group.Name == "spot" {
-					openbug.Expect(t, "a curtailment holds the whole queue", job.State != record.Done, "the preemptible job is %v on an empty site", job.State)
+				if job.Group.Name == "spot" && job.State != record.Done {
+					t.Errorf("the preemptible job is %v on an empty site", job.State)
 				}
 			}
 		})
