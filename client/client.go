@@ -45,7 +45,7 @@ type Client struct {
 // pool is the controllers, and the one that answered last.
 type pool struct {
 	config    Config
-	http      *http.Client
+	trust     atomic.Pointer[trust]
 	endpoints atomic.Pointer[[]endpoint]
 	preferred atomic.Int64
 	changed   atomic.Bool
@@ -53,9 +53,15 @@ type pool struct {
 	hedge time.Duration
 }
 
+// trust is a token, and the connections that are checked against the CA which came with it.
+type trust struct {
+	token string
+	http  *http.Client
+}
+
 // Do implements [connecthttp.HTTPClient].
 func (p *pool) Do(request *http.Request) (*http.Response, error) {
-	return p.http.Do(request) //nolint:gosec // the address is one of the configured controllers'
+	return p.trust.Load().http.Do(request) //nolint:gosec // the address is one of the configured controllers'
 }
 
 type endpoint struct {
@@ -77,15 +83,34 @@ func New(config Config) (*Client, error) {
 	if config.Timeout == 0 {
 		config.Timeout = DefaultTimeout
 	}
-	secure, err := auth.Client(config.CA)
-	if err != nil {
-		return nil, fmt.Errorf("ca: %w", err)
-	}
-	p := &pool{config: config, http: &http.Client{Transport: Transport(secure)}, hedge: hedgeAfter}
+	p := &pool{config: config, hedge: hedgeAfter}
 	c := &Client{SplayClient: pb.NewSplayClient(connect.NewClient(p)), pool: p}
+	if err := c.SetCredentials(config.CA, config.Token); err != nil {
+		return nil, err
+	}
 	c.SetControllers(config.Controllers)
 	p.preferred.Store(mathrand.Int64N(int64(len(config.Controllers))))
 	return c, nil
+}
+
+// SetCredentials replaces the CA and the token, for the calls that follow.
+func (c *Client) SetCredentials(ca []byte, token string) error {
+	secure, err := auth.Client(ca)
+	if err != nil {
+		return fmt.Errorf("ca: %w", err)
+	}
+	if old := c.pool.trust.Swap(&trust{token, &http.Client{Transport: Transport(secure)}}); old != nil {
+		old.http.CloseIdleConnections()
+	}
+	return nil
+}
+
+// Controllers returns the addresses that the client calls.
+func (c *Client) Controllers() (addresses []string) {
+	for _, e := range *c.pool.endpoints.Load() {
+		addresses = append(addresses, e.address)
+	}
+	return addresses
 }
 
 // SetControllers replaces the list of controllers, unless the new one is empty.
@@ -103,7 +128,7 @@ func (c *Client) SetControllers(addresses []string) {
 }
 
 // Close drops the idle connections. The client can still be used.
-func (c *Client) Close() { c.pool.http.CloseIdleConnections() }
+func (c *Client) Close() { c.pool.trust.Load().http.CloseIdleConnections() }
 
 // Submit queues a job. A request with no idempotency key is given one, so that
 // the client's own retries make one job.

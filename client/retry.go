@@ -182,7 +182,7 @@ func (p *pool) try(ctx context.Context, to endpoint, spec connect.Spec, request 
 
 func (p *pool) authorize(ctx context.Context) (context.Context, *connect.CallInfo) {
 	ctx, info := connect.NewClientContext(ctx)
-	info.RequestHeader().Set("Authorization", "Bearer "+p.config.Token)
+	info.RequestHeader().Set("Authorization", "Bearer "+p.trust.Load().token)
 	return ctx, info
 }
 

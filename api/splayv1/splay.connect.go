@@ -139,6 +139,8 @@ const (
 	SplayListTokensProcedure = "/splay.v1.Splay/ListTokens"
 	// SplayRevokeTokenProcedure is the procedure name of the Splay's RevokeToken RPC.
 	SplayRevokeTokenProcedure = "/splay.v1.Splay/RevokeToken"
+	// SplayGetKeysProcedure is the procedure name of the Splay's GetKeys RPC.
+	SplayGetKeysProcedure = "/splay.v1.Splay/GetKeys"
 	// SplayWhoAmIProcedure is the procedure name of the Splay's WhoAmI RPC.
 	SplayWhoAmIProcedure = "/splay.v1.Splay/WhoAmI"
 )
@@ -574,6 +576,14 @@ var (
 			Procedure:  SplayRevokeTokenProcedure,
 		}
 	})
+	splayGetKeysSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("GetKeys"),
+			Procedure:        SplayGetKeysProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
 	splayWhoAmISpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType:       connect.StreamTypeUnary,
@@ -702,6 +712,8 @@ type SplayClient interface {
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	// RevokeToken ends a token.
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
+	// GetKeys says who holds which of the cluster's keys, and what still rests on an old one.
+	GetKeys(context.Context, *GetKeysRequest) (*GetKeysResponse, error)
 	// WhoAmI describes the caller's token.
 	WhoAmI(context.Context, *WhoAmIRequest) (*WhoAmIResponse, error)
 }
@@ -850,6 +862,8 @@ type SplayHandler interface {
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	// RevokeToken ends a token.
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
+	// GetKeys says who holds which of the cluster's keys, and what still rests on an old one.
+	GetKeys(context.Context, *GetKeysRequest) (*GetKeysResponse, error)
 	// WhoAmI describes the caller's token.
 	WhoAmI(context.Context, *WhoAmIRequest) (*WhoAmIResponse, error)
 }
@@ -916,6 +930,7 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayCreateTokenSpec(), Handler: adapter.createToken},
 		connect.Method{Spec: splayListTokensSpec(), Handler: adapter.listTokens},
 		connect.Method{Spec: splayRevokeTokenSpec(), Handler: adapter.revokeToken},
+		connect.Method{Spec: splayGetKeysSpec(), Handler: adapter.getKeys},
 		connect.Method{Spec: splayWhoAmISpec(), Handler: adapter.whoAmI},
 	)
 }
@@ -1168,6 +1183,10 @@ func (UnimplementedSplayHandler) ListTokens(context.Context, *ListTokensRequest)
 
 func (UnimplementedSplayHandler) RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.RevokeToken is not implemented")
+}
+
+func (UnimplementedSplayHandler) GetKeys(context.Context, *GetKeysRequest) (*GetKeysResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetKeys is not implemented")
 }
 
 func (UnimplementedSplayHandler) WhoAmI(context.Context, *WhoAmIRequest) (*WhoAmIResponse, error) {
@@ -1637,6 +1656,14 @@ func (c *splayClient) ListTokens(ctx context.Context, req *ListTokensRequest) (*
 func (c *splayClient) RevokeToken(ctx context.Context, req *RevokeTokenRequest) (*RevokeTokenResponse, error) {
 	var res RevokeTokenResponse
 	if err := c.client.CallUnary(ctx, splayRevokeTokenSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) GetKeys(ctx context.Context, req *GetKeysRequest) (*GetKeysResponse, error) {
+	var res GetKeysResponse
+	if err := c.client.CallUnary(ctx, splayGetKeysSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2338,6 +2365,18 @@ func (h splayHandler) revokeToken(ctx context.Context, _ connect.Spec, stream co
 		return err
 	}
 	res, err := h.svc.RevokeToken(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) getKeys(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req GetKeysRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetKeys(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x12splay/v1/job.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x15splay/v1/wiring.proto2\x94\"\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x15splay/v1/wiring.proto2\xd9\"\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
@@ -93,7 +93,8 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"\vCreateToken\x12\x1c.splay.v1.CreateTokenRequest\x1a\x1d.splay.v1.CreateTokenResponse\x12L\n" +
 	"\n" +
 	"ListTokens\x12\x1b.splay.v1.ListTokensRequest\x1a\x1c.splay.v1.ListTokensResponse\"\x03\x90\x02\x01\x12J\n" +
-	"\vRevokeToken\x12\x1c.splay.v1.RevokeTokenRequest\x1a\x1d.splay.v1.RevokeTokenResponse\x12@\n" +
+	"\vRevokeToken\x12\x1c.splay.v1.RevokeTokenRequest\x1a\x1d.splay.v1.RevokeTokenResponse\x12C\n" +
+	"\aGetKeys\x12\x18.splay.v1.GetKeysRequest\x1a\x19.splay.v1.GetKeysResponse\"\x03\x90\x02\x01\x12@\n" +
 	"\x06WhoAmI\x12\x17.splay.v1.WhoAmIRequest\x1a\x18.splay.v1.WhoAmIResponse\"\x03\x90\x02\x01B\x13Z\x11splay/api/splayv1b\x06proto3"
 
 var file_splay_v1_splay_proto_goTypes = []any{
@@ -155,66 +156,68 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*CreateTokenRequest)(nil),       // 55: splay.v1.CreateTokenRequest
 	(*ListTokensRequest)(nil),        // 56: splay.v1.ListTokensRequest
 	(*RevokeTokenRequest)(nil),       // 57: splay.v1.RevokeTokenRequest
-	(*WhoAmIRequest)(nil),            // 58: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),           // 59: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),         // 60: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),           // 61: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),        // 62: splay.v1.CancelJobResponse
-	(*CancelJobsResponse)(nil),       // 63: splay.v1.CancelJobsResponse
-	(*HoldJobsResponse)(nil),         // 64: splay.v1.HoldJobsResponse
-	(*WaitJobResponse)(nil),          // 65: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),         // 66: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),      // 67: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),       // 68: splay.v1.ListEnergyResponse
-	(*SetQuotaResponse)(nil),         // 69: splay.v1.SetQuotaResponse
-	(*ListQuotasResponse)(nil),       // 70: splay.v1.ListQuotasResponse
-	(*GetTaskResponse)(nil),          // 71: splay.v1.GetTaskResponse
-	(*AdoptResponse)(nil),            // 72: splay.v1.AdoptResponse
-	(*ReserveResponse)(nil),          // 73: splay.v1.ReserveResponse
-	(*GetRoomResponse)(nil),          // 74: splay.v1.GetRoomResponse
-	(*ListNodesResponse)(nil),        // 75: splay.v1.ListNodesResponse
-	(*ListGrantsResponse)(nil),       // 76: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),            // 77: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),        // 78: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),       // 79: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),       // 80: splay.v1.RemoveNodeResponse
-	(*DeclareOffResponse)(nil),       // 81: splay.v1.DeclareOffResponse
-	(*UnlockNodeResponse)(nil),       // 82: splay.v1.UnlockNodeResponse
-	(*DeclareStoppedResponse)(nil),   // 83: splay.v1.DeclareStoppedResponse
-	(*GetSiteResponse)(nil),          // 84: splay.v1.GetSiteResponse
-	(*GetCoherenceResponse)(nil),     // 85: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),           // 86: splay.v1.SetCapResponse
-	(*SetLeastLevelResponse)(nil),    // 87: splay.v1.SetLeastLevelResponse
-	(*SetOutageCapResponse)(nil),     // 88: splay.v1.SetOutageCapResponse
-	(*CurtailResponse)(nil),          // 89: splay.v1.CurtailResponse
-	(*EndCurtailmentResponse)(nil),   // 90: splay.v1.EndCurtailmentResponse
-	(*ListCurtailmentsResponse)(nil), // 91: splay.v1.ListCurtailmentsResponse
-	(*GetFlexResponse)(nil),          // 92: splay.v1.GetFlexResponse
-	(*SetSwingResponse)(nil),         // 93: splay.v1.SetSwingResponse
-	(*SetWiringResponse)(nil),        // 94: splay.v1.SetWiringResponse
-	(*GetWiringResponse)(nil),        // 95: splay.v1.GetWiringResponse
-	(*SetLimitResponse)(nil),         // 96: splay.v1.SetLimitResponse
-	(*ReportSourcesResponse)(nil),    // 97: splay.v1.ReportSourcesResponse
-	(*ReportMetersResponse)(nil),     // 98: splay.v1.ReportMetersResponse
-	(*TryLossesResponse)(nil),        // 99: splay.v1.TryLossesResponse
-	(*ListCapChangesResponse)(nil),   // 100: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),             // 101: splay.v1.LockResponse
-	(*StallResponse)(nil),            // 102: splay.v1.StallResponse
-	(*ListControllersResponse)(nil),  // 103: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),    // 104: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil), // 105: splay.v1.RemoveControllerResponse
-	(*ListAllocatorsResponse)(nil),   // 106: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorResponse)(nil),     // 107: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorResponse)(nil),  // 108: splay.v1.RemoveAllocatorResponse
-	(*StepDownResponse)(nil),         // 109: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),        // 110: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),           // 111: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),       // 112: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),     // 113: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),      // 114: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),       // 115: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),      // 116: splay.v1.RevokeTokenResponse
-	(*WhoAmIResponse)(nil),           // 117: splay.v1.WhoAmIResponse
+	(*GetKeysRequest)(nil),           // 58: splay.v1.GetKeysRequest
+	(*WhoAmIRequest)(nil),            // 59: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),           // 60: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),         // 61: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),           // 62: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),        // 63: splay.v1.CancelJobResponse
+	(*CancelJobsResponse)(nil),       // 64: splay.v1.CancelJobsResponse
+	(*HoldJobsResponse)(nil),         // 65: splay.v1.HoldJobsResponse
+	(*WaitJobResponse)(nil),          // 66: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),         // 67: splay.v1.ReadLogsResponse
+	(*ListOffsetsResponse)(nil),      // 68: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),       // 69: splay.v1.ListEnergyResponse
+	(*SetQuotaResponse)(nil),         // 70: splay.v1.SetQuotaResponse
+	(*ListQuotasResponse)(nil),       // 71: splay.v1.ListQuotasResponse
+	(*GetTaskResponse)(nil),          // 72: splay.v1.GetTaskResponse
+	(*AdoptResponse)(nil),            // 73: splay.v1.AdoptResponse
+	(*ReserveResponse)(nil),          // 74: splay.v1.ReserveResponse
+	(*GetRoomResponse)(nil),          // 75: splay.v1.GetRoomResponse
+	(*ListNodesResponse)(nil),        // 76: splay.v1.ListNodesResponse
+	(*ListGrantsResponse)(nil),       // 77: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),            // 78: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),        // 79: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),       // 80: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),       // 81: splay.v1.RemoveNodeResponse
+	(*DeclareOffResponse)(nil),       // 82: splay.v1.DeclareOffResponse
+	(*UnlockNodeResponse)(nil),       // 83: splay.v1.UnlockNodeResponse
+	(*DeclareStoppedResponse)(nil),   // 84: splay.v1.DeclareStoppedResponse
+	(*GetSiteResponse)(nil),          // 85: splay.v1.GetSiteResponse
+	(*GetCoherenceResponse)(nil),     // 86: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),           // 87: splay.v1.SetCapResponse
+	(*SetLeastLevelResponse)(nil),    // 88: splay.v1.SetLeastLevelResponse
+	(*SetOutageCapResponse)(nil),     // 89: splay.v1.SetOutageCapResponse
+	(*CurtailResponse)(nil),          // 90: splay.v1.CurtailResponse
+	(*EndCurtailmentResponse)(nil),   // 91: splay.v1.EndCurtailmentResponse
+	(*ListCurtailmentsResponse)(nil), // 92: splay.v1.ListCurtailmentsResponse
+	(*GetFlexResponse)(nil),          // 93: splay.v1.GetFlexResponse
+	(*SetSwingResponse)(nil),         // 94: splay.v1.SetSwingResponse
+	(*SetWiringResponse)(nil),        // 95: splay.v1.SetWiringResponse
+	(*GetWiringResponse)(nil),        // 96: splay.v1.GetWiringResponse
+	(*SetLimitResponse)(nil),         // 97: splay.v1.SetLimitResponse
+	(*ReportSourcesResponse)(nil),    // 98: splay.v1.ReportSourcesResponse
+	(*ReportMetersResponse)(nil),     // 99: splay.v1.ReportMetersResponse
+	(*TryLossesResponse)(nil),        // 100: splay.v1.TryLossesResponse
+	(*ListCapChangesResponse)(nil),   // 101: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),             // 102: splay.v1.LockResponse
+	(*StallResponse)(nil),            // 103: splay.v1.StallResponse
+	(*ListControllersResponse)(nil),  // 104: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),    // 105: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil), // 106: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),   // 107: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),     // 108: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),  // 109: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),         // 110: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),        // 111: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),           // 112: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),       // 113: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),     // 114: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),      // 115: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),       // 116: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),      // 117: splay.v1.RevokeTokenResponse
+	(*GetKeysResponse)(nil),          // 118: splay.v1.GetKeysResponse
+	(*WhoAmIResponse)(nil),           // 119: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
 	0,   // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
@@ -275,68 +278,70 @@ var file_splay_v1_splay_proto_depIdxs = []int32{
 	55,  // 55: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
 	56,  // 56: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
 	57,  // 57: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
-	58,  // 58: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	59,  // 59: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	60,  // 60: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	61,  // 61: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	62,  // 62: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	63,  // 63: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
-	64,  // 64: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
-	65,  // 65: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	66,  // 66: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	67,  // 67: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	68,  // 68: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	69,  // 69: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
-	70,  // 70: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
-	71,  // 71: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	72,  // 72: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
-	73,  // 73: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
-	74,  // 74: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
-	75,  // 75: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	76,  // 76: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	77,  // 77: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	78,  // 78: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	79,  // 79: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	80,  // 80: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	81,  // 81: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
-	82,  // 82: splay.v1.Splay.UnlockNode:output_type -> splay.v1.UnlockNodeResponse
-	83,  // 83: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
-	84,  // 84: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	85,  // 85: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	86,  // 86: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	87,  // 87: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
-	88,  // 88: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
-	89,  // 89: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
-	90,  // 90: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
-	91,  // 91: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
-	92,  // 92: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
-	93,  // 93: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
-	94,  // 94: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
-	95,  // 95: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
-	96,  // 96: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
-	97,  // 97: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
-	98,  // 98: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
-	99,  // 99: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
-	100, // 100: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	101, // 101: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	102, // 102: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
-	103, // 103: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	104, // 104: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	105, // 105: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	106, // 106: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
-	107, // 107: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
-	108, // 108: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
-	109, // 109: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	110, // 110: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	111, // 111: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	112, // 112: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	113, // 113: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	114, // 114: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	115, // 115: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	116, // 116: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	117, // 117: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	59,  // [59:118] is the sub-list for method output_type
-	0,   // [0:59] is the sub-list for method input_type
+	58,  // 58: splay.v1.Splay.GetKeys:input_type -> splay.v1.GetKeysRequest
+	59,  // 59: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	60,  // 60: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	61,  // 61: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	62,  // 62: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	63,  // 63: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	64,  // 64: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
+	65,  // 65: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
+	66,  // 66: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	67,  // 67: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	68,  // 68: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	69,  // 69: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	70,  // 70: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
+	71,  // 71: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
+	72,  // 72: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	73,  // 73: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
+	74,  // 74: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
+	75,  // 75: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
+	76,  // 76: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	77,  // 77: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	78,  // 78: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	79,  // 79: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	80,  // 80: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	81,  // 81: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	82,  // 82: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
+	83,  // 83: splay.v1.Splay.UnlockNode:output_type -> splay.v1.UnlockNodeResponse
+	84,  // 84: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
+	85,  // 85: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	86,  // 86: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	87,  // 87: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	88,  // 88: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
+	89,  // 89: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
+	90,  // 90: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
+	91,  // 91: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
+	92,  // 92: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
+	93,  // 93: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
+	94,  // 94: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	95,  // 95: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
+	96,  // 96: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
+	97,  // 97: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
+	98,  // 98: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
+	99,  // 99: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
+	100, // 100: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
+	101, // 101: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	102, // 102: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	103, // 103: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
+	104, // 104: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	105, // 105: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	106, // 106: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	107, // 107: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	108, // 108: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	109, // 109: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	110, // 110: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	111, // 111: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	112, // 112: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	113, // 113: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	114, // 114: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	115, // 115: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	116, // 116: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	117, // 117: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	118, // 118: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
+	119, // 119: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	60,  // [60:120] is the sub-list for method output_type
+	0,   // [0:60] is the sub-list for method input_type
 	0,   // [0:0] is the sub-list for extension type_name
 	0,   // [0:0] is the sub-list for extension extendee
 	0,   // [0:0] is the sub-list for field type_name
@@ -351,6 +356,7 @@ func file_splay_v1_splay_proto_init() {
 	file_splay_v1_cluster_proto_init()
 	file_splay_v1_curtail_proto_init()
 	file_splay_v1_job_proto_init()
+	file_splay_v1_key_proto_init()
 	file_splay_v1_least_proto_init()
 	file_splay_v1_node_proto_init()
 	file_splay_v1_outage_proto_init()

@@ -166,6 +166,23 @@ On SIGTERM its jobs run on for the next agent, on the node's allocation.`,
 		}
 		return daemonError(agentd.Run(cmd.Context(), config, harness.Simulate))
 	}
+	cmd.AddCommand(&cobra.Command{
+		Use:   "renew",
+		Short: "Get a new credential for a node that missed a rotation of the cluster's key",
+		Long: `Get a new credential for a node that missed a rotation of the cluster's key. Stop its agent first,
+and put the new CA and a new enrol token in ca_file and token_file. The node keeps its id and its jobs.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := load()
+			if err == nil {
+				err = daemonError(agentd.Renew(cmd.Context(), config))
+			}
+			if err == nil {
+				fmt.Fprintln(cmd.OutOrStdout(), "The node has a new credential. Start its agent.")
+			}
+			return err
+		},
+	})
 	return cmd
 }
 

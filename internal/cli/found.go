@@ -43,6 +43,11 @@ func found(cmd *cobra.Command, load loadController, build func(now site.Time, ke
 			return badInput(fmt.Errorf("peers: %d is the id of an allocator in the backup; give that controller another", id))
 		}
 	}
+	for node := range first.Nodes(0) {
+		if node.Key > uint32(key.Newest().Generation()) {
+			return badInput(fmt.Errorf("the cluster's key has been rotated since this %s was written, and node %s would not match it; use the latest", auth.KeyFile, node.Name))
+		}
+	}
 	if err := controllerd.Found(config, controllerd.NewFounding(first.Encode())); err != nil {
 		return daemonError(err)
 	}

@@ -592,6 +592,17 @@ RevokeTokenRequest = TypedDict("RevokeTokenRequest", {
 }, total=False)
 RevokeTokenResponse = TypedDict("RevokeTokenResponse", {
 }, total=False)
+GetKeysRequest = TypedDict("GetKeysRequest", {
+}, total=False)
+GetKeysResponse = TypedDict("GetKeysResponse", {
+    "newest": "str",
+    "generation": "int",
+    "holders": "List[KeyHolder]",
+    "old_node_count": "int",
+    "old_nodes": "List[str]",
+    "old_token_count": "int",
+    "old_tokens": "List[Token]",
+}, total=False)
 WhoAmIRequest = TypedDict("WhoAmIRequest", {
 }, total=False)
 WhoAmIResponse = TypedDict("WhoAmIResponse", {
@@ -1071,6 +1082,15 @@ Token = TypedDict("Token", {
     "expires": "str",
     "issued_by": "str",
     "revoked": "bool",
+    "key_dropped": "bool",
+}, total=False)
+KeyHolder = TypedDict("KeyHolder", {
+    "id": "int",
+    "allocator": "bool",
+    "address": "str",
+    "heard": "bool",
+    "signs_with": "str",
+    "also_accepts": "str",
 }, total=False)
 Dependency = TypedDict("Dependency", {
     "id": "int",
@@ -1662,6 +1682,11 @@ class Calls(abc.ABC):
         id: str | None = None,
     ) -> RevokeTokenResponse:
         return self._call("RevokeToken", RevokeTokenResponse, True, {"id": id})
+
+    def get_keys(
+        self,
+    ) -> GetKeysResponse:
+        return self._call("GetKeys", GetKeysResponse, False, {})
 
     def who_am_i(
         self,

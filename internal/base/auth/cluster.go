@@ -22,6 +22,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"splay/internal/base/bounded"
@@ -51,6 +54,9 @@ const (
 	certificateBlock = "CERTIFICATE"
 	keyBlock         = "EC PRIVATE KEY"
 	secretBlock      = "SPLAY CLUSTER SECRET V1"
+	backupsBlock     = "SPLAY FORMER BACKUP KEYS V1"
+	// otherPrefix begins the types of the blocks of a key that does not sign.
+	otherPrefix = "ACCEPTED "
 
 	// clusterPrefix begins the name of a cluster and of its authority.
 	clusterPrefix = "splay cluster "
@@ -66,24 +72,38 @@ type Key [32]byte
 // String hides the key.
 func (Key) String() string { return "(secret)" }
 
-// Cluster is a cluster's certificate authority and secret.
+// Cluster is a cluster's certificate authority and secret. It never changes.
 type Cluster struct {
+	id     uint64
 	ca     *x509.Certificate
 	caKey  *ecdsa.PrivateKey
 	secret Key
+	// formerBackupKeys are the keys, end to end, under which earlier generations encrypted backups. They open nothing else.
+	formerBackupKeys []byte
+	// other is a second key, which is accepted during a rotation and signs nothing.
+	other *Cluster
 }
 
 // New makes a cluster's credentials in memory. Its authority can vouch for hosts, and for no other public name or address.
-func New(hosts ...string) (*Cluster, error) {
+func New(hosts ...string) (*Cluster, error) { return newKey(nil, hosts) }
+
+// newKey makes the key that follows another, or with none a new cluster's first.
+func newKey(after *Cluster, hosts []string) (*Cluster, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, err
 	}
 	c := &Cluster{caKey: key}
 	_, _ = rand.Read(c.secret[:]) // never fails
+	var generation string
+	c.id = binary.BigEndian.Uint64(c.derive("id", nil))
+	if after != nil {
+		c.id, generation = after.id, fmt.Sprint(after.Generation()+1)
+		c.formerBackupKeys = after.backupKeys()
+	}
 	now := time.Now()
 	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: c.String()},
+		Subject:               pkix.Name{CommonName: c.String(), SerialNumber: generation},
 		NotBefore:             now.Add(-clockSlack),
 		NotAfter:              now.Add(caLifetime),
 		IsCA:                  true,
@@ -111,26 +131,28 @@ func Create(dir string, hosts ...string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := x509.MarshalECPrivateKey(c.caKey)
-	if err != nil {
-		return nil, err
-	}
-	bundle := c.CA()
-	bundle = append(bundle, pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: key})...)
-	bundle = append(bundle, pem.EncodeToMemory(&pem.Block{Type: secretBlock, Bytes: c.secret[:]})...)
-	token := c.Sign(Founder)
-
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	if err := durable.WriteFile(filepath.Join(dir, CAFile), c.CA(), 0o644); err != nil {
+	if err := WriteSecret(filepath.Join(dir, TokenFile), []byte(c.Sign(Founder)+"\n")); err != nil {
 		return nil, err
 	}
-	if err := WriteSecret(filepath.Join(dir, TokenFile), []byte(token+"\n")); err != nil {
-		return nil, err
+	return c, c.Save(dir)
+}
+
+// encode returns the key that signs as PEM blocks, whose types begin with prefix.
+func (c *Cluster) encode(prefix string) ([]byte, error) {
+	key, err := x509.MarshalECPrivateKey(c.caKey)
+	var backups []byte
+	if len(c.formerBackupKeys) > 0 {
+		backups = pem.EncodeToMemory(&pem.Block{Type: prefix + backupsBlock, Bytes: c.formerBackupKeys})
 	}
-	// The key goes last: a directory that has it has everything.
-	return c, WriteSecret(keyPath, bundle)
+	return slices.Concat(
+		backups,
+		pem.EncodeToMemory(&pem.Block{Type: prefix + certificateBlock, Bytes: c.ca.Raw}),
+		pem.EncodeToMemory(&pem.Block{Type: prefix + keyBlock, Bytes: key}),
+		pem.EncodeToMemory(&pem.Block{Type: prefix + secretBlock, Bytes: c.secret[:]}),
+	), err
 }
 
 // Load reads the KeyFile in dir, which alone holds the whole of a Cluster.
@@ -148,18 +170,33 @@ func Load(dir string) (*Cluster, error) {
 		}
 		blocks[block.Type] = block.Bytes
 	}
-	c := &Cluster{}
-	if len(blocks[secretBlock]) != len(c.secret) {
-		return nil, fmt.Errorf("%s: not a cluster key: it has no %s", path, secretBlock)
+	c, err := decode(blocks, "")
+	if err == nil && blocks[otherPrefix+secretBlock] != nil {
+		c.other, err = decode(blocks, otherPrefix)
 	}
-	c.secret = Key(blocks[secretBlock])
-	if c.ca, err = x509.ParseCertificate(blocks[certificateBlock]); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if c.caKey, err = x509.ParseECPrivateKey(blocks[keyBlock]); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil
+}
+
+func decode(blocks map[string][]byte, prefix string) (c *Cluster, err error) {
+	c = &Cluster{formerBackupKeys: blocks[prefix+backupsBlock]}
+	if len(blocks[prefix+secretBlock]) != len(c.secret) {
+		return nil, fmt.Errorf("not a cluster key: it has no %s", prefix+secretBlock)
+	}
+	if len(c.formerBackupKeys)%len(Key{}) != 0 {
+		return nil, fmt.Errorf("its %s is damaged", prefix+backupsBlock)
+	}
+	c.secret = Key(blocks[prefix+secretBlock])
+	if c.ca, err = x509.ParseCertificate(blocks[prefix+certificateBlock]); err != nil {
+		return nil, err
+	}
+	if c.caKey, err = x509.ParseECPrivateKey(blocks[prefix+keyBlock]); err != nil {
+		return nil, err
+	}
+	c.id, err = strconv.ParseUint(strings.TrimPrefix(c.ca.Subject.CommonName, clusterPrefix), 16, 64)
+	return c, err
 }
 
 // LoadOrCreate loads the cluster in dir, or makes one there if it has none.
@@ -171,15 +208,18 @@ func LoadOrCreate(dir string) (*Cluster, error) {
 	return c, err
 }
 
-// ID tells this cluster from every other. It is no secret.
-func (c *Cluster) ID() uint64 { return binary.BigEndian.Uint64(c.derive("id", nil)) }
+// ID tells this cluster from every other, and outlasts a rotation of its key. It is no secret.
+func (c *Cluster) ID() uint64 { return c.id }
 
 // String hides the secrets.
 func (c *Cluster) String() string { return fmt.Sprintf("%s%016x", clusterPrefix, c.ID()) }
 
-// CA returns the authority's certificate as PEM.
-func (c *Cluster) CA() []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: c.ca.Raw})
+// CA returns the certificate of each accepted key's authority, as PEM.
+func (c *Cluster) CA() (bundle []byte) {
+	for _, key := range c.Keys() {
+		bundle = append(bundle, pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: key.ca.Raw})...)
+	}
+	return bundle
 }
 
 // NodeKey returns the key of a node's datagrams. Every controller derives it,

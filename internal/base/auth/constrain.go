@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"net"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -24,7 +25,7 @@ func constrain(ca *x509.Certificate, hosts []string) {
 		_, network, _ := net.ParseCIDR(text)
 		ca.PermittedIPRanges = append(ca.PermittedIPRanges, network)
 	}
-	for _, host := range hosts {
+	for _, host := range slices.Compact(slices.Sorted(slices.Values(hosts))) {
 		switch ip := net.ParseIP(host); {
 		case ip != nil:
 			if short := ip.To4(); short != nil {
@@ -39,6 +40,17 @@ func constrain(ca *x509.Certificate, hosts []string) {
 			}
 		}
 	}
+}
+
+// permittedHosts returns the hosts that [constrain] was given.
+func permittedHosts(ca *x509.Certificate) []string {
+	hosts := slices.DeleteFunc(slices.Clone(ca.PermittedDNSDomains), func(name string) bool { return name == ownDomain || name == "localhost" })
+	for _, network := range ca.PermittedIPRanges {
+		if !slices.Contains(privateNetworks, network.String()) {
+			hosts = append(hosts, network.IP.String())
+		}
+	}
+	return hosts
 }
 
 // vouchesFor reports whether the authority's constraints allow a host. One that they do not would void a whole certificate.

@@ -26,14 +26,25 @@ const ControllerName = "controller." + ownDomain
 
 const controllerPrefix = "controller-"
 
-// Identity is a running controller's certificate. It is made afresh at every
-// start, and never stored.
-type Identity struct {
-	certificate tls.Certificate
-	trust       trust
+// keyName is the name by which a client that trusts only one key's authority asks for a certificate
+// of that key. Every other client is shown one of the oldest key that the controller has.
+func keyName(generation Generation) string {
+	if generation == 0 {
+		return ControllerName
+	}
+	return fmt.Sprintf("key-%d.%s", generation, ControllerName)
 }
 
-// Controller issues a controller's certificate. Clients such as curl may reach
+// Identity is a running controller's certificates. They are made afresh at every
+// start and every change of the keys, and never stored.
+type Identity struct {
+	Cluster *Cluster
+	// certificates has one for each of [Cluster.Keys].
+	certificates []tls.Certificate
+	trust        trust
+}
+
+// Controller issues a controller's certificates. Clients such as curl may reach
 // it on loopback, or at those of hosts, which are names or IP addresses, that the authority can vouch for.
 func (c *Cluster) Controller(id site.ControllerID, hosts ...string) (*Identity, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
@@ -44,26 +55,39 @@ func (c *Cluster) Controller(id site.ControllerID, hosts ...string) (*Identity, 
 	if err != nil {
 		return nil, err
 	}
-	hosts = slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return !c.vouchesFor(host, roots) })
-	der, err := c.issue(fmt.Sprint(controllerPrefix, id), key.Public(),
-		slices.Concat([]string{ControllerName, "localhost", "127.0.0.1", "::1"}, hosts),
-		x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
-	if err != nil {
-		return nil, err
+	identity := &Identity{Cluster: c, trust: roots}
+	for _, issuer := range c.Keys() {
+		own := slices.Compact([]string{ControllerName, keyName(issuer.Generation()), "localhost", "127.0.0.1", "::1"})
+		vouched := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return !issuer.vouchesFor(host, roots) })
+		der, err := issuer.issue(fmt.Sprint(controllerPrefix, id), key.Public(), slices.Concat(own, vouched), x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
+		if err != nil {
+			return nil, err
+		}
+		identity.certificates = append(identity.certificates, tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key})
 	}
-	return &Identity{tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, roots}, nil
+	return identity, nil
 }
 
 // APIServer configures a controller's listener. Callers of the API prove
 // themselves with a token, and other controllers with a certificate: see [Peer].
 func (i *Identity) APIServer() *tls.Config {
-	config := i.trust.config(i.certificate)
+	// TLS takes the first that has the name which the client asks for, or else the first.
+	oldestFirst := slices.Clone(i.certificates)
+	if i.Cluster.Stage() == InUse {
+		slices.Reverse(oldestFirst)
+	}
+	config := i.trust.config(oldestFirst...)
 	config.NextProtos, config.ClientAuth = []string{"h2", "http/1.1"}, tls.VerifyClientCertIfGiven
 	return config
 }
 
-// PeerClient configures a controller's connections to another controller.
-func (i *Identity) PeerClient() *tls.Config { return i.client(ControllerName) }
+// PeerClient configures a controller's connections to another controller. It shows only the
+// key that signs, so one that has missed a step of a rotation is left out whole.
+func (i *Identity) PeerClient() *tls.Config {
+	config := i.trust.config(i.certificates[0])
+	config.ServerName = i.trust.controller
+	return config
+}
 
 // NodeClient configures a controller's connections to one node's server, which must have been
 // enrolled in this era. Era 0 is that of the nodes which 36032d4 or an earlier release enrolled.
@@ -81,9 +105,20 @@ func (i *Identity) NodeClient(node site.NodeID, era uint64) *tls.Config {
 }
 
 func (i *Identity) client(server string) *tls.Config {
-	config := i.trust.config(i.certificate)
+	config := i.trust.config(i.certificates...)
 	config.ServerName = server
 	return config
+}
+
+// Trusts reports whether a connection that was opened at any time is from a client that a listener would still admit.
+func Trusts(listener *tls.Config, state *tls.ConnectionState) bool {
+	if len(state.PeerCertificates) == 0 {
+		return false
+	}
+	_, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{
+		Roots: listener.ClientCAs, CurrentTime: listener.Time(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	})
+	return err == nil
 }
 
 // Peer returns the controller at the other end of a connection made with
@@ -104,7 +139,7 @@ func Client(ca []byte) (*tls.Config, error) {
 		return nil, err
 	}
 	config := roots.config()
-	config.ServerName = ControllerName
+	config.ServerName = roots.controller
 	return config, nil
 }
 
@@ -121,6 +156,12 @@ type NodeCredential struct {
 
 // String hides the secrets.
 func (n NodeCredential) String() string { return fmt.Sprintf("credential of node %d", n.Node) }
+
+// Generation returns that of the key which issued the credential.
+func (n NodeCredential) Generation() Generation {
+	roots, _ := parseRoots([]byte(n.CA)) // an empty credential is of the first
+	return roots.generation
+}
 
 // Node issues an enrolled node's credential.
 func (c *Cluster) Node(node site.NodeID, era uint64) (NodeCredential, error) {
@@ -145,7 +186,7 @@ func (c *Cluster) Node(node site.NodeID, era uint64) (NodeCredential, error) {
 		Key:   datagrams[:],
 		Certificate: string(pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: der})) +
 			string(pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: keyDER})),
-		CA: string(c.CA()),
+		CA: string(c.alone().CA()),
 	}, nil
 }
 
@@ -191,6 +232,9 @@ func controllersOnly(certificate tls.Certificate, roots trust) *tls.Config {
 type trust struct {
 	roots *x509.CertPool
 	asOf  time.Time
+	// generation is that of the authority, if there is just one, and controller the name to ask a controller for.
+	generation Generation
+	controller string
 }
 
 func (t trust) config(own ...tls.Certificate) *tls.Config {
@@ -208,12 +252,19 @@ func parseRoots(ca []byte) (trust, error) {
 		return trust{}, errors.New("the CA file holds no PEM certificate")
 	}
 	// The file may be a bundle, with several clusters' authorities and others.
+	var ours []*x509.Certificate
 	for block, rest := pem.Decode(ca); block != nil; block, rest = pem.Decode(rest) {
-		root, err := x509.ParseCertificate(block.Bytes)
-		if err == nil && strings.HasPrefix(root.Subject.CommonName, clusterPrefix) && (t.asOf.IsZero() || root.NotAfter.Before(t.asOf)) {
-			t.asOf = root.NotAfter
+		if root, err := x509.ParseCertificate(block.Bytes); err == nil && strings.HasPrefix(root.Subject.CommonName, clusterPrefix) {
+			ours = append(ours, root)
+			if t.asOf.IsZero() || root.NotAfter.Before(t.asOf) {
+				t.asOf = root.NotAfter
+			}
 		}
 	}
+	if len(ours) == 1 {
+		t.generation = generationOf(ours[0].Subject.SerialNumber)
+	}
+	t.controller = keyName(t.generation)
 	return t, nil
 }
 

@@ -46,7 +46,7 @@ func SiteCommands() []*cobra.Command {
 
 // ClusterCommands returns the commands that manage machines and credentials.
 func ClusterCommands() []*cobra.Command {
-	return []*cobra.Command{nodesCommand(), wiringCommand(), drainCommand(), controllersCommand(), allocatorsCommand(), backupCommand(), releaseCommand(), tokensCommand(), whoamiCommand()}
+	return []*cobra.Command{nodesCommand(), wiringCommand(), drainCommand(), controllersCommand(), allocatorsCommand(), backupCommand(), releaseCommand(), tokensCommand(), keyCommand(), whoamiCommand()}
 }
 
 // session is one run of a command.

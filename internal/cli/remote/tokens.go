@@ -30,6 +30,8 @@ func tokens(out io.Writer, list ...*pb.Token) {
 			state = "revoked"
 		case token.GetExpires() != nil && token.GetExpires().AsTime().Before(time.Now()):
 			state = "expired"
+		case token.GetKeyDropped():
+			state = "key dropped"
 		}
 		t.row(token.GetId(), token.GetName(), token.GetRole(), token.GetIssuedBy(), instant(token.GetExpires()), state)
 	}

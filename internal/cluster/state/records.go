@@ -8,6 +8,8 @@ type Token struct {
 	Role    string    `cbor:"2,keyasint,omitempty"`
 	Name    string    `cbor:"3,keyasint,omitempty"`
 	Expires site.Time `cbor:"4,keyasint,omitempty"` // 0 is never
+	// Key is the generation of the cluster's key that signed it.
+	Key uint32 `cbor:"380,keyasint,omitempty" since:"3,optional"`
 
 	// The applier sets these.
 	By      string    `cbor:"5,keyasint,omitempty"`

@@ -225,8 +225,8 @@ func (m *machine) connect(seeds []string) (*client.Client, error) {
 		m.addresses.Store(new(slices.Clone(all)))
 		return all
 	}
-	r := m.record
-	api, err := client.New(client.Config{Controllers: addresses(r.Roster), CA: []byte(r.Credential.CA), Token: r.Credential.Token})
+	credential := m.record.credential()
+	api, err := client.New(client.Config{Controllers: addresses(m.record.Roster), CA: []byte(credential.CA), Token: credential.Token})
 	m.moved = func(roster datagram.Roster) { api.SetControllers(addresses(roster)) }
 	return api, err
 }
@@ -234,6 +234,7 @@ func (m *machine) connect(seeds []string) (*client.Client, error) {
 // keepInTouch checks in, and then reports each change of the node, until ctx ends.
 func (m *machine) keepInTouch(ctx context.Context, api *client.Client, identity Identity, address string) {
 	r := &reporter{machine: m, api: api, enrolment: identity.enrolment(address), toldIn: identity.Roster.Edition.Founding}
+	r.generation = identity.Credential.Generation()
 	r.enrolment.Resumes = max(identity.LastStop, 1) // An old copy of the disk may not know of the last stop.
 	m.checkIn(ctx, r)
 	go m.seek(ctx, api)

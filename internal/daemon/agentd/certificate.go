@@ -20,15 +20,15 @@ func (c *certificate) offer(credential auth.NodeCredential) error {
 	if c.namesEra.Load() {
 		return nil
 	}
+	return c.take(credential)
+}
+
+// take puts a credential's certificate in use.
+func (c *certificate) take(credential auth.NodeCredential) error {
 	server, err := credential.Server()
 	if err == nil {
 		c.server.Store(server)
 		c.namesEra.Store(credential.NamesEra())
 	}
 	return err
-}
-
-// listener configures a listener that always shows the present certificate.
-func (c *certificate) listener() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return c.server.Load(), nil }}
 }

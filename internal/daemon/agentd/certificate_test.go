@@ -27,7 +27,7 @@ func TestALogServerTradesAnEarlierReleasesCertificateForOneWithItsEra(t *testing
 	old.Certificate = eraless.Certificate
 
 	var c certificate
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", c.listener())
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return c.server.Load(), nil }})
 	check(err)
 	defer listener.Close()
 	for i, credential := range []auth.NodeCredential{old, issued, old} {

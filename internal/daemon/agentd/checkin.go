@@ -9,6 +9,7 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/client"
+	"splay/internal/base/auth"
 	"splay/internal/daemon/translate"
 	"splay/internal/power/wire"
 )
@@ -39,6 +40,9 @@ type reporter struct {
 	toldIn    uint64    // the founding that it was sent in
 	unsettled bool      // the controllers wait for the node's word that it runs nothing of a former founding's
 	repeatDue time.Time // zero if all of it is stored
+
+	generation auth.Generation // of the node's credential
+	renewAt    time.Time       // zero until the controllers sign with a later key
 }
 
 // report enrols the node again whenever the controllers' record may differ from it, until ctx ends.
@@ -61,7 +65,7 @@ func (r *reporter) due() bool {
 		!slices.Equal(r.enrolment.GetFloored(), h.floored()) || !slices.Equal(r.enrolment.GetDoubtful(), h.doubtful(r.enrolment.GetHardware().GetGpus())) ||
 		r.enrolment.GetImposedLimitW() != imposed || !slices.Equal(r.enrolment.GetImposedOn(), imposedOn) ||
 		r.enrolment.GetCertified() != r.machine.certificate.namesEra.Load() ||
-		founding != 0 && founding != r.toldIn ||
+		founding != 0 && founding != r.toldIn || r.renewalDue() ||
 		r.unsettled && r.enrolment.GetSettledIn() != r.settledIn() ||
 		!r.repeatDue.IsZero() && time.Now().After(r.repeatDue)
 }
@@ -85,7 +89,7 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 	e.UngovernedPeakW = float64(r.machine.ungoverned)
 	e.ImposedLimitW, e.ImposedOn = h.lowestImposed()
 	e.Containment = r.machine.containment
-	stored, err := r.api.Enrol(ctx, e)
+	stored, err := r.enrol(ctx)
 	r.unsettled, r.repeatDue = stored.GetUnsettled(), time.Time{}
 	if e.GetContainment() != nil && stored.GetContainment() == nil || e.GetResources() != nil && stored.GetResources() == nil { // until an upgrade has ended
 		r.repeatDue = time.Now().Add(certifyEvery)

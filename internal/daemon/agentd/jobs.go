@@ -34,7 +34,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	if err != nil {
 		return nil, err
 	}
-	config.Secret = string(m.record.Credential.Key)
+	config.Secret = string(m.record.taskSecret())
 	config.Accelerators = m.record.Hardware.Accelerators
 	ask := func(ctx context.Context, q *pb.GetTaskRequest) (runner.Spec, error) {
 		task, err := api.GetTask(ctx, q)
@@ -85,7 +85,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	}
 	has := c.Containment()
 	m.containment = &pb.Containment{Cgroup: has.Cgroup, Pids: has.Pids, Cpu: has.CPU, Systemd: has.Systemd}
-	go nodelog.Serve(ctx, logs, m.certificate.listener(), c.ReadLog)
+	go nodelog.Serve(ctx, logs, m.certificate.server.Load, c.ReadLog)
 	return c, nil
 }
 

@@ -27,8 +27,11 @@ func (m *machine) giveLastWord(ctx context.Context, seeds []string) {
 
 func (m *machine) declareStopped(ctx context.Context, seeds []string) error {
 	// The next agent must know of the word whatever becomes of the call.
+	m.record.mu.Lock()
 	m.record.LastStop = m.record.Boot
-	if err := m.record.save(); err != nil {
+	err := m.record.save()
+	m.record.mu.Unlock()
+	if err != nil {
 		return err
 	}
 	api, err := m.connect(seeds)

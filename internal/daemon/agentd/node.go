@@ -49,7 +49,7 @@ type socket interface {
 type node struct {
 	config agent.Config
 	clock  clock.Clock
-	key    datagram.Key
+	keys   func() *datagram.Keys
 	inbox  *loop.Loop
 	conn   socket
 	lookUp func(ctx context.Context, address string) (netip.AddrPort, error)
@@ -95,9 +95,9 @@ var release = version.String()
 // inboxSize is ample for the replies that arrive while the loop is held up.
 const inboxSize = 64
 
-func newNode(config agent.Config, c clock.Clock, key datagram.Key, conn socket) *node {
+func newNode(config agent.Config, c clock.Clock, keys func() *datagram.Keys, conn socket) *node {
 	return &node{
-		config: config, clock: c, key: key, conn: conn, lookUp: datagram.Resolve, inbox: loop.New(c, inboxSize, inboxSize),
+		config: config, clock: c, keys: keys, conn: conn, lookUp: datagram.Resolve, inbox: loop.New(c, inboxSize, inboxSize),
 		answered: map[site.ControllerID]*datagram.Window{},
 		stamp:    datagram.Stamp{Boot: config.Boot},
 	}
@@ -181,7 +181,7 @@ func (n *node) Send(to site.ControllerID, request *wire.Request) {
 	datagram.Plain(&n.packet, header, &body)
 	n.answers.sent(now)
 	n.counts.update(request.Meters)
-	n.conn.SendTo(n.key.Seal(n.packet.Bytes()), address)
+	n.conn.SendTo((*n.keys())[0].Seal(n.packet.Bytes()), address)
 }
 
 // listen opens replies until the socket is closed.
@@ -196,12 +196,12 @@ func (n *node) listen() {
 		case err != nil || header.Boot != n.config.Boot:
 		case header.Kind == datagram.Reply:
 			var body datagram.ReplyBody
-			if n.key.Open(buffer[:size], &body) == nil {
+			if _, err := n.keys().Open(buffer[:size], &body); err == nil {
 				n.inbox.Offer(func(now mono.Time) { n.receive(now, header, &body) })
 			}
 		case header.Kind == datagram.Disowning:
 			var by datagram.Roster
-			if n.key.Open(buffer[:size], &by) == nil {
+			if _, err := n.keys().Open(buffer[:size], &by); err == nil {
 				n.inbox.Offer(func(mono.Time) { n.disowned(&by) })
 			}
 		}

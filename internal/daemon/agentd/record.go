@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -37,6 +38,8 @@ type Identity struct {
 	Secret     string              `json:"secret"`
 	Credential auth.NodeCredential `json:"credential"`
 	Roster     datagram.Roster     `json:"controllers"`
+	// FirstKey is the key of the node's first credential, once that has been renewed.
+	FirstKey []byte `json:"first_key,omitempty"`
 	// LastStop is the boot number of the latest agent that may have told the controllers that it left no allocation.
 	LastStop uint64 `json:"last_stop,omitzero"`
 }
@@ -47,6 +50,8 @@ type record struct {
 	Boot    uint64 `json:"boot"`
 	Identity
 
+	// mu is held to change the record once the agent runs.
+	mu   sync.Mutex
 	path string   // empty if it is kept in memory only
 	lock *os.File // held for the life of the process
 }

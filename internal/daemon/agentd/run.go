@@ -69,6 +69,7 @@ type machine struct {
 	assignedIn atomic.Uint64
 
 	certificate certificate
+	keys        nodeKeys
 
 	health  health
 	rosters chan datagram.Roster
@@ -87,7 +88,10 @@ func (m *machine) serve(ctx context.Context) error {
 		case errors.Is(err, errRestored):
 			m.since = 0
 		case errors.Is(err, errRivalGone):
-			m.record.Boot, m.since = n.rival.boot, max(m.since, n.agent.Assigned())
+			m.since = max(m.since, n.agent.Assigned())
+			m.record.mu.Lock()
+			m.record.Boot = n.rival.boot
+			m.record.mu.Unlock()
 		default:
 			return err
 		}
@@ -97,7 +101,12 @@ func (m *machine) serve(ctx context.Context) error {
 
 func (m *machine) runAgent(ctx context.Context) error {
 	r, lastBoot := m.record, m.record.Boot
-	if err := r.nextBoot(time.Now()); err != nil {
+	r.mu.Lock()
+	err := r.nextBoot(time.Now())
+	credential := r.Credential
+	m.keys.start(credential)
+	r.mu.Unlock()
+	if err != nil {
 		return err
 	}
 	counts := takeCounts(r.countsPath(), lastBoot, r.Boot)
@@ -105,7 +114,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 		counts.inherit(last.counts.now(), lastBoot, m.tasks.Ended(nil))
 	}
 	defer counts.keep(r.countsPath())()
-	config := agent.Config{Node: r.Credential.Node, Hardware: m.ceilings.bound(r.Hardware), Boot: r.Boot, Since: m.since, Meters: counts.now().Meters, Seed: rand.Uint64()}
+	config := agent.Config{Node: credential.Node, Hardware: m.ceilings.bound(r.Hardware), Boot: r.Boot, Since: m.since, Meters: counts.now().Meters, Seed: rand.Uint64()}
 	config.Marks, config.Counters, config.Waiting, config.Runs = counts.now().Marks, m.counters, m.waiting, m.runs
 	config.ReadsIdle, config.LastStop = m.polled != nil, r.LastStop
 	config.NodeMeter = m.nodeMeter
@@ -128,7 +137,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n := newNode(config, m.guard.Clock, datagram.NewKey([32]byte(r.Credential.Key)), conn)
+	n := newNode(config, m.guard.Clock, m.keys.datagrams.Load, conn)
 	n.Sensors, n.Tasks, n.meter, n.timed, n.rosters = m.devices, m.tasks, m.meter, m.timed, m.rosters
 	n.health, n.ceilings, n.assignedIn, n.counts = &m.health, m.ceilings, &m.assignedIn, counts
 	if m.polled != nil {
@@ -155,7 +164,8 @@ func (m *machine) runAgent(ctx context.Context) error {
 		group.Go(func() error { return keeper.Run(ctx) })
 	}
 	roster := r.Roster
-	go n.hail(ctx, datagram.HailBody{Name: r.Name, Feeder: r.Feeder, Mode: r.Mode, Hardware: r.Hardware}, r.Credential.Era(), &m.addresses)
+	m.keys.signing.Store(roster.Edition.Key)
+	go n.hail(ctx, datagram.HailBody{Name: r.Name, Feeder: r.Feeder, Mode: r.Mode, Hardware: r.Hardware}, credential.Era(), &m.addresses)
 	addresses := n.resolve(ctx, roster, nil)
 	group.Go(func() error { return n.follow(ctx, roster, addresses, m.keep) })
 	n.run(ctx, roster, addresses)
@@ -198,6 +208,9 @@ func (m *machine) keep(roster datagram.Roster) error {
 	if m.moved != nil {
 		m.moved(roster)
 	}
+	m.keys.signing.Store(roster.Edition.Key)
+	m.record.mu.Lock()
+	defer m.record.mu.Unlock()
 	m.record.Roster = roster
 	return m.record.save()
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"path"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
+	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
 )
 
@@ -72,8 +74,9 @@ const tokenRevoked = "the token has been revoked"
 // caller is who made a call.
 type caller struct {
 	auth.Claims
-	authorization string // the header, to pass on
-	forwarded     bool   // another controller passed the call on
+	key           auth.Generation // that signed the token
+	authorization string          // the header, to pass on
+	forwarded     bool            // another controller passed the call on
 	pass          *pass
 	turn          *turn // of a change
 }
@@ -103,7 +106,7 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 		info, _ := connect.CallInfoForServerContext(ctx)
 		who, err := s.identify(info.RequestHeader().Get("Authorization"))
 		if err != nil {
-			return err
+			return s.doubt(ctx, err)
 		}
 		countConnection(ctx, who)
 		who.forwarded = info.RequestHeader().Has(forwardedHeader)
@@ -153,11 +156,19 @@ func (s *service) identify(authorization string) (caller, error) {
 	if !strings.EqualFold(scheme, "Bearer") {
 		return caller{}, connect.NewError(connect.CodeUnauthenticated, `send a token in the header "Authorization: Bearer TOKEN"`)
 	}
-	claims, err := s.Cluster.Verify(strings.TrimSpace(token), time.Now())
+	claims, key, err := s.keys.Load().Recognise(strings.TrimSpace(token), time.Now())
 	if err != nil {
 		return caller{}, connect.NewError(connect.CodeUnauthenticated, err.Error()).WithCause(err)
 	}
-	return caller{Claims: claims, authorization: authorization}, nil
+	return caller{Claims: claims, key: key, authorization: authorization}, nil
+}
+
+// doubt sends the bearer of an unknown token on to another controller, if this one is out of touch and so may have missed a new key.
+func (s *service) doubt(ctx context.Context, refusal error) error {
+	if errors.Is(refusal, auth.ErrForeign) && s.trouble(ctx, (*controller.Status).Problem) != "" {
+		return connect.Errorf(connect.CodeUnavailable, "controller %d does not know the token's key, and is out of touch with the others", s.ID)
+	}
+	return refusal
 }
 
 // vouchFor is vouch, with the exceptions for the calls that need no majority, since they help to restore one.
@@ -230,7 +241,7 @@ func (s *service) seconded(ctx context.Context) context.Context {
 	who := callerOf(ctx)
 	if who.NeedsRecord() {
 		who.Seconded = true
-		who.authorization = "Bearer " + s.Cluster.Sign(who.Claims)
+		who.authorization = "Bearer " + s.keys.Load().Sign(who.Claims)
 	}
 	return context.WithValue(ctx, callerKey{}, who)
 }

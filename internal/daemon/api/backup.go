@@ -55,7 +55,7 @@ func (s *service) encodeBackup(ctx context.Context, v view, response *pb.BackupR
 	}
 	defer task.End()
 	if !v.Stale {
-		return v.State.Backup(s.Cluster.ID()), nil
+		return v.State.Backup(s.keys.Load().ID()), nil
 	}
 	held, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) controller.Salvage { return c.Salvage() })
 	if err != nil {
@@ -63,5 +63,5 @@ func (s *service) encodeBackup(ctx context.Context, v view, response *pb.BackupR
 	}
 	saved := held.Replay()
 	response.Era, response.LogTerm, response.LogIndex = saved.Era(), held.Term, held.Index
-	return s.Cluster.SealBackup(saved.Backup(s.Cluster.ID())), nil // the caller's token may have been revoked
+	return s.keys.Load().SealBackup(saved.Backup(s.keys.Load().ID())), nil // the caller's token may have been revoked
 }

@@ -54,7 +54,7 @@ func forward[Q, R any](ctx context.Context, s *service, to consensus.Member, cal
 			}
 		}()
 	}
-	transport := connecthttp.NewTransport(s.peers, "https://"+to.Address, connecthttp.WithCompressors())
+	transport := connecthttp.NewTransport(s.keys.Load().peers, "https://"+to.Address, connecthttp.WithCompressors())
 	return call(pb.NewSplayClient(connect.NewClient(transport)), ctx, request)
 }
 

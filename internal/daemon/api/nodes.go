@@ -236,7 +236,8 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	if err := checkEnrolment(q); err != nil {
 		return nil, err
 	}
-	proof := Proof(q.GetSecret())
+	proof, keys := Proof(q.GetSecret()), s.keys.Load()
+	held := keys.Generation()
 	var known *state.Node
 	switch who := callerOf(ctx); {
 	case who.Role == auth.Node:
@@ -247,7 +248,11 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		if node.Name != q.GetName() {
 			return nil, denied("this token speaks only for %s", node.Name)
 		}
-		known, proof = node, node.Proof
+		// Whoever has the old key can sign any node's token, but does not know its secret.
+		if who.key < held && proof != node.Proof {
+			return nil, denied("only the secret that %s enrolled with can renew its credential", node.Name)
+		}
+		known, proof, held = node, node.Proof, who.key
 	case len(q.GetSecret()) < minSecret:
 		return nil, invalid("secret: must be at least %d random characters", minSecret)
 	}
@@ -265,7 +270,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		OutOfService: out, Floored: floored, Foreign: q.GetForeignGpus(), Model: q.GetModel(), Mode: site.Mode(q.GetMode()), Certified: q.GetCertified(),
 		Ungoverned: site.Watts(q.GetUngovernedPeakW()), Containment: storedContainment(q.GetContainment()), Imposed: site.Watts(q.GetImposedLimitW()),
 	}
-	spec.Resources = translate.Resources(q.GetResources())
+	spec.Resources, spec.Key = translate.Resources(q.GetResources()), uint32(held)
 	for _, accelerator := range q.GetImposedOn() {
 		spec.ImposedOn |= 1 << accelerator
 	}
@@ -300,7 +305,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	}) {
 		return nil, connect.Errorf(connect.CodeDeadlineExceeded, "%s is listed, but other nodes have yet to hand back the watts for its floor; ask again", q.GetName())
 	}
-	credential, err := s.Cluster.Node(result.Node, result.Era)
+	credential, err := keys.Node(result.Node, result.Era)
 	if err != nil {
 		return nil, err
 	}

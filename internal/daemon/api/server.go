@@ -9,7 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -18,7 +18,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	pb "splay/api/splayv1"
-	"splay/client"
 	"splay/internal/base/auth"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
@@ -36,9 +35,11 @@ type Backend interface {
 
 // Config is what a Server needs.
 type Config struct {
-	ID       site.ControllerID
-	Cluster  *auth.Cluster
+	ID site.ControllerID
+	// Identity is the first: see [Server.SetIdentity].
 	Identity *auth.Identity
+	// HeldKeys says which keys the controllers and allocators that have lately been heard hold. It may be nil.
+	HeldKeys func() map[site.ControllerID]auth.Held
 	Backend  Backend
 	// Lock throws the simulated fleet into step. It is nil on a real site.
 	Lock func(ctx context.Context, clusters int) error
@@ -69,23 +70,18 @@ type service struct {
 	shares   shares
 	hails    hails
 	calls    callMetrics
-	peers    *http.Client
-	// nodes holds an *http.Client for each node whose logs have been read.
-	nodes sync.Map
+	keys     atomic.Pointer[keys]
 }
 
 // New returns a Server. It starts no goroutine.
 func New(config Config) *Server {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	peers := client.Transport(config.Identity.PeerClient())
-	if config.Resolved != nil {
-		peers.DialContext = config.Resolved.Behind(peers.DialContext)
-	}
-	s := &service{Config: config, calls: newCallMetrics(), shares: newShares(), peers: &http.Client{Transport: pausing{peers}}}
+	s := &service{Config: config, calls: newCallMetrics(), shares: newShares()}
 	rpc := connect.NewServer(s.measure, s.admit)
 	pb.RegisterSplayHandler(rpc, s)
 
 	server := &Server{ServeMux: http.NewServeMux(), Registry: s.registry(), service: s}
+	server.SetIdentity(config.Identity)
 	connecthttp.Mount(server.ServeMux, rpc,
 		connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {
 			return []connecthttp.Option{connecthttp.WithReadMaxBytes(requestLimit(spec.Procedure))}

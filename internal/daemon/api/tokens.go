@@ -51,18 +51,19 @@ func (s *service) CreateToken(ctx context.Context, q *pb.CreateTokenRequest) (*p
 	if err := s.checkNamesake(ctx, claims.Name); err != nil {
 		return nil, err
 	}
-	record, err := s.issue(ctx, claims)
+	keys := s.keys.Load()
+	record, err := s.issue(ctx, claims, keys.Generation())
 	if err != nil {
 		return nil, err
 	}
 	claims.ID, claims.Expires = record.ID, int64(record.Expires)/int64(time.Second)
-	return &pb.CreateTokenResponse{Token: tokenOf(record), Secret: s.Cluster.Sign(claims)}, nil
+	return &pb.CreateTokenResponse{Token: tokenOf(record), Secret: keys.Sign(claims)}, nil
 }
 
 // issue records a token. Its id comes from the call's ticket, so every copy of the call gives the same token.
-func (s *service) issue(ctx context.Context, claims auth.Claims) (state.Token, error) {
+func (s *service) issue(ctx context.Context, claims auth.Claims, key auth.Generation) (state.Token, error) {
 	record := recordOf(claims)
-	record.By = callerOf(ctx).Name
+	record.By, record.Key = callerOf(ctx).Name, uint32(key)
 	ticket, err := s.ticket(ctx)
 	if err != nil {
 		return record, err
@@ -87,15 +88,21 @@ func (s *service) ListTokens(ctx context.Context, q *pb.ListTokensRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
+	keys := s.keys.Load()
 	tokens, next := page(q, v.State.Tokens(q.GetPageToken()), func(t state.Token) string { return t.ID })
 	// The founder's token is older than the state, which hears of it only if it is revoked.
 	tokens = slices.DeleteFunc(tokens, func(t state.Token) bool { return t.ID == auth.Founder.ID })
 	if q.GetPageToken() == "" {
 		founder := recordOf(auth.Founder)
-		founder.Revoked = v.State.Revoked(founder.ID)
+		founder.Revoked, founder.Key = v.State.Revoked(founder.ID), uint32(keys.Generation()) // each key signs it anew
 		tokens = slices.Insert(tokens, 0, founder)
 	}
-	return &pb.ListTokensResponse{Freshness: v.freshness, Tokens: each(tokens, tokenOf), NextPageToken: next}, nil
+	rows := each(tokens, func(t state.Token) *pb.Token {
+		row := tokenOf(t)
+		row.KeyDropped = keys.dropped(t.Key)
+		return row
+	})
+	return &pb.ListTokensResponse{Freshness: v.freshness, Tokens: rows, NextPageToken: next}, nil
 }
 
 func (s *service) RevokeToken(ctx context.Context, q *pb.RevokeTokenRequest) (*pb.RevokeTokenResponse, error) {

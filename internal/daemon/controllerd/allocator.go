@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"splay/internal/base/auth"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/base/version"
@@ -45,12 +46,12 @@ func (p *process) allocate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	identity, err := p.identify(cluster)
-	if err != nil {
+	if err := p.takeKeys(cluster); err != nil {
 		return err
 	}
 	p.directory = newDirectory(p.config.Peers)
-	p.peers = peer.New(ctx, "", identity.PeerClient(), p.directory.address, p.directory.host)
+	p.peers = peer.New(ctx, "", p.keys.Load().identity.PeerClient(), p.directory.address, p.directory.host)
+	go p.followKeys(ctx, func(*auth.Identity) {})
 	go p.directory.resolve(ctx)
 	slog.Info("allocator is up", "id", p.config.ID, "listen", p.config.Listen)
 	for seeds := p.config.Peers; ; {

@@ -47,8 +47,8 @@ type process struct {
 	config  *Config
 	outside Surroundings
 
-	cluster    *auth.Cluster
-	peerKey    datagram.Key
+	keys       atomic.Pointer[keys]
+	others     keyring
 	directory  *directory
 	roster     atomic.Pointer[datagram.Roster]
 	membership membership
@@ -75,10 +75,10 @@ func (p *process) run(ctx context.Context) (err error) {
 		return err
 	}
 	host, _, _ := splitAddress(config.Peers[config.ID])
-	identity, err := p.identify(cluster, host)
-	if err != nil {
+	if err := p.takeKeys(cluster, host); err != nil {
 		return err
 	}
+	identity := p.keys.Load().identity
 	disk, stored, err := store.Open(config.DataDir)
 	if err != nil {
 		return err
@@ -126,7 +126,11 @@ func (p *process) run(ctx context.Context) (err error) {
 	raft.node, control.controller = controller.NewRaft(now, whole, stored, raft), controller.New(now, whole, control)
 
 	handler := p.api(identity, leases)
-	server := p.server(running, identity, handler)
+	server := p.server(running, handler)
+	go p.followKeys(running, func(identity *auth.Identity) {
+		handler.SetIdentity(identity)
+		control.inbox.Must(control.followMembers)
+	}, host)
 	leases.hails = make(chan datagram.Arrival, hailBacklog)
 	go leases.answerHails(running, handler)
 	var planes sync.WaitGroup
@@ -153,15 +157,9 @@ func (p *process) run(ctx context.Context) (err error) {
 	return err
 }
 
-// identify makes a cluster's key the process's, and issues its certificate. Clients such as curl may reach it at hosts.
-func (p *process) identify(cluster *auth.Cluster, hosts ...string) (*auth.Identity, error) {
-	p.cluster, p.peerKey = cluster, datagram.NewKey(cluster.PeerKey())
-	return cluster.Controller(p.config.ID, hosts...)
-}
-
 func (p *process) api(identity *auth.Identity, leases *leasePlane) *api.Server {
 	handler := api.New(api.Config{
-		ID: p.config.ID, Cluster: p.cluster, Identity: identity, Backend: p.control, Lock: p.outside.Lock, Stall: p.outside.Stall, Log: slog.Default(),
+		ID: p.config.ID, Identity: identity, HeldKeys: p.others.held, Backend: p.control, Lock: p.outside.Lock, Stall: p.outside.Stall, Log: slog.Default(),
 		Resolved: p.directory.host,
 	})
 	counter := func(name, help string, value *atomic.Uint64) {
@@ -173,10 +171,11 @@ func (p *process) api(identity *auth.Identity, leases *leasePlane) *api.Server {
 }
 
 // server returns the server of the API and of the other controllers' streams.
-func (p *process) server(ctx context.Context, identity *auth.Identity, handler *api.Server) *http.Server {
-	secure := identity.APIServer()
-	secure.NextProtos = append(secure.NextProtos, peer.Protocol)
-	secure.GetConfigForClient = handler.Handshake
+func (p *process) server(ctx context.Context, handler *api.Server) *http.Server {
+	secure := &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		_, err := handler.Handshake(hello)
+		return p.keys.Load().listener, err
+	}}
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
@@ -192,9 +191,13 @@ func (p *process) server(ctx context.Context, identity *auth.Identity, handler *
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			peer.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-				api.Exempt(conn) // Serve ends it at once unless it is a controller's
-				defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-				slog.Debug("a controller's stream ended", "error", peer.Serve(conn, &stream{control: p.control}))
+				api.Exempt(conn) // It ends at once unless it is a controller's.
+				keys, end := p.keys.Load(), func() { _ = conn.Close() }
+				defer context.AfterFunc(ctx, end)()
+				defer context.AfterFunc(keys.current, end)()
+				if auth.Trusts(keys.listener, new(conn.ConnectionState())) { // the handshake may have begun under earlier keys
+					slog.Debug("a controller's stream ended", "error", peer.Serve(conn, &stream{control: p.control}))
+				}
 			},
 		},
 	}

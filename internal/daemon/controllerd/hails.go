@@ -43,8 +43,8 @@ func (l *leasePlane) answerHails(ctx context.Context, server *api.Server) {
 			continue
 		}
 		var body datagram.HailBody
-		key := datagram.NewKey(l.cluster.NodeKey(who.Node, era))
-		if err := key.Open(sealed, &body); err != nil {
+		key, err := l.keys.Load().ofNode(who.Node, era).Open(sealed, &body)
+		if err != nil {
 			l.reject(arrival.From, header, err)
 			continue
 		}

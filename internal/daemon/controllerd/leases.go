@@ -92,7 +92,7 @@ func (l *leasePlane) unlock() {
 	posted := l.outbox
 	l.outbox = nil
 	if l.mu.Unlock(); posted != nil {
-		posted.send(l.peerKey)
+		posted.send(l.keys.Load().peer[0])
 		l.outboxes.Put(posted)
 	}
 }

@@ -26,6 +26,8 @@ type membership struct {
 	witnessed atomic.Uint64
 	// superseded is set once the controller is [consensus.Superseded]. It then heeds no datagram.
 	superseded atomic.Bool
+	// sealedBy sealed the roster. It belongs to the control plane.
+	sealedBy *keys
 }
 
 // followMembers publishes the membership as applied here, if it has changed.
@@ -35,14 +37,15 @@ func (c *controlPlane) followMembers(now mono.Time) {
 		slog.Error("this controller " + status.Problem())
 	}
 	members, replicated := c.controller.Members(), c.controller.State()
-	allocators := replicated.Book().AllocatorsSince
-	if old := c.roster.Load().Edition; members.Version == old.Version && allocators == old.Allocators {
+	allocators, keys := replicated.Book().AllocatorsSince, c.keys.Load()
+	if old := c.roster.Load().Edition; members.Version == old.Version && allocators == old.Allocators && (keys == c.membership.sealedBy || members.Version == 0) {
 		return
 	}
+	c.membership.sealedBy = keys
 	founding := uint64(c.controller.Status(now).Cluster)
 	roster := &datagram.Roster{
 		Edition: datagram.Edition{
-			Founding: founding, Version: members.Version, Seal: c.cluster.Seal(founding, members.Version), Allocators: allocators,
+			Founding: founding, Version: members.Version, Seal: keys.Seal(founding, members.Version), Allocators: allocators, Key: uint32(keys.Generation()),
 		},
 		Addresses:  map[site.ControllerID]string{},
 		Allocators: replicated.Allocators(),
@@ -72,7 +75,7 @@ func (p *process) mayServe(seen datagram.Edition) bool {
 	if seen.Founding != own.Founding {
 		return false // watts from before a restore mean nothing here
 	}
-	if p.control != nil && seen.Version > max(own.Version, p.membership.witnessed.Load()) && p.cluster.Seal(seen.Founding, seen.Version) == seen.Seal {
+	if p.control != nil && seen.Version > max(own.Version, p.membership.witnessed.Load()) && p.keys.Load().Sealed(seen.Founding, seen.Version, seen.Seal) {
 		if p.control.inbox.Offer(func(mono.Time) { p.control.controller.Witness(consensus.ClusterID(seen.Founding), seen.Version) }) {
 			p.membership.witnessed.Store(seen.Version)
 		}

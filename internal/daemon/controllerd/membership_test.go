@@ -16,7 +16,8 @@ func TestOnlyASealedEditionIsAWitness(t *testing.T) {
 	sealed := func(founding, version uint64) datagram.Edition {
 		return datagram.Edition{Founding: founding, Version: version, Seal: cluster.Seal(founding, version)}
 	}
-	p := &process{cluster: cluster}
+	p := &process{}
+	p.keys.Store(&keys{Cluster: cluster})
 	p.control = &controlPlane{inbox: loop.New(p.outside.Clock, 8, 8)}
 	p.roster.Store(&datagram.Roster{Edition: sealed(7, 3)})
 	for _, c := range []struct {

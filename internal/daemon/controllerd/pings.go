@@ -33,7 +33,7 @@ func (l *leasePlane) openPing(header datagram.Header, packet []byte, address net
 	switch {
 	case header.Kind == datagram.Ping && header.Boot == l.roster.Load().Edition.Founding:
 		var message allocator.Message
-		if l.peerKey.Open(packet, &message) == nil {
+		if l.opens(header, packet, &message) {
 			return func() {
 				now := l.lock()
 				defer l.unlock()
@@ -42,7 +42,7 @@ func (l *leasePlane) openPing(header datagram.Header, packet []byte, address net
 		}
 	case header.Kind == datagram.Enquiry && l.control != nil:
 		var edition datagram.Edition
-		if l.peerKey.Open(packet, &edition) == nil {
+		if l.opens(header, packet, &edition) {
 			return func() {
 				now := l.lock()
 				defer l.unlock()
@@ -53,11 +53,20 @@ func (l *leasePlane) openPing(header datagram.Header, packet []byte, address net
 		}
 	case header.Kind == datagram.Listing && header.Boot == l.boot && l.takeRoster != nil:
 		var listed datagram.Roster
-		if l.peerKey.Open(packet, &listed) == nil {
+		if l.opens(header, packet, &listed) {
 			return func() { l.inbox.Urgent(func(now mono.Time) { l.takeRoster(now, &listed) }) }
 		}
 	}
 	return nil
+}
+
+// opens reports whether a datagram is genuine, and then notes which keys its sender holds.
+func (l *leasePlane) opens(header datagram.Header, packet []byte, body any) bool {
+	_, err := l.keys.Load().peer.Open(packet, body)
+	if err == nil {
+		l.others.hear(site.ControllerID(header.From), header.Seq)
+	}
+	return err == nil
 }
 
 // Send implements [allocator.Ports]. In the place of a boot, the header names the cluster's founding.
@@ -87,6 +96,7 @@ func (l *leasePlane) post(header datagram.Header, body any, to netip.AddrPort) {
 	o, last := l.outbox, len(l.outbox.datagrams)
 	o.datagrams = slices.Grow(o.datagrams, 1)[:last+1]
 	header.From, o.datagrams[last].to = uint32(l.config.ID), to
+	header.Seq = l.keys.Load().held // these datagrams need no number
 	datagram.Plain(&o.datagrams[last].plain, header, body)
 }
 

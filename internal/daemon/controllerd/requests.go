@@ -32,7 +32,8 @@ var (
 
 // session is what the driver keeps of one node.
 type session struct {
-	key    datagram.Key
+	keys   datagram.Keys
+	from   *keys // which those were derived from
 	era    uint64
 	window datagram.Window
 	heard  mono.Time // when the window last accepted a request
@@ -42,10 +43,11 @@ type session struct {
 type exchange struct {
 	arrival datagram.Arrival
 	header  datagram.Header
-	era     uint64   // the node's, as the Host knows it
-	unknown bool     // the Host has no record of the node, and so may lack its era
-	ready   bool     // the Host has caught up since it started
-	session *session // nil if the node has none yet
+	era     uint64       // the node's, as the Host knows it
+	unknown bool         // the Host has no record of the node, and so may lack its era
+	ready   bool         // the Host has caught up since it started
+	session *session     // nil if the node has none yet
+	key     datagram.Key // that opened the request
 	request datagram.RequestBody
 	reply   datagram.ReplyBody
 	packet  bytes.Buffer // the reply, not yet sealed
@@ -106,10 +108,16 @@ func (l *leasePlane) admit(now mono.Time, x *exchange) bool {
 // open reports whether a request is genuine.
 func (l *leasePlane) open(x *exchange) bool {
 	// A node enrolled since a restore has a key that its id alone does not give.
-	if x.session == nil || x.era != 0 && x.era != x.session.era {
-		x.session = &session{key: datagram.NewKey(l.cluster.NodeKey(x.node(), x.era)), era: x.era}
+	if held := l.keys.Load(); x.session == nil || x.era != 0 && x.era != x.session.era || x.session.from != held {
+		era := x.era
+		if era == 0 && x.session != nil {
+			era = x.session.era
+		}
+		x.session = &session{keys: held.ofNode(x.node(), era), from: held, era: era}
 	}
-	if err := x.session.key.Open(x.arrival.Packet, &x.request); err != nil || x.request.Request == nil || x.request.Request.Node != x.node() {
+	var err error
+	x.key, err = x.session.keys.Open(x.arrival.Packet, &x.request)
+	if err != nil || x.request.Request == nil || x.request.Request.Node != x.node() {
 		switch {
 		case !x.ready: // its key may be one that the Host has yet to learn of
 		case x.unknown:
@@ -153,8 +161,10 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 	node, s, request, reply := x.node(), x.session, &x.request, &x.reply
 	// Two requests may each have made the node's first session, and only one can count.
 	switch known := l.sessions[node]; {
-	case known != nil && known.era == s.era:
+	case known != nil && known.era == s.era && known.from == s.from:
 		s = known
+	case known != nil && known.era == s.era:
+		s.window, l.sessions[node] = known.window, s
 	case s.era == l.host.Era(node):
 		l.sessions[node] = s
 	default:
@@ -195,7 +205,7 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 
 // queue seals the reply, for sender to send.
 func (l *leasePlane) queue(x *exchange, sender *quiet.Sender) {
-	packet, to := x.session.key.Seal(x.packet.Bytes()), x.arrival.From
+	packet, to := x.key.Seal(x.packet.Bytes()), x.arrival.From
 	switch delay, arrives := l.cross(l.self(), Party{Node: x.node()}); {
 	case !arrives:
 	case delay == 0:

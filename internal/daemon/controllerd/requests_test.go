@@ -20,7 +20,8 @@ func TestARequestIsNotCalledForgedBeforeTheControllerHasCaughtUp(t *testing.T) {
 	}
 	const now = mono.Time(1e9)
 	l := newLeasePlane(founded())
-	l.cluster, l.host = cluster, allocator.New(now, allocator.Config{ID: 1, Boot: 1}, l)
+	l.keys.Store(&keys{Cluster: cluster})
+	l.host = allocator.New(now, allocator.Config{ID: 1, Boot: 1}, l)
 	send := func() {
 		var packet bytes.Buffer
 		datagram.Plain(&packet, datagram.Header{Kind: datagram.Request, From: 5, To: 1}, &datagram.RequestBody{Request: &wire.Request{Node: 5}})

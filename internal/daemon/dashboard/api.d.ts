@@ -60,6 +60,7 @@ declare namespace pb {
     CreateToken: [CreateTokenRequest, CreateTokenResponse];
     ListTokens: [ListTokensRequest, ListTokensResponse];
     RevokeToken: [RevokeTokenRequest, RevokeTokenResponse];
+    GetKeys: [GetKeysRequest, GetKeysResponse];
     WhoAmI: [WhoAmIRequest, WhoAmIResponse];
   }
   interface SubmitRequest { spec?: JobSpec; idempotency_key: string; user: string; array: Array<number>; }
@@ -178,6 +179,8 @@ declare namespace pb {
   interface ListTokensResponse { freshness?: Freshness; tokens: Array<Token>; next_page_token: string; }
   interface RevokeTokenRequest { id: string; }
   interface RevokeTokenResponse { }
+  interface GetKeysRequest { }
+  interface GetKeysResponse { newest: string; generation: number; holders: Array<KeyHolder>; old_node_count: number; old_nodes: Array<string>; old_token_count: number; old_tokens: Array<Token>; }
   interface WhoAmIRequest { }
   interface WhoAmIResponse { token?: Token; version: string; }
   interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; protected: boolean; nodelist: string; exclude: string; within: string; segment: number; }
@@ -227,7 +230,8 @@ declare namespace pb {
   interface Controller { id: number; address: string; leader: boolean; voter: boolean; reachable: boolean; applied: string; problem: string; version: string; needs_trust: boolean; waits_for: Array<number>; }
   interface ForgottenNode { node: number; era: string; enrolment?: EnrolRequest; }
   interface Allocator { id: number; address: string; feeders: Array<number>; up: boolean; nodes: number; overloaded: boolean; version: string; }
-  interface Token { id: string; role: string; name: string; expires?: string; issued_by: string; revoked: boolean; }
+  interface Token { id: string; role: string; name: string; expires?: string; issued_by: string; revoked: boolean; key_dropped: boolean; }
+  interface KeyHolder { id: number; allocator: boolean; address: string; heard: boolean; signs_with: string; also_accepts: string; }
   interface Dependency { id: string; to_id: string; on: string; }
   interface Simulated { period_s: number; duty: number; work_s: number; }
   interface Slowdown { total_s: number; caps_s: number; swing_s: number; offsets_s: number; outages_s: number; other_s: number; }

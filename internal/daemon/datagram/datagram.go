@@ -146,3 +146,17 @@ func (k Key) Open(packet []byte, message any) error {
 	}
 	return codec.Decode(body, message)
 }
+
+// Keys are those that a peer may be using: one, or two while the cluster's key is rotated. The first seals.
+type Keys []Key
+
+// Open is [Key.Open] with whichever key fits, which it returns.
+func (keys Keys) Open(packet []byte, message any) (Key, error) {
+	last := len(keys) - 1
+	for _, key := range keys[:last] {
+		if err := key.Open(bytes.Clone(packet), message); !errors.Is(err, ErrForged) {
+			return key, err
+		}
+	}
+	return keys[last], keys[last].Open(packet, message)
+}

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"cmp"
 	"maps"
 
 	"splay/internal/base/site"
@@ -54,10 +55,12 @@ type Edition struct {
 	Seal uint64 `json:"seal,omitempty" wire:"3"`
 	// Allocators rises whenever those change.
 	Allocators uint64 `json:"allocators,omitzero" wire:"4"`
+	// Key is the generation of the cluster's key that gave the Seal. A node whose credential is of an earlier one renews it.
+	Key uint32 `json:"key,omitzero" wire:"5"`
 }
 
 // Supersedes reports whether e is later than old, or of a cluster restored since.
 func (e Edition) Supersedes(old Edition) bool {
-	return e.Founding != 0 && (e.Founding != old.Founding || e.Version > old.Version ||
-		e.Version == old.Version && e.Allocators > old.Allocators)
+	return e.Founding != 0 && (e.Founding != old.Founding ||
+		cmp.Or(cmp.Compare(e.Version, old.Version), cmp.Compare(e.Allocators, old.Allocators), cmp.Compare(e.Key, old.Key)) > 0)
 }

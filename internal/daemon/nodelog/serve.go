@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"splay/internal/base/auth"
 )
 
 // Logs are served by the process that renews the node's lease, on one processor.
@@ -28,14 +30,23 @@ const (
 	patience = 5 * time.Second
 )
 
-// Serve answers requests for logs until ctx ends. secure must admit only controllers.
-func Serve(ctx context.Context, listener net.Listener, secure *tls.Config, source Source) {
+// Serve answers requests for logs until ctx ends. secure gives the configuration
+// of the moment, which must admit only controllers.
+func Serve(ctx context.Context, listener net.Listener, secure func() *tls.Config, source Source) {
+	logs := Handler(source)
+	stillTrusted := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !auth.Trusts(secure(), r.TLS) {
+			panic(http.ErrAbortHandler) // the connection is older than the node's credential
+		}
+		logs.ServeHTTP(w, r)
+	})
+	each := &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return secure(), nil }}
 	server := &http.Server{
-		Handler: Handler(source), ReadTimeout: patience, WriteTimeout: patience, IdleTimeout: time.Minute, MaxHeaderBytes: 4 << 10,
+		Handler: stillTrusted, ReadTimeout: patience, WriteTimeout: patience, IdleTimeout: time.Minute, MaxHeaderBytes: 4 << 10,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	_ = server.Serve(tls.NewListener(pacedListener{listener, rate.NewLimiter(connectionsPerSecond, 1)}, secure)) // returns once closed
+	_ = server.Serve(tls.NewListener(pacedListener{listener, rate.NewLimiter(connectionsPerSecond, 1)}, each)) // returns once closed
 }
 
 type pacedListener struct {

@@ -65,7 +65,7 @@ type Lookup func(site.ControllerID, Lane) string
 type Transport struct {
 	ctx      context.Context
 	address  string
-	dialer   tls.Dialer
+	dialer   atomic.Pointer[dialer]
 	lookup   Lookup
 	resolved Resolved
 
@@ -105,11 +105,24 @@ type route struct {
 // New returns the transport of the controller at address. It finds the others
 // with lookup, or with resolved while a name cannot be looked up, and works until ctx ends.
 func New(ctx context.Context, address string, config *tls.Config, lookup Lookup, resolved Resolved) *Transport {
+	t := &Transport{ctx: ctx, address: address, lookup: lookup, resolved: resolved, queues: map[route]*queue{}}
+	t.Secure(config)
+	return t
+}
+
+// dialer opens streams, which last until replaced is closed.
+type dialer struct {
+	tls.Dialer
+	replaced chan struct{}
+}
+
+// Secure ends every stream, and opens those that follow with another configuration.
+func (t *Transport) Secure(config *tls.Config) {
 	config = config.Clone()
 	config.NextProtos = []string{Protocol}
-	return &Transport{
-		ctx: ctx, address: address, lookup: lookup, resolved: resolved, queues: map[route]*queue{},
-		dialer: tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: patience, Control: limitPatience}},
+	next := &dialer{tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: patience, Control: limitPatience}}, make(chan struct{})}
+	if old := t.dialer.Swap(next); old != nil {
+		close(old.replaced)
 	}
 }
 
@@ -162,7 +175,8 @@ func (t *Transport) stream(r route, first []byte, q *queue) error {
 	if address == "" {
 		return errors.New("its address is not known")
 	}
-	conn, err := t.resolved.Behind(t.dialer.DialContext)(t.ctx, "tcp", address)
+	dialer := t.dialer.Load()
+	conn, err := t.resolved.Behind(dialer.DialContext)(t.ctx, "tcp", address)
 	if err != nil {
 		return err
 	}
@@ -192,6 +206,8 @@ func (t *Transport) stream(r route, first []byte, q *queue) error {
 			q.release(frame)
 		case err := <-ended:
 			return err
+		case <-dialer.replaced:
+			return errors.New("the keys have changed")
 		case <-t.ctx.Done():
 			return t.ctx.Err()
 		}

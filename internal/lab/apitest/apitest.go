@@ -126,7 +126,7 @@ func (s *Site) run(ctx context.Context) {
 func (s *Site) serve(id site.ControllerID) {
 	identity, err := s.Cluster.Controller(id)
 	s.check(err)
-	handler := api.New(api.Config{ID: id, Cluster: s.Cluster, Identity: identity, Backend: backend{s, id}})
+	handler := api.New(api.Config{ID: id, Identity: identity, Backend: backend{s, id}})
 	server := httptest.NewUnstartedServer(handler)
 	server.EnableHTTP2, server.TLS = true, identity.APIServer()
 	server.StartTLS()

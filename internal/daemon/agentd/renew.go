@@ -1,0 +1,134 @@
+package agentd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/auth"
+	"splay/internal/daemon/datagram"
+	"splay/internal/daemon/translate"
+)
+
+const (
+	// Nodes renew in the order of their ids, renewStep apart, so that 500 a second ask the controllers.
+	renewStep  = 2 * time.Millisecond
+	renewTurns = 150_000
+	// renewAgain is how long a node waits after a try that brought no new credential.
+	renewAgain = 2 * time.Second
+	// overlap is how long replies under the former key are still opened. It outlasts a lease.
+	overlap = time.Second
+)
+
+// nodeKeys are the keys of the node's datagrams, which change when the cluster's key does.
+type nodeKeys struct {
+	datagrams atomic.Pointer[datagram.Keys]
+	// signing is the generation that the controllers sign with, by their latest roster.
+	signing atomic.Uint32
+}
+
+// start puts a credential's key in use, unless one is in use already.
+func (k *nodeKeys) start(credential auth.NodeCredential) {
+	k.datagrams.CompareAndSwap(nil, &datagram.Keys{datagram.NewKey([32]byte(credential.Key))})
+}
+
+// replace seals with the next credential's key at once, and still opens the replies that are on their way.
+func (k *nodeKeys) replace(former, next auth.NodeCredential) {
+	both := datagram.Keys{datagram.NewKey([32]byte(next.Key)), datagram.NewKey([32]byte(former.Key))}
+	k.datagrams.Store(&both)
+	time.AfterFunc(overlap, func() { k.datagrams.CompareAndSwap(&both, new(both[:1])) })
+}
+
+// renewalDue reports whether the node should ask for a new credential now.
+func (r *reporter) renewalDue() bool {
+	if auth.Generation(r.machine.keys.signing.Load()) <= r.generation {
+		r.renewAt = time.Time{}
+		return false
+	}
+	if r.renewAt.IsZero() {
+		r.renewAt = time.Now().Add(time.Duration(r.machine.record.credential().Node%renewTurns) * renewStep)
+	}
+	return time.Now().After(r.renewAt)
+}
+
+// enrol sends the enrolment, and takes up the credential that comes back if it is of a later key. It then
+// calls again with that one, which tells the controllers that it is safely stored.
+func (r *reporter) enrol(ctx context.Context) (*pb.EnrolResponse, error) {
+	if !r.renewAt.IsZero() { // The answer may come from a controller that still signs with the old key.
+		r.renewAt = time.Now().Add(renewAgain)
+	}
+	enrolled, err := r.api.Enrol(ctx, r.enrolment)
+	next := translate.Credential(enrolled)
+	if err != nil || next.Generation() <= r.generation {
+		return enrolled, err
+	}
+	m := r.machine
+	former := m.record.credential()
+	if err := m.record.renew(next); err != nil {
+		return nil, fmt.Errorf("cannot store a new credential: %w", err)
+	}
+	m.keys.replace(former, next)
+	r.generation = next.Generation()
+	if err := errors.Join(m.certificate.take(next), r.api.SetCredentials([]byte(next.CA), next.Token)); err != nil {
+		return nil, fmt.Errorf("cannot take up a new credential: %w", err)
+	}
+	slog.Info("took up a credential of the cluster's new key", "key", r.generation)
+	return r.api.Enrol(ctx, r.enrolment)
+}
+
+func (r *record) credential() auth.NodeCredential {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.Credential
+}
+
+// renew stores a new credential for the same node.
+func (r *record) renew(next auth.NodeCredential) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	former := r.Credential
+	if next.Node != former.Node || len(next.Key) != len(former.Key) {
+		return fmt.Errorf("the controllers take this for node %d, and it was enrolled as node %d; delete %s to enrol it anew", next.Node, former.Node, r.path)
+	}
+	r.FirstKey, r.Credential = r.taskSecret(), next
+	err := r.save()
+	if err != nil {
+		r.Credential = former
+	}
+	return err
+}
+
+// taskSecret returns what the node's running tasks are marked by, which must not change under them.
+func (i *Identity) taskSecret() []byte {
+	if i.FirstKey != nil {
+		return i.FirstKey
+	}
+	return i.Credential.Key
+}
+
+// Renew gets a new credential for a node that missed a rotation of the cluster's key, with the CA
+// and the token that its configuration names. The node keeps its id and its jobs.
+func Renew(ctx context.Context, config *Config) error {
+	r, err := openRecord(config.DataDir)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = r.lock.Close() }()
+	if !r.enrolled() {
+		return fmt.Errorf("%w: no node is enrolled in %s", ErrConfig, config.DataDir)
+	}
+	api, err := config.enroller()
+	if err != nil {
+		return err
+	}
+	defer api.Close()
+	enrolled, err := api.Enrol(ctx, r.enrolment(config.Advertise))
+	if err != nil {
+		return err
+	}
+	return r.renew(translate.Credential(enrolled))
+}

@@ -1,0 +1,90 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect/v2"
+
+	pb "splay/api/splayv1"
+	"splay/client"
+	"splay/internal/base/auth"
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// keys is the cluster's keys, and the connections that rest on them.
+type keys struct {
+	*auth.Cluster
+	identity *auth.Identity
+	peers    *http.Client
+	// nodes holds an *http.Client for each node whose logs have been read.
+	nodes sync.Map
+}
+
+// dropped reports whether a generation is older than every key that is accepted.
+func (k *keys) dropped(generation uint32) bool {
+	return !slices.ContainsFunc(k.Keys(), func(key *auth.Cluster) bool { return uint32(key.Generation()) <= generation })
+}
+
+// SetIdentity has the server use another reading of the key file from now on.
+func (s *Server) SetIdentity(identity *auth.Identity) {
+	peers := client.Transport(identity.PeerClient())
+	if s.service.Resolved != nil {
+		peers.DialContext = s.service.Resolved.Behind(peers.DialContext)
+	}
+	s.service.keys.Store(&keys{Cluster: identity.Cluster, identity: identity, peers: &http.Client{Transport: pausing{peers}}})
+}
+
+func (s *service) GetKeys(ctx context.Context, q *pb.GetKeysRequest) (*pb.GetKeysResponse, error) {
+	if response, ok := fromLeader(ctx, s, pb.SplayClient.GetKeys, q); ok {
+		return response, nil
+	}
+	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
+	if err != nil {
+		return nil, err
+	}
+	if status, err := s.status(ctx); err != nil || status.Leader != s.ID {
+		return nil, connect.NewError(connect.CodeUnavailable, "only the leader hears which keys the others hold, and it did not answer")
+	}
+	if v.State.Version() < state.V3 {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, "the key can be rotated only once every controller has been upgraded: see `splay controllers`")
+	}
+	own, held := s.keys.Load(), map[site.ControllerID]auth.Held{}
+	if s.HeldKeys != nil {
+		held = s.HeldKeys()
+	}
+	held[s.ID] = own.Held()
+	newest := own.Newest()
+	response := &pb.GetKeysResponse{Newest: newest.Fingerprint().String(), Generation: uint32(newest.Generation())}
+	holder := func(id site.ControllerID, address string, allocator bool) {
+		has, heard := held[id]
+		response.Holders = append(response.Holders, &pb.KeyHolder{
+			Id: uint32(id), Allocator: allocator, Address: address, Heard: heard, SignsWith: has.Signs.String(), AlsoAccepts: has.Other.String(),
+		})
+	}
+	for _, member := range v.Members.Members {
+		holder(member.ID, member.Address, false)
+	}
+	for _, id := range v.State.Book().Allocators {
+		holder(id, v.State.Allocators()[id], true)
+	}
+	for node := range v.State.Nodes(0) {
+		if node.Key < response.GetGeneration() && !node.Revoked {
+			if response.OldNodeCount++; response.GetOldNodeCount() <= MaxPage {
+				response.OldNodes = append(response.OldNodes, node.Name)
+			}
+		}
+	}
+	slices.Sort(response.GetOldNodes())
+	for token := range v.State.Tokens("") {
+		if token.Key < response.GetGeneration() && !own.dropped(token.Key) && !token.Revoked && (token.Expires == 0 || token.Expires > v.At) {
+			if response.OldTokenCount++; response.GetOldTokenCount() <= MaxPage {
+				response.OldTokens = append(response.OldTokens, tokenOf(token))
+			}
+		}
+	}
+	return response, nil
+}

@@ -1,0 +1,60 @@
+# Rotating the cluster's key
+
+## The problem
+
+One file signs the certificates and tokens, and derives every datagram key. Replacing it meant a new cluster. A lease lasts 500 ms, so no process may be without a key that its peers accept for even that long, and some machines are always down.
+
+## Options
+
+Only the last of each group was built.
+
+**Where the stage is kept**
+
+| option | why not |
+|---|---|
+| Send the new key through Raft | The holder of a leaked key reads the log, and every backup would hold the key. |
+| Both keys in the file, the stage in the replicated state | A process that restarts does not know the stage until it has caught up, and needs a key to catch up. The old key stays on disk, so it would be accepted in that window. |
+| Three files, with rolling restarts | With one of three controllers down, a restart loses the majority. |
+| Each pair agrees on the newest key that both hold | It saves one copy of the file, but needs state for each peer and a guess for a silent one. A server with only the old key would stay a member, and lapse the leases of renewed nodes. |
+| **Three files, read again every second** | Chosen. The file is the one truth. Neighbouring stages understand each other, and a process that is two behind can open nothing, so it is the same as one that is down. |
+
+**Which certificate a controller shows**
+
+| option | why not |
+|---|---|
+| Cross-sign the new authority | The existing authorities have a path length of 0. |
+| Always the signing key's | A node that was down during the first step could not reach the API to renew. |
+| **The old one, unless the client asks for another by name** | Chosen. A client that trusts one authority puts its generation in the server name, and Go's TLS picks the certificate. |
+
+The cluster's id is carried from key to key in the authority's name. So no data directory or backup has to change, and each goes with the newest key.
+
+## What was nearly missed
+
+- The old key can sign any node's token. A renewal therefore needs the secret that the node enrolled with.
+- A node's tasks are marked with a hash of its datagram key. The node keeps its first key for that, or its next agent would lose them.
+- A Raft stream or a log reader that connected under the old key would outlive it. Streams end at each change of the file, and a node checks each request's certificate again.
+- A controller that is two steps behind called a new token foreign, which is a final refusal. One that is out of touch now says `unavailable`, and the client asks another.
+
+## What had changed when it came back
+
+96c9c28 took the rotation out before any release had it. Three things were built meanwhile that a plain revert would have broken, and none of them made a conflict.
+
+| since then | what a rotation would have done | what it does |
+|---|---|---|
+| A backup that is taken without a majority is encrypted under the key. | Dropping the key would have lost that backup. | The key file carries each earlier generation's key for backups, which opens nothing else. Telling the operator to keep old key files would have kept a leaked key around. |
+| An authority is limited to the site's hosts. | The new one would have named none, so `curl` and browsers would have failed. | It inherits them, and adds the hosts by which the operator reaches the controllers. An authority with no limits is thus followed by one that has them. |
+| The first operator's token names its founding. | It would have been replaced by one that names none, which the cluster refuses. | Its own claims are signed again. |
+
+## Measured
+
+`go test ./test/e2e -run RotatesTheKey -hitless -v`, on one busy machine with real processes and simulated accelerators: 3 controllers, 2 allocators and 24 nodes, under a cap that binds.
+One controller and one allocator are down for two steps and return with the first key; one node returns in the second step and one after the third. The holders get each file 2 s apart.
+Lapses are counted in the grant logs of the 22 nodes that stay up, leaving out any during a freeze of the whole machine.
+
+| run | seconds | renewals | lapses | submissions | failed |
+|---|---|---|---|---|---|
+| 1 | 31 | 16,182 | 0 | 222 | 0 |
+| 2 | 31 | 16,367 | 0 | 220 | 0 |
+| 3 | 31 | 16,341 | 0 | 226 | 0 |
+
+Not measured: more than 24 nodes. The pace of 500 renewals a second is a guess.
