@@ -370,8 +370,12 @@ type Node struct {
 	Resources     *Resources `protobuf:"bytes,280,opt,name=resources,proto3" json:"resources,omitempty"`
 	FreeResources *Resources `protobuf:"bytes,281,opt,name=free_resources,json=freeResources,proto3" json:"free_resources,omitempty"`
 	// Its own meter, with a probe, and how much of hardware.base_w that shows it not to draw.
-	Meter         MeterState `protobuf:"varint,220,opt,name=meter,proto3,enum=splay.v1.MeterState" json:"meter,omitempty"`
-	UnusedBaseW   float64    `protobuf:"fixed64,221,opt,name=unused_base_w,json=unusedBaseW,proto3" json:"unused_base_w,omitempty"`
+	Meter       MeterState `protobuf:"varint,220,opt,name=meter,proto3,enum=splay.v1.MeterState" json:"meter,omitempty"`
+	UnusedBaseW float64    `protobuf:"fixed64,221,opt,name=unused_base_w,json=unusedBaseW,proto3" json:"unused_base_w,omitempty"`
+	// Its rack, in ListNodes and GetNode, if the wiring lists it.
+	Rack string `protobuf:"bytes,375,opt,name=rack,proto3" json:"rack,omitempty"`
+	// With a probe: what it last said that it holds. The node is not asked, so this is marked stale.
+	Grant         *Grant `protobuf:"bytes,376,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,6 +548,20 @@ func (x *Node) GetUnusedBaseW() float64 {
 		return x.UnusedBaseW
 	}
 	return 0
+}
+
+func (x *Node) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
+func (x *Node) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
 }
 
 // Resources are processors and memory.
@@ -822,14 +840,23 @@ func (x *Grant) GetAllocationW() float64 {
 type ListNodesRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Consistency Consistency            `protobuf:"varint,1,opt,name=consistency,proto3,enum=splay.v1.Consistency" json:"consistency,omitempty"`
-	// Only this node, by name or number, if set.
+	// Only this node, by name or number, if set. The other filters still apply.
 	Node      string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	PageSize  uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// Ask those who serve the nodes for their agents' versions and their meters.
+	// Ask those who serve the nodes for their agents' versions, their meters and their grants.
 	Probe bool `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
 	// List only the nodes that have an accelerator out of service.
-	OutOfService  bool `protobuf:"varint,6,opt,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
+	OutOfService bool `protobuf:"varint,6,opt,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
+	// Only those whose names hold this text, in either case.
+	Search string `protobuf:"bytes,375,opt,name=search,proto3" json:"search,omitempty"`
+	// Only those in one of these states. Without the leader, a call that names READY or DOWN is unavailable.
+	States []NodeState `protobuf:"varint,376,rep,packed,name=states,proto3,enum=splay.v1.NodeState" json:"states,omitempty"`
+	Feeder *uint32     `protobuf:"varint,377,opt,name=feeder,proto3,oneof" json:"feeder,omitempty"`
+	// Only those whose load can reach this limit or rack of the wiring.
+	Limit string `protobuf:"bytes,378,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Also count the nodes in each state.
+	Count         bool `protobuf:"varint,379,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,11 +933,48 @@ func (x *ListNodesRequest) GetOutOfService() bool {
 	return false
 }
 
+func (x *ListNodesRequest) GetSearch() string {
+	if x != nil {
+		return x.Search
+	}
+	return ""
+}
+
+func (x *ListNodesRequest) GetStates() []NodeState {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+func (x *ListNodesRequest) GetFeeder() uint32 {
+	if x != nil && x.Feeder != nil {
+		return *x.Feeder
+	}
+	return 0
+}
+
+func (x *ListNodesRequest) GetLimit() string {
+	if x != nil {
+		return x.Limit
+	}
+	return ""
+}
+
+func (x *ListNodesRequest) GetCount() bool {
+	if x != nil {
+		return x.Count
+	}
+	return false
+}
+
 type ListNodesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Freshness     *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	Nodes         []*Node                `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// Set if the request has `count`, `search`, `states`, `feeder` or `limit`.
+	Counts        *NodeCounts `protobuf:"bytes,375,opt,name=counts,proto3" json:"counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,6 +1030,432 @@ func (x *ListNodesResponse) GetNextPageToken() string {
 	return ""
 }
 
+func (x *ListNodesResponse) GetCounts() *NodeCounts {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+// NodeCounts counts the nodes, on all pages, that pass every filter but `states`.
+type NodeCounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ready         uint32                 `protobuf:"varint,1,opt,name=ready,proto3" json:"ready,omitempty"`
+	Draining      uint32                 `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	Down          uint32                 `protobuf:"varint,3,opt,name=down,proto3" json:"down,omitempty"`
+	Revoked       uint32                 `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Unknown       uint32                 `protobuf:"varint,5,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeCounts) Reset() {
+	*x = NodeCounts{}
+	mi := &file_splay_v1_node_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeCounts) ProtoMessage() {}
+
+func (x *NodeCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_node_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeCounts.ProtoReflect.Descriptor instead.
+func (*NodeCounts) Descriptor() ([]byte, []int) {
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *NodeCounts) GetReady() uint32 {
+	if x != nil {
+		return x.Ready
+	}
+	return 0
+}
+
+func (x *NodeCounts) GetDraining() uint32 {
+	if x != nil {
+		return x.Draining
+	}
+	return 0
+}
+
+func (x *NodeCounts) GetDown() uint32 {
+	if x != nil {
+		return x.Down
+	}
+	return 0
+}
+
+func (x *NodeCounts) GetRevoked() uint32 {
+	if x != nil {
+		return x.Revoked
+	}
+	return 0
+}
+
+func (x *NodeCounts) GetUnknown() uint32 {
+	if x != nil {
+		return x.Unknown
+	}
+	return 0
+}
+
+type GetNodeRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Consistency Consistency            `protobuf:"varint,1,opt,name=consistency,proto3,enum=splay.v1.Consistency" json:"consistency,omitempty"`
+	// A name or a number.
+	Node          string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetNodeRequest) Reset() {
+	*x = GetNodeRequest{}
+	mi := &file_splay_v1_node_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetNodeRequest) ProtoMessage() {}
+
+func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_node_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
+func (*GetNodeRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetNodeRequest) GetConsistency() Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return Consistency_CONSISTENCY_UNSPECIFIED
+}
+
+func (x *GetNodeRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type GetNodeResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// As ListNodes gives it with a probe.
+	Node *Node `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// Each accelerator, by its index.
+	Cards []*Card    `protobuf:"bytes,3,rep,name=cards,proto3" json:"cards,omitempty"`
+	Jobs  []*NodeJob `protobuf:"bytes,4,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// Its rack and every limit that its load can reach, from the top down.
+	Limits []*LimitStatus `protobuf:"bytes,5,rep,name=limits,proto3" json:"limits,omitempty"`
+	// The most that those let it draw on its own part of each, or 0 if none can bind. Other nodes may lend it more.
+	CeilingW float64 `protobuf:"fixed64,6,opt,name=ceiling_w,json=ceilingW,proto3" json:"ceiling_w,omitempty"`
+	// Its feeder's cap as ordered, or 0 if that has none, and the site's.
+	FeederCapW    float64 `protobuf:"fixed64,7,opt,name=feeder_cap_w,json=feederCapW,proto3" json:"feeder_cap_w,omitempty"`
+	SiteCapW      float64 `protobuf:"fixed64,8,opt,name=site_cap_w,json=siteCapW,proto3" json:"site_cap_w,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetNodeResponse) Reset() {
+	*x = GetNodeResponse{}
+	mi := &file_splay_v1_node_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetNodeResponse) ProtoMessage() {}
+
+func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_node_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
+func (*GetNodeResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetNodeResponse) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *GetNodeResponse) GetNode() *Node {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *GetNodeResponse) GetCards() []*Card {
+	if x != nil {
+		return x.Cards
+	}
+	return nil
+}
+
+func (x *GetNodeResponse) GetJobs() []*NodeJob {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *GetNodeResponse) GetLimits() []*LimitStatus {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *GetNodeResponse) GetCeilingW() float64 {
+	if x != nil {
+		return x.CeilingW
+	}
+	return 0
+}
+
+func (x *GetNodeResponse) GetFeederCapW() float64 {
+	if x != nil {
+		return x.FeederCapW
+	}
+	return 0
+}
+
+func (x *GetNodeResponse) GetSiteCapW() float64 {
+	if x != nil {
+		return x.SiteCapW
+	}
+	return 0
+}
+
+// Card is one of a node's accelerators.
+type Card struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The job that holds it, or 0.
+	Job uint64 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// It hangs, fails or ignores its limit, and gets no new job.
+	OutOfService bool `protobuf:"varint,2,opt,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
+	// It has just shown a fault, which may yet pass. It gets no new job either.
+	Doubtful bool `protobuf:"varint,3,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// By the node's last word, its readings cannot be believed, or its limit is not what was set.
+	BadSensor bool `protobuf:"varint,4,opt,name=bad_sensor,json=badSensor,proto3" json:"bad_sensor,omitempty"`
+	BadLimit  bool `protobuf:"varint,5,opt,name=bad_limit,json=badLimit,proto3" json:"bad_limit,omitempty"`
+	// A limit that was set out of band, as by the BMC, or 0.
+	ImposedLimitW float64 `protobuf:"fixed64,6,opt,name=imposed_limit_w,json=imposedLimitW,proto3" json:"imposed_limit_w,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Card) Reset() {
+	*x = Card{}
+	mi := &file_splay_v1_node_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Card) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Card) ProtoMessage() {}
+
+func (x *Card) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_node_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Card.ProtoReflect.Descriptor instead.
+func (*Card) Descriptor() ([]byte, []int) {
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Card) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Card) GetOutOfService() bool {
+	if x != nil {
+		return x.OutOfService
+	}
+	return false
+}
+
+func (x *Card) GetDoubtful() bool {
+	if x != nil {
+		return x.Doubtful
+	}
+	return false
+}
+
+func (x *Card) GetBadSensor() bool {
+	if x != nil {
+		return x.BadSensor
+	}
+	return false
+}
+
+func (x *Card) GetBadLimit() bool {
+	if x != nil {
+		return x.BadLimit
+	}
+	return false
+}
+
+func (x *Card) GetImposedLimitW() float64 {
+	if x != nil {
+		return x.ImposedLimitW
+	}
+	return 0
+}
+
+// NodeJob is a job that has a task on a node.
+type NodeJob struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	User  string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	// The node's place in the job, from 0, and how many nodes the job has.
+	Rank          uint32   `protobuf:"varint,4,opt,name=rank,proto3" json:"rank,omitempty"`
+	Nodes         uint32   `protobuf:"varint,5,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Gpus          []uint32 `protobuf:"varint,6,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
+	Stopping      bool     `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeJob) Reset() {
+	*x = NodeJob{}
+	mi := &file_splay_v1_node_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeJob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeJob) ProtoMessage() {}
+
+func (x *NodeJob) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_node_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeJob.ProtoReflect.Descriptor instead.
+func (*NodeJob) Descriptor() ([]byte, []int) {
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *NodeJob) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *NodeJob) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NodeJob) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *NodeJob) GetRank() uint32 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *NodeJob) GetNodes() uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+func (x *NodeJob) GetGpus() []uint32 {
+	if x != nil {
+		return x.Gpus
+	}
+	return nil
+}
+
+func (x *NodeJob) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
+}
+
 type ListGrantsRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Consistency Consistency            `protobuf:"varint,1,opt,name=consistency,proto3,enum=splay.v1.Consistency" json:"consistency,omitempty"`
@@ -979,7 +1469,7 @@ type ListGrantsRequest struct {
 
 func (x *ListGrantsRequest) Reset() {
 	*x = ListGrantsRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[7]
+	mi := &file_splay_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1481,7 @@ func (x *ListGrantsRequest) String() string {
 func (*ListGrantsRequest) ProtoMessage() {}
 
 func (x *ListGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[7]
+	mi := &file_splay_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1494,7 @@ func (x *ListGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGrantsRequest.ProtoReflect.Descriptor instead.
 func (*ListGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListGrantsRequest) GetConsistency() Consistency {
@@ -1048,7 +1538,7 @@ type ListGrantsResponse struct {
 
 func (x *ListGrantsResponse) Reset() {
 	*x = ListGrantsResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[8]
+	mi := &file_splay_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1550,7 @@ func (x *ListGrantsResponse) String() string {
 func (*ListGrantsResponse) ProtoMessage() {}
 
 func (x *ListGrantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[8]
+	mi := &file_splay_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1563,7 @@ func (x *ListGrantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGrantsResponse.ProtoReflect.Descriptor instead.
 func (*ListGrantsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListGrantsResponse) GetFreshness() *Freshness {
@@ -1144,7 +1634,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[9]
+	mi := &file_splay_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1646,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[9]
+	mi := &file_splay_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1659,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EnrolRequest) GetName() string {
@@ -1348,7 +1838,7 @@ type EnrolResponse struct {
 
 func (x *EnrolResponse) Reset() {
 	*x = EnrolResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[10]
+	mi := &file_splay_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1850,7 @@ func (x *EnrolResponse) String() string {
 func (*EnrolResponse) ProtoMessage() {}
 
 func (x *EnrolResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[10]
+	mi := &file_splay_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1863,7 @@ func (x *EnrolResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolResponse.ProtoReflect.Descriptor instead.
 func (*EnrolResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EnrolResponse) GetNode() uint32 {
@@ -1480,7 +1970,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[11]
+	mi := &file_splay_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1982,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[11]
+	mi := &file_splay_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1995,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -1538,7 +2028,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[12]
+	mi := &file_splay_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +2040,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[12]
+	mi := &file_splay_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +2053,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainNodeResponse) GetNode() *Node {
@@ -1582,7 +2072,7 @@ type RevokeNodeRequest struct {
 
 func (x *RevokeNodeRequest) Reset() {
 	*x = RevokeNodeRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[13]
+	mi := &file_splay_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +2084,7 @@ func (x *RevokeNodeRequest) String() string {
 func (*RevokeNodeRequest) ProtoMessage() {}
 
 func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[13]
+	mi := &file_splay_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +2097,7 @@ func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokeNodeRequest) GetNode() string {
@@ -1625,7 +2115,7 @@ type RevokeNodeResponse struct {
 
 func (x *RevokeNodeResponse) Reset() {
 	*x = RevokeNodeResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[14]
+	mi := &file_splay_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +2127,7 @@ func (x *RevokeNodeResponse) String() string {
 func (*RevokeNodeResponse) ProtoMessage() {}
 
 func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[14]
+	mi := &file_splay_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +2140,7 @@ func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 type RemoveNodeRequest struct {
@@ -1665,7 +2155,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[15]
+	mi := &file_splay_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +2167,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[15]
+	mi := &file_splay_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +2180,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -1715,7 +2205,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[16]
+	mi := &file_splay_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +2217,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[16]
+	mi := &file_splay_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,14 +2230,14 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 var File_splay_v1_node_proto protoreflect.FileDescriptor
 
 const file_splay_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x13splay/v1/node.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\x8e\x03\n" +
+	"\x13splay/v1/node.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x15splay/v1/wiring.proto\"\x8e\x03\n" +
 	"\bHardware\x12\x12\n" +
 	"\x04gpus\x18\x01 \x01(\rR\x04gpus\x12\x15\n" +
 	"\x06base_w\x18\x02 \x01(\x01R\x05baseW\x12\x15\n" +
@@ -1762,7 +2252,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	" \x01(\x01R\vsensorNoise\x12!\n" +
 	"\fsensor_error\x18\v \x01(\x01R\vsensorError\x12\x18\n" +
 	"\aballast\x18\f \x01(\bR\aballast\x12\x1f\n" +
-	"\vnode_idle_w\x18\xd2\x01 \x01(\x01R\tnodeIdleW\"\xd1\x05\n" +
+	"\vnode_idle_w\x18\xd2\x01 \x01(\x01R\tnodeIdleW\"\x8e\x06\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1785,7 +2275,9 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\tresources\x18\x98\x02 \x01(\v2\x13.splay.v1.ResourcesR\tresources\x12;\n" +
 	"\x0efree_resources\x18\x99\x02 \x01(\v2\x13.splay.v1.ResourcesR\rfreeResources\x12+\n" +
 	"\x05meter\x18\xdc\x01 \x01(\x0e2\x14.splay.v1.MeterStateR\x05meter\x12#\n" +
-	"\runused_base_w\x18\xdd\x01 \x01(\x01R\vunusedBaseW\"B\n" +
+	"\runused_base_w\x18\xdd\x01 \x01(\x01R\vunusedBaseW\x12\x13\n" +
+	"\x04rack\x18\xf7\x02 \x01(\tR\x04rack\x12&\n" +
+	"\x05grant\x18\xf8\x02 \x01(\v2\x0f.splay.v1.GrantR\x05grant\"B\n" +
 	"\tResources\x12\x12\n" +
 	"\x04cpus\x18\x01 \x01(\x01R\x04cpus\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\"e\n" +
@@ -1814,7 +2306,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\bcalled_s\x18\f \x01(\x01H\x01R\acalledS\x88\x01\x01\x12!\n" +
 	"\fallocation_w\x18d \x01(\x01R\vallocationWB\b\n" +
 	"\x06_age_sB\v\n" +
-	"\t_called_s\"\xd7\x01\n" +
+	"\t_called_s\"\xf5\x02\n" +
 	"\x10ListNodesRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1b\n" +
@@ -1822,11 +2314,55 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\x12\x14\n" +
 	"\x05probe\x18\x05 \x01(\bR\x05probe\x12$\n" +
-	"\x0eout_of_service\x18\x06 \x01(\bR\foutOfService\"\x94\x01\n" +
+	"\x0eout_of_service\x18\x06 \x01(\bR\foutOfService\x12\x17\n" +
+	"\x06search\x18\xf7\x02 \x01(\tR\x06search\x12,\n" +
+	"\x06states\x18\xf8\x02 \x03(\x0e2\x13.splay.v1.NodeStateR\x06states\x12\x1c\n" +
+	"\x06feeder\x18\xf9\x02 \x01(\rH\x00R\x06feeder\x88\x01\x01\x12\x15\n" +
+	"\x05limit\x18\xfa\x02 \x01(\tR\x05limit\x12\x15\n" +
+	"\x05count\x18\xfb\x02 \x01(\bR\x05countB\t\n" +
+	"\a_feeder\"\xc3\x01\n" +
 	"\x11ListNodesResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12$\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x0e.splay.v1.NodeR\x05nodes\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x9c\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12-\n" +
+	"\x06counts\x18\xf7\x02 \x01(\v2\x14.splay.v1.NodeCountsR\x06counts\"\x86\x01\n" +
+	"\n" +
+	"NodeCounts\x12\x14\n" +
+	"\x05ready\x18\x01 \x01(\rR\x05ready\x12\x1a\n" +
+	"\bdraining\x18\x02 \x01(\rR\bdraining\x12\x12\n" +
+	"\x04down\x18\x03 \x01(\rR\x04down\x12\x18\n" +
+	"\arevoked\x18\x04 \x01(\rR\arevoked\x12\x18\n" +
+	"\aunknown\x18\x05 \x01(\rR\aunknown\"]\n" +
+	"\x0eGetNodeRequest\x127\n" +
+	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\"\xc1\x02\n" +
+	"\x0fGetNodeResponse\x121\n" +
+	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\"\n" +
+	"\x04node\x18\x02 \x01(\v2\x0e.splay.v1.NodeR\x04node\x12$\n" +
+	"\x05cards\x18\x03 \x03(\v2\x0e.splay.v1.CardR\x05cards\x12%\n" +
+	"\x04jobs\x18\x04 \x03(\v2\x11.splay.v1.NodeJobR\x04jobs\x12-\n" +
+	"\x06limits\x18\x05 \x03(\v2\x15.splay.v1.LimitStatusR\x06limits\x12\x1b\n" +
+	"\tceiling_w\x18\x06 \x01(\x01R\bceilingW\x12 \n" +
+	"\ffeeder_cap_w\x18\a \x01(\x01R\n" +
+	"feederCapW\x12\x1c\n" +
+	"\n" +
+	"site_cap_w\x18\b \x01(\x01R\bsiteCapW\"\xbe\x01\n" +
+	"\x04Card\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12$\n" +
+	"\x0eout_of_service\x18\x02 \x01(\bR\foutOfService\x12\x1a\n" +
+	"\bdoubtful\x18\x03 \x01(\bR\bdoubtful\x12\x1d\n" +
+	"\n" +
+	"bad_sensor\x18\x04 \x01(\bR\tbadSensor\x12\x1b\n" +
+	"\tbad_limit\x18\x05 \x01(\bR\bbadLimit\x12&\n" +
+	"\x0fimposed_limit_w\x18\x06 \x01(\x01R\rimposedLimitW\"\x9b\x01\n" +
+	"\aNodeJob\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\x12\x12\n" +
+	"\x04rank\x18\x04 \x01(\rR\x04rank\x12\x14\n" +
+	"\x05nodes\x18\x05 \x01(\rR\x05nodes\x12\x12\n" +
+	"\x04gpus\x18\x06 \x03(\rR\x04gpus\x12\x1a\n" +
+	"\bstopping\x18\a \x01(\bR\bstopping\"\x9c\x01\n" +
 	"\x11ListGrantsRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1b\n" +
@@ -1923,7 +2459,7 @@ func file_splay_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_splay_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_splay_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_splay_v1_node_proto_goTypes = []any{
 	(NodeState)(0),                // 0: splay.v1.NodeState
 	(NodeMode)(0),                 // 1: splay.v1.NodeMode
@@ -1935,47 +2471,62 @@ var file_splay_v1_node_proto_goTypes = []any{
 	(*Grant)(nil),                 // 7: splay.v1.Grant
 	(*ListNodesRequest)(nil),      // 8: splay.v1.ListNodesRequest
 	(*ListNodesResponse)(nil),     // 9: splay.v1.ListNodesResponse
-	(*ListGrantsRequest)(nil),     // 10: splay.v1.ListGrantsRequest
-	(*ListGrantsResponse)(nil),    // 11: splay.v1.ListGrantsResponse
-	(*EnrolRequest)(nil),          // 12: splay.v1.EnrolRequest
-	(*EnrolResponse)(nil),         // 13: splay.v1.EnrolResponse
-	(*DrainNodeRequest)(nil),      // 14: splay.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),     // 15: splay.v1.DrainNodeResponse
-	(*RevokeNodeRequest)(nil),     // 16: splay.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil),    // 17: splay.v1.RevokeNodeResponse
-	(*RemoveNodeRequest)(nil),     // 18: splay.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 19: splay.v1.RemoveNodeResponse
-	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
-	(Consistency)(0),              // 21: splay.v1.Consistency
-	(*Freshness)(nil),             // 22: splay.v1.Freshness
+	(*NodeCounts)(nil),            // 10: splay.v1.NodeCounts
+	(*GetNodeRequest)(nil),        // 11: splay.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),       // 12: splay.v1.GetNodeResponse
+	(*Card)(nil),                  // 13: splay.v1.Card
+	(*NodeJob)(nil),               // 14: splay.v1.NodeJob
+	(*ListGrantsRequest)(nil),     // 15: splay.v1.ListGrantsRequest
+	(*ListGrantsResponse)(nil),    // 16: splay.v1.ListGrantsResponse
+	(*EnrolRequest)(nil),          // 17: splay.v1.EnrolRequest
+	(*EnrolResponse)(nil),         // 18: splay.v1.EnrolResponse
+	(*DrainNodeRequest)(nil),      // 19: splay.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),     // 20: splay.v1.DrainNodeResponse
+	(*RevokeNodeRequest)(nil),     // 21: splay.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),    // 22: splay.v1.RevokeNodeResponse
+	(*RemoveNodeRequest)(nil),     // 23: splay.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 24: splay.v1.RemoveNodeResponse
+	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
+	(Consistency)(0),              // 26: splay.v1.Consistency
+	(*Freshness)(nil),             // 27: splay.v1.Freshness
+	(*LimitStatus)(nil),           // 28: splay.v1.LimitStatus
 }
 var file_splay_v1_node_proto_depIdxs = []int32{
 	3,  // 0: splay.v1.Node.hardware:type_name -> splay.v1.Hardware
 	0,  // 1: splay.v1.Node.state:type_name -> splay.v1.NodeState
-	20, // 2: splay.v1.Node.aside_until:type_name -> google.protobuf.Timestamp
+	25, // 2: splay.v1.Node.aside_until:type_name -> google.protobuf.Timestamp
 	1,  // 3: splay.v1.Node.mode:type_name -> splay.v1.NodeMode
 	6,  // 4: splay.v1.Node.containment:type_name -> splay.v1.Containment
 	5,  // 5: splay.v1.Node.resources:type_name -> splay.v1.Resources
 	5,  // 6: splay.v1.Node.free_resources:type_name -> splay.v1.Resources
 	2,  // 7: splay.v1.Node.meter:type_name -> splay.v1.MeterState
-	21, // 8: splay.v1.ListNodesRequest.consistency:type_name -> splay.v1.Consistency
-	22, // 9: splay.v1.ListNodesResponse.freshness:type_name -> splay.v1.Freshness
-	4,  // 10: splay.v1.ListNodesResponse.nodes:type_name -> splay.v1.Node
-	21, // 11: splay.v1.ListGrantsRequest.consistency:type_name -> splay.v1.Consistency
-	22, // 12: splay.v1.ListGrantsResponse.freshness:type_name -> splay.v1.Freshness
-	7,  // 13: splay.v1.ListGrantsResponse.grants:type_name -> splay.v1.Grant
-	3,  // 14: splay.v1.EnrolRequest.hardware:type_name -> splay.v1.Hardware
-	1,  // 15: splay.v1.EnrolRequest.mode:type_name -> splay.v1.NodeMode
-	6,  // 16: splay.v1.EnrolRequest.containment:type_name -> splay.v1.Containment
-	5,  // 17: splay.v1.EnrolRequest.resources:type_name -> splay.v1.Resources
-	6,  // 18: splay.v1.EnrolResponse.containment:type_name -> splay.v1.Containment
-	5,  // 19: splay.v1.EnrolResponse.resources:type_name -> splay.v1.Resources
-	4,  // 20: splay.v1.DrainNodeResponse.node:type_name -> splay.v1.Node
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	7,  // 8: splay.v1.Node.grant:type_name -> splay.v1.Grant
+	26, // 9: splay.v1.ListNodesRequest.consistency:type_name -> splay.v1.Consistency
+	0,  // 10: splay.v1.ListNodesRequest.states:type_name -> splay.v1.NodeState
+	27, // 11: splay.v1.ListNodesResponse.freshness:type_name -> splay.v1.Freshness
+	4,  // 12: splay.v1.ListNodesResponse.nodes:type_name -> splay.v1.Node
+	10, // 13: splay.v1.ListNodesResponse.counts:type_name -> splay.v1.NodeCounts
+	26, // 14: splay.v1.GetNodeRequest.consistency:type_name -> splay.v1.Consistency
+	27, // 15: splay.v1.GetNodeResponse.freshness:type_name -> splay.v1.Freshness
+	4,  // 16: splay.v1.GetNodeResponse.node:type_name -> splay.v1.Node
+	13, // 17: splay.v1.GetNodeResponse.cards:type_name -> splay.v1.Card
+	14, // 18: splay.v1.GetNodeResponse.jobs:type_name -> splay.v1.NodeJob
+	28, // 19: splay.v1.GetNodeResponse.limits:type_name -> splay.v1.LimitStatus
+	26, // 20: splay.v1.ListGrantsRequest.consistency:type_name -> splay.v1.Consistency
+	27, // 21: splay.v1.ListGrantsResponse.freshness:type_name -> splay.v1.Freshness
+	7,  // 22: splay.v1.ListGrantsResponse.grants:type_name -> splay.v1.Grant
+	3,  // 23: splay.v1.EnrolRequest.hardware:type_name -> splay.v1.Hardware
+	1,  // 24: splay.v1.EnrolRequest.mode:type_name -> splay.v1.NodeMode
+	6,  // 25: splay.v1.EnrolRequest.containment:type_name -> splay.v1.Containment
+	5,  // 26: splay.v1.EnrolRequest.resources:type_name -> splay.v1.Resources
+	6,  // 27: splay.v1.EnrolResponse.containment:type_name -> splay.v1.Containment
+	5,  // 28: splay.v1.EnrolResponse.resources:type_name -> splay.v1.Resources
+	4,  // 29: splay.v1.DrainNodeResponse.node:type_name -> splay.v1.Node
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_node_proto_init() }
@@ -1984,14 +2535,16 @@ func file_splay_v1_node_proto_init() {
 		return
 	}
 	file_splay_v1_common_proto_init()
+	file_splay_v1_wiring_proto_init()
 	file_splay_v1_node_proto_msgTypes[4].OneofWrappers = []any{}
+	file_splay_v1_node_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_node_proto_rawDesc), len(file_splay_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -57,6 +57,8 @@ const (
 	SplayGetRoomProcedure = "/splay.v1.Splay/GetRoom"
 	// SplayListNodesProcedure is the procedure name of the Splay's ListNodes RPC.
 	SplayListNodesProcedure = "/splay.v1.Splay/ListNodes"
+	// SplayGetNodeProcedure is the procedure name of the Splay's GetNode RPC.
+	SplayGetNodeProcedure = "/splay.v1.Splay/GetNode"
 	// SplayListGrantsProcedure is the procedure name of the Splay's ListGrants RPC.
 	SplayListGrantsProcedure = "/splay.v1.Splay/ListGrants"
 	// SplayEnrolProcedure is the procedure name of the Splay's Enrol RPC.
@@ -273,6 +275,14 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ListNodes"),
 			Procedure:        SplayListNodesProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	splayGetNodeSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("GetNode"),
+			Procedure:        SplayGetNodeProcedure,
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
@@ -630,6 +640,8 @@ type SplayClient interface {
 	GetRoom(context.Context, *GetRoomRequest) (*GetRoomResponse, error)
 	// ListNodes pages through the nodes.
 	ListNodes(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
+	// GetNode returns one node, with its accelerators, its jobs and the limits above it.
+	GetNode(context.Context, *GetNodeRequest) (*GetNodeResponse, error)
 	// ListGrants pages through the nodes' power grants.
 	ListGrants(context.Context, *ListGrantsRequest) (*ListGrantsResponse, error)
 	// Enrol adds a node, reserves its floor and returns its credential.
@@ -780,6 +792,8 @@ type SplayHandler interface {
 	GetRoom(context.Context, *GetRoomRequest) (*GetRoomResponse, error)
 	// ListNodes pages through the nodes.
 	ListNodes(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
+	// GetNode returns one node, with its accelerators, its jobs and the limits above it.
+	GetNode(context.Context, *GetNodeRequest) (*GetNodeResponse, error)
 	// ListGrants pages through the nodes' power grants.
 	ListGrants(context.Context, *ListGrantsRequest) (*ListGrantsResponse, error)
 	// Enrol adds a node, reserves its floor and returns its credential.
@@ -889,6 +903,7 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayReserveSpec(), Handler: adapter.reserve},
 		connect.Method{Spec: splayGetRoomSpec(), Handler: adapter.getRoom},
 		connect.Method{Spec: splayListNodesSpec(), Handler: adapter.listNodes},
+		connect.Method{Spec: splayGetNodeSpec(), Handler: adapter.getNode},
 		connect.Method{Spec: splayListGrantsSpec(), Handler: adapter.listGrants},
 		connect.Method{Spec: splayEnrolSpec(), Handler: adapter.enrol},
 		connect.Method{Spec: splayDrainNodeSpec(), Handler: adapter.drainNode},
@@ -1019,6 +1034,10 @@ func (UnimplementedSplayHandler) GetRoom(context.Context, *GetRoomRequest) (*Get
 
 func (UnimplementedSplayHandler) ListNodes(context.Context, *ListNodesRequest) (*ListNodesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ListNodes is not implemented")
+}
+
+func (UnimplementedSplayHandler) GetNode(context.Context, *GetNodeRequest) (*GetNodeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetNode is not implemented")
 }
 
 func (UnimplementedSplayHandler) ListGrants(context.Context, *ListGrantsRequest) (*ListGrantsResponse, error) {
@@ -1328,6 +1347,14 @@ func (c *splayClient) GetRoom(ctx context.Context, req *GetRoomRequest) (*GetRoo
 func (c *splayClient) ListNodes(ctx context.Context, req *ListNodesRequest) (*ListNodesResponse, error) {
 	var res ListNodesResponse
 	if err := c.client.CallUnary(ctx, splayListNodesSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) GetNode(ctx context.Context, req *GetNodeRequest) (*GetNodeResponse, error) {
+	var res GetNodeResponse
+	if err := c.client.CallUnary(ctx, splayGetNodeSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1877,6 +1904,18 @@ func (h splayHandler) listNodes(ctx context.Context, _ connect.Spec, stream conn
 		return err
 	}
 	res, err := h.svc.ListNodes(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) getNode(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req GetNodeRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetNode(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -207,11 +207,31 @@ ListNodesRequest = TypedDict("ListNodesRequest", {
     "page_token": "str",
     "probe": "bool",
     "out_of_service": "bool",
+    "search": "str",
+    "states": "List[str]",
+    "feeder": "int",
+    "limit": "str",
+    "count": "bool",
 }, total=False)
 ListNodesResponse = TypedDict("ListNodesResponse", {
     "freshness": "Freshness",
     "nodes": "List[Node]",
     "next_page_token": "str",
+    "counts": "NodeCounts",
+}, total=False)
+GetNodeRequest = TypedDict("GetNodeRequest", {
+    "consistency": "str",
+    "node": "str",
+}, total=False)
+GetNodeResponse = TypedDict("GetNodeResponse", {
+    "freshness": "Freshness",
+    "node": "Node",
+    "cards": "List[Card]",
+    "jobs": "List[NodeJob]",
+    "limits": "List[LimitStatus]",
+    "ceiling_w": "float",
+    "feeder_cap_w": "float",
+    "site_cap_w": "float",
 }, total=False)
 ListGrantsRequest = TypedDict("ListGrantsRequest", {
     "consistency": "str",
@@ -788,6 +808,46 @@ Node = TypedDict("Node", {
     "free_resources": "Resources",
     "meter": "str",
     "unused_base_w": "float",
+    "rack": "str",
+    "grant": "Grant",
+}, total=False)
+NodeCounts = TypedDict("NodeCounts", {
+    "ready": "int",
+    "draining": "int",
+    "down": "int",
+    "revoked": "int",
+    "unknown": "int",
+}, total=False)
+Card = TypedDict("Card", {
+    "job": "int",
+    "out_of_service": "bool",
+    "doubtful": "bool",
+    "bad_sensor": "bool",
+    "bad_limit": "bool",
+    "imposed_limit_w": "float",
+}, total=False)
+NodeJob = TypedDict("NodeJob", {
+    "id": "int",
+    "name": "str",
+    "user": "str",
+    "rank": "int",
+    "nodes": "int",
+    "gpus": "List[int]",
+    "stopping": "bool",
+}, total=False)
+LimitStatus = TypedDict("LimitStatus", {
+    "name": "str",
+    "supply": "Supply",
+    "depth": "int",
+    "nodes": "int",
+    "cap_w": "float",
+    "in_force_w": "float",
+    "draw_w": "float",
+    "granted_w": "float",
+    "binding": "float",
+    "level": "float",
+    "down": "bool",
+    "meter": "MeterStatus",
 }, total=False)
 Grant = TypedDict("Grant", {
     "node": "int",
@@ -1015,20 +1075,6 @@ RackStatus = TypedDict("RackStatus", {
     "listed": "int",
     "enrolled": "int",
 }, total=False)
-LimitStatus = TypedDict("LimitStatus", {
-    "name": "str",
-    "supply": "Supply",
-    "depth": "int",
-    "nodes": "int",
-    "cap_w": "float",
-    "in_force_w": "float",
-    "draw_w": "float",
-    "granted_w": "float",
-    "binding": "float",
-    "level": "float",
-    "down": "bool",
-    "meter": "MeterStatus",
-}, total=False)
 MeterReading = TypedDict("MeterReading", {
     "limit": "str",
     "watts": "float",
@@ -1114,17 +1160,6 @@ Pool = TypedDict("Pool", {
     "feeder": "int",
     "shadow": "bool",
 }, total=False)
-Margin = TypedDict("Margin", {
-    "limit": "GridLimit",
-    "budget": "bool",
-    "measured_w": "float",
-    "at_most_w": "float",
-}, total=False)
-Line = TypedDict("Line", {
-    "period_s": "float",
-    "amplitude_w": "float",
-    "chance_w": "float",
-}, total=False)
 Supply = TypedDict("Supply", {
     "hard_w": "float",
     "other_w": "float",
@@ -1140,6 +1175,17 @@ MeterStatus = TypedDict("MeterStatus", {
     "reading_w": "float",
     "other_w": "float",
     "stated_w": "float",
+}, total=False)
+Margin = TypedDict("Margin", {
+    "limit": "GridLimit",
+    "budget": "bool",
+    "measured_w": "float",
+    "at_most_w": "float",
+}, total=False)
+Line = TypedDict("Line", {
+    "period_s": "float",
+    "amplitude_w": "float",
+    "chance_w": "float",
 }, total=False)
 LimitLoad = TypedDict("LimitLoad", {
     "name": "str",
@@ -1331,8 +1377,21 @@ class Calls(abc.ABC):
         page_token: str | None = None,
         probe: bool | None = None,
         out_of_service: bool | None = None,
+        search: str | None = None,
+        states: List[str] | None = None,
+        feeder: int | None = None,
+        limit: str | None = None,
+        count: bool | None = None,
     ) -> ListNodesResponse:
-        return self._call("ListNodes", ListNodesResponse, False, {"consistency": consistency, "node": node, "page_size": page_size, "page_token": page_token, "probe": probe, "out_of_service": out_of_service})
+        return self._call("ListNodes", ListNodesResponse, False, {"consistency": consistency, "node": node, "page_size": page_size, "page_token": page_token, "probe": probe, "out_of_service": out_of_service, "search": search, "states": states, "feeder": feeder, "limit": limit, "count": count})
+
+    def get_node(
+        self,
+        *,
+        consistency: str | None = None,
+        node: str | None = None,
+    ) -> GetNodeResponse:
+        return self._call("GetNode", GetNodeResponse, False, {"consistency": consistency, "node": node})
 
     def list_grants(
         self,

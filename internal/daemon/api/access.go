@@ -42,6 +42,7 @@ var allowed = map[string][]auth.Role{
 	pb.SplayListQuotasProcedure:     viewers,
 	pb.SplayListEnergyProcedure:     viewers,
 	pb.SplayListNodesProcedure:      viewers,
+	pb.SplayGetNodeProcedure:        viewers,
 	pb.SplayListGrantsProcedure:     viewers,
 	pb.SplayGetRoomProcedure:        viewers,
 	pb.SplayGetCoherenceProcedure:   viewers,

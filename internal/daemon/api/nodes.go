@@ -33,31 +33,33 @@ type nodePage interface {
 	GetConsistency() pb.Consistency
 }
 
-func (s *service) pageOfNodes(ctx context.Context, q nodePage) (v view, nodes []*state.Node, next string, err error) {
+// candidateNodes returns the node that a request names, or else all after some id.
+func (s *service) candidateNodes(ctx context.Context, q nodePage, after site.NodeID) (view, iter.Seq[*state.Node], error) {
 	if q.GetNode() != "" {
 		v, node, err := s.node(ctx, q.GetConsistency(), q.GetNode())
-		return v, []*state.Node{node}, "", err
+		return v, slices.Values([]*state.Node{node}), err
 	}
+	v, err := s.read(ctx, q.GetConsistency())
+	if err != nil {
+		return v, nil, err
+	}
+	return v, v.State.Nodes(after), nil
+}
+
+func (s *service) pageOfNodes(ctx context.Context, q nodePage) (v view, nodes []*state.Node, next string, err error) {
 	after, err := pageAfter[site.NodeID](q)
 	if err != nil {
 		return v, nil, "", err
 	}
-	if v, err = s.read(ctx, q.GetConsistency()); err != nil {
+	v, rows, err := s.candidateNodes(ctx, q, after)
+	if err != nil {
 		return v, nil, "", err
 	}
-	rows := v.State.Nodes(after)
-	if list, ok := q.(*pb.ListNodesRequest); ok && list.GetOutOfService() {
-		rows = withBadCards(rows)
-	}
-	nodes, next = page(q, rows, func(node *state.Node) string { return fmt.Sprint(node.ID) })
+	nodes, next = page(q, rows, nodeToken)
 	return v, nodes, next, nil
 }
 
-func withBadCards(nodes iter.Seq[*state.Node]) iter.Seq[*state.Node] {
-	return func(yield func(*state.Node) bool) {
-		nodes(func(node *state.Node) bool { return node.OutOfService == 0 || yield(node) })
-	}
-}
+func nodeToken(node *state.Node) string { return fmt.Sprint(node.ID) }
 
 // node finds a node by name or number. No name is a number.
 func (s *service) node(ctx context.Context, consistency pb.Consistency, name string) (view, *state.Node, error) {
@@ -73,46 +75,6 @@ func (s *service) node(ctx context.Context, consistency pb.Consistency, name str
 		return v, nil, v.missing("node %.128q", name)
 	}
 	return v, node, nil
-}
-
-func (s *service) ListNodes(ctx context.Context, q *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
-	if response, ok := fromLeader(ctx, s, pb.SplayClient.ListNodes, q); ok {
-		return response, nil
-	}
-	v, nodes, next, err := s.pageOfNodes(ctx, q)
-	if err != nil {
-		return nil, err
-	}
-	heard, err := lookAfterRollCall(ctx, s, func(_ mono.Time, c *controller.Controller) []bool {
-		if !c.Leading() {
-			return nil
-		}
-		return each(nodes, func(node *state.Node) bool { return c.Alive(node.ID) })
-	})
-	response := &pb.ListNodesResponse{Freshness: v.freshness, Nodes: each(nodes, nodeOf), NextPageToken: next}
-	for i, m := range response.GetNodes() {
-		if m.GetResources() != nil {
-			m.FreeResources = translate.FreeResourcesMessage(v.State.Unrequested(nodes[i]))
-		}
-	}
-	for i, node := range response.GetNodes() {
-		switch {
-		case nodes[i].Revoked:
-		case heard != nil && !heard[i]:
-			node.State = pb.NodeState_NODE_STATE_DOWN
-		case heard != nil && !nodes[i].Drained:
-			node.State = pb.NodeState_NODE_STATE_READY
-		}
-	}
-	if err != nil || !q.GetProbe() {
-		return response, err
-	}
-	words, err := s.grants(ctx, nodes, true)
-	for i, grant := range words.Grants {
-		response.Nodes[i].Version = grant.Version
-		describeMeter(response.GetNodes()[i], grant.Meter)
-	}
-	return response, answer(err)
 }
 
 // grants asks the Hosts about some nodes.
@@ -162,13 +124,19 @@ func nodeOf(node *state.Node) *pb.Node {
 		m.Jobs = append(m.Jobs, uint64(task.Job))
 	}
 	slices.Sort(m.Jobs)
+	m.State = storedState(node)
+	return m
+}
+
+// storedState is a node's state as far as the replicated state tells it.
+func storedState(node *state.Node) pb.NodeState {
 	switch {
 	case node.Revoked:
-		m.State = pb.NodeState_NODE_STATE_REVOKED
+		return pb.NodeState_NODE_STATE_REVOKED
 	case node.Drained:
-		m.State = pb.NodeState_NODE_STATE_DRAINING
+		return pb.NodeState_NODE_STATE_DRAINING
 	}
-	return m
+	return pb.NodeState_NODE_STATE_UNSPECIFIED
 }
 
 func (s *service) ListGrants(ctx context.Context, q *pb.ListGrantsRequest) (*pb.ListGrantsResponse, error) {
@@ -191,26 +159,30 @@ func (s *service) pageOfGrants(ctx context.Context, q *pb.ListGrantsRequest) (*p
 	}
 	response := &pb.ListGrantsResponse{Freshness: v.freshness, NextPageToken: next}
 	for i, node := range nodes {
-		floor := node.Hardware.NodeFloor()
 		g := allocator.NodeGrant{Stale: true}
 		if i < len(heard.Grants) {
 			g = heard.Grants[i]
 		}
-		grant := &pb.Grant{
-			Node: uint32(node.ID), NodeName: node.Name, Feeder: uint32(node.Feeder), Watts: float64(max(g.Watts, floor)), FloorW: float64(floor),
-			AllocationW: float64(max(g.Allocation, floor)),
-			DrawW:       float64(g.Draw - g.Meter.Unused), Stale: g.Stale, Controller: uint32(g.Server), BadSensors: indexes(g.BadSensors), BadLimits: indexes(g.BadLimits),
-		}
-		if g.Server != 0 {
-			grant.Watts, grant.AgeS = float64(g.Watts), new(g.Age.Seconds()) // an idle node may hold less than its floor
-		}
-		if g.Called > 0 {
-			grant.CalledS = new(g.Called.Seconds())
-		}
-		response.Grants = append(response.Grants, grant)
+		response.Grants = append(response.Grants, grantOf(node, g))
 	}
 	markStale(v.freshness, response.GetGrants())
 	return response, v.State.Book(), nil
+}
+
+func grantOf(node *state.Node, g allocator.NodeGrant) *pb.Grant {
+	floor := node.Hardware.NodeFloor()
+	grant := &pb.Grant{
+		Node: uint32(node.ID), NodeName: node.Name, Feeder: uint32(node.Feeder), Watts: float64(max(g.Watts, floor)), FloorW: float64(floor),
+		AllocationW: float64(max(g.Allocation, floor)),
+		DrawW:       float64(g.Draw - g.Meter.Unused), Stale: g.Stale, Controller: uint32(g.Server), BadSensors: indexes(g.BadSensors), BadLimits: indexes(g.BadLimits),
+	}
+	if g.Server != 0 {
+		grant.Watts, grant.AgeS = float64(g.Watts), new(g.Age.Seconds()) // an idle node may hold less than its floor
+	}
+	if g.Called > 0 {
+		grant.CalledS = new(g.Called.Seconds())
+	}
+	return grant
 }
 
 // markStale makes an answer as old as its oldest stale grant.

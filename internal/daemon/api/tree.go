@@ -32,6 +32,10 @@ func (s *service) readTree(ctx context.Context, consistency pb.Consistency) (*lo
 	if err != nil {
 		return nil, err
 	}
+	return s.treeOf(ctx, v)
+}
+
+func (s *service) treeOf(ctx context.Context, v view) (*loadedTree, error) {
 	news, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) controller.WiringNews { return c.WiringNews() })
 	t := loadTree(v.State, news)
 	t.view = v

@@ -19,6 +19,7 @@ declare namespace pb {
     Reserve: [ReserveRequest, ReserveResponse];
     GetRoom: [GetRoomRequest, GetRoomResponse];
     ListNodes: [ListNodesRequest, ListNodesResponse];
+    GetNode: [GetNodeRequest, GetNodeResponse];
     ListGrants: [ListGrantsRequest, ListGrantsResponse];
     Enrol: [EnrolRequest, EnrolResponse];
     DrainNode: [DrainNodeRequest, DrainNodeResponse];
@@ -95,8 +96,10 @@ declare namespace pb {
   interface ReserveResponse { judgements: Array<Judgement>; reservations: Record<string, Reservation>; silent: Array<string>; short: boolean; shed: Array<string>; unadmitted: Array<string>; }
   interface GetRoomRequest { nodes: boolean; }
   interface GetRoomResponse { freshness?: Freshness; gpus: number; powerable_gpus: number; used_gpus: number; nodes: Array<NodeRoom>; spare_w: number; feeder_spare_w: Record<string, number>; }
-  interface ListNodesRequest { consistency: string; node: string; page_size: number; page_token: string; probe: boolean; out_of_service: boolean; }
-  interface ListNodesResponse { freshness?: Freshness; nodes: Array<Node>; next_page_token: string; }
+  interface ListNodesRequest { consistency: string; node: string; page_size: number; page_token: string; probe: boolean; out_of_service: boolean; search: string; states: Array<string>; feeder?: number; limit: string; count: boolean; }
+  interface ListNodesResponse { freshness?: Freshness; nodes: Array<Node>; next_page_token: string; counts?: NodeCounts; }
+  interface GetNodeRequest { consistency: string; node: string; }
+  interface GetNodeResponse { freshness?: Freshness; node?: Node; cards: Array<Card>; jobs: Array<NodeJob>; limits: Array<LimitStatus>; ceiling_w: number; feeder_cap_w: number; site_cap_w: number; }
   interface ListGrantsRequest { consistency: string; node: string; page_size: number; page_token: string; }
   interface ListGrantsResponse { freshness?: Freshness; grants: Array<Grant>; next_page_token: string; }
   interface EnrolRequest { name: string; address: string; feeder: number; hardware?: Hardware; secret: string; out_of_service: Array<number>; floored: Array<number>; doubtful: Array<number>; foreign_gpus: number; model: string; mode: string; settled_in: string; by_command: boolean; lent: boolean; certified: boolean; ungoverned_peak_w: number; containment?: Containment; imposed_limit_w: number; imposed_on: Array<number>; resources?: Resources; resumes: string; }
@@ -199,7 +202,11 @@ declare namespace pb {
   interface Judgement { verdict: string; feeder?: number; }
   interface Reservation { gpus: number; pending_gpus: number; pool?: Pool; }
   interface NodeRoom { name: string; shadow: boolean; silent: boolean; gangs: Record<string, number>; feeder: number; gpus: number; least_w: number; }
-  interface Node { id: number; name: string; address: string; feeder: number; hardware?: Hardware; state: string; reason: string; free_gpus: number; jobs: Array<string>; floor_w: number; out_of_service: Array<number>; model: string; aside_until?: string; mode: string; version: string; containment?: Containment; resources?: Resources; free_resources?: Resources; meter: string; unused_base_w: number; }
+  interface Node { id: number; name: string; address: string; feeder: number; hardware?: Hardware; state: string; reason: string; free_gpus: number; jobs: Array<string>; floor_w: number; out_of_service: Array<number>; model: string; aside_until?: string; mode: string; version: string; containment?: Containment; resources?: Resources; free_resources?: Resources; meter: string; unused_base_w: number; rack: string; grant?: Grant; }
+  interface NodeCounts { ready: number; draining: number; down: number; revoked: number; unknown: number; }
+  interface Card { job: string; out_of_service: boolean; doubtful: boolean; bad_sensor: boolean; bad_limit: boolean; imposed_limit_w: number; }
+  interface NodeJob { id: string; name: string; user: string; rank: number; nodes: number; gpus: Array<number>; stopping: boolean; }
+  interface LimitStatus { name: string; supply?: Supply; depth: number; nodes: number; cap_w: number; in_force_w: number; draw_w?: number; granted_w?: number; binding: number; level: number; down: boolean; meter?: MeterStatus; }
   interface Grant { node: number; node_name: string; feeder: number; watts: number; floor_w: number; draw_w: number; stale: boolean; age_s?: number; controller: number; bad_sensors: Array<number>; bad_limits: Array<number>; called_s?: number; allocation_w: number; }
   interface Hardware { gpus: number; base_w: number; peak_w: number; floor_w: number; idle_w: number; overshoot: number; actuation_ms: number; sensor_lag_ms: number; sensor_average_ms: number; sensor_noise: number; sensor_error: number; ballast: boolean; node_idle_w: number; }
   interface Containment { cgroup: boolean; pids: boolean; cpu: boolean; systemd: boolean; }
@@ -223,7 +230,6 @@ declare namespace pb {
   interface NamedLimit { name: string; supply?: Supply; }
   interface Loss { limits: Array<string>; }
   interface RackStatus { rack?: Rack; listed: number; enrolled: number; }
-  interface LimitStatus { name: string; supply?: Supply; depth: number; nodes: number; cap_w: number; in_force_w: number; draw_w?: number; granted_w?: number; binding: number; level: number; down: boolean; meter?: MeterStatus; }
   interface MeterReading { limit: string; watts: number; age_s: number; }
   interface LossOutcome { loss?: Loss; stated: boolean; dark_nodes: number; limits: Array<LimitLoad>; }
   interface CapChange { at?: string; by: string; feeder?: number; from_w: number; to_w: number; reason: string; surge?: Surge; }
@@ -236,10 +242,10 @@ declare namespace pb {
   interface Simulated { period_s: number; duty: number; work_s: number; }
   interface Slowdown { total_s: number; caps_s: number; swing_s: number; offsets_s: number; outages_s: number; other_s: number; }
   interface Pool { feeder: number; shadow: boolean; }
-  interface Margin { limit?: GridLimit; budget: boolean; measured_w?: number; at_most_w: number; }
-  interface Line { period_s: number; amplitude_w: number; chance_w: number; }
   interface Supply { hard_w: number; other_w: number; surge?: Surge; overload?: Surge; from: string; cords: Array<Cord>; meter_s: number; other_least_w: number; }
   interface MeterStatus { standing: string; reading_w?: number; other_w: number; stated_w: number; }
+  interface Margin { limit?: GridLimit; budget: boolean; measured_w?: number; at_most_w: number; }
+  interface Line { period_s: number; amplitude_w: number; chance_w: number; }
   interface LimitLoad { name: string; cap_w: number; overload?: Surge; draw_w?: number; at_once_w: number; settled_w: number; floors_w: number; }
   interface Cord { to: string; weight: number; }
 }

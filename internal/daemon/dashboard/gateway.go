@@ -57,6 +57,7 @@ func Open(cluster pb.SplayClient, port int) (*Gateway, error) {
 		pb.SplayStallProcedure:           relay(cluster.Stall),
 		pb.SplayGetWiringProcedure:       relay(cluster.GetWiring),
 		pb.SplayListNodesProcedure:       relay(cluster.ListNodes),
+		pb.SplayGetNodeProcedure:         relay(cluster.GetNode),
 	} {
 		mux.Handle("POST "+procedure, call.behind(key))
 	}

@@ -450,5 +450,6 @@ func TestTheTopOfThePageSaysWhatNeedsAnOperator(t *testing.T) {
 	}
 	p.see("#attention", "rack7-n3: GPUs 2, 5")
 	p.see("#tiles", "8 of 40 GPUs have none")
-	p.count("#attention li", 1)
+	p.see("#attention", "1 node is downrack7-n3") // it has no agent
+	p.count("#attention li", 2)
 }

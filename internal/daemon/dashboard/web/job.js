@@ -4,7 +4,7 @@ import { call, Failure, Feed } from "./api.js";
 import { html, show } from "./dom.js";
 import { count, energy, percent, seconds, several, stateOf, watts } from "./format.js";
 import { duration, stateTag } from "./jobs.js";
-import { empty, markStale, meter, table, tile, usersText } from "./parts.js";
+import { empty, markStale, meter, nodeLink, table, tile, usersText } from "./parts.js";
 import { Plot } from "./plot.js";
 
 const mostRanks = 256;
@@ -70,7 +70,7 @@ export function jobPage(id) {
     show(
       "job-head",
       html("h2", {}, `Job ${job.id}`, usersText(job.spec?.name), stateTag(job)),
-      html("p", { id: "why" }, job.reason || (unhindered ? "nothing holds it back" : "")),
+      html("p", { id: "why", class: "why" }, job.reason || (unhindered ? "nothing holds it back" : "")),
     );
     show(
       "job-tiles",
@@ -112,11 +112,11 @@ export function jobPage(id) {
         ? empty("It has no nodes")
         : table(placement.slice(0, mostRanks), [
             ["Rank", (p) => p.rank],
-            ["Node", (p) => usersText(p.node_name)],
+            ["Node", (p) => nodeLink(p.node_name)],
             ["GPUs", (p) => p.gpus.join(" "), "wide"],
           ]),
       placement.length > mostRanks && empty(`and ${several(placement.length - mostRanks, "more node")}`),
     );
   }
-  return { id: "job", title: `Job ${id}`, main: feed, others: [], draw };
+  return { id: "job", section: "#/jobs", title: `Job ${id}`, main: feed, others: [], draw };
 }

@@ -3,7 +3,7 @@
 import { call, Feed } from "./api.js";
 import { html, input, show } from "./dom.js";
 import { between, count, energy, stateOf } from "./format.js";
-import { empty, jobLink, markStale, table, tag, usersText } from "./parts.js";
+import { empty, jobLink, markStale, pager, table, tag, usersText } from "./parts.js";
 
 const rows = 50;
 /** How many pages of users are searched for a name in another case. */
@@ -97,13 +97,8 @@ export function jobsPage(query) {
             ],
             (job) => job.id,
           ),
-      html(
-        "nav",
-        { "aria-label": "Pages of jobs" },
-        html("a", { href: listLink({}), hidden: request.page_token === "" }, "First page"),
-        after !== "" && html("a", { href: listLink({ after }), rel: "next" }, `Next ${rows}`),
-      ),
+      pager("", request.page_token, after, (token) => listLink(token ? { after: token } : {})),
     );
   }
-  return { id: "jobs", title: "Jobs", main: list, others: [], draw };
+  return { id: "jobs", section: "#/jobs", title: "Jobs", main: list, others: [], draw };
 }

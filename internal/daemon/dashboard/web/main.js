@@ -5,6 +5,8 @@ import { byId, input, show } from "./dom.js";
 import { span } from "./format.js";
 import { jobPage } from "./job.js";
 import { jobsPage, listLink, typedUser } from "./jobs.js";
+import { nodePage } from "./node.js";
+import { nodesPage, typedNodesLink } from "./nodes.js";
 import { tag } from "./parts.js";
 import { leavePlace, restorePlace } from "./place.js";
 import { forget, keep, leave, share, token, viaGateway } from "./session.js";
@@ -13,7 +15,9 @@ import { sitePage } from "./site.js";
 /**
  * @typedef {object} Page
  * @property {string} id of its element
+ * @property {string} [section] the link of the header that it lies under
  * @property {string} title
+ * @property {boolean} [hasControls] it is shown without an answer too, so that a request can be put right
  * @property {Feed<{freshness?: pb.Freshness, demo?: boolean}>} main the feed without which it is empty
  * @property {Feed<unknown>[]} others
  * @property {() => void} draw
@@ -24,6 +28,8 @@ const redrawMs = 1000;
 const complaintMs = 8000;
 const playedMs = 6000;
 const lingerS = 0.5;
+/** The codes with which a controller that was reached declines a sound request. */
+const refusals = ["resource_exhausted", "failed_precondition", "unimplemented"];
 
 /** Unset while nobody is signed in. @type {Page | undefined} */
 let page;
@@ -41,6 +47,8 @@ function pageAt(address) {
   const [path, query] = address.split("?");
   if (path.startsWith("#/job/")) return jobPage(path.slice("#/job/".length));
   if (path === "#/jobs") return jobsPage(new URLSearchParams(query));
+  if (path.startsWith("#/node/")) return nodePage(path.slice("#/node/".length));
+  if (path === "#/nodes") return nodesPage(new URLSearchParams(query));
   if (path === "" || path === "#/") return sitePage();
   const missing = new Failure("not_found", `there is no page at ${path.slice(0, 40)}`);
   return { id: "", title: "No such page", main: new Feed(60, () => Promise.reject(missing)), others: [], draw() {} };
@@ -59,7 +67,7 @@ function route() {
 
   document.title = `${page?.title ?? "Sign in"} · splay`;
   for (const link of document.querySelectorAll("header nav a")) {
-    link.ariaCurrent = page && (link.getAttribute("href") === "#/") === (page.id === "site") ? "page" : null;
+    link.ariaCurrent = link.getAttribute("href") === page?.section ? "page" : null;
   }
   poll();
   redraw();
@@ -89,8 +97,9 @@ function poll() {
 function condition({ value, failure, age }) {
   if (failure?.code === "not_found" || failure?.code === "invalid_argument")
     return [tag("live", "good"), `Cannot show this: ${failure.message}.`];
+  const left = value ? ` What is shown is ${span(age)} old.` : "";
+  if (failure && refusals.includes(failure.code)) return [tag("refused", "bad"), `Refused: ${failure.message}.${left} Trying again.`];
   if (failure || age > staleAfter) {
-    const left = value ? ` What is shown is ${span(age)} old.` : "";
     return [tag("no connection", "bad"), `No connection: ${failure?.message ?? "no answer yet"}.${left} Trying again.`];
   }
   if (!value?.freshness?.stale) return [value ? tag("live", "good") : tag("connecting"), ""];
@@ -108,7 +117,7 @@ function redraw() {
     drawing = false;
     // The last page stays for a moment, and keeps the focus. After that it would pass for this one.
     if (page && !page.main.value && !page.main.failure && page.main.age < lingerS) return;
-    const visible = page ? page.main.value && page.id : "login";
+    const visible = page ? (page.main.value || page.hasControls) && page.id : "login";
     for (const main of document.querySelectorAll("main")) main.hidden = main.id !== visible;
     const [word, sentence] = page ? condition(page.main) : [undefined, ""];
     show("link", word);
@@ -172,6 +181,7 @@ onSubmit("login-form", () => {
 });
 onSubmit("user-form", () => location.assign(listLink({ user: typedUser() })));
 onSubmit("job-form", () => location.assign(`#/job/${input("job-id").value}`));
+onSubmit("nodes-form", () => location.assign(typedNodesLink()));
 onPlay("lock", "Lock", "Thrown: watch the draw", "thrown into step");
 onPlay("stall", "Stall", "Stalled for 20 s", "stalled");
 byId("theme").addEventListener("click", switchTheme);

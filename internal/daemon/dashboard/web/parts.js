@@ -74,5 +74,27 @@ export const table = (rows, columns, key) =>
 /** Text that a user chose. It cannot reorder its neighbours or crowd them out. @type {(text?: string) => Element} */
 export const usersText = (text) => html("bdi", { title: text }, text);
 
-/** @type {(job: pb.Job) => Element} */
+/** @type {(job: {id: string}) => Element} */
 export const jobLink = (job) => html("a", { href: `#/job/${job.id}` }, job.id);
+
+/** @type {(name: string) => Element} */
+export const nodeLink = (name) => html("a", { href: `#/node/${encodeURIComponent(name)}` }, usersText(name));
+
+/** Stands in for an answer that has not come. @type {(feed: {failure?: Error}) => Element} */
+export const pending = ({ failure }) => empty(failure ? `Not available: ${failure.message}` : "Loading…");
+
+/**
+ * The links beneath one page of a list.
+ * @param {string} summary of the whole list
+ * @param {string} current this page's token
+ * @param {string} next the next one's
+ * @param {(token: string) => string} link
+ */
+export const pager = (summary, current, next, link) =>
+  html(
+    "nav",
+    { class: "pager", "aria-label": "Pages of the list" },
+    summary,
+    html("a", { href: link(""), hidden: current === "" }, "First page"),
+    next !== "" && html("a", { href: link(next), rel: "next" }, "Next page"),
+  );

@@ -6,12 +6,14 @@ import { curtailmentsPanel } from "./curtailments.js";
 import { html, show } from "./dom.js";
 import { between, count, several, watts } from "./format.js";
 import { limitTiles } from "./limits.js";
-import { empty, jobLink, markStale, meter, staleLabel, table, tag, tile, usersText } from "./parts.js";
+import { nodesLink } from "./nodes.js";
+import { empty, jobLink, markStale, meter, nodeLink, staleLabel, table, tag, tile, usersText } from "./parts.js";
 import { needed, showFeeders, showPower } from "./power.js";
 import { wiringPanel } from "./wiring.js";
 
 const queueRows = 20;
 const badNodeRows = 20;
+const namedNodes = 8;
 
 /** Returns a function that reports whether its arguments differ from those of its last call. */
 function changes() {
@@ -138,7 +140,7 @@ const foreignWork = ({ foreign_gpus: held }, stale) =>
 function badCards({ gpus_out_of_service: bad }, list, stale) {
   /** @type {(node: pb.Node) => Element} */
   const entry = ({ name, out_of_service: cards }) =>
-    html("li", {}, usersText(name), `: GPU${cards.length > 1 ? "s" : ""} ${cards.join(", ")}`);
+    html("li", {}, nodeLink(name), `: GPU${cards.length > 1 ? "s" : ""} ${cards.join(", ")}`);
   return (
     bad > 0 &&
     warning(
@@ -148,6 +150,25 @@ function badCards({ gpus_out_of_service: bad }, list, stale) {
       html("p", {}, "A GPU that hangs, fails or ignores its limit gets no new job. See ", html("code", {}, "splay nodes"), "."),
     )
   );
+}
+
+/**
+ * Names the first few nodes that are in one state.
+ * @type {(state: "down" | "draining") => {feed: Feed<unknown>, panel: () => Element | false}}
+ */
+function nodesThatAre(state) {
+  const feed = new Feed(2, () => call("ListNodes", { states: [`NODE_STATE_${state.toUpperCase()}`], page_size: namedNodes }));
+  function panel() {
+    const total = feed.value?.counts?.[state] ?? 0;
+    const named = (feed.value?.nodes ?? []).map(({ id, name, reason }) =>
+      html("li", { "data-key": id }, nodeLink(name), reason && `: ${reason}`),
+    );
+    const rest =
+      total > named.length && html("li", {}, html("a", { href: nodesLink({ state }) }, `and ${count(total - named.length)} more`));
+    const title = `${several(total, "node")} ${total === 1 ? "is" : "are"} ${state}`;
+    return total > 0 && warning(title, feed.staleness(feed.value), html("ul", {}, named, rest));
+  }
+  return { feed, panel };
 }
 
 /** @type {() => import("./main.js").Page} */
@@ -160,6 +181,7 @@ export function sitePage() {
     site.value?.gpus_out_of_service ? call("ListNodes", { out_of_service: true, page_size: badNodeRows }) : undefined,
   );
 
+  const [down, draining] = [nodesThatAre("down"), nodesThatAre("draining")];
   const wiring = wiringPanel(site);
   const [powerChanged, coherenceChanged] = [changes(), changes()];
 
@@ -176,6 +198,8 @@ export function sitePage() {
       unready(s, heardAge),
       foreignWork(s, stateAge),
       badCards(s, badNodes.value, stateAge),
+      down.panel(),
+      draining.panel(),
     );
     show(
       "tiles",
@@ -201,5 +225,12 @@ export function sitePage() {
     markStale("feeders-panel", stateAge);
     markStale("queue-panel", queue.staleness(queue.value));
   }
-  return { id: "site", title: "Site", main: site, others: [coherence, controllers, queue, badNodes, wiring.feed], draw };
+  return {
+    id: "site",
+    section: "#/",
+    title: "Site",
+    main: site,
+    others: [coherence, controllers, queue, badNodes, down.feed, draining.feed, wiring.feed],
+    draw,
+  };
 }

@@ -3,6 +3,7 @@
 import { call, Feed } from "./api.js";
 import { byId, html, show } from "./dom.js";
 import { count, percent, several, watts } from "./format.js";
+import { nodesLink } from "./nodes.js";
 import { empty, markStale, meter, table, tag, usersText } from "./parts.js";
 
 const rows = 200;
@@ -13,7 +14,7 @@ const branch = ({ depth, name }) =>
     "span",
     { class: "branch" },
     Array.from({ length: depth }, () => html("i", {})),
-    usersText(name),
+    html("a", { href: nodesLink({ limit: name }) }, usersText(name)),
   );
 
 /** @type {(limit: pb.LimitStatus) => import("./dom.js").Child} */
@@ -29,7 +30,7 @@ const load = ({ cap_w: cap, granted_w: granted = 0, draw_w: draw = 0 }) =>
   cap > 0 && meter(["granted", granted / cap], ["draw", draw / cap]);
 
 /** @type {(limits: pb.LimitStatus[]) => Element} */
-const tree = (limits) =>
+export const limitsTable = (limits) =>
   table(
     limits,
     [
@@ -57,7 +58,7 @@ export function wiringPanel(site) {
   function draw() {
     byId("wiring-panel").hidden = !site.value?.wiring;
     show("wiring-note", feed.value && note(feed.value));
-    show("wiring", feed.value ? tree(feed.value.limits) : empty(feed.failure?.message ?? ""));
+    show("wiring", feed.value ? limitsTable(feed.value.limits) : empty(feed.failure?.message ?? ""));
     markStale("wiring-panel", feed.staleness(feed.value));
   }
   return { feed, draw };
