@@ -70,7 +70,9 @@ The numbers are those of [the proofs' sections](limits-of-three-u.md).
 
 The designs for silent nodes and failed accelerators were built or measured. One ended its row, two narrowed theirs, and one cost more than its bug. [The swing's](price-of-each-open-swing.md) have an entry of their own.
 
-Those for old disks, credentials and containing tasks are not built, and their rows stay open.
+The row on two clusters with no era ended more cheaply than its design. A node's record already has the hash of the secret that it enrolled with, so its certificate names a number that follows from that, and nothing new is stored.
+
+The other designs for old disks, credentials and containing tasks are not built, and their rows stay open.
 
 - Three would each break a procedure that the last release documents, in the emergency that it is for: `splay cap confirm` after a restore, `trust-disk` with `operator.token`, and a cut with `curl`. Each of those bugs needs a second fault or a thief, and every such site would meet the break.
 - Nodes as witnesses of the controllers' disks, and a key for each machine, are new protocols. Nobody has tried them.

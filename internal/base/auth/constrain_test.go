@@ -34,9 +34,13 @@ func TestTheKeyCannotPoseAsAWebsite(t *testing.T) {
 	}
 }
 
-// Both nodes have the id 5 and no era, so the key gives them the same names.
+// Both nodes have the id 5 and no era, and differ only in the secrets that they enrolled with.
 func TestNodesOfTwoClustersWithNoEraAreToldApart(t *testing.T) {
 	c := must(New())
-	_, err := handshake(t, must(must(c.Node(5, 0)).Server()), must(c.Controller(1)).NodeClient(5, 0))
-	openbug.Expect(t, "a node of no era can pose as its namesake in another cluster", err == nil, "its certificate is taken")
+	client := must(c.Controller(1)).NodeClient(5, CertifiedEra(0, "ours"))
+	for certified, want := range map[uint64]bool{CertifiedEra(0, "ours"): true, CertifiedEra(0, "theirs"): false, 0: false} {
+		if _, err := handshake(t, must(must(c.CertifiedNode(5, 0, certified)).Server()), client); (err == nil) != want {
+			t.Errorf("a certificate that names era %d: %v", certified, err)
+		}
+	}
 }

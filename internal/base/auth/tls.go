@@ -5,9 +5,11 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/binary"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -89,8 +91,8 @@ func (i *Identity) PeerClient() *tls.Config {
 	return config
 }
 
-// NodeClient configures a controller's connections to one node's server, which must have been
-// enrolled in this era. Era 0 is that of the nodes which 36032d4 or an earlier release enrolled.
+// NodeClient configures a controller's connections to one node's server, whose certificate must
+// name this era: see [CertifiedEra]. With 0, it must name none.
 func (i *Identity) NodeClient(node site.NodeID, era uint64) *tls.Config {
 	config := i.client(nodeName(node, era))
 	if era == 0 { // every era's certificate has that name too
@@ -163,8 +165,23 @@ func (n NodeCredential) Generation() Generation {
 	return roots.generation
 }
 
+// CertifiedEra returns the era that a node's certificate names. A node that 36032d4 or an earlier release enrolled
+// has none. It is given one that follows from the proof of its secret, which no node of another cluster shares.
+func CertifiedEra(era uint64, proof string) uint64 {
+	if era != 0 {
+		return era
+	}
+	sum := sha256.Sum256([]byte(proof))
+	return binary.BigEndian.Uint64(sum[:]) | 1
+}
+
 // Node issues an enrolled node's credential.
 func (c *Cluster) Node(node site.NodeID, era uint64) (NodeCredential, error) {
+	return c.CertifiedNode(node, era, era)
+}
+
+// CertifiedNode is [Cluster.Node] with the certificate naming the node's [CertifiedEra].
+func (c *Cluster) CertifiedNode(node site.NodeID, era, certified uint64) (NodeCredential, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return NodeCredential{}, err
@@ -174,7 +191,7 @@ func (c *Cluster) Node(node site.NodeID, era uint64) (NodeCredential, error) {
 		return NodeCredential{}, err
 	}
 	// It is no client certificate, so it opens neither a peer's port nor another node's.
-	der, err := c.issue(nodeName(node, 0), key.Public(), slices.Compact([]string{nodeName(node, 0), nodeName(node, era)}), x509.ExtKeyUsageServerAuth)
+	der, err := c.issue(nodeName(node, 0), key.Public(), slices.Compact([]string{nodeName(node, 0), nodeName(node, certified)}), x509.ExtKeyUsageServerAuth)
 	if err != nil {
 		return NodeCredential{}, err
 	}
@@ -206,7 +223,7 @@ func (n NodeCredential) Server() (*tls.Config, error) {
 // NamesEra reports whether the node's certificate tells it from the nodes of other eras that have its id.
 func (n NodeCredential) NamesEra() bool {
 	certificate, err := tls.X509KeyPair([]byte(n.Certificate), []byte(n.Certificate))
-	return err == nil && n.Era() != 0 && slices.Contains(certificate.Leaf.DNSNames, nodeName(n.Node, n.Era()))
+	return err == nil && len(certificate.Leaf.DNSNames) > 1
 }
 
 // nodeName has the era in it, since other clusters with this key give out the same ids.

@@ -98,8 +98,11 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 	if r.unsettled {
 		r.machine.renounce()
 	}
-	if issued := translate.Credential(stored); err == nil && e.GetAddress() != "" && issued.Era() != 0 && !stored.GetCertified() {
+	if issued := translate.Credential(stored); err == nil && e.GetAddress() != "" && !stored.GetCertified() {
 		err, r.repeatDue = r.machine.certificate.offer(issued), time.Now().Add(certifyEvery)
+		if !issued.NamesEra() { // Its logs cannot be read from the end of the upgrade until it has a better one.
+			r.repeatDue = time.Now().Add(repeatEvery)
+		}
 	}
 	unresumed := e.GetResumes() > max(stored.GetLastStop(), 1)
 	if err != nil || unresumed || r.unsettled || stored.GetPartial() || stored.GetModel() != e.GetModel() || stored.GetImposedLimitW() != e.GetImposedLimitW() {

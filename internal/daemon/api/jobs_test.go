@@ -1,12 +1,15 @@
 package api_test
 
 import (
+	"context"
+	"crypto/tls"
 	"io/fs"
 	"math"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +21,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/daemon/api"
 	"splay/internal/daemon/nodelog"
+	"splay/internal/daemon/translate"
 	"splay/internal/lab/sim"
 )
 
@@ -141,12 +145,21 @@ func TestLogsComeFromTheNodeAndEndWithTheJob(t *testing.T) {
 		end := min(offset+7, int64(len(output)))
 		return nodelog.Piece{Data: []byte(output[offset:end]), Next: end}, nil
 	}))
-	logs.TLS = must(must(s.Cluster.Node(site.NodeID(node.GetId()), 0)).Server())
+	// At first the address is that of this node's namesake in another cluster with no era.
+	var shown atomic.Pointer[tls.Config]
+	shown.Store(must(must(s.Cluster.Node(site.NodeID(node.GetId()), 0)).Server()))
+	logs.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return shown.Load(), nil }}
 	logs.StartTLS()
 	defer logs.Close()
-	must(s.Client(auth.NodeClaims(site.NodeID(node.GetId()))).Enrol(ctx, &pb.EnrolRequest{
+	enrolled := must(s.Client(auth.NodeClaims(site.NodeID(node.GetId()))).Enrol(ctx, &pb.EnrolRequest{
 		Name: node.GetName(), Feeder: node.GetFeeder(), Hardware: node.GetHardware(), Address: logs.Listener.Addr().String(),
 	}))
+	brief, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if piece, err := ada.ReadLogs(brief, &pb.ReadLogsRequest{Id: id}); err == nil {
+		t.Errorf("the namesake is believed: %q", piece.GetData())
+	}
+	shown.Store(must(translate.Credential(enrolled).Server()))
 
 	var got string
 	request := &pb.ReadLogsRequest{Id: id}

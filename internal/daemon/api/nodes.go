@@ -277,7 +277,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	}) {
 		return nil, connect.Errorf(connect.CodeDeadlineExceeded, "%s is listed, but other nodes have yet to hand back the watts for its floor; ask again", q.GetName())
 	}
-	credential, err := keys.Node(result.Node, result.Era)
+	credential, err := keys.CertifiedNode(result.Node, result.Era, auth.CertifiedEra(result.Era, proof))
 	if err != nil {
 		return nil, err
 	}

@@ -384,7 +384,7 @@ func (s *Site) startAgents(nodes []int, hold bool) error {
 			}
 			start := AgentStart{harness.Agents{First: first, Clock: s.clockOf(Name{Agent, first}), Commands: s.config.Demo, NodeMeter: sc.Site.NodeMeter}, hold}
 			for node := first; node < min(first+s.config.AgentsPerProcess, m.first+m.count); node++ {
-				credential, err := s.cluster.Node(scenario.NodeID(node), 0)
+				credential, err := s.cluster.CertifiedNode(scenario.NodeID(node), 0, auth.CertifiedEra(0, api.Proof(s.secret(node))))
 				if err != nil {
 					return err
 				}
