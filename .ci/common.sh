@@ -31,6 +31,9 @@ step() {
 	running+=("$log")
 }
 
+# lane NUMBER begins a step that has steps of its own, and numbers their logs from there.
+lane() { steps=$1 running=(); }
+
 # finish waits for the steps, and prints the output of those that passed.
 finish() {
 	wait

@@ -2,7 +2,7 @@
 // turn, through the go command's -overlay flag so that no file is touched, and
 // requires the test that the bug names to catch it.
 //
-//	go run ./tools/planted [-run REGEXP] [-- GO-TEST-ARGUMENTS]
+//	go run ./tools/planted [-run REGEXP] [-tests REGEXP] [-p N] [-- GO-TEST-ARGUMENTS]
 //
 // Run it from the repository's root. Arguments after -- replace every bug's own
 // test, which shows what a randomized search finds by itself.
@@ -28,50 +28,62 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 )
 
 func main() {
-	only := flag.String("run", "", "plant only the bugs whose names match this regular expression")
+	names, tests := regexp.MustCompile(""), regexp.MustCompile("")
+	flag.TextVar(names, "run", names, "plant only the bugs whose names match this regular expression")
+	flag.TextVar(tests, "tests", tests, "plant only the bugs whose test matches this one")
+	atOnce := flag.Uint("p", 1, "how many to plant at once; tests that run in real time need a quiet machine")
 	flag.Parse()
-	if err := run(*only, flag.Args()); err != nil {
+	if err := run(names, tests, max(1, int(*atOnce)), flag.Args()); err != nil {
 		fmt.Fprintln(os.Stderr, "planted:", err)
 		os.Exit(1)
 	}
 }
 
-func run(only string, test []string) error {
-	chosen, err := regexp.Compile(only)
-	if err != nil {
-		return err
-	}
+func run(names, tests *regexp.Regexp, atOnce int, test []string) error {
 	bugs, err := load(".")
 	if err != nil {
 		return err
 	}
-	var planted, missed int
+	var planted int
+	var missed atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(atOnce)
 	for _, b := range bugs {
-		if !chosen.MatchString(b.name) {
+		if !names.MatchString(b.name) || !tests.MatchString(strings.Join(b.test, " ")) {
 			continue
 		}
 		if len(test) > 0 {
 			b.test = test
 		}
-		complaint, err := b.plant()
-		if err != nil {
-			return fmt.Errorf("%s: %w", b.name, err)
-		}
-		if planted++; complaint == "" {
-			missed++
-			fmt.Printf("MISSED  %s\n", b.name)
-		} else {
-			fmt.Printf("caught  %-32s %s\n", b.name, complaint)
-		}
+		planted++
+		group.Go(func() error {
+			complaint, err := b.plant()
+			switch {
+			case err != nil:
+				return fmt.Errorf("%s: %w", b.name, err)
+			case complaint == "":
+				missed.Add(1)
+				fmt.Printf("MISSED  %s\n", b.name)
+			default:
+				fmt.Printf("caught  %-32s %s\n", b.name, complaint)
+			}
+			return nil
+		})
 	}
+	err = group.Wait()
 	switch {
+	case err != nil:
+		return err
 	case planted == 0:
 		return errors.New("no bug matches; run this from the repository's root")
-	case missed > 0:
-		return fmt.Errorf("%d of %d bugs were missed", missed, planted)
+	case missed.Load() > 0:
+		return fmt.Errorf("%d of %d bugs were missed", missed.Load(), planted)
 	}
 	fmt.Printf("all %d bugs were caught\n", planted)
 	return nil
