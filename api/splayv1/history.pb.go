@@ -925,9 +925,12 @@ type Finding struct {
 	From *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=from,proto3" json:"from,omitempty"`
 	To   *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=to,proto3" json:"to,omitempty"`
 	// The time that was measured, the part of it over the limit, and the part in which silent nodes may have hidden an excursion.
-	MeasuredS     float64 `protobuf:"fixed64,12,opt,name=measured_s,json=measuredS,proto3" json:"measured_s,omitempty"`
-	OverS         float64 `protobuf:"fixed64,13,opt,name=over_s,json=overS,proto3" json:"over_s,omitempty"`
-	UnprovenS     float64 `protobuf:"fixed64,14,opt,name=unproven_s,json=unprovenS,proto3" json:"unproven_s,omitempty"`
+	MeasuredS float64 `protobuf:"fixed64,12,opt,name=measured_s,json=measuredS,proto3" json:"measured_s,omitempty"`
+	OverS     float64 `protobuf:"fixed64,13,opt,name=over_s,json=overS,proto3" json:"over_s,omitempty"`
+	UnprovenS float64 `protobuf:"fixed64,14,opt,name=unproven_s,json=unprovenS,proto3" json:"unproven_s,omitempty"`
+	// As in HistoryPoint.
+	SilentNodes   uint32  `protobuf:"varint,15,opt,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	UnheardW      float64 `protobuf:"fixed64,16,opt,name=unheard_w,json=unheardW,proto3" json:"unheard_w,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,6 +1059,20 @@ func (x *Finding) GetOverS() float64 {
 func (x *Finding) GetUnprovenS() float64 {
 	if x != nil {
 		return x.UnprovenS
+	}
+	return 0
+}
+
+func (x *Finding) GetSilentNodes() uint32 {
+	if x != nil {
+		return x.SilentNodes
+	}
+	return 0
+}
+
+func (x *Finding) GetUnheardW() float64 {
+	if x != nil {
+		return x.UnheardW
 	}
 	return 0
 }
@@ -1242,7 +1259,7 @@ const file_splay_v1_history_proto_rawDesc = "" +
 	"\x04gaps\x18\x05 \x03(\v2\x11.splay.v1.StretchR\x04gaps\x124\n" +
 	"\fpartly_heard\x18\x06 \x03(\v2\x11.splay.v1.StretchR\vpartlyHeard\x12-\n" +
 	"\boverlaps\x18\a \x03(\v2\x11.splay.v1.StretchR\boverlaps\x12@\n" +
-	"\fcurtailments\x18\b \x03(\v2\x1c.splay.v1.CurtailmentOutcomeR\fcurtailments\"\xca\x03\n" +
+	"\fcurtailments\x18\b \x03(\v2\x1c.splay.v1.CurtailmentOutcomeR\fcurtailments\"\x8a\x04\n" +
 	"\aFinding\x12\x16\n" +
 	"\x06series\x18\x01 \x01(\tR\x06series\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x124\n" +
@@ -1262,7 +1279,9 @@ const file_splay_v1_history_proto_rawDesc = "" +
 	"measured_s\x18\f \x01(\x01R\tmeasuredS\x12\x15\n" +
 	"\x06over_s\x18\r \x01(\x01R\x05overS\x12\x1d\n" +
 	"\n" +
-	"unproven_s\x18\x0e \x01(\x01R\tunprovenS\"\xb6\x02\n" +
+	"unproven_s\x18\x0e \x01(\x01R\tunprovenS\x12!\n" +
+	"\fsilent_nodes\x18\x0f \x01(\rR\vsilentNodes\x12\x1b\n" +
+	"\tunheard_w\x18\x10 \x01(\x01R\bunheardW\"\xb6\x02\n" +
 	"\x12CurtailmentOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x19\n" +

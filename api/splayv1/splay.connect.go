@@ -77,6 +77,12 @@ const (
 	SplayDeclareStoppedProcedure = "/splay.v1.Splay/DeclareStopped"
 	// SplayGetSiteProcedure is the procedure name of the Splay's GetSite RPC.
 	SplayGetSiteProcedure = "/splay.v1.Splay/GetSite"
+	// SplayGetHistoryProcedure is the procedure name of the Splay's GetHistory RPC.
+	SplayGetHistoryProcedure = "/splay.v1.Splay/GetHistory"
+	// SplayListHistorySeriesProcedure is the procedure name of the Splay's ListHistorySeries RPC.
+	SplayListHistorySeriesProcedure = "/splay.v1.Splay/ListHistorySeries"
+	// SplayGetGridReportProcedure is the procedure name of the Splay's GetGridReport RPC.
+	SplayGetGridReportProcedure = "/splay.v1.Splay/GetGridReport"
 	// SplayGetCoherenceProcedure is the procedure name of the Splay's GetCoherence RPC.
 	SplayGetCoherenceProcedure = "/splay.v1.Splay/GetCoherence"
 	// SplaySetCapProcedure is the procedure name of the Splay's SetCap RPC.
@@ -348,6 +354,30 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("GetSite"),
 			Procedure:        SplayGetSiteProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	splayGetHistorySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("GetHistory"),
+			Procedure:        SplayGetHistoryProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	splayListHistorySeriesSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ListHistorySeries"),
+			Procedure:        SplayListHistorySeriesProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	splayGetGridReportSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("GetGridReport"),
+			Procedure:        SplayGetGridReportProcedure,
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
@@ -660,6 +690,12 @@ type SplayClient interface {
 	DeclareStopped(context.Context, *DeclareStoppedRequest) (*DeclareStoppedResponse, error)
 	// GetSite returns the caps, the feeders and recent draw.
 	GetSite(context.Context, *GetSiteRequest) (*GetSiteResponse, error)
+	// GetHistory returns a range of the site's draw, or of another series.
+	GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error)
+	// ListHistorySeries names the series that have been recorded.
+	ListHistorySeries(context.Context, *ListHistorySeriesRequest) (*ListHistorySeriesResponse, error)
+	// GetGridReport says how every limit and curtailment was kept in a period.
+	GetGridReport(context.Context, *GetGridReportRequest) (*GetGridReportResponse, error)
 	// GetCoherence says how far the jobs are in step.
 	GetCoherence(context.Context, *GetCoherenceRequest) (*GetCoherenceResponse, error)
 	// SetCap orders a cap, and waits a few seconds for it to be in force. Without a ticket it may only lower the cap and its rating.
@@ -812,6 +848,12 @@ type SplayHandler interface {
 	DeclareStopped(context.Context, *DeclareStoppedRequest) (*DeclareStoppedResponse, error)
 	// GetSite returns the caps, the feeders and recent draw.
 	GetSite(context.Context, *GetSiteRequest) (*GetSiteResponse, error)
+	// GetHistory returns a range of the site's draw, or of another series.
+	GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error)
+	// ListHistorySeries names the series that have been recorded.
+	ListHistorySeries(context.Context, *ListHistorySeriesRequest) (*ListHistorySeriesResponse, error)
+	// GetGridReport says how every limit and curtailment was kept in a period.
+	GetGridReport(context.Context, *GetGridReportRequest) (*GetGridReportResponse, error)
 	// GetCoherence says how far the jobs are in step.
 	GetCoherence(context.Context, *GetCoherenceRequest) (*GetCoherenceResponse, error)
 	// SetCap orders a cap, and waits a few seconds for it to be in force. Without a ticket it may only lower the cap and its rating.
@@ -913,6 +955,9 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayUnlockNodeSpec(), Handler: adapter.unlockNode},
 		connect.Method{Spec: splayDeclareStoppedSpec(), Handler: adapter.declareStopped},
 		connect.Method{Spec: splayGetSiteSpec(), Handler: adapter.getSite},
+		connect.Method{Spec: splayGetHistorySpec(), Handler: adapter.getHistory},
+		connect.Method{Spec: splayListHistorySeriesSpec(), Handler: adapter.listHistorySeries},
+		connect.Method{Spec: splayGetGridReportSpec(), Handler: adapter.getGridReport},
 		connect.Method{Spec: splayGetCoherenceSpec(), Handler: adapter.getCoherence},
 		connect.Method{Spec: splaySetCapSpec(), Handler: adapter.setCap},
 		connect.Method{Spec: splaySetLeastLevelSpec(), Handler: adapter.setLeastLevel},
@@ -1074,6 +1119,18 @@ func (UnimplementedSplayHandler) DeclareStopped(context.Context, *DeclareStopped
 
 func (UnimplementedSplayHandler) GetSite(context.Context, *GetSiteRequest) (*GetSiteResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetSite is not implemented")
+}
+
+func (UnimplementedSplayHandler) GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetHistory is not implemented")
+}
+
+func (UnimplementedSplayHandler) ListHistorySeries(context.Context, *ListHistorySeriesRequest) (*ListHistorySeriesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ListHistorySeries is not implemented")
+}
+
+func (UnimplementedSplayHandler) GetGridReport(context.Context, *GetGridReportRequest) (*GetGridReportResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetGridReport is not implemented")
 }
 
 func (UnimplementedSplayHandler) GetCoherence(context.Context, *GetCoherenceRequest) (*GetCoherenceResponse, error) {
@@ -1427,6 +1484,30 @@ func (c *splayClient) DeclareStopped(ctx context.Context, req *DeclareStoppedReq
 func (c *splayClient) GetSite(ctx context.Context, req *GetSiteRequest) (*GetSiteResponse, error) {
 	var res GetSiteResponse
 	if err := c.client.CallUnary(ctx, splayGetSiteSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) GetHistory(ctx context.Context, req *GetHistoryRequest) (*GetHistoryResponse, error) {
+	var res GetHistoryResponse
+	if err := c.client.CallUnary(ctx, splayGetHistorySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) ListHistorySeries(ctx context.Context, req *ListHistorySeriesRequest) (*ListHistorySeriesResponse, error) {
+	var res ListHistorySeriesResponse
+	if err := c.client.CallUnary(ctx, splayListHistorySeriesSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) GetGridReport(ctx context.Context, req *GetGridReportRequest) (*GetGridReportResponse, error) {
+	var res GetGridReportResponse
+	if err := c.client.CallUnary(ctx, splayGetGridReportSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2024,6 +2105,42 @@ func (h splayHandler) getSite(ctx context.Context, _ connect.Spec, stream connec
 		return err
 	}
 	res, err := h.svc.GetSite(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) getHistory(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req GetHistoryRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetHistory(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) listHistorySeries(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ListHistorySeriesRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListHistorySeries(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) getGridReport(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req GetGridReportRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetGridReport(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x15splay/v1/wiring.proto2\x9e#\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x16splay/v1/history.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x15splay/v1/wiring.proto2\xa6%\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
@@ -60,7 +60,11 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
 	"UnlockNode\x12\x1b.splay.v1.UnlockNodeRequest\x1a\x1c.splay.v1.UnlockNodeResponse\x12S\n" +
 	"\x0eDeclareStopped\x12\x1f.splay.v1.DeclareStoppedRequest\x1a .splay.v1.DeclareStoppedResponse\x12C\n" +
-	"\aGetSite\x12\x18.splay.v1.GetSiteRequest\x1a\x19.splay.v1.GetSiteResponse\"\x03\x90\x02\x01\x12R\n" +
+	"\aGetSite\x12\x18.splay.v1.GetSiteRequest\x1a\x19.splay.v1.GetSiteResponse\"\x03\x90\x02\x01\x12L\n" +
+	"\n" +
+	"GetHistory\x12\x1b.splay.v1.GetHistoryRequest\x1a\x1c.splay.v1.GetHistoryResponse\"\x03\x90\x02\x01\x12a\n" +
+	"\x11ListHistorySeries\x12\".splay.v1.ListHistorySeriesRequest\x1a#.splay.v1.ListHistorySeriesResponse\"\x03\x90\x02\x01\x12U\n" +
+	"\rGetGridReport\x12\x1e.splay.v1.GetGridReportRequest\x1a\x1f.splay.v1.GetGridReportResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\fGetCoherence\x12\x1d.splay.v1.GetCoherenceRequest\x1a\x1e.splay.v1.GetCoherenceResponse\"\x03\x90\x02\x01\x12;\n" +
 	"\x06SetCap\x12\x17.splay.v1.SetCapRequest\x1a\x18.splay.v1.SetCapResponse\x12P\n" +
 	"\rSetLeastLevel\x12\x1e.splay.v1.SetLeastLevelRequest\x1a\x1f.splay.v1.SetLeastLevelResponse\x12M\n" +
@@ -99,128 +103,134 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"\x06WhoAmI\x12\x17.splay.v1.WhoAmIRequest\x1a\x18.splay.v1.WhoAmIResponse\"\x03\x90\x02\x01B\x13Z\x11splay/api/splayv1b\x06proto3"
 
 var file_splay_v1_splay_proto_goTypes = []any{
-	(*SubmitRequest)(nil),            // 0: splay.v1.SubmitRequest
-	(*ListJobsRequest)(nil),          // 1: splay.v1.ListJobsRequest
-	(*GetJobRequest)(nil),            // 2: splay.v1.GetJobRequest
-	(*CancelJobRequest)(nil),         // 3: splay.v1.CancelJobRequest
-	(*CancelJobsRequest)(nil),        // 4: splay.v1.CancelJobsRequest
-	(*HoldJobsRequest)(nil),          // 5: splay.v1.HoldJobsRequest
-	(*WaitJobRequest)(nil),           // 6: splay.v1.WaitJobRequest
-	(*ReadLogsRequest)(nil),          // 7: splay.v1.ReadLogsRequest
-	(*ListOffsetsRequest)(nil),       // 8: splay.v1.ListOffsetsRequest
-	(*ListEnergyRequest)(nil),        // 9: splay.v1.ListEnergyRequest
-	(*SetQuotaRequest)(nil),          // 10: splay.v1.SetQuotaRequest
-	(*ListQuotasRequest)(nil),        // 11: splay.v1.ListQuotasRequest
-	(*GetTaskRequest)(nil),           // 12: splay.v1.GetTaskRequest
-	(*AdoptRequest)(nil),             // 13: splay.v1.AdoptRequest
-	(*ReserveRequest)(nil),           // 14: splay.v1.ReserveRequest
-	(*GetRoomRequest)(nil),           // 15: splay.v1.GetRoomRequest
-	(*ListNodesRequest)(nil),         // 16: splay.v1.ListNodesRequest
-	(*GetNodeRequest)(nil),           // 17: splay.v1.GetNodeRequest
-	(*ListGrantsRequest)(nil),        // 18: splay.v1.ListGrantsRequest
-	(*EnrolRequest)(nil),             // 19: splay.v1.EnrolRequest
-	(*DrainNodeRequest)(nil),         // 20: splay.v1.DrainNodeRequest
-	(*RevokeNodeRequest)(nil),        // 21: splay.v1.RevokeNodeRequest
-	(*RemoveNodeRequest)(nil),        // 22: splay.v1.RemoveNodeRequest
-	(*DeclareOffRequest)(nil),        // 23: splay.v1.DeclareOffRequest
-	(*UnlockNodeRequest)(nil),        // 24: splay.v1.UnlockNodeRequest
-	(*DeclareStoppedRequest)(nil),    // 25: splay.v1.DeclareStoppedRequest
-	(*GetSiteRequest)(nil),           // 26: splay.v1.GetSiteRequest
-	(*GetCoherenceRequest)(nil),      // 27: splay.v1.GetCoherenceRequest
-	(*SetCapRequest)(nil),            // 28: splay.v1.SetCapRequest
-	(*SetLeastLevelRequest)(nil),     // 29: splay.v1.SetLeastLevelRequest
-	(*SetOutageCapRequest)(nil),      // 30: splay.v1.SetOutageCapRequest
-	(*CurtailRequest)(nil),           // 31: splay.v1.CurtailRequest
-	(*EndCurtailmentRequest)(nil),    // 32: splay.v1.EndCurtailmentRequest
-	(*ListCurtailmentsRequest)(nil),  // 33: splay.v1.ListCurtailmentsRequest
-	(*GetFlexRequest)(nil),           // 34: splay.v1.GetFlexRequest
-	(*SetSwingRequest)(nil),          // 35: splay.v1.SetSwingRequest
-	(*SetWiringRequest)(nil),         // 36: splay.v1.SetWiringRequest
-	(*GetWiringRequest)(nil),         // 37: splay.v1.GetWiringRequest
-	(*SetLimitRequest)(nil),          // 38: splay.v1.SetLimitRequest
-	(*ReportSourcesRequest)(nil),     // 39: splay.v1.ReportSourcesRequest
-	(*ReportMetersRequest)(nil),      // 40: splay.v1.ReportMetersRequest
-	(*TryLossesRequest)(nil),         // 41: splay.v1.TryLossesRequest
-	(*ListCapChangesRequest)(nil),    // 42: splay.v1.ListCapChangesRequest
-	(*LockRequest)(nil),              // 43: splay.v1.LockRequest
-	(*StallRequest)(nil),             // 44: splay.v1.StallRequest
-	(*ListControllersRequest)(nil),   // 45: splay.v1.ListControllersRequest
-	(*AddControllerRequest)(nil),     // 46: splay.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),  // 47: splay.v1.RemoveControllerRequest
-	(*ListAllocatorsRequest)(nil),    // 48: splay.v1.ListAllocatorsRequest
-	(*AddAllocatorRequest)(nil),      // 49: splay.v1.AddAllocatorRequest
-	(*RemoveAllocatorRequest)(nil),   // 50: splay.v1.RemoveAllocatorRequest
-	(*StepDownRequest)(nil),          // 51: splay.v1.StepDownRequest
-	(*TrustDiskRequest)(nil),         // 52: splay.v1.TrustDiskRequest
-	(*BackupRequest)(nil),            // 53: splay.v1.BackupRequest
-	(*ConfirmCapRequest)(nil),        // 54: splay.v1.ConfirmCapRequest
-	(*ReleaseQueueRequest)(nil),      // 55: splay.v1.ReleaseQueueRequest
-	(*CreateTokenRequest)(nil),       // 56: splay.v1.CreateTokenRequest
-	(*ListTokensRequest)(nil),        // 57: splay.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 58: splay.v1.RevokeTokenRequest
-	(*GetKeysRequest)(nil),           // 59: splay.v1.GetKeysRequest
-	(*WhoAmIRequest)(nil),            // 60: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),           // 61: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),         // 62: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),           // 63: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),        // 64: splay.v1.CancelJobResponse
-	(*CancelJobsResponse)(nil),       // 65: splay.v1.CancelJobsResponse
-	(*HoldJobsResponse)(nil),         // 66: splay.v1.HoldJobsResponse
-	(*WaitJobResponse)(nil),          // 67: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),         // 68: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),      // 69: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),       // 70: splay.v1.ListEnergyResponse
-	(*SetQuotaResponse)(nil),         // 71: splay.v1.SetQuotaResponse
-	(*ListQuotasResponse)(nil),       // 72: splay.v1.ListQuotasResponse
-	(*GetTaskResponse)(nil),          // 73: splay.v1.GetTaskResponse
-	(*AdoptResponse)(nil),            // 74: splay.v1.AdoptResponse
-	(*ReserveResponse)(nil),          // 75: splay.v1.ReserveResponse
-	(*GetRoomResponse)(nil),          // 76: splay.v1.GetRoomResponse
-	(*ListNodesResponse)(nil),        // 77: splay.v1.ListNodesResponse
-	(*GetNodeResponse)(nil),          // 78: splay.v1.GetNodeResponse
-	(*ListGrantsResponse)(nil),       // 79: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),            // 80: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),        // 81: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),       // 82: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),       // 83: splay.v1.RemoveNodeResponse
-	(*DeclareOffResponse)(nil),       // 84: splay.v1.DeclareOffResponse
-	(*UnlockNodeResponse)(nil),       // 85: splay.v1.UnlockNodeResponse
-	(*DeclareStoppedResponse)(nil),   // 86: splay.v1.DeclareStoppedResponse
-	(*GetSiteResponse)(nil),          // 87: splay.v1.GetSiteResponse
-	(*GetCoherenceResponse)(nil),     // 88: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),           // 89: splay.v1.SetCapResponse
-	(*SetLeastLevelResponse)(nil),    // 90: splay.v1.SetLeastLevelResponse
-	(*SetOutageCapResponse)(nil),     // 91: splay.v1.SetOutageCapResponse
-	(*CurtailResponse)(nil),          // 92: splay.v1.CurtailResponse
-	(*EndCurtailmentResponse)(nil),   // 93: splay.v1.EndCurtailmentResponse
-	(*ListCurtailmentsResponse)(nil), // 94: splay.v1.ListCurtailmentsResponse
-	(*GetFlexResponse)(nil),          // 95: splay.v1.GetFlexResponse
-	(*SetSwingResponse)(nil),         // 96: splay.v1.SetSwingResponse
-	(*SetWiringResponse)(nil),        // 97: splay.v1.SetWiringResponse
-	(*GetWiringResponse)(nil),        // 98: splay.v1.GetWiringResponse
-	(*SetLimitResponse)(nil),         // 99: splay.v1.SetLimitResponse
-	(*ReportSourcesResponse)(nil),    // 100: splay.v1.ReportSourcesResponse
-	(*ReportMetersResponse)(nil),     // 101: splay.v1.ReportMetersResponse
-	(*TryLossesResponse)(nil),        // 102: splay.v1.TryLossesResponse
-	(*ListCapChangesResponse)(nil),   // 103: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),             // 104: splay.v1.LockResponse
-	(*StallResponse)(nil),            // 105: splay.v1.StallResponse
-	(*ListControllersResponse)(nil),  // 106: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),    // 107: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil), // 108: splay.v1.RemoveControllerResponse
-	(*ListAllocatorsResponse)(nil),   // 109: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorResponse)(nil),     // 110: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorResponse)(nil),  // 111: splay.v1.RemoveAllocatorResponse
-	(*StepDownResponse)(nil),         // 112: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),        // 113: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),           // 114: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),       // 115: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),     // 116: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),      // 117: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),       // 118: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),      // 119: splay.v1.RevokeTokenResponse
-	(*GetKeysResponse)(nil),          // 120: splay.v1.GetKeysResponse
-	(*WhoAmIResponse)(nil),           // 121: splay.v1.WhoAmIResponse
+	(*SubmitRequest)(nil),             // 0: splay.v1.SubmitRequest
+	(*ListJobsRequest)(nil),           // 1: splay.v1.ListJobsRequest
+	(*GetJobRequest)(nil),             // 2: splay.v1.GetJobRequest
+	(*CancelJobRequest)(nil),          // 3: splay.v1.CancelJobRequest
+	(*CancelJobsRequest)(nil),         // 4: splay.v1.CancelJobsRequest
+	(*HoldJobsRequest)(nil),           // 5: splay.v1.HoldJobsRequest
+	(*WaitJobRequest)(nil),            // 6: splay.v1.WaitJobRequest
+	(*ReadLogsRequest)(nil),           // 7: splay.v1.ReadLogsRequest
+	(*ListOffsetsRequest)(nil),        // 8: splay.v1.ListOffsetsRequest
+	(*ListEnergyRequest)(nil),         // 9: splay.v1.ListEnergyRequest
+	(*SetQuotaRequest)(nil),           // 10: splay.v1.SetQuotaRequest
+	(*ListQuotasRequest)(nil),         // 11: splay.v1.ListQuotasRequest
+	(*GetTaskRequest)(nil),            // 12: splay.v1.GetTaskRequest
+	(*AdoptRequest)(nil),              // 13: splay.v1.AdoptRequest
+	(*ReserveRequest)(nil),            // 14: splay.v1.ReserveRequest
+	(*GetRoomRequest)(nil),            // 15: splay.v1.GetRoomRequest
+	(*ListNodesRequest)(nil),          // 16: splay.v1.ListNodesRequest
+	(*GetNodeRequest)(nil),            // 17: splay.v1.GetNodeRequest
+	(*ListGrantsRequest)(nil),         // 18: splay.v1.ListGrantsRequest
+	(*EnrolRequest)(nil),              // 19: splay.v1.EnrolRequest
+	(*DrainNodeRequest)(nil),          // 20: splay.v1.DrainNodeRequest
+	(*RevokeNodeRequest)(nil),         // 21: splay.v1.RevokeNodeRequest
+	(*RemoveNodeRequest)(nil),         // 22: splay.v1.RemoveNodeRequest
+	(*DeclareOffRequest)(nil),         // 23: splay.v1.DeclareOffRequest
+	(*UnlockNodeRequest)(nil),         // 24: splay.v1.UnlockNodeRequest
+	(*DeclareStoppedRequest)(nil),     // 25: splay.v1.DeclareStoppedRequest
+	(*GetSiteRequest)(nil),            // 26: splay.v1.GetSiteRequest
+	(*GetHistoryRequest)(nil),         // 27: splay.v1.GetHistoryRequest
+	(*ListHistorySeriesRequest)(nil),  // 28: splay.v1.ListHistorySeriesRequest
+	(*GetGridReportRequest)(nil),      // 29: splay.v1.GetGridReportRequest
+	(*GetCoherenceRequest)(nil),       // 30: splay.v1.GetCoherenceRequest
+	(*SetCapRequest)(nil),             // 31: splay.v1.SetCapRequest
+	(*SetLeastLevelRequest)(nil),      // 32: splay.v1.SetLeastLevelRequest
+	(*SetOutageCapRequest)(nil),       // 33: splay.v1.SetOutageCapRequest
+	(*CurtailRequest)(nil),            // 34: splay.v1.CurtailRequest
+	(*EndCurtailmentRequest)(nil),     // 35: splay.v1.EndCurtailmentRequest
+	(*ListCurtailmentsRequest)(nil),   // 36: splay.v1.ListCurtailmentsRequest
+	(*GetFlexRequest)(nil),            // 37: splay.v1.GetFlexRequest
+	(*SetSwingRequest)(nil),           // 38: splay.v1.SetSwingRequest
+	(*SetWiringRequest)(nil),          // 39: splay.v1.SetWiringRequest
+	(*GetWiringRequest)(nil),          // 40: splay.v1.GetWiringRequest
+	(*SetLimitRequest)(nil),           // 41: splay.v1.SetLimitRequest
+	(*ReportSourcesRequest)(nil),      // 42: splay.v1.ReportSourcesRequest
+	(*ReportMetersRequest)(nil),       // 43: splay.v1.ReportMetersRequest
+	(*TryLossesRequest)(nil),          // 44: splay.v1.TryLossesRequest
+	(*ListCapChangesRequest)(nil),     // 45: splay.v1.ListCapChangesRequest
+	(*LockRequest)(nil),               // 46: splay.v1.LockRequest
+	(*StallRequest)(nil),              // 47: splay.v1.StallRequest
+	(*ListControllersRequest)(nil),    // 48: splay.v1.ListControllersRequest
+	(*AddControllerRequest)(nil),      // 49: splay.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),   // 50: splay.v1.RemoveControllerRequest
+	(*ListAllocatorsRequest)(nil),     // 51: splay.v1.ListAllocatorsRequest
+	(*AddAllocatorRequest)(nil),       // 52: splay.v1.AddAllocatorRequest
+	(*RemoveAllocatorRequest)(nil),    // 53: splay.v1.RemoveAllocatorRequest
+	(*StepDownRequest)(nil),           // 54: splay.v1.StepDownRequest
+	(*TrustDiskRequest)(nil),          // 55: splay.v1.TrustDiskRequest
+	(*BackupRequest)(nil),             // 56: splay.v1.BackupRequest
+	(*ConfirmCapRequest)(nil),         // 57: splay.v1.ConfirmCapRequest
+	(*ReleaseQueueRequest)(nil),       // 58: splay.v1.ReleaseQueueRequest
+	(*CreateTokenRequest)(nil),        // 59: splay.v1.CreateTokenRequest
+	(*ListTokensRequest)(nil),         // 60: splay.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),        // 61: splay.v1.RevokeTokenRequest
+	(*GetKeysRequest)(nil),            // 62: splay.v1.GetKeysRequest
+	(*WhoAmIRequest)(nil),             // 63: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),            // 64: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),          // 65: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),            // 66: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),         // 67: splay.v1.CancelJobResponse
+	(*CancelJobsResponse)(nil),        // 68: splay.v1.CancelJobsResponse
+	(*HoldJobsResponse)(nil),          // 69: splay.v1.HoldJobsResponse
+	(*WaitJobResponse)(nil),           // 70: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),          // 71: splay.v1.ReadLogsResponse
+	(*ListOffsetsResponse)(nil),       // 72: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),        // 73: splay.v1.ListEnergyResponse
+	(*SetQuotaResponse)(nil),          // 74: splay.v1.SetQuotaResponse
+	(*ListQuotasResponse)(nil),        // 75: splay.v1.ListQuotasResponse
+	(*GetTaskResponse)(nil),           // 76: splay.v1.GetTaskResponse
+	(*AdoptResponse)(nil),             // 77: splay.v1.AdoptResponse
+	(*ReserveResponse)(nil),           // 78: splay.v1.ReserveResponse
+	(*GetRoomResponse)(nil),           // 79: splay.v1.GetRoomResponse
+	(*ListNodesResponse)(nil),         // 80: splay.v1.ListNodesResponse
+	(*GetNodeResponse)(nil),           // 81: splay.v1.GetNodeResponse
+	(*ListGrantsResponse)(nil),        // 82: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),             // 83: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),         // 84: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),        // 85: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),        // 86: splay.v1.RemoveNodeResponse
+	(*DeclareOffResponse)(nil),        // 87: splay.v1.DeclareOffResponse
+	(*UnlockNodeResponse)(nil),        // 88: splay.v1.UnlockNodeResponse
+	(*DeclareStoppedResponse)(nil),    // 89: splay.v1.DeclareStoppedResponse
+	(*GetSiteResponse)(nil),           // 90: splay.v1.GetSiteResponse
+	(*GetHistoryResponse)(nil),        // 91: splay.v1.GetHistoryResponse
+	(*ListHistorySeriesResponse)(nil), // 92: splay.v1.ListHistorySeriesResponse
+	(*GetGridReportResponse)(nil),     // 93: splay.v1.GetGridReportResponse
+	(*GetCoherenceResponse)(nil),      // 94: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),            // 95: splay.v1.SetCapResponse
+	(*SetLeastLevelResponse)(nil),     // 96: splay.v1.SetLeastLevelResponse
+	(*SetOutageCapResponse)(nil),      // 97: splay.v1.SetOutageCapResponse
+	(*CurtailResponse)(nil),           // 98: splay.v1.CurtailResponse
+	(*EndCurtailmentResponse)(nil),    // 99: splay.v1.EndCurtailmentResponse
+	(*ListCurtailmentsResponse)(nil),  // 100: splay.v1.ListCurtailmentsResponse
+	(*GetFlexResponse)(nil),           // 101: splay.v1.GetFlexResponse
+	(*SetSwingResponse)(nil),          // 102: splay.v1.SetSwingResponse
+	(*SetWiringResponse)(nil),         // 103: splay.v1.SetWiringResponse
+	(*GetWiringResponse)(nil),         // 104: splay.v1.GetWiringResponse
+	(*SetLimitResponse)(nil),          // 105: splay.v1.SetLimitResponse
+	(*ReportSourcesResponse)(nil),     // 106: splay.v1.ReportSourcesResponse
+	(*ReportMetersResponse)(nil),      // 107: splay.v1.ReportMetersResponse
+	(*TryLossesResponse)(nil),         // 108: splay.v1.TryLossesResponse
+	(*ListCapChangesResponse)(nil),    // 109: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),              // 110: splay.v1.LockResponse
+	(*StallResponse)(nil),             // 111: splay.v1.StallResponse
+	(*ListControllersResponse)(nil),   // 112: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),     // 113: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil),  // 114: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),    // 115: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),      // 116: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),   // 117: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),          // 118: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),         // 119: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),            // 120: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),        // 121: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),      // 122: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),       // 123: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),        // 124: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),       // 125: splay.v1.RevokeTokenResponse
+	(*GetKeysResponse)(nil),           // 126: splay.v1.GetKeysResponse
+	(*WhoAmIResponse)(nil),            // 127: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
 	0,   // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
@@ -250,103 +260,109 @@ var file_splay_v1_splay_proto_depIdxs = []int32{
 	24,  // 24: splay.v1.Splay.UnlockNode:input_type -> splay.v1.UnlockNodeRequest
 	25,  // 25: splay.v1.Splay.DeclareStopped:input_type -> splay.v1.DeclareStoppedRequest
 	26,  // 26: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
-	27,  // 27: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
-	28,  // 28: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
-	29,  // 29: splay.v1.Splay.SetLeastLevel:input_type -> splay.v1.SetLeastLevelRequest
-	30,  // 30: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
-	31,  // 31: splay.v1.Splay.Curtail:input_type -> splay.v1.CurtailRequest
-	32,  // 32: splay.v1.Splay.EndCurtailment:input_type -> splay.v1.EndCurtailmentRequest
-	33,  // 33: splay.v1.Splay.ListCurtailments:input_type -> splay.v1.ListCurtailmentsRequest
-	34,  // 34: splay.v1.Splay.GetFlex:input_type -> splay.v1.GetFlexRequest
-	35,  // 35: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
-	36,  // 36: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
-	37,  // 37: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
-	38,  // 38: splay.v1.Splay.SetLimit:input_type -> splay.v1.SetLimitRequest
-	39,  // 39: splay.v1.Splay.ReportSources:input_type -> splay.v1.ReportSourcesRequest
-	40,  // 40: splay.v1.Splay.ReportMeters:input_type -> splay.v1.ReportMetersRequest
-	41,  // 41: splay.v1.Splay.TryLosses:input_type -> splay.v1.TryLossesRequest
-	42,  // 42: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
-	43,  // 43: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
-	44,  // 44: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
-	45,  // 45: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
-	46,  // 46: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
-	47,  // 47: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
-	48,  // 48: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
-	49,  // 49: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
-	50,  // 50: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
-	51,  // 51: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
-	52,  // 52: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
-	53,  // 53: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
-	54,  // 54: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
-	55,  // 55: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
-	56,  // 56: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
-	57,  // 57: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
-	58,  // 58: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
-	59,  // 59: splay.v1.Splay.GetKeys:input_type -> splay.v1.GetKeysRequest
-	60,  // 60: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	61,  // 61: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	62,  // 62: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	63,  // 63: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	64,  // 64: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	65,  // 65: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
-	66,  // 66: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
-	67,  // 67: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	68,  // 68: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	69,  // 69: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	70,  // 70: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	71,  // 71: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
-	72,  // 72: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
-	73,  // 73: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	74,  // 74: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
-	75,  // 75: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
-	76,  // 76: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
-	77,  // 77: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	78,  // 78: splay.v1.Splay.GetNode:output_type -> splay.v1.GetNodeResponse
-	79,  // 79: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	80,  // 80: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	81,  // 81: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	82,  // 82: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	83,  // 83: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	84,  // 84: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
-	85,  // 85: splay.v1.Splay.UnlockNode:output_type -> splay.v1.UnlockNodeResponse
-	86,  // 86: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
-	87,  // 87: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	88,  // 88: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	89,  // 89: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	90,  // 90: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
-	91,  // 91: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
-	92,  // 92: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
-	93,  // 93: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
-	94,  // 94: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
-	95,  // 95: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
-	96,  // 96: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
-	97,  // 97: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
-	98,  // 98: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
-	99,  // 99: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
-	100, // 100: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
-	101, // 101: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
-	102, // 102: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
-	103, // 103: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	104, // 104: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	105, // 105: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
-	106, // 106: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	107, // 107: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	108, // 108: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	109, // 109: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
-	110, // 110: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
-	111, // 111: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
-	112, // 112: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	113, // 113: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	114, // 114: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	115, // 115: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	116, // 116: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	117, // 117: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	118, // 118: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	119, // 119: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	120, // 120: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
-	121, // 121: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	61,  // [61:122] is the sub-list for method output_type
-	0,   // [0:61] is the sub-list for method input_type
+	27,  // 27: splay.v1.Splay.GetHistory:input_type -> splay.v1.GetHistoryRequest
+	28,  // 28: splay.v1.Splay.ListHistorySeries:input_type -> splay.v1.ListHistorySeriesRequest
+	29,  // 29: splay.v1.Splay.GetGridReport:input_type -> splay.v1.GetGridReportRequest
+	30,  // 30: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
+	31,  // 31: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
+	32,  // 32: splay.v1.Splay.SetLeastLevel:input_type -> splay.v1.SetLeastLevelRequest
+	33,  // 33: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
+	34,  // 34: splay.v1.Splay.Curtail:input_type -> splay.v1.CurtailRequest
+	35,  // 35: splay.v1.Splay.EndCurtailment:input_type -> splay.v1.EndCurtailmentRequest
+	36,  // 36: splay.v1.Splay.ListCurtailments:input_type -> splay.v1.ListCurtailmentsRequest
+	37,  // 37: splay.v1.Splay.GetFlex:input_type -> splay.v1.GetFlexRequest
+	38,  // 38: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
+	39,  // 39: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
+	40,  // 40: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
+	41,  // 41: splay.v1.Splay.SetLimit:input_type -> splay.v1.SetLimitRequest
+	42,  // 42: splay.v1.Splay.ReportSources:input_type -> splay.v1.ReportSourcesRequest
+	43,  // 43: splay.v1.Splay.ReportMeters:input_type -> splay.v1.ReportMetersRequest
+	44,  // 44: splay.v1.Splay.TryLosses:input_type -> splay.v1.TryLossesRequest
+	45,  // 45: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
+	46,  // 46: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
+	47,  // 47: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
+	48,  // 48: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
+	49,  // 49: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
+	50,  // 50: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
+	51,  // 51: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
+	52,  // 52: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
+	53,  // 53: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
+	54,  // 54: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
+	55,  // 55: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
+	56,  // 56: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
+	57,  // 57: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
+	58,  // 58: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
+	59,  // 59: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
+	60,  // 60: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
+	61,  // 61: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
+	62,  // 62: splay.v1.Splay.GetKeys:input_type -> splay.v1.GetKeysRequest
+	63,  // 63: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	64,  // 64: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	65,  // 65: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	66,  // 66: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	67,  // 67: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	68,  // 68: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
+	69,  // 69: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
+	70,  // 70: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	71,  // 71: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	72,  // 72: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	73,  // 73: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	74,  // 74: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
+	75,  // 75: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
+	76,  // 76: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	77,  // 77: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
+	78,  // 78: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
+	79,  // 79: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
+	80,  // 80: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	81,  // 81: splay.v1.Splay.GetNode:output_type -> splay.v1.GetNodeResponse
+	82,  // 82: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	83,  // 83: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	84,  // 84: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	85,  // 85: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	86,  // 86: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	87,  // 87: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
+	88,  // 88: splay.v1.Splay.UnlockNode:output_type -> splay.v1.UnlockNodeResponse
+	89,  // 89: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
+	90,  // 90: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	91,  // 91: splay.v1.Splay.GetHistory:output_type -> splay.v1.GetHistoryResponse
+	92,  // 92: splay.v1.Splay.ListHistorySeries:output_type -> splay.v1.ListHistorySeriesResponse
+	93,  // 93: splay.v1.Splay.GetGridReport:output_type -> splay.v1.GetGridReportResponse
+	94,  // 94: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	95,  // 95: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	96,  // 96: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
+	97,  // 97: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
+	98,  // 98: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
+	99,  // 99: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
+	100, // 100: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
+	101, // 101: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
+	102, // 102: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	103, // 103: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
+	104, // 104: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
+	105, // 105: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
+	106, // 106: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
+	107, // 107: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
+	108, // 108: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
+	109, // 109: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	110, // 110: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	111, // 111: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
+	112, // 112: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	113, // 113: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	114, // 114: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	115, // 115: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	116, // 116: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	117, // 117: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	118, // 118: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	119, // 119: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	120, // 120: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	121, // 121: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	122, // 122: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	123, // 123: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	124, // 124: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	125, // 125: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	126, // 126: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
+	127, // 127: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	64,  // [64:128] is the sub-list for method output_type
+	0,   // [0:64] is the sub-list for method input_type
 	0,   // [0:0] is the sub-list for extension type_name
 	0,   // [0:0] is the sub-list for extension extendee
 	0,   // [0:0] is the sub-list for field type_name
@@ -360,6 +376,7 @@ func file_splay_v1_splay_proto_init() {
 	file_splay_v1_adopt_proto_init()
 	file_splay_v1_cluster_proto_init()
 	file_splay_v1_curtail_proto_init()
+	file_splay_v1_history_proto_init()
 	file_splay_v1_job_proto_init()
 	file_splay_v1_key_proto_init()
 	file_splay_v1_least_proto_init()

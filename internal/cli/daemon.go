@@ -94,7 +94,7 @@ A controller with an empty data directory waits for the others. A new cluster ne
 			overrideWith(file, "id", &c.ID, site.ControllerID(*id))
 			overrideWith(file, "data-dir", &c.DataDir, *dataDir)
 			overrideWith(file, "listen", &c.Listen, *listen)
-		}, &c.DataDir, &c.Credentials)
+		}, &c.DataDir, &c.HistoryDir, &c.Credentials)
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config, err := load()

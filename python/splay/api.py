@@ -356,6 +356,46 @@ GetSiteResponse = TypedDict("GetSiteResponse", {
     "wiring": "WiringSummary",
     "imposed_limits": "ImposedLimits",
 }, total=False)
+GetHistoryRequest = TypedDict("GetHistoryRequest", {
+    "consistency": "str",
+    "from": "str",
+    "to": "str",
+    "series": "str",
+    "points": "int",
+    "step_s": "float",
+    "samples": "bool",
+}, total=False)
+GetHistoryResponse = TypedDict("GetHistoryResponse", {
+    "freshness": "Freshness",
+    "from": "str",
+    "to": "str",
+    "step_s": "float",
+    "points": "List[HistoryPoint]",
+    "gaps": "List[Stretch]",
+    "next": "str",
+    "oldest": "str",
+    "now": "str",
+}, total=False)
+ListHistorySeriesRequest = TypedDict("ListHistorySeriesRequest", {
+    "consistency": "str",
+    "from": "str",
+    "to": "str",
+}, total=False)
+ListHistorySeriesResponse = TypedDict("ListHistorySeriesResponse", {
+    "freshness": "Freshness",
+    "series": "List[str]",
+}, total=False)
+GetGridReportRequest = TypedDict("GetGridReportRequest", {
+    "consistency": "str",
+    "from": "str",
+    "to": "str",
+    "format": "str",
+}, total=False)
+GetGridReportResponse = TypedDict("GetGridReportResponse", {
+    "freshness": "Freshness",
+    "report": "GridReport",
+    "document": "str",
+}, total=False)
 GetCoherenceRequest = TypedDict("GetCoherenceRequest", {
 }, total=False)
 GetCoherenceResponse = TypedDict("GetCoherenceResponse", {
@@ -1014,6 +1054,36 @@ ImposedLimits = TypedDict("ImposedLimits", {
     "lowest_w": "float",
     "lowest_node": "str",
 }, total=False)
+HistoryPoint = TypedDict("HistoryPoint", {
+    "at": "str",
+    "low_w": "float",
+    "mean_w": "float",
+    "high_w": "float",
+    "limit_w": "float",
+    "silent_nodes": "int",
+    "unheard_w": "float",
+    "measured_s": "float",
+}, total=False)
+Stretch = TypedDict("Stretch", {
+    "series": "str",
+    "from": "str",
+    "to": "str",
+    "lasted_s": "float",
+    "worst_w": "float",
+    "limit_w": "float",
+    "silent_nodes": "int",
+    "unheard_w": "float",
+}, total=False)
+GridReport = TypedDict("GridReport", {
+    "from": "str",
+    "to": "str",
+    "findings": "List[Finding]",
+    "excursions": "List[Stretch]",
+    "gaps": "List[Stretch]",
+    "partly_heard": "List[Stretch]",
+    "overlaps": "List[Stretch]",
+    "curtailments": "List[CurtailmentOutcome]",
+}, total=False)
 Cohort = TypedDict("Cohort", {
     "period_s": "float",
     "cycles": "int",
@@ -1181,6 +1251,35 @@ Margin = TypedDict("Margin", {
     "budget": "bool",
     "measured_w": "float",
     "at_most_w": "float",
+}, total=False)
+Finding = TypedDict("Finding", {
+    "series": "str",
+    "title": "str",
+    "compliance": "str",
+    "worst_w": "float",
+    "worst_at": "str",
+    "limit_w": "float",
+    "low_w": "float",
+    "mean_w": "float",
+    "high_w": "float",
+    "from": "str",
+    "to": "str",
+    "measured_s": "float",
+    "over_s": "float",
+    "unproven_s": "float",
+    "silent_nodes": "int",
+    "unheard_w": "float",
+}, total=False)
+CurtailmentOutcome = TypedDict("CurtailmentOutcome", {
+    "id": "int",
+    "scope": "str",
+    "target_w": "float",
+    "by": "str",
+    "until": "str",
+    "reason": "str",
+    "idempotency_key": "str",
+    "due_s": "float",
+    "finding": "Finding",
 }, total=False)
 Line = TypedDict("Line", {
     "period_s": "float",
@@ -1484,6 +1583,38 @@ class Calls(abc.ABC):
         history_s: float | None = None,
     ) -> GetSiteResponse:
         return self._call("GetSite", GetSiteResponse, False, {"consistency": consistency, "history_s": history_s})
+
+    def get_history(
+        self,
+        *,
+        consistency: str | None = None,
+        from_: str | None = None,
+        to: str | None = None,
+        series: str | None = None,
+        points: int | None = None,
+        step_s: float | None = None,
+        samples: bool | None = None,
+    ) -> GetHistoryResponse:
+        return self._call("GetHistory", GetHistoryResponse, False, {"consistency": consistency, "from": from_, "to": to, "series": series, "points": points, "step_s": step_s, "samples": samples})
+
+    def list_history_series(
+        self,
+        *,
+        consistency: str | None = None,
+        from_: str | None = None,
+        to: str | None = None,
+    ) -> ListHistorySeriesResponse:
+        return self._call("ListHistorySeries", ListHistorySeriesResponse, False, {"consistency": consistency, "from": from_, "to": to})
+
+    def get_grid_report(
+        self,
+        *,
+        consistency: str | None = None,
+        from_: str | None = None,
+        to: str | None = None,
+        format: str | None = None,
+    ) -> GetGridReportResponse:
+        return self._call("GetGridReport", GetGridReportResponse, False, {"consistency": consistency, "from": from_, "to": to, "format": format})
 
     def get_coherence(
         self,

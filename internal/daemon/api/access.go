@@ -51,6 +51,10 @@ var allowed = map[string][]auth.Role{
 
 	pb.SplayGetSiteProcedure: viewers,
 
+	pb.SplayGetHistoryProcedure:        viewers,
+	pb.SplayListHistorySeriesProcedure: viewers,
+	pb.SplayGetGridReportProcedure:     viewers,
+
 	pb.SplayGetWiringProcedure:        viewers,
 	pb.SplayTryLossesProcedure:        viewers,
 	pb.SplayListCurtailmentsProcedure: viewers,

@@ -38,6 +38,9 @@ func (s *service) ReportMeters(ctx context.Context, q *pb.ReportMetersRequest) (
 	if err == nil && !leads {
 		err = answer(controller.ErrUnavailable)
 	}
+	if err == nil {
+		s.recordMeters(v, q.GetReadings())
+	}
 	return &pb.ReportMetersResponse{}, err
 }
 

@@ -22,7 +22,9 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/controller"
+	"splay/internal/daemon/archive"
 	"splay/internal/daemon/dashboard"
+	"splay/internal/daemon/history"
 	"splay/internal/daemon/peer"
 )
 
@@ -49,6 +51,8 @@ type Config struct {
 	Log *slog.Logger
 	// Resolved finds the other controllers while their names cannot be looked up. It may be nil.
 	Resolved peer.Resolved
+	// Archive has the history, once [Server.KeepHistory] runs. It may be nil.
+	Archive *archive.Store
 }
 
 // Server is one controller's API, as an [http.Handler] to be served over TLS.
@@ -71,6 +75,7 @@ type service struct {
 	hails    hails
 	calls    callMetrics
 	keys     atomic.Pointer[keys]
+	recorder *history.Recorder
 }
 
 // New returns a Server. It starts no goroutine.
@@ -91,6 +96,7 @@ func New(config Config) *Server {
 	server.HandleFunc("GET /healthz", s.health)
 	server.HandleFunc("GET /readyz", s.readiness)
 	server.Handle("GET /metrics", s.metrics(server.Registry))
+	server.mountHistory()
 	files := http.NewServeMux()
 	dashboard.Mount(files)
 	server.Handle("GET /{$}", s.files(files))

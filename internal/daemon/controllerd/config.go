@@ -32,6 +32,8 @@ type Config struct {
 	Listen      string                       `yaml:"listen"`
 	DataDir     string                       `yaml:"data_dir"`
 	Credentials string                       `yaml:"credentials"`
+	// HistoryDir has the history of the draw, if that is not to be in DataDir.
+	HistoryDir string `yaml:"history_dir,omitempty"`
 	// FenceCommand, if set, powers off a node that has tasks and has been silent for FenceAfterS.
 	FenceCommand []string `yaml:"fence_command"`
 	FenceAfterS  int32    `yaml:"fence_after_s"`

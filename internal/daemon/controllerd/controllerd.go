@@ -137,6 +137,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	planes.Go(func() { halt(leases.run(running)) })
 	planes.Go(func() { raft.inbox.Run(running, raft, raftBatch) })
 	planes.Go(func() { control.inbox.Run(running, control, controlBatch) })
+	planes.Go(func() { keepHistory(running, handler) })
 	go p.directory.resolve(running)
 	go control.explainWaiting(running)
 	if len(config.FenceCommand) > 0 {
@@ -160,7 +161,7 @@ func (p *process) run(ctx context.Context) (err error) {
 func (p *process) api(identity *auth.Identity, leases *leasePlane) *api.Server {
 	handler := api.New(api.Config{
 		ID: p.config.ID, Identity: identity, HeldKeys: p.others.held, Backend: p.control, Lock: p.outside.Lock, Stall: p.outside.Stall, Log: slog.Default(),
-		Resolved: p.directory.host,
+		Resolved: p.directory.host, Archive: p.archive(),
 	})
 	counter := func(name, help string, value *atomic.Uint64) {
 		handler.Registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) }))

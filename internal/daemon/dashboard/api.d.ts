@@ -29,6 +29,9 @@ declare namespace pb {
     UnlockNode: [UnlockNodeRequest, UnlockNodeResponse];
     DeclareStopped: [DeclareStoppedRequest, DeclareStoppedResponse];
     GetSite: [GetSiteRequest, GetSiteResponse];
+    GetHistory: [GetHistoryRequest, GetHistoryResponse];
+    ListHistorySeries: [ListHistorySeriesRequest, ListHistorySeriesResponse];
+    GetGridReport: [GetGridReportRequest, GetGridReportResponse];
     GetCoherence: [GetCoherenceRequest, GetCoherenceResponse];
     SetCap: [SetCapRequest, SetCapResponse];
     SetLeastLevel: [SetLeastLevelRequest, SetLeastLevelResponse];
@@ -118,6 +121,12 @@ declare namespace pb {
   interface DeclareStoppedResponse { }
   interface GetSiteRequest { consistency: string; history_s: number; }
   interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; ready: boolean; gpus_without_ballast: number; gpus_out_of_service: number; foreign_gpus: number; outage?: Outage; least_level?: LeastLevel; second_limit_w: number; band?: Band; contract?: Contract; curtailments: Array<Curtailment>; wiring?: WiringSummary; imposed_limits?: ImposedLimits; }
+  interface GetHistoryRequest { consistency: string; from?: string; to?: string; series: string; points: number; step_s: number; samples: boolean; }
+  interface GetHistoryResponse { freshness?: Freshness; from?: string; to?: string; step_s: number; points: Array<HistoryPoint>; gaps: Array<Stretch>; next?: string; oldest?: string; now?: string; }
+  interface ListHistorySeriesRequest { consistency: string; from?: string; to?: string; }
+  interface ListHistorySeriesResponse { freshness?: Freshness; series: Array<string>; }
+  interface GetGridReportRequest { consistency: string; from?: string; to?: string; format: string; }
+  interface GetGridReportResponse { freshness?: Freshness; report?: GridReport; document: string; }
   interface GetCoherenceRequest { }
   interface GetCoherenceResponse { age_s: number; jobs: number; rhythmic_jobs: number; unit_w: number; cohorts: Array<Cohort>; spectrum?: Spectrum; loops: Array<Loop>; orders: number; delayed_s: number; }
   interface SetCapRequest { cap_w: number; feeder?: number; reason: string; idempotency_key: string; surge?: Surge; }
@@ -221,6 +230,9 @@ declare namespace pb {
   interface Curtailment { id: string; feeder?: number; limit: string; cap_w: number; state: string; by?: string; until?: string; in_s: number; down_s: number; up_s: number; met: boolean; draw_w?: number; shed_jobs: number; protected_cut_w: number; short_w: number; silent_nodes: number; ordered_by: string; reason: string; idempotency_key: string; ended_by: string; }
   interface WiringSummary { binding: number; not_in_force: number; down: number; reserve_unreported: boolean; }
   interface ImposedLimits { nodes: number; lowest_w: number; lowest_node: string; }
+  interface HistoryPoint { at?: string; low_w: number; mean_w: number; high_w: number; limit_w: number; silent_nodes: number; unheard_w: number; measured_s: number; }
+  interface Stretch { series: string; from?: string; to?: string; lasted_s: number; worst_w: number; limit_w: number; silent_nodes: number; unheard_w: number; }
+  interface GridReport { from?: string; to?: string; findings: Array<Finding>; excursions: Array<Stretch>; gaps: Array<Stretch>; partly_heard: Array<Stretch>; overlaps: Array<Stretch>; curtailments: Array<CurtailmentOutcome>; }
   interface Cohort { period_s: number; cycles: number; jobs: number; swing_w: number; ripple_w: number; order: Array<number>; chance: number; locked: boolean; scattering: boolean; wheel: Array<number>; }
   interface Spectrum { step_hz: number; amplitude_w: Array<number>; chance_w: Array<number>; lines: Array<Line>; }
   interface Loop { name: string; lag_s: number; period_s: number; attractive_s: Array<number>; compensated: boolean; backed_off: boolean; lag_source: string; corrected: number; }
@@ -245,6 +257,8 @@ declare namespace pb {
   interface Supply { hard_w: number; other_w: number; surge?: Surge; overload?: Surge; from: string; cords: Array<Cord>; meter_s: number; other_least_w: number; }
   interface MeterStatus { standing: string; reading_w?: number; other_w: number; stated_w: number; }
   interface Margin { limit?: GridLimit; budget: boolean; measured_w?: number; at_most_w: number; }
+  interface Finding { series: string; title: string; compliance: string; worst_w: number; worst_at?: string; limit_w: number; low_w: number; mean_w: number; high_w: number; from?: string; to?: string; measured_s: number; over_s: number; unproven_s: number; silent_nodes: number; unheard_w: number; }
+  interface CurtailmentOutcome { id: string; scope: string; target_w: number; by?: string; until?: string; reason: string; idempotency_key: string; due_s: number; finding?: Finding; }
   interface Line { period_s: number; amplitude_w: number; chance_w: number; }
   interface LimitLoad { name: string; cap_w: number; overload?: Surge; draw_w?: number; at_once_w: number; settled_w: number; floors_w: number; }
   interface Cord { to: string; weight: number; }

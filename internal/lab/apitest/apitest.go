@@ -21,6 +21,8 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/controller"
 	"splay/internal/daemon/api"
+	"splay/internal/daemon/archive"
+	"splay/internal/daemon/history"
 	"splay/internal/lab/scenario"
 	"splay/internal/lab/sim"
 )
@@ -45,8 +47,9 @@ type Site struct {
 	Cluster *auth.Cluster
 	// Dir holds the cluster's credentials, and the founder's client.ProfileFile.
 	Dir string
-	// Servers and Addresses are those of controllers 1 to 3.
+	// Servers, Archives and Addresses are those of controllers 1 to 3.
 	Servers   []*api.Server
+	Archives  []*archive.Store
 	Addresses []string
 	// Short is the name of a job of one accelerator that soon ends by itself.
 	Short string
@@ -126,12 +129,23 @@ func (s *Site) run(ctx context.Context) {
 func (s *Site) serve(id site.ControllerID) {
 	identity, err := s.Cluster.Controller(id)
 	s.check(err)
-	handler := api.New(api.Config{ID: id, Identity: identity, Backend: backend{s, id}})
+	store := archive.New(archive.Config{Path: filepath.Join(s.t.TempDir(), "history.db"), Streams: history.Streams()})
+	handler := api.New(api.Config{Archive: store, ID: id, Identity: identity, Backend: backend{s, id}})
 	server := httptest.NewUnstartedServer(handler)
 	server.EnableHTTP2, server.TLS = true, identity.APIServer()
 	server.StartTLS()
 	s.t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
+	s.Archives = append(s.Archives, store)
 	s.Servers, s.Addresses = append(s.Servers, handler), append(s.Addresses, server.Listener.Addr().String())
+}
+
+// KeepHistory has the controllers record and serve the history from now on.
+func (s *Site) KeepHistory() {
+	var keeping sync.WaitGroup
+	for _, server := range s.Servers {
+		keeping.Go(func() { server.KeepHistory(s.t.Context()) })
+	}
+	s.t.Cleanup(keeping.Wait)
 }
 
 // With calls use while the world is at rest.

@@ -183,13 +183,7 @@ func (v *View) measure(limit Limit) (watts site.Watts, known bool) {
 	latest := v.samples[len(v.samples)-1]
 	samples := slices.Clone(since(v.samples, latest.At.Add(-max(limit.Window+Interval, time.Minute))))
 	samples = slices.DeleteFunc(samples, func(s Sample) bool { return s.Nodes != latest.Nodes })
-	// A sample stands for the time since the one before.
-	var draws []float64
-	for _, sample := range samples {
-		for at := samples[0].At.Add(time.Duration(len(draws)) * Interval); at <= sample.At.Add(Interval/2); at = at.Add(Interval) {
-			draws = append(draws, float64(sample.Draw))
-		}
-	}
+	draws := Resample(samples)
 	if !limit.Banded() { // a part of a window shows a swing too
 		limit.Window = min(limit.Window, time.Duration(len(draws))*Interval)
 	}
@@ -198,6 +192,16 @@ func (v *View) measure(limit Limit) (watts site.Watts, known bool) {
 		return 0, false
 	}
 	return site.Watts(slices.Max(measures)), true
+}
+
+// Resample returns draws that are an Interval apart. A sample stands for the time since the one before.
+func Resample(samples []Sample) (draws []float64) {
+	for _, sample := range samples {
+		for at := samples[0].At.Add(time.Duration(len(draws)) * Interval); at <= sample.At.Add(Interval/2); at = at.Add(Interval) {
+			draws = append(draws, float64(sample.Draw))
+		}
+	}
+	return draws
 }
 
 // Samples returns how many samples a window has.

@@ -213,11 +213,7 @@ func (s *Sample) joulesSince(last *Sample) float64 {
 	if s.Cap == 0 {
 		return 0
 	}
-	gap := max(s.At.Sub(last.At), 0)
-	if gap > SwingWindow { // the nodes have most likely been at their floors
-		return 0
-	}
-	return max(last.joules+float64(s.Draw-s.Unused-s.Cap)*min(gap, longestBridge).Seconds(), 0)
+	return Debt(last.joules, s.Draw-s.Unused-s.Cap, s.At.Sub(last.At), longestBridge)
 }
 
 // peakOf returns the most that some nodes can draw, or 0 if there are none.

@@ -1,0 +1,151 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/site"
+	"splay/internal/daemon/history"
+)
+
+// lastDate bounds the dates of a range. It leaves room in a [site.Time] to round one up.
+var lastDate = time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// mountHistory adds what a Server with an archive serves beside the calls.
+func (s *Server) mountHistory() {
+	store := s.service.Archive
+	s.service.recorder = history.NewRecorder(store)
+	if store == nil {
+		return
+	}
+	s.HandleFunc("POST "+archivePath, s.service.serveArchive)
+	failing := prometheus.GaugeOpts{Name: "splay_history_failing", Help: "Whether this controller cannot write the history to its disk."}
+	s.Registry.MustRegister(prometheus.NewGaugeFunc(failing, func() float64 { return truth(store.Problem() != nil) }))
+}
+
+type rangeRequest interface {
+	GetConsistency() pb.Consistency
+	GetFrom() *timestamppb.Timestamp
+	GetTo() *timestamppb.Timestamp
+}
+
+// historyRead is a read of a range.
+type historyRead struct {
+	view
+	from, to site.Time
+	yield    history.Yield
+}
+
+// readHistory begins one, whose range has some length unless the request says otherwise.
+func (s *service) readHistory(ctx context.Context, q rangeRequest, length time.Duration) (*historyRead, error) {
+	for name, t := range map[string]*timestamppb.Timestamp{"from": q.GetFrom(), "to": q.GetTo()} {
+		if t != nil && (!t.IsValid() || t.GetSeconds() < 0 || t.AsTime().After(lastDate)) {
+			return nil, invalid("%s: is not a time from 1970 to %d", name, lastDate.Year())
+		}
+	}
+	v, err := s.read(ctx, q.GetConsistency())
+	if err != nil {
+		return nil, err
+	}
+	r := &historyRead{view: v, to: v.At}
+	if q.GetTo() != nil {
+		r.to = site.Time(q.GetTo().AsTime().UnixNano())
+	}
+	r.from = max(r.to.Add(-length), 0)
+	if q.GetFrom() != nil {
+		r.from = site.Time(q.GetFrom().AsTime().UnixNano())
+	}
+	if r.to.Sub(r.from) < time.Millisecond {
+		return nil, invalid("from: %s is not before the end, %s", history.Date(r.from), history.Date(r.to))
+	}
+	if s.Archive == nil || !s.Archive.CaughtUp() {
+		return nil, connect.Errorf(connect.CodeUnavailable, "controller %d is still catching up on the history", s.ID)
+	}
+	task := taskOf(ctx)
+	r.yield = func() error {
+		task.Yield()
+		return ctx.Err()
+	}
+	return r, nil
+}
+
+// unread gives a failed read its code. Another controller's copy may be sound.
+func (s *service) unread(err error) error {
+	if errors.Is(err, history.ErrNotKept) {
+		return connect.NewError(connect.CodeNotFound, err.Error())
+	}
+	return connect.Errorf(connect.CodeUnavailable, "controller %d cannot read the history: %v", s.ID, err)
+}
+
+func (s *service) GetHistory(ctx context.Context, q *pb.GetHistoryRequest) (*pb.GetHistoryResponse, error) {
+	err := cmp.Or(number{"points", new(float64(q.GetPoints())), 1, history.MostPoints}.check(), number{"step_s", &q.StepS, 0.1, year}.check())
+	if err != nil {
+		return nil, err
+	}
+	if truth(q.GetPoints() != 0)+truth(q.GetStepS() != 0)+truth(q.GetSamples()) > 1 {
+		return nil, invalid("points, step_s and samples: give at most one")
+	}
+	r, err := s.readHistory(ctx, q, time.Hour)
+	if err != nil {
+		return nil, err
+	}
+	response, err := history.Read(s.Archive, history.Query{
+		Series: cmp.Or(q.GetSeries(), history.Site), From: r.from, To: r.to, Now: r.At,
+		Points: int(q.GetPoints()), Step: pb.Duration(q.GetStepS()).Round(time.Millisecond), Samples: q.GetSamples(),
+	}, r.yield)
+	if err != nil {
+		return nil, s.unread(err)
+	}
+	response.Freshness, response.Now = r.freshness, date(r.At)
+	return response, nil
+}
+
+func (s *service) ListHistorySeries(ctx context.Context, q *pb.ListHistorySeriesRequest) (*pb.ListHistorySeriesResponse, error) {
+	r, err := s.readHistory(ctx, q, time.Hour)
+	if err != nil {
+		return nil, err
+	}
+	names, err := history.List(s.Archive, r.from, r.to, r.yield)
+	if err != nil {
+		return nil, s.unread(err)
+	}
+	return &pb.ListHistorySeriesResponse{Freshness: r.freshness, Series: names}, nil
+}
+
+func (s *service) GetGridReport(ctx context.Context, q *pb.GetGridReportRequest) (*pb.GetGridReportResponse, error) {
+	if pb.ReportFormat_name[int32(q.GetFormat())] == "" {
+		return nil, invalid("format: %d is not a format", q.GetFormat())
+	}
+	r, err := s.readHistory(ctx, q, 24*time.Hour)
+	if err != nil {
+		return nil, err
+	}
+	r.to = min(r.to, r.At.Add(-history.Settling))
+	if r.to.Sub(r.from) < time.Millisecond {
+		return nil, invalid("from: a report must begin over %v ago, and the site's clock says %s", history.Settling, history.Date(r.At))
+	}
+	report, err := history.Report(s.Archive, r.from, r.to, r.yield)
+	if err != nil {
+		return nil, s.unread(err)
+	}
+	response := &pb.GetGridReportResponse{Freshness: r.freshness}
+	switch q.GetFormat() {
+	case pb.ReportFormat_REPORT_FORMAT_CSV:
+		response.Document, err = history.CSV(report, r.yield)
+	case pb.ReportFormat_REPORT_FORMAT_HTML:
+		response.Document, err = history.HTML(s.Archive, report, r.yield)
+	default:
+		response.Report = report
+	}
+	if err != nil {
+		return nil, s.unread(err)
+	}
+	return response, nil
+}

@@ -1,0 +1,122 @@
+package history
+
+import (
+	"cmp"
+	_ "embed"
+	"fmt"
+	"html/template"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/site"
+	"splay/internal/daemon/archive"
+)
+
+const (
+	// plotsEach is how many curtailments are plotted, and as many meters, and as many feeders and named limits.
+	plotsEach = 6
+	// shownRows is how many rows of a table are shown before the reader asks for the rest.
+	shownRows = 30
+)
+
+//go:embed report.html
+var pageText string
+
+var pageTemplate = sync.OnceValue(func() *template.Template {
+	return template.Must(template.New("report").Funcs(template.FuncMap{
+		"watts":   func(w float64) string { return site.Watts(w).String() },
+		"span":    func(s float64) string { return pb.Duration(s).Round(100 * time.Millisecond).String() },
+		"date":    func(t *timestamppb.Timestamp) string { return t.AsTime().Format("2006-01-02 15:04:05.0") },
+		"outcome": Outcome, "title": Title, "order": Order, "summary": Summary,
+		"findings": fold[*pb.Finding], "stretches": fold[*pb.Stretch],
+	}).Parse(pageText))
+})
+
+// folded is a table's rows.
+type folded[T any] struct{ Shown, Rest []T }
+
+func fold[T any](rows []T) folded[T] {
+	shown := min(len(rows), shownRows)
+	return folded[T]{rows[:shown], rows[shown:]}
+}
+
+// Summary returns the sentences with which a report begins.
+func Summary(report *pb.GridReport) []string {
+	counts, met := map[pb.Compliance]int{}, 0
+	for _, finding := range report.GetFindings() {
+		counts[finding.GetCompliance()]++
+	}
+	for _, c := range report.GetCurtailments() {
+		if c.GetFinding().GetCompliance() == pb.Compliance_COMPLIANCE_KEPT {
+			met++
+		}
+	}
+	lasted := func(stretches []*pb.Stretch) (sum time.Duration) {
+		for _, s := range stretches {
+			sum += pb.Duration(s.GetLastedS())
+		}
+		return sum.Round(100 * time.Millisecond)
+	}
+	lines := []string{fmt.Sprintf("Limits: %d exceeded, %d unproven, and %d kept wherever they were measured.",
+		counts[pb.Compliance_COMPLIANCE_EXCEEDED], counts[pb.Compliance_COMPLIANCE_UNPROVEN], counts[pb.Compliance_COMPLIANCE_KEPT])}
+	if n := len(report.GetCurtailments()); n > 0 {
+		lines = append(lines, fmt.Sprintf("Curtailments: %d of %d shown to be kept.", met, n))
+	}
+	if len(report.GetGaps()) > 0 {
+		lines = append(lines, fmt.Sprintf("Nothing is known of %v of the period's %v.", lasted(report.GetGaps()), lengthOf(report).Round(100*time.Millisecond)))
+	} else {
+		lines = append(lines, "The site's draw was recorded throughout.")
+	}
+	if len(report.GetPartlyHeard()) > 0 {
+		lines = append(lines, fmt.Sprintf("Some nodes were silent for %v, and their draw is in no figure.", lasted(report.GetPartlyHeard())))
+	}
+	if len(report.GetOverlaps()) > 0 {
+		lines = append(lines, fmt.Sprintf("%v was recorded twice, so the site's clock may have been set back.", lasted(report.GetOverlaps())))
+	}
+	return lines
+}
+
+// HTML returns a report as one page, with plots from the store.
+func HTML(store *archive.Store, report *pb.GridReport, yield Yield) (string, error) {
+	page := struct {
+		*pb.GridReport
+		Plots []plot
+	}{GridReport: report}
+	r := newReader(store, yield)
+	for _, p := range plotted(report) {
+		series, err := r.series(Query{Series: p.GetSeries(), From: site.Time(p.Left.AsTime().UnixNano()), To: site.Time(p.Right.AsTime().UnixNano())})
+		if err != nil {
+			return "", err
+		}
+		if len(series.GetPoints()) > 0 {
+			p.draw(report, series)
+			page.Plots = append(page.Plots, p)
+		}
+	}
+	out := &document{yield: yield}
+	err := pageTemplate().Execute(out, page)
+	return out.text.String(), err
+}
+
+// plotted chooses all of the site's findings, the worst of the others, and the worst curtailments, each while it held.
+func plotted(report *pb.GridReport) (plots []plot) {
+	var counts [classes]int
+	for _, finding := range report.GetFindings() {
+		if c := classOf(finding.GetSeries()); c == siteClass || counts[c] < plotsEach {
+			plots = append(plots, plot{Finding: finding, Left: report.GetFrom(), Right: report.GetTo()})
+			counts[c]++
+		}
+	}
+	worst := slices.SortedStableFunc(slices.Values(report.GetCurtailments()), func(a, b *pb.CurtailmentOutcome) int {
+		return cmp.Compare(b.GetFinding().GetHighW()/b.GetTargetW(), a.GetFinding().GetHighW()/a.GetTargetW())
+	})
+	for _, c := range worst[:min(len(worst), plotsEach)] {
+		from := millis(max(c.GetBy().AsTime().UnixMilli(), report.GetFrom().AsTime().UnixMilli()))
+		plots = append(plots, plot{Finding: c.GetFinding(), Left: from.stamp(), Right: (from + millisOf(pb.Duration(c.GetDueS())) + 1).stamp()})
+	}
+	return plots
+}

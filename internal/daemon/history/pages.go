@@ -1,0 +1,168 @@
+package history
+
+import (
+	"crypto/rand"
+	"maps"
+	"slices"
+	"strings"
+
+	"splay/internal/daemon/archive"
+)
+
+const (
+	// storeEvery is how often a page that has grown is stored, times the pages that its class has for one interval. So the
+	// rate of writing does not grow with the site. A page is stored within storeEvery in any case once an excursion begins.
+	storeEvery = second
+	// closeAfter is how long a page whose interval is over waits for late readings. One that is later still opens another.
+	closeAfter = 30 * second
+	// forgetAfter is how long a series is remembered after its last reading. It outlasts any meter's patience.
+	forgetAfter = 20 * minute
+)
+
+// mostStretches bounds each list of a stored tally.
+var mostStretches = [classes]int{siteClass: 128, meterClass: 32, limitClass: 8}
+
+// place is what a page is for.
+type place struct {
+	class class
+	tier  int
+	start millis
+	shard shard
+}
+
+// page is one that is being written.
+type page struct {
+	place
+	head
+	id      archive.ID
+	version uint64
+	entries []*entry // in order of name
+
+	stored                millis // when it last was, or was opened
+	grown, urgent, closed bool
+}
+
+// entry is one series' part of a page.
+type entry struct {
+	name string
+	page *page
+	tally
+	readings []byte
+	latest   reading
+}
+
+// series is what is remembered of one between its readings.
+type series struct {
+	name    string
+	class   class
+	latest  reading
+	entries [tiers]*entry // that the latest went to
+	// joules is the [telemetry.Debt] of the nodes that are heard. mostJoules has the others at their peaks.
+	joules, mostJoules float64
+}
+
+// since returns the span of a reading at some time.
+func (s *series) since(at, patience millis) millis {
+	if span := at - s.latest.at; 0 < span && span <= patience {
+		return span
+	}
+	return 0
+}
+
+// binder has the pages that one leader is writing.
+type binder struct {
+	now    millis
+	pages  map[place]*page
+	series [classes]map[string]*series
+}
+
+func newBinder() *binder {
+	return &binder{pages: map[place]*page{}, series: [classes]map[string]*series{{}, {}, {}}}
+}
+
+func (b *binder) seriesOf(name string) *series {
+	c := classOf(name)
+	s := b.series[c][name]
+	if s == nil {
+		s = &series{name: name, class: c}
+		b.series[c][name] = s
+	}
+	return s
+}
+
+// write adds a reading to its page in each tier.
+func (b *binder) write(s *series, r reading) {
+	begins := r.figure().over() && !s.latest.figure().over()
+	s.latest = r
+	for tier, length := range tierLengths {
+		if !s.class.keeps(tier) {
+			continue
+		}
+		e := s.entries[tier]
+		if e == nil || e.page.closed || r.at < e.page.start || r.at >= e.page.start+length {
+			e = b.entryOf(s, tier, r.at)
+			s.entries[tier] = e
+		}
+		p := e.page
+		p.first, p.last = min(p.first, r.at), max(p.last, r.at)
+		p.grown, p.urgent = true, p.urgent || begins
+		if tier == readingTier {
+			e.readings = appendReading(e.readings, r, &e.latest)
+			continue
+		}
+		e.add(r, s.name == Site)
+		for list, stretches := range e.stretches {
+			if most := mostStretches[s.class]; len(stretches) > most {
+				e.stretches[list], p.thinned = thinned(stretches, most), 1
+			}
+		}
+	}
+}
+
+func (b *binder) entryOf(s *series, tier int, at millis) *entry {
+	where := place{s.class, tier, at - at%tierLengths[tier], shardOf(s.name, b.shardBits(s.class))}
+	p := b.pages[where]
+	if p == nil {
+		// The pages of an interval open together, and take turns to be stored.
+		p = &page{place: where, head: head{first: at, last: at}, stored: b.now - millis(where.shard.ending)*storeEvery}
+		p.id[0], p.id[1] = where.shard.bits, where.shard.ending
+		_, _ = rand.Read(p.id[2:]) // it never fails
+		b.pages[where] = p
+	}
+	i, found := slices.BinarySearchFunc(p.entries, s.name, func(e *entry, name string) int { return strings.Compare(e.name, name) })
+	if !found {
+		p.entries = slices.Insert(p.entries, i, &entry{name: s.name, page: p})
+	}
+	return p.entries[i]
+}
+
+func (b *binder) shardBits(c class) uint8 { return c.shardBits(len(b.series[c])) }
+
+// due returns the pages that are to be stored now, or with all set every one that has grown.
+func (b *binder) due(all bool) (records []archive.Record) {
+	for where, p := range b.pages {
+		waited := max(b.now-p.stored, p.stored-b.now) // the clock may have been set back
+		over := b.now < p.start || b.now >= p.start+tierLengths[p.tier]
+		switch {
+		case p.grown && (all || waited >= storeEvery<<b.shardBits(p.class) || p.urgent && waited >= storeEvery):
+			p.version++
+			p.stored, p.grown, p.urgent = b.now, false, false
+			key := archive.Key{Stream: p.class.stream(p.tier), At: p.start.time(), ID: p.id}
+			records = append(records, archive.Record{Key: key, Version: p.version, Value: p.encode()})
+		case !p.grown && over && waited >= closeAfter:
+			p.closed = true
+			delete(b.pages, where)
+		}
+	}
+	return records
+}
+
+// setTime takes the time, and once a minute forgets the series that have ended.
+func (b *binder) setTime(now millis) {
+	if now/minute != b.now/minute {
+		for _, known := range b.series {
+			maps.DeleteFunc(known, func(_ string, s *series) bool { return now-s.latest.at > forgetAfter })
+		}
+	}
+	b.now = now
+}

@@ -1,0 +1,162 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/daemon/archive"
+	"splay/internal/power/curtail"
+)
+
+// Report says how the site kept its limits in a period that is over.
+func Report(store *archive.Store, begins, ends site.Time, yield Yield) (*pb.GridReport, error) {
+	r, from, to := newReader(store, yield), millisOf(begins), millisOf(ends)
+	var covered coverage
+	totals := map[string]*tally{Site: {}}
+	for c := range classes {
+		err := r.cover(query{class: c, from: from, to: to}, dayTier, func(name []byte, t *tally) {
+			total := totals[string(name)]
+			if total == nil {
+				total = &tally{}
+				totals[string(name)] = total
+			}
+			total.merge(t)
+			if string(name) == Site {
+				covered.add(t)
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+
+	report := &pb.GridReport{
+		From: from.stamp(), To: to.stamp(), Gaps: stretchMessages(Site, covered.gaps(from, to)), Overlaps: stretchMessages(Site, covered.overlaps()),
+		PartlyHeard: stretchMessages(Site, joined(totals[Site].stretches[partlyHeard], apart[partlyHeard])),
+	}
+	if err := r.joinExcursions(totals); err != nil {
+		return nil, err
+	}
+	for _, name := range ranked(totals) {
+		report.Excursions = append(report.Excursions, stretchMessages(name, totals[name].stretches[excursions])...)
+		if !strings.HasPrefix(name, curtailmentPrefix) {
+			report.Findings = append(report.Findings, findingOf(name, totals[name]))
+		}
+		if err := r.yield(); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(report.Excursions, func(a, b *pb.Stretch) int { return a.GetFrom().AsTime().Compare(b.GetFrom().AsTime()) })
+
+	orders, err := r.curtailments(from, to)
+	for _, order := range orders {
+		outcome, err := r.outcome(&order, from, to)
+		if err != nil {
+			return nil, err
+		}
+		report.Curtailments = append(report.Curtailments, outcome)
+	}
+	return report, err
+}
+
+// joinExcursions joins the parts of each excursion that lie on different pages. If there are
+// too many for one report, the series that have the most give up detail first.
+func (r *reader) joinExcursions(totals map[string]*tally) error {
+	for most := mostRows; ; most = most * 3 / 4 {
+		rows := 0
+		for _, t := range totals {
+			if len(t.stretches[excursions]) == 0 {
+				continue
+			}
+			t.stretches[excursions] = thinned(joined(t.stretches[excursions], apart[excursions]), most)
+			rows += len(t.stretches[excursions])
+			if err := r.yield(); err != nil {
+				return err
+			}
+		}
+		if rows <= mostRows || most == 1 {
+			return nil
+		}
+	}
+}
+
+// ranked returns the series in the order of a report's findings.
+func ranked(totals map[string]*tally) []string {
+	type rank struct {
+		name  string
+		class class
+		worst figure
+	}
+	var ranks []rank
+	for name := range totals {
+		if c := classOf(name); c != siteClass {
+			ranks = append(ranks, rank{name, c, totals[name].worst})
+		} else if name != Site {
+			ranks = append(ranks, rank{name: name})
+		}
+	}
+	slices.SortFunc(ranks, func(a, b rank) int {
+		return cmp.Or(cmp.Compare(a.class, b.class), b.worst.compare(a.worst), cmp.Compare(a.name, b.name))
+	})
+	names := []string{Site}
+	for _, r := range ranks {
+		names = append(names, r.name)
+	}
+	return names
+}
+
+func findingOf(series string, t *tally) *pb.Finding {
+	if t.last == 0 {
+		return &pb.Finding{Series: series, Title: Title(series), Compliance: pb.Compliance_COMPLIANCE_NOT_MEASURED}
+	}
+	whole := t.last - t.first // two leaders may have measured the same time
+	finding := &pb.Finding{
+		Series: series, Title: Title(series), WorstW: float64(t.worst.value), WorstAt: t.worstAt.stamp(), LimitW: float64(t.worst.bound),
+		LowW: float64(t.low), MeanW: math.Round(t.mean), HighW: float64(t.high), From: t.first.stamp(), To: t.last.stamp(),
+		MeasuredS: min(t.measured, whole).seconds(), OverS: min(t.over, whole).seconds(), UnprovenS: min(t.unproven, whole).seconds(),
+		SilentNodes: uint32(t.silent), UnheardW: float64(t.unheard),
+	}
+	switch {
+	case t.worst.over():
+		finding.Compliance = pb.Compliance_COMPLIANCE_EXCEEDED
+	case t.worst.bound == 0:
+		finding.Compliance = pb.Compliance_COMPLIANCE_NO_LIMIT
+	case t.unproven > 0:
+		finding.Compliance = pb.Compliance_COMPLIANCE_UNPROVEN
+	default:
+		finding.Compliance = pb.Compliance_COMPLIANCE_KEPT
+	}
+	return finding
+}
+
+// outcome judges the part of a curtailment that lies in a period. It was kept only if all of that was measured.
+func (r *reader) outcome(order *state.Curtailment, from, to millis) (*pb.CurtailmentOutcome, error) {
+	series, by, until := fmt.Sprint(curtailmentPrefix, order.ID), millisOf(order.Course.By), millisOf(order.Course.Until)
+	q := query{classOf(series), series, max(from, by), min(to, until+1)}
+	var total tally
+	err := r.cover(q, dayTier, func(_ []byte, t *tally) { total.mergeFigures(t) })
+	due, patience := min(to, until)-q.from, samplePatience
+	if order.Scope.Limit != "" {
+		patience = slowPatience
+	}
+	outcome := &pb.CurtailmentOutcome{
+		Id: order.ID, Scope: order.Scope.String(), TargetW: float64(order.Course.Watts), By: by.stamp(),
+		Reason: order.Reason, IdempotencyKey: order.Key, DueS: due.seconds(), Finding: findingOf(series, &total),
+	}
+	if order.Course.Until != curtail.Forever {
+		outcome.Until = until.stamp()
+	}
+	if outcome.GetFinding().GetCompliance() == pb.Compliance_COMPLIANCE_KEPT && due-total.measured > patience {
+		outcome.Finding.Compliance = pb.Compliance_COMPLIANCE_UNPROVEN
+	}
+	return outcome, err
+}
+
+// OfSite reports whether a series is of the whole site.
+func OfSite(series string) bool { return classOf(series) == siteClass }
