@@ -16,7 +16,6 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
-	"golang.org/x/term"
 
 	"splay/internal/lab/policy"
 	"splay/internal/lab/record"
@@ -77,36 +76,6 @@ func checkPolicy(flag, name string) error {
 		return badInput(fmt.Errorf("%s: %q is not one of %s", flag, name, strings.Join(policy.Names, ", ")))
 	}
 	return nil
-}
-
-// progressLine shows how far something has come: in place on a terminal, and
-// otherwise as a line now and then.
-type progressLine struct {
-	to       io.Writer
-	terminal bool
-	last     time.Time
-}
-
-func newProgressLine(cmd *cobra.Command) *progressLine {
-	file, isFile := cmd.ErrOrStderr().(*os.File)
-	return &progressLine{cmd.ErrOrStderr(), isFile && term.IsTerminal(int(file.Fd())), time.Now()}
-}
-
-func (p *progressLine) show(format string, args ...any) {
-	every, end := 10*time.Second, "\n"
-	if p.terminal {
-		every, end = 200*time.Millisecond, "\x1b[K\r"
-	}
-	if time.Since(p.last) >= every {
-		p.last = time.Now()
-		fmt.Fprintf(p.to, format+end, args...)
-	}
-}
-
-func (p *progressLine) clear() {
-	if p.terminal {
-		fmt.Fprint(p.to, "\x1b[K")
-	}
 }
 
 type simFlags struct {

@@ -83,7 +83,7 @@ func Analyze(sources []Source) (*Result, error) {
 	for _, s := range sources {
 		if gap := s.gap(); gap > longestGap {
 			return nil, fmt.Errorf("%s: %s, which shows neither a job's rhythm nor the swing; "+
-				"log with `nvidia-smi --query-gpu=timestamp,index,power.draw.instant --format=csv -lms 100`", s.Name, s.pace())
+				"log with `nvidia-smi --query-gpu=timestamp,index,power.draw.instant --format=csv -lms 100`, or give this log to `splay plan`", s.Name, s.pace())
 		}
 		jobs := findJobs(s)
 		r.Coarse = r.Coarse || tooSlow(s, jobs)
@@ -142,8 +142,8 @@ func (j *Job) add(t *track) {
 // caveats says what the table leaves out, and what the log is too slow to show.
 func caveats(s Source, jobs []Job) []string {
 	var notes []string
-	if strings.HasSuffix(s.Column, "power.draw") || strings.HasSuffix(s.Column, "power.draw.average") {
-		notes = append(notes, s.Column+" is a 1 s mean on many GPUs, which hides shorter phases; log power.draw.instant")
+	if note := s.averaged(); note != "" {
+		notes = append(notes, note)
 	}
 	for _, j := range jobs {
 		if j.beat != nil && j.beat.other > 0 {
@@ -154,6 +154,18 @@ func caveats(s Source, jobs []Job) []string {
 		notes = append(notes, fmt.Sprintf("%s, so a period under %.3g s may be missed or mistaken; log with -lms 100", s.pace(), 10*s.gap().Seconds()))
 	}
 	return notes
+}
+
+// averaged returns a warning if the readings are likely to be means, or else "".
+func (s Source) averaged() string {
+	const warning = " is a 1 s mean on many GPUs, which hides shorter phases; "
+	switch {
+	case strings.HasSuffix(s.Column, "power.draw"), strings.HasSuffix(s.Column, "power.draw.average"):
+		return s.Column + warning + "log power.draw.instant"
+	case s.Column == "dcgm_fi_dev_power_usage":
+		return "DCGM_FI_DEV_POWER_USAGE" + warning + "export DCGM_FI_DEV_POWER_USAGE_INSTANT"
+	}
+	return ""
 }
 
 // tooSlow reports whether some job may have a rhythm that the log cannot follow.

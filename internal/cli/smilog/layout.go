@@ -26,6 +26,8 @@ type layout struct {
 	vagueGPU, vagueHost bool
 	// entities says that the GPU's column is dcgmi's, whose values are of two words.
 	entities bool
+	// series says that each of powers names its own node and card, and that several may name the same.
+	series bool
 }
 
 // power is a column of readings.
@@ -34,6 +36,8 @@ type power struct {
 	heading string
 	gpu     string  // empty unless each GPU has a column
 	watts   float64 // in one of its units; 0 if the heading gives none
+	// node and uuid are set only in a layout of series.
+	node, uuid string
 }
 
 // heading is a column's name in lower-case words, its unit included: power.draw [W] is "power draw w".

@@ -12,7 +12,7 @@ import (
 var errNoPower = errors.New("no power.draw column; log with " +
 	"`nvidia-smi --query-gpu=timestamp,index,power.draw.instant --format=csv -lms 100`, or name a headerless log's fields with --query")
 
-var errTooManyGPUs = fmt.Errorf("more than the limit of %d GPUs in one file", MaxGPUs)
+var errTooManyGPUs = fmt.Errorf("more than the limit of %d GPUs in one file; a spread of the nodes is enough", MaxGPUs)
 
 // reader turns a log's rows into samples.
 type reader struct {
@@ -64,19 +64,16 @@ func (r *reader) row(line int, cells []string) error {
 	if cells[0] == "#" { // dmon's header
 		cells = cells[1:]
 	}
-	filled, numbers := 0, 0
-	for i := range cells {
-		if cells[i] = strings.TrimSpace(cells[i]); cells[i] != "" {
-			filled++
-		}
-		if startsNumber(cells[i]) {
-			numbers++
-		}
-	}
+	filled, numbers := trim(cells)
 	if r.endsInHeader(cells) {
 		r.strayed(line)
 		r.part.headed = true
 		return nil
+	}
+	legends, err := fromLegends(cells, r.options.Columns)
+	if legends != nil || err != nil {
+		r.layout, r.header = legends, slices.Clone(cells)
+		return err
 	}
 	// The header comes again wherever logging was restarted.
 	if numbers == 0 && filled > 0 {
@@ -111,6 +108,19 @@ func (r *reader) row(line int, cells []string) error {
 		return nil
 	}
 	return r.excuse(line, r.sample(line, cells, filled))
+}
+
+// trim strips the spaces from cells, and counts those that are filled and those that start with a number.
+func trim(cells []string) (filled, numbers int) {
+	for i := range cells {
+		if cells[i] = strings.TrimSpace(cells[i]); cells[i] != "" {
+			filled++
+		}
+		if startsNumber(cells[i]) {
+			numbers++
+		}
+	}
+	return filled, numbers
 }
 
 // excuse skips a row that cannot be read, unless no row has been. It may be a row that was cut short and the first of the next log.
@@ -188,15 +198,18 @@ func (r *reader) reading(at time.Duration, cells []string, p *power) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", cmp.Or(p.heading, "power"), err)
 	}
-	name, node := r.layout.name(cells, p), ""
+	name, node := r.layout.name(cells, p), p.node
 	if r.layout.host >= 0 {
 		node = cells[r.layout.host]
-	} else if r.layout.time >= 0 {
+	} else if r.layout.time >= 0 && !r.layout.series {
 		r.followParts(name, Sample{at, watts})
 	}
 	gpu, err := r.gpu(name, node)
 	if err != nil {
 		return err
+	}
+	if isUUID(p.uuid) {
+		gpu.UUID = p.uuid
 	}
 	if u := r.layout.unique; u >= 0 && u < len(cells) {
 		r.cards.see(name, cells[u])
@@ -328,6 +341,9 @@ func (r *reader) sortGPUs() error {
 		gpu.Samples = slices.DeleteFunc(gpu.Samples, func(s Sample) bool { return s.Watts == 0 })
 		slices.SortStableFunc(gpu.Samples, func(a, b Sample) int { return cmp.Compare(a.At, b.At) })
 		gpu.Samples = slices.Compact(gpu.Samples)
+		if r.layout.series {
+			gpu.Samples = slices.CompactFunc(gpu.Samples, func(a, b Sample) bool { return a.At == b.At })
+		}
 		if err := checkDistinct(gpu); err != nil {
 			return err
 		}

@@ -1,6 +1,6 @@
 // Package smilog reads logs of GPUs' power: the CSV of `nvidia-smi --query-gpu`, the
-// tables of `nvidia-smi dmon` and `dcgmi dmon`, and what people's own scripts write, as they come from
-// a shell, from PowerShell or back out of a spreadsheet.
+// tables of `nvidia-smi dmon` and `dcgmi dmon`, Prometheus's JSON, Grafana's CSV, and what people's
+// own scripts write, as they come from a shell, from PowerShell or back out of a spreadsheet.
 package smilog
 
 import (
@@ -90,7 +90,27 @@ func Read(from io.Reader, options Options) (*Log, error) {
 	if bytes.HasPrefix(start, []byte("\x1f\x8b")) || bytes.HasPrefix(start, []byte("PK\x03\x04")) {
 		return nil, errors.New("compressed, or a workbook; unpack it, or save it as CSV")
 	}
-	lines := io.Reader(text)
+	var r *reader
+	var err error
+	if startsJSON(start) {
+		r, err = readPrometheus(text, options)
+	} else {
+		r, err = readTable(text, start, options)
+	}
+	if limited.N == 0 {
+		return nil, fmt.Errorf("larger than the limit of %d GiB; cut it with head or tail", MaxBytes>>30)
+	}
+	if err != nil && !startsJSON(start) && prometheusMember.Match(start) {
+		return nil, errors.New("there is other text before Prometheus's JSON; remove it")
+	} else if err != nil {
+		return nil, err
+	}
+	return r.finish()
+}
+
+// readTable takes the rows of a text that begins with start.
+func readTable(text io.Reader, start []byte, options Options) (*reader, error) {
+	lines := text
 	if !slices.Contains(start, '\n') { // a spreadsheet's "Macintosh" CSV
 		lines = transform.NewReader(text, runes.Map(returnToNewline))
 	}
@@ -118,7 +138,7 @@ func Read(from io.Reader, options Options) (*Log, error) {
 		if err != nil && !last {
 			return nil, err
 		}
-		if last && end.last != '\n' && end.last != '\r' && r.readings > 0 {
+		if last && end.last != '\n' && end.last != '\r' && r.readings > 0 && !r.endsInUnit(held) {
 			r.strayed(line)
 		} else if held != nil {
 			if err := r.row(line, held); err != nil {
@@ -131,10 +151,7 @@ func Read(from io.Reader, options Options) (*Log, error) {
 		line, _ = table.FieldPos(0)
 		held = append(held[:0], cells...)
 	}
-	if limited.N == 0 {
-		return nil, fmt.Errorf("larger than the limit of %d GiB; cut it with head or tail", MaxBytes>>30)
-	}
-	return r.finish()
+	return r, nil
 }
 
 // tail remembers the last byte that was read.
@@ -151,8 +168,8 @@ func (t *tail) Read(into []byte) (int, error) {
 	return n, err
 }
 
-// maxRowBytes bounds one row, which is held whole in memory.
-const maxRowBytes = 1 << 20
+// maxRowBytes bounds one row, which is held whole in memory. A header of Grafana's may give a thousand bytes of labels for each GPU.
+const maxRowBytes = 4 << 20
 
 func returnToNewline(r rune) rune {
 	if r == '\r' {

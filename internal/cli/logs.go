@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"splay/internal/cli/analyze"
+	"splay/internal/cli/smilog"
+)
+
+// logFlags are those of the commands that read power logs.
+type logFlags struct {
+	smilog.Options
+	nodes    []string
+	separate bool
+}
+
+func (f *logFlags) add(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.Query, "query", "", "the `fields` given to --query-gpu, for logs with no header")
+	cmd.Flags().DurationVar(&f.Interval, "interval", 0, "the `time` between readings, for logs with no timestamps")
+	cmd.Flags().StringArrayVar(&f.Columns, "column", nil, "the `heading` of the power, if it is not evident; repeat it for a column for each GPU")
+	cmd.Flags().StringVar(&f.Unit, "unit", "W", "the `unit` of a power that names none: W, mW or kW")
+	cmd.Flags().StringArrayVar(&f.nodes, "node", nil, "`NAME=FILE,...` are the parts of one node's log; a FILE may have wildcards")
+	cmd.Flags().BoolVar(&f.separate, "separate", false, "take each log that no --node names for a node of its own")
+}
+
+// sources reads the logs at paths, and those that only --node names.
+func (f *logFlags) sources(cmd *cobra.Command, paths []string) ([]analyze.Source, error) {
+	paths, nodes, err := f.withNodes(paths)
+	if err != nil {
+		return nil, err
+	}
+	if len(paths) == 0 {
+		return nil, errors.New("name at least one log")
+	}
+	if err := distinct(paths); err != nil {
+		return nil, err
+	}
+	sources := make([]analyze.Source, len(paths))
+	line := newProgressLine(cmd)
+	defer line.clear()
+	for i, path := range paths {
+		line.show("%d of %d logs read", i, len(paths))
+		log, err := f.read(cmd, path)
+		if err != nil {
+			return nil, err
+		}
+		sources[i] = analyze.Source{Name: path, Log: log, Node: nodes[filepath.Clean(path)]}
+		if f.separate && sources[i].Node == "" {
+			sources[i].Node = "=" + path // which no --node can be called
+		}
+	}
+	return sources, nil
+}
+
+// withNodes adds to paths the files that only --node names, and returns the node of each that it names.
+func (f *logFlags) withNodes(paths []string) (all []string, nodes map[string]string, err error) {
+	all, nodes = slices.Clone(paths), map[string]string{}
+	for _, flag := range f.nodes {
+		node, list, _ := strings.Cut(flag, "=")
+		if node == "" || list == "" {
+			return nil, nil, fmt.Errorf("--node: %q is not NAME=FILE,FILE", flag)
+		}
+		for pattern := range strings.SplitSeq(list, ",") {
+			files, _ := filepath.Glob(pattern)
+			if len(files) == 0 {
+				return nil, nil, fmt.Errorf("--node %s: no file matches %q", node, pattern)
+			}
+			for _, file := range files {
+				file = filepath.Clean(file)
+				if other := nodes[file]; other != "" && other != node {
+					return nil, nil, fmt.Errorf("--node: %s is given for both %s and %s", file, other, node)
+				}
+				nodes[file] = node
+				if !slices.ContainsFunc(all, func(path string) bool { return filepath.Clean(path) == file }) {
+					all = append(all, file)
+				}
+			}
+		}
+	}
+	return all, nodes, nil
+}
+
+// distinct refuses a log that is named twice, whose jobs would seem to be in step with themselves.
+func distinct(paths []string) error {
+	files := make([]os.FileInfo, len(paths))
+	for i, path := range paths {
+		files[i], _ = os.Stat(path) // reading it reports the fault
+		if j := slices.IndexFunc(files[:i], func(other os.FileInfo) bool { return os.SameFile(files[i], other) }); j >= 0 {
+			return fmt.Errorf("%s and %s are the same log; give each once", paths[j], path)
+		}
+	}
+	return nil
+}
+
+func (f *logFlags) read(cmd *cobra.Command, path string) (*smilog.Log, error) {
+	from := cmd.InOrStdin()
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		from = file
+	}
+	log, err := smilog.Read(from, f.Options)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return log, nil
+}
