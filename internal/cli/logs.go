@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -100,18 +101,26 @@ func distinct(paths []string) error {
 }
 
 func (f *logFlags) read(cmd *cobra.Command, path string) (*smilog.Log, error) {
-	from := cmd.InOrStdin()
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		from = file
+	file, err := openInput(cmd, path)
+	if err != nil {
+		return nil, err
 	}
-	log, err := smilog.Read(from, f.Options)
+	defer file.Close()
+	return f.parse(path, file)
+}
+
+func (f *logFlags) parse(path string, text io.Reader) (*smilog.Log, error) {
+	log, err := smilog.Read(text, f.Options)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return log, nil
+}
+
+// openInput opens a file, or standard input for -.
+func openInput(cmd *cobra.Command, path string) (io.ReadCloser, error) {
+	if path == "-" {
+		return io.NopCloser(cmd.InOrStdin()), nil
+	}
+	return os.Open(path)
 }

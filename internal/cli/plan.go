@@ -3,17 +3,22 @@
 package cli
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"splay/internal/base/site"
 	"splay/internal/base/units"
+	"splay/internal/cli/analyze"
+	"splay/internal/cli/smilog"
 	"splay/internal/lab/plan"
 	"splay/internal/lab/scenario"
 	"splay/internal/lab/sim"
@@ -23,33 +28,50 @@ import (
 const leastSample = 64
 
 type planFlags struct {
-	cap, limit      wattsFlag
-	slowdown        percentFlag
-	surge           string
-	plot, output    string
-	sample, workers int
+	cap, limit         wattsFlag
+	slowdown           percentFlag
+	surge              string
+	plot, save, output string
+	sample, workers    int
+
+	fit   fitFlags
+	logs  logFlags
+	trial string
+	// ofLogs are the flags of those three.
+	ofLogs *pflag.FlagSet
 }
 
 func planCommand() *cobra.Command {
 	f := planFlags{slowdown: 0.05}
 	cmd := &cobra.Command{
-		Use:   "plan SCENARIO",
+		Use:   "plan SCENARIO | LOG... --cap POWER",
 		Short: "Find how many accelerators a cap can carry, and at what speed",
 		Long: `Simulate a site's jobs on more and more accelerators under one cap, and print how many fit
-at a slowdown: by nameplate, under an equal cap, under a fixed limit, and under splay.`,
-		Example: "  splay plan scenarios/rough.json --cap 60MW --limit 550W --plot plan.svg",
-		Args:    cobra.ExactArgs(1),
-		RunE:    f.run,
+at a slowdown: by nameplate, under an equal cap, under a fixed limit, and under splay.
+
+The site is a scenario, or else power logs of nvidia-smi, dcgmi dmon, Prometheus or Grafana.
+Logs do not show all that matters, so they give a range. A file of - is standard input.`,
+		Example: `  splay plan scenarios/rough.json --cap 60MW --plot plan.svg
+  splay plan logs/*.csv --cap 12MW --base 3kW --limit 550W`,
+		RunE: f.run,
 	}
 	flags := cmd.Flags()
-	flags.Var(&f.cap, "cap", "the site's cap, in place of the scenario's")
+	flags.Var(&f.cap, "cap", "the site's cap; required with logs, and replaces a scenario's")
 	flags.Var(&f.slowdown, "slowdown", "how much of their speed the jobs may lose, on average")
 	flags.Var(&f.limit, "limit", "a fixed limit of your own for each accelerator, to compare")
 	flags.StringVar(&f.surge, "surge", "1.25x10s", "the feed's short-time `rating`, or none; a scenario's own replaces the default")
 	flags.StringVar(&f.plot, "plot", "", "plot speed and total work against accelerators in this SVG `file`")
+	flags.StringVar(&f.save, "save", "", "write the site, with as many accelerators as splay fits, to this scenario `file`")
 	flags.IntVar(&f.sample, "sample", plan.DefaultSample, "how many `accelerators` splay is simulated on; more take longer")
 	flags.IntVar(&f.workers, "workers", runtime.GOMAXPROCS(0), "runs at a time")
 	flags.StringVarP(&f.output, "output", "o", "text", "`format`: text or json")
+	var ofLogs cobra.Command
+	f.fit.add(&ofLogs)
+	ofLogs.Flags().StringVar(&f.trial, "trial", "", "logs of the same jobs under a fixed limit, as `LIMIT=FILES`: 500W='limited/*.csv'")
+	f.logs.add(&ofLogs)
+	f.ofLogs = ofLogs.Flags()
+	f.ofLogs.SortFlags = false
+	flags.AddFlagSet(f.ofLogs)
 	flags.SortFlags = false
 	return interruptible(cmd)[0]
 }
@@ -59,8 +81,10 @@ func (f *planFlags) run(cmd *cobra.Command, paths []string) error {
 	if err != nil {
 		return badInput(err)
 	}
-	assumed, err := f.fromScenario(cmd, q, paths[0])
-	if err != nil {
+	assumed, err := f.fromFiles(cmd, q, paths)
+	if cmd.Context().Err() != nil {
+		return cmd.Context().Err()
+	} else if err != nil {
 		return badInput(err)
 	}
 	return f.answer(cmd, q, assumed)
@@ -83,9 +107,38 @@ func (f *planFlags) question() (*plan.Question, error) {
 	return q, checkOutput(f.output)
 }
 
-// fromScenario gives the question its site, and returns what that assumes.
-func (f *planFlags) fromScenario(cmd *cobra.Command, q *plan.Question, path string) ([]string, error) {
-	s, err := scenario.Load(path)
+// fromFiles gives the question its site, and returns what that assumes.
+func (f *planFlags) fromFiles(cmd *cobra.Command, q *plan.Question, paths []string) ([]string, error) {
+	if len(paths)+len(f.logs.nodes) == 0 {
+		return nil, errors.New("name a scenario, or one or more logs")
+	}
+	if len(paths) > 1 || len(f.logs.nodes) > 0 {
+		return f.fromLogs(cmd, q, func() ([]analyze.Source, error) { return f.logs.sources(cmd, paths) })
+	}
+	// The file may be a pipe, so it is opened only once.
+	file, err := openInput(cmd, paths[0])
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	text := bufio.NewReader(file)
+	start, _ := text.Peek(text.Size()) // an error comes again from the first read
+	if smilog.IsOtherJSON(start) {
+		return f.fromScenario(cmd, q, paths[0], text)
+	}
+	return f.fromLogs(cmd, q, func() ([]analyze.Source, error) {
+		log, err := f.logs.parse(paths[0], text)
+		return []analyze.Source{{Name: paths[0], Log: log}}, err
+	})
+}
+
+func (f *planFlags) fromScenario(cmd *cobra.Command, q *plan.Question, path string, text io.Reader) ([]string, error) {
+	s, err := scenario.Read(path, text)
+	f.ofLogs.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed && err == nil {
+			err = fmt.Errorf("--%s: only for logs, and %s is a scenario; change its fields instead", flag.Name, path)
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -121,10 +174,13 @@ func (f *planFlags) answer(cmd *cobra.Command, q *plan.Question, assumed []strin
 	} else {
 		err = p.Print(cmd.OutOrStdout())
 	}
-	if err != nil || f.plot == "" {
-		return err
+	if f.plot != "" {
+		err = errors.Join(err, os.WriteFile(f.plot, p.SVG(), 0o666))
 	}
-	return os.WriteFile(f.plot, p.SVG(), 0o666)
+	if f.save != "" {
+		err = errors.Join(err, saveScenario(f.save, p))
+	}
+	return err
 }
 
 // wattsFlag is a flag such as 60MW.

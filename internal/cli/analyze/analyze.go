@@ -171,7 +171,7 @@ func (s Source) averaged() string {
 // tooSlow reports whether some job may have a rhythm that the log cannot follow.
 func tooSlow(s Source, jobs []Job) bool {
 	gap := s.gap().Seconds()
-	return gap > 0.3 && slices.ContainsFunc(jobs, func(j Job) bool { return j.Period < 20*gap })
+	return gap > quickGap.Seconds() && slices.ContainsFunc(jobs, func(j Job) bool { return j.Period < 20*gap })
 }
 
 // gap returns the time between fresh readings.

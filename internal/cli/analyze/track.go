@@ -14,6 +14,7 @@ import (
 // track is one GPU's readings while it was at work, and what they show.
 type track struct {
 	name, node string
+	identity   string          // only in a workload
 	all, busy  []smilog.Sample // busy leaves out the idle time at both ends
 	high, low  float64         // the typical draw in each phase
 	worked     time.Duration   // the span of busy

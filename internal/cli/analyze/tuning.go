@@ -60,3 +60,19 @@ const (
 // thresholds are the heights in a GPU's range at which compute may be told from
 // exchange. The middle is right unless checkpoints or spikes stretch the range.
 var thresholds = []float64{0.5, 0.75, 0.25, 0.9}
+
+const (
+	// Readings up to quickGap apart follow any rhythm. In those over SlowGap apart, a [Workload] looks for none.
+	quickGap, SlowGap = 300 * time.Millisecond, 2500 * time.Millisecond
+	// A workload is of the busiest busyWindow of the logs, or of busyReadings if those take longer.
+	busyWindow   = 5 * time.Minute
+	busyReadings = 60
+	// A GPU with fewer than leastLevelReadings in that time is left out.
+	leastLevelReadings = 4
+	// A job's draw is told in levelCount levels, and its compute phase in shapeParts parts.
+	levelCount, shapeParts = 20, 16
+	// A rhythm describes a job only if the mean draw while it is kept is within this of the whole mean.
+	unexplained = 0.05
+	// mostProfiled bounds the GPUs that are examined, and mostCorrelated the jobs with no rhythm that are compared in pairs.
+	mostProfiled, mostCorrelated = 4096, 600
+)

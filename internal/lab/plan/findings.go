@@ -12,18 +12,18 @@ import (
 // worthwhile is the least gain in accelerators that counts as one. A plan is good to about half of it.
 const worthwhile = 0.02
 
-// worstCase is how the two guaranteed options do in [Question.Worst].
-type worstCase struct{ equal, splay Outcome }
+// extreme is how the two guaranteed options do in one of [Question.Extremes].
+type extreme struct{ equal, splay Outcome }
 
-func (p *Plan) findings(q *Question, worst *worstCase) []string {
+func (p *Plan) findings(q *Question, extremes []extreme) []string {
 	found := []string{p.verdict(p.Option(Splay), "With no rating")}
 	if q.Rating.Rated() {
 		found = append(found, p.verdict(p.Option(SplayRated), fmt.Sprintf("If the feed is rated %v", q.Rating)))
 	}
 	found = append(found, p.ownLimit(), p.tunedLimit(), p.workPeak(), p.brokenPromises())
-	if q.Worst != nil {
+	for i, e := range extremes {
 		found = append(found, fmt.Sprintf("%s, splay would fit %s with no rating, and an equal cap %s.",
-			q.Worst.About, count(float64(worst.splay.Accelerators)), count(float64(worst.equal.Accelerators))))
+			q.Extremes[i].About, count(float64(e.splay.Accelerators)), count(float64(e.equal.Accelerators))))
 	}
 	return slices.DeleteFunc(found, func(sentence string) bool { return sentence == "" })
 }

@@ -5,6 +5,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/lab/policy"
+	"splay/internal/lab/scenario"
 )
 
 func (t task) nameplate(ctx context.Context) (Outcome, error) {
@@ -69,4 +70,18 @@ func (t task) fitting(r *result) int {
 		watts = max(r.peakW/t.Rating.Ratio, r.meanW)
 	}
 	return int(t.site.Site.CapW / max(watts, 1))
+}
+
+// SpeedUnder returns the mean speed of a site's jobs under a fixed limit, as a plan would give it.
+func SpeedUnder(ctx context.Context, s *scenario.Scenario, limit site.Watts) (float64, error) {
+	st, err := newStudy(ctx, &Question{Sample: DefaultSample}, s)
+	if err != nil {
+		return 0, err
+	}
+	r, err := simulate(ctx, roomy(st.sample), setting{limit: limit}, nil)
+	if err != nil {
+		return 0, err
+	}
+	speed, _ := st.speed(r)
+	return speed, nil
 }

@@ -30,8 +30,8 @@ var ErrUnplannable = errors.New("no plan can be made")
 type Question struct {
 	// Cases are the site as it is, or the ends of what it may be. They have one cap, and nodes of one rating.
 	Cases []*scenario.Scenario
-	// Worst, if not nil, is the site as it would be if the assumptions behind Cases failed. Its About says how.
-	Worst *scenario.Scenario
+	// Extremes are the site as it would be if the assumptions behind Cases failed. The About of each says how.
+	Extremes []*scenario.Scenario
 	// Slowdown is the part of their speed that the jobs may lose, on average.
 	Slowdown float64
 	// Limit is the user's own fixed limit, or 0.
@@ -70,6 +70,8 @@ type Plan struct {
 	// Findings are the conclusions, and Assumed is what they rest on. Both are sentences.
 	Findings []string `json:"findings"`
 	Assumed  []string `json:"assumed"`
+	// Scenario is the first case at the size that splay fits with no rating, or else at its nameplate.
+	Scenario *scenario.Scenario `json:"-"`
 }
 
 // Option is one way of capping, and how it does.
@@ -154,13 +156,13 @@ func Make(ctx context.Context, q *Question) (*Plan, error) {
 			tasks = append(tasks, task{st, pool.open(option.Kind), option.Kind, &option.Outcomes[i]})
 		}
 	}
-	var worst worstCase
-	if q.Worst != nil {
-		st, err := newStudy(ctx, q, q.Worst)
+	extremes := make([]extreme, len(q.Extremes))
+	for i, s := range q.Extremes {
+		st, err := newStudy(ctx, q, s)
 		if err != nil {
 			return nil, err
 		}
-		tasks = append(tasks, task{st, pool.open(Equal), Equal, &worst.equal}, task{st, pool.open(Splay), Splay, &worst.splay})
+		tasks = append(tasks, task{st, pool.open(Equal), Equal, &extremes[i].equal}, task{st, pool.open(Splay), Splay, &extremes[i].splay})
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, t := range tasks {
@@ -173,7 +175,8 @@ func Make(ctx context.Context, q *Question) (*Plan, error) {
 		fewest, most := option.span(func(o *Outcome) float64 { return float64(o.Accelerators) })
 		option.Fewest, option.Most = int(fewest), int(most)
 	}
-	p.Findings = p.findings(q, &worst)
+	p.Findings = p.findings(q, extremes)
+	p.Scenario = tasks[0].built(p.Option(Splay).Outcomes[0].Accelerators)
 	return p, nil
 }
 

@@ -90,6 +90,15 @@ func (st *study) whole(nodes int) *scenario.Scenario {
 	return resize(st.site, min(max(nodes, 1), mostSimulated/st.site.Site.AcceleratorsPerNode))
 }
 
+// built returns the site with some number of accelerators, as a scenario that can be run by itself.
+func (st *study) built(accelerators int) *scenario.Scenario {
+	const feederNodes = 250
+	nodes := max(accelerators/st.site.Site.AcceleratorsPerNode, st.nameplateNodes())
+	s := st.standIn(st.whole(nodes), nodes)
+	s.Site.Controllers, s.Site.Feeders = 3, min(1+s.Site.Nodes/feederNodes, scenario.MaxFeeders)
+	return s
+}
+
 // setting is a policy, or else a fixed limit.
 type setting struct {
 	policy string

@@ -42,6 +42,21 @@ func Run(ctx context.Context, name string, s *scenario.Scenario, options sim.Opt
 	return newDriver(s, rule, options.Options).run(ctx, name)
 }
 
+// Observe runs a scenario under a fixed limit, and shows the plant to look every 100 ms, as a logger would see it.
+func Observe(ctx context.Context, s *scenario.Scenario, limit site.Watts, look func(now time.Duration, p *plant.Plant)) error {
+	var d *driver
+	d = newDriver(s, func() rule {
+		return func(v *view) float64 {
+			if v.fleet == d.domains[0].fleet {
+				look(v.now, d.Plant)
+			}
+			return float64(limit)
+		}
+	}, rig.Options{})
+	_, err := d.run(ctx, "uncapped")
+	return err
+}
+
 // driver runs a scenario under a rule.
 type driver struct {
 	*rig.Rig

@@ -35,7 +35,8 @@ const (
 // missing stands for a required number that the file has not given.
 var missing = math.NaN()
 
-func defaults() *Scenario {
+// Defaults returns a scenario with every default. The fields that have none are still to be set.
+func Defaults() *Scenario {
 	return &Scenario{
 		Seed: 1, DurationS: missing,
 		Site: Site{CapW: missing, Controllers: 3, Feeders: 1},

@@ -27,6 +27,11 @@ func Load(path string) (*Scenario, error) {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
+	return Read(path, file)
+}
+
+// Read is Load for a file that is already open.
+func Read(path string, file io.Reader) (*Scenario, error) {
 	data, err := io.ReadAll(io.LimitReader(file, MaxFileBytes+1))
 	if err != nil {
 		return nil, err
@@ -47,7 +52,7 @@ func Parse(data []byte) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := decode(data, defaults())
+	s, err := decode(data, Defaults())
 	if err == nil && len(s.Kinds) > 0 {
 		// A kind's defaults are the site's own figures, which may come after it in the file.
 		s, err = decode(data, s)
@@ -82,7 +87,7 @@ func decode(data []byte, like *Scenario) (*Scenario, error) {
 			return json.SkipFunc
 		}),
 	))
-	s := defaults()
+	s := Defaults()
 	return s, json.Unmarshal(data, s, options, json.RejectUnknownMembers(true))
 }
 

@@ -1,0 +1,80 @@
+package fit
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"splay/internal/base/site"
+	"splay/internal/cli/analyze"
+	"splay/internal/lab/scenario"
+)
+
+// usualPeaks are common default limits of accelerators.
+var usualPeaks = []float64{70, 150, 250, 300, 350, 400, 450, 500, 600, 700, 1000, 1200, 1400, 2000}
+
+// overRead is how far above its limit a card may be seen, by its sensor's error and its overshoot together.
+const overRead = 1.1
+
+// complete fills in the facts that the user left out, and returns a sentence on each.
+func (f *Facts) complete(w *analyze.Workload) (assumed []string) {
+	say := func(format string, args ...any) { assumed = append(assumed, fmt.Sprintf(format, args...)) }
+	f.PerNode = cmp.Or(f.PerNode, min(w.PerNode, site.MaxAccelerators))
+	top := topLevel(w)
+	switch {
+	case f.PeakW == 0:
+		f.PeakW = math.Ceil(top)
+		at, _ := slices.BinarySearch(usualPeaks, top/overRead)
+		if at < len(usualPeaks) {
+			f.PeakW = usualPeaks[at]
+		}
+		say("The accelerators are rated %v, going by their highest readings, and had no lower limit when they were logged. Give --peak if that is wrong.", site.Watts(f.PeakW))
+	case top > overRead*f.PeakW:
+		say("Warning: the accelerators were seen at %v, well over the peak of %v that you gave. All above that is left out, so the plan is too hopeful.", site.Watts(top), site.Watts(f.PeakW))
+	case top*overRead < f.PeakW:
+		say("No job wants more than %v. If a limit held them there when they were logged, the plan is too hopeful.", site.Watts(top))
+	}
+	if f.BaseW == nil {
+		f.BaseW = new(math.Round(float64(f.PerNode) * f.PeakW / 2))
+		say("A node draws up to %v beside its %d accelerators. That is only a guess, and can move the answer by more than the range: give --base.", site.Watts(*f.BaseW), f.PerNode)
+	} else {
+		say("A node always draws %v beside its %d accelerators.", site.Watts(*f.BaseW), f.PerNode)
+	}
+	f.FloorW = cmp.Or(f.FloorW, math.Ceil(f.PeakW/3))
+	say("A card takes limits down to %v within %g ms, and may pass one by %.4g%%. `splay calibrate` measures --floor, --actuation and --overshoot.",
+		site.Watts(f.FloorW), f.ActuationMS, 100*f.Overshoot)
+	return assumed
+}
+
+// topLevel returns the highest level of any job, but for those of the top hundredth of the GPUs.
+func topLevel(w *analyze.Workload) float64 {
+	var tops []float64
+	for _, job := range w.Jobs {
+		tops = append(tops, slices.Repeat([]float64{slices.Max(job.Levels)}, job.GPUs)...)
+	}
+	slices.Sort(tops)
+	return tops[len(tops)*99/100]
+}
+
+// scenario returns a site with no jobs, whose accelerators are a whole multiple of gpus.
+func (f *Facts) scenario(e end, gpus int) *scenario.Scenario {
+	s := scenario.Defaults()
+	s.Name, s.About, s.DurationS, s.SettleS = e.name, "Fitted to logs by splay plan.", 240, 120
+	s.Site.CapW, s.Site.Nodes, s.Site.AcceleratorsPerNode, s.Site.NodeBaseW = f.CapW, gpus, f.PerNode, *f.BaseW
+	if gpus%f.PerNode == 0 {
+		s.Site.Nodes /= f.PerNode
+	}
+	a := &s.Accelerator
+	a.PeakW, a.FloorW, a.IdleW = f.PeakW, f.FloorW, min(f.PeakW*idleShare*2/3, f.FloorW)
+	a.Overshoot, a.ActuationMS = f.Overshoot, f.ActuationMS
+	if e.rough {
+		// These are the cards of scenarios/rough.json. They use less than half of the overshoot that is reserved for them.
+		a.SensorLagMS, a.SensorNoise = 100, 0.02
+		s.Actual = scenario.Actual{
+			Overshoot: new(0.4 * f.Overshoot), SensorLagMS: new(50.0), SensorHoldMS: 100, SensorBias: 0.03,
+			FlagLateMS: 100, FlagMissed: 0.2, FlagFalse: 0.01, CardSpread: 0.05,
+		}
+	}
+	return s
+}

@@ -1,0 +1,141 @@
+//go:build linux
+
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"splay/internal/base/site"
+	"splay/internal/cli/analyze"
+	"splay/internal/cli/fit"
+	"splay/internal/cli/remote"
+	"splay/internal/lab/plan"
+	"splay/internal/lab/scenario"
+	"splay/internal/power/guard"
+)
+
+// fitFlags say what logs do not show of a site.
+type fitFlags struct {
+	base, peak, floor wattsFlag
+	perNode           int
+	overshoot         percentFlag
+	actuation         time.Duration
+	measured          string
+}
+
+func (f *fitFlags) add(cmd *cobra.Command) {
+	f.overshoot = 0.05
+	flags := cmd.Flags()
+	flags.Var(&f.base, "base", "the most that a node draws beside its accelerators (default: half of their peaks)")
+	flags.Var(&f.peak, "peak", "an accelerator's highest limit (default: from the readings)")
+	flags.Var(&f.floor, "floor", "an accelerator's lowest limit (default: a third of its peak)")
+	flags.IntVar(&f.perNode, "per-node", 0, "a node's `accelerators` (default: as in the logs)")
+	flags.Var(&f.overshoot, "overshoot", "how far an accelerator may pass its limit")
+	flags.DurationVar(&f.actuation, "actuation", 150*time.Millisecond, "the longest `time` to lower a node's limits")
+	flags.StringVar(&f.measured, "measured", "", "the jobs' mean speed under a fixed limit, as `LIMIT=SPEED`: 500W=95%")
+}
+
+func (f *fitFlags) facts(cmd *cobra.Command, capW wattsFlag) (fit.Facts, error) {
+	facts := fit.Facts{
+		CapW: float64(capW), PeakW: float64(f.peak), FloorW: float64(f.floor), PerNode: f.perNode,
+		Overshoot: float64(f.overshoot), ActuationMS: float64(f.actuation.Milliseconds()),
+	}
+	if cmd.Flags().Changed("base") {
+		facts.BaseW = new(float64(f.base))
+	}
+	switch {
+	case capW == 0:
+		return facts, errors.New("--cap: required, unless the plan is of a scenario; give what the feed allows the nodes, as in --cap 60MW")
+	case f.perNode < 0 || f.perNode > site.MaxAccelerators:
+		return facts, fmt.Errorf("--per-node: must be from 1 to %d, not %d", site.MaxAccelerators, f.perNode)
+	case f.actuation < 0 || f.actuation > guard.MaxActuation:
+		return facts, fmt.Errorf("--actuation: a lease has room for 0 to %v, not %v", guard.MaxActuation, f.actuation)
+	case f.measured == "":
+		return facts, nil
+	}
+	var limit wattsFlag
+	var speed percentFlag
+	watts, percent, _ := strings.Cut(f.measured, "=")
+	if errors.Join(limit.Set(watts), speed.Set(percent)) != nil {
+		return facts, fmt.Errorf("--measured: %q is not a limit and a speed, as in 500W=95%%", f.measured)
+	}
+	facts.Trial = &fit.Trial{Limit: site.Watts(limit), Speed: float64(speed)}
+	return facts, nil
+}
+
+// fromLogs gives the question the cases that logs allow, and returns what they assume.
+func (f *planFlags) fromLogs(cmd *cobra.Command, q *plan.Question, read func() ([]analyze.Source, error)) ([]string, error) {
+	facts, err := f.fit.facts(cmd, f.cap)
+	if err != nil {
+		return nil, err
+	}
+	if f.trial != "" && facts.Trial != nil {
+		return nil, errors.New("give --trial or --measured, and not both")
+	}
+	sources, err := read()
+	if err != nil {
+		return nil, err
+	}
+	quick, slow, err := analyze.Describe(sources)
+	if err != nil {
+		return nil, err
+	}
+	if f.trial != "" {
+		facts.Trial, err = f.readTrial(cmd, quick)
+		if err != nil {
+			return nil, fmt.Errorf("--trial: %w", err)
+		}
+	}
+	return fromWorkloads(cmd, q, quick, slow, facts)
+}
+
+// readTrial reads the logs that were taken under a limit, and from them gives the jobs of free their speeds.
+func (f *planFlags) readTrial(cmd *cobra.Command, free *analyze.Workload) (*fit.Trial, error) {
+	var limit wattsFlag
+	watts, pattern, _ := strings.Cut(f.trial, "=")
+	if limit.Set(watts) != nil || pattern == "" {
+		return nil, fmt.Errorf("%q is not a limit and its logs, as in 500W='limited/*.csv'", f.trial)
+	}
+	paths, _ := filepath.Glob(pattern)
+	if len(paths) == 0 {
+		return nil, fmt.Errorf("no file matches %q", pattern)
+	}
+	logs := logFlags{Options: f.logs.Options, separate: f.logs.separate}
+	sources, err := logs.sources(cmd, paths)
+	if err != nil {
+		return nil, err
+	}
+	limited, _, err := analyze.Describe(sources)
+	if err != nil {
+		return nil, err
+	}
+	return fit.NewTrial(site.Watts(limit), free, limited)
+}
+
+func fromWorkloads(cmd *cobra.Command, q *plan.Question, quick, slow *analyze.Workload, facts fit.Facts) (assumed []string, err error) {
+	fitted, err := fit.Fit(cmd.Context(), quick, slow, facts)
+	if err != nil {
+		return nil, err
+	}
+	q.Cases, q.Extremes, q.NoSwing = []*scenario.Scenario{fitted.Cautious, fitted.Hopeful}, fitted.Extremes, fitted.NoSwing
+	for _, sentence := range fitted.Assumed {
+		assumed = append(assumed, remote.Plain(sentence))
+	}
+	return assumed, nil
+}
+
+// saveScenario writes the first case, with as many nodes as splay fits.
+func saveScenario(path string, p *plan.Plan) error {
+	text, err := p.Scenario.JSON()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o666)
+}
